@@ -259,7 +259,7 @@ func (l *Lander) firstVerdict(ctx context.Context, c *change) (_ push.Result, ot
 		}
 		select {
 		case o := <-ended:
-			if err := o.result.Err; err == nil || reasonOf(err) != "" || o.node == ownQueue || ctx.Err() != nil {
+			if isVerdict(o.result.Err) || o.node == ownQueue || ctx.Err() != nil {
 				return o.result, slices.DeleteFunc(others, func(other *offer) bool { return other == o })
 			}
 			delete(open, o.node.ID)

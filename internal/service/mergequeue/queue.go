@@ -1,6 +1,7 @@
 package mergequeue
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ const (
 	maxBatchBytes   = 8 << 20
 	// maxFailures is how often a change is tried again after the stores have failed it.
 	maxFailures = 3
-	// A queue has stalled once a try at one batch has taken this long.
+	// A queue has stalled once it has gone this long without a try that ended in a landing or a refusal.
 	stalledAfter = 10 * time.Second
 )
 
@@ -54,7 +55,7 @@ type queue struct {
 	usual, large []*ticket
 	// largeIsNext is set after a usual batch.
 	largeIsNext bool
-	// moved is when it began, or last began a try at a batch.
+	// moved is when it began, or last ended a try that did not fail.
 	moved time.Time
 }
 
@@ -190,7 +191,6 @@ func (l *Lander) drain(key refstore.Key) {
 // its changes are recognised, or the next swap rules it out.
 func (l *Lander) landAll(tickets []*ticket) {
 	for len(tickets) > 0 {
-		l.queues.noteMoving(tickets[0].key())
 		taken := len(tickets)
 		for _, t := range tickets {
 			t.result = push.Result{}
@@ -200,6 +200,9 @@ func (l *Lander) landAll(tickets []*ticket) {
 			return err
 		})
 		batch, rest := tickets[:taken], tickets[taken:]
+		if slices.ContainsFunc(batch, func(t *ticket) bool { return isVerdict(cmp.Or(err, t.result.Err)) }) {
+			l.queues.noteMoving(batch[0].key())
+		}
 
 		// If the push was refused or keeps failing, one change may be to blame. Each then goes alone.
 		suspect := err != nil && !lostRace(err) && !inDoubt(err) && (reasonOf(err) != "" || batch[0].failures > 0)
@@ -243,6 +246,9 @@ func (t *ticket) conclude(batchErr error) bool {
 	}
 	return true
 }
+
+// isVerdict reports whether a try ended in a landing or a refusal, and not in a failure.
+func isVerdict(err error) bool { return err == nil || reasonOf(err) != "" }
 
 func lostRace(err error) bool { return reasonOf(err) == push.Stale || reasonOf(err) == push.Busy }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -147,6 +149,28 @@ func TestAChangeLeavesAQueueThatHasStalled(t *testing.T) {
 		first.landsAs(object.ID{1}, time.Hour)
 		second.landsAs(object.ID{2}, 0)
 		return s.landsThrough(object.ID{2})
+	})
+}
+
+// unreachableCatalog takes a while to fail.
+type unreachableCatalog struct{ Policy }
+
+func (unreachableCatalog) Reach(context.Context, int64) (*cluster.State, error) {
+	time.Sleep(stalledAfter / 2)
+	return nil, context.DeadlineExceeded
+}
+
+func TestAQueueWhoseEveryTryFailsHasStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, files{"a": "0"})
+		s.lander = New(Config{Store: s.Store, Pusher: s.Pusher, Policy: unreachableCatalog{}})
+		var landing sync.WaitGroup
+		defer landing.Wait()
+		landing.Go(func() { s.try(s.git.Commit(files{"b": "1"}, s.first), Rebase) })
+		time.Sleep(stalledAfter + time.Second)
+		if !s.lander.queues.hasStalled(refstore.Key{Repo: s.Repo.ID, Name: pushtest.Trunk}) {
+			t.Error("it would keep the changes that wait in it")
+		}
 	})
 }
 
