@@ -97,7 +97,7 @@ func (pl *plan) take(ctx context.Context, how approach, u *update) error {
 	if u.current.Exists() {
 		rule := pl.push.Repo.RuleFor(u.Ref)
 		outOfBases := how == copyAll && len(u.current.Line.Bases) > spareBases
-		lasts := rule.NoForce && (pl.trunk || rule.NoDelete && string(rule.Refs) == u.Ref)
+		lasts := rule.NoForce && rule.NoDelete && (pl.trunk || string(rule.Refs) == u.Ref)
 		pl.copiesFreely = pl.trunk && outOfBases || lasts
 	}
 	if how != borrowMore || !pl.line.Shared() {

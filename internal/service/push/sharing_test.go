@@ -302,9 +302,9 @@ func TestTrunkCanMergeAnyNumberOfLargeBranches(t *testing.T) {
 }
 
 // squashOnto pushes a large branch, and then its squash. A Git that has bitmaps sends only the commit.
-func squashOnto(t *testing.T, ref string) {
+func squashOnto(t *testing.T, ref string, rules ...cluster.Rule) error {
 	c, git, tip := start(t)
-	c.Repo.Rules = []cluster.Rule{{Refs: Trunk, NoForce: true}}
+	c.Repo.Rules = rules
 	files := git.Tree(Files{"asset": noise(0, largeBytes)})
 	side, squash := git.CommitTree(files, git.Commit(Files{"asset": "a draft"}, tip)), git.CommitTree(files, tip)
 	c.Push(topic, side, git.Pack(side, tip))
@@ -316,16 +316,31 @@ func squashOnto(t *testing.T, ref string) {
 	request := c.Request(ref, c.Record(ref).Tip, squash, git.PackOf(squash))
 	request.Nearby = func(context.Context) []string { return []string{topic} }
 	if err := c.Pusher.Push(ctx, request)[0].Err; err != nil {
-		t.Fatal(err)
+		return err
 	}
 	c.Check(git, ref)
+	return nil
 }
 
-func TestTrunkCanTakeTheSquashOfALargeBranch(t *testing.T) { squashOnto(t, Trunk) }
+func TestTrunkCanTakeTheSquashOfALargeBranch(t *testing.T) {
+	if err := squashOnto(t, Trunk, cluster.Rule{Refs: Trunk, NoForce: true, NoDelete: true}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// It could be made again and again, and copy as much each time.
+func TestATrunkThatCanBeDeletedPaysForWhatItCopies(t *testing.T) {
+	err := squashOnto(t, Trunk, cluster.Rule{Refs: Trunk, NoForce: true})
+	if !strings.Contains(fmt.Sprint(err), "far more than it sent") {
+		t.Errorf("a push of one commit ended in %v", err)
+	}
+}
 
 func TestAnyBranchCanTakeTheSquashOfALargeOne(t *testing.T) {
 	knownbug.Expect(t, "squash-of-large-branch", "far more than it sent")
-	squashOnto(t, "refs/heads/release")
+	if err := squashOnto(t, "refs/heads/release"); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // mergeLargeBranchesInto makes more merges than a branch may have bases.
