@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -372,11 +374,20 @@ func TestWhatIsBorrowedAsItIsHiddenIsKeptAndShownAgain(t *testing.T) {
 	})
 }
 
+// usualGrace is a catalog whose grace period is so long that a round of retirement rests for far more than a tick.
+type usualGrace struct{ cluster.Catalog }
+
+func (c usualGrace) State() *cluster.State {
+	state := c.Catalog.State()
+	state.Grace = time.Hour
+	return state
+}
+
 func TestMoreSharedLinesThanOneRoundTakesOnAreHiddenInTwoGracePeriods(t *testing.T) {
 	const branches = 40
 	defer func(usual int) { maxFindings = usual }(maxFindings)
-	maxFindings = branches / 5
-	inWorldWithReaders(t, func(t *testing.T, w *world) {
+	maxFindings = branches / 10
+	inWorld(t, func(t *testing.T, w *world) {
 		tips := map[string]object.ID{}
 		for i := range branches {
 			ref := fmt.Sprint("refs/heads/topic-", i)
@@ -386,7 +397,10 @@ func TestMoreSharedLinesThanOneRoundTakesOnAreHiddenInTwoGracePeriods(t *testing
 		for ref := range tips {
 			w.remove(ref)
 		}
-		time.Sleep(2 * grace)
+		retiring := retirement{Worker: New(Config{Catalog: usualGrace{w}, Refs: w.Refs, ObjectDB: w.Store})}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
+		defer cancel()
+		repeat(ctx, "retire", retiring.round)
 		for ref, tip := range tips {
 			if err := w.fetch(t.Context(), io.Discard, protocol.FetchRequest{Wants: []object.ID{tip}}); err == nil {
 				t.Errorf("after two grace periods, a fetch is given %s", ref)

@@ -236,7 +236,9 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record)
 	var unused findings[*refdb.Record]
 	before := t.unused
 	t.unused, t.hidden = map[refstore.Key]bool{}, 0
-	for _, r := range u.idle {
+	// Lines that are still shown go first, or hidden ones that cannot be removed yet could fill every batch.
+	shown := slices.DeleteFunc(slices.Clone(u.idle), func(r *refdb.Record) bool { return !isShown(r) })
+	for _, r := range append(shown, slices.DeleteFunc(slices.Clone(u.idle), isShown)...) {
 		if r.Kind != refdb.DirMarker {
 			if _, due := u.keeps(r); due {
 				unused.add(r)
@@ -253,7 +255,7 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record)
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		var err error
-		wasShown := r.Line != nil && !r.Retiring
+		wasShown := isShown(r)
 		if r.Kind == refdb.DirMarker {
 			r, err = t.ObjectDB.RefDB.MarkRetiring(ctx, r)
 		} else {
@@ -274,3 +276,5 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record)
 	})
 	return marked
 }
+
+func isShown(r *refdb.Record) bool { return r.Line != nil && !r.Retiring }
