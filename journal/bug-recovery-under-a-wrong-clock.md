@@ -21,12 +21,16 @@ same bytes on every disk, so a rule must treat them alike:
 
 The first has no fault but crashes, and there Coppice promises that the nodes resume by themselves once all are back, and that
 the old one sets its data aside. So in the second, A's writes are set aside, and not deleted. To drop `givesWay` from
-`Reports.Rivals` closes this, and breaks those promises. Copies of the catalog carry no lineage either, so a later recovery
-takes the one with the highest revision on any running node.
+`Reports.Rivals` closes this, and breaks those promises.
+
+A recovery of the catalog also believes the clock, since it takes the copy with the highest revision on any running node. A
+lineage would not order the copies. Take a survivor from "09:00", and a gateway whose copy is from a rival at "10:00". If the
+clocks were right, the survivor was given up, and only the gateway has the latest repositories. If not, it is the other way round.
 
 **Cost.** With right clocks too, two recoveries from different nodes now need an operator when they meet, but for that exception.
 A member's folder has one more small file, and a report has two more fields.
 
 **Test.** `TestOfTwoRecoveriesTheLaterWinsAndNoClockGetsEitherDeleted`, `TestARunningGroupDoesNotJoinARivalWhoseClockWasAhead` and
 `TestALoneSurvivorOutlastsAnEarlierRecoveryThoughTheClockWentBack`, which is expected to fail, in `internal/cluster/etcdgroup`;
-`TestAnOperatorChoosesBetweenRivalCatalogs` in `internal/cluster/catalog`.
+`TestAnOperatorChoosesBetweenRivalCatalogs` and `TestNoClockLetsACopyThatWasGivenUpWinARecovery`, which is
+expected to fail, in `internal/cluster/catalog`.

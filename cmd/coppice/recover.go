@@ -119,7 +119,7 @@ func describeLoss(group catalog.GroupStatus) string {
 			missing = append(missing, member.Node)
 		}
 	}
-	here, gone := strings.Join(present, " and "), strings.Join(missing, " and ")
+	here, gone := strings.Join(present, " and "), cmp.Or(strings.Join(missing, " and "), "the nodes of a later recovery")
 	loss := "Branches on this shard may go back to earlier tips, vanish or return, and packs that only those nodes " +
 		"held are gone."
 	if group.Name == "catalog" {

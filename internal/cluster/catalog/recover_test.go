@@ -7,11 +7,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 func stop(nodes ...*testNode) { each(nodes, func(n *testNode) { n.stop() }) }
@@ -170,6 +172,28 @@ func TestACopyOfAHistoryThatWasGivenUpReplacesNoOther(t *testing.T) {
 	must(nodes[1].Recover(t.Context(), "catalog"))
 	if repos := nodes[1].State().Repos; repos["real"] == nil || nodes[1].Credential("stolen") != nil {
 		t.Errorf("the catalog has the repositories %v, and the revoked token %v", repos, nodes[1].Credential("stolen"))
+	}
+}
+
+// A gateway followed a recovery whose clock was ahead, and was off for the next. It is back for a third.
+func TestNoClockLetsACopyThatWasGivenUpWinARecovery(t *testing.T) {
+	knownbug.Expect(t, "recovery-under-a-wrong-clock", "has lost the repository")
+	nodes := startCluster(t, 4)
+	survivor, gateway := nodes[0], nodes[3]
+	stop(nodes[1:3]...)
+	survivor.awaitStuck(1)
+	must(0, gateway.keepIfLater(must(gateway.whole().leap(uint64(time.Now().Add(time.Hour).Unix())))))
+	gateway.stop()
+	must(survivor.Recover(t.Context(), "catalog"))
+	must(survivor.CreateRepo(t.Context(), cluster.NewRepo("real")))
+
+	survivor.stop()
+	survivor.start()
+	gateway.start()
+	survivor.awaitStuck(1)
+	must(survivor.Recover(t.Context(), "catalog"))
+	if survivor.State().Repos["real"] == nil {
+		t.Error("the catalog has lost the repository")
 	}
 }
 

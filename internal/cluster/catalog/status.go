@@ -293,7 +293,7 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgro
 	reports := etcdgroup.Examine(ctx, a.cfg.Client, g, plan.Addrs())
 	leader := reports.Leader()
 	status := GroupStatus{Name: etcdgroup.Name(g), Leader: nameAt(state, leader), Bytes: reports[leader].Bytes}
-	status.MajorityHasData = reports.MajorityHasLogs()
+	status.MajorityHasData = reports.MajorityHasLogs() && !reports.Outdated()
 	switch {
 	case reports.Matches(plan):
 		status.Health = Healthy

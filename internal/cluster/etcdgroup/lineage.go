@@ -103,10 +103,33 @@ func (s Reports) partedFrom(l lineage) (addrs []string) {
 }
 
 // rivalsInUse is Rivals for this member and another, if both have served since their nodes started. Otherwise the history
-// that is running is the operator's choice, and the other joins it.
+// that is running is the operator's choice, and the other joins it, unless it is the earlier and may have resumed on trust.
 func (m *Member) rivalsInUse(addr string, other Report) *Rivals {
-	if own := m.report(); own.InUse && other.InUse {
+	own := m.report()
+	own.Plan = m.plan()
+	unchosen := func(r, rival Report) bool {
+		return r.Leads && r.Plan.TrustDisks && r.RecoveryEpoch < rival.RecoveryEpoch
+	}
+	if own.InUse && other.InUse || unchosen(own, other) || unchosen(other, own) {
 		return Reports{m.host.addr: own, addr: other}.Rivals()
 	}
 	return nil
 }
+
+// noteRecoveries has a waiting member remember the latest recovery that is reported, should its nodes fall silent.
+func (m *Member) noteRecoveries(reports Reports) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.whileStopped.HeardOf = max(m.whileStopped.HeardOf, reports.membership().RecoveryEpoch)
+}
+
+func (s Reports) heardOf() (epoch uint64) {
+	for _, report := range s {
+		epoch = max(epoch, report.HeardOf)
+	}
+	return epoch
+}
+
+// Outdated reports whether a member has heard of a later recovery than any node that answers has been through. Only
+// an operator may give that one up, by a recovery that passes it.
+func (s Reports) Outdated() bool { return s.heardOf() > s.membership().RecoveryEpoch }

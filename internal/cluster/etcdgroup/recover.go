@@ -76,7 +76,7 @@ func (s Reports) Stuck() bool {
 	if running >= voters.quorum() {
 		return s.needsFormerVoter()
 	}
-	return s.absent(s.witnesses()) != nil || !s.MajorityHasLogs() || s.Rivals() != nil
+	return s.absent(s.witnesses()) != nil || !s.MajorityHasLogs() || s.Rivals() != nil || s.Outdated()
 }
 
 // needsFormerVoter reports whether no voter can be elected without a member that has applied its own removal, and so never
@@ -110,7 +110,7 @@ func recoverAt(ctx context.Context, client *rpc.Client, g Group, addrs []string,
 	}
 	// Of equal logs this takes the first, so that two operators at once choose the same.
 	best := slices.MaxFunc(candidates, func(a, b MemberInfo) int { return reports[a.Addr].Last.compare(reports[b.Addr].Last) })
-	_, err := ask[struct{}](ctx, client, best.Addr, g, methodRefound, refounding{epochAt(now)})
+	_, err := ask[struct{}](ctx, client, best.Addr, g, methodRefound, refounding{max(epochAt(now), reports.heardOf()+1)})
 	return best.Addr, err
 }
 

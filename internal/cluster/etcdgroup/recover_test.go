@@ -164,6 +164,51 @@ func TestARunningGroupDoesNotJoinARivalWhoseClockWasAhead(t *testing.T) {
 	s.check(0, 1, 2)
 }
 
+// The members of a recovery that was given up resume on trust, while the survivor of the next is off. Every clock is right.
+func TestASurvivorDoesNotJoinAnEarlierRivalThatHasResumedOnTrust(t *testing.T) {
+	c := twoRecoveries{first: recovery{[]int{1, 2}, time.Now()}, second: recovery{[]int{0}, time.Now().Add(time.Minute)}}
+	s := c.part(t)
+	s.Stop(0)
+	s.TrustDisks()
+	s.launch(1, 2)
+	s.catchUp(1, 2)
+	s.Launch(0)
+	grouptest.Await(t, "the earlier history to stop", func() bool {
+		if s.Nodes[0].Member.Server() != nil {
+			s.check(0)
+		}
+		reports := s.reports(0)
+		return reports.Stuck() && reports.Rivals() != nil
+	})
+	s.stop(1, 2)
+	s.recoverAt(c.second.clock, 0)
+	s.launch(1, 2)
+	s.check(0, 1, 2)
+}
+
+// The operator keeps the history with the earlier epoch, which could resume on trust once its rival is off. A catalog's
+// revision would then be below those that the rival gave out.
+func TestAHistoryThatIsKeptMustBeRecoveredPastItsRival(t *testing.T) {
+	c := twoRecoveries{first: recovery{[]int{0}, time.Now()}, second: recovery{[]int{1, 2}, time.Now().Add(-time.Hour)}}
+	s := c.part(t)
+	s.stop(1, 2)
+	s.TrustDisks()
+	s.launchAlone(0)
+	givenUp := s.reports(0)[s.Nodes[0].Addr].RecoveryEpoch
+	s.launch(1, 2)
+	grouptest.Await(t, "a member to name the rival", func() bool {
+		return strings.Contains(s.reports(1)[s.Nodes[1].Addr].Problem, "two recoveries")
+	})
+	s.Stop(0)
+	s.staysDown(1)
+	s.recoverAt(c.second.clock, 1, 2)
+	s.Launch(0)
+	s.check(0, 1, 2)
+	if kept := s.Nodes[0].Member.Server().RecoveryEpoch(); kept <= givenUp {
+		t.Errorf("the recovery epoch went back from %d to %d", givenUp, kept)
+	}
+}
+
 // The group is recovered twice from node 0. Those that joined it in between have no rival history, but an earlier one.
 func TestTheMembersOfAnEarlierRecoveryOfOneHistoryRejoinByThemselves(t *testing.T) {
 	t.Parallel()

@@ -85,6 +85,7 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	}
 	plan, self := m.plan(), m.host.addr
 	reports := m.collectReports(ctx)
+	m.noteRecoveries(reports)
 	founding := reports.unborn() && reports.absent(plan.Addrs()) == nil && plan.has(self) && plan.MayFound
 	switch leader := reports.Leader(); {
 	case leader != "":
@@ -198,7 +199,7 @@ func (s Reports) unborn() bool {
 // latest plan, and only once so many members have reported that one of their disks is sound.
 func (s Reports) trusted() bool {
 	plan, logs := s.plan(), len(s.withLogs())
-	return plan.TrustDisks && logs >= s.Members().quorum() && logs > len(plan.Peers)/2 && s.Rivals() == nil
+	return plan.TrustDisks && logs >= s.Members().quorum() && logs > len(plan.Peers)/2 && s.Rivals() == nil && !s.Outdated()
 }
 
 // mayResume says whether a member may start with no leader to admit it.
@@ -208,6 +209,8 @@ func (s Reports) mayResume(self string) error {
 		return rivals
 	case err != nil:
 		return err
+	case s.Outdated():
+		return errRecovered
 	case !s.MajorityHasLogs():
 		return errLost
 	case s.Leader() != "" || !s.hasLogAt(self) || s.runsWithout(self):

@@ -39,6 +39,8 @@ type Report struct {
 	// InUse means that the member has served from this disk since its node started.
 	InUse bool `json:",omitempty"`
 	Progress
+	// HeardOf is the latest recovery epoch that any node has reported to the member while it has been waiting.
+	HeardOf uint64 `json:",omitempty"`
 	// Plan is what the node's copy of the catalog says of the group. It may be as old as the node's disk.
 	Plan Plan
 	// Callers are the addresses of members that have lately had no leader, and take the node for a peer.
