@@ -8,7 +8,7 @@ tag that the push was not shown.
 no request at all.
 
 **Fix.** A ref's canary now ends with the ref's name as well as beginning with it, so it matches every glob that the ref does.
-That ends the deletions. Against the misses, each unlisted ref of a small repository has a canary, and so has each known ref
+That ends the deletions, but for the last case below. Against the misses, each unlisted ref of a small repository has a canary, and so has each known ref
 that could not be read. A push to a large repository is shown the listed refs, or the listed branches or tags, if they are at
 most 1,000 and the cluster has at most 16 shards.
 
@@ -23,12 +23,16 @@ No ref's name followed by a slash begins another's, so to serve every `R` takes 
 is 237 MB at three million. Left over, therefore, are globs that match no folder's canary, when the refs are unlisted in a large
 repository, or among over 1,000 listed ones, or on over 16 shards, or were made on a shard that is down since the node last looked.
 
+A negative refspec can still exclude a canary and not its ref, if its two halves overlap in the ref's name. For each place at which a name can be
+cut in two, a glob and two such refspecs match only the canary that is cut just there. So a ref would need a canary for each byte of its name, and a
+full view of 40-byte names over half a megabyte. A prune by a whole folder is still caught, by the folder's canary.
+
 **Cost.** An unlisted ref takes three times its name in an advertisement, so a push is shown all 128 refs of a full view only if
 their names have under 68 bytes on average. A small repository's advertisement has a canary of about 150 bytes for each unlisted
 ref. On up to 16 shards, a push to a large repository is shown up to 1,000 more refs, and waits for a refresh from every shard that
 is up, so one shard's failover delays them all. While a slot had no owner, each push at first waited 4 s in vain. Now only the first do, and the
-rest wait 250 ms. No ref's name may contain `NOT_ALL_REFS_ARE_SHOWN`.
+rest wait 250 ms. With 900 tags the advertisement has 63 KB and not 1 KB, and a push took about 4% more CPU. No ref's name may contain `NOT_ALL_REFS_ARE_SHOWN`.
 
 **Test.** `prune-by-a-suffix.txtar` and `prune-part-of-a-folder.txtar` in `test/scenarios/testdata`, and in
 `internal/service/advertise` `TestEveryGlobThatMatchesAnUnlistedRefOfTheViewMatchesACanary` and the tests after it.
-`prune-part-of-a-crowd.txtar` is expected to fail.
+`prune-part-of-a-crowd.txtar` and `prune-past-a-canary.txtar` are expected to fail.
