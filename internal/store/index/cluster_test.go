@@ -315,6 +315,16 @@ func TestAReadOfAViewFailsIfEveryCopyOfAWriteIsDown(t *testing.T) {
 	})
 }
 
+func TestViewsAreWrittenAndReadInFullWhileAZoneWithMostNodesIsDown(t *testing.T) {
+	c := startIndex(t, "bcaaaa").Cluster
+	for _, n := range c.Nodes[2:] {
+		n.Stop()
+	}
+	entries := views(1, index.Quorum)
+	rpctest.Eventually(t, "the views are written", func() bool { return client(c).Put(t.Context(), entries...) == nil })
+	requireViews(t, client(c), index.FromAll, entries)
+}
+
 func TestARestartedNodeCountsWithoutTheThirdOnlyIfItsDiskIsTrusted(t *testing.T) {
 	c, entries := startIndex(t, "abc").Cluster, views(0, index.Quorum)
 	put(t, client(c), entries...)
