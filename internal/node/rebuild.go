@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// Between tries a rebuild rests for a quarter of the time that they have been failing, within these bounds.
-	minRebuildPause, maxRebuildPause = 200 * time.Millisecond, 5 * time.Minute
+	// The bounds of rebuildPause.
+	minRebuildPause, usualRebuildPause, maxRebuildPause = 200 * time.Millisecond, 10 * time.Second, 5 * time.Minute
 
 	// wipedMark is a file that is there from before an empty pack store is made until it has been rebuilt.
 	wipedMark = "wiped"
@@ -65,6 +65,7 @@ func (n *node) stillRebuilding() bool {
 func (n *node) fetchPacks(ctx context.Context, rebuild *maintain.ReplicaRebuild, stalled func()) {
 	var failingSince time.Time
 	for pause := time.Duration(0); wait.For(ctx, pause); {
+		began := time.Now()
 		copied, err := rebuild.Run(ctx)
 		if copied > 0 || failingSince.IsZero() {
 			failingSince = time.Now()
@@ -82,6 +83,12 @@ func (n *node) fetchPacks(ctx context.Context, rebuild *maintain.ReplicaRebuild,
 			slog.Info("this node may still lack packs, and will look again", "reason", err)
 			stalled()
 		}
-		pause = min(max(failing/4, minRebuildPause), maxRebuildPause)
+		pause = rebuildPause(failing, time.Since(began))
 	}
+}
+
+// rebuildPause is the rest between tries: a quarter of the time for which they have been failing. The cluster is not
+// healthy until a try succeeds, so the rest grows long only if the last try was long too, as a scan of many refs is.
+func rebuildPause(failing, lastTry time.Duration) time.Duration {
+	return min(max(failing/4, minRebuildPause), max(4*lastTry, usualRebuildPause), maxRebuildPause)
 }
