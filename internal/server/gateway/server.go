@@ -23,6 +23,8 @@ const (
 	// uploadWindowBytes is how far an HTTP/2 client may send ahead. Git with some versions of curl can
 	// deadlock if the end of a push has to wait for the window, so it is as wide as memory allows.
 	uploadWindowBytes = 4 << 20
+	// An HTTP/2 connection keeps a buffer as large as the largest frame that it has read.
+	maxFrameBytes = 64 << 10
 
 	certificateCheckInterval = time.Second
 )
@@ -39,7 +41,12 @@ func connOf(ctx context.Context) net.Conn {
 // NewServer returns a server that no slow client can tie up. A request that may rightly last
 // longer replaces its limits on reading and writing with ones on stalling, once it knows its caller.
 func NewServer(handler http.Handler) *http.Server {
+	http2 := &http2Connections{open: map[net.Conn]bool{}}
 	return &http.Server{
+		BaseContext: func(net.Listener) context.Context {
+			return context.WithValue(context.Background(), http2Key{}, http2)
+		},
+		ConnState: http2.noteState,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
@@ -51,6 +58,7 @@ func NewServer(handler http.Handler) *http.Server {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize:              maxFrameBytes,
 			WriteByteTimeout:              httpStallLimit,
 			MaxReceiveBufferPerConnection: uploadWindowBytes - 1, // net/http takes no more
 			MaxReceiveBufferPerStream:     uploadWindowBytes - 1,
@@ -92,7 +100,7 @@ func LoadTLS(certFile, keyFile string) (*tls.Config, error) {
 		return nil, fmt.Errorf("loading the certificate: %w", err)
 	}
 	c := &certificate{certFile: certFile, keyFile: keyFile, current: &first, checked: time.Now()}
-	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: c.get}, nil
+	return rationHTTP2(&tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: c.get}), nil
 }
 
 type certificate struct {

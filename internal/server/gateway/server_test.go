@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
@@ -37,16 +38,11 @@ func writeCertificate(t *testing.T, certFile, keyFile string) {
 	os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600)
 }
 
-func TestStockGitOverHTTPSWithACertificateThatChanges(t *testing.T) {
-	g := gatewaytest.New(t, pushtest.NewCluster(t))
-	certFile, keyFile := filepath.Join(t.TempDir(), "cert.pem"), filepath.Join(t.TempDir(), "key.pem")
+// serveTLS serves HTTPS until the test ends, with the certificate that is in two files.
+func serveTLS(t *testing.T, handler http.HandlerFunc) (addr, certFile, keyFile string) {
+	certFile, keyFile = filepath.Join(t.TempDir(), "cert.pem"), filepath.Join(t.TempDir(), "key.pem")
 	writeCertificate(t, certFile, keyFile)
-	var major atomic.Int64
-	handler := g.Handler(http.NotFoundHandler())
-	server := gateway.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		major.Store(int64(r.ProtoMajor))
-		handler.ServeHTTP(w, r)
-	}))
+	server := gateway.NewServer(handler)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err == nil {
 		server.TLSConfig, err = gateway.LoadTLS(certFile, keyFile)
@@ -55,9 +51,20 @@ func TestStockGitOverHTTPSWithACertificateThatChanges(t *testing.T) {
 		t.Fatal(err)
 	}
 	go server.ServeTLS(listener, "", "")
-	defer server.Close()
+	t.Cleanup(func() { server.Close() })
+	return listener.Addr().String(), certFile, keyFile
+}
 
-	url := fmt.Sprintf("https://alice:%s@%s/demo.git", g.Token(auth.Write), listener.Addr())
+func TestStockGitOverHTTPSWithACertificateThatChanges(t *testing.T) {
+	g := gatewaytest.New(t, pushtest.NewCluster(t))
+	var major atomic.Int64
+	handler := g.Handler(http.NotFoundHandler())
+	addr, certFile, keyFile := serveTLS(t, func(w http.ResponseWriter, r *http.Request) {
+		major.Store(int64(r.ProtoMajor))
+		handler.ServeHTTP(w, r)
+	})
+
+	url := fmt.Sprintf("https://alice:%s@%s/demo.git", g.Token(auth.Write), addr)
 	for want, version := range map[int64]string{1: "HTTP/1.1", 2: "HTTP/2"} {
 		// Git trusts only the certificate that is in the file now.
 		writeCertificate(t, certFile, keyFile)
@@ -75,6 +82,51 @@ func TestStockGitOverHTTPSWithACertificateThatChanges(t *testing.T) {
 		fetcher.Run("fetch", url, version)
 		if got := fetcher.Run("rev-parse", "FETCH_HEAD"); got != tip || major.Load() != want {
 			t.Errorf("%s: fetched %s, not %s, over HTTP/%d", version, got, tip, major.Load())
+		}
+	}
+}
+
+// Each connection of HTTP/2 may keep 4 MiB that its client has sent ahead.
+func TestOnlySomeConnectionsGetHTTP2AndGitIsServedWithout(t *testing.T) {
+	g := gatewaytest.New(t, pushtest.NewCluster(t))
+	addr, certFile, _ := serveTLS(t, g.Handler(http.NotFoundHandler()).ServeHTTP)
+	var conns []net.Conn
+	hangUp := func() {
+		for _, conn := range conns {
+			conn.Close()
+		}
+	}
+	defer hangUp()
+	// dial counts the protocols that some more connections get.
+	dial := func(count int, offered ...string) map[string]int {
+		got := map[string]int{}
+		for range count {
+			conn, err := tls.Dial("tcp", addr, &tls.Config{NextProtos: offered, InsecureSkipVerify: true}) //nolint:gosec
+			if err != nil {
+				continue
+			}
+			const prefaceAndSettings = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"
+			protocol := conn.ConnectionState().NegotiatedProtocol
+			if protocol == "h2" {
+				fmt.Fprint(conn, prefaceAndSettings) // or it would soon be closed
+			}
+			conns = append(conns, conn)
+			got[protocol]++
+		}
+		return got
+	}
+	// The bounds are loose, since the server may give up on a connection that is slow to begin.
+	either, only := dial(70, "h2", "http/1.1"), dial(70, "h2")
+	if either["h2"] < 64 || either["http/1.1"] == 0 || only["h2"] < 64 || only["h2"] == 70 {
+		t.Errorf("clients of both versions got %v, and those of HTTP/2 alone %v", either, only)
+	}
+	repo := gittest.New(t)
+	repo.Run("-c", "http.sslCAInfo="+certFile, "-c", "http.version=HTTP/2", "fetch",
+		fmt.Sprintf("https://alice:%s@%s/demo.git", g.Token(auth.Read), addr), "main")
+	hangUp()
+	for began := time.Now(); dial(1, "h2", "http/1.1")["h2"] == 0; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the places were not given back")
 		}
 	}
 }

@@ -26,8 +26,9 @@ import (
 // filter for each line, by which later searches pass over it without reading anything.
 
 const (
-	// A node runs maxExhaustiveSearches at once, and remembers where the unfinished ones stopped.
-	maxExhaustiveSearches = 2
+	// A node runs maxExhaustiveSearches at once, of which one credential may have all but one. It remembers where the
+	// unfinished ones stopped.
+	maxExhaustiveSearches = 3
 	maxProgressBytes      = 8 << 20
 	progressTTL           = 10 * time.Minute
 	// A search for wants counts as exhaustive once it has opened freeLines on the off chance.
@@ -188,7 +189,7 @@ func (s *search) acquirePermit(ctx context.Context) error {
 	if s.usage.refused != nil {
 		return s.usage.refused
 	}
-	leave, err := s.fetcher.searches.Enter(ctx, struct{}{}, s.Caller, admit.Begun)
+	leave, err := s.fetcher.searches.Enter(ctx, s.Caller)
 	if err != nil {
 		s.usage.refused = fmt.Errorf("waiting to search the whole repository for %s: %w", s.remaining()[0], err)
 		return s.usage.refused

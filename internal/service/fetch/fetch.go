@@ -86,7 +86,7 @@ type Fetcher struct {
 	closing    <-chan struct{}
 
 	planners *admit.CappedQueue
-	searches *admit.Queues[struct{}]
+	searches *admit.CappedQueue
 	shared   sharedSearches
 	named    recent[tipKey, string]
 	records  recent[tipKey, *refdb.Record]
@@ -108,8 +108,8 @@ func New(store *objectdb.Store, config Config) *Fetcher {
 	return &Fetcher{
 		store: store, encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
 		closing:    config.Closing,
-		planners:   admit.NewCappedQueue("large_plan", maxLargePlanners, maxLargePlanners-1, maxWaiting),
-		searches:   admit.NewQueues[struct{}]("search", maxExhaustiveSearches, maxWaiting),
+		planners:   admit.NewCappedQueue("large_plan", admit.Bulk, maxLargePlanners, maxLargePlanners-1, maxWaiting),
+		searches:   admit.NewCappedQueue("search", admit.Begun, maxExhaustiveSearches, maxExhaustiveSearches-1, maxWaiting),
 		shared:     sharedSearches{running: make(chan struct{}, 1), next: map[cluster.RepoID]*sharedSearch{}},
 		named:      recent[tipKey, string]{ttl: namedTTL, size: maxNamed},
 		records:    recent[tipKey, *refdb.Record]{ttl: listedTTL, size: maxListedRecords},

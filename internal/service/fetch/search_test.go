@@ -300,6 +300,30 @@ func TestAFullSharedSearchReadsNoLineThatHasAFilter(t *testing.T) {
 	})
 }
 
+// A search for over four ids is not shared, and so needs a permit for as long as it takes.
+func TestOneCredentialCannotTakeEveryExhaustiveSearch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0)
+		w.edit(trunk, "README", 0)
+		w.fetcher = fetch.New(w.Gateway(stalledLists{w.Refs}, w.Packs).Store, fetch.Config{})
+		ask := func(who admit.Caller) error {
+			request := w.request(&protocol.FetchRequest{Wants: []object.ID{{1}, {2}, {3}, {4}, {5}}, Done: true})
+			request.Listed, request.Caller = nil, who
+			_, err := w.fetcher.ServeV2(t.Context(), io.Discard, request)
+			return err
+		}
+		var all sync.WaitGroup
+		defer all.Wait()
+		for i := range 10 {
+			all.Go(func() { ask(admit.Caller{Credential: "greedy", User: fmt.Sprint(i)}) })
+		}
+		synctest.Wait()
+		if err := ask(admit.Caller{Credential: "modest"}); !strings.Contains(fmt.Sprint(err), "not our ref") {
+			t.Errorf("another was told: %v", err)
+		}
+	})
+}
+
 // stalledLists takes a minute over each listing.
 type stalledLists struct{ refstore.Store }
 

@@ -79,20 +79,25 @@ func (s *reserve) take(who Caller, queuePermits int) bool {
 
 // A CappedQueue is for long work, and has too few permits to keep a reserve. Instead it caps how many of them one
 // credential may hold.
-type CappedQueue struct{ all, each *Queues[string] }
+type CappedQueue struct {
+	all, each *Queues[string]
+	stage     Stage
+}
 
-// NewCappedQueue returns a CappedQueue whose metrics are labelled name and credential_name.
-func NewCappedQueue(name string, permits, credentialPermits, maxWaiting int) *CappedQueue {
-	return &CappedQueue{NewQueues[string](name, permits, maxWaiting), NewQueues[string]("credential_"+name, credentialPermits, maxWaiting)}
+// NewCappedQueue returns a CappedQueue whose metrics are labelled name and credential_name. The stage says how long
+// its callers wait.
+func NewCappedQueue(name string, stage Stage, permits, credentialPermits, maxWaiting int) *CappedQueue {
+	all, each := NewQueues[string](name, permits, maxWaiting), NewQueues[string]("credential_"+name, credentialPermits, maxWaiting)
+	return &CappedQueue{all, each, stage}
 }
 
 // Enter waits for a permit. Unless it fails, the caller must call leave, once.
 func (s *CappedQueue) Enter(ctx context.Context, who Caller) (leave func(), _ error) {
-	leaveOwn, err := s.each.Enter(ctx, who.Credential, who, Bulk)
+	leaveOwn, err := s.each.Enter(ctx, who.Credential, who, s.stage)
 	if err != nil {
 		return nil, err
 	}
-	leaveAll, err := s.all.Enter(ctx, "", who, Bulk)
+	leaveAll, err := s.all.Enter(ctx, "", who, s.stage)
 	if err != nil {
 		leaveOwn()
 		return nil, err

@@ -34,7 +34,7 @@ type memoryClass struct {
 }
 
 func newMemoryClass(name string, overBytes int64, count int) memoryClass {
-	return memoryClass{overBytes, admit.NewCappedQueue(name, count, count/2, maxWaiting)}
+	return memoryClass{overBytes, admit.NewCappedQueue(name, admit.Bulk, count, count/2, maxWaiting)}
 }
 
 // account is the memory of one kind that a request has.
