@@ -8,6 +8,8 @@
 **Fix.** The gateway counts what a key's connections have received, less what their sessions have read, and closes a
 connection that adds to a backlog of over 512 MiB. A session counts until its client has closed it too.
 
-**Cost.** If over 256 large pushes of one key wait at one node, some are cut off where they once waited.
+**Cost.** If over 256 large pushes of one key wait at one node, some are cut off where they once waited. Packets' framing
+counts too until a connection has no session. With OpenSSH that is 440 bytes for a command and 0.25% of a push, so a key's shared
+connections that are never idle are cut off after about a million commands or 200 GB.
 
 **Test.** `TestAnSSHKeyHasABoundOnWhatItHasSentThatIsUnread` in `internal/server/gateway`.

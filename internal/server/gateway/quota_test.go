@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // limit gives every credential a quota.
@@ -154,4 +156,24 @@ func TestWhatTheMergeQueueMakesCountsAgainstAQuota(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAQuotaBoundsWhatInventedUserNamesStore(t *testing.T) {
+	knownbug.Expect(t, "invented-names-fill-the-index", "names made [0-9]+ writes to the index")
+	onSite(t, func(t *testing.T, s *site) {
+		const names, quotaBytes, leastEntryBytes = 200, 1000, object.IDBytes
+		s.limit(cluster.Quota{BytesPerDay: quotaBytes})
+		var clone bytes.Buffer
+		w := protocol.NewWriter(&clone)
+		(&protocol.FetchRequest{Wants: []object.ID{s.First}, Done: true}).Write(w)
+		w.Send()
+		reader, before := s.Token(auth.Read), s.Cluster.Index.Counts().Puts
+		for i := range names {
+			s.do(fmt.Sprint("invented", i), reader, uploadPack, bytes.NewReader(clone.Bytes()), "Git-Protocol", "version=2")
+		}
+		time.Sleep(time.Minute)
+		if writes := s.Cluster.Index.Counts().Puts - before; writes*leastEntryBytes > quotaBytes {
+			t.Errorf("under a quota of %d bytes, %d names made %d writes to the index", quotaBytes, names, writes)
+		}
+	})
 }

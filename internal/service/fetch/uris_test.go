@@ -14,7 +14,9 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // askForLink clones trunk as a client that takes packfile-uris.
@@ -132,8 +134,18 @@ func TestOneAddressCannotTakeEveryDownload(t *testing.T) {
 }
 
 func TestOneCredentialCannotTakeEveryDownloadFromManyAddresses(t *testing.T) {
+	stallDownloadsBesideAnothers(t, "")
+}
+
+func TestOneReaderCannotTakeEveryDownloadOfACDNsLink(t *testing.T) {
+	knownbug.Expect(t, "shared-link-takes-the-downloads", "another's download was refused")
+	stallDownloadsBesideAnothers(t, "https://cdn.example.com")
+}
+
+func stallDownloadsBesideAnothers(t *testing.T, packOrigin string) {
 	synctest.Test(t, func(t *testing.T) {
 		w := linkedWorld(t)
+		w.fetcher = fetch.New(w.Store, fetch.Config{Secret: "a secret", PackOrigin: packOrigin})
 		_, greedy, _ := w.askForLinkAs(auth.Issue{ID: "greedy"})
 		for i := range 200 {
 			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, greedy, nil)
