@@ -241,9 +241,11 @@ func TestAGroupOfOneResumesWithASuccessorThatMissedItsPromotion(t *testing.T) {
 	s.check(0, successor)
 }
 
-// A group of one is moved to node 1, whose disk stalls as it removes node 0. Then the power is cut.
-func TestAGroupResumesAfterAPowerCutInTheRemovalOfAMember(t *testing.T) {
-	s := begin(t, 1)
+// cutInRemoval moves a group of one to node 1, whose disk stalls as a leader removes node 0. Then the power is cut, and both
+// start again. It returns nil if the machine was so busy that there was an election meanwhile.
+func cutInRemoval(t *testing.T, leader int) *story {
+	s := &story{Group: grouptest.Start(t, 1), t: t}
+	s.write(3)
 	s.Stop(0)
 	first := s.Plan()
 	s.Replace(0)
@@ -253,28 +255,58 @@ func TestAGroupResumesAfterAPowerCutInTheRemovalOfAMember(t *testing.T) {
 	s.Launch(0)
 	s.awaitVoters(2)
 	s.catchUp(0, 1)
-	former, successor := s.etcd(0), s.etcd(1)
-	grouptest.Await(t, "the successor to lead", func() bool {
-		former.Raft.TransferLeadership(t.Context(), uint64(former.MemberID()), uint64(successor.MemberID()))
-		return s.Nodes[1].Member.Leads()
+	members := []etcdgroup.Internals{s.etcd(0), s.etcd(1)}
+	other, leaderID := members[1-leader], uint64(members[leader].MemberID())
+	grouptest.Await(t, "the chosen member to lead", func() bool {
+		other.Raft.TransferLeadership(t.Context(), uint64(other.MemberID()), leaderID)
+		return s.Nodes[leader].Member.Leads()
 	})
 	s.write(1)
+	s.catchUp(1)
 
-	release, before := s.holdCommits(1), successor.Raft.Status()
-	go s.Nodes[1].Member.Remove(t.Context(), uint64(former.MemberID()))
+	release, before := s.holdCommits(1), members[1].Raft.Status()
+	go s.Nodes[leader].Member.Remove(t.Context(), uint64(members[0].MemberID()))
 	time.Sleep(time.Second) // for node 0 to hear all that it will
 	rollBack := s.copyDisk(1)
 	s.Stop(0)
 	release()
-	if before.Lead != before.ID || successor.Raft.Status().GetTerm() != before.GetTerm() {
-		t.Skip("the machine is so busy that there was an election")
+	if before.Lead != leaderID || members[1].Raft.Status().GetTerm() != before.GetTerm() {
+		return nil
 	}
 	s.Stop(1)
 	rollBack()
 	last.Revision++
 	s.SetPlan(last)
 	s.launch(0, 1)
-	s.check(1)
+	return s
+}
+
+func TestAGroupResumesAfterAPowerCutInTheRemovalOfAMember(t *testing.T) {
+	t.Parallel()
+	for range 10 {
+		if s := cutInRemoval(t, 1); s != nil {
+			s.check(1)
+			return
+		}
+	}
+	t.Error("an election spoilt every try")
+}
+
+// Node 0 commits its own removal, as it does if it is elected with that entry in its log.
+func TestAGroupResumesAfterAPowerCutThoughTheMemberThatLeavesWasLeading(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "removal-applied-alone", "needs an operator")
+	for range 5 { // On a busy machine the cut may come before the removal.
+		if s := cutInRemoval(t, 0); s != nil {
+			grouptest.Await(t, "node 1 to serve", func() bool {
+				if reports := s.reports(1); len(reports) == 2 && reports[s.Nodes[1].Addr].Phase == etcdgroup.CatchingUp && reports.Stuck() {
+					t.Fatal("the group needs an operator")
+				}
+				return s.Nodes[1].Member.Server() != nil
+			})
+			s.check(1)
+		}
+	}
 }
 
 // A log from before a recovery would be caught up through the time when its member was the only voter.
