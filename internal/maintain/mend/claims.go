@@ -20,6 +20,8 @@ type claim struct {
 	needs    line.Frontier
 	// covers, unless it is zero, is a position within the gap up to which its parents reach everything.
 	covers line.Position
+	// coversAll means that the orphaned alone reach all of the gap.
+	coversAll bool
 	// surviving, if so, is its other parents. They may reach some of the gap, or copies of it on other lines.
 	surviving []objectdb.Root
 	// certain means that they are in this gap, since needs includes no other.
@@ -158,6 +160,7 @@ func (g *gap) claimOf(ctx context.Context, root objectdb.Root) (*claim, error) {
 			c.surviving = append(c.surviving, parent)
 		}
 	}
+	c.coversAll = root.Covers.At(g.line.ID) >= g.last && len(c.orphaned) == len(root.Parents)
 	if c.certain && g.mayHaveLoans(root) {
 		c.loans, err = g.loansOf(ctx, root, needed)
 	}

@@ -137,23 +137,6 @@ func (w *walk) descend(ctx context.Context, id object.ID) error {
 	}
 }
 
-// guessEnd makes up the number of roots from the oldest commits of the borrowers that lead to the gap's end. Some may
-// have been a borrower's own. But it reaches them all the same, and has as many left for its own gap.
-func (w *walk) guessEnd(ctx context.Context, size int) error {
-	found := len(w.roots)
-	for _, ofTrunk := range []bool{true, false} {
-		for _, id := range w.orphans(func(c *claim) bool { return w.leadsToEnd(c) && c.ofTrunk == ofTrunk }) {
-			if _, sent := w.sent.Find(id); sent && len(w.roots) < size {
-				if err := w.descend(ctx, id); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	w.roots = w.roots[:min(len(w.roots), max(found, size))]
-	return nil
-}
-
 // survivor looks for a parent that is not in the gap. A line holds each object once, so a parent that the line
 // has after the gap was borrowed here.
 func (w *walk) survivor(ctx context.Context, id object.ID) (objectdb.Root, bool, error) {
