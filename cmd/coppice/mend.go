@@ -7,9 +7,11 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/maintain/fsck"
@@ -55,15 +57,18 @@ func runMend(cmd *cobra.Command, repo, path string) (report fsck.Report, _ error
 	}
 }
 
+// mendsAtOnce is how many lines that no other borrows are mended at a time.
+const mendsAtOnce = 8
+
 // mendLost mends what it can of the lines that are known to have lost packs, and returns how many those were.
 func mendLost(cmd *cobra.Command, client *api.Client, repo string, source *importer.Source) (mended int, failure error) {
-	var lost api.Lost
-	if err := client.Do(cmd.Context(), http.MethodGet, repoPath(repo, "/lost"), nil, &lost); err != nil {
-		return 0, err
-	}
-	for _, l := range lost.Lines {
+	var mu sync.Mutex
+	mend := func(l api.LostLine) {
 		path := repoPath(repo, "/lost/"+l.Line+"/"+(&url.URL{Path: l.Ref}).EscapedPath())
-		switch err := mendLine(cmd.Context(), client, path, source); {
+		err := mendLine(cmd.Context(), client, path, source)
+		mu.Lock()
+		defer mu.Unlock()
+		switch {
 		case err == nil:
 			mended++
 			fmt.Fprintf(cmd.ErrOrStderr(), "mended the history of %s\n", l.Ref)
@@ -73,6 +78,32 @@ func mendLost(cmd *cobra.Command, client *api.Client, repo string, source *impor
 			failure = errors.Join(failure, fmt.Errorf("%s: %w", l.Ref, err))
 		}
 	}
+	// A mend may be the first to find that some other line has lost a pack, and the rest may be waiting for that one.
+	var lost api.Lost
+	tried := map[string]bool{}
+	for before := -1; len(tried) > before; {
+		if err := client.Do(cmd.Context(), http.MethodGet, repoPath(repo, "/lost"), nil, &lost); err != nil {
+			return mended, errors.Join(failure, err)
+		}
+		before = len(tried)
+		for _, l := range lost.Lines {
+			if l.Borrowed && !tried[l.Line] {
+				tried[l.Line] = true
+				mend(l)
+			}
+		}
+	}
+	var mends errgroup.Group
+	mends.SetLimit(mendsAtOnce)
+	for _, l := range lost.Lines {
+		if !tried[l.Line] {
+			mends.Go(func() error {
+				mend(l)
+				return nil
+			})
+		}
+	}
+	_ = mends.Wait()
 	return mended, failure
 }
 

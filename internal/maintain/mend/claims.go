@@ -43,7 +43,7 @@ func (g *gap) gatherClaims(ctx context.Context) (err error) {
 		claims, err := g.claimsOf(ctx, r)
 		mu.Lock()
 		defer mu.Unlock()
-		g.claims = append(g.claims, claims...)
+		g.claims, g.hasBorrowers = append(g.claims, claims...), true
 		return err
 	})
 }

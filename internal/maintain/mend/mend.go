@@ -6,6 +6,7 @@
 //	claims.go  ask everything that rests on the gap what it expects to find there
 //	loans.go   and which of its trees and blobs they use
 //	roots.go   walk the clone's history from those commits, down to what has survived
+//	end.go     guess the rest, if the line has been cut and has no tip
 //	rules.go   turn the claims into rules about the commits that this finds
 //	reach.go   which may mean following them through other lines' copies
 //	order.go   put the commits in an order that keeps to the rules
@@ -62,22 +63,38 @@ func New(store *objectdb.Store, scratchDir string) *Mender { return &Mender{stor
 // hasHistory reports whether a record has a line of Git's objects.
 func hasHistory(r *refdb.Record) bool { return r.Kind == refdb.Live || r.Kind == refdb.FormerLine }
 
+// Damage is a record whose line has lost packs.
+type Damage struct {
+	*refdb.Record
+	// Borrowed lines are to be mended one at a time, and before the others. Any number of those may be mended at once.
+	Borrowed bool
+}
+
 // Damaged returns the records whose lines have lost packs, each after its bases. A line that is kept only for
 // its grace period, and that no one can borrow, is left out. So is one whose lost packs are all in its severed part.
-func (m *Mender) Damaged(ctx context.Context, repo *cluster.Repo) ([]*refdb.Record, error) {
-	var lines []*refdb.Record
+func (m *Mender) Damaged(ctx context.Context, repo *cluster.Repo) ([]Damage, error) {
+	var lines []Damage
+	borrowed := map[line.ID]bool{}
 	for r, err := range m.store.RefDB.Scan(ctx, repo.ID) {
 		if err != nil {
 			return nil, err
+		} else if !hasHistory(r) {
+			continue
 		}
-		if hasHistory(r) && r.Line.Intact(r.Line.Visible()) != nil && (r.Line.Shared() || r.Exists() && len(lines) < maxDamaged) {
+		for _, base := range r.Line.Bases {
+			borrowed[base.ID] = true
+		}
+		if r.Line.Intact(r.Line.Visible()) != nil && (r.Line.Shared() || r.Exists() && len(lines) < maxDamaged) {
 			if sound, err := m.store.NewReader(repo).Open(r.Line).Unsevered(ctx); err != nil || sound.Intact(sound.Visible()) != nil {
-				lines = append(lines, r)
+				lines = append(lines, Damage{Record: r})
 			}
 		}
 	}
-	rank := func(r *refdb.Record) line.Rank { return cmp.Or(r.Line.Rank, math.MaxUint32) }
-	slices.SortStableFunc(lines, func(a, b *refdb.Record) int { return cmp.Compare(rank(a), rank(b)) })
+	for i, d := range lines {
+		lines[i].Borrowed = borrowed[d.Line.ID]
+	}
+	rank := func(d Damage) line.Rank { return cmp.Or(d.Line.Rank, math.MaxUint32) }
+	slices.SortStableFunc(lines, func(a, b Damage) int { return cmp.Compare(rank(a), rank(b)) })
 	return lines, nil
 }
 
@@ -97,6 +114,8 @@ type gap struct {
 	// followers is the parents of the root that follows the gap, or else the ref's tip.
 	followers []object.ID
 	claims    []*claim
+	// hasBorrowers says that some line borrows part of the gap. Once they are fenced, no other can come to.
+	hasBorrowers bool
 	// sent is the clone's objects, once it has sent them.
 	sent *packfile.Received
 	// byID holds the gap's roots, once they have been found, and firstCopies where other lines begin to have them.
@@ -249,7 +268,7 @@ func (m *Mender) fill(ctx context.Context, g *gap, roots []*root) (*refdb.Record
 	if g.last < g.run[len(g.run)-1].Last {
 		rewrite.TrimAfter, trial.Line = g.last, trial.Line.Trim()
 	}
-	if err := g.store.CheckOrder(ctx, &trial, g.after); errors.Is(err, objectdb.ErrReordered) {
+	if err := g.store.CheckOrder(ctx, &trial, g.after, g.hasBorrowers); errors.Is(err, objectdb.ErrReordered) {
 		return nil, cannot("%v", err)
 	} else if err != nil {
 		return nil, err

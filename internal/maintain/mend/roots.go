@@ -50,7 +50,7 @@ type bounds struct{ earliest, latest line.Position }
 // base. That is certain if a claim can find it nowhere else. If the walk still finds too few, there were more
 // copies, and one borrowed commit after another is taken for one, until the count is right.
 func (g *gap) findRoots(ctx context.Context) ([]*root, error) {
-	wants, copied := g.wants(), map[object.ID]bool{}
+	wants, copied, indexed := g.wants(), map[object.ID]bool{}, map[object.ID]*bool{}
 	for _, id := range wants {
 		copied[id] = true
 	}
@@ -70,23 +70,35 @@ func (g *gap) findRoots(ctx context.Context) ([]*root, error) {
 		case len(w.roots) > size || len(w.borrowed) == 0:
 			return nil, cannot("%d commits were lost, and the clone's history has %d in their place", size, len(w.roots))
 		}
-		copied[g.likeliestCopy(ctx, w.borrowed)] = true
+		copied[g.likeliestCopy(ctx, w.borrowed, indexed)] = true
 	}
 }
 
 // likeliestCopy chooses among some commits that a base has. The index names the line for each that it held, unless
 // the line is trunk's. Failing that it is the first, as copies are older than the bases that they stood in for.
-func (g *gap) likeliestCopy(ctx context.Context, borrowed []object.ID) object.ID {
-	if g.line.Ref == g.line.Repo().Trunk {
+// Indexed keeps the index's answers from one call to the next.
+func (g *gap) likeliestCopy(ctx context.Context, borrowed []object.ID, indexed map[object.ID]*bool) object.ID {
+	if g.line.Ref == g.line.Repo().Trunk || len(borrowed) == 1 {
 		return borrowed[0]
 	}
 	reader := g.reader(g.line.Repo())
+	var lookups errgroup.Group
+	lookups.SetLimit(lookupsAtOnce)
 	for _, id := range borrowed {
-		if names, _ := reader.IndexedLines(ctx, id); slices.Contains(names, g.line.Name) { // It is only advice.
-			return id
+		if indexed[id] != nil {
+			continue
 		}
+		named := new(bool)
+		indexed[id] = named
+		lookups.Go(func() (err error) {
+			defer panics.Catch(&err)
+			names, err := reader.IndexedLines(ctx, id)
+			*named = slices.Contains(names, g.line.Name)
+			return err
+		})
 	}
-	return borrowed[0]
+	_ = lookups.Wait() // It is only advice.
+	return borrowed[max(0, slices.IndexFunc(borrowed, func(id object.ID) bool { return *indexed[id] }))]
 }
 
 type walk struct {

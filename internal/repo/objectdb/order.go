@@ -196,9 +196,9 @@ func (l *Line) AsRoot(tip object.ID) Root {
 	return Root{pack.Root{Parents: []object.ID{tip}, Needs: l.Needs(), Covers: l.Covers()}, l}
 }
 
-// CheckOrder checks all that rests on a record's line after some position: its own roots, and its borrowers'. The line
-// need not be published yet. Roots that rest on a pack which is marked as lost are passed over.
-func (s *Store) CheckOrder(ctx context.Context, r *refdb.Record, after line.Position) error {
+// CheckOrder checks all that rests on a record's line after some position: its own roots, and its borrowers' if it
+// has any. The line need not be published yet. Roots that rest on a pack which is marked as lost are passed over.
+func (s *Store) CheckOrder(ctx context.Context, r *refdb.Record, after line.Position, hasBorrowers bool) error {
 	check := func(ctx context.Context, record *refdb.Record, after line.Position) error {
 		reader := s.NewReader(&cluster.Repo{ID: r.Key.Repo})
 		reader.SkipLost = true
@@ -206,7 +206,7 @@ func (s *Store) CheckOrder(ctx context.Context, r *refdb.Record, after line.Posi
 		_, err := reader.checkOrder(ctx, record, after)
 		return err
 	}
-	if err := check(ctx, r, after); err != nil {
+	if err := check(ctx, r, after); err != nil || !hasBorrowers {
 		return err
 	}
 	return s.EachBorrower(ctx, r, after, func(ctx context.Context, borrower *refdb.Record) error {

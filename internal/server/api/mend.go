@@ -29,6 +29,8 @@ type LostLine struct {
 	Line string `json:"line"`
 	// Former is set if the ref has left the line, which only its borrowers may still need.
 	Former bool `json:"former"`
+	// Borrowed lines are to be mended one at a time, and before the others. Any number of those may be mended at once.
+	Borrowed bool `json:"borrowed"`
 }
 
 // Wanted says what to send to mend a line: all that Wants reach, less what Haves do. Extras are
@@ -100,7 +102,7 @@ func (s *server) listLost(ctx context.Context, r request) (Lost, error) {
 	records, err := s.Mender.Damaged(ctx, r.Repo)
 	lost := Lost{Lines: []LostLine{}}
 	for _, record := range records {
-		lost.Lines = append(lost.Lines, LostLine{record.Ref(), record.Line.ID.String(), !record.Exists()})
+		lost.Lines = append(lost.Lines, LostLine{record.Ref(), record.Line.ID.String(), !record.Exists(), record.Borrowed})
 	}
 	return lost, err
 }
