@@ -8,6 +8,9 @@ periods later, a thin delta still gave out the secret, which was in a later pack
 **Fix.** If refs reach all up to the cut, the worker goes by what they borrow, and the pack can then be mended from a clone that lacks
 the dropped history. Otherwise it hides what follows the lost pack, and keeps that for the mend to read.
 
+That left the line borrowing all that it had, and a push could reach a hidden base by way of it. So a push takes no hidden
+position on the word of a line that has lost a pack.
+
 **Cost.** None.
 
-**Test.** `TestDroppedHistoryIsHiddenThoughTheCutFallsInALostPack` in `internal/maintain`.
+**Test.** `TestDroppedHistoryIsHiddenThoughTheCutFallsInALostPack` and `TestALostPackKeepsNoDroppedBaseWithinReach` in `internal/maintain`.

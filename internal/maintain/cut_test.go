@@ -188,9 +188,9 @@ func TestWhatIsForcedOffTrunkGoesInTwoGracePeriodsForTheCostOfOnePack(t *testing
 	})
 }
 
-// loseUntilMended loses a pack of trunk's line, and returns a function that mends that line from a clone of some tips.
-func (w *world) loseUntilMended(index int) (mendFrom func(tips ...object.ID)) {
-	l := w.Record(trunk).Line
+// loseUntilMended loses a pack of a ref's line, and returns a function that mends that line from a clone of some tips.
+func (w *world) loseUntilMended(ref string, index int) (mendFrom func(tips ...object.ID)) {
+	l := w.Record(ref).Line
 	w.Packs.Delete(w.t.Context(), l.Packs[index].Location)
 	fsck.New(w.Gateway(w.Refs, w.Packs).Store, nil, w).Check(w.t.Context(), w.Repo, func(fsck.Report) {})
 	return func(tips ...object.ID) {
@@ -213,7 +213,7 @@ func TestDroppedHistoryIsHiddenThoughTheCutFallsInALostPack(t *testing.T) {
 			w.Push(trunk, merge, w.client.Pack(merge, w.root))
 			w.commit("refs/heads/topic", side)
 			secret, blob := w.commitSecret(trunk, merge)
-			mendFrom := w.loseUntilMended(1)
+			mendFrom := w.loseUntilMended(trunk, 1)
 			w.point(trunk, w.root)
 			w.startWorker(&process{})
 			time.Sleep(2 * grace)
@@ -229,6 +229,40 @@ func TestDroppedHistoryIsHiddenThoughTheCutFallsInALostPack(t *testing.T) {
 			w.expectOnlyReachableStored()
 		})
 	}
+}
+
+// A line goes on naming all that it borrowed for as long as the mend of its lost pack may need that.
+func TestALostPackKeepsNoDroppedBaseWithinReach(t *testing.T) {
+	const leaked, develop = "refs/heads/leaked", "refs/heads/develop"
+	inWorld(t, func(t *testing.T, w *world) {
+		share := func(ref string) {
+			if _, err := w.Store.RefDB.Share(t.Context(), w.Repo.ID, w.Record(ref).Line.Name); err != nil {
+				t.Fatal(err)
+			}
+		}
+		secret, blob := w.commitSecret(leaked, w.root)
+		share(leaked)
+		side := w.client.Commit(pushtest.Files{"side": pushtest.Text("work")}, w.root)
+		merge := w.client.Commit(nil, w.client.Commit(pushtest.Files{"dropped": "too"}, w.root), side)
+		w.Push(develop, merge, w.client.Pack(merge, w.root))
+		tip := w.client.Commit(nil, merge, secret)
+		w.Push(develop, tip, w.client.Pack(tip, merge, secret))
+		share(develop)
+		w.commit("refs/heads/topic", side)
+		mendFrom := w.loseUntilMended(develop, 0)
+		for _, ref := range []string{leaked, develop} {
+			w.Push(ref, object.ID{}, nil)
+			delete(w.tips, ref)
+		}
+		w.startWorker(&process{})
+		time.Sleep(2 * grace)
+		w.expectNoLeak(secret, blob)
+
+		time.Sleep(ages)
+		mendFrom(merge)
+		time.Sleep(ages)
+		w.expectOnlyReachableStored()
+	})
 }
 
 // mergeSideBranch leaves trunk with a secret, then a side commit that does not have it, then their merge.
