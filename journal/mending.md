@@ -27,7 +27,7 @@ closure and every claim of covering. It corrected two wrong guesses:
 
 - Where a line and its borrower have both lost packs, the guess can be wrong. Mending the borrower then fails, and says so; it can be deleted and
   pushed again. [Until then its frontiers are in doubt](bug-mend-guesses-order.md).
-- A line that has been cut has no tip. If its borrowers are lost too, [their oldest commits are taken for its own](bug-cut-line-cannot-be-mended.md).
+- A line that has been cut has no tip. If its borrowers are lost too, [some of their commits are taken for its own](bug-cut-line-cannot-be-mended.md).
 - Which commits a line had copied, though a base has them now, is a guess too. The index advises, and the count and every claim check it.
-- Mending a shared line reads the roots of every line that borrows from the gap, three times. That has not been timed at scale.
+- Mending a shared line reads the roots of every line that borrows from the gap, three times, and scans every record for them. [Few lines wait for that](bug-mend-one-line-at-a-time.md).
 - A gap must fit in one upload, of 16 GiB and 4 million objects.
