@@ -15,7 +15,6 @@ import (
 	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/maintain/mend"
 	"coppice.dev/coppice/internal/repo/line"
-	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
 
@@ -371,48 +370,23 @@ func TestATrunkThatWasOnceForcedIsMended(t *testing.T) {
 	})
 }
 
-// cutAt does to a line that has lost its ref what a worker does once its grace period is over.
-func (w *world) cutAt(name line.Name, last object.ID) {
-	ctx, db := w.t.Context(), w.Store.RefDB
-	r, err := db.Line(ctx, w.Repo.ID, name)
-	if err != nil {
-		w.t.Fatal(err)
-	}
-	root, _, err := objectdb.Scope{w.Store.NewReader(w.Repo).Open(r.Line).Whole()}.FindRoot(ctx, last)
-	if err == nil {
-		r, err = db.Hide(ctx, r, root.Needs)
-	}
-	if err == nil {
-		_, err = db.Cut(ctx, r)
-	}
-	if err != nil {
-		w.t.Fatal(err)
-	}
-}
-
-// The line has no tip any more, and its borrower has lost the commit that said where it forked.
-func TestALineThatWasCutIsMendedThoughItsBorrowersAreLostToo(t *testing.T) {
+func TestOnlyALineThatNoneBorrowsMayBeMendedBesideOthers(t *testing.T) {
 	t.Parallel()
-	eitherWay(t, "trunk was forced", func(w *world, forced bool) {
-		lender, borrower := develop, topic
-		if forced {
-			lender, borrower = trunk, trunk
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		for _, ref := range []string{develop, release} {
+			w.push(ref, w.commit(w.tips[trunk]))
+			w.share(ref)
 		}
-		early := w.commit(w.tips[trunk])
-		fork := w.commit(w.commit(early))
-		w.push(lender, w.commit(fork))
-		w.share(lender)
-		former := w.Record(lender).Line
-		w.pushOnto(release, w.commit(early), early)
-		w.pushOnto(borrower, w.commit(fork), fork)
-		w.push(borrower, w.commit(w.commit(early), w.tips[borrower])) // as `git pull` merges
-		if !forced {
-			w.Push(lender, object.ID{}, nil)
-			delete(w.tips, lender)
+		w.pushOnto(topic, w.commit(w.tips[develop]), w.tips[develop])
+		w.lose(slices.Concat(w.Record(develop).Line.Packs, w.Record(release).Line.Packs)...)
+		lines, err := mend.New(w.Store, t.TempDir()).Damaged(t.Context(), w.Repo)
+		borrowed := map[string]bool{}
+		for _, l := range lines {
+			borrowed[l.Ref()] = l.Borrowed
 		}
-		w.cutAt(former.Name, fork)
-
-		w.lose(slices.Concat(former.Packs, w.Record(borrower).Line.Packs, w.Record(release).Line.Packs)...)
-		w.expectMended()
+		if err != nil || !maps.Equal(borrowed, map[string]bool{develop: true, release: false}) {
+			t.Errorf("the damaged lines, and whether each is borrowed: %v, %v", borrowed, err)
+		}
 	})
 }

@@ -28,11 +28,12 @@ const linesAtOnce = 32
 // ErrReordered means that what a root needs or covers is untrue of a line as that has been mended.
 var ErrReordered = errors.New("it does not fit the order in which its history was mended")
 
-// SureCovers returns the root's covers, less any that are in doubt of the lines that are open.
+// SureCovers returns the root's covers, less any that are in doubt of the lines that are open. Even to cover all
+// that was mended is in doubt, since the mend of a line that has been cut may have guessed which commits it held.
 func (r Root) SureCovers(ctx context.Context) (line.Frontier, error) {
 	open := r.Line.reader.lines
 	mended := func(m line.Mark) bool {
-		return m != r.Mark() && open[m.Line] != nil && m.Position < open[m.Line].Mended
+		return m != r.Mark() && open[m.Line] != nil && m.Position <= open[m.Line].Mended
 	}
 	outdated := func(b line.Base) bool { return open[b.ID] != nil && open[b.ID].Mends < b.Mends }
 	if !slices.ContainsFunc(r.Covers, mended) && !slices.ContainsFunc(r.Line.Bases, outdated) {
