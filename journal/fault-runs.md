@@ -1,9 +1,27 @@
 # Every fault run, and the bugs that they found
 
-These results were on [the fault checker's page](../docs/faults.md), which now gives only the latest. The text is unaltered, so
+These results were on [the fault checker's page](../docs/faults.md), which now gives only the latest. Past the first section the text is unaltered, so
 "latest" and "open" are as of 3c79dbf, and the words are [the old ones](README.md#old-words).
 
 ## Results
+
+### The runs before the fixes of the bugs in this journal
+
+Each run below is `make faults SEED=1 ONLY=...` on a machine of 8 cores, which it kept full, unless it says otherwise. No run that was judged lost a push or gave a wrong answer,
+but **three configurations have been too slow on such a machine**.
+
+| Configuration | Commit | Pushes acknowledged | Faults | Result |
+|---|---|---|---|---|
+| `three`, `trust-disks`, `usual-limits` | bedbb9b | 255,797 | 144 | passed |
+| `twenty-four`, on 30 cores | 57207f9 | 83,903 | 48 | passed. At 9d6ae74, on 8 cores, it failed **`recovery`** |
+| `nine` | b275aee | 194,658 | 48 | passed. Reading everything back took an hour |
+| `outages`, `one-zone` | 66d677e | 11,256 | 9 | passed |
+| `lying-bucket` | 66d677e | 12,495 | 8 | passed |
+| `five-replicas` | 9d6ae74 | not judged | | **`recovery`:** 30 s after five nodes joined five, members were still moving. At 66d677e, on 30 cores, every fault was played with no violation, but that run was stopped before it was judged |
+| `bucket` | bedbb9b | not judged | | **`repair`:** `fsck` did not finish in 90 s |
+
+At d9e8211, which has most of those fixes, `faultcheck run --tiny --seed 1 --duration 5m` found no violation in 42,265 pushes and 25 faults. In other runs a cluster three times took 60 s to
+call itself healthy: twice [at its founding](bug-own-cluster-taken-for-a-stranger.md), and once [after a freeze](bug-rest-outlasts-recovery.md).
 
 ### The latest runs
 
