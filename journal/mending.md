@@ -29,5 +29,6 @@ closure and every claim of covering. It corrected two wrong guesses:
   pushed again. [Until then its frontiers are in doubt](bug-mend-guesses-order.md).
 - A line that has been cut has no tip. If its borrowers are lost too, [some of their commits are taken for its own](bug-cut-line-cannot-be-mended.md).
 - Which commits a line had copied, though a base has them now, is a guess too. The index advises, and the count and every claim check it.
+  [Without the index it may take several tries, or fail](bug-mend-guesses-copies.md).
 - Mending a shared line reads the roots of every line that borrows from the gap, three times, and scans every record for them. [Few lines wait for that](bug-mend-one-line-at-a-time.md).
 - A gap must fit in one upload, of 16 GiB and 4 million objects.

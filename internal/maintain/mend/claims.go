@@ -3,6 +3,7 @@ package mend
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -39,13 +40,18 @@ func (g *gap) gatherClaims(ctx context.Context) (err error) {
 		return err
 	}
 	var mu sync.Mutex
-	return g.store.EachBorrower(ctx, g.record, g.after, func(ctx context.Context, r *refdb.Record) error {
+	byRef := map[string][]*claim{}
+	err = g.store.EachBorrower(ctx, g.record, g.after, func(ctx context.Context, r *refdb.Record) error {
 		claims, err := g.claimsOf(ctx, r)
 		mu.Lock()
 		defer mu.Unlock()
-		g.claims, g.hasBorrowers = append(g.claims, claims...), true
+		byRef[r.Key.Name], g.hasBorrowers = append(byRef[r.Key.Name], claims...), true
 		return err
 	})
+	for _, name := range slices.Sorted(maps.Keys(byRef)) { // so that the same clone gets the same guesses
+		g.claims = append(g.claims, byRef[name]...)
+	}
+	return err
 }
 
 // claimsOf returns those of one record. It may be the first to find that some other pack is lost, or was

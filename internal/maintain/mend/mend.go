@@ -28,6 +28,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -231,17 +232,13 @@ func (m *Mender) Mend(ctx context.Context, repo *cluster.Repo, name line.Name, u
 	if g == nil || err != nil {
 		return false, err
 	}
-	roots, err := g.findRoots(ctx)
-	if err != nil {
-		return false, err
+	attempt := &guess{random: rand.New(rand.NewPCG(0, 0)), indexed: map[object.ID]*bool{}}
+	r, err := m.try(ctx, g, attempt)
+	for errors.Is(err, ErrCannot) && attempt.blind && attempt.number+1 < maxGuesses {
+		attempt.number++
+		clear(g.firstCopies)
+		r, err = m.try(ctx, g, attempt)
 	}
-	if roots, err = g.order(ctx, roots); err != nil {
-		return false, err
-	}
-	if err := g.recallLanded(ctx, roots); err != nil {
-		return false, err
-	}
-	r, err := m.fill(ctx, g, roots)
 	if err != nil {
 		return false, err
 	}
@@ -249,6 +246,21 @@ func (m *Mender) Mend(ctx context.Context, repo *cluster.Repo, name line.Name, u
 		m.store.RefDB.AwaitCopies(ctx)
 	}
 	return r.Line.Intact(r.Line.Visible()) != nil, nil
+}
+
+// try fills the gap by one guess at what it held.
+func (m *Mender) try(ctx context.Context, g *gap, attempt *guess) (*refdb.Record, error) {
+	roots, err := g.findRoots(ctx, attempt)
+	if err != nil {
+		return nil, err
+	}
+	if roots, err = g.order(ctx, roots); err != nil {
+		return nil, err
+	}
+	if err := g.recallLanded(ctx, roots); err != nil {
+		return nil, err
+	}
+	return m.fill(ctx, g, roots)
 }
 
 // fill writes the gap's pack, and publishes it if all that rests on the gap is then true.

@@ -21,6 +21,8 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // These tests are of what other roots need and cover of a line, once it has been mended in another order.
@@ -286,6 +288,29 @@ func (w *world) tangle(random *rand.Rand, steps int) {
 		}
 		all = append(all, tip)
 	}
+}
+
+// mendWithNoIndex loses all of a shared line that holds copies, and the index, which could have told which those were.
+func mendWithNoIndex(t *testing.T, seed uint64) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.tangle(rand.New(rand.NewPCG(seed, 1)), 40)
+		w.Index = index.NewMemory()
+		w.lose(w.Record([]string{develop, release}[seed%2]).Line.Packs...)
+		w.expectMended()
+	})
+}
+
+func TestAWrongGuessAtWhatALineHadCopiedIsFollowedByAnother(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{15, 42, 75, 81, 89, 107} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { mendWithNoIndex(t, seed) })
+	}
+}
+
+func TestALineThatHadCopiesIsAlwaysMendedWithNoIndex(t *testing.T) {
+	knownbug.Expect(t, "mend-guesses-copies", "cannot be mended")
+	mendWithNoIndex(t, 24)
 }
 
 // Where several lines have lost packs mending must guess, and so may refuse. It may never leave a fetch incomplete.

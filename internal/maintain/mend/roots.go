@@ -2,6 +2,7 @@ package mend
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -49,8 +50,8 @@ type bounds struct{ earliest, latest line.Position }
 // A commit that a base has was, as a rule, borrowed. But the line may have copied it before it took that
 // base. That is certain if a claim can find it nowhere else. If the walk still finds too few, there were more
 // copies, and one borrowed commit after another is taken for one, until the count is right.
-func (g *gap) findRoots(ctx context.Context) ([]*root, error) {
-	wants, copied, indexed := g.wants(), map[object.ID]bool{}, map[object.ID]*bool{}
+func (g *gap) findRoots(ctx context.Context, attempt *guess) ([]*root, error) {
+	wants, copied := g.wants(), map[object.ID]bool{}
 	for _, id := range wants {
 		copied[id] = true
 	}
@@ -69,22 +70,55 @@ func (g *gap) findRoots(ctx context.Context) ([]*root, error) {
 			return w.roots, nil
 		case len(w.roots) > size || len(w.borrowed) == 0:
 			return nil, cannot("%d commits were lost, and the clone's history has %d in their place", size, len(w.roots))
+		case attempt.number > 0: // This is too slow for the first, which nearly always does.
+			w.borrowed = w.suspects()
 		}
-		copied[g.likeliestCopy(ctx, w.borrowed, indexed)] = true
+		copied[g.likeliestCopy(ctx, w.borrowed, attempt)] = true
 	}
 }
 
+// maxGuesses bounds the attempts at a gap whose copies can only be guessed at.
+const maxGuesses = 16
+
+// guess is one attempt to tell which commits the gap had copied.
+type guess struct {
+	number int
+	random *rand.Rand
+	// blind is set once a choice had to be made with no advice, so that another attempt could end otherwise.
+	blind bool
+	// indexed keeps the index's answers, from one attempt to the next.
+	indexed map[object.ID]*bool
+}
+
 // likeliestCopy chooses among some commits that a base has. The index names the line for each that it held, unless
-// the line is trunk's. Failing that it is the first, as copies are older than the bases that they stood in for.
-// Indexed keeps the index's answers from one call to the next.
-func (g *gap) likeliestCopy(ctx context.Context, borrowed []object.ID, indexed map[object.ID]*bool) object.ID {
-	if g.line.Ref == g.line.Repo().Trunk || len(borrowed) == 1 {
+// the line is trunk's. Failing that it is the first, as copies are older than the bases that they stood in for. A
+// second attempt takes the last, and the others any.
+func (g *gap) likeliestCopy(ctx context.Context, borrowed []object.ID, attempt *guess) object.ID {
+	if len(borrowed) == 1 {
 		return borrowed[0]
 	}
+	if g.line.Ref != g.line.Repo().Trunk {
+		g.askIndex(ctx, borrowed, attempt.indexed)
+		if i := slices.IndexFunc(borrowed, func(id object.ID) bool { return *attempt.indexed[id] }); i >= 0 {
+			return borrowed[i]
+		}
+	}
+	attempt.blind = true
+	switch attempt.number {
+	case 0:
+		return borrowed[0]
+	case 1:
+		return borrowed[len(borrowed)-1]
+	}
+	return borrowed[attempt.random.IntN(len(borrowed))]
+}
+
+// askIndex notes, for each commit that it has not yet asked about, whether the index names the gap's line.
+func (g *gap) askIndex(ctx context.Context, ids []object.ID, indexed map[object.ID]*bool) {
 	reader := g.reader(g.line.Repo())
 	var lookups errgroup.Group
 	lookups.SetLimit(lookupsAtOnce)
-	for _, id := range borrowed {
+	for _, id := range ids {
 		if indexed[id] != nil {
 			continue
 		}
@@ -98,7 +132,6 @@ func (g *gap) likeliestCopy(ctx context.Context, borrowed []object.ID, indexed m
 		})
 	}
 	_ = lookups.Wait() // It is only advice.
-	return borrowed[max(0, slices.IndexFunc(borrowed, func(id object.ID) bool { return *indexed[id] }))]
 }
 
 type walk struct {
@@ -147,6 +180,42 @@ func (w *walk) descend(ctx context.Context, id object.ID) error {
 		w.met[id], top.inside = parent, append(top.inside, parent)
 		stack = append(stack, frame{root: parent})
 	}
+}
+
+// suspects returns some borrowed commits, of which one at least was a copy. If a claim reaches one that it does not
+// need, it is that one. If a claim reaches fewer roots than it covers, it is among those which the claim reaches.
+func (w *walk) suspects() []object.ID {
+	suspects := w.borrowed
+	for _, c := range w.claims {
+		if !c.certain || len(c.surviving) > 0 {
+			continue
+		}
+		var stack []*root
+		for _, id := range c.orphaned {
+			stack = append(stack, w.met[id])
+		}
+		var borrowed []object.ID
+		reached := map[*root]bool{}
+		for len(stack) > 0 {
+			r := stack[len(stack)-1]
+			if stack = stack[:len(stack)-1]; r == nil || reached[r] {
+				continue
+			}
+			reached[r], stack = true, append(stack, r.inside...)
+			for _, parent := range r.outside {
+				if !slices.Contains(w.borrowed, parent.ID) {
+					continue
+				} else if !c.needs.Includes(parent.Mark()) {
+					return []object.ID{parent.ID}
+				}
+				borrowed = append(borrowed, parent.ID)
+			}
+		}
+		if w.after+line.Position(len(reached)) < c.covers && len(borrowed) > 0 && len(borrowed) < len(suspects) {
+			suspects = borrowed
+		}
+	}
+	return suspects
 }
 
 // survivor looks for a parent that is not in the gap. A line holds each object once, so a parent that the line
