@@ -12,8 +12,8 @@ before a cold start would leak uploads at each power cut, and would not stop the
 that the newer ones name. An upload whose renewal fails is deleted at once. At first it was not, so every retry during
 an outage of the catalog group left another orphan.
 
-**Cost.** A write to the catalog and two requests for each upload. The whole cluster moves at most 50 packs a second to
-the bucket, and none while the catalog group is down.
+**Cost.** A write to the catalog and two requests for each upload. Uploads [share those writes](bug-uploads-crowd-the-catalog.md), and
+none ends while the catalog group is down.
 
 **Test.** `aRestoredClusterDeletesNothing` and `anUnmarkedUploadLeavesNoOrphan` in `internal/store/packstore/s3`, and
 `TestAPackThatTheBucketLosesSoonIsMadeAgainFromThoseThatItReplaced` in `internal/maintain`.

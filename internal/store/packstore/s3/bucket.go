@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
 )
@@ -20,8 +18,6 @@ const (
 	// no more requests than a small one.
 	checkEvery, checkEveryPerNode = 2 * time.Second, 20 * time.Millisecond
 	checkTimeout                  = 5 * time.Second
-	// A node's uploads are renewEveryPerNode apart for each node of the cluster, since each writes to the catalog.
-	renewEveryPerNode = 20 * time.Millisecond
 	// badWriteMemory ends the report of a bad upload on a node that has nothing more to upload.
 	badWriteMemory = 10 * time.Minute
 )
@@ -42,7 +38,7 @@ type Catalog interface {
 // the marker there is in order; see marker.go. It is safe for concurrent use.
 type Bucket struct {
 	catalog  Catalog
-	renewals *rate.Limiter
+	renewals *renewals
 
 	mu sync.Mutex
 	// store is open at address, and problem is what the last check found there.
@@ -53,7 +49,7 @@ type Bucket struct {
 
 // NewBucket returns a Bucket that can read at once, and can write once Run has checked the marker.
 func NewBucket(catalog Catalog) *Bucket {
-	return &Bucket{catalog: catalog, renewals: rate.NewLimiter(rate.Inf, 1)}
+	return &Bucket{catalog: catalog, renewals: newRenewals()}
 }
 
 // openFor opens a folder named for the cluster. Workers delete whatever their own records do not name,
@@ -192,11 +188,7 @@ func (w markedWriter) Commit() (packstore.Location, error) {
 		return at, err
 	}
 	b := w.bucket
-	b.renewals.SetLimit(rate.Every(time.Duration(len(b.catalog.State().Nodes)) * renewEveryPerNode))
-	if err = b.renewals.Wait(w.ctx); err == nil {
-		err = b.Renew(w.ctx)
-	}
-	if err != nil {
+	if err = b.renewals.await(w.ctx, len(b.catalog.State().Nodes), b.renew); err != nil {
 		// Its writer will try again, and no scan deletes an orphan while the catalog group is down.
 		_ = w.store.Delete(w.ctx, at)
 		return packstore.Location{}, unavailable(fmt.Errorf("renewing the marker after an upload: %w", err))

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
@@ -84,10 +85,16 @@ func (b *Bucket) verify(ctx context.Context, store *Store) (marker, error) {
 
 // Renew raises the serial number. A restore is noticed if its folders are from before the last renewal.
 func (b *Bucket) Renew(ctx context.Context) error {
+	_, err := b.renew(ctx)
+	return err
+}
+
+// renew is Renew, and says how long its change of the catalog took.
+func (b *Bucket) renew(ctx context.Context) (took time.Duration, _ error) {
 	before := b.catalog.State()
 	store, err := b.open()
 	if err != nil {
-		return err
+		return took, err
 	}
 	m, err := b.verify(ctx, store)
 	if errors.Is(err, errUnmarked) && before.BucketSerial == 0 {
@@ -95,8 +102,9 @@ func (b *Bucket) Renew(ctx context.Context) error {
 		err = store.writeMarker(ctx, m)
 	}
 	if err != nil {
-		return err
+		return took, err
 	}
+	began := time.Now()
 	err = b.catalog.Update(ctx, func(s *cluster.State) error {
 		if s.Bucket != before.Bucket {
 			return errors.New("the bucket's address has just changed")
@@ -105,10 +113,11 @@ func (b *Bucket) Renew(ctx context.Context) error {
 		m.Serial = s.BucketSerial
 		return nil
 	})
+	took = time.Since(began)
 	if err != nil {
-		return err
+		return took, err
 	}
-	return store.writeMarker(ctx, m)
+	return took, store.writeMarker(ctx, m)
 }
 
 // Adopt makes the bucket the cluster's as it is now, on an operator's word. Workers will delete the packs

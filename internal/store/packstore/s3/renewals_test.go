@@ -1,0 +1,43 @@
+package s3
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestUploadsShareRenewalsAndLeaveASlowCatalogToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodes, uploaders, uploadsEach, change = 6, 4, 50, 100 * time.Millisecond
+		var begun, ended atomic.Int64
+		renew := func(context.Context) (time.Duration, error) {
+			begun.Add(1)
+			time.Sleep(change)
+			ended.Add(1)
+			return change, nil
+		}
+		r, began := newRenewals(), time.Now()
+		var uploading sync.WaitGroup
+		for i := range uploaders {
+			uploading.Go(func() {
+				for range uploadsEach {
+					time.Sleep(time.Duration(i+1) * 30 * time.Millisecond)
+					before := begun.Load()
+					if err := r.await(t.Context(), nodes, renew); err != nil || ended.Load() <= before {
+						t.Errorf("an upload ended with %v, after renewal %d, and had to wait for %d", err, ended.Load(), before+1)
+					}
+				}
+			})
+		}
+		uploading.Wait()
+		if busy := nodes * time.Duration(ended.Load()) * change; busy > time.Since(began)/2 {
+			t.Errorf("the cluster's renewals would take %v of the catalog's %v", busy, time.Since(began))
+		}
+		if ended.Load() > uploaders*uploadsEach/2 {
+			t.Errorf("%d uploads took %d renewals", uploaders*uploadsEach, ended.Load())
+		}
+	})
+}
