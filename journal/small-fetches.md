@@ -39,7 +39,7 @@ These were the largest kind of call, 22,400 a second. None can be skipped: each 
 
 | Option | |
 |---|---|
-| Do not wait for the write | A lease through another gateway is refused. `TestAFetchByNameWritesTheViewBesideItsReadAndWaitsForBoth` fails for it. |
+| Do not wait for the write | A lease through another gateway is refused. `TestAFetchByNameWaitsForItsWriteToTheView` fails for it. |
 | Keep the last second's writes on one node, which every advertisement asks | It would save the most calls, and make one machine a hot spot for the whole repository. Not built. |
 | Remove the guessed name if it does not exist | The removal can cancel the entry of a push that is creating that branch. Instead an absent ref takes no place. |
 | **Start the write beside the read, and let it wait for another call on a busy link** | Chosen. |

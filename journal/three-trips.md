@@ -58,7 +58,7 @@ Each was planted, and its test failed.
 | The swap does not carry what the pack lacks | `TestAPackWhoseCopiesFailIsNeverPublishedAndThePushBuildsAnother` |
 | A new leader's "no copies" settles a swap that the old one may still hold | `TestASwapThatMayYetApplyIsUnknownThoughAnotherLeaderMissesItsCopies` |
 | A swap whose reply was lost is built again | `TestAPushWhoseReplyIsLostDoesNotApplyAgainOnceForcesRestoreItsOldTip` |
-| A push, or its replay, is acknowledged without its entry | `TestNeitherAPushNorItsReplayIsAcknowledgedWithoutItsIndexEntry` |
+| A push, or its replay, is acknowledged without its entry | `TestNoRefMovesWithoutItsIndexEntry` |
 
 ## Left
 
