@@ -13,8 +13,11 @@ latest recovery epoch that it has heard of, and does not resume in an earlier on
 that epoch, whatever the clock says. The member forgets when its node restarts, and is then
 [out of reach](bug-old-majority-out-of-reach.md) of the news again.
 
+At first a leader that had stopped for a rival joined its own successor, so four members of five went on serving until two happened
+to be out at once. Now it joins no leader that has to stop too.
+
 **Cost.** With `trust-disks` and a clock that went back, the return of a survivor that was given up stops a running group until an
 operator has chosen. A report has one more field.
 
-**Test.** `TestASurvivorDoesNotJoinAnEarlierRivalThatHasResumedOnTrust` and `TestAHistoryThatIsKeptMustBeRecoveredPastItsRival` in
-`internal/cluster/etcdgroup`.
+**Test.** `TestASurvivorDoesNotJoinAnEarlierRivalThatHasResumedOnTrust`, `TestALeaderThatStopsForARivalDoesNotJoinItsSuccessor` and
+`TestAHistoryThatIsKeptMustBeRecoveredPastItsRival` in `internal/cluster/etcdgroup`.

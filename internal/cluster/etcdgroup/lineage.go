@@ -69,9 +69,6 @@ func (m Membership) supersedes(other Membership) bool {
 	return known && m.RecoveryEpoch > other.RecoveryEpoch && m.Lineage.descendsFrom(other.Lineage)
 }
 
-// supersede reports whether any node knows of a history that was recovered from that of the member at addr.
-func (s Reports) supersede(addr string) bool { return s.membership().supersedes(s[addr].Membership) }
-
 // Rivals is the addresses of the members of two histories between which only an operator can choose.
 type Rivals [2][]string
 
@@ -102,16 +99,33 @@ func (s Reports) partedFrom(l lineage) (addrs []string) {
 	return addrs
 }
 
-// rivalsInUse is Rivals for this member and another, if both have served since their nodes started. Otherwise the history
-// that is running is the operator's choice, and the other joins it, unless it is the earlier and may have resumed on trust.
-func (m *Member) rivalsInUse(addr string, other Report) *Rivals {
-	own := m.report()
-	own.Plan = m.plan()
+// rivalsInUse is Rivals for two members, if both have served since their nodes started. Otherwise the history that is
+// running is the operator's choice, and the other joins it, unless it is the earlier and may have resumed on trust.
+func (s Reports) rivalsInUse(a, b string) *Rivals {
 	unchosen := func(r, rival Report) bool {
 		return r.Leads && r.Plan.TrustDisks && r.RecoveryEpoch < rival.RecoveryEpoch
 	}
-	if own.InUse && other.InUse || unchosen(own, other) || unchosen(other, own) {
-		return Reports{m.host.addr: own, addr: other}.Rivals()
+	if s[a].InUse && s[b].InUse || unchosen(s[a], s[b]) || unchosen(s[b], s[a]) {
+		return Reports{a: s[a], b: s[b]}.Rivals()
+	}
+	return nil
+}
+
+func (m *Member) rivalsInUse(addr string, other Report) *Rivals {
+	own := m.report()
+	own.Plan = m.plan()
+	return Reports{m.host.addr: own, addr: other}.rivalsInUse(m.host.addr, addr)
+}
+
+// mustYield says why a leader has to stop, if some node knows of a history that was recovered from its own, or is its rival.
+func (s Reports) mustYield(leader string) error {
+	if s.membership().supersedes(s[leader].Membership) {
+		return errRecovered
+	}
+	for addr := range s {
+		if rivals := s.rivalsInUse(leader, addr); rivals != nil {
+			return rivals
+		}
 	}
 	return nil
 }

@@ -34,8 +34,8 @@ type Member struct {
 	refounding atomic.Pointer[refounding]
 	// resumable is when the rejoin found that every witness had reported. Only the rejoin uses it.
 	resumable time.Time
-	// superseded means that the last run ended on word of a later recovery. Only the rejoin reads it.
-	superseded bool
+	// yielded means that the last run ended on word of a later recovery, or of a rival. Only the rejoin reads it.
+	yielded bool
 
 	cancel       context.CancelFunc
 	done         chan struct{}
@@ -163,7 +163,7 @@ func (m *Member) live(ctx context.Context) {
 		}
 		if err == nil {
 			err = m.run(ctx, how)
-			m.superseded = errors.Is(err, errRecovered)
+			m.yielded = errors.Is(err, errRecovered) || errors.As(err, new(*Rivals))
 		}
 		if ctx.Err() == nil {
 			m.log.Warn("this member stopped, and will rejoin", "reason", err)

@@ -186,6 +186,33 @@ func TestASurvivorDoesNotJoinAnEarlierRivalThatHasResumedOnTrust(t *testing.T) {
 	s.check(0, 1, 2)
 }
 
+// In a group of five a leader that stops has a successor. If each joined the next, the group would go on serving.
+func TestALeaderThatStopsForARivalDoesNotJoinItsSuccessor(t *testing.T) {
+	s := begin(t, 3)
+	s.stop(1, 2)
+	s.recoverAt(time.Now(), 0)
+	var successor etcdgroup.Report
+	grouptest.Await(t, "the survivor to serve", func() bool {
+		successor = s.reports(0)[s.Nodes[0].Addr]
+		return successor.Leads && successor.InUse
+	})
+	rival := successor
+	rival.Leads, rival.Lineage = false, append(rival.Lineage[:0:0], rival.Lineage[0]^2)
+	awaitProblem := func(text string) {
+		grouptest.Await(t, "it to speak of "+text, func() bool { return strings.Contains(s.reports(0)[s.Nodes[0].Addr].Problem, text) })
+	}
+
+	silence := s.impersonate(1, rival)
+	awaitProblem("two recoveries")
+	silenceSuccessor := s.impersonate(2, successor)
+	defer silenceSuccessor()
+	silence()
+	awaitProblem("admission")
+	silence = s.impersonate(1, rival)
+	defer silence()
+	awaitProblem("two recoveries")
+}
+
 // The operator keeps the history with the earlier epoch, which could resume on trust once its rival is off. A catalog's
 // revision would then be below those that the rival gave out.
 func TestAHistoryThatIsKeptMustBeRecoveredPastItsRival(t *testing.T) {

@@ -93,8 +93,8 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 		if rivals := m.rivalsInUse(leader, reports[leader]); rivals != nil {
 			return startOptions{}, rivals
 		}
-		if m.superseded && reports.supersede(leader) {
-			return startOptions{}, errRecovered
+		if err := reports.mustYield(leader); m.yielded && err != nil {
+			return startOptions{}, err
 		}
 		return m.askAdmission(ctx, leader)
 	case founding && reports[self].empty():
@@ -137,10 +137,10 @@ func (m *Member) awaitNews(reports Reports, refusal error) error {
 	return nil
 }
 
-// collectReports ends at once if it finds a leader. A member that has stopped for a later recovery hears everyone, since
+// collectReports ends at once if it finds a leader. A member that has stopped for another recovery hears everyone, since
 // the first leader to answer may be its own successor in the old group.
 func (m *Member) collectReports(ctx context.Context) Reports {
-	enough := func(r Report) bool { return r.Leads && !m.superseded }
+	enough := func(r Report) bool { return r.Leads && !m.yielded }
 	return poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr), timeouts.Probe, enough)
 }
 
