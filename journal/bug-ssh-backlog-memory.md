@@ -6,10 +6,10 @@
 50, and a connection has 32 sessions. A session that the server had closed could still be sent more.
 
 **Fix.** The gateway counts what a key's connections have received, less what their sessions have read, and closes a
-connection that adds to a backlog of over 512 MiB. A session counts until its client has closed it too.
+connection that adds to a backlog of over 512 MiB. A session counts until its client has closed it too. At first packets'
+framing counted until a connection had no session, so a busy one was cut off after about a million commands or 200 GB. Now bytes count only
+until the sessions that were open when they came have ended.
 
-**Cost.** If over 256 large pushes of one key wait at one node, some are cut off where they once waited. Packets' framing
-counts too until a connection has no session. With OpenSSH that is 440 bytes for a command and 0.25% of a push, so a key's shared
-connections that are never idle are cut off after about a million commands or 200 GB.
+**Cost.** If over 256 large pushes of one key wait at one node, some are cut off where they once waited.
 
-**Test.** `TestAnSSHKeyHasABoundOnWhatItHasSentThatIsUnread` in `internal/server/gateway`.
+**Test.** `TestAnSSHKeyHasABoundOnWhatItHasSentThatIsUnread` and the test after it, in `internal/server/gateway`.

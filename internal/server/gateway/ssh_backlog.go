@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 
 	"coppice.dev/coppice/internal/support/admit"
@@ -22,8 +23,8 @@ const (
 
 var errBacklog = errors.New("the key has sent too much that has yet to be read")
 
-// backlog is an SSH connection that counts what is unread. The count includes the framing of all its packets, until it
-// is restarted.
+// backlog is an SSH connection that counts what is unread. The count includes the framing of packets, and what a session
+// has left unread, until all the sessions that were open when those bytes came have ended.
 type backlog struct {
 	net.Conn
 	shares *admit.Shares
@@ -32,6 +33,8 @@ type backlog struct {
 	// key is empty while the connection can have no session.
 	key   string
 	bytes int64
+	// sessions are those that are open, oldest first.
+	sessions []*backlogReader
 }
 
 func (b *backlog) Read(p []byte) (int, error) {
@@ -47,6 +50,9 @@ func (b *backlog) add(bytes int) (allowed bool) {
 	defer b.mu.Unlock()
 	if b.key == "" {
 		return true
+	}
+	for _, session := range b.sessions {
+		session.since += int64(bytes)
 	}
 	b.bytes += int64(bytes)
 	return b.shares.Add(b.key, int64(bytes)) || b.bytes <= freeUnreadBytes
@@ -64,10 +70,41 @@ func (b *backlog) restart(key string) {
 type backlogReader struct {
 	channel io.Reader
 	backlog *backlog
+	// since is what has come since the session began, less what it and later ones have read. They can keep no more.
+	since int64
 }
 
-func (r backlogReader) Read(p []byte) (int, error) {
+// begin must come before a session is accepted. Until then, package ssh drops what it is sent.
+func (b *backlog) begin() *backlogReader {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r := &backlogReader{backlog: b}
+	b.sessions = append(b.sessions, r)
+	return r
+}
+
+// end stops counting what no other session can be keeping.
+func (b *backlog) end(r *backlogReader) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.sessions = slices.DeleteFunc(b.sessions, func(session *backlogReader) bool { return session == r })
+	if len(b.sessions) > 0 && b.sessions[0].since < b.bytes {
+		b.shares.Add(b.key, b.sessions[0].since-b.bytes)
+		b.bytes = b.sessions[0].since
+	}
+}
+
+func (r *backlogReader) Read(p []byte) (int, error) {
 	n, err := r.channel.Read(p)
-	r.backlog.add(-n)
+	b := r.backlog
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if i := slices.Index(b.sessions, r); i >= 0 && b.key != "" {
+		for _, session := range b.sessions[:i+1] {
+			session.since -= int64(n)
+		}
+		b.bytes -= int64(n)
+		b.shares.Add(b.key, -int64(n))
+	}
 	return n, err
 }

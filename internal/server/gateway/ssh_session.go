@@ -31,15 +31,18 @@ type session struct {
 
 func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, backlog *backlog, offer ssh.NewChannel, hangUp func()) {
 	defer panics.Catch(nil)
+	reader := backlog.begin()
+	defer backlog.end(reader)
 	channel, requests, err := offer.Accept()
 	if err != nil {
 		return
 	}
+	reader.channel = channel
 	defer closeChannel(channel, requests, hangUp)
 	c := &session{
 		Gateway: s.gateway, who: identityOf(conn),
 		from: conn.RemoteAddr().String(),
-		in:   bufio.NewReader(&pacedReader{allowance: sshAllowance(hangUp), r: backlogReader{channel, backlog}}),
+		in:   bufio.NewReader(&pacedReader{allowance: sshAllowance(hangUp), r: reader}),
 		out:  &pacedWriter{sshAllowance(hangUp), channel.Write},
 	}
 	silent := time.AfterFunc(headerTimeout, hangUp)

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"io"
 	"net"
+	"strings"
 	"testing"
 
 	"golang.org/x/crypto/ssh"
@@ -11,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/support/admit"
 )
 
 // sshSite serves SSH, and lets each key have so much unread. It returns the function that connects with a new key.
@@ -77,5 +79,33 @@ func TestAnSSHKeyHasABoundOnWhatItHasSentThatIsUnread(t *testing.T) {
 	}
 	if !survives(connect(), true, 4*unreadBytes>>20, 1<<20) {
 		t.Error("what had been read was counted")
+	}
+}
+
+// Each session begins before the last has ended, so the connection is never idle.
+func TestABusySSHConnectionIsChargedOnlyForWhatItsSessionsMayKeep(t *testing.T) {
+	const framingBytes, dataBytes, mostBytes = 400, 1000, 2 * freeUnreadBytes
+	b := &backlog{shares: &admit.Shares{Most: mostBytes}, key: "key"}
+	last := b.begin()
+	// relay returns how many commands were allowed, of which each leaves so much unread.
+	relay := func(unreadBytes int) (commands int) {
+		for ; commands < 10*mostBytes/framingBytes; commands++ {
+			next := b.begin()
+			next.channel = strings.NewReader(strings.Repeat("x", dataBytes-unreadBytes))
+			if !b.add(framingBytes + dataBytes) {
+				break
+			}
+			io.Copy(io.Discard, next)
+			b.end(last)
+			last = next
+		}
+		return commands
+	}
+	if commands := relay(0); commands < 10*mostBytes/framingBytes {
+		t.Errorf("it was cut off after %d commands", commands)
+	}
+	b.begin() // Anything that comes from now on may be for this one.
+	if commands := relay(dataBytes); commands > mostBytes/dataBytes {
+		t.Errorf("a session could keep what came during %d commands", commands)
 	}
 }
