@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -34,6 +35,8 @@ type stored struct {
 	fixed bool
 	// failure is why some line could not be opened. It matters only if something is missing.
 	failure error
+	// reachKnown is set once isStranded has asked the shards, and stranded is their answer.
+	reachKnown, stranded bool
 }
 
 func (p *push) openStored(ctx context.Context, reader *objectdb.Reader, own *line.Line) (*stored, error) {
@@ -65,6 +68,25 @@ func (s *stored) note(err error) {
 	if err != nil {
 		s.failure = err
 	}
+}
+
+// isStranded reports whether a shard has failed the search, and neither trunk's nor that of any ref of the push answers.
+// Each further place would then take as long to fail, and the push could not land anyway.
+func (s *stored) isStranded(ctx context.Context) bool {
+	if !s.reachKnown && errors.Is(s.failure, refstore.ErrUnavailable) {
+		_, errs := s.push.store.RefDB.ReadAll(ctx, s.push.Repo.ID, s.ownRefs())
+		s.reachKnown, s.stranded = true, !slices.Contains(errs, nil) && len(s.push.Commands) <= maxStoredLines
+	}
+	return s.stranded
+}
+
+// ownRefs returns trunk, and the first refs of the push.
+func (s *stored) ownRefs() []string {
+	refs := []string{s.push.Repo.Trunk}
+	for _, command := range s.push.Commands[:min(len(s.push.Commands), maxStoredLines)] {
+		refs = append(refs, command.Ref)
+	}
+	return refs
 }
 
 // add takes in a line and its bases. It leaves out what is severed, unless that is the ref's own.
@@ -113,15 +135,11 @@ func (s *stored) unsevered(ctx context.Context, l *objectdb.Line) *objectdb.Line
 // now, the refs that they were shown or are pushing, as those are and as they were before this push,
 // and the shared lines. It reports false if it did so before.
 func (s *stored) widen(ctx context.Context) bool {
-	if s.widened {
+	if s.widened || s.isStranded(ctx) {
 		return false
 	}
 	s.widened = true
-	p := s.push
-	refs := []string{p.Repo.Trunk}
-	for _, command := range p.Commands[:min(len(p.Commands), maxStoredLines)] {
-		refs = append(refs, command.Ref)
-	}
+	p, refs := s.push, s.ownRefs()
 	if p.Nearby != nil {
 		refs = append(refs, p.Nearby(ctx)...)
 	}
@@ -151,7 +169,7 @@ func (s *stored) widen(ctx context.Context) bool {
 // refs just before. If there are too many pins to read, it also reads those of the refs that the caller is still shown.
 // No failure counts, since a client that pushes again is not shown those tips. It reports false if it did so before.
 func (s *stored) addFormerLines(ctx context.Context) bool {
-	if s.hasFormerLines {
+	if s.hasFormerLines || s.isStranded(ctx) {
 		return false
 	}
 	s.hasFormerLines = true
@@ -206,7 +224,7 @@ func (s *stored) addParents(ctx context.Context) bool {
 // addTrunks takes in trunk as it is now, and the lines that it has left. Their roots are not in the index, and they may
 // have dropped out of the most recent shared lines. It reports false if it did so before.
 func (s *stored) addTrunks(ctx context.Context) bool {
-	if s.hasTrunks {
+	if s.hasTrunks || s.isStranded(ctx) {
 		return false
 	}
 	s.hasTrunks = true
@@ -216,6 +234,9 @@ func (s *stored) addTrunks(ctx context.Context) bool {
 		err = s.add(ctx, trunk.Line)
 	}
 	s.note(err)
+	if s.isStranded(ctx) {
+		return true
+	}
 	names, err := s.reader.RefDB.SharedNames(ctx, repo.ID)
 	s.note(err)
 	names = slices.DeleteFunc(names, func(name line.Name) bool { return name.Ref != repo.Trunk })
@@ -237,6 +258,9 @@ func (s *stored) findRoot(ctx context.Context, id object.ID) (objectdb.Root, boo
 	root, found, err := s.scope.FindRoot(ctx, id)
 	if found || err != nil {
 		return root, found, err
+	}
+	if s.isStranded(ctx) {
+		return objectdb.Root{}, false, s.failure
 	}
 	if root, found, err = s.reader.Discover(ctx, id); found {
 		if err = s.add(ctx, root.Line.Line); err == nil {
