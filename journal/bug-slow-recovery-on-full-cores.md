@@ -26,5 +26,7 @@ proportion to that age, from what is left. One cluster was kept for half an hour
 - A fetch of an id that does not exist often outlasts a client that waits for 60 s, since with tiny limits a search reads three records to a call.
 - A node that has been removed often waits out its 23 s for some request to end.
 - In `nine`, a branch with `--ttl 1s` took 19 and 25 s to expire, of the 30 that are allowed.
+- `bucket` has got no further than its 27th fault. A damaged copy that `fsck` finds waits for the next scan of its shard, so after `flipped-bits` it took three checks, and 79 s
+  of 90, to find every copy sound. A node that restarts with its disk intact takes 10 to 17 s there to be healthy.
 
 **Test.** `make faults SEED=1 ONLY=five-replicas`. It takes 13 minutes or more to get there, and asserts speed, so CI has no test that is marked.
