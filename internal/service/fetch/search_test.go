@@ -324,6 +324,24 @@ func TestOneCredentialCannotTakeEveryExhaustiveSearch(t *testing.T) {
 	})
 }
 
+// The index has no entry for a commit that was pushed to trunk.
+func TestATipThatTrunkOnceHadIsFoundWithoutASearchOfTrunksFormerLines(t *testing.T) {
+	const forces = 40
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	tip := w.commit(trunk, pushtest.Files{"file": "first"}, base)
+	w.Push("refs/heads/listed", tip, w.author.Pack(tip, tip))
+	for i := range forces {
+		w.commit(trunk, pushtest.Files{"file": fmt.Sprint(i)}, base)
+	}
+	w.fetcher = fetch.New(w.Gateway(w.Refs, w.Packs).Store, fetch.Config{})
+	before := w.Refs.Counts().Keys
+	must(w.ask(&protocol.FetchRequest{Wants: []object.ID{tip}, Done: true}))
+	if keys := w.Refs.Counts().Keys - before; keys > forces/2 {
+		t.Errorf("it read %d records", keys)
+	}
+}
+
 // stalledLists takes a minute over each listing.
 type stalledLists struct{ refstore.Store }
 

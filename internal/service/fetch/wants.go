@@ -64,6 +64,8 @@ func (s *session) resolveWants(ctx context.Context) error {
 // stepsForWants orders the steps by what the request looks like. Any order gives the same answer.
 func (s *search) stepsForWants() []step {
 	switch {
+	case len(s.missing) <= fewIDs && s.Args.Filter == "": // most likely tips, which must not wait behind a shared search
+		return []step{s.onNamedRefs, s.onTrunk, s.inIndex, s.onLatestTrunk, s.amongTips, s.onSharedLines, s.onNotedRefs, s.onListedLines}
 	case len(s.missing) <= fewIDs:
 		return []step{s.onNamedRefs, s.onTrunk, s.inIndex, s.onLatestTrunk, s.onSharedLines, s.amongTips, s.onNotedRefs, s.onListedLines}
 	case s.Args.Filter != "" && len(s.Args.Haves) == 0: // most likely the files of a checkout
