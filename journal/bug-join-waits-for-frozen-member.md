@@ -9,6 +9,6 @@ connection and says nothing costs 10 s and twice 5.6 s, none of which can be set
 **Fix.** The leader's admission also gives the group's id and etcd's version. If the version is its own, the member writes the empty log
 that a join would leave, and asks no one.
 
-**Cost.** Two new fields in the admission; without them a member joins as before. One more reach into etcd (section 7 of `internals.go`).
+**Cost.** Two new fields in the admission; without them, or in a group too new to have agreed on a version, a member joins as before. One more reach into etcd (section 7 of `internals.go`).
 
 **Test.** `TestAMemberWithNoDiskAsksOnlyTheLeaderBeforeItJoins` in `internal/cluster/etcdgroup`.

@@ -8,6 +8,7 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -181,6 +182,12 @@ func (m *Member) AddLearner(ctx context.Context, addr string) error {
 		return e.addLearner(ctx, addr)
 	}
 	return errNotRunning
+}
+
+// KnowsVersion reports whether this member knows that its group has agreed on this version of etcd.
+func (m *Member) KnowsVersion() bool {
+	e := m.engine.Load()
+	return e != nil && e.ClusterVersion() != nil && version.Cluster(e.ClusterVersion().String()) == version.Cluster(version.Version)
 }
 
 // AnswerAsPeer has a server answer what etcd asks of another member.

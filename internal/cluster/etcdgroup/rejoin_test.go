@@ -441,6 +441,9 @@ func TestAnAcknowledgementFromALostDiskArrivesAfterTheAdmission(t *testing.T) {
 // A member that is frozen would hold up whoever asks it. This one would turn them away.
 func TestAMemberWithNoDiskAsksOnlyTheLeaderBeforeItJoins(t *testing.T) {
 	s := begin(t, 5)
+	for _, n := range s.Nodes { // A new group agrees on a version only while all its members run.
+		grouptest.Await(t, "the group to agree on a version", n.Member.KnowsVersion)
+	}
 	leader := s.Leader()
 	hostile, wiped := (leader+1)%5, (leader+2)%5
 	s.stop(hostile, wiped)
