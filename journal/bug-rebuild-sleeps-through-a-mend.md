@@ -6,8 +6,7 @@ try for 75 s.
 **Cause.** By reading: a rebuild rested for a quarter of the time that it had been failing, up to five minutes, and a lost pack
 makes it fail until an operator comes.
 
-**Fix.** It rests for at most 10 s, or four times as long as its last try took if that is more. The fault run has not been
-repeated.
+**Fix.** It rests for at most 10 s, or four times as long as its last try took if that is more. `disasters` has since passed.
 
 **Cost.** While a pack that it should have is lost, a restarted node may spend a fifth of its time scanning the records.
 
