@@ -3,8 +3,12 @@ package s3_test
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -12,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/s3"
 	"coppice.dev/coppice/internal/store/packstore/storetest"
+	"coppice.dev/coppice/test/knownbug"
 	"coppice.dev/coppice/test/seaweed"
 )
 
@@ -88,6 +93,51 @@ func aRestoredClusterDeletesNothing(t *testing.T, engine *seaweed.Engine, _ *s3.
 	}
 	if _, err := restored.ReadBlocks(t.Context(), newer, 0, 1); !packstore.NoCopy(err) {
 		t.Errorf("a deleted pack gave %v", err)
+	}
+}
+
+// pausedCatalog is that of a node which is paused just after each update.
+type pausedCatalog struct {
+	*catalog
+	meanwhile func()
+}
+
+func (c pausedCatalog) Update(ctx context.Context, change func(*cluster.State) error) error {
+	defer c.meanwhile()
+	return c.catalog.Update(ctx, change)
+}
+
+func TestALateRenewalDoesNotHideARestore(t *testing.T) {
+	knownbug.Expect(t, "late-renewal-lowers-marker", "the restore was not noticed")
+	t.Setenv("AWS_ACCESS_KEY_ID", seaweed.AccessKey)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", seaweed.SecretKey)
+	var marker atomic.Value
+	marker.Store([]byte{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			text, _ := io.ReadAll(r.Body)
+			marker.Store(text)
+		} else {
+			w.Write(marker.Load().([]byte))
+		}
+	}))
+	defer server.Close()
+	live := newCatalog(t, &seaweed.Engine{Endpoint: server.URL})
+	renew := func(c s3.Catalog) {
+		if err := s3.NewBucket(c).Renew(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var backup catalog
+	renew(pausedCatalog{live, func() {
+		backup.state = *live.State()
+		renew(live) // as after another node's upload
+		if err := s3.NewBucket(&backup).Renew(t.Context()); !errors.Is(err, packstore.ErrBucket) {
+			t.Fatalf("even before the late write, a restored cluster gave %v", err)
+		}
+	}})
+	if err := s3.NewBucket(&backup).Renew(t.Context()); !errors.Is(err, packstore.ErrBucket) {
+		t.Errorf("the restore was not noticed: %v", err)
 	}
 }
 
