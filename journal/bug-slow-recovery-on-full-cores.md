@@ -14,7 +14,7 @@ proportion to that age, from what is left. One cluster was kept for half an hour
 
 **What was fixed on the way.** [Joins](bug-join-waits-for-frozen-member.md), [the index](bug-index-reread-for-every-peer.md),
 [racing queues](bug-queues-race-for-good.md), [batches](bug-batch-spends-one-allowance.md), [listings](bug-push-walks-the-listing.md),
-[shared searches](bug-full-shared-search-ignores-filters.md) and [the copying of packs](bug-rebuild-one-call-a-pack.md). `five-replicas` has not been run with the last of those, nor with the fix to listings.
+[shared searches](bug-full-shared-search-ignores-filters.md) and [the copying of packs](bug-rebuild-one-call-a-pack.md). With all of those, `five-replicas` and `three` have been run only beside other tests that saturated their disk, and failed.
 
 **What is left to try.**
 
