@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,7 +13,10 @@ import (
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-var errDamagedCopy = errors.New("a copy of its data arrived damaged")
+var (
+	errDamagedCopy = errors.New("a copy of its data arrived damaged")
+	errNoCopy      = errors.New("the copy is gone")
+)
 
 // signal tells one reader that something has happened, and never waits.
 type signal chan struct{}
@@ -43,12 +47,19 @@ type copyGuard struct {
 	dir string
 	// refused takes the sender of each damaged copy.
 	refused chan<- uint64
+	// Two messages may bring one copy, since a leader does not wait for the first to fail. They take turns.
+	inspecting sync.Mutex
 }
 
 // Process implements rafthttp.Raft.
-func (g copyGuard) Process(ctx context.Context, m *raftpb.Message) error {
+func (g *copyGuard) Process(ctx context.Context, m *raftpb.Message) error {
 	if m.GetType() == raftpb.MsgSnap {
-		if err := inspectCopy(g.dir, m.GetSnapshot().GetMetadata().GetIndex()); err != nil {
+		g.inspecting.Lock()
+		err := inspectCopy(g.dir, m.GetSnapshot().GetMetadata().GetIndex())
+		g.inspecting.Unlock()
+		if errors.Is(err, errNoCopy) {
+			return err // An earlier message has had it removed, or put in place. etcd would panic at the first.
+		} else if err != nil {
 			slog.Error("refusing a damaged copy of the leader's data", "dir", g.dir, "error", err)
 			select {
 			case g.refused <- m.GetFrom():

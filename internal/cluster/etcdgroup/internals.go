@@ -125,7 +125,7 @@ func interceptMessages(
 ) *sender {
 	slot := transportOf(server)
 	transport := (*slot).(*rafthttp.Transport)
-	guard := &staleAckGuard{Raft: copyGuard{transport.Raft, server.Cfg.DataDir, refused}, mark: mark, interrupt: interrupt}
+	guard := &staleAckGuard{Raft: &copyGuard{Raft: transport.Raft, dir: server.Cfg.DataDir, refused: refused}, mark: mark, interrupt: interrupt}
 	guard.changed, _ = (*raftLogOf(server)).LastIndex() // It never fails.
 	// The transport has begun to dial, and each peer keeps the receiver that it began with. So they begin again.
 	transport.RemoveAllPeers()
@@ -368,7 +368,7 @@ func finishCopy(dir string) error {
 func inspectCopy(dir string, index uint64) error {
 	received, err := snap.New(zap.NewNop(), datadir.ToSnapDir(dir)).DBFilePath(index)
 	if err != nil {
-		return nil //nolint:nilerr // An earlier message has put the same copy in place.
+		return errors.Join(errNoCopy, err)
 	}
 	if err := withoutFaults(func() error { return new(Progress).readDatabaseAt(received, schema.AllBuckets) }); err != nil {
 		return errors.Join(err, os.Remove(received))
