@@ -3,6 +3,7 @@ package etcdgroup
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -47,18 +48,19 @@ type copyGuard struct {
 	dir string
 	// refused takes the sender of each damaged copy.
 	refused chan<- uint64
-	// Two messages may bring one copy, since a leader does not wait for the first to fail. They take turns.
-	inspecting sync.Mutex
+
+	// mu makes inspections take turns, since two messages may bring one copy.
+	mu sync.Mutex
+	// passed is the last sound copy. It now belongs to etcd, which may be moving it, and is not read or removed again.
+	passed fs.FileInfo
 }
 
 // Process implements rafthttp.Raft.
 func (g *copyGuard) Process(ctx context.Context, m *raftpb.Message) error {
 	if m.GetType() == raftpb.MsgSnap {
-		g.inspecting.Lock()
-		err := inspectCopy(g.dir, m.GetSnapshot().GetMetadata().GetIndex())
-		g.inspecting.Unlock()
+		err := g.inspect(m.GetSnapshot().GetMetadata().GetIndex())
 		if errors.Is(err, errNoCopy) {
-			return err // An earlier message has had it removed, or put in place. etcd would panic at the first.
+			return err // An earlier message has had it removed, or put in place. etcd panics if a copy is missing.
 		} else if err != nil {
 			slog.Error("refusing a damaged copy of the leader's data", "dir", g.dir, "error", err)
 			select {

@@ -135,7 +135,7 @@ func RaftField[T any](name string) { raftField[T](name) }
 
 var (
 	Inspect        = inspect
-	InspectCopy    = inspectCopy
+	InspectCopy    = func(dir string, index uint64) error { return (&copyGuard{dir: dir}).inspect(index) }
 	KnowsCommitted = knowsCommitted
 	RecoverAt      = recoverAt
 )

@@ -362,17 +362,27 @@ func finishCopy(dir string) error {
 	return syncFolders(datadir.ToSnapDir(dir))
 }
 
-// inspectCopy reads all of a copy that has come from the leader, and removes it if it is damaged. This assumes that etcd
+// inspect reads all of a copy that has come from the leader, and removes it if it is damaged. This assumes that etcd
 // stores a copy before it passes on the message that came with it. A start makes any bucket that is missing, but a copy
 // must have them all.
-func inspectCopy(dir string, index uint64) error {
-	received, err := snap.New(zap.NewNop(), datadir.ToSnapDir(dir)).DBFilePath(index)
+func (g *copyGuard) inspect(index uint64) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	received, err := snap.New(zap.NewNop(), datadir.ToSnapDir(g.dir)).DBFilePath(index)
 	if err != nil {
 		return errors.Join(errNoCopy, err)
+	}
+	file, err := os.Stat(received)
+	if err != nil {
+		return errors.Join(errNoCopy, err)
+	}
+	if os.SameFile(file, g.passed) && file.ModTime().Equal(g.passed.ModTime()) && file.Name() == g.passed.Name() {
+		return nil
 	}
 	if err := withoutFaults(func() error { return new(Progress).readDatabaseAt(received, schema.AllBuckets) }); err != nil {
 		return errors.Join(err, os.Remove(received))
 	}
+	g.passed = file
 	return nil
 }
 
