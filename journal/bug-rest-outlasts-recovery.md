@@ -6,10 +6,10 @@
 while the node keeps handing entries on, as a fallback replica does during a partition. A round that spanned the freeze earned the
 whole minute. Only a change of nodes cut it short, and not an entry that came during a redundancy check, which leaves the node not drained.
 Nor did word that it had missed writes, and until it acts on that a node counts for no read. The run's logs do not name the wait, so that this
-was the one rests on its timing, and on a test that waits just as long.
+was the one rests on its timing, and on a test that waited just as long.
 
 **Fix.** A node that is not drained, or that has newly missed writes, rests for half a second at most.
 
 **Cost.** A node that is not drained, and is told again and again that it has missed writes, compares its partitions more often.
 
-**Test.** `TestANodeThatTheClusterIsWaitingForDoesNotRest` in `internal/store/index`.
+**Test.** `TestANodeThatTheClusterIsWaitingForDoesNotRest` in `internal/store/index`, whose node never ends a rest by itself.

@@ -35,32 +35,38 @@ const (
 // unheard holds, for some of the partitions that a node owns, the nodes that it has yet to compare them with.
 type unheard map[partition][]cluster.Node
 
-// rest spaces out a node's rounds.
-type rest struct {
-	limit, length time.Duration
-	began         time.Time
-}
+// pacing says how long to rest after a round that took some time.
+type pacing func(took time.Duration, backOff bool) time.Duration
 
-// after begins the rest that follows a round.
-func (r *rest) after(start time.Time, backOff bool) {
-	r.limit = min(2*r.limit, maxRest)
-	if !backOff {
-		r.limit = firstRest
+func usualPacing() pacing {
+	limit := firstRest
+	return func(took time.Duration, backOff bool) time.Duration {
+		limit = min(2*limit, maxRest)
+		if !backOff {
+			limit = firstRest
+		}
+		return min(restFactor*took, limit)
 	}
-	r.began, r.length = time.Now(), min(restFactor*time.Since(start), r.limit)
 }
 
-func (r *rest) isOver(urgent bool) bool {
+// rest is the time between two of a node's rounds.
+type rest struct {
+	began  time.Time
+	length time.Duration
+}
+
+func (r rest) isOver(urgent bool) bool {
 	rested := time.Since(r.began)
 	return rested >= r.length || urgent && rested >= firstRest
 }
 
 // runAntiEntropy brings this node the entries that it should have, and rids it of the others.
-func (s *Server) runAntiEntropy(ctx context.Context) {
+func (s *Server) runAntiEntropy(ctx context.Context, restAfter pacing) {
 	var last *placement
 	var compared time.Time
 	var missed bool
-	left, resting := unheard{}, rest{limit: firstRest}
+	var resting rest
+	left := unheard{}
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = checkEvery {
 		start, p := time.Now(), s.peers.placer.current()
 		// The cluster's health waits for a node that is not drained, and readers for one that has missed writes.
@@ -88,7 +94,7 @@ func (s *Server) runAntiEntropy(ctx context.Context) {
 			s.lateMoved.Store(late)
 		}
 		last = p
-		resting.after(start, backOff)
+		resting = rest{time.Now(), restAfter(time.Since(start), backOff)}
 	}
 }
 

@@ -3,6 +3,7 @@ package index_test
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -118,7 +119,7 @@ func TestEntriesAreWrittenWhileAZoneIsDown(t *testing.T) {
 	}
 }
 
-// A node that is always handing entries on rests for longer and longer, and for a minute after a round that has stalled.
+// A node that is always handing entries on rests for longer and longer, up to a minute.
 func TestANodeThatTheClusterIsWaitingForDoesNotRest(t *testing.T) {
 	for name, rouse := range map[string]func(a *filled, n *nodestest.Node, entry index.Entry){
 		"it takes an entry during a redundancy check": func(a *filled, n *nodestest.Node, entry index.Entry) {
@@ -133,24 +134,47 @@ func TestANodeThatTheClusterIsWaitingForDoesNotRest(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			a, entry := startIndex(t, "abcabc"), many()[0]
 			ranking := index.Ranking(client(a.Cluster), entry.Key)
-			owner, fallback := a.Node(ranking[0].ID), a.Node(ranking[len(ranking)-1].ID)
-			awaitMoved := func() { awaitSets(t, 3*keys, a.Nodes...) }
-			for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(20 * time.Millisecond) {
-				putOnly(t, a.Cluster, fallback, entry)
+			fallback := a.Node(ranking[len(ranking)-1].ID)
+			index.RestForEver(a.server(fallback))
+			putOnly(t, a.Cluster, fallback, entry)
+			time.Sleep(time.Second)
+			if sets(a.Nodes...) == 3*keys {
+				t.Fatal("it did not rest while no one was waiting")
 			}
-			owner.Freeze()
-			for began := time.Now(); time.Since(began) < 8*time.Second; time.Sleep(20 * time.Millisecond) {
-				putOnly(t, a.Cluster, fallback, entry)
-			}
-			owner.Thaw()
-			time.Sleep(time.Second) // Let the round that stalled end.
 
-			roused := time.Now()
 			rouse(a, fallback, entry)
-			awaitMoved()
+			awaitSets(t, 3*keys, a.Nodes...)
 			a.awaitDrained(fallback)
-			if time.Since(roused) > 45*time.Second {
-				t.Error("it finished its rest first")
+		})
+	}
+}
+
+// Each call is a round trip, for which the cluster's health waits.
+func TestAWipedNodeFetchesManyPartitionsInACall(t *testing.T) {
+	for name, earlierRelease := range map[string]bool{"from its own release": false, "but one from an earlier": true} {
+		t.Run(name, func(t *testing.T) {
+			a := startIndex(t, "abc")
+			const added = 4000
+			var entries []index.Entry
+			for i := range added {
+				entry := index.Entry{Key: key(keys + i), Member: "m", Stamp: origin}
+				if i%100 == 0 { // It ends a page, often in the midst of a partition.
+					entry.Value = make([]byte, 200<<10)
+				}
+				entries = append(entries, entry)
+			}
+			for _, n := range a.Nodes {
+				putOnly(t, a.Cluster, n, entries...)
+			}
+			var pages atomic.Int64
+			for _, n := range a.Nodes[1:] {
+				index.CountPages(n.Server, a.server(n), &pages, earlierRelease)
+			}
+			wiped := a.Nodes[0]
+			wiped.Wipe()
+			a.awaitDrained(wiped)
+			if sets(wiped) != keys+added || pages.Load() > added/8 && !earlierRelease {
+				t.Errorf("it was drained with %d sets, after asking for %d pages", sets(wiped), pages.Load())
 			}
 		})
 	}

@@ -2,9 +2,13 @@ package index
 
 import (
 	"context"
+	"math"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
@@ -40,5 +44,34 @@ func Ranking(c *Client, key Key) []cluster.Node {
 
 // TellOfMissedWrites does to a node what a writer does that has forgotten entries which the node missed.
 func TellOfMissedWrites(s *Server) { s.missed.Store(true) }
+
+// RestForEver returns once a node has begun a rest that only urgent work ends. So are all its later rests.
+func RestForEver(s *Server) {
+	s.Close()
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	resting := make(chan struct{})
+	tell := sync.OnceFunc(func() { close(resting) })
+	s.tasks.Go(func() {
+		s.runAntiEntropy(ctx, func(time.Duration, bool) time.Duration {
+			tell()
+			return math.MaxInt64
+		})
+	})
+	<-resting
+}
+
+// CountPages has a node count the pages that it is asked for. One of an earlier release reads one partition for each.
+func CountPages(calls *rpc.Server, s *Server, count *atomic.Int64, earlierRelease bool) {
+	calls.Handle(methodPage, func(ctx context.Context, body []byte) ([]byte, error) {
+		count.Add(1)
+		var req pageRequest
+		if earlierRelease && message.Decode(body, req.fields) == nil {
+			req.then = nil
+			body = message.Encode(req.fields)
+		}
+		return s.page(ctx, body)
+	})
+}
 
 const MaxHandoffAge = maxHandoffAge

@@ -81,6 +81,10 @@ func (l *partitionList) fields(c *message.Codec) {
 	message.List(c, 1, (*[]partition)(l), func(s *partition, c *message.Codec) { message.Int(c, 1, s) })
 }
 
+func (l *partitionList) valid() bool {
+	return !slices.ContainsFunc(*l, func(i partition) bool { return i >= partitions })
+}
+
 // digestList has a digest for each partition that was asked about.
 type digestList []uint64
 
@@ -88,18 +92,43 @@ func (l *digestList) fields(c *message.Codec) {
 	message.List(c, 1, (*[]uint64)(l), func(d *uint64, c *message.Codec) { message.Int(c, 1, d) })
 }
 
-// pageRequest asks for the sets after a key, on its partition.
-type pageRequest struct{ after []byte }
+// pageRequest asks for the sets after a key, on its partition and then on some others.
+type pageRequest struct {
+	after []byte
+	then  partitionList
+}
 
-func (r *pageRequest) fields(c *message.Codec) { message.Bytes(c, 1, &r.after) }
+func firstPage(of []partition) pageRequest { return pageRequest{of[0].firstKey(), of[1:]} }
+
+func (r *pageRequest) fields(c *message.Codec) {
+	message.Bytes(c, 1, &r.after)
+	message.Embed(c, 2, r.then.fields)
+}
+
+// advance makes r the request that follows a page, and reports whether there is one.
+func (r *pageRequest) advance(past page) bool {
+	left := r.then[past.further:]
+	switch {
+	case past.more:
+		*r = pageRequest{past.sets[len(past.sets)-1].key, left}
+	case len(left) > 0:
+		*r = firstPage(left)
+	default:
+		return false
+	}
+	return true
+}
 
 type page struct {
 	sets []encodedSet
-	// more is set unless the page is known to end its partition.
+	// more is set unless the page is known to end its last partition.
 	more bool
+	// further is how many partitions it has gone on to after its first.
+	further uint16
 }
 
 func (p *page) fields(c *message.Codec) {
 	message.List(c, 1, &p.sets, (*encodedSet).fields)
 	message.Bool(c, 2, &p.more)
+	message.Int(c, 3, &p.further)
 }

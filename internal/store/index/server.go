@@ -18,7 +18,7 @@ import (
 const (
 	// syncEvery bounds how long an entry stays only in memory.
 	syncEvery = 250 * time.Millisecond
-	// pageBytes is about the most of a partition that travels in one call.
+	// pageBytes is about the most that travels in one call.
 	pageBytes = 128 << 10
 )
 
@@ -63,7 +63,7 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
 	calls.Handle(methodGet, s.get)
 	calls.Handle(methodDigests, s.digests)
 	calls.Handle(methodPage, s.page)
-	s.tasks.Go(func() { s.runAntiEntropy(ctx) })
+	s.tasks.Go(func() { s.runAntiEntropy(ctx, usualPacing()) })
 	s.tasks.Go(func() { s.runExpiry(ctx) })
 	s.tasks.Go(func() {
 		for wait.For(ctx, syncEvery) {
@@ -140,7 +140,7 @@ func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
 
 func (s *Server) digests(_ context.Context, body []byte) (_ []byte, err error) {
 	var asked partitionList
-	if message.Decode(body, asked.fields) != nil || slices.ContainsFunc(asked, func(i partition) bool { return i >= partitions }) {
+	if message.Decode(body, asked.fields) != nil || !asked.valid() {
 		return nil, message.ErrMalformed
 	}
 	var reply digestList
@@ -151,20 +151,26 @@ func (s *Server) digests(_ context.Context, body []byte) (_ []byte, err error) {
 func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
 	var req pageRequest
 	err := message.Decode(body, req.fields)
-	if err != nil || len(req.after) < len(partition(0).firstKey()) || req.after[0] != keyPrefix || partitionOf(req.after) >= partitions {
+	if err != nil || len(req.after) < len(partition(0).firstKey()) || req.after[0] != keyPrefix ||
+		partitionOf(req.after) >= partitions || !req.then.valid() {
 		return nil, message.ErrMalformed
 	}
-	p, err := s.readPage(req.after)
+	p, err := s.readPage(req, pageBytes)
 	return message.Encode(p.fields), err
 }
 
-func (s *Server) readPage(after []byte) (p page, err error) {
-	size := 0
-	err = s.table.scan(after, func(e encodedSet) bool {
-		p.sets = append(p.sets, encodedSet{slices.Clone(e.key), slices.Clone(e.entries)})
-		size += len(e.key) + len(e.entries)
-		p.more = size >= pageBytes
-		return !p.more
-	})
-	return p, err
+// readPage ends a page with the set that takes it to so many bytes.
+func (s *Server) readPage(req pageRequest, bytes int) (p page, _ error) {
+	for after := req.after; ; p.further++ {
+		err := s.table.scan(after, func(e encodedSet) bool {
+			p.sets = append(p.sets, encodedSet{slices.Clone(e.key), slices.Clone(e.entries)})
+			bytes -= len(e.key) + len(e.entries)
+			p.more = bytes <= 0
+			return !p.more
+		})
+		if err != nil || p.more || int(p.further) == len(req.then) {
+			return p, err
+		}
+		after = req.then[p.further].firstKey()
+	}
 }

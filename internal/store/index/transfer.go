@@ -49,10 +49,10 @@ func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []partit
 			return errStartOver
 		}
 		differing, err := s.differing(ctx, peer, some)
-		for i := 0; i < len(differing) && err == nil; i++ {
-			err = s.fetch(ctx, peer, differing[i])
+		if err != nil || len(differing) == 0 {
+			return err
 		}
-		return err
+		return s.fetch(ctx, peer, differing)
 	})
 	if err != nil {
 		return err
@@ -82,24 +82,25 @@ func (s *Server) differing(ctx context.Context, peer cluster.Node, shared partit
 	return differing, err
 }
 
-func (s *Server) fetch(ctx context.Context, peer cluster.Node, on partition) error {
-	for after := on.firstKey(); ; {
-		reply, err := s.bulkCall(ctx, peer, methodPage, message.Encode((&pageRequest{after}).fields))
+func (s *Server) fetch(ctx context.Context, peer cluster.Node, some []partition) error {
+	for req, more := firstPage(some), true; more; {
+		reply, err := s.bulkCall(ctx, peer, methodPage, message.Encode(req.fields))
 		if err != nil {
 			return err
 		}
 		var p page
-		if err := decodeSets(reply, p.fields, &p.sets); err != nil || len(p.sets) == 0 {
+		if decodeSets(reply, p.fields, &p.sets) != nil || int(p.further) > len(req.then) || p.more && len(p.sets) == 0 {
+			return message.ErrMalformed
+		}
+		more = req.advance(p)
+		added, err := s.table.addNews(p.sets)
+		if err != nil {
 			return err
 		}
-		after = p.sets[len(p.sets)-1].key
-		added, err := s.table.addNews(p.sets)
 		fetchedSets.Add(float64(added))
 		s.fetched.Store(new(time.Now()))
-		if err != nil || !p.more {
-			return err
-		}
 	}
+	return nil
 }
 
 // moveMisplaced gives the owners of other partitions what this node has on them, and then forgets it. It
@@ -124,29 +125,19 @@ func (s *Server) moveMisplaced(ctx context.Context, p *placement) bool {
 	return clean && err == nil
 }
 
-// movePartitions gathers pages of several partitions for each round of calls, since every call waits for a disk.
+// movePartitions moves large pages, since every call waits for a disk.
 func (s *Server) movePartitions(ctx context.Context, p *placement, some []partition) error {
-	var gathered []encodedSet
-	size := 0
-	for _, on := range some {
-		for after, more := on.firstKey(), true; more; {
-			page, err := s.readPage(after)
-			if err != nil {
-				return err
-			}
-			for _, e := range page.sets {
-				gathered, size, after = append(gathered, e), size+len(e.key)+len(e.entries), e.key
-			}
-			if size >= maxPutBytes {
-				if err := s.moveSets(ctx, p, gathered); err != nil {
-					return err
-				}
-				gathered, size = nil, 0
-			}
-			more = page.more
+	for req, more := firstPage(some), true; more; {
+		page, err := s.readPage(req, maxPutBytes)
+		if err != nil {
+			return err
+		}
+		more = req.advance(page)
+		if err := s.moveSets(ctx, p, page.sets); err != nil {
+			return err
 		}
 	}
-	return s.moveSets(ctx, p, gathered)
+	return nil
 }
 
 // moveSets makes one call to each owner, and drops the sets once all have them on disk.
