@@ -1,12 +1,15 @@
-# Open: a late renewal can lower the bucket's marker, and so hide a restore
+# A late renewal could lower the bucket's marker, and so hide a restore
 
 **How it showed.** By reading, and then in a test. One node raised the serial number in the catalog, and was paused. A backup was taken, and another
-node renewed the marker, as after an upload. Then the first wrote its lower number. A cluster that was restored from the backup found the marker in order.
+node renewed the marker, as after an upload. Then the first wrote its lower number. A cluster that was restored from the backup found the marker in order,
+and would have deleted the newer packs.
 
-**Cause.** The write of the marker is unconditional, so the last to arrive wins. The next renewal by any node puts that right, so the
-cluster must stop before there is one.
+**Cause.** The marker was one object, so the last write to arrive won.
 
-**Fix.** None has been tried yet. The write could be conditional on the marker's ETag, where a bucket honours that. Or each serial number could
-be an object of its own, of which the highest counts.
+**Fix.** Each serial number is an object of its own, and the highest counts. A write on condition of the ETag would have been less code, but an engine may
+ignore the condition and not say so.
 
-**Test.** `TestALateRenewalDoesNotHideARestore` in `internal/store/packstore/s3`, which is expected to fail.
+**Cost.** A check of the marker is a listing, for which some engines charge more than for a read. A cluster makes under 50 a second, and one for each renewal. About one renewal
+in 14 also deletes the lower numbers. The folders' format is raised to 2.
+
+**Test.** `ALateRenewalDoesNotHideARestore` and `TheMarkerStaysSmallAndShowsARestoreOfAnyAge`, in `internal/store/packstore/s3/marker_test.go`.

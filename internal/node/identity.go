@@ -30,8 +30,8 @@ const (
 	identityFile = "identity"
 	// identityCopies is how often that file repeats its one line, so that it outlives flipped bits.
 	identityCopies = 16
-	// folderFormat is the version of all that a node's folder holds.
-	folderFormat = 1
+	// folderFormat is the version of all that a node's folder holds, and of what its cluster keeps in the bucket.
+	folderFormat = 2
 
 	minIdentifyPause, maxIdentifyPause = 10 * time.Millisecond, 500 * time.Millisecond
 )

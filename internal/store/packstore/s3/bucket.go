@@ -205,7 +205,7 @@ func (b *Bucket) ReadBlocks(ctx context.Context, at packstore.Location, first in
 	}
 	blocks, err := store.ReadBlocks(ctx, at, first, count)
 	if errors.Is(err, packstore.ErrGone) {
-		if _, err := store.readMarker(ctx, b.catalog.State()); err != nil {
+		if _, err := store.readMarker(ctx, b.catalog.State().ID); err != nil {
 			return nil, fmt.Errorf("%s: %w", at.Name, err)
 		}
 	}

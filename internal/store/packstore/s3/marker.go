@@ -1,6 +1,6 @@
 package s3
 
-// The bucket marker is one small object beside the packs. It names the cluster, so that a wrong address is not
+// The bucket marker is a small folder beside the packs. It names the cluster, so that a wrong address is not
 // taken for an empty bucket. And it holds a serial number, so that a cluster whose nodes were restored
 // from older folders can tell that the bucket has moved on, and does not delete the newer packs as orphans.
 //
@@ -10,26 +10,28 @@ package s3
 //
 // It rises at intervals, and also between each upload and its swap. A backup from just between those two looks like a
 // power cut, so it rises once more before a worker deletes the packs that the upload replaced.
+//
+// Each serial number is an object of its own, and the highest counts. So a write that arrives late cannot lower the
+// marker, even in an engine that has no conditional writes. Renewals delete the lower numbers, except zero, which
+// stays so that a copy of a busy bucket always has a marker.
 
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/store/packstore"
 )
 
-const (
-	markerName     = "cluster.json"
-	maxMarkerBytes = 4 << 10
-)
+// maxSerials is how many serial numbers a marker gathers before a renewal deletes the lower ones.
+const maxSerials = 16
 
 var (
 	errUnmarked = errors.New("this cluster's marker is not there. Correct the address with `coppice settings set " +
@@ -38,41 +40,60 @@ var (
 		"do not know. Put the newer folders back, or run `coppice bucket adopt` to have those packs deleted")
 )
 
-type marker struct {
-	Cluster string `json:"cluster"`
-	Serial  uint64 `json:"serial"`
+// marker is the serial numbers that the bucket holds, in ascending order.
+type marker []uint64
+
+func (s *Store) markerPrefix(clusterID string) string { return s.prefix + "marker/" + clusterID + "-" }
+
+// serialKey sorts by number. So a listing that overlaps a renewal sees the highest number, or a higher one.
+func (s *Store) serialKey(clusterID string, serial uint64) *string {
+	return new(fmt.Sprintf("%s%020d", s.markerPrefix(clusterID), serial))
 }
 
 // readMarker fails with errUnmarked unless the cluster's own marker is there.
-func (s *Store) readMarker(ctx context.Context, state *cluster.State) (m marker, _ error) {
-	var text []byte
-	err := s.request(ctx, "check", func(ctx context.Context) error {
-		out, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: new(s.prefix + markerName)})
-		if err != nil {
+func (s *Store) readMarker(ctx context.Context, clusterID string) (m marker, _ error) {
+	prefix := s.markerPrefix(clusterID)
+	pages := s3.NewListObjectsV2Paginator(s.client, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &prefix})
+	for pages.HasMorePages() {
+		var page *s3.ListObjectsV2Output
+		if err := s.request(ctx, "check", func(ctx context.Context) (err error) {
+			page, err = pages.NextPage(ctx)
 			return err
+		}); err != nil {
+			return nil, err
 		}
-		defer out.Body.Close()
-		text, err = io.ReadAll(io.LimitReader(out.Body, maxMarkerBytes))
-		return err
-	})
-	if err != nil && !errors.Is(err, packstore.ErrGone) {
-		return m, err
+		for _, object := range page.Contents {
+			if serial, err := strconv.ParseUint(strings.TrimPrefix(*object.Key, prefix), 10, 64); err == nil {
+				m = append(m, serial)
+			}
+		}
 	}
-	if json.Unmarshal(text, &m) != nil || m.Cluster != state.ID {
-		return marker{}, unavailable(errUnmarked)
+	if len(m) == 0 {
+		return nil, unavailable(errUnmarked)
 	}
+	slices.Sort(m)
 	return m, nil
 }
 
-func (s *Store) writeMarker(ctx context.Context, m marker) error {
-	text, _ := json.Marshal(m)
-	return s.put(ctx, new(s.prefix+markerName), text)
+func (s *Store) addSerial(ctx context.Context, clusterID string, serial uint64) error {
+	return s.put(ctx, s.serialKey(clusterID, serial), []byte(clusterID))
+}
+
+// deleteSerials deletes those of a marker's numbers that are over zero, and that unwanted picks.
+func (s *Store) deleteSerials(ctx context.Context, clusterID string, m marker, unwanted func(uint64) bool) error {
+	var keys []*string
+	for _, serial := range m {
+		if serial > 0 && unwanted(serial) {
+			keys = append(keys, s.serialKey(clusterID, serial))
+		}
+	}
+	return s.deleteKeys(ctx, keys)
 }
 
 // verify returns the marker, and fails unless it is in order.
 func (b *Bucket) verify(ctx context.Context, store *Store) (marker, error) {
-	m, err := store.readMarker(ctx, b.catalog.State())
-	ahead := func() bool { return err == nil && m.Serial > b.catalog.State().BucketSerial }
+	m, err := store.readMarker(ctx, b.catalog.State().ID)
+	ahead := func() bool { return err == nil && slices.Max(m) > b.catalog.State().BucketSerial }
 	if ahead() {
 		// Another node may have just renewed it. An empty change brings this node's catalog up to date.
 		_ = b.catalog.Update(ctx, func(*cluster.State) error { return nil })
@@ -98,26 +119,31 @@ func (b *Bucket) renew(ctx context.Context) (took time.Duration, _ error) {
 	}
 	m, err := b.verify(ctx, store)
 	if errors.Is(err, errUnmarked) && before.BucketSerial == 0 {
-		m.Cluster = before.ID
-		err = store.writeMarker(ctx, m)
+		err = store.addSerial(ctx, before.ID, 0)
 	}
 	if err != nil {
 		return took, err
 	}
+	if len(m) >= maxSerials {
+		highest := slices.Max(m)
+		// If this fails, the next renewal tries again.
+		_ = store.deleteSerials(ctx, before.ID, m, func(serial uint64) bool { return serial < highest })
+	}
+	var serial uint64
 	began := time.Now()
 	err = b.catalog.Update(ctx, func(s *cluster.State) error {
 		if s.Bucket != before.Bucket {
 			return errors.New("the bucket's address has just changed")
 		}
 		s.BucketSerial++
-		m.Serial = s.BucketSerial
+		serial = s.BucketSerial
 		return nil
 	})
 	took = time.Since(began)
 	if err != nil {
 		return took, err
 	}
-	return took, store.writeMarker(ctx, m)
+	return took, store.addSerial(ctx, before.ID, serial)
 }
 
 // Adopt makes the bucket the cluster's as it is now, on an operator's word. Workers will delete the packs
@@ -127,10 +153,23 @@ func (b *Bucket) Adopt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	state := b.catalog.State()
-	err = store.writeMarker(ctx, marker{Cluster: state.ID, Serial: state.BucketSerial})
+	err = store.resetMarker(ctx, b.catalog.State())
 	b.check(ctx)
 	return cmp.Or(err, b.Problem())
+}
+
+// resetMarker makes the marker's serial number the catalog's.
+func (s *Store) resetMarker(ctx context.Context, state *cluster.State) error {
+	for _, serial := range []uint64{0, state.BucketSerial} {
+		if err := s.addSerial(ctx, state.ID, serial); err != nil {
+			return err
+		}
+	}
+	m, err := s.readMarker(ctx, state.ID)
+	if err != nil {
+		return err
+	}
+	return s.deleteSerials(ctx, state.ID, m, func(serial uint64) bool { return serial > state.BucketSerial })
 }
 
 // CheckMove refuses a new address for a cluster's bucket unless a bucket answers there, and has a copy of the
@@ -143,7 +182,7 @@ func CheckMove(ctx context.Context, state *cluster.State, address string) error 
 	if err != nil {
 		return err
 	}
-	_, err = store.readMarker(ctx, state)
+	_, err = store.readMarker(ctx, state.ID)
 	switch {
 	case !errors.Is(err, errUnmarked):
 		return err

@@ -3,12 +3,8 @@ package s3_test
 import (
 	"context"
 	"errors"
-	"io"
-	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -16,7 +12,6 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/s3"
 	"coppice.dev/coppice/internal/store/packstore/storetest"
-	"coppice.dev/coppice/test/knownbug"
 	"coppice.dev/coppice/test/seaweed"
 )
 
@@ -107,22 +102,8 @@ func (c pausedCatalog) Update(ctx context.Context, change func(*cluster.State) e
 	return c.catalog.Update(ctx, change)
 }
 
-func TestALateRenewalDoesNotHideARestore(t *testing.T) {
-	knownbug.Expect(t, "late-renewal-lowers-marker", "the restore was not noticed")
-	t.Setenv("AWS_ACCESS_KEY_ID", seaweed.AccessKey)
-	t.Setenv("AWS_SECRET_ACCESS_KEY", seaweed.SecretKey)
-	var marker atomic.Value
-	marker.Store([]byte{})
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPut {
-			text, _ := io.ReadAll(r.Body)
-			marker.Store(text)
-		} else {
-			w.Write(marker.Load().([]byte))
-		}
-	}))
-	defer server.Close()
-	live := newCatalog(t, &seaweed.Engine{Endpoint: server.URL})
+func aLateRenewalDoesNotHideARestore(t *testing.T, engine *seaweed.Engine, _ *s3.Store) {
+	live := newCatalog(t, engine)
 	renew := func(c s3.Catalog) {
 		if err := s3.NewBucket(c).Renew(t.Context()); err != nil {
 			t.Fatal(err)
@@ -138,6 +119,26 @@ func TestALateRenewalDoesNotHideARestore(t *testing.T) {
 	}})
 	if err := s3.NewBucket(&backup).Renew(t.Context()); !errors.Is(err, packstore.ErrBucket) {
 		t.Errorf("the restore was not noticed: %v", err)
+	}
+}
+
+func theMarkerStaysSmallAndShowsARestoreOfAnyAge(t *testing.T, engine *seaweed.Engine, _ *s3.Store) {
+	live := newCatalog(t, engine)
+	bucket := s3.NewBucket(live)
+	oldest := &catalog{state: *live.State()}
+	for range 3 * s3.MaxSerials {
+		last := &catalog{state: *live.State()}
+		if err := bucket.Renew(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		for _, backup := range []*catalog{oldest, last} {
+			if err := s3.NewBucket(backup).Renew(t.Context()); !errors.Is(err, packstore.ErrBucket) {
+				t.Fatalf("a cluster that was restored to %d gave %v", backup.state.BucketSerial, err)
+			}
+		}
+	}
+	if n := len(keys(t, engine)); n < 2 || n > s3.MaxSerials {
+		t.Errorf("the marker has %d objects", n)
 	}
 }
 

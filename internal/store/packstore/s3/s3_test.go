@@ -55,18 +55,20 @@ func TestSeaweedFS(t *testing.T) {
 	t.Parallel()
 	engine := seaweed.Start(t)
 	for name, check := range map[string]func(*testing.T, *seaweed.Engine, *s3.Store){
-		"Contract":                         func(t *testing.T, _ *seaweed.Engine, s *s3.Store) { storetest.Run(t, s) },
-		"ListingPagesThroughOneSlot":       listingPagesThroughOneSlot,
-		"ARestoredClusterDeletesNothing":   aRestoredClusterDeletesNothing,
-		"AnUnmarkedUploadLeavesNoOrphan":   anUnmarkedUploadLeavesNoOrphan,
-		"AWrongAddressIsNotAnEmptyBucket":  aWrongAddressIsNotAnEmptyBucket,
-		"AnObjectsBytesAreEnough":          anObjectsBytesAreEnough,
-		"AnUploadThatIsNotKeptFails":       anUploadThatIsNotKeptFails,
-		"ABodyCutShortIsResumed":           aBodyCutShortIsResumed,
-		"ADownloadIsMadeSignedAndPruned":   aDownloadIsMadeSignedAndPruned,
-		"ChangedBytesAreNeverReturned":     changedBytesAreNeverReturned,
-		"AnAbortedUploadCannotBeCommitted": anAbortedUploadCannotBeCommitted,
-		"AMissingBucketIsNotAMissingPack":  aMissingBucketIsNotAMissingPack,
+		"Contract":                                    func(t *testing.T, _ *seaweed.Engine, s *s3.Store) { storetest.Run(t, s) },
+		"ListingPagesThroughOneSlot":                  listingPagesThroughOneSlot,
+		"ARestoredClusterDeletesNothing":              aRestoredClusterDeletesNothing,
+		"ALateRenewalDoesNotHideARestore":             aLateRenewalDoesNotHideARestore,
+		"TheMarkerStaysSmallAndShowsARestoreOfAnyAge": theMarkerStaysSmallAndShowsARestoreOfAnyAge,
+		"AnUnmarkedUploadLeavesNoOrphan":              anUnmarkedUploadLeavesNoOrphan,
+		"AWrongAddressIsNotAnEmptyBucket":             aWrongAddressIsNotAnEmptyBucket,
+		"AnObjectsBytesAreEnough":                     anObjectsBytesAreEnough,
+		"AnUploadThatIsNotKeptFails":                  anUploadThatIsNotKeptFails,
+		"ABodyCutShortIsResumed":                      aBodyCutShortIsResumed,
+		"ADownloadIsMadeSignedAndPruned":              aDownloadIsMadeSignedAndPruned,
+		"ChangedBytesAreNeverReturned":                changedBytesAreNeverReturned,
+		"AnAbortedUploadCannotBeCommitted":            anAbortedUploadCannotBeCommitted,
+		"AMissingBucketIsNotAMissingPack":             aMissingBucketIsNotAMissingPack,
 	} {
 		t.Run(name, func(t *testing.T) { check(t, engine, open(t, engine)) })
 	}
@@ -151,6 +153,7 @@ func aDownloadIsMadeSignedAndPruned(t *testing.T, engine *seaweed.Engine, _ *s3.
 	store := runBucket(t, newCatalog(t, engine))
 	downloads := s3.NewDownloads(store)
 	awaitProblem(t, store, "")
+	markerKeys := len(keys(t, engine))
 	go downloads.Run(t.Context())
 	data, signed := storetest.Random(long), ""
 	rpctest.Eventually(t, "the download is made", func() bool {
@@ -174,7 +177,7 @@ func aDownloadIsMadeSignedAndPruned(t *testing.T, engine *seaweed.Engine, _ *s3.
 		}
 	}
 	rpctest.Eventually(t, "the download is pruned", func() bool {
-		return s3.Prune(downloads, t.Context(), time.Now().Add(48*time.Hour)) == nil && len(keys(t, engine)) == 1 // the marker
+		return s3.Prune(downloads, t.Context(), time.Now().Add(48*time.Hour)) == nil && len(keys(t, engine)) == markerKeys
 	})
 }
 

@@ -52,9 +52,17 @@ func (s *Store) appendPacks(packs []packstore.Location, objects []types.Object) 
 
 // Delete implements packstore.Store.
 func (s *Store) Delete(ctx context.Context, packs ...packstore.Location) error {
-	var objects []types.ObjectIdentifier
+	var keys []*string
 	for _, at := range packs {
-		objects = append(objects, types.ObjectIdentifier{Key: s.key(at.Name)})
+		keys = append(keys, s.key(at.Name))
+	}
+	return s.deleteKeys(ctx, keys)
+}
+
+func (s *Store) deleteKeys(ctx context.Context, keys []*string) error {
+	var objects []types.ObjectIdentifier
+	for _, key := range keys {
+		objects = append(objects, types.ObjectIdentifier{Key: key})
 	}
 	for objects := range slices.Chunk(objects, maxKeys) {
 		if err := s.request(ctx, "delete", func(ctx context.Context) error {
