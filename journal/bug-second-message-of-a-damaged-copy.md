@@ -7,9 +7,10 @@ copy was refused.
 none, took it to have been put in place, and went on to Raft. A second reading of a sound copy could also race with etcd's rename,
 and blame the leader.
 
-**Fix.** A message whose copy is gone is refused, inspections take turns, and a copy that has passed is not read again.
+**Fix.** A message whose copy is gone is refused, and inspections take turns. Each message
+[takes its copy for itself](bug-copies-trusted-by-their-names.md), so none is read twice.
 
-**Cost.** If the copy had been put in place, the leader hears of a failure, and may send a whole copy once more.
+**Cost.** If another message has taken the copy, the leader hears of a failure, and may send a whole copy once more.
 
-**Test.** `TestRaftHearsNeitherOfTwoMessagesThatBringOneDamagedCopy` and
-`TestACopyThatHasPassedIsLeftToEtcdThoughItCannotBeReadAgain` in `internal/cluster/etcdgroup`.
+**Test.** `TestRaftHearsOfNoMessageThatBringsADamagedCopyHoweverManyComeAtOnce` and
+`TestNoLeaderIsBlamedForASoundCopyThatComesManyTimesAtOnce` in `internal/cluster/etcdgroup`.

@@ -2,9 +2,11 @@ package etcdgroup
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
-	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -14,10 +16,7 @@ import (
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-var (
-	errDamagedCopy = errors.New("a copy of its data arrived damaged")
-	errNoCopy      = errors.New("the copy is gone")
-)
+var errDamagedCopy = errors.New("a copy of its data arrived damaged")
 
 // signal tells one reader that something has happened, and never waits.
 type signal chan struct{}
@@ -43,34 +42,39 @@ func (m *Member) leaveDamagedDisk(ctx context.Context, e *engine) {
 
 // copyGuard inspects each copy of the leader's database before Raft hears of it. Otherwise one damaged disk
 // could become two, which would vouch for each other against the sound one.
+//
+// Copies arrive in a folder of their own. etcd's folder has one at most, and only from when that has passed until it is
+// in place, since etcd trusts whatever it finds there, and deletes one that it still needs if another follows.
 type copyGuard struct {
 	rafthttp.Raft
-	dir string
-	// refused takes the sender of each damaged copy.
-	refused chan<- uint64
-
-	// mu makes inspections take turns, since two messages may bring one copy.
-	mu sync.Mutex
-	// passed is the last sound copy. It now belongs to etcd, which may be moving it, and is not read or removed again.
-	passed fs.FileInfo
+	e *engine
+	// turn is held for the whole passage of one copy.
+	turn sync.Mutex
 }
 
 // Process implements rafthttp.Raft.
 func (g *copyGuard) Process(ctx context.Context, m *raftpb.Message) error {
-	if m.GetType() == raftpb.MsgSnap {
-		err := g.inspect(m.GetSnapshot().GetMetadata().GetIndex())
-		if errors.Is(err, errNoCopy) {
-			return err // An earlier message has had it removed, or put in place. etcd panics if a copy is missing.
-		} else if err != nil {
-			slog.Error("refusing a damaged copy of the leader's data", "dir", g.dir, "error", err)
-			select {
-			case g.refused <- m.GetFrom():
-			default: // The leader will send another.
-			}
-			return err
-		}
+	if m.GetType() != raftpb.MsgSnap {
+		return g.Raft.Process(ctx, m)
 	}
-	return g.Raft.Process(ctx, m)
+	g.turn.Lock()
+	defer g.turn.Unlock()
+	dir, index := g.e.Cfg.DataDir, m.GetSnapshot().GetMetadata().GetIndex()
+	// Copies at one index arrive under one name, so an earlier message may have taken this one, and a later could replace it.
+	taken := filepath.Join(arrivals(dir), rand.Text())
+	if err := os.Rename(filepath.Join(arrivals(dir), copyName(index)), taken); err != nil {
+		return err
+	}
+	defer os.Remove(taken)
+	if err := inspectCopy(taken); err != nil {
+		slog.Error("refusing a damaged copy of the leader's data", "dir", dir, "error", err)
+		select {
+		case g.e.refusedCopies <- m.GetFrom():
+		default: // The leader will send another.
+		}
+		return err
+	}
+	return g.e.offerCopy(taken, index, func() error { return g.Raft.Process(ctx, m) })
 }
 
 // reportDamagedCopies has the sender of a damaged copy inspect its disk. Each is asked once, since the fault may be

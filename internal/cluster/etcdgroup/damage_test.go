@@ -382,10 +382,9 @@ func TestACopyThatEtcdCannotLoadIsRefused(t *testing.T) {
 	sound, err := os.ReadFile(s.database(0))
 	s.must(err)
 	accepts := func(data []byte) bool {
-		dir := t.TempDir()
-		s.must(os.MkdirAll(datadir.ToSnapDir(dir), 0o700))
-		s.must(os.WriteFile(filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", 1)), data, 0o600))
-		return etcdgroup.InspectCopy(dir, 1) == nil
+		path := filepath.Join(t.TempDir(), "copy")
+		s.must(os.WriteFile(path, data, 0o600))
+		return etcdgroup.InspectCopy(path) == nil
 	}
 	if !accepts(sound) {
 		t.Fatal("a sound copy is refused")

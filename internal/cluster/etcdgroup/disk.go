@@ -52,7 +52,13 @@ func inspect(dir string) (p Progress, err error) {
 	if !wal.Exist(datadir.ToWALDir(dir)) {
 		return Progress{}, nil
 	}
-	if err := withoutFaults(func() error { return errors.Join(finishCopy(dir), p.readLog(dir), p.readDatabase(dir)) }); err != nil {
+	if err := withoutFaults(func() error { return errors.Join(finishCopy(dir), p.readLog(dir)) }); err != nil {
+		return Progress{}, err
+	}
+	if database, err := os.Stat(datadir.ToBackendFileName(dir)); p.Last.Index == 0 && (err != nil || database.Size() == 0) {
+		return Progress{}, nil // A join writes an empty log before it makes a database.
+	}
+	if err := withoutFaults(func() error { return p.readDatabase(dir) }); err != nil {
 		return Progress{}, err
 	}
 	switch {

@@ -82,6 +82,9 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := clearCopies(m.dir); err != nil {
+		return nil, err
+	}
 	server, err := newServer(cfg, how.seat)
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
@@ -91,9 +94,9 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 		server.Cleanup()
 		return nil, fmt.Errorf("reading the database: %w", err)
 	}
-	e.interceptElections(how.mark)
-	e.sender = interceptMessages(server, m.host.creds, how.mark, m.interrupt, e.refusedCopies)
 	e.public = &Server{e: e}
+	e.interceptElections(how.mark)
+	e.sender = e.interceptMessages(m.host.creds, how.mark, m.interrupt)
 	server.Start()
 	e.peers = e.guardPeerHandler(etcdhttp.NewPeerHandler(cfg.Logger, server))
 	return e, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 
 	dto "github.com/prometheus/client_model/go"
 	bolt "go.etcd.io/bbolt"
@@ -135,7 +136,7 @@ func RaftField[T any](name string) { raftField[T](name) }
 
 var (
 	Inspect        = inspect
-	InspectCopy    = func(dir string, index uint64) error { return (&copyGuard{dir: dir}).inspect(index) }
+	InspectCopy    = inspectCopy
 	KnowsCommitted = knowsCommitted
 	RecoverAt      = recoverAt
 )
@@ -193,4 +194,11 @@ func (m *Member) KnowsVersion() bool {
 // AnswerAsPeer has a server answer what etcd asks of another member.
 func AnswerAsPeer(server *rpc.Server, addr string, handler http.HandlerFunc) (stop func()) {
 	return servePeers(server, addr, func(string) http.Handler { return handler }).close
+}
+
+// DelayCopies keeps etcd from putting a copy in place until release is called.
+func (i Internals) DelayCopies() (release func()) {
+	database := field[etcdserver.EtcdServer, sync.RWMutex]("bemu")(i.EtcdServer)
+	database.RLock()
+	return database.RUnlock
 }

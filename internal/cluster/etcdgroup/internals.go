@@ -15,8 +15,10 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -120,16 +122,16 @@ func (s *Server) InternalsForTest() Internals {
 // then, and by the streams that the transport dials. So a stream is granted only if it is dialled with guardedHeader.
 
 // interceptMessages must be called before the server starts.
-func interceptMessages(
-	server *etcdserver.EtcdServer, creds *rpc.Credentials, mark watermark, interrupt func(error), refused chan<- uint64,
-) *sender {
+func (e *engine) interceptMessages(creds *rpc.Credentials, mark watermark, interrupt func(error)) *sender {
+	server := e.EtcdServer
 	slot := transportOf(server)
 	transport := (*slot).(*rafthttp.Transport)
-	guard := &staleAckGuard{Raft: &copyGuard{Raft: transport.Raft, dir: server.Cfg.DataDir, refused: refused}, mark: mark, interrupt: interrupt}
+	guard := &staleAckGuard{Raft: transport.Raft, mark: mark, interrupt: interrupt}
 	guard.changed, _ = (*raftLogOf(server)).LastIndex() // It never fails.
 	// The transport has begun to dial, and each peer keeps the receiver that it began with. So they begin again.
 	transport.RemoveAllPeers()
-	transport.Raft = guard
+	transport.Raft = &copyGuard{Raft: guard, e: e}
+	transport.Snapshotter = snap.New(e.Cfg.Logger, arrivals(e.Cfg.DataDir))
 	*streamsOf(transport) = guardedDialer{*streamsOf(transport), creds}
 	for _, member := range server.Cluster().Members() {
 		if member.ID != server.MemberID() {
@@ -362,28 +364,53 @@ func finishCopy(dir string) error {
 	return syncFolders(datadir.ToSnapDir(dir))
 }
 
-// inspect reads all of a copy that has come from the leader, and removes it if it is damaged. This assumes that etcd
-// stores a copy before it passes on the message that came with it. A start makes any bucket that is missing, but a copy
-// must have them all.
-func (g *copyGuard) inspect(index uint64) error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	received, err := snap.New(zap.NewNop(), datadir.ToSnapDir(g.dir)).DBFilePath(index)
-	if err != nil {
-		return errors.Join(errNoCopy, err)
+func copyName(index uint64) string { return fmt.Sprintf("%016x.snap.db", index) }
+
+// arrivals is the folder in which the transport stores a copy, before it passes on the message that came with it.
+func arrivals(dir string) string { return filepath.Join(datadir.ToMemberDir(dir), "arrivals") }
+
+// clearCopies removes those that an earlier run has left, and must follow finishCopy.
+func clearCopies(dir string) error {
+	files, _ := os.ReadDir(datadir.ToSnapDir(dir)) // A new member has no such folder.
+	for _, file := range files {
+		if strings.HasSuffix(file.Name(), ".snap.db") {
+			if err := os.Remove(filepath.Join(datadir.ToSnapDir(dir), file.Name())); err != nil {
+				return err
+			}
+		}
 	}
-	file, err := os.Stat(received)
-	if err != nil {
-		return errors.Join(errNoCopy, err)
+	return errors.Join(os.RemoveAll(arrivals(dir)), os.MkdirAll(arrivals(dir), 0o700))
+}
+
+// inspectCopy reads all of a copy from the leader. A start makes any bucket that is missing, but a copy must have them all.
+func inspectCopy(path string) error {
+	return withoutFaults(func() error { return new(Progress).readDatabaseAt(path, schema.AllBuckets) })
+}
+
+// offerCopy moves a copy to where etcd looks for it, tells Raft, and returns once etcd has no more need of it. This assumes
+// that Raft ignores a copy unless that is beyond its commit index, and commits the index of one that it accepts at once.
+func (e *engine) offerCopy(path string, index uint64, tellRaft func() error) error {
+	release, ok := e.public.KeepOpen()
+	if !ok {
+		return errNotRunning
 	}
-	if os.SameFile(file, g.passed) && file.ModTime().Equal(g.passed.ModTime()) && file.Name() == g.passed.Name() {
-		return nil
+	defer release()
+	if e.public.CommitIndex() >= index {
+		return tellRaft()
 	}
-	if err := withoutFaults(func() error { return new(Progress).readDatabaseAt(received, schema.AllBuckets) }); err != nil {
-		return errors.Join(err, os.Remove(received))
+	offered := filepath.Join(e.Cfg.SnapDir(), copyName(index))
+	if err := errors.Join(os.Rename(path, offered), syncFolders(e.Cfg.SnapDir())); err != nil {
+		return err
 	}
-	g.passed = file
-	return nil
+	err := tellRaft()
+	if e.public.CommitIndex() >= index {
+		select {
+		case <-e.ApplyWait(index):
+		case <-e.StoppingNotify():
+			return err // The log may have accepted it.
+		}
+	}
+	return errors.Join(err, os.RemoveAll(offered))
 }
 
 func lastSnapshot(dir string) (*walpb.Snapshot, error) {
