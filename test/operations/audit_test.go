@@ -1,10 +1,15 @@
 package operations
 
 import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/test/devcluster"
 )
 
@@ -48,5 +53,41 @@ func TestTheAuditLogSaysWhoChangedWhat(t *testing.T) {
 	}
 	if strings.Contains(log, c.Token) {
 		t.Error("a token was logged")
+	}
+}
+
+func TestNoTokenIsStoredAndNoUserNameIsLogged(t *testing.T) {
+	t.Parallel()
+	const credential, user = "name-of-the-credential", "name-of-the-user"
+	s := &site{Cluster: devcluster.Start(t, "--nodes=1", "--drain=0s"), t: t}
+	admin := s.Token
+	s.Token = s.coppice("token", "create", "--repo", devcluster.Repo, "--write", "--name", credential)
+	url, author := s.GitURL(0, user, devcluster.Repo), gittest.New(t)
+	author.Write("file", []byte("text"))
+	author.Commit()
+	author.Run("push", url, "HEAD:refs/heads/main")
+	author.Run("clone", url, t.TempDir())
+	if author.Command("push", url, ":refs/heads/main").Run() == nil {
+		t.Fatal("trunk was deleted")
+	}
+	s.must(s.Stop())
+
+	if log := s.Logs(); strings.Contains(log, user) || strings.Contains(log, s.Token) || !strings.Contains(log, credential) {
+		t.Errorf("the log should name the credential, and neither its token nor its user:\n%s", log)
+	}
+	var named bool
+	s.must(filepath.WalkDir(s.Nodes[0].Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		named = named || bytes.Contains(data, []byte(credential))
+		if bytes.Contains(data, []byte(s.Token)) || bytes.Contains(data, []byte(admin)) {
+			t.Errorf("%s holds a token", path)
+		}
+		return err
+	}))
+	if !named {
+		t.Error("no file holds the credential's name, so a token would not have been found either")
 	}
 }

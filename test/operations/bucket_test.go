@@ -7,6 +7,8 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -105,4 +107,37 @@ func TestAnUploadThatOutlastsAMoveOfTheBucketIsMadeAgain(t *testing.T) {
 		return err == nil && strings.Contains(out, "bucket")
 	})
 	s.coppice("fsck", devcluster.Repo)
+}
+
+func TestTheOldBucketMayGoAfterAMove(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	engine := &slowEngine{released: make(chan struct{}), objects: map[string][]byte{}}
+	close(engine.released)
+	server := httptest.NewServer(engine)
+	t.Cleanup(server.Close)
+	s := &site{Cluster: devcluster.Start(t, "--nodes=1", "--grace=2s", "--drain=0s", "--bucket=s3://old?endpoint="+server.URL), t: t}
+	url, author := s.GitURL(0, "author", devcluster.Repo), gittest.New(t)
+	author.Write("file", []byte("text"))
+	author.Commit()
+	author.Run("push", url, "HEAD:refs/heads/main")
+	s.await("trunk to be in the bucket", func() bool {
+		out, err := s.Coppice("explain", devcluster.Repo, "main")
+		return err == nil && strings.Contains(out, "bucket")
+	})
+
+	engine.copyOldToNew()
+	s.await("the move", func() bool {
+		_, err := s.Coppice("settings", "set", "bucket", "s3://new?endpoint="+server.URL)
+		return err == nil
+	})
+	engine.copyOldToNew()
+	s.cutPower(s.Nodes[0])
+	engine.mu.Lock()
+	maps.DeleteFunc(engine.objects, func(path string, _ []byte) bool { return strings.HasPrefix(path, "/old/") })
+	engine.mu.Unlock()
+	s.must(os.RemoveAll(filepath.Join(s.Nodes[0].Dir, "cache")))
+	s.restart(s.Nodes[0])
+	s.coppice("fsck", devcluster.Repo)
+	author.Run("clone", url, t.TempDir())
 }

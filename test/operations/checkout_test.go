@@ -1,9 +1,12 @@
 package operations
 
 import (
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"testing"
@@ -40,6 +43,24 @@ func TestShallowClonesStayWarmThroughACrash(t *testing.T) {
 	for _, args := range [][]string{{"fsck", "--full"}, {"pull"}, {"fetch", "--unshallow"}, {"fsck", "--full"}} {
 		author.Run(append([]string{"-C", dir}, args...)...)
 	}
+}
+
+func TestARunningNodeMayLoseItsCaches(t *testing.T) {
+	t.Parallel()
+	s := &site{Cluster: devcluster.Start(t, "--nodes=1", "--drain=0s"), t: t}
+	url, author := s.GitURL(0, "agent", devcluster.Repo), gittest.New(t)
+	for range 3 {
+		large := make([]byte, 2<<20) // which is not kept in memory
+		rand.Read(large)
+		author.Write("large", large)
+		author.Commit()
+		author.Run("push", url, "HEAD:refs/heads/main")
+		author.Run("-c", "fetch.fsckObjects=true", "clone", "--depth=1", url, t.TempDir())
+		for _, folder := range []string{"cache", "checkouts"} {
+			s.must(os.RemoveAll(filepath.Join(s.Nodes[0].Dir, folder)))
+		}
+	}
+	s.coppice("fsck", devcluster.Repo)
 }
 
 func (s *site) addedToCheckouts() int {

@@ -89,6 +89,23 @@ func TestEachChangeOfABatchIsLoggedUnderItsOwnToken(t *testing.T) {
 	}
 }
 
+func TestChangesThatWaitTogetherLandInOrderOfArrival(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	var requests []push.Request
+	for i := range 20 {
+		requests = append(requests, s.request(s.git.Commit(files{fmt.Sprint(i): "1"}, s.first)))
+	}
+	results := s.together(requests...)
+	for i, result := range results {
+		if result.Err != nil || i > 0 && result.Old != results[i-1].New {
+			t.Errorf("change %d did not follow the one before it: %+v", i, result)
+		}
+	}
+	if tip := s.Record(pushtest.Trunk).Tip; tip != results[len(results)-1].New {
+		t.Errorf("trunk is at %v, which is not the last change", tip)
+	}
+}
+
 func TestAPatchThatItsOwnBatchTookAndRevertedIsLeftOut(t *testing.T) {
 	s := newSite(t, files{"a": "0"})
 	s.together(s.request(s.git.Commit(files{"a": "0"}, s.git.Commit(files{"a": "1"}, s.first))),
