@@ -259,8 +259,8 @@ func (r *run) losePacks() error {
 	})
 }
 
-// mendTimeouts is how many timeouts a repository's rescue may take. Each `coppice mend` checks it several times.
-const mendTimeouts = 6
+// mendTimeouts is how many timeouts a repository's rescue may take, which is as many as a repair may.
+const mendTimeouts = 3
 
 // rescue makes every repository whole again, and waits until the cluster is.
 func (r *run) rescue() error {
