@@ -1,4 +1,5 @@
-// Package quota limits a credential's pushes a second, and its bytes and new refs a day.
+// Package quota limits a credential's pushes a second, and its bytes and new refs a day. The limit on bytes also
+// binds, separately, what its fetches add to the index.
 //
 // Each limit is a leaky bucket. A gateway decides from its own copy of the bucket, so a push makes no call.
 // Once a second it tells one gateway, the tally, what it has added, and learns the level for the whole
@@ -30,6 +31,8 @@ const (
 	Pushes Resource = iota
 	Bytes
 	Refs
+	// Notes are the bytes of new entries in the index, under keys that a client can invent.
+	Notes
 	resources
 )
 
@@ -41,7 +44,7 @@ func limitOf(q cluster.Quota, r Resource) (capacity, rate float64) {
 	case Pushes:
 		// A report adds a second's pushes at once, so the bucket has room for as many again.
 		return max(1, 2*q.PushesPerSecond), q.PushesPerSecond
-	case Bytes:
+	case Bytes, Notes:
 		return float64(q.BytesPerDay), float64(q.BytesPerDay) / day.Seconds()
 	default:
 		return float64(q.RefsPerDay), float64(q.RefsPerDay) / day.Seconds()
@@ -61,6 +64,7 @@ func (e *Exceeded) Error() string {
 		Pushes: strconv.FormatFloat(e.quota.PushesPerSecond, 'f', -1, 64) + " pushes a second",
 		Bytes:  humanize.Bytes(uint64(e.quota.BytesPerDay)) + " a day",
 		Refs:   fmt.Sprint(e.quota.RefsPerDay, " new refs a day"),
+		Notes:  humanize.Bytes(uint64(e.quota.BytesPerDay)) + " a day in what the server must remember of its users",
 	}[e.resource]
 	if e.RetryAfter == 0 {
 		return "this push alone is over your credential's limit of " + limit + "; split it, or ask an administrator for more"
@@ -130,18 +134,15 @@ func (m *Meter) Account(who auth.Identity) *Account {
 }
 
 // Check returns an *Exceeded unless there is room for an amount now.
-func (a *Account) Check(r Resource, amount int64) error { return a.use(r, amount, false) }
+func (a *Account) Check(r Resource, amount int64) error { return a.use(r, amount, 0) }
 
 // Take is Check, and counts the amount if there is room. A negative one gives back what was taken.
-func (a *Account) Take(r Resource, amount int64) error { return a.use(r, amount, true) }
+func (a *Account) Take(r Resource, amount int64) error { return a.use(r, amount, amount) }
 
 // Overdraw counts an amount whether or not there is room. It is for what cannot be known or split beforehand. The
 // credential's next requests wait for the excess to drain.
 func (a *Account) Overdraw(r Resource, amount int64) {
-	if a == nil || amount <= 0 {
-		return
-	}
-	if _, rate := limitOf(a.quota, r); rate == 0 {
+	if amount <= 0 || !a.Limits(r) {
 		return
 	}
 	a.table.mu.Lock()
@@ -149,14 +150,32 @@ func (a *Account) Overdraw(r Resource, amount int64) {
 	a.table.current(a.id, a.quota).add(r, amount)
 }
 
-func (a *Account) use(r Resource, amount int64, take bool) error {
-	if a == nil || amount == 0 {
+// TakeNote counts a note that a fetch cannot do without. It may overdraw, so that no fetch is refused for good.
+func (a *Account) TakeNote(bytes int64) error { return a.use(Notes, 1, bytes) }
+
+// TakeHint counts a note that only saves work. Those leave half of the bucket to the others.
+func (a *Account) TakeHint(bytes int64) error {
+	if a == nil {
+		return nil
+	}
+	return a.use(Notes, a.quota.BytesPerDay/2+bytes, bytes)
+}
+
+// Limits reports whether the credential has a limit on a resource.
+func (a *Account) Limits(r Resource) bool {
+	if a == nil {
+		return false
+	}
+	_, rate := limitOf(a.quota, r)
+	return rate > 0
+}
+
+// use counts what is taken, if there is room for an amount.
+func (a *Account) use(r Resource, amount, taken int64) error {
+	if amount == 0 || !a.Limits(r) {
 		return nil
 	}
 	capacity, rate := limitOf(a.quota, r)
-	if rate == 0 {
-		return nil
-	}
 	a.table.mu.Lock()
 	defer a.table.mu.Unlock()
 	b := a.table.current(a.id, a.quota)
@@ -165,8 +184,7 @@ func (a *Account) use(r Resource, amount int64, take bool) error {
 		return &Exceeded{a.quota, r, 0}
 	case amount > 0 && excess > 0:
 		return &Exceeded{a.quota, r, time.Duration(math.Ceil(excess/rate)) * time.Second}
-	case take:
-		b.add(r, amount)
 	}
+	b.add(r, taken)
 	return nil
 }

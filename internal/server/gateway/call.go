@@ -248,7 +248,7 @@ func (g *Gateway) Authorize(c *Call, name string, access auth.Access) error {
 		return Problemf(http.StatusForbidden, "this needs %v access to %s, and the credential has only %v access",
 			access, repo.Name, c.Who.Access)
 	}
-	c.Repo = repo
+	c.Repo, c.Quota = repo, g.Quotas.Account(c.Who)
 	return nil
 }
 

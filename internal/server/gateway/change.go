@@ -131,7 +131,7 @@ func (g *Gateway) updatePermitted(ctx context.Context, t *ticket, ch change, res
 	}
 	applied := g.apply(ctx, t.call, ch)
 	_ = account.Take(quota.Refs, created(applied)-asked) // It gives back what was not used, and cannot fail.
-	account.Overdraw(quota.Bytes, moved(applied)*refUpdateBytes)
+	account.Overdraw(quota.Bytes, int64(len(applied))*refUpdateBytes)
 	for k, result := range applied {
 		results[open[k]] = result
 	}
@@ -260,6 +260,14 @@ func (g *Gateway) updateView(ctx context.Context, c *Call, results []push.Result
 		case result.Err == nil, errors.Is(result.Err, refstore.ErrUnknown) && !result.New.IsZero():
 			moved = append(moved, result.Ref)
 		}
+	}
+	if err := g.Views.PayFor(ctx, c.Caller, unlisted); err != nil { // A deletion comes this far though the quota's bytes are spent.
+		for i, result := range results {
+			if reasonOf(result.Err) == push.Unlisted {
+				results[i].Err = err
+			}
+		}
+		unlisted = nil
 	}
 	g.Views.Drop(ctx, c.Caller, deleted, began)
 	err := g.Views.Use(c.Caller, slices.Concat(unlisted, moved, unmoved)).Save()

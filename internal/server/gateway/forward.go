@@ -165,6 +165,9 @@ func (g *Gateway) fetchAtOwner(ctx context.Context, x *exchange, req fetch.Reque
 	if args.IncludeTag && x.Scope != "" {
 		return false // Its URL may list tags that the owner would leave out.
 	}
+	if args.Filter != "" && x.Quota != nil {
+		return false // The owner would not charge for its notes.
+	}
 	ref := g.Fetcher.RefOf(ctx, x.Repo, args.Wants[0])
 	if ref == "" {
 		return false

@@ -10,7 +10,8 @@ import (
 	"coppice.dev/coppice/internal/service/push"
 )
 
-// refUpdateBytes is about what the update of one ref leaves in its shard and its log.
+// refUpdateBytes is about what the update of one ref leaves in its shard and its log. One that fails may still
+// leave the ref in a view.
 const refUpdateBytes = 1 << 10
 
 // charge counts a change to so many refs against its credential's quota, or refuses it. Each ref counts as a push. An
@@ -55,16 +56,6 @@ func (ch *change) creations() (count int64) {
 func created(results []push.Result) (count int64) {
 	for _, result := range results {
 		if result.Err == nil && result.Old.IsZero() && !result.New.IsZero() {
-			count++
-		}
-	}
-	return count
-}
-
-// moved counts the refs that a change did move.
-func moved(results []push.Result) (count int64) {
-	for _, result := range results {
-		if result.Err == nil && result.Old != result.New {
 			count++
 		}
 	}

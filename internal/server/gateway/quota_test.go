@@ -16,7 +16,6 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // limit gives every credential a quota.
@@ -159,7 +158,6 @@ func TestWhatTheMergeQueueMakesCountsAgainstAQuota(t *testing.T) {
 }
 
 func TestAQuotaBoundsWhatInventedUserNamesStore(t *testing.T) {
-	knownbug.Expect(t, "invented-names-fill-the-index", "names made [0-9]+ writes to the index")
 	onSite(t, func(t *testing.T, s *site) {
 		const names, quotaBytes, leastEntryBytes = 200, 1000, object.IDBytes
 		s.limit(cluster.Quota{BytesPerDay: quotaBytes})
@@ -174,6 +172,130 @@ func TestAQuotaBoundsWhatInventedUserNamesStore(t *testing.T) {
 		time.Sleep(time.Minute)
 		if writes := s.Cluster.Index.Counts().Puts - before; writes*leastEntryBytes > quotaBytes {
 			t.Errorf("under a quota of %d bytes, %d names made %d writes to the index", quotaBytes, names, writes)
+		}
+	})
+}
+
+const agentsBranch = "refs/heads/agents/1"
+
+// withUnlistedBranch has the site make agentsBranch, and returns its tip.
+func (s *site) withUnlistedBranch() object.ID {
+	tip := s.Client.Commit(pushtest.Files{"file": "agent"}, s.First)
+	s.Cluster.Push(agentsBranch, tip, s.Client.Pack(tip, s.First))
+	s.Catalog.UpdateRepo(s.t.Context(), "demo", func(repo *cluster.Repo) error {
+		repo.Listing.Unlist(cluster.Unlisted{Prefix: "refs/heads/agents/"})
+		return nil
+	})
+	return tip
+}
+
+// commandAs returns the answer to a command in version 2.
+func (s *site) commandAs(user string, write func(*protocol.Writer), header ...string) string {
+	var body bytes.Buffer
+	w := protocol.NewWriter(&body)
+	write(w)
+	w.Send()
+	_, text := s.do(user, s.writer, uploadPack, &body, append(header, "Git-Protocol", "version=2")...)
+	return text
+}
+
+// listAs returns the listing for a fetch of a folder, or of one ref by name.
+func (s *site) listAs(user, name string) string {
+	request := protocol.LsRefsRequest{Prefixes: []string{name}}
+	if !strings.HasSuffix(name, "/") {
+		for _, form := range []string{"refs/%s", "refs/tags/%s", "refs/heads/%s", "refs/remotes/%s", "refs/remotes/%s/HEAD"} {
+			request.Prefixes = append(request.Prefixes, fmt.Sprintf(form, name))
+		}
+	}
+	return s.commandAs(user, func(w *protocol.Writer) { request.Write(w, nil) })
+}
+
+func TestAQuotaBoundsEveryKindOfEntryWhoseKeyAClientCanInvent(t *testing.T) {
+	const tries, quotaBytes, leastEntryBytes = 100, 2000, 64
+	for kind, try := range map[string]func(s *site, tip object.ID, i int){
+		"addresses": func(s *site, _ object.ID, i int) {
+			s.commandAs("one", (&protocol.FetchRequest{Wants: []object.ID{s.First}, Done: true}).Write, "X-Forwarded-For", fmt.Sprint("10.0.0.", i))
+		},
+		"clones": func(s *site, _ object.ID, i int) {
+			s.commandAs(fmt.Sprint(i), (&protocol.FetchRequest{Wants: []object.ID{s.First}, Done: true}).Write)
+		},
+		"partial clones": func(s *site, tip object.ID, i int) {
+			s.commandAs(fmt.Sprint(i), (&protocol.FetchRequest{Wants: []object.ID{tip}, Filter: "blob:none", Done: true}).Write)
+		},
+		"fetches by name": func(s *site, _ object.ID, i int) { s.listAs(fmt.Sprint(i), agentsBranch) },
+		"refused deletions": func(s *site, _ object.ID, i int) {
+			s.push(fmt.Sprint(i), s.writer, bodyOf(nil, protocol.Update{Ref: agentsBranch}))
+		},
+		"pushes that change nothing": func(s *site, tip object.ID, i int) {
+			s.push(fmt.Sprint(i), s.writer, bodyOf(s.Client.PackOf(), protocol.Update{Ref: agentsBranch, New: tip}))
+		},
+		"deepening in version 0": func(s *site, tip object.ID, i int) {
+			var body bytes.Buffer
+			w := protocol.NewWriter(&body)
+			w.IDLine("want", s.First, "deepen-relative")
+			w.IDLine("shallow", tip)
+			w.Line(fmt.Sprint("deepen ", i+1))
+			w.Flush()
+			w.Send()
+			s.do("one", s.writer, uploadPack, &body)
+		},
+	} {
+		for _, limited := range []bool{false, true} {
+			onSite(t, func(t *testing.T, s *site) {
+				tip := s.withUnlistedBranch()
+				if limited {
+					s.limit(cluster.Quota{BytesPerDay: quotaBytes})
+				}
+				before := s.Cluster.Index.Sets()
+				for i := range tries {
+					try(s, tip, i)
+				}
+				time.Sleep(time.Minute)
+				if made := s.Cluster.Index.Sets() - before; limited && made*leastEntryBytes > quotaBytes || !limited && made < tries {
+					t.Errorf("limited=%v: %d %s made %d sets in the index", limited, tries, kind, made)
+				}
+			})
+		}
+	}
+}
+
+func TestAFleetPaysOnlyForWhatIsNewAndIsRefusedRatherThanForgotten(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		const fleet = 30
+		s.withUnlistedBranch()
+		s.limit(cluster.Quota{BytesPerDay: 10_000})
+		shows := func(user any, prefix string) bool {
+			return strings.Contains(s.listAs(fmt.Sprint(user), prefix), agentsBranch)
+		}
+		for i := range 100 {
+			s.commandAs(fmt.Sprint("job", i), (&protocol.FetchRequest{Wants: []object.ID{s.First}, Done: true}).Write)
+		}
+		for i := range 10 * fleet {
+			if !shows(i%fleet, agentsBranch) {
+				t.Fatalf("fetch %d of a fleet was refused", i)
+			}
+		}
+		last := fleet
+		for ; shows(last, agentsBranch); last++ {
+			if last > 100 {
+				t.Fatal("no new name is refused")
+			}
+		}
+		if text := s.listAs("late", agentsBranch); !strings.Contains(text, "10 kB a day") {
+			t.Errorf("a new name was told %q", text)
+		}
+		for i := range last {
+			if !shows(i, "refs/heads/") || !shows(i, agentsBranch) {
+				t.Errorf("once the quota was spent, user %d lost the branch", i)
+			}
+		}
+		s.servesAtOnce("refs/heads/listed")
+		if text := s.listAs("late", "refs/heads/listed"); !strings.Contains(text, "refs/heads/listed") {
+			t.Errorf("a new name's fetch of a listed branch got %q", text)
+		}
+		time.Sleep(time.Hour)
+		if !shows("late", agentsBranch) {
+			t.Error("an hour later, a new name is still refused")
 		}
 	})
 }

@@ -169,6 +169,12 @@ func (v *Views) useNamed(ctx context.Context, c Caller, q *query, hooks FetchHoo
 	for i, tip := range tips {
 		refs[i] = tip.Ref
 	}
+	if err := v.PayFor(ctx, c, refs); err != nil {
+		if slices.ContainsFunc(refs, v.stateOf(c.Repo).unlisted.Contains) {
+			return nil, err
+		}
+		return tips, nil
+	}
 	return tips, v.use(c, refs, clock.Now(), index.Unhurried).Save()
 }
 

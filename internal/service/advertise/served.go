@@ -89,7 +89,7 @@ func (v *Views) serve(ctx context.Context, c Caller, w *view, value []byte, clon
 	own.Member = chooseCell(members, "", value, cloned, servedCells)
 	named := own
 	named.Key, named.Member = w.named, holderOf(c)+own.Member
-	if w.has(own, baseRefs/2) {
+	if w.has(own, baseRefs/2) || !v.toll.Allows(ctx, c.Quota, own, named) {
 		return nil
 	}
 	return v.change(w, []index.Entry{own, named}, index.Unhurried, false)
@@ -110,7 +110,7 @@ func (v *Views) serveReader(ctx context.Context, c Caller, w *view, value []byte
 		w.lastServed = e
 	}
 	w.mu.Unlock()
-	if repeated {
+	if repeated || !v.toll.Allows(ctx, c.Quota, e) {
 		return nil
 	}
 	return v.index.Put(ctx, e)
@@ -125,6 +125,9 @@ func (v *Views) serveAddress(ctx context.Context, c Caller, w *view, value []byt
 		e.Consistency = index.Unhurried
 	}
 	e.Member = chooseCell(members, holderOf(c), value, cloned, cloneCellsAtAddress)
+	if !v.toll.Allows(ctx, c.Quota, e) {
+		return nil
+	}
 	return v.index.Put(ctx, e)
 }
 

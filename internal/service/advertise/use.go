@@ -23,8 +23,7 @@ func (v *Views) use(c Caller, refs []string, now time.Time, consistency index.Co
 
 // addRefs adds an entry like first for each ref, some time ahead of the view's clock.
 func (v *Views) addRefs(c Caller, refs []string, first index.Entry, ahead time.Duration) *Change {
-	refs = slices.DeleteFunc(slices.Clone(refs[:min(len(refs), maxRefs+1)]), func(ref string) bool { return ref == c.Repo.Trunk })
-	if refs = refs[:min(len(refs), maxRefs)]; len(refs) == 0 {
+	if refs = viewable(c, refs); len(refs) == 0 {
 		return nil
 	}
 	w := v.viewOf(c)
@@ -42,6 +41,29 @@ func (v *Views) addRefs(c Caller, refs []string, first index.Entry, ahead time.D
 		entries[i].Member, entries[i].Stamp = ref, first.Stamp.Add(-time.Duration(i)*rankStep)
 	}
 	return v.change(w, entries, first.Consistency, needed)
+}
+
+// viewable returns those of some refs that a view would take.
+func viewable(c Caller, refs []string) []string {
+	refs = slices.DeleteFunc(slices.Clone(refs[:min(len(refs), maxRefs+1)]), func(ref string) bool { return ref == c.Repo.Trunk })
+	return refs[:min(len(refs), maxRefs)]
+}
+
+// PayFor charges the caller's quota for those of some refs that their view lacks. It comes before the use of refs that
+// no push has paid for. If it fails they must not be added, nor an unlisted one be shown.
+func (v *Views) PayFor(ctx context.Context, c Caller, refs []string) error {
+	if c.Quota == nil || len(refs) == 0 {
+		return nil
+	}
+	w := v.viewOf(c)
+	if w == nil {
+		return nil
+	}
+	var entries []index.Entry
+	for _, ref := range viewable(c, refs) {
+		entries = append(entries, index.Entry{Key: w.key, Member: ref})
+	}
+	return v.toll.Pay(ctx, c.Quota, entries...)
 }
 
 // UseWith adds the ref of an update that is about to be made to the caller's view, in the same calls as some other

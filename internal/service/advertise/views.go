@@ -27,6 +27,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
@@ -53,6 +54,8 @@ type Caller struct {
 	Scope string
 	// Address is the client's host, if that is known. Like the user name, it selects index entries and proves nothing.
 	Address string
+	// Quota, if not nil, pays for what the caller's fetches add to the index.
+	Quota *quota.Account
 }
 
 // Catalog is where policies are kept. *catalog.Catalog is one.
@@ -67,6 +70,7 @@ type Views struct {
 	objectDB *objectdb.Store
 	refDB    *refdb.DB
 	index    index.Store
+	toll     *index.Toll
 	catalog  Catalog
 	isDown   func(cluster.ShardID) bool
 	// minCeiling is minCeilingRefs, except in tests.
@@ -82,6 +86,7 @@ type Views struct {
 func New(store *objectdb.Store, catalog Catalog, isDown func(cluster.ShardID) bool) *Views {
 	return &Views{
 		objectDB: store, refDB: store.RefDB, index: store.Index, catalog: catalog, isDown: isDown, minCeiling: minCeilingRefs,
+		toll: index.NewToll(store.Index),
 		repos: otter.Must(&otter.Options[cluster.RepoID, *repoState]{
 			MaximumWeight: maxCachedRefs,
 			Weigher:       func(_ cluster.RepoID, s *repoState) uint32 { return uint32(repoWeightRefs + s.listedRefs.Load()) },

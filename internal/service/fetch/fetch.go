@@ -36,6 +36,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
@@ -81,6 +82,7 @@ type Mirror interface {
 // Fetcher serves fetches of every repository. It is safe for concurrent use.
 type Fetcher struct {
 	store      *objectdb.Store
+	toll       *index.Toll
 	encoder    *encoder
 	scratchDir string
 	closing    <-chan struct{}
@@ -106,7 +108,7 @@ type Fetcher struct {
 // New returns a Fetcher that reads from store, which must have Checkouts.
 func New(store *objectdb.Store, config Config) *Fetcher {
 	return &Fetcher{
-		store: store, encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
+		store: store, toll: index.NewToll(store.Index), encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
 		closing:    config.Closing,
 		planners:   admit.NewCappedQueue("large_plan", admit.Bulk, maxLargePlanners, maxLargePlanners-1, maxWaiting),
 		searches:   admit.NewCappedQueue("search", admit.Begun, maxExhaustiveSearches, maxExhaustiveSearches-1, maxWaiting),
@@ -132,6 +134,8 @@ type Request struct {
 	Caller admit.Caller
 	// Credential is the caller's, for a link to name.
 	Credential auth.Issue
+	// Quota, if not nil, pays for the notes that the fetch leaves under keys of the client's choosing.
+	Quota *quota.Account
 	// Notice is shown in the user's terminal before the pack.
 	Notice string
 	// Listed yields every ref that the caller's URL lists. It is asked when many ids are wanted, or when

@@ -41,8 +41,8 @@ func (s *session) leaveNotes(ctx context.Context) {
 	if len(s.wants) > maxNotedRefs {
 		return
 	}
-	for _, w := range s.wants {
-		if !w.content && w.line.Ref != s.Repo.Trunk && s.noteRef(ctx, w) != nil {
+	for _, note := range s.refNotes(ctx) {
+		if s.index(ctx, note) != nil {
 			return
 		}
 	}
@@ -63,6 +63,7 @@ func (s *session) noteKey(format string, args ...any) index.Key {
 	return index.Key{Kind: index.KindFetched, Repo: s.Repo.ID, Name: fmt.Sprintf(format, args...)}
 }
 
+// callerKeys returns the key of the credential, and then that of the user name if there is one.
 func (s *session) callerKeys() []index.Key {
 	keys := []index.Key{s.noteKey("partial credential %s", s.Caller.Credential)}
 	if s.Caller.User != "" {
@@ -75,23 +76,33 @@ func (s *session) forkKey(m line.Mark) index.Key {
 	return s.noteKey("fork %s %d", m.Line, m.Position/forkPositions)
 }
 
-func (s *session) noteRef(ctx context.Context, w want) (err error) {
-	note := func(key index.Key, consistency index.Consistency) {
-		if err == nil {
-			err = s.index(ctx, index.Entry{Key: key, Member: w.line.Ref, Value: w.line.ID[:], Stamp: clock.Now(), Consistency: consistency})
+// refNotes returns the notes of the wanted refs. A client can invent user names, so its quota pays for those under one.
+func (s *session) refNotes(ctx context.Context) []index.Entry {
+	var notes, named []index.Entry
+	for _, w := range s.wants {
+		if w.content || w.line.Ref == s.Repo.Trunk {
+			continue
+		}
+		note := func(key index.Key, consistency index.Consistency) index.Entry {
+			return index.Entry{Key: key, Member: w.line.Ref, Value: w.line.ID[:], Stamp: clock.Now(), Consistency: consistency}
+		}
+		if s.filter != (filter{}) {
+			keys := s.callerKeys()
+			notes = append(notes, note(keys[0], index.Quorum))
+			for _, key := range keys[1:] {
+				named = append(named, note(key, index.Quorum))
+			}
+		}
+		for _, m := range w.needs {
+			if s.boundary != nil && m.Line != w.line.ID && m.Position > 0 {
+				notes = append(notes, note(s.forkKey(m), index.Async))
+			}
 		}
 	}
-	if s.filter != (filter{}) {
-		for _, key := range s.callerKeys() {
-			note(key, index.Quorum)
-		}
+	if !s.fetcher.toll.Allows(ctx, s.Quota, named...) {
+		return notes
 	}
-	for _, m := range w.needs {
-		if s.boundary != nil && m.Line != w.line.ID && m.Position > 0 {
-			note(s.forkKey(m), index.Async)
-		}
-	}
-	return err
+	return append(notes, named...)
 }
 
 // noteFiles notes the commit of each tree and blob at the start of a span. A last note, which is believed for half as

@@ -88,7 +88,7 @@ func (n *negotiation) tellBoundary(ctx context.Context, s *session) error {
 		if n.stateless {
 			note, needed, err := s.boundaryNote(ctx)
 			if needed {
-				err = s.reader.Index.Put(ctx, note)
+				err = s.leaveBoundaryNote(ctx, note)
 			}
 			if err != nil {
 				return err
@@ -97,6 +97,14 @@ func (n *negotiation) tellBoundary(ctx context.Context, s *session) error {
 	}
 	n.writeBoundary(s)
 	return nil
+}
+
+// leaveBoundaryNote charges the caller's quota, since each different request has a key of its own.
+func (s *session) leaveBoundaryNote(ctx context.Context, note index.Entry) error {
+	if err := s.fetcher.toll.Pay(ctx, s.Quota, note); err != nil {
+		return refuse("%v, or run the command with protocol.version=2", err)
+	}
+	return s.reader.Index.Put(ctx, note)
 }
 
 // checkBoundary fails unless the session's boundary is the one that the client was told.

@@ -28,6 +28,13 @@ func (m *Memory) Counts() Counts {
 	return m.counts
 }
 
+// Sets returns how many keys have been written to.
+func (m *Memory) Sets() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.sets)
+}
+
 // Put implements Store.
 func (m *Memory) Put(_ context.Context, entries ...Entry) error {
 	m.mu.Lock()

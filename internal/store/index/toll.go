@@ -1,0 +1,80 @@
+package index
+
+import (
+	"context"
+	"hash/maphash"
+	"slices"
+
+	"github.com/maypok86/otter/v2"
+
+	"coppice.dev/coppice/internal/cluster/quota"
+)
+
+const (
+	// entryBytes is about what an entry takes beside its names and its value.
+	entryBytes = 64
+	// maxPaid is how many members a Toll remembers (I7).
+	maxPaid = 1 << 17
+	// tollMembers is how many members of a set are read, beside one for each entry. Any older one counts as new.
+	tollMembers = 256
+)
+
+// A Toll charges a quota for entries under keys that a client can invent, such as those of a user name. An entry that
+// replaces another is free, so a fleet pays once for each name and not for each fetch. To tell which those are takes a
+// read, unless this node has met the member lately. A credential with no quota costs no read.
+type Toll struct {
+	store Store
+	seed  maphash.Seed
+	// paid holds the hashes of members that were stored already, or have been paid for.
+	paid *otter.Cache[uint64, struct{}]
+}
+
+// NewToll returns a Toll that is safe for concurrent use.
+func NewToll(store Store) *Toll {
+	return &Toll{store, maphash.MakeSeed(), otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: maxPaid})}
+}
+
+// Pay fails with a *quota.Exceeded if some entries that a fetch needs may not be written.
+func (t *Toll) Pay(ctx context.Context, account *quota.Account, entries ...Entry) error {
+	if !account.Limits(quota.Notes) {
+		return nil
+	}
+	return t.charge(ctx, account.TakeNote, entries)
+}
+
+// Allows is Pay for entries that only save work, and reports whether they may be written.
+func (t *Toll) Allows(ctx context.Context, account *quota.Account, entries ...Entry) bool {
+	return !account.Limits(quota.Notes) || t.charge(ctx, account.TakeHint, entries) == nil
+}
+
+func (t *Toll) charge(ctx context.Context, take func(bytes int64) error, entries []Entry) error {
+	sets, bytes := map[Key][]Entry{}, 0
+	for _, e := range entries {
+		if _, paid := t.paid.GetIfPresent(t.hash(e)); paid {
+			continue
+		}
+		if _, read := sets[e.Key]; !read {
+			sets[e.Key], _ = t.store.Get(ctx, e.Key, tollMembers+len(entries)) // What was not heard of counts as new.
+		}
+		if !slices.ContainsFunc(sets[e.Key], func(old Entry) bool { return old.Member == e.Member }) {
+			bytes += entryBytes + len(e.Key.Name) + len(e.Member) + len(e.Value)
+		}
+	}
+	if bytes > 0 {
+		if err := take(int64(bytes)); err != nil {
+			return err
+		}
+	}
+	for _, e := range entries {
+		t.paid.SetIfAbsent(t.hash(e), struct{}{})
+	}
+	return nil
+}
+
+func (t *Toll) hash(e Entry) uint64 {
+	type member struct {
+		key  Key
+		name string
+	}
+	return maphash.Comparable(t.seed, member{e.Key, e.Member})
+}
