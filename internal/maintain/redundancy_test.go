@@ -2,7 +2,9 @@ package maintain
 
 import (
 	"context"
+	"slices"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
@@ -68,6 +70,7 @@ func TestARedundancyCheckWaitsForASlowWriteThatBeganBeforeIt(t *testing.T) {
 	pending := f.Store.RefDB.NewPendingPack(ctx, f.nodes.Packs, f.Repo.ID, "refs/heads/slow")
 	defer pending.Close()
 	defer stall()
+	pending.Write(make([]byte, 2<<20))
 	rpctest.Eventually(t, "the write takes a pin", func() bool {
 		for pin := range f.Store.RefDB.Pins(t.Context(), f.Repo.ID, "refs/heads/slow") {
 			return pin.Kind == refdb.WriteLease
@@ -81,6 +84,30 @@ func TestARedundancyCheckWaitsForASlowWriteThatBeganBeforeIt(t *testing.T) {
 	if check := f.State().Redundancy; check.Pending.Len() != 1 {
 		t.Errorf("%d slots are pending", check.Pending.Len())
 	}
+}
+
+func TestAWriteHasNoLeaseWhileItIsAllInMemoryNorOnceItIsGivenUp(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		expectLease := func(want bool, when string) {
+			t.Helper()
+			time.Sleep(2 * refdb.RenewEvery)
+			if got := slices.ContainsFunc(w.records(), func(r *refdb.Record) bool { return r.Kind == refdb.WriteLease }); got != want {
+				t.Errorf("%s, that it has a lease is %v", when, got)
+			}
+		}
+		ctx, hangUp := context.WithCancel(t.Context())
+		pending := w.Store.RefDB.NewPendingPack(ctx, w.Packs, w.Repo.ID, trunk)
+		pending.Write([]byte("a pack"))
+		expectLease(false, "before its commit")
+		epoch := w.Refs.Advance()
+		if at, err := pending.Commit(); err != nil || at.Name.Epoch != epoch {
+			t.Errorf("a commit in epoch %d gave %s: %v", epoch, at.Name, err)
+		}
+		expectLease(true, "after its commit")
+		hangUp()
+		pending.Close()
+		expectLease(false, "after it was closed")
+	})
 }
 
 func TestAPackThatCannotBeRepairedDisprovesTheRedundancyCheck(t *testing.T) {

@@ -81,9 +81,12 @@ func TestAReplicaRebuildDoesNotTakeALostPackForAReclaimedOne(t *testing.T) {
 }
 
 // pendingUpdate commits a pack for the topic branch, and returns the update that would publish it.
-func (f *farm) pendingUpdate() refdb.Update {
+func (f *farm) pendingUpdate() refdb.Update { return f.pendingUpdateUntil(f.t.Context()) }
+
+// pendingUpdateUntil is pendingUpdate by a writer that falls silent when ctx ends.
+func (f *farm) pendingUpdateUntil(ctx context.Context) refdb.Update {
 	r := f.Record("refs/heads/topic")
-	d := f.Store.RefDB.NewPendingPack(f.t.Context(), f.nodes.Packs, f.Repo.ID, r.Ref())
+	d := f.Store.RefDB.NewPendingPack(ctx, f.nodes.Packs, f.Repo.ID, r.Ref())
 	f.t.Cleanup(d.Close)
 	d.Write([]byte("a pack"))
 	if _, err := d.Commit(); err != nil {
@@ -114,11 +117,12 @@ func TestAWriterThatWasFrozenWhileADiskWasWipedOrRolledBackCannotPublishItsPack(
 func TestAReplicaRebuildDropsTheLeaseOfAWriterThatHasFallenSilent(t *testing.T) {
 	t.Parallel()
 	f := newFarm(t, "abc")
-	update := f.pendingUpdate()
+	ctx, fallSilent := context.WithCancel(t.Context())
+	update := f.pendingUpdateUntil(ctx)
 	rpctest.Eventually(t, "the pending pack has a pin", func() bool {
 		return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool { return r.Kind == refdb.WriteLease })
 	})
-	update.PendingPack.Close()
+	fallSilent()
 	rebuild := f.wipe(f.Refs)
 	rpctest.Eventually(t, "the node is rebuilt", func() bool { _, err := rebuild.Run(t.Context()); return err == nil })
 	if _, err := f.Store.RefDB.Update(t.Context(), update); !errors.Is(err, refdb.ErrOutdated) {

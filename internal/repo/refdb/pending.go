@@ -16,11 +16,24 @@ import (
 // epoch, and such leases must be left alone, for a few times this long, or slow writes never land.
 const RenewEvery = 500 * time.Millisecond
 
+const (
+	// heldBytes is how much of a pending pack is held in memory before it is begun.
+	heldBytes      = 1 << 20
+	releaseTimeout = 2 * time.Second
+)
+
 // PendingPack is a pack that no record names yet. A quick one relies on the epoch in its name. A slow one takes a
 // lease, so that the watermark may pass that epoch. If its writer stalls, the lease is dropped, and the pack can
 // then never be published (I5).
+//
+// The redundancy check, a drain and a replica rebuild all wait for leases. So a pack has no name and no lease until it
+// leaves memory, however long its first bytes take to make, and its lease ends as soon as its writer gives up.
 type PendingPack struct {
-	packstore.Writer
+	// begin names the pack, and sets writer. Until then, held has what was written.
+	begin  func()
+	held   []byte
+	writer packstore.Writer
+
 	at        packstore.Location
 	shortfall packstore.Shortfall
 	// bucket is the address that the cluster's bucket had when the pack was begun.
@@ -29,17 +42,46 @@ type PendingPack struct {
 	mu      sync.Mutex
 	renewal *time.Timer // nil once renewals have stopped
 	lease   *Record
+	closed  bool
+	// release removes a lease, in the background.
+	release func(*Record)
 }
 
-// NewPendingPack begins a pack for a line of a ref. The caller must Close it.
+// NewPendingPack returns an empty pack for a line of a ref. The caller must Close it.
 func (db *DB) NewPendingPack(ctx context.Context, packs packstore.Store, repo cluster.RepoID, ref string) *PendingPack {
-	name := packstore.NewName(repo, refKey(repo, ref).Slot(), db.epoch())
-	p := &PendingPack{at: packstore.Location{Name: name}, bucket: db.catalog.State().Bucket}
-	p.Writer = packs.Create(ctx, name)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.renewal = time.AfterFunc(RenewEvery, func() { db.renew(ctx, p, name, pinKey(repo, ref, name.Nonce)) })
+	p := &PendingPack{release: func(lease *Record) { go db.release(ctx, lease) }}
+	p.begin = func() {
+		name := packstore.NewName(repo, refKey(repo, ref).Slot(), db.epoch())
+		p.at.Name, p.bucket = name, db.catalog.State().Bucket
+		p.writer = packs.Create(ctx, name)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.renewal = time.AfterFunc(RenewEvery, func() { db.renew(ctx, p, name, pinKey(repo, ref, name.Nonce)) })
+	}
 	return p
+}
+
+// Write implements io.Writer.
+func (p *PendingPack) Write(data []byte) (int, error) {
+	if p.writer == nil && len(p.held)+len(data) <= heldBytes {
+		p.held = append(p.held, data...)
+		return len(data), nil
+	}
+	if err := p.Begin(); err != nil {
+		return 0, err
+	}
+	return p.writer.Write(data)
+}
+
+// Begin gives the pack its name, and hands what has been written to the store. A commit does so too.
+func (p *PendingPack) Begin() error {
+	if p.writer != nil {
+		return nil
+	}
+	p.begin()
+	_, err := p.writer.Write(p.held)
+	p.held = nil
+	return err
 }
 
 // CommittedElsewhere returns a pending pack that another node has stored. It relies on the pack's epoch.
@@ -47,7 +89,7 @@ func CommittedElsewhere(at packstore.Location, shortfall packstore.Shortfall) *P
 	return &PendingPack{at: at, shortfall: shortfall}
 }
 
-// Location is where a committed pending pack is.
+// Location is where a committed pending pack is. One that has only begun has just a name.
 func (p *PendingPack) Location() packstore.Location { return p.at }
 
 func (db *DB) renew(ctx context.Context, p *PendingPack, name packstore.Name, key refstore.Key) {
@@ -75,11 +117,26 @@ func (db *DB) renew(ctx context.Context, p *PendingPack, name packstore.Name, ke
 	if p.renewal != nil && ctx.Err() == nil {
 		p.renewal.Reset(RenewEvery)
 	}
+	if p.closed && err == nil {
+		p.release(&lease)
+	}
+}
+
+// release removes a lease, unless it has changed or gone, as it has if its pack was published. A swap that relies on
+// it and is still on its way then fails.
+func (db *DB) release(ctx context.Context, lease *Record) {
+	defer panics.Catch(nil)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+	defer cancel()
+	_ = db.Remove(ctx, lease) // A worker removes one that has fallen silent.
 }
 
 // Commit returns once the pack is durable (I2).
 func (p *PendingPack) Commit() (packstore.Location, error) {
-	at, err := p.Writer.Commit()
+	if err := p.Begin(); err != nil {
+		return packstore.Location{}, err
+	}
+	at, err := p.writer.Commit()
 	if err == nil {
 		p.at = at
 	}
@@ -89,7 +146,10 @@ func (p *PendingPack) Commit() (packstore.Location, error) {
 // CommitEarly may return before the pack is durable. An Update that names the pack then waits for that at
 // the shard (I2), and fails with refstore.ErrUnmet if it does not come.
 func (p *PendingPack) CommitEarly() error {
-	at, shortfall, err := packstore.CommitEarly(p.Writer)
+	if err := p.Begin(); err != nil {
+		return err
+	}
+	at, shortfall, err := packstore.CommitEarly(p.writer)
 	if err == nil {
 		p.at, p.shortfall = at, shortfall
 	}
@@ -104,11 +164,16 @@ func (p *PendingPack) Shortfall() packstore.Shortfall {
 	return p.shortfall
 }
 
-// Close stops renewing the lease, and abandons the pack unless it was committed.
+// Close ends the lease, and abandons the pack unless it was committed.
 func (p *PendingPack) Close() {
-	p.stopRenewing()
-	if p.Writer != nil {
-		p.Abort()
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	if lease := p.stopRenewing(); lease != nil {
+		p.release(lease)
+	}
+	if p.writer != nil {
+		p.writer.Abort()
 	}
 }
 

@@ -109,6 +109,9 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 	if err := p.chargeQuota(out.Size()); err != nil {
 		return err
 	}
+	if err := b.PendingPack.Begin(); err != nil { // Its index entries have its name.
+		return err
+	}
 	if !p.forwarded { // The gateway must see the index written, so the gateway writes it.
 		b.indexed = p.startIndexing(ctx, u, b)
 	}
