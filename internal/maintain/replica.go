@@ -58,6 +58,7 @@ func (b *ReplicaRebuild) Run(ctx context.Context) (copied int64, err error) {
 	for more := true; more && err == nil; {
 		var short findings[shortLine]
 		var silent findings[*refdb.Record]
+		listed := b.list(ctx)
 		_, err = scanAllShards(ctx, b.Refs, b.Catalog.State(), func(r *refdb.Record) error {
 			if b.fenced && r.Kind == refdb.WriteLease && r.Packs[0].Name.Epoch < b.epoch {
 				unfinished = fmt.Errorf("a write to %s may be counting on a copy that this node has lost", r.Ref())
@@ -65,7 +66,7 @@ func (b *ReplicaRebuild) Run(ctx context.Context) (copied int64, err error) {
 					silent.add(r)
 				}
 			}
-			lacking, err := b.lacking(ctx, r.Line)
+			lacking, err := b.lacking(ctx, r.Line, listed)
 			if len(lacking) > 0 {
 				short.add(shortLine{lineKey{r.Key.Repo, r.Line.Name}, lacking})
 			}
@@ -105,23 +106,34 @@ func (b *ReplicaRebuild) fence(ctx context.Context) error {
 	return err
 }
 
-// lacking returns the packs of a line that list this node, and of which it has no sound copy.
-func (b *ReplicaRebuild) lacking(ctx context.Context, l *line.Line) ([]packstore.Location, error) {
+// list returns this node's copies, or as many as an inventory holds. That is far quicker than to look each one up.
+func (b *ReplicaRebuild) list(ctx context.Context) map[packstore.Name]*stock {
+	slots := make([]cluster.Slot, cluster.Slots)
+	for i := range slots {
+		slots[i] = cluster.Slot(i)
+	}
+	lister := &Worker{Config: Config{Refs: b.Refs, Disks: b.Disks}}
+	return lister.takeInventory(ctx, []cluster.NodeID{b.Self}, slots, false).packs
+}
+
+// lacking returns the packs of a line that list this node, and of which it has no sound copy. It looks up those that
+// are not known to be sound.
+func (b *ReplicaRebuild) lacking(ctx context.Context, l *line.Line, known map[packstore.Name]*stock) ([]packstore.Location, error) {
 	if l == nil {
 		return nil, nil
 	}
-	var listed []packstore.Location
+	var doubted []packstore.Location
 	var names []packstore.Name
 	for _, k := range l.Packs {
-		if slices.Contains(k.Nodes, b.Self) {
-			listed, names = append(listed, k.Location), append(names, k.Name)
+		if stock := known[k.Name]; slices.Contains(k.Nodes, b.Self) && (stock == nil || len(stock.sound) == 0) {
+			doubted, names = append(doubted, k.Location), append(names, k.Name)
 		}
 	}
 	held, err := b.Disks.Stat(ctx, b.Self, names...) // A call to oneself stays in the process.
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(listed, func(at packstore.Location) bool {
+	return slices.DeleteFunc(doubted, func(at packstore.Location) bool {
 		return slices.ContainsFunc(held, func(c nodes.Copy) bool { return c.Name == at.Name && !c.Damaged })
 	}), nil
 }
@@ -174,7 +186,7 @@ func (b *ReplicaRebuild) fill(ctx context.Context, short shortLine) error {
 		}
 		r, err := b.RefDB.Line(ctx, short.repo, short.Name)
 		if err == nil {
-			lacking, err = b.lacking(ctx, r.Line)
+			lacking, err = b.lacking(ctx, r.Line, nil)
 		}
 		if errors.Is(err, refdb.ErrNoLine) {
 			return nil
