@@ -97,6 +97,19 @@ func TestAMissedWriteIsRepaired(t *testing.T) {
 	f.expectRepair()
 }
 
+func TestABadCopyThatFsckFindsIsReplacedWithoutAScan(t *testing.T) {
+	f := newFarm(t, "abc")
+	f.nodes.Packs.DeleteOn(t.Context(), 1, f.Record(trunk).Line.Packs[0].Name)
+	checker := fsck.New(f.Store, f.nodes.Packs, f)
+	checker.Replace = f.nodes.Packs.CopyTo
+	if report := checker.Check(t.Context(), f.Repo, func(fsck.Report) {}); !report.OK || report.ShortPacks != 1 {
+		t.Errorf("the first check says %+v", report)
+	}
+	if report := f.check(); !report.OK || report.ShortPacks != 0 {
+		t.Errorf("the second check says %+v", report)
+	}
+}
+
 func TestEveryDiskMayBeLostInTurn(t *testing.T) {
 	f := newFarm(t, "abc")
 	for _, n := range f.nodes.Nodes {

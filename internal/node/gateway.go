@@ -51,10 +51,11 @@ func (n *node) startGateway(context.Context) error {
 		}),
 		Activity: activity.New(n.catalog, n.client, n.server),
 	})
+	checker := fsck.New(n.objectDB, n.packNodes, n.catalog)
+	checker.Replace = n.packNodes.CopyTo
 	handler := api.New(api.Config{
-		Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gw,
-		Checker: fsck.New(n.objectDB, n.packNodes, n.catalog),
-		Mender:  mend.New(n.objectDB, n.path(scratchDir)), Disks: n.packNodes, Bucket: n.bucket.Load(),
+		Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gw, Checker: checker,
+		Mender: mend.New(n.objectDB, n.path(scratchDir)), Disks: n.packNodes, Bucket: n.bucket.Load(),
 		ObjectDB: n.objectDB, Watcher: n.refs, Draining: n.front.draining, RecoveryKey: RecoveryKey(n.cfg.Secret),
 	})
 	handler = console.Handler(handler)

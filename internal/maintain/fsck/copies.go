@@ -17,7 +17,12 @@ import (
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-var errSilent = errors.New("does not answer")
+// What may be wrong with a node that should hold a pack.
+var (
+	errSilent  = errors.New("does not answer")
+	errMissing = errors.New("has none")
+	errDamaged = errors.New("has a damaged one")
+)
 
 // checkCopies checks the packs that a verification has yet to reach, side by side.
 func (k *check) checkCopies(ctx context.Context, l *line.Line, p *verification) error {
@@ -78,7 +83,7 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 	return nil
 }
 
-// verify has each node that should hold a pack read its copy, and says what is wrong with which.
+// verify has each node that should hold a pack read its copy, says what is wrong with which, and has bad copies replaced.
 func (k *check) verify(ctx context.Context, at packstore.Location) (sound int, faults []string) {
 	errs := make([]error, len(at.Nodes))
 	var asking sync.WaitGroup
@@ -97,6 +102,11 @@ func (k *check) verify(ctx context.Context, at packstore.Location) (sound int, f
 		node := k.catalog.State().Nodes[at.Nodes[i]]
 		faults = append(faults, fmt.Sprintf("%s %v", cmp.Or(node.Name, "a former node"), err))
 	}
+	for i, err := range errs {
+		if sound > 0 && k.Replace != nil && (errors.Is(err, errMissing) || errors.Is(err, errDamaged)) {
+			_ = k.Replace(ctx, at.Nodes[i], at) // If that fails, the next scan of its shard sees to it.
+		}
+	}
 	return sound, faults
 }
 
@@ -108,9 +118,9 @@ func (k *check) verifyOn(ctx context.Context, id cluster.NodeID, at packstore.Lo
 	case err == nil:
 		return nil
 	case errors.Is(err, packstore.ErrGone):
-		return errors.New("has none")
+		return errMissing
 	case errors.Is(err, packstore.ErrDamaged):
-		return errors.New("has a damaged one")
+		return errDamaged
 	case ctx.Err() == nil:
 		k.silent.Store(id, time.Now()) // so that a hung node does not hold up every pack
 	}

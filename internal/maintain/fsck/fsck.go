@@ -1,5 +1,5 @@
-// Package fsck verifies a repository while it is in use. It changes nothing but the marks on lost
-// packs, and takes nothing from the gateway's cache of objects.
+// Package fsck verifies a repository while it is in use. It changes nothing but bad copies and the marks on
+// lost packs, and takes nothing from the gateway's cache of objects.
 //
 // Each line is verified once, however many refs rest on it: every entry is inflated and hashed, and
 // every object that it links to is found within what its root needs. A tip is then closed (I1) if it
@@ -52,6 +52,10 @@ type Disks interface {
 
 // Checker checks one repository at a time.
 type Checker struct {
+	// Replace, if set, is called to give a node a sound copy of a pack, in place of one that is damaged or missing. The
+	// check reports the bad copy all the same.
+	Replace func(ctx context.Context, id cluster.NodeID, at packstore.Location) error
+
 	store   *objectdb.Store
 	disks   Disks
 	catalog cluster.Catalog
