@@ -7,8 +7,9 @@
 //	compaction       every worker         rewrites a line's small, large or cold packs           compact.go
 //	line rebuild     every worker         gives a ref a new line, to free a base's surplus       cut.go
 //	expiring pins    each shard's owner   removes old pins with their packs; archives ref logs   pins.go
-//	shard scan       each shard's owner   deletes orphans, expires refs, rebuilds the index,     owner.go
-//	                                      and finds work for compaction and repair
+//	expiring refs    each shard's owner   deletes refs that have outlived their time to live     expiry.go
+//	shard scan       each shard's owner   deletes orphans, rebuilds the index, and finds work    owner.go
+//	                                      for compaction and repair
 //	repair           each shard's owner   copies packs; strikes slots off the redundancy check   repairer.go
 //	bucket           each shard's owner   expiring pins and the shard scan, for the bucket       bucket.go
 //	fence            the cluster's owner  advances the epoch, and raises watermarks behind it    fence.go

@@ -128,6 +128,7 @@ func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 		defer w.repairers.Delete(r)
 		scan := func(ctx context.Context) (time.Duration, error) { return s.scanShard(ctx, r) }
 		running.Go(func() { repeat(ctx, "expire_pins", s.expirePins) })
+		running.Go(func() { repeat(ctx, "expire_refs", s.expireRefs) })
 		running.Go(func() { repeat(ctx, "shard_scan", scan) })
 		running.Go(func() { r.run(ctx) })
 		b := newBucketOwner(s)

@@ -53,8 +53,6 @@ var (
 type totals struct {
 	scanned, packs, shortPacks, lostPacks, untidy int
 	bytes                                         [refdb.Archive + 1]int64
-	// behind means that it got on well, yet had to leave some work.
-	behind bool
 }
 
 func (t *totals) add(scan *shardScan) {

@@ -8,9 +8,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/cluster/clock"
-	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/repo/reflog"
 )
 
 // shardOwner is the state of one shard's maintenance owner.
@@ -60,26 +57,20 @@ func (s *shardOwner) scanShard(ctx context.Context, repairs *repairer) (time.Dur
 		scan.noteHolders(holders)
 		repairs.request(scan.needRepair, scan.holders)
 		eachAtMost(ctx, readBacksSideBySide, "scrub", scan.suspects.items, s.readBack)
-		if s.actOn(ctx, scan) > maxFindings/2 {
-			sum.behind = true
-		}
+		s.actOn(ctx, scan)
 		slots = slots[len(scan.inventory.slots):]
 	}
 	first := s.round.holders == nil
 	s.round.holders = holders
 	s.publish(sum)
-	switch {
-	case sum.behind:
-		return 0, failure
-	case first: // It has only now learned whom to ask.
+	if first { // It has only now learned whom to ask.
 		return pace.tick(), failure
 	}
 	return pace.rest(sum.scanned, s.shards()), failure
 }
 
-// actOn does what a scan found to do besides repairs, and returns how many refs expired.
-func (s *shardOwner) actOn(ctx context.Context, scan *shardScan) int {
-	deleted := each(ctx, "expire", scan.expired.items, s.expire)
+// actOn does what a scan found to do besides repairs.
+func (s *shardOwner) actOn(ctx context.Context, scan *shardScan) {
 	s.deleteOrphans(ctx, scan.inventory, scan.watermarks)
 	each(ctx, "compaction_request", scan.untidy.items, func(ctx context.Context, key lineKey) error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -91,31 +82,4 @@ func (s *shardOwner) actOn(ctx context.Context, scan *shardScan) int {
 	})
 	s.renewCopies(ctx, scan.shared.items, false)
 	s.unindexed = s.rebuildIndex(ctx, scan)
-	return deleted
-}
-
-// expired reports whether a ref has outlived its rule's time to live.
-func expired(repo *cluster.Repo, r *refdb.Record) bool {
-	if !r.Exists() || r.Ref() == repo.Trunk {
-		return false
-	}
-	rule := repo.RuleFor(r.Ref())
-	return rule.TTL > 0 && !rule.NoDelete && clock.Since(r.Time) >= rule.TTL
-}
-
-// expire deletes a ref as a push would, so that it loses to any push since the record was read.
-func (w *Worker) expire(ctx context.Context, r *refdb.Record) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	update := refdb.Update{From: r, Pusher: "expiry"}
-	update.Permit = func(_ context.Context, watermark int64) (int64, error) {
-		revision := w.Catalog.State().Revision // first, so that the rules are no older
-		if repo := w.repo(r.Key.Repo); revision < watermark || repo == nil || !expired(repo, r) {
-			return 0, refdb.ErrOutdated
-		}
-		return revision, nil
-	}
-	update.Log = reflog.Of(w.repo(r.Key.Repo), update)
-	_, err := w.ObjectDB.RefDB.Update(ctx, update)
-	return err
 }

@@ -28,7 +28,7 @@ const (
 	callTimeout = 10 * time.Second
 )
 
-// maxFindings bounds the work of each kind that a scan takes on (I7). One that finds more is repeated without a rest.
+// maxFindings bounds the work of each kind that a scan takes on (I7).
 var maxFindings = 50_000
 
 // complaints keeps an outage, in which every task fails, from flooding the log.

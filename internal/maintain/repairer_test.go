@@ -65,17 +65,31 @@ func TestARefExpiresWhileARepairHangs(t *testing.T) {
 	rpctest.Eventually(t, "the ref expires", func() bool { return !f.Record("refs/heads/brief").Exists() })
 }
 
-func TestARedundancyCheckEndsWhileOtherWorkHangs(t *testing.T) {
-	f := newFarm(t, "aaa")
-	orphan := f.nodes.Packs.Create(t.Context(), packstore.NewName(f.Repo.ID, 0, f.Refs.Epoch()))
+// hangShardScan runs the shard's owner, and returns once its scan is stuck in deleting an orphan.
+func (f *farm) hangShardScan() {
+	orphan := f.nodes.Packs.Create(f.t.Context(), packstore.NewName(f.Repo.ID, 0, f.Refs.Epoch()))
 	orphan.Write([]byte("a pack"))
 	if _, err := orphan.Commit(); err != nil {
-		t.Fatal(err)
+		f.t.Fatal(err)
 	}
-	f.Refs.Raise(t.Context(), refstore.Fence{Packs: f.Refs.Advance()})
+	f.Refs.Raise(f.t.Context(), refstore.Fence{Packs: f.Refs.Advance()})
 	awaitHang := f.stick(func(packstore.Location) bool { return false })
 	f.runOwner()
 	awaitHang()
+}
+
+func TestARefExpiresWhileTheShardScanHangs(t *testing.T) {
+	t.Parallel()
+	f := newFarm(t, "abc")
+	f.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/brief", TTL: time.Nanosecond}}
+	f.hangShardScan()
+	f.commit("refs/heads/brief", f.root)
+	rpctest.Eventually(t, "the ref expires", func() bool { return !f.Record("refs/heads/brief").Exists() })
+}
+
+func TestARedundancyCheckEndsWhileOtherWorkHangs(t *testing.T) {
+	f := newFarm(t, "aaa")
+	f.hangShardScan()
 	f.nodes.Add("bc")
 	f.beginCheck()
 	rpctest.Eventually(t, "the redundancy check is done", f.checked)

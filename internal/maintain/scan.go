@@ -41,7 +41,6 @@ type shardScan struct {
 	needRepair cluster.SlotSet
 	// suspects may be lost, or may be lost no longer.
 	suspects findings[linePack]
-	expired  findings[*refdb.Record]
 	untidy   findings[lineKey]
 	shared   findings[lineKey]
 	// sample is a few of the lines, each as likely as any other, whose index entries will be checked.
@@ -130,10 +129,6 @@ func (s *shardOwner) examineLine(scan *shardScan, r *refdb.Record) {
 	scan.checkCopies(r)
 	if lasting(r) {
 		scan.checkLost(r.Line)
-	}
-	if repo := scan.repos[key.repo]; repo != nil && expired(repo, r) {
-		scan.expired.add(r)
-		return
 	}
 	if r.Line.Shared() {
 		scan.shared.add(key)

@@ -1,0 +1,69 @@
+package maintain
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// expireRefs deletes the shard's refs that have outlived their time to live. It asks no pack node, so it comes round far
+// more often than a shard scan can. It reads nothing unless some rule has a time to live.
+func (s *shardOwner) expireRefs(ctx context.Context) (time.Duration, error) {
+	pace, repos := s.pace(), map[cluster.RepoID]*cluster.Repo{}
+	for _, repo := range s.Catalog.State().Repos {
+		if slices.ContainsFunc(repo.Rules, func(rule cluster.Rule) bool { return rule.TTL > 0 }) {
+			repos[repo.ID] = repo
+		}
+	}
+	if len(repos) == 0 {
+		return pace.tick(), nil
+	}
+	var due findings[*refdb.Record]
+	refs := 0
+	_, err := s.Refs.ScanShard(ctx, s.shard, refstore.KindRef, func(e refstore.Entry) error {
+		refs++
+		if repo := repos[e.Key.Repo]; repo != nil {
+			// A record that cannot be read is left alone here, and reported by the shard scan.
+			if r, err := refdb.Decode(e); err == nil && expired(repo, r) {
+				due.add(r)
+			}
+		}
+		return nil
+	})
+	if each(ctx, "expire", due.items, s.expire) > maxFindings/2 {
+		return 0, err
+	}
+	return pace.rest(refs, s.shards()), err
+}
+
+// expired reports whether a ref has outlived its rule's time to live.
+func expired(repo *cluster.Repo, r *refdb.Record) bool {
+	if !r.Exists() || r.Ref() == repo.Trunk {
+		return false
+	}
+	rule := repo.RuleFor(r.Ref())
+	return rule.TTL > 0 && !rule.NoDelete && clock.Since(r.Time) >= rule.TTL
+}
+
+// expire deletes a ref as a push would, so that it loses to any push since the record was read.
+func (w *Worker) expire(ctx context.Context, r *refdb.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	update := refdb.Update{From: r, Pusher: "expiry"}
+	update.Permit = func(_ context.Context, watermark int64) (int64, error) {
+		revision := w.Catalog.State().Revision // first, so that the rules are no older
+		if repo := w.repo(r.Key.Repo); revision < watermark || repo == nil || !expired(repo, r) {
+			return 0, refdb.ErrOutdated
+		}
+		return revision, nil
+	}
+	update.Log = reflog.Of(w.repo(r.Key.Repo), update)
+	_, err := w.ObjectDB.RefDB.Update(ctx, update)
+	return err
+}
