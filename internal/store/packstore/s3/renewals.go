@@ -21,13 +21,14 @@ const (
 type renewals struct {
 	// turn guards the rest.
 	turn chan struct{}
-	// lastBegan is when the last one that succeeded began.
+	// lastBegan is when the last one began, and outcome how it ended. One whose caller gave up does not count.
 	lastBegan, restUntil time.Time
+	outcome              error
 }
 
 func newRenewals() *renewals { return &renewals{turn: make(chan struct{}, 1)} }
 
-// await returns once a renewal that began after the call has succeeded. The function renew makes one, and says how
+// await returns the outcome of a renewal that began after the call. The function renew makes one, and says how
 // long its change of the catalog took.
 func (r *renewals) await(ctx context.Context, nodes int, renew func(context.Context) (time.Duration, error)) error {
 	called := time.Now()
@@ -38,7 +39,7 @@ func (r *renewals) await(ctx context.Context, nodes int, renew func(context.Cont
 		return ctx.Err()
 	}
 	if r.lastBegan.After(called) {
-		return nil
+		return r.outcome
 	}
 	if !wait.Until(ctx, r.restUntil) {
 		return ctx.Err()
@@ -46,8 +47,8 @@ func (r *renewals) await(ctx context.Context, nodes int, renew func(context.Cont
 	began := time.Now()
 	took, err := renew(ctx)
 	r.restUntil = time.Now().Add(time.Duration(restsPerRenewal*nodes) * min(max(took, minChange), maxChange))
-	if err == nil {
-		r.lastBegan = began
+	if err == nil || ctx.Err() == nil {
+		r.lastBegan, r.outcome = began, err
 	}
 	return err
 }

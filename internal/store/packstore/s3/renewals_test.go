@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -38,6 +39,32 @@ func TestUploadsShareRenewalsAndLeaveASlowCatalogToOthers(t *testing.T) {
 		}
 		if ended.Load() > uploaders*uploadsEach/2 {
 			t.Errorf("%d uploads took %d renewals", uploaders*uploadsEach, ended.Load())
+		}
+	})
+}
+
+// Each upload that waits has a write lease, which the cluster's health waits for.
+func TestUploadsShareARenewalThatFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var begun atomic.Int64
+		down := errors.New("the catalog group is down")
+		renew := func(context.Context) (time.Duration, error) {
+			begun.Add(1)
+			time.Sleep(time.Second)
+			return time.Second, down
+		}
+		r := newRenewals()
+		var uploading sync.WaitGroup
+		for range 8 {
+			uploading.Go(func() {
+				if err := r.await(t.Context(), 6, renew); !errors.Is(err, down) {
+					t.Errorf("an upload ended with %v", err)
+				}
+			})
+		}
+		uploading.Wait()
+		if begun.Load() > 2 {
+			t.Errorf("8 uploads waited for %d renewals in turn", begun.Load())
 		}
 	})
 }
