@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"syscall"
 	"time"
@@ -28,20 +27,28 @@ const (
 // timeDisk keeps measuring how long a synced write takes, for peers to judge this node's health by. Real
 // writes would not do, since a node that is judged slow is sent few.
 func (n *node) timeDisk(ctx context.Context) {
-	file, err := os.OpenFile(n.path(probeFile), os.O_CREATE|os.O_WRONLY|syscall.O_DSYNC, 0o600)
-	if err != nil {
-		slog.Warn("cannot time the disk, so other nodes will not notice if it is slow", "error", err)
-		return
-	}
-	defer file.Close()
+	var file *os.File
+	defer func() { file.Close() }()
 	block := make([]byte, probeBytes)
 	for wait.For(ctx, probeEvery) {
 		n.diskOwes.CompareAndSwap(nil, new(time.Now()))
-		n.server.TimeDisk(func() { _, err = file.WriteAt(block, 0) })
+		var err error
+		if file == nil {
+			file, err = n.openProbe()
+		}
+		if err == nil {
+			n.server.TimeDisk(func() { _, err = file.WriteAt(block, 0) })
+		}
 		if err == nil || errors.Is(err, syscall.ENOSPC) { // The stores find a disk that is full, and say so.
 			n.diskOwes.Store(nil)
 		}
 	}
+}
+
+// openProbe starts a new file, so that one which is bad is not taken for a bad disk.
+func (n *node) openProbe() (*os.File, error) {
+	_ = os.RemoveAll(n.path(probeFile))
+	return os.OpenFile(n.path(probeFile), os.O_CREATE|os.O_WRONLY|syscall.O_DSYNC, 0o600)
 }
 
 // diskFailed reports whether the disk has stopped taking writes. Such a node still answers pings at once.
