@@ -51,11 +51,11 @@ func (n *node) checkFolder(context.Context) (err error) {
 	if n.identity, err = readIdentity(n.path(identityFile)); err != nil {
 		return badKey("dir", "%w", err)
 	}
-	format := n.identity.Format
-	if n.identity.Cluster == "" {
-		format = n.markedFormat()
+	if n.identity.Cluster == "" && !n.has(formatMark) && slices.ContainsFunc([]string{catalogFile, "groups", "packs"}, n.hasData) {
+		return badKey("dir", "%s has data but nothing that gives its format, and has not been touched: it is probably an "+
+			"older release's, so run that release, or empty the folder if other nodes have its data", n.cfg.Dir)
 	}
-	if format != folderFormat {
+	if format := n.identity.Format; n.identity.Cluster != "" && format != folderFormat {
 		return badKey("dir", "%s is in format %d, and has not been touched: this release reads only format %d, so run the "+
 			"release that wrote it, and import its repositories into a new cluster", n.cfg.Dir, format, folderFormat)
 	}
@@ -73,17 +73,18 @@ func (n *node) checkFolder(context.Context) (err error) {
 // formatMark is an empty file that a folder gets before any data. It tells the format of one that has lost its identity.
 var formatMark = fmt.Sprint("format-", folderFormat)
 
-// markedFormat returns zero for a folder that has data, and lacks this release's mark.
-func (n *node) markedFormat() int {
-	if !n.has(formatMark) && slices.ContainsFunc([]string{catalogFile, "groups", "packs"}, n.has) {
-		return 0
-	}
-	return folderFormat
-}
-
 func (n *node) has(name string) bool {
 	_, err := os.Stat(n.path(name))
 	return err == nil
+}
+
+// hasData is has, but not for a folder that is empty or a new file system, such as an operator may have mounted there.
+func (n *node) hasData(name string) bool {
+	entries, err := os.ReadDir(n.path(name))
+	if err != nil {
+		return n.has(name)
+	}
+	return slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" })
 }
 
 // checkAddress refuses to start a second copy of a running node, whose votes and copies of packs would count

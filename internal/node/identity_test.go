@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -74,6 +75,15 @@ func TestAnOlderFolderIsRefusedThoughItHasLostItsIdentity(t *testing.T) {
 			if err := n.checkFolder(t.Context()); older != (err != nil) || older == n.has(formatMark) {
 				t.Errorf("with only %s, and older: %v, it says %v", data, older, err)
 			}
+		}
+	}
+}
+
+func TestAFolderWithOnlyANewFileSystemForItsPacksIsEmpty(t *testing.T) {
+	for _, made := range []string{"packs", "packs/lost+found"} {
+		n := &node{cfg: &Config{Dir: t.TempDir()}}
+		if err := errors.Join(os.MkdirAll(n.path(made), 0o700), n.checkFolder(t.Context()), n.noteWiped()); err != nil || !n.wiped {
+			t.Errorf("with %s, that it is empty is %v: %v", made, n.wiped, err)
 		}
 	}
 }

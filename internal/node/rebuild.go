@@ -23,7 +23,7 @@ const (
 
 // noteWiped finds out whether the pack store is empty, or was and has not been rebuilt since.
 func (n *node) noteWiped() error {
-	if _, err := os.Stat(n.path("packs")); err != nil {
+	if !n.hasData("packs") {
 		// A new pack store syncs this folder.
 		if err := os.WriteFile(n.path(wipedMark), nil, 0o600); err != nil {
 			return err
