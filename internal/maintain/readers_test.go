@@ -163,6 +163,24 @@ func TestALinkGivesOutNoHistoryTwoGracePeriodsAfterItWasDropped(t *testing.T) {
 	})
 }
 
+func TestAMirrorsCopyIsKeptUntilItsHistoryHasBeenDroppedForAGracePeriod(t *testing.T) {
+	inWorldWithReaders(t, func(t *testing.T, w *world) {
+		w.growLarge(trunk, w.root)
+		source := w.link()
+		w.outgrow(trunk)
+		time.Sleep(ages)
+		w.commit(trunk, w.root)
+		time.Sleep(grace - time.Second)
+		if w.fetcher().Dropped(t.Context(), source) {
+			t.Error("the copy goes while a clone may be reading it")
+		}
+		time.Sleep(grace)
+		if !w.fetcher().Dropped(t.Context(), source) {
+			t.Error("the copy is kept two grace periods after its history was dropped")
+		}
+	})
+}
+
 func TestASlowDownloadOfALinkOutlastsCompaction(t *testing.T) {
 	inWorldWithReaders(t, func(t *testing.T, w *world) {
 		w.growLarge(trunk, w.root)

@@ -20,6 +20,7 @@ import (
 	"coppice.dev/coppice/internal/service/forward"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/packstore/s3"
 )
 
 // startGateway opens the node to clients. Every node serves the API and its metrics; only a gateway
@@ -45,10 +46,7 @@ func (n *node) startGateway(context.Context) error {
 		Lander: mergequeue.New(mergequeue.Config{
 			Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: quotas, Client: n.client, Server: n.server,
 		}),
-		Fetcher: fetch.New(n.objectDB, fetch.Config{
-			Secret: n.cfg.Secret, PackOrigin: n.cfg.PackURL, Mirror: n.mirror, ScratchDir: n.path(scratchDir),
-			Keyring: n.catalog, Closing: n.front.closing,
-		}),
+		Fetcher:  n.newFetcher(),
 		Activity: activity.New(n.catalog, n.client, n.server),
 	})
 	checker := fsck.New(n.objectDB, n.packNodes, n.catalog)
@@ -83,4 +81,19 @@ func (n *node) startSSH(gw *gateway.Gateway) error {
 	n.front.ssh = server
 	go server.Serve(listener)
 	return nil
+}
+
+// newFetcher also starts the upkeep of the bucket's downloads, if the fetcher is to link to those.
+func (n *node) newFetcher() *fetch.Fetcher {
+	config := fetch.Config{
+		Secret: n.cfg.Secret, PackOrigin: n.cfg.PackURL, ScratchDir: n.path(scratchDir), Keyring: n.catalog, Closing: n.front.closing,
+	}
+	if !n.cfg.BucketLinks {
+		return fetch.New(n.objectDB, config)
+	}
+	downloads := s3.NewDownloads(n.bucket.Load())
+	config.Mirror = downloads
+	fetcher := fetch.New(n.objectDB, config)
+	n.background(func(ctx context.Context) { downloads.Run(ctx, fetcher.Dropped) })
+	return fetcher
 }

@@ -25,7 +25,6 @@ import (
 	"coppice.dev/coppice/internal/maintain"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
@@ -63,7 +62,6 @@ type node struct {
 	packsStarted chan struct{}
 	packNodes    *nodes.Client
 	bucket       atomic.Pointer[s3.Bucket]
-	mirror       fetch.Mirror // nil if there is none
 	packs        packstore.Store
 	index        *index.Client
 	indexServer  atomic.Pointer[index.Server]

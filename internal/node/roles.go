@@ -58,11 +58,6 @@ func (n *node) openBucket(context.Context) error {
 	bucket := s3.NewBucket(n.catalog)
 	n.bucket.Store(bucket)
 	n.background(bucket.Run)
-	if n.cfg.BucketLinks {
-		downloads := s3.NewDownloads(bucket)
-		n.mirror = downloads
-		n.background(downloads.Run)
-	}
 	return nil
 }
 

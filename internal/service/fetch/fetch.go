@@ -76,7 +76,11 @@ type Config struct {
 // Mirror serves copies of downloads in place of the gateways. *s3.Downloads is one.
 type Mirror interface {
 	// Link returns "" until it has copied the content, which it may start to do from open. A link expires after life.
-	Link(ctx context.Context, repo cluster.RepoID, hash []byte, life time.Duration, open func(context.Context) (io.Reader, error)) string
+	// The copy should go once Fetcher.Dropped says so of its source.
+	Link(
+		ctx context.Context, repo cluster.RepoID, hash []byte, source string, life time.Duration,
+		open func(context.Context) (io.Reader, error),
+	) string
 }
 
 // Fetcher serves fetches of every repository. It is safe for concurrent use.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha1"
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
@@ -148,13 +150,24 @@ func (f *Fetcher) mirrorLink(ctx context.Context, s *session, b bulk) string {
 	if err != nil || life < minMirrorLife {
 		return ""
 	}
-	link := f.mirror.Link(ctx, s.Repo.ID, b.checksum[:], min(life, 2*linkWindow), func(ctx context.Context) (io.Reader, error) {
+	source := f.signer.link(grant{bulk: b}) // It has expired, and so opens nothing.
+	link := f.mirror.Link(ctx, s.Repo.ID, b.checksum[:], source, min(life, 2*linkWindow), func(ctx context.Context) (io.Reader, error) {
 		return b.open(ctx, f.store.Packs)
 	})
 	if scheme, _, _ := strings.Cut(link, ":"); !slices.Contains(s.Args.URIProtocols, scheme) {
 		return ""
 	}
 	return link
+}
+
+// Dropped reports whether a mirror's copy should go, since its line is gone or hides some of it.
+func (f *Fetcher) Dropped(ctx context.Context, source string) bool {
+	granted, ok := f.signer.check(source)
+	if !ok {
+		return true // It can be made again.
+	}
+	_, err := f.mayBeCopiedFor(ctx, granted.bulk)
+	return errors.Is(err, packstore.ErrGone)
 }
 
 func stablePacks(packs []line.Pack, upTo line.Position) (stable []line.Pack) {

@@ -7,17 +7,23 @@ import (
 	"log/slog"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
-	// A download is offered during one period, and deleted after the next.
+	// A download is offered during one period, and deleted after the next, or as soon as its history has been dropped.
 	downloadPeriod = 24 * time.Hour
-	pruneEvery     = time.Hour
+	// Downloads are pruned four times in a grace period, within these bounds.
+	minPruneEvery, maxPruneEvery = 5 * time.Second, time.Hour
+	// Beside each download is a small object that says what it is a copy of. They are told apart by slot.
+	contentSlot, sourceSlot cluster.Slot = 0, 1
+	maxSourceBytes                       = 1 << 20
 	// lookTimeout is how long a clone waits to learn whether the bucket has its download.
 	lookTimeout = time.Second
 )
@@ -31,9 +37,13 @@ type Downloads struct {
 }
 
 type download struct {
-	name packstore.Name
-	open func(context.Context) (io.Reader, error)
+	name   packstore.Name
+	source string
+	open   func(context.Context) (io.Reader, error)
 }
+
+// Dropped reports whether the source of a download is known to be gone.
+type Dropped = func(ctx context.Context, source string) bool
 
 // NewDownloads returns the Downloads of a bucket.
 func NewDownloads(bucket *Bucket) *Downloads {
@@ -55,15 +65,16 @@ func period(t time.Time) cluster.Epoch {
 }
 
 // Link returns a presigned URL, good for life, of the content that has a hash, if the bucket has it. If not, it
-// returns "", and unless Run is busy has it copy the content there from open.
+// returns "", and unless Run is busy has it copy the content there from open. The source is kept for Run to ask about.
 func (d *Downloads) Link(
-	ctx context.Context, repo cluster.RepoID, hash []byte, life time.Duration, open func(context.Context) (io.Reader, error),
+	ctx context.Context, repo cluster.RepoID, hash []byte, source string, life time.Duration,
+	open func(context.Context) (io.Reader, error),
 ) string {
 	store, err := d.open()
 	if err != nil {
 		return ""
 	}
-	name := packstore.Name{Repo: repo, Epoch: period(clock.Now())}
+	name := packstore.Name{Repo: repo, Slot: contentSlot, Epoch: period(clock.Now())}
 	copy(name.Nonce[:], hash)
 	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 	defer cancel()
@@ -73,36 +84,48 @@ func (d *Downloads) Link(
 		return link
 	case errors.Is(err, packstore.ErrGone):
 		select {
-		case d.wanted <- download{name, open}:
+		case d.wanted <- download{name, source, open}:
 		default:
 		}
 	}
 	return ""
 }
 
-// Run makes downloads, one at a time, and deletes old ones, until ctx ends.
-func (d *Downloads) Run(ctx context.Context) {
-	prune := time.NewTicker(pruneEvery)
-	defer prune.Stop()
-	for {
-		var err error
-		select {
-		case <-ctx.Done():
-			return
-		case wanted := <-d.wanted:
-			err = d.make(ctx, wanted)
-		case <-prune.C:
-			err = d.prune(ctx, clock.Earliest())
-		}
+// Run makes downloads, one at a time, and deletes those that are old or dropped, until ctx ends.
+func (d *Downloads) Run(ctx context.Context, dropped Dropped) {
+	complain := func(err error) {
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot keep downloads in the bucket, so gateways will serve them", "error", err)
 		}
 	}
+	var pruning sync.WaitGroup // It does not wait for a copy, which may take an hour.
+	defer pruning.Wait()
+	pruning.Go(func() {
+		for wait.For(ctx, min(max(d.bucket.catalog.State().Grace/4, minPruneEvery), maxPruneEvery)) {
+			complain(d.prune(ctx, clock.Earliest(), dropped))
+		}
+	})
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case wanted := <-d.wanted:
+			complain(d.make(ctx, wanted))
+		}
+	}
+}
+
+func sourceOf(download packstore.Name) packstore.Name {
+	download.Slot = sourceSlot
+	return download
 }
 
 func (d *Downloads) make(ctx context.Context, wanted download) error {
 	store, err := d.open()
 	if err != nil {
+		return err
+	}
+	if err := store.put(ctx, store.key(sourceOf(wanted.name)), []byte(wanted.source)); err != nil {
 		return err
 	}
 	content, err := wanted.open(ctx)
@@ -117,24 +140,36 @@ func (d *Downloads) make(ctx context.Context, wanted download) error {
 	return err
 }
 
-func (d *Downloads) prune(ctx context.Context, now time.Time) error {
+func (d *Downloads) prune(ctx context.Context, now time.Time, dropped Dropped) error {
 	store, err := d.open()
 	if err != nil {
 		return err
 	}
-	stale := func(name packstore.Name) bool { return name.Epoch+1 < period(now) }
-	for after := (packstore.Name{}); ; {
-		page, err := store.List(ctx, 0, after, maxKeys)
-		if err != nil {
-			return err
+	old := func(name packstore.Name) bool { return name.Epoch+1 < period(now) }
+	unwanted := func(name packstore.Name) bool {
+		if old(name) {
+			return true
 		}
-		if len(page) == 0 {
-			_, err = store.AbortStale(ctx, stale)
+		source, err := store.getWhole(ctx, store.key(sourceOf(name)), maxSourceBytes)
+		return err == nil && dropped(ctx, string(source))
+	}
+	err = errors.Join(store.deleteAll(ctx, contentSlot, unwanted), store.deleteAll(ctx, sourceSlot, old))
+	if err == nil {
+		_, err = store.AbortStale(ctx, old)
+	}
+	return err
+}
+
+// deleteAll deletes the objects of a slot that pick returns true for.
+func (s *Store) deleteAll(ctx context.Context, slot cluster.Slot, pick func(packstore.Name) bool) error {
+	for after := (packstore.Name{}); ; {
+		page, err := s.List(ctx, slot, after, maxKeys)
+		if err != nil || len(page) == 0 {
 			return err
 		}
 		after = page[len(page)-1].Name
-		page = slices.DeleteFunc(page, func(at packstore.Location) bool { return !stale(at.Name) })
-		if err := store.Delete(ctx, page...); err != nil {
+		page = slices.DeleteFunc(page, func(at packstore.Location) bool { return !pick(at.Name) })
+		if err := s.Delete(ctx, page...); err != nil {
 			return err
 		}
 	}

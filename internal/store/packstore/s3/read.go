@@ -62,6 +62,20 @@ func (s *Store) get(ctx context.Context, key *string, offset int64, data []byte)
 	})
 }
 
+// getWhole returns a small object, or as much of it as maxBytes.
+func (s *Store) getWhole(ctx context.Context, key *string, maxBytes int64) (data []byte, err error) {
+	err = s.request(ctx, "get", func(ctx context.Context) error {
+		out, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: key})
+		if err != nil {
+			return err
+		}
+		defer out.Body.Close()
+		data, err = io.ReadAll(io.LimitReader(out.Body, maxBytes))
+		return err
+	})
+	return data, err
+}
+
 // getOnce returns how much of data it filled, and whether the engine had begun a sound answer.
 func (s *Store) getOnce(ctx context.Context, key *string, offset int64, data []byte) (n int, answered bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)

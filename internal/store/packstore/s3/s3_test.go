@@ -154,30 +154,35 @@ func aDownloadIsMadeSignedAndPruned(t *testing.T, engine *seaweed.Engine, _ *s3.
 	downloads := s3.NewDownloads(store)
 	awaitProblem(t, store, "")
 	markerKeys := len(keys(t, engine))
-	go downloads.Run(t.Context())
-	data, signed := storetest.Random(long), ""
-	rpctest.Eventually(t, "the download is made", func() bool {
-		signed = downloads.Link(t.Context(), 1, data, 2*time.Hour, func(context.Context) (io.Reader, error) {
-			return bytes.NewReader(data), nil
+	dropped := func(_ context.Context, source string) bool { return source == "dropped" }
+	go downloads.Run(t.Context(), func(context.Context, string) bool { return false })
+	link := func(data []byte, source string) (signed string) {
+		rpctest.Eventually(t, "the download is made", func() bool {
+			signed = downloads.Link(t.Context(), 1, data, source, 2*time.Hour, func(context.Context) (io.Reader, error) {
+				return bytes.NewReader(data), nil
+			})
+			return signed != ""
 		})
-		return signed != ""
-	})
+		return signed
+	}
+	data, secret := storetest.Random(long), []byte("history that is about to be dropped")
+	signed, ofDropped := link(data, "kept"), link(secret, "dropped")
 	if packs, err := store.List(t.Context(), 0, packstore.Name{}, 9); err != nil || len(packs) > 0 {
 		t.Errorf("workers would see %v, %v", packs, err)
 	}
-	s3.Prune(downloads, t.Context(), time.Now().Add(3*time.Hour))
+	s3.Prune(downloads, t.Context(), time.Now().Add(3*time.Hour), dropped)
 	forged := strings.Replace(signed, "Expires=7200", "Expires=9999", 1)
-	for url, allowed := range map[string]bool{signed: true, forged: false} {
+	for url, allowed := range map[string]bool{signed: true, forged: false, ofDropped: false} {
 		resp, err := http.Get(url)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if body, _ := io.ReadAll(resp.Body); bytes.Equal(body, data) != allowed {
+		if body, _ := io.ReadAll(resp.Body); bytes.Equal(body, data) != allowed || bytes.Equal(body, secret) {
 			t.Errorf("%s gave %s and %d bytes", url, resp.Status, len(body))
 		}
 	}
 	rpctest.Eventually(t, "the download is pruned", func() bool {
-		return s3.Prune(downloads, t.Context(), time.Now().Add(48*time.Hour)) == nil && len(keys(t, engine)) == markerKeys
+		return s3.Prune(downloads, t.Context(), time.Now().Add(48*time.Hour), dropped) == nil && len(keys(t, engine)) == markerKeys
 	})
 }
 
