@@ -64,6 +64,8 @@ type bulkReader struct {
 	size, offset    int64
 	// window holds the bytes from offset on that have been read ahead.
 	window bytes.Buffer
+	// narrow is set if that may be one block at most.
+	narrow *narrowDownload
 }
 
 func (b bulk) open(ctx context.Context, store packstore.Store) (*bulkReader, error) {
@@ -82,6 +84,7 @@ func (b bulk) open(ctx context.Context, store packstore.Store) (*bulkReader, err
 		for _, run := range x.Runs() {
 			all.copyRun(sequential, run)
 		}
+		p.Release()
 	}
 	if all.objects > math.MaxUint32 {
 		return nil, errTooLarge
@@ -95,7 +98,7 @@ func (b bulk) open(ctx context.Context, store packstore.Store) (*bulkReader, err
 
 func (r *bulkReader) Read(p []byte) (int, error) {
 	if r.window.Len() == 0 {
-		if err := r.readAhead(); err != nil {
+		if err := r.narrow.inTurn(r.ctx, r.readAhead); err != nil {
 			return 0, err
 		}
 	}
@@ -111,10 +114,16 @@ func (r *bulkReader) readAhead() error {
 		return nil
 	}
 	at -= int64(len(r.header))
+	step := windowBytes
+	if r.narrow != nil {
+		step = min(step, packstore.BlockBytes)
+	}
 	for _, part := range r.pieces {
 		at += part.from
 		if at < part.to {
-			return part.pack.Copy(r.ctx, &r.window, at, min(at-at%windowBytes+windowBytes, part.to))
+			err := part.pack.Copy(r.ctx, &r.window, at, min(at-at%step+step, part.to))
+			part.pack.Release()
+			return err
 		}
 		at -= part.to
 	}

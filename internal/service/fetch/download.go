@@ -33,7 +33,11 @@ const (
 	linkWindow = time.Hour
 	linkFormat = 2
 
+	// maxDownloads read ahead of their clients, and as many others may be reading from storage.
 	maxDownloads = 64
+	// maxNarrowDownloads is how many of those others one connection may have. Only HTTP/2 can have more than one.
+	maxNarrowDownloads = 16
+	maxNarrowWaiting   = 1 << 16
 	// downloadStall is how long a client may take to accept one write.
 	downloadStall = 30 * time.Second
 )
@@ -132,9 +136,7 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this link is wrong or has expired, or its token was revoked; fetch again", http.StatusForbidden)
 		return
 	}
-	// Those who share a link are told apart by address.
-	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	leave, err := f.downloads.Enter(r.Context(), struct{}{}, admit.Caller{Credential: cmp.Or(b.holder.ID, host), User: host}, admit.New)
+	narrow, leave, err := f.admitDownload(r, b.holder)
 	if err != nil {
 		w.Header().Set("Retry-After", "10")
 		http.Error(w, "this node is serving too many downloads; fetch again", http.StatusServiceUnavailable)
@@ -144,10 +146,13 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Now().Add(downloadStall))
 	var content *bulkReader
-	maxAge, err := f.mayBeCopiedFor(r.Context(), b.bulk)
-	if err == nil {
-		content, err = b.open(r.Context(), f.store.Packs)
-	}
+	var maxAge time.Duration
+	err = narrow.inTurn(r.Context(), func() (err error) {
+		if maxAge, err = f.mayBeCopiedFor(r.Context(), b.bulk); err == nil {
+			content, err = b.open(r.Context(), f.store.Packs)
+		}
+		return err
+	})
 	if errors.Is(err, packstore.ErrGone) {
 		http.Error(w, "this pack has been replaced; fetch again", http.StatusGone)
 		return
@@ -155,6 +160,7 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the pack cannot be read just now; fetch again", http.StatusServiceUnavailable)
 		return
 	}
+	content.narrow = narrow
 	endLease := f.store.RefDB.LeaseIfSlow(r.Context(), b.packs[0].Name.Repo, b.packNames)
 	defer endLease()
 	header := w.Header()
@@ -169,6 +175,42 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 		r.Header.Del("Range")
 	}
 	http.ServeContent(w, r, "", time.Time{}, pacedContent{content, control, revoked})
+}
+
+// admitDownload gives a download a permit. Those are shared by credential, but a CDN's link is everyone's, and one
+// reader can ask for it from any number of addresses. So a download of such a link is made narrow if it gets no permit.
+func (f *Fetcher) admitDownload(r *http.Request, holder auth.Issue) (_ *narrowDownload, leave func(), _ error) {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	who := admit.Caller{Credential: cmp.Or(holder.ID, host), User: host}
+	leave, err := f.downloads.Enter(r.Context(), struct{}{}, who, admit.New)
+	if err == nil || holder.ID != "" {
+		return nil, leave, err
+	}
+	leave = func() { f.narrowDownloads.Add(r.RemoteAddr, -1) }
+	if !f.narrowDownloads.Add(r.RemoteAddr, +1) {
+		leave()
+		return nil, nil, err
+	}
+	return &narrowDownload{f.narrowReads, who}, leave, nil
+}
+
+// A narrowDownload reads one block at a time, and has a permit only while it does. As it waits for its client it keeps
+// about what any open request does, and nothing that another download needs.
+type narrowDownload struct {
+	reads *admit.Queues[struct{}]
+	who   admit.Caller
+}
+
+// inTurn runs a read of storage. If d is nil, the download has a permit already.
+func (d *narrowDownload) inTurn(ctx context.Context, read func() error) error {
+	if d != nil {
+		leave, err := d.reads.Enter(ctx, struct{}{}, d.who, admit.Bulk)
+		if err != nil {
+			return err
+		}
+		defer leave()
+	}
+	return read()
 }
 
 // pacedContent renews the deadline of a response whenever more of it is read, so that a client

@@ -106,7 +106,10 @@ type Fetcher struct {
 	mirror     Mirror
 	checksums  *otter.Cache[string, checksum]
 	summing    singleflight.Group
-	downloads  *admit.Queues[struct{}]
+
+	downloads, narrowReads *admit.Queues[struct{}]
+	// narrowDownloads are counted by connection.
+	narrowDownloads admit.Shares
 }
 
 // New returns a Fetcher that reads from store, which must have Checkouts.
@@ -125,6 +128,9 @@ func New(store *objectdb.Store, config Config) *Fetcher {
 		keyring:   config.Keyring,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: admit.NewQueues[struct{}]("pack_url", maxDownloads, 0),
+
+		narrowReads:     admit.NewQueues[struct{}]("pack_url_read", maxDownloads, maxNarrowWaiting),
+		narrowDownloads: admit.Shares{Most: maxNarrowDownloads},
 	}
 }
 

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +18,6 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // askForLink clones trunk as a client that takes packfile-uris.
@@ -138,7 +139,6 @@ func TestOneCredentialCannotTakeEveryDownloadFromManyAddresses(t *testing.T) {
 }
 
 func TestOneReaderCannotTakeEveryDownloadOfACDNsLink(t *testing.T) {
-	knownbug.Expect(t, "shared-link-takes-the-downloads", "another's download was refused")
 	stallDownloadsBesideAnothers(t, "https://cdn.example.com")
 }
 
@@ -147,14 +147,66 @@ func stallDownloadsBesideAnothers(t *testing.T, packOrigin string) {
 		w := linkedWorld(t)
 		w.fetcher = fetch.New(w.Store, fetch.Config{Secret: "a secret", PackOrigin: packOrigin})
 		_, greedy, _ := w.askForLinkAs(auth.Issue{ID: "greedy"})
+		whole := w.download(greedy, "").Body.Bytes()
 		for i := range 200 {
 			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, greedy, nil)
 			request.RemoteAddr = fmt.Sprintf("198.51.100.%d:1", i)
 			go w.fetcher.Download(stalledResponse{httptest.NewRecorder(), t.Context()}, request)
 		}
 		synctest.Wait()
-		if _, link, _ := w.askForLinkAs(auth.Issue{ID: "modest"}); w.download(link, "").Code != http.StatusOK {
-			t.Error("another's download was refused")
+		_, link, _ := w.askForLinkAs(auth.Issue{ID: "modest"})
+		if got := w.download(link, ""); got.Code != http.StatusOK || !bytes.Equal(got.Body.Bytes(), whole) {
+			t.Errorf("another's download was answered with %d, and %d of %d bytes", got.Code, got.Body.Len(), len(whole))
+		}
+		if got := w.download(link, "bytes=40000-99999"); !bytes.Equal(got.Body.Bytes(), whole[40000:100000]) {
+			t.Errorf("a range was answered with %d and other bytes", got.Code)
 		}
 	})
+}
+
+func TestStalledDownloadsOfACDNsLinkKeepLittleAndOneConnectionHasFew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const connections, streams, mostBytesEach = 10, 100, 128 << 10
+		w := linkedWorld(t)
+		_, link, _ := w.askForLink()
+		var refused atomic.Int64
+		stall := func(from string) {
+			request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, link, nil), httptest.NewRecorder()
+			request.RemoteAddr = from
+			request.Header.Set("Range", "bytes=100000-")
+			w.fetcher.Download(stalledDownload{stalledResponse{response, t.Context()}, &refused}, request)
+		}
+		heapBytes := func() int64 {
+			synctest.Wait()
+			runtime.GC()
+			var stats runtime.MemStats
+			runtime.ReadMemStats(&stats)
+			return int64(stats.HeapAlloc)
+		}
+		for i := range 64 {
+			go stall(fmt.Sprintf("198.51.100.%d:1", i))
+		}
+		before := heapBytes()
+		for i := range connections * streams {
+			go stall(fmt.Sprint("192.0.2.66:", i%connections))
+		}
+		grown, open := heapBytes()-before, connections*streams-refused.Load()
+		if open != connections*16 || grown > open*mostBytesEach {
+			t.Errorf("%d more are open, and keep %d bytes", open, grown)
+		}
+	})
+}
+
+// stalledDownload is a stalledResponse that takes a refusal at once, and counts it.
+type stalledDownload struct {
+	stalledResponse
+	refused *atomic.Int64
+}
+
+func (d stalledDownload) Write(p []byte) (int, error) {
+	if d.Code != http.StatusServiceUnavailable {
+		return d.stalledResponse.Write(p)
+	}
+	d.refused.Add(1)
+	return len(p), nil
 }
