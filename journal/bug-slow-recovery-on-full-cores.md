@@ -14,12 +14,11 @@ proportion to that age, from what is left. One cluster was kept for half an hour
 
 **What was fixed on the way.** [Joins](bug-join-waits-for-frozen-member.md), [the index](bug-index-reread-for-every-peer.md),
 [racing queues](bug-queues-race-for-good.md), [batches](bug-batch-spends-one-allowance.md), [listings](bug-push-walks-the-listing.md),
+[pushes that copy](bug-push-that-copies-crawls.md),
 [shared searches](bug-full-shared-search-ignores-filters.md) and [the copying of packs](bug-rebuild-one-call-a-pack.md). With all of those, `five-replicas` and `three` have been run only beside other tests that saturated their disk, and failed.
 
 **What is left to try.**
 
-- A push takes its write lease while it is still encoding in memory, and a rebuild and the redundancy check wait for that lease. Some pushes to the repository
-  whose trunk is forced take 30 to 60 s under this load, and why is not known.
 - Repair after a removal copies one pack to a call, and swaps each record twice. At 900 s a removal took 55 s of the 90 that are allowed.
 - Anti-entropy fetches one partition to a call, 16 in turn. So its time goes by the round trip: beside a node with a round trip of 0.4 to 0.8 s a wiped node
   was ready after 20 s, and beside one of 0.9 to 1.8 s after 28 s. Both indexes were small, and neither node was stuck.

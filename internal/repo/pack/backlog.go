@@ -23,7 +23,7 @@ func (b *backlog) Write(p []byte) (int, error) {
 	b.tail = append(b.tail, p...)
 	if len(b.tail) > backlogBytes {
 		if err := b.spill(); err != nil {
-			return 0, fmt.Errorf("setting trees aside: %w", err)
+			return 0, fmt.Errorf("setting objects aside: %w", err)
 		}
 	}
 	return len(p), nil
@@ -34,7 +34,7 @@ func (b *backlog) spill() (err error) {
 		return err
 	}
 	if b.file == nil {
-		if b.file, err = os.CreateTemp(b.dir, "structure-"); err == nil {
+		if b.file, err = os.CreateTemp(b.dir, "backlog-"); err == nil {
 			err = os.Remove(b.file.Name()) // so that a crash leaves nothing behind
 		}
 	}
@@ -45,19 +45,22 @@ func (b *backlog) spill() (err error) {
 	return err
 }
 
-func (b *backlog) copyTo(w io.Writer) (err error) {
+// moveTo writes all that waits, and leaves the backlog empty.
+func (b *backlog) moveTo(w io.Writer) (err error) {
+	defer b.release()
 	if b.file != nil {
 		if _, err = b.file.Seek(0, io.SeekStart); err == nil {
 			_, err = io.Copy(w, b.file)
 		}
 	}
-	if err == nil {
+	if err == nil && len(b.tail) > 0 {
 		_, err = w.Write(b.tail)
 	}
 	return err
 }
 
 func (b *backlog) release() {
+	b.tail = nil
 	if b.file != nil {
 		_ = b.file.Close() // nothing in it matters any more
 		b.file = nil

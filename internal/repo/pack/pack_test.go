@@ -39,7 +39,11 @@ func rootOf(p position, at line.Position) Root {
 }
 
 func write(out io.Writer, after line.Position, positions []position) error {
-	w := NewWriter(out, after, "")
+	return writeAll(NewWriter(out, after, ""), positions)
+}
+
+func writeAll(w *Writer, positions []position) error {
+	after := w.after
 	for i, p := range positions {
 		w.StartRoot(rootOf(p, after+line.Position(i+1)))
 		for _, id := range p {
@@ -216,4 +220,22 @@ func FuzzReader(f *testing.F) {
 		_, _, _ = r.FindEntryAt(t.Context(), object.ID{2}, object.TypeCommit, 1)
 		_, _ = r.Extent(t.Context(), 1, 2)
 	})
+}
+
+func TestHoldingBlobsBackChangesNoByte(t *testing.T) {
+	positions := make([]position, 3*backlogBytes/40)
+	for i := range positions {
+		positions[i] = position{{byte(i >> 16), byte(i >> 8), byte(i)}, {byte(i >> 16), byte(i >> 8), byte(i), 19: 1}}
+	}
+	var want bytes.Buffer
+	must(t, write(&want, 0, positions))
+	for _, maxBytes := range []int{100, 2 * backlogBytes, 4 * backlogBytes} {
+		var got bytes.Buffer
+		w := NewWriter(&got, 0, t.TempDir())
+		w.HoldBlobs(int64(maxBytes))
+		must(t, writeAll(w, positions))
+		if !bytes.Equal(got.Bytes(), want.Bytes()) {
+			t.Errorf("to hold up to %d bytes back changed the pack", maxBytes)
+		}
+	}
 }

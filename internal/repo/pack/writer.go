@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/support/space"
 	"coppice.dev/coppice/internal/support/wire"
 )
 
@@ -19,7 +20,8 @@ type Writer struct {
 	// The offsets and numbers of the structure count from its own start, until Close.
 	blobIndex, structureIndex entryIndex
 	inBlob                    bool
-	structure                 backlog
+	blobsHeld, structure      backlog
+	maxHeldBlobBytes          int64
 	positionRows              []byte
 	notes                     wire.Writer
 	rootIDRows                []idRow
@@ -34,7 +36,17 @@ type entryIndex struct {
 // NewWriter begins a pack whose first position follows after. Much structure waits in a nameless file
 // in scratchDir, so a Writer that is not closed must be discarded.
 func NewWriter(out io.Writer, after line.Position, scratchDir string) *Writer {
-	return &Writer{out: out, footer: footer{after: after}, structure: backlog{dir: scratchDir}}
+	return &Writer{
+		out: out, footer: footer{after: after}, blobsHeld: backlog{dir: scratchDir}, structure: backlog{dir: scratchDir},
+	}
+}
+
+// HoldBlobs has the Writer hold the blobs back too, until there are over maxBytes, if its disk has room for that. Call it
+// before the first entry.
+func (w *Writer) HoldBlobs(maxBytes int64) {
+	if space.Check(w.blobsHeld.dir, maxBytes) == nil {
+		w.maxHeldBlobBytes = maxBytes
+	}
 }
 
 // StartRoot begins the next position.
@@ -68,7 +80,7 @@ func (w *Writer) StartEntry(e Entry) {
 // Write adds bytes of the current entry, which is a whole object or a REF delta in Git's form.
 func (w *Writer) Write(p []byte) (n int, err error) {
 	if w.inBlob {
-		n, err = w.out.Write(p)
+		n, err = w.writeBlob(p)
 		w.blobBytes += int64(n)
 	} else {
 		n, err = w.structure.Write(p)
@@ -77,11 +89,23 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 	return n, err
 }
 
-// Close writes the structure and the index.
+func (w *Writer) writeBlob(p []byte) (int, error) {
+	if w.blobBytes+int64(len(p)) <= w.maxHeldBlobBytes {
+		return w.blobsHeld.Write(p)
+	}
+	if err := w.blobsHeld.moveTo(w.out); err != nil {
+		return 0, err
+	}
+	return w.out.Write(p)
+}
+
+// Close writes what has been held back, and the index.
 func (w *Writer) Close() error {
 	defer w.Discard()
-	if err := w.structure.copyTo(w.out); err != nil {
-		return err
+	for _, held := range []*backlog{&w.blobsHeld, &w.structure} {
+		if err := held.moveTo(w.out); err != nil {
+			return err
+		}
 	}
 	for i := range w.structureIndex.ids {
 		w.structureIndex.ids[i].target += w.blobs
@@ -109,5 +133,8 @@ func (w *Writer) Close() error {
 // Size is the length of the pack, once it is closed.
 func (w *Writer) Size() int64 { return w.size }
 
-// Discard frees the Writer's file. It does nothing after Close.
-func (w *Writer) Discard() { w.structure.release() }
+// Discard frees the Writer's files. It does nothing after Close.
+func (w *Writer) Discard() {
+	w.blobsHeld.release()
+	w.structure.release()
+}

@@ -195,6 +195,17 @@ func (pl *plan) mayCarry(ctx context.Context, base line.Base) bool {
 	if err == nil && trunk.Exists() && (trunk.Line.ID == base.ID || trunk.Line.Covers().At(base.ID) >= base.Position) {
 		return true
 	}
-	lender, err := pl.reader.RefDB.Line(ctx, pl.push.Repo.ID, base.Name)
-	return err == nil && lender.Exists()
+	return pl.hasRef(ctx, base.Name)
+}
+
+// hasRef reports whether a line is known to be some ref's. It asks the shard once, since a plan that has to copy comes
+// back for each commit.
+func (g *graph) hasRef(ctx context.Context, name line.Name) bool {
+	has, asked := g.lenders[name.ID]
+	if !asked {
+		lender, err := g.reader.RefDB.Line(ctx, g.push.Repo.ID, name)
+		has = err == nil && lender.Exists()
+		g.lenders[name.ID] = has
+	}
+	return has
 }

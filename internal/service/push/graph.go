@@ -37,9 +37,13 @@ type graph struct {
 	nodes map[object.ID]*node
 	// heldBytes is the memory that has been held for the graph and its plan, beyond the pack's planningBytes.
 	heldBytes int
+	// lenders holds the answers of hasRef.
+	lenders map[line.ID]bool
 }
 
-func newGraph(s *stored) *graph { return &graph{stored: s, nodes: map[object.ID]*node{}} }
+func newGraph(s *stored) *graph {
+	return &graph{stored: s, nodes: map[object.ID]*node{}, lenders: map[line.ID]bool{}}
+}
 
 // charge holds memory until the graph is reset. It is for whatever a client can make larger than is usual.
 func (g *graph) charge(ctx context.Context, bytes int) error {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -15,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/service/push"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/test/knownbug"
@@ -165,6 +167,64 @@ func TestAPushIsNotChargedForTheRebuildThatItIsAskedFor(t *testing.T) {
 	}
 	if r := c.Record(topic); r.Line.ID == stranded.ID || r.Retiring {
 		t.Errorf("the branch was not rebuilt: %+v", r)
+	}
+	c.Check(git, topic)
+}
+
+// strand leaves a side branch of some commits on a line that trunk has left, behind a commit that it does not reach.
+// Whoever wants the side branch must copy it.
+func strand(c *Cluster, git *Client, first object.ID, commits int) (side object.ID) {
+	secret := git.Commit(Files{"secret": "s"}, first)
+	side = first
+	for i := range commits {
+		side = git.Commit(Files{"side": noise(byte(i), 32<<10)}, side)
+	}
+	merge := git.Commit(nil, secret, side)
+	c.Push(Trunk, merge, git.Pack(merge, first))
+	c.Push(Trunk, first, git.PackOf())
+	return side
+}
+
+func TestAPushReadsNoRecordForEachCommitThatItCopies(t *testing.T) {
+	reads := func(commits int) (reads int) {
+		synctest.Test(t, func(t *testing.T) { // No copy of a record comes of age.
+			c, git, first := start(t)
+			side := strand(c, git, first, commits)
+			before := c.Refs.Counts().Reads
+			if copied := int(c.Push(topic, side, git.PackOf()).Line.Len()); copied != commits {
+				t.Errorf("it copied %d commits of %d", copied, commits)
+			}
+			reads = c.Refs.Counts().Reads - before
+			c.Check(git, topic)
+		})
+		return reads
+	}
+	if few, many := reads(2), reads(50); many > few {
+		t.Errorf("it made %d reads to copy 2 commits, and %d to copy 50", few, many)
+	}
+}
+
+// begunPacks notes how many reads had been made when a pack was last begun.
+type begunPacks struct {
+	*packstore.Memory
+	reads *int
+}
+
+func (s begunPacks) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	*s.reads = s.Counts().Reads
+	return s.Memory.Create(ctx, name)
+}
+
+// A pack that has been begun soon has a write lease, and the cluster's health waits for those.
+func TestAPushReadsWhatItCopiesBeforeItBeginsItsPack(t *testing.T) {
+	c, git, first := start(t)
+	side := strand(c, git, first, 20)
+	packs := begunPacks{c.Packs, new(int)}
+	if copied := c.Gateway(c.Refs, packs).Push(topic, side, git.PackOf()).Line.Len(); copied != 20 {
+		t.Errorf("it copied %d commits", copied)
+	}
+	if later := c.Packs.Counts().Reads - *packs.reads; later > 0 {
+		t.Errorf("it made %d reads after it had begun its pack", later)
 	}
 	c.Check(git, topic)
 }
