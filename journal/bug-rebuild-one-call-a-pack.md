@@ -9,4 +9,4 @@ decides that a pack is lost.
 
 **Cost.** One new call. An older peer refuses it, and is then read as before.
 
-**Test.** `TestGatherGetsTheSmallPacksThatSomeNodeHasSoundAndNoOthers` in `internal/store/packstore/nodes`.
+**Test.** `TestGatherGetsThePacksThatSomeNodeHasSoundAndNoOthers` in `internal/store/packstore/nodes`.

@@ -144,7 +144,7 @@ type shortLine struct {
 	lacking []packstore.Location
 }
 
-// gather fetches most small packs in a few calls, and strikes them off their lines.
+// gather fetches most packs, the small ones in a few calls, and strikes them off their lines.
 func (b *ReplicaRebuild) gather(ctx context.Context, lines []shortLine) {
 	var lacking []packstore.Location
 	for _, short := range lines {

@@ -21,7 +21,12 @@ const (
 )
 
 // Timing follows how long one kind of call takes. The zero Timing is ready for use.
-type Timing struct{ p95 atomic.Int64 }
+type Timing struct {
+	// Patience, if set, is the delay of every hedge. It is for calls that are sent so many at a time that all are late.
+	Patience time.Duration
+
+	p95 atomic.Int64
+}
 
 func (t *Timing) estimate() time.Duration {
 	if p95 := t.p95.Load(); p95 != 0 {
@@ -45,7 +50,7 @@ func (t *Timing) Observe(took time.Duration) {
 // HedgeAfter returns how long to wait for an answer before trying elsewhere too. Below the least delay there
 // is little to gain, and a collection or a timer's tick would set hedges off.
 func (t *Timing) HedgeAfter() time.Duration {
-	return min(max(t.estimate()*3/2, timeouts.MinHedge), timeouts.MaxHedge)
+	return cmp.Or(t.Patience, min(max(t.estimate()*3/2, timeouts.MinHedge), timeouts.MaxHedge))
 }
 
 // Tries is the waiting side of one hedged request, and starts no goroutine. Its user sends each try, has the

@@ -2,7 +2,10 @@ package nodes
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
+
+	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
 func (d *Disk) StopTasks() {
@@ -25,3 +28,16 @@ func (d *Disk) Scrub(ctx context.Context) error { return d.scrub(ctx, unpaced())
 var FormatLine = formatLine
 
 func (d *Disk) ExpireUploads(idle time.Duration) { d.expireUploads(idle) }
+
+// DelayReads has a node answer late when it is asked for blocks or packs, and count the bytes.
+func DelayReads(calls *rpc.Server, disk *Disk, by time.Duration, sent *atomic.Int64) {
+	s := server{disk: disk}
+	for method, serve := range map[rpc.Method]rpc.Handler{methodRead: decoded(s.read), methodGather: s.gather} {
+		calls.Handle(method, func(ctx context.Context, body []byte) ([]byte, error) {
+			reply, err := serve(ctx, body)
+			sent.Add(int64(len(reply)))
+			time.Sleep(by)
+			return reply, err
+		})
+	}
+}

@@ -22,17 +22,61 @@ const (
 	gatherCalls   = 16
 	// gatherSources is how many of a pack's nodes are tried.
 	gatherSources = 2
+	// largeGathered is how many large packs are copied meanwhile. More would only queue ahead of the node's other calls.
+	largeGathered = 32
 )
 
-// Gather gives this node sound and durable copies of small packs, and returns the names of those that it got.
+// Gather gives this node sound and durable copies of packs, and returns the names of those that it got.
 func (c *Client) Gather(ctx context.Context, packs []packstore.Location) map[packstore.Name]bool {
-	var mu sync.Mutex
-	got := map[packstore.Name]bool{}
+	got := &gathered{names: map[packstore.Name]bool{}}
+	var pools sync.WaitGroup
+	pools.Go(func() { c.gatherSmall(ctx, packs, got) })
+	pools.Go(func() { c.gatherLarge(ctx, packs, got) })
+	pools.Wait()
+	return got.names
+}
+
+// gathered is the packs that are on this node's disk. It is safe for concurrent use.
+type gathered struct {
+	mu    sync.Mutex
+	names map[packstore.Name]bool
+}
+
+func (g *gathered) add(name packstore.Name) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.names[name] = true
+}
+
+func (g *gathered) has(at packstore.Location) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.names[at.Name]
+}
+
+func (c *Client) gatherLarge(ctx context.Context, packs []packstore.Location, got *gathered) {
+	var copies errgroup.Group
+	copies.SetLimit(largeGathered)
+	for _, at := range packs {
+		if at.Size <= chunkBytes {
+			continue
+		}
+		copies.Go(func() error {
+			if c.CopyTo(ctx, c.self, at) == nil {
+				got.add(at.Name)
+			}
+			return nil
+		})
+	}
+	_ = copies.Wait() // None fails.
+}
+
+func (c *Client) gatherSmall(ctx context.Context, packs []packstore.Location, got *gathered) {
 	for try := range gatherSources {
 		bySource := map[cluster.NodeID][]packstore.Location{}
 		for _, at := range packs {
 			others := slices.DeleteFunc(c.sources(at), func(id cluster.NodeID) bool { return id == c.self })
-			if !got[at.Name] && at.Size <= chunkBytes && try < len(others) {
+			if !got.has(at) && at.Size <= chunkBytes && try < len(others) {
 				bySource[others[try]] = append(bySource[others[try]], at)
 			}
 		}
@@ -45,18 +89,28 @@ func (c *Client) Gather(ctx context.Context, packs []packstore.Location) map[pac
 					delete(bySource, source)
 				}
 				calls.Go(func() error {
-					c.gatherFrom(ctx, source, left[:n], func(name packstore.Name) {
-						mu.Lock()
-						defer mu.Unlock()
-						got[name] = true
-					})
+					c.gatherFrom(ctx, source, c.stillLacking(ctx, left[:n], got), got)
 					return nil
 				})
 			}
 		}
 		_ = calls.Wait() // None fails.
 	}
-	return got
+}
+
+// stillLacking leaves out the small packs that repair has brought meanwhile. Those are durable once they are listed.
+func (c *Client) stillLacking(ctx context.Context, packs []packstore.Location, got *gathered) []packstore.Location {
+	var names []packstore.Name
+	for _, at := range packs {
+		names = append(names, at.Name)
+	}
+	held, _ := c.Stat(ctx, c.self, names...) // To fetch a pack again does no harm.
+	for _, copied := range held {
+		if !copied.Damaged {
+			got.add(copied.Name)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(packs), got.has)
 }
 
 func fitInOneCall(packs []packstore.Location) (n int) {
@@ -66,13 +120,13 @@ func fitInOneCall(packs []packstore.Location) (n int) {
 	return n
 }
 
-// gatherFrom makes one call, and tells stored of each pack that is then on this node's disk.
-func (c *Client) gatherFrom(ctx context.Context, id cluster.NodeID, packs []packstore.Location, stored func(packstore.Name)) {
+// gatherFrom makes one call for small packs.
+func (c *Client) gatherFrom(ctx context.Context, id cluster.NodeID, packs []packstore.Location, got *gathered) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	source, err := c.node(id)
 	self, selfErr := c.node(c.self)
-	if err != nil || selfErr != nil || !c.calls.Alive(source.Addr) {
+	if err != nil || selfErr != nil || len(packs) == 0 || !c.calls.Alive(source.Addr) {
 		return
 	}
 	var wanted copyList
@@ -95,7 +149,7 @@ func (c *Client) gatherFrom(ctx context.Context, id cluster.NodeID, packs []pack
 		puts.Go(func() {
 			req := request{name: at.Name, size: at.Size, checksummed: reply[i].checksummed}
 			if _, err := c.call(ctx, self, methodPut, req.encode()); err == nil {
-				stored(at.Name)
+				got.add(at.Name)
 			}
 		})
 	}

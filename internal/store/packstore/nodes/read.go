@@ -22,7 +22,11 @@ func (c *Client) ReadBlocks(ctx context.Context, at packstore.Location, first in
 	}
 	blocks := make([][]byte, 0, count)
 	for len(blocks) < count {
-		_, chunk, err := c.readChunk(ctx, at, first+int64(len(blocks)), min(chunkBlocks, count-len(blocks)))
+		next, timing := min(chunkBlocks, count-len(blocks)), &c.smallReads
+		if next >= bulkBlocks {
+			timing = &c.largeReads
+		}
+		_, chunk, err := c.readChunk(ctx, timing, at, first+int64(len(blocks)), next)
 		if err != nil {
 			return nil, err
 		}
@@ -33,13 +37,9 @@ func (c *Client) ReadBlocks(ctx context.Context, at packstore.Location, first in
 
 // readChunk returns checked blocks, with and without their checksums, from the first copy that has them.
 func (c *Client) readChunk(
-	ctx context.Context, at packstore.Location, first int64, count int,
+	ctx context.Context, timing *rpc.Timing, at packstore.Location, first int64, count int,
 ) (checksummed []byte, blocks [][]byte, _ error) {
 	sources, req := c.sources(at), request{name: at.Name, size: at.Size, first: first, count: uint64(count)}.encode()
-	timing := &c.smallReads
-	if count >= bulkBlocks {
-		timing = &c.largeReads
-	}
 	var failures []error
 	// hope is whether some node that failed may yet turn out to have the blocks.
 	hope := false

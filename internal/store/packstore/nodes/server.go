@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/keylock"
 )
 
 // maxListCopies bounds one page of a listing, and the names in one call.
@@ -23,11 +24,15 @@ var errLeaving = errors.New("it is leaving the cluster, and takes no new packs")
 type server struct {
 	disk  *Disk
 	peers *Client
+	// copyReads wait in line behind hundreds of others, so the usual hedges would fetch each from every node.
+	copyReads *rpc.Timing
+	// copying is locked for each pack that is being copied here. A replica rebuild and repair ask for the same ones.
+	copying *keylock.Locks[packstore.Name]
 }
 
 // Serve answers calls about the packs on disk. It fetches copies from other nodes through peers.
 func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
-	s := server{disk: disk, peers: peers}
+	s := server{disk, peers, &rpc.Timing{Patience: streamHedgeAfter}, &keylock.Locks[packstore.Name]{}}
 	calls.Handle(methodPut, decoded(s.put))
 	calls.Handle(methodAppend, decoded(s.append))
 	calls.Handle(methodFinish, decoded(s.finish))
@@ -167,6 +172,14 @@ func (s server) verify(ctx context.Context, at packstore.Location) error {
 // copy makes sure of a sound copy here, taking each chunk from any node that has it intact. It never
 // removes a copy first: a record may be counting on it.
 func (s server) copy(ctx context.Context, at packstore.Location) error {
+	for unlocked, ok := s.copying.TryLock(at.Name); !ok; unlocked, ok = s.copying.TryLock(at.Name) {
+		select {
+		case <-unlocked:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	defer s.copying.Unlock(at.Name)
 	held := s.verify(ctx, at)
 	if held == nil {
 		// The write that put it here may still be waiting for its fsync.
@@ -175,7 +188,7 @@ func (s server) copy(ctx context.Context, at packstore.Location) error {
 	if at.Size > chunkBytes {
 		return s.copyLarge(ctx, at)
 	}
-	checksummed, _, err := s.peers.readChunk(ctx, at, 0, int(at.Blocks()))
+	checksummed, _, err := s.peers.readChunk(ctx, s.copyReads, at, 0, int(at.Blocks()))
 	if err != nil {
 		return err
 	}
@@ -192,7 +205,7 @@ func (s server) copyLarge(ctx context.Context, at packstore.Location) error {
 	u := upload{name: at.Name, id: rand.Uint64()}
 	defer s.disk.abort(u)
 	for first := int64(0); first < at.Blocks(); first += chunkBlocks {
-		checksummed, _, err := s.peers.readChunk(ctx, at, first, int(min(chunkBlocks, at.Blocks()-first)))
+		checksummed, _, err := s.peers.readChunk(ctx, s.copyReads, at, first, int(min(chunkBlocks, at.Blocks()-first)))
 		if err != nil {
 			return err
 		}

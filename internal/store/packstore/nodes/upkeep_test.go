@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -18,6 +20,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/store/packstore/storetest"
+	"coppice.dev/coppice/internal/support/timeouts"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -345,7 +348,7 @@ func TestANodeThatHasLeftHasNoCopyButOneThatIsNotKnownYetMay(t *testing.T) {
 	}
 }
 
-func TestGatherGetsTheSmallPacksThatSomeNodeHasSoundAndNoOthers(t *testing.T) {
+func TestGatherGetsThePacksThatSomeNodeHasSoundAndNoOthers(t *testing.T) {
 	c := start(t, "abc", 3)
 	var packs []packstore.Location
 	var contents [][]byte
@@ -353,7 +356,7 @@ func TestGatherGetsTheSmallPacksThatSomeNodeHasSoundAndNoOthers(t *testing.T) {
 		contents = append(contents, storetest.Random(size))
 		packs = append(packs, putEverywhere(t, c, contents[len(contents)-1]))
 	}
-	wiped, onlyOnOne, damagedOnOne, gone, tooLarge := c.Nodes[0], packs[0], packs[1], packs[2], packs[3]
+	wiped, onlyOnOne, damagedOnOne, gone, largeOne := c.Nodes[0], packs[0], packs[1], packs[2], packs[3]
 	c.Packs.DeleteOn(t.Context(), c.Nodes[1].ID, onlyOnOne.Name)
 	c.Packs.Delete(t.Context(), gone)
 	flip(t, c.Nodes[2], contents[1][small-40:small-10])
@@ -363,9 +366,9 @@ func TestGatherGetsTheSmallPacksThatSomeNodeHasSoundAndNoOthers(t *testing.T) {
 	var got map[packstore.Name]bool
 	rpctest.Eventually(t, "the packs are gathered", func() bool {
 		got = wiped.Packs.Gather(t.Context(), packs)
-		return len(got) >= len(packs)-2
+		return len(got) >= len(packs)-1
 	})
-	if got[gone.Name] || got[tooLarge.Name] || !got[damagedOnOne.Name] {
+	if got[gone.Name] || !got[largeOne.Name] || !got[damagedOnOne.Name] {
 		t.Fatal("it got the wrong ones")
 	}
 	wiped.Stop()
@@ -375,4 +378,29 @@ func TestGatherGetsTheSmallPacksThatSomeNodeHasSoundAndNoOthers(t *testing.T) {
 			storetest.Expect(t, wiped.Packs, at, contents[i])
 		}
 	}
+}
+
+// A wiped node asks for hundreds of packs at a time, so every answer is late. Repair asks it for the same packs.
+func TestAWipedNodeFetchesEachPackOnceFromPeersThatAreBusy(t *testing.T) {
+	c := start(t, "abc", 3)
+	const twoChunks = 1<<20 + small
+	var packs []packstore.Location
+	for _, size := range []int{small, twoChunks} {
+		packs = append(packs, putEverywhere(t, c, storetest.Random(size)))
+	}
+	var sent atomic.Int64
+	for _, n := range c.Nodes[1:] {
+		nodes.DelayReads(n.Server, n.Disk, 2*timeouts.MaxHedge, &sent)
+	}
+	wiped := c.Nodes[0]
+	rpctest.Eventually(t, "no pack is sent twice", func() bool { // On a busy machine a source may be later still.
+		wiped.Wipe()
+		sent.Store(0)
+		repair := c.Packs.CopyTo(t.Context(), wiped.ID, packs[0])
+		var repairing sync.WaitGroup
+		repairing.Go(func() { repair = errors.Join(repair, c.Packs.CopyTo(t.Context(), wiped.ID, packs[1])) })
+		got := wiped.Packs.Gather(t.Context(), packs)
+		repairing.Wait()
+		return repair == nil && len(got) == len(packs) && sent.Load() < small+twoChunks+small/2
+	})
 }
