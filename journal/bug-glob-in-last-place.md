@@ -10,13 +10,22 @@ lacked `release-1`, and `--prune` dropped it.
 | `git fetch`, of a remote with `-t release -t 'release*'` | the six forms of `refs/heads/release`, `refs/heads/release`, `refs/tags/` |
 | `git pull`, in a clone with `--single-branch -b release` | the six forms of `refs/heads/release`, `refs/heads/release`, `refs/tags/` |
 
-**Fix.** Both are now given the listed branches that begin so, from the node's listing. A pull ignores them.
+**Fix.** Both are now given the branches that begin so, which a pull ignores. The listed ones come from the node's listing. If any may be unlisted,
+a cluster of up to 16 shards is scanned for up to 128. A pull must not need every shard, nor cost more with more branches (I7), so in any
+other case the answer has a canary. The pull ignores that too. The glob's fetch asks for it, and is refused with the remedy.
 
-**What is left has no fix.** The two get one answer. If that had the unlisted branches, a pull on `agents/1` would scan every shard and
-be sent a ninth of a million numbered agents' branches, against I7. If it failed while a shard was down, so would a `--no-tags` pull of
-another shard's branch, which `trunk-shard-down.txtar` forbids. So the glob misses unlisted branches, and while the refs cannot be listed
-it misses all. The remedy is to put the glob first, or to end its prefix with a slash.
+**What is left has no fix.** A canary needs a name that the glob matches, and that the routine command does not.
 
-**Cost.** A pull in a single-branch or shallow clone waits for a refresh from every shard, as one in a full clone does, unless a shard is down.
+| Command | Routine command that sends the same | Why no canary will do |
+|---|---|---|
+| A fetch of `refs/heads/*` and then `release*` | `git pull` on `release`, in a full clone | The pull matches every name that the glob does, and both then want the same ids. |
+| A fetch of `release` and then `release*-rc`, where the refs cannot all be listed | The pull in the first table | The suffix is not sent, and no name ends with every suffix. |
 
-**Test.** `glob-in-last-place.txtar` in `test/scenarios/testdata`. `glob-in-last-place-unlisted.txtar` is expected to fail.
+So in the first row, to list the unlisted refs would make a plain pull on `agents/1` fetch a ninth of a million numbered agents' branches, and to
+fail would refuse that pull. The remedy is to put the glob first, or to end its prefix with a slash.
+
+**Cost.** A pull in a single-branch or shallow clone waits for a refresh from every shard, as one in a full clone does, unless a shard is down. For an
+unlisted branch it waits for a scan of up to 16 shards instead. With `--prune`, Git drops the tracking refs that it was not shown before it is refused.
+
+**Test.** `glob-in-last-place.txtar`, `glob-in-last-place-unlisted.txtar` and `trunk-shard-down.txtar` in `test/scenarios/testdata`, and
+`TestAGlobInLastPlaceIsShownEveryUnlistedRefOrACanary` in `internal/service/advertise`. `glob-after-all-branches.txtar` is expected to fail.

@@ -23,16 +23,31 @@ No ref's name followed by a slash begins another's, so to serve every `R` takes 
 is 237 MB at three million. Left over, therefore, are globs that match no folder's canary, when the refs are unlisted in a large
 repository, or among over 1,000 listed ones, or on over 16 shards, or were made on a shard that is down since the node last looked.
 
-A negative refspec can still exclude a canary and not its ref, if its two halves overlap in the ref's name. For each place at which a name can be
-cut in two, a glob and two such refspecs match only the canary that is cut just there. So a ref would need a canary for each byte of its name, and a
-full view of 40-byte names over half a megabyte. A prune by a whole folder is still caught, by the folder's canary.
+**Negative refspecs.** One such as `^refs/heads/*/fix` excluded the canary of `fix` and not the ref, which was deleted. The server then
+gets the very bytes of `git push origin :fix`, so it cannot tell the two apart. Nor can the ref be shown in a form that only one of them matches. By Git's
+`match_push_refs`, a ref that is shown twice makes an explicit push ambiguous, and one that is shown under an alias has no tracking ref for a lease.
+
+So each unlisted ref that is shown now has cut canaries too, such as `refs/heads/fi(NOT_ALL_REFS_ARE_SHOWN)x`. No negative refspec can exclude
+one and spare the ref, short of naming the mark. All the cuts are needed: for each place in a name, a glob and two negative refspecs match only the
+canary that is cut just there. That was built and run, and no glob got past it. But its size is the square of a name's length:
+
+| View | Advertisement before | With every cut | With the cuts that fit |
+|---|---|---|---|
+| 1 unlisted ref of 28 bytes | 0.7 KB | 3.1 KB | 3.1 KB |
+| 16 of them | 5.1 KB | 43 KB | 43 KB |
+| 128 of them | 29 KB | 330 KB | 44 KB |
+| Names of 495 bytes | under 64 KiB | 7.0 MB | under 64 KiB |
+
+Every cut breaks the bound of 64 KiB that `TestAdvertisementIsBoundedWhateverTheNames` holds a view to (I7). To show fewer refs would break leases on
+the others. So the cuts fill the room that there is, the likeliest first, and the bug is left in a view that has no room for the one that a glob needs.
 
 **Cost.** An unlisted ref takes three times its name in an advertisement, so a push is shown all 128 refs of a full view only if
 their names have under 68 bytes on average. A small repository's advertisement has a canary of about 150 bytes for each unlisted
 ref. On up to 16 shards, a push to a large repository is shown up to 1,000 more refs, and waits for a refresh from every shard that
 is up, so one shard's failover delays them all. While a slot had no owner, each push at first waited 4 s in vain. Now only the first do, and the
-rest wait 250 ms. With 900 tags the advertisement has 63 KB and not 1 KB, and a push took about 4% more CPU. No ref's name may contain `NOT_ALL_REFS_ARE_SHOWN`.
+rest wait 250 ms. With 900 tags the advertisement has 63 KB and not 1 KB, and a push took about 4% more CPU. Cut canaries add up to 40 KiB, and
+at that size no client CPU that could be measured. No ref's name may contain `NOT_ALL_REFS_ARE_SHOWN`.
 
-**Test.** `prune-by-a-suffix.txtar` and `prune-part-of-a-folder.txtar` in `test/scenarios/testdata`, and in
+**Test.** `prune-by-a-suffix.txtar`, `prune-part-of-a-folder.txtar` and `prune-past-a-canary.txtar` in `test/scenarios/testdata`, and in
 `internal/service/advertise` `TestEveryGlobThatMatchesAnUnlistedRefOfTheViewMatchesACanary` and the tests after it.
-`prune-part-of-a-crowd.txtar` and `prune-past-a-canary.txtar` are expected to fail.
+`prune-part-of-a-crowd.txtar` and `TestNoNegativeRefspecLetsAGlobPruneAnUnlistedRefOfAFullView` are expected to fail.

@@ -6,12 +6,18 @@ import (
 	"errors"
 	"iter"
 	"net/http"
+	"slices"
 
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/support/admit"
 )
+
+// errGlobInLastPlace answers a fetch that wants a canary.
+var errGlobInLastPlace = Problemf(http.StatusConflict, "not every ref that your last refspec matches could be listed, "+
+	"because Git asks for it as for an upstream; put that glob first among the remote's refspecs")
 
 // serveCommand serves one command of version 2. It returns io.EOF if the client has no more to ask.
 func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
@@ -38,6 +44,9 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 		}
 		if err := g.endRequest(x); err != nil {
 			return err
+		}
+		if slices.Contains(args.Wants, advertise.CanaryID) {
+			return errGlobInLastPlace
 		}
 		if err := g.BeginRead(ctx); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"coppice.dev/coppice/internal/repo/refdb"
 )
@@ -20,12 +21,19 @@ import (
 // with the ref's name, so it matches every glob that the ref does. Each unlisted ref that is shown has one, since the
 // clone may lack it. Refs that are too many to have one each make do with that of their folder.
 //
+// A negative refspec is such a glob too, and can match a ref's own canary though it spares the ref, as ^refs/heads/*/fix
+// does for refs/heads/fix. So an unlisted ref that is shown also has *cut* canaries, which are its name with the mark put in
+// at one place. A glob matches one of those only if it matches the ref, and only if its * can stand at that place.
+//
 //	of a ref      refs/heads/a/fix/NOT_ALL_REFS_ARE_SHOWN/refs/heads/a/fix
+//	cut           refs/heads/a/(NOT_ALL_REFS_ARE_SHOWN)fix
 //	of a folder   refs/heads/a/NOT_ALL_REFS_ARE_SHOWN
 
 const (
 	// canaryName is in every canary's name. No ref may have it.
 	canaryName = "NOT_ALL_REFS_ARE_SHOWN"
+	// cutMark begins and ends with characters that no refspec is likely to have beside its *.
+	cutMark = "(" + canaryName + ")"
 	// maxCanaryBytes bounds the canaries of the repository's folders, and again those of the folders that a push is shown.
 	maxCanaryBytes = 3 << 10
 )
@@ -34,6 +42,34 @@ const (
 func IsCanary(ref string) bool { return strings.Contains(ref, canaryName) }
 
 func canaryOf(ref string) string { return ref + "/" + canaryName + "/" + ref }
+
+// cutPlaces choose the places in a name at which it is cut, from where a * is most likely to stand to where it is least.
+var cutPlaces = []func(before, after string) bool{
+	func(_, after string) bool { return after == "" },
+	func(before, after string) bool { return after != "" && besideSlash(before, after) },
+	func(before, after string) bool {
+		return after != "" && !besideSlash(before, after) && utf8.RuneStart(after[0])
+	},
+}
+
+func besideSlash(before, after string) bool {
+	return strings.HasSuffix(before, "/") || strings.HasPrefix(after, "/")
+}
+
+// cutCanaries returns as many of some refs' cut canaries as there is room for.
+func cutCanaries(refs []string, roomBytes int) (names []string) {
+	for _, isPlace := range cutPlaces {
+		for _, ref := range refs {
+			bytes := refLineBytes + len(ref) + len(cutMark)
+			for at := len(allRefs); at <= len(ref) && bytes <= roomBytes; at++ {
+				if isPlace(ref[:at], ref[at:]) {
+					names, roomBytes = append(names, ref[:at]+cutMark+ref[at:]), roomBytes-bytes
+				}
+			}
+		}
+	}
+	return names
+}
 
 // folders are prefixes of ref names, such as refs/heads/ and refs/heads/agents/. Only an unlisted prefix may end
 // without a slash.
@@ -82,6 +118,8 @@ type sight struct {
 	known []refdb.Tip
 	// doubtful are the folders that may have refs which are neither.
 	doubtful folders
+	// listedViewBytes is what the view's listed refs take of the room that maxListedBytes gives it.
+	listedViewBytes int
 }
 
 // doubtfulFolders returns the folders that get a canary if some refs were not read, of which any may be anywhere.
@@ -109,7 +147,7 @@ func (s *repoState) unlistedFolders(all []refdb.Tip, scope string) (found folder
 
 func inScope(name, scope string) bool { return scope != "" && strings.HasPrefix(name, scope) }
 
-// shownBytes is the room that a ref takes in an advertisement, with any canary of its own.
+// shownBytes is the room that a ref takes in an advertisement, with any canary of its own but the cut ones.
 func (s *repoState) shownBytes(ref string) int {
 	if s.unlisted.Contains(ref) {
 		return 2*refLineBytes + 3*len(ref) + len("/"+canaryName+"/")
@@ -124,11 +162,15 @@ func (s *repoState) canaries(of sight, scope string) (names []string) {
 			names = append(names, folder+canaryName)
 		}
 	}
+	var unlisted []string
+	room := maxListedBytes - of.listedViewBytes
 	for _, tip := range of.shown {
 		if s.unlisted.Contains(tip.Ref) && !inScope(tip.Ref, scope) {
-			names = append(names, canaryOf(tip.Ref))
+			names, unlisted = append(names, canaryOf(tip.Ref)), append(unlisted, tip.Ref)
+			room -= s.shownBytes(tip.Ref)
 		}
 	}
+	names = append(names, cutCanaries(unlisted, room)...)
 	for _, tip := range of.known {
 		if _, shown := search(of.shown, tip.Ref); !shown && !inScope(tip.Ref, scope) {
 			names = append(names, canaryOf(tip.Ref))

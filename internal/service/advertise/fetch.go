@@ -2,7 +2,6 @@ package advertise
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"slices"
 	"strings"
@@ -67,7 +66,7 @@ func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string, hooks
 	}
 
 	if q.upstream != "" && !hasAnyPrefix(q.upstream, slices.Concat(q.wide, q.complete)) {
-		more, err := v.listedBelow(ctx, s, q.upstream, hooks.Long)
+		more, err := v.belowUpstream(ctx, s, q.upstream, hooks.Long)
 		if err != nil {
 			return FetchListing{}, err
 		}
@@ -100,30 +99,6 @@ func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string, hooks
 		answer.Head, err = v.trunkTip(ctx, s, tips, refresh, len(q.names) > 0)
 	}
 	return answer, err
-}
-
-// listedBelow returns the listed refs whose names begin with an upstream's, since that may be the start of a glob.
-// A pull must not need every shard, so while the refs cannot be listed it returns none.
-func (v *Views) listedBelow(
-	ctx context.Context, s *repoState, prefix string, long func(context.Context) error,
-) (tips []refdb.Tip, _ error) {
-	if s.hidesAll(prefix) || v.lacksAShard() {
-		return nil, nil
-	}
-	up, stop := whileUp(ctx, v.lacksAShard)
-	defer stop()
-	listed, err := v.refresh(s).waitLong(up, long)
-	if errors.Is(err, context.Canceled) || errors.Is(err, ErrIncomplete) || errors.Is(err, ErrTooMany) {
-		return nil, ctx.Err()
-	} else if err != nil {
-		return nil, err
-	}
-	_, rest := split(listed.runs(branches), prefix)
-	runs, _ := split(rest, refstore.Below(prefix).End)
-	for _, run := range runs {
-		tips = append(tips, run.Tips...)
-	}
-	return tips, nil
 }
 
 func (f *refresh) waitLong(ctx context.Context, long func(context.Context) error) (*listing, error) {

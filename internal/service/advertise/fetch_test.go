@@ -86,7 +86,28 @@ func TestAGlobIsToldFromAnUpstreamByItsPlace(t *testing.T) {
 
 		// A single-branch clone repeats its branch as the upstream, and its pull needs no other shard.
 		w.fail(trunk)
-		w.wantFetch(v, reader, byName(release, release), "release")
+		w.wantFetch(v, reader, byName(release, release), "release", "release"+cutMark)
+	})
+}
+
+func TestAGlobInLastPlaceIsShownEveryUnlistedRefOrACanary(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		const release, canary = "refs/heads/release", "release" + cutMark
+		w.create(release, release+"-1")
+		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: release + "-"}) })
+		v, ci, last := w.gateway(), w.user("ci"), byName(release, release)
+		if got := w.costOf(func() { w.wantFetch(v, ci, last, "release", canary) }); got.lists+got.refreshes > 0 {
+			t.Errorf("on many shards, what may be a pull cost %+v", got)
+		}
+
+		w.onFewShards()
+		w.wantFetch(v, ci, last, "release", "release-1")
+		for i := range 2 * maxBelowUpstream {
+			w.create(fmt.Sprint(release, "-x", i))
+		}
+		if got, err := w.forFetch(v, ci, last...); err != nil || len(got) > maxBelowUpstream+1 || !slices.Contains(got, canary) {
+			t.Errorf("a crowd came back as %v, %v", got, err)
+		}
 	})
 }
 

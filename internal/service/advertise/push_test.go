@@ -17,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 func TestRepositoryGrowsLargeAndShrinks(t *testing.T) {
@@ -89,20 +90,23 @@ func TestDeletedRefsGiveUpTheirPlace(t *testing.T) {
 }
 
 func TestAdvertisementIsBoundedWhateverTheNames(t *testing.T) {
-	inWorld(t, 0, func(w *world) {
-		var refs []string
-		for i := range maxRefs {
-			refs = append(refs, fmt.Sprint(branches, i, strings.Repeat("x", 240), "/", strings.Repeat("y", 240)))
-		}
-		w.create(refs...)
-		v := w.gateway()
-		v.Use(w.user("alice"), refs).Save()
-		shown, _ := w.advertised(v, w.user("alice"))
-		bytes := maxHaves*51 + len(shown)*(refLineBytes+len(branches)) + len(strings.Join(shown, ""))
-		if bytes > 63<<10 || len(shown) < baseRefs {
-			t.Errorf("%d refs take %d bytes", len(shown), bytes)
-		}
-	})
+	for _, unlisted := range []string{tags, branches} {
+		inWorld(t, 0, func(w *world) {
+			w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: unlisted}) })
+			var refs []string
+			for i := range maxRefs {
+				refs = append(refs, fmt.Sprint(branches, i, strings.Repeat("x", 240), "/", strings.Repeat("y", 240)))
+			}
+			w.create(refs...)
+			v := w.gateway()
+			v.Use(w.user("alice"), refs).Save()
+			shown, _ := w.advertised(v, w.user("alice"))
+			bytes := maxHaves*51 + len(shown)*(refLineBytes+len(branches)) + len(strings.Join(shown, ""))
+			if bytes > 63<<10 || len(shown) < baseRefs {
+				t.Errorf("%d refs take %d bytes", len(shown), bytes)
+			}
+		})
+	}
 }
 
 func TestSmallRepositoryShowsAPushItsListedRefsAndTheView(t *testing.T) {
@@ -312,7 +316,7 @@ func (w *world) wantCanaries(v *Views, c Caller, folders ...string) {
 	shown, _ := w.advertised(v, c)
 	var got []string
 	for _, ref := range shown {
-		if folder, _, ok := strings.Cut(ref, canaryName); ok {
+		if folder, _, ok := strings.Cut(ref, canaryName); ok && !strings.Contains(ref, cutMark) {
 			got = append(got, folder)
 		}
 	}
@@ -396,6 +400,67 @@ func TestEveryGlobThatMatchesAnUnlistedRefOfTheViewMatchesACanary(t *testing.T) 
 			w.wantNoSilentPrune(v, alice, ref, false)
 		})
 	}
+}
+
+// glob is a refspec's pattern, on either side of its *.
+type glob struct{ prefix, suffix string }
+
+func (g glob) matches(name string) bool {
+	rest, ok := strings.CutPrefix(name, g.prefix)
+	return ok && strings.HasSuffix(rest, g.suffix)
+}
+
+// wantNoPrunePastNegatives checks, for a view of so many unlisted refs, that some globs trip a canary if they match the last.
+// That must hold beside every negative refspec that is made of the ends of that ref's name, and does not match it.
+func wantNoPrunePastNegatives(t *testing.T, viewed int, likely func(glob) bool) {
+	inWorld(t, 30, func(w *world) {
+		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: "refs/heads/agents/"}) })
+		refs := make([]string, viewed)
+		for i := range refs {
+			refs[i] = fmt.Sprintf("refs/heads/agents/%03d/fix-it", i)
+		}
+		w.create(refs...)
+		v, alice, ref := w.gateway(), w.user("alice"), refs[viewed-1]
+		v.Use(alice, refs).Save()
+		shown, _ := w.advertised(v, alice)
+		for i, name := range shown {
+			if !strings.HasPrefix(name, allRefs) {
+				shown[i] = branches + name
+			}
+		}
+		if bytes := maxHaves*51 + len(shown)*refLineBytes + len(strings.Join(shown, "")); bytes > 63<<10 {
+			t.Errorf("the advertisement takes %d bytes", bytes)
+		}
+
+		var globs []glob
+		left := slices.DeleteFunc(shown, func(name string) bool { return !IsCanary(name) })
+		for from := len(allRefs); from <= len(ref); from++ {
+			for to := len(allRefs); to <= len(ref); to++ {
+				if g := (glob{ref[:from], ref[to:]}); g.matches(ref) {
+					globs = append(globs, g)
+				} else {
+					left = slices.DeleteFunc(left, g.matches)
+				}
+			}
+		}
+		left = slices.DeleteFunc(left, glob{prefix: ref + "/"}.matches)
+		for _, g := range globs {
+			if likely(g) && !slices.ContainsFunc(left, g.matches) {
+				t.Fatalf("%s*%s matches %s, and negative refspecs can exclude all its canaries", g.prefix, g.suffix, ref)
+			}
+		}
+	})
+}
+
+func TestNoNegativeRefspecLetsAGlobPruneAnUnlistedRefOfTheView(t *testing.T) {
+	wantNoPrunePastNegatives(t, baseRefs, func(glob) bool { return true })
+	wantNoPrunePastNegatives(t, 40, func(g glob) bool { return besideSlash(g.prefix, g.suffix) })
+	wantNoPrunePastNegatives(t, maxRefs, func(g glob) bool { return g.suffix == "" })
+}
+
+func TestNoNegativeRefspecLetsAGlobPruneAnUnlistedRefOfAFullView(t *testing.T) {
+	knownbug.Expect(t, "narrow-prune", "can exclude all its canaries")
+	wantNoPrunePastNegatives(t, maxRefs, func(glob) bool { return true })
 }
 
 func TestNoGlobMissesARefOfASmallRepository(t *testing.T) {

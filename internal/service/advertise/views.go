@@ -8,7 +8,8 @@
 //
 // A push is shown trunk and the view, and the listed refs if they are few (push.go, large.go). It is also shown some
 // trunk commits that the caller may have, so that it uploads little (haves.go, served.go). Where it is not
-// shown every ref, a canary gives away a push that would prune (canary.go).
+// shown every ref, a canary gives away a push that would prune (canary.go). One does so for a glob that looks
+// like a pull, too (upstream.go).
 //
 // The package guarantees that:
 //

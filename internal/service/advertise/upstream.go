@@ -1,0 +1,78 @@
+package advertise
+
+import (
+	"context"
+	"errors"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+// A pull in a single-branch clone of release sends the same request as a fetch of release and release*. The glob needs every
+// ref that begins so. The pull ignores them, and must neither need every shard nor cost more with more branches (I7).
+//
+// So both are shown those refs if they are few and can be read. Otherwise both are shown a canary. The pull ignores that
+// too, and the glob asks for its id, which is refused.
+
+// maxBelowUpstream is the most refs that are scanned for a request that may be a pull.
+const maxBelowUpstream = 128
+
+// CanaryID is the id of the canary in a fetch's listing. No object has it.
+var CanaryID = object.ID([]byte(canaryName))
+
+// belowUpstream returns the refs whose names begin with an upstream's, and a canary if there may be more.
+func (v *Views) belowUpstream(
+	ctx context.Context, s *repoState, prefix string, long func(context.Context) error,
+) (tips []refdb.Tip, err error) {
+	up, stop := whileUp(ctx, v.lacksAShard)
+	defer stop()
+	switch {
+	case v.lacksAShard():
+		err = ErrIncomplete
+	case !s.hidesAny(prefix):
+		tips, err = v.listedBelow(up, s, prefix, long)
+	case v.hasFewShards():
+		tips, err = v.fewBelow(up, s, prefix)
+	default:
+		err = ErrTooMany
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, ErrIncomplete) || errors.Is(err, ErrTooMany) {
+		return append(tips, refdb.Tip{Ref: prefix + cutMark, ID: CanaryID}), ctx.Err()
+	}
+	return tips, err
+}
+
+// listedBelow takes the refs with a prefix from the node's listing.
+func (v *Views) listedBelow(
+	ctx context.Context, s *repoState, prefix string, long func(context.Context) error,
+) (tips []refdb.Tip, _ error) {
+	listed, err := v.refresh(s).waitLong(ctx, long)
+	if err != nil {
+		return nil, err
+	}
+	_, rest := split(listed.runs(branches), prefix)
+	runs, _ := split(rest, refstore.Below(prefix).End)
+	for _, run := range runs {
+		tips = append(tips, run.Tips...)
+	}
+	return tips, nil
+}
+
+// fewBelow scans every shard for the first few refs with a prefix. It returns those that it has with any error.
+func (v *Views) fewBelow(ctx context.Context, s *repoState, prefix string) (tips []refdb.Tip, _ error) {
+	if err := budget.Work(ctx, scanWorkBytes); err != nil {
+		return nil, err
+	}
+	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix, Limit: maxBelowUpstream + 1}) {
+		if err != nil {
+			return tips, incomplete(err)
+		}
+		if len(tips) == maxBelowUpstream {
+			return tips, ErrTooMany
+		}
+		tips = append(tips, tip)
+	}
+	return tips, nil
+}
