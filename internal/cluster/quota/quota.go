@@ -1,5 +1,5 @@
 // Package quota limits a credential's pushes a second, and its bytes and new refs a day. The limit on bytes also
-// binds, separately, what its fetches add to the index.
+// binds, separately, what its fetches add to the index. Every credential's large copies are limited, though no quota is set.
 //
 // Each limit is a leaky bucket. A gateway decides from its own copy of the bucket, so a push makes no call.
 // Once a second it tells one gateway, the tally, what it has added, and learns the level for the whole
@@ -33,10 +33,15 @@ const (
 	Refs
 	// Notes are the bytes of new entries in the index, under keys that a client can invent.
 	Notes
+	// Copies are the bytes that pushes have the server copy from one line to another, beyond their own budgets.
+	Copies
 	resources
 )
 
 const day = 24 * time.Hour
+
+// CopyBytesPerHour is as much as one push may send.
+const CopyBytesPerHour = 16 << 30
 
 // limitOf returns how much of a resource a bucket holds, and how much drains from it in a second.
 func limitOf(q cluster.Quota, r Resource) (capacity, rate float64) {
@@ -46,6 +51,8 @@ func limitOf(q cluster.Quota, r Resource) (capacity, rate float64) {
 		return max(1, 2*q.PushesPerSecond), q.PushesPerSecond
 	case Bytes, Notes:
 		return float64(q.BytesPerDay), float64(q.BytesPerDay) / day.Seconds()
+	case Copies:
+		return CopyBytesPerHour, CopyBytesPerHour / time.Hour.Seconds()
 	default:
 		return float64(q.RefsPerDay), float64(q.RefsPerDay) / day.Seconds()
 	}
@@ -65,6 +72,7 @@ func (e *Exceeded) Error() string {
 		Bytes:  humanize.Bytes(uint64(e.quota.BytesPerDay)) + " a day",
 		Refs:   fmt.Sprint(e.quota.RefsPerDay, " new refs a day"),
 		Notes:  humanize.Bytes(uint64(e.quota.BytesPerDay)) + " a day in what the server must remember of its users",
+		Copies: humanize.IBytes(CopyBytesPerHour) + " an hour, for what its pushes store and do not send",
 	}[e.resource]
 	if e.RetryAfter == 0 {
 		return "this push alone is over your credential's limit of " + limit + "; split it, or ask an administrator for more"
@@ -131,6 +139,14 @@ func (m *Meter) Account(who auth.Identity) *Account {
 		return nil
 	}
 	return &Account{&m.own, who.ID, quota}
+}
+
+// CopyAccount is Account for Copies, which are limited for every caller.
+func (m *Meter) CopyAccount(who auth.Identity) *Account {
+	if limited := m.Account(who); limited != nil {
+		return limited
+	}
+	return &Account{table: &m.own, id: who.ID}
 }
 
 // Check returns an *Exceeded unless there is room for an amount now.

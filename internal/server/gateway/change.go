@@ -220,6 +220,7 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	req.CreateOnly = slices.Contains(ch.options, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin
 	req.Strict = func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) }
+	req.PayForCopies = func(bytes int64) error { return ch.payForCopies(g.Quotas.CopyAccount(c.Who), bytes) }
 	if !req.Admin {
 		req.MayCreate = func(ctx context.Context, ref string) error { return g.Views.MayCreate(ctx, c.Caller, ref) }
 	}

@@ -42,6 +42,20 @@ func (ch *change) charge(account *quota.Account, refs int64) error {
 	return nil
 }
 
+// payForCopies counts a part of a large copy. It must fit the credential's quota as an upload must, since it could
+// overdraw that by too much.
+func (ch *change) payForCopies(account *quota.Account, bytes int64) error {
+	if err := account.Check(quota.Copies, bytes); err != nil {
+		return err
+	}
+	if limited, ok := ch.quota.(*byteQuota); ok {
+		if err := limited.prepay(bytes); err != nil {
+			return err
+		}
+	}
+	return account.Take(quota.Copies, bytes)
+}
+
 // creations counts the refs that a change may create.
 func (ch *change) creations() (count int64) {
 	for _, u := range ch.updates {
@@ -74,13 +88,20 @@ type byteQuota struct {
 
 func (q *byteQuota) Read(p []byte) (int, error) {
 	n, err := q.upload.Read(p)
-	if exceeded := q.account.Take(quota.Bytes, int64(n)); exceeded != nil {
+	if exceeded := q.prepay(int64(n)); exceeded != nil {
 		return 0, exceeded
+	}
+	return n, err
+}
+
+func (q *byteQuota) prepay(bytes int64) error {
+	if err := q.account.Take(quota.Bytes, bytes); err != nil {
+		return err
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.prepaid += int64(n)
-	return n, err
+	q.prepaid += bytes
+	return nil
 }
 
 func (q *byteQuota) MayStore() error { return q.account.Check(quota.Bytes, 1) }

@@ -12,10 +12,12 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 // limit gives every credential a quota.
@@ -81,6 +83,50 @@ func TestAQuotaBoundsWhatTinyPushesStore(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A squash is a commit that names stored files and does not send them.
+func TestCopiesThatOutgrowABudgetArePacedAndMustFitAQuota(t *testing.T) {
+	const files, fileBytes = 10, 10_000
+	was := budget.Push
+	budget.Push.WrittenBytes, budget.Push.WrittenRatio = 25_000, 2
+	defer func() { budget.Push = was }()
+	onSite(t, func(t *testing.T, s *site) {
+		assets := pushtest.Files{}
+		for i := range files {
+			noise := make([]byte, fileBytes)
+			rand.Read(noise)
+			assets[fmt.Sprint(i)] = string(noise)
+		}
+		tree, squashes := s.Client.Tree(assets), 0
+		tip := s.Client.CommitTree(tree, s.First)
+		s.Cluster.Push("refs/heads/topic", tip, s.Client.Pack(tip, s.First))
+		want := func(token, outcome string) {
+			t.Helper()
+			squashes++
+			ref, squash := fmt.Sprint("refs/heads/", squashes), s.Client.CommitTree(tree)
+			got := s.push("agent", token, bodyOf(s.Client.PackOf(squash), protocol.Update{Ref: ref, New: squash}))
+			if landed := s.Cluster.Record(ref).Exists(); !strings.Contains(got, outcome) || landed != (outcome == "ok") {
+				t.Errorf("squash %d got %q, and landed is %v; want %q", squashes, got, landed, outcome)
+			}
+		}
+		want(s.writer, "ok")
+
+		// The credential has room left for one more.
+		var id string
+		busy := s.Token(auth.Write, func(c *auth.Credential) { id = c.ID })
+		s.Quotas.CopyAccount(auth.Identity{ID: id}).Overdraw(quota.Copies, quota.CopyBytesPerHour-files*fileBytes)
+		want(busy, "ok")
+		want(busy, "16 GiB an hour")
+		want(s.writer, "ok")
+		time.Sleep(time.Minute)
+		want(busy, "ok")
+
+		s.limit(cluster.Quota{BytesPerDay: files * fileBytes / 2})
+		want(s.writer, "50 kB a day")
+		s.limit(cluster.Quota{BytesPerDay: files * fileBytes * 3 / 2})
+		want(busy, "ok")
+	})
 }
 
 func TestAChangeThatCopiesABranchIsChargedForItAndNotRefused(t *testing.T) {

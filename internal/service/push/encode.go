@@ -3,6 +3,7 @@ package push
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"math/bits"
 	"slices"
@@ -168,7 +169,11 @@ func (en *encoder) write(ctx context.Context, a *addition, waiting int) error {
 
 // store writes a new entry for an object or, if that is nil, the one that the object came in.
 func (en *encoder) store(ctx context.Context, a *addition, entry []byte) error {
-	if err := budget.Write(ctx, en.chargeFor(a, cmp.Or(int64(len(entry)), a.entryBytes))); err != nil {
+	bytes := en.chargeFor(a, cmp.Or(int64(len(entry)), a.entryBytes))
+	if !a.sent {
+		en.push.unpaidBytes.Add(bytes)
+	}
+	if err := en.push.chargeWrite(ctx, bytes); err != nil {
 		return err
 	}
 	if entry == nil {
@@ -176,6 +181,24 @@ func (en *encoder) store(ctx context.Context, a *addition, entry []byte) error {
 	}
 	_, err := en.out.Write(entry)
 	return err
+}
+
+// chargeWrite draws on the budget for bytes that are stored. Git does not send what it knows the server has, so a squash or a
+// merge may have to copy any amount, and earn nothing. Once the budget is spent, it is given back what those copies took, if
+// the caller will pay for them. So what bounds them is how many the caller has lately made, and not the size of one.
+func (p *push) chargeWrite(ctx context.Context, bytes int64) error {
+	err := budget.Write(ctx, bytes)
+	if !errors.Is(err, budget.ErrSpent) || p.PayForCopies == nil {
+		return err
+	}
+	p.paying.Lock()
+	defer p.paying.Unlock()
+	unpaid := p.unpaidBytes.Load()
+	if err := p.PayForCopies(unpaid); err != nil {
+		return err
+	}
+	p.unpaidBytes.Add(-unpaid)
+	return budget.Write(ctx, -unpaid)
 }
 
 // chargeFor returns how many of the bytes that are stored for an object count against the budget.

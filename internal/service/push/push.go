@@ -91,6 +91,9 @@ type push struct {
 	locked *refstore.Key
 	// copiedBytes counts what its refs have set out to copy from private lines.
 	copiedBytes atomic.Int64
+	// unpaidBytes is what has been copied at the cost of the budget, and paying guards its move to PayForCopies.
+	unpaidBytes atomic.Int64
+	paying      sync.Mutex
 	// expansionBytes is how much of what came as deltas may yet be stored whole at no cost to the budget. The pack's own
 	// limits have admitted those objects, and it is not the client's choice that they be stored so.
 	expansionBytes atomic.Int64

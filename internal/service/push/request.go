@@ -56,6 +56,9 @@ type Request struct {
 	PutIndex func(context.Context, ...index.Entry) error
 	// Quota, if not nil, is charged for each pack that the push stores.
 	Quota Quota
+	// PayForCopies, if not nil, is asked to take over the cost of what the push has copied from other lines, each time that
+	// the budget has no more bytes to write. Its error ends the push.
+	PayForCopies func(bytes int64) error
 	// Resent, if not nil, is told how much of a pack that was accepted came with no new commit.
 	Resent func(objects, bytes int64)
 }

@@ -19,7 +19,6 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // noise returns a file that does not compress.
@@ -314,6 +313,13 @@ func TestAPushReadsNoBranchesThatItDoesNotBuildOn(t *testing.T) {
 // withLittleToWrite scales down what a push may write, and returns a way to push within that. A file of largeBytes is
 // too much to copy.
 func withLittleToWrite(t *testing.T, c *Cluster) (mustPush func(ref string, to object.ID, pack []byte) *line.Line) {
+	return withLittleToWriteAndAPayer(t, c, nil)
+}
+
+// payer is a Request's PayForCopies.
+type payer = func(bytes int64) error
+
+func withLittleToWriteAndAPayer(t *testing.T, c *Cluster, pay payer) func(ref string, to object.ID, pack []byte) *line.Line {
 	shrink(t, push.MaxCopyBytes, 1<<10)
 	shrink(t, push.HugeLineBytes, 64<<10)
 	shrink(t, push.MuchCopyBytes, 128<<10)
@@ -321,7 +327,11 @@ func withLittleToWrite(t *testing.T, c *Cluster) (mustPush func(ref string, to o
 	limits.WrittenBytes, limits.WrittenRatio = 160<<10, 2
 	return func(ref string, to object.ID, pack []byte) *line.Line {
 		t.Helper()
-		if err := tryWithin(t, limits, c, ref, to, pack); err != nil {
+		ctx, spending := budget.Start(t.Context(), budget.Request{Limits: limits})
+		defer spending.End()
+		request := c.Request(ref, c.Record(ref).Tip, to, pack)
+		request.PayForCopies = pay
+		if err := c.Pusher.Push(ctx, request)[0].Err; err != nil {
 			t.Fatalf("push to %s: %v", ref, err)
 		}
 		return c.Record(ref).Line
@@ -362,7 +372,7 @@ func TestTrunkCanMergeAnyNumberOfLargeBranches(t *testing.T) {
 }
 
 // squashOnto pushes a large branch, and then its squash. A Git that has bitmaps sends only the commit.
-func squashOnto(t *testing.T, ref string, rules ...cluster.Rule) error {
+func squashOnto(t *testing.T, ref string, pay payer, rules ...cluster.Rule) error {
 	c, git, tip := start(t)
 	c.Repo.Rules = rules
 	files := git.Tree(Files{"asset": noise(0, largeBytes)})
@@ -374,7 +384,7 @@ func squashOnto(t *testing.T, ref string, rules ...cluster.Rule) error {
 	ctx, spending := budget.Start(t.Context(), budget.Request{Limits: limits})
 	defer spending.End()
 	request := c.Request(ref, c.Record(ref).Tip, squash, git.PackOf(squash))
-	request.Nearby = func(context.Context) []string { return []string{topic} }
+	request.Nearby, request.PayForCopies = func(context.Context) []string { return []string{topic} }, pay
 	if err := c.Pusher.Push(ctx, request)[0].Err; err != nil {
 		return err
 	}
@@ -383,31 +393,34 @@ func squashOnto(t *testing.T, ref string, rules ...cluster.Rule) error {
 }
 
 func TestTrunkCanTakeTheSquashOfALargeBranch(t *testing.T) {
-	if err := squashOnto(t, Trunk, cluster.Rule{Refs: Trunk, NoForce: true, NoDelete: true}); err != nil {
+	if err := squashOnto(t, Trunk, nil, cluster.Rule{Refs: Trunk, NoForce: true, NoDelete: true}); err != nil {
 		t.Fatal(err)
 	}
 }
 
 // It could be made again and again, and copy as much each time.
 func TestATrunkThatCanBeDeletedPaysForWhatItCopies(t *testing.T) {
-	err := squashOnto(t, Trunk, cluster.Rule{Refs: Trunk, NoForce: true})
+	err := squashOnto(t, Trunk, nil, cluster.Rule{Refs: Trunk, NoForce: true})
 	if !strings.Contains(fmt.Sprint(err), "far more than it sent") {
 		t.Errorf("a push of one commit ended in %v", err)
 	}
 }
 
 func TestAnyBranchCanTakeTheSquashOfALargeOne(t *testing.T) {
-	knownbug.Expect(t, "squash-of-large-branch", "far more than it sent")
-	if err := squashOnto(t, "refs/heads/release"); err != nil {
+	var paid int64
+	if err := squashOnto(t, "refs/heads/release", func(bytes int64) error { paid += bytes; return nil }); err != nil {
 		t.Fatal(err)
+	}
+	if paid < largeBytes || paid > 2*largeBytes {
+		t.Errorf("a copy of %d bytes was paid for with %d", largeBytes, paid)
 	}
 }
 
 // mergeLargeBranchesInto makes more merges than a branch may have bases.
-func mergeLargeBranchesInto(t *testing.T, ref string, rules ...cluster.Rule) {
+func mergeLargeBranchesInto(t *testing.T, ref string, pay payer, rules ...cluster.Rule) {
 	c, git, tip := start(t)
 	c.Repo.Rules = rules
-	mustPush := withLittleToWrite(t, c)
+	mustPush := withLittleToWriteAndAPayer(t, c, pay)
 	mustPush(ref, tip, nil)
 	for i := range 90 {
 		tree := git.Tree(Files{"asset": noise(byte(i), largeBytes)})
@@ -421,12 +434,11 @@ func mergeLargeBranchesInto(t *testing.T, ref string, rules ...cluster.Rule) {
 
 func TestABranchThatARuleKeepsForGoodCanMergeAnyNumberOfLargeOnes(t *testing.T) {
 	const develop = "refs/heads/develop"
-	mergeLargeBranchesInto(t, develop, cluster.Rule{Refs: develop, NoForce: true, NoDelete: true})
+	mergeLargeBranchesInto(t, develop, nil, cluster.Rule{Refs: develop, NoForce: true, NoDelete: true})
 }
 
 func TestAnyBranchCanMergeAnyNumberOfLargeOnes(t *testing.T) {
-	knownbug.Expect(t, "branch-out-of-bases", "far more than it sent")
-	mergeLargeBranchesInto(t, "refs/heads/develop")
+	mergeLargeBranchesInto(t, "refs/heads/develop", func(int64) error { return nil })
 }
 
 // Each merge leaves a line behind that is small enough to copy, though all of them together are not.

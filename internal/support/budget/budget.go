@@ -144,7 +144,7 @@ func Work[N int | int64](ctx context.Context, bytes N) error {
 	return nil
 }
 
-// Write is called before bytes are stored.
+// Write is called before bytes are stored. It counts them even if it fails, and a negative number gives some back.
 func Write[N int | int64](ctx context.Context, bytes N) error {
 	b := from(ctx)
 	if b != nil && b.written.Add(int64(bytes))-b.WrittenRatio*b.earned.Load() > b.WrittenBytes {

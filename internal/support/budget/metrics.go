@@ -8,7 +8,7 @@ import (
 var (
 	spent = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "coppice_budget_spent_total",
-		Help: "Times that work was stopped by its request's budget, by the part that was spent.",
+		Help: "Times that a request ran out of budget, by the part that was spent.",
 	}, []string{"part"})
 	slices = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_budget_slices_total",
