@@ -21,9 +21,9 @@ const (
 	downloadPeriod = 24 * time.Hour
 	// Downloads are pruned four times in a grace period, within these bounds.
 	minPruneEvery, maxPruneEvery = 5 * time.Second, time.Hour
-	// Beside each download is a small object that says what it is a copy of. They are told apart by slot.
-	contentSlot, sourceSlot cluster.Slot = 0, 1
-	maxSourceBytes                       = 1 << 20
+	// Beside each download is a small object that says what it is a copy of.
+	sourceSuffix   = ".source"
+	maxSourceBytes = 1 << 20
 	// lookTimeout is how long a clone waits to learn whether the bucket has its download.
 	lookTimeout = time.Second
 )
@@ -57,7 +57,7 @@ func (d *Downloads) open() (*Store, error) {
 		return nil, err
 	}
 	prefix := path.Join(packs.prefix, "..", "downloads", format) + "/"
-	return &Store{client: packs.client, bucket: packs.bucket, prefix: prefix, plain: true}, nil
+	return &Store{client: packs.client, bucket: packs.bucket, prefix: prefix, suffix: packSuffix, plain: true}, nil
 }
 
 func period(t time.Time) cluster.Epoch {
@@ -74,7 +74,7 @@ func (d *Downloads) Link(
 	if err != nil {
 		return ""
 	}
-	name := packstore.Name{Repo: repo, Slot: contentSlot, Epoch: period(clock.Now())}
+	name := packstore.Name{Repo: repo, Epoch: period(clock.Now())}
 	copy(name.Nonce[:], hash)
 	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 	defer cancel()
@@ -115,9 +115,9 @@ func (d *Downloads) Run(ctx context.Context, dropped Dropped) {
 	}
 }
 
-func sourceOf(download packstore.Name) packstore.Name {
-	download.Slot = sourceSlot
-	return download
+// sourcesOf returns the objects that say what each of a folder's downloads is a copy of.
+func sourcesOf(downloads *Store) *Store {
+	return &Store{client: downloads.client, bucket: downloads.bucket, prefix: downloads.prefix, suffix: sourceSuffix}
 }
 
 func (d *Downloads) make(ctx context.Context, wanted download) error {
@@ -125,7 +125,7 @@ func (d *Downloads) make(ctx context.Context, wanted download) error {
 	if err != nil {
 		return err
 	}
-	if err := store.put(ctx, store.key(sourceOf(wanted.name)), []byte(wanted.source)); err != nil {
+	if err := store.put(ctx, sourcesOf(store).key(wanted.name), []byte(wanted.source)); err != nil {
 		return err
 	}
 	content, err := wanted.open(ctx)
@@ -150,20 +150,20 @@ func (d *Downloads) prune(ctx context.Context, now time.Time, dropped Dropped) e
 		if old(name) {
 			return true
 		}
-		source, err := store.getWhole(ctx, store.key(sourceOf(name)), maxSourceBytes)
+		source, err := store.getWhole(ctx, sourcesOf(store).key(name), maxSourceBytes)
 		return err == nil && dropped(ctx, string(source))
 	}
-	err = errors.Join(store.deleteAll(ctx, contentSlot, unwanted), store.deleteAll(ctx, sourceSlot, old))
+	err = errors.Join(store.deleteAll(ctx, unwanted), sourcesOf(store).deleteAll(ctx, old))
 	if err == nil {
 		_, err = store.AbortStale(ctx, old)
 	}
 	return err
 }
 
-// deleteAll deletes the objects of a slot that pick returns true for.
-func (s *Store) deleteAll(ctx context.Context, slot cluster.Slot, pick func(packstore.Name) bool) error {
+// deleteAll deletes the objects of a folder of downloads that pick returns true for.
+func (s *Store) deleteAll(ctx context.Context, pick func(packstore.Name) bool) error {
 	for after := (packstore.Name{}); ; {
-		page, err := s.List(ctx, slot, after, maxKeys)
+		page, err := s.List(ctx, 0, after, maxKeys)
 		if err != nil || len(page) == 0 {
 			return err
 		}

@@ -85,6 +85,8 @@ type Store struct {
 	client *s3.Client
 	bucket string
 	prefix string
+	// suffix ends each key.
+	suffix string
 	// plain objects have no checksums among their bytes, since Git downloads them.
 	plain bool
 	// badWrite is the last upload that was read back, if the bucket had not kept it.
@@ -122,20 +124,20 @@ func Open(ctx context.Context, a Address) (*Store, error) {
 			r.Backoff, r.RateLimiter = retry.NewExponentialJitterBackoff(maxBackoff), ratelimit.None
 		})
 	})
-	return &Store{client: client, bucket: a.Bucket, prefix: path.Join(a.Prefix, format) + "/"}, nil
+	return &Store{client: client, bucket: a.Bucket, prefix: path.Join(a.Prefix, format) + "/", suffix: packSuffix}, nil
 }
 
 func (s *Store) slotPrefix(slot cluster.Slot) string { return fmt.Sprintf("%s%04d/", s.prefix, slot) }
 
 // key sorts as packstore.Name.Key does.
 func (s *Store) key(name packstore.Name) *string {
-	return new(fmt.Sprintf("%s%08x-%016x-%x%s", s.slotPrefix(name.Slot), name.Repo, name.Epoch, name.Nonce, packSuffix))
+	return new(fmt.Sprintf("%s%08x-%016x-%x%s", s.slotPrefix(name.Slot), name.Repo, name.Epoch, name.Nonce, s.suffix))
 }
 
 // parseKey undoes key.
 func (s *Store) parseKey(key string) (name packstore.Name, ok bool) {
 	var nonce []byte
-	_, err := fmt.Sscanf(strings.TrimSuffix(strings.TrimPrefix(key, s.prefix), packSuffix),
+	_, err := fmt.Sscanf(strings.TrimSuffix(strings.TrimPrefix(key, s.prefix), s.suffix),
 		"%d/%x-%x-%x", &name.Slot, &name.Repo, &name.Epoch, &nonce)
 	copy(name.Nonce[:], nonce)
 	return name, err == nil && *s.key(name) == key
