@@ -6,6 +6,6 @@
 
 **Fix.** They share its failure too, unless its caller had given up.
 
-**Cost.** One failure now wastes every upload that was waiting on that node, which is four at most.
+**Cost.** One failure now wastes every upload that was waiting on that node, which is six at most.
 
 **Test.** `TestUploadsShareARenewalThatFails` in `internal/store/packstore/s3`.

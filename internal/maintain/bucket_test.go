@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,25 @@ type badBucket struct {
 	slow, refusing atomic.Bool
 	// unrenewable keeps its marker as it is.
 	unrenewable atomic.Bool
+	// slowUploads take ages.
+	slowUploads atomic.Bool
+}
+
+func (b *badBucket) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	if b.slowUploads.Load() {
+		return slowUpload{b.processPacks.Create(ctx, name), ctx}
+	}
+	return b.processPacks.Create(ctx, name)
+}
+
+type slowUpload struct {
+	packstore.Writer
+	ctx context.Context
+}
+
+func (u slowUpload) Commit() (packstore.Location, error) {
+	wait.For(u.ctx, ages)
+	return u.Writer.Commit()
 }
 
 func (b *badBucket) Renew(context.Context) error {
@@ -128,6 +148,23 @@ func TestASlowBucketDoesNotHoldUpReclaimingOnTheNodes(t *testing.T) {
 		time.Sleep(ages)
 		if left := w.nodes.Names(); len(left) > 0 {
 			t.Errorf("%v are still on the nodes", left)
+		}
+	})
+}
+
+func TestABacklogOfSmallMovesHoldsUpNoLargeOne(t *testing.T) {
+	t.Parallel()
+	inTieredWorld(t, func(w tieredWorld) {
+		const small, large = 100, "refs/heads/large"
+		w.bucket.slowUploads.Store(true)
+		for i := range small {
+			w.grow(fmt.Sprint("refs/heads/small", i), 1)
+		}
+		time.Sleep(ages)
+		w.growLarge(large, w.root)
+		time.Sleep(2 * ages)
+		if !w.Record(large).Line.Packs[0].InBucket() {
+			t.Error("a large pack waits behind the small ones")
 		}
 	})
 }

@@ -16,7 +16,11 @@ const (
 	smallCompactors = 4
 	largeCompactors = 2
 	coldRewriters   = 2
+	bulkMovers      = 2
 )
+
+// A line has bulk if it has bulkBytes or more on the nodes.
+const bulkBytes = 1 << 20
 
 // rewriteTask is a rewrite that a line is due. One with no run is nothing to do.
 type rewriteTask struct {
@@ -39,8 +43,8 @@ func newRewriteQueue(name string, width int, due func(*refdb.Record) rewriteTask
 	return &rewriteQueue{newQueue(name), name, width, due}
 }
 
-func (w *Worker) rewriteQueues() [3]*rewriteQueue {
-	return [...]*rewriteQueue{w.small, w.large, w.cold}
+func (w *Worker) rewriteQueues() [4]*rewriteQueue {
+	return [...]*rewriteQueue{w.small, w.large, w.cold, w.bulk}
 }
 
 // lasting reports whether a record has a line that is not about to be reclaimed.
@@ -50,8 +54,10 @@ func lasting(r *refdb.Record) bool {
 
 func (q *rewriteQueue) wants(r *refdb.Record) bool { return lasting(r) && len(q.due(r).run) > 0 }
 
-func (w *Worker) needsRewrite(r *refdb.Record) bool {
-	return w.small.wants(r) || w.large.wants(r) || w.cold.wants(r)
+// queueFor returns which of rewriteQueues is the first to have something to do for a line, or -1.
+func (w *Worker) queueFor(r *refdb.Record) int {
+	queues := w.rewriteQueues()
+	return slices.IndexFunc(queues[:], func(q *rewriteQueue) bool { return q.wants(r) })
 }
 
 // tend does one rewrite of a line, and reports whether the queue has more to do for it.
@@ -120,9 +126,35 @@ func (w *Worker) largeTask(r *refdb.Record) rewriteTask {
 	return rewriteTask{run: w.compactable(r.Line).LargeCompaction(), to: w.archive()}
 }
 
-// coldTask deals with what has stayed as it is for a grace period. It compresses the large tier of a
-// shared line, oldest pack first. It moves to the bucket each pack of a large tier, and a small tier as a whole.
+// An upload takes about as long however small it is, so a great many small lines may be waiting for theirs. The few
+// moves that free most of the space have a queue of their own, for which bulkTask takes them from coldTask.
 func (w *Worker) coldTask(r *refdb.Record) rewriteTask {
+	if task := w.agedTask(r); !movesBulk(r.Line, task) {
+		return task
+	}
+	return rewriteTask{}
+}
+
+func (w *Worker) bulkTask(r *refdb.Record) rewriteTask {
+	if task := w.agedTask(r); movesBulk(r.Line, task) {
+		return task
+	}
+	return rewriteTask{}
+}
+
+func movesBulk(l *line.Line, task rewriteTask) bool {
+	var onNodes int64
+	for _, k := range l.Packs {
+		if !k.InBucket() {
+			onNodes += k.Size
+		}
+	}
+	return !task.compress && onNodes >= bulkBytes
+}
+
+// agedTask deals with what has stayed as it is for a grace period. It compresses the large tier of a
+// shared line, oldest pack first. It moves to the bucket each pack of a large tier, and a small tier as a whole.
+func (w *Worker) agedTask(r *refdb.Record) rewriteTask {
 	l, grace := w.compactable(r.Line), w.pace().grace
 	if l.Hidden > 0 || l.LargeCompaction() != nil {
 		return rewriteTask{} // which would overtake this

@@ -72,10 +72,10 @@ func (s *shardOwner) scanShard(ctx context.Context, repairs *repairer) (time.Dur
 // actOn does what a scan found to do besides repairs.
 func (s *shardOwner) actOn(ctx context.Context, scan *shardScan) {
 	s.deleteOrphans(ctx, scan.inventory, scan.watermarks)
-	each(ctx, "compaction_request", scan.untidy.items, func(ctx context.Context, key lineKey) error {
+	each(ctx, "compaction_request", scan.untidy.items, func(ctx context.Context, request compactionRequest) error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		if !s.workerSet.Of(scan.state, workerSetOf).requestCompaction(ctx, s.Calls, key) {
+		if !s.workerSet.Of(scan.state, workerSetOf).requestCompaction(ctx, s.Calls, request) {
 			return errors.New("no worker took a line that has packs to compact")
 		}
 		return nil

@@ -43,7 +43,7 @@ func (r *CompactionRequester) Run(ctx context.Context) {
 	r.unsent.serve(ctx, requestSenders, func(key lineKey) bool {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		r.workerSet.Of(r.catalog.State(), workerSetOf).requestCompaction(ctx, r.calls, key)
+		r.workerSet.Of(r.catalog.State(), workerSetOf).requestCompaction(ctx, r.calls, compactionRequest{lineKey: key})
 		return false
 	})
 }
@@ -60,8 +60,8 @@ func workerSetOf(state *cluster.State) workerSet {
 
 // requestCompaction reports whether a worker took the line. A line always goes to the same one, so that two seldom
 // make the same compaction. That is its branch owner if possible, which has its packs.
-func (s workerSet) requestCompaction(ctx context.Context, calls *rpc.Client, key lineKey) bool {
-	req := message.Encode(key.fields)
+func (s workerSet) requestCompaction(ctx context.Context, calls *rpc.Client, request compactionRequest) bool {
+	req, key := message.Encode(request.fields), request.lineKey
 	workers := rankWorkers(s.workers, uint64(key.slot()))
 	if owner, ok := s.groups.Owner(key.slot(), key.Ref); ok && owner.Roles.Has(cluster.RoleWorker) {
 		workers = slices.Insert(workers, 0, owner)
@@ -76,19 +76,28 @@ func (s workerSet) requestCompaction(ctx context.Context, calls *rpc.Client, key
 	return false
 }
 
-func (key *lineKey) fields(c *message.Codec) {
-	message.Int(c, 1, &key.repo)
-	message.Fixed(c, 2, key.ID[:])
-	message.Text(c, 3, &key.Ref)
+type compactionRequest struct {
+	lineKey
+	// queue is the one of rewriteQueues that should look at the line. A scan asks again for each line of a backlog,
+	// and a queue that has the line already need not read its record.
+	queue uint64
+}
+
+func (r *compactionRequest) fields(c *message.Codec) {
+	message.Int(c, 1, &r.repo)
+	message.Fixed(c, 2, r.ID[:])
+	message.Text(c, 3, &r.Ref)
+	message.Int(c, 4, &r.queue)
 }
 
 func (key lineKey) slot() cluster.Slot { return refstore.Key{Repo: key.repo, Name: key.Ref}.Slot() }
 
 func (w *Worker) compactionRequested(_ context.Context, req []byte) ([]byte, error) {
-	var key lineKey
-	if err := message.Decode(req, key.fields); err != nil {
+	var request compactionRequest
+	if err := message.Decode(req, request.fields); err != nil {
 		return nil, err
 	}
-	w.small.add(key)
+	queues := w.rewriteQueues()
+	queues[request.queue%uint64(len(queues))].add(request.lineKey) // Any queue hands a line on to the right one.
 	return nil, nil
 }

@@ -41,7 +41,7 @@ type shardScan struct {
 	needRepair cluster.SlotSet
 	// suspects may be lost, or may be lost no longer.
 	suspects findings[linePack]
-	untidy   findings[lineKey]
+	untidy   findings[compactionRequest]
 	shared   findings[lineKey]
 	// sample is a few of the lines, each as likely as any other, whose index entries will be checked.
 	sample []*refdb.Record
@@ -133,8 +133,8 @@ func (s *shardOwner) examineLine(scan *shardScan, r *refdb.Record) {
 	if r.Line.Shared() {
 		scan.shared.add(key)
 	}
-	if s.needsRewrite(r) {
-		scan.untidy.add(key)
+	if queue := s.queueFor(r); queue >= 0 {
+		scan.untidy.add(compactionRequest{key, uint64(queue)})
 	}
 	if lasting(r) && r.Line.Len() > 0 && r.Line.Hidden == 0 {
 		scan.lines++

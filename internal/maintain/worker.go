@@ -55,7 +55,7 @@ type Config struct {
 type Worker struct {
 	Config
 	// Lines wait in a queue for each kind of rewrite, so that slow ones never hold up quick ones.
-	small, large, cold *rewriteQueue
+	small, large, cold, bulk *rewriteQueue
 	// repairers is the set of those at work here.
 	repairers sync.Map
 	// readingBack holds the packs that are being read back.
@@ -75,6 +75,7 @@ func New(config Config) *Worker {
 	w.small = newRewriteQueue("small", smallCompactors, w.smallTask)
 	w.large = newRewriteQueue("large", largeCompactors, w.largeTask)
 	w.cold = newRewriteQueue("cold", coldRewriters, w.coldTask)
+	w.bulk = newRewriteQueue("bulk", bulkMovers, w.bulkTask)
 	return w
 }
 
