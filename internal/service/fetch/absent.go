@@ -1,15 +1,21 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -17,10 +23,13 @@ import (
 // objects. So a request that finds another searching on its node waits for the next shared search, which looks for
 // all that the waiting requests lack. That search begins after they did, so its answer is as good as their own. It
 // runs for as long as any of them waits, and then rests for as long as it took, which bounds what any number of
-// mistyped ids can cost.
+// mistyped ids can cost. It says where an object is as soon as it finds one, so no request has to search again.
 const (
 	maxSharedIDs      = 256
 	maxSearchRestarts = 8
+	// A search mostly waits for calls, so a shared one is made by several searchers, which take headsPerShare at a time.
+	sharedSearchers = 4
+	headsPerShare   = 512
 )
 
 // sharedSearches are the shared exhaustive searches of one node.
@@ -42,30 +51,63 @@ type sharedSearch struct {
 	cancel  context.CancelFunc
 	// absent holds the ids that do not exist. It is empty if the search did not reach its end.
 	absent set
+
+	mu sync.Mutex
+	// holders has a line for each id that has been found, and news is closed when it gains one.
+	holders map[object.ID]line.Name
+	news    chan struct{}
+}
+
+func (b *sharedSearch) accept(w want) (bool, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.holders[w.id] = w.line.Name
+	close(b.news)
+	b.news = make(chan struct{})
+	return true, nil
+}
+
+// holdersOf returns a line for each of some ids that has been found so far.
+func (b *sharedSearch) holdersOf(ids []object.ID) (names []line.Name, news <-chan struct{}) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, id := range ids {
+		if name, found := b.holders[id]; found {
+			names = append(names, name)
+		}
+	}
+	return names, b.news
 }
 
 // askSharedSearch returns a refusal if a shared search shows that something wanted does not exist. Otherwise
-// the search must go on by itself.
-func (s *search) askSharedSearch(ctx context.Context) error {
+// it returns the lines on which that found any, and for the rest the search must go on by itself.
+func (s *search) askSharedSearch(ctx context.Context) ([]line.Name, error) {
 	if len(s.missing) > fewIDs || s.fetcher.unfinished.get(s.progressKey()) != nil {
-		return nil
+		return nil, nil
 	}
 	batch := s.fetcher.joinSharedSearch(s.Repo, s.remaining())
 	if batch == nil {
-		return nil
+		return nil, nil
 	}
 	defer s.fetcher.leaveSharedSearch(s.Repo, batch)
-	select {
-	case <-batch.done:
-	case <-s.fetcher.closing:
-		return errClosing
-	case <-ctx.Done():
-		return ctx.Err()
+	for ended := false; ; {
+		holders, news := batch.holdersOf(s.remaining())
+		if ended || len(holders) == len(s.missing) {
+			return holders, nil
+		}
+		select {
+		case <-news:
+		case <-batch.done:
+			if i := slices.IndexFunc(s.remaining(), batch.absent.has); i >= 0 {
+				return nil, errNotOurRef(s.remaining()[i])
+			}
+			ended = true
+		case <-s.fetcher.closing:
+			return nil, errClosing
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
-	if i := slices.IndexFunc(s.remaining(), batch.absent.has); i >= 0 {
-		return errNotOurRef(s.remaining()[i])
-	}
-	return nil
 }
 
 // joinSharedSearch returns nil if no one else is searching exhaustively, or the next shared search is full.
@@ -76,7 +118,10 @@ func (f *Fetcher) joinSharedSearch(repo *cluster.Repo, ids []object.ID) *sharedS
 	batch := shared.next[repo.ID]
 	if batch == nil && shared.active.Load() > 0 {
 		ctx, cancel := context.WithCancel(context.Background())
-		batch = &sharedSearch{ids: set{}, done: make(chan struct{}), cancel: cancel}
+		batch = &sharedSearch{
+			ids: set{}, done: make(chan struct{}), cancel: cancel,
+			holders: map[object.ID]line.Name{}, news: make(chan struct{}),
+		}
 		shared.next[repo.ID] = batch
 		shared.active.Add(1)
 		go f.runSharedSearch(ctx, repo, batch)
@@ -123,25 +168,67 @@ func (f *Fetcher) runSharedSearch(ctx context.Context, repo *cluster.Repo, batch
 	shared.mu.Unlock()
 
 	began := time.Now()
-	batch.absent = f.findAbsent(ctx, repo, slices.Collect(maps.Keys(batch.ids)))
+	batch.absent = f.findAbsent(ctx, repo, batch)
 	close(batch.done)
 	time.Sleep(time.Since(began))
 }
 
-// findAbsent returns those of some ids that no record's line holds, or none if it cannot tell.
-func (f *Fetcher) findAbsent(ctx context.Context, repo *cluster.Repo, ids []object.ID) set {
+// findAbsent returns those of a shared search's ids that no record's line holds, or none if it cannot tell.
+func (f *Fetcher) findAbsent(ctx context.Context, repo *cluster.Repo, batch *sharedSearch) set {
 	defer panics.Catch(nil)
-	session := &session{Request: Request{Repo: repo}, fetcher: f, reader: f.store.NewReader(repo), usage: &usage{}}
-	s := session.newSearch(ids, func(want) (bool, error) { return true, nil })
-	s.content, s.shared, s.releasePermit = true, true, func() {}
 	exhaustiveSearches.Inc()
-	var at cursor
-	err := s.reader.Replan(maxSearchRestarts, func() error {
-		at = cursor{} // A later attempt passes over what an earlier one has searched.
-		return s.scanFrom(ctx, &at)
-	}, nil)
-	if err != nil || s.failure != nil || at.kind != len(scannedKinds) {
-		return nil
+	searchers := make([]*search, sharedSearchers)
+	for i := range searchers {
+		session := &session{Request: Request{Repo: repo}, fetcher: f, reader: f.store.NewReader(repo), usage: &usage{}}
+		s := session.newSearch(slices.Collect(maps.Keys(batch.ids)), batch.accept)
+		s.content, s.shared, s.releasePermit = true, true, func() {}
+		searchers[i] = s
 	}
-	return s.missing
+	for at, left := (cursor{}), maxScannedKeys; at.kind < len(scannedKinds); {
+		var tips, others []refdb.Head
+		for head, err := range searchers[0].heads(ctx, &at, &left) {
+			switch {
+			case err != nil:
+				return nil
+			case batch.ids.has(head.Tip):
+				tips = append(tips, head)
+			default:
+				others = append(others, head)
+			}
+		}
+		if scanTogether(ctx, searchers, slices.Concat(tips, others)) != nil || left < 0 {
+			return nil
+		}
+	}
+	absent := maps.Clone(batch.ids)
+	for id := range batch.holders {
+		delete(absent, id)
+	}
+	return absent
+}
+
+// scanTogether has each of some heads scanned by one of some searches. It fails if any of that is left undone.
+func scanTogether(ctx context.Context, searchers []*search, heads []refdb.Head) error {
+	shares := slices.Collect(slices.Chunk(heads, min(len(heads)/len(searchers)+1, headsPerShare)))
+	var taken atomic.Int64
+	scans, ctx := errgroup.WithContext(ctx)
+	for _, s := range searchers {
+		scans.Go(func() (err error) {
+			defer panics.Catch(&err)
+			for i := taken.Add(1) - 1; i < int64(len(shares)) && err == nil; i = taken.Add(1) - 1 {
+				// A later attempt passes over what an earlier one has searched.
+				err = s.reader.Replan(maxSearchRestarts, func() error { return s.scan(ctx, listed(shares[i])) }, nil)
+				err = cmp.Or(err, s.failure)
+			}
+			return err
+		})
+	}
+	return scans.Wait()
+}
+
+func listed(heads []refdb.Head) iter.Seq2[refdb.Head, error] {
+	return func(yield func(refdb.Head, error) bool) {
+		for i := 0; i < len(heads) && yield(heads[i], nil); i++ {
+		}
+	}
 }

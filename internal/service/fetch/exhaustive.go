@@ -180,14 +180,19 @@ func (s *search) scanFrom(ctx context.Context, at *cursor) error {
 }
 
 // acquirePermit makes the search one of the few on this node that may read many lines. Those that arrive faster
-// than they end are shed. Nearly all are for an id that does not exist, and would otherwise take every core.
+// than they end are shed. Nearly all are for an id that does not exist, and would otherwise take every core. It takes
+// no permit if a shared search finds all that is missing.
 func (s *search) acquirePermit(ctx context.Context) error {
 	if err := s.usage.beLong(ctx); err != nil || s.releasePermit != nil {
 		return err
 	}
-	s.usage.refused = s.askSharedSearch(ctx)
-	if s.usage.refused != nil {
-		return s.usage.refused
+	holders, err := s.askSharedSearch(ctx)
+	if err != nil {
+		s.usage.refused = err
+		return err
+	}
+	if err := s.onHolders(ctx, holders); err != nil || len(s.missing) == 0 {
+		return err
 	}
 	leave, err := s.fetcher.searches.Enter(ctx, s.Caller)
 	if err != nil {
@@ -200,6 +205,17 @@ func (s *search) acquirePermit(ctx context.Context) error {
 		leave()
 	}
 	return nil
+}
+
+// onHolders searches the lines on which a shared search found something, and mends the index.
+func (s *search) onHolders(ctx context.Context, holders []line.Name) error {
+	if len(holders) == 0 {
+		return nil
+	}
+	s.noteHolders(ctx, &progress{})
+	err := s.onNamedLines(ctx, holders, s.on)
+	_ = s.flushIndex(ctx) // Without the entries, the next search waits again.
+	return err
 }
 
 func (s *search) close() {

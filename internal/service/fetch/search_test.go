@@ -300,6 +300,53 @@ func TestAFullSharedSearchReadsNoLineThatHasAFilter(t *testing.T) {
 	})
 }
 
+// Each read takes a second of the bubble's clock, so a wait is a count of the reads that were made in turn.
+func TestASharedSearchReadsSideBySideAndTellsAtOnceOfWhatItFinds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const branches = 96
+		w := newWorld(t, 0)
+		base := w.edit(trunk, "README", 0)
+		var lastTip object.ID
+		for i := range branches {
+			lastTip = w.commit(fmt.Sprintf("%s%03d", agents, i), pushtest.Files{"file": fmt.Sprint(i)}, base)
+		}
+		fetch.SetRecordsPerRead(t, 1)
+		gateway := w.Gateway(slowReads{w.Refs}, w.Packs)
+		gateway.Store.Index = index.NewMemory()
+		w.fetcher = fetch.New(gateway.Store, fetch.Config{})
+		release := fetch.HoldSharedSearches(w.fetcher)
+		var all sync.WaitGroup
+		var began time.Time
+		var readsInTurn [2]int
+		for i, want := range []object.ID{{1}, lastTip} {
+			all.Go(func() {
+				request := w.request(&protocol.FetchRequest{Wants: []object.ID{want}, Done: true})
+				request.Listed = nil
+				_, err := w.fetcher.ServeV2(t.Context(), io.Discard, request)
+				if refused := strings.Contains(fmt.Sprint(err), "not our ref"); want == lastTip && err != nil || want != lastTip && !refused {
+					t.Errorf("request %d: %v", i, err)
+				}
+				readsInTurn[i] = int(time.Since(began) / time.Second)
+			})
+		}
+		time.Sleep(time.Minute) // Both are waiting for the same search.
+		began = time.Now()
+		release()
+		all.Wait()
+		if absent, tip := readsInTurn[0], readsInTurn[1]; absent > branches/2 || tip > branches/12 {
+			t.Errorf("an absent id waited for %d reads in turn, and an unlisted tip for %d", absent, tip)
+		}
+		time.Sleep(time.Hour) // The shared search has its rest.
+	})
+}
+
+type slowReads struct{ refstore.Store }
+
+func (s slowReads) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	time.Sleep(time.Second)
+	return s.Store.Read(ctx, queries...)
+}
+
 // A search for over four ids is not shared, and so needs a permit for as long as it takes.
 func TestOneCredentialCannotTakeEveryExhaustiveSearch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
