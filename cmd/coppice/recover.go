@@ -41,6 +41,7 @@ is older than the arrival of some slots, it also waits for --give-up-slots, and 
 	}
 	accepted := cmd.Flags().Bool("accept-loss", false, "go ahead, though acknowledged changes may be lost")
 	giveUp := cmd.Flags().Bool("give-up-slots", false, "let one recovered shard serve without the refs of its lost slots")
+	catalogOf := cmd.Flags().String("catalog-of", "", "if the catalog's copies are of two histories, keep the one on this `node`")
 	cmd.Flags().StringVar(&cfg.SecretFile, "secret-file", "", "the `file` that holds the cluster's secret")
 	return printing(cmd, func(names []string) (recovered []api.Recovered, err error) {
 		if *giveUp {
@@ -56,7 +57,7 @@ is older than the arrival of some slots, it also waits for --give-up-slots, and 
 		if !*accepted {
 			return nil, errors.New("nothing was changed; to go ahead, add --accept-loss")
 		}
-		var request api.Recovery
+		request := api.Recovery{CatalogOf: *catalogOf}
 		cfg.SecretFile, cfg.Secret = cmp.Or(cfg.SecretFile, os.Getenv("COPPICE_SECRET_FILE")), os.Getenv("COPPICE_SECRET")
 		if cfg.SecretFile != "" || cfg.Secret != "" {
 			if err := cfg.LoadSecret(); err != nil {

@@ -213,32 +213,39 @@ func (d *design) replicate(w *world, i, j int, yield func(step)) {
 	}
 }
 
-// search visits every world that a design can reach, nearest first. It returns how many there are, and
-// the shortest way to one that the caller is looking for, if there is any.
-func (d *design) search(sought func(*world) bool) (worlds int, story []string) {
+// search visits every world that can be reached from a start, nearest first. It returns how many there are, and
+// the shortest way to one that the caller is looking for, if there is any. Each step comes with the words for it.
+func search[W comparable](start W, steps func(*W, func(W, func() string)), sought func(*W) bool) (worlds int, story []string) {
 	seed := maphash.MakeSeed()
-	queue, parents, seen := []world{d.start()}, []int{0}, map[uint64]bool{}
+	queue, parents, seen := []W{start}, []int{0}, map[uint64]bool{}
 	for at := 0; at < len(queue); at++ {
 		if sought(&queue[at]) {
 			for ; at > 0; at = parents[at] {
-				story = slices.Insert(story, 0, d.describe(&queue[parents[at]], queue[at]))
+				story = slices.Insert(story, 0, "")
+				steps(&queue[parents[at]], func(next W, words func() string) {
+					if next == queue[at] {
+						story[0] = words()
+					}
+				})
 			}
 			return len(queue), story
 		}
-		d.steps(&queue[at], func(s step) {
-			if hash := maphash.Comparable(seed, s.world); !seen[hash] {
-				seen[hash], queue, parents = true, append(queue, s.world), append(parents, at)
+		steps(&queue[at], func(next W, _ func() string) {
+			if hash := maphash.Comparable(seed, next); !seen[hash] {
+				seen[hash], queue, parents = true, append(queue, next), append(parents, at)
 			}
 		})
 	}
 	return len(queue), nil
 }
 
-func (d *design) describe(from *world, to world) (words string) {
-	d.steps(from, func(s step) {
-		if s.world == to {
-			words = s.String()
-		}
-	})
-	return words
+func (d *design) search(sought func(*world) bool) (worlds int, story []string) {
+	var current step
+	words := func() string { return current.String() }
+	return search(d.start(), func(w *world, yield func(world, func() string)) {
+		d.steps(w, func(s step) {
+			current = s
+			yield(s.world, words)
+		})
+	}, sought)
 }

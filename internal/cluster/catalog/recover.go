@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	mathrand "math/rand/v2"
 	"slices"
+	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
@@ -30,6 +32,9 @@ const (
 	nodeLeap = 1000
 )
 
+// leapNameLetters is the length of a word of head.Leaps, which every change carries.
+const leapNameLetters = 8
+
 // These bound the rows in one write of a recovery, and in one reply to a survey (I7).
 const (
 	batchRows  = 1024
@@ -39,12 +44,18 @@ const (
 // Recover restarts a stuck group from its most up-to-date reachable member, and returns that node's
 // name. Writes that only the unreachable members hold are lost, but of the catalog only those that no running node has.
 func (a *Agent) Recover(ctx context.Context, group string) (string, error) {
+	return a.RecoverKeeping(ctx, group, "")
+}
+
+// RecoverKeeping is Recover with the operator's choice between two histories of the catalog: that of one node's copy.
+func (a *Agent) RecoverKeeping(ctx context.Context, group, catalogOf string) (string, error) {
 	latest := a.replica
 	if !a.follower.following.Load() {
 		awaitIntroductions(ctx)
+		var heads map[string]head
 		var err error
-		if latest, err = a.survey(ctx, latest); err == nil && group == etcdgroup.Name(etcdgroup.Catalog) {
-			err = a.keepUnlessDisputed(ctx, latest)
+		if latest, heads, err = a.survey(ctx, latest, head{}); err == nil && group == etcdgroup.Name(etcdgroup.Catalog) {
+			latest, err = a.keepUnlessDisputed(ctx, latest, heads, catalogOf)
 		}
 		if err != nil {
 			return "", err
@@ -70,13 +81,50 @@ func (a *Agent) Recover(ctx context.Context, group string) (string, error) {
 	return nameAt(state, survivor), err
 }
 
-// keepUnlessDisputed is keepIfLater, unless the copy may be of a history that the operator has yet to give up.
-func (a *Agent) keepUnlessDisputed(ctx context.Context, latest *replica) error {
-	members := slices.Concat(latest.State().CatalogMembers, a.State().CatalogMembers)
-	if rivals := etcdgroup.Poll(ctx, a.cfg.Client, etcdgroup.Catalog, members).Rivals(); rivals != nil {
-		return rivals
+// keepUnlessDisputed is keepIfLater, unless the copy may be of a history that the operator has given up, or has yet to.
+// It returns the copy to recover from.
+func (a *Agent) keepUnlessDisputed(ctx context.Context, latest *replica, heads map[string]head, chosen string) (*replica, error) {
+	state := latest.State()
+	reports := etcdgroup.Poll(ctx, a.cfg.Client, etcdgroup.Catalog, slices.Concat(state.CatalogMembers, a.State().CatalogMembers))
+	if rivals := reports.Rivals(); rivals != nil {
+		return nil, rivals
 	}
-	return a.keepIfLater(latest.whole())
+	var holders, rivals []string
+	for _, addr := range slices.Sorted(maps.Keys(heads)) {
+		switch at := heads[addr]; {
+		case at == latest.position():
+			holders = append(holders, nameAt(state, addr))
+		case at.hasPartedFrom(latest.position()) && (reports[addr].RecoveryEpoch != at.LeaptIn || !reports.GivesWay(addr)):
+			rivals = append(rivals, nameAt(state, addr))
+		}
+	}
+	if len(rivals) == 0 {
+		return latest, a.keepIfLater(latest.whole())
+	}
+	for addr := range heads {
+		if nameAt(state, addr) == chosen && (slices.Contains(rivals, chosen) || slices.Contains(holders, chosen)) {
+			return a.replica, a.keepHistory(ctx, addr, heads)
+		}
+	}
+	return nil, refusef("two recoveries have left one history of the catalog on %s and another on %s; "+
+		"name one of those nodes with --catalog-of, to keep its history and give up the other",
+		strings.Join(holders, " and "), strings.Join(rivals, " and "))
+}
+
+// keepHistory makes this node's own the latest copy in the history of another's, and raises that above every other copy.
+func (a *Agent) keepHistory(ctx context.Context, addr string, heads map[string]head) error {
+	kept, err := a.takeCopy(ctx, addr, heads[addr])
+	if err == nil {
+		kept, _, err = a.survey(ctx, kept, heads[addr])
+	}
+	if err != nil {
+		return err
+	}
+	whole := kept.whole()
+	for _, other := range heads {
+		whole.head = whole.passing(other)
+	}
+	return a.keepIfLater(whole)
 }
 
 // NoteRecovery begins the epoch that follows a shard's recovery, and returns a State that records it.
@@ -186,7 +234,7 @@ func (a *Agent) finishRecovery(ctx context.Context, s store) error {
 	}
 	latest, err := replicaOf(stored)
 	if err == nil {
-		latest, err = a.survey(ctx, latest)
+		latest, _, err = a.survey(ctx, latest, stored.head)
 	}
 	if err != nil {
 		return err
@@ -254,6 +302,7 @@ func (c change) leap(recoveryEpoch uint64) (change, error) {
 		return change{}, err
 	}
 	c.Format, c.Stamp, c.LeaptIn = format, rand.Text(), recoveryEpoch
+	c.Leaps = strings.TrimSpace(c.Leaps + " " + c.Stamp[:leapNameLetters])
 	c.Revision = max(c.Revision+revisionLeap, int64(recoveryEpoch)*revisionLeap)
 	c.Epoch = max(c.Epoch+epochLeap, cluster.Epoch(recoveryEpoch))
 	if state.ID == "" { // The cluster has yet to be founded, by an edit.

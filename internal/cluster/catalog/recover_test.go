@@ -13,7 +13,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/rpc"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 func stop(nodes ...*testNode) { each(nodes, func(n *testNode) { n.stop() }) }
@@ -175,25 +174,55 @@ func TestACopyOfAHistoryThatWasGivenUpReplacesNoOther(t *testing.T) {
 	}
 }
 
-// A gateway followed a recovery whose clock was ahead, and was off for the next. It is back for a third.
+// A gateway followed one recovery, and was off for another. It is back for a third. The disks are the same whichever came
+// first, and a clock may have gone back in between, so the operator must choose.
 func TestNoClockLetsACopyThatWasGivenUpWinARecovery(t *testing.T) {
-	knownbug.Expect(t, "recovery-under-a-wrong-clock", "has lost the repository")
-	nodes := startCluster(t, 4)
-	survivor, gateway := nodes[0], nodes[3]
-	stop(nodes[1:3]...)
-	survivor.awaitStuck(1)
-	must(0, gateway.keepIfLater(must(gateway.whole().leap(uint64(time.Now().Add(time.Hour).Unix())))))
-	gateway.stop()
-	must(survivor.Recover(t.Context(), "catalog"))
-	must(survivor.CreateRepo(t.Context(), cluster.NewRepo("real")))
+	t.Parallel()
+	for name, c := range map[string]struct {
+		gatewaysClock time.Duration
+		keepsGateways bool
+	}{
+		"the later copy was given up":   {time.Hour, false},
+		"the earlier copy was given up": {time.Hour, true},
+		"the later member was given up": {-time.Hour, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := startCluster(t, 4)
+			survivor, gateway := nodes[0], nodes[3]
+			must(0, gateway.Sync(t.Context()))
+			stop(nodes[1:3]...)
+			survivor.awaitStuck(1)
+			followed := must(gateway.whole().leap(uint64(time.Now().Add(c.gatewaysClock).Unix())))
+			followed.Rows = append(followed.Rows, credentialRow(token("gateway's")))
+			must(0, gateway.keepIfLater(followed))
+			gateway.stop()
+			must(survivor.Recover(t.Context(), "catalog"))
+			must(survivor.CreateRepo(t.Context(), cluster.NewRepo("survivors")))
+			revision := max(followed.Revision, survivor.State().Revision)
 
-	survivor.stop()
-	survivor.start()
-	gateway.start()
-	survivor.awaitStuck(1)
-	must(survivor.Recover(t.Context(), "catalog"))
-	if survivor.State().Repos["real"] == nil {
-		t.Error("the catalog has lost the repository")
+			survivor.stop()
+			survivor.start()
+			gateway.start()
+			survivor.awaitStuck(1)
+			for _, choice := range []string{"", nodes[1].name} {
+				_, err := survivor.RecoverKeeping(t.Context(), "catalog", choice)
+				if _, refused := errors.AsType[Refusal](err); !refused || survivor.State().Repos["survivors"] == nil {
+					t.Fatalf("with the choice %q, a recovery says %v, and leaves the repositories %v", choice, err, survivor.State().Repos)
+				}
+			}
+			kept := survivor
+			if c.keepsGateways {
+				kept = gateway
+			}
+			must(survivor.RecoverKeeping(t.Context(), "catalog", kept.name))
+			for _, n := range []*testNode{survivor, gateway} {
+				must(0, n.Sync(t.Context()))
+				state, credential := n.State(), n.Credential("gateway's")
+				if (state.Repos["survivors"] == nil) != c.keepsGateways || (credential != nil) != c.keepsGateways || state.Revision <= revision {
+					t.Errorf("%s has the repositories %v, the token %v, and revision %d after %d", n.name, state.Repos, credential, state.Revision, revision)
+				}
+			}
+		})
 	}
 }
 

@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -43,6 +45,26 @@ type head struct {
 	Epoch  cluster.Epoch
 	// LeaptIn is the group's recovery epoch as of its last leap.
 	LeaptIn uint64 `json:",omitempty"`
+	// Leaps has a random word for each leap that this history has been through.
+	Leaps string `json:",omitempty"`
+}
+
+// descendsFrom reports whether a history has been through every leap of another.
+func (h head) descendsFrom(other head) bool {
+	own := strings.Fields(h.Leaps)
+	return !slices.ContainsFunc(strings.Fields(other.Leaps), func(leap string) bool { return !slices.Contains(own, leap) })
+}
+
+// hasPartedFrom reports whether two histories are of recoveries that knew nothing of each other. Only a clock then orders
+// their revisions.
+func (h head) hasPartedFrom(other head) bool { return !h.descendsFrom(other) && !other.descendsFrom(h) }
+
+// passing returns a head that is later than another, whatever the clocks said, and descends from both.
+func (h head) passing(other head) head {
+	leaps := slices.Sorted(strings.FieldsSeq(h.Leaps + " " + other.Leaps))
+	h.Leaps, h.Stamp = strings.Join(slices.Compact(leaps), " "), rand.Text()
+	h.Revision, h.Epoch = max(h.Revision, other.Revision)+1, max(h.Epoch, other.Epoch)
+	return h
 }
 
 // change is the rows that lead to a head: from the one before, or if Whole, from nothing.

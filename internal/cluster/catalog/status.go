@@ -211,7 +211,7 @@ func sortedNodes(s *cluster.State) []cluster.Node {
 func (a *Agent) Status(ctx context.Context) Status {
 	latest := a.replica
 	if !a.follower.following.Load() {
-		latest, _ = a.survey(ctx, latest) // It gives the best that it has found.
+		latest, _, _ = a.survey(ctx, latest, head{}) // It gives the best that it has found.
 	}
 	return a.status(ctx, latest.State())
 }

@@ -78,9 +78,10 @@ func (a *Agent) introduceWhileLeaderless(ctx context.Context) {
 // awaitIntroductions gives every running node the time to introduce itself to this one, which may have just started.
 func awaitIntroductions(ctx context.Context) { wait.For(ctx, 2*timeouts.Probe) }
 
-// survey returns the latest copy on any node that answers, unless best is as late.
-func (a *Agent) survey(ctx context.Context, best *replica) (*replica, error) {
-	asked := map[string]bool{}
+// survey returns the latest copy on any node that answers, unless best is as late, and the head of each node's copy.
+// It passes over those that have parted from the history of a given head. None has from the zero head.
+func (a *Agent) survey(ctx context.Context, best *replica, history head) (*replica, map[string]head, error) {
+	asked, heads := map[string]bool{}, map[string]head{}
 	for heardOf := []string{a.cfg.Self.Addr}; ; {
 		for _, node := range best.State().Nodes {
 			heardOf = append(heardOf, node.Addr)
@@ -92,19 +93,23 @@ func (a *Agent) survey(ctx context.Context, best *replica) (*replica, error) {
 			}
 		}
 		if len(addrs) == 0 {
-			return best, ctx.Err()
+			return best, heads, ctx.Err()
 		}
 		holder, latest := "", best.position()
 		for i, got := range a.introduceTo(ctx, addrs) {
 			heardOf = append(heardOf, got.Strangers...)
-			if got.Cluster == best.State().ID && got.Head.Revision > latest.Revision {
+			if got.Cluster != best.State().ID {
+				continue
+			}
+			heads[addrs[i]] = got.Head
+			if got.Head.Revision > latest.Revision && !got.Head.hasPartedFrom(history) {
 				holder, latest = addrs[i], got.Head
 			}
 		}
 		if holder != "" {
 			later, err := a.takeCopy(ctx, holder, latest)
 			if err != nil {
-				return best, fmt.Errorf("taking the later copy of the catalog that %s has: %w", holder, err)
+				return best, heads, fmt.Errorf("taking the later copy of the catalog that %s has: %w", holder, err)
 			}
 			best = later
 		}

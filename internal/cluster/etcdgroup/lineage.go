@@ -20,6 +20,7 @@ import (
 // So each member keeps its lineage, which shows that two histories have parted. They are then rivals, and neither resumes
 // until the operator has stopped the other's nodes. There is one exception, so that a lone survivor which was given up
 // cannot keep a group down: the clock is believed if it favours a majority of the plan over a minority.
+// test/model searches these rules.
 
 // lineage names the recoveries that a history has been through, in order. Each name is a recovery epoch and a random
 // number, in the halves of a term. It is also empty if its file was damaged, and then parts from no other.
@@ -80,13 +81,23 @@ func (r *Rivals) Error() string {
 // Rivals returns nil unless some history has parted from the latest, and does not have to give way to it.
 func (s Reports) Rivals() *Rivals {
 	best, half := s.membership(), len(s.plan().Peers)/2
+	var bestInUse bool
 	for _, report := range s {
-		givesWay := best.RecoveryEpoch > report.RecoveryEpoch && len(best.Members.Voters()) > half && len(report.Members) <= half
+		bestInUse = bestInUse || report.InUse && report.RecoveryEpoch == best.RecoveryEpoch
+	}
+	for _, report := range s {
+		outnumbered := len(best.Members.Voters()) > half && len(report.Members) <= half
+		givesWay := best.RecoveryEpoch > report.RecoveryEpoch && outnumbered && (bestInUse || !report.InUse)
 		if best.Lineage.hasPartedFrom(report.Lineage) && !givesWay {
 			return &Rivals{s.partedFrom(report.Lineage), s.partedFrom(best.Lineage)}
 		}
 	}
 	return nil
+}
+
+// GivesWay reports whether a member's history has parted from the latest. If there are no Rivals, it will be set aside.
+func (s Reports) GivesWay(addr string) bool {
+	return s[addr].Lineage.hasPartedFrom(s.membership().Lineage)
 }
 
 func (s Reports) partedFrom(l lineage) (addrs []string) {
@@ -99,22 +110,24 @@ func (s Reports) partedFrom(l lineage) (addrs []string) {
 	return addrs
 }
 
-// rivalsInUse is Rivals for two members, if both have served since their nodes started. Otherwise the history that is
-// running is the operator's choice, and the other joins it, unless it is the earlier and may have resumed on trust.
-func (s Reports) rivalsInUse(a, b string) *Rivals {
-	unchosen := func(r, rival Report) bool {
-		return r.Leads && r.Plan.TrustDisks && r.RecoveryEpoch < rival.RecoveryEpoch
-	}
-	if s[a].InUse && s[b].InUse || unchosen(s[a], s[b]) || unchosen(s[b], s[a]) {
-		return Reports{a: s[a], b: s[b]}.Rivals()
+// rivalOf says why a leader has to stop for another member's history, and may not be joined by that member. That is so if
+// the other is a later rival, since the leader may have been out of reach, or have resumed on trust. It is also so for any rival, if
+// both have served since their nodes started. Otherwise the history that is running is the operator's choice.
+func (s Reports) rivalOf(leader, other string) *Rivals {
+	switch a, b := s[leader], s[other]; {
+	case a.RecoveryEpoch < b.RecoveryEpoch && a.Lineage.hasPartedFrom(b.Lineage):
+		return &Rivals{{other}, {leader}}
+	case a.InUse && b.InUse:
+		return Reports{leader: a, other: b}.Rivals()
 	}
 	return nil
 }
 
-func (m *Member) rivalsInUse(addr string, other Report) *Rivals {
+// withOwn returns one other member's report, and this one's.
+func (m *Member) withOwn(addr string, other Report) Reports {
 	own := m.report()
 	own.Plan = m.plan()
-	return Reports{m.host.addr: own, addr: other}.rivalsInUse(m.host.addr, addr)
+	return Reports{m.host.addr: own, addr: other}
 }
 
 // mustYield says why a leader has to stop, if some node knows of a history that was recovered from its own, or is its rival.
@@ -123,7 +136,7 @@ func (s Reports) mustYield(leader string) error {
 		return errRecovered
 	}
 	for addr := range s {
-		if rivals := s.rivalsInUse(leader, addr); rivals != nil {
+		if rivals := s.rivalOf(leader, addr); rivals != nil {
 			return rivals
 		}
 	}

@@ -55,7 +55,7 @@ func TestOfTwoRecoveriesTheLaterWinsAndNoClockGetsEitherDeleted(t *testing.T) {
 		"it returns after a power cut":             {first: recovery{one, now}, second: recovery{two, later}, powerCut: true},
 		"the clock stands still":                   {first: recovery{one, now}, second: recovery{two, now}},
 		"the clock is out of range":                {first: recovery{one, now.AddDate(-100, 0, 0)}, second: recovery{two, now.AddDate(200, 0, 0)}},
-		"the clock goes back":                      {first: recovery{one, now}, second: recovery{two, earlier}},
+		"the clock goes back":                      {first: recovery{one, now}, second: recovery{two, earlier}, rivals: true},
 		"the clock goes back, with a power cut":    {first: recovery{one, now}, second: recovery{two, earlier}, powerCut: true, rivals: true},
 		"the clock stands still, with a power cut": {first: recovery{one, now}, second: recovery{two, now}, powerCut: true, rivals: true},
 		"a majority returns after a power cut":     {first: recovery{two, now}, second: recovery{one, later}, powerCut: true, rivals: true},
@@ -128,7 +128,12 @@ func (c twoRecoveries) play(t *testing.T) {
 
 // choose requires the group to wait for the operator, who keeps the second history.
 func (c twoRecoveries) choose(s *story) {
-	s.staysDown(0, 1, 2)
+	s.awaitRivals(c.second.nodes...)
+	if c.powerCut {
+		s.staysDown(0, 1, 2)
+	} else {
+		s.staysDown(c.first.nodes...) // A follower of the second may run on, with no leader.
+	}
 	_, err := etcdgroup.Recover(s.t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs())
 	if rivals, ok := errors.AsType[*etcdgroup.Rivals](err); !ok || len(rivals[0])*len(rivals[1]) != 2 {
 		s.t.Fatalf("a recovery that would have to choose says %v", err)
@@ -358,4 +363,41 @@ func TestAMemberKnowsOfARecoveryAsSoonAsItServes(t *testing.T) {
 		s.Stop(1)
 		s.wipe(1)
 	}
+}
+
+// The first survivor was only out of reach, and has led all along. Every clock is right, and the second history's nodes restart.
+func TestAMemberDoesNotJoinAnEarlierRivalThatHasRunAllAlong(t *testing.T) {
+	c := twoRecoveries{first: recovery{[]int{0}, time.Now()}, second: recovery{[]int{1, 2}, time.Now().Add(time.Minute)}}
+	s := c.part(t)
+	s.stop(1, 2)
+	s.launch(0)
+	s.recoverAt(c.first.clock, 0) // It now runs, in an epoch that is still the earlier.
+	s.launch(1, 2)
+	s.awaitRivals(1, 2)
+	s.Stop(0)
+	s.recoverAt(c.second.clock, 1, 2)
+	s.Launch(0)
+	s.check(0, 1, 2)
+}
+
+// The survivor has served since its node started, and the others have not. So they are the likelier to have been given up.
+func TestASurvivorThatIsInUseGivesWayToNoClock(t *testing.T) {
+	c := twoRecoveries{first: recovery{[]int{1, 2}, time.Now()}, second: recovery{[]int{0}, time.Now().Add(-time.Hour)}}
+	s := c.part(t)
+	s.launch(1, 2)
+	c.choose(s)
+	s.check(0, 1, 2)
+}
+
+// awaitRivals waits until the group needs an operator to choose. Until then, the kept nodes may serve only their own history.
+func (s *story) awaitRivals(kept ...int) {
+	grouptest.Await(s.t, "the earlier history to stop", func() bool {
+		for _, i := range kept {
+			if server := s.Nodes[i].Member.Server(); server != nil && server.InternalsForTest().KV().Rev() > 100 {
+				s.t.Fatalf("node %d has joined the history that was given up", i)
+			}
+		}
+		reports := s.reports(kept[0])
+		return reports.Stuck() && reports.Rivals() != nil
+	})
 }

@@ -90,7 +90,7 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	switch leader := reports.Leader(); {
 	case leader != "":
 		m.resumable = time.Time{}
-		if rivals := m.rivalsInUse(leader, reports[leader]); rivals != nil {
+		if rivals := m.withOwn(leader, reports[leader]).rivalOf(leader, self); rivals != nil {
 			return startOptions{}, rivals
 		}
 		if err := reports.mustYield(leader); m.yielded && err != nil {

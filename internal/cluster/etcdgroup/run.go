@@ -172,7 +172,7 @@ func (m *Member) yieldToRecovery(ctx context.Context, e *engine) {
 		later := func(r Report) bool { return r.Leads && recoveryEpoch(r.Term) > recoveryEpoch(e.appliedTerm()) }
 		reports := poll(ctx, m.host.client, m.group, strangers, timeouts.Probe, later)
 		for addr, report := range reports {
-			if rivals := m.rivalsInUse(addr, report); rivals != nil {
+			if rivals := m.withOwn(addr, report).rivalOf(m.host.addr, addr); rivals != nil {
 				m.interrupt(rivals)
 			} else if later(report) && report.InUse {
 				m.interrupt(errRecovered)

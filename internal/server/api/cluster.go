@@ -21,7 +21,7 @@ type Cluster interface {
 	CanStop(ctx context.Context, node string) error
 	Reserve(ctx context.Context, node string, while time.Duration) error
 	Admit(ctx context.Context, node string) error
-	Recover(ctx context.Context, group string) (survivor string, err error)
+	RecoverKeeping(ctx context.Context, group, catalogOf string) (survivor string, err error)
 }
 
 // Leaving says whether a node is being drained.
@@ -50,6 +50,8 @@ type Admitted struct {
 // token, or Key shows that the caller has the cluster's secret.
 type Recovery struct {
 	Key string `json:"key,omitempty"`
+	// CatalogOf names the node whose history of the catalog to keep, if the nodes' copies are of two.
+	CatalogOf string `json:"catalog_of,omitempty"`
 }
 
 // Recovered is a group that runs again, from the copy on one node.
@@ -111,29 +113,30 @@ func (s *server) admitNode(ctx context.Context, r request) (Admitted, error) {
 }
 
 func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error) {
-	if err := s.admitRecovery(r); err != nil {
+	var asked Recovery
+	if r.http.ContentLength != 0 {
+		if err := r.decode(&asked); err != nil {
+			return Recovered{}, err
+		}
+	}
+	if err := s.admitRecovery(r, asked); err != nil {
 		return Recovered{}, err
 	}
 	group := r.http.PathValue("group")
-	survivor, err := s.Cluster.Recover(ctx, group)
+	survivor, err := s.Cluster.RecoverKeeping(ctx, group, asked.CatalogOf)
 	_, disputed := errors.AsType[*etcdgroup.Rivals](err)
+	_, refused := errors.AsType[catalog.Refusal](err)
 	switch {
 	case errors.Is(err, catalog.ErrNotFound):
 		return Recovered{}, notFound("there is no group %.100q; `coppice status` lists them", group)
-	case errors.Is(err, etcdgroup.ErrNotStuck), errors.Is(err, etcdgroup.ErrNoSurvivor), disputed:
+	case errors.Is(err, etcdgroup.ErrNotStuck), errors.Is(err, etcdgroup.ErrNoSurvivor), disputed, refused:
 		return Recovered{}, conflict("%v", err)
 	}
 	audit.Record(ctx, "recover", "group", group, err, "survivor", survivor)
 	return Recovered{Group: group, Survivor: survivor}, err
 }
 
-func (s *server) admitRecovery(r request) error {
-	var asked Recovery
-	if r.http.ContentLength != 0 {
-		if err := r.decode(&asked); err != nil {
-			return err
-		}
-	}
+func (s *server) admitRecovery(r request, asked Recovery) error {
 	if asked.Key != "" {
 		if subtle.ConstantTimeCompare([]byte(asked.Key), []byte(s.RecoveryKey)) != 1 {
 			return gateway.Problemf(http.StatusForbidden, "that is not this cluster's secret")

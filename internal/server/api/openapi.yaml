@@ -432,6 +432,9 @@ paths:
                 key:
                   type: string
                   description: Needed while the catalog group is down. `coppice recover` derives it from the cluster's secret.
+                catalog_of:
+                  type: string
+                  description: The node whose history of the catalog to keep, if a recovery was refused because the copies are of two.
       responses:
         "200": { $ref: "#/components/responses/Recovered" }
         default: { $ref: "#/components/responses/Error" }
