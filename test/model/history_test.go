@@ -73,11 +73,11 @@ func onceTrusting(d *design) { d.onceTrusted = true }
 
 func TestAnOldMembershipLosesNoWrite(t *testing.T) {
 	designs := map[string]design{
-		"a recovery":                  recovered,
+		"a recovery":                  recovered.with(hearsay),
 		"a recovery, once trusting":   recovered.with(onceTrusting),
-		"a second replacement":        replacedTwice,
+		"a second replacement":        replacedTwice.with(hearsay),
 		"two bad disks of five":       twoBad,
-		"two bad disks after growing": grown,
+		"two bad disks after growing": grown.with(hearsay),
 		"a setting that was changed":  three.with(watermark, onceTrusting),
 	}
 	if isLong() {

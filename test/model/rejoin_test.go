@@ -28,6 +28,8 @@ type design struct {
 	noPlan, planForMinority, noFormerNote, noLoneGuard, noLearners, allButOneWillDo bool
 	// onceTrusted has a disk that is rolled back say that disks are trusted. The next two take too few disks' word for it.
 	onceTrusted, ownWord, votersWord bool
+	// hearsay lets a stopped member apply an entry of its log that another has applied. With byIndex, any entry at that index will do.
+	hearsay, byIndex bool
 	// trust lets a disk that is not empty start at once. With forgetsEmptiness, so does one that is half rebuilt.
 	trust, forgetsEmptiness bool
 
@@ -184,6 +186,7 @@ func (d *design) steps(w *world, visit func(step)) {
 			d.admit(w, i, yield)
 			d.leave(w, i, yield)
 			d.resume(w, i, yield)
+			d.takeWord(w, i, yield)
 			continue
 		} else if m.leads {
 			d.lead(w, i, yield)
@@ -313,6 +316,18 @@ func (d *design) leave(w *world, i int, yield func(step)) {
 			d.rejoin(&next, i+2, 0, leader.term, leader.log.prefix(leader.applied).end())
 		}
 		yield(step{next, "is turned away in term %d", i, int(leader.term)})
+	}
+}
+
+// takeWord has a member learn of a commit from a report. Coppice does so only for the entry that removed the one who reports.
+func (d *design) takeWord(w *world, i int, yield func(step)) {
+	m := &w.members[i]
+	for j := range d.size() {
+		other, next := &w.members[j], *w
+		if at := other.applied; d.hearsay && at > m.applied && at <= m.log.length && (d.byIndex || m.log.prefix(at).end() == other.log.prefix(at).end()) {
+			next.apply(i, at)
+			yield(step{next, "takes another's word that entry %d is committed", i, int(at)})
+		}
 	}
 }
 
@@ -473,6 +488,7 @@ func watermark(d *design) { d.watermark = true }
 func deaf(d *design)      { d.deaf = true }
 func newID(d *design)     { d.newID, d.entries = true, maxEntries }
 func deposed(d *design)   { d.deposed = true }
+func hearsay(d *design)   { d.hearsay = true }
 func trusting(d *design) {
 	d.trust, d.rollbacks, d.crashes, d.sturdy = true, false, 2, ^memberSet(1<<b)
 }
@@ -488,8 +504,8 @@ func losesAnEntry(w *world) bool { return w.broken }
 
 func TestARejoinLosesNoWrite(t *testing.T) {
 	designs := map[string]design{
-		"three voters":     three.with(watermark),
-		"a former member":  former.with(watermark),
+		"three voters":     three.with(watermark, hearsay),
+		"a former member":  former.with(watermark, hearsay),
 		"a deposed leader": five.with(watermark, deposed),
 		"trusted disks":    former.with(watermark, trusting),
 	}
@@ -497,7 +513,7 @@ func TestARejoinLosesNoWrite(t *testing.T) {
 		maps.Copy(designs, map[string]design{
 			"five voters":          five.with(watermark),
 			"two crashes":          three.with(watermark, func(d *design) { d.terms, d.entries, d.crashes = 3, 3, 2 }),
-			"during a replacement": former.with(watermark, func(d *design) { d.missed, d.sturdy = 0, 0b1100 }),
+			"during a replacement": former.with(watermark, hearsay, func(d *design) { d.missed, d.sturdy = 0, 0b1100 }),
 			"a discarded disk":     former.with(watermark, discarding, func(d *design) { d.entries = 4 }),
 
 			// The other designs are safe too, in the easiest case.
@@ -541,6 +557,7 @@ func TestOtherDesignsLoseWrites(t *testing.T) {
 		"a majority of reports":    three.with(watermark, func(d *design) { d.majorityWillDo = true }),
 		"trust in an old disk":     three.with(watermark, func(d *design) { d.trust = true }),
 		"trust in half a copy":     former.with(watermark, trusting, func(d *design) { d.forgetsEmptiness = true }),
+		"hearsay by index alone":   three.with(watermark, hearsay, func(d *design) { d.byIndex = true }),
 		"deafness and five voters": five.with(deaf, deposed),
 	}
 	if isLong() {

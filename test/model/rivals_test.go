@@ -250,14 +250,14 @@ func TestTheLastOfSeveralRecoveriesStandsAndNoClockGetsAnyDeleted(t *testing.T) 
 
 func TestEachRuleAboutRivalsIsNeeded(t *testing.T) {
 	for name, c := range map[string]rivalCase{
-		"no clock":                         {rules{recoveries: 3, noClock: true}, undoes},
-		"no lineage":                       {rules{recoveries: 2, wrongClocks: true, noLineage: true}, undoesAMajority},
-		"deletion by the epoch alone":      {rules{recoveries: 2, wrongClocks: true, epochWillDo: true}, deletes},
-		"an earlier leader is joined":      {rules{recoveries: 2, outOfReach: true, joinsEarlier: true}, undoes},
-		"a survivor in use gives way":      {rules{recoveries: 2, wrongClocks: true, givesWayInUse: true}, undoesOneInUse},
+		"no clock":                    {rules{recoveries: 3, noClock: true}, undoes},
+		"no lineage":                  {rules{recoveries: 2, wrongClocks: true, noLineage: true}, undoesAMajority},
+		"deletion by the epoch alone": {rules{recoveries: 2, wrongClocks: true, epochWillDo: true}, deletes},
+		"an earlier leader is joined": {rules{recoveries: 2, outOfReach: true, joinsEarlier: true}, undoes},
+		"a survivor in use gives way": {rules{recoveries: 2, wrongClocks: true, givesWayInUse: true}, undoesOneInUse},
 
 		// These two are open.
-		"a wrong clock and a lone survivor": {rules{recoveries: 2, wrongClocks: true}, undoes},
+		"a wrong clock and a lone survivor":      {rules{recoveries: 2, wrongClocks: true}, undoes},
 		"a wrong clock and a rival that runs on": {rules{recoveries: 2, wrongClocks: true, outOfReach: true}, undoesAMajority},
 	} {
 		t.Run(name, func(t *testing.T) {

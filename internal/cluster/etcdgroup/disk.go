@@ -25,6 +25,8 @@ type Progress struct {
 	Last     entryID
 	// LastChange is an index after which a learner's log has no change of membership.
 	LastChange uint64 `json:",omitempty"`
+	// Removal is the entry that removed a stopped member, if it has applied that.
+	Removal entryID `json:",omitzero"`
 	Membership
 }
 
@@ -73,6 +75,9 @@ func inspect(dir string) (p Progress, err error) {
 		p.Applied = p.Last.Index
 	}
 	p.Lineage = readLineage(dir, p.RecoveryEpoch)
+	if p.Applied < p.Removal.Index || p.Members.has(p.MemberID) {
+		p.Removal = entryID{}
+	}
 	return p, nil
 }
 

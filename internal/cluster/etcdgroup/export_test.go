@@ -97,6 +97,9 @@ func (m *Member) Adopt(ctx context.Context, revision int64) bool {
 // Remove has a leader remove a member.
 func (m *Member) Remove(ctx context.Context, id uint64) error { return m.engine.Load().remove(ctx, id) }
 
+// WithholdCommits has a leader tell a member of no commit that it has not applied itself.
+func (m *Member) WithholdCommits(id uint64) { m.engine.Load().sender.leaving.Store(id) }
+
 // Scrub has a serving member compare its data with the others' now, and until ctx ends.
 func (m *Member) Scrub(ctx context.Context) { m.serve(ctx, m.engine.Load()) }
 

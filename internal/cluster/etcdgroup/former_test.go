@@ -241,10 +241,9 @@ func TestAGroupOfOneResumesWithASuccessorThatMissedItsPromotion(t *testing.T) {
 	s.check(0, successor)
 }
 
-// cutInRemoval moves a group of one to node 1, whose disk stalls as a leader removes node 0. Then the power is cut, and both
-// start again. It returns nil if the machine was so busy that there was an election meanwhile.
-func cutInRemoval(t *testing.T, leader int) *story {
-	s := &story{Group: grouptest.Start(t, 1), t: t}
+// growToTwo begins to move a group of one to node 1, and has one of the two lead. It returns the plan that ends the move.
+func growToTwo(t *testing.T, leader int) (s *story, last etcdgroup.Plan) {
+	s = &story{Group: grouptest.Start(t, 1), t: t}
 	s.write(3)
 	s.Stop(0)
 	first := s.Plan()
@@ -263,7 +262,16 @@ func cutInRemoval(t *testing.T, leader int) *story {
 	})
 	s.write(1)
 	s.catchUp(1)
+	last.Revision++
+	return s, last
+}
 
+// cutInRemoval has the disk of node 1 stall as a leader removes node 0. Then the power is cut, and both start again.
+// It returns nil if the machine was so busy that there was an election meanwhile.
+func cutInRemoval(t *testing.T, leader int) *story {
+	s, last := growToTwo(t, leader)
+	members := []etcdgroup.Internals{s.etcd(0), s.etcd(1)}
+	leaderID := uint64(members[leader].MemberID())
 	release, before := s.holdCommits(1), members[1].Raft.Status()
 	go s.Nodes[leader].Member.Remove(t.Context(), uint64(members[0].MemberID()))
 	time.Sleep(time.Second) // for node 0 to hear all that it will
@@ -275,7 +283,6 @@ func cutInRemoval(t *testing.T, leader int) *story {
 	}
 	s.Stop(1)
 	rollBack()
-	last.Revision++
 	s.SetPlan(last)
 	s.launch(0, 1)
 	return s
@@ -295,7 +302,6 @@ func TestAGroupResumesAfterAPowerCutInTheRemovalOfAMember(t *testing.T) {
 // Node 0 commits its own removal, as it does if it is elected with that entry in its log.
 func TestAGroupResumesAfterAPowerCutThoughTheMemberThatLeavesWasLeading(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "removal-applied-alone", "needs an operator")
 	for range 5 { // On a busy machine the cut may come before the removal.
 		if s := cutInRemoval(t, 0); s != nil {
 			grouptest.Await(t, "node 1 to serve", func() bool {
@@ -307,6 +313,29 @@ func TestAGroupResumesAfterAPowerCutThoughTheMemberThatLeavesWasLeading(t *testi
 			s.check(1)
 		}
 	}
+}
+
+// The same needs no power cut, if node 1 does not hear of the commit.
+func TestAMemberThatRunsOnTakesTheWordOfOneThatHasLeft(t *testing.T) {
+	t.Parallel()
+	for range 10 {
+		s, last := growToTwo(t, 0)
+		leaver, successor := s.etcd(0), s.etcd(1)
+		s.Nodes[0].Member.WithholdCommits(uint64(successor.MemberID()))
+		release, before := s.holdCommits(0), leaver.Raft.Status()
+		go leaver.RemoveMember(t.Context(), uint64(leaver.MemberID()))
+		time.Sleep(time.Second) // for node 0 to commit that
+		s.Nodes[1].Member.Deafen()
+		after := leaver.Raft.Status()
+		release()
+		if before.Lead == before.ID && after.GetTerm() == before.GetTerm() && after.GetCommit() > before.GetCommit() {
+			s.SetPlan(last)
+			s.write(1)
+			s.check(1)
+			return
+		}
+	}
+	t.Error("an election spoilt every try")
 }
 
 // A log from before a recovery would be caught up through the time when its member was the only voter.

@@ -176,7 +176,7 @@ func (g *staleAckGuard) Process(ctx context.Context, m *raftpb.Message) error {
 	if m.GetType() == raftpb.MsgHeartbeat {
 		m.Commit = new(g.mayCommit(m))
 	}
-	if index := max(lastChangeIn(m.GetEntries()), m.GetSnapshot().GetMetadata().GetIndex()); index > 0 {
+	if index := max(lastChangeIn(m.GetEntries()).Index, m.GetSnapshot().GetMetadata().GetIndex()); index > 0 {
 		g.noteChange(index)
 	}
 	return g.Raft.Process(ctx, m)
@@ -437,7 +437,8 @@ func (p *Progress) readLog(dir string) error {
 		return fmt.Errorf("reading the log: %w", err)
 	}
 	p.MemberID, p.Term, p.RecoveryEpoch = owner.GetNodeID(), state.GetTerm(), recoveryEpoch(state.GetTerm())
-	p.Last, p.LastChange = entryID{snapshot.GetTerm(), snapshot.GetIndex()}, max(snapshot.GetIndex(), lastChangeIn(entries))
+	p.Removal = lastChangeIn(entries) // It is for the database to say whether that removed this member.
+	p.Last, p.LastChange = entryID{snapshot.GetTerm(), snapshot.GetIndex()}, max(snapshot.GetIndex(), p.Removal.Index)
 	if len(entries) > 0 {
 		last := entries[len(entries)-1]
 		p.Last = entryID{last.GetTerm(), last.GetIndex()}
@@ -448,14 +449,46 @@ func (p *Progress) readLog(dir string) error {
 	return nil
 }
 
-// lastChangeIn returns the index of the last change of membership among some entries, or zero.
-func lastChangeIn(entries []*raftpb.Entry) (index uint64) {
+// lastChangeIn returns the last change of membership among some entries, or zero.
+func lastChangeIn(entries []*raftpb.Entry) (change entryID) {
 	for _, entry := range entries {
 		if entry.GetType() != raftpb.EntryNormal {
-			index = entry.GetIndex()
+			change = entryID{entry.GetTerm(), entry.GetIndex()}
 		}
 	}
-	return index
+	return change
+}
+
+// editLog opens a stopped member's log, and gives it to edit with what it holds after its last snapshot.
+func editLog(dir string, edit func(*wal.WAL, *raftpb.HardState, []*raftpb.Entry) error) error {
+	snapshot, err := lastSnapshot(dir)
+	if err != nil {
+		return err
+	}
+	wal.Repair(zap.NewNop(), datadir.ToWALDir(dir)) // A crash may have torn the last write.
+	log, err := wal.Open(zap.NewNop(), datadir.ToWALDir(dir), snapshot)
+	if err != nil {
+		return fmt.Errorf("opening the log: %w", err)
+	}
+	defer log.Close()
+	_, state, entries, err := log.ReadAll()
+	if err != nil {
+		return fmt.Errorf("reading the log: %w", err)
+	}
+	return edit(log, state, entries)
+}
+
+// noteCommitted has a stopped member's log say that an entry is committed, if it holds that entry. Two logs that
+// share an entry share all before it.
+func noteCommitted(dir string, committed entryID) error {
+	return editLog(dir, func(log *wal.WAL, state *raftpb.HardState, entries []*raftpb.Entry) error {
+		isIt := func(entry *raftpb.Entry) bool { return entryID{entry.GetTerm(), entry.GetIndex()} == committed }
+		if state.GetCommit() >= committed.Index || !slices.ContainsFunc(entries, isIt) {
+			return nil
+		}
+		state.Commit = &committed.Index
+		return log.Save(state, nil)
+	})
 }
 
 func (p *Progress) readDatabase(dir string) error {
@@ -620,34 +653,23 @@ func beginRecoveryEpoch(dir string, leastEpoch uint64) error {
 	if err := errors.Join(p.readLog(dir), p.readDatabase(dir)); err != nil {
 		return err
 	}
-	snapshot, err := lastSnapshot(dir)
-	if err != nil {
-		return err
-	}
-	wal.Repair(zap.NewNop(), datadir.ToWALDir(dir)) // A crash may have torn the last write.
-	log, err := wal.Open(zap.NewNop(), datadir.ToWALDir(dir), snapshot)
-	if err != nil {
-		return fmt.Errorf("opening the log: %w", err)
-	}
-	defer log.Close()
-	if _, _, _, err := log.ReadAll(); err != nil {
-		return fmt.Errorf("reading the log: %w", err)
-	}
-	if p.Applied > p.Last.Index {
-		var members raftpb.ConfState // etcd reads it only for whom to remove.
-		for _, member := range p.Members {
-			members.Voters = append(members.Voters, member.ID)
+	return editLog(dir, func(log *wal.WAL, _ *raftpb.HardState, _ []*raftpb.Entry) error {
+		if p.Applied > p.Last.Index {
+			var members raftpb.ConfState // etcd reads it only for whom to remove.
+			for _, member := range p.Members {
+				members.Voters = append(members.Voters, member.ID)
+			}
+			p.Last = entryID{p.Term, p.Applied}
+			if err := log.SaveSnapshot(&walpb.Snapshot{Term: &p.Last.Term, Index: &p.Last.Index, ConfState: &members}); err != nil {
+				return fmt.Errorf("cutting the log: %w", err)
+			}
 		}
-		p.Last = entryID{p.Term, p.Applied}
-		if err := log.SaveSnapshot(&walpb.Snapshot{Term: &p.Last.Term, Index: &p.Last.Index, ConfState: &members}); err != nil {
-			return fmt.Errorf("cutting the log: %w", err)
+		epoch := max(recoveryEpoch(p.Term)+1, leastEpoch)
+		if err := readLineage(dir, p.RecoveryEpoch).after(p.RecoveryEpoch, epoch).store(dir); err != nil {
+			return fmt.Errorf("recording the recovery: %w", err)
 		}
-	}
-	epoch := max(recoveryEpoch(p.Term)+1, leastEpoch)
-	if err := readLineage(dir, p.RecoveryEpoch).after(p.RecoveryEpoch, epoch).store(dir); err != nil {
-		return fmt.Errorf("recording the recovery: %w", err)
-	}
-	return log.Save(&raftpb.HardState{Term: new(epoch << electionBits), Commit: &p.Last.Index}, nil)
+		return log.Save(&raftpb.HardState{Term: new(epoch << electionBits), Commit: &p.Last.Index}, nil)
+	})
 }
 
 // 6. Checksums.

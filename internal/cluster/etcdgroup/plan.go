@@ -70,6 +70,10 @@ func (s Members) at(addr string) (MemberInfo, bool) {
 	return s[i], true
 }
 
+func (s Members) has(id uint64) bool {
+	return slices.ContainsFunc(s, func(member MemberInfo) bool { return member.ID == id })
+}
+
 func (s Members) addrs() []string {
 	addrs := make([]string, len(s))
 	for i, member := range s {

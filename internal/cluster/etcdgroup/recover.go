@@ -80,13 +80,14 @@ func (s Reports) Stuck() bool {
 }
 
 // needsFormerVoter reports whether no voter can be elected without a member that has applied its own removal, and so never
-// starts again. The leader that removes it sees to it that this does not happen, but a later leader may commit the entry.
+// starts again. A voter that has the entry takes that member's word for it, but the entry may be lost or unreported.
 func (s Reports) needsFormerVoter() bool {
 	voters := s.withLogs()
 	return len(voters) > 0 && !slices.ContainsFunc(voters, func(voter MemberInfo) bool {
 		own := s[voter.Addr]
 		able := slices.DeleteFunc(own.Members.Voters(), func(member MemberInfo) bool { return !slices.Contains(voters, member) })
-		return !own.running() || len(able) >= own.Members.quorum() || slices.Equal(own.Members, s.Members())
+		return !own.running() || len(able) >= own.Members.quorum() || slices.Equal(own.Members, s.Members()) ||
+			s.unappliedRemoval(voter.Addr).Index > 0
 	})
 }
 

@@ -113,6 +113,9 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 			how.mark, err = reports.watermark(), reports.mayResume(self)
 		}
 	}
+	if removal := reports.unappliedRemoval(self); err == nil && removal.Index > 0 {
+		err = noteCommitted(m.dir, removal)
+	}
 	if err == nil {
 		how.lineage = m.setPhase(Entering, nil).Lineage
 	}
@@ -231,6 +234,19 @@ func (s Reports) runsWithout(self string) bool {
 		}
 	}
 	return false
+}
+
+// unappliedRemoval returns the latest entry by which another member has removed itself, if a member's log seems to hold
+// that and it still counts the other. That one never starts again, so the member must take its word that the entry is committed.
+func (s Reports) unappliedRemoval(addr string) (latest entryID) {
+	own := s[addr]
+	for _, report := range s {
+		held := own.Last.Index >= report.Removal.Index && own.Last.Term >= report.Removal.Term
+		if own.Members.has(report.MemberID) && held && report.Removal.Index > latest.Index {
+			latest = report.Removal
+		}
+	}
+	return latest
 }
 
 func (s Reports) absent(addrs []string) error {

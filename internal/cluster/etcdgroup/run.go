@@ -183,10 +183,11 @@ func (m *Member) yieldToRecovery(ctx context.Context, e *engine) {
 
 // isLeftBehind reports whether the group has a leader that does not count this member, which etcd notices only
 // if it can still reach one of the members it used to know. It is also so if those whom the watermark was
-// taken from are gone, since the member could then vote for no one.
+// taken from are gone, since the member could then vote for no one, or if it waits for the vote of one that has left.
 func (m *Member) isLeftBehind(ctx context.Context, e *engine) bool {
 	reports := Poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr))
 	leader := reports.Leader()
 	member, _ := reports[leader].Members.at(m.host.addr)
-	return leader != "" && member.ID != uint64(e.MemberID()) || !reports.watermark().reaches(e.sender.mark)
+	return leader != "" && member.ID != uint64(e.MemberID()) || !reports.watermark().reaches(e.sender.mark) ||
+		leader == "" && reports.unappliedRemoval(m.host.addr).Index > e.public.CommitIndex()
 }
