@@ -6,7 +6,14 @@ member that was started again served every write.
 
 **Cause.** etcd reads these itself, beneath [the checksums](bug-flipped-ref-name.md), and panics in goroutines of its own.
 
-**Why it is open.** Its logger has a hook that could stop the panic. But etcd would then go on past an entry that it had not applied, or
-stay locked so that the member could not be stopped. A crash is the safe end, short of a change to etcd or a process for each member.
+**Why it is open.** Two fixes were tried.
+
+| Attempt | Outcome |
+|---|---|
+| A hook in etcd's logger distrusts the member, and holds the goroutine for ever in place of the panic. | The goroutine holds the database's locks. The member could not be stopped, so its node hung in place of restarting. |
+| Each commit first makes again any bucket that it cannot find. | The test passed. But a bit flipped in the header of the same page still ended the process, and every page has a header. An only voter would also go on writing to an empty bucket. |
+
+No fix within the process can be whole: a page that is [its own child](bug-flipped-page-crashes-node.md) overflows the stack, which Go
+cannot recover from. A crash is the safe end, short of checksums in bbolt or a process for each member.
 
 **Test.** `TestADamagedNameOfABucketStopsARunningMemberAndNotItsProcess` in `internal/cluster/etcdgroup`, which is expected to fail.

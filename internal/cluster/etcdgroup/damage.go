@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,7 +18,10 @@ import (
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-var errDamagedCopy = errors.New("a copy of its data arrived damaged")
+var (
+	errDamagedCopy = errors.New("a copy of its data arrived damaged")
+	errDistrusted  = errors.New("its data cannot be trusted")
+)
 
 // signal tells one reader that something has happened, and never waits.
 type signal chan struct{}
@@ -38,6 +43,46 @@ func (m *Member) leaveDamagedDisk(ctx context.Context, e *engine) {
 			return
 		}
 	}
+}
+
+// voteWhileNeeded keeps a member in Raft that has stopped serving for damage, while the others have no quorum without it.
+// Its log is sound, and if it left they could admit neither it nor a member that has been wiped.
+func (m *Member) voteWhileNeeded(ctx context.Context, e *engine) {
+	if m.serving.Swap(nil) != nil {
+		notServing.Inc()
+	}
+	m.setPhase(CatchingUp, fmt.Errorf("%w, so it only votes until the others can spare it", errDistrusted))
+	m.notify()
+	for {
+		// It may be lent the lead, for the group to forget what a wiped member had. It cannot use that, or be copied.
+		if m.handOver(ctx, e) != nil || checkRoom(m.host.dir) != nil || !m.isNeeded(ctx, e) {
+			return
+		}
+		select {
+		case <-time.After(maintainEvery):
+		case err := <-m.interrupts:
+			if !errors.Is(err, errDistrusted) {
+				return
+			}
+		case <-e.StoppingNotify():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// isNeeded reports whether the voters that serve are a quorum with this member, and not without it. Of two that are
+// damaged, the one with the lower ID goes first.
+func (m *Member) isNeeded(ctx context.Context, e *engine) bool {
+	self, voters := uint64(e.MemberID()), e.members().Voters()
+	reports := Poll(ctx, m.host.client, m.group, voters.addrs())
+	others := slices.DeleteFunc(slices.Clone(voters), func(voter MemberInfo) bool {
+		report := reports[voter.Addr]
+		staysLonger := report.running() && report.Damaged && voter.ID > self
+		return report.Phase != Serving && !staysLonger
+	})
+	return voters.has(self) && len(others) == voters.quorum()-1
 }
 
 // copyGuard inspects each copy of the leader's database before Raft hears of it. Otherwise one damaged disk

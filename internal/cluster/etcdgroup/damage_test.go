@@ -369,6 +369,36 @@ func TestADamagedLeaderIsNotCopied(t *testing.T) {
 	}
 }
 
+// A bit has flipped where no one reads, and is met once another member has been wiped. The third could not admit either alone.
+func TestADamagedMemberVotesUntilTheOthersCanSpareIt(t *testing.T) {
+	t.Parallel()
+	for name, after := range map[string]int{"it leads": 0, "it follows": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, 3)
+			s.outgrowAPage()
+			s.outrunTheLog()
+			leader := s.Leader()
+			damaged, sound, wiped := (leader+after)%3, (leader+1-after)%3, (leader+2)%3
+			s.Stop(wiped)
+			s.wipe(wiped)
+			s.flipRunning(damaged, value(1))
+			member := s.Nodes[damaged].Member
+			if _, err := member.Server().Range(t.Context(), &pb.RangeRequest{Key: key(1), Serializable: true}); !errors.Is(err, etcdgroup.ErrCorrupt) {
+				t.Fatalf("reading the damaged row: %v", err)
+			}
+			grouptest.Await(t, "the damaged member to stop serving", func() bool { return member.Server() == nil })
+			time.Sleep(time.Second) // for it to stop voting, if it would
+			s.write(3)
+			if member.Server() != nil {
+				t.Error("it serves again")
+			}
+			s.Launch(wiped)
+			s.awaitCopy(damaged)
+			s.check(sound, wiped)
+		})
+	}
+}
+
 // Such a copy would end the receiver's process, and after each restart the leader would send another.
 func TestACopyThatEtcdCannotLoadIsRefused(t *testing.T) {
 	s := begin(t, 1)

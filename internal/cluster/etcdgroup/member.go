@@ -3,6 +3,7 @@ package etcdgroup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,8 @@ type Member struct {
 	leader  atomic.Pointer[knownLeader]
 	leaving atomic.Bool
 	inUse   atomic.Bool // see Report.InUse
+	// distrusted is set from when the database is found to be wrong until it has been cleared.
+	distrusted atomic.Bool
 	// refounding asks the next rejoin to start this member as the whole group.
 	refounding atomic.Pointer[refounding]
 	// resumable is when the rejoin found that every witness had reported. Only the rejoin uses it.
@@ -45,7 +48,6 @@ type Member struct {
 	mu           sync.Mutex
 	changed      chan struct{}
 	whileStopped Report
-	distrusted   bool
 }
 
 type knownLeader struct {
@@ -123,10 +125,8 @@ func (m *Member) Distrust(why error) {
 		m.warnOfDamage.Do(func() { m.log.Error("the only copy of a record is damaged; restore a backup", "error", why) })
 		return
 	}
-	m.mu.Lock()
-	m.distrusted = true
-	m.mu.Unlock()
-	m.interrupt(why)
+	m.distrusted.Store(true)
+	m.interrupt(fmt.Errorf("%w: %w", errDistrusted, why))
 }
 
 // StepDown hands over the lead, if this member has it, and declines it from now on.
@@ -210,6 +210,7 @@ func (m *Member) report() Report {
 	}
 	report = Report{
 		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Stopping: m.leaving.Load(), InUse: m.inUse.Load(),
+		Damaged: m.distrusted.Load(),
 		Progress: Progress{
 			MemberID: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(), LastChange: e.sender.guard.lastChange(),
 			Membership: latest(e.membership(), report.Membership), // It may have yet to apply what it knew when it rejoined.

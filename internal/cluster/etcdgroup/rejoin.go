@@ -66,7 +66,7 @@ func (m *Member) inspectDisk() {
 	progress, err := inspect(m.dir)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err == nil && m.distrusted {
+	if err == nil && m.distrusted.Load() {
 		err = errors.New("its data differs from what was written")
 	}
 	if err != nil {
@@ -179,7 +179,7 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions,
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.distrusted = false
+	m.distrusted.Store(false)
 	m.whileStopped = Report{Phase: Entering, Progress: Progress{Membership: verdict.Membership}, Rebuilding: true}
 	how := startOptions{addrs: verdict.Members.addrs(), mark: verdict.Mark, lineage: verdict.Lineage}
 	if verdict.Version == version.Cluster(version.Version) { // Otherwise etcd finds out whether the two go together.

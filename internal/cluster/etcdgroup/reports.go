@@ -47,7 +47,7 @@ type Report struct {
 	Callers []string `json:",omitempty"`
 	// Founded means that the node knows the group to have run, whether or not it has any of its data.
 	Founded bool `json:",omitempty"`
-	// Damaged means that the member has files, but cannot use them.
+	// Damaged means that the member has files, but cannot use them, or only to vote.
 	Damaged bool `json:",omitempty"`
 	// Rebuilding means that it is stopped, with part of a fresh copy at most.
 	Rebuilding bool `json:",omitempty"`

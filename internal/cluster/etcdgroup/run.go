@@ -51,6 +51,9 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	err = m.watch(ctx, e)
 	endTasks()
 	running.Wait()
+	if errors.Is(err, errDistrusted) {
+		m.voteWhileNeeded(ctx, e)
+	}
 	m.withdraw(e, ctx.Err() != nil)
 	return err
 }

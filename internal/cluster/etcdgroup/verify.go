@@ -84,7 +84,7 @@ func (m *Member) comparisonOrder(e *engine) []string {
 // digestNow answers another member. Revision zero means the latest.
 func (m *Member) digestNow(ctx context.Context, revision int64) (digest, error) {
 	e := m.engine.Load()
-	if e == nil {
+	if e == nil || m.distrusted.Load() {
 		return digest{}, errNotRunning
 	}
 	return e.digest(ctx, revision)
