@@ -1,4 +1,4 @@
-# A recovery that was given up could win, if its clock was ahead (open for a lone survivor)
+# A recovery that was given up could win, if its clock was ahead (open in two forms)
 
 **How it showed.** A group is recovered from A, which fails too, and then from B and C, by a clock that is behind the first. A
 returned with its folder during a power cut. Its history won, and B and C set aside the writes that they had acknowledged since.
@@ -23,14 +23,17 @@ The first has no fault but crashes, and there Coppice promises that the nodes re
 the old one sets its data aside. So in the second, A's writes are set aside, and not deleted. To drop `givesWay` from
 `Reports.Rivals` closes this, and breaks those promises.
 
-A recovery of the catalog also believes the clock, since it takes the copy with the highest revision on any running node. A
-lineage would not order the copies. Take a survivor from "09:00", and a gateway whose copy is from a rival at "10:00". If the
-clocks were right, the survivor was given up, and only the gateway has the latest repositories. If not, it is the other way round.
+The second form has the same proof. The nodes of the last recovery restart, and find one with a later epoch that has been running out of
+their reach. They join it, as old nodes must after any recovery.
+
+`test/model` plays three nodes, up to three recoveries and any clock. It finds both forms, and no history deleted. If the missing nodes are off
+at each recovery, it finds no loss once a majority has joined the last survivor, or while that survivor's node stays up. It also
+found [a loss with right clocks](bug-earlier-rival-is-joined.md). The catalog's copies [no longer go by the clock](bug-given-up-copy-wins.md).
 
 **Cost.** With right clocks too, two recoveries from different nodes now need an operator when they meet, but for that exception.
 A member's folder has one more small file, and a report has two more fields.
 
-**Test.** `TestOfTwoRecoveriesTheLaterWinsAndNoClockGetsEitherDeleted`, `TestARunningGroupDoesNotJoinARivalWhoseClockWasAhead` and
-`TestALoneSurvivorOutlastsAnEarlierRecoveryThoughTheClockWentBack`, which is expected to fail, in `internal/cluster/etcdgroup`;
-`TestAnOperatorChoosesBetweenRivalCatalogs` and `TestNoClockLetsACopyThatWasGivenUpWinARecovery`, which is
-expected to fail, in `internal/cluster/catalog`.
+**Test.** `TestOfTwoRecoveriesTheLaterWinsAndNoClockGetsEitherDeleted` and `TestARunningGroupDoesNotJoinARivalWhoseClockWasAhead` in
+`internal/cluster/etcdgroup`, and `TestAnOperatorChoosesBetweenRivalCatalogs` in `internal/cluster/catalog`.
+`TestALoneSurvivorOutlastsAnEarlierRecoveryThoughTheClockWentBack` and
+`TestAMemberDoesNotJoinARivalThatHasRunAllAlongThoughTheClockWentBack` are expected to fail.

@@ -204,6 +204,7 @@ func TestNoClockLetsACopyThatWasGivenUpWinARecovery(t *testing.T) {
 			survivor.start()
 			gateway.start()
 			survivor.awaitStuck(1)
+			grouptest.Await(t, "the gateway to answer", func() bool { return survivor.introduceTo(t.Context(), []string{gateway.addr})[0].Cluster != "" })
 			for _, choice := range []string{"", nodes[1].name} {
 				_, err := survivor.RecoverKeeping(t.Context(), "catalog", choice)
 				if _, refused := errors.AsType[Refusal](err); !refused || survivor.State().Repos["survivors"] == nil {

@@ -367,11 +367,21 @@ func TestAMemberKnowsOfARecoveryAsSoonAsItServes(t *testing.T) {
 
 // The first survivor was only out of reach, and has led all along. Every clock is right, and the second history's nodes restart.
 func TestAMemberDoesNotJoinAnEarlierRivalThatHasRunAllAlong(t *testing.T) {
-	c := twoRecoveries{first: recovery{[]int{0}, time.Now()}, second: recovery{[]int{1, 2}, time.Now().Add(time.Minute)}}
+	meetARunningRival(t, time.Minute)
+}
+
+// These disks and leaders are the same as when old nodes return to the survivor of the last recovery.
+func TestAMemberDoesNotJoinARivalThatHasRunAllAlongThoughTheClockWentBack(t *testing.T) {
+	knownbug.Expect(t, "recovery-under-a-wrong-clock", "has joined the history that was given up")
+	meetARunningRival(t, -time.Hour)
+}
+
+func meetARunningRival(t *testing.T, between time.Duration) {
+	c := twoRecoveries{first: recovery{[]int{0}, time.Now()}, second: recovery{[]int{1, 2}, time.Now().Add(between)}}
 	s := c.part(t)
 	s.stop(1, 2)
 	s.launch(0)
-	s.recoverAt(c.first.clock, 0) // It now runs, in an epoch that is still the earlier.
+	s.recoverAt(c.first.clock, 0) // This stands for its never having stopped.
 	s.launch(1, 2)
 	s.awaitRivals(1, 2)
 	s.Stop(0)
