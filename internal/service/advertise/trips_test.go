@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // distantGateway is a gateway whose every read of refs, and every call to the index, takes some time. A write
@@ -156,6 +157,17 @@ func TestASlowShardThatSeemsDownNowAndThenIsWaitedFor(t *testing.T) {
 		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
 		slow.isDown = func(cluster.ShardID) bool { return time.Now().UnixMilli()%400 < 300 }
 		slow.Use(alice, []string{"refs/heads/others/1"}).Save()
+		w.wantPush(slow, alice, "main", "others/1")
+	})
+}
+
+func TestASlowShardThatSeemsDownForSecondsHidesNoRefOfAView(t *testing.T) {
+	knownbug.Expect(t, "slow-shard-taken-for-down", `alice is shown \[main\]; want`)
+	inWorld(t, 30, func(w *world) {
+		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
+		slow.Use(alice, []string{"refs/heads/others/1"}).Save()
+		w.wantPush(slow, alice, "main", "others/1")
+		slow.isDown = func(shard cluster.ShardID) bool { return shard == shardOf(w.state, w.Repo.ID, "refs/heads/others/1") }
 		w.wantPush(slow, alice, "main", "others/1")
 	})
 }
