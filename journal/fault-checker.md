@@ -98,3 +98,16 @@ The first offer now stays open, and a refusal waits for it.
 
 The shared sweep bounds the load, and not the wait. To be told that an id does not exist takes about 7 s among 16,000 refs with tiny limits,
 and the 2,000 such questions of the read-back take ten minutes.
+
+## Damage that no one has read
+
+`flipped-rows` first left its victim running. `status` said healthy, the next fault wiped another member, the victim then met a flipped bit, and the group
+stopped. That asked too much, since no member can know of a bit that flipped after it last read it. But the restart that was put in asks too little:
+a damaged copy is to be made again with no operator.
+
+So `rot` restarts nothing until the member has had its five minutes. In both runs the shard's damage was met within 2 s, and the catalog's only by
+that periodic read. The fault first ended by wiping the other zones in turn, and a build without the periodic read passed, since the wiped member's
+copy showed the damage in time. It now restarts the victim just as it wipes another zone, and that build fails.
+
+The limit on a rescue was also raised after a failure, from three timeouts to six. No promise names a time for `coppice mend`, but that failure was
+[a real defect](bug-mend-one-line-at-a-time.md), and a repair gets three. It is three again.

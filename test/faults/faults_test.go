@@ -50,7 +50,7 @@ func TestEveryFault(t *testing.T) {
 		name            string
 		nodes, replicas int
 		// usualLimits is for a few, since tiny limits leave the paths for small inputs less trodden.
-		usualLimits, oneZone, trustDisks, bucket, liar bool
+		usualLimits, oneZone, trustDisks, bucket, liar, allStories bool
 
 		logRate      float64
 		only         []string
@@ -75,6 +75,10 @@ func TestEveryFault(t *testing.T) {
 		{name: "wear", nodes: 6, replicas: 3, light: true, only: []string{
 			"flipped-rows", "flipped-rows", "flipped-rows", "short-packs", "short-packs", "flap", "wipe-beside-slow",
 		}},
+		{name: "rot", nodes: 3, replicas: 3, light: true, only: []string{"rot"}},
+		{name: "stories", nodes: 6, replicas: 3, allStories: true, only: []string{
+			"forbid", "pause", "mute", "deaf", "kill", "amnesia", "unreachable", "lost-replies", "majority",
+		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			played = true
@@ -85,6 +89,7 @@ func TestEveryFault(t *testing.T) {
 				Seed: seed, Grace: 2 * time.Second, Timeout: 30 * time.Second,
 			}
 			config.Load.LogRate = cmp.Or(c.logRate, config.Load.LogRate)
+			config.Load.AllStories = c.allStories
 			if c.light {
 				config.Load.Rate, config.Load.TrunkRate, config.Load.LogRate, config.Load.Stock = 40, 4, 2, 2
 				config.Timeout = 90 * time.Second

@@ -176,6 +176,7 @@ func (r *run) prepare() error {
 		{"policy", "set", rewrittenRepo, trunk, "--allow-force"},
 		{"repo", "create", storiesRepo},
 		{"policy", "config", storiesRepo, "--unlist=" + workload.StoryPrefix},
+		{"policy", "set", storiesRepo, "refs/tags/*", "--no-force"},
 	}
 	if r.TrustDisks {
 		commands = append(commands, []string{"settings", "set", "trust-disks", "true"})

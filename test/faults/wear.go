@@ -2,7 +2,9 @@ package faults
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/test/faults/record"
@@ -12,33 +14,70 @@ import (
 // flapTime is how long a node flaps. It is several times ReplaceAfter.
 const flapTime = 3 * time.Minute
 
+// scrubInterval is how often the reference says that a running member reads all its rows.
+const scrubInterval = 5 * time.Minute
+
 // wear is what a machine does that is going bad.
 var wear = []fault{
 	harm{name: "flipped-rows", destroys: true, begin: (*run).flipRows}.alone(),
 	harm{name: "short-packs", destroys: true, begin: (*run).shortenPacks}.alone(),
+	{name: "rot", play: (*run).rot},
 	{name: "flap", play: (*run).flap},
 	{name: "wipe-beside-slow", play: (*run).wipeBesideSlow},
 }
 
-// flipRows keeps flipping bits in the rows that running members have of the clients' refs and repositories.
-// Random bits of a file seldom hit one that is in use. The victims are restarted at the end, since damage that no one
-// has yet read would make the next fault a second one.
+// flipRows damages running members, and then restarts them, so that they come back with damaged disks.
 func (r *run) flipRows(victims []*rig.Node) (func() error, error) {
+	stop := r.keepFlipping(victims)
+	return func() error {
+		r.linger()
+		return errors.Join(stop(), restartWith(victims, rig.Slip{}))
+	}, nil
+}
+
+// keepFlipping flips bits in the rows that running members have of the clients' refs and repositories, until it is
+// stopped. Random bits of a file seldom hit one that is in use.
+func (r *run) keepFlipping(victims []*rig.Node) (stop func() error) {
 	random := rand.New(rand.NewPCG(r.random.Uint64(), 0))
 	for _, n := range victims {
 		r.excused[n] = true
 	}
-	stop := repeat(func() error {
+	return repeat(func() error {
 		defer time.Sleep(time.Second)
 		return each(victims, func(n *rig.Node) error {
 			n.Disk.FlipRows(random, recorder+"/", rewrittenRepo)
 			return nil
 		})
 	})
-	return func() error {
+}
+
+// rot damages the running members of one zone, and leaves them to find that out. Once each has had the time to read all
+// its rows, healthy must mean that another zone can be wiped. The first restarts in that moment, and so meets any damage
+// that is left, which would stop its group.
+func (r *run) rot() error {
+	zones := r.zones()
+	err := r.span(record.Fault{Name: "rot"}, zones[0], func() error {
+		stop := r.keepFlipping(zones[0])
 		r.linger()
-		return errors.Join(stop(), restartWith(victims, rig.Slip{}))
-	}, nil
+		err := stop()
+		for end := time.Now().Add(scrubInterval + r.Timeout); err == nil && time.Now().Before(end); time.Sleep(pollInterval) {
+			err = errors.Join(r.ctx.Err(), r.revive())
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := r.mend(); err != nil {
+		return err
+	}
+	err = r.span(record.Fault{Name: fmt.Sprint("wipe of ", zones[1])}, r.cluster.Nodes, func() error {
+		return errors.Join(r.wipe(zones[1]), r.crash(zones[0]...), starter(slices.Concat(zones[:2]...))(), r.awaitHealth())
+	})
+	if err != nil {
+		return err
+	}
+	return r.mend()
 }
 
 // shortenPacks deletes some of the victims' pack files while they are down, and cuts others short.

@@ -43,6 +43,8 @@ type Config struct {
 	Users int
 	// Stock is how many clients run stock Git.
 	Stock int
+	// AllStories has Stories tell the extra ones too.
+	AllStories bool
 	// SSH, unless it is nil, gives the SSH address of the node at a URL. Every second stock client then
 	// uses that, with the private key in the file SSHKey.
 	SSH    func(url string) string

@@ -2,7 +2,14 @@ package workload
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
 	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -11,7 +18,7 @@ import (
 	"coppice.dev/coppice/test/faults/record"
 )
 
-// StoryPrefix starts the names of the stories' branches. The repository's policy must unlist it.
+// StoryPrefix starts the names of the stories' branches. The repository's policy must unlist it, and forbid forcing tags.
 const StoryPrefix = branchPrefix + "stories/"
 
 // Stories are clients that each take a few steps in a fixed order, which random requests seldom do. A story has
@@ -20,12 +27,23 @@ const StoryPrefix = branchPrefix + "stories/"
 // They need a repository of their own. Their requests are not recorded, and count towards no other rule.
 type Stories struct{ *Load }
 
-// Each story reports whether it got to its end.
-var stories = map[string]func(client, context.Context) bool{
-	"promotion": client.promote, "toggle": client.toggle, "claim": client.claim,
+// A story reports whether it got to its end.
+type story func(client, context.Context) bool
+
+var (
+	usualStories = map[string]story{"promotion": client.promote, "toggle": client.toggle, "claim": client.claim}
+	extraStories = map[string]story{"glob": client.glob, "prune": client.prune, "swap": client.swap, "retag": client.retag}
+)
+
+func (s Stories) stories() map[string]story {
+	stories := maps.Clone(usualStories)
+	if s.AllStories {
+		maps.Copy(stories, extraStories)
+	}
+	return stories
 }
 
-// NewStories makes the clients. Rate is in stories a second.
+// NewStories makes the clients. Rate is in usual stories a second, and each extra one is told as often as each of those.
 func NewStories(config Config) Stories {
 	l := New(config)
 	l.unrecorded = true
@@ -35,9 +53,9 @@ func NewStories(config Config) Stories {
 // Run tells stories until ctx ends, and then waits for those that have begun.
 func (s Stories) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, story := range stories {
+	for _, story := range s.stories() {
 		running.Go(func() {
-			s.pace(ctx, &running, s.Rate/float64(len(stories)), func(c client, ctx context.Context) { story(c, ctx) })
+			s.pace(ctx, &running, s.Rate/float64(len(usualStories)), func(c client, ctx context.Context) { story(c, ctx) })
 		})
 	}
 	running.Wait()
@@ -45,7 +63,7 @@ func (s Stories) Run(ctx context.Context) {
 
 // Finish proves that each story can get to its end in a cluster that is whole, so that none passes by always giving up.
 func (s Stories) Finish(ctx context.Context) {
-	for name, story := range stories {
+	for name, story := range s.stories() {
 		if !s.insist(ctx, func(c client) bool { return story(c, ctx) }) {
 			s.Log.Violation("progress", "no %s got to its end in %v", name, s.Timeout)
 		}
@@ -148,4 +166,90 @@ func (c client) claim(ctx context.Context) bool {
 		time.Sleep(time.Duration(rand.Float64() * float64(2*c.Grace/listings)))
 	}
 	return answered
+}
+
+// glob asks for what a refspec such as release* matches, beside all branches, while a branch is named release.
+func (c client) glob(ctx context.Context) bool {
+	ref, trunk := c.storyRef(), c.trunk.Load()
+	sibling := ref + "-next"
+	defer c.tidy(ctx, ref)
+	defer c.tidy(ctx, sibling)
+	if !c.move(ctx, ref, nil, trunk, trunk) || !c.elsewhere().move(ctx, sibling, nil, trunk, trunk) {
+		return false
+	}
+	c.user = "reader-" + c.uniqueName() // whose view is empty
+	refs, err := c.lsRefs(ctx, ref, branchPrefix, tagPrefix, "HEAD")
+	if err == nil && (refs[ref].IsZero() || refs[sibling].IsZero()) {
+		c.Log.Violation("globbed", "%s did not match both %s and %s to %s*", c.node.name, ref, sibling, ref)
+	}
+	return err == nil
+}
+
+// prune begins a push that is to prune the stories' folder. Git must be shown another's branch there, or else a ref that
+// does not exist, whose deletion will fail the push. Otherwise it would report success, and leave the branch.
+func (c client) prune(ctx context.Context) bool {
+	ref, trunk := c.storyRef(), c.trunk.Load()
+	defer c.tidy(ctx, ref)
+	if !c.elsewhere().move(ctx, ref, nil, trunk, trunk) {
+		return false
+	}
+	c.user = "pruner-" + c.uniqueName()
+	reply, err := c.request(ctx, receivePack, nil)
+	if err != nil {
+		return false
+	}
+	advertisement, err := protocol.ReadAdvertisement(reply)
+	if err != nil {
+		return false
+	}
+	if !slices.ContainsFunc(advertisement.Refs, func(shown protocol.Ref) bool {
+		return shown.Name == ref || strings.HasPrefix(shown.Name, StoryPrefix) && shown.ID.IsZero()
+	}) {
+		c.Log.Violation("pruned", "a push through %s would have pruned %s* and left %s", c.node.name, StoryPrefix, ref)
+	}
+	return true
+}
+
+// swap creates a branch twice through the API. Only one of those can have made it, and one that is refused has not.
+func (c client) swap(ctx context.Context) bool {
+	ref, trunk := c.storyRef(), c.trunk.Load()
+	defer c.tidy(ctx, ref)
+	made, err := c.put(ctx, ref, trunk)
+	if refusal, ok := errors.AsType[*statusError](err); ok && refusal.status != http.StatusGatewayTimeout {
+		time.Sleep(c.Grace) // It must not be made late either.
+		if tip, ok := c.elsewhere().read(ctx, ref); ok && !tip.IsZero() {
+			c.Log.Violation("reported", "%s exists, though %s answered its creation with %v", ref, c.node.name, err)
+		}
+	}
+	if err != nil {
+		return false
+	}
+	madeAgain, err := c.elsewhere().put(ctx, ref, trunk)
+	if madeAgain {
+		c.Log.Violation("reported", "%s existed, and was said to be created; the first caller was told so too: %t", ref, made)
+	}
+	return made && err == nil
+}
+
+// put asks the API to create a ref, and returns whether the answer is that this request has made it.
+func (c client) put(ctx context.Context, ref string, tip *commit) (bool, error) {
+	path, body := fmt.Sprintf("/api/v1/repos/%s/%s", c.Repo, ref), fmt.Sprintf(`{"new": "%s"}`, tip.id)
+	reply, err := c.call(ctx, http.MethodPut, path, http.Header{"Content-Type": {"application/json"}}, strings.NewReader(body))
+	if err != nil {
+		return false, err
+	}
+	var update struct{ Old, New object.ID }
+	err = json.Unmarshal(reply, &update)
+	return update.Old != update.New, err
+}
+
+// retag moves a tag that may not be forced to a child of its commit, which for a branch would be a fast-forward.
+func (c client) retag(ctx context.Context) bool {
+	ref, trunk := tagPrefix+c.uniqueName(), c.trunk.Load()
+	defer c.tidy(ctx, ref)
+	if !c.move(ctx, ref, nil, trunk, trunk) {
+		return false
+	}
+	c.elsewhere().send(ctx, write{ref: ref, old: trunk, base: trunk, new: c.change(trunk, topicFile(), 0), forbidden: true})
+	return true
 }
