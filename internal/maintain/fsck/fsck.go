@@ -1,10 +1,10 @@
 // Package fsck verifies a repository while it is in use. It changes nothing but bad copies and the marks on
 // lost packs, and takes nothing from the gateway's cache of objects.
 //
-// Each line is verified once, however many refs rest on it: every entry is inflated and hashed, and
-// every object that it links to is found within what its root needs. A tip is then closed (I1) if it
-// is within its record's frontier, and that frontier includes the needs of all that it holds. Each
-// copy of each pack is read back from its disk.
+// Each line is verified once, however many refs rest on it: every entry is inflated and hashed, unless an exact
+// copy has been, and every object that it links to is found within what its root needs. A tip is then closed (I1)
+// if it is within its record's frontier, and that frontier includes the needs of all that it holds. Each copy of
+// each pack is read back from its disk.
 package fsck
 
 import (
@@ -33,7 +33,7 @@ const (
 	objectCacheBytes = 128 << 20
 	progressEvery    = time.Second
 	// A ref's check is mostly a few waits in a row, which are long on a busy cluster.
-	refsAtOnce = 128
+	refsAtOnce = 256
 	// packsAtOnce leaves pushes half of the connections to a bucket.
 	packsAtOnce = 128
 	// waitingStretches may be under way beside those that have a core. Each holds an object or two.
@@ -73,6 +73,7 @@ type check struct {
 	repo    *cluster.Repo
 	packs   *fresh
 	objects *objectdb.Store
+	proofs  *proofs
 	tally   tally
 	// verifications holds a *verification for each shared line, and silent each node that has failed to answer.
 	verifications, silent sync.Map
@@ -87,7 +88,7 @@ type check struct {
 func (c *Checker) begin(repo *cluster.Repo) *check {
 	packs, cores := newFresh(c.store.Packs), (runtime.GOMAXPROCS(0)+1)/2
 	return &check{
-		Checker: c, repo: repo, packs: packs,
+		Checker: c, repo: repo, packs: packs, proofs: newProofs(),
 		objects: objectdb.NewStore(c.store.RefDB, packs, c.store.Index, objectCacheBytes),
 		hashing: make(chan struct{}, cores), verifying: make(chan struct{}, cores+waitingStretches),
 		reading: make(chan struct{}, packsAtOnce),

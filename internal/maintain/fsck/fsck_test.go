@@ -97,13 +97,38 @@ func TestWrongHistoryFailsThoughItsChecksumsAreRight(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := sample(t)
+			// This check has rebuilt a sound copy of each entry, as if another line had one.
+			informed := New(c.Store, nil, c).begin(c.Repo)
+			if err := informed.verifyRef(t.Context(), c.Record(topic)); err != nil {
+				t.Fatal(err)
+			}
 			tamper(t, c, damage.ref, damage.root, damage.entry)
 			report := run(t, c)
 			if report.OK || len(report.Failures) != damage.failures ||
 				!strings.Contains(report.Failures[0].Message, damage.says) {
 				t.Errorf("the report is %+v", report)
 			}
+			next := New(c.Store, nil, c).begin(c.Repo)
+			next.proofs = informed.proofs
+			if err := next.verifyRef(t.Context(), c.Record(topic)); err == nil || !strings.Contains(err.Error(), damage.says) {
+				t.Errorf("with the proofs of sound copies, it ends in %v", err)
+			}
 		})
+	}
+}
+
+func TestACopyOfAnEntryIsNotRebuilt(t *testing.T) {
+	c := sample(t)
+	first, second := New(c.Store, nil, c).begin(c.Repo), New(c.Store, nil, c).begin(c.Repo)
+	second.proofs = first.proofs
+	blob, _ := object.Hash(object.TypeBlob, []byte("new"))
+	for _, k := range []*check{first, second} {
+		if err := k.verifyRef(t.Context(), c.Record(topic)); err != nil {
+			t.Fatal(err)
+		}
+		if _, rebuilt := k.objects.NewReader(c.Repo).Cached(blob); rebuilt != (k == first) {
+			t.Errorf("that it is the first check is %v, and that it rebuilt a file is %v", k == first, rebuilt)
+		}
 	}
 }
 

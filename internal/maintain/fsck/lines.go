@@ -57,7 +57,7 @@ func (k *check) verifyRef(ctx context.Context, r *refdb.Record) error {
 		if !within(r.Line.Needs(), open.Needs()) {
 			return errReclaimed
 		}
-		scope, err := closedScope(ctx, open, r.Line.Needs())
+		scope, err := closedScope(ctx, open, r.Line.Needs(), nil)
 		if err != nil {
 			return err
 		}
@@ -198,7 +198,8 @@ func (k *check) extend(ctx context.Context, p *verification, r *refdb.Record, bo
 func (k *check) verifyStretch(ctx context.Context, r *refdb.Record, after, last, borrowed line.Position) error {
 	return k.onLine(ctx, r, func(reader *objectdb.Reader, open *objectdb.Line) error {
 		last = min(last, max(open.Visible(), borrowed), open.Len())
-		var before line.Frontier
+		// closed is before, once this stretch has found that it is closed.
+		var before, closed line.Frontier
 		if after > 0 && after < last {
 			root, err := open.Root(ctx, after)
 			if err != nil {
@@ -211,25 +212,25 @@ func (k *check) verifyStretch(ctx context.Context, r *refdb.Record, after, last,
 			for ; after < last; after++ {
 				root, err := open.Root(ctx, after+1)
 				if err == nil {
-					err = k.verifyRoot(ctx, reader, root, before)
+					err = k.verifyRoot(ctx, reader, root, before, closed)
 				}
 				if err != nil {
 					return fmt.Errorf("position %d: %w", after+1, err)
 				}
-				before = root.Needs
+				before, closed = root.Needs, root.Needs
 			}
 			return nil
 		})
 	})
 }
 
-// verifyRoot verifies one position, given what the one before it needs.
-func (k *check) verifyRoot(ctx context.Context, reader *objectdb.Reader, root objectdb.Root, before line.Frontier) error {
+// verifyRoot verifies one position, given what the one before it needs, and a part of that which is known to be closed.
+func (k *check) verifyRoot(ctx context.Context, reader *objectdb.Reader, root objectdb.Root, before, closed line.Frontier) error {
 	if root.Needs.At(root.Line.ID) != root.Position || !within(before, root.Needs) ||
 		root.Position <= root.Line.Visible() && !within(root.Needs, root.Line.Needs()) {
 		return fmt.Errorf("what %s needs does not fit its line", root.ID)
 	}
-	scope, err := closedScope(ctx, root.Line, root.Needs)
+	scope, err := closedScope(ctx, root.Line, root.Needs, closed)
 	if err == nil {
 		err = root.CheckOrder(ctx)
 	}
@@ -244,7 +245,7 @@ func (k *check) verifyRoot(ctx context.Context, reader *objectdb.Reader, root ob
 	if err != nil {
 		return err
 	}
-	w := walker{reader: reader, root: root, scope: scope}
+	w := walker{reader: reader, root: root, scope: scope, proofs: k.proofs}
 	onPrevious := 0
 	for e, err := range p.Entries(ctx, extent) {
 		if err == nil {
@@ -262,11 +263,12 @@ func (k *check) verifyRoot(ctx context.Context, reader *objectdb.Reader, root ob
 }
 
 // closedScope returns what a frontier holds, and fails unless the frontier includes all that it needs.
-// Needs only grow along a line, so the last root of each span speaks for the rest.
-func closedScope(ctx context.Context, l *objectdb.Line, f line.Frontier) (objectdb.Scope, error) {
+// Needs only grow along a line, so the last root of each span speaks for the rest. It does not read those
+// that also end a smaller frontier which is closed.
+func closedScope(ctx context.Context, l *objectdb.Line, f, closed line.Frontier) (objectdb.Scope, error) {
 	scope, err := l.Within(ctx, f)
 	for _, span := range scope {
-		if span.Last == 0 {
+		if span.Last == closed.At(span.Line.ID) {
 			continue
 		}
 		root, err := span.Line.Root(ctx, span.Last)

@@ -25,7 +25,8 @@ type walker struct {
 	reader *objectdb.Reader
 	root   objectdb.Root
 	// scope is what the root needs.
-	scope objectdb.Scope
+	scope  objectdb.Scope
+	proofs *proofs
 }
 
 func (w walker) verify(ctx context.Context, e objectdb.Entry) error {
@@ -44,77 +45,104 @@ func (w walker) verifyEntry(ctx context.Context, e objectdb.Entry) error {
 	if e.Type == object.TypeBlob && e.Depth == 0 && e.Size > maxHeldBlobBytes {
 		return hashStream(ctx, e)
 	}
-	data, base, err := w.rebuild(ctx, e)
+	stored, err := e.Pack.Bytes(ctx, e.Offset, e.End)
 	if err != nil {
 		return err
 	}
+	key := w.proofs.keyOf(e, stored)
+	proven, known := w.proofs.get(key)
+	if known {
+		_, err = w.findBase(ctx, e, proven.base)
+	} else if proven, err = w.prove(ctx, e); err == nil {
+		w.proofs.add(key, proven)
+	}
+	if err != nil {
+		return err
+	}
+	return w.follow(ctx, e, proven.links)
+}
+
+// prove rebuilds the content of this very entry, whatever is cached, and fails unless that is its object.
+func (w walker) prove(ctx context.Context, e objectdb.Entry) (proof, error) {
+	data, baseID, err := e.Inflate(ctx)
+	if err != nil {
+		return proof{}, err
+	}
+	from, err := w.findBase(ctx, e, baseID)
+	var base objectdb.Object
+	if err == nil && !baseID.IsZero() {
+		if base, err = from.Object(ctx); err == nil {
+			data, err = packfile.ApplyDelta(base.Data, data)
+		}
+	}
+	if err != nil {
+		return proof{}, err
+	}
 	if id, err := object.Hash(e.Type, data); err != nil || id != e.ID || int64(len(data)) != e.Size {
-		return fmt.Errorf("its content has %d bytes and hashes to %s", len(data), id)
+		return proof{}, fmt.Errorf("its content has %d bytes and hashes to %s", len(data), id)
 	}
 	w.reader.Cache(e.ID, objectdb.Object{Type: e.Type, Data: data, Depth: e.Depth})
-	return w.follow(ctx, e, data, base)
+	links, err := linksOf(e.Type, data, base.Data)
+	return proof{baseID, links}, err
 }
 
-// rebuild returns the content of this very entry, whatever is cached, and that of its base if any.
-func (w walker) rebuild(ctx context.Context, e objectdb.Entry) (data, base []byte, err error) {
-	data, baseID, err := e.Inflate(ctx)
-	switch {
-	case err != nil:
-		return nil, nil, err
-	case baseID.IsZero() != (e.Depth == 0):
-		return nil, nil, errors.New("the index is wrong about whether it is a delta")
-	case baseID.IsZero():
-		return data, nil, nil
+// findBase returns an entry's delta base, unless the id of that is zero, and fails if the root does not need it.
+func (w walker) findBase(ctx context.Context, e objectdb.Entry, id object.ID) (from objectdb.Entry, err error) {
+	if id.IsZero() != (e.Depth == 0) {
+		return from, errors.New("the index is wrong about whether it is a delta")
 	}
-	from, err := e.FindBase(ctx, baseID)
-	if err != nil {
-		return nil, nil, err
+	if id.IsZero() {
+		return from, nil
+	}
+	if from, err = e.FindBase(ctx, id); err != nil {
+		return from, err
 	}
 	if from.Type != e.Type || !w.root.Needs.Includes(line.Mark{Line: from.Line.ID, Position: from.Position}) {
-		if err := w.find(ctx, baseID, e.Type); err != nil { // another line may repeat it
-			return nil, nil, err
-		}
+		err = w.find(ctx, id, e.Type) // another line may repeat it
 	}
-	o, err := from.Object(ctx)
-	if err == nil {
-		data, err = packfile.ApplyDelta(o.Data, data)
-	}
-	return data, o.Data, err
+	return from, err
 }
 
-// follow finds what an object links to. What a tree shares with its base is verified with the base.
-func (w walker) follow(ctx context.Context, e objectdb.Entry, data, base []byte) error {
-	switch e.Type {
+// linksOf returns what an object links to. What a tree shares with its base is verified with the base.
+func linksOf(t object.Type, data, base []byte) (links []link, _ error) {
+	switch t {
 	case object.TypeCommit:
 		commit, err := object.ParseCommit(data)
-		if err != nil {
-			return err
-		}
-		if e.ID == w.root.ID && (commit.Tree != w.root.Tree || !slices.Equal(commit.Parents, w.root.Parents)) {
-			return errors.New("the index is wrong about its tree or its parents")
-		}
-		for _, parent := range commit.Parents {
-			if err := w.find(ctx, parent, object.TypeCommit); err != nil {
-				return err
-			}
-		}
-		return w.find(ctx, commit.Tree, object.TypeTree)
+		return commitLinks(commit.Parents, commit.Tree), err
 	case object.TypeTag:
 		tag, err := object.ParseTag(data)
-		if err != nil {
+		return []link{{tag.Target, tag.Type}}, err
+	case object.TypeTree:
+		err := object.Added(data, [][]byte{base}, func(entry object.TreeEntry, _ []object.TreeEntry) error {
+			if entry.Mode.Type() != object.TypeCommit { // a submodule
+				links = append(links, link{entry.ID, entry.Mode.Type()})
+			}
+			return nil
+		})
+		return links, err
+	default:
+		return nil, nil
+	}
+}
+
+func commitLinks(parents []object.ID, tree object.ID) (links []link) {
+	for _, parent := range parents {
+		links = append(links, link{parent, object.TypeCommit})
+	}
+	return append(links, link{tree, object.TypeTree})
+}
+
+// follow finds all that an entry links to.
+func (w walker) follow(ctx context.Context, e objectdb.Entry, links []link) error {
+	if e.Type == object.TypeCommit && e.ID == w.root.ID && !slices.Equal(links, commitLinks(w.root.Parents, w.root.Tree)) {
+		return errors.New("the index is wrong about its tree or its parents")
+	}
+	for _, to := range links {
+		if err := w.find(ctx, to.id, to.kind); err != nil {
 			return err
 		}
-		return w.find(ctx, tag.Target, tag.Type)
-	case object.TypeTree:
-		return object.Added(data, [][]byte{base}, func(entry object.TreeEntry, _ []object.TreeEntry) error {
-			if entry.Mode.Type() == object.TypeCommit {
-				return nil // a submodule
-			}
-			return w.find(ctx, entry.ID, entry.Mode.Type())
-		})
-	default:
-		return nil
 	}
+	return nil
 }
 
 func (w walker) find(ctx context.Context, id object.ID, t object.Type) error {
