@@ -107,7 +107,7 @@ func run(ctx context.Context, cfg *Config) error {
 	for _, step := range []func(context.Context) error{
 		n.lock, n.checkFolder, n.listen, n.connect, n.identify, n.startCatalog, n.startClock, n.startRefs, n.join,
 		n.openBucket, n.startPacks, n.openRepositories, n.startController, n.startWorker,
-		n.awaitCatalog, n.startGateway, n.awaitGroups, n.rebuild, n.serve,
+		n.awaitCatalog, n.startGateway, n.catchUp, n.serve,
 	} {
 		if err := step(running); err != nil {
 			fail(err)

@@ -34,22 +34,39 @@ func (n *node) noteWiped() error {
 	return nil
 }
 
-// rebuild gets back the packs and index entries that this node should have, so that another's disk can go (I8). It
-// waits for as long as that is getting somewhere. If not, the node becomes ready and goes on trying, and the cluster's
-// status says so.
-func (n *node) rebuild(running context.Context) error {
+// catchUp waits for this node's groups, and gets back the packs and index entries that it should have, so that another's
+// disk can go (I8). It waits for those for as long as that is getting somewhere. If not, the node becomes ready and goes
+// on trying, and the cluster's status says so.
+func (n *node) catchUp(running context.Context) error {
 	if !n.cfg.Roles.Has(cluster.RolePacks) || n.catalog.Newcomer() {
+		if err := n.awaitGroups(running); err != nil {
+			return err
+		}
 		return os.RemoveAll(n.path(wipedMark))
 	}
 	rebuild := &maintain.ReplicaRebuild{
 		Self: n.self, Wiped: n.wiped, Catalog: n.catalog, Refs: n.refs, RefDB: n.refDB, Disks: n.packNodes,
 	}
 	waiting, stopWaiting := context.WithCancel(running)
+	groups, groupsCaughtUp := context.WithCancel(running)
 	n.rebuilding.Store(true)
 	n.background(func(ctx context.Context) {
 		defer stopWaiting()
+		// Empty members take a while to be copied, and the packs need only the others. But the rebuild's patience does
+		// not begin until the groups are there, since without them a try may well get nowhere.
+		if n.wiped && hasShards(n.catalog.State()) {
+			if _, err := n.tryRebuild(ctx, rebuild); err == nil {
+				return
+			}
+		}
+		<-groups.Done()
 		n.fetchPacks(ctx, rebuild, stopWaiting)
 	})
+	err := n.awaitGroups(running)
+	groupsCaughtUp()
+	if err != nil {
+		return err
+	}
 	<-waiting.Done()
 	n.indexServer.Load().AwaitReady(running, rebuild.Patience()) // The index of commits is slow to rebuild.
 	return running.Err()
@@ -66,16 +83,11 @@ func (n *node) fetchPacks(ctx context.Context, rebuild *maintain.ReplicaRebuild,
 	var failingSince time.Time
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		began := time.Now()
-		copied, err := rebuild.Run(ctx)
+		copied, err := n.tryRebuild(ctx, rebuild)
 		if copied > 0 || failingSince.IsZero() {
 			failingSince = time.Now()
 		}
-		if copied > 0 {
-			slog.Info("fetched packs that this node lacked", "count", copied)
-		}
 		if err == nil {
-			_ = os.Remove(n.path(wipedMark)) // A mark that stays costs only a slower start.
-			n.rebuilding.Store(false)
 			return
 		}
 		failing := time.Since(failingSince)
@@ -85,6 +97,19 @@ func (n *node) fetchPacks(ctx context.Context, rebuild *maintain.ReplicaRebuild,
 		}
 		pause = rebuildPause(failing, time.Since(began))
 	}
+}
+
+// tryRebuild makes one try, and notes it if this node then lacks no pack.
+func (n *node) tryRebuild(ctx context.Context, rebuild *maintain.ReplicaRebuild) (copied int64, err error) {
+	copied, err = rebuild.Run(ctx)
+	if copied > 0 {
+		slog.Info("fetched packs that this node lacked", "count", copied)
+	}
+	if err == nil {
+		_ = os.Remove(n.path(wipedMark)) // A mark that stays costs only a slower start.
+		n.rebuilding.Store(false)
+	}
+	return copied, err
 }
 
 // rebuildPause is the rest between tries: a quarter of the time for which they have been failing. The cluster is not
