@@ -18,6 +18,7 @@ var (
 	errClosed   = errors.New("shutting down")
 	errBusy     = errors.New("too much work in flight")
 	errSilent   = errors.New("peer stopped answering")
+	errStalled  = errors.New("the handshake timed out")
 	errIdle     = errors.New("connection was idle")
 	errOutlived = errors.New("a later process has been met at that address")
 	errTooLarge = fmt.Errorf("message is over %d bytes", MaxMessageBytes)

@@ -10,7 +10,11 @@ import (
 	"time"
 )
 
-const dialTimeout = 3 * time.Second
+const (
+	dialTimeout = 3 * time.Second
+	// maxRepeatedHandshakes is how many handshakes a node begins at once with peers whose last one timed out.
+	maxRepeatedHandshakes = 16
+)
 
 // outbound is the client's end of a connection, from when it is dialled.
 type outbound struct {
@@ -85,7 +89,7 @@ func (out *outbound) run() {
 // link to the wrong node is never kept, so calls go through as soon as the address is right.
 func (out *outbound) connect() (*link, error) {
 	client, addr := out.peer.client, out.peer.addr
-	l, err := shakeHands(client.open, addr, client.config)
+	l, err := out.peer.shakeHandsInTurn()
 	if errors.Is(err, ErrWrongSecret) {
 		out.peer.warn(err)
 	}
@@ -109,14 +113,36 @@ func (out *outbound) connect() (*link, error) {
 	return nil, err
 }
 
+// shakeHandsInTurn prevents a congestion collapse. If more handshakes are under way than the cores can finish in time,
+// they all time out, and would all be begun again. So those wait their turn. A peer that is dead or cut off gets no
+// handshake, and so does not make others wait.
+func (p *peer) shakeHandsInTurn() (*link, error) {
+	client := p.client
+	if p.stalled.Load() {
+		select {
+		case client.repeating <- struct{}{}:
+			defer func() { <-client.repeating }()
+		case <-time.After(dialTimeout):
+			return nil, errStalled
+		}
+	}
+	l, err := shakeHands(client.open, p.addr, client.config)
+	p.stalled.Store(errors.Is(err, errStalled))
+	return l, err
+}
+
 func shakeHands(ctx context.Context, addr string, config *tls.Config) (*link, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	deadline := time.Now().Add(dialTimeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
 	l, err := newLink(ctx, conn, tls.Client, config)
+	if err != nil && !time.Now().Before(deadline) { // The peer's timeout may be what ended it.
+		return nil, errStalled
+	}
 	return l, explainHandshake(err)
 }
 

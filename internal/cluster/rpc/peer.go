@@ -18,7 +18,9 @@ type peer struct {
 	client *Client
 	addr   string
 	// down is set when a connection fails, and cleared when one is made.
-	down    atomic.Bool
+	down atomic.Bool
+	// stalled is set if the last try to connect got as far as a handshake, which timed out.
+	stalled atomic.Bool
 	health  record
 	warning rate.Sometimes
 

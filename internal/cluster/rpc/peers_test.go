@@ -39,6 +39,36 @@ func TestAClientKeepsNoMoreThanSoManyPeers(t *testing.T) {
 	}
 }
 
+// A frozen server stands for cores that cannot finish so many handshakes in time.
+func TestHandshakesThatHaveTimedOutAreNotAllBegunAgainAtOnce(t *testing.T) {
+	const peers = 200
+	client, _, port := pair(t)
+	callAll := func() (answers, dials int64) {
+		var calls sync.WaitGroup
+		var answered atomic.Int64
+		before := port.Accepted.Load()
+		for i := range peers {
+			calls.Go(func() {
+				if _, err := client.Call(t.Context(), peerName(port, i), "echo", nil); err == nil {
+					answered.Add(1)
+				}
+			})
+		}
+		calls.Wait()
+		return answered.Load(), port.Accepted.Load() - before
+	}
+	port.Freeze()
+	callAll()
+	if _, dials := callAll(); dials > peers/2 {
+		t.Errorf("of %d handshakes that had timed out, %d were begun again", peers, dials)
+	}
+	port.Thaw()
+	rpctest.Eventually(t, "every peer answers", func() bool {
+		answers, _ := callAll()
+		return answers == peers
+	})
+}
+
 // BenchmarkIdlePeers reports what both ends spend to connect and send one pack, and then hold.
 func BenchmarkIdlePeers(b *testing.B) {
 	const peers = 1000
