@@ -8,6 +8,6 @@
 listing, and then all the refs, up to 32,768 (I7). In any other order a crowd could hide the ones that matter.
 
 **Cost.** Index entries, which no one waits for, for each ref but trunk that a shallow fetch wants. Such
-a `--deepen` may read tens of thousands of records. In a larger repository [one case remains](bug-clone-under-new-names.md).
+a `--deepen` may read tens of thousands of records. In a larger repository [one case remained](bug-clone-under-new-names.md).
 
 **Test.** `TestDeepeningMovesTheBoundaryOfABranchThatWasStackedOnADeletedOne` in `internal/service/fetch`.

@@ -10,9 +10,6 @@ func SetMaxScannedKeys(t *testing.T, keys int) { setLimit(t, &maxScannedKeys, ke
 // SetRecordsPerRead sets how many records one call reads.
 func SetRecordsPerRead(t *testing.T, records int) { setLimit(t, &recordsPerRead, records) }
 
-// SetMaxNotedFiles sets how many entries of a line are noted for partial clones.
-func SetMaxNotedFiles(t *testing.T, entries int) { setLimit(t, &maxNotedFiles, entries) }
-
 // SetWalkMemory sets how many ids a walk may hold, and has it forget long before that.
 func SetWalkMemory(t *testing.T, ids int) {
 	setLimit(t, &maxPicks, ids)

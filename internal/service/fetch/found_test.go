@@ -21,7 +21,6 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // agents is a prefix that the world's listings leave out, as a large repository's do.
@@ -101,6 +100,15 @@ func (w *world) crowd() {
 	}
 }
 
+// forgetSharing has other lines shared, which push a line's name out of the index.
+func (w *world) forgetSharing(ref string) {
+	others := slices.Repeat([]index.Entry{refdb.SharedNameEntry(w.Record(ref))}, index.MaxMembers)
+	for i := range others {
+		others[i].Member, others[i].Stamp = fmt.Sprint(i), others[i].Stamp.Add(time.Second)
+	}
+	must(0, w.Index.Put(w.t.Context(), others...))
+}
+
 func TestPartialCloneOfACrowdedRepositoryFindsTheFilesOfAQuietSharedBranch(t *testing.T) {
 	const quiet = agents + "quiet"
 	w := newWorld(t, 0)
@@ -108,14 +116,9 @@ func TestPartialCloneOfACrowdedRepositoryFindsTheFilesOfAQuietSharedBranch(t *te
 	w.crowd()
 	tip := w.commit(quiet, pushtest.Files{"file": "quiet"}, base)
 	w.share(quiet)
-	// Other lines are shared, and push its name out of the index.
-	others := slices.Repeat([]index.Entry{refdb.SharedNameEntry(w.Record(quiet))}, index.MaxMembers)
-	for i := range others {
-		others[i].Member, others[i].Stamp = fmt.Sprint(i), others[i].Stamp.Add(time.Second)
-	}
-	must(0, w.Index.Put(t.Context(), others...))
+	w.forgetSharing(quiet)
+	w.reconnect(w.Packs, withoutFiles{w.Index})
 	for _, asker := range []admit.Caller{{Credential: "old", User: "other"}, {Credential: "renewed", User: "ci"}} {
-		fetch.SetMaxNotedFiles(t, 0) // as if the line were long
 		c := w.newClone()
 		c.filter, w.caller = "blob:none", admit.Caller{Credential: "old", User: "ci"}
 		c.fetchRefs(quiet)
@@ -124,11 +127,17 @@ func TestPartialCloneOfACrowdedRepositoryFindsTheFilesOfAQuietSharedBranch(t *te
 	}
 }
 
+// withoutFiles is an index that loses the notes of trees and blobs.
+type withoutFiles struct{ index.Store }
+
+func (w withoutFiles) Put(ctx context.Context, entries ...index.Entry) error {
+	return w.Store.Put(ctx, slices.DeleteFunc(slices.Clone(entries), func(e index.Entry) bool { return e.Key.Kind == index.KindTree })...)
+}
+
 // cloneOfAnOrphanedStack returns a partial clone of a branch whose files it was denied as those of a shared topic,
 // which has since been reclaimed.
-func cloneOfAnOrphanedStack(t *testing.T, filter string) (c *clone, trees []object.ID) {
+func cloneOfAnOrphanedStack(w *world, filter string) (c *clone, trees []object.ID) {
 	const stacked = agents + "stacked"
-	w := newWorld(t, 0)
 	base := w.edit(trunk, "README", 0)
 	w.crowd()
 	tip := w.commit(topic, pushtest.Files{"dir/mine": "1"}, base)
@@ -145,14 +154,15 @@ func cloneOfAnOrphanedStack(t *testing.T, filter string) (c *clone, trees []obje
 
 func TestPartialCloneOfACrowdedRepositoryFindsWhatADeletedTopicLeftToAnotherBranch(t *testing.T) {
 	for _, filter := range []string{"blob:none", "tree:0"} {
-		fetch.SetMaxNotedFiles(t, 0)
-		c, trees := cloneOfAnOrphanedStack(t, filter)
+		w := newWorld(t, 0)
+		w.reconnect(w.Packs, withoutFiles{w.Index})
+		c, trees := cloneOfAnOrphanedStack(w, filter)
 		c.fill(trees...)
 	}
 }
 
 func fillUnderNewNames(t *testing.T, filter string) {
-	c, trees := cloneOfAnOrphanedStack(t, filter)
+	c, trees := cloneOfAnOrphanedStack(newWorld(t, 0), filter)
 	c.caller = admit.Caller{Credential: "renewed", User: "renamed"}
 	c.fill(trees...)
 }
@@ -163,9 +173,23 @@ func TestPartialCloneAmongACrowdFindsItsFilesUnderNewNames(t *testing.T) {
 }
 
 func TestPartialCloneAmongACrowdFindsTheFilesOfALongLineUnderNewNames(t *testing.T) {
-	knownbug.Expect(t, "clone-under-new-names", "is not in the index of commits")
-	fetch.SetMaxNotedFiles(t, 0)
-	fillUnderNewNames(t, "blob:none")
+	const quiet = agents + "quiet"
+	w, many := newWorld(t, 0), pushtest.Files{}
+	for i := range 17_000 {
+		many[fmt.Sprint(i%100, "/", i)] = fmt.Sprint(i)
+	}
+	base := w.edit(trunk, "README", 0)
+	w.crowd()
+	w.commit(quiet, many, base)
+	last := w.author.Tree(pushtest.Files{"last": "past the first step"})
+	w.push(quiet, w.author.CommitTree(last, w.tips[quiet]), w.tips[quiet])
+	w.share(quiet)
+	w.forgetSharing(quiet)
+	c := w.newClone()
+	c.filter = "blob:none"
+	c.fetchRefs(quiet)
+	c.caller = admit.Caller{Credential: "renewed", User: "renamed"}
+	c.fill(last)
 }
 
 // writesOf counts the entries that are written to an index, and fails to write them if it is full.
@@ -341,8 +365,43 @@ func TestShallowCloneAmongACrowdIsDeepenedUnderNewNames(t *testing.T) {
 }
 
 func TestShallowCloneAmongACrowdDeepensWhatItPushedUnderOtherNames(t *testing.T) {
-	knownbug.Expect(t, "clone-under-new-names", "was not deepened")
 	orphanedStack{ref: agents + "stacked", crowded: true, renamed: true, pushed: true}.deepen(t)
+}
+
+// Pushes do not note what they borrow from trunk, so no one can say whether a ref reaches what trunk has dropped.
+func TestDeepeningAmongACrowdIsRefusedOnlyIfNothingTellsWhetherARefReachesTheBoundary(t *testing.T) {
+	const stacked = agents + "stacked"
+	for _, dropper := range []string{topic, trunk} {
+		w := newWorld(t, 0)
+		base := w.edit(trunk, "README", 0)
+		w.crowd()
+		w.push(topic, base, base)
+		next, edge := w.edit(dropper, "notes", 0), w.edit(dropper, "notes", 1)
+		w.share(dropper)
+		c := w.newClone()
+		c.fetch(protocol.FetchRequest{Wants: w.listed(dropper), Depth: 1})
+		if dropper == trunk {
+			w.commit(stacked, pushtest.Files{"more": "1"}, edge)
+		}
+		w.commit(dropper, pushtest.Files{"forced": "1"}, base)
+
+		deepen := protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1, DeepenRelative: true}
+		if dropper == topic {
+			if c.fetch(deepen); !c.shallow[edge] {
+				t.Error("a commit that no ref reaches was deepened")
+			}
+			continue
+		}
+		doubtful := deepen
+		doubtful.Shallows, doubtful.Done = []object.ID{edge}, true
+		if _, err := w.ask(&doubtful); !strings.Contains(fmt.Sprint(err), "cannot tell") {
+			t.Errorf("in doubt, the fetch ended in %v", err)
+		}
+		deepen.Wants = w.listed(stacked)
+		if c.fetch(deepen); c.shallow[edge] || !c.shallow[next] {
+			t.Error("the branch was not deepened, though it was named")
+		}
+	}
 }
 
 func TestExclusionsCostOneReadHoweverOftenTheyAreRepeated(t *testing.T) {

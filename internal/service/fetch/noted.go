@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,22 +19,16 @@ import (
 // matter. So such a fetch leaves notes in the index. The clone may have another credential and user name by the time of
 // its later request, so the notes are kept under what that request will name, as far as that can be afforded:
 //
-//	a shallow clone   the refs that it fetched, under the place where each leaves each of its bases
-//	a partial clone   the commit of each file that it may lack, for the start of each shared line but trunk's
+//	a shallow clone   the refs that it fetched, under the place where each leaves trunk; pushes note the other forks
+//	a partial clone   the commit of each file that it may lack, for each shared line but trunk's
 //	                  and the refs that it fetched, under its credential and under its user name
 
-const (
-	// maxNotedRefs is the most wants for which one fetch leaves notes. More than that come from a listing, whose refs are
-	// searched anyway, and would crowd the others out.
-	maxNotedRefs = index.MaxMembers / 4
-	// maxNotedLines is the most lines whose files one fetch notes.
-	maxNotedLines = 16
-	// forkPositions is how many positions of a base share one set of notes.
-	forkPositions = 1024
-)
+// maxNotedRefs is the most wants for which one fetch leaves notes. More than that come from a listing, whose refs are
+// searched anyway, and would crowd the others out.
+const maxNotedRefs = index.MaxMembers / 4
 
-// maxNotedFiles is how many entries of one line are noted. It is more than a push copies from a line.
-var maxNotedFiles = limit.Of(1<<14, 64)
+// filesPerStep is about how many files of a line are noted before the next fetch is told how far that has got.
+var filesPerStep = limit.Of(1<<14, 64)
 
 // leaveNotes waits for the notes of a partial clone, whose next request comes at once and may need them. A note only
 // shortens a search, so the fetch goes on without any that cannot be written.
@@ -50,7 +45,7 @@ func (s *session) leaveNotes(ctx context.Context) {
 		spans := slices.DeleteFunc(slices.Clone(s.gap.needed), func(span objectdb.Span) bool {
 			return !span.Line.Shared() || span.Line.Ref == s.Repo.Trunk || span.Last == 0
 		})
-		for _, span := range spans[:min(len(spans), maxNotedLines)] {
+		for _, span := range spans {
 			if s.noteFiles(ctx, span) != nil {
 				break
 			}
@@ -72,10 +67,6 @@ func (s *session) callerKeys() []index.Key {
 	return keys
 }
 
-func (s *session) forkKey(m line.Mark) index.Key {
-	return s.noteKey("fork %s %d", m.Line, m.Position/forkPositions)
-}
-
 // refNotes returns the notes of the wanted refs. A client can invent user names, so its quota pays for those under one.
 func (s *session) refNotes(ctx context.Context) []index.Entry {
 	var notes, named []index.Entry
@@ -93,9 +84,9 @@ func (s *session) refNotes(ctx context.Context) []index.Entry {
 				named = append(named, note(key, index.Quorum))
 			}
 		}
-		for _, m := range w.needs {
-			if s.boundary != nil && m.Line != w.line.ID && m.Position > 0 {
-				notes = append(notes, note(s.forkKey(m), index.Async))
+		for _, base := range w.line.Bases {
+			if m := (line.Mark{Line: base.ID, Position: w.needs.At(base.ID)}); s.boundary != nil && base.Ref == s.Repo.Trunk && m.Position > 0 {
+				notes = append(notes, note(objectdb.ForkKey(s.Repo.ID, m), index.Async))
 			}
 		}
 	}
@@ -105,45 +96,48 @@ func (s *session) refNotes(ctx context.Context) []index.Entry {
 	return append(notes, named...)
 }
 
-// noteFiles notes the commit of each tree and blob at the start of a span. A last note, which is believed for half as
+// noteFiles notes the commit of each tree and blob of a span. A last note, which is believed for half as
 // long as those are kept, tells the next fetch how far that has been done.
 func (s *session) noteFiles(ctx context.Context, span objectdb.Span) error {
-	done := index.Entry{Key: s.noteKey("files %s %d", span.Line.ID, span.Line.Mends), Stamp: clock.Now()}
+	done := index.Entry{Key: s.noteKey("files %s %d", span.Line.ID, span.Line.Mends), Stamp: clock.Now(), Consistency: index.Async}
 	earlier, err := s.reader.Index.Get(ctx, done.Key, 1)
 	if err != nil {
 		return err
 	}
-	noted := 0
 	if len(earlier) > 0 && clock.Since(earlier[0].Stamp) < entryTTL/2 {
-		_, _ = fmt.Sscan(string(earlier[0].Value), &span.After, &noted)
-		done.Stamp = earlier[0].Stamp.Add(time.Millisecond)
+		_, _ = fmt.Sscan(string(earlier[0].Value), &span.After)
+		done.Stamp = earlier[0].Stamp
 	}
-	if span.After >= span.Last || noted >= maxNotedFiles {
-		return nil
+	for span.After < span.Last {
+		if span.After, err = s.noteSomeFiles(ctx, span); err != nil {
+			return err
+		}
+		done.Value, done.Stamp = fmt.Append(nil, span.After), done.Stamp.Add(time.Millisecond)
+		if err := s.index(ctx, done); err != nil {
+			return err
+		}
 	}
-	for ; span.After < span.Last && noted < maxNotedFiles; span.After++ {
+	return nil
+}
+
+// noteSomeFiles is one step of noteFiles, and returns the last position whose notes are stored.
+func (s *session) noteSomeFiles(ctx context.Context, span objectdb.Span) (line.Position, error) {
+	for noted := 0; span.After < span.Last && noted < filesPerStep; span.After++ {
 		root, err := span.Line.Root(ctx, span.After+1)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		for e, err := range allEntries(ctx, objectdb.Span{Line: span.Line, After: span.After, Last: root.Position}) {
 			if err == nil && e.ID != root.ID {
 				err = s.indexContent(ctx, e.ID, root.ID)
 			}
 			if err != nil {
-				return err
+				return 0, err
 			}
 			noted++
-			if noted >= maxNotedFiles {
-				break
-			}
 		}
 	}
-	if err := s.flushIndex(ctx); err != nil {
-		return err
-	}
-	done.Value, done.Consistency = fmt.Append(nil, span.After, noted), index.Async
-	return s.index(ctx, done)
+	return span.After, s.flushIndex(ctx)
 }
 
 // notedLines returns the lines that are noted under some keys, latest first in each set.
@@ -162,23 +156,28 @@ func (s *session) notedLines(ctx context.Context, keys ...index.Key) (names []li
 	return names, nil
 }
 
-// notedBorrowers names the refs that shallow clones have fetched, and that may have left a root's line after it. The
-// nearest come first.
-func (s *session) notedBorrowers(ctx context.Context, root objectdb.Root) (refs []string, _ error) {
-	m := line.Mark{Line: root.Line.ID, Position: root.Position - root.Position%forkPositions}
-	for ; m.Position <= root.Line.Len() && len(refs) < maxScannedKeys; m.Position += forkPositions {
+// notedBorrowers names refs that may have left a root's line after it, the nearest first, and reports whether there can be no
+// other. Pushes do not note what trunk has or had, and a set that is full has dropped some.
+func (s *session) notedBorrowers(ctx context.Context, root objectdb.Root) (refs []string, all bool, _ error) {
+	all = root.Line.Ref != s.Repo.Trunk
+	m := line.Mark{Line: root.Line.ID, Position: root.Position - root.Position%objectdb.ForkPositions}
+	for ; m.Position <= root.Line.Len(); m.Position += objectdb.ForkPositions {
+		if len(refs) >= maxScannedKeys {
+			return refs, false, nil
+		}
 		if err := s.usage.work(ctx, stepsPerCall); err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		names, err := s.notedLines(ctx, s.forkKey(m))
-		if err != nil {
-			return nil, err
+		notes, err := s.reader.Index.Get(ctx, objectdb.ForkKey(s.Repo.ID, m), index.MaxMembers)
+		if err != nil && !errors.Is(err, index.ErrIncomplete) {
+			return nil, false, err
 		}
-		for _, name := range names {
-			refs = append(refs, name.Ref)
+		all = all && err == nil && len(notes) < index.MaxMembers
+		for _, note := range notes {
+			refs, all = append(refs, note.Member), all && note.Member != s.Repo.Trunk
 		}
 	}
-	return refs, nil
+	return refs, all, nil
 }
 
 // onNotedRefs searches what the caller has fetched with a filter.

@@ -72,9 +72,12 @@ func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
 	case args.Depth > 0 && args.DeepenRelative:
 		// The client may own all that lies behind the boundary of a branch that is gone. A new boundary
 		// drawn from there would cut its other branches short.
-		live := liveness{session: s, pinned: map[line.ID]bool{}, noted: map[index.Key]*ancestry{}}
+		live := liveness{session: s, pinned: map[line.ID]bool{}, doubtful: set{}, noted: map[index.Key]borrowers{}}
 		starts, err := s.shallowRoots(ctx, func(root objectdb.Root) (bool, error) { return live.reaches(ctx, root) })
 		if err != nil {
+			return nil, err
+		}
+		if err := live.refuseDoubtful(starts); err != nil {
 			return nil, err
 		}
 		return b, b.drawAtDepth(ctx, starts, args.Depth+1)
@@ -238,8 +241,18 @@ type liveness struct {
 	// pinned says of each line that was asked about whether its ref has left it.
 	pinned       map[line.ID]bool
 	wanted, live *ancestry
-	// noted holds the history of the refs that were noted as borrowers, from each place that was asked about.
-	noted map[index.Key]*ancestry
+	// crowded says that live is not the history of every ref.
+	crowded bool
+	// doubtful are the commits that a ref which was not asked may reach.
+	doubtful set
+	// noted holds the borrowers from each place that was asked about.
+	noted map[index.Key]borrowers
+}
+
+// borrowers is the history of the refs that are noted as borrowing a line. All says that no other ref does.
+type borrowers struct {
+	*ancestry
+	all bool
 }
 
 func (l *liveness) reaches(ctx context.Context, root objectdb.Root) (bool, error) {
@@ -264,15 +277,17 @@ func (l *liveness) reaches(ctx context.Context, root objectdb.Root) (bool, error
 	if pinned := l.pinned[root.Line.ID]; !pinned || !root.Line.Shared() {
 		return !pinned, nil
 	}
-	key := l.forkKey(root.Mark())
-	if l.noted[key] == nil {
-		refs, err := l.notedBorrowers(ctx, root)
-		if err == nil {
-			l.noted[key], err = l.historyOf(ctx, refs)
-		}
+	key := objectdb.ForkKey(l.Repo.ID, root.Mark())
+	if _, known := l.noted[key]; !known {
+		refs, all, err := l.notedBorrowers(ctx, root)
 		if err != nil {
 			return false, err
 		}
+		history, err := l.historyOf(ctx, refs)
+		if err != nil {
+			return false, err
+		}
+		l.noted[key] = borrowers{history, all}
 	}
 	if reached, err := l.noted[key].reaches(ctx, root); reached || err != nil {
 		return reached, err
@@ -285,8 +300,25 @@ func (l *liveness) reaches(ctx context.Context, root objectdb.Root) (bool, error
 		if err != nil {
 			return false, err
 		}
+		l.crowded = len(refs) == maxScannedKeys
 	}
-	return l.live.reaches(ctx, root)
+	reached, err := l.live.reaches(ctx, root)
+	if !reached && err == nil && l.crowded && !l.noted[key].all {
+		l.doubtful[root.ID] = struct{}{}
+	}
+	return reached, err
+}
+
+// refuseDoubtful fails if a commit was in doubt, and no other copy of it has been reached. Either guess could be wrong.
+func (l *liveness) refuseDoubtful(reached []objectdb.Root) error {
+	for _, root := range reached {
+		delete(l.doubtful, root.ID)
+	}
+	for id := range l.doubtful {
+		return refuse("among so many refs, --deepen cannot tell whether any still reaches %s, where your history ends; "+
+			"use --depth, or fetch by name the branch that has it", id)
+	}
+	return nil
 }
 
 // isPinned reports whether a line's ref has left it.

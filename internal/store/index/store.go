@@ -46,8 +46,10 @@ const (
 	KindChecksum Kind = 'k'
 	// KindBoundary maps a request to deepen, in version 0, to the boundaries that it was told.
 	KindBoundary Kind = 'b'
-	// KindFetched has the other notes that partial and shallow clones leave of what they have fetched.
+	// KindFetched has the other notes that partial clones leave of what they have fetched.
 	KindFetched Kind = 'f'
+	// KindFork maps a part of a shared line to refs that borrow the line up to there.
+	KindFork Kind = 'o'
 	// KindReadLease maps a slot to the packs that slow fetches are reading.
 	KindReadLease Kind = 'r'
 )
@@ -122,7 +124,7 @@ type Store interface {
 	Put(ctx context.Context, entries ...Entry) error
 
 	// Get returns at most limit members of a set, latest first. It makes do with one node's answer
-	// if a quorum is slow, and for KindRoot and KindBoundary it then returns ErrIncomplete too. A set keeps a bounded
+	// if a quorum is slow, and for KindRoot, KindBoundary and KindFork it then returns ErrIncomplete too. A set keeps a bounded
 	// number of members, and drops the oldest.
 	Get(ctx context.Context, key Key, limit int) ([]Entry, error)
 
