@@ -315,6 +315,46 @@ func TestAReadOfAViewFailsIfEveryCopyOfAWriteIsDown(t *testing.T) {
 	})
 }
 
+// Half of six nodes took the write, and they are no longer half once a seventh has joined.
+func TestAReadOfAViewFailsIfEveryCopyOfAWriteIsDownThoughANodeHasJoinedSince(t *testing.T) {
+	a := startIndex(t, "abcabc")
+	var entries []index.Entry
+	var owners []*nodestest.Node
+	for i := 0; len(entries) < 8; i++ { // The new node will own few of them.
+		entry := index.Entry{Key: index.Key{Kind: index.KindView, Name: fmt.Sprint(i)}, Member: "m", Stamp: origin}
+		if nodes := ranked(a.Cluster, entry.Key); owners == nil || slices.Equal(nodes[:2], owners) {
+			entries, owners = append(entries, entry), nodes[:2]
+		}
+	}
+	others := slices.DeleteFunc(slices.Clone(a.Nodes), func(n *nodestest.Node) bool { return slices.Contains(owners, n) })
+	for _, n := range others[:3] {
+		n.Stop() // They stand for the nodes that took the entries.
+	}
+	a.Add("a")
+	for until := time.Now().Add(2 * time.Second); time.Now().Before(until); { // past the round that follows a join
+		for _, entry := range entries {
+			if got, err := client(a.Cluster).GetTagged(t.Context(), index.FromAll, 1, entry.Key); err == nil {
+				t.Fatalf("%d members passed for the whole view", len(got))
+			}
+		}
+	}
+
+	// Once the owners have heard from those nodes, it takes half of seven to fail a read.
+	for _, n := range others[:3] {
+		n.Start()
+	}
+	rpctest.Eventually(t, "the views are written", func() bool { return client(a.Cluster).Put(t.Context(), entries...) == nil })
+	a.awaitDrained(a.Nodes...)
+	for _, n := range others[:2] {
+		n.Stop()
+	}
+	for _, entry := range entries {
+		if nodes := ranked(a.Cluster, entry.Key); slices.Equal(nodes[:2], owners) {
+			requireView(t, client(a.Cluster), index.FromAll, entry.Key, entry.Member)
+		}
+	}
+}
+
 func TestViewsAreWrittenAndReadInFullWhileAZoneWithMostNodesIsDown(t *testing.T) {
 	c := startIndex(t, "bcaaaa").Cluster
 	for _, n := range c.Nodes[2:] {

@@ -33,6 +33,8 @@ type poll struct {
 	wanted []cluster.Node
 	// missing are those of them that have given no answer.
 	missing []cluster.Node
+	// wide is the largest wide quorum that a synced node has vouched for.
+	wide int
 	// patient is set for a view, whose reader waits for a node that is only slow.
 	patient bool
 	began   time.Time
@@ -99,7 +101,7 @@ func (c *Client) get(
 		// A push would take a missing entry for proof that no ref has the commit, and a listing would leave out a ref.
 		return poll.members(keys, quorum), ErrIncomplete
 	}
-	if c.placer.current().couldBeWideQuorum(poll.missing) {
+	if c.placer.current().couldBeWideQuorum(poll.missing, poll.wide) {
 		return poll.members(keys, quorum), ErrIncomplete
 	}
 	return poll.members(keys, quorum), nil
@@ -163,6 +165,7 @@ func (p *poll) note(a answer) {
 	p.answered++
 	if reply.synced {
 		p.synced++
+		p.wide = max(p.wide, reply.wide)
 	}
 }
 
@@ -172,7 +175,7 @@ func (c *Client) enough(p *poll, quorum int) bool {
 	switch {
 	case len(p.unheard) == 0:
 		return true
-	case p.synced >= quorum && c.placer.current().couldBeWideQuorum(p.missing):
+	case p.synced >= quorum && c.placer.current().couldBeWideQuorum(p.missing, p.wide):
 		return !slices.ContainsFunc(p.unheard, alive)
 	case p.synced >= quorum:
 		return !slices.ContainsFunc(p.wanted, awaited) || time.Since(p.began) >= timeouts.IndexSlow
