@@ -20,6 +20,7 @@ package clock
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +61,15 @@ func Stamp(ctx context.Context, watermark cluster.Epoch) (time.Time, cluster.Epo
 	a, err := s.agreeIn(ctx, max(watermark, 1))
 	_, latest := a.bounds()
 	return latest, a.epoch, err
+}
+
+// Suppose is for tests. While do runs, the true time is taken to lie between early and late after the wall clock.
+func Suppose(early, late time.Duration, do func()) {
+	s := &Synchronizer{}
+	s.agreed.Store(&agreement{at: time.Now(), early: early, late: late, epoch: math.MaxUint32})
+	usual := synchronizer.Swap(s)
+	defer synchronizer.Store(usual)
+	do()
 }
 
 // agreement is the result of one comparison. The zero agreement is that of a node which has made none.

@@ -133,7 +133,7 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, seen *servedSets) ([
 	if err != nil {
 		return nil, err
 	}
-	old, now := members, clock.Now()
+	old, now := members, clock.Earliest()
 	for len(old) > 0 && now.Sub(old[0].Stamp) <= absentTTL {
 		old = old[1:]
 	}

@@ -90,6 +90,7 @@ func (v *Views) Drop(ctx context.Context, c Caller, refs []string, began time.Ti
 		return
 	}
 	slices.Sort(refs)
+	began = began.Add(clock.Since(clock.Now())) // at the earliest, if this node is unsure of the time
 	gone := slices.DeleteFunc(slices.Clone(members), func(e index.Entry) bool {
 		_, deleted := slices.BinarySearch(refs, e.Member)
 		return !deleted || !e.Stamp.Before(began)

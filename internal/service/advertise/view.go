@@ -256,7 +256,7 @@ func (v *Views) flush(w *view) {
 
 // listed returns the refs that a view shows, and those that have dropped out of it.
 func listed(members []index.Entry, hot bool) (shown []string, dropped []index.Entry) {
-	now, limit := clock.Now(), maxRefs
+	now, limit := clock.Earliest(), maxRefs
 	if hot {
 		limit = hotRefs
 	}

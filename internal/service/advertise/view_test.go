@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/store/index"
 )
@@ -126,6 +127,49 @@ func TestRefsFromAClockThatWasAheadKeepNoLaterOneOutOfTheView(t *testing.T) {
 		if len(pushed) != 1+maxRefs {
 			t.Errorf("a push is shown %d refs, as if the view were hot", len(pushed))
 		}
+	})
+}
+
+// unsure runs work on a node that has heard only one other's clock, which is a day ahead of its own.
+func unsure(work func()) { clock.Suppose(0, 24*time.Hour, work) }
+
+func TestANodeThatIsUnsureOfTheTimeTakesNothingOutOfAView(t *testing.T) {
+	const mine = 2 * baseRefs
+	inWorld(t, mine, func(w *world) {
+		v, other, alice := w.gateway(), w.gateway(), w.user("alice")
+		for i := range mine {
+			time.Sleep(time.Second)
+			v.Use(alice, []string{fmt.Sprint("refs/heads/others/", i)}).Save()
+		}
+		wantAll := func(when string, refs int) {
+			t.Helper()
+			if got, err := w.forFetch(w.gateway(), alice, branches); len(got) != 1+refs {
+				t.Errorf("%s, a fetch is shown %d refs, and %v", when, len(got), err)
+			}
+		}
+		v.Use(alice, []string{"refs/heads/new"}).Save() // Its push is under way.
+		unsure(func() {
+			wantAll("on that node", mine)
+			w.forPush(other, alice)
+			other.Use(alice, []string{"refs/heads/others/31"}).Save()
+		})
+		w.create("refs/heads/new")
+		wantAll("afterwards", mine+1)
+	})
+}
+
+// The second node goes by a copy of the view from before the first wrote to it.
+func TestARefThatANodeUnsureOfTheTimeHasDeletedCanBeMadeAgainThroughAnother(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, other, alice, refs := w.gateway(), w.gateway(), w.user("alice"), []string{"refs/heads/others/1"}
+		w.forPush(other, alice)
+		unsure(func() {
+			v.Use(alice, append([]string{"refs/heads/others/2"}, refs...)).Save()
+			time.Sleep(trip)
+			v.Drop(w.t.Context(), alice, refs, clock.Now())
+		})
+		other.Use(alice, refs).Save()
+		w.wantFetch(w.gateway(), alice, []string{branches}, "main", "others/1", "others/2")
 	})
 }
 
