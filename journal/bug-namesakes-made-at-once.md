@@ -11,7 +11,7 @@ that fence it. A name such as `refs/tags/origin/X` is in another slot. A claim t
 administrator may create such a ref where a rule would protect the branch `X`.
 
 The same goes for `refs/tags/X` and a protected branch `tags/X`, which at first nothing kept apart, and likewise for `heads/` and `remotes/`. There
-the branch is refused. An import may bring one in, so the creation of the other ref still reads it.
+the branch is refused. An import may bring one in, so the creation of the other ref [still reads it](bug-import-races-a-stand-in.md).
 
 **Cost.** Those refusals, of which the first also meets a writer's `refs/remotes/origin/X`. Under a rule such as `*`, the creation of a tag
 needs one more shard. Other creations read fewer records than before.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -15,6 +16,9 @@ func (e *NamesakeError) Error() string { return fmt.Sprintf("%s exists", e.With)
 
 // guardNamesakes has a creation require that its namesakes are absent. The refs that one short name may mean share a
 // slot, so of two that are made at once, one fails. A namesake in another slot can only be read.
+//
+// To read a Rival is not enough, so its name is also claimed as a directory. Its own creation must then take the name back
+// through the fence, and read its namesakes again. By then this creation has applied, or never will.
 func (db *DB) guardNamesakes(ctx context.Context, u Update, txn *refstore.Txn) error {
 	if u.Namesakes == nil {
 		return nil
@@ -41,7 +45,13 @@ func (db *DB) guardNamesakes(ctx context.Context, u Update, txn *refstore.Txn) e
 	if records[len(elsewhere)].Exists() {
 		return ErrMoved // It is no creation after all.
 	}
-	return refuseNamesakes(u.From.Key, records)
+	if err := refuseNamesakes(u.From.Key, records); err != nil {
+		return err
+	}
+	if rival := refKey(u.From.Key.Repo, u.Rival); slices.Contains(elsewhere, rival) {
+		txn.Relies.Names, err = db.placeMarker(ctx, markerKey(rival.Repo, rival.Name), u.From.Key.Name)
+	}
+	return asUnavailable(err)
 }
 
 // refuseNamesakes returns a *NamesakeError if some records show any ref but one.

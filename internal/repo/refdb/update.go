@@ -49,6 +49,8 @@ type Update struct {
 	Permit func(ctx context.Context, watermark int64) (revision int64, _ error)
 	// Namesakes, if not nil, is asked after Permit if the ref is to be created. It returns refs that must not exist.
 	Namesakes func() ([]string, error)
+	// Rival, if it is one of those in another slot, is one that may be created meanwhile.
+	Rival string
 }
 
 // Update changes a ref if its tip is still From's, and returns the new record. Maintenance that
@@ -178,7 +180,9 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 		}
 		txn.Steps = append(txn.Steps, refstore.Step{Key: marker.Key, Expect: marker.Version, Delete: marker.Kind == DirMarker})
 		if err = db.checkUnmarked(ctx, marker); err == nil {
-			txn.Relies.Names, err = db.claimDirectories(ctx, repo, ref)
+			var seen cluster.Epoch
+			seen, err = db.claimDirectories(ctx, repo, ref)
+			txn.Relies.Names = oldest(txn.Relies.Names, seen)
 		}
 	}
 	return txn, written, err

@@ -51,6 +51,7 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 		}
 	}
 	change.Namesakes = func() ([]string, error) { return p.namesakes(rules, u.Ref) }
+	change.Rival = rivalOf(u.Ref)
 	if u.current.Exists() && (b.Line == nil || b.Line.ID != u.current.Line.ID) {
 		p.incoming.leave(u.current.Line.Name)
 	}

@@ -116,6 +116,14 @@ func (p *push) namesakes(repo *cluster.Repo, ref string) ([]string, error) {
 	return slices.DeleteFunc(slices.Compact(others), func(other string) bool { return other == ref }), nil
 }
 
+// rivalOf returns the ref in another slot that anyone may create, and that Git would take for a branch, if there is one.
+func rivalOf(ref string) string {
+	if name, ok := strings.CutPrefix(ref, headsPrefix); ok && namesAnotherRef(name) {
+		return "refs/" + name
+	}
+	return ""
+}
+
 // namesAnotherRef reports whether a short name is also how people spell some branch, tag or tracking ref.
 func namesAnotherRef(name string) bool {
 	folder, _, ok := strings.Cut(name, "/")

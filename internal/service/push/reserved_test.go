@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/service/push"
+	. "coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -70,6 +71,33 @@ func TestAProtectedBranchThatIsNamedLikeAFullRefGetsNoStandIn(t *testing.T) {
 		}
 		if c.Try(other, first, git.PackOf()) == nil {
 			t.Errorf("%s was made after the branch", other)
+		}
+	}
+}
+
+func TestOfAnImportedBranchAndItsStandInThatAreMadeAtOnceOneIsRefused(t *testing.T) {
+	const branch, tag = "refs/heads/tags/1", "refs/tags/1"
+	for _, order := range [][2]string{{branch, tag}, {tag, branch}} {
+		c, git, first := start(t)
+		c.Repo.Rules = []cluster.Rule{{Refs: branch, NoForce: true}}
+		create := func(through *Cluster, ref string) error {
+			req := through.Request(ref, object.ID{}, first, git.PackOf())
+			req.Admin, req.Lenient = ref == branch, ref == branch
+			return through.Pusher.Push(t.Context(), req)[0].Err
+		}
+		rival := sync.OnceFunc(func() { _ = create(c, order[0]) }) // Either may be refused.
+		slow := c.Gateway(swapsThrough{c.Refs, func(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+			if key := txn.Steps[0].Key; key.Kind == refstore.KindRef && key.Name == order[1] {
+				rival()
+			}
+			return c.Refs.Swap(ctx, txn)
+		}}, c.Packs)
+		err := create(slow, order[1])
+		if _, refused := errors.AsType[*push.Refusal](err); err != nil && !refused {
+			t.Errorf("%s ended with %v", order[1], err)
+		}
+		if c.Record(branch).Exists() == c.Record(tag).Exists() {
+			t.Errorf("%v both exist: %v", order, c.Record(tag).Exists())
 		}
 	}
 }
