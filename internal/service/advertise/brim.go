@@ -4,35 +4,206 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"strconv"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // Some refs can be in no crowd: those under a prefix that is always listed, and those that are too mingled with others'
-// for a policy to part them. At the ceiling they would make everyone's listings fail. So at the *brim*, which is short of
-// that, a credential that has more than the limit to itself may add no more.
+// for a policy to part them. At the ceiling they would make everyone's listings fail. So past the *brim*, which is short of
+// that, a credential may add none if it has more than the limit, or more than the listing still has room for. Each of
+// several that try can thus take only half of the room that the others have left.
+//
+// While a shard is down there is no listing, and no crowd can be unlisted. A node then takes a census of the other
+// shards, and a credential may add only as many refs as the limit.
 
 // minCounters is the fewest nodes among which the leeway for uncounted refs is shared.
 const minCounters = 100
 
 func (s *repoState) brim() int { return s.ceiling - s.ceiling/4 }
 
-// MayCreate is asked before a caller creates a ref, and fails if they have filled the listing. Each node counts the
-// listed refs so often that all together let at most a tenth of the ceiling by, and past the brim for every ref.
+// room is how many more refs a listing can take. It leaves out more than the leeway for refs that no node has counted.
+func (s *repoState) room(listed int) int { return s.ceiling - s.ceiling/8 - listed }
+
+// MayCreate is asked before a caller creates a ref, and fails if they have filled the listing. The creation counts as
+// under way until ctx ends. No listing has those refs yet, so it waits while they could take its node's share of the room.
 func (v *Views) MayCreate(ctx context.Context, c Caller, ref string) error {
 	s := v.stateOf(c.Repo)
-	leeway := s.ceiling / 10 / max(len(v.catalog.State().Nodes), minCounters)
-	if s.unlisted.Contains(ref) || s.unchecked.Add(1) < int64(leeway) || v.lacksAShard() {
+	if s.unlisted.Contains(ref) {
 		return nil
 	}
+	for {
+		if err := v.checkRoom(ctx, s, c); err != nil {
+			return err
+		}
+		most := s.room(int(s.listedRefs.Load())) / 2 / max(len(v.catalog.State().Nodes), 1)
+		if s.creations.begin(c.Who.Name, most) {
+			context.AfterFunc(ctx, func() { s.creations.end(c.Who.Name) })
+			return nil
+		}
+		if !wait.For(ctx, probeInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// creations counts those of listed refs that are under way on a node.
+type creations struct {
+	mu       sync.Mutex
+	all      int
+	byPusher map[string]int
+}
+
+// begin counts another, unless there are so many already. A credential's first never waits for others'.
+func (c *creations) begin(credential string, most int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.all >= most && c.byPusher[credential] > 0 {
+		return false
+	}
+	if c.byPusher == nil {
+		c.byPusher = map[string]int{}
+	}
+	c.all++
+	c.byPusher[credential]++
+	return true
+}
+
+func (c *creations) end(credential string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.all--
+	c.byPusher[credential]--
+	if c.byPusher[credential] == 0 {
+		delete(c.byPusher, credential)
+	}
+}
+
+// checkRoom counts the listed refs so often that all nodes together let at most a tenth of the ceiling by, and past the
+// brim for every ref.
+func (v *Views) checkRoom(ctx context.Context, s *repoState, c Caller) error {
+	leeway := s.ceiling / 10 / max(len(v.catalog.State().Nodes), minCounters)
+	due := s.unchecked.Add(1) >= int64(leeway)
+	if !due && s.checkCensus(c.Who.Name) == nil {
+		return nil
+	}
+	refs := s.ceiling + 1
 	listed, err := v.waitIfUseful(ctx, s, v.refresh(s))
-	if !errors.Is(err, ErrTooMany) && (err != nil || listed.refs <= s.brim()) {
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case err == nil:
+		refs = listed.refs
+	case !errors.Is(err, ErrTooMany):
+		if due {
+			v.takeCensus(ctx, s)
+		}
+		return s.checkCensus(c.Who.Name)
+	}
+	if refs <= s.brim() {
 		s.unchecked.Store(0)
 		return nil
 	}
-	if v.outgrown(ctx, s, listed, err) || s.reviews.refsBy(c.Who.Name) <= s.Listing.Limit {
+	if v.outgrown(ctx, s, listed, err) {
 		return nil
 	}
-	return fmt.Errorf("this repository lists over %d refs, and over %d of them are by your token or key; "+
-		"delete some, or have an administrator unlist their prefix or raise the limit", s.brim(), s.Listing.Limit)
+	return s.checkShare(refs, s.reviews.refsBy(c.Who.Name))
+}
+
+// checkShare fails unless a credential that has some of the listed refs may add another.
+func (s *repoState) checkShare(listed, own int) error {
+	const advice = "delete some, or have an administrator unlist their prefix or raise the limit"
+	switch share := min(s.Listing.Limit, s.room(listed)); {
+	case listed <= s.brim() || own <= share:
+		return nil
+	case share < 0:
+		return errors.New("this repository lists as many refs as it can; " + advice)
+	default:
+		return fmt.Errorf("this repository lists over %d refs, and over %d of them are by your token or key; %s", s.brim(), share, advice)
+	}
+}
+
+// A census counts the listed refs that have been pushed since the last whole listing, on the shards that answer.
+type census struct {
+	// refs includes those of that listing, and byPusher does not.
+	refs     int
+	byPusher map[string]int
+}
+
+func (s *repoState) lengthKey() index.Key { return index.Key{Kind: index.KindListed, Repo: s.ID} }
+
+// noteListed is told of each whole listing, and when its refresh began. Past the limit it leaves the length in the index
+// whenever that has changed much, for the census of a node that has no listing as recent.
+func (v *Views) noteListed(s *repoState, refs int, began time.Time) {
+	before, step := int(s.listedRefs.Load()), smallestCrowd(s.Listing.Limit)
+	v.setListedRefs(s, int64(refs))
+	s.listedAt.Store(began.UnixMilli())
+	s.census.Store(nil)
+	if max(before, refs) > s.Listing.Limit && before/step != refs/step {
+		note := index.Entry{Key: s.lengthKey(), Value: strconv.AppendInt(nil, int64(refs), 10), Stamp: began}
+		inBackground(func(ctx context.Context) error { return v.index.Put(ctx, note) })
+	}
+}
+
+// takeCensus waits for one that is shared with other callers. The next whole listing discards it.
+func (v *Views) takeCensus(ctx context.Context, s *repoState) {
+	done := s.counting.DoChan("", func() (any, error) {
+		taken := &census{byPusher: map[string]int{}}
+		if err := panics.Guard(func() error { return v.count(s, taken) }); err != nil {
+			slog.Debug("a census makes do with the refs that it has read", "err", err)
+		}
+		s.census.Store(taken)
+		s.unchecked.Store(0)
+		return taken, nil
+	})
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+}
+
+func (v *Views) count(s *repoState, into *census) error {
+	ctx, cancel := detached(readTimeout)
+	defer cancel()
+	listed, since := s.listedRange(allRefs), time.UnixMilli(s.listedAt.Load())
+	into.refs = int(s.listedRefs.Load())
+	if notes, _ := v.index.Get(ctx, s.lengthKey(), 1); len(notes) > 0 && notes[0].Stamp.After(since) {
+		into.refs, _ = strconv.Atoi(string(notes[0].Value))
+		since = notes[0].Stamp.Truncate(time.Millisecond)
+	}
+	listed.Partial, listed.Limit = true, s.ceiling
+	for record, err := range v.refDB.Records(ctx, listed) {
+		if errors.Is(err, refstore.ErrPartial) {
+			break
+		} else if err != nil {
+			return err
+		}
+		if !record.Time.Before(since) {
+			into.refs++
+			into.byPusher[credentialOf(record)]++
+		}
+	}
+	return nil
+}
+
+// checkCensus fails if there is a census, and by that a credential may add no more.
+func (s *repoState) checkCensus(credential string) error {
+	taken := s.census.Load()
+	if taken == nil {
+		return nil
+	}
+	own := taken.byPusher[credential]
+	if own > s.Listing.Limit {
+		return fmt.Errorf("a shard is down, and your token or key has lately pushed over %d listed refs; "+
+			"try again once it is back, or have an administrator unlist their prefix", s.Listing.Limit)
+	}
+	return s.checkShare(taken.refs, own+s.reviews.refsBy(credential))
 }
 
 // refsBy returns how many of the listed refs a credential had last pushed, when a review last found nothing to unlist.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -240,6 +241,18 @@ func TestListingWithNoCrowdIsWholeUpToItsCeilingAndThenFails(t *testing.T) {
 	})
 }
 
+// tryToCreate pushes a batch as a gateway would, and returns how many of its refs were made.
+func (w *world) tryToCreate(v *Views, b batch) (made int) {
+	c := w.user("")
+	c.Who.Name = b.maker
+	request := push.Request{Repo: w.Repo, Pusher: b.maker}
+	request.MayCreate = func(ctx context.Context, ref string) error { return v.MayCreate(ctx, c, ref) }
+	for i := range b.refs {
+		request.Commands = append(request.Commands, protocol.Update{Ref: b.ref(i).name, New: w.commits[0]})
+	}
+	return len(slices.DeleteFunc(w.Pusher.Push(w.t.Context(), request), func(r push.Result) bool { return r.Err != nil }))
+}
+
 func TestNoOneCredentialTakesAListingToItsCeiling(t *testing.T) {
 	long := strings.Repeat("/"+strings.Repeat("n", 220), 2)
 	for _, always := range []string{"people/", strings.Repeat("x", cluster.MaxListingBytes-reservedBytes-4<<10)} {
@@ -247,21 +260,11 @@ func TestNoOneCredentialTakesAListingToItsCeiling(t *testing.T) {
 			w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + always) })
 			honest := w.push(nil, batch{"alice", "people/%[1]d" + long, 90})
 			gateways := []*Views{w.gateway(), w.gateway(), w.gateway()}
-			create := func(v *Views, b batch) (made int) {
-				c := w.user("")
-				c.Who.Name = b.maker
-				request := push.Request{Repo: w.Repo, Pusher: b.maker}
-				request.MayCreate = func(ctx context.Context, ref string) error { return v.MayCreate(ctx, c, ref) }
-				for i := range b.refs {
-					request.Commands = append(request.Commands, protocol.Update{Ref: b.ref(i).name, New: w.commits[0]})
-				}
-				return len(slices.DeleteFunc(w.Pusher.Push(w.t.Context(), request), func(r push.Result) bool { return r.Err != nil }))
-			}
 			for i, v := range gateways {
 				v.minCeiling = 0
-				create(v, batch{"mallory", "people/%[1]d" + fmt.Sprint(i), 1100})
+				w.tryToCreate(v, batch{"mallory", "people/%[1]d" + fmt.Sprint(i), 1100})
 			}
-			if create(gateways[0], batch{"alice", "people/new", 1}) != 1 {
+			if w.tryToCreate(gateways[0], batch{"alice", "people/new", 1}) != 1 {
 				t.Error("another credential is refused")
 			}
 			got, err := w.forFetch(gateways[1], w.user("bob"), branches)
@@ -269,11 +272,99 @@ func TestNoOneCredentialTakesAListingToItsCeiling(t *testing.T) {
 				t.Errorf("%d refs are listed: %v", len(got), err)
 			}
 			w.setPolicy(func(l *cluster.Listing) { l.Limit *= 2 })
-			if create(gateways[0], batch{"mallory", "people/more", 1}) != 1 {
+			if w.tryToCreate(gateways[0], batch{"mallory", "people/more", 1}) != 1 {
 				t.Error("a higher limit makes no room")
 			}
 		})
 	}
+}
+
+func TestCredentialsTogetherTakeNoListingToItsCeiling(t *testing.T) {
+	inSmallWorld(t, func(w *world) {
+		w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + "people/") })
+		v := w.gateway()
+		v.minCeiling = 0
+		for i := range 30 {
+			w.tryToCreate(v, batch{fmt.Sprint("mallory", i), fmt.Sprint("people/", i, "/%[1]d"), max(1000-1000*i, 120)})
+			if i == 3 && w.tryToCreate(v, batch{"alice", "people/new", 1}) != 1 {
+				t.Error("four credentials have had another refused")
+			}
+			if got, err := w.forFetch(v, w.user("bob"), branches); err != nil {
+				t.Fatalf("after %d credentials, %d refs are listed: %v", i+1, len(got), err)
+			}
+		}
+	})
+}
+
+func TestNoListingIsTakenToItsCeilingByPushesThatAreCheckedAtOnce(t *testing.T) {
+	inSmallWorld(t, func(w *world) {
+		w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + "people/") })
+		v := w.gateway()
+		v.minCeiling = 0
+		var pushing sync.WaitGroup
+		for i := range 60 {
+			pushing.Go(func() { w.tryToCreate(v, batch{"mallory", fmt.Sprint("people/", i, "/%[1]d"), 20}) })
+		}
+		pushing.Wait()
+		if got, err := w.forFetch(v, w.user("bob"), branches); err != nil || len(got) < 750 {
+			t.Errorf("%d refs are listed: %v", len(got), err)
+		}
+	})
+}
+
+func TestNoListingIsTakenToItsCeilingWhileAShardIsDown(t *testing.T) {
+	for _, credentials := range []int{1, 12} {
+		inSmallWorld(t, func(w *world) {
+			w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + "people/") })
+			w.push(nil, batch{"alice", "people/old/%[1]d", 300})
+			time.Sleep(time.Second)
+			v, restarted := w.gateway(), w.gateway()
+			v.minCeiling, restarted.minCeiling = 0, 0
+			w.forFetch(v, w.user("bob"), branches)
+			w.fail("refs/heads/elsewhere")
+			if made := w.tryToCreate(v, batch{"alice", "people/new/%[1]d", 50}); made != 50 {
+				t.Errorf("a credential with many old refs made %d of 50", made)
+			}
+			w.tryToCreate(restarted, batch{"mallory0", "people/first/%[1]d", 800})
+			for i := range credentials {
+				w.tryToCreate(v, batch{fmt.Sprint("mallory", i), fmt.Sprint("people/", i, "/%[1]d"), 150})
+			}
+			if credentials == 1 && w.tryToCreate(v, batch{"alice", "people/last", 1}) != 1 {
+				t.Error("another credential is refused")
+			}
+			w.fail("")
+			if credentials == 1 && w.tryToCreate(v, batch{"mallory0", "people/back", 1}) != 1 {
+				t.Error("a credential is still refused once the shard is back")
+			}
+			if got, err := w.forFetch(v, w.user("bob"), branches); err != nil {
+				t.Errorf("after %d credentials, %d refs are listed: %v", credentials, len(got), err)
+			}
+		})
+	}
+}
+
+func TestANodeThatStartsDuringAnOutageKnowsOfTheRefsOnTheLostShard(t *testing.T) {
+	inSmallWorld(t, func(w *world) {
+		w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + "people/") })
+		const lost = "refs/heads/elsewhere"
+		for i, made := 0, 0; made < 700; i++ {
+			if ref := fmt.Sprint(branches, "people/lost/", i); shardOf(w.state, w.Repo.ID, ref) == shardOf(w.state, w.Repo.ID, lost) {
+				made += len(w.create(ref))
+			}
+		}
+		v, restarted := w.gateway(), w.gateway()
+		v.minCeiling, restarted.minCeiling = 0, 0
+		w.forFetch(v, w.user("bob"), branches)
+		time.Sleep(time.Second)
+		w.fail(lost)
+		for i := range 5 {
+			w.tryToCreate(restarted, batch{fmt.Sprint("mallory", i), fmt.Sprint("people/", i, "/%[1]d"), 100})
+		}
+		w.fail("")
+		if got, err := w.forFetch(v, w.user("bob"), branches); err != nil || len(got) < 800 {
+			t.Errorf("%d refs are listed: %v", len(got), err)
+		}
+	})
 }
 
 // A token that is now revoked left refs with long names, and its successor makes a crowd among them.

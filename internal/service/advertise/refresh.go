@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/panics"
@@ -72,12 +73,13 @@ func (v *Views) refresh(s *repoState) *refresh {
 func (v *Views) runRefreshes(s *repoState) {
 	for f := s.refresher.take(); f != nil; f = s.refresher.take() {
 		refreshes.Inc()
+		began := clock.Now()
 		f.err = panics.Guard(func() error { return v.catchUp(s) })
 		s.refresher.failing.Store(errors.Is(f.err, ErrIncomplete) && !v.lacksAShard())
 		if f.err == nil {
 			f.listing = s.refresher.listing
 			f.trunk = f.listing.tip(s.Trunk)
-			v.setListedRefs(s, int64(f.listing.refs))
+			v.noteListed(s, f.listing.refs, began)
 		}
 		close(f.done)
 	}

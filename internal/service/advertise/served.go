@@ -74,7 +74,7 @@ func inBackground(remember func(context.Context) error) {
 		ctx, cancel := detached(readTimeout)
 		defer cancel()
 		if err := panics.Guard(func() error { return remember(ctx) }); err != nil {
-			slog.Debug("a commit that was served is not remembered", "err", err)
+			slog.Debug("a hint is not remembered", "err", err)
 		}
 	}()
 }

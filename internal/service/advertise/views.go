@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/singleflight"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
@@ -111,6 +112,11 @@ type repoState struct {
 	listedRefs, uncounted atomic.Int64
 	// unchecked is how many listed refs this node has been asked to create since it last saw that there was room.
 	unchecked atomic.Int64
+	creations creations
+	// listedAt is when the last refresh that succeeded began, in milliseconds. A census is of the refs pushed since.
+	listedAt atomic.Int64
+	census   atomic.Pointer[census]
+	counting singleflight.Group
 
 	large     memo[bool]
 	lastCount atomic.Int64

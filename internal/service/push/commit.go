@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"context"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,10 @@ import (
 func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	watch := startWatch()
 	if p.MayCreate != nil && !u.current.Exists() && !u.New.IsZero() {
-		if err := p.MayCreate(ctx, u.Ref); err != nil {
-			return refuse(Policy, "%v", err)
+		creating, created := context.WithCancel(ctx)
+		defer created()
+		if err := p.MayCreate(creating, u.Ref); err != nil {
+			return cmp.Or(ctx.Err(), refuse(Policy, "%v", err))
 		}
 	}
 	if b.indexed == nil {

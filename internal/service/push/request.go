@@ -44,7 +44,8 @@ type Request struct {
 	Strict func(context.Context) bool
 	// Nearby, if not nil, names refs that the caller was shown, and so may have left objects out for.
 	Nearby func(context.Context) []string
-	// MayCreate, if not nil, is asked before each ref is created. Its error is the message of a refusal.
+	// MayCreate, if not nil, is asked before each ref is created, with a context that ends after the swap.
+	// Its error is the message of a refusal.
 	MayCreate func(ctx context.Context, ref string) error
 	// Scope, if set, is a prefix below which the caller was shown every ref. They may be very many.
 	Scope string
