@@ -56,7 +56,7 @@ func TestARunningNodeMayLoseItsCaches(t *testing.T) {
 		author.Commit()
 		author.Run("push", url, "HEAD:refs/heads/main")
 		author.Run("-c", "fetch.fsckObjects=true", "clone", "--depth=1", url, t.TempDir())
-		for _, folder := range []string{"cache", "checkouts"} {
+		for _, folder := range []string{"cache", "checkouts", "scratch"} {
 			s.must(os.RemoveAll(filepath.Join(s.Nodes[0].Dir, folder)))
 		}
 	}

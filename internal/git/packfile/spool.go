@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/space"
 )
 
 // readBytes is how far the reader of a spool may be behind it.
@@ -67,9 +68,7 @@ func (s *spool) Read(p []byte) (int, error) {
 // spill moves the first n bytes of the tail to the file.
 func (s *spool) spill(n int) (err error) {
 	if s.file == nil {
-		if s.file, err = os.CreateTemp(s.dir, "push-"); err == nil {
-			err = os.Remove(s.file.Name()) // so that a crash leaves nothing behind
-		}
+		s.file, err = space.NamelessFile(s.dir)
 	}
 	tail := *s.tail
 	if err == nil {

@@ -34,9 +34,7 @@ func (b *backlog) spill() (err error) {
 		return err
 	}
 	if b.file == nil {
-		if b.file, err = os.CreateTemp(b.dir, "backlog-"); err == nil {
-			err = os.Remove(b.file.Name()) // so that a crash leaves nothing behind
-		}
+		b.file, err = space.NamelessFile(b.dir)
 	}
 	if err == nil {
 		_, err = b.file.Write(b.tail)

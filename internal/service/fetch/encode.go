@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/space"
 )
 
 // lockTimeout is how long a fetch waits for another to encode an entry. That one may itself be waiting for a core.
@@ -95,7 +96,7 @@ func (s *sender) writeLarge(ctx context.Context, e *encoding, stored objectdb.En
 		return err
 	}
 	s.fileBytes = max(s.fileBytes, stored.Size)
-	file, err := namelessFile(s.prefetcher.scratchDir)
+	file, err := space.NamelessFile(s.prefetcher.scratchDir)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/space"
 )
 
 // maxIDs is how many ids an idSet has in memory (I7).
@@ -77,7 +78,7 @@ func (s *idSet) add(id object.ID) error {
 func (s *idSet) spill() (err error) {
 	var run idRun
 	if s.file == nil {
-		if s.file, err = namelessFile(s.scratchDir); err != nil {
+		if s.file, err = space.NamelessFile(s.scratchDir); err != nil {
 			return err
 		}
 		s.block = make([]byte, idsPerBlock*object.IDBytes)

@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"os"
@@ -13,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/space"
 	"coppice.dev/coppice/internal/support/wire"
 )
 
@@ -57,7 +57,7 @@ func (p *plan) spillIfLarge(ctx context.Context, usage *usage, dir string) error
 		return err
 	}
 	if p.spill == nil {
-		file, err := namelessFile(dir)
+		file, err := space.NamelessFile(dir)
 		if err != nil {
 			return err
 		}
@@ -66,17 +66,6 @@ func (p *plan) spillIfLarge(ctx context.Context, usage *usage, dir string) error
 	err := p.spill.write(p.pieces)
 	p.pieces = nil
 	return err
-}
-
-func namelessFile(dir string) (*os.File, error) {
-	file, err := os.CreateTemp(dir, "fetch-")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }
 
 func (p *plan) close() {
