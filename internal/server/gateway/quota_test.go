@@ -2,11 +2,13 @@ package gateway_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -177,27 +180,76 @@ func TestEachRefOfAPushCountsAgainstAQuota(t *testing.T) {
 	}
 }
 
-// The queue writes each commit's folder again, which may have grown wide since the change forked.
+// changeBesideAWideFolder makes trunk's folder wide, and returns a change that forked before that. The queue
+// writes the folder again for each of its commits.
+func (s *site) changeBesideAWideFolder(commits int) io.Reader {
+	files := pushtest.Files{}
+	for range 1500 {
+		files[rand.Text()] = rand.Text()
+	}
+	wide, tip := s.Client.Commit(files, s.First), s.First
+	s.Cluster.Push(pushtest.Trunk, wide, s.Client.Pack(wide, s.First))
+	for i := range commits {
+		tip = s.Client.Commit(pushtest.Files{"file": fmt.Sprint(i)}, tip)
+	}
+	return bodyOf(s.Client.Pack(tip, s.First), protocol.Update{Ref: "refs/for/main", New: tip})
+}
+
 func TestWhatTheMergeQueueMakesCountsAgainstAQuota(t *testing.T) {
 	for commits, want := range map[int]string{2: "ok", 120: "try again"} {
 		onSite(t, func(t *testing.T, s *site) {
-			files := pushtest.Files{}
-			for range 1500 {
-				files[rand.Text()] = rand.Text()
-			}
-			wide, tip := s.Client.Commit(files, s.First), s.First
-			s.Cluster.Push(pushtest.Trunk, wide, s.Client.Pack(wide, s.First))
-			for i := range commits {
-				tip = s.Client.Commit(pushtest.Files{"file": fmt.Sprint(i)}, tip)
-			}
+			change := s.changeBesideAWideFolder(commits)
 			s.limit(cluster.Quota{BytesPerDay: 100_000})
-			change := bodyOf(s.Client.Pack(tip, s.First), protocol.Update{Ref: "refs/for/main", New: tip})
 			if outcome := s.push("agent", s.writer, change); outcome != "ok" {
 				t.Fatalf("a change of %d commits got %q", commits, outcome)
 			}
 			next := s.pushOf("refs/heads/next", object.ID{}, "small")
 			if outcome := s.push("agent", s.writer, bytes.NewReader(next)); !strings.Contains(outcome, want) {
 				t.Errorf("trunk has %d bytes, and the next push got %q", line.Size(s.Cluster.Record(pushtest.Trunk).Line.Packs), outcome)
+			}
+		})
+	}
+}
+
+// unswappableRefs fails every swap while it is broken.
+type unswappableRefs struct {
+	refstore.Store
+	broken *atomic.Bool
+}
+
+func (u unswappableRefs) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if u.broken.Load() {
+		return 0, refstore.ErrUnavailable
+	}
+	return u.Store.Swap(ctx, txn)
+}
+
+// Its pack stays until a worker finds that no record names it.
+func TestWhatAFailedPushHasStoredCountsAgainstAQuota(t *testing.T) {
+	for name, prepare := range map[string]func(*site) io.Reader{
+		"a change for the queue": func(s *site) io.Reader { return s.changeBesideAWideFolder(120) },
+		"a copy into trunk": func(s *site) io.Reader {
+			noise := make([]byte, 200_000)
+			rand.Read(noise)
+			tip := s.Client.Commit(pushtest.Files{"large": string(noise)}, s.First)
+			s.Cluster.Push("refs/heads/topic", tip, s.Client.Pack(tip, s.First))
+			return bodyOf(s.Client.PackOf(), protocol.Update{Ref: pushtest.Trunk, Old: s.First, New: tip})
+		},
+	} {
+		var broken atomic.Bool
+		onSiteOf(t, func(c *pushtest.Cluster) *pushtest.Cluster {
+			return c.Gateway(unswappableRefs{c.Refs, &broken}, c.Packs)
+		}, func(t *testing.T, s *site) {
+			body := prepare(s)
+			s.limit(cluster.Quota{BytesPerDay: 100_000})
+			broken.Store(true)
+			if outcome := s.push("agent", s.writer, body); outcome == "ok" {
+				t.Fatalf("%s did not fail", name)
+			}
+			broken.Store(false)
+			next := s.pushOf("refs/heads/next", object.ID{}, "small")
+			if outcome := s.push("agent", s.writer, bytes.NewReader(next)); !strings.Contains(outcome, "100 kB a day") {
+				t.Errorf("after %s, the next push got %q", name, outcome)
 			}
 		})
 	}

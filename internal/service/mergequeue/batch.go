@@ -82,7 +82,7 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 	if err = l.pushWithin(ctx, req, b.madeBytes, tickets[0].allowance()); err == nil {
 		swaps.Inc()
 	}
-	if l.config.Quotas != nil && (err == nil || inDoubt(err)) {
+	if l.config.Quotas != nil { // A batch that has failed may have left its pack behind.
 		bill.charge(l.config.Quotas)
 	}
 	return taken, err
