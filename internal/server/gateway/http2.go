@@ -15,6 +15,8 @@ const (
 	maxHTTP2Connections = 128
 	// The last places are kept for clients that speak nothing else, as some proxies do.
 	maxOptionalHTTP2Connections = maxHTTP2Connections / 2
+	// maxHTTP2Streams bounds the requests of one connection. Each keeps its headers and a stack while its answer is not read.
+	maxHTTP2Streams = 32
 
 	protocolHTTP1, protocolHTTP2 = "http/1.1", "h2"
 )

@@ -58,6 +58,7 @@ func NewServer(handler http.Handler) *http.Server {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          maxHTTP2Streams,
 			MaxReadFrameSize:              maxFrameBytes,
 			WriteByteTimeout:              httpStallLimit,
 			MaxReceiveBufferPerConnection: uploadWindowBytes - 1, // net/http takes no more
