@@ -22,6 +22,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/maintain/fsck"
+	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/server/gateway/gatewaytest"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
@@ -194,6 +195,89 @@ func TestOneTokenHasFewScrapesUnderWay(t *testing.T) {
 		}
 		time.Sleep(time.Hour)
 	})
+}
+
+// stalledClient reads no answer that has succeeded, and sends no body, until the test ends.
+type stalledClient struct {
+	*httptest.ResponseRecorder
+	ctx     context.Context
+	waiting *atomic.Int64
+}
+
+func (c stalledClient) Read([]byte) (int, error) {
+	c.waiting.Add(1)
+	<-c.ctx.Done()
+	return 0, c.ctx.Err()
+}
+
+func (c stalledClient) Write(p []byte) (int, error) {
+	if c.Code != http.StatusOK {
+		return len(p), nil
+	}
+	return c.Read(p)
+}
+
+func TestSlowClientsHoldNoPermitAndOnlyTheirShareOfMemory(t *testing.T) {
+	const clients, answerBytes, shareBytes, leftBytes = 100, 1 << 20, 512 << 20, 16<<20 + 512<<10
+	answer := strings.Repeat("x", answerBytes)
+	for name, c := range map[string]struct {
+		route
+		mostWaiting int64
+	}{
+		"a scrape": {route{"GET /metrics", auth.Read, plain(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(w, "a page")
+		}))}, clients},
+		"an upload": {route{"PUT /ref", auth.Read, document(func(_ context.Context, r request) (asked Swap, _ error) {
+			return asked, r.decode(&asked)
+		})}, clients},
+		"a long answer": {route{"GET /refs", auth.Read, document(func(context.Context, request) (string, error) {
+			return answer, nil
+		})}, leftBytes / answerBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g, waiting := gatewaytest.New(t, pushtest.NewCluster(t)), new(atomic.Int64)
+				s, token := &server{Config: Config{Catalog: g.Catalog, Gateway: g.Gateway}}, g.Token(auth.Read)
+				earlier, asked := gateway.NewCall("api", ""), httptest.NewRequest(http.MethodGet, "/", nil)
+				asked.Header.Set("Authorization", "Bearer "+token)
+				g.Authenticate(earlier, asked)
+				g.Hold(earlier, shareBytes-leftBytes)
+				serve := func(r route, w http.ResponseWriter, body io.Reader) {
+					method, path, _ := strings.Cut(r.pattern, " ")
+					if method == http.MethodGet {
+						body = nil
+					}
+					asked := httptest.NewRequest(method, path, body)
+					asked.ContentLength = 100
+					asked.Header.Set("Authorization", "Bearer "+token)
+					s.serve(r, w, asked)
+				}
+				for range clients {
+					client := stalledClient{httptest.NewRecorder(), t.Context(), waiting}
+					go serve(c.route, client, client)
+					synctest.Wait()
+				}
+				other := httptest.NewRecorder()
+				serve(route{"GET /whoami", auth.Read, document(s.whoami)}, other, nil)
+				if other.Code != http.StatusOK || waiting.Load() > c.mostWaiting {
+					t.Errorf("beside %d clients that stall in %s, a call got %d", waiting.Load(), name, other.Code)
+				}
+			})
+		})
+	}
+}
+
+func TestAChangeThatMeetsABugIsOfUnknownOutcome(t *testing.T) {
+	n := start(t, nil)
+	s := &server{Config: Config{Catalog: n.Catalog, Gateway: n.Gateway.Gateway}}
+	for method, want := range map[string]int{http.MethodGet: 500, http.MethodPut: 504} {
+		asked, answer := httptest.NewRequest(method, "/ref", nil), httptest.NewRecorder()
+		asked.Header.Set("Authorization", "Bearer "+n.admin)
+		s.serve(route{method + " /ref", auth.Read, func(http.ResponseWriter, request) error { panic("a bug") }}, answer, asked)
+		if answer.Code != want {
+			t.Errorf("a %s got %d", method, answer.Code)
+		}
+	}
 }
 
 func TestPolicyIsReplacedByCompareAndSwap(t *testing.T) {

@@ -3,10 +3,14 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"io"
 	"log/slog"
+	"maps"
 	"mime"
 	"net/http"
 	"time"
@@ -103,7 +107,11 @@ func (s *server) serve(route route, w http.ResponseWriter, httpRequest *http.Req
 	if problem.Status == http.StatusUnauthorized {
 		w.Header().Set("WWW-Authenticate", `Bearer realm="Coppice"`)
 	}
-	send(w, problem.Status, Error{problem.Status, problem.Message, r.ID})
+	status := problem.Status
+	if errors.Is(err, panics.ErrPanic) && r.http.Method != http.MethodGet {
+		status = http.StatusGatewayTimeout // Any other would say that the change was not made.
+	}
+	send(w, status, Error{status, problem.Message, r.ID})
 }
 
 func (s *server) admit(r request, access auth.Access) error {
@@ -139,33 +147,82 @@ func (s *server) admitAfresh(r request) error {
 
 // document makes a handler of a function that returns one JSON document.
 func document[T any](answer func(context.Context, request) (T, error)) handler {
-	return func(w http.ResponseWriter, r request) error {
-		ctx, cancel := context.WithTimeout(r.http.Context(), callTimeout)
-		defer cancel()
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // The answer sets its own.
-		var body T
-		err := r.gateway.Admit(ctx, r.Call, func(ctx context.Context) (err error) {
-			body, err = answer(ctx, r)
-			if r.route.reads() {
-				return cmp.Or(r.gateway.Confirm(ctx, r.Call), err)
-			}
-			return err
-		})
+	return buffered(func(ctx context.Context, w http.ResponseWriter, r request) error {
+		body, err := answer(ctx, r)
+		if r.route.reads() {
+			err = cmp.Or(r.gateway.Confirm(ctx, r.Call), err)
+		}
 		if err == nil {
 			send(w, http.StatusOK, body)
 		}
 		return err
-	}
+	})
 }
 
 // plain makes a handler of one that knows nothing of callers, and has them take turns at it.
 func plain(h http.Handler) handler {
+	return buffered(func(_ context.Context, w http.ResponseWriter, r request) error {
+		h.ServeHTTP(w, r.http)
+		return nil
+	})
+}
+
+// buffered makes a handler of work that takes one of the API's permits. It reads the request before that, and sends
+// the answer afterwards, so that a slow client has only memory, out of its credential's share.
+func buffered(work func(context.Context, http.ResponseWriter, request) error) handler {
 	return func(w http.ResponseWriter, r request) error {
-		return r.gateway.Admit(r.http.Context(), r.Call, func(context.Context) error {
-			h.ServeHTTP(w, r.http)
-			return nil
-		})
+		control := http.NewResponseController(w)
+		_ = control.SetWriteDeadline(time.Time{}) // The answer sets its own.
+		release, err := r.readBody()
+		defer release()
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(r.http.Context(), callTimeout)
+		defer cancel()
+		answer := heldAnswer{header: http.Header{}, status: http.StatusOK}
+		if err := r.gateway.Admit(ctx, r.Call, func(ctx context.Context) error { return work(ctx, &answer, r) }); err != nil {
+			return err
+		}
+		releaseAnswer, err := r.gateway.Hold(r.Call, int64(answer.Len()))
+		defer releaseAnswer()
+		if err != nil && r.route.reads() { // A change has been made, and must be told.
+			return err
+		}
+		_ = control.SetWriteDeadline(time.Now().Add(callTimeout))
+		maps.Copy(w.Header(), answer.header)
+		w.WriteHeader(answer.status)
+		_, _ = answer.WriteTo(w) // A client that has gone needs no answer.
+		return nil
 	}
+}
+
+// heldAnswer is an http.ResponseWriter that never waits.
+type heldAnswer struct {
+	bytes.Buffer
+	header http.Header
+	status int
+}
+
+func (a *heldAnswer) Header() http.Header    { return a.header }
+func (a *heldAnswer) WriteHeader(status int) { a.status = status }
+
+// readBody puts the request's body in memory. The caller must call release either way.
+func (r request) readBody() (release func(), _ error) {
+	size := r.http.ContentLength
+	if size < 0 || size > maxBodyBytes {
+		size = maxBodyBytes
+	}
+	release, err := r.gateway.Hold(r.Call, size)
+	if err != nil {
+		return release, err
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(nil, r.http.Body, maxBodyBytes))
+	if err != nil {
+		return release, invalid("the body cannot be read: %.200v", err)
+	}
+	r.http.Body = io.NopCloser(bytes.NewReader(body))
+	return release, nil
 }
 
 func send(w http.ResponseWriter, status int, body any) {

@@ -35,6 +35,8 @@ const (
 	// must overfill the node: only pushes that wait for its permits make an overload reach the advertisements.
 	shardSixteenths = 9
 	refPermits      = 4
+	// guestPermits is how many pushes may work on a ref though they came through another ref's queue.
+	guestPermits = 1
 	// Pushes that span shards have a share of their own, since a dead shard would have them take a live one's.
 	spanningSixteenths = 4
 
@@ -80,11 +82,21 @@ func (g *Gateway) Admit(ctx context.Context, c *Call, work func(context.Context)
 	return explain(ctx, work(ctx))
 }
 
+// Hold counts the memory that a call keeps while it waits for its client, and fails if its credential has too much of
+// that. The caller must call release either way.
+func (g *Gateway) Hold(c *Call, bytes int64) (release func(), err error) {
+	bytes += openRequestBytes
+	if !g.admission.open.Add(c.Who.ID, bytes) {
+		err = admit.ErrOverloaded
+	}
+	return func() { g.admission.open.Add(c.Who.ID, -bytes) }, err
+}
+
 // anyShard is the queue of listings that need shards other than a named ref's.
 const anyShard cluster.ShardID = 0
 
 type admission struct {
-	refs          *admit.Queues[refstore.Key]
+	refs, guests  *admit.Queues[refstore.Key]
 	shards        *admit.Queues[cluster.ShardID]
 	callerUploads *admit.Queues[admit.Caller]
 
@@ -102,6 +114,7 @@ func newAdmission() *admission {
 	node := admit.NewWideningQueues[struct{}]("node", permits, min(widening*permits, maxWidePermits), maxWaiting)
 	return &admission{
 		refs:          admit.NewQueues[refstore.Key]("ref", refPermits, maxRefWaiting),
+		guests:        admit.NewQueues[refstore.Key]("ref_guest", guestPermits, maxRefWaiting),
 		shards:        admit.NewSubqueues[cluster.ShardID]("shard", node, shardSixteenths),
 		spanning:      admit.NewSubqueues[struct{}]("shards", node, spanningSixteenths),
 		node:          node,
@@ -220,8 +233,9 @@ func (t *ticket) enterShard(ctx context.Context, ref string, stage admit.Stage) 
 	return t.enterNode(ctx, stage)
 }
 
-// enterRefs is enterNode for a push. One of several refs passes only the queue of the hottest, since it would
-// otherwise keep one ref's permit while it waited for another's.
+// enterRefs is enterNode for a push. One of several refs, which are in order, passes only the queue of the hottest, since it
+// would otherwise keep one ref's permit while it waited for another's. A client can make any ref look the hottest, so the
+// push is then a guest of each of the others.
 func (t *ticket) enterRefs(ctx context.Context, refs []string) error {
 	keys := make([]refstore.Key, len(refs))
 	for i, ref := range refs {
@@ -235,6 +249,14 @@ func (t *ticket) enterRefs(ctx context.Context, refs []string) error {
 	}
 	if err := enter(ctx, t, t.gateway.admission.refs, hottest, admit.Begun); err != nil {
 		return err
+	}
+	for _, key := range keys {
+		if key == hottest {
+			continue
+		}
+		if err := enter(ctx, t, t.gateway.admission.guests, key, admit.Begun); err != nil {
+			return err
+		}
 	}
 	owners := &t.gateway.Catalog.State().Owners
 	if !slices.ContainsFunc(keys, func(key refstore.Key) bool { return owners[key.Slot()] != owners[hottest.Slot()] }) {

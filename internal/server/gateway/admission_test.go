@@ -321,6 +321,43 @@ func TestDeadShardTakesOnlyItsShareOfTheNode(t *testing.T) {
 		})
 }
 
+// Each decoy is made to look hotter than the hot ref, by pushes that name all the decoys and wait in one queue.
+func TestDecoysSpreadNoPushesToAHotRefOverOtherQueues(t *testing.T) {
+	const hot, decoys = "refs/heads/hot", 20
+	var ahead atomic.Int64
+	withSlowRefs(t, func(key refstore.Key) time.Duration {
+		if key.Name == hot {
+			ahead.Add(1)
+		} else if key.Name != "refs/heads/a" {
+			return 0
+		}
+		return time.Second
+	}, func(t *testing.T, s *site) {
+		var contenders sync.WaitGroup
+		contend := func(updates ...protocol.Update) {
+			body := s.pushOfAll("contender", updates...)
+			contenders.Go(func() { s.push("", s.writer, bytes.NewReader(body)) })
+		}
+		all := []protocol.Update{{Ref: "refs/heads/a"}}
+		for i := range decoys {
+			all = append(all, protocol.Update{Ref: fmt.Sprint("refs/heads/decoy", i)})
+		}
+		for range 2 * decoys {
+			contend(all...)
+		}
+		synctest.Wait()
+		for _, decoy := range all[1:] {
+			contend(decoy, protocol.Update{Ref: hot})
+		}
+		synctest.Wait()
+		if n := ahead.Load(); n > 5 {
+			t.Errorf("%d pushes to the hot ref are ahead of a bystander's", n)
+		}
+		s.servesAtOnce("refs/heads/topic")
+		contenders.Wait()
+	})
+}
+
 func TestPushesThatNeedADeadShardForTheirSecondRefLeaveTheFirstRefsShardFree(t *testing.T) {
 	trunkParity := refstore.Key{Repo: 1, Name: pushtest.Trunk}.Slot() % 2
 	parity := func(ref string) cluster.Slot { return refstore.Key{Repo: 1, Name: ref}.Slot()%2 ^ trunkParity }

@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/fetch"
-	"coppice.dev/coppice/internal/support/admit"
 )
 
 const (
@@ -93,11 +92,9 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 		err = Problemf(http.StatusForbidden, "this server speaks only Git's smart protocol")
 	}
 	if err == nil {
-		bytes := openRequestBytes + min(max(r.ContentLength, 0), freeBufferedBytes)
-		if !g.admission.open.Add(call.Who.ID, bytes) {
-			err = admit.ErrOverloaded
-		}
-		defer g.admission.open.Add(call.Who.ID, -bytes)
+		var release func()
+		release, err = g.Hold(call, min(max(r.ContentLength, 0), freeBufferedBytes))
+		defer release()
 	}
 	if err != nil {
 		if r.ContentLength != 0 {
