@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/iotest"
 
@@ -257,7 +258,7 @@ func TestTheServersFailuresAreNotBlamedOnThePack(t *testing.T) {
 	if !errors.Is(err, broken) {
 		t.Errorf("with a broken connection: %v", err)
 	}
-	if _, err = Receive(bytes.NewReader(large), DefaultLimits, "missing"); !errors.Is(err, os.ErrNotExist) {
+	if _, err = Receive(bytes.NewReader(large), DefaultLimits, os.DevNull); !errors.Is(err, syscall.ENOTDIR) {
 		t.Errorf("with no scratch space: %v", err)
 	}
 	_, err = receive(t, packOf(deltaEntry(v[0], v[1])), DefaultLimits,

@@ -282,7 +282,7 @@ func TestAMirrorMayHaveMoreIDsThanFitInMemory(t *testing.T) {
 	fetch.SetCopyMemory(t, inMemory)
 	w.newClone().fetchRefs(w.refs("refs/")...)
 
-	w.fetcher = fetch.New(w.Store, fetch.Config{ScratchDir: filepath.Join(t.TempDir(), "missing")})
+	w.fetcher = fetch.New(w.Store, fetch.Config{ScratchDir: os.DevNull})
 	if _, err := w.ask(&protocol.FetchRequest{Wants: w.listed(w.refs("refs/")...), Done: true}); err == nil {
 		t.Error("with nowhere to put its ids, the mirror was served all the same")
 	}
