@@ -1,15 +1,17 @@
-# Open: with the index lost too, a line that held copies cannot always be mended
+# With the index lost too, a line that held copies could not always be mended
 
-**How it showed.** Two zones lost their packs and their index. A branch had merged trunk several times, and another was stacked on it.
-From a complete clone, `coppice mend` said that no order of its commits suited all the refs that rest on them. Nothing was changed.
+**How it showed.** Two zones lost their packs and their index. A branch had merged trunk several times, and another was stacked on
+it. From a complete clone, `coppice mend` said that no order of its commits suited all the refs that rest on them.
 
-**Cause.** The line had copied some commits that a base has now, and only the index said which. The mend took the oldest that it
-might have, and gave up when a claim showed that to be wrong.
+**Cause.** The line had copied some commits that a base has now, and only the index said which. The mend guessed. Sixteen guesses
+still left 6 of 400 random histories refused.
 
-**Fix.** In part. It makes up to 16 guesses, and the later ones go by what the claims need and cover. Of 400 random histories with no
-index, 26 were refused, and now 6 are. A search of every choice would take time that is exponential in the number of copies.
+**Fix.** A gap is filled in place only if what has survived says which commits it held. Otherwise its ref is
+[salvaged](../docs/design/pack-storage.md#salvage): it gets a new line for the same tip, and so do the refs that rest on the gap.
+The guesses are gone.
 
-**Cost.** A mend that is refused in the end takes up to 16 times as long, and may leave as many packs to be collected.
+**Cost.** Such a ref stores again all that follows its gap. Its old line keeps the lost pack for a grace period, and `coppice
+status` says so until then. The API has two more calls.
 
-**Test.** `TestAWrongGuessAtWhatALineHadCopiedIsFollowedByAnother` in `internal/maintain/mend`, and
-`TestALineThatHadCopiesIsAlwaysMendedWithNoIndex`, which is expected to fail.
+**Test.** `TestALineThatHadCopiesIsAlwaysMendedWithNoIndex` and `salvage_test.go` in `internal/maintain/mend`, and
+`mend-salvage.txtar`.

@@ -11,7 +11,7 @@ lost pack. Before its swap, a mend checks what every root that rests on it needs
 uses, against the new pack, and refuses if that is untrue. `fsck` now checks covers too. A mend refuses to drop a claim
 of trunk's own.
 
-**Cost.** Such a branch must be deleted and pushed again. A mend reads its borrowers a third time, and `fsck` looks up
+**Cost.** Such a branch must be salvaged. A mend reads its borrowers a third time, and `fsck` looks up
 the parents of roots that rest on mended positions.
 
 **Test.** `TestABranchThatTheCloneLackedMisleadsNoFetch`, `TestTrunkIsNotMendedInAnOrderThatItsOwnCommitsMayNotFit` and

@@ -3,7 +3,7 @@
 **Problem.** With a pack of trunk lost, the guide said to push again under a new name. That push borrowed the lost pack, and
 was acknowledged. Nothing could put the objects back.
 
-| Considered, and not built | |
+| Considered, and not chosen | |
 |---|---|
 | Give every affected ref a new line | Needs no knowledge of the old order. But it rewrites all of trunk after the loss, and every branch, of which the clone may have few. |
 | Take the order from the ref log | The log is bounded, and old packs are the ones in the bucket. |
@@ -25,10 +25,9 @@ closure and every claim of covering. It corrected two wrong guesses:
 
 **Limits.**
 
-- Where a line and its borrower have both lost packs, the guess can be wrong. Mending the borrower then fails, and says so; it can be deleted and
-  pushed again. [Until then its frontiers are in doubt](bug-mend-guesses-order.md).
-- A line that has been cut has no tip. If its borrowers are lost too, [some of their commits are taken for its own](bug-cut-line-cannot-be-mended.md).
-- Which commits a line had copied, though a base has them now, is a guess too. The index advises, and the count and every claim check it.
-  [Without the index it may take several tries, or fail](bug-mend-guesses-copies.md).
-- Mending a shared line reads the roots of every line that borrows from the gap, three times, and scans every record for them. [Few lines wait for that](bug-mend-one-line-at-a-time.md).
-- A gap must fit in one upload, of 16 GiB and 4 million objects.
+- Where a line and its borrower have both lost packs, the order may not suit the borrower. [Its frontiers are in doubt](bug-mend-guesses-order.md) until it
+  is salvaged.
+- Nothing may say which commits a gap held, if the line [has been cut](bug-cut-line-cannot-be-mended.md) or [had copies](bug-mend-guesses-copies.md).
+  Its refs are then salvaged, which is the first row of the table above, as a last resort.
+- Mending a shared line reads the roots of every line that borrows from the gap, twice, and scans every record for them. [Few lines wait for that](bug-mend-scans-for-each-line.md).
+- A gap must fit in one upload, and so must all that follows it in a clone of a ref that is salvaged. The limits are 16 GiB and 4 million objects.

@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,7 +17,9 @@ import (
 
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/maintain/fsck"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/server/api"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 func mendCommand() *cobra.Command {
@@ -57,54 +61,98 @@ func runMend(cmd *cobra.Command, repo, path string) (report fsck.Report, _ error
 	}
 }
 
-// mendsAtOnce is how many lines that no other borrows are mended at a time.
+// mendsAtOnce is how many lines of one rank are mended at a time.
 const mendsAtOnce = 8
 
 // mendLost mends what it can of the lines that are known to have lost packs, and returns how many those were.
 func mendLost(cmd *cobra.Command, client *api.Client, repo string, source *importer.Source) (mended int, failure error) {
-	var mu sync.Mutex
-	mend := func(l api.LostLine) {
-		path := repoPath(repo, "/lost/"+l.Line+"/"+(&url.URL{Path: l.Ref}).EscapedPath())
-		err := mendLine(cmd.Context(), client, path, source)
-		mu.Lock()
-		defer mu.Unlock()
-		switch {
-		case err == nil:
-			mended++
-			fmt.Fprintf(cmd.ErrOrStderr(), "mended the history of %s\n", l.Ref)
-		case l.Former: // It matters only if a ref borrows it, and a check will then say so.
-			fmt.Fprintf(cmd.ErrOrStderr(), "an earlier history of %s: %v\n", l.Ref, err)
-		default:
-			failure = errors.Join(failure, fmt.Errorf("%s: %w", l.Ref, err))
+	r := &mendRound{cmd: cmd, client: client, repo: repo, source: source}
+	var todo []api.LostLine
+	tried, stale := map[string]bool{}, true
+	for stale || len(todo) > 0 {
+		peers := todo // those of the lowest rank
+		if end := slices.IndexFunc(todo, func(l api.LostLine) bool { return l.Rank != todo[0].Rank }); end >= 0 {
+			peers = todo[:end]
 		}
-	}
-	// A mend may be the first to find that some other line has lost a pack, and the rest may be waiting for that one.
-	var lost api.Lost
-	tried := map[string]bool{}
-	for before := -1; len(tried) > before; {
-		if err := client.Do(cmd.Context(), http.MethodGet, repoPath(repo, "/lost"), nil, &lost); err != nil {
-			return mended, errors.Join(failure, err)
-		}
-		before = len(tried)
-		for _, l := range lost.Lines {
-			if l.Borrowed && !tried[l.Line] {
-				tried[l.Line] = true
-				mend(l)
+		switch alone := slices.IndexFunc(peers, func(l api.LostLine) bool { return l.Borrowed && !l.Salvage }); {
+		case alone >= 0:
+			// This may be the first to find that some other line has lost a pack, and it decides what becomes of its borrowers.
+			r.mend(peers[alone])
+			tried[peers[alone].Line], stale = true, true
+		case stale:
+			var lost api.Lost
+			if err := client.Do(cmd.Context(), http.MethodGet, repoPath(repo, "/lost"), nil, &lost); err != nil {
+				return r.mended, errors.Join(r.failure, err)
 			}
+			todo, stale = lost.Lines, false
+		default:
+			var mends errgroup.Group
+			mends.SetLimit(mendsAtOnce)
+			for _, l := range peers {
+				tried[l.Line] = true
+				mends.Go(func() error {
+					r.mend(l)
+					return nil
+				})
+			}
+			_ = mends.Wait()
 		}
+		todo = slices.DeleteFunc(todo, func(l api.LostLine) bool { return tried[l.Line] })
 	}
-	var mends errgroup.Group
-	mends.SetLimit(mendsAtOnce)
-	for _, l := range lost.Lines {
-		if !tried[l.Line] {
-			mends.Go(func() error {
-				mend(l)
-				return nil
-			})
+	if r.mended > 0 { // Other nodes may still have copies of the damaged records.
+		wait.For(cmd.Context(), refdb.CopyTTL)
+	}
+	return r.mended, r.failure
+}
+
+// mendRound is one try at each line.
+type mendRound struct {
+	cmd    *cobra.Command
+	client *api.Client
+	repo   string
+	source *importer.Source
+
+	mu      sync.Mutex
+	mended  int
+	failure error
+	// postponed is why a former line that refs borrow may yet be mended in place. They are not salvaged until it has been tried.
+	postponed atomic.Pointer[api.Error]
+}
+
+// mend mends a line in place or, if the server cannot do that, salvages its ref.
+func (r *mendRound) mend(l api.LostLine) {
+	send := func(how string) error {
+		path := repoPath(r.repo, how+l.Line+"/"+(&url.URL{Path: l.Ref}).EscapedPath())
+		return mendLine(r.cmd.Context(), r.client, path, r.source)
+	}
+	var err error
+	if !l.Salvage {
+		err = send("/lost/")
+	}
+	refusal, refused := errors.AsType[*api.Error](err)
+	switch {
+	case refused && (refusal.Status == http.StatusConflict || refusal.Status == http.StatusServiceUnavailable):
+		if l.Former && l.Borrowed {
+			r.postponed.Store(refusal)
 		}
+	case l.Former, !refused && !l.Salvage:
+	case r.postponed.Load() != nil:
+		err = r.postponed.Load()
+	default:
+		err = send("/salvage/")
 	}
-	_ = mends.Wait()
-	return mended, failure
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case err == nil:
+		r.mended++
+		fmt.Fprintf(r.cmd.ErrOrStderr(), "mended the history of %s\n", l.Ref)
+	case l.Former: // It matters only if a ref borrows it, and cannot be salvaged.
+		fmt.Fprintf(r.cmd.ErrOrStderr(), "an earlier history of %s: %v\n", l.Ref, err)
+	default:
+		r.failure = errors.Join(r.failure, fmt.Errorf("%s: %w", l.Ref, err))
+	}
 }
 
 // giveUpLog gives up the lost packs of the ref log, and returns how many those were.

@@ -32,7 +32,7 @@ type verification struct {
 	sound atomic.Uint64
 }
 
-// verificationOf takes the id of a line, the name of a lost pack for the part of its line that comes before, or the name
+// verificationOf takes the id of a line, the last sound position of a line that rests on a lost pack, or the name
 // of a severed line for the part that is sound.
 func (k *check) verificationOf(key any) *verification {
 	p, _ := k.verifications.LoadOrStore(key, &verification{})
@@ -126,17 +126,30 @@ func (k *check) hasRank(l *line.Line, noted line.Rank) bool {
 	return l.Rank == noted || l.Shared() && l.Rank < noted && k.objects.RefDB.Ended(l)
 }
 
-// verifyPrefix reports whether a base is sound, though a later part of its line is lost.
+// verifyPrefix reports whether a base is sound, though a later part of its line is lost, or rests on a lost pack.
 func (k *check) verifyPrefix(ctx context.Context, base line.Base) bool {
 	r, err := k.line(ctx, base.Name)
-	if err != nil || r.Line.FirstLost() == nil || r.Line.Intact(base.Position) != nil || k.verifyBases(ctx, r) != nil {
+	if err != nil {
 		return false
 	}
-	lost, prefix := r.Line.FirstLost()[0], *r
-	prefix.Line = new(*r.Line)
-	prefix.Line.Packs = r.Line.Packs[:r.Line.PackAt(lost.Last)]
-	prefix.Line.Hidden = lost.After - min(lost.After, r.Line.Visible())
-	p := k.verificationOf(lost.Name)
+	whole := objectdb.Span{Line: k.objects.NewReader(k.repo).Open(r.Line), Last: min(max(r.Line.Visible(), base.Position), r.Line.Len())}
+	if closure, err := whole.Line.Closure(ctx); r.Line.FirstLost() == nil && (err != nil || closure.Intact() == nil) {
+		return false
+	}
+	sound, err := objectdb.Scope{whole}.Sound(ctx)
+	if err != nil || sound[0].Last < max(base.Position, 1) {
+		return false
+	}
+	last, err := whole.Line.Root(ctx, sound[0].Last)
+	if err != nil {
+		return false
+	}
+	prefix := *r
+	prefix.Line, _ = r.Line.Hide(last.Needs).Cut()
+	if k.verifyBases(ctx, &prefix) != nil {
+		return false
+	}
+	p := k.verificationOf(last.Mark())
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return k.extend(ctx, p, &prefix, base.Position) == nil

@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/packstore"
 )
 
 // claim is what a surviving root, or a ref's tip, says about the gap.
@@ -21,34 +20,49 @@ type claim struct {
 	needs    line.Frontier
 	// covers, unless it is zero, is a position within the gap up to which its parents reach everything.
 	covers line.Position
-	// coversAll means that the orphaned alone reach all of the gap.
-	coversAll bool
 	// surviving, if so, is its other parents. They may reach some of the gap, or copies of it on other lines.
 	surviving []objectdb.Root
 	// certain means that they are in this gap, since needs includes no other.
 	certain bool
 	// ownLost, if not, is the last lost position that it needs of its own line.
 	ownLost line.Position
-	// ofTrunk says that the claim is trunk's, which could not be deleted and pushed again if it proved untrue.
+	// ofTrunk says that the claim is trunk's, which would be costly to salvage if it proved untrue.
 	ofTrunk bool
 	loans   []loan
 }
 
 // gatherClaims reads the gap's line, and every line that borrows some of the gap.
+//
+// Before the clone has sent anything, the claims serve only to say what it should. That is worth a scan only if the line has
+// no tip. Of its borrowers, trunk alone then has a say, since any other that the order does not suit can be salvaged.
 func (g *gap) gatherClaims(ctx context.Context) (err error) {
 	if g.claims, err = g.claimsOf(ctx, g.record); err != nil {
 		return err
 	}
 	var mu sync.Mutex
 	byRef := map[string][]*claim{}
-	err = g.store.EachBorrower(ctx, g.record, g.after, func(ctx context.Context, r *refdb.Record) error {
+	ask := func(ctx context.Context, r *refdb.Record) error {
 		claims, err := g.claimsOf(ctx, r)
 		mu.Lock()
 		defer mu.Unlock()
-		byRef[r.Key.Name], g.hasBorrowers = append(byRef[r.Key.Name], claims...), true
+		byRef[r.Key.Name], g.borrowers = append(byRef[r.Key.Name], claims...), append(g.borrowers, r.Line.Name)
+		for _, base := range r.Line.Bases {
+			if base.ID != g.line.ID {
+				g.otherBases[base.Name] = true
+			}
+		}
 		return err
-	})
-	for _, name := range slices.Sorted(maps.Keys(byRef)) { // so that the same clone gets the same guesses
+	}
+	if g.sent != nil || g.record.Tip.IsZero() {
+		err = g.store.EachBorrower(ctx, g.record, g.after, ask)
+	} else if g.line.Shared() {
+		var trunk *refdb.Record
+		trunk, err = g.store.RefDB.Read(ctx, g.record.Key.Repo, g.line.Repo().Trunk)
+		if err == nil && trunk.Exists() && trunk.Line.ID != g.line.ID && trunk.Line.Needs().At(g.line.ID) > g.after {
+			err = ask(ctx, trunk)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(byRef)) { // so that the same clone gives the same order
 		g.claims = append(g.claims, byRef[name]...)
 	}
 	return err
@@ -62,22 +76,9 @@ func (g *gap) claimsOf(ctx context.Context, r *refdb.Record) ([]*claim, error) {
 		l := reader.Open(r.Line)
 		claims, err := g.readClaims(ctx, l, r)
 		l.Release()
-		failure, unreadable := errors.AsType[*packstore.NoCopyError](err)
-		if !unreadable || tries == line.MaxPacks {
+		if tries == line.MaxPacks || !reader.NoteUnreadable(ctx, err) {
 			return claims, err
 		}
-		closure, err := l.Closure(ctx)
-		if err != nil { // Any failure here or below comes up again.
-			closure = objectdb.Scope{l.Whole()}
-		}
-		for _, span := range closure {
-			for _, k := range span.Line.Packs {
-				if k.Name == failure.Name {
-					_, _ = g.store.NoteReadBack(ctx, span.Line.Name, k, failure)
-				}
-			}
-		}
-		reader.Restart()
 		if r, err = g.store.RefDB.Line(ctx, r.Key.Repo, r.Line.Name); errors.Is(err, refdb.ErrNoLine) {
 			return nil, nil
 		} else if err != nil {
@@ -96,7 +97,7 @@ func (g *gap) readClaims(ctx context.Context, l *objectdb.Line, r *refdb.Record)
 	examine := func(root objectdb.Root) error {
 		c, err := g.claimOf(ctx, root)
 		if c != nil {
-			c.ofTrunk = r.Exists() && r.Ref() == l.Repo().Trunk
+			c.ofTrunk = isTrunk(l.Repo(), r)
 			claims = append(claims, c)
 		}
 		return err
@@ -166,7 +167,6 @@ func (g *gap) claimOf(ctx context.Context, root objectdb.Root) (*claim, error) {
 			c.surviving = append(c.surviving, parent)
 		}
 	}
-	c.coversAll = root.Covers.At(g.line.ID) >= g.last && len(c.orphaned) == len(root.Parents)
 	if c.certain && g.mayHaveLoans(root) {
 		c.loans, err = g.loansOf(ctx, root, needed)
 	}
@@ -193,12 +193,6 @@ func (g *gap) wants() []object.ID { return g.orphans(func(c *claim) bool { retur
 // bearsOnOrder reports whether a claim that comes by way of another gap names a position within this one.
 func (g *gap) bearsOnOrder(c *claim) bool {
 	return !c.certain && (c.needs.At(g.line.ID) < g.last || c.covers > 0)
-}
-
-// leadsToEnd reports whether a claim that comes by way of another gap may be all that is known of how this one ends.
-// That is so for a line that has been cut, which has no tip.
-func (g *gap) leadsToEnd(c *claim) bool {
-	return !c.certain && len(g.followers) == 0 && c.needs.At(g.line.ID) >= g.last
 }
 
 func (g *gap) orphans(of func(*claim) bool) (ids []object.ID) {

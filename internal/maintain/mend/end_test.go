@@ -1,21 +1,18 @@
 package mend_test
 
 import (
-	"bytes"
 	cryptorand "crypto/rand"
-	"fmt"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/maintain/mend"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // These tests are of lines that have been cut, and so have no tip.
@@ -71,7 +68,7 @@ func TestALineThatWasCutIsMendedThoughItsBorrowersAreLostToo(t *testing.T) {
 //	develop   a b       deleted, and cut after b
 //	topic     x m       m merges b into x, whose parent is a
 //	release   r s       r is a child of b, and only s survives
-func (w *world) loseTwoBorrowers() (former line.Name, bringBackRelease func()) {
+func (w *world) loseTwoBorrowers() (bringBackRelease func()) {
 	a, noise := w.commit(w.tips[trunk]), make([]byte, 100<<10) // so that a fetch looks hard for a way to leave x out
 	_, _ = cryptorand.Read(noise)
 	b, x := w.commit(a), w.client.Commit(pushtest.Files{"noise": string(noise)}, a)
@@ -88,42 +85,35 @@ func (w *world) loseTwoBorrowers() (former line.Name, bringBackRelease func()) {
 
 	bringBackRelease = w.loseForNow(w.Record(release).Line.Packs[0])
 	w.lose(slices.Concat(l.Packs, w.Record(topic).Line.Packs)...)
-	return l.Name, bringBackRelease
+	return bringBackRelease
 }
 
-// mendFromTopic mends a former line, and then topic's, from a clone of topic alone.
-func (w *world) mendFromTopic(former line.Name) {
-	for _, name := range []line.Name{former, w.Record(topic).Line.Name} {
-		sent := bytes.NewReader(w.client.PackOf(w.client.Reachable(w.tips[topic])...))
-		if _, err := mend.New(w.Gateway(w.Refs, w.Packs).Store, w.t.TempDir()).Mend(w.t.Context(), w.Repo, name, sent); err != nil {
-			w.t.Fatal(err)
-		}
-	}
-}
-
-func TestAGuessAtALineThatWasCutMisleadsNoFetchOfWhatWasMended(t *testing.T) {
+// Nothing that a clone of topic has says which of its commits were the line's.
+func TestARefIsSalvagedRatherThanTheEndOfALineGuessed(t *testing.T) {
 	t.Parallel()
-	eitherWay(t, "the clone lacks a borrower", func(w *world, lacks bool) {
-		if former, _ := w.loseTwoBorrowers(); lacks {
-			w.mendFromTopic(former)
-		} else {
-			w.expectMended()
+	eitherWay(t, "the other borrower's pack comes back", func(w *world, back bool) {
+		bringBack := w.loseTwoBorrowers()
+		if err := w.mendFrom([]object.ID{w.tips[topic]}); !errors.Is(err, mend.ErrCannot) {
+			w.t.Fatalf("a clone that lacks release gave %v", err)
 		}
 		if !w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), topic, release) {
 			w.t.Error("whoever has release cannot fetch topic")
 		}
-	})
-}
-
-func TestABranchThatAGuessLeftOutCanBeFetchedOnceItsPackIsBack(t *testing.T) {
-	knownbug.Expect(t, "cut-line-cannot-be-mended", "a delta needs the object|lacks commit")
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t)
-		former, bringBack := w.loseTwoBorrowers()
-		w.mendFromTopic(former)
-		bringBack()
-		w.check()
-		w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), release, "")
+		if back {
+			bringBack()
+			l := w.Record(release).Line
+			if _, err := w.Store.NoteReadBack(w.t.Context(), l.Name, l.Packs[0], nil); err != nil {
+				w.t.Fatal(err)
+			}
+			w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), release, "")
+			if err := w.mendFrom([]object.ID{w.tips[topic]}); err != nil {
+				w.t.Fatal(err)
+			}
+		}
+		w.expectMended()
+		if !w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), release, "") {
+			w.t.Error("release cannot be fetched")
+		}
 	})
 }
 
@@ -160,25 +150,11 @@ func (w *world) loseAForcedTrunk(seed uint64) {
 	w.lose(lost...)
 }
 
-func TestAForcedTrunkWithManyLostBorrowersIsMended(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{3, 8, 11, 16, 25, 56, 112, 145, 172, 195, 364, 584} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				w := newWorld(t)
-				w.loseAForcedTrunk(seed)
-				w.expectMended()
-			})
-		})
-	}
-}
-
 func TestACompleteCloneMendsAnyLineThatWasCut(t *testing.T) {
-	knownbug.Expect(t, "cut-line-cannot-be-mended", "cannot be mended")
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t)
-		w.loseAForcedTrunk(470)
+	t.Parallel()
+	forSeeds(t, 0, []uint64{3, 8, 11, 16, 25, 56, 112, 145, 172, 195, 364, 470, 584}, func(w *world, seed uint64) {
+		w.loseAForcedTrunk(seed)
 		w.expectMended()
+		w.expectUsable(seed)
 	})
 }

@@ -189,3 +189,66 @@ func TestNoReaderMixesTheOldOrderWithTheNew(t *testing.T) {
 		}
 	})
 }
+
+// Topic's last commit rests on two lost packs, so the mend of either passes over it while the other is marked. One is
+// develop's, whose clone lacks topic. The other is release's, which topic has merged, or else topic's own.
+//
+//	develop as pushed   y p m z n     topic has merged p
+//	as mended           z y p m n
+func TestTwoMendsAtOnceDoNotBothPassOverARoot(t *testing.T) {
+	t.Parallel()
+	for _, other := range []string{release, topic} {
+		t.Run(other, func(t *testing.T) {
+			eitherWay(t, "develop's is the slow one", func(w *world, developIsSlow bool) {
+				a := w.tips[trunk]
+				y, p, side := w.commit(a), w.commit(a), w.commit(a)
+				w.push(develop, y)
+				w.push(develop, w.commit(y, p))
+				w.share(develop)
+				w.push(other, side)
+				if other == release {
+					w.share(release)
+				} else {
+					side = w.commit(side)
+					w.push(topic, side)
+				}
+				w.pushOnto(topic, w.commit(side, p), side, p)
+				w.push(develop, w.commit(w.commit(a), w.tips[develop]))
+				lost := w.Record(other).Line
+				w.lose(slices.Concat(w.Record(develop).Line.Packs, lost.Packs[:1])...)
+				if err := w.Store.RefDB.MarkLost(w.t.Context(), lost.Name, lost.Packs[0]); err != nil {
+					w.t.Fatal(err)
+				}
+
+				try := func(gateway *pushtest.Cluster, ref string) {
+					err := w.mendThrough(gateway, ref, w.tips[ref])
+					if err != nil && !errors.Is(err, refdb.ErrOutdated) && !errors.Is(err, mend.ErrCannot) {
+						w.t.Fatal(err)
+					}
+				}
+				slow, quick := other, develop
+				if developIsSlow {
+					slow, quick = develop, other
+				}
+				try(w.Gateway(&dropping{w.Refs, func() { try(w.Gateway(w.Refs, w.Packs), quick) }}, w.Packs), slow)
+				w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), topic, "")
+				w.expectMended()
+			})
+		})
+	}
+}
+
+// dropping is a ref store whose first swap gets no answer, and is not applied. Its sender then builds it again.
+type dropping struct {
+	refstore.Store
+	meanwhile func()
+}
+
+func (s *dropping) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if s.meanwhile == nil {
+		return s.Store.Swap(ctx, txn)
+	}
+	s.meanwhile()
+	s.meanwhile = nil
+	return 0, refstore.ErrUnknown
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -47,6 +48,23 @@ func eitherWay(t *testing.T, circumstance string, scene func(w *world, so bool))
 	for _, so := range []bool{false, true} {
 		t.Run(fmt.Sprint(circumstance, "=", so), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { scene(newWorld(t), so) })
+		})
+	}
+}
+
+// forSeeds runs a scene for some seeds, and for the first few. COPPICE_LONG makes those very many.
+func forSeeds(t *testing.T, few uint64, seeds []uint64, scene func(w *world, seed uint64)) {
+	t.Helper()
+	if os.Getenv("COPPICE_LONG") != "" {
+		few = 1000
+	}
+	for seed := range few {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { scene(newWorld(t), seed) })
 		})
 	}
 }
@@ -138,22 +156,48 @@ func (w *world) lose(packs ...line.Pack) {
 	}
 }
 
-// mend does as the command does.
-func (w *world) mend() error {
+// mend does as the command does, with a clone that has everything.
+func (w *world) mend() error { return w.mendFrom(nil) }
+
+// mendFrom is mend with a clone of some commits, unless that is nil.
+func (w *world) mendFrom(tips []object.ID) error {
 	ctx, mender := w.t.Context(), mend.New(w.Gateway(w.Refs, w.Packs).Store, w.t.TempDir())
-	for !w.check().OK {
-		lines, err := mender.Damaged(ctx, w.Repo)
-		if len(lines) == 0 {
-			return errors.Join(err, fmt.Errorf("nothing is known to be lost, and fsck says %+v", w.check().Failures))
+	clone := w.client.Reachable(tips...)
+	lacks := func(id object.ID) bool { return tips != nil && !slices.Contains(clone, id) }
+	upload := func(wanted mend.Wanted) io.Reader {
+		had := w.client.Reachable(slices.DeleteFunc(wanted.Haves, lacks)...)
+		ids := w.client.Reachable(slices.DeleteFunc(append(wanted.Wants, wanted.Extras...), lacks)...)
+		return bytes.NewReader(w.client.PackOf(slices.DeleteFunc(ids, func(id object.ID) bool { return slices.Contains(had, id) })...))
+	}
+	mendLine := func(d mend.Damage) error {
+		if !d.ToSalvage {
+			wanted, err := mender.Wanted(ctx, w.Repo, d.Line.Name)
+			if err == nil {
+				_, err = mender.Mend(ctx, w.Repo, d.Line.Name, upload(wanted))
+			}
+			if !d.Exists() || !errors.Is(err, mend.ErrCannot) {
+				return err
+			}
 		}
-		wanted, err := mender.Wanted(ctx, w.Repo, lines[0].Line.Name)
+		wanted, err := mender.WantedToSalvage(ctx, w.Repo, d.Line.Name)
 		if err != nil {
 			return err
 		}
-		had, wants := w.client.Reachable(wanted.Haves...), append(wanted.Wants, wanted.Extras...)
-		ids := slices.DeleteFunc(w.client.Reachable(wants...), func(id object.ID) bool { return slices.Contains(had, id) })
-		if _, err := mender.Mend(ctx, w.Repo, lines[0].Line.Name, bytes.NewReader(w.client.PackOf(ids...))); err != nil {
-			return fmt.Errorf("%s: %w", lines[0].Ref(), err)
+		return mender.Salvage(ctx, w.Repo, d.Line.Name, upload(wanted))
+	}
+	defer w.Store.RefDB.AwaitCopies(ctx)
+	for !w.check().OK {
+		lines, failure := mender.Damaged(ctx, w.Repo)
+		if !slices.ContainsFunc(lines, func(d mend.Damage) bool {
+			err := mendLine(d)
+			if err != nil && !errors.Is(err, mend.ErrCannot) {
+				w.t.Errorf("%s: %v", d.Ref(), err)
+			} else if err != nil {
+				failure = errors.Join(failure, fmt.Errorf("%s: %w", d.Ref(), err))
+			}
+			return err == nil
+		}) {
+			return errors.Join(failure, fmt.Errorf("fsck says %+v", w.check().Failures))
 		}
 	}
 	return nil
@@ -241,7 +285,11 @@ func TestAnyRunOfAnyLineIsMendedInPlace(t *testing.T) {
 					}
 				}
 				w.lose(lost...)
+				before := w.Record(trunk).Line.ID
 				w.expectMended()
+				if w.Record(trunk).Line.ID != before {
+					t.Error("trunk was salvaged, and so was every branch")
+				}
 				w.Cluster = w.Gateway(w.Refs, w.Packs)
 				w.grow(random, 5)
 				w.expectSound()

@@ -22,7 +22,6 @@ import (
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // These tests are of what other roots need and cover of a line, once it has been mended in another order.
@@ -158,9 +157,7 @@ func TestABranchThatTheCloneLackedMisleadsNoFetch(t *testing.T) {
 
 					switch end {
 					case "mended":
-						if err := w.mend(); err != nil && !errors.Is(err, mend.ErrCannot) {
-							t.Fatal(err)
-						}
+						w.expectMended()
 						expectFetches()
 					case "found", "rewritten":
 						bringBack()
@@ -180,7 +177,7 @@ func TestABranchThatTheCloneLackedMisleadsNoFetch(t *testing.T) {
 							t.Fatal(err)
 						}
 					}
-					if report := w.check(); report.OK != (at == "a") {
+					if report := w.check(); report.OK != (at == "a" || end == "mended") {
 						t.Fatalf("fsck says %+v", report)
 					}
 
@@ -188,7 +185,12 @@ func TestABranchThatTheCloneLackedMisleadsNoFetch(t *testing.T) {
 						return
 					}
 
-					// The guide's way out.
+					if end != "rewritten" {
+						w.expectMended()
+						expectFetches()
+					}
+
+					// To delete the branches and push them again does as well.
 					w.Cluster = w.Gateway(w.Refs, w.Packs)
 					for _, ref := range []string{topic, child} {
 						w.Push(ref, object.ID{}, nil)
@@ -226,13 +228,17 @@ func TestABranchStaysInDoubtIfABlobThatItUsesHasMoved(t *testing.T) {
 		if found {
 			bringBack()
 		}
-		if err := w.mend(); !errors.Is(err, mend.ErrCannot) {
-			w.t.Errorf("mending the branch gave %v", err)
+		if w.check().OK {
+			w.t.Error("the branch passes for sound")
+		}
+		if err := w.mendThrough(w.Gateway(w.Refs, w.Packs), topic, w.tips[topic]); !errors.Is(err, mend.ErrCannot) {
+			w.t.Errorf("mending the branch in place gave %v", err)
 		}
 		if served := w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), topic, ""); served != found {
 			w.t.Errorf("whether the branch is served: %v", served)
 		}
 		w.expectClosedClones(w.Gateway(w.Refs, w.Packs), topic)
+		w.expectMended()
 	})
 }
 
@@ -290,30 +296,20 @@ func (w *world) tangle(random *rand.Rand, steps int) {
 	}
 }
 
-// mendWithNoIndex loses all of a shared line that holds copies, and the index, which could have told which those were.
-func mendWithNoIndex(t *testing.T, seed uint64) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t)
+// A shared line loses all its packs, which hold copies. The index, which could have told which those were, is lost too.
+func TestALineThatHadCopiesIsAlwaysMendedWithNoIndex(t *testing.T) {
+	t.Parallel()
+	forSeeds(t, 0, []uint64{15, 24, 42, 75, 81, 89, 107}, func(w *world, seed uint64) {
 		w.tangle(rand.New(rand.NewPCG(seed, 1)), 40)
 		w.Index = index.NewMemory()
-		w.lose(w.Record([]string{develop, release}[seed%2]).Line.Packs...)
-		w.expectMended()
+		if r := w.Record([]string{develop, release}[seed%2]); r.Exists() && r.Line.Len() > 0 {
+			w.lose(r.Line.Packs...)
+			w.expectMended()
+		}
 	})
 }
 
-func TestAWrongGuessAtWhatALineHadCopiedIsFollowedByAnother(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{15, 42, 75, 81, 89, 107} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { mendWithNoIndex(t, seed) })
-	}
-}
-
-func TestALineThatHadCopiesIsAlwaysMendedWithNoIndex(t *testing.T) {
-	knownbug.Expect(t, "mend-guesses-copies", "cannot be mended")
-	mendWithNoIndex(t, 24)
-}
-
-// Where several lines have lost packs mending must guess, and so may refuse. It may never leave a fetch incomplete.
+// Where several lines have lost packs, a mend may choose an order that some do not fit. It may never leave a fetch incomplete.
 func TestNoGuessOfMendingMisleadsAFetch(t *testing.T) {
 	t.Parallel()
 	count := uint64(20)
@@ -363,13 +359,9 @@ func TestNoGuessOfMendingMisleadsAFetch(t *testing.T) {
 					}
 					expectFetches()
 				}
-				err := w.mend()
+				w.expectMended()
 				expectFetches()
-				if err == nil {
-					w.expectSound()
-				} else if !errors.Is(err, mend.ErrCannot) || len(damaged) == 1 {
-					t.Fatal(err)
-				}
+				w.expectUsable(seed)
 			})
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
@@ -132,7 +133,11 @@ func (e Entry) followChain(ctx context.Context, maxBytes int64) (chain, error) {
 			break
 		}
 		if done = c.startAtCheckout(header.Base, maxBytes); !done {
-			if at, err = at.FindBase(ctx, header.Base); err != nil {
+			at, err = at.FindBase(ctx, header.Base)
+			if done = errors.Is(err, line.ErrLost) && c.reader.LostBase != nil; done {
+				c.cached, err = c.reader.LostBase(ctx, header.Base)
+			}
+			if err != nil {
 				return chain{}, err
 			}
 		}

@@ -49,8 +49,10 @@ func (r *Reader) IndexedLines(ctx context.Context, id object.ID) ([]line.Name, e
 	return names, err
 }
 
-// Discover looks for a root on its IndexedLines, and passes over any copy that is severed.
+// Discover looks for a root on its IndexedLines, and passes over any copy that is severed. One that rests on a lost
+// pack is the last resort.
 func (r *Reader) Discover(ctx context.Context, id object.ID) (Root, bool, error) {
+	var unsound Root
 	names, failure := r.IndexedLines(ctx, id)
 	for size := 1; len(names) > 0; size = linesPerRead { // The first nearly always holds it.
 		size = min(size, len(names))
@@ -61,7 +63,10 @@ func (r *Reader) Discover(ctx context.Context, id object.ID) (Root, bool, error)
 				var found bool
 				root, found, err = Scope{r.Open(records[i].Line).Whole()}.FindRoot(ctx, id)
 				if found && !root.Line.lacks(ctx, root.Needs) {
-					return root, true, nil
+					if !root.RestsOnLoss(ctx) {
+						return root, true, nil
+					}
+					unsound = root
 				}
 			}
 			if err != nil && !errors.Is(err, refdb.ErrNoLine) {
@@ -69,6 +74,9 @@ func (r *Reader) Discover(ctx context.Context, id object.ID) (Root, bool, error)
 			}
 		}
 		names = names[size:]
+	}
+	if unsound.Line != nil {
+		return unsound, true, nil
 	}
 	return Root{}, false, failure
 }

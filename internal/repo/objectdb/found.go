@@ -111,10 +111,8 @@ func (s *Store) readBases(ctx context.Context, r *refdb.Record, after line.Posit
 		}
 		return nil
 	}
-	if err := errors.Join(note(ctx, r), s.EachBorrower(ctx, r, after, note)); err != nil || len(names) == 0 {
+	if err := errors.Join(note(ctx, r), s.EachBorrower(ctx, r, after, note)); err != nil {
 		return nil, err
 	}
-	records, errs := s.RefDB.Lines(ctx, r.Key.Repo, names)
-	errs = slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, refdb.ErrNoLine) })
-	return slices.DeleteFunc(records, func(base *refdb.Record) bool { return base == nil }), errors.Join(errs...)
+	return s.RefDB.RemainingLines(ctx, r.Key.Repo, names)
 }

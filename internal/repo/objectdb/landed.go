@@ -4,9 +4,13 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // A root lists the pushed commits that the merge queue made it from. No clone knows those, so the index has a second
@@ -21,13 +25,28 @@ func landedKey(repo cluster.RepoID, made object.ID) index.Key {
 	return index.Key{Kind: index.KindLanded, Repo: repo, Name: string(made[:])}
 }
 
-// IndexedLanded returns the pushed commits that the index names for a commit.
-func (s *Store) IndexedLanded(ctx context.Context, repo cluster.RepoID, made object.ID) (pushed []object.ID, _ error) {
-	entries, err := s.Index.Get(ctx, landedKey(repo, made), index.MaxMembers)
-	for _, e := range entries {
-		var id object.ID
-		copy(id[:], e.Member)
-		pushed = append(pushed, id)
+// lookupsAtOnce bounds the calls to the index that RecallLanded has under way.
+const lookupsAtOnce = 64
+
+// RecallLanded gives each root that has none the pushed commits that the index names for it. Without those the queue
+// would land a change again, or take an edit that undoes one for no change at all.
+func (s *Store) RecallLanded(ctx context.Context, repo cluster.RepoID, roots []*pack.Root) error {
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(lookupsAtOnce)
+	for _, root := range roots {
+		if len(root.Landed) > 0 {
+			continue
+		}
+		lookups.Go(func() (err error) {
+			defer panics.Catch(&err)
+			entries, err := s.Index.Get(ctx, landedKey(repo, root.ID), index.MaxMembers)
+			for _, e := range entries {
+				var id object.ID
+				copy(id[:], e.Member)
+				root.Landed = append(root.Landed, id)
+			}
+			return err
+		})
 	}
-	return pushed, err
+	return lookups.Wait()
 }

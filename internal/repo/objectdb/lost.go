@@ -1,11 +1,13 @@
 package objectdb
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"sort"
 
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
@@ -40,6 +42,22 @@ func (s *Store) NoteReadBack(ctx context.Context, name line.Name, k line.Pack, o
 	return lost, nil
 }
 
+// NoteUnreadable marks the pack of an open line as lost, if err says that it has no copy. It reports whether err says
+// that, and has then restarted the Reader, which may be the first to find the loss or may have had an old record.
+func (r *Reader) NoteUnreadable(ctx context.Context, err error) bool {
+	failure, unreadable := errors.AsType[*packstore.NoCopyError](err)
+	if !unreadable {
+		return false
+	}
+	for _, l := range r.opened {
+		if i := slices.IndexFunc(l.Packs, func(k line.Pack) bool { return k.Name == failure.Name }); i >= 0 {
+			_, _ = r.NoteReadBack(ctx, l.Name, l.Packs[i], failure) // Any failure comes up again.
+		}
+	}
+	r.Restart()
+	return true
+}
+
 // NoCopy reports whether a read failed for want of any copy of a pack, be that pack known to be lost or not.
 func NoCopy(err error) bool { return errors.Is(err, line.ErrLost) || packstore.NoCopy(err) }
 
@@ -51,6 +69,33 @@ func (s Scope) Intact() error {
 		}
 	}
 	return nil
+}
+
+// RestsOnLoss reports whether the root needs a pack that is known to be lost. Any failure to read its bases is left for
+// whoever reads them.
+func (r Root) RestsOnLoss(ctx context.Context) bool {
+	scope, err := r.Closure(ctx)
+	return err == nil && scope.Intact() != nil
+}
+
+// Sound returns the scope with each span ending before its first root that is lost, or rests on a lost pack.
+func (s Scope) Sound(ctx context.Context) (sound Scope, failure error) {
+	for _, span := range s {
+		unsound := func(i int) bool {
+			at := line.Position(i + 1)
+			if span.Line.Intact(at) != nil {
+				return true
+			}
+			root, err := span.Line.Root(ctx, at)
+			failure = cmp.Or(failure, err)
+			return err != nil || root.RestsOnLoss(ctx)
+		}
+		if span.Last > 0 && unsound(int(span.Last-1)) {
+			span.Last = line.Position(sort.Search(int(span.Last), unsound)) // Needs only grow along a line.
+		}
+		sound = append(sound, span)
+	}
+	return sound, failure
 }
 
 // missing is the error for something that the scope was sure to hold. While it has a pack that is marked as lost, that

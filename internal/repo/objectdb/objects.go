@@ -110,17 +110,23 @@ func (e Entry) FindBase(ctx context.Context, id object.ID) (Entry, error) {
 
 // needed returns a scope that includes all that the entry may rest on.
 func (e Entry) needed(ctx context.Context) (Scope, error) {
+	var whole Scope
 	if e.Position <= e.Line.Visible() {
-		if scope, err := e.Line.Closure(ctx); !errors.Is(err, refdb.ErrNoLine) {
-			return scope, err
+		var err error
+		if whole, err = e.Line.Closure(ctx); err == nil && whole.Intact() == nil || err != nil && !errors.Is(err, refdb.ErrNoLine) {
+			return whole, err
 		}
 	}
-	// A slow writer borrowed it just as it was hidden, or a recovery has lost a base that only later roots may need.
+	// A slow writer borrowed it just as it was hidden, or some of a base is lost that only later roots may need.
 	root, err := e.Line.Root(ctx, e.Position)
 	if err != nil {
 		return nil, err
 	}
-	return root.Closure(ctx)
+	scope, err := root.Closure(ctx)
+	if err == nil && scope.Intact() != nil && whole != nil { // What it needs is in doubt.
+		return whole, nil
+	}
+	return scope, err
 }
 
 // findBase looks where the delta says that its base was, before it searches.

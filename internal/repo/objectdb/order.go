@@ -197,9 +197,9 @@ func (l *Line) AsRoot(tip object.ID) Root {
 	return Root{pack.Root{Parents: []object.ID{tip}, Needs: l.Needs(), Covers: l.Covers()}, l}
 }
 
-// CheckOrder checks all that rests on a record's line after some position: its own roots, and its borrowers' if it
-// has any. The line need not be published yet. Roots that rest on a pack which is marked as lost are passed over.
-func (s *Store) CheckOrder(ctx context.Context, r *refdb.Record, after line.Position, hasBorrowers bool) error {
+// CheckOrder checks all that rests on a record's line after some position: its own roots, and those of its
+// borrowers. The line need not be published yet. Roots that rest on a pack which is marked as lost are passed over.
+func (s *Store) CheckOrder(ctx context.Context, r *refdb.Record, after line.Position, borrowers []line.Name) error {
 	check := func(ctx context.Context, record *refdb.Record, after line.Position) error {
 		reader := s.NewReader(&cluster.Repo{ID: r.Key.Repo})
 		reader.SkipLost = true
@@ -207,12 +207,25 @@ func (s *Store) CheckOrder(ctx context.Context, r *refdb.Record, after line.Posi
 		_, err := reader.checkOrder(ctx, record, after)
 		return err
 	}
-	if err := check(ctx, r, after); err != nil || !hasBorrowers {
-		return err
-	}
-	return s.EachBorrower(ctx, r, after, func(ctx context.Context, borrower *refdb.Record) error {
-		return check(ctx, borrower, 0)
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(linesAtOnce)
+	checks.Go(func() (err error) {
+		defer panics.Catch(&err)
+		return check(ctx, r, after)
 	})
+	for _, name := range borrowers {
+		checks.Go(func() (err error) {
+			defer panics.Catch(&err)
+			borrower, err := s.RefDB.Line(ctx, r.Key.Repo, name)
+			if errors.Is(err, refdb.ErrNoLine) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			return check(ctx, borrower, 0)
+		})
+	}
+	return checks.Wait()
 }
 
 // checkOrder checks a record's roots after some position, and its tip. With an error it returns how far it got, which

@@ -66,6 +66,8 @@ type Reader struct {
 	Repo *cluster.Repo
 	// SkipLost has searches pass over the packs that are known to be lost, as if they held nothing.
 	SkipLost bool
+	// LostBase, if not nil, returns the content of a delta's base that may have been in a lost pack.
+	LostBase func(context.Context, object.ID) ([]byte, error)
 	packs    packstore.Store
 	lines    map[line.ID]*Line
 	// opened has every copy of a line that has been opened, since a plan may rest on several. It only grows.

@@ -56,7 +56,9 @@ func (s *Store) Rewrite(
 func (s *Store) Publish(ctx context.Context, rewrite refdb.Rewrite, pending *refdb.PendingPack) (*refdb.Record, error) {
 	for try := 1; ; try++ {
 		record, err := s.RefDB.Rewrite(ctx, rewrite, pending)
-		if try == rewriteTries || !errors.Is(err, refstore.ErrBusy) {
+		// The fence of another mend asks no more than that this one look at its bases again.
+		fenced := rewrite.Mending != nil && errors.Is(err, refdb.ErrOutdated)
+		if try == rewriteTries || !fenced && !errors.Is(err, refstore.ErrBusy) {
 			return record, err
 		}
 	}

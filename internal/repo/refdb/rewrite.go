@@ -58,6 +58,7 @@ func (db *DB) Rewrite(ctx context.Context, rewrite Rewrite, pending *PendingPack
 			if r.Line.Mends != rewrite.Mending.Mends {
 				return nil, ErrOutdated
 			}
+			txn.Relies.Mends = rewrite.Mending.Fenced
 			if err := db.relyOnOrder(ctx, repo, rewrite.Mending.Bases, db.epoch(), txn); err != nil {
 				return nil, err
 			}
@@ -162,7 +163,7 @@ func setLost(r *Record, k line.Pack, lost bool, relies refstore.Fence) (*refstor
 }
 
 // AwaitCopies waits until every node that can reach a shared line's shard goes by what is now written there.
-func (db *DB) AwaitCopies(ctx context.Context) { wait.For(ctx, copyTTL) }
+func (db *DB) AwaitCopies(ctx context.Context) { wait.For(ctx, CopyTTL) }
 
 // amendLine changes the record that has a line, wherever the line is by then. The change edits a
 // copy of the record and returns the rest of the transaction, or nil if there is nothing to do. It

@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// copyTTL is how long a copy of a shared line's record is used before it is read again. An old copy is
+	// CopyTTL is how long a copy of a shared line's record is used before it is read again. An old copy is
 	// wrong about no position, unless that was mended; it may name packs that have since been compacted or cut away.
-	copyTTL = time.Second
+	CopyTTL = time.Second
 	// copyTimeout is how long anyone waits for another ref's shard when a copy would do.
 	copyTimeout = 50 * time.Millisecond
 )
@@ -88,7 +88,7 @@ func (db *DB) recent(
 	for _, key := range keys {
 		if c, ok := db.copies.GetIfPresent(key); ok && !db.void(c.record) && usable(c.record) {
 			spare = c.record
-			if time.Since(c.checked) < copyTTL {
+			if time.Since(c.checked) < CopyTTL {
 				return spare, nil
 			}
 			db.remember(spare) // others carry on with it while this caller checks

@@ -23,14 +23,18 @@ type Lost struct {
 	Lines []LostLine `json:"lines"`
 }
 
-// LostLine is a line that has lost packs.
+// LostLine is a line that has lost packs, or borrows some.
 type LostLine struct {
 	Ref  string `json:"ref"`
 	Line string `json:"line"`
 	// Former is set if the ref has left the line, which only its borrowers may still need.
 	Former bool `json:"former"`
-	// Borrowed lines are to be mended one at a time, and before the others. Any number of those may be mended at once.
+	// Rank is zero for a private line. No line rests on another of the same rank, so those may be mended at once.
+	Rank line.Rank `json:"rank"`
+	// Borrowed lines are to be mended in place one at a time.
 	Borrowed bool `json:"borrowed"`
+	// Salvage says that the line is not to be mended in place.
+	Salvage bool `json:"salvage"`
 }
 
 // Wanted says what to send to mend a line: all that Wants reach, less what Haves do. Extras are
@@ -74,7 +78,7 @@ func untimed[T any](answer func(context.Context, request) (T, error)) handler {
 			return gateway.Problemf(http.StatusUnprocessableEntity, "%v", err)
 		case errors.Is(err, refdb.ErrNoLine):
 			return notFound("there is no such line")
-		case errors.Is(err, refdb.ErrOutdated), errors.Is(err, packstore.ErrGone):
+		case errors.Is(err, refdb.ErrOutdated), errors.Is(err, refdb.ErrMoved), errors.Is(err, packstore.ErrGone):
 			return conflict("packs were moved or lost meanwhile; try again")
 		case err != nil:
 			return err
@@ -102,7 +106,10 @@ func (s *server) listLost(ctx context.Context, r request) (Lost, error) {
 	records, err := s.Mender.Damaged(ctx, r.Repo)
 	lost := Lost{Lines: []LostLine{}}
 	for _, record := range records {
-		lost.Lines = append(lost.Lines, LostLine{record.Ref(), record.Line.ID.String(), !record.Exists(), record.Borrowed})
+		lost.Lines = append(lost.Lines, LostLine{
+			Ref: record.Ref(), Line: record.Line.ID.String(), Former: !record.Exists(),
+			Rank: record.Line.Rank, Borrowed: record.Borrowed, Salvage: record.ToSalvage,
+		})
 	}
 	return lost, err
 }
@@ -116,7 +123,14 @@ func lineInPath(r request) line.Name {
 }
 
 func (s *server) readWanted(ctx context.Context, r request) (Wanted, error) {
-	wanted, err := s.Mender.Wanted(ctx, r.Repo, lineInPath(r))
+	return spellWanted(s.Mender.Wanted(ctx, r.Repo, lineInPath(r)))
+}
+
+func (s *server) readWantedToSalvage(ctx context.Context, r request) (Wanted, error) {
+	return spellWanted(s.Mender.WantedToSalvage(ctx, r.Repo, lineInPath(r)))
+}
+
+func spellWanted(wanted mend.Wanted, err error) (Wanted, error) {
 	spell := func(ids []object.ID) []string {
 		texts := make([]string, len(ids))
 		for i, id := range ids {
@@ -130,6 +144,10 @@ func (s *server) readWanted(ctx context.Context, r request) (Wanted, error) {
 func (s *server) mendLine(ctx context.Context, r request) (Mended, error) {
 	more, err := s.Mender.Mend(ctx, r.Repo, lineInPath(r), r.http.Body)
 	return Mended{more}, err
+}
+
+func (s *server) salvageRef(ctx context.Context, r request) (Mended, error) {
+	return Mended{}, s.Mender.Salvage(ctx, r.Repo, lineInPath(r), r.http.Body)
 }
 
 func (s *server) giveUpLog(ctx context.Context, r request) (GivenUp, error) {

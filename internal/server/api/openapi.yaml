@@ -183,7 +183,7 @@ paths:
       summary: List the lines that are known to have lost packs, in the order in which to mend them (admin)
       responses:
         "200":
-          description: The lines. A `former` one has been left by its ref.
+          description: The lines. A `former` one has been left by its ref. `salvage` says not to mend it in place.
           content:
             application/json:
               schema:
@@ -193,7 +193,13 @@ paths:
                     type: array
                     items:
                       type: object
-                      properties: { ref: { type: string }, line: { type: string }, former: { type: boolean } }
+                      properties:
+                        ref: { type: string }
+                        line: { type: string }
+                        former: { type: boolean }
+                        rank: { type: integer }
+                        borrowed: { type: boolean }
+                        salvage: { type: boolean }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/lost/{line}/refs/{ref}:
     parameters:
@@ -222,6 +228,35 @@ paths:
       responses:
         "200":
           description: Whether the line has another such run.
+          content: { application/json: { schema: { type: object, properties: { more: { type: boolean } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/salvage/{line}/refs/{ref}:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { name: line, in: path, required: true, schema: { type: string } }
+      - { $ref: "#/components/parameters/ref" }
+    get:
+      operationId: readWantedToSalvage
+      summary: Learn what to send to salvage a ref whose lost packs cannot be rebuilt in place (admin)
+      responses:
+        "200":
+          description: As for `readWanted`.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  wants: { type: array, items: { type: string } }
+                  extras: { type: array, items: { type: string } }
+                  haves: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: salvageRef
+      summary: Give that ref a new line for the tip that it has, from what has survived and from a Git pack (admin)
+      requestBody: { content: { application/octet-stream: { schema: { type: string } } } }
+      responses:
+        "200":
+          description: The ref has left the line, or had no need to. `more` is false.
           content: { application/json: { schema: { type: object, properties: { more: { type: boolean } } } } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/lost/log:

@@ -60,6 +60,8 @@ func (s *server) routes() []route {
 		{"GET /api/v1/repos/{repo}/lost", auth.Admin, untimed(s.listLost)},
 		{"GET /api/v1/repos/{repo}/lost/{line}/refs/{ref...}", auth.Admin, untimed(s.readWanted)},
 		{"PUT /api/v1/repos/{repo}/lost/{line}/refs/{ref...}", auth.Admin, untimed(s.mendLine)},
+		{"GET /api/v1/repos/{repo}/salvage/{line}/refs/{ref...}", auth.Admin, untimed(s.readWantedToSalvage)},
+		{"PUT /api/v1/repos/{repo}/salvage/{line}/refs/{ref...}", auth.Admin, untimed(s.salvageRef)},
 		{"DELETE /api/v1/repos/{repo}/lost/log", auth.Admin, untimed(s.giveUpLog)},
 
 		{"GET /api/v1/tokens", auth.Admin, s.listCredentials(auth.KindToken)},

@@ -236,6 +236,10 @@ func (s *search) on(ctx context.Context, record *refdb.Record) error {
 		return nil
 	}
 	scope, err := s.reader.Open(record.Line).Closure(ctx)
+	if lost := scope.Intact(); lost != nil && !record.Exists() { // Its ref may have been salvaged, and have sound copies.
+		s.note(lost)
+		scope, err = scope.Sound(ctx)
+	}
 	for i := 0; i < len(scope) && err == nil; i++ {
 		err = s.in(ctx, scope[i])
 	}

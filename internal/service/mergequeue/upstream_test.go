@@ -87,7 +87,12 @@ func TestARevertedPatchIsLeftOutThoughARecoveryHasUndoneAMend(t *testing.T) {
 }
 
 func TestWhatHasLandedIsRememberedThoughItsPackIsMended(t *testing.T) {
-	for style, commits := range map[Style]int{Rebase: 4, Squash: 3} {
+	for _, c := range []struct {
+		style    Style
+		commits  int
+		salvaged bool
+	}{{Rebase, 4, false}, {Squash, 3, false}, {Rebase, 4, true}, {Squash, 3, true}} {
+		style, commits := c.style, c.commits
 		s, ctx := newSite(t, files{"a": "0"}), t.Context()
 		s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
 		tip := s.git.Commit(files{"a": "2"}, s.git.Commit(files{"a": "1"}, s.first))
@@ -97,7 +102,13 @@ func TestWhatHasLandedIsRememberedThoughItsPackIsMended(t *testing.T) {
 		s.Packs.Delete(ctx, lost.Packs[2].Location)
 		fresh := s.Gateway(s.Refs, s.Packs)
 		fsck.New(fresh.Store, nil, s).Check(ctx, s.Repo, func(fsck.Report) {})
-		if _, err := mend.New(fresh.Store, t.TempDir()).Mend(ctx, s.Repo, lost.Name, bytes.NewReader(clone)); err != nil {
+		var err error
+		if mender := mend.New(fresh.Store, t.TempDir()); c.salvaged {
+			err = mender.Salvage(ctx, s.Repo, lost.Name, bytes.NewReader(clone))
+		} else {
+			_, err = mender.Mend(ctx, s.Repo, lost.Name, bytes.NewReader(clone))
+		}
+		if err != nil {
 			t.Fatal(err)
 		}
 		s.lander = New(Config{Store: fresh.Store, Pusher: fresh.Pusher})

@@ -56,7 +56,7 @@ func (p *push) build(ctx context.Context, reader *objectdb.Reader, u *update, b 
 	if u.New.IsZero() {
 		return nil
 	}
-	if u.current.Retiring && p.helpRebuild(ctx, u.current) {
+	if u.current.Retiring && !p.salvaging && p.helpRebuild(ctx, u.current) {
 		return refdb.ErrMoved
 	}
 	return p.unlessMoved(ctx, u, p.buildHere(ctx, reader, u, b))
@@ -86,6 +86,9 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 	g := newGraph(s)
 	defer g.reset(ctx)
 	pl, err := g.plan(ctx, u)
+	if err == nil && p.salvaging {
+		err = pl.finishSalvage(ctx)
+	}
 	if err != nil {
 		return err
 	}

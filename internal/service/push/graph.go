@@ -107,7 +107,8 @@ func (g *graph) node(ctx context.Context, id object.ID) (*node, error) {
 	return g.nodes[id], err
 }
 
-// load reads a root from the pack, and reports true, or else from a line.
+// load reads a root from the pack, and reports true, or else from a line. A salvage takes one that rests on a lost pack
+// as if it had been sent.
 func (g *graph) load(ctx context.Context, id object.ID) (n *node, sent bool, err error) {
 	if err := budget.Work(ctx, budget.StepBytes); err != nil {
 		return nil, false, err
@@ -129,7 +130,11 @@ func (g *graph) load(ctx context.Context, id object.ID) (n *node, sent bool, err
 		if _, sent := in.find(id); !sent {
 			bytes += nodeBytes
 		}
-		return &node{Root: root.Root, on: root.Line}, false, g.charge(ctx, bytes)
+		n, unsound := &node{Root: root.Root, on: root.Line}, g.push.salvaging && g.restsOnLoss(ctx, root)
+		if unsound {
+			n.on = nil
+		}
+		return n, unsound, g.charge(ctx, bytes)
 	}
 	if err == nil { // a ref may point straight at a tree or a blob
 		var e objectdb.Entry
@@ -195,8 +200,8 @@ func (g *graph) recognise(ctx context.Context, n *node) error {
 		}
 		covered = covered.Join(parent.Covers)
 	}
-	root, found, err := g.scope.Beyond(covered).FindRoot(ctx, n.ID)
-	if !found {
+	root, found, err := g.rootIn(ctx, g.scope.Beyond(covered), n.ID)
+	if !found || g.restsOnLoss(ctx, root) {
 		return err
 	}
 	n.Root, n.on = root.Root, root.Line

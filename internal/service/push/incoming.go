@@ -286,7 +286,7 @@ func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (objectdb
 		}
 		t.stored, stored.hasParents = stored, true // That is left to discoverParents, which may read the pack.
 	}
-	e, found, err := t.stored.scope.FindEntry(ctx, id)
+	e, found, err := t.stored.entryAtHand(ctx, id)
 	if !found && err == nil && t.discovered && (r == allLines || t.restarted) {
 		e, found, err = t.stored.findEntry(ctx, id)
 	}

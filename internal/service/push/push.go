@@ -23,6 +23,7 @@
 //
 // The rest can wait for a second reading. many.go orders a push of several refs. bulk.go and prefetch.go speed up
 // a push of many objects. extract.go checks a change for the merge queue, and rebuild.go gives a ref a new line.
+// So does salvage.go, for a ref that rests on lost packs.
 package push
 
 import (
@@ -87,6 +88,8 @@ type push struct {
 	incoming *incoming
 	// forwarded is set at a branch's owner, which only builds.
 	forwarded bool
+	// salvaging is set for a Salvage.
+	salvaging bool
 	// locked is the ref whose lock the push has, if it has one.
 	locked *refstore.Key
 	// copiedBytes counts what its refs have set out to copy from private lines.

@@ -28,6 +28,8 @@ type stored struct {
 	// found is the cheapest to build on.
 	scope objectdb.Scope
 	own   *line.Line
+	// trunkLine is the id of trunk's line, if that is known.
+	trunkLine line.ID
 
 	// These say which further lines have been taken in.
 	hasTrunks, hasParents, widened, hasFormerLines bool
@@ -37,6 +39,9 @@ type stored struct {
 	failure error
 	// reachKnown is set once isStranded has asked the shards, and stranded is their answer.
 	reachKnown, stranded bool
+	// damaged says that some line at hand has a lost pack. reading is the copies that lostBase is in the middle of.
+	damaged bool
+	reading []copyOf
 }
 
 func (p *push) openStored(ctx context.Context, reader *objectdb.Reader, own *line.Line) (*stored, error) {
@@ -48,7 +53,11 @@ func (p *push) openStored(ctx context.Context, reader *objectdb.Reader, own *lin
 		}
 	}
 	if trunk, err := p.store.RefDB.Trunk(ctx, p.Repo); err == nil && trunk.Exists() {
+		s.trunkLine = trunk.Line.ID
 		s.note(s.add(ctx, trunk.Line))
+	}
+	if p.salvaging && own != nil {
+		return s, s.beginSalvage(ctx)
 	}
 	return s, nil
 }
@@ -108,6 +117,7 @@ func (s *stored) add(ctx context.Context, l *line.Line) error {
 		}
 		whole := objectdb.Span{Line: span.Line, Last: max(s.unsevered(ctx, span.Line).Visible(), span.Last)}
 		s.note(span.Line.Intact(whole.Last))
+		s.damaged = s.damaged || span.Line.FirstLost() != nil
 		if s.own != nil && span.Line.ID == s.own.ID {
 			// Whatever follows the record that the push is built on is not the ref's yet.
 			whole.Last = s.own.Len()
@@ -252,53 +262,91 @@ func (s *stored) addTrunks(ctx context.Context) bool {
 	return true
 }
 
-// findRoot looks for a commit or tag: on the lines at hand, then where the index says, then on trunk's lines, and only
-// then widely, which costs more with more branches (I7).
-func (s *stored) findRoot(ctx context.Context, id object.ID) (objectdb.Root, bool, error) {
-	root, found, err := s.scope.FindRoot(ctx, id)
-	if found || err != nil {
+// rootIn is FindRoot for some of the lines at hand. It prefers a copy that rests on no lost pack, since a line that a
+// salvage has left keeps its gaps.
+func (s *stored) rootIn(ctx context.Context, scope objectdb.Scope, id object.ID) (objectdb.Root, bool, error) {
+	root, found, err := scope.FindRoot(ctx, id)
+	if !found || !s.restsOnLoss(ctx, root) {
 		return root, found, err
 	}
-	if s.isStranded(ctx) {
+	for i := range scope {
+		if other, found, _ := scope[i:i+1].FindRoot(ctx, id); found && !other.RestsOnLoss(ctx) {
+			return other, true, nil
+		}
+	}
+	return root, true, nil
+}
+
+// entryAtHand is rootIn for any object, on all the lines at hand.
+func (s *stored) entryAtHand(ctx context.Context, id object.ID) (objectdb.Entry, bool, error) {
+	e, found, err := s.scope.FindEntry(ctx, id)
+	for i := 0; found && s.damaged && i < len(s.scope); i++ {
+		if other, found, _ := s.scope[i:i+1].FindEntry(ctx, id); found {
+			if root, err := other.Line.Root(ctx, other.Position); err == nil && !root.RestsOnLoss(ctx) {
+				return other, true, nil
+			}
+		}
+	}
+	return e, found, err
+}
+
+func (s *stored) restsOnLoss(ctx context.Context, root objectdb.Root) bool {
+	return s.damaged && root.RestsOnLoss(ctx)
+}
+
+// findRoot looks for a commit or tag: on the lines at hand, then where the index says, then on trunk's lines, and only
+// then widely, which costs more with more branches (I7). It looks on past a copy that rests on a lost pack, unless that is
+// to be salvaged, or is on the ref's own line or trunk's.
+func (s *stored) findRoot(ctx context.Context, id object.ID) (objectdb.Root, bool, error) {
+	discover := func(ctx context.Context) bool {
+		if s.isStranded(ctx) {
+			return false
+		}
+		root, found, err := s.reader.Discover(ctx, id)
+		if found {
+			err = s.add(ctx, root.Line.Line)
+		}
+		s.note(err)
+		return found && err == nil
+	}
+	root, found, err := s.rootIn(ctx, s.scope, id)
+	for _, addMore := range []func(context.Context) bool{discover, s.addTrunks, s.widen} {
+		if err != nil || found && (s.push.salvaging || !s.restsOnLoss(ctx, root) || s.isOwnOrTrunk(root.Line.ID)) {
+			break
+		}
+		if addMore(ctx) {
+			root, found, err = s.rootIn(ctx, s.scope, id)
+		}
+	}
+	if !found && err == nil {
 		return objectdb.Root{}, false, s.failure
 	}
-	if root, found, err = s.reader.Discover(ctx, id); found {
-		if err = s.add(ctx, root.Line.Line); err == nil {
-			if root, found, err = s.scope.FindRoot(ctx, id); found {
-				return root, true, nil
-			}
-		}
-	}
-	s.note(err)
-	for _, addMore := range []func(context.Context) bool{s.addTrunks, s.widen} {
-		if addMore(ctx) {
-			if root, found, err = s.scope.FindRoot(ctx, id); found || err != nil {
-				return root, found, err
-			}
-		}
-	}
-	return objectdb.Root{}, false, s.failure
+	return root, found, err
+}
+
+func (s *stored) isOwnOrTrunk(id line.ID) bool {
+	return id == s.trunkLine || s.own != nil && id == s.own.ID
 }
 
 // findEntry looks for any object: on the lines at hand, then on those of the pack's parents, then widely, and last on
 // those that refs have left.
 func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, bool, error) {
-	e, found, err := s.scope.FindEntry(ctx, id)
+	e, found, err := s.entryAtHand(ctx, id)
 	if s.fixed {
 		return e, found, err
 	}
 	if !found && err == nil && s.addParents(ctx) {
-		e, found, err = s.scope.FindEntry(ctx, id)
+		e, found, err = s.entryAtHand(ctx, id)
 	}
 	if !found && err == nil && s.widen(ctx) {
-		e, found, err = s.scope.FindEntry(ctx, id)
+		e, found, err = s.entryAtHand(ctx, id)
 	}
 	if !found && err == nil && s.push.Scope != "" {
 		s.note(s.addHolder(ctx, id))
-		e, found, err = s.scope.FindEntry(ctx, id)
+		e, found, err = s.entryAtHand(ctx, id)
 	}
 	if !found && err == nil && s.addFormerLines(ctx) {
-		e, found, err = s.scope.FindEntry(ctx, id)
+		e, found, err = s.entryAtHand(ctx, id)
 	}
 	if !found && err == nil {
 		err = s.failure

@@ -1,0 +1,162 @@
+package mend_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/maintain/mend"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// These tests are of refs that get new lines, while their old ones keep their gaps.
+
+// expectUsable fetches some commits by id, and pushes a branch from each. The old lines must get in the way of neither.
+func (w *world) expectUsable(seed uint64) {
+	w.t.Helper()
+	random := rand.New(rand.NewPCG(seed, 2))
+	var tips []object.ID
+	for _, ref := range slices.Sorted(maps.Keys(w.tips)) {
+		tips = append(tips, w.tips[ref])
+	}
+	commits := slices.DeleteFunc(w.client.Reachable(tips...), func(id object.ID) bool {
+		return w.client.Object(id).Type != object.TypeCommit
+	})
+	for range 6 {
+		const ref = "refs/heads/afterwards"
+		a, b := commits[random.IntN(len(commits))], commits[random.IntN(len(commits))]
+		if err := w.fetch(protocol.FetchRequest{Done: true, Wants: []object.ID{a, b}}); err != nil {
+			w.t.Fatalf("a fetch by id gave %v", err)
+		}
+		w.Cluster = w.Gateway(w.Refs, w.Packs)
+		w.pushOnto(ref, w.commit(slices.Compact([]object.ID{a, b})...), a, b)
+		w.Check(w.client, ref)
+	}
+}
+
+// No line is mended in place, and the clone lacks each ref's tip unless that was lost.
+func TestASalvageNeedsOnlyWhatWasLost(t *testing.T) {
+	t.Parallel()
+	forSeeds(t, 20, []uint64{382}, func(w *world, seed uint64) {
+		ctx, random := w.t.Context(), rand.New(rand.NewPCG(seed, 1))
+		if seed%2 == 0 {
+			w.tangle(random, 30)
+		} else {
+			w.grow(random, 30)
+		}
+		var lost []line.Pack
+		for _, ref := range slices.Sorted(maps.Keys(w.tips)) {
+			if packs := w.Record(ref).Line.Packs; len(packs) > 0 && (random.IntN(3) == 0 || ref == trunk) {
+				lost = append(lost, packs[random.IntN(len(packs))])
+			}
+		}
+		w.lose(lost...)
+		logged := w.Record(trunk).LogTail
+
+		mender := mend.New(w.Gateway(w.Refs, w.Packs).Store, w.t.TempDir())
+		for !w.check().OK {
+			lines, err := mender.Damaged(ctx, w.Repo)
+			first := slices.IndexFunc(lines, func(d mend.Damage) bool { return d.Exists() })
+			if first < 0 {
+				w.t.Fatalf("no ref is left to salvage (%v), and fsck says %+v", err, w.check().Failures)
+			}
+			name := lines[first].Line.Name
+			wanted, err := mender.WantedToSalvage(ctx, w.Repo, name)
+			if err == nil {
+				had := w.client.Reachable(wanted.Haves...)
+				wants := append(wanted.Wants, wanted.Extras[1:]...) // The first is the tip.
+				sent := slices.DeleteFunc(w.client.Reachable(wants...), func(id object.ID) bool { return slices.Contains(had, id) })
+				err = mender.Salvage(ctx, w.Repo, name, bytes.NewReader(w.client.PackOf(sent...)))
+			}
+			if err != nil || w.Record(name.Ref).Line.ID == name.ID {
+				w.t.Fatalf("%s was not salvaged: %v", name.Ref, err)
+			}
+		}
+		w.expectSound()
+		w.expectUsable(seed)
+		if !bytes.Equal(w.Record(trunk).LogTail, logged) {
+			w.t.Error("trunk's log has changed")
+		}
+	})
+}
+
+func TestASalvageUndoesNoPush(t *testing.T) {
+	t.Parallel()
+	eitherWay(t, "deleted", func(w *world, deleted bool) {
+		w.push(topic, w.commit(w.tips[trunk]))
+		old, now := w.Record(topic), w.tips[trunk]
+		if deleted {
+			now = object.ID{}
+		}
+		w.lose(old.Line.Packs...)
+		slow := w.pausedDuring(func() { w.Push(topic, now, nil) })
+		clone := bytes.NewReader(w.client.PackOf(w.client.Reachable(old.Tip)...))
+		err := mend.New(slow.Store, w.t.TempDir()).Salvage(w.t.Context(), w.Repo, old.Line.Name, clone)
+		if tip := w.Record(topic).Tip; err == nil || tip != now {
+			w.t.Errorf("the salvage gave %v, and left the ref at %s", err, tip)
+		}
+	})
+}
+
+// scanCounting counts the scans of a repository's refs.
+type scanCounting struct {
+	refstore.Store
+	scans *atomic.Int64
+}
+
+func (s scanCounting) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
+	if r.Kind == refstore.KindRef && r.Prefix == "" && r.After == "" && r.HeadBytes == 0 {
+		s.scans.Add(1)
+	}
+	return s.Store.List(ctx, r)
+}
+
+func TestManyDamagedLinesTakeNoMoreScansThanOne(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w, ctx := newWorld(t), t.Context()
+		lost := w.Record(trunk).Line.Packs
+		for i := range 10 {
+			lender := fmt.Sprint("refs/heads/lender", i)
+			w.push(lender, w.commit(w.tips[trunk]))
+			w.share(lender)
+			w.pushOnto(fmt.Sprint("refs/heads/borrower", i), w.commit(w.tips[lender]), w.tips[lender])
+			lost = append(slices.Clone(lost), w.Record(lender).Line.Packs...)
+		}
+		w.lose(lost...)
+
+		var scans atomic.Int64
+		mender := mend.New(w.Gateway(scanCounting{w.Refs, &scans}, w.Packs).Store, t.TempDir())
+		clone, name := w.client.PackOf(w.client.Reachable(slices.Collect(maps.Values(w.tips))...)...), w.Record(trunk).Line.Name
+		_, err := mender.Wanted(ctx, w.Repo, name)
+		if err == nil {
+			_, err = mender.Mend(ctx, w.Repo, name, bytes.NewReader(clone))
+		}
+		if err != nil || scans.Load() != 1 {
+			t.Fatalf("after %d scans, the mend of trunk gave %v", scans.Load(), err)
+		}
+		lines, err := mender.Damaged(ctx, w.Repo)
+		for _, d := range lines {
+			if !d.ToSalvage {
+				t.Errorf("%s is to be mended in place", d.Ref())
+			}
+			err = errors.Join(err, mender.Salvage(ctx, w.Repo, d.Line.Name, bytes.NewReader(clone)))
+		}
+		if err != nil || scans.Load() != 3 {
+			t.Fatalf("after %d scans, the salvages gave %v", scans.Load(), err)
+		}
+		w.expectFsckToPass()
+		w.expectSound()
+	})
+}
