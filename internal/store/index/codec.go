@@ -1,8 +1,10 @@
 package index
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -94,3 +96,23 @@ func recode(encoded []byte, edit func([]Entry) []Entry) (result []byte, _ error)
 
 // encodedSet is some of one set's entries, encoded.
 type encodedSet struct{ key, entries []byte }
+
+// without returns the entries of a set that another lacks. If the first is malformed, so is the result.
+func without(set, other []byte) []byte {
+	if bytes.Equal(set, other) {
+		return nil
+	}
+	rest, err := recode(set, func(entries []Entry) []Entry {
+		held, _ := decodeEntries(make([]Entry, 0, len(entries)), other)
+		return slices.DeleteFunc(entries, func(e Entry) bool {
+			for len(held) > 0 && latestFirst(held[0], e) < 0 {
+				held = held[1:]
+			}
+			return len(held) > 0 && latestFirst(held[0], e) == 0
+		})
+	})
+	if err != nil {
+		return set
+	}
+	return rest
+}

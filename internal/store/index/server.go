@@ -111,7 +111,7 @@ func (s *Server) store(req putRequest) error {
 	if !req.whole {
 		return s.table.add(req.sets, req.sync)
 	}
-	if _, err := s.table.addNews(slices.Clone(req.sets)); err != nil {
+	if _, err := s.table.addNews(req.sets); err != nil {
 		return err
 	}
 	return s.table.sync() // What it had already may not have been synced either.

@@ -43,7 +43,7 @@ func merge(entries []Entry) []Entry {
 		return entries
 	}
 	slices.SortFunc(entries, latestFirst)
-	seen := map[string]bool{}
+	seen := make(map[string]bool, min(len(entries), MaxMembers))
 	return slices.DeleteFunc(entries, func(e Entry) bool {
 		beaten := seen[e.Member]
 		seen[e.Member] = true

@@ -163,20 +163,34 @@ func (t *table) stored(key []byte) ([]byte, error) {
 	return bytes.Clone(encoded), nil
 }
 
-// addNews adds those of some whole sets that differ from what is stored, and returns how many those were.
-// They are usually in order, so one iterator serves for all.
+// addNews adds what some whole sets have and the stored ones lack, and returns how many sets that changed. To add all
+// of a large set would have every later read of it merge one more copy. The sets are usually in order, so one
+// iterator serves for all.
 func (t *table) addNews(sets []encodedSet) (int, error) {
 	iter, err := t.all()
 	if err != nil {
 		return 0, err
 	}
-	sets = slices.DeleteFunc(sets, func(e encodedSet) bool {
-		return iter.SeekGE(e.key) && bytes.Equal(iter.Key(), e.key) && bytes.Equal(iter.Value(), e.entries)
-	})
+	var news []encodedSet
+	for _, e := range sets {
+		if !t.isDwarfed(e) && iter.SeekPrefixGE(e.key) {
+			e.entries = without(e.entries, iter.Value())
+		}
+		if len(e.entries) > 0 {
+			news = append(news, e)
+		}
+	}
 	if err := iter.Close(); err != nil {
 		return 0, err
 	}
-	return len(sets), t.add(sets, false)
+	return len(news), t.add(news, false)
+}
+
+// isDwarfed reports whether a set is so much smaller than the stored one that it is cheaper to add than to compare.
+func (t *table) isDwarfed(e encodedSet) bool {
+	const times = 8
+	cached, ok := t.cache.GetEntryQuietly(string(e.key))
+	return ok && cached.Value.bytes() > times*len(e.entries)
 }
 
 // scan visits the sets on a key's partition that come after it, until visit returns false. A set is

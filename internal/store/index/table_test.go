@@ -1,6 +1,9 @@
 package index
 
 import (
+	"bytes"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -72,5 +75,37 @@ func TestAWholeSetIsWrittenOnlyIfItIsNews(t *testing.T) {
 		if isNews := i != 1; written-before > 1000 != isNews {
 			t.Errorf("put %d wrote %d bytes", i, written-before)
 		}
+	}
+}
+
+// While nodes join, each is sent a busy set by many peers, and no two copies are quite the same.
+func TestOnlyWhatIsNewsOfALargeSetIsWritten(t *testing.T) {
+	table, merges := countedTable(t)
+	var entries []Entry
+	for i := range 1000 {
+		entries = append(entries, Entry{Member: fmt.Sprint(i), Stamp: time.Unix(int64(2000-i), 0)})
+	}
+	key := setOf("").key
+	addNews := func(entries ...Entry) (written uint64) {
+		before := table.db.Metrics().WAL.BytesIn
+		if _, err := table.addNews([]encodedSet{{key, appendEntries(nil, entries...)}}); err != nil {
+			t.Fatal(err)
+		}
+		return table.db.Metrics().WAL.BytesIn - before
+	}
+	addNews(slices.Concat(entries[2:500], entries[501:999])...)
+	entries[700].Removed = true
+	if written := addNews(entries[1:]...); written > 200 {
+		t.Errorf("four changes were written as %d bytes", written)
+	}
+	if _, err := table.get(key); err != nil {
+		t.Fatal(err)
+	}
+	before := *merges
+	if addNews(entries[0]); *merges != before {
+		t.Error("the whole set was read for the sake of one entry")
+	}
+	if stored, err := table.stored(key); err != nil || !bytes.Equal(stored, appendEntries(nil, entries...)) {
+		t.Errorf("the set is not the union of its copies (%v)", err)
 	}
 }
