@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,9 @@ import (
 // If its disk is empty, it waits for wipedPatience.
 const rebuildPatience, wipedPatience = 3 * time.Second, 20 * time.Second
 
+// maxAwaitedLeases is how many slow writes a rebuild follows one by one. For more it scans again.
+const maxAwaitedLeases = 64
+
 // ReplicaRebuild has a pack node that has just started fetch the packs that records expect of it and that it
 // lacks. Workers would get to them too; but whoever is about to stop the next node needs to know that
 // it has been done.
@@ -38,6 +42,8 @@ type ReplicaRebuild struct {
 	// epoch began after the node started, or is zero. Once fenced is set, the writes from before it have been stopped.
 	epoch  cluster.Epoch
 	fenced bool
+	// awaited, unless it is empty, has the leases of all the slow writes that are left to look at.
+	awaited []*refdb.Record
 }
 
 // Patience is how long the node puts off being ready for a shard or a node that is down.
@@ -52,19 +58,16 @@ func (b *ReplicaRebuild) Patience() time.Duration {
 // some of those are always on their way, so they are no sign of progress.
 //
 // It scans the records once, unless they are too many to remember: what is written after that is sent to this
-// node as to any other.
+// node as to any other. If that leaves only some slow writes to wait for, the next Run looks at their refs alone.
 func (b *ReplicaRebuild) Run(ctx context.Context) (copied int64, err error) {
 	unfinished := b.fence(ctx)
 	for more := true; more && err == nil; {
 		var short findings[shortLine]
-		var silent findings[*refdb.Record]
-		listed := b.list(ctx)
-		_, err = scanAllShards(ctx, b.Refs, b.Catalog.State(), func(r *refdb.Record) error {
+		var leases findings[*refdb.Record]
+		err = b.scan(ctx, func(r *refdb.Record, listed map[packstore.Name]*stock) error {
 			if b.fenced && r.Kind == refdb.WriteLease && r.Packs[0].Name.Epoch < b.epoch {
 				unfinished = fmt.Errorf("a write to %s may be counting on a copy that this node has lost", r.Ref())
-				if eager.served(r) {
-					silent.add(r)
-				}
+				leases.add(r)
 			}
 			lacking, err := b.lacking(ctx, r.Line, listed)
 			if len(lacking) > 0 {
@@ -73,15 +76,57 @@ func (b *ReplicaRebuild) Run(ctx context.Context) (copied int64, err error) {
 			return err
 		})
 		// Workers would wait a minute for these, whose writer may well have been this node.
-		each(ctx, "remove", silent.items, func(ctx context.Context, r *refdb.Record) error { return b.RefDB.Remove(ctx, r) })
+		silent := slices.DeleteFunc(slices.Clone(leases.items), func(r *refdb.Record) bool { return !eager.served(r) })
+		each(ctx, "remove", silent, func(ctx context.Context, r *refdb.Record) error { return b.RefDB.Remove(ctx, r) })
 		b.gather(ctx, short.items)
 		// Copies share their fsyncs, and a node that is not ready has nothing better to do.
 		if failed := len(short.items) - eachAtMost(ctx, smallRepairLines, "replica_rebuild", short.items, b.fill); failed > 0 {
 			err = cmp.Or(err, ctx.Err(), fmt.Errorf("%d lines have a pack that no node can give", failed))
 		}
 		more = short.total > len(short.items)
+		b.awaited = nil
+		if err == nil && !more && leases.total <= maxAwaitedLeases {
+			b.awaited = leases.items
+		}
 	}
 	return b.copied.Swap(0), cmp.Or(err, unfinished)
+}
+
+// scan visits every record that may name a pack which this node lacks, with any copies that it is known to have.
+func (b *ReplicaRebuild) scan(ctx context.Context, visit func(*refdb.Record, map[packstore.Name]*stock) error) error {
+	if len(b.awaited) == 0 {
+		listed := b.list(ctx)
+		_, err := scanAllShards(ctx, b.Refs, b.Catalog.State(), func(r *refdb.Record) error { return visit(r, listed) })
+		return err
+	}
+	for _, lease := range b.awaited {
+		for r, err := range b.heirs(ctx, lease) {
+			if err == nil {
+				err = visit(r, nil)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// heirs yields a write lease if it is still there, and otherwise every record that may have come to name its pack.
+// It reads them in the order in which a pack moves: from its lease to its ref, and from there to a pin.
+func (b *ReplicaRebuild) heirs(ctx context.Context, lease *refdb.Record) iter.Seq2[*refdb.Record, error] {
+	return func(yield func(*refdb.Record, error) bool) {
+		pins := b.RefDB.Pins(ctx, lease.Key.Repo, lease.Ref())
+		for r, err := range pins {
+			if err != nil || r.Kind == refdb.WriteLease && r.Key == lease.Key {
+				yield(r, err)
+				return
+			}
+		}
+		if yield(b.RefDB.Read(ctx, lease.Key.Repo, lease.Ref())) {
+			pins(yield)
+		}
+	}
 }
 
 // fence stops the writers that counted a copy which the disk may have lost, and that have yet to swap. Their

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -131,22 +133,38 @@ func TestAReplicaRebuildDropsTheLeaseOfAWriterThatHasFallenSilent(t *testing.T) 
 }
 
 func TestAReplicaRebuildIsNotDoneUntilASlowWriteThatBeganBeforeTheWipeIs(t *testing.T) {
-	f := newFarm(t, "abc")
-	update := f.pendingUpdate()
-	rpctest.Eventually(t, "the pending pack has a pin", func() bool {
-		return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool { return r.Kind == refdb.WriteLease })
-	})
-	rebuild := f.wipe(f.Refs)
-	if _, err := rebuild.Run(t.Context()); err == nil {
-		t.Fatal("the rebuild ended without the pack that is about to be published")
-	}
-	rpctest.Eventually(t, "the pack is published", func() bool {
-		_, err := f.Store.RefDB.Update(t.Context(), update)
-		return err == nil
-	})
-	rpctest.Eventually(t, "the node is rebuilt", func() bool { _, err := rebuild.Run(t.Context()); return err == nil })
-	if err := f.nodes.Packs.Verify(t.Context(), 1, update.PendingPack.Location()); err != nil {
-		t.Error(err)
+	for name, deleted := range map[string]bool{"to a ref": false, "to a ref that is then deleted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, scans := newFarm(t, "abc"), 0
+			update := f.pendingUpdate()
+			rpctest.Eventually(t, "the pending pack has a pin", func() bool {
+				return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool { return r.Kind == refdb.WriteLease })
+			})
+			rebuild := f.wipe(eventful{f.Refs, func() { scans++ }, func() {}})
+			rpctest.Eventually(t, "only the write is left to wait for", func() bool {
+				_, err := rebuild.Run(t.Context())
+				if err == nil {
+					t.Fatal("the rebuild ended without the pack that is about to be published")
+				}
+				return strings.Contains(err.Error(), "may be counting")
+			})
+			scans = 0
+			if _, err := rebuild.Run(t.Context()); err == nil || scans > 0 {
+				t.Fatalf("after %d more scans the rebuild ended in %v", scans, err)
+			}
+			rpctest.Eventually(t, "the pack is published", func() bool {
+				_, err := f.Store.RefDB.Update(t.Context(), update)
+				return err == nil
+			})
+			if deleted {
+				f.Push(update.From.Ref(), object.ID{}, nil)
+			}
+			rpctest.Eventually(t, "the node is rebuilt", func() bool { _, err := rebuild.Run(t.Context()); return err == nil })
+			if err := f.nodes.Packs.Verify(t.Context(), 1, update.PendingPack.Location()); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 
