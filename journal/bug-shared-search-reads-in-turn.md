@@ -8,7 +8,7 @@ a request for something that exists waited for all of it, and then began again a
 
 **Fix.** Four searchers share the records, those whose tips are wanted come first, and a request is told at once where its objects are.
 
-**Cost.** A flood of mistyped ids can keep four cores of a node busy for half the time, and not one. A request still waits for its turn, which
-is up to twice as long as a search takes.
+**Cost.** The search rests for as long as all four took, so a flood of mistyped ids can use 0.8 of a core, and not 0.5. A shorter rest would take the
+time that a recovery needs. So a request still waits for its turn, at worst half as long as before, and on full cores that can be over a minute.
 
 **Test.** `TestASharedSearchReadsSideBySideAndTellsAtOnceOfWhatItFinds` in `internal/service/fetch`.

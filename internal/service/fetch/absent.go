@@ -22,8 +22,8 @@ import (
 // To show that an object does not exist takes an exhaustive search of the repository, and one search does for many
 // objects. So a request that finds another searching on its node waits for the next shared search, which looks for
 // all that the waiting requests lack. That search begins after they did, so its answer is as good as their own. It
-// runs for as long as any of them waits, and then rests for as long as it took, which bounds what any number of
-// mistyped ids can cost. It says where an object is as soon as it finds one, so no request has to search again.
+// runs for as long as any of them waits, and then rests for as long as all its searchers took, so any number of
+// mistyped ids cost less than a core. It says where an object is as soon as it finds one, so no request has to search again.
 const (
 	maxSharedIDs      = 256
 	maxSearchRestarts = 8
@@ -170,7 +170,7 @@ func (f *Fetcher) runSharedSearch(ctx context.Context, repo *cluster.Repo, batch
 	began := time.Now()
 	batch.absent = f.findAbsent(ctx, repo, batch)
 	close(batch.done)
-	time.Sleep(time.Since(began))
+	time.Sleep(sharedSearchers * time.Since(began))
 }
 
 // findAbsent returns those of a shared search's ids that no record's line holds, or none if it cannot tell.
