@@ -12,6 +12,7 @@ forget what a wiped member had. Without that, the wiped member was never admitte
 If the damaged member's node restarts before then, its inspection keeps it out, and the group still needs `recover`. That is two bad
 disks of three. The recovery loses only what the sound member had not logged when the other two stopped.
 
-**Cost.** A damaged member asks the others how they are before it leaves.
+**Cost.** A damaged member asks the others how they are before it leaves, and waits ten seconds if its vote makes no quorum.
 
-**Test.** `TestADamagedMemberVotesUntilTheOthersCanSpareIt` in `internal/cluster/etcdgroup`.
+**Test.** `TestADamagedMemberVotesUntilTheOthersCanSpareIt` in `internal/cluster/etcdgroup`, and
+`TestAShardMendsItselfThoughAFlippedBitIsMetAfterAWipe` in `test/operations`.

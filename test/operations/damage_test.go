@@ -127,3 +127,23 @@ func TestANewNodeIsNotGivenADamagedRowOfTheCatalog(t *testing.T) {
 	tips["refs/heads/main"] = s.pushNewCommit(author, 3, "refs/heads/main")
 	s.requireListed(author, 0, tips)
 }
+
+// Nothing has read the damage when another node loses its disk, so the shard has one sound member left.
+func TestAShardMendsItselfThoughAFlippedBitIsMetAfterAWipe(t *testing.T) {
+	s := open(t)
+	author, key := gittest.New(t), refstore.Key{Kind: refstore.KindRef, Repo: 1, Name: "refs/heads/a-quiet-branch"}
+	tips := map[string]string{key.Name: s.pushNewCommit(author, 0, key.Name)}
+	leader, path, _ := s.leaderHolding(1, proto.EncodeKey(key))
+	wiped, sound := s.others(leader)[0], slices.Index(s.Nodes, s.others(leader)[1])
+	s.cutPower(wiped)
+	s.must(os.RemoveAll(wiped.Dir))
+	damaged := key
+	damaged.Name = strings.Replace(key.Name, "quiet", "quieu", 1)
+	grouptest.Find(t, path, proto.EncodeKey(key))(proto.EncodeKey(damaged))
+
+	s.requireListed(author, slices.Index(s.Nodes, leader), tips)
+	tips["refs/heads/meanwhile"] = s.pushNewCommit(author, sound, "refs/heads/meanwhile")
+	s.restart(wiped)
+	s.awaitStatus("health", healthy)
+	s.requireListed(author, sound, tips)
+}

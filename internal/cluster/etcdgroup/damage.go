@@ -18,6 +18,9 @@ import (
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
+// uselessProbes times timeouts.Probe is how long a damaged member goes on voting if even that makes no quorum.
+const uselessProbes = 10
+
 var (
 	errDamagedCopy = errors.New("a copy of its data arrived damaged")
 	errDistrusted  = errors.New("its data cannot be trusted")
@@ -53,10 +56,14 @@ func (m *Member) voteWhileNeeded(ctx context.Context, e *engine) {
 	}
 	m.setPhase(CatchingUp, fmt.Errorf("%w, so it only votes until the others can spare it", errDistrusted))
 	m.notify()
-	for {
+	for useful := time.Now(); time.Since(useful) < uselessProbes*timeouts.Probe && checkRoom(m.host.dir) == nil; {
 		// It may be lent the lead, for the group to forget what a wiped member had. It cannot use that, or be copied.
-		if m.handOver(ctx, e) != nil || checkRoom(m.host.dir) != nil || !m.isNeeded(ctx, e) {
+		follows := m.handOver(ctx, e) == nil
+		switch lacking := m.votesLacking(ctx, e); {
+		case lacking <= 0:
 			return
+		case lacking == 1 && follows:
+			useful = time.Now()
 		}
 		select {
 		case <-time.After(maintainEvery):
@@ -72,9 +79,9 @@ func (m *Member) voteWhileNeeded(ctx context.Context, e *engine) {
 	}
 }
 
-// isNeeded reports whether the voters that serve are a quorum with this member, and not without it. Of two that are
-// damaged, the one with the lower ID goes first.
-func (m *Member) isNeeded(ctx context.Context, e *engine) bool {
+// votesLacking counts how many more voters must serve to be a quorum without this member. Of two that are damaged, the one
+// with the lower ID goes first.
+func (m *Member) votesLacking(ctx context.Context, e *engine) int {
 	self, voters := uint64(e.MemberID()), e.members().Voters()
 	reports := Poll(ctx, m.host.client, m.group, voters.addrs())
 	others := slices.DeleteFunc(slices.Clone(voters), func(voter MemberInfo) bool {
@@ -82,7 +89,7 @@ func (m *Member) isNeeded(ctx context.Context, e *engine) bool {
 		staysLonger := report.running() && report.Damaged && voter.ID > self
 		return report.Phase != Serving && !staysLonger
 	})
-	return voters.has(self) && len(others) == voters.quorum()-1
+	return voters.quorum() - len(others)
 }
 
 // copyGuard inspects each copy of the leader's database before Raft hears of it. Otherwise one damaged disk
