@@ -399,6 +399,21 @@ func TestADamagedMemberVotesUntilTheOthersCanSpareIt(t *testing.T) {
 	}
 }
 
+// It has the best log, and votes on for a while in case the others come back.
+func TestNoRecoveryStartsFromADamagedMemberThatStillVotes(t *testing.T) {
+	s := begin(t, 3)
+	s.stop(1, 2)
+	s.Nodes[0].Member.Distrust(etcdgroup.ErrCorrupt)
+	grouptest.Await(t, "the group to be stuck", func() bool { return s.reports(0).Stuck() })
+	grouptest.Await(t, "a recovery to find no survivor", func() bool {
+		_, err := etcdgroup.Recover(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs())
+		if err == nil {
+			t.Fatal("it has been recovered from data that cannot be trusted")
+		}
+		return errors.Is(err, etcdgroup.ErrNoSurvivor)
+	})
+}
+
 // Such a copy would end the receiver's process, and after each restart the leader would send another.
 func TestACopyThatEtcdCannotLoadIsRefused(t *testing.T) {
 	s := begin(t, 1)

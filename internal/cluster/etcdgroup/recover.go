@@ -100,7 +100,9 @@ func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (
 
 func recoverAt(ctx context.Context, client *rpc.Client, g Group, addrs []string, now time.Time) (string, error) {
 	reports := Examine(ctx, client, g, addrs)
-	candidates := slices.DeleteFunc(reports.Members().Voters(), func(voter MemberInfo) bool { return !reports.ownsLog(voter) })
+	candidates := slices.DeleteFunc(reports.Members().Voters(), func(voter MemberInfo) bool {
+		return !reports.ownsLog(voter) || reports[voter.Addr].Damaged
+	})
 	switch rivals := reports.Rivals(); {
 	case !reports.Stuck():
 		return "", ErrNotStuck
