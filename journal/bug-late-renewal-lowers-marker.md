@@ -7,9 +7,10 @@ and would have deleted the newer packs.
 **Cause.** The marker was one object, so the last write to arrive won.
 
 **Fix.** Each serial number is an object of its own, and the highest counts. A write on condition of the ETag would have been less code, but an engine may
-ignore the condition and not say so.
+ignore the condition and not say so. At first a renewal deleted every lower number but zero. A tool that listed a busy bucket and copied it a moment later then got only
+zero, and such a copy hid any restore. So one number stays for each power of two.
 
 **Cost.** A check of the marker is a listing, for which some engines charge more than for a read. A cluster makes under 50 a second, and one for each renewal. About one renewal
-in 14 also deletes the lower numbers. The folders' format is raised to 2.
+in 8 also deletes lower numbers, and the marker has up to 40 objects. The folders' format is raised to 2.
 
-**Test.** `ALateRenewalDoesNotHideARestore` and `TheMarkerStaysSmallAndShowsARestoreOfAnyAge`, in `internal/store/packstore/s3/marker_test.go`.
+**Test.** `ALateRenewalDoesNotHideARestore`, `ASlowCopyOfABusyBucketShowsARestore` and `TheMarkerStaysSmallAndShowsARestoreOfAnyAge`, in `internal/store/packstore/s3/marker_test.go`.

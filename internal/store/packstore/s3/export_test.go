@@ -2,6 +2,3 @@ package s3
 
 // Prune is what Run does every hour.
 var Prune = (*Downloads).prune
-
-// MaxSerials bounds the objects of a marker.
-const MaxSerials = maxSerials

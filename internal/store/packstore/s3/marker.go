@@ -12,8 +12,9 @@ package s3
 // power cut, so it rises once more before a worker deletes the packs that the upload replaced.
 //
 // Each serial number is an object of its own, and the highest counts. So a write that arrives late cannot lower the
-// marker, even in an engine that has no conditional writes. Renewals delete the lower numbers, except zero, which
-// stays so that a copy of a busy bucket always has a marker.
+// marker, even in an engine that has no conditional writes. Renewals delete the lower numbers, but the rounder one is,
+// the longer it stays, and zero stays for good. So a tool that lists a busy bucket, and copies its objects n renewals
+// later, still gets a number that is within 2n of the highest that it listed.
 
 import (
 	"cmp"
@@ -30,8 +31,8 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 )
 
-// maxSerials is how many serial numbers a marker gathers before a renewal deletes the lower ones.
-const maxSerials = 16
+// spentPerDeletion is how many spent serial numbers a marker gathers before a renewal deletes them.
+const spentPerDeletion = 8
 
 var (
 	errUnmarked = errors.New("this cluster's marker is not there. Correct the address with `coppice settings set " +
@@ -42,6 +43,13 @@ var (
 
 // marker is the serial numbers that the bucket holds, in ascending order.
 type marker []uint64
+
+// spent returns the numbers that the highest has passed by twice their lowest bit. That leaves one for each bit, and zero.
+func (m marker) spent() []uint64 {
+	return slices.DeleteFunc(slices.Clone(m), func(serial uint64) bool {
+		return serial == 0 || (m[len(m)-1]-serial)/2 < serial&-serial
+	})
+}
 
 func (s *Store) markerPrefix(clusterID string) string { return s.prefix + "marker/" + clusterID + "-" }
 
@@ -79,13 +87,10 @@ func (s *Store) addSerial(ctx context.Context, clusterID string, serial uint64) 
 	return s.put(ctx, s.serialKey(clusterID, serial), []byte(clusterID))
 }
 
-// deleteSerials deletes those of a marker's numbers that are over zero, and that unwanted picks.
-func (s *Store) deleteSerials(ctx context.Context, clusterID string, m marker, unwanted func(uint64) bool) error {
+func (s *Store) deleteSerials(ctx context.Context, clusterID string, serials []uint64) error {
 	var keys []*string
-	for _, serial := range m {
-		if serial > 0 && unwanted(serial) {
-			keys = append(keys, s.serialKey(clusterID, serial))
-		}
+	for _, serial := range serials {
+		keys = append(keys, s.serialKey(clusterID, serial))
 	}
 	return s.deleteKeys(ctx, keys)
 }
@@ -124,10 +129,8 @@ func (b *Bucket) renew(ctx context.Context) (took time.Duration, _ error) {
 	if err != nil {
 		return took, err
 	}
-	if len(m) >= maxSerials {
-		highest := slices.Max(m)
-		// If this fails, the next renewal tries again.
-		_ = store.deleteSerials(ctx, before.ID, m, func(serial uint64) bool { return serial < highest })
+	if spent := m.spent(); len(spent) >= spentPerDeletion {
+		_ = store.deleteSerials(ctx, before.ID, spent) // If this fails, the next renewal tries again.
 	}
 	var serial uint64
 	began := time.Now()
@@ -169,7 +172,7 @@ func (s *Store) resetMarker(ctx context.Context, state *cluster.State) error {
 	if err != nil {
 		return err
 	}
-	return s.deleteSerials(ctx, state.ID, m, func(serial uint64) bool { return serial > state.BucketSerial })
+	return s.deleteSerials(ctx, state.ID, slices.DeleteFunc(m, func(serial uint64) bool { return serial <= state.BucketSerial }))
 }
 
 // CheckMove refuses a new address for a cluster's bucket unless a bucket answers there, and has a copy of the

@@ -3,9 +3,13 @@ package s3_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
@@ -126,7 +130,8 @@ func theMarkerStaysSmallAndShowsARestoreOfAnyAge(t *testing.T, engine *seaweed.E
 	live := newCatalog(t, engine)
 	bucket := s3.NewBucket(live)
 	oldest := &catalog{state: *live.State()}
-	for range 3 * s3.MaxSerials {
+	const maxObjects = 16
+	for range 3 * maxObjects {
 		last := &catalog{state: *live.State()}
 		if err := bucket.Renew(t.Context()); err != nil {
 			t.Fatal(err)
@@ -137,8 +142,37 @@ func theMarkerStaysSmallAndShowsARestoreOfAnyAge(t *testing.T, engine *seaweed.E
 			}
 		}
 	}
-	if n := len(keys(t, engine)); n < 2 || n > s3.MaxSerials {
+	if n := len(keys(t, engine)); n < 2 || n > maxObjects {
 		t.Errorf("the marker has %d objects", n)
+	}
+}
+
+// A tool lists a bucket, and then copies those of the objects that are still there.
+func aSlowCopyOfABusyBucketShowsARestore(t *testing.T, engine *seaweed.Engine, _ *s3.Store) {
+	live := newCatalog(t, engine)
+	renew := func(times int) {
+		for range times {
+			if err := s3.NewBucket(live).Renew(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	const lag = 20
+	renew(1)
+	backup := &catalog{state: *live.State()}
+	renew(2 * lag)
+	listed := keys(t, engine)
+	renew(lag)
+	for _, key := range keys(t, engine) {
+		if slices.Contains(listed, key) {
+			continue
+		}
+		if _, err := engine.Client().DeleteObject(t.Context(), &sdk.DeleteObjectInput{Bucket: new(seaweed.Bucket), Key: &key}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := s3.NewBucket(backup).Renew(t.Context()); !strings.Contains(fmt.Sprint(err), "newer than the nodes' folders") {
+		t.Errorf("the restore was not noticed: %v", err)
 	}
 }
 

@@ -60,6 +60,7 @@ func TestSeaweedFS(t *testing.T) {
 		"ARestoredClusterDeletesNothing":              aRestoredClusterDeletesNothing,
 		"ALateRenewalDoesNotHideARestore":             aLateRenewalDoesNotHideARestore,
 		"TheMarkerStaysSmallAndShowsARestoreOfAnyAge": theMarkerStaysSmallAndShowsARestoreOfAnyAge,
+		"ASlowCopyOfABusyBucketShowsARestore":         aSlowCopyOfABusyBucketShowsARestore,
 		"AnUnmarkedUploadLeavesNoOrphan":              anUnmarkedUploadLeavesNoOrphan,
 		"AWrongAddressIsNotAnEmptyBucket":             aWrongAddressIsNotAnEmptyBucket,
 		"AnObjectsBytesAreEnough":                     anObjectsBytesAreEnough,
