@@ -12,4 +12,4 @@ was the one rests on its timing, and on a test that waited just as long.
 
 **Cost.** A node that is not drained, and is told again and again that it has missed writes, compares its partitions more often.
 
-**Test.** `TestANodeThatTheClusterIsWaitingForDoesNotRest` in `internal/store/index`, whose node never ends a rest by itself.
+**Test.** `TestANodeThatTheClusterIsWaitingForDoesNotRest` in `internal/store/index`, whose node never ends its rest by itself.

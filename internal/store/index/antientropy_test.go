@@ -135,7 +135,7 @@ func TestANodeThatTheClusterIsWaitingForDoesNotRest(t *testing.T) {
 			a, entry := startIndex(t, "abcabc"), many()[0]
 			ranking := index.Ranking(client(a.Cluster), entry.Key)
 			fallback := a.Node(ranking[len(ranking)-1].ID)
-			index.RestForEver(a.server(fallback))
+			index.RestUntilRoused(a.server(fallback))
 			putOnly(t, a.Cluster, fallback, entry)
 			time.Sleep(time.Second)
 			if sets(a.Nodes...) == 3*keys {

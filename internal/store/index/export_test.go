@@ -3,7 +3,6 @@ package index
 import (
 	"context"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,16 +44,20 @@ func Ranking(c *Client, key Key) []cluster.Node {
 // TellOfMissedWrites does to a node what a writer does that has forgotten entries which the node missed.
 func TellOfMissedWrites(s *Server) { s.missed.Store(true) }
 
-// RestForEver returns once a node has begun a rest that only urgent work ends. So are all its later rests.
-func RestForEver(s *Server) {
+// RestUntilRoused returns once a node has begun a rest that only urgent work ends. Its later rests are as usual, so
+// that it makes up for a round in which a call fails.
+func RestUntilRoused(s *Server) {
 	s.Close()
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
-	resting := make(chan struct{})
-	tell := sync.OnceFunc(func() { close(resting) })
+	resting, usual, rested := make(chan struct{}), usualPacing(), false
 	s.tasks.Go(func() {
-		s.runAntiEntropy(ctx, func(time.Duration, bool) time.Duration {
-			tell()
+		s.runAntiEntropy(ctx, func(took time.Duration, backOff bool) time.Duration {
+			if rested {
+				return usual(took, backOff)
+			}
+			rested = true
+			close(resting)
 			return math.MaxInt64
 		})
 	})
