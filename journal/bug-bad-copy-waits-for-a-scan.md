@@ -4,8 +4,9 @@
 
 **Cause.** The check only had the copy marked. The next one often came to it before a scan had.
 
-**Fix.** `fsck` has the node fetch a sound copy at once. It still reports the bad one, so only the next check is clean.
+**Fix.** `fsck` has the node fetch a sound copy at once. It still reports the bad one, so only the next check is clean. At first it fetched missing copies too.
+But the fault checker asks `fsck` whether repair has made those again, and would then have passed with no repair at all.
 
-**Cost.** A check that finds many bad copies takes as long as they take to copy.
+**Cost.** A check that finds many damaged copies takes as long as they take to copy.
 
-**Test.** `TestABadCopyThatFsckFindsIsReplacedWithoutAScan` in `internal/maintain`.
+**Test.** `TestFsckHasADamagedCopyReplacedAndLeavesAMissingOneToRepair` in `internal/maintain`.

@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -97,16 +98,29 @@ func TestAMissedWriteIsRepaired(t *testing.T) {
 	f.expectRepair()
 }
 
-func TestABadCopyThatFsckFindsIsReplacedWithoutAScan(t *testing.T) {
+// rottenDisks is pack nodes that report a copy which they lack as damaged.
+type rottenDisks struct{ *nodes.Client }
+
+func (d rottenDisks) Verify(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
+	if err := d.Client.Verify(ctx, id, at); !errors.Is(err, packstore.ErrGone) {
+		return err
+	}
+	return packstore.ErrDamaged
+}
+
+// Repair finds a missing copy unaided, and fsck is how one sees whether it has.
+func TestFsckHasADamagedCopyReplacedAndLeavesAMissingOneToRepair(t *testing.T) {
 	f := newFarm(t, "abc")
 	f.nodes.Packs.DeleteOn(t.Context(), 1, f.Record(trunk).Line.Packs[0].Name)
-	checker := fsck.New(f.Store, f.nodes.Packs, f)
-	checker.Replace = f.nodes.Packs.CopyTo
-	if report := checker.Check(t.Context(), f.Repo, func(fsck.Report) {}); !report.OK || report.ShortPacks != 1 {
-		t.Errorf("the first check says %+v", report)
+	for _, disks := range []fsck.Disks{f.nodes.Packs, rottenDisks{f.nodes.Packs}} {
+		checker := fsck.New(f.Store, disks, f)
+		checker.Replace = f.nodes.Packs.CopyTo
+		if report := checker.Check(t.Context(), f.Repo, func(fsck.Report) {}); !report.OK || report.ShortPacks != 1 {
+			t.Errorf("the check of %T says %+v", disks, report)
+		}
 	}
 	if report := f.check(); !report.OK || report.ShortPacks != 0 {
-		t.Errorf("the second check says %+v", report)
+		t.Errorf("the last check says %+v", report)
 	}
 }
 

@@ -20,7 +20,6 @@ import (
 // What may be wrong with a node that should hold a pack.
 var (
 	errSilent  = errors.New("does not answer")
-	errMissing = errors.New("has none")
 	errDamaged = errors.New("has a damaged one")
 )
 
@@ -83,7 +82,7 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 	return nil
 }
 
-// verify has each node that should hold a pack read its copy, says what is wrong with which, and has bad copies replaced.
+// verify has each node that should hold a pack read its copy, says what is wrong with which, and has damaged copies replaced.
 func (k *check) verify(ctx context.Context, at packstore.Location) (sound int, faults []string) {
 	errs := make([]error, len(at.Nodes))
 	var asking sync.WaitGroup
@@ -103,7 +102,7 @@ func (k *check) verify(ctx context.Context, at packstore.Location) (sound int, f
 		faults = append(faults, fmt.Sprintf("%s %v", cmp.Or(node.Name, "a former node"), err))
 	}
 	for i, err := range errs {
-		if sound > 0 && k.Replace != nil && (errors.Is(err, errMissing) || errors.Is(err, errDamaged)) {
+		if sound > 0 && k.Replace != nil && errors.Is(err, errDamaged) {
 			_ = k.Replace(ctx, at.Nodes[i], at) // If that fails, the next scan of its shard sees to it.
 		}
 	}
@@ -118,7 +117,7 @@ func (k *check) verifyOn(ctx context.Context, id cluster.NodeID, at packstore.Lo
 	case err == nil:
 		return nil
 	case errors.Is(err, packstore.ErrGone):
-		return errMissing
+		return errors.New("has none")
 	case errors.Is(err, packstore.ErrDamaged):
 		return errDamaged
 	case ctx.Err() == nil:

@@ -1,4 +1,4 @@
-// Package fsck verifies a repository while it is in use. It changes nothing but bad copies and the marks on
+// Package fsck verifies a repository while it is in use. It changes nothing but damaged copies and the marks on
 // lost packs, and takes nothing from the gateway's cache of objects.
 //
 // Each line is verified once, however many refs rest on it: every entry is inflated and hashed, unless an exact
@@ -52,8 +52,8 @@ type Disks interface {
 
 // Checker checks one repository at a time.
 type Checker struct {
-	// Replace, if set, is called to give a node a sound copy of a pack, in place of one that is damaged or missing. The
-	// check reports the bad copy all the same.
+	// Replace, if set, is called to give a node a sound copy of a pack, in place of a damaged one. The check reports
+	// the damage all the same. It leaves a missing copy to repair, which finds that unaided.
 	Replace func(ctx context.Context, id cluster.NodeID, at packstore.Location) error
 
 	store   *objectdb.Store
