@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"io"
+	"iter"
 	"maps"
 	"os"
 	"slices"
@@ -19,25 +21,26 @@ var maxIDs = limit.Of[int64](4<<20, 96)
 // idsPerBlock is how many ids one lookup reads of a run.
 var idsPerBlock = limit.Of(128, 4)
 
-// idSet is a set of any size. It is a log-structured merge tree that never merges: whenever its memory is full, it
-// writes the ids to a temporary file as one sorted run. So a mirror of millions of branches costs disk, and is not
-// refused. The caller must close it, and may trust its answers only if that succeeds.
+// idSet is a set of any size. It is a log-structured merge tree: whenever its memory is full, it writes the ids to a
+// temporary file as one sorted run, together with those of the runs that are no larger. So a mirror of millions of
+// branches costs disk, and is not refused. The caller must close it, and may trust its answers only if that succeeds.
 type idSet struct {
 	scratchDir string
 	recent     set
-	// count includes the ids in the file.
+	// count includes the ids in the files.
 	count int64
 
-	file *os.File
-	runs []idRun
+	// Each of runs is larger than all the later ones together, so they are few.
+	runs []*idRun
 	// block is what was last read.
 	block   []byte
 	failure error
 }
 
-// idRun is the ids between two offsets of the file.
+// idRun is a file of ids, in order.
 type idRun struct {
-	from, to int64
+	file  *os.File
+	count int
 	// firsts has the first id of each block.
 	firsts []object.ID
 }
@@ -45,17 +48,17 @@ type idRun struct {
 func newIDSet(scratchDir string) *idSet { return &idSet{scratchDir: scratchDir, recent: set{}} }
 
 func (s *idSet) has(id object.ID) bool {
-	return s.recent.has(id) || slices.ContainsFunc(s.runs, func(run idRun) bool { return s.inRun(run, id) })
+	return s.recent.has(id) || slices.ContainsFunc(s.runs, func(run *idRun) bool { return s.inRun(run, id) })
 }
 
-func (s *idSet) inRun(run idRun, id object.ID) bool {
+func (s *idSet) inRun(run *idRun, id object.ID) bool {
 	next, found := slices.BinarySearchFunc(run.firsts, id, object.ID.Compare)
 	if found || next == 0 {
 		return found
 	}
-	from := run.from + int64((next-1)*len(s.block))
-	block := s.block[:min(int64(len(s.block)), run.to-from)]
-	_, err := s.file.ReadAt(block, from)
+	first := (next - 1) * idsPerBlock
+	block := s.block[:min(idsPerBlock, run.count-first)*object.IDBytes]
+	_, err := run.file.ReadAt(block, int64(first)*object.IDBytes)
 	s.failure = cmp.Or(s.failure, err)
 	for stored := range slices.Chunk(block, object.IDBytes) {
 		if order := bytes.Compare(stored, id[:]); order >= 0 {
@@ -70,40 +73,72 @@ func (s *idSet) add(id object.ID) error {
 		s.count++
 	}
 	if int64(len(s.recent)) >= maxIDs && s.failure == nil {
-		s.failure = s.spill()
+		err := s.spill()
+		s.failure = cmp.Or(s.failure, err)
 	}
 	return s.failure
 }
 
-func (s *idSet) spill() (err error) {
-	var run idRun
-	if s.file == nil {
-		if s.file, err = space.NamelessFile(s.scratchDir); err != nil {
-			return err
-		}
-		s.block = make([]byte, idsPerBlock*object.IDBytes)
-	} else {
-		run.from = s.runs[len(s.runs)-1].to
+func (s *idSet) spill() error {
+	file, err := space.NamelessFile(s.scratchDir)
+	if err != nil {
+		return err
 	}
-	ids := slices.AppendSeq(make([]object.ID, 0, len(s.recent)), maps.Keys(s.recent))
-	slices.SortFunc(ids, object.ID.Compare)
-	out := bufio.NewWriter(s.file)
-	for i := range ids {
-		if i%idsPerBlock == 0 {
-			run.firsts = append(run.firsts, ids[i])
-		}
-		_, _ = out.Write(ids[i][:]) // Flush reports any failure.
+	ids, count := slices.Values(slices.SortedFunc(maps.Keys(s.recent), object.ID.Compare)), len(s.recent)
+	for len(s.runs) > 0 && s.runs[len(s.runs)-1].count <= count {
+		last := s.runs[len(s.runs)-1]
+		defer last.file.Close()
+		ids, count, s.runs = s.merge(ids, last), count+last.count, s.runs[:len(s.runs)-1]
 	}
-	run.to = run.from + int64(len(ids)*object.IDBytes)
-	s.runs = append(s.runs, run)
+	run, out := &idRun{file: file}, bufio.NewWriter(file)
+	for id := range ids {
+		if run.count%idsPerBlock == 0 {
+			run.firsts = append(run.firsts, id)
+		}
+		run.count++
+		_, _ = out.Write(id[:]) // Flush reports any failure.
+	}
+	s.runs, s.block = append(s.runs, run), make([]byte, idsPerBlock*object.IDBytes)
 	clear(s.recent)
 	return out.Flush()
 }
 
-// close returns the first failure to read or write the file.
+// merge yields some ids, which are in order, together with those of a run.
+func (s *idSet) merge(ids iter.Seq[object.ID], run *idRun) iter.Seq[object.ID] {
+	return func(yield func(object.ID) bool) {
+		in := bufio.NewReader(io.NewSectionReader(run.file, 0, int64(run.count)*object.IDBytes))
+		var stored object.ID
+		left := run.count
+		read := func() bool {
+			if left == 0 {
+				return false
+			}
+			left--
+			_, err := io.ReadFull(in, stored[:])
+			s.failure = cmp.Or(s.failure, err)
+			return err == nil
+		}
+		more := read()
+		for id := range ids {
+			for ; more && stored.Compare(id) < 0; more = read() {
+				if !yield(stored) {
+					return
+				}
+			}
+			if !yield(id) {
+				return
+			}
+		}
+		for more && yield(stored) {
+			more = read()
+		}
+	}
+}
+
+// close returns the first failure to read or write a file.
 func (s *idSet) close() error {
-	if s.file != nil {
-		_ = s.file.Close() // It has no name, and nothing more is read.
+	for _, run := range s.runs {
+		_ = run.file.Close() // It has no name, and nothing more is read.
 	}
 	return s.failure
 }
