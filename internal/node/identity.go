@@ -34,6 +34,8 @@ const (
 	folderFormat = 2
 
 	minIdentifyPause, maxIdentifyPause = 10 * time.Millisecond, 500 * time.Millisecond
+	// maxPatienceProbes is the longest that a node waits for its peers to say who they are, in timeouts.Probe.
+	maxPatienceProbes = 3
 )
 
 // identity says whose a folder is. The cluster is recorded before anything else is stored there, and
@@ -145,7 +147,7 @@ func (n *node) identify(ctx context.Context) error {
 
 // checkPeers refuses to run one cluster's folder when the peers that were asked for are all of another.
 func (n *node) checkPeers(ctx context.Context, own string) error {
-	if counts := countClusters(n.askPeers(ctx).answers); len(counts) > 0 && counts[own] == 0 {
+	if counts := countClusters(n.askPeers(ctx, timeouts.Probe).answers); len(counts) > 0 && counts[own] == 0 {
 		return badKey("peers", "they are of cluster %s, but %s holds the data of cluster %s: correct them, or to "+
 			"join theirs, move that folder aside", slices.Min(slices.Collect(maps.Keys(counts))), n.cfg.Dir, own)
 	}
@@ -153,9 +155,12 @@ func (n *node) checkPeers(ctx context.Context, own string) error {
 }
 
 func (n *node) awaitCluster(ctx context.Context) (identity, error) {
-	sometimes := rate.Sometimes{Interval: 5 * time.Second}
+	sometimes, patience := rate.Sometimes{Interval: 5 * time.Second}, timeouts.Probe
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(pause+minIdentifyPause, maxIdentifyPause) {
-		poll := n.askPeers(ctx)
+		poll := n.askPeers(ctx, patience)
+		if poll.timedOut { // If every handshake is slow, the same wait would fail for ever.
+			patience = min(2*patience, maxPatienceProbes*timeouts.Probe)
+		}
 		found, err := chooseCluster(n.cfg, poll.credible(n.cfg))
 		if err == nil {
 			n.front.await(catchingUp)
@@ -209,6 +214,7 @@ type peerPoll struct {
 	// answers are from nodes that advertise the address that was called, and aliases from nodes that do not.
 	answers, aliases []rpc.Identity
 	failures         []string
+	timedOut         bool
 }
 
 // credible returns the answers to go by. One alias may be a stale address that leads into another cluster,
@@ -220,8 +226,8 @@ func (p peerPoll) credible(cfg *Config) []rpc.Identity {
 	return p.answers
 }
 
-func (n *node) askPeers(ctx context.Context) (poll peerPoll) {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
+func (n *node) askPeers(ctx context.Context, patience time.Duration) (poll peerPoll) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
@@ -242,6 +248,7 @@ func (n *node) askPeers(ctx context.Context) (poll peerPoll) {
 		})
 	}
 	asking.Wait()
+	poll.timedOut = ctx.Err() != nil
 	return poll
 }
 

@@ -1,12 +1,17 @@
 package node
 
 import (
+	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 func TestANewFolderLearnsItsClusterFromItsPeers(t *testing.T) {
@@ -47,6 +52,45 @@ func TestOneStaleAddressDoesNotChooseTheCluster(t *testing.T) {
 	joiner, alias := &Config{Advertise: "d", Peers: []string{"a", "b", "c"}}, rpc.Identity{Cluster: "theirs"}
 	if got := (peerPoll{aliases: []rpc.Identity{alias}}).credible(joiner); len(got) > 0 {
 		t.Errorf("with two peers silent, it goes by %v", got)
+	}
+}
+
+// lateListener holds each connection back, as a peer does whose cores are full.
+type lateListener struct{ net.Listener }
+
+func (l lateListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return &lateConn{Conn: conn, opens: time.Now().Add(timeouts.Probe * 5 / 4)}, err
+}
+
+type lateConn struct {
+	net.Conn
+	opens time.Time
+}
+
+func (c *lateConn) Read(b []byte) (int, error) {
+	time.Sleep(time.Until(c.opens))
+	return c.Conn.Read(b)
+}
+
+func TestANewFolderLearnsItsClusterThoughEveryHandshakeOutlastsAProbe(t *testing.T) {
+	t.Parallel()
+	port, theirs := rpctest.NewPort(t), rpctest.Credentials(t)
+	if err := theirs.Assume(rpc.Identity{Cluster: "ours", Addr: port.Addr}); err != nil {
+		t.Fatal(err)
+	}
+	peer := rpc.NewServer(theirs)
+	defer peer.Close()
+	go peer.Serve(lateListener{port.Listen()})
+
+	own := rpctest.Credentials(t)
+	n := &node{cfg: &Config{Advertise: "self", Peers: []string{port.Addr}}, front: &front{}}
+	n.client = rpc.NewClient(own, "self", rpc.NewServer(own))
+	defer n.client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if found, err := n.awaitCluster(ctx); err != nil || found.Cluster != "ours" {
+		t.Errorf("it found %+v (%v)", found, err)
 	}
 }
 
