@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -143,6 +144,24 @@ func (db *DB) SharedLines(ctx context.Context, repo cluster.RepoID) ([]*Record, 
 		}
 	}
 	return records, err
+}
+
+// RecentSharedLines is SharedLines, but gives the truth of each line whose shard answers soon, and none that is gone.
+func (db *DB) RecentSharedLines(ctx context.Context, repo cluster.RepoID) []*Record {
+	indexed, _ := db.SharedLines(ctx, repo) // A search of them proves nothing anyway.
+	names := make([]line.Name, len(indexed))
+	for i, r := range indexed {
+		names[i] = r.Line.Name
+	}
+	brief, cancel := context.WithTimeout(ctx, timeouts.Probe)
+	defer cancel()
+	records, errs := db.Lines(brief, repo, names)
+	for i, err := range errs {
+		if err != nil && !errors.Is(err, ErrNoLine) && !db.void(indexed[i]) {
+			records[i] = indexed[i]
+		}
+	}
+	return slices.DeleteFunc(records, func(r *Record) bool { return r == nil || !r.shared() })
 }
 
 // SharedNames names every shared line that the index knows of, the most recently used first.

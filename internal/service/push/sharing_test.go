@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -306,6 +307,49 @@ func TestAPushReadsNoBranchesThatItDoesNotBuildOn(t *testing.T) {
 				t.Errorf("beside 10 other branches the push read %d records and %d packs, and beside 200 it read %d and %d",
 					fewRecords, fewPacks, records, packs)
 			}
+		})
+	}
+}
+
+// roundTrip is how long a read of the distant stores takes by a bubble's clock, which so counts the reads made in turn.
+const roundTrip = 20 * time.Millisecond
+
+type distantRefs struct{ refstore.Store }
+
+func (s distantRefs) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	time.Sleep(roundTrip)
+	return s.Store.Read(ctx, queries...)
+}
+
+type distantPacks struct{ packstore.Store }
+
+func (s distantPacks) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	time.Sleep(roundTrip)
+	return s.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func TestAPushThatSearchesManySharedLinesDoesNotReadThemInTurn(t *testing.T) {
+	const lines = 100
+	for name, ref := range map[string]func(int) string{
+		"FormerTrunks":  func(int) string { return Trunk },
+		"OtherBranches": func(i int) string { return fmt.Sprint("refs/heads/release-", i) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, git, first := start(t)
+				for i := range lines {
+					tip := git.Commit(Files{"line": fmt.Sprint(i)})
+					if _, err := c.Store.RefDB.Share(t.Context(), c.Repo.ID, c.Push(ref(i), tip, git.Pack(tip)).Line.Name); err != nil {
+						t.Fatal(err)
+					}
+				}
+				unsent := edits(git, first, "unsent", 1)
+				tip, began := edits(git, unsent, "mine", 1), time.Now()
+				err := c.Gateway(distantRefs{c.Refs}, distantPacks{c.Packs}).Try(topic, tip, git.Pack(tip, unsent))
+				if trips := int(time.Since(began) / roundTrip); trips > lines/2 || !strings.Contains(fmt.Sprint(err), "cannot find") {
+					t.Errorf("after %d reads in turn the push ended in %v", trips, err)
+				}
+			})
 		})
 	}
 }

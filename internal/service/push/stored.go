@@ -135,6 +135,19 @@ func (s *stored) add(ctx context.Context, l *line.Line) error {
 	return nil
 }
 
+// addAll takes in the lines of some records, which may be nil, and opens their packs side by side. Many are the
+// bases of others, so all are opened first, or each base would be read again in its turn.
+func (s *stored) addAll(ctx context.Context, records []*refdb.Record) {
+	records = slices.DeleteFunc(records, func(r *refdb.Record) bool { return r == nil || r.Line == nil })
+	for _, record := range records {
+		s.reader.Open(record.Line)
+	}
+	for _, record := range records {
+		s.note(s.add(ctx, record.Line))
+	}
+	s.scope.OpenPacks(ctx)
+}
+
 func (s *stored) unsevered(ctx context.Context, l *objectdb.Line) *objectdb.Line {
 	sound, err := l.Unsevered(ctx)
 	s.note(err)
@@ -160,18 +173,7 @@ func (s *stored) widen(ctx context.Context) bool {
 		records = append(records, held...)
 		s.note(errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, refdb.ErrNoLine) })...))
 	}
-	shared, _ := p.store.RefDB.SharedLines(ctx, p.Repo.ID) // only the index
-	for _, indexed := range shared {
-		if record, err := p.store.RefDB.Base(ctx, p.Repo.ID, line.Base{Name: indexed.Line.Name}); err == nil {
-			records = append(records, record)
-		}
-	}
-	for _, record := range records {
-		if record != nil && record.Line != nil {
-			s.note(s.add(ctx, record.Line))
-		}
-	}
-	s.scope.OpenPacks(ctx)
+	s.addAll(ctx, slices.Concat(records, p.store.RefDB.RecentSharedLines(ctx, p.Repo.ID)))
 	return true
 }
 
@@ -251,14 +253,8 @@ func (s *stored) addTrunks(ctx context.Context) bool {
 	s.note(err)
 	names = slices.DeleteFunc(names, func(name line.Name) bool { return name.Ref != repo.Trunk })
 	records, errs := s.reader.RefDB.Lines(ctx, repo.ID, names)
-	for i, err := range errs {
-		if err == nil {
-			err = s.add(ctx, records[i].Line)
-		}
-		if !errors.Is(err, refdb.ErrNoLine) {
-			s.note(err)
-		}
-	}
+	s.note(errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, refdb.ErrNoLine) })...))
+	s.addAll(ctx, records)
 	return true
 }
 
