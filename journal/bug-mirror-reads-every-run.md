@@ -1,6 +1,6 @@
 # The time of a wide mirror grew with the square of its objects
 
-**How it showed.** At the end of `trust-disks`, which has tiny limits, a mirror of 18,000 refs spent over ten minutes on one core before its first object.
+**How it showed.** At the end of `trust-disks`, which has tiny limits, a mirror spent over six minutes on one core in planning its pack.
 
 **Cause.** [The set of ids](bug-wide-mirror-refused.md) wrote a run whenever its memory was full, and never merged them. Each lookup read every run.
 

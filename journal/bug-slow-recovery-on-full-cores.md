@@ -14,6 +14,7 @@ proportion to that age, from what is left. One cluster was kept for half an hour
 
 **What was fixed on the way.** [Joins](bug-join-waits-for-frozen-member.md), [the index](bug-index-reread-for-every-peer.md),
 [racing queues](bug-queues-race-for-good.md), [batches](bug-batch-spends-one-allowance.md), [listings](bug-push-walks-the-listing.md),
+[write leases](bug-health-waits-for-idle-leases.md), [expiry](bug-expiry-waits-for-the-shard-scan.md), [bad copies](bug-bad-copy-waits-for-a-scan.md), [`fsck`](bug-fsck-rebuilds-every-copy.md),
 [pushes that copy](bug-push-that-copies-crawls.md),
 [shared searches](bug-full-shared-search-ignores-filters.md) and [the copying of packs](bug-rebuild-one-call-a-pack.md). With all of those, `five-replicas` and `three` have been run only beside other tests that saturated their disk, and failed.
 
@@ -24,8 +25,5 @@ proportion to that age, from what is left. One cluster was kept for half an hour
   was ready after 20 s, and beside one of 0.9 to 1.8 s after 28 s. Both indexes were small, and neither node was stuck.
 - A fetch of an id that does not exist often outlasts a client that waits for 60 s, since with tiny limits a search reads three records to a call.
 - A node that has been removed often waits out its 23 s for some request to end.
-- In `nine`, a branch with `--ttl 1s` took 19 and 25 s to expire, of the 30 that are allowed.
-- `bucket` has got no further than its 27th fault. A damaged copy that `fsck` finds waits for the next scan of its shard, so after `flipped-bits` it took three checks, and 79 s
-  of 90, to find every copy sound. A node that restarts with its disk intact takes 10 to 17 s there to be healthy.
 
 **Test.** `make faults SEED=1 ONLY=five-replicas`. It takes 13 minutes or more to get there, and asserts speed, so CI has no test that is marked.
