@@ -1,4 +1,4 @@
-# After a flood of long requests, work went on for seconds once the client had left
+# Open: after a flood of long requests, work goes on for seconds once the client has left
 
 **How it showed.** Three nodes on a crowded machine spent over 5.5 s of their cores after `made-up-ids` had left, and had not
 stopped 3.6 s later. Two thirds of that went on parsing.
@@ -8,9 +8,11 @@ on when its turn came, for up to the 250 ms between looks at its socket.
 
 **Fix.** The socket is looked at before each read of a streamed body. In one run each, the cores spent 3.6 s after
 `made-up-ids` and stopped within 1.8 s; after `many-prefixes`, 1.6 s and not 2.5. `mass-pushes` did not change, at 2.5 s.
-What is left is mostly bytes that were ahead of the client's close. Only a write would reveal that close sooner, and HTTP/1.1
-has nothing safe to write before its answer.
+What is left is mostly bytes that were ahead of the client's close: 3.8 MB of one request, in the marked test. Only a write reveals that
+close sooner. A `100 Continue` before the body did so, and nothing was read. But libgit2 then failed with "unexpected http status code: 100", so
+it was taken out. Nor would it stop an attacker, who can leave the connection open.
 
 **Cost.** One system call for each read of a streamed body.
 
-**Test.** `TestWhatAClientHasLeftBehindIsNotRead` in `internal/server/gateway`.
+**Test.** `TestWhatAClientHasLeftBehindIsNotRead` in `internal/server/gateway`, and `TestWhatAClientHasSentAheadOfItsLeavingIsNotRead`,
+which is expected to fail.

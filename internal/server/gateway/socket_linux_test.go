@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/server/gateway/gatewaytest"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // endlessRefs tells when a read begins, and when it is given up.
@@ -87,5 +88,40 @@ func TestWhatAClientHasLeftBehindIsNotRead(t *testing.T) {
 	conn.Close()
 	if n := <-read; n > 0 {
 		t.Errorf("%d bytes were read", n)
+	}
+}
+
+// A close travels behind what its client has sent, so it does not arrive while the socket's buffer is full.
+func TestWhatAClientHasSentAheadOfItsLeavingIsNotRead(t *testing.T) {
+	knownbug.Expect(t, "work-after-leaving", "bytes were read after the client had left")
+	g, left, read := gatewaytest.New(t, pushtest.NewCluster(t)), make(chan struct{}), make(chan int)
+	listener, _ := net.Listen("tcp", "127.0.0.1:0")
+	server := gateway.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		<-left
+		var body bytes.Buffer
+		r.Body = io.NopCloser(io.TeeReader(r.Body, &body))
+		g.Handler(http.NotFoundHandler()).ServeHTTP(w, r)
+		read <- body.Len()
+	}))
+	go server.Serve(listener)
+	defer server.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: coppice\r\nAuthorization: Bearer %s\r\nContent-Length: 9999999999\r\n\r\n",
+		uploadPack, g.Token(auth.Read))
+	wants := strings.Repeat("0032want "+g.First.String()+"\n", 1000)
+	for blocked := 0; blocked < 4; {
+		conn.SetWriteDeadline(time.Now().Add(250 * time.Millisecond))
+		blocked++
+		if sent, _ := io.WriteString(conn, wants); sent > 0 {
+			blocked = 0
+		}
+	}
+	conn.Close()
+	close(left)
+	if n := <-read; n > 0 {
+		t.Errorf("%d bytes were read after the client had left", n)
 	}
 }
