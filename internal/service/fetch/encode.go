@@ -1,8 +1,11 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
+	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -96,19 +99,46 @@ func (s *sender) writeLarge(ctx context.Context, e *encoding, stored objectdb.En
 		return err
 	}
 	s.fileBytes = max(s.fileBytes, stored.Size)
-	file, err := space.NamelessFile(s.prefetcher.scratchDir)
-	if err != nil {
+	var file *os.File
+	err := s.prefetcher.encodeLarge(ctx, e, stored, func(entry []byte) (err error) {
+		if err := space.Check(cmp.Or(s.prefetcher.scratchDir, os.TempDir()), int64(len(entry))); err != nil {
+			return err
+		}
+		if file, err = space.NamelessFile(s.prefetcher.scratchDir); err == nil {
+			_, err = file.WriteAt(entry, 0)
+		}
 		return err
+	})
+	if file != nil {
+		defer file.Close()
 	}
-	defer file.Close()
-	if err := s.prefetcher.encodeInto(ctx, file, e, stored); err != nil {
-		return err
+	if errors.Is(err, space.ErrFull) {
+		return s.writeFromMemory(ctx, e, stored)
+	} else if err == nil {
+		_, err = io.Copy(s.out, file)
 	}
-	_, err = io.Copy(s.out, file)
 	return err
 }
 
-func (n *encoder) encodeInto(ctx context.Context, file io.WriterAt, e *encoding, stored objectdb.Entry) error {
+// writeFromMemory is writeLarge for a disk that is nearly full. The entry then counts in full as memory that is kept.
+func (s *sender) writeFromMemory(ctx context.Context, e *encoding, stored objectdb.Entry) error {
+	if err := budget.Keep(ctx, max(0, stored.Size-s.keptBytes)); err != nil {
+		return err
+	}
+	s.keptBytes = max(s.keptBytes, stored.Size)
+	var kept []byte
+	err := s.prefetcher.encodeLarge(ctx, e, stored, func(entry []byte) error {
+		kept = entry
+		return nil
+	})
+	if err == nil {
+		_, err = s.out.Write(kept)
+	}
+	return err
+}
+
+// encodeLarge passes an entry to use, which must not wait for the client.
+func (n *encoder) encodeLarge(ctx context.Context, e *encoding, stored objectdb.Entry, use func(entry []byte) error) error {
 	if err := budget.Hold(ctx, stored.Size); err != nil {
 		return err
 	}
@@ -118,7 +148,7 @@ func (n *encoder) encodeInto(ctx context.Context, file io.WriterAt, e *encoding,
 		err = budget.Work(ctx, len(entry))
 	}
 	if err == nil {
-		_, err = file.WriteAt(entry, 0)
+		err = use(entry)
 	}
 	return err
 }

@@ -21,6 +21,7 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/space"
 )
 
 // agents is a prefix that the world's listings leave out, as a large repository's do.
@@ -480,6 +481,18 @@ func TestStalledReadersKeepNoLargeFileInMemory(t *testing.T) {
 	if each := (liveHeapBytes() - before) / readers; each > fileBytes/4 {
 		t.Errorf("each stalled reader keeps %d bytes", each)
 	}
+}
+
+// Stalled readers could otherwise fill the disk until the node's members stepped out of their groups.
+func TestALargeFileWaitsInMemoryIfTheDiskIsNearlyFull(t *testing.T) {
+	const full = "/proc"
+	if space.Check(full, 0) == nil {
+		t.Skip("no folder here reports that it has no room")
+	}
+	w, text := newWorld(t, 0), noise(2<<20)
+	tip := w.commit(trunk, pushtest.Files{"large": text + "2"}, w.commit(trunk, pushtest.Files{"large": text + "1"}))
+	w.fetcher = fetch.New(w.Store, fetch.Config{ScratchDir: full})
+	w.newClone().fetch(protocol.FetchRequest{Wants: []object.ID{tip}, Depth: 1, Done: true})
 }
 
 func TestTreesThatAreComparedCountAsMemory(t *testing.T) {

@@ -109,6 +109,8 @@ type sender struct {
 	sequential bool
 	// fileBytes is the size of the largest object that has gone through a file.
 	fileBytes int64
+	// keptBytes is the largest entry that had to wait in memory instead.
+	keptBytes int64
 }
 
 // writeCopied sends a piece as it is stored.
