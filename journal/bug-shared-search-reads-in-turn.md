@@ -10,5 +10,6 @@ a request for something that exists waited for all of it, and then began again a
 
 **Cost.** The search rests for as long as all four took, so a flood of mistyped ids can use 0.8 of a core, and not 0.5. A shorter rest would take the
 time that a recovery needs. So a request still waits for its turn, at worst half as long as before, and on full cores that can be over a minute.
+Time that a search spends on a shard that is down counts too. In a test, the first such fetch after an outage of 20 s waited for 39 s.
 
 **Test.** `TestASharedSearchReadsSideBySideAndTellsAtOnceOfWhatItFinds` in `internal/service/fetch`.
