@@ -189,14 +189,16 @@ func (l *Lander) drain(key refstore.Key) {
 // landAll answers each ticket. It builds the batch again as long as plain pushes move the branch first, and
 // a few times after a failure. That also resolves a swap whose outcome was unknown: either it landed, and
 // its changes are recognised, or the next swap rules it out.
+//
+// A batch that takes longer to build than the branch stands still would lose for ever. So each loss halves it.
 func (l *Lander) landAll(tickets []*ticket) {
-	for len(tickets) > 0 {
-		taken := len(tickets)
+	for most := len(tickets); len(tickets) > 0; {
+		taken := min(most, len(tickets))
 		for _, t := range tickets {
 			t.result = push.Result{}
 		}
 		err := panics.Guard(func() (err error) {
-			taken, err = l.landBatch(tickets)
+			taken, err = l.landBatch(tickets[:taken])
 			return err
 		})
 		batch, rest := tickets[:taken], tickets[taken:]
@@ -217,7 +219,9 @@ func (l *Lander) landAll(tickets []*ticket) {
 				again = append(again, t)
 			}
 		}
-		if len(again) > 0 && !lostRace(err) {
+		if lostRace(err) {
+			most = (len(batch) + 1) / 2
+		} else if len(again) > 0 {
 			time.Sleep(time.Duration(again[0].failures) * 10 * time.Millisecond)
 		}
 		tickets = append(again, rest...)

@@ -15,6 +15,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/push/pushtest"
@@ -50,7 +51,11 @@ func (s *site) awaitQueued(changes int) {
 // together lands a change that adds the file "ahead", and then the requests as one batch, in order. The
 // token of each is its index.
 func (s *site) together(requests ...push.Request) []push.Result {
-	gate := gated{s.Refs, new(atomic.Bool), make(chan struct{})}
+	return s.togetherThrough(s.Refs, requests...)
+}
+
+func (s *site) togetherThrough(refs refstore.Store, requests ...push.Request) []push.Result {
+	gate := gated{refs, new(atomic.Bool), make(chan struct{})}
 	slow := s.Gateway(gate, s.Packs)
 	s.lander = New(Config{Store: slow.Store, Pusher: slow.Pusher})
 	requests = slices.Insert(requests, 0, s.request(s.git.Commit(files{"ahead": "1"}, s.first)))
@@ -290,5 +295,45 @@ func TestAFullBatchOfSmallChangesLandsInOneSwapHoweverManyPacksTheBranchHas(t *t
 	}
 	if pushes := batchesLanded() - before; pushes != 2 {
 		t.Errorf("the batch and the change ahead of it took %v pushes", pushes)
+	}
+}
+
+// raced calls a function before each swap of a ref, with the record that is to be written.
+type raced struct {
+	refstore.Store
+	before func(*refdb.Record)
+}
+
+func (r raced) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if step := txn.Steps[0]; step.Key.Kind == refstore.KindRef {
+		if record, err := refdb.Decode(refstore.Entry{Key: step.Key, Version: step.Expect, Value: step.Put}); err == nil {
+			r.before(record)
+		}
+	}
+	return r.Store.Swap(ctx, txn)
+}
+
+// The branch moves in the time that it takes to merge three changes.
+func TestABatchThatKeepsLosingItsRaceShrinksUntilItWins(t *testing.T) {
+	const changes, mostRivals = 16, 30
+	s := newSite(t, files{"a": "0"})
+	var requests []push.Request
+	for i := range changes + mostRivals {
+		requests = append(requests, s.request(s.git.Commit(files{fmt.Sprint("file", i): fmt.Sprint(i)}, s.first)))
+	}
+	other, rivals := s.lander, requests[changes:]
+	results := s.togetherThrough(raced{s.Refs, func(next *refdb.Record) {
+		if next.Line.Len() > s.Record(pushtest.Trunk).Line.Len()+2 && len(rivals) > 0 {
+			other.Land(t.Context(), rivals[0], Rebase, func() {})
+			rivals = rivals[1:]
+		}
+	}}, slices.Clip(requests[:changes])...)
+	for i, result := range results {
+		if result.Err != nil || i > 0 && result.Old != results[i-1].New {
+			t.Fatalf("change %d did not land in its turn: %+v", i, result)
+		}
+	}
+	if lost := mostRivals - len(rivals); lost == 0 || lost > 3 {
+		t.Errorf("the queue lost %d races", lost)
 	}
 }
