@@ -1,7 +1,7 @@
 # Every performance run, as first reported
 
-This was the whole of [the performance page](../docs/performance.md), which now gives only the latest results. The text is unaltered, so
-"now" means the commit that each section names, and the words are [the old ones](README.md#old-words).
+This was the whole of [the performance page](../docs/performance.md), which now gives only the latest results. The text is unaltered, but for
+two sections that begin with "Why". So "now" means the commit that each section names, and the words are [the old ones](README.md#old-words).
 
 The number that matters is the p99 wait for a whole push, advertisement included, with errors counted as
 misses. The second is CPU per push, over all server processes and with their background work.
@@ -164,6 +164,19 @@ the largest had 2.0 GiB. We have not found out why. Nothing missed in the eight 
 
 The failed load was the plain fetch's baseline, so we took the next load of pushes alone instead. The 4.5 ms may include work left over from
 making the branches.
+
+### Why that load failed
+
+Most likely it was a hang, [which has since been fixed](bug-catch-up-begun-for-ever.md). No node had listed refs while the branches were made. So each of
+the nine then had each of three shards read a million writes from its log. Those 27 calls, of one core each, would account for the 23 cores. We did not repeat the whole run.
+These smaller ones had one shard, and a share of six cores of a machine whose load was 130 to 300.
+
+| Run | Revisions that the writes took | What followed |
+|---|---|---|
+| `3fa55c2`, three nodes, a million branches | 10,000 | No push or fetch ended in the first second. The leader spent 1.6 s of CPU on three catch-ups. Nothing missed. |
+| The store alone, nine callers, half a million writes | under 16,384 | All were answered in 4 s. Just before, with the fix and straight after the writes, that took 13.5 s. |
+| The same, a million writes | under 16,384 | **No caller was answered in 24 s.** With the fix, all were in 1.6 s. |
+| Whole clusters of three and nine nodes, half a million to a million branches, four times | 19,000 to 46,000 | Past 16,384 revisions a node scans, and does not catch up. Three loads missed nothing. One missed 69 operations, while the nodes got under one core. |
 
 ## Attacks
 
@@ -449,6 +462,12 @@ or twenty for 200 nodes. One run each, at `4b05fd6`:
 A cold start is the weak point: every node shakes hands with every other, at 2 ms a pair. Sent 500 pushes a second at once, 200
 cold nodes and the generator on ten cores missed three quarters of them. So the figure begins with 25 s at 50 a second, in which 200
 nodes missed 3. On machines of their own, 1,000 nodes would each spend about 2 s of CPU on it.
+
+### Why the cold start failed
+
+Those handshakes are 80 s of CPU, on ten cores of which idle nodes took five. So they could not end within their timeout of 3 s, and each that timed out was begun again.
+That is a hang, and not only slowness: 70 clients and 70 servers on half a core made 116 of their 4,900 connections in 72 s, while 30 of each made all 900 at the first try.
+[It has since been fixed](bug-handshakes-collapse.md). We did not repeat the run of 200 nodes, whose load would still have been too much for ten cores.
 
 ## Round trips and calls between nodes
 

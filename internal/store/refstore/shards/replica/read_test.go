@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -112,4 +113,23 @@ func TestWideReadsBesideWritesAreNeverStale(t *testing.T) {
 	}
 	done.Store(true)
 	readers.Wait()
+}
+
+func TestACatchUpPassesOverOnlySoManyChangesToOtherKeys(t *testing.T) {
+	was := maxCatchUpChanges
+	defer func() { maxCatchUpChanges = was }()
+	maxCatchUpChanges = 100
+	f := newRig(t, 1, 1, 1).NewFixture()
+	listed := f.Range()
+	listed.Except = &refstore.Intervals{refstore.Below("refs/heads/crowd/")}
+	for _, crowd := range []int{maxCatchUpChanges / 4, 2 * maxCatchUpChanges} {
+		_, at, err := f.Store.Changes(t.Context(), listed, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.Fill(fmt.Sprint("crowd/", crowd, "/"), crowd)
+		if _, _, err = f.Store.Changes(t.Context(), listed, at); errors.Is(err, refstore.ErrTooOld) != (crowd > maxCatchUpChanges) {
+			t.Errorf("a catch-up past %d other keys gave %v", crowd, err)
+		}
+	}
 }

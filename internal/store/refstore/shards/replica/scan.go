@@ -128,6 +128,10 @@ func (r *replica) serveRefresh(_ context.Context, in []byte, out *proto.Response
 // more than to scan ten thousand keys.
 const maxCatchUpRevisions = 32 * LogWindow
 
+// maxCatchUpChanges bounds the same in writes, to whatever keys, since a revision may have a thousand (I7). A catch-up that
+// outlasted its call would be begun again and again, from the same checkpoint.
+var maxCatchUpChanges = 1 << 16
+
 // serveChanges sends what has changed since the caller's checkpoint, or else only where the shard stands.
 func (r *replica) serveChanges(_ context.Context, in []byte, out *proto.Response) error {
 	req, err := proto.DecodeScanRequest(in)
@@ -151,10 +155,14 @@ func (r *replica) allChanges(v snapshot, req proto.ScanRequest, revisions int64)
 	if !recent || req.RecoveryEpoch != v.table.RecoveryEpoch || req.Slots != v.table.Owned {
 		return nil, false
 	}
+	left := maxCatchUpChanges
 	for entries := []refstore.Entry(nil); len(entries) <= proto.MaxPageEntries; req.Since = all.Rev {
+		var read int
 		var err error
-		if all, err = r.changes(v, &req); err != nil {
-			return nil, false // The scan that follows will meet the error, if it is the shard's.
+		all, read, err = r.changes(v, &req)
+		left -= read
+		if err != nil || left < 0 {
+			return nil, false // The scan that follows will meet any error, if it is the shard's.
 		}
 		entries = append(entries, all.Entries...)
 		if !all.Behind {
@@ -165,14 +173,14 @@ func (r *replica) allChanges(v snapshot, req proto.ScanRequest, revisions int64)
 	return nil, false
 }
 
-// changes reads a page of the swaps made after req.since.
-func (r *replica) changes(v snapshot, req *proto.ScanRequest) (*proto.Page, error) {
+// changes reads a page of the swaps made after req.since, and says how many writes it had to read for that.
+func (r *replica) changes(v snapshot, req *proto.ScanRequest) (_ *proto.Page, read int, err error) {
 	p, bytes := &proto.Page{RecoveryEpoch: v.table.RecoveryEpoch, Slots: req.Slots, Delta: true}, 0
-	var err error
 	p.Rev, err = r.readLog(v, req.Since, func(c change) error {
 		if c.number == 0 && bytes >= proto.PageBytes {
 			return errEnough
 		}
+		read++
 		if c.task || !req.Contains(c.key) {
 			return nil
 		}
@@ -183,7 +191,7 @@ func (r *replica) changes(v snapshot, req *proto.ScanRequest) (*proto.Page, erro
 		return err
 	})
 	p.Behind = p.Rev < v.rev
-	return p, err
+	return p, read, err
 }
 
 // latest keeps the last change to each key.
