@@ -1,6 +1,4 @@
-# Under heavy overload a push can still not be shown its own branch
-
-**This bug is open.**
+# Open in part: under heavy overload a push was not shown its own branch
 
 **How it showed.** Six starved nodes that were offered two or three times what they could take [left a user's branch out](bug-view-under-overload.md) of
 50 advertisements in three minutes, and trunk out of two. Nothing is overwritten: the push is refused, or Git says that the branch does not exist.
@@ -9,7 +7,17 @@
 A shard counts as down once it has seemed so for 1.25 s, and a starved one can. The read of the view gives up too, after 5 s. That run did not
 record which of the two it met, but trunk is in no view.
 
-**What was tried.** Both waits [have been lengthened](bug-overload-hides-own-branch.md) once. Any finite wait can be outlasted. To fail the advertisement
-would stop every push of a user who has one ref on a dead shard, which the guide promises not to do. A longer wait for a shard that has lately answered has not been tried.
+**Fix.** Both waits [had been lengthened](bug-overload-hides-own-branch.md) once. They now grow with the moving average of the node's reads that
+succeed, to 32 times that and up to 30 s, and a read that fails meanwhile is tried again. A small repository's advertisement waits for the view's
+refs too, where it left out any shard that was slow. A ref of the view that is left out in the end is named with a zero id. So Git sends its deletion, and
+is refused for the true reason. One run of 70 s at 1,200 pushes a second showed the bug neither before this nor after, so only the tests vouch for it.
 
-**Test.** `TestASlowShardThatSeemsDownForSecondsHidesNoRefOfAView` in `internal/service/advertise`, which is expected to fail.
+**What is left has no fix.** A shard that falls silent while other reads are quick looks just as a paused or cut-off one does, and any wait can be
+outlasted. To fail the advertisement then would stop every push of a user who has one ref on a dead shard, which the guide promises not to do. The
+same holds for the nodes that keep the view, and then there is no ref to name.
+
+**Cost.** While reads are slow, the first pushes that need a dead shard wait up to 30 s, and so does each whose view is on dead nodes. `git push origin :`
+takes a ref with a zero id for a matching one, and so would make it again if another user had deleted it, and its shard came back between the two requests.
+
+**Test.** `TestASlowShardThatSeemsDownForSecondsHidesNoRefOfAView` and the two after it in `internal/service/advertise`, and
+`prune-with-a-shard-down.txtar`. `TestAShardThatIsStarvedAllOfASuddenHidesNoTipOfAView` is expected to fail.

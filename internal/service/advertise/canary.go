@@ -118,6 +118,9 @@ type sight struct {
 	known []refdb.Tip
 	// doubtful are the folders that may have refs which are neither.
 	doubtful folders
+	// unread are refs of the view that may exist. Each is shown with a zero id, which to a push is the same as not at all,
+	// except that Git sends a deletion of it, and does not say that there is no such ref.
+	unread []string
 	// listedViewBytes is what the view's listed refs take of the room that maxListedBytes gives it.
 	listedViewBytes int
 }
@@ -155,7 +158,7 @@ func (s *repoState) shownBytes(ref string) int {
 	return refLineBytes + len(ref)
 }
 
-// canaries returns the canaries of a sight in name order, but for what the URL's scope lists in full.
+// canaries returns the canaries and the unread refs of a sight in name order, but for what the URL's scope lists in full.
 func (s *repoState) canaries(of sight, scope string) (names []string) {
 	for _, folder := range of.doubtful {
 		if !inScope(folder, scope) {
@@ -168,6 +171,11 @@ func (s *repoState) canaries(of sight, scope string) (names []string) {
 		if s.unlisted.Contains(tip.Ref) && !inScope(tip.Ref, scope) {
 			names, unlisted = append(names, canaryOf(tip.Ref)), append(unlisted, tip.Ref)
 			room -= s.shownBytes(tip.Ref)
+		}
+	}
+	for _, ref := range of.unread {
+		if _, shown := search(of.shown, ref); !shown && !inScope(ref, scope) {
+			names, room = append(names, ref), room-s.shownBytes(ref)
 		}
 	}
 	names = append(names, cutCanaries(unlisted, room)...)

@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // A trunk commit that was served is remembered in three sets, and a push is shown all three:
@@ -200,7 +201,13 @@ func (r *servedSets) read(ctx context.Context) (members []index.Entry, hot bool)
 		return r.members, r.hot
 	}
 	r.begun = true
-	r.members, r.hot, _ = r.views.read(ctx, r.view, index.FromQuorum) // A ref that is not shown is safe from a push.
+	for began := time.Now(); ; {
+		var err error // A ref that is not shown is safe from a push, so in the end it makes do.
+		r.members, r.hot, err = r.views.read(ctx, r.view, index.FromQuorum)
+		if err == nil || time.Since(began) >= r.views.reads.patience() || !wait.For(ctx, probeInterval) {
+			break
+		}
+	}
 	r.view.mu.Lock()
 	r.named = r.view.served
 	r.view.mu.Unlock()

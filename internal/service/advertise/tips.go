@@ -36,6 +36,8 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 		return v.neededTips(ctx, repo, refs)
 	}
 	tips := make([]refdb.Tip, 0, len(refs)+1)
+	start := time.Now()
+	patient := func() bool { return time.Since(start) < v.reads.patience() }
 	for refs = slices.Clone(refs); ctx.Err() == nil; {
 		refs = slices.DeleteFunc(refs, func(ref string) bool {
 			slot := slotOf(repo, ref)
@@ -48,13 +50,20 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 		if len(refs) == 0 {
 			break
 		}
-		up, stop := whileUp(ctx, v.anyDown(repo, refs))
+		began, down := time.Now(), v.anyDown(repo, refs)
+		up, stop := whileUp(ctx, func() bool { return !patient() && down() })
 		answers, again := v.refDB.Tips(up, repo, refs), []string(nil)
 		interrupted := up.Err() != nil
 		stop()
+		if !slices.ContainsFunc(answers, func(tip refdb.Tip) bool { return tip.Err != nil }) {
+			v.reads.note(began)
+		}
 		for _, tip := range answers {
 			if tip.Err != nil && ctx.Err() == nil {
 				switch shard := shardOf(state, repo, tip.Ref); {
+				case patient() && errors.Is(tip.Err, refstore.ErrUnavailable):
+					again = append(again, tip.Ref)
+					continue
 				case v.isDown(shard):
 					v.skipUntilBack(shard, repo, tip.Ref, func() bool { return v.isDown(shard) })
 				case interrupted:
@@ -66,7 +75,9 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 			}
 			tips = append(tips, tip)
 		}
-		refs = again
+		if refs = again; len(again) > 0 && !interrupted {
+			wait.For(ctx, probeInterval)
+		}
 	}
 	return tips, ctx.Err()
 }

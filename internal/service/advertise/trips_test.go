@@ -162,11 +162,68 @@ func TestASlowShardThatSeemsDownNowAndThenIsWaitedFor(t *testing.T) {
 }
 
 func TestASlowShardThatSeemsDownForSecondsHidesNoRefOfAView(t *testing.T) {
-	knownbug.Expect(t, "slow-shard-taken-for-down", `alice is shown \[main\]; want`)
 	inWorld(t, 30, func(w *world) {
 		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
 		slow.Use(alice, []string{"refs/heads/others/1"}).Save()
 		w.wantPush(slow, alice, "main", "others/1")
+		slow.isDown = func(shard cluster.ShardID) bool { return shard == shardOf(w.state, w.Repo.ID, "refs/heads/others/1") }
+		w.wantPush(slow, alice, "main", "others/1")
+	})
+}
+
+// lapsingIndex has no quorum until some time.
+type lapsingIndex struct {
+	index.Store
+	until time.Time
+}
+
+func (l lapsingIndex) GetTagged(ctx context.Context, width index.Width, limit int, keys ...index.Key) ([]index.Entry, error) {
+	if time.Now().Before(l.until) {
+		return nil, index.ErrIncomplete
+	}
+	return l.Store.GetTagged(ctx, width, limit, keys...)
+}
+
+func TestWhileReadsAreSlowAPushWaitsForItsViewButNotForEver(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
+		w.gateway().Use(alice, []string{"refs/heads/others/1"}).Save()
+		for range averagedReads {
+			w.wantPush(slow, w.user("bob"), "main")
+		}
+		slow.index = lapsingIndex{w.Index, time.Now().Add(2 * timeouts.IndexCall)}
+		w.wantPush(slow, alice, "main", "others/1")
+
+		w.fail("refs/heads/others/1")
+		for _, allowed := range []time.Duration{2 * maxPatience, 8 * timeouts.Listing} {
+			start := time.Now()
+			if w.wantPush(slow, alice, "main"); time.Since(start) > allowed {
+				t.Errorf("beside a shard that is down it took %v, not %v", time.Since(start), allowed)
+			}
+		}
+	})
+}
+
+// Otherwise Git says that a branch which is to be deleted does not exist.
+func TestARefOfTheViewThatCannotBeReadIsStillNamedToAPush(t *testing.T) {
+	for _, others := range []int{2, 30} {
+		inWorld(t, others, func(w *world) {
+			v, alice := w.gateway(), w.user("alice")
+			v.Use(alice, []string{"refs/heads/others/1"}).Save()
+			w.fail("refs/heads/others/1")
+			names, _ := w.advertised(v, alice)
+			if shown, _ := w.forPush(v, alice); !slices.Contains(names, "others/1") || slices.Contains(shown, "others/1") {
+				t.Errorf("the names are %v, of which %v have ids", names, shown)
+			}
+		})
+	}
+}
+
+func TestAShardThatIsStarvedAllOfASuddenHidesNoTipOfAView(t *testing.T) {
+	knownbug.Expect(t, "slow-shard-taken-for-down", `alice is shown \[main\]; want`)
+	inWorld(t, 30, func(w *world) {
+		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
+		slow.Use(alice, []string{"refs/heads/others/1"}).Save()
 		slow.isDown = func(shard cluster.ShardID) bool { return shard == shardOf(w.state, w.Repo.ID, "refs/heads/others/1") }
 		w.wantPush(slow, alice, "main", "others/1")
 	})

@@ -82,6 +82,7 @@ type Views struct {
 	copies copies
 	// skipped holds each cluster.ShardID or cluster.Slot that failed the last read, so that one listing waits for it and not each.
 	skipped sync.Map
+	reads   readTimes
 }
 
 // New returns Views over a cluster's stores. IsDown is the ref store's judgement of a shard.
