@@ -10,8 +10,7 @@ still left 6 of 400 random histories refused.
 [salvaged](../docs/design/pack-storage.md#salvage): it gets a new line for the same tip, and so do the refs that rest on the gap.
 The guesses are gone.
 
-**Cost.** Such a ref stores again all that follows its gap. Its old line keeps the lost pack for a grace period, and `coppice
-status` says so until then. The API has two more calls.
+**Cost.** Such a ref stores again all that follows its gap. The API has two more calls.
 
 **Test.** `TestALineThatHadCopiesIsAlwaysMendedWithNoIndex` and `salvage_test.go` in `internal/maintain/mend`, and
 `mend-salvage.txtar`.

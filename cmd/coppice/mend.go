@@ -50,13 +50,19 @@ func runMend(cmd *cobra.Command, repo, path string) (report fsck.Report, _ error
 	for checked := false; ; checked = true {
 		mended, err := mendLost(cmd, client, repo, source)
 		givenUp, refusal := giveUpLog(cmd, client, repo)
-		if checked && mended+givenUp == 0 {
-			showReport(cmd.ErrOrStderr(), report)
-			return report, errors.Join(err, refusal, fmt.Errorf("%s is still damaged; try another clone, or give up what "+
-				"is lost by deleting those refs or force-pushing them", repo))
+		stuck, failure := checked && mended+givenUp == 0, errors.Join(err, refusal)
+		// Since the last check, another mend may have ended, or a lost pack may have come back.
+		if !stuck || report.LostPacks > 0 {
+			if report, err = followCheck(cmd, repo); err != nil {
+				return report, err
+			}
 		}
-		if report, err = followCheck(cmd, repo); err != nil || report.OK {
-			return report, err
+		if report.OK {
+			return report, client.Do(cmd.Context(), http.MethodDelete, repoPath(repo, "/lost"), nil, &struct{}{})
+		} else if stuck {
+			showReport(cmd.ErrOrStderr(), report)
+			return report, errors.Join(failure, fmt.Errorf("%s is still damaged; try another clone, or give up what "+
+				"is lost by deleting those refs or force-pushing them", repo))
 		}
 	}
 }

@@ -89,3 +89,34 @@ func TestBorrowedLinesAreMendedFirstAndAloneAndTheRestTogether(t *testing.T) {
 		t.Errorf("%d lines were mended, in the order %v, and the error is %v", mended, order, err)
 	}
 }
+
+// Between its first check and its second round, another mend does all that there was to do.
+func TestAMendThatAnotherHasOutrunPasses(t *testing.T) {
+	clone := gittest.New(t)
+	clone.Run("commit", "--allow-empty", "--message", "first")
+	for _, outrun := range []bool{false, true} {
+		var checks, writeOffs atomic.Int64
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			answer := `{}`
+			if strings.HasSuffix(r.URL.Path, "/fsck") {
+				answer = `{"done": true, "lost_packs": 1}`
+				if checks.Add(1) > 1 && outrun {
+					answer = `{"done": true, "ok": true}`
+				}
+			} else if r.Method == http.MethodDelete && strings.HasSuffix(r.URL.Path, "/lost") {
+				writeOffs.Add(1)
+			}
+			_, _ = io.WriteString(w, answer)
+		}))
+		t.Setenv("COPPICE_URL", node.URL)
+		t.Setenv("COPPICE_TOKEN", "token")
+		cmd := &cobra.Command{}
+		cmd.SetContext(t.Context())
+		cmd.SetErr(io.Discard)
+		_, err := runMend(cmd, "repo", clone.Dir)
+		node.Close()
+		if (err == nil) != outrun || (writeOffs.Load() == 1) != outrun {
+			t.Errorf("outrun is %v, and after %d write-offs the mend gave %v", outrun, writeOffs.Load(), err)
+		}
+	}
+}

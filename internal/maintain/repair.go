@@ -50,7 +50,7 @@ func (fix *repair) staying() []cluster.NodeID {
 // until the cluster gives it up as dead.
 func (scan *shardScan) checkCopies(r *refdb.Record) {
 	key := lineKey{r.Key.Repo, r.Line.Name}
-	for _, k := range r.Line.Packs {
+	for _, k := range r.Line.Awaited() {
 		if k.InBucket() {
 			continue
 		}

@@ -169,7 +169,7 @@ func (b *ReplicaRebuild) lacking(ctx context.Context, l *line.Line, known map[pa
 	}
 	var doubted []packstore.Location
 	var names []packstore.Name
-	for _, k := range l.Packs {
+	for _, k := range l.Awaited() {
 		if stock := known[k.Name]; slices.Contains(k.Nodes, b.Self) && (stock == nil || len(stock.sound) == 0) {
 			doubted, names = append(doubted, k.Location), append(names, k.Name)
 		}

@@ -18,7 +18,7 @@
 // Package refdb fences the writers who would name them by the old order.
 //
 // If a gap cannot be filled, or that would take too long, each ref that rests on it gets a new line instead (salvage.go).
-// damage.go finds the lines, and chooses between the two.
+// damage.go finds the lines, and chooses between the two. writeoff.go hides the gaps that are left.
 //
 // A lost pack of the ref log cannot be rebuilt, and is given up (log.go).
 package mend

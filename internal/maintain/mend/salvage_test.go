@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -82,6 +83,12 @@ func TestASalvageNeedsOnlyWhatWasLost(t *testing.T) {
 			if err != nil || w.Record(name.Ref).Line.ID == name.ID {
 				w.t.Fatalf("%s was not salvaged: %v", name.Ref, err)
 			}
+		}
+		if seed%4 > 1 {
+			if err := mender.WriteOff(ctx, w.Repo); err != nil {
+				w.t.Fatal(err)
+			}
+			w.expectFsckToPass()
 		}
 		w.expectSound()
 		w.expectUsable(seed)
@@ -158,5 +165,46 @@ func TestManyDamagedLinesTakeNoMoreScansThanOne(t *testing.T) {
 		}
 		w.expectFsckToPass()
 		w.expectSound()
+	})
+}
+
+func TestOnlyAGapThatNothingNeedsIsWrittenOff(t *testing.T) {
+	t.Parallel()
+	eitherWay(t, "the borrower is deleted", func(w *world, deleted bool) {
+		ctx, mender := w.t.Context(), mend.New(w.Store, w.t.TempDir())
+		w.SetGrace(time.Hour)
+		w.push(develop, w.commit(w.tips[trunk]))
+		w.push(develop, w.commit(w.tips[develop]))
+		w.share(develop)
+		w.pushOnto(topic, w.commit(w.tips[develop]), w.tips[develop])
+		old, clone := w.Record(develop).Line, w.client.PackOf(w.client.Reachable(w.tips[topic])...)
+		salvage := func(ref string) {
+			if err := mender.Salvage(ctx, w.Repo, w.Record(ref).Line.Name, bytes.NewReader(clone)); err != nil {
+				w.t.Fatal(err)
+			}
+		}
+		expectAwaited := func(packs int) {
+			w.t.Helper()
+			err := mender.WriteOff(ctx, w.Repo)
+			if r, _ := w.Store.RefDB.Line(ctx, w.Repo.ID, old.Name); err != nil || len(r.Line.Awaited()) != packs {
+				w.t.Fatalf("%d packs are awaited, and the error is %v", len(r.Line.Awaited()), err)
+			}
+		}
+		w.lose(old.Packs[1])
+		expectAwaited(2)
+		salvage(develop)
+		expectAwaited(2)
+		if deleted {
+			w.Push(topic, object.ID{}, nil)
+			delete(w.tips, topic)
+			expectAwaited(2)
+			time.Sleep(w.Store.RefDB.Grace())
+		} else {
+			salvage(topic)
+		}
+		expectAwaited(1)
+		w.expectFsckToPass()
+		w.expectSound()
+		w.expectUsable(0)
 	})
 }

@@ -150,6 +150,10 @@ func (s *server) salvageRef(ctx context.Context, r request) (Mended, error) {
 	return Mended{}, s.Mender.Salvage(ctx, r.Repo, lineInPath(r), r.http.Body)
 }
 
+func (s *server) writeOff(ctx context.Context, r request) (struct{}, error) {
+	return struct{}{}, s.Mender.WriteOff(ctx, r.Repo)
+}
+
 func (s *server) giveUpLog(ctx context.Context, r request) (GivenUp, error) {
 	missing, err := s.Mender.GiveUpLog(ctx, r.Repo, s.Catalog.State(), s.Disks)
 	given := GivenUp{UpTo: append([]time.Time{}, missing...)}

@@ -201,6 +201,12 @@ paths:
                         borrowed: { type: boolean }
                         salvage: { type: boolean }
         default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: writeOff
+      summary: Stop waiting for the lost packs that no ref needs, nor could be restored from. It deletes nothing (admin)
+      responses:
+        "200": { description: They no longer count against the cluster's health. }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/lost/{line}/refs/{ref}:
     parameters:
       - { $ref: "#/components/parameters/repo" }

@@ -62,6 +62,7 @@ func (s *server) routes() []route {
 		{"PUT /api/v1/repos/{repo}/lost/{line}/refs/{ref...}", auth.Admin, untimed(s.mendLine)},
 		{"GET /api/v1/repos/{repo}/salvage/{line}/refs/{ref...}", auth.Admin, untimed(s.readWantedToSalvage)},
 		{"PUT /api/v1/repos/{repo}/salvage/{line}/refs/{ref...}", auth.Admin, untimed(s.salvageRef)},
+		{"DELETE /api/v1/repos/{repo}/lost", auth.Admin, untimed(s.writeOff)},
 		{"DELETE /api/v1/repos/{repo}/lost/log", auth.Admin, untimed(s.giveUpLog)},
 
 		{"GET /api/v1/tokens", auth.Admin, s.listCredentials(auth.KindToken)},

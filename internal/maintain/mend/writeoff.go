@@ -1,0 +1,71 @@
+package mend
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// writeOffsAtOnce bounds the swaps that WriteOff has under way.
+const writeOffsAtOnce = 16
+
+// WriteOff hides the gaps that salvages have left, so that the cluster is healthy without waiting for their lines to be
+// reclaimed. It deletes nothing, and a worker shows again whatever turns out to be borrowed.
+//
+// It passes over a gap that a ref rests on, or a pin from which a ref may yet be restored, since the pack may come back.
+func (m *Mender) WriteOff(ctx context.Context, repo *cluster.Repo) error {
+	var former []*refdb.Record
+	kept := map[line.ID]line.Position{}
+	for r, err := range m.store.RefDB.Scan(ctx, repo.ID) {
+		switch {
+		case err != nil:
+			return err
+		case r.Exists(), r.Kind == refdb.FormerLine && r.Discarded && clock.Since(r.Time) < m.store.RefDB.Grace():
+			for _, base := range r.Line.Bases {
+				kept[base.ID] = max(kept[base.ID], base.Position)
+			}
+		case r.Kind != refdb.FormerLine, r.Discarded && !r.Line.Shared(): // The second is about to be deleted.
+		case r.Line.Intact(r.Line.Visible()) != nil && len(former) < maxDamaged:
+			former = append(former, r)
+		}
+	}
+	var swaps errgroup.Group
+	swaps.SetLimit(writeOffsAtOnce)
+	for _, r := range former {
+		if r.Line.Intact(kept[r.Line.ID]) == nil {
+			swaps.Go(func() (err error) {
+				defer panics.Catch(&err)
+				return m.hideGaps(ctx, repo, r)
+			})
+		}
+	}
+	return swaps.Wait()
+}
+
+// hideGaps hides a former line from its first lost pack on. If its record has changed, that is left to the workers.
+func (m *Mender) hideGaps(ctx context.Context, repo *cluster.Repo, r *refdb.Record) error {
+	var needs line.Frontier
+	if last := r.Line.FirstLost()[0].After; last > 0 {
+		reader := m.store.NewReader(repo)
+		root, err := reader.Open(r.Line).Root(ctx, last)
+		if reader.NoteUnreadable(ctx, err) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		needs = root.Needs
+	}
+	_, err := m.store.RefDB.Hide(ctx, r, needs)
+	if _, changed := errors.AsType[*refstore.ConflictError](err); changed {
+		return nil
+	}
+	return err
+}
