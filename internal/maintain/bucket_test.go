@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -155,16 +156,24 @@ func TestASlowBucketDoesNotHoldUpReclaimingOnTheNodes(t *testing.T) {
 func TestABacklogOfSmallMovesHoldsUpNoLargeOne(t *testing.T) {
 	t.Parallel()
 	inTieredWorld(t, func(w tieredWorld) {
-		const small, large = 100, "refs/heads/large"
+		const small, large, shared = 100, "refs/heads/large", "refs/heads/shared"
 		w.bucket.slowUploads.Store(true)
 		for i := range small {
 			w.grow(fmt.Sprint("refs/heads/small", i), 1)
 		}
 		time.Sleep(ages)
 		w.growLarge(large, w.root)
+		// A shared line's large tier is compressed on its way.
+		file := make([]byte, line.LargePackBytes)
+		rand.Read(file)
+		tip := w.client.Commit(pushtest.Files{"large": string(file)}, w.root)
+		w.Push(shared, tip, w.client.Pack(tip, w.root))
+		w.share(shared)
 		time.Sleep(2 * ages)
-		if !w.Record(large).Line.Packs[0].InBucket() {
-			t.Error("a large pack waits behind the small ones")
+		for _, ref := range []string{large, shared} {
+			if !w.Record(ref).Line.Packs[0].InBucket() {
+				t.Errorf("%s waits behind the small ones", ref)
+			}
 		}
 	})
 }

@@ -16,7 +16,7 @@ const (
 	smallCompactors = 4
 	largeCompactors = 2
 	coldRewriters   = 2
-	bulkMovers      = 2
+	bulkRewriters   = 2
 )
 
 // A line has bulk if it has bulkBytes or more on the nodes.
@@ -127,29 +127,29 @@ func (w *Worker) largeTask(r *refdb.Record) rewriteTask {
 }
 
 // An upload takes about as long however small it is, so a great many small lines may be waiting for theirs. The few
-// moves that free most of the space have a queue of their own, for which bulkTask takes them from coldTask.
+// lines that hold most of the bytes have a queue of their own, for which bulkTask takes them from coldTask.
 func (w *Worker) coldTask(r *refdb.Record) rewriteTask {
-	if task := w.agedTask(r); !movesBulk(r.Line, task) {
-		return task
+	if hasBulk(r.Line) {
+		return rewriteTask{}
 	}
-	return rewriteTask{}
+	return w.agedTask(r)
 }
 
 func (w *Worker) bulkTask(r *refdb.Record) rewriteTask {
-	if task := w.agedTask(r); movesBulk(r.Line, task) {
-		return task
+	if !hasBulk(r.Line) {
+		return rewriteTask{}
 	}
-	return rewriteTask{}
+	return w.agedTask(r)
 }
 
-func movesBulk(l *line.Line, task rewriteTask) bool {
+func hasBulk(l *line.Line) bool {
 	var onNodes int64
 	for _, k := range l.Packs {
 		if !k.InBucket() {
 			onNodes += k.Size
 		}
 	}
-	return !task.compress && onNodes >= bulkBytes
+	return onNodes >= bulkBytes
 }
 
 // agedTask deals with what has stayed as it is for a grace period. It compresses the large tier of a

@@ -75,7 +75,7 @@ func New(config Config) *Worker {
 	w.small = newRewriteQueue("small", smallCompactors, w.smallTask)
 	w.large = newRewriteQueue("large", largeCompactors, w.largeTask)
 	w.cold = newRewriteQueue("cold", coldRewriters, w.coldTask)
-	w.bulk = newRewriteQueue("bulk", bulkMovers, w.bulkTask)
+	w.bulk = newRewriteQueue("bulk", bulkRewriters, w.bulkTask)
 	return w
 }
 
