@@ -293,7 +293,7 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgro
 	reports := etcdgroup.Examine(ctx, a.cfg.Client, g, plan.Addrs())
 	leader := reports.Leader()
 	status := GroupStatus{Name: etcdgroup.Name(g), Leader: nameAt(state, leader), Bytes: reports[leader].Bytes}
-	status.MajorityHasData = reports.MajorityHasLogs() && !reports.Outdated()
+	status.MajorityHasData = reports.MajorityHasData()
 	switch {
 	case reports.Matches(plan):
 		status.Health = Healthy
@@ -315,7 +315,7 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgro
 		status.Members = append(status.Members, MemberStatus{
 			Node: nameAt(state, addr), State: cmp.Or(string(report.Phase), "unreachable"),
 			Voter:   slices.ContainsFunc(reports.Members().Voters(), func(member etcdgroup.MemberInfo) bool { return member.Addr == addr }),
-			HasData: report.MemberID != 0, Problem: report.Problem,
+			HasData: report.MemberID != 0 && !report.Damaged, Problem: report.Problem,
 		})
 	}
 	for _, owner := range state.Owners {

@@ -59,10 +59,16 @@ func (m *Member) voteWhileNeeded(ctx context.Context, e *engine) {
 	for useful := time.Now(); time.Since(useful) < uselessProbes*timeouts.Probe && checkRoom(m.host.dir) == nil; {
 		// It may be lent the lead, for the group to forget what a wiped member had. It cannot use that, or be copied.
 		follows := m.handOver(ctx, e) == nil
-		switch lacking := m.votesLacking(ctx, e); {
-		case lacking <= 0:
-			return
-		case lacking == 1 && follows:
+		spared, helps := m.weighVote(ctx, e)
+		if spared {
+			// Another member may be meeting damage just now. It must see that this one is going, or else be seen.
+			m.retiring.Store(true)
+			if spared, _ = m.weighVote(ctx, e); spared {
+				return
+			}
+			m.retiring.Store(false)
+		}
+		if follows && helps {
 			useful = time.Now()
 		}
 		select {
@@ -79,17 +85,27 @@ func (m *Member) voteWhileNeeded(ctx context.Context, e *engine) {
 	}
 }
 
-// votesLacking counts how many more voters must serve to be a quorum without this member. Of two that are damaged, the one
-// with the lower ID goes first.
-func (m *Member) votesLacking(ctx context.Context, e *engine) int {
+// weighVote reports whether the voters that are staying are a quorum without this member. If not, its vote helps so long
+// as those that run are a quorum, and one of them serves. Of two that are damaged, the one with the lower ID goes first.
+func (m *Member) weighVote(ctx context.Context, e *engine) (spared, helps bool) {
 	self, voters := uint64(e.MemberID()), e.members().Voters()
 	reports := Poll(ctx, m.host.client, m.group, voters.addrs())
-	others := slices.DeleteFunc(slices.Clone(voters), func(voter MemberInfo) bool {
+	var running, serving, stayingLonger int
+	for _, voter := range voters {
 		report := reports[voter.Addr]
-		staysLonger := report.running() && report.Damaged && voter.ID > self
-		return report.Phase != Serving && !staysLonger
-	})
-	return voters.quorum() - len(others)
+		if !report.running() {
+			continue
+		}
+		running++
+		switch {
+		case report.Stopping:
+		case report.Damaged && voter.ID > self:
+			stayingLonger++
+		case !report.Damaged && report.Phase == Serving:
+			serving++
+		}
+	}
+	return serving+stayingLonger >= voters.quorum(), serving > 0 && running >= voters.quorum()
 }
 
 // copyGuard inspects each copy of the leader's database before Raft hears of it. Otherwise one damaged disk

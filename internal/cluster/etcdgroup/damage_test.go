@@ -2,6 +2,7 @@ package etcdgroup_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -23,6 +24,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/test/knownbug"
 )
 
@@ -399,6 +401,76 @@ func TestADamagedMemberVotesUntilTheOthersCanSpareIt(t *testing.T) {
 	}
 }
 
+// A comparison of their data shows both their damage, one just after the other. Neither may count on one that is leaving.
+func TestOfTwoDamagedMembersOneGoesOnVoting(t *testing.T) {
+	t.Parallel()
+	for _, between := range []time.Duration{0, 50 * time.Millisecond} {
+		t.Run(between.String(), func(t *testing.T) {
+			s := begin(t, 3)
+			damaged := s.followers()
+			for _, i := range slices.Backward(damaged) {
+				s.Nodes[i].Member.Distrust(etcdgroup.ErrCorrupt)
+				time.Sleep(between)
+			}
+			for _, i := range damaged {
+				s.awaitCopy(i)
+			}
+		})
+	}
+}
+
+func TestTwoDamagedMembersOfFiveVoteForAsLongAsTwoOthersAreDown(t *testing.T) {
+	s := begin(t, 5)
+	followers := s.followers()
+	damaged, down := followers[:2], followers[2:]
+	s.stop(down...)
+	for _, i := range damaged {
+		s.Nodes[i].Member.Distrust(etcdgroup.ErrCorrupt)
+	}
+	time.Sleep((etcdgroup.UselessProbes + 2) * timeouts.Probe) // for them to stop voting, if they would
+	s.write(3)
+	s.launch(down...)
+	for _, i := range damaged {
+		s.awaitCopy(i)
+	}
+	s.check(down...)
+}
+
+// followers returns the nodes that do not lead, in the order of their members' IDs.
+func (s *story) followers() (nodes []int) {
+	for i := range s.Nodes {
+		nodes = append(nodes, i)
+	}
+	leader := s.Leader()
+	nodes = slices.Delete(nodes, leader, leader+1)
+	slices.SortFunc(nodes, func(a, b int) int { return cmp.Compare(s.etcd(a).MemberID(), s.etcd(b).MemberID()) })
+	return nodes
+}
+
+// It has the best log, so it is elected. No checksum shows what is wrong, and two copies of it would vouch for each other.
+func TestADamagedMemberThatStillVotesIsNotCopied(t *testing.T) {
+	s := begin(t, 3)
+	s.catchUp(1)
+	s.Stop(1)
+	s.outrunTheLog()
+	damages["database that has gone astray"](s, 0)
+	s.Stop(2)
+	s.wipe(2)
+	s.Nodes[0].Member.Distrust(etcdgroup.ErrCorrupt)
+	s.launch(1, 2)
+	grouptest.Await(t, "the damaged member to leave", func() bool {
+		if s.Nodes[1].Member.Server() != nil {
+			s.check(1)
+		}
+		return s.reports(1)[s.Nodes[0].Addr].Phase == etcdgroup.Waiting
+	})
+	grouptest.Await(t, "a recovery from the member that is sound", func() bool {
+		_, _ = etcdgroup.Recover(t.Context(), s.Nodes[1].Client, s.ID, s.Plan().Addrs()) // It is refused while that restarts.
+		return s.Nodes[1].Member.Server() != nil
+	})
+	s.check(0, 1, 2)
+}
+
 // It has the best log, and votes on for a while in case the others come back.
 func TestNoRecoveryStartsFromADamagedMemberThatStillVotes(t *testing.T) {
 	s := begin(t, 3)
@@ -412,6 +484,22 @@ func TestNoRecoveryStartsFromADamagedMemberThatStillVotes(t *testing.T) {
 		}
 		return errors.Is(err, etcdgroup.ErrNoSurvivor)
 	})
+}
+
+// The only other member to answer has missed writes, which a recovery would then lose.
+func TestADamagedMemberThatStillVotesIsNoPartOfAMajorityToRecoverFrom(t *testing.T) {
+	s := begin(t, 3)
+	s.catchUp(1)
+	s.Stop(1)
+	s.write(5)
+	s.catchUp(0)
+	s.Stop(2)
+	s.Launch(1)
+	grouptest.Await(t, "a majority to recover from", func() bool { return s.reports(1).MajorityHasData() })
+	s.Nodes[0].Member.Distrust(etcdgroup.ErrCorrupt)
+	if s.reports(1).MajorityHasData() {
+		t.Error("the operator would be told that a recovery loses nothing")
+	}
 }
 
 // Such a copy would end the receiver's process, and after each restart the leader would send another.

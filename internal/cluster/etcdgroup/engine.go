@@ -97,6 +97,7 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 	e.public = &Server{e: e}
 	e.interceptElections(how.mark)
 	e.sender = e.interceptMessages(m.host.creds, how.mark, m.interrupt)
+	e.sender.distrusted = &m.distrusted
 	server.Start()
 	e.peers = e.guardPeerHandler(etcdhttp.NewPeerHandler(cfg.Logger, server))
 	return e, nil

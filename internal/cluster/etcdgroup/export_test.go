@@ -174,6 +174,7 @@ func CheckPages(file io.ReaderAt, bucket *bolt.Bucket) error {
 const (
 	CatchUpEntries  = catchUpEntries
 	NewsProbes      = newsProbes
+	UselessProbes   = uselessProbes
 	WALSegmentBytes = walSegmentBytes
 )
 

@@ -33,6 +33,8 @@ type Member struct {
 	inUse   atomic.Bool // see Report.InUse
 	// distrusted is set from when the database is found to be wrong until it has been cleared.
 	distrusted atomic.Bool
+	// retiring is set while a member that is distrusted makes sure that the others can spare it, and then until it has stopped.
+	retiring atomic.Bool
 	// refounding asks the next rejoin to start this member as the whole group.
 	refounding atomic.Pointer[refounding]
 	// resumable is when the rejoin found that every witness had reported. Only the rejoin uses it.
@@ -209,8 +211,8 @@ func (m *Member) report() Report {
 		return report
 	}
 	report = Report{
-		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Stopping: m.leaving.Load(), InUse: m.inUse.Load(),
-		Damaged: m.distrusted.Load(),
+		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), InUse: m.inUse.Load(),
+		Stopping: m.leaving.Load() || m.retiring.Load(), Damaged: m.distrusted.Load(),
 		Progress: Progress{
 			MemberID: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(), LastChange: e.sender.guard.lastChange(),
 			Membership: latest(e.membership(), report.Membership), // It may have yet to apply what it knew when it rejoined.

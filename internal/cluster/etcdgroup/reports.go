@@ -34,7 +34,7 @@ const (
 type Report struct {
 	Phase Phase
 	Leads bool `json:",omitempty"`
-	// Stopping members should not be given the lead.
+	// Stopping members should not be given the lead, or counted on for their votes.
 	Stopping bool `json:",omitempty"`
 	// InUse means that the member has served from this disk since its node started.
 	InUse bool `json:",omitempty"`
@@ -222,6 +222,13 @@ func (s Reports) hasLogAt(addr string) bool {
 // If none of those has been rolled back, the best of them has every acknowledged write.
 func (s Reports) MajorityHasLogs() bool {
 	return len(s.withLogs()) >= s.Members().quorum() && !s.overtaken()
+}
+
+// MajorityHasData reports whether a recovery would lose nothing, unless a disk has been rolled back. A damaged member may
+// have its log, but no recovery starts from it.
+func (s Reports) MajorityHasData() bool {
+	sound := slices.DeleteFunc(s.withLogs(), func(member MemberInfo) bool { return s[member.Addr].Damaged })
+	return len(sound) >= s.Members().quorum() && !s.overtaken() && !s.Outdated()
 }
 
 // overtaken reports whether a group that is growing has a learner whose log is better than any voter's, and has a

@@ -52,6 +52,7 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	endTasks()
 	running.Wait()
 	if errors.Is(err, errDistrusted) {
+		defer m.retiring.Store(false)
 		m.voteWhileNeeded(ctx, e)
 	}
 	m.withdraw(e, ctx.Err() != nil)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -30,6 +31,8 @@ type sender struct {
 	// leaving is the last member that this one has set out to remove. It is told of no commit until applied has reached that.
 	leaving atomic.Uint64
 	applied func() uint64
+	// distrusted is the member's.
+	distrusted *atomic.Bool
 
 	mu sync.Mutex
 	// held has the notice that waits for each follower. timer is running if any does.
@@ -72,6 +75,16 @@ func (c *sender) Send(messages []*raftpb.Message) {
 	if len(c.held) == 0 && c.timer != nil && c.timer.Stop() {
 		c.timer = nil
 	}
+}
+
+// SendSnapshot implements rafthttp.Transporter. A member may be distrusted for what no inspection would find in a copy.
+// Raft is not told, so it waits for the follower until the lead has been handed over.
+func (c *sender) SendSnapshot(m *snap.Message) {
+	if c.distrusted.Load() {
+		m.CloseWithError(errDistrusted)
+		return
+	}
+	c.Transporter.SendSnapshot(m)
 }
 
 func (c *sender) release() {
