@@ -26,6 +26,8 @@ the old one sets its data aside. So in the second, A's writes are set aside, and
 The second form has the same proof. The nodes of the last recovery restart, and find one with a later epoch that has been running out of
 their reach. They join it, as old nodes must after any recovery.
 
+So neither form can be closed while those promises stand. Both could be, if every meeting of two rivals waited for an operator.
+
 `test/model` plays three nodes, up to three recoveries and any clock. It finds both forms, and no history deleted. If the missing nodes are off
 at each recovery, it finds no loss once a majority has joined the last survivor, or while that survivor's node stays up. It also
 found [a loss with right clocks](bug-earlier-rival-is-joined.md). The catalog's copies [no longer go by the clock](bug-given-up-copy-wins.md).

@@ -52,7 +52,7 @@ is older than the arrival of some slots, it also waits for --give-up-slots, and 
 			return nil, err
 		}
 		for _, group := range groups {
-			fmt.Fprintln(cmd.ErrOrStderr(), describeLoss(group))
+			fmt.Fprintln(cmd.ErrOrStderr(), describeLoss(group, *catalogOf))
 		}
 		if !*accepted {
 			return nil, errors.New("nothing was changed; to go ahead, add --accept-loss")
@@ -111,7 +111,7 @@ func stuckGroups(cmd *cobra.Command, names []string) ([]catalog.GroupStatus, err
 }
 
 // describeLoss says what the recovery of a group can lose.
-func describeLoss(group catalog.GroupStatus) string {
+func describeLoss(group catalog.GroupStatus, catalogOf string) string {
 	var present, missing []string
 	for _, member := range group.Members {
 		if member.HasData {
@@ -133,6 +133,8 @@ func describeLoss(group catalog.GroupStatus) string {
 	case len(present) == 0:
 		return group.Name + " cannot be recovered: no member that answers has its data. Bring one back, or restore a backup. " +
 			"Failing those, --accept-loss tries any former member that has kept its data, however old."
+	case group.Name == "catalog" && catalogOf != "":
+		return fmt.Sprintf("catalog may lose acknowledged changes: all that are not in the history of the copy on %s. %s", catalogOf, loss)
 	case group.MajorityHasData:
 		return fmt.Sprintf("%s will lose nothing: %s are a majority, and between them have every acknowledged change. "+
 			"That is so unless one of their disks was put back from an older copy, which Coppice cannot tell.",

@@ -232,9 +232,14 @@ func (a *Agent) finishRecovery(ctx context.Context, s store) error {
 	if err != nil || stored.LeaptIn == s.etcd.RecoveryEpoch() {
 		return err
 	}
+	// The operator was asked about the nodes' copies. So the group's history overrules a rival only if this node's copy is of it.
+	var history head
+	if a.position().descendsFrom(stored.head) {
+		history = stored.head
+	}
 	latest, err := replicaOf(stored)
 	if err == nil {
-		latest, _, err = a.survey(ctx, latest, stored.head)
+		latest, _, err = a.survey(ctx, latest, history)
 	}
 	if err != nil {
 		return err

@@ -227,6 +227,27 @@ func TestNoClockLetsACopyThatWasGivenUpWinARecovery(t *testing.T) {
 	}
 }
 
+// The survivor of a first recovery came back, and its node followed the second. Its member had yet to join when that was lost
+// too. Every clock is right, and no node's copy disputes another's.
+func TestAMemberThatWasGivenUpDoesNotOverruleEveryCopy(t *testing.T) {
+	nodes := startCluster(t, 3)
+	survivor := nodes[0]
+	stop(nodes[1:]...)
+	survivor.awaitStuck(1)
+	second := must(survivor.whole().leap(uint64(time.Now().Add(time.Hour).Unix())))
+	second.Rows = append(second.Rows, credentialRow(token("kept")))
+	must(survivor.Recover(t.Context(), "catalog"))
+
+	survivor.stop()
+	survivor.start()
+	survivor.awaitStuck(1)
+	must(0, survivor.keepIfLater(second))
+	must(survivor.Recover(t.Context(), "catalog"))
+	if survivor.Credential("kept") == nil {
+		t.Error("the catalog has lost the token")
+	}
+}
+
 // Two nodes are recovered, and then the third alone. No disk shows which came last, and the operator keeps the first.
 func TestAnOperatorChoosesBetweenRivalCatalogs(t *testing.T) {
 	nodes := startCluster(t, 3)
