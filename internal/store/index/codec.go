@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -98,20 +97,22 @@ func recode(encoded []byte, edit func([]Entry) []Entry) (result []byte, _ error)
 type encodedSet struct{ key, entries []byte }
 
 // without returns the entries of a set that another lacks. If the first is malformed, so is the result.
-func without(set, other []byte) []byte {
+func without(set, other []byte) (rest []byte) {
 	if bytes.Equal(set, other) {
 		return nil
 	}
-	rest, err := recode(set, func(entries []Entry) []Entry {
-		held, _ := decodeEntries(make([]Entry, 0, len(entries)), other)
-		return slices.DeleteFunc(entries, func(e Entry) bool {
-			for len(held) > 0 && latestFirst(held[0], e) < 0 {
-				held = held[1:]
-			}
-			return len(held) > 0 && latestFirst(held[0], e) == 0
-		})
-	})
-	if err != nil {
+	offered, held := wire.NewReader(set), wire.NewReader(other)
+	next := readEntry(held)
+	for offered.More() {
+		e := readEntry(offered)
+		for held.More() && latestFirst(next, e) < 0 {
+			next = readEntry(held)
+		}
+		if held.Err() != nil || latestFirst(next, e) != 0 {
+			rest = appendEntries(rest, e)
+		}
+	}
+	if offered.Done() != nil {
 		return set
 	}
 	return rest

@@ -3,7 +3,6 @@ package index
 import (
 	"bytes"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,38 +16,48 @@ import (
 var Merger = &pebble.Merger{
 	Name: "coppice.hints.1", // stored by Pebble, so it cannot change
 	Merge: func(key, value []byte) (pebble.ValueMerger, error) {
-		return &setMerger{kind: kindOf(key), encoded: bytes.Clone(value)}, nil
+		return &setMerger{kind: kindOf(key), set: cachedSet{merged: bytes.Clone(value)}}, nil
 	},
 }
 
 // setMerger must not be a pebble.DeletableValueMerger: Pebble 2.1 panics in a compaction if one deletes
 // a key that was merged over a value. Spent sets are left to expiry.go.
 type setMerger struct {
-	kind    Kind
-	encoded []byte
-	// mixed is set once there are two operands. One alone is a set already: a single entry, or what Finish once made.
-	mixed bool
+	kind Kind
+	// Each operand is a set already: a single entry, or what Finish once made. So the largest need not be sorted again.
+	set cachedSet
 }
 
 func (m *setMerger) MergeOlder(value []byte) error { return m.MergeNewer(value) }
 
 func (m *setMerger) MergeNewer(value []byte) error {
-	m.encoded, m.mixed = append(m.encoded, value...), true
+	if len(value) > len(m.set.merged) {
+		value, m.set.merged = m.set.merged, bytes.Clone(value)
+	}
+	m.set.unmerged = append(m.set.unmerged, value...)
 	return nil
 }
 
 func (m *setMerger) Finish(includesBase bool) ([]byte, io.Closer, error) {
 	now := clock.Earliest()
-	if !m.mixed && isSoundAndUnexpired(m.encoded, now) {
-		return m.encoded, nil, nil
+	if len(m.set.unmerged) == 0 && isSoundAndUnexpired(m.set.merged, now) {
+		return m.set.merged, nil, nil
 	}
-	encoded, err := recode(m.encoded, func(entries []Entry) []Entry {
-		set := trim(m.kind, merge(entries))
+	if !isSound(m.set.merged) || !isSound(m.set.unmerged) {
+		return nil, nil, wire.ErrMalformed
+	}
+	encoded := make([]byte, 0, m.set.bytes())
+	var room setRoom
+	for e := range m.set.all {
 		// Until the whole set is in view, an expired entry may still be hiding an earlier one.
-		return slices.DeleteFunc(set, func(e Entry) bool { return includesBase && e.expired(now) })
-	})
-	return encoded, nil, err
+		if room.take(m.kind, e) && !(includesBase && e.expired(now)) {
+			encoded = appendEntries(encoded, e)
+		}
+	}
+	return encoded, nil, nil
 }
+
+func isSound(encoded []byte) bool { return isSoundAndUnexpired(encoded, time.Time{}) }
 
 func isSoundAndUnexpired(encoded []byte, now time.Time) bool {
 	r := wire.NewReader(encoded)

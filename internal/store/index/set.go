@@ -54,20 +54,17 @@ func merge(entries []Entry) []Entry {
 // trim keeps, in place, the latest entries of a set that fit its bounds.
 func trim(kind Kind, set []Entry) []Entry {
 	var room setRoom
-	removals := 0
-	return slices.DeleteFunc(set, func(e Entry) bool {
-		if e.Removed && kind == KindView {
-			removals++
-			return removals > maxViewRemovals
-		}
-		return !room.take(kind, e)
-	})
+	return slices.DeleteFunc(set, func(e Entry) bool { return !room.take(kind, e) })
 }
 
-// setRoom is how much of a set's bounds has been used.
-type setRoom struct{ members, bytes int }
+// setRoom is how much of a set's bounds has been used, by its latest entries.
+type setRoom struct{ members, bytes, removals int }
 
 func (r *setRoom) take(kind Kind, e Entry) bool {
+	if e.Removed && kind == KindView {
+		r.removals++
+		return r.removals <= maxViewRemovals
+	}
 	r.members, r.bytes = r.members+1, r.bytes+len(e.Member)+len(e.Value)
 	return r.members <= kind.maxMembers() && r.bytes <= MaxSetBytes
 }

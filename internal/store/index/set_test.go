@@ -33,7 +33,29 @@ func TestNodesAgreeWhateverOrderEntriesArriveIn(t *testing.T) {
 		if got := slices.Collect(cached.all); !bytes.Equal(appendEntries(nil, got...), appendEntries(nil, set...)) {
 			t.Fatalf("merging in passing gives %v, and one by one %v", got, set)
 		}
+		if news := without(appendEntries(nil, set...), cached.merged); !bytes.Equal(mergedByPebble(t, cached.merged, news), mergedByPebble(t, appendEntries(nil, set...))) {
+			t.Fatalf("what is news of %v does not complete %v", set, entries[:cut])
+		}
+		operands := [][]byte{cached.merged}
+		for _, entry := range entries[cut:] {
+			operands = append(operands, appendEntries(nil, entry))
+		}
+		if got := mergedByPebble(t, rapid.Permutation(operands).Draw(t, "operands")...); !bytes.Equal(got, appendEntries(nil, set...)) {
+			t.Fatalf("Pebble's merge of %v is not %v", operands, set)
+		}
 	})
+}
+
+func mergedByPebble(t *rapid.T, operands ...[]byte) []byte {
+	merger, _ := Merger.Merge(Key{Kind: KindRoot}.encode(), operands[0])
+	for _, operand := range operands[1:] {
+		merger.MergeOlder(operand)
+	}
+	merged, _, err := merger.Finish(false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return merged
 }
 
 func TestACachedSetDropsOnlyTheRemovalsThatItCanSpare(t *testing.T) {
