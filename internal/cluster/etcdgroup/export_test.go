@@ -206,3 +206,6 @@ func (i Internals) DelayCopies() (release func()) {
 	database.RLock()
 	return database.RUnlock
 }
+
+// Succeeds is how a follower waits for its call to a quiet leader.
+var Succeeds = succeeds

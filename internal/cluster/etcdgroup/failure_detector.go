@@ -23,6 +23,8 @@ import (
 const (
 	// A leader is called after quietChecks, which outlast a heartbeat, and has answerChecks to answer.
 	quietChecks, answerChecks = 4, 4
+	// It has usualLags more if all peers are late. An election would then only add to their work.
+	usualLags = 4
 	// Each member stands staggerChecks after the one before it, in case that one is down or behind.
 	staggerChecks = 2
 	// After campaignChecks a member leaves the election to Raft's own timer.
@@ -63,12 +65,12 @@ func (m *Member) isGone(ctx context.Context, e *engine, leader uint64) bool {
 		_, err := rpc.CallJSON[Report](ctx, m.host.client, members[i].Addr, methodReport, m.group)
 		outcome <- err
 	}()
-	return !succeeds(outcome) && ctx.Err() == nil && !e.sender.answered.Load() && e.Lead() == leader
+	return !succeeds(outcome, m.host.client.UsualLag()) && ctx.Err() == nil && !e.sender.answered.Load() && e.Lead() == leader
 }
 
-// succeeds reports whether a call ends well within answerChecks.
-func succeeds(outcome <-chan error) bool {
-	for range answerChecks {
+// succeeds reports whether a call ends well in time, given how late calls usually are.
+func succeeds(outcome <-chan error, usualLag time.Duration) bool {
+	for range answerChecks + min(usualLags*usualLag, timeouts.Election)/timeouts.LeaderCheck {
 		select {
 		case err := <-outcome:
 			return err == nil

@@ -2,10 +2,12 @@ package etcdgroup_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // These tests do not run beside others, since they count the suspicions of the whole process.
@@ -43,6 +45,22 @@ func TestFollowersDoNotWaitForRaftsTimerIfTheirLeaderAnswersNothing(t *testing.T
 func TestALeaderThatAnswersCallsIsLeftToRaftsTimer(t *testing.T) {
 	g := grouptest.Start(t, 3)
 	aQuietMoment(t, "no follower called for the election", func() bool { return silence(t, g, false) == 0 })
+}
+
+func TestALeaderIsNotGivenUpForBeingAsLateAsEveryPeer(t *testing.T) {
+	late := 10 * timeouts.LeaderCheck
+	for _, c := range []struct {
+		usualLag, answerAfter time.Duration
+		awaited               bool
+	}{{late / 2, late, true}, {time.Millisecond, late, false}, {time.Hour, 2 * timeouts.Election, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			outcome := make(chan error, 1)
+			defer time.AfterFunc(c.answerAfter, func() { outcome <- nil }).Stop()
+			if etcdgroup.Succeeds(outcome, c.usualLag) != c.awaited {
+				t.Errorf("want %+v", c)
+			}
+		})
+	}
 }
 
 func TestOneFollowersSuspicionDeposesNoOne(t *testing.T) {

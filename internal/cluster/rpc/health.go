@@ -75,6 +75,14 @@ func (c *Client) Slow(addr string) bool {
 	return true
 }
 
+// UsualLag is how long a reply from the median peer has lately been on its way, or zero if that is not known.
+func (c *Client) UsualLag() time.Duration {
+	if usual := c.usualLag.Load(); usual != nil {
+		return usual.waited
+	}
+	return 0
+}
+
 // Probe pings a peer that has not just answered, for a caller that needs it judged and has nothing to ask it.
 func (c *Client) Probe(addr string) {
 	if !c.isSelf(addr) {
