@@ -4,8 +4,9 @@
 
 **Cause.** A replica rebuild is not done while a write that began before it holds a lease. Each try listed the node's packs and scanned all shards, which on full cores took 7 s.
 
-**Fix.** Once only such writes are left, up to 64 of them, a try reads just their leases, and then the records of their refs.
+**Fix.** Once only such writes are left, up to 64 of them, a try reads just their leases, and then the records of their refs. A scan
+of all shards reads four at a time.
 
-**Cost.** None.
+**Cost.** Such a scan, which retirement and a drain make too, loads four shards at once for a quarter of the time.
 
-**Test.** `TestAReplicaRebuildIsNotDoneUntilASlowWriteThatBeganBeforeTheWipeIs` in `internal/maintain`.
+**Test.** `TestAReplicaRebuildIsNotDoneUntilASlowWriteThatBeganBeforeTheWipeIs` and `TestAScanOfAllShardsDoesNotWaitForEachInTurn` in `internal/maintain`.

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/line"
@@ -99,34 +101,43 @@ func (b *ReplicaRebuild) scan(ctx context.Context, visit func(*refdb.Record, map
 		_, err := scanAllShards(ctx, b.Refs, b.Catalog.State(), func(r *refdb.Record) error { return visit(r, listed) })
 		return err
 	}
+	var mu sync.Mutex
+	var reads errgroup.Group
 	for _, lease := range b.awaited {
-		for r, err := range b.heirs(ctx, lease) {
-			if err == nil {
-				err = visit(r, nil)
+		reads.Go(func() error {
+			heirs, err := b.heirs(ctx, lease)
+			mu.Lock()
+			defer mu.Unlock()
+			for i := 0; i < len(heirs) && err == nil; i++ {
+				err = visit(heirs[i], nil)
 			}
-			if err != nil {
-				return err
-			}
-		}
+			return err
+		})
 	}
-	return nil
+	return reads.Wait()
 }
 
-// heirs yields a write lease if it is still there, and otherwise every record that may have come to name its pack.
+// heirs returns a write lease if it is still there, and otherwise every record that may have come to name its pack.
 // It reads them in the order in which a pack moves: from its lease to its ref, and from there to a pin.
-func (b *ReplicaRebuild) heirs(ctx context.Context, lease *refdb.Record) iter.Seq2[*refdb.Record, error] {
-	return func(yield func(*refdb.Record, error) bool) {
-		pins := b.RefDB.Pins(ctx, lease.Key.Repo, lease.Ref())
-		for r, err := range pins {
-			if err != nil || r.Kind == refdb.WriteLease && r.Key == lease.Key {
-				yield(r, err)
-				return
-			}
-		}
-		if yield(b.RefDB.Read(ctx, lease.Key.Repo, lease.Ref())) {
-			pins(yield)
+func (b *ReplicaRebuild) heirs(ctx context.Context, lease *refdb.Record) ([]*refdb.Record, error) {
+	pins := b.RefDB.Pins(ctx, lease.Key.Repo, lease.Ref())
+	for pin, err := range pins {
+		if err != nil || pin.Kind == refdb.WriteLease && pin.Key == lease.Key {
+			return []*refdb.Record{pin}, err
 		}
 	}
+	ref, err := b.RefDB.Read(ctx, lease.Key.Repo, lease.Ref())
+	if err != nil {
+		return nil, err
+	}
+	heirs := []*refdb.Record{ref}
+	for pin, err := range pins {
+		if err != nil {
+			return nil, err
+		}
+		heirs = append(heirs, pin)
+	}
+	return heirs, nil
 }
 
 // fence stops the writers that counted a copy which the disk may have lost, and that have yet to swap. Their

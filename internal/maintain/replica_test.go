@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
@@ -182,4 +184,31 @@ func TestPacksWrittenSinceTheWipeAreNotProgressOfAReplicaRebuild(t *testing.T) {
 	if err := f.nodes.Packs.Verify(t.Context(), 1, later); err != nil {
 		t.Error(err)
 	}
+}
+
+// distantShards each own a quarter of the slots, and take a second of a bubble's clock over a scan.
+type distantShards struct{ refstore.Store }
+
+func (distantShards) ScanShard(
+	_ context.Context, shard cluster.ShardID, _ refstore.Kind, _ func(refstore.Entry) error,
+) (map[cluster.Slot]refstore.Fence, error) {
+	time.Sleep(time.Second)
+	watermarks := map[cluster.Slot]refstore.Fence{}
+	for slot := cluster.Slot(shard - 1); slot < cluster.Slots; slot += 4 {
+		watermarks[slot] = refstore.Fence{}
+	}
+	return watermarks, nil
+}
+
+func TestAScanOfAllShardsDoesNotWaitForEachInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state, began := &cluster.State{Shards: map[cluster.ShardID]cluster.Shard{}}, time.Now()
+		for slot := range state.Owners {
+			id := cluster.ShardID(1 + slot%4)
+			state.Owners[slot], state.Shards[id] = id, cluster.Shard{ID: id, Founded: true}
+		}
+		if _, err := scanAllShards(t.Context(), distantShards{}, state, nil); err != nil || time.Since(began) > time.Second {
+			t.Errorf("after %d scans in turn it ended in %v", time.Since(began)/time.Second, err)
+		}
+	})
 }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -86,24 +88,37 @@ func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 	return u, err
 }
 
-// scanAllShards visits every record of every slot, or fails. It returns each slot's watermark as it was when
+// shardsScannedAtOnce keeps a scan of the whole cluster from waiting for every page in turn.
+const shardsScannedAtOnce = 4
+
+// scanAllShards visits every record of every slot, one at a time, or fails. It returns each slot's watermark as it was when
 // its records were seen.
 func scanAllShards(
 	ctx context.Context, refs refstore.Store, state *cluster.State, visit func(*refdb.Record) error,
 ) (map[cluster.Slot]refstore.Fence, error) {
 	all := make(map[cluster.Slot]refstore.Fence, cluster.Slots)
+	var mu sync.Mutex
+	scans, ctx := errgroup.WithContext(ctx)
+	scans.SetLimit(shardsScannedAtOnce)
 	for _, shard := range shardsOf(state) {
-		watermarks, err := refs.ScanShard(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
-			r, err := refdb.Decode(e)
-			if err != nil {
-				return err
-			}
-			return visit(r)
+		scans.Go(func() error {
+			watermarks, err := refs.ScanShard(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
+				r, err := refdb.Decode(e)
+				if err != nil {
+					return err
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				return visit(r)
+			})
+			mu.Lock()
+			defer mu.Unlock()
+			maps.Copy(all, watermarks)
+			return err
 		})
-		if err != nil {
-			return nil, err
-		}
-		maps.Copy(all, watermarks)
+	}
+	if err := scans.Wait(); err != nil {
+		return nil, err
 	}
 	if len(all) < cluster.Slots {
 		return nil, fmt.Errorf("slots migrated during the scan: %w", refdb.ErrOutdated)
