@@ -8,7 +8,7 @@ tag that the push was not shown.
 no request at all.
 
 **Fix.** A ref's canary now ends with the ref's name as well as beginning with it, so it matches every glob that the ref does.
-That ends the deletions, but for the last case below. Against the misses, each unlisted ref of a small repository has a canary, and so has each known ref
+That ends the deletions, but for those past a negative refspec, below. Against the misses, each unlisted ref of a small repository has a canary, and so has each known ref
 that could not be read. A push to a large repository is shown the listed refs, or the listed branches or tags, if they are at
 most 1,000 and the cluster has at most 16 shards.
 
@@ -29,25 +29,29 @@ gets the very bytes of `git push origin :fix`, so it cannot tell the two apart. 
 
 So each unlisted ref that is shown now has cut canaries too, such as `refs/heads/fi(NOT_ALL_REFS_ARE_SHOWN)x`. No negative refspec can exclude
 one and spare the ref, short of naming the mark. All the cuts are needed: for each place in a name, a glob and two negative refspecs match only the
-canary that is cut just there. That was built and run, and no glob got past it. But its size is the square of a name's length:
+canary that is cut just there. Their size is the square of a name's length, so at first they only filled what room there was in 64 KiB. That
+left the bug in any view of over 16 refs. To show fewer refs would break leases on the others. To refuse the deletion of a ref whose cuts had no room
+would refuse a busy user's ordinary work, and the gateway cannot tell what an earlier advertisement had room for.
 
-| View | Advertisement before | With every cut | With the cuts that fit |
-|---|---|---|---|
-| 1 unlisted ref of 28 bytes | 0.7 KB | 3.1 KB | 3.1 KB |
-| 16 of them | 5.1 KB | 43 KB | 43 KB |
-| 128 of them | 29 KB | 330 KB | 44 KB |
-| Names of 495 bytes | under 64 KiB | 7.0 MB | under 64 KiB |
+So every name of up to 256 bytes has all its cuts, which are streamed and take no memory. A longer one has none, and a push may delete its ref only
+through a URL that lists it. The advertisement still has a bound, which does not grow with the repository (I7).
 
-Every cut breaks the bound of 64 KiB that `TestAdvertisementIsBoundedWhateverTheNames` holds a view to (I7). To show fewer refs would break leases on
-the others. So the cuts fill the room that there is, the likeliest first, and the bug is left in a view that has no room for the one that a glob needs.
+| Unlisted refs in the view | Advertisement before | With cuts |
+|---|---|---|
+| 1 of 28 bytes | 0.7 KB | 3.1 KB |
+| 16 of them | 5.1 KB | 43 KB |
+| 128 of them | 29 KB | 330 KB |
+| As many as are shown, of 256 bytes | under 64 KiB | under 4 MiB; by arithmetic, 24 MB in a small repository |
+| Of over 256 bytes | under 64 KiB | the same |
 
 **Cost.** An unlisted ref takes three times its name in an advertisement, so a push is shown all 128 refs of a full view only if
 their names have under 68 bytes on average. A small repository's advertisement has a canary of about 150 bytes for each unlisted
 ref. On up to 16 shards, a push to a large repository is shown up to 1,000 more refs, and waits for a refresh from every shard that
 is up, so one shard's failover delays them all. While a slot had no owner, each push at first waited 4 s in vain. Now only the first do, and the
-rest wait 250 ms. With 900 tags the advertisement has 63 KB and not 1 KB, and a push took about 4% more CPU. Cut canaries add up to 40 KiB, and
-at that size no client CPU that could be measured. No ref's name may contain `NOT_ALL_REFS_ARE_SHOWN`.
+rest wait 250 ms. With 900 tags the advertisement has 63 KB and not 1 KB, and a push took about 4% more CPU. Cut canaries cost what the table says, to the
+view's own user only. Past 128 KiB, or about 50 ordinary names, an advertisement queues with the downloads. Its lines are no longer all in name order.
+No ref's name may contain `NOT_ALL_REFS_ARE_SHOWN`.
 
 **Test.** `prune-by-a-suffix.txtar`, `prune-part-of-a-folder.txtar` and `prune-past-a-canary.txtar` in `test/scenarios/testdata`, and in
 `internal/service/advertise` `TestEveryGlobThatMatchesAnUnlistedRefOfTheViewMatchesACanary` and the tests after it.
-`prune-part-of-a-crowd.txtar` and `TestNoNegativeRefspecLetsAGlobPruneAnUnlistedRefOfAFullView` are expected to fail.
+`prune-part-of-a-crowd.txtar` is expected to fail.

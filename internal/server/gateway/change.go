@@ -35,6 +35,10 @@ const (
 var errPrunesUnseen = Problemf(http.StatusConflict, "nothing was deleted, because --mirror and --prune need every ref to be listed, "+
 	"and some were not; add /~ or /~/PREFIX to the URL, and FETCH from it first, since a push there deletes all that your clone lacks")
 
+// errMayPruneUnseen answers a deletion that no canary would have told from a prune.
+var errMayPruneUnseen = Problemf(http.StatusConflict, "this ref is unlisted, and its name is too long to tell whether --prune "+
+	"has taken it for one that you deleted; use coppice ref delete, or add /~/PREFIX to the URL")
+
 // change is some updates of refs, from a push or from the API.
 type change struct {
 	updates []protocol.Update
@@ -76,8 +80,12 @@ func (g *Gateway) update(ctx context.Context, t *ticket, ch change) []push.Resul
 	ch.options = slices.Compact(slices.Sorted(slices.Values(ch.options))) // Each update looks through them.
 	for i, u := range ch.updates {
 		results[i] = push.Result{Ref: u.Ref, Err: ch.permit(c, u)}
-		if prunes && u.New.IsZero() {
+		switch {
+		case !u.New.IsZero():
+		case prunes:
 			results[i].Err = errPrunesUnseen
+		case results[i].Err == nil && !ch.exact && g.Views.LacksCanaries(c.Caller, u.Ref):
+			results[i].Err = errMayPruneUnseen
 		}
 	}
 	permitted := unrefused(results)

@@ -24,6 +24,8 @@ import (
 // A negative refspec is such a glob too, and can match a ref's own canary though it spares the ref, as ^refs/heads/*/fix
 // does for refs/heads/fix. So an unlisted ref that is shown also has *cut* canaries, which are its name with the mark put in
 // at one place. A glob matches one of those only if it matches the ref, and only if its * can stand at that place.
+// Every cut is needed, so their bytes grow with the square of a name's length. A name that is too long for that has none, and
+// no push may delete its ref but through a URL that lists it.
 //
 //	of a ref      refs/heads/a/fix/NOT_ALL_REFS_ARE_SHOWN/refs/heads/a/fix
 //	cut           refs/heads/a/(NOT_ALL_REFS_ARE_SHOWN)fix
@@ -36,6 +38,8 @@ const (
 	cutMark = "(" + canaryName + ")"
 	// maxCanaryBytes bounds the canaries of the repository's folders, and again those of the folders that a push is shown.
 	maxCanaryBytes = 3 << 10
+	// maxCutNameBytes is the longest name that has cut canaries, which then take 80 KiB (I7).
+	maxCutNameBytes = 256
 )
 
 // IsCanary reports whether a name is of the kind that is kept for canaries.
@@ -43,32 +47,33 @@ func IsCanary(ref string) bool { return strings.Contains(ref, canaryName) }
 
 func canaryOf(ref string) string { return ref + "/" + canaryName + "/" + ref }
 
-// cutPlaces choose the places in a name at which it is cut, from where a * is most likely to stand to where it is least.
-var cutPlaces = []func(before, after string) bool{
-	func(_, after string) bool { return after == "" },
-	func(before, after string) bool { return after != "" && besideSlash(before, after) },
-	func(before, after string) bool {
-		return after != "" && !besideSlash(before, after) && utf8.RuneStart(after[0])
-	},
+// LacksCanaries reports whether a push could prune a ref that its clone was never shown, and not give itself away. That goes
+// by the name alone, since the view may have changed since the advertisement.
+func (v *Views) LacksCanaries(c Caller, ref string) bool {
+	return len(ref) > maxCutNameBytes && v.stateOf(c.Repo).hides(ref, c.Scope)
 }
 
-func besideSlash(before, after string) bool {
-	return strings.HasSuffix(before, "/") || strings.HasPrefix(after, "/")
-}
-
-// cutCanaries returns as many of some refs' cut canaries as there is room for.
-func cutCanaries(refs []string, roomBytes int) (names []string) {
-	for _, isPlace := range cutPlaces {
-		for _, ref := range refs {
-			bytes := refLineBytes + len(ref) + len(cutMark)
-			for at := len(allRefs); at <= len(ref) && bytes <= roomBytes; at++ {
-				if isPlace(ref[:at], ref[at:]) {
-					names, roomBytes = append(names, ref[:at]+cutMark+ref[at:]), roomBytes-bytes
+// thenCuts yields some refs, and then the cut canaries of those that are shown and unlisted. To put the cuts in name
+// order would keep them all in memory for as long as the client takes to read, and no client needs that.
+func (s *repoState) thenCuts(refs iter.Seq2[refdb.Tip, error], shown []refdb.Tip, scope string) iter.Seq2[refdb.Tip, error] {
+	return func(yield func(refdb.Tip, error) bool) {
+		for tip, err := range refs {
+			if !yield(tip, err) || err != nil {
+				return
+			}
+		}
+		for _, tip := range shown {
+			if len(tip.Ref) > maxCutNameBytes || !s.hides(tip.Ref, scope) {
+				continue
+			}
+			for at := len(allRefs); at <= len(tip.Ref); at++ {
+				before, after := tip.Ref[:at], tip.Ref[at:]
+				if (after == "" || utf8.RuneStart(after[0])) && !yield(refdb.Tip{Ref: before + cutMark + after}, nil) {
+					return
 				}
 			}
 		}
 	}
-	return names
 }
 
 // folders are prefixes of ref names, such as refs/heads/ and refs/heads/agents/. Only an unlisted prefix may end
@@ -121,8 +126,6 @@ type sight struct {
 	// unread are refs of the view that may exist. Each is shown with a zero id, which to a push is the same as not at all,
 	// except that Git sends a deletion of it, and does not say that there is no such ref.
 	unread []string
-	// listedViewBytes is what the view's listed refs take of the room that maxListedBytes gives it.
-	listedViewBytes int
 }
 
 // doubtfulFolders returns the folders that get a canary if some refs were not read, of which any may be anywhere.
@@ -141,7 +144,7 @@ func (s *repoState) doubtfulFolders(read []refdb.Tip, known folders) folders {
 // negative refspec may exclude those.
 func (s *repoState) unlistedFolders(all []refdb.Tip, scope string) (found folders) {
 	for _, tip := range all {
-		if s.unlisted.Contains(tip.Ref) && !inScope(tip.Ref, scope) {
+		if s.hides(tip.Ref, scope) {
 			found = found.add(tip.Ref)
 		}
 	}
@@ -149,6 +152,11 @@ func (s *repoState) unlistedFolders(all []refdb.Tip, scope string) (found folder
 }
 
 func inScope(name, scope string) bool { return scope != "" && strings.HasPrefix(name, scope) }
+
+// hides reports whether a ref is unlisted, and outside the URL's scope.
+func (s *repoState) hides(ref, scope string) bool {
+	return s.unlisted.Contains(ref) && !inScope(ref, scope)
+}
 
 // shownBytes is the room that a ref takes in an advertisement, with any canary of its own but the cut ones.
 func (s *repoState) shownBytes(ref string) int {
@@ -158,27 +166,23 @@ func (s *repoState) shownBytes(ref string) int {
 	return refLineBytes + len(ref)
 }
 
-// canaries returns the canaries and the unread refs of a sight in name order, but for what the URL's scope lists in full.
+// canaries returns the uncut canaries and the unread refs of a sight in name order, but for what the URL's scope lists in full.
 func (s *repoState) canaries(of sight, scope string) (names []string) {
 	for _, folder := range of.doubtful {
 		if !inScope(folder, scope) {
 			names = append(names, folder+canaryName)
 		}
 	}
-	var unlisted []string
-	room := maxListedBytes - of.listedViewBytes
 	for _, tip := range of.shown {
-		if s.unlisted.Contains(tip.Ref) && !inScope(tip.Ref, scope) {
-			names, unlisted = append(names, canaryOf(tip.Ref)), append(unlisted, tip.Ref)
-			room -= s.shownBytes(tip.Ref)
+		if s.hides(tip.Ref, scope) {
+			names = append(names, canaryOf(tip.Ref))
 		}
 	}
 	for _, ref := range of.unread {
 		if _, shown := search(of.shown, ref); !shown && !inScope(ref, scope) {
-			names, room = append(names, ref), room-s.shownBytes(ref)
+			names = append(names, ref)
 		}
 	}
-	names = append(names, cutCanaries(unlisted, room)...)
 	for _, tip := range of.known {
 		if _, shown := search(of.shown, tip.Ref); !shown && !inScope(tip.Ref, scope) {
 			names = append(names, canaryOf(tip.Ref))

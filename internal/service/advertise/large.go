@@ -88,11 +88,6 @@ func (v *Views) largeSight(ctx context.Context, s *repoState, seen *servedSets) 
 	}
 	last := v.lastSurvey(ctx, s)
 	got := sight{shown: tips, unread: unread, doubtful: s.doubtfulFolders(tips, last.folders)}
-	for _, tip := range tips {
-		if !s.unlisted.Contains(tip.Ref) {
-			got.listedViewBytes += s.shownBytes(tip.Ref)
-		}
-	}
 	if prefix, part := v.awaitSmallPart(ctx, s, refresh); prefix != "" {
 		got.shown = existing(append(tips, part...))
 		got.doubtful = slices.DeleteFunc(got.doubtful, func(folder string) bool {

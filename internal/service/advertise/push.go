@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxListedBytes keeps the advertisement of a view under 64 KiB, with its haves and canaries, however long its names are.
+	// maxListedBytes keeps the advertisement of a view under 64 KiB, with its haves and uncut canaries, however long its names are.
 	maxListedBytes = 46<<10 - 2*maxCanaryBytes
 	refLineBytes   = 46
 	// absentTTL is how long a view keeps a ref that does not exist, as its push may still be under way.
@@ -28,7 +28,8 @@ const (
 
 // PushListing is what a pusher is shown.
 type PushListing struct {
-	// Refs are in name order, with the canaries, whose ids are zero. They end with an error if the URL's scope could not be listed in full.
+	// Refs are in name order, with the canaries, whose ids are zero; but the cut canaries come last. They end with an error if
+	// the URL's scope could not be listed in full.
 	Refs iter.Seq2[refdb.Tip, error]
 	// Haves are commits that the pusher need not send, nor anything that they reach.
 	Haves []object.ID
@@ -56,7 +57,8 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 		}
 	}
 	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, got.shown), scope))
-	return PushListing{Refs: withCanaries(refs, s.canaries(got, c.Scope)), Haves: v.haves(ctx, s, seen, got.shown)}, nil
+	refs = s.thenCuts(withCanaries(refs, s.canaries(got, c.Scope)), got.shown, c.Scope)
+	return PushListing{Refs: refs, Haves: v.haves(ctx, s, seen, got.shown)}, nil
 }
 
 func (v *Views) reachesNoShard() bool {

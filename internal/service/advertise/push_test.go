@@ -17,7 +17,6 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 func TestRepositoryGrowsLargeAndShrinks(t *testing.T) {
@@ -89,6 +88,11 @@ func TestDeletedRefsGiveUpTheirPlace(t *testing.T) {
 	})
 }
 
+// advertisedBytes is the most that an advertisement of some branches takes.
+func advertisedBytes(shown []string) int {
+	return maxHaves*51 + len(shown)*(refLineBytes+len(branches)) + len(strings.Join(shown, ""))
+}
+
 func TestAdvertisementIsBoundedWhateverTheNames(t *testing.T) {
 	for _, unlisted := range []string{tags, branches} {
 		inWorld(t, 0, func(w *world) {
@@ -101,8 +105,7 @@ func TestAdvertisementIsBoundedWhateverTheNames(t *testing.T) {
 			v := w.gateway()
 			v.Use(w.user("alice"), refs).Save()
 			shown, _ := w.advertised(v, w.user("alice"))
-			bytes := maxHaves*51 + len(shown)*(refLineBytes+len(branches)) + len(strings.Join(shown, ""))
-			if bytes > 63<<10 || len(shown) < baseRefs {
+			if bytes := advertisedBytes(shown); bytes > 63<<10 || len(shown) < baseRefs {
 				t.Errorf("%d refs take %d bytes", len(shown), bytes)
 			}
 		})
@@ -410,57 +413,76 @@ func (g glob) matches(name string) bool {
 	return ok && strings.HasSuffix(rest, g.suffix)
 }
 
-// wantNoPrunePastNegatives checks, for a view of so many unlisted refs, that some globs trip a canary if they match the last.
-// That must hold beside every negative refspec that is made of the ends of that ref's name, and does not match it.
-func wantNoPrunePastNegatives(t *testing.T, viewed int, likely func(glob) bool) {
-	inWorld(t, 30, func(w *world) {
-		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: "refs/heads/agents/"}) })
-		refs := make([]string, viewed)
-		for i := range refs {
-			refs[i] = fmt.Sprintf("refs/heads/agents/%03d/fix-it", i)
+// wantNoPrunePastNegatives checks that every glob which matches a ref trips a canary. That must hold beside every negative
+// refspec that is made of the ends of the ref's name, and does not match it.
+func wantNoPrunePastNegatives(t *testing.T, advertised []string, ref string) {
+	t.Helper()
+	var left []string
+	for _, name := range advertised {
+		if !strings.HasPrefix(name, allRefs) {
+			name = branches + name
 		}
-		w.create(refs...)
-		v, alice, ref := w.gateway(), w.user("alice"), refs[viewed-1]
-		v.Use(alice, refs).Save()
-		shown, _ := w.advertised(v, alice)
-		for i, name := range shown {
-			if !strings.HasPrefix(name, allRefs) {
-				shown[i] = branches + name
+		if IsCanary(name) && !strings.HasPrefix(name, ref+"/") {
+			left = append(left, name)
+		}
+	}
+	var globs []glob
+	for from := len(allRefs); from <= len(ref); from++ {
+		for to := len(allRefs); to <= len(ref); to++ {
+			if g := (glob{ref[:from], ref[to:]}); g.matches(ref) {
+				globs = append(globs, g)
+			} else {
+				left = slices.DeleteFunc(left, g.matches)
 			}
 		}
-		if bytes := maxHaves*51 + len(shown)*refLineBytes + len(strings.Join(shown, "")); bytes > 63<<10 {
-			t.Errorf("the advertisement takes %d bytes", bytes)
+	}
+	for _, g := range globs {
+		if !slices.ContainsFunc(left, g.matches) {
+			t.Fatalf("%s*%s matches %s, and negative refspecs can exclude all its canaries", g.prefix, g.suffix, ref)
 		}
-
-		var globs []glob
-		left := slices.DeleteFunc(shown, func(name string) bool { return !IsCanary(name) })
-		for from := len(allRefs); from <= len(ref); from++ {
-			for to := len(allRefs); to <= len(ref); to++ {
-				if g := (glob{ref[:from], ref[to:]}); g.matches(ref) {
-					globs = append(globs, g)
-				} else {
-					left = slices.DeleteFunc(left, g.matches)
-				}
-			}
-		}
-		left = slices.DeleteFunc(left, glob{prefix: ref + "/"}.matches)
-		for _, g := range globs {
-			if likely(g) && !slices.ContainsFunc(left, g.matches) {
-				t.Fatalf("%s*%s matches %s, and negative refspecs can exclude all its canaries", g.prefix, g.suffix, ref)
-			}
-		}
-	})
+	}
 }
 
 func TestNoNegativeRefspecLetsAGlobPruneAnUnlistedRefOfTheView(t *testing.T) {
-	wantNoPrunePastNegatives(t, baseRefs, func(glob) bool { return true })
-	wantNoPrunePastNegatives(t, 40, func(g glob) bool { return besideSlash(g.prefix, g.suffix) })
-	wantNoPrunePastNegatives(t, maxRefs, func(g glob) bool { return g.suffix == "" })
+	for _, view := range []struct{ refs, nameBytes, maxBytes int }{
+		{baseRefs, 28, 63 << 10}, {maxRefs, 28, 350 << 10}, {1, maxCutNameBytes, 100 << 10},
+	} {
+		inWorld(t, 30, func(w *world) {
+			refs := make([]string, view.refs)
+			for i := range refs {
+				refs[i] = fmt.Sprintf("refs/heads/agents/%03d/fix-it", i)
+				refs[i] += strings.Repeat("x", view.nameBytes-len(refs[i]))
+			}
+			w.create(refs...)
+			v, alice := w.gateway(), w.user("alice")
+			v.Use(alice, refs).Save()
+			shown, _ := w.advertised(v, alice)
+			if bytes := advertisedBytes(shown); bytes > view.maxBytes {
+				t.Errorf("a view of %d refs takes %d bytes", view.refs, bytes)
+			}
+			for _, ref := range slices.Compact([]string{refs[0], refs[view.refs-1]}) {
+				wantNoPrunePastNegatives(t, shown, ref)
+				if v.LacksCanaries(alice, ref) {
+					t.Errorf("%s may not be deleted", ref)
+				}
+			}
+		})
+	}
 }
 
-func TestNoNegativeRefspecLetsAGlobPruneAnUnlistedRefOfAFullView(t *testing.T) {
-	knownbug.Expect(t, "narrow-prune", "can exclude all its canaries")
-	wantNoPrunePastNegatives(t, maxRefs, func(glob) bool { return true })
+func TestTheCutCanariesOfAFullViewAreBounded(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		refs := make([]string, maxRefs)
+		for i := range refs {
+			refs[i] = fmt.Sprintf("%s%0*d", branches, maxCutNameBytes-len(branches), i)
+		}
+		w.create(refs...)
+		v, alice := w.gateway(), w.user("alice")
+		v.Use(alice, refs).Save()
+		if shown, _ := w.advertised(v, alice); advertisedBytes(shown) > 4<<20 {
+			t.Errorf("the advertisement takes %d bytes", advertisedBytes(shown))
+		}
+	})
 }
 
 func TestNoGlobMissesARefOfASmallRepository(t *testing.T) {
