@@ -6,10 +6,10 @@
 **Cause.** The first token's refs counted as another's, and had to stay listed as exceptions. Their names did not fit in
 the policy, so the crowd was not unlisted.
 
-**Fix.** [Near the ceiling](bug-writer-fails-listings.md), exceptions that a confined maker could as well delete get half of the free room, and the rest
-are unlisted and counted in the policy's reason. Exceptions and narrow prefixes also leave some room free, so that one
-crowd cannot keep a later one out of the policy.
+**Fix.** The crowd's maker is [refused new listed refs](bug-writer-fails-listings.md) well short of the ceiling. Exceptions and narrow prefixes also
+leave some room free, so that one crowd cannot keep a later one out of the policy. A first fix unlisted the exceptions that did not fit,
+and so [hid others' refs](bug-confined-crowd-hides-refs.md).
 
-**Cost.** Exceptions have 224 KiB of a policy, and not 256.
+**Cost.** That refusal. Exceptions have 224 KiB of a policy, and not 256.
 
-**Test.** `TestAConfinedCrowdIsUnlistedAtTheCeilingThoughItsExceptionsDoNotFit` in `internal/service/advertise`.
+**Test.** `TestAConfinedCrowdWhoseExceptionsDoNotFitHidesNothingAndFailsNoListing` in `internal/service/advertise`.

@@ -9,7 +9,6 @@ made them under a prefix that is always listed. Listings then failed with "too m
 nothing to unlist. The check comes before each swap, since one push can hold a quarter of a million refs. To refuse everyone there would let the
 writer stop others' new branches instead.
 
-**Cost.** That refusal. Every hundredth listed ref that a node creates waits for a refresh, unless a shard is down. A confined crowd is unlisted
-without all its exceptions from 75,000 refs on, and not from 100,000.
+**Cost.** That refusal. Every hundredth listed ref that a node creates waits for a refresh, unless a shard is down.
 
 **Test.** `TestNoOneCredentialTakesAListingToItsCeiling` in `internal/service/advertise`.

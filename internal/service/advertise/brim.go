@@ -1,7 +1,9 @@
 package advertise
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -138,6 +140,12 @@ type census struct {
 
 func (s *repoState) lengthKey() index.Key { return index.Key{Kind: index.KindListed, Repo: s.ID} }
 
+// policyMark begins a note of the length, which says nothing of a listing under another policy.
+func (s *repoState) policyMark() []byte {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", s.unlisted))
+	return sum[:]
+}
+
 // noteListed is told of each whole listing, and when its refresh began. Past the limit it leaves the length in the index
 // whenever that has changed much, for the census of a node that has no listing as recent.
 func (v *Views) noteListed(s *repoState, refs int, began time.Time) {
@@ -146,7 +154,7 @@ func (v *Views) noteListed(s *repoState, refs int, began time.Time) {
 	s.listedAt.Store(began.UnixMilli())
 	s.census.Store(nil)
 	if max(before, refs) > s.Listing.Limit && before/step != refs/step {
-		note := index.Entry{Key: s.lengthKey(), Value: strconv.AppendInt(nil, int64(refs), 10), Stamp: began}
+		note := index.Entry{Key: s.lengthKey(), Value: strconv.AppendInt(s.policyMark(), int64(refs), 10), Stamp: began}
 		inBackground(func(ctx context.Context) error { return v.index.Put(ctx, note) })
 	}
 }
@@ -174,8 +182,10 @@ func (v *Views) count(s *repoState, into *census) error {
 	listed, since := s.listedRange(allRefs), time.UnixMilli(s.listedAt.Load())
 	into.refs = int(s.listedRefs.Load())
 	if notes, _ := v.index.Get(ctx, s.lengthKey(), 1); len(notes) > 0 && notes[0].Stamp.After(since) {
-		into.refs, _ = strconv.Atoi(string(notes[0].Value))
-		since = notes[0].Stamp.Truncate(time.Millisecond)
+		if length, same := bytes.CutPrefix(notes[0].Value, s.policyMark()); same {
+			into.refs, _ = strconv.Atoi(string(length))
+			since = notes[0].Stamp.Truncate(time.Millisecond)
+		}
 	}
 	listed.Partial, listed.Limit = true, s.ceiling
 	for record, err := range v.refDB.Records(ctx, listed) {

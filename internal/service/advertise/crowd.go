@@ -138,13 +138,6 @@ func (c *crowdFinder) isConfined(maker string) bool {
 	return len(c.patterns[maker]) > 0 && !slices.ContainsFunc(c.patterns[maker], wide)
 }
 
-// atMercyOf reports whether a ref is within the patterns of a confined credential that made a crowd.
-func (c *crowdFinder) atMercyOf(found crowd, ref string) bool {
-	return slices.ContainsFunc(found.makers, func(maker string) bool {
-		return c.isConfined(maker) && slices.ContainsFunc(c.patterns[maker], func(p cluster.Pattern) bool { return p.Match(ref) })
-	})
-}
-
 // isWide reports whether a prefix holds all branches or all tags.
 func isWide(prefix string) bool {
 	return strings.HasPrefix(branches, prefix) || strings.HasPrefix(tags, prefix)

@@ -367,21 +367,45 @@ func TestANodeThatStartsDuringAnOutageKnowsOfTheRefsOnTheLostShard(t *testing.T)
 	})
 }
 
+func TestACensusForgetsTheRefsThatHaveSinceBeenUnlisted(t *testing.T) {
+	inSmallWorld(t, func(w *world) {
+		w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + "people/") })
+		w.push(nil, batch{"admin", "people/%[1]d", 900})
+		v, restarted := w.gateway(), w.gateway()
+		v.minCeiling, restarted.minCeiling = 0, 0
+		w.forFetch(v, w.user("bob"), branches)
+		time.Sleep(time.Second)
+		w.setPolicy(func(l *cluster.Listing) {
+			l.Forget(branches + "people/")
+			l.Unlist(cluster.Unlisted{Prefix: branches + "people/"})
+		})
+		w.wantFetch(v, w.user("bob"), []string{branches}, "main")
+		time.Sleep(time.Second)
+		w.fail("refs/heads/elsewhere")
+		if w.tryToCreate(restarted, batch{"alice", "topic", 1}) != 1 {
+			t.Error("a listing of one ref is taken to be full")
+		}
+	})
+}
+
 // A token that is now revoked left refs with long names, and its successor makes a crowd among them.
-func TestAConfinedCrowdIsUnlistedAtTheCeilingThoughItsExceptionsDoNotFit(t *testing.T) {
+func TestAConfinedCrowdWhoseExceptionsDoNotFitHidesNothingAndFailsNoListing(t *testing.T) {
 	long := strings.Repeat("/"+strings.Repeat("n", 220), 2)
-	for maker, mayDeleteThem := range map[string]bool{"seven": true, "bots": false} {
+	for _, maker := range []string{"seven", "bots"} {
 		inSmallWorld(t, func(w *world) {
 			w.setPolicy(func(l *cluster.Listing) {
 				l.ListAlways(branches + strings.Repeat("x", cluster.MaxListingBytes-reservedBytes-4<<10))
 			})
 			v := w.gateway()
 			v.minCeiling = 0
-			w.push(nil, batch{"revoked", "agents/7/%[1]d" + long, 100})
-			w.push(nil, batch{maker, "agents/7/%[1]d-bot", 1000})
+			others := w.push(nil, batch{"revoked", "agents/7/%[1]d" + long, 80})
+			w.tryToCreate(v, batch{maker, "agents/7/%[1]d-bot", 1000})
+			if w.tryToCreate(v, batch{"alice", "topic", 1}) != 1 {
+				t.Errorf("after a crowd by %s, another credential is refused", maker)
+			}
 			got, err := w.forFetch(v, w.user("bob"), branches)
-			if mayDeleteThem && (err != nil || len(got) < 2) || !mayDeleteThem && err == nil && len(got) <= 100 {
-				t.Errorf("after a crowd by %s, %d refs are listed: %v", maker, len(got), err)
+			if hidden := slices.DeleteFunc(others, func(ref string) bool { return slices.Contains(got, ref) }); len(hidden) > 0 {
+				t.Errorf("after a crowd by %s, %d of another's refs are not listed: %v", maker, len(hidden), err)
 			}
 		})
 	}

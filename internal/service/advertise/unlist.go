@@ -133,8 +133,7 @@ func (v *Views) review(ctx context.Context, s *repoState, byPusher map[string]in
 	for _, found := range c.crowds() {
 		draft.Unlist(cluster.Unlisted{Prefix: found.prefix})
 		room := cluster.MaxListingBytes - reservedBytes - draft.Bytes()
-		mayHide := func(ref string) bool { return len(c.refs) > s.brim() && c.atMercyOf(found, ref) }
-		u, err := v.unlisting(ctx, s, found, room, mayHide)
+		u, err := v.unlisting(ctx, s, found, room)
 		if err != nil {
 			return err
 		}
@@ -173,13 +172,8 @@ func (v *Views) patterns(s *repoState) map[string][]cluster.Pattern {
 
 // unlisting returns the rule for a crowd, with an exception for each ref that merely shares its prefix, within so many
 // bytes of room. It reads those refs itself, since a review stops at the ceiling.
-//
-// Past the brim the crowd's makers can add no ref until it is unlisted. So a ref that they could as well
-// delete may then be hidden, if half the room is not enough for all such refs.
-func (v *Views) unlisting(
-	ctx context.Context, s *repoState, found crowd, room int, mayHide func(ref string) bool,
-) (cluster.Unlisted, error) {
-	u, refs, hidden, spare := cluster.Unlisted{Prefix: found.prefix}, 0, 0, room/2
+func (v *Views) unlisting(ctx context.Context, s *repoState, found crowd, room int) (cluster.Unlisted, error) {
+	u, refs := cluster.Unlisted{Prefix: found.prefix}, 0
 	for record, err := range v.refDB.Records(ctx, s.listedRange(found.prefix)) {
 		if err != nil {
 			return u, err
@@ -188,12 +182,10 @@ func (v *Views) unlisting(
 		case found.includes(ref):
 			refs++
 		case ref.name == s.Trunk || ref.maker == "" && !s.exempt[ref.name]:
-		case mayHide(ref.name) && len(ref.name) > min(spare, room):
-			hidden++
 		case len(ref.name) > room:
 			return u, errPolicyFull
 		default:
-			u.Except, room, spare = append(u.Except, ref.name), room-len(ref.name), spare-len(ref.name)
+			u.Except, room = append(u.Except, ref.name), room-len(ref.name)
 		}
 	}
 	by := "many credentials"
@@ -201,9 +193,6 @@ func (v *Views) unlisting(
 		by = strings.Join(found.makers, ", ")
 	}
 	u.Reason = fmt.Sprintf("%d refs by %.100s, %s", refs, by, clock.Now().UTC().Format(time.DateOnly))
-	if hidden > 0 {
-		u.Reason += fmt.Sprintf(", and %d by others that did not fit as exceptions", hidden)
-	}
 	return u, nil
 }
 
