@@ -13,7 +13,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
-	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/mergequeue"
@@ -133,13 +132,12 @@ func (g *Gateway) updatePermitted(ctx context.Context, t *ticket, ch change, res
 		results[0] = g.land(ctx, t, ch)
 		return nil
 	}
-	asked := ch.creations()
-	if err := account.Take(quota.Refs, asked); err != nil {
+	settle, err := ch.chargeRefs(account)
+	if err != nil {
 		return err
 	}
 	applied := g.apply(ctx, t.call, ch)
-	_ = account.Take(quota.Refs, created(applied)-asked) // It gives back what was not used, and cannot fail.
-	account.Overdraw(quota.Bytes, int64(len(applied))*refUpdateBytes)
+	settle(applied)
 	for k, result := range applied {
 		results[open[k]] = result
 	}

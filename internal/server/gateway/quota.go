@@ -56,14 +56,31 @@ func (ch *change) payForCopies(account *quota.Account, bytes int64) error {
 	return account.Take(quota.Copies, bytes)
 }
 
-// creations counts the refs that a change may create.
-func (ch *change) creations() (count int64) {
+// chargeRefs counts what a change's refs will store, or refuses it. Its deletions and one other ref need no room, and are
+// counted by settle, which also gives back what was taken for refs that were not created.
+func (ch *change) chargeRefs(account *quota.Account) (settle func(applied []push.Result), _ error) {
+	var kept, creations int64
 	for _, u := range ch.updates {
-		if u.Old.IsZero() && !u.New.IsZero() {
-			count++
+		if u.New.IsZero() {
+			continue
+		}
+		kept++
+		if u.Old.IsZero() {
+			creations++
 		}
 	}
-	return count
+	if err := account.Take(quota.Refs, creations); err != nil {
+		return nil, err
+	}
+	prepaid := max(kept-1, 0) * refUpdateBytes
+	if err := account.Take(quota.Bytes, prepaid); err != nil {
+		_ = account.Take(quota.Refs, -creations) // To give back cannot fail.
+		return nil, err
+	}
+	return func(applied []push.Result) {
+		_ = account.Take(quota.Refs, created(applied)-creations)
+		account.Overdraw(quota.Bytes, int64(len(applied))*refUpdateBytes-prepaid)
+	}, nil
 }
 
 // created counts the refs that a change did create.

@@ -161,7 +161,7 @@ func TestAChangeThatCopiesABranchIsChargedForItAndNotRefused(t *testing.T) {
 func TestEachRefOfAPushCountsAgainstAQuota(t *testing.T) {
 	for want, quota := range map[string]cluster.Quota{
 		"2 pushes a second; try again in 49s": {PushesPerSecond: 2},
-		"50 kB a day; try again in 25h":       {BytesPerDay: 50_000},
+		"102 kB a day; try again in 9m":       {BytesPerDay: 102_000},
 	} {
 		onSite(t, func(t *testing.T, s *site) {
 			s.limit(quota)
@@ -175,6 +175,35 @@ func TestEachRefOfAPushCountsAgainstAQuota(t *testing.T) {
 			next := s.pushOf("refs/heads/next", object.ID{}, "small")
 			if outcome := s.push("agent", s.writer, bytes.NewReader(next)); !strings.Contains(outcome, want) {
 				t.Errorf("the next push got %q, want %q", outcome, want)
+			}
+		})
+	}
+}
+
+func TestPushesOfManyRefsMustFitAQuota(t *testing.T) {
+	const quotaRefs = 50
+	for name, c := range map[string]struct{ pushes, refs, made int }{"one": {1, 100, 0}, "several at once": {10, 20, 40}} {
+		withSlowRefs(t, func(refstore.Key) time.Duration { return time.Second }, func(t *testing.T, s *site) {
+			s.limit(cluster.Quota{BytesPerDay: quotaRefs << 10})
+			var made atomic.Int64
+			var all sync.WaitGroup
+			for i := range c.pushes {
+				var updates []protocol.Update
+				for k := range c.refs {
+					updates = append(updates, protocol.Update{Ref: fmt.Sprint("refs/heads/", i, "-", k), New: s.First})
+				}
+				body := bodyOf(s.Client.PackOf(), updates...)
+				all.Go(func() {
+					if outcome := s.push("agent", s.writer, body); outcome == "ok" {
+						made.Add(int64(c.refs))
+					} else if !strings.Contains(outcome, "51 kB a day") {
+						t.Errorf("%s: a push got %q", name, outcome)
+					}
+				})
+			}
+			all.Wait()
+			if made.Load() != int64(c.made) {
+				t.Errorf("%s: with room for %d refs, %d were made", name, quotaRefs, made.Load())
 			}
 		})
 	}
@@ -338,22 +367,24 @@ func TestAQuotaBoundsEveryKindOfEntryWhoseKeyAClientCanInvent(t *testing.T) {
 			s.do("one", s.writer, uploadPack, &body)
 		},
 	} {
-		for _, limited := range []bool{false, true} {
-			onSite(t, func(t *testing.T, s *site) {
-				tip := s.withUnlistedBranch()
-				if limited {
-					s.limit(cluster.Quota{BytesPerDay: quotaBytes})
-				}
-				before := s.Cluster.Index.Sets()
-				for i := range tries {
-					try(s, tip, i)
-				}
-				time.Sleep(time.Minute)
-				if made := s.Cluster.Index.Sets() - before; limited && made*leastEntryBytes > quotaBytes || !limited && made < tries {
-					t.Errorf("limited=%v: %d %s made %d sets in the index", limited, tries, kind, made)
-				}
-			})
-		}
+		t.Run(kind, func(t *testing.T) {
+			for _, limited := range []bool{false, true} {
+				onSite(t, func(t *testing.T, s *site) {
+					tip := s.withUnlistedBranch()
+					if limited {
+						s.limit(cluster.Quota{BytesPerDay: quotaBytes})
+					}
+					before := s.Cluster.Index.Sets()
+					for i := range tries {
+						try(s, tip, i)
+					}
+					time.Sleep(time.Minute)
+					if made := s.Cluster.Index.Sets() - before; limited && made*leastEntryBytes > quotaBytes || !limited && made < tries {
+						t.Errorf("limited=%v: %d %s made %d sets in the index", limited, tries, kind, made)
+					}
+				})
+			}
+		})
 	}
 }
 
