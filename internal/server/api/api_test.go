@@ -175,6 +175,33 @@ func TestACheckTellsARevokedAdministratorNothing(t *testing.T) {
 	}
 }
 
+// Not every change of an administrator's goes through the catalog, which would refuse it.
+func TestACallEndsIfItsTokenIsRevokedWhileItsBodyIsAwaited(t *testing.T) {
+	n := start(t, nil)
+	s := &server{Config: Config{Catalog: n.Catalog, Gateway: n.Gateway.Gateway}}
+	for revoked, want := range map[bool]int{false: 200, true: 401} {
+		var id string
+		token, worked := n.Token(auth.Admin, func(c *auth.Credential) { id = c.ID }), false
+		body, client := io.Pipe()
+		go func() {
+			defer client.Close()
+			fmt.Fprint(client, "{") // It returns once the server reads.
+			if revoked {
+				n.Catalog.DeleteCredential(t.Context(), id)
+			}
+		}()
+		asked, answer := httptest.NewRequest(http.MethodPost, "/", body), httptest.NewRecorder()
+		asked.Header.Set("Authorization", "Bearer "+token)
+		s.serve(route{"POST /bucket/adopt", auth.Admin, document(func(context.Context, request) (bool, error) {
+			worked = true
+			return worked, nil
+		})}, answer, asked)
+		if answer.Code != want || worked == revoked {
+			t.Errorf("revoked=%v: the call got %d, and worked is %v", revoked, answer.Code, worked)
+		}
+	}
+}
+
 // Each scrape gathers every metric afresh, and any token may ask for one.
 func TestOneTokenHasFewScrapesUnderWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

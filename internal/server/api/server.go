@@ -207,7 +207,8 @@ type heldAnswer struct {
 func (a *heldAnswer) Header() http.Header    { return a.header }
 func (a *heldAnswer) WriteHeader(status int) { a.status = status }
 
-// readBody puts the request's body in memory. The caller must call release either way.
+// readBody puts the request's body in memory, and fails if the caller has been revoked meanwhile. Release must be
+// called either way.
 func (r request) readBody() (release func(), _ error) {
 	size := r.http.ContentLength
 	if size < 0 || size > maxBodyBytes {
@@ -222,7 +223,10 @@ func (r request) readBody() (release func(), _ error) {
 		return release, invalid("the body cannot be read: %.200v", err)
 	}
 	r.http.Body = io.NopCloser(bytes.NewReader(body))
-	return release, nil
+	if size == 0 {
+		return release, nil
+	}
+	return release, r.gateway.Recheck(r.Call)
 }
 
 func send(w http.ResponseWriter, status int, body any) {
