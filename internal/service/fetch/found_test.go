@@ -484,11 +484,12 @@ func TestStalledReadersKeepNoLargeFileInMemory(t *testing.T) {
 }
 
 // Stalled readers could otherwise fill the disk until the node's members stepped out of their groups.
-func TestALargeFileWaitsInMemoryIfTheDiskIsNearlyFull(t *testing.T) {
+func TestALargeFileAndALargePlanWaitInMemoryIfTheDiskIsNearlyFull(t *testing.T) {
 	const full = "/proc"
 	if space.Check(full, 0) == nil {
 		t.Skip("no folder here reports that it has no room")
 	}
+	fetch.SetLargePlanItems(t, 32)
 	w, text := newWorld(t, 0), noise(2<<20)
 	tip := w.commit(trunk, pushtest.Files{"large": text + "2"}, w.commit(trunk, pushtest.Files{"large": text + "1"}))
 	w.fetcher = fetch.New(w.Store, fetch.Config{ScratchDir: full})

@@ -32,6 +32,8 @@ type plan struct {
 	// The first pieces may be in a spill.
 	spill  *spill
 	pieces []piece
+	// unspilled is how many pieces have been counted as memory, for want of room on the disk.
+	unspilled int
 	// numbers holds each object's place in links, from 1, if deltas are to name their bases by offset (offsets.go).
 	// Once the plan is made, only links are left to say so.
 	numbers  map[object.ID]uint32

@@ -16,7 +16,14 @@ import (
 	"coppice.dev/coppice/internal/support/wire"
 )
 
-// maxKeptPieces is the most that a plan keeps in memory while it is sent, at 100 to 200 bytes each.
+const (
+	// A piece takes about keptPieceBytes in memory, and spilledPieceBytes in a file.
+	keptPieceBytes, spilledPieceBytes = 150, 64
+	// maxUnspilledPieces replaces maxKeptPieces while the disk is nearly full. The file of a larger plan needs a permit.
+	maxUnspilledPieces = 512 << 10
+)
+
+// maxKeptPieces is the most that a plan keeps in memory while it is sent.
 var maxKeptPieces = limit.Of(4096, 4)
 
 // spill is the pieces of a large plan, in a temporary file. A plan lasts for as long as its client takes
@@ -47,13 +54,18 @@ func (t *table[T]) number(value T) uint64 {
 	return n
 }
 
-// spillIfLarge moves the pieces to a file in dir. The caller must close the plan.
+// spillIfLarge moves the pieces to a file in dir. If that disk is nearly full they may stay, and count in full as memory
+// that is kept. The caller must close the plan.
 func (p *plan) spillIfLarge(ctx context.Context, usage *usage, dir string) error {
 	if len(p.pieces) <= maxKeptPieces {
 		return nil
 	}
-	const pieceBytes = 64
-	if err := usage.keep(ctx, pieceBytes*len(p.pieces)/budget.DiskPerMemory); err != nil {
+	if p.spill == nil && len(p.pieces) <= maxUnspilledPieces && space.Check(dir, int64(spilledPieceBytes*len(p.pieces))) != nil {
+		more := len(p.pieces) - p.unspilled
+		p.unspilled = len(p.pieces)
+		return usage.keep(ctx, keptPieceBytes*more)
+	}
+	if err := usage.keep(ctx, spilledPieceBytes*len(p.pieces)/budget.DiskPerMemory); err != nil {
 		return err
 	}
 	if p.spill == nil {
