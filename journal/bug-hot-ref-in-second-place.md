@@ -9,7 +9,7 @@ each pushed a ref of their own and a shared one. With the second ref on a dead s
 passes a queue for such pushes. A ref that a push names twice counts once.
 A first attempt sent those through the queue of listings, and so had plain fetches refused.
 
-**Cost.** Pushes that span shards can take only a quarter of a node's permits. While a shard is dead, those that span live shards
+**Cost.** Pushes that span shards can take only a quarter of a node's permits. [Until a dead shard is known to be so](bug-dead-shard-holds-live-refs.md), those that span live shards
 wait behind those that need it.
 
 **Test.** `TestAHotRefTakesOnlyAFewPermitsHoweverItIsPushedTo` and

@@ -40,6 +40,8 @@ func (n *node) startGateway(context.Context) error {
 		Catalog:         n.catalog.Catalog,
 		Views:           advertise.New(n.objectDB, n.catalog, n.refs.Down),
 		Pusher:          pusher,
+		RefDB:           n.refDB,
+		ShardDown:       n.refs.Down,
 		PolicyWatermark: n.refs.PolicyWatermark,
 		Touch:           n.refs.Touch,
 		Forwarder:       forwarder,

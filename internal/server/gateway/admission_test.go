@@ -22,6 +22,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // drip sends a byte every few seconds, and returns what it was told and how long it lasted.
@@ -379,6 +380,72 @@ func TestPushesThatNeedADeadShardForTheirSecondRefLeaveTheFirstRefsShardFree(t *
 			s.servesAtOnce(refs[0][1200])
 			stuck.Wait()
 		})
+}
+
+// deadRefs fails the reads of some keys, after as long as a call waits for a shard.
+type deadRefs struct {
+	refstore.Store
+	isDead func(refstore.Key) bool
+}
+
+func (d deadRefs) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	if slices.ContainsFunc(queries, func(q refstore.Query) bool { return d.isDead(q.Key) }) {
+		time.Sleep(timeouts.ShardCall)
+	}
+	results := d.Store.Read(ctx, queries...)
+	for i, q := range queries {
+		if d.isDead(q.Key) {
+			results[i] = refstore.Result{Err: refstore.ErrUnavailable}
+		}
+	}
+	return results
+}
+
+func TestAPushThatWaitsForADeadShardKeepsNoOneFromItsOtherRefs(t *testing.T) {
+	const strangers = 20
+	trunkParity := refstore.Key{Repo: 1, Name: pushtest.Trunk}.Slot() % 2
+	var live, dead []string
+	for i := 0; len(live) < 2+strangers || len(dead) < strangers+1; i++ {
+		if ref := fmt.Sprint("refs/heads/", i); (refstore.Key{Repo: 1, Name: ref}).Slot()%2 == trunkParity {
+			live = append(live, ref)
+		} else {
+			dead = append(dead, ref)
+		}
+	}
+	onSiteOf(t, func(c *pushtest.Cluster) *pushtest.Cluster {
+		return c.Gateway(deadRefs{c.Refs, func(k refstore.Key) bool { return slices.Contains(dead[:strangers], k.Name) }}, c.Packs)
+	}, func(t *testing.T, s *site) {
+		s.splitInTwo(trunkParity)
+		s.ShardDown = func(shard cluster.ShardID) bool { return shard == 2 }
+		pushOf := func(refs ...string) io.Reader {
+			var updates []protocol.Update
+			for _, ref := range refs {
+				updates = append(updates, protocol.Update{Ref: ref, New: s.First})
+			}
+			return bodyOf(s.Client.PackOf(), updates...)
+		}
+		var stuck sync.WaitGroup
+		for i := range strangers {
+			body := pushOf(dead[i], live[0], live[1], live[2+i])
+			stuck.Go(func() {
+				if outcome := s.push("stranger", s.writer, body); outcome == "ok" {
+					t.Errorf("%s was made on a dead shard", dead[i])
+				}
+			})
+		}
+		synctest.Wait()
+		start := time.Now()
+		if outcome := s.push("bystander", s.Token(auth.Write), pushOf(live[0], live[1])); outcome != "ok" || time.Since(start) > 0 {
+			t.Errorf("a bystander got %q after %v", outcome, time.Since(start))
+		}
+		stuck.Wait()
+		if i := slices.IndexFunc(live[:2+strangers], func(ref string) bool { return !s.Cluster.Record(ref).Exists() }); i >= 0 {
+			t.Errorf("%s was not made, though its shard is alive", live[i])
+		}
+		if outcome := s.push("stranger", s.writer, pushOf(dead[strangers], live[0])); outcome != "ok" {
+			t.Errorf("a ref whose shard answered after all got %q", outcome)
+		}
+	})
 }
 
 func TestOverloadIsRefusedAtTheAdvertisementAndSparesTheModest(t *testing.T) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,11 +15,13 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
 )
@@ -119,9 +122,9 @@ func (g *Gateway) updatePermitted(ctx context.Context, t *ticket, ch change, res
 	}
 	if t.call.Who.Access != auth.Admin {
 		g.Pusher.RefuseReserved(ctx, t.call.Repo, results)
-		if open = unrefused(results); len(open) == 0 {
-			return nil
-		}
+	}
+	if open = unrefused(results); len(open) == 0 {
+		return nil
 	}
 	all := ch.updates
 	ch.updates = make([]protocol.Update, len(open))
@@ -195,12 +198,49 @@ func (ch *change) admit(ctx context.Context, t *ticket, results []push.Result) e
 	if ch.upload != nil {
 		return t.upload(ctx)
 	}
+	t.gateway.awaitDownShards(ctx, t.call, results)
 	var refs []string
 	for _, i := range unrefused(results) {
 		refs = append(refs, results[i].Ref)
 	}
 	slices.Sort(refs) // so that neither their order nor a repeat decides which is the hottest
 	return t.enterRefs(ctx, slices.Compact(refs))
+}
+
+// awaitDownShards has a push that needs live shards and dead ones wait for the dead first, on the share of one of
+// those. It would otherwise wait with the permits of its other refs. The refs of a shard that stays down fail.
+func (g *Gateway) awaitDownShards(ctx context.Context, c *Call, results []push.Result) {
+	open := unrefused(results)
+	if len(open) < 2 || g.ShardDown == nil {
+		return
+	}
+	t, owners := ticket{gateway: g, call: c}, &g.Catalog.State().Owners
+	defer t.end()
+	byShard := map[cluster.ShardID][]int{}
+	for _, i := range open {
+		shard := owners[t.key(results[i].Ref).Slot()]
+		byShard[shard] = append(byShard[shard], i)
+	}
+	var down [][]int
+	var samples []string
+	for shard, indexes := range byShard {
+		if g.ShardDown(shard) {
+			down, samples = append(down, indexes), append(samples, results[indexes[0]].Ref)
+		}
+	}
+	if len(down) == 0 || len(down) == len(byShard) {
+		return
+	}
+	tips := make([]refdb.Tip, len(samples))
+	err := t.enterShard(ctx, samples[0], admit.Begun)
+	if err == nil {
+		tips = g.RefDB.Tips(ctx, c.Repo.ID, samples)
+	}
+	for k, indexes := range down {
+		for _, i := range indexes {
+			results[i].Err = cmp.Or(err, tips[k].Err)
+		}
+	}
 }
 
 // pushRequest returns the part of a request that a plain push and a change for the merge queue have in common.

@@ -19,6 +19,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/server/activity"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/fetch"
@@ -60,6 +61,9 @@ type Config struct {
 	Lander  *mergequeue.Lander
 	Fetcher *fetch.Fetcher
 	Quotas  *quota.Meter
+	RefDB   *refdb.DB
+	// ShardDown, if not nil, reports whether no member of a shard has answered for a while.
+	ShardDown func(cluster.ShardID) bool
 	// PolicyWatermark, if not nil, is the oldest revision of the catalog that the shards are known to accept.
 	PolicyWatermark func() int64
 	// Touch, if not nil, fails unless a shard has lately been heard from, and so PolicyWatermark is recent.

@@ -35,6 +35,7 @@ func New(t testing.TB, c *pushtest.Cluster) *Gateway {
 		Quotas:  quotas,
 		Views:   advertise.New(c.Store, registry, func(cluster.ShardID) bool { return false }),
 		Pusher:  c.Pusher,
+		RefDB:   c.Store.RefDB,
 		Lander:  mergequeue.New(mergequeue.Config{Store: c.Store, Pusher: c.Pusher, Catalog: registry, Quotas: quotas}),
 		Fetcher: fetch.New(c.Store, fetch.Config{}),
 	})}
