@@ -21,6 +21,7 @@ import (
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // limit gives every credential a quota.
@@ -299,6 +300,21 @@ func TestAQuotaBoundsWhatInventedUserNamesStore(t *testing.T) {
 		time.Sleep(time.Minute)
 		if writes := s.Cluster.Index.Counts().Puts - before; writes*leastEntryBytes > quotaBytes {
 			t.Errorf("under a quota of %d bytes, %d names made %d writes to the index", quotaBytes, names, writes)
+		}
+	})
+}
+
+func TestWhatInventedUserNamesStoreIsBoundedThoughNoQuotaIsSet(t *testing.T) {
+	knownbug.Expect(t, "shares-are-per-credential", "nothing counts them")
+	onSite(t, func(t *testing.T, s *site) {
+		const names = 100
+		before := s.Cluster.Index.Sets()
+		for i := range names {
+			s.commandAs(fmt.Sprint(i), (&protocol.FetchRequest{Wants: []object.ID{s.First}, Done: true}).Write)
+		}
+		time.Sleep(time.Minute)
+		if made := s.Cluster.Index.Sets() - before; made >= names && !s.Quotas.Account(auth.Identity{}).Limits(quota.Notes) {
+			t.Errorf("%d names made %d sets in the index, and nothing counts them", names, made)
 		}
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // batch is some refs that are pushed one after another. In both formats, the first argument is the
@@ -222,6 +223,27 @@ func TestNoNamesThatATokenChoosesHideAnothersRef(t *testing.T) {
 	}
 }
 
+func TestNoTokenHasTheRefsThatAnotherMakesLaterUnlisted(t *testing.T) {
+	for name, c := range map[string]struct{ first, later batch }{
+		"under its crowd's prefix":  {batch{"mallory", "team/%[1]d", 120}, batch{"alice", "team/fix", 1}},
+		"once the limit is used up": {batch{"mallory", "people/mallory/%[1]d", 89}, batch{"alice", "alice/%[1]d", 20}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "token-unlists-later-refs", "is not listed")
+			inSmallWorld(t, func(w *world) {
+				v := w.gateway()
+				w.push(v, c.first)
+				later := w.push(v, c.later)
+				if got, err := w.forFetch(v, w.user("bob"), branches); err != nil {
+					t.Error(err)
+				} else if !slices.Contains(got, later[0]) {
+					t.Errorf("%s is not listed", later[0])
+				}
+			})
+		})
+	}
+}
+
 func TestListingWithNoCrowdIsWholeUpToItsCeilingAndThenFails(t *testing.T) {
 	inSmallWorld(t, func(w *world) {
 		v, bob := w.gateway(), w.user("bob")
@@ -292,6 +314,21 @@ func TestCredentialsTogetherTakeNoListingToItsCeiling(t *testing.T) {
 			if got, err := w.forFetch(v, w.user("bob"), branches); err != nil {
 				t.Fatalf("after %d credentials, %d refs are listed: %v", i+1, len(got), err)
 			}
+		}
+	})
+}
+
+func TestCredentialsTogetherLeaveRoomInAListingForAnother(t *testing.T) {
+	knownbug.Expect(t, "shares-are-per-credential", "another credential is refused")
+	inSmallWorld(t, func(w *world) {
+		w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + "people/") })
+		v := w.gateway()
+		v.minCeiling = 0
+		for i := range 30 {
+			w.tryToCreate(v, batch{fmt.Sprint("mallory", i), fmt.Sprint("people/", i, "/%[1]d"), max(1000-1000*i, 120)})
+		}
+		if w.tryToCreate(v, batch{"alice", "people/new", 1}) != 1 {
+			t.Error("another credential is refused")
 		}
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // twoBranches has a trunk and a topic that each have four commits of their own.
@@ -121,6 +122,16 @@ func TestADeepenInVersion0IsRefusedIfItsBoundaryMovesAndCanBeRunAgain(t *testing
 	w.edit(trunk, "README", "later")
 	if err := deepenTrunk(client); err != nil || client.Run("rev-list", "--count", "origin/main") != "3" {
 		t.Errorf("the next fetch did not deepen trunk: %v", err)
+	}
+}
+
+func TestARefusedDeepenInVersion0CanBeRunAgainThoughNothingMoves(t *testing.T) {
+	knownbug.Expect(t, "deepen-refused-until-a-push", "(?s)the next fetch ended in.*moved the shallow boundary")
+	w := twoBranches(t)
+	client := w.cloneInVersion0(func() { w.push(topic, object.ID{}) })
+	_ = deepenTrunk(client)
+	if err := deepenTrunk(client); err != nil {
+		t.Errorf("the next fetch ended in %v", err)
 	}
 }
 

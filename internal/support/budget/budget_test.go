@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 func start(ctx context.Context, credential string, limits Limits) (context.Context, *Budget) {
@@ -142,4 +143,28 @@ func TestMemoryIsBoundedAndOneCredentialCannotTakeItAll(t *testing.T) {
 		}
 		all.Wait()
 	})
+}
+
+func TestGreedyCallersLeaveMemoryForAnother(t *testing.T) {
+	for name, greedy := range map[string][]admit.Caller{
+		"two tokens":                    {{Credential: "a"}, {Credential: "b"}},
+		"users of one token or a trust": {{Credential: "shared", User: "a"}, {Credential: "shared", User: "b"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "shares-are-per-credential", "another's request got overloaded")
+			onNode(t, func(t *testing.T) {
+				keep := func(who admit.Caller) error {
+					ctx, b := Start(t.Context(), Request{Caller: who, Limits: Fetch})
+					t.Cleanup(b.End)
+					return Keep(ctx, 2*largeKeptBytes)
+				}
+				for i := range hugeKeptPermits {
+					_ = keep(greedy[i%len(greedy)])
+				}
+				if err := keep(admit.Caller{Credential: "shared", User: "modest"}); err != nil {
+					t.Errorf("another's request got %v", err)
+				}
+			})
+		})
+	}
 }
