@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // edit is the farm's catalog, of which only the redundancy check can change.
@@ -84,6 +86,44 @@ func TestARedundancyCheckWaitsForASlowWriteThatBeganBeforeIt(t *testing.T) {
 	if check := f.State().Redundancy; check.Pending.Len() != 1 {
 		t.Errorf("%d slots are pending", check.Pending.Len())
 	}
+}
+
+// A few slow writes keep their slots pending, and the cluster's health waits for a whole pass after the last has ended.
+func TestAPassOverOneSlotDoesNotReadTheRecordsOfTheOthers(t *testing.T) {
+	knownbug.Expect(t, "slow-recovery-on-full-cores", `it read \d+ records for the sake of one slot`)
+	const branches = 40
+	f := newFarm(t, "abc")
+	for i := range branches {
+		f.grow(fmt.Sprint("refs/heads/other-", i), 1)
+	}
+	f.beginCheck()
+	f.edit(t.Context(), func(s *cluster.State) error {
+		s.Redundancy.Pending = cluster.SlotSet{}
+		s.Redundancy.Pending.Add(f.Record(trunk).Key.Slot())
+		return nil
+	})
+	refs := &countedScans{Memory: f.Refs}
+	worker := New(Config{Catalog: f, Edit: f.edit, Refs: refs, ObjectDB: f.Store, Disks: f.nodes.Packs})
+	if _, err := newRepairer(worker, 1).pass(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if refs.records > branches/2 {
+		t.Errorf("it read %d records for the sake of one slot", refs.records)
+	}
+}
+
+type countedScans struct {
+	*refstore.Memory
+	records int
+}
+
+func (s *countedScans) ScanShard(
+	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
+) (map[cluster.Slot]refstore.Fence, error) {
+	return s.Memory.ScanShard(ctx, shard, kind, func(e refstore.Entry) error {
+		s.records++
+		return visit(e)
+	})
 }
 
 func TestAWriteHasNoLeaseWhileItIsAllInMemoryNorOnceItIsGivenUp(t *testing.T) {
