@@ -16,14 +16,24 @@ proportion to that age, from what is left. One cluster was kept for half an hour
 [racing queues](bug-queues-race-for-good.md), [batches](bug-batch-spends-one-allowance.md), [listings](bug-push-walks-the-listing.md),
 [write leases](bug-health-waits-for-idle-leases.md), [expiry](bug-expiry-waits-for-the-shard-scan.md), [bad copies](bug-bad-copy-waits-for-a-scan.md), [`fsck`](bug-fsck-rebuilds-every-copy.md),
 [pushes that copy](bug-push-that-copies-crawls.md),
-[shared searches](bug-full-shared-search-ignores-filters.md) and [the copying of packs](bug-rebuild-one-call-a-pack.md). With all of those, `five-replicas` and `three` have been run only beside other tests that saturated their disk, and failed.
+[shared searches](bug-full-shared-search-ignores-filters.md) and [the copying of packs](bug-rebuild-one-call-a-pack.md).
+Then came [pages of the index](bug-index-one-call-a-partition.md), [its busy sets](bug-busy-sets-merged-again.md), [packs that came twice](bug-rebuild-fetches-packs-again.md),
+[a rebuild's scans](bug-rebuild-scans-for-one-write.md), [elections](bug-busy-leaders-taken-for-silent.md), [a wiped node's first calls](bug-wiped-node-never-hears-its-peers.md),
+and the searches of [a push](bug-push-reads-shared-lines-in-turn.md) and [a fetch](bug-shared-search-reads-in-turn.md). `three` now passes.
 
-**What is left to try.**
+**What is left.** After five nodes join five with crashes, the cores are full and a round trip takes 60 to 130 ms. Three things then each take about 30 s, side by side.
 
-- Repair after a removal copies one pack to a call, and swaps each record twice. At 900 s a removal took 55 s of the 90 that are allowed.
-- Anti-entropy fetches one partition to a call, 16 in turn. So its time goes by the round trip: beside a node with a round trip of 0.4 to 0.8 s a wiped node
-  was ready after 20 s, and beside one of 0.9 to 1.8 s after 28 s. Both indexes were small, and neither node was stuck.
-- A fetch of an id that does not exist often outlasts a client that waits for 60 s, since with tiny limits a search reads three records to a call.
-- A node that has been removed often waits out its 23 s for some request to end.
+- The node that crashed takes 11 s to rejoin its groups. Only then do members move to spread the load, and a shard that needs two moves makes them in turn, in 7 to 14 s each.
+  To put those moves off would end the wait. But a cluster that had said that it was healthy would then stop being so by itself, so that was not done.
+- The redundancy check needs about three passes, since slow writes keep a few slots pending. Each pass reads all of a shard's records, however few its slots.
+- The index takes a fifth to a quarter of the nodes' time. Each new node compares its partitions with nine peers in turn, and so does each old one,
+  [for the sake of views](bug-view-after-a-join.md). Old nodes send what they give up to all five owners.
 
-**Test.** `make faults SEED=1 ONLY=five-replicas`. It takes 13 minutes or more to get there, and asserts speed, so CI has no test that is marked.
+These were seen too.
+
+- Repair after a removal copies one pack to a call, and swaps each record twice. Repairs have taken up to 65 s of the 90 that are allowed.
+- On full cores, a fetch of an id that does not exist can still outlast a client that waits for 60 s.
+- In `twenty-four`, landings stalled for 30 s after a join. [Batches that lose a race are now halved](bug-large-batch-never-wins.md), but the run has not been made again.
+
+**Test.** `make faults SEED=1 ONLY=five-replicas`, which takes 13 minutes to get there. `TestAPassOverOneSlotDoesNotReadTheRecordsOfTheOthers` in `internal/maintain`
+shows one of the causes, and is marked as expected to fail.
