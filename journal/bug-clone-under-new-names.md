@@ -11,6 +11,7 @@ so many refs (I7).
 For `--deepen`, the push that borrows a line notes its ref under that line, where at first only shallow fetches did. To note the borrowers of trunk so
 would put every push under a few keys. So if trunk has dropped the commit, or the notes are full or cannot all be read, and no ref that was asked
 reaches it, the request is refused with the remedy. To deepen on a guess could cut the clone's other branches short.
+At first it still guessed once trunk had been deleted and another branch named in its place, so the catalog now keeps the last 16 former trunks.
 
 **Cost.** The first partial fetch of a shared line waits for an entry for each of its objects, and later ones make a lookup for each such line. A push that
 takes a new base other than trunk waits for one more entry, which is kept for as long as the repository is. Among a crowd, `--deepen` is refused at a commit

@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -16,6 +17,8 @@ type Repo struct {
 	Name string `json:"name"`
 	// Trunk is the full name of the ref that HEAD points to.
 	Trunk string `json:"trunk"`
+	// FormerTrunks are the last few refs that were trunk before it.
+	FormerTrunks []string `json:"former_trunks,omitempty"`
 	// Listing says which refs a fetch is shown.
 	Listing Listing `json:"listing"`
 	// Rules are tried in order; the first whose pattern matches a ref governs it.
@@ -41,6 +44,18 @@ func NewRepo(name string) Repo {
 		Rules:        []Rule{{Refs: trunk, NoForce: true, NoDelete: true}},
 	}
 }
+
+// maxFormerTrunks bounds FormerTrunks (I7).
+const maxFormerTrunks = 16
+
+// RetireTrunk remembers the ref that is about to stop being trunk.
+func (r *Repo) RetireTrunk() {
+	former := append(slices.Clone(r.FormerTrunks), r.Trunk)
+	r.FormerTrunks = former[max(0, len(former)-maxFormerTrunks):]
+}
+
+// HasBeenTrunk reports whether a ref is trunk, or once was.
+func (r *Repo) HasBeenTrunk(ref string) bool { return ref == r.Trunk || slices.Contains(r.FormerTrunks, ref) }
 
 var repoName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$`)
 

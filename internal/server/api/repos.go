@@ -70,7 +70,12 @@ func (s *server) setTrunk(ctx context.Context, r request) (Repo, error) {
 	} else if record.Exists() && asked.Trunk != r.Repo.Trunk {
 		return Repo{}, conflict("%s has commits, so it stays trunk", r.Repo.Trunk)
 	}
-	err := s.Catalog.UpdateRepo(ctx, r.Repo.Name, func(repo *cluster.Repo) error { return renameTrunk(repo, asked.Trunk) })
+	err := s.Catalog.UpdateRepo(ctx, r.Repo.Name, func(repo *cluster.Repo) error {
+		if asked.Trunk != repo.Trunk {
+			repo.RetireTrunk()
+		}
+		return renameTrunk(repo, asked.Trunk)
+	})
 	return Repo{r.Repo.Name, asked.Trunk}, err
 }
 

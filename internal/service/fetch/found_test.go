@@ -405,6 +405,26 @@ func TestDeepeningAmongACrowdIsRefusedOnlyIfNothingTellsWhetherARefReachesTheBou
 	}
 }
 
+func TestDeepeningAmongACrowdDoesNotPassOverWhatAFormerTrunkLeftToABranch(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	w.crowd()
+	w.commit(topic, pushtest.Files{"other": "1"}, base)
+	w.edit(trunk, "notes", 0)
+	edge := w.edit(trunk, "notes", 1)
+	c := w.newClone()
+	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
+	w.commit(agents+"stacked", pushtest.Files{"more": "1"}, edge)
+	w.push(trunk, object.ID{})
+	w.Repo.RetireTrunk()
+	w.Repo.Trunk = topic
+
+	deepen := protocol.FetchRequest{Wants: w.listed(topic), Depth: 1, DeepenRelative: true, Shallows: []object.ID{edge}, Done: true}
+	if _, err := w.ask(&deepen); !strings.Contains(fmt.Sprint(err), "cannot tell") {
+		t.Errorf("in doubt, the fetch ended in %v", err)
+	}
+}
+
 func TestExclusionsCostOneReadHoweverOftenTheyAreRepeated(t *testing.T) {
 	w := newWorld(t, 0)
 	commits := w.longTrunk(3)

@@ -157,9 +157,9 @@ func (s *session) notedLines(ctx context.Context, keys ...index.Key) (names []li
 }
 
 // notedBorrowers names refs that may have left a root's line after it, the nearest first, and reports whether there can be no
-// other. Pushes do not note what trunk has or had, and a set that is full has dropped some.
+// other. Pushes do not note what any trunk has or had, and a set that is full has dropped some.
 func (s *session) notedBorrowers(ctx context.Context, root objectdb.Root) (refs []string, all bool, _ error) {
-	all = root.Line.Ref != s.Repo.Trunk
+	all = !s.Repo.HasBeenTrunk(root.Line.Ref)
 	m := line.Mark{Line: root.Line.ID, Position: root.Position - root.Position%objectdb.ForkPositions}
 	for ; m.Position <= root.Line.Len(); m.Position += objectdb.ForkPositions {
 		if len(refs) >= maxScannedKeys {
@@ -174,7 +174,7 @@ func (s *session) notedBorrowers(ctx context.Context, root objectdb.Root) (refs 
 		}
 		all = all && err == nil && len(notes) < index.MaxMembers
 		for _, note := range notes {
-			refs, all = append(refs, note.Member), all && note.Member != s.Repo.Trunk
+			refs, all = append(refs, note.Member), all && !s.Repo.HasBeenTrunk(note.Member)
 		}
 	}
 	return refs, all, nil
