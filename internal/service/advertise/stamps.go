@@ -14,6 +14,9 @@ import (
 //
 // So a view keeps a hybrid logical clock: a ref is stamped with the time, or just after the view's top if that is later.
 // A read returns no removals, so each removal lies either below the top or at a time that has certainly come.
+//
+// A writer goes by its young copy of the view, unless the top of that is in the future. So whoever first puts it there waits
+// until no earlier copy is young, as in Spanner's commit wait.
 
 const (
 	// The stamps of one request's refs are rankStep apart, which keeps them in order, and take less than requestStep.
@@ -37,13 +40,15 @@ func topOf(members []index.Entry) time.Time {
 	return time.Time{}
 }
 
-// freshen reads a view unless its copy is young, so that outbid knows its top.
+func isAhead(stamp time.Time) bool { return clock.Since(stamp) < -maxSkew }
+
+// freshen reads a view unless its copy will do, so that outbid knows its top.
 func (v *Views) freshen(ctx context.Context, w *view) {
 	if w == nil {
 		return
 	}
 	w.mu.Lock()
-	old := clock.Now().Sub(w.readAt).Abs() >= copyTTL
+	old := clock.Now().Sub(w.readAt).Abs() >= copyTTL || isAhead(topOf(w.members))
 	w.mu.Unlock()
 	if old {
 		_, _, _ = v.read(ctx, w, index.FromQuorum) // If there is no quorum, the write will say so.

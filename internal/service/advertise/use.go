@@ -72,7 +72,7 @@ func (v *Views) UseWith(ctx context.Context, c Caller, u protocol.Update, others
 	w := v.viewOf(c)
 	if w != nil && (u.Old.IsZero() || !w.has(index.Entry{Member: u.Ref, Stamp: clock.Now()}, 1)) {
 		if change := v.Use(c, []string{u.Ref}); change != nil {
-			others = slices.Concat(change.entries, others)
+			return change.put(ctx, others)
 		}
 	}
 	return v.index.Put(ctx, others...)

@@ -201,6 +201,8 @@ type Change struct {
 	entries []index.Entry
 	// needed says that it adds an unlisted ref. To lose any other change costs at most a refused push.
 	needed bool
+	// leaps says that it is needed, and the first to put the view's top in the future.
+	leaps bool
 }
 
 // Save returns once every gateway can see the Change. It fails only if a fetch's listing could lack a ref without it.
@@ -208,10 +210,19 @@ func (c *Change) Save() error {
 	if c == nil {
 		return nil
 	}
-	err := c.views.index.Put(context.Background(), c.entries...)
+	err := c.put(context.Background(), nil)
 	if err != nil && !c.needed {
 		slog.Debug("a view was not saved", "err", err)
 		return nil
+	}
+	return err
+}
+
+// put writes the Change in the same calls as some other entries.
+func (c *Change) put(ctx context.Context, others []index.Entry) error {
+	err := c.views.index.Put(ctx, slices.Concat(c.entries, others)...)
+	if err == nil && c.leaps {
+		wait.For(ctx, copyTTL)
 	}
 	return err
 }
@@ -222,6 +233,7 @@ func (v *Views) change(w *view, entries []index.Entry, consistency index.Consist
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.count()
+	wasAhead := isAhead(topOf(w.members))
 	w.add(entries)
 	hot := w.checkHot(clock.Now())
 	if hot {
@@ -242,7 +254,7 @@ func (v *Views) change(w *view, entries []index.Entry, consistency index.Consist
 	}
 	viewWrites.sent.Inc()
 	w.pending = nil
-	return &Change{views: v, entries: batch, needed: needed}
+	return &Change{views: v, entries: batch, needed: needed, leaps: needed && !wasAhead && isAhead(topOf(w.members))}
 }
 
 func (v *Views) flush(w *view) {

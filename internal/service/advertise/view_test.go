@@ -164,12 +164,34 @@ func TestARefThatANodeUnsureOfTheTimeHasDeletedCanBeMadeAgainThroughAnother(t *t
 		v, other, alice, refs := w.gateway(), w.gateway(), w.user("alice"), []string{"refs/heads/others/1"}
 		w.forPush(other, alice)
 		unsure(func() {
-			v.Use(alice, append([]string{"refs/heads/others/2"}, refs...)).Save()
+			change := v.Use(alice, append([]string{"refs/heads/others/2"}, refs...))
+			w.Index.Put(w.t.Context(), change.entries...) // Save would outwait that copy.
 			time.Sleep(trip)
 			v.Drop(w.t.Context(), alice, refs, clock.Now())
 		})
 		other.Use(alice, refs).Save()
 		w.wantFetch(w.gateway(), alice, []string{branches}, "main", "others/1", "others/2")
+	})
+}
+
+// The second node has only just read the view each time. At first that has no stamp from the future, and then it has.
+func TestARefOutranksWhatANodeUnsureOfTheTimeHasJustAdded(t *testing.T) {
+	inWorld(t, maxRefs, func(w *world) {
+		v, other, alice := w.gateway(), w.gateway(), w.user("alice")
+		var many []string
+		for i := range maxRefs {
+			many = append(many, fmt.Sprint("refs/heads/others/", i))
+		}
+		for _, name := range []string{"first", "second"} {
+			w.create(branches + name)
+			w.forPush(other, alice)
+			time.Sleep(trip)
+			unsure(func() { v.Use(alice, many).Save() })
+			other.Use(alice, []string{branches + name}).Save()
+			if got, err := w.forFetch(w.gateway(), alice, branches); !slices.Contains(got, name) {
+				t.Errorf("%s is not in the view: %v", name, err)
+			}
+		}
 	})
 }
 
