@@ -186,14 +186,40 @@ func (l *Lander) drain(key refstore.Key) {
 	}
 }
 
+// sizer chooses how many tickets a try takes. A batch that takes longer to build than the branch stands still would lose for
+// ever, so each loss halves it. But if a single change loses too, size may not be the cause, and small batches only make more
+// races to win. So it then tries all that are left again, for up to half of the time.
+type sizer struct {
+	// most is the size of a try, unless that is to take all.
+	most int
+	all  bool
+	// began is when the last try did. None is to take all before restUntil.
+	began, restUntil time.Time
+}
+
+func (s *sizer) next(waiting int) int {
+	s.began = time.Now()
+	if s.all {
+		return waiting
+	}
+	return min(s.most, waiting)
+}
+
+func (s *sizer) lost(size int) {
+	if s.all {
+		s.restUntil = time.Now().Add(time.Since(s.began))
+	}
+	s.most = min(s.most, (size+1)/2)
+	s.all = size == 1 && time.Until(s.restUntil) <= 0
+}
+
 // landAll answers each ticket. It builds the batch again as long as plain pushes move the branch first, and
 // a few times after a failure. That also resolves a swap whose outcome was unknown: either it landed, and
 // its changes are recognised, or the next swap rules it out.
-//
-// A batch that takes longer to build than the branch stands still would lose for ever. So each loss halves it.
 func (l *Lander) landAll(tickets []*ticket) {
-	for most := len(tickets); len(tickets) > 0; {
-		taken := min(most, len(tickets))
+	size := sizer{most: len(tickets), all: true}
+	for len(tickets) > 0 {
+		taken := size.next(len(tickets))
 		for _, t := range tickets {
 			t.result = push.Result{}
 		}
@@ -220,7 +246,7 @@ func (l *Lander) landAll(tickets []*ticket) {
 			}
 		}
 		if lostRace(err) {
-			most = (len(batch) + 1) / 2
+			size.lost(len(batch))
 		} else if len(again) > 0 {
 			time.Sleep(time.Duration(again[0].failures) * 10 * time.Millisecond)
 		}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
@@ -336,4 +337,33 @@ func TestABatchThatKeepsLosingItsRaceShrinksUntilItWins(t *testing.T) {
 	if lost := mostRivals - len(rivals); lost == 0 || lost > 3 {
 		t.Errorf("the queue lost %d races", lost)
 	}
+}
+
+// Most swaps lose, however few changes they have. To land those one by one would take hundreds.
+func TestABatchDoesNotStaySmallIfThatDoesNotHelp(t *testing.T) {
+	const changes, lossesPerWin, mostSwaps = maxBatchChanges, 7, 32
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, files{"a": "0"})
+		var requests []push.Request
+		for i := range changes + mostSwaps {
+			requests = append(requests, s.request(s.git.Commit(files{fmt.Sprint("file", i): fmt.Sprint(i)}, s.first)))
+		}
+		other, rivals, swaps := s.lander, requests[changes:], 0
+		results := s.togetherThrough(raced{s.Refs, func(*refdb.Record) {
+			time.Sleep(time.Millisecond)
+			if swaps%(lossesPerWin+1) != 0 && swaps < mostSwaps {
+				other.Land(t.Context(), rivals[swaps], Rebase, func() {})
+			}
+			swaps++
+		}}, slices.Clip(requests[:changes])...)
+		for i, result := range results {
+			if result.Err != nil {
+				t.Fatalf("change %d did not land: %v", i, result.Err)
+			}
+		}
+		if swaps > mostSwaps+2 {
+			t.Errorf("the batch took %d swaps", swaps)
+		}
+		time.Sleep(time.Minute) // Background work ends.
+	})
 }
