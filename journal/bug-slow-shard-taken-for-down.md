@@ -18,6 +18,8 @@ same holds for the nodes that keep the view, and then there is no ref to name.
 
 **Cost.** While reads are slow, the first pushes that need a dead shard wait up to 30 s, and so does each whose view is on dead nodes. `git push origin :`
 takes a ref with a zero id for a matching one, and so would make it again if another user had deleted it, and its shard came back between the two requests.
+The node cannot know whether the ref exists. If it were not named, the same command would report success and leave a branch that does exist unpushed.
 
 **Test.** `TestASlowShardThatSeemsDownForSecondsHidesNoRefOfAView` and the two after it in `internal/service/advertise`, and
-`prune-with-a-shard-down.txtar`. `TestAShardThatIsStarvedAllOfASuddenHidesNoTipOfAView` is expected to fail.
+`prune-with-a-shard-down.txtar`. `TestAShardThatIsStarvedAllOfASuddenHidesNoTipOfAView` and
+`TestARefThatWasDeletedIsNotNamedToAPushWhileItsShardIsDown` are expected to fail.

@@ -55,7 +55,9 @@ func (r *Repo) RetireTrunk() {
 }
 
 // HasBeenTrunk reports whether a ref is trunk, or once was.
-func (r *Repo) HasBeenTrunk(ref string) bool { return ref == r.Trunk || slices.Contains(r.FormerTrunks, ref) }
+func (r *Repo) HasBeenTrunk(ref string) bool {
+	return ref == r.Trunk || slices.Contains(r.FormerTrunks, ref)
+}
 
 var repoName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$`)
 

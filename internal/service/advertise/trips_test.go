@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -217,6 +218,21 @@ func TestARefOfTheViewThatCannotBeReadIsStillNamedToAPush(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Git takes any name that it is shown for a branch that matches, and would make it again.
+func TestARefThatWasDeletedIsNotNamedToAPushWhileItsShardIsDown(t *testing.T) {
+	knownbug.Expect(t, "slow-shard-taken-for-down", "a deleted ref is among")
+	inWorld(t, 30, func(w *world) {
+		const ref = "refs/heads/others/1"
+		v, alice := w.gateway(), w.user("alice")
+		v.Use(alice, []string{ref}).Save()
+		w.Push(ref, object.ID{}, nil)
+		w.fail(ref)
+		if names, _ := w.advertised(v, alice); slices.Contains(names, "others/1") {
+			t.Errorf("a deleted ref is among %v", names)
+		}
+	})
 }
 
 func TestAShardThatIsStarvedAllOfASuddenHidesNoTipOfAView(t *testing.T) {
