@@ -24,5 +24,5 @@ disks of three. The recovery loses only what the sound member had not logged whe
 **Cost.** A damaged member asks the others how they are before it leaves, and waits ten seconds if its vote makes no quorum.
 A write that is taken meanwhile may be on only one disk from which a recovery could start.
 
-**Test.** `TestADamagedMemberVotesUntilTheOthersCanSpareIt` and the five tests after it in `internal/cluster/etcdgroup`, and
+**Test.** `TestADamagedMemberVotesUntilTheOthersCanSpareIt` and the six tests after it in `internal/cluster/etcdgroup`, and
 `TestAShardMendsItselfThoughAFlippedBitIsMetAfterAWipe` in `test/operations`.

@@ -56,6 +56,9 @@ func (m *Member) voteWhileNeeded(ctx context.Context, e *engine) {
 	}
 	m.setPhase(CatchingUp, fmt.Errorf("%w, so it only votes until the others can spare it", errDistrusted))
 	m.notify()
+	if known := e.membership(); len(known.Members) == 2 {
+		_ = writeNote(m.dir, known) // The other is about to remove it, and the plan may not say where that one is.
+	}
 	for useful := time.Now(); time.Since(useful) < uselessProbes*timeouts.Probe && checkRoom(m.host.dir) == nil; {
 		// It may be lent the lead, for the group to forget what a wiped member had. It cannot use that, or be copied.
 		follows := m.handOver(ctx, e) == nil

@@ -436,6 +436,27 @@ func TestTwoDamagedMembersOfFiveVoteForAsLongAsTwoOthersAreDown(t *testing.T) {
 	s.check(down...)
 }
 
+// A group of one has two voters while it is being moved. No quorum of those does without the one that is damaged.
+func TestADamagedMemberOfTwoIsCopiedAfresh(t *testing.T) {
+	t.Parallel()
+	for name, shrinks := range map[string]bool{"both are planned": false, "it alone is planned": true} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, 2)
+			damaged, plan := s.followers()[0], s.Plan()
+			s.Nodes[damaged].Member.Distrust(etcdgroup.ErrCorrupt)
+			if shrinks {
+				plan.Revision, plan.Peers = plan.Revision+1, plan.Peers[damaged:damaged+1]
+				s.SetPlan(plan)
+			}
+			s.awaitCopy(damaged)
+			grouptest.Await(t, "the group to be as planned", func() bool { return s.reports(damaged).Matches(plan) })
+			s.write(3)
+			s.catchUp(damaged)
+			s.check(damaged)
+		})
+	}
+}
+
 // followers returns the nodes that do not lead, in the order of their members' IDs.
 func (s *story) followers() (nodes []int) {
 	for i := range s.Nodes {

@@ -196,9 +196,22 @@ func (m *Member) reconcile(ctx context.Context, e *engine) error {
 		case !wanted && member.Addr != m.host.addr && (member.Learner || complete && e.canSpare(member)) && e.adopt(ctx, plan):
 			m.log.Info("removing a member", "member", member.Addr)
 			return e.remove(ctx, member.ID)
+		case complete && len(members) == 2 && m.votesDamaged(ctx, member) && e.adopt(ctx, plan):
+			// No quorum of two does without it, and no third voter is coming. It returns as a learner, with a fresh copy.
+			m.log.Warn("removing a damaged member", "member", member.Addr)
+			return e.remove(ctx, member.ID)
 		}
 	}
 	return nil
+}
+
+// votesDamaged reports whether a voter still runs though it is damaged, while this member serves.
+func (m *Member) votesDamaged(ctx context.Context, member MemberInfo) bool {
+	if member.Learner || member.Addr == m.host.addr || m.Server() == nil {
+		return false
+	}
+	report := Poll(ctx, m.host.client, m.group, []string{member.Addr})[member.Addr]
+	return report.Damaged && report.running() && report.MemberID == member.ID
 }
 
 func (m *Member) canVote(ctx context.Context, e *engine, learner MemberInfo) bool {
