@@ -116,6 +116,68 @@ func TestASalvageUndoesNoPush(t *testing.T) {
 	})
 }
 
+// A restore is a push with no pack. The pin has lost nothing, but it rests on the line that its lender has left.
+func TestARefIsRestoredThoughItsLenderWasSalvaged(t *testing.T) {
+	t.Parallel()
+	for _, shared := range []bool{false, true} {
+		eitherWay(t, fmt.Sprint("shared=", shared, ",forced"), func(w *world, forced bool) {
+			w.SetGrace(time.Hour)
+			w.push(develop, w.commit(w.tips[trunk]))
+			w.share(develop)
+			w.pushOnto(topic, w.commit(w.tips[develop]), w.tips[develop])
+			if shared {
+				w.share(topic)
+			}
+			var instead object.ID
+			if forced {
+				instead = w.tips[trunk]
+			}
+			w.Push(topic, instead, nil)
+			w.lose(w.Record(develop).Line.Packs...)
+			if err := w.Gateway(w.Refs, w.Packs).Try(topic, w.tips[topic], nil); !errors.Is(err, line.ErrLost) {
+				w.t.Fatalf("before the salvage, the restore gave %v", err)
+			}
+
+			w.salvage(develop)
+			if r := w.Gateway(w.Refs, w.Packs).Push(topic, w.tips[topic], nil); shared && !r.Line.Shared() {
+				w.t.Error("a partial clone can no longer ask for its blobs")
+			}
+			w.expectFsckToPass()
+			w.expectSound()
+		})
+	}
+}
+
+// The clone does not send the tree, since a sound commit has it.
+func TestATagOfATreeIsSalvaged(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const tag = "refs/tags/tree"
+		w := newWorld(t)
+		commit, _ := object.ParseCommit(w.client.Object(w.tips[trunk]).Data)
+		w.push(tag, commit.Tree)
+		w.lose(w.Record(tag).Line.Packs...)
+		w.salvage(tag)
+		w.expectFsckToPass()
+		w.expectSound()
+	})
+}
+
+// salvage sends what the server asks for, from a clone that has everything.
+func (w *world) salvage(ref string) {
+	w.t.Helper()
+	ctx, mender, name := w.t.Context(), mend.New(w.Gateway(w.Refs, w.Packs).Store, w.t.TempDir()), w.Record(ref).Line.Name
+	wanted, err := mender.WantedToSalvage(ctx, w.Repo, name)
+	if err == nil {
+		had, ids := w.client.Reachable(wanted.Haves...), w.client.Reachable(append(wanted.Wants, wanted.Extras...)...)
+		ids = slices.DeleteFunc(ids, func(id object.ID) bool { return slices.Contains(had, id) })
+		err = mender.Salvage(ctx, w.Repo, name, bytes.NewReader(w.client.PackOf(ids...)))
+	}
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
 // scanCounting counts the scans of a repository's refs.
 type scanCounting struct {
 	refstore.Store

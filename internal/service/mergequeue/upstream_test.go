@@ -122,6 +122,30 @@ func TestWhatHasLandedIsRememberedThoughItsPackIsMended(t *testing.T) {
 	}
 }
 
+// Trunk was once forced, so what the queue made is on a base. That part has survived, and the index has not.
+func TestASalvageRemembersWhatHasLandedOnABase(t *testing.T) {
+	s, ctx := newSite(t, files{"a": "0"}), t.Context()
+	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+	tip := s.git.Commit(files{"a": "2"}, s.git.Commit(files{"a": "1"}, s.first))
+	s.land(tip, Squash)
+	kept, clone, rules := s.Record(pushtest.Trunk), s.cloneOfTrunk(), s.Repo.Rules
+	s.land(s.git.Commit(files{"c": "1"}, s.first), Rebase)
+	s.Repo.Rules = nil
+	name := s.Push(pushtest.Trunk, kept.Tip, nil).Line.Name
+	s.Repo.Rules = rules
+
+	s.Packs.Delete(ctx, kept.Line.Packs[1].Location)
+	fresh := s.Gateway(s.Refs, s.Packs)
+	fresh.Store.Index = pushtest.NewCluster(t).Store.Index
+	fsck.New(fresh.Store, nil, s).Check(ctx, s.Repo, func(fsck.Report) {})
+	if err := mend.New(fresh.Store, t.TempDir()).Salvage(ctx, s.Repo, name, bytes.NewReader(clone)); err != nil {
+		t.Fatal(err)
+	}
+	s.lander = New(Config{Store: fresh.Store, Pusher: fresh.Pusher})
+	s.land(s.git.Commit(files{"a": "0"}, tip), Squash)
+	s.want(4, files{"a": "0", "b": "1"})
+}
+
 // cloneOfTrunk returns a pack of trunk, which has no folders, with the objects that the queue has made.
 func (s *site) cloneOfTrunk() []byte {
 	ctx := s.t.Context()

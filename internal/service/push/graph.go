@@ -136,7 +136,7 @@ func (g *graph) load(ctx context.Context, id object.ID) (n *node, sent bool, err
 		}
 		return n, unsound, g.charge(ctx, bytes)
 	}
-	if err == nil { // a ref may point straight at a tree or a blob
+	if err == nil || errors.Is(err, line.ErrLost) { // a ref may point straight at a tree or a blob
 		var e objectdb.Entry
 		if e, found, err = g.findEntry(ctx, id); found && (e.Type == object.TypeTree || e.Type == object.TypeBlob) {
 			return &node{Root: pack.Root{ID: id, Type: e.Type}}, false, nil

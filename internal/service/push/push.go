@@ -35,6 +35,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/forward"
@@ -88,7 +89,7 @@ type push struct {
 	incoming *incoming
 	// forwarded is set at a branch's owner, which only builds.
 	forwarded bool
-	// salvaging is set for a Salvage.
+	// salvaging is set for a Salvage, and for a push with no pack once it has met a lost one.
 	salvaging bool
 	// locked is the ref whose lock the push has, if it has one.
 	locked *refstore.Key
@@ -183,6 +184,9 @@ func (p *push) apply(ctx context.Context, u *update) {
 			reader.Restart() // This node's copies of the records that the build read are out of date.
 		case errors.Is(err, refdb.ErrMoved), errors.Is(err, refstore.ErrUnmet), errors.Is(err, errPlainPath):
 			// Nothing was written, and another attempt may do better.
+		case errors.Is(err, line.ErrLost) && p.alone() && p.Pack == nil && !p.salvaging:
+			// A restore takes its tip from a pin, which may rest on a gap that salvages have left behind.
+			p.salvaging, p.Lenient = true, true
 		default:
 			u.finish(err)
 			return

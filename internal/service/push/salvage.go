@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -123,6 +124,9 @@ func (s *stored) landmarks(ctx context.Context) (ids []object.ID, _ error) {
 // beginSalvage takes in the lines that the ref's lenders have now, since those are salvaged first.
 func (s *stored) beginSalvage(ctx context.Context) error {
 	s.reader.LostBase = s.lostBase
+	if s.own == nil {
+		return nil
+	}
 	refs := []string{s.push.Repo.Trunk}
 	for _, base := range s.own.Bases {
 		refs = append(refs, base.Ref)
@@ -169,22 +173,26 @@ type copyOf struct {
 	on line.ID
 }
 
-// finishSalvage carries over to the new line what the old one said besides its objects.
+// finishSalvage carries over to the new line what the old ones said besides its objects.
 func (pl *plan) finishSalvage(ctx context.Context) error {
-	own := objectdb.Scope{pl.reader.Open(pl.own).Whole()}
+	own := cmp.Or(pl.own, pl.line)
 	var others []*pack.Root
+	shared := own.Shared()
 	for _, n := range pl.roots {
-		switch root, found, err := own.FindRoot(ctx, n.ID); {
-		case err != nil:
+		root, found, err := pl.scope.FindRoot(ctx, n.ID)
+		if err != nil {
 			return err
-		case found:
+		}
+		if found && len(n.Landed) == 0 {
 			n.Landed = root.Landed
-		default:
+		}
+		if !found || root.Line.ID != own.ID {
 			others = append(others, &n.Root)
 		}
+		shared = shared || found && root.Line.Shared()
 	}
 	// A partial clone may have done without what a shared line held, and can ask only a shared line for it.
-	if pl.own.Shared() || len(others) > 0 && slices.ContainsFunc(pl.own.Bases, pl.isDamaged) {
+	if shared || len(others) > 0 && slices.ContainsFunc(own.Bases, pl.isDamaged) {
 		pl.line = pl.line.Share()
 	}
 	return pl.push.store.RecallLanded(ctx, pl.push.Repo.ID, others)

@@ -56,7 +56,7 @@ func (p *push) openStored(ctx context.Context, reader *objectdb.Reader, own *lin
 		s.trunkLine = trunk.Line.ID
 		s.note(s.add(ctx, trunk.Line))
 	}
-	if p.salvaging && own != nil {
+	if p.salvaging {
 		return s, s.beginSalvage(ctx)
 	}
 	return s, nil
