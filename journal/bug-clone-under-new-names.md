@@ -18,4 +18,4 @@ takes a new base other than trunk waits for one more entry, which is kept for as
 that trunk has dropped, until that is reclaimed or a ref that reaches it is named.
 
 **Test.** `TestPartialCloneAmongACrowdFindsTheFilesOfALongLineUnderNewNames`, `TestShallowCloneAmongACrowdDeepensWhatItPushedUnderOtherNames` and
-the tests beside them in `internal/service/fetch`.
+the tests beside them in `internal/service/fetch`, and `TestARepositoryRemembersItsFormerTrunks` in `internal/server/api`.

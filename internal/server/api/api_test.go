@@ -86,6 +86,15 @@ func TestAFormCannotUseARememberedPassword(t *testing.T) {
 	}
 }
 
+func TestARepositoryRemembersItsFormerTrunks(t *testing.T) {
+	n := start(t, nil)
+	n.want(200, n.admin, "POST", "/repos", Repo{Name: "app", Trunk: "refs/heads/master"}, nil)
+	n.want(200, n.admin, "PUT", "/repos/app", Repo{Trunk: "refs/heads/develop"}, nil)
+	if repo := n.Catalog.State().Repos["app"]; !repo.HasBeenTrunk("refs/heads/master") || repo.HasBeenTrunk(pushtest.Trunk) {
+		t.Errorf("its former trunks are %v", repo.FormerTrunks)
+	}
+}
+
 func TestCredentialsAreCreatedListedAndRevoked(t *testing.T) {
 	n := start(t, nil)
 	n.want(200, n.admin, "POST", "/repos", Repo{Name: "app", Trunk: "refs/heads/master"}, nil)
