@@ -6,12 +6,15 @@ This bug is open.
 everyone. Thirty tokens filled [a listing's room](bug-writers-pass-the-brim.md), and another's new ref was refused. With no quota, nothing counts what
 [a reader's invented names](bug-invented-names-fill-the-index.md) leave in the index, just as nothing counts a writer's pushes.
 
-**Cause.** Shares are by credential, since a user name proves nothing, and all of a trust's subjects count as one credential. Quotas are off by default.
+**Cause.** Shares are by credential, since a user name proves nothing, and for most shares all of a trust's subjects count as one credential. Quotas are off by default.
 
-**Fix.** None was tried. Whatever share of a finite pool each credential has, enough of them take it all. A share for each subject would multiply what one
-trust can take, and a default quota would refuse some fleet's ordinary work.
+**Fix.** Only for the memory that a trust's stalled clients keep. Each subject may have a quarter of those permits, and the trust three quarters. A trust's
+subjects still share its open requests and its downloads. For the rest no share can do: if each caller may take a part of a finite pool and keep it, enough
+callers take it all, and one token has any number of user names. That would take pre-emption, which was not tried. A default quota would refuse some fleet's
+ordinary work.
 
-**Cost.** None. Nothing is lost, and small requests go on until a disk is full.
+**Cost.** A subject has one huge request at a time on a node, where it had two. A trust can leave other credentials one such permit, where it left two.
 
-**Test.** `TestGreedyCallersLeaveMemoryForAnother` in `internal/support/budget`, `TestCredentialsTogetherLeaveRoomInAListingForAnother` in
-`internal/service/advertise`, and `TestWhatInventedUserNamesStoreIsBoundedThoughNoQuotaIsSet` in `internal/server/gateway`. All are expected to fail.
+**Test.** `TestTwoGreedySubjectsLeaveMemoryForAThirdAndForOtherCredentials` in `internal/support/budget` passes.
+`TestGreedyCallersLeaveMemoryForAnother` in `internal/support/budget`, `TestCredentialsTogetherLeaveRoomInAListingForAnother` in
+`internal/service/advertise`, and `TestWhatInventedUserNamesStoreIsBoundedThoughNoQuotaIsSet` in `internal/server/gateway` are expected to fail.

@@ -167,7 +167,9 @@ func (t *ticket) startBudget(ctx context.Context, limits budget.Limits) (_ conte
 	}
 	ctx, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, t.awaitBucket))
 	watch := time.AfterFunc(recheckInterval, func() { t.watch(ctx, cancel) })
-	metered, spent := budget.Start(ctx, budget.Request{Caller: t.call.caller(), Limits: limits, BeforeWait: t.becomeLong})
+	metered, spent := budget.Start(ctx, budget.Request{
+		Caller: t.call.caller(), IsSubject: t.call.Who.Subject != "", Limits: limits, BeforeWait: t.becomeLong,
+	})
 	return metered, func() {
 		watch.Stop()
 		spent.End()

@@ -61,6 +61,8 @@ var ErrSpent = errors.New("the request costs more than one request may")
 // Request is whose budget it is.
 type Request struct {
 	Caller admit.Caller
+	// IsSubject says that the issuer of a signed token vouches for the Caller's User.
+	IsSubject bool
 	Limits
 	// BeforeWait, if not nil, is called before each wait for a core or for memory, and ends the work if it fails.
 	// There a request gives up the permits that short requests need, and checks that its credential is still valid.

@@ -145,10 +145,35 @@ func TestMemoryIsBoundedAndOneCredentialCannotTakeItAll(t *testing.T) {
 	})
 }
 
+func TestTwoGreedySubjectsLeaveMemoryForAThirdAndForOtherCredentials(t *testing.T) {
+	for bytes, permits := range map[int]int{largeKeptBytes: largeKeptPermits, 2 * largeKeptBytes: hugeKeptPermits} {
+		onNode(t, func(t *testing.T) {
+			keep := func(credential, subject string) error {
+				who := admit.Caller{Credential: credential, User: subject}
+				ctx, b := Start(t.Context(), Request{Caller: who, IsSubject: subject != "", Limits: Fetch})
+				t.Cleanup(b.End)
+				return Keep(ctx, bytes)
+			}
+			for i := range 2 * permits {
+				_ = keep("trust", fmt.Sprint(i/permits))
+			}
+			if err := keep("trust", "modest"); err != nil {
+				t.Errorf("keeping %d bytes, a third subject got %v", bytes, err)
+			}
+			for i := range permits {
+				_ = keep("trust", fmt.Sprint("another-", i))
+			}
+			if err := keep("token", ""); err != nil {
+				t.Errorf("keeping %d bytes, another credential got %v", bytes, err)
+			}
+		})
+	}
+}
+
 func TestGreedyCallersLeaveMemoryForAnother(t *testing.T) {
 	for name, greedy := range map[string][]admit.Caller{
-		"two tokens":                    {{Credential: "a"}, {Credential: "b"}},
-		"users of one token or a trust": {{Credential: "shared", User: "a"}, {Credential: "shared", User: "b"}},
+		"two tokens":         {{Credential: "a"}, {Credential: "b"}},
+		"users of one token": {{Credential: "shared", User: "a"}, {Credential: "shared", User: "b"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.Expect(t, "shares-are-per-credential", "another's request got overloaded")

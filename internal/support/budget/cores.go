@@ -48,7 +48,7 @@ func newResources(cores int) *resources {
 		credentialCores: admit.NewQueues[string]("credential_core", max(1, cores/4), maxWaiting),
 		heldClasses:     []memoryClass{newMemoryClass("large_memory", freeBytes, largePermits), newMemoryClass("huge_memory", largeBytes, hugePermits)},
 		keptClasses: []memoryClass{
-			newMemoryClass("large_kept_memory", freeKeptBytes, largeKeptPermits), newMemoryClass("huge_kept_memory", largeKeptBytes, hugeKeptPermits),
+			newKeptClass("large_kept_memory", freeKeptBytes, largeKeptPermits), newKeptClass("huge_kept_memory", largeKeptBytes, hugeKeptPermits),
 		},
 		start: time.Now(), seed: maphash.MakeSeed(),
 	}

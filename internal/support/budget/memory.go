@@ -14,6 +14,9 @@ import (
 //
 // Held and kept memory have separate classes. A slow client has a permit for kept memory for a long time, and so
 // delays no one who only has a large object to work on.
+//
+// The subjects of a trust cannot invent names, as the users of a token can. So of the permits for kept memory each subject may
+// have a quarter, and their trust three quarters. Two subjects who stall thus leave some for a third, and for other credentials.
 const (
 	freeBytes    = 4 << 20
 	largeBytes   = 48 << 20
@@ -31,10 +34,47 @@ const (
 type memoryClass struct {
 	overBytes int64
 	permits   *admit.CappedQueue
+	// A class of kept memory caps a credential more loosely, and has one of these in front of that.
+	tokens   *admit.Queues[string]
+	subjects *admit.Queues[admit.Caller]
 }
 
 func newMemoryClass(name string, overBytes int64, count int) memoryClass {
-	return memoryClass{overBytes, admit.NewCappedQueue(name, admit.Bulk, count, count/2, maxWaiting)}
+	return memoryClass{overBytes: overBytes, permits: admit.NewCappedQueue(name, admit.Bulk, count, count/2, maxWaiting)}
+}
+
+func newKeptClass(name string, overBytes int64, count int) memoryClass {
+	return memoryClass{
+		overBytes: overBytes,
+		permits:   admit.NewCappedQueue(name, admit.Bulk, count, count*3/4, maxWaiting),
+		tokens:    admit.NewQueues[string]("token_"+name, count/2, maxWaiting),
+		subjects:  admit.NewQueues[admit.Caller]("subject_"+name, count/4, maxWaiting),
+	}
+}
+
+// enter waits for a permit. Unless it fails, the caller must call leave, once.
+func (c memoryClass) enter(ctx context.Context, req Request) (leave func(), err error) {
+	var leaveShare func()
+	switch {
+	case c.tokens == nil:
+		return c.permits.Enter(ctx, req.Caller)
+	case req.IsSubject:
+		leaveShare, err = c.subjects.Enter(ctx, req.Caller, req.Caller, admit.Bulk)
+	default:
+		leaveShare, err = c.tokens.Enter(ctx, req.Caller.Credential, req.Caller, admit.Bulk)
+	}
+	if err != nil {
+		return nil, err
+	}
+	leavePermit, err := c.permits.Enter(ctx, req.Caller)
+	if err != nil {
+		leaveShare()
+		return nil, err
+	}
+	return func() {
+		leavePermit()
+		leaveShare()
+	}, nil
 }
 
 // account is the memory of one kind that a request has.
@@ -65,7 +105,7 @@ func (b *Budget) take(ctx context.Context, a *account, bytes int64) error {
 		if err := b.beforeWait(ctx); err != nil {
 			return err
 		}
-		leave, err := next.permits.Enter(ctx, b.Caller)
+		leave, err := next.enter(ctx, b.Request)
 		if err != nil {
 			return err
 		}
