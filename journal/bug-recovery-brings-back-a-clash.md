@@ -1,15 +1,17 @@
 # A recovery that loses a deletion can bring back `x` beside `x/y`
 
-This bug is open.
+This bug is open for the time between a recovery and the search that follows it, and for a pair of which neither can be renamed.
 
 **How it showed.** `x` was deleted, and `x/y` was made on another shard. A recovery undid the deletion, and both existed. Git cannot clone the two.
 
 **Cause.** `coppice recover --accept-loss` takes one shard back in time, and the rule that keeps the names apart spans two.
 
-**Fix.** None was tried. One of the refs would have to be deleted, and to delete the wrong one loses acknowledged pushes. If both shards were recovered,
-a lost deletion of `x` and one of `x/y` leave the same refs, and only clocks tell which came later. If one was, it could serve nothing until every other
-shard had been searched, and those may be stuck too. So `coppice fsck` names the pair, and the operator chooses.
+**Fix.** Once it has restored the markers, the controller renames one of each pair to `refs/recovered/NAME-TIP`, and logs a warning. It takes the
+one that moved less lately, unless that is trunk or protected. Only clocks tell which came back, but a wrong choice loses no history.
+To leave no time at all, the recovered shard could serve nothing until every other had been searched, and those may be stuck too.
 
-**Cost.** None.
+**Cost.** One more scan of every repository's refs after a recovery. Until it ends, each creation still needs every shard.
 
-**Test.** `TestARecoveryBringsBackNoRefBesideADirectoryOfItsName` in `internal/repo/refdb`, which is expected to fail.
+**Test.** `TestOfRefsThatClashAfterARecoveryOneIsRenamedAndNoneIsLost` in `internal/service/push`, and
+`TestARepositoryCanBeClonedThoughARecoveryBringsBackRefsThatClash` in `test/operations`.
+`TestARecoveryBringsBackNoRefBesideADirectoryOfItsName` in `internal/repo/refdb` shows the time before the search, and is expected to fail.

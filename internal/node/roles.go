@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/repo/checkout"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
@@ -163,6 +164,7 @@ func (n *node) startController(context.Context) error {
 		Balance: n.refs.Balance, Drained: maintain.NewDrains(n.refs, n.catalog).Drained,
 		Fence:          func(ctx context.Context, epoch cluster.Epoch) error { return maintain.FenceWriters(ctx, n.refs, epoch) },
 		RestoreMarkers: n.refDB.RestoreMarkers,
+		PartClashes:    push.New(n.objectDB, push.Config{ScratchDir: n.path(scratchDir)}).PartClashes,
 	}
 	n.background(func(ctx context.Context) { n.catalog.Control(ctx, storage) })
 	return nil

@@ -147,6 +147,43 @@ func TestNoPushRestsOnWhatAnotherShardHasLost(t *testing.T) {
 	s.coppice("fsck", devcluster.Repo)
 }
 
+// The shard that is recovered loses the deletions of some branches, whose names are directories on the other shard by then.
+func TestARepositoryCanBeClonedThoughARecoveryBringsBackRefsThatClash(t *testing.T) {
+	s := open(t, "--nodes=6", "--drain=0s")
+	groups := s.awaitStatus("health", healthy).Groups
+	members := slices.DeleteFunc(s.others(), func(n *devcluster.Node) bool { return !holdsMember(catalog.Status{Groups: groups[1:2]}, n) })
+	s.Nodes = slices.Concat(members, s.others(members...))
+	url, author := s.GitURL(3, "author", devcluster.Repo), gittest.New(t)
+	pushEach := func(refspec string) {
+		args := []string{"push", url}
+		for i := range 32 {
+			args = append(args, fmt.Sprintf(refspec, i))
+		}
+		author.Run(args...)
+	}
+	commitFile(author, "README")
+	author.Run("push", url, "HEAD:refs/heads/main")
+	pushEach("HEAD:refs/heads/team-%d")
+	s.restartWith(members[0]) // Once it is ready, it has those pushes.
+
+	s.must(members[0].Kill())
+	pushEach(":refs/heads/team-%d")
+	pushEach("HEAD:refs/heads/team-%d/topic")
+	s.loseAllBut(members[0], members[1:]...)
+	s.coppice("recover", "--accept-loss")
+	s.replaceDisks(members[1:]...)
+
+	var reader *gittest.Repo
+	s.await("a fetch of every ref", func() bool {
+		reader = gittest.New(t)
+		_, err := reader.Try(nil, "fetch", url, "refs/*:refs/copy/*")
+		return err == nil
+	})
+	if aside := reader.Run("for-each-ref", "refs/copy/recovered"); aside == "" || strings.Contains(aside, "topic") {
+		t.Errorf("these refs were set aside: %q", aside)
+	}
+}
+
 // The survivor of the first groups was down while a second shard took half the slots. That shard has lost no member.
 func TestARecoveryKeepsAShardThatItsSurvivorNeverHeardOf(t *testing.T) {
 	s := open(t, "--drain=0s")

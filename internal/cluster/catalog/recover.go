@@ -176,7 +176,7 @@ func (c *Catalog) GiveUpSlots(ctx context.Context, group string) (slots int, err
 	return slots, err
 }
 
-// restoreMarkers has every repository's markers made again after each recovery of a shard.
+// restoreMarkers has every repository's markers made again after each recovery of a shard, and its clashing refs parted.
 func (c *controller) restoreMarkers(ctx context.Context) {
 	for wait.For(ctx, controlEvery) {
 		state := c.State()
@@ -187,6 +187,11 @@ func (c *controller) restoreMarkers(ctx context.Context) {
 		for _, repo := range state.Repos {
 			if err = c.storage.RestoreMarkers(ctx, repo.ID); err != nil {
 				break
+			}
+		}
+		for _, repo := range state.Repos {
+			if err == nil && c.storage.PartClashes != nil {
+				err = c.storage.PartClashes(ctx, repo)
 			}
 		}
 		if err == nil {

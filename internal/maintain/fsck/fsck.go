@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,7 +126,7 @@ func (k *check) run(ctx context.Context) error {
 	var refs errgroup.Group
 	refs.SetLimit(refsAtOnce)
 	defer refs.Wait() //nolint:errcheck // each ref's failure is in the tally
-	var names clashes
+	var names refdb.Clashes
 	for after, size := "", firstRefsPerPage; ; size = min(2*size, maxRefsPerPage) {
 		page, err := k.page(ctx, after, size)
 		if err != nil {
@@ -137,7 +136,7 @@ func (k *check) run(ctx context.Context) error {
 			if k.tally.failures.Load() >= maxFindings {
 				return errors.New("there were too many failures to go on")
 			}
-			if with := names.add(tip.Ref); with != "" {
+			if with := names.Add(tip.Ref); with != "" {
 				k.checkClash(ctx, with, tip.Ref)
 			}
 			refs.Go(func() error {
@@ -217,22 +216,6 @@ func (k *check) checkRef(ctx context.Context, ref string) {
 	if err != nil && !errors.Is(err, errReclaimed) && ctx.Err() == nil {
 		k.tally.fail(ref, err)
 	}
-}
-
-// clashes finds x and x/y among names that come in order. It holds those that start the latest.
-type clashes []string
-
-func (c *clashes) add(name string) (directory string) {
-	for len(*c) > 0 && !strings.HasPrefix(name, (*c)[len(*c)-1]) {
-		*c = (*c)[:len(*c)-1]
-	}
-	for _, earlier := range *c {
-		if name[len(earlier)] == '/' {
-			directory = earlier
-		}
-	}
-	*c = append(*c, name)
-	return directory
 }
 
 // checkClash fails only if the two refs existed at one moment, which a listing does not show.

@@ -196,10 +196,10 @@ func TestAPackThatIsCompactedAwayDuringACheckIsNoFailure(t *testing.T) {
 }
 
 func TestClashesAreFoundAcrossNamesThatSortBetween(t *testing.T) {
-	var names clashes
+	var names refdb.Clashes
 	var got []string
 	for _, name := range []string{"x", "x-1", "x.2/a", "x/y", "xy/z"} {
-		got = append(got, names.add(name))
+		got = append(got, names.Add(name))
 	}
 	if strings.Join(got, ",") != ",,,x," {
 		t.Errorf("found %q", got)

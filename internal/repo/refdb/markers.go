@@ -30,6 +30,23 @@ func (e *ClashError) Error() string {
 	return fmt.Sprintf("'%s' exists; cannot create '%s'", e.With, e.Ref)
 }
 
+// Clashes finds x and x/y among names that come in order. It holds those that start the latest.
+type Clashes []string
+
+// Add returns a name that came earlier and is a directory of this one, if there is one.
+func (c *Clashes) Add(name string) (directory string) {
+	for len(*c) > 0 && !strings.HasPrefix(name, (*c)[len(*c)-1]) {
+		*c = (*c)[:len(*c)-1]
+	}
+	for _, earlier := range *c {
+		if name[len(earlier)] == '/' {
+			directory = earlier
+		}
+	}
+	*c = append(*c, name)
+	return directory
+}
+
 // claimDirectories sees to it that each directory of a ref's name, below its namespace, has a marker.
 // It returns the oldest epoch in which one of them was seen to stand. Markers are cached, so most
 // creations ask no other shard.

@@ -66,6 +66,7 @@ func TestADirectoryWhoseMarkerARecoveryLostKeepsItsName(t *testing.T) {
 	}
 }
 
+// The controller parts the two, but not before the shard serves.
 func TestARecoveryBringsBackNoRefBesideADirectoryOfItsName(t *testing.T) {
 	knownbug.Expect(t, "recovery-brings-back-a-clash", "both exist")
 	const directory = "refs/heads/team"
@@ -76,7 +77,6 @@ func TestARecoveryBringsBackNoRefBesideADirectoryOfItsName(t *testing.T) {
 	must(t, move(c, directory+"/topic", 1))
 	marker := refstore.Key{Kind: refstore.KindMarker, Repo: c.Repo.ID, Name: directory}
 	c.Recover(refstore.Entry{Key: deleted.Key, Value: deleted.Encode()}, refstore.Entry{Key: marker})
-	must(t, c.Store.RefDB.RestoreMarkers(t.Context(), c.Repo.ID))
 	if c.Record(directory).Exists() && c.Record(directory+"/topic").Exists() {
 		t.Errorf("%[1]s and %[1]s/topic both exist", directory)
 	}

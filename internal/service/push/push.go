@@ -23,7 +23,7 @@
 //
 // The rest can wait for a second reading. many.go orders a push of several refs. bulk.go and prefetch.go speed up
 // a push of many objects. extract.go checks a change for the merge queue, and rebuild.go gives a ref a new line.
-// So does salvage.go, for a ref that rests on lost packs.
+// So does salvage.go, for a ref that rests on lost packs. clash.go parts x from x/y after a recovery.
 package push
 
 import (

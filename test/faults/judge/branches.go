@@ -98,6 +98,11 @@ func (j *judge) families() map[string]*family {
 			f.ops = append(f.ops, &read)
 		}
 	}
+	for _, f := range families {
+		for _, l := range j.losses {
+			f.ops = append(f.ops, l.settingsAside(f)...)
+		}
+	}
 	return families
 }
 

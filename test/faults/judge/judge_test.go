@@ -64,6 +64,11 @@ var histories = []struct{ name, want, ops string }{
 		kept; push x - a ok; stuck; accepted; read x - - ok; served; read x - a ok`},
 	{"a recovery leaves two names that clash", "", `
 		push x - a ok; kept; push x a - ok; push x/y - b ok; stuck; accepted; served; push x a - ok; read x/y - b ok`},
+	{"one of two names that clash is set aside", "", `
+		push x - a ok; kept; push x a - ok; push x/y - b ok; stuck; accepted; served; read x - a ok; read x - - ok; read x/y - b ok`},
+	{"both of two names that clash are set aside", "linearizable", `
+		push x - a ok; kept; push x a - ok; push x/y - b ok; stuck; accepted; served; read x - a ok; read x/y - b ok;
+		read x - - ok; read x/y - - ok`},
 	{"names clash after a recovery", "linearizable", `kept; push x/y - b ok; stuck; accepted; served; push x - a ok; read x/y - b ok`},
 	{"a recovery undoes a landing", "", `kept; land main ta ta ok; stuck; accepted; served; land main tb tb ok; read main - tb ok`},
 	{"a recovery undoes a landing that its survivor had", "saved", `

@@ -9,10 +9,12 @@ import (
 )
 
 // A recovery is two more steps in the history of each ref that it may set back. The search finds a moment for keep, at
-// which the survivor's copy stopped following the ref. Undo then puts the ref where it was at that moment.
+// which the survivor's copy stopped following the ref. Undo then puts the ref where it was at that moment. If that leaves
+// both x and x/y, the server may at any later time set one aside.
 const (
-	keep record.Kind = "keep"
-	undo record.Kind = "undo"
+	keep     record.Kind = "keep"
+	undo     record.Kind = "undo"
+	setAside record.Kind = "set aside"
 )
 
 // loss is a fault that has a Loss.
@@ -57,6 +59,16 @@ func (l *loss) steps() (ops []*record.Op) {
 			ops = append(ops,
 				&record.Op{Kind: keep, Ref: ref, Start: l.Loss.Kept, End: at - 1, Outcome: record.OK},
 				&record.Op{Kind: undo, Ref: ref, Start: at, End: at, Outcome: record.OK})
+		}
+	}
+	return ops
+}
+
+// settingsAside returns a step that may never be taken for each ref of a family that the loss may leave with a clash.
+func (l *loss) settingsAside(f *family) (ops []*record.Op) {
+	if len(f.refs) > 1 && slices.ContainsFunc(f.refs, func(ref string) bool { return l.exposed[ref] }) {
+		for _, ref := range f.refs {
+			ops = append(ops, &record.Op{Kind: setAside, Ref: ref, Start: l.Loss.Accepted, End: l.Loss.Accepted, Outcome: record.Unknown})
 		}
 	}
 	return ops

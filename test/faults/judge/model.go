@@ -24,6 +24,10 @@ func (j *judge) apply(f *family, t tips, op *record.Op) (bool, tips) {
 	case op.Kind == undo:
 		t[i], t[maxFamilyRefs+i] = t[maxFamilyRefs+i], object.ID{}
 		return true, t
+	case op.Kind == setAside:
+		both := !t[i].IsZero() && f.clashes(t, op.Ref)
+		t[i] = object.ID{}
+		return both, t
 	case op.Kind != record.Push:
 		return t[i] == op.New, t
 	case op.Outcome == record.Stale:
@@ -33,14 +37,21 @@ func (j *judge) apply(f *family, t tips, op *record.Op) (bool, tips) {
 	case t[i] != op.Old && !j.fastForwardsUnseen(op, t[i]):
 		return false, t
 	}
-	for k, other := range f.refs {
-		clash := strings.HasPrefix(other, op.Ref+"/") || strings.HasPrefix(op.Ref, other+"/")
-		if clash && !t[k].IsZero() && t[i].IsZero() { // only an undo can have left both
-			return false, t
-		}
+	if t[i].IsZero() && f.clashes(t, op.Ref) { // only an undo can have left both
+		return false, t
 	}
 	t[i] = op.New
 	return true, t
+}
+
+// clashes reports whether a ref exists that is a directory of another's name, or the other way round.
+func (f *family) clashes(t tips, ref string) bool {
+	for k, other := range f.refs {
+		if !t[k].IsZero() && (strings.HasPrefix(other, ref+"/") || strings.HasPrefix(ref, other+"/")) {
+			return true
+		}
+	}
+	return false
 }
 
 // fastForwardsUnseen is the one exception to compare-and-swap: a client that was not shown a branch
@@ -50,7 +61,7 @@ func (j *judge) fastForwardsUnseen(op *record.Op, tip object.ID) bool {
 }
 
 func changesNothing(op *record.Op) bool {
-	return op.Kind != keep && op.Kind != undo && (op.Kind != record.Push || op.Outcome == record.Stale)
+	return op.Kind != keep && op.Kind != undo && op.Kind != setAside && (op.Kind != record.Push || op.Outcome == record.Stale)
 }
 
 // An outage makes hundreds of operations overlap, and a plain search would try every subset of them.

@@ -1,0 +1,114 @@
+package push
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// A recovery takes one shard back in time. So it may undo the deletion of x, though another shard has x/y by now, and Git
+// cannot clone the two. The ref that came back is the one that moved less lately. Only clocks say which that is, so the ref is
+// renamed, and a wrong choice loses nothing.
+
+const (
+	// RecoveredPrefix is the namespace of the refs that have been set aside so.
+	RecoveredPrefix = "refs/recovered/"
+	// recoveryPusher is who the ref log says did it.
+	recoveryPusher = "recovery"
+	// maxRecoveredBytes is how much of its old name such a ref keeps.
+	maxRecoveredBytes = 200
+)
+
+// PartClashes sets aside one of any two refs x and x/y. It fails only if it is worth calling again, and warns of a pair
+// that it cannot part.
+func (s *Pusher) PartClashes(ctx context.Context, repo *cluster.Repo) error {
+	for again := true; again; { // A pass pairs a ref with only one of its directories.
+		again = false
+		var names refdb.Clashes
+		for r, err := range s.store.RefDB.Scan(ctx, repo.ID) {
+			if err != nil {
+				return err
+			}
+			if r.Key.Kind != refstore.KindRef {
+				break
+			}
+			directory := names.Add(r.Ref())
+			if directory == "" {
+				continue
+			}
+			parted, err := s.part(ctx, repo, directory, r.Ref())
+			if ctx.Err() != nil || isPassing(err) {
+				return errors.Join(err, ctx.Err())
+			} else if err != nil {
+				slog.Warn("a recovery has left two refs that Git cannot clone together; delete one",
+					"repo", repo.Name, "ref", directory, "other", r.Ref(), "error", err)
+			}
+			again = again || parted
+		}
+	}
+	return nil
+}
+
+// isPassing reports whether a change failed only for a race or an outage.
+func isPassing(err error) bool {
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		return refusal.Reason == Stale || refusal.Reason == Busy
+	}
+	passing := []error{refstore.ErrUnavailable, refstore.ErrUnknown, refdb.ErrOutdated, packstore.ErrUnavailable}
+	return slices.ContainsFunc(passing, func(target error) bool { return errors.Is(err, target) })
+}
+
+// part sets aside the older of two refs, or the other if the older may not be deleted. It does so only if both existed at one
+// moment, which a scan does not show.
+func (s *Pusher) part(ctx context.Context, repo *cluster.Repo, directory, ref string) (parted bool, err error) {
+	var seen [3]*refdb.Record
+	for i, name := range [...]string{directory, ref, directory} {
+		if seen[i], err = s.store.RefDB.Read(ctx, repo.ID, name); err != nil || !seen[i].Exists() {
+			return false, err
+		}
+	}
+	if seen[0].Line.ID != seen[2].Line.ID {
+		return false, errStaleInfo
+	}
+	aside, kept := seen[2], seen[1]
+	if kept.Time.Before(aside.Time) {
+		aside, kept = kept, aside
+	}
+	if !maySetAside(repo, aside.Ref()) {
+		aside, kept = kept, aside
+	}
+	if !maySetAside(repo, aside.Ref()) {
+		return false, errors.New("both are protected")
+	}
+	req := Request{
+		Repo: repo, Pusher: recoveryPusher, Admin: true, Lenient: true,
+		Nearby: func(context.Context) []string { return []string{aside.Ref()} },
+	}
+	for _, u := range []protocol.Update{{Ref: recoveredName(aside), New: aside.Tip}, {Ref: aside.Ref(), Old: aside.Tip}} {
+		req.Commands = []protocol.Update{u}
+		if err := s.Push(ctx, req)[0].Err; err != nil {
+			return false, err
+		}
+	}
+	slog.Warn("a recovery left two refs that Git cannot clone together, so one has been renamed",
+		"repo", repo.Name, "ref", aside.Ref(), "to", recoveredName(aside), "kept", kept.Ref())
+	return true, nil
+}
+
+func maySetAside(repo *cluster.Repo, ref string) bool {
+	return ref != repo.Trunk && !repo.RuleFor(ref).NoDelete && MayPush(repo, ref, recoveryPusher) == nil
+}
+
+// recoveredName has no directories, so that it cannot clash in its turn.
+func recoveredName(r *refdb.Record) string {
+	name := strings.ReplaceAll(strings.TrimPrefix(r.Ref(), "refs/"), "/", "-")
+	return RecoveredPrefix + strings.ToValidUTF8(name[:min(len(name), maxRecoveredBytes)], "") + "-" + r.Tip.String()
+}
