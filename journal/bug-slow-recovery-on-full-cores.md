@@ -21,10 +21,12 @@ Then came [pages of the index](bug-index-one-call-a-partition.md), [its busy set
 [a rebuild's scans](bug-rebuild-scans-for-one-write.md), [elections](bug-busy-leaders-taken-for-silent.md), [a wiped node's first calls](bug-wiped-node-never-hears-its-peers.md),
 and the searches of [a push](bug-push-reads-shared-lines-in-turn.md) and [a fetch](bug-shared-search-reads-in-turn.md). `three` now passes.
 
-**What is left.** After five nodes join five with crashes, the cores are full and a round trip takes 60 to 130 ms. Three things then each take about 30 s, side by side.
+**What is left.** After five nodes join five with crashes, the cores are full and a round trip takes 60 to 130 ms. Three things then go on side by side. In the last run the
+first took 32 s, and the others were over after 27 s.
 
 - The node that crashed takes 11 s to rejoin its groups. Only then do members move to spread the load, and a shard that needs two moves makes them in turn, in 7 to 14 s each.
   To put those moves off would end the wait. But a cluster that had said that it was healthy would then stop being so by itself, so that was not done.
+  The controller begins each move with a change of the catalog of its own, which under this load puts 2 s between one shard and the next.
 - The redundancy check needs about three passes, since slow writes keep a few slots pending. Each pass reads all of a shard's records, however few its slots.
 - The index takes a fifth to a quarter of the nodes' time. Each new node compares its partitions with nine peers in turn, and so does each old one,
   [for the sake of views](bug-view-after-a-join.md). Old nodes send what they give up to all five owners.
