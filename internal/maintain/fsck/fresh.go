@@ -13,7 +13,11 @@ var maxFreshPackBytes int64 = 8 << 20
 
 const (
 	// freshBytes is how much of what it has read a check keeps.
-	freshBytes = 64 << 20
+	freshBytes = 256 << 20
+	// windowBytes is how much it reads back ahead of the verifications, so that those still find it kept. One line
+	// counts as lineWindowBytes at most, and leaves room for others.
+	windowBytes     = freshBytes * 3 / 8
+	lineWindowBytes = windowBytes / 4
 	// blockOverheadBytes is more than it takes to remember a block, which may be only a few hundred bytes.
 	blockOverheadBytes = 256
 )

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -36,7 +37,7 @@ const (
 	// packsAtOnce leaves pushes half of the connections to a bucket.
 	packsAtOnce = 128
 	// waitingStretches may be under way beside those that have a core. Each holds an object or two.
-	waitingStretches = 24
+	waitingStretches = 96
 )
 
 // Each page of refs is twice the last, since one with fewer than refsAtOnce leaves the check waiting for the next.
@@ -79,7 +80,9 @@ type check struct {
 	// hashing bounds the cores that the check takes from pushes, verifying the stretches that are under way, and
 	// reading the packs that it reads back.
 	hashing, verifying, reading chan struct{}
-	minZones                    cluster.Memo[int]
+	// window bounds the bytes that have been read back, and not yet verified.
+	window   *semaphore.Weighted
+	minZones cluster.Memo[int]
 	// exhausted is set once an outage has outlasted the check's timeout.
 	exhausted atomic.Bool
 }
@@ -90,7 +93,7 @@ func (c *Checker) begin(repo *cluster.Repo) *check {
 		Checker: c, repo: repo, packs: packs, proofs: newProofs(),
 		objects: objectdb.NewStore(c.store.RefDB, packs, c.store.Index, objectCacheBytes),
 		hashing: make(chan struct{}, cores), verifying: make(chan struct{}, cores+waitingStretches),
-		reading: make(chan struct{}, packsAtOnce),
+		reading: make(chan struct{}, packsAtOnce), window: semaphore.NewWeighted(windowBytes),
 	}
 }
 

@@ -186,6 +186,11 @@ func (k *check) extend(ctx context.Context, p *verification, r *refdb.Record, bo
 	if p.packs == nil {
 		p.packs = map[packstore.Name]bool{}
 	}
+	ahead := min(line.Size(r.Line.Packs[r.Line.PackAt(p.upTo+1):]), lineWindowBytes)
+	if err := k.window.Acquire(ctx, ahead); err != nil {
+		return err
+	}
+	defer k.window.Release(ahead)
 	p.err = k.onLine(ctx, r, func(_ *objectdb.Reader, open *objectdb.Line) error {
 		return k.checkCopies(ctx, open.Line, p)
 	})
