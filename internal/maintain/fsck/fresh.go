@@ -8,19 +8,15 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// maxFreshPackBytes is the largest pack that a check keeps as it reads it back.
-var maxFreshPackBytes int64 = 8 << 20
+// freshBytes is how much of what it has read a check keeps, and maxFreshPackBytes the largest pack that it keeps as it
+// reads it back.
+var freshBytes, maxFreshPackBytes int64 = 256 << 20, 8 << 20
 
-const (
-	// freshBytes is how much of what it has read a check keeps.
-	freshBytes = 256 << 20
-	// windowBytes is how much it reads back ahead of the verifications, so that those still find it kept. One line
-	// counts as lineWindowBytes at most, and leaves room for others.
-	windowBytes     = freshBytes * 3 / 8
-	lineWindowBytes = windowBytes / 4
-	// blockOverheadBytes is more than it takes to remember a block, which may be only a few hundred bytes.
-	blockOverheadBytes = 256
-)
+// blockOverheadBytes is more than it takes to remember a block, which may be only a few hundred bytes.
+const blockOverheadBytes = 256
+
+// windowBytes is how much a check reads back ahead of its verifications, so that those find it still kept.
+func windowBytes() int64 { return freshBytes * 3 / 8 }
 
 // fresh is a Store that keeps the blocks last used: those just read back, for the verifications that follow at
 // once, and those of trunk, which every verification searches. The gateway's cache will not do: once full, it turns away
@@ -35,7 +31,7 @@ type freshBlocks struct {
 	mu sync.Mutex
 	// When young holds half of freshBytes it takes the place of old. A block that is used becomes young.
 	young, old map[blockKey][]byte
-	youngBytes int
+	youngBytes int64
 }
 
 type blockKey struct {
@@ -116,5 +112,5 @@ func (f *freshBlocks) add(key blockKey, block []byte) {
 		f.young, f.old, f.youngBytes = map[blockKey][]byte{}, f.young, 0
 	}
 	f.young[key] = block
-	f.youngBytes += len(block) + blockOverheadBytes
+	f.youngBytes += int64(len(block)) + blockOverheadBytes
 }

@@ -93,7 +93,7 @@ func (c *Checker) begin(repo *cluster.Repo) *check {
 		Checker: c, repo: repo, packs: packs, proofs: newProofs(),
 		objects: objectdb.NewStore(c.store.RefDB, packs, c.store.Index, objectCacheBytes),
 		hashing: make(chan struct{}, cores), verifying: make(chan struct{}, cores+waitingStretches),
-		reading: make(chan struct{}, packsAtOnce), window: semaphore.NewWeighted(windowBytes),
+		reading: make(chan struct{}, packsAtOnce), window: semaphore.NewWeighted(windowBytes()),
 	}
 }
 

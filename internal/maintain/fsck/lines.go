@@ -186,7 +186,7 @@ func (k *check) extend(ctx context.Context, p *verification, r *refdb.Record, bo
 	if p.packs == nil {
 		p.packs = map[packstore.Name]bool{}
 	}
-	ahead := min(line.Size(r.Line.Packs[r.Line.PackAt(p.upTo+1):]), lineWindowBytes)
+	ahead := min(line.Size(r.Line.Packs[r.Line.PackAt(p.upTo+1):]), windowBytes()/4) // A long line leaves room for others.
 	if err := k.window.Acquire(ctx, ahead); err != nil {
 		return err
 	}

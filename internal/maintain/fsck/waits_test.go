@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"sync"
@@ -48,6 +49,35 @@ func TestThePacksOfALineAreReadOnceAndSideBySide(t *testing.T) {
 		reads, trips := c.Packs.Counts().Reads-before.Reads, time.Since(began)/trip
 		if !report.OK || report.Packs != 21 || reads != 21 || trips != 1 {
 			t.Errorf("%d reads, %d in a row, and the report is %+v", reads, trips, report)
+		}
+	})
+}
+
+func TestACheckReadsNoFurtherAheadThanItCanKeep(t *testing.T) {
+	defer func(usual int64) { freshBytes = usual }(freshBytes)
+	freshBytes = 1 << 20
+	synctest.Test(t, func(t *testing.T) {
+		const branches = 40
+		c, client := pushtest.NewCluster(t), pushtest.NewClient()
+		for i := range branches {
+			file := make([]byte, freshBytes/16)
+			rand.Read(file)
+			tip := client.Commit(pushtest.Files{"file": string(file)})
+			c.Push(fmt.Sprint("refs/heads/topic", i), tip, client.Pack(tip))
+		}
+		// The only core is taken for a while, as by a long verification.
+		k := New(c.Store, nil, c).begin(c.Repo)
+		k.hashing = make(chan struct{}, 1)
+		k.hashing <- struct{}{}
+		time.AfterFunc(trip, func() {
+			if ahead := k.tally.bytes.Load(); ahead == 0 || ahead > freshBytes/2 {
+				t.Errorf("%d bytes have been read back, and wait to be verified", ahead)
+			}
+			<-k.hashing
+		})
+		err := k.run(t.Context())
+		if report := k.tally.report(true); err != nil || !report.OK || report.Packs != branches {
+			t.Errorf("it ends in %v, and the report is %+v", err, report)
 		}
 	})
 }
