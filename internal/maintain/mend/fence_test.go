@@ -108,7 +108,7 @@ func TestAPushThatIsPausedWhileTrunkIsMendedGoesByTheNewOrder(t *testing.T) {
 				paused := w.pausedDuring(func() {
 					if mended {
 						w.lose(w.Record(trunk).Line.Packs[1:]...)
-						w.expectMended()
+						w.expectMendedInPlace()
 					}
 				})
 				paused.Push(ref, tip, pack)
@@ -163,7 +163,7 @@ func TestAMendGivesWayIfItsPacksWereFoundMeanwhile(t *testing.T) {
 		if err := w.mendThrough(slow, trunk, w.tips[trunk]); !errors.Is(err, refdb.ErrOutdated) {
 			w.t.Errorf("the mend gave %v", err)
 		}
-		w.expectMended()
+		w.expectMendedInPlace()
 	})
 }
 
@@ -174,7 +174,7 @@ func TestNoReaderMixesTheOldOrderWithTheNew(t *testing.T) {
 		w := newWorld(t)
 		p := w.pull()
 		old, bringBack := w.Record(trunk), w.loseForNow(p.packs...)
-		w.expectMended()
+		w.expectMendedInPlace()
 		w.Gateway(w.Refs, w.Packs).Push(release, p.y, nil)
 		bringBack()
 

@@ -124,7 +124,7 @@ func TestOneCheckFindsAllThePacksThatComeBackTogether(t *testing.T) {
 		w.grow(rand.New(rand.NewPCG(1, 1)), 60)
 		if onceMended {
 			w.lose(w.Record(trunk).Line.Packs...)
-			w.expectMended()
+			w.expectMendedInPlace()
 			w.Cluster = w.Gateway(w.Refs, w.Packs)
 			w.grow(rand.New(rand.NewPCG(2, 1)), 20)
 		}

@@ -203,6 +203,21 @@ func (w *world) mendFrom(tips []object.ID) error {
 	return nil
 }
 
+// expectMendedInPlace is expectMended, where no ref should need a salvage.
+func (w *world) expectMendedInPlace() {
+	w.t.Helper()
+	before := map[string]line.ID{}
+	for ref := range w.tips {
+		before[ref] = w.Record(ref).Line.ID
+	}
+	w.expectMended()
+	for ref, id := range before {
+		if w.Record(ref).Line.ID != id {
+			w.t.Errorf("%s was salvaged", ref)
+		}
+	}
+}
+
 // expectMended mends from a clone that has everything.
 func (w *world) expectMended() {
 	w.t.Helper()
@@ -286,7 +301,11 @@ func TestAnyRunOfAnyLineIsMendedInPlace(t *testing.T) {
 				}
 				w.lose(lost...)
 				before := w.Record(trunk).Line.ID
-				w.expectMended()
+				if seed%3 == 0 && seed%10 != 0 { // Only trunk has lost packs.
+					w.expectMendedInPlace()
+				} else {
+					w.expectMended()
+				}
 				if w.Record(trunk).Line.ID != before {
 					t.Error("trunk was salvaged, and so was every branch")
 				}
@@ -367,7 +386,7 @@ func TestACommitThatATagBorrowsStaysOnItsLine(t *testing.T) {
 			w.push(develop, w.commit(w.tips[develop], w.tips[trunk]))
 		}
 		w.lose(w.Record(develop).Line.Packs...)
-		w.expectMended()
+		w.expectMendedInPlace()
 	})
 }
 
@@ -388,7 +407,7 @@ func TestAMendedCommitNeedsNoLaterCopyOfItsParent(t *testing.T) {
 			w.pushOnto(release, w.commit(w.tips[release], w.tips[develop]), w.tips[release], w.tips[develop])
 		}
 		w.lose(w.Record(release).Line.Packs[0])
-		w.expectMended()
+		w.expectMendedInPlace()
 	})
 }
 
@@ -414,7 +433,7 @@ func TestATrunkThatWasOnceForcedIsMended(t *testing.T) {
 		w.push(trunk, w.commit(w.tips[trunk], side))
 		w.pushOnto(topic, w.client.Commit(pushtest.Files{"wide/file7": "changed"}, side), side)
 		w.lose(w.Record(trunk).Line.Packs[kept:]...)
-		w.expectMended()
+		w.expectMendedInPlace()
 	})
 }
 

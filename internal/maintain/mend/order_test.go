@@ -109,7 +109,7 @@ func TestWhatABranchCoversByWayOfCopiesStaysCovered(t *testing.T) {
 		w.push(develop, w.commit(w.commit(a), d2))
 
 		w.lose(w.Record(develop).Line.Packs...)
-		w.expectMended()
+		w.expectMendedInPlace()
 		w.expectClosedFetch(w.Cluster, develop, staging)
 	})
 }
@@ -260,7 +260,7 @@ func TestTrunkIsNotMendedInAnOrderThatItsOwnCommitsMayNotFit(t *testing.T) {
 		if err := w.mendThrough(w.Gateway(w.Refs, w.Packs), trunk, old); !errors.Is(err, mend.ErrCannot) {
 			t.Errorf("an old clone gave %v", err)
 		}
-		w.expectMended()
+		w.expectMendedInPlace()
 	})
 }
 

@@ -39,7 +39,7 @@ func TestABranchThatARecoveryHasSeveredStopsNoMend(t *testing.T) {
 		}
 		w.Push(topic, object.ID{}, nil)
 		delete(w.tips, topic)
-		w.expectMended()
+		w.expectMendedInPlace()
 	})
 }
 
