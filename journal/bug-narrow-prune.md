@@ -27,7 +27,7 @@ repository, or among over 1,000 listed ones, or on over 16 shards, or were made 
 gets the very bytes of `git push origin :fix`, so it cannot tell the two apart. Nor can the ref be shown in a form that only one of them matches. By Git's
 `match_push_refs`, a ref that is shown twice makes an explicit push ambiguous, and one that is shown under an alias has no tracking ref for a lease.
 
-So each unlisted ref that is shown now has cut canaries too, such as `refs/heads/fi(NOT_ALL_REFS_ARE_SHOWN)x`. No negative refspec can exclude
+So each unlisted ref that is shown now has cut canaries too, such as `refs/heads/fiXNOT_ALL_REFS_ARE_SHOWNXx`. No negative refspec can exclude
 one and spare the ref, short of naming the mark. All the cuts are needed: for each place in a name, a glob and two negative refspecs match only the
 canary that is cut just there. Their size is the square of a name's length, so at first they only filled what room there was in 64 KiB. That
 left the bug in any view of over 16 refs. To show fewer refs would break leases on the others. To refuse the deletion of a ref whose cuts had no room
@@ -35,6 +35,7 @@ would refuse a busy user's ordinary work, and the gateway cannot tell what an ea
 
 So every name of up to 256 bytes has all its cuts, which are streamed and take no memory. A longer one has none, and a push may delete its ref only
 through a URL that lists it. The advertisement still has a bound, which does not grow with the repository (I7).
+The mark was first in brackets, at which a checker cut the name short, and so took a canary for a ref with a zero id.
 
 | Unlisted refs in the view | Advertisement before | With cuts |
 |---|---|---|

@@ -9,17 +9,16 @@ record which of the two it met, but trunk is in no view.
 
 **Fix.** Both waits [had been lengthened](bug-overload-hides-own-branch.md) once. They now grow with the moving average of the node's reads that
 succeed, to 32 times that and up to 30 s, and a read that fails meanwhile is tried again. A small repository's advertisement waits for the view's
-refs too, where it left out any shard that was slow. A ref of the view that is left out in the end is named with a zero id. So Git sends its deletion, and
-is refused for the true reason. One run of 70 s at 1,200 pushes a second showed the bug neither before this nor after, so only the tests vouch for it.
+refs too, where it left out any shard that was slow. One run of 70 s at 1,200 pushes a second showed the bug neither before this nor after, so only the tests vouch for it.
 
 **What is left has no fix.** A shard that falls silent while other reads are quick looks just as a paused or cut-off one does, and any wait can be
 outlasted. To fail the advertisement then would stop every push of a user who has one ref on a dead shard, which the guide promises not to do. The
-same holds for the nodes that keep the view, and then there is no ref to name.
+same holds for the nodes that keep the view.
 
-**Cost.** While reads are slow, the first pushes that need a dead shard wait up to 30 s, and so does each whose view is on dead nodes. `git push origin :`
-takes a ref with a zero id for a matching one, and so would make it again if another user had deleted it, and its shard came back between the two requests.
-The node cannot know whether the ref exists. If it were not named, the same command would report success and leave a branch that does exist unpushed.
+**An attempt that was undone.** A ref that was left out was named with a zero id, so that Git would send its deletion and be refused for the true reason.
+But that is a false tip. Under faults the checkers saw refs that existed go back to nothing, and `git push origin :` would have made a deleted branch again.
 
-**Test.** `TestASlowShardThatSeemsDownForSecondsHidesNoRefOfAView` and the two after it in `internal/service/advertise`, and
-`prune-with-a-shard-down.txtar`. `TestAShardThatIsStarvedAllOfASuddenHidesNoTipOfAView` and
-`TestARefThatWasDeletedIsNotNamedToAPushWhileItsShardIsDown` are expected to fail.
+**Cost.** While reads are slow, the first pushes that need a dead shard wait up to 30 s, and so does each whose view is on dead nodes.
+
+**Test.** `TestASlowShardThatSeemsDownForSecondsHidesNoRefOfAView` and the two after it in `internal/service/advertise`.
+`TestAShardThatIsStarvedAllOfASuddenHidesNoTipOfAView` is expected to fail.

@@ -28,14 +28,15 @@ import (
 // no push may delete its ref but through a URL that lists it.
 //
 //	of a ref      refs/heads/a/fix/NOT_ALL_REFS_ARE_SHOWN/refs/heads/a/fix
-//	cut           refs/heads/a/(NOT_ALL_REFS_ARE_SHOWN)fix
+//	cut           refs/heads/a/XNOT_ALL_REFS_ARE_SHOWNXfix
 //	of a folder   refs/heads/a/NOT_ALL_REFS_ARE_SHOWN
 
 const (
 	// canaryName is in every canary's name. No ref may have it.
 	canaryName = "NOT_ALL_REFS_ARE_SHOWN"
-	// cutMark begins and ends with characters that no refspec is likely to have beside its *.
-	cutMark = "(" + canaryName + ")"
+	// cutMark begins and ends with a character that no refspec is likely to have beside its *. It has no punctuation, at which
+	// a tool might cut a canary's name short, and so take it for a ref's.
+	cutMark = "X" + canaryName + "X"
 	// maxCanaryBytes bounds the canaries of the repository's folders, and again those of the folders that a push is shown.
 	maxCanaryBytes = 3 << 10
 	// maxCutNameBytes is the longest name that has cut canaries, which then take 80 KiB (I7).
@@ -123,9 +124,6 @@ type sight struct {
 	known []refdb.Tip
 	// doubtful are the folders that may have refs which are neither.
 	doubtful folders
-	// unread are refs of the view that may exist. Each is shown with a zero id, which to a push is the same as not at all,
-	// except that Git sends a deletion of it, and does not say that there is no such ref.
-	unread []string
 }
 
 // doubtfulFolders returns the folders that get a canary if some refs were not read, of which any may be anywhere.
@@ -166,7 +164,7 @@ func (s *repoState) shownBytes(ref string) int {
 	return refLineBytes + len(ref)
 }
 
-// canaries returns the uncut canaries and the unread refs of a sight in name order, but for what the URL's scope lists in full.
+// canaries returns the uncut canaries of a sight in name order, but for what the URL's scope lists in full.
 func (s *repoState) canaries(of sight, scope string) (names []string) {
 	for _, folder := range of.doubtful {
 		if !inScope(folder, scope) {
@@ -176,11 +174,6 @@ func (s *repoState) canaries(of sight, scope string) (names []string) {
 	for _, tip := range of.shown {
 		if s.hides(tip.Ref, scope) {
 			names = append(names, canaryOf(tip.Ref))
-		}
-	}
-	for _, ref := range of.unread {
-		if _, shown := search(of.shown, ref); !shown && !inScope(ref, scope) {
-			names = append(names, ref)
 		}
 	}
 	for _, tip := range of.known {

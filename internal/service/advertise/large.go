@@ -82,12 +82,12 @@ func (v *Views) hasFewShards() bool { return len(v.catalog.State().Shards) <= fe
 // too, so that a push behaves there as on stock Git.
 func (v *Views) largeSight(ctx context.Context, s *repoState, seen *servedSets) (sight, error) {
 	refresh := v.refreshForPush(s) // Its trip overlaps the reads below.
-	tips, unread, err := v.viewTips(ctx, s, seen)
+	tips, err := v.viewTips(ctx, s, seen)
 	if err != nil {
 		return sight{}, err
 	}
 	last := v.lastSurvey(ctx, s)
-	got := sight{shown: tips, unread: unread, doubtful: s.doubtfulFolders(tips, last.folders)}
+	got := sight{shown: tips, doubtful: s.doubtfulFolders(tips, last.folders)}
 	if prefix, part := v.awaitSmallPart(ctx, s, refresh); prefix != "" {
 		got.shown = existing(append(tips, part...))
 		got.doubtful = slices.DeleteFunc(got.doubtful, func(folder string) bool {

@@ -83,7 +83,7 @@ func (v *Views) pushSight(ctx context.Context, s *repoState, seen *servedSets) (
 	case errors.Is(err, errLarge):
 		return v.largeSight(ctx, s, seen)
 	case errors.Is(err, refstore.ErrPartial):
-		if tips, got.unread, err = v.withView(ctx, s, tips, members); err != nil {
+		if tips, err = v.withView(ctx, s, tips, members); err != nil {
 			return sight{}, err
 		}
 		last := v.lastSurvey(ctx, s)
@@ -99,32 +99,23 @@ func (v *Views) pushSight(ctx context.Context, s *repoState, seen *servedSets) (
 	return got, nil
 }
 
-// withView adds to a partial listing the refs of a view whose shards were only slow, and names those that cannot be read.
-func (v *Views) withView(
-	ctx context.Context, s *repoState, partial []refdb.Tip, members []index.Entry,
-) (_ []refdb.Tip, unread []string, _ error) {
+// withView adds to a partial listing the refs of a view whose shards were only slow.
+func (v *Views) withView(ctx context.Context, s *repoState, partial []refdb.Tip, members []index.Entry) ([]refdb.Tip, error) {
 	var missing []string
 	refs, _ := listed(members, false)
 	for _, ref := range refs {
-		if _, read := search(partial, ref); !read && v.isDown(shardOf(v.catalog.State(), s.ID, ref)) {
-			unread = append(unread, ref)
-		} else if !read {
+		if _, read := search(partial, ref); !read && !v.isDown(shardOf(v.catalog.State(), s.ID, ref)) {
 			missing = append(missing, ref)
 		}
 	}
 	more, err := v.tips(ctx, s.ID, missing)
-	for _, tip := range more {
-		if tip.Err != nil {
-			unread = append(unread, tip.Ref)
-		}
-	}
-	return existing(slices.Concat(partial, more)), unread, err
+	return existing(slices.Concat(partial, more)), err
 }
 
-// viewTips reads trunk and the refs of a view, and returns in name order the ones that exist, and the names of the
-// view's refs that could not be read. It starts on trunk, and on the refs that the node's copy of the view makes likely, while the view is being read. So a good
+// viewTips reads trunk and the refs of a view, and returns in name order the ones that exist. It starts on
+// trunk, and on the refs that the node's copy of the view makes likely, while the view is being read. So a good
 // prediction saves a trip, and a bad one shows nothing that the view does not.
-func (v *Views) viewTips(ctx context.Context, s *repoState, seen *servedSets) (_ []refdb.Tip, unread []string, _ error) {
+func (v *Views) viewTips(ctx context.Context, s *repoState, seen *servedSets) ([]refdb.Tip, error) {
 	var predicted, trunk earlyRead
 	var later []string
 	read := func(refs []string) ([]refdb.Tip, error) { return v.tips(ctx, s.ID, refs) }
@@ -158,7 +149,7 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, seen *servedSets) (_
 		}
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	old, now := members, clock.Earliest()
 	for len(old) > 0 && now.Sub(old[0].Stamp) <= absentTTL {
@@ -167,9 +158,6 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, seen *servedSets) (_
 	for _, tip := range tips {
 		if tip.Err != nil {
 			leftOut.Inc()
-			if tip.Ref != s.Trunk {
-				unread = append(unread, tip.Ref)
-			}
 		} else if !exists(tip) {
 			if at := slices.IndexFunc(old, func(e index.Entry) bool { return e.Member == tip.Ref }); at >= 0 {
 				dropped = append(dropped, old[at])
@@ -177,7 +165,7 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, seen *servedSets) (_
 		}
 	}
 	seen.view.discard(dropped)
-	return existing(tips), unread, nil
+	return existing(tips), nil
 }
 
 // earlyRead is a read of tips that goes on beside the read of a view. The zero earlyRead has none.

@@ -205,24 +205,8 @@ func TestWhileReadsAreSlowAPushWaitsForItsViewButNotForEver(t *testing.T) {
 	})
 }
 
-// Otherwise Git says that a branch which is to be deleted does not exist.
-func TestARefOfTheViewThatCannotBeReadIsStillNamedToAPush(t *testing.T) {
-	for _, others := range []int{2, 30} {
-		inWorld(t, others, func(w *world) {
-			v, alice := w.gateway(), w.user("alice")
-			v.Use(alice, []string{"refs/heads/others/1"}).Save()
-			w.fail("refs/heads/others/1")
-			names, _ := w.advertised(v, alice)
-			if shown, _ := w.forPush(v, alice); !slices.Contains(names, "others/1") || slices.Contains(shown, "others/1") {
-				t.Errorf("the names are %v, of which %v have ids", names, shown)
-			}
-		})
-	}
-}
-
 // Git takes any name that it is shown for a branch that matches, and would make it again.
 func TestARefThatWasDeletedIsNotNamedToAPushWhileItsShardIsDown(t *testing.T) {
-	knownbug.Expect(t, "slow-shard-taken-for-down", "a deleted ref is among")
 	inWorld(t, 30, func(w *world) {
 		const ref = "refs/heads/others/1"
 		v, alice := w.gateway(), w.user("alice")

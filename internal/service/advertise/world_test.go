@@ -239,21 +239,11 @@ func (w *world) advertised(v *Views, c Caller) (refs []string, haves []object.ID
 	return refs, listing.Haves
 }
 
-// forPush is advertised, without the canaries and whatever else has a zero id.
+// forPush is advertised, without the canaries.
 func (w *world) forPush(v *Views, c Caller) (refs []string, haves []object.ID) {
 	w.t.Helper()
-	listing, err := v.ForPush(w.t.Context(), c)
-	if err != nil {
-		w.t.Fatal(err)
-	}
-	for tip, err := range listing.Refs {
-		if err != nil {
-			w.t.Fatal(err)
-		} else if !tip.ID.IsZero() {
-			refs = append(refs, strings.TrimPrefix(tip.Ref, branches))
-		}
-	}
-	return refs, listing.Haves
+	refs, haves = w.advertised(v, c)
+	return slices.DeleteFunc(refs, func(ref string) bool { return IsCanary(branches + ref) }), haves
 }
 
 func (w *world) forFetch(v *Views, c Caller, prefixes ...string) ([]string, error) {
