@@ -8,10 +8,13 @@ This bug is open for the time between a recovery and the search that follows it,
 
 **Fix.** Once it has restored the markers, the controller renames one of each pair to `refs/recovered/NAME-TIP`, and logs a warning. It takes the
 one that moved less lately, unless that is trunk or protected. Only clocks tell which came back, but a wrong choice loses no history.
+At first it went on with a ref that had meanwhile been protected or made trunk, or whose rival had been deleted, and it tried for ever if the new name
+was taken. It now looks again before each swap. A renaming that it gives up may leave its copy behind.
 To leave no time at all, the recovered shard could serve nothing until every other had been searched, and those may be stuck too.
 
 **Cost.** One more scan of every repository's refs after a recovery. Until it ends, each creation still needs every shard.
 
-**Test.** `TestOfRefsThatClashAfterARecoveryOneIsRenamedAndNoneIsLost` in `internal/service/push`, and
+**Test.** `TestOfRefsThatClashAfterARecoveryOneIsRenamedAndNoneIsLost` and
+`TestARefIsNotRenamedOnceItHasMovedOrBeenProtectedOrNoLongerClashes` in `internal/service/push`, and
 `TestARepositoryCanBeClonedThoughARecoveryBringsBackRefsThatClash` in `test/operations`.
 `TestARecoveryBringsBackNoRefBesideADirectoryOfItsName` in `internal/repo/refdb` shows the time before the search, and is expected to fail.

@@ -40,7 +40,7 @@ type Storage struct {
 	// RestoreMarkers gives a marker to each directory of a repository's refs that has none.
 	RestoreMarkers func(context.Context, cluster.RepoID) error
 	// PartClashes, if not nil, sets aside one of any two refs x and x/y.
-	PartClashes func(context.Context, *cluster.Repo) error
+	PartClashes func(context.Context, cluster.Source, *cluster.Repo) error
 }
 
 // controller keeps the cluster in shape during one term as leader of the catalog group. It only edits

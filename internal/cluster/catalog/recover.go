@@ -191,7 +191,7 @@ func (c *controller) restoreMarkers(ctx context.Context) {
 		}
 		for _, repo := range state.Repos {
 			if err == nil && c.storage.PartClashes != nil {
-				err = c.storage.PartClashes(ctx, repo)
+				err = c.storage.PartClashes(ctx, c, repo)
 			}
 		}
 		if err == nil {

@@ -29,7 +29,7 @@ const (
 
 // PartClashes sets aside one of any two refs x and x/y. It fails only if it is worth calling again, and warns of a pair
 // that it cannot part.
-func (s *Pusher) PartClashes(ctx context.Context, repo *cluster.Repo) error {
+func (s *Pusher) PartClashes(ctx context.Context, catalog cluster.Source, repo *cluster.Repo) error {
 	for again := true; again; { // A pass pairs a ref with only one of its directories.
 		again = false
 		var names refdb.Clashes
@@ -44,7 +44,7 @@ func (s *Pusher) PartClashes(ctx context.Context, repo *cluster.Repo) error {
 			if directory == "" {
 				continue
 			}
-			parted, err := s.part(ctx, repo, directory, r.Ref())
+			parted, err := s.part(ctx, catalog, repo, directory, r.Ref())
 			if ctx.Err() != nil || isPassing(err) {
 				return errors.Join(err, ctx.Err())
 			} else if err != nil {
@@ -68,7 +68,7 @@ func isPassing(err error) bool {
 
 // part sets aside the older of two refs, or the other if the older may not be deleted. It does so only if both existed at one
 // moment, which a scan does not show.
-func (s *Pusher) part(ctx context.Context, repo *cluster.Repo, directory, ref string) (parted bool, err error) {
+func (s *Pusher) part(ctx context.Context, catalog cluster.Source, repo *cluster.Repo, directory, ref string) (parted bool, err error) {
 	var seen [3]*refdb.Record
 	for i, name := range [...]string{directory, ref, directory} {
 		if seen[i], err = s.store.RefDB.Read(ctx, repo.ID, name); err != nil || !seen[i].Exists() {
@@ -91,9 +91,21 @@ func (s *Pusher) part(ctx context.Context, repo *cluster.Repo, directory, ref st
 	req := Request{
 		Repo: repo, Pusher: recoveryPusher, Admin: true, Lenient: true,
 		Nearby: func(context.Context) []string { return []string{aside.Ref()} },
+		// The copy may take long, and meanwhile someone may protect the one ref or delete the other.
+		Recheck: func(ctx context.Context, watermark int64) (*cluster.State, error) {
+			other, err := s.store.RefDB.Read(ctx, repo.ID, kept.Ref())
+			if err != nil {
+				return nil, err
+			}
+			state := catalog.State()
+			if now := state.Repos[repo.Name]; !other.Exists() || state.Revision < watermark || now == nil || !maySetAside(now, aside.Ref()) {
+				return nil, errStaleInfo
+			}
+			return state, nil
+		},
 	}
 	for _, u := range []protocol.Update{{Ref: recoveredName(aside), New: aside.Tip}, {Ref: aside.Ref(), Old: aside.Tip}} {
-		req.Commands = []protocol.Update{u}
+		req.Commands, req.CreateOnly = []protocol.Update{u}, u.Old.IsZero() // A name that is taken is no race.
 		if err := s.Push(ctx, req)[0].Err; err != nil {
 			return false, err
 		}

@@ -1,9 +1,11 @@
 package push_test
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,7 +54,7 @@ func TestOfRefsThatClashAfterARecoveryOneIsRenamedAndNoneIsLost(t *testing.T) {
 				for _, branch := range test.protected {
 					c.Repo.Rules = append(c.Repo.Rules, cluster.Rule{Refs: cluster.Pattern(heads + branch), NoDelete: true})
 				}
-				if err := c.Pusher.PartClashes(t.Context(), c.Repo); err != nil {
+				if err := c.Pusher.PartClashes(t.Context(), c, c.Repo); err != nil {
 					t.Fatal(err)
 				}
 				var got []string
@@ -69,6 +71,59 @@ func TestOfRefsThatClashAfterARecoveryOneIsRenamedAndNoneIsLost(t *testing.T) {
 				if !slices.Equal(got, test.want) || len(lost) > 0 {
 					t.Errorf("the branches are %q, and no ref has the tips of %q", got, slices.Sorted(maps.Values(lost)))
 				}
+			})
+		})
+	}
+}
+
+func TestARefIsNotRenamedOnceItHasMovedOrBeenProtectedOrNoLongerClashes(t *testing.T) {
+	const x, y = "refs/heads/x", "refs/heads/x/y"
+	for name, meanwhile := range map[string]func(c *pushtest.Cluster, later object.ID, pack []byte){
+		"it moves":             func(c *pushtest.Cluster, later object.ID, pack []byte) { c.Push(x, later, pack) },
+		"the other is deleted": func(c *pushtest.Cluster, _ object.ID, _ []byte) { c.Push(y, object.ID{}, nil) },
+		"it is protected": func(c *pushtest.Cluster, _ object.ID, _ []byte) {
+			changed := *c.Repo
+			changed.Rules, c.Repo = []cluster.Rule{{Refs: x, NoDelete: true}}, &changed
+		},
+		"it becomes trunk": func(c *pushtest.Cluster, _ object.ID, _ []byte) {
+			changed := *c.Repo
+			changed.Trunk, c.Repo = x, &changed
+		},
+		"its new name is taken": func(c *pushtest.Cluster, later object.ID, pack []byte) {
+			c.Push(push.RecoveredPrefix+"heads-x-"+c.Record(x).Tip.String(), later, pack)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, git := pushtest.NewCluster(t), pushtest.NewClient()
+				tip := git.Commit(pushtest.Files{"a": "x"})
+				back := c.Push(x, tip, git.Pack(tip))
+				c.Push(x, object.ID{}, nil)
+				time.Sleep(time.Second)
+				c.Push(y, tip, git.Pack(tip))
+				undone := []refstore.Entry{{Key: back.Key, Value: back.Encode()}}
+				for pin := range c.Store.RefDB.Pins(t.Context(), c.Repo.ID, x) {
+					undone = append(undone, refstore.Entry{Key: pin.Key})
+				}
+				c.Recover(undone...)
+
+				later := git.Commit(pushtest.Files{"a": "later"}, tip)
+				interfere := sync.OnceFunc(func() {
+					time.Sleep(time.Second)
+					meanwhile(c, later, git.Pack(later))
+				})
+				controller := c.Gateway(swapsThrough{c.Refs, func(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+					interfere()
+					return c.Refs.Swap(ctx, txn)
+				}}, c.Packs)
+				_ = controller.Pusher.PartClashes(t.Context(), c, c.Repo) // It may ask to be called again.
+				if err := controller.Pusher.PartClashes(t.Context(), c, c.Repo); err != nil {
+					t.Errorf("a second try ended in %v", err)
+				}
+				if !c.Record(x).Exists() {
+					t.Fatal("it has been renamed")
+				}
+				c.Check(git, x)
 			})
 		})
 	}

@@ -71,6 +71,9 @@ func (j *judge) families() map[string]*family {
 	}
 	refs := map[string]bool{}
 	for _, op := range j.Ops {
+		if op.Ref == record.RecoveredPrefix {
+			continue // No client writes there.
+		}
 		for ref := range op.Refs {
 			refs[ref] = true
 		}

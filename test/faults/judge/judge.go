@@ -16,6 +16,7 @@ type judge struct {
 	// generations puts every commit above its parents.
 	generations map[object.ID]int
 	losses      []*loss
+	recovered   map[string]object.ID
 	found       []*record.Violation
 }
 
@@ -29,7 +30,7 @@ func Violations(r *record.Record) []*record.Violation {
 	for _, c := range r.Commits {
 		j.number(c.ID)
 	}
-	j.losses = lossesOf(r)
+	j.losses, j.recovered = lossesOf(r), recoveredRefs(r)
 	j.Record = j.withoutLostLogs()
 	j.checkBranches()
 	j.checkSevered()

@@ -17,7 +17,8 @@ import (
 //
 // A commit is a word whose parent is that word less its last letter, and whose change is that letter.
 // "a+b" is a merge of a and b. "-" is no commit. The last read of main is the final one. The words kept, stuck,
-// accepted and served mark the moments of a record.Loss, and "give-up" is a push that gives a ref up.
+// accepted and served mark the moments of a record.Loss, and "give-up" is a push that gives a ref up. "renamed" is
+// a final listing that shows a ref to have been set aside.
 var histories = []struct{ name, want, ops string }{
 	{"pushes and reads in order", "", `
 		push x - a ok; read x - a ok; push x a ab ok; push x a ac stale; push x ab - ok; read x - - ok`},
@@ -65,10 +66,15 @@ var histories = []struct{ name, want, ops string }{
 	{"a recovery leaves two names that clash", "", `
 		push x - a ok; kept; push x a - ok; push x/y - b ok; stuck; accepted; served; push x a - ok; read x/y - b ok`},
 	{"one of two names that clash is set aside", "", `
+		push x - a ok; kept; push x a - ok; push x/y - b ok; stuck; accepted; served; read x - a ok; read x - - ok; read x/y - b ok;
+		renamed x - a ok`},
+	{"one of two names that clash vanishes", "linearizable", `
 		push x - a ok; kept; push x a - ok; push x/y - b ok; stuck; accepted; served; read x - a ok; read x - - ok; read x/y - b ok`},
+	{"a name is set aside without its last push", "linearizable", `
+		push x - a ok; kept; push x a - ok; push x/y - b ok; stuck; accepted; served; push x a ab ok; read x - - ok; renamed x - a ok`},
 	{"both of two names that clash are set aside", "linearizable", `
 		push x - a ok; kept; push x a - ok; push x/y - b ok; stuck; accepted; served; read x - a ok; read x/y - b ok;
-		read x - - ok; read x/y - - ok`},
+		read x - - ok; read x/y - - ok; renamed x - a ok; renamed x/y - b ok`},
 	{"names clash after a recovery", "linearizable", `kept; push x/y - b ok; stuck; accepted; served; push x - a ok; read x/y - b ok`},
 	{"a recovery undoes a landing", "", `kept; land main ta ta ok; stuck; accepted; served; land main tb tb ok; read main - tb ok`},
 	{"a recovery undoes a landing that its survivor had", "saved", `
@@ -183,6 +189,11 @@ func parse(history string) *record.Record {
 		}
 		if f[0] == "give-up" {
 			op.Kind, op.Severed = record.Push, true
+		}
+		if f[0] == "renamed" {
+			name := "heads-test-group-" + strings.ReplaceAll(f[1], "/", "-") + "-" + op.New.String()
+			op.Kind, op.Ref, op.Final = record.List, record.RecoveredPrefix, true
+			op.Refs = map[string]object.ID{op.Ref + name: op.New}
 		}
 		if f[1] == "main" {
 			op.Ref = record.Trunk

@@ -1,7 +1,9 @@
 package judge
 
 import (
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -10,7 +12,7 @@ import (
 
 // A recovery is two more steps in the history of each ref that it may set back. The search finds a moment for keep, at
 // which the survivor's copy stopped following the ref. Undo then puts the ref where it was at that moment. If that leaves
-// both x and x/y, the server may at any later time set one aside.
+// both x and x/y, the server may at any later time set one aside, under a name that the final listing must show.
 const (
 	keep     record.Kind = "keep"
 	undo     record.Kind = "undo"
@@ -72,6 +74,23 @@ func (l *loss) settingsAside(f *family) (ops []*record.Op) {
 		}
 	}
 	return ops
+}
+
+// recoveredRefs returns the final listing of the refs that were set aside.
+func recoveredRefs(r *record.Record) map[string]object.ID {
+	refs := map[string]object.ID{}
+	for _, op := range r.Ops {
+		if op.Final && op.Ref == record.RecoveredPrefix && op.Outcome == record.OK {
+			maps.Copy(refs, op.Refs)
+		}
+	}
+	return refs
+}
+
+// wasRenamed reports whether a tip is in the end under the name that its ref would have been given.
+func (j *judge) wasRenamed(ref string, tip object.ID) bool {
+	name := strings.ReplaceAll(strings.TrimPrefix(ref, "refs/"), "/", "-")
+	return j.recovered[record.RecoveredPrefix+name+"-"+tip.String()] == tip
 }
 
 // mayBeUndone reports whether a recovery may have undone what an operation did or saw.

@@ -25,9 +25,9 @@ func (j *judge) apply(f *family, t tips, op *record.Op) (bool, tips) {
 		t[i], t[maxFamilyRefs+i] = t[maxFamilyRefs+i], object.ID{}
 		return true, t
 	case op.Kind == setAside:
-		both := !t[i].IsZero() && f.clashes(t, op.Ref)
+		allowed := !t[i].IsZero() && f.clashes(t, op.Ref) && j.wasRenamed(op.Ref, t[i])
 		t[i] = object.ID{}
-		return both, t
+		return allowed, t
 	case op.Kind != record.Push:
 		return t[i] == op.New, t
 	case op.Outcome == record.Stale:

@@ -27,6 +27,9 @@ const (
 	Log   Kind = "log"   // the log of Ref showed Moves, which end at New
 )
 
+// RecoveredPrefix is where the server puts one of two refs that clash after a recovery.
+const RecoveredPrefix = "refs/recovered/"
+
 // Outcome is what the client was told.
 type Outcome string
 

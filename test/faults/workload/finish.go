@@ -13,6 +13,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/test/faults/record"
 )
 
 const (
@@ -53,6 +54,11 @@ func (l *Load) Finish(ctx context.Context) {
 			return ok
 		})
 	}
+	var recovered map[string]object.ID
+	must("the listing of "+record.RecoveredPrefix, func(c client) (ok bool) {
+		recovered, ok = c.list(ctx, record.RecoveredPrefix)
+		return ok
+	})
 	var auditors sync.WaitGroup
 	defer auditors.Wait()
 	names := slices.Concat(l.branches.refs(), l.tags.refs(), []string{l.trunkRef})
@@ -87,6 +93,7 @@ func (l *Load) Finish(ctx context.Context) {
 		must("a mirror by stock Git", func(c client) bool { return c.mirror(ctx) })
 	}
 	if l.Grace > 0 && lost.Load() == 0 {
+		maps.Copy(refs, recovered)
 		l.awaitDropped(ctx, refs)
 	}
 }
