@@ -1,9 +1,36 @@
 # Every fault run, and the bugs that they found
 
-These results were on [the fault checker's page](../docs/faults.md), which now gives only the latest. Past the first section the text is unaltered, so
+These results were on [the fault checker's page](../docs/faults.md), which now gives only the latest. Past the first two sections the text is unaltered, so
 "latest" and "open" are as of 3c79dbf, and the words are [the old ones](README.md#old-words).
 
 ## Results
+
+### The runs on a shared disk
+
+Each run below is `make faults SEED=1 ONLY=...` on 8 cores of its own, which it kept full. The host's other 24 cores ran other tests, at a load average of
+50 to 500, and all shared one disk. Every run is listed, in order for each configuration, and a failure counts whatever the host was doing. No run lost a push or
+gave a wrong answer, as far as it was judged. But **`five-replicas` and `twenty-four` did not pass**, since they [recover too slowly](bug-slow-recovery-on-full-cores.md).
+Nor did `bucket`, `nine` or `three`.
+
+| Configuration | Commit | Pushes acknowledged | Faults | Result |
+|---|---|---|---|---|
+| `five-replicas` | 369e455 | 132,794 | 35 | **`recovery`:** 30 s after five nodes joined five, with crashes, two were not ready. It was stopped while it read back. The record until then has no other violation |
+| `five-replicas` | a7d0ae8, with the fixes of d4139a6 | 95,694 | 33 | **`recovery`:** two wiped nodes were ready after 36 s, having copied 40,000 packs each. It was stopped before it read back. [That copying has since been changed](bug-rebuild-one-call-a-pack.md) |
+| `five-replicas` | 44b1341 | not judged | 14 | **`recovery`:** 30 s after `old-disk`, that node was still rebuilding. `make test` ran on the same disk. It was stopped there |
+| `twenty-four` | 284f2aa | 8,348 | 3 | **`recovery`:** for 30 s after `resets`, most writes took seconds or failed, and no change landed. The host's disk was saturated, and a run of `three` beside it failed in the same seconds |
+| `outages` | e6c3867, with the fix of 60af618 | 7,123 | 3 | passed |
+| `nine` | b4f9755 | 163,205 | 49 | **`saved`:** every fault was played with no violation, but in reading back, one fetch of a listed branch [waited for over 60 s](bug-listed-tip-waits-for-a-search.md). The branch was intact, and that wait has since been fixed. It was stopped, and judged, while it asked for ids that do not exist, of which about 60 a minute were answered |
+| `three` | 369e455 | not counted | 30 | no violation until `wrong-clock`, where it ended since its binary had been built without the means to set the clock |
+| `three` | 60af618 | 18,847 | 10 | **`recovery`**, and **`gentle`** 671 times: twice every write took seconds, and pushes were refused as overloaded. That was beside `twenty-four`, and in the second spell a synced write took 0.3 to 1 s on every node |
+| `three` | 60e9973 | not judged | 29 | **`minority`:** a deaf node did not answer a push in 30 s. [That has since been changed](bug-cut-off-node-searches-on.md) |
+| `three` | 9b84c52 | not judged | 30 | **`recovery`:** 30 s after `wrong-clock`, a node was still rebuilding, and a shard had no leader. The nodes' synced writes took 0.7 to 1.6 s, while `make test` ran on the same disk. It was stopped while it read back |
+| `bucket` | 51d345e | not judged | 1, then 24 | stopped twice with no violation: once for that same binary, and once because [`fsck`](bug-fsck-waits-in-turn.md) was nearing its limit |
+| `bucket` | 75e5e40 | not judged | 26 | **`repair`:** after `flipped-bits`, `fsck` did not finish in 90 s |
+| `bucket` | c6ee668 | not judged | 27 | **`recovery`:** 30 s after three nodes joined three, one was still rebuilding. The repair after `flipped-bits` had taken 92 s |
+| `bucket` | b4f9755 | not judged | 27 | **`recovery`:** at the same fault, 1,019 slots of 1,024 had been checked, and [uploads were crowding the catalog](bug-uploads-crowd-the-catalog.md), which has since been changed. The repair after `flipped-bits` took 79 s of 90 |
+| `lying-bucket` | d4139a6 | 13,542 | 8 | passed |
+| `one-zone` | 3ac65be | 5,641 | 6 | passed |
+| `trust-disks`, `usual-limits` | | | | not run since [bedbb9b](#the-runs-before-the-fixes-of-the-bugs-in-this-journal), where they passed |
 
 ### The runs before the fixes of the bugs in this journal
 
