@@ -28,7 +28,8 @@ gets the very bytes of `git push origin :fix`, so it cannot tell the two apart. 
 `match_push_refs`, a ref that is shown twice makes an explicit push ambiguous, and one that is shown under an alias has no tracking ref for a lease.
 
 So each unlisted ref that is shown now has cut canaries too, such as `refs/heads/fiXNOT_ALL_REFS_ARE_SHOWNXx`. No negative refspec can exclude
-one and spare the ref, short of naming the mark. All the cuts are needed: for each place in a name, a glob and two negative refspecs match only the
+one and spare the ref, short of having the mark's first or last character beside its `*`. That is still open, and takes a second negative refspec for the ref's own canary.
+Any mark has such characters. All the cuts are needed: for each place in a name, a glob and two negative refspecs match only the
 canary that is cut just there. Their size is the square of a name's length, so at first they only filled what room there was in 64 KiB. That
 left the bug in any view of over 16 refs. To show fewer refs would break leases on the others. To refuse the deletion of a ref whose cuts had no room
 would refuse a busy user's ordinary work, and the gateway cannot tell what an earlier advertisement had room for.
@@ -55,4 +56,4 @@ No ref's name may contain `NOT_ALL_REFS_ARE_SHOWN`.
 
 **Test.** `prune-by-a-suffix.txtar`, `prune-part-of-a-folder.txtar` and `prune-past-a-canary.txtar` in `test/scenarios/testdata`, and in
 `internal/service/advertise` `TestEveryGlobThatMatchesAnUnlistedRefOfTheViewMatchesACanary` and the tests after it.
-`prune-part-of-a-crowd.txtar` is expected to fail.
+`prune-part-of-a-crowd.txtar` and `prune-past-the-mark.txtar` are expected to fail.

@@ -87,6 +87,13 @@ func recoveredRefs(r *record.Record) map[string]object.ID {
 	return refs
 }
 
+// checkRecovered fails a run in which refs were set aside, though no recovery could have made them clash.
+func (j *judge) checkRecovered() {
+	if len(j.losses) == 0 && len(j.recovered) > 0 {
+		j.report("linearizable", "no recovery lost anything, and yet there are %v", slices.Sorted(maps.Keys(j.recovered)))
+	}
+}
+
 // wasRenamed reports whether a tip is in the end under the name that its ref would have been given.
 func (j *judge) wasRenamed(ref string, tip object.ID) bool {
 	name := strings.ReplaceAll(strings.TrimPrefix(ref, "refs/"), "/", "-")
