@@ -9,6 +9,6 @@ a fifth of the changes to trunk are plain pushes. In a test, a batch of 16 lost 
 whatever their size, 64 changes then took 130 swaps on average, where a whole batch needs four. So once a single change has lost, the queue tries all that
 are left again, for up to half of its time.
 
-**Cost.** A batch that loses once takes two swaps. If only single changes can win, they land half as fast as they might. Plain pushes that come faster than one change can be merged still starve the queue; `--queue-only` stops those.
+**Cost.** A batch that loses once takes two swaps. If only single changes can win, they land half as fast as they might. Plain pushes that come faster than one change can be merged [have to give way](bug-plain-pushes-starve-the-queue.md).
 
 **Test.** `TestABatchThatKeepsLosingItsRaceShrinksUntilItWins` and the test after it, in `internal/service/mergequeue`.

@@ -22,6 +22,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -240,6 +241,57 @@ func TestContendingClientsAreToldToFetchSlowlyAndCostNoWrites(t *testing.T) {
 			t.Errorf("the winner got %q after %v", outcome, time.Since(start))
 		}
 		contenders.Wait()
+	})
+}
+
+// slowQueueRefs is slow to read for the merge queue, which works for no one caller.
+type slowQueueRefs struct {
+	refstore.Store
+	delay time.Duration
+}
+
+func (s slowQueueRefs) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	if budget.CallerOf(ctx).Credential == "" {
+		time.Sleep(s.delay)
+	}
+	return s.Store.Read(ctx, queries...)
+}
+
+func TestPlainPushesThatWouldWinEveryRaceGiveWayToTheMergeQueue(t *testing.T) {
+	const interval, changes = 100 * time.Millisecond, 20
+	var direct *pushtest.Cluster
+	onSiteOf(t, func(c *pushtest.Cluster) *pushtest.Cluster {
+		direct = c
+		return c.Gateway(slowQueueRefs{c.Refs, 3 * interval}, c.Packs)
+	}, func(t *testing.T, s *site) {
+		start := time.Now()
+		var landing sync.WaitGroup
+		var answered atomic.Int64
+		for i := range changes {
+			tip := s.Client.Commit(pushtest.Files{fmt.Sprint("change", i): "1"}, s.First)
+			body := bodyOf(s.Client.Pack(tip, s.First), protocol.Update{Ref: "refs/for/main", New: tip})
+			landing.Go(func() {
+				defer answered.Add(1)
+				if outcome := s.push(fmt.Sprint(i), s.writer, body); outcome != "ok" || time.Since(start) > 10*time.Second {
+					t.Errorf("change %d got %q after %v", i, outcome, time.Since(start))
+				}
+			})
+		}
+		// Each new commit has the files of the first, so the client need not have seen its parent.
+		pushPlainly := func() string {
+			old := direct.Record(pushtest.Trunk).Tip
+			tip := s.Client.CommitTree(s.Client.Tree(pushtest.Files{"README": "hello"}), old)
+			return s.push("plain", s.writer, bodyOf(s.Client.PackOf(tip), protocol.Update{Ref: pushtest.Trunk, Old: old, New: tip}))
+		}
+		for ; answered.Load() < changes; time.Sleep(interval) {
+			if outcome := pushPlainly(); outcome != "ok" && outcome != "fetch first" {
+				t.Errorf("a plain push got %q", outcome)
+			}
+		}
+		landing.Wait()
+		if start := time.Now(); pushPlainly() != "ok" || time.Since(start) > 0 {
+			t.Error("plain pushes are still held back")
+		}
 	})
 }
 

@@ -8,6 +8,7 @@
 //
 //	land.go       check a change, and send it to its queue
 //	queue.go      gather changes into batches, and answer each change
+//	turn.go       hold back plain pushes that would starve a queue
 //	allowance.go  bound what one change can cost the others
 //	batch.go      stack a batch's changes on the branch, in memory (objects.go), and push them
 //	bill.go       charge what a batch stores to its senders' quotas
@@ -48,6 +49,7 @@ import (
 const (
 	methodLand   rpc.Method = "land.submit"
 	methodMoving rpc.Method = "land.moving"
+	methodTurn   rpc.Method = "land.turn"
 
 	// landWithin bounds a change's wait, in all the queues that it is sent to.
 	landWithin = time.Minute
@@ -132,6 +134,8 @@ type Lander struct {
 	queueFailures sync.Map
 	// wasteful holds when each credential last had a costly change refused in a queue.
 	wasteful *otter.Cache[string, time.Time]
+	// turns holds, by refstore.Key, a channel that is closed when the turn of that branch's queue is over.
+	turns sync.Map
 }
 
 // New returns a Lander.
@@ -142,6 +146,7 @@ func New(config Config) *Lander {
 	if config.Server != nil {
 		config.Server.Handle(methodLand, l.serve)
 		config.Server.Handle(methodMoving, l.serveMoving)
+		config.Server.Handle(methodTurn, l.serveTurn)
 	}
 	return l
 }

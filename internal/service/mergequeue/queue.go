@@ -217,7 +217,9 @@ func (s *sizer) lost(size int) {
 // a few times after a failure. That also resolves a swap whose outcome was unknown: either it landed, and
 // its changes are recognised, or the next swap rules it out.
 func (l *Lander) landAll(tickets []*ticket) {
-	size := sizer{most: len(tickets), all: true}
+	turn, endTurn := context.WithCancel(context.Background())
+	defer endTurn()
+	size, nextTurn := sizer{most: len(tickets), all: true}, time.Now().Add(turnAfter)
 	for len(tickets) > 0 {
 		taken := size.next(len(tickets))
 		for _, t := range tickets {
@@ -245,9 +247,13 @@ func (l *Lander) landAll(tickets []*ticket) {
 				again = append(again, t)
 			}
 		}
-		if lostRace(err) {
+		switch {
+		case lostRace(err) && time.Now().After(nextTurn):
+			l.takeTurn(turn, batch[0].change)
+			size, nextTurn = sizer{most: len(tickets), all: true}, time.Now().Add(maxTurn+turnAfter)
+		case lostRace(err):
 			size.lost(len(batch))
-		} else if len(again) > 0 {
+		case len(again) > 0:
 			time.Sleep(time.Duration(again[0].failures) * 10 * time.Millisecond)
 		}
 		tickets = append(again, rest...)

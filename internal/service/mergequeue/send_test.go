@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -188,5 +189,44 @@ func TestAChangeThatIsKeptWaitingReturnsToTheFirstQueue(t *testing.T) {
 			return nil, ctx.Err()
 		})
 		return s.landsThrough(object.ID{1})
+	})
+}
+
+// isHeldBack reports whether a plain push to a ref would be kept waiting for as long as its client cares to.
+func (s *site) isHeldBack(l *Lander, ref string) bool {
+	ctx, cancel := context.WithTimeout(s.t.Context(), 10*time.Millisecond)
+	defer cancel()
+	l.GiveWay(ctx, s.Repo, []protocol.Update{{Ref: "refs/heads/other"}, {Ref: ref}})
+	return ctx.Err() != nil
+}
+
+func TestEveryNodeHoldsBackPlainPushesDuringATurn(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	first, second := s.sendToOthers()
+	for _, l := range []*Lander{s.lander, first.lander, second.lander} {
+		turn, end := context.WithCancel(t.Context())
+		rpctest.Eventually(t, "a turn begins", func() bool {
+			s.lander.takeTurn(turn, &change{repo: s.Repo, ref: pushtest.Trunk})
+			return s.isHeldBack(l, pushtest.Trunk) && !s.isHeldBack(l, "refs/heads/topic")
+		})
+		end()
+		rpctest.Eventually(t, "it ends", func() bool { return !s.isHeldBack(l, pushtest.Trunk) })
+	}
+}
+
+func TestAPushWaitsForOneTurnAtMostThoughItsQueuesHang(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, repo := New(Config{}), &cluster.Repo{}
+		updates := []protocol.Update{{Ref: "refs/heads/a"}, {Ref: "refs/heads/b"}}
+		l.takeTurn(t.Context(), &change{repo: repo, ref: updates[0].Ref})
+		time.AfterFunc(maxTurn/2, func() { l.takeTurn(t.Context(), &change{repo: repo, ref: updates[1].Ref}) })
+		synctest.Wait()
+		start := time.Now()
+		for _, want := range []time.Duration{maxTurn, maxTurn * 3 / 2, maxTurn * 3 / 2} {
+			l.GiveWay(t.Context(), repo, updates)
+			if time.Since(start) != want {
+				t.Errorf("a push went on after %v, not %v", time.Since(start), want)
+			}
+		}
 	})
 }

@@ -1,0 +1,65 @@
+package mergequeue
+
+import (
+	"context"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// Plain pushes that come faster than one change can be merged would win every race. So a batch that is still losing after
+// turnAfter takes a turn: every node holds back new plain pushes to the branch until the batch is done, or for maxTurn.
+// A turn only spares races, and it is still the swap that decides (I3). So nothing waits for a node that does not hear of one.
+const (
+	turnAfter = 2 * time.Second
+	maxTurn   = 10 * time.Second
+)
+
+// takeTurn asks every node to hold back plain pushes to a change's branch until ctx is done. It returns at once.
+func (l *Lander) takeTurn(ctx context.Context, c *change) {
+	go l.holdTurn(ctx, c.key())
+	if l.config.Client == nil {
+		return
+	}
+	message := (&change{repo: c.repo, ref: c.ref}).encode()
+	for _, node := range l.config.Catalog.State().Nodes { // Any node's API can move a ref.
+		go func() {
+			defer panics.Catch(nil)
+			_, _ = l.config.Client.CallIdle(ctx, node.Addr, methodTurn, message)
+		}()
+	}
+}
+
+func (l *Lander) serveTurn(ctx context.Context, message []byte) ([]byte, error) {
+	c, err := decodeChange(message, l.config.Catalog.State())
+	if err == nil {
+		l.holdTurn(ctx, c.key())
+	}
+	return nil, err
+}
+
+// holdTurn holds back this node's plain pushes to a branch, and returns when the turn is over.
+func (l *Lander) holdTurn(ctx context.Context, key refstore.Key) {
+	ctx, cancel := context.WithTimeout(ctx, maxTurn)
+	defer cancel()
+	l.turns.Store(key, ctx.Done())
+	<-ctx.Done()
+	l.turns.CompareAndDelete(key, ctx.Done())
+}
+
+// GiveWay keeps a plain push waiting while the queue of any of its refs has a turn, and for no longer than one turn lasts.
+func (l *Lander) GiveWay(ctx context.Context, repo *cluster.Repo, updates []protocol.Update) {
+	began := time.Now()
+	for _, u := range updates {
+		if over, ok := l.turns.Load(refstore.Key{Repo: repo.ID, Name: u.Ref}); ok {
+			select {
+			case <-over.(<-chan struct{}):
+			case <-time.After(maxTurn - time.Since(began)):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
