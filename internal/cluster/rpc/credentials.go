@@ -31,6 +31,20 @@ const MinSecretBytes = 16
 var ErrWrongSecret = errors.New("that node and this one have different cluster secrets; " +
 	"give every node the same secret-file or COPPICE_SECRET")
 
+// ErrOlderRelease means that the other node's folder and packs are in a format that this release does not read.
+var ErrOlderRelease = errors.New("that node runs an older release, whose data is in another format; " +
+	"run one release on every node, and to change it, import the repositories into a new cluster")
+
+// olderSerial is the serial number that those releases give to every node's certificate.
+const olderSerial = 2
+
+func refuseOlderRelease(conn tls.ConnectionState) error {
+	if conn.PeerCertificates[0].SerialNumber.Int64() == olderSerial {
+		return ErrOlderRelease
+	}
+	return nil
+}
+
 // explainHandshake returns ErrWrongSecret if the other end showed a node's certificate from another authority.
 func explainHandshake(err error) error {
 	if unknown, ok := errors.AsType[x509.UnknownAuthorityError](err); ok && unknown.Cert.Subject.CommonName == ServerName {
@@ -73,7 +87,7 @@ func NewCredentials(secret string) (*Credentials, error) {
 	if authority, err = sign(authority, authority, authorityKey, authorityKey); err != nil {
 		return nil, err
 	}
-	c := &Credentials{authority: authority, authorityKey: authorityKey, nodeKey: nodeKey, serial: 2 + mathrand.Int64N(1<<62)}
+	c := &Credentials{authority: authority, authorityKey: authorityKey, nodeKey: nodeKey, serial: olderSerial + 1 + mathrand.Int64N(1<<62)}
 	c.roster.met = map[string][]*process{}
 	return c, c.Assume(Identity{})
 }
@@ -127,6 +141,7 @@ func (c *Credentials) TLSConfig() *tls.Config {
 		ClientCAs:  pool,
 		ClientAuth: tls.RequireAndVerifyClientCert,
 
+		VerifyConnection:     refuseOlderRelease,
 		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate() },
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate() },
 	}

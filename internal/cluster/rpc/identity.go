@@ -65,16 +65,20 @@ func (id Identity) checkCluster(cluster string) error {
 	return fmt.Errorf("%w: one of cluster %s", ErrMisdirected, id.Cluster)
 }
 
-// Misconfiguration returns why the last dial of addr failed, if that was ErrMisdirected or ErrWrongSecret.
+// Misconfiguration returns why the last dial of addr failed, if that was ErrMisdirected, ErrWrongSecret or ErrOlderRelease.
 func (c *Client) Misconfiguration(addr string) error {
 	p := c.peer(addr)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	out := p.connections[quickClass]
-	if out != nil && out.dialed() && (errors.Is(out.dialErr, ErrMisdirected) || errors.Is(out.dialErr, ErrWrongSecret)) {
+	if out != nil && out.dialed() && isMisconfigured(out.dialErr) {
 		return out.dialErr
 	}
 	return nil
+}
+
+func isMisconfigured(err error) bool {
+	return errors.Is(err, ErrMisdirected) || errors.Is(err, ErrWrongSecret) || errors.Is(err, ErrOlderRelease)
 }
 
 // Identify shakes hands with the node at addr, whatever its cluster, and says who that is. If the node

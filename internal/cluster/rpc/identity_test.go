@@ -53,6 +53,36 @@ func TestACallReachesOnlyTheNodeThatWasMeant(t *testing.T) {
 	})
 }
 
+func TestNoCallPassesBetweenThisReleaseAndOneWithAnOlderFormat(t *testing.T) {
+	start := func(at *rpctest.Port, isOlder bool) *rpc.Client {
+		creds := rpctest.Credentials(t)
+		if isOlder {
+			creds.PassForOlder()
+		}
+		if err := creds.Assume(rpc.Identity{Cluster: "ours", Addr: at.Addr}); err != nil {
+			t.Fatal(err)
+		}
+		server, client := rpc.NewServer(creds), rpc.NewClient(creds, "", nil)
+		server.Handle("write", func(context.Context, []byte) ([]byte, error) { t.Error("a call was served"); return nil, nil })
+		go server.Serve(at.Listen())
+		t.Cleanup(func() { client.Close(); server.Close() })
+		return client
+	}
+	port, olderPort := rpctest.NewPort(t), rpctest.NewPort(t)
+	client, older := start(port, false), start(olderPort, true)
+	if _, err := older.Call(t.Context(), port.Addr, "write", nil); err == nil {
+		t.Fatal("the older node's call was answered")
+	}
+	rpctest.Eventually(t, "a new node learns why, and not of which cluster the other is", func() bool {
+		_, err := client.Identify(t.Context(), olderPort.Addr)
+		return errors.Is(err, rpc.ErrOlderRelease)
+	})
+	rpctest.Eventually(t, "a caller learns why", func() bool {
+		_, err := client.Call(t.Context(), olderPort.Addr, "write", nil)
+		return errors.Is(err, rpc.ErrNotSent) && errors.Is(client.Misconfiguration(olderPort.Addr), rpc.ErrOlderRelease)
+	})
+}
+
 func TestOnlyTheLatestProcessAtAnAddressIsHeard(t *testing.T) {
 	port, shared := rpctest.NewPort(t), rpctest.NewPort(t)
 	echo := func(_ context.Context, request []byte) ([]byte, error) { return request, nil }

@@ -90,7 +90,7 @@ func (out *outbound) run() {
 func (out *outbound) connect() (*link, error) {
 	client, addr := out.peer.client, out.peer.addr
 	l, err := out.peer.shakeHandsInTurn()
-	if errors.Is(err, ErrWrongSecret) {
+	if isMisconfigured(err) {
 		out.peer.warn(err)
 	}
 	if err != nil {

@@ -149,6 +149,9 @@ func (s *Server) serveConn(conn net.Conn) {
 	<-s.handshakes
 	if err != nil {
 		failedHandshakes.Inc()
+		if errors.Is(err, ErrOlderRelease) {
+			s.warning.Do(func() { slog.Error("refusing a call", "from", conn.RemoteAddr().String(), "error", err) })
+		}
 		return
 	}
 	if l.tls.ConnectionState().ServerName == identifyName {
