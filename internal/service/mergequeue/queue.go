@@ -248,7 +248,7 @@ func (l *Lander) landAll(tickets []*ticket) {
 			}
 		}
 		switch {
-		case lostRace(err) && time.Now().After(nextTurn):
+		case reasonOf(err) == push.Stale && time.Now().After(nextTurn):
 			l.takeTurn(turn, batch[0].change)
 			size, nextTurn = sizer{most: len(tickets), all: true}, time.Now().Add(maxTurn+turnAfter)
 		case lostRace(err):
