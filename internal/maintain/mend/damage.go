@@ -46,7 +46,7 @@ func (m *Mender) Damaged(ctx context.Context, repo *cluster.Repo) ([]Damage, err
 	}
 	isMinor := func(d Damage) bool {
 		u := uses[d.Line.ID]
-		return d.Line.Shared() && !isTrunk(repo, d.Record) && !u.byTrunk && u.borrowers < manyBorrowers
+		return d.Line.Shared() && !d.ToSalvage && !isTrunk(repo, d.Record) && !u.byTrunk && u.borrowers < manyBorrowers
 	}
 	minor := 0
 	for _, d := range lines {
@@ -56,7 +56,7 @@ func (m *Mender) Damaged(ctx context.Context, repo *cluster.Repo) ([]Damage, err
 	}
 	doubtful := map[line.ID]*line.Line{}
 	for i, d := range lines {
-		lines[i].ToSalvage = isMinor(d) && minor > fewSharedLines
+		lines[i].ToSalvage = d.ToSalvage || isMinor(d) && minor > fewSharedLines
 		if (lines[i].ToSalvage || !d.Exists()) && d.Line.Intact(uses[d.Line.ID].upTo) != nil {
 			doubtful[d.Line.ID] = d.Line
 		}
@@ -92,6 +92,9 @@ func (m *Mender) scanForLoss(ctx context.Context, repo *cluster.Repo) (lines []D
 			if sound, err := m.store.NewReader(repo).Open(r.Line).Unsevered(ctx); err != nil || sound.Intact(sound.Visible()) != nil {
 				lines = append(lines, Damage{Record: r})
 			}
+		} else if r.Line.Shared() && r.Line.FirstLost() != nil {
+			// Its gap is hidden, and cannot be mended in place. But a slow push may have come to rest on it.
+			lines = append(lines, Damage{Record: r, ToSalvage: true})
 		}
 	}
 	return lines, uses, nil

@@ -270,3 +270,63 @@ func TestOnlyAGapThatNothingNeedsIsWrittenOff(t *testing.T) {
 		w.expectUsable(0)
 	})
 }
+
+// stackedOn shares a branch of two packs, and returns a commit that rests on the second.
+func (w *world) stackedOn(ref string) object.ID {
+	w.push(ref, w.commit(w.tips[trunk]))
+	w.push(ref, w.commit(w.tips[ref]))
+	w.share(ref)
+	return w.commit(w.tips[ref])
+}
+
+func TestABranchThatLandsOnAGapAfterItWasWrittenOffIsMended(t *testing.T) {
+	t.Parallel()
+	eitherWay(t, "the pack comes back", func(w *world, comesBack bool) {
+		ctx, mender := w.t.Context(), mend.New(w.Store, w.t.TempDir())
+		w.SetGrace(time.Hour)
+		tip, old := w.stackedOn(develop), w.Record(develop).Line
+		var bringBack func()
+		slow := w.pausedDuring(func() {
+			bringBack = w.loseForNow(old.Packs[1])
+			clone := w.client.PackOf(w.client.Reachable(w.tips[develop])...)
+			if err := errors.Join(mender.Salvage(ctx, w.Repo, old.Name, bytes.NewReader(clone)), mender.WriteOff(ctx, w.Repo)); err != nil {
+				w.t.Error(err)
+			}
+		})
+		if base, _ := slow.Push(topic, tip, w.client.Pack(tip, w.tips[develop])).Line.Base(old.ID); base.Position != old.Len() {
+			w.t.Fatalf("the slow push borrows %d positions of the old line", base.Position)
+		}
+		w.tips[topic] = tip
+		if comesBack {
+			bringBack()
+		}
+		w.expectMended()
+		w.expectUsable(0)
+	})
+}
+
+func TestAWriteOffHidesNothingOnceThePackIsBack(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w, ctx := newWorld(t), t.Context()
+		w.stackedOn(develop)
+		old := w.Record(develop).Line
+		bringBack := w.loseForNow(old.Packs[1])
+		clone := w.client.PackOf(w.client.Reachable(w.tips[develop])...)
+		if err := mend.New(w.Store, t.TempDir()).Salvage(ctx, w.Repo, old.Name, bytes.NewReader(clone)); err != nil {
+			t.Fatal(err)
+		}
+		slow := w.pausedDuring(func() {
+			bringBack()
+			lost := old.Packs[1]
+			lost.Lost = true
+			if _, err := w.Store.NoteReadBack(ctx, old.Name, lost, nil); err != nil {
+				t.Error(err)
+			}
+		})
+		err := mend.New(slow.Store, t.TempDir()).WriteOff(ctx, w.Repo)
+		if r, _ := w.Store.RefDB.Line(ctx, w.Repo.ID, old.Name); err != nil || r.Retiring || r.Line.FirstLost() != nil {
+			t.Errorf("the write-off gave %v, and left %+v", err, r.Line)
+		}
+	})
+}
