@@ -10,6 +10,7 @@ This bug is open for the time between a recovery and the search that follows it,
 one that moved less lately, unless that is trunk or protected. Only clocks tell which came back, but a wrong choice loses no history.
 At first it went on with a ref that had meanwhile been protected or made trunk, or whose rival had been deleted, and it tried for ever if the new name
 was taken. It now looks again before each swap. A renaming that it gives up may leave its copy behind.
+One that has to wait [holds up no other](bug-one-clash-holds-up-the-rest.md).
 To leave no time at all, the recovered shard could serve nothing until every other had been searched, and those may be stuck too.
 
 **Cost.** One more scan of every repository's refs after a recovery. Until it ends, each creation still needs every shard.

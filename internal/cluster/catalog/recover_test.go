@@ -332,3 +332,34 @@ func TestARecoveryKeepsTheCopyThatItFoundAsItBegan(t *testing.T) {
 		t.Error("the revoked token is back")
 	}
 }
+
+func TestARepositoryWhoseRefsCannotBePartedYetHoldsUpNoOther(t *testing.T) {
+	state := &cluster.State{Recovered: 7, Repos: map[string]*cluster.Repo{}}
+	for id := range cluster.RepoID(20) {
+		state.Repos[fmt.Sprint(id)] = &cluster.Repo{ID: id}
+	}
+	scans, outage := 0, errors.New("the bucket is down")
+	c := &controller{storage: Storage{
+		RestoreMarkers: func(context.Context, cluster.RepoID) error { scans++; return nil },
+		PartClashes: func(_ context.Context, _ cluster.Source, repo *cluster.Repo) error {
+			if repo.ID%2 == 0 {
+				return outage
+			}
+			return nil
+		},
+	}}
+	restored := map[cluster.RepoID]cluster.Epoch{}
+	expectScans := func(want int) {
+		t.Helper()
+		scans = 0
+		if err := c.restoreRepos(t.Context(), state, restored); !errors.Is(err, outage) || scans != want {
+			t.Errorf("after %d scans, and not %d, it ended in %v", scans, want, err)
+		}
+	}
+	expectScans(20)
+	expectScans(10)
+	outage = nil
+	expectScans(10)
+	state.Recovered++
+	expectScans(20)
+}

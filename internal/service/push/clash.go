@@ -28,10 +28,10 @@ const (
 )
 
 // PartClashes sets aside one of any two refs x and x/y. It fails only if it is worth calling again, and warns of a pair
-// that it cannot part.
-func (s *Pusher) PartClashes(ctx context.Context, catalog cluster.Source, repo *cluster.Repo) error {
+// that it cannot part. A pair that has to wait, as for a bucket that is down, holds up no other.
+func (s *Pusher) PartClashes(ctx context.Context, catalog cluster.Source, repo *cluster.Repo) (failure error) {
 	for again := true; again; { // A pass pairs a ref with only one of its directories.
-		again = false
+		again, failure = false, nil
 		var names refdb.Clashes
 		for r, err := range s.store.RefDB.Scan(ctx, repo.ID) {
 			if err != nil {
@@ -45,16 +45,19 @@ func (s *Pusher) PartClashes(ctx context.Context, catalog cluster.Source, repo *
 				continue
 			}
 			parted, err := s.part(ctx, catalog, repo, directory, r.Ref())
-			if ctx.Err() != nil || isPassing(err) {
-				return errors.Join(err, ctx.Err())
-			} else if err != nil {
+			switch {
+			case ctx.Err() != nil:
+				return ctx.Err()
+			case isPassing(err):
+				failure = err
+			case err != nil:
 				slog.Warn("a recovery has left two refs that Git cannot clone together; delete one",
 					"repo", repo.Name, "ref", directory, "other", r.Ref(), "error", err)
 			}
 			again = again || parted
 		}
 	}
-	return nil
+	return failure
 }
 
 // isPassing reports whether a change failed only for a race or an outage.

@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -127,4 +128,46 @@ func TestARefIsNotRenamedOnceItHasMovedOrBeenProtectedOrNoLongerClashes(t *testi
 			})
 		})
 	}
+}
+
+// oneUnavailable is a store in which one pack cannot be read for now.
+type oneUnavailable struct {
+	packstore.Store
+	pack packstore.Name
+}
+
+func (s oneUnavailable) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if at.Name == s.pack {
+		return nil, packstore.ErrUnavailable
+	}
+	return s.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func TestARefThatCannotBeRenamedYetHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const first, second = "refs/heads/a", "refs/heads/b"
+		c, git := pushtest.NewCluster(t), pushtest.NewClient()
+		var undone []refstore.Entry
+		for _, ref := range []string{first, second} {
+			tip := git.Commit(pushtest.Files{"a": ref})
+			back := c.Push(ref, tip, git.Pack(tip))
+			c.Push(ref, object.ID{}, nil)
+			undone = append(undone, refstore.Entry{Key: back.Key, Value: back.Encode()})
+			for pin := range c.Store.RefDB.Pins(t.Context(), c.Repo.ID, ref) {
+				undone = append(undone, refstore.Entry{Key: pin.Key})
+			}
+			time.Sleep(time.Second)
+			tip = git.Commit(pushtest.Files{"b": ref})
+			c.Push(ref+"/below", tip, git.Pack(tip))
+		}
+		c.Recover(undone...)
+
+		hindered := c.Gateway(c.Refs, oneUnavailable{c.Packs, c.Record(first).Line.Packs[0].Name})
+		if err := hindered.Pusher.PartClashes(t.Context(), c, c.Repo); err == nil || !c.Record(first).Exists() || c.Record(second).Exists() {
+			t.Errorf("it ended in %v, and whether the second is left is %v", err, c.Record(second).Exists())
+		}
+		if err := c.Pusher.PartClashes(t.Context(), c, c.Repo); err != nil || c.Record(first).Exists() {
+			t.Errorf("with the pack back, it ended in %v", err)
+		}
+	})
 }
