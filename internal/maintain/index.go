@@ -183,21 +183,58 @@ func (w *Worker) rebuildIndex(ctx context.Context, scan *shardScan) int {
 	var lost atomic.Int64
 	each(ctx, "index", scan.sample, func(ctx context.Context, r *refdb.Record) error {
 		repo := scan.repos[r.Key.Repo]
-		if repo == nil || r.Ref() == repo.Trunk {
+		if repo == nil {
 			return nil
 		}
-		if sound, err := w.probeIndex(ctx, repo, r.Line); sound || err != nil {
-			return err
+		forksLost, failure := w.restoreForks(ctx, repo, r)
+		rootsLost, err := w.restoreRoots(ctx, repo, r)
+		if forksLost || rootsLost {
+			lost.Add(1)
+			reindexedLines.Inc()
 		}
-		lost.Add(1)
-		reindexedLines.Inc()
-		batch, now := entryBatch{store: w.ObjectDB.Index}, clock.Now()
-		err := w.eachRoot(ctx, r.Locations(), func(id object.ID) error {
-			return batch.add(ctx, objectdb.RootEntry(repo.ID, id, r.Line.Name, now))
-		})
-		return errors.Join(err, batch.flush(ctx))
+		return cmp.Or(failure, err)
 	})
 	return int(lost.Load())
+}
+
+// restoreRoots writes the entries of all a line's roots again, if it finds any lost.
+func (w *Worker) restoreRoots(ctx context.Context, repo *cluster.Repo, r *refdb.Record) (lost bool, _ error) {
+	if r.Ref() == repo.Trunk || r.Line.Len() == 0 {
+		return false, nil
+	}
+	if sound, err := w.probeIndex(ctx, repo, r.Line); sound || err != nil {
+		return false, err
+	}
+	batch, now := entryBatch{store: w.ObjectDB.Index}, clock.Now()
+	err := w.eachRoot(ctx, r.Locations(), func(id object.ID) error {
+		return batch.add(ctx, objectdb.RootEntry(repo.ID, id, r.Line.Name, now))
+	})
+	return true, errors.Join(err, batch.flush(ctx))
+}
+
+// restoreForks writes the notes of a ref's forks that the index has lost. A set that is full, or that names a trunk, is
+// not taken for complete, and needs no more.
+func (w *Worker) restoreForks(ctx context.Context, repo *cluster.Repo, r *refdb.Record) (lost bool, _ error) {
+	if !r.Exists() {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var missing []index.Entry
+	for _, fork := range w.ObjectDB.ForkEntries(ctx, repo, r.Line, &refdb.Record{}) {
+		notes, err := w.ObjectDB.Index.Get(ctx, fork.Key, index.MaxMembers)
+		if err != nil {
+			return false, err
+		}
+		suffices := func(note index.Entry) bool { return note.Member == fork.Member || repo.HasBeenTrunk(note.Member) }
+		if len(notes) < index.MaxMembers && !slices.ContainsFunc(notes, suffices) {
+			missing = append(missing, fork)
+		}
+	}
+	if len(missing) == 0 {
+		return false, nil
+	}
+	return true, w.ObjectDB.Index.Put(ctx, missing...)
 }
 
 // probeIndex reports whether the index leads to a line from its last root, and from one drawn at random.

@@ -136,7 +136,7 @@ func (s *shardOwner) examineLine(scan *shardScan, r *refdb.Record) {
 	if queue := s.queueFor(r); queue >= 0 {
 		scan.untidy.add(compactionRequest{key, uint64(queue)})
 	}
-	if lasting(r) && r.Line.Len() > 0 && r.Line.Hidden == 0 {
+	if lasting(r) && r.Line.Hidden == 0 && (r.Line.Len() > 0 || r.Exists()) {
 		scan.lines++
 		if len(scan.sample) < cap(scan.sample) {
 			scan.sample = append(scan.sample, r)

@@ -7,9 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/cluster/clock"
-	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
-	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/panics"
@@ -89,7 +87,7 @@ func (p *push) indexLanded(ctx context.Context, b *build) {
 
 // startIndexing begins to write the index entries of a build's roots and forks, and returns the function that waits for them.
 func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait func() error) {
-	entries := p.forkEntries(ctx, u, b)
+	entries := p.store.ForkEntries(ctx, p.Repo, b.Line, u.current)
 	if len(b.roots) > 0 && u.Ref != p.Repo.Trunk {
 		now, writtenWith := clock.Now(), objectdb.WrittenWith(b.PendingPack.Location().Name)
 		for _, id := range b.roots {
@@ -111,31 +109,4 @@ func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait fun
 		return put(ctx, entries...)
 	})
 	return saving.Wait
-}
-
-// forkEntries note the ref under each place where it newly leaves another line, so that a request to deepen can tell whether
-// any ref still reaches a commit there. Nearly every branch borrows trunk's line and trunk's bases, so only trunk notes those.
-func (p *push) forkEntries(ctx context.Context, u *update, b *build) (entries []index.Entry) {
-	if b.Line == nil {
-		return nil
-	}
-	for _, base := range b.Line.Bases {
-		fork := line.Mark{Line: base.ID, Position: base.Position}
-		if base.Ref == p.Repo.Trunk || forksNear(u.current, fork) {
-			continue
-		}
-		if trunk, err := p.store.RefDB.Trunk(ctx, p.Repo); err != nil || !forksNear(trunk, fork) {
-			entries = append(entries, objectdb.ForkEntry(p.Repo.ID, fork, u.Ref, clock.Now()))
-		}
-	}
-	return entries
-}
-
-// forksNear reports whether a ref leaves a line at a place that shares its notes with a mark.
-func forksNear(r *refdb.Record, m line.Mark) bool {
-	if !r.Exists() {
-		return false
-	}
-	base, found := r.Line.Base(m.Line)
-	return found && base.Position/objectdb.ForkPositions == m.Position/objectdb.ForkPositions
 }
