@@ -8,5 +8,6 @@ Each scan also asked again for every line of that backlog, and each request cost
 **Fix.** Lines with a MiB or more on the nodes have a queue of their own. A first form left out the shared lines, which are compressed on their way, and those held most of the bytes. A scan's request names the queue, which ignores a line that it has already.
 
 **Cost.** Up to two more uploads at a time on each worker. A request for compaction has a new field. Small lines still move no faster, and stay on the nodes meanwhile.
+That breaks no promise, since they are as safe there, and [the guide](../docs/operators/setup.md#a-bucket-for-bulk-history) gives the rate.
 
 **Test.** `TestABacklogOfSmallMovesHoldsUpNoLargeOne` in `internal/maintain`.
