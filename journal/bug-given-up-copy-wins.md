@@ -10,7 +10,8 @@ orders those. No rule can do better: with right clocks, the same disks mean that
 takes the latest copy of that node's history, and raises it above the others. The choice cannot be made by stopping nodes, as it is
 for members, since the copy to keep may be on no member's node. A copy that first answers after `recover` has looked is passed over
 if it has parted from the survivor's. At first that held even if the survivor's own node had followed the other history, so a member
-that was given up could overrule every copy, with right clocks. Now the higher revision wins there.
+that was given up could overrule every copy, with right clocks. Now the higher revision wins there, and
+[only a member that gives way has such a node](bug-rival-copy-is-overwritten.md).
 With the flag, `recover` no longer says that it will lose nothing.
 
 **Cost.** One more question for the operator, with right clocks too. Each change of the catalog is nine bytes longer for each recovery.

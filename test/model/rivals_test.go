@@ -19,6 +19,8 @@ const (
 type history struct {
 	parent, epoch uint8
 	voters        memberSet
+	// met has a bit for each history that its recovery heard of.
+	met uint8
 }
 
 // site is a node and its member.
@@ -49,7 +51,7 @@ type rules struct {
 	// neverGivesWay drops the exception for a majority that the clock favours.
 	neverGivesWay bool
 	// Each of these leaves out a part of the design.
-	noClock, noLineage, epochWillDo, joinsEarlier, givesWayInUse bool
+	noClock, noLineage, epochWillDo, joinsEarlier, joinsMinority, givesWayInUse bool
 }
 
 func (w *rivalry) epoch(h uint8) uint8 { return w.histories[h].epoch }
@@ -57,6 +59,11 @@ func (w *rivalry) epoch(h uint8) uint8 { return w.histories[h].epoch }
 func (w *rivalry) descends(h, from uint8) bool {
 	return h == from || h != 0 && w.descends(w.histories[h].parent, from)
 }
+
+// lineage has a bit for each history that one descends from, or has given up.
+func (w *rivalry) lineage(h uint8) uint8 { return 1<<h | w.histories[h].met }
+
+func (w *rivalry) supersedes(h, other uint8) bool { return h != other && w.lineage(h)&(1<<other) != 0 }
 
 func (w *rivalry) where(is func(site) bool) (s memberSet) {
 	for i := range sites {
@@ -85,7 +92,7 @@ func (w *rivalry) isLatest(h uint8, heard memberSet) bool {
 }
 
 func (r *rules) parted(w *rivalry, a, b uint8) bool {
-	return !r.noLineage && !w.descends(a, b) && !w.descends(b, a)
+	return !r.noLineage && a != b && !w.supersedes(a, b) && !w.supersedes(b, a)
 }
 
 // rivals is Reports.Rivals, where best is the latest history that was heard of.
@@ -141,14 +148,15 @@ func (r *rules) admit(w *rivalry, i int, move func(rivalry, string, ...any)) {
 	own := w.sites[i]
 	for j, leader := range w.sites {
 		h, quorum := leader.history, w.leading(leader.history)
-		if own.running || !quorum.has(j) || h != own.history && !r.noLineage && w.descends(own.history, h) {
+		if own.running || !quorum.has(j) || !r.noLineage && w.supersedes(own.history, h) {
 			continue
 		}
 		later, isEarlier := h, w.epoch(h) < w.epoch(own.history)
 		if isEarlier {
 			later = own.history
 		}
-		if isEarlier && r.parted(w, h, own.history) && !r.joinsEarlier || own.inUse && leader.inUse && r.rivals(w, later, 1<<i|1<<j) {
+		favoured := (!isEarlier || r.joinsEarlier) && (w.histories[h].voters.decides(allSites) || r.joinsMinority)
+		if !favoured && r.parted(w, h, own.history) || own.inUse && leader.inUse && r.rivals(w, later, 1<<i|1<<j) {
 			continue
 		}
 		next := w.serve(quorum)
@@ -197,7 +205,12 @@ func (r *rules) recover(w *rivalry, i int, heard memberSet, move func(rivalry, s
 			next.undoneInUse = heard&w.where(func(s site) bool { return s.history == w.last && s.inUse }) != 0
 		}
 		next.last++
-		next.histories[next.last] = history{from, max(w.epoch(from)+1, clock), 1 << i}
+		next.histories[next.last] = history{from, max(w.epoch(from)+1, clock), 1 << i, 0}
+		for j, s := range w.sites {
+			if heard.has(j) {
+				next.histories[next.last].met |= w.lineage(s.history)
+			}
+		}
 		if r.noClock {
 			next.histories[next.last].epoch = w.epoch(from) + 1
 		}
@@ -233,7 +246,7 @@ func TestTheLastOfSeveralRecoveriesStandsAndNoClockGetsAnyDeleted(t *testing.T) 
 	for name, c := range map[string]rivalCase{
 		"deletion under any fault":            {rules{wrongClocks: true, outOfReach: true, trust: true}, deletes},
 		"right clocks":                        {rules{outOfReach: true, trust: true}, undoes},
-		"any clock, once a majority is in":    {rules{wrongClocks: true, trust: true}, undoesAMajority},
+		"any clock, once a majority is in":    {rules{wrongClocks: true, outOfReach: true, trust: true}, undoesAMajority},
 		"any clock, if no history gives way":  {rules{wrongClocks: true, neverGivesWay: true}, undoes},
 		"any clock, while the survivor is up": {rules{wrongClocks: true}, undoesOneInUse},
 	} {
@@ -255,10 +268,10 @@ func TestEachRuleAboutRivalsIsNeeded(t *testing.T) {
 		"deletion by the epoch alone": {rules{recoveries: 2, wrongClocks: true, epochWillDo: true}, deletes},
 		"an earlier leader is joined": {rules{recoveries: 2, outOfReach: true, joinsEarlier: true}, undoes},
 		"a survivor in use gives way": {rules{recoveries: 2, wrongClocks: true, givesWayInUse: true}, undoesOneInUse},
+		"a lone leader is joined":     {rules{recoveries: 2, wrongClocks: true, outOfReach: true, joinsMinority: true}, undoesAMajority},
 
-		// These two are open.
-		"a wrong clock and a lone survivor":      {rules{recoveries: 2, wrongClocks: true}, undoes},
-		"a wrong clock and a rival that runs on": {rules{recoveries: 2, wrongClocks: true, outOfReach: true}, undoesAMajority},
+		// This one is open.
+		"a wrong clock and a lone survivor": {rules{recoveries: 2, wrongClocks: true}, undoes},
 	} {
 		t.Run(name, func(t *testing.T) {
 			story := c.story(t, c.sought)

@@ -185,11 +185,24 @@ func (f *follower) fetch(ctx context.Context, leader string, wait bool) error {
 		if err != nil || got.Change.head == from {
 			return err
 		}
+		if err := f.mayGiveUp(ctx, from, got.Change.head, leader); err != nil {
+			f.following.Store(false)
+			return err
+		}
 		applied, err := f.apply(from, got.Change)
 		if err != nil || !got.More && (applied || !got.Change.Whole && f.replica.position().Revision >= got.Change.Revision) {
 			return err
 		}
 	}
+}
+
+// mayGiveUp keeps a copy from being replaced by another history's, if this node's member is a rival of that. The operator has yet
+// to choose, and a recovery asks only about histories of which it finds a copy.
+func (f *follower) mayGiveUp(ctx context.Context, own, theirs head, leader string) error {
+	if !own.hasPartedFrom(theirs) {
+		return nil
+	}
+	return etcdgroup.Poll(ctx, f.client, etcdgroup.Catalog, []string{leader, f.addr}).Disputed(leader, f.addr)
 }
 
 func (f *follower) ask(ctx context.Context, leader string, q question) (got answer, err error) {

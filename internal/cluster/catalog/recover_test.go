@@ -248,41 +248,78 @@ func TestAMemberThatWasGivenUpDoesNotOverruleEveryCopy(t *testing.T) {
 	}
 }
 
-// Two nodes are recovered, and then the third alone. No disk shows which came last, and the operator keeps the first.
-func TestAnOperatorChoosesBetweenRivalCatalogs(t *testing.T) {
-	nodes := startCluster(t, 3)
-	kept, givenUp := nodes[1:], nodes[0]
+// partCatalogs recovers the second and third nodes, and then the first alone, which is left running. No disk shows which came
+// last, so this also stands for the other order, under a clock that was ahead. Any further nodes follow the pair, and are then off.
+func partCatalogs(nodes []*testNode) (kept []*testNode, givenUp *testNode) {
+	kept, givenUp, ctx := nodes[1:3], nodes[0], nodes[0].t.Context()
 	stop(givenUp, kept[1])
 	kept[0].awaitStuck(1)
-	must(kept[0].Recover(t.Context(), "catalog"))
+	must(kept[0].Recover(ctx, "catalog"))
 	kept[1].start()
 	awaitVoters(kept...)
-	must(kept[0].CreateRepo(t.Context(), cluster.NewRepo("kept")))
-	stop(kept...)
+	must(kept[0].CreateRepo(ctx, cluster.NewRepo("kept")))
+	each(nodes[1:], func(n *testNode) { must(0, n.Sync(ctx)) })
+	stop(nodes[1:]...)
 	givenUp.start()
 	givenUp.awaitStuck(1)
-	must(givenUp.Recover(t.Context(), "catalog"))
-	must(givenUp.CreateRepo(t.Context(), cluster.NewRepo("given-up")))
-	givenUp.stop()
+	must(givenUp.Recover(ctx, "catalog"))
+	must(givenUp.CreateRepo(ctx, cluster.NewRepo("given-up")))
+	return kept, givenUp
+}
 
-	each(nodes, (*testNode).start)
-	kept[0].awaitStuck(3)
-	if advice := kept[0].Status(t.Context()).Advice; !strings.Contains(strings.Join(advice, " "), "has two histories") {
-		t.Errorf("the advice is %q", advice)
+func TestAnOperatorChoosesBetweenRivalCatalogs(t *testing.T) {
+	t.Parallel()
+	for name, powerCut := range map[string]bool{"after a power cut": true, "while the one to give up runs": false} {
+		t.Run(name, func(t *testing.T) {
+			nodes := startCluster(t, 3)
+			kept, givenUp := partCatalogs(nodes)
+			if powerCut {
+				givenUp.stop()
+				givenUp.start()
+			}
+			each(kept, (*testNode).start)
+			kept[0].awaitStuck(3)
+			if advice := kept[0].Status(t.Context()).Advice; !strings.Contains(strings.Join(advice, " "), "has two histories") {
+				t.Errorf("the advice is %q", advice)
+			}
+			if from, err := kept[0].Recover(t.Context(), "catalog"); err == nil || kept[0].State().Repos["kept"] == nil {
+				t.Fatalf("it recovered from %q (%v), and has the repositories %v", from, err, kept[0].State().Repos)
+			}
+			givenUp.stop()
+			kept[0].awaitStuck(2)
+			must(kept[0].Recover(t.Context(), "catalog"))
+			givenUp.start()
+			awaitVoters(nodes...)
+			for _, n := range nodes {
+				must(0, n.Sync(t.Context()))
+				if repos := n.State().Repos; len(repos) != 1 || repos["kept"] == nil {
+					t.Errorf("%s has the repositories %v", n.name, repos)
+				}
+			}
+		})
 	}
-	if from, err := kept[0].Recover(t.Context(), "catalog"); err == nil || kept[0].State().Repos["kept"] == nil {
-		t.Fatalf("it recovered from %q (%v), and has the repositories %v", from, err, kept[0].State().Repos)
-	}
+}
+
+// The member with the later epoch comes back while its rivals run, and then they are lost. A gateway still has their catalog.
+func TestAMemberThatWasGivenUpDoesNotOverruleEveryCopyThoughItsClockWasAhead(t *testing.T) {
+	nodes := startCluster(t, 4)
+	must(0, nodes[0].Update(t.Context(), func(s *cluster.State) error { s.TrustDisks = true; return nil }))
+	kept, givenUp := partCatalogs(nodes)
+	gateway := nodes[3]
 	givenUp.stop()
-	kept[0].awaitStuck(2)
-	must(kept[0].Recover(t.Context(), "catalog"))
+	each(nodes[1:], (*testNode).start)
+	each(kept, (*testNode).join)
 	givenUp.start()
-	awaitVoters(nodes...)
-	for _, n := range nodes {
-		must(0, n.Sync(t.Context()))
-		if repos := n.State().Repos; len(repos) != 1 || repos["kept"] == nil {
-			t.Errorf("%s has the repositories %v", n.name, repos)
-		}
+	grouptest.Await(t, "the rivals to stop", func() bool { return givenUp.Status(t.Context()).Groups[0].Rivals != nil })
+	stop(kept...)
+	givenUp.awaitStuck(1)
+
+	if _, err := givenUp.Recover(t.Context(), "catalog"); err == nil {
+		t.Fatalf("it recovered with no question, and has the repositories %v", givenUp.State().Repos)
+	}
+	must(givenUp.RecoverKeeping(t.Context(), "catalog", gateway.name))
+	if repos := givenUp.State().Repos; len(repos) != 1 || repos["kept"] == nil {
+		t.Errorf("the catalog has the repositories %v", repos)
 	}
 }
 

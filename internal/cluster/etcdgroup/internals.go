@@ -648,7 +648,7 @@ func (c *contents) check() error {
 //
 // If the database is ahead of the log, the log begins again at a snapshot of the database. To fill the gap with empty
 // entries would not do, since newcomers would be sent those in place of the writes.
-func beginRecoveryEpoch(dir string, leastEpoch uint64) error {
+func beginRecoveryEpoch(dir string, request refounding) error {
 	var p Progress
 	if err := errors.Join(p.readLog(dir), p.readDatabase(dir)); err != nil {
 		return err
@@ -664,8 +664,8 @@ func beginRecoveryEpoch(dir string, leastEpoch uint64) error {
 				return fmt.Errorf("cutting the log: %w", err)
 			}
 		}
-		epoch := max(recoveryEpoch(p.Term)+1, leastEpoch)
-		if err := readLineage(dir, p.RecoveryEpoch).after(p.RecoveryEpoch, epoch).store(dir); err != nil {
+		epoch := max(recoveryEpoch(p.Term)+1, request.LeastEpoch)
+		if err := readLineage(dir, p.RecoveryEpoch).after(p.RecoveryEpoch, epoch, request.Met).store(dir); err != nil {
 			return fmt.Errorf("recording the recovery: %w", err)
 		}
 		return log.Save(&raftpb.HardState{Term: new(epoch << electionBits), Commit: &p.Last.Index}, nil)

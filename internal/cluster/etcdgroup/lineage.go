@@ -20,10 +20,11 @@ import (
 // So each member keeps its lineage, which shows that two histories have parted. They are then rivals, and neither resumes
 // until the operator has stopped the other's nodes. There is one exception, so that a lone survivor which was given up
 // cannot keep a group down: the clock is believed if it favours a majority of the plan over a minority.
+// A recovery takes every history that it has heard of into its lineage, so the operator chooses only once.
 // test/model searches these rules.
 
-// lineage names the recoveries that a history has been through, in order. Each name is a recovery epoch and a random
-// number, in the halves of a term. It is also empty if its file was damaged, and then parts from no other.
+// lineage names the recoveries that a history has been through or has given up, and its own last. Each name is a recovery epoch
+// and a random number, in the halves of a term. It is also empty if its file was damaged, and then parts from no other.
 // A name with no number stands for any recovery of its epoch.
 type lineage []uint64
 
@@ -41,11 +42,16 @@ func (l lineage) hasPartedFrom(other lineage) bool {
 
 // after returns the lineage that follows a recovery from one epoch to another. If the earlier names were lost, it
 // begins with what the log still tells, so that the survivor's own former peers are no rivals.
-func (l lineage) after(from, to uint64) lineage {
+func (l lineage) after(from, to uint64, met lineage) lineage {
 	if len(l) == 0 && from > 0 {
 		l = lineage{from << electionBits}
 	}
-	return append(slices.Clone(l), to<<electionBits|uint64(rand.Uint32())|1)
+	return append(l.with(met), to<<electionBits|uint64(rand.Uint32())|1)
+}
+
+// with returns a lineage that has another's names too, and still ends in its own.
+func (l lineage) with(other lineage) lineage {
+	return append(slices.DeleteFunc(slices.Clone(other), func(name uint64) bool { return slices.Contains(l, name) }), l...)
 }
 
 func lineageFile(dir string) string { return filepath.Join(dir, "lineage") }
@@ -112,13 +118,27 @@ func (s Reports) partedFrom(l lineage) (addrs []string) {
 
 // rivalOf says why a leader has to stop for another member's history, and may not be joined by that member. That is so if
 // the other is a later rival, since the leader may have been out of reach, or have resumed on trust. It is also so for any rival, if
-// both have served since their nodes started. Otherwise the history that is running is the operator's choice.
+// the leader's voters are a minority of the plan, or if both have served since their nodes started.
 func (s Reports) rivalOf(leader, other string) *Rivals {
-	switch a, b := s[leader], s[other]; {
-	case a.RecoveryEpoch < b.RecoveryEpoch && a.Lineage.hasPartedFrom(b.Lineage):
+	a, b := s[leader], s[other]
+	both := Reports{leader: a, other: b}
+	favoured := a.RecoveryEpoch >= b.RecoveryEpoch && len(a.Members.Voters()) > len(both.plan().Peers)/2
+	switch {
+	case !favoured && a.Lineage.hasPartedFrom(b.Lineage):
 		return &Rivals{{other}, {leader}}
 	case a.InUse && b.InUse:
-		return Reports{leader: a, other: b}.Rivals()
+		return both.Rivals()
+	}
+	return nil
+}
+
+// Disputed returns an error if a leader is going to stop for the history of the member at addr, or if that is not yet known.
+func (s Reports) Disputed(leader, addr string) error {
+	if err := s.absent([]string{leader, addr}); err != nil {
+		return err
+	}
+	if rivals := s.rivalOf(leader, addr); rivals != nil && s[leader].Plan.has(addr) {
+		return rivals
 	}
 	return nil
 }
@@ -143,11 +163,20 @@ func (s Reports) mustYield(leader string) error {
 	return nil
 }
 
-// noteRecoveries has a waiting member remember the latest recovery that is reported, should its nodes fall silent.
+// noteRecoveries has a waiting member remember the recoveries that are reported, should their nodes fall silent.
 func (m *Member) noteRecoveries(reports Reports) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.whileStopped.HeardOf = max(m.whileStopped.HeardOf, reports.membership().RecoveryEpoch)
+	m.whileStopped.Met = m.whileStopped.Met.with(reports.met())
+}
+
+// met returns the name of every recovery that a member has been through, or has heard of.
+func (s Reports) met() (names lineage) {
+	for _, report := range s {
+		names = names.with(report.Lineage).with(report.Met)
+	}
+	return names
 }
 
 func (s Reports) heardOf() (epoch uint64) {

@@ -113,12 +113,19 @@ func recoverAt(ctx context.Context, client *rpc.Client, g Group, addrs []string,
 	}
 	// Of equal logs this takes the first, so that two operators at once choose the same.
 	best := slices.MaxFunc(candidates, func(a, b MemberInfo) int { return reports[a.Addr].Last.compare(reports[b.Addr].Last) })
-	_, err := ask[struct{}](ctx, client, best.Addr, g, methodRefound, refounding{max(epochAt(now), reports.heardOf()+1)})
+	request := refounding{max(epochAt(now), reports.heardOf()+1), reports.met()}
+	for _, name := range request.Met {
+		request.LeastEpoch = max(request.LeastEpoch, recoveryEpoch(name)+1)
+	}
+	_, err := ask[struct{}](ctx, client, best.Addr, g, methodRefound, request)
 	return best.Addr, err
 }
 
-// refounding asks a member to start again as the whole group.
-type refounding struct{ LeastEpoch uint64 }
+// refounding asks a member to start again as the whole group, in a history that supersedes those that were met.
+type refounding struct {
+	LeastEpoch uint64
+	Met        lineage
+}
 
 // refound has the member start again as the whole group, and waits until it serves.
 func (m *Member) refound(ctx context.Context, request refounding) (struct{}, error) {

@@ -59,6 +59,7 @@ func TestOfTwoRecoveriesTheLaterWinsAndNoClockGetsEitherDeleted(t *testing.T) {
 		"the clock goes back, with a power cut":    {first: recovery{one, now}, second: recovery{two, earlier}, powerCut: true, rivals: true},
 		"the clock stands still, with a power cut": {first: recovery{one, now}, second: recovery{two, now}, powerCut: true, rivals: true},
 		"a majority returns after a power cut":     {first: recovery{two, now}, second: recovery{one, later}, powerCut: true, rivals: true},
+		"a majority returns to a lone survivor":    {first: recovery{two, now}, second: recovery{one, later}, rivals: true},
 	} {
 		t.Run(name, c.play)
 	}
@@ -370,9 +371,8 @@ func TestAMemberDoesNotJoinAnEarlierRivalThatHasRunAllAlong(t *testing.T) {
 	meetARunningRival(t, time.Minute)
 }
 
-// These disks and leaders are the same as when old nodes return to the survivor of the last recovery.
+// These disks and leaders are the same as when a majority that was given up returns to a lone survivor.
 func TestAMemberDoesNotJoinARivalThatHasRunAllAlongThoughTheClockWentBack(t *testing.T) {
-	knownbug.Expect(t, "recovery-under-a-wrong-clock", "has joined the history that was given up")
 	meetARunningRival(t, -time.Hour)
 }
 

@@ -50,7 +50,7 @@ func (m *Member) rejoin(ctx context.Context) (startOptions, error) {
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(max(pause*5/4, minRejoinPause), maxRejoinPause) {
 		if request := m.refounding.Swap(nil); request != nil {
 			m.setPhase(Entering, nil)
-			err := beginRecoveryEpoch(m.dir, request.LeastEpoch)
+			err := beginRecoveryEpoch(m.dir, *request)
 			return startOptions{alone: true, lineage: readLineage(m.dir, math.MaxUint64)}, err
 		}
 		how, err := m.tryRejoin(ctx)

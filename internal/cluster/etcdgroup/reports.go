@@ -41,6 +41,8 @@ type Report struct {
 	Progress
 	// HeardOf is the latest recovery epoch that any node has reported to the member while it has been waiting.
 	HeardOf uint64 `json:",omitempty"`
+	// Met is the names in the lineages that have been reported to it meanwhile.
+	Met lineage `json:",omitempty"`
 	// Plan is what the node's copy of the catalog says of the group. It may be as old as the node's disk.
 	Plan Plan
 	// Callers are the addresses of members that have lately had no leader, and take the node for a peer.
