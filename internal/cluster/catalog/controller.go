@@ -195,38 +195,56 @@ func (c *controller) markFounded(ctx context.Context) error {
 	})
 }
 
-// moveMembers replaces at most one member of each group. A live member is moved only while the
+// moveMembers replaces at most one member of each group, all in one change. A live member is moved only while the
 // group is whole, and a dead one only while the group has a leader to admit its successor.
 func (c *controller) moveMembers(ctx context.Context) error {
-	silent := map[cluster.NodeID]bool{}
-	heard := func(id cluster.NodeID) bool { return !silent[id] }
-	for _, g := range groupsOf(c.State()) {
-		state := c.State()
-		next, ok := newLayout(state).only(heard).nextMove(g)
-		for ok && heard(next.to.ID) && c.ping(ctx, next.to) == nil {
-			silent[next.to.ID] = true
-			next, ok = newLayout(state).only(heard).nextMove(g)
-		}
-		if !ok || !heard(next.to.ID) {
-			continue
-		}
-		reports := c.memberReports(ctx, g)
-		if reports.Leader() == "" || !next.from.Dead && !reports.Matches(c.plan(state, g)) {
-			continue
-		}
-		err := c.Update(ctx, func(s *cluster.State) error {
-			l := newLayout(s).only(heard)
-			if again, _ := l.nextMove(g); again == next {
-				slog.Info("moving a member", "group", etcdgroup.Name(g), "from", next.from.Name, "to", next.to.Name)
-				l.apply(next)
+	state := c.State()
+	moves := c.dueMoves(ctx, state)
+	if len(moves) == 0 {
+		return nil
+	}
+	return c.Update(ctx, func(s *cluster.State) error {
+		for _, m := range moves {
+			unchanged := slices.Equal(membersOf(s, m.group), membersOf(state, m.group)) && s.Nodes[m.to.ID] == m.to
+			if unchanged {
+				slog.Info("moving a member", "group", etcdgroup.Name(m.group), "from", m.from.Name, "to", m.to.Name)
+				m.apply(s)
 			}
-			return nil
-		})
-		if err != nil {
-			return err
+		}
+		return nil
+	})
+}
+
+// dueMoves returns the moves that can begin now: in groups that allow them, and to nodes that answer.
+func (c *controller) dueMoves(ctx context.Context, state *cluster.State) []move {
+	l := newLayout(state)
+	groups := slices.DeleteFunc(groupsOf(state), func(g etcdgroup.Group) bool {
+		_, wanted := l.nextMove(g)
+		return !wanted
+	})
+	polled := make([]etcdgroup.Reports, len(groups))
+	forEach(groups, func(i int, g etcdgroup.Group) { polled[i] = c.memberReports(ctx, g) })
+
+	pinged, silent := map[cluster.NodeID]bool{}, map[cluster.NodeID]bool{}
+	allowed := func(m move) bool {
+		reports := polled[slices.Index(groups, m.group)]
+		return !silent[m.to.ID] && reports.Leader() != "" && (m.from.Dead || reports.Matches(c.plan(state, m.group)))
+	}
+	for {
+		moves := newLayout(state).only(func(id cluster.NodeID) bool { return !silent[id] }).nextMoves(groups, allowed)
+		var untried []cluster.Node
+		for _, m := range moves {
+			if !pinged[m.to.ID] {
+				pinged[m.to.ID], untried = true, append(untried, m.to)
+			}
+		}
+		if len(untried) == 0 {
+			return moves
+		}
+		for i, pong := range c.pingAll(ctx, untried) {
+			silent[untried[i].ID] = pong == nil
 		}
 	}
-	return nil
 }
 
 func foundedShards(s *cluster.State) []cluster.ShardID {

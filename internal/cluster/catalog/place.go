@@ -180,6 +180,25 @@ func (l *layout) nextMove(g etcdgroup.Group) (chosen move, ok bool) {
 	return chosen, urgency > 0
 }
 
+// nextMoves returns the next move of each of some groups, if it is allowed. Each is chosen as if those before it had been made.
+func (l *layout) nextMoves(groups []etcdgroup.Group, allowed func(move) bool) (moves []move) {
+	for _, g := range groups {
+		next, ok := l.nextMove(g)
+		if !ok || !allowed(next) {
+			continue
+		}
+		moves = append(moves, next)
+		before := membersOf(l.state, g)
+		for _, node := range before {
+			l.load[node.ID] -= weight(g)
+		}
+		for _, node := range succeed(before, next.from, next.to) {
+			l.load[node.ID] += weight(g)
+		}
+	}
+	return moves
+}
+
 func (l *layout) urgency(m move, rest []cluster.Node) int {
 	crowding := sharesZone(m.from, rest) - sharesZone(m.to, rest)
 	switch {
@@ -197,15 +216,15 @@ func (l *layout) urgency(m move, rest []cluster.Node) int {
 	return 0
 }
 
-// apply edits the State, after which the layout is out of date.
-func (l *layout) apply(m move) {
+// apply edits a State, after which its layout is out of date.
+func (m move) apply(s *cluster.State) {
 	if m.group == etcdgroup.Catalog {
-		l.state.CatalogMembers = succeed(l.state.CatalogMembers, m.from.Addr, m.to.Addr)
+		s.CatalogMembers = succeed(s.CatalogMembers, m.from.Addr, m.to.Addr)
 		return
 	}
-	shard := l.state.Shards[m.group]
+	shard := s.Shards[m.group]
 	shard.Members = succeed(shard.Members, m.from.ID, m.to.ID)
-	l.state.Shards[m.group] = shard
+	s.Shards[m.group] = shard
 }
 
 // succeed returns a group's members after one move.

@@ -25,12 +25,9 @@ func converge(t interface{ Fatal(...any) }, s *cluster.State) (moves int) {
 	newLayout(s).addShards()
 	for before := -1; before != moves; {
 		before = moves
-		for _, g := range groupsOf(s) {
-			l := newLayout(s)
-			if next, ok := l.nextMove(g); ok {
-				l.apply(next)
-				moves++
-			}
+		for _, next := range newLayout(s).nextMoves(groupsOf(s), func(move) bool { return true }) {
+			next.apply(s)
+			moves++
 		}
 		if moves > 1000 {
 			t.Fatal("members never stop moving")
