@@ -91,10 +91,10 @@ func (s processRefs) Raise(_ context.Context, watermark refstore.Fence) error {
 }
 
 func (s processRefs) ScanShard(
-	_ context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
+	_ context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error, only ...cluster.Slot,
 ) (watermarks map[cluster.Slot]refstore.Fence, err error) {
 	err = s.p.call("scan", func(ctx context.Context) error {
-		watermarks, err = s.Memory.ScanShard(ctx, shard, kind, visit)
+		watermarks, err = s.Memory.ScanShard(ctx, shard, kind, visit, only...)
 		return err
 	})
 	return watermarks, err

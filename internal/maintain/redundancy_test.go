@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // edit is the farm's catalog, of which only the redundancy check can change.
@@ -90,7 +89,6 @@ func TestARedundancyCheckWaitsForASlowWriteThatBeganBeforeIt(t *testing.T) {
 
 // A few slow writes keep their slots pending, and the cluster's health waits for a whole pass after the last has ended.
 func TestAPassOverOneSlotDoesNotReadTheRecordsOfTheOthers(t *testing.T) {
-	knownbug.Expect(t, "slow-recovery-on-full-cores", `it read \d+ records for the sake of one slot`)
 	const branches = 40
 	f := newFarm(t, "abc")
 	for i := range branches {
@@ -118,12 +116,12 @@ type countedScans struct {
 }
 
 func (s *countedScans) ScanShard(
-	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
+	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error, only ...cluster.Slot,
 ) (map[cluster.Slot]refstore.Fence, error) {
 	return s.Memory.ScanShard(ctx, shard, kind, func(e refstore.Entry) error {
 		s.records++
 		return visit(e)
-	})
+	}, only...)
 }
 
 func TestAWriteHasNoLeaseWhileItIsAllInMemoryNorOnceItIsGivenUp(t *testing.T) {

@@ -24,10 +24,10 @@ type eventful struct {
 }
 
 func (s eventful) ScanShard(
-	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
+	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error, only ...cluster.Slot,
 ) (map[cluster.Slot]refstore.Fence, error) {
 	defer s.scanned()
-	return s.Memory.ScanShard(ctx, shard, kind, visit)
+	return s.Memory.ScanShard(ctx, shard, kind, visit, only...)
 }
 
 func (s eventful) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
@@ -190,7 +190,7 @@ func TestPacksWrittenSinceTheWipeAreNotProgressOfAReplicaRebuild(t *testing.T) {
 type distantShards struct{ refstore.Store }
 
 func (distantShards) ScanShard(
-	_ context.Context, shard cluster.ShardID, _ refstore.Kind, _ func(refstore.Entry) error,
+	_ context.Context, shard cluster.ShardID, _ refstore.Kind, _ func(refstore.Entry) error, _ ...cluster.Slot,
 ) (map[cluster.Slot]refstore.Fence, error) {
 	time.Sleep(time.Second)
 	watermarks := map[cluster.Slot]refstore.Fence{}

@@ -73,12 +73,15 @@ func (s *shardOwner) scanSlots(
 	for _, repo := range scan.state.Repos {
 		scan.repos[repo.ID] = repo
 	}
+	slots = slots[:len(scan.inventory.slots)]
 	scan.watermarks, err = s.Refs.ScanShard(ctx, s.shard, refstore.AnyKind, func(e refstore.Entry) error {
 		if r := scan.examine(e); r != nil && r.Line != nil {
 			examineLine(scan, r)
 		}
 		return nil
-	})
+	}, slots...)
+	// The shard has stepped over the keys of its other slots too, which counts towards the pace.
+	scan.records = scan.records * max(len(s.slots(scan.state)), len(slots)) / max(len(slots), 1)
 	return scan, err
 }
 

@@ -153,10 +153,16 @@ func (m *Memory) sorted(keep func(Key) bool) []Entry {
 
 // ScanShard implements Store.
 func (m *Memory) ScanShard(
-	_ context.Context, _ cluster.ShardID, kind Kind, visit func(Entry) error,
+	_ context.Context, _ cluster.ShardID, kind Kind, visit func(Entry) error, only ...cluster.Slot,
 ) (map[cluster.Slot]Fence, error) {
+	var chosen cluster.SlotSet
+	for _, slot := range only {
+		chosen.Add(slot)
+	}
+	wanted := func(slot cluster.Slot) bool { return len(only) == 0 || chosen.Has(slot) }
 	m.mu.Lock()
-	entries, watermark := m.sorted(func(k Key) bool { return kind == AnyKind || k.Kind == kind }), m.watermark
+	entries := m.sorted(func(k Key) bool { return (kind == AnyKind || k.Kind == kind) && wanted(k.Slot()) })
+	watermark := m.watermark
 	m.mu.Unlock()
 	for _, entry := range entries {
 		if err := visit(entry); err != nil {
@@ -165,7 +171,9 @@ func (m *Memory) ScanShard(
 	}
 	watermarks := make(map[cluster.Slot]Fence, cluster.Slots)
 	for slot := range cluster.Slot(cluster.Slots) {
-		watermarks[slot] = watermark
+		if wanted(slot) {
+			watermarks[slot] = watermark
+		}
 	}
 	return watermarks, nil
 }

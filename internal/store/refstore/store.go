@@ -53,7 +53,10 @@ type Store interface {
 
 	// ScanShard visits every entry of a kind, in any repository, that a shard held at one moment, and
 	// returns the watermarks of the slots that it owned at that moment. It yields to other traffic.
-	ScanShard(ctx context.Context, shard cluster.ShardID, kind Kind, visit func(Entry) error) (map[cluster.Slot]Fence, error)
+	// If any slots are given, it leaves out the entries and watermarks of all others.
+	ScanShard(
+		ctx context.Context, shard cluster.ShardID, kind Kind, visit func(Entry) error, only ...cluster.Slot,
+	) (map[cluster.Slot]Fence, error)
 
 	// Raise lifts the watermarks of every slot to at least the one given, or fails having lifted some.
 	Raise(ctx context.Context, watermark Fence) error

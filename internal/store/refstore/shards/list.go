@@ -63,7 +63,7 @@ func firstPage(r refstore.Range) proto.ScanRequest {
 
 // ScanShard implements refstore.Store.
 func (c *Client) ScanShard(
-	ctx context.Context, id cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
+	ctx context.Context, id cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error, only ...cluster.Slot,
 ) (map[cluster.Slot]refstore.Fence, error) {
 	s := c.shard(id)
 	moment, err := s.Report(ctx)
@@ -71,6 +71,14 @@ func (c *Client) ScanShard(
 		return nil, err
 	}
 	slots, keys := moment.Table.Owned, proto.SpanOfKind(kind)
+	if len(only) > 0 {
+		slots = proto.SlotSet{}
+		for _, slot := range only {
+			if moment.Table.Owned.Has(slot) {
+				slots.Add(slot)
+			}
+		}
+	}
 	all := scan{
 		partialResult: partialResult{shard: s, page: &proto.Page{Rev: moment.Rev, Slots: slots, Next: keys.Start}, slots: slots},
 		req:           proto.ScanRequest{Span: keys, Limit: proto.PageEntries},
@@ -87,7 +95,7 @@ func (c *Client) ScanShard(
 	}
 	watermarks := make(map[cluster.Slot]refstore.Fence, slots.Len())
 	for slot, state := range &moment.Table.Slots {
-		if state.State == proto.Owned {
+		if state.State == proto.Owned && slots.Has(cluster.Slot(slot)) {
 			watermarks[cluster.Slot(slot)] = state.Watermark
 		}
 	}

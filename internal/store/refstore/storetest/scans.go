@@ -118,6 +118,30 @@ func shardScans(f Fixture, shards []cluster.ShardID) {
 			f.Errorf("the scans cover %d slots", slots)
 		}
 	}
+	scansOfOneSlot(f, shards, all)
+}
+
+func scansOfOneSlot(f Fixture, shards []cluster.ShardID, all []refstore.Entry) {
+	slot := all[len(all)-1].Key.Slot()
+	var got []refstore.Entry
+	var covered []cluster.Slot
+	for _, shard := range shards {
+		watermarks, err := f.Store.ScanShard(f.Context(), shard, refstore.AnyKind, func(e refstore.Entry) error {
+			if e.Key.Repo == f.Repo {
+				got = append(got, e)
+			}
+			return nil
+		}, slot)
+		if err != nil {
+			f.Fatal(err)
+		}
+		covered = slices.AppendSeq(covered, maps.Keys(watermarks))
+	}
+	slices.SortFunc(got, byKey)
+	f.Same(got, slices.DeleteFunc(all, func(e refstore.Entry) bool { return e.Key.Slot() != slot }), 0)
+	if !slices.Equal(covered, []cluster.Slot{slot}) {
+		f.Errorf("the scans of slot %d cover %v", slot, covered)
+	}
 }
 
 // Take returns the next n changes that are not idle.
