@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"os"
@@ -506,6 +507,8 @@ func (p *Progress) readDatabaseAt(path string, required []backend.Bucket) error 
 		return fmt.Errorf("opening the database: %w", err)
 	}
 	defer file.Close()
+	// bbolt maps the file with read-ahead off, so after a boot the scan would wait for the disk at every page.
+	_, _ = io.Copy(io.Discard, file) // A page that cannot be read matters only if the scan needs it.
 	found := contents{Progress: p, damaged: map[string]bool{}}
 	err = db.View(func(tx *bolt.Tx) error {
 		pages := newPageWalk(file, tx)
