@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wire"
 )
 
 type answer struct {
@@ -25,8 +27,8 @@ type answer struct {
 type poll struct {
 	limit   int
 	unheard []cluster.Node
-	// sets has what was heard of each key.
-	sets [][]Entry
+	// heard has, for each key, the copy of its set that each answer gave. They are encoded, and sound.
+	heard [][][]byte
 	// A node that may lack entries, such as one back with an old disk, answers but is not synced (I8).
 	answered, synced int
 	// wanted are the nodes that are waited for while they are healthy, even once there is a quorum.
@@ -71,7 +73,7 @@ func (c *Client) get(
 	tries := rpc.NewTries[answer](len(unasked), c.gets.HedgeAfter(), timeouts.IndexCall, errSlow)
 	defer tries.Stop()
 	answers := tries.Answers
-	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), sets: make([][]Entry, len(keys)), wanted: wanted, began: tries.Began}
+	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), heard: make([][][]byte, len(keys)), wanted: wanted, began: tries.Began}
 	poll.missing, poll.patient = slices.Clone(wanted), keys[0].Kind == KindView
 	for !c.enough(&poll, quorum) {
 		width := max(quorum+poll.hedges, len(wanted))
@@ -109,10 +111,12 @@ func (c *Client) get(
 
 // members returns the live members of each set in turn.
 func (p *poll) members(keys []Key, quorum int) (all []Entry) {
-	for i, set := range p.sets {
+	for i, copies := range p.heard {
+		least := 0
 		if keys[i].Kind.tagged() {
-			markMinorities(set, quorum)
+			least = quorum
 		}
+		set := union(copies, least)
 		if p.answered > 1 { // One node's answer is a set already.
 			set = merge(set)
 		}
@@ -129,38 +133,71 @@ func (p *poll) members(keys []Key, quorum int) (all []Entry) {
 	return all
 }
 
-// markMinorities sorts what several nodes answered, and gives Async to the entries that no quorum of them had.
-func markMinorities(heard []Entry, quorum int) {
-	slices.SortFunc(heard, latestFirst)
-	for len(heard) > 0 {
-		copies := 1
-		for copies < len(heard) && latestFirst(heard[0], heard[copies]) == 0 {
-			copies++
+// union returns the entries of some copies of a set, in order and once each, and gives Async to those that are in
+// fewer than least. Each copy is in order already, and most are the same, so it passes through them side by side.
+func union(copies [][]byte, least int) []Entry {
+	var cursors []cursor
+	longest := 0
+	for _, encoded := range copies {
+		if i := slices.IndexFunc(cursors, func(c cursor) bool { return bytes.Equal(c.encoded, encoded) }); i >= 0 {
+			cursors[i].copies++
+		} else if len(encoded) > 0 {
+			rest := wire.NewReader(encoded)
+			cursors = append(cursors, cursor{encoded: encoded, copies: 1, head: readEntry(rest), rest: rest})
+			longest = max(longest, len(encoded))
 		}
-		for i := 0; i < copies && copies < quorum; i++ {
-			heard[i].Consistency = Async
-		}
-		heard = heard[copies:]
 	}
+	set := slices.Grow([]Entry(nil), longest/usualEntryBytes)
+	for len(cursors) > 0 {
+		next, found := cursors[0].head, 0
+		for i := 1; i < len(cursors); i++ {
+			if latestFirst(cursors[i].head, next) < 0 {
+				next = cursors[i].head
+			}
+		}
+		for i := len(cursors) - 1; i >= 0; i-- {
+			c := &cursors[i]
+			if latestFirst(c.head, next) != 0 {
+				continue
+			}
+			found += c.copies
+			if c.rest.More() {
+				c.head = readEntry(c.rest)
+			} else {
+				cursors = slices.Delete(cursors, i, i+1)
+			}
+		}
+		if found < least {
+			next.Consistency = Async
+		}
+		set = append(set, next)
+	}
+	return set
+}
+
+// cursor is a place in an encoded set, of which so many copies were heard.
+type cursor struct {
+	encoded []byte
+	copies  int
+	head    Entry
+	rest    *wire.Reader
 }
 
 func (p *poll) note(a answer) {
 	p.unheard = slices.DeleteFunc(p.unheard, func(n cluster.Node) bool { return n.ID == a.from })
 	var reply getReply
 	err := cmp.Or(a.err, message.Decode(a.reply, reply.fields))
-	if err == nil && len(reply.sets) != len(p.sets) {
+	malformed := func(encoded []byte) bool { return !isSound(encoded) }
+	if err == nil && (len(reply.sets) != len(p.heard) || slices.ContainsFunc(reply.sets, malformed)) {
 		err = message.ErrMalformed
-	}
-	sets := slices.Clone(p.sets)
-	for i := 0; i < len(sets) && err == nil; i++ {
-		encoded := reply.sets[i]
-		sets[i], err = decodeEntries(slices.Grow(sets[i], min(p.limit+p.limit/8, 2*len(encoded)/usualEntryBytes)), encoded)
 	}
 	if err != nil {
 		p.failure = err
 		return
 	}
-	p.sets = sets
+	for i, encoded := range reply.sets {
+		p.heard[i] = append(p.heard[i], encoded)
+	}
 	p.missing = slices.DeleteFunc(p.missing, func(n cluster.Node) bool { return n.ID == a.from })
 	p.answered++
 	if reply.synced {

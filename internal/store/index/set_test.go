@@ -2,25 +2,30 @@ package index
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
+
+	"coppice.dev/coppice/internal/cluster/message"
 )
 
+// anyEntry draws from so few that they often collide.
+var anyEntry = rapid.Custom(func(t *rapid.T) Entry {
+	return Entry{
+		Member:  rapid.StringMatching("[abc]").Draw(t, "member"),
+		Value:   []byte(rapid.StringMatching("[xy]?").Draw(t, "value")),
+		Stamp:   time.Unix(rapid.Int64Range(0, 3).Draw(t, "stamp"), 0),
+		TTL:     time.Duration(rapid.IntRange(0, 1).Draw(t, "ttl")),
+		Removed: rapid.Bool().Draw(t, "removed"),
+	}
+})
+
 func TestNodesAgreeWhateverOrderEntriesArriveIn(t *testing.T) {
-	one := rapid.Custom(func(t *rapid.T) Entry {
-		return Entry{
-			Member:  rapid.StringMatching("[abc]").Draw(t, "member"),
-			Value:   []byte(rapid.StringMatching("[xy]?").Draw(t, "value")),
-			Stamp:   time.Unix(rapid.Int64Range(0, 3).Draw(t, "stamp"), 0),
-			TTL:     time.Duration(rapid.IntRange(0, 1).Draw(t, "ttl")),
-			Removed: rapid.Bool().Draw(t, "removed"),
-		}
-	})
 	rapid.Check(t, func(t *rapid.T) {
-		entries := rapid.SliceOf(one).Draw(t, "entries")
+		entries := rapid.SliceOf(anyEntry).Draw(t, "entries")
 		var set []Entry
 		for _, entry := range rapid.Permutation(entries).Draw(t, "order") {
 			set = merge(append(set, entry))
@@ -44,6 +49,48 @@ func TestNodesAgreeWhateverOrderEntriesArriveIn(t *testing.T) {
 			t.Fatalf("Pebble's merge of %v is not %v", operands, set)
 		}
 	})
+}
+
+func TestAReadMarksJustTheEntriesThatNoQuorumHad(t *testing.T) {
+	const quorum = 3
+	rapid.Check(t, func(t *rapid.T) {
+		pool := rapid.SliceOfN(anyEntry, 1, 4).Draw(t, "entries")
+		var copies [][]byte
+		var heard []Entry
+		for _, entries := range rapid.SliceOfN(rapid.SliceOf(rapid.SampledFrom(pool)), 0, 6).Draw(t, "answers") {
+			set := merge(entries)
+			copies, heard = append(copies, appendEntries(nil, set...)), append(heard, set...)
+		}
+		slices.SortFunc(heard, latestFirst)
+		for _, e := range union(copies, quorum) {
+			before := len(heard)
+			for len(heard) > 0 && latestFirst(heard[0], e) == 0 {
+				heard = heard[1:]
+			}
+			if had := before - len(heard); had == 0 || (e.Consistency == Async) != (had < quorum) {
+				t.Fatalf("%d answers had %v", had, e)
+			}
+		}
+		if len(heard) > 0 {
+			t.Fatalf("it left out %v", heard)
+		}
+	})
+}
+
+func TestAReadDoesNotDecodeEveryAnswerIntoMemory(t *testing.T) {
+	const members, answers = 1000, 10
+	var set []Entry
+	for i := range members + answers {
+		set = append(set, Entry{Member: fmt.Sprintf("refs/heads/%050d", i), Stamp: time.Unix(int64(-i), 0)})
+	}
+	p := poll{limit: MaxMembers, heard: make([][][]byte, 1)}
+	for i := range answers {
+		reply := getReply{sets: [][]byte{appendEntries(nil, set[i:]...)}}
+		p.note(answer{reply: message.Encode(reply.fields)})
+	}
+	if got := p.members([]Key{{Kind: KindView}}, 3); len(got) != len(set) || cap(got) > 2*len(set) {
+		t.Errorf("it found %d of %d members, and made room for %d", len(got), len(set), cap(got))
+	}
 }
 
 func mergedByPebble(t *rapid.T, operands ...[]byte) []byte {
