@@ -41,5 +41,4 @@ These were seen too.
   The check of its large repository took 55 s, mostly in three calls for each pack.
 - Small lines move to the bucket at about four a second on full cores, and fall idle at about twenty. [The rest stay on the nodes](bug-bulk-waits-behind-small-moves.md).
 
-**Test.** `make faults SEED=1 ONLY=five-replicas`, which takes 13 minutes to get there. `TestAPassOverOneSlotDoesNotReadTheRecordsOfTheOthers` in `internal/maintain`
-shows one of the causes, and is marked as expected to fail.
+**Test.** `make faults SEED=1 ONLY=five-replicas`, which takes 13 minutes to get there.
