@@ -301,13 +301,24 @@ func TestNoOneCredentialTakesAListingToItsCeiling(t *testing.T) {
 	}
 }
 
+// listingPeople has people/ always listed, so that no crowd there can be unlisted. It returns a gateway with a low ceiling.
+func (w *world) listingPeople() *Views {
+	w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + "people/") })
+	v := w.gateway()
+	v.minCeiling = 0
+	return v
+}
+
+// greedy is the batch of one of many credentials. The first would fill a listing alone.
+func greedy(i int) batch {
+	return batch{fmt.Sprint("mallory", i), fmt.Sprint("people/", i, "/%[1]d"), max(1000-1000*i, 120)}
+}
+
 func TestCredentialsTogetherTakeNoListingToItsCeiling(t *testing.T) {
 	inSmallWorld(t, func(w *world) {
-		w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + "people/") })
-		v := w.gateway()
-		v.minCeiling = 0
+		v := w.listingPeople()
 		for i := range 30 {
-			w.tryToCreate(v, batch{fmt.Sprint("mallory", i), fmt.Sprint("people/", i, "/%[1]d"), max(1000-1000*i, 120)})
+			w.tryToCreate(v, greedy(i))
 			if i == 3 && w.tryToCreate(v, batch{"alice", "people/new", 1}) != 1 {
 				t.Error("four credentials have had another refused")
 			}
@@ -321,11 +332,9 @@ func TestCredentialsTogetherTakeNoListingToItsCeiling(t *testing.T) {
 func TestCredentialsTogetherLeaveRoomInAListingForAnother(t *testing.T) {
 	knownbug.Expect(t, "shares-are-per-credential", "another credential is refused")
 	inSmallWorld(t, func(w *world) {
-		w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + "people/") })
-		v := w.gateway()
-		v.minCeiling = 0
+		v := w.listingPeople()
 		for i := range 30 {
-			w.tryToCreate(v, batch{fmt.Sprint("mallory", i), fmt.Sprint("people/", i, "/%[1]d"), max(1000-1000*i, 120)})
+			w.tryToCreate(v, greedy(i))
 		}
 		if w.tryToCreate(v, batch{"alice", "people/new", 1}) != 1 {
 			t.Error("another credential is refused")
@@ -335,9 +344,7 @@ func TestCredentialsTogetherLeaveRoomInAListingForAnother(t *testing.T) {
 
 func TestNoListingIsTakenToItsCeilingByPushesThatAreCheckedAtOnce(t *testing.T) {
 	inSmallWorld(t, func(w *world) {
-		w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + "people/") })
-		v := w.gateway()
-		v.minCeiling = 0
+		v := w.listingPeople()
 		var pushing sync.WaitGroup
 		for i := range 60 {
 			pushing.Go(func() { w.tryToCreate(v, batch{"mallory", fmt.Sprint("people/", i, "/%[1]d"), 20}) })
@@ -364,7 +371,7 @@ func TestNoListingIsTakenToItsCeilingWhileAShardIsDown(t *testing.T) {
 			}
 			w.tryToCreate(restarted, batch{"mallory0", "people/first/%[1]d", 800})
 			for i := range credentials {
-				w.tryToCreate(v, batch{fmt.Sprint("mallory", i), fmt.Sprint("people/", i, "/%[1]d"), 150})
+				w.tryToCreate(v, greedy(i).times(150))
 			}
 			if credentials == 1 && w.tryToCreate(v, batch{"alice", "people/last", 1}) != 1 {
 				t.Error("another credential is refused")
@@ -395,7 +402,7 @@ func TestANodeThatStartsDuringAnOutageKnowsOfTheRefsOnTheLostShard(t *testing.T)
 		time.Sleep(time.Second)
 		w.fail(lost)
 		for i := range 5 {
-			w.tryToCreate(restarted, batch{fmt.Sprint("mallory", i), fmt.Sprint("people/", i, "/%[1]d"), 100})
+			w.tryToCreate(restarted, greedy(i).times(100))
 		}
 		w.fail("")
 		if got, err := w.forFetch(v, w.user("bob"), branches); err != nil || len(got) < 800 {
