@@ -38,20 +38,23 @@ So every name of up to 256 bytes has all its cuts, which are streamed and take n
 through a URL that lists it. The advertisement still has a bound, which does not grow with the repository (I7).
 The mark was first in brackets, at which a checker cut the name short, and so took a canary for a ref with a zero id.
 
-| Unlisted refs in the view | Advertisement before | With cuts |
-|---|---|---|
-| 1 of 28 bytes | 0.7 KB | 3.1 KB |
-| 16 of them | 5.1 KB | 43 KB |
-| 128 of them | 29 KB | 330 KB |
-| As many as are shown, of 256 bytes | under 64 KiB | under 4 MiB; by arithmetic, 24 MB in a small repository |
-| Of over 256 bytes | under 64 KiB | the same |
+| Unlisted refs in the view | Advertisement before | With cuts | Sent with gzip |
+|---|---|---|---|
+| 1 of 28 bytes | 0.7 KB | 3.1 KB | not compressed |
+| 16 of them | 5.1 KB | 43 KB | |
+| 128 of them | 29 KB | 330 KB | 19 KB |
+| As many as are shown, of 256 bytes | under 64 KiB | under 4 MiB | |
+| 256 of those, in a small repository | | 21 MB | 381 KB |
+| Of over 256 bytes | under 64 KiB | the same | not compressed |
 
 **Cost.** An unlisted ref takes three times its name in an advertisement, so a push is shown all 128 refs of a full view only if
 their names have under 68 bytes on average. A small repository's advertisement has a canary of about 150 bytes for each unlisted
 ref. On up to 16 shards, a push to a large repository is shown up to 1,000 more refs, and waits for a refresh from every shard that
 is up, so one shard's failover delays them all. While a slot had no owner, each push at first waited 4 s in vain. Now only the first do, and the
 rest wait 250 ms. With 900 tags the advertisement has 63 KB and not 1 KB, and a push took about 4% more CPU. Cut canaries cost what the table says, to the
-view's own user only. Past 128 KiB, or about 50 ordinary names, an advertisement queues with the downloads. Its lines are no longer all in name order.
+view's own user only. SSH, and a client that does not accept gzip, get them uncompressed. Past 128 KiB an advertisement [queues with the long pushes](bug-long-push-waits-behind-clones.md).
+Its lines are no longer all in name order. Over HTTP, Git is slow to ask for the deletion of many canaries: a `--mirror` was refused after 4 s
+beside 128 ordinary names, and was still at it after a minute beside 128 of 256 bytes.
 No ref's name may contain `NOT_ALL_REFS_ARE_SHOWN`.
 
 **Test.** `prune-by-a-suffix.txtar`, `prune-part-of-a-folder.txtar` and `prune-past-a-canary.txtar` in `test/scenarios/testdata`, and in

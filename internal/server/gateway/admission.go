@@ -43,6 +43,7 @@ const (
 	uploadPermits       = 256
 	callerUploadPermits = 64
 	downloadPermits     = 512
+	longPushPermits     = 512
 	bucketPermits       = 512
 	apiPermits          = 64
 	// One credential may have as many streamed requests open as can upload and download at once.
@@ -100,7 +101,7 @@ type admission struct {
 	shards        *admit.Queues[cluster.ShardID]
 	callerUploads *admit.Queues[admit.Caller]
 
-	spanning, node, uploads, downloads, bucket, api *admit.Queues[struct{}]
+	spanning, node, uploads, downloads, longPushes, bucket, api *admit.Queues[struct{}]
 
 	// heat counts only the pushes of several refs.
 	heat    admit.Heat[refstore.Key]
@@ -121,6 +122,7 @@ func newAdmission() *admission {
 		callerUploads: admit.NewQueues[admit.Caller]("caller_upload", callerUploadPermits, maxWaiting),
 		uploads:       admit.NewQueues[struct{}]("upload", uploadPermits, maxWaiting),
 		downloads:     admit.NewQueues[struct{}]("download", downloadPermits, maxWaiting),
+		longPushes:    admit.NewQueues[struct{}]("long_push", longPushPermits, maxWaiting),
 		bucket:        admit.NewQueues[struct{}]("bucket", bucketPermits, maxWaiting),
 		api:           admit.NewQueues[struct{}]("api", apiPermits, maxWaiting),
 		streams:       admit.NewQueues[string]("credential_stream", streamPermits, maxWaiting),
@@ -138,6 +140,8 @@ func newAdmission() *admission {
 type ticket struct {
 	gateway *Gateway
 	call    *Call
+	// pushes is set, before any permit is taken, for a push and for its advertisement.
+	pushes bool
 	// working is set while it holds one of the node's permits.
 	working atomic.Bool
 
@@ -288,13 +292,17 @@ func (t *ticket) download(ctx context.Context) error {
 	return enter(ctx, t, t.gateway.admission.downloads, struct{}{}, admit.Bulk)
 }
 
-// becomeLong moves a request that has turned out to be long to the queue for long transfers, if it has one of the
-// node's permits.
+// becomeLong moves a request that has turned out to be long to the queue for such requests, if it has one of the
+// node's permits. Pushes have their own, so that none waits behind a clone.
 func (t *ticket) becomeLong(ctx context.Context) error {
 	if !t.working.Swap(false) {
 		return nil
 	}
-	return t.download(ctx)
+	if !t.pushes {
+		return t.download(ctx)
+	}
+	t.end()
+	return enter(ctx, t, t.gateway.admission.longPushes, struct{}{}, admit.Bulk)
 }
 
 // awaitBucket moves a request that the bucket keeps waiting to the bucket's queue, if it has one of the node's

@@ -184,6 +184,50 @@ func TestClientsThatDoNotReadHoldUpNoOne(t *testing.T) {
 	})
 }
 
+// fillView has the user "busy" push as many unlisted refs as a view holds.
+func (s *site) fillView() {
+	s.Catalog.UpdateRepo(s.t.Context(), "demo", func(r *cluster.Repo) error {
+		r.Listing.Unlist(cluster.Unlisted{Prefix: "refs/heads/agents/"})
+		return nil
+	})
+	updates := make([]protocol.Update, 128)
+	for i := range updates {
+		updates[i].Ref = fmt.Sprintf("refs/heads/agents/%03d/fix-it", i)
+	}
+	if outcome := s.push("busy", s.writer, bytes.NewReader(s.pushOfAll("busy", updates...))); outcome != "ok" {
+		s.t.Fatal(outcome)
+	}
+}
+
+func TestALongPushWaitsBehindNoDownload(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		s.fillView()
+		heavy := s.pushOf("refs/heads/heavy", object.ID{}, strings.Repeat("x", 20<<20)) // a short request, and long work
+		s.FillDownloads(t.Context())
+		start := time.Now()
+		status, text := s.do("busy", s.writer, advertisePush, nil, "Accept-Encoding", "identity")
+		if status != http.StatusOK || len(text) < 256<<10 || time.Since(start) > 0 {
+			t.Errorf("the advertisement got %d and %d bytes, after %v", status, len(text), time.Since(start))
+		}
+		start = time.Now()
+		if outcome := s.push("busy", s.writer, bytes.NewReader(heavy)); outcome != "ok" || time.Since(start) > 0 {
+			t.Errorf("the push got %q after %v", outcome, time.Since(start))
+		}
+	})
+}
+
+func TestTheAdvertisementOfAFullViewIsCompressed(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		s.fillView()
+		_, plain := s.do("busy", s.writer, advertisePush, nil, "Accept-Encoding", "identity")
+		_, sent := s.do("busy", s.writer, advertisePush, nil, "Accept-Encoding", "gzip")
+		_, inflated := s.do("busy", s.writer, advertisePush, nil)
+		if len(sent) > 20<<10 || inflated != plain {
+			t.Errorf("%d bytes were sent as %d, and came out as %d", len(plain), len(sent), len(inflated))
+		}
+	})
+}
+
 // slowRefs takes as long over a read as delay says of its slowest key.
 type slowRefs struct {
 	refstore.Store
@@ -496,6 +540,27 @@ func TestAPushThatWaitsForADeadShardKeepsNoOneFromItsOtherRefs(t *testing.T) {
 		}
 		if outcome := s.push("stranger", s.writer, pushOf(dead[strangers], live[0])); outcome != "ok" {
 			t.Errorf("a ref whose shard answered after all got %q", outcome)
+		}
+	})
+}
+
+func TestARefThatCannotBeReadFailsNoOtherOfAShardThatIsBack(t *testing.T) {
+	trunkParity := refstore.Key{Repo: 1, Name: pushtest.Trunk}.Slot() % 2
+	var refs [2][]string // on the shard that is up, and on the one that still seems down
+	for i := 0; len(refs[0]) < 1 || len(refs[1]) < 2; i++ {
+		ref := fmt.Sprint("refs/heads/", i)
+		shard := refstore.Key{Repo: 1, Name: ref}.Slot()%2 ^ trunkParity
+		refs[shard] = append(refs[shard], ref)
+	}
+	unreadable, sound := refs[1][0], refs[1][1]
+	onSiteOf(t, func(c *pushtest.Cluster) *pushtest.Cluster {
+		return c.Gateway(deadRefs{c.Refs, func(k refstore.Key) bool { return k.Name == unreadable }}, c.Packs)
+	}, func(t *testing.T, s *site) {
+		s.splitInTwo(trunkParity)
+		s.ShardDown = func(shard cluster.ShardID) bool { return shard == 2 }
+		body := s.pushOfAll("three", protocol.Update{Ref: unreadable}, protocol.Update{Ref: sound}, protocol.Update{Ref: refs[0][0]})
+		if outcome := s.push("alice", s.writer, bytes.NewReader(body)); outcome == "ok" || !s.Cluster.Record(sound).Exists() {
+			t.Errorf("the first ref got %q, and the second has %v", outcome, s.Cluster.Record(sound).Tip)
 		}
 	})
 }

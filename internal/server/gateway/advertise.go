@@ -25,6 +25,8 @@ var (
 
 	// minCompressedRefs is the shortest listing that is worth a client's while to inflate.
 	minCompressedRefs = limit.Of(128, 1)
+	// minCompressedCutRefs is the same for a push's advertisement, in refs that have cut canaries. Those shrink twentyfold.
+	minCompressedCutRefs = limit.Of(4, 1)
 )
 
 // advertise writes the first message of a service.
@@ -59,6 +61,7 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 		return err
 	}
 	g.contention.beforeAdvertising(ctx, x.Call)
+	x.ticket.pushes = true
 	if x.Scope == "" {
 		err = x.ticket.enterNode(ctx, admit.New)
 	} else {
@@ -70,6 +73,9 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 	listing, err := g.Views.ForPush(ctx, x.Caller)
 	if err != nil {
 		return err
+	}
+	if listing.CutRefs >= minCompressedCutRefs {
+		x.out.compressAll()
 	}
 	advertiser := protocol.NewAdvertiser(w, pushCapabilities)
 	for _, commit := range listing.Haves {

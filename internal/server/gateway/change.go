@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
@@ -77,6 +75,7 @@ func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (pr
 
 // update applies the updates that the caller may make, and returns a result for every one, in order.
 func (g *Gateway) update(ctx context.Context, t *ticket, ch change) []push.Result {
+	t.pushes = true
 	c, results := t.call, make([]push.Result, len(ch.updates))
 	prunes := slices.ContainsFunc(ch.updates, func(u protocol.Update) bool { return u.New.IsZero() && advertise.IsCanary(u.Ref) })
 	ch.options = slices.Compact(slices.Sorted(slices.Values(ch.options))) // Each update looks through them.
@@ -217,30 +216,29 @@ func (g *Gateway) awaitDownShards(ctx context.Context, c *Call, results []push.R
 	}
 	t, owners := ticket{gateway: g, call: c}, &g.Catalog.State().Owners
 	defer t.end()
-	byShard := map[cluster.ShardID][]int{}
+	isDown := map[cluster.ShardID]bool{}
+	var down []int
+	var refs []string
 	for _, i := range open {
 		shard := owners[t.key(results[i].Ref).Slot()]
-		byShard[shard] = append(byShard[shard], i)
-	}
-	var down [][]int
-	var samples []string
-	for shard, indexes := range byShard {
-		if g.ShardDown(shard) {
-			down, samples = append(down, indexes), append(samples, results[indexes[0]].Ref)
+		if _, known := isDown[shard]; !known {
+			isDown[shard] = g.ShardDown(shard)
+		}
+		if isDown[shard] {
+			down, refs = append(down, i), append(refs, results[i].Ref)
 		}
 	}
-	if len(down) == 0 || len(down) == len(byShard) {
+	if len(down) == 0 || len(down) == len(open) {
 		return
 	}
-	tips := make([]refdb.Tip, len(samples))
-	err := t.enterShard(ctx, samples[0], admit.Begun)
-	if err == nil {
-		tips = g.RefDB.Tips(ctx, c.Repo.ID, samples)
-	}
-	for k, indexes := range down {
-		for _, i := range indexes {
-			results[i].Err = cmp.Or(err, tips[k].Err)
+	if err := t.enterShard(ctx, refs[0], admit.Begun); err != nil {
+		for _, i := range down {
+			results[i].Err = err
 		}
+		return
+	}
+	for k, tip := range g.RefDB.Tips(ctx, c.Repo.ID, refs) {
+		results[down[k]].Err = tip.Err
 	}
 }
 

@@ -116,7 +116,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	header := w.Header()
 	header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
 	header["Content-Type"] = contentTypes[route.kind()]
-	if route.service == serviceFetch && acceptsGzip(r) {
+	if (route.service == serviceFetch || route.advertisement) && acceptsGzip(r) {
 		x.out.header = header
 	}
 

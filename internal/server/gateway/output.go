@@ -39,10 +39,13 @@ type output struct {
 }
 
 func (o *output) Write(p []byte) (int, error) {
-	if o.gzip != nil {
-		o.store(p)
-	} else {
+	switch {
+	case o.gzip == nil:
 		o.put(p)
+	case o.gzip.deflatesAll:
+		o.deflate(p)
+	default:
+		o.store(p)
 	}
 	if o.err != nil {
 		return 0, o.err

@@ -54,21 +54,28 @@ func (v *Views) LacksCanaries(c Caller, ref string) bool {
 	return len(ref) > maxCutNameBytes && v.stateOf(c.Repo).hides(ref, c.Scope)
 }
 
-// thenCuts yields some refs, and then the cut canaries of those that are shown and unlisted. To put the cuts in name
-// order would keep them all in memory for as long as the client takes to read, and no client needs that.
-func (s *repoState) thenCuts(refs iter.Seq2[refdb.Tip, error], shown []refdb.Tip, scope string) iter.Seq2[refdb.Tip, error] {
+// refsToCut returns those of the refs that are shown which get cut canaries.
+func (s *repoState) refsToCut(shown []refdb.Tip, scope string) (refs []string) {
+	for _, tip := range shown {
+		if len(tip.Ref) <= maxCutNameBytes && s.hides(tip.Ref, scope) {
+			refs = append(refs, tip.Ref)
+		}
+	}
+	return refs
+}
+
+// thenCuts yields some refs, and then the cut canaries of some names. To put the cuts in name order would keep them
+// all in memory for as long as the client takes to read, and no client needs that.
+func thenCuts(refs iter.Seq2[refdb.Tip, error], names []string) iter.Seq2[refdb.Tip, error] {
 	return func(yield func(refdb.Tip, error) bool) {
 		for tip, err := range refs {
 			if !yield(tip, err) || err != nil {
 				return
 			}
 		}
-		for _, tip := range shown {
-			if len(tip.Ref) > maxCutNameBytes || !s.hides(tip.Ref, scope) {
-				continue
-			}
-			for at := len(allRefs); at <= len(tip.Ref); at++ {
-				before, after := tip.Ref[:at], tip.Ref[at:]
+		for _, name := range names {
+			for at := len(allRefs); at <= len(name); at++ {
+				before, after := name[:at], name[at:]
 				if (after == "" || utf8.RuneStart(after[0])) && !yield(refdb.Tip{Ref: before + cutMark + after}, nil) {
 					return
 				}

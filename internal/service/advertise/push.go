@@ -31,6 +31,8 @@ type PushListing struct {
 	// Refs are in name order, with the canaries, whose ids are zero; but the cut canaries come last. They end with an error if
 	// the URL's scope could not be listed in full.
 	Refs iter.Seq2[refdb.Tip, error]
+	// CutRefs is how many of the refs have cut canaries.
+	CutRefs int
 	// Haves are commits that the pusher need not send, nor anything that they reach.
 	Haves []object.ID
 }
@@ -57,8 +59,9 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 		}
 	}
 	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, got.shown), scope))
-	refs = s.thenCuts(withCanaries(refs, s.canaries(got, c.Scope)), got.shown, c.Scope)
-	return PushListing{Refs: refs, Haves: v.haves(ctx, s, seen, got.shown)}, nil
+	cut := s.refsToCut(got.shown, c.Scope)
+	refs = thenCuts(withCanaries(refs, s.canaries(got, c.Scope)), cut)
+	return PushListing{Refs: refs, CutRefs: len(cut), Haves: v.haves(ctx, s, seen, got.shown)}, nil
 }
 
 func (v *Views) reachesNoShard() bool {
