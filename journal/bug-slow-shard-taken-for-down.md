@@ -18,7 +18,8 @@ same holds for the nodes that keep the view.
 **An attempt that was undone.** A ref that was left out was named with a zero id, so that Git would send its deletion and be refused for the true reason.
 But that is a false tip. Under faults the checkers saw refs that existed go back to nothing, and `git push origin :` would have made a deleted branch again.
 
-**Cost.** While reads are slow, the first pushes that need a dead shard wait up to 30 s, and so does each whose view is on dead nodes.
+**Cost.** While reads are slow, the first pushes wait for a dead shard that has trunk or a ref of their view, whichever ref they push. That was 2 s
+with an average read of 50 ms, and 30 s with one of 1 s. An idle node keeps its last average. Each push whose view is on dead nodes waits as long.
 
 **Test.** `TestASlowShardThatSeemsDownForSecondsHidesNoRefOfAView` and the two after it in `internal/service/advertise`.
 `TestAShardThatIsStarvedAllOfASuddenHidesNoTipOfAView` is expected to fail.
