@@ -2,6 +2,7 @@ package push
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"slices"
@@ -107,14 +108,24 @@ func (s *Pusher) part(ctx context.Context, catalog cluster.Source, repo *cluster
 			return state, nil
 		},
 	}
-	for _, u := range []protocol.Update{{Ref: recoveredName(aside), New: aside.Tip}, {Ref: aside.Ref(), Old: aside.Tip}} {
+	apply := func(u protocol.Update) error {
 		req.Commands, req.CreateOnly = []protocol.Update{u}, u.Old.IsZero() // A name that is taken is no race.
-		if err := s.Push(ctx, req)[0].Err; err != nil {
-			return false, err
-		}
+		return s.Push(ctx, req)[0].Err
+	}
+	copied := protocol.Update{Ref: recoveredName(aside), New: aside.Tip}
+	err = apply(copied)
+	if err != nil && !isPassing(err) { // Anyone who may push can take that name, or make it a directory, but not this one.
+		copied.Ref += "-" + rand.Text()
+		err = apply(copied)
+	}
+	if err == nil {
+		err = apply(protocol.Update{Ref: aside.Ref(), Old: aside.Tip})
+	}
+	if err != nil {
+		return false, err
 	}
 	slog.Warn("a recovery left two refs that Git cannot clone together, so one has been renamed",
-		"repo", repo.Name, "ref", aside.Ref(), "to", recoveredName(aside), "kept", kept.Ref())
+		"repo", repo.Name, "ref", aside.Ref(), "to", copied.Ref, "kept", kept.Ref())
 	return true, nil
 }
 

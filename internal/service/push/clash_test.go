@@ -24,6 +24,8 @@ func TestOfRefsThatClashAfterARecoveryOneIsRenamedAndNoneIsLost(t *testing.T) {
 	for name, test := range map[string]struct {
 		// Each of back was made and deleted in turn, and then the others were made. A recovery undoes the deletions.
 		back, others, protected, want []string
+		// taken are refs that someone has made in the way of the new name of x, with its tip in place of TIP.
+		taken []string
 	}{
 		"a ref comes back":       {back: []string{"x"}, others: []string{"x-1", "x/y", "x/z"}, want: []string{"x-1", "x/y", "x/z"}},
 		"a directory comes back": {back: []string{"x/y", long}, others: []string{"x"}, want: []string{"x"}},
@@ -31,6 +33,8 @@ func TestOfRefsThatClashAfterARecoveryOneIsRenamedAndNoneIsLost(t *testing.T) {
 		"trunk comes back":       {back: []string{"main"}, others: []string{"main/y"}, want: []string{"main"}},
 		"one is protected":       {back: []string{"x"}, others: []string{"x/y"}, protected: []string{"x"}, want: []string{"x"}},
 		"both are protected":     {back: []string{"x"}, others: []string{"x/y"}, protected: []string{"x", "x/y"}, want: []string{"x", "x/y"}},
+		"its new name is taken":  {back: []string{"x"}, others: []string{"x/y"}, taken: []string{"heads-x-TIP"}, want: []string{"x/y"}},
+		"that is a directory":    {back: []string{"x"}, others: []string{"x/y"}, taken: []string{"heads-x-TIP/z"}, want: []string{"x/y"}},
 		"none clash":             {back: []string{"x"}, others: []string{"xy/z"}, want: []string{"x", "xy/z"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -52,6 +56,11 @@ func TestOfRefsThatClashAfterARecoveryOneIsRenamedAndNoneIsLost(t *testing.T) {
 					}
 				}
 				c.Recover(undone...)
+				for _, ref := range test.taken {
+					tip := git.Commit(pushtest.Files{"a": ref})
+					c.Push(push.RecoveredPrefix+strings.Replace(ref, "TIP", c.Record(heads+"x").Tip.String(), 1), tip, git.Pack(tip))
+					lost[tip] = ref
+				}
 				for _, branch := range test.protected {
 					c.Repo.Rules = append(c.Repo.Rules, cluster.Rule{Refs: cluster.Pattern(heads + branch), NoDelete: true})
 				}
@@ -89,9 +98,6 @@ func TestARefIsNotRenamedOnceItHasMovedOrBeenProtectedOrNoLongerClashes(t *testi
 		"it becomes trunk": func(c *pushtest.Cluster, _ object.ID, _ []byte) {
 			changed := *c.Repo
 			changed.Trunk, c.Repo = x, &changed
-		},
-		"its new name is taken": func(c *pushtest.Cluster, later object.ID, pack []byte) {
-			c.Push(push.RecoveredPrefix+"heads-x-"+c.Record(x).Tip.String(), later, pack)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
