@@ -10,4 +10,4 @@ membership, since the plan may name it alone. Without the note it never found th
 
 **Cost.** The leader of two asks the other for its report four times a second.
 
-**Test.** `TestADamagedMemberOfTwoIsCopiedAfresh` in `internal/cluster/etcdgroup`.
+**Test.** `TestADamagedMemberOfTwoIsCopiedAfresh` in `internal/cluster/etcdgroup`, and `TestAnOldMembershipLosesNoWrite` in `test/model`.

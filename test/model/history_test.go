@@ -37,6 +37,13 @@ var (
 		},
 	}
 
+	// B is damaged, and is one of two voters. No disk may be bad besides, since none is a minority.
+	damagedOfTwo = design{
+		watermark: true, voters: 2, members: 3, planned: 0b101, damaged: true,
+		terms: 2, entries: 4, crashes: 2,
+		past: func(w *world) { w.change(0b111) },
+	}
+
 	// Of five voters, A and B may both have bad disks.
 	twoBad = design{
 		watermark: true, voters: 5, twoBadDisks: true,
@@ -76,6 +83,7 @@ func TestAnOldMembershipLosesNoWrite(t *testing.T) {
 		"a recovery":                  recovered.with(hearsay),
 		"a recovery, once trusting":   recovered.with(onceTrusting),
 		"a second replacement":        replacedTwice.with(hearsay),
+		"a damaged voter of two":      damagedOfTwo.with(hearsay),
 		"two bad disks of five":       twoBad,
 		"two bad disks after growing": grown.with(hearsay),
 		"a setting that was changed":  three.with(watermark, onceTrusting),
@@ -97,6 +105,12 @@ func TestARecoveredGroupCanGrowAndOutliveABadDisk(t *testing.T) {
 	})
 	if story == nil {
 		t.Error("with a bad disk, the survivor never catches up with a later term")
+	}
+}
+
+func TestADamagedVoterOfTwoCanBeReplaced(t *testing.T) {
+	if _, story := damagedOfTwo.search(func(w *world) bool { return w.committed.toggled() == 0b110 }); story == nil {
+		t.Error("its fresh copy never gets a vote")
 	}
 }
 

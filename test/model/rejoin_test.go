@@ -55,6 +55,8 @@ type design struct {
 	planned memberSet
 	// recovered means that the last two member IDs are for the nodes of the two before.
 	recovered bool
+	// damaged has the leader of two remove B, and then give a vote to the spare, which stands for B's fresh copy.
+	damaged bool
 }
 
 // rejoinState is what the rejoin adds to a member.
@@ -140,6 +142,10 @@ func (d *design) start() (w world) {
 func (d *design) nextChange(w *world, leader *member) memberSet {
 	done := leader.log.toggled()
 	switch {
+	case d.damaged && !done.has(b):
+		return 1 << b
+	case d.damaged && done&d.spare() == 0 && w.members[d.voters].log == leader.log:
+		return d.spare()
 	case d.replaces && done&d.spare() == 0:
 		return d.spare()
 	case d.replaces && done&d.leaver() == 0:
@@ -210,6 +216,11 @@ func (d *design) crash(w *world, i int, yield func(step)) {
 		stopped: true, empty: m.empty, incomplete: m.incomplete && !d.forgetsEmptiness, noted: m.noted, trusting: m.trusting,
 	}
 	yield(step{next, "crashes%.0d", i, 0})
+	if d.damaged && i == b {
+		unreadable := next
+		d.clear(&unreadable.members[i], &before)
+		yield(step{unreadable, "stops, and has only its note%.0d", i, 0})
+	}
 	next.badDisks++
 	voters := d.votersOf(&member{log: w.committed, applied: w.committed.length})
 	if next.badDisks > 1 && !d.twoBadDisks || int(next.badDisks) > voters.count()-voters.quorum() {
