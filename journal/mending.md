@@ -14,7 +14,7 @@ the order of the commits is lost with the pack, while borrowers name positions i
 pushed, and not only on the graph. So the borrowers are asked: their needs are deadlines, their covers are release times, and
 earliest-deadline-first finds an order that suits them all.
 
-`TestAnyRunOfAnyLineIsMendedInPlace` makes random histories with merges in both directions, loses random runs, and then checks
+`TestRandomLossesAreMendedAndTrunkIsNeverSalvaged` makes random histories with merges in both directions, loses random runs, and then checks
 closure and every claim of covering. It corrected two wrong guesses:
 
 | Version | Histories that failed |

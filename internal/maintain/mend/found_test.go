@@ -21,12 +21,7 @@ import (
 func TestAPackThatComesBackIsCheckedAgainstTheOtherBasesOfItsBorrowers(t *testing.T) {
 	t.Parallel()
 	eitherWay(t, "foundLate", func(w *world, foundLate bool) {
-		const staging = "refs/heads/staging"
-		a := w.tips[trunk]
-		d2 := w.commit(w.commit(a))
-		w.push(develop, d2)
-		w.share(develop)
-		w.pushOnto(staging, d2, d2)
+		a, d2 := w.stageDevelop()
 		w.push(trunk, w.commit(w.commit(a), d2))
 		w.push(staging, w.commit(w.tips[trunk]))
 		w.push(develop, w.commit(w.commit(a), d2))
@@ -145,13 +140,8 @@ func TestOneCheckFindsAllThePacksThatComeBackTogether(t *testing.T) {
 func TestAPackThatComesBackWaitsForNoBorrowerThatHasBeenDeleted(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const staging = "refs/heads/staging"
 		w := newWorld(t)
-		a := w.tips[trunk]
-		d2 := w.commit(w.commit(a))
-		w.push(develop, d2)
-		w.share(develop)
-		w.pushOnto(staging, d2, d2)
+		a, d2 := w.stageDevelop()
 		w.push(trunk, w.commit(w.commit(a), d2))
 		w.push(staging, w.tips[trunk])
 		w.push(develop, w.commit(w.commit(a), d2))
@@ -174,4 +164,14 @@ func TestAPackThatComesBackWaitsForNoBorrowerThatHasBeenDeleted(t *testing.T) {
 		w.expectSound()
 		w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), develop, staging)
 	})
+}
+
+// stageDevelop gives develop two commits on trunk's tip, and begins staging at the second.
+func (w *world) stageDevelop() (a, d2 object.ID) {
+	a = w.tips[trunk]
+	d2 = w.commit(w.commit(a))
+	w.push(develop, d2)
+	w.share(develop)
+	w.pushOnto(staging, d2, d2)
+	return a, d2
 }

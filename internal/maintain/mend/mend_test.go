@@ -22,6 +22,7 @@ import (
 const (
 	trunk   = pushtest.Trunk
 	develop = "refs/heads/develop"
+	staging = "refs/heads/staging"
 	release = "refs/heads/release"
 	topic   = "refs/heads/topic"
 )
@@ -270,7 +271,7 @@ func (w *world) expectSound() {
 	}
 }
 
-func TestAnyRunOfAnyLineIsMendedInPlace(t *testing.T) {
+func TestRandomLossesAreMendedAndTrunkIsNeverSalvaged(t *testing.T) {
 	t.Parallel()
 	count := uint64(30)
 	if os.Getenv("COPPICE_LONG") != "" {

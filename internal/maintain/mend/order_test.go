@@ -93,7 +93,6 @@ func (w *world) expectSent(gateway *pushtest.Cluster, want string, args protocol
 func TestWhatABranchCoversByWayOfCopiesStaysCovered(t *testing.T) {
 	t.Parallel()
 	eitherWay(t, "merged", func(w *world, merged bool) {
-		const staging = "refs/heads/staging"
 		a := w.tips[trunk]
 		d2 := w.commit(w.commit(a))
 		w.push(trunk, w.commit(a))
