@@ -69,11 +69,7 @@ func (r *Reader) KnownLineFilter(name line.Name, tip object.ID) *LineFilter {
 // LineFilter returns the filter of a record's line, or nil if that is too long. It reads only what has been
 // added since the ref's last one.
 func (r *Reader) LineFilter(ctx context.Context, record *refdb.Record) (*LineFilter, error) {
-	l, present := record.Line, line.Name{Ref: record.Ref()}
-	name := l.Name
-	if record.Exists() {
-		name = present
-	}
+	l, name := record.Line, filterName(record)
 	if f := r.KnownLineFilter(name, record.Tip); f != nil || int(l.Len()) > maxFilteredObjects {
 		return f, nil
 	}
@@ -82,15 +78,44 @@ func (r *Reader) LineFilter(ctx context.Context, record *refdb.Record) (*LineFil
 		f.Bases = append(f.Bases, line.Mark{Line: base.ID, Position: base.Position})
 	}
 	added := Span{Line: r.Open(l), Last: l.Len()}
-	if last, ok := r.filters.GetIfPresent(lineFilterKey{r.Repo.ID, present}); ok &&
-		last.Line == l.ID && last.Position <= l.Len() {
+	if last := r.lastFilter(record); last != nil {
 		added.After, f.prefixes = last.Position, slices.Clip(last.prefixes)
 	}
 	if whole, err := f.add(ctx, added); !whole {
+		if err == nil { // The line has outgrown its last filter, which would mislead Unfiltered.
+			r.filters.Invalidate(lineFilterKey{r.Repo.ID, name})
+		}
 		return nil, err
 	}
 	r.filters.Set(lineFilterKey{r.Repo.ID, name}, f)
 	return f, nil
+}
+
+// Unfiltered returns the part of a record's line that none of this node's filters knows.
+func (r *Reader) Unfiltered(record *refdb.Record) Span {
+	span := r.Open(record.Line).Whole()
+	if r.KnownLineFilter(filterName(record), record.Tip) != nil {
+		span.After = span.Last
+	} else if last := r.lastFilter(record); last != nil && int(record.Line.Len()) <= maxFilteredObjects {
+		span.After = min(last.Position, span.Last)
+	}
+	return span
+}
+
+func filterName(record *refdb.Record) line.Name {
+	if record.Exists() {
+		return line.Name{Ref: record.Ref()}
+	}
+	return record.Line.Name
+}
+
+// lastFilter returns the latest filter of a record's ref, if that is of a prefix of the record's line.
+func (r *Reader) lastFilter(record *refdb.Record) *LineFilter {
+	last, ok := r.filters.GetIfPresent(lineFilterKey{r.Repo.ID, line.Name{Ref: record.Ref()}})
+	if ok && last.Line == record.Line.ID && last.Position <= record.Line.Len() {
+		return last
+	}
+	return nil
 }
 
 // add takes in the objects of a span, unless they are too many.

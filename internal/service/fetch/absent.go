@@ -82,7 +82,7 @@ func (b *sharedSearch) holdersOf(ids []object.ID) (names []line.Name, news <-cha
 // askSharedSearch returns a refusal if a shared search shows that something wanted does not exist. Otherwise
 // it returns the lines on which that found any, and for the rest the search must go on by itself.
 func (s *search) askSharedSearch(ctx context.Context) ([]line.Name, error) {
-	if len(s.missing) > fewIDs || s.fetcher.unfinished.get(s.progressKey()) != nil {
+	if !s.mayShare() {
 		return nil, nil
 	}
 	batch := s.fetcher.joinSharedSearch(s.Repo, s.remaining())
@@ -108,6 +108,17 @@ func (s *search) askSharedSearch(ctx context.Context) ([]line.Name, error) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+func (s *search) mayShare() bool {
+	return len(s.missing) <= fewIDs && s.fetcher.unfinished.get(s.progressKey()) == nil
+}
+
+// isGathering reports whether any request waits for a repository's next shared search.
+func (s *sharedSearches) isGathering(repo *cluster.Repo) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.next[repo.ID] != nil
 }
 
 // joinSharedSearch returns nil if no one else is searching exhaustively, or the next shared search is full.
@@ -183,6 +194,11 @@ func (f *Fetcher) findAbsent(ctx context.Context, repo *cluster.Repo, batch *sha
 		s := session.newSearch(slices.Collect(maps.Keys(batch.ids)), batch.accept)
 		s.content, s.shared, s.releasePermit = true, true, func() {}
 		searchers[i] = s
+	}
+	// Nearly every line borrows from trunk, and its filter rules nothing out until that has been searched.
+	_ = searchers[0].onLatestTrunk(ctx) // The scan meets any error again.
+	for _, s := range searchers {
+		s.searched, s.failure = maps.Clone(searchers[0].searched), nil
 	}
 	for at, left := (cursor{}), maxScannedKeys; at.kind < len(scannedKinds); {
 		var tips, others []refdb.Head

@@ -49,7 +49,7 @@ func (s *search) onSharedLines(ctx context.Context) error {
 		return err
 	}
 	for batch := range inGrowingBatches(slices.Values(names)) {
-		if err := s.onNamedLines(ctx, batch, s.onFiltered); err != nil || s.scanIsOver() {
+		if err := s.onNamedLines(ctx, batch, s.onFilteredLines); err != nil || s.scanIsOver() {
 			return err
 		}
 	}
@@ -57,7 +57,13 @@ func (s *search) onSharedLines(ctx context.Context) error {
 }
 
 // onListedLines searches the lines of the refs that the client was shown, unless its URL lists too many.
+// If a shared search of the repository is to come, that will read those lines anyway.
 func (s *search) onListedLines(ctx context.Context) error {
+	if s.content && s.mayShare() && s.fetcher.shared.isGathering(s.Repo) {
+		if err := s.acquirePermit(ctx); err != nil {
+			return err
+		}
+	}
 	return s.scan(ctx, func(yield func(refdb.Head, error) bool) {
 		left := maxScannedKeys
 		for tip, err := range s.listing(ctx) {
@@ -126,7 +132,7 @@ func (s *search) exhaustively(ctx context.Context) error {
 	s.failure = nil // Whatever an earlier step missed is tried again.
 	s.noteHolders(ctx, now)
 	for batch := range slices.Chunk(earlier.holders, batchPacks) {
-		if err := s.onNamedLines(ctx, batch, s.on); err != nil {
+		if err := s.onNamedLines(ctx, batch, s.onLines); err != nil {
 			return err
 		}
 	}
@@ -213,7 +219,7 @@ func (s *search) onHolders(ctx context.Context, holders []line.Name) error {
 		return nil
 	}
 	s.noteHolders(ctx, &progress{})
-	err := s.onNamedLines(ctx, holders, s.on)
+	err := s.onNamedLines(ctx, holders, s.onLines)
 	_ = s.flushIndex(ctx) // Without the entries, the next search waits again.
 	return err
 }
@@ -303,10 +309,35 @@ func (s *search) onHeads(ctx context.Context, names []line.Name) error {
 		}
 		records = append(records, record)
 	}
-	if err := s.onLines(ctx, records, s.onFiltered); err != nil || len(pinned) == 0 {
+	if err := s.onFilteredLines(ctx, records); err != nil || len(pinned) == 0 {
 		return err
 	}
-	return s.onNamedLines(ctx, pinned, s.onFiltered)
+	return s.onNamedLines(ctx, pinned, s.onFilteredLines)
+}
+
+// onFilteredLines is onLines, and leaves line filters. It reads ahead no further than it may search without a permit,
+// since the wait for one usually ends the search.
+func (s *search) onFilteredLines(ctx context.Context, records []*refdb.Record) error {
+	for len(records) > 0 {
+		count := len(records)
+		if s.content && s.releasePermit == nil {
+			count = min(count, max(freeLines-s.opened, 1))
+		}
+		if err := s.tryLines(ctx, records[:count], s.unfiltered, s.onFiltered); err != nil {
+			return err
+		}
+		records = records[count:]
+	}
+	return nil
+}
+
+// unfiltered predicts the part of a record's line that onFiltered will read.
+func (s *search) unfiltered(record *refdb.Record) objectdb.Span {
+	unsearched := func(base line.Base) bool { return s.searched[base.ID] < base.Position }
+	if !s.usesFilters() || slices.ContainsFunc(record.Line.Bases, unsearched) {
+		return s.whole(record)
+	}
+	return s.reader.Unfiltered(record)
 }
 
 // onFiltered is on, and leaves a line filter.
@@ -329,7 +360,7 @@ func (s *search) onFiltered(ctx context.Context, record *refdb.Record) error {
 
 // ruledOut reports whether a line filter shows that its tip reaches nothing that is missing.
 func (s *search) ruledOut(o *objectdb.LineFilter) bool {
-	if o == nil || len(s.missing) > maxFilteredIDs && !s.shared {
+	if o == nil || !s.usesFilters() {
 		return false
 	}
 	unsearched := func(base line.Mark) bool { return s.searched[base.Line] < base.Position }
@@ -341,6 +372,8 @@ func (s *search) ruledOut(o *objectdb.LineFilter) bool {
 	}
 	return true
 }
+
+func (s *search) usesFilters() bool { return s.shared || len(s.missing) <= maxFilteredIDs }
 
 func (s *search) scanIsOver() bool { return len(s.missing) == 0 || s.bucketFailed() }
 

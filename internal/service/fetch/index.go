@@ -86,7 +86,7 @@ func (s *search) inIndexOf(ctx context.Context, ids []object.ID) error {
 		}
 	}
 	for batch := range inGrowingBatches(untried) {
-		if err := s.onNamedLines(ctx, batch, s.on); err != nil {
+		if err := s.onNamedLines(ctx, batch, s.onLines); err != nil {
 			return err
 		}
 	}
@@ -110,9 +110,9 @@ func (s *search) indexedLines(ctx context.Context, id object.ID) ([]line.Name, e
 	return names, err
 }
 
-// onNamedLines reads the record of each line that still has one, and has try search it.
+// onNamedLines reads the record of each line that still has one, and has try search those.
 func (s *search) onNamedLines(
-	ctx context.Context, names []line.Name, try func(context.Context, *refdb.Record) error,
+	ctx context.Context, names []line.Name, try func(context.Context, []*refdb.Record) error,
 ) error {
 	records, errs := s.reader.RefDB.Lines(ctx, s.Repo.ID, names)
 	for _, err := range errs {
@@ -123,7 +123,7 @@ func (s *search) onNamedLines(
 			return err
 		}
 	}
-	return s.onLines(ctx, records, try)
+	return try(ctx, records)
 }
 
 // inGrowingBatches makes the first batch of one item, which is often enough, and later ones large.

@@ -149,7 +149,7 @@ func (s *search) onRefs(ctx context.Context, refs []string) error {
 			return err
 		}
 	}
-	return s.onLines(ctx, moved, s.on)
+	return s.onLines(ctx, moved)
 }
 
 func (s *search) isMissingTip(record *refdb.Record) bool {
@@ -173,15 +173,23 @@ func (s *search) onLatestTrunk(ctx context.Context) error {
 	return s.onRefs(ctx, []string{s.Repo.Trunk})
 }
 
-// onLines has try search the line of each record, until nothing is missing.
-func (s *search) onLines(
-	ctx context.Context, records []*refdb.Record, try func(context.Context, *refdb.Record) error,
+// onLines searches the line of each record, until nothing is missing.
+func (s *search) onLines(ctx context.Context, records []*refdb.Record) error {
+	return s.tryLines(ctx, records, s.whole, s.on)
+}
+
+func (s *search) whole(record *refdb.Record) objectdb.Span { return s.reader.Open(record.Line).Whole() }
+
+// tryLines has try search the line of each record. It reads ahead the part of each that try is expected to need.
+func (s *search) tryLines(
+	ctx context.Context, records []*refdb.Record,
+	expected func(*refdb.Record) objectdb.Span, try func(context.Context, *refdb.Record) error,
 ) error {
 	records = slices.DeleteFunc(records, func(r *refdb.Record) bool { return r == nil || r.Line == nil })
 	for batch := range slices.Chunk(records, batchPacks) {
 		many := len(batch) > parallelReads && len(s.missing) > 0
 		if many {
-			s.prefetch(ctx, batch)
+			s.prefetch(ctx, batch, expected)
 		}
 		for _, record := range batch {
 			if len(s.missing) == 0 {
@@ -203,11 +211,11 @@ func (s *search) onLines(
 }
 
 // prefetch opens the packs of many lines at once. The search meets any error again.
-func (s *search) prefetch(ctx context.Context, records []*refdb.Record) {
+func (s *search) prefetch(ctx context.Context, records []*refdb.Record, part func(*refdb.Record) objectdb.Span) {
 	var spans objectdb.Scope
 	for _, record := range records {
-		if s.searched[record.Line.ID] < record.Line.Visible() {
-			spans = append(spans, s.reader.Open(record.Line).Whole())
+		if span := part(record); max(span.After, s.searched[record.Line.ID]) < span.Last {
+			spans = append(spans, span)
 		}
 	}
 	_ = openPacks(ctx, spans)

@@ -88,6 +88,83 @@ func TestASecondExhaustiveSearchReadsNoShortLineAndStillFindsWhatTheyHold(t *tes
 	}
 }
 
+// readsToMiss asks for an id that does not exist, and returns how many reads of packs that took.
+func (w *world) readsToMiss() int {
+	w.t.Helper()
+	before := w.Packs.Counts().Reads
+	if _, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{{1}}, Done: true}); !strings.Contains(fmt.Sprint(err), "not our ref") {
+		w.t.Errorf("the client was told: %v", err)
+	}
+	return w.Packs.Counts().Reads - before
+}
+
+func TestASecondExhaustiveSearchReadsOnlyWhatTheLinesHaveGained(t *testing.T) {
+	const branches, packs = 60, 6
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	for i := range branches {
+		w.commit(fmt.Sprint(agents, i), pushtest.Files{"file": fmt.Sprint(i)}, base)
+		for version := range packs - 1 {
+			w.edit(fmt.Sprint(agents, i), "file", version)
+		}
+	}
+	w.reconnect(w.Packs, w.Index)
+	first := w.readsToMiss()
+	for i := range branches {
+		w.edit(fmt.Sprint(agents, i), "file", "later")
+	}
+	if again := w.readsToMiss(); again > 2*first/packs {
+		t.Errorf("the first search made %d reads, and one after a push to each branch made %d", first, again)
+	}
+}
+
+func TestARequestReadsAheadNoLineThatItLeavesToASharedSearch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const branches, freeLines = 300, 128
+		w := newWorld(t, 0)
+		base := w.edit(trunk, "README", 0)
+		for i := range branches {
+			w.commit(fmt.Sprint("refs/heads/b", i), pushtest.Files{"file": fmt.Sprint(i)}, base)
+		}
+		w.reconnect(w.Packs, w.Index)
+		release := fetch.HoldSharedSearches(w.fetcher)
+		before := w.Packs.Counts().Reads
+		var request sync.WaitGroup
+		request.Go(func() { w.readsToMiss() })
+		synctest.Wait()
+		if reads := w.Packs.Counts().Reads - before; reads > freeLines+2 {
+			t.Errorf("it made %d reads before it waited", reads)
+		}
+		before = w.Packs.Counts().Reads
+		request.Go(func() { w.readsToMiss() })
+		synctest.Wait()
+		if reads := w.Packs.Counts().Reads - before; reads > 2 {
+			t.Errorf("the next made %d reads, though it knew that a shared search was to come", reads)
+		}
+		release()
+		request.Wait()
+		time.Sleep(time.Hour) // The shared search has its rest.
+	})
+}
+
+func TestASharedSearchPassesOverFilteredLinesWhereverTheyLeaveTrunk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const branches = 60
+		w := newWorld(t, 0)
+		for i := range branches {
+			w.commit(fmt.Sprintf("%s%02d", agents, i), pushtest.Files{"file": fmt.Sprint(i)}, w.edit(trunk, "README", i))
+		}
+		w.compact(trunk)
+		w.reconnect(w.Packs, w.Index)
+		w.readsToMiss()
+		time.AfterFunc(time.Second, fetch.HoldSharedSearches(w.fetcher))
+		if reads := w.readsToMiss(); reads > branches/4 {
+			t.Errorf("it made %d reads", reads)
+		}
+		time.Sleep(time.Hour) // The shared search has its rest.
+	})
+}
+
 // insist asks for some objects for as long as it is told that the search will go further.
 func (w *world) insist(wants ...object.ID) (tries int, err error) {
 	for tries = 1; tries < 20; tries++ {
