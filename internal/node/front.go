@@ -113,7 +113,9 @@ func (n *node) drain() {
 	ctx, cancel := context.WithTimeout(context.Background(), n.cfg.Drain+finishTimeout)
 	defer cancel()
 
-	var handingOver sync.WaitGroup
+	var finishing, handingOver sync.WaitGroup
+	defer finishing.Wait()
+	finishing.Go(func() { n.lander.Shutdown(ctx) })
 	for _, member := range n.host.Members() {
 		handingOver.Go(func() { member.StepDown(ctx) })
 	}
@@ -122,8 +124,6 @@ func (n *node) drain() {
 		time.Sleep(readyPoll)
 	}
 	close(n.front.closing)
-	var finishing sync.WaitGroup
-	defer finishing.Wait()
 	if n.front.ssh != nil {
 		finishing.Go(func() { n.front.ssh.Shutdown(ctx) })
 	}

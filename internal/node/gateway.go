@@ -35,6 +35,9 @@ func (n *node) startGateway(context.Context) error {
 	quotas := quota.NewMeter(n.catalog)
 	quotas.Serve(n.server)
 	n.background(func(ctx context.Context) { quotas.Run(ctx, n.client) })
+	n.lander = mergequeue.New(mergequeue.Config{
+		Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: quotas, Client: n.client, Server: n.server,
+	})
 	gw := gateway.New(gateway.Config{
 		Quotas:          quotas,
 		Catalog:         n.catalog.Catalog,
@@ -45,11 +48,9 @@ func (n *node) startGateway(context.Context) error {
 		PolicyWatermark: n.refs.PolicyWatermark,
 		Touch:           n.refs.Touch,
 		Forwarder:       forwarder,
-		Lander: mergequeue.New(mergequeue.Config{
-			Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: quotas, Client: n.client, Server: n.server,
-		}),
-		Fetcher:  n.newFetcher(),
-		Activity: activity.New(n.catalog, n.client, n.server),
+		Lander:          n.lander,
+		Fetcher:         n.newFetcher(),
+		Activity:        activity.New(n.catalog, n.client, n.server),
 	})
 	checker := fsck.New(n.objectDB, n.packNodes, n.catalog)
 	checker.Replace = n.packNodes.CopyTo

@@ -25,6 +25,7 @@ import (
 	"coppice.dev/coppice/internal/maintain"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
@@ -68,6 +69,7 @@ type node struct {
 	refDB        *refdb.DB
 	objectDB     *objectdb.Store
 	worker       atomic.Pointer[maintain.Worker]
+	lander       *mergequeue.Lander
 
 	// wiped means that the pack store had to be made afresh, and rebuilding that it may still lack packs.
 	wiped      bool

@@ -53,9 +53,12 @@ const (
 
 // Alive reports whether the node at addr answers at all, from recent calls alone; one that was never
 // called does. Asking about one that does not has it tried again in the background.
-func (c *Client) Alive(addr string) bool {
+func (c *Client) Alive(addr string) bool { return c.AliveWithin(addr, 0) }
+
+// AliveWithin is Alive for a caller who loses more by leaving a busy node than by waiting for a silent one.
+func (c *Client) AliveWithin(addr string, patience time.Duration) bool {
 	p := c.known(addr)
-	return p == nil || p.alive()
+	return p == nil || p.alive(patience)
 }
 
 // Healthy reports whether the node at addr is Alive and not Slow, and so is worth trying first.

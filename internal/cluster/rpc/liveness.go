@@ -36,8 +36,8 @@ func (out *outbound) ping() {
 	}
 }
 
-// suspect reports whether the peer has been silent for longer than a live one is.
-func (out *outbound) suspect() bool {
+// suspect reports whether the peer has been silent for longer than a live one is, and for at least patience.
+func (out *outbound) suspect(patience time.Duration) bool {
 	if out.failed() {
 		return false // The peer remembers that.
 	}
@@ -45,7 +45,7 @@ func (out *outbound) suspect() bool {
 	defer out.mu.Unlock()
 	// A peer is not blamed before it has been pinged, unless it has yet to shake hands.
 	asked := out.pinged || !out.dialed()
-	return asked && !out.silentSince.IsZero() && time.Since(out.silentSince) >= out.suspectAfter
+	return asked && !out.silentSince.IsZero() && time.Since(out.silentSince) >= max(out.suspectAfter, patience)
 }
 
 func (out *outbound) dialed() bool {

@@ -48,7 +48,7 @@ func (p *peer) connectionLocked(class class) *outbound {
 	return p.connections[class]
 }
 
-func (p *peer) alive() bool {
+func (p *peer) alive(patience time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.down.Load() {
@@ -58,7 +58,7 @@ func (p *peer) alive() bool {
 		return false
 	}
 	for _, out := range p.connections {
-		if out != nil && out.suspect() {
+		if out != nil && out.suspect(patience) {
 			return false
 		}
 	}

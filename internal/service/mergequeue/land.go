@@ -27,6 +27,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -44,6 +45,7 @@ import (
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
@@ -65,6 +67,8 @@ const (
 	lateTimeout = 10 * time.Second
 	// maxCommits bounds one change.
 	maxCommits = 1000
+
+	shutdownPoll = 10 * time.Millisecond
 )
 
 // Style is the form in which a change lands.
@@ -134,6 +138,10 @@ type Lander struct {
 	queueFailures sync.Map
 	// wasteful holds when each credential last had a costly change refused in a queue.
 	wasteful *otter.Cache[string, time.Time]
+
+	// serving counts the changes that gateways have sent here, and have no answer to yet.
+	serving  atomic.Int64
+	stopping atomic.Bool
 	// turns holds, by refstore.Key, a channel that is closed when the turn of that branch's queue is over.
 	turns sync.Map
 }
@@ -245,12 +253,9 @@ func (l *Lander) offerInTurn(ctx context.Context, c *change) (_ push.Result, may
 // Of two queues that race for a branch, the last to win begins its next batch first, and so wins again. So a change
 // that is kept waiting is always offered to the first queue that is trusted now, where the others will go too.
 func (l *Lander) firstVerdict(ctx context.Context, c *change) (_ push.Result, others []*offer) {
-	message, timeout, nodes := c.encode(), timeouts.Queue, l.queueNodes(c)
+	message, nodes := c.encode(), l.queueNodes(c)
 	if len(nodes) == 0 || len(message) > rpc.MaxMessageBytes {
 		return l.enqueue(ctx, c), nil
-	}
-	if c.large {
-		timeout = landWithin
 	}
 	open, ended := map[cluster.NodeID]*offer{}, make(chan *offer)
 	for ctx.Err() == nil {
@@ -262,32 +267,57 @@ func (l *Lander) firstVerdict(ctx context.Context, c *change) (_ push.Result, ot
 			open[node.ID] = l.offer(ctx, node, c, message, ended)
 			others = append(others, open[node.ID])
 		}
-		select {
-		case o := <-ended:
-			if isVerdict(o.result.Err) || o.node == ownQueue || ctx.Err() != nil {
-				return o.result, slices.DeleteFunc(others, func(other *offer) bool { return other == o })
-			}
-			delete(open, o.node.ID)
-			if !errors.Is(o.result.Err, context.Canceled) { // A node that fell silent is trusted as soon as it answers.
-				l.queueFailures.Store(o.node.ID, time.Now())
-			}
-		case <-time.After(timeout + transferTime(message)):
-			if node != ownQueue && !l.isMoving(ctx, node, c) && ctx.Err() == nil {
-				l.queueFailures.Store(node.ID, time.Now())
-			}
-		case <-ctx.Done():
+		o := l.listen(ctx, node, c, transferTime(message), ended)
+		if o == nil {
+			continue
 		}
+		if isVerdict(o.result.Err) || o.node == ownQueue || ctx.Err() != nil {
+			return o.result, slices.DeleteFunc(others, func(other *offer) bool { return other == o })
+		}
+		delete(open, o.node.ID)
+		l.distrust(o.node)
 	}
 	return push.Result{Err: refstore.ErrUnknown}, others
 }
 
-// isMoving asks a node whether its queue for a change's branch is only slow. If so, another would be no quicker: the two
-// would race for the branch, and so both be slow for good.
-func (l *Lander) isMoving(ctx context.Context, node cluster.Node, c *change) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Queue)
+// listen returns the next offer to end, or nil once it is time to choose a queue again. The offer to a node that is no longer
+// trusted stays open. The node may only be busy, and nothing but its answer can end the doubt.
+func (l *Lander) listen(ctx context.Context, node cluster.Node, c *change, transfer time.Duration, ended <-chan *offer) *offer {
+	trusted, stop := rpc.WhileHealthy(ctx, func(string) bool { return l.trusts(node) }, node.Addr, timeouts.Silence+transfer)
+	defer stop()
+	timeout := timeouts.Queue
+	if c.large {
+		timeout = landWithin
+	}
+	select {
+	case o := <-ended:
+		return o
+	case <-time.After(timeout + transfer):
+		if node != ownQueue {
+			go l.askIfMoving(ctx, node, c)
+		}
+	case <-trusted.Done():
+	}
+	return nil
+}
+
+// askIfMoving distrusts a node unless its queue for a change's branch is only slow. In that case another would be no quicker:
+// the two would race for the branch, and so both be slow for good. An answer that is merely late does not count against it.
+func (l *Lander) askIfMoving(ctx context.Context, node cluster.Node, c *change) {
+	defer panics.Catch(nil)
+	asking, cancel := context.WithTimeout(ctx, stalledAfter)
 	defer cancel()
-	_, err := l.config.Client.Call(ctx, node.Addr, methodMoving, (&change{repo: c.repo, ref: c.ref}).encode())
-	return err == nil
+	_, err := l.config.Client.Call(asking, node.Addr, methodMoving, (&change{repo: c.repo, ref: c.ref}).encode())
+	if err != nil && ctx.Err() == nil {
+		l.distrust(node)
+	}
+}
+
+// distrust passes a node over for distrustSpan. But one that has fallen silent is trusted as soon as it answers.
+func (l *Lander) distrust(node cluster.Node) {
+	if l.config.Client.Alive(node.Addr) {
+		l.queueFailures.Store(node.ID, time.Now())
+	}
 }
 
 // serveMoving fails if a branch's queue has stalled, or this node cannot read the branch.
@@ -334,10 +364,8 @@ func (l *Lander) offer(ctx context.Context, node cluster.Node, c *change, messag
 	return o
 }
 
-// call waits for another node's queue, for as long as that node answers at all.
+// call waits for another node's queue.
 func (l *Lander) call(ctx context.Context, node cluster.Node, message []byte) push.Result {
-	ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Alive, node.Addr, timeouts.SilentQueue+transferTime(message))
-	defer stop()
 	switch reply, err := l.config.Client.Call(ctx, node.Addr, methodLand, message); {
 	case err == nil:
 		return decodeResult(reply)
@@ -356,7 +384,7 @@ func transferTime(message []byte) time.Duration {
 // land anything, as when its own calls get no replies. One that is merely slow will do, since gateways disagree about that.
 func (l *Lander) trusts(node cluster.Node) bool {
 	when, failed := l.queueFailures.Load(node.ID)
-	return (!failed || time.Since(when.(time.Time)) > distrustSpan) && l.config.Client.Alive(node.Addr)
+	return (!failed || time.Since(when.(time.Time)) > distrustSpan) && l.config.Client.AliveWithin(node.Addr, timeouts.SilentQueue)
 }
 
 // queueNodes returns the gateways that may queue for a change's branch, in an order that all agree on.
@@ -369,7 +397,20 @@ func (l *Lander) queueNodes(c *change) []cluster.Node {
 	return cluster.Rendezvous(l.config.Catalog.State().Working(cluster.RoleGateway), seed.Sum64(), maxQueuesTried)
 }
 
+// Shutdown sends the changes that come from now on to the next queue, and waits until those that came before have been
+// answered, or ctx ends. A change that this node dropped unanswered could never be refused, only called unknown.
+func (l *Lander) Shutdown(ctx context.Context) {
+	l.stopping.Store(true)
+	for l.serving.Load() > 0 && wait.For(ctx, shutdownPoll) {
+	}
+}
+
 func (l *Lander) serve(ctx context.Context, message []byte) ([]byte, error) {
+	l.serving.Add(1)
+	defer l.serving.Add(-1)
+	if l.stopping.Load() {
+		return encodeResult(push.Result{Err: errors.New("the queue's node is stopping")}), nil
+	}
 	c, err := decodeChange(message, l.config.Catalog.State())
 	if err != nil {
 		return encodeResult(push.Result{Err: err}), nil

@@ -264,7 +264,8 @@ func (l *Lander) landAll(tickets []*ticket) {
 func (t *ticket) conclude(batchErr error) bool {
 	// A conflict may have been with a change that did not land after all. A cost is the change's own.
 	if batchErr != nil && !errors.Is(t.result.Err, t.allowance().spent) {
-		t.result, t.inDoubt = push.Result{Err: batchErr}, t.inDoubt || inDoubt(batchErr)
+		inSwap := t.result.Err == nil
+		t.result, t.inDoubt = push.Result{Err: batchErr}, t.inDoubt || inSwap && inDoubt(batchErr)
 	}
 	switch err := t.result.Err; {
 	case err == nil:

@@ -23,6 +23,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // gated holds up the first swap until it is opened.
@@ -297,6 +298,33 @@ func TestAFullBatchOfSmallChangesLandsInOneSwapHoweverManyPacksTheBranchHas(t *t
 	if pushes := batchesLanded() - before; pushes != 2 {
 		t.Errorf("the batch and the change ahead of it took %v pushes", pushes)
 	}
+}
+
+// outOfReach loses every swap but the first, until a moment.
+type outOfReach struct {
+	refstore.Store
+	first *atomic.Bool
+	until time.Time
+}
+
+func (o outOfReach) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if !o.first.Swap(false) && time.Now().Before(o.until) {
+		return 0, refstore.ErrUnknown
+	}
+	return o.Store.Swap(ctx, txn)
+}
+
+func TestAConflictIsNotInDoubtBecauseTheRestOfItsBatchWas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, files{"a": "0"})
+		refs := outOfReach{s.Refs, new(atomic.Bool), time.Now().Add(timeouts.Resolve + time.Second)}
+		refs.first.Store(true)
+		results := s.togetherThrough(refs,
+			s.request(s.git.Commit(files{"b": "1"}, s.first)), s.request(s.git.Commit(files{"ahead": "2"}, s.first)))
+		if results[0].Err != nil || reasonOf(results[1].Err) != push.Conflict {
+			t.Errorf("the changes ended in %v and %v", results[0].Err, results[1].Err)
+		}
+	})
 }
 
 // raced calls a function before each swap of a ref, with the record that is to be written.

@@ -1,10 +1,12 @@
 package mergequeue
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,18 +24,15 @@ import (
 )
 
 func TestAChangeLeavesAFrozenQueueBeforeItsTimeoutIsOver(t *testing.T) {
-	creds, port := rpctest.Credentials(t), rpctest.NewPort(t)
-	server, client := rpc.NewServer(creds), rpc.NewClient(creds, "", nil)
-	defer server.Close()
-	defer client.Close()
-	go server.Serve(port.Listen())
-	port.Freeze()
-	defer port.Thaw()
-	ctx, cancel := context.WithTimeout(t.Context(), timeouts.Queue)
-	defer cancel()
-	if err := New(Config{Client: client}).call(ctx, cluster.Node{Addr: port.Addr}, nil).Err; !errors.Is(err, context.Canceled) {
-		t.Errorf("the call ended in %v", err)
-	}
+	rpctest.Eventually(t, "a change leaves in time", func() bool {
+		s := newSite(t, files{"a": "0"})
+		first, second := s.sendToOthers()
+		first.Freeze()
+		defer first.Thaw()
+		second.landsAs(object.ID{2}, 0)
+		began := time.Now()
+		return s.landsThrough(object.ID{2}) && time.Since(began) < timeouts.Queue
+	})
 }
 
 // oneGateway is a catalog with a single gateway, at this address.
@@ -137,6 +136,97 @@ func TestAChangeStaysWithAQueueThatIsSlowButMoving(t *testing.T) {
 		first.landsAs(object.ID{1}, 2*timeouts.Queue)
 		second.landsAs(object.ID{2}, 0)
 		return s.landsThrough(object.ID{1})
+	})
+}
+
+func TestAChangeStaysWithAQueueThatIsSlowToSayThatItIsMoving(t *testing.T) {
+	t.Parallel()
+	rpctest.Eventually(t, "a change stays", func() bool {
+		s := newSite(t, files{"a": "0"})
+		first, second := s.sendToOthers()
+		first.server.Handle(methodMoving, func(ctx context.Context, _ []byte) ([]byte, error) {
+			wait.For(ctx, timeouts.Queue*5/4)
+			return nil, nil
+		})
+		first.landsAs(object.ID{1}, timeouts.Queue*5/2)
+		second.landsAs(object.ID{2}, 0)
+		return s.landsThrough(object.ID{1})
+	})
+}
+
+// On full cores, a node is often silent for that long.
+func TestAChangeStaysWithAQueueWhoseNodeIsSilentForAMoment(t *testing.T) {
+	rpctest.Eventually(t, "a change stays", func() bool {
+		s := newSite(t, files{"a": "0"})
+		first, second := s.sendToOthers()
+		first.server.Handle(methodLand, func(context.Context, []byte) ([]byte, error) {
+			first.Freeze()
+			defer first.Thaw()
+			time.Sleep(4 * timeouts.Silence)
+			return encodeResult(push.Result{New: object.ID{1}}), nil
+		})
+		second.landsAs(object.ID{2}, 0)
+		return s.landsThrough(object.ID{1})
+	})
+}
+
+func TestAQueueThatFellSilentIsHeardBeforeAConflictIsReported(t *testing.T) {
+	conflict := encodeResult(push.Result{Err: &push.Refusal{Reason: push.Conflict, Message: "conflict in a"}})
+	rpctest.Eventually(t, "a conflict is reported as one", func() bool {
+		s := newSite(t, files{"a": "0"})
+		first, second := s.sendToOthers()
+		var freeze sync.Once
+		var passedOver atomic.Bool
+		defer first.Thaw()
+		first.server.Handle(methodLand, func(context.Context, []byte) ([]byte, error) {
+			freeze.Do(first.Freeze)
+			return conflict, nil
+		})
+		second.server.Handle(methodLand, func(context.Context, []byte) ([]byte, error) {
+			passedOver.Store(true)
+			first.Thaw()
+			return conflict, nil
+		})
+		return reasonOf(s.try(s.git.Commit(files{"b": "1"}, s.first), Rebase).Err) == push.Conflict && passedOver.Load()
+	})
+}
+
+func TestAQueueThatIsShuttingDownAnswersWhatItHasAndTakesNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, files{"a": "0"})
+		gate := gated{s.Refs, new(atomic.Bool), make(chan struct{})}
+		slow := s.Gateway(gate, s.Packs)
+		queue := New(Config{Store: slow.Store, Pusher: slow.Pusher, Catalog: gateways{repo: s.Repo}})
+		send := func(name string) error {
+			req := s.request(s.git.Commit(files{name: "1"}, s.first))
+			c := &change{repo: s.Repo, ref: pushtest.Trunk, tip: req.Commands[0].New}
+			if err := queue.check(t.Context(), req, c); err != nil {
+				return err
+			}
+			reply, err := queue.serve(t.Context(), c.encode())
+			return cmp.Or(err, decodeResult(reply).Err)
+		}
+		early, over := make(chan error, 1), make(chan struct{})
+		go func() { early <- send("early") }()
+		synctest.Wait()
+		go func() {
+			defer close(over)
+			queue.Shutdown(t.Context())
+		}()
+		time.Sleep(time.Second)
+		select {
+		case <-over:
+			t.Error("the shutdown ended with a change unanswered")
+		default:
+		}
+		if err := send("late"); isVerdict(err) || inDoubt(err) {
+			t.Errorf("a late change cannot go on to the next queue in certainty: %v", err)
+		}
+		close(gate.open)
+		<-over
+		if err := <-early; err != nil {
+			t.Error(err)
+		}
 	})
 }
 

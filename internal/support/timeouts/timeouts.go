@@ -89,7 +89,8 @@ var (
 	// Then it does the work itself.
 	Owner       time.Duration
 	SilentOwner time.Duration
-	// Queue and SilentQueue are the same for the node that runs a merge queue.
+	// Queue and SilentQueue are the same for the node that runs a merge queue. But it must be silent for all of
+	// SilentQueue, since a second queue would race with it.
 	Queue       time.Duration
 	SilentQueue time.Duration
 	// Receipts is how long a shard waits to hear that a pack is durable. It outlasts the resending of a lost packet.
@@ -147,7 +148,7 @@ func SetRoundTrip(roundTrip time.Duration) {
 	Owner = 400*ms + 8*extra
 	SilentOwner = 100*ms + 3*extra
 	Queue = 2000*ms + 20*extra
-	SilentQueue = 400*ms + 8*extra
+	SilentQueue = 900*ms + 8*extra
 	Receipts = 350*ms + 4*extra
 	Optional = 250*ms + 3*extra
 
