@@ -23,6 +23,8 @@ operator at every such start, which breaks those promises, or a service that Cop
 **Fix.** What can be done [is done](bug-old-majority-resumes.md): the present members keep calling, [with or without a
 leader](bug-waiting-members-unheard.md), the old ones wait a moment for that, and after a recovery they [stop when the two meet](bug-survivor-joins-the-old-group.md).
 Whichever history gives way is [set aside, and not deleted](bug-forgetful-group-deletes-a-disk.md).
+After replacements alone, a present member's disk also shows that the old group has forgotten. To stop there would not undo the old refs
+that were served, nor settle whose catalog to keep, since neither has leapt. That has not been built.
 
 **Cost.** None.
 
