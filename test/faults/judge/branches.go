@@ -37,11 +37,11 @@ func familyOf(ref string) string {
 
 // checkBranches proves each family linearizable. With the final listing in its history, that also
 // proves every acknowledged push saved.
-func (j *judge) checkBranches() {
+func (j *judge) checkBranches(families map[string]*family) {
 	var searches errgroup.Group
 	var mu sync.Mutex
 	searches.SetLimit(runtime.GOMAXPROCS(0))
-	for name, f := range j.families() {
+	for name, f := range families {
 		searches.Go(func() error {
 			if text := j.search(f); text != "" {
 				mu.Lock()
@@ -71,8 +71,8 @@ func (j *judge) families() map[string]*family {
 	}
 	refs := map[string]bool{}
 	for _, op := range j.Ops {
-		if op.Ref == record.RecoveredPrefix {
-			continue // No client writes there.
+		if isRecovered(op.Ref) {
+			continue // checkRecovered answers for these
 		}
 		for ref := range op.Refs {
 			refs[ref] = true

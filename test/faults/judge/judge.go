@@ -32,8 +32,9 @@ func Violations(r *record.Record) []*record.Violation {
 	}
 	j.losses, j.recovered = lossesOf(r), recoveredRefs(r)
 	j.Record = j.withoutLostLogs()
-	j.checkBranches()
-	j.checkRecovered()
+	families := j.families()
+	j.checkBranches(families)
+	j.checkRecovered(families)
 	j.checkSevered()
 	j.checkTrunk()
 	j.checkRefused()
@@ -131,13 +132,11 @@ func (j *judge) checkFaults() {
 // checkEffort fails a run that proves nothing.
 func (j *judge) checkEffort() {
 	for what, did := range map[string]func(*record.Op) bool{
-		"push was acknowledged": func(op *record.Op) bool { return op.Kind == record.Push && op.Ref != record.Trunk },
-		"branch was fetched":    func(op *record.Op) bool { return op.Kind == record.Fetch && op.Ref != record.Trunk },
-		"final listing was made": func(op *record.Op) bool {
-			return op.Kind == record.List && op.Final && op.Ref != record.RecoveredPrefix
-		},
+		"push was acknowledged":  func(op *record.Op) bool { return op.Kind == record.Push && op.Ref != record.Trunk },
+		"branch was fetched":     func(op *record.Op) bool { return op.Kind == record.Fetch && op.Ref != record.Trunk },
+		"final listing was made": func(op *record.Op) bool { return op.Kind == record.List && op.Final },
 	} {
-		if !slices.ContainsFunc(j.Ops, func(op *record.Op) bool { return op.Outcome == record.OK && did(op) }) {
+		if !slices.ContainsFunc(j.Ops, func(op *record.Op) bool { return op.Outcome == record.OK && !isRecovered(op.Ref) && did(op) }) {
 			j.report("progress", "no %s", what)
 		}
 	}

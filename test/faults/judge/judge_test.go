@@ -75,6 +75,15 @@ var histories = []struct{ name, want, ops string }{
 	{"both of two names that clash are set aside", "linearizable", `
 		push x - a ok; kept; push x a - ok; push x/y - b ok; stuck; accepted; served; read x - a ok; read x/y - b ok;
 		read x - - ok; read x/y - - ok; renamed x - a ok; renamed x/y - b ok`},
+	{"a name is set aside with no recovery", "linearizable", `push x - a ok; renamed x - a ok`},
+	{"a name is set aside for a lost pack", "linearizable", `
+		push x - a ok; kept; push x a - ok; push x/y - b ok; renamed x - a ok`},
+	{"a name is set aside that had no other to clash with", "linearizable", `
+		kept; push x - a ok; stuck; accepted; served; renamed x - a ok`},
+	{"a name is set aside that the recovery did not touch", "linearizable", `
+		push x - a ok; push x a - ok; push x/y - b ok; kept; stuck; accepted; served; renamed x - a ok`},
+	{"a name is set aside at a tip that it never had", "linearizable", `
+		push x - a ok; kept; push x a - ok; push x/y - b ok; stuck; accepted; served; push x a ab refused; renamed x - ab ok`},
 	{"names clash after a recovery", "linearizable", `kept; push x/y - b ok; stuck; accepted; served; push x - a ok; read x/y - b ok`},
 	{"a recovery undoes a landing", "", `kept; land main ta ta ok; stuck; accepted; served; land main tb tb ok; read main - tb ok`},
 	{"a recovery undoes a landing that its survivor had", "saved", `
@@ -117,6 +126,31 @@ func TestLogs(t *testing.T) {
 		}
 		if got := rules(r); got != want {
 			t.Errorf("by %q the rules broken are %q, want %q", log, got, want)
+		}
+	}
+}
+
+func TestARefThatWasSetAsideIsReadAsItWasListed(t *testing.T) {
+	for tip, want := range map[string]string{"a": "", "b": "linearizable", "-": "linearizable"} {
+		r := parse(`push x - a ok; kept; push x a - ok; push x/y - b ok; stuck; accepted; served; read x - - ok;
+			renamed x - a ok; fetch x - ` + tip + ` ok`)
+		listing, fetch := r.Ops[len(r.Ops)-2], r.Ops[len(r.Ops)-1]
+		for name := range listing.Refs {
+			fetch.Ref = name
+		}
+		if got := rules(r); got != want {
+			t.Errorf("at %q the rules broken are %q, want %q", tip, got, want)
+		}
+	}
+}
+
+func TestRefsThatWereSetAsideStandInForNoOthers(t *testing.T) {
+	for _, kind := range []record.Kind{record.List, record.Fetch} {
+		r := parse("push x - a ok")
+		op := r.Ops[slices.IndexFunc(r.Ops, func(op *record.Op) bool { return op.Kind == kind })]
+		op.Ref, op.New = record.RecoveredPrefix, object.ID{}
+		if got := rules(r); got != "progress" {
+			t.Errorf("with no other %s the rules broken are %q", kind, got)
 		}
 	}
 }

@@ -87,17 +87,40 @@ func recoveredRefs(r *record.Record) map[string]object.ID {
 	return refs
 }
 
-// checkRecovered fails a run in which refs were set aside, though no recovery could have made them clash.
-func (j *judge) checkRecovered() {
-	if len(j.losses) == 0 && len(j.recovered) > 0 {
-		j.report("linearizable", "no recovery lost anything, and yet there are %v", slices.Sorted(maps.Keys(j.recovered)))
-	}
+func isRecovered(ref string) bool { return strings.HasPrefix(ref, record.RecoveredPrefix) }
+
+// recoveredName is the name that a ref is given if it is set aside at tip.
+func recoveredName(ref string, tip object.ID) string {
+	return record.RecoveredPrefix + strings.ReplaceAll(strings.TrimPrefix(ref, "refs/"), "/", "-") + "-" + tip.String()
 }
 
 // wasRenamed reports whether a tip is in the end under the name that its ref would have been given.
 func (j *judge) wasRenamed(ref string, tip object.ID) bool {
-	name := strings.ReplaceAll(strings.TrimPrefix(ref, "refs/"), "/", "-")
-	return j.recovered[record.RecoveredPrefix+name+"-"+tip.String()] == tip
+	return j.recovered[recoveredName(ref, tip)] == tip
+}
+
+// checkRecovered proves that each ref which was set aside is a tip of one that a recovery may have left with a clash,
+// and that its readers were given that tip.
+func (j *judge) checkRecovered(families map[string]*family) {
+	unexplained := maps.Clone(j.recovered)
+	for _, f := range families {
+		if !slices.ContainsFunc(f.ops, func(op *record.Op) bool { return op.Kind == setAside }) {
+			continue
+		}
+		for _, op := range f.ops {
+			if op.Kind == record.Push && mayApply(op) && j.wasRenamed(op.Ref, op.New) {
+				delete(unexplained, recoveredName(op.Ref, op.New))
+			}
+		}
+	}
+	if len(unexplained) > 0 {
+		j.report("linearizable", "no recovery explains %v", unexplained)
+	}
+	for _, op := range j.Ops {
+		if isRecovered(op.Ref) && op.Kind != record.List && op.Outcome == record.OK && op.New != j.recovered[op.Ref] {
+			j.report("linearizable", "%v\n  though it was listed at %s", op, j.recovered[op.Ref])
+		}
+	}
 }
 
 // mayBeUndone reports whether a recovery may have undone what an operation did or saw.

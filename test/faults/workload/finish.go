@@ -47,18 +47,13 @@ func (l *Load) Finish(ctx context.Context) {
 	}
 	must(l.trunkRef, func(c client) bool { return c.fetchTrunk(ctx) })
 	refs := map[string]object.ID{}
-	for _, prefix := range []string{l.branches.prefix, l.tags.prefix} {
+	for _, prefix := range []string{l.branches.prefix, l.tags.prefix, record.RecoveredPrefix} {
 		must("the listing of "+prefix, func(c client) bool {
 			listed, ok := c.list(ctx, prefix)
 			maps.Copy(refs, listed)
 			return ok
 		})
 	}
-	var recovered map[string]object.ID
-	must("the listing of "+record.RecoveredPrefix, func(c client) (ok bool) {
-		recovered, ok = c.list(ctx, record.RecoveredPrefix)
-		return ok
-	})
 	var auditors sync.WaitGroup
 	defer auditors.Wait()
 	names := slices.Concat(l.branches.refs(), l.tags.refs(), []string{l.trunkRef})
@@ -93,7 +88,6 @@ func (l *Load) Finish(ctx context.Context) {
 		must("a mirror by stock Git", func(c client) bool { return c.mirror(ctx) })
 	}
 	if l.Grace > 0 && lost.Load() == 0 {
-		maps.Copy(refs, recovered)
 		l.awaitDropped(ctx, refs)
 	}
 }
