@@ -1,8 +1,11 @@
 package maintain
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -96,6 +99,33 @@ func TestAMissedWriteIsRepaired(t *testing.T) {
 	f.grow("refs/heads/topic", 2)
 	f.nodes.Nodes[2].Start()
 	f.expectRepair()
+}
+
+// A node that finds a file cut short scrubs at once, as it otherwise would within a day. No one else reads the copy.
+func TestAFlippedBitIsFoundAndRepairedWithNoFsck(t *testing.T) {
+	f := newFarm(t, "abc")
+	n, at := f.nodes.Nodes[0], f.Record(trunk).Line.Packs[0].Location
+	blocks, err := f.nodes.Packs.ReadBlocks(t.Context(), at, 0, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.Stop()
+	paths, _ := filepath.Glob(filepath.Join(n.Dir, "segments", "*"))
+	for _, path := range paths {
+		segment, _ := os.ReadFile(path)
+		if i := bytes.Index(segment, blocks[0]); i >= 0 {
+			segment[i] ^= 1
+			os.WriteFile(path, segment[:len(segment)-1], 0o600) // The last pack is one of the topic's.
+		}
+	}
+	n.Start()
+	listedAs := func(damaged bool) bool {
+		copies, err := n.Packs.Stat(t.Context(), n.ID, at.Name)
+		return err == nil && len(copies) == 1 && copies[0].Damaged == damaged
+	}
+	rpctest.Eventually(t, "the node finds the flipped bit", func() bool { return listedAs(true) })
+	f.scanUntil("the copy is replaced", func() bool { return listedAs(false) })
+	rpctest.Eventually(t, "the new copy is sound", func() bool { return n.Packs.Verify(t.Context(), n.ID, at) == nil })
 }
 
 // rottenDisks is pack nodes that report a copy which they lack as damaged.
