@@ -83,6 +83,10 @@ Seed 28 failed two games and skipped one. In both failures stock Git died of "er
 then rejected a ref by itself: once a tag, and once `x/y` beside a stale `x`. The test now knows both. In the
 skipped game, Git's merge crashed in both twins.
 
+Seed 31 failed one game, at a `--shallow-exclude`. Misled by dates, stock Git did not exclude a root commit, and so left that commit's child out of
+the boundary. The excuse missed that, since a merge hid the child from both twins. It now works out the whole boundary from the graph and the
+request's wants, and holds Coppice to exactly that. `excluded-root.txt` is the game, cut down.
+
 Most games had tiny limits, since one with the usual limits writes hundreds of megabytes. The short run took 64 s with the race detector
 on a busy machine of 32 cores, and 135 s on two of them. It has since been cut from 30 moves a game to 25.
 

@@ -68,6 +68,8 @@ type side struct {
 	listsAll atomic.Bool
 	// rival runs once, just before the next request that asks for a pack or brings one.
 	rival atomic.Pointer[func()]
+	// excluding is the last request that --shallow-exclude made.
+	excluding atomic.Pointer[[]byte]
 }
 
 // newSide puts a proxy before a server. The first part of a request's path is the name of the clone that sent it.
@@ -81,7 +83,11 @@ func newSide(t *testing.T, serve func(s *side, clone string, w http.ResponseWrit
 		if err != nil {
 			return
 		}
-		if movesPack(r, body) {
+		request := unzipped(body)
+		if bytes.Contains(request, []byte("deepen-not ")) {
+			s.excluding.Store(&request)
+		}
+		if strings.HasSuffix(r.URL.Path, "/git-receive-pack") || bytes.Contains(request, []byte("want ")) {
 			s.runRival()
 		}
 		clone, rest, _ := strings.Cut(r.URL.Path[1:], "/")
@@ -99,11 +105,11 @@ func (s *side) runRival() {
 	}
 }
 
-func movesPack(r *http.Request, body []byte) bool {
-	if unzipped, err := gzip.NewReader(bytes.NewReader(body)); err == nil {
-		body, _ = io.ReadAll(unzipped) // The server will complain.
+func unzipped(body []byte) []byte {
+	if r, err := gzip.NewReader(bytes.NewReader(body)); err == nil {
+		body, _ = io.ReadAll(r) // The server will complain.
 	}
-	return strings.HasSuffix(r.URL.Path, "/git-receive-pack") || bytes.Contains(body, []byte("want "))
+	return body
 }
 
 // newCoppiceSide creates a repository, and sends each request for it to a node drawn at random.

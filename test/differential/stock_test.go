@@ -70,23 +70,14 @@ func (r result) served() bool {
 }
 
 // excludedByDate reports whether stock Git, whose walk stops by dates, took an excluded commit for one to send, and
-// Coppice did not. The true boundary is the commits that are not excluded and have a parent that is.
+// Coppice did not.
 func (g *game) excludedByDate(s step, before set, after pair[set], r pair[result]) bool {
 	ask := func(args ...string) string { return g.stock.git(stockRepo, time.Now(), args...).stdout }
 	_, branch, _ := strings.Cut(strings.Join(s.args, " "), "--shallow-exclude=")
 	excluded := setOf(ask("rev-list", "refs/heads/"+strings.Fields(branch)[0]))
-	isExcluded := func(id string) bool { return excluded[id] }
-	isEdge := func(id string) bool {
-		return !excluded[id] && slices.ContainsFunc(strings.Fields(ask("rev-parse", id+"^@")), isExcluded)
-	}
-	isTrue := func(after set) bool {
-		return !slices.ContainsFunc(after.without(before), func(id string) bool { return !isEdge(id) }) &&
-			!slices.ContainsFunc(before.without(after), func(id string) bool { return excluded[id] || isEdge(id) })
-	}
 	if !mentions(r.coppice.stderr, "no commits selected") {
-		owned := setOf(g.stock.git(s.clone, time.Now(), "rev-list", "--all").stdout)
-		overshot := slices.ContainsFunc(after.coppice.without(after.stock), func(id string) bool { return owned[id] && isEdge(id) })
-		return r.coppice.code == r.stock.code && isTrue(after.coppice) && (overshot || !isTrue(after.stock))
+		return r.coppice.code == r.stock.code && !maps.Equal(after.coppice, after.stock) &&
+			maps.Equal(after.coppice, g.boundaryWithout(excluded, before))
 	}
 	// Coppice is right if all that stock Git fetched is excluded.
 	if s.command() == "clone" && r.stock.ok() {
@@ -98,8 +89,31 @@ func (g *game) excludedByDate(s step, before set, after pair[set], r pair[result
 			return false
 		}
 	}
-	return r.stock.code != r.coppice.code && (s.command() == "fetch" || !isTrue(after.stock))
+	return r.stock.code != r.coppice.code && (s.command() == "fetch" || !maps.Equal(after.stock, g.boundaryWithout(excluded, before)))
 }
+
+// boundaryWithout returns the true boundary after a --shallow-exclude. Each commit that the wants reach, and that is not
+// excluded, is in it if and only if it has a parent that is. No walk here has an end that dates could misplace.
+func (g *game) boundaryWithout(excluded, before set) set {
+	walk := []string{"rev-list", "--parents"}
+	for _, want := range wantLine.FindAllSubmatch(*g.coppice.excluding.Load(), -1) {
+		walk = append(walk, string(want[1]))
+	}
+	after := set{}
+	maps.Copy(after, before)
+	for line := range strings.Lines(g.ask(g.stock, stockRepo, walk...)) {
+		switch ids := strings.Fields(line); {
+		case excluded[ids[0]]:
+		case slices.ContainsFunc(ids[1:], func(parent string) bool { return excluded[parent] }):
+			after[ids[0]] = true
+		default:
+			delete(after, ids[0])
+		}
+	}
+	return after
+}
+
+var wantLine = regexp.MustCompile(`want ([0-9a-f]{40})`)
 
 // deepened returns the true boundary after a --deepen, which counts from each shallow commit that a ref reaches.
 // If a rival moved a ref after it was listed, it also counts from the dropped commits that the clone has gone past.
