@@ -38,7 +38,7 @@ These were all still there after the defects known by hand had been fixed.
 | `clone --depth=1` or `--single-branch` silently lacked a tag made in the last second, or an unlisted tag that its `/~` URL listed | The pack's tags came from a cached list, on the belief that Git goes back for any that it misses. A fetch does; a clone does not. A request with no haves now waits for a refresh | `fresh-tag.txt` |
 | One lightweight tag of a file or folder could make a clone of over 16,384 commits fail as "too large" | Such a want forced a walk, which had no way back to copying. Seen with tiny limits | `tag-of-file.txt` |
 | A valid push of several refs was refused as missing objects | Git leaves out what the parents of any of its commits hold, and each ref looked only at its own parents. It showed when that parent's branch had just been deleted | `borrowed-by-another-ref.txt` |
-| `push.negotiate` was told that the server had a commit which only a hold kept | The hold could be reclaimed before the push came. Found by reading, while tracing the last row | `TestPushNegotiationPassesOverWhatOnlyAHoldKeeps` |
+| `push.negotiate` was told that the server had a commit which only a hold kept | The hold could be reclaimed before the push came. Found by reading, while tracing the last row | `TestPushNegotiationPassesOverWhatOnlyAPinKeeps` |
 | `--shallow-exclude` sent excluded history | The search for a copy of a commit stopped after 64 sources, which is right only where a miss costs bytes. Seen with tiny limits | `TestShallowExcludeSeesACopyBehindAWideMerge` |
 
 One tiny value was itself wrong, and made a push panic: a spool must keep more in memory than its reader may hold.
