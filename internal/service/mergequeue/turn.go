@@ -43,6 +43,7 @@ func (l *Lander) serveTurn(ctx context.Context, message []byte) ([]byte, error) 
 
 // holdTurn holds back this node's plain pushes to a branch, and returns when the turn is over.
 func (l *Lander) holdTurn(ctx context.Context, key refstore.Key) {
+	defer panics.Catch(nil)
 	ctx, cancel := context.WithTimeout(ctx, maxTurn)
 	defer cancel()
 	l.turns.Store(key, ctx.Done())
