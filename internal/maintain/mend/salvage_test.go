@@ -14,10 +14,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/maintain/mend"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -146,6 +148,29 @@ func TestARefIsRestoredThoughItsLenderWasSalvaged(t *testing.T) {
 			w.expectSound()
 		})
 	}
+}
+
+func TestARestoreThatBecomesASalvageIsSparedNoRule(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const ambiguous = "refs/heads/tags/v1"
+		w := newWorld(t)
+		w.SetGrace(time.Hour)
+		w.push(develop, w.commit(w.tips[trunk]))
+		w.share(develop)
+		w.pushOnto(topic, w.commit(w.tips[develop]), w.tips[develop])
+		w.Push(topic, object.ID{}, nil)
+		w.lose(w.Record(develop).Line.Packs...)
+		w.salvage(develop)
+
+		w.Repo.Rules = append(w.Repo.Rules, cluster.Rule{Refs: "refs/heads/tags/*", NoDelete: true})
+		request := w.Request(ambiguous, object.ID{}, w.tips[topic], nil)
+		request.Nearby = func(context.Context) []string { return []string{topic} }
+		err := w.Gateway(w.Refs, w.Packs).Pusher.Push(t.Context(), request)[0].Err
+		if refusal, ok := errors.AsType[*push.Refusal](err); !ok || refusal.Reason != push.Policy {
+			t.Errorf("a protected branch that Git would take for a tag got %v", err)
+		}
+	})
 }
 
 // The clone does not send the tree, since a sound commit has it.

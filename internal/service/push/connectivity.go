@@ -76,7 +76,7 @@ func (ch *checker) checkConnectivity(ctx context.Context, root *node) (_ []*addi
 		ch.source = objectdb.Scope{root.on.Whole()}
 	}
 	ch.root, ch.fresh = root.ID, root.on == nil
-	ch.strict = ch.fresh && !ch.push.Lenient
+	ch.strict = ch.fresh && !ch.push.Lenient && !ch.push.salvaging
 	ch.reused = false
 	switch root.Type {
 	case object.TypeCommit:

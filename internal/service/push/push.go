@@ -186,7 +186,7 @@ func (p *push) apply(ctx context.Context, u *update) {
 			// Nothing was written, and another attempt may do better.
 		case errors.Is(err, line.ErrLost) && p.alone() && p.Pack == nil && !p.salvaging:
 			// A restore takes its tip from a pin, which may rest on a gap that salvages have left behind.
-			p.salvaging, p.Lenient = true, true
+			p.salvaging = true
 		default:
 			u.finish(err)
 			return
