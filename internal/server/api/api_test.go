@@ -303,6 +303,33 @@ func TestSlowClientsHoldNoPermitAndOnlyTheirShareOfMemory(t *testing.T) {
 	}
 }
 
+func TestABodyOfUnknownLengthCountsAsLittleUntilMuchHasCome(t *testing.T) {
+	const clients, shareBytes, requestBytes = 600, 512 << 20, 32 << 10
+	for sent, want := range map[int]int64{100: clients, 10 << 10: shareBytes / (maxBodyBytes + requestBytes)} {
+		synctest.Test(t, func(t *testing.T) {
+			g, waiting := gatewaytest.New(t, pushtest.NewCluster(t)), new(atomic.Int64)
+			s, token := &server{Config: Config{Catalog: g.Catalog, Gateway: g.Gateway}}, g.Token(auth.Read)
+			serve := func(w http.ResponseWriter, rest io.Reader) {
+				asked := httptest.NewRequest(http.MethodPut, "/ref", io.MultiReader(strings.NewReader("{"+strings.Repeat(" ", sent)), rest))
+				asked.Header.Set("Authorization", "Bearer "+token)
+				s.serve(route{"PUT /ref", auth.Read, document(func(_ context.Context, r request) (asked Swap, _ error) {
+					return asked, r.decode(&asked)
+				})}, w, asked)
+			}
+			whole := httptest.NewRecorder()
+			serve(whole, strings.NewReader("}"))
+			for range clients {
+				client := stalledClient{httptest.NewRecorder(), t.Context(), waiting}
+				go serve(client, client)
+				synctest.Wait()
+			}
+			if open := waiting.Load(); whole.Code != http.StatusOK || open != want {
+				t.Errorf("after %d bytes, a whole body got %d, and %d of %d that stalled are open", sent, whole.Code, open, clients)
+			}
+		})
+	}
+}
+
 func TestAChangeThatMeetsABugIsOfUnknownOutcome(t *testing.T) {
 	n := start(t, nil)
 	s := &server{Config: Config{Catalog: n.Catalog, Gateway: n.Gateway.Gateway}}

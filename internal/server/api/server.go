@@ -29,6 +29,8 @@ import (
 
 const (
 	maxBodyBytes = 1 << 20
+	// A body of unknown length counts as usualBodyBytes until more has come, and then as maxBodyBytes.
+	usualBodyBytes = 4 << 10
 	// callTimeout bounds a call that answers with one document, and then the sending of it.
 	callTimeout = 30 * time.Second
 )
@@ -210,15 +212,23 @@ func (a *heldAnswer) WriteHeader(status int) { a.status = status }
 // readBody puts the request's body in memory, and fails if the caller has been revoked meanwhile. Release must be
 // called either way.
 func (r request) readBody() (release func(), _ error) {
-	size := r.http.ContentLength
-	if size < 0 || size > maxBodyBytes {
-		size = maxBodyBytes
+	size := min(r.http.ContentLength, maxBodyBytes)
+	if size < 0 {
+		size = usualBodyBytes
 	}
 	release, err := r.gateway.Hold(r.Call, size)
 	if err != nil {
 		return release, err
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(nil, r.http.Body, maxBodyBytes))
+	in := http.MaxBytesReader(nil, r.http.Body, maxBodyBytes)
+	body, err := io.ReadAll(io.LimitReader(in, size+1))
+	if err == nil && int64(len(body)) > size {
+		release()
+		if release, err = r.gateway.Hold(r.Call, maxBodyBytes); err != nil {
+			return release, err
+		}
+		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), in))
+	}
 	if err != nil {
 		return release, invalid("the body cannot be read: %.200v", err)
 	}
