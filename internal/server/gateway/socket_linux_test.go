@@ -64,27 +64,36 @@ func TestWorkEndsWhenAClientLeavesWithItsUploadUnread(t *testing.T) {
 	}
 }
 
-// The kernels hold megabytes of each request that waits, and deliver them though its client has left.
-func TestWhatAClientHasLeftBehindIsNotRead(t *testing.T) {
+// fetchThatWaits begins a fetch whose body is not read until wait returns. The channel tells how many bytes then were.
+func fetchThatWaits(t *testing.T, wait func(*http.Request)) (_ net.Conn, want string, _ <-chan int) {
 	g, read := gatewaytest.New(t, pushtest.NewCluster(t)), make(chan int)
 	listener, _ := net.Listen("tcp", "127.0.0.1:0")
 	server := gateway.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		for !gateway.HasHungUp(r) {
-			time.Sleep(time.Millisecond)
-		}
+		wait(r)
 		var body bytes.Buffer
 		r.Body = io.NopCloser(io.TeeReader(r.Body, &body))
 		g.Handler(http.NotFoundHandler()).ServeHTTP(w, r)
 		read <- body.Len()
 	}))
 	go server.Serve(listener)
-	defer server.Close()
+	t.Cleanup(func() { server.Close() })
 	conn, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
-	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: coppice\r\nAuthorization: Bearer %s\r\nContent-Length: 9999999\r\n\r\n%s",
-		uploadPack, g.Token(auth.Read), strings.Repeat("0032want "+g.First.String()+"\n", 100))
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: coppice\r\nAuthorization: Bearer %s\r\nContent-Length: 9999999999\r\n\r\n",
+		uploadPack, g.Token(auth.Read))
+	return conn, "0032want " + g.First.String() + "\n", read
+}
+
+// The kernels hold megabytes of each request that waits, and deliver them though its client has left.
+func TestWhatAClientHasLeftBehindIsNotRead(t *testing.T) {
+	conn, want, read := fetchThatWaits(t, func(r *http.Request) {
+		for !gateway.HasHungUp(r) {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	io.WriteString(conn, strings.Repeat(want, 100))
 	conn.Close()
 	if n := <-read; n > 0 {
 		t.Errorf("%d bytes were read", n)
@@ -94,24 +103,9 @@ func TestWhatAClientHasLeftBehindIsNotRead(t *testing.T) {
 // A close travels behind what its client has sent, so it does not arrive while the socket's buffer is full.
 func TestWhatAClientHasSentAheadOfItsLeavingIsNotRead(t *testing.T) {
 	knownbug.Expect(t, "work-after-leaving", "bytes were read after the client had left")
-	g, left, read := gatewaytest.New(t, pushtest.NewCluster(t)), make(chan struct{}), make(chan int)
-	listener, _ := net.Listen("tcp", "127.0.0.1:0")
-	server := gateway.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		<-left
-		var body bytes.Buffer
-		r.Body = io.NopCloser(io.TeeReader(r.Body, &body))
-		g.Handler(http.NotFoundHandler()).ServeHTTP(w, r)
-		read <- body.Len()
-	}))
-	go server.Serve(listener)
-	defer server.Close()
-	conn, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: coppice\r\nAuthorization: Bearer %s\r\nContent-Length: 9999999999\r\n\r\n",
-		uploadPack, g.Token(auth.Read))
-	wants := strings.Repeat("0032want "+g.First.String()+"\n", 1000)
+	left := make(chan struct{})
+	conn, want, read := fetchThatWaits(t, func(*http.Request) { <-left })
+	wants := strings.Repeat(want, 1000)
 	for blocked := 0; blocked < 4; {
 		conn.SetWriteDeadline(time.Now().Add(250 * time.Millisecond))
 		blocked++
