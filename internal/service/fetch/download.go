@@ -35,11 +35,11 @@ const (
 
 	// maxDownloads read ahead of their clients, and as many others may be reading from storage.
 	maxDownloads = 64
-	// maxNarrowDownloads is how many of those others one connection may have. Only HTTP/2 can have more than one.
+	// maxNarrowDownloads is how many of those others one connection may have, or one credential at one address.
 	maxNarrowDownloads = 16
 	maxNarrowWaiting   = 1 << 16
-	// downloadStall is how long a client may take to accept one write.
-	downloadStall = 30 * time.Second
+	// downloadStall is how long a client may take to accept one write, as for any other answer.
+	downloadStall = 2 * time.Minute
 )
 
 var linkEncoding = base64.RawURLEncoding
@@ -144,15 +144,16 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 	}
 	defer leave()
 	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Now().Add(downloadStall))
 	var content *bulkReader
 	var maxAge time.Duration
+	restart := stopDeadline(control)
 	err = narrow.inTurn(r.Context(), func() (err error) {
 		if maxAge, err = f.mayBeCopiedFor(r.Context(), b.bulk); err == nil {
 			content, err = b.open(r.Context(), f.store.Packs)
 		}
 		return err
 	})
+	restart()
 	if errors.Is(err, packstore.ErrGone) {
 		http.Error(w, "this pack has been replaced; fetch again", http.StatusGone)
 		return
@@ -177,21 +178,21 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 	http.ServeContent(w, r, "", time.Time{}, pacedContent{content, control, revoked})
 }
 
-// admitDownload gives a download a permit. Those are shared by credential, but a CDN's link is everyone's, and one
-// reader can ask for it from any number of addresses. So a download of such a link is made narrow if it gets no permit.
+// admitDownload gives a download a permit. Those are shared by credential, but two credentials can keep them all, and so can
+// one reader of a CDN's link, which is everyone's. So a download that gets no permit is made narrow.
 func (f *Fetcher) admitDownload(r *http.Request, holder auth.Issue) (_ *narrowDownload, leave func(), _ error) {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
 	who := admit.Caller{Credential: cmp.Or(holder.ID, host), User: host}
 	leave, err := f.downloads.Enter(r.Context(), struct{}{}, who, admit.New)
-	if err == nil || holder.ID != "" {
-		return nil, leave, err
+	if err == nil {
+		return nil, leave, nil
 	}
-	leave = func() { f.narrowDownloads.Add(r.RemoteAddr, -1) }
-	if !f.narrowDownloads.Add(r.RemoteAddr, +1) {
-		leave()
-		return nil, nil, err
+	sharer := r.RemoteAddr
+	if holder.ID != "" {
+		sharer = holder.ID + " " + host
 	}
-	return &narrowDownload{f.narrowReads, who}, leave, nil
+	leave, err = f.narrowDownloads.Take(sharer, 1)
+	return &narrowDownload{f.narrowReads, who}, leave, err
 }
 
 // A narrowDownload reads one block at a time, and has a permit only while it does. As it waits for its client it keeps
@@ -225,7 +226,13 @@ func (c pacedContent) Read(p []byte) (int, error) {
 	if c.revoked() {
 		return 0, auth.ErrUnrecognised
 	}
-	n, err := c.ReadSeeker.Read(p)
-	_ = c.control.SetWriteDeadline(time.Now().Add(downloadStall)) // it fails only if the write will
-	return n, err
+	restart := stopDeadline(c.control)
+	defer restart()
+	return c.ReadSeeker.Read(p)
+}
+
+// stopDeadline is for a wait that is not the client's doing. In HTTP/2 a deadline ends a response though nothing is being written.
+func stopDeadline(control *http.ResponseController) (restart func()) {
+	_ = control.SetWriteDeadline(time.Time{}) // These fail only if the write will.
+	return func() { _ = control.SetWriteDeadline(time.Now().Add(downloadStall)) }
 }

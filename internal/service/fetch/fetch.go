@@ -108,7 +108,7 @@ type Fetcher struct {
 	summing    singleflight.Group
 
 	downloads, narrowReads *admit.Queues[struct{}]
-	// narrowDownloads are counted by connection.
+	// narrowDownloads are counted as maxNarrowDownloads says.
 	narrowDownloads admit.Shares
 }
 

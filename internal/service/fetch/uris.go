@@ -151,7 +151,9 @@ func (f *Fetcher) mirrorLink(ctx context.Context, s *session, b bulk) string {
 		return ""
 	}
 	source := f.signer.link(grant{bulk: b}) // It has expired, and so opens nothing.
-	link := f.mirror.Link(ctx, s.Repo.ID, b.checksum[:], source, min(life, 2*linkWindow), func(ctx context.Context) (io.Reader, error) {
+	// A copy goes when its source's line does, so two lines that have the same bytes must not share one.
+	hash := sha1.Sum(slices.Concat(b.line.ID[:], b.checksum[:]))
+	link := f.mirror.Link(ctx, s.Repo.ID, hash[:], source, min(life, 2*linkWindow), func(ctx context.Context) (io.Reader, error) {
 		return b.open(ctx, f.store.Packs)
 	})
 	if scheme, _, _ := strings.Cut(link, ":"); !slices.Contains(s.Args.URIProtocols, scheme) {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -13,19 +15,25 @@ import (
 	"testing/synctest"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
 )
 
 // askForLink clones trunk as a client that takes packfile-uris.
 func (w *world) askForLink() (hash, link string, inline []byte) { return w.askForLinkAs(auth.Issue{}) }
 
 func (w *world) askForLinkAs(credential auth.Issue) (hash, link string, inline []byte) {
+	return w.askForLinkTo(trunk, credential)
+}
+
+func (w *world) askForLinkTo(ref string, credential auth.Issue) (hash, link string, inline []byte) {
 	request := w.request(&protocol.FetchRequest{
-		Wants: w.listed(trunk), Done: true, ThinPack: true, URIProtocols: []string{"https"},
+		Wants: w.listed(ref), Done: true, ThinPack: true, URIProtocols: []string{"https"},
 	})
 	request.Origin, request.Credential = "https://git.example.com", credential
 	var out bytes.Buffer
@@ -135,21 +143,34 @@ func TestOneAddressCannotTakeEveryDownload(t *testing.T) {
 }
 
 func TestOneCredentialCannotTakeEveryDownloadFromManyAddresses(t *testing.T) {
-	stallDownloadsBesideAnothers(t, "")
+	stallDownloadsBesideAnothers(t, "", "greedy")
+}
+
+func TestTwoCredentialsCannotTakeEveryDownload(t *testing.T) {
+	stallDownloadsBesideAnothers(t, "", "one", "two")
+}
+
+// The subjects of a trust are one credential.
+func TestThoseWhoShareACredentialCannotTakeEveryDownloadFromOtherAddresses(t *testing.T) {
+	stallDownloadsBesideAnothers(t, "", "modest")
 }
 
 func TestOneReaderCannotTakeEveryDownloadOfACDNsLink(t *testing.T) {
-	stallDownloadsBesideAnothers(t, "https://cdn.example.com")
+	stallDownloadsBesideAnothers(t, "https://cdn.example.com", "greedy")
 }
 
-func stallDownloadsBesideAnothers(t *testing.T, packOrigin string) {
+func stallDownloadsBesideAnothers(t *testing.T, packOrigin string, credentials ...string) {
 	synctest.Test(t, func(t *testing.T) {
 		w := linkedWorld(t)
 		w.fetcher = fetch.New(w.Store, fetch.Config{Secret: "a secret", PackOrigin: packOrigin})
-		_, greedy, _ := w.askForLinkAs(auth.Issue{ID: "greedy"})
-		whole := w.download(greedy, "").Body.Bytes()
+		var greedy []string
+		for _, credential := range credentials {
+			_, link, _ := w.askForLinkAs(auth.Issue{ID: credential})
+			greedy = append(greedy, link)
+		}
+		whole := w.download(greedy[0], "").Body.Bytes()
 		for i := range 200 {
-			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, greedy, nil)
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, greedy[i%len(greedy)], nil)
 			request.RemoteAddr = fmt.Sprintf("198.51.100.%d:1", i)
 			go w.fetcher.Download(stalledResponse{httptest.NewRecorder(), t.Context()}, request)
 		}
@@ -209,4 +230,96 @@ func (d stalledDownload) Write(p []byte) (int, error) {
 	}
 	d.refused.Add(1)
 	return len(p), nil
+}
+
+// timedResponse is read at a given pace. Like a stream of HTTP/2, it ends for good once a deadline has passed.
+type timedResponse struct {
+	*httptest.ResponseRecorder
+	bytesPerSecond int
+	deadline       time.Time
+}
+
+func (r *timedResponse) SetWriteDeadline(deadline time.Time) error {
+	if !r.ended() {
+		r.deadline = deadline
+	}
+	return nil
+}
+
+func (r *timedResponse) ended() bool { return !r.deadline.IsZero() && time.Now().After(r.deadline) }
+
+func (r *timedResponse) Write(p []byte) (int, error) {
+	time.Sleep(time.Duration(len(p)) * time.Second / time.Duration(r.bytesPerSecond))
+	if r.ended() {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return r.ResponseRecorder.Write(p)
+}
+
+// delayedPacks takes a given time over each read.
+type delayedPacks struct {
+	packstore.Store
+	delay time.Duration
+}
+
+func (d *delayedPacks) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	time.Sleep(d.delay)
+	return d.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func TestADownloadEndsOnlyIfItsClientFallsBehind(t *testing.T) {
+	for name, c := range map[string]struct {
+		bytesPerSecond int
+		storageDelay   time.Duration
+		whole          bool
+	}{
+		"a slow client":    {1 << 10, 0, true},
+		"slow storage":     {1 << 20, 3 * time.Minute, true},
+		"a stalled client": {100, 0, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := linkedWorld(t)
+			packs := &delayedPacks{Store: w.Packs}
+			w.reconnect(packs, w.Index)
+			_, link, _ := w.askForLink()
+			whole := w.download(link, "").Body.Bytes()
+			packs.delay = c.storageDelay
+			response := &timedResponse{ResponseRecorder: httptest.NewRecorder(), bytesPerSecond: c.bytesPerSecond}
+			w.fetcher.Download(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, link, nil))
+			if bytes.Equal(response.Body.Bytes(), whole) != c.whole {
+				t.Errorf("with %s, %d of %d bytes came", name, response.Body.Len(), len(whole))
+			}
+		})
+	}
+}
+
+// firstSources is a Mirror that has the source of each copy, by its hash, which is also its link.
+type firstSources map[string]string
+
+func (m firstSources) Link(
+	_ context.Context, _ cluster.RepoID, hash []byte, source string, _ time.Duration, _ func(context.Context) (io.Reader, error),
+) string {
+	link := fmt.Sprintf("https://bucket.example.com/%x", hash)
+	if m[link] == "" {
+		m[link] = source
+	}
+	return link
+}
+
+func TestAMirrorsCopyDoesNotGoWithAnotherLineThatHasTheSameBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, mirror := newWorld(t, 0), firstSources{}
+		w.SetGrace(time.Hour)
+		w.fetcher = fetch.New(w.Store, fetch.Config{Secret: "a secret", Mirror: mirror})
+		tip := w.author.Commit(pushtest.Files{"large": noise(3 << 19)})
+		var links, hashes []string
+		for _, ref := range []string{"refs/heads/twin", trunk} {
+			w.push(ref, tip)
+			hash, link, _ := w.askForLinkTo(ref, auth.Issue{})
+			links, hashes = append(links, link), append(hashes, hash)
+		}
+		if hashes[0] != hashes[1] || mirror[links[0]] == mirror[links[1]] {
+			t.Errorf("packs with the checksums %q have the links %q", hashes, links)
+		}
+	})
 }

@@ -26,3 +26,13 @@ func (s *Shares) Add(credential string, amount int64) (within bool) {
 	}
 	return held <= s.Most
 }
+
+// Take counts an amount until release is called. Past the credential's share it counts nothing, and fails with ErrOverloaded.
+func (s *Shares) Take(credential string, amount int64) (release func(), _ error) {
+	release = func() { s.Add(credential, -amount) }
+	if s.Add(credential, amount) {
+		return release, nil
+	}
+	release()
+	return func() {}, ErrOverloaded
+}
