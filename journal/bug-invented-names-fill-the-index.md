@@ -11,6 +11,7 @@ spend what views need. Past the whole, a fetch that would add an unlisted ref to
 to serve it and forget would make a later listing short. Each ref of a push adds 1 KiB to its bytes, whether or not it moves.
 
 **Cost.** Only for a credential with a limit on bytes: that refusal, larger pushes once hints stop, and a read of the index when a gateway
-first meets a member. Its filtered fetches do not go to a branch's owner. With no quota nothing is bounded, as for pushes.
+first meets a member. Its filtered fetches do not go to a branch's owner. With no quota
+[only a reader is bounded](bug-shares-are-per-credential.md).
 
 **Test.** `TestAQuotaBoundsWhatInventedUserNamesStore` and the two after it, in `internal/server/gateway`.

@@ -10,7 +10,7 @@ about half of that. While a shard is down, a node counts what has been pushed to
 length is kept in the index for a node that has just started. That note names its policy: at first it outlived an `--unlist`,
 and such a node then took a short listing to be full. Creations that are under way may take only a node's share of the room, and others wait.
 
-**Cost.** Several tokens can still fill that room, and everyone's new listed refs are then refused, as they are in a repository that an
+**Cost.** [Enough tokens](bug-shares-are-per-credential.md) can still fill that room, and everyone's new listed refs are then refused, as they are in a repository that an
 administrator has filled so far. While a shard is down, every hundredth listed ref that a node creates waits for a scan, and a credential
 is refused more than the limit of them.
 

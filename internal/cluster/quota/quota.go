@@ -1,5 +1,6 @@
 // Package quota limits a credential's pushes a second, and its bytes and new refs a day. The limit on bytes also
-// binds, separately, what its fetches add to the index. Every credential's large copies are limited, though no quota is set.
+// binds, separately, what its fetches add to the index. Though no quota is set, every credential's large copies are
+// limited, and so is what a reader adds to the index.
 //
 // Each limit is a leaky bucket. A gateway decides from its own copy of the bucket, so a push makes no call.
 // Once a second it tells one gateway, the tally, what it has added, and learns the level for the whole
@@ -42,6 +43,10 @@ const day = 24 * time.Hour
 
 // CopyBytesPerHour is as much as one push may send.
 const CopyBytesPerHour = 16 << 30
+
+// ReaderBytesPerDay limits a credential that may only read, unless its quota has a limit on bytes. It allows for
+// about a thousand new entries a second. A writer has no such default, since its pushes could store more.
+const ReaderBytesPerDay = 10_000_000_000
 
 // limitOf returns how much of a resource a bucket holds, and how much drains from it in a second.
 func limitOf(q cluster.Quota, r Resource) (capacity, rate float64) {
@@ -135,6 +140,9 @@ type Account struct {
 // Account returns nil for a caller whom no quota limits, as is true of every administrator.
 func (m *Meter) Account(who auth.Identity) *Account {
 	quota, limited := m.catalog.State().QuotaFor(who.Name)
+	if who.Access == auth.Read && quota.BytesPerDay == 0 {
+		quota.BytesPerDay, limited = ReaderBytesPerDay, true
+	}
 	if !limited || who.Access == auth.Admin {
 		return nil
 	}

@@ -63,6 +63,8 @@ const (
 	// One connection can carry hundreds of the smallest, so one credential's have openBudgetBytes in all. Each counts as
 	// openRequestBytes, and its body.
 	openBudgetBytes, openRequestBytes = 512 << 20, 32 << 10
+	// Once a trust has no more of that, its subjects have spareOpenBytes, and each of them subjectSpareOpenBytes.
+	spareOpenBytes, subjectSpareOpenBytes = 64 << 20, 2 << 20
 )
 
 // maxBufferedBytes is the size of the largest request that is read whole before it gets a permit.
@@ -87,10 +89,19 @@ func (g *Gateway) Admit(ctx context.Context, c *Call, work func(context.Context)
 // that. The caller must call release either way.
 func (g *Gateway) Hold(c *Call, bytes int64) (release func(), err error) {
 	bytes += openRequestBytes
-	if !g.admission.open.Add(c.Who.ID, bytes) {
-		err = admit.ErrOverloaded
+	release, err = g.admission.open.Take(c.Who.ID, bytes)
+	if err == nil || c.Who.Subject == "" {
+		return release, err
 	}
-	return func() { g.admission.open.Add(c.Who.ID, -bytes) }, err
+	releaseOwn, err := g.admission.subjectSpareOpen.Take(c.Who.ID+" "+c.Who.Subject, bytes)
+	if err != nil {
+		return releaseOwn, err
+	}
+	releaseTrusts, err := g.admission.spareOpen.Take(c.Who.ID, bytes)
+	return func() {
+		releaseTrusts()
+		releaseOwn()
+	}, err
 }
 
 // anyShard is the queue of listings that need shards other than a named ref's.
@@ -107,7 +118,8 @@ type admission struct {
 	heat    admit.Heat[refstore.Key]
 	streams *admit.Queues[string]
 	buffers *semaphore.Weighted
-	open    admit.Shares
+
+	open, spareOpen, subjectSpareOpen admit.Shares
 }
 
 func newAdmission() *admission {
@@ -120,14 +132,17 @@ func newAdmission() *admission {
 		spanning:      admit.NewSubqueues[struct{}]("shards", node, spanningSixteenths),
 		node:          node,
 		callerUploads: admit.NewQueues[admit.Caller]("caller_upload", callerUploadPermits, maxWaiting),
-		uploads:       admit.NewQueues[struct{}]("upload", uploadPermits, maxWaiting),
-		downloads:     admit.NewQueues[struct{}]("download", downloadPermits, maxWaiting),
+		uploads:       admit.NewQueues[struct{}]("upload", uploadPermits, maxWaiting).WithSpares(),
+		downloads:     admit.NewQueues[struct{}]("download", downloadPermits, maxWaiting).WithSpares(),
 		longPushes:    admit.NewQueues[struct{}]("long_push", longPushPermits, maxWaiting),
 		bucket:        admit.NewQueues[struct{}]("bucket", bucketPermits, maxWaiting),
 		api:           admit.NewQueues[struct{}]("api", apiPermits, maxWaiting),
-		streams:       admit.NewQueues[string]("credential_stream", streamPermits, maxWaiting),
+		streams:       admit.NewQueues[string]("credential_stream", streamPermits, maxWaiting).WithSpares(),
 		buffers:       semaphore.NewWeighted(bufferBudgetBytes),
 		open:          admit.Shares{Most: openBudgetBytes},
+		spareOpen:     admit.Shares{Most: spareOpenBytes},
+
+		subjectSpareOpen: admit.Shares{Most: subjectSpareOpenBytes},
 	}
 }
 

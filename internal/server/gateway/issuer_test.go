@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -94,4 +95,57 @@ func TestOneOfAnIssuersTokensCannotShutTheOthersOut(t *testing.T) {
 			t.Errorf("another's streamed push got %q, after %v", outcome, time.Since(began))
 		}
 	})
+}
+
+func TestTwoOfAnIssuersTokensCannotShutTheOthersOut(t *testing.T) {
+	for name, c := range map[string]struct{ requests, openBytes int }{
+		"with streamed requests": {requests: 900, openBytes: 512 << 20},
+		"with open requests":     {requests: 200, openBytes: 1 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSite(t, func(t *testing.T, s *site) {
+				s.ShareOpenRequests(int64(c.openBytes))
+				issuer := s.trust()
+				greedy := []string{issuer.sign("one"), issuer.sign("two")}
+				var requests sync.WaitGroup
+				defer requests.Wait()
+				for i := range c.requests {
+					never, end := io.Pipe()
+					defer end.Close()
+					requests.Go(func() { s.do("job", greedy[i%2], uploadPack, never, "Git-Protocol", "version=2") })
+					synctest.Wait()
+				}
+				began, streamed := time.Now(), io.MultiReader(bytes.NewReader(s.pushOf("refs/heads/x", object.ID{}, "x")))
+				if outcome := s.push("job", issuer.sign("modest"), streamed); outcome != "ok" || time.Since(began) > 0 {
+					t.Errorf("another's streamed push got %q, after %v", outcome, time.Since(began))
+				}
+			})
+		})
+	}
+}
+
+func TestTwoCallersWhoStallInDownloadsHoldUpNoOther(t *testing.T) {
+	for name, credential := range map[string]func(*site, *issuer, string) string{
+		"subjects": func(_ *site, i *issuer, subject string) string { return i.sign(subject) },
+		"tokens":   func(s *site, _ *issuer, _ string) string { return s.Token(auth.Read) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSite(t, func(t *testing.T, s *site) {
+				issuer, wants := s.trust(), "0032want "+s.First.String()+"\n0000"
+				greedy := []string{credential(s, issuer, "one"), credential(s, issuer, "two")}
+				var requests sync.WaitGroup
+				defer requests.Wait()
+				for i := range 600 {
+					never, end := io.Pipe()
+					defer end.Close()
+					requests.Go(func() { s.do("job", greedy[i%2], uploadPack, io.MultiReader(strings.NewReader(wants), never)) })
+					synctest.Wait()
+				}
+				began, streamed := time.Now(), io.MultiReader(strings.NewReader(wants+"0009done\n"))
+				if _, text := s.do("job", credential(s, issuer, "modest"), uploadPack, streamed); !strings.Contains(text, "PACK") || time.Since(began) > 0 {
+					t.Errorf("another's download got %.80q, after %v", text, time.Since(began))
+				}
+			})
+		})
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,10 +20,10 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // limit gives every credential a quota.
@@ -305,16 +307,31 @@ func TestAQuotaBoundsWhatInventedUserNamesStore(t *testing.T) {
 }
 
 func TestWhatInventedUserNamesStoreIsBoundedThoughNoQuotaIsSet(t *testing.T) {
-	knownbug.Expect(t, "shares-are-per-credential", "nothing counts them")
 	onSite(t, func(t *testing.T, s *site) {
 		const names = 100
-		before := s.Cluster.Index.Sets()
-		for i := range names {
-			s.commandAs(fmt.Sprint(i), (&protocol.FetchRequest{Wants: []object.ID{s.First}, Done: true}).Write)
+		reader, call := s.Token(auth.Read), gateway.NewCall("api", "")
+		invent := func(prefix string) (sets int) {
+			before := s.Cluster.Index.Sets()
+			for i := range names {
+				clone := "0012command=fetch\n00010032want " + s.First.String() + "\n0009done\n0000"
+				if _, text := s.do(fmt.Sprint(prefix, i), reader, uploadPack, strings.NewReader(clone), "Git-Protocol", "version=2"); !strings.Contains(text, "PACK") {
+					t.Fatalf("a clone got %.80q", text)
+				}
+			}
+			time.Sleep(time.Minute)
+			return int(s.Cluster.Index.Sets() - before)
 		}
-		time.Sleep(time.Minute)
-		if made := s.Cluster.Index.Sets() - before; made >= names && !s.Quotas.Account(auth.Identity{}).Limits(quota.Notes) {
-			t.Errorf("%d names made %d sets in the index, and nothing counts them", names, made)
+		if made := invent("first"); made < names {
+			t.Errorf("at first, %d names made %d sets in the index", names, made)
+		}
+		request := httptest.NewRequest(http.MethodGet, "/", nil)
+		request.SetBasicAuth("", reader)
+		if err := s.Authenticate(call, request); err != nil {
+			t.Fatal(err)
+		}
+		s.Quotas.Account(call.Who).Overdraw(quota.Notes, quota.ReaderBytesPerDay) // as a day of such names would
+		if made := invent("later"); made > 0 {
+			t.Errorf("past a day's bytes, %d names made %d sets in the index", names, made)
 		}
 	})
 }

@@ -20,7 +20,8 @@ import (
 // Some refs can be in no crowd: those under a prefix that is always listed, and those that are too mingled with others'
 // for a policy to part them. At the ceiling they would make everyone's listings fail. So past the *brim*, which is short of
 // that, a credential may add none if it has more than the limit, or more than the listing still has room for. Each of
-// several that try can thus take only half of the room that the others have left.
+// several that try can thus take only half of the room that the others have left. Beyond that room there is a little
+// *spare* room, of which each may take only a small part, so that it lasts for hundreds of credentials.
 //
 // While a shard is down there is no listing, and no crowd can be unlisted. A node then takes a census of the other
 // shards, and a credential may add only as many refs as the limit.
@@ -28,10 +29,16 @@ import (
 // minCounters is the fewest nodes among which the leeway for uncounted refs is shared.
 const minCounters = 100
 
+// spareParts is how many shares the spare room that is left would make.
+const spareParts = 64
+
 func (s *repoState) brim() int { return s.ceiling - s.ceiling/4 }
 
 // room is how many more refs a listing can take. It leaves out more than the leeway for refs that no node has counted.
 func (s *repoState) room(listed int) int { return s.ceiling - s.ceiling/8 - listed }
+
+// spareRoom is room, less only that leeway.
+func (s *repoState) spareRoom(listed int) int { return s.ceiling - s.ceiling/10 - listed }
 
 // MayCreate is asked before a caller creates a ref, and fails if they have filled the listing. The creation counts as
 // under way until ctx ends. No listing has those refs yet, so it waits while they could take its node's share of the room.
@@ -115,7 +122,11 @@ func (v *Views) checkRoom(ctx context.Context, s *repoState, c Caller) error {
 	if v.outgrown(ctx, s, listed, err) {
 		return nil
 	}
-	return s.checkShare(refs, s.reviews.refsBy(c.Who.Name))
+	err = s.checkShare(refs, s.reviews.refsBy(c.Who.Name))
+	if spare := s.spareRoom(refs); err != nil && spare > 0 && s.reviews.addRefBy(c.Who.Name, spare/spareParts) {
+		return nil
+	}
+	return err
 }
 
 // checkShare fails unless a credential that has some of the listed refs may add another.
@@ -221,4 +232,18 @@ func (r *reviews) refsBy(credential string) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.byPusher[credential]
+}
+
+// addRefBy counts one more until the next review, unless the credential has over a share. Reviews are too far apart to tell that.
+func (r *reviews) addRefBy(credential string, share int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byPusher[credential] > share {
+		return false
+	}
+	if r.byPusher == nil {
+		r.byPusher = map[string]int{}
+	}
+	r.byPusher[credential]++
+	return true
 }

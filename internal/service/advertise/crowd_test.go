@@ -329,11 +329,18 @@ func TestCredentialsTogetherTakeNoListingToItsCeiling(t *testing.T) {
 	})
 }
 
-func TestCredentialsTogetherLeaveRoomInAListingForAnother(t *testing.T) {
+func TestCredentialsTogetherLeaveRoomInAListingForAnother(t *testing.T) { createBeside(t, 30) }
+
+func TestAnyNumberOfCredentialsLeaveRoomInAListingForAnother(t *testing.T) {
 	knownbug.Expect(t, "shares-are-per-credential", "another credential is refused")
+	createBeside(t, 50)
+}
+
+// createBeside has so many credentials make all the refs that they can, and then another make one.
+func createBeside(t *testing.T, credentials int) {
 	inSmallWorld(t, func(w *world) {
 		v := w.listingPeople()
-		for i := range 30 {
+		for i := range credentials {
 			w.tryToCreate(v, greedy(i))
 		}
 		if w.tryToCreate(v, batch{"alice", "people/new", 1}) != 1 {

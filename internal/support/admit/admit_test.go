@@ -109,6 +109,47 @@ func TestAHogKeepsNoOneElseWaiting(t *testing.T) {
 	}
 }
 
+func TestEachCallerWhoHasNoPermitGetsOneSpare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const permits, spares = 64, 8
+		queues := NewQueues[string]("test", permits, 1000).WithSpares()
+		var entered atomic.Int64
+		// stall keeps a permit until its context ends.
+		stall := func(ctx context.Context, who Caller) {
+			if leave, err := queues.Enter(ctx, "", who, Bulk); err == nil {
+				entered.Add(1)
+				context.AfterFunc(ctx, leave)
+			}
+		}
+		try := func(ctx context.Context, requests int, who func(i int) Caller) int64 {
+			for i := range requests {
+				go stall(ctx, who(i))
+				synctest.Wait()
+			}
+			return entered.Swap(0)
+		}
+		ctx, leaveAll := context.WithCancel(t.Context())
+		first, leaveFirst := context.WithCancel(ctx)
+		greedy := try(ctx, 200, func(i int) Caller { return Caller{fmt.Sprint("greedy", i%2), ""} })
+		aliases := try(ctx, 20, func(i int) Caller { return Caller{"greedy0", fmt.Sprint(i)} })
+		modest := try(first, 1, func(int) Caller { return Caller{"modest", ""} }) + try(ctx, 5, func(int) Caller { return Caller{"modest", ""} })
+		others := try(ctx, 20, func(i int) Caller { return Caller{fmt.Sprint(i), ""} })
+		if greedy != permits || aliases != spares/2 || modest != 1 || others != spares/2-1 {
+			t.Errorf("two credentials got %d permits, their other users %d, a third %d, and the rest %d", greedy, aliases, modest, others)
+		}
+		leaveFirst()
+		synctest.Wait()
+		if next := entered.Load(); next != 1 {
+			t.Errorf("a spare that was returned went to %d waiters", next)
+		}
+		leaveAll()
+		synctest.Wait()
+		if len(queues.queues) > 0 {
+			t.Error("an idle queue is remembered")
+		}
+	})
+}
+
 // offer sends requests at a rate for a time, each taking 10 ms, and reports on those served.
 func offer(t *testing.T, queues *Queues[int], perSecond int, span time.Duration) (served int, slowest time.Duration) {
 	var mu sync.Mutex

@@ -24,6 +24,7 @@ type flow struct {
 type waiter struct {
 	who      Caller
 	admitted chan struct{}
+	from     pool // once admitted
 	flow     *flow
 	place    *list.Element // in flow.order
 }
@@ -89,6 +90,14 @@ func (f *flow) rotate() *flow {
 	first := f.first()
 	f.order.MoveToBack(first.place)
 	return first
+}
+
+func (f *flow) children(yield func(*flow) bool) {
+	for e := f.order.Front(); e != nil; e = e.Next() {
+		if !yield(e.Value.(*flow)) {
+			return
+		}
+	}
 }
 
 func (f *flow) first() *flow { return f.order.Front().Value.(*flow) }

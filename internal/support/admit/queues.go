@@ -66,12 +66,13 @@ const (
 //
 // A caller who finds no free permit meets three rules:
 //
-//	Reserve   If another caller holds most of the permits, this one may enter at once. See reserve.go.
+//	Reserve   If another caller holds most of the permits, this one may enter at once. See reserve.go and spare.go.
 //	Order     Waiters are served round-robin by credential and then by user. See fairQueue.
 //	Timeout   The wait depends on the Stage. After one refusal, new work waits only briefly for a while,
 //	          as in CoDel, so that an overloaded node answers quickly and builds no standing queue.
 type Queues[K comparable] struct {
 	permits, widest int
+	spares          int
 	maxWaiting      int
 	metrics         queueMetrics
 	// meanHold is the mean time for which a permit is held. Subqueues read that of the queue they lead into.
@@ -86,10 +87,20 @@ type Queues[K comparable] struct {
 type queue struct {
 	running int
 	reserve reserve
+	spares  spares
 	// New fetches have a wait list of their own, which has been passed over so many times in a row.
 	others, fetches waitList
 	passedOver      int
 }
+
+// pool is where a permit comes from.
+type pool int
+
+const (
+	ordinaryPool pool = iota
+	reservePool
+	sparePool
+)
 
 type waitList struct {
 	fairQueue
@@ -140,15 +151,16 @@ func NewSubqueues[K comparable](name string, whole *Queues[struct{}], sixteenths
 
 // Enter waits for a permit. Unless it fails, the caller must call leave, once.
 func (l *Queues[K]) Enter(ctx context.Context, key K, who Caller, stage Stage) (leave func(), err error) {
-	w, timeout, reserved, err := l.join(key, who, stage)
+	w, timeout, from, err := l.join(key, who, stage)
 	if w != nil {
 		err = l.await(ctx, key, stage, w, timeout)
+		from = w.from
 	}
 	if err != nil {
 		return nil, err
 	}
 	began := time.Now()
-	return func() { l.leave(key, who, reserved, time.Since(began)) }, nil
+	return func() { l.leave(key, who, from, time.Since(began)) }, nil
 }
 
 func (l *Queues[K]) hasRoom(at *queue) bool {
@@ -161,6 +173,20 @@ func (l *Queues[K]) mayWiden(at *queue) bool {
 	return l.meanHold.Load() < int64(quickHold) && !coresBusy.Load() && at.reserve.users.heldByHog() < l.permits
 }
 
+// count notes that a caller has taken or returned a permit.
+func (l *Queues[K]) count(at *queue, who Caller, from pool, change int) {
+	at.spares.add(who, change)
+	switch from {
+	case ordinaryPool:
+		at.running += change
+		at.reserve.add(who, change, l.permits)
+	case reservePool:
+		at.reserve.inUse += change
+	case sparePool:
+		at.spares.inUse += change
+	}
+}
+
 // admitWaiters hands out a queue's free permits.
 func (l *Queues[K]) admitWaiters(at *queue) {
 	for l.hasRoom(at) {
@@ -168,10 +194,24 @@ func (l *Queues[K]) admitWaiters(at *queue) {
 		if w == nil {
 			return
 		}
-		at.running++
-		at.reserve.add(w.who, +1, l.permits)
-		close(w.admitted)
+		l.admit(at, w, ordinaryPool)
 	}
+}
+
+// admitNewcomers hands out its free spare permits.
+func (l *Queues[K]) admitNewcomers(at *queue) {
+	for _, waiting := range [...]*fairQueue{&at.others.fairQueue, &at.fetches.fairQueue} {
+		for w := at.spares.firstIn(waiting); w != nil; w = at.spares.firstIn(waiting) {
+			waiting.remove(w)
+			l.admit(at, w, sparePool)
+		}
+	}
+}
+
+func (l *Queues[K]) admit(at *queue, w *waiter, from pool) {
+	l.count(at, w.who, from, +1)
+	w.from = from
+	close(w.admitted)
 }
 
 func (l *Queues[K]) await(ctx context.Context, key K, stage Stage, w *waiter, timeout time.Duration) error {
@@ -189,23 +229,19 @@ func (l *Queues[K]) await(ctx context.Context, key K, stage Stage, w *waiter, ti
 	}
 }
 
-// join gives the caller a permit, perhaps from the reserve, or refuses them, or returns their place in the wait list.
-func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, timeout time.Duration, reserved bool, _ error) {
+// join gives the caller a permit from some pool, or refuses them, or returns their place in the wait list.
+func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, timeout time.Duration, from pool, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	at := l.queues[key]
 	if at == nil {
-		at = &queue{}
+		at = &queue{spares: newSpares(l.spares)}
 		l.queues[key] = at
 	}
 	l.admitWaiters(at)
-	if l.hasRoom(at) {
-		at.running++
-		at.reserve.add(who, +1, l.permits)
-		return nil, 0, false, nil
-	}
-	if at.reserve.take(who, l.permits) {
-		return nil, 0, true, nil
+	if from, open := l.poolFor(at, who); open {
+		l.count(at, who, from, +1)
+		return nil, 0, from, nil
 	}
 	// One credential may fill half of the queue, and half of that is kept for its users who have no one in it.
 	waiting := at.waitList(stage)
@@ -213,7 +249,7 @@ func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, timeout tim
 	if waiting.len >= 2*l.maxWaiting || own >= l.maxWaiting || own >= l.maxWaiting/2 && waiting.has(who) {
 		waiting.overloadedUntil = time.Now().Add(overloadMemory)
 		l.metrics.refused.Inc()
-		return nil, 0, false, ErrOverloaded
+		return nil, 0, 0, ErrOverloaded
 	}
 	timeout = newTimeout
 	switch {
@@ -224,7 +260,17 @@ func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, timeout tim
 	case time.Now().Before(waiting.overloadedUntil):
 		timeout = overloadTimeout
 	}
-	return waiting.push(who, stage), timeout, false, nil
+	return waiting.push(who, stage), timeout, 0, nil
+}
+
+func (l *Queues[K]) poolFor(at *queue, who Caller) (_ pool, open bool) {
+	switch {
+	case l.hasRoom(at):
+		return ordinaryPool, true
+	case at.reserve.isOpenTo(who, l.permits):
+		return reservePool, true
+	}
+	return sparePool, at.spares.areOpenTo(who)
 }
 
 func (l *Queues[K]) giveUp(key K, stage Stage, w *waiter, why error) error {
@@ -245,21 +291,17 @@ func (l *Queues[K]) giveUp(key K, stage Stage, w *waiter, why error) error {
 }
 
 // leave hands the caller's permit to whoever is next.
-func (l *Queues[K]) leave(key K, who Caller, reserved bool, took time.Duration) {
+func (l *Queues[K]) leave(key K, who Caller, from pool, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	at := l.queues[key]
-	if reserved {
-		at.reserve.inUse--
-	} else {
-		at.reserve.add(who, -1, l.permits)
-		at.running--
-	}
+	l.count(at, who, from, -1)
 	if !l.isSubqueue {
 		l.meanHold.Add((int64(min(took, longestHold)) - l.meanHold.Load()) / holdSamples)
 	}
 	l.admitWaiters(at)
-	if at.running+at.reserve.inUse == 0 {
+	l.admitNewcomers(at)
+	if at.running+at.reserve.inUse+at.spares.inUse == 0 {
 		delete(l.queues, key)
 	}
 }

@@ -61,8 +61,8 @@ func (s *reserve) add(who Caller, change, queuePermits int) {
 	}
 }
 
-// take reports whether a caller who has found the queue full may enter all the same.
-func (s *reserve) take(who Caller, queuePermits int) bool {
+// isOpenTo reports whether a caller who has found the queue full may enter all the same.
+func (s *reserve) isOpenTo(who Caller, queuePermits int) bool {
 	open := 0
 	switch {
 	case s.credentials.crowdsOut(who.Credential):
@@ -70,11 +70,7 @@ func (s *reserve) take(who Caller, queuePermits int) bool {
 	case s.users.crowdsOut(who):
 		open = queuePermits / permitsPerReservePermit / 2
 	}
-	if s.inUse >= open {
-		return false
-	}
-	s.inUse++
-	return true
+	return s.inUse < open
 }
 
 // A CappedQueue is for long work, and has too few permits to keep a reserve. Instead it caps how many of them one

@@ -170,26 +170,40 @@ func TestTwoGreedySubjectsLeaveMemoryForAThirdAndForOtherCredentials(t *testing.
 	}
 }
 
+// keepBeside has some callers keep all that they can of some size, and returns what another then gets.
+func keepBeside(t *testing.T, greedy []admit.Caller, bytes, permits int) (err error) {
+	onNode(t, func(t *testing.T) {
+		keep := func(who admit.Caller) error {
+			ctx, b := Start(t.Context(), Request{Caller: who, Limits: Fetch})
+			t.Cleanup(b.End)
+			return Keep(ctx, bytes)
+		}
+		for i := range 2 * permits {
+			_ = keep(greedy[i%len(greedy)])
+		}
+		err = keep(admit.Caller{Credential: "shared", User: "modest"})
+	})
+	return err
+}
+
+func TestTwoGreedyTokensLeaveMemoryForAnother(t *testing.T) {
+	for bytes, permits := range map[int]int{largeKeptBytes: largeKeptPermits, 2 * largeKeptBytes: hugeKeptPermits} {
+		if err := keepBeside(t, []admit.Caller{{Credential: "a"}, {Credential: "b"}}, bytes, permits); err != nil {
+			t.Errorf("keeping %d bytes, another's request got %v", bytes, err)
+		}
+	}
+}
+
 func TestGreedyCallersLeaveMemoryForAnother(t *testing.T) {
 	for name, greedy := range map[string][]admit.Caller{
-		"two tokens":         {{Credential: "a"}, {Credential: "b"}},
+		"three tokens":       {{Credential: "a"}, {Credential: "a"}, {Credential: "b"}, {Credential: "b"}, {Credential: "c"}},
 		"users of one token": {{Credential: "shared", User: "a"}, {Credential: "shared", User: "b"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.Expect(t, "shares-are-per-credential", "another's request got overloaded")
-			onNode(t, func(t *testing.T) {
-				keep := func(who admit.Caller) error {
-					ctx, b := Start(t.Context(), Request{Caller: who, Limits: Fetch})
-					t.Cleanup(b.End)
-					return Keep(ctx, 2*largeKeptBytes)
-				}
-				for i := range hugeKeptPermits {
-					_ = keep(greedy[i%len(greedy)])
-				}
-				if err := keep(admit.Caller{Credential: "shared", User: "modest"}); err != nil {
-					t.Errorf("another's request got %v", err)
-				}
-			})
+			if err := keepBeside(t, greedy, 2*largeKeptBytes, hugeKeptPermits); err != nil {
+				t.Errorf("another's request got %v", err)
+			}
 		})
 	}
 }

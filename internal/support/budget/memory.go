@@ -17,6 +17,7 @@ import (
 //
 // The subjects of a trust cannot invent names, as the users of a token can. So of the permits for kept memory each subject may
 // have a quarter, and their trust three quarters. Two subjects who stall thus leave some for a third, and for other credentials.
+// Two credentials who stall leave the spare permits.
 const (
 	freeBytes    = 4 << 20
 	largeBytes   = 48 << 20
@@ -46,7 +47,7 @@ func newMemoryClass(name string, overBytes int64, count int) memoryClass {
 func newKeptClass(name string, overBytes int64, count int) memoryClass {
 	return memoryClass{
 		overBytes: overBytes,
-		permits:   admit.NewCappedQueue(name, admit.Bulk, count, count*3/4, maxWaiting),
+		permits:   admit.NewCappedQueue(name, admit.Bulk, count, count*3/4, maxWaiting).WithSpares(),
 		tokens:    admit.NewQueues[string]("token_"+name, count/2, maxWaiting),
 		subjects:  admit.NewQueues[admit.Caller]("subject_"+name, count/4, maxWaiting),
 	}
