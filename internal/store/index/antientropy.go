@@ -151,7 +151,7 @@ func (s *Server) syncWith(ctx context.Context, p *placement, left unheard) {
 				}
 			}
 		}
-		for _, peer := range s.compareAll(ctx, byPeer) {
+		for _, peer := range s.compareAll(ctx, p, byPeer) {
 			for _, i := range byPeer[peer] {
 				left[i] = slices.DeleteFunc(left[i], func(n cluster.Node) bool { return n.ID == peer.ID })
 			}
@@ -183,13 +183,13 @@ func (s *Server) syncWith(ctx context.Context, p *placement, left unheard) {
 
 // compareAll returns the peers that answered. It asks several at once only as far as each has a small part of
 // the work, as in a large cluster. Peers that share most partitions would all send the same sets.
-func (s *Server) compareAll(ctx context.Context, byPeer map[cluster.Node][]partition) (answered []cluster.Node) {
+func (s *Server) compareAll(ctx context.Context, p *placement, byPeer map[cluster.Node][]partition) (answered []cluster.Node) {
 	var mu sync.Mutex
 	var peers errgroup.Group
 	peers.SetLimit(min(disjointPeers(byPeer), maxComparisons))
 	for peer, shared := range byPeer {
 		peers.Go(func() error {
-			if err := s.compare(ctx, peer, shared); err != nil {
+			if err := s.compare(ctx, p, peer, shared); err != nil {
 				slog.Debug("cannot compare the index with another node's", "node", peer.Name, "error", err)
 				return nil
 			}

@@ -164,6 +164,8 @@ func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
 
 // readPage ends a page with the set that takes it to so many bytes.
 func (s *Server) readPage(req pageRequest, bytes int) (p page, _ error) {
+	s.table.beginBulk()
+	defer s.table.endBulk()
 	for after := req.after; ; p.further++ {
 		err := s.table.scan(after, func(e encodedSet) bool {
 			p.sets = append(p.sets, encodedSet{slices.Clone(e.key), slices.Clone(e.entries)})

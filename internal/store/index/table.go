@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,18 +37,25 @@ type table struct {
 	// A partition's version rises after each change to it, and its digest is kept until then.
 	versions [partitions]atomic.Uint64
 	digested [partitions]atomic.Pointer[versionedDigest]
+	// bulk has a place for each core that anti-entropy may use. It has many calls in flight, for the sake of a long link,
+	// and with a core for each it would keep every other call of the node waiting.
+	bulk chan struct{}
 }
 
 type versionedDigest struct{ version, digest uint64 }
 
 func newTable(db *pebble.DB) *table {
-	return &table{db: db, cache: otter.Must(&otter.Options[string, cachedSet]{
+	return &table{db: db, bulk: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)), cache: otter.Must(&otter.Options[string, cachedSet]{
 		MaximumWeight: cacheBytes,
 		Weigher: func(key string, set cachedSet) uint32 {
 			return uint32(len(key) + cap(set.merged) + cap(set.unmerged) + setOverheadBytes)
 		},
 	})}
 }
+
+func (t *table) beginBulk() { t.bulk <- struct{}{} }
+
+func (t *table) endBulk() { <-t.bulk }
 
 func (t *table) lockOf(key []byte) *sync.Mutex { return &t.locks[partitionOf(key)%lockStripes] }
 
@@ -167,6 +175,8 @@ func (t *table) stored(key []byte) ([]byte, error) {
 // of a large set would have every later read of it merge one more copy. The sets are usually in order, so one
 // iterator serves for all.
 func (t *table) addNews(sets []encodedSet) (int, error) {
+	t.beginBulk()
+	defer t.endBulk()
 	iter, err := t.all()
 	if err != nil {
 		return 0, err
@@ -215,6 +225,8 @@ func (t *table) all() (*pebble.Iterator, error) {
 // digests returns a number for each partition, which is the same on two nodes if their partitions are, and
 // zero for an empty one.
 func (t *table) digests(of []partition) ([]uint64, error) {
+	t.beginBulk()
+	defer t.endBulk()
 	digests := make([]uint64, len(of))
 	for i, on := range of {
 		known, version := t.digested[on].Load(), t.versions[on].Load()

@@ -24,27 +24,36 @@ const (
 	urgentTransfers = 64
 )
 
-var errStartOver = errors.New("this node's disk has lost index entries again")
+var (
+	errStartOver = errors.New("this node's disk has lost index entries again")
+	errOutdated  = errors.New("the pack nodes have changed again")
+)
 
-// transfer moves some partitions, or groups of them, and stops at the first failure.
-func transfer[T any](ctx context.Context, s *Server, on iter.Seq[T], move func(context.Context, T) error) error {
+// transfer moves some partitions, or groups of them, and stops at the first failure. It also stops once its placement
+// is out of date, as when several nodes join in a row, since the next round will have to do it all again.
+func transfer[T any](ctx context.Context, s *Server, p *placement, on iter.Seq[T], move func(context.Context, T) error) error {
 	moves, ctx := errgroup.WithContext(ctx)
 	moves.SetLimit(1)
 	if !s.Drained() {
 		moves.SetLimit(urgentTransfers)
 	}
 	for i := range on {
-		moves.Go(func() error { return move(ctx, i) })
+		moves.Go(func() error {
+			if s.peers.placer.current() != p {
+				return errOutdated
+			}
+			return move(ctx, i)
+		})
 	}
 	return moves.Wait()
 }
 
 // compare gives this node, durably, all that a peer has on some partitions.
-func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []partition) error {
+func (s *Server) compare(ctx context.Context, p *placement, peer cluster.Node, shared []partition) error {
 	if s.peers.down(peer) {
 		return ErrUnavailable
 	}
-	err := transfer(ctx, s, slices.Chunk(shared, partitionsPerCall), func(ctx context.Context, some []partition) error {
+	err := transfer(ctx, s, p, slices.Chunk(shared, partitionsPerCall), func(ctx context.Context, some []partition) error {
 		if s.damaged.Load() {
 			return errStartOver
 		}
@@ -119,7 +128,7 @@ func (s *Server) moveMisplaced(ctx context.Context, p *placement) bool {
 			others = append(others, i)
 		}
 	}
-	err = transfer(ctx, s, slices.Chunk(others, partitionsPerMove), func(ctx context.Context, some []partition) error {
+	err = transfer(ctx, s, p, slices.Chunk(others, partitionsPerMove), func(ctx context.Context, some []partition) error {
 		return s.movePartitions(ctx, p, some)
 	})
 	return clean && err == nil
