@@ -84,6 +84,18 @@ func TestAReplicaRebuildDoesNotTakeALostPackForAReclaimedOne(t *testing.T) {
 	}
 }
 
+func TestAReplicaRebuildDoesNotLookUpTheCopiesThatItHasListed(t *testing.T) {
+	f := newFarm(t, "abc")
+	rebuild := f.wipe(f.Refs)
+	rpctest.Eventually(t, "the node is rebuilt", func() bool { _, err := rebuild.Run(t.Context()); return err == nil })
+	f.nodes.Nodes[0].Server.Handle("packs.stat", func(context.Context, []byte) ([]byte, error) {
+		return nil, errors.New("a copy was looked up")
+	})
+	if _, err := rebuild.Run(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
 // pendingUpdate commits a pack for the topic branch, and returns the update that would publish it.
 func (f *farm) pendingUpdate() refdb.Update { return f.pendingUpdateUntil(f.t.Context()) }
 

@@ -3,11 +3,13 @@ package operations
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -146,4 +148,36 @@ func TestAShardMendsItselfThoughAFlippedBitIsMetAfterAWipe(t *testing.T) {
 	s.restart(wiped)
 	s.awaitStatus("health", healthy)
 	s.requireListed(author, sound, tips)
+}
+
+// The log of the node's member of the shard is a pipe that no one writes, so that member never catches up.
+func TestAWipedNodeFetchesItsPacksWhileItsGroupsCatchUp(t *testing.T) {
+	s := open(t)
+	s.pushNewCommit(gittest.New(t), 0, "refs/heads/topic")
+	n := s.Nodes[2]
+	member := filepath.Join(n.Dir, "groups", etcdgroup.Name(1))
+	log := filepath.Join(member, "member", "wal", "0000000000000000-0000000000000000.wal")
+	fetches := func() int { return strings.Count(s.Logs(), "fetched packs that this node lacked") }
+	before := fetches()
+	var started time.Time
+	s.await("its packs to be fetched", func() bool {
+		if fetches() > before {
+			return true
+		}
+		// It makes only one try so early, which a busy machine can spoil.
+		if time.Since(started) > 15*time.Second {
+			s.cutPower(n)
+			s.must(errors.Join(os.RemoveAll(filepath.Join(n.Dir, "packs")), os.Remove(log), syscall.Mkfifo(log, 0o600)))
+			s.must(n.Restart())
+			started = time.Now()
+		}
+		return false
+	})
+	if n.Ready() {
+		t.Error("it is ready, though its member has not caught up")
+	}
+	s.cutPower(n)
+	s.must(os.RemoveAll(member))
+	s.restart(n)
+	s.awaitStatus("health", healthy)
 }

@@ -3,7 +3,10 @@ package index
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"strings"
 	"testing"
 	"time"
@@ -19,12 +22,16 @@ func countedTable(t *testing.T) (_ *table, merges *int) {
 		*merges++
 		return Merger.Merge(key, value)
 	}}
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Merger: counting})
+	return tableWith(t, counting), merges
+}
+
+func tableWith(t *testing.T, merger *pebble.Merger) *table {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Merger: merger})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { db.Close() })
-	return newTable(db), merges
+	return newTable(db)
 }
 
 func setOf(member string) encodedSet {
@@ -107,5 +114,33 @@ func TestOnlyWhatIsNewsOfALargeSetIsWritten(t *testing.T) {
 	}
 	if stored, err := table.stored(key); err != nil || !bytes.Equal(stored, appendEntries(nil, entries...)) {
 		t.Errorf("the set is not the union of its copies (%v)", err)
+	}
+}
+
+func TestAntiEntropyLeavesMostCoresToOtherCalls(t *testing.T) {
+	var working, excess atomic.Int64
+	allowed := int64(max(runtime.GOMAXPROCS(0)/4, 1))
+	slow := &pebble.Merger{Name: Merger.Name, Merge: func(key, value []byte) (pebble.ValueMerger, error) {
+		if working.Add(1) > allowed {
+			excess.Add(1)
+		}
+		defer working.Add(-1)
+		time.Sleep(5 * time.Millisecond)
+		return Merger.Merge(key, value)
+	}}
+	s, set := &Server{table: tableWith(t, slow)}, setOf("member")
+	if err := s.table.add([]encodedSet{set}, false); err != nil {
+		t.Fatal(err)
+	}
+	on := []partition{partitionOf(set.key)}
+	var calls sync.WaitGroup
+	for range 2 * allowed {
+		calls.Go(func() { s.table.digests(on) })
+		calls.Go(func() { s.readPage(firstPage(on), pageBytes) })
+		calls.Go(func() { s.table.addNews([]encodedSet{set}) })
+	}
+	calls.Wait()
+	if excess.Load() > 0 {
+		t.Errorf("%d times, it took more than %d cores", excess.Load(), allowed)
 	}
 }
