@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -51,9 +52,10 @@ func (r *replica) keepUp(ctx context.Context) {
 		now := time.Now()
 		used, _ := r.etcd.Size()
 		past.note(now, rev, used)
+		pinned := r.pins.oldest(now) // A follower's pins must lapse too, since it may come to lead.
 		err = r.checkQuota(ctx)
 		if r.leads() {
-			err = errors.Join(err, r.compact(ctx, past.due(now, r.pins.oldest())))
+			err = errors.Join(err, r.compact(ctx, past.due(now, pinned)))
 		} else if defragLock.free(now, lockRev) && r.fragmented() {
 			err = errors.Join(err, r.defragment(lockRev))
 		}
@@ -111,33 +113,32 @@ func (r *replica) compact(ctx context.Context, rev int64) error {
 	return r.etcd.Compact(ctx, rev)
 }
 
-// pins are the revisions that long scans have read at lately. Compaction keeps them.
+// pins are the revisions that long scans have read at, within proto.History. Compaction keeps them.
 type pins struct {
 	mu sync.Mutex
-	// old and young are the lowest of two periods, or zero.
-	old, young int64
-	began      time.Time
+	// lowest is the lowest since oldest was last called, or zero. earlier has what it was at each call.
+	lowest  int64
+	earlier []sample
 }
 
 func (p *pins) pin(rev int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.young == 0 || rev < p.young {
-		p.young = rev
+	if p.lowest == 0 || rev < p.lowest {
+		p.lowest = rev
 	}
 }
 
-func (p *pins) oldest() int64 {
+func (p *pins) oldest(now time.Time) int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	oldest := int64(math.MaxInt64)
-	for _, rev := range [...]int64{p.old, p.young} {
-		if rev != 0 {
-			oldest = min(oldest, rev)
-		}
+	if p.lowest != 0 {
+		p.earlier, p.lowest = append(p.earlier, sample{now, p.lowest}), 0
 	}
-	if time.Since(p.began) > proto.History {
-		p.old, p.young, p.began = p.young, 0, time.Now()
+	p.earlier = slices.DeleteFunc(p.earlier, func(s sample) bool { return now.Sub(s.at) > proto.History })
+	oldest := int64(math.MaxInt64)
+	for _, s := range p.earlier {
+		oldest = min(oldest, s.rev)
 	}
 	return oldest
 }

@@ -47,6 +47,18 @@ func TestCompactionKeepsHistoryAndCostsInProportionToChurn(t *testing.T) {
 	}
 }
 
+// Scans are always under way, and each reads at the revision at which it began.
+func TestAPinLastsAsLongAsHistoryAndNoLonger(t *testing.T) {
+	var p pins
+	for rev := int64(5); rev < 3600; rev += 5 {
+		p.pin(rev)
+		kept := time.Duration(rev-p.oldest(time.Unix(1e9+rev, 0))) * time.Second
+		if want := min(time.Duration(rev-5)*time.Second, proto.History); kept != want {
+			t.Fatalf("at %d s the pins keep %v, and should keep %v", rev, kept, want)
+		}
+	}
+}
+
 func TestFollowersTakeTurnsToGiveSpaceBack(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 3)
