@@ -189,6 +189,15 @@ func (m *Member) AddLearner(ctx context.Context, addr string) error {
 	return errNotRunning
 }
 
+// HoldChanges keeps a running member from changing the membership, as if its proposals were lost.
+func (m *Member) HoldChanges() { m.engine.Load().changingMembers <- struct{}{} }
+
+// Admit has a leader answer an applicant that has no disk.
+func (m *Member) Admit(ctx context.Context, addr string) error {
+	_, err := m.admit(ctx, applicant{Addr: addr})
+	return err
+}
+
 // KnowsVersion reports whether this member knows that its group has agreed on this version of etcd.
 func (m *Member) KnowsVersion() bool {
 	e := m.engine.Load()

@@ -63,6 +63,9 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 		m.interrupt(errRecovered)
 		return admission{}, errRecovered
 	}
+	// A leader that is being replaced hands over just as its successor applies. What it then proposes may be lost, with no word of that.
+	ctx, cancel := e.whileLeading(ctx)
+	defer cancel()
 	// The applicant is stopped, so this commits only once a quorum of the others has the whole log.
 	if err := e.commitBarrier(ctx); err != nil {
 		return admission{}, fmt.Errorf("committing without the applicant: %w", err)
@@ -95,15 +98,18 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 	return verdict, nil
 }
 
-// commitBarrier gives up when this member stops leading, as it will if it needs the applicant for a quorum.
-func (e *engine) commitBarrier(ctx context.Context) error {
+// whileLeading returns a context that ends when this member stops leading, as it will if it needs an applicant for a quorum.
+func (e *engine) whileLeading(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	go func() {
 		for e.leads() && wait.For(ctx, minRejoinPause) {
 		}
 		cancel()
 	}()
+	return ctx, cancel
+}
+
+func (e *engine) commitBarrier(ctx context.Context) error {
 	// A deletion goes through the log even while the group is over its quota.
 	_, err := e.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte(barrierKey)})
 	return err

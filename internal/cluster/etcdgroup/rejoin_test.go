@@ -299,6 +299,22 @@ func TestAMemberIsReplaced(t *testing.T) {
 	}
 }
 
+func TestALeaderThatHandsOverKeepsNoApplicantWaiting(t *testing.T) {
+	s := begin(t, 3)
+	old := s.Leader()
+	leader := s.Nodes[old].Member
+	leader.HoldChanges()
+	newcomer := s.Replace((old + 1) % 3)
+	answered := make(chan error, 1)
+	go func() { answered <- leader.Admit(t.Context(), s.Nodes[newcomer].Addr) }()
+	time.Sleep(time.Second) // The admission gets as far as it can.
+	grouptest.Await(t, "the applicant to be answered", func() bool {
+		leader.StepDown(t.Context())
+		return len(answered) > 0
+	})
+	s.check(newcomer)
+}
+
 func TestAnOperatorRecoversFromOneSurvivor(t *testing.T) {
 	s := begin(t, 3)
 	if _, err := etcdgroup.Recover(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs()); err == nil {
