@@ -204,7 +204,7 @@ func (r *servedSets) read(ctx context.Context) (members []index.Entry, hot bool)
 	for began := time.Now(); ; {
 		var err error // A ref that is not shown is safe from a push, so in the end it makes do.
 		r.members, r.hot, err = r.views.read(ctx, r.view, index.FromQuorum)
-		if err == nil || time.Since(began) >= r.views.reads.patience() || !wait.For(ctx, probeInterval) {
+		if err == nil || time.Since(began) >= r.views.reads.patience() || !wait.For(ctx, rereadPause(began)) {
 			break
 		}
 	}

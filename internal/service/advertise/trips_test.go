@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -201,6 +202,33 @@ func TestWhileReadsAreSlowAPushWaitsForItsViewButNotForEver(t *testing.T) {
 			if w.wantPush(slow, alice, "main"); time.Since(start) > allowed {
 				t.Errorf("beside a shard that is down it took %v, not %v", time.Since(start), allowed)
 			}
+		}
+	})
+}
+
+// countedIndex counts the reads of views.
+type countedIndex struct {
+	index.Store
+	reads *atomic.Int64
+}
+
+func (c countedIndex) GetTagged(ctx context.Context, width index.Width, limit int, keys ...index.Key) ([]index.Entry, error) {
+	c.reads.Add(1)
+	return c.Store.GetTagged(ctx, width, limit, keys...)
+}
+
+func TestAPushDoesNotFloodAnIndexThatIsCatchingUp(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		const seconds = 10
+		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
+		w.gateway().Use(alice, []string{"refs/heads/others/1"}).Save()
+		for range averagedReads {
+			w.wantPush(slow, w.user("bob"), "main")
+		}
+		var reads atomic.Int64
+		slow.index = countedIndex{lapsingIndex{w.Index, time.Now().Add(seconds * time.Second)}, &reads}
+		if w.wantPush(slow, alice, "main", "others/1"); reads.Load() > 2*seconds {
+			t.Errorf("it read the view %d times in %d s", reads.Load(), seconds)
 		}
 	})
 }

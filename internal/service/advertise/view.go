@@ -132,15 +132,21 @@ func (v *Views) read(ctx context.Context, w *view, width index.Width) (members [
 
 // readWhole is read for a fetch's listing, which must not lack a member. It waits a while for an index that is catching up.
 func (v *Views) readWhole(ctx context.Context, w *view) ([]index.Entry, error) {
-	for until := time.Now().Add(timeouts.ShardCall); ; {
+	for began := time.Now(); ; {
 		members, _, err := v.read(ctx, w, index.FromAll)
 		if err == nil {
 			return members, nil
 		}
-		if time.Now().After(until) || !wait.For(ctx, probeInterval) {
+		if time.Since(began) > timeouts.ShardCall || !wait.For(ctx, rereadPause(began)) {
 			return nil, incomplete(err)
 		}
 	}
+}
+
+// rereadPause is the exponential backoff of a read of a view that is incomplete. Each try asks every node that may have the
+// view, and those nodes are busy catching up.
+func rereadPause(began time.Time) time.Duration {
+	return min(max(time.Since(began), probeInterval), time.Second)
 }
 
 // add puts entries among the members, in their place. They are not yet known to be on a quorum.
