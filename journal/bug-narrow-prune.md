@@ -21,7 +21,8 @@ most 1,000 and the cluster has at most 16 shards.
 
 No ref's name followed by a slash begins another's, so to serve every `R` takes a line for each ref, read from every shard. That
 is 237 MB at three million. Left over, therefore, are globs that match no folder's canary, when the refs are unlisted in a large
-repository, or among over 1,000 listed ones, or on over 16 shards, or were made on a shard that is down since the node last looked.
+repository, or among over 1,000 listed ones, or on over 16 shards, or were made on a shard that is down since the node last looked. A node that has started
+since the shard went down knows [only the folders](bug-restart-forgets-folders.md).
 
 **Negative refspecs.** One such as `^refs/heads/*/fix` excluded the canary of `fix` and not the ref, which was deleted. The server then
 gets the very bytes of `git push origin :fix`, so it cannot tell the two apart. Nor can the ref be shown in a form that only one of them matches. By Git's

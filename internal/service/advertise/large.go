@@ -7,7 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -46,9 +48,10 @@ func (l *listing) smallPart() (prefix string, tips []refdb.Tip) {
 	return "", nil
 }
 
+// lastSurvey has the folders that any node has noted too, if this one cannot look for itself.
 func (v *Views) lastSurvey(ctx context.Context, s *repoState) survey {
 	ttl := min(max(surveyTTL, surveyTTLPerShard*time.Duration(len(v.catalog.State().Shards))), sizeTTL)
-	return s.survey.get(ctx, ttl, func(ctx context.Context, old survey) (survey, error) {
+	last := s.survey.get(ctx, ttl, func(ctx context.Context, old survey) (survey, error) {
 		if v.lacksAShard() {
 			return old, refstore.ErrUnavailable // A push must not wait for a shard that it does not need.
 		}
@@ -63,7 +66,36 @@ func (v *Views) lastSurvey(ctx context.Context, s *repoState) survey {
 			found = found.addTips(run.Tips)
 		}
 		prefix, refs := listed.smallPart()
-		return survey{folders: found.widest(old.folders), refs: refs, noSmallPart: prefix == ""}, nil
+		return survey{folders: v.noteFolders(s, found, old.folders), refs: refs, noSmallPart: prefix == ""}, nil
+	})
+	if len(v.catalog.State().Shards) > 1 && (len(last.folders) == 0 || v.lacksAShard()) {
+		last.folders = folders{}.widest(slices.Concat(last.folders, v.notedFolders(ctx, s)))
+	}
+	return last
+}
+
+func (s *repoState) foldersKey() index.Key {
+	return index.Key{Kind: index.KindListed, Repo: s.ID, Name: "folders"}
+}
+
+// noteFolders returns the folders of a new survey. If any is new it leaves them in the index, for a node that starts
+// while a shard is down.
+func (v *Views) noteFolders(s *repoState, found, old folders) folders {
+	kept := found.widest(old)
+	if len(v.catalog.State().Shards) > 1 && slices.ContainsFunc(kept, func(folder string) bool { return !slices.Contains(old, folder) }) {
+		notes, now := make([]index.Entry, len(kept)), clock.Now()
+		for i, folder := range kept {
+			notes[i] = index.Entry{Key: s.foldersKey(), Member: folder, Stamp: now}
+		}
+		inBackground(func(ctx context.Context) error { return v.index.Put(ctx, notes...) })
+	}
+	return kept
+}
+
+func (v *Views) notedFolders(ctx context.Context, s *repoState) folders {
+	return s.noted.get(ctx, surveyTTL, func(ctx context.Context, old folders) (folders, error) {
+		notes, _ := v.index.Get(ctx, s.foldersKey(), index.MaxMembers) // Some are better than none.
+		return folders(refsOf(notes)).widest(old), nil
 	})
 }
 

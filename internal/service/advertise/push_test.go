@@ -355,6 +355,28 @@ func TestEachFolderThatAPushMayNotSeeInFullHasACanary(t *testing.T) {
 	})
 }
 
+func TestANodeThatStartsDuringAnOutageKnowsTheFoldersOnTheLostShard(t *testing.T) {
+	for _, others := range []int{2, 30} {
+		inWorld(t, others, func(w *world) {
+			w.setPolicy(func(l *cluster.Listing) {
+				*l = cluster.Listing{Limit: 20, Unlisted: []cluster.Unlisted{{Prefix: branches + "others/"}}}
+			})
+			v, alice := w.gateway(), w.user("alice")
+			for _, folder := range []string{"stale/", "later/"} {
+				w.create(branches + folder + "1")
+				time.Sleep(2 * sizeTTL)
+				w.forPush(v, alice)
+				time.Sleep(time.Second)
+				w.fail(branches + folder + "1")
+				if shown, _ := w.advertised(w.gateway(), alice); !slices.Contains(shown, folder+canaryName) {
+					t.Errorf("%s has no canary among %v", folder, shown)
+				}
+				w.fail("")
+			}
+		})
+	}
+}
+
 // onFewShards moves every slot to one of the first few shards.
 func (w *world) onFewShards() {
 	for slot, shard := range w.state.Owners {

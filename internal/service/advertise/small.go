@@ -55,7 +55,7 @@ func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refd
 		s.lastCount.Store(int64(len(tips)))
 	}
 	if short == nil {
-		s.survey.set(survey{folders: folders{}.addTips(tips).widest(s.survey.cached().folders), refs: tips})
+		s.survey.set(survey{folders: v.noteFolders(s, folders{}.addTips(tips), s.survey.cached().folders), refs: tips})
 	}
 	return tips, short
 }

@@ -122,6 +122,7 @@ type repoState struct {
 	large     memo[bool]
 	lastCount atomic.Int64
 	survey    memo[survey]
+	noted     memo[folders]
 	// denseSamples are built only for callers who share a user name.
 	samples, denseSamples memo[haveSamples]
 }

@@ -50,7 +50,8 @@ const (
 	KindFetched Kind = 'f'
 	// KindFork maps a part of a shared line to refs that borrow the line up to there.
 	KindFork Kind = 'o'
-	// KindListed maps a repository to the length of its listing, once that has passed its limit.
+	// KindListed maps a repository to the length of its listing, once that has passed its limit. Under another name
+	// it has the folders of the repository's refs.
 	KindListed Kind = 'z'
 	// KindReadLease maps a slot to the packs that slow fetches are reading.
 	KindReadLease Kind = 'r'
