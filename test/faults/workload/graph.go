@@ -151,19 +151,31 @@ func (g *graph) put(it *item) object.ID {
 
 // owns reports whether an object is reachable from one of haves.
 func (g *graph) owns(haves []*commit, id object.ID) bool {
-	g.mu.RLock()
-	defer g.mu.RUnlock()
-	it := g.objects[id]
+	adders := g.addersOf(id)
 	by := func(leads func(have, adder *commit) bool) bool {
 		return slices.ContainsFunc(haves, func(have *commit) bool {
-			return have != nil && slices.ContainsFunc(it.addedBy, func(adder *commit) bool { return leads(have, adder) })
+			return have != nil && slices.ContainsFunc(adders, func(adder *commit) bool { return leads(have, adder) })
 		})
 	}
-	return it != nil && (by((*commit).follows) || by((*commit).reaches)) // the first is quick, and usually enough
+	return by((*commit).follows) || by((*commit).reaches) // the first is quick, and usually enough
+}
+
+// addersOf returns an object's addedBy, which only grows. A commit's history never changes, so a walk of it needs no lock,
+// and would hold up every other client if it had one.
+func (g *graph) addersOf(id object.ID) []*commit {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	if it := g.objects[id]; it != nil {
+		return it.addedBy
+	}
+	return nil
 }
 
 // adopt links a commit into the graph, which must already hold all the objects that it reaches.
 func (g *graph) adopt(id object.ID) *commit {
+	if c := g.commit(id); c != nil {
+		return c
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.link(id)
