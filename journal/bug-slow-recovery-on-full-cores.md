@@ -35,8 +35,6 @@ These were seen too.
 
 - Repair after a removal copies one pack to a call, and swaps each record twice. Repairs have taken up to 65 s of the 90 that are allowed.
 - On full cores, a fetch of an id that does not exist can still outlast a client that waits for 60 s.
-- In `nine`, three of the twelve nodes that were removed or restarted waited out their 23 s for some request to end. Which request is not known.
-- In `twenty-four`, landings stalled for 30 s after a join. [Batches that lose a race are now halved](bug-large-batch-never-wins.md), but the run has not been made again.
 - `bucket` has not passed. It got through all its faults once, and then [`fsck` outlasted its 90 s](bug-fsck-reads-too-far-ahead.md). The fix for that has not been through a run.
   The check of its large repository took 55 s, mostly in three calls for each pack.
 - Small lines move to the bucket at about four a second on full cores, and fall idle at about twenty. [The rest stay on the nodes](bug-bulk-waits-behind-small-moves.md).

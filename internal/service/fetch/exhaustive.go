@@ -281,9 +281,6 @@ func (s *search) scan(ctx context.Context, heads iter.Seq2[refdb.Head, error]) e
 		}
 	}
 	for batch := range inGrowingBatches(doubtful) {
-		if s.releasePermit != nil && s.fetcher.isClosing() {
-			return errClosing
-		}
 		if err := s.onHeads(ctx, batch); err != nil || s.scanIsOver() {
 			return err
 		}
@@ -319,6 +316,9 @@ func (s *search) onHeads(ctx context.Context, names []line.Name) error {
 // since the wait for one usually ends the search.
 func (s *search) onFilteredLines(ctx context.Context, records []*refdb.Record) error {
 	for len(records) > 0 {
+		if s.releasePermit != nil && s.fetcher.isClosing() {
+			return errClosing
+		}
 		count := len(records)
 		if s.content && s.releasePermit == nil {
 			count = min(count, max(freeLines-s.opened, 1))

@@ -499,6 +499,23 @@ func TestAClosingNodeEndsItsSearchesOfTheWholeRepository(t *testing.T) {
 	})
 }
 
+func TestAClosingNodeEndsALongSearchOfTheSharedLines(t *testing.T) {
+	const lines, freeLines = 200, 128
+	w, closing := newWorld(t, 0), make(chan struct{})
+	base := w.edit(trunk, "README", 0)
+	for i := range lines {
+		w.commit(fmt.Sprint(agents, i), pushtest.Files{"file": fmt.Sprint(i)}, base)
+		w.share(fmt.Sprint(agents, i))
+	}
+	w.fetcher = fetch.New(w.Gateway(w.Refs, w.Packs).Store, fetch.Config{Closing: closing})
+	close(closing)
+	before := w.Packs.Counts().Reads
+	_, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{{1}}, Done: true})
+	if reads := w.Packs.Counts().Reads - before; !strings.Contains(fmt.Sprint(err), "is stopping") || reads > freeLines+8 {
+		t.Errorf("after %d reads the client was told: %v", reads, err)
+	}
+}
+
 type slowLists struct{ refstore.Store }
 
 func (s slowLists) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
