@@ -9,4 +9,4 @@ A new member that was fetching its copy had to begin again.
 
 **Cost.** Where all calls are slow, a frozen leader is replaced up to 0.3 s later. Raft's own timer can still depose one that is starved.
 
-**Test.** `TestALeaderIsNotGivenUpForBeingAsLateAsEveryPeer` in `internal/cluster/etcdgroup`.
+**Test.** `TestALeaderIsNotGivenUpForBeingAsLateAsEveryPeer` in `internal/cluster/etcdgroup`, and `TestTheUsualLagIsThatOfTheMedianPeer` in `internal/cluster/rpc`.

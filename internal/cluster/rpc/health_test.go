@@ -63,6 +63,17 @@ func TestOnlyAPeerThatLagsBehindTheOthersIsSlow(t *testing.T) {
 	}
 }
 
+func TestTheUsualLagIsThatOfTheMedianPeer(t *testing.T) {
+	p := newPanel()
+	if usual := p.UsualLag(); usual != 0 {
+		t.Errorf("before any reply it is %v", usual)
+	}
+	p.rounds(1, ms, 900*ms, 60*ms)
+	if usual := p.UsualLag(); usual != 60*ms {
+		t.Errorf("it is %v", usual)
+	}
+}
+
 func TestABusyMachinesPausesAreNotSlowness(t *testing.T) {
 	p := newPanel()
 	for range 20 {

@@ -218,9 +218,10 @@ func (s begunPacks) Create(ctx context.Context, name packstore.Name) packstore.W
 // A pack that has been begun soon has a write lease, and the cluster's health waits for those.
 func TestAPushReadsWhatItCopiesBeforeItBeginsItsPack(t *testing.T) {
 	c, git, first := start(t)
-	side := strand(c, git, first, 20)
+	const commits = 60 // whose blobs are more than a pending pack holds in memory
+	side := strand(c, git, first, commits)
 	packs := begunPacks{c.Packs, new(int)}
-	if copied := c.Gateway(c.Refs, packs).Push(topic, side, git.PackOf()).Line.Len(); copied != 20 {
+	if copied := c.Gateway(c.Refs, packs).Push(topic, side, git.PackOf()).Line.Len(); copied != commits {
 		t.Errorf("it copied %d commits", copied)
 	}
 	if later := c.Packs.Counts().Reads - *packs.reads; later > 0 {
