@@ -32,18 +32,19 @@ import (
 const (
 	objectCacheBytes = 128 << 20
 	progressEvery    = time.Second
-	// A ref's check is mostly a few waits in a row, which are long on a busy cluster.
-	refsAtOnce = 256
-	// packsAtOnce leaves pushes half of the connections to a bucket.
-	packsAtOnce = 128
+	// packsAtOnce leaves pushes half of the connections to a bucket. With no bucket, a large cluster is asked
+	// about packsPerNode for each pack node, up to maxPacksAtOnce.
+	packsAtOnce, packsPerNode, maxPacksAtOnce = 128, 16, 512
+	// A ref's check is mostly a few waits in a row, which are long on a busy cluster. Only some are for its packs.
+	refsPerPack = 2
 	// waitingStretches may be under way beside those that have a core. Each holds an object or two.
 	waitingStretches = 96
 )
 
-// Each page of refs is twice the last, since one with fewer than refsAtOnce leaves the check waiting for the next.
+// Each page of refs is twice the last, since one with fewer than are checked at once leaves the check waiting for the next.
 const maxRefsPerPage = 1024
 
-var firstRefsPerPage = limit.Of(refsAtOnce, 3)
+var firstRefsPerPage = limit.Of(refsPerPack*packsAtOnce, 3)
 
 // Disks checks the copies that pack nodes hold. *nodes.Client is one.
 type Disks interface {
@@ -93,8 +94,16 @@ func (c *Checker) begin(repo *cluster.Repo) *check {
 		Checker: c, repo: repo, packs: packs, proofs: newProofs(),
 		objects: objectdb.NewStore(c.store.RefDB, packs, c.store.Index, objectCacheBytes),
 		hashing: make(chan struct{}, cores), verifying: make(chan struct{}, cores+waitingStretches),
-		reading: make(chan struct{}, packsAtOnce), window: semaphore.NewWeighted(windowBytes()),
+		reading: make(chan struct{}, readersFor(c.catalog.State())), window: semaphore.NewWeighted(windowBytes()),
 	}
+}
+
+// readersFor returns how many packs a check of this cluster reads at once.
+func readersFor(state *cluster.State) int {
+	if state.Bucket != "" {
+		return packsAtOnce
+	}
+	return min(max(packsPerNode*len(state.PackNodes()), packsAtOnce), maxPacksAtOnce)
 }
 
 // Check returns what it found in a repository. Meanwhile it calls progress about once a second.
@@ -127,7 +136,7 @@ func (k *check) run(ctx context.Context) error {
 		return ctx.Err()
 	}
 	var refs errgroup.Group
-	refs.SetLimit(refsAtOnce)
+	refs.SetLimit(refsPerPack * cap(k.reading))
 	defer refs.Wait() //nolint:errcheck // each ref's failure is in the tally
 	var names refdb.Clashes
 	for after, size := "", firstRefsPerPage; ; size = min(2*size, maxRefsPerPage) {

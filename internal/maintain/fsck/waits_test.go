@@ -53,6 +53,40 @@ func TestThePacksOfALineAreReadOnceAndSideBySide(t *testing.T) {
 	})
 }
 
+// withPackNodes is a catalog with so many pack nodes, and perhaps a bucket.
+type withPackNodes struct {
+	cluster.Catalog
+	nodes  cluster.NodeID
+	bucket string
+}
+
+func (w withPackNodes) State() *cluster.State {
+	state := w.Catalog.State()
+	state.Nodes, state.Bucket = map[cluster.NodeID]cluster.Node{}, w.bucket
+	for i := range w.nodes {
+		state.Nodes[i+1] = cluster.Node{ID: i + 1, Roles: cluster.RolePacks}
+	}
+	return state
+}
+
+func TestALargeClusterIsAskedForMorePacksAtOnceButABucketIsNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const branches = 3 * packsAtOnce
+		c, client := pushtest.NewCluster(t), pushtest.NewClient()
+		for i := range branches {
+			tip := client.Commit(pushtest.Files{"file": fmt.Sprint(i)})
+			c.Push(fmt.Sprint("refs/heads/topic", i), tip, client.Pack(tip))
+		}
+		for catalog, want := range map[withPackNodes]time.Duration{{c, 3, ""}: 3, {c, 24, ""}: 1, {c, 24, "s3://b"}: 3} {
+			began := time.Now()
+			report := New(c.Gateway(c.Refs, farBucket{c.Packs}).Store, nil, catalog).Check(t.Context(), c.Repo, func(Report) {})
+			if trips := time.Since(began) / trip; !report.OK || trips != want {
+				t.Errorf("%d nodes and the bucket %q: %d reads in a row, and OK is %v", catalog.nodes, catalog.bucket, trips, report.OK)
+			}
+		}
+	})
+}
+
 func TestACheckReadsNoFurtherAheadThanItCanKeep(t *testing.T) {
 	defer func(usual int64) { freshBytes = usual }(freshBytes)
 	freshBytes = 1 << 20
