@@ -16,7 +16,7 @@ everyone, and did the same with a node's downloads. Two subjects shut out the re
 | Uploads, downloads, streamed requests | an eighth as many again | dozens of tokens or subjects, up from 2 |
 | A trust's open requests | 64 MiB, of which a subject may have 2 | about 32 subjects, up from 1 |
 | Downloads of pack links | [narrow ones](bug-shared-link-takes-the-downloads.md), for any link | no number, unless they have its credential and address |
-| A listing | a fortieth of the ceiling, in shares of one in 64 | hundreds of tokens, up from several |
+| A listing | a 24th of the ceiling, in shares of one in 64 | hundreds of tokens, up from several |
 
 Of kept memory each subject may have a quarter, and its trust three quarters. A credential that may only read has a quota of 10 GB a day unless one is set.
 A writer has none, since it can store more by pushing.
@@ -26,7 +26,8 @@ One token has any number of user names, so for its users N costs nothing. Only p
 In a listing, a ref counts as its last pusher's, so by reading two tokens can also go on for ever, if one takes over the other's refs.
 
 **Cost.** Under such an attack a node may keep an eighth more in each pool, and a fifth huge request. A subject has one huge request at a time on a node.
-A listing can reach nine tenths of its ceiling. A reader's fetch reads the index when a gateway first meets an entry, and its filtered fetches do not go to a
+A listing can reach eleven twelfths of its ceiling, so a node counts it at every 83rd creation and not every hundredth.
+A reader's fetch reads the index when a gateway first meets an entry, and its filtered fetches do not go to a
 branch's owner. One read token that fetches over a thousand different unlisted refs a second, for a day, needs a larger quota.
 
 **Test.** These pass:

@@ -26,8 +26,8 @@ import (
 // While a shard is down there is no listing, and no crowd can be unlisted. A node then takes a census of the other
 // shards, and a credential may add only as many refs as the limit.
 
-// minCounters is the fewest nodes among which the leeway for uncounted refs is shared.
-const minCounters = 100
+// The leeway for uncounted refs is one in leewayParts of the ceiling, and is shared among at least minCounters nodes.
+const leewayParts, minCounters = 12, 100
 
 // spareParts is how many shares the spare room that is left would make.
 const spareParts = 64
@@ -38,7 +38,7 @@ func (s *repoState) brim() int { return s.ceiling - s.ceiling/4 }
 func (s *repoState) room(listed int) int { return s.ceiling - s.ceiling/8 - listed }
 
 // spareRoom is room, less only that leeway.
-func (s *repoState) spareRoom(listed int) int { return s.ceiling - s.ceiling/10 - listed }
+func (s *repoState) spareRoom(listed int) int { return s.ceiling - s.ceiling/leewayParts - listed }
 
 // MayCreate is asked before a caller creates a ref, and fails if they have filled the listing. The creation counts as
 // under way until ctx ends. No listing has those refs yet, so it waits while they could take its node's share of the room.
@@ -94,10 +94,10 @@ func (c *creations) end(credential string) {
 	}
 }
 
-// checkRoom counts the listed refs so often that all nodes together let at most a tenth of the ceiling by, and past the
+// checkRoom counts the listed refs so often that all nodes together let at most the leeway by, and past the
 // brim for every ref.
 func (v *Views) checkRoom(ctx context.Context, s *repoState, c Caller) error {
-	leeway := s.ceiling / 10 / max(len(v.catalog.State().Nodes), minCounters)
+	leeway := s.ceiling / leewayParts / max(len(v.catalog.State().Nodes), minCounters)
 	due := s.unchecked.Add(1) >= int64(leeway)
 	if !due && s.checkCensus(c.Who.Name) == nil {
 		return nil

@@ -333,7 +333,7 @@ func TestCredentialsTogetherLeaveRoomInAListingForAnother(t *testing.T) { create
 
 func TestAnyNumberOfCredentialsLeaveRoomInAListingForAnother(t *testing.T) {
 	knownbug.Expect(t, "shares-are-per-credential", "another credential is refused")
-	createBeside(t, 50)
+	createBeside(t, 70)
 }
 
 // createBeside has so many credentials make all the refs that they can, and then another make one.
