@@ -315,7 +315,7 @@ func (l *Lander) askIfMoving(ctx context.Context, node cluster.Node, c *change) 
 
 // distrust passes a node over for distrustSpan. But one that has fallen silent is trusted as soon as it answers.
 func (l *Lander) distrust(node cluster.Node) {
-	if l.config.Client.Alive(node.Addr) {
+	if l.answers(node) {
 		l.queueFailures.Store(node.ID, time.Now())
 	}
 }
@@ -384,7 +384,11 @@ func transferTime(message []byte) time.Duration {
 // land anything, as when its own calls get no replies. One that is merely slow will do, since gateways disagree about that.
 func (l *Lander) trusts(node cluster.Node) bool {
 	when, failed := l.queueFailures.Load(node.ID)
-	return (!failed || time.Since(when.(time.Time)) > distrustSpan) && l.config.Client.AliveWithin(node.Addr, timeouts.SilentQueue)
+	return (!failed || time.Since(when.(time.Time)) > distrustSpan) && l.answers(node)
+}
+
+func (l *Lander) answers(node cluster.Node) bool {
+	return l.config.Client.AliveWithin(node.Addr, timeouts.SilentQueue)
 }
 
 // queueNodes returns the gateways that may queue for a change's branch, in an order that all agree on.
