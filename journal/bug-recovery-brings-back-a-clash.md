@@ -9,7 +9,8 @@ This bug is open for the time between a recovery and the search that follows it,
 **Fix.** Once it has restored the markers, the controller renames one of each pair to `refs/recovered/NAME-TIP`, and logs a warning. It takes the
 one that moved less lately, unless that is trunk or protected. Only clocks tell which came back, but a wrong choice loses no history.
 At first it went on with a ref that had meanwhile been protected or made trunk, or whose rival had been deleted, and it tried for ever if the new name
-was taken. It now looks again before each swap, and adds a random word to a name that is taken. A renaming that it gives up may leave its copy behind.
+was taken. It now looks again before each swap, and if the name is taken, puts a random word in place of the tip. Both would make a long name too long.
+A renaming that it gives up may leave its copy behind.
 One that has to wait [holds up no other](bug-one-clash-holds-up-the-rest.md).
 To leave no time at all, the recovered shard could serve nothing until every other had been searched, and those may be stuck too.
 If both are protected, to rename either might delete a protected ref that no one ever deleted. That choice is the operator's, and the clone's failure loses nothing.

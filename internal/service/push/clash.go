@@ -24,7 +24,7 @@ const (
 	RecoveredPrefix = "refs/recovered/"
 	// recoveryPusher is who the ref log says did it.
 	recoveryPusher = "recovery"
-	// maxRecoveredBytes is how much of its old name such a ref keeps.
+	// maxRecoveredBytes is how much of its old name such a ref keeps. With an object id, that is about as long as a file's name may be.
 	maxRecoveredBytes = 200
 )
 
@@ -112,10 +112,10 @@ func (s *Pusher) part(ctx context.Context, catalog cluster.Source, repo *cluster
 		req.Commands, req.CreateOnly = []protocol.Update{u}, u.Old.IsZero() // A name that is taken is no race.
 		return s.Push(ctx, req)[0].Err
 	}
-	copied := protocol.Update{Ref: recoveredName(aside), New: aside.Tip}
+	copied := protocol.Update{Ref: recoveredName(aside.Ref(), aside.Tip.String()), New: aside.Tip}
 	err = apply(copied)
 	if err != nil && !isPassing(err) { // Anyone who may push can take that name, or make it a directory, but not this one.
-		copied.Ref += "-" + rand.Text()
+		copied.Ref = recoveredName(aside.Ref(), rand.Text())
 		err = apply(copied)
 	}
 	if err == nil {
@@ -134,7 +134,7 @@ func maySetAside(repo *cluster.Repo, ref string) bool {
 }
 
 // recoveredName has no directories, so that it cannot clash in its turn.
-func recoveredName(r *refdb.Record) string {
-	name := strings.ReplaceAll(strings.TrimPrefix(r.Ref(), "refs/"), "/", "-")
-	return RecoveredPrefix + strings.ToValidUTF8(name[:min(len(name), maxRecoveredBytes)], "") + "-" + r.Tip.String()
+func recoveredName(ref, ending string) string {
+	name := strings.ReplaceAll(strings.TrimPrefix(ref, "refs/"), "/", "-")
+	return RecoveredPrefix + strings.ToValidUTF8(name[:min(len(name), maxRecoveredBytes)], "") + "-" + ending
 }

@@ -21,10 +21,11 @@ import (
 func TestOfRefsThatClashAfterARecoveryOneIsRenamedAndNoneIsLost(t *testing.T) {
 	const heads = "refs/heads/"
 	long := "x/" + strings.Repeat("é", 120) + "/" + strings.Repeat("é", 120)
+	wide := strings.Repeat("w", 194)
 	for name, test := range map[string]struct {
 		// Each of back was made and deleted in turn, and then the others were made. A recovery undoes the deletions.
 		back, others, protected, want []string
-		// taken are refs that someone has made in the way of the new name of x, with its tip in place of TIP.
+		// taken are refs that someone has made in the way of the new name of the first of back, with its tip in place of TIP.
 		taken []string
 	}{
 		"a ref comes back":       {back: []string{"x"}, others: []string{"x-1", "x/y", "x/z"}, want: []string{"x-1", "x/y", "x/z"}},
@@ -35,6 +36,7 @@ func TestOfRefsThatClashAfterARecoveryOneIsRenamedAndNoneIsLost(t *testing.T) {
 		"both are protected":     {back: []string{"x"}, others: []string{"x/y"}, protected: []string{"x", "x/y"}, want: []string{"x", "x/y"}},
 		"its new name is taken":  {back: []string{"x"}, others: []string{"x/y"}, taken: []string{"heads-x-TIP"}, want: []string{"x/y"}},
 		"that is a directory":    {back: []string{"x"}, others: []string{"x/y"}, taken: []string{"heads-x-TIP/z"}, want: []string{"x/y"}},
+		"a long name is taken":   {back: []string{wide}, others: []string{wide + "/y"}, taken: []string{"heads-" + wide + "-TIP"}, want: []string{wide + "/y"}},
 		"none clash":             {back: []string{"x"}, others: []string{"xy/z"}, want: []string{"x", "xy/z"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -58,7 +60,7 @@ func TestOfRefsThatClashAfterARecoveryOneIsRenamedAndNoneIsLost(t *testing.T) {
 				c.Recover(undone...)
 				for _, ref := range test.taken {
 					tip := git.Commit(pushtest.Files{"a": ref})
-					c.Push(push.RecoveredPrefix+strings.Replace(ref, "TIP", c.Record(heads+"x").Tip.String(), 1), tip, git.Pack(tip))
+					c.Push(push.RecoveredPrefix+strings.Replace(ref, "TIP", c.Record(heads+test.back[0]).Tip.String(), 1), tip, git.Pack(tip))
 					lost[tip] = ref
 				}
 				for _, branch := range test.protected {
