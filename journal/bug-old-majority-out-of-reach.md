@@ -23,8 +23,18 @@ operator at every such start, which breaks those promises, or a service that Cop
 **Fix.** What can be done [is done](bug-old-majority-resumes.md): the present members keep calling, [with or without a
 leader](bug-waiting-members-unheard.md), the old ones wait a moment for that, and after a recovery they [stop when the two meet](bug-survivor-joins-the-old-group.md).
 Whichever history gives way is [set aside, and not deleted](bug-forgetful-group-deletes-a-disk.md).
-After replacements alone, a present member's disk also shows that the old group has forgotten. To stop there would not undo the old refs
-that were served, nor settle whose catalog to keep, since neither has leapt. That has not been built.
+
+**What was tried.** After replacements alone, a present member's disk names a member of whom the old leader has never heard. If the member kept its
+disk on that evidence, the real group's pushes need not be set aside. Two forms were built and run on the second row, and both were undone:
+
+| The old leader | What followed |
+|---|---|
+| Refuses the member | The old group served on, with 3 of the real group's 8 writes. When its nodes restarted, the member resumed beside them, and two members of one group served different data. |
+| Refuses it, and stops | In three runs of four, the old disk was elected again and again, nothing served, and the group did not count as stuck. In the fourth, Raft joined the two logs: all 8 writes, and 19 of the old group's 30. |
+
+The two histories share their member IDs, their lineage and even their terms, so Raft takes one log for the other. To join the old leader at least
+puts the member's log out of Raft's reach, and keeps it whole. A sound form must have both sides record the split on disk before either
+starts again, as a recovery does. The catalog's copies would need the same, since neither has leapt. That has not been built.
 
 **Cost.** None.
 
