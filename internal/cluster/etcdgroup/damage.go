@@ -56,7 +56,7 @@ func (m *Member) voteWhileNeeded(ctx context.Context, e *engine) {
 	}
 	m.setPhase(CatchingUp, fmt.Errorf("%w, so it only votes until the others can spare it", errDistrusted))
 	m.notify()
-	if known := e.membership(); len(known.Members) == 2 {
+	if known := m.report().Membership; len(known.Members) == 2 {
 		_ = writeNote(m.dir, known) // The other is about to remove it, and the plan may not say where that one is.
 	}
 	for useful := time.Now(); time.Since(useful) < uselessProbes*timeouts.Probe && checkRoom(m.host.dir) == nil; {

@@ -457,6 +457,35 @@ func TestADamagedMemberOfTwoIsCopiedAfresh(t *testing.T) {
 	}
 }
 
+// A newcomer is sent a short log from its start, and meets damage on the way. Its note must still outrank the former members' word.
+func TestAMemberOfTwoThatIsDamagedWhileItIsCopiedKeepsItsNote(t *testing.T) {
+	s := begin(t, 3)
+	s.stop(1, 2)
+	s.recoverAt(time.Now(), 0)
+	aloneFrom := s.etcd(0).AppliedIndex()
+	for range 20 {
+		s.put([]byte("bulk"), make([]byte, 1<<20))
+	}
+	before := s.etcd(0).AppliedIndex()
+	s.Launch(1)
+	s.Nodes[1].Host.ClaimCatchingUp() // So it gets no vote.
+	member := s.Nodes[1].Member
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(100 * time.Microsecond) {
+		if _, last := member.Position(); last > aloneFrom {
+			member.Deafen()
+			break
+		}
+	}
+	time.Sleep(time.Second) // for it to apply what it has
+	member.Distrust(etcdgroup.ErrCorrupt)
+	s.stop(0, 1)
+	if known := s.launchAlone(1).Membership; known.Applied < before {
+		t.Errorf("it was admitted after entry %d, and has gone back to %+v", before, known)
+	}
+	s.launch(0, 2)
+	s.check(0, 1, 2)
+}
+
 // followers returns the nodes that do not lead, in the order of their members' IDs.
 func (s *story) followers() (nodes []int) {
 	for i := range s.Nodes {
