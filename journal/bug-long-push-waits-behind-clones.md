@@ -7,8 +7,10 @@ minute for a push's advertisement, and was refused as overloaded. So was a small
 that common: about 50 ordinary names take an advertisement past 128 KiB.
 
 **Fix.** Long pushes and their advertisements have a queue of their own. An advertisement with cut canaries for four refs or more
-is also compressed, if the client accepts gzip.
+is also compressed, if the client accepts gzip. At first that queue had no [spare permits](bug-shares-are-per-credential.md), so two
+writers could fill it. And a compressed advertisement that failed midway broke off, and did not say why.
 
-**Cost.** A node may have 512 more long requests open. The compression is charged to the request's budget.
+**Cost.** A node may have 512 more long requests open, and their reserve and spares. The compression is charged to the request's budget.
 
-**Test.** `TestALongPushWaitsBehindNoDownload` and `TestTheAdvertisementOfAFullViewIsCompressed` in `internal/server/gateway`.
+**Test.** `TestALongPushWaitsBehindNoDownload`, the one after it, `TestTheAdvertisementOfAFullViewIsCompressed` and
+`TestACompressedAnswerThatFailsMidwaySaysWhy` in `internal/server/gateway`.

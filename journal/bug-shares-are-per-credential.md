@@ -13,7 +13,7 @@ everyone, and did the same with a node's downloads. Two subjects shut out the re
 | Pool | What was added | Greedy callers that it takes to shut another out |
 |---|---|---|
 | Kept memory, huge and large | 1 and 8 [spare permits](../docs/design/admission.md#fairness) | 3 and 10 tokens, up from 2 |
-| Uploads, downloads, streamed requests | an eighth as many again | dozens of tokens or subjects, up from 2 |
+| Uploads, downloads, long pushes, streamed requests | an eighth as many again | dozens of tokens or subjects, up from 2 |
 | A trust's open requests | 64 MiB, of which a subject may have 2 | about 32 subjects, up from 1 |
 | Downloads of pack links | [narrow ones](bug-shared-link-takes-the-downloads.md), for any link | no number, unless they have its credential and address |
 | A listing | a 24th of the ceiling, in shares of one in 64 | hundreds of tokens, up from several |

@@ -134,7 +134,7 @@ func newAdmission() *admission {
 		callerUploads: admit.NewQueues[admit.Caller]("caller_upload", callerUploadPermits, maxWaiting),
 		uploads:       admit.NewQueues[struct{}]("upload", uploadPermits, maxWaiting).WithSpares(),
 		downloads:     admit.NewQueues[struct{}]("download", downloadPermits, maxWaiting).WithSpares(),
-		longPushes:    admit.NewQueues[struct{}]("long_push", longPushPermits, maxWaiting),
+		longPushes:    admit.NewQueues[struct{}]("long_push", longPushPermits, maxWaiting).WithSpares(),
 		bucket:        admit.NewQueues[struct{}]("bucket", bucketPermits, maxWaiting),
 		api:           admit.NewQueues[struct{}]("api", apiPermits, maxWaiting),
 		streams:       admit.NewQueues[string]("credential_stream", streamPermits, maxWaiting).WithSpares(),

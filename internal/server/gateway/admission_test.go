@@ -20,6 +20,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
@@ -200,10 +201,18 @@ func (s *site) fillView() {
 }
 
 func TestALongPushWaitsBehindNoDownload(t *testing.T) {
+	pushLongAfter(t, (*gateway.Gateway).FillDownloads)
+}
+
+func TestTwoCallersWhoStallInLongPushesHoldUpNoOther(t *testing.T) {
+	pushLongAfter(t, (*gateway.Gateway).FillLongPushes)
+}
+
+func pushLongAfter(t *testing.T, fill func(*gateway.Gateway, context.Context)) {
 	onSite(t, func(t *testing.T, s *site) {
 		s.fillView()
 		heavy := s.pushOf("refs/heads/heavy", object.ID{}, strings.Repeat("x", 20<<20)) // a short request, and long work
-		s.FillDownloads(t.Context())
+		fill(s.Gateway.Gateway, t.Context())
 		start := time.Now()
 		status, text := s.do("busy", s.writer, advertisePush, nil, "Accept-Encoding", "identity")
 		if status != http.StatusOK || len(text) < 256<<10 || time.Since(start) > 0 {

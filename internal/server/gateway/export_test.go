@@ -14,9 +14,22 @@ func HasHungUp(r *http.Request) bool { return hasHungUp(connOf(r.Context())) }
 // ShareOpenRequests sets how much memory one credential's open requests may count as.
 func (g *Gateway) ShareOpenRequests(bytes int64) { g.admission.open.Most = bytes }
 
-// FillDownloads gives each permit for downloads to a stranger, for good.
+// FillDownloads gives each permit for downloads to a stranger, for good. That takes the spare ones too.
 func (g *Gateway) FillDownloads(ctx context.Context) {
-	for i := range downloadPermits {
-		g.admission.downloads.Enter(ctx, struct{}{}, admit.Caller{Credential: fmt.Sprint(i)}, admit.Bulk)
+	fill(ctx, g.admission.downloads, func(i int) string { return fmt.Sprint(i) })
+}
+
+// FillLongPushes gives two strangers all the permits for long pushes that they can get, for good.
+func (g *Gateway) FillLongPushes(ctx context.Context) {
+	fill(ctx, g.admission.longPushes, func(i int) string { return fmt.Sprint(i % 2) })
+}
+
+func fill(ctx context.Context, queue *admit.Queues[struct{}], credential func(i int) string) {
+	ctx, cancel := context.WithCancel(ctx)
+	cancel() // so that the first who would have to wait does not
+	for i := 0; ; i++ {
+		if _, err := queue.Enter(ctx, struct{}{}, admit.Caller{Credential: credential(i)}, admit.Bulk); err != nil {
+			return
+		}
 	}
 }

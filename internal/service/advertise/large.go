@@ -92,10 +92,11 @@ func (v *Views) noteFolders(s *repoState, found, old folders) folders {
 	return kept
 }
 
+// notedFolders keeps the latest notes, since the older ones may be of folders that were emptied long ago.
 func (v *Views) notedFolders(ctx context.Context, s *repoState) folders {
 	return s.noted.get(ctx, surveyTTL, func(ctx context.Context, old folders) (folders, error) {
-		notes, _ := v.index.Get(ctx, s.foldersKey(), index.MaxMembers) // Some are better than none.
-		return folders(refsOf(notes)).widest(old), nil
+		notes, _ := v.index.Get(ctx, s.foldersKey(), maxCanaryBytes/refLineBytes) // Some are better than none.
+		return folders{}.widest(slices.Concat(refsOf(notes), old)), nil
 	})
 }
 

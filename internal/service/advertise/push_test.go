@@ -377,6 +377,28 @@ func TestANodeThatStartsDuringAnOutageKnowsTheFoldersOnTheLostShard(t *testing.T
 	}
 }
 
+func TestFoldersThatWereEmptiedCrowdNoLiveOneOutOfTheNotes(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		survey := func() {
+			time.Sleep(2 * sizeTTL)
+			w.forPush(v, alice)
+			time.Sleep(time.Second)
+		}
+		w.create(branches + "stale/1")
+		for i := range 50 {
+			ref := fmt.Sprintf("%sjob-%d/1", branches, i)
+			w.create(ref)
+			survey()
+			w.Push(ref, object.ID{}, nil)
+		}
+		w.fail(branches + "stale/1")
+		if shown, _ := w.advertised(w.gateway(), alice); !slices.Contains(shown, "stale/"+canaryName) {
+			t.Errorf("stale/ has no canary among %v", shown)
+		}
+	})
+}
+
 // onFewShards moves every slot to one of the first few shards.
 func (w *world) onFewShards() {
 	for slot, shard := range w.state.Owners {
