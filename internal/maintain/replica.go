@@ -34,7 +34,9 @@ const maxAwaitedLeases = 64
 type ReplicaRebuild struct {
 	Self cluster.NodeID
 	// Wiped says that the node came back with an empty disk. Any other may be old, and the node cannot tell.
-	Wiped   bool
+	Wiped bool
+	// Empty says that the disk had no pack when this process started. The first scan then looks up none, and clears it.
+	Empty   bool
 	Catalog cluster.Catalog
 	Refs    refstore.Store
 	RefDB   *refdb.DB
@@ -77,6 +79,7 @@ func (b *ReplicaRebuild) Run(ctx context.Context) (copied int64, err error) {
 			}
 			return err
 		})
+		b.Empty = false
 		// Workers would wait a minute for these, whose writer may well have been this node.
 		silent := slices.DeleteFunc(slices.Clone(leases.items), func(r *refdb.Record) bool { return !eager.served(r) })
 		each(ctx, "remove", silent, func(ctx context.Context, r *refdb.Record) error { return b.RefDB.Remove(ctx, r) })
@@ -164,6 +167,9 @@ func (b *ReplicaRebuild) fence(ctx context.Context) error {
 
 // list returns this node's copies, or as many as an inventory holds. That is far quicker than to look each one up.
 func (b *ReplicaRebuild) list(ctx context.Context) map[packstore.Name]*stock {
+	if b.Empty {
+		return nil
+	}
 	slots := make([]cluster.Slot, cluster.Slots)
 	for i := range slots {
 		slots[i] = cluster.Slot(i)
@@ -184,6 +190,9 @@ func (b *ReplicaRebuild) lacking(ctx context.Context, l *line.Line, known map[pa
 		if stock := known[k.Name]; slices.Contains(k.Nodes, b.Self) && (stock == nil || len(stock.sound) == 0) {
 			doubted, names = append(doubted, k.Location), append(names, k.Name)
 		}
+	}
+	if b.Empty {
+		return doubted, nil
 	}
 	held, err := b.Disks.Stat(ctx, b.Self, names...) // A call to oneself stays in the process.
 	if err != nil {

@@ -3,9 +3,11 @@ package maintain
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -94,6 +96,46 @@ func TestAReplicaRebuildDoesNotLookUpTheCopiesThatItHasListed(t *testing.T) {
 	if _, err := rebuild.Run(t.Context()); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestTheRebuildOfAnEmptyDiskDoesNotLookUpThePacksOfEachRecord(t *testing.T) {
+	const branches = 20
+	f := newFarm(t, "abc")
+	for i := range branches {
+		f.grow(fmt.Sprint("refs/heads/other-", i), 1)
+	}
+	rpctest.Eventually(t, "every copy is written", func() bool { return f.check().ShortPacks == 0 })
+	var lookups atomic.Int64
+	during := int64(-1)
+	rebuild := f.wipe(eventful{f.Refs, sync.OnceFunc(func() { during = lookups.Load() }), func() {}})
+	rebuild.Empty = true
+	f.nodes.Nodes[0].Server.Handle("packs.stat", func(context.Context, []byte) ([]byte, error) {
+		lookups.Add(1)
+		return nil, nil
+	})
+	if copied, err := rebuild.Run(t.Context()); during != 0 || copied < branches {
+		t.Errorf("its scan made %d lookups, and it fetched %d packs (%v)", during, copied, err)
+	}
+}
+
+func TestWorkersLeaveANodeThatIsRefillingToItself(t *testing.T) {
+	f := newFarm(t, "abc")
+	n := f.nodes.Nodes[0]
+	n.Wipe()
+	n.Disk.SetRefilling(true)
+	f.beginCheck()
+	for range 3 {
+		f.repairer.pass(t.Context())
+	}
+	at := f.Record(trunk).Line.Packs[0].Location
+	if f.nodes.Packs.Verify(t.Context(), n.ID, at) == nil || f.State().Redundancy.Done() {
+		t.Fatal("a worker copied a pack to it, or took it to have them all")
+	}
+	n.Disk.SetRefilling(false)
+	rpctest.Eventually(t, "what it still lacks is repaired", func() bool {
+		f.repairer.pass(t.Context())
+		return f.nodes.Packs.Verify(t.Context(), n.ID, at) == nil
+	})
 }
 
 // pendingUpdate commits a pack for the topic branch, and returns the update that would publish it.

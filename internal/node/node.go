@@ -71,9 +71,9 @@ type node struct {
 	worker       atomic.Pointer[maintain.Worker]
 	lander       *mergequeue.Lander
 
-	// wiped means that the pack store had to be made afresh, and rebuilding that it may still lack packs.
-	wiped      bool
-	rebuilding atomic.Bool
+	// wiped means that the pack store had to be made afresh, empty that this process made it, and rebuilding that it may still lack packs.
+	wiped, empty bool
+	rebuilding   atomic.Bool
 
 	// diskOwes is when the disk was asked for a write that it has yet to make, or nil.
 	diskOwes atomic.Pointer[time.Time]

@@ -23,7 +23,8 @@ const (
 
 // noteWiped finds out whether the pack store is empty, or was and has not been rebuilt since.
 func (n *node) noteWiped() error {
-	if !n.hasData("packs") {
+	n.empty = !n.hasData("packs")
+	if n.empty {
 		// A new pack store syncs this folder.
 		if err := os.WriteFile(n.path(wipedMark), nil, 0o600); err != nil {
 			return err
@@ -39,13 +40,14 @@ func (n *node) noteWiped() error {
 // on trying, and the cluster's status says so.
 func (n *node) catchUp(running context.Context) error {
 	if !n.cfg.Roles.Has(cluster.RolePacks) || n.catalog.Newcomer() {
+		n.endRefilling()
 		if err := n.awaitGroups(running); err != nil {
 			return err
 		}
 		return os.RemoveAll(n.path(wipedMark))
 	}
 	rebuild := &maintain.ReplicaRebuild{
-		Self: n.self, Wiped: n.wiped, Catalog: n.catalog, Refs: n.refs, RefDB: n.refDB, Disks: n.packNodes,
+		Self: n.self, Wiped: n.wiped, Empty: n.empty, Catalog: n.catalog, Refs: n.refs, RefDB: n.refDB, Disks: n.packNodes,
 	}
 	waiting, stopWaiting := context.WithCancel(running)
 	groups, groupsCaughtUp := context.WithCancel(running)
@@ -55,12 +57,13 @@ func (n *node) catchUp(running context.Context) error {
 		// Empty members take a while to be copied, and the packs need only the others. But the rebuild's patience does
 		// not begin until the groups are there, since without them a try may well get nowhere.
 		if n.wiped && hasShards(n.catalog.State()) {
-			if _, err := n.tryRebuild(ctx, rebuild); err == nil {
-				return
-			}
+			_, _ = n.tryRebuild(ctx, rebuild) // If it fails, the node is still rebuilding.
 		}
-		<-groups.Done()
-		n.fetchPacks(ctx, rebuild, stopWaiting)
+		n.endRefilling()
+		if n.rebuilding.Load() {
+			<-groups.Done()
+			n.fetchPacks(ctx, rebuild, stopWaiting)
+		}
 	})
 	err := n.awaitGroups(running)
 	groupsCaughtUp()
@@ -70,6 +73,13 @@ func (n *node) catchUp(running context.Context) error {
 	<-waiting.Done()
 	n.indexServer.Load().AwaitReady(running, rebuild.Patience()) // The index of commits is slow to rebuild.
 	return running.Err()
+}
+
+// endRefilling lets workers repair what this node still lacks.
+func (n *node) endRefilling() {
+	if disk := n.disk.Load(); disk != nil {
+		disk.SetRefilling(false)
+	}
 }
 
 // stillRebuilding reports whether this node may have packs to fetch, or index entries to fetch or to hand on.

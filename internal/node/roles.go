@@ -90,6 +90,7 @@ func (n *node) startPacks(context.Context) error {
 		if err != nil {
 			return fmt.Errorf("opening the pack store: %w", err)
 		}
+		disk.SetRefilling(n.empty && !n.catalog.Newcomer())
 		n.disk.Store(disk)
 		nodes.Serve(n.server, disk, n.packNodes)
 		entries := index.Serve(n.server, disk.DB(), n.index)

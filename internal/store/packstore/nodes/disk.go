@@ -35,6 +35,8 @@ type Disk struct {
 	lock     *pebble.Lock
 	db       *pebble.DB
 	segments *segments.Log
+	// refilling is set by SetRefilling.
+	refilling atomic.Bool
 	// indexLost is set while the segments may hold packs that the index lacks.
 	indexLost atomic.Bool
 	// editing puts the changes of the index in one order, and guards its fingerprint.
@@ -60,6 +62,10 @@ type Disk struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 }
+
+// SetRefilling has the disk list nothing while its node fetches all its packs. Workers then wait for it as for a node
+// that is down. Otherwise they would copy the same packs, one to a call, and crowd out the quicker way.
+func (d *Disk) SetRefilling(refilling bool) { d.refilling.Store(refilling) }
 
 // OpenDisk opens or creates a Disk. Its Pebble is shared with package index; merger is that package's, or nil.
 func OpenDisk(dir string, merger *pebble.Merger) (*Disk, error) {

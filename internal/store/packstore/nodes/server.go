@@ -19,7 +19,10 @@ const maxListCopies = 1 << 16
 // maxPackBytes is as much as 32 bits can number the blocks of.
 const maxPackBytes = packstore.BlockBytes << 32
 
-var errLeaving = errors.New("it is leaving the cluster, and takes no new packs")
+var (
+	errLeaving   = errors.New("it is leaving the cluster, and takes no new packs")
+	errRefilling = errors.New("it has lost its disk, and is fetching its own packs")
+)
 
 type server struct {
 	disk  *Disk
@@ -111,6 +114,9 @@ func (s server) read(req request) ([]byte, error) {
 }
 
 func (s server) list(_ context.Context, body []byte) ([]byte, error) {
+	if s.disk.refilling.Load() {
+		return nil, errRefilling
+	}
 	var req listRequest
 	if err := message.Decode(body, req.fields); err != nil {
 		return nil, err
