@@ -28,6 +28,8 @@ type Node struct {
 	Client *rpc.Client
 	Host   *etcdgroup.Host
 	Member *etcdgroup.Member
+
+	serving sync.WaitGroup
 }
 
 // Group is the nodes of one group.
@@ -88,7 +90,7 @@ func (g *Group) launch(n *Node, listener net.Listener) {
 	}
 	n.Host.Follow(func(etcdgroup.Group) etcdgroup.Plan { return g.Plan() })
 	n.Member = n.Host.Run(g.ID)
-	go n.RPC.Serve(listener) //nolint:errcheck // It ends when the node is stopped.
+	n.serving.Go(func() { _ = n.RPC.Serve(listener) }) // It ends when the node is stopped.
 }
 
 // Plan returns who should be in the group.
@@ -137,6 +139,7 @@ func (g *Group) Stop(i int) {
 	if n := g.Nodes[i]; n.Host != nil {
 		n.Host.Close()
 		n.RPC.Close()
+		n.serving.Wait() // If it had yet to begin, its port is free only now.
 		n.Client.Close()
 		n.Host = nil
 	}
