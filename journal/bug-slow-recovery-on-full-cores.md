@@ -35,8 +35,10 @@ These were seen too.
 
 - Repair after a removal copies one pack to a call, and swaps each record twice. Repairs have taken up to 65 s of the 90 that are allowed.
 - On full cores, a fetch of an id that does not exist can still outlast a client that waits for 60 s.
-- `bucket` has not passed. It got through all its faults once, and then [`fsck` outlasted its 90 s](bug-fsck-reads-too-far-ahead.md). The fix for that has not been through a run.
-  The check of its large repository took 55 s, mostly in three calls for each pack.
+- `bucket` got through all its faults at 39388b1, and no [`fsck`](bug-fsck-reads-too-far-ahead.md) took over 21 s. Its reading back is slow, since by then nearly every pack is in
+  the bucket. With cores to spare, 64 clients that asked for ids which do not exist waited for 35 s each, mostly while searches rested, and some for over 60 s.
+  That build [read past its filters](bug-search-reads-ahead-past-its-filters.md). On full cores, a mirror of its 18,733 refs took 251 s. It was silent for the first 30 s,
+  while it read their records, which with tiny limits is three at a time. The checker's Git gives up after 60 s of silence.
 - Small lines move to the bucket at about four a second on full cores, and fall idle at about twenty. [The rest stay on the nodes](bug-bulk-waits-behind-small-moves.md).
 
 **Test.** `make faults SEED=1 ONLY=five-replicas`, which takes 13 minutes to get there.
