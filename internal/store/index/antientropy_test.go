@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // filled is a cluster that holds many entries.
@@ -177,5 +178,18 @@ func TestAWipedNodeFetchesManyPartitionsInACall(t *testing.T) {
 				t.Errorf("it was drained with %d sets, after asking for %d pages", sets(wiped), pages.Load())
 			}
 		})
+	}
+}
+
+func TestAfterAJoinNoOwnerIsSentTheSetsThatItHas(t *testing.T) {
+	knownbug.Expect(t, "slow-recovery-on-full-cores", `it was sent \d+ sets that it had`)
+	a := startIndex(t, "abc")
+	var sent atomic.Int64
+	owner := a.Nodes[1] // It is alone in its zone, and so keeps every partition.
+	index.CountHandedOver(owner.Server, a.server(owner), &sent)
+	a.Add("a")
+	a.awaitDrained(a.Nodes...)
+	if sent.Load() > 0 {
+		t.Errorf("it was sent %d sets that it had", sent.Load())
 	}
 }

@@ -77,4 +77,15 @@ func CountPages(calls *rpc.Server, s *Server, count *atomic.Int64, earlierReleas
 	})
 }
 
+// CountHandedOver has a node count the whole sets that others hand to it.
+func CountHandedOver(calls *rpc.Server, s *Server, count *atomic.Int64) {
+	calls.Handle(methodPut, func(ctx context.Context, body []byte) ([]byte, error) {
+		var req putRequest
+		if message.Decode(body, req.fields) == nil && req.whole {
+			count.Add(int64(len(req.sets)))
+		}
+		return s.put(ctx, body)
+	})
+}
+
 const MaxHandoffAge = maxHandoffAge
