@@ -21,14 +21,18 @@ Then came [pages of the index](bug-index-one-call-a-partition.md), [its busy set
 [a rebuild's scans](bug-rebuild-scans-for-one-write.md), [elections](bug-busy-leaders-taken-for-silent.md), [a wiped node's first calls](bug-wiped-node-never-hears-its-peers.md),
 and the searches of [a push](bug-push-reads-shared-lines-in-turn.md) and [a fetch](bug-shared-search-reads-in-turn.md). `three` now passes.
 
-**What is left.** After five nodes join five with crashes, the cores are full and a round trip takes 60 to 130 ms. Three things then go on side by side. In the last run the
-first took 32 s, and the others were over after 27 s.
+For `five-replicas` there followed [moves that began in turn](bug-moves-begin-in-turn.md), [admissions](bug-admission-outlasts-its-leader.md),
+[cold databases](bug-cold-database-read-by-the-page.md), [needless history](bug-brief-scans-hold-history.md), [passes of the redundancy check](bug-pass-reads-every-slot.md),
+[anti-entropy's share of the cores](bug-anti-entropy-takes-every-core.md), the [sorting](bug-view-sorted-for-every-answer.md) and [polling](bug-incomplete-view-polled.md) of views,
+and [repair beside a rebuild](bug-repair-crowds-out-a-rebuild.md). The canaries in a push's advertisement were measured too, and take 0.15% of the nodes' time.
 
-- The node that crashed takes 11 s to rejoin its groups. Only then do members move to spread the load, and a shard that needs two moves makes them in turn, in 7 to 14 s each.
+**What is left.**
+
+- A wiped node is ready only once it has every pack, and the checker's cluster gains about 50 packs and 2 MB a second. After 22 minutes, 68,000 packs and 2.8 GB took 34 s.
+  That has since been cut by about 30%. But `amnesia` and `starve` come later still, and wipe two nodes at once. No run has reached them.
+- After five nodes join five with crashes, members move only once the node that crashed has rejoined its groups, and a shard that needs two moves makes them in turn.
   To put those moves off would end the wait. But a cluster that had said that it was healthy would then stop being so by itself, so that was not done.
-  The controller begins each move with a change of the catalog of its own, which under this load puts 2 s between one shard and the next.
-- The redundancy check needs about three passes, since slow writes keep a few slots pending. Each pass reads all of a shard's records, however few its slots.
-- The index takes a fifth to a quarter of the nodes' time. Each new node compares its partitions with nine peers in turn, and so does each old one,
+- Meanwhile the index takes a fifth of the nodes' time, for about 17 s. Each new node compares its partitions with nine peers in turn, and so does each old one,
   [for the sake of views](bug-view-after-a-join.md). Old nodes send what they give up to all five owners.
 
 These were seen too.
@@ -41,4 +45,5 @@ These were seen too.
   while it read their records, which with tiny limits is three at a time. The checker's Git gives up after 60 s of silence.
 - Small lines move to the bucket at about four a second on full cores, and fall idle at about twenty. [The rest stay on the nodes](bug-bulk-waits-behind-small-moves.md).
 
-**Test.** `make faults SEED=1 ONLY=five-replicas`, which takes 13 minutes to get there.
+**Test.** `make faults SEED=1 ONLY=five-replicas`, which takes over 20 minutes to get there. `TestAfterAJoinNoOwnerIsSentTheSetsThatItHas` in `internal/store/index`
+shows one of the causes, and is marked as expected to fail.
