@@ -9,5 +9,6 @@ And the rebuild's scan asked the empty disk about the packs of each record in tu
 On that run's cluster, under a lighter load, 65,000 packs took 21 s before, and 77,000 took 18 s after.
 
 **Cost.** Until that try ends, a redundancy check cannot strike off a slot that has packs on the node. The cluster is not healthy before then in any case.
+The node cannot list its own disk during that try either. So if it lacks packs of over 50,000 lines, the further scans of that try look up each record's packs.
 
 **Test.** `TestWorkersLeaveANodeThatIsRefillingToItself` and `TestTheRebuildOfAnEmptyDiskDoesNotLookUpThePacksOfEachRecord` in `internal/maintain`.

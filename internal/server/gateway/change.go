@@ -116,7 +116,7 @@ func (g *Gateway) updatePermitted(ctx context.Context, t *ticket, ch change, res
 	if err := ch.charge(account, int64(len(open))); err != nil {
 		return err
 	}
-	g.Lander.GiveWay(ctx, t.call.Repo, ch.updates) // It waits outside every queue, where it costs nothing.
+	g.Lander.GiveWay(ctx, t.call.Repo, ch.updates) // It waits before it takes any of the node's permits.
 	if err := ch.admit(ctx, t, results); err != nil {
 		return err
 	}

@@ -114,9 +114,10 @@ func (s *Pusher) part(ctx context.Context, catalog cluster.Source, repo *cluster
 	}
 	copied := protocol.Update{Ref: recoveredName(aside.Ref(), aside.Tip.String()), New: aside.Tip}
 	err = apply(copied)
-	if err != nil && !isPassing(err) { // Anyone who may push can take that name, or make it a directory, but not this one.
-		copied.Ref = recoveredName(aside.Ref(), rand.Text())
-		err = apply(copied)
+	if err != nil && !isPassing(err) { // Anyone who may push can take that name, or make it a directory.
+		if copied.Ref, err = s.spareName(ctx, aside); err == nil {
+			err = apply(copied)
+		}
 	}
 	if err == nil {
 		err = apply(protocol.Update{Ref: aside.Ref(), Old: aside.Tip})
@@ -127,6 +128,19 @@ func (s *Pusher) part(ctx context.Context, catalog cluster.Source, repo *cluster
 	slog.Warn("a recovery left two refs that Git cannot clone together, so one has been renamed",
 		"repo", repo.Name, "ref", aside.Ref(), "to", copied.Ref, "kept", kept.Ref())
 	return true, nil
+}
+
+// spareName returns the name of the copy of a ref that an earlier try has left, or else a name that no one can have taken.
+func (s *Pusher) spareName(ctx context.Context, aside *refdb.Record) (string, error) {
+	for r, err := range s.store.RefDB.Records(ctx, refstore.Range{Repo: aside.Key.Repo, Prefix: recoveredName(aside.Ref(), "")}) {
+		if err != nil {
+			return "", err
+		}
+		if r.Tip == aside.Tip && r.Pusher == author(recoveryPusher, "") {
+			return r.Ref(), nil
+		}
+	}
+	return recoveredName(aside.Ref(), rand.Text()), nil
 }
 
 func maySetAside(repo *cluster.Repo, ref string) bool {

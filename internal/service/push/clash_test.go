@@ -106,15 +106,7 @@ func TestARefIsNotRenamedOnceItHasMovedOrBeenProtectedOrNoLongerClashes(t *testi
 			synctest.Test(t, func(t *testing.T) {
 				c, git := pushtest.NewCluster(t), pushtest.NewClient()
 				tip := git.Commit(pushtest.Files{"a": "x"})
-				back := c.Push(x, tip, git.Pack(tip))
-				c.Push(x, object.ID{}, nil)
-				time.Sleep(time.Second)
-				c.Push(y, tip, git.Pack(tip))
-				undone := []refstore.Entry{{Key: back.Key, Value: back.Encode()}}
-				for pin := range c.Store.RefDB.Pins(t.Context(), c.Repo.ID, x) {
-					undone = append(undone, refstore.Entry{Key: pin.Key})
-				}
-				c.Recover(undone...)
+				bringBack(t, c, x, tip, git.Pack(tip))
 
 				later := git.Commit(pushtest.Files{"a": "later"}, tip)
 				interfere := sync.OnceFunc(func() {
@@ -178,4 +170,57 @@ func TestARefThatCannotBeRenamedYetHoldsUpNoOther(t *testing.T) {
 			t.Errorf("with the pack back, it ended in %v", err)
 		}
 	})
+}
+
+func TestARenamingThatIsTriedAgainMakesOneCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const x = "refs/heads/x"
+		c, git := pushtest.NewCluster(t), pushtest.NewClient()
+		tip := git.Commit(pushtest.Files{"a": "x"})
+		bringBack(t, c, x, tip, git.Pack(tip))
+		taken := []string{"heads-x-0", "heads-x-" + tip.String()}
+		for _, name := range taken {
+			c.Push(push.RecoveredPrefix+name, tip, git.Pack(tip))
+		}
+
+		key := c.Record(x).Key
+		hindered := c.Gateway(swapsThrough{c.Refs, func(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+			if slices.ContainsFunc(txn.Steps, func(step refstore.Step) bool { return step.Key == key }) {
+				return 0, refstore.ErrUnavailable
+			}
+			return c.Refs.Swap(ctx, txn)
+		}}, c.Packs)
+		for range 3 {
+			if hindered.Pusher.PartClashes(t.Context(), c, c.Repo) == nil {
+				t.Fatal("it does not ask to be called again")
+			}
+		}
+		if err := c.Pusher.PartClashes(t.Context(), c, c.Repo); err != nil || c.Record(x).Exists() {
+			t.Fatalf("with the shard back, it ended in %v", err)
+		}
+		copies := -len(taken)
+		for ref, err := range c.Store.RefDB.List(t.Context(), refstore.Range{Repo: c.Repo.ID, Prefix: push.RecoveredPrefix}) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			c.Check(git, ref.Ref)
+			copies++
+		}
+		if copies != 1 {
+			t.Errorf("it made %d copies", copies)
+		}
+	})
+}
+
+// bringBack makes a ref and deletes it, makes one below it, and has a recovery undo the deletion.
+func bringBack(t *testing.T, c *pushtest.Cluster, ref string, tip object.ID, pack []byte) {
+	back := c.Push(ref, tip, pack)
+	c.Push(ref, object.ID{}, nil)
+	time.Sleep(time.Second)
+	c.Push(ref+"/y", tip, pack)
+	undone := []refstore.Entry{{Key: back.Key, Value: back.Encode()}}
+	for pin := range c.Store.RefDB.Pins(t.Context(), c.Repo.ID, ref) {
+		undone = append(undone, refstore.Entry{Key: pin.Key})
+	}
+	c.Recover(undone...)
 }
