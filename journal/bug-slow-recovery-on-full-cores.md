@@ -34,6 +34,9 @@ and [repair beside a rebuild](bug-repair-crowds-out-a-rebuild.md). The canaries 
   To put those moves off would end the wait. But a cluster that had said that it was healthy would then stop being so by itself, so that was not done.
 - Meanwhile the index takes a fifth of the nodes' time, for about 17 s. Each new node compares its partitions with nine peers in turn, and so does each old one,
   [for the sake of views](bug-view-after-a-join.md). Old nodes send what they give up to all five owners.
+- `twenty-four` now gets as far as that fault, after 17 minutes and 22,000 refs. Three nodes join, and a whole zone crashes three times. The nodes that crashed were ready after 20 to 30 s.
+  At 30 s three members had moved, all 27 nodes still said that they were rebuilding, and no slot had been shown to have enough copies. Nothing has been tried for this.
+  On the way came [landings](bug-landings-in-doubt-on-full-cores.md), [searches](bug-search-reads-ahead-past-its-filters.md) and [`fsck`](bug-fsck-of-a-wide-cluster-waits.md).
 
 These were seen too.
 
