@@ -30,7 +30,7 @@ and [repair beside a rebuild](bug-repair-crowds-out-a-rebuild.md). The canaries 
 
 - A wiped node is ready only once it has every pack, and the checker's cluster gains about 50 packs and 2 MB a second. After 22 minutes, 68,000 packs and 2.8 GB took 34 s.
   That has since been cut by about 30%. But `amnesia` and `starve` come later still, and wipe two nodes at once. No run has reached them.
-- After five nodes join five with crashes, members move only once the node that crashed has rejoined its groups, and a shard that needs two moves makes them in turn.
+- Five nodes that join five, with crashes, were last healthy after 21 s. Members move only once the node that crashed has rejoined its groups, and a shard that needs two moves makes them in turn.
   To put those moves off would end the wait. But a cluster that had said that it was healthy would then stop being so by itself, so that was not done.
 - Meanwhile the index takes a fifth of the nodes' time, for about 17 s. Each new node compares its partitions with nine peers in turn, and so does each old one,
   [for the sake of views](bug-view-after-a-join.md). Old nodes send what they give up to all five owners.
