@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/clock"
@@ -45,6 +46,7 @@ func TestWithoutAQuorumOnlyWhatNeedsTheViewFails(t *testing.T) {
 		w.wantPush(v, alice, "main", "others/1", "refs/tags/v1")
 
 		// The copy has the branch on top, but one node's word excuses no write.
+		synctest.Wait() // The push has left work in the background.
 		v.index = w.Index
 		update := protocol.Update{Ref: "refs/heads/others/1", Old: w.commits[0]}
 		if got := w.costOf(func() { v.UseWith(w.t.Context(), alice, update, nil) }); got.puts != 1 {
