@@ -9,7 +9,7 @@ This bug is open for the time between a recovery and the search that follows it,
 **Fix.** Once it has restored the markers, the controller renames one of each pair to `refs/recovered/NAME-TIP`, and logs a warning. It takes the
 one that moved less lately, unless that is trunk or protected. Only clocks tell which came back, but a wrong choice loses no history.
 At first it went on with a ref that had meanwhile been protected or made trunk, or whose rival had been deleted, and it tried for ever if the new name
-was taken. It now looks again before each swap, and if the name is taken, puts a random word in place of the tip. Both would make a long name too long.
+was taken. It now looks again before each swap, and if the name is taken, puts a random word in place of the tip. To have both the tip and the word would make a long name too long.
 While the deletion failed, each try then made one more copy, so a try now looks for the copy of an earlier one.
 A renaming that it gives up may leave its copy behind.
 One that has to wait [holds up no other](bug-one-clash-holds-up-the-rest.md).

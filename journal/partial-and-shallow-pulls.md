@@ -137,7 +137,7 @@ Both servers caused the same lazy fetches, and none was refused.
 - A folder that is copied from far away is sent whole, if more trees lie between than it has objects.
 - Positions that `mend` rebuilds have neither flag, and are compared. `fsck` checks both flags, by repeating the push's comparison.
 
-## What a second reader found
+## What a comparison with Git found
 
 Stock Git fetched from one node and from Git's own server, with a depth-1 clone of 320 files that took 3.5 MB.
 
