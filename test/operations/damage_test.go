@@ -150,6 +150,19 @@ func TestAShardMendsItselfThoughAFlippedBitIsMetAfterAWipe(t *testing.T) {
 	s.requireListed(author, sound, tips)
 }
 
+// A join begins a redundancy check, which waits for each node to list its packs.
+func TestAWipedNodeListsItsPacksOnceItHasFetchedThem(t *testing.T) {
+	s := open(t)
+	s.pushNewCommit(gittest.New(t), 0, "refs/heads/topic")
+	n := s.Nodes[2]
+	s.must(n.Kill())
+	s.must(os.RemoveAll(n.Dir))
+	s.restart(n)
+	s.awaitStatus("health", healthy)
+	s.add()
+	s.awaitStatus("four nodes", func(status catalog.Status) bool { return healthy(status) && len(status.Nodes) == 4 })
+}
+
 // The log of the node's member of the shard is a pipe that no one writes, so that member never catches up.
 func TestAWipedNodeFetchesItsPacksWhileItsGroupsCatchUp(t *testing.T) {
 	s := open(t)
