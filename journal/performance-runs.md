@@ -24,6 +24,20 @@ On several machines, run one generator on each with every node's URL and `--json
 `coppice bench merge`. `--git 200` adds real Git processes to the load. The progress lines, and the rows for
 each node, show what a crash did and to whom.
 
+## What the fixes cost
+
+Each commit ran in turn with `bd82da2`, by [the same commands](../docs/performance.md#what-correctness-cost). No answer was wrong. At `76c683f` a push took 4.3 round trips.
+
+| | `bd82da2` | `6acf407` | `bd82da2` | `39388b1` |
+|---|---|---|---|---|
+| Round trips in series for a push | 3.2, 3.3, 3.2 | 4.7, 4.6, 4.6 | | |
+| For a small fetch on one connection | 1.1, 1.1, 1.1 | 3.2, 3.1, 3.1 | | |
+| CPU per push at saturation, ms | 4.10, 3.40, 3.19 | 3.89, 3.60, 3.58 | 4.24, 3.48, 3.24 | 4.18, 3.57, 3.58 |
+| The same with ten fetches to each | | | 10.33, 9.79, 9.40 | 11.06, 10.63, 10.89 |
+| Pushes missed then | | | 0, 0, 0 | 0, **17**, 0 |
+| Pushes a second at saturation | 3,795, 5,048, 5,156 | 4,288, 4,798, 4,799 | 3,651, 4,660, 5,288 | 3,861, 4,906, 4,866 |
+| A push's advertisement, mean bytes | 830 to 860 | 1,280 to 1,300 | 820 to 860 | 2,760 to 2,790 |
+
 ## The baseline
 
 The first working commit, beside stock Git on 32 cores; medians of three runs.
