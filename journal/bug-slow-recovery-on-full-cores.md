@@ -28,8 +28,10 @@ and [repair beside a rebuild](bug-repair-crowds-out-a-rebuild.md). The canaries 
 
 **What is left.**
 
-- A wiped node is ready only once it has every pack, and the checker's cluster gains about 50 packs and 2 MB a second. After 22 minutes, 68,000 packs and 2.8 GB took 34 s.
-  That has since been cut by about 30%. But `amnesia` and `starve` come later still, and wipe two nodes at once. No run has reached them.
+- A wiped node is ready only once it has every pack, and the checker's cluster gains about 50 packs and 2 MB a second. `five-replicas` now recovers in time from all its
+  faults but the last, which wipes two nodes at once. They took 37 and 38 s for 75,000 packs each. Just before, one node alone had taken 26 and 28 s.
+- To fetch during the scan, in eight parts at once, took a fifth off that. **It was not kept.** On a link of 100 Mbit/s its calls timed out and were sent again,
+  so a rebuild took over twice as long, and the heaps grew by up to 1.5 GiB. One budget of bytes for all the parts might mend that, and was not tried.
 - Five nodes that join five, with crashes, were last healthy after 21 s. Members move only once the node that crashed has rejoined its groups, and a shard that needs two moves makes them in turn.
   To put those moves off would end the wait. But a cluster that had said that it was healthy would then stop being so by itself, so that was not done.
 - Meanwhile the index takes a fifth of the nodes' time, for about 17 s. Each new node compares its partitions with nine peers in turn, and so does each old one,
@@ -42,7 +44,7 @@ These were seen too.
 
 - Repair after a removal copies one pack to a call, and swaps each record twice. Repairs have taken up to 65 s of the 90 that are allowed.
 - On full cores, a fetch of an id that does not exist can still outlast a client that waits for 60 s.
-- `bucket` got through all its faults at 39388b1, and no [`fsck`](bug-fsck-reads-too-far-ahead.md) took over 21 s. Its reading back is slow, since by then nearly every pack is in
+- `bucket` passed at 39388b1, and no [`fsck`](bug-fsck-reads-too-far-ahead.md) took over 21 s. Its reading back is slow, since by then nearly every pack is in
   the bucket. With cores to spare, 64 clients that asked for ids which do not exist waited for 35 s each, mostly while searches rested, and some for over 60 s.
   That build [read past its filters](bug-search-reads-ahead-past-its-filters.md). On full cores, a mirror of its 18,733 refs took 251 s. It was silent for the first 30 s,
   while it read their records, which with tiny limits is three at a time. The checker's Git gives up after 60 s of silence.

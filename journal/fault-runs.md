@@ -1,9 +1,40 @@
 # Every fault run, and the bugs that they found
 
-These results were on [the fault checker's page](../docs/faults.md), which now gives only the latest. Past the first two sections the text is unaltered, so
+These results were on [the fault checker's page](../docs/faults.md), which now gives only the latest. Past the first three sections the text is unaltered, so
 "latest" and "open" are as of 3c79dbf, and the words are [the old ones](README.md#old-words).
 
 ## Results
+
+### The runs on a disk of their own
+
+Each run below is `make faults SEED=1 ONLY=...` on 8 cores of its own. Two or three ran at a time, and no other work used their disk. No run lost a push, as far as it
+was judged. One each of `usual-limits`, `nine` and `five-replicas` gave wrong answers, on builds with a change that was then undone.
+[The last run of each configuration](../docs/faults.md#the-latest-runs) is not here.
+
+| Configuration | Commit | Pushes acknowledged | Faults | Result |
+|---|---|---|---|---|
+| `bucket` | 5c13322 | not judged | 35 | **`recovery`:** a wiped node was ready after 38 s, having copied 64,000 packs. [Its large ones belonged in the bucket](bug-bulk-waits-behind-small-moves.md). One repair had taken 84 s of 90. It was stopped while it read back |
+| `bucket` | 5086e87 | not judged | 23 | stopped with no violation, since the large packs of shared lines were still staying on the nodes |
+| `bucket` | 724e82b, with the fix of 011f22b | not judged | 43 | **`repair`:** after the last fault, the check of the repository whose trunk is forced did not end in 90 s. [That has been changed](bug-fsck-reads-too-far-ahead.md). Each wiped node was ready within 14 s. It was stopped while it read back |
+| `bucket` | c8765dc | none | 0 | stopped before its cluster had started |
+| `usual-limits` | de5e3f3, with the fix of 53ab58d | 77,174 | 49 | **`linearizable`** twice: a node that could not reach a shard showed a ref as absent. That fits [the zero id for a ref that could not be read](bug-slow-shard-taken-for-down.md), which 56a9e4a undid. There was no other violation, and no recovery took over 10 s |
+| `trust-disks` | 7c0076d | 104,872 | 49 | passed. The slowest recovery took 19 s of 30. [The last mirror took minutes](bug-mirror-reads-every-run.md), which is fixed |
+| `five-replicas` | 5c13322 | 75,016 | 30 | **`recovery`:** a wiped node was ready after 31 s, having [fetched its packs several times](bug-rebuild-fetches-packs-again.md). It was read back, with no other violation |
+| `five-replicas` | 7c0076d | 86,591 | 35 | **`recovery`:** the cluster was healthy 33 s after five nodes joined five, with crashes. It was stopped before it had read back. The record until then has no other violation |
+| `five-replicas` | ece44ac | 92,950 | 35 | **`recovery`:** the same took 37 s, amid [needless elections](bug-busy-leaders-taken-for-silent.md). It was stopped and judged likewise |
+| `five-replicas` | 974ba51 | 79,310 | 35 | **`recovery`:** the same took 32 s, the last 5 s of them only for members that moved to spread the load. **`linearizable`** 5 times: a push's advertisement [gave a zero id for a ref that it could not read](bug-slow-shard-taken-for-down.md). It was stopped and judged likewise |
+| `twenty-four` | 5ba60e0 | 68,290 | 25 | **`recovery`:** after `former-member` a wiped node [could not learn its cluster](bug-wiped-node-never-hears-its-peers.md). **`gentle`** 24 times: after a join, landings waited up to 40 s and some ended as "unknown", and [a push took a minute](bug-push-reads-shared-lines-in-turn.md). It was stopped while it read back |
+| `nine` | de5e3f3 | 124,018 | 49 | **`linearizable`** 13 times, from zero ids for refs that could not be read, which are no longer sent: without the empty reads that came just before a push, the record has no violation. The slowest recovery took 12 s of 30. It was stopped, and judged, while it asked for ids that do not exist, of which about 210 a minute were answered |
+| `three` | 93963fb | 97,782 | 49 | passed. The slowest recovery took 12 s of 30 |
+| `usual-limits` | 39388b1 | 67,754 | 49 | passed |
+| `twenty-four` | 39388b1 | 62,756 | 19 | **`gentle`** 50 times: in a rolling restart, [landings waited for a minute, or ended as "unknown"](bug-landings-in-doubt-on-full-cores.md). It was stopped in `former-member`, and not judged otherwise |
+| `twenty-four` | 39388b1, with part of [48ca3f6](bug-search-reads-ahead-past-its-filters.md) | 48,667 | 14 | **`gentle`** 107 times in a join. All but five were such landings. One push of four refs was refused as overloaded, and one push ended as "unknown". It was stopped, and not judged otherwise |
+| `twenty-four` | 581fa1a, with the changes of 48ca3f6 and 0856647 | 85,592 | 24 | No write failed in the join or the rolling restart. **`progress`** in `slow-network`: the checker's process, which also relays the nodes' calls, had been minutes behind with its checks of packs since `empty-disk`. One repair had taken 71 s of 90. It was stopped, and not judged otherwise |
+| `twenty-four` | 7292ec6, with the checker of 43b3618 | 36,826 | 14 | stopped with no violation, to take in [a change to `fsck`](bug-fsck-of-a-wide-cluster-waits.md). It was not judged |
+| `bucket` | 39388b1 | 113,644 | 53 | passed. No recovery took over 10 s of 30, and the slowest repair took 31 s of 90. Reading back took 56 minutes, mostly to [ask for ids that do not exist](bug-slow-recovery-on-full-cores.md). From 21 minutes into that, other work shared its cores |
+| `five-replicas` | 39388b1, with the changes of 6569499 and 0ecfb1b | 77,170 | 35 | **`recovery`:** the cluster was healthy about 37 s after five nodes joined five, with crashes, since [the index took every core](bug-anti-entropy-takes-every-core.md). It was stopped while it read back. The record until then has no other violation |
+| `five-replicas` | 3010cf6, with the change of 0ef15fb | 153,989 | 45 | That join took 29 s of 30. **`recovery`:** after 22 minutes, a wiped node was ready after 34 s, having [copied 68,000 packs](bug-repair-crowds-out-a-rebuild.md). It was stopped before it read back. The record until then has no other violation |
+| `five-replicas` | 7a52c9b, with [a change that was not kept](bug-slow-recovery-on-full-cores.md) | 116,567 | 38 | stopped with no violation in its faults, when that change was dropped. The slowest recovery took 25 s of 30 |
 
 ### The runs on a shared disk
 

@@ -229,6 +229,33 @@ The time to stop is counted from the attacker's leaving, in steps of 0.2 s.
 Every push of the bystander's succeeded, and no node passed 1,548 MiB. **Ten attacks of 22 miss the aim for the p99 in every run,** by up to
 ten times the wait alone, or 94 ms, and three more miss it narrowly in one. **One misses the aim for stopping in both runs,** and two more in one.
 
+It ran once more at `7a52c9b`, after the fixes. This time the nodes and the test shared 8 cores of a busy machine, and their folders were in memory, so the waits cannot be compared with those above.
+
+| Attack | p99 alone, ms | Attacked | Ratio (aim: 2) | Largest node, MiB (aim: 2,048) | Seconds to stop (aim: 1) |
+|---|---|---|---|---|---|
+| `made-up-ids` | 9.4 | 116.2 | **12.34** | 913 | 0.8 |
+| `mass-pushes` | 9.3 | 74.3 | **8.01** | 1,742 | 0.2 |
+| `stalled-on-large-files` | 13.9 | 106.8 | **7.67** | 735 | 0.4 |
+| `deep-names` | 9.2 | 70.1 | **7.66** | 1,204 | 0.2 |
+| `stored-landings` | 9.4 | 63.8 | **6.81** | 989 | 0 |
+| `tag-chains` | 10.1 | 57.1 | **5.64** | 563 | 0 |
+| `wide-merges` | 8.8 | 47.0 | **5.35** | 1,551 | 0.2 |
+| `deepen-not` | 9.8 | 47.7 | **4.89** | 365 | 0 |
+| `huge-messages` | 10.1 | 40.6 | **4.01** | 545 | 0.2 |
+| `wide-landings` | 10.9 | 36.9 | **3.39** | 908 | 0.2 |
+| `large-deltas` | 10.3 | 27.9 | **2.72** | 622 | 0 |
+| `repeated-parent` | 8.3 | 20.2 | **2.43** | 597 | 0 |
+| `delta-bomb` | 10.6 | 22.7 | **2.15** | 683 | 0 |
+| `many-refs` | 10.3 | 18.5 | 1.80 | 660 | 0 |
+| `endless-wants` | 8.5 | 15.0 | 1.76 | 806 | 0.6 |
+| `stalled-readers` | 9.4 | 13.7 | 1.46 | 533 | 0 |
+| `exponential-merge` | 10.0 | 12.5 | 1.25 | 1,576 | 0 |
+| `reused-folders` | 9.9 | 10.6 | 1.07 | 217 | 0 |
+| `deep-trees` | 10.0 | 10.4 | 1.04 | 357 | 0 |
+| `endless-updates` | 8.6 | 8.8 | 1.03 | 808 | 0.4 |
+| `many-prefixes` | 8.3 | 7.6 | 0.92 | 1,443 | 0.4 |
+| `endless-packs` | 13.0 | 10.5 | 0.81 | 1,488 | 0.2 |
+
 ## A long line
 
 One trunk, pushed to a commit at a time (about 1 KiB each) through the real push and merge code, with stores in memory,
