@@ -28,6 +28,8 @@ lint: $(LINTER) ## Check formatting, vet, the linters and import layering.
 format: $(LINTER) ## Format the code.
 	$(LINTER) fmt
 
+# COPPICE_LONG runs the tests at full size, and with many more seeds: see journal/gate-watermark.md and journal/tree-merge.md.
+# How much more that finds was not measured. It is off to keep `make test` short. Run it before a release.
 long: ## Run the scenarios that need minutes and gigabytes.
 	COPPICE_LONG=1 go test -count=1 -timeout=60m -v -run=Long ./test/...
 	COPPICE_LONG=1 go test -count=1 -run=RandomHistories ./internal/maintain

@@ -69,6 +69,9 @@ func (c *Config) Flags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.Peers, "peers", nil,
 		"the advertised `addresses` of a new cluster's 1, 3 or 5 founders, or of other nodes in the cluster to join; "+
 			"an empty node that lists only itself founds a new cluster (default: this node alone)")
+	// With expect, a new cluster's shards start where they will stay. What that saves was not measured, and no journal
+	// entry covers it. It is off because the cluster serves nothing until so many nodes are there. Set it when you found
+	// a cluster of many more nodes than its founders.
 	flags.IntVar(&c.Expect, "expect", 0, "when founding, wait for this `many` nodes before placing the shards")
 	flags.StringVar(&c.SecretFile, "secret-file", "",
 		"the `file` that holds the cluster's secret; or set COPPICE_SECRET")
@@ -76,16 +79,28 @@ func (c *Config) Flags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.HTTP, "http", ":7400", "the `address` to listen on for Git, the API and health checks")
 	flags.StringVar(&c.PublicURL, "public-url", "",
 		"the `URL` at which clients reach it (default: from --advertise and --http)")
+	// HTTPS keeps tokens, which travel as passwords, from being overheard. Its cost was not measured. It is off because it
+	// needs a certificate that clients trust. Turn it on unless a load balancer serves HTTPS in front of the nodes.
+	// See journal/trying-the-deployment.md.
 	flags.StringVar(&c.TLSCert, "tls-cert", "",
 		"serve HTTPS with the certificate in this `file`, which is reloaded when it changes")
 	flags.StringVar(&c.TLSKey, "tls-key", "", "the `file` that holds that certificate's key")
+	// SSH lets people use keys in place of tokens. No gain in speed was measured, and its advertisements go uncompressed.
+	// It is off because it opens another port, and HTTP serves every Git command. Turn it on for clients that have only
+	// a key. See journal/bug-narrow-prune.md for the advertisements, and journal/bug-ssh-backlog-memory.md for its bounds.
 	flags.StringVar(&c.SSH, "ssh", "", "the `address` to listen on for Git over SSH (default: none)")
 }
 
 // SharedFlags defines the keys that are usually the same on every node. `coppice dev` passes them on.
 func (c *Config) SharedFlags(flags *pflag.FlagSet) {
+	// A bucket takes bulk history off the nodes' disks. The space that it saves was not measured. It is off because it is
+	// another service to run and trust, and makes no push faster: in one run p99 rose from 12.5 to 30 ms, and CPU from 9.7
+	// to 13.4 ms a push. Turn it on when history, times the replicas, outgrows the disks. See journal/bucket-or-nodes.md.
 	flags.StringVar(&c.Bucket, "bucket", "", "when founding, keep merged and aged packs at this `address`: "+
 		"s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME]; keys come from the usual AWS variables and files")
+	// With bucket-links, clones take old history from the bucket and not through a gateway. That gain was not measured.
+	// It is off because clients may be unable to reach the bucket, which must also keep a second copy of that history for
+	// a day or two. Turn it on if they can, and clones fill the gateways' links. See journal/pack-links.md.
 	flags.BoolVar(&c.BucketLinks, "bucket-links", false,
 		"send clients that take packfile-uris to presigned URLs of the bucket, which they must be able to reach")
 	flags.DurationVar(&c.Grace, "grace", 0,
@@ -100,10 +115,15 @@ func (c *Config) SharedFlags(flags *pflag.FlagSet) {
 	flags.Int64Var(&c.CacheDiskMiB, "cache-disk", 2048, "`MiB` of disk for caching packs that are kept elsewhere")
 	flags.Int64Var(&c.CheckoutDiskMiB, "checkout-disk", checkout.DefaultBytes>>20,
 		"`MiB` of disk for caching what shallow clones check out")
+	// With pack-url, a CDN serves nearly all of a clone: one of Git's history took 120 MB from its link, and 49 KB inline.
+	// The gain with a real CDN was not measured. It is off because it needs one, and its links work with no token for up
+	// to two hours. Turn it on if that is acceptable, and clones fill the gateways' links. See journal/pack-links.md.
 	flags.StringVar(&c.PackURL, "pack-url", "",
 		"the `URL` of a CDN in front of the gateways, for clients that take packfile-uris")
 	flags.TextVar(&c.LogLevel, "log-level", slog.LevelInfo,
 		"the lowest `level` to log: debug, info, warn or error")
+	// JSON is easier for a program to parse, and is off because text is easier for a person to read. Turn it on for a
+	// collector of logs. Nothing was measured, and no journal entry covers it.
 	flags.BoolVar(&c.LogJSON, "log-json", false, "log in JSON")
 }
 

@@ -11,7 +11,8 @@ import (
 	"testing"
 )
 
-// plainly is the environment variable that makes a marked test run as if it had no mark.
+// plainly is the environment variable that makes a marked test run as if it had no mark. It shows how an open
+// bug fails, and is off so that CI passes. Set it to work on one. Nothing was measured; each bug has its journal entry.
 const plainly = "COPPICE_SHOW_BUGS"
 
 var (

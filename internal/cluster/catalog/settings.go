@@ -27,8 +27,13 @@ var settingTable = []settingRow{
 		func(s *cluster.Settings) *time.Duration { return &s.Grace }, parseDuration),
 	setting("replace-after", "10m", "how long a node may be silent before it is replaced",
 		func(s *cluster.Settings) *time.Duration { return &s.ReplaceAfter }, parseDuration),
+	// With trust-disks, a group that has lost its quorum resumes 3 s after a majority is back, and does not wait for all
+	// its members. The downtime that this saves was not measured. It is off because a disk that was rolled back can then
+	// lose acknowledged pushes (I8). Turn it on only if no disk is ever restored, or loses writes that it has synced.
+	// See journal/start-up-gate.md, and journal/bug-waiting-members-unheard.md for the 3 s.
 	setting(trustDisks, "false", "let a majority of intact disks resume a group; only if none is ever rolled back",
 		func(s *cluster.Settings) *bool { return &s.TrustDisks }, parseBool),
+	// The flag of this name, in node.Config.SharedFlags, says what a bucket gains and why there is none at first.
 	setting("bucket", "", "the S3 address at which bulk history is kept",
 		func(s *cluster.Settings) *string { return &s.Bucket }, parseBucket),
 }

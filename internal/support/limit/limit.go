@@ -8,6 +8,10 @@ package limit
 import "os"
 
 // TinyVariable is the environment variable that selects the tiny values. It is for tests alone.
+//
+// With it, small random histories reach the paths of large ones, where they found two wrong answers that
+// journal/differential-test.md lists. It is off because it slows a node, by a factor that was not measured. Turn it on
+// in fault runs and random tests, and never in production.
 const TinyVariable = "COPPICE_TINY_LIMITS"
 
 var tinyLimits = os.Getenv(TinyVariable) == "1"
