@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,7 +45,7 @@ type refresher struct {
 
 	// The rest belongs to the refresh under way. If listing is nil the next one must scan.
 	listing    *listing
-	checkpoint refstore.Checkpoint
+	checkpoint checkpoint
 	overflowed time.Time
 }
 
@@ -127,7 +128,7 @@ func (v *Views) catchUp(s *repoState) error {
 	if r.listing == nil {
 		return v.scan(ctx, s)
 	}
-	changes, checkpoint, err := v.refDB.Changes(ctx, s.listedRange(allRefs), r.checkpoint)
+	changes, checkpoint, err := v.changes(ctx, s, r.checkpoint)
 	if errors.Is(err, refstore.ErrTooOld) {
 		return v.scan(ctx, s)
 	} else if err != nil {
@@ -148,7 +149,7 @@ func (v *Views) scan(ctx context.Context, s *repoState) error {
 		return ErrTooMany
 	}
 	scans.Inc()
-	_, checkpoint, err := v.refDB.Changes(ctx, s.listedRange(allRefs), nil)
+	_, before, err := v.changes(ctx, s, checkpoint{})
 	if err != nil {
 		return incomplete(err)
 	}
@@ -161,7 +162,16 @@ func (v *Views) scan(ctx context.Context, s *repoState) error {
 			return r.overflow()
 		}
 	}
-	r.listing, r.checkpoint = newListing(s.policy, tips), checkpoint
+	for stub, err := range v.spared(ctx, s, allRefs, false) {
+		if err != nil {
+			return incomplete(err)
+		}
+		if tips = append(tips, tipOf(stub)); len(tips) > s.ceiling {
+			return r.overflow()
+		}
+	}
+	slices.SortFunc(tips, byRef)
+	r.listing, r.checkpoint = newListing(s.policy, tips), before
 	return nil
 }
 
