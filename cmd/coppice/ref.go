@@ -107,7 +107,8 @@ func refRestoreCommand() *cobra.Command {
 		Use:   "restore REPO REF [ID]",
 		Short: "Undo a force-push or a deletion",
 		Long: "Put a ref back where it was before its last force-push or deletion, or at an ID from `coppice ref log`.\n" +
-			"It works within the cluster's grace period, and follows the rules of a push. It can itself be undone.",
+			"It works within the cluster's grace period, and follows the rules of a push. A repeat changes nothing.\n" +
+			"To undo a restore, give the ID that the ref had before it.",
 		Args: cobra.RangeArgs(2, 3),
 	}
 	return printing(cmd, func(args []string) (_ api.Update, err error) {

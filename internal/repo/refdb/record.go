@@ -91,6 +91,8 @@ type Record struct {
 	Ops         []Op
 	// Discarded says that a FormerLine was force-pushed away or deleted. A fast-forward may leave a line too.
 	Discarded bool
+	// ByRestore says that what discarded it was a restore.
+	ByRestore bool
 	// Stubbed says that a Live record may have a Stub.
 	Stubbed bool
 	// LogTail is the part of the ref log that a Live, LogTail or Archive record carries. Package reflog reads it.
@@ -141,6 +143,23 @@ func (r *Record) format() byte {
 	return 1
 }
 
+// How Discarded and ByRestore are stored.
+const (
+	fateKept byte = iota
+	fateDiscarded
+	fateDiscardedByRestore
+)
+
+func (r *Record) fate() byte {
+	switch {
+	case r.ByRestore:
+		return fateDiscardedByRestore
+	case r.Discarded:
+		return fateDiscarded
+	}
+	return fateKept
+}
+
 // Encode returns the value that Decode reads.
 func (r *Record) Encode() []byte {
 	w := make(wire.Writer, 0, 256+len(r.LogTail))
@@ -158,7 +177,7 @@ func (r *Record) Encode() []byte {
 		w.Text(r.Pusher)
 	case Live, FormerLine:
 		w.Text(r.Pusher)
-		w.Bool(r.Discarded)
+		w.Byte(r.fate())
 		w.Len(len(r.Ops))
 		for _, op := range r.Ops {
 			w.Fixed(op[:])
@@ -220,7 +239,9 @@ func Decode(e refstore.Entry) (*Record, error) {
 	case Stub:
 		r.Pusher = in.Text()
 	case Live, FormerLine:
-		r.Pusher, r.Discarded = in.Text(), in.Bool()
+		r.Pusher = in.Text()
+		fate := in.Byte()
+		r.Discarded, r.ByRestore = fate != fateKept, fate == fateDiscardedByRestore
 		r.Ops = make([]Op, in.Len())
 		for i := range r.Ops {
 			in.Fixed(r.Ops[i][:])

@@ -36,6 +36,8 @@ type Update struct {
 	Pusher      string
 	// Forced says that Tip does not descend from From's.
 	Forced bool
+	// Restore says that the update puts back an earlier tip, at a user's request.
+	Restore bool
 	// Log, if not nil, enters the update in the ref's log. It returns the log tail that the record is to carry, and
 	// any that is to go into a LogTail pin.
 	Log func(now time.Time) (carried, pinned []byte)
@@ -147,6 +149,7 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 		former.Key, former.Version, former.Seen = pinKey(repo, ref, current.Line.ID), refstore.Absent, seen
 		former.Kind, former.Time, former.Ops, former.LogTail = FormerLine, now, ops, nil
 		former.Discarded, former.Retiring, former.Stubbed = u.Tip.IsZero() || u.Forced && u.Tip != current.Tip, false, false
+		former.ByRestore = former.Discarded && u.Restore
 		txn.Steps, written = append(txn.Steps, former.put()), append(written, &former)
 	}
 	logTail := current.LogTail

@@ -836,7 +836,9 @@ components:
     Restore:
       type: object
       required: [ref]
-      description: Without to, the ref goes back to where it was before its last force-push or deletion.
+      description: |
+        Without to, the ref goes back to where it was before its last force-push or deletion. If that has been
+        restored already, nothing is changed. To undo a restore, give as to the old id that it answered with.
       properties:
         ref: { type: string }
         to: { $ref: "#/components/schemas/ID" }

@@ -55,6 +55,7 @@ type Update struct {
 }
 
 // Restore asks to undo the last force-push or deletion of a ref, or with To to go back to that tip.
+// Only one with To undoes another Restore, so a repeat is harmless.
 type Restore struct {
 	Ref string    `json:"ref"`
 	To  object.ID `json:"to,omitzero"`
@@ -190,12 +191,25 @@ func (s *server) restoreRef(ctx context.Context, r request) (Update, error) {
 		if err != nil {
 			return Update{}, err
 		}
+		if pin.ByRestore { // This may be a repeat of that restore, which may have been made since the ref was read.
+			return s.unchanged(ctx, r, asked.Ref)
+		}
 		if back, err := s.hasBack(ctx, r, current, pin); back || err != nil {
 			return Update{asked.Ref, current.Tip, current.Tip}, cmp.Or(err, s.Gateway.Confirm(ctx, r.Call))
 		}
 		asked.To = pin.Tip
 	}
-	return s.swap(ctx, r, Update{asked.Ref, current.Tip, asked.To})
+	made, err := s.Gateway.Restore(ctx, r.Call, protocol.Update{Ref: asked.Ref, Old: current.Tip, New: asked.To})
+	return Update{made.Ref, made.Old, made.New}, err
+}
+
+// unchanged is the answer that leaves a ref where it is now.
+func (s *server) unchanged(ctx context.Context, r request, ref string) (Update, error) {
+	current, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, ref)
+	if err != nil {
+		return Update{}, err
+	}
+	return Update{ref, current.Tip, current.Tip}, s.Gateway.Confirm(ctx, r.Call)
 }
 
 // lastDiscarded returns the pin of a ref's last force-push or deletion within the grace period. An older pin

@@ -52,6 +52,7 @@ type change struct {
 	// exact says that a zero old id means "create", whatever the caller was shown.
 	exact bool
 	// The rest are as in a push.Request.
+	restore  bool
 	pack     []byte
 	upload   io.Reader
 	quota    push.Quota
@@ -63,11 +64,20 @@ type change struct {
 // It returns the update that was made, which for a change to the merge queue is that of its branch.
 // Its ids are equal if the ref was already as asked.
 func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (protocol.Update, error) {
+	return g.swap(ctx, c, change{updates: []protocol.Update{update}, exact: true})
+}
+
+// Restore is a Swap that puts back an earlier tip. The pin of what it discards says so.
+func (g *Gateway) Restore(ctx context.Context, c *Call, update protocol.Update) (protocol.Update, error) {
+	return g.swap(ctx, c, change{updates: []protocol.Update{update}, exact: true, restore: true})
+}
+
+func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update, error) {
 	t := ticket{gateway: g, call: c}
 	defer t.end()
 	ctx, end := t.startBudget(ctx, budget.Push)
 	defer end()
-	result := g.update(ctx, &t, change{updates: []protocol.Update{update}, exact: true})[0]
+	update, result := ch.updates[0], g.update(ctx, &t, ch)[0]
 	if reasonOf(result.Err) == push.Stale {
 		return update, Problemf(http.StatusConflict, "%s is not where you expected; read it again", update.Ref)
 	}
@@ -266,6 +276,7 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 		refs[i] = u.Ref
 	}
 	req := g.pushRequest(c, ch)
+	req.Restore = ch.restore
 	req.CreateOnly = slices.Contains(ch.options, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin
 	req.Strict = func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) }

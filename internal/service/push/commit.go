@@ -36,6 +36,7 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 
 	change := b.Update
 	change.From, change.Tip, change.Pusher = u.current, u.New, u.current.Pusher
+	change.Restore = p.Restore
 	if u.New != u.current.Tip { // A Rebuild is no update to log.
 		change.Pusher = p.author()
 		var via []reflog.Entry

@@ -32,6 +32,8 @@ type Request struct {
 	CreateOnly bool
 	// Lenient accepts the malformed objects of old histories, so long as Git can read them.
 	Lenient bool
+	// Restore is as in a refdb.Update.
+	Restore bool
 	// Landed is set by the merge queue, and maps each commit that it made to those that were pushed.
 	Landed map[object.ID][]object.ID
 	// Steps is set by the merge queue too, to the changes that come before Pusher's own.

@@ -1,0 +1,14 @@
+# A repeated `ref restore` put the force-push back
+
+**How it showed.** A restore was answered "outcome unknown", and had been made. The user repeated it, as told, and it succeeded. The branch was
+back at the force-pushed commit, and two grace periods later the restored work was gone. Two people who both ran it got the same.
+A tester of clients under faults found it.
+
+**Cause.** A restore is a forced update, and leaves a pin like any other. The repeat took that pin for the last force-push.
+
+**Fix.** The pin says that a restore left it. While that is the latest pin, a restore without an id changes nothing.
+
+**Cost.** To undo a restore takes the id of the tip that it replaced. The pin's byte for "discarded" has a third value, which an older
+program reads as "discarded".
+
+**Test.** `ref-restore-repeated.txtar` in `test/scenarios/testdata`.
