@@ -17,6 +17,8 @@ import (
 // maxRules bounds the policy that every push consults (I7).
 const maxRules = 256
 
+var errTooManyRules = invalid("a repository may have at most %d rules", maxRules)
+
 // Policy is all that an administrator may change about a repository.
 type Policy struct {
 	// Version identifies the policy as it was read. If it is sent back, a replacement is refused
@@ -75,7 +77,7 @@ func (p *Policy) applyTo(repo *cluster.Repo) {
 
 func (p *Policy) validate() error {
 	if len(p.Rules) > maxRules {
-		return invalid("a repository may have at most %d rules", maxRules)
+		return errTooManyRules
 	}
 	if err := checkListing(&p.Listing); err != nil {
 		return err

@@ -79,15 +79,29 @@ func (s *server) setTrunk(ctx context.Context, r request) (Repo, error) {
 	return Repo{r.Repo.Name, asked.Trunk}, err
 }
 
-// renameTrunk takes trunk's own rule along.
+// renameTrunk adds what trunk's own rule forbids to the rule that governs the new trunk. The old rule goes, unless it
+// says who may push or how.
 func renameTrunk(repo *cluster.Repo, trunk string) error {
 	if err := protocol.CheckRefName(trunk); err != nil || !cluster.Pattern("refs/heads/*").Match(trunk) {
 		return invalid("trunk must be the full name of a branch, such as refs/heads/main")
 	}
-	for i, rule := range repo.Rules {
-		if rule.Refs == cluster.Pattern(repo.Trunk) {
-			repo.Rules[i].Refs = cluster.Pattern(trunk)
+	old := repo.RuleFor(repo.Trunk)
+	if old.Refs == cluster.Pattern(repo.Trunk) && trunk != repo.Trunk {
+		policy := policyOf(repo)
+		if !old.QueueOnly && len(old.Pushers) == 0 {
+			policy.Rules = slices.DeleteFunc(policy.Rules, func(rule Rule) bool { return rule.Refs == old.Refs })
 		}
+		rule := policy.RuleFor(cluster.Pattern(trunk))
+		rule.NoForce = rule.NoForce || old.NoForce
+		rule.NoDelete = rule.NoDelete || old.NoDelete
+		rule.QueueOnly = rule.QueueOnly || old.QueueOnly
+		if len(rule.Pushers) == 0 {
+			rule.Pushers = old.Pushers
+		}
+		if len(policy.Rules) > maxRules {
+			return errTooManyRules
+		}
+		policy.applyTo(repo)
 	}
 	repo.Trunk = trunk
 	return nil

@@ -1,0 +1,14 @@
+# An import that named another trunk switched off that branch's rule
+
+**How it showed.** An operator made a repository, limited `master` with `--pushers`, and imported a history whose HEAD was `master`.
+Any writer could then push to it. A tester of the operator's tools and a tester of clients each found it.
+
+**Cause.** The former trunk's rule was renamed where it stood, ahead of the rule that had governed the new trunk. The first match wins.
+The former trunk also lost whatever had been set for it by name.
+
+**Fix.** The new trunk keeps the rule that governed it, and gains the former trunk's restrictions. If both name pushers, its own stand.
+The former trunk keeps a rule that has `--pushers` or `--queue-only`.
+
+**Cost.** None.
+
+**Test.** `TestNamingATrunkSwitchesOffNoRule` in `internal/server/api`.
