@@ -55,6 +55,15 @@ func start(t *testing.T, watcher refstore.Watcher) *node {
 	return n
 }
 
+// use has the API's own reads and writes go to another ref store.
+func (n *node) use(refs refstore.Store) {
+	store := n.Cluster.Gateway(refs, n.Cluster.Packs).Store
+	n.mux = New(Config{Catalog: n.Catalog, Gateway: n.Gateway.Gateway, ObjectDB: store}).(*http.ServeMux)
+	server := httptest.NewServer(n.mux)
+	n.t.Cleanup(server.Close)
+	n.url = server.URL
+}
+
 // call returns the status of the answer, and decodes it into out if that is not nil.
 func (n *node) call(token, method, path string, in, out any) int {
 	n.t.Helper()

@@ -71,12 +71,19 @@ func (s *server) setTrunk(ctx context.Context, r request) (Repo, error) {
 		return Repo{}, conflict("%s has commits, so it stays trunk", r.Repo.Trunk)
 	}
 	err := s.Catalog.UpdateRepo(ctx, r.Repo.Name, func(repo *cluster.Repo) error {
-		if asked.Trunk != repo.Trunk {
+		switch repo.Trunk {
+		case asked.Trunk:
+			return nil
+		case r.Repo.Trunk:
 			repo.RetireTrunk()
+			return renameTrunk(repo, asked.Trunk)
 		}
-		return renameTrunk(repo, asked.Trunk)
+		return conflict("%s has become trunk meanwhile; try again", repo.Trunk)
 	})
-	return Repo{r.Repo.Name, asked.Trunk}, err
+	if err != nil {
+		return Repo{}, err
+	}
+	return Repo{r.Repo.Name, asked.Trunk}, s.enforce(ctx)
 }
 
 // renameTrunk adds what trunk's own rule forbids to the rule that governs the new trunk. The old rule goes, unless it

@@ -1,10 +1,13 @@
 package api
 
 import (
+	"context"
 	"reflect"
+	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 func TestNamingATrunkSwitchesOffNoRule(t *testing.T) {
@@ -28,5 +31,27 @@ func TestNamingATrunkSwitchesOffNoRule(t *testing.T) {
 		if got := repo.RuleFor(main); got.QueueOnly != refs.Match(main) {
 			t.Errorf("after a rule for %s, the former trunk has %+v", refs, got)
 		}
+	}
+}
+
+// watchedPolicy remembers the revision of the catalog that it was last told to enforce.
+type watchedPolicy struct {
+	refstore.Store
+	revision atomic.Int64
+}
+
+func (s *watchedPolicy) Raise(ctx context.Context, fence refstore.Fence) error {
+	s.revision.Store(fence.Policy)
+	return s.Store.Raise(ctx, fence)
+}
+
+func TestANewTrunkIsEnforcedByTheShards(t *testing.T) {
+	n := start(t, nil)
+	shards := &watchedPolicy{Store: n.Cluster.Refs}
+	n.use(shards)
+	n.want(200, n.admin, "POST", "/repos", Repo{Name: "app"}, nil)
+	n.want(200, n.admin, "PUT", "/repos/app", Repo{Trunk: "refs/heads/master"}, nil)
+	if got, want := shards.revision.Load(), n.Catalog.State().Revision; got != want {
+		t.Errorf("the shards enforce revision %d, and trunk was named in %d", got, want)
 	}
 }
