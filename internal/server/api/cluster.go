@@ -133,7 +133,11 @@ func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error)
 		return Recovered{}, conflict("%v", err)
 	}
 	audit.Record(ctx, "recover", "group", group, err, "survivor", survivor)
-	return Recovered{Group: group, Survivor: survivor}, err
+	if err != nil {
+		return Recovered{}, unfinished("outcome unknown: the recovery may have begun, so see `coppice status`, "+
+			"and run this again if the group is still stuck: %v", err)
+	}
+	return Recovered{Group: group, Survivor: survivor}, nil
 }
 
 func (s *server) admitRecovery(r request, asked Recovery) error {

@@ -5,13 +5,11 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/server/gateway"
 )
 
 // maxRules bounds the policy that every push consults (I7).
@@ -158,7 +156,7 @@ func (s *server) enforce(ctx context.Context) error {
 		err = s.ObjectDB.RefDB.Enforce(ctx, s.Catalog.State().Revision)
 	}
 	if err != nil {
-		return gateway.Problemf(http.StatusServiceUnavailable, "the change is saved, and every node in touch obeys it, "+
+		return unfinished("the change is saved, and every node in touch obeys it, "+
 			"but a node that is paused or cut off may not until this is run again with every shard up: %v", err)
 	}
 	return nil

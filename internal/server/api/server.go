@@ -274,3 +274,8 @@ func notFound(format string, args ...any) error {
 func conflict(format string, args ...any) error {
 	return gateway.Problemf(http.StatusConflict, format, args...)
 }
+
+// unfinished is for a change that was made in part, or may have been. Any other status would say that it was not made.
+func unfinished(format string, args ...any) error {
+	return gateway.Problemf(http.StatusGatewayTimeout, format, args...)
+}

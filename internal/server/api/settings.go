@@ -43,7 +43,7 @@ func (s *server) changeSetting(ctx context.Context, r request) (catalog.Setting,
 		err = s.enforce(ctx) // From here on, no record can come to name a pack that went to the old bucket.
 	}
 	if refusal, ok := errors.AsType[catalog.Refusal](err); ok {
-		err = conflict("%v", refusal)
+		err = unfinished("%v", refusal)
 	}
 	return setting, err
 }
