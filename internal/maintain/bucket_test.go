@@ -426,7 +426,7 @@ func TestAPackIsMadeAgainThoughTheBucketLosesBothATrimAndACompaction(t *testing.
 			w.t.Fatal(err)
 		}
 		compacted := r.Line.Packs[0].Location
-		if r, err = w.Store.RefDB.Hide(ctx, r, w.Record("refs/tags/v1").Line.Needs()); err == nil {
+		if r, err = w.Store.RefDB.Hide(ctx, r, w.Record("refs/tags/v1").Line.Needs(), grace); err == nil {
 			_, err = w.Store.RefDB.Cut(ctx, r)
 		}
 		if err == nil {

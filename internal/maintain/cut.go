@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/line"
@@ -50,9 +51,13 @@ type lineUses struct {
 	borrowed, kept prefixes
 	// reached is known to be reachable from a ref. Carried is the end of some ref's surplus.
 	reached, carried prefixes
+	// grace is the period by which pins were judged.
+	grace time.Duration
 }
 
-func newLineUses() lineUses { return lineUses{prefixes{}, prefixes{}, prefixes{}, prefixes{}} }
+func newLineUses(grace time.Duration) lineUses {
+	return lineUses{prefixes{}, prefixes{}, prefixes{}, prefixes{}, grace}
+}
 
 func (u lineUses) addLine(r *refdb.Record, expired bool) {
 	if r.Exists() && r.Line.Shared() {
@@ -153,7 +158,7 @@ func (w *Worker) hide(ctx context.Context, r *refdb.Record, u lineUses) (*refdb.
 		}
 		needs = root.Needs
 	}
-	return w.ObjectDB.RefDB.Hide(ctx, r, needs)
+	return w.ObjectDB.RefDB.Hide(ctx, r, needs, u.grace)
 }
 
 // hideBesideLoss is hide for a position in a lost pack, whose needs are unknown.
@@ -167,7 +172,7 @@ func (w *Worker) hideBesideLoss(ctx context.Context, r *refdb.Record, after line
 		for _, base := range l.Bases {
 			needs = needs.With(base.ID, min(base.Position, u.kept[base.ID]))
 		}
-		return w.ObjectDB.RefDB.Hide(ctx, r, needs.With(l.ID, after))
+		return w.ObjectDB.RefDB.Hide(ctx, r, needs.With(l.ID, after), u.grace)
 	}
 	for i := l.PackAt(after); i < len(l.Packs) && l.Packs[i].Lost; i++ {
 		after = l.Packs[i].Last
@@ -176,7 +181,7 @@ func (w *Worker) hideBesideLoss(ctx context.Context, r *refdb.Record, after line
 		for _, base := range l.Bases {
 			needs = needs.With(base.ID, base.Position)
 		}
-		if _, err := w.ObjectDB.RefDB.Hide(ctx, r, needs.With(l.ID, after)); err != nil {
+		if _, err := w.ObjectDB.RefDB.Hide(ctx, r, needs.With(l.ID, after), u.grace); err != nil {
 			return nil, err
 		}
 	}

@@ -384,7 +384,7 @@ func TestWhatIsBorrowedAsItIsHiddenIsKeptAndShownAgain(t *testing.T) {
 		}
 		slow := w.Gateway(w.Refs, w.Packs)
 		slow.Store.RefDB.Line(t.Context(), w.Repo.ID, pin.Line.Name)
-		if _, err := w.Store.RefDB.Hide(t.Context(), pin, nil); err != nil {
+		if _, err := w.Store.RefDB.Hide(t.Context(), pin, nil, grace); err != nil {
 			t.Fatal(err)
 		}
 		borrowing, _ := line.New(fix).Borrow(pin.Line, pin.Line.Needs(), pin.Line.Covers())

@@ -60,7 +60,7 @@ func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 		backlog = "bucket_pins_due"
 	}
 	s.gauge(backlog, due.total)
-	removed := s.reclaimBetweenScans(ctx, groups)
+	removed := s.reclaimBetweenScans(ctx, pace.grace, groups)
 	s.gauge(backlog, due.total-removed)
 	archived := 0
 	if !s.inBucket {
@@ -75,13 +75,13 @@ func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 
 // reclaimBetweenScans is reclaim, but a scan that comes meanwhile waits only for the batches under way.
 // It has enough of those that sideBySide removals need not wait for each other.
-func (s *shardOwner) reclaimBetweenScans(ctx context.Context, groups [][]*refdb.Record) int {
+func (s *shardOwner) reclaimBetweenScans(ctx context.Context, grace time.Duration, groups [][]*refdb.Record) int {
 	var removed atomic.Int64
 	batches := slices.Collect(slices.Chunk(groups, removalsPerBatch))
 	inParallel(ctx, max(2, sideBySide/removalsPerBatch), batches, func(batch [][]*refdb.Record) {
 		if s.scanning.Acquire(ctx, 1) == nil {
 			defer s.scanning.Release(1)
-			removed.Add(int64(s.reclaim(ctx, batch)))
+			removed.Add(int64(s.reclaim(ctx, grace, batch)))
 		}
 	})
 	return int(removed.Load())
@@ -113,9 +113,9 @@ func unrepeatable(r *refdb.Record, watermark refstore.Fence) bool {
 	return r.Line == nil || r.Line.Born < watermark.Packs
 }
 
-// reclaim removes groups of records that each share a slot, then deletes what they kept, and returns
-// how many it removed. If it is cut short between the two, the packs are orphans.
-func (w *Worker) reclaim(ctx context.Context, groups [][]*refdb.Record) (count int) {
+// reclaim removes groups of records that each share a slot and have outlived a grace period, then deletes what they
+// kept, and returns how many it removed. If it is cut short between the two, the packs are orphans.
+func (w *Worker) reclaim(ctx context.Context, grace time.Duration, groups [][]*refdb.Record) (count int) {
 	for batch := range slices.Chunk(groups, removalsPerBatch) {
 		var mu sync.Mutex
 		var removed []*refdb.Record
@@ -123,7 +123,7 @@ func (w *Worker) reclaim(ctx context.Context, groups [][]*refdb.Record) (count i
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
 			// Only a removal that is known to have been applied is evidence.
-			err := w.ObjectDB.RefDB.Remove(ctx, group...)
+			err := w.ObjectDB.RefDB.Expire(ctx, grace, group...)
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()

@@ -268,3 +268,39 @@ func TestAnUnreadableRecordProtectsThePacksOfItsSlot(t *testing.T) {
 		}
 	})
 }
+
+func TestAWorkerReclaimsNothingByAGracePeriodThatHasBeenMadeLonger(t *testing.T) {
+	// The worker's catalog gives the old period throughout.
+	changes := map[string]func(w *world) error{
+		"WhileItWasAway": func(w *world) error { return w.Store.RefDB.Enforce(w.t.Context(), w.State().Revision+1) },
+		"DuringItsScan": func(w *world) error {
+			w.SetGrace(time.Hour)
+			return nil
+		},
+	}
+	for name, change := range changes {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				const private, shared = "refs/heads/private", "refs/heads/shared"
+				tips := map[string]object.ID{private: w.grow(private, 2), shared: w.grow(shared, 2)}
+				w.share(shared)
+				w.remove(private)
+				w.remove(shared)
+				if err := change(w); err != nil {
+					t.Fatal(err)
+				}
+				packs := len(w.Packs.Names())
+				w.startWorker(&process{})
+				time.Sleep(ages)
+				for _, r := range w.records() {
+					if r.Kind == refdb.FormerLine && r.Tip == tips[r.Ref()] {
+						delete(tips, r.Ref())
+					}
+				}
+				if left := len(w.Packs.Names()); len(tips) > 0 || left < packs {
+					t.Errorf("%d packs of %d are left, and these can no longer be restored: %v", left, packs, tips)
+				}
+			})
+		})
+	}
+}

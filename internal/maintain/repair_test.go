@@ -225,7 +225,7 @@ func TestANodeThatMissedADeletionIsCleanedWhenItReturns(t *testing.T) {
 	f.nodes.Nodes[2].Stop()
 	f.remove("refs/heads/topic")
 	for pin := range f.Store.RefDB.Pins(t.Context(), f.Repo.ID, "") {
-		f.owner.reclaim(t.Context(), [][]*refdb.Record{{pin}})
+		f.owner.reclaim(t.Context(), grace, [][]*refdb.Record{{pin}})
 	}
 	f.nodes.Nodes[2].Start()
 	f.scanUntil("only trunk's pack is left", func() bool {

@@ -79,10 +79,10 @@ func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 }
 
 func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
-	u = &uses{lineUses: newLineUses(), directories: map[uint64]bool{}}
 	state := t.Catalog.State()
+	u = &uses{lineUses: newLineUses(state.Grace), directories: map[uint64]bool{}}
 	u.watermarks, err = scanAllShards(ctx, t.Refs, state, func(r *refdb.Record) error {
-		u.add(r, pace{state.Grace})
+		u.add(r)
 		return nil
 	})
 	return u, err
@@ -126,9 +126,9 @@ func scanAllShards(
 	return all, nil
 }
 
-func (u *uses) add(r *refdb.Record, pace pace) {
+func (u *uses) add(r *refdb.Record) {
 	u.records++
-	age := clock.Since(r.Time)
+	pace, age := pace{u.grace}, clock.Since(r.Time)
 	if r.Line != nil {
 		u.addLine(r, age >= pace.grace)
 	}
@@ -186,7 +186,7 @@ func (t *retirement) removeMarked(ctx context.Context, u *uses) {
 	}
 	t.marked = nil
 	u.idle = slices.DeleteFunc(u.idle, func(r *refdb.Record) bool { return removing[r.Key] })
-	t.reclaim(ctx, groups)
+	t.reclaim(ctx, u.grace, groups)
 	each(ctx, "cut", cuts, t.cut)
 }
 

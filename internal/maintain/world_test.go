@@ -152,9 +152,9 @@ func (w *world) expectSound() {
 func (w *world) expectClean() {
 	w.t.Helper()
 	records, needed := w.records(), 0
-	u := uses{lineUses: newLineUses(), directories: map[uint64]bool{}}
+	u := uses{lineUses: newLineUses(grace), directories: map[uint64]bool{}}
 	for _, r := range records {
-		u.add(r, pace{grace})
+		u.add(r)
 	}
 	for _, r := range records {
 		kept := r.Exists() || r.Key.Kind == refstore.KindSeal || r.Kind == refdb.DirMarker && u.include(r) ||

@@ -26,7 +26,7 @@ func (w *world) cutAt(name line.Name, last object.ID) {
 	}
 	root, _, err := objectdb.Scope{w.Store.NewReader(w.Repo).Open(r.Line).Whole()}.FindRoot(ctx, last)
 	if err == nil {
-		r, err = db.Hide(ctx, r, root.Needs)
+		r, err = db.Hide(ctx, r, root.Needs, db.Grace())
 	}
 	if err == nil {
 		_, err = db.Cut(ctx, r)

@@ -3,6 +3,7 @@ package mend
 import (
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,12 +24,12 @@ const writeOffsAtOnce = 16
 // It passes over a gap that a ref rests on, or a pin from which a ref may yet be restored, since the pack may come back.
 func (m *Mender) WriteOff(ctx context.Context, repo *cluster.Repo) error {
 	var former []*refdb.Record
-	kept := map[line.ID]line.Position{}
+	kept, grace := map[line.ID]line.Position{}, m.store.RefDB.Grace()
 	for r, err := range m.store.RefDB.Scan(ctx, repo.ID) {
 		switch {
 		case err != nil:
 			return err
-		case r.Exists(), r.Kind == refdb.FormerLine && r.Discarded && clock.Since(r.Time) < m.store.RefDB.Grace():
+		case r.Exists(), r.Kind == refdb.FormerLine && r.Discarded && clock.Since(r.Time) < grace:
 			for _, base := range r.Line.Bases {
 				kept[base.ID] = max(kept[base.ID], base.Position)
 			}
@@ -43,7 +44,7 @@ func (m *Mender) WriteOff(ctx context.Context, repo *cluster.Repo) error {
 		if r.Line.Intact(kept[r.Line.ID]) == nil {
 			swaps.Go(func() (err error) {
 				defer panics.Catch(&err)
-				return m.hideGaps(ctx, repo, r)
+				return m.hideGaps(ctx, repo, r, grace)
 			})
 		}
 	}
@@ -51,7 +52,7 @@ func (m *Mender) WriteOff(ctx context.Context, repo *cluster.Repo) error {
 }
 
 // hideGaps hides a former line from its first lost pack on. If its record has changed, that is left to the workers.
-func (m *Mender) hideGaps(ctx context.Context, repo *cluster.Repo, r *refdb.Record) error {
+func (m *Mender) hideGaps(ctx context.Context, repo *cluster.Repo, r *refdb.Record, grace time.Duration) error {
 	var needs line.Frontier
 	if last := r.Line.FirstLost()[0].After; last > 0 {
 		reader := m.store.NewReader(repo)
@@ -63,7 +64,7 @@ func (m *Mender) hideGaps(ctx context.Context, repo *cluster.Repo, r *refdb.Reco
 		}
 		needs = root.Needs
 	}
-	_, err := m.store.RefDB.Hide(ctx, r, needs)
+	_, err := m.store.RefDB.Hide(ctx, r, needs, grace)
 	if _, changed := errors.AsType[*refstore.ConflictError](err); changed {
 		return nil
 	}

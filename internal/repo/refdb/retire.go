@@ -2,6 +2,7 @@ package refdb
 
 import (
 	"context"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
@@ -37,10 +38,15 @@ func (db *DB) AskToLeave(ctx context.Context, repo cluster.RepoID, name line.Nam
 // Hide is MarkRetiring for all of a FormerLine but needs, which is those of one of its roots, or nothing.
 // No writer that sees the mark borrows what it hides, and none takes it off. The ref can no longer be
 // restored, so the pin loses its tip. The last step is Cut, or Remove if nothing is left.
-func (db *DB) Hide(ctx context.Context, r *Record, needs line.Frontier) (*Record, error) {
+// The caller gives the grace period by which it judged what must be kept.
+func (db *DB) Hide(ctx context.Context, r *Record, needs line.Frontier, grace time.Duration) (*Record, error) {
+	relies, err := db.relyOnGrace(grace)
+	if err != nil {
+		return nil, err
+	}
 	marked := *r
 	marked.Retiring, marked.Line, marked.Tip, marked.Peeled = true, r.Line.Hide(needs), object.ID{}, object.ID{}
-	return db.replace(ctx, marked)
+	return db.replaceRelying(ctx, marked, relies)
 }
 
 // Cut makes a line's mark final, if the record is still as Hide left it. It returns the packs that were
@@ -56,10 +62,14 @@ func (db *DB) Cut(ctx context.Context, marked *Record) (dropped []line.Pack, err
 }
 
 // replace swaps the record that was read for r, once.
-func (db *DB) replace(ctx context.Context, r Record) (_ *Record, err error) {
+func (db *DB) replace(ctx context.Context, r Record) (*Record, error) {
+	return db.replaceRelying(ctx, r, refstore.Fence{})
+}
+
+func (db *DB) replaceRelying(ctx context.Context, r Record, relies refstore.Fence) (_ *Record, err error) {
 	r.Seen = db.epoch()
 	began := clock.Now()
-	r.Version, _, err = db.swap(ctx, refstore.Txn{Steps: []refstore.Step{r.put()}})
+	r.Version, _, err = db.swap(ctx, refstore.Txn{Relies: relies, Steps: []refstore.Step{r.put()}})
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +84,30 @@ func (db *DB) replace(ctx context.Context, r Record) (_ *Record, err error) {
 // Once a FormerLine or ReplacedPacks pin is removed, its packs may be deleted. Those of a WriteLease may not: the
 // lease can outlast the transaction that published its pack.
 func (db *DB) Remove(ctx context.Context, records ...*Record) error {
-	var txn refstore.Txn
+	return db.remove(ctx, refstore.Fence{}, records)
+}
+
+// Expire is Remove for records that were judged by a grace period. It fails if that has since been made longer.
+func (db *DB) Expire(ctx context.Context, grace time.Duration, records ...*Record) error {
+	relies, err := db.relyOnGrace(grace)
+	if err != nil {
+		return err
+	}
+	return db.remove(ctx, relies, records)
+}
+
+// relyOnGrace returns the fence for a transaction that is right only if the grace period is no longer than this. A
+// change of that setting raises the policy watermark, which stops a worker that has not heard of it.
+func (db *DB) relyOnGrace(grace time.Duration) (refstore.Fence, error) {
+	state := db.catalog.State()
+	if state.Grace > grace {
+		return refstore.Fence{}, ErrOutdated
+	}
+	return refstore.Fence{Policy: state.Revision}, nil
+}
+
+func (db *DB) remove(ctx context.Context, relies refstore.Fence, records []*Record) error {
+	txn := refstore.Txn{Relies: relies}
 	for _, r := range records {
 		txn.Steps = append(txn.Steps, r.remove())
 	}

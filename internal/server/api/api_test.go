@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -25,6 +26,7 @@ import (
 	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/server/gateway/gatewaytest"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 func TestDescriptionHasExactlyTheRoutes(t *testing.T) {
@@ -416,5 +418,16 @@ func TestSettingsAreCheckedAndShown(t *testing.T) {
 	n.want(200, n.admin, "GET", "/settings", nil, nil)
 	if !n.Catalog.State().TrustDisks {
 		t.Error("the setting is not in the catalog")
+	}
+}
+
+func TestAChangeOfTheGracePeriodFencesWorkersThatHaveNotHeard(t *testing.T) {
+	n := start(t, nil)
+	before := n.Catalog.State().Revision
+	n.want(200, n.admin, "PUT", "/settings/grace", NewValue{"9h"}, nil)
+	pin := refstore.Step{Key: refstore.Key{Repo: 1, Kind: refstore.KindPin, Name: "pin"}, Delete: true}
+	_, err := n.Cluster.Refs.Swap(t.Context(), refstore.Txn{Relies: refstore.Fence{Policy: before}, Steps: []refstore.Step{pin}})
+	if _, fenced := errors.AsType[*refstore.FencedError](err); !fenced {
+		t.Errorf("a removal by the old setting ended in %v", err)
 	}
 }

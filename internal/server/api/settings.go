@@ -39,8 +39,9 @@ func (s *server) changeSetting(ctx context.Context, r request) (catalog.Setting,
 		err = notFound("there is no setting %.100q; `coppice settings` lists them", name)
 	case errors.Is(err, catalog.ErrInvalid):
 		err = invalid("%.300v", err)
-	case err == nil && name == "bucket":
-		err = s.enforce(ctx) // From here on, no record can come to name a pack that went to the old bucket.
+	case err == nil && (name == "bucket" || name == "grace"):
+		// From here on, no record can come to name a pack that went to the old bucket, or expire by the old grace period.
+		err = s.enforce(ctx)
 	}
 	if refusal, ok := errors.AsType[catalog.Refusal](err); ok {
 		err = unfinished("%v", refusal)
