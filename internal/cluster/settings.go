@@ -1,6 +1,11 @@
 package cluster
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"coppice.dev/coppice/internal/support/wait"
+)
 
 // Settings is what an operator chooses for the whole cluster. Each field has a row in the table in
 // catalog/settings.go, which names it and checks its values. A setting may change at any moment, so
@@ -14,4 +19,17 @@ type Settings struct {
 	TrustDisks bool
 	// Bucket is the address of the bucket for bulk history, or empty if there is none.
 	Bucket string
+}
+
+// graceCheckEvery is how soon a loop that rests sees a change of the grace period.
+const graceCheckEvery = time.Second
+
+// Rest is wait.For, for a time that was worked out from a grace period. It ends early if the cluster's is another.
+func Rest(ctx context.Context, catalog Source, grace, d time.Duration) bool {
+	for end := time.Now().Add(d); wait.For(ctx, min(time.Until(end), graceCheckEvery)); {
+		if time.Until(end) <= 0 || catalog.State().Grace != grace {
+			return true
+		}
+	}
+	return false
 }

@@ -434,11 +434,41 @@ func TestMoreSharedLinesThanOneRoundTakesOnAreHiddenInTwoGracePeriods(t *testing
 		retiring := retirement{Worker: New(Config{Catalog: usualGrace{w}, Refs: w.Refs, ObjectDB: w.Store})}
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
 		defer cancel()
-		repeat(ctx, "retire", retiring.round)
+		retiring.repeat(ctx, "retire", retiring.round)
 		for ref, tip := range tips {
 			if err := w.fetch(t.Context(), io.Discard, protocol.FetchRequest{Wants: []object.ID{tip}}); err == nil {
 				t.Errorf("after two grace periods, a fetch is given %s", ref)
 			}
+		}
+	})
+}
+
+// shortenedGrace is a catalog whose grace period is an hour until some time, and then that of the other tests.
+type shortenedGrace struct {
+	cluster.Catalog
+	at time.Time
+}
+
+func (c shortenedGrace) State() *cluster.State {
+	if time.Now().Before(c.at) {
+		return usualGrace{c.Catalog}.State()
+	}
+	return c.Catalog.State()
+}
+
+func TestHistoryIsHiddenInTwoGracePeriodsThoughTheLastRoundBeganUnderALongerOne(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const ref = "refs/heads/secret"
+		tip := w.grow(ref, 1)
+		w.share(ref)
+		catalog := shortenedGrace{w, time.Now().Add(time.Minute)}
+		retiring := retirement{Worker: New(Config{Catalog: catalog, Refs: w.Refs, ObjectDB: w.Store})}
+		ctx, cancel := context.WithDeadline(t.Context(), catalog.at.Add(2*grace))
+		defer cancel()
+		time.AfterFunc(time.Until(catalog.at), func() { w.remove(ref) })
+		retiring.repeat(ctx, "retire", retiring.round)
+		if err := w.fetch(t.Context(), io.Discard, protocol.FetchRequest{Wants: []object.ID{tip}}); err == nil {
+			t.Error("after two grace periods, a fetch is given the deleted branch")
 		}
 	})
 }

@@ -117,9 +117,9 @@ func shardsOf(state *cluster.State) []cluster.ShardID {
 func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 	var running sync.WaitGroup
 	if shard == wholeCluster {
-		running.Go(func() { repeat(ctx, "fence", (&fence{Worker: w}).advance) })
-		running.Go(func() { repeat(ctx, "retire", (&retirement{Worker: w}).round) })
-		running.Go(func() { repeat(ctx, "bucket_marker", w.renewMarker) })
+		running.Go(func() { w.repeat(ctx, "fence", (&fence{Worker: w}).advance) })
+		running.Go(func() { w.repeat(ctx, "retire", (&retirement{Worker: w}).round) })
+		running.Go(func() { w.repeat(ctx, "bucket_marker", w.renewMarker) })
 	} else {
 		s := newShardOwner(w, shard)
 		defer s.forgetMetrics()
@@ -127,13 +127,13 @@ func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 		w.repairers.Store(r, nil)
 		defer w.repairers.Delete(r)
 		scan := func(ctx context.Context) (time.Duration, error) { return s.scanShard(ctx, r) }
-		running.Go(func() { repeat(ctx, "expire_pins", s.expirePins) })
-		running.Go(func() { repeat(ctx, "expire_refs", s.expireRefs) })
-		running.Go(func() { repeat(ctx, "shard_scan", scan) })
+		running.Go(func() { w.repeat(ctx, "expire_pins", s.expirePins) })
+		running.Go(func() { w.repeat(ctx, "expire_refs", s.expireRefs) })
+		running.Go(func() { w.repeat(ctx, "shard_scan", scan) })
 		running.Go(func() { r.run(ctx) })
 		b := newBucketOwner(s)
-		running.Go(func() { repeat(ctx, "expire_pins", b.expireBucketPins) })
-		running.Go(func() { repeat(ctx, "shard_scan", b.scanBucket) })
+		running.Go(func() { w.repeat(ctx, "expire_pins", b.expireBucketPins) })
+		running.Go(func() { w.repeat(ctx, "shard_scan", b.scanBucket) })
 	}
 	running.Wait()
 }

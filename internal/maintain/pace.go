@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
@@ -54,12 +54,13 @@ func (p pace) rest(items, shards int) time.Duration {
 	return max(p.tick(), time.Duration(items*shards)*(time.Second/scannedPerSecond))
 }
 
-// repeat does a task until ctx ends, and waits in between for as long as the task says.
-func repeat(ctx context.Context, name string, task func(context.Context) (time.Duration, error)) {
+// repeat does a task until ctx ends, and waits in between for as long as the task says, or until the grace period changes.
+func (w *Worker) repeat(ctx context.Context, name string, task func(context.Context) (time.Duration, error)) {
 	for {
+		grace := w.pace().grace
 		rest, err := task(ctx)
 		note(ctx, name, err)
-		if !wait.For(ctx, rest) {
+		if !cluster.Rest(ctx, w.Catalog, grace, rest) {
 			return
 		}
 	}

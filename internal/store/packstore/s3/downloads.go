@@ -13,7 +13,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/store/packstore"
-	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
@@ -101,7 +100,11 @@ func (d *Downloads) Run(ctx context.Context, dropped Dropped) {
 	var pruning sync.WaitGroup // It does not wait for a copy, which may take an hour.
 	defer pruning.Wait()
 	pruning.Go(func() {
-		for wait.For(ctx, min(max(d.bucket.catalog.State().Grace/4, minPruneEvery), maxPruneEvery)) {
+		for {
+			grace := d.bucket.catalog.State().Grace
+			if !cluster.Rest(ctx, d.bucket.catalog, grace, min(max(grace/4, minPruneEvery), maxPruneEvery)) {
+				return
+			}
 			complain(d.prune(ctx, clock.Earliest(), dropped))
 		}
 	})
