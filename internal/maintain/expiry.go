@@ -63,7 +63,7 @@ func (w *Worker) expire(ctx context.Context, r *refdb.Record) error {
 		}
 		return revision, nil
 	}
-	update.Log = reflog.Of(w.repo(r.Key.Repo), update)
+	update.Log = func(now time.Time) (carried, pinned []byte) { return reflog.Of(w.repo(r.Key.Repo), update)(now) }
 	_, err := w.ObjectDB.RefDB.Update(ctx, update)
 	return err
 }

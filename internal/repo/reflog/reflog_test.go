@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -122,6 +123,20 @@ func TestEveryMoveIsLoggedAtOnceWhereverItsEntryHasGot(t *testing.T) {
 			t.Error("entries outlasted the retention")
 		}
 	})
+}
+
+func TestAMoveIsLoggedThoughItBeganBeforeTheLogWasTurnedOn(t *testing.T) {
+	w := newWorld(t)
+	w.toggle(2)
+	before := *w.Repo
+	before.LogRetention = 0
+	req := w.Request(topic, w.tips[1], w.tips[0], nil)
+	req.Pusher, req.User = "ci", "late"
+	req.Repo, req.Recheck = &before, func(context.Context, int64) (*cluster.State, error) { return w.State(), nil }
+	if err := w.Pusher.Push(t.Context(), req)[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	w.expectLog(append(w.wanted, reflog.Entry{Old: w.tips[1], New: w.tips[0], Forced: true, Pusher: "ci:late"}))
 }
 
 func TestALogGoesOnAcrossADeletion(t *testing.T) {

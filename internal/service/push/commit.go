@@ -3,6 +3,7 @@ package push
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,6 +35,7 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 		u.claimed()
 	}
 
+	rules := p.Repo // as they are just before the swap, since a client can hold a push open
 	change := b.Update
 	change.From, change.Tip, change.Pusher = u.current, u.New, u.current.Pusher
 	change.Restore = p.Restore
@@ -43,9 +45,8 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 		for _, step := range p.Steps {
 			via = append(via, reflog.Entry{New: step.Tip, Pusher: author(step.Pusher, step.User)})
 		}
-		change.Log = reflog.Of(p.Repo, change, via...)
+		change.Log = func(now time.Time) (carried, pinned []byte) { return reflog.Of(rules, change, via...)(now) }
 	}
-	rules := p.Repo // as they are just before the swap, since a client can hold a push open
 	if p.Recheck != nil {
 		change.Permit = func(ctx context.Context, watermark int64) (revision int64, err error) {
 			rules, revision, err = p.permitAgain(ctx, u, b.Forced, watermark)
