@@ -143,9 +143,29 @@ func CheckSpecialFile(e TreeEntry, blob []byte) error {
 			if len(line) > maxAttributesLineBytes {
 				return fmt.Errorf(".gitattributes has a line of over %d bytes", maxAttributesLineBytes)
 			}
+			if setsNoEncoding(line) {
+				return errors.New(".gitattributes sets working-tree-encoding without naming one, so Git cannot check it out")
+			}
 		}
 	}
 	return nil
+}
+
+// setsNoEncoding reports whether a line of .gitattributes has working-tree-encoding with no value. Fsck allows that, but
+// Git dies of it at the first file that the line matches.
+func setsNoEncoding(line []byte) bool {
+	const attribute = "working-tree-encoding"
+	if !bytes.Contains(line, []byte(attribute)) {
+		return false
+	}
+	words := bytes.FieldsFunc(bytes.TrimPrefix(line, []byte("\ufeff")), func(c rune) bool { return c == ' ' || c == '\t' || c == '\r' })
+	for i, word := range words {
+		// No blank need follow a pattern that is quoted.
+		if i > 0 && string(word) == attribute || bytes.HasSuffix(word, []byte(`"`+attribute)) {
+			return words[0][0] != '#'
+		}
+	}
+	return false
 }
 
 // Check reports why an object of any type must not be served, if there is a reason.

@@ -204,6 +204,24 @@ func TestGitattributesAreJudgedAsFsckJudgesThem(t *testing.T) {
 	}
 }
 
+func TestAttributesThatNoCloneCouldCheckOutAreRefused(t *testing.T) {
+	for text, refused := range map[string]bool{
+		"*.png working-tree-encoding":            true,
+		"* text\n*\tworking-tree-encoding\r\n":   true,
+		`"*"working-tree-encoding`:               true,
+		"[attr]x working-tree-encoding\n* x":     true,
+		"* working-tree-encoding=UTF-16":         false,
+		"* -working-tree-encoding":               false,
+		"* !working-tree-encoding":               false,
+		"working-tree-encoding text":             false,
+		"\ufeff# see working-tree-encoding here": false,
+	} {
+		if err := CheckSpecialFile(TreeEntry{ModeFile, []byte(".gitattributes"), ID{1}}, []byte(text)); (err != nil) != refused {
+			t.Errorf("%q: got %v", text, err)
+		}
+	}
+}
+
 func TestRandomNamesAreJudgedAsFsckJudgesThem(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var cases []checkCase
