@@ -23,6 +23,7 @@ func (s *Status) judge(state *cluster.State) {
 		return
 	}
 	s.checkNodes()
+	s.checkLinks()
 	s.checkSlots(state)
 	s.checkPacks(state)
 	s.checkZones(state)

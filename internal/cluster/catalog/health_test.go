@@ -200,3 +200,32 @@ func TestANodeThatMissesItsOwnRemovalIsNotReady(t *testing.T) {
 	watch := &reach{Agent: removed.Agent}
 	grouptest.Await(t, "it to notice", func() bool { return strings.Contains(watch.check(t.Context()), "catalog group") })
 }
+
+func TestANodeMayNotBeStoppedIfThoseLeftCannotCallEachOther(t *testing.T) {
+	nodes := startCluster(t, 3)
+	unreached, _ := nodes[2].Self()
+	canStop := func(name string) error {
+		each(nodes, func(n *testNode) { n.reach.trouble.Store(new("")) }) // With no shard, none would stay ready.
+		return nodes[0].CanStop(t.Context(), name)
+	}
+	rpc.HandleJSON(nodes[1].cfg.Server, methodCallBack, func(_ context.Context, id cluster.NodeID) (callBackResult, error) {
+		return callBackResult{Ready: true, Reached: id != unreached.ID}, nil
+	})
+	grouptest.Await(t, "an objection", func() bool {
+		err := canStop("n0")
+		return err != nil && strings.Contains(err.Error(), "n1 cannot call n2")
+	})
+	grouptest.Await(t, "leave to stop one end of the link", func() bool { return canStop("n2") == nil })
+}
+
+func TestAClusterWithACutLinkIsNotHealthy(t *testing.T) {
+	state := zoned(3, "abc")
+	status := found(state)
+	if status.Health != Healthy {
+		t.Fatalf("at first it is %s: %q", status.Health, status.Advice)
+	}
+	status.cuts = []link{{state.Nodes[2], state.Nodes[3]}}
+	if status.judge(state); status.Health != Degraded {
+		t.Errorf("it is %s: %q", status.Health, status.Advice)
+	}
+}

@@ -193,10 +193,10 @@ func (r *reach) callBack(ctx context.Context, id cluster.NodeID) (callBackResult
 	return callBackResult{Reached: r.ping(ctx, node) != nil, Ready: r.ready()}, nil
 }
 
-func (r *reach) askForCall(ctx context.Context, peer, self cluster.Node) *callBackResult {
+func (a *Agent) askForCall(ctx context.Context, peer, callee cluster.Node) *callBackResult {
 	ctx, cancel := context.WithTimeout(ctx, 2*timeouts.Probe)
 	defer cancel()
-	result, _ := rpc.CallJSON[*callBackResult](ctx, r.cfg.Client, peer.Addr, methodCallBack, self.ID)
+	result, _ := rpc.CallJSON[*callBackResult](ctx, a.cfg.Client, peer.Addr, methodCallBack, callee.ID)
 	return result
 }
 

@@ -50,6 +50,8 @@ type Status struct {
 	LostPacks int           `json:"lost_packs"`
 	// Advice is what an operator should know or do, a sentence or two each.
 	Advice []string `json:"advice,omitempty"`
+
+	cuts []link
 }
 
 // Repair is how far a cluster.RedundancyCheck has got.
@@ -233,6 +235,7 @@ func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
 			status.Advice = append(status.Advice, adviseOnCalls(nodes[i], err))
 		}
 	}
+	status.cuts = a.cutLinks(ctx, state, groups, status.Nodes)
 	status.Repair = repairStatus(state.Redundancy, pongs)
 	status.Advice = append(advise(state, status), status.Advice...)
 	status.judge(state)

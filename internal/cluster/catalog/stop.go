@@ -80,12 +80,15 @@ func endReservation(s *cluster.State, node cluster.NodeID) {
 func (s *Status) objections(state *cluster.State, node cluster.Node) (reasons []string) {
 	for _, group := range s.Groups {
 		i := slices.IndexFunc(group.Members, func(m MemberStatus) bool { return m.Node == node.Name })
+		cut, isCut := s.cutWithout(group, node)
 		switch {
 		case i < 0:
 		case group.Leader == "":
 			reasons = append(reasons, group.Name+" has no leader")
 		case group.Members[i].Voter && group.Members[i].serves() && !s.keepsQuorumWithout(group, node):
 			reasons = append(reasons, group.Name+" would lose its quorum")
+		case isCut:
+			reasons = append(reasons, fmt.Sprintf("in %s, %v", group.Name, cut))
 		}
 	}
 	if node.Roles.Has(cluster.RolePacks) && !node.Dead {

@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+)
+
+// A link is the way from one member of a group to another. The group works while its leader's links do, so nothing shows
+// that another is cut until the leader has gone.
+type link struct{ from, to cluster.Node }
+
+func (l link) String() string { return l.from.Name + " cannot call " + l.to.Name }
+
+// cutLinks asks the nodes that serve to call those that share a group with them, and returns the links that fail twice.
+func (a *Agent) cutLinks(ctx context.Context, state *cluster.State, groups []etcdgroup.Group, nodes []NodeStatus) []link {
+	serves := map[cluster.NodeID]bool{}
+	for _, node := range nodes {
+		serves[node.ID] = node.serves()
+	}
+	var links []link
+	for _, g := range groups {
+		members := slices.DeleteFunc(membersOf(state, g), func(n cluster.Node) bool { return !serves[n.ID] })
+		for _, from := range members {
+			for _, to := range members {
+				if from != to && !slices.Contains(links, link{from, to}) {
+					links = append(links, link{from, to})
+				}
+			}
+		}
+	}
+	for range 2 {
+		failed := make([]link, len(links))
+		forEach(links, func(i int, l link) {
+			if result := a.askForCall(ctx, l.from, l.to); result != nil && !result.Reached {
+				failed[i] = l
+			}
+		})
+		links = slices.DeleteFunc(failed, func(l link) bool { return l == link{} })
+	}
+	return links
+}
+
+// checkLinks requires the members of each group to reach one another.
+func (s *Status) checkLinks() {
+	var cuts []string
+	for _, l := range s.cuts {
+		cuts = append(cuts, l.String())
+	}
+	if len(cuts) > 0 {
+		s.note(Degraded, "%s, so a group that they share may stop if another of its members does. "+
+			"Check the network between them.", list(cuts, "and"))
+	}
+}
+
+// cutWithout returns a link that is cut between two members that a group would be left with, if there is one.
+func (s *Status) cutWithout(group GroupStatus, node cluster.Node) (link, bool) {
+	stays := func(n cluster.Node) bool {
+		return n.ID != node.ID && slices.ContainsFunc(group.Members, func(m MemberStatus) bool { return m.Node == n.Name })
+	}
+	for _, l := range s.cuts {
+		if stays(l.from) && stays(l.to) {
+			return l, true
+		}
+	}
+	return link{}, false
+}
