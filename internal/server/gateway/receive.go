@@ -37,7 +37,9 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 	ch := change{updates: req.Updates, options: req.Options, atomic: req.Capabilities.Has("atomic")}
 	if req.HasPack() {
 		ch.pack, ch.upload = x.rest()
+		x.packUnread = true
 		ch.received = func() {
+			x.packUnread = false
 			x.finishReading()
 			alive.start()
 		}

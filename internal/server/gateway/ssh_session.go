@@ -60,7 +60,7 @@ func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, back
 		_, _ = io.WriteString(channel.Stderr(), "Your key works, but Coppice serves only git push and git fetch.\n")
 		exit.Status = 1
 	} else if !c.serve(ctx) {
-		// Git shows a refusal only once it has sent all that it meant to.
+		// Git shows a refusal, or takes a success, only once it has sent all that it meant to.
 		_ = channel.CloseWrite()
 		_, _ = io.CopyN(io.Discard, c.in, maxDiscardedBytes)
 	}
@@ -116,7 +116,7 @@ func parseCommand(command string) (service, repo string) {
 	return service, strings.NewReplacer(`'\''`, "'", `'\!'`, "!").Replace(strings.Trim(repo, "'"))
 }
 
-// serve runs the session's exchanges, and reports whether they all went well.
+// serve runs the session's exchanges, and reports whether they all went well and were read to their end.
 func (c *session) serve(ctx context.Context) bool {
 	opening, _ := route{service: c.service, advertisement: true}.op()
 	if !c.exchange(ctx, opening, func(ctx context.Context, x *exchange) error {
@@ -169,5 +169,5 @@ func (c *session) exchange(ctx context.Context, op string, serve func(context.Co
 	if problem != nil {
 		x.tell(problem)
 	}
-	return x.out.flush() == nil && problem == nil
+	return x.out.flush() == nil && problem == nil && !x.packUnread
 }
