@@ -29,10 +29,10 @@ func (db *DB) guardNamesakes(ctx context.Context, u Update, txn *refstore.Txn) e
 	}
 	var elsewhere []refstore.Key
 	for _, ref := range refs {
-		if key := refKey(u.From.Key.Repo, ref); key.Slot() == u.From.Key.Slot() {
-			txn.Steps = append(txn.Steps, refstore.Step{Key: key})
-		} else {
+		if key := refKey(u.From.Key.Repo, ref); key.Slot() != u.From.Key.Slot() {
 			elsewhere = append(elsewhere, key)
+		} else if ref != u.Twin { // That has a step already, and comes back here if it exists.
+			txn.Steps = append(txn.Steps, refstore.Step{Key: key})
 		}
 	}
 	if len(elsewhere) == 0 {

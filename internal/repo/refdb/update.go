@@ -53,6 +53,10 @@ type Update struct {
 	Namesakes func() ([]string, error)
 	// Rival, if it is one of those in another slot, is one that may be created meanwhile.
 	Rival string
+	// Twin, if set, is a ref in the same slot that the sender may have meant instead. If it exists, the update goes
+	// ahead only if MeetTwin returns nil.
+	Twin     string
+	MeetTwin func(context.Context) error
 	// Stubbed, if not nil, is asked after Permit if the ref is to be created. It reports whether the ref is to have a Stub.
 	Stubbed func() bool
 }
@@ -102,6 +106,12 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 			if current = found[0]; !sameUpdates(current, u.From) {
 				return nil, ErrMoved
 			}
+			if u.Twin != "" && found[1].Exists() {
+				if err := u.MeetTwin(ctx); err != nil {
+					return nil, err
+				}
+				u.Twin, found = "", slices.Delete(found, 1, 2)
+			}
 			if err := refuseNamesakes(current.Key, found); err != nil {
 				return nil, err
 			}
@@ -143,6 +153,9 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 	next := &Record{Key: current.Key, Version: current.Version, Seen: seen}
 	written := []*Record{next}
 	txn.Steps = []refstore.Step{current.remove()}
+	if u.Twin != "" {
+		txn.Steps = append(txn.Steps, refstore.Step{Key: refKey(repo, u.Twin)})
+	}
 
 	if current.Exists() && (u.Tip.IsZero() || u.Line.ID != current.Line.ID) {
 		former := *current

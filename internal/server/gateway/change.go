@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -280,6 +281,13 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	req.CreateOnly = slices.Contains(ch.options, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin
 	req.Strict = func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) }
+	if !ch.exact {
+		named := sync.OnceValue(func() []string { return slices.Sorted(slices.Values(refs)) })
+		req.Shown = func(ctx context.Context, ref string) bool {
+			_, pushed := slices.BinarySearch(named(), ref)
+			return pushed || g.Views.Shown(ctx, c.Caller, ref)
+		}
+	}
 	req.PayForCopies = func(bytes int64) error { return ch.payForCopies(g.Quotas.CopyAccount(c.Who), bytes) }
 	if !req.Admin {
 		req.MayCreate = func(ctx context.Context, ref string) error { return g.Views.MayCreate(ctx, c.Caller, ref) }
@@ -299,7 +307,7 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 			updated = append(updated, protocol.Update{Ref: result.Ref, Old: result.Old, New: result.New})
 		}
 	}
-	if !inView {
+	if !inView || errors.Is(results[0].Err, push.ErrTwinUnlisted) {
 		g.updateView(ctx, c, results, began)
 	}
 	g.Views.NotePushed(ctx, c.Caller, updated)
@@ -312,6 +320,8 @@ func (g *Gateway) updateView(ctx context.Context, c *Call, results []push.Result
 	var deleted, unlisted, moved, unmoved []string
 	for _, result := range results {
 		switch {
+		case errors.Is(result.Err, push.ErrTwinUnlisted):
+			unlisted = append(unlisted, push.Twin(result.Ref))
 		case reasonOf(result.Err) == push.Unlisted:
 			unlisted = append(unlisted, result.Ref)
 		case result.Err == nil && result.New.IsZero():

@@ -230,3 +230,13 @@ func (v *Views) Nearby(ctx context.Context, c Caller) (refs []string) {
 	}
 	return refs
 }
+
+// Shown reports whether a push is sure to be shown a ref that exists.
+func (v *Views) Shown(ctx context.Context, c Caller, ref string) bool {
+	if v.Strict(ctx, c, []string{ref}) {
+		return true
+	}
+	members, hot, _ := v.read(ctx, v.viewOf(c), index.FromQuorum) // If it fails, nothing is sure.
+	refs, _ := listed(members, hot)
+	return slices.Contains(refs, ref)
+}

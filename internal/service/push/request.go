@@ -44,6 +44,8 @@ type Request struct {
 	// Strict reports whether the caller was shown every ref, so that a zero old id means "create".
 	// If it is nil they were.
 	Strict func(context.Context) bool
+	// Shown, if not nil, reports whether the caller was shown one ref, which exists.
+	Shown func(ctx context.Context, ref string) bool
 	// Nearby, if not nil, names refs that the caller was shown, and so may have left objects out for.
 	Nearby func(context.Context) []string
 	// MayCreate, if not nil, is asked before each ref is created, with a context that ends after the swap.

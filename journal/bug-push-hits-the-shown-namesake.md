@@ -1,0 +1,14 @@
+# `git push --delete v1.0` deleted the branch in place of the tag, if only the branch was shown
+
+**How it showed.** A tester of the clients found it. A repository had 1,100 tags, and a branch and a tag named `v1.0`. The push succeeded, the branch was gone, and
+the tag stayed. With 1,100 branches it was the reverse, and `--force` likewise moved the wrong one. `HEAD:nightly` made a branch beside the tag that it was meant to move.
+
+**Cause.** Git resolves a short name against the advertisement, and stops only if it sees both.
+
+**Fix.** The swap of a deletion, a force-push or a new branch also requires that the ref's twin is absent, which takes no call since they share a slot.
+If the twin exists and the caller was not shown it, the push is refused, and the twin joins their view. To show every ref's twin instead would double the reads of each advertisement.
+
+**Cost.** The server cannot tell that a full name was given, so such a push is refused once as well. A fast-forward and a new tag discard nothing, and still go ahead where
+Git's own server would call a short name ambiguous, or take it for the branch.
+
+**Test.** `unshown-twin.txtar`.
