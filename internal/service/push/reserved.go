@@ -18,16 +18,21 @@ import (
 //     refs/refs/for/main would swallow every change for the merge queue.
 //   - Git takes a short name for a tag before a branch, so with refs/tags/main, "git pull origin main"
 //     pulls the tag. That matters for trunk and for protected branches. Others may share a name.
+//   - A push to X moves refs/X, refs/remotes/X or refs/remotes/X/HEAD if it is shown no branch X. That matters
+//     wherever a rule would protect the branch.
 //   - On macOS and Windows, a clone stores refs/heads/Main in the same file as refs/heads/main.
 func (s *Pusher) RefuseReserved(ctx context.Context, repo *cluster.Repo, results []Result) {
 	// A rule for "v*" must not forbid the tag v1.0, so under a pattern only a branch that exists counts.
 	var doubtful []*Result
 	for i := range results {
 		result := &results[i]
+		swallowed := swallowedBy(repo, result.Ref)
 		switch branch, shadows := shadowed(repo, result.Ref); {
 		case result.Err != nil:
 		case isReserved(result.Ref):
 			result.Err = refuse(Policy, "only an administrator may change this ref, since Git gives its name a special meaning")
+		case swallowed != "":
+			result.Err = errShadows(swallowed)
 		case shadows && (branch == repo.Trunk || string(repo.RuleFor(branch).Refs) == branch):
 			result.Err = errShadows(branch)
 		case shadows:
@@ -66,6 +71,25 @@ func isReserved(ref string) bool {
 	return within("refs/replace") || within("refs/heads/head") ||
 		within("refs/refs") || within("refs/heads/refs") || within("refs/tags/refs") || within("refs/remotes/refs") ||
 		ref == "refs/tags/head" || ref == "refs/tags/origin" || ref == "refs/tags/origin/head"
+}
+
+// swallowedBy returns a protected branch whose pushes Git may send to a ref that is no branch or tag, if there is one.
+// Notes are spared, or a rule for every branch would forbid them.
+func swallowedBy(repo *cluster.Repo, ref string) string {
+	name := strings.TrimPrefix(ref, "refs/")
+	names := []string{name}
+	switch folder, rest, _ := strings.Cut(name, "/"); folder {
+	case "heads", "tags", "for", "notes":
+		return ""
+	case "remotes":
+		names = []string{rest, strings.TrimSuffix(rest, "/HEAD")}
+	}
+	for _, name := range names {
+		if branch := headsPrefix + name; repo.RuleFor(branch).Protects() {
+			return branch
+		}
+	}
+	return ""
 }
 
 // branchAliases are what people put before a branch's name.

@@ -113,3 +113,17 @@ func TestANamesakeIsRefusedByARuleThatCameWhileItsPushWasOpen(t *testing.T) {
 		t.Error("the tag was made")
 	}
 }
+
+func TestNoWriterMakesARefThatSwallowsPushesToAProtectedBranch(t *testing.T) {
+	c := NewCluster(t)
+	c.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/release/*", NoForce: true}, {Refs: "refs/heads/v2", NoForce: true}}
+	for ref, refused := range map[string]bool{
+		"refs/release/2": true, "refs/remotes/release/2": true, "refs/remotes/v2/HEAD": true,
+		"refs/heads/release/2": false, "refs/tags/release/2": false, "refs/remotes/up/topic": false, "refs/pull/1/head": false,
+	} {
+		results := []push.Result{{Ref: ref}}
+		if c.Pusher.RefuseReserved(t.Context(), c.Repo, results); (results[0].Err != nil) != refused {
+			t.Errorf("%s: got %v", ref, results[0].Err)
+		}
+	}
+}
