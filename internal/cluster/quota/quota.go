@@ -7,7 +7,7 @@
 // cluster. So a credential can pass a limit by what each gateway admits in a second, and must then
 // wait for that excess to drain.
 //
-// Nothing is stored. A new tally learns the levels from those who report to it, and a gateway that cannot
+// Nothing is stored. The tally keeps copies of its counts on the gateways that would succeed it, and a gateway that cannot
 // reach the tally enforces the limits alone. Only a restart of the whole cluster empties the buckets.
 package quota
 
@@ -91,8 +91,11 @@ type buckets struct {
 	Levels [resources]float64
 	// Unreported is the part of each level that the tally has not been told of.
 	Unreported [resources]float64
+	// Reports counts those that a tally has added. Of two copies, the one with more is the later.
+	Reports int64 `json:",omitempty"`
 
-	drained time.Time
+	// changed is when a report or a later copy last came.
+	drained, changed time.Time
 }
 
 func (b *buckets) drain() {

@@ -81,3 +81,37 @@ func TestARefusalSaysWhenToTryAgainAndOutlivesTheTally(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatAnIdleCredentialHasSpentOutlivesARollingRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		quota := cluster.Quota{RefsPerDay: 24}
+		meters := gateways(3, quota)
+		var followers [3][3]follower
+		pass := func(seconds int) {
+			for range seconds {
+				time.Sleep(time.Second)
+				for i, m := range meters {
+					m.exchange(meters[0].add)
+					for k, other := range meters {
+						m.copyTo(&followers[i][k], func(r report) (string, error) { return other.keep(r), nil })
+					}
+				}
+			}
+		}
+		// What is given back after it has been copied must not return.
+		for _, refs := range []int64{24, -24, 20} {
+			meters[0].Account(agent).Take(Refs, refs)
+			pass(3)
+		}
+		for i := range meters {
+			meters[i], followers[i] = gateways(1, quota)[0], [3]follower{}
+			pass(3)
+		}
+		account := meters[1].Account(agent)
+		account.Take(Refs, 1)
+		pass(1)
+		if account.Check(Refs, 3) != nil || account.Check(Refs, 4) == nil {
+			t.Errorf("with 21 refs of 24 made, three more get %v, and four %v", account.Check(Refs, 3), account.Check(Refs, 4))
+		}
+	})
+}

@@ -2,6 +2,8 @@ package quota
 
 import (
 	"context"
+	"crypto/rand"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -11,17 +13,22 @@ import (
 
 const (
 	methodReport rpc.Method = "quota.report"
+	methodCopy   rpc.Method = "quota.copy"
 
 	reportInterval = time.Second
 	// The tally is the first of tallyCandidates gateways that seems to be up.
 	tallyCandidates = 3
 	// maxReported bounds the credentials in one report. The others wait for the next.
 	maxReported = 16 << 10
+	// keepDrained lets the copies of a bucket hear that it was emptied by what was given back.
+	keepDrained = time.Minute
 )
 
 // Meter is one gateway's part in enforcing quotas. It is safe for concurrent use.
 type Meter struct {
 	catalog cluster.Source
+	// run tells this process from the next one on its node.
+	run string
 	// own decides this gateway's pushes, and tally adds up what gateways have reported here.
 	own, tally table
 }
@@ -30,15 +37,21 @@ type Meter struct {
 type report map[string]buckets
 
 // NewMeter returns a Meter that counts alone until it is Run.
-func NewMeter(catalog cluster.Source) *Meter { return &Meter{catalog: catalog} }
+func NewMeter(catalog cluster.Source) *Meter { return &Meter{catalog: catalog, run: rand.Text()} }
 
 // Serve lets this node be the tally.
 func (m *Meter) Serve(server *rpc.Server) {
 	rpc.HandleJSON(server, methodReport, func(_ context.Context, r report) (report, error) { return m.add(r), nil })
+	rpc.HandleJSON(server, methodCopy, func(_ context.Context, r report) (string, error) { return m.keep(r), nil })
 }
 
-// Run reports to the tally until ctx ends. It makes no call while no limited credential pushes here.
+// Run reports to the tally until ctx ends. It makes no call while nothing is counted here.
 func (m *Meter) Run(ctx context.Context, client *rpc.Client) {
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	for rank := range tallyCandidates {
+		copying.Go(func() { m.copyToCandidate(ctx, client, rank) })
+	}
 	for wait.For(ctx, reportInterval) {
 		m.exchange(func(r report) report {
 			ctx, cancel := context.WithTimeout(ctx, reportInterval)
@@ -50,14 +63,18 @@ func (m *Meter) Run(ctx context.Context, client *rpc.Client) {
 	}
 }
 
-func (m *Meter) tallyAddr(client *rpc.Client) (addr string) {
+func (m *Meter) candidates() []cluster.Node {
 	var gateways []cluster.Node
 	for _, node := range m.catalog.State().Nodes {
 		if node.Roles.Has(cluster.RoleGateway) && !node.Dead {
 			gateways = append(gateways, node)
 		}
 	}
-	for _, node := range cluster.Rendezvous(gateways, 0, tallyCandidates) {
+	return cluster.Rendezvous(gateways, 0, tallyCandidates)
+}
+
+func (m *Meter) tallyAddr(client *rpc.Client) (addr string) {
+	for _, node := range m.candidates() {
 		if addr = node.Addr; client.Alive(addr) {
 			break
 		}
@@ -94,7 +111,7 @@ func (t *table) collect() report {
 		if b.Unreported != none && len(unreported) < maxReported {
 			unreported[id] = *b
 			b.Unreported = none
-		} else if b.Unreported == none && b.Levels == none {
+		} else if b.Unreported == none && b.Levels == none && time.Since(b.changed) > keepDrained {
 			delete(t.buckets, id)
 		}
 	}
@@ -111,6 +128,7 @@ func (m *Meter) add(reported report) report {
 		for r := range resources {
 			b.Levels[r] = max(b.Levels[r]+theirs.Unreported[r], theirs.Levels[r])
 		}
+		b.Reports, b.changed = b.Reports+1, time.Now()
 		levels[id] = *b
 	}
 	return levels
