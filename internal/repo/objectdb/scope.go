@@ -71,20 +71,25 @@ func (s Scope) Beyond(f line.Frontier) Scope {
 }
 
 // FindRoot looks for a commit or tag.
-func (s Scope) FindRoot(ctx context.Context, id object.ID) (Root, bool, error) {
-	return s.findRoot(ctx, id, (*pack.Reader).FindRoot)
-}
-
-// FindLanded looks for the commit that the merge queue made from a pushed one.
-func (s Scope) FindLanded(ctx context.Context, id object.ID) (Root, bool, error) {
-	return s.findRoot(ctx, id, (*pack.Reader).FindLanded)
-}
-
-func (s Scope) findRoot(
-	ctx context.Context, id object.ID, find func(*pack.Reader, context.Context, object.ID) (pack.Root, bool, error),
-) (root Root, found bool, err error) {
+func (s Scope) FindRoot(ctx context.Context, id object.ID) (root Root, found bool, err error) {
 	found, err = s.search(ctx, func(l *Line, p *pack.Reader) (at line.Position, ok bool, err error) {
-		root.Root, ok, err = find(p, ctx, id)
+		root.Root, ok, err = p.FindRoot(ctx, id)
+		root.Line = l
+		return root.Position, ok, err
+	})
+	return root, found, err
+}
+
+// FindLanded looks for a commit that the merge queue made from a pushed one, and that tip reaches. A line may hold
+// several such copies, if the commit landed on branches that have since been merged.
+func (s Span) FindLanded(ctx context.Context, id object.ID, tip Root) (root Root, found bool, err error) {
+	found, err = s.search(ctx, func(l *Line, p *pack.Reader) (at line.Position, ok bool, err error) {
+		root.Root, ok, err = p.FindLanded(ctx, id, func(made pack.Root) (bool, error) {
+			if made.Position <= s.After || made.Position > s.Last {
+				return false, nil
+			}
+			return tip.Reaches(ctx, Root{Root: made, Line: l})
+		})
 		root.Line = l
 		return root.Position, ok, err
 	})

@@ -118,7 +118,8 @@ func wantHolds(t rapid.TB, merged *Reader, all []position) {
 		if root, _, err := merged.FindRoot(ctx, p[0]); !reflect.DeepEqual(root, rootOf(p, at)) {
 			t.Fatalf("root %d is %+v (%v)", at, root, err)
 		}
-		if root, found, err := merged.FindLanded(ctx, object.ID{9, 9, byte(at)}); !found || root.Position != at {
+		first := func(Root) (bool, error) { return true, nil }
+		if root, found, err := merged.FindLanded(ctx, object.ID{9, 9, byte(at)}, first); !found || root.Position != at {
 			t.Fatalf("what landed at %d is at %d (%v)", at, root.Position, err)
 		}
 		extent, err := merged.Extent(ctx, at-1, at)

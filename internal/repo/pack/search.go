@@ -77,18 +77,25 @@ func (r *Reader) FindEntryAt(ctx context.Context, id object.ID, t object.Type, p
 
 // FindRoot looks up a root.
 func (r *Reader) FindRoot(ctx context.Context, id object.ID) (Root, bool, error) {
-	return r.findRoot(ctx, id, func(root Root) bool { return root.ID == id })
+	return r.findRoot(ctx, id, func(root Root) (bool, error) { return root.ID == id, nil })
 }
 
-// FindLanded looks up the root that the merge queue made from a pushed commit.
-func (r *Reader) FindLanded(ctx context.Context, id object.ID) (Root, bool, error) {
-	return r.findRoot(ctx, id, func(root Root) bool { return slices.Contains(root.Landed, id) })
+// FindLanded offers accept the roots that the merge queue made from a pushed commit, until it takes one.
+func (r *Reader) FindLanded(ctx context.Context, id object.ID, accept func(Root) (bool, error)) (Root, bool, error) {
+	return r.findRoot(ctx, id, func(root Root) (bool, error) {
+		if !slices.Contains(root.Landed, id) {
+			return false, nil
+		}
+		return accept(root)
+	})
 }
 
-func (r *Reader) findRoot(ctx context.Context, id object.ID, match func(Root) bool) (root Root, found bool, err error) {
+func (r *Reader) findRoot(ctx context.Context, id object.ID, match func(Root) (bool, error)) (root Root, found bool, err error) {
 	found, err = r.search(ctx, r.rootIDsAt(), r.rootIDs, id, func(position uint32) (bool, error) {
-		root, err = r.Root(ctx, line.Position(position))
-		return match(root), err
+		if root, err = r.Root(ctx, line.Position(position)); err != nil {
+			return false, err
+		}
+		return match(root)
 	})
 	return root, found, err
 }

@@ -334,18 +334,10 @@ func TestAMergedTreeIsWrittenWithTodaysModes(t *testing.T) {
 
 func TestACopyThatABranchOnlyBorrowsDoesNotHideOneThatItReaches(t *testing.T) {
 	s := newSite(t, files{"a": "0"})
-	landOn := func(branch string, tip object.ID, style Style) push.Result {
-		req := s.Request("refs/for/"+branch, object.ID{}, tip, s.git.Pack(tip, s.first))
-		result := s.lander.Land(t.Context(), req, style, func() {})
-		if result.Err != nil {
-			t.Fatal(result.Err)
-		}
-		return result
-	}
 	fix, side, release := s.git.Commit(files{"fix": "1"}, s.first), s.git.Commit(files{"side": "1"}, s.first), s.git.Commit(files{"r": "1"}, s.first)
 	s.Push("refs/heads/release", release, s.git.Pack(release, s.first))
-	landOn("release", fix, Rebase)
-	landOn("release", side, Merge) // On the release's line it comes after the copy of the fix, which it does not reach.
+	s.landOn("release", fix, Rebase)
+	s.landOn("release", side, Merge) // On the release's line it comes after the copy of the fix, which it does not reach.
 	if _, err := s.Store.RefDB.Share(t.Context(), s.Repo.ID, s.Record("refs/heads/release").Line.Name); err != nil {
 		t.Fatal(err)
 	}
@@ -353,7 +345,7 @@ func TestACopyThatABranchOnlyBorrowsDoesNotHideOneThatItReaches(t *testing.T) {
 	undone := s.git.CommitTree(s.git.Tree(files{"a": "0"}), s.land(fix, Rebase), side)
 	s.Push("refs/heads/both", undone, s.git.PackOf(undone))
 
-	if again := landOn("both", fix, Squash); again.Old != again.New {
+	if again := s.landOn("both", fix, Squash); again.Old != again.New {
 		t.Error("a commit that had landed, and been undone, landed again")
 	}
 }
@@ -379,5 +371,44 @@ func TestAChangeWhoseBaseIsForcedAwayWhileItWaitsIsToldSo(t *testing.T) {
 	}
 	if reasonOf(err) != push.Conflict || !strings.Contains(err.Error(), "force-push") {
 		t.Errorf("the change ended in %v", err)
+	}
+}
+
+// landOn lands a change on any branch.
+func (s *site) landOn(branch string, tip object.ID, style Style) push.Result {
+	s.t.Helper()
+	req := s.Request("refs/for/"+branch, object.ID{}, tip, s.git.Pack(tip, s.first))
+	result := s.lander.Land(s.t.Context(), req, style, func() {})
+	if result.Err != nil {
+		s.t.Fatal(result.Err)
+	}
+	return result
+}
+
+// Trunk has its own copy of a fix, and then the release's. A branch borrows both, reaches only one, and has undone it.
+func TestACopyDoesNotHideAnotherOnTheSameLine(t *testing.T) {
+	for _, compacted := range []bool{false, true} {
+		for reached := range 2 {
+			s := newSite(t, files{"a": "0"})
+			s.Repo.Rules = nil
+			fix, release := s.git.Commit(files{"fix": "1"}, s.first), s.git.Commit(files{"r": "1"}, s.first)
+			s.Push("refs/heads/release", release, s.git.Pack(release, s.first))
+			s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+			copies := []object.ID{s.land(fix, Rebase), s.landOn("release", fix, Rebase).New}
+			side, tree := s.git.Commit(nil, s.first), s.git.Tree(files{"a": "0"})
+			merged := s.git.CommitTree(tree, copies[0], copies[1], side)
+			trunk := s.Push(pushtest.Trunk, merged, s.git.PackOf(merged, side)).Line
+			if compacted {
+				if _, err := s.Store.Compact(t.Context(), trunk.Name, trunk.Packs, s.Packs); err != nil {
+					t.Fatal(err)
+				}
+			}
+			undone := s.git.CommitTree(tree, copies[reached], side)
+			s.Push("refs/heads/next", undone, s.git.PackOf(undone))
+
+			if again := s.landOn("next", fix, Squash); again.Old != again.New {
+				t.Errorf("copy %d was overlooked, and the fix landed again; compacted: %t", reached, compacted)
+			}
+		}
 	}
 }

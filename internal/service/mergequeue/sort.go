@@ -27,24 +27,18 @@ func (b *batch) find(ctx context.Context, id object.ID, covered line.Frontier) (
 		return &onBranch{id: became}, nil
 	}
 	scope := b.stored.Beyond(covered)
-	for _, find := range []func(objectdb.Scope, context.Context, object.ID) (objectdb.Root, bool, error){
-		objectdb.Scope.FindRoot, objectdb.Scope.FindLanded,
-	} {
-		// A base may hold commits that the branch does not reach, so one line's copy must not hide another's.
-		for _, span := range scope {
-			root, found, err := find(objectdb.Scope{span}, ctx, id)
-			if found {
-				found, err = b.start.Reaches(ctx, root)
-			}
-			if err != nil {
-				return nil, err
-			}
-			if found {
-				return &onBranch{id: root.ID, root: &root}, nil
-			}
-		}
+	// A base may hold commits that the branch does not reach.
+	root, found, err := scope.FindRoot(ctx, id)
+	if found {
+		found, err = b.start.Reaches(ctx, root)
 	}
-	return nil, nil
+	for i := 0; i < len(scope) && !found && err == nil; i++ {
+		root, found, err = scope[i].FindLanded(ctx, id, b.start)
+	}
+	if !found || err != nil {
+		return nil, err
+	}
+	return &onBranch{id: root.ID, root: &root}, nil
 }
 
 // sightings holds what some pushed commits are on the branch: nil for those that it lacks.

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/forward"
 	"coppice.dev/coppice/internal/service/push"
@@ -126,9 +126,8 @@ func TestALandingIsRememberedOnABranchThatHasAnOwner(t *testing.T) {
 	if err := gateway.Pusher.Push(t.Context(), req)[0].Err; err != nil {
 		t.Fatal(err)
 	}
-	line := owner.Store.NewReader(owner.Repo).Open(owner.Record(topic).Line)
-	if root, _, err := (objectdb.Scope{line.Whole()}).FindLanded(t.Context(), pushed); root.ID != landed {
-		t.Errorf("the change would land again: found %s, %v", root.ID, err)
+	if root, err := owner.Store.NewReader(owner.Repo).TipRoot(t.Context(), owner.Record(topic)); !slices.Contains(root.Landed, pushed) {
+		t.Errorf("the change would land again: the tip stands for %s, %v", root.Landed, err)
 	}
 }
 
