@@ -1,6 +1,7 @@
 package objectdb
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -14,11 +15,22 @@ import (
 )
 
 // A root lists the pushed commits that the merge queue made it from. No clone knows those, so the index has a second
-// copy, from which a lost pack can be mended.
+// copy of the list. It is for whoever stores the commit again from a clone's bytes: a push to another ref, or a mend.
+
+// CopyZone is the committer's time zone in a commit that the merge queue made from another. In RFC 5322 it means UTC, with the
+// local zone unknown, and Git itself never writes it. It only spares other commits a lookup, so nothing is gained by forging it.
+const CopyZone = "-0000"
+
+// MayBeCopy reports whether a commit, or its headers, has the CopyZone.
+func MayBeCopy(commit []byte) bool {
+	_, committer, _ := bytes.Cut(commit, []byte("\ncommitter "))
+	committer, _, _ = bytes.Cut(committer, []byte("\n"))
+	return bytes.HasSuffix(committer, []byte(CopyZone))
+}
 
 // LandedEntry says that the merge queue made a commit from a pushed one.
 func LandedEntry(repo cluster.RepoID, made, pushed object.ID, now time.Time) index.Entry {
-	return index.Entry{Key: landedKey(repo, made), Member: string(pushed[:]), Stamp: now, Consistency: index.Async}
+	return index.Entry{Key: landedKey(repo, made), Member: string(pushed[:]), Stamp: now}
 }
 
 func landedKey(repo cluster.RepoID, made object.ID) index.Key {

@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/objectdb"
 )
 
 // commit is a commit with the parts that a copy of it keeps. The zero commit has an empty tree.
@@ -48,7 +49,10 @@ func (c commit) with(tree object.ID, message string, parents ...object.ID) []byt
 	for _, parent := range parents {
 		data = fmt.Appendf(data, "parent %s\n", parent)
 	}
-	var name string
+	name, zone := "", objectdb.CopyZone
+	if len(parents) > 1 { // A merge stands for no pushed commit.
+		zone = "+0000"
+	}
 	for header := range strings.SplitSeq(strings.TrimSuffix(c.headers, "\n"), "\n") {
 		if !strings.HasPrefix(header, " ") { // otherwise the last header goes on
 			name, _, _ = strings.Cut(header, " ")
@@ -56,7 +60,7 @@ func (c commit) with(tree object.ID, message string, parents ...object.ID) []byt
 		switch name {
 		case "tree", "parent", "gpgsig", "gpgsig-sha256", "mergetag":
 		case "committer":
-			data = fmt.Appendf(data, "%s %d +0000\n", header[:strings.LastIndexByte(header, '>')+1], clock.Now().Unix())
+			data = fmt.Appendf(data, "%s %d %s\n", header[:strings.LastIndexByte(header, '>')+1], clock.Now().Unix(), zone)
 		default:
 			data = append(append(data, header...), '\n')
 		}

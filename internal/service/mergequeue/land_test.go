@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -411,4 +413,76 @@ func TestACopyDoesNotHideAnotherOnTheSameLine(t *testing.T) {
 			}
 		}
 	}
+}
+
+// landAndUndo lands a change on a new branch, which then undoes it. It returns the change, the branch's tip, and a
+// pack of the branch from a clone that leaves nothing out.
+func (s *site) landAndUndo(branch string) (change, tip object.ID, clone []byte) {
+	s.Repo.Rules = nil
+	ahead := s.git.Commit(files{"b": "1"}, s.first)
+	s.Push("refs/heads/"+branch, ahead, s.git.Pack(ahead, s.first))
+	change = s.git.Commit(files{"bad": "2"}, s.git.Commit(files{"bad": "1"}, s.first))
+	s.landOn(branch, change, Squash)
+	made, tree := s.logOf("refs/heads/" + branch)[0], s.git.Tree(files{"a": "0", "b": "1", "bad": "2"})
+	s.git.Add(object.TypeCommit, []byte(made.headers+"\n\n"+made.message), tree, ahead)
+	tip = s.git.CommitTree(s.git.Tree(files{"a": "0", "b": "1"}), made.id)
+	s.Push("refs/heads/"+branch, tip, s.git.PackOf(tip))
+	return change, tip, s.git.Pack(tip, s.first)
+}
+
+func TestACopyThatIsSentAgainStillStandsForWhatLanded(t *testing.T) {
+	for name, bringToTrunk := range map[string]func(s *site, tip object.ID, clone []byte){
+		"by the queue": func(s *site, tip object.ID, _ []byte) { s.land(tip, Merge) },
+		"by a client":  func(s *site, tip object.ID, clone []byte) { s.Push(pushtest.Trunk, tip, clone) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, files{"a": "0"})
+			change, tip, clone := s.landAndUndo("dev")
+			bringToTrunk(s, tip, clone)
+			s.Push("refs/heads/dev", s.Record(pushtest.Trunk).Tip, nil)
+			for _, branch := range []string{"dev", "main"} {
+				if again := s.landOn(branch, change, Squash); again.Old != again.New {
+					t.Errorf("the change landed on %s again", branch)
+				}
+			}
+		})
+	}
+}
+
+func TestAChangeDoesNotLandInOneBatchWithItsCopy(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	original, tip, _ := s.landAndUndo("dev")
+	var batch []*ticket
+	for _, c := range []*change{{tip: tip, style: Merge}, {tip: original, style: Squash}} {
+		c.repo, c.ref = s.Repo, pushtest.Trunk
+		if err := s.lander.check(t.Context(), s.request(c.tip), c); err != nil {
+			t.Fatal(err)
+		}
+		batch = append(batch, &ticket{change: c, ctx: t.Context(), done: make(chan struct{})})
+		if _, err := s.lander.queues.join(c.key(), batch[len(batch)-1]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.lander.drain(batch[0].key())
+	s.want(2, files{"a": "0", "b": "1"})
+}
+
+// deafIndex takes no entry that a writer waits for, and loses the others.
+type deafIndex struct{ index.Store }
+
+func (deafIndex) Put(_ context.Context, entries ...index.Entry) error {
+	if slices.ContainsFunc(entries, func(e index.Entry) bool { return e.Consistency != index.Async }) {
+		return index.ErrUnavailable
+	}
+	return nil
+}
+
+func TestNoCopyLandsUntilTheIndexKnowsWhatItStandsFor(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.Store.Index = deafIndex{s.Index}
+	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+	if err := s.try(s.git.Commit(files{"c": "1"}, s.first), Rebase).Err; !errors.Is(err, index.ErrUnavailable) {
+		t.Errorf("the change ended in %v", err)
+	}
+	s.want(2, files{"a": "0", "b": "1"})
 }

@@ -8,6 +8,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/push"
 )
 
@@ -71,6 +72,8 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 			b.became[pushed.id] = became
 			if became != pushed.id {
 				b.landed[became] = append(b.landed[became], pushed.id)
+			} else if objectdb.MayBeCopy([]byte(pushed.headers)) {
+				b.keepsCopy = true
 			}
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/reflog"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -71,25 +70,12 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 		watch.lap(stageSwap)
 		p.cacheKept(b)
 		p.store.Tidy(ctx, record)
-		p.indexLanded(ctx, b)
 	}
 	return nil
 }
 
-// indexLanded copies to the index what the merge queue made a build's roots from.
-func (p *push) indexLanded(ctx context.Context, b *build) {
-	var entries []index.Entry
-	for _, id := range b.roots {
-		for _, pushed := range p.Landed[id] {
-			entries = append(entries, objectdb.LandedEntry(p.Repo.ID, id, pushed, clock.Now()))
-		}
-	}
-	if len(entries) > 0 {
-		_ = p.store.Index.Put(ctx, entries...) // The pack has them too.
-	}
-}
-
-// startIndexing begins to write the index entries of a build's roots and forks, and returns the function that waits for them.
+// startIndexing begins to write the index entries of a build's roots, forks and landings, and returns the function that
+// waits for them.
 func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait func() error) {
 	entries := p.store.ForkEntries(ctx, p.Repo, b.Line, u.current)
 	if len(b.roots) > 0 && u.Ref != p.Repo.Trunk {
@@ -98,6 +84,11 @@ func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait fun
 			entry := objectdb.RootEntry(p.Repo.ID, id, b.Line.Name, now)
 			entry.Value = writtenWith
 			entries = append(entries, entry)
+		}
+	}
+	for _, id := range b.roots {
+		for _, pushed := range p.Landed[id] {
+			entries = append(entries, objectdb.LandedEntry(p.Repo.ID, id, pushed, clock.Now()))
 		}
 	}
 	if len(entries) == 0 {

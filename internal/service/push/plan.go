@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
 )
 
@@ -86,8 +87,28 @@ func (g *graph) planBy(ctx context.Context, u *update, how approach) (*plan, err
 	if pl.trunk || slices.ContainsFunc(pl.roots, fromShared) {
 		pl.line = pl.line.Share()
 	}
-	pl.peeled, err = g.peel(ctx, tip)
-	return pl, err
+	if pl.peeled, err = g.peel(ctx, tip); err != nil {
+		return nil, err
+	}
+	return pl, pl.recallLanded(ctx)
+}
+
+// recallLanded finds out what the queue's commits stand for, if they were sent and not copied from a line.
+func (pl *plan) recallLanded(ctx context.Context) error {
+	var sent []*pack.Root
+	for _, n := range pl.roots {
+		if n.mayBeCopy && n.on == nil {
+			sent = append(sent, &n.Root)
+		}
+	}
+	if len(sent) == 0 || pl.push.salvaging { // A salvage looks on the damaged lines first.
+		return nil
+	}
+	err := pl.push.store.RecallLanded(ctx, pl.push.Repo.ID, sent)
+	for _, root := range sent {
+		err = cmp.Or(err, pl.charge(ctx, parentBytes*len(root.Landed)))
+	}
+	return err
 }
 
 // take readies the plan for an approach.
