@@ -486,3 +486,24 @@ func TestNoCopyLandsUntilTheIndexKnowsWhatItStandsFor(t *testing.T) {
 	}
 	s.want(2, files{"a": "0", "b": "1"})
 }
+
+// The release borrows dev's line, and trunk has since been given a copy of that.
+func TestAChangeHoldsNoCommitThatItsBranchHasOnAnyLine(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	dev := s.git.Commit(files{"b": "2"}, s.git.Commit(files{"b": "1"}, s.first))
+	if _, err := s.Store.RefDB.Share(t.Context(), s.Repo.ID, s.Push("refs/heads/dev", dev, s.git.Pack(dev, s.first)).Line.Name); err != nil {
+		t.Fatal(err)
+	}
+	s.Push("refs/heads/release", dev, nil)
+	s.land(dev, Merge)
+
+	c := &change{repo: s.Repo, ref: "refs/heads/release", tip: s.git.Commit(files{"c": "1"}, dev)}
+	req := s.Request("refs/for/release", object.ID{}, c.tip, s.git.Pack(c.tip, dev))
+	if err := s.lander.check(t.Context(), req, c); err != nil || len(c.commits) != 1 {
+		t.Errorf("a change of one commit was taken for one of %d (%v)", len(c.commits), err)
+	}
+	if result := s.lander.enqueue(t.Context(), c); result.Err != nil || result.New != c.tip {
+		t.Errorf("it ended in %+v", result)
+	}
+	s.Check(s.git, c.ref)
+}

@@ -74,9 +74,9 @@ func (p *push) extract(ctx context.Context, reader *objectdb.Reader, u *update, 
 }
 
 // reaches reports whether a root of another line is in the ref's history. It is not enough that the ref
-// borrows it: a prefix of a line also holds commits that were merged only later.
+// borrows it: a prefix of a line also holds commits that were merged only later. Nor need the ref borrow this very copy.
 func (pl *plan) reaches(ctx context.Context, root objectdb.Root) (bool, error) {
-	if !pl.line.Needs().Includes(root.Mark()) {
+	if pl.start.Line == nil {
 		return false, nil
 	}
 	if pl.start.Covers.Includes(root.Mark()) {
