@@ -33,8 +33,24 @@ disk on that evidence, the real group's pushes need not be set aside. Two forms 
 | Refuses it, and stops | In three runs of four, the old disk was elected again and again, nothing served, and the group did not count as stuck. In the fourth, Raft joined the two logs: all 8 writes, and 19 of the old group's 30. |
 
 The two histories share their member IDs, their lineage and even their terms, so Raft takes one log for the other. To join the old leader at least
-puts the member's log out of Raft's reach, and keeps it whole. A sound form must have both sides record the split on disk before either
-starts again, as a recovery does. The catalog's copies would need the same, since neither has leapt. That has not been built.
+puts the member's log out of Raft's reach, and keeps it whole.
+
+A third form was built to avoid that, and undone too. It had **both sides record the split on disk**, as a recovery does. A leader stopped if one of
+its own voters named a member of whom it had never heard, and both wrote down that member's ID. So did any other member that heard of it. None of them started
+again until an operator had stopped one side and recovered the other, and `coppice status` named the two sides. A voter's node kept its copy of the catalog meanwhile.
+The two logs were never joined. These runs used real processes. In the second row above, B is the present member that the old group counts, and D is C's successor.
+
+| Run | What followed |
+|---|---|
+| B returns before D. | Every group stopped. Once the old side was stopped and the cluster recovered, it had the real group's push and repository, in 3 runs of 3. |
+| D returns first, and has a push that B lacks. | No leader counts D, so it set its data aside and followed the old catalog before B could stop anything. The recovery lost the push, in the one run. |
+| D returns first, or with B, and the old catalog has had more changes. | D had taken the old catalog's copy, which was the latest, so the recovery of the real side chose it. A repository of the real cluster was gone, in 3 runs of 4. |
+| **No old group.** The whole cluster is [restored from a backup](../docs/operators.md#restore-a-backup), and takes a push. Later one node is put back from a snapshot, which was taken between the backup and the restore, after a replacement. | That one disk stopped every group of a healthy cluster, in 2 runs of 2. Without the change it sets its data aside and joins, in 2 runs of 2. |
+
+The last run breaks the promise that any one disk may come back old, and it uses no `trust-disks`. There too the leader's history is a backup and
+what followed, and its voter names a member that it never had. To have D stop the old group as well would be worse: after any restore, a machine that had joined
+since the backup would stop the cluster. A leader could note that it resumed on trust without some voter, and stop only for that one. That would
+spare the last run, but leave the two before it as they are. And whichever side is kept, the other's pushes are lost.
 
 **Cost.** None.
 
