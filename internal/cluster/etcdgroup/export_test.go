@@ -218,3 +218,6 @@ func (i Internals) DelayCopies() (release func()) {
 
 // Succeeds is how a follower waits for its call to a quiet leader.
 var Succeeds = succeeds
+
+// Answers is that call.
+func (m *Member) Answers(ctx context.Context, addr string) bool { return m.answers(ctx, addr) }

@@ -55,17 +55,19 @@ func (m *Member) detectLeaderFailure(ctx context.Context, e *engine) {
 func (m *Member) isGone(ctx context.Context, e *engine, leader uint64) bool {
 	members := e.members()
 	i := slices.IndexFunc(members, func(member MemberInfo) bool { return member.ID == leader })
-	if i < 0 {
-		return false
-	}
+	return i >= 0 && !m.answers(ctx, members[i].Addr) && ctx.Err() == nil && !e.sender.answered.Load() && e.Lead() == leader
+}
+
+// answers calls a node, and reports whether it replies in time.
+func (m *Member) answers(ctx context.Context, addr string) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outcome := make(chan error, 1)
 	go func() {
-		_, err := rpc.CallJSON[Report](ctx, m.host.client, members[i].Addr, methodReport, m.group)
+		_, err := rpc.CallJSON[Report](ctx, m.host.client, addr, methodReport, m.group)
 		outcome <- err
 	}()
-	return !succeeds(outcome, m.host.client.UsualLag()) && ctx.Err() == nil && !e.sender.answered.Load() && e.Lead() == leader
+	return succeeds(outcome, m.host.client.UsualLag())
 }
 
 // succeeds reports whether a call ends well in time, given how late calls usually are.

@@ -1,12 +1,16 @@
 package etcdgroup_test
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -61,6 +65,34 @@ func TestALeaderIsNotGivenUpForBeingAsLateAsEveryPeer(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFollowerGoesByHowLateItsPeersHaveBeen(t *testing.T) {
+	late, n := 10*timeouts.LeaderCheck, grouptest.Start(t, 1).Nodes[0]
+	creds, err := rpc.NewCredentials(grouptest.Secret)
+	if err != nil {
+		t.Fatal(err)
+	}
+	peers := []*rpctest.Port{rpctest.NewPort(t), rpctest.NewPort(t), rpctest.NewPort(t)}
+	for _, port := range peers {
+		server := rpc.NewServer(creds)
+		defer server.Close()
+		server.Handle(etcdgroup.MethodReport, func(context.Context, []byte) ([]byte, error) { return []byte("{}"), nil })
+		go server.Serve(port.Listen())
+	}
+	grouptest.Await(t, "a peer to be waited for, that is as late as the rest", func() bool {
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for _, port := range peers {
+			port.Freeze()
+			calls.Go(func() { _, _ = n.Client.Call(t.Context(), port.Addr, etcdgroup.MethodReport, nil) })
+			calls.Go(func() {
+				time.Sleep(late)
+				port.Thaw()
+			})
+		}
+		return n.Member.Answers(t.Context(), peers[0].Addr)
+	})
 }
 
 func TestOneFollowersSuspicionDeposesNoOne(t *testing.T) {

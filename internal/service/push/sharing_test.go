@@ -355,6 +355,46 @@ func TestAPushThatSearchesManySharedLinesDoesNotReadThemInTurn(t *testing.T) {
 	}
 }
 
+// deadRefs fails to read the releases' records, after a wait, as their shard would if it were down.
+type deadRefs struct{ refstore.Store }
+
+func (s deadRefs) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	results, waited := s.Store.Read(ctx, queries...), false
+	for i, query := range queries {
+		if strings.Contains(query.Key.Name, "release") {
+			results[i], waited = refstore.Result{Err: refstore.ErrUnavailable}, true
+		}
+	}
+	if waited {
+		time.Sleep(roundTrip)
+	}
+	return results
+}
+
+func TestAPushThatSearchesManySharedLinesDoesNotAskForEachBaseAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pairs = 40
+		c, git, first := start(t)
+		for i := range pairs {
+			tip := first
+			for _, ref := range []string{fmt.Sprint("refs/heads/release-", i), fmt.Sprint("refs/heads/fixes-", i)} {
+				parent := tip
+				tip = git.Commit(Files{"line": ref}, parent)
+				if _, err := c.Store.RefDB.Share(t.Context(), c.Repo.ID, c.Push(ref, tip, git.Pack(tip, parent)).Line.Name); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(time.Second) // The index lists the latest first.
+			}
+		}
+		unsent := edits(git, first, "unsent", 1)
+		tip, began := edits(git, unsent, "mine", 1), time.Now()
+		err := c.Gateway(deadRefs{c.Refs}, c.Packs).Try(topic, tip, git.Pack(tip, unsent))
+		if trips := int(time.Since(began) / roundTrip); trips > pairs/2 || err == nil {
+			t.Errorf("after %d reads in turn the push ended in %v", trips, err)
+		}
+	})
+}
+
 // withLittleToWrite scales down what a push may write, and returns a way to push within that. A file of largeBytes is
 // too much to copy.
 func withLittleToWrite(t *testing.T, c *Cluster) (mustPush func(ref string, to object.ID, pack []byte) *line.Line) {
