@@ -142,14 +142,14 @@ type Lander struct {
 	// serving counts the changes that gateways have sent here, and have no answer to yet.
 	serving  atomic.Int64
 	stopping atomic.Bool
-	// turns holds, by refstore.Key, a channel that is closed when the turn of that branch's queue is over.
-	turns sync.Map
+	turns    turns
 }
 
 // New returns a Lander.
 func New(config Config) *Lander {
 	l := &Lander{config: config, patches: newPatchCache()}
 	l.queues.byRef, l.queues.byCredential = map[refstore.Key]*queue{}, map[string]load{}
+	l.turns.byRef = map[refstore.Key]*turn{}
 	l.wasteful = otter.Must(&otter.Options[string, time.Time]{MaximumSize: maxQueuedChanges})
 	if config.Server != nil {
 		config.Server.Handle(methodLand, l.serve)

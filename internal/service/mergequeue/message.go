@@ -11,9 +11,9 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// fields is the schema of a change, whose repository travels by name.
-func (c *change) fields(m *message.Codec, repo *string) {
-	message.Text(m, 1, repo)
+// fields is the schema of a change, whose repository travels as its name and id.
+func (c *change) fields(m *message.Codec) {
+	message.Text(m, 1, &c.repo.Name)
 	message.Text(m, 2, &c.ref)
 	message.Text(m, 3, &c.pusher)
 	message.Text(m, 4, &c.user)
@@ -27,20 +27,23 @@ func (c *change) fields(m *message.Codec, repo *string) {
 	message.Bytes(m, 12, &c.pack)
 	message.Int(m, 13, &c.issued)
 	message.Bool(m, 14, &c.limited)
+	message.Int(m, 15, &c.repo.ID)
 }
 
 func (c *change) encode() []byte {
-	return message.Append(make([]byte, 0, len(c.pack)+512), func(m *message.Codec) { c.fields(m, &c.repo.Name) })
+	return message.Append(make([]byte, 0, len(c.pack)+512), c.fields)
 }
 
 func decodeChange(request []byte, state *cluster.State) (*change, error) {
-	c, repo := new(change), ""
-	if err := message.Decode(request, func(m *message.Codec) { c.fields(m, &repo) }); err != nil {
+	var sent cluster.Repo
+	c := &change{repo: &sent}
+	if err := message.Decode(request, c.fields); err != nil {
 		return nil, err
 	}
-	c.repo = state.Repos[repo]
-	if c.repo == nil {
-		return nil, fmt.Errorf("this node has not heard of the repository %q", repo)
+	// The name may have been given to another repository, and either node may be behind. An older node sends no id.
+	c.repo = state.Repos[sent.Name]
+	if c.repo == nil || sent.ID != 0 && sent.ID != c.repo.ID {
+		return nil, fmt.Errorf("this node has not heard of the repository %q, or knows another of that name", sent.Name)
 	}
 	if c.style > Squash {
 		return nil, fmt.Errorf("this node is too old to land in style %d", c.style)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -318,5 +319,62 @@ func TestAPushWaitsForOneTurnAtMostThoughItsQueuesHang(t *testing.T) {
 				t.Errorf("a push went on after %v, not %v", time.Since(start), want)
 			}
 		}
+	})
+}
+
+func TestATurnOutlastsARivalQueuesThatBeganLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, files{"a": "0"})
+		var ends []context.CancelFunc
+		for range 2 {
+			turn, end := context.WithCancel(t.Context())
+			s.lander.takeTurn(turn, &change{repo: s.Repo, ref: pushtest.Trunk})
+			synctest.Wait()
+			ends = append(ends, end)
+		}
+		for left, end := range slices.Backward(ends) {
+			end()
+			synctest.Wait()
+			if held := s.isHeldBack(s.lander, pushtest.Trunk); held != (left > 0) {
+				t.Errorf("with %d turns left, plain pushes are held back: %t", left, held)
+			}
+		}
+	})
+}
+
+// One of the two nodes has yet to hear that the repository was deleted, and made again.
+func TestAChangeDoesNotLandInAnotherRepositoryOfTheSameName(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	queue := New(Config{Store: s.Store, Pusher: s.Pusher, Catalog: gateways{repo: s.Repo}})
+	namesake := *s.Repo
+	namesake.ID++
+	for _, tip := range []object.ID{s.git.Commit(files{"b": "1"}, s.first), s.first} {
+		c := &change{repo: s.Repo, ref: pushtest.Trunk, tip: tip}
+		if err := queue.check(t.Context(), s.request(tip), c); err != nil {
+			t.Fatal(err)
+		}
+		c.repo = &namesake
+		reply, err := queue.serve(t.Context(), c.encode())
+		if err = cmp.Or(err, decodeResult(reply).Err); isVerdict(err) || inDoubt(err) {
+			t.Errorf("the change cannot go on to the next queue: %v", err)
+		}
+	}
+	s.want(1, files{"a": "0"})
+}
+
+// A node that has been silent for a moment is not Alive, but its queue would still be chosen.
+func TestAQueueThatFailsIsPassedOverThoughItsNodeIsSilentForAMoment(t *testing.T) {
+	rpctest.Eventually(t, "it is passed over", func() bool {
+		s := newSite(t, files{"a": "0"})
+		first, _ := s.sendToOthers()
+		client, node := s.lander.config.Client, s.lander.queueNodes(&change{repo: s.Repo, ref: pushtest.Trunk})[0]
+		ask := func() { _, _ = client.Call(t.Context(), node.Addr, methodMoving, nil) }
+		ask()
+		first.Freeze()
+		defer first.Thaw()
+		go ask()
+		rpctest.Eventually(t, "it is silent", func() bool { return !client.Alive(node.Addr) })
+		s.lander.distrust(node)
+		return !s.lander.trusts(node) && s.lander.answers(node)
 	})
 }

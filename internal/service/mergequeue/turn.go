@@ -2,6 +2,7 @@ package mergequeue
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -17,6 +18,40 @@ const (
 	turnAfter = 2 * time.Second
 	maxTurn   = 10 * time.Second
 )
+
+// turns holds the branches whose plain pushes this node is holding back.
+type turns struct {
+	mu    sync.Mutex
+	byRef map[refstore.Key]*turn
+}
+
+// turn lasts until all who have asked for it are done. Two queues may be running for one branch.
+type turn struct {
+	queues int
+	over   chan struct{}
+}
+
+// count adds a queue to a branch's turn, or takes one away.
+func (ts *turns) count(key refstore.Key, sign int) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if ts.byRef[key] == nil {
+		ts.byRef[key] = &turn{over: make(chan struct{})}
+	}
+	t := ts.byRef[key]
+	t.queues += sign
+	if t.queues == 0 {
+		close(t.over)
+		delete(ts.byRef, key)
+	}
+}
+
+// of returns nil unless a branch's queue has a turn.
+func (ts *turns) of(key refstore.Key) *turn {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return ts.byRef[key]
+}
 
 // takeTurn asks every node to hold back plain pushes to a change's branch until ctx is done. It returns at once.
 func (l *Lander) takeTurn(ctx context.Context, c *change) {
@@ -46,18 +81,18 @@ func (l *Lander) holdTurn(ctx context.Context, key refstore.Key) {
 	defer panics.Catch(nil)
 	ctx, cancel := context.WithTimeout(ctx, maxTurn)
 	defer cancel()
-	l.turns.Store(key, ctx.Done())
+	l.turns.count(key, +1)
 	<-ctx.Done()
-	l.turns.CompareAndDelete(key, ctx.Done())
+	l.turns.count(key, -1)
 }
 
 // GiveWay keeps a plain push waiting while the queue of any of its refs has a turn, and for no longer than one turn lasts.
 func (l *Lander) GiveWay(ctx context.Context, repo *cluster.Repo, updates []protocol.Update) {
 	began := time.Now()
 	for _, u := range updates {
-		if over, ok := l.turns.Load(refstore.Key{Repo: repo.ID, Name: u.Ref}); ok {
+		if t := l.turns.of(refstore.Key{Repo: repo.ID, Name: u.Ref}); t != nil {
 			select {
-			case <-over.(<-chan struct{}):
+			case <-t.over:
 			case <-time.After(maxTurn - time.Since(began)):
 			case <-ctx.Done():
 			}
