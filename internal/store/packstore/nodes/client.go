@@ -29,6 +29,8 @@ type Client struct {
 	calls   *rpc.Client
 	catalog cluster.Source
 	self    cluster.NodeID
+	// own is set by Serve.
+	own server
 
 	layout   atomic.Pointer[layout]
 	loads    sync.Map // cluster.NodeID to *load

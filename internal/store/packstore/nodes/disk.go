@@ -11,9 +11,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/singleflight"
 
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/segments"
+	"coppice.dev/coppice/internal/support/keylock"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -52,8 +53,8 @@ type Disk struct {
 	full    atomic.Bool
 	// unmeasured is the bytes of small packs that were written since one of them had the disk measured.
 	unmeasured atomic.Int64
-	// putting joins the writes of one small pack: its writer's, and any number of repairs.
-	putting singleflight.Group
+	// putting has the writes of one small pack take turns: its writer's, and any number of repairs.
+	putting keylock.Locks[packstore.Name]
 	// corrupt has a table that failed its checksums, and suspect a reason to scrub now.
 	corrupt chan pebble.DataCorruptionInfo
 	suspect chan struct{}

@@ -2,6 +2,7 @@ package nodes
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,4 +41,42 @@ func DelayReads(calls *rpc.Server, disk *Disk, by time.Duration, sent *atomic.In
 			return reply, err
 		})
 	}
+}
+
+// Link is a slow one, by which replies reach a node one after another.
+type Link struct {
+	BytesPerSecond int64
+	// MostInFlight is the most bytes that had been asked for at a time and had yet to arrive, and Sent all that did.
+	MostInFlight, Sent atomic.Int64
+
+	mu       sync.Mutex
+	inFlight int64
+	freeAt   time.Time
+}
+
+// Carry has a node answer over the Link when it is asked for blocks or packs.
+func (l *Link) Carry(calls *rpc.Server, disk *Disk) {
+	s := server{disk: disk}
+	for method, serve := range map[rpc.Method]rpc.Handler{methodRead: decoded(s.read), methodGather: s.gather} {
+		calls.Handle(method, func(ctx context.Context, body []byte) ([]byte, error) {
+			reply, err := serve(ctx, body)
+			l.send(int64(len(reply)))
+			return reply, err
+		})
+	}
+}
+
+func (l *Link) send(bytes int64) {
+	l.mu.Lock()
+	l.inFlight += bytes
+	l.MostInFlight.Store(max(l.MostInFlight.Load(), l.inFlight))
+	wait := max(time.Until(l.freeAt), 0) + time.Duration(bytes)*time.Second/time.Duration(l.BytesPerSecond)
+	l.freeAt = time.Now().Add(wait)
+	l.mu.Unlock()
+
+	time.Sleep(wait)
+	l.Sent.Add(bytes)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.inFlight -= bytes
 }

@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/segments"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -19,51 +20,61 @@ import (
 const (
 	// One call is for gatheredPacks at most, and for chunkBytes.
 	gatheredPacks = 128
-	gatherCalls   = 16
-	// gatherSources is how many of a pack's nodes are tried.
-	gatherSources = 2
-	// largeGathered is how many large packs are copied meanwhile. More would only queue ahead of the node's other calls.
-	largeGathered = 32
+	// So many batches of small packs, and so many large packs, are worked on at a time. Each holds a chunk at most.
+	// They are many so that they share fsyncs, and it is the window that bounds their calls.
+	smallGathered, largeGathered = 64, 64
 )
 
 // Gather gives this node sound and durable copies of packs, and returns the names of those that it got.
+// The Client must have been given to Serve.
 func (c *Client) Gather(ctx context.Context, packs []packstore.Location) map[packstore.Name]bool {
-	got := &gathered{names: map[packstore.Name]bool{}}
+	g := &gathering{server: c.own, window: newWindow(), got: map[packstore.Name]bool{}}
 	var pools sync.WaitGroup
-	pools.Go(func() { c.gatherSmall(ctx, packs, got) })
-	pools.Go(func() { c.gatherLarge(ctx, packs, got) })
+	pools.Go(func() { g.gatherSmall(ctx, packs) })
+	pools.Go(func() { g.gatherLarge(ctx, packs) })
 	pools.Wait()
-	return got.names
+	return g.got
 }
 
-// gathered is the packs that are on this node's disk. It is safe for concurrent use.
-type gathered struct {
-	mu    sync.Mutex
-	names map[packstore.Name]bool
+// gathering is one Gather. It is safe for concurrent use.
+type gathering struct {
+	server
+	window *window
+
+	mu sync.Mutex
+	// got is the packs that are on this node's disk.
+	got map[packstore.Name]bool
 }
 
-func (g *gathered) add(name packstore.Name) {
+func (g *gathering) add(names ...packstore.Name) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.names[name] = true
+	for _, name := range names {
+		g.got[name] = true
+	}
 }
 
-func (g *gathered) has(at packstore.Location) bool {
+func (g *gathering) has(name packstore.Name) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.names[at.Name]
+	return g.got[name]
 }
 
-func (c *Client) gatherLarge(ctx context.Context, packs []packstore.Location, got *gathered) {
+// gatherLarge bounds the time of each chunk, and not of a whole pack, which has only a share of the link.
+func (g *gathering) gatherLarge(ctx context.Context, packs []packstore.Location) {
+	read := func(ctx context.Context, at packstore.Location, first int64) ([]byte, error) {
+		bytes := min(at.Size-first*packstore.BlockBytes, chunkBytes)
+		return g.window.fetch(bytes, func() ([]byte, error) { return g.readToCopy(ctx, at, first) })
+	}
 	var copies errgroup.Group
 	copies.SetLimit(largeGathered)
 	for _, at := range packs {
-		if at.Size <= chunkBytes {
+		if at.Size <= chunkBytes || ctx.Err() != nil {
 			continue
 		}
 		copies.Go(func() error {
-			if c.CopyTo(ctx, c.self, at) == nil {
-				got.add(at.Name)
+			if g.copy(ctx, at, read) == nil {
+				g.add(at.Name)
 			}
 			return nil
 		})
@@ -71,46 +82,52 @@ func (c *Client) gatherLarge(ctx context.Context, packs []packstore.Location, go
 	_ = copies.Wait() // None fails.
 }
 
-func (c *Client) gatherSmall(ctx context.Context, packs []packstore.Location, got *gathered) {
-	for try := range gatherSources {
+// gatherSmall asks each of a pack's other nodes once, until it has the pack. Some of them may have been wiped too.
+func (g *gathering) gatherSmall(ctx context.Context, packs []packstore.Location) {
+	left := slices.DeleteFunc(slices.Clone(packs), func(at packstore.Location) bool { return at.Size > chunkBytes })
+	for len(left) > 0 && ctx.Err() == nil {
 		bySource := map[cluster.NodeID][]packstore.Location{}
-		for _, at := range packs {
-			others := slices.DeleteFunc(c.sources(at), func(id cluster.NodeID) bool { return id == c.self })
-			if !got.has(at) && at.Size <= chunkBytes && try < len(others) {
-				bySource[others[try]] = append(bySource[others[try]], at)
+		for i, at := range left {
+			untried := slices.DeleteFunc(g.peers.sources(at), func(id cluster.NodeID) bool { return id == g.peers.self })
+			if len(untried) > 0 {
+				bySource[untried[0]], untried = append(bySource[untried[0]], at), untried[1:]
 			}
+			left[i].Nodes = untried
 		}
-		var calls errgroup.Group
-		calls.SetLimit(gatherCalls)
-		for len(bySource) > 0 && ctx.Err() == nil { // The sources take turns.
-			for source, left := range bySource {
-				n := fitInOneCall(left)
-				if bySource[source] = left[n:]; n == len(left) {
-					delete(bySource, source)
-				}
-				calls.Go(func() error {
-					c.gatherFrom(ctx, source, c.stillLacking(ctx, left[:n], got), got)
-					return nil
-				})
-			}
-		}
-		_ = calls.Wait() // None fails.
+		g.askSources(ctx, bySource)
+		left = slices.DeleteFunc(left, func(at packstore.Location) bool { return len(at.Nodes) == 0 || g.has(at.Name) })
 	}
 }
 
-// stillLacking leaves out the small packs that repair has brought meanwhile. Those are durable once they are listed.
-func (c *Client) stillLacking(ctx context.Context, packs []packstore.Location, got *gathered) []packstore.Location {
-	var names []packstore.Name
-	for _, at := range packs {
-		names = append(names, at.Name)
-	}
-	held, _ := c.Stat(ctx, c.self, names...) // To fetch a pack again does no harm.
-	for _, copied := range held {
-		if !copied.Damaged {
-			got.add(copied.Name)
+// askSources has the sources take turns.
+func (g *gathering) askSources(ctx context.Context, bySource map[cluster.NodeID][]packstore.Location) {
+	var calls errgroup.Group
+	calls.SetLimit(smallGathered)
+	for len(bySource) > 0 && ctx.Err() == nil {
+		for source, left := range bySource {
+			n := fitInOneCall(left)
+			if bySource[source] = left[n:]; n == len(left) {
+				delete(bySource, source)
+			}
+			calls.Go(func() error {
+				g.add(g.disk.putAll(g.fetch(ctx, source, g.stillLacking(left[:n])))...)
+				return nil
+			})
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(packs), got.has)
+	_ = calls.Wait() // None fails.
+}
+
+// stillLacking leaves out the small packs that repair has brought meanwhile. Those are durable once they are listed.
+func (g *gathering) stillLacking(packs []packstore.Location) (lacking []packstore.Location) {
+	for _, at := range packs {
+		if held, ok := g.disk.find(at.Name); ok && !held.Damaged {
+			g.add(at.Name)
+		} else {
+			lacking = append(lacking, at)
+		}
+	}
+	return lacking
 }
 
 func fitInOneCall(packs []packstore.Location) (n int) {
@@ -120,39 +137,35 @@ func fitInOneCall(packs []packstore.Location) (n int) {
 	return n
 }
 
-// gatherFrom makes one call for small packs.
-func (c *Client) gatherFrom(ctx context.Context, id cluster.NodeID, packs []packstore.Location, got *gathered) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	source, err := c.node(id)
-	self, selfErr := c.node(c.self)
-	if err != nil || selfErr != nil || len(packs) == 0 || !c.calls.Alive(source.Addr) {
-		return
+// fetch makes one call for small packs, and returns those that came sound.
+func (g *gathering) fetch(ctx context.Context, id cluster.NodeID, packs []packstore.Location) (sound []segments.Record) {
+	calls := g.peers.calls
+	source, err := g.peers.node(id)
+	if err != nil || len(packs) == 0 || !calls.Alive(source.Addr) {
+		return nil
 	}
 	var wanted copyList
+	var bytes int64
 	for _, at := range packs {
-		wanted = append(wanted, Copy{Name: at.Name, Size: at.Size})
+		wanted, bytes = append(wanted, Copy{Name: at.Name, Size: at.Size}), bytes+at.Size
 	}
+	body, err := g.window.fetch(bytes, func() ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		ctx, stop := rpc.WhileHealthy(ctx, calls.Alive, source.Addr, timeouts.Probe) // Others have the packs too.
+		defer stop()
+		return calls.CallBulk(ctx, source.Addr, methodGather, message.Encode(wanted.fields))
+	})
 	var reply gatherReply
-	reading, stop := rpc.WhileHealthy(ctx, c.calls.Alive, source.Addr, timeouts.Probe) // Others have the packs too.
-	defer stop()
-	body, err := c.calls.CallBulk(reading, source.Addr, methodGather, message.Encode(wanted.fields))
 	if err != nil || message.Decode(body, reply.fields) != nil || len(reply) != len(packs) {
-		return
+		return nil
 	}
-	var puts sync.WaitGroup // They share an fsync.
-	defer puts.Wait()
 	for i, at := range packs {
-		if _, err := (answer{from: source, checksummed: reply[i].checksummed}).check(at, 0, int(at.Blocks())); err != nil {
-			continue
+		if _, err := (answer{from: source, checksummed: reply[i].checksummed}).check(at, 0, int(at.Blocks())); err == nil {
+			sound = append(sound, segments.Record{Name: at.Name, Size: at.Size, Checksummed: reply[i].checksummed})
 		}
-		puts.Go(func() {
-			req := request{name: at.Name, size: at.Size, checksummed: reply[i].checksummed}
-			if _, err := c.call(ctx, self, methodPut, req.encode()); err == nil {
-				got.add(at.Name)
-			}
-		})
 	}
+	return sound
 }
 
 // gatherReply has all of each pack that was asked for, or nothing of one that cannot be read.
@@ -160,6 +173,15 @@ type gatherReply []readReply
 
 func (r *gatherReply) fields(c *message.Codec) {
 	message.List(c, 1, (*[]readReply)(r), (*readReply).fields)
+}
+
+// bytes is enough room to encode it.
+func (r gatherReply) bytes() (bytes int) {
+	const headerBytes = 16
+	for _, pack := range r {
+		bytes += headerBytes + len(pack.checksummed)
+	}
+	return bytes
 }
 
 func (s server) gather(_ context.Context, body []byte) ([]byte, error) {
@@ -177,5 +199,6 @@ func (s server) gather(_ context.Context, body []byte) ([]byte, error) {
 			reply[i].checksummed = checksummed
 		}
 	}
-	return message.Encode(reply.fields), nil
+	// To grow the reply pack by pack would copy it several times.
+	return message.Append(make([]byte, 0, reply.bytes()), reply.fields), nil
 }

@@ -36,6 +36,7 @@ type server struct {
 // Serve answers calls about the packs on disk. It fetches copies from other nodes through peers.
 func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
 	s := server{disk, peers, &rpc.Timing{Patience: streamHedgeAfter}, &keylock.Locks[packstore.Name]{}}
+	peers.own = s
 	calls.Handle(methodPut, decoded(s.put))
 	calls.Handle(methodAppend, decoded(s.append))
 	calls.Handle(methodFinish, decoded(s.finish))
@@ -49,7 +50,7 @@ func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
 		if !req.Own && s.leaving() {
 			return struct{}{}, errLeaving
 		}
-		err := s.copy(ctx, req.Location)
+		err := s.copy(ctx, req.Location, s.readToCopy)
 		if errors.Is(err, errSomeSilent) {
 			// Repair is wanted just when copies are lost, so here a majority's word is not enough.
 			err = unavailable("no copy of pack "+req.Name.String()+" can be read", []error{errSomeSilent})
@@ -175,9 +176,17 @@ func (s server) verify(ctx context.Context, at packstore.Location) error {
 	return s.disk.verify(ctx, c, unpaced())
 }
 
+// chunkReader returns the chunk of a pack that begins at a block, checked and with its checksums.
+type chunkReader func(ctx context.Context, at packstore.Location, first int64) (checksummed []byte, _ error)
+
+func (s server) readToCopy(ctx context.Context, at packstore.Location, first int64) ([]byte, error) {
+	checksummed, _, err := s.peers.readChunk(ctx, s.copyReads, at, first, int(min(chunkBlocks, at.Blocks()-first)))
+	return checksummed, err
+}
+
 // copy makes sure of a sound copy here, taking each chunk from any node that has it intact. It never
 // removes a copy first: a record may be counting on it.
-func (s server) copy(ctx context.Context, at packstore.Location) error {
+func (s server) copy(ctx context.Context, at packstore.Location, read chunkReader) error {
 	for unlocked, ok := s.copying.TryLock(at.Name); !ok; unlocked, ok = s.copying.TryLock(at.Name) {
 		select {
 		case <-unlocked:
@@ -192,9 +201,9 @@ func (s server) copy(ctx context.Context, at packstore.Location) error {
 		return s.disk.flush(Copy{Name: at.Name, Size: at.Size})
 	}
 	if at.Size > chunkBytes {
-		return s.copyLarge(ctx, at)
+		return s.copyLarge(ctx, at, read)
 	}
-	checksummed, _, err := s.peers.readChunk(ctx, s.copyReads, at, 0, int(at.Blocks()))
+	checksummed, err := read(ctx, at, 0)
 	if err != nil {
 		return err
 	}
@@ -204,14 +213,14 @@ func (s server) copy(ctx context.Context, at packstore.Location) error {
 	return s.disk.put(at.Name, at.Size, checksummed)
 }
 
-func (s server) copyLarge(ctx context.Context, at packstore.Location) error {
+func (s server) copyLarge(ctx context.Context, at packstore.Location, read chunkReader) error {
 	if err := s.disk.roomForLarge(at.Size); err != nil {
 		return err
 	}
 	u := upload{name: at.Name, id: rand.Uint64()}
 	defer s.disk.abort(u)
 	for first := int64(0); first < at.Blocks(); first += chunkBlocks {
-		checksummed, _, err := s.peers.readChunk(ctx, s.copyReads, at, first, int(min(chunkBlocks, at.Blocks()-first)))
+		checksummed, err := read(ctx, at, first)
 		if err != nil {
 			return err
 		}

@@ -20,33 +20,65 @@ var indexedKey = []byte("s")
 
 // put stores a small pack durably, once however often it is sent. Concurrent puts share an fsync.
 func (d *Disk) put(name packstore.Name, size int64, checksummed []byte) error {
-	key := indexKey(name)
-	_, err, _ := d.putting.Do(string(key), func() (any, error) {
-		value, closer, err := d.db.Get(key) // not stat, which spends a message on the usual miss
-		if err != nil {
-			return nil, d.appendSmall(name, size, checksummed)
-		}
-		held := parseEntry(key, value)
-		closer.Close()
-		if held.Damaged {
-			return nil, d.replace(name, size, checksummed)
-		}
-		return nil, nil
-	})
-	return err
+	for unlocked, ok := d.putting.TryLock(name); !ok; unlocked, ok = d.putting.TryLock(name) {
+		<-unlocked
+	}
+	defer d.putting.Unlock(name)
+	switch held, ok := d.find(name); {
+	case !ok:
+		return d.appendSmall(segments.Record{Name: name, Size: size, Checksummed: checksummed})
+	case held.Damaged:
+		return d.replace(name, size, checksummed)
+	default:
+		return nil
+	}
 }
 
-func (d *Disk) appendSmall(name packstore.Name, size int64, checksummed []byte) error {
-	if size < 0 || size > chunkBytes || int64(len(checksummed)) != packstore.ChecksummedSize(size) {
-		return fmt.Errorf("%s is not a small pack of %d bytes", name, size)
+// putAll is put for many packs, in one write. It returns the names of those that it has stored. It passes over any
+// that the disk has a copy of, even a damaged one, or that another call is putting.
+func (d *Disk) putAll(packs []segments.Record) (stored []packstore.Name) {
+	var absent []segments.Record
+	for _, r := range packs {
+		if _, ok := d.putting.TryLock(r.Name); !ok {
+			continue
+		}
+		defer d.putting.Unlock(r.Name)
+		if _, held := d.find(r.Name); !held {
+			absent, stored = append(absent, r), append(stored, r.Name)
+		}
 	}
-	if err := d.roomForSmall(size); err != nil {
+	if len(absent) == 0 || d.appendSmall(absent...) != nil {
+		return nil
+	}
+	return stored
+}
+
+// find is stat without the cost of a message for the usual miss. An entry that cannot be read counts as absent.
+func (d *Disk) find(name packstore.Name) (held Copy, ok bool) {
+	key := indexKey(name)
+	value, closer, err := d.db.Get(key)
+	if err != nil {
+		return Copy{}, false
+	}
+	defer closer.Close()
+	return parseEntry(key, value).Copy, true
+}
+
+func (d *Disk) appendSmall(packs ...segments.Record) error {
+	var bytes int64
+	for _, r := range packs {
+		if r.Size < 0 || r.Size > chunkBytes || int64(len(r.Checksummed)) != packstore.ChecksummedSize(r.Size) {
+			return fmt.Errorf("%s is not a small pack of %d bytes", r.Name, r.Size)
+		}
+		bytes += r.Size
+	}
+	if err := d.roomForSmall(bytes); err != nil {
 		return err
 	}
-	if err := d.segments.Append(segments.Record{Name: name, Size: size, Checksummed: checksummed}); err != nil {
+	if err := d.segments.Append(packs...); err != nil {
 		return err
 	}
-	d.account(1, size)
+	d.account(int64(len(packs)), bytes)
 	return nil
 }
 
@@ -55,7 +87,7 @@ func (d *Disk) replace(name packstore.Name, size int64, checksummed []byte) erro
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	old, absent := d.stat(name)
-	err := d.appendSmall(name, size, checksummed)
+	err := d.appendSmall(segments.Record{Name: name, Size: size, Checksummed: checksummed})
 	if err == nil && !errors.Is(absent, packstore.ErrGone) {
 		d.discard(Copy{Name: name, Size: cmp.Or(old.Size, size), Damaged: true})
 	}
