@@ -19,6 +19,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // A node that is starting waits for a rebuild that gets nowhere for rebuildPatience, as when all start at once.
@@ -27,6 +28,9 @@ const rebuildPatience, wipedPatience = 3 * time.Second, 20 * time.Second
 
 // maxAwaitedLeases is how many slow writes a rebuild follows one by one. For more it scans again.
 const maxAwaitedLeases = 64
+
+// A rebuild looks so often for the slots that its scan has missed. A slot has no owner while it is handed over.
+const maxFollowUps, followUpPause = 10, 200 * time.Millisecond
 
 // ReplicaRebuild has a pack node that has just started fetch the packs that records expect of it and that it
 // lacks. Workers would get to them too; but whoever is about to stop the next node needs to know that
@@ -101,8 +105,7 @@ func (b *ReplicaRebuild) Run(ctx context.Context) (copied int64, err error) {
 func (b *ReplicaRebuild) scan(ctx context.Context, visit func(*refdb.Record, map[packstore.Name]*stock) error) error {
 	if len(b.awaited) == 0 {
 		listed := b.list(ctx)
-		_, err := scanAllShards(ctx, b.Refs, b.Catalog.State(), func(r *refdb.Record) error { return visit(r, listed) })
-		return err
+		return b.scanEverySlot(ctx, func(r *refdb.Record) error { return visit(r, listed) })
 	}
 	var mu sync.Mutex
 	var reads errgroup.Group
@@ -118,6 +121,32 @@ func (b *ReplicaRebuild) scan(ctx context.Context, visit func(*refdb.Record, map
 		})
 	}
 	return reads.Wait()
+}
+
+// scanEverySlot goes after the slots that migrate while it scans. After a join they do so one lot after another, so
+// whole scans would fail one after another, until the node gave up waiting and was ready without its packs.
+func (b *ReplicaRebuild) scanEverySlot(ctx context.Context, visit func(*refdb.Record) error) error {
+	seen, err := scanShards(ctx, b.Refs, shardsOf(b.Catalog.State()), visit)
+	missed := allSlots()
+	for try := 0; err == nil; try++ {
+		missed = slices.DeleteFunc(missed, func(slot cluster.Slot) bool { _, ok := seen[slot]; return ok })
+		if len(missed) == 0 {
+			return nil
+		}
+		if try == maxFollowUps || !wait.For(ctx, followUpPause) {
+			return cmp.Or(ctx.Err(), errSlotsMigrated)
+		}
+		seen, err = scanShards(ctx, b.Refs, shardsOf(b.Catalog.State()), visit, missed...)
+	}
+	return err
+}
+
+func allSlots() []cluster.Slot {
+	slots := make([]cluster.Slot, cluster.Slots)
+	for i := range slots {
+		slots[i] = cluster.Slot(i)
+	}
+	return slots
 }
 
 // heirs returns a write lease if it is still there, and otherwise every record that may have come to name its pack.
@@ -170,12 +199,8 @@ func (b *ReplicaRebuild) list(ctx context.Context) map[packstore.Name]*stock {
 	if b.Empty {
 		return nil
 	}
-	slots := make([]cluster.Slot, cluster.Slots)
-	for i := range slots {
-		slots[i] = cluster.Slot(i)
-	}
 	lister := &Worker{Config: Config{Refs: b.Refs, Disks: b.Disks}}
-	return lister.takeInventory(ctx, []cluster.NodeID{b.Self}, slots, false).packs
+	return lister.takeInventory(ctx, []cluster.NodeID{b.Self}, allSlots(), false).packs
 }
 
 // lacking returns the packs of a line that list this node, and of which it has no sound copy. It looks up those that

@@ -78,6 +78,31 @@ func TestAReplicaRebuildScansOnceAndFetchesWhatReplacedAReclaimedPack(t *testing
 	}
 }
 
+// migrating is a store in which the topic branch's slot is on the move during every scan of a whole shard.
+type migrating struct {
+	*refstore.Memory
+	slot cluster.Slot
+}
+
+func (s migrating) ScanShard(
+	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error, only ...cluster.Slot,
+) (map[cluster.Slot]refstore.Fence, error) {
+	if len(only) == 0 {
+		only = slices.DeleteFunc(allSlots(), func(slot cluster.Slot) bool { return slot == s.slot })
+	}
+	return s.Memory.ScanShard(ctx, shard, kind, visit, only...)
+}
+
+// A node whose tries keep failing says that it is ready all the same.
+func TestAReplicaRebuildGetsThePacksOfSlotsThatMigrateWhileItScans(t *testing.T) {
+	f := newFarm(t, "abc")
+	topic := f.Record("refs/heads/topic")
+	_, err := f.wipe(migrating{f.Refs, topic.Key.Slot()}).Run(t.Context())
+	if err = errors.Join(err, f.nodes.Packs.Verify(t.Context(), 1, topic.Line.Packs[0].Location)); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAReplicaRebuildDoesNotTakeALostPackForAReclaimedOne(t *testing.T) {
 	f := newFarm(t, "abc")
 	f.nodes.Packs.Delete(t.Context(), f.Record("refs/heads/topic").Line.Packs[0].Location)

@@ -96,11 +96,24 @@ const shardsScannedAtOnce = 4
 func scanAllShards(
 	ctx context.Context, refs refstore.Store, state *cluster.State, visit func(*refdb.Record) error,
 ) (map[cluster.Slot]refstore.Fence, error) {
+	all, err := scanShards(ctx, refs, shardsOf(state), visit)
+	if err == nil && len(all) < cluster.Slots {
+		return nil, errSlotsMigrated
+	}
+	return all, err
+}
+
+var errSlotsMigrated = fmt.Errorf("slots migrated during the scan: %w", refdb.ErrOutdated)
+
+// scanShards is scanAllShards for the slots that some shards own when each is scanned, or for only some of those.
+func scanShards(
+	ctx context.Context, refs refstore.Store, shards []cluster.ShardID, visit func(*refdb.Record) error, only ...cluster.Slot,
+) (map[cluster.Slot]refstore.Fence, error) {
 	all := make(map[cluster.Slot]refstore.Fence, cluster.Slots)
 	var mu sync.Mutex
 	scans, ctx := errgroup.WithContext(ctx)
 	scans.SetLimit(shardsScannedAtOnce)
-	for _, shard := range shardsOf(state) {
+	for _, shard := range shards {
 		scans.Go(func() error {
 			watermarks, err := refs.ScanShard(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
 				r, err := refdb.Decode(e)
@@ -110,7 +123,7 @@ func scanAllShards(
 				mu.Lock()
 				defer mu.Unlock()
 				return visit(r)
-			})
+			}, only...)
 			mu.Lock()
 			defer mu.Unlock()
 			maps.Copy(all, watermarks)
@@ -119,9 +132,6 @@ func scanAllShards(
 	}
 	if err := scans.Wait(); err != nil {
 		return nil, err
-	}
-	if len(all) < cluster.Slots {
-		return nil, fmt.Errorf("slots migrated during the scan: %w", refdb.ErrOutdated)
 	}
 	return all, nil
 }
