@@ -35,6 +35,23 @@ const (
 // unheard holds, for some of the partitions that a node owns, the nodes that it has yet to compare them with.
 type unheard map[partition][]cluster.Node
 
+// sweep is the moving of all the misplaced entries that a node held at one moment. It may take several rounds. On a busy
+// cluster some owner seems down in nearly every round, and fresh entries keep arriving for it.
+type sweep struct {
+	// late is the Server's count at that moment, and left has the partitions that have not been moved since.
+	late int64
+	left []partition
+}
+
+// after returns how the sweep stands after a round that began at a count, and failed to move some partitions.
+// A sweep that is over gives way to the next.
+func (w sweep) after(late int64, unmoved []partition) sweep {
+	if len(w.left) == 0 || len(unmoved) == 0 {
+		return sweep{late, unmoved}
+	}
+	return sweep{w.late, slices.DeleteFunc(w.left, func(i partition) bool { return !slices.Contains(unmoved, i) })}
+}
+
 // pacing says how long to rest after a round that took some time.
 type pacing func(took time.Duration, backOff bool) time.Duration
 
@@ -62,7 +79,8 @@ func (r rest) isOver(urgent bool) bool {
 
 // runAntiEntropy brings this node the entries that it should have, and rids it of the others.
 func (s *Server) runAntiEntropy(ctx context.Context, restAfter pacing) {
-	var last *placement
+	var last, swept *placement
+	var moving sweep
 	var compared time.Time
 	var missed bool
 	var resting rest
@@ -83,15 +101,23 @@ func (s *Server) runAntiEntropy(ctx context.Context, restAfter pacing) {
 		if missed || routine || p != last {
 			s.review(p, left, missed, routine)
 		}
+		if p != last {
+			moving, swept = sweep{}, nil
+		}
 		late := s.late.Load()
 		misplaced := s.misplaced.Swap(false) || p != last
 		backOff := (len(left) > 0 || misplaced) && s.Drained()
 		s.syncWith(ctx, p, left)
-		if misplaced && !s.moveMisplaced(ctx, p) {
-			s.misplaced.Store(true)
-		} else if len(left) == 0 {
+		var unmoved []partition
+		if misplaced {
+			unmoved = s.moveMisplaced(ctx, p)
+		}
+		if moving = moving.after(late, unmoved); len(moving.left) == 0 {
+			swept = p
+			s.lateMoved.Store(moving.late)
+		}
+		if swept == p && len(left) == 0 {
 			s.drained.Store(p)
-			s.lateMoved.Store(late)
 		}
 		last = p
 		resting = rest{time.Now(), restAfter(time.Since(start), backOff)}

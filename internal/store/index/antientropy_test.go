@@ -2,6 +2,7 @@ package index_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -192,4 +193,38 @@ func TestAfterAJoinNoOwnerIsSentTheSetsThatItHas(t *testing.T) {
 	if sent.Load() > 0 {
 		t.Errorf("it was sent %d sets that it had", sent.Load())
 	}
+}
+
+// On full cores some owner seems down at nearly every moment, and its fallback replicas take entries for it.
+func TestANodeIsDrainedThoughTheOwnersOfItsMisplacedEntriesAreNeverAllUpAtOnce(t *testing.T) {
+	a := startIndex(t, "aaabc")
+	fallback, down, up := a.Nodes[0], a.Nodes[1], a.Nodes[2]
+	store := client(a.Cluster)
+	entryOf := func(owner *nodestest.Node) index.Entry {
+		for i := keys; ; i++ {
+			if slices.ContainsFunc(index.Ranking(store, key(i))[:3], func(n cluster.Node) bool { return n.ID == owner.ID }) {
+				return index.Entry{Key: key(i), Member: "m", Stamp: origin}
+			}
+		}
+	}
+	held := sets(fallback)
+
+	down.Stop()
+	a.Update(func(s *cluster.State) { s.Redundancy.Pending.Add(0) })
+	putOnly(t, a.Cluster, fallback, entryOf(down))
+	a.Update(func(s *cluster.State) { s.Redundancy = cluster.RedundancyCheck{} })
+	putOnly(t, a.Cluster, fallback, entryOf(up))
+	awaitSets(t, held+1, fallback)
+	if a.server(fallback).Drained() {
+		t.Fatal("it was drained with an entry that the redundancy check waits for")
+	}
+
+	rpctest.Eventually(t, "it is drained", func() bool {
+		up.Stop()
+		putOnly(t, a.Cluster, fallback, entryOf(up))
+		down.Start()
+		down, up = up, down
+		awaitSets(t, held+1, fallback)
+		return a.server(fallback).Drained()
+	})
 }

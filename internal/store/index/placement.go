@@ -13,6 +13,13 @@ type partition uint16
 
 const partitions = 4096
 
+func allPartitions() (all []partition) {
+	for i := range partition(partitions) {
+		all = append(all, i)
+	}
+	return all
+}
+
 // placement says where each partition belongs, for as long as the pack nodes stay the same.
 type placement struct {
 	// nodes are in the order that they joined. leaving ones own nothing, and may still hold anything.

@@ -29,7 +29,7 @@ const (
 //	         be hiding an entry. Only a synced answer counts towards a reader's quorum.
 //	ready    Every partition that it owns is synced, and it has heard from all their other owners.
 //	         The node may report that it has started.
-//	drained  It has nothing left to fetch from anyone, and no misplaced entry left to move to its owners.
+//	drained  It has nothing left to fetch from anyone, and has moved the misplaced entries that it held to their owners.
 //	         Once all nodes are drained, one of them may lose its disk, or leave.
 type Server struct {
 	table *table

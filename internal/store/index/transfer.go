@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -112,26 +113,30 @@ func (s *Server) fetch(ctx context.Context, peer cluster.Node, some []partition)
 	return nil
 }
 
-// moveMisplaced gives the owners of other partitions what this node has on them, and then forgets it. It
-// reports whether nothing is left.
-func (s *Server) moveMisplaced(ctx context.Context, p *placement) bool {
+// moveMisplaced gives the owners of other partitions what this node has on them, and then forgets it. It returns the
+// partitions that it may have failed to move, and leaves them to the next round.
+func (s *Server) moveMisplaced(ctx context.Context, p *placement) []partition {
 	occupied, err := s.table.occupied()
-	clean := err == nil
-	var others []partition
-	for _, i := range occupied {
-		if p.owns(s.peers.self, i) {
-			continue
-		}
-		if len(p.nodes) == 0 || slices.ContainsFunc(p.owners(i), s.peers.down) {
-			clean = false
-		} else {
-			others = append(others, i)
-		}
+	if err != nil {
+		occupied = allPartitions()
 	}
-	err = transfer(ctx, s, p, slices.Chunk(others, partitionsPerMove), func(ctx context.Context, some []partition) error {
-		return s.movePartitions(ctx, p, some)
+	others := slices.DeleteFunc(occupied, func(i partition) bool { return p.owns(s.peers.self, i) })
+	movable := slices.DeleteFunc(slices.Clone(others), func(i partition) bool {
+		return len(p.nodes) == 0 || slices.ContainsFunc(p.owners(i), s.peers.down)
 	})
-	return clean && err == nil
+	var moved [partitions]atomic.Bool
+	_ = transfer(ctx, s, p, slices.Chunk(movable, partitionsPerMove), func(ctx context.Context, some []partition) error {
+		err := s.movePartitions(ctx, p, some)
+		for _, i := range some {
+			moved[i].Store(err == nil)
+		}
+		return err
+	})
+	unmoved := slices.DeleteFunc(others, func(i partition) bool { return moved[i].Load() })
+	if len(unmoved) > 0 {
+		s.misplaced.Store(true)
+	}
+	return unmoved
 }
 
 // movePartitions moves large pages, since every call waits for a disk.
