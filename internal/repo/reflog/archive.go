@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
@@ -138,8 +139,9 @@ func (s *selection) addArchive(ctx context.Context, store *objectdb.Store, archi
 	if err := s.addRows(archive.LogTail, ref); err != nil {
 		return err
 	}
+	var late []placedBlock
 	for _, k := range slices.Backward(archive.Line.Packs) {
-		if !s.wants(time.Time{}, endOf(k)) {
+		if !s.wants(endOf(k)) {
 			break
 		}
 		blocks, err := readIndex(ctx, store.Packs, k.Location)
@@ -147,19 +149,41 @@ func (s *selection) addArchive(ctx context.Context, store *objectdb.Store, archi
 			return err
 		}
 		for _, b := range slices.Backward(blocks) {
-			if ref < b.firstRef || ref > b.lastRef || !s.wants(b.earliest, b.latest) {
-				continue
-			}
-			rows, err := readRange(ctx, store.Packs, k.Location, b.start, b.end)
-			if err == nil {
-				err = s.addRows(rows, ref)
-			}
-			if err != nil {
-				return err
+			switch {
+			case ref < b.firstRef || ref > b.lastRef || !s.wants(b.latest):
+			case b.earliest.After(s.horizon()):
+				late = append(late, placedBlock{b, k.Location})
+			default:
+				if err := s.addBlock(ctx, store.Packs, placedBlock{b, k.Location}, ref); err != nil {
+					return err
+				}
 			}
 		}
 	}
+	slices.SortFunc(late, func(a, b placedBlock) int { return a.earliest.Compare(b.earliest) })
+	for _, b := range late {
+		if !s.mayOvertake(b.earliest) {
+			break
+		}
+		if err := s.addBlock(ctx, store.Packs, b, ref); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// placedBlock is a block, and the pack that it is in.
+type placedBlock struct {
+	block
+	pack packstore.Location
+}
+
+func (s *selection) addBlock(ctx context.Context, packs packstore.Store, b placedBlock, ref string) error {
+	rows, err := readRange(ctx, packs, b.pack, b.start, b.end)
+	if err != nil {
+		return err
+	}
+	return s.addRows(rows, ref)
 }
 
 func (s *selection) addRows(encoded []byte, ref string) error {

@@ -179,6 +179,29 @@ func TestACreationIsLoggedAfterALifeOfTheRefThatOvertookIt(t *testing.T) {
 	w.expectLog(w.wanted)
 }
 
+func TestPagesOfAnArchivedLogKeepALifeOfTheRefThatOvertookItsCreation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		slow := w.Gateway(overtaken{w.Refs, func() {
+			time.Sleep(time.Minute)
+			w.toggle(120)
+			if err := w.move(w.Cluster, object.ID{}); err != nil {
+				t.Fatal(err)
+			}
+			w.archive(topic)
+			time.Sleep(10 * time.Minute) // so that the next life is archived in another pack
+		}}, w.Packs)
+		if err := slow.Pusher.Push(t.Context(), w.Request(topic, object.ID{}, w.tips[1], nil))[0].Err; err != nil {
+			t.Fatal(err)
+		}
+		w.wanted = append(w.wanted, reflog.Entry{New: w.tips[1], Pusher: ":"})
+		w.expectLog(w.wanted)
+		w.toggle(120)
+		w.archive(topic)
+		w.expectLog(w.wanted)
+	})
+}
+
 // lateLister is the records as seen by a reader whose listings something overtakes.
 type lateLister overtaken
 

@@ -34,15 +34,34 @@ func search(incarnation []Entry, t time.Time) (int, bool) {
 	return slices.BinarySearchFunc(incarnation, t, func(e Entry, t time.Time) int { return t.Compare(e.Time) })
 }
 
-// wants reports whether an entry from some span of time could be among those selected.
-func (s *selection) wants(first, last time.Time) bool {
+// wants reports whether an entry up to some time is recent enough to be among those selected.
+func (s *selection) wants(last time.Time) bool {
 	later := 0
 	for _, incarnation := range s.incarnations {
 		from, _ := search(incarnation, s.before.Add(-time.Nanosecond))
 		to, _ := search(incarnation, last)
 		later += max(0, to-from)
 	}
-	return first.Before(s.before) && last.After(s.after) && later < s.limit
+	return last.After(s.after) && later < s.limit
+}
+
+// horizon is the latest time of a creation that may have pushed other entries back to before the selection's end.
+// It pushes each a microsecond further than the last: see latest.
+func (s *selection) horizon() time.Time { return s.before.Add(time.Second) }
+
+// mayOvertake reports whether an entry from past the horizon may yet be selected, for having overtaken a creation.
+// It would lie in a gap of that incarnation, which spans the horizon.
+func (s *selection) mayOvertake(t time.Time) bool {
+	for born, incarnation := range s.incarnations {
+		if time.UnixMicro(born).After(s.horizon()) {
+			continue
+		}
+		past, _ := search(incarnation, s.horizon())
+		if past == 0 && !incarnation[0].New.IsZero() || past > 0 && !t.After(incarnation[past-1].Time) {
+			return true
+		}
+	}
+	return false
 }
 
 // latest returns the selected entries. A creation is timed before its swap, and the ref may come and go
