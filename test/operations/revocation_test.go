@@ -172,3 +172,40 @@ func TestARevokedAdministratorCannotFinishAnOpenRequest(t *testing.T) {
 		}
 	}
 }
+
+// The requests are sent once the changes have been acknowledged, and wait in the paused node's sockets.
+func TestAWakingNodeAnswersByTheCatalogAsItIs(t *testing.T) {
+	const requests = 8
+	s := openRevocationSite(t)
+	s.git("push", s.GitURL(0, "bob", "demo"), "HEAD:refs/heads/agents/x")
+	s.coppice("policy", "config", "demo", "--unlist", "agents/")
+	s.pauseAndRevoke()
+	s.coppice("repo", "create", "newer")
+	s.coppice("policy", "config", "demo", "--list", "agents/")
+	s.coppice("policy", "set", "demo", "main", "--queue-only")
+	newcomer := s.coppice("token", "create", "--repo", "demo", "--read", "--name", "newcomer")
+
+	type question struct {
+		answer func() string
+		want   string
+	}
+	var questions []question
+	for range requests {
+		s.token = s.Token
+		questions = append(questions,
+			question{s.ask(s.dial(), "ls-refs", "ref-prefix refs/heads/"), "refs/heads/agents/x"},
+			question{s.send(s.dial(), "GET /api/v1/repos/demo/policy", ""), "queue_only"},
+			question{s.send(s.dial(), "GET /api/v1/tokens", ""), "newcomer"},
+			question{s.send(s.dial(), "GET /api/v1/repos/newer/refs", ""), "200 OK"})
+		s.token = newcomer
+		questions = append(questions, question{s.send(s.dial(), "GET /api/v1/whoami", ""), "newcomer"})
+	}
+	s.must(s.sleeper.Signal(syscall.SIGCONT))
+	for _, q := range questions {
+		answer := q.answer()
+		failed := strings.Contains(answer, "503 Service Unavailable") || strings.Contains(answer, "try again")
+		if !failed && !strings.Contains(answer, q.want) {
+			t.Errorf("the answer lacks %q:\n%s", q.want, answer)
+		}
+	}
+}

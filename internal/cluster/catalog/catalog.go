@@ -5,7 +5,7 @@
 // A change is a compare-and-swap at the group's leader. It is applied at most once, and returns when every node
 // in touch has it. Nodes learn of changes by long polling, and are sent only what changed (I7).
 //
-//	catalog.go                  reading and changing the catalog
+//	catalog.go                  reading and changing the catalog; catchup.go makes a read current
 //	follower.go, replica.go     how a node keeps its copy; cache.go puts that on disk
 //	leader.go, store.go         how the leader commits changes and hands them out
 //	agent.go                    joining the cluster, and running this node's members of groups
@@ -69,6 +69,7 @@ type Catalog struct {
 	editing sync.Mutex
 	// advancing lets one call of NextEpoch at a time advance the epoch, for all that are waiting.
 	advancing sync.Mutex
+	catchUps  catchUps
 }
 
 // origin is where the truth is kept.

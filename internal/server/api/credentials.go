@@ -74,7 +74,10 @@ func (s *server) whoami(_ context.Context, r request) (Credential, error) {
 }
 
 func (s *server) listCredentials(kind auth.Kind) handler {
-	return document(func(context.Context, request) (Credentials, error) {
+	return document(func(ctx context.Context, _ request) (Credentials, error) {
+		if err := s.catchUp(ctx); err != nil {
+			return Credentials{}, err
+		}
 		list := []Credential{}
 		for _, c := range s.Catalog.Credentials() {
 			if c.Kind == kind {

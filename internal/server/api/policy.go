@@ -122,8 +122,15 @@ func checkPatterns(patterns []cluster.Pattern) error {
 	return nil
 }
 
-func (s *server) readPolicy(_ context.Context, r request) (Policy, error) {
-	return policyOf(r.Repo), nil
+// readPolicy can do without the catalog group, since every shard knows how recent a copy must be.
+func (s *server) readPolicy(ctx context.Context, r request) (Policy, error) {
+	if !s.Gateway.TryCatchUp(ctx) {
+		if _, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, r.Repo.Trunk); err != nil {
+			return Policy{}, err
+		}
+	}
+	_, err := s.Gateway.Renew(ctx, r.Call)
+	return policyOf(r.Repo), err
 }
 
 func (s *server) replacePolicy(ctx context.Context, r request) (stored Policy, err error) {

@@ -15,7 +15,10 @@ type Quotas struct {
 	Quotas []cluster.Quota `json:"quotas"`
 }
 
-func (s *server) listQuotas(context.Context, request) (Quotas, error) {
+func (s *server) listQuotas(ctx context.Context, _ request) (Quotas, error) {
+	if err := s.catchUp(ctx); err != nil {
+		return Quotas{}, err
+	}
 	return Quotas{append([]cluster.Quota{}, s.Catalog.State().Quotas...)}, nil
 }
 

@@ -24,7 +24,9 @@ type Repos struct {
 	Repos []Repo `json:"repos"`
 }
 
-func (s *server) listRepos(_ context.Context, r request) (Repos, error) {
+// listRepos answers from this node's copy if it must, since the console needs that to show an outage.
+func (s *server) listRepos(ctx context.Context, r request) (Repos, error) {
+	s.Gateway.TryCatchUp(ctx)
 	repos := []Repo{}
 	for _, repo := range s.Catalog.State().Repos {
 		if r.Who.Allows(repo.ID, auth.Read) {

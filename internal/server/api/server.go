@@ -130,7 +130,7 @@ func (s *server) admit(r request, access auth.Access) error {
 			"send the token as Authorization: Bearer TOKEN, or the body as Content-Type: application/json")
 	}
 	if name := r.http.PathValue("repo"); name != "" {
-		return s.Gateway.Authorize(r.Call, name, access)
+		return s.Gateway.Authorize(r.http.Context(), r.Call, name, access)
 	}
 	if r.Who.Access < access {
 		return gateway.Problemf(http.StatusForbidden, "this needs %v access, and the token has only %v access",
@@ -145,6 +145,14 @@ func (s *server) admitAfresh(r request) error {
 		return err
 	}
 	return s.Gateway.Recheck(r.Call)
+}
+
+// catchUp comes before an answer that is read from this node's copy of the catalog.
+func (s *server) catchUp(ctx context.Context) error {
+	if s.Catalog.CatchUp(ctx) != nil {
+		return gateway.Problemf(http.StatusServiceUnavailable, "%v", catalog.ErrUnavailable)
+	}
+	return nil
 }
 
 // document makes a handler of a function that returns one JSON document.

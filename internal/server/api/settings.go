@@ -18,7 +18,10 @@ type NewValue struct {
 	Value string `json:"value"`
 }
 
-func (s *server) listSettings(context.Context, request) (Settings, error) {
+func (s *server) listSettings(ctx context.Context, _ request) (Settings, error) {
+	if err := s.catchUp(ctx); err != nil {
+		return Settings{}, err
+	}
 	return Settings{s.Catalog.Settings()}, nil
 }
 

@@ -70,7 +70,7 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 	if err != nil {
 		return err
 	}
-	listing, err := g.Views.ForPush(ctx, x.Caller)
+	listing, err := byCurrentPolicy(ctx, g, x.Call, func() (advertise.PushListing, error) { return g.Views.ForPush(ctx, x.Caller) })
 	if err != nil {
 		return err
 	}
@@ -100,9 +100,13 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 }
 
 func (g *Gateway) advertiseFetch(ctx context.Context, x *exchange, w *protocol.Writer) error {
+	listing, err := g.forFetch(ctx, x, nil)
+	if err != nil {
+		return err
+	}
 	capabilities := slices.Concat(fetch.CapabilitiesV0, commonCapabilities, []string{"symref=HEAD:" + x.Repo.Trunk})
 	advertiser := protocol.NewAdvertiser(w, capabilities)
-	if err := g.list(ctx, x, w, nil, formV0, advertiser.Ref); err != nil {
+	if err := g.list(x, w, listing, nil, formV0, advertiser.Ref); err != nil {
 		return err
 	}
 	advertiser.End()
@@ -111,12 +115,16 @@ func (g *Gateway) advertiseFetch(ctx context.Context, x *exchange, w *protocol.W
 
 // listRefs answers the command "ls-refs".
 func (g *Gateway) listRefs(ctx context.Context, x *exchange, req *protocol.LsRefsRequest) error {
+	listing, err := g.forFetch(ctx, x, req.Prefixes)
+	if err != nil {
+		return err
+	}
 	w := protocol.NewWriter(&x.out)
 	form := formV2
 	if req.Peel {
 		form = formV2Peeled
 	}
-	err := g.list(ctx, x, w, req.Prefixes, form, func(ref protocol.Ref) { req.WriteRef(w, ref) })
+	err = g.list(x, w, listing, req.Prefixes, form, func(ref protocol.Ref) { req.WriteRef(w, ref) })
 	if err == nil {
 		w.Flush()
 	}
@@ -127,25 +135,27 @@ func (g *Gateway) listRefs(ctx context.Context, x *exchange, req *protocol.LsRef
 // six prefixes for each name.
 const maxNotedPrefixes = 64
 
-// list writes what a fetcher is shown, HEAD first. Most of it has been encoded before, in the form that
-// write gives it.
-func (g *Gateway) list(
-	ctx context.Context, x *exchange, w *protocol.Writer, prefixes []string, form form, write func(protocol.Ref),
-) error {
+// forFetch finds what a fetcher is shown.
+func (g *Gateway) forFetch(ctx context.Context, x *exchange, prefixes []string) (advertise.FetchListing, error) {
 	named := advertise.NamedRef(prefixes)
 	g.contention.beforeListing(ctx, x.Call, named)
 	if err := x.ticket.enterShard(ctx, named, admit.NewFetch); err != nil {
-		return err
+		return advertise.FetchListing{}, err
 	}
-	listing, err := g.Views.ForFetch(ctx, x.Caller, prefixes, advertise.FetchHooks{
-		Long: x.ticket.becomeLong,
-		ReadNamed: func(ctx context.Context, likely string, refs []string) ([]refdb.Tip, error) {
-			return g.readNamed(ctx, x.Repo, likely, refs)
-		},
+	return byCurrentPolicy(ctx, g, x.Call, func() (advertise.FetchListing, error) {
+		return g.Views.ForFetch(ctx, x.Caller, prefixes, advertise.FetchHooks{
+			Long: x.ticket.becomeLong,
+			ReadNamed: func(ctx context.Context, likely string, refs []string) ([]refdb.Tip, error) {
+				return g.readNamed(ctx, x.Repo, likely, refs)
+			},
+		})
 	})
-	if err != nil {
-		return err
-	}
+}
+
+// list writes a listing, HEAD first. Most of it has been encoded before, in the form that write gives it.
+func (g *Gateway) list(
+	x *exchange, w *protocol.Writer, listing advertise.FetchListing, prefixes []string, form form, write func(protocol.Ref),
+) error {
 	if listing.SharedRefs >= minCompressedRefs {
 		x.out.compress()
 	}

@@ -22,6 +22,7 @@ import (
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/audit"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // Call is one request, whichever way it came in.
@@ -159,8 +160,19 @@ func (g *Gateway) Authenticate(c *Call, r *http.Request) (err error) {
 		return Problemf(http.StatusForbidden, "another site's page may not use a password that the browser remembers")
 	}
 	c.Who, err = g.tokens.Check(r.Context(), userName(user), token)
+	if errors.Is(err, auth.ErrUnrecognised) { // Git forgets a token that is refused, and this one may be new.
+		if g.Catalog.CatchUp(r.Context()) != nil {
+			return errMayBeNew("token")
+		}
+		c.Who, err = g.tokens.Check(r.Context(), userName(user), token)
+	}
 	c.Who.Subject, c.token = userName(c.Who.Subject), token
 	return unauthorized(err)
+}
+
+func errMayBeNew(what string) error {
+	return Problemf(http.StatusServiceUnavailable, "this node does not know that %s, and cannot reach the catalog group "+
+		"to ask whether it is new; nothing was changed, so check it, or try again shortly", what)
 }
 
 // userName makes what a client gave fit to be kept in a ref's log, and shown on a terminal.
@@ -220,6 +232,43 @@ func (g *Gateway) Confirm(ctx context.Context, c *Call) error {
 	return nil
 }
 
+// Renew follows a read from a shard, whose reply tells of every policy that was acknowledged before the call began.
+// It gives the call its repository as that is now, and reports whether it has changed.
+func (g *Gateway) Renew(ctx context.Context, c *Call) (changed bool, _ error) {
+	if err := g.Confirm(ctx, c); err != nil {
+		return false, err
+	}
+	switch repo := g.Catalog.State().Repos[c.Repo.Name]; {
+	case repo == c.Repo:
+		return false, nil
+	case repo == nil || repo.ID != c.Repo.ID:
+		return false, errBehind
+	default:
+		c.Repo = repo
+		return true, nil
+	}
+}
+
+// byCurrentPolicy works out an answer that rests on a shard and on the repository's policy. It does that again if the
+// policy turns out to have changed.
+func byCurrentPolicy[T any](ctx context.Context, g *Gateway, c *Call, read func() (T, error)) (T, error) {
+	answer, err := read()
+	if changed, refusal := g.Renew(ctx, c); changed {
+		return read()
+	} else if refusal != nil {
+		return answer, refusal
+	}
+	return answer, err
+}
+
+// TryCatchUp is the catalog's CatchUp for an answer that must not wait long for the catalog group. It reports whether
+// it succeeded.
+func (g *Gateway) TryCatchUp(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogCall)
+	defer cancel()
+	return g.Catalog.CatchUp(ctx) == nil
+}
+
 var errRevoked = Problemf(http.StatusUnauthorized, "%v; ask an administrator for a new one", auth.ErrUnrecognised)
 
 func unauthorized(err error) error {
@@ -233,7 +282,11 @@ func unauthorized(err error) error {
 }
 
 // Authorize gives the call its repository, if its credential allows that access.
-func (g *Gateway) Authorize(c *Call, name string, access auth.Access) error {
+func (g *Gateway) Authorize(ctx context.Context, c *Call, name string, access auth.Access) error {
+	// Any other credential is for a repository that is older than itself.
+	if g.Catalog.State().Repos[name] == nil && c.Who.Access == auth.Admin && g.Catalog.CatchUp(ctx) != nil {
+		return errMayBeNew("repository")
+	}
 	state := g.Catalog.State()
 	repo := state.Repos[name]
 	switch {
@@ -253,7 +306,7 @@ func (g *Gateway) Authorize(c *Call, name string, access auth.Access) error {
 }
 
 // locate is Authorize for the path of a Git URL: NAME.git, NAME.git/~ or NAME.git/~/PREFIX.
-func (g *Gateway) locate(c *Call, path string, access auth.Access) error {
+func (g *Gateway) locate(ctx context.Context, c *Call, path string, access auth.Access) error {
 	name, rest, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	switch prefix, narrowed := strings.CutPrefix(rest, "~/"); {
 	case rest == "~" || rest == "~/":
@@ -265,5 +318,5 @@ func (g *Gateway) locate(c *Call, path string, access auth.Access) error {
 	case rest != "":
 		return Problemf(http.StatusNotFound, "a repository's URL ends in NAME.git, NAME.git/~ or NAME.git/~/PREFIX")
 	}
-	return g.Authorize(c, strings.TrimSuffix(name, ".git"), access)
+	return g.Authorize(ctx, c, strings.TrimSuffix(name, ".git"), access)
 }

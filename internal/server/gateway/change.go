@@ -79,6 +79,9 @@ func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update
 	ctx, end := t.startBudget(ctx, budget.Push)
 	defer end()
 	update, result := ch.updates[0], g.update(ctx, &t, ch)[0]
+	if reasonOf(result.Err) == push.Policy && g.TryCatchUp(ctx) && g.Catalog.State().Repos[c.Repo.Name] != c.Repo {
+		return update, errBehind // A rule refuses without asking a shard, and this one may have been lifted.
+	}
 	if reasonOf(result.Err) == push.Stale {
 		return update, Problemf(http.StatusConflict, "%s is not where you expected; read it again", update.Ref)
 	}

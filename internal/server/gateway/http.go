@@ -86,7 +86,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	call.noteForwarded(r.Header)
 	err := g.Authenticate(call, r)
 	if err == nil {
-		err = g.locate(call, route.repo, access)
+		err = g.locate(ctx, call, route.repo, access)
 	}
 	if err == nil && route.service != servicePush && route.service != serviceFetch {
 		err = Problemf(http.StatusForbidden, "this server speaks only Git's smart protocol")

@@ -276,7 +276,7 @@ func TestANodeThatKnowsItHasMissedARevocationServesNoOne(t *testing.T) {
 	call.Who.Access = auth.Admin
 	for missed, refused := range []bool{false, true} {
 		g.PolicyWatermark = func() int64 { return g.Catalog.State().Revision + int64(missed) }
-		if err := g.Authorize(call, g.Cluster.Repo.Name, auth.Read); (err != nil) != refused {
+		if err := g.Authorize(t.Context(), call, g.Cluster.Repo.Name, auth.Read); (err != nil) != refused {
 			t.Errorf("%d revisions behind the shards, a read got %v", missed, err)
 		}
 	}

@@ -53,7 +53,7 @@ func (g *Gateway) NewSSHServer(secret string) (*SSHServer, error) {
 	s.unread.Most = maxUnreadBytes
 	s.open, s.close = context.WithCancel(context.Background())
 	s.draining, s.drain = context.WithCancel(s.open)
-	s.config = ssh.ServerConfig{ServerVersion: "SSH-2.0-Coppice", PublicKeyCallback: s.checkKey}
+	s.config = ssh.ServerConfig{ServerVersion: "SSH-2.0-Coppice"}
 	s.config.AddHostKey(hostKey)
 	return s, nil
 }
@@ -66,12 +66,21 @@ func identityOf(conn *ssh.ServerConn) auth.Identity {
 	return conn.Permissions.ExtraData[identityKey{}].(auth.Identity)
 }
 
-func (s *SSHServer) checkKey(conn ssh.ConnMetadata, key ssh.PublicKey) (*ssh.Permissions, error) {
-	who, err := auth.CheckKey(s.gateway.Catalog, userName(conn.User()), key)
-	if err != nil {
-		return nil, err
+// configure returns the configuration of one connection. A key that this node does not know may be new, but a client
+// offers all that it has, so the node catches up only once.
+func (s *SSHServer) configure(ctx context.Context) *ssh.ServerConfig {
+	config, catchUp := s.config, sync.OnceValue(func() bool { return s.gateway.TryCatchUp(ctx) })
+	config.PublicKeyCallback = func(conn ssh.ConnMetadata, key ssh.PublicKey) (*ssh.Permissions, error) {
+		who, err := auth.CheckKey(s.gateway.Catalog, userName(conn.User()), key)
+		if errors.Is(err, auth.ErrUnrecognised) && catchUp() {
+			who, err = auth.CheckKey(s.gateway.Catalog, userName(conn.User()), key)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return &ssh.Permissions{ExtraData: map[any]any{identityKey{}: who}}, nil
 	}
-	return &ssh.Permissions{ExtraData: map[any]any{identityKey{}: who}}, nil
+	return &config
 }
 
 // Serve accepts connections until Shutdown.
@@ -110,7 +119,7 @@ func (s *SSHServer) serveConnection(raw net.Conn) {
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	_ = raw.SetDeadline(time.Now().Add(headerTimeout)) // It fails only if the handshake will.
 	backlog := &backlog{Conn: raw, shares: &s.unread}
-	conn, channels, requests, err := ssh.NewServerConn(backlog, &s.config)
+	conn, channels, requests, err := ssh.NewServerConn(backlog, s.configure(ctx))
 	if err != nil {
 		slog.Log(ctx, strangerLog.level(slog.LevelInfo), "an SSH client was refused", "from", raw.RemoteAddr().String(), "err", err)
 		return

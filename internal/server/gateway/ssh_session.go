@@ -154,7 +154,7 @@ func (c *session) exchange(ctx context.Context, op string, serve func(context.Co
 	_, access := route{service: c.service}.op()
 	err := c.Recheck(call)
 	if err == nil {
-		err = c.locate(call, c.repo, access)
+		err = c.locate(ctx, call, c.repo, access)
 	}
 	if err == nil {
 		err = x.admitStream(ctx)
