@@ -126,6 +126,12 @@ func (c *Catalog) Reach(ctx context.Context, revision int64) (*cluster.State, er
 // someone else got in first. The epoch and the revision are not edit's to change. A change of
 // topology begins a new cluster.RedundancyCheck.
 func (c *Catalog) Update(ctx context.Context, edit func(*cluster.State) error) error {
+	return c.serially(ctx, func(base *cluster.State) ([]row, error) { return editRows(base, edit) })
+}
+
+// serially commits the rows that decide works out from the latest copy, unless another change that was made in this way
+// has come between. Then it asks again.
+func (c *Catalog) serially(ctx context.Context, decide func(base *cluster.State) ([]row, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
 	defer cancel()
 	c.editing.Lock()
@@ -135,7 +141,7 @@ func (c *Catalog) Update(ctx context.Context, edit func(*cluster.State) error) e
 			return err
 		}
 		base := c.State()
-		rows, err := editRows(base, edit)
+		rows, err := decide(base)
 		if err != nil || len(rows) == 0 {
 			return err
 		}
@@ -234,8 +240,8 @@ func (c *Catalog) PutCredential(ctx context.Context, credential auth.Credential)
 	return err
 }
 
-// AddCredential stores a new credential, or fails with ErrExists if another has its name. Rules and
-// quotas go by names. Two that are added at once both look again afterwards, so at most one stays.
+// AddCredential stores a new credential, or fails with a Refusal if another has its ID, or with ErrExists if another has its
+// name. Rules and quotas go by names. Two of one name that are added at once both look again afterwards, so at most one stays.
 func (c *Catalog) AddCredential(ctx context.Context, credential auth.Credential) error {
 	taken := func() error {
 		if other := c.named(credential.Name, credential.ID); other != nil {
@@ -246,7 +252,7 @@ func (c *Catalog) AddCredential(ctx context.Context, credential auth.Credential)
 	if err := taken(); err != nil {
 		return err
 	}
-	if err := c.PutCredential(ctx, credential); err != nil {
+	if err := c.putNew(ctx, credential); err != nil {
 		return err
 	}
 	err := c.Sync(ctx)
@@ -258,6 +264,34 @@ func (c *Catalog) AddCredential(ctx context.Context, credential auth.Credential)
 		return cmp.Or(c.DeleteCredential(undoing, credential.ID), err)
 	}
 	return nil
+}
+
+// putNew never stores one credential over another. A token's ID is random, so tokens need not take turns.
+func (c *Catalog) putNew(ctx context.Context, credential auth.Credential) error {
+	if credential.Kind == auth.KindToken {
+		return c.PutCredential(ctx, credential)
+	}
+	return c.serially(ctx, func(*cluster.State) ([]row, error) {
+		if old := c.Credential(credential.ID); old != nil {
+			return nil, refusef("that %s is already in use as %s; revoke %s first", old.Kind, old.Name, auth.ShortID(old.ID))
+		}
+		return []row{credentialRow(credential)}, nil
+	})
+}
+
+// Revoke is DeleteCredential, but returns a Refusal if that would leave no lasting token for an administrator.
+func (c *Catalog) Revoke(ctx context.Context, credential *auth.Credential) error {
+	if credential.Access != auth.Admin {
+		return c.DeleteCredential(ctx, credential.ID)
+	}
+	return c.serially(ctx, func(*cluster.State) ([]row, error) {
+		for _, other := range c.Credentials() {
+			if other.ID != credential.ID && other.Kind == auth.KindToken && other.Access == auth.Admin && other.Expires.IsZero() {
+				return []row{{Key: credentialPrefix + credential.ID}}, nil
+			}
+		}
+		return nil, refusef("no lasting admin token would be left; create another first")
+	})
 }
 
 // DeleteCredential revokes a credential. It is no error if there is none.

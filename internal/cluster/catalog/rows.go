@@ -40,7 +40,7 @@ type head struct {
 	Revision int64
 	// Stamp tells apart two histories that reach the same revision, as after a recovery.
 	Stamp string
-	// Edited is the last revision that changed the State, the epoch aside.
+	// Edited is the last revision whose proposal had Edits. Every change of the State has, the epoch aside.
 	Edited int64
 	Epoch  cluster.Epoch
 	// LeaptIn is the group's recovery epoch as of its last leap.

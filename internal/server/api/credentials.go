@@ -103,7 +103,7 @@ func (s *server) createCredential(kind auth.Kind) handler {
 		if err != nil {
 			return Credential{}, invalid("%v", err)
 		}
-		if err := s.checkNew(&record); err != nil {
+		if err := checkName(&record); err != nil {
 			return Credential{}, err
 		}
 		created := s.present(&record)
@@ -111,7 +111,7 @@ func (s *server) createCredential(kind auth.Kind) handler {
 		if err = s.Catalog.AddCredential(ctx, record); errors.Is(err, catalog.ErrExists) {
 			err = conflict("%v, and rules go by names; choose another with --name, or revoke that one first", err)
 		}
-		return created, err
+		return created, refusalAsConflict(err)
 	})
 }
 
@@ -151,15 +151,12 @@ func (asked *NewCredential) record(kind auth.Kind, grant auth.Grant) (c auth.Cre
 	return c, secret, nil
 }
 
-func (s *server) checkNew(c *auth.Credential) error {
+func checkName(c *auth.Credential) error {
 	if len(c.Name) > maxNameBytes || strings.ContainsFunc(c.Name, unicode.IsControl) {
 		return invalid("a name is at most %d printable characters", maxNameBytes)
 	}
 	if strings.Contains(c.Name, ":") {
 		return invalid("a name may not have a colon, since the ref log puts one between that name and the user's")
-	}
-	if old := s.Catalog.Credential(c.ID); old != nil {
-		return conflict("that %s is already in use as %s; revoke %s first", c.Kind, old.Name, auth.ShortID(old.ID))
 	}
 	return nil
 }
@@ -167,12 +164,9 @@ func (s *server) checkNew(c *auth.Credential) error {
 func (s *server) revokeCredential(kind auth.Kind) handler {
 	return document(func(ctx context.Context, r request) (Credential, error) {
 		var found []*auth.Credential
-		otherAdmins := 0
 		for _, c := range s.Catalog.Credentials() {
 			if id := r.http.PathValue("id"); c.Kind == kind && (auth.ShortID(c.ID) == id || c.Name == id) {
 				found = append(found, c)
-			} else if c.Kind == auth.KindToken && c.Access == auth.Admin && c.Expires.IsZero() {
-				otherAdmins++
 			}
 		}
 		switch {
@@ -182,11 +176,9 @@ func (s *server) revokeCredential(kind auth.Kind) handler {
 			return Credential{}, cmp.Or(s.enforce(ctx), missing)
 		case len(found) > 1:
 			return Credential{}, conflict("%d %ss have that name; give an id", len(found), kind)
-		case found[0].Access == auth.Admin && otherAdmins == 0:
-			return Credential{}, conflict("no lasting admin token would be left; create another first")
 		}
-		if err := s.Catalog.DeleteCredential(ctx, found[0].ID); err != nil {
-			return Credential{}, err
+		if err := s.Catalog.Revoke(ctx, found[0]); err != nil {
+			return Credential{}, refusalAsConflict(err)
 		}
 		return s.present(found[0]), s.enforce(ctx)
 	})

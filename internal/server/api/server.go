@@ -283,6 +283,13 @@ func conflict(format string, args ...any) error {
 	return gateway.Problemf(http.StatusConflict, format, args...)
 }
 
+func refusalAsConflict(err error) error {
+	if refusal, ok := errors.AsType[catalog.Refusal](err); ok {
+		return conflict("%v", refusal)
+	}
+	return err
+}
+
 // unfinished is for a change that was made in part, or may have been. Any other status would say that it was not made.
 func unfinished(format string, args ...any) error {
 	return gateway.Problemf(http.StatusGatewayTimeout, format, args...)
