@@ -75,7 +75,7 @@ func (p *picker) checkOut(ctx context.Context, scope objectdb.Scope, trees ...su
 	return err
 }
 
-// sharedTrees returns the topmost trees, at or below some, that no private line holds. The few above those
+// sharedTrees returns the topmost trees, at or below some, that only lasting history holds. The few above those
 // are left to the walk, since a filter must not omit their blobs, and no other clone will want them.
 func (p *picker) sharedTrees(ctx context.Context, stack []subtree) (roots []object.ID, _ error) {
 	for seen := (set{}); len(stack) > 0; {
@@ -84,8 +84,8 @@ func (p *picker) sharedTrees(ctx context.Context, stack []subtree) (roots []obje
 		if !seen.add(next.id) {
 			continue
 		}
-		private, err := isPrivate(ctx, next.scope, next.id)
-		if err == nil && private {
+		fleeting, err := p.kept.mayLose(ctx, next.scope, next.id)
+		if err == nil && fleeting {
 			stack, err = appendSubtrees(ctx, stack, next)
 		} else {
 			roots = append(roots, next.id)
@@ -118,10 +118,11 @@ func appendSubtrees(ctx context.Context, to []subtree, parent subtree) ([]subtre
 	return to, err
 }
 
-// isPrivate reports whether a private line of the scope holds an object.
-func isPrivate(ctx context.Context, scope objectdb.Scope, id object.ID) (bool, error) {
+// mayLose reports whether some part of the scope that does not last holds an object.
+func (k *lasting) mayLose(ctx context.Context, scope objectdb.Scope, id object.ID) (bool, error) {
 	for _, span := range scope {
-		if !span.Line.Shared() {
+		span.After = max(span.After, k.upTo(span.Line))
+		if span.After < span.Last {
 			if _, found, err := (objectdb.Scope{span}).FindEntry(ctx, id); found || err != nil {
 				return found, err
 			}

@@ -41,6 +41,7 @@ type copier struct {
 	usage  *usage
 	gap    *gap
 	filter filter
+	kept   *lasting
 	// rootsOnly are the private lines whose trees the client can ask for later.
 	rootsOnly map[line.ID]bool
 	// wanted are spared by the filter, for a ref may point straight at a tree or blob.
@@ -81,7 +82,7 @@ func (s *session) planCopy(ctx context.Context) (*plan, error) {
 }
 
 func (s *session) copyGap(ctx context.Context, remembered *idSet) (*plan, error) {
-	c := copier{plan: s.newPlan("copy"), usage: s.usage, gap: &s.gap, filter: s.filter, remembered: remembered}
+	c := copier{plan: s.newPlan("copy"), usage: s.usage, gap: &s.gap, filter: s.filter, kept: s.kept, remembered: remembered}
 	c.thin, c.whole, c.receipt = s.thin, len(s.gap.covered) == 0, newReceipt(s.wants)
 	if c.whole {
 		c.numbers = nil // The pack will not be thin.
@@ -174,7 +175,7 @@ func (c *copier) addSpan(ctx context.Context, span objectdb.Span, rest int64) er
 	roomy := c.remembered.count+count <= roomyIDs || len(c.indexed) >= fewIndexedLines
 	remember := count <= smallSpanEntries || count <= lookupCost*rest && roomy
 	// A blob that is wanted from so long a line is left to addFilteredWants.
-	noBlobs := c.filter == filter{blobs: true} && span.Line.Shared() && count > smallSpanEntries
+	noBlobs := c.filter == filter{blobs: true} && span.Last <= c.kept.upTo(span.Line) && count > smallSpanEntries
 	asItLies := c.objects == 0 && c.numbers == nil && (c.filter == filter{} || noBlobs) &&
 		(c.whole || c.thin && len(span.Line.Bases) == 0)
 	if asItLies && rest == 0 {
@@ -236,7 +237,7 @@ func (c *copier) omitsAllButRoots(ctx context.Context, span objectdb.Span, count
 		return false, nil
 	}
 	for id := range c.wanted {
-		if e, found, err := (objectdb.Scope{span}).FindEntry(ctx, id); err != nil || found && c.filter.omits(e) {
+		if e, found, err := (objectdb.Scope{span}).FindEntry(ctx, id); err != nil || found && c.filter.omits(e, c.kept) {
 			return false, err
 		}
 	}
@@ -264,7 +265,7 @@ func (c *copier) addEntry(ctx context.Context, e objectdb.Entry, remember bool) 
 		return errManyOffsets
 	}
 	excluded := c.filter.excludes(e.Type, e.Size)
-	omitted := c.filter.omits(e) || excluded && c.rootsOnly[e.Line.ID]
+	omitted := c.filter.omits(e, c.kept) || excluded && c.rootsOnly[e.Line.ID]
 	if omitted && !c.wanted.has(e.ID) || c.remembered.has(e.ID) {
 		return nil
 	}

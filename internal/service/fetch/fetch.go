@@ -192,6 +192,7 @@ type session struct {
 	reader  *objectdb.Reader
 	usage   *usage
 	filter  filter
+	kept    *lasting
 	// thin says that deltas may lean on what the client has.
 	thin bool
 
@@ -236,6 +237,7 @@ func (f *Fetcher) open(ctx context.Context, request Request, reader *objectdb.Re
 // plan decides what the pack will hold. Unless it fails, the caller must close the plan.
 func (s *session) plan(ctx context.Context) (p *plan, err error) {
 	defer s.usage.release()
+	s.kept = s.lasting(ctx)
 	p, err = s.choosePieces(ctx)
 	if errors.Is(err, errManyOffsets) {
 		s.thin = false

@@ -1,12 +1,16 @@
 package fetch
 
 import (
+	"context"
 	"math"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 )
 
@@ -80,6 +84,57 @@ func (f filter) excludes(t object.Type, size int64) bool {
 	return f.concerns(t) && (t == object.TypeTree || size >= f.blobBytes)
 }
 
-// omits reports whether an entry stays out of the pack. Only a shared line can be found from the
-// bare id of a blob, and outlives its ref, so what private lines hold is sent. For trees see index.go.
-func (f filter) omits(e objectdb.Entry) bool { return e.Line.Shared() && f.excludes(e.Type, e.Size) }
+// omits reports whether an entry stays out of the pack. For the trees of private lines see index.go.
+func (f filter) omits(e objectdb.Entry, kept *lasting) bool {
+	return f.excludes(e.Type, e.Size) && e.Position <= kept.upTo(e.Line)
+}
+
+// lasting is the history whose blobs a client may do without, since it can ask for them later. Only a shared line can be found
+// from the bare id of a blob. But a large topic's line may be shared too, and goes when the topic does. So the line must be
+// trunk's or a protected ref's, or be borrowed by trunk.
+//
+// A nil lasting is every shared line. That is for a client with no filter, and for one that does without a topic's trees anyway.
+type lasting struct {
+	repo *cluster.Repo
+	// borrowed are trunk's bases.
+	borrowed []line.Base
+	known    map[line.ID]line.Position
+}
+
+func (s *session) lasting(ctx context.Context) *lasting {
+	if !s.filter.blobs || s.filter.trees {
+		return nil
+	}
+	kept := &lasting{repo: s.Repo, known: map[line.ID]line.Position{}}
+	if slices.ContainsFunc(s.gap.needed, func(span objectdb.Span) bool { return span.Line.Shared() && !kept.protects(span.Line.Ref) }) {
+		if trunk, err := s.reader.RefDB.Trunk(ctx, s.Repo); err == nil && trunk.Exists() { // Without it, more is sent.
+			kept.borrowed = trunk.Line.Bases
+		}
+	}
+	return kept
+}
+
+func (k *lasting) protects(ref string) bool {
+	rule := k.repo.RuleFor(ref)
+	return ref == k.repo.Trunk || rule.NoDelete && rule.NoForce
+}
+
+// upTo returns the last position of a line that lasts.
+func (k *lasting) upTo(l *objectdb.Line) line.Position {
+	if !l.Shared() {
+		return 0
+	}
+	if k == nil {
+		return math.MaxUint32
+	}
+	last, known := k.known[l.ID]
+	if !known {
+		if k.protects(l.Ref) {
+			last = math.MaxUint32
+		} else if at := slices.IndexFunc(k.borrowed, func(base line.Base) bool { return base.ID == l.ID }); at >= 0 {
+			last = k.borrowed[at].Position
+		}
+		k.known[l.ID] = last
+	}
+	return last
+}

@@ -79,7 +79,7 @@ func (p *picker) markIfAllSent(ctx context.Context, sent sentPositions, at line.
 		switch {
 		case err != nil:
 			return nil, err
-		case p.filter.omits(e):
+		case p.filter.omits(e, p.kept):
 		case p.fates[e.ID] != placed:
 			return ids[:others], nil
 		default:
@@ -108,7 +108,7 @@ func (p *picker) recallFromOthers(ctx context.Context, own *objectdb.Line, id ob
 		if err != nil {
 			return err
 		}
-		if found && sent.has(e.Position) && !p.filter.omits(e) {
+		if found && sent.has(e.Position) && !p.filter.omits(e, p.kept) {
 			p.fates[id], p.memory.recalled = placed, append(p.memory.recalled, id)
 		}
 	}

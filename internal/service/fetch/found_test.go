@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -27,7 +28,9 @@ import (
 // agents is a prefix that the world's listings leave out, as a large repository's do.
 const agents = "refs/heads/agents/"
 
+// share makes a ref's line shared, and protects the ref, so that filters omit its files.
 func (w *world) share(ref string) {
+	w.protected = append(w.protected, cluster.Rule{Refs: cluster.Pattern(ref), NoForce: true, NoDelete: true})
 	must(w.Store.RefDB.Share(w.t.Context(), w.Repo.ID, w.Record(ref).Line.Name))
 }
 
@@ -89,6 +92,35 @@ func TestPartialCloneFindsWhatADeletedTopicLeftToAnotherBranch(t *testing.T) {
 		w.push(topic, object.ID{})
 		w.reclaim(topic)
 		c.fill(w.treeOf(tip))
+	}
+}
+
+// Trunk borrows the topic's first commit, whose file a clone can do without.
+func TestDeletingATopicWhoseLineIsSharedBreaksNoBloblessClone(t *testing.T) {
+	for _, protected := range []bool{false, true} {
+		for _, depth := range []int{0, 1, 2} {
+			w := newWorld(t, 0)
+			merged := w.commit(topic, pushtest.Files{"dir/merged": "1"})
+			tip := w.commit(topic, pushtest.Files{"dir/mine": "2"}, merged)
+			w.share(topic)
+			if !protected {
+				w.protected = nil
+			}
+			w.push(trunk, merged, merged)
+			c := w.newClone()
+			c.filter = "blob:none"
+			sent := c.fetch(protocol.FetchRequest{Wants: w.listed(topic), Depth: depth})
+			var files []string
+			for _, id := range sent {
+				if o := w.author.Object(id); o.Type == object.TypeBlob {
+					files = append(files, string(o.Data))
+				}
+			}
+			if want := map[bool]string{false: "2"}[protected]; strings.Join(files, " ") != want {
+				t.Errorf("with protection %v and depth %d, the files sent are %q", protected, depth, files)
+			}
+			c.fill(w.treeOf(tip))
+		}
 	}
 }
 

@@ -35,6 +35,7 @@ type picker struct {
 	*plan
 	usage  *usage
 	filter filter
+	kept   *lasting
 	thin   bool
 	// indexTree lets the client ask later for the tree of a commit on a private line.
 	indexTree func(context.Context, objectdb.Root) error
@@ -69,7 +70,7 @@ type pick struct {
 
 func (s *session) newPicker() *picker {
 	return &picker{
-		plan: s.newPlan("walk"), usage: s.usage, filter: s.filter, thin: s.thin, indexTree: s.indexTree,
+		plan: s.newPlan("walk"), usage: s.usage, filter: s.filter, kept: s.kept, thin: s.thin, indexTree: s.indexTree,
 		fates: map[object.ID]fate{}, depths: map[object.ID]int{}, encoder: s.fetcher.encoder,
 	}
 }
@@ -243,15 +244,15 @@ func (p *picker) pushAdded(ctx context.Context, scope objectdb.Scope, stored obj
 	})
 }
 
-// omits is filter.omits, without a lookup in the shared lines unless the size matters.
+// omits is filter.omits, without a lookup in the lasting lines unless the size matters.
 func (p *picker) omits(ctx context.Context, scope objectdb.Scope, id object.ID, t object.Type) (bool, error) {
 	if !p.filter.concerns(t) {
 		return false, nil
 	}
 	if !p.filter.excludes(t, 0) {
 		e, err := scope.Entry(ctx, id)
-		return err == nil && p.filter.omits(e), err
+		return err == nil && p.filter.omits(e, p.kept), err
 	}
-	private, err := isPrivate(ctx, scope, id)
-	return !private, err
+	fleeting, err := p.kept.mayLose(ctx, scope, id)
+	return !fleeting, err
 }

@@ -27,7 +27,7 @@ func (p *picker) pickPosition(ctx context.Context, scope objectdb.Scope, root ob
 		if err != nil {
 			return false, err
 		}
-		if p.filter.omits(e) {
+		if p.filter.omits(e, p.kept) {
 			continue
 		}
 		if sure, err := p.pickEntry(ctx, scope, e); !sure || err != nil {

@@ -212,7 +212,7 @@ func (w *walker) mayCopy(span objectdb.Span) bool {
 
 // copyPrefix sends such a span as a full clone would be sent it, since it is closed and holds all its bases.
 func (w *walker) copyPrefix(ctx context.Context, span objectdb.Span) error {
-	c := copier{plan: w.plan, usage: w.usage, filter: w.filter, thin: true, remembered: newIDSet(w.encoder.scratchDir)}
+	c := copier{plan: w.plan, usage: w.usage, filter: w.filter, kept: w.kept, thin: true, remembered: newIDSet(w.encoder.scratchDir)}
 	if err := cmp.Or(c.addSpan(ctx, span, 0), c.remembered.close()); err != nil {
 		return err
 	}

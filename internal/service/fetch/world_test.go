@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
@@ -37,6 +38,8 @@ type world struct {
 	rand    *rand.Rand
 	// caller makes every request.
 	caller admit.Caller
+	// protected are rules that only fetches go by, as if each were lifted before a push broke it.
+	protected []cluster.Rule
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -58,8 +61,13 @@ func (w *world) request(args *protocol.FetchRequest) fetch.Request {
 			}
 		}
 	}
+	repo := w.Repo
+	if w.protected != nil {
+		repo = new(*repo)
+		repo.Rules = w.protected
+	}
 	return fetch.Request{
-		Repo: w.Repo, Args: args, Caller: w.caller,
+		Repo: repo, Args: args, Caller: w.caller,
 		Listed: func(ctx context.Context) iter.Seq2[refdb.Tip, error] { return list(ctx, "refs/") },
 		Tags: func(ctx context.Context) (tags []refdb.Tip, _ error) {
 			for tip, err := range list(ctx, "refs/tags/") {
