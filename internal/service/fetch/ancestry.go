@@ -25,7 +25,7 @@ type ancestry struct {
 	known   set
 	// pending are known, and their parents not yet. The newest is last.
 	pending []objectdb.Root
-	// rough lets it miss a commit that was copied between lines.
+	// rough lets it miss a commit that was copied between lines, or that lies behind a lost pack.
 	rough bool
 }
 
@@ -72,21 +72,27 @@ func (a *ancestry) reaches(ctx context.Context, root objectdb.Root) (bool, error
 			return a.reachesCopy(ctx, root)
 		}
 		a.pending = a.pending[:len(a.pending)-1]
-		parents, err := newest.ParentRoots(ctx)
-		if err == nil {
-			err = budget.Work(ctx, (1+len(parents))*budget.StepBytes)
-		}
-		if err != nil {
+		if err := a.addParents(ctx, newest); err != nil && !a.passesOver(err) {
 			return false, err
-		}
-		for _, parent := range parents {
-			if parent.Covers, err = parent.SureCovers(ctx); err != nil {
-				return false, err
-			}
-			a.add(parent)
 		}
 	}
 	return a.holds(root), nil
+}
+
+func (a *ancestry) passesOver(err error) bool { return a.rough && objectdb.NoCopy(err) }
+
+func (a *ancestry) addParents(ctx context.Context, root objectdb.Root) error {
+	parents, err := root.ParentRoots(ctx)
+	if err := cmp.Or(budget.Work(ctx, (1+len(parents))*budget.StepBytes), err); err != nil {
+		return err
+	}
+	for _, parent := range parents {
+		if parent.Covers, err = parent.SureCovers(ctx); err != nil {
+			return err
+		}
+		a.add(parent)
+	}
+	return nil
 }
 
 // reachesCopy looks for the commit on the lines of what is left to walk.
@@ -113,7 +119,11 @@ func (a *ancestry) reachesCopy(ctx context.Context, root objectdb.Root) (bool, e
 			}
 			tried[span.Line.ID] = true
 			other, found, err := objectdb.Scope{span.Line.Whole()}.FindRoot(ctx, root.ID)
-			if err != nil {
+			if objectdb.NoCopy(err) { // The lost pack may lie past what this commit needs, though not past what the next does.
+				delete(tried, span.Line.ID)
+				other, found, err = objectdb.Scope{span}.FindRoot(ctx, root.ID)
+			}
+			if err != nil && !a.passesOver(err) {
 				return false, err
 			}
 			if found && compareRoots(other, root) < 0 {

@@ -188,23 +188,28 @@ func (e *encoding) encode(ctx context.Context, stored objectdb.Entry, dst []byte
 		objectsEncoded.Inc()
 	}
 	if !e.base.IsZero() && stored.Size <= objectdb.MaxCachedObjectBytes {
-		base, err := e.scope.Entry(ctx, e.base)
-		if err != nil {
+		if delta, err := e.delta(ctx, stored); delta != nil {
+			return packfile.AppendDelta(dst, e.base, delta), nil
+		} else if err != nil && !objectdb.NoCopy(err) { // The client may have a base that the server has lost.
 			return nil, err
-		}
-		if base.Size <= objectdb.MaxCachedObjectBytes {
-			old, err := base.Object(ctx)
-			if err != nil {
-				return nil, err
-			}
-			o, err := stored.Object(ctx)
-			if err != nil {
-				return nil, err
-			}
-			if delta := packfile.Diff(old.Data, o.Data); delta != nil {
-				return packfile.AppendDelta(dst, e.base, delta), nil
-			}
 		}
 	}
 	return stored.AppendWhole(ctx, dst)
+}
+
+// delta returns nil if none is worth sending.
+func (e *encoding) delta(ctx context.Context, stored objectdb.Entry) ([]byte, error) {
+	base, err := e.scope.Entry(ctx, e.base)
+	if err != nil || base.Size > objectdb.MaxCachedObjectBytes {
+		return nil, err
+	}
+	old, err := base.Object(ctx)
+	if err != nil {
+		return nil, err
+	}
+	o, err := stored.Object(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return packfile.Diff(old.Data, o.Data), nil
 }

@@ -53,7 +53,10 @@ type walker struct {
 }
 
 func (s *session) planWalk(ctx context.Context) (*plan, error) {
-	p, err := s.walk(ctx)
+	p, err := s.walk(ctx, maxReferences)
+	if objectdb.NoCopy(err) && len(s.haves) > 0 { // The pack may be one that only the client's own commits rest on.
+		p, err = s.walk(ctx, 0)
+	}
 	if !errors.Is(err, errLongWalk) {
 		return p, err
 	}
@@ -64,9 +67,10 @@ func (s *session) planWalk(ctx context.Context) (*plan, error) {
 	return s.planCopy(ctx)
 }
 
-func (s *session) walk(ctx context.Context) (*plan, error) {
+// walk compares what it sends with up to so many of the client's commits.
+func (s *session) walk(ctx context.Context, references int) (*plan, error) {
 	b := cmp.Or(s.boundary, &boundary{})
-	w := s.newWalker(b)
+	w := s.newWalker(b, references)
 	if err := s.checkOutWants(ctx, w.picker); err != nil {
 		return nil, err
 	}
@@ -91,7 +95,7 @@ func (s *session) walk(ctx context.Context) (*plan, error) {
 	return w.plan, nil
 }
 
-func (s *session) newWalker(b *boundary) *walker {
+func (s *session) newWalker(b *boundary, references int) *walker {
 	w := &walker{picker: s.newPicker(), cut: set{}, maxWidth: maxWalkWidth, maxCommits: math.MaxInt}
 	if s.boundary == nil {
 		w.maxCommits = maxFullWalkCommits
@@ -110,7 +114,7 @@ func (s *session) newWalker(b *boundary) *walker {
 	w.owned = newAncestry(owned, b.before)
 	w.owned.rough = true
 	for _, root := range slices.Concat(b.lifted, s.haves) {
-		if root.Type == object.TypeCommit && len(w.references) < maxReferences {
+		if root.Type == object.TypeCommit && len(w.references) < references {
 			w.references = append(w.references, root)
 		}
 	}
