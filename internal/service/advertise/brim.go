@@ -98,7 +98,7 @@ func (c *creations) end(credential string) {
 // brim for every ref.
 func (v *Views) checkRoom(ctx context.Context, s *repoState, c Caller) error {
 	leeway := s.ceiling / leewayParts / max(len(v.catalog.State().Nodes), minCounters)
-	due := s.unchecked.Add(1) >= int64(leeway)
+	due := s.unchecked.Add(1) >= int64(leeway) || !s.hasSeenRoom()
 	if !due && s.checkCensus(c.Who.Name) == nil {
 		return nil
 	}
@@ -127,6 +127,13 @@ func (v *Views) checkRoom(ctx context.Context, s *repoState, c Caller) error {
 		return nil
 	}
 	return err
+}
+
+// hasSeenRoom reports whether this node last saw the listing short of its brim, or has a census to go by. Otherwise each
+// start of a node would have a leeway of its own.
+func (s *repoState) hasSeenRoom() bool {
+	counted := s.listedAt.Load() != 0 || s.lastCount.Load() > 0
+	return s.census.Load() != nil || counted && int(s.listedRefs.Load()) <= s.brim()
 }
 
 // checkShare fails unless a credential that has some of the listed refs may add another.

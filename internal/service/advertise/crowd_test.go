@@ -369,6 +369,24 @@ func TestNoListingIsTakenToItsCeilingByPushesThatAreCheckedAtOnce(t *testing.T) 
 	})
 }
 
+func TestNoListingIsTakenToItsCeilingThroughNodesThatHaveJustStarted(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		const ceiling = 3 * leewayParts * minCounters // so that a node lets two creations by uncounted
+		w.setPolicy(func(l *cluster.Listing) { l.Limit = ceiling / ceilingFactor })
+		v := w.listingPeople()
+		w.tryToCreate(v, batch{"mallory", "people/%[1]d", v.stateOf(w.Repo).brim() + 10})
+		for _, surveyed := range []bool{false, true} {
+			restarted := w.listingPeople()
+			if surveyed {
+				w.forPush(restarted, w.user("mallory"))
+			}
+			if made := w.tryToCreate(restarted, batch{"mallory", "people/more-%[1]d-" + fmt.Sprint(surveyed), 1}); made > 0 {
+				t.Errorf("each start of a node lets another ref by (surveyed: %v)", surveyed)
+			}
+		}
+	})
+}
+
 func TestNoListingIsTakenToItsCeilingWhileAShardIsDown(t *testing.T) {
 	for _, credentials := range []int{1, 12} {
 		inSmallWorld(t, func(w *world) {
