@@ -60,4 +60,4 @@ No ref's name may contain `NOT_ALL_REFS_ARE_SHOWN`.
 
 **Test.** `prune-by-a-suffix.txtar`, `prune-part-of-a-folder.txtar` and `prune-past-a-canary.txtar` in `test/scenarios/testdata`, and in
 `internal/service/advertise` `TestEveryGlobThatMatchesAnUnlistedRefOfTheViewMatchesACanary` and the tests after it.
-`prune-part-of-a-crowd.txtar` and `prune-past-the-mark.txtar` are expected to fail.
+`prune-part-of-a-crowd.txtar` and `prune-past-the-mark.txtar` are expected to fail, and so is `TestAMirrorHasFewEnoughCanariesToDeleteWhateverTheNames`.

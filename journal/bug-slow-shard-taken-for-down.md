@@ -22,4 +22,5 @@ But that is a false tip. Under faults the checkers saw refs that existed go back
 with an average read of 50 ms, and 30 s with one of 1 s. An idle node keeps its last average. Each push whose view is on dead nodes waits as long.
 
 **Test.** `TestASlowShardThatSeemsDownForSecondsHidesNoRefOfAView` and the two after it in `internal/service/advertise`.
-`TestAShardThatIsStarvedAllOfASuddenHidesNoTipOfAView` is expected to fail.
+`TestAShardThatIsStarvedAllOfASuddenHidesNoTipOfAView` is expected to fail, and so is `TestWhileReadsAreSlowAPushDoesNotWaitLongForADeadShard`, for that cost.
+Whatever made one pass would make the other worse.

@@ -17,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 func TestRepositoryGrowsLargeAndShrinks(t *testing.T) {
@@ -525,6 +526,27 @@ func TestTheCutCanariesOfAFullViewAreBounded(t *testing.T) {
 		v.Use(alice, refs).Save()
 		if shown, _ := w.advertised(v, alice); advertisedBytes(shown) > 4<<20 {
 			t.Errorf("the advertisement takes %d bytes", advertisedBytes(shown))
+		}
+	})
+}
+
+// Over HTTP, Git compares each deletion with every ref that it was shown. It takes seconds over 4,000, and minutes over 30,000.
+func TestAMirrorHasFewEnoughCanariesToDeleteWhateverTheNames(t *testing.T) {
+	knownbug.Expect(t, "narrow-prune", "a mirror would delete")
+	inWorld(t, 0, func(w *world) {
+		w.setPolicy(func(l *cluster.Listing) {
+			l.Limit = smallRefs
+			l.Unlist(cluster.Unlisted{Prefix: branches})
+		})
+		refs := make([]string, maxRefs)
+		for i := range refs {
+			refs[i] = fmt.Sprintf("%s%0*d", branches, maxCutNameBytes-len(branches), i)
+		}
+		w.create(refs...)
+		v, alice := w.gateway(), w.user("alice")
+		v.Use(alice, refs).Save()
+		if shown, _ := w.advertised(v, alice); len(shown) > 8000 {
+			t.Errorf("a mirror would delete %d names", len(shown))
 		}
 	})
 }

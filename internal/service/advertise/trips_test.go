@@ -206,6 +206,23 @@ func TestWhileReadsAreSlowAPushWaitsForItsViewButNotForEver(t *testing.T) {
 	})
 }
 
+func TestWhileReadsAreSlowAPushDoesNotWaitLongForADeadShard(t *testing.T) {
+	knownbug.Expect(t, "slow-shard-taken-for-down", "beside a dead shard it took 3")
+	inWorld(t, 30, func(w *world) {
+		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
+		w.gateway().Use(alice, []string{"refs/heads/others/1"}).Save()
+		for range averagedReads {
+			w.wantPush(slow, w.user("bob"), "main")
+		}
+		w.fail("refs/heads/others/1")
+		start := time.Now()
+		w.wantPush(slow, alice, "main")
+		if took := time.Since(start); took > readTimeout {
+			t.Errorf("beside a dead shard it took %v", took)
+		}
+	})
+}
+
 // countedIndex counts the reads of views.
 type countedIndex struct {
 	index.Store
