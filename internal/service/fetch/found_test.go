@@ -16,6 +16,8 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
@@ -23,6 +25,7 @@ import (
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/space"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // agents is a prefix that the world's listings leave out, as a large repository's do.
@@ -415,6 +418,8 @@ func TestDeepeningAmongACrowdIsRefusedOnlyIfNothingTellsWhetherARefReachesTheBou
 		c.fetch(protocol.FetchRequest{Wants: w.listed(dropper), Depth: 1})
 		if dropper == trunk {
 			w.commit(stacked, pushtest.Files{"more": "1"}, edge)
+		} else { // A push shares a line only to borrow from it.
+			w.commit(stacked, pushtest.Files{"more": "1"}, next)
 		}
 		w.commit(dropper, pushtest.Files{"forced": "1"}, base)
 
@@ -435,6 +440,40 @@ func TestDeepeningAmongACrowdIsRefusedOnlyIfNothingTellsWhetherARefReachesTheBou
 			t.Error("the branch was not deepened, though it was named")
 		}
 	}
+}
+
+// deepenWithoutNotes has a branch stacked on a topic that is then deleted, and loses the index. Another branch may then borrow from
+// the topic. A request to deepen must move the boundary, or fail.
+func deepenWithoutNotes(t *testing.T, borrowedAgain bool) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	w.crowd()
+	w.push(topic, base, base)
+	next, edge := w.edit(topic, "notes", 0), w.edit(topic, "notes", 1)
+	w.share(topic)
+	w.commit(agents+"stacked", pushtest.Files{"more": "1"}, edge)
+	lookups := index.NewMemory()
+	if borrowedAgain {
+		w.commit(agents+"later", pushtest.Files{"more": "2"}, next)
+		fork := line.Mark{Line: w.Record(topic).Line.ID, Position: 1}
+		must(0, lookups.Put(t.Context(), objectdb.ForkEntry(w.Repo.ID, fork, agents+"later", time.Now())))
+	}
+	must(0, lookups.Put(t.Context(), objectdb.RootEntry(w.Repo.ID, edge, w.Record(topic).Line.Name, time.Now())))
+	w.push(topic, object.ID{})
+	w.reconnect(w.Packs, lookups)
+	r, err := w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Shallows: []object.ID{edge}, Depth: 1, DeepenRelative: true, Done: true})
+	if !strings.Contains(fmt.Sprint(err), "cannot tell") && !slices.Contains(r.sections["shallow-info"], "unshallow "+edge.String()) {
+		t.Errorf("the boundary was left where it was, with the error %v", err)
+	}
+}
+
+func TestDeepeningAmongACrowdDoesNotTakeALineWithNoNotesForUnborrowed(t *testing.T) {
+	deepenWithoutNotes(t, false)
+}
+
+func TestDeepeningAmongACrowdDoesNotTakeSomeOfALinesNotesForAll(t *testing.T) {
+	knownbug.Expect(t, "lost-forks-stay-lost", "the boundary was left where it was")
+	deepenWithoutNotes(t, true)
 }
 
 func TestDeepeningAmongACrowdDoesNotPassOverWhatAFormerTrunkLeftToABranch(t *testing.T) {

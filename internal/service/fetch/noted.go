@@ -157,11 +157,20 @@ func (s *session) notedLines(ctx context.Context, keys ...index.Key) (names []li
 }
 
 // notedBorrowers names refs that may have left a root's line after it, the nearest first, and reports whether there can be no
-// other. Pushes do not note what any trunk has or had, and a set that is full has dropped some.
-func (s *session) notedBorrowers(ctx context.Context, root objectdb.Root) (refs []string, all bool, _ error) {
-	all = !s.Repo.HasBeenTrunk(root.Line.Ref)
-	m := line.Mark{Line: root.Line.ID, Position: root.Position - root.Position%objectdb.ForkPositions}
-	for ; m.Position <= root.Line.Len(); m.Position += objectdb.ForkPositions {
+// other. Pushes do not note what any trunk has or had, and a set that is full has dropped some. A line is shared for some borrower's
+// sake, so if it has no note anywhere, the index has lost them.
+func (s *session) notedBorrowers(ctx context.Context, root objectdb.Root) (refs []string, all bool, err error) {
+	refs, all, err = s.borrowersFrom(ctx, root.Line, root.Position)
+	if err == nil && all && len(refs) == 0 && root.Position >= objectdb.ForkPositions {
+		refs, _, err = s.borrowersFrom(ctx, root.Line, 0)
+	}
+	return refs, all && len(refs) > 0, err
+}
+
+func (s *session) borrowersFrom(ctx context.Context, l *objectdb.Line, from line.Position) (refs []string, all bool, _ error) {
+	all = !s.Repo.HasBeenTrunk(l.Ref)
+	m := line.Mark{Line: l.ID, Position: from - from%objectdb.ForkPositions}
+	for ; m.Position <= l.Len(); m.Position += objectdb.ForkPositions {
 		if len(refs) >= maxScannedKeys {
 			return refs, false, nil
 		}
