@@ -283,6 +283,11 @@ func (t *ticket) enterRefs(ctx context.Context, refs []string) error {
 	if !slices.ContainsFunc(keys, func(key refstore.Key) bool { return owners[key.Slot()] != owners[hottest.Slot()] }) {
 		return t.enterShard(ctx, hottest.Name, admit.Begun)
 	}
+	return t.enterSpanning(ctx)
+}
+
+// enterSpanning is enterNode for a push that needs several shards.
+func (t *ticket) enterSpanning(ctx context.Context) error {
 	if err := enter(ctx, t, t.gateway.admission.spanning, struct{}{}, admit.Begun); err != nil {
 		return err
 	}

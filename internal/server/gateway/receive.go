@@ -46,7 +46,7 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 	}
 	var resent, resentBytes int64
 	ch.resent = func(objects, bytes int64) { resent, resentBytes = objects, bytes }
-	results := g.update(ctx, &x.ticket, ch)
+	results := g.updateShown(ctx, &x.ticket, ch)
 	alive.stop()
 	x.ticket.end() // A push with no pack has a short request's permits, though its body may go on.
 	x.finishReading()
