@@ -64,6 +64,9 @@ func runImport(cmd *cobra.Command, name, path string) (imported, error) {
 	if ctx.Err() != nil {
 		return imported{}, errors.New("the import was interrupted; run the same command to resume it")
 	}
+	if errors.Is(err, importer.ErrRefsDiffer) {
+		return imported{}, fmt.Errorf("%w. Every other ref has been imported", err)
+	}
 	if err != nil {
 		return imported{}, fmt.Errorf("%w\nWhat was imported is kept; run the same command to resume", err)
 	}

@@ -6,6 +6,7 @@ package importer
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -31,6 +32,9 @@ const (
 	retryPause = time.Second
 )
 
+// ErrRefsDiffer ends an import that has brought all but the refs that it would have had to force.
+var ErrRefsDiffer = errors.New("the server has other work on those refs")
+
 // Target is the repository to import into.
 type Target struct {
 	// URL ends in .git. An administrator's Token also lets in the malformed objects of old histories.
@@ -47,6 +51,8 @@ type importer struct {
 	stops []string
 	// done and total count refs.
 	done, total int
+	// rejections are Git's refusals to force some refs.
+	rejections error
 }
 
 // Import gives the target every ref of the source that it lacks or is behind on. It forces nothing.
@@ -71,7 +77,11 @@ func Import(ctx context.Context, source *Source, target Target, progress io.Writ
 
 	// Trunk goes first, so that every other ref can rest on it.
 	if i := slices.IndexFunc(due, func(ref Ref) bool { return ref.Name == target.Trunk }); i >= 0 {
-		if err := im.pushInSteps(ctx, due[i]); err != nil {
+		err := im.pushInSteps(ctx, due[i])
+		if isRejection(err) && im.sharesHistory(ctx, due[i]) {
+			err = im.passOver(err)
+		}
+		if err != nil {
 			return err
 		}
 		due = slices.Delete(due, i, i+1)
@@ -83,7 +93,28 @@ func Import(ctx context.Context, source *Source, target Target, progress io.Writ
 			return err
 		}
 	}
-	return source.checkRefs(ctx)
+	if err := source.checkRefs(ctx); err != nil || im.rejections == nil {
+		return errors.Join(im.rejections, err)
+	}
+	return errors.Join(im.rejections, ErrRefsDiffer)
+}
+
+// isRejection reports whether Git refused to force some ref. It has then pushed the others, unless the server refused those.
+func isRejection(err error) bool { return err != nil && strings.Contains(err.Error(), "[rejected]") }
+
+// passOver keeps a rejection for the end of the import, and returns any error that is more than that.
+func (im *importer) passOver(err error) error {
+	if !isRejection(err) || strings.Contains(err.Error(), "[remote ") || strings.Contains(err.Error(), "fatal:") {
+		return err
+	}
+	im.rejections = errors.Join(im.rejections, err)
+	return nil
+}
+
+// sharesHistory reports whether the server has any commit of a branch. If not, the source may be the wrong repository.
+func (im *importer) sharesHistory(ctx context.Context, branch Ref) bool {
+	common, err := im.remote(ctx, "fetch", "--negotiate-only", "--negotiation-tip="+branch.ID, im.URL)
+	return err == nil && len(common) > 0
 }
 
 func (im *importer) pushBatch(ctx context.Context, refs []Ref) error {
@@ -101,9 +132,9 @@ func (im *importer) pushBatch(ctx context.Context, refs []Ref) error {
 		}
 		return im.pushBatch(ctx, refs[len(refs)/2:])
 	case len(commits) > maxBatchCommits && strings.HasPrefix(refs[0].Name, "refs/heads/"):
-		return im.pushInSteps(ctx, refs[0])
+		return im.passOver(im.pushInSteps(ctx, refs[0]))
 	}
-	if err := im.push(ctx, refs...); err != nil {
+	if err := im.passOver(im.push(ctx, refs...)); err != nil {
 		return err
 	}
 	im.done += len(refs)
@@ -175,12 +206,12 @@ func (im *importer) push(ctx context.Context, refs ...Ref) error {
 	}
 	for try := 1; ; try++ {
 		_, err := im.remote(ctx, args...)
-		if err == nil {
-			for _, ref := range refs {
+		for _, ref := range refs {
+			if err == nil || isRejection(err) && im.there[ref.Name] == "" {
 				im.there[ref.Name] = ref.ID
 			}
 		}
-		if err == nil || try == maxTries || ctx.Err() != nil || strings.Contains(err.Error(), "[rejected]") {
+		if err == nil || try == maxTries || ctx.Err() != nil || isRejection(err) {
 			return err
 		}
 		fmt.Fprintln(im.progress, "a push failed, and is being tried again")
