@@ -5,8 +5,9 @@ with "true/false are no valid working-tree-encodings".
 
 **Cause.** The check of that file went by Git's fsck, which looks only at sizes. A checkout dies if the attribute is set and has no value.
 
-**Fix.** A new `.gitattributes` with such a line is refused.
+**Fix.** A new `.gitattributes` with such a line is refused. A second tester got past that with a link, whose target Git reads as the file, and with
+a byte order mark before a `#`. Those are refused too.
 
 **Cost.** It is refused even if the line matches no file yet. A history that has one must be imported, or pushed with `-o lenient`.
 
-**Test.** `TestAttributesThatNoCloneCouldCheckOutAreRefused` in `internal/git/object`.
+**Test.** `TestAttributesThatNoCloneCouldCheckOutAreRefused` in `internal/git/object`, and `attributes-as-a-link.txtar`.

@@ -152,13 +152,13 @@ func CheckSpecialFile(e TreeEntry, blob []byte) error {
 }
 
 // setsNoEncoding reports whether a line of .gitattributes has working-tree-encoding with no value. Fsck allows that, but
-// Git dies of it at the first file that the line matches.
+// Git dies of it at the first file that the line matches. A byte order mark is part of the pattern, as it is in the index.
 func setsNoEncoding(line []byte) bool {
 	const attribute = "working-tree-encoding"
 	if !bytes.Contains(line, []byte(attribute)) {
 		return false
 	}
-	words := bytes.FieldsFunc(bytes.TrimPrefix(line, []byte("\ufeff")), func(c rune) bool { return c == ' ' || c == '\t' || c == '\r' })
+	words := bytes.FieldsFunc(line, func(c rune) bool { return c == ' ' || c == '\t' || c == '\r' })
 	for i, word := range words {
 		// No blank need follow a pattern that is quoted.
 		if i > 0 && string(word) == attribute || bytes.HasSuffix(word, []byte(`"`+attribute)) {

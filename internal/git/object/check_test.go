@@ -206,15 +206,16 @@ func TestGitattributesAreJudgedAsFsckJudgesThem(t *testing.T) {
 
 func TestAttributesThatNoCloneCouldCheckOutAreRefused(t *testing.T) {
 	for text, refused := range map[string]bool{
-		"*.png working-tree-encoding":            true,
-		"* text\n*\tworking-tree-encoding\r\n":   true,
-		`"*"working-tree-encoding`:               true,
-		"[attr]x working-tree-encoding\n* x":     true,
-		"* working-tree-encoding=UTF-16":         false,
-		"* -working-tree-encoding":               false,
-		"* !working-tree-encoding":               false,
-		"working-tree-encoding text":             false,
-		"\ufeff# see working-tree-encoding here": false,
+		"*.png working-tree-encoding":          true,
+		"* text\n*\tworking-tree-encoding\r\n": true,
+		`"*"working-tree-encoding`:             true,
+		"[attr]x working-tree-encoding\n* x":   true,
+		"* working-tree-encoding=UTF-16":       false,
+		"* -working-tree-encoding":             false,
+		"* !working-tree-encoding":             false,
+		"working-tree-encoding text":           false,
+		"# see working-tree-encoding here":     false,
+		"\n\ufeff#* working-tree-encoding":     true,
 	} {
 		if err := CheckSpecialFile(TreeEntry{ModeFile, []byte(".gitattributes"), ID{1}}, []byte(text)); (err != nil) != refused {
 			t.Errorf("%q: got %v", text, err)
