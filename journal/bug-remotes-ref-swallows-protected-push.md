@@ -7,8 +7,9 @@ was new, or was not shown to the push. `refs/release/2` and `refs/remotes/releas
 refusing the branch's creation, but Git never asked for that.
 
 **Fix.** Only an administrator may change a ref of those forms where a rule would protect the branch, whether or not the branch exists.
+A second tester showed the same with protected tags, and with `heads/X`, which are now covered.
 
 **Cost.** Under a rule that protects every branch, writers have only branches, tags and notes. To give them `refs/pull/`, set a rule for `pull/*` that protects nothing.
-Notes are spared, so a note's ref can still take a push that was meant to make a branch under `notes/`.
+[Some forms are left](bug-short-name-takes-another-ref.md).
 
 **Test.** `TestNoWriterMakesARefThatSwallowsPushesToAProtectedBranch` in `internal/service/push`.

@@ -18,8 +18,8 @@ import (
 //     refs/refs/for/main would swallow every change for the merge queue.
 //   - Git takes a short name for a tag before a branch, so with refs/tags/main, "git pull origin main"
 //     pulls the tag. That matters for trunk and for protected branches. Others may share a name.
-//   - A push to X moves refs/X, refs/remotes/X or refs/remotes/X/HEAD if it is shown no branch X. That matters
-//     wherever a rule would protect the branch.
+//   - A push to X moves refs/X, refs/remotes/X or refs/remotes/X/HEAD if it is shown no branch or tag X. That matters
+//     wherever a rule would protect one.
 //   - On macOS and Windows, a clone stores refs/heads/Main in the same file as refs/heads/main.
 func (s *Pusher) RefuseReserved(ctx context.Context, repo *cluster.Repo, results []Result) {
 	// A rule for "v*" must not forbid the tag v1.0, so under a pattern only a branch that exists counts.
@@ -73,7 +73,7 @@ func isReserved(ref string) bool {
 		ref == "refs/tags/head" || ref == "refs/tags/origin" || ref == "refs/tags/origin/head"
 }
 
-// swallowedBy returns a protected branch whose pushes Git may send to a ref that is no branch or tag, if there is one.
+// swallowedBy returns a protected branch or tag whose pushes Git may send to a ref that is neither, if there is one.
 // Notes are spared, or a rule for every branch would forbid them.
 func swallowedBy(repo *cluster.Repo, ref string) string {
 	name := strings.TrimPrefix(ref, "refs/")
@@ -85,8 +85,18 @@ func swallowedBy(repo *cluster.Repo, ref string) string {
 		names = []string{rest, strings.TrimSuffix(rest, "/HEAD")}
 	}
 	for _, name := range names {
-		if branch := headsPrefix + name; repo.RuleFor(branch).Protects() {
-			return branch
+		meant := []string{headsPrefix + name}
+		if other := "refs/" + name; strings.HasPrefix(other, headsPrefix) || strings.HasPrefix(other, tagsPrefix) {
+			meant = append(meant, other)
+		}
+		// A rule for every tag is common, and must not forbid refs/pull/1/head.
+		if strings.HasPrefix(ref, "refs/remotes/") || repo.RuleFor(tagsPrefix+name).Refs != tagsPrefix+"*" {
+			meant = append(meant, tagsPrefix+name)
+		}
+		for _, other := range meant {
+			if repo.RuleFor(other).Protects() {
+				return other
+			}
 		}
 	}
 	return ""
@@ -196,7 +206,10 @@ func stoodInFor(repo *cluster.Repo, ref string) (others []string) {
 	return others
 }
 
-func errShadows(branch string) error {
-	return refuse(Policy, "Git would take this ref for the protected branch %s, so only an administrator may change it; "+
-		"choose another name", strings.TrimPrefix(branch, headsPrefix))
+func errShadows(ref string) error {
+	what := "branch " + strings.TrimPrefix(ref, headsPrefix)
+	if tag, ok := strings.CutPrefix(ref, tagsPrefix); ok {
+		what = "tag " + tag
+	}
+	return refuse(Policy, "Git would take this ref for the protected %s, so only an administrator may change it; choose another name", what)
 }

@@ -117,8 +117,10 @@ func TestANamesakeIsRefusedByARuleThatCameWhileItsPushWasOpen(t *testing.T) {
 func TestNoWriterMakesARefThatSwallowsPushesToAProtectedBranch(t *testing.T) {
 	c := NewCluster(t)
 	c.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/release/*", NoForce: true}, {Refs: "refs/heads/v2", NoForce: true}}
+	c.Repo.Rules = append(c.Repo.Rules, cluster.Rule{Refs: "refs/tags/rc*", NoForce: true})
 	for ref, refused := range map[string]bool{
 		"refs/release/2": true, "refs/remotes/release/2": true, "refs/remotes/v2/HEAD": true,
+		"refs/remotes/heads/release/3": true, "refs/remotes/rc1": true, "refs/remotes/tags/rc1": true, "refs/rc/1": true,
 		"refs/heads/release/2": false, "refs/tags/release/2": false, "refs/remotes/up/topic": false, "refs/pull/1/head": false,
 	} {
 		results := []push.Result{{Ref: ref}}
