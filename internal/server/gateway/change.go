@@ -323,8 +323,6 @@ func (g *Gateway) updateView(ctx context.Context, c *Call, results []push.Result
 	var deleted, unlisted, moved, unmoved []string
 	for _, result := range results {
 		switch {
-		case errors.Is(result.Err, push.ErrTwinUnlisted):
-			unlisted = append(unlisted, push.Twin(result.Ref))
 		case reasonOf(result.Err) == push.Unlisted:
 			unlisted = append(unlisted, result.Ref)
 		case result.Err == nil && result.New.IsZero():
@@ -335,6 +333,7 @@ func (g *Gateway) updateView(ctx context.Context, c *Call, results []push.Result
 			moved = append(moved, result.Ref)
 		}
 	}
+	unlisted = g.withTwins(ctx, c, unlisted)
 	if err := g.Views.PayFor(ctx, c.Caller, unlisted); err != nil { // A deletion comes this far though the quota's bytes are spent.
 		for i, result := range results {
 			if reasonOf(result.Err) == push.Unlisted {
@@ -351,6 +350,33 @@ func (g *Gateway) updateView(ctx context.Context, c *Call, results []push.Result
 			results[i].Err = fmt.Errorf("%w: the view was not saved: %s", refstore.ErrUnknown, err.Error())
 		}
 	}
+}
+
+// maxTwinsRead is as many refs as a view has room for.
+const maxTwinsRead = 128
+
+// withTwins puts after each ref its twin, if that exists, so that the next push is refused for neither.
+func (g *Gateway) withTwins(ctx context.Context, c *Call, refs []string) (both []string) {
+	var twins []string
+	for _, ref := range refs[:min(len(refs), maxTwinsRead)] {
+		if twin := push.Twin(ref); twin != "" {
+			twins = append(twins, twin)
+		}
+	}
+	if len(twins) == 0 {
+		return refs
+	}
+	absent := map[string]bool{}
+	for i, tip := range g.RefDB.Tips(ctx, c.Repo.ID, twins) {
+		absent[twins[i]] = tip.Err == nil && tip.ID.IsZero()
+	}
+	for _, ref := range refs {
+		both = append(both, ref)
+		if isAbsent, read := absent[push.Twin(ref)]; read && !isAbsent && !slices.Contains(refs, push.Twin(ref)) {
+			both = append(both, push.Twin(ref))
+		}
+	}
+	return both
 }
 
 // land hands a change to the merge queue, and gives up its permits while it waits there.

@@ -12,8 +12,14 @@ import (
 var ErrTwinUnlisted = &Refusal{Unlisted, "this name is also that of a tag or a branch that was not listed to you, which you may have meant; " +
 	"it is listed from now on, so run the command again, with the ref's full name if Git asks for it"}
 
-// Twin returns the tag with a branch's name, or the branch with a tag's, or else "".
+// maxNamedRefs is as many as a user may spell out. A push of more comes from a glob, which gives full names.
+const maxNamedRefs = 16
+
+// Twin returns the tag with a branch's name, or the branch with a tag's, or else "". The two share a slot, unless they are named HEAD.
 func Twin(ref string) string {
+	if ref == headsPrefix+"HEAD" || ref == tagsPrefix+"HEAD" {
+		return ""
+	}
 	if name, ok := strings.CutPrefix(ref, headsPrefix); ok {
 		return tagsPrefix + name
 	}
@@ -28,7 +34,11 @@ func Twin(ref string) string {
 // ref has a twin that was not shown. So is a new branch, which is what Git makes of "HEAD:v1.0" if it does not see the tag.
 func (p *push) guardTwin(change *refdb.Update, u *update) {
 	twin := Twin(u.Ref)
-	doubtful := u.New.IsZero() || change.Forced || u.current.Exists() == strings.HasPrefix(u.Ref, tagsPrefix)
+	isTag := strings.HasPrefix(u.Ref, tagsPrefix)
+	doubtful := u.New.IsZero() || change.Forced || isTag
+	if !u.current.Exists() {
+		doubtful = !isTag && len(p.Commands) <= maxNamedRefs
+	}
 	if p.Shown == nil || twin == "" || twin == p.Repo.Trunk || !doubtful || u.New == u.current.Tip {
 		return
 	}
