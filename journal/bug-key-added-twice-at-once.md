@@ -5,8 +5,9 @@ Likewise two revocations at once left no lasting token for an administrator. A t
 
 **Cause.** The check was made on the node's copy, and the write that followed was unconditional.
 
-**Fix.** The addition of a key or a trust, and the revocation of an administrator, are each a compare-and-swap, as a change of policy is.
+**Fix.** The leader refuses an addition if [a rival has come since the check](bug-two-credentials-one-name.md). The revocation of an
+administrator is a compare-and-swap, as a change of policy is.
 
-**Cost.** Those changes take turns with each other, and with changes of policy. Other tokens are made and revoked as before.
+**Cost.** Those revocations take turns with each other, and with changes of policy.
 
 **Test.** `TestChecksOfCredentialsHoldForChangesMadeAtOnce` in `test/operations`.

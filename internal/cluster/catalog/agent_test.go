@@ -139,7 +139,7 @@ func TestConcurrentUpdatesLoseNothing(t *testing.T) {
 	}
 }
 
-func TestOfCredentialsAddedAtOnceUnderOneNameAtMostOneStays(t *testing.T) {
+func TestOfCredentialsAddedAtOnceUnderOneNameOnlyOneIsEverStored(t *testing.T) {
 	nodes := startCluster(t, 3)
 	var added atomic.Int64
 	forEach(nodes, func(i int, n *testNode) {
@@ -149,10 +149,32 @@ func TestOfCredentialsAddedAtOnceUnderOneNameAtMostOneStays(t *testing.T) {
 			added.Add(1)
 		}
 	})
+	if stored := storedCredentials(t, nodes, "id-"); stored != 1 {
+		t.Errorf("%d were stored", stored)
+	}
 	kept := slices.DeleteFunc(nodes[0].Credentials(), func(c *auth.Credential) bool { return c.Name != "ci" })
 	if len(kept) > 1 || len(kept) != int(added.Load()) {
 		t.Errorf("%d were added, and %d kept", added.Load(), len(kept))
 	}
+}
+
+// storedCredentials counts the changes in the leader's log that stored a credential whose ID has a prefix.
+func storedCredentials(t *testing.T, nodes []*testNode, prefix string) (count int) {
+	grouptest.Await(t, "the leader's log", func() bool {
+		return slices.ContainsFunc(nodes, func(n *testNode) bool {
+			s, _, err := n.leader.store(t.Context())
+			if count = 0; err == nil {
+				_, err = s.log(t.Context(), 0, func(c change) bool {
+					if len(c.Rows) == 1 && strings.HasPrefix(c.Rows[0].Key, credentialPrefix+prefix) && c.Rows[0].Value != nil {
+						count++
+					}
+					return true
+				})
+			}
+			return err == nil
+		})
+	})
+	return count
 }
 
 func TestAProposalThatIsSentTwiceIsAppliedOnce(t *testing.T) {

@@ -18,9 +18,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -91,8 +93,19 @@ type proposal struct {
 	By *auth.Issue `json:",omitempty"`
 	// Edits means that Rows were worked out from the State at Base, which must still stand.
 	Edits bool `json:",omitempty"`
+	// Adds, if set, is the name of the credential that Rows adds. No other had that name or its ID at Base, and none may since.
+	Adds string `json:",omitempty"`
 	// Advance raises the epoch. No one waits for that to spread.
 	Advance bool `json:",omitempty"`
+}
+
+// isRival reports whether a row takes the name or the ID of a credential that the proposal adds.
+func (p proposal) isRival(r row) bool {
+	if p.Adds == "" || r.Value == nil || !strings.HasPrefix(r.Key, credentialPrefix) {
+		return false
+	}
+	var other auth.Credential
+	return r.Key == p.Rows[0].Key || json.Unmarshal(r.Value, &other) != nil || other.Name == p.Adds
 }
 
 type authorKey struct{}
@@ -162,7 +175,7 @@ func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
 	}
 	p.Stamp = rand.Text()
 	p.By, _ = ctx.Value(authorKey{}).(*auth.Issue)
-	if !p.Edits {
+	if !p.Edits && p.Adds == "" {
 		p.Base = c.State().Revision
 	}
 	entries := c.auditEntries(p.Rows)
@@ -241,42 +254,26 @@ func (c *Catalog) PutCredential(ctx context.Context, credential auth.Credential)
 }
 
 // AddCredential stores a new credential, or fails with a Refusal if another has its ID, or with ErrExists if another has its
-// name. Rules and quotas go by names. Two of one name that are added at once both look again afterwards, so at most one stays.
+// name. Rules and quotas go by names. Additions do not take turns, and only rivals conflict.
 func (c *Catalog) AddCredential(ctx context.Context, credential auth.Credential) error {
-	taken := func() error {
-		if other := c.named(credential.Name, credential.ID); other != nil {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
+	defer cancel()
+	for {
+		if err := c.origin.sync(ctx); err != nil {
+			return err
+		}
+		base := c.State().Revision
+		if old := c.Credential(credential.ID); old != nil {
+			return refusef("that %s is already in use as %s; revoke %s first", old.Kind, old.Name, auth.ShortID(old.ID))
+		}
+		if other := c.named(credential.Name); other != nil {
 			return fmt.Errorf("a %s named %s %w", other.Kind, other.Name, ErrExists)
 		}
-		return nil
-	}
-	if err := taken(); err != nil {
-		return err
-	}
-	if err := c.putNew(ctx, credential); err != nil {
-		return err
-	}
-	err := c.Sync(ctx)
-	if err == nil {
-		err = taken()
-	}
-	if err != nil {
-		undoing := context.WithValue(context.WithoutCancel(ctx), authorKey{}, nil) // whatever has become of the author
-		return cmp.Or(c.DeleteCredential(undoing, credential.ID), err)
-	}
-	return nil
-}
-
-// putNew never stores one credential over another. A token's ID is random, so tokens need not take turns.
-func (c *Catalog) putNew(ctx context.Context, credential auth.Credential) error {
-	if credential.Kind == auth.KindToken {
-		return c.PutCredential(ctx, credential)
-	}
-	return c.serially(ctx, func(*cluster.State) ([]row, error) {
-		if old := c.Credential(credential.ID); old != nil {
-			return nil, refusef("that %s is already in use as %s; revoke %s first", old.Kind, old.Name, auth.ShortID(old.ID))
+		_, err := c.propose(ctx, proposal{Base: base, Rows: []row{credentialRow(credential)}, Adds: credential.Name})
+		if !errors.Is(err, errConflict) {
+			return err
 		}
-		return []row{credentialRow(credential)}, nil
-	})
+	}
 }
 
 // Revoke is DeleteCredential, but returns a Refusal if that would leave no lasting token for an administrator.
@@ -327,6 +324,9 @@ func (r *memoryOrigin) commit(_ context.Context, p proposal) (change, error) {
 		return change{}, ErrRevoked
 	}
 	at := r.replica.position()
+	if p.Adds != "" && at.Revision != p.Base { // There is no log to show that no rival has come.
+		return change{}, errConflict
+	}
 	next, err := at.next(p)
 	if err == nil {
 		_, err = r.replica.apply(at, next)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -95,9 +96,19 @@ func (l *leader) write(ctx context.Context, p proposal) (change, error) {
 		}
 		// An earlier try may have been applied, and its reply lost.
 		var made change
-		_, err = s.log(ctx, p.Base+1, func(c change) bool { made = c; return c.Stamp != p.Stamp })
+		cleared := p.Base // No change up to this revision is a rival.
+		_, err = s.log(ctx, p.Base+1, func(c change) bool {
+			if c.Revision == cleared+1 && !slices.ContainsFunc(c.Rows, p.isRival) {
+				cleared++
+			}
+			made = c
+			return c.Stamp != p.Stamp
+		})
 		if err != nil || made.Revision > 0 && made.Stamp == p.Stamp {
 			return made, err
+		}
+		if p.Adds != "" && cleared != at.Revision {
+			return change{}, errConflict
 		}
 		// The write is conditional on the head, which a revocation would move.
 		if err := s.requireStanding(ctx, p.By); err != nil {

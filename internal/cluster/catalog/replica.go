@@ -65,12 +65,12 @@ func (m *replica) Credentials() []*auth.Credential {
 	return all
 }
 
-// named returns a credential that has a name, and has not expired, other than the one with a given ID.
-func (m *replica) named(name, exceptID string) *auth.Credential {
+// named returns a credential that has a name, and has not expired.
+func (m *replica) named(name string) *auth.Credential {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, c := range m.credentials {
-		if c.Name == name && c.ID != exceptID && !c.Expired() {
+		if c.Name == name && !c.Expired() {
 			return c
 		}
 	}
