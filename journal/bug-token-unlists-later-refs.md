@@ -1,30 +1,30 @@
-# Open in part: a token can have the refs that others make later unlisted
+# A token can have the refs that others make later unlisted
+
+This bug is open.
 
 **How it showed.** A token made a crowd under `team/`, and another's later `team/fix` was not listed. A token filled nine tenths of the
 limit, and the next credential to add over a tenth had its own prefix unlisted. No token should be able to hide others' refs.
 
 **Cause.** A policy unlists prefixes, so that a listing can skip a crowd without reading it. And a crowd is judged by who made the latest refs.
 
-**Fix.** For the first history, a crowd's rule names its makers. A ref that anyone else creates under its prefix gets a
-[stub](../docs/design/listings.md#how-a-prefix-becomes-unlisted), which is a copy of its tip that sorts apart from the crowd and is written by the same swap.
-Listings read the stubs too. Such refs count toward the limit, so the token that replaces a fleet's becomes a crowd in its turn, and takes nothing from a third.
-
-**What is left.** The second history is the same, but for its names, as an import of 8,900 branches and then 2,000 by an agent, where the agent's must be
+**Fix.** None. The second history is the same, but for its names, as an import of 8,900 branches and then 2,000 by an agent, where the agent's must be
 unlisted. So no rule can spare one and not the other.
 
-A ref is also neither an exception nor spared if it is created after a review has read the prefix, through a node that has yet to hear of the verdict.
-A developer found that by reading. To close it would take a fence before each verdict, which stops every push through a node that is cut off from the catalog,
-or a stub for every listed ref. Neither was built. Delete such a ref and push it again, or use `--list`.
+For the first history, a crowd's rule was made to name its makers, and a push by anyone else added its new refs to the rule's exceptions, up to a tenth of the
+limit. That listed `team/fix`, and broke no test of the package. But with a limit of 100, a second token then made 30 refs under `team/`. The first ten each
+changed the catalog, which has every node list the repository afresh. They used up the exceptions, and a third credential's `team/fix` was unlisted as before.
+A fleet whose token is replaced would do just that, so the change was not kept. Without a bound the policy fills instead, at 256 KiB.
 
-**Attempts that failed.** A push by another first added its new refs to the rule's exceptions, up to a tenth of the limit. Each changed the catalog, which has
-every node list the repository afresh. A second token used the exceptions up, and a third credential's ref was unlisted as before.
+The two kinds of ref were then stored apart, in 790569d8. A ref that anyone but a crowd's makers created under its prefix got a stub: a copy of its tip that sorts apart from the
+crowd, and is written by the same swap. Listings read the stubs too. That listed `team/fix`, and a tester found no wrong tip in 12,548 listings under faults. **It was undone,** for what the tester found besides:
 
-With stubs, a later crowd at first got narrow prefixes of its own, to keep clear of others' refs. A wider one then replaced those, and 78 refs of an earlier crowd
-became exceptions for good. A later crowd now joins the rule that spared it.
+- The token that replaced a fleet's had its 9,000 new refs listed, under a prefix that was unlisted. A releaser's 1,100 tags then took the listing past its limit, and were unlisted for good.
+  So an ordinary change of token did what until then took a hostile one.
+- Eighteen tokens that were confined to `feature/bot-*` had all of `feature/` unlisted, with people's branches.
+- Its new format failed pushes through nodes that were not yet upgraded, and an older command line dropped the makers from the policy.
 
-**Cost.** Where a rule names makers, a refresh makes two calls at once to each shard, and not one. An update of a spared ref reads its stub first, which is one more round trip.
-Each time that a fleet's token is replaced, its new refs are listed until they take the listing to its limit, unless an administrator has unlisted the prefix.
-A stub, and the record of its ref, have format 4, which an older release refuses to read. A crowd that an older release unlisted spares nothing.
+To judge those refs apart from the rest might mend the first two, and was not tried. The stubs also missed a ref that was made while a verdict spread, and did nothing for the second history.
 
-**Test.** `TestARefThatAnotherMakesUnderACrowdsPrefixStaysListed` and those after it in `internal/service/advertise`, and `crowd.txtar`.
-`TestNoTokenHasTheRefsThatAnotherMakesLaterUnlisted` is expected to fail, for both things that are left.
+**Cost.** None. Such refs can still be fetched by name, by a mirror and through a `/~` URL.
+
+**Test.** `TestNoTokenHasTheRefsThatAnotherMakesLaterUnlisted` in `internal/service/advertise`, which is expected to fail.

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"slices"
-	"sort"
 	"strings"
 )
 
@@ -29,34 +28,13 @@ type Unlisted struct {
 	Prefix string `json:"prefix"`
 	// Reason describes the crowd for which the prefix was unlisted. It is empty if an administrator did that.
 	Reason string `json:"reason,omitempty"`
-	// Makers are the credentials that made that crowd, if they are few. The refs that any other creates stay listed.
-	Makers []string `json:"makers,omitempty"`
 	// Except names refs that were there beside the crowd, and stay listed.
 	Except []string `json:"except,omitempty"`
 }
 
-// Spares reports whether a ref that a credential creates under this prefix stays listed.
-func (u Unlisted) Spares(credential string) bool {
-	return len(u.Makers) > 0 && !slices.Contains(u.Makers, credential)
-}
-
-// Over returns the rule of the longest unlisted prefix of a name, or the zero Unlisted.
-func (l *Listing) Over(name string) Unlisted {
-	after := sort.Search(len(l.Unlisted), func(i int) bool { return l.Unlisted[i].Prefix > name })
-	for _, u := range slices.Backward(l.Unlisted[:after]) {
-		if strings.HasPrefix(name, u.Prefix) {
-			return u
-		}
-	}
-	return Unlisted{}
-}
-
-// Unlist adds a prefix, in place of whatever was said of it and of the crowds within it. Another crowd under a prefix that
-// is unlisted already changes that rule alone.
+// Unlist adds a prefix, in place of whatever was said of it and of the crowds within it.
 func (l *Listing) Unlist(u Unlisted) {
-	if again := l.Forget(u.Prefix) && u.Reason != ""; !again {
-		l.clear(u.Prefix)
-	}
+	l.clear(u.Prefix)
 	at, _ := slices.BinarySearchFunc(l.Unlisted, u, func(a, b Unlisted) int { return strings.Compare(a.Prefix, b.Prefix) })
 	l.Unlisted = slices.Insert(l.Unlisted, at, u)
 }
@@ -89,8 +67,8 @@ func (l *Listing) Bytes() (size int) {
 	}
 	for _, u := range l.Unlisted {
 		size += len(u.Prefix) + len(u.Reason)
-		for _, name := range slices.Concat(u.Makers, u.Except) {
-			size += len(name)
+		for _, ref := range u.Except {
+			size += len(ref)
 		}
 	}
 	return size
@@ -100,6 +78,6 @@ func (l *Listing) Bytes() (size int) {
 func (l *Listing) Equal(other *Listing) bool {
 	return l == other || l.Limit == other.Limit && slices.Equal(l.Always, other.Always) &&
 		slices.EqualFunc(l.Unlisted, other.Unlisted, func(a, b Unlisted) bool {
-			return a.Prefix == b.Prefix && slices.Equal(a.Makers, b.Makers) && slices.Equal(a.Except, b.Except)
+			return a.Prefix == b.Prefix && slices.Equal(a.Except, b.Except)
 		})
 }

@@ -34,7 +34,6 @@
 //	shared.go    copies of shared lines' records, so that a push need not wait for trunk's shard
 //	markers.go   keeping x and x/y apart
 //	namesakes.go keeping a protected branch and a tag of its name apart
-//	stubs.go     copies of tips, by which a listing finds a ref among a crowd
 //	seal.go      the tag seal
 //	recovery.go  what may no longer be believed once a shard has been recovered
 //	rewrite.go   changing a line's packs, for compaction and repair

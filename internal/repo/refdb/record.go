@@ -16,7 +16,7 @@ import (
 
 const (
 	// format is the newest that this program reads. A record is written in the oldest that can hold it.
-	format = 4
+	format = 3
 	// HeadBytes is the part of a stored record that a listing needs.
 	HeadBytes = 2 + 2*object.IDBytes
 	// recentOps is how many updates a record remembers, to resolve a swap whose reply was lost (I3).
@@ -50,13 +50,11 @@ const (
 	// Sealed says that no tag of the repository can move, and Unsealed that some may: see seal.go.
 	Sealed
 	Unsealed
-	// Stub is a copy of a ref's Tip, Peeled and Time. Its Pusher created the ref. See stubs.go.
-	Stub
 )
 
 func (k Kind) String() string {
 	return [...]string{
-		"absent", "live", "marker", "former", "replaced", "lease", "aborted", "log_tail", "archive", "sealed", "unsealed", "stub",
+		"absent", "live", "marker", "former", "replaced", "lease", "aborted", "log_tail", "archive", "sealed", "unsealed",
 	}[k]
 }
 
@@ -93,8 +91,6 @@ type Record struct {
 	Discarded bool
 	// ByRestore says that what discarded it was a restore.
 	ByRestore bool
-	// Stubbed says that a Live record may have a Stub.
-	Stubbed bool
 	// LogTail is the part of the ref log that a Live, LogTail or Archive record carries. Package reflog reads it.
 	LogTail []byte
 
@@ -131,9 +127,6 @@ func (r *Record) Locations() []packstore.Location {
 }
 
 func (r *Record) format() byte {
-	if r.Stubbed || r.Kind == Stub {
-		return 4
-	}
 	if r.Successor != nil {
 		return 3
 	}
@@ -169,12 +162,7 @@ func (r *Record) Encode() []byte {
 	w.Fixed(r.Peeled[:])
 	w.Bool(r.Retiring)
 	w.Int(r.Time.UnixMilli())
-	if r.format() >= 4 {
-		w.Bool(r.Stubbed)
-	}
 	switch r.Kind {
-	case Stub:
-		w.Text(r.Pusher)
 	case Live, FormerLine:
 		w.Text(r.Pusher)
 		w.Byte(r.fate())
@@ -212,7 +200,7 @@ func (r *Record) decodeHead(in *wire.Reader) error {
 			r.Key.Name, v, format)
 	}
 	r.Kind = Kind(in.Byte())
-	if r.Kind > Stub {
+	if r.Kind > Unsealed {
 		return fmt.Errorf("the record of %q: %w", r.Key.Name, wire.ErrMalformed)
 	}
 	in.Fixed(r.Tip[:])
@@ -232,12 +220,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 	}
 	r.Retiring = in.Bool()
 	r.Time = time.UnixMilli(in.Int())
-	if written := e.Value[0]; written >= 4 {
-		r.Stubbed = in.Bool()
-	}
 	switch r.Kind {
-	case Stub:
-		r.Pusher = in.Text()
 	case Live, FormerLine:
 		r.Pusher = in.Text()
 		fate := in.Byte()

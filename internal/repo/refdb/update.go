@@ -57,8 +57,6 @@ type Update struct {
 	// ahead only if MeetTwin returns nil.
 	Twin     string
 	MeetTwin func(context.Context) error
-	// Stubbed, if not nil, is asked after Permit if the ref is to be created. It reports whether the ref is to have a Stub.
-	Stubbed func() bool
 }
 
 // Update changes a ref if its tip is still From's, and returns the new record. Maintenance that
@@ -161,7 +159,7 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 		former := *current
 		former.Key, former.Version, former.Seen = pinKey(repo, ref, current.Line.ID), refstore.Absent, seen
 		former.Kind, former.Time, former.Ops, former.LogTail = FormerLine, now, ops, nil
-		former.Discarded, former.Retiring, former.Stubbed = u.Tip.IsZero() || u.Forced && u.Tip != current.Tip, false, false
+		former.Discarded, former.Retiring = u.Tip.IsZero() || u.Forced && u.Tip != current.Tip, false
 		former.ByRestore = former.Discarded && u.Restore
 		txn.Steps, written = append(txn.Steps, former.put()), append(written, &former)
 	}
@@ -174,8 +172,7 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 		}
 	}
 	if u.Tip.IsZero() {
-		err = db.keepStub(ctx, u, current, next, &txn)
-		return txn, written, err
+		return txn, written, nil
 	}
 
 	u.PendingPack.guard(&txn)
@@ -189,9 +186,6 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 	}
 	next.Tip, next.Peeled, next.Pusher, next.Line = u.Tip, u.Peeled, u.Pusher, built
 	next.Retiring = current.Retiring && current.has(built.Name)
-	if err := db.keepStub(ctx, u, current, next, &txn); err != nil {
-		return txn, nil, err
-	}
 	txn.Steps[0] = next.put()
 	if !current.Exists() {
 		// An absent key can recur, so a late duplicate of this transaction could bring a deleted ref

@@ -771,7 +771,6 @@ components:
       properties:
         prefix: { type: string, example: refs/heads/agents/ }
         reason: { type: string, description: The crowd for which Coppice unlisted it. Absent if an administrator did. }
-        makers: { type: array, description: The credentials that made the crowd. Refs that others create stay listed., items: { type: string } }
         except: { type: array, description: Refs that stay listed, items: { type: string } }
     Rule:
       type: object

@@ -44,7 +44,7 @@ func (s *repoState) spareRoom(listed int) int { return s.ceiling - s.ceiling/lee
 // under way until ctx ends. No listing has those refs yet, so it waits while they could take its node's share of the room.
 func (v *Views) MayCreate(ctx context.Context, c Caller, ref string) error {
 	s := v.stateOf(c.Repo)
-	if !s.lists(ref, c.Who.Name) {
+	if s.unlisted.Contains(ref) {
 		return nil
 	}
 	for {
@@ -160,7 +160,7 @@ func (s *repoState) lengthKey() index.Key { return index.Key{Kind: index.KindLis
 
 // policyMark begins a note of the length, which says nothing of a listing under another policy.
 func (s *repoState) policyMark() []byte {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q", s.Listing.Unlisted, s.unlisted))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", s.unlisted))
 	return sum[:]
 }
 
@@ -206,9 +206,9 @@ func (v *Views) count(s *repoState, into *census) error {
 		}
 	}
 	listed.Partial, listed.Limit = true, s.ceiling
-	for record, err := range v.listedRecords(ctx, s, listed) {
+	for record, err := range v.refDB.Records(ctx, listed) {
 		if errors.Is(err, refstore.ErrPartial) {
-			continue
+			break
 		} else if err != nil {
 			return err
 		}

@@ -224,22 +224,16 @@ func TestNoNamesThatATokenChoosesHideAnothersRef(t *testing.T) {
 }
 
 func TestNoTokenHasTheRefsThatAnotherMakesLaterUnlisted(t *testing.T) {
-	for name, history := range map[string]func(w *world, v *Views) (later []string){
-		"while its crowd is being unlisted": func(w *world, v *Views) (later []string) {
-			w.beforeVerdict = func() { later = w.push(nil, batch{"alice", "team/fix", 1}) }
-			w.push(v, batch{"mallory", "team/%[1]d", 120})
-			return later
-		},
-		"once the limit is used up": func(w *world, v *Views) []string {
-			w.push(v, batch{"mallory", "people/mallory/%[1]d", 89})
-			return w.push(v, batch{"alice", "alice/%[1]d", 20})
-		},
+	for name, c := range map[string]struct{ first, later batch }{
+		"under its crowd's prefix":  {batch{"mallory", "team/%[1]d", 120}, batch{"alice", "team/fix", 1}},
+		"once the limit is used up": {batch{"mallory", "people/mallory/%[1]d", 89}, batch{"alice", "alice/%[1]d", 20}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.Expect(t, "token-unlists-later-refs", "is not listed")
 			inSmallWorld(t, func(w *world) {
 				v := w.gateway()
-				later := history(w, v)
+				w.push(v, c.first)
+				later := w.push(v, c.later)
 				if got, err := w.forFetch(v, w.user("bob"), branches); err != nil {
 					t.Error(err)
 				} else if !slices.Contains(got, later[0]) {

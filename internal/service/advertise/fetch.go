@@ -87,7 +87,7 @@ func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string, hooks
 		}
 		runs = listed.runs(q.wide...)
 		tips = slices.DeleteFunc(existing(append(tips, own...)), func(tip refdb.Tip) bool {
-			return hasAnyPrefix(tip.Ref, q.wide) && (!s.unlisted.Contains(tip.Ref) || exists(listed.tip(tip.Ref)))
+			return hasAnyPrefix(tip.Ref, q.wide) && !s.unlisted.Contains(tip.Ref)
 		})
 	}
 	answer := FetchListing{Runs: v.merged(ctx, s.ID, interleave(runs, tips), q.complete)}
@@ -249,9 +249,7 @@ func (v *Views) Tags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
 	if !strings.HasPrefix(prefix, tags) || !s.hidesAny(prefix) {
 		return annotated, nil
 	}
-	annotated = slices.DeleteFunc(slices.Clone(annotated), func(tip refdb.Tip) bool {
-		return strings.HasPrefix(tip.Ref, prefix) && s.unlisted.Contains(tip.Ref) // The scan finds a spared one too.
-	})
+	annotated = slices.Clone(annotated)
 	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix}) {
 		if err == nil {
 			err = budget.Work(ctx, len(tip.Ref))

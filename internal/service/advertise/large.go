@@ -31,16 +31,16 @@ type survey struct {
 }
 
 // smallPart returns the listed refs with a prefix, if they are few enough to show to a push: all of them, or
-// else the branches, or else the tags. Otherwise the prefix is "". It leaves out spared refs.
-func (l *listing) smallPart(c *policy) (prefix string, tips []refdb.Tip) {
+// else the branches, or else the tags. Otherwise the prefix is "".
+func (l *listing) smallPart() (prefix string, tips []refdb.Tip) {
 	for _, prefix := range []string{allRefs, branches, tags} {
 		chunks, refs := l.chunksOf(prefix), 0
 		for i := 0; i < len(chunks) && refs <= smallRefs; i++ {
-			refs += len(chunks[i].unspared(c))
+			refs += len(chunks[i].tips)
 		}
 		if refs <= smallRefs {
-			for _, small := range chunks {
-				tips = append(tips, small.unspared(c)...)
+			for _, c := range chunks {
+				tips = append(tips, c.tips...)
 			}
 			return prefix, tips
 		}
@@ -65,7 +65,7 @@ func (v *Views) lastSurvey(ctx context.Context, s *repoState) survey {
 		for _, run := range listed.runs(allRefs) {
 			found = found.addTips(run.Tips)
 		}
-		prefix, refs := listed.smallPart(s.policy)
+		prefix, refs := listed.smallPart()
 		return survey{folders: v.noteFolders(s, found, old.folders), refs: refs, noSmallPart: prefix == ""}, nil
 	})
 	if len(v.catalog.State().Shards) > 1 && (len(last.folders) == 0 || v.lacksAShard()) {
@@ -149,5 +149,5 @@ func (v *Views) awaitSmallPart(ctx context.Context, s *repoState, f *refresh) (p
 	if err != nil {
 		return "", nil
 	}
-	return listed.smallPart(s.policy)
+	return listed.smallPart()
 }

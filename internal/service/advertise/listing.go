@@ -18,7 +18,7 @@ var chunkRefs = limit.Of(256, 3)
 // another listing, which shares the chunks that the change did not touch, and so their encodings.
 //
 // No chunk crosses a border of the policy. So a request for the branches or the tags takes whole
-// chunks, and the refs that it adds from the caller's view fall between them, or among spared refs.
+// chunks, and the refs that it adds from the caller's view fall between them.
 type listing struct {
 	chunks []*chunk
 	refs   int

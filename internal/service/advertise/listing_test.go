@@ -48,9 +48,8 @@ func TestFindingThatThereIsNoSmallPartGathersNoRefs(t *testing.T) {
 	for i := range 20 * smallRefs {
 		tips = append(tips, refdb.Tip{Ref: fmt.Sprint([]string{branches, tags}[i%2], i), ID: object.ID{1}})
 	}
-	c := policyOf(&cluster.Repo{Trunk: branches + "main"})
-	l := newListing(c, existing(tips))
-	if allocations := testing.AllocsPerRun(100, func() { l.smallPart(c) }); allocations > 0 {
+	l := newListing(policyOf(&cluster.Repo{Trunk: branches + "main"}), existing(tips))
+	if allocations := testing.AllocsPerRun(100, func() { l.smallPart() }); allocations > 0 {
 		t.Errorf("it took %v allocations", allocations)
 	}
 }

@@ -29,19 +29,14 @@ func hasAnyPrefix(name string, prefixes []string) bool {
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
-// interleave puts sorted tips between runs. It splits a run that one of them falls within.
+// interleave puts sorted tips between runs. None of them may fall within a run.
 func interleave(runs []Run, tips []refdb.Tip) []Run {
 	if len(tips) == 0 {
 		return runs
 	}
 	all := make([]Run, 0, len(runs)+2)
 	for _, run := range runs {
-		for len(tips) > 0 && tips[0].Ref < run.Tips[len(run.Tips)-1].Ref {
-			if n, _ := search(run.Tips, tips[0].Ref); n > 0 {
-				all, run = append(all, Run{Tips: run.Tips[:n]}), Run{Tips: run.Tips[n:]}
-			}
-			n, _ := search(tips, run.Tips[0].Ref)
-			n = max(n, 1)
+		if n, _ := search(tips, run.Tips[0].Ref); n > 0 {
 			all, tips = append(all, Run{Tips: tips[:n]}), tips[n:]
 		}
 		all = append(all, run)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,7 +44,7 @@ type refresher struct {
 
 	// The rest belongs to the refresh under way. If listing is nil the next one must scan.
 	listing    *listing
-	checkpoint checkpoint
+	checkpoint refstore.Checkpoint
 	overflowed time.Time
 }
 
@@ -128,7 +127,7 @@ func (v *Views) catchUp(s *repoState) error {
 	if r.listing == nil {
 		return v.scan(ctx, s)
 	}
-	changes, checkpoint, err := v.changes(ctx, s, r.checkpoint)
+	changes, checkpoint, err := v.refDB.Changes(ctx, s.listedRange(allRefs), r.checkpoint)
 	if errors.Is(err, refstore.ErrTooOld) {
 		return v.scan(ctx, s)
 	} else if err != nil {
@@ -149,7 +148,7 @@ func (v *Views) scan(ctx context.Context, s *repoState) error {
 		return ErrTooMany
 	}
 	scans.Inc()
-	_, before, err := v.changes(ctx, s, checkpoint{})
+	_, checkpoint, err := v.refDB.Changes(ctx, s.listedRange(allRefs), nil)
 	if err != nil {
 		return incomplete(err)
 	}
@@ -162,16 +161,7 @@ func (v *Views) scan(ctx context.Context, s *repoState) error {
 			return r.overflow()
 		}
 	}
-	for stub, err := range v.spared(ctx, s, allRefs, false) {
-		if err != nil {
-			return incomplete(err)
-		}
-		if tips = append(tips, tipOf(stub)); len(tips) > s.ceiling {
-			return r.overflow()
-		}
-	}
-	slices.SortFunc(tips, byRef)
-	r.listing, r.checkpoint = newListing(s.policy, tips), before
+	r.listing, r.checkpoint = newListing(s.policy, tips), checkpoint
 	return nil
 }
 

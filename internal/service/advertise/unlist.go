@@ -112,7 +112,7 @@ var (
 // counts each credential's refs.
 func (v *Views) review(ctx context.Context, s *repoState, byPusher map[string]int) error {
 	c := crowdFinder{limit: s.Listing.Limit, prefixes: len(s.Listing.Unlisted), patterns: v.patterns(s)}
-	for record, err := range v.listedRecords(ctx, s, s.listedRange(allRefs)) {
+	for record, err := range v.refDB.Records(ctx, s.listedRange(allRefs)) {
 		if err != nil {
 			return err
 		}
@@ -125,14 +125,13 @@ func (v *Views) review(ctx context.Context, s *repoState, byPusher map[string]in
 	if len(c.refs) <= c.limit {
 		return nil
 	}
-	slices.SortFunc(c.refs, func(a, b countedRef) int { return strings.Compare(a.name, b.name) })
 	if s.Listing.Bytes() > cluster.MaxListingBytes-reservedBytes/2 {
 		c.prefixes = maxNarrowPrefixes
 	}
 	var verdict []cluster.Unlisted
 	draft := s.Listing
-	for _, found := range s.joining(c.crowds()) {
-		draft.Unlist(cluster.Unlisted{Prefix: found.prefix, Makers: s.makersOf(found)})
+	for _, found := range c.crowds() {
+		draft.Unlist(cluster.Unlisted{Prefix: found.prefix})
 		room := cluster.MaxListingBytes - reservedBytes - draft.Bytes()
 		u, err := v.unlisting(ctx, s, found, room)
 		if err != nil {
@@ -149,7 +148,7 @@ func (v *Views) review(ctx context.Context, s *repoState, byPusher map[string]in
 
 func (s *repoState) counted(record *refdb.Record) countedRef {
 	ref := countedRef{name: record.Key.Name, time: record.Time, version: record.Version}
-	if always, _ := s.ruling(ref.name); !always {
+	if _, always := s.ruling(ref.name); !always {
 		ref.maker = credentialOf(record)
 	}
 	return ref
@@ -174,8 +173,8 @@ func (v *Views) patterns(s *repoState) map[string][]cluster.Pattern {
 // unlisting returns the rule for a crowd, with an exception for each ref that merely shares its prefix, within so many
 // bytes of room. It reads those refs itself, since a review stops at the ceiling.
 func (v *Views) unlisting(ctx context.Context, s *repoState, found crowd, room int) (cluster.Unlisted, error) {
-	u, refs := cluster.Unlisted{Prefix: found.prefix, Makers: s.makersOf(found)}, 0
-	for record, err := range v.listedRecords(ctx, s, s.listedRange(found.prefix)) {
+	u, refs := cluster.Unlisted{Prefix: found.prefix}, 0
+	for record, err := range v.refDB.Records(ctx, s.listedRange(found.prefix)) {
 		if err != nil {
 			return u, err
 		}
@@ -183,7 +182,6 @@ func (v *Views) unlisting(ctx context.Context, s *repoState, found crowd, room i
 		case found.includes(ref):
 			refs++
 		case ref.name == s.Trunk || ref.maker == "" && !s.exempt[ref.name]:
-		case record.Kind == refdb.Stub && u.Spares(ref.maker):
 		case len(ref.name) > room:
 			return u, errPolicyFull
 		default:
@@ -221,18 +219,14 @@ func (v *Views) record(ctx context.Context, s *repoState, verdict []cluster.Unli
 		slog.Warn("a crowd of refs took a listing past its limit, and is no longer listed",
 			"repo", s.Name, "prefix", u.Prefix, "crowd", u.Reason, "exceptions", len(u.Except))
 	}
-	go func() {
-		defer panics.Catch(nil)
-		v.sweep(s.Repo)
-	}()
 	return nil
 }
 
 // created counts the listed refs that a push made, so that a crowd is unlisted as it forms, whether or
 // not anyone fetches. Only a push of many refs waits for that.
-func (v *Views) created(ctx context.Context, s *repoState, credential string, updates []protocol.Update) {
+func (v *Views) created(ctx context.Context, s *repoState, updates []protocol.Update) {
 	n := int64(len(slices.DeleteFunc(slices.Clone(updates), func(u protocol.Update) bool {
-		return !u.Old.IsZero() || !s.lists(u.Ref, credential)
+		return !u.Old.IsZero() || s.unlisted.Contains(u.Ref)
 	})))
 	if n == 0 {
 		return

@@ -127,7 +127,7 @@ func (v *Views) Promote(c Caller, refs []string) bool {
 // remembers that the caller has a commit which they pushed to trunk.
 func (v *Views) NotePushed(ctx context.Context, c Caller, updates []protocol.Update) {
 	if slices.ContainsFunc(updates, func(u protocol.Update) bool { return u.Old.IsZero() }) {
-		v.created(ctx, v.stateOf(c.Repo), c.Who.Name, updates)
+		v.created(ctx, v.stateOf(c.Repo), updates)
 	}
 	for _, u := range updates {
 		if u.Ref == c.Repo.Trunk && !u.New.IsZero() {

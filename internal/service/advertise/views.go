@@ -5,7 +5,6 @@
 // shown the caller's view: the refs that they lately pushed or fetched by name (view.go). Each node keeps the listed
 // refs, encoded, and brings them up to date by their changes (refresh.go). When they outgrow their limit, the crowd
 // of refs that took them there is unlisted (unlist.go, crowd.go). If it cannot be, its maker is stopped (brim.go).
-// The refs that others create among a crowd stay listed (spared.go).
 //
 // A push is shown trunk and the view, and the listed refs if they are few (push.go, large.go). It is also shown some
 // trunk commits that the caller may have, so that it uploads little (haves.go, served.go). Where it is not

@@ -33,8 +33,6 @@ type world struct {
 	// commits are trunk's, oldest first.
 	commits     []object.ID
 	credentials []*auth.Credential
-	// beforeVerdict, if not nil, is called before each change of the policy.
-	beforeVerdict func()
 
 	mu    sync.Mutex
 	down  cluster.ShardID
@@ -76,9 +74,6 @@ func (w *world) State() *cluster.State {
 }
 
 func (w *world) UpdateRepo(_ context.Context, name string, edit func(*cluster.Repo) error) error {
-	if w.beforeVerdict != nil {
-		w.beforeVerdict()
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	state, repo := *w.state, *w.state.Repos[name]

@@ -53,7 +53,6 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 		}
 	}
 	change.Namesakes = func() ([]string, error) { return p.namesakes(rules, u.Ref) }
-	change.Stubbed = func() bool { return rules.Listing.Over(u.Ref).Spares(p.Pusher) }
 	change.Rival = rivalOf(u.Ref)
 	p.guardTwin(&change, u)
 	if u.current.Exists() && (b.Line == nil || b.Line.ID != u.current.Line.ID) {

@@ -22,8 +22,6 @@ const (
 	KindMarker Kind = 'm'
 	// KindSeal keys are tag seals, which say whether a repository's tags may be changing. Each repository has one.
 	KindSeal Kind = 's'
-	// KindStub keys are named by a full ref name, and hold a copy of its tip, for a listing that skips the refs around it.
-	KindStub Kind = 't'
 	// KindPin keys are named by a full ref name, a NUL and a suffix. They keep packs that the
 	// ref's record does not name.
 	KindPin Kind = 'h'
