@@ -4,7 +4,8 @@
 
 **Cause.** The push needs no pack, so it read none. The session drained what was left only after a refusal, and so closed under a client that was still sending.
 
-**Fix.** It also drains after a success that left the pack unread.
+**Fix.** It also drains after a success that left the pack unread. A second tester found that with `ControlMaster` the client then closed the channel
+before it had the exit status, so that is now sent first.
 
 **Cost.** None.
 

@@ -56,15 +56,20 @@ func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, back
 		cancel()
 	}()
 	var exit struct{ Status uint32 }
+	unread := false
 	if c.service != servicePush && c.service != serviceFetch {
 		_, _ = io.WriteString(channel.Stderr(), "Your key works, but Coppice serves only git push and git fetch.\n")
 		exit.Status = 1
-	} else if !c.serve(ctx) {
+	} else {
+		unread = !c.serve(ctx)
+	}
+	// The status comes first, since a client that shares its connection closes the channel once both sides have ended.
+	_, _ = channel.SendRequest("exit-status", false, ssh.Marshal(&exit))
+	if unread {
 		// Git shows a refusal, or takes a success, only once it has sent all that it meant to.
 		_ = channel.CloseWrite()
 		_, _ = io.CopyN(io.Discard, c.in, maxDiscardedBytes)
 	}
-	_, _ = channel.SendRequest("exit-status", false, ssh.Marshal(&exit))
 }
 
 // closeChannel returns once the client has closed the channel too. Until then it can send more, which is kept.
