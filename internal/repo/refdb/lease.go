@@ -44,8 +44,12 @@ type LeasedPacks = iter.Seq2[packstore.Name, line.ID]
 // LeaseIfSlow has some packs of a repository kept until the caller ends the lease. It does nothing for a quarter of a
 // grace period, and then ranges over packs on another goroutine.
 func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs LeasedPacks) (end func()) {
-	ctx, cancel := context.WithCancel(ctx)
 	began, grace := time.Now(), db.Grace()
+	if grace == 0 {
+		// Only tests have none. In a synctest bubble, timers that are due at once can crash the race detector (go.dev/issue/78156).
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(grace/4, func() {
 		defer panics.Catch(nil)
 		for ctx.Err() == nil && time.Since(began) < maxLeaseGraces*grace {
