@@ -6,9 +6,12 @@ Any writer could then push to it. A tester of the operator's tools and a tester 
 **Cause.** The former trunk's rule was renamed where it stood, ahead of the rule that had governed the new trunk. The first match wins.
 The former trunk also lost whatever had been set for it by name.
 
-**Fix.** The new trunk keeps the rule that governed it, and gains the former trunk's restrictions. If both name pushers, its own stand.
+**Fix.** The new trunk keeps the rule that governed it, and gains the former trunk's restrictions. If both name pushers, it takes those
+that both allow, and if there are none the change is refused.
 The former trunk keeps a rule that has `--pushers` or `--queue-only`.
+
+**A failed attempt.** At first the new trunk's own pushers stood. A tester of the fix found that those of a wider rule then replaced trunk's.
 
 **Cost.** None.
 
-**Test.** `TestNamingATrunkSwitchesOffNoRule` in `internal/server/api`.
+**Test.** `TestNamingATrunkSwitchesOffNoRule` and `TestANewTrunkTakesOnlyThePushersThatBothRulesAllow` in `internal/server/api`.

@@ -93,7 +93,8 @@ func repoToImportInto(ctx context.Context, client *api.Client, name string, sour
 		return repo, nil
 	}
 	err := client.Do(ctx, http.MethodPut, repoPath(name, ""), asked, &repo)
-	if refusal, refused := errors.AsType[*api.Error](err); refused && refusal.Status < http.StatusInternalServerError {
+	refusal, refused := errors.AsType[*api.Error](err)
+	if refused && refusal.Status < http.StatusInternalServerError && refusal.Status != http.StatusUnprocessableEntity {
 		return repo, nil // trunk has commits, or the token is not an administrator's
 	}
 	return repo, err

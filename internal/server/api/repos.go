@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/server/gateway"
 )
 
 // Repo is a repository.
@@ -104,9 +106,12 @@ func renameTrunk(repo *cluster.Repo, trunk string) error {
 		rule.NoForce = rule.NoForce || old.NoForce
 		rule.NoDelete = rule.NoDelete || old.NoDelete
 		rule.QueueOnly = rule.QueueOnly || old.QueueOnly
-		if len(rule.Pushers) == 0 {
-			rule.Pushers = old.Pushers
+		pushers, some := commonPushers(rule.Pushers, old.Pushers)
+		if !some {
+			return gateway.Problemf(http.StatusUnprocessableEntity, "%s cannot become trunk, since only %v may push to it and only %v "+
+				"to trunk; change one of those rules with `coppice policy set`", trunk, rule.Pushers, old.Pushers)
 		}
+		rule.Pushers = pushers
 		if len(policy.Rules) > maxRules {
 			return errTooManyRules
 		}
@@ -114,4 +119,19 @@ func renameTrunk(repo *cluster.Repo, trunk string) error {
 	}
 	repo.Trunk = trunk
 	return nil
+}
+
+// commonPushers returns the patterns of each list that the other covers. It reports whether those allow anyone, as an
+// empty list would allow all.
+func commonPushers(a, b []cluster.Pattern) (common []cluster.Pattern, some bool) {
+	covers := func(list []cluster.Pattern, pushers cluster.Pattern) bool {
+		return len(list) == 0 || slices.ContainsFunc(list, func(p cluster.Pattern) bool { return p.Match(string(pushers)) })
+	}
+	both := slices.Concat(a, b)
+	for _, pushers := range both {
+		if covers(a, pushers) && covers(b, pushers) && !slices.Contains(common, pushers) {
+			common = append(common, pushers)
+		}
+	}
+	return common, len(common) > 0 || len(both) == 0
 }

@@ -55,3 +55,23 @@ func TestANewTrunkIsEnforcedByTheShards(t *testing.T) {
 		t.Errorf("the shards enforce revision %d, and trunk was named in %d", got, want)
 	}
 }
+
+func TestANewTrunkTakesOnlyThePushersThatBothRulesAllow(t *testing.T) {
+	const master = "refs/heads/master"
+	n := start(t, nil)
+	n.want(200, n.admin, "POST", "/repos", Repo{Name: "app"}, nil)
+	allow := func(refs cluster.Pattern, pushers ...cluster.Pattern) {
+		var policy Policy
+		n.want(200, n.admin, "GET", "/repos/app/policy", nil, &policy)
+		policy.RuleFor(refs).Pushers = pushers
+		n.want(200, n.admin, "PUT", "/repos/app/policy", policy, nil)
+	}
+	allow("refs/heads/main", "admin*", "release-1")
+	allow("*", "dev-*")
+	n.want(422, n.admin, "PUT", "/repos/app", Repo{Trunk: master}, nil)
+	allow("*", "admin", "dev-*", "release-*")
+	n.want(200, n.admin, "PUT", "/repos/app", Repo{Trunk: master}, nil)
+	if got := n.Catalog.State().Repos["app"].RuleFor(master).Pushers; !reflect.DeepEqual(got, []cluster.Pattern{"admin", "release-1"}) {
+		t.Errorf("its pushers are %v", got)
+	}
+}
