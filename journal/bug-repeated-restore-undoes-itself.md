@@ -6,9 +6,15 @@ A tester of clients under faults found it.
 
 **Cause.** A restore is a forced update, and leaves a pin like any other. The repeat took that pin for the last force-push.
 
-**Fix.** The pin says that a restore left it. While that is the latest pin, a restore without an id changes nothing.
+**Fix.** The pin says that a restore left it. While that is the latest pin, a restore without an id changes nothing. It
+succeeds if the ref has what was force-pushed away, and otherwise says how to undo the restore. A restore with an id is refused if the ref
+has been restored and then pushed to.
 
-**Cost.** To undo a restore takes the id of the tip that it replaced. The pin's byte for "discarded" has a third value, which an older
+**A failed attempt.** At first a restore with an id was not checked. A tester of the fix found that its repeat dropped a colleague's push,
+and that a restore without one then reported success.
+
+**Cost.** To undo a restore takes the id of the tip that it replaced. For a grace period after a restore, to rewind past later
+pushes takes `ref set`. The pin's byte for "discarded" has a third value, which an older
 program reads as "discarded".
 
 **Test.** `ref-restore-repeated.txtar` in `test/scenarios/testdata`.

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"strconv"
 	"strings"
 	"time"
@@ -11,11 +10,8 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/line"
-	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
-	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -52,13 +48,6 @@ type Update struct {
 	Ref string    `json:"ref"`
 	Old object.ID `json:"old"`
 	New object.ID `json:"new"`
-}
-
-// Restore asks to undo the last force-push or deletion of a ref, or with To to go back to that tip.
-// Only one with To undoes another Restore, so a repeat is harmless.
-type Restore struct {
-	Ref string    `json:"ref"`
-	To  object.ID `json:"to,omitzero"`
 }
 
 // Log is a page of a ref's past updates, latest first.
@@ -171,85 +160,6 @@ func (s *server) deleteRef(ctx context.Context, r request) (Update, error) {
 func (s *server) swap(ctx context.Context, r request, u Update) (Update, error) {
 	made, err := s.Gateway.Swap(ctx, r.Call, protocol.Update{Ref: u.Ref, Old: u.Old, New: u.New})
 	return Update{made.Ref, made.Old, made.New}, err
-}
-
-// restoreRef goes by the ref's pins, which keep the packs, and not by its log.
-func (s *server) restoreRef(ctx context.Context, r request) (Update, error) {
-	var asked Restore
-	if err := r.decode(&asked); err != nil {
-		return Update{}, err
-	}
-	if err := checkRefName(asked.Ref); err != nil {
-		return Update{}, err
-	}
-	current, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, asked.Ref)
-	if err != nil {
-		return Update{}, err
-	}
-	if asked.To.IsZero() {
-		pin, err := s.lastDiscarded(ctx, r, asked.Ref)
-		if err != nil {
-			return Update{}, err
-		}
-		if pin.ByRestore { // This may be a repeat of that restore, which may have been made since the ref was read.
-			return s.unchanged(ctx, r, asked.Ref)
-		}
-		if back, err := s.hasBack(ctx, r, current, pin); back || err != nil {
-			return Update{asked.Ref, current.Tip, current.Tip}, cmp.Or(err, s.Gateway.Confirm(ctx, r.Call))
-		}
-		asked.To = pin.Tip
-	}
-	made, err := s.Gateway.Restore(ctx, r.Call, protocol.Update{Ref: asked.Ref, Old: current.Tip, New: asked.To})
-	return Update{made.Ref, made.Old, made.New}, err
-}
-
-// unchanged is the answer that leaves a ref where it is now.
-func (s *server) unchanged(ctx context.Context, r request, ref string) (Update, error) {
-	current, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, ref)
-	if err != nil {
-		return Update{}, err
-	}
-	return Update{ref, current.Tip, current.Tip}, s.Gateway.Confirm(ctx, r.Call)
-}
-
-// lastDiscarded returns the pin of a ref's last force-push or deletion within the grace period. An older pin
-// stays for as long as another ref borrows its line.
-func (s *server) lastDiscarded(ctx context.Context, r request, ref string) (last *refdb.Record, _ error) {
-	grace := s.Catalog.State().Grace
-	for pin, err := range s.ObjectDB.RefDB.Pins(ctx, r.Repo.ID, ref) {
-		if err != nil {
-			return nil, err
-		}
-		if pin.Discarded && clock.Since(pin.Time) < grace && (last == nil || pin.Time.After(last.Time)) {
-			last = pin
-		}
-	}
-	if last == nil || last.Tip.IsZero() {
-		return nil, notFound("%s was not force-pushed or deleted within the grace period of %v", ref, grace)
-	}
-	return last, nil
-}
-
-// hasBack reports whether a branch has got back what a pin keeps, so that to restore it would only drop later commits.
-// History that is lost has not come back, and restoring is a way out from that.
-func (s *server) hasBack(ctx context.Context, r request, current, pin *refdb.Record) (bool, error) {
-	if !current.Exists() || strings.HasPrefix(current.Ref(), "refs/tags/") {
-		return false, nil
-	}
-	reader := s.ObjectDB.NewReader(r.Repo)
-	tip, err := reader.TipRoot(ctx, current)
-	var old objectdb.Root
-	if err == nil {
-		old, err = reader.TipRoot(ctx, pin)
-	}
-	var reaches bool
-	if err == nil {
-		reaches, err = tip.Reaches(ctx, old)
-	}
-	if errors.Is(err, line.ErrLost) || packstore.NoCopy(err) && !errors.Is(err, packstore.ErrGone) {
-		return false, nil
-	}
-	return reaches, err
 }
 
 func (s *server) readLog(ctx context.Context, r request) (Log, error) {
