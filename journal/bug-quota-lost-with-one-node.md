@@ -7,6 +7,8 @@ That node was killed, and the token made five more. A rolling restart did the sa
 
 **Fix.** The three gateways that may be the tally copy their counts to one another each second. One that has restarted is sent them all. A count goes with the number
 of reports that it includes, and the later wins. The higher cannot, or what a failed push had given back would return.
+A second tester found that a tally which had just restarted could count afresh before its copy came, and then overwrite the others. So a count also has an origin,
+and of two with different origins the higher does win.
 
 **Cost.** Up to nine calls a second in a cluster, while anything is counted. The last second or two of a tally that dies may still be lost.
 

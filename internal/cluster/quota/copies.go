@@ -71,9 +71,16 @@ func (m *Meter) keep(copies report) string {
 	m.tally.mu.Lock()
 	defer m.tally.mu.Unlock()
 	for id, theirs := range copies {
-		if own := m.tally.buckets[id]; own == nil || own.Reports < theirs.Reports {
+		switch own := m.tally.buckets[id]; {
+		case own == nil, own.Origin == theirs.Origin && own.Reports < theirs.Reports:
 			b := m.tally.current(id, theirs.Quota)
-			b.Levels, b.Reports, b.changed = theirs.Levels, theirs.Reports, time.Now()
+			b.Levels, b.Origin, b.Reports, b.changed = theirs.Levels, theirs.Origin, theirs.Reports, time.Now()
+		case own.Origin != theirs.Origin: // A tally began afresh before it had its copy.
+			own.drain()
+			for r := range resources {
+				own.Levels[r] = max(own.Levels[r], theirs.Levels[r])
+			}
+			own.Origin, own.Reports, own.changed = min(own.Origin, theirs.Origin), max(own.Reports, theirs.Reports)+1, time.Now()
 		}
 	}
 	return m.run

@@ -91,8 +91,9 @@ type buckets struct {
 	Levels [resources]float64
 	// Unreported is the part of each level that the tally has not been told of.
 	Unreported [resources]float64
-	// Reports counts those that a tally has added. Of two copies, the one with more is the later.
-	Reports int64 `json:",omitempty"`
+	// Reports counts those that a tally has added since it began the count that Origin names. Of two copies with one
+	// origin, the one with more is the later.
+	Origin, Reports int64 `json:",omitempty"`
 
 	// changed is when a report or a later copy last came.
 	drained, changed time.Time

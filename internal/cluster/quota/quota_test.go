@@ -105,6 +105,13 @@ func TestWhatAnIdleCredentialHasSpentOutlivesARollingRestart(t *testing.T) {
 		}
 		for i := range meters {
 			meters[i], followers[i] = gateways(1, quota)[0], [3]follower{}
+			// A new tally may hear of the credential many times before it has its copy.
+			for range 10 {
+				meters[i].Account(agent).Take(Refs, 1)
+				meters[i].exchange(meters[0].add)
+				meters[i].Account(agent).Take(Refs, -1)
+				meters[i].exchange(meters[0].add)
+			}
 			pass(3)
 		}
 		account := meters[1].Account(agent)

@@ -128,6 +128,9 @@ func (m *Meter) add(reported report) report {
 		for r := range resources {
 			b.Levels[r] = max(b.Levels[r]+theirs.Unreported[r], theirs.Levels[r])
 		}
+		if b.Origin == 0 {
+			b.Origin = time.Now().UnixNano()
+		}
 		b.Reports, b.changed = b.Reports+1, time.Now()
 		levels[id] = *b
 	}
