@@ -7,6 +7,9 @@ every node still served it by id. From a month, that would have lasted a week.
 
 **Fix.** Those loops, and the workers' others, look at the setting each second while they rest, and begin a round when it has changed.
 
+A second tester found a sibling: a clone that was under way took its first read lease by the old period, and so lost its packs. It now takes one as soon as the period changes,
+and workers expire no pin for 3 s after it has become shorter.
+
 **Cost.** One more round of each kind of scan after a change.
 
-**Test.** `TestHistoryIsHiddenInTwoGracePeriodsThoughTheLastRoundBeganUnderALongerOne` in `internal/maintain`.
+**Test.** `TestHistoryIsHiddenInTwoGracePeriodsThoughTheLastRoundBeganUnderALongerOne` and `TestAReaderLeasesItsPacksBeforeAShorterGracePeriodIsActedOn` in `internal/maintain`.

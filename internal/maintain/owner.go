@@ -19,6 +19,8 @@ type shardOwner struct {
 	scanning *semaphore.Weighted
 	// inBucket is set if it is part of a bucketOwner.
 	inBucket bool
+	// expiredBy is the grace period of the last expiry of pins.
+	expiredBy time.Duration
 	// unindexed is how many lines of the last sample had index entries missing.
 	unindexed int
 	round     round

@@ -20,10 +20,18 @@ import (
 // removalsPerBatch is how many transactions share the calls that delete their packs and index entries.
 var removalsPerBatch = limit.Of(256, 2)
 
+// leasesTake is how long readers are given to lease their packs, once the grace period has been made shorter.
+const leasesTake = 3 * time.Second
+
 // expirePins removes the shard's pins that have served their time, and archives those of the ref log. This
 // is how nearly all space comes back, and it reads no refs.
 func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 	pace, began, pins := s.pace(), time.Now(), 0
+	shortened := pace.grace < s.expiredBy
+	s.expiredBy = pace.grace
+	if shortened {
+		return leasesTake, nil
+	}
 	var due findings[*refdb.Record]
 	logs, leases := newLogWork(s.Catalog.State()), s.ObjectDB.RefDB.ReadLeases()
 	watermarks, err := s.Refs.ScanShard(ctx, s.shard, refstore.KindPin, func(e refstore.Entry) error {

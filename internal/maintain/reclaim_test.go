@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -303,4 +305,29 @@ func TestAWorkerReclaimsNothingByAGracePeriodThatHasBeenMadeLonger(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestAReaderLeasesItsPacksBeforeAShorterGracePeriodIsActedOn(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		catalog := shortenedGrace{w, time.Now().Add(time.Minute)}
+		var leased atomic.Bool
+		defer refdb.New(w.Refs, w.Index, catalog).LeaseIfSlow(t.Context(), w.Repo.ID, func(func(packstore.Name, line.ID) bool) {
+			leased.Store(true)
+		})()
+		w.grow("refs/heads/topic", 1)
+		w.remove("refs/heads/topic")
+		w.Refs.Raise(t.Context(), refstore.Fence{Packs: w.Refs.Advance()})
+		packs := len(w.Packs.Names())
+		owner := newShardOwner(New(Config{Catalog: catalog, Refs: w.Refs, ObjectDB: w.Store}), 1)
+		owner.expirePins(t.Context())
+		time.Sleep(time.Until(catalog.at))
+		rest, _ := owner.expirePins(t.Context())
+		if len(w.Packs.Names()) < packs {
+			t.Error("the worker reclaimed a pack at once")
+		}
+		time.Sleep(rest)
+		if !leased.Load() {
+			t.Error("the reader has taken no lease")
+		}
+	})
 }

@@ -14,7 +14,6 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
-	"coppice.dev/coppice/internal/support/wait"
 )
 
 // The grace period protects a reader for only so long, and a clone may take hours. So a slow reader takes a read
@@ -42,7 +41,7 @@ func leaseKey(repo cluster.RepoID, slot cluster.Slot) index.Key {
 type LeasedPacks = iter.Seq2[packstore.Name, line.ID]
 
 // LeaseIfSlow has some packs of a repository kept until the caller ends the lease. It does nothing for a quarter of a
-// grace period, and then ranges over packs on another goroutine.
+// grace period, or until that changes, and then ranges over packs on another goroutine.
 func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs LeasedPacks) (end func()) {
 	began, grace := time.Now(), db.Grace()
 	if grace == 0 {
@@ -50,13 +49,15 @@ func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs Leased
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(grace/4, func() {
+	timer := time.AfterFunc(min(grace/4, time.Second), func() {
 		defer panics.Catch(nil)
-		for ctx.Err() == nil && time.Since(began) < maxLeaseGraces*grace {
+		for rest := grace/4 - time.Since(began); cluster.Rest(ctx, db.catalog, grace, rest); rest = grace / 4 {
+			if grace = db.Grace(); time.Since(began) >= maxLeaseGraces*grace {
+				return
+			}
 			if err := db.renewLease(ctx, repo, packs, grace); err != nil {
 				slog.DebugContext(ctx, "a read lease was not renewed, and will be later", "error", err)
 			}
-			wait.For(ctx, grace/4)
 		}
 	})
 	return func() {
