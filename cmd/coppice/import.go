@@ -89,7 +89,9 @@ func repoToImportInto(ctx context.Context, client *api.Client, name string, sour
 		return asked, err
 	}
 	repo := list.Repos[i]
-	if source.Head == "" || slices.ContainsFunc(source.Refs, func(ref importer.Ref) bool { return ref.Name == repo.Trunk }) {
+	// A trunk that is right already is set again, since an earlier run may have saved it and failed to enforce it.
+	hasTrunk := slices.ContainsFunc(source.Refs, func(ref importer.Ref) bool { return ref.Name == repo.Trunk })
+	if source.Head == "" || hasTrunk && source.Head != repo.Trunk {
 		return repo, nil
 	}
 	err := client.Do(ctx, http.MethodPut, repoPath(name, ""), asked, &repo)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -122,14 +123,24 @@ func editingPolicy(cmd *cobra.Command, edit func(*api.Policy, []string) error) *
 	return printing(cmd, func(args []string) (api.Policy, error) {
 		path := repoPath(args[0], "/policy")
 		policy, err := call[api.Policy](cmd, http.MethodGet, path, nil)
-		if err == nil {
-			err = edit(&policy, args)
-		}
 		if err != nil {
 			return policy, err
 		}
+		if err := edit(&policy, args); err != nil {
+			// What it would remove may be gone because an earlier run saved its change, and failed to enforce it.
+			return policy, errors.Join(err, enforcePolicy(cmd, path))
+		}
 		return call[api.Policy](cmd, http.MethodPut, path, policy)
 	}, showPolicy)
+}
+
+// enforcePolicy stores a policy as it is, which binds every node to it.
+func enforcePolicy(cmd *cobra.Command, path string) error {
+	policy, err := call[api.Policy](cmd, http.MethodGet, path, nil)
+	if err == nil {
+		_, err = call[api.Policy](cmd, http.MethodPut, path, policy)
+	}
+	return err
 }
 
 func setIfGiven[T any](cmd *cobra.Command, flag string, field *T, value T) {

@@ -141,14 +141,20 @@ func (s *server) replacePolicy(ctx context.Context, r request) (stored Policy, e
 	if err := asked.validate(); err != nil {
 		return Policy{}, err
 	}
+	var changed bool
 	err = s.Catalog.UpdateRepo(ctx, r.Repo.Name, func(repo *cluster.Repo) error {
-		if asked.Version != "" && asked.Version != policyOf(repo).Version {
+		if changed = asked.Version != "" && asked.Version != policyOf(repo).Version; changed {
 			return conflict("the policy has changed since it was read; read it again")
 		}
 		asked.applyTo(repo)
 		stored = policyOf(repo)
 		return nil
 	})
+	// This may be the repeat of a request that was saved, and not enforced.
+	if changed && s.enforce(ctx) != nil {
+		err = unfinished("the policy has changed since it was read, perhaps by this very request, and is not yet enforced on " +
+			"every shard; try again")
+	}
 	if err != nil {
 		return Policy{}, err
 	}

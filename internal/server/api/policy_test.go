@@ -27,3 +27,19 @@ func TestAChangeThatIsSavedIsNeverCalledUnmade(t *testing.T) {
 	n.want(504, n.admin, "DELETE", "/tokens/read", nil, nil)
 	n.want(401, token, "GET", "/whoami", nil, nil)
 }
+
+func TestARepeatEnforcesAPolicyThatWasOnlySaved(t *testing.T) {
+	n := start(t, nil)
+	n.use(oneShardDown{n.Cluster.Refs})
+	var policy Policy
+	n.want(200, n.admin, "GET", "/repos/demo/policy", nil, &policy)
+	policy.RuleFor("refs/heads/kept").NoDelete = true
+	n.want(504, n.admin, "PUT", "/repos/demo/policy", policy, nil)
+	n.want(504, n.admin, "PUT", "/repos/demo/policy", policy, nil)
+	shards := &watchedPolicy{Store: n.Cluster.Refs}
+	n.use(shards)
+	n.want(409, n.admin, "PUT", "/repos/demo/policy", policy, nil)
+	if got, want := shards.revision.Load(), n.Catalog.State().Revision; got != want {
+		t.Errorf("the shards enforce revision %d of %d", got, want)
+	}
+}
