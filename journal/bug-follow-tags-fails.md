@@ -6,7 +6,8 @@ the branch moved, but every tag was rejected and Git exited with 1. The server h
 **Cause.** A push is not shown so many tags, so Git asks to create each. The rules were applied before anything had read the tags.
 
 **Fix.** If some part of a push would be refused, the gateway first reads the tags that it creates. Those that are as asked are reported as done, and
-the rest of the push is judged without them.
+the rest of the push is judged without them. A second tester found that a quota, or a protected branch with a tag's name, still refused such a push.
+So the tags are also read for any push of several refs that may not have been shown them.
 
 **Cost.** Such a push reads its tags, though it may then be refused all the same. Git still sends them all, each time.
 

@@ -33,7 +33,8 @@ func (g *Gateway) updateShown(ctx context.Context, t *ticket, ch change) []push.
 	return results
 }
 
-// tagsInTheWay returns the creations of tags that are as asked already. It reads none unless something would be refused.
+// tagsInTheWay returns the creations of tags that are as asked already. It reads none unless something would be refused,
+// or the push has other refs and may not have been shown its tags. Then they would count against its quota.
 func (g *Gateway) tagsInTheWay(ctx context.Context, c *Call, ch change) map[protocol.Update]bool {
 	tags := slices.DeleteFunc(slices.Clone(ch.updates), func(u protocol.Update) bool {
 		return !u.Old.IsZero() || u.New.IsZero() || !strings.HasPrefix(u.Ref, "refs/tags/") || protocol.CheckRefName(u.Ref) != nil
@@ -42,7 +43,14 @@ func (g *Gateway) tagsInTheWay(ctx context.Context, c *Call, ch change) map[prot
 	refused := func(u protocol.Update) bool {
 		return ch.permit(c, u) != nil || push.MayPush(c.Repo, u.Ref, c.Who.Name) != nil
 	}
-	if len(tags) == 0 || slices.Contains(ch.options, optionCreateOnly) || !slices.ContainsFunc(ch.updates, refused) {
+	if len(tags) == 0 || slices.Contains(ch.options, optionCreateOnly) {
+		return nil
+	}
+	refs := make([]string, len(tags))
+	for i, u := range tags {
+		refs[i] = u.Ref
+	}
+	if !slices.ContainsFunc(ch.updates, refused) && (len(ch.updates) == 1 || g.Views.Strict(ctx, c.Caller, refs)) {
 		return nil
 	}
 	there := map[protocol.Update]bool{}
