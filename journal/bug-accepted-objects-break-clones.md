@@ -12,3 +12,5 @@ commit that ends with a parent. A `.gitmodules` may not hold 0xff at all, since 
 **Cost.** A new `.gitmodules` in Latin-1 cannot have the letter "ÿ".
 
 **Test.** `TestObjectsThatStopAPackFromBeingIndexedAreRefused` in `internal/git/object`.
+
+**Found by** the review of bd82da2.

@@ -11,3 +11,5 @@ process, with the fresh copy, and joins as a new node.
 **Cost.** None.
 
 **Test.** `TestANodeThatWasRemovedWhileDownJoinsWithItsFolderOnceAdmitted` in `test/operations/identity_test.go`.
+
+**Found by** the review of bd82da2.

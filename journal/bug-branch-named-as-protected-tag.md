@@ -9,3 +9,5 @@
 **Cost.** The creation of a protected tag reads three records, and that of a branch whose name a tag's rule matches reads two.
 
 **Test.** `namesake-of-a-tag.txtar` in `test/scenarios/testdata`.
+
+**Found by** the review of bd82da2.

@@ -19,3 +19,5 @@ pin is written in format 3, which an older binary refuses to read.
 `TestATrimmedPackThatTheBucketLosesSoonIsMadeAgain`, `TestALostPackIsMadeAgainOnlyOnce`,
 `TestAPackIsMadeAgainThoughTheBucketLosesBothATrimAndACompaction` and
 `TestAPackThatIsAbsentForAWhileIsNotGivenUpForPredecessorsThatAreGone` in `internal/maintain`.
+
+**Found by** the review of bd82da2.

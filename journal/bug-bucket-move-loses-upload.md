@@ -13,3 +13,5 @@ succeeds. That stops a worker which is paused or cut off.
 
 **Test.** `TestAnUploadThatOutlastsAMoveOfTheBucketIsMadeAgain` in `test/operations`, and
 `TestAPackThatWentToTheOldBucketIsNotPublishedAfterAMove` in `internal/maintain`.
+
+**Found by** the review of bd82da2.

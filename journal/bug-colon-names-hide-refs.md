@@ -11,3 +11,5 @@ be wrong, since signed tokens' subjects have many.
 **Cost.** Such names are refused.
 
 **Test.** `TestCredentialsAreCreatedListedAndRevoked` in `internal/server/api`.
+
+**Found by** the review of bd82da2.

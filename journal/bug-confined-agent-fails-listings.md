@@ -13,3 +13,5 @@ and so [hid others' refs](bug-confined-crowd-hides-refs.md).
 **Cost.** That refusal. Exceptions have 224 KiB of a policy, and not 256.
 
 **Test.** `TestAConfinedCrowdWhoseExceptionsDoNotFitHidesNothingAndFailsNoListing` in `internal/service/advertise`.
+
+**Found by** the review of bd82da2.

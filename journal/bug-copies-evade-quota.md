@@ -12,3 +12,5 @@ comes just before a pack is committed, so pushes that were admitted together can
 **Cost.** A credential with a quota waits after a push of many refs, or a merge that copies a large branch.
 
 **Test.** `TestAQuotaBoundsWhatTinyPushesStore` and the others in `internal/server/gateway/quota_test.go`.
+
+**Found by** the review of bd82da2.

@@ -14,3 +14,5 @@ the index.
 `coppice import` moves existing refs through the `/~` URL, so that it is not refused.
 
 **Test.** `test/scenarios/testdata/create-only-lease.txtar`, and `import-catches-up.txtar` beside it.
+
+**Found by** the review of bd82da2.

@@ -10,3 +10,5 @@ does](bug-revoked-reader-on-stale-node.md). Otherwise the stream ends with 503.
 **Cost.** While every shard is down, streams end and must be resumed.
 
 **Test.** `TestACutOffGatewayDoesNotKeepItsWatchers` in `test/operations`.
+
+**Found by** the review of bd82da2.

@@ -15,3 +15,5 @@ says so, and repair gives the pack another node.
 **Test.** `TestACopyWhoseInodeIsDamagedIsNotListedAsSound`, which needs root, and
 `TestAScrubGoesOnPastACopyThatItCannotOpenAndDoesNotMarkIt` in `internal/store/packstore/nodes`.
 `TestANodeThatCannotReplaceItsDamagedCopyIsReplacedForThatPack` in `internal/maintain`.
+
+**Found by** the review of bd82da2.

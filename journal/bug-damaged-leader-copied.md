@@ -16,3 +16,5 @@ an only voter that has one cannot be copied. A receiver whose own disk damages c
 
 **Test.** `TestADamagedLeaderIsNotCopied`, `TestDamageThatHasBeenReplacedIsHarmless` and
 `TestAnOnlyVoterServesWhatIsSound` in `internal/cluster/etcdgroup/damage_test.go`.
+
+**Found by** the review of bd82da2.

@@ -11,3 +11,5 @@ listing, and then all the refs, up to 32,768 (I7). In any other order a crowd co
 a `--deepen` may read tens of thousands of records. In a larger repository [one case remained](bug-clone-under-new-names.md).
 
 **Test.** `TestDeepeningMovesTheBoundaryOfABranchThatWasStackedOnADeletedOne` in `internal/service/fetch`.
+
+**Found by** the review of bd82da2.

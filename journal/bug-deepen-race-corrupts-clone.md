@@ -20,3 +20,5 @@ straddle a change, even one that has ended or was refused, that request is refus
 
 **Test.** `TestADeepenInVersion0IsRefusedIfItsBoundaryMovesAndCanBeRunAgain` and the tests beside it, in
 `internal/service/fetch`.
+
+**Found by** the review of bd82da2.

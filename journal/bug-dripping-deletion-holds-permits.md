@@ -11,3 +11,5 @@ gave those back, and nothing ended that reading.
 **Cost.** A client whose token is revoked during an upload may see a broken connection in place of the reason.
 
 **Test.** `TestADrippingDeletionKeepsNoPermitAndEndsWithItsCredential` in `internal/server/gateway`.
+
+**Found by** the review of bd82da2.

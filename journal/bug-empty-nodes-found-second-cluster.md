@@ -14,3 +14,5 @@ who is there does not count as a call. To make founding a command would be surer
 
 **Test.** `TestEmptyNodesThatAnotherClusterCallsServeNoOne` and `TestAWipedNodeWithNoPeersIsKeptApart` in
 `test/operations/identity_test.go`.
+
+**Found by** the review of bd82da2.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestForgedTokensCallAFailingIssuerSeldom` in `internal/cluster/auth`.
+
+**Found by** the review of bd82da2.

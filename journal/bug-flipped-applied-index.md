@@ -14,3 +14,5 @@ agree. A compaction must not be beyond the last change.
 
 **Test.** `TestAMemberWhoseAppliedIndexHasFlippedSkipsNoWrite` and `TestNoFlippedBitOfAStoppedMembersRowIsBelieved` in
 `internal/cluster/etcdgroup/damage_test.go`.
+
+**Found by** the review of bd82da2.

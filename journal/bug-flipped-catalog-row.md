@@ -10,3 +10,5 @@ steps out, and the node asks the next.
 **Cost.** None beyond those checksums.
 
 **Test.** `TestANewNodeIsNotGivenADamagedRowOfTheCatalog` in `test/operations/damage_test.go`.
+
+**Found by** the review of bd82da2.

@@ -14,3 +14,5 @@ follower to diverge unseen.
 
 **Test.** `TestPushesOutliveALeaderWithAFlippedBitInARevision` in `test/operations/damage_test.go`, and
 `TestAFollowerThatMeetsADamagedRevisionIsCopiedAfresh` in `internal/cluster/etcdgroup/damage_test.go`.
+
+**Found by** the review of bd82da2.

@@ -16,3 +16,5 @@ older folder, and leaves it untouched.
 **Test.** `TestABranchOutlivesAFlippedBitInOneCopyOfItsName` in `test/operations/damage_test.go`.
 `TestNoFlippedBitOfARunningMembersRowIsBelieved` in `internal/cluster/etcdgroup/damage_test.go` flips every bit of every
 row.
+
+**Found by** the review of bd82da2.

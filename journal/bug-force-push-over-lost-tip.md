@@ -11,3 +11,5 @@ failure to read the tip still fails the push.
 **Cost.** None.
 
 **Test.** `TestABranchCanBeForcedOffWhicheverPackItHasLost` in `internal/maintain/mend`.
+
+**Found by** the review of bd82da2.

@@ -14,3 +14,5 @@ that. Since the note now lasts, it has a checksum and is replaced in one step.
 members.
 
 **Test.** `TestAFormerMemberSaysWhoStayed` in `internal/cluster/etcdgroup/former_test.go`.
+
+**Found by** the review of bd82da2.

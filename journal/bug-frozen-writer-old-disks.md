@@ -15,3 +15,5 @@ its start have ended, and for as long as the catalog group is down.
 
 **Test.** `TestAWriterThatWasFrozenWhileADiskWasWipedOrRolledBackCannotPublishItsPack` and
 `TestAReplicaRebuildDropsTheLeaseOfAWriterThatHasFallenSilent` in `internal/maintain`.
+
+**Found by** the review of bd82da2.

@@ -13,3 +13,5 @@ sends that after every refspec. [That place](bug-glob-in-last-place.md) stays in
 
 **Test.** `test/scenarios/testdata/glob-beside-a-name.txtar`, and `TestAGlobIsToldFromAnUpstreamByItsPlace` in
 `internal/service/advertise`.
+
+**Found by** the review of bd82da2.

@@ -10,3 +10,5 @@ sent a broken pack and panicked, every time.
 **Cost.** None.
 
 **Test.** `TestAnEntryOfOverFourGiBKeepsItsLength` in `internal/service/fetch`.
+
+**Found by** the review of bd82da2.

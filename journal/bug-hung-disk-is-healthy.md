@@ -13,3 +13,5 @@ node's voters.
 it is still counted on.
 
 **Test.** `TestANodeWhoseDiskHangsIsNotCountedOn` in `test/operations/disk_test.go`, which needs root.
+
+**Found by** the review of bd82da2.

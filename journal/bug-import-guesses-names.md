@@ -13,3 +13,5 @@ To push by a glob was tried, but over HTTP Git expands the glob and then guesses
 
 **Test.** `TestAnImportIsExactWhateverItsBranchesAreNamed` in `test/operations`, and `import-is-exact.txtar` in
 `test/scenarios/testdata`.
+
+**Found by** the review of bd82da2.

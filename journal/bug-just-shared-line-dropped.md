@@ -14,3 +14,5 @@ into an error.
 **Cost.** A set of the wanted ids while a fetch is planned, and a lookup for a want that is a repeat.
 
 **Test.** `TestAFetchIsClosedThoughAListedBranchHasSinceBeenMerged` in `internal/service/fetch`.
+
+**Found by** the review of bd82da2.

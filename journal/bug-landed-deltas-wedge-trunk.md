@@ -13,3 +13,5 @@ memory. A push [encodes a wasteful delta again](bug-padded-entry-memory.md).
 
 **Test.** `TestAChainOfLargeDeltasIsReadInTheMemoryOfAFewVersions` and `TestAWastefulEntryIsNotStoredAsItCame` in
 `internal/service/push`.
+
+**Found by** the review of bd82da2.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `landing-a-link-made-a-submodule.txtar` in `test/scenarios/testdata`.
+
+**Found by** the review of bd82da2.

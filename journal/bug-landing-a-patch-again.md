@@ -13,3 +13,5 @@ the copy of an ancestor, which `-o merge` can bring to the branch beside that co
 
 **Test.** `landing-a-patch-again.txtar` and `landing-a-patch-again-after-a-merge.txtar` in `test/scenarios/testdata`, and
 `TestAnEditThatIsLandedAndUndoneLandsAgain` in `internal/service/mergequeue`.
+
+**Found by** the review of bd82da2.

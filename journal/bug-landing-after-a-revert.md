@@ -16,3 +16,5 @@ Each of the author's merges is [repeated in turn](bug-revert-undone-by-two-paths
 **Cost.** Such a change costs one more merge for each of its own. It is refused if the landed commit and trunk moved the same files in different ways.
 
 **Test.** `landing-after-a-revert.txtar` and `landing-after-a-revert-between-merges.txtar` in `test/scenarios/testdata`.
+
+**Found by** the review of bd82da2.

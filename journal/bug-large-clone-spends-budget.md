@@ -12,3 +12,5 @@ what a request says.
 **Cost.** None.
 
 **Test.** `TestSizeAloneDoesNotSpendTheBudgetOfAClone` in `internal/service/fetch`.
+
+**Found by** the review of bd82da2.

@@ -14,3 +14,5 @@ once a delta's size times its depth passes 256 MiB.
 
 **Test.** `TestAChainOfLargeDeltasIsReadInTheMemoryOfAFewVersions` and `TestNoChainOfALargeFileIsMuchWorkToRead` in
 `internal/service/push`.
+
+**Found by** the review of bd82da2.

@@ -11,3 +11,5 @@ and its checkout before it gave up its place.
 **Cost.** A finished plan may wait for its permit with a few MiB that are not yet charged.
 
 **Test.** `TestAFetchThatWaitsForMemoryIsNoLongerAPlanner` in `internal/service/fetch`.
+
+**Found by** the review of bd82da2.

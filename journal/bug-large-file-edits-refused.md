@@ -13,3 +13,5 @@ came as deltas, which is what any pack may expand to, can be stored whole withou
 **Cost.** The most that a tiny push can store has risen from 160 MiB to 672 MiB.
 
 **Test.** `TestSmallEditsOfALargeFileCanBePushedTogether` in `internal/service/push`.
+
+**Found by** the review of bd82da2.

@@ -15,3 +15,5 @@ copy from before a compaction gets one, before the packs are deleted.
 
 **Test.** `TestAWriterThatWasPausedAfterItsSwapPutsNoOldCopyOfTrunkBack` and
 `TestNoLateCopyNamesDeletedPacksThoughTheCompactorsCopyWasLost` in `internal/maintain`.
+
+**Found by** the review of bd82da2.

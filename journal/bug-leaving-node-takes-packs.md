@@ -14,3 +14,5 @@ old catalog repairs.
 copies a pack has one more field.
 
 **Test.** `TestNoWriteCountsOnANodeThatKnowsThatItIsLeaving` in `internal/store/packstore/nodes`.
+
+**Found by** the review of bd82da2.

@@ -11,3 +11,5 @@ the handler, and set a deadline on a finished stream.
 **Cost.** None.
 
 **Test.** `TestSeveralRangesOfALinkAreAnsweredWithTheWhole` in `internal/service/fetch`.
+
+**Found by** the review of bd82da2.

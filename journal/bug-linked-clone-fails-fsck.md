@@ -12,3 +12,5 @@ many trees there are, since to read them costs less than to send the linked part
 whether the client checks.
 
 **Test.** `fetch-links.txtar` in `test/scenarios/testdata`.
+
+**Found by** the review of bd82da2.

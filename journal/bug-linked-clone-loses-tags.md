@@ -10,3 +10,5 @@ named another release.
 **Cost.** A linked clone pays for its tags what an inline one does.
 
 **Test.** `fetch-links.txtar` in `test/scenarios/testdata`.
+
+**Found by** the review of bd82da2.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestAReaderCannotFillTheLogWithLongLines` in `test/attacks`.
+
+**Found by** the review of bd82da2.

@@ -13,3 +13,5 @@ for each comma, is bounded too.
 
 **Test.** `TestANameThatIsTooLongForAnyRefIsNotExcludedAndListsNothing` in `internal/server/gateway`, and
 `TestAPrefixThatNoRefCanHaveIsCutShort` in `internal/git/protocol`.
+
+**Found by** the review of bd82da2.

@@ -12,3 +12,5 @@ is found nowhere else fails with that error, and not with "not our ref".
 
 **Test.** `TestTrunkCanBeFetchedByWhoeverHasABranchWhosePackIsGone` and `TestAWantIsFoundPastAPinWhosePackIsGone` in
 `internal/maintain/mend`.
+
+**Found by** the review of bd82da2.

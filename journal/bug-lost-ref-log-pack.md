@@ -14,3 +14,5 @@ lists must first deny having it, unless the operator is removing that node.
 
 **Test.** `TestALostPackOfTheLogIsGivenUpOnlyIfNoMemberMayHaveIt` in `internal/maintain/mend`, and
 `test/scenarios/testdata/ref-log-archive.txtar`.
+
+**Found by** the review of bd82da2.

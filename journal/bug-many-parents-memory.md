@@ -14,3 +14,5 @@ new history are planned one at a time, as branches are, which also stores that h
 
 **Test.** `TestAPlanIsChargedForWhatItKeeps` and `TestTagsOfOneNewHistoryAreNotPlannedAtOnce` in
 `internal/service/push`.
+
+**Found by** the review of bd82da2.

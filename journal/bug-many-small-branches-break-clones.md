@@ -10,3 +10,5 @@ with "this fetch is too large to plan at once".
 **Cost.** The same.
 
 **Test.** `TestAMirrorMayHaveMoreIDsThanFitInMemory` in `internal/service/fetch`.
+
+**Found by** the review of bd82da2.

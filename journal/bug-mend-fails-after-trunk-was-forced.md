@@ -11,3 +11,5 @@ every line, and failed on one where it was lost.
 **Cost.** None.
 
 **Test.** `TestATrunkThatWasOnceForcedIsMended` in `internal/maintain/mend`.
+
+**Found by** the review of bd82da2.

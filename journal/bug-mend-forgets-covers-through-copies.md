@@ -15,3 +15,5 @@ lines.
 
 **Test.** `TestWhatABranchCoversByWayOfCopiesStaysCovered` and `TestNoGuessOfMendingMisleadsAFetch` in
 `internal/maintain/mend/order_test.go`.
+
+**Found by** the review of bd82da2.

@@ -16,3 +16,5 @@ the parents of roots that rest on mended positions.
 
 **Test.** `TestABranchThatTheCloneLackedMisleadsNoFetch`, `TestTrunkIsNotMendedInAnOrderThatItsOwnCommitsMayNotFit` and
 `TestNoGuessOfMendingMisleadsAFetch` in `internal/maintain/mend/order_test.go`.
+
+**Found by** the review of bd82da2.

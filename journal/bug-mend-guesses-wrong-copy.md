@@ -11,3 +11,5 @@ whether some borrower needed a particular commit in the gap, and then dropped th
 **Cost.** None.
 
 **Test.** `TestACommitThatATagBorrowsStaysOnItsLine` in `internal/maintain/mend`.
+
+**Found by** the review of bd82da2.

@@ -11,3 +11,5 @@ other commits.
 **Cost.** None.
 
 **Test.** `TestARevertedPatchIsLeftOutThoughMendingHasMovedIt` in `internal/service/mergequeue/upstream_test.go`.
+
+**Found by** the review of bd82da2.

@@ -18,3 +18,5 @@ format changes: a line has two more bytes, and a base and a slot's row one more 
 
 **Test.** The tests in `internal/maintain/mend/fence_test.go`, such as
 `TestAPushThatIsPausedWhileTrunkIsMendedGoesByTheNewOrder`.
+
+**Found by** the review of bd82da2.

@@ -11,3 +11,5 @@ own.
 **Cost.** None.
 
 **Test.** `TestAMendedCommitNeedsNoLaterCopyOfItsParent` in `internal/maintain/mend`.
+
+**Found by** the review of bd82da2.

@@ -18,3 +18,5 @@ copy a branch of any size.
 
 **Test.** `TestTrunkCanMergeAnyNumberOfLargeBranches`, `TestASharedBranchCanMergeATrunkThatWasForced` and
 `TestABranchThatHasMergedLargeOnesCanStillTakeANewLine` in `internal/service/push`.
+
+**Found by** the review of bd82da2.

@@ -13,3 +13,5 @@ that asks to delete one has all its deletions refused, and is told to fetch from
 `/NOT_ALL_REFS_ARE_SHOWN`.
 
 **Test.** `test/scenarios/testdata/mirror-push.txtar`.
+
+**Found by** the review of bd82da2.

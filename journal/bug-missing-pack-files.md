@@ -14,3 +14,5 @@ absent or ends too soon (`nodes/audit.go`). The replica rebuild then fetches tho
 large pack.
 
 **Test.** `TestANodeKnowsAtItsStartWhichOfItsFilesAreMissingOrCutShort` in `internal/store/packstore/nodes`.
+
+**Found by** the review of bd82da2.

@@ -9,3 +9,5 @@
 **Cost.** A tag that moves gets a new line.
 
 **Test.** `no-force-tags.txtar` in `test/scenarios/testdata`.
+
+**Found by** the review of bd82da2.

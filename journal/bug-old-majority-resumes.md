@@ -15,3 +15,5 @@ data is set aside.
 
 **Test.** `TestTheNodesThatARecoveryLeftBehindAreCalledBack` in `test/operations/identity_test.go`;
 `TestAGroupThatARecoveryLeftBehindYieldsToIt` in `internal/cluster/etcdgroup/former_test.go`.
+
+**Found by** the review of bd82da2.

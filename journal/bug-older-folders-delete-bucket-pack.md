@@ -17,3 +17,5 @@ none ends while the catalog group is down.
 
 **Test.** `aRestoredClusterDeletesNothing` and `anUnmarkedUploadLeavesNoOrphan` in `internal/store/packstore/s3`, and
 `TestAPackThatTheBucketLosesSoonIsMadeAgainFromThoseThatItReplaced` in `internal/maintain`.
+
+**Found by** the review of bd82da2.

@@ -11,3 +11,5 @@ unavailable.
 **Cost.** None.
 
 **Test.** `TestASlotThatDoesNotAnswerHidesNoOtherOfItsShard` in `internal/service/advertise`.
+
+**Found by** the review of bd82da2.

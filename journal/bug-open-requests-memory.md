@@ -12,3 +12,5 @@ unbounded, and held shallow clones of a large tree to 128 at a time.
 **Cost.** One more queue for such requests. A credential's 769th waits, for a minute at most.
 
 **Test.** `TestOneCredentialHasABoundedNumberOfStreamedRequestsOpen` in `internal/server/gateway`.
+
+**Found by** the review of bd82da2.

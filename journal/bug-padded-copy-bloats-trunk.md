@@ -12,3 +12,5 @@ To prefer the author's own line would not do: whoever pushed the commit first wo
 **Cost.** None beyond that fix's.
 
 **Test.** `TestAWastefulEntryIsNotStoredAsItCame` in `internal/service/push`.
+
+**Found by** the review of bd82da2.

@@ -13,3 +13,5 @@ of a pack now count as work too, even if they inflate to nothing.
 **Cost.** A wasteful entry for a file of over 128 MiB is refused, since it cannot be held to be encoded again.
 
 **Test.** `TestAWastefulEntryIsNotStoredAsItCame` in `internal/service/push`.
+
+**Found by** the review of bd82da2.

@@ -14,3 +14,5 @@ fetch carries its caller. A clone is left with the old search if both its names 
 4,096 other refs, or if it wanted over 1,024 refs at once.
 
 **Test.** The two `TestPartialCloneOfACrowdedRepository` tests in `internal/service/fetch`.
+
+**Found by** the review of bd82da2.

@@ -15,3 +15,5 @@ well formed.
 
 **Test.** `TestNoHarmToPebblesOwnFilesCostsALoneNodeAPack` and `TestAPackIsFoundAgainIfTheIndexForgetsThatItMoved` in
 `internal/store/packstore/nodes`.
+
+**Found by** the review of bd82da2.

@@ -16,3 +16,5 @@ a quiet node's push waits for that trip.
 
 **Test.** `prune-among-many-refs.txtar` and `prune-with-a-shard-down.txtar` in `test/scenarios/testdata`, and
 `TestEachFolderThatAPushMayNotSeeInFullHasACanary` in `internal/service/advertise`.
+
+**Found by** the review of bd82da2.

@@ -12,3 +12,5 @@ of one line now goes on past such a pack, and fails only if no other has the obj
 **Cost.** None.
 
 **Test.** `TestWhatComesBeforeALostPackCanBePulled` and `TestAMirrorCanPullPastALostPack` in `internal/maintain/mend`.
+
+**Found by** the review of bd82da2.

@@ -14,3 +14,5 @@ side by side.
 **Cost.** None.
 
 **Test.** `TestAPushReadsNoBranchesThatItDoesNotBuildOn` in `internal/service/push`.
+
+**Found by** the review of bd82da2.

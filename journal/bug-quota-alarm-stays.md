@@ -15,3 +15,5 @@ beyond the quota.
 **Test.** `TestAShardTakesWritesAgainWhateverBecomesOfTheMemberThatWasOverItsQuota` in
 `internal/store/refstore/shards/replica/upkeep_test.go`, and `TestAMemberRejoinsAGroupThatIsOverItsQuota` in
 `internal/cluster/etcdgroup/rejoin_test.go`.
+
+**Found by** the review of bd82da2.

@@ -12,3 +12,5 @@ restarted node from serving.
 failed scans to become ready, where it took 10 s at most.
 
 **Test.** `TestANodeWithAnOldDiskIsNotReadyUntilItHasCopiedItsPacks` in `test/delay`.
+
+**Found by** the review of bd82da2.

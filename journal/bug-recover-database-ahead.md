@@ -11,3 +11,5 @@ survivor too, but a newcomer replays a short log from its start, and would miss 
 **Cost.** None.
 
 **Test.** `TestAGroupIsRecoveredFromAMemberWhoseDatabaseIsAheadOfItsLog` in `internal/cluster/etcdgroup`.
+
+**Found by** the review of bd82da2.

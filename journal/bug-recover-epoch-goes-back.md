@@ -11,3 +11,5 @@ to at least the time in seconds.
 **Cost.** After a recovery, a stored epoch takes five bytes.
 
 **Test.** `TestARecoveredCatalogGroupDoesNotReuseEpochsOrIDs` in `internal/cluster/catalog`.
+
+**Found by** the review of bd82da2.

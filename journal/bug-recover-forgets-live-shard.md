@@ -18,3 +18,5 @@ catalog group has no leader, each node makes a few calls a second, and `status` 
 
 **Test.** `TestTheCatalogIsRecoveredFromTheLatestCopyOnAnyNode`, `TestARecoveryKeepsTheCopyThatItFoundAsItBegan` and
 `TestACopyOfAHistoryThatWasGivenUpReplacesNoOther` in `internal/cluster/catalog`.
+
+**Found by** the review of bd82da2.

@@ -11,3 +11,5 @@ of its members has the data, `recover` asks every node, so a former member is st
 **Cost.** `recover` waits 2 s for introductions while the catalog group has no leader.
 
 **Test.** `TestARecoveryStartsFromAFormerMemberOnlyForWantOfItsSuccessor` in `internal/cluster/catalog`.
+
+**Found by** the review of bd82da2.

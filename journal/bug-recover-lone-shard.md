@@ -11,3 +11,5 @@ up to date.
 **Cost.** A recovered shard waits for the catalog group, and `coppice status` says so.
 
 **Test.** `TestARecoveryKeepsAShardThatItsSurvivorNeverHeardOf` in `test/operations`.
+
+**Found by** the review of bd82da2.

@@ -13,3 +13,5 @@ deleted `x` beside a later `x/y`, which `coppice fsck` reports.
 
 **Test.** `TestNoPushRestsOnWhatAnotherShardHasLost` in `test/operations`, and
 `TestADirectoryWhoseMarkerARecoveryLostKeepsItsName` in `internal/repo/refdb`.
+
+**Found by** the review of bd82da2.

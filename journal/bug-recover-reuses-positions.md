@@ -19,3 +19,5 @@ catalog and the inquiry have new fields.
 `TestNoPushRestsOnWhatAnotherShardHasLost` in `test/operations`, and
 `TestAnUpdateThatWasBuiltBeforeARecoveryTakesNoLostPosition` and `TestNoWriterBorrowsALineThatARecoveryHasMadePrivateAgain`
 in `internal/repo/refdb`.
+
+**Found by** the review of bd82da2.

@@ -11,3 +11,5 @@ group serves nothing. Repositories leap by a random million or two, so two recov
 **Cost.** None.
 
 **Test.** `TestARecoveredCatalogGroupDoesNotReuseEpochsOrIDs` in `internal/cluster/catalog`.
+
+**Found by** the review of bd82da2.

@@ -11,3 +11,5 @@ The next line does not match their notes.
 **Cost.** A caller may upload a little more, until it next fetches from the new line.
 
 **Test.** `TestWhatARecoveryLostFromTrunkCanBePushedAndLandedAgain` in `test/operations`.
+
+**Found by** the review of bd82da2.

@@ -12,3 +12,5 @@ push that was planned on one.
 **Cost.** After a recovery, pushes need trunk's shard until its record has been copied again.
 
 **Test.** `TestWhatARecoveryLostFromTrunkCanBePushedAndLandedAgain` in `test/operations`.
+
+**Found by** the review of bd82da2.

@@ -13,3 +13,5 @@ only if it names a member that joined the leader's history since the recovery. A
 **Cost.** The request to recover carries the epoch. A member ID has 31 random bits, and not 63.
 
 **Test.** `TestOfTwoRecoveriesTheLaterWinsAndNoClockGetsEitherDeleted` in `internal/cluster/etcdgroup`.
+
+**Found by** the review of bd82da2.

@@ -11,3 +11,5 @@ that it had ended.
 **Cost.** None.
 
 **Test.** `TestALogIsInOrderThoughItsRefComesAndGoesWhileItIsRead` in `internal/repo/reflog/reflog_test.go`.
+
+**Found by** the review of bd82da2.

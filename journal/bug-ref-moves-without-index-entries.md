@@ -11,3 +11,5 @@ restored.
 
 **Test.** `TestCommitsWhoseIndexEntriesWereNeverWrittenAreStillInTheRepository` in `internal/server/api`, and
 `TestNoRefMovesWithoutItsIndexEntry` in `internal/service/push`.
+
+**Found by** the review of bd82da2.

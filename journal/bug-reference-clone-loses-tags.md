@@ -16,3 +16,5 @@ pay nothing. A fetch with tags from a `/~` URL is no longer sent to the branch o
 
 **Test.** `TestACloneWithAReferenceGetsTheTagsThatItWasListed` in `test/scenarios`, and
 `TestAFetchFailsRatherThanLeaveOutATagThatCannotBeRead` in `internal/service/fetch`.
+
+**Found by** the review of bd82da2.

@@ -11,3 +11,5 @@ it made everyone's `git push origin HEAD:heads/X` fail as ambiguous.
 **Cost.** None.
 
 **Test.** `doubled-refs-prefix.txtar` in `test/scenarios/testdata`.
+
+**Found by** the review of bd82da2.

@@ -11,3 +11,5 @@ URL, since each try admits only 128.
 **Cost.** None beyond that of [the bound on views](bug-view-names-memory.md).
 
 **Test.** `test/scenarios/testdata/view-after-refusals.txtar`.
+
+**Found by** the review of bd82da2.

@@ -13,3 +13,5 @@ founding runs no member until it has a copy, nor at an address that the copy giv
 **Cost.** None.
 
 **Test.** `TestANodeThatIsRefusedAnAddressIsNoSignOfLifeThere` in `test/operations/identity_test.go`.
+
+**Found by** the review of bd82da2.

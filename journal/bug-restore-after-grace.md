@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `ref-restore-after-grace.txtar` in `test/scenarios/testdata`.
+
+**Found by** the review of bd82da2.

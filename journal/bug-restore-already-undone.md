@@ -11,3 +11,5 @@ other failure fails the restore.
 **Cost.** A restore reads two tips.
 
 **Test.** `ref-restore-already-undone.txtar` in `test/scenarios/testdata`.
+
+**Found by** the review of bd82da2.

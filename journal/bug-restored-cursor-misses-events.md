@@ -14,3 +14,5 @@ number to the shard.
 old form are refused. The watch's messages have a new field.
 
 **Test.** `TestACursorOutlastsAPowerCutAndIsRefusedAfterARestore` in `internal/store/refstore/shards/replica`.
+
+**Found by** the review of bd82da2.

@@ -10,3 +10,5 @@ conditionally on a head that a revocation would move. To check again on the node
 **Cost.** One local read at the leader for each edit by an administrator. A proposal has a new field.
 
 **Test.** `TestARevokedAdministratorCannotFinishAnOpenRequest` in `test/operations`.
+
+**Found by** the review of bd82da2.

@@ -13,3 +13,5 @@ secret. The key is not the first token, which can leak and be revoked like any o
 `COPPICE_SECRET`.
 
 **Test.** `TestATokenAloneCannotRecoverTheCatalogThatHasIt` in `test/operations`.
+
+**Found by** the review of bd82da2.

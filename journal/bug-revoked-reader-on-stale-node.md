@@ -14,3 +14,5 @@ while it is busy, by a new call, and the first push or fetch on an idle node wai
 what it has cached.
 
 **Test.** `TestAWakingNodeShowsARevokedReaderNothingNewer` and `TestACutOffNodeServesARevokedReaderNoPack` in `test/operations`.
+
+**Found by** the review of bd82da2.

@@ -12,3 +12,5 @@ longer does.
 **Cost.** A change for the merge queue has a new field.
 
 **Test.** `TestAnOpenSSHConnectionLosesTheRightsOfItsRevokedKey` in `test/attacks`.
+
+**Found by** the review of bd82da2.

@@ -14,3 +14,5 @@ A worker reads one set for each repository with such pins that are due, and one 
 removes none of those pins while the index cannot be read at all.
 
 **Test.** `TestASlowCloneOutlastsCompactionsAndKeepsOnlyItsOwnPacks` and the tests beside it, in `internal/maintain`.
+
+**Found by** the review of bd82da2.

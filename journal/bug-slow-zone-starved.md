@@ -14,3 +14,5 @@ A write still spent all its tries on a large zone that had just failed, so a slo
 
 **Test.** `TestAPackAndItsRepairReachASecondZoneWhoseNodesAreAllSlow` and `TestAPackReachesASlowZoneThoughALargeOneHasJustFailed` in
 `internal/store/packstore/nodes`.
+
+**Found by** the review of bd82da2.

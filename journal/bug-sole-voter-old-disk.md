@@ -17,3 +17,5 @@ A report carries the plan.
 **Test.** `TestOldDisksOfAGroupThatHasGrownWaitForItsPlan` and `TestAGroupOfOneThatIsBeingMovedWaitsForItsSuccessor` in
 `internal/cluster/etcdgroup/former_test.go`;
 `TestAFolderFromJustAfterARecoveryDoesNotResumeAlone` in `test/operations/trust_test.go`.
+
+**Found by** the review of bd82da2.

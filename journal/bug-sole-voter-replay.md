@@ -14,3 +14,5 @@ not stop the election.
 
 **Test.** `TestALogFromBeforeARecoveryWaitsForALeader` and `TestAMemberThatIsTheOnlyVoterOfAPastStretchDoesNotStand` in
 `internal/cluster/etcdgroup/former_test.go`.
+
+**Found by** the review of bd82da2.

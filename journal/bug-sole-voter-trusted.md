@@ -11,3 +11,5 @@ turned off, and the copy was put back. It resumed alone, and the cluster ended h
 again.
 
 **Test.** `TestAFolderFromJustAfterARecoveryDoesNotResumeAlone` in `test/operations/trust_test.go`.
+
+**Found by** the review of bd82da2.

@@ -13,3 +13,5 @@ that a want needs.
 **Cost.** None.
 
 **Test.** `TestAFetchIsClosedThoughAListedBranchHasSinceBorrowedMore` in `internal/service/fetch`.
+
+**Found by** the review of bd82da2.

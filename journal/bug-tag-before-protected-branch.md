@@ -11,3 +11,5 @@ since a client can hold a push open. [That left a race](bug-namesakes-made-at-on
 first, and an administrator must then delete that ref.
 
 **Test.** `namesake-of-a-branch.txtar` in `test/scenarios/testdata`.
+
+**Found by** the review of bd82da2.

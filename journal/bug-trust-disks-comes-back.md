@@ -12,3 +12,5 @@ saves the change, but fails until every node that can be a member has stored it.
 **Cost.** A start on trust without some voter [waits 3 s](bug-waiting-members-unheard.md). The command fails while such a node is down.
 
 **Test.** `TestARestoredFolderDoesNotBringBackTrustInDisks` in `test/operations/trust_test.go`.
+
+**Found by** the review of bd82da2.

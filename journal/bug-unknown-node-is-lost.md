@@ -12,3 +12,5 @@ counts as a node that does not answer, for workers, `fsck` and `mend` alike.
 
 **Test.** `TestAWorkerLeavesAloneAPackOnNodesThatItHasYetToHearOf` in `internal/maintain`, and
 `TestANodeThatHasLeftHasNoCopyButOneThatIsNotKnownYetMay` in `internal/store/packstore/nodes`.
+
+**Found by** the review of bd82da2.

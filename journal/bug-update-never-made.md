@@ -11,3 +11,5 @@ make the repeat after an unknown outcome look like a lost race.
 **Cost.** None.
 
 **Test.** `ref-unchanged.txtar` in `test/scenarios/testdata`.
+
+**Found by** the review of bd82da2.

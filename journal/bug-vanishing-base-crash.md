@@ -12,3 +12,5 @@ the time at which the pack's resolution began, so it cannot age out in between.
 **Cost.** None.
 
 **Test.** `TestACachedBaseMayAgeOrGoWhileItsPackIsResolved` in `internal/service/push`.
+
+**Found by** the review of bd82da2.

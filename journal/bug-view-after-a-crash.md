@@ -12,3 +12,5 @@ still share those calls.
 
 **Test.** `test/scenarios/testdata/view-outlasts-a-crash.txtar`, and `TestAViewIsSeenWhicheverNodeHasDiedSince` in
 `internal/store/index`.
+
+**Found by** the review of bd82da2.

@@ -14,3 +14,5 @@ branches writes the view at each push. A deletion that closely follows a use of 
 
 **Test.** `TestARefThatIsDeletedAndMadeAgainIsInTheView` and
 `TestARefThatIsMadeAgainByASlowerClockIsInTheView` in `internal/service/advertise`.
+
+**Found by** the review of bd82da2.

@@ -17,3 +17,5 @@ possible](bug-view-with-every-copy-down.md) after four faults.
 
 **Test.** `TestAViewIsSeenThoughAnOwnerMissedItAndItsWriterIsGone` and the tests beside it in `internal/store/index`,
 and `TestWithoutAQuorumOnlyWhatNeedsTheViewFails` in `internal/service/advertise`.
+
+**Found by** the review of bd82da2.

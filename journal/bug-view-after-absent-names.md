@@ -12,3 +12,5 @@ another's addition. Deletions still leave removals, so in a view those have a bo
 
 **Test.** `TestNoNumberOfAbsentNamesFillsTheView` in `internal/service/advertise`, and `RemovalsTakeNoRoomInAView` in
 the index's contract.
+
+**Found by** the review of bd82da2.

@@ -12,3 +12,5 @@ copy no longer keeps the replies that it was read from.
 
 **Test.** `TestCopiesOfViewsAreBoundedInBytes` in `internal/service/advertise`, and
 `test/scenarios/testdata/view-after-refusals.txtar`.
+
+**Found by** the review of bd82da2.

@@ -16,3 +16,5 @@ unavailable. The reply has three new fields, and a shard's table has one.
 
 **Test.** `TestAWatchThatOpensWhileSlotsMoveSkipsNoChange` and `TestAWatchDoesNotOpenOnANodeThatHasNotHeardOfAShard` in
 `internal/store/refstore/shards/watch/watch_test.go`.
+
+**Found by** the review of bd82da2.

@@ -13,3 +13,5 @@ lines are remembered too, so that thousands of them do not cost their square.
 **Cost.** Only in such a fetch: 20 bytes of disk for each id, and a read of 2.5 KB from each run for each later entry.
 
 **Test.** `TestAMirrorMayHaveMoreIDsThanFitInMemory` in `internal/service/fetch`.
+
+**Found by** the review of bd82da2.
