@@ -27,6 +27,7 @@ import (
 	"coppice.dev/coppice/internal/server/gateway/gatewaytest"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 func TestDescriptionHasExactlyTheRoutes(t *testing.T) {
@@ -71,6 +72,19 @@ func TestEveryRouteRefusesTooLittleAccess(t *testing.T) {
 				t.Errorf("%s: %d, want %d", route.pattern, answer.Code, want)
 			}
 		}
+	}
+}
+
+// It hears from no shard, and so of no revocation.
+func TestANodeThatIsCutOffTellsNothingOfTheCluster(t *testing.T) {
+	knownbug.Expect(t, "cut-off-node-answers-a-revoked-admin", "with 200")
+	n := start(t, nil)
+	n.Touch = func(context.Context) error { return refstore.ErrUnavailable }
+	request, answer := httptest.NewRequest(http.MethodGet, "/api/v1/repos", nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+n.admin)
+	n.mux.ServeHTTP(answer, request)
+	if answer.Code != http.StatusServiceUnavailable {
+		t.Errorf("it answers with %d", answer.Code)
 	}
 }
 
