@@ -3,6 +3,7 @@ package objectdb
 import (
 	"bytes"
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // A root lists the pushed commits that the merge queue made it from. No clone knows those, so the index has a second
@@ -40,6 +42,8 @@ func landedKey(repo cluster.RepoID, made object.ID) index.Key {
 // lookupsAtOnce bounds the calls to the index that RecallLanded has under way.
 const lookupsAtOnce = 64
 
+const quorumWait, quorumPause = 5 * time.Second, 200 * time.Millisecond
+
 // RecallLanded gives each root that has none the pushed commits that the index names for it. Without those the queue
 // would land a change again, or take an edit that undoes one for no change at all.
 func (s *Store) RecallLanded(ctx context.Context, repo cluster.RepoID, roots []*pack.Root) error {
@@ -51,7 +55,7 @@ func (s *Store) RecallLanded(ctx context.Context, repo cluster.RepoID, roots []*
 		}
 		lookups.Go(func() (err error) {
 			defer panics.Catch(&err)
-			entries, err := s.Index.Get(ctx, landedKey(repo, root.ID), index.MaxMembers)
+			entries, err := s.landedEntries(ctx, landedKey(repo, root.ID))
 			for _, e := range entries {
 				var id object.ID
 				copy(id[:], e.Member)
@@ -61,4 +65,14 @@ func (s *Store) RecallLanded(ctx context.Context, repo cluster.RepoID, roots []*
 		})
 	}
 	return lookups.Wait()
+}
+
+// landedEntries waits a while for a quorum, which takes a moment after nodes have started.
+func (s *Store) landedEntries(ctx context.Context, key index.Key) ([]index.Entry, error) {
+	for began := time.Now(); ; {
+		entries, err := s.Index.Get(ctx, key, index.MaxMembers)
+		if !errors.Is(err, index.ErrIncomplete) || time.Since(began) > quorumWait || !wait.For(ctx, quorumPause) {
+			return entries, err
+		}
+	}
 }

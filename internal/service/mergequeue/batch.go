@@ -34,9 +34,9 @@ type batch struct {
 	// other way round.
 	landed map[object.ID][]object.ID
 	became map[object.ID]object.ID
-	// keepsCopy is set once it has a commit that some queue made earlier. Only the push finds out what that stands
-	// for, so no other change may follow in the batch.
-	keepsCopy bool
+	// bringsCopy is set once a change has brought a commit that some queue made earlier. What that stands for is in
+	// landed, but is found only on the branch, so no other change may follow in the batch.
+	bringsCopy bool
 	// steps says how far each change took the branch, and whose it was.
 	steps []push.Step
 }
@@ -56,7 +56,7 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 	defer b.close()
 	var failures error
 	var bill bill
-	for ; taken < len(tickets) && b.madeBytes < maxMadeBytes && !b.keepsCopy; taken++ {
+	for ; taken < len(tickets) && b.madeBytes < maxMadeBytes && !b.bringsCopy; taken++ {
 		t, before := tickets[taken], b.madeBytes
 		t.result = l.addTicket(b, t)
 		bill.add(t, b.madeBytes-before)

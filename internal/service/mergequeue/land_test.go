@@ -9,7 +9,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -444,6 +446,57 @@ func TestACopyThatIsSentAgainStillStandsForWhatLanded(t *testing.T) {
 				if again := s.landOn(branch, change, Squash); again.Old != again.New {
 					t.Errorf("the change landed on %s again", branch)
 				}
+			}
+		})
+	}
+}
+
+func TestACopyStillStandsForWhatLandedAfterARebase(t *testing.T) {
+	for name, bring := range map[string]func(s *site, tip object.ID) object.ID{
+		"it is copied again": func(s *site, tip object.ID) object.ID {
+			s.land(s.git.Commit(files{"c": "1"}, s.first), Rebase)
+			return tip
+		},
+		"it is kept, and a merge of it is left out": func(s *site, _ object.ID) object.ID {
+			made := s.logOf("refs/heads/dev")[1]
+			return s.git.CommitTree(made.Tree, s.first, made.id)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, files{"a": "0"})
+			change, tip, _ := s.landAndUndo("dev")
+			s.land(bring(s, tip), Rebase)
+			undone := s.git.CommitTree(s.git.Tree(files{"a": "0"}), s.Record(pushtest.Trunk).Tip)
+			s.Push(pushtest.Trunk, undone, s.git.PackOf(undone))
+			if again := s.landOn("main", change, Squash); again.Old != again.New {
+				t.Error("the change landed again")
+			}
+		})
+	}
+}
+
+// laggingIndex has no quorum for its first few reads of what has landed.
+type laggingIndex struct {
+	index.Store
+	reads *atomic.Int64
+}
+
+func (l laggingIndex) Get(ctx context.Context, key index.Key, limit int) ([]index.Entry, error) {
+	if key.Kind == index.KindLanded && l.reads.Add(-1) >= 0 {
+		return nil, index.ErrIncomplete
+	}
+	return l.Store.Get(ctx, key, limit)
+}
+
+func TestAPushOfACopyWaitsAWhileForAQuorumOfTheIndex(t *testing.T) {
+	for reads, want := range map[int64]error{2: nil, 1000: index.ErrIncomplete} {
+		synctest.Test(t, func(t *testing.T) {
+			s, lagging := newSite(t, files{"a": "0"}), laggingIndex{reads: new(atomic.Int64)}
+			_, tip, clone := s.landAndUndo("dev")
+			lagging.Store, s.Store.Index = s.Index, &lagging
+			lagging.reads.Store(reads)
+			if err := s.Try(pushtest.Trunk, tip, clone); !errors.Is(err, want) {
+				t.Errorf("with no quorum for %d reads, the push ended in %v", reads, err)
 			}
 		})
 	}

@@ -9,7 +9,9 @@ import (
 	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 // A refusal names this many conflicts, and this much of each one's path.
@@ -63,6 +65,10 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 	if before = b.tip; err != nil || l.tip == before {
 		return before, before, err
 	}
+	originals, err := l.originals(ctx)
+	if err != nil {
+		return before, before, err
+	}
 
 	b.tip, b.commits = l.tip, append(b.commits, l.commits...)
 	b.steps = append(b.steps, push.Step{Tip: l.tip, Pusher: c.pusher, User: c.user})
@@ -72,12 +78,31 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 			b.became[pushed.id] = became
 			if became != pushed.id {
 				b.landed[became] = append(b.landed[became], pushed.id)
-			} else if objectdb.MayBeCopy([]byte(pushed.headers)) {
-				b.keepsCopy = true
+			}
+			if ids := originals[pushed.id]; len(ids) > 0 {
+				b.landed[became], b.bringsCopy = append(b.landed[became], ids...), true
 			}
 		}
 	}
 	return before, b.tip, nil
+}
+
+// originals returns what the change's commits stand for, if some queue made them earlier. What they become stands for that too.
+func (l *landing) originals(ctx context.Context) (map[object.ID][]object.ID, error) {
+	var copies []*pack.Root
+	for _, pushed := range l.todo {
+		if _, lands := l.became[pushed.id]; lands && objectdb.MayBeCopy([]byte(pushed.headers)) {
+			copies = append(copies, &pack.Root{ID: pushed.id})
+		}
+	}
+	if err := l.reader.RecallLanded(ctx, l.reader.Repo.ID, copies); err != nil {
+		return nil, err
+	}
+	originals, count := map[object.ID][]object.ID{}, 0
+	for _, root := range copies {
+		originals[root.ID], count = root.Landed, count+len(root.Landed)
+	}
+	return originals, budget.Work(ctx, count*budget.StepBytes)
 }
 
 func (l *landing) last() commit { return l.todo[len(l.todo)-1] }

@@ -436,8 +436,10 @@ func TestAMinorityTakesNoEntriesButStillAnswers(t *testing.T) {
 	if !hasItsEntry(t, store, key(0)) {
 		t.Error("the last node did not answer")
 	}
-	if _, err := store.Get(t.Context(), key(0), 9); !errors.Is(err, index.ErrIncomplete) {
-		t.Errorf("one node's answer passed for the whole set: %v", err)
+	for _, asked := range []index.Key{key(0), {Kind: index.KindLanded, Name: "copy"}} {
+		if _, err := store.Get(t.Context(), asked, 9); !errors.Is(err, index.ErrIncomplete) {
+			t.Errorf("one node's answer passed for the whole set of kind %c: %v", asked.Kind, err)
+		}
 	}
 	if err := store.Put(t.Context(), many()...); !errors.Is(err, index.ErrUnavailable) {
 		t.Errorf("got %v", err)

@@ -99,7 +99,7 @@ func (c *Client) get(
 	if poll.answered == 0 {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(poll.failure, errNoNodes))
 	}
-	if kind := keys[0].Kind; (kind == KindRoot || kind == KindBoundary || kind == KindFork || kind.tagged()) && poll.synced < quorum {
+	if keys[0].Kind.needsQuorum() && poll.synced < quorum {
 		// A push would take a missing entry for proof that no ref has the commit, and a listing would leave out a ref.
 		return poll.members(keys, quorum), ErrIncomplete
 	}

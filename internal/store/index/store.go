@@ -60,6 +60,11 @@ const (
 // tagged reports whether sets of this kind are placed by a hash tag, and read by GetTagged.
 func (k Kind) tagged() bool { return k == KindView || k == KindServed }
 
+// needsQuorum reports whether readers of this kind act on the absence of a member.
+func (k Kind) needsQuorum() bool {
+	return k == KindRoot || k == KindBoundary || k == KindFork || k == KindLanded || k.tagged()
+}
+
 // maxMembers bounds a set of this kind.
 func (k Kind) maxMembers() int {
 	switch k {
@@ -127,8 +132,8 @@ type Store interface {
 	Put(ctx context.Context, entries ...Entry) error
 
 	// Get returns at most limit members of a set, latest first. It makes do with one node's answer
-	// if a quorum is slow, and for KindRoot, KindBoundary and KindFork it then returns ErrIncomplete too. A set keeps a bounded
-	// number of members, and drops the oldest.
+	// if a quorum is slow, and for KindRoot, KindBoundary, KindFork and KindLanded it then returns ErrIncomplete too. A set keeps
+	// a bounded number of members, and drops the oldest.
 	Get(ctx context.Context, key Key, limit int) ([]Entry, error)
 
 	// GetTagged is Get for sets that share a hash tag. The members of each set follow the last's. They come
