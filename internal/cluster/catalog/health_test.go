@@ -218,6 +218,39 @@ func TestANodeMayNotBeStoppedIfThoseLeftCannotCallEachOther(t *testing.T) {
 	grouptest.Await(t, "leave to stop one end of the link", func() bool { return canStop("n2") == nil })
 }
 
+func TestANodeMayNotBeStoppedIfAGatewayCannotCallOneThatIsLeft(t *testing.T) {
+	nodes := startCluster(t, 4)
+	gateway, _ := nodes[3].Self()
+	unreached, _ := nodes[2].Self()
+	if err := nodes[0].Update(t.Context(), func(s *cluster.State) error {
+		editNode(s, gateway.ID, func(n *cluster.Node) { n.Roles = cluster.RoleGateway })
+		var members []cluster.NodeID
+		for _, n := range membersOf(s, etcdgroup.Catalog) {
+			members = append(members, n.ID)
+		}
+		s.Shards[1] = cluster.Shard{ID: 1, Members: members}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range nodes[:3] {
+		grouptest.Await(t, "the shard to be planned", func() bool { return len(n.State().Shards) > 0 })
+		n.cfg.Host.Run(1)
+	}
+	rpc.HandleJSON(nodes[3].cfg.Server, methodCallBack, func(_ context.Context, id cluster.NodeID) (callBackResult, error) {
+		return callBackResult{Ready: true, Reached: id != unreached.ID}, nil
+	})
+	canStop := func(name string) error {
+		each(nodes, func(n *testNode) { n.reach.trouble.Store(new("")) })
+		return nodes[0].CanStop(t.Context(), name)
+	}
+	grouptest.Await(t, "leave to stop the end of the link", func() bool { return canStop("n2") == nil })
+	grouptest.Await(t, "an objection", func() bool {
+		err := canStop("n1")
+		return err != nil && strings.Contains(err.Error(), "n3 cannot call n2")
+	})
+}
+
 func TestAClusterWithACutLinkIsNotHealthy(t *testing.T) {
 	state := zoned(3, "abc")
 	status := found(state)

@@ -14,12 +14,9 @@ type link struct{ from, to cluster.Node }
 
 func (l link) String() string { return l.from.Name + " cannot call " + l.to.Name }
 
-// cutLinks asks the nodes that serve to call those that share a group with them, and returns the links that fail twice.
+// cutLinks asks the nodes that serve to call those that share a group with them, and returns the links that are cut.
 func (a *Agent) cutLinks(ctx context.Context, state *cluster.State, groups []etcdgroup.Group, nodes []NodeStatus) []link {
-	serves := map[cluster.NodeID]bool{}
-	for _, node := range nodes {
-		serves[node.ID] = node.serves()
-	}
+	serves := serving(nodes)
 	var links []link
 	for _, g := range groups {
 		members := slices.DeleteFunc(membersOf(state, g), func(n cluster.Node) bool { return !serves[n.ID] })
@@ -31,6 +28,44 @@ func (a *Agent) cutLinks(ctx context.Context, state *cluster.State, groups []etc
 			}
 		}
 	}
+	return a.failingTwice(ctx, links)
+}
+
+func serving(nodes []NodeStatus) map[cluster.NodeID]bool {
+	serves := map[cluster.NodeID]bool{}
+	for _, node := range nodes {
+		serves[node.ID] = node.serves()
+	}
+	return serves
+}
+
+// standInLinks returns the links that the other gateways would need if a node stopped: to the other members of its shards,
+// and to the other pack nodes if a writer has no choice of those.
+func standInLinks(state *cluster.State, nodes []NodeStatus, node cluster.Node) (links []link) {
+	var standIns []cluster.Node
+	for _, id := range shardIDs(state) {
+		if slices.Contains(state.Shards[id].Members, node.ID) {
+			standIns = append(standIns, membersOf(state, id)...)
+		}
+	}
+	if holders := state.Working(cluster.RolePacks); node.Works(cluster.RolePacks) && len(holders) <= state.Replicas {
+		standIns = append(standIns, holders...)
+	}
+	serves := serving(nodes)
+	serves[node.ID] = false
+	for _, from := range sortedNodes(state) {
+		for _, to := range standIns {
+			needed := from.Roles.Has(cluster.RoleGateway) && serves[from.ID] && serves[to.ID] && from != to
+			if needed && !slices.Contains(links, link{from, to}) {
+				links = append(links, link{from, to})
+			}
+		}
+	}
+	return links
+}
+
+// failingTwice has the first node of each link call the second, and returns the links that fail twice.
+func (a *Agent) failingTwice(ctx context.Context, links []link) []link {
 	for range 2 {
 		failed := make([]link, len(links))
 		forEach(links, func(i int, l link) {
