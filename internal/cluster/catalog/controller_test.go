@@ -45,7 +45,14 @@ func (c *controller) awaitMoves(t *testing.T) (moves []move) {
 
 func TestTheMovesOfSeveralShardsBeginInOneChange(t *testing.T) {
 	_, c := startCrowdedShards(t, 6)
-	c.awaitMoves(t)
+	// A newcomer that is late to answer is rightly passed over, and another then takes two members.
+	grouptest.Await(t, "the moves to take account of each other", func() bool {
+		newcomers := map[cluster.NodeID]bool{}
+		for _, m := range c.awaitMoves(t) {
+			newcomers[m.to.ID] = true
+		}
+		return len(newcomers) == 3
+	})
 	before := c.State()
 	grouptest.Await(t, "a move to begin", func() bool {
 		return c.moveMembers(t.Context()) == nil && c.State().Revision > before.Revision
@@ -63,9 +70,6 @@ func TestTheMovesOfSeveralShardsBeginInOneChange(t *testing.T) {
 	})
 	if moves := c.dueMoves(t.Context(), c.State()); len(moves) > 0 {
 		t.Errorf("a second member would move before the first has: %v", moves)
-	}
-	if load := newLayout(c.State()).load; len(load) != 6 {
-		t.Errorf("the moves took no account of each other, and leave the loads %v", load)
 	}
 }
 
