@@ -72,7 +72,13 @@ func TestASecondNodeMayNotBeStopped(t *testing.T) {
 	s.requireRefusal("there is no node", "node", "can-stop", "n4")
 
 	s.must(s.Nodes[2].Kill())
-	s.requireRefusal("shard-1 would lose its quorum", "node", "can-stop", "n2")
+	s.await("the reason to be the quorum", func() bool { // If n3 led, it is at first that there is no leader.
+		_, err := s.Coppice("node", "can-stop", "n2")
+		if err == nil {
+			t.Fatal("a second node may be stopped")
+		}
+		return strings.Contains(err.Error(), "shard-1 would lose its quorum")
+	})
 	s.awaitStatus("a warning", advises("Do not stop or restart n1 or n2"))
 	s.await("leave to stop the node that is down", func() bool {
 		_, err := s.Coppice("node", "can-stop", "n3")
