@@ -4,11 +4,9 @@ import (
 	"context"
 	"math"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -91,32 +89,36 @@ func (f filter) omits(e objectdb.Entry, kept *lasting) bool {
 
 // lasting is the history whose blobs a client may do without, since it can ask for them later. Only a shared line can be found
 // from the bare id of a blob. But a large topic's line may be shared too, and goes when the topic does. So the line must be
-// trunk's or a protected ref's, or be borrowed by trunk.
+// the present one of trunk or of a protected ref, or be borrowed by trunk.
 //
 // A nil lasting is every shared line. That is for a client with no filter, and for one that does without a topic's trees anyway.
 type lasting struct {
-	repo *cluster.Repo
-	// borrowed are trunk's bases.
-	borrowed []line.Base
-	known    map[line.ID]line.Position
+	// lookUp is asked once about each shared line.
+	lookUp func(*objectdb.Line) line.Position
+	known  map[line.ID]line.Position
 }
 
 func (s *session) lasting(ctx context.Context) *lasting {
 	if !s.filter.blobs || s.filter.trees {
 		return nil
 	}
-	kept := &lasting{repo: s.Repo, known: map[line.ID]line.Position{}}
-	if slices.ContainsFunc(s.gap.needed, func(span objectdb.Span) bool { return span.Line.Shared() && !kept.protects(span.Line.Ref) }) {
-		if trunk, err := s.reader.RefDB.Trunk(ctx, s.Repo); err == nil && trunk.Exists() { // Without it, more is sent.
-			kept.borrowed = trunk.Line.Bases
-		}
-	}
-	return kept
+	lookUp := func(l *objectdb.Line) line.Position { return s.lastsUpTo(ctx, l) }
+	return &lasting{lookUp: lookUp, known: map[line.ID]line.Position{}}
 }
 
-func (k *lasting) protects(ref string) bool {
-	rule := k.repo.RuleFor(ref)
-	return ref == k.repo.Trunk || rule.NoDelete && rule.NoForce
+// lastsUpTo goes by this node's recent copies of the records. If one cannot be had, more is sent.
+func (s *session) lastsUpTo(ctx context.Context, l *objectdb.Line) line.Position {
+	if rule := s.Repo.RuleFor(l.Ref); l.Ref == s.Repo.Trunk || rule.NoDelete && rule.NoForce {
+		if record, err := s.reader.RefDB.Base(ctx, s.Repo.ID, line.Base{Name: l.Name}); err == nil && record.Exists() {
+			return math.MaxUint32
+		}
+	}
+	trunk, err := s.reader.RefDB.Trunk(ctx, s.Repo)
+	if err != nil || !trunk.Exists() {
+		return 0
+	}
+	borrowed, _ := trunk.Line.Base(l.ID)
+	return borrowed.Position
 }
 
 // upTo returns the last position of a line that lasts.
@@ -129,11 +131,7 @@ func (k *lasting) upTo(l *objectdb.Line) line.Position {
 	}
 	last, known := k.known[l.ID]
 	if !known {
-		if k.protects(l.Ref) {
-			last = math.MaxUint32
-		} else if at := slices.IndexFunc(k.borrowed, func(base line.Base) bool { return base.ID == l.ID }); at >= 0 {
-			last = k.borrowed[at].Position
-		}
+		last = k.lookUp(l)
 		k.known[l.ID] = last
 	}
 	return last

@@ -127,6 +127,31 @@ func TestDeletingATopicWhoseLineIsSharedBreaksNoBloblessClone(t *testing.T) {
 	}
 }
 
+// Work goes to a protected ref by mistake, is moved to a topic, and the ref is forced back. Trunk's first file still lasts.
+func TestABloblessCloneIsSentTheFilesThatAProtectedRefHasDropped(t *testing.T) {
+	for _, ref := range []string{trunk, "refs/heads/release"} {
+		for _, depth := range []int{0, 1, 2} {
+			w := newWorld(t, 0)
+			base := w.commit(trunk, pushtest.Files{"dir/kept": "1"})
+			tip := w.commit(ref, pushtest.Files{"dir/mine": "2"}, base)
+			w.share(ref)
+			w.push(topic, tip, tip)
+			w.push(ref, base, base)
+			c := w.newClone()
+			c.filter = "blob:none"
+			var files []string
+			for _, id := range c.fetch(protocol.FetchRequest{Wants: w.listed(topic), Depth: depth}) {
+				if o := w.author.Object(id); o.Type == object.TypeBlob {
+					files = append(files, string(o.Data))
+				}
+			}
+			if strings.Join(files, " ") != "2" {
+				t.Errorf("with %s forced back and depth %d, the files sent are %q", ref, depth, files)
+			}
+		}
+	}
+}
+
 // crowd adds more unlisted refs than one request scans. They sort before any other.
 func (w *world) crowd() {
 	const scanned = 10 // in place of 32,768
