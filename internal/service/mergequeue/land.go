@@ -65,8 +65,10 @@ const (
 	// lateTimeout is how long a refusal waits for the queues that were passed over, which may yet land
 	// the change.
 	lateTimeout = 10 * time.Second
-	// maxCommits bounds one change.
-	maxCommits = 1000
+	// maxCommits bounds what one change has still to land. maxSentCommits also counts its commits that have landed as copies,
+	// which only the queue can tell apart.
+	maxCommits     = 1000
+	maxSentCommits = 10 * maxCommits
 
 	shutdownPoll = 10 * time.Millisecond
 )
@@ -199,9 +201,10 @@ func (l *Lander) check(ctx context.Context, req push.Request, c *change) (err er
 		c.revision = state.Revision
 	}
 	req.Commands = []protocol.Update{{Ref: c.ref, New: c.tip}}
-	if c.commits, c.pack, err = l.config.Pusher.Extract(ctx, req); err == nil && len(c.commits) > maxCommits {
+	if c.commits, c.pack, err = l.config.Pusher.Extract(ctx, req); err == nil && len(c.commits) > maxSentCommits {
 		err = &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf(
-			"the landing queue takes up to %d commits at a time, and this is %d", maxCommits, len(c.commits))}
+			"the landing queue takes up to %d commits at a time, and this is %d; if most have landed, rebase the rest onto %s",
+			maxCommits, len(c.commits), c.ref)}
 	}
 	if len(c.commits) == 0 {
 		c.commits = []object.ID{c.tip} // the branch has it, as the queue will find

@@ -168,6 +168,24 @@ func TestAChangeOnOneThatLandedAddsOnlyItsOwnCommits(t *testing.T) {
 	}
 }
 
+func TestCommitsThatHaveLandedDoNotCountTowardsTheLengthOfAChange(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+	landed := s.git.Commit(files{"a": "1"}, s.first)
+	s.land(landed, Rebase)
+	full, tree := landed, s.git.Tree(files{"a": "2"})
+	for range maxCommits {
+		full = s.git.CommitTree(tree, full)
+	}
+	tip := s.git.Commit(files{"a": "3"}, full)
+	if err := s.try(tip, Squash).Err; reasonOf(err) != push.Policy || !strings.HasSuffix(err.Error(), "this is 1001") {
+		t.Errorf("a change that is one too long ended in %v", err)
+	}
+	s.land(full, Squash)
+	s.land(tip, Rebase)
+	s.want(5, files{"a": "3", "b": "1"})
+}
+
 func TestAConflictIsRefusedWithItsPathsAndLandsNothing(t *testing.T) {
 	s := newSite(t, files{"src/a": "0", "b": "0"})
 	s.land(s.git.Commit(files{"src/a": "1", "b": ""}, s.first), Rebase)
