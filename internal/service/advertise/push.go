@@ -231,17 +231,13 @@ func (v *Views) Nearby(ctx context.Context, c Caller) (refs []string) {
 	return refs
 }
 
-// Shown reports whether a push would now be shown a ref that exists.
+// Shown reports whether a push is sure to be shown a ref that exists. The small part of the listing does not count, since
+// whether it is shown depends on the node and the moment.
 func (v *Views) Shown(ctx context.Context, c Caller, ref string) bool {
 	if v.Strict(ctx, c, []string{ref}) {
 		return true
 	}
 	members, hot, _ := v.read(ctx, v.viewOf(c), index.FromQuorum) // If it fails, the ref counts as unshown.
 	refs, _ := listed(members, hot)
-	if slices.Contains(refs, ref) {
-		return true
-	}
-	s := v.stateOf(c.Repo)
-	_, part := v.awaitSmallPart(ctx, s, v.refreshForPush(s))
-	return slices.ContainsFunc(part, func(tip refdb.Tip) bool { return tip.Ref == ref })
+	return slices.Contains(refs, ref)
 }
