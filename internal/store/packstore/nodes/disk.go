@@ -53,6 +53,8 @@ type Disk struct {
 	full    atomic.Bool
 	// unmeasured is the bytes of small packs that were written since one of them had the disk measured.
 	unmeasured atomic.Int64
+	// unwritten is the bytes of small packs that are on their way to the disk.
+	unwritten atomic.Int64
 	// putting has the writes of one small pack take turns: its writer's, and any number of repairs.
 	putting keylock.Locks[packstore.Name]
 	// corrupt has a table that failed its checksums, and suspect a reason to scrub now.

@@ -24,6 +24,9 @@ func (d *Disk) Fill() {
 	d.full.Store(true)
 }
 
+// Promise has the Disk believe that so many bytes are on their way to it.
+func (d *Disk) Promise(bytes int64) { d.unwritten.Add(bytes) }
+
 func (d *Disk) Scrub(ctx context.Context) error { return d.scrub(ctx, unpaced()) }
 
 var FormatLine = formatLine

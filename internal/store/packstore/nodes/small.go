@@ -72,6 +72,8 @@ func (d *Disk) appendSmall(packs ...segments.Record) error {
 		}
 		bytes += r.Size
 	}
+	d.unwritten.Add(bytes)
+	defer d.unwritten.Add(-bytes)
 	if err := d.roomForSmall(bytes); err != nil {
 		return err
 	}

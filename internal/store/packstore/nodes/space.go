@@ -33,10 +33,20 @@ func (d *Disk) roomForSmall(bytes int64) error {
 		d.unmeasured.Store(0)
 		d.checkSpace()
 	}
-	if d.full.Load() {
+	if d.full.Load() || d.overbooked() {
 		return packstore.ErrFull
 	}
 	return nil
+}
+
+// overbooked reports whether the small packs that wait to be written would not fit. A rebuild has many wait behind one fsync.
+func (d *Disk) overbooked() bool {
+	unwritten := d.unwritten.Load()
+	if unwritten <= spaceCheckBytes {
+		return false
+	}
+	disk, err := space.Measure(d.dir)
+	return err == nil && disk.FreeBytes-unwritten < disk.Reserve()
 }
 
 func (d *Disk) roomForLarge(bytes int64) error {

@@ -208,6 +208,18 @@ func TestFullDisksSaySoAndStillReadAndDelete(t *testing.T) {
 	}
 }
 
+func TestWritesUnderWayCountAgainstTheFreeSpace(t *testing.T) {
+	c := start(t, "a", 1)
+	usage, err := c.Nodes[0].Disk.Usage()
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Nodes[0].Disk.Promise(usage.DiskBytes)
+	if err := tryPut(t, c.Packs, small); !errors.Is(err, packstore.ErrFull) {
+		t.Errorf("with no room left to promise, a pack gave %v", err)
+	}
+}
+
 func TestAnUploadThatHasExpiredCannotCommit(t *testing.T) {
 	c := start(t, "a", 1)
 	w := c.Packs.Create(t.Context(), packstore.NewName(1, 7, 1))
