@@ -11,10 +11,11 @@ succeeds if the ref has what was force-pushed away, and otherwise says how to un
 has been restored and then pushed to.
 
 **A failed attempt.** At first a restore with an id was not checked. A tester of the fix found that its repeat dropped a colleague's push,
-and that a restore without one then reported success.
+and that a restore without one then reported success. Another found that a restore which makes the ref leaves no pin, so its repeat still passed. Now
+one is also refused if it would only rewind the branch.
 
-**Cost.** To undo a restore takes the id of the tip that it replaced. For a grace period after a restore, to rewind past later
-pushes takes `ref set`. The pin's byte for "discarded" has a third value, which an older
+**Cost.** To undo a restore takes the id of the tip that it replaced. For a grace period after a force-push or a deletion, to rewind the
+branch takes `ref set`. The pin's byte for "discarded" has a third value, which an older
 program reads as "discarded".
 
 **Test.** `ref-restore-repeated.txtar` in `test/scenarios/testdata`.

@@ -101,9 +101,18 @@ func (s *server) refuseRepeat(ctx context.Context, r request, current *refdb.Rec
 	repeat := pins[0].ByRestore && pins[0].Ops[0] != current.Ops[0]
 	if i := slices.IndexFunc(pins, func(pin *refdb.Record) bool { return pin.Tip == to }); i >= 0 {
 		repeat, err = s.hasBack(ctx, r, current, pins[i])
+	} else if !repeat && !slices.ContainsFunc(pins, func(pin *refdb.Record) bool { return pin.Tip == current.Tip }) {
+		// A restore that made the ref, or was a fast-forward, has left no pin.
+		repeat, err = s.reaches(ctx, r, current, func(_ *objectdb.Reader, tip objectdb.Root) (objectdb.Root, bool, error) {
+			scope, err := tip.Closure(ctx)
+			if err != nil {
+				return objectdb.Root{}, false, err
+			}
+			return scope.FindRoot(ctx, to)
+		})
 	}
 	if repeat && err == nil {
-		return conflict("nothing was changed, since %s has been restored and then pushed to; to drop those pushes, run: "+
+		return conflict("nothing was changed, since %s may have been restored and then pushed to; to drop those pushes, run: "+
 			"coppice ref set %s %[1]s %[3]v %[4]v", current.Ref(), r.Repo.Name, to, current.Tip)
 	}
 	return err
@@ -112,17 +121,27 @@ func (s *server) refuseRepeat(ctx context.Context, r request, current *refdb.Rec
 // hasBack reports whether a branch has got back what a pin keeps, so that to restore it would only drop later commits.
 // History that is lost has not come back, and restoring is a way out from that.
 func (s *server) hasBack(ctx context.Context, r request, current, pin *refdb.Record) (bool, error) {
+	return s.reaches(ctx, r, current, func(reader *objectdb.Reader, _ objectdb.Root) (objectdb.Root, bool, error) {
+		old, err := reader.TipRoot(ctx, pin)
+		return old, true, err
+	})
+}
+
+// reaches reports whether a branch's tip reaches a root, which find is given that tip to look for.
+func (s *server) reaches(
+	ctx context.Context, r request, current *refdb.Record, find func(*objectdb.Reader, objectdb.Root) (objectdb.Root, bool, error),
+) (bool, error) {
 	if !current.Exists() || strings.HasPrefix(current.Ref(), "refs/tags/") {
 		return false, nil
 	}
 	reader := s.ObjectDB.NewReader(r.Repo)
 	tip, err := reader.TipRoot(ctx, current)
 	var old objectdb.Root
-	if err == nil {
-		old, err = reader.TipRoot(ctx, pin)
-	}
 	var reaches bool
 	if err == nil {
+		old, reaches, err = find(reader, tip)
+	}
+	if err == nil && reaches {
 		reaches, err = tip.Reaches(ctx, old)
 	}
 	if errors.Is(err, line.ErrLost) || packstore.NoCopy(err) && !errors.Is(err, packstore.ErrGone) {
