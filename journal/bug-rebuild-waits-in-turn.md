@@ -9,6 +9,7 @@ worked in turn. On a slow link the same 48 MiB were too many: calls queued until
 
 **Fix.** All of a rebuild's calls share one window, which is what arrived in the last second, from 16 to 64 MiB. A call leaves the window when its reply comes.
 A batch is stored in one write, and every node of a pack is asked in turn. The time of each chunk is bounded, and not that of a whole pack.
+`five-replicas` then passed. At `starve` the two nodes were ready after 18 and 19 s, with 66,000 packs each.
 These are the times to copy 310 MiB, in packs of 20 KiB to 8 MiB, through a link that the kernel throttled:
 
 | Link | Before | After |
