@@ -9,6 +9,9 @@ borrowed of a line, goes down the history of the client's commits, and compares 
 **Fix.** A search for a copy that meets a lost pack is repeated within what is borrowed. The walk of the client's history passes over such a pack. If a comparison meets one,
 the walk is made again without the client's commits, and an object whose delta base is lost is sent whole.
 
+A tester of that fix found two more ways. A long walk looked an id up in the whole of a line that it had sent part of, and now stops at the last position sent. And `--deepen` or
+`--unshallow` failed if any commit of the boundary was in the lost pack of a deleted branch. That commit now stays where it is, once the pack is known to be lost.
+
 **Cost.** Such a fetch may be sent objects that it has. One that does need a lost pack may be planned twice before it fails.
 
-**Test.** `TestShallowFetchesGoOnOnceTrunkIsForcedBackPastALostPack` and the one after it, in `internal/service/fetch`.
+**Test.** `TestShallowFetchesGoOnOnceTrunkIsForcedBackPastALostPack` and those after it, in `internal/service/fetch`.

@@ -25,7 +25,7 @@ type memory struct {
 	recent   []line.Position
 	baseline int
 	// forgotten has an item for each line that has had ids forgotten. Those in recalled are in fates again.
-	forgotten []sentPositions
+	forgotten []*sentPositions
 	recalled  []object.ID
 }
 
@@ -33,15 +33,21 @@ type memory struct {
 type sentPositions struct {
 	line *objectdb.Line
 	bits []uint64
+	// last is the highest that is set. The rest of the line may be no one's history, and lost.
+	last line.Position
 }
 
-func (s sentPositions) add(at line.Position)      { s.bits[at/64] |= 1 << (at % 64) }
-func (s sentPositions) has(at line.Position) bool { return s.bits[at/64]&(1<<(at%64)) != 0 }
+func (s *sentPositions) add(at line.Position) {
+	s.bits[at/64] |= 1 << (at % 64)
+	s.last = max(s.last, at)
+}
+
+func (s *sentPositions) has(at line.Position) bool { return s.bits[at/64]&(1<<(at%64)) != 0 }
 
 // of returns the forgotten positions of the line that is being sent.
-func (m *memory) of(l *objectdb.Line) sentPositions {
+func (m *memory) of(l *objectdb.Line) *sentPositions {
 	if n := len(m.forgotten); n == 0 || m.forgotten[n-1].line != l {
-		m.forgotten = append(m.forgotten, sentPositions{l, make([]uint64, l.Len()/64+1)})
+		m.forgotten = append(m.forgotten, &sentPositions{line: l, bits: make([]uint64, l.Len()/64+1)})
 	}
 	return m.forgotten[len(m.forgotten)-1]
 }
@@ -73,7 +79,7 @@ func (p *picker) forgetIfMany(ctx context.Context, root objectdb.Root) error {
 }
 
 // markIfAllSent sets a position's bit if it may, and then appends the ids that can be forgotten.
-func (p *picker) markIfAllSent(ctx context.Context, sent sentPositions, at line.Position, ids []object.ID) ([]object.ID, error) {
+func (p *picker) markIfAllSent(ctx context.Context, sent *sentPositions, at line.Position, ids []object.ID) ([]object.ID, error) {
 	others := len(ids)
 	for e, err := range allEntries(ctx, objectdb.Span{Line: sent.line, After: at - 1, Last: at}) {
 		switch {
@@ -104,7 +110,7 @@ func (p *picker) recallFromOthers(ctx context.Context, own *objectdb.Line, id ob
 		if sent.line == own || id.IsZero() || p.isPicked(id) {
 			continue
 		}
-		e, found, err := objectdb.Scope{{Line: sent.line, Last: sent.line.Len()}}.FindEntry(ctx, id)
+		e, found, err := objectdb.Scope{{Line: sent.line, Last: sent.last}}.FindEntry(ctx, id)
 		if err != nil {
 			return err
 		}

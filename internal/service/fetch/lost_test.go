@@ -65,3 +65,36 @@ func TestAFileIsSentWholeIfTheClientsVersionIsLost(t *testing.T) {
 	w.reconnect(w.Packs, w.Index)
 	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
 }
+
+// So long a start of history is copied, and what follows is looked up in it.
+func TestADeepShallowCloneLooksNoFurtherOnALineThanItWasSent(t *testing.T) {
+	w := newWorld(t, 0)
+	tip := w.edit(trunk, "file", 0)
+	for i := range 1030 {
+		tip = w.author.Commit(pushtest.Files{"count": fmt.Sprint(i)}, tip)
+	}
+	w.push(trunk, tip)
+	w.edit(trunk, "file", 1)
+	former := w.Record(trunk).Line
+	w.commit(trunk, pushtest.Files{"file": "again"}, tip)
+	w.Packs.Delete(t.Context(), former.Packs[len(former.Packs)-1].Location)
+	w.reconnect(w.Packs, w.Index)
+	w.newClone().fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 2000})
+}
+
+func TestTrunkIsDeepenedBesideTheBoundaryOfATopicThatWasLostAndDeleted(t *testing.T) {
+	w := newWorld(t, 0)
+	commits := w.longTrunk(3)
+	tip := w.commit(topic, pushtest.Files{"mine": "1"}, commits[3])
+	lost := w.Record(topic).Line
+	w.Packs.Delete(t.Context(), lost.Packs[0].Location)
+	must(0, w.Store.RefDB.MarkLost(t.Context(), lost.Name, lost.Packs[0]))
+	w.push(topic, object.ID{})
+	w.reconnect(w.Packs, w.Index)
+	for _, args := range []protocol.FetchRequest{{Depth: 1, DeepenRelative: true}, {Depth: protocol.InfiniteDepth}} {
+		args.Wants, args.Shallows, args.Done = w.listed(trunk), []object.ID{tip, commits[3]}, true
+		if r, err := w.ask(&args); err != nil || !slices.Contains(r.sections["shallow-info"], "unshallow "+commits[3].String()) {
+			t.Errorf("a depth of %d gave %q, %v", args.Depth, r.sections, err)
+		}
+	}
+}

@@ -36,6 +36,8 @@ type search struct {
 	content bool
 	// optional says that the request can do without what is not found.
 	optional bool
+	// pastGivenUp says that what a pinned line is known to have lost counts as absent, and not as a failure.
+	pastGivenUp bool
 	// shared says that it is a shared search (absent.go).
 	shared bool
 	// failure is the last error that left part of a step undone.
@@ -245,7 +247,9 @@ func (s *search) on(ctx context.Context, record *refdb.Record) error {
 	}
 	scope, err := s.reader.Open(record.Line).Closure(ctx)
 	if lost := scope.Intact(); lost != nil && !record.Exists() { // Its ref may have been salvaged, and have sound copies.
-		s.note(lost)
+		if !s.pastGivenUp {
+			s.note(lost)
+		}
 		scope, err = scope.Sound(ctx)
 	}
 	for i := 0; i < len(scope) && err == nil; i++ {

@@ -227,6 +227,7 @@ func (s *session) shallowRoots(
 		}
 		return moves, err
 	})
+	search.pastGivenUp = true // No boundary there could move, and the wanted lines report their own losses.
 	err = search.run(ctx, search.onWantedLines, search.onTrunk, search.inIndex, search.onLatestTrunk,
 		search.amongTips, search.onSharedLines, search.onListedLines)
 	if err == nil && len(search.missing) > 0 && search.failure != nil {
