@@ -233,6 +233,11 @@ func (im *importer) takenFor(name string) string {
 // anyone could read it.
 func (im *importer) remote(ctx context.Context, args ...string) ([]string, error) {
 	header := "Authorization: Basic " + base64.StdEncoding.EncodeToString([]byte("import:"+im.Token))
-	env := []string{"LC_ALL=C", "GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=http.extraHeader", "GIT_CONFIG_VALUE_0=" + header}
+	env := []string{
+		"LC_ALL=C", "GIT_CONFIG_COUNT=3", "GIT_CONFIG_KEY_0=http.extraHeader", "GIT_CONFIG_VALUE_0=" + header,
+		// Git cannot negotiate without these, and the user may have set others.
+		"GIT_CONFIG_KEY_1=protocol.version", "GIT_CONFIG_VALUE_1=2",
+		"GIT_CONFIG_KEY_2=fetch.negotiationAlgorithm", "GIT_CONFIG_VALUE_2=default",
+	}
 	return im.git(ctx, env, "", args...)
 }
