@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -99,7 +100,9 @@ type lasting struct {
 }
 
 func (s *session) lasting(ctx context.Context) *lasting {
-	if !s.filter.blobs || s.filter.trees {
+	// Git asks for a missing tree with blob:none, whatever the clone's own filter is.
+	fillsIn := len(s.Args.Haves) == 0 && !slices.ContainsFunc(s.wants, func(w want) bool { return !w.content })
+	if !s.filter.blobs || s.filter.trees || fillsIn {
 		return nil
 	}
 	lookUp := func(l *objectdb.Line) line.Position { return s.lastsUpTo(ctx, l) }

@@ -152,6 +152,23 @@ func TestABloblessCloneIsSentTheFilesThatAProtectedRefHasDropped(t *testing.T) {
 	}
 }
 
+func TestATreelessCloneThatAsksForATreeIsSentNoFileOfASharedLine(t *testing.T) {
+	w := newWorld(t, 0)
+	tip := w.commit(topic, pushtest.Files{"dir/mine": "1"}, w.edit(trunk, "README", 0))
+	w.share(topic)
+	w.protected = nil
+	c := w.newClone()
+	c.filter = "tree:0"
+	c.fetchRefs(topic)
+	r := must(c.ask(&protocol.FetchRequest{Wants: []object.ID{w.treeOf(tip)}, Filter: "blob:none", ThinPack: true, Done: true}))
+	for _, id := range c.receive(r.pack, false) {
+		if w.author.Object(id).Type == object.TypeBlob {
+			t.Errorf("the file %s was sent", id)
+		}
+	}
+	c.fill(w.treeOf(tip))
+}
+
 // crowd adds more unlisted refs than one request scans. They sort before any other.
 func (w *world) crowd() {
 	const scanned = 10 // in place of 32,768
