@@ -8,7 +8,7 @@
 **Fix.** The shard scan checks the forks of the lines that it samples, and takes a larger sample while it finds any lost. Until it has come to a ref,
 that ref's note is still missing. That takes the loss of more than a minority of disks.
 
-A line is shared only so that some ref can borrow from it. So meanwhile a line with no notes at all is no longer taken for proof, and the request is refused with the remedy.
+A line is shared so that some ref can borrow from it, or else [notes its own ref](bug-deepen-refused-for-an-unborrowed-line.md). So meanwhile a line with no notes at all is no longer taken for proof, and the request is refused with the remedy.
 
 **What is left.** If the line has one note, from a later push or from the scan, the lost ones are still not missed. Only a count of borrowers in the line's record would
 tell, and each borrower would then contend for that record. To trust no notes would refuse `--deepen`, with no fault at all, for hours after any large topic was amended or deleted.

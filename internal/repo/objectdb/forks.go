@@ -47,6 +47,15 @@ func (s *Store) ForkEntries(ctx context.Context, repo *cluster.Repo, l *line.Lin
 	return entries
 }
 
+// SharingEntries note a ref under its own line, if that has become shared since an earlier record. A push shares a line that copies
+// from a shared one, though nothing borrows it, and a shared line with no note at all is taken to have lost its notes.
+func SharingEntries(repo cluster.RepoID, l *line.Line, earlier *refdb.Record) []index.Entry {
+	if l == nil || !l.Shared() || earlier.Exists() && earlier.Line.ID == l.ID && earlier.Line.Shared() {
+		return nil
+	}
+	return []index.Entry{ForkEntry(repo, line.Mark{Line: l.ID, Position: l.Len()}, l.Ref, clock.Now())}
+}
+
 // forksNear reports whether a ref leaves a line at a place that shares its notes with a mark.
 func forksNear(r *refdb.Record, m line.Mark) bool {
 	if !r.Exists() {

@@ -518,6 +518,25 @@ func TestDeepeningAmongACrowdDoesNotTakeSomeOfALinesNotesForAll(t *testing.T) {
 	deepenWithoutNotes(t, true)
 }
 
+// The topic is reset to a side branch that it had merged. Its new line copies that from a shared one, and so is shared itself.
+func TestDeepeningAmongACrowdIsNotRefusedForALineThatWasSharedWithNoBorrower(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	w.crowd()
+	fork := w.commit(topic, pushtest.Files{"fork": "1"}, base)
+	dropped, side := w.commit(topic, pushtest.Files{"dropped": "1"}, fork), w.author.Commit(pushtest.Files{"side": "1"}, fork)
+	w.push(topic, w.author.Commit(pushtest.Files{"merged": "1"}, dropped, side), dropped)
+	w.share(topic)
+	edge := w.commit(topic, pushtest.Files{"edge": "1"}, side)
+	if !w.Record(topic).Line.Shared() {
+		t.Fatal("the new line is private")
+	}
+	w.push(topic, object.ID{})
+	if _, err := w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Shallows: []object.ID{edge}, Depth: 1, DeepenRelative: true, Done: true}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestDeepeningAmongACrowdDoesNotPassOverWhatAFormerTrunkLeftToABranch(t *testing.T) {
 	w := newWorld(t, 0)
 	base := w.edit(trunk, "README", 0)

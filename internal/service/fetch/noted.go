@@ -158,7 +158,7 @@ func (s *session) notedLines(ctx context.Context, keys ...index.Key) (names []li
 
 // notedBorrowers names refs that may have left a root's line after it, the nearest first, and reports whether there can be no
 // other. Pushes do not note what any trunk has or had, and a set that is full has dropped some. A line is shared for some borrower's
-// sake, so if it has no note anywhere, the index has lost them.
+// sake, or else notes its own ref. So if it has no note anywhere, the index has lost them.
 func (s *session) notedBorrowers(ctx context.Context, root objectdb.Root) (refs []string, all bool, err error) {
 	refs, all, err = s.borrowersFrom(ctx, root.Line, root.Position)
 	if err == nil && all && len(refs) == 0 && root.Position >= objectdb.ForkPositions {

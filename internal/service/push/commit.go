@@ -77,6 +77,9 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 // waits for them.
 func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait func() error) {
 	entries := p.store.ForkEntries(ctx, p.Repo, b.Line, u.current)
+	if u.Ref != p.Repo.Trunk {
+		entries = append(entries, objectdb.SharingEntries(p.Repo.ID, b.Line, u.current)...)
+	}
 	if len(b.roots) > 0 && u.Ref != p.Repo.Trunk {
 		now, writtenWith := clock.Now(), objectdb.WrittenWith(b.PendingPack.Location().Name)
 		for _, id := range b.roots {
