@@ -77,8 +77,8 @@ func (w *Worker) uncachedReader(repo *cluster.Repo) *objectdb.Reader {
 	return w.ObjectDB.NewReaderThrough(repo, packstore.Uncached(w.ObjectDB.Packs))
 }
 
-// eachRoot visits the id of every root in some packs.
-func (w *Worker) eachRoot(ctx context.Context, packs []packstore.Location, visit func(object.ID) error) error {
+// eachRoot visits every root in some packs.
+func (w *Worker) eachRoot(ctx context.Context, packs []packstore.Location, visit func(pack.Root) error) error {
 	for _, at := range packs {
 		p, err := pack.Open(ctx, packstore.Uncached(w.ObjectDB.Packs), at)
 		if err != nil {
@@ -88,7 +88,7 @@ func (w *Worker) eachRoot(ctx context.Context, packs []packstore.Location, visit
 		for position := after + 1; position <= last; position++ {
 			root, err := p.Root(ctx, position)
 			if err == nil {
-				err = visit(root.ID)
+				err = visit(root)
 			}
 			if err != nil {
 				return err
@@ -108,8 +108,8 @@ func (w *Worker) dropEntries(ctx context.Context, removed []*refdb.Record) error
 			err = errors.Join(batch.add(ctx, removal(refdb.SharedEntry(r), now)),
 				batch.add(ctx, removal(refdb.SharedNameEntry(r), now)))
 		}
-		return errors.Join(err, w.eachRoot(ctx, r.Locations(), func(id object.ID) error {
-			return batch.add(ctx, removal(objectdb.RootEntry(r.Key.Repo, id, r.Line.Name, now), now))
+		return errors.Join(err, w.eachRoot(ctx, r.Locations(), func(root pack.Root) error {
+			return batch.add(ctx, removal(objectdb.RootEntry(r.Key.Repo, root.ID, r.Line.Name, now), now))
 		}))
 	})
 	return batch.flush(ctx)
@@ -126,8 +126,8 @@ func (w *Worker) dropOrphanEntries(ctx context.Context, orphan packstore.Locatio
 	batch := entryBatch{store: w.ObjectDB.Index}
 	var roots errgroup.Group
 	roots.SetLimit(rootsSideBySide)
-	err := w.eachRoot(ctx, []packstore.Location{orphan}, func(id object.ID) error {
-		roots.Go(func() error { return w.dropOrphanEntry(ctx, &batch, repo, orphan.Name, id) })
+	err := w.eachRoot(ctx, []packstore.Location{orphan}, func(root pack.Root) error {
+		roots.Go(func() error { return w.dropOrphanEntry(ctx, &batch, repo, orphan.Name, root.ID) })
 		return ctx.Err()
 	})
 	err = cmp.Or(roots.Wait(), err)
@@ -197,7 +197,7 @@ func (w *Worker) rebuildIndex(ctx context.Context, scan *shardScan) int {
 	return int(lost.Load())
 }
 
-// restoreRoots writes the entries of all a line's roots again, if it finds any lost.
+// restoreRoots writes the entries of all a line's roots again, with what they stand for, if it finds any lost.
 func (w *Worker) restoreRoots(ctx context.Context, repo *cluster.Repo, r *refdb.Record) (lost bool, _ error) {
 	if r.Ref() == repo.Trunk || r.Line.Len() == 0 {
 		return false, nil
@@ -206,8 +206,13 @@ func (w *Worker) restoreRoots(ctx context.Context, repo *cluster.Repo, r *refdb.
 		return false, err
 	}
 	batch, now := entryBatch{store: w.ObjectDB.Index}, clock.Now()
-	err := w.eachRoot(ctx, r.Locations(), func(id object.ID) error {
-		return batch.add(ctx, objectdb.RootEntry(repo.ID, id, r.Line.Name, now))
+	err := w.eachRoot(ctx, r.Locations(), func(root pack.Root) error {
+		for _, pushed := range root.Landed {
+			if err := batch.add(ctx, objectdb.LandedEntry(repo.ID, root.ID, pushed, now)); err != nil {
+				return err
+			}
+		}
+		return batch.add(ctx, objectdb.RootEntry(repo.ID, root.ID, r.Line.Name, now))
 	})
 	return true, errors.Join(err, batch.flush(ctx))
 }

@@ -20,6 +20,7 @@ import (
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 type files = pushtest.Files
@@ -493,6 +494,81 @@ func TestACopyStillStandsForWhatLandedAfterARebase(t *testing.T) {
 	}
 }
 
+// The merge brings in the copy, which is no part of the change, since it lies behind a commit that has landed.
+func TestACopyBehindASquashStillStandsForWhatLandedAfterAMerge(t *testing.T) {
+	for _, oneBatch := range []bool{false, true} {
+		s := newSite(t, files{"a": "0"})
+		original, tip, _ := s.landAndUndo("dev")
+		s.land(tip, Squash)
+		next := s.git.CommitTree(s.git.Tree(files{"a": "0", "b": "1", "c": "1"}), tip)
+		s.Push("refs/heads/dev", next, s.git.Pack(next, tip))
+		merge, again := &change{tip: next, style: Merge}, &change{tip: original, style: Squash}
+		if oneBatch {
+			s.landTogether(merge, again)
+		} else {
+			s.landTogether(merge)
+			s.landTogether(again)
+		}
+		s.want(3, files{"a": "0", "b": "1", "c": "1"})
+	}
+}
+
+func TestACommitThatARebaseLeftOutStaysLandedWhenItsBranchIsSentAgain(t *testing.T) {
+	for _, keptFirst := range []bool{false, true} {
+		s := newSite(t, files{"a": "0"})
+		s.Repo.Rules = nil
+		ahead := s.git.Commit(files{"bad": "1", "b": "1"}, s.first)
+		s.Push("refs/heads/dev", ahead, s.git.Pack(ahead, s.first))
+		redundant := s.git.Commit(files{"bad": "1"}, s.first)
+		sides := []object.ID{redundant, s.git.Commit(files{"c": "1"}, ahead)}
+		if keptFirst {
+			slices.Reverse(sides)
+		}
+		tree := s.git.Tree(files{"a": "0", "bad": "1", "b": "1", "c": "1"})
+		change := s.git.CommitTree(tree, sides...)
+		s.landOn("dev", change, Rebase)
+		last := s.logOf("refs/heads/dev")[0]
+		s.git.Add(object.TypeCommit, []byte(last.headers+"\n\n"+last.message), tree, ahead)
+		undone := s.git.CommitTree(s.git.Tree(files{"a": "0", "b": "1", "c": "1"}), last.id)
+		s.Push(pushtest.Trunk, undone, s.git.Pack(undone, s.first))
+
+		if again := s.try(change, Rebase); again.Err != nil || again.New != last.id {
+			t.Errorf("the change was not found to have landed: %v", again.Err)
+		}
+		if keptFirst { // Otherwise no commit of the change came before it, and it left no trace.
+			s.land(redundant, Rebase)
+		}
+		s.want(4, files{"a": "0", "b": "1", "c": "1"})
+	}
+}
+
+// forgetfulIndex has lost every copy of what has landed.
+type forgetfulIndex struct{ index.Store }
+
+func (f forgetfulIndex) Get(ctx context.Context, key index.Key, limit int) ([]index.Entry, error) {
+	if key.Kind == index.KindLanded {
+		return nil, nil
+	}
+	return f.Store.Get(ctx, key, limit)
+}
+
+func TestACopyStillStandsForWhatLandedThoughTheIndexIsLost(t *testing.T) {
+	knownbug.Expect(t, "lost-index-forgets-landings", "the change landed again")
+	s := newSite(t, files{"a": "0"})
+	change, tip, clone := s.landAndUndo("dev")
+	s.Store.Index = forgetfulIndex{s.Index}
+	s.Push(pushtest.Trunk, tip, clone)
+	if again := s.landOn("main", change, Squash); again.Old != again.New {
+		t.Error("the change landed again")
+	}
+}
+
+func TestACopyFromAnotherRepositoryCanBePushed(t *testing.T) {
+	there, here := newSite(t, files{"a": "0"}), newSite(t, files{"a": "0"})
+	_, tip, _ := there.landAndUndo("dev")
+	here.Push("refs/heads/dev", tip, there.git.Pack(tip))
+}
+
 // laggingIndex has no quorum for its first few reads of what has landed.
 type laggingIndex struct {
 	index.Store
@@ -520,21 +596,25 @@ func TestAPushOfACopyWaitsAWhileForAQuorumOfTheIndex(t *testing.T) {
 	}
 }
 
+// landTogether has some changes wait in trunk's queue, and then runs it.
+func (s *site) landTogether(changes ...*change) {
+	s.t.Helper()
+	for _, c := range changes {
+		c.repo, c.ref = s.Repo, pushtest.Trunk
+		if err := s.lander.check(s.t.Context(), s.request(c.tip), c); err != nil {
+			s.t.Fatal(err)
+		}
+		if _, err := s.lander.queues.join(c.key(), &ticket{change: c, ctx: s.t.Context(), done: make(chan struct{})}); err != nil {
+			s.t.Fatal(err)
+		}
+	}
+	s.lander.drain(changes[0].key())
+}
+
 func TestAChangeDoesNotLandInOneBatchWithItsCopy(t *testing.T) {
 	s := newSite(t, files{"a": "0"})
 	original, tip, _ := s.landAndUndo("dev")
-	var batch []*ticket
-	for _, c := range []*change{{tip: tip, style: Merge}, {tip: original, style: Squash}} {
-		c.repo, c.ref = s.Repo, pushtest.Trunk
-		if err := s.lander.check(t.Context(), s.request(c.tip), c); err != nil {
-			t.Fatal(err)
-		}
-		batch = append(batch, &ticket{change: c, ctx: t.Context(), done: make(chan struct{})})
-		if _, err := s.lander.queues.join(c.key(), batch[len(batch)-1]); err != nil {
-			t.Fatal(err)
-		}
-	}
-	s.lander.drain(batch[0].key())
+	s.landTogether(&change{tip: tip, style: Merge}, &change{tip: original, style: Squash})
 	s.want(2, files{"a": "0", "b": "1"})
 }
 

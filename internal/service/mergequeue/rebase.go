@@ -3,6 +3,7 @@ package mergequeue
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -84,6 +85,10 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 			}
 		}
 	}
+	// A merge also brings the commits that lie behind a landed one. The push finds out what those stand for.
+	if c.style == Merge && slices.ContainsFunc(l.sent, l.isNewCopy) {
+		b.bringsCopy = true
+	}
 	return before, b.tip, nil
 }
 
@@ -103,6 +108,11 @@ func (l *landing) originals(ctx context.Context) (map[object.ID][]object.ID, err
 		originals[root.ID], count = root.Landed, count+len(root.Landed)
 	}
 	return originals, budget.Work(ctx, count*budget.StepBytes)
+}
+
+// isNewCopy reports whether some queue may have made a commit earlier, which the branch has not stored.
+func (l *landing) isNewCopy(c commit) bool {
+	return objectdb.MayBeCopy([]byte(c.headers)) && l.met.itself(c.id) == nil
 }
 
 func (l *landing) last() commit { return l.todo[len(l.todo)-1] }
@@ -128,23 +138,12 @@ func (l *landing) rebase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	merges := false
-	for _, pushed := range l.todo {
-		switch {
-		case pushed.isMerge():
-			merges = true
-		case taken[pushed.id]:
-		case pushed.firstParent() == l.tip:
-			l.keep(pushed)
-		default:
-			if err := l.pick(ctx, pushed); err != nil {
-				return err
-			}
-		}
-		l.became[pushed.id] = l.tip
+	standsIn, err := l.pickAll(ctx, taken, true)
+	if err == nil && standsIn {
+		_, err = l.pickAll(ctx, taken, false)
 	}
-	if !merges {
-		return nil
+	if err != nil || !slices.ContainsFunc(l.todo, commit.isMerge) {
+		return err
 	}
 	rebased, err := l.commit(ctx, l.tip)
 	if err != nil {
@@ -156,6 +155,32 @@ func (l *landing) rebase(ctx context.Context) error {
 			Message: "a rebase would lose what this change's merge commits did; push it with -o merge or -o squash"}
 	}
 	return err
+}
+
+// pickAll stacks the commits on the batch's tip. If it may, it keeps those that are there already. It reports whether one
+// that it kept has come to stand for an edit that it left out. Only a copy can do that, as no push looks up any other commit.
+func (l *landing) pickAll(ctx context.Context, taken map[object.ID]bool, mayKeep bool) (standsIn bool, _ error) {
+	l.tip, l.commits = l.batch.tip, nil
+	clear(l.became)
+	leftOut := false
+	for _, pushed := range l.todo {
+		onto := l.tip
+		switch {
+		case pushed.isMerge(), taken[pushed.id]:
+		case mayKeep && pushed.firstParent() == onto:
+			l.keep(pushed)
+		default:
+			if err := l.pick(ctx, pushed); err != nil {
+				return false, err
+			}
+		}
+		l.became[pushed.id] = l.tip
+		if l.tip == onto {
+			leftOut = leftOut || !pushed.isMerge()
+			standsIn = standsIn || leftOut && l.became[onto] == onto
+		}
+	}
+	return standsIn, nil
 }
 
 func (l *landing) pick(ctx context.Context, pushed commit) error {

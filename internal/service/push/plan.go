@@ -101,7 +101,7 @@ func (pl *plan) recallLanded(ctx context.Context) error {
 			sent = append(sent, &n.Root)
 		}
 	}
-	if len(sent) == 0 || pl.push.salvaging || pl.push.Landed != nil { // A salvage looks for itself, as the queue has.
+	if len(sent) == 0 || pl.push.salvaging { // A salvage looks on the damaged lines first.
 		return nil
 	}
 	err := pl.push.store.RecallLanded(ctx, pl.push.Repo.ID, sent)

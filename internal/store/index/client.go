@@ -40,14 +40,14 @@ func NewClient(calls *rpc.Client, catalog cluster.Source, self cluster.NodeID) *
 
 // candidates returns the nodes for a key in the order that readers and writers both try them: the healthy
 // before the rest. So the two meet, even among fallback replicas. But a fallback replica's answer does not count for
-// the reader of a tagged set, who may judge health otherwise than its writer did, so there a slow owner comes first.
+// the reader of a strict kind, who may judge health otherwise than its writer did, so there a slow owner comes first.
 func (c *Client) candidates(p *placement, key []byte) []cluster.Node {
 	s := partitionOf(key)
 	if !slices.ContainsFunc(p.owners(s), c.unhealthy) {
 		return p.ranking(s)
 	}
 	nodes := putLast(p.ranking(s), c.unhealthy)
-	if kindOf(key).tagged() {
+	if kindOf(key).strict() {
 		nodes = putLast(nodes, func(n cluster.Node) bool { return !p.owns(n.ID, s) || c.down(n) })
 	}
 	return nodes

@@ -83,10 +83,10 @@ func (c *Client) newItem(p *placement, entry Entry) *item {
 	if entry.Consistency != Async {
 		it.needed, it.minZones = p.quorum(), p.minZones
 	}
-	if entry.Key.Kind.tagged() {
+	if entry.Key.Kind.strict() {
 		it.owners = p.owners(s)
 	}
-	if entry.Key.Kind == KindView && entry.Consistency != Async {
+	if (entry.Key.Kind == KindView || entry.Key.Kind == KindLanded) && entry.Consistency != Async {
 		it.wide = p.wideQuorum()
 	}
 	c.reachPassedOver(p, s, it.untried[:min(len(it.untried), p.replicas)], it.encoded)
@@ -163,8 +163,8 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 }
 
 // arrived reports whether an item has got as far as its writer waits for. If its readers count only owners, a
-// fallback replica stands in only for one that is down, or has had timeouts.IndexSlow. A view's entry then needs a
-// wide quorum, which a read from all cannot miss.
+// fallback replica stands in only for one that is down, or has had timeouts.IndexSlow. An entry of a view or a landing
+// then needs a wide quorum, which a read from all cannot miss.
 func (c *Client) arrived(p *placement, it *item, awaited []*delivery, start time.Time) bool {
 	toOwner := func(d *delivery) bool { return slices.Contains(it.owners, d.node) && !c.down(d.node) }
 	switch {

@@ -60,9 +60,12 @@ const (
 // tagged reports whether sets of this kind are placed by a hash tag, and read by GetTagged.
 func (k Kind) tagged() bool { return k == KindView || k == KindServed }
 
+// strict reports whether a read of this kind can be sure to meet every write, even one that fallback replicas took.
+func (k Kind) strict() bool { return k.tagged() || k == KindLanded }
+
 // needsQuorum reports whether readers of this kind act on the absence of a member.
 func (k Kind) needsQuorum() bool {
-	return k == KindRoot || k == KindBoundary || k == KindFork || k == KindLanded || k.tagged()
+	return k == KindRoot || k == KindBoundary || k == KindFork || k.strict()
 }
 
 // maxMembers bounds a set of this kind.
@@ -133,7 +136,7 @@ type Store interface {
 
 	// Get returns at most limit members of a set, latest first. It makes do with one node's answer
 	// if a quorum is slow, and for KindRoot, KindBoundary, KindFork and KindLanded it then returns ErrIncomplete too. A set keeps
-	// a bounded number of members, and drops the oldest.
+	// a bounded number of members, and drops the oldest. A set of KindLanded is read FromAll.
 	Get(ctx context.Context, key Key, limit int) ([]Entry, error)
 
 	// GetTagged is Get for sets that share a hash tag. The members of each set follow the last's. They come
