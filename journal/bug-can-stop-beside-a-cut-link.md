@@ -8,9 +8,9 @@ the leader to stop, and then every push failed.
 **Fix.** Both now ask the members of each group to call one another. A link that fails twice makes the cluster degraded, and no other member of that group may stop.
 A tester of that fix found that `can-stop` still said yes if a gateway had lost its link to one of the storage nodes that would be left, and
 that gateway's pushes then failed. So `can-stop` also has every gateway call the other members of the node's shards, and the other pack nodes if there are no more than the replicas.
-`status` does not try links between nodes that share no group, since their number grows as the square of the cluster's size.
+`status` tries only [those that a gateway complains of](bug-unused-link-passes-for-sound.md).
 
 **Cost.** Up to twelve more calls a group for each `status`, or forty with five replicas. It takes 2 s longer if a link is silent.
 `can-stop` makes about four more calls for each gateway.
 
-**Test.** `TestANodeMayNotBeStoppedIfThoseLeftCannotCallEachOther` and the two tests after it, in `internal/cluster/catalog`.
+**Test.** `TestANodeMayNotBeStoppedIfThoseLeftCannotCallEachOther` and the tests after it, in `internal/cluster/catalog`.

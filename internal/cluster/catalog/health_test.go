@@ -4,12 +4,14 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // zoned returns a State with a node for each letter, in the zone of that name. A dash is no zone.
@@ -249,6 +251,67 @@ func TestANodeMayNotBeStoppedIfAGatewayCannotCallOneThatIsLeft(t *testing.T) {
 		err := canStop("n1")
 		return err != nil && strings.Contains(err.Error(), "n3 cannot call n2")
 	})
+}
+
+func TestStatusTriesTheLinksThatAGatewayHasFoundCut(t *testing.T) {
+	nodes := startCluster(t, 4)
+	gateway, _ := nodes[3].Self()
+	unreached, _ := nodes[2].Self()
+	var cut atomic.Bool
+	rpc.HandleJSON(nodes[3].cfg.Server, methodPing, func(context.Context, struct{}) (pong, error) {
+		return pong{Ready: true, Unreached: []cluster.NodeID{unreached.ID}}, nil
+	})
+	rpc.HandleJSON(nodes[3].cfg.Server, methodCallBack, func(context.Context, cluster.NodeID) (callBackResult, error) {
+		return callBackResult{Ready: true, Reached: !cut.Load()}, nil
+	})
+	for _, want := range []bool{true, false} {
+		cut.Store(want)
+		grouptest.Await(t, "the link to be judged", func() bool {
+			each(nodes, func(n *testNode) { n.reach.trouble.Store(new("")) })
+			status := nodes[0].Status(t.Context())
+			found := slices.ContainsFunc(status.cuts, func(l link) bool { return l.from.ID == gateway.ID && l.to.ID == unreached.ID })
+			return status.Nodes[2].serves() && status.Nodes[3].serves() && found == want
+		})
+	}
+}
+
+func TestAGatewayNamesTheNodesThatItHasFailedToCall(t *testing.T) {
+	nodes := startCluster(t, 4)
+	gone, _ := nodes[3].Self()
+	must(0, nodes[0].Update(t.Context(), func(s *cluster.State) error {
+		self, _ := nodeNamed(s, "n0")
+		editNode(s, self.ID, func(n *cluster.Node) { n.Roles |= cluster.RoleGateway })
+		return nil
+	}))
+	nodes[3].stop()
+	grouptest.Await(t, "the node to be named", func() bool {
+		nodes[0].ping(t.Context(), gone)
+		reply, _ := nodes[0].pong(t.Context(), struct{}{})
+		return slices.Equal(reply.Unreached, []cluster.NodeID{gone.ID})
+	})
+}
+
+func TestStatusFindsAGatewaysCutLinkBeforeTheGatewayHasUsedIt(t *testing.T) {
+	knownbug.Expect(t, "unused-link-passes-for-sound", "no link was found cut")
+	nodes := startCluster(t, 4)
+	gateway, _ := nodes[3].Self()
+	must(0, nodes[0].Update(t.Context(), func(s *cluster.State) error {
+		editNode(s, gateway.ID, func(n *cluster.Node) { n.Roles = cluster.RoleGateway })
+		return nil
+	}))
+	rpc.HandleJSON(nodes[3].cfg.Server, methodPing, func(context.Context, struct{}) (pong, error) { return pong{Ready: true}, nil })
+	rpc.HandleJSON(nodes[3].cfg.Server, methodCallBack, func(context.Context, cluster.NodeID) (callBackResult, error) {
+		return callBackResult{Ready: true}, nil
+	})
+	var status Status
+	grouptest.Await(t, "every node to serve", func() bool {
+		each(nodes, func(n *testNode) { n.reach.trouble.Store(new("")) })
+		status = nodes[0].Status(t.Context())
+		return !slices.ContainsFunc(status.Nodes, func(n NodeStatus) bool { return !n.serves() })
+	})
+	if !slices.ContainsFunc(status.cuts, func(l link) bool { return l.from.ID == gateway.ID }) {
+		t.Error("no link was found cut")
+	}
 }
 
 func TestAClusterWithACutLinkIsNotHealthy(t *testing.T) {

@@ -6,16 +6,21 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-// A link is the way from one member of a group to another. The group works while its leader's links do, so nothing shows
+// maxSuspectLinks is how many of the links that gateways complain of are tried for one status (I7).
+const maxSuspectLinks = 16
+
+// A link is the way from one node to another. A group works while its leader's links do, so nothing shows
 // that another is cut until the leader has gone.
 type link struct{ from, to cluster.Node }
 
 func (l link) String() string { return l.from.Name + " cannot call " + l.to.Name }
 
-// cutLinks asks the nodes that serve to call those that share a group with them, and returns the links that are cut.
-func (a *Agent) cutLinks(ctx context.Context, state *cluster.State, groups []etcdgroup.Group, nodes []NodeStatus) []link {
+// cutLinks asks the nodes that serve to call those that share a group with them, and those that their pongs name as
+// unreached. It returns the links that are cut.
+func (a *Agent) cutLinks(ctx context.Context, state *cluster.State, groups []etcdgroup.Group, nodes []NodeStatus, pongs []*pong) []link {
 	serves := serving(nodes)
 	var links []link
 	for _, g := range groups {
@@ -28,7 +33,28 @@ func (a *Agent) cutLinks(ctx context.Context, state *cluster.State, groups []etc
 			}
 		}
 	}
+	most := len(links) + maxSuspectLinks
+	for i, node := range nodes {
+		if !serves[node.ID] {
+			continue
+		}
+		for _, to := range pongs[i].Unreached {
+			if l := (link{state.Nodes[node.ID], state.Nodes[to]}); serves[to] && len(links) < most && !slices.Contains(links, l) {
+				links = append(links, l)
+			}
+		}
+	}
 	return a.failingTwice(ctx, links)
+}
+
+// unreached returns the storing nodes that this one has lately failed to call.
+func (a *Agent) unreached(state *cluster.State) (ids []cluster.NodeID) {
+	for _, node := range storingNodes(state) {
+		if !a.cfg.Client.AliveWithin(node.Addr, timeouts.Probe) {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
 }
 
 func serving(nodes []NodeStatus) map[cluster.NodeID]bool {
@@ -78,14 +104,14 @@ func (a *Agent) failingTwice(ctx context.Context, links []link) []link {
 	return links
 }
 
-// checkLinks requires the members of each group to reach one another.
+// checkLinks requires the members of each group to reach one another, and gateways to reach the storing nodes.
 func (s *Status) checkLinks() {
 	var cuts []string
 	for _, l := range s.cuts {
 		cuts = append(cuts, l.String())
 	}
 	if len(cuts) > 0 {
-		s.note(Degraded, "%s, so a group that they share may stop if another of its members does. "+
+		s.note(Degraded, "%s, so pushes may fail if another node stops. "+
 			"Check the network between them.", list(cuts, "and"))
 	}
 }

@@ -123,6 +123,8 @@ type pong struct {
 	Leaving    bool
 	// Trouble is why a node that has caught up is not ready.
 	Trouble string `json:",omitempty"`
+	// Unreached are the storing nodes that a gateway has lately failed to call.
+	Unreached []cluster.NodeID `json:",omitempty"`
 	// Following is the revision of its catalog, or zero if it is not hearing from the catalog group.
 	Following int64
 	// Stored is the revision of the catalog on its disk, and TrustsDisks is that setting as it has it.
@@ -154,6 +156,9 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 	}
 	if cfg.Ready() {
 		reply.Trouble = a.Trouble()
+	}
+	if self.Roles.Has(cluster.RoleGateway) {
+		reply.Unreached = a.unreached(state)
 	}
 	if cfg.Progress != nil {
 		reply.Progress = cfg.Progress()
@@ -235,7 +240,7 @@ func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
 			status.Advice = append(status.Advice, adviseOnCalls(nodes[i], err))
 		}
 	}
-	status.cuts = a.cutLinks(ctx, state, groups, status.Nodes)
+	status.cuts = a.cutLinks(ctx, state, groups, status.Nodes, pongs)
 	status.Repair = repairStatus(state.Redundancy, pongs)
 	status.Advice = append(advise(state, status), status.Advice...)
 	status.judge(state)
