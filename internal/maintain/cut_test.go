@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,7 +23,9 @@ import (
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 type idSet map[object.ID]bool
@@ -367,6 +370,39 @@ func TestADeletedStackGoesInTwoGracePeriods(t *testing.T) {
 		time.Sleep(2 * grace)
 		w.expectSound()
 		w.expectClean()
+	})
+}
+
+// slowRemovals stands for an index that has very many entries to remove.
+type slowRemovals struct{ index.Store }
+
+func (s slowRemovals) Put(ctx context.Context, entries ...index.Entry) error {
+	if slices.ContainsFunc(entries, func(e index.Entry) bool { return e.Removed }) {
+		time.Sleep(4 * grace)
+	}
+	return s.Store.Put(ctx, entries...)
+}
+
+func TestHidingOneLineDoesNotWaitForTheReclaimingOfAnother(t *testing.T) {
+	knownbug.Expect(t, "hiding-waits-for-reclaiming", "is still in sight")
+	inWorld(t, func(t *testing.T, w *world) {
+		const long, secret = "refs/heads/long", "refs/heads/secret"
+		for _, ref := range []string{long, secret} {
+			w.grow(ref, 3)
+			w.share(ref)
+		}
+		w.startWorkerWith(&process{}, slowRemovals{w.Index})
+		time.Sleep(ages)
+		w.remove(long)
+		time.Sleep(2 * grace)
+		w.remove(secret)
+		time.Sleep(2 * grace)
+		for pin := range w.Store.RefDB.Pins(t.Context(), w.Repo.ID, secret) {
+			if pin.Line != nil && pin.Line.Visible() > 0 {
+				t.Error("the second line is still in sight after two grace periods")
+			}
+		}
+		time.Sleep(ages + 16*grace)
 	})
 }
 

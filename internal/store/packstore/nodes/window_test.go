@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // mostInFlight has many callers fetch chunks for some seconds of a bubble's clock.
@@ -49,6 +51,18 @@ func TestAWindowGrowsForBusyPeersAndNotForASlowLink(t *testing.T) {
 		mostInFlight(w, slowLink)
 		if most := mostInFlight(w, slowLink); most != minWindowBytes {
 			t.Errorf("a link that had become slow had %d bytes in flight", most)
+		}
+	})
+}
+
+func TestAWindowHoldsNoMoreThanAVerySlowLinkCarriesBeforeCallsTimeOut(t *testing.T) {
+	knownbug.Expect(t, "rebuild-on-a-very-slow-link", "which outlasts a call")
+	synctest.Test(t, func(t *testing.T) {
+		link := func(inFlight int64) time.Duration { return time.Duration(inFlight) * 8 * time.Second / 8_000_000 }
+		w := newWindow()
+		mostInFlight(w, link)
+		if most := mostInFlight(w, link); link(most) > callTimeout {
+			t.Errorf("a link of 8 Mbit/s had %d bytes in flight, which outlasts a call", most)
 		}
 	})
 }
