@@ -11,6 +11,7 @@ the walk is made again without the client's commits, and an object whose delta b
 
 A tester of that fix found two more ways. A long walk looked an id up in the whole of a line that it had sent part of, and now stops at the last position sent. And `--deepen` or
 `--unshallow` failed if any commit of the boundary was in the lost pack of a deleted branch. That commit now stays where it is, once the pack is known to be lost.
+Another tester found that they still failed if the line was a former one of trunk, since the search first tried to make a filter of all of it. It now goes on without one.
 
 **Cost.** Such a fetch may be sent objects that it has. One that does need a lost pack may be planned twice before it fails.
 

@@ -352,6 +352,9 @@ func (s *search) onFiltered(ctx context.Context, record *refdb.Record) error {
 		}
 	}
 	o, err := s.reader.LineFilter(ctx, record)
+	if s.pastGivenUp && !record.Exists() && errors.Is(err, line.ErrLost) {
+		return s.on(ctx, record) // It can have no filter, but what is sound of it can be searched.
+	}
 	if err != nil || s.ruledOut(o) {
 		return err
 	}

@@ -98,3 +98,21 @@ func TestTrunkIsDeepenedBesideTheBoundaryOfATopicThatWasLostAndDeleted(t *testin
 		}
 	}
 }
+
+func TestTrunkIsDeepenedOnceItIsForcedBackPastALostBoundary(t *testing.T) {
+	w := newWorld(t, 0)
+	commits := w.longTrunk(3)
+	tip := w.commit(trunk, pushtest.Files{"mine": "1"}, commits[3])
+	lost := w.Record(trunk).Line
+	last := lost.Packs[len(lost.Packs)-1]
+	w.Packs.Delete(t.Context(), last.Location)
+	must(0, w.Store.RefDB.MarkLost(t.Context(), lost.Name, last))
+	w.push(trunk, commits[3], commits[3])
+	w.reconnect(w.Packs, w.Index)
+	for _, args := range []protocol.FetchRequest{{Depth: 1, DeepenRelative: true}, {Depth: protocol.InfiniteDepth}} {
+		args.Wants, args.Shallows, args.Done = w.listed(trunk), []object.ID{tip, commits[3]}, true
+		if r, err := w.ask(&args); err != nil || !slices.Contains(r.sections["shallow-info"], "unshallow "+commits[3].String()) {
+			t.Errorf("a depth of %d gave %q, %v", args.Depth, r.sections, err)
+		}
+	}
+}
