@@ -10,6 +10,8 @@ long after the entries that mattered had gone. A node that is already drained do
 **Fix.** A node remembers the partitions that it failed to move, and strikes each off in whichever later round moves it. It is drained once none is left.
 An entry that came during a redundancy check still has to be moved, by a sweep that began after it came.
 
+That recovery was not played again. In the one run of `twenty-four` since, no recovery took over 17 s, but it had no such return of a zone.
+
 **Cost.** None.
 
 **Test.** `TestANodeIsDrainedThoughTheOwnersOfItsMisplacedEntriesAreNeverAllUpAtOnce` in `internal/store/index`.

@@ -36,6 +36,7 @@ was judged. One each of `usual-limits`, `nine` and `five-replicas` gave wrong an
 | `five-replicas` | 3010cf6, with the change of 0ef15fb | 153,989 | 45 | That join took 29 s of 30. **`recovery`:** after 22 minutes, a wiped node was ready after 34 s, having [copied 68,000 packs](bug-repair-crowds-out-a-rebuild.md). It was stopped before it read back. The record until then has no other violation |
 | `five-replicas` | 7a52c9b, with [a change that was not kept](bug-slow-recovery-on-full-cores.md) | 116,567 | 38 | stopped with no violation in its faults, when that change was dropped. The slowest recovery took 25 s of 30 |
 | `five-replicas` | 5cbcbc4, with the changes of fcfc6f0 | 165,728 | 49 | **`recovery`:** after the last fault, two wiped nodes were ready after 37 and 38 s. It was stopped before it read back. The record until then has no other violation |
+| `twenty-four` | 1b2c723, with the change of 1edee66 | 101,899 | 33 | **`recovery`:** 30 s after three nodes joined with crashes, every node was still rebuilding. No other recovery took over 16 s. It was stopped while it read back. The record until then has no other violation |
 | `twenty-four` | 4335614, with more logging | not judged | 32 | a study, in which the checker noted a late recovery and went on. It shared the host's socket table and mounts with other tests, which spoiled it. **`recovery`:** `unreachable` lasted for minutes, so a zone was given up as dead, and the cluster was healthy [64 s after its return](bug-drain-waits-for-a-clean-round.md). An earlier recovery had taken 30 s of 30. In `resize-crash`, played by hand, the crashed nodes could not start, since another process kept their old mounts alive. It was stopped there |
 
 ### The runs on a shared disk
