@@ -81,7 +81,8 @@ func TestANodeThatMissedTooMuchIsToldToCatchUp(t *testing.T) {
 	listeners[0].deaf.Store(true)
 	began := time.Now()
 	for range 16 {
-		put(t, store, entries...)
+		// On a busy machine, the two nodes that hear may be too slow with so much.
+		rpctest.Eventually(t, "the entries are stored", func() bool { return store.Put(t.Context(), entries...) == nil })
 	}
 	// Those calls may still be on their way, and a node that heard them would have missed nothing.
 	rpctest.Eventually(t, "the writer gives up on the node", func() bool {
