@@ -7,7 +7,7 @@ The fault checker found it. A developer then found that on a link of 100 Mbit/s 
 worked in turn. On a slow link the same 48 MiB were too many: calls queued until they were hedged or timed out. A large pack also had to arrive at
 1 MiB a second, though it had a thirty-second of the link. Each small pack was stored by a call to the node itself, and only two of its nodes were asked for it in a batch.
 
-**Fix.** All of a rebuild's calls share one window, which is what arrived in the last second, from 16 to 64 MiB. A call leaves the window when its reply comes.
+**Fix.** All of a rebuild's calls share one window, which is what arrived in the last second, from 16 to 64 MiB, or [less on a very slow link](bug-rebuild-on-a-very-slow-link.md). A call leaves the window when its reply comes.
 A batch is stored in one write, and every node of a pack is asked in turn. The time of each chunk is bounded, and not that of a whole pack.
 `five-replicas` then passed. At `starve` the two nodes were ready after 18 and 19 s, with 66,000 packs each.
 These are the times to copy 310 MiB, in packs of 20 KiB to 8 MiB, through a link that the kernel throttled:

@@ -5,10 +5,11 @@ import (
 	"time"
 )
 
-// A window is as large as what has lately arrived in windowPeriod, within these bounds.
+// A window is as large as what has lately arrived in windowPeriod, up to maxWindowBytes. So as not to starve on peers that
+// are only busy, it is at least busyWindowBytes, unless so much would take over slowPeriods to arrive.
 const (
-	minWindowBytes, maxWindowBytes = 16 << 20, 64 << 20
-	windowPeriod                   = time.Second
+	minWindowBytes, busyWindowBytes, maxWindowBytes = 2 * chunkBytes, 16 << 20, 64 << 20
+	windowPeriod, slowPeriods                       = time.Second, 3
 )
 
 // window bounds the bytes that a node has asked its peers for, and has yet to get. Too few leave the link idle while
@@ -23,7 +24,7 @@ type window struct {
 }
 
 func newWindow() *window {
-	w := &window{size: minWindowBytes, began: time.Now()}
+	w := &window{size: 2 * minWindowBytes, began: time.Now()}
 	w.freed.L = &w.mu
 	return w
 }
@@ -52,7 +53,8 @@ func (w *window) leave(asked, arrived int64) {
 	w.inFlight -= asked
 	w.arrived += arrived
 	if periods := float64(time.Since(w.began)) / float64(windowPeriod); periods >= 1 {
-		w.size = min(max(int64(float64(w.arrived)/periods), minWindowBytes), maxWindowBytes)
+		rate := int64(float64(w.arrived) / periods)
+		w.size = min(max(rate, min(slowPeriods*rate, busyWindowBytes), minWindowBytes), maxWindowBytes)
 		w.arrived, w.began = 0, time.Now()
 	}
 	w.freed.Broadcast()

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // mostInFlight has many callers fetch chunks for some seconds of a bubble's clock.
@@ -41,7 +39,7 @@ func TestAWindowGrowsForBusyPeersAndNotForASlowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		busyPeers := func(int64) time.Duration { return 300 * time.Millisecond }
 		slowLink := func(inFlight int64) time.Duration { return time.Duration(inFlight) * 8 * time.Second / 100_000_000 }
-		if most := mostInFlight(newWindow(), slowLink); most != minWindowBytes {
+		if most := mostInFlight(newWindow(), slowLink); most != busyWindowBytes {
 			t.Errorf("a link of 100 Mbit/s had %d bytes in flight", most)
 		}
 		w := newWindow()
@@ -49,14 +47,13 @@ func TestAWindowGrowsForBusyPeersAndNotForASlowLink(t *testing.T) {
 			t.Errorf("busy peers had %d bytes in flight", most)
 		}
 		mostInFlight(w, slowLink)
-		if most := mostInFlight(w, slowLink); most != minWindowBytes {
+		if most := mostInFlight(w, slowLink); most != busyWindowBytes {
 			t.Errorf("a link that had become slow had %d bytes in flight", most)
 		}
 	})
 }
 
 func TestAWindowHoldsNoMoreThanAVerySlowLinkCarriesBeforeCallsTimeOut(t *testing.T) {
-	knownbug.Expect(t, "rebuild-on-a-very-slow-link", "which outlasts a call")
 	synctest.Test(t, func(t *testing.T) {
 		link := func(inFlight int64) time.Duration { return time.Duration(inFlight) * 8 * time.Second / 8_000_000 }
 		w := newWindow()
