@@ -1,15 +1,13 @@
-# Dropped history is served past two grace periods while a very long line is reclaimed
-
-This bug is open.
+# Dropped history was served past two grace periods while a very long line was reclaimed
 
 **How it showed.** With a grace period of 4 s, a trunk of 600,000 commits was forced back. Commits that were then forced off another repository's trunk were
 served by id for up to 15.8 s, against 4.6 s otherwise. A tester of maintenance found it.
 
-**Cause.** A round of retirement removes the index entries of the lines that it reclaims, one for each commit, before it hides any more.
+**Cause.** A round of retirement removed the index entries of the lines that it reclaimed, one for each commit, before it hid any more.
 That takes about 2 s for 100,000 commits, so it matters only with a short grace period.
 
-**Fix.** None was tried. Entries and packs could be removed from a queue of their own, after the swap.
+**Fix.** A round's removals go on beside the next rounds. Each is a swap of a record as it was marked, so it is as safe as a second worker's.
 
-**Cost.** None.
+**Cost.** A later round may try a removal again, and lose. If four rounds are still removing, the fifth waits as before.
 
-**Test.** `TestHidingOneLineDoesNotWaitForTheReclaimingOfAnother` in `internal/maintain`, which is expected to fail.
+**Test.** `TestHidingOneLineDoesNotWaitForTheReclaimingOfAnother` in `internal/maintain`.

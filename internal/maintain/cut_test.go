@@ -25,7 +25,6 @@ import (
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 type idSet map[object.ID]bool
@@ -384,7 +383,6 @@ func (s slowRemovals) Put(ctx context.Context, entries ...index.Entry) error {
 }
 
 func TestHidingOneLineDoesNotWaitForTheReclaimingOfAnother(t *testing.T) {
-	knownbug.Expect(t, "hiding-waits-for-reclaiming", "is still in sight")
 	inWorld(t, func(t *testing.T, w *world) {
 		const long, secret = "refs/heads/long", "refs/heads/secret"
 		for _, ref := range []string{long, secret} {
@@ -470,7 +468,7 @@ func TestMoreSharedLinesThanOneRoundTakesOnAreHiddenInTwoGracePeriods(t *testing
 		retiring := retirement{Worker: New(Config{Catalog: usualGrace{w}, Refs: w.Refs, ObjectDB: w.Store})}
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
 		defer cancel()
-		retiring.repeat(ctx, "retire", retiring.round)
+		retiring.run(ctx)
 		for ref, tip := range tips {
 			if err := w.fetch(t.Context(), io.Discard, protocol.FetchRequest{Wants: []object.ID{tip}}); err == nil {
 				t.Errorf("after two grace periods, a fetch is given %s", ref)
@@ -502,7 +500,7 @@ func TestHistoryIsHiddenInTwoGracePeriodsThoughTheLastRoundBeganUnderALongerOne(
 		ctx, cancel := context.WithDeadline(t.Context(), catalog.at.Add(2*grace))
 		defer cancel()
 		time.AfterFunc(time.Until(catalog.at), func() { w.remove(ref) })
-		retiring.repeat(ctx, "retire", retiring.round)
+		retiring.run(ctx)
 		if err := w.fetch(t.Context(), io.Discard, protocol.FetchRequest{Wants: []object.ID{tip}}); err == nil {
 			t.Error("after two grace periods, a fetch is given the deleted branch")
 		}

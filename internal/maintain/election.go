@@ -118,7 +118,7 @@ func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 	var running sync.WaitGroup
 	if shard == wholeCluster {
 		running.Go(func() { w.repeat(ctx, "fence", (&fence{Worker: w}).advance) })
-		running.Go(func() { w.repeat(ctx, "retire", (&retirement{Worker: w}).round) })
+		running.Go(func() { (&retirement{Worker: w}).run(ctx) })
 		running.Go(func() { w.repeat(ctx, "bucket_marker", w.renewMarker) })
 	} else {
 		s := newShardOwner(w, shard)

@@ -39,6 +39,7 @@ func TestPushesSurviveTheLossOfTrunksShardJustAfterTheWatermarksRise(t *testing.
 		for retirer.marked == nil {
 			time.Sleep(grace)
 			retirer.round(t.Context())
+			retirer.removals.Wait()
 		}
 		tip := w.client.Commit(pushtest.Files{"new": "file"}, w.root)
 		w.Gateway(shardDown{w.Refs, trunk}, w.Packs).Push("refs/heads/topic", tip, w.client.Pack(tip, w.root))

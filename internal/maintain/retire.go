@@ -36,6 +36,18 @@ type retirement struct {
 	// copiedIn and copiedAt say when the markers were last copied to the index.
 	copiedIn cluster.Epoch
 	copiedAt time.Time
+	// removals are those of earlier rounds, which go on beside later ones.
+	removals errgroup.Group
+}
+
+// maxRemovals bounds the rounds whose removals are under way (I7).
+const maxRemovals = 4
+
+// run does rounds until ctx ends.
+func (t *retirement) run(ctx context.Context) {
+	t.removals.SetLimit(maxRemovals)
+	t.repeat(ctx, "retire", t.round)
+	_ = t.removals.Wait() // They return no error.
 }
 
 // uses is what a scan of every slot found.
@@ -196,8 +208,17 @@ func (t *retirement) removeMarked(ctx context.Context, u *uses) {
 	}
 	t.marked = nil
 	u.idle = slices.DeleteFunc(u.idle, func(r *refdb.Record) bool { return removing[r.Key] })
-	t.reclaim(ctx, u.grace, groups)
-	each(ctx, "cut", cuts, t.cut)
+	if len(removing) == 0 {
+		return
+	}
+	// A long line has an index entry for each commit, and hiding must not wait for those. To a later round, this is
+	// like another worker that is slow.
+	grace := u.grace
+	t.removals.Go(func() error {
+		t.reclaim(ctx, grace, groups)
+		each(ctx, "cut", cuts, t.cut)
+		return nil
+	})
 }
 
 // markUnused marks the next batch, and fences the writers that have not seen the marks.
