@@ -38,6 +38,7 @@ was judged. One each of `usual-limits`, `nine` and `five-replicas` gave wrong an
 | `five-replicas` | 5cbcbc4, with the changes of fcfc6f0 | 165,728 | 49 | **`recovery`:** after the last fault, two wiped nodes were ready after 37 and 38 s. It was stopped before it read back. The record until then has no other violation |
 | `twenty-four` | 1b2c723, with the change of 1edee66 | 101,899 | 33 | **`recovery`:** 30 s after three nodes joined with crashes, every node was still rebuilding. No other recovery took over 16 s. It was stopped while it read back. The record until then has no other violation |
 | `twenty-four` | 4335614, with more logging | not judged | 32 | a study, in which the checker noted a late recovery and went on. It shared the host's socket table and mounts with other tests, which spoiled it. **`recovery`:** `unreachable` lasted for minutes, so a zone was given up as dead, and the cluster was healthy [64 s after its return](bug-drain-waits-for-a-clean-round.md). An earlier recovery had taken 30 s of 30. In `resize-crash`, played by hand, the crashed nodes could not start, since another process kept their old mounts alive. It was stopped there |
+| `bucket` | 50f4107 | not judged | 15 | stopped after four minutes, with no violation, since its cores were needed for fixes |
 
 ### The runs on a shared disk
 

@@ -38,6 +38,14 @@ Each commit ran in turn with `bd82da2`, by [the same commands](../docs/performan
 | Pushes a second at saturation | 3,795, 5,048, 5,156 | 4,288, 4,798, 4,799 | 3,651, 4,660, 5,288 | 3,861, 4,906, 4,866 |
 | A push's advertisement, mean bytes | 830 to 860 | 1,280 to 1,300 | 820 to 860 | 2,760 to 2,790 |
 
+| | `bd82da2` | `a41bf27` |
+|---|---|---|
+| Round trips in series for a push | 3.3, 3.2, 3.2 | 4.6, 4.6, 4.5 |
+| For a small fetch on one connection | 1.1, 1.1, 1.1 | 3.1, 3.2, 3.1 |
+| For a fetch whose requests reach different nodes | 3.1, 3.2, 3.2 | 5.2, 5.2, 5.1 |
+| CPU per push at saturation, ms | 4.00, 3.49, 3.32 | 4.19, 3.75, 3.70 |
+| Pushes a second at saturation | 3,846, 4,689, 5,125 | 3,474, 4,605, 4,706 |
+
 ## The baseline
 
 The first working commit, beside stock Git on 32 cores; medians of three runs.
