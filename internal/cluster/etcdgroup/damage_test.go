@@ -462,21 +462,17 @@ func TestAMemberOfTwoThatIsDamagedWhileItIsCopiedKeepsItsNote(t *testing.T) {
 	s := begin(t, 3)
 	s.stop(1, 2)
 	s.recoverAt(time.Now(), 0)
-	aloneFrom := s.etcd(0).AppliedIndex()
-	for range 20 {
-		s.put([]byte("bulk"), make([]byte, 1<<20))
-	}
+	s.write(1)
+	partWay := s.etcd(0).AppliedIndex()
+	s.write(3)
 	before := s.etcd(0).AppliedIndex()
+	s.Nodes[0].Member.SendNoEntryAfter(partWay)
 	s.Launch(1)
-	s.Nodes[1].Host.ClaimCatchingUp() // So it gets no vote.
 	member := s.Nodes[1].Member
-	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(100 * time.Microsecond) {
-		if _, last := member.Position(); last > aloneFrom {
-			member.Deafen()
-			break
-		}
-	}
-	time.Sleep(time.Second) // for it to apply what it has
+	grouptest.Await(t, "the newcomer to stop part of the way, as one of two", func() bool {
+		known := member.Applied()
+		return known.Applied == partWay && len(known.Members) == 2
+	})
 	member.Distrust(etcdgroup.ErrCorrupt)
 	s.stop(0, 1)
 	if known := s.launchAlone(1).Membership; known.Applied < before {

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 
 	dto "github.com/prometheus/client_model/go"
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
@@ -70,6 +72,37 @@ func (m *Member) Position() (voters int, last uint64) {
 
 // Deafen keeps the other members' Raft messages from a running member, until it stops.
 func (m *Member) Deafen() { m.engine.Load().sender.Pause() }
+
+// SendNoEntryAfter has a running member keep the rest of its log from the others, until it stops. No change of membership
+// may be under way, and InternalsForTest no longer works.
+func (m *Member) SendNoEntryAfter(last uint64) {
+	c := m.engine.Load().sender
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Transporter = cutLog{c.Transporter, last}
+}
+
+type cutLog struct {
+	rafthttp.Transporter
+	last uint64
+}
+
+func (c cutLog) Send(messages []*raftpb.Message) {
+	for _, m := range messages {
+		if beyond := slices.IndexFunc(m.Entries, func(e *raftpb.Entry) bool { return e.GetIndex() > c.last }); beyond >= 0 {
+			m.Entries = m.Entries[:beyond]
+		}
+	}
+	c.Transporter.Send(messages)
+}
+
+// Applied returns the membership that a running member has come to, whatever it was told when it was admitted.
+func (m *Member) Applied() Membership {
+	if e := m.engine.Load(); e != nil {
+		return e.membership()
+	}
+	return Membership{}
+}
 
 // PauseBeforeGuard makes an etcd of a member that has yet to rejoin, and calls pause before it posts the guard. It returns
 // the leader that Raft had heard from by then.
