@@ -9,7 +9,8 @@ kept the old period to its end.
 **Fix.** To remove or hide a pin, a worker names the period that it judged by. That fails if its catalog now has a longer one, and otherwise the swap
 relies on the catalog's revision. `settings set grace` raises the policy watermark before it succeeds, as a [move of the bucket](bug-bucket-move-loses-upload.md) does.
 
-**Cost.** The command reports an error while a shard is down, though the setting is saved. A removal that a change of policy overtakes waits for the next scan.
+**Cost.** The command reports an error while a shard is down, though the setting is saved. That once kept `coppice dev --grace` from starting on a busy machine, so it now tries again.
+A removal that a change of policy overtakes waits for the next scan.
 
 **Test.** `TestAWorkerReclaimsNothingByAGracePeriodThatHasBeenMadeLonger` in `internal/maintain`, and
 `TestAChangeOfTheGracePeriodFencesWorkersThatHaveNotHeard` in `internal/server/api`.
