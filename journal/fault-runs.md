@@ -39,6 +39,10 @@ was judged. One each of `usual-limits`, `nine` and `five-replicas` gave wrong an
 | `twenty-four` | 1b2c723, with the change of 1edee66 | 101,899 | 33 | **`recovery`:** 30 s after three nodes joined with crashes, every node was still rebuilding. No other recovery took over 16 s. It was stopped while it read back. The record until then has no other violation |
 | `twenty-four` | 4335614, with more logging | not judged | 32 | a study, in which the checker noted a late recovery and went on. It shared the host's socket table and mounts with other tests, which spoiled it. **`recovery`:** `unreachable` lasted for minutes, so a zone was given up as dead, and the cluster was healthy [64 s after its return](bug-drain-waits-for-a-clean-round.md). An earlier recovery had taken 30 s of 30. In `resize-crash`, played by hand, the crashed nodes could not start, since another process kept their old mounts alive. It was stopped there |
 | `bucket` | 50f4107 | not judged | 15 | stopped after four minutes, with no violation, since its cores were needed for fixes |
+| `usual-limits` | 7a52c9b | 72,674 | 49 | passed |
+| `lying-bucket` | 7a52c9b | 14,179 | 8 | passed |
+| `outages` | 7a52c9b | 7,273 | 3 | passed |
+| `one-zone` | 7a52c9b | 5,450 | 6 | passed |
 
 ### The runs on a shared disk
 

@@ -460,7 +460,7 @@ func TestDeepeningAmongACrowdIsRefusedOnlyIfNothingTellsWhetherARefReachesTheBou
 		c.fetch(protocol.FetchRequest{Wants: w.listed(dropper), Depth: 1})
 		if dropper == trunk {
 			w.commit(stacked, pushtest.Files{"more": "1"}, edge)
-		} else { // A push shares a line only to borrow from it.
+		} else {
 			w.commit(stacked, pushtest.Files{"more": "1"}, next)
 		}
 		w.commit(dropper, pushtest.Files{"forced": "1"}, base)
