@@ -116,9 +116,9 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 
 ## Bugs
 
-Each file `bug-NAME.md` is one bug: how it showed, its cause, its fix, what that cost, and the test that shows it.
+Each file in [bugs/](bugs) is one bug: how it showed, its cause, its fix, what that cost, and the test that shows it.
 It says who found the bug, except in some older entries, where that was a developer, a reader of a fix, or a fault run.
-Those that are still open are under [Known issues](../README.md#known-issues).
+Those that are still open are under [Known issues](../docs/known-issues.md).
 
 ## Old words
 

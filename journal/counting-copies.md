@@ -18,7 +18,7 @@ None was seen in a run. Each has a test that fails without its fix.
 
 ## Not done
 
-**Fencing at every start** was left out here, and [done later](bug-frozen-writer-old-disks.md).
+**Fencing at every start** was left out here, and [done later](bugs/frozen-writer-old-disks.md).
 
 **Degraded while any pack is short.** A write that one node missed has a quorum and no more until the next survey. It still
 survives any one minority, and a refill restores what a wipe took. So the status leaves that to the metric.

@@ -110,4 +110,4 @@ that periodic read. The fault first ended by wiping the other zones in turn, and
 copy showed the damage in time. It now restarts the victim just as it wipes another zone, and that build fails.
 
 The limit on a rescue was also raised after a failure, from three timeouts to six. No promise names a time for `coppice mend`, but that failure was
-[a real defect](bug-mend-one-line-at-a-time.md), and a repair gets three. It is three again.
+[a real defect](bugs/mend-one-line-at-a-time.md), and a repair gets three. It is three again.

@@ -13,31 +13,31 @@ was judged. One each of `usual-limits`, `nine` and `five-replicas` gave wrong an
 
 | Configuration | Commit | Pushes acknowledged | Faults | Result |
 |---|---|---|---|---|
-| `bucket` | 5c13322 | not judged | 35 | **`recovery`:** a wiped node was ready after 38 s, having copied 64,000 packs. [Its large ones belonged in the bucket](bug-bulk-waits-behind-small-moves.md). One repair had taken 84 s of 90. It was stopped while it read back |
+| `bucket` | 5c13322 | not judged | 35 | **`recovery`:** a wiped node was ready after 38 s, having copied 64,000 packs. [Its large ones belonged in the bucket](bugs/bulk-waits-behind-small-moves.md). One repair had taken 84 s of 90. It was stopped while it read back |
 | `bucket` | 5086e87 | not judged | 23 | stopped with no violation, since the large packs of shared lines were still staying on the nodes |
-| `bucket` | 724e82b, with the fix of 011f22b | not judged | 43 | **`repair`:** after the last fault, the check of the repository whose trunk is forced did not end in 90 s. [That has been changed](bug-fsck-reads-too-far-ahead.md). Each wiped node was ready within 14 s. It was stopped while it read back |
+| `bucket` | 724e82b, with the fix of 011f22b | not judged | 43 | **`repair`:** after the last fault, the check of the repository whose trunk is forced did not end in 90 s. [That has been changed](bugs/fsck-reads-too-far-ahead.md). Each wiped node was ready within 14 s. It was stopped while it read back |
 | `bucket` | c8765dc | none | 0 | stopped before its cluster had started |
-| `usual-limits` | de5e3f3, with the fix of 53ab58d | 77,174 | 49 | **`linearizable`** twice: a node that could not reach a shard showed a ref as absent. That fits [the zero id for a ref that could not be read](bug-slow-shard-taken-for-down.md), which 56a9e4a undid. There was no other violation, and no recovery took over 10 s |
-| `trust-disks` | 7c0076d | 104,872 | 49 | passed. The slowest recovery took 19 s of 30. [The last mirror took minutes](bug-mirror-reads-every-run.md), which is fixed |
-| `five-replicas` | 5c13322 | 75,016 | 30 | **`recovery`:** a wiped node was ready after 31 s, having [fetched its packs several times](bug-rebuild-fetches-packs-again.md). It was read back, with no other violation |
+| `usual-limits` | de5e3f3, with the fix of 53ab58d | 77,174 | 49 | **`linearizable`** twice: a node that could not reach a shard showed a ref as absent. That fits [the zero id for a ref that could not be read](bugs/slow-shard-taken-for-down.md), which 56a9e4a undid. There was no other violation, and no recovery took over 10 s |
+| `trust-disks` | 7c0076d | 104,872 | 49 | passed. The slowest recovery took 19 s of 30. [The last mirror took minutes](bugs/mirror-reads-every-run.md), which is fixed |
+| `five-replicas` | 5c13322 | 75,016 | 30 | **`recovery`:** a wiped node was ready after 31 s, having [fetched its packs several times](bugs/rebuild-fetches-packs-again.md). It was read back, with no other violation |
 | `five-replicas` | 7c0076d | 86,591 | 35 | **`recovery`:** the cluster was healthy 33 s after five nodes joined five, with crashes. It was stopped before it had read back. The record until then has no other violation |
-| `five-replicas` | ece44ac | 92,950 | 35 | **`recovery`:** the same took 37 s, amid [needless elections](bug-busy-leaders-taken-for-silent.md). It was stopped and judged likewise |
-| `five-replicas` | 974ba51 | 79,310 | 35 | **`recovery`:** the same took 32 s, the last 5 s of them only for members that moved to spread the load. **`linearizable`** 5 times: a push's advertisement [gave a zero id for a ref that it could not read](bug-slow-shard-taken-for-down.md). It was stopped and judged likewise |
-| `twenty-four` | 5ba60e0 | 68,290 | 25 | **`recovery`:** after `former-member` a wiped node [could not learn its cluster](bug-wiped-node-never-hears-its-peers.md). **`gentle`** 24 times: after a join, landings waited up to 40 s and some ended as "unknown", and [a push took a minute](bug-push-reads-shared-lines-in-turn.md). It was stopped while it read back |
+| `five-replicas` | ece44ac | 92,950 | 35 | **`recovery`:** the same took 37 s, amid [needless elections](bugs/busy-leaders-taken-for-silent.md). It was stopped and judged likewise |
+| `five-replicas` | 974ba51 | 79,310 | 35 | **`recovery`:** the same took 32 s, the last 5 s of them only for members that moved to spread the load. **`linearizable`** 5 times: a push's advertisement [gave a zero id for a ref that it could not read](bugs/slow-shard-taken-for-down.md). It was stopped and judged likewise |
+| `twenty-four` | 5ba60e0 | 68,290 | 25 | **`recovery`:** after `former-member` a wiped node [could not learn its cluster](bugs/wiped-node-never-hears-its-peers.md). **`gentle`** 24 times: after a join, landings waited up to 40 s and some ended as "unknown", and [a push took a minute](bugs/push-reads-shared-lines-in-turn.md). It was stopped while it read back |
 | `nine` | de5e3f3 | 124,018 | 49 | **`linearizable`** 13 times, from zero ids for refs that could not be read, which are no longer sent: without the empty reads that came just before a push, the record has no violation. The slowest recovery took 12 s of 30. It was stopped, and judged, while it asked for ids that do not exist, of which about 210 a minute were answered |
 | `three` | 93963fb | 97,782 | 49 | passed. The slowest recovery took 12 s of 30 |
 | `usual-limits` | 39388b1 | 67,754 | 49 | passed |
-| `twenty-four` | 39388b1 | 62,756 | 19 | **`gentle`** 50 times: in a rolling restart, [landings waited for a minute, or ended as "unknown"](bug-landings-in-doubt-on-full-cores.md). It was stopped in `former-member`, and not judged otherwise |
-| `twenty-four` | 39388b1, with part of [48ca3f6](bug-search-reads-ahead-past-its-filters.md) | 48,667 | 14 | **`gentle`** 107 times in a join. All but five were such landings. One push of four refs was refused as overloaded, and one push ended as "unknown". It was stopped, and not judged otherwise |
+| `twenty-four` | 39388b1 | 62,756 | 19 | **`gentle`** 50 times: in a rolling restart, [landings waited for a minute, or ended as "unknown"](bugs/landings-in-doubt-on-full-cores.md). It was stopped in `former-member`, and not judged otherwise |
+| `twenty-four` | 39388b1, with part of [48ca3f6](bugs/search-reads-ahead-past-its-filters.md) | 48,667 | 14 | **`gentle`** 107 times in a join. All but five were such landings. One push of four refs was refused as overloaded, and one push ended as "unknown". It was stopped, and not judged otherwise |
 | `twenty-four` | 581fa1a, with the changes of 48ca3f6 and 0856647 | 85,592 | 24 | No write failed in the join or the rolling restart. **`progress`** in `slow-network`: the checker's process, which also relays the nodes' calls, had been minutes behind with its checks of packs since `empty-disk`. One repair had taken 71 s of 90. It was stopped, and not judged otherwise |
-| `twenty-four` | 7292ec6, with the checker of 43b3618 | 36,826 | 14 | stopped with no violation, to take in [a change to `fsck`](bug-fsck-of-a-wide-cluster-waits.md). It was not judged |
-| `bucket` | 39388b1 | 113,644 | 53 | passed. No recovery took over 10 s of 30, and the slowest repair took 31 s of 90. Reading back took 56 minutes, mostly to [ask for ids that do not exist](bug-slow-recovery-on-full-cores.md). From 21 minutes into that, other work shared its cores |
-| `five-replicas` | 39388b1, with the changes of 6569499 and 0ecfb1b | 77,170 | 35 | **`recovery`:** the cluster was healthy about 37 s after five nodes joined five, with crashes, since [the index took every core](bug-anti-entropy-takes-every-core.md). It was stopped while it read back. The record until then has no other violation |
-| `five-replicas` | 3010cf6, with the change of 0ef15fb | 153,989 | 45 | That join took 29 s of 30. **`recovery`:** after 22 minutes, a wiped node was ready after 34 s, having [copied 68,000 packs](bug-repair-crowds-out-a-rebuild.md). It was stopped before it read back. The record until then has no other violation |
-| `five-replicas` | 7a52c9b, with [a change that was not kept](bug-slow-recovery-on-full-cores.md) | 116,567 | 38 | stopped with no violation in its faults, when that change was dropped. The slowest recovery took 25 s of 30 |
+| `twenty-four` | 7292ec6, with the checker of 43b3618 | 36,826 | 14 | stopped with no violation, to take in [a change to `fsck`](bugs/fsck-of-a-wide-cluster-waits.md). It was not judged |
+| `bucket` | 39388b1 | 113,644 | 53 | passed. No recovery took over 10 s of 30, and the slowest repair took 31 s of 90. Reading back took 56 minutes, mostly to [ask for ids that do not exist](bugs/slow-recovery-on-full-cores.md). From 21 minutes into that, other work shared its cores |
+| `five-replicas` | 39388b1, with the changes of 6569499 and 0ecfb1b | 77,170 | 35 | **`recovery`:** the cluster was healthy about 37 s after five nodes joined five, with crashes, since [the index took every core](bugs/anti-entropy-takes-every-core.md). It was stopped while it read back. The record until then has no other violation |
+| `five-replicas` | 3010cf6, with the change of 0ef15fb | 153,989 | 45 | That join took 29 s of 30. **`recovery`:** after 22 minutes, a wiped node was ready after 34 s, having [copied 68,000 packs](bugs/repair-crowds-out-a-rebuild.md). It was stopped before it read back. The record until then has no other violation |
+| `five-replicas` | 7a52c9b, with [a change that was not kept](bugs/slow-recovery-on-full-cores.md) | 116,567 | 38 | stopped with no violation in its faults, when that change was dropped. The slowest recovery took 25 s of 30 |
 | `five-replicas` | 5cbcbc4, with the changes of fcfc6f0 | 165,728 | 49 | **`recovery`:** after the last fault, two wiped nodes were ready after 37 and 38 s. It was stopped before it read back. The record until then has no other violation |
 | `twenty-four` | 1b2c723, with the change of 1edee66 | 101,899 | 33 | **`recovery`:** 30 s after three nodes joined with crashes, every node was still rebuilding. No other recovery took over 16 s. It was stopped while it read back. The record until then has no other violation |
-| `twenty-four` | 4335614, with more logging | not judged | 32 | a study, in which the checker noted a late recovery and went on. It shared the host's socket table and mounts with other tests, which spoiled it. **`recovery`:** `unreachable` lasted for minutes, so a zone was given up as dead, and the cluster was healthy [64 s after its return](bug-drain-waits-for-a-clean-round.md). An earlier recovery had taken 30 s of 30. In `resize-crash`, played by hand, the crashed nodes could not start, since another process kept their old mounts alive. It was stopped there |
+| `twenty-four` | 4335614, with more logging | not judged | 32 | a study, in which the checker noted a late recovery and went on. It shared the host's socket table and mounts with other tests, which spoiled it. **`recovery`:** `unreachable` lasted for minutes, so a zone was given up as dead, and the cluster was healthy [64 s after its return](bugs/drain-waits-for-a-clean-round.md). An earlier recovery had taken 30 s of 30. In `resize-crash`, played by hand, the crashed nodes could not start, since another process kept their old mounts alive. It was stopped there |
 | `bucket` | 50f4107 | not judged | 15 | stopped after four minutes, with no violation, since its cores were needed for fixes |
 | `usual-limits` | 7a52c9b | 72,674 | 49 | passed |
 | `lying-bucket` | 7a52c9b | 14,179 | 8 | passed |
@@ -48,25 +48,25 @@ was judged. One each of `usual-limits`, `nine` and `five-replicas` gave wrong an
 
 Each run below is `make faults SEED=1 ONLY=...` on 8 cores of its own, which it kept full. The host's other 24 cores ran other tests, at a load average of
 50 to 500, and all shared one disk. Every run is listed, in order for each configuration, and a failure counts whatever the host was doing. No run lost a push or
-gave a wrong answer, as far as it was judged. But **`five-replicas` and `twenty-four` did not pass**, since they [recover too slowly](bug-slow-recovery-on-full-cores.md).
+gave a wrong answer, as far as it was judged. But **`five-replicas` and `twenty-four` did not pass**, since they [recover too slowly](bugs/slow-recovery-on-full-cores.md).
 Nor did `bucket`, `nine` or `three`.
 
 | Configuration | Commit | Pushes acknowledged | Faults | Result |
 |---|---|---|---|---|
 | `five-replicas` | 369e455 | 132,794 | 35 | **`recovery`:** 30 s after five nodes joined five, with crashes, two were not ready. It was stopped while it read back. The record until then has no other violation |
-| `five-replicas` | a7d0ae8, with the fixes of d4139a6 | 95,694 | 33 | **`recovery`:** two wiped nodes were ready after 36 s, having copied 40,000 packs each. It was stopped before it read back. [That copying has since been changed](bug-rebuild-one-call-a-pack.md) |
+| `five-replicas` | a7d0ae8, with the fixes of d4139a6 | 95,694 | 33 | **`recovery`:** two wiped nodes were ready after 36 s, having copied 40,000 packs each. It was stopped before it read back. [That copying has since been changed](bugs/rebuild-one-call-a-pack.md) |
 | `five-replicas` | 44b1341 | not judged | 14 | **`recovery`:** 30 s after `old-disk`, that node was still rebuilding. `make test` ran on the same disk. It was stopped there |
 | `twenty-four` | 284f2aa | 8,348 | 3 | **`recovery`:** for 30 s after `resets`, most writes took seconds or failed, and no change landed. The host's disk was saturated, and a run of `three` beside it failed in the same seconds |
 | `outages` | e6c3867, with the fix of 60af618 | 7,123 | 3 | passed |
-| `nine` | b4f9755 | 163,205 | 49 | **`saved`:** every fault was played with no violation, but in reading back, one fetch of a listed branch [waited for over 60 s](bug-listed-tip-waits-for-a-search.md). The branch was intact, and that wait has since been fixed. It was stopped, and judged, while it asked for ids that do not exist, of which about 60 a minute were answered |
+| `nine` | b4f9755 | 163,205 | 49 | **`saved`:** every fault was played with no violation, but in reading back, one fetch of a listed branch [waited for over 60 s](bugs/listed-tip-waits-for-a-search.md). The branch was intact, and that wait has since been fixed. It was stopped, and judged, while it asked for ids that do not exist, of which about 60 a minute were answered |
 | `three` | 369e455 | not counted | 30 | no violation until `wrong-clock`, where it ended since its binary had been built without the means to set the clock |
 | `three` | 60af618 | 18,847 | 10 | **`recovery`**, and **`gentle`** 671 times: twice every write took seconds, and pushes were refused as overloaded. That was beside `twenty-four`, and in the second spell a synced write took 0.3 to 1 s on every node |
-| `three` | 60e9973 | not judged | 29 | **`minority`:** a deaf node did not answer a push in 30 s. [That has since been changed](bug-cut-off-node-searches-on.md) |
+| `three` | 60e9973 | not judged | 29 | **`minority`:** a deaf node did not answer a push in 30 s. [That has since been changed](bugs/cut-off-node-searches-on.md) |
 | `three` | 9b84c52 | not judged | 30 | **`recovery`:** 30 s after `wrong-clock`, a node was still rebuilding, and a shard had no leader. The nodes' synced writes took 0.7 to 1.6 s, while `make test` ran on the same disk. It was stopped while it read back |
-| `bucket` | 51d345e | not judged | 1, then 24 | stopped twice with no violation: once for that same binary, and once because [`fsck`](bug-fsck-waits-in-turn.md) was nearing its limit |
+| `bucket` | 51d345e | not judged | 1, then 24 | stopped twice with no violation: once for that same binary, and once because [`fsck`](bugs/fsck-waits-in-turn.md) was nearing its limit |
 | `bucket` | 75e5e40 | not judged | 26 | **`repair`:** after `flipped-bits`, `fsck` did not finish in 90 s |
 | `bucket` | c6ee668 | not judged | 27 | **`recovery`:** 30 s after three nodes joined three, one was still rebuilding. The repair after `flipped-bits` had taken 92 s |
-| `bucket` | b4f9755 | not judged | 27 | **`recovery`:** at the same fault, 1,019 slots of 1,024 had been checked, and [uploads were crowding the catalog](bug-uploads-crowd-the-catalog.md), which has since been changed. The repair after `flipped-bits` took 79 s of 90 |
+| `bucket` | b4f9755 | not judged | 27 | **`recovery`:** at the same fault, 1,019 slots of 1,024 had been checked, and [uploads were crowding the catalog](bugs/uploads-crowd-the-catalog.md), which has since been changed. The repair after `flipped-bits` took 79 s of 90 |
 | `lying-bucket` | d4139a6 | 13,542 | 8 | passed |
 | `one-zone` | 3ac65be | 5,641 | 6 | passed |
 | `trust-disks`, `usual-limits` | | | | not run since [bedbb9b](#the-runs-before-the-fixes-of-the-bugs-in-this-journal), where they passed |
@@ -87,7 +87,7 @@ but **three configurations have been too slow on such a machine**.
 | `bucket` | bedbb9b | not judged | | **`repair`:** `fsck` did not finish in 90 s |
 
 At d9e8211, which has most of those fixes, `faultcheck run --tiny --seed 1 --duration 5m` found no violation in 42,265 pushes and 25 faults. In other runs a cluster three times took 60 s to
-call itself healthy: twice [at its founding](bug-own-cluster-taken-for-a-stranger.md), and once [after a freeze](bug-rest-outlasts-recovery.md).
+call itself healthy: twice [at its founding](bugs/own-cluster-taken-for-a-stranger.md), and once [after a freeze](bugs/rest-outlasts-recovery.md).
 
 ### The latest runs
 

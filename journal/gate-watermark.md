@@ -60,9 +60,9 @@ The total also has `trust-disks`, setting data aside, and the check of who Raft'
 ## Old memberships
 
 The model first left out recovery, a lone voter and a second replacement, and the gate had a bug in each: see
-[an only voter's disk](bug-sole-voter-old-disk.md), [its replay](bug-sole-voter-replay.md), [former members](bug-former-members-resume.md)
-and [trust](bug-trust-disks-comes-back.md). `test/model/history_test.go` now has them, with a variant that fails for each rule.
-It found [one more](bug-learner-ahead-of-voters.md) at once.
+[an only voter's disk](bugs/sole-voter-old-disk.md), [its replay](bugs/sole-voter-replay.md), [former members](bugs/former-members-resume.md)
+and [trust](bugs/trust-disks-comes-back.md). `test/model/history_test.go` now has them, with a variant that fails for each rule.
+It found [one more](bugs/learner-ahead-of-voters.md) at once.
 
 | Case | States |
 |---|---|
@@ -79,4 +79,4 @@ group grows, and it has one recovery at most.
 
 No gate can stop a whole former membership that knows nothing of the present one, such as an old disk, an emptied former member and
 one that has been off since before either. Their reports are those of a group that has lost one disk, which must resume. Only
-[a call from the present members](bug-old-majority-resumes.md) can tell them.
+[a call from the present members](bugs/old-majority-resumes.md) can tell them.

@@ -69,4 +69,4 @@ the 48 MiB at which members step out. Package `space` now has all of these stop 
 - A node that was removed, but runs on and cannot reach the root group, stops being ready and does not exit. It still serves
   reads to a client that calls it directly, by the tokens that it last knew.
 - A redundancy check costs a survey of every shard, and each change of nodes begins another. Its time in a large cluster was not measured.
-- A node that lost its disk and was started without `peers` was a ready cluster of one, until [it learnt to stand back](bug-empty-nodes-found-second-cluster.md).
+- A node that lost its disk and was started without `peers` was a ready cluster of one, until [it learnt to stand back](bugs/empty-nodes-found-second-cluster.md).

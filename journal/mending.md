@@ -25,9 +25,9 @@ closure and every claim of covering. It corrected two wrong guesses:
 
 **Limits.**
 
-- Where a line and its borrower have both lost packs, the order may not suit the borrower. [Its frontiers are in doubt](bug-mend-guesses-order.md) until it
+- Where a line and its borrower have both lost packs, the order may not suit the borrower. [Its frontiers are in doubt](bugs/mend-guesses-order.md) until it
   is salvaged.
-- Nothing may say which commits a gap held, if the line [has been cut](bug-cut-line-cannot-be-mended.md) or [had copies](bug-mend-guesses-copies.md).
+- Nothing may say which commits a gap held, if the line [has been cut](bugs/cut-line-cannot-be-mended.md) or [had copies](bugs/mend-guesses-copies.md).
   Its refs are then salvaged, which is the first row of the table above, as a last resort.
-- Mending a shared line reads the roots of every line that borrows from the gap, twice, and scans every record for them. [Few lines wait for that](bug-mend-scans-for-each-line.md).
+- Mending a shared line reads the roots of every line that borrows from the gap, twice, and scans every record for them. [Few lines wait for that](bugs/mend-scans-for-each-line.md).
 - A gap must fit in one upload, and so must all that follows it in a clone of a ref that is salvaged. The limits are 16 GiB and 4 million objects.

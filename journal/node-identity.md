@@ -46,7 +46,7 @@ The price is that `--peers` must be spelt as the nodes advertise, and that a wip
 A wiped node has only its name and address, so the catalog keeps those as a tombstone. Keeping the name alone would also refuse
 a replacement that takes the name at a new address, which no supervisor does by accident.
 
-A copy of a node that is started while the original is paused or cut off came later: see [its entry](bug-copy-beside-paused-original.md).
+A copy of a node that is started while the original is paused or cut off came later: see [its entry](bugs/copy-beside-paused-original.md).
 
 ## Peers that are spelt differently
 

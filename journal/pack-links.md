@@ -13,7 +13,7 @@ ready, a gateway puts the bytes together for any range, and a CDN in front of it
 
 **What the link names.** The stored packs, not positions, because compression changes the bytes of a position. So a link
 works on any gateway, with no record read, until its packs are reclaimed. Links made in the same hour are identical, but
-without a CDN they also [name their holder](bug-link-outlives-token.md).
+without a CDN they also [name their holder](bugs/link-outlives-token.md).
 
 **The checksum** takes one reading of the prefix. A clone waits two seconds for it and otherwise goes inline, while the
 reading goes on; the result is shared as a hint.

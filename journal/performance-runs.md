@@ -189,7 +189,7 @@ making the branches.
 
 ### Why that load failed
 
-Most likely it was a hang, [which has since been fixed](bug-catch-up-begun-for-ever.md). No node had listed refs while the branches were made. So each of
+Most likely it was a hang, [which has since been fixed](bugs/catch-up-begun-for-ever.md). No node had listed refs while the branches were made. So each of
 the nine then had each of three shards read a million writes from its log. Those 27 calls, of one core each, would account for the 23 cores. We did not repeat the whole run.
 These smaller ones had one shard, and a share of six cores of a machine whose load was 130 to 300.
 
@@ -516,7 +516,7 @@ nodes missed 3. On machines of their own, 1,000 nodes would each spend about 2 s
 
 Those handshakes are 80 s of CPU, on ten cores of which idle nodes took five. So they could not end within their timeout of 3 s, and each that timed out was begun again.
 That is a hang, and not only slowness: 70 clients and 70 servers on half a core made 116 of their 4,900 connections in 72 s, while 30 of each made all 900 at the first try.
-[It has since been fixed](bug-handshakes-collapse.md). We did not repeat the run of 200 nodes, whose load would still have been too much for ten cores.
+[It has since been fixed](bugs/handshakes-collapse.md). We did not repeat the run of 200 nodes, whose load would still have been too much for ten cores.
 
 ## Round trips and calls between nodes
 

@@ -44,7 +44,7 @@ Only the last was built.
 
 What is left: after a fast clock a copy can lack trunk's commits since the last survey, so while the shard is down a push
 on top of those is told to try again. A writer that paused between its swap and its hint could put an old copy back, which was
-[mended later](bug-late-copy-of-trunk.md).
+[mended later](bugs/late-copy-of-trunk.md).
 
 ## The stalled landing
 

@@ -74,8 +74,8 @@ func CheckRepoName(name string) error {
 //
 // Each of its switches refuses or deletes what stock Git would keep, so all are off but trunk's NoForce and NoDelete.
 // Turn on those two, or Pushers, for refs that others rely on, such as releases. Turn on QueueOnly for a branch that so
-// many change at once that plain pushes compete with the queue (journal/bug-plain-pushes-starve-the-queue.md). Set TTL
-// to be rid of branches that agents leave behind (journal/bug-expiry-waits-for-the-shard-scan.md). No gain was
+// many change at once that plain pushes compete with the queue (journal/bugs/plain-pushes-starve-the-queue.md). Set TTL
+// to be rid of branches that agents leave behind (journal/bugs/expiry-waits-for-the-shard-scan.md). No gain was
 // measured for any, and no journal entry covers the choice of the first three.
 type Rule struct {
 	Refs     Pattern `json:"refs"`

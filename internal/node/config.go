@@ -87,7 +87,7 @@ func (c *Config) Flags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.TLSKey, "tls-key", "", "the `file` that holds that certificate's key")
 	// SSH lets people use keys in place of tokens. No gain in speed was measured, and its advertisements go uncompressed.
 	// It is off because it opens another port, and HTTP serves every Git command. Turn it on for clients that have only
-	// a key. See journal/bug-narrow-prune.md for the advertisements, and journal/bug-ssh-backlog-memory.md for its bounds.
+	// a key. See journal/bugs/narrow-prune.md for the advertisements, and journal/bugs/ssh-backlog-memory.md for its bounds.
 	flags.StringVar(&c.SSH, "ssh", "", "the `address` to listen on for Git over SSH (default: none)")
 }
 

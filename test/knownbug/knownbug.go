@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, because it shows a bug that the README lists under "Known issues".
+// Package knownbug marks a test as expected to fail, because it shows a bug that docs/known-issues.md lists.
 package knownbug
 
 import (
@@ -23,7 +23,7 @@ var (
 
 // Expect must come before a test does any work. It runs the test again in a process of its own, and ends it here: as
 // skipped if that run failed with a message which matches the reason, and as failed if it passed or failed otherwise.
-// The bug's name is that of its entry, journal/bug-NAME.md.
+// The bug's name is that of its entry, journal/bugs/NAME.md.
 func Expect(t *testing.T, bug, reason string) {
 	t.Helper()
 	if os.Getenv(plainly) != "" {
@@ -42,7 +42,7 @@ func Expect(t *testing.T, bug, reason string) {
 // judge says how a run of a marked test differs from what was expected.
 func judge(out string, failure error, reason *regexp.Regexp) error {
 	if failure == nil {
-		return errors.New("has passed: remove its mark, and its entry in the README's known issues")
+		return errors.New("has passed: remove its mark, and its line in docs/known-issues.md")
 	}
 	message := out
 	if command := lastCommand.FindString(out); command != "" {

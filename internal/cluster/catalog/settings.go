@@ -30,7 +30,7 @@ var settingTable = []settingRow{
 	// With trust-disks, a group that has lost its quorum resumes 3 s after a majority is back, and does not wait for all
 	// its members. The downtime that this saves was not measured. It is off because a disk that was rolled back can then
 	// lose acknowledged pushes (I8). Turn it on only if no disk is ever restored, or loses writes that it has synced.
-	// See journal/start-up-gate.md, and journal/bug-waiting-members-unheard.md for the 3 s.
+	// See journal/start-up-gate.md, and journal/bugs/waiting-members-unheard.md for the 3 s.
 	setting(trustDisks, "false", "let a majority of intact disks resume a group; only if none is ever rolled back",
 		func(s *cluster.Settings) *bool { return &s.TrustDisks }, parseBool),
 	// The flag of this name, in node.Config.SharedFlags, says what a bucket gains and why there is none at first.

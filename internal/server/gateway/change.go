@@ -28,11 +28,11 @@ import (
 // The options of a plain push.
 const (
 	// optionCreateOnly refuses a ref that exists, even an unlisted one. It is off because most pushes are meant to move a
-	// ref. Give it to claim a name. There is no gain to measure. See journal/bug-lease-on-own-work.md.
+	// ref. Give it to claim a name. There is no gain to measure. See journal/bugs/lease-on-own-work.md.
 	optionCreateOnly = "create-only"
 	// optionLenient, from an admin, accepts the malformed objects of old histories. It is off because those fail a clone
 	// that checks its objects. Give it only to bring in such a history. There is no gain to measure. See
-	// journal/bug-accepted-objects-break-clones.md.
+	// journal/bugs/accepted-objects-break-clones.md.
 	optionLenient = "lenient"
 )
 

@@ -1,21 +1,0 @@
-# Open: a create-only lease can move the caller's own branch
-
-**How it showed.** A branch has left its pusher's view. The same token and user name push a fast-forward of it with
-`--force-with-lease=NAME:`, and that lands.
-
-**Cause.** The branch is at A, which the caller pushed, and is not shown. B is a child of A. Git checks a lease against the
-advertisement, and does not send it.
-
-| Command | Sends | Must |
-|---|---|---|
-| `git push origin B:refs/heads/NAME` | `0000... B refs/heads/NAME`, and a pack | land |
-| `git push --force-with-lease=NAME: origin B:refs/heads/NAME` | the same | be refused |
-
-**Fix.** None without refusing ordinary work. Only showing the branch would part the two, and the advertisement comes before the name
-is known, so that means showing every branch that the caller has ever pushed, against I7. To refuse every zero old id is exact, and was
-tried. It refused 6%, 57% and 100% of the plain pushes of fleets under one user name: 400 agents at 50 pushes a second, 2,000 at 100, and
-2,000 at 300. [Every other case](bug-create-only-lease.md) is refused, and no commit is lost in this one.
-
-**Cost.** None. The remedy is `-o create-only`.
-
-**Test.** `test/scenarios/testdata/lease-on-own-work.txtar`, which is expected to fail.

@@ -1,68 +1,0 @@
-# On full cores, an aged cluster of 24 nodes is not healthy within 30 s of a large fault
-
-**This is open.** The fault checker's `twenty-four` has not passed on 8 cores. `five-replicas` failed in the same way, and has now passed once. [The runs](../docs/faults.md#the-latest-runs) show no loss.
-
-**How it shows.** The checker's load alone keeps 75 to 80% of 8 cores busy, and adds about 20 refs and 55 packs a second. Recovery needs work in
-proportion to that age, from what is left. One cluster was kept for half an hour under that load, and changed builds as it went. Each build is named by the commit in which its changes landed.
-
-| Age | Build | Fault | Healthy after |
-|---|---|---|---|
-| 270 s | 451d6e5 | five nodes join five, with crashes | 20 s |
-| 590 s, 720 s | f1262b6 | one disk is wiped | 17 s, 29 s |
-| 770 s | f1262b6 | five join five | 48 s |
-| 1,410 s, 1,490 s | with less work in the index, but [queues that raced](bug-queues-race-for-good.md) | one disk is wiped; five join five | 55 s; 68 s |
-
-**What was fixed on the way.** [Joins](bug-join-waits-for-frozen-member.md), [the index](bug-index-reread-for-every-peer.md),
-[racing queues](bug-queues-race-for-good.md), [batches](bug-batch-spends-one-allowance.md), [listings](bug-push-walks-the-listing.md),
-[write leases](bug-health-waits-for-idle-leases.md), [expiry](bug-expiry-waits-for-the-shard-scan.md), [bad copies](bug-bad-copy-waits-for-a-scan.md), [`fsck`](bug-fsck-rebuilds-every-copy.md),
-[pushes that copy](bug-push-that-copies-crawls.md),
-[shared searches](bug-full-shared-search-ignores-filters.md) and [the copying of packs](bug-rebuild-one-call-a-pack.md).
-Then came [pages of the index](bug-index-one-call-a-partition.md), [its busy sets](bug-busy-sets-merged-again.md), [packs that came twice](bug-rebuild-fetches-packs-again.md),
-[a rebuild's scans](bug-rebuild-scans-for-one-write.md), [elections](bug-busy-leaders-taken-for-silent.md), [a wiped node's first calls](bug-wiped-node-never-hears-its-peers.md),
-and the searches of [a push](bug-push-reads-shared-lines-in-turn.md) and [a fetch](bug-shared-search-reads-in-turn.md). `three` now passes.
-
-For `five-replicas` there followed [moves that began in turn](bug-moves-begin-in-turn.md), [admissions](bug-admission-outlasts-its-leader.md),
-[cold databases](bug-cold-database-read-by-the-page.md), [needless history](bug-brief-scans-hold-history.md), [passes of the redundancy check](bug-pass-reads-every-slot.md),
-[anti-entropy's share of the cores](bug-anti-entropy-takes-every-core.md), the [sorting](bug-view-sorted-for-every-answer.md) and [polling](bug-incomplete-view-polled.md) of views,
-and [repair beside a rebuild](bug-repair-crowds-out-a-rebuild.md). The canaries in a push's advertisement were measured too, and take 0.15% of the nodes' time.
-It passed once [a rebuild's calls no longer waited for its disk](bug-rebuild-waits-in-turn.md). For `twenty-four` there followed [the handing on of index entries](bug-drain-waits-for-a-clean-round.md).
-
-**What is left.**
-
-- A wiped node is ready only once it has every pack, and the checker's cluster gains about 50 packs and 2 MB a second. In `five-replicas`, two nodes that were wiped at once
-  took 18 and 19 s for 66,000 packs each. An older cluster takes longer.
-- Five nodes that join five, with crashes, were last healthy after 20 s. Members move only once the node that crashed has rejoined its groups, and a shard that needs two moves makes them in turn.
-  To put those moves off would end the wait. But a cluster that had said that it was healthy would then stop being so by itself, so that was not done.
-- Meanwhile the index takes a fifth of the nodes' time, for about 17 s. Each new node compares its partitions with nine peers in turn, and so does each old one,
-  [for the sake of views](bug-view-after-a-join.md). Old nodes send what they give up to all five owners.
-- `twenty-four` has once got as far as that fault, after 17 minutes and 22,000 refs. Three nodes join, and a whole zone crashes three times. The nodes that crashed were ready after 20 to 30 s.
-  At 30 s three members had moved, all 27 nodes still said that they were rebuilding, and no slot had been shown to have enough copies.
-  On the way came [landings](bug-landings-in-doubt-on-full-cores.md), [searches](bug-search-reads-ahead-past-its-filters.md) and [`fsck`](bug-fsck-of-a-wide-cluster-waits.md).
-- Its load alone keeps 87% of the cores busy, and no one task stands out in a profile. The steps of a like recovery were logged, when a zone that had been given up as dead came back.
-  Every node says that it is rebuilding for as long as the redundancy check lasts, because each keeps taking entries as a fallback replica. So that is a symptom.
-
-  | Step | Over after |
-  |---|---|
-  | Every node answers one ping, and knows of the check | 4 s |
-  | The watermarks are raised | 10 s |
-  | Every shard's slots are struck off. A pass takes 4 to 14 s, and ends in a change of the catalog that competes with the other shards' | 32 s |
-  | Every node has compared its part of the index | 34 s |
-  | The last member has moved | 47 s |
-  | Every node has handed on its misplaced entries | 64 s |
-
-  Only the last step has been changed, and no run has reached the join since. The others still add up to over 30 s.
-- The latest run failed earlier, on a host that was short of memory. Three swaps in a rolling restart got no answer in time, and ended as "unknown".
-  Then `fsck` took 84 s of 90 for one repository, and gave up on the next when a shard's leader fell behind. It does not try such a read again.
-
-These were seen too.
-
-- Repair after a removal copies one pack to a call, and swaps each record twice. Repairs have taken up to 65 s of the 90 that are allowed.
-- On full cores, a fetch of an id that does not exist can still outlast a client that waits for 60 s.
-- `bucket` passed at 39388b1, and no [`fsck`](bug-fsck-reads-too-far-ahead.md) took over 21 s. Its reading back is slow, since by then nearly every pack is in
-  the bucket. With cores to spare, 64 clients that asked for ids which do not exist waited for 35 s each, mostly while searches rested, and some for over 60 s.
-  That build [read past its filters](bug-search-reads-ahead-past-its-filters.md). On full cores, a mirror of its 18,733 refs took 251 s. It was silent for the first 30 s,
-  while it read their records, which with tiny limits is three at a time. The checker's Git gives up after 60 s of silence.
-- Small lines move to the bucket at about four a second on full cores, and fall idle at about twenty. [The rest stay on the nodes](bug-bulk-waits-behind-small-moves.md).
-
-**Test.** `make faults SEED=1 ONLY=twenty-four`, which takes 17 minutes to get there. `TestAfterAJoinNoOwnerIsSentTheSetsThatItHas` in `internal/store/index`
-shows one of the causes, and is marked as expected to fail.
