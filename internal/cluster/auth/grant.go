@@ -119,6 +119,9 @@ type Identity struct {
 	Created, Expires time.Time
 }
 
+// Root is the ID of the stored credential that the caller's rights come from. Owners, quotas and shares go by it.
+func (who Identity) Root() string { return who.ID }
+
 // Issue names the record that gave the caller these rights.
 func (who Identity) Issue() Issue { return Issue{who.ID, who.Created.UnixNano()} }
 
