@@ -10,12 +10,15 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"coppice.dev/coppice/internal/client/bench"
 	"coppice.dev/coppice/internal/client/bench/report"
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/server/api"
 )
 
 func benchPopulateCommand() *cobra.Command {
@@ -35,9 +38,30 @@ func benchPopulateCommand() *cobra.Command {
 		if err := aim(urls); err != nil {
 			return err
 		}
+		if p.CrowdsBuildTags() {
+			if err := unlistBuildTags(cmd.Context(), c.Target); err != nil { // The server may not be Coppice.
+				fmt.Fprintf(c.Progress, "%s stays listed: %v\n", bench.BuildTags, err)
+			}
+		}
 		return bench.Populate(cmd.Context(), c, p)
 	}
 	return cmd
+}
+
+// unlistBuildTags does what the administrator of such a repository would, unless its policy already speaks of them.
+func unlistBuildTags(ctx context.Context, target bench.Target) error {
+	u := target.URLs[0]
+	repo, _, _ := strings.Cut(strings.TrimPrefix(u.Path, "/"), ".git")
+	client, path := api.Client{URL: u.Scheme + "://" + u.Host, Token: target.Token}, repoPath(repo, "/policy")
+	var policy api.Policy
+	if err := client.Do(ctx, http.MethodGet, path, nil, &policy); err != nil {
+		return err
+	}
+	if policy.Listing.Rules(bench.BuildTags) {
+		return nil
+	}
+	policy.Listing.Unlist(cluster.Unlisted{Prefix: bench.BuildTags})
+	return client.Do(ctx, http.MethodPut, path, policy, &policy)
 }
 
 func benchMergeCommand() *cobra.Command {

@@ -91,7 +91,7 @@ func policyConfigCommand() *cobra.Command {
 	unlist := flags.StringSlice("unlist", nil, "stop listing the refs with these `prefixes`")
 	list := flags.StringSlice("list", nil, "always list the refs with these `prefixes`, however many")
 	forget := flags.StringSlice("forget", nil, "treat these `prefixes` like any other again")
-	limit := flags.Int("list-limit", 0, "unlist the crowd that takes the listing past this many refs")
+	limit := flags.Int("list-limit", 0, "past this many listed refs, unlist the crowded prefixes of agents' tools, and warn of others")
 	var retention api.Duration
 	flags.Var(&retention, "log-retention", "keep each update in its ref's log this long (0: keep no log)")
 	cmd.MarkFlagsOneRequired("unlist", "list", "forget", "list-limit", "log-retention")
@@ -174,5 +174,9 @@ func showPolicy(w io.Writer, policy api.Policy) {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", u.Prefix, listed, cmp.Or(u.Reason, "an administrator"))
 	}
 	fmt.Fprintf(w, "\nList limit:\t%d refs\n", policy.Listing.Limit)
+	if prefixes := strings.Join(policy.Listing.MayUnlist(), " "); prefixes != "" {
+		fmt.Fprintf(w, "Past it, unlist:\tthose of %s that hold over %d refs\n",
+			strings.ReplaceAll(prefixes, "refs/heads/", ""), policy.Listing.CrowdRefs())
+	}
 	fmt.Fprintf(w, "Log retention:\t%v\n", policy.LogRetention)
 }

@@ -12,10 +12,16 @@ const (
 	MaxListingBytes = 256 << 10
 )
 
+// AgentPrefixes are where agents' tools make their branches. No other prefix is ever unlisted but by an administrator.
+var AgentPrefixes = []string{
+	"refs/heads/agent/", "refs/heads/agents/", "refs/heads/claude/", "refs/heads/codex/",
+	"refs/heads/copilot/", "refs/heads/cursor/", "refs/heads/devin/",
+}
+
 // Listing says which refs a fetch is shown: all of them, except under unlisted prefixes. The longest
 // prefix of a name decides, and trunk is always listed.
 type Listing struct {
-	// Limit is the number of listed refs past which a crowd is unlisted.
+	// Limit is the number of listed refs past which the crowds under MayUnlist are unlisted.
 	Limit int `json:"limit"`
 	// Always are prefixes under which nothing is unlisted automatically.
 	Always []string `json:"always,omitempty"`
@@ -28,9 +34,24 @@ type Unlisted struct {
 	Prefix string `json:"prefix"`
 	// Reason describes the crowd for which the prefix was unlisted. It is empty if an administrator did that.
 	Reason string `json:"reason,omitempty"`
-	// Except names refs that were there beside the crowd, and stay listed.
+	// Except names refs under the prefix that stay listed.
 	Except []string `json:"except,omitempty"`
 }
+
+// MayUnlist returns the prefixes that are unlisted if they hold a crowd while the listing is over its limit.
+// They are the AgentPrefixes of which the Listing says nothing else.
+func (l *Listing) MayUnlist() []string {
+	return slices.DeleteFunc(slices.Clone(AgentPrefixes), l.Rules)
+}
+
+// Rules reports whether the Listing names a prefix, or a wider one.
+func (l *Listing) Rules(prefix string) bool {
+	covers := func(wider string) bool { return strings.HasPrefix(prefix, wider) }
+	return slices.ContainsFunc(l.Always, covers) || slices.ContainsFunc(l.Unlisted, func(u Unlisted) bool { return covers(u.Prefix) })
+}
+
+// CrowdRefs is the number of refs past which those under one prefix are a crowd.
+func (l *Listing) CrowdRefs() int { return max(l.Limit/10, 2) }
 
 // Unlist adds a prefix, in place of whatever was said of it and of the crowds within it.
 func (l *Listing) Unlist(u Unlisted) {

@@ -38,10 +38,11 @@ func (n *node) startGateway(context.Context) error {
 	n.lander = mergequeue.New(mergequeue.Config{
 		Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: quotas, Client: n.client, Server: n.server,
 	})
+	n.views.Store(advertise.New(n.objectDB, n.catalog, n.refs.Down))
 	gw := gateway.New(gateway.Config{
 		Quotas:          quotas,
 		Catalog:         n.catalog.Catalog,
-		Views:           advertise.New(n.objectDB, n.catalog, n.refs.Down),
+		Views:           n.views.Load(),
 		Pusher:          pusher,
 		RefDB:           n.refDB,
 		ShardDown:       n.refs.Down,
@@ -99,4 +100,11 @@ func (n *node) newFetcher() *fetch.Fetcher {
 	fetcher := fetch.New(n.objectDB, config)
 	n.background(func(ctx context.Context) { downloads.Run(ctx, fetcher.Dropped) })
 	return fetcher
+}
+
+func (n *node) crowded() []string {
+	if views := n.views.Load(); views != nil {
+		return views.Crowded()
+	}
+	return nil
 }

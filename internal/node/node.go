@@ -25,6 +25,7 @@ import (
 	"coppice.dev/coppice/internal/maintain"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -69,6 +70,7 @@ type node struct {
 	refDB        *refdb.DB
 	objectDB     *objectdb.Store
 	worker       atomic.Pointer[maintain.Worker]
+	views        atomic.Pointer[advertise.Views]
 	lander       *mergequeue.Lander
 
 	// wiped means that the pack store had to be made afresh, empty that this process made it, and rebuilding that it may still lack packs.
@@ -202,7 +204,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		Peers: cfg.seeds(), Expect: cfg.Expect, Flags: cfg.Settings(),
 		Admin:   auth.NewToken(AdminToken(cfg.Secret), "admin", auth.Grant{Access: auth.Admin}),
 		Version: Version(), Ready: n.ready.Load, Rebuilding: n.stillRebuilding, Disk: n.diskUsage,
-		Stopping: n.front.stopping, Progress: n.checkProgress, Store: n.storeReport, DiskFailed: n.diskFailed,
+		Stopping: n.front.stopping, Progress: n.checkProgress, Store: n.storeReport, DiskFailed: n.diskFailed, Crowded: n.crowded,
 		CachePath: n.path(catalogFile), Host: n.host, Server: n.server, Client: n.client,
 	})
 	if err == nil {

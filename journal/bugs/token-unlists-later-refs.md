@@ -1,13 +1,13 @@
 # A token can have the refs that others make later unlisted
 
-This bug is open.
-
 **How it showed.** A token made a crowd under `team/`, and another's later `team/fix` was not listed. A token filled nine tenths of the
 limit, and the next credential to add over a tenth had its own prefix unlisted. No token should be able to hide others' refs.
 
 **Cause.** A policy unlists prefixes, so that a listing can skip a crowd without reading it. And a crowd is judged by who made the latest refs.
 
-**Fix.** None. The second history is the same, but for its names, as an import of 8,900 branches and then 2,000 by an agent, where the agent's must be
+**Fix.** The search for crowds is gone, and only [named prefixes](../named-prefixes.md) are unlisted.
+
+**What failed before.** The second history is the same, but for its names, as an import of 8,900 branches and then 2,000 by an agent, where the agent's must be
 unlisted. So no rule can spare one and not the other.
 
 For the first history, a crowd's rule was made to name its makers, and a push by anyone else added its new refs to the rule's exceptions, up to a tenth of the
@@ -25,6 +25,6 @@ crowd, and is written by the same swap. Listings read the stubs too. That listed
 
 To judge those refs apart from the rest might mend the first two, and was not tried. The stubs also missed a ref that was made while a verdict spread, and did nothing for the second history.
 
-**Cost.** None. Such refs can still be fetched by name, by a mirror and through a `/~` URL.
+**Cost.** A fleet with other names needs one `--unlist`.
 
-**Test.** `TestNoTokenHasTheRefsThatAnotherMakesLaterUnlisted` in `internal/service/advertise`, which is expected to fail.
+**Test.** `TestNoTokenChoosesWhatIsUnlisted` in `internal/service/advertise`.

@@ -15,7 +15,11 @@ const (
 	refsPerPush       = 500
 	branchesPerAgent  = 64
 	branchesPerPerson = 5
+	crowdTags         = 1000
 )
+
+// BuildTags starts the names of the tags of a Population that is not of people.
+const BuildTags = "refs/tags/build-"
 
 // Population is a number of idle refs.
 type Population struct {
@@ -24,6 +28,11 @@ type Population struct {
 	Commits        bool // each branch gets a commit of its own, instead of pointing at trunk
 	// People makes them people's branches and annotated release tags, each with a commit of its own.
 	People bool
+}
+
+// CrowdsBuildTags reports whether there will be too many of those tags to leave them listed.
+func (p Population) CrowdsBuildTags() bool {
+	return !p.People && p.Tags > 0 && p.From+p.Tags > crowdTags
 }
 
 // Populate creates refs, many to a push. Half the branches are nested as agents/AGENT/TASK, and half
@@ -74,7 +83,7 @@ func (p Population) name(i int) string {
 	case p.People:
 		return fmt.Sprintf("refs/heads/people/person-%d/topic-%d", n/branchesPerPerson, n)
 	case i >= p.Branches:
-		return fmt.Sprintf("refs/tags/build-%07d", n-p.Branches)
+		return fmt.Sprintf("%s%07d", BuildTags, n-p.Branches)
 	case n%2 == 0:
 		return fmt.Sprintf("refs/heads/codex/idle-task-%08d", n/2)
 	}

@@ -48,6 +48,7 @@ type Config struct {
 	Progress   func() cluster.CheckProgress
 	Disk       func() *cluster.DiskUsage
 	Store      func() StoreReport
+	Crowded    func() []string
 
 	CachePath string
 	Host      *etcdgroup.Host

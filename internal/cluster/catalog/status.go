@@ -50,6 +50,8 @@ type Status struct {
 	LostPacks int           `json:"lost_packs"`
 	// Advice is what an operator should know or do, a sentence or two each.
 	Advice []string `json:"advice,omitempty"`
+	// Crowded are the repositories whose listings some gateway last found over their limits.
+	Crowded []*cluster.Repo `json:"-"`
 
 	cuts []link
 }
@@ -125,6 +127,8 @@ type pong struct {
 	Trouble string `json:",omitempty"`
 	// Unreached are the storing nodes that a gateway has lately failed to call.
 	Unreached []cluster.NodeID `json:",omitempty"`
+	// Crowded names the repositories whose listings a gateway last found over their limits.
+	Crowded []string `json:",omitempty"`
 	// Following is the revision of its catalog, or zero if it is not hearing from the catalog group.
 	Following int64
 	// Stored is the revision of the catalog on its disk, and TrustsDisks is that setting as it has it.
@@ -165,6 +169,9 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 	}
 	if cfg.Store != nil {
 		reply.Store = cfg.Store()
+	}
+	if cfg.Crowded != nil {
+		reply.Crowded = cfg.Crowded()
 	}
 	if cfg.Disk != nil {
 		reply.Disk = cfg.Disk()
@@ -243,6 +250,7 @@ func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
 	status.cuts = a.cutLinks(ctx, state, groups, status.Nodes, pongs)
 	status.Repair = repairStatus(state.Redundancy, pongs)
 	status.Advice = append(advise(state, status), status.Advice...)
+	status.Crowded = crowdedRepos(state, pongs)
 	status.judge(state)
 	status.addStores(state, nodes, pongs)
 	return status

@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/support/audit"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // Cluster is what an operator can ask of the nodes. A *catalog.Agent is one.
@@ -63,7 +64,15 @@ type Recovered struct {
 }
 
 func (s *server) status(ctx context.Context, _ request) (catalog.Status, error) {
-	return s.Cluster.Status(ctx), nil
+	status := s.Cluster.Status(ctx)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
+	defer cancel()
+	for _, repo := range status.Crowded {
+		if advice := s.Gateway.Views.AdviseOnCrowd(ctx, repo); advice != "" {
+			status.Advice = append(status.Advice, advice)
+		}
+	}
+	return status, nil
 }
 
 func (s *server) removeNode(ctx context.Context, r request) (Leaving, error) {

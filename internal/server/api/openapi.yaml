@@ -759,7 +759,11 @@ components:
       description: A fetch is shown every ref but those under unlisted prefixes. The longest prefix of a name decides.
       required: [limit]
       properties:
-        limit: { type: integer, description: The number of listed refs past which a crowd is unlisted }
+        limit:
+          type: integer
+          description: >-
+            Past this many listed refs, Coppice unlists those of the branch prefixes agent/, agents/, claude/, codex/, copilot/,
+            cursor/ and devin/ that hold over a tenth as many. It unlists no other prefix by itself.
         always:
           type: array
           description: Prefixes under which nothing is unlisted automatically

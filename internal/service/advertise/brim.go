@@ -17,8 +17,8 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-// Some refs can be in no crowd: those under a prefix that is always listed, and those that are too mingled with others'
-// for a policy to part them. At the ceiling they would make everyone's listings fail. So past the *brim*, which is short of
+// A crowd stays listed unless the policy names its prefix, and at the ceiling it would make everyone's listings fail.
+// So past the *brim*, which is short of
 // that, a credential may add none if it has more than the limit, or more than the listing still has room for. Each of
 // several that try can thus take only half of the room that the others have left. Beyond that room there is a little
 // *spare* room, of which each may take only a small part, so that it lasts for hundreds of credentials.
@@ -138,14 +138,15 @@ func (s *repoState) hasSeenRoom() bool {
 
 // checkShare fails unless a credential that has some of the listed refs may add another.
 func (s *repoState) checkShare(listed, own int) error {
-	const advice = "delete some, or have an administrator unlist their prefix or raise the limit"
+	const advice = "delete some, or have an administrator run "
 	switch share := min(s.Listing.Limit, s.room(listed)); {
 	case listed <= s.brim() || own <= share:
 		return nil
 	case share < 0:
-		return errors.New("this repository lists as many refs as it can; " + advice)
+		return errors.New("this repository lists as many refs as it can; " + advice + s.remedy())
 	default:
-		return fmt.Errorf("this repository lists over %d refs, and over %d of them are by your token or key; %s", s.brim(), share, advice)
+		return fmt.Errorf("this repository lists over %d refs, and over %d of them are by your token or key; %s",
+			s.brim(), share, advice+s.remedy())
 	}
 }
 
@@ -167,7 +168,7 @@ func (s *repoState) policyMark() []byte {
 // noteListed is told of each whole listing, and when its refresh began. Past the limit it leaves the length in the index
 // whenever that has changed much, for the census of a node that has no listing as recent.
 func (v *Views) noteListed(s *repoState, refs int, began time.Time) {
-	before, step := int(s.listedRefs.Load()), smallestCrowd(s.Listing.Limit)
+	before, step := int(s.listedRefs.Load()), s.Listing.CrowdRefs()
 	v.setListedRefs(s, int64(refs))
 	s.listedAt.Store(began.UnixMilli())
 	s.census.Store(nil)
@@ -229,7 +230,7 @@ func (s *repoState) checkCensus(credential string) error {
 	own := taken.byPusher[credential]
 	if own > s.Listing.Limit {
 		return fmt.Errorf("a shard is down, and your token or key has lately pushed over %d listed refs; "+
-			"try again once it is back, or have an administrator unlist their prefix", s.Listing.Limit)
+			"try again once it is back, or have an administrator run %s", s.Listing.Limit, s.remedy())
 	}
 	return s.checkShare(taken.refs, own+s.reviews.refsBy(credential))
 }

@@ -16,7 +16,6 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push"
-	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/test/knownbug"
 )
 
@@ -27,119 +26,49 @@ type batch struct {
 	refs          int
 }
 
-func (b batch) ref(i int) countedRef {
+type madeRef struct{ name, maker string }
+
+func (b batch) ref(i int) madeRef {
 	expand := func(format string) string {
 		if !strings.Contains(format, "%") {
 			return format
 		}
 		return fmt.Sprintf(format, i, i/50, sha1.Sum(fmt.Append(nil, i)), i/1000)
 	}
-	return countedRef{name: string(auth.RefPattern(expand(b.format))), maker: expand(b.maker)}
+	return madeRef{name: string(auth.RefPattern(expand(b.format))), maker: expand(b.maker)}
 }
 
 var (
 	people   = batch{"person-%[2]d", "people/%[2]d/fix-%[1]d", 5000}
 	imported = batch{"admin", "people/%[2]d/fix-%[1]d", 5000}
 	releases = batch{"releaser", "refs/tags/v1.%[2]d.%[1]d", 2000}
-	// tokens have patterns, and all other credentials have none.
-	tokens = map[string][]cluster.Pattern{
-		"agents": {"refs/heads/agents/*"}, "a": {"refs/heads/a*"}, "seven": {"refs/heads/agents/7/*"},
-		"rotated": {"refs/heads/agents/*"}, "mallory": {"refs/heads/people/mallory/*"}, "ci": {"refs/tags/*"},
-		"bots": {"refs/heads/agents/7/*-bot"},
-	}
 )
 
 func (b batch) times(refs int) batch { return batch{b.maker, b.format, refs} }
 
-func TestWhichCrowdIsUnlisted(t *testing.T) {
-	agents := batch{"agents", "agents/task-%[1]d", 3001}
+func TestWhichCrowdAnAdministratorIsToldOf(t *testing.T) {
 	for name, c := range map[string]struct {
 		history []batch
 		want    string
 	}{
-		"not the largest prefix":           {[]batch{people, releases, agents}, "agents/"},
-		"all by one credential":            {[]batch{imported, {"admin", releases.format, 2000}, {"admin", "codex/%[3]x", 3001}}, "codex/"},
-		"many small crowds":                {[]batch{people, releases, {"agents", "agents/%[2]d/%[1]d", 3001}}, "agents/"},
-		"within the token's pattern":       {[]batch{people, {"seven", "agents/7/%[1]d", 6000}}, "agents/7/"},
-		"inside the people's prefix":       {[]batch{people, {"mallory", "people/mallory/%[1]d", 6000}}, "people/mallory/"},
-		"the same, with no pattern":        {[]batch{people, {"any", "people/x/%[1]d", 60000}}, "people/x/"},
-		"among tags":                       {[]batch{people, releases, {"ci", "refs/tags/build-%[1]d", 3001}}, "refs/tags/build-"},
-		"among release tags":               {[]batch{people, releases, {"ci", "refs/tags/v1.0.0-nightly.%[1]d", 3001}}, "refs/tags/v1.0.0-"},
-		"beside the maker's own work":      {[]batch{{"admin", "feature/login-%[1]d", 50}, {"admin", "feature/bot-%[1]d", 10000}}, "feature/bot-"},
-		"no separator":                     {[]batch{{"alice", "alice/%[1]d", 5}, {"a", "auto%[1]d", 10000}}, "auto"},
-		"beside alice":                     {[]batch{{"alice", "alice/%[1]d", 5}, {"a", "a%05[1]d", 10000}}, "a0"},
-		"a crowd that looks like releases": {[]batch{releases, {"ci", "refs/tags/v7.0.%[1]d", 10001}}, "refs/tags/v7."},
-		"two crowds at once":               {[]batch{people, {"agents", agents.format, 9000}, {"codex", "codex/%[1]d", 8000}}, "agents/ codex/"},
-		"a token for each agent":           {[]batch{people, releases, {"agent-%[2]d", "agents/%[2]d/%[1]d", 10400}}, "agents/"},
-		"a few tokens, one after another":  {[]batch{people, releases, {"agent-%[4]d", "agents/%[4]d/%[1]d", 12000}}, "agents/"},
-		"mixed in with another's":          {[]batch{{"admin", "agents/%[3]x", 4000}, people, {"agents", "agents/%[3]x1", 2000}}, "agents/"},
-		"a token after many":               {[]batch{{"agent-%[2]d", "agents/%[3]x", 10200}, {"agents", "agents/x-%[1]d", 2000}}, "agents/"},
-		"names meant to fill the policy": {
-			[]batch{agents.times(1), {"agents", "agents/" + strings.Repeat("x", 240) + "/%[1]d", 10000}}, "agents/",
-		},
-
-		"9,999 and one more":            {[]batch{imported.times(9999), agents.times(2)}, ""},
-		"the same, by many":             {[]batch{people.times(9999), {"mallory", "people/mallory/%[1]d", 900}}, ""},
-		"filled for a release to cross": {[]batch{people, releases, agents.times(3000), {"releaser", "refs/tags/v2", 1}}, ""},
-		"topped up for an import to cross": {
-			[]batch{imported.times(9600), agents.times(400), {"admin", "people/more-%[1]d", 400}}, "",
-		},
-		"filled for people to cross": {[]batch{people, agents.times(5000), {"person-%[1]d", "people/%[1]d/new", 100}}, ""},
-		"filled inside their prefix": {
-			[]batch{people, {"mallory", "people/mallory/%[1]d", 5000}, {"person-%[1]d", "people/%[1]d/new", 100}}, "",
-		},
-		"an import that ends with its releases": {[]batch{imported.times(9000), {"admin", releases.format, 2000}}, ""},
-		"scattered, and just over":              {[]batch{{"admin", "%[3]x/topic", 10001}}, ""},
+		"a folder":                   {[]batch{people, releases, {"", "bots/%[2]d/%[1]d", 6000}}, "bots/"},
+		"inside the people's prefix": {[]batch{people, {"", "people/x/%[1]d", 60000}}, "people/x/"},
+		"among tags":                 {[]batch{people, releases, {"", "refs/tags/build-%[1]d", 6000}}, "refs/tags/build-"},
+		"beside other work":          {[]batch{{"", "feature/login-%[1]d", 50}, {"", "feature/bot-%[1]d", 10000}}, "feature/bot-"},
+		"no longer than it must be":  {[]batch{{"", "bots/task-%[1]d", 10000}}, "bots/"},
+		"scattered":                  {[]batch{{"", "%[3]x/topic", 10001}}, ""},
+		"no word":                    {[]batch{{"", "%[3]x", 10001}}, ""},
+		"not safe in a shell":        {[]batch{{"", "bots/a", 1}, {"", "bots/a;b,c/%[1]d", 10001}}, "bots/"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var got []string
-			for _, found := range crowdFinderOf(c.history).crowds() {
-				got = append(got, strings.TrimPrefix(found.prefix, branches))
-			}
-			if strings.Join(got, " ") != c.want {
-				t.Errorf("unlisted %q, not %q", got, c.want)
-			}
-		})
-	}
-}
-
-func crowdFinderOf(history []batch) *crowdFinder {
-	c := &crowdFinder{limit: cluster.DefaultListingLimit, patterns: tokens}
-	for _, b := range history {
-		for i := range b.refs {
-			ref := b.ref(i)
-			ref.version = refstore.Version(len(c.refs))
-			c.refs = append(c.refs, ref)
-		}
-	}
-	slices.SortFunc(c.refs, func(a, b countedRef) int { return strings.Compare(a.name, b.name) })
-	return c
-}
-
-// Exceptions for all the old token's refs would keep the listing at its limit, if the policy had room for them.
-func TestTokensThatShareAPatternMakeOneCrowd(t *testing.T) {
-	crowds := crowdFinderOf([]batch{{"rotated", "agents/%[3]x", 9000}, {"agents", "agents/%[3]x1", 1100}}).crowds()
-	if len(crowds) != 1 || crowds[0].prefix != "refs/heads/agents/" || len(crowds[0].makers) != 2 {
-		t.Errorf("unlisted %+v", crowds)
-	}
-}
-
-func TestFlatNamesAreUnlistedByTheirFirstLetters(t *testing.T) {
-	for _, maker := range []string{"admin", "another"} {
-		honest := []batch{{"admin", "alice/%[1]d", 9}, {"admin", "fix-%[1]d", 9}, {"admin", "dave/%[1]d", 9}, {"admin", "develop", 1}, releases}
-		c := crowdFinderOf(append(honest, batch{maker, "%[3]x", 9000}))
-		crowds, left := c.crowds(), 0
-		for _, ref := range c.refs {
-			hidden := slices.ContainsFunc(crowds, func(c crowd) bool { return strings.HasPrefix(ref.name, c.prefix) })
-			if flat := len(ref.name) == len(branches)+2*sha1.Size; flat && !hidden {
-				left++
-			} else if !flat && hidden {
-				t.Fatalf("%s is unlisted", ref.name)
+		var names []string
+		for _, b := range c.history {
+			for i := range b.refs {
+				names = append(names, b.ref(i).name)
 			}
 		}
-		if left > 100 || len(crowds) > 100 {
-			t.Errorf("%d prefixes leave %d of the crowd listed", len(crowds), left)
+		slices.Sort(names)
+		if got := strings.TrimPrefix(largestCrowd(names, 1000), branches); got != c.want {
+			t.Errorf("%s: %q, not %q", name, got, c.want)
 		}
 	}
 }
@@ -170,9 +99,6 @@ func (w *world) push(v *Views, b batch) (refs []string) {
 func inSmallWorld(t *testing.T, test func(w *world)) {
 	inWorld(t, 0, func(w *world) {
 		w.setPolicy(func(l *cluster.Listing) { l.Limit = 100 })
-		for name, patterns := range tokens {
-			w.credentials = append(w.credentials, &auth.Credential{Name: name, Grant: auth.Grant{Repo: w.Repo.ID, Refs: patterns}})
-		}
 		test(w)
 	})
 }
@@ -182,7 +108,7 @@ func TestCrowdIsUnlistedAsItFormsAndStaysSo(t *testing.T) {
 		v := w.gateway()
 		want := append(w.push(v, imported.times(50)), "main")
 		crowd := w.push(v, batch{"agents", "agents/%[1]d", 60})
-		if got := w.policy().Unlisted; len(got) != 1 || got[0].Prefix != "refs/heads/agents/" || !strings.Contains(got[0].Reason, "by agents") {
+		if got := w.policy().Unlisted; len(got) != 1 || got[0].Prefix != "refs/heads/agents/" || got[0].Reason == "" {
 			t.Fatalf("with no fetch yet, the policy has %+v", got)
 		}
 		for _, ref := range crowd[1:] {
@@ -195,70 +121,64 @@ func TestCrowdIsUnlistedAsItFormsAndStaysSo(t *testing.T) {
 	})
 }
 
-// The attacker may push to every name that starts with a, and surrounds alice's with its own.
-func TestNoNamesThatATokenChoosesHideAnothersRef(t *testing.T) {
-	for _, formats := range [][]string{
-		{"alice/x%[1]d"}, {"alice/%[1]d"}, {"a%[3]x"}, {"alice%[1]d", "alice/%[1]d", "ali%[1]d-", "alice/x%[1]d/y"},
-		{"a%[2]d/%[1]d", "a-%[3]x", "alice/x-%[1]d", "aé%[1]d"},
+func TestNoTokenChoosesWhatIsUnlisted(t *testing.T) {
+	for name, history := range map[string][]batch{
+		"under its crowd's prefix":      {{"mallory", "team/%[1]d", 120}, {"alice", "team/fix", 1}},
+		"once the limit is used up":     {{"mallory", "people/mallory/%[1]d", 89}, {"alice", "alice/%[1]d", 20}},
+		"around another's refs":         {{"alice", "alice/x", 1}, {"mallory", "alice/x%[1]d", 150}, releases.times(20)},
+		"with a token for each":         {{"mallory-%[1]d", "team/%[1]d", 150}},
+		"beside a few of an agent tool": {{"alice", "claude/%[1]d", 10}, {"mallory", "claude-%[1]d", 150}},
 	} {
 		inSmallWorld(t, func(w *world) {
-			v := w.gateway()
-			honest := slices.Concat(
-				w.push(v, batch{"alice", "alice/x", 1}), w.push(v, batch{"alice", "alice/1%[1]dfix", 9}),
-				w.push(v, people.times(50)), w.push(v, releases.times(20)))
-			for _, format := range formats {
-				w.push(v, batch{"a", format, 150})
-				honest = append(honest, w.push(v, batch{"releaser", fmt.Sprint("refs/tags/v2.", len(honest)), 1})...)
+			v, want := w.gateway(), 2 // trunk and HEAD
+			for _, b := range history {
+				want += len(w.push(v, b))
 			}
-			got, err := w.forFetch(w.gateway(), w.user("mirror"))
-			if err != nil || len(got) > 115 {
-				t.Errorf("after %v, %d refs are listed: %v", formats, len(got), err)
-			}
-			for _, ref := range honest {
-				if !slices.Contains(got, ref) {
-					t.Fatalf("%v hid %s: %+v", formats, ref, w.policy())
-				}
+			if got, err := w.forFetch(v, w.user("bob")); err != nil || len(got) != want {
+				w.t.Errorf("%s: %d of %d refs are listed: %v, %+v", name, len(got), want, err, w.policy())
 			}
 		})
 	}
 }
 
-func TestNoTokenHasTheRefsThatAnotherMakesLaterUnlisted(t *testing.T) {
-	for name, c := range map[string]struct{ first, later batch }{
-		"under its crowd's prefix":  {batch{"mallory", "team/%[1]d", 120}, batch{"alice", "team/fix", 1}},
-		"once the limit is used up": {batch{"mallory", "people/mallory/%[1]d", 89}, batch{"alice", "alice/%[1]d", 20}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "token-unlists-later-refs", "is not listed")
-			inSmallWorld(t, func(w *world) {
-				v := w.gateway()
-				w.push(v, c.first)
-				later := w.push(v, c.later)
-				if got, err := w.forFetch(v, w.user("bob"), branches); err != nil {
-					t.Error(err)
-				} else if !slices.Contains(got, later[0]) {
-					t.Errorf("%s is not listed", later[0])
-				}
-			})
-		})
-	}
+func TestACrowdThatStaysListedIsReportedUntilItIsDealtWith(t *testing.T) {
+	inSmallWorld(t, func(w *world) {
+		const command = "`coppice policy config demo --unlist refs/heads/bots/`"
+		v, ctx, bots := w.gateway(), w.t.Context(), w.user("")
+		v.minCeiling, bots.Who.Name = 0, "bots"
+		w.push(v, batch{"bots", "bots/%[1]d", 110})
+		if advice := w.gateway().AdviseOnCrowd(ctx, w.Repo); len(v.Crowded()) != 1 || !strings.Contains(advice, command) {
+			t.Errorf("%v are crowded, and the advice is %q", v.Crowded(), advice)
+		}
+		w.tryToCreate(v, batch{"bots", "bots/more-%[1]d", 700})
+		if err := v.MayCreate(ctx, bots, branches+"bots/last"); err == nil || !strings.Contains(err.Error(), command) {
+			t.Errorf("at the brim: %v", err)
+		}
+		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: branches + "bots/"}) })
+		if advice := v.AdviseOnCrowd(ctx, w.Repo); len(v.Crowded()) > 0 || advice != "" {
+			t.Errorf("afterwards %v are crowded, and the advice is %q", v.Crowded(), advice)
+		}
+		if w.tryToCreate(v, batch{"bots", "bots/last", 1}) != 1 {
+			t.Error("the command made no room")
+		}
+	})
 }
 
 func TestListingWithNoCrowdIsWholeUpToItsCeilingAndThenFails(t *testing.T) {
 	inSmallWorld(t, func(w *world) {
 		v, bob := w.gateway(), w.user("bob")
 		v.minCeiling = 0
-		w.setPolicy(func(l *cluster.Listing) { l.ListAlways("refs/heads/kept/") })
-		w.push(v, batch{"any", "kept/%[1]d", 999})
+		w.setPolicy(func(l *cluster.Listing) { l.ListAlways("refs/heads/codex/") })
+		w.push(v, batch{"any", "codex/%[1]d", 999})
 		if got, err := w.forFetch(v, bob, branches); len(got) != 1000 || err != nil {
 			t.Errorf("%d refs are listed: %v", len(got), err)
 		}
-		w.push(v, batch{"any", "kept/more", 1})
+		w.push(v, batch{"any", "codex/more", 1})
 		if got, err := w.forFetch(v, bob, branches); !errors.Is(err, ErrTooMany) {
 			t.Errorf("%d refs are listed: %v", len(got), err)
 		}
-		w.wantFetch(v, bob, byName("kept/1"), "kept/1")
-		w.setPolicy(func(l *cluster.Listing) { l.Forget("refs/heads/kept/") })
+		w.wantFetch(v, bob, byName("codex/1"), "codex/1")
+		w.setPolicy(func(l *cluster.Listing) { l.Forget("refs/heads/codex/") })
 		w.wantFetch(v, w.user("carol"), []string{branches}, "main")
 	})
 }
@@ -276,34 +196,28 @@ func (w *world) tryToCreate(v *Views, b batch) (made int) {
 }
 
 func TestNoOneCredentialTakesAListingToItsCeiling(t *testing.T) {
-	long := strings.Repeat("/"+strings.Repeat("n", 220), 2)
-	for _, always := range []string{"people/", strings.Repeat("x", cluster.MaxListingBytes-reservedBytes-4<<10)} {
-		inSmallWorld(t, func(w *world) {
-			w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + always) })
-			honest := w.push(nil, batch{"alice", "people/%[1]d" + long, 90})
-			gateways := []*Views{w.gateway(), w.gateway(), w.gateway()}
-			for i, v := range gateways {
-				v.minCeiling = 0
-				w.tryToCreate(v, batch{"mallory", "people/%[1]d" + fmt.Sprint(i), 1100})
-			}
-			if w.tryToCreate(gateways[0], batch{"alice", "people/new", 1}) != 1 {
-				t.Error("another credential is refused")
-			}
-			got, err := w.forFetch(gateways[1], w.user("bob"), branches)
-			if err != nil || len(got) < 750 || slices.ContainsFunc(honest, func(ref string) bool { return !slices.Contains(got, ref) }) {
-				t.Errorf("%d refs are listed: %v", len(got), err)
-			}
-			w.setPolicy(func(l *cluster.Listing) { l.Limit *= 2 })
-			if w.tryToCreate(gateways[0], batch{"mallory", "people/more", 1}) != 1 {
-				t.Error("a higher limit makes no room")
-			}
-		})
-	}
+	inSmallWorld(t, func(w *world) {
+		honest := w.push(nil, batch{"alice", "people/%[1]d/x", 90})
+		gateways := []*Views{w.gateway(), w.gateway(), w.gateway()}
+		for i, v := range gateways {
+			v.minCeiling = 0
+			w.tryToCreate(v, batch{"mallory", "people/%[1]d" + fmt.Sprint(i), 1100})
+		}
+		if w.tryToCreate(gateways[0], batch{"alice", "people/new", 1}) != 1 {
+			t.Error("another credential is refused")
+		}
+		got, err := w.forFetch(gateways[1], w.user("bob"), branches)
+		if err != nil || len(got) < 750 || slices.ContainsFunc(honest, func(ref string) bool { return !slices.Contains(got, ref) }) {
+			t.Errorf("%d refs are listed: %v", len(got), err)
+		}
+		w.setPolicy(func(l *cluster.Listing) { l.Limit *= 2 })
+		if w.tryToCreate(gateways[0], batch{"mallory", "people/more", 1}) != 1 {
+			t.Error("a higher limit makes no room")
+		}
+	})
 }
 
-// listingPeople has people/ always listed, so that no crowd there can be unlisted. It returns a gateway with a low ceiling.
-func (w *world) listingPeople() *Views {
-	w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + "people/") })
+func (w *world) withLowCeiling() *Views {
 	v := w.gateway()
 	v.minCeiling = 0
 	return v
@@ -316,7 +230,7 @@ func greedy(i int) batch {
 
 func TestCredentialsTogetherTakeNoListingToItsCeiling(t *testing.T) {
 	inSmallWorld(t, func(w *world) {
-		v := w.listingPeople()
+		v := w.withLowCeiling()
 		for i := range 30 {
 			w.tryToCreate(v, greedy(i))
 			if i == 3 && w.tryToCreate(v, batch{"alice", "people/new", 1}) != 1 {
@@ -339,7 +253,7 @@ func TestAnyNumberOfCredentialsLeaveRoomInAListingForAnother(t *testing.T) {
 // createBeside has so many credentials make all the refs that they can, and then another make one.
 func createBeside(t *testing.T, credentials int) {
 	inSmallWorld(t, func(w *world) {
-		v := w.listingPeople()
+		v := w.withLowCeiling()
 		for i := range credentials {
 			w.tryToCreate(v, greedy(i))
 		}
@@ -351,7 +265,7 @@ func createBeside(t *testing.T, credentials int) {
 
 func TestNoListingIsTakenToItsCeilingByPushesThatAreCheckedAtOnce(t *testing.T) {
 	inSmallWorld(t, func(w *world) {
-		v := w.listingPeople()
+		v := w.withLowCeiling()
 		var pushing sync.WaitGroup
 		for i := range 60 {
 			pushing.Go(func() { w.tryToCreate(v, batch{"mallory", fmt.Sprint("people/", i, "/%[1]d"), 20}) })
@@ -367,10 +281,10 @@ func TestNoListingIsTakenToItsCeilingThroughNodesThatHaveJustStarted(t *testing.
 	inWorld(t, 0, func(w *world) {
 		const ceiling = 3 * leewayParts * minCounters // so that a node lets two creations by uncounted
 		w.setPolicy(func(l *cluster.Listing) { l.Limit = ceiling / ceilingFactor })
-		v := w.listingPeople()
+		v := w.withLowCeiling()
 		w.tryToCreate(v, batch{"mallory", "people/%[1]d", v.stateOf(w.Repo).brim() + 10})
 		for _, surveyed := range []bool{false, true} {
-			restarted := w.listingPeople()
+			restarted := w.withLowCeiling()
 			if surveyed {
 				w.forPush(restarted, w.user("mallory"))
 			}
@@ -455,27 +369,4 @@ func TestACensusForgetsTheRefsThatHaveSinceBeenUnlisted(t *testing.T) {
 			t.Error("a listing of one ref is taken to be full")
 		}
 	})
-}
-
-// A token that is now revoked left refs with long names, and its successor makes a crowd among them.
-func TestAConfinedCrowdWhoseExceptionsDoNotFitHidesNothingAndFailsNoListing(t *testing.T) {
-	long := strings.Repeat("/"+strings.Repeat("n", 220), 2)
-	for _, maker := range []string{"seven", "bots"} {
-		inSmallWorld(t, func(w *world) {
-			w.setPolicy(func(l *cluster.Listing) {
-				l.ListAlways(branches + strings.Repeat("x", cluster.MaxListingBytes-reservedBytes-4<<10))
-			})
-			v := w.gateway()
-			v.minCeiling = 0
-			others := w.push(nil, batch{"revoked", "agents/7/%[1]d" + long, 80})
-			w.tryToCreate(v, batch{maker, "agents/7/%[1]d-bot", 1000})
-			if w.tryToCreate(v, batch{"alice", "topic", 1}) != 1 {
-				t.Errorf("after a crowd by %s, another credential is refused", maker)
-			}
-			got, err := w.forFetch(v, w.user("bob"), branches)
-			if hidden := slices.DeleteFunc(others, func(ref string) bool { return slices.Contains(got, ref) }); len(hidden) > 0 {
-				t.Errorf("after a crowd by %s, %d of another's refs are not listed: %v", maker, len(hidden), err)
-			}
-		})
-	}
 }

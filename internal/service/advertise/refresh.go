@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A listing in which no crowd can be singled out stays complete past its limit. At its ceiling it fails
+	// A listing whose crowd may not be unlisted stays complete past its limit. At its ceiling it fails
 	// instead, and is not scanned again for overflowRest.
 	ceilingFactor  = 10
 	minCeilingRefs = 100_000
@@ -25,7 +25,7 @@ const (
 
 var (
 	// ErrTooMany means that a repository lists more refs than a node will keep.
-	ErrTooMany = errors.New("this repository has too many refs to list, and no one prefix accounts for them")
+	ErrTooMany = errors.New("this repository has too many refs to list")
 	// ErrIncomplete means that a listing failed rather than leave out the refs of some shard.
 	ErrIncomplete = errors.New("the refs cannot be listed in full")
 )

@@ -3,8 +3,8 @@
 //
 // A fetch is shown every ref, except under the prefixes that a repository's policy unlists (fetch.go). There it is
 // shown the caller's view: the refs that they lately pushed or fetched by name (view.go). Each node keeps the listed
-// refs, encoded, and brings them up to date by their changes (refresh.go). When they outgrow their limit, the crowd
-// of refs that took them there is unlisted (unlist.go, crowd.go). If it cannot be, its maker is stopped (brim.go).
+// refs, encoded, and brings them up to date by their changes (refresh.go). When they outgrow their limit, a crowd
+// under a prefix that the policy names is unlisted (unlist.go). Any other is reported (crowd.go), and stopped (brim.go).
 //
 // A push is shown trunk and the view, and the listed refs if they are few (push.go, large.go). It is also shown some
 // trunk commits that the caller may have, so that it uploads little (haves.go, served.go). Where it is not
@@ -64,7 +64,6 @@ type Caller struct {
 type Catalog interface {
 	cluster.Source
 	UpdateRepo(ctx context.Context, name string, edit func(*cluster.Repo) error) error
-	Credentials() []*auth.Credential
 }
 
 // Views answers for every repository. It is safe for concurrent use.

@@ -31,8 +31,7 @@ type world struct {
 	client *pushtest.Client
 	state  *cluster.State
 	// commits are trunk's, oldest first.
-	commits     []object.ID
-	credentials []*auth.Credential
+	commits []object.ID
 
 	mu    sync.Mutex
 	down  cluster.ShardID
@@ -84,8 +83,6 @@ func (w *world) UpdateRepo(_ context.Context, name string, edit func(*cluster.Re
 	}
 	return err
 }
-
-func (w *world) Credentials() []*auth.Credential { return w.credentials }
 
 func (w *world) policy() cluster.Listing { return w.State().Repos[w.Repo.Name].Listing }
 
