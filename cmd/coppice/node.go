@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/node"
 	"coppice.dev/coppice/internal/server/api"
 )
@@ -60,7 +61,7 @@ func nodeTokenCommand() *cobra.Command {
 	var cfg node.Config
 	cmd := &cobra.Command{
 		Use:   "token",
-		Short: "Print the administrator's token that the cluster was founded with",
+		Short: "Print the administrator's token that follows from the cluster's secret",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := cfg.Load(cmd.Flags()); err != nil {
@@ -69,7 +70,7 @@ func nodeTokenCommand() *cobra.Command {
 			if err := cfg.LoadSecret(); err != nil {
 				return err
 			}
-			fmt.Fprintln(cmd.OutOrStdout(), node.AdminToken(cfg.Secret))
+			fmt.Fprintln(cmd.OutOrStdout(), auth.FirstToken(cfg.Secret))
 			return nil
 		},
 	}

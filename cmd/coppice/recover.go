@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/node"
 	"coppice.dev/coppice/internal/server/api"
@@ -63,7 +64,7 @@ is older than the arrival of some slots, it also waits for --give-up-slots, and 
 			if err := cfg.LoadSecret(); err != nil {
 				return nil, err
 			}
-			request.Key = node.RecoveryKey(cfg.Secret)
+			request.Key = auth.RecoveryKey(cfg.Secret)
 		}
 		for _, group := range groups {
 			done, err := call[api.Recovered](cmd, http.MethodPost, "/groups/"+group.Name+"/recover", request)

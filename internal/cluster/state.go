@@ -98,6 +98,10 @@ type State struct {
 	LastNode  NodeID
 	LastShard ShardID
 	LastRepo  RepoID
+	// FirstToken is the ID of the credential that the secret's own token proves, whatever the secret now is.
+	FirstToken string `json:",omitempty"`
+	// SealedKeys has a copy of the cluster's keys for each secret that it has had, oldest first.
+	SealedKeys [][]byte `json:",omitempty"`
 	// Quotas are tried in order.
 	Quotas []Quota `json:",omitempty"`
 	// Removed is oldest first.

@@ -60,7 +60,7 @@ func (w *world) fetch(ctx context.Context, out io.Writer, args protocol.FetchReq
 }
 
 func (w *world) fetcher() *fetch.Fetcher {
-	return fetch.New(w.Gateway(w.Refs, w.Packs).Store, fetch.Config{Secret: "a secret"})
+	return fetch.New(w.Gateway(w.Refs, w.Packs).Store, fetch.Config{LinkKey: func() []byte { return []byte("a secret") }})
 }
 
 func inWorldWithReaders(t *testing.T, test func(t *testing.T, w *world)) {
@@ -141,7 +141,7 @@ func TestALinkGivesOutNoHistoryTwoGracePeriodsAfterItWasDropped(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		link, gateway := w.link(), fetch.New(w.Gateway(w.Refs, cached).Store, fetch.Config{Secret: "a secret"})
+		link, gateway := w.link(), fetch.New(w.Gateway(w.Refs, cached).Store, fetch.Config{LinkKey: func() []byte { return []byte("a secret") }})
 		w.commit(trunk, w.root)
 		dropped, served := time.Now(), 0
 		for ; time.Since(dropped) < 3*grace; time.Sleep(time.Second) {

@@ -32,6 +32,8 @@ type Config struct {
 	SecretFile        string
 	// Secret has no flag, since anyone on the machine can read a command line.
 	Secret string
+	// OldSecret is accepted beside Secret during a rotation.
+	OldSecret, OldSecretFile string
 
 	HTTP, PublicURL string
 	TLSCert, TLSKey string
@@ -75,6 +77,8 @@ func (c *Config) Flags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.Expect, "expect", 0, "when founding, wait for this `many` nodes before placing the shards")
 	flags.StringVar(&c.SecretFile, "secret-file", "",
 		"the `file` that holds the cluster's secret; or set COPPICE_SECRET")
+	flags.StringVar(&c.OldSecretFile, "old-secret-file", "",
+		"during a rotation, the `file` that holds the secret being replaced; or set COPPICE_OLD_SECRET")
 
 	flags.StringVar(&c.HTTP, "http", ":7400", "the `address` to listen on for Git, the API and health checks")
 	flags.StringVar(&c.PublicURL, "public-url", "",
@@ -143,7 +147,7 @@ var nodeName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // Complete fills in what follows from other keys, and refuses a configuration that cannot work.
 func (c *Config) Complete() error {
-	if err := errors.Join(c.LoadSecret(), c.completeAddresses(), c.checkBucket()); err != nil {
+	if err := errors.Join(c.LoadSecret(), c.loadOldSecret(), c.completeAddresses(), c.checkBucket()); err != nil {
 		return err
 	}
 	switch {

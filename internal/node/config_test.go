@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"coppice.dev/coppice/internal/cluster/auth"
 )
 
 const testSecret = "a secret for tests alone"
@@ -93,7 +95,7 @@ func TestABadConfigurationIsRefusedByItsKey(t *testing.T) {
 
 func TestTheFirstTokenFollowsFromTheSecretAlone(t *testing.T) {
 	// Clusters have been founded with it, so it must never change.
-	if got := AdminToken(testSecret); got != "cop_YC5WTONYWPTH37HXYWJ3ZBIS3IQE22NF" {
+	if got := auth.FirstToken(testSecret); got != "cop_YC5WTONYWPTH37HXYWJ3ZBIS3IQE22NF" {
 		t.Errorf("got %s", got)
 	}
 }

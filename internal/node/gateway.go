@@ -58,7 +58,7 @@ func (n *node) startGateway(context.Context) error {
 	handler := api.New(api.Config{
 		Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gw, Checker: checker,
 		Mender: mend.New(n.objectDB, n.path(scratchDir)), Disks: n.packNodes, Bucket: n.bucket.Load(),
-		ObjectDB: n.objectDB, Watcher: n.refs, Draining: n.front.draining, RecoveryKey: RecoveryKey(n.cfg.Secret),
+		ObjectDB: n.objectDB, Watcher: n.refs, Draining: n.front.draining,
 	})
 	handler = console.Handler(handler)
 	if n.cfg.Roles.Has(cluster.RoleGateway) {
@@ -73,15 +73,12 @@ func (n *node) startGateway(context.Context) error {
 }
 
 func (n *node) startSSH(gw *gateway.Gateway) error {
-	server, err := gw.NewSSHServer(n.cfg.Secret)
-	if err != nil {
-		return err
-	}
+	server := gw.NewSSHServer()
 	listener, err := net.Listen("tcp", n.cfg.SSH)
 	if err != nil {
 		return badKey("ssh", "%w", err)
 	}
-	slog.Info("serving SSH", "addr", n.cfg.SSH, "host_key", server.Fingerprint)
+	slog.Info("serving SSH", "addr", n.cfg.SSH, "host_key", server.Fingerprint())
 	n.front.ssh = server
 	go server.Serve(listener)
 	return nil
@@ -90,7 +87,8 @@ func (n *node) startSSH(gw *gateway.Gateway) error {
 // newFetcher also starts the upkeep of the bucket's downloads, if the fetcher is to link to those.
 func (n *node) newFetcher() *fetch.Fetcher {
 	config := fetch.Config{
-		Secret: n.cfg.Secret, PackOrigin: n.cfg.PackURL, ScratchDir: n.path(scratchDir), Keyring: n.catalog, Closing: n.front.closing,
+		LinkKey:    func() []byte { return n.catalog.Keys().Links },
+		PackOrigin: n.cfg.PackURL, ScratchDir: n.path(scratchDir), Keyring: n.catalog, Closing: n.front.closing,
 	}
 	if !n.cfg.BucketLinks {
 		return fetch.New(n.objectDB, config)

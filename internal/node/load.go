@@ -14,6 +14,7 @@ import (
 // the variable COPPICE_SECRET_FILE.
 func (c *Config) Load(flags *pflag.FlagSet) error {
 	c.Secret = os.Getenv(variable("secret"))
+	c.OldSecret = os.Getenv(variable("old-secret"))
 	var err error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		if value := os.Getenv(variable(flag.Name)); value != "" && !flag.Changed && err == nil {

@@ -1,12 +1,10 @@
 package node
 
 import (
-	"crypto/hkdf"
-	"crypto/sha256"
-	"encoding/base32"
 	"os"
 	"strings"
 
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
@@ -26,17 +24,24 @@ func (c *Config) LoadSecret() error {
 	return nil
 }
 
-// AdminToken returns the token that a cluster is founded with. It follows from the secret, so it
-// needs no safe place of its own, but it does not reveal the secret, and can be revoked like any other.
-func AdminToken(secret string) string { return "cop_" + derive(secret, "coppice first token") }
-
-// RecoveryKey shows that whoever asks for a recovery has the secret. It is no token, so it cannot leak as one does.
-func RecoveryKey(secret string) string { return derive(secret, "coppice recovery") }
-
-func derive(secret, purpose string) string {
-	key, err := hkdf.Key(sha256.New, []byte(secret), nil, purpose, 20)
-	if err != nil {
-		panic(err) // Only a length beyond what the hash allows is refused.
+// loadOldSecret reads the secret that is being replaced, if there is one. An empty file means that there is none.
+func (c *Config) loadOldSecret() error {
+	if c.OldSecretFile != "" {
+		text, err := os.ReadFile(c.OldSecretFile)
+		if err != nil {
+			return badKey("old-secret-file", "%w", err)
+		}
+		c.OldSecret = strings.TrimSpace(string(text))
 	}
-	return base32.StdEncoding.EncodeToString(key)
+	if c.OldSecret != "" && len(c.OldSecret) < rpc.MinSecretBytes {
+		return badKey("old-secret-file", "that is too short to have been a cluster's secret")
+	}
+	return nil
+}
+
+func (c *Config) secrets() auth.Secrets {
+	if c.OldSecret == "" || c.OldSecret == c.Secret {
+		return auth.Secrets{c.Secret}
+	}
+	return auth.Secrets{c.Secret, c.OldSecret}
 }

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
-	"coppice.dev/coppice/internal/node"
 	"coppice.dev/coppice/test/devcluster"
 )
 
@@ -39,7 +39,7 @@ func TestAWrongSecretIsCalledThat(t *testing.T) {
 	s.must(n.Restart())
 	s.awaitReadyz(n, words)
 
-	s.Token = node.AdminToken(wrong)
+	s.Token = auth.FirstToken(wrong)
 	s.requireRefusal("this cluster's secret", "status")
 }
 

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/node"
 	"coppice.dev/coppice/internal/server/api"
 )
@@ -91,7 +92,7 @@ func (m *manifest) start(o Options) error {
 	if err != nil {
 		return err
 	}
-	m.Token = node.AdminToken(secret)
+	m.Token = auth.FirstToken(secret)
 	for i := range l.Nodes {
 		p := l.node(o, binary, i)
 		if err := p.start(l.Nodes); err != nil {

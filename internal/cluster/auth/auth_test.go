@@ -26,6 +26,10 @@ type ring map[string]*Credential
 
 func (r ring) Credential(id string) *Credential { return r[id] }
 
+func (ring) State() *cluster.State { return &cluster.State{} }
+func (ring) Secrets() Secrets      { return nil }
+func (ring) Keys() Keys            { return Keys{Tokens: make([]byte, keyBytes)} }
+
 func (r ring) add(c Credential) *Credential {
 	r[c.ID] = &c
 	return &c
@@ -37,17 +41,17 @@ func TestTokenWorksUntilItExpiresOrIsRevoked(t *testing.T) {
 	if stored, _ := json.Marshal(record); strings.Contains(string(stored), secret[len(secretPrefix):]) {
 		t.Fatalf("the record holds the secret: %s", stored)
 	}
-	who, err := CheckToken(keys, "agent", secret)
+	who, err := NewChecker(keys).Check(t.Context(), "agent", secret)
 	if err != nil || who.String() != "agent@ci" {
 		t.Fatalf("got %v, %v", who, err)
 	}
 	for _, wrong := range []string{"", NewSecret(), record.ID} {
-		if _, err := CheckToken(keys, "agent", wrong); !errors.Is(err, ErrUnrecognised) {
+		if _, err := NewChecker(keys).Check(t.Context(), "agent", wrong); !errors.Is(err, ErrUnrecognised) {
 			t.Errorf("token %q: %v", wrong, err)
 		}
 	}
 	record.Expires = time.Now().Add(-time.Second)
-	if _, err := CheckToken(keys, "agent", secret); !errors.Is(err, ErrExpired) {
+	if _, err := NewChecker(keys).Check(t.Context(), "agent", secret); !errors.Is(err, ErrExpired) {
 		t.Errorf("expired: %v", err)
 	}
 	delete(keys, record.ID)
@@ -99,7 +103,7 @@ func TestPublicKeyIsNoToken(t *testing.T) {
 	if _, err := CheckKey(keys, "git", key); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := CheckToken(keys, "git", string(key.Marshal())); err == nil {
+	if _, err := NewChecker(keys).Check(t.Context(), "git", string(key.Marshal())); err == nil {
 		t.Fatal("knowing a public key was enough")
 	}
 }

@@ -84,11 +84,6 @@ func newCredential(kind Kind, presented, name string, grant Grant) Credential {
 	return Credential{ID: digest(kind, presented), Kind: kind, Name: name, Grant: grant, Created: clock.Now().UTC()}
 }
 
-// CheckToken returns the identity that a token proves.
-func CheckToken(ring Keyring, user, secret string) (Identity, error) {
-	return ring.Credential(digest(KindToken, secret)).identify(user)
-}
-
 // Recheck reports whether the credential behind an identity still stands. Whatever outlasts a
 // request, such as an SSH connection or a stream of events, calls it again and again.
 func Recheck(ring Keyring, who Identity) error {

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -93,8 +95,9 @@ func (t *Trust) accepts(c claims) error {
 // Checker checks both kinds of token: the cluster's own, and those of trusted issuers. It calls an
 // issuer only for its keys, when it meets one that it has not seen or they have grown old.
 type Checker struct {
-	ring    Keyring
-	issuers *otter.Cache[string, issuerKeys]
+	ring        Cluster
+	firstTokens []string
+	issuers     *otter.Cache[string, issuerKeys]
 	// paces outlive the verifiers, since a discovery that fails leaves none.
 	paces    *otter.Cache[string, *rate.Limiter]
 	verified *otter.Cache[string, verifiedToken]
@@ -113,19 +116,24 @@ type verifiedToken struct {
 }
 
 // NewChecker checks tokens against ring.
-func NewChecker(ring Keyring) *Checker {
+func NewChecker(ring Cluster) *Checker {
+	var firstTokens []string
+	for _, secret := range ring.Secrets() {
+		firstTokens = append(firstTokens, digest(KindToken, FirstToken(secret)))
+	}
 	return &Checker{
-		ring:     ring,
-		issuers:  otter.Must(&otter.Options[string, issuerKeys]{MaximumSize: maxIssuers}),
-		paces:    otter.Must(&otter.Options[string, *rate.Limiter]{MaximumSize: maxIssuers}),
-		verified: otter.Must(&otter.Options[string, verifiedToken]{MaximumSize: maxVerifiedTokens}),
+		firstTokens: firstTokens,
+		ring:        ring,
+		issuers:     otter.Must(&otter.Options[string, issuerKeys]{MaximumSize: maxIssuers}),
+		paces:       otter.Must(&otter.Options[string, *rate.Limiter]{MaximumSize: maxIssuers}),
+		verified:    otter.Must(&otter.Options[string, verifiedToken]{MaximumSize: maxVerifiedTokens}),
 	}
 }
 
 // Check returns the identity that a token proves.
 func (c *Checker) Check(ctx context.Context, user, token string) (Identity, error) {
 	if !isSigned(token) {
-		return CheckToken(c.ring, user, token)
+		return c.stored(token).identify(user)
 	}
 	key := digest(KindTrust, token)
 	known, seen := c.verified.GetIfPresent(key)
@@ -224,4 +232,25 @@ func (t pacedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	return http.DefaultTransport.RoundTrip(r)
+}
+
+// Cluster is what a node knows with no network call.
+type Cluster interface {
+	Keyring
+	cluster.Source
+	Secrets() Secrets
+	Keys() Keys
+}
+
+// stored returns the record of one of the cluster's own tokens, or nil. The first token's record goes by the secrets
+// that this node holds now, and never by the hash that it was stored under.
+func (c *Checker) stored(token string) *Credential {
+	id, first := digest(KindToken, token), c.ring.State().FirstToken
+	switch {
+	case slices.Contains(c.firstTokens, id):
+		return c.ring.Credential(cmp.Or(first, id))
+	case id == first:
+		return nil
+	}
+	return c.ring.Credential(id)
 }

@@ -33,11 +33,10 @@ type Config struct {
 	Founding bool
 	// Peers are addresses to find the cluster at. If they include this node's, they are its founders.
 	Peers []string
-	// Expect and Admin are used only to found the cluster: see cluster.State for the first; the
-	// second is the first credential.
-	Expect int
-	Admin  auth.Credential
-	Flags  Flags
+	// Expect is used only to found the cluster: see cluster.State.
+	Expect  int
+	Secrets auth.Secrets
+	Flags   Flags
 
 	// These are what this node tells others of itself. All after Ready may be nil, and Disk may return nil.
 	Version    string
@@ -87,7 +86,8 @@ func Open(cfg Config) (*Agent, error) {
 		return nil, err
 	}
 	a := &Agent{
-		Catalog: &Catalog{replica: m, origin: f}, cfg: cfg, follower: f, opened: time.Now(), strangers: map[string]bool{},
+		Catalog: &Catalog{replica: m, origin: f, secrets: cfg.Secrets},
+		cfg:     cfg, follower: f, opened: time.Now(), strangers: map[string]bool{},
 		leader: &leader{host: cfg.Host, replica: m, followers: newFollowers()},
 	}
 	a.agent, a.reach = a, newReach(a)
@@ -101,6 +101,7 @@ func Open(cfg Config) (*Agent, error) {
 	cfg.Host.Follow(func(g etcdgroup.Group) etcdgroup.Plan { return a.plan(a.State(), g) })
 	rpc.HandleJSON(cfg.Server, methodCommit, a.leader.commit)
 	rpc.HandleJSON(cfg.Server, methodFollow, a.leader.follow)
+	rpc.HandleJSON(cfg.Server, methodFoundedWith, a.leader.foundedWith)
 	rpc.HandleJSON(cfg.Server, methodAnnounce, f.learnLeader)
 	rpc.HandleJSON(cfg.Server, methodLocate, func(context.Context, struct{}) ([]string, error) {
 		return m.State().CatalogMembers, nil
@@ -236,6 +237,9 @@ func (a *Agent) Join(ctx context.Context) error {
 	if err := a.Update(ctx, a.enrol); err != nil {
 		return err
 	}
+	if err := a.sealKeys(ctx); err != nil {
+		return err
+	}
 	return a.reconcileFlags(ctx)
 }
 
@@ -244,10 +248,12 @@ func (a *Agent) found(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	admin := auth.NewToken(auth.NewSecret(), firstTokenName, auth.Grant{Access: auth.Admin}) // No one learns that token.
 	state := &cluster.State{
 		ID: a.cfg.Cluster, Replicas: len(a.cfg.Peers), CatalogMembers: a.cfg.Peers, Expect: a.cfg.Expect, Settings: settings,
+		FirstToken: admin.ID, SealedKeys: a.secrets.NewKeys(),
 	}
-	_, err = a.propose(ctx, proposal{Edits: true, Rows: append(stateRows(state), credentialRow(a.cfg.Admin))})
+	_, err = a.propose(ctx, proposal{Edits: true, Rows: append(stateRows(state), credentialRow(admin))})
 	if errors.Is(err, errConflict) {
 		return nil // Another founder was first.
 	}

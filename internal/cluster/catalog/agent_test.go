@@ -72,7 +72,7 @@ func (n *testNode) serve(listener net.Listener) {
 	n.Agent = must(Open(Config{
 		Self: cluster.Node{Name: n.name, Addr: n.addr, Roles: cluster.RoleRefs}, Peers: n.peers,
 		Cluster: rand.Text(), Founding: true,
-		Admin: token("admin"), Ready: func() bool { return true }, Rebuilding: n.rebuilding.Load,
+		Secrets: auth.Secrets{grouptest.Secret}, Ready: func() bool { return true }, Rebuilding: n.rebuilding.Load,
 		CachePath: filepath.Join(n.dir, "cache"), Host: host, Server: server, Client: client,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
@@ -219,11 +219,11 @@ func TestANodeRestartsFromItsCacheWhileTheCatalogGroupIsDown(t *testing.T) {
 	nodes := startCluster(t, 4)
 	n := nodes[3]
 	must(n.CreateRepo(t.Context(), cluster.NewRepo("kept")))
-	must(0, n.DeleteCredential(t.Context(), "admin"))
+	must(0, n.DeleteCredential(t.Context(), n.State().FirstToken))
 	must(0, n.PutCredential(t.Context(), token("last")))
 	each(nodes, func(n *testNode) { n.stop() })
 	n.start()
-	if _, ok := n.Self(); !ok || n.State().Repos["kept"] == nil || n.Credential("admin") != nil || n.Credential("last") == nil {
+	if _, ok := n.Self(); !ok || n.State().Repos["kept"] == nil || n.named(firstTokenName) != nil || n.Credential("last") == nil {
 		t.Errorf("the cache gave %+v and %v", n.State().Repos, n.Credentials())
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)

@@ -64,7 +64,8 @@ func refusef(format string, args ...any) error { return Refusal(fmt.Sprintf(form
 // Catalog is one node's copy, and the way to change the original.
 type Catalog struct {
 	*replica
-	origin origin
+	origin  origin
+	secrets auth.Secrets
 	// agent is nil if there are no nodes, as in NewMemory.
 	agent *Agent
 	// editing makes this node's updates take turns, which spares them conflicts with each other.
@@ -299,7 +300,8 @@ func (c *Catalog) DeleteCredential(ctx context.Context, id string) error {
 
 // NewMemory returns a Catalog that is its own origin, for tests.
 func NewMemory(state cluster.State) *Catalog {
-	m := newReplica()
+	m, secrets := newReplica(), auth.Secrets{rand.Text()}
+	state.SealedKeys = secrets.NewKeys()
 	for _, repo := range state.Repos {
 		state.LastRepo = max(state.LastRepo, repo.ID)
 	}
@@ -307,7 +309,7 @@ func NewMemory(state cluster.State) *Catalog {
 	if _, err := m.apply(head{}, whole); err != nil {
 		panic(err)
 	}
-	return &Catalog{replica: m, origin: &memoryOrigin{replica: m}}
+	return &Catalog{replica: m, origin: &memoryOrigin{replica: m}, secrets: secrets}
 }
 
 type memoryOrigin struct {

@@ -142,6 +142,7 @@ type pong struct {
 	Disk       *cluster.DiskUsage
 	Store      StoreReport
 	Flags      Flags `json:",omitempty"`
+	OldSecret  bool  `json:",omitempty"`
 }
 
 func (a *Agent) ready() bool { return a.cfg.Ready() && a.Trouble() == "" }
@@ -151,7 +152,7 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 	self, _ := nodeNamed(state, cfg.Self.Name)
 	reply := pong{
 		Name: cfg.Self.Name, Ready: a.ready(), Leaving: self.Leaving, Redundancy: state.Redundancy.Since,
-		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags,
+		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags, OldSecret: len(cfg.Secrets) > 1,
 		Stored: a.follower.cache.revision.Load(), TrustsDisks: state.TrustDisks,
 		Rebuilding: cfg.Rebuilding != nil && cfg.Rebuilding(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
 	}
@@ -253,6 +254,7 @@ func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
 	status.Crowded = crowdedRepos(state, pongs)
 	status.judge(state)
 	status.addStores(state, nodes, pongs)
+	status.noteRotation(pongs)
 	return status
 }
 

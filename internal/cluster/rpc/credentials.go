@@ -29,7 +29,7 @@ const MinSecretBytes = 16
 
 // ErrWrongSecret means that two nodes were given different secrets. Neither can tell whose is the wrong one.
 var ErrWrongSecret = errors.New("that node and this one have different cluster secrets; " +
-	"give every node the same secret-file or COPPICE_SECRET")
+	"give every node the same secret-file or COPPICE_SECRET, or during a rotation the other as old-secret-file")
 
 // ErrOlderRelease means that the other node's folder and packs are in a format that this release does not read.
 var ErrOlderRelease = errors.New("that node runs an older release, whose data is in another format; " +
@@ -47,7 +47,7 @@ func refuseOlderRelease(conn tls.ConnectionState) error {
 
 // explainHandshake returns ErrWrongSecret if the other end showed a node's certificate from another authority.
 func explainHandshake(err error) error {
-	if unknown, ok := errors.AsType[x509.UnknownAuthorityError](err); ok && unknown.Cert.Subject.CommonName == ServerName {
+	if unknown, ok := errors.AsType[x509.UnknownAuthorityError](err); ok && unknown.Cert.Issuer.CommonName == authorityName {
 		return ErrWrongSecret
 	}
 	return err
@@ -55,9 +55,11 @@ func explainHandshake(err error) error {
 
 // Credentials prove to other nodes that this one knows the cluster's secret, and say who it is.
 type Credentials struct {
-	authority             *x509.Certificate
-	authorityKey, nodeKey ed25519.PrivateKey
-	current               atomic.Pointer[certified]
+	authority
+	// trusted has the root of each secret, and crossSigned the first of those as each of the others signed it.
+	trusted     []*x509.Certificate
+	crossSigned [][]byte
+	current     atomic.Pointer[certified]
 	// serial names this process, and roster is the others that it has met.
 	serial int64
 	roster roster
@@ -70,26 +72,53 @@ type certified struct {
 
 // NewCredentials derives an authority from the secret. Every node derives the same one, and signs its
 // own certificate, which is valid whatever the clock says. Until Assume, that names no node.
-func NewCredentials(secret string) (*Credentials, error) {
+//
+// The authority of an old secret is trusted too, and cross-signs the new one. So two nodes can talk if they share any secret.
+func NewCredentials(secret string, old ...string) (*Credentials, error) {
+	own, err := newAuthority(secret)
+	if err != nil {
+		return nil, err
+	}
+	c := &Credentials{authority: own, trusted: []*x509.Certificate{own.root}}
+	c.serial = olderSerial + 1 + mathrand.Int64N(1<<62)
+	for _, secret := range old {
+		former, err := newAuthority(secret)
+		if err != nil {
+			return nil, err
+		}
+		crossSigned, err := sign(own.root, former.root, own.rootKey, former.rootKey)
+		if err != nil {
+			return nil, err
+		}
+		c.trusted, c.crossSigned = append(c.trusted, former.root), append(c.crossSigned, crossSigned.Raw)
+	}
+	c.roster.met = map[string][]*process{}
+	return c, c.Assume(Identity{})
+}
+
+// authority is what follows from one secret.
+type authority struct {
+	root             *x509.Certificate
+	rootKey, nodeKey ed25519.PrivateKey
+}
+
+const authorityName = "Coppice cluster"
+
+func newAuthority(secret string) (a authority, _ error) {
 	if len(secret) < MinSecretBytes {
-		return nil, fmt.Errorf("the cluster secret needs at least %d characters; "+
+		return a, fmt.Errorf("the cluster secret needs at least %d characters; "+
 			"make one with `openssl rand -hex 32`", MinSecretBytes)
 	}
 	seeds, err := hkdf.Key(sha256.New, []byte(secret), nil, "coppice node certificates", 2*ed25519.SeedSize)
 	if err != nil {
-		return nil, fmt.Errorf("deriving keys: %w", err)
+		return a, fmt.Errorf("deriving keys: %w", err)
 	}
-	authorityKey := ed25519.NewKeyFromSeed(seeds[:ed25519.SeedSize])
-	nodeKey := ed25519.NewKeyFromSeed(seeds[ed25519.SeedSize:])
-
-	authority := template(1, "Coppice cluster")
-	authority.IsCA, authority.KeyUsage = true, x509.KeyUsageCertSign
-	if authority, err = sign(authority, authority, authorityKey, authorityKey); err != nil {
-		return nil, err
-	}
-	c := &Credentials{authority: authority, authorityKey: authorityKey, nodeKey: nodeKey, serial: olderSerial + 1 + mathrand.Int64N(1<<62)}
-	c.roster.met = map[string][]*process{}
-	return c, c.Assume(Identity{})
+	a.rootKey = ed25519.NewKeyFromSeed(seeds[:ed25519.SeedSize])
+	a.nodeKey = ed25519.NewKeyFromSeed(seeds[ed25519.SeedSize:])
+	root := template(1, authorityName)
+	root.IsCA, root.KeyUsage = true, x509.KeyUsageCertSign
+	a.root, err = sign(root, root, a.rootKey, a.rootKey)
+	return a, err
 }
 
 // Assume makes every later connection prove this identity.
@@ -98,11 +127,12 @@ func (c *Credentials) Assume(id Identity) error {
 	node.DNSNames, node.URIs = []string{ServerName, "*." + ServerName}, []*url.URL{id.uri()}
 	node.KeyUsage = x509.KeyUsageDigitalSignature
 	node.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	node, err := sign(node, c.authority, c.nodeKey, c.authorityKey)
+	node, err := sign(node, c.root, c.nodeKey, c.rootKey)
 	if err != nil {
 		return err
 	}
-	c.current.Store(&certified{id, tls.Certificate{Certificate: [][]byte{node.Raw}, PrivateKey: c.nodeKey, Leaf: node}})
+	chain := append([][]byte{node.Raw}, c.crossSigned...)
+	c.current.Store(&certified{id, tls.Certificate{Certificate: chain, PrivateKey: c.nodeKey, Leaf: node}})
 	return nil
 }
 
@@ -133,7 +163,9 @@ func sign(cert, parent *x509.Certificate, key, parentKey ed25519.PrivateKey) (*x
 // TLSConfig returns a new configuration, for dialling or listening, that accepts only holders of the secret.
 func (c *Credentials) TLSConfig() *tls.Config {
 	pool := x509.NewCertPool()
-	pool.AddCert(c.authority)
+	for _, root := range c.trusted {
+		pool.AddCert(root)
+	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		ServerName: ServerName,
@@ -157,6 +189,10 @@ func (c *Credentials) WriteFiles(dir string) (Files, error) {
 	if err != nil {
 		return Files{}, fmt.Errorf("encoding the node's key: %w", err)
 	}
+	var roots [][]byte
+	for _, root := range c.trusted {
+		roots = append(roots, root.Raw)
+	}
 	files := Files{
 		CA:   filepath.Join(dir, "ca.pem"),
 		Cert: filepath.Join(dir, "node.pem"),
@@ -164,16 +200,20 @@ func (c *Credentials) WriteFiles(dir string) (Files, error) {
 	}
 	return files, errors.Join(
 		os.MkdirAll(dir, 0o700),
-		writePEM(files.CA, "CERTIFICATE", c.authority.Raw),
-		writePEM(files.Cert, "CERTIFICATE", c.current.Load().certificate.Leaf.Raw),
+		writePEM(files.CA, "CERTIFICATE", roots...),
+		writePEM(files.Cert, "CERTIFICATE", c.current.Load().certificate.Certificate...),
 		writePEM(files.Key, "PRIVATE KEY", key),
 	)
 }
 
 // writePEM replaces the file in one step, because etcd reads it again at every handshake.
-func writePEM(path, kind string, der []byte) error {
+func writePEM(path, kind string, blocks ...[]byte) error {
+	var text []byte
+	for _, der := range blocks {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})...)
+	}
 	fresh := path + "." + rand.Text()
-	if err := os.WriteFile(fresh, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600); err != nil {
+	if err := os.WriteFile(fresh, text, 0o600); err != nil {
 		return err
 	}
 	return os.Rename(fresh, path)

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/subtle"
 	"errors"
 	"net/http"
 	"time"
@@ -151,7 +150,7 @@ func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error)
 
 func (s *server) admitRecovery(r request, asked Recovery) error {
 	if asked.Key != "" {
-		if subtle.ConstantTimeCompare([]byte(asked.Key), []byte(s.RecoveryKey)) != 1 {
+		if !s.Catalog.Secrets().HasRecoveryKey(asked.Key) {
 			return gateway.Problemf(http.StatusForbidden, "that is not this cluster's secret")
 		}
 		return nil

@@ -48,8 +48,6 @@ type Config struct {
 	Watcher  refstore.Watcher
 	// Draining is closed when the node begins to stop, which ends every stream of events.
 	Draining <-chan struct{}
-	// RecoveryKey follows from the cluster's secret. See Recovery.
-	RecoveryKey string
 }
 
 type server struct {

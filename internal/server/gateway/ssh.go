@@ -3,11 +3,10 @@ package gateway
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,8 +26,6 @@ const (
 type SSHServer struct {
 	gateway *Gateway
 	config  ssh.ServerConfig
-	// Fingerprint is that of the host key, as SSH clients print it.
-	Fingerprint string
 
 	// draining ends when no new session may start, and open when those under way must stop.
 	draining, open context.Context
@@ -38,25 +35,29 @@ type SSHServer struct {
 	unread admit.Shares
 }
 
-// NewSSHServer derives its host key from the cluster's secret, so that every node has the same one
-// and a client can be sent to any.
-func (g *Gateway) NewSSHServer(secret string) (*SSHServer, error) {
-	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, "coppice ssh host key", ed25519.SeedSize)
-	if err != nil {
-		return nil, err
-	}
-	hostKey, err := ssh.NewSignerFromKey(ed25519.NewKeyFromSeed(seed))
-	if err != nil {
-		return nil, err
-	}
-	s := &SSHServer{gateway: g, Fingerprint: ssh.FingerprintSHA256(hostKey.PublicKey())}
+// NewSSHServer returns a server with the cluster's host key, so that a client can be sent to any node.
+func (g *Gateway) NewSSHServer() *SSHServer {
+	s := &SSHServer{gateway: g}
 	s.unread.Most = maxUnreadBytes
 	s.open, s.close = context.WithCancel(context.Background())
 	s.draining, s.drain = context.WithCancel(s.open)
-	s.config = ssh.ServerConfig{ServerVersion: "SSH-2.0-Coppice"}
-	s.config.AddHostKey(hostKey)
-	return s, nil
+	sound := ssh.SupportedAlgorithms() // The library's defaults have more, which use SHA-1.
+	macs := slices.DeleteFunc(sound.MACs, func(name string) bool { return name == ssh.HMACSHA1 })
+	s.config = ssh.ServerConfig{
+		ServerVersion: "SSH-2.0-Coppice", PublicKeyAuthAlgorithms: sound.PublicKeyAuths,
+		Config: ssh.Config{KeyExchanges: sound.KeyExchanges, Ciphers: sound.Ciphers, MACs: macs},
+	}
+	return s
 }
+
+// hostKey is looked up each time, since a node may start on a copy of the catalog that is older than its secret.
+func (s *SSHServer) hostKey() ssh.Signer {
+	key, _ := ssh.NewSignerFromKey(ed25519.NewKeyFromSeed(s.gateway.Catalog.Keys().SSHHost)) // It takes any Ed25519 key.
+	return key
+}
+
+// Fingerprint is that of the host key, as SSH clients print it.
+func (s *SSHServer) Fingerprint() string { return ssh.FingerprintSHA256(s.hostKey().PublicKey()) }
 
 // identityKey finds the caller in the permissions of the key that was proved, and not in those of
 // one that was only offered.
@@ -70,6 +71,7 @@ func identityOf(conn *ssh.ServerConn) auth.Identity {
 // offers all that it has, so the node catches up only once.
 func (s *SSHServer) configure(ctx context.Context) *ssh.ServerConfig {
 	config, catchUp := s.config, sync.OnceValue(func() bool { return s.gateway.TryCatchUp(ctx) })
+	config.AddHostKey(s.hostKey())
 	config.PublicKeyCallback = func(conn ssh.ConnMetadata, key ssh.PublicKey) (*ssh.Permissions, error) {
 		who, err := auth.CheckKey(s.gateway.Catalog, userName(conn.User()), key)
 		if errors.Is(err, auth.ErrUnrecognised) && catchUp() {

@@ -18,7 +18,7 @@ import (
 // sshSite serves SSH, and lets each key have so much unread. It returns the function that connects with a new key.
 func sshSite(t *testing.T, unreadBytes int64) (connect func() *ssh.Client) {
 	registry := catalog.NewMemory(cluster.State{})
-	server, _ := New(Config{Catalog: registry}).NewSSHServer("a secret for this test")
+	server := New(Config{Catalog: registry}).NewSSHServer()
 	server.unread.Most = unreadBytes
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

@@ -47,11 +47,12 @@ var linkEncoding = base64.RawURLEncoding
 // signer makes and checks links. Git sends no credentials with one, so the link is the credential.
 type signer []byte
 
-func newSigner(secret string) signer {
-	if secret == "" {
+// signer is nil if no link can be made.
+func (f *Fetcher) signer() signer {
+	if f.linkKey == nil {
 		return nil
 	}
-	return signer(secret).sign([]byte("coppice pack links"))
+	return f.linkKey()
 }
 
 func (s signer) sign(payload []byte) []byte {
@@ -130,7 +131,7 @@ func (f *Fetcher) mayBeCopiedFor(ctx context.Context, b bulk) (time.Duration, er
 
 // Download answers a GET or HEAD of a link that a fetch gave out, whole or one range of it.
 func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
-	b, ok := f.signer.check(r.URL.Path)
+	b, ok := f.signer().check(r.URL.Path)
 	revoked := func() bool { return b.holder.ID != "" && f.keyring != nil && b.holder.Revoked(f.keyring) }
 	if !ok || clock.Now().After(b.expires) || revoked() {
 		http.Error(w, "this link is wrong or has expired, or its token was revoked; fetch again", http.StatusForbidden)

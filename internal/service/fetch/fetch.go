@@ -59,8 +59,8 @@ var CapabilitiesV0 = protocol.Capabilities{
 
 // Config is a Fetcher's settings. The zero Config works.
 type Config struct {
-	// Secret, which every gateway shares, signs the links of packfile-uris. Without it none is made.
-	Secret string
+	// LinkKey, which every gateway shares, signs the links of packfile-uris. Without it none is made.
+	LinkKey func() []byte
 	// PackOrigin is the scheme and host of those links, such as a CDN's. It defaults to each Request's.
 	PackOrigin string
 	// Keyring, if set, ends a link when the credential that got it is revoked.
@@ -100,7 +100,7 @@ type Fetcher struct {
 
 	unfinished recent[progressKey, *progress]
 
-	signer     signer
+	linkKey    func() []byte
 	packOrigin string
 	keyring    auth.Keyring
 	mirror     Mirror
@@ -124,7 +124,7 @@ func New(store *objectdb.Store, config Config) *Fetcher {
 		records:    recent[tipKey, *refdb.Record]{ttl: listedTTL, size: maxListedRecords},
 		bundles:    recent[refKey, *Bundle]{ttl: listedTTL, size: maxBundledBytes, weigh: (*Bundle).Bytes},
 		unfinished: recent[progressKey, *progress]{ttl: progressTTL, size: maxProgressBytes, weigh: (*progress).bytes},
-		signer:     newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
+		linkKey:    config.LinkKey, packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
 		keyring:   config.Keyring,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: admit.NewQueues[struct{}]("pack_url", maxDownloads, 0),

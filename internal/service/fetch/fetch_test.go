@@ -46,7 +46,7 @@ func (w *world) longTrunk(commits int) (ids []object.ID) {
 func (w *world) reconnect(packs packstore.Store, lookups index.Store) *objectdb.Store {
 	store := objectdb.NewStore(refdb.New(w.Refs, lookups, w), packs, lookups, 64<<20)
 	store.Checkouts = checkout.Open(w.t.TempDir(), checkout.DefaultBytes)
-	w.fetcher = fetch.New(store, fetch.Config{Secret: "a secret"})
+	w.fetcher = fetch.New(store, fetch.Config{LinkKey: linkKey})
 	return store
 }
 

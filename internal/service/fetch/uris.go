@@ -46,8 +46,8 @@ type checksum = [sha1.Size]byte
 func (f *Fetcher) offerBulk(ctx context.Context, s *session) (string, error) {
 	origin := cmp.Or(f.packOrigin, s.Origin)
 	scheme, _, _ := strings.Cut(origin, ":")
-	if f.signer == nil || origin == "" || !slices.Contains(s.Args.URIProtocols, scheme) ||
-		s.needsWalk() || s.boundary != nil || s.filter != (filter{}) {
+	if origin == "" || !slices.Contains(s.Args.URIProtocols, scheme) ||
+		s.needsWalk() || s.boundary != nil || s.filter != (filter{}) || f.signer() == nil {
 		return "", nil
 	}
 	// Only a prefix of a line with no bases is self-contained. Such lines come first.
@@ -74,7 +74,7 @@ func (f *Fetcher) offerBulk(ctx context.Context, s *session) (string, error) {
 	if f.packOrigin == "" { // A CDN keeps one copy for all its clients, and hears of no revocation.
 		granted.holder = s.Credential
 	}
-	return b.hash() + " " + cmp.Or(f.mirrorLink(ctx, s, b), origin+f.signer.link(granted)), nil
+	return b.hash() + " " + cmp.Or(f.mirrorLink(ctx, s, b), origin+f.signer().link(granted)), nil
 }
 
 // repeatAttributes adds to the plan each .gitattributes of the bulk that a tree of some spans names. A client that
@@ -150,7 +150,7 @@ func (f *Fetcher) mirrorLink(ctx context.Context, s *session, b bulk) string {
 	if err != nil || life < minMirrorLife {
 		return ""
 	}
-	source := f.signer.link(grant{bulk: b}) // It has expired, and so opens nothing.
+	source := f.signer().link(grant{bulk: b}) // It has expired, and so opens nothing.
 	// A copy goes when its source's line does, so two lines that have the same bytes must not share one.
 	hash := sha1.Sum(slices.Concat(b.line.ID[:], b.checksum[:]))
 	link := f.mirror.Link(ctx, s.Repo.ID, hash[:], source, min(life, 2*linkWindow), func(ctx context.Context) (io.Reader, error) {
@@ -164,7 +164,7 @@ func (f *Fetcher) mirrorLink(ctx context.Context, s *session, b bulk) string {
 
 // Dropped reports whether a mirror's copy should go, since its line is gone or hides some of it.
 func (f *Fetcher) Dropped(ctx context.Context, source string) bool {
-	granted, ok := f.signer.check(source)
+	granted, ok := f.signer().check(source)
 	if !ok {
 		return true // It can be made again.
 	}

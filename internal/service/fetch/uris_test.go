@@ -162,7 +162,7 @@ func TestOneReaderCannotTakeEveryDownloadOfACDNsLink(t *testing.T) {
 func stallDownloadsBesideAnothers(t *testing.T, packOrigin string, credentials ...string) {
 	synctest.Test(t, func(t *testing.T) {
 		w := linkedWorld(t)
-		w.fetcher = fetch.New(w.Store, fetch.Config{Secret: "a secret", PackOrigin: packOrigin})
+		w.fetcher = fetch.New(w.Store, fetch.Config{LinkKey: linkKey, PackOrigin: packOrigin})
 		var greedy []string
 		for _, credential := range credentials {
 			_, link, _ := w.askForLinkAs(auth.Issue{ID: credential})
@@ -310,7 +310,7 @@ func TestAMirrorsCopyDoesNotGoWithAnotherLineThatHasTheSameBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, mirror := newWorld(t, 0), firstSources{}
 		w.SetGrace(time.Hour)
-		w.fetcher = fetch.New(w.Store, fetch.Config{Secret: "a secret", Mirror: mirror})
+		w.fetcher = fetch.New(w.Store, fetch.Config{LinkKey: linkKey, Mirror: mirror})
 		tip := w.author.Commit(pushtest.Files{"large": noise(3 << 19)})
 		var links, hashes []string
 		for _, ref := range []string{"refs/heads/twin", trunk} {
@@ -323,3 +323,5 @@ func TestAMirrorsCopyDoesNotGoWithAnotherLineThatHasTheSameBytes(t *testing.T) {
 		}
 	})
 }
+
+func linkKey() []byte { return []byte("a key") }

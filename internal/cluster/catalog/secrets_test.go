@@ -1,0 +1,29 @@
+package catalog
+
+import (
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+)
+
+func TestAnOlderCatalogsFirstTokenIsToldFromItsNamesake(t *testing.T) {
+	n := startCluster(t, 3)[0]
+	found := func() string {
+		must(0, n.Update(t.Context(), func(s *cluster.State) error {
+			s.FirstToken, s.SealedKeys = "", nil
+			return nil
+		}))
+		must(0, n.sealKeys(t.Context()))
+		return n.State().FirstToken
+	}
+	first := n.named(firstTokenName).ID
+	if got := found(); got != first {
+		t.Errorf("got %q, want %q", got, first)
+	}
+	must(0, n.DeleteCredential(t.Context(), first))
+	must(0, n.AddCredential(t.Context(), auth.NewToken(auth.NewSecret(), firstTokenName, auth.Grant{Access: auth.Admin})))
+	if found() != "" {
+		t.Error("a first token that was revoked has come back, as its namesake")
+	}
+}

@@ -1,0 +1,95 @@
+package operations
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/crypto/ssh"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/server/api"
+	"coppice.dev/coppice/test/devcluster"
+)
+
+const nextSecret = "the secret that comes next"
+
+func hostKeyOf(n *devcluster.Node) (fingerprint string) {
+	_, _ = ssh.Dial("tcp", n.SSH, &ssh.ClientConfig{HostKeyCallback: func(_ string, _ net.Addr, key ssh.PublicKey) error {
+		fingerprint = ssh.FingerprintSHA256(key)
+		return errors.New("that is all")
+	}})
+	return fingerprint
+}
+
+// requireToken has every node accept a token, or refuse it.
+func (s *site) requireToken(what, token string, accepted bool) {
+	s.t.Helper()
+	for _, n := range s.Nodes {
+		err := (&api.Client{URL: n.URL, Token: token}).Do(s.t.Context(), http.MethodGet, "/whoami", nil, &api.Credential{})
+		refusal, _ := errors.AsType[*api.Error](err)
+		refused := refusal != nil && refusal.Status == http.StatusUnauthorized
+		if (err == nil) != accepted || refused == accepted {
+			s.t.Errorf("%s, at %s: %v", what, n.Name, err)
+		}
+	}
+}
+
+func TestRotatingTheSecretFailsNoPushAndKeepsTheHostKey(t *testing.T) {
+	s := open(t)
+	secret, old := filepath.Join(s.Dir(), "secret"), filepath.Join(s.Dir(), "old-secret")
+	first, hostKey := s.Token, hostKeyOf(s.Nodes[0])
+	s.Token = s.coppice("token", "create", "--admin")
+	stop := s.startWriters()
+	restartEach := func() {
+		for _, n := range s.Nodes {
+			n.Command = append(n.Command, "--old-secret-file", old)
+			s.drainAndRestart(n)
+			if now := hostKeyOf(n); now != hostKey || now == "" {
+				t.Errorf("the host key of %s was %q, and is %q", n.Name, hostKey, now)
+			}
+		}
+	}
+
+	s.must(errors.Join(os.Rename(secret, old), os.WriteFile(secret, []byte(nextSecret), 0o600)))
+	restartEach()
+	s.requireToken("the old secret's token, half way", first, true)
+	s.awaitAdvice("The old secret is still accepted by n1, n2 and n3")
+
+	s.must(os.Truncate(old, 0))
+	restartEach()
+	stop()
+	s.requireNoFailure()
+	s.requireToken("the old secret's token", first, false)
+	s.requireToken("the new secret's token", auth.FirstToken(nextSecret), true)
+	if status := s.coppice("status"); strings.Contains(status, "old secret") {
+		t.Errorf("after the rotation:\n%s", status)
+	}
+}
+
+func TestASecretThatIsReplacedOutrightOpensNothing(t *testing.T) {
+	s := open(t, "--nodes=1", "--replicas=1")
+	n, first := s.Nodes[0], s.Token
+	replaceWith := func(secret string) {
+		s.must(n.Kill())
+		s.must(os.WriteFile(filepath.Join(s.Dir(), "secret"), []byte(secret), 0o600))
+		s.restart(n)
+	}
+	hostKey := hostKeyOf(n)
+	s.Token = s.coppice("token", "create", "--admin")
+	replaceWith(nextSecret)
+	s.requireToken("the old secret's token", first, false)
+	s.requireToken("the new secret's token", auth.FirstToken(nextSecret), true)
+	if hostKeyOf(n) == hostKey {
+		t.Error("the host key is still one that the old secret opens")
+	}
+
+	s.coppice("token", "revoke", "admin")
+	s.coppice("token", "create", "--admin", "--name", "admin")
+	replaceWith(nextSecret + " again")
+	s.requireToken("a later secret's token, once the first was revoked", auth.FirstToken(nextSecret+" again"), false)
+}
