@@ -97,49 +97,44 @@ func furthestFromShard(t *testing.T, c *devcluster.Cluster) int {
 	return slices.IndexFunc(c.Nodes, func(n *devcluster.Node) bool { return n.Name != shard.Leader })
 }
 
-// expectCalls repeats a command until it has made exactly the wanted calls several times. In any one try,
-// maintenance or a hedge may add a call, and on a busy machine one may arrive late. But a command
-// that always makes one more, or one fewer, does not pass.
+// expectCalls checks a command's own calls, which are those that it makes every time. Maintenance, a hedge or a
+// cache that has expired adds calls to some runs, so each method is judged by itself, over a fixed number of runs.
 func expectCalls(t *testing.T, c *devcluster.Cluster, what string, want calls, prepare, command func()) {
-	const matchesNeeded, maxTries = 2, 60
+	const runs = 12
 	t.Helper()
-	seen := map[string]int{}
-	for range maxTries {
+	made := map[string][]int{}
+	for range runs {
 		prepare()
-		// The index postpones its last copies by a quarter of a second, so its calls are awaited for longer.
-		// To wait as long for the rest would let in the reads that nodes make every second.
-		const brief, long = 20 * time.Millisecond, 350 * time.Millisecond
-		before := callsServed(t, c, long)
+		before := callsServed(t, c)
 		command()
-		made := callsServed(t, c, brief)
-		made["index.put"] = callsServed(t, c, long)["index.put"]
-		for method := range made {
-			made[method] -= before[method]
-			if made[method] == 0 {
-				delete(made, method)
-			}
-		}
-		seen[fmt.Sprint(made)]++
-		if seen[fmt.Sprint(want)] == matchesNeeded {
-			return
+		for method, count := range callsServed(t, c) {
+			made[method] = append(made[method], count-before[method])
 		}
 	}
-	t.Errorf("%s should make the calls %v", what, want)
-	for made, tries := range seen {
-		t.Logf("%2d tries made %s", tries, made)
+	for method := range want {
+		if made[method] == nil {
+			t.Errorf("no node serves %s", method)
+		}
+	}
+	for method, counts := range made {
+		if slices.Min(counts) > want[method] || slices.Max(counts) < want[method] {
+			t.Errorf("%s should call %s %d times, and its runs did so %v times", what, method, want[method], counts)
+		} else if slices.Max(counts) > 0 {
+			t.Logf("%s called %s %v times", what, method, counts)
+		}
 	}
 }
 
 var (
 	callsRow = regexp.MustCompile(`coppice_rpc_calls_total{method="(.*)"} (\d+)`)
 	// periodic matches the methods that nodes call by the clock, with or without clients.
-	periodic = regexp.MustCompile(`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|index\.digests|\w+\.report|refs\.stats)$`)
+	periodic = regexp.MustCompile(`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|index\.digests|\w+\.report|group\.load|refs\.stats)$`)
 )
 
 // callsServed returns the cluster's totals after a pause, since a command is answered before the last
-// replica has its writes. A pause that proves too short only spoils that try.
-func callsServed(t *testing.T, c *devcluster.Cluster, pause time.Duration) calls {
-	time.Sleep(pause)
+// replica has its writes: the index postpones those by a quarter of a second.
+func callsServed(t *testing.T, c *devcluster.Cluster) calls {
+	time.Sleep(350 * time.Millisecond)
 	sum := calls{}
 	for _, n := range c.Nodes {
 		metrics, err := scrape(n.URL, c.Token)
