@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"coppice.dev/coppice/internal/client/importer"
@@ -37,6 +40,8 @@ type imported struct {
 	Trunk   string  `json:"trunk"`
 	Refs    int     `json:"refs"`
 	Seconds float64 `json:"seconds"`
+	// Left is what the source has that was not brought.
+	Left importer.Left `json:"left_behind,omitzero"`
 }
 
 func runImport(cmd *cobra.Command, name, path string) (imported, error) {
@@ -49,6 +54,11 @@ func runImport(cmd *cobra.Command, name, path string) (imported, error) {
 	if err != nil {
 		return imported{}, err
 	}
+	left, err := source.Left(ctx)
+	if err != nil {
+		return imported{}, err
+	}
+	showLeft(cmd.ErrOrStderr(), "This import will leave behind", left)
 	repo, err := repoToImportInto(ctx, client, name, source)
 	if err != nil {
 		return imported{}, err
@@ -70,11 +80,29 @@ func runImport(cmd *cobra.Command, name, path string) (imported, error) {
 	if err != nil {
 		return imported{}, fmt.Errorf("%w\nWhat was imported is kept; run the same command to resume", err)
 	}
-	return imported{URL: url, Trunk: repo.Trunk, Refs: len(source.Refs), Seconds: time.Since(start).Seconds()}, nil
+	return imported{URL: url, Trunk: repo.Trunk, Refs: len(source.Refs), Seconds: time.Since(start).Seconds(), Left: left}, nil
 }
 
 func showImport(w io.Writer, done imported) {
 	fmt.Fprintf(w, "Imported %d refs into %s in %.1fs. Its trunk is %s.\n", done.Refs, done.URL, done.Seconds, done.Trunk)
+	showLeft(w, "Keep the source, since this import has left behind", done.Left)
+}
+
+func showLeft(w io.Writer, heading string, left importer.Left) {
+	var lines []string
+	if left.LFSFiles > 0 {
+		lines = append(lines, fmt.Sprintf("%s in Git LFS (%s): only pointers are imported, so clones must set lfs.url to the old server",
+			english.Plural(left.LFSFiles, "file", ""), humanize.IBytes(left.LFSBytes)))
+	}
+	for _, kind := range slices.Sorted(maps.Keys(left.Refs)) {
+		lines = append(lines, fmt.Sprintf("%s in %s", english.Plural(left.Refs[kind], "ref", ""), kind))
+	}
+	if len(lines) > 0 {
+		fmt.Fprintf(w, "%s:\n  %s\n", heading, strings.Join(lines, "\n  "))
+	}
+	if left.Refs["refs/remotes"] > 0 {
+		fmt.Fprintln(w, "To bring all of a remote's branches, import a `git clone --mirror` of it.")
+	}
 }
 
 func repoToImportInto(ctx context.Context, client *api.Client, name string, source *importer.Source) (api.Repo, error) {

@@ -38,3 +38,29 @@ func TestAnImportIsExactWhateverItsBranchesAreNamed(t *testing.T) {
 		})
 	}
 }
+
+func TestAnImportNamesWhatItLeavesBehind(t *testing.T) {
+	t.Parallel()
+	s, source := open(t), gittest.New(t)
+	source.Write("about-lfs", []byte("version https://git-lfs.github.com/spec/v1 is how a pointer begins."+strings.Repeat(" ", 100)))
+	source.Commit()
+	source.Run("update-ref", "refs/remotes/origin/main", "HEAD")
+	if out := s.coppice("import", "moved", source.Dir); strings.Contains(out, "behind") {
+		t.Errorf("with nothing to leave, the import said:\n%s", out)
+	}
+
+	source.Write("film", []byte("version https://git-lfs.github.com/spec/v1\noid sha256:"+strings.Repeat("a", 64)+"\nsize 2048\n"))
+	source.Commit()
+	source.Run("rm", "film") // A file that only history has counts too.
+	source.Commit()
+	source.Run("notes", "add", "-m", "a note")
+	for _, ref := range []string{"refs/pull/1/head", "refs/pull/2/head", "refs/remotes/origin/topic", "refs/remotes/origin/main"} {
+		source.Run("update-ref", ref, "HEAD")
+	}
+	out := s.coppice("import", "moved", source.Dir)
+	for _, want := range []string{"1 file in Git LFS (2.0 KiB)", "1 ref in refs/notes", "2 refs in refs/pull", "1 ref in refs/remotes"} {
+		if !strings.Contains(out, want) {
+			t.Errorf("the import did not name %s:\n%s", want, out)
+		}
+	}
+}

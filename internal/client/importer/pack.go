@@ -34,7 +34,7 @@ func (s *Source) Pack(ctx context.Context, wants, extras, haves []string, send f
 	pack, out := io.Pipe()
 	packed := make(chan error, 1)
 	go func() {
-		err := s.run(ctx, nil, input.String(), out, "pack-objects", "--revs", "--stdout", "--delta-base-offset", "--quiet")
+		err := s.run(ctx, nil, strings.NewReader(input.String()), out, "pack-objects", "--revs", "--stdout", "--delta-base-offset", "--quiet")
 		out.CloseWithError(err)
 		packed <- err
 	}()

@@ -62,17 +62,17 @@ func (s *Source) checkRefs(ctx context.Context) error {
 // git runs a command in the repository, and returns the lines that it printed.
 func (s *Source) git(ctx context.Context, env []string, input string, args ...string) ([]string, error) {
 	var out bytes.Buffer
-	err := s.run(ctx, env, input, &out, args...)
+	err := s.run(ctx, env, strings.NewReader(input), &out, args...)
 	return strings.FieldsFunc(out.String(), func(c rune) bool { return c == '\n' }), err
 }
 
-func (s *Source) run(ctx context.Context, env []string, input string, out io.Writer, args ...string) error {
+func (s *Source) run(ctx context.Context, env []string, input io.Reader, out io.Writer, args ...string) error {
 	var complaint bytes.Buffer
 	cmd := exec.CommandContext(ctx, "git", append([]string{"-C", s.path}, args...)...)
 	// History goes in as it is stored, and not as replacements or grafts would have it.
 	cmd.Env = append(slices.DeleteFunc(os.Environ(), namesARepository), "GIT_NO_REPLACE_OBJECTS=1", "GIT_GRAFT_FILE=", "GIT_TERMINAL_PROMPT=0")
 	cmd.Env = append(cmd.Env, env...)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(input), out, &complaint
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = input, out, &complaint
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, time.Second
 	err := cmd.Run()
 	if _, exited := errors.AsType[*exec.ExitError](err); exited {
