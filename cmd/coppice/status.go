@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -39,10 +40,14 @@ func showStatus(w io.Writer, status catalog.Status) {
 	fmt.Fprintf(w, "The cluster is %s. Nodes: %d. Shards: %d. Replicas: %d.\n",
 		status.Health, len(status.Nodes), len(status.Groups)-1, status.Replicas)
 
-	if b := status.Bucket; b != nil && len(b.Problems) == 0 {
-		fmt.Fprintf(w, "The bucket %s is in order.\n", b.Address)
-	} else if b != nil {
+	failing := slices.ContainsFunc(status.Nodes, func(n catalog.NodeStatus) bool { return len(n.Failing) > 0 })
+	if failing {
+		fmt.Fprintln(w, "Some background work keeps failing, and is named below.")
+	}
+	if b := status.Bucket; b != nil && len(b.Problems) > 0 {
 		fmt.Fprintf(w, "The bucket %s is out of order for %d of the nodes.\n", b.Address, len(b.Problems))
+	} else if b != nil && !failing {
+		fmt.Fprintf(w, "The bucket %s is in order.\n", b.Address)
 	}
 
 	fmt.Fprintln(w, "\nNODE\tSTATE\tZONE\tROLES\tPACK GiB\tFREE GiB\tURL\tVERSION")

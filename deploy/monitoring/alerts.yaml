@@ -60,6 +60,11 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is cut off from part of the cluster. Its /readyz says from which." }
+      - alert: CoppiceBackgroundWorkKeepsFailing
+        expr: coppice_background_failing > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "Background work keeps failing on {{ $labels.instance }}. Run coppice status, which names it." }
       - alert: CoppicePacksLost
         expr: sum(coppice_maintenance_found{what="packs_lost"}) > 0
         labels: { severity: critical }

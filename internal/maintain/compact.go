@@ -66,7 +66,7 @@ func (w *Worker) tend(ctx context.Context, q *rewriteQueue, key lineKey) (again 
 	r, err := w.ObjectDB.RefDB.Line(brief, key.repo, key.Name)
 	cancel()
 	if err != nil {
-		note(ctx, q.name, err)
+		noteOf(ctx, q.name, key.Ref, err)
 		return false
 	}
 	w.refer(q, r)
@@ -75,7 +75,7 @@ func (w *Worker) tend(ctx context.Context, q *rewriteQueue, key lineKey) (again 
 	}
 	task := q.due(r)
 	r, err = w.rewrite(ctx, r, task)
-	note(ctx, q.name, err)
+	noteOf(ctx, q.name, key.Ref, err)
 	if err != nil {
 		if q != w.small && !overtaken(err) {
 			wait.For(ctx, w.pace().tick()) // or each push would start it again, for as long as the bucket is down

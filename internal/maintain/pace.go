@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -30,9 +28,6 @@ const (
 
 // maxFindings bounds the work of each kind that a scan takes on (I7).
 var maxFindings = 50_000
-
-// complaints keeps an outage, in which every task fails, from flooding the log.
-var complaints = rate.Sometimes{Interval: 5 * time.Second}
 
 // pace derives every interval from the grace period.
 type pace struct{ grace time.Duration }

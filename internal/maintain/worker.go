@@ -2,7 +2,6 @@ package maintain
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -12,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/keylock"
 )
 
@@ -113,17 +113,19 @@ func (w *Worker) repo(id cluster.RepoID) *cluster.Repo {
 }
 
 // note records how a task ended. Nothing more is needed, as a later round finds whatever is left.
-func note(ctx context.Context, task string, err error) {
+func note(ctx context.Context, task string, err error) { noteOf(ctx, task, "", err) }
+
+// noteOf is note for a task on one ref.
+func noteOf(ctx context.Context, task, ref string, err error) {
+	outcome := "failed"
 	switch {
 	case ctx.Err() != nil:
+		return
 	case err == nil:
-		tasks.WithLabelValues(task, "done").Inc()
+		outcome = "done"
 	case overtaken(err):
-		tasks.WithLabelValues(task, "overtaken").Inc()
-	default:
-		tasks.WithLabelValues(task, "failed").Inc()
-		complaints.Do(func() {
-			slog.WarnContext(ctx, "background work failed, and will be tried again", "task", task, "error", err)
-		})
+		outcome, err = "overtaken", nil
 	}
+	tasks.WithLabelValues(task, outcome).Inc()
+	background.NoteOf(ctx, task, ref, err)
 }

@@ -22,6 +22,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore/s3"
 	"coppice.dev/coppice/internal/store/refstore/shards"
 	"coppice.dev/coppice/internal/store/refstore/shards/replica"
+	"coppice.dev/coppice/internal/support/background"
 )
 
 // scratchDir is the folder for files that need not outlive the process.
@@ -62,7 +63,7 @@ func (n *node) openBucket(context.Context) error {
 	return nil
 }
 
-// storeReport is this node's part of what the cluster's status says of the bucket and of lost packs.
+// storeReport is this node's part of what the cluster's status says of the bucket, lost packs and background work.
 func (n *node) storeReport() (report catalog.StoreReport) {
 	if bucket := n.bucket.Load(); bucket != nil {
 		if err := bucket.Problem(); err != nil && !errors.Is(err, s3.ErrNone) {
@@ -74,6 +75,7 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 	if worker := n.worker.Load(); worker != nil {
 		report.LostPacks = worker.LostPacks()
 	}
+	report.Failing = background.Failing()
 	return report
 }
 

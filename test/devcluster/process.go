@@ -25,7 +25,9 @@ func spawn(scratch, name string, command []string, env ...string) (*process, err
 	}
 	defer log.Close()
 	cmd := exec.Command(command[0], command[1:]...)
-	cmd.Env = append(os.Environ(), "GORACE=log_path="+filepath.Join(scratch, "race"))
+	// A node that is given a bucket and no keys must not look for a cloud's.
+	cmd.Env = []string{"AWS_ACCESS_KEY_ID=key", "AWS_SECRET_ACCESS_KEY=secret", "AWS_EC2_METADATA_DISABLED=true"}
+	cmd.Env = append(append(cmd.Env, os.Environ()...), "GORACE=log_path="+filepath.Join(scratch, "race"))
 	cmd.Env = append(cmd.Env, env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

@@ -34,6 +34,9 @@ const (
 	Slow Fault = "slow"
 	// Refuse answers every request with 503.
 	Refuse Fault = "refuse"
+	// Dated is an engine from before the newer checksums, behind a front end that rewrites Accept-Encoding. It refuses
+	// a deletion without an MD5, and a request that has signed that header.
+	Dated Fault = "dated"
 )
 
 const (
@@ -102,11 +105,21 @@ func (p *Proxy) choose(r *http.Request) (Fault, <-chan struct{}) {
 	switch {
 	case p.fault == Honest, p.fault == Cut, (p.fault == Drop || p.fault == Flip) && !storesPack(r):
 		return Honest, nil
+	case p.fault == Dated && suitsDatedEngine(r):
+		return Honest, nil
 	case p.fault == Flip:
 		p.flipped[r.URL.Path] = true
 	}
 	p.struck++
 	return p.fault, p.ended
+}
+
+func suitsDatedEngine(r *http.Request) bool {
+	if r.URL.Query().Has("delete") && r.Header.Get("Content-MD5") == "" {
+		return false
+	}
+	signed := r.Header.Get("Authorization")
+	return !strings.Contains(signed, "accept-encoding") && !strings.Contains(signed, "x-amz-checksum")
 }
 
 func isPack(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, ".pack") }
@@ -127,6 +140,9 @@ func (p *Proxy) serve(w http.ResponseWriter, r *http.Request) {
 		return
 	case Refuse:
 		http.Error(w, "<Error><Code>ServiceUnavailable</Code></Error>", http.StatusServiceUnavailable)
+		return
+	case Dated:
+		http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
 		return
 	case Hang:
 		<-ended

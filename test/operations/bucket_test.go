@@ -24,6 +24,8 @@ import (
 // released is closed.
 type slowEngine struct {
 	uploading, released chan struct{}
+	// keeps makes it refuse every deletion, as it would for a key without that right.
+	keeps bool
 
 	mu      sync.Mutex
 	objects map[string][]byte
@@ -46,6 +48,8 @@ func (e *slowEngine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch object, found := e.objects[r.URL.Path]; {
 	case r.Method == http.MethodPut:
 		e.objects[r.URL.Path] = body
+	case r.URL.Query().Has("delete") && e.keeps:
+		http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
 	case r.URL.Query().Has("delete"):
 		for _, key := range keyInRequest.FindAllSubmatch(body, -1) {
 			delete(e.objects, bucket+string(key[1]))
@@ -140,4 +144,24 @@ func TestTheOldBucketMayGoAfterAMove(t *testing.T) {
 	s.restart(s.Nodes[0])
 	s.coppice("fsck", devcluster.Repo)
 	author.Run("clone", url, t.TempDir())
+}
+
+func TestStatusNamesBackgroundWorkThatKeepsFailing(t *testing.T) {
+	t.Parallel()
+	engine := &slowEngine{keeps: true, objects: map[string][]byte{}}
+	server := httptest.NewServer(engine)
+	t.Cleanup(server.Close)
+	s := &site{Cluster: devcluster.Start(t, "--nodes=1", "--grace=2s", "--drain=0s"), t: t}
+	s.coppice("settings", "set", "bucket", "s3://packs?endpoint="+server.URL)
+	author := gittest.New(t)
+	s.await("status to name the refused deletions", func() bool {
+		author.Write("file", []byte(time.Now().String()))
+		author.Commit()
+		author.Run("push", s.GitURL(0, "author", devcluster.Repo), "HEAD:refs/heads/main")
+		time.Sleep(2 * time.Second)
+		return regexp.MustCompile(`delete_from_bucket keeps failing on n1(?s:.*)AccessDenied`).MatchString(s.coppice("status"))
+	})
+	if out := s.coppice("status"); strings.Contains(out, "in order") {
+		t.Errorf("status says:\n%s", out)
+	}
 }

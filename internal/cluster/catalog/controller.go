@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -122,11 +124,11 @@ func (c *controller) steer(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		changed, pause := c.Changed(), controlEvery
+		var err error
 		for _, step := range steps {
-			if err := step(ctx); err != nil && ctx.Err() == nil {
-				slog.Warn("the controller will try again", "error", err)
-			}
+			err = errors.Join(err, step(ctx))
 		}
+		background.Note(ctx, "controller", err)
 		if len(foundedShards(c.State())) < len(c.State().Shards) {
 			pause = foundingEvery
 		}

@@ -17,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -240,9 +241,9 @@ func (f *follower) apply(from head, c change) (bool, error) {
 			deadNodes.Set(countDead(state))
 			pendingSlots.Set(float64(state.Redundancy.Pending.Len()))
 		}
-		if err := f.cache.record(f.replica, c); err != nil {
-			slog.Warn("cannot cache the catalog on disk", "error", err)
-		} else {
+		err := f.cache.record(f.replica, c)
+		background.Note(context.Background(), "cache_catalog", err)
+		if err == nil {
 			f.cache.revision.Store(c.Revision)
 		}
 	}

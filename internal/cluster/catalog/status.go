@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -78,6 +79,8 @@ type NodeStatus struct {
 	Problem string `json:"problem,omitempty"`
 	// Disk is set for a pack node that answered.
 	Disk *cluster.DiskUsage `json:"disk,omitempty"`
+	// Failing is the background work that keeps failing there.
+	Failing []background.Failure `json:"failing,omitempty"`
 }
 
 // GroupStatus is the catalog group or a shard.

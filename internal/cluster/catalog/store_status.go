@@ -1,15 +1,23 @@
 package catalog
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/support/background"
 )
 
-// StoreReport is what one node knows of the bucket and of lost packs.
+// StoreReport is what one node knows of the bucket, of lost packs and of its background work.
 type StoreReport struct {
 	// BucketProblem is why the node cannot move packs to the bucket.
 	BucketProblem string `json:",omitempty"`
 	// LostPacks counts those of the shards that the node looks after.
 	LostPacks int `json:",omitempty"`
+	// Failing is the background work that keeps failing there.
+	Failing []background.Failure `json:",omitempty"`
 }
 
 // BucketStatus is the cluster's bucket.
@@ -28,6 +36,7 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 			continue
 		}
 		s.LostPacks += pong.Store.LostPacks
+		s.Nodes[i].Failing = pong.Store.Failing
 		if problem := pong.Store.BucketProblem; problem != "" {
 			problems[nodes[i].Name], troubled = problem, append(troubled, nodes[i].Name)
 		}
@@ -42,5 +51,24 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 	if s.LostPacks > 0 {
 		s.note(Degraded, "%d packs are lost, and pushes that rest on them are refused. `coppice fsck REPO` looks again "+
 			"and names the refs, and `coppice mend REPO PATH` rebuilds the packs from a clone.", s.LostPacks)
+	}
+	s.adviseOnFailingWork()
+}
+
+// adviseOnFailingWork names each task once, with one of its failures. Health is about what may be lost now, and stays as it is.
+func (s *Status) adviseOnFailingWork() {
+	nodes, example := map[string][]string{}, map[string]background.Failure{}
+	for _, node := range s.Nodes {
+		for _, f := range node.Failing {
+			nodes[f.Task], example[f.Task] = append(nodes[f.Task], node.Name), cmp.Or(example[f.Task], f)
+		}
+	}
+	for _, task := range slices.Sorted(maps.Keys(nodes)) {
+		f := example[task]
+		if f.Subject != "" {
+			f.Error = f.Subject + ": " + f.Error
+		}
+		s.note(Healthy, "The background task %s keeps failing on %s. On %s it has failed %d times in %v, last with: %s.",
+			task, list(slices.Compact(nodes[task]), "and"), nodes[task][0], f.Count, f.Last.Sub(f.First).Round(time.Second), f.Error)
 	}
 }

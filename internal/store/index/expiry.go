@@ -3,11 +3,11 @@ package index
 import (
 	"bytes"
 	"context"
-	"log/slog"
 	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -20,13 +20,11 @@ const (
 func (s *Server) runExpiry(ctx context.Context) {
 	for wait.For(ctx, expireEvery) {
 		occupied, err := s.table.occupied()
-		if err != nil {
-			slog.Warn("cannot look for expired index entries", "error", err)
-		}
+		background.Note(ctx, "list_index", err)
 		for _, on := range occupied {
 			seen, err := s.table.expire(on)
+			background.Note(ctx, "expire_index", err)
 			if err != nil {
-				slog.Warn("cannot drop expired index entries", "error", err)
 				break
 			}
 			if seen > 0 && !wait.For(ctx, time.Duration(seen)*(time.Second/checkedPerSecond)) {

@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -73,9 +73,7 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
 			if !unsynced {
 				continue
 			}
-			if err := s.table.sync(); err != nil {
-				slog.Warn("cannot sync the index", "error", err)
-			}
+			background.Note(ctx, "sync_index", s.table.sync())
 		}
 	})
 	return s

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/segments"
+	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -45,9 +45,7 @@ func (d *Disk) discard(c Copy) {
 // deleted before the node started.
 func (d *Disk) keepReclaimed(ctx context.Context) {
 	for due := true; ; {
-		if err := d.salvage(ctx); err != nil && ctx.Err() == nil {
-			slog.Warn("cannot look for small packs that the index lacks", "error", err)
-		}
+		background.Note(ctx, "find_unlisted_small_packs", d.salvage(ctx))
 		if !wait.For(ctx, reclaimEvery) {
 			return
 		}
@@ -60,9 +58,8 @@ func (d *Disk) keepReclaimed(ctx context.Context) {
 		}
 		d.garbage.Store(0)
 		err := d.reclaim(ctx)
-		if due = err != nil; due && ctx.Err() == nil {
-			slog.Warn("cannot give back the space of deleted packs", "error", err)
-		}
+		due = err != nil
+		background.Note(ctx, "reclaim_segments", err)
 	}
 }
 

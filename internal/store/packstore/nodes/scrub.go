@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/segments"
+	"coppice.dev/coppice/internal/support/background"
 )
 
 const (
@@ -29,9 +29,7 @@ const (
 )
 
 func (d *Disk) keepScrubbed(ctx context.Context) {
-	if err := d.listUnlistedFiles(ctx); err != nil && ctx.Err() == nil {
-		slog.Warn("cannot look for packs that the index lacks", "error", err)
-	}
+	background.Note(ctx, "find_unlisted_packs", d.listUnlistedFiles(ctx))
 	next := time.NewTimer(firstScrubAfter)
 	defer next.Stop()
 	for {
@@ -43,8 +41,8 @@ func (d *Disk) keepScrubbed(ctx context.Context) {
 		}
 		err := d.scrub(ctx, rate.NewLimiter(scrubBlocksPerSecond, chunkBlocks))
 		next.Reset(scrubEvery)
-		if err != nil && ctx.Err() == nil {
-			slog.Warn("a scrub did not finish", "error", err)
+		background.Note(ctx, "scrub", err)
+		if err != nil {
 			next.Reset(scrubRetryAfter)
 		}
 	}

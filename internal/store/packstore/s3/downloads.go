@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
 	"path"
 	"slices"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/background"
 )
 
 const (
@@ -92,11 +92,6 @@ func (d *Downloads) Link(
 
 // Run makes downloads, one at a time, and deletes those that are old or dropped, until ctx ends.
 func (d *Downloads) Run(ctx context.Context, dropped Dropped) {
-	complain := func(err error) {
-		if err != nil && ctx.Err() == nil {
-			slog.Warn("cannot keep downloads in the bucket, so gateways will serve them", "error", err)
-		}
-	}
 	var pruning sync.WaitGroup // It does not wait for a copy, which may take an hour.
 	defer pruning.Wait()
 	pruning.Go(func() {
@@ -105,7 +100,7 @@ func (d *Downloads) Run(ctx context.Context, dropped Dropped) {
 			if !cluster.Rest(ctx, d.bucket.catalog, grace, min(max(grace/4, minPruneEvery), maxPruneEvery)) {
 				return
 			}
-			complain(d.prune(ctx, clock.Earliest(), dropped))
+			background.Note(ctx, "prune_downloads", d.prune(ctx, clock.Earliest(), dropped))
 		}
 	})
 	for {
@@ -113,7 +108,7 @@ func (d *Downloads) Run(ctx context.Context, dropped Dropped) {
 		case <-ctx.Done():
 			return
 		case wanted := <-d.wanted:
-			complain(d.make(ctx, wanted))
+			background.Note(ctx, "make_download", d.make(ctx, wanted))
 		}
 	}
 }

@@ -20,7 +20,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -104,22 +103,19 @@ func Open(ctx context.Context, a Address) (*Store, error) {
 	transport := awshttp.NewBuildableClient().
 		WithDialerOptions(func(d *net.Dialer) { d.Timeout = dialTimeout }).
 		WithTransportOptions(func(t *http.Transport) {
-			t.ResponseHeaderTimeout = answerTimeout
+			t.ResponseHeaderTimeout, t.DisableCompression = answerTimeout, true
 			t.MaxConnsPerHost, t.MaxIdleConnsPerHost, t.MaxIdleConns = maxConnections, maxConnections, maxConnections
 		})
 	settings, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(transport))
 	if err != nil {
 		return nil, fmt.Errorf("loading the settings for bucket %s: %w", a.Bucket, err)
 	}
-	client := s3.NewFromConfig(settings, func(o *s3.Options) {
+	client := s3.NewFromConfig(settings, portable, func(o *s3.Options) {
 		o.Region = cmp.Or(a.Region, o.Region, "us-east-1")
 		if a.Endpoint != "" {
 			o.BaseEndpoint = &a.Endpoint
 		}
 		o.UsePathStyle = o.BaseEndpoint != nil
-		// Not every engine knows the newer checksums. Writes carry an MD5, and reads have our own.
-		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
-		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 		o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
 			r.Backoff, r.RateLimiter = retry.NewExponentialJitterBackoff(maxBackoff), ratelimit.None
 		})

@@ -65,6 +65,7 @@ func TestSeaweedFS(t *testing.T) {
 		"AWrongAddressIsNotAnEmptyBucket":             aWrongAddressIsNotAnEmptyBucket,
 		"AnObjectsBytesAreEnough":                     anObjectsBytesAreEnough,
 		"AnUploadThatIsNotKeptFails":                  anUploadThatIsNotKeptFails,
+		"ADatedEngineTakesEveryRequest":               aDatedEngineTakesEveryRequest,
 		"ABodyCutShortIsResumed":                      aBodyCutShortIsResumed,
 		"ADownloadIsMadeSignedAndPruned":              aDownloadIsMadeSignedAndPruned,
 		"ChangedBytesAreNeverReturned":                changedBytesAreNeverReturned,
@@ -137,6 +138,12 @@ func anUploadThatIsNotKeptFails(t *testing.T, engine *seaweed.Engine, _ *s3.Stor
 			}
 		}
 	}
+}
+
+func aDatedEngineTakesEveryRequest(t *testing.T, engine *seaweed.Engine, _ *s3.Store) {
+	store, liar := openThroughLiar(t, engine)
+	liar.Set(lyingbucket.Dated)
+	storetest.Run(t, store)
 }
 
 func aBodyCutShortIsResumed(t *testing.T, engine *seaweed.Engine, _ *s3.Store) {

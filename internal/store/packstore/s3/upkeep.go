@@ -11,6 +11,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/background"
 )
 
 // maxKeys is the most keys that S3 lists or deletes in one request.
@@ -65,16 +66,18 @@ func (s *Store) deleteKeys(ctx context.Context, keys []*string) error {
 		objects = append(objects, types.ObjectIdentifier{Key: key})
 	}
 	for objects := range slices.Chunk(objects, maxKeys) {
-		if err := s.request(ctx, "delete", func(ctx context.Context) error {
+		err := s.request(ctx, "delete", func(ctx context.Context) error {
 			out, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{
 				Bucket: &s.bucket, Delete: &types.Delete{Objects: objects, Quiet: new(true)},
-			})
+			}, s3.WithAPIOptions(withMD5))
 			if err == nil && len(out.Errors) > 0 {
 				first := out.Errors[0]
 				return fmt.Errorf("deleting %s: %s", aws.ToString(first.Key), aws.ToString(first.Message))
 			}
 			return err
-		}); err != nil {
+		})
+		background.Note(ctx, "delete_from_bucket", err)
+		if err != nil {
 			return err
 		}
 	}

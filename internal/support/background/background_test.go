@@ -1,0 +1,49 @@
+package background
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+var errRefused = errors.New("refused")
+
+func TestOnlyWorkThatKeepsFailingIsNamed(t *testing.T) {
+	// Each letter takes 40 s: x fails, o succeeds, O succeeds for another subject, and a dot does nothing.
+	for story, want := range map[string]bool{
+		"xx": false, "xxx": true, "xxxo": false, "xxoxx": false, "xOxOxO": true,
+		"xxx...": false, "x.....x.....x.....": true, "xxx...x": true,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			clear(streaks)
+			for _, step := range story {
+				time.Sleep(40 * time.Second)
+				switch step {
+				case 'x':
+					NoteOf(t.Context(), "compact", "a", errRefused)
+				case 'o':
+					NoteOf(t.Context(), "compact", "a", nil)
+				case 'O':
+					NoteOf(t.Context(), "compact", "b", nil)
+				}
+			}
+			if got := Failing(); len(got) > 0 != want {
+				t.Errorf("after %q, these are failing: %v", story, got)
+			}
+		})
+	}
+}
+
+func TestABurstOfFailuresIsBoundedAndNotNamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clear(streaks)
+		for i := range 4 * maxStreaks {
+			NoteOf(t.Context(), "compact", fmt.Sprint(i/minFailures), errRefused)
+		}
+		if len(streaks) != maxStreaks || len(Failing()) > 0 {
+			t.Errorf("%d failures are kept, and %d named", len(streaks), len(Failing()))
+		}
+	})
+}
