@@ -40,7 +40,6 @@ func TestAnImportIsExactWhateverItsBranchesAreNamed(t *testing.T) {
 }
 
 func TestAnImportNamesWhatItLeavesBehind(t *testing.T) {
-	t.Parallel()
 	s, source := open(t), gittest.New(t)
 	source.Write("about-lfs", []byte("version https://git-lfs.github.com/spec/v1 is how a pointer begins."+strings.Repeat(" ", 100)))
 	source.Commit()

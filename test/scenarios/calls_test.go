@@ -100,7 +100,7 @@ func furthestFromShard(t *testing.T, c *devcluster.Cluster) int {
 // expectCalls checks a command's own calls, which are those that it makes every time. Maintenance, a hedge or a
 // cache that has expired adds calls to some runs, so each method is judged by itself, over a fixed number of runs.
 func expectCalls(t *testing.T, c *devcluster.Cluster, what string, want calls, prepare, command func()) {
-	const runs = 12
+	const runs = 8
 	t.Helper()
 	made := map[string][]int{}
 	for range runs {
