@@ -89,7 +89,7 @@ type Record struct {
 	Ops         []Op
 	// Discarded says that a FormerLine was force-pushed away or deleted. A fast-forward may leave a line too.
 	Discarded bool
-	// ByRestore says that what discarded it was a restore.
+	// ByRestore says that a restore discarded a FormerLine, or was the last update of a Live record.
 	ByRestore bool
 	// LogTail is the part of the ref log that a Live, LogTail or Archive record carries. Package reflog reads it.
 	LogTail []byte
@@ -140,13 +140,13 @@ func (r *Record) format() byte {
 const (
 	fateKept byte = iota
 	fateDiscarded
-	fateDiscardedByRestore
+	fateByRestore
 )
 
 func (r *Record) fate() byte {
 	switch {
 	case r.ByRestore:
-		return fateDiscardedByRestore
+		return fateByRestore
 	case r.Discarded:
 		return fateDiscarded
 	}
@@ -224,7 +224,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 	case Live, FormerLine:
 		r.Pusher = in.Text()
 		fate := in.Byte()
-		r.Discarded, r.ByRestore = fate != fateKept, fate == fateDiscardedByRestore
+		r.Discarded, r.ByRestore = r.Kind == FormerLine && fate != fateKept, fate == fateByRestore
 		r.Ops = make([]Op, in.Len())
 		for i := range r.Ops {
 			in.Fixed(r.Ops[i][:])

@@ -181,8 +181,9 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 		return txn, nil, err
 	}
 	next.Kind, next.Time, next.Ops, next.LogTail = Live, now, ops, logTail
+	next.ByRestore = u.Restore
 	if u.Tip == current.Tip {
-		next.Time = current.Time // only its line is new
+		next.Time, next.ByRestore = current.Time, current.ByRestore // only its line is new
 	}
 	next.Tip, next.Peeled, next.Pusher, next.Line = u.Tip, u.Peeled, u.Pusher, built
 	next.Retiring = current.Retiring && current.has(built.Name)

@@ -77,12 +77,19 @@ const maxDiscardedPins = 16
 
 // tipToRestore returns where a ref was before its last force-push or deletion, or where it is if that has been undone.
 func (s *server) tipToRestore(ctx context.Context, r request, current *refdb.Record, pins []*refdb.Record) (object.ID, error) {
+	undone := slices.IndexFunc(pins, func(pin *refdb.Record) bool { return !pin.ByRestore })
+	if undone < 0 && current.ByRestore { // This repeats a restore, after the grace period of what that undid.
+		return current.Tip, nil
+	}
 	if len(pins) == 0 || pins[0].Tip.IsZero() {
 		return object.ID{}, notFound("%s was not force-pushed or deleted within the grace period of %v",
 			current.Ref(), s.Catalog.State().Grace)
 	}
-	if i := slices.IndexFunc(pins, func(pin *refdb.Record) bool { return !pin.ByRestore }); i >= 0 {
-		if back, err := s.hasBack(ctx, r, current, pins[i]); back || err != nil || current.Exists() && current.Tip == pins[i].Tip {
+	if undone >= 0 {
+		if current.Tip == pins[undone].Tip {
+			return current.Tip, nil
+		}
+		if back, err := s.hasBack(ctx, r, current, pins[undone]); back || err != nil {
 			return current.Tip, err
 		}
 	}
@@ -95,13 +102,14 @@ func (s *server) tipToRestore(ctx context.Context, r request, current *refdb.Rec
 
 // refuseRepeat refuses a restore to a given tip that may have been made already, if the ref has since been pushed to.
 func (s *server) refuseRepeat(ctx context.Context, r request, current *refdb.Record, pins []*refdb.Record, to object.ID) (err error) {
-	if len(pins) == 0 || !current.Exists() || current.Tip == to {
+	movesAPush := current.Exists() && !current.ByRestore && current.Tip != to
+	if len(pins) == 0 || !movesAPush {
 		return nil
 	}
-	repeat := pins[0].ByRestore && pins[0].Ops[0] != current.Ops[0]
+	repeat := pins[0].ByRestore
 	if i := slices.IndexFunc(pins, func(pin *refdb.Record) bool { return pin.Tip == to }); i >= 0 {
 		repeat, err = s.hasBack(ctx, r, current, pins[i])
-	} else if !repeat && !slices.ContainsFunc(pins, func(pin *refdb.Record) bool { return pin.Tip == current.Tip }) {
+	} else if !repeat {
 		// A restore that made the ref, or was a fast-forward, has left no pin.
 		repeat, err = s.reaches(ctx, r, current, func(_ *objectdb.Reader, tip objectdb.Root) (objectdb.Root, bool, error) {
 			scope, err := tip.Closure(ctx)
