@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"coppice.dev/coppice/internal/support/lobby"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -39,7 +40,7 @@ type Server struct {
 
 	work        chan func()
 	idleWorkers chan struct{}
-	handshakes  chan struct{}
+	handshakes  *lobby.Lobby
 
 	open    context.Context
 	shut    context.CancelFunc
@@ -55,7 +56,7 @@ func NewServer(creds *Credentials) *Server {
 		config:      linkConfig(creds),
 		work:        make(chan func()),
 		idleWorkers: make(chan struct{}, maxIdleWorkers),
-		handshakes:  make(chan struct{}, maxHandshakes),
+		handshakes:  lobby.New(lobby.Descriptors()/8, maxHandshakes),
 	}
 	s.open, s.shut = context.WithCancel(context.Background())
 	return s
@@ -105,6 +106,7 @@ func (s *Server) Serve(l net.Listener) error {
 		conn, err := l.Accept()
 		switch {
 		case err == nil:
+			s.handshakes.Enter(conn)
 			go s.serveConn(conn)
 		case s.open.Err() != nil:
 			return nil
@@ -137,16 +139,10 @@ func (s *Server) enter() bool {
 }
 
 func (s *Server) serveConn(conn net.Conn) {
-	select {
-	case s.handshakes <- struct{}{}:
-	default:
-		conn.Close()
-		return
-	}
 	ctx, cancel := context.WithTimeout(s.open, dialTimeout)
 	l, err := newLink(ctx, conn, tls.Server, s.config)
 	cancel()
-	<-s.handshakes
+	s.handshakes.Leave(conn)
 	if err != nil {
 		failedHandshakes.Inc()
 		if errors.Is(err, ErrOlderRelease) {

@@ -22,6 +22,7 @@ import (
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/audit"
+	"coppice.dev/coppice/internal/support/lobby"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -167,6 +168,9 @@ func (g *Gateway) Authenticate(c *Call, r *http.Request) (err error) {
 		c.Who, err = g.tokens.Check(r.Context(), userName(user), token)
 	}
 	c.Who.Subject, c.token = userName(c.Who.Subject), token
+	if err == nil && !lobby.SeatOf(r.Context()).Claim(c.Who.ID) {
+		return errOverloaded
+	}
 	return unauthorized(err)
 }
 

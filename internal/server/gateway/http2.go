@@ -3,9 +3,10 @@ package gateway
 import (
 	"crypto/tls"
 	"net"
-	"net/http"
 	"slices"
 	"sync"
+
+	"coppice.dev/coppice/internal/support/lobby"
 )
 
 // A connection of HTTP/2 keeps in the node's memory whatever its client has sent ahead, even if the client is a
@@ -27,31 +28,38 @@ type http2Key struct{}
 // http2Connections holds the open connections of one server that were allowed HTTP/2.
 type http2Connections struct {
 	mu   sync.Mutex
-	open map[net.Conn]bool
+	open map[net.Conn]*lobby.Seat
 }
 
 // admit reports whether a client gets a place. It keeps the place until its connection closes.
 func (c *http2Connections) admit(hello *tls.ClientHelloInfo) bool {
-	most := maxHTTP2Connections
-	if slices.Contains(hello.SupportedProtos, protocolHTTP1) {
-		most = maxOptionalHTTP2Connections
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.open) >= most {
-		return false
+	hasRoom := len(c.open) < maxOptionalHTTP2Connections
+	if !slices.Contains(hello.SupportedProtos, protocolHTTP1) {
+		hasRoom = len(c.open) < maxHTTP2Connections || c.evictStranger()
 	}
-	c.open[hello.Conn] = true
-	return true
+	if hasRoom {
+		c.open[hello.Conn] = lobby.SeatOf(hello.Context())
+	}
+	return hasRoom
 }
 
-// noteState is the server's ConnState.
-func (c *http2Connections) noteState(conn net.Conn, state http.ConnState) {
-	if secure, ok := conn.(*tls.Conn); ok && (state == http.StateClosed || state == http.StateHijacked) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		delete(c.open, secure.NetConn())
+// evictStranger frees the place of any connection that has shown no credential, and reports whether there was one.
+func (c *http2Connections) evictStranger() bool {
+	for conn, seat := range c.open {
+		if seat.EvictStranger() {
+			delete(c.open, conn)
+			return true
+		}
 	}
+	return false
+}
+
+func (c *http2Connections) leave(conn net.Conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.open, conn)
 }
 
 // rationHTTP2 has a configuration offer only HTTP/1.1 to a client for which its server has no place.

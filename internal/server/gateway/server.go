@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"coppice.dev/coppice/internal/support/lobby"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/stack"
 )
@@ -17,6 +18,8 @@ import (
 const (
 	// headerTimeout is how long a stranger may hold a connection without saying who they are.
 	headerTimeout = 10 * time.Second
+	// maxStrangers bounds the memory of such connections.
+	maxStrangers = 8192
 	// idleTimeout spans a client's pause between the advertisement and its push.
 	idleTimeout    = 2 * time.Minute
 	maxHeaderBytes = 32 << 10
@@ -29,26 +32,45 @@ const (
 	certificateCheckInterval = time.Second
 )
 
-// connKey finds an HTTP request's connection in its context.
-type connKey struct{}
+// clients has the connections of HTTP and SSH. The other half of the process's descriptors is for its stores and its peers.
+var clients = lobby.New(lobby.Descriptors()/2, maxStrangers)
 
 // connOf returns nil for a request that did not come by HTTP.
 func connOf(ctx context.Context) net.Conn {
-	conn, _ := ctx.Value(connKey{}).(net.Conn)
+	if seat := lobby.SeatOf(ctx); seat != nil {
+		return seat.Conn
+	}
+	return nil
+}
+
+// socketOf returns a connection without its TLS.
+func socketOf(conn net.Conn) net.Conn {
+	if secure, ok := conn.(*tls.Conn); ok {
+		return secure.NetConn()
+	}
 	return conn
 }
 
 // NewServer returns a server that no slow client can tie up. A request that may rightly last
 // longer replaces its limits on reading and writing with ones on stalling, once it knows its caller.
 func NewServer(handler http.Handler) *http.Server {
-	http2 := &http2Connections{open: map[net.Conn]bool{}}
+	http2 := &http2Connections{open: map[net.Conn]*lobby.Seat{}}
 	return &http.Server{
 		BaseContext: func(net.Listener) context.Context {
 			return context.WithValue(context.Background(), http2Key{}, http2)
 		},
-		ConnState: http2.noteState,
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			switch conn = socketOf(conn); state {
+			case http.StateIdle:
+				clients.Rest(conn)
+			case http.StateClosed, http.StateHijacked:
+				clients.Leave(conn)
+				http2.leave(conn)
+			default:
+			}
+		},
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, connKey{}, conn)
+			return lobby.WithSeat(ctx, clients.Enter(socketOf(conn)))
 		},
 		Handler:           reportPanics(handler),
 		ReadHeaderTimeout: headerTimeout,

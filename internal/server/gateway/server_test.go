@@ -6,11 +6,14 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -117,8 +120,24 @@ func TestOnlySomeConnectionsGetHTTP2AndGitIsServedWithout(t *testing.T) {
 	}
 	// The bounds are loose, since the server may give up on a connection that is slow to begin.
 	either, only := dial(70, "h2", "http/1.1"), dial(70, "h2")
-	if either["h2"] < 64 || either["http/1.1"] == 0 || only["h2"] < 64 || only["h2"] == 70 {
+	if either["h2"] < 64 || either["http/1.1"] == 0 || only["h2"] != 70 {
 		t.Errorf("clients of both versions got %v, and those of HTTP/2 alone %v", either, only)
+	}
+	var open atomic.Int64
+	var reads sync.WaitGroup
+	for _, conn := range conns {
+		if conn.(*tls.Conn).ConnectionState().NegotiatedProtocol == "h2" {
+			reads.Go(func() {
+				conn.SetReadDeadline(time.Now().Add(time.Second))
+				if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+					open.Add(1)
+				}
+			})
+		}
+	}
+	reads.Wait()
+	if open.Load() > 128 {
+		t.Errorf("%d connections of HTTP/2 are open, so strangers did not give up their places", open.Load())
 	}
 	repo := gittest.New(t)
 	repo.Run("-c", "http.sslCAInfo="+certFile, "-c", "http.version=HTTP/2", "fetch",

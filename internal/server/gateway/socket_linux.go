@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/tls"
 	"net"
 	"syscall"
 
@@ -36,9 +35,6 @@ func hasHungUp(conn net.Conn) (gone bool) {
 
 // withDescriptor calls use if a connection or listener has a file descriptor. It fails if that is closed.
 func withDescriptor(socket any, use func(fd int)) error {
-	if secure, ok := socket.(*tls.Conn); ok {
-		socket = secure.NetConn()
-	}
 	file, ok := socket.(syscall.Conn)
 	if !ok {
 		return nil

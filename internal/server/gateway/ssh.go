@@ -14,6 +14,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/lobby"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -100,7 +101,8 @@ func (s *SSHServer) Serve(listener net.Listener) {
 			slog.Warn("cannot accept an SSH connection", "err", err)
 			time.Sleep(acceptRetryDelay)
 		default:
-			s.connections.Go(func() { s.serveConnection(conn) })
+			seat := clients.Enter(conn)
+			s.connections.Go(func() { s.serveConnection(seat) })
 		}
 	}
 }
@@ -114,8 +116,10 @@ func (s *SSHServer) Shutdown(ctx context.Context) {
 	s.connections.Wait()
 }
 
-func (s *SSHServer) serveConnection(raw net.Conn) {
+func (s *SSHServer) serveConnection(seat *lobby.Seat) {
 	defer panics.Catch(nil)
+	raw := seat.Conn
+	defer clients.Leave(raw)
 	ctx, hangUp := context.WithCancel(s.open)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
@@ -129,6 +133,9 @@ func (s *SSHServer) serveConnection(raw net.Conn) {
 	_ = raw.SetDeadline(time.Time{})
 	go ssh.DiscardRequests(requests)
 	key := identityOf(conn).ID
+	if !seat.Claim(key) {
+		return
+	}
 	defer backlog.restart("")
 
 	ended := make(chan struct{}, maxSessionsPerConnection)
@@ -138,11 +145,12 @@ func (s *SSHServer) serveConnection(raw net.Conn) {
 		var draining <-chan struct{}
 		if sessions == 0 {
 			backlog.restart(key)
+			clients.Rest(raw)
 			idle, draining = time.After(idleTimeout), s.draining.Done()
 		}
 		select {
 		case offer, ok := <-channels:
-			if !ok {
+			if !ok || !seat.Claim(key) {
 				return
 			}
 			if offer.ChannelType() != "session" || sessions == maxSessionsPerConnection {

@@ -21,6 +21,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/lobby"
 	"coppice.dev/coppice/internal/support/wire"
 )
 
@@ -184,6 +185,9 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 func (f *Fetcher) admitDownload(r *http.Request, holder auth.Issue) (_ *narrowDownload, leave func(), _ error) {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
 	who := admit.Caller{Credential: cmp.Or(holder.ID, host), User: host}
+	if !lobby.SeatOf(r.Context()).Claim(who.Credential) {
+		return nil, nil, admit.ErrOverloaded
+	}
 	leave, err := f.downloads.Enter(r.Context(), struct{}{}, who, admit.New)
 	if err == nil {
 		return nil, leave, nil
