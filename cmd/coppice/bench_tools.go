@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -51,8 +50,11 @@ func benchPopulateCommand() *cobra.Command {
 // unlistBuildTags does what the administrator of such a repository would, unless its policy already speaks of them.
 func unlistBuildTags(ctx context.Context, target bench.Target) error {
 	u := target.URLs[0]
-	repo, _, _ := strings.Cut(strings.TrimPrefix(u.Path, "/"), ".git")
-	client, path := api.Client{URL: u.Scheme + "://" + u.Host, Token: target.Token}, repoPath(repo, "/policy")
+	named, err := cluster.ParseRepoURL(u.Path)
+	if err != nil {
+		return err
+	}
+	client, path := api.Client{URL: u.Scheme + "://" + u.Host, Token: target.Token}, repoPath(named.Repo, "/policy")
 	var policy api.Policy
 	if err := client.Do(ctx, http.MethodGet, path, nil, &policy); err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"coppice.dev/coppice/internal/client/importer"
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/server/api"
 )
 
@@ -111,7 +112,7 @@ func repoToImportInto(ctx context.Context, client *api.Client, name string, sour
 		return api.Repo{}, err
 	}
 	asked := api.Repo{Name: name, Trunk: source.Head}
-	i := slices.IndexFunc(list.Repos, func(repo api.Repo) bool { return repo.Name == name })
+	i := slices.IndexFunc(list.Repos, func(repo api.Repo) bool { return repo.Name == cluster.StoredRepoName(name) })
 	if i < 0 {
 		err := client.Do(ctx, http.MethodPost, "/repos", asked, &asked)
 		return asked, err

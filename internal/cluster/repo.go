@@ -1,8 +1,6 @@
 package cluster
 
 import (
-	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -57,17 +55,6 @@ func (r *Repo) RetireTrunk() {
 // HasBeenTrunk reports whether a ref is trunk, or once was.
 func (r *Repo) HasBeenTrunk(ref string) bool {
 	return ref == r.Trunk || slices.Contains(r.FormerTrunks, ref)
-}
-
-var repoName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$`)
-
-// CheckRepoName refuses a name that could not stand in a URL as NAME.git.
-func CheckRepoName(name string) error {
-	if !repoName.MatchString(name) || strings.HasSuffix(name, ".git") {
-		return fmt.Errorf("%.100q cannot name a repository: use up to 100 letters, digits, dots, dashes and "+
-			"underscores, start with a letter or digit, and leave off .git", name)
-	}
-	return nil
 }
 
 // Rule is the policy for the refs that match a pattern. The zero Rule allows everything.

@@ -117,7 +117,7 @@ func (s *server) createCredential(kind auth.Kind) handler {
 
 func (s *server) grant(asked Permission) (auth.Grant, error) {
 	grant := auth.Grant{Access: asked.Access, Refs: asked.Refs}
-	if repo := s.Catalog.State().Repos[asked.Repo]; repo != nil {
+	if repo := s.Catalog.State().RepoNamed(asked.Repo); repo != nil {
 		grant.Repo = repo.ID
 	} else if asked.Repo != "" {
 		return grant, notFound("there is no repository %.100q; `coppice repo list` shows those there are", asked.Repo)

@@ -36,7 +36,7 @@ type node struct {
 	url   string
 	admin string
 	doc   *openapi3.T
-	mux   *http.ServeMux
+	mux   *router
 	drain context.CancelFunc
 }
 
@@ -48,7 +48,7 @@ func start(t *testing.T, watcher refstore.Watcher) *node {
 	draining, drain := context.WithCancel(t.Context())
 	n.mux = New(Config{
 		Catalog: n.Catalog, Gateway: n.Gateway.Gateway, ObjectDB: n.Cluster.Store, Watcher: watcher, Draining: draining.Done(),
-	}).(*http.ServeMux)
+	}).(*router)
 	server := httptest.NewServer(n.mux)
 	t.Cleanup(server.Close)
 	n.url, n.admin, n.drain = server.URL, n.Token(auth.Admin), drain
@@ -58,7 +58,7 @@ func start(t *testing.T, watcher refstore.Watcher) *node {
 // use has the API's own reads and writes go to another ref store.
 func (n *node) use(refs refstore.Store) {
 	store := n.Cluster.Gateway(refs, n.Cluster.Packs).Store
-	n.mux = New(Config{Catalog: n.Catalog, Gateway: n.Gateway.Gateway, ObjectDB: store}).(*http.ServeMux)
+	n.mux = New(Config{Catalog: n.Catalog, Gateway: n.Gateway.Gateway, ObjectDB: store}).(*router)
 	server := httptest.NewServer(n.mux)
 	n.t.Cleanup(server.Close)
 	n.url = server.URL

@@ -517,7 +517,7 @@ components:
     token: { type: http, scheme: bearer }
 
   parameters:
-    repo: { name: repo, in: path, required: true, schema: { type: string } }
+    repo: { name: repo, in: path, required: true, description: NAME or OWNER/NAME, schema: { type: string } }
     ref:
       { name: ref, in: path, required: true, description: The name after refs/, example: heads/main, schema: { type: string } }
     id: { name: id, in: path, required: true, description: An id or a unique name, schema: { type: string } }

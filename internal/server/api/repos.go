@@ -44,6 +44,7 @@ func (s *server) createRepo(ctx context.Context, r request) (Repo, error) {
 	if err := r.decode(&asked); err != nil {
 		return Repo{}, err
 	}
+	asked.Name = cluster.StoredRepoName(asked.Name)
 	if err := cluster.CheckRepoName(asked.Name); err != nil {
 		return Repo{}, invalid("%v", err)
 	}

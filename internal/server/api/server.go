@@ -61,7 +61,7 @@ func New(config Config) http.Handler {
 	for _, route := range s.routes() {
 		mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) { s.serve(route, w, r) })
 	}
-	return mux
+	return newRouter(mux, s.routes())
 }
 
 // request is a call whose caller is known to have the route's access.

@@ -288,11 +288,11 @@ func unauthorized(err error) error {
 // Authorize gives the call its repository, if its credential allows that access.
 func (g *Gateway) Authorize(ctx context.Context, c *Call, name string, access auth.Access) error {
 	// Any other credential is for a repository that is older than itself.
-	if g.Catalog.State().Repos[name] == nil && c.Who.Access == auth.Admin && g.Catalog.CatchUp(ctx) != nil {
+	if g.Catalog.State().RepoNamed(name) == nil && c.Who.Access == auth.Admin && g.Catalog.CatchUp(ctx) != nil {
 		return errMayBeNew("repository")
 	}
 	state := g.Catalog.State()
-	repo := state.Repos[name]
+	repo := state.RepoNamed(name)
 	switch {
 	case g.PolicyWatermark != nil && state.Revision < g.PolicyWatermark():
 		return errBehind
@@ -309,18 +309,12 @@ func (g *Gateway) Authorize(ctx context.Context, c *Call, name string, access au
 	return nil
 }
 
-// locate is Authorize for the path of a Git URL: NAME.git, NAME.git/~ or NAME.git/~/PREFIX.
+// locate is Authorize for the path of a Git URL.
 func (g *Gateway) locate(ctx context.Context, c *Call, path string, access auth.Access) error {
-	name, rest, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
-	switch prefix, narrowed := strings.CutPrefix(rest, "~/"); {
-	case rest == "~" || rest == "~/":
-		c.Scope = "refs/"
-	case narrowed && strings.HasPrefix(prefix, "refs/"):
-		c.Scope = prefix
-	case narrowed:
-		c.Scope = "refs/heads/" + prefix
-	case rest != "":
-		return Problemf(http.StatusNotFound, "a repository's URL ends in NAME.git, NAME.git/~ or NAME.git/~/PREFIX")
+	url, err := cluster.ParseRepoURL(path)
+	if err != nil {
+		return Problemf(http.StatusNotFound, "%v", err)
 	}
-	return g.Authorize(ctx, c, strings.TrimSuffix(name, ".git"), access)
+	c.Scope, c.Branch = url.Prefix, url.Branch
+	return g.Authorize(ctx, c, url.Repo, access)
 }

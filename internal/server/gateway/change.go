@@ -191,6 +191,8 @@ func (ch *change) permit(c *Call, u protocol.Update) error {
 			"several refs cannot be updated atomically, so nothing was changed; push without --atomic")
 	case advertise.IsCanary(u.Ref):
 		return Problemf(http.StatusUnprocessableEntity, "this name is kept for the server's own use; choose another")
+	case !landing && c.Hides(u.Ref):
+		return Problemf(http.StatusForbidden, "this URL is for trunk and %s alone; push any other ref to /%s.git", c.Branch, c.Repo.Name)
 	case !c.Who.MayChange(c.Repo.ID, u.Ref):
 		return Problemf(http.StatusForbidden, "your token or key may change only the refs that match %v", c.Who.Refs)
 	}

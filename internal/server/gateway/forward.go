@@ -162,7 +162,7 @@ func (g *Gateway) fetchAtOwner(ctx context.Context, x *exchange, req fetch.Reque
 	if len(args.Wants) != 1 || args.Deepens() || len(args.Haves) == 0 || len(args.Haves)+len(args.Shallows) > maxForwardedHaves {
 		return false
 	}
-	if args.IncludeTag && x.Scope != "" {
+	if args.IncludeTag && x.Selects() {
 		return false // Its URL may list tags that the owner would leave out.
 	}
 	if args.Filter != "" && x.Quota != nil {

@@ -53,7 +53,7 @@ type route struct {
 
 func routeOf(r *http.Request) (route, bool) {
 	switch path := r.URL.Path; {
-	case r.Method == http.MethodGet && strings.HasSuffix(path, advertisementPath) && !strings.HasPrefix(path, "/api/v1/"):
+	case r.Method == http.MethodGet && strings.HasSuffix(path, advertisementPath) && !strings.HasPrefix(path, "/api/v"):
 		service, known := strings.CutPrefix(r.URL.RawQuery, "service=")
 		if !known || strings.Contains(service, "&") {
 			service = r.URL.Query().Get("service")

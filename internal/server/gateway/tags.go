@@ -37,7 +37,7 @@ func (g *Gateway) updateShown(ctx context.Context, t *ticket, ch change) []push.
 // or the push has other refs and may not have been shown its tags. Then they would count against its quota.
 func (g *Gateway) tagsInTheWay(ctx context.Context, c *Call, ch change) map[protocol.Update]bool {
 	tags := slices.DeleteFunc(slices.Clone(ch.updates), func(u protocol.Update) bool {
-		return !u.Old.IsZero() || u.New.IsZero() || !strings.HasPrefix(u.Ref, "refs/tags/") || protocol.CheckRefName(u.Ref) != nil
+		return !createsTag(u) || c.Hides(u.Ref)
 	})
 	ch.options = slices.Compact(slices.Sorted(slices.Values(ch.options)))
 	refused := func(u protocol.Update) bool {
@@ -60,6 +60,12 @@ func (g *Gateway) tagsInTheWay(ctx context.Context, c *Call, ch change) map[prot
 		}
 	}
 	return there
+}
+
+func createsTag(u protocol.Update) bool {
+	creates := u.Old.IsZero() && !u.New.IsZero()
+	isTag := strings.HasPrefix(u.Ref, "refs/tags/") && protocol.CheckRefName(u.Ref) == nil
+	return creates && isTag
 }
 
 // noteTagsThere reads some tags, with permits of its own.

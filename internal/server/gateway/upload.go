@@ -102,7 +102,7 @@ func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.
 	}
 	// A clone is told even if no one seems to be watching.
 	clone := len(args.Haves) == 0 && args.Filter == "" && len(args.Wants) > 0
-	if (clone || !args.NoProgress) && x.Scope == "" {
+	if (clone || !args.NoProgress) && !x.Selects() {
 		req.Notice = unlistedNotice(&x.Repo.Listing)
 	}
 	return req

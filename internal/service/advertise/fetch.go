@@ -45,6 +45,9 @@ type FetchHooks struct {
 // ForFetch answers a request for the refs with some prefixes, or for all if there are none. The refs
 // that it asks for by name join the caller's view.
 func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string, hooks FetchHooks) (FetchListing, error) {
+	if c.Branch != "" {
+		return v.branchForFetch(ctx, c, prefixes)
+	}
 	s, q := v.stateOf(c.Repo), parseQuery(prefixes, c.Scope)
 	if slices.Equal(q.wide, []string{tags}) {
 		switch alone := len(q.names)+len(q.complete) == 0; {
@@ -233,6 +236,9 @@ func (v *Views) trunkTip(ctx context.Context, s *repoState, tips []refdb.Tip, do
 
 // Tags returns the annotated tags that the caller's URL lists now, ordered by what they point at. Callers share them.
 func (v *Views) Tags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
+	if c.Branch != "" {
+		return v.branchTags(ctx, c)
+	}
 	s := v.stateOf(c.Repo)
 	var annotated []refdb.Tip
 	if !s.hidesAll(tags) {

@@ -40,6 +40,9 @@ type PushListing struct {
 // ForPush returns the advertisement for a push. In a large repository it costs one read of the
 // view, and one trip to the shards of the refs in it, or to every shard if they are few.
 func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
+	if c.Branch != "" {
+		return v.branchForPush(ctx, c)
+	}
 	s, seen := v.stateOf(c.Repo), &servedSets{views: v, caller: c, view: v.viewOf(c)}
 	var got sight
 	var scope []string
@@ -214,6 +217,9 @@ func (r *earlyRead) appendTips(tips []refdb.Tip, refs []string) ([]refdb.Tip, er
 
 // Nearby names refs that the caller was shown, and so may have left objects out of a push for.
 func (v *Views) Nearby(ctx context.Context, c Caller) (refs []string) {
+	if c.Branch != "" {
+		return c.branchRefs()
+	}
 	s := v.stateOf(c.Repo)
 	members, _, _ := v.read(ctx, v.viewOf(c), index.FromQuorum) // The push will say what it could not find.
 	refs, older := listed(members, false)

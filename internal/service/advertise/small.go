@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -73,7 +72,7 @@ func (v *Views) isLarge(ctx context.Context, s *repoState, ttl time.Duration) bo
 // Strict reports whether the caller was shown every ref that they are pushing to, so that a zero old
 // id can only mean "create".
 func (v *Views) Strict(ctx context.Context, c Caller, refs []string) bool {
-	if c.Scope != "" && !slices.ContainsFunc(refs, func(ref string) bool { return !strings.HasPrefix(ref, c.Scope) }) {
+	if !slices.ContainsFunc(refs, func(ref string) bool { return !c.Lists(ref) }) {
 		return true
 	}
 	s := v.stateOf(c.Repo)

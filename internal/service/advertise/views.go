@@ -54,6 +54,8 @@ type Caller struct {
 	Who  auth.Identity
 	// Scope, if set, is a prefix below which the URL asks for every ref.
 	Scope string
+	// Branch, if set, is the short name of the one branch that the URL is for.
+	Branch string
 	// Address is the client's host, if that is known. Like the user name, it selects index entries and proves nothing.
 	Address string
 	// Quota, if not nil, pays for what the caller's fetches add to the index.

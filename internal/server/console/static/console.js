@@ -69,7 +69,7 @@ async function showStatus() {
 async function showRefs() {
   const [repo, typed] = [$("repo").value, $("search").value];
   const prefix = typed.startsWith("refs/") ? typed : HEADS + typed;
-  const page = await api(`repos/${repo}/refs?limit=50&prefix=${encodeURIComponent(prefix)}`);
+  const page = await api(`repos/${encodeURIComponent(repo)}/refs?limit=50&prefix=${encodeURIComponent(prefix)}`);
   if (repo !== $("repo").value || typed !== $("search").value) return; // a later search will answer
   show("refs", table(["Ref", "Tip"], page.refs.map((ref) => [link(repo, ref.ref), ref.id.slice(0, 8)]), "No ref matches."));
   if (page.next) $("refs").append(element("p", {}, "Type more to narrow the list."));
@@ -77,7 +77,7 @@ async function showRefs() {
 
 async function showUnlisted() {
   const repo = $("repo").value;
-  const { unlisted = [] } = (await api(`repos/${repo}/policy`)).listing;
+  const { unlisted = [] } = (await api(`repos/${encodeURIComponent(repo)}/policy`)).listing;
   if (repo !== $("repo").value) return;
   const named = unlisted.map(({ prefix, reason }) => `${short(prefix)}* (${reason ?? "by an administrator"})`);
   show("unlisted", named.length ? `Unlisted to fetches: ${named.join(", ")}` : "Fetches list every ref.");
@@ -87,8 +87,8 @@ async function showRef() {
   const asked = chosen;
   const path = asked.ref.split("/").map(encodeURIComponent).join("/");
   const [line, log] = await Promise.all([
-    api(`repos/${asked.repo}/line/${path}`).catch((error) => (error.status === 404 ? null : Promise.reject(error))),
-    api(`repos/${asked.repo}/log/${path}?limit=50`),
+    api(`repos/${encodeURIComponent(asked.repo)}/line/${path}`).catch((error) => (error.status === 404 ? null : Promise.reject(error))),
+    api(`repos/${encodeURIComponent(asked.repo)}/log/${path}?limit=50`),
   ]);
   if (asked !== chosen) return;
   show("packs-title", `Packs of ${short(asked.ref)}`);

@@ -1,0 +1,69 @@
+package advertise
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/repo/refdb"
+)
+
+// The URL for one branch is an exact Git repository of three refs at most: trunk, the branch, and the tag of its name.
+// Every caller is shown those alike, in a push and in a fetch, whatever the policy unlists. They lie in two slots.
+
+// Selects reports whether the caller's URL asks for any ref.
+func (c Caller) Selects() bool { return c.Scope != "" || c.Branch != "" }
+
+// Lists reports whether the caller's URL asks for a ref.
+func (c Caller) Lists(ref string) bool {
+	if c.Branch != "" {
+		return slices.Contains(c.branchRefs(), ref)
+	}
+	return c.Scope != "" && strings.HasPrefix(ref, c.Scope)
+}
+
+// Hides reports whether the caller's URL is for one branch, and so can neither show nor change a ref.
+func (c Caller) Hides(ref string) bool { return c.Branch != "" && !c.Lists(ref) }
+
+// branchRefs are in name order.
+func (c Caller) branchRefs() []string {
+	refs := []string{c.Repo.Trunk, branches + c.Branch, tags + c.Branch}
+	slices.Sort(refs)
+	return slices.Compact(refs)
+}
+
+// branchForFetch reads only the refs that have one of the prefixes, so a fetch by name does without trunk's shard.
+func (v *Views) branchForFetch(ctx context.Context, c Caller, prefixes []string) (FetchListing, error) {
+	asked := func(name string) bool { return len(prefixes) == 0 || hasAnyPrefix(name, prefixes) }
+	isHead := func(ref string) bool { return ref == c.Repo.Trunk && asked(head) }
+	tips, err := v.neededTips(ctx, c.Repo.ID, slices.DeleteFunc(c.branchRefs(), func(ref string) bool { return !asked(ref) && !isHead(ref) }))
+	if err != nil {
+		return FetchListing{}, err
+	}
+	var answer FetchListing
+	if at := slices.IndexFunc(tips, func(tip refdb.Tip) bool { return isHead(tip.Ref) }); at >= 0 {
+		answer.Head = new(tips[at])
+	}
+	tips = slices.DeleteFunc(existing(tips), func(tip refdb.Tip) bool { return !asked(tip.Ref) })
+	answer.Runs = v.merged(ctx, c.Repo.ID, interleave(nil, tips), nil)
+	return answer, nil
+}
+
+func (v *Views) branchForPush(ctx context.Context, c Caller) (PushListing, error) {
+	tips, err := v.neededTips(ctx, c.Repo.ID, c.branchRefs())
+	if err != nil {
+		return PushListing{}, err
+	}
+	tips = existing(tips)
+	seen := &servedSets{views: v, caller: c, view: v.viewOf(c)}
+	seen.read(ctx)
+	return PushListing{
+		Refs:  tipsOf(v.merged(ctx, c.Repo.ID, interleave(nil, tips), nil)),
+		Haves: v.haves(ctx, v.stateOf(c.Repo), seen, tips),
+	}, nil
+}
+
+func (v *Views) branchTags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
+	tips, err := v.neededTips(ctx, c.Repo.ID, []string{tags + c.Branch})
+	return slices.DeleteFunc(tips, func(tip refdb.Tip) bool { return tip.Peeled.IsZero() }), err
+}
