@@ -55,6 +55,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [sharing-watches](sharing-watches.md): How a node's watchers share one reading of the log.
 - [start-up-gate](start-up-gate.md): The rejoin protocol: why a member catches up before it votes.
 - [gate-watermark](gate-watermark.md): The vote watermark, for a member that has rejoined and has yet to catch up.
+- [waiting-for-an-operator](waiting-for-an-operator.md): Where no node can know, a group waits for one command, and no clock ranks two histories.
 - [recovery-and-moves](recovery-and-moves.md): Recovering a shard while slots migrate.
 - [failover](failover.md): Shortening the wait when a leader fails under load.
 - [etcd-boundary](etcd-boundary.md): Where etcd's public API ends, and what still reaches inside.

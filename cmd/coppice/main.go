@@ -28,7 +28,7 @@ Start with "coppice dev". The commands that administer a cluster read COPPICE_UR
 	}
 	root.SetFlagErrorFunc(pointToHelp)
 	root.AddCommand(
-		devCommand(), nodeCommand(), statusCommand(), settingsCommand(), recoverCommand(), fsckCommand(),
+		devCommand(), nodeCommand(), statusCommand(), settingsCommand(), resumeCommand(), recoverCommand(), fsckCommand(),
 		repoCommand(), importCommand(), policyCommand(), tokenCommand(), keyCommand(), trustCommand(), quotaCommand(),
 		mendCommand(), bucketCommand(), refCommand(), explainCommand(), watchCommand(),
 		benchCommand(), versionCommand(),

@@ -29,7 +29,7 @@ Each group starts again from the most up-to-date member that can be reached. Wit
 every group that ` + "`coppice status`" + ` calls stuck. Without --accept-loss, nothing is changed.
 
 It first says what each group can lose. That is nothing if a majority of its members answer with their
-data, unless one of their disks was put back from an older copy.
+data, unless one of their disks was put back from an older copy. In that case prefer ` + "`coppice resume`" + `.
 
 Be sure that the missing nodes are off, and not merely out of reach: if they are a working majority
 somewhere else, this makes two clusters.
@@ -42,7 +42,8 @@ is older than the arrival of some slots, it also waits for --give-up-slots, and 
 	}
 	accepted := cmd.Flags().Bool("accept-loss", false, "go ahead, though acknowledged changes may be lost")
 	giveUp := cmd.Flags().Bool("give-up-slots", false, "let one recovered shard serve without the refs of its lost slots")
-	catalogOf := cmd.Flags().String("catalog-of", "", "if the catalog's copies are of two histories, keep the one on this `node`")
+	keep := cmd.Flags().String("keep", "", "if earlier recoveries have left two histories, keep the one on this `node`")
+	cmd.Flags().StringVar(keep, "catalog-of", "", "the same as --keep `node`")
 	cmd.Flags().StringVar(&cfg.SecretFile, "secret-file", "", "the `file` that holds the cluster's secret")
 	return printing(cmd, func(names []string) (recovered []api.Recovered, err error) {
 		if *giveUp {
@@ -53,12 +54,12 @@ is older than the arrival of some slots, it also waits for --give-up-slots, and 
 			return nil, err
 		}
 		for _, group := range groups {
-			fmt.Fprintln(cmd.ErrOrStderr(), describeLoss(group, *catalogOf))
+			fmt.Fprintln(cmd.ErrOrStderr(), describeLoss(group, *keep))
 		}
 		if !*accepted {
 			return nil, errors.New("nothing was changed; to go ahead, add --accept-loss")
 		}
-		request := api.Recovery{CatalogOf: *catalogOf}
+		request := api.Recovery{Keep: *keep}
 		cfg.SecretFile, cfg.Secret = cmp.Or(cfg.SecretFile, os.Getenv("COPPICE_SECRET_FILE")), os.Getenv("COPPICE_SECRET")
 		if cfg.SecretFile != "" || cfg.Secret != "" {
 			if err := cfg.LoadSecret(); err != nil {
@@ -112,7 +113,7 @@ func stuckGroups(cmd *cobra.Command, names []string) ([]catalog.GroupStatus, err
 }
 
 // describeLoss says what the recovery of a group can lose.
-func describeLoss(group catalog.GroupStatus, catalogOf string) string {
+func describeLoss(group catalog.GroupStatus, keep string) string {
 	var present, missing []string
 	for _, member := range group.Members {
 		if member.HasData {
@@ -129,13 +130,15 @@ func describeLoss(group catalog.GroupStatus, catalogOf string) string {
 			"new nodes, shards, repositories and tokens may vanish, and revoked tokens and old policies may return."
 	}
 	switch {
+	case slices.Contains(slices.Concat(group.Rivals...), keep):
+		return fmt.Sprintf("%s will lose every change that is not in the history on %s. %s", group.Name, keep, loss)
 	case group.Rivals != nil:
 		return group.DescribeRivals()
 	case len(present) == 0:
 		return group.Name + " cannot be recovered: no member that answers has its data. Bring one back, or restore a backup. " +
 			"Failing those, --accept-loss tries any former member that has kept its data, however old."
-	case group.Name == "catalog" && catalogOf != "":
-		return fmt.Sprintf("catalog may lose acknowledged changes: all that are not in the history of the copy on %s. %s", catalogOf, loss)
+	case group.Name == "catalog" && keep != "":
+		return fmt.Sprintf("catalog may lose acknowledged changes: all that are not in the history of the copy on %s. %s", keep, loss)
 	case group.MajorityHasData:
 		return fmt.Sprintf("%s will lose nothing: %s are a majority, and between them have every acknowledged change. "+
 			"That is so unless one of their disks was put back from an older copy, which Coppice cannot tell.",

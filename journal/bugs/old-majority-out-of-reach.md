@@ -1,4 +1,4 @@
-# Former members that nothing can reach resume an old group (open)
+# Former members that nothing can reach resume an old group
 
 **How it showed.** A group has moved to other nodes, by a recovery or by replacements. Two of its old members start with
 disks from before that, and the third with an empty folder, while every present member is off or cut off. They resume the old
@@ -7,7 +7,7 @@ joins it. Two old disks are enough if both are from when `trust-disks` was on, a
 
 **Cause.** The only word of the move is on disks that are emptied, rolled back or out of reach.
 
-**Why it is open.** A member acts on its disk and on the messages that it gets. Each row has two pasts that leave the same bytes on
+**Why no node can tell.** A member acts on its disk and on the messages that it gets. Each row has two pasts that leave the same bytes on
 every disk within reach, and in which nothing else answers. So any rule, and any new thing that it stores, acts alike in both.
 
 | Within reach | In this past it must resume | In this past it must not |
@@ -15,12 +15,13 @@ every disk within reach, and in which nothing else answers. So any rule, and any
 | B and C as of time *t*, and A empty | The power failed at *t*, and A's disk was lost. | B and C stopped at *t*. The group was recovered from A and moved, and A was emptied. |
 | A and C as of *t*, with `trust-disks` on | The power failed at *t*, and B is dead. | C stopped at *t*, and was replaced. A was put back from a snapshot taken at *t*. |
 
-The middle column is two promises: a minority may come back empty with no operator, and `trust-disks` lets a majority resume. No
+The middle column was two promises: a minority may come back empty with no operator, and `trust-disks` lets a majority resume. No
 clock helps, since a power cut may last as long as a move. A mark that a copy would lack, such as an inode's number, does not
 outlast a snapshot of the device, and does nothing for the first row. Only a witness outside the group's disks would do: an
 operator at every such start, which breaks those promises, or a service that Coppice does not have.
 
-**Fix.** What can be done [is done](old-majority-resumes.md): the present members keep calling, [with or without a
+**Fix.** The first row now [waits for `coppice resume`](../waiting-for-an-operator.md). The second is the stated price of `trust-disks`.
+There what can be done [is done](old-majority-resumes.md): the present members keep calling, [with or without a
 leader](waiting-members-unheard.md), the old ones wait a moment for that, and after a recovery they [stop when the two meet](survivor-joins-the-old-group.md).
 Whichever history gives way is [set aside, and not deleted](forgetful-group-deletes-a-disk.md).
 
@@ -52,8 +53,7 @@ what followed, and its voter names a member that it never had. To have D stop th
 since the backup would stop the cluster. A leader could note that it resumed on trust without some voter, and stop only for that one. That would
 spare the last run, but leave the two before it as they are. And whichever side is kept, the other's pushes are lost.
 
-**Cost.** None.
+**Cost.** One command, if a disk is lost while its group has no leader.
 
-**Test.** `TestMembersThatNothingCanTellOfARecoveryDoNotResume` and
-`TestAFormerMemberAndAnOldDiskThatNothingCanReachDoNotResumeOnTrust` in `internal/cluster/etcdgroup/former_test.go`, which are
-expected to fail.
+**Test.** `TestMembersThatNothingCanTellOfARecoveryDoNotResume` in `internal/cluster/etcdgroup`. For the second row,
+`TestAGroupThatHasForgottenAMemberHasNoDiskDeleted` shows that no disk is deleted.

@@ -1,4 +1,4 @@
-# A recovery that was given up could win, if its clock was ahead (open in one form)
+# A recovery that was given up could win, if its clock was ahead
 
 **How it showed.** A group is recovered from A, which fails too, and then from B and C, by a clock that is behind the first. A
 returned with its folder during a power cut. Its history won, and B and C set aside the writes that they had acknowledged since.
@@ -6,7 +6,7 @@ It also won if it had only been out of reach, and once while B and C were betwee
 
 **Cause.** Two recoveries that know nothing of each other [were ordered by the clock](recover-twice-same-epoch.md) alone.
 
-**Fix.** Each member keeps its lineage, the list of its history's recoveries, and reports it. Two histories of which neither
+**First fix.** Each member keeps its lineage, the list of its history's recoveries, and reports it. Two histories of which neither
 descends from the other are rivals. Neither resumes, both stop if both run, and `status` and `recover` tell the operator to stop
 the nodes of one. A survivor also waits for a running quorum that has no leader. One that has lost its lineage begins the next with
 its log's epoch: at first it did not, and was then taken for a rival of its own former peers.
@@ -14,7 +14,7 @@ its log's epoch: at first it did not, and was then taken for a rival of its own 
 At first any leader with the later epoch was joined, though it might have been running out of reach all along. Now that is so only if its
 voters are a majority of the plan. So that the operator need choose only once, a recovery adds the histories that it has heard of to its lineage.
 
-**What is open.** The clock is still believed if it favours a majority of the plan over a minority. These two pasts leave the
+**What that left.** The clock was still believed if it favoured a majority of the plan over a minority. These two pasts leave the
 same bytes on every disk, so a rule must treat them alike:
 
 | First recovery | Second recovery | Should win |
@@ -32,10 +32,9 @@ which may be right again by the meeting. Only to have every meeting of two rival
 majority has joined the last survivor. If the missing nodes are off at each recovery, it also finds none while that survivor's node stays up. It
 found [a loss with right clocks](earlier-rival-is-joined.md) too. The catalog's copies [no longer go by the clock](given-up-copy-wins.md).
 
-**Cost.** With right clocks too, two recoveries from different nodes now need an operator when they meet, but for that exception.
-So a survivor that no majority has joined yet stops if a node of the other recovery returns, and must be recovered once more.
-A member's folder has one more small file, and a report has three more fields.
+**Fix.** Every meeting of two rivals now [waits for an operator](../waiting-for-an-operator.md), and the rules that ranked them are gone.
 
-**Test.** `TestOfTwoRecoveriesTheLaterWinsAndNoClockGetsEitherDeleted`, `TestARunningGroupDoesNotJoinARivalWhoseClockWasAhead` and
-`TestAMemberDoesNotJoinARivalThatHasRunAllAlongThoughTheClockWentBack` in `internal/cluster/etcdgroup`, and `TestAnOperatorChoosesBetweenRivalCatalogs` in
-`internal/cluster/catalog`. `TestALoneSurvivorOutlastsAnEarlierRecoveryThoughTheClockWentBack` is expected to fail.
+**Cost.** One command, with right clocks too.
+
+**Test.** `TestOnlyAnOperatorChoosesBetweenTwoRecoveriesAndNeitherIsDeleted` in `internal/cluster/etcdgroup`, `TestAnOperatorChoosesBetweenRivalCatalogs` in
+`internal/cluster/catalog`, and `TestOneCommandChoosesBetweenTwoRecoveries` in `test/operations`.

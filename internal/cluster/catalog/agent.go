@@ -95,6 +95,10 @@ func Open(cfg Config) (*Agent, error) {
 		_, listed := a.Self() // If not, the address may be that of a lost node, for which this one must not pass.
 		return !listed || a.reach.uncalled.Load()
 	}
+	f.memberWaits = func() bool {
+		member := cfg.Host.Member(etcdgroup.Catalog)
+		return cfg.Host.Stores(etcdgroup.Catalog) && (member == nil || member.Server() == nil)
+	}
 	a.cachedCheck = a.State().Redundancy.Since
 	cached, _ := a.Self()
 	a.cachedID = cached.ID

@@ -98,7 +98,7 @@ func forEach[T any](items []T, do func(i int, item T)) {
 // last. Such a node may know no member that is left. Or its address may have passed to one that is founding a cluster.
 func (c *controller) announceLeader(ctx context.Context) {
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = announceEvery {
-		state, news := c.State(), announcement{c.cfg.Self.Addr, c.position().LeaptIn}
+		state, news := c.State(), announcement{c.cfg.Self.Addr, c.position()}
 		var silent []string
 		for _, node := range state.Nodes {
 			if pause == 0 || !c.leader.followers.inTouch(node.Addr) {

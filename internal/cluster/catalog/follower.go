@@ -32,6 +32,9 @@ const (
 var errOtherCluster = errors.New("the catalog group belongs to another cluster than this node's data does; " +
 	"check its peers and its folder")
 
+// errOtherHistory keeps a member's node from giving up its copy before the operator has chosen between two histories.
+var errOtherHistory = errors.New("that leader is of another recovery than this node's copy")
+
 // follower keeps a replica up to date from the catalog group's leader, and sends it proposals.
 type follower struct {
 	addr    string
@@ -40,6 +43,8 @@ type follower struct {
 	replica *replica
 	// uncalled reports whether peers have failed to call this node.
 	uncalled func() bool
+	// memberWaits reports whether this node has a member of the catalog group that has yet to join it.
+	memberWaits func() bool
 
 	// following means that the leader answered when it was last asked for news.
 	following atomic.Bool
@@ -82,10 +87,10 @@ func (f *follower) run(ctx context.Context) {
 	}
 }
 
-// announcement says who leads, and the last recovery that its copy has been through.
+// announcement says who leads, and the head of its copy.
 type announcement struct {
-	Leader   string
-	Recovery uint64
+	Leader string
+	Head   head
 }
 
 // learnLeader takes a leader's announcement, in case this node is waiting on one that has frozen or is gone. It does not
@@ -93,7 +98,8 @@ type announcement struct {
 func (f *follower) learnLeader(_ context.Context, news announcement) (struct{}, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.leader != news.Leader && f.endPoll != nil && news.Recovery >= f.replica.position().LeaptIn {
+	isNews := f.leader != news.Leader && !f.replica.position().supersedes(news.Head)
+	if isNews && f.endPoll != nil {
 		f.leader = news.Leader
 		f.endPoll()
 	}
@@ -186,24 +192,15 @@ func (f *follower) fetch(ctx context.Context, leader string, wait bool) error {
 		if err != nil || got.Change.head == from {
 			return err
 		}
-		if err := f.mayGiveUp(ctx, from, got.Change.head, leader); err != nil {
+		if from.hasPartedFrom(got.Change.head) && f.memberWaits() {
 			f.following.Store(false)
-			return err
+			return errOtherHistory
 		}
 		applied, err := f.apply(from, got.Change)
 		if err != nil || !got.More && (applied || !got.Change.Whole && f.replica.position().Revision >= got.Change.Revision) {
 			return err
 		}
 	}
-}
-
-// mayGiveUp keeps a copy from being replaced by another history's, if this node's member is a rival of that. The operator has yet
-// to choose, and a recovery asks only about histories of which it finds a copy.
-func (f *follower) mayGiveUp(ctx context.Context, own, theirs head, leader string) error {
-	if !own.hasPartedFrom(theirs) {
-		return nil
-	}
-	return etcdgroup.Poll(ctx, f.client, etcdgroup.Catalog, []string{leader, f.addr}).Disputed(leader, f.addr)
 }
 
 func (f *follower) ask(ctx context.Context, leader string, q question) (got answer, err error) {

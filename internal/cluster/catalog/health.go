@@ -181,8 +181,7 @@ func (s *Status) warnOfLastQuorums(state *cluster.State) {
 	if len(groups) == 0 {
 		return
 	}
-	distinct := func(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
-	until := "even after the restart, until every member is back or you run `coppice recover`"
+	until := "even after the restart, until every member is back or you run `coppice resume`"
 	if state.TrustDisks {
 		until = "until a majority is back with intact disks"
 	}

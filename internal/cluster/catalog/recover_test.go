@@ -63,7 +63,7 @@ func TestARecoveredCatalogGroupDoesNotReuseEpochsOrIDs(t *testing.T) {
 	survivor.start()
 	survivor.awaitStuck(1)
 
-	go etcdgroup.Recover(t.Context(), survivor.cfg.Client, etcdgroup.Catalog, survivor.peers)
+	go etcdgroup.Recover(t.Context(), survivor.cfg.Client, etcdgroup.Catalog, survivor.peers, "")
 	grouptest.Await(t, "a repository to be made", func() bool {
 		_, _ = survivor.CreateRepo(t.Context(), cluster.NewRepo("next"))
 		return survivor.State().Repos["next"] != nil
@@ -96,7 +96,7 @@ func TestTheCatalogIsRecoveredFromTheLatestCopyOnAnyNode(t *testing.T) {
 	survivor.start()
 	survivor.awaitStuck(1)
 	grouptest.Await(t, "the survivor's status to show the newcomer", func() bool { return len(survivor.Status(t.Context()).Nodes) == 4 })
-	if from := must(survivor.Recover(t.Context(), "catalog")); from != survivor.name {
+	if from := must(survivor.Recover(t.Context(), "catalog", "")); from != survivor.name {
 		t.Errorf("it recovered from %s", from)
 	}
 
@@ -134,7 +134,7 @@ func TestARecoveryStartsFromAFormerMemberOnlyForWantOfItsSuccessor(t *testing.T)
 			grouptest.Await(t, "the former member to read its disk", func() bool {
 				return etcdgroup.Poll(t.Context(), former.cfg.Client, etcdgroup.Catalog, former.peers)[former.addr].MemberID != 0
 			})
-			if from := must(former.Recover(t.Context(), "catalog")); from != want || former.State().Repos["kept"] == nil {
+			if from := must(former.Recover(t.Context(), "catalog", "")); from != want || former.State().Repos["kept"] == nil {
 				t.Errorf("it recovered from %s, and has the repositories %v", from, former.State().Repos)
 			}
 		})
@@ -147,7 +147,7 @@ func TestACopyOfAHistoryThatWasGivenUpReplacesNoOther(t *testing.T) {
 	must(0, nodes[0].PutCredential(t.Context(), token("stolen")))
 	stop(nodes[1:]...)
 	nodes[0].awaitStuck(1)
-	must(nodes[0].Recover(t.Context(), "catalog"))
+	must(nodes[0].Recover(t.Context(), "catalog", ""))
 	for range 50 {
 		must(nodes[0].AdvanceEpoch(t.Context()))
 	}
@@ -156,7 +156,7 @@ func TestACopyOfAHistoryThatWasGivenUpReplacesNoOther(t *testing.T) {
 
 	each(nodes[1:], (*testNode).start)
 	nodes[1].awaitStuck(2)
-	must(nodes[1].Recover(t.Context(), "catalog"))
+	must(nodes[1].Recover(t.Context(), "catalog", ""))
 	if state := nodes[1].State(); state.Revision <= givenUp.Revision {
 		t.Errorf("the revision went back from %d to %d", givenUp.Revision, state.Revision)
 	}
@@ -168,7 +168,8 @@ func TestACopyOfAHistoryThatWasGivenUpReplacesNoOther(t *testing.T) {
 	nodes[1].start()
 	nodes[0].start()
 	nodes[1].awaitStuck(2)
-	must(nodes[1].Recover(t.Context(), "catalog"))
+	grouptest.Await(t, "the two histories to meet", func() bool { return nodes[1].Status(t.Context()).Groups[0].Rivals != nil })
+	must(nodes[1].Recover(t.Context(), "catalog", nodes[1].name))
 	if repos := nodes[1].State().Repos; repos["real"] == nil || nodes[1].Credential("stolen") != nil {
 		t.Errorf("the catalog has the repositories %v, and the revoked token %v", repos, nodes[1].Credential("stolen"))
 	}
@@ -196,7 +197,7 @@ func TestNoClockLetsACopyThatWasGivenUpWinARecovery(t *testing.T) {
 			followed.Rows = append(followed.Rows, credentialRow(token("gateway's")))
 			must(0, gateway.keepIfLater(followed))
 			gateway.stop()
-			must(survivor.Recover(t.Context(), "catalog"))
+			must(survivor.Recover(t.Context(), "catalog", ""))
 			must(survivor.CreateRepo(t.Context(), cluster.NewRepo("survivors")))
 			revision := max(followed.Revision, survivor.State().Revision)
 
@@ -206,7 +207,7 @@ func TestNoClockLetsACopyThatWasGivenUpWinARecovery(t *testing.T) {
 			survivor.awaitStuck(1)
 			grouptest.Await(t, "the gateway to answer", func() bool { return survivor.introduceTo(t.Context(), []string{gateway.addr})[0].Cluster != "" })
 			for _, choice := range []string{"", nodes[1].name} {
-				_, err := survivor.RecoverKeeping(t.Context(), "catalog", choice)
+				_, err := survivor.Recover(t.Context(), "catalog", choice)
 				if _, refused := errors.AsType[Refusal](err); !refused || survivor.State().Repos["survivors"] == nil {
 					t.Fatalf("with the choice %q, a recovery says %v, and leaves the repositories %v", choice, err, survivor.State().Repos)
 				}
@@ -215,7 +216,7 @@ func TestNoClockLetsACopyThatWasGivenUpWinARecovery(t *testing.T) {
 			if c.keepsGateways {
 				kept = gateway
 			}
-			must(survivor.RecoverKeeping(t.Context(), "catalog", kept.name))
+			must(survivor.Recover(t.Context(), "catalog", kept.name))
 			for _, n := range []*testNode{survivor, gateway} {
 				must(0, n.Sync(t.Context()))
 				state, credential := n.State(), n.Credential("gateway's")
@@ -236,13 +237,13 @@ func TestAMemberThatWasGivenUpDoesNotOverruleEveryCopy(t *testing.T) {
 	survivor.awaitStuck(1)
 	second := must(survivor.whole().leap(uint64(time.Now().Add(time.Hour).Unix())))
 	second.Rows = append(second.Rows, credentialRow(token("kept")))
-	must(survivor.Recover(t.Context(), "catalog"))
+	must(survivor.Recover(t.Context(), "catalog", ""))
 
 	survivor.stop()
 	survivor.start()
 	survivor.awaitStuck(1)
 	must(0, survivor.keepIfLater(second))
-	must(survivor.Recover(t.Context(), "catalog"))
+	must(survivor.Recover(t.Context(), "catalog", ""))
 	if survivor.Credential("kept") == nil {
 		t.Error("the catalog has lost the token")
 	}
@@ -254,7 +255,7 @@ func partCatalogs(nodes []*testNode) (kept []*testNode, givenUp *testNode) {
 	kept, givenUp, ctx := nodes[1:3], nodes[0], nodes[0].t.Context()
 	stop(givenUp, kept[1])
 	kept[0].awaitStuck(1)
-	must(kept[0].Recover(ctx, "catalog"))
+	must(kept[0].Recover(ctx, "catalog", ""))
 	kept[1].start()
 	awaitVoters(kept...)
 	must(kept[0].CreateRepo(ctx, cluster.NewRepo("kept")))
@@ -262,7 +263,7 @@ func partCatalogs(nodes []*testNode) (kept []*testNode, givenUp *testNode) {
 	stop(nodes[1:]...)
 	givenUp.start()
 	givenUp.awaitStuck(1)
-	must(givenUp.Recover(ctx, "catalog"))
+	must(givenUp.Recover(ctx, "catalog", ""))
 	must(givenUp.CreateRepo(ctx, cluster.NewRepo("given-up")))
 	return kept, givenUp
 }
@@ -282,13 +283,10 @@ func TestAnOperatorChoosesBetweenRivalCatalogs(t *testing.T) {
 			if advice := kept[0].Status(t.Context()).Advice; !strings.Contains(strings.Join(advice, " "), "has two histories") {
 				t.Errorf("the advice is %q", advice)
 			}
-			if from, err := kept[0].Recover(t.Context(), "catalog"); err == nil || kept[0].State().Repos["kept"] == nil {
+			if from, err := kept[0].Recover(t.Context(), "catalog", ""); err == nil || kept[0].State().Repos["kept"] == nil {
 				t.Fatalf("it recovered from %q (%v), and has the repositories %v", from, err, kept[0].State().Repos)
 			}
-			givenUp.stop()
-			kept[0].awaitStuck(2)
-			must(kept[0].Recover(t.Context(), "catalog"))
-			givenUp.start()
+			must(givenUp.Recover(t.Context(), "catalog", kept[1].name)) // Any node takes the command.
 			awaitVoters(nodes...)
 			for _, n := range nodes {
 				must(0, n.Sync(t.Context()))
@@ -314,10 +312,10 @@ func TestAMemberThatWasGivenUpDoesNotOverruleEveryCopyThoughItsClockWasAhead(t *
 	stop(kept...)
 	givenUp.awaitStuck(1)
 
-	if _, err := givenUp.Recover(t.Context(), "catalog"); err == nil {
+	if _, err := givenUp.Recover(t.Context(), "catalog", ""); err == nil {
 		t.Fatalf("it recovered with no question, and has the repositories %v", givenUp.State().Repos)
 	}
-	must(givenUp.RecoverKeeping(t.Context(), "catalog", gateway.name))
+	must(givenUp.Recover(t.Context(), "catalog", gateway.name))
 	if repos := givenUp.State().Repos; len(repos) != 1 || repos["kept"] == nil {
 		t.Errorf("the catalog has the repositories %v", repos)
 	}
@@ -334,7 +332,7 @@ func TestANodeThatMissedARecoveryTakesItsCatalogAndJoinsAgain(t *testing.T) {
 	stop(absent, nodes[1], nodes[2])
 	survivor.start()
 	survivor.awaitStuck(1)
-	must(survivor.Recover(t.Context(), "catalog"))
+	must(survivor.Recover(t.Context(), "catalog", ""))
 	kept := must(survivor.CreateRepo(t.Context(), cluster.NewRepo("kept")))
 
 	absent.start()
@@ -364,7 +362,7 @@ func TestARecoveryKeepsTheCopyThatItFoundAsItBegan(t *testing.T) {
 		}
 		return holder.meet(ctx, addr)
 	})
-	must(survivor.Recover(t.Context(), "catalog"))
+	must(survivor.Recover(t.Context(), "catalog", ""))
 	if survivor.Credential("revoked") != nil {
 		t.Error("the revoked token is back")
 	}

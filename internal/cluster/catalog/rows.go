@@ -55,9 +55,16 @@ func (h head) descendsFrom(other head) bool {
 	return !slices.ContainsFunc(strings.Fields(other.Leaps), func(leap string) bool { return !slices.Contains(own, leap) })
 }
 
-// hasPartedFrom reports whether two histories are of recoveries that knew nothing of each other. Only a clock then orders
-// their revisions.
+// hasPartedFrom reports whether two histories are of recoveries that knew nothing of each other.
 func (h head) hasPartedFrom(other head) bool { return !h.descendsFrom(other) && !other.descendsFrom(h) }
+
+// isLaterThan is a partial order: of two heads that have parted, neither is the later.
+func (h head) isLaterThan(other head) bool {
+	return h.descendsFrom(other) && h.Revision > other.Revision
+}
+
+// supersedes reports whether a recovery has left another's history behind.
+func (h head) supersedes(other head) bool { return h.descendsFrom(other) && !other.descendsFrom(h) }
 
 // passing returns a head that is later than another, whatever the clocks said, and descends from both.
 func (h head) passing(other head) head {

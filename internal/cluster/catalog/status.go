@@ -3,8 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -93,6 +91,8 @@ type GroupStatus struct {
 	Members []MemberStatus `json:"members"`
 	// MajorityHasData means that a recovery would lose nothing, unless a disk has been rolled back.
 	MajorityHasData bool `json:"majority_has_data"`
+	// ResumesWithout names the nodes that a stuck group waits for, if `coppice resume` can have it go on without them.
+	ResumesWithout []string `json:"resumes_without,omitempty"`
 	// Rivals names the nodes of two histories, if the group is stuck until an operator gives one up.
 	Rivals [][]string `json:"rivals,omitempty"`
 }
@@ -227,11 +227,7 @@ func sortedNodes(s *cluster.State) []cluster.Node {
 
 // Status asks every node and group how it is. It needs no quorum anywhere.
 func (a *Agent) Status(ctx context.Context) Status {
-	latest := a.replica
-	if !a.follower.following.Load() {
-		latest, _, _ = a.survey(ctx, latest, head{}) // It gives the best that it has found.
-	}
-	return a.status(ctx, latest.State())
+	return a.status(ctx, a.latestCopy(ctx).State())
 }
 
 func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
@@ -321,7 +317,12 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgro
 	case leader != "":
 		status.Health = Degraded
 	case reports.Stuck() && !plan.MayFound:
-		status.Health, status.Rivals = Stuck, nameRivals(state, reports.Rivals())
+		status.Health = Stuck
+		if rivals := reports.Rivals(); rivals != nil {
+			status.Rivals = [][]string{namesAt(state, rivals[0]), namesAt(state, rivals[1])}
+		} else if reports.Resumable() {
+			status.ResumesWithout = namesAt(state, reports.Missing())
+		}
 	default:
 		status.Health = Down
 	}
@@ -356,81 +357,9 @@ func nameAt(s *cluster.State, addr string) string {
 	return addr
 }
 
-func nameRivals(s *cluster.State, rivals *etcdgroup.Rivals) [][]string {
-	if rivals == nil {
-		return nil
-	}
-	names := make([][]string, len(rivals))
-	for i, addrs := range rivals {
-		for _, addr := range addrs {
-			names[i] = append(names[i], nameAt(s, addr))
-		}
+func namesAt(s *cluster.State, addrs []string) (names []string) {
+	for _, addr := range addrs {
+		names = append(names, nameAt(s, addr))
 	}
 	return names
-}
-
-// DescribeRivals says what to do about a group that has Rivals.
-func (g GroupStatus) DescribeRivals() string {
-	return fmt.Sprintf("%s has two histories, from two recoveries: one on %s, and one on %s. Stop every node that ran with the "+
-		"one that you give up, and recover the group if it is then still stuck. Start those nodes again only once it runs.",
-		g.Name, list(g.Rivals[0], "and"), list(g.Rivals[1], "and"))
-}
-
-func adviseOnCalls(node cluster.Node, err error) string {
-	advice := fmt.Sprintf("%s cannot be called at %s, since %v.", node.Name, node.Addr, err)
-	if errors.Is(err, rpc.ErrMisdirected) {
-		advice += " Check its DNS or proxy, and the peers of the node that answers."
-	}
-	return advice
-}
-
-// adviseOnStuck puts waiting first, since a group also looks stuck while its nodes are starting one by one.
-func adviseOnStuck(group GroupStatus) string {
-	if group.Rivals != nil {
-		return group.DescribeRivals()
-	}
-	var missing []string
-	for _, member := range group.Members {
-		if !member.HasData {
-			missing = append(missing, member.Node)
-		}
-	}
-	advice := fmt.Sprintf("%s is waiting for the data of %s, and resumes by itself, with nothing lost, once that is back. "+
-		"Only if it is gone for good, run `coppice recover %[1]s`, which says what may be lost.",
-		group.Name, cmp.Or(list(missing, "and"), "its missing members"))
-	if group.Name == etcdgroup.Name(etcdgroup.Catalog) {
-		advice += " Until then a shard that has been recovered serves nothing."
-	}
-	return advice
-}
-
-func advise(state *cluster.State, status Status) (advice []string) {
-	if len(state.Shards) == 0 {
-		advice = append(advice, fmt.Sprintf(
-			"No push can be served until %d nodes have joined, %d of them with the refs role.",
-			max(state.Expect, state.Replicas), state.Replicas))
-	}
-	for _, group := range status.Groups {
-		if group.Health == Stuck {
-			advice = append(advice, adviseOnStuck(group))
-		}
-	}
-	for _, node := range status.Nodes {
-		if node.State == "rebuilding" {
-			advice = append(advice, fmt.Sprintf("%s serves, but is still copying packs or ref logs, so wipe no other "+
-				"disk yet. If this lasts with every node up, `coppice fsck` names any ref that has lost a pack.", node.Name))
-		}
-		if node.full() {
-			advice = append(advice, fmt.Sprintf(
-				"The disk of %s is nearly full, so it takes no new packs. Add space or pack nodes.", node.Name))
-		}
-	}
-	layout := newLayout(state)
-	for _, node := range sortedNodes(state) {
-		if !isFit(node) && layout.load[node.ID] > 0 && len(layout.fit) < state.Replicas {
-			advice = append(advice,
-				fmt.Sprintf("No node can take the place of %s. Add one with the refs role.", node.Name))
-		}
-	}
-	return advice
 }

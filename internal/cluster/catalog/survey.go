@@ -78,9 +78,17 @@ func (a *Agent) introduceWhileLeaderless(ctx context.Context) {
 // awaitIntroductions gives every running node the time to introduce itself to this one, which may have just started.
 func awaitIntroductions(ctx context.Context) { wait.For(ctx, 2*timeouts.Probe) }
 
-// survey returns the latest copy on any node that answers, unless best is as late, and the head of each node's copy.
-// It passes over those that have parted from the history of a given head. None has from the zero head.
-func (a *Agent) survey(ctx context.Context, best *replica, history head) (*replica, map[string]head, error) {
+// latestCopy is this node's copy while that follows a leader, and otherwise the best that a survey finds.
+func (a *Agent) latestCopy(ctx context.Context) *replica {
+	if a.follower.following.Load() {
+		return a.replica
+	}
+	latest, _, _ := a.survey(ctx, a.replica)
+	return latest
+}
+
+// survey returns the latest copy that descends from best, of those on the nodes that answer, and the head of each node's copy.
+func (a *Agent) survey(ctx context.Context, best *replica) (*replica, map[string]head, error) {
 	asked, heads := map[string]bool{}, map[string]head{}
 	for heardOf := []string{a.cfg.Self.Addr}; ; {
 		for _, node := range best.State().Nodes {
@@ -102,7 +110,7 @@ func (a *Agent) survey(ctx context.Context, best *replica, history head) (*repli
 				continue
 			}
 			heads[addrs[i]] = got.Head
-			if got.Head.Revision > latest.Revision && !got.Head.hasPartedFrom(history) {
+			if got.Head.isLaterThan(latest) {
 				holder, latest = addrs[i], got.Head
 			}
 		}

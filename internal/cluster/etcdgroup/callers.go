@@ -49,7 +49,7 @@ func (h *Host) callers(g Group) []string {
 // callWhileLeaderless keeps this member known to the nodes that it takes for its peers, until ctx ends.
 func (m *Member) callWhileLeaderless(ctx context.Context) {
 	for wait.For(ctx, timeouts.Probe/2) {
-		if e := m.engine.Load(); e != nil && e.Lead() != 0 {
+		if m.hasLeader() {
 			continue
 		}
 		plan := m.plan()

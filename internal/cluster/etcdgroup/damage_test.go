@@ -511,7 +511,7 @@ func TestADamagedMemberThatStillVotesIsNotCopied(t *testing.T) {
 		return s.reports(1)[s.Nodes[0].Addr].Phase == etcdgroup.Waiting
 	})
 	grouptest.Await(t, "a recovery from the member that is sound", func() bool {
-		_, _ = etcdgroup.Recover(t.Context(), s.Nodes[1].Client, s.ID, s.Plan().Addrs()) // It is refused while that restarts.
+		_, _ = etcdgroup.Recover(t.Context(), s.Nodes[1].Client, s.ID, s.Plan().Addrs(), "") // It is refused while that restarts.
 		return s.Nodes[1].Member.Server() != nil
 	})
 	s.check(0, 1, 2)
@@ -524,7 +524,7 @@ func TestNoRecoveryStartsFromADamagedMemberThatStillVotes(t *testing.T) {
 	s.Nodes[0].Member.Distrust(etcdgroup.ErrCorrupt)
 	grouptest.Await(t, "the group to be stuck", func() bool { return s.reports(0).Stuck() })
 	grouptest.Await(t, "a recovery to find no survivor", func() bool {
-		_, err := etcdgroup.Recover(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs())
+		_, err := etcdgroup.Recover(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), "")
 		if err == nil {
 			t.Fatal("it has been recovered from data that cannot be trusted")
 		}
@@ -603,7 +603,7 @@ func TestDamageThatHasBeenReplacedIsHarmless(t *testing.T) {
 	s.wipe(1)
 	s.wipe(2)
 	s.launchAlone(0)
-	_, err := etcdgroup.Recover(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs())
+	_, err := etcdgroup.Recover(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), "")
 	s.must(err)
 	s.launch(1, 2)
 	s.check(0, 1, 2)

@@ -50,7 +50,9 @@ func writeNote(dir string, known Membership) error { return writeChecked(rebuild
 
 // readNote reports whether there is a note, and returns its membership unless that is damaged.
 func readNote(dir string) (known Membership, exists bool) {
-	return readChecked[Membership](rebuildNote(dir))
+	known, exists = readChecked[Membership](rebuildNote(dir))
+	known.Lineage = known.Lineage.at(known.RecoveryEpoch)
+	return known, exists
 }
 
 // removeNote cannot fail, since a note that stays costs only a wait for every voter.

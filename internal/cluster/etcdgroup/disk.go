@@ -36,7 +36,7 @@ type Membership struct {
 	RecoveryEpoch uint64 `json:"Era"`
 	Applied       uint64
 	Members       Members `json:"Seats"`
-	Lineage       lineage `json:",omitempty"`
+	Lineage       Lineage `json:",omitempty"`
 }
 
 // latest returns whichever of two memberships is the later. Before any entry, one with members is.

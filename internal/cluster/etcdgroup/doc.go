@@ -11,9 +11,9 @@
 // that its own disk is old, so every start is a rejoin (what the literature calls protocol-aware recovery):
 //
 //	Inspecting -> Waiting -> Entering -> CatchingUp -> Serving
-//	^  disk.go    rejoin.go              verify.go        |
+//	^  disk.go    rule.go                verify.go        |
 //	+------------- whenever etcd has to stop -------------+
 //
 // A Host has a node's Members, and a Member that is serving offers a Server. To follow the safety argument, read
-// rejoin.go and watermark.go, whose design test/model searches. Before upgrading etcd, read internals.go.
+// rule.go, watermark.go and lineage.go, which test/model searches. Before upgrading etcd, read internals.go.
 package etcdgroup

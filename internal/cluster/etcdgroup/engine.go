@@ -44,7 +44,7 @@ type engine struct {
 	public *Server
 	store  *checkedStore
 	// lineage does not change during a run, since a recovery stops its survivor and removes every other member.
-	lineage lineage
+	lineage Lineage
 
 	// refusedCopies has the sender of a damaged copy.
 	refusedCopies chan uint64
@@ -68,7 +68,7 @@ type startOptions struct {
 	// alone makes the member the whole group, at an operator's command.
 	alone   bool
 	mark    watermark
-	lineage lineage
+	lineage Lineage
 }
 
 func (m *Member) startEngine(how startOptions) (e *engine, err error) {

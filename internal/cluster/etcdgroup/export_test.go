@@ -211,9 +211,6 @@ const (
 	WALSegmentBytes = walSegmentBytes
 )
 
-// MayResume says whether a member may start with no leader to admit it.
-func (s Reports) MayResume(self string) error { return s.mayResume(self) }
-
 // AddLearner has a leader add a member that does not vote.
 func (m *Member) AddLearner(ctx context.Context, addr string) error {
 	if e := m.engine.Load(); e != nil {

@@ -14,7 +14,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // link pauses or resumes one member's traffic with another. etcd's CutPeer panics if a member that once
@@ -559,27 +558,26 @@ func TestFormerMembersHearOfAMemberThatWaitsForTheirPeer(t *testing.T) {
 	s.staysDown(0, 1, 2)
 	s.SetPlan(present)
 	s.Launch(4)
+	s.resume(3, 0)
 	s.check(0, 3, 4)
 }
 
 // Nothing tells these three from a group in which one disk was emptied during a power cut.
 func TestMembersThatNothingCanTellOfARecoveryDoNotResume(t *testing.T) {
-	knownbug.Expect(t, "old-majority-out-of-reach", "has resumed the old group")
 	s := begin(t, 3)
 	first := s.Plan()
 	s.moveAway()
+	present := s.Plan()
 	s.SetPlan(first)
 	s.launch(0, 1, 2)
-	s.neverResumes(1)
+	s.staysDown(0, 1, 2)
+	s.SetPlan(present)
+	s.launch(3, 4, 5)
+	s.check(3, 4, 5)
 }
 
-// Node 2 is replaced while it is off, and node 0 is restored from before that. Both copies of the catalog trust disks, and
-// nothing tells these two from a group that does, and has lost its third member.
-func TestAFormerMemberAndAnOldDiskThatNothingCanReachDoNotResumeOnTrust(t *testing.T) {
-	knownbug.Expect(t, "old-majority-out-of-reach", "has resumed the old group")
-	replacedOnTrust(t).neverResumes(2)
-}
-
+// replacedOnTrust is the price of trust-disks. Node 2 is replaced while it is off, and node 0 is restored from before that. Both
+// copies of the catalog trust disks, and nothing tells these two from a group that does, and has lost its third member.
 func replacedOnTrust(t *testing.T) *story {
 	s := begin(t, 3)
 	rollBack, first := s.backUp(0), s.Plan()
@@ -604,13 +602,5 @@ func TestAGroupThatHasForgottenAMemberHasNoDiskDeleted(t *testing.T) {
 	s.AwaitServing(1)
 	if len(s.aside(1)) == 0 {
 		t.Error("node 1 has deleted acknowledged writes that the group lacks")
-	}
-}
-
-func (s *story) neverResumes(i int) {
-	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-		if s.Nodes[i].Member.Server() != nil {
-			s.t.Fatal("a member that lacks acknowledged writes has resumed the old group")
-		}
 	}
 }

@@ -24,6 +24,7 @@ const (
 	methodSlow      rpc.Method = "group.slow"
 	methodLoad      rpc.Method = "group.load"
 	methodRefound   rpc.Method = "group.refound"
+	methodResume    rpc.Method = "group.resume"
 	methodReinspect rpc.Method = "group.reinspect"
 )
 
@@ -63,6 +64,7 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	handle(h, server, methodSlow, (*Member).slowVoters)
 	handle(h, server, methodLoad, (*Member).machineLoad)
 	handle(h, server, methodRefound, (*Member).refound)
+	handle(h, server, methodResume, (*Member).resume)
 	handle(h, server, methodReinspect, (*Member).reinspect)
 	return h, nil
 }

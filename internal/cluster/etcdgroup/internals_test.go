@@ -1,6 +1,6 @@
 package etcdgroup_test
 
-// Each of these fails if a new etcd changes something that internals.go assumes.
+// Each of these fails if a new etcd changes something that the files internals*.go assume.
 
 import (
 	"errors"
@@ -245,7 +245,7 @@ func TestARecoveryKeepsAnUncommittedEntryAndRaisesTheTerm(t *testing.T) {
 
 	s.launchAlone(leader)
 	now := time.Now()
-	_, err = etcdgroup.RecoverAt(t.Context(), s.Nodes[leader].Client, s.ID, s.Plan().Addrs(), now)
+	_, err = etcdgroup.RecoverAt(t.Context(), s.Nodes[leader].Client, s.ID, s.Plan().Addrs(), "", now)
 	s.must(err)
 	s.check(leader)
 	s.write(1)

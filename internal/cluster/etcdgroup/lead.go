@@ -26,10 +26,7 @@ const (
 	promoteWithinEntries = 1000
 )
 
-var (
-	errNotLeader = errors.New("that member no longer leads")
-	errRecovered = errors.New("the group has been recovered without it")
-)
+var errNotLeader = errors.New("that member no longer leads")
 
 // applicant is a stopped member that asks the leader to let it rejoin.
 type applicant struct {
@@ -59,9 +56,11 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 	if e == nil || !e.leads() {
 		return admission{}, errNotLeader
 	}
-	if a.supersedes(e.membership()) {
-		m.interrupt(errRecovered)
-		return admission{}, errRecovered
+	if !e.lineage.descendsFrom(a.Lineage) {
+		if a.Lineage.supersedes(e.lineage) {
+			m.interrupt(errOtherHistory)
+		}
+		return admission{}, errOtherHistory
 	}
 	// A leader that is being replaced hands over just as its successor applies. What it then proposes may be lost, with no word of that.
 	ctx, cancel := e.whileLeading(ctx)

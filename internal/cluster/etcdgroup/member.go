@@ -26,20 +26,22 @@ type Member struct {
 	plan  func() Plan
 	log   *slog.Logger
 
-	engine  atomic.Pointer[engine] // from the rejoin to the stop
-	serving atomic.Pointer[engine] // while it may answer
-	leader  atomic.Pointer[knownLeader]
-	leaving atomic.Bool
-	inUse   atomic.Bool // see Report.InUse
+	engine    atomic.Pointer[engine] // from the rejoin to the stop
+	serving   atomic.Pointer[engine] // while it may answer
+	leader    atomic.Pointer[knownLeader]
+	leaving   atomic.Bool
+	hasServed atomic.Bool // see Report.HasServed
 	// distrusted is set from when the database is found to be wrong until it has been cleared.
 	distrusted atomic.Bool
 	// retiring is set while a member that is distrusted makes sure that the others can spare it, and then until it has stopped.
 	retiring atomic.Bool
-	// refounding asks the next rejoin to start this member as the whole group.
-	refounding atomic.Pointer[refounding]
-	// resumable is when the rejoin found that every witness had reported. Only the rejoin uses it.
-	resumable time.Time
-	// yielded means that the last run ended on word of a later recovery, or of a rival. Only the rejoin reads it.
+	// refounding asks the next rejoin to start this member as the whole group, in a new history.
+	refounding atomic.Pointer[Lineage]
+	// excused has the addresses without which the member may resume, for as long as an operator's request lasts.
+	excused atomic.Pointer[[]string]
+	// trustedSince is when the rejoin found that it may start on trust. Only the rejoin uses it.
+	trustedSince time.Time
+	// yielded means that the last run ended on word of another history. Only the rejoin reads it.
 	yielded bool
 
 	cancel       context.CancelFunc
@@ -165,7 +167,7 @@ func (m *Member) live(ctx context.Context) {
 		}
 		if err == nil {
 			err = m.run(ctx, how)
-			m.yielded = errors.Is(err, errRecovered) || errors.As(err, new(*Rivals))
+			m.yielded = errors.Is(err, errOtherHistory)
 		}
 		if ctx.Err() == nil {
 			m.log.Warn("this member stopped, and will rejoin", "reason", err)
@@ -207,11 +209,11 @@ func (m *Member) report() Report {
 	report := m.whileStopped
 	m.mu.Unlock()
 	if e == nil {
-		report.InUse = m.inUse.Load()
+		report.HasServed = m.hasServed.Load()
 		return report
 	}
 	report = Report{
-		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), InUse: m.inUse.Load(),
+		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), HasServed: m.hasServed.Load(),
 		Stopping: m.leaving.Load() || m.retiring.Load(), Damaged: m.distrusted.Load(),
 		Progress: Progress{
 			MemberID: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(), LastChange: e.sender.guard.lastChange(),

@@ -3,6 +3,7 @@ package etcdgroup
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -20,8 +21,8 @@ const electionBits = 32
 // recoveryEpoch names the last recovery that a group has been through by a term, and is zero before the first.
 func recoveryEpoch(term uint64) uint64 { return term >> electionBits }
 
-// epochAt is the least recovery epoch for a recovery at a time. No disk can order two recoveries that know nothing
-// of each other, so the clock does. lineage.go says when that order is believed, and holds sees to it that neither is deleted.
+// epochAt is the least recovery epoch for a recovery at a time. The clock only keeps a recovery from reusing the numbers of
+// an earlier one of which no trace is within reach. It never chooses between two histories: see lineage.go.
 func epochAt(now time.Time) uint64 {
 	const latestSecond = 1<<(64-electionBits) - 1<<20 // This leaves room for recoveries that add one.
 	if second := now.Unix(); second > 0 && second < latestSecond {
@@ -58,79 +59,48 @@ var ErrNoSurvivor = errors.New("no reachable member has the group's data; restor
 // ErrNotStuck means that a group is running, or has all that it needs to resume.
 var ErrNotStuck = rpc.NewError("group.not_stuck", "the group is not stuck, so there is nothing to recover")
 
-// Stuck reports whether the group cannot resume unless members that are absent come back, or an
-// operator recovers it.
-func (s Reports) Stuck() bool {
-	for _, report := range s {
-		if report.Leads || report.Phase == Inspecting {
-			return false
+// Recover restarts a stuck group from the most up-to-date member that can be reached, and returns that member's address.
+// Writes that only the unreachable members hold are lost. The other members of the plan then join it afresh. If there are
+// Rivals, keep must be the address of a member of the history to go on with.
+func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string, keep string) (string, error) {
+	return recoverAt(ctx, client, g, addrs, keep, time.Now())
+}
+
+func recoverAt(ctx context.Context, client *rpc.Client, g Group, addrs []string, keep string, now time.Time) (string, error) {
+	survivor, lineage, err := Examine(ctx, client, g, addrs).PlanRecovery(keep, epochAt(now))
+	if err == nil {
+		_, err = ask[struct{}](ctx, client, survivor, g, methodRefound, lineage)
+	}
+	return survivor, err
+}
+
+// PlanRecovery returns the member that Recover starts from, and the lineage of the history that it begins.
+func (s Reports) PlanRecovery(keep string, leastEpoch uint64) (survivor string, _ Lineage, _ error) {
+	if !s.Stuck() {
+		return "", nil, ErrNotStuck
+	}
+	kept := maps.Clone(s)
+	if rivals := s.Rivals(); rivals != nil {
+		maps.DeleteFunc(kept, func(_ string, r Report) bool { return !r.Lineage.descendsFrom(s[keep].Lineage) })
+		if kept.Rivals() != nil {
+			return "", nil, rivals
 		}
 	}
-	voters := s.Members().Voters()
-	var running int
-	for _, member := range voters {
-		if report := s[member.Addr]; report.running() || report.Phase == Entering {
-			running++
-		}
-	}
-	if running >= voters.quorum() {
-		return s.needsFormerVoter()
-	}
-	return s.absent(s.witnesses()) != nil || !s.MajorityHasLogs() || s.Rivals() != nil || s.Outdated()
-}
-
-// needsFormerVoter reports whether no voter can be elected without a member that has applied its own removal, and so never
-// starts again. A voter that has the entry takes that member's word for it, but the entry may be lost or unreported.
-func (s Reports) needsFormerVoter() bool {
-	voters := s.withLogs()
-	return len(voters) > 0 && !slices.ContainsFunc(voters, func(voter MemberInfo) bool {
-		own := s[voter.Addr]
-		able := slices.DeleteFunc(own.Members.Voters(), func(member MemberInfo) bool { return !slices.Contains(voters, member) })
-		return !own.running() || len(able) >= own.Members.quorum() || slices.Equal(own.Members, s.Members()) ||
-			s.unappliedRemoval(voter.Addr).Index > 0
+	candidates := slices.DeleteFunc(kept.Members().Voters(), func(voter MemberInfo) bool {
+		return !kept.ownsLog(voter) || kept[voter.Addr].Damaged
 	})
-}
-
-// Recover restarts a stuck group from the most up-to-date member that can be reached, and returns
-// that member's address. Writes that only the unreachable members hold are lost. The other members
-// of the plan then join it afresh.
-func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (string, error) {
-	return recoverAt(ctx, client, g, addrs, time.Now())
-}
-
-func recoverAt(ctx context.Context, client *rpc.Client, g Group, addrs []string, now time.Time) (string, error) {
-	reports := Examine(ctx, client, g, addrs)
-	candidates := slices.DeleteFunc(reports.Members().Voters(), func(voter MemberInfo) bool {
-		return !reports.ownsLog(voter) || reports[voter.Addr].Damaged
-	})
-	switch rivals := reports.Rivals(); {
-	case !reports.Stuck():
-		return "", ErrNotStuck
-	case rivals != nil:
-		return "", rivals
-	case len(candidates) == 0:
-		return "", ErrNoSurvivor
+	if len(candidates) == 0 {
+		return "", nil, ErrNoSurvivor
 	}
 	// Of equal logs this takes the first, so that two operators at once choose the same.
-	best := slices.MaxFunc(candidates, func(a, b MemberInfo) int { return reports[a.Addr].Last.compare(reports[b.Addr].Last) })
-	request := refounding{max(epochAt(now), reports.heardOf()+1), reports.met()}
-	for _, name := range request.Met {
-		request.LeastEpoch = max(request.LeastEpoch, recoveryEpoch(name)+1)
-	}
-	_, err := ask[struct{}](ctx, client, best.Addr, g, methodRefound, request)
-	return best.Addr, err
-}
-
-// refounding asks a member to start again as the whole group, in a history that supersedes those that were met.
-type refounding struct {
-	LeastEpoch uint64
-	Met        lineage
+	best := slices.MaxFunc(candidates, func(a, b MemberInfo) int { return s[a.Addr].Last.compare(s[b.Addr].Last) })
+	return best.Addr, s.nextLineage(best.Addr, leastEpoch), nil
 }
 
 // refound has the member start again as the whole group, and waits until it serves.
-func (m *Member) refound(ctx context.Context, request refounding) (struct{}, error) {
+func (m *Member) refound(ctx context.Context, lineage Lineage) (struct{}, error) {
 	m.log.Warn("an operator is restarting the group from this member alone")
-	m.refounding.Store(&request)
+	m.refounding.Store(&lineage)
 	defer m.refounding.Store(nil)
 	for m.refounding.Load() != nil && wait.For(ctx, minRejoinPause) {
 		switch e := m.engine.Load(); {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,7 +17,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // recoverAt recovers the group from the only nodes that are up, by a clock, and waits until they all vote.
@@ -28,7 +26,7 @@ func (s *story) recoverAt(now time.Time, up ...int) {
 		reports := s.reports(up[0])
 		return len(reports) == len(up) && reports.Stuck()
 	})
-	_, err := etcdgroup.RecoverAt(s.t.Context(), s.Nodes[up[0]].Client, s.ID, s.Plan().Addrs(), now)
+	_, err := etcdgroup.RecoverAt(s.t.Context(), s.Nodes[up[0]].Client, s.ID, s.Plan().Addrs(), "", now)
 	s.must(err)
 	grouptest.Await(s.t, "the survivors to vote", func() bool { return len(s.reports(up[0]).Members().Voters()) == len(up) })
 }
@@ -46,29 +44,24 @@ func (s *story) catchUp(nodes ...int) {
 
 // The group is recovered from some nodes, which work on and then fail too. It is then recovered from the others, which
 // know nothing of that. The first return with a history that the operator gave up.
-func TestOfTwoRecoveriesTheLaterWinsAndNoClockGetsEitherDeleted(t *testing.T) {
+func TestOnlyAnOperatorChoosesBetweenTwoRecoveriesAndNeitherIsDeleted(t *testing.T) {
 	t.Parallel()
 	now, one, two := time.Now(), []int{0}, []int{1, 2}
 	later, earlier := now.Add(time.Minute), now.Add(-time.Hour)
 	for name, c := range map[string]twoRecoveries{
-		"it returns to a running group":            {first: recovery{one, now}, second: recovery{two, later}},
-		"it returns after a power cut":             {first: recovery{one, now}, second: recovery{two, later}, powerCut: true},
-		"the clock stands still":                   {first: recovery{one, now}, second: recovery{two, now}},
-		"the clock is out of range":                {first: recovery{one, now.AddDate(-100, 0, 0)}, second: recovery{two, now.AddDate(200, 0, 0)}},
-		"the clock goes back":                      {first: recovery{one, now}, second: recovery{two, earlier}, rivals: true},
-		"the clock goes back, with a power cut":    {first: recovery{one, now}, second: recovery{two, earlier}, powerCut: true, rivals: true},
-		"the clock stands still, with a power cut": {first: recovery{one, now}, second: recovery{two, now}, powerCut: true, rivals: true},
-		"a majority returns after a power cut":     {first: recovery{two, now}, second: recovery{one, later}, powerCut: true, rivals: true},
-		"a majority returns to a lone survivor":    {first: recovery{two, now}, second: recovery{one, later}, rivals: true},
+		"it returns to a running group":               {first: recovery{one, now}, second: recovery{two, later}},
+		"it returns after a power cut":                {first: recovery{one, now}, second: recovery{two, later}, powerCut: true},
+		"the clock stands still":                      {first: recovery{one, now}, second: recovery{two, now}},
+		"the clock is out of range":                   {first: recovery{one, now.AddDate(-100, 0, 0)}, second: recovery{two, now.AddDate(200, 0, 0)}},
+		"the clock goes back":                         {first: recovery{one, now}, second: recovery{two, earlier}},
+		"the clock goes back, with a power cut":       {first: recovery{one, now}, second: recovery{two, earlier}, powerCut: true},
+		"the clock stands still, with a power cut":    {first: recovery{one, now}, second: recovery{two, now}, powerCut: true},
+		"a majority returns after a power cut":        {first: recovery{two, now}, second: recovery{one, later}, powerCut: true},
+		"a majority returns to a lone survivor":       {first: recovery{two, now}, second: recovery{one, later}},
+		"a majority returns, and the clock went back": {first: recovery{two, now}, second: recovery{one, earlier}, powerCut: true},
 	} {
 		t.Run(name, c.play)
 	}
-}
-
-// These disks are the same as when a lone survivor returns after a power cut, and the clock is right.
-func TestALoneSurvivorOutlastsAnEarlierRecoveryThoughTheClockWentBack(t *testing.T) {
-	knownbug.Expect(t, "recovery-under-a-wrong-clock", "holds 3 of 8 acknowledged writes")
-	twoRecoveries{first: recovery{[]int{1, 2}, time.Now()}, second: recovery{[]int{0}, time.Now().Add(-time.Hour)}, powerCut: true}.play(t)
 }
 
 // recovery is the nodes that were up for one, and what the clock said.
@@ -77,10 +70,10 @@ type recovery struct {
 	clock time.Time
 }
 
-// twoRecoveries says how the nodes of the first return, and whether an operator must then choose.
+// twoRecoveries says how the nodes of the first return.
 type twoRecoveries struct {
-	first, second    recovery
-	powerCut, rivals bool
+	first, second recovery
+	powerCut      bool
 }
 
 // part leaves the second history running, and the nodes of the first stopped.
@@ -115,9 +108,7 @@ func (c twoRecoveries) play(t *testing.T) {
 	if c.powerCut {
 		s.launch(kept[1:]...)
 	}
-	if c.rivals {
-		c.choose(s)
-	}
+	c.choose(s)
 	s.catchUp(0, 1, 2)
 	s.check(0, 1, 2)
 	for i, before := range aside {
@@ -127,7 +118,7 @@ func (c twoRecoveries) play(t *testing.T) {
 	}
 }
 
-// choose requires the group to wait for the operator, who keeps the second history.
+// choose requires the group to wait for the operator, who keeps the second history by one command.
 func (c twoRecoveries) choose(s *story) {
 	s.awaitRivals(c.second.nodes...)
 	if c.powerCut {
@@ -135,13 +126,22 @@ func (c twoRecoveries) choose(s *story) {
 	} else {
 		s.staysDown(c.first.nodes...) // A follower of the second may run on, with no leader.
 	}
-	_, err := etcdgroup.Recover(s.t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs())
+	_, err := etcdgroup.Recover(s.t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), "")
 	if rivals, ok := errors.AsType[*etcdgroup.Rivals](err); !ok || len(rivals[0])*len(rivals[1]) != 2 {
 		s.t.Fatalf("a recovery that would have to choose says %v", err)
 	}
-	s.stop(c.first.nodes...)
-	s.recoverAt(c.second.clock, c.second.nodes...)
-	s.launch(c.first.nodes...)
+	if _, err := etcdgroup.Resume(s.t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs()); !errors.Is(err, etcdgroup.ErrNotResumable) {
+		s.t.Fatalf("to resume two histories gives %v", err)
+	}
+	c.keepSecond(s)
+}
+
+// keepSecond recovers the group from the second history, and waits until the nodes of the first have joined it.
+func (c twoRecoveries) keepSecond(s *story) {
+	kept := s.Nodes[c.second.nodes[0]]
+	_, err := etcdgroup.RecoverAt(s.t.Context(), kept.Client, s.ID, s.Plan().Addrs(), kept.Addr, c.second.clock)
+	s.must(err)
+	grouptest.Await(s.t, "every member to join", func() bool { return s.reports(0).Matches(s.Plan()) })
 }
 
 // The first survivor was only out of reach, and has led all along.
@@ -165,8 +165,9 @@ func TestARunningGroupDoesNotJoinARivalWhoseClockWasAhead(t *testing.T) {
 		})
 	})
 	silence()
-	s.recoverAt(c.second.clock, 1, 2)
 	s.Launch(0)
+	s.awaitRivals(1, 2)
+	c.keepSecond(s)
 	s.check(0, 1, 2)
 }
 
@@ -184,11 +185,9 @@ func TestASurvivorDoesNotJoinAnEarlierRivalThatHasResumedOnTrust(t *testing.T) {
 			s.check(0)
 		}
 		reports := s.reports(0)
-		return reports.Stuck() && reports.Rivals() != nil
+		return len(reports) == 3 && reports.Stuck() && reports.Rivals() != nil
 	})
-	s.stop(1, 2)
-	s.recoverAt(c.second.clock, 0)
-	s.launch(1, 2)
+	c.keepSecond(s)
 	s.check(0, 1, 2)
 }
 
@@ -200,7 +199,7 @@ func TestALeaderThatStopsForARivalDoesNotJoinItsSuccessor(t *testing.T) {
 	var successor etcdgroup.Report
 	grouptest.Await(t, "the survivor to serve", func() bool {
 		successor = s.reports(0)[s.Nodes[0].Addr]
-		return successor.Leads && successor.InUse
+		return successor.Leads && successor.HasServed
 	})
 	rival := successor
 	rival.Leads, rival.Lineage = false, append(rival.Lineage[:0:0], rival.Lineage[0]^2)
@@ -219,23 +218,15 @@ func TestALeaderThatStopsForARivalDoesNotJoinItsSuccessor(t *testing.T) {
 	awaitProblem("two recoveries")
 }
 
-// The operator keeps the history with the earlier epoch, which could resume on trust once its rival is off. A catalog's
-// revision would then be below those that the rival gave out.
-func TestAHistoryThatIsKeptMustBeRecoveredPastItsRival(t *testing.T) {
-	c := twoRecoveries{first: recovery{[]int{0}, time.Now()}, second: recovery{[]int{1, 2}, time.Now().Add(-time.Hour)}}
+// The operator keeps the history with the earlier epoch. A catalog's revision must not be below those that the rival gave out.
+func TestAHistoryThatIsKeptIsRecoveredPastItsRival(t *testing.T) {
+	c := twoRecoveries{first: recovery{[]int{0}, time.Now()}, second: recovery{[]int{1, 2}, time.Now().Add(-time.Hour)}, powerCut: true}
 	s := c.part(t)
 	s.stop(1, 2)
 	s.TrustDisks()
-	s.launchAlone(0)
-	givenUp := s.reports(0)[s.Nodes[0].Addr].RecoveryEpoch
+	givenUp := s.launchAlone(0).RecoveryEpoch
 	s.launch(1, 2)
-	grouptest.Await(t, "a member to name the rival", func() bool {
-		return strings.Contains(s.reports(1)[s.Nodes[1].Addr].Problem, "two recoveries")
-	})
-	s.Stop(0)
-	s.staysDown(1)
-	s.recoverAt(c.second.clock, 1, 2)
-	s.Launch(0)
+	c.choose(s)
 	s.check(0, 1, 2)
 	if kept := s.Nodes[0].Member.Server().RecoveryEpoch(); kept <= givenUp {
 		t.Errorf("the recovery epoch went back from %d to %d", givenUp, kept)
@@ -262,23 +253,6 @@ func TestTheMembersOfAnEarlierRecoveryOfOneHistoryRejoinByThemselves(t *testing.
 			}
 			s.check(0, 1, 2)
 		})
-	}
-}
-
-func TestASurvivorDoesNotResumeWhileAnotherRecoveryIsBetweenLeaders(t *testing.T) {
-	plan := etcdgroup.Plan{Peers: []etcdgroup.Peer{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}}}
-	for phase, resumes := range map[etcdgroup.Phase]bool{etcdgroup.Waiting: true, etcdgroup.Serving: false} {
-		first := etcdgroup.Report{Phase: etcdgroup.Waiting, Plan: plan}
-		first.MemberID, first.Members, first.RecoveryEpoch, first.Term = 1, etcdgroup.Members{{ID: 1, Addr: "a"}}, 2, math.MaxUint64
-		reports, members := etcdgroup.Reports{"a": first}, etcdgroup.Members{{ID: 2, Addr: "b"}, {ID: 3, Addr: "c"}}
-		for _, member := range members {
-			second := etcdgroup.Report{Phase: phase, Plan: plan}
-			second.MemberID, second.Members, second.RecoveryEpoch = member.ID, members, 1
-			reports[member.Addr] = second
-		}
-		if err := reports.MayResume("a"); (err == nil) != resumes {
-			t.Errorf("while the others are %s, the first survivor's gate says %v", phase, err)
-		}
 	}
 }
 
@@ -384,13 +358,10 @@ func meetARunningRival(t *testing.T, between time.Duration) {
 	s.recoverAt(c.first.clock, 0) // This stands for its never having stopped.
 	s.launch(1, 2)
 	s.awaitRivals(1, 2)
-	s.Stop(0)
-	s.recoverAt(c.second.clock, 1, 2)
-	s.Launch(0)
+	c.keepSecond(s)
 	s.check(0, 1, 2)
 }
 
-// The survivor has served since its node started, and the others have not. So they are the likelier to have been given up.
 func TestASurvivorThatIsInUseGivesWayToNoClock(t *testing.T) {
 	c := twoRecoveries{first: recovery{[]int{1, 2}, time.Now()}, second: recovery{[]int{0}, time.Now().Add(-time.Hour)}}
 	s := c.part(t)
@@ -408,6 +379,6 @@ func (s *story) awaitRivals(kept ...int) {
 			}
 		}
 		reports := s.reports(kept[0])
-		return reports.Stuck() && reports.Rivals() != nil
+		return len(reports) == 3 && reports.Stuck() && reports.Rivals() != nil
 	})
 }

@@ -1,13 +1,10 @@
 package etcdgroup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/version"
@@ -26,32 +23,19 @@ const (
 )
 
 var (
-	errRemoved       = errors.New("this node is no longer in the group")
-	errLost          = errors.New("too few members have the group's data")
-	errAwaitNews     = errors.New("a member is absent or has no data; waiting a moment for word that the group has moved elsewhere")
-	errAwaitElection = errors.New("waiting for the members that have the group's data to elect a leader")
+	errRemoved   = errors.New("this node is no longer in the group")
+	errAwaitNews = errors.New("a member is absent or has no data; waiting a moment for word that the group has moved elsewhere")
 )
 
-// rejoin waits until it is safe for this member to take part in Raft, whatever its disk has forgotten
-// (I8). There are three ways, and the first two end in a vote watermark, which the member then
-// obeys as if it were its own term and log. test/model searches them.
-//
-// If the group has a leader, that leader admits the member: it commits a write without it, which
-// leaves every earlier write on a quorum of the others. The watermark is that write.
-//
-// If not, some acknowledged write may be on one sound disk only, and that may be any disk. So the
-// member waits to hear from every voter, and from those that may have become voters, and the watermark
-// is the best of their logs. If the operator trusts disks, an intact member waits only for a majority.
-//
-// If no member has ever been in an election, and the plan allows it, they found the group.
+// rejoin waits until it is safe for this member to take part in Raft, whatever its disk has forgotten (I8).
+// Reports.Decide has the rule.
 func (m *Member) rejoin(ctx context.Context) (startOptions, error) {
 	m.inspectDisk()
-	m.resumable = time.Time{}
+	m.trustedSince = time.Time{}
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(max(pause*5/4, minRejoinPause), maxRejoinPause) {
-		if request := m.refounding.Swap(nil); request != nil {
+		if lineage := m.refounding.Swap(nil); lineage != nil {
 			m.setPhase(Entering, nil)
-			err := beginRecoveryEpoch(m.dir, *request)
-			return startOptions{alone: true, lineage: readLineage(m.dir, math.MaxUint64)}, err
+			return startOptions{alone: true, lineage: *lineage}, beginRecoveryEpoch(m.dir, *lineage)
 		}
 		how, err := m.tryRejoin(ctx)
 		if err == nil || errors.Is(err, errRemoved) {
@@ -77,43 +61,39 @@ func (m *Member) inspectDisk() {
 	known, rebuilding := readNote(m.dir)
 	progress.Membership = latest(progress.Membership, known)
 	m.whileStopped = Report{Phase: Waiting, Progress: progress, Damaged: err != nil, Rebuilding: rebuilding}
+	if err != nil {
+		m.whileStopped.DamagedIn, _ = readChecked[Lineage](lineageFile(m.dir))
+	}
 }
 
 func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	if err := checkRoom(m.host.dir); err != nil {
 		return startOptions{}, err
 	}
-	plan, self := m.plan(), m.host.addr
-	reports := m.collectReports(ctx)
-	m.noteRecoveries(reports)
-	founding := reports.unborn() && reports.absent(plan.Addrs()) == nil && plan.has(self) && plan.MayFound
-	switch leader := reports.Leader(); {
-	case leader != "":
-		m.resumable = time.Time{}
-		if rivals := m.withOwn(leader, reports[leader]).rivalOf(leader, self); rivals != nil {
-			return startOptions{}, rivals
-		}
-		if err := reports.mustYield(leader); m.yielded && err != nil {
-			return startOptions{}, err
-		}
-		return m.askAdmission(ctx, leader)
-	case founding && reports[self].empty():
-		how, err = startOptions{addrs: plan.Addrs(), found: true}, discard(m.dir)
-	case founding:
-		// This member was stopped while founding the group.
-	case reports.unborn():
-		err = cmp.Or(reports.absent(plan.Addrs()), errLost)
-	case reports.trusted() && !reports[self].Rebuilding && reports.hasLogAt(self):
-		err = m.awaitNews(reports, nil) // Then it starts as in plain Raft.
-	default:
+	reports, verdict := m.decide(ctx)
+	if verdict.Step == Start {
 		// The first round of reports shows that no leader is left to count what this disk once acknowledged.
 		// So the second, unlike the first, sees every write that did.
-		if err = m.awaitNews(reports, reports.mayResume(self)); err == nil {
-			reports = m.collectReports(ctx)
-			how.mark, err = reports.watermark(), reports.mayResume(self)
-		}
+		reports, verdict = m.decide(ctx)
 	}
-	if removal := reports.unappliedRemoval(self); err == nil && removal.Index > 0 {
+	if verdict.Step != StartOnTrust {
+		m.trustedSince = time.Time{}
+	}
+	switch own := reports[m.host.addr]; verdict.Step {
+	case Wait:
+		err = verdict.Why
+	case AskLeader:
+		return m.askAdmission(ctx, reports.Leader())
+	case Found:
+		if own.empty() { // Otherwise it was stopped while founding the group.
+			how, err = startOptions{addrs: own.Plan.Addrs(), found: true}, discard(m.dir)
+		}
+	case StartOnTrust:
+		err = m.awaitNews(reports)
+	case Start:
+		how.mark = verdict.Mark
+	}
+	if removal := reports.unappliedRemoval(m.host.addr); err == nil && removal.Index > 0 {
 		err = noteCommitted(m.dir, removal)
 	}
 	if err == nil {
@@ -122,29 +102,33 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	return how, err
 }
 
-// awaitNews passes on why a member may not resume, and adds one reason. A node that reports no log may have had the only word
-// within reach of a recovery or a replacement. If the group lives on elsewhere, then its members or the catalog's leader are
-// calling these nodes. So they give that call time to come.
-func (m *Member) awaitNews(reports Reports, refusal error) error {
-	if refusal != nil {
-		m.resumable = time.Time{}
-		return refusal
+// decide applies the rule to a round of reports, which ends at once if it finds a leader. But a member that has stopped for
+// another history hears everyone, since the first leader to answer may be its own successor.
+func (m *Member) decide(ctx context.Context) (Reports, Verdict) {
+	self := m.host.addr
+	enough := func(r Report) bool { return r.Leads && !m.yielded }
+	reports := poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), self), timeouts.Probe, enough)
+	if _, heard := reports[self]; !heard {
+		reports[self], _ = m.host.report(ctx, m.group) // It never fails.
 	}
-	if m.resumable.IsZero() {
-		m.resumable = time.Now()
+	var excused []string
+	if given := m.excused.Load(); given != nil {
+		excused = *given
+	}
+	return reports, reports.Decide(self, excused)
+}
+
+// awaitNews delays a start on trust without some voter's log. If the group lives on elsewhere and within reach, its members
+// or the catalog's leader are calling these nodes, and the call may as well come first.
+func (m *Member) awaitNews(reports Reports) error {
+	if m.trustedSince.IsZero() {
+		m.trustedSince = time.Now()
 	}
 	lacksLog := func(addr string) bool { return !reports.hasLogAt(addr) }
-	if slices.ContainsFunc(reports.witnesses(), lacksLog) && time.Since(m.resumable) < newsProbes*timeouts.Probe {
+	if slices.ContainsFunc(reports.witnesses(), lacksLog) && time.Since(m.trustedSince) < newsProbes*timeouts.Probe {
 		return errAwaitNews
 	}
 	return nil
-}
-
-// collectReports ends at once if it finds a leader. A member that has stopped for another recovery hears everyone, since
-// the first leader to answer may be its own successor in the old group.
-func (m *Member) collectReports(ctx context.Context) Reports {
-	enough := func(r Report) bool { return r.Leads && !m.yielded }
-	return poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr), timeouts.Probe, enough)
 }
 
 func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions, error) {
@@ -164,7 +148,7 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions,
 		}
 		return startOptions{}, errors.Join(errRemoved, m.clear(own, verdict.Redundant))
 	case verdict.KeepDisk:
-		return startOptions{mark: verdict.Mark, lineage: own.Lineage}, nil
+		return startOptions{mark: verdict.Mark, lineage: verdict.Lineage}, verdict.Lineage.store(m.dir)
 	}
 	m.log.Info("taking a fresh copy of the group's data")
 	if err := writeNote(m.dir, verdict.Membership); err != nil {
@@ -173,7 +157,7 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions,
 	if err := m.clear(own, verdict.Redundant); err != nil {
 		return startOptions{}, err
 	}
-	m.inUse.Store(false)
+	m.hasServed.Store(false)
 	if err := verdict.Lineage.store(m.dir); err != nil {
 		return startOptions{}, err
 	}
@@ -188,54 +172,6 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions,
 	return how, nil
 }
 
-// unborn reports whether no node that answered knows of an election. Founding is term 1.
-func (s Reports) unborn() bool {
-	for _, report := range s {
-		if report.Term > 1 || report.Rebuilding || report.Damaged || report.Founded {
-			return false
-		}
-	}
-	return true
-}
-
-// trusted reports whether the operator trusts disks. An old disk brings back the old setting, so that is taken from the
-// latest plan, and only once so many members have reported that one of their disks is sound.
-func (s Reports) trusted() bool {
-	plan, logs := s.plan(), len(s.withLogs())
-	return plan.TrustDisks && logs >= s.Members().quorum() && logs > len(plan.Peers)/2 && s.Rivals() == nil && !s.Outdated()
-}
-
-// mayResume says whether a member may start with no leader to admit it.
-func (s Reports) mayResume(self string) error {
-	switch rivals, err := s.Rivals(), s.absent(s.witnesses()); {
-	case rivals != nil:
-		return rivals
-	case err != nil:
-		return err
-	case s.Outdated():
-		return errRecovered
-	case !s.MajorityHasLogs():
-		return errLost
-	case s.Leader() != "" || !s.hasLogAt(self) || s.runsWithout(self):
-		return errAwaitElection
-	}
-	return nil
-}
-
-// runsWithout reports whether a quorum from another recovery is running, and so is only between leaders. Whichever
-// recovery the clock called the later, that quorum's is the one in use.
-func (s Reports) runsWithout(self string) bool {
-	for _, report := range s {
-		running := slices.DeleteFunc(report.Members.Voters(), func(member MemberInfo) bool {
-			return member.Addr == self || !s.ownsLog(member) || !s[member.Addr].running() || s[member.Addr].RecoveryEpoch != report.RecoveryEpoch
-		})
-		if report.RecoveryEpoch != s[self].RecoveryEpoch && len(running) >= report.Members.quorum() {
-			return true
-		}
-	}
-	return false
-}
-
 // unappliedRemoval returns the latest entry by which another member has removed itself, if a member's log seems to hold
 // that and it still counts the other. That one never starts again, so the member must take its word that the entry is committed.
 func (s Reports) unappliedRemoval(addr string) (latest entryID) {
@@ -247,14 +183,4 @@ func (s Reports) unappliedRemoval(addr string) (latest entryID) {
 		}
 	}
 	return latest
-}
-
-func (s Reports) absent(addrs []string) error {
-	absent := slices.DeleteFunc(addrs, func(addr string) bool {
-		return s[addr].Phase != "" && s[addr].Phase != Inspecting
-	})
-	if len(absent) > 0 {
-		return fmt.Errorf("the group has no leader; waiting to hear from %s", strings.Join(absent, ", "))
-	}
-	return nil
 }

@@ -208,6 +208,9 @@ func TestAWriteOnOneSoundDiskSurvives(t *testing.T) {
 			s.launch(1, 2)
 			s.staysDown(1, 2)
 			s.Launch(0)
+			if name == "empty" {
+				s.resume(0, 1)
+			}
 			s.check(0, 1, 2)
 		})
 	}
@@ -224,6 +227,7 @@ func TestTwoOfFiveLoseAWrite(t *testing.T) {
 	s.launch(1, 2, 3, 4)
 	s.staysDown(1, 2, 3, 4)
 	s.Launch(0)
+	s.resume(0, 2)
 	s.check(0, 1, 2, 3, 4)
 }
 
@@ -317,14 +321,14 @@ func TestALeaderThatHandsOverKeepsNoApplicantWaiting(t *testing.T) {
 
 func TestAnOperatorRecoversFromOneSurvivor(t *testing.T) {
 	s := begin(t, 3)
-	if _, err := etcdgroup.Recover(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs()); err == nil {
+	if _, err := etcdgroup.Recover(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), ""); err == nil {
 		t.Fatal("a healthy group was recovered")
 	}
 	s.Stop(2)
 	s.write(5)
 	s.Stop(1)
 	grouptest.Await(t, "the group to be stuck", func() bool { return s.reports(0).Stuck() })
-	_, err := etcdgroup.Recover(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs())
+	_, err := etcdgroup.Recover(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), "")
 	s.must(err)
 	s.check(0)
 	s.write(5)

@@ -36,13 +36,9 @@ type Report struct {
 	Leads bool `json:",omitempty"`
 	// Stopping members should not be given the lead, or counted on for their votes.
 	Stopping bool `json:",omitempty"`
-	// InUse means that the member has served from this disk since its node started.
-	InUse bool `json:",omitempty"`
+	// HasServed means that the member has served from this disk since its node started.
+	HasServed bool `json:",omitempty"`
 	Progress
-	// HeardOf is the latest recovery epoch that any node has reported to the member while it has been waiting.
-	HeardOf uint64 `json:",omitempty"`
-	// Met is the names in the lineages that have been reported to it meanwhile.
-	Met lineage `json:",omitempty"`
 	// Plan is what the node's copy of the catalog says of the group. It may be as old as the node's disk.
 	Plan Plan
 	// Callers are the addresses of members that have lately had no leader, and take the node for a peer.
@@ -51,6 +47,8 @@ type Report struct {
 	Founded bool `json:",omitempty"`
 	// Damaged means that the member has files, but cannot use them, or only to vote.
 	Damaged bool `json:",omitempty"`
+	// DamagedIn is the history of a stopped member's damaged files, which is stored apart from them.
+	DamagedIn Lineage `json:",omitempty"`
 	// Rebuilding means that it is stopped, with part of a fresh copy at most.
 	Rebuilding bool `json:",omitempty"`
 	// Problem is what keeps it from serving.
@@ -164,17 +162,6 @@ func (s Reports) plan() (known Plan) {
 	return known
 }
 
-// witnesses returns the addresses that must all report before the group resumes. Those are its voters, if they have as
-// many logs as the plan has nodes. If not, as after a recovery, the group may since have grown or moved, and have
-// committed writes of which no sound disk among them knows. Only the nodes that were to join can say that it has not.
-func (s Reports) witnesses() []string {
-	members, plan := s.Members(), s.plan()
-	if len(members) == 0 || len(s.withLogs()) >= len(plan.Peers) {
-		return members.Voters().addrs()
-	}
-	return slices.Compact(slices.Sorted(slices.Values(append(plan.Addrs(), members.addrs()...))))
-}
-
 // Matches reports whether the group's members are exactly those planned, and all vote and serve.
 func (s Reports) Matches(plan Plan) bool {
 	members := s[s.Leader()].Members
@@ -230,7 +217,7 @@ func (s Reports) MajorityHasLogs() bool {
 // have its log, but no recovery starts from it.
 func (s Reports) MajorityHasData() bool {
 	sound := slices.DeleteFunc(s.withLogs(), func(member MemberInfo) bool { return s[member.Addr].Damaged })
-	return len(sound) >= s.Members().quorum() && !s.overtaken() && !s.Outdated()
+	return len(sound) >= s.Members().quorum() && !s.overtaken()
 }
 
 // overtaken reports whether a group that is growing has a learner whose log is better than any voter's, and has a

@@ -123,7 +123,7 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 			_ = os.Remove(unprovenMark(m.dir)) // A mark that stays costs only a copy.
 			removeNote(m.dir)
 			e.public.recoveryEpoch = e.membership().RecoveryEpoch
-			m.inUse.Store(true)
+			m.hasServed.Store(true)
 			m.serving.Store(e)
 			notServing.Dec()
 			m.notify()
@@ -160,9 +160,8 @@ func (m *Member) maintainMembership(ctx context.Context, e *engine) {
 	}
 }
 
-// yieldToRecovery has a leader rejoin if a planned node leads a later recovery of the group. Members that a recovery left
-// behind can resume by themselves behind a partition, and would otherwise go on beside the real group for ever.
-// If the two are rivals, both stop.
+// yieldToRecovery has a leader stop if a planned node knows of a history from which its own does not descend. Members that a
+// recovery left behind may be running beyond a partition, and would otherwise go on beside the real group for ever.
 func (m *Member) yieldToRecovery(ctx context.Context, e *engine) {
 	for wait.For(ctx, timeouts.LeftBehind) {
 		if !e.leads() {
@@ -173,14 +172,8 @@ func (m *Member) yieldToRecovery(ctx context.Context, e *engine) {
 			member, _ := members.at(addr)
 			return addr == m.host.addr || progress[member.ID].State == tracker.StateReplicate
 		})
-		later := func(r Report) bool { return r.Leads && recoveryEpoch(r.Term) > recoveryEpoch(e.appliedTerm()) }
-		reports := poll(ctx, m.host.client, m.group, strangers, timeouts.Probe, later)
-		for addr, report := range reports {
-			if rivals := m.withOwn(addr, report).rivalOf(m.host.addr, addr); rivals != nil {
-				m.interrupt(rivals)
-			} else if later(report) && report.InUse {
-				m.interrupt(errRecovered)
-			}
+		if len(Poll(ctx, m.host.client, m.group, strangers).outside(e.lineage)) > 0 {
+			m.interrupt(errOtherHistory)
 		}
 	}
 }

@@ -1,11 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/server/gateway"
@@ -21,7 +23,8 @@ type Cluster interface {
 	CanStop(ctx context.Context, node string) error
 	Reserve(ctx context.Context, node string, while time.Duration) error
 	Admit(ctx context.Context, node string) error
-	RecoverKeeping(ctx context.Context, group, catalogOf string) (survivor string, err error)
+	Resume(ctx context.Context, group string, by auth.Issue) (without []string, err error)
+	Recover(ctx context.Context, group, keep string) (survivor string, err error)
 }
 
 // Leaving says whether a node is being drained.
@@ -45,12 +48,19 @@ type Admitted struct {
 	Node string `json:"node"`
 }
 
+// Resumed is a group that is not stuck. Without names the nodes that it had been waiting for, if it was.
+type Resumed struct {
+	Group   string   `json:"group"`
+	Without []string `json:"without,omitempty"`
+}
+
 // Recovery asks for a stuck group to be restarted. A node's own copy of the catalog cannot allow that: it may have
 // missed the token's revocation, which the recovery could then undo. So either the catalog group vouches for the
 // token, or Key shows that the caller has the cluster's secret.
 type Recovery struct {
 	Key string `json:"key,omitempty"`
-	// CatalogOf names the node whose history of the catalog to keep, if the nodes' copies are of two.
+	// Keep names a node that has the history to go on with, if there are two. CatalogOf is another name for it.
+	Keep      string `json:"keep,omitempty"`
 	CatalogOf string `json:"catalog_of,omitempty"`
 }
 
@@ -120,6 +130,28 @@ func (s *server) admitNode(ctx context.Context, r request) (Admitted, error) {
 	return Admitted{name}, err
 }
 
+func (s *server) resumeGroup(ctx context.Context, r request) (Resumed, error) {
+	group := r.http.PathValue("group")
+	without, err := s.Cluster.Resume(ctx, group, r.Who.Issue())
+	switch {
+	case errors.Is(err, catalog.ErrNotFound):
+		return Resumed{}, noSuchGroup(group)
+	case errors.Is(err, etcdgroup.ErrNotResumable):
+		return Resumed{}, conflict("%v", err)
+	case errors.Is(err, catalog.ErrRevoked):
+		return Resumed{}, err
+	}
+	audit.Record(ctx, "resume", "group", group, err, "without", without)
+	if err != nil {
+		return Resumed{}, unfinished("outcome unknown: see `coppice status`, and run this again if the group is still stuck: %v", err)
+	}
+	return Resumed{group, without}, nil
+}
+
+func noSuchGroup(name string) error {
+	return notFound("there is no group %.100q; `coppice status` lists them", name)
+}
+
 func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error) {
 	var asked Recovery
 	if r.http.ContentLength != 0 {
@@ -131,12 +163,12 @@ func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error)
 		return Recovered{}, err
 	}
 	group := r.http.PathValue("group")
-	survivor, err := s.Cluster.RecoverKeeping(ctx, group, asked.CatalogOf)
+	survivor, err := s.Cluster.Recover(ctx, group, cmp.Or(asked.Keep, asked.CatalogOf))
 	_, disputed := errors.AsType[*etcdgroup.Rivals](err)
 	_, refused := errors.AsType[catalog.Refusal](err)
 	switch {
 	case errors.Is(err, catalog.ErrNotFound):
-		return Recovered{}, notFound("there is no group %.100q; `coppice status` lists them", group)
+		return Recovered{}, noSuchGroup(group)
 	case errors.Is(err, etcdgroup.ErrNotStuck), errors.Is(err, etcdgroup.ErrNoSurvivor), disputed, refused:
 		return Recovered{}, conflict("%v", err)
 	}

@@ -458,6 +458,21 @@ paths:
       responses:
         "200": { description: It may, content: { application/json: { schema: { type: object, properties: { node: { type: string } } } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/groups/{group}/resume:
+    parameters:
+      - { name: group, in: path, required: true, description: catalog or shard-N, schema: { type: string } }
+    post:
+      operationId: resumeGroup
+      summary: Have a stuck group go on without a missing minority (admin). It does nothing to a group that is not stuck.
+      responses:
+        "200":
+          description: The group, and the nodes that it had been waiting for
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: { group: { type: string }, without: { type: array, items: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/groups/{group}/recover:
     parameters:
       - { name: group, in: path, required: true, description: catalog or shard-N, schema: { type: string } }
@@ -473,9 +488,10 @@ paths:
                 key:
                   type: string
                   description: Needed while the catalog group is down. `coppice recover` derives it from the cluster's secret.
-                catalog_of:
+                keep:
                   type: string
-                  description: The node whose history of the catalog to keep, if a recovery was refused because the copies are of two.
+                  description: A node that has the history to go on with, if earlier recoveries have left two.
+                catalog_of: { type: string, deprecated: true, description: The same as keep }
       responses:
         "200": { $ref: "#/components/responses/Recovered" }
         default: { $ref: "#/components/responses/Error" }
@@ -704,6 +720,8 @@ components:
               health: { $ref: "#/components/schemas/Health" }
               leader: { type: string }
               slots: { type: integer }
+              resumes_without: { type: array, items: { type: string }, description: The nodes without which a stuck group can be resumed }
+              rivals: { type: array, items: { type: array, items: { type: string } }, description: The nodes of each of two histories }
               majority_has_data: { type: boolean, description: "If so, a recovery loses nothing unless a disk was rolled back" }
               bytes: { type: integer }
               members:

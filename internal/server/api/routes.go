@@ -4,6 +4,8 @@ import (
 	_ "embed"
 	"net/http"
 	"net/http/pprof"
+	"path"
+	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster/auth"
@@ -16,10 +18,10 @@ type route struct {
 	handle  handler
 }
 
-// editsCatalog reports whether a route is an administrator's change. A check and a recovery are left
-// out, as they must work without the catalog group. A recovery has a safeguard of its own.
+// editsCatalog reports whether a route is an administrator's change. Three are left out, as they must work
+// without the catalog group. To resume and to recover have safeguards of their own.
 func (r route) editsCatalog() bool {
-	exempt := strings.HasSuffix(r.pattern, "/fsck") || strings.HasSuffix(r.pattern, "/recover")
+	exempt := slices.Contains([]string{"fsck", "resume", "recover"}, path.Base(r.pattern))
 	return r.access == auth.Admin && !strings.HasPrefix(r.pattern, "GET ") && !exempt
 }
 
@@ -88,6 +90,7 @@ func (s *server) routes() []route {
 		{"POST /api/v1/nodes/{node}/keep", auth.Admin, document(s.keepNode)},
 		{"GET /api/v1/nodes/{node}/can-stop", auth.Admin, document(s.canStopNode)},
 		{"POST /api/v1/nodes/{node}/can-stop", auth.Admin, document(s.reserveNode)},
+		{"POST /api/v1/groups/{group}/resume", auth.Admin, document(s.resumeGroup)},
 		{"POST /api/v1/groups/{group}/recover", auth.Admin, document(s.recoverGroup)},
 		{"POST /api/v1/groups/{group}/give-up-slots", auth.Admin, document(s.giveUpSlots)},
 		{"POST /api/v1/bucket/adopt", auth.Admin, document(s.adoptBucket)},

@@ -116,7 +116,7 @@ func TestWhatARecoveryLosesIsNeverTakenForWhatFollows(t *testing.T) {
 	g.Launch(survivor)
 	r.Serve(1, g.Nodes[survivor])
 	grouptest.Await(t, "the recovery", func() bool {
-		_, err := etcdgroup.Recover(t.Context(), g.Nodes[survivor].Client, g.ID, []string{g.Nodes[survivor].Addr})
+		_, err := etcdgroup.Recover(t.Context(), g.Nodes[survivor].Client, g.ID, []string{g.Nodes[survivor].Addr}, "")
 		return err == nil
 	})
 	g.AwaitServing(survivor)

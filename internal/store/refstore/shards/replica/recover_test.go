@@ -137,7 +137,7 @@ func (m *mishap) recover() {
 		g.Launch(survivor)
 		m.Serve(id, g.Nodes[survivor])
 		grouptest.Await(m.T, "the recovery", func() bool {
-			_, err := etcdgroup.Recover(m.Context(), g.Nodes[survivor].Client, g.ID, []string{g.Nodes[survivor].Addr})
+			_, err := etcdgroup.Recover(m.Context(), g.Nodes[survivor].Client, g.ID, []string{g.Nodes[survivor].Addr}, "")
 			return err == nil
 		})
 	}

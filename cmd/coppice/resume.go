@@ -1,0 +1,74 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/server/api"
+)
+
+// resumesAtOnce is how many groups are resumed side by side. Each waits some seconds for a node that is silent.
+const resumesAtOnce = 4
+
+func resumeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "resume [GROUP...]",
+		Short: "Have stuck groups go on without a minority that is dead or has lost its disk",
+		Long: `Have stuck groups go on without a minority that is dead or has lost its disk.
+
+A group that has no leader waits for the data of all its members, since no node can tell that its own
+folder is up to date. By this command you say that the folders of the running nodes are: none is an older
+copy, and the cluster has not since been recovered or moved to other nodes. Then nothing is lost.
+
+A majority of each group must answer with their data. With no GROUP, it is every group that is stuck.
+The missing nodes may return at any time, with any disk.`,
+	}
+	return printing(cmd, func(names []string) ([]api.Resumed, error) {
+		if len(names) == 0 {
+			status, err := getStatus(cmd)
+			if err != nil {
+				return nil, err
+			}
+			for _, group := range status.Groups {
+				if group.Health == catalog.Stuck {
+					names = append(names, group.Name)
+				}
+			}
+		}
+		return resumeGroups(cmd, names)
+	}, func(w io.Writer, resumed []api.Resumed) {
+		if len(resumed) == 0 {
+			fmt.Fprintln(w, "No group is stuck.")
+		}
+		for _, done := range resumed {
+			if len(done.Without) == 0 {
+				fmt.Fprintf(w, "%s is not stuck.\n", done.Group)
+			} else {
+				fmt.Fprintf(w, "%s is running again, without the data of %s.\n", done.Group, strings.Join(done.Without, " and "))
+			}
+		}
+	})
+}
+
+// resumeGroups goes on past a group that cannot be resumed.
+func resumeGroups(cmd *cobra.Command, names []string) ([]api.Resumed, error) {
+	resumed := make([]api.Resumed, len(names))
+	var resuming errgroup.Group
+	resuming.SetLimit(resumesAtOnce)
+	for i, name := range names {
+		resuming.Go(func() (err error) {
+			if resumed[i], err = call[api.Resumed](cmd, http.MethodPost, "/groups/"+url.PathEscape(name)+"/resume", nil); err != nil {
+				return fmt.Errorf("resuming %s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	return resumed, resuming.Wait()
+}

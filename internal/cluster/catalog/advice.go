@@ -1,0 +1,96 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/rpc"
+)
+
+func adviseOnCalls(node cluster.Node, err error) string {
+	advice := fmt.Sprintf("%s cannot be called at %s, since %v.", node.Name, node.Addr, err)
+	if errors.Is(err, rpc.ErrMisdirected) {
+		advice += " Check its DNS or proxy, and the peers of the node that answers."
+	}
+	return advice
+}
+
+func advise(state *cluster.State, status Status) (advice []string) {
+	if len(state.Shards) == 0 {
+		advice = append(advice, fmt.Sprintf(
+			"No push can be served until %d nodes have joined, %d of them with the refs role.",
+			max(state.Expect, state.Replicas), state.Replicas))
+	}
+	advice = append(advice, adviseOnStuck(status.Groups)...)
+	for _, node := range status.Nodes {
+		if node.State == "rebuilding" {
+			advice = append(advice, fmt.Sprintf("%s serves, but is still copying packs or ref logs, so wipe no other "+
+				"disk yet. If this lasts with every node up, `coppice fsck` names any ref that has lost a pack.", node.Name))
+		}
+		if node.full() {
+			advice = append(advice, fmt.Sprintf(
+				"The disk of %s is nearly full, so it takes no new packs. Add space or pack nodes.", node.Name))
+		}
+	}
+	layout := newLayout(state)
+	for _, node := range sortedNodes(state) {
+		if !isFit(node) && layout.load[node.ID] > 0 && len(layout.fit) < state.Replicas {
+			advice = append(advice,
+				fmt.Sprintf("No node can take the place of %s. Add one with the refs role.", node.Name))
+		}
+	}
+	return advice
+}
+
+// adviseOnStuck gives the command for each stuck group. It puts waiting first, since a group is also stuck while its nodes
+// are starting one by one.
+func adviseOnStuck(groups []GroupStatus) (advice []string) {
+	var resumable, missing []string
+	for _, group := range groups {
+		switch {
+		case group.Health != Stuck:
+		case group.Rivals != nil:
+			advice = append(advice, group.DescribeRivals())
+		case group.ResumesWithout != nil:
+			resumable, missing = append(resumable, group.Name), append(missing, group.ResumesWithout...)
+		default:
+			advice = append(advice, adviseOnLoss(group))
+		}
+	}
+	if len(resumable) == 0 {
+		return advice
+	}
+	return slices.Insert(advice, 0, fmt.Sprintf("The data of %s is missing, so %s cannot tell whether the other disks are up "+
+		"to date. Bring that data back, or run `coppice resume` to go on without it. That loses nothing, unless a running node's "+
+		"folder is an older copy, or the cluster has since been recovered or moved to other nodes.",
+		list(distinct(missing), "and"), list(resumable, "and")))
+}
+
+func adviseOnLoss(group GroupStatus) string {
+	var missing []string
+	for _, member := range group.Members {
+		if !member.HasData {
+			missing = append(missing, member.Node)
+		}
+	}
+	advice := fmt.Sprintf("%s is waiting for the data of %s, and resumes by itself, with nothing lost, once that is back. "+
+		"Only if it is gone for good, run `coppice recover %[1]s`, which says what may be lost.",
+		group.Name, cmp.Or(list(missing, "and"), "its missing members"))
+	if group.Name == etcdgroup.Name(etcdgroup.Catalog) {
+		advice += " Until then a shard that has been recovered serves nothing."
+	}
+	return advice
+}
+
+// DescribeRivals says what to do about a group that has Rivals.
+func (g GroupStatus) DescribeRivals() string {
+	return fmt.Sprintf("%s has two histories, from two recoveries: one on %s, and one on %s. Run `coppice recover %[1]s --keep NODE "+
+		"--accept-loss`, with a node that has the one to keep. The other's changes are then lost, and its data is set aside.",
+		g.Name, list(g.Rivals[0], "and"), list(g.Rivals[1], "and"))
+}
+
+func distinct(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }

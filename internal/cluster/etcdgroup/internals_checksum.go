@@ -1,0 +1,240 @@
+package etcdgroup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+)
+
+// Checksums.
+//
+// etcd has no hook for its database either, so its store is given a wrapper, which adds and verifies the checksums of
+// checksum.go. This assumes that the store writes every change with UnsafeSeqPut, looks one up with no end to the
+// range, scans them as it is restored, and deletes them only in a compaction. It also assumes that every commit
+// saves the applied index by UnsafeSave, and that a member's row is deleted only as the member is listed as removed.
+var (
+	storeOf   = field[etcdserver.EtcdServer, mvcc.WatchableKV]("kv")
+	indexerOf = field[etcdserver.EtcdServer, cindex.ConsistentIndexer]("beHooks", "indexer")
+)
+
+// interceptDatabase must be called before the server starts.
+func interceptDatabase(server *etcdserver.EtcdServer) (*checkedStore, error) {
+	committing := server.Backend().BatchTx()
+	committing.Lock()
+	*indexerOf(server) = &checkedIndexer{ConsistentIndexer: *indexerOf(server)}
+	committing.Unlock()
+	store := &checkedStore{WatchableKV: server.KV(), damaged: make(signal, 1)}
+	*storeOf(server) = store
+	return store, store.Restore(server.Backend())
+}
+
+// checkedStore wraps each database that etcd gives its store: the member's own, and then any copy from a leader.
+type checkedStore struct {
+	mvcc.WatchableKV
+	// database is nil during a restore, which cannot end while a transaction is open.
+	database atomic.Pointer[checkedBackend]
+	// damaged is raised by a read that meets a damaged row.
+	damaged signal
+}
+
+// Restore implements mvcc.KV. The database has been inspected, so a damaged row is one that has been replaced, or
+// else an only voter's. This member drops its history, rather than keep that for a reader to meet.
+func (s *checkedStore) Restore(database backend.Backend) error {
+	checked := &checkedBackend{Backend: database, damaged: s.damaged}
+	s.database.Store(nil)
+	defer s.database.Store(checked)
+	err := s.WatchableKV.Restore(checked)
+	checked.restored.Store(true)
+	if err != nil || !checked.scannedDamage {
+		return err
+	}
+	if _, err := s.Compact(traceutil.TODO(), s.Rev()); !errors.Is(err, ErrCompacted) {
+		return err
+	}
+	return nil
+}
+
+type checkedBackend struct {
+	backend.Backend
+	damaged signal
+	// restored is set after the scan by which the store builds its index, and scannedDamage by that scan.
+	restored      atomic.Bool
+	scannedDamage bool
+
+	// The lock of the BatchTx guards these. tally is stored whenever it has changed.
+	tally   tally
+	changed bool
+}
+
+func (b *checkedBackend) fail() error {
+	b.damaged.raise()
+	return ErrCorrupt
+}
+
+func (b *checkedBackend) ReadTx() backend.ReadTx { return checkedReadTx{b.Backend.ReadTx(), b} }
+
+func (b *checkedBackend) ConcurrentReadTx() backend.ReadTx {
+	return checkedReadTx{b.Backend.ConcurrentReadTx(), b}
+}
+
+func (b *checkedBackend) BatchTx() backend.BatchTx { return checkedBatchTx{b.Backend.BatchTx(), b} }
+
+// lookUp returns the change at a place, or else a stand-in for it, since etcd can take no error here. A stand-in has no
+// key, by which readers know it. It has the right revision, so the member decides conditions on that as the others do.
+func (b *checkedBackend) lookUp(tx backend.UnsafeReader, place []byte) (places, changes [][]byte) {
+	places, rows := tx.UnsafeRange(schema.Key, place, nil, 0)
+	if len(rows) == 1 && isSound(place, rows[0]) {
+		rows[0] = rows[0][:len(rows[0])-trailerBytes]
+		return places, rows
+	}
+	b.damaged.raise()
+	standIn, _ := proto.Marshal(&mvccpb.KeyValue{ModRevision: mvcc.BytesToRev(place).Main}) // A number cannot fail to encode.
+	return [][]byte{place}, [][]byte{standIn}
+}
+
+func isStandIn(kv *mvccpb.KeyValue) bool { return len(kv.Key) == 0 }
+
+func isChanges(bucket backend.Bucket) bool { return bucket.ID() == schema.Key.ID() }
+
+type checkedReadTx struct {
+	backend.ReadTx
+	of *checkedBackend
+}
+
+func (tx checkedReadTx) UnsafeRange(bucket backend.Bucket, start, end []byte, limit int64) (keys, values [][]byte) {
+	if isChanges(bucket) && end == nil {
+		return tx.of.lookUp(tx.ReadTx, start)
+	}
+	keys, values = tx.ReadTx.UnsafeRange(bucket, storedKey(start), end, limit)
+	if isChanges(bucket) && !tx.of.restored.Load() {
+		for i, place := range keys {
+			tx.of.tally.add(place)
+			tx.of.scannedDamage = tx.of.scannedDamage || !isSound(place, values[i])
+		}
+	}
+	return keys, values
+}
+
+type checkedBatchTx struct {
+	backend.BatchTx
+	of *checkedBackend
+}
+
+func (tx checkedBatchTx) UnsafeRange(bucket backend.Bucket, start, end []byte, limit int64) (keys, values [][]byte) {
+	if isChanges(bucket) && end == nil {
+		return tx.of.lookUp(tx.BatchTx, start)
+	}
+	return tx.BatchTx.UnsafeRange(bucket, start, end, limit) // A compaction reads only the places.
+}
+
+func (tx checkedBatchTx) UnsafeSeqPut(bucket backend.Bucket, place, value []byte) {
+	if isChanges(bucket) {
+		var change Change
+		_ = change.parse(place, value) // etcd has just encoded it.
+		value, tx.of.changed = withChecksums(place, change.Key, value), true
+		tx.of.tally.add(place)
+	}
+	tx.BatchTx.UnsafeSeqPut(bucket, place, value)
+}
+
+func (tx checkedBatchTx) UnsafeDelete(bucket backend.Bucket, place []byte) {
+	if isChanges(bucket) {
+		tx.of.tally.remove(place)
+		tx.of.changed = true
+	}
+	tx.BatchTx.UnsafeDelete(bucket, place)
+}
+
+func (tx checkedBatchTx) UnsafePut(bucket backend.Bucket, key, value []byte) {
+	tx.BatchTx.UnsafePut(bucket, storedKey(key), value)
+}
+
+var tallyKey, compactionKey = []byte("tally_of_changes"), []byte("compaction")
+
+// storedKey renames etcd's note of the compaction that it last began. etcd would resume that as it starts, before the wrapper
+// is there to tally what is deleted. Now only the wrapper's restore finds the note.
+func storedKey(key []byte) []byte {
+	if bytes.Equal(key, schema.ScheduledCompactKeyName) {
+		return compactionKey
+	}
+	return key
+}
+
+// Unlock stores the tally.
+func (tx checkedBatchTx) Unlock() {
+	if tx.of.changed {
+		tx.BatchTx.UnsafePut(schema.Meta, tallyKey, tx.of.tally.encode())
+		tx.of.changed = false
+	}
+	tx.BatchTx.Unlock()
+}
+
+// checkedIndexer stores a checksum of the index of the last entry applied, up to which etcd skips every entry, and of
+// who the members were then.
+type checkedIndexer struct {
+	cindex.ConsistentIndexer
+
+	// members has the keys of the members that a database should hold. For a moment after a restore, two databases commit.
+	mu       sync.Mutex
+	database backend.UnsafeReadWriter
+	members  map[string]bool
+}
+
+var appliedChecksumKey = []byte("checksum_of_applied")
+
+func (c *checkedIndexer) UnsafeSave(tx backend.UnsafeReadWriter) {
+	c.ConsistentIndexer.UnsafeSave(indexWriter{tx, c.tallyMembers(tx)})
+}
+
+// tallyMembers counts a member from when its row is first seen until it is listed as removed. To count the rows that are
+// found now would vouch for a damaged page.
+func (c *checkedIndexer) tallyMembers(database backend.UnsafeReadWriter) (memberKeys tally) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.database != database {
+		c.database, c.members = database, map[string]bool{}
+	}
+	_ = database.UnsafeForEach(schema.Members, func(key, _ []byte) error { // It fails only if this does.
+		c.members[string(key)] = true
+		return nil
+	})
+	for key := range c.members {
+		if removed, _ := database.UnsafeRange(schema.MembersRemoved, []byte(key), nil, 0); len(removed) > 0 {
+			delete(c.members, key)
+		} else {
+			memberKeys.add([]byte(key))
+		}
+	}
+	return memberKeys
+}
+
+type indexWriter struct {
+	backend.UnsafeReadWriter
+	memberKeys tally
+}
+
+func (tx indexWriter) UnsafePut(bucket backend.Bucket, key, value []byte) {
+	tx.UnsafeReadWriter.UnsafePut(bucket, key, value)
+	if bytes.Equal(key, schema.MetaConsistentIndexKeyName) {
+		tx.UnsafeReadWriter.UnsafePut(bucket, appliedChecksumKey, checksumOfApplied(binary.BigEndian.Uint64(value), tx.memberKeys))
+	}
+}
+
+// checksumOfApplied is empty for zero, which etcd does not store.
+func checksumOfApplied(index uint64, memberKeys tally) []byte {
+	if index == 0 {
+		return nil
+	}
+	return appendChecksum(nil, memberKeys.encode(), binary.BigEndian.AppendUint64(nil, index))
+}

@@ -1,0 +1,87 @@
+package etcdgroup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.uber.org/zap"
+)
+
+// Copies of the leader's database, which Raft calls snapshots.
+//
+// etcd would load one without reading it first. This assumes where etcd stores a copy, and under what name.
+
+// finishCopy puts in place a copy from the leader that the log has accepted. etcd renames it over the
+// database without syncing the folder, and stamps the old database with the copy's index as it closes
+// it. So a power loss can bring back the old one, which etcd would take to be up to date.
+func finishCopy(dir string) error {
+	snapshot, err := lastSnapshot(dir)
+	if err != nil {
+		return fmt.Errorf("finding the last copy: %w", err)
+	}
+	received, err := snap.New(zap.NewNop(), datadir.ToSnapDir(dir)).DBFilePath(snapshot.GetIndex())
+	if errors.Is(err, snap.ErrNoDBSnapshot) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := os.Rename(received, datadir.ToBackendFileName(dir)); err != nil {
+		return err
+	}
+	return syncFolders(datadir.ToSnapDir(dir))
+}
+
+func copyName(index uint64) string { return fmt.Sprintf("%016x.snap.db", index) }
+
+// arrivals is the folder in which the transport stores a copy, before it passes on the message that came with it.
+func arrivals(dir string) string { return filepath.Join(datadir.ToMemberDir(dir), "arrivals") }
+
+// clearCopies removes those that an earlier run has left, and must follow finishCopy.
+func clearCopies(dir string) error {
+	files, _ := os.ReadDir(datadir.ToSnapDir(dir)) // A new member has no such folder.
+	for _, file := range files {
+		if strings.HasSuffix(file.Name(), ".snap.db") {
+			if err := os.Remove(filepath.Join(datadir.ToSnapDir(dir), file.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.Join(os.RemoveAll(arrivals(dir)), os.MkdirAll(arrivals(dir), 0o700))
+}
+
+// inspectCopy reads all of a copy from the leader. A start makes any bucket that is missing, but a copy must have them all.
+func inspectCopy(path string) error {
+	return withoutFaults(func() error { return new(Progress).readDatabaseAt(path, schema.AllBuckets) })
+}
+
+// offerCopy moves a copy to where etcd looks for it, tells Raft, and returns once etcd has no more need of it. This assumes
+// that Raft ignores a copy unless that is beyond its commit index, and commits the index of one that it accepts at once.
+func (e *engine) offerCopy(path string, index uint64, tellRaft func() error) error {
+	release, ok := e.public.KeepOpen()
+	if !ok {
+		return errNotRunning
+	}
+	defer release()
+	if e.public.CommitIndex() >= index {
+		return tellRaft()
+	}
+	offered := filepath.Join(e.Cfg.SnapDir(), copyName(index))
+	if err := errors.Join(os.Rename(path, offered), syncFolders(e.Cfg.SnapDir())); err != nil {
+		return err
+	}
+	err := tellRaft()
+	if e.public.CommitIndex() >= index {
+		select {
+		case <-e.ApplyWait(index):
+		case <-e.StoppingNotify():
+			return err // The log may have accepted it.
+		}
+	}
+	return errors.Join(err, os.RemoveAll(offered))
+}

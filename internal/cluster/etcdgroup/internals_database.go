@@ -1,0 +1,187 @@
+package etcdgroup
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/coreos/go-semver/semver"
+	bolt "go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+)
+
+// The database of a stopped member.
+//
+// etcd would end the process on finding it damaged. This assumes etcd's buckets and their encodings, and the headers of
+// bbolt's pages (pages.go).
+
+func (p *Progress) readDatabase(dir string) error {
+	return p.readDatabaseAt(datadir.ToBackendFileName(dir), nil)
+}
+
+func (p *Progress) readDatabaseAt(path string, required []backend.Bucket) error {
+	db, err := bolt.Open(path, 0, &bolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return fmt.Errorf("opening the database: %w", err)
+	}
+	defer db.Close()
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("opening the database: %w", err)
+	}
+	defer file.Close()
+	// bbolt maps the file with read-ahead off, so after a boot the scan would wait for the disk at every page.
+	_, _ = io.Copy(io.Discard, file) // A page that cannot be read matters only if the scan needs it.
+	found := contents{Progress: p, damaged: map[string]bool{}}
+	err = db.View(func(tx *bolt.Tx) error {
+		pages := newPageWalk(file, tx)
+		if err := pages.check(tx.Cursor().Bucket()); err != nil {
+			return err
+		}
+		for _, bucket := range required {
+			if tx.Bucket(bucket.Name()) == nil {
+				return fmt.Errorf("the database lacks the bucket %q", bucket.Name())
+			}
+		}
+		return tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
+			if err := pages.check(bucket); err != nil {
+				return err
+			}
+			var previous []byte
+			return bucket.ForEach(func(key, value []byte) error {
+				// A search goes through the inner pages, which a scan hardly reads.
+				if bytes.Compare(previous, key) >= 0 || !bytes.Equal(bucket.Get(key), value) {
+					return errors.New("the database is out of order")
+				}
+				previous = key
+				return found.readRow(name, key, value)
+			})
+		})
+	})
+	return cmp.Or(err, found.check())
+}
+
+// contents is what a scan of a database has found.
+type contents struct {
+	*Progress
+	// appliedChecksum is stored beside Applied, and also covers memberKeys.
+	appliedChecksum []byte
+	memberKeys      tally
+	// revision is that of the last change, and compacted the one before which history has been dropped.
+	revision, compacted int64
+	// damaged has the keys whose latest rows are damaged.
+	damaged            map[string]bool
+	tally, storedTally tally
+}
+
+func (c *contents) readRow(bucket, key, value []byte) error {
+	inMeta := func(name []byte) bool { return bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, name) }
+	switch {
+	case bytes.Equal(bucket, schema.Key.Name()):
+		return c.readChange(key, value)
+	case bytes.Equal(bucket, schema.Members.Name()):
+		return c.readMember(key, value)
+	case inMeta(schema.MetaConsistentIndexKeyName):
+		c.Applied = binary.BigEndian.Uint64(value)
+	case inMeta(appliedChecksumKey):
+		c.appliedChecksum = bytes.Clone(value)
+	case inMeta(tallyKey):
+		c.storedTally = tally(binary.BigEndian.Uint64(value))
+	case inMeta(compactionKey), inMeta(schema.FinishedCompactKeyName):
+		c.compacted = max(c.compacted, mvcc.BytesToRev(value).Main)
+	default:
+		return decodeOwnRow(bucket, key, value)
+	}
+	return nil
+}
+
+// decodeOwnRow fails for a row of etcd's own, which has no checksum, if etcd would end the process on finding it in a copy.
+func decodeOwnRow(bucket, key, value []byte) error {
+	switch {
+	case bytes.Equal(bucket, schema.Alarm.Name()):
+		return proto.Unmarshal(key, new(pb.AlarmMember))
+	case bytes.Equal(bucket, schema.MembersRemoved.Name()):
+		_, err := types.IDFromString(string(key))
+		return err
+	case bytes.Equal(bucket, schema.Cluster.Name()) && bytes.Equal(key, schema.ClusterClusterVersionKeyName):
+		stored, err := semver.NewVersion(string(value))
+		own := semver.New(version.Version)
+		if err != nil || (semver.Version{Major: own.Major, Minor: own.Minor}).LessThan(*stored) {
+			return fmt.Errorf("the database names %q as etcd's version", value)
+		}
+	}
+	return nil
+}
+
+func (c *contents) readChange(place, row []byte) error {
+	var change mvccpb.KeyValue
+	if err := proto.Unmarshal(row, &change); err != nil {
+		return err
+	}
+	c.revision = mvcc.BytesToRev(place).Main
+	c.tally.add(place)
+	switch {
+	case isSound(place, row):
+		delete(c.damaged, string(change.Key))
+	case belongsTo(place, row, change.Key):
+		c.damaged[string(change.Key)] = true
+	default:
+		return errors.New("a row is damaged, and its key with it")
+	}
+	return nil
+}
+
+// readMember needs no checksum of the row, which gives the member's ID and address twice, and "isLearner" is spelt right or not at all.
+func (c *contents) readMember(key, row []byte) error {
+	var member membership.Member
+	if err := json.Unmarshal(row, &member); err != nil {
+		return err
+	}
+	again, err := json.Marshal(member)
+	if err != nil || !bytes.Equal(again, row) || !bytes.Equal(key, schema.BackendMemberKey(member.ID)) ||
+		!slices.Equal(member.PeerURLs, []string{peerURL(member.Name)}) {
+		return fmt.Errorf("the row of a member is damaged: %q", row)
+	}
+	c.memberKeys.add(key)
+	c.Members = append(c.Members, membersOf([]*membership.Member{&member})...)
+	slices.SortFunc(c.Members, func(a, b MemberInfo) int { return cmp.Compare(a.ID, b.ID) })
+	return nil
+}
+
+// check lets an only voter start with damaged rows if it knows their keys, since it then refuses to read just those.
+// After any other damage, some key would look absent, or would have an old value.
+func (c *contents) check() error {
+	switch {
+	case !bytes.Equal(c.appliedChecksum, checksumOfApplied(c.Applied, c.memberKeys)):
+		return errors.New("the index of the last entry applied, or the list of members, fails its checksum")
+	case c.compacted > max(c.revision, 1): // A compaction keeps the changes of its own revision.
+		return errors.New("the database is compacted beyond its last change")
+	case c.tally != c.storedTally:
+		return errors.New("the database has lost rows, or gained some")
+	case len(c.damaged) == 0:
+		return nil
+	}
+	damage := fmt.Errorf("%d rows fail their checksums", len(c.damaged))
+	if c.Members.hasOnlyVoter(c.MemberID) {
+		slog.Error("the only copy of a group's data is damaged; restore a backup", "error", damage)
+		return nil
+	}
+	return damage
+}

@@ -1,0 +1,132 @@
+package etcdgroup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+)
+
+// The log of a stopped member.
+//
+// A member must know what its disk holds before it starts, and etcd can say only once it has started and voted.
+// This assumes that a forced new cluster keeps the term and the committed entries that it finds in the log.
+
+// etcd's default is 64 MiB, and a node may have many members. It is exported "so that tests can" set it.
+func init() { wal.SegmentSizeBytes = walSegmentBytes }
+
+func lastSnapshot(dir string) (*walpb.Snapshot, error) {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(dir))
+	if err != nil || len(snapshots) == 0 {
+		return &walpb.Snapshot{}, err
+	}
+	return snapshots[len(snapshots)-1], nil
+}
+
+func (p *Progress) readLog(dir string) error {
+	snapshot, err := lastSnapshot(dir)
+	if err != nil {
+		return fmt.Errorf("reading the log: %w", err)
+	}
+	log, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(dir), snapshot)
+	if err != nil {
+		return fmt.Errorf("opening the log: %w", err)
+	}
+	defer log.Close()
+	header, state, entries, err := log.ReadAll()
+	var owner pb.Metadata
+	if err = errors.Join(err, proto.Unmarshal(header, &owner)); err != nil {
+		return fmt.Errorf("reading the log: %w", err)
+	}
+	p.MemberID, p.Term, p.RecoveryEpoch = owner.GetNodeID(), state.GetTerm(), recoveryEpoch(state.GetTerm())
+	p.Removal = lastChangeIn(entries) // It is for the database to say whether that removed this member.
+	p.Last, p.LastChange = entryID{snapshot.GetTerm(), snapshot.GetIndex()}, max(snapshot.GetIndex(), p.Removal.Index)
+	if len(entries) > 0 {
+		last := entries[len(entries)-1]
+		p.Last = entryID{last.GetTerm(), last.GetIndex()}
+	}
+	if state.GetCommit() > p.Last.Index {
+		return errors.New("the log ends before its last commit")
+	}
+	return nil
+}
+
+// lastChangeIn returns the last change of membership among some entries, or zero.
+func lastChangeIn(entries []*raftpb.Entry) (change entryID) {
+	for _, entry := range entries {
+		if entry.GetType() != raftpb.EntryNormal {
+			change = entryID{entry.GetTerm(), entry.GetIndex()}
+		}
+	}
+	return change
+}
+
+// editLog opens a stopped member's log, and gives it to edit with what it holds after its last snapshot.
+func editLog(dir string, edit func(*wal.WAL, *raftpb.HardState, []*raftpb.Entry) error) error {
+	snapshot, err := lastSnapshot(dir)
+	if err != nil {
+		return err
+	}
+	wal.Repair(zap.NewNop(), datadir.ToWALDir(dir)) // A crash may have torn the last write.
+	log, err := wal.Open(zap.NewNop(), datadir.ToWALDir(dir), snapshot)
+	if err != nil {
+		return fmt.Errorf("opening the log: %w", err)
+	}
+	defer log.Close()
+	_, state, entries, err := log.ReadAll()
+	if err != nil {
+		return fmt.Errorf("reading the log: %w", err)
+	}
+	return edit(log, state, entries)
+}
+
+// noteCommitted has a stopped member's log say that an entry is committed, if it holds that entry. Two logs that
+// share an entry share all before it.
+func noteCommitted(dir string, committed entryID) error {
+	return editLog(dir, func(log *wal.WAL, state *raftpb.HardState, entries []*raftpb.Entry) error {
+		isIt := func(entry *raftpb.Entry) bool { return entryID{entry.GetTerm(), entry.GetIndex()} == committed }
+		if state.GetCommit() >= committed.Index || !slices.ContainsFunc(entries, isIt) {
+			return nil
+		}
+		state.Commit = &committed.Index
+		return log.Save(state, nil)
+	})
+}
+
+// beginRecoveryEpoch marks all of a stopped member's log as committed, in a new recovery epoch. etcd would drop the
+// entries that this member never heard were committed, and those may have been acknowledged.
+//
+// If the database is ahead of the log, the log begins again at a snapshot of the database. To fill the gap with empty
+// entries would not do, since newcomers would be sent those in place of the writes.
+func beginRecoveryEpoch(dir string, lineage Lineage) error {
+	var p Progress
+	if err := errors.Join(p.readLog(dir), p.readDatabase(dir)); err != nil {
+		return err
+	}
+	if lineage.epoch() <= p.RecoveryEpoch {
+		return errors.New("another recovery came first")
+	}
+	return editLog(dir, func(log *wal.WAL, _ *raftpb.HardState, _ []*raftpb.Entry) error {
+		if p.Applied > p.Last.Index {
+			var members raftpb.ConfState // etcd reads it only for whom to remove.
+			for _, member := range p.Members {
+				members.Voters = append(members.Voters, member.ID)
+			}
+			p.Last = entryID{p.Term, p.Applied}
+			if err := log.SaveSnapshot(&walpb.Snapshot{Term: &p.Last.Term, Index: &p.Last.Index, ConfState: &members}); err != nil {
+				return fmt.Errorf("cutting the log: %w", err)
+			}
+		}
+		if err := lineage.store(dir); err != nil {
+			return fmt.Errorf("recording the recovery: %w", err)
+		}
+		return log.Save(&raftpb.HardState{Term: new(lineage.epoch() << electionBits), Commit: &p.Last.Index}, nil)
+	})
+}

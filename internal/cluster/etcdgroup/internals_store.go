@@ -1,0 +1,147 @@
+package etcdgroup
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// The store, without etcd's request path.
+//
+// etcd's Range traces each request, counts every key in the range whatever the limit, and cannot read several
+// keys in one transaction. Its watch catches up on any amount of history at once, under a lock that every write needs.
+
+// ReadMode says how long a ReadTx will be open.
+type ReadMode = mvcc.ReadTxMode
+
+const (
+	// Brief holds up the member's writes while it lasts.
+	Brief = mvcc.SharedBufReadTxMode
+	// Lengthy does not, and pays for that by copying the write buffer.
+	Lengthy = mvcc.ConcurrentReadTxMode
+)
+
+// RangeOptions has the revision to read at (Rev), the most keys to return (Limit), and whether to leave out
+// their values (FastKeysOnly).
+type RangeOptions = mvcc.RangeOptions
+
+// ReadTx is a read of this member's own copy, which is stale unless it follows ReadIndex or a confirmed Leadership.
+// No compaction starts while it is open.
+type ReadTx struct{ txn mvcc.TxnRead }
+
+// Read opens a transaction, which the caller must End. See KeepOpen.
+func (s *Server) Read(mode ReadMode) ReadTx { return ReadTx{s.e.KV().Read(mode, traceutil.TODO())} }
+
+// End closes the transaction.
+func (tx ReadTx) End() { tx.txn.End() }
+
+// Revision returns the latest revision that the transaction can see.
+func (tx ReadTx) Revision() int64 { return tx.txn.Rev() }
+
+// Range returns the keys from start up to end. A nil end asks for start alone, and an empty one for all after it too.
+func (tx ReadTx) Range(start, end []byte, options RangeOptions) ([]*mvccpb.KeyValue, error) {
+	found, err := tx.txn.Range(context.Background(), start, end, options)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(found.KVs, isStandIn) {
+		return nil, ErrCorrupt
+	}
+	return found.KVs, nil
+}
+
+// Change is one write in a group's history. Its bytes are etcd's, and last only as long as the visit.
+type Change struct {
+	// Number counts from zero within the revision.
+	Revision, Number int64
+	Key, Value       []byte
+	Deleted          bool
+}
+
+// Changes visits, in order, the changes after revision since and up to until, and stops at visit's first error.
+// The transaction must be Lengthy, and must have reached until.
+//
+// This assumes that etcd stores each change as an mvccpb.KeyValue under its revision, so that they are one
+// sequential read, and that any which it returns twice come after all the rest.
+func (s *Server) Changes(tx ReadTx, since, until int64, visit func(Change) error) error {
+	// etcd's own Backend would wait for a restore, which waits for the transaction.
+	database := s.e.store.database.Load()
+	switch {
+	case database == nil:
+		return ErrRestoring
+	case since < tx.txn.FirstRev():
+		return ErrCompacted
+	}
+	raw := database.Backend.ConcurrentReadTx()
+	defer raw.RUnlock()
+	// A damaged place can end the range early. So that goes on to the next revision, or else has no end.
+	bound := func(rev int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: rev}, mvcc.NewRevBytes()) }
+	end, last := bound(until+2), until+1
+	if until == tx.Revision() {
+		end, last = []byte{0xff}, until
+	}
+	places, stored := raw.UnsafeRange(schema.Key, bound(since+1), end, 0)
+
+	c := Change{Revision: max(since, 1)} // Every revision but the first has a change.
+	for i, place := range places {
+		if !isSound(place, stored[i]) {
+			return database.fail()
+		}
+		// What etcd has just committed can come twice, from its database and then from its buffer.
+		if i > 0 && bytes.Compare(place, places[i-1]) <= 0 {
+			break
+		}
+		previous := c
+		if c.parse(place, stored[i]) != nil || !c.follows(previous) {
+			return database.fail()
+		}
+		if c.Revision > until {
+			break
+		}
+		if err := visit(c); err != nil {
+			return err
+		}
+	}
+	if c.Revision < last {
+		return database.fail()
+	}
+	return nil
+}
+
+func (c *Change) follows(previous Change) bool {
+	return c.Revision == previous.Revision+1 && c.Number == 0 || c.Revision == previous.Revision && c.Number == previous.Number+1
+}
+
+// parse picks two fields out of an mvccpb.KeyValue without copying, since most changes are of no interest to the reader.
+func (c *Change) parse(place, stored []byte) error {
+	const keyField, valueField = 1, 5
+	at := mvcc.BytesToRev(place)
+	*c = Change{Revision: at.Main, Number: at.Sub, Deleted: mvcc.IsTombstone(place)}
+	for len(stored) > 0 {
+		field, kind, n := protowire.ConsumeField(stored)
+		if n < 0 {
+			return ErrCorrupt
+		}
+		if kind == protowire.BytesType {
+			content, _ := protowire.ConsumeBytes(stored[protowire.SizeTag(field):])
+			switch field {
+			case keyField:
+				c.Key = content
+			case valueField:
+				c.Value = content
+			}
+		}
+		stored = stored[n:]
+	}
+	return nil
+}
+
+// Defragment gives the database's free pages back to the disk. The member votes meanwhile, but applies nothing, and
+// every ReadTx waits. etcd's own Defragment would also block Size, and with it the member's reports.
+func (s *Server) Defragment() error { return s.e.Backend().Defrag() }

@@ -1,0 +1,72 @@
+package etcdgroup_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+)
+
+// resume has the group go on without one node, once it is stuck for want of that one.
+func (s *story) resume(through, without int) {
+	s.t.Helper()
+	want := []string{s.Nodes[without].Addr}
+	grouptest.Await(s.t, "the group to wait for an operator", func() bool {
+		reports := s.reports(through)
+		return reports.Resumable() && slices.Equal(reports.Missing(), want)
+	})
+	got, err := etcdgroup.Resume(s.t.Context(), s.Nodes[through].Client, s.ID, s.Plan().Addrs())
+	if err != nil || !slices.Equal(got, want) {
+		s.t.Fatalf("it resumed without %v, and not %v: %v", got, want, err)
+	}
+}
+
+// Node 1 has missed the last writes, and the power fails. Node 2 does not return with its disk.
+func TestAfterAPowerCutAnOperatorResumesWithoutAMinority(t *testing.T) {
+	t.Parallel()
+	for _, fate := range []string{"dead", "empty"} {
+		t.Run(fate, func(t *testing.T) {
+			s := begin(t, 3)
+			s.Stop(1)
+			s.write(5)
+			s.stop(0, 2)
+			if fate == "empty" {
+				s.wipe(2)
+				s.Launch(2)
+			}
+			s.launch(0, 1)
+			s.staysDown(0, 1)
+			s.resume(1, 2)
+			s.check(0, 1)
+			s.write(2)
+			if fate == "dead" { // The operator's word was for that outage alone.
+				s.Stop(1)
+				s.Launch(1)
+				s.staysDown(1)
+				s.Launch(2)
+			}
+			s.catchUp(0, 1, 2)
+			s.check(0, 1, 2)
+			if epoch := s.Nodes[0].Member.Server().RecoveryEpoch(); epoch != 0 || s.aside(1) != nil {
+				t.Errorf("the group is in recovery epoch %d, and node 1 has set aside %v", epoch, s.aside(1))
+			}
+		})
+	}
+}
+
+func TestAMinorityCannotBeResumed(t *testing.T) {
+	s := begin(t, 3)
+	resume := func() ([]string, error) {
+		return etcdgroup.Resume(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs())
+	}
+	if without, err := resume(); without != nil || err != nil {
+		t.Errorf("a group that runs was resumed without %v: %v", without, err)
+	}
+	s.stop(0, 1, 2)
+	s.launchAlone(0)
+	if _, err := resume(); !errors.Is(err, etcdgroup.ErrNotResumable) {
+		t.Errorf("to resume one member of three gives %v", err)
+	}
+}

@@ -1,0 +1,114 @@
+package operations
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/test/devcluster"
+)
+
+var advisedCommand = regexp.MustCompile("`coppice ([^`]*)`")
+
+// awaitCommands waits until these are the only commands that `coppice status` gives.
+func (s *site) awaitCommands(commands ...string) {
+	s.t.Helper()
+	s.awaitStatus(fmt.Sprintf("the advice to be %q", commands), func(status catalog.Status) bool {
+		var advised []string
+		for _, match := range advisedCommand.FindAllStringSubmatch(strings.Join(status.Advice, " "), -1) {
+			advised = append(advised, match[1])
+		}
+		return stuck(status) && slices.Equal(advised, commands)
+	})
+}
+
+// n1 has missed a push and a revocation when the power fails, and is the node that the operator asks.
+func TestAfterAPowerCutThatTakesAMachineOneCommandResumesTheCluster(t *testing.T) {
+	t.Parallel()
+	for _, fate := range []string{"dead", "empty"} {
+		t.Run(fate, func(t *testing.T) {
+			s := open(t, "--drain=0s")
+			all, behind, lost := s.Nodes, s.Nodes[0], s.Nodes[2]
+			thief := devcluster.Cluster{Token: s.coppice("token", "create", "--admin", "--name", "stolen"), Nodes: all}
+			s.must(behind.Stop())
+			s.Nodes = all[1:]
+			s.coppice("token", "revoke", "stolen")
+			author := gittest.New(t)
+			tip := s.pushTo(0, author)
+			s.cutPower(s.Nodes...)
+
+			s.Nodes = all
+			s.must(os.RemoveAll(lost.Dir))
+			s.each(s.others(lost), (*devcluster.Node).Restart)
+			if fate == "empty" {
+				s.must(lost.Restart())
+				s.awaitStatus("the empty node to report", func(status catalog.Status) bool {
+					return strings.Contains(fmt.Sprint(status.Groups[0].Members), "is gone")
+				})
+			}
+			s.awaitCommands("resume")
+			if _, err := thief.Coppice("resume", "catalog"); err == nil || !strings.Contains(err.Error(), "revoked") {
+				t.Errorf("with a revoked token, resume gave: %v", err)
+			}
+			withoutSecret := devcluster.Cluster{Token: s.Token, Nodes: all}
+			if out, err := withoutSecret.Coppice("resume"); err != nil || !strings.Contains(out, "shard-1 is running again, without the data of n3") {
+				t.Fatalf("resume gave %q and %v", out, err)
+			}
+			s.await("n1 to be ready", behind.Ready)
+			s.requireTrunk(author, tip, 0)
+			tip = s.pushTo(0, author)
+
+			if fate == "dead" {
+				s.restart(lost)
+			}
+			s.awaitStatus("health", healthy)
+			s.requireTrunk(author, tip, 0, 1, 2)
+			if out := s.coppice("resume"); !strings.Contains(out, "No group is stuck") {
+				t.Errorf("with nothing to do, resume says %q", out)
+			}
+			s.requireRefusal("there is no group", "resume", "shard-9")
+		})
+	}
+}
+
+// The operator keeps the earlier history, which one node has, and gives up the later, which two have.
+func TestOneCommandChoosesBetweenTwoRecoveries(t *testing.T) {
+	s := open(t, "--drain=0s")
+	all, lone, pair := s.Nodes, s.Nodes[0], s.Nodes[1:]
+	author := gittest.New(t)
+	tip := s.pushTo(0, author)
+	s.restartWith(lone) // Once it is ready, it has that push.
+	s.cutPower(pair...)
+	s.awaitStatus("every group to be stuck", stuck)
+	s.coppice("recover", "--accept-loss")
+	s.coppice("repo", "create", "kept")
+	s.cutPower(lone)
+
+	s.Nodes = pair
+	s.each(pair, (*devcluster.Node).Restart)
+	s.awaitCommands("resume")
+	s.coppice("recover", "--accept-loss")
+	s.await("the pair to be ready", func() bool { return pair[0].Ready() && pair[1].Ready() })
+	s.coppice("repo", "create", "given-up")
+	s.pushTo(0, author)
+
+	s.Nodes = all
+	s.must(lone.Restart())
+	s.awaitCommands("recover catalog --keep NODE --accept-loss", "recover shard-1 --keep NODE --accept-loss")
+	s.requireRefusal("two recoveries", "recover", "--accept-loss")
+	s.requireRefusal("two recoveries", "recover", "--accept-loss", "--keep", "n9")
+	s.requireRefusal("may lack acknowledged changes", "resume")
+	s.coppice("recover", "--accept-loss", "--keep", lone.Name)
+	s.awaitStatus("health", healthy)
+	s.requireTrunk(author, tip, 0, 1, 2)
+	if repos := s.coppice("repo", "list"); !strings.Contains(repos, "kept") || strings.Contains(repos, "given-up") {
+		t.Errorf("the repositories are:\n%s", repos)
+	}
+	s.requireTrunk(author, s.pushTo(1, author), 0, 1, 2)
+	s.coppice("fsck", devcluster.Repo)
+}
