@@ -112,3 +112,13 @@ func TestOneCommandChoosesBetweenTwoRecoveries(t *testing.T) {
 	s.requireTrunk(author, s.pushTo(1, author), 0, 1, 2)
 	s.coppice("fsck", devcluster.Repo)
 }
+
+func TestDevStartsAgainThoughANodesFolderHasBeenDeleted(t *testing.T) {
+	s := open(t, "--drain=0s")
+	author := gittest.New(t)
+	tip := s.pushTo(0, author)
+	s.must(s.Stop())
+	s.must(os.RemoveAll(s.Nodes[0].Dir))
+	s.must(s.Resume())
+	s.requireTrunk(author, tip, 0, 1, 2)
+}

@@ -133,6 +133,7 @@ func (m *manifest) prepare(ctx context.Context, settings map[string]string, deat
 func (m *manifest) tryPrepare(ctx context.Context, settings map[string]string, deaths <-chan *process) (*process, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go resumeGroups(ctx, slices.Clone(m.Nodes), m.Token)
 	done := make(chan error, 1)
 	go func() {
 		var err error
