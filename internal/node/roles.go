@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/maintain"
 	"coppice.dev/coppice/internal/repo/checkout"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/index"
@@ -33,7 +34,7 @@ const scratchDir = "scratch"
 func (n *node) startRefs(context.Context) error {
 	n.refs = shards.NewClient(n.client, n.catalog)
 	n.refs.ServeRelays(n.server)
-	server := replica.NewServer(n.server, n.refs.Pool, n.awaitDurable)
+	server := replica.NewServer(n.server, n.refs.Pool, n.awaitDurable, owners.Labels)
 	server.Recoveries = n.catalog
 	n.background(func(ctx context.Context) {
 		var serving sync.WaitGroup

@@ -22,6 +22,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -138,6 +139,7 @@ func (k *check) run(ctx context.Context) error {
 	var refs errgroup.Group
 	refs.SetLimit(refsPerPack * cap(k.reading))
 	defer refs.Wait() //nolint:errcheck // each ref's failure is in the tally
+	k.checkOwners(ctx)
 	var names refdb.Clashes
 	for after, size := "", firstRefsPerPage; ; size = min(2*size, maxRefsPerPage) {
 		page, err := k.page(ctx, after, size)
@@ -162,6 +164,14 @@ func (k *check) run(ctx context.Context) error {
 		if len(page) < size {
 			return k.checkArchives(ctx, &refs)
 		}
+	}
+}
+
+// checkOwners compares the shards' tables of owners, by which fetches are listed, with the records.
+func (k *check) checkOwners(ctx context.Context) {
+	err := k.retrying(ctx, func() error { return k.objects.RefDB.CheckLabels(ctx, k.repo.ID, owners.Labels) })
+	if err != nil && ctx.Err() == nil {
+		k.tally.fail("", err)
 	}
 }
 

@@ -249,6 +249,17 @@ func (db *DB) Changes(
 	return tips, next, err
 }
 
+// Labelled finds refs by a label, as refstore.Store's Labelled does. Each value is enough for DecodeTip.
+func (db *DB) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
+	q.HeadBytes = HeadBytes
+	return db.store.Labelled(ctx, q)
+}
+
+// CheckLabels is refstore.Store's.
+func (db *DB) CheckLabels(ctx context.Context, repo cluster.RepoID, labeler refstore.Labeler) error {
+	return db.store.CheckLabels(ctx, repo, labeler)
+}
+
 // Line returns the current record that has a line: its ref's, or its FormerLine pin.
 func (db *DB) Line(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
 	records, errs := db.Lines(ctx, repo, []line.Name{name})

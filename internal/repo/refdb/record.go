@@ -16,7 +16,9 @@ import (
 
 const (
 	// format is the newest that this program reads. A record is written in the oldest that can hold it.
-	format = 3
+	format = formatOwners
+	// formatOwners is the first in which a ref has a list of owners.
+	formatOwners = 4
 	// HeadBytes is the part of a stored record that a listing needs.
 	HeadBytes = 2 + 2*object.IDBytes
 	// recentOps is how many updates a record remembers, to resolve a swap whose reply was lost (I3).
@@ -87,6 +89,8 @@ type Record struct {
 	Pusher      string
 	Line        *line.Line
 	Ops         []Op
+	// Owners, the creator first, is nil while Pusher says it all. Package owners reads it.
+	Owners []Owner
 	// Discarded says that a FormerLine was force-pushed away or deleted. A fast-forward may leave a line too.
 	Discarded bool
 	// ByRestore says that a restore discarded a FormerLine, or was the last update of a Live record.
@@ -100,6 +104,14 @@ type Record struct {
 	Successor *Successor
 	// Born is the epoch of the line that an AbortedLine stops.
 	Born cluster.Epoch
+}
+
+// Owner is someone who has pushed a ref.
+type Owner struct {
+	// Credential is the name of their root credential, and Person their user name, which may be empty.
+	Credential, Person string
+	// Verified says that Person is instead the subject of a signed token.
+	Verified bool
 }
 
 // Successor is a pack in the bucket, and the line of the same ref for which it was written.
@@ -127,6 +139,9 @@ func (r *Record) Locations() []packstore.Location {
 }
 
 func (r *Record) format() byte {
+	if len(r.Owners) > 0 {
+		return formatOwners
+	}
 	if r.Successor != nil {
 		return 3
 	}
@@ -165,6 +180,14 @@ func (r *Record) Encode() []byte {
 	switch r.Kind {
 	case Live, FormerLine:
 		w.Text(r.Pusher)
+		if r.format() >= formatOwners {
+			w.Len(len(r.Owners))
+			for _, owner := range r.Owners {
+				w.Text(owner.Credential)
+				w.Text(owner.Person)
+				w.Bool(owner.Verified)
+			}
+		}
 		w.Byte(r.fate())
 		w.Len(len(r.Ops))
 		for _, op := range r.Ops {
@@ -223,6 +246,11 @@ func Decode(e refstore.Entry) (*Record, error) {
 	switch r.Kind {
 	case Live, FormerLine:
 		r.Pusher = in.Text()
+		if e.Value[0] >= formatOwners {
+			for range in.Len() {
+				r.Owners = append(r.Owners, Owner{Credential: in.Text(), Person: in.Text(), Verified: in.Bool()})
+			}
+		}
 		fate := in.Byte()
 		r.Discarded, r.ByRestore = r.Kind == FormerLine && fate != fateKept, fate == fateByRestore
 		r.Ops = make([]Op, in.Len())

@@ -33,7 +33,9 @@ type Update struct {
 	From *Record
 	// Tip is zero to delete the ref.
 	Tip, Peeled object.ID
-	Pusher      string
+	// Pusher and Owners are those of the new record.
+	Pusher string
+	Owners []Owner
 	// Forced says that Tip does not descend from From's.
 	Forced bool
 	// Restore says that the update puts back an earlier tip, at a user's request.
@@ -185,7 +187,8 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 	if u.Tip == current.Tip {
 		next.Time, next.ByRestore = current.Time, current.ByRestore // only its line is new
 	}
-	next.Tip, next.Peeled, next.Pusher, next.Line = u.Tip, u.Peeled, u.Pusher, built
+	next.Tip, next.Peeled, next.Line = u.Tip, u.Peeled, built
+	next.Pusher, next.Owners = u.Pusher, u.Owners
 	next.Retiring = current.Retiring && current.has(built.Name)
 	txn.Steps[0] = next.put()
 	if !current.Exists() {

@@ -68,10 +68,16 @@ func Of(repo *cluster.Repo, u refdb.Update, via ...Entry) func(now time.Time) (c
 
 // PreviousTip returns where a ref was before its last update, or zero if it is new or has no log.
 func PreviousTip(record *refdb.Record) object.ID {
-	if t, _ := decodeLogTail(record.LogTail); len(t.entries) > 0 {
-		return t.entries[len(t.entries)-1].Old
+	if entries := Carried(record); len(entries) > 0 {
+		return entries[len(entries)-1].Old
 	}
 	return object.ID{}
+}
+
+// Carried returns the updates that a ref's record carries, oldest first.
+func Carried(record *refdb.Record) []Entry {
+	t, _ := decodeLogTail(record.LogTail) // A reader of the ref's log will report a bad one.
+	return t.entries
 }
 
 // encode says nothing twice, and takes about 25 bytes an update.

@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
@@ -282,7 +283,7 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 		refs[i] = u.Ref
 	}
 	req := g.pushRequest(c, ch)
-	req.Restore = ch.restore
+	req.Owner, req.Restore = owners.Caller(c.Who), ch.restore
 	req.CreateOnly = slices.Contains(ch.options, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin
 	req.Strict = func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) }

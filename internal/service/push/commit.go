@@ -9,6 +9,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/support/panics"
 )
@@ -37,9 +38,10 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	rules := p.Repo // as they are just before the swap, since a client can hold a push open
 	change := b.Update
 	change.From, change.Tip, change.Pusher = u.current, u.New, u.current.Pusher
-	change.Restore = p.Restore
+	change.Owners, change.Restore = u.current.Owners, p.Restore
 	if u.New != u.current.Tip { // A Rebuild is no update to log.
 		change.Pusher = p.author()
+		change.Owners = owners.After(u.current, p.Owner, change.Pusher)
 		var via []reflog.Entry
 		for _, step := range p.Steps {
 			via = append(via, reflog.Entry{New: step.Tip, Pusher: author(step.Pusher, step.User)})

@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
 )
 
@@ -17,6 +18,8 @@ type Request struct {
 	Repo *cluster.Repo
 	// Pusher is the name of the caller's token, and User the name that they gave with it.
 	Pusher, User string
+	// Owner, if set, becomes an owner of each ref that the push moves.
+	Owner refdb.Owner
 	// Credential is the record of that token, and Admin says that it is an administrator's.
 	Credential auth.Issue
 	Admin      bool

@@ -15,6 +15,8 @@ import (
 type Memory struct {
 	// Precondition must be set before a transaction has an After.
 	Precondition Precondition
+	// Labeler must be set before Labelled is called.
+	Labeler Labeler
 
 	mu        sync.Mutex
 	epoch     cluster.Epoch
@@ -36,6 +38,8 @@ type Counts struct {
 	Swaps, Lists int
 	// Listed is the number of entries that lists have yielded, and Changes that of calls for changes.
 	Listed, Changes int
+	// Labelled is the number of queries for labels.
+	Labelled int
 }
 
 // NewMemory returns an empty store in epoch 1.
@@ -150,6 +154,27 @@ func (m *Memory) sorted(keep func(Key) bool) []Entry {
 	slices.SortFunc(entries, func(a, b Entry) int { return a.Key.Compare(b.Key) })
 	return entries
 }
+
+// Labelled implements Store, by a scan.
+func (m *Memory) Labelled(_ context.Context, q LabelQuery) (found []Labelled, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.counts.Labelled++
+	for key, entry := range m.entries {
+		if !(Range{Kind: KindRef, Repo: q.Repo}).Contains(key) || !q.Within.Contains(key.Name) {
+			continue
+		}
+		for _, label := range m.Labeler(entry) {
+			if label.Name == q.Name {
+				found = append(found, Labelled{entry.Head(q.HeadBytes), label})
+			}
+		}
+	}
+	return q.Choose(found), nil
+}
+
+// CheckLabels implements Store. A Memory keeps no table that could be wrong.
+func (*Memory) CheckLabels(context.Context, cluster.RepoID, Labeler) error { return nil }
 
 // ScanShard implements Store.
 func (m *Memory) ScanShard(

@@ -7,7 +7,11 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/storetest"
 )
 
-func TestMemoryKeepsTheContract(t *testing.T) { storetest.Run(t, refstore.NewMemory(), 1) }
+func TestMemoryKeepsTheContract(t *testing.T) {
+	store := refstore.NewMemory()
+	store.Labeler = storetest.Labeler
+	storetest.Run(t, store, 1)
+}
 
 func TestTheNamesGitTriesShareASlot(t *testing.T) {
 	slot := func(name string) any { return refstore.Key{Kind: refstore.KindRef, Repo: 7, Name: name}.Slot() }

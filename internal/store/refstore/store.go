@@ -51,6 +51,13 @@ type Store interface {
 	// To keep a copy of a range, get a first checkpoint by passing nil, and then List the range.
 	Changes(ctx context.Context, r Range, since Checkpoint) ([]Entry, Checkpoint, error)
 
+	// Labelled returns the refs that a query chooses, as of every swap that was acknowledged before the call. It takes one
+	// trip to every shard, which concurrent calls share, and fails rather than come back short. Callers share the answer.
+	Labelled(ctx context.Context, q LabelQuery) ([]Labelled, error)
+
+	// CheckLabels fails with ErrMislabelled unless Labelled goes by exactly the labels that a scan of a repository finds.
+	CheckLabels(ctx context.Context, repo cluster.RepoID, labeler Labeler) error
+
 	// ScanShard visits every entry of a kind, in any repository, that a shard held at one moment, and
 	// returns the watermarks of the slots that it owned at that moment. It yields to other traffic.
 	// If any slots are given, it leaves out the entries and watermarks of all others.

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/checkout"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/index"
@@ -44,6 +45,7 @@ func NewCluster(t testing.TB) *Cluster {
 		Repo: &cluster.Repo{ID: 1, Name: "demo", Trunk: Trunk, Listing: cluster.NewRepo("").Listing},
 		t:    t, grace: new(time.Duration), recovered: new(cluster.Epoch),
 	}
+	c.Refs.Labeler = owners.Labels
 	return c.Gateway(c.Refs, c.Packs)
 }
 

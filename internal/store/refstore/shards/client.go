@@ -25,6 +25,7 @@ type Client struct {
 	routes      atomic.Pointer[routes]
 	shards      sync.Map // cluster.ShardID to *shard
 	relayTiming rpc.Timing
+	labelCalls  batch.Batcher[*labelCall]
 }
 
 var _ interface {
@@ -37,6 +38,10 @@ func NewClient(calls conn.Caller, catalog cluster.Source) *Client {
 	pool := conn.NewPool(calls, catalog)
 	c := &Client{Pool: pool, Watcher: watch.NewWatcher(pool)}
 	c.routes.Store(&routes{state: new(cluster.State)})
+	c.labelCalls = batch.Batcher[*labelCall]{
+		MaxInFlight: labelCallsInFlight, MaxWaiting: maxLabelQueries, MaxWeight: labelQueriesPerCall,
+		Start: batch.InBackground(c.answerLabelCalls),
+	}
 	return c
 }
 

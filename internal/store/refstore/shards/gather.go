@@ -111,14 +111,16 @@ func partialWait(waiting map[*shard]bool, deadline time.Time) time.Duration {
 // Raise implements refstore.Store. Watermarks go with a slot when it migrates, so it is enough that each
 // slot was raised at the shard that then owned it.
 func (c *Client) Raise(ctx context.Context, watermark refstore.Fence) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	body := message.Encode((&proto.RaiseRequest{Watermark: watermark}).Fields)
-	_, err := c.gather(ctx, refstore.Range{}, func(s *shard, answers chan<- partialResult) {
-		go s.askForPart(ctx, proto.MethodRaise, body, answers)
-	})
+	_, err := c.askAll(ctx, proto.MethodRaise, message.Encode((&proto.RaiseRequest{Watermark: watermark}).Fields))
 	c.Learn(watermark.Highest(), watermark.Policy)
 	return err
+}
+
+// askAll makes the same call to every shard, until their answers account for every slot.
+func (c *Client) askAll(ctx context.Context, m proto.Method, body []byte) ([]partialResult, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return c.gather(ctx, refstore.Range{}, func(s *shard, answers chan<- partialResult) { go s.askForPart(ctx, m, body, answers) })
 }
 
 func (s *shard) askForPart(ctx context.Context, m proto.Method, body []byte, answers chan<- partialResult) {

@@ -34,6 +34,8 @@ func Run(t *testing.T, store Store, shards ...cluster.ShardID) {
 		{"ListsAreOrderedAndBounded", listsAreOrdered},
 		{"ARepeatedListFollowsEveryChange", repeatedList},
 		{"ChangesKeepACopy", changesKeepACopy},
+		{"LabelsFollowEveryChange", labelsFollow},
+		{"NoGroupPushesOutASmallerOne", groupsShare},
 		{"ShardScansAccountForEverySlot", func(f Fixture) { shardScans(f, shards) }},
 		{"AWatchResumesFromAnyCursor", watchResumes},
 		{"WatermarksFenceOldEpochs", watermarksFence},

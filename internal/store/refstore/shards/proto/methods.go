@@ -34,6 +34,9 @@ var (
 	MethodRefresh = Method{Name: "refs.refresh", Linearizable: true}
 	// MethodChanges reads what has changed since a checkpoint.
 	MethodChanges = Method{Name: "refs.changes", Linearizable: true}
+	// MethodLabelled finds refs by their labels, and MethodLabelDigest sums up all the labels of a repository.
+	MethodLabelled    = Method{Name: "refs.labelled", Linearizable: true}
+	MethodLabelDigest = Method{Name: "refs.label_digest", Linearizable: true}
 	// MethodPing shows that a member still runs.
 	MethodPing = Method{Name: "refs.ping"}
 	// MethodScan reads one page of a listing.

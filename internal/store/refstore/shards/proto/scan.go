@@ -41,11 +41,13 @@ func (s *ScanRequest) fields(c *message.Codec) {
 	message.Fixed(c, 6, s.Slots[:])
 	message.Int(c, 7, &s.HeadBytes)
 	message.Int(c, 8, &s.Limit)
-	message.List(c, 9, (*[]refstore.Interval)(&s.Except), func(keys *refstore.Interval, c *message.Codec) {
-		message.Text(c, 1, &keys.Start)
-		message.Text(c, 2, &keys.End)
-	})
+	message.List(c, 9, (*[]refstore.Interval)(&s.Except), intervalFields)
 	message.Bytes(c, 10, &s.CopyEnd)
+}
+
+func intervalFields(keys *refstore.Interval, c *message.Codec) {
+	message.Text(c, 1, &keys.Start)
+	message.Text(c, 2, &keys.End)
 }
 
 // Encode returns the request as a call's body.
@@ -92,6 +94,9 @@ type Page struct {
 	// Delta says that the entries are instead changes, in the order made, that lead up to Rev. If Behind is set as
 	// well, the shard has later ones.
 	Delta, Behind bool
+	// Labelled answers each query of a LabelRequest. Digest is the sum of the hashes of a repository's rows of labels.
+	Labelled [][]refstore.Labelled
+	Digest   uint64
 }
 
 // Fields is the message's schema.
@@ -103,6 +108,8 @@ func (p *Page) Fields(c *message.Codec) {
 	message.Bytes(c, 5, &p.Next)
 	message.Bool(c, 6, &p.Delta)
 	message.Bool(c, 7, &p.Behind)
+	message.List(c, 8, &p.Labelled, labelledFields)
+	message.Int(c, 9, &p.Digest)
 }
 
 // entryOverheadBytes is room for all of an encoded entry but its name and its value.

@@ -182,6 +182,7 @@ func (m *mishap) expect(want []refstore.Entry) {
 		}
 		m.Fatalf("there are %d refs, and not the %d that should be left", len(got), len(want))
 	}
+	m.WantLabelled(got)
 	for key, before := range m.highestVersions {
 		if after := m.Set(key, "again").Version; after <= before {
 			m.Errorf("%s went from version %d to %d", key.Name, before, after)

@@ -47,6 +47,7 @@ type replica struct {
 	termCtx atomic.Pointer[context.Context]
 
 	readCache readCache
+	labels    labelTable
 	writers   keyLocks
 	commits   batch.Batcher[*plan]
 	// full is set once the database has more than fullBytes in use.
@@ -67,6 +68,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 	r := &replica{
 		id: id, member: member, etcd: etcd,
 		pool: server.pool, precondition: server.precondition, recoveries: server.Recoveries, log: slog.With("shard", id),
+		labels:   labelTable{labeler: server.labeler},
 		writers:  keyLocks{locks: map[refstore.Key]*keyLock{}},
 		scanning: make(chan struct{}, 1), wake: make(chan struct{}, 1),
 	}
@@ -93,6 +95,7 @@ func (r *replica) run(ctx context.Context) {
 	defer r.setOpen(false)
 	background.Go(func() { r.trackLeader(ctx) })
 	background.Go(func() { r.keepUp(ctx) })
+	background.Go(func() { r.keepLabels(ctx) })
 	r.awaitEnd(ctx)
 	cancel()
 	background.Wait()

@@ -33,6 +33,7 @@ type Server struct {
 
 	pool         *conn.Pool
 	precondition refstore.Precondition
+	labeler      refstore.Labeler
 	replicas     sync.Map // cluster.ShardID to *replica
 }
 
@@ -40,26 +41,28 @@ type Server struct {
 type handler func(r *replica, ctx context.Context, in []byte, out *proto.Response) error
 
 // NewServer registers the handlers. The pool must be the node's own.
-func NewServer(calls *rpc.Server, pool *conn.Pool, precondition refstore.Precondition) *Server {
-	s := &Server{pool: pool, precondition: precondition}
+func NewServer(calls *rpc.Server, pool *conn.Pool, precondition refstore.Precondition, labeler refstore.Labeler) *Server {
+	s := &Server{pool: pool, precondition: precondition, labeler: labeler}
 	for m, h := range map[proto.Method]handler{
-		proto.MethodRead:    (*replica).serveRead,
-		proto.MethodSwap:    (*replica).serveSwap,
-		proto.MethodRefresh: (*replica).serveRefresh,
-		proto.MethodChanges: (*replica).serveChanges,
-		proto.MethodPing:    func(*replica, context.Context, []byte, *proto.Response) error { return nil },
-		proto.MethodScan:    (*replica).serveScan,
-		proto.MethodWatch:   (*replica).serveWatch,
-		proto.MethodRaise:   (*replica).serveRaise,
-		proto.MethodReport:  (*replica).serveReport,
-		proto.MethodTouch:   (*replica).serveTouch,
-		proto.MethodStats:   (*replica).serveStats,
-		proto.MethodReceive: (*replica).serveReceive,
-		proto.MethodFollow:  (*replica).serveFollow,
-		proto.MethodFreeze:  (*replica).serveFreeze,
-		proto.MethodRelease: (*replica).serveRelease,
-		proto.MethodInquire: (*replica).serveInquire,
-		proto.MethodClaim:   (*replica).serveClaim,
+		proto.MethodRead:        (*replica).serveRead,
+		proto.MethodSwap:        (*replica).serveSwap,
+		proto.MethodRefresh:     (*replica).serveRefresh,
+		proto.MethodChanges:     (*replica).serveChanges,
+		proto.MethodLabelled:    (*replica).serveLabelled,
+		proto.MethodLabelDigest: (*replica).serveLabelDigest,
+		proto.MethodPing:        func(*replica, context.Context, []byte, *proto.Response) error { return nil },
+		proto.MethodScan:        (*replica).serveScan,
+		proto.MethodWatch:       (*replica).serveWatch,
+		proto.MethodRaise:       (*replica).serveRaise,
+		proto.MethodReport:      (*replica).serveReport,
+		proto.MethodTouch:       (*replica).serveTouch,
+		proto.MethodStats:       (*replica).serveStats,
+		proto.MethodReceive:     (*replica).serveReceive,
+		proto.MethodFollow:      (*replica).serveFollow,
+		proto.MethodFreeze:      (*replica).serveFreeze,
+		proto.MethodRelease:     (*replica).serveRelease,
+		proto.MethodInquire:     (*replica).serveInquire,
+		proto.MethodClaim:       (*replica).serveClaim,
 	} {
 		calls.Handle(m.Name, func(ctx context.Context, req []byte) ([]byte, error) { return s.serve(ctx, m, h, req) })
 	}

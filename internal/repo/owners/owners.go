@@ -1,0 +1,144 @@
+// Package owners says who owns a ref. An unlisted ref is listed to its owners, and a push may delete it only for them.
+//
+// A ref's owners are its creator and its last three other pushers. They are in its record, so the swap that moves the
+// ref writes them, and checks them. Each is a person and the name of a root credential:
+//
+//   - A listing goes by the person alone, so a renewed token, a read token and an SSH key are all listed the same refs.
+//   - A deletion needs both to match, since anyone can give any user name, and many clients give the same one.
+//
+// The ref store finds an owner's refs by the labels that [Labels] gives them.
+package owners
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+const (
+	// maxOwners counts the creator.
+	maxOwners = 4
+	// MaxListed is how many refs are listed to one name (I7). The credentials that use the name share those fairly, but
+	// reservedRefs are kept for the caller's own: a thousand SSH keys may all be called git.
+	MaxListed, reservedRefs = 256, 64
+	// verifiedBit is set in the group of a label whose owner is verified.
+	verifiedBit = 1
+)
+
+// Caller returns a caller as an owner. A credential goes by its name, as in rules and logs. Names are unique, and only an
+// administrator can give one to another credential, which then inherits the refs.
+func Caller(who auth.Identity) refdb.Owner {
+	return refdb.Owner{Credential: who.Name, Person: who.Person(), Verified: who.Subject != ""}
+}
+
+// fromPusher reads the Pusher of a record or of a log's entry.
+func fromPusher(pusher string) (owner refdb.Owner) {
+	owner.Credential, owner.Person, _ = strings.Cut(pusher, ":")
+	return owner
+}
+
+// Of returns the owners of a ref. If its record has no list, they are the pushers that the record names.
+func Of(r *refdb.Record) (list []refdb.Owner) {
+	if r.Owners != nil || !r.Exists() {
+		return r.Owners
+	}
+	for _, e := range reflog.Carried(r) {
+		list = with(list, fromPusher(e.Pusher))
+	}
+	return with(list, fromPusher(r.Pusher))
+}
+
+// Has reports whether a ref is a caller's own.
+func Has(r *refdb.Record, caller refdb.Owner) bool { return find(Of(r), caller) >= 0 }
+
+func find(list []refdb.Owner, owner refdb.Owner) int {
+	return slices.IndexFunc(list, func(o refdb.Owner) bool { return o.Credential == owner.Credential && o.Person == owner.Person })
+}
+
+// with makes a pusher, in place, the latest of some owners. The creator stays first.
+func with(list []refdb.Owner, pusher refdb.Owner) []refdb.Owner {
+	switch at := find(list, pusher); {
+	case at == 0:
+		list[0] = pusher
+		return list
+	case at > 0:
+		list = slices.Delete(list, at, at+1)
+	case len(list) == maxOwners:
+		list = slices.Delete(list, 1, 2)
+	}
+	return append(list, pusher)
+}
+
+// After returns the list to store when a ref is moved, and its record is to name pusher. The ref gains no owner if by is
+// zero, as when the merge queue moves it.
+func After(r *refdb.Record, by refdb.Owner, pusher string) []refdb.Owner {
+	list := slices.Clone(Of(r))
+	if by != (refdb.Owner{}) {
+		list = with(list, by)
+	}
+	if r.Owners == nil && slices.Equal(list, []refdb.Owner{fromPusher(pusher)}) {
+		return nil
+	}
+	return list
+}
+
+// labelOf files a ref under its owner's person, or under the credential if there is none. No user name has a control
+// character. The group is the credential.
+func labelOf(owner refdb.Owner) refstore.Label {
+	name, group := owner.Person, uint32(xxhash.Sum64String(owner.Credential))&^verifiedBit
+	if name == "" {
+		name = "\n" + owner.Credential
+	}
+	if owner.Verified {
+		group |= verifiedBit
+	}
+	return refstore.Label{Name: xxhash.Sum64String(name), Group: group}
+}
+
+// Labels is the cluster's refstore.Labeler.
+func Labels(e refstore.Entry) (labels []refstore.Label) {
+	r, err := refdb.Decode(e)
+	if err != nil {
+		return nil // Whoever reads the ref is told.
+	}
+	for _, owner := range Of(r) {
+		label := labelOf(owner)
+		label.Time = uint64(max(r.Time.UnixMilli(), 0))
+		if !slices.Contains(labels, label) {
+			labels = append(labels, label)
+		}
+	}
+	return labels
+}
+
+// List returns the current tips of the refs that are listed to a caller as their own, among some names. It asks every shard.
+func List(
+	ctx context.Context, db *refdb.DB, repo cluster.RepoID, caller refdb.Owner, within *refstore.Intervals,
+) (tips []refdb.Tip, _ error) {
+	own := labelOf(caller)
+	found, err := db.Labelled(ctx, refstore.LabelQuery{
+		Repo: repo, Name: own.Name, Within: within, Limit: MaxListed, Group: own.Group, Reserved: reservedRefs,
+	})
+	for _, ref := range found {
+		// A user name and a verified subject never match. A record with no list does not say which it has, but its credential does.
+		differs := ref.Label.Group ^ own.Group
+		if differs&verifiedBit != 0 && differs != verifiedBit {
+			continue
+		}
+		tip, err := refdb.DecodeTip(ref.Entry)
+		if err != nil {
+			return nil, err
+		}
+		tips = append(tips, tip)
+	}
+	slices.SortFunc(tips, func(a, b refdb.Tip) int { return strings.Compare(a.Ref, b.Ref) })
+	return slices.Compact(tips), err
+}

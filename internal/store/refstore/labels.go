@@ -1,0 +1,72 @@
+package refstore
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// Labels are the store's one secondary index: they find refs by something in their values, such as an owner. A label is
+// computed from the value, so a swap writes nothing more, and a label is exactly as current as its ref.
+
+// ErrMislabelled means that a shard's table of labels differs from what a scan of the shard finds.
+var ErrMislabelled = errors.New("the table of owners disagrees with the records")
+
+// A Labeler returns the labels of a ref's entry, each once. It is a pure function, and the same on every node.
+type Labeler func(Entry) []Label
+
+// Label files a ref under a Name. The refs of a name are divided into groups, which share an answer fairly, and the
+// refs of a group are ordered by Time.
+type Label struct {
+	Name  uint64
+	Group uint32
+	Time  uint64
+}
+
+// LabelQuery asks for the refs of a repository that have a label of some name.
+type LabelQuery struct {
+	Repo cluster.RepoID
+	Name uint64
+	// Within has the only names that count. It is a pointer so that queries can be compared.
+	Within *Intervals
+	// Limit is the most refs to return. The latest Reserved of one Group are sure of a place.
+	Limit, Reserved int
+	Group           uint32
+	// HeadBytes, if set, cuts each value to that length.
+	HeadBytes int
+}
+
+// Labelled is a ref's entry, and one of its labels.
+type Labelled struct {
+	Entry
+	Label Label
+}
+
+// Choose keeps, in place, the refs that answer the query. Past the limit it drops the oldest of the group that has
+// the most, so that no group can push out a smaller one. A ref that is in several groups takes one place.
+func (q LabelQuery) Choose(found []Labelled) []Labelled {
+	slices.SortFunc(found, func(a, b Labelled) int {
+		return cmp.Or(cmp.Compare(b.Label.Time, a.Label.Time), cmp.Compare(a.Key.Name, b.Key.Name), cmp.Compare(a.Label.Group, b.Label.Group))
+	})
+	var rounds [][]Labelled // Each group has one ref in each round, but for those that are reserved.
+	taken := map[uint32]int{q.Group: -q.Reserved}
+	for _, ref := range found {
+		taken[ref.Label.Group]++
+		round := max(taken[ref.Label.Group], 0)
+		for len(rounds) <= round {
+			rounds = append(rounds, nil)
+		}
+		rounds[round] = append(rounds[round], ref)
+	}
+	chosen, placed := found[:0], map[string]bool{}
+	for _, round := range rounds {
+		for _, ref := range round {
+			if len(placed) < q.Limit || placed[ref.Key.Name] {
+				chosen, placed[ref.Key.Name] = append(chosen, ref), true
+			}
+		}
+	}
+	return chosen
+}

@@ -1,0 +1,151 @@
+package shards
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+const (
+	// These bound the queries for labels that share a call, the calls in flight to each shard, and the queries that wait (I7).
+	labelQueriesPerCall, labelCallsInFlight, maxLabelQueries = 32, 4, 1 << 14
+	// minDepth is how many refs of a group each shard is first asked for, beside twice its share of the limit.
+	minDepth = 8
+)
+
+// labelCall is one caller's query, which waits to share a trip with others.
+type labelCall struct {
+	query refstore.LabelQuery
+	done  chan struct{}
+	found []refstore.Labelled
+	err   error
+}
+
+func (*labelCall) Weight() int { return 1 }
+
+// Labelled implements refstore.Store.
+func (c *Client) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
+	call := &labelCall{query: q, done: make(chan struct{})}
+	if !c.labelCalls.Add(call) {
+		return nil, errTooManyReaders
+	}
+	select {
+	case <-call.done:
+		return call.found, call.err
+	case <-ctx.Done():
+		return nil, conn.Unanswered(ctx)
+	}
+}
+
+// answerLabelCalls asks once for each distinct query of a batch.
+func (c *Client) answerLabelCalls(calls []*labelCall) {
+	var req proto.LabelRequest
+	places, shards := map[refstore.LabelQuery]int{}, max(len(c.Catalog.State().Shards), 1)
+	for _, call := range calls {
+		q := call.query
+		if _, asked := places[q]; !asked {
+			places[q], req = len(req), append(req, proto.LabelQuery{LabelQuery: q, Depth: min(minDepth+2*q.Limit/shards, q.Limit)})
+		}
+	}
+	var found [][]refstore.Labelled
+	err := panics.Guard(func() (err error) {
+		found, err = c.findLabelled(req)
+		return err
+	})
+	for _, call := range calls {
+		call.err = err
+		if err == nil {
+			call.found = found[places[call.query]]
+		}
+		close(call.done)
+	}
+}
+
+// findLabelled asks every shard. It asks once more, to the full depth, if some shard may have held back a ref that belongs
+// in an answer.
+func (c *Client) findLabelled(req proto.LabelRequest) ([][]refstore.Labelled, error) {
+	results, err := c.askAll(context.Background(), proto.MethodLabelled, message.Encode(req.Fields))
+	if err != nil {
+		return nil, err
+	}
+	found, settled := make([][]refstore.Labelled, len(req)), true
+	for i, q := range req {
+		for _, part := range results {
+			for _, ref := range part.page.Labelled[i] {
+				if part.slots.Has(ref.Key.Slot()) {
+					found[i] = append(found[i], ref)
+				}
+			}
+		}
+		found[i] = q.Choose(found[i])
+		exhausted := func(part partialResult) bool { return part.exhausted(i, q.Depth, found[i]) }
+		if q.Depth < q.Limit && slices.ContainsFunc(results, exhausted) {
+			req[i].Depth, settled = q.Limit, false
+		}
+	}
+	if !settled {
+		return c.findLabelled(req)
+	}
+	return found, nil
+}
+
+// exhausted reports whether the shard gave as many refs of some group as it was allowed, and none was too old to be chosen.
+func (part partialResult) exhausted(query, depth int, chosen []refstore.Labelled) bool {
+	counts := map[uint32]int{}
+	for _, ref := range chosen {
+		if part.slots.Has(ref.Key.Slot()) {
+			counts[ref.Label.Group]++
+		}
+	}
+	for _, ref := range part.page.Labelled[query] {
+		if !part.slots.Has(ref.Key.Slot()) { // Its slot has just moved, and another shard has answered for it.
+			counts[ref.Label.Group]++
+		}
+		if counts[ref.Label.Group] == depth {
+			return true
+		}
+	}
+	return false
+}
+
+// CheckLabels implements refstore.Store. Each shard gives a digest of its table, and is then scanned at the same revision.
+func (c *Client) CheckLabels(ctx context.Context, repo cluster.RepoID, labeler refstore.Labeler) error {
+	asked := proto.LabelQuery{LabelQuery: refstore.LabelQuery{Repo: repo}}
+	results, err := c.askAll(ctx, proto.MethodLabelDigest, message.Encode(asked.Fields))
+	if err != nil {
+		return err
+	}
+	req := firstPage(refstore.Range{Kind: refstore.KindRef, Repo: repo})
+	var checks errgroup.Group
+	for _, part := range results {
+		part.slots, part.page.Next = part.page.Slots, req.Start
+		checks.Go(func() (err error) {
+			defer panics.Catch(&err)
+			return (&scan{partialResult: part, req: req}).checkDigest(ctx, part.page.Digest, labeler)
+		})
+	}
+	return checks.Wait()
+}
+
+func (s *scan) checkDigest(ctx context.Context, digest uint64, labeler refstore.Labeler) error {
+	err := scanHeap{s}.merge(ctx, 0, func(e refstore.Entry) bool {
+		for _, label := range labeler(e) {
+			digest -= xxhash.Sum64(proto.EncodeRow(e.Key, label))
+		}
+		return true
+	})
+	if err == nil && digest != 0 {
+		return fmt.Errorf("shard %d: %w; restart its leader, which builds the table again", s.shard.ID, refstore.ErrMislabelled)
+	}
+	return err
+}

@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/store/refstore/storetest"
+)
+
+func TestARowSetIsASortedSet(t *testing.T) {
+	var set rowSet
+	model, random := map[string]bool{}, rand.New(rand.NewPCG(1, 2))
+	for step := range 20_000 {
+		n := random.IntN(1000)
+		row := fmt.Sprint(n, strings.Repeat("x", n%7*n%11*n%13*40))
+		if random.IntN(20_000) > step { // It fills, and then empties.
+			set.add([]byte(row))
+			model[row] = true
+		} else {
+			set.remove([]byte(row))
+			delete(model, row)
+		}
+		if step%200 != 0 {
+			continue
+		}
+		want := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(other string) bool { return other < row })
+		got := slices.Collect(set.from([]byte(row), nil))
+		if !slices.EqualFunc(got, want, func(a []byte, b string) bool { return string(a) == b }) {
+			t.Fatalf("at step %d there are %d rows from %d on, and not %d", step, len(got), n, len(want))
+		}
+	}
+}
+
+func TestLabelsOutlastARestartOfEveryMember(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 3)
+	f := r.NewFixture()
+	refs := f.Fill("b", labelScanKeys+10)
+	for i := range 3 {
+		r.Groups[1].Stop(i)
+	}
+	for i := range 3 {
+		r.Groups[1].Launch(i)
+		r.Serve(1, r.Groups[1].Nodes[i])
+	}
+	r.leader(1)
+	r.NewFixture().WantLabelled(refs)
+}
+
+func TestLabelsFollowTheirSlots(t *testing.T) {
+	m := newMishap(t)
+	m.advance(following) // Both shards now have the refs, and only the source has their changes.
+	for i, e := range m.old[:20] {
+		m.old[i] = m.Set(e.Key, "copied")
+	}
+	m.WantLabelled(m.old)
+	m.advance(taken)
+	for i, e := range m.old[:20] {
+		m.old[i] = m.Set(e.Key, "moved")
+	}
+	m.WantLabelled(m.old)
+	m.advance(purged)
+	m.WantLabelled(m.old)
+}
+
+// Each of four shards is first asked for a part of the limit, but here one has all the refs.
+func TestAShardWithMoreThanItsShareOfALabelIsAskedAgain(t *testing.T) {
+	t.Parallel()
+	f := newRig(t, 4, 1, 1).NewFixture()
+	f.WantLabelled(f.Fill("b", 60))
+}
+
+func TestATableOfLabelsIsRightWhateverHappensAsItIsBuilt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 1)
+	f := r.NewFixture()
+	refs, member := f.Fill("b", labelScanKeys+10), r.leader(1)
+	// This second replica of the member has no background work, so the test takes each step.
+	slow := &replica{etcd: member.etcd, open: true, labels: labelTable{labeler: storetest.Labeler}}
+	rows := func(of *replica) (all []byte) {
+		if err := of.withLabels(t.Context(), func(snapshot) error { all = bytes.Join(of.labels.rows.pages, nil); return nil }); err != nil {
+			t.Fatal(err)
+		}
+		return all
+	}
+	if seen, err := slow.stepLabels(nil); seen || err != nil {
+		t.Fatalf("after one step the table is complete: %v, %v", seen, err)
+	}
+	for i, between := range []func(){func() {}, func() { r.compact(1) }} {
+		for _, at := range []int{i, labelScanKeys + i} { // on both sides of where the scan stands
+			f.Set(refs[at].Key, "")
+			f.Set(refs[at+2].Key, "moved")
+		}
+		between()
+		if !bytes.Equal(rows(slow), rows(member)) {
+			t.Errorf("in round %d two tables of one shard differ", i)
+		}
+		f.WantLabelled(f.List(f.Range()))
+	}
+}
+
+func TestACheckFindsALabelThatIsMissingOrLeftOver(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 1)
+	f := r.NewFixture()
+	ref, table := f.Fill("b", 3)[0], &r.leader(1).labels
+	stray := ref
+	stray.Value = []byte("never stored")
+	for _, spoil := range []func(){
+		func() { table.eachRow(ref, table.rows.remove) },
+		func() { table.eachRow(ref, table.rows.add); table.eachRow(stray, table.rows.add) },
+	} {
+		r.leader(1).withLabels(t.Context(), func(snapshot) error { spoil(); return nil })
+		if err := f.Store.CheckLabels(t.Context(), f.Repo, storetest.Labeler); !errors.Is(err, refstore.ErrMislabelled) {
+			t.Errorf("the check ended in %v", err)
+		}
+	}
+}
+
+func BenchmarkRowsOfThreeMillionRefs(b *testing.B) {
+	const refs, users = 3_000_000, 45_000
+	for b.Loop() {
+		var set rowSet
+		for i := range uint64(refs) {
+			key := refstore.Key{Repo: 1, Name: fmt.Sprintf("refs/heads/agents/task-%010d", i)}
+			set.add(proto.EncodeRow(key, refstore.Label{Name: rand.Uint64N(users), Time: i}))
+		}
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		b.ReportMetric(float64(stats.HeapAlloc)/refs, "bytes/ref")
+		b.ReportMetric(float64(len(set.pages)), "pointers")
+	}
+}
