@@ -254,7 +254,7 @@ func TestAWipedFounderDoesNotFoundAgain(t *testing.T) {
 	}
 	each(nodes[1:], (*testNode).start)
 	nodes[1].awaitStuck(2)
-	must(nodes[1].Resume(t.Context(), "catalog", nodes[1].Credential("admin").Issue()))
+	must(nodes[1].Resume(t.Context(), "catalog", nodes[1].Credentials()[0].Issue()))
 	each(nodes, (*testNode).join)
 	if got := nodes[0].State().ID; got != id {
 		t.Errorf("it is in cluster %s, not %s", got, id)
