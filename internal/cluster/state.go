@@ -77,6 +77,7 @@ type State struct {
 	ID string
 	// Revision rises with every change.
 	Revision int64
+	Version  Version `json:",omitzero"`
 	// Replicas is the size of every replica group: 3 or 5, or 1 for a lone node.
 	Replicas int
 	Settings

@@ -67,11 +67,15 @@ func (n *node) route(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == "/readyz":
 		answerCheck(w, n.unready())
 	case handler == nil:
-		w.Header().Set("Retry-After", "1")
-		http.Error(w, "this node is starting, so try again or try another; "+n.unready(), http.StatusServiceUnavailable)
+		n.refuseWhileStarting(w)
 	default:
 		(*handler).ServeHTTP(w, r)
 	}
+}
+
+func (n *node) refuseWhileStarting(w http.ResponseWriter) {
+	w.Header().Set("Retry-After", "1")
+	http.Error(w, "this node is starting, so try again or try another; "+n.unready(), http.StatusServiceUnavailable)
 }
 
 // unready says why the node should be sent no clients, or nothing if it is ready.

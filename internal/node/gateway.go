@@ -25,7 +25,7 @@ import (
 
 // startGateway opens the node to clients. Every node serves the API and its metrics; only a gateway
 // serves Git.
-func (n *node) startGateway(context.Context) error {
+func (n *node) startGateway(ctx context.Context) error {
 	compactions := maintain.NewCompactionRequester(n.client, n.catalog)
 	n.objectDB.RequestCompaction = compactions.RequestCompaction
 	n.background(compactions.Run)
@@ -64,8 +64,11 @@ func (n *node) startGateway(context.Context) error {
 	if n.cfg.Roles.Has(cluster.RoleGateway) {
 		handler = gw.Handler(handler)
 	}
-	n.front.handler.Store(&handler)
 	n.onStop(n.drain)
+	if err := n.serveRepairsUntilMigrated(ctx, handler); err != nil {
+		return err
+	}
+	n.front.handler.Store(&handler)
 	if n.cfg.SSH == "" || !n.cfg.Roles.Has(cluster.RoleGateway) {
 		return nil
 	}

@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -20,8 +19,10 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/durable"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -30,8 +31,6 @@ const (
 	identityFile = "identity"
 	// identityCopies is how often that file repeats its one line, so that it outlives flipped bits.
 	identityCopies = 16
-	// folderFormat is the version of all that a node's folder holds, and of what its cluster keeps in the bucket.
-	folderFormat = 2
 
 	minIdentifyPause, maxIdentifyPause = 10 * time.Millisecond, 500 * time.Millisecond
 	// maxPatienceProbes is the longest that a node waits for its peers to say who they are, in timeouts.Probe.
@@ -41,6 +40,7 @@ const (
 // identity says whose a folder is. The cluster is recorded before anything else is stored there, and
 // the node once the cluster has accepted its name and address.
 type identity struct {
+	// Format is the format that a build must read to open the folder. The contents may have yet to reach it.
 	Format  int
 	Cluster string
 	// Founding lasts until the node has joined. Without it, empty disks never found a catalog group.
@@ -48,32 +48,18 @@ type identity struct {
 	Name, Addr string `json:",omitempty"`
 }
 
-// checkFolder refuses another node's folder, or another release's, before anything in it is opened.
+// checkFolder refuses another node's folder, before anything in it is opened.
 func (n *node) checkFolder(context.Context) (err error) {
 	if n.identity, err = readIdentity(n.path(identityFile)); err != nil {
 		return badKey("dir", "%w", err)
-	}
-	if n.identity.Cluster == "" && !n.has(formatMark) && slices.ContainsFunc([]string{catalogFile, "groups", "packs"}, n.hasData) {
-		return badKey("dir", "%s has data but nothing that gives its format, and has not been touched: it is probably an "+
-			"older release's, so run that release, or empty the folder if other nodes have its data", n.cfg.Dir)
-	}
-	if format := n.identity.Format; n.identity.Cluster != "" && format != folderFormat {
-		return badKey("dir", "%s is in format %d, and has not been touched: this release reads only format %d, so run the "+
-			"release that wrote it, and import its repositories into a new cluster", n.cfg.Dir, format, folderFormat)
 	}
 	if own := n.identity; own.Name != "" && (own.Name != n.cfg.Name || own.Addr != n.cfg.Advertise) {
 		return badKey("dir", "%s belongs to node %s at %s, and has not been touched: a node keeps its name and "+
 			"address for life, so set name and advertise to those, or give %s another folder",
 			n.cfg.Dir, own.Name, own.Addr, n.cfg.Name)
 	}
-	if !n.has(formatMark) {
-		return errors.Join(os.WriteFile(n.path(formatMark), nil, 0o600), syncPath(n.cfg.Dir))
-	}
 	return nil
 }
-
-// formatMark is an empty file that a folder gets before any data. It tells the format of one that has lost its identity.
-var formatMark = fmt.Sprint("format-", folderFormat)
 
 func (n *node) has(name string) bool {
 	_, err := os.Stat(n.path(name))
@@ -166,6 +152,9 @@ func (n *node) awaitCluster(ctx context.Context) (identity, error) {
 			n.front.await(catchingUp)
 			return found, nil
 		}
+		if poll.otherRelease != nil {
+			return identity{}, badKey("peers", "%w; run the release that the cluster runs", poll.otherRelease)
+		}
 		if n.cfg.listsItself() && !n.cfg.founder() {
 			return identity{}, badKey("peers", "%w, and to found one the list must have 1, 3 or 5 addresses: one for "+
 				"each replica; other nodes join by listing the founders", err)
@@ -215,6 +204,8 @@ type peerPoll struct {
 	answers, aliases []rpc.Identity
 	failures         []string
 	timedOut         bool
+	// otherRelease is set if a node that has a cluster was refused for its release.
+	otherRelease error
 }
 
 // credible returns the answers to go by. One alias may be a stale address that leads into another cluster,
@@ -242,6 +233,8 @@ func (n *node) askPeers(ctx context.Context, patience time.Duration) (poll peerP
 			case errors.Is(err, rpc.ErrMisdirected):
 				poll.aliases = append(poll.aliases, answer)
 				poll.failures = append(poll.failures, fmt.Sprintf("the node at %s advertises %s", addr, answer.Addr))
+			case rpc.IsOtherRelease(err) && answer.Cluster != "":
+				poll.otherRelease = fmt.Errorf("%s: %w", addr, err)
 			default:
 				poll.failures = append(poll.failures, fmt.Sprintf("%s: %v", addr, err))
 			}
@@ -254,14 +247,22 @@ func (n *node) askPeers(ctx context.Context, patience time.Duration) (poll peerP
 
 // assume records an identity in the folder, and only then proves it to other nodes.
 func (n *node) assume(own identity) error {
-	own.Format = folderFormat
+	own.Format = n.format
 	if own != n.identity {
 		if err := writeIdentity(n.path(identityFile), own); err != nil {
 			return fmt.Errorf("recording the node's identity: %w", err)
 		}
 		n.identity = own
 	}
-	return n.creds.Assume(rpc.Identity{Cluster: own.Cluster, Founding: own.Founding, Addr: n.cfg.Advertise})
+	return n.prove()
+}
+
+// prove makes every later connection show who this node is.
+func (n *node) prove() error {
+	return n.creds.Assume(rpc.Identity{
+		Cluster: n.identity.Cluster, Founding: n.identity.Founding, Addr: n.cfg.Advertise,
+		Format: n.format, NewestFormat: cluster.NewestFormat,
+	})
 }
 
 func identityLine(body []byte) []byte {
@@ -292,16 +293,5 @@ func writeIdentity(path string, own identity) error {
 	if err := os.WriteFile(fresh, bytes.Repeat(identityLine(body), identityCopies), 0o600); err != nil {
 		return err
 	}
-	if err := syncPath(fresh); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(fresh, path), syncPath(filepath.Dir(path)))
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return durable.Replace(path, fresh)
 }

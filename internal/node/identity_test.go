@@ -3,12 +3,15 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -94,31 +97,40 @@ func TestANewFolderLearnsItsClusterThoughEveryHandshakeOutlastsAProbe(t *testing
 	}
 }
 
-func TestAFolderInAnotherFormatIsRefused(t *testing.T) {
-	for format, refused := range map[int]bool{folderFormat - 1: true, folderFormat: false, folderFormat + 1: true} {
+func TestAFoldersFormatIsTheLowestThatItShowsAndALaterOneIsRefused(t *testing.T) {
+	const none, refused, served, later = -1, -2, cluster.OldestServedFormat, cluster.NewestFormat + 1
+	for _, c := range []struct {
+		what     string
+		identity int
+		files    string
+		want     int
+	}{
+		{"new", none, "", served},
+		{"empty, though a later release has seen it", none, fmt.Sprint("format-", later), served},
+		{"of the first release", 0, "groups", 0},
+		{"of the first release, with no identity", none, "packs", 0},
+		{"of the second", 2, "format-2 groups", 2},
+		{"of the second, with no identity", none, "format-2 catalog", 2},
+		{"of the second, with no mark", 2, "groups", 2},
+		{"claimed, and not yet migrated", served, "format-0 groups", 0},
+		{"between its marks", served, "format-2 format-3 groups", 2},
+		{"claimed by a later release", later, "format-3 groups", refused},
+		{"of a later release, with no identity", none, fmt.Sprint("groups format-", later), refused},
+	} {
 		n := &node{cfg: &Config{Dir: t.TempDir()}}
-		if err := writeIdentity(n.path(identityFile), identity{Format: format, Cluster: "ours"}); err != nil {
-			t.Fatal(err)
+		if c.identity != none {
+			n.identity = identity{Format: c.identity, Cluster: "ours"}
 		}
-		if err := n.checkFolder(t.Context()); refused != (err != nil) {
-			t.Errorf("in format %d: %v", format, err)
-		}
-	}
-}
-
-func TestAnOlderFolderIsRefusedThoughItHasLostItsIdentity(t *testing.T) {
-	for _, data := range []string{catalogFile, "groups", "packs"} {
-		for _, older := range []bool{true, false} {
-			n := &node{cfg: &Config{Dir: t.TempDir()}}
-			if !older {
-				_ = n.checkFolder(t.Context()) // as at its first start
-			}
-			if err := os.WriteFile(n.path(data), nil, 0o600); err != nil {
+		for name := range strings.FieldsSeq(c.files) {
+			if err := os.WriteFile(n.path(name), nil, 0o600); err != nil {
 				t.Fatal(err)
 			}
-			if err := n.checkFolder(t.Context()); older != (err != nil) || older == n.has(formatMark) {
-				t.Errorf("with only %s, and older: %v, it says %v", data, older, err)
-			}
+		}
+		if err := n.checkFormat(t.Context()); err != nil {
+			n.foundFormat = refused
+		}
+		if n.foundFormat != c.want {
+			t.Errorf("a folder that is %s: got %d, want %d", c.what, n.foundFormat, c.want)
 		}
 	}
 }
@@ -126,7 +138,7 @@ func TestAnOlderFolderIsRefusedThoughItHasLostItsIdentity(t *testing.T) {
 func TestAFolderWithOnlyANewFileSystemForItsPacksIsEmpty(t *testing.T) {
 	for _, made := range []string{"packs", "packs/lost+found"} {
 		n := &node{cfg: &Config{Dir: t.TempDir()}}
-		if err := errors.Join(os.MkdirAll(n.path(made), 0o700), n.checkFolder(t.Context()), n.noteWiped()); err != nil || !n.wiped {
+		if err := errors.Join(os.MkdirAll(n.path(made), 0o700), n.checkFormat(t.Context()), n.noteWiped()); err != nil || !n.wiped || n.foundFormat == 0 {
 			t.Errorf("with %s, that it is empty is %v: %v", made, n.wiped, err)
 		}
 	}

@@ -50,6 +50,8 @@ type node struct {
 	cfg      *Config
 	self     cluster.NodeID
 	identity identity
+	// foundFormat is the format of the folder's contents at the start, and format the one that it now requires.
+	foundFormat, format int
 
 	creds   *rpc.Credentials
 	server  *rpc.Server
@@ -108,7 +110,7 @@ func run(ctx context.Context, cfg *Config) error {
 	n.fail = fail
 	defer n.stop()
 	for _, step := range []func(context.Context) error{
-		n.lock, n.checkFolder, n.listen, n.connect, n.identify, n.startCatalog, n.startClock, n.startRefs, n.join,
+		n.lock, n.checkFolder, n.checkFormat, n.listen, n.connect, n.identify, n.startCatalog, n.startClock, n.startRefs, n.join,
 		n.openBucket, n.startPacks, n.openRepositories, n.startController, n.startWorker,
 		n.awaitCatalog, n.startGateway, n.catchUp, n.serve,
 	} {
@@ -164,7 +166,7 @@ func (n *node) connect(ctx context.Context) (err error) {
 	if n.creds, err = rpc.NewCredentials(n.cfg.Secret, n.cfg.secrets()[1:]...); err != nil {
 		return badKey("secret-file", "%w", err)
 	}
-	if err := n.assume(n.identity); err != nil {
+	if err := n.prove(); err != nil {
 		return err
 	}
 	n.server = rpc.NewServer(n.creds)
@@ -173,12 +175,15 @@ func (n *node) connect(ctx context.Context) (err error) {
 	n.onStop(func() { n.closeDisk() })
 	n.onStop(n.server.Close)
 	n.background(n.yieldAddress)
-	n.background(n.timeDisk)
 	n.background(n.watchCores)
 	n.background(admit.MeasureCores)
 	if err := n.checkAddress(ctx); err != nil {
 		return err
 	}
+	if err := n.migrateFolder(ctx); err != nil {
+		return err
+	}
+	n.background(n.timeDisk)
 	listener, err := net.Listen("tcp", n.cfg.Listen)
 	if err != nil {
 		return badKey("listen", "%w", err)

@@ -150,7 +150,11 @@ func (n *node) startWorker(context.Context) error {
 			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir),
 		})
 		n.worker.Store(worker)
-		n.background(func(ctx context.Context) { worker.Run(ctx, n.server) })
+		n.background(func(ctx context.Context) {
+			if n.awaitMigration(ctx) == nil {
+				worker.Run(ctx, n.server)
+			}
+		})
 	}
 	return nil
 }
@@ -165,6 +169,7 @@ func (n *node) checkProgress() cluster.CheckProgress {
 // startController stands by to control the cluster, should this node come to lead the catalog group.
 func (n *node) startController(context.Context) error {
 	storage := catalog.Storage{
+		Migrate: n.migrateCluster,
 		Balance: n.refs.Balance, Drained: maintain.NewDrains(n.refs, n.catalog).Drained,
 		Fence:          func(ctx context.Context, epoch cluster.Epoch) error { return maintain.FenceWriters(ctx, n.refs, epoch) },
 		RestoreMarkers: n.refDB.RestoreMarkers,

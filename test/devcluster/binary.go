@@ -24,13 +24,20 @@ var binary = sync.OnceValues(func() (string, error) {
 	return build("test", nil)
 })
 
-// build links coppice in a folder of bin. An edit may replace more files than those of the clock.
-func build(folder string, edit func(root string, files overlay) error) (string, error) {
+func moduleRoot() (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the module: %w", err)
 	}
-	root := filepath.Dir(strings.TrimSpace(string(module)))
+	return filepath.Dir(strings.TrimSpace(string(module))), nil
+}
+
+// build links coppice in a folder of bin. An edit may replace more files than those of the clock.
+func build(folder string, edit func(root string, files overlay) error) (string, error) {
+	root, err := moduleRoot()
+	if err != nil {
+		return "", err
+	}
 	dir, race := filepath.Join(root, "bin", folder), "-race=false"
 	if info, ok := debug.ReadBuildInfo(); ok &&
 		slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {

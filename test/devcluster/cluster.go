@@ -27,6 +27,9 @@ type Cluster struct {
 	Token string  `json:"token"` // the administrator's
 	Nodes []*Node `json:"nodes"`
 
+	// Program is the binary that Resume and Coppice run, or empty for the one under test.
+	Program string `json:"-"`
+
 	scratch string // holds the cluster's folder, logs and race reports
 	port    int
 	flags   []string
@@ -36,7 +39,13 @@ type Cluster struct {
 // Start runs `coppice dev` with the given extra flags, such as "--nodes=9", until the test ends.
 func Start(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
-	c := &Cluster{scratch: t.TempDir(), port: ReservePorts(t), flags: flags}
+	return StartProgram(t, "", flags...)
+}
+
+// StartProgram is Start with another binary than the one under test.
+func StartProgram(t testing.TB, program string, flags ...string) *Cluster {
+	t.Helper()
+	c := &Cluster{Program: program, scratch: t.TempDir(), port: ReservePorts(t), flags: flags}
 	t.Cleanup(func() {
 		c.kill()
 		c.report(t)
@@ -47,12 +56,19 @@ func Start(t testing.TB, flags ...string) *Cluster {
 	return c
 }
 
+func (c *Cluster) program() (string, error) {
+	if c.Program != "" {
+		return c.Program, nil
+	}
+	return Binary()
+}
+
 // Dir is the folder that holds cluster.json and the nodes' folders.
 func (c *Cluster) Dir() string { return filepath.Join(c.scratch, "cluster") }
 
 // Resume starts a stopped cluster again on the same folder, and waits until every node is ready.
 func (c *Cluster) Resume() error {
-	binary, err := Binary()
+	binary, err := c.program()
 	if err != nil {
 		return err
 	}
@@ -111,7 +127,7 @@ func (c *Cluster) Env() []string {
 
 // Coppice runs an administrative command, and returns what it printed.
 func (c *Cluster) Coppice(args ...string) (string, error) {
-	binary, err := Binary()
+	binary, err := c.program()
 	if err != nil {
 		return "", err
 	}

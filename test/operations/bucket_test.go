@@ -84,8 +84,6 @@ func (e *slowEngine) copyOldToNew() {
 
 // The guide's four steps are followed while a worker is uploading a pack, which may take it many minutes.
 func TestAnUploadThatOutlastsAMoveOfTheBucketIsMadeAgain(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "key")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	engine := &slowEngine{uploading: make(chan struct{}, 1), released: make(chan struct{}), objects: map[string][]byte{}}
 	server, release := httptest.NewServer(engine), sync.OnceFunc(func() { close(engine.released) })
 	t.Cleanup(server.Close)
@@ -114,8 +112,6 @@ func TestAnUploadThatOutlastsAMoveOfTheBucketIsMadeAgain(t *testing.T) {
 }
 
 func TestTheOldBucketMayGoAfterAMove(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "key")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	engine := &slowEngine{released: make(chan struct{}), objects: map[string][]byte{}}
 	close(engine.released)
 	server := httptest.NewServer(engine)

@@ -256,6 +256,7 @@ func (a *Agent) found(ctx context.Context) error {
 	state := &cluster.State{
 		ID: a.cfg.Cluster, Replicas: len(a.cfg.Peers), CatalogMembers: a.cfg.Peers, Expect: a.cfg.Expect, Settings: settings,
 		FirstToken: admin.ID, SealedKeys: a.secrets.NewKeys(),
+		Version: cluster.Version{Format: cluster.NewestFormat},
 	}
 	_, err = a.propose(ctx, proposal{Edits: true, Rows: append(stateRows(state), credentialRow(admin))})
 	if errors.Is(err, errConflict) {

@@ -33,6 +33,8 @@ const (
 
 // Storage is what the controller needs from the stores.
 type Storage struct {
+	// Migrate brings the replicated state to a format, and records that in the State.
+	Migrate func(ctx context.Context, to int) error
 	// Balance moves some slots towards an even spread over these shards, and returns who owns each.
 	Balance func(context.Context, []cluster.ShardID) (owners [cluster.Slots]cluster.ShardID, moved bool, err error)
 	// Drained reports whether a leaving node's packs have all been moved.
@@ -70,7 +72,7 @@ func (a *Agent) Control(ctx context.Context, storage Storage) {
 		if member.Leads() {
 			a.leader.followers.reset()
 			c := &controller{Agent: a, storage: storage, since: time.Now(), answered: map[cluster.NodeID]time.Time{}}
-			for _, job := range []func(context.Context){c.announceLeader, c.steer, c.balance, c.fenceChecks, c.restoreMarkers, c.compact} {
+			for _, job := range []func(context.Context){c.announceLeader, c.steer, c.balance, c.fenceChecks, c.restoreMarkers, c.compact, c.migrate} {
 				running.Go(func() { job(term) })
 			}
 		}

@@ -21,7 +21,7 @@ import (
 )
 
 // ServerName is the host name in every node's certificate. The rest of one is the node's Identity.
-const ServerName = "node.coppice.internal"
+const ServerName = "peer.coppice.internal"
 
 // MinSecretBytes is the length of the shortest secret. Anyone who can connect sees a public key
 // derived from the secret and can test guesses against it, so the secret must be random.
@@ -31,22 +31,11 @@ const MinSecretBytes = 16
 var ErrWrongSecret = errors.New("that node and this one have different cluster secrets; " +
 	"give every node the same secret-file or COPPICE_SECRET, or during a rotation the other as old-secret-file")
 
-// ErrOlderRelease means that the other node's folder and packs are in a format that this release does not read.
-var ErrOlderRelease = errors.New("that node runs an older release, whose data is in another format; " +
-	"run one release on every node, and to change it, import the repositories into a new cluster")
-
-// olderSerial is the serial number that those releases give to every node's certificate.
-const olderSerial = 2
-
-func refuseOlderRelease(conn tls.ConnectionState) error {
-	if conn.PeerCertificates[0].SerialNumber.Int64() == olderSerial {
-		return ErrOlderRelease
-	}
-	return nil
-}
-
-// explainHandshake returns ErrWrongSecret if the other end showed a node's certificate from another authority.
+// explainHandshake says why the other end's certificate was refused, if that was a node's.
 func explainHandshake(err error) error {
+	if other, ok := errors.AsType[x509.HostnameError](err); ok && other.Certificate.Subject.CommonName == unversionedName {
+		return releaseError{ErrOlderRelease, identityOn(other.Certificate)}
+	}
 	if unknown, ok := errors.AsType[x509.UnknownAuthorityError](err); ok && unknown.Cert.Issuer.CommonName == authorityName {
 		return ErrWrongSecret
 	}
@@ -80,7 +69,7 @@ func NewCredentials(secret string, old ...string) (*Credentials, error) {
 		return nil, err
 	}
 	c := &Credentials{authority: own, trusted: []*x509.Certificate{own.root}}
-	c.serial = olderSerial + 1 + mathrand.Int64N(1<<62)
+	c.serial = 1 + mathrand.Int64N(1<<62)
 	for _, secret := range old {
 		former, err := newAuthority(secret)
 		if err != nil {
@@ -173,7 +162,7 @@ func (c *Credentials) TLSConfig() *tls.Config {
 		ClientCAs:  pool,
 		ClientAuth: tls.RequireAndVerifyClientCert,
 
-		VerifyConnection:     refuseOlderRelease,
+		VerifyConnection:     c.refuseOtherRelease,
 		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate() },
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate() },
 	}

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/url"
@@ -25,25 +26,34 @@ type Identity struct {
 	// Addr is the advertised address, which names a node for life. A server that claims none, as in a
 	// test, answers at any.
 	Addr string
+	// Format is the format that the node's folder requires, and NewestFormat the last that its build can read.
+	Format, NewestFormat int
 }
 
 // uri is how a certificate carries an identity. A reader ignores the keys that it does not know, so a
 // later version can add some and still share a cluster with this one.
 func (id Identity) uri() *url.URL {
-	fields := url.Values{"cluster": {id.Cluster}, "founding": {strconv.FormatBool(id.Founding)}, "addr": {id.Addr}}
+	fields := url.Values{
+		"cluster": {id.Cluster}, "founding": {strconv.FormatBool(id.Founding)}, "addr": {id.Addr},
+		"format": {strconv.Itoa(id.Format)}, "newest": {strconv.Itoa(id.NewestFormat)},
+	}
 	return &url.URL{Scheme: "coppice", Host: ServerName, RawQuery: fields.Encode()}
 }
 
 // identityOf returns who is at the other end of an authenticated connection.
 func identityOf(conn *tls.Conn) Identity { return identityIn(conn.ConnectionState()) }
 
-func identityIn(conn tls.ConnectionState) Identity {
-	uris := conn.PeerCertificates[0].URIs
-	if len(uris) == 0 {
+func identityIn(conn tls.ConnectionState) Identity { return identityOn(conn.PeerCertificates[0]) }
+
+func identityOn(certificate *x509.Certificate) Identity {
+	if len(certificate.URIs) == 0 {
 		return Identity{}
 	}
-	fields := uris[0].Query()
-	return Identity{Cluster: fields.Get("cluster"), Founding: fields.Get("founding") == "true", Addr: fields.Get("addr")}
+	fields := certificate.URIs[0].Query()
+	id := Identity{Cluster: fields.Get("cluster"), Founding: fields.Get("founding") == "true", Addr: fields.Get("addr")}
+	id.Format, _ = strconv.Atoi(fields.Get("format"))
+	id.NewestFormat, _ = strconv.Atoi(fields.Get("newest"))
+	return id
 }
 
 // checkAddr refuses a node that is not the one that advertises addr.
@@ -65,7 +75,7 @@ func (id Identity) checkCluster(cluster string) error {
 	return fmt.Errorf("%w: one of cluster %s", ErrMisdirected, id.Cluster)
 }
 
-// Misconfiguration returns why the last dial of addr failed, if that was ErrMisdirected, ErrWrongSecret or ErrOlderRelease.
+// Misconfiguration returns why the last dial of addr failed, if that was ErrMisdirected, ErrWrongSecret or another release.
 func (c *Client) Misconfiguration(addr string) error {
 	p := c.peer(addr)
 	p.mu.Lock()
@@ -78,15 +88,18 @@ func (c *Client) Misconfiguration(addr string) error {
 }
 
 func isMisconfigured(err error) bool {
-	return errors.Is(err, ErrMisdirected) || errors.Is(err, ErrWrongSecret) || errors.Is(err, ErrOlderRelease)
+	return errors.Is(err, ErrMisdirected) || errors.Is(err, ErrWrongSecret) || IsOtherRelease(err)
 }
 
 // Identify shakes hands with the node at addr, whatever its cluster, and says who that is. If the node
-// advertises another address, Identify returns ErrMisdirected beside its identity.
+// advertises another address, or is refused for its release, Identify returns that error beside its identity.
 func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
 	config := c.config.Clone()
 	config.ServerName = identifyName
 	l, err := shakeHands(ctx, addr, config)
+	if refused, ok := errors.AsType[releaseError](err); ok {
+		return refused.peer, err
+	}
 	if err != nil {
 		return Identity{}, err
 	}

@@ -54,12 +54,9 @@ func TestACallReachesOnlyTheNodeThatWasMeant(t *testing.T) {
 }
 
 func TestNoCallPassesBetweenThisReleaseAndOneWithAnOlderFormat(t *testing.T) {
-	start := func(at *rpctest.Port, isOlder bool) *rpc.Client {
+	start := func(at *rpctest.Port, format int) *rpc.Client {
 		creds := rpctest.Credentials(t)
-		if isOlder {
-			creds.PassForOlder()
-		}
-		if err := creds.Assume(rpc.Identity{Cluster: "ours", Addr: at.Addr}); err != nil {
+		if err := creds.Assume(rpc.Identity{Cluster: "ours", Addr: at.Addr, Format: format, NewestFormat: format}); err != nil {
 			t.Fatal(err)
 		}
 		server, client := rpc.NewServer(creds), rpc.NewClient(creds, "", nil)
@@ -69,11 +66,15 @@ func TestNoCallPassesBetweenThisReleaseAndOneWithAnOlderFormat(t *testing.T) {
 		return client
 	}
 	port, olderPort := rpctest.NewPort(t), rpctest.NewPort(t)
-	client, older := start(port, false), start(olderPort, true)
+	client, older := start(port, 4), start(olderPort, 3)
 	if _, err := older.Call(t.Context(), port.Addr, "write", nil); err == nil {
 		t.Fatal("the older node's call was answered")
 	}
-	rpctest.Eventually(t, "a new node learns why, and not of which cluster the other is", func() bool {
+	rpctest.Eventually(t, "the older node learns why", func() bool {
+		_, err := older.Identify(t.Context(), port.Addr)
+		return errors.Is(err, rpc.ErrNewerRelease)
+	})
+	rpctest.Eventually(t, "a new node learns why", func() bool {
 		_, err := client.Identify(t.Context(), olderPort.Addr)
 		return errors.Is(err, rpc.ErrOlderRelease)
 	})

@@ -4,7 +4,7 @@
 // It guarantees that:
 //
 //   - A call reaches only the cluster and the node that its caller meant (see Identity).
-//   - A node neither calls nor hears one of a release whose data it could not read (see ErrOlderRelease).
+//   - A node neither calls nor hears one of a release whose data it could not read (see release.go).
 //   - Of two processes that claim one address, a node hears only the one that it met last (see process.go).
 //   - A call runs at most once, and ends in one of four ways that the caller can tell apart (I3): a reply, the
 //     handler's own error, ErrNotSent (it did not run) or ErrNoReply (it may have).

@@ -145,7 +145,7 @@ func (s *Server) serveConn(conn net.Conn) {
 	s.handshakes.Leave(conn)
 	if err != nil {
 		failedHandshakes.Inc()
-		if errors.Is(err, ErrOlderRelease) {
+		if IsOtherRelease(err) {
 			s.warning.Do(func() { slog.Error("refusing a call", "from", conn.RemoteAddr().String(), "error", err) })
 		}
 		return

@@ -1,0 +1,28 @@
+package cluster
+
+// A format is one version of all that a cluster stores: its nodes' folders, its records and its bucket.
+const (
+	// NewestFormat is the format that this build gives a new cluster, and the last that it can read.
+	NewestFormat = 3
+	// OldestServedFormat is the first format in which this build can serve. It migrates an older one before it serves.
+	OldestServedFormat = 3
+)
+
+// Version is a cluster's format, and how far it has got with a move to a later one.
+type Version struct {
+	// Format is the latest format that a node may write. It is zero in a cluster that is older than format 3.
+	Format int `json:",omitempty"`
+	// Target, if set, is the format that the cluster is moving to. A build that cannot read it may not run.
+	Target int `json:",omitempty"`
+	// Done names the steps of that move which have ended.
+	Done []string `json:",omitempty"`
+}
+
+// Required is the format that a build must read to run in the cluster.
+func (v Version) Required() int { return max(v.Format, v.Target, OldestServedFormat) }
+
+// Moving reports whether the cluster has yet to reach the Required format.
+func (v Version) Moving() bool { return v.Format < v.Required() }
+
+// Serves reports whether this build may serve repositories in the cluster's format.
+func (v Version) Serves() bool { return v.Format >= OldestServedFormat }

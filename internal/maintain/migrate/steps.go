@@ -1,0 +1,42 @@
+// Package migrate brings what an earlier release stored to a later format. It is the only code that knows the old forms.
+//
+// A migration is a list of steps, of two kinds. A folder step runs on every node as it starts, before any store is
+// opened. A cluster step runs once, on the catalog group's leader, and changes replicated state. If the cluster is
+// older than cluster.OldestServedFormat, no node serves a repository or runs a worker until the last of those has ended.
+// Otherwise they run under load, after `coppice upgrade finish`.
+//
+// A crash may come at any point, and a deposed leader may run on for a while. So every step must be idempotent, must
+// take data that is partly migrated, and may change replicated state only by conditional writes.
+//
+// To change what is stored, add a step to the end of Steps, and a part to test/operations/release_parts_test.go.
+package migrate
+
+import "context"
+
+// Step is one change of what is stored. It has a Folder function or a Cluster function.
+type Step struct {
+	// Format is the first format that has the change.
+	Format int
+	// Name says what the step does, for the log. The catalog records progress by it, so no two steps may share one.
+	Name string
+	// Folder changes a node's folder, of which any part may be missing. Its work must be synced when it returns.
+	Folder func(dir string) error
+	// Cluster changes replicated state. It is called again until it succeeds.
+	Cluster func(context.Context, Stores) error
+}
+
+// Plan is a list of steps, in the order in which they run.
+type Plan []Step
+
+// Steps is every step since the first release.
+var Steps = Plan{}
+
+// between returns the steps that lead from one format to another.
+func (p Plan) between(from, to int) (due Plan) {
+	for _, step := range p {
+		if from < step.Format && step.Format <= to {
+			due = append(due, step)
+		}
+	}
+	return due
+}

@@ -1,0 +1,123 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/maintain/migrate"
+	"coppice.dev/coppice/internal/support/timeouts"
+)
+
+// checkFormat finds out which format the folder's contents are in, and refuses one that a later release has claimed.
+func (n *node) checkFormat(context.Context) error {
+	formats, err := migrate.Marks(n.cfg.Dir)
+	if err != nil {
+		return badKey("dir", "%w", err)
+	}
+	switch {
+	case n.identity.Cluster != "":
+		formats = append(formats, n.identity.Format)
+	case !slices.ContainsFunc([]string{catalogFile, "groups", "packs"}, n.hasData):
+		formats = []int{cluster.OldestServedFormat}
+	case len(formats) == 0:
+		formats = []int{0} // It has lost its identity, and only that format has no mark.
+	}
+	n.foundFormat, n.format = slices.Min(formats), max(slices.Max(formats), cluster.OldestServedFormat)
+	if n.format > cluster.NewestFormat {
+		return badKey("dir", "%s is in format %d, and has not been touched: this release reads formats up to %d, so run "+
+			"the later release that wrote it", n.cfg.Dir, n.format, cluster.NewestFormat)
+	}
+	return nil
+}
+
+// migrateFolder is the first thing that changes the folder.
+func (n *node) migrateFolder(ctx context.Context) error {
+	if n.foundFormat < cluster.OldestServedFormat {
+		if err := n.refuseRunningRelease(ctx, rpc.ErrOlderRelease); err != nil {
+			return fmt.Errorf("%w, so %s has not been touched: stop every node, and then start each with this release", err, n.cfg.Dir)
+		}
+	}
+	n.front.await("it is migrating its folder")
+	defer n.front.await(catchingUp)
+	if err := migrate.Steps.Folder(n.cfg.Dir, n.foundFormat, n.format, func() error { return n.assume(n.identity) }); err != nil {
+		return badKey("dir", "%w", err)
+	}
+	return nil
+}
+
+// refuseRunningRelease asks every node that this one knows of, and fails if one of its cluster is refused for that reason.
+func (n *node) refuseRunningRelease(ctx context.Context, reason error) error {
+	cached, _ := catalog.Cached(n.path(catalogFile)) // The peers will do if it cannot be read.
+	addrs := n.cfg.otherPeers()
+	for _, node := range cached.Nodes {
+		addrs = append(addrs, node.Addr)
+	}
+	slices.Sort(addrs)
+	ctx, cancel := context.WithTimeout(ctx, maxPatienceProbes*timeouts.Probe)
+	defer cancel()
+	asking, ctx := errgroup.WithContext(ctx)
+	for _, addr := range slices.Compact(addrs) {
+		asking.Go(func() error {
+			peer, err := n.client.Identify(ctx, addr)
+			if errors.Is(err, reason) && peer.Cluster == cmp.Or(n.identity.Cluster, peer.Cluster) {
+				return fmt.Errorf("%s: %w", addr, reason)
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
+}
+
+// migrateCluster is run by the controller.
+func (n *node) migrateCluster(ctx context.Context, to int) error {
+	stores := migrate.Stores{Catalog: n.catalog.Catalog, Refs: n.refs, Index: n.index, ObjectDB: n.objectDB, Bucket: n.bucket.Load()}
+	return migrate.Steps.Cluster(ctx, stores, to)
+}
+
+// awaitMigration waits until the cluster is in a format that this build serves.
+func (n *node) awaitMigration(ctx context.Context) error {
+	for {
+		changed := n.catalog.Changed()
+		if n.catalog.State().Version.Serves() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+const migrating = "its cluster is being migrated from an older release; see `coppice status`"
+
+// repairPaths begin the requests with which an operator finds and mends whatever holds a migration up, such as a group
+// that lost a disk while the nodes were stopped. None reads a repository.
+var repairPaths = []string{"/api/v1/status", "/api/v1/nodes/", "/api/v1/groups/", "/api/v1/settings", "/api/v1/bucket/", "/metrics", "/debug/"}
+
+// serveRepairsUntilMigrated is awaitMigration, and meanwhile lets only the repairPaths through to a handler.
+func (n *node) serveRepairsUntilMigrated(ctx context.Context, handler http.Handler) error {
+	if n.catalog.State().Version.Serves() {
+		return nil
+	}
+	n.front.await(migrating)
+	defer n.front.await(catchingUp)
+	n.front.handler.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if slices.ContainsFunc(repairPaths, func(prefix string) bool { return strings.HasPrefix(r.URL.Path, prefix) }) {
+			handler.ServeHTTP(w, r)
+		} else {
+			n.refuseWhileStarting(w)
+		}
+	}))))
+	return n.awaitMigration(ctx)
+}

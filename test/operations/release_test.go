@@ -1,0 +1,124 @@
+package operations
+
+import (
+	"maps"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/test/devcluster"
+)
+
+// releases are the commits whose clusters must open.
+var releases = []string{"2f65cbc"}
+
+func init() {
+	// Nodes inherit these, for the buckets that tests serve.
+	os.Setenv("AWS_ACCESS_KEY_ID", "key")
+	os.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+}
+
+// oldSite is a cluster that an earlier release has filled with every one of the storedParts.
+type oldSite struct {
+	*site
+	release, oldProgram, newProgram string
+	engine                          *slowEngine
+	checks                          []func()
+}
+
+func forEachRelease(t *testing.T, test func(*oldSite)) {
+	t.Parallel()
+	for _, release := range releases {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			s := &oldSite{site: &site{t: t}, release: release}
+			var err error
+			s.oldProgram, err = devcluster.ReleaseBinary(release)
+			s.must(err)
+			s.newProgram, err = devcluster.Binary()
+			s.must(err)
+			s.engine = &slowEngine{released: make(chan struct{}), objects: map[string][]byte{}}
+			close(s.engine.released)
+			server := httptest.NewServer(s.engine)
+			t.Cleanup(server.Close)
+			s.Cluster = devcluster.StartProgram(t, s.oldProgram, "--drain=0s", "--bucket=s3://packs?endpoint="+server.URL)
+			s.add("--roles=gateway")
+			for _, write := range storedParts {
+				s.checks = append(s.checks, write(s))
+			}
+			test(s)
+		})
+	}
+}
+
+// switchTo makes a program the one that nodes and commands are run with from now on.
+func (s *site) switchTo(program string) {
+	s.Program = program
+	for _, n := range s.Nodes {
+		n.Command[0] = program
+	}
+}
+
+func (s *oldSite) checkEveryPart() {
+	s.awaitStatus("health", healthy)
+	s.coppice("fsck", devcluster.Repo)
+	for _, check := range s.checks {
+		check()
+	}
+	s.coppice("fsck", devcluster.Repo)
+}
+
+// requireUntouchedRefusal runs a node's command, which must fail with some words, and change nothing in its folder.
+func (s *site) requireUntouchedRefusal(n *devcluster.Node, words string) {
+	s.t.Helper()
+	before := s.contents(n.Dir)
+	if out, err := s.runToExit(n); err == nil || !strings.Contains(out, words) {
+		s.t.Fatalf("%s should be refused with %q, and ended with %v:\n%s", n.Name, words, err, out)
+	}
+	if !maps.Equal(before, s.contents(n.Dir)) {
+		s.t.Fatalf("%s was refused, but has changed its folder", n.Name)
+	}
+}
+
+func TestAClusterOfAnEarlierReleaseOpensWhole(t *testing.T) {
+	forEachRelease(t, func(s *oldSite) {
+		// The last to be stopped is in no one's peers.
+		first, last := s.Nodes[0], s.Nodes[3]
+		s.each(s.others(last), (*devcluster.Node).Stop)
+		s.switchTo(s.newProgram)
+		s.requireUntouchedRefusal(first, "stop every node")
+		s.must(last.Stop())
+
+		// The others do without it. Started with the old release by mistake, it is kept apart.
+		s.restart(s.others(last)...)
+		last.Command[0] = s.oldProgram
+		s.must(last.Restart())
+		s.awaitAdvice("too old to share a cluster")
+		s.must(last.Kill())
+		s.switchTo(s.newProgram)
+		s.restart(last)
+		s.checkEveryPart()
+
+		s.must(first.Stop())
+		s.switchTo(s.oldProgram)
+		s.requireUntouchedRefusal(first, "dir: ")
+	})
+}
+
+// The old release ends in a power cut. So does each run of the new one, a little later each time, until it has become ready.
+func TestAMigrationOutlastsPowerCuts(t *testing.T) {
+	forEachRelease(t, func(s *oldSite) {
+		s.cutPower(s.Nodes...)
+		s.switchTo(s.newProgram)
+		for life, ready := 10*time.Millisecond, false; !ready && life < timeout; life = life * 3 / 2 {
+			s.each(s.Nodes, (*devcluster.Node).Restart)
+			time.Sleep(life)
+			ready = s.Nodes[0].Ready()
+			s.cutPower(s.Nodes...)
+		}
+		s.restart(s.Nodes...)
+		s.checkEveryPart()
+	})
+}
