@@ -26,7 +26,7 @@ type lister func(cmd *cobra.Command, args []string, typed string) []string
 // listers are keyed by what a command's usage line calls the argument.
 var listers = map[string]lister{
 	"REPO": repoNames, "REF": refNames, "PREFIX": refNames, "NODE": nodeNames, "ID|NAME": credentialNames,
-	"SETTING": settingNames,
+	"ID|NAME|TOKEN": credentialNames, "SETTING": settingNames,
 }
 
 // completeArguments has shells complete the arguments of every command, going by its usage line.

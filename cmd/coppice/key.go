@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -17,24 +18,74 @@ import (
 func keyCommand() *cobra.Command {
 	add := &cobra.Command{
 		Use:     "add FILE --repo NAME --read|--write",
-		Short:   "Let the holder of an SSH key in",
+		Short:   "Let in the holder of each SSH key in a file",
 		Example: "  coppice key add ~/.ssh/id_ed25519.pub --repo demo --write",
 		Args:    cobra.ExactArgs(1),
 	}
 	permission := permissionFlags(add)
-	printing(add, func(args []string) (api.Credential, error) {
-		line, err := os.ReadFile(args[0])
+	printing(add, func(args []string) (auth.List[api.Credential], error) {
+		text, err := os.ReadFile(args[0])
 		if err != nil {
-			return api.Credential{}, err
+			return nil, err
 		}
-		asked := permission()
-		asked.PublicKey = string(line)
-		if strings.Contains(asked.PublicKey, "PRIVATE KEY") {
-			return api.Credential{}, errors.New("that is a private key, and was not sent; give the file that ends in .pub")
+		keys, err := keysIn(string(text), permission())
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", args[0], err)
 		}
-		return call[api.Credential](add, http.MethodPost, "/keys", asked)
-	}, showAdded)
+		return addKeys(add, keys)
+	}, func(w io.Writer, added auth.List[api.Credential]) {
+		for _, c := range added {
+			showAdded(w, c)
+		}
+	})
 	return credentialGroup(auth.KindKey, "Add, list and revoke SSH keys", add)
+}
+
+// keysIn returns a request for each key in a file, or fails if any line is wrong. Keys that would share a name are numbered.
+func keysIn(text string, asked api.NewCredential) (keys []api.NewCredential, _ error) {
+	if strings.Contains(text, "PRIVATE KEY") {
+		return nil, errors.New("that is a private key, and was not sent; give the file that ends in .pub")
+	}
+	namesakes := map[string]int{}
+	for i, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			continue
+		}
+		record, err := auth.NewKey(line, asked.Name, auth.Grant{})
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", i+1, err)
+		}
+		if slices.ContainsFunc(keys, func(key api.NewCredential) bool { return key.PublicKey == record.PublicKey }) {
+			continue
+		}
+		key := asked
+		key.PublicKey, key.Name = record.PublicKey, record.Name
+		namesakes[record.Name]++
+		if nth := namesakes[record.Name]; nth > 1 && key.Name != "" {
+			key.Name += fmt.Sprint("-", nth)
+		}
+		keys = append(keys, key)
+	}
+	if len(keys) == 0 {
+		return nil, errors.New("it has no SSH public key; give a file such as ~/.ssh/id_ed25519.pub")
+	}
+	return keys, nil
+}
+
+// addKeys goes on past a key that is refused, so that a file which has grown can be given again.
+func addKeys(cmd *cobra.Command, keys []api.NewCredential) (added []api.Credential, _ error) {
+	var failures []error
+	for _, key := range keys {
+		if c, err := call[api.Credential](cmd, http.MethodPost, "/keys", key); err != nil {
+			failures = append(failures, err)
+		} else {
+			added = append(added, c)
+		}
+	}
+	if len(failures) > 0 && len(keys) > 1 {
+		return nil, fmt.Errorf("%d of the %d keys were added:\n%w", len(added), len(keys), errors.Join(failures...))
+	}
+	return added, errors.Join(failures...)
 }
 
 func showAdded(w io.Writer, c api.Credential) { fmt.Fprintf(w, "Added %s (%s)\n", c.Name, c.ID) }

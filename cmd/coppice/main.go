@@ -57,7 +57,7 @@ func explainArguments(cmd *cobra.Command) {
 
 // refuseSecondRepo makes it an error to give --repo twice, where the last would silently win.
 func refuseSecondRepo(cmd *cobra.Command) {
-	if flag := cmd.Flags().Lookup("repo"); flag != nil {
+	if flag := cmd.Flags().Lookup("repo"); flag != nil && flag.Value.Type() == "string" {
 		flag.Value = singleRepo{flag.Value, flag}
 	}
 	for _, child := range cmd.Commands() {

@@ -19,6 +19,8 @@ func tokenCommand() *cobra.Command {
 	create := &cobra.Command{
 		Use:   "create --repo NAME --read|--write",
 		Short: "Create a token and print it, for the only time",
+		Long: "Create a token and print it, for the only time. An administrator's is stored. Any other token mints one that\n" +
+			"allows no more than itself, shares its quota, dies with it, and by default lasts a day at most.",
 		Example: "  coppice token create --repo demo --write --refs 'agents/*' --ttl 30d --name agents\n" +
 			"  coppice token create --admin",
 		Args: cobra.NoArgs,
@@ -34,12 +36,12 @@ func tokenCommand() *cobra.Command {
 func permissionFlags(cmd *cobra.Command) func() api.NewCredential {
 	var asked api.NewCredential
 	flags := cmd.Flags()
-	flags.StringVar(&asked.Repo, "repo", "", "the one repository that it is for")
+	flags.StringSliceVar(&asked.Repos, "repo", nil, "a `repository` that it opens; give this once for each")
 	read := flags.Bool("read", false, "allow fetching")
 	write := flags.Bool("write", false, "allow fetching and pushing")
 	admin := flags.Bool("admin", false, "allow everything, in every repository")
 	refs := flags.StringSlice("refs", nil, "allow pushing only to refs that match a `glob`, whose * also matches /")
-	flags.Var(&asked.TTL, "ttl", "expire after this long, such as 12h or 30d (0: never)")
+	flags.Var(&asked.TTL, "ttl", "expire after this long, such as 12h or 30d (a stored one by default never does)")
 	flags.StringVar(&asked.Name, "name", "", "what rules and logs call it")
 	cmd.MarkFlagsOneRequired("read", "write", "admin")
 	cmd.MarkFlagsMutuallyExclusive("read", "write", "admin")
@@ -62,18 +64,37 @@ func credentialGroup(kind auth.Kind, short string, create *cobra.Command) *cobra
 	path := "/" + string(kind) + "s"
 	list := &cobra.Command{Use: "list", Short: fmt.Sprintf("List %ss", kind), Args: cobra.NoArgs}
 	printing(list, func([]string) (api.Credentials, error) {
-		return call[api.Credentials](list, http.MethodGet, path, nil)
+		all := api.Credentials{Credentials: []api.Credential{}}
+		for {
+			page, err := call[api.Credentials](list, http.MethodGet, path+"?limit=1000&after="+url.QueryEscape(all.Next), nil)
+			all.Credentials, all.Next = append(all.Credentials, page.Credentials...), page.Next
+			if err != nil || page.Next == "" {
+				return all, err
+			}
+		}
 	}, func(w io.Writer, all api.Credentials) {
 		fmt.Fprintln(w, "ID\tNAME\tACCESS\tREPO\tREFS\tEXPIRES")
 		for _, c := range all.Credentials {
-			fmt.Fprintf(w, "%s\t%s\t%v\t%s\t%s\t%s\n", c.ID, c.Name, c.Access, cmp.Or(c.Repo, "*"),
+			repos := cmp.Or(strings.Join(c.Repos, ","), "none")
+			if c.Access == auth.Admin {
+				repos = "*"
+			}
+			fmt.Fprintf(w, "%s\t%s\t%v\t%s\t%s\t%s\n", c.ID, c.Name, c.Access, repos,
 				cmp.Or(joinPatterns(c.Refs), "*"), timeOr(c.Expires, "never"))
 		}
 	})
 	revoke := &cobra.Command{Use: "revoke ID|NAME", Short: fmt.Sprintf("Revoke a %s", kind), Args: cobra.ExactArgs(1)}
+	if kind == auth.KindToken {
+		revoke.Use += "|TOKEN"
+	}
 	printing(revoke, func(args []string) (api.Credential, error) {
+		if id, isToken := auth.IDOfToken(args[0]); isToken {
+			args[0] = id
+		}
 		return call[api.Credential](revoke, http.MethodDelete, path+"/"+url.PathEscape(args[0]), nil)
-	}, func(w io.Writer, c api.Credential) { fmt.Fprintf(w, "Revoked %s (%s)\n", c.Name, c.ID) })
+	}, func(w io.Writer, c api.Credential) {
+		fmt.Fprintf(w, "Revoked %s (%s)\n", cmp.Or(c.Name, "a minted token"), c.ID)
+	})
 	return group(string(kind), short, create, list, revoke)
 }
 

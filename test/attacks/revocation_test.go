@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push/pushtest"
@@ -85,8 +86,8 @@ func TestAPackLinkEndsWithTheTokenThatGotIt(t *testing.T) {
 	tip := s.Commit(pushtest.Files{"large": noise(3 << 19)}, s.first)
 	s.mustPush(trunk, s.first, tip, s.Pack(tip, s.first))
 	clone := encode((&protocol.FetchRequest{Wants: []object.ID{tip}, Done: true, URIProtocols: []string{"http"}}).Write)
-	linkFor := func(name string) (link []byte) {
-		for reader := s.as("--read", "--name", name); link == nil; { // A clone does not wait long for the checksum.
+	linkFor := func(reader *site) (link []byte) {
+		for link == nil { // A clone does not wait long for the checksum.
 			answer, err := reader.ask(t.Context(), 0, "git-upload-pack", clone)
 			if err != nil {
 				t.Fatal(err)
@@ -95,10 +96,15 @@ func TestAPackLinkEndsWithTheTokenThatGotIt(t *testing.T) {
 		}
 		return link
 	}
-	links := map[int][]byte{http.StatusOK: linkFor("kept"), http.StatusForbidden: linkFor("revoked")}
+	kept, revoked := s.as("--read"), s.as("--read", "--name", "revoked")
+	minted := kept.mint(auth.Read)
+	links := map[string]int{
+		string(linkFor(kept)): http.StatusOK, string(linkFor(revoked)): http.StatusForbidden, string(linkFor(minted)): http.StatusForbidden,
+	}
+	s.admin("token", "revoke", minted.token)
 	s.admin("token", "revoke", "revoked")
-	for want, link := range links {
-		answer, err := http.Get(string(link))
+	for link, want := range links {
+		answer, err := http.Get(link)
 		if err != nil {
 			t.Fatal(err)
 		}

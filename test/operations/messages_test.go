@@ -61,7 +61,7 @@ func TestStatusBeforeAQuorumSaysWhatIsAwaited(t *testing.T) {
 func TestASecondRepoIsRefusedAndNotIgnored(t *testing.T) {
 	s := open(t, "--nodes=1", "--replicas=1")
 	s.coppice("repo", "create", "other")
-	s.requireRefusal("takes one repository", "token", "create", "--read", "--repo", devcluster.Repo, "--repo", "other")
+	s.requireRefusal("takes one repository", "bench", "--repo", devcluster.Repo, "--repo", "other")
 	s.coppice("token", "create", "--read", "--repo", "other")
 }
 

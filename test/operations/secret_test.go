@@ -39,16 +39,25 @@ func (s *site) requireToken(what, token string, accepted bool) {
 	}
 }
 
+func (s *site) mintReader() string {
+	parent := api.Client{URL: s.Nodes[0].URL, Token: s.coppice("token", "create", "--repo", devcluster.Repo, "--read")}
+	var minted api.Credential
+	s.must(parent.Do(s.t.Context(), http.MethodPost, "/tokens", api.Permission{Access: auth.Read, Repo: devcluster.Repo}, &minted))
+	return minted.Token
+}
+
 func TestRotatingTheSecretFailsNoPushAndKeepsTheHostKey(t *testing.T) {
 	s := open(t)
 	secret, old := filepath.Join(s.Dir(), "secret"), filepath.Join(s.Dir(), "old-secret")
 	first, hostKey := s.Token, hostKeyOf(s.Nodes[0])
 	s.Token = s.coppice("token", "create", "--admin")
+	minted := s.mintReader()
 	stop := s.startWriters()
 	restartEach := func() {
 		for _, n := range s.Nodes {
 			n.Command = append(n.Command, "--old-secret-file", old)
 			s.drainAndRestart(n)
+			s.requireToken("a minted token", minted, true)
 			if now := hostKeyOf(n); now != hostKey || now == "" {
 				t.Errorf("the host key of %s was %q, and is %q", n.Name, hostKey, now)
 			}
@@ -79,11 +88,12 @@ func TestASecretThatIsReplacedOutrightOpensNothing(t *testing.T) {
 		s.must(os.WriteFile(filepath.Join(s.Dir(), "secret"), []byte(secret), 0o600))
 		s.restart(n)
 	}
-	hostKey := hostKeyOf(n)
+	hostKey, minted := hostKeyOf(n), s.mintReader()
 	s.Token = s.coppice("token", "create", "--admin")
 	replaceWith(nextSecret)
 	s.requireToken("the old secret's token", first, false)
 	s.requireToken("the new secret's token", auth.FirstToken(nextSecret), true)
+	s.requireToken("a token that the old secret could have signed", minted, false)
 	if hostKeyOf(n) == hostKey {
 		t.Error("the host key is still one that the old secret opens")
 	}

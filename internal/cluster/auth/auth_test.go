@@ -37,7 +37,7 @@ func (r ring) add(c Credential) *Credential {
 
 func TestTokenWorksUntilItExpiresOrIsRevoked(t *testing.T) {
 	keys, secret := ring{}, NewSecret()
-	record := keys.add(NewToken(secret, "ci", Grant{Access: Read, Repo: 7}))
+	record := keys.add(NewToken(secret, "ci", Grant{Access: Read, Repos: []cluster.RepoID{7}}))
 	if stored, _ := json.Marshal(record); strings.Contains(string(stored), secret[len(secretPrefix):]) {
 		t.Fatalf("the record holds the secret: %s", stored)
 	}
@@ -62,7 +62,7 @@ func TestTokenWorksUntilItExpiresOrIsRevoked(t *testing.T) {
 
 func TestGrantLimitsRepositoryAndRefs(t *testing.T) {
 	write := func(refs ...string) Grant {
-		g := Grant{Access: Write, Repo: 1}
+		g := Grant{Access: Write, Repos: []cluster.RepoID{1}}
 		for _, ref := range refs {
 			g.Refs = append(g.Refs, RefPattern(ref))
 		}
@@ -76,7 +76,7 @@ func TestGrantLimitsRepositoryAndRefs(t *testing.T) {
 	}{
 		{write(), 1, "refs/tags/v1", true},
 		{write(), 2, "refs/heads/x", false},
-		{Grant{Access: Read, Repo: 1}, 1, "refs/heads/x", false},
+		{Grant{Access: Read, Repos: []cluster.RepoID{1}}, 1, "refs/heads/x", false},
 		{Grant{Access: Admin}, 2, "refs/heads/x", true},
 		{write("agents/*"), 1, "refs/heads/agents/7/task", true},
 		{write("agents/*"), 1, "refs/tags/agents/7", false},
@@ -127,8 +127,8 @@ func TestSignedTokensAreMappedToPermissions(t *testing.T) {
 	}
 
 	keys := ring{}
-	trust := Trust{Issuer: server.URL, Audience: "coppice", Claims: map[string]cluster.Pattern{"sub": "repo:acme/*"}}
-	record, err := NewTrust(trust, "ci", Grant{Access: Write, Repo: 3})
+	trust := Trust{Issuer: server.URL, Audience: "coppice", Claims: map[string]List[cluster.Pattern]{"sub": {"repo:acme/*"}}}
+	record, err := NewTrust(trust, "ci", Grant{Access: Write, Repos: []cluster.RepoID{3}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -194,7 +194,7 @@ func TestForgedTokensCallAFailingIssuerSeldom(t *testing.T) {
 			fmt.Fprintf(w, `{"issuer": "http://%s", "jwks_uri": "http://%[1]s/keys"}`, r.Host)
 		}))
 		defer issuer.Close()
-		record, err := NewTrust(Trust{issuer.URL, "coppice", map[string]cluster.Pattern{"sub": "*"}}, "ci", Grant{Access: Read, Repo: 1})
+		record, err := NewTrust(Trust{Issuer: issuer.URL, Audience: "coppice", Claims: map[string]List[cluster.Pattern]{"sub": {"*"}}}, "ci", Grant{Access: Read, Repos: []cluster.RepoID{1}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -231,7 +231,7 @@ func TestAKeyThatItsIssuerWithdrawsStopsWorking(t *testing.T) {
 		body, _ := json.Marshal(claims{"iss": server.URL, "aud": "coppice", "sub": subject, "exp": time.Now().Add(time.Hour).Unix()})
 		return oidctest.SignIDToken(stolen, "k", oidc.RS256, string(body))
 	}
-	record, _ := NewTrust(Trust{server.URL, "coppice", map[string]cluster.Pattern{"sub": "*"}}, "ci", Grant{Access: Read, Repo: 1})
+	record, _ := NewTrust(Trust{Issuer: server.URL, Audience: "coppice", Claims: map[string]List[cluster.Pattern]{"sub": {"*"}}}, "ci", Grant{Access: Read, Repos: []cluster.RepoID{1}})
 	keys := ring{}
 	keys.add(record)
 	checker, seen := NewChecker(keys), sign("seen")

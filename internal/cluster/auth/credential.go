@@ -23,6 +23,8 @@ const (
 	KindKey Kind = "key"
 	// KindTrust is proved by a token that an OpenID Connect issuer signed.
 	KindTrust Kind = "trust"
+	// KindRevocation is proved by nothing. It ends the minted token that has its ID.
+	KindRevocation Kind = "revocation"
 )
 
 // Credential is the stored record of a token, an SSH key or a trusted issuer. It holds no secret.
@@ -40,6 +42,8 @@ type Credential struct {
 	PublicKey string `json:"public_key,omitempty"`
 	// Trust says which of an issuer's tokens are accepted.
 	Trust *Trust `json:"trust,omitempty"`
+	// FillsRefs means that Refs name claims in braces, which each token fills in.
+	FillsRefs bool `json:"fills_refs,omitempty"`
 }
 
 // Keyring is a node's copy of the cluster's credentials. Its methods make no network call.
@@ -62,7 +66,7 @@ const secretPrefix = "cop_"
 func NewSecret() string { return secretPrefix + rand.Text() }
 
 // secretInText finds our tokens and signed ones, even if a message has cut them short.
-var secretInText = regexp.MustCompile(secretPrefix + `[A-Z2-7]{8,}|eyJ[\w-]{8,}\.[\w.-]*`)
+var secretInText = regexp.MustCompile(secretPrefix + `[A-Z2-7]{8,}|(` + secretPrefix + `)?eyJ[\w-]{8,}\.[\w.-]*`)
 
 // Redacted is what Redact leaves in place of a token.
 const Redacted = "[token]"
@@ -102,15 +106,22 @@ type Issue struct {
 	ID string
 	// Created is the record's, in nanoseconds.
 	Created int64
+	// Minted, if set, is the ID of a token that descends from the record.
+	Minted string
 }
 
 // Issue names this very record.
-func (c *Credential) Issue() Issue { return Issue{c.ID, c.Created.UnixNano()} }
+func (c *Credential) Issue() Issue { return Issue{ID: c.ID, Created: c.Created.UnixNano()} }
 
-// Revoked reports whether the record is gone.
+// Revoked reports whether the record is gone, or the minted token or one of its ancestors has been revoked.
 func (i Issue) Revoked(ring Keyring) bool {
+	for id := i.Minted; strings.Contains(id, "."); id = id[:strings.LastIndexByte(id, '.')] {
+		if ring.Credential(id) != nil {
+			return true
+		}
+	}
 	c := ring.Credential(i.ID)
-	return c == nil || c.Issue() != i
+	return c == nil || c.Created.UnixNano() != i.Created
 }
 
 // digest is the ID of the credential that these bytes prove. Secrets are long and random, so a fast

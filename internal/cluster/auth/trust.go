@@ -1,256 +1,185 @@
 package auth
 
 import (
-	"cmp"
 	"context"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
-	"net"
-	"net/http"
+	"maps"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/coreos/go-oidc/v3/oidc"
-	"github.com/maypok86/otter/v2"
-	"golang.org/x/time/rate"
+	"github.com/go-jose/go-jose/v4"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 )
 
 const (
-	maxSignedTokenBytes = 16 << 10
-	maxIssuers          = 256
-	maxVerifiedTokens   = 16 << 10
-	issuerTimeout       = 5 * time.Second
-	// After issuerBurst calls, an issuer gets one in each issuerInterval.
-	issuerBurst, issuerInterval = 4, time.Second
+	// issuerClockLead is how far ahead of the cluster's an issuer's clock may be.
+	issuerClockLead = 5 * time.Minute
+	maxTrustBytes   = 64 << 10
+	maxAudiences    = 64
 )
 
-// issuerKeysSpan is how long an issuer's keys, and then a signature that they bore out, are believed. An issuer withdraws a
-// key that was stolen, and tells no one.
-var issuerKeysSpan = 10 * time.Minute
+// issuerAlgorithms leaves out those with a shared key, or a public key could be used to sign.
+var issuerAlgorithms = []jose.SignatureAlgorithm{
+	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
+}
 
 // Trust accepts the short-lived tokens that an OpenID Connect issuer, such as a CI system, signs.
 // The issuer and audience select the Trust, so each set of permissions has its own audience.
 type Trust struct {
 	Issuer   string `json:"issuer"`
 	Audience string `json:"audience"`
-	// Claims must each match the token's claim of that name.
-	Claims map[string]cluster.Pattern `json:"claims"`
+	// Claims has, for each claim that a token needs, the patterns of which one must match it.
+	Claims map[string]List[cluster.Pattern] `json:"claims"`
+	// Keys, if set, is the JSON Web Key Set of an issuer that nodes cannot call.
+	Keys json.RawMessage `json:"keys,omitempty"`
 }
 
 // NewTrust returns the record that lets in the holders of matching tokens.
 func NewTrust(trust Trust, name string, grant Grant) (Credential, error) {
-	issuer, err := url.Parse(trust.Issuer)
-	switch {
-	case err != nil || issuer.Scheme != "https" && !net.ParseIP(issuer.Hostname()).IsLoopback():
-		return Credential{}, errors.New("the issuer must be an https:// URL")
-	case trust.Audience == "":
-		return Credential{}, errors.New("name the audience that tokens will be issued for")
-	case len(trust.Claims) == 0:
-		return Credential{}, errors.New("require at least one claim: a public issuer signs tokens for anyone")
+	if err := trust.validate(); err != nil {
+		return Credential{}, err
 	}
-	c := newCredential(KindTrust, trust.Issuer+"\x00"+trust.Audience, name, grant)
+	c := newCredential(KindTrust, canonicalIssuer(trust.Issuer)+"\x00"+trust.Audience, name, grant)
 	c.Trust = &trust
+	for _, pattern := range grant.Refs {
+		if err := checkTemplate(pattern); err != nil {
+			return Credential{}, err
+		}
+		c.FillsRefs = c.FillsRefs || placeholder.MatchString(string(pattern))
+	}
 	return c, nil
 }
 
-// claims is the body of a signed token.
-type claims map[string]any
+// anyTenant finds the addresses at which Entra signs users of any tenant in. No token names one as its issuer.
+var anyTenant = regexp.MustCompile(`(?i)\{tenant_?id\}|^https://login\.microsoftonline\.\w+/(common|organizations|consumers)\b`)
 
-// strings returns a claim that is a string, a flag or a list of strings.
-func (c claims) strings(name string) (values []string) {
-	list, isList := c[name].([]any)
-	if !isList {
-		list = []any{c[name]}
+// validate refuses a trust that could let no one in, or anyone.
+func (t *Trust) validate() error {
+	issuer, err := url.Parse(t.Issuer)
+	encoded, _ := json.Marshal(t) // Keys that are not JSON are refused below.
+	switch {
+	case err != nil || !isSecure(issuer):
+		return errors.New("the issuer must be an https:// URL")
+	case strings.ContainsAny(t.Issuer, "?#* ") || strings.Contains(t.Issuer, "/.well-known/"):
+		return errors.New(`give the issuer exactly as a token's "iss" claim has it, with no pattern, query or /.well-known/ path`)
+	case anyTenant.MatchString(t.Issuer):
+		return errors.New("tokens name their own tenant as their issuer, so put the tenant's id in the URL")
+	case t.Audience == "" || strings.Contains(t.Audience, "*"):
+		return errors.New("name the exact audience that tokens will be issued for")
+	case len(t.Claims) == 0:
+		return errors.New("require at least one claim: a public issuer signs tokens for anyone")
+	case len(encoded) > maxTrustBytes:
+		return fmt.Errorf("a trust's claims and keys may take at most %d bytes", maxTrustBytes)
 	}
-	for _, value := range list {
-		switch value.(type) {
-		case string, bool:
-			values = append(values, fmt.Sprint(value))
+	for name, patterns := range t.Claims {
+		if name == "" || len(patterns) == 0 {
+			return errors.New("each claim needs a name and a pattern")
 		}
 	}
-	return values
+	if t.Keys != nil {
+		_, err = parseKeys(t.Keys)
+	}
+	return err
+}
+
+// canonicalIssuer gives one spelling to an issuer. Auth0's ends in a slash and most do not, and people type either.
+// Google's tokens may leave out the scheme.
+func canonicalIssuer(issuer string) string {
+	if issuer == "accounts.google.com" {
+		return "https://" + issuer
+	}
+	return strings.TrimSuffix(issuer, "/")
 }
 
 func (t *Trust) accepts(c claims) error {
-	for name, pattern := range t.Claims {
-		matched := false
-		for _, value := range c.strings(name) {
-			matched = matched || pattern.Match(value)
-		}
-		if !matched {
-			return fmt.Errorf("the token's %q claim is not one that is trusted", name)
+	for _, name := range slices.Sorted(maps.Keys(t.Claims)) {
+		values := c.values(name)
+		if !slices.ContainsFunc(t.Claims[name], func(p cluster.Pattern) bool { return slices.ContainsFunc(values, p.Match) }) {
+			return fmt.Errorf("the token's %q claim is %.200q, which is not one that is trusted", name, strings.Join(values, ", "))
 		}
 	}
 	return nil
 }
 
-// Checker checks both kinds of token: the cluster's own, and those of trusted issuers. It calls an
-// issuer only for its keys, when it meets one that it has not seen or they have grown old.
-type Checker struct {
-	ring        Cluster
-	firstTokens []string
-	issuers     *otter.Cache[string, issuerKeys]
-	// paces outlive the verifiers, since a discovery that fails leaves none.
-	paces    *otter.Cache[string, *rate.Limiter]
-	verified *otter.Cache[string, verifiedToken]
-}
-
-// issuerKeys verifies by keys that are no older than read.
-type issuerKeys struct {
-	*oidc.IDTokenVerifier
-	read time.Time
-}
-
-// verifiedToken spares checking one signature for each of a job's requests.
-type verifiedToken struct {
-	claims           claims
-	checked, expires time.Time
-}
-
-// NewChecker checks tokens against ring.
-func NewChecker(ring Cluster) *Checker {
-	var firstTokens []string
-	for _, secret := range ring.Secrets() {
-		firstTokens = append(firstTokens, digest(KindToken, FirstToken(secret)))
-	}
-	return &Checker{
-		firstTokens: firstTokens,
-		ring:        ring,
-		issuers:     otter.Must(&otter.Options[string, issuerKeys]{MaximumSize: maxIssuers}),
-		paces:       otter.Must(&otter.Options[string, *rate.Limiter]{MaximumSize: maxIssuers}),
-		verified:    otter.Must(&otter.Options[string, verifiedToken]{MaximumSize: maxVerifiedTokens}),
-	}
-}
-
-// Check returns the identity that a token proves.
-func (c *Checker) Check(ctx context.Context, user, token string) (Identity, error) {
-	if !isSigned(token) {
-		return c.stored(token).identify(user)
-	}
-	key := digest(KindTrust, token)
-	known, seen := c.verified.GetIfPresent(key)
-	if !seen || time.Since(known.checked) > issuerKeysSpan {
-		seen, known.checked = false, time.Now()
-		known.claims = unverifiedClaims(token)
-	}
-	// The record is looked up first and every time, so that a stranger cannot make us call an
-	// address of their choice, and so that revoking it takes effect at once.
-	record := c.trustFor(known.claims)
-	who, err := record.identify(user)
+// verifyIssued returns what an issuer's token proves, by the first of its audiences whose trust accepts it.
+// The trust is looked up first, so that a stranger cannot make us call an address of their choice.
+func (c *Checker) verifyIssued(ctx context.Context, token string) (who Identity, err error) {
+	signed, err := jose.ParseSignedCompact(token, issuerAlgorithms)
 	if err != nil {
-		return Identity{}, err
+		return who, errors.New("the token is not a JSON Web Token that is signed with a public-key algorithm, such as RS256")
 	}
-	if !seen {
-		if known.expires, err = c.verify(ctx, record.Trust.Issuer, token); err != nil {
-			return Identity{}, err
-		}
-		c.verified.Set(key, known)
+	body, err := parseClaims(signed.UnsafePayloadWithoutVerification())
+	if err != nil {
+		return who, errors.New("the token's claims are not JSON")
 	}
-	if clock.Now().After(known.expires) {
-		return Identity{}, ErrExpired
-	}
-	if err := record.Trust.accepts(known.claims); err != nil {
-		return Identity{}, err
-	}
-	who.Subject, _ = known.claims["sub"].(string)
-	who.Expires = known.expires
-	return who, nil
-}
-
-// isSigned knows a signed token by its three parts, and by the encoding of `{"` that opens it.
-func isSigned(token string) bool {
-	return strings.HasPrefix(token, "eyJ") && strings.Count(token, ".") == 2
-}
-
-func unverifiedClaims(token string) (c claims) {
-	if len(token) > maxSignedTokenBytes {
-		return nil
-	}
-	body, err := base64.RawURLEncoding.DecodeString(strings.Split(token, ".")[1])
-	if err != nil || json.Unmarshal(body, &c) != nil {
-		return nil
-	}
-	return c
-}
-
-func (c *Checker) trustFor(token claims) *Credential {
-	issuer, _ := token["iss"].(string)
-	for _, audience := range token.strings("aud") {
-		if record := c.ring.Credential(digest(KindTrust, issuer+"\x00"+audience)); record != nil {
-			return record
+	issuer, audiences := canonicalIssuer(body.text("iss")), body.values("aud")
+	err = fmt.Errorf("%w: no trust has the issuer %.200q and the audience %.200q", ErrUnrecognised, issuer, strings.Join(audiences, " or "))
+	for _, audience := range audiences[:min(len(audiences), maxAudiences)] {
+		for _, spelling := range []string{issuer, issuer + "/"} { // Older records are stored under the one that was typed.
+			record := c.cluster.Credential(digest(KindTrust, spelling+"\x00"+audience))
+			if record == nil {
+				continue
+			}
+			switch who, err = c.verifyBy(ctx, record, signed, body); {
+			case err == nil, errors.Is(err, ErrIssuerAway), errors.Is(err, errBadSignature):
+				return who, err
+			}
 		}
 	}
-	return nil
+	return who, err
 }
 
-// verify checks a token's signature and times, and returns when it expires.
-func (c *Checker) verify(ctx context.Context, issuer, token string) (time.Time, error) {
-	if keys, ok := c.issuers.GetIfPresent(issuer); ok && time.Since(keys.read) > issuerKeysSpan {
-		c.issuers.Invalidate(issuer)
-	}
-	verifier, err := c.issuers.Get(ctx, issuer, otter.LoaderFunc[string, issuerKeys](c.discover))
+func (c *Checker) verifyBy(ctx context.Context, record *Credential, signed *jose.JSONWebSignature, body claims) (Identity, error) {
+	who, err := record.identify("")
 	if err != nil {
-		return time.Time{}, errors.New("the token's issuer cannot be reached; try again shortly")
+		return who, err
 	}
-	verified, err := verifier.Verify(ctx, token)
-	if _, expired := errors.AsType[*oidc.TokenExpiredError](err); expired {
-		return time.Time{}, ErrExpired
-	} else if err != nil {
-		return time.Time{}, errors.New("the token's signature could not be verified with its issuer's keys")
-	}
-	return verified.Expiry, nil
-}
-
-func (c *Checker) discover(ctx context.Context, issuer string) (issuerKeys, error) {
-	pace, _ := c.paces.SetIfAbsent(issuer, rate.NewLimiter(rate.Every(issuerInterval), issuerBurst))
-	paced := pacedTransport{pace}
-	ctx = oidc.ClientContext(context.WithoutCancel(ctx), &http.Client{Timeout: issuerTimeout, Transport: paced})
-	provider, err := oidc.NewProvider(ctx, issuer)
-	if err != nil {
-		// The error quotes the issuer's answer, which is not for a stranger to see.
-		slog.Warn("cannot reach a trusted issuer", "issuer", issuer, "error", fmt.Sprintf("%.300v", err))
-		return issuerKeys{}, err
-	}
-	// The audience has already selected the Trust.
-	return issuerKeys{provider.Verifier(&oidc.Config{SkipClientIDCheck: true, Now: clock.Now}), time.Now()}, nil
-}
-
-// pacedTransport spaces out the calls to an issuer. Every forged token has its keys read again, so
-// a stranger could otherwise get us banned there. Those who wait share one call.
-type pacedTransport struct{ limiter *rate.Limiter }
-
-func (t pacedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
-	if err := t.limiter.Wait(r.Context()); err != nil {
-		return nil, err
-	}
-	return http.DefaultTransport.RoundTrip(r)
-}
-
-// Cluster is what a node knows with no network call.
-type Cluster interface {
-	Keyring
-	cluster.Source
-	Secrets() Secrets
-	Keys() Keys
-}
-
-// stored returns the record of one of the cluster's own tokens, or nil. The first token's record goes by the secrets
-// that this node holds now, and never by the hash that it was stored under.
-func (c *Checker) stored(token string) *Credential {
-	id, first := digest(KindToken, token), c.ring.State().FirstToken
+	expires, now := body.time("exp"), clock.Now()
 	switch {
-	case slices.Contains(c.firstTokens, id):
-		return c.ring.Credential(cmp.Or(first, id))
-	case id == first:
-		return nil
+	case expires.IsZero():
+		return who, errors.New("the token has no expiry; ask its issuer for a short-lived one")
+	case now.After(expires):
+		return who, ErrExpired
+	case body.time("nbf").After(now.Add(issuerClockLead)):
+		return who, errors.New("the token is not valid yet")
 	}
-	return c.ring.Credential(id)
+	if who.signer, err = c.findSigner(ctx, record.Trust, signed); err != nil {
+		return who, err
+	}
+	if err := record.Trust.accepts(body); err != nil {
+		return who, err
+	}
+	who.Subject, who.Expires = body.subject(), who.noLaterThanExpiry(expires)
+	if record.FillsRefs {
+		who.Refs, err = body.fill(record.Refs)
+	}
+	return who, err
+}
+
+func (c *Checker) findSigner(ctx context.Context, trust *Trust, signed *jose.JSONWebSignature) (signer, error) {
+	named := signed.Signatures[0].Header.KeyID
+	verifies := func(key signingKey) bool {
+		if named != "" && named != key.KeyID {
+			return false
+		}
+		_, err := signed.Verify(key.Key)
+		return err == nil
+	}
+	if trust.Keys != nil {
+		keys, err := parseKeys(trust.Keys)
+		if err == nil {
+			_, err = keys.find(verifies)
+		}
+		return signer{}, err
+	}
+	issuer := c.issuer(canonicalIssuer(trust.Issuer))
+	key, err := issuer.find(ctx, verifies)
+	return signer{issuer.url, key.thumbprint}, err
 }

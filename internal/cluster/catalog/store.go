@@ -95,21 +95,29 @@ func (s store) since(ctx context.Context, from head) (next answer, leadsOn bool,
 	return next, leadsOn, err
 }
 
-// requireStanding fails with ErrRevoked if a credential is given, and its row is gone.
+// requireStanding fails with ErrRevoked if a credential is given, and has been revoked.
 func (s store) requireStanding(ctx context.Context, issue *auth.Issue) error {
 	if issue == nil {
 		return nil
 	}
-	reply, err := s.etcd.Range(ctx, &pb.RangeRequest{Key: []byte(rowPrefix + credentialPrefix + issue.ID), Serializable: true})
-	var stored auth.Credential
-	if err == nil && len(reply.Kvs) > 0 {
-		err = json.Unmarshal(reply.Kvs[0].Value, &stored)
-	}
-	if err == nil && stored.Issue() != *issue {
+	var failure error
+	revoked := issue.Revoked(keyringFunc(func(id string) (stored *auth.Credential) {
+		reply, err := s.etcd.Range(ctx, &pb.RangeRequest{Key: []byte(rowPrefix + credentialPrefix + id), Serializable: true})
+		if err == nil && len(reply.Kvs) > 0 {
+			err = json.Unmarshal(reply.Kvs[0].Value, &stored)
+		}
+		failure = cmp.Or(failure, err)
+		return stored
+	}))
+	if failure == nil && revoked {
 		return ErrRevoked
 	}
-	return err
+	return failure
 }
+
+type keyringFunc func(id string) *auth.Credential
+
+func (f keyringFunc) Credential(id string) *auth.Credential { return f(id) }
 
 // cursor is a place in a whole copy.
 type cursor struct {

@@ -53,7 +53,7 @@ func TestDescriptionHasExactlyTheRoutes(t *testing.T) {
 
 func TestEveryRouteRefusesTooLittleAccess(t *testing.T) {
 	n := start(t, nil)
-	stranger := n.Token(auth.Write, func(c *auth.Credential) { c.Repo++ })
+	stranger := n.Token(auth.Write, func(c *auth.Credential) { c.Repos[0]++ })
 	for _, route := range new(server).routes() {
 		method, path, _ := strings.Cut(route.pattern, " ")
 		tries := map[string]int{"": 401, auth.NewSecret(): 401}
@@ -145,7 +145,7 @@ func TestCredentialsAreCreatedListedAndRevoked(t *testing.T) {
 	n.want(409, n.admin, "POST", "/keys", asked, nil)
 	asked.Trust = &auth.Trust{Issuer: "https://ci.example.com", Audience: "coppice"}
 	n.want(400, n.admin, "POST", "/trusts", asked, nil)
-	asked.Trust.Claims = map[string]cluster.Pattern{"sub": "app"}
+	asked.Trust.Claims = map[string]auth.List[cluster.Pattern]{"sub": {"app"}}
 	n.want(409, n.admin, "POST", "/trusts", asked, nil) // The key has that name.
 	asked.Name = "builds"
 	n.want(200, n.admin, "POST", "/trusts", asked, nil)

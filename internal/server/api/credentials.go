@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 	"unicode"
@@ -19,15 +21,18 @@ const (
 	idBytesInName = 12
 	maxNameBytes  = 100
 	maxPatterns   = 64
+	maxGrantRepos = 1000
 )
 
 // Permission is what a credential allows.
 type Permission struct {
 	// Name is what rules and logs call the credential. No other may have it.
-	Name   string            `json:"name,omitempty"`
-	Access auth.Access       `json:"access"`
-	Repo   string            `json:"repo,omitempty"`
-	Refs   []cluster.Pattern `json:"refs,omitempty"`
+	Name   string      `json:"name,omitempty"`
+	Access auth.Access `json:"access,omitzero"`
+	// A request may give Repo, Repos or both. In an answer, Repo is the first of Repos.
+	Repo  string            `json:"repo,omitempty"`
+	Repos []string          `json:"repos,omitempty"`
+	Refs  []cluster.Pattern `json:"refs,omitempty"`
 }
 
 // NewCredential asks for a token, or with PublicKey for a key, or with Trust for a trust.
@@ -46,13 +51,18 @@ type Credential struct {
 	Expires   time.Time   `json:"expires,omitzero"`
 	PublicKey string      `json:"public_key,omitempty"`
 	Trust     *auth.Trust `json:"trust,omitempty"`
+	// Root, for a minted token, names the stored credential that it counts as. Subject is its holder, as an issuer names them.
+	Root    string `json:"root,omitempty"`
+	Subject string `json:"subject,omitempty"`
 	// Token is the secret, and is only in the answer that creates it.
 	Token string `json:"token,omitempty"`
 }
 
-// Credentials is all the credentials of one kind, oldest first.
+// Credentials is a page of the credentials of one kind, oldest first.
 type Credentials struct {
 	Credentials []Credential `json:"credentials"`
+	// Next, if there are more, is the "after" that gets them.
+	Next string `json:"next,omitempty"`
 }
 
 func (s *server) present(c *auth.Credential) Credential {
@@ -62,40 +72,50 @@ func (s *server) present(c *auth.Credential) Credential {
 		Created:    c.Created, Expires: c.Expires, PublicKey: c.PublicKey, Trust: c.Trust,
 	}
 	for _, repo := range s.Catalog.State().Repos {
-		if repo.ID == c.Repo {
-			shown.Repo = repo.Name
+		if slices.Contains(c.Repos, repo.ID) {
+			shown.Repos = append(shown.Repos, repo.Name)
 		}
+	}
+	slices.Sort(shown.Repos)
+	if len(shown.Repos) > 0 {
+		shown.Repo = shown.Repos[0]
 	}
 	return shown
 }
 
 func (s *server) whoami(_ context.Context, r request) (Credential, error) {
-	return s.present(&auth.Credential{ID: r.Who.ID, Name: r.Who.Name, Grant: r.Who.Grant, Expires: r.Who.Expires}), nil
+	return s.presentCaller(r.Who), nil
 }
 
+// listCredentials gives them all, unless a limit is asked for.
 func (s *server) listCredentials(kind auth.Kind) handler {
-	return document(func(ctx context.Context, _ request) (Credentials, error) {
-		if err := s.catchUp(ctx); err != nil {
+	return document(func(ctx context.Context, r request) (Credentials, error) {
+		limit, err := r.limit()
+		if err = cmp.Or(err, s.catchUp(ctx)); err != nil {
 			return Credentials{}, err
 		}
-		list := []Credential{}
-		for _, c := range s.Catalog.Credentials() {
-			if c.Kind == kind {
-				list = append(list, s.present(c))
-			}
+		all, after, paged := s.Catalog.Credentials(), r.query("after"), r.query("limit") != ""
+		start := sort.Search(len(all), func(i int) bool { return placeOf(all[i]) > after })
+		rest := slices.DeleteFunc(all[start:], func(c *auth.Credential) bool { return c.Kind != kind })
+		page := Credentials{Credentials: []Credential{}}
+		if paged && len(rest) > limit {
+			rest, page.Next = rest[:limit], placeOf(rest[limit-1])
 		}
-		slices.SortFunc(list, func(a, b Credential) int { return a.Created.Compare(b.Created) })
-		return Credentials{list}, nil
+		for _, c := range rest {
+			page.Credentials = append(page.Credentials, s.present(c))
+		}
+		return page, nil
 	})
 }
 
-func (s *server) createCredential(kind auth.Kind) handler {
-	return document(func(ctx context.Context, r request) (Credential, error) {
-		var asked NewCredential
-		if err := r.decode(&asked); err != nil {
-			return Credential{}, err
-		}
-		grant, err := s.grant(asked.Permission)
+// placeOf sorts as the catalog's list does, and still marks the place once that credential is revoked.
+func placeOf(c *auth.Credential) string {
+	return fmt.Sprintf("%019d-%s", c.Created.UnixNano(), auth.ShortID(c.ID))
+}
+
+func (s *server) createCredential(kind auth.Kind) func(context.Context, request) (Credential, error) {
+	return func(ctx context.Context, r request) (Credential, error) {
+		asked, grant, err := s.readNewCredential(r)
 		if err != nil {
 			return Credential{}, err
 		}
@@ -103,7 +123,7 @@ func (s *server) createCredential(kind auth.Kind) handler {
 		if err != nil {
 			return Credential{}, invalid("%v", err)
 		}
-		if err := checkName(&record); err != nil {
+		if err := checkName(record.Name); err != nil { // A key may be named after its comment.
 			return Credential{}, err
 		}
 		created := s.present(&record)
@@ -112,15 +132,33 @@ func (s *server) createCredential(kind auth.Kind) handler {
 			err = conflict("%v, and rules go by names; choose another with --name, or revoke that one first", err)
 		}
 		return created, refusalAsConflict(err)
-	})
+	}
 }
 
-func (s *server) grant(asked Permission) (auth.Grant, error) {
+func (s *server) readNewCredential(r request) (asked NewCredential, grant auth.Grant, err error) {
+	if err := r.decode(&asked); err != nil {
+		return asked, grant, err
+	}
+	grant, err = s.grant(r.Who, asked.Permission)
+	return asked, grant, cmp.Or(err, checkName(asked.Name))
+}
+
+func (s *server) grant(by auth.Identity, asked Permission) (auth.Grant, error) {
 	grant := auth.Grant{Access: asked.Access, Refs: asked.Refs}
-	if repo := s.Catalog.State().RepoNamed(asked.Repo); repo != nil {
-		grant.Repo = repo.ID
-	} else if asked.Repo != "" {
-		return grant, notFound("there is no repository %.100q; `coppice repo list` shows those there are", asked.Repo)
+	if asked.Repo != "" {
+		asked.Repos = append(asked.Repos, asked.Repo)
+	}
+	if len(asked.Repos) > maxGrantRepos {
+		return grant, invalid("a credential may name at most %d repositories", maxGrantRepos)
+	}
+	for _, name := range asked.Repos {
+		repo := s.Catalog.State().RepoNamed(name)
+		if repo == nil || !by.Allows(repo.ID, auth.Read) { // A token must not learn which others exist.
+			return grant, notFound("there is no repository %.100q that this token opens; `coppice repo list` shows those there are", name)
+		}
+		if !slices.Contains(grant.Repos, repo.ID) {
+			grant.Repos = append(grant.Repos, repo.ID)
+		}
 	}
 	if err := grant.Validate(); err != nil {
 		return grant, invalid("%v", err)
@@ -151,18 +189,18 @@ func (asked *NewCredential) record(kind auth.Kind, grant auth.Grant) (c auth.Cre
 	return c, secret, nil
 }
 
-func checkName(c *auth.Credential) error {
-	if len(c.Name) > maxNameBytes || strings.ContainsFunc(c.Name, unicode.IsControl) {
+func checkName(name string) error {
+	if len(name) > maxNameBytes || strings.ContainsFunc(name, unicode.IsControl) {
 		return invalid("a name is at most %d printable characters", maxNameBytes)
 	}
-	if strings.Contains(c.Name, ":") {
+	if strings.Contains(name, ":") {
 		return invalid("a name may not have a colon, since the ref log puts one between that name and the user's")
 	}
 	return nil
 }
 
-func (s *server) revokeCredential(kind auth.Kind) handler {
-	return document(func(ctx context.Context, r request) (Credential, error) {
+func (s *server) revokeCredential(kind auth.Kind) func(context.Context, request) (Credential, error) {
+	return func(ctx context.Context, r request) (Credential, error) {
 		var found []*auth.Credential
 		for _, c := range s.Catalog.Credentials() {
 			if id := r.http.PathValue("id"); c.Kind == kind && (auth.ShortID(c.ID) == id || c.Name == id) {
@@ -181,5 +219,5 @@ func (s *server) revokeCredential(kind auth.Kind) handler {
 			return Credential{}, refusalAsConflict(err)
 		}
 		return s.present(found[0]), s.enforce(ctx)
-	})
+	}
 }

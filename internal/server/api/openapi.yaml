@@ -286,12 +286,16 @@ paths:
     get:
       operationId: listTokens
       summary: List tokens, oldest first (admin)
+      parameters: [{ $ref: "#/components/parameters/credentialsLimit" }, { $ref: "#/components/parameters/credentialsAfter" }]
       responses:
         "200": { $ref: "#/components/responses/Credentials" }
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: createToken
-      summary: Create a token, whose secret is in this answer alone (admin)
+      summary: Create a token, whose secret is in this answer alone
+      description: >-
+        An administrator's token is stored. Any other caller mints one, which is not stored or listed, allows no more than
+        its parent, and dies with it. It inherits the parent's refs if none are given, and with no ttl lasts a day at most.
       requestBody: { $ref: "#/components/requestBodies/NewCredential" }
       responses:
         "200": { $ref: "#/components/responses/Credential" }
@@ -299,7 +303,7 @@ paths:
   /api/v1/tokens/{id}:
     delete:
       operationId: revokeToken
-      summary: Revoke a token (admin)
+      summary: Revoke a token, and all that it minted (admin; or for a minted token, itself or an ancestor)
       parameters: [{ $ref: "#/components/parameters/id" }]
       responses:
         "200": { $ref: "#/components/responses/Credential" }
@@ -308,6 +312,7 @@ paths:
     get:
       operationId: listKeys
       summary: List SSH keys, oldest first (admin)
+      parameters: [{ $ref: "#/components/parameters/credentialsLimit" }, { $ref: "#/components/parameters/credentialsAfter" }]
       responses:
         "200": { $ref: "#/components/responses/Credentials" }
         default: { $ref: "#/components/responses/Error" }
@@ -330,6 +335,7 @@ paths:
     get:
       operationId: listTrusts
       summary: List trusted issuers, oldest first (admin)
+      parameters: [{ $ref: "#/components/parameters/credentialsLimit" }, { $ref: "#/components/parameters/credentialsAfter" }]
       responses:
         "200": { $ref: "#/components/responses/Credentials" }
         default: { $ref: "#/components/responses/Error" }
@@ -533,6 +539,9 @@ components:
     token: { type: http, scheme: bearer }
 
   parameters:
+    credentialsLimit:
+      { name: limit, in: query, description: "Without it, all are listed", schema: { type: integer, minimum: 1, maximum: 1000 } }
+    credentialsAfter: { name: after, in: query, description: The next of the page before, schema: { type: string } }
     repo: { name: repo, in: path, required: true, description: NAME or OWNER/NAME, schema: { type: string } }
     ref:
       { name: ref, in: path, required: true, description: The name after refs/, example: heads/main, schema: { type: string } }
@@ -918,19 +927,24 @@ components:
       properties:
         name: { type: string, description: What rules and logs call it }
         access: { $ref: "#/components/schemas/Access" }
-        repo: { type: string, description: Needed unless access is admin }
+        repo: { type: string, description: This or repos is needed unless access is admin }
+        repos: { type: array, items: { type: string } }
         refs: { $ref: "#/components/schemas/Patterns" }
         ttl: { $ref: "#/components/schemas/Duration" }
         public_key: { type: string, description: "For a key: its line of authorized_keys" }
         trust: { $ref: "#/components/schemas/Trust" }
     Credential:
       type: object
-      required: [id, access]
+      description: The revocation of a minted token gives only id and expires. Every other answer has access.
+      required: [id]
       properties:
         id: { type: string }
         name: { type: string }
         access: { $ref: "#/components/schemas/Access" }
-        repo: { type: string }
+        repo: { type: string, description: The first of repos }
+        repos: { type: array, items: { type: string } }
+        root: { type: string, description: "For a minted token: the name of the stored credential that it counts as" }
+        subject: { type: string, description: "The holder, as a trusted issuer names them" }
         refs: { $ref: "#/components/schemas/Patterns" }
         created: { $ref: "#/components/schemas/Time" }
         expires: { $ref: "#/components/schemas/Time" }
@@ -942,6 +956,7 @@ components:
       required: [credentials]
       properties:
         credentials: { type: array, items: { $ref: "#/components/schemas/Credential" } }
+        next: { type: string, description: Set if there are more }
     Trust:
       type: object
       required: [issuer, audience, claims]
@@ -950,5 +965,6 @@ components:
         audience: { type: string }
         claims:
           type: object
-          description: A pattern for each claim that a token must have
-          additionalProperties: { type: string }
+          description: For each claim that a token must have, a pattern, or several of which one must match
+          additionalProperties: { oneOf: [{ type: string }, { type: array, items: { type: string } }] }
+        keys: { type: object, description: The JSON Web Key Set of an issuer that nodes cannot call }

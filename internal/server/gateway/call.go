@@ -279,7 +279,11 @@ func unauthorized(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, auth.ErrUnrecognised), errors.Is(err, auth.ErrExpired):
+	case errors.Is(err, auth.ErrIssuerAway):
+		return Problemf(http.StatusServiceUnavailable, "%v", err)
+	case errors.Is(err, auth.ErrExpired):
+		return Problemf(http.StatusUnauthorized, "%v; get a new one", err)
+	case errors.Is(err, auth.ErrUnrecognised):
 		return Problemf(http.StatusUnauthorized, "%v; ask an administrator for a new one", err)
 	}
 	return Problemf(http.StatusUnauthorized, "%v", err)

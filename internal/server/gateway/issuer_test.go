@@ -34,8 +34,8 @@ func (s *site) trust() *issuer {
 	i.replaceKey()
 	http.DefaultTransport = i
 	s.t.Cleanup(func() { http.DefaultTransport = usual })
-	trust := auth.Trust{Issuer: issuerURL, Audience: "coppice", Claims: map[string]cluster.Pattern{"sub": "*"}}
-	record, _ := auth.NewTrust(trust, "ci", auth.Grant{Access: auth.Write, Repo: s.Cluster.Repo.ID})
+	trust := auth.Trust{Issuer: issuerURL, Audience: "coppice", Claims: map[string]auth.List[cluster.Pattern]{"sub": {"*"}}}
+	record, _ := auth.NewTrust(trust, "ci", auth.Grant{Access: auth.Write, Repos: []cluster.RepoID{s.Cluster.Repo.ID}})
 	if err := s.Catalog.PutCredential(s.t.Context(), record); err != nil {
 		s.t.Fatal(err)
 	}

@@ -64,7 +64,7 @@ func TestBadCredentialsAreRefusedAndNeverLogged(t *testing.T) {
 			"revoked":              {"eve", revoked, 401, 401},
 			"expired":              {"eve", expired, 401, 401},
 			"swapped":              {s.Token(auth.Write), "eve-the-user", 401, 401},
-			"another repository's": {"eve", s.Token(auth.Write, func(c *auth.Credential) { c.Repo++ }), 404, 404},
+			"another repository's": {"eve", s.Token(auth.Write, func(c *auth.Credential) { c.Repos[0]++ }), 404, 404},
 			"read only":            {"eve", s.Token(auth.Read), 200, 403},
 		} {
 			body := s.pushOf("refs/heads/evil", object.ID{}, name)
@@ -211,7 +211,7 @@ func TestRefPatternsBindPushesAndTheMergeQueue(t *testing.T) {
 func TestAnotherRepositorysObjectsAreOutOfReach(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
 		other, _ := s.Catalog.CreateRepo(t.Context(), cluster.NewRepo("other"))
-		token := s.Token(auth.Write, func(c *auth.Credential) { c.Repo = other.ID })
+		token := s.Token(auth.Write, func(c *auth.Credential) { c.Repos[0] = other.ID })
 		for _, id := range s.Client.Reachable(s.First) {
 			var body bytes.Buffer
 			w := protocol.NewWriter(&body)

@@ -101,7 +101,7 @@ func (w *world) isDown(shard cluster.ShardID) bool {
 }
 
 func (w *world) user(name string) Caller {
-	grant := auth.Grant{Access: auth.Write, Repo: w.Repo.ID}
+	grant := auth.Grant{Access: auth.Write, Repos: []cluster.RepoID{w.Repo.ID}}
 	return Caller{Repo: w.Repo, Who: auth.Identity{ID: "token", User: name, Grant: grant}}
 }
 

@@ -32,7 +32,7 @@ const (
 	// A holder's links to a bulk that are made within one linkWindow are the same, so that a CDN can cache
 	// them, and they last until the end of the next.
 	linkWindow = time.Hour
-	linkFormat = 2
+	linkFormat = 3
 
 	// maxDownloads read ahead of their clients, and as many others may be reading from storage.
 	maxDownloads = 64
@@ -77,6 +77,7 @@ func (s signer) link(b grant) string {
 	w.Int(b.expires.Unix())
 	w.Text(b.holder.ID)
 	w.Int(b.holder.Created)
+	w.Text(b.holder.Minted)
 	w.Fixed(b.checksum[:])
 	w.Uint(uint64(b.packs[0].Name.Repo))
 	w.Uint(uint64(b.packs[0].Name.Slot))
@@ -102,7 +103,7 @@ func (s signer) check(path string) (b grant, ok bool) {
 		return grant{}, false
 	}
 	b.expires = time.Unix(in.Int(), 0)
-	b.holder = auth.Issue{ID: in.Text(), Created: in.Int()}
+	b.holder = auth.Issue{ID: in.Text(), Created: in.Int(), Minted: in.Text()}
 	in.Fixed(b.checksum[:])
 	repo, slot := cluster.RepoID(in.Uint()), cluster.Slot(in.Uint())
 	b.line.Ref = in.Text()

@@ -105,7 +105,7 @@ func (l *Lander) recheck(ctx context.Context, watermark int64, tickets []*ticket
 		if t.result.Err != nil || repo == nil { // The push refuses a repository that is gone.
 			continue
 		}
-		if (auth.Issue{ID: t.caller.Credential, Created: t.issued}).Revoked(l.config.Policy) {
+		if (auth.Issue{ID: t.caller.Credential, Created: t.issued, Minted: t.minted}).Revoked(l.config.Policy) {
 			return nil, &push.Refusal{Reason: push.Policy, Message: "your token or key was revoked while the change waited"}
 		}
 		if err := push.MayPush(repo, t.ref, t.pusher); err != nil {

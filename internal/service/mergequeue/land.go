@@ -170,6 +170,7 @@ func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checke
 	target, _ := Target(req.Commands[0].Ref)
 	c := &change{repo: req.Repo, ref: target, style: style, pusher: req.Pusher, user: req.User, tip: req.Commands[0].New}
 	c.caller, c.issued, c.limited = budget.CallerOf(ctx), req.Credential.Created, req.Quota != nil
+	c.minted = req.Credential.Minted
 	result := push.Result{Err: l.check(ctx, req, c)}
 	checked()
 	if result.Err == nil {
@@ -436,6 +437,8 @@ type change struct {
 	tip    object.ID
 	// issued says which issue of the caller's credential sent it, and revision is that of a catalog which had that.
 	issued, revision int64
+	// minted is the ID of the minted token that sent it, if one did.
+	minted string
 	// commits are those that the branch lacked, parents first, and pack is what they add to it.
 	commits []object.ID
 	pack    []byte

@@ -28,6 +28,7 @@ func (c *change) fields(m *message.Codec) {
 	message.Int(m, 13, &c.issued)
 	message.Bool(m, 14, &c.limited)
 	message.Int(m, 15, &c.repo.ID)
+	message.Text(m, 16, &c.minted)
 }
 
 func (c *change) encode() []byte {

@@ -49,7 +49,7 @@ func (g *Gateway) Token(access auth.Access, edit ...func(*auth.Credential)) stri
 	secret := auth.NewSecret()
 	record := auth.NewToken(secret, access.String(), auth.Grant{Access: access})
 	if access != auth.Admin {
-		record.Repo = g.Cluster.Repo.ID
+		record.Repos = []cluster.RepoID{g.Cluster.Repo.ID}
 	}
 	for _, edit := range edit {
 		edit(&record)
