@@ -268,7 +268,7 @@ func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 	return push.Request{
 		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Scope: c.Scope, Commands: ch.updates,
 		Credential: c.Who.Issue(), Admin: c.Who.Access == auth.Admin,
-		Pack: ch.pack, Upload: ch.upload, Quota: ch.quota, Received: ch.received, Resent: ch.resent,
+		Pack: ch.pack, Upload: ch.upload, Quota: ch.quota, Received: ch.received, Resent: ch.resent, Lister: g.Views,
 		Nearby: func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
 		Recheck: func(ctx context.Context, revision int64) (*cluster.State, error) {
 			return g.recheckAt(ctx, c, revision)

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
+	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/support/budget"
@@ -18,19 +20,38 @@ const tagsReadAtOnce = 1024
 func (g *Gateway) updateShown(ctx context.Context, t *ticket, ch change) []push.Result {
 	all, there := ch.updates, g.tagsInTheWay(ctx, t.call, ch)
 	if len(there) == 0 {
-		return g.update(ctx, t, ch)
+		results := g.update(ctx, t, ch)
+		if _, spent := errors.AsType[*quota.Exceeded](results[0].Err); spent && g.isLoneTagThere(ctx, t, ch) {
+			results[0] = alreadyMade(all[0], g.Confirm(ctx, t.call))
+		}
+		return results
 	}
 	confirmed := g.Confirm(ctx, t.call)
 	ch.updates = slices.DeleteFunc(slices.Clone(all), func(u protocol.Update) bool { return there[u] })
 	rest, results := g.update(ctx, t, ch), make([]push.Result, len(all))
 	for i, u := range all {
 		if there[u] {
-			results[i] = push.Result{Ref: u.Ref, Old: u.New, New: u.New, Err: confirmed}
+			results[i] = alreadyMade(u, confirmed)
 		} else {
 			results[i], rest = rest[0], rest[1:]
 		}
 	}
 	return results
+}
+
+func alreadyMade(u protocol.Update, err error) push.Result {
+	return push.Result{Ref: u.Ref, Old: u.New, New: u.New, Err: err}
+}
+
+// isLoneTagThere reads the one tag of a push after its refusal. To do that first would add a trip to each creation of a tag.
+func (g *Gateway) isLoneTagThere(ctx context.Context, t *ticket, ch change) bool {
+	isLoneTag := len(ch.updates) == 1 && createsTag(ch.updates[0])
+	if !isLoneTag || slices.Contains(ch.options, optionCreateOnly) {
+		return false
+	}
+	t.end() // The read must not wait for permits while the push holds others.
+	there := map[protocol.Update]bool{}
+	return g.noteTagsThere(ctx, t.call, ch.updates, there) == nil && len(there) > 0
 }
 
 // tagsInTheWay returns the creations of tags that are as asked already. It reads none unless something would be refused,

@@ -45,7 +45,7 @@ func parseQuery(prefixes []string, scope string) (q query) {
 			for _, form := range forms {
 				times[form[0]+name+form[1]]--
 			}
-			if name == head {
+			if meansHead(name) {
 				q.head = true
 			} else {
 				q.names = append(q.names, name)
@@ -81,6 +81,9 @@ func lastRefspec(prefixes []string) string {
 	}
 	return prefixes[len(prefixes)-1]
 }
+
+// meansHead is true of no name as well, which is how Git asks for the source of a refspec such as ":topic".
+func meansHead(name string) bool { return name == head || name == "" }
 
 func lastForm(prefix string) (name string, ok bool) {
 	last := forms[len(forms)-1]
@@ -144,7 +147,7 @@ func (q *query) likelyRef() string {
 // NamedRef returns a ref that has the slot of the first one that some prefixes ask for by name, if any.
 func NamedRef(prefixes []string) string {
 	for _, prefix := range prefixes {
-		if name, ok := lastForm(prefix); ok && name != head {
+		if name, ok := lastForm(prefix); ok && !meansHead(name) {
 			first, _ := candidates(name)
 			return first[0]
 		}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -173,4 +175,11 @@ func (r *refresher) overflow() error {
 // listedRange is the listed refs that have a prefix.
 func (s *repoState) listedRange(prefix string) refstore.Range {
 	return refstore.Range{Repo: s.ID, Prefix: prefix, Except: &s.unlisted}
+}
+
+// ListedRefs scans the listed refs. It leaves out those of a shard that is down, and then ends with refstore.ErrPartial.
+func (v *Views) ListedRefs(ctx context.Context, repo *cluster.Repo) iter.Seq2[refdb.Tip, error] {
+	listed := v.stateOf(repo).listedRange(allRefs)
+	listed.Partial = v.lacksAShard()
+	return v.refDB.List(ctx, listed)
 }

@@ -87,6 +87,7 @@ type push struct {
 	store    *objectdb.Store
 	pusher   *Pusher
 	incoming *incoming
+	holders  holders
 	// forwarded is set at a branch's owner, which only builds.
 	forwarded bool
 	// salvaging is set for a Salvage, and for a push with no pack once it has met a lost one.

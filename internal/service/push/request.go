@@ -3,6 +3,7 @@ package push
 import (
 	"context"
 	"io"
+	"iter"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
@@ -51,6 +52,8 @@ type Request struct {
 	Shown func(ctx context.Context, ref string) bool
 	// Nearby, if not nil, names refs that the caller was shown, and so may have left objects out for.
 	Nearby func(context.Context) []string
+	// Lister, if not nil, has the listed refs, which the caller may have been shown as well.
+	Lister Lister
 	// MayCreate, if not nil, is asked before each ref is created, with a context that ends after the swap.
 	// Its error is the message of a refusal.
 	MayCreate func(ctx context.Context, ref string) error
@@ -93,4 +96,9 @@ type Result struct {
 	// Err is a *Refusal if the change is at fault, and wraps refstore.ErrUnknown if it may have been
 	// applied. Any other error is a failure of the server, which changed nothing.
 	Err error
+}
+
+// A Lister yields the refs that a repository's policy lists, as far as their shards are up.
+type Lister interface {
+	ListedRefs(context.Context, *cluster.Repo) iter.Seq2[refdb.Tip, error]
 }

@@ -338,10 +338,14 @@ func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, b
 		e, found, err = s.entryAtHand(ctx, id)
 	}
 	if !found && err == nil && s.push.Scope != "" {
-		s.note(s.addHolder(ctx, id))
+		s.addScopeHolder(ctx, id)
 		e, found, err = s.entryAtHand(ctx, id)
 	}
 	if !found && err == nil && s.addFormerLines(ctx) {
+		e, found, err = s.entryAtHand(ctx, id)
+	}
+	if !found && err == nil && s.push.Lister != nil {
+		s.addListedHolder(ctx, id)
 		e, found, err = s.entryAtHand(ctx, id)
 	}
 	if !found && err == nil {
