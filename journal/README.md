@@ -86,6 +86,8 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [who-calls-whom](who-calls-whom.md): A full mesh of connections, and not relays.
 - [timeouts](timeouts.md): Deriving timeouts from one round trip that operators can set.
 - [node-identity](node-identity.md): Proving which node answers at an address.
+- [secret-rotation](secret-rotation.md): Replacing the cluster's secret, and keeping the keys that must outlast it.
+- [minted-tokens](minted-tokens.md): Signed tokens that cost the catalog nothing, and the cache of issuers' keys.
 - [cluster-time](cluster-time.md): Outvoting a wrong clock, and fencing a sleeping node.
 - [healthy](healthy.md): What "healthy" and "ready" mean.
 - [slow-machines](slow-machines.md): One judgement of a peer's health, for machines that are slow and not dead.

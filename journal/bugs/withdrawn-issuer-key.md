@@ -4,8 +4,8 @@
 
 **Cause.** A node read an issuer's keys again only when it met one that it did not know.
 
-**Fix.** An issuer's keys are kept for ten minutes, and so is a signature that they bore out.
+**Fix.** An issuer's keys are believed for 20 minutes, and each request looks up the key that signed its token.
 
-**Cost.** An issuer that is down for longer than that keeps its jobs out. Each node calls it twice in ten minutes.
+**Cost.** An issuer that is down for longer than that keeps its jobs out. A node that uses it calls it twice in two minutes.
 
 **Test.** `TestAKeyThatItsIssuerWithdrawsStopsWorking` in `internal/cluster/auth`.

@@ -22,11 +22,13 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 )
 
+var noState cluster.State
+
 type ring map[string]*Credential
 
 func (r ring) Credential(id string) *Credential { return r[id] }
 
-func (ring) State() *cluster.State { return &cluster.State{} }
+func (ring) State() *cluster.State { return &noState }
 func (ring) Secrets() Secrets      { return nil }
 func (ring) Keys() Keys            { return Keys{Tokens: make([]byte, keyBytes)} }
 
