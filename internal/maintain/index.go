@@ -186,13 +186,12 @@ func (w *Worker) rebuildIndex(ctx context.Context, scan *shardScan) int {
 		if repo == nil {
 			return nil
 		}
-		forksLost, failure := w.restoreForks(ctx, repo, r)
 		rootsLost, err := w.restoreRoots(ctx, repo, r)
-		if forksLost || rootsLost {
+		if rootsLost {
 			lost.Add(1)
 			reindexedLines.Inc()
 		}
-		return cmp.Or(failure, err)
+		return err
 	})
 	return int(lost.Load())
 }
@@ -215,31 +214,6 @@ func (w *Worker) restoreRoots(ctx context.Context, repo *cluster.Repo, r *refdb.
 		return batch.add(ctx, objectdb.RootEntry(repo.ID, root.ID, r.Line.Name, now))
 	})
 	return true, errors.Join(err, batch.flush(ctx))
-}
-
-// restoreForks writes the notes of a ref's forks that the index has lost. A set that is full, or that names a trunk, is
-// not taken for complete, and needs no more.
-func (w *Worker) restoreForks(ctx context.Context, repo *cluster.Repo, r *refdb.Record) (lost bool, _ error) {
-	if !r.Exists() {
-		return false, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	var missing []index.Entry
-	for _, fork := range w.ObjectDB.ForkEntries(ctx, repo, r.Line, &refdb.Record{}) {
-		notes, err := w.ObjectDB.Index.Get(ctx, fork.Key, index.MaxMembers)
-		if err != nil {
-			return false, err
-		}
-		suffices := func(note index.Entry) bool { return note.Member == fork.Member || repo.HasBeenTrunk(note.Member) }
-		if len(notes) < index.MaxMembers && !slices.ContainsFunc(notes, suffices) {
-			missing = append(missing, fork)
-		}
-	}
-	if len(missing) == 0 {
-		return false, nil
-	}
-	return true, w.ObjectDB.Index.Put(ctx, missing...)
 }
 
 // probeIndex reports whether the index leads to a line from its last root, and from one drawn at random.

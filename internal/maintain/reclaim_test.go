@@ -225,37 +225,6 @@ func TestLostIndexEntriesAreRebuilt(t *testing.T) {
 	})
 }
 
-// Among very many refs, a request to deepen takes the lack of a note for proof that no ref borrows a line.
-func TestLostNotesOfForksAreWrittenAgain(t *testing.T) {
-	const release, stacked, bare = "refs/heads/release", "refs/heads/stacked", "refs/heads/bare"
-	for trunkNow, want := range map[string][]string{trunk: {bare, stacked}, stacked: {stacked}} {
-		inWorld(t, func(t *testing.T, w *world) {
-			tip := w.grow(release, 2)
-			w.share(release)
-			w.commit(stacked, tip)
-			w.point(bare, tip)
-			key := objectdb.ForkKey(w.Repo.ID, line.Mark{Line: w.Record(release).Line.ID, Position: 2})
-			expectNoted := func(want ...string) {
-				t.Helper()
-				notes, err := w.Index.Get(t.Context(), key, index.MaxMembers)
-				var refs []string
-				for _, note := range notes {
-					refs = append(refs, note.Member)
-				}
-				slices.Sort(refs)
-				if err != nil || !slices.Equal(refs, want) {
-					t.Fatalf("with %s as trunk, the refs that are noted are %q (%v)", trunkNow, refs, err)
-				}
-			}
-			expectNoted(bare, stacked)
-			w.Index, w.Repo.Trunk = index.NewMemory(), trunkNow
-			w.startWorker(&process{})
-			time.Sleep(grace)
-			expectNoted(want...)
-		})
-	}
-}
-
 func TestWhatALinesCommitsStandForIsWrittenAgainToALostIndex(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		client, pushed := pushtest.NewClient(), object.ID{1}

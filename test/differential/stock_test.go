@@ -43,6 +43,9 @@ func (g *game) excuse(s step, owned, before set, r pair[result]) string {
 	case s.has("--depth=1") && len(onlyStock) == 0 && g.followedTagsTo(s.clone, owned, onlyCoppice):
 		g.compareRefs(s, r)
 		return "followed no tag to a commit that only Coppice had sent, and so made it no boundary"
+	case s.has("--deepen") && len(onlyCoppice) == 0 && !slices.ContainsFunc(onlyStock, func(id string) bool { return !g.hides(id, before) }):
+		g.compareRefs(s, r)
+		return "put a new edge in front of the old boundary"
 	case s.has("--deepen") && maps.Equal(shallow.coppice, g.deepened(s, before, shallow.coppice)):
 		if deepensFromWants() {
 			return "counted --deepen from the nearest shallow commit alone"
@@ -140,7 +143,14 @@ func (g *game) deepened(s step, before, found set) set {
 		}
 		level = next
 	}
+	maps.DeleteFunc(after, func(id string, _ bool) bool { return !found[id] && g.hides(id, before) })
 	return after
+}
+
+// hides reports whether a new edge has a commit of the old boundary behind it.
+func (g *game) hides(edge string, before set) bool {
+	behind := strings.Fields(g.ask(g.stock, stockRepo, "rev-list", edge))
+	return !before[edge] && slices.ContainsFunc(behind, func(id string) bool { return before[id] })
 }
 
 // followedTagsTo reports whether each commit is out of the stock twin's reach, and has a tag in Coppice's twin

@@ -16,7 +16,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/fetch"
@@ -25,7 +24,6 @@ import (
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/space"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // agents is a prefix that the world's listings leave out, as a large repository's do.
@@ -446,9 +444,7 @@ func TestShallowCloneAmongACrowdDeepensWhatItPushedUnderOtherNames(t *testing.T)
 	orphanedStack{ref: agents + "stacked", crowded: true, renamed: true, pushed: true}.deepen(t)
 }
 
-// Pushes do not note what they borrow from trunk, so no one can say whether a ref reaches what trunk has dropped.
-func TestDeepeningAmongACrowdIsRefusedOnlyIfNothingTellsWhetherARefReachesTheBoundary(t *testing.T) {
-	const stacked = agents + "stacked"
+func TestDeepeningAmongACrowdNeedsNoNoteOfWhoBorrowsALine(t *testing.T) {
 	for _, dropper := range []string{topic, trunk} {
 		w := newWorld(t, 0)
 		base := w.edit(trunk, "README", 0)
@@ -458,102 +454,29 @@ func TestDeepeningAmongACrowdIsRefusedOnlyIfNothingTellsWhetherARefReachesTheBou
 		w.share(dropper)
 		c := w.newClone()
 		c.fetch(protocol.FetchRequest{Wants: w.listed(dropper), Depth: 1})
-		if dropper == trunk {
-			w.commit(stacked, pushtest.Files{"more": "1"}, edge)
-		} else {
-			w.commit(stacked, pushtest.Files{"more": "1"}, next)
-		}
+		w.commit(agents+"stacked", pushtest.Files{"more": "1"}, edge)
+		lookups := index.NewMemory()
+		must(0, lookups.Put(t.Context(), objectdb.RootEntry(w.Repo.ID, edge, w.Record(dropper).Line.Name, time.Now())))
 		w.commit(dropper, pushtest.Files{"forced": "1"}, base)
+		w.reconnect(w.Packs, lookups)
 
-		deepen := protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1, DeepenRelative: true}
-		if dropper == topic {
-			if c.fetch(deepen); !c.shallow[edge] {
-				t.Error("a commit that no ref reaches was deepened")
-			}
-			continue
-		}
-		doubtful := deepen
-		doubtful.Shallows, doubtful.Done = []object.ID{edge}, true
-		if _, err := w.ask(&doubtful); !strings.Contains(fmt.Sprint(err), "cannot tell") {
-			t.Errorf("in doubt, the fetch ended in %v", err)
-		}
-		deepen.Wants = w.listed(stacked)
-		if c.fetch(deepen); c.shallow[edge] || !c.shallow[next] {
-			t.Error("the branch was not deepened, though it was named")
+		c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1, DeepenRelative: true})
+		if c.shallow[edge] || !c.shallow[next] {
+			t.Errorf("once %s had dropped the boundary, it was not moved", dropper)
 		}
 	}
 }
 
-// deepenWithoutNotes has a branch stacked on a topic that is then deleted, and loses the index. Another branch may then borrow from
-// the topic. A request to deepen must move the boundary, or fail.
-func deepenWithoutNotes(t *testing.T, borrowedAgain bool) {
+func TestDeepeningPastAMergeHidesNothingThatTheClientHad(t *testing.T) {
 	w := newWorld(t, 0)
-	base := w.edit(trunk, "README", 0)
-	w.crowd()
-	w.push(topic, base, base)
-	next, edge := w.edit(topic, "notes", 0), w.edit(topic, "notes", 1)
-	w.share(topic)
-	w.commit(agents+"stacked", pushtest.Files{"more": "1"}, edge)
-	lookups := index.NewMemory()
-	if borrowedAgain {
-		w.commit(agents+"later", pushtest.Files{"more": "2"}, next)
-		fork := line.Mark{Line: w.Record(topic).Line.ID, Position: 1}
-		must(0, lookups.Put(t.Context(), objectdb.ForkEntry(w.Repo.ID, fork, agents+"later", time.Now())))
-	}
-	must(0, lookups.Put(t.Context(), objectdb.RootEntry(w.Repo.ID, edge, w.Record(topic).Line.Name, time.Now())))
-	w.push(topic, object.ID{})
-	w.reconnect(w.Packs, lookups)
-	r, err := w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Shallows: []object.ID{edge}, Depth: 1, DeepenRelative: true, Done: true})
-	if !strings.Contains(fmt.Sprint(err), "cannot tell") && !slices.Contains(r.sections["shallow-info"], "unshallow "+edge.String()) {
-		t.Errorf("the boundary was left where it was, with the error %v", err)
-	}
-}
-
-func TestDeepeningAmongACrowdDoesNotTakeALineWithNoNotesForUnborrowed(t *testing.T) {
-	deepenWithoutNotes(t, false)
-}
-
-func TestDeepeningAmongACrowdDoesNotTakeSomeOfALinesNotesForAll(t *testing.T) {
-	knownbug.Expect(t, "lost-forks-stay-lost", "the boundary was left where it was")
-	deepenWithoutNotes(t, true)
-}
-
-// The topic is reset to a side branch that it had merged. Its new line copies that from a shared one, and so is shared itself.
-func TestDeepeningAmongACrowdIsNotRefusedForALineThatWasSharedWithNoBorrower(t *testing.T) {
-	w := newWorld(t, 0)
-	base := w.edit(trunk, "README", 0)
-	w.crowd()
-	fork := w.commit(topic, pushtest.Files{"fork": "1"}, base)
-	dropped, side := w.commit(topic, pushtest.Files{"dropped": "1"}, fork), w.author.Commit(pushtest.Files{"side": "1"}, fork)
-	w.push(topic, w.author.Commit(pushtest.Files{"merged": "1"}, dropped, side), dropped)
-	w.share(topic)
-	edge := w.commit(topic, pushtest.Files{"edge": "1"}, side)
-	if !w.Record(topic).Line.Shared() {
-		t.Fatal("the new line is private")
-	}
-	w.push(topic, object.ID{})
-	if _, err := w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Shallows: []object.ID{edge}, Depth: 1, DeepenRelative: true, Done: true}); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestDeepeningAmongACrowdDoesNotPassOverWhatAFormerTrunkLeftToABranch(t *testing.T) {
-	w := newWorld(t, 0)
-	base := w.edit(trunk, "README", 0)
-	w.crowd()
-	w.commit(topic, pushtest.Files{"other": "1"}, base)
-	w.edit(trunk, "notes", 0)
-	edge := w.edit(trunk, "notes", 1)
+	commits := w.longTrunk(3)
+	side := w.commit(topic, pushtest.Files{"side": "2"}, w.commit(topic, pushtest.Files{"side": "1"}, commits[3]))
+	w.commit(trunk, pushtest.Files{"side": "2"}, commits[3], side)
 	c := w.newClone()
-	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
-	w.commit(agents+"stacked", pushtest.Files{"more": "1"}, edge)
-	w.push(trunk, object.ID{})
-	w.Repo.RetireTrunk()
-	w.Repo.Trunk = topic
-
-	deepen := protocol.FetchRequest{Wants: w.listed(topic), Depth: 1, DeepenRelative: true, Shallows: []object.ID{edge}, Done: true}
-	if _, err := w.ask(&deepen); !strings.Contains(fmt.Sprint(err), "cannot tell") {
-		t.Errorf("in doubt, the fetch ended in %v", err)
+	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 3})
+	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1, DeepenRelative: true})
+	if len(c.shallow) != 1 || !c.shallow[commits[1]] {
+		t.Errorf("the boundary is %v, and not %v", c.shallow, commits[1])
 	}
 }
 

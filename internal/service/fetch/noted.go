@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,14 +13,9 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// A partial clone later asks for a file by its id alone, and a shallow one asks to deepen commits that it does not say
-// which refs reach. A large repository has too many refs to search them all, but only those that the clone has fetched
-// matter. So such a fetch leaves notes in the index. The clone may have another credential and user name by the time of
-// its later request, so the notes are kept under what that request will name, as far as that can be afforded:
-//
-//	a shallow clone   the refs that it fetched, under the place where each leaves trunk; pushes note the other forks
-//	a partial clone   the commit of each file that it may lack, for each shared line but trunk's
-//	                  and the refs that it fetched, under its credential and under its user name
+// A partial clone later asks for a file by its id alone. A large repository has too many refs to search them all, but only
+// those that the clone has fetched matter. So its fetches leave notes in the index: the commit of each file that it may lack,
+// for each shared line but trunk's, and the refs that it fetched, under its credential and under its user name.
 
 // maxNotedRefs is the most wants for which one fetch leaves notes. More than that come from a listing, whose refs are
 // searched anyway, and would crowd the others out.
@@ -82,11 +76,6 @@ func (s *session) refNotes(ctx context.Context) []index.Entry {
 			notes = append(notes, note(keys[0], index.Quorum))
 			for _, key := range keys[1:] {
 				named = append(named, note(key, index.Quorum))
-			}
-		}
-		for _, base := range w.line.Bases {
-			if m := (line.Mark{Line: base.ID, Position: w.needs.At(base.ID)}); s.boundary != nil && base.Ref == s.Repo.Trunk && m.Position > 0 {
-				notes = append(notes, note(objectdb.ForkKey(s.Repo.ID, m), index.Async))
 			}
 		}
 	}
@@ -154,39 +143,6 @@ func (s *session) notedLines(ctx context.Context, keys ...index.Key) (names []li
 		}
 	}
 	return names, nil
-}
-
-// notedBorrowers names refs that may have left a root's line after it, the nearest first, and reports whether there can be no
-// other. Pushes do not note what any trunk has or had, and a set that is full has dropped some. A line is shared for some borrower's
-// sake, or else notes its own ref. So if it has no note anywhere, the index has lost them.
-func (s *session) notedBorrowers(ctx context.Context, root objectdb.Root) (refs []string, all bool, err error) {
-	refs, all, err = s.borrowersFrom(ctx, root.Line, root.Position)
-	if err == nil && all && len(refs) == 0 && root.Position >= objectdb.ForkPositions {
-		refs, _, err = s.borrowersFrom(ctx, root.Line, 0)
-	}
-	return refs, all && len(refs) > 0, err
-}
-
-func (s *session) borrowersFrom(ctx context.Context, l *objectdb.Line, from line.Position) (refs []string, all bool, _ error) {
-	all = !s.Repo.HasBeenTrunk(l.Ref)
-	m := line.Mark{Line: l.ID, Position: from - from%objectdb.ForkPositions}
-	for ; m.Position <= l.Len(); m.Position += objectdb.ForkPositions {
-		if len(refs) >= maxScannedKeys {
-			return refs, false, nil
-		}
-		if err := s.usage.work(ctx, stepsPerCall); err != nil {
-			return nil, false, err
-		}
-		notes, err := s.reader.Index.Get(ctx, objectdb.ForkKey(s.Repo.ID, m), index.MaxMembers)
-		if err != nil && !errors.Is(err, index.ErrIncomplete) {
-			return nil, false, err
-		}
-		all = all && err == nil && len(notes) < index.MaxMembers
-		for _, note := range notes {
-			refs, all = append(refs, note.Member), all && !s.Repo.HasBeenTrunk(note.Member)
-		}
-	}
-	return refs, all, nil
 }
 
 // onNotedRefs searches what the caller has fetched with a filter.

@@ -2,17 +2,12 @@ package fetch
 
 import (
 	"context"
-	"errors"
-	"iter"
 	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
-	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -69,22 +64,13 @@ func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
 		var err error
 		b.lifted, err = s.shallowRoots(ctx, func(objectdb.Root) (bool, error) { return true, nil })
 		return b, err
-	case args.Depth > 0 && args.DeepenRelative:
-		// The client may own all that lies behind the boundary of a branch that is gone. A new boundary
-		// drawn from there would cut its other branches short.
-		live := liveness{session: s, pinned: map[line.ID]bool{}, doubtful: set{}, noted: map[index.Key]borrowers{}}
-		starts, err := s.shallowRoots(ctx, func(root objectdb.Root) (bool, error) { return live.reaches(ctx, root) })
-		if err != nil {
-			return nil, err
-		}
-		if err := live.refuseDoubtful(starts); err != nil {
-			return nil, err
-		}
-		return b, b.drawAtDepth(ctx, starts, args.Depth+1)
 	}
 	starts, err := s.wantedCommits(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if args.Depth > 0 && args.DeepenRelative {
+		return b, s.deepen(ctx, b, starts)
 	}
 	if args.Depth > 0 {
 		return b, b.drawAtDepth(ctx, starts, args.Depth)
@@ -234,139 +220,6 @@ func (s *session) shallowRoots(
 		err = search.unanswered()
 	}
 	return roots, err
-}
-
-// liveness tells the commits that a ref reaches from those that only a pin keeps.
-type liveness struct {
-	*session
-	// pinned says of each line that was asked about whether its ref has left it.
-	pinned       map[line.ID]bool
-	wanted, live *ancestry
-	// crowded says that live is not the history of every ref.
-	crowded bool
-	// doubtful are the commits that a ref which was not asked may reach.
-	doubtful set
-	// noted holds the borrowers from each place that was asked about.
-	noted map[index.Key]borrowers
-}
-
-// borrowers is the history of the refs that are noted as borrowing a line. All says that no other ref does.
-type borrowers struct {
-	*ancestry
-	all bool
-}
-
-func (l *liveness) reaches(ctx context.Context, root objectdb.Root) (bool, error) {
-	if l.wanted == nil {
-		tips, err := l.wantedCommits(ctx)
-		if err != nil {
-			return false, err
-		}
-		l.wanted = newAncestry(tips, nil)
-	}
-	if reached, err := l.wanted.reaches(ctx, root); reached || err != nil {
-		return reached, err
-	}
-	if _, known := l.pinned[root.Line.ID]; !known {
-		pinned, err := l.isPinned(ctx, root.Line)
-		if err != nil {
-			return false, err
-		}
-		l.pinned[root.Line.ID] = pinned
-	}
-	// A ref reaches all of its own line, and of another's only if that is shared.
-	if pinned := l.pinned[root.Line.ID]; !pinned || !root.Line.Shared() {
-		return !pinned, nil
-	}
-	key := objectdb.ForkKey(l.Repo.ID, root.Mark())
-	if _, known := l.noted[key]; !known {
-		refs, all, err := l.notedBorrowers(ctx, root)
-		if err != nil {
-			return false, err
-		}
-		history, err := l.historyOf(ctx, refs)
-		if err != nil {
-			return false, err
-		}
-		l.noted[key] = borrowers{history, all}
-	}
-	if reached, err := l.noted[key].reaches(ctx, root); reached || err != nil {
-		return reached, err
-	}
-	if l.live == nil {
-		refs, err := l.someRefs(ctx)
-		if err == nil {
-			l.live, err = l.historyOf(ctx, refs)
-		}
-		if err != nil {
-			return false, err
-		}
-		l.crowded = len(refs) == maxScannedKeys
-	}
-	reached, err := l.live.reaches(ctx, root)
-	if !reached && err == nil && l.crowded && !l.noted[key].all {
-		l.doubtful[root.ID] = struct{}{}
-	}
-	return reached, err
-}
-
-// refuseDoubtful fails if a commit was in doubt, and no other copy of it has been reached. Either guess could be wrong.
-func (l *liveness) refuseDoubtful(reached []objectdb.Root) error {
-	for _, root := range reached {
-		delete(l.doubtful, root.ID)
-	}
-	for id := range l.doubtful {
-		return refuse("among so many refs, --deepen cannot tell whether any still reaches %s, where your history ends; "+
-			"use --depth, or fetch by name the branch that has it", id)
-	}
-	return nil
-}
-
-// isPinned reports whether a line's ref has left it.
-func (s *session) isPinned(ctx context.Context, l *objectdb.Line) (bool, error) {
-	record, err := s.reader.RefDB.Line(ctx, s.Repo.ID, l.Name)
-	if errors.Is(err, refdb.ErrNoLine) {
-		return true, nil
-	}
-	return err == nil && !record.Exists(), err
-}
-
-// someRefs names as many refs as one request scans. Those that the caller is listed come first, so that no crowd
-// hides them.
-func (s *session) someRefs(ctx context.Context) (refs []string, _ error) {
-	named := map[string]bool{}
-	all := s.reader.RefDB.List(ctx, refstore.Range{Repo: s.Repo.ID, Limit: maxScannedKeys})
-	for _, tips := range []iter.Seq2[refdb.Tip, error]{s.listing(ctx), all} {
-		for tip, err := range tips {
-			if err != nil {
-				return nil, err
-			}
-			if !named[tip.Ref] {
-				refs, named[tip.Ref] = append(refs, tip.Ref), true
-			}
-			if len(refs) == maxScannedKeys {
-				return refs, nil
-			}
-		}
-	}
-	return refs, nil
-}
-
-func (s *session) historyOf(ctx context.Context, refs []string) (*ancestry, error) {
-	var roots []objectdb.Root
-	for record, err := range s.records(ctx, refs) {
-		if err != nil {
-			return nil, err
-		}
-		if record.Exists() {
-			if root, err := s.reader.TipRoot(ctx, record); err == nil {
-				roots = append(roots, root)
-			} else if !objectdb.NoCopy(err) { // Another branch's lost pack must not fail this fetch.
-				return nil, err
-			}
-		}
-	}
-	return newAncestry(roots, nil), nil
 }
 
 // excludedHistory resolves the names of --shallow-exclude, which come as the user typed them.

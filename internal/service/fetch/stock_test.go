@@ -54,18 +54,36 @@ func (tw *twins) mirror() {
 	tw.server.Pipe(updates.Bytes(), "update-ref", "--stdin")
 }
 
+func boundaryOf(r *gittest.Repo) []string {
+	shallow, _ := os.ReadFile(filepath.Join(r.Dir, ".git", "shallow"))
+	return slices.Sorted(strings.FieldsSeq(string(shallow)))
+}
+
+// cutShort reports whether Git's own server has put an edge between its tips and the boundary from before.
+func (tw *twins) cutShort(before []string) bool {
+	tw.server.Write(".git/client-shallow", []byte(strings.Join(before, "\n")))
+	inside := tw.server.Run("--shallow-file", ".git/client-shallow", "rev-list", "--branches")
+	return slices.ContainsFunc(boundaryOf(tw.theirs), func(edge string) bool {
+		if slices.Contains(before, edge) || !strings.Contains(inside, edge) {
+			return false
+		}
+		behind := tw.server.Run("rev-list", edge)
+		return slices.ContainsFunc(before, func(old string) bool { return strings.Contains(behind, old) })
+	})
+}
+
 // state is a client's branches, its boundary, and all that its branches reach.
 func state(r *gittest.Repo) string {
-	shallow, _ := os.ReadFile(filepath.Join(r.Dir, ".git", "shallow"))
 	objects := strings.Fields(r.Run("rev-list", "--objects", "--no-object-names", "--remotes"))
 	slices.Sort(objects)
 	return fmt.Sprintf("%s\nshallow %v\n%d objects, %x", r.Run("for-each-ref", "refs/remotes"),
-		slices.Sorted(strings.FieldsSeq(string(shallow))), len(objects), sha256.Sum256(fmt.Append(nil, objects)))
+		boundaryOf(r), len(objects), sha256.Sum256(fmt.Append(nil, objects)))
 }
 
 func (tw *twins) fetch(args ...string) {
 	tw.t.Helper()
 	args = append([]string{"fetch", "--quiet", "--no-auto-maintenance", "--prune"}, args...)
+	before := boundaryOf(tw.theirs)
 	_, theirErr := tw.theirs.Try(nil, args...)
 	_, err := tw.ours.Try(nil, args...)
 	if err == nil && theirErr != nil && strings.Contains(theirErr.Error(), "error in object: unshallow") {
@@ -75,6 +93,16 @@ func (tw *twins) fetch(args ...string) {
 	}
 	if (err == nil) != (theirErr == nil) {
 		tw.t.Fatalf("with Coppice: %v\nwith Git: %v", err, theirErr)
+	}
+	if strings.Contains(strings.Join(args, " "), "--deepen") && tw.cutShort(before) {
+		// That is a fault of Git's own server. Coppice may only leave such edges out, and its client then stands for both.
+		if !strings.Contains(state(tw.ours), tw.theirs.Run("for-each-ref", "refs/remotes")) ||
+			slices.ContainsFunc(boundaryOf(tw.ours), func(id string) bool { return !slices.Contains(boundaryOf(tw.theirs), id) }) {
+			tw.t.Fatalf("after git %v\nwith Coppice: %s\nwith Git: %s", args, state(tw.ours), state(tw.theirs))
+		}
+		tw.ours.Run("fsck", "--full")
+		tw.theirs.Pipe(tw.ours.Pipe(nil, "pack-objects", "--all", "--reflog", "--stdout"), "index-pack", "--stdin")
+		tw.theirs.Write(".git/shallow", []byte(strings.Join(boundaryOf(tw.ours), "\n")))
 	}
 	if ours, theirs := state(tw.ours), state(tw.theirs); ours != theirs {
 		tw.t.Fatalf("after git %v\nwith Coppice: %s\nwith Git: %s", args, ours, theirs)

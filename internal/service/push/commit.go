@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -78,10 +79,7 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 // startIndexing begins to write the index entries of a build's roots, forks and landings, and returns the function that
 // waits for them.
 func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait func() error) {
-	entries := p.store.ForkEntries(ctx, p.Repo, b.Line, u.current)
-	if u.Ref != p.Repo.Trunk {
-		entries = append(entries, objectdb.SharingEntries(p.Repo.ID, b.Line, u.current)...)
-	}
+	var entries []index.Entry
 	if len(b.roots) > 0 && u.Ref != p.Repo.Trunk {
 		now, writtenWith := clock.Now(), objectdb.WrittenWith(b.PendingPack.Location().Name)
 		for _, id := range b.roots {

@@ -48,8 +48,6 @@ const (
 	KindBoundary Kind = 'b'
 	// KindFetched has the other notes that partial clones leave of what they have fetched.
 	KindFetched Kind = 'f'
-	// KindFork maps a part of a shared line to refs that borrow the line up to there.
-	KindFork Kind = 'o'
 	// KindListed maps a repository to the length of its listing, once that has passed its limit. Under another name
 	// it has the folders of the repository's refs.
 	KindListed Kind = 'z'
@@ -65,7 +63,7 @@ func (k Kind) strict() bool { return k.tagged() || k == KindLanded }
 
 // needsQuorum reports whether readers of this kind act on the absence of a member.
 func (k Kind) needsQuorum() bool {
-	return k == KindRoot || k == KindBoundary || k == KindFork || k.strict()
+	return k == KindRoot || k == KindBoundary || k.strict()
 }
 
 // maxMembers bounds a set of this kind.
@@ -135,7 +133,7 @@ type Store interface {
 	Put(ctx context.Context, entries ...Entry) error
 
 	// Get returns at most limit members of a set, latest first. It makes do with one node's answer
-	// if a quorum is slow, and for KindRoot, KindBoundary, KindFork and KindLanded it then returns ErrIncomplete too. A set keeps
+	// if a quorum is slow, and for KindRoot, KindBoundary and KindLanded it then returns ErrIncomplete too. A set keeps
 	// a bounded number of members, and drops the oldest. A set of KindLanded is read FromAll.
 	Get(ctx context.Context, key Key, limit int) ([]Entry, error)
 

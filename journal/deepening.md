@@ -1,0 +1,21 @@
+# Which commits `--deepen` moves
+
+**The problem.** Coppice copied Git 2.39, which counts from each commit of the client's boundary that *any* ref reaches. Among millions of refs that
+takes a list of each line's borrowers. The index kept one, as notes of forks, and took its silence for proof. That bred five bugs, and
+[the last](bugs/lost-forks-stay-lost.md) had no fix. The copy also had Git's fault: where one end of the boundary lies behind another, as it does
+past a merge, the new edge falls between them. A clone of 5 commits that was deepened by one then showed 4, where Git 2.56 gives 6.
+
+| Option | What it costs |
+|---|---|
+| Do as Git does from 2.54: add N to the depth of the nearest end, and count from the wants. | It is the least code. But after `clone --depth 50` and a fetch of a topic at depth 1, `--deepen 10` cuts trunk to 11 commits. `--deepen` of trunk alone no longer moves the topic, so a script that loops until it finds a merge base never ends. |
+| Move every end that can still be found by id. | The end of a deleted branch leads into trunk, and puts an edge in history that the client has whole. |
+| Move an end if the wants reach it, or if it is still on the ref that it was pushed to. | This was built, on the guess that a client wants every branch that it fetches. Git 2.39 wanted only those that had moved, so one of 32 random histories left four ends where they were. |
+| **Ask the refs, up to 32,768 of them. Past that, move any end on a shared line.** | In a huge repository the second option's fault remains, for a large branch within the grace period after its deletion. Git 2.39 does the same while the branch lives. |
+
+The first two were reasoned about, and not built. The last asks only primary state, and errs toward sending more. The notes, their writes by pushes and
+shallow fetches, their repair and the refusal "cannot tell" are gone.
+
+An edge is left out if the wants reach it without passing the old boundary, and some of that boundary lies behind it. Without the second
+condition, a new branch that forked at the edge brought all of history.
+
+The walk that finds what lies between stops after 65,536 commits. Past that an edge can hide history, as it does in Git 2.39.
