@@ -1,7 +1,5 @@
 # A `tree:0` clone cannot fetch a revert without its filter
 
-This bug is open.
-
 **How it showed.** A `tree:0` clone fetched through a second remote, or with `--no-filter`, after a commit had brought back an old version of a file.
 Git failed with "did not send all necessary objects", and changed no ref. Git's own server serves both. A tester of Git's clients found it.
 Another found that a `blob:none` clone with `transfer.fsckObjects` fails likewise, with "did not receive expected object".
@@ -9,11 +7,15 @@ Another found that a `blob:none` clone with `transfer.fsckObjects` fails likewis
 **Cause.** Nothing in the request says that the client is partial, so it is not sent what the history of its haves holds. Git's server leaves out only
 what the trees of the boundary's commits hold. The client lacks the old tree, and so cannot tell that the file is promised to it.
 
-**Attempt.** A fetch with haves and no filter read the root of every position in its gap. If any commit was not *complete*, it walked, as a shallow fetch does,
+**A failed attempt.** A fetch with haves and no filter read the root of every position in its gap. If any commit was not *complete*, it walked, as a shallow fetch does,
 in place of copying. That mended both cases and passed the tests of `fetch`, and a fetch of 300 of Coppice's own commits was no larger. But a full clone's walk gives way
 to copying after 16,384 commits, so a revert followed by 17,000 commits still failed. The change was not kept. It would also send every ordinary fetch that has a revert or
 a rename through the walk, which was not tried under faults, with a mirror's many wants, or against the budget of a request in a huge repository.
 
-**Cost.** None. The fetch works with the clone's filter.
+**Fix.** The gap is still copied. Before it go the objects from outside the gap that each commit which is not complete adds to its parents.
+Only those commits are compared, by the picker of shallow fetches, which leaves out what was renamed or copied.
 
-**Test.** `treeless-fetch-without-a-filter.txtar` and `blobless-fetch-without-a-filter.txtar` in `test/scenarios/testdata`, which are expected to fail.
+**Cost.** A fetch with haves reads the root of each position in its gap, and the trees that its reverts and renames change. A full clone is sent a reverted file again,
+as it is by Git's own server. The time was not measured.
+
+**Test.** `treeless-fetch-without-a-filter.txtar` and `blobless-fetch-without-a-filter.txtar` in `test/scenarios/testdata`.

@@ -105,6 +105,11 @@ func (s *session) copyGap(ctx context.Context, remembered *idSet) (*plan, error)
 			return nil, err
 		}
 	}
+	if hasHistory := len(s.haves) > 0 && !c.whole; hasHistory && s.filter == (filter{}) {
+		if err := c.addReused(ctx, s, spans); err != nil {
+			return nil, err
+		}
+	}
 	if _, err := c.addSpans(ctx, spans); err != nil {
 		return nil, err
 	}
