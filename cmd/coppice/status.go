@@ -39,6 +39,9 @@ func getStatus(cmd *cobra.Command) (catalog.Status, error) {
 func showStatus(w io.Writer, status catalog.Status) {
 	fmt.Fprintf(w, "The cluster is %s. Nodes: %d. Shards: %d. Replicas: %d.\n",
 		status.Health, len(status.Nodes), len(status.Groups)-1, status.Replicas)
+	if status.Unconfirmed {
+		fmt.Fprintln(w, "No majority can confirm your token just now, so this leaves out addresses, versions, sizes and the bucket.")
+	}
 
 	failing := slices.ContainsFunc(status.Nodes, func(n catalog.NodeStatus) bool { return len(n.Failing) > 0 })
 	if failing {

@@ -91,7 +91,7 @@ func (n *node) startSSH(gw *gateway.Gateway) error {
 func (n *node) newFetcher() *fetch.Fetcher {
 	config := fetch.Config{
 		LinkKey:    func() []byte { return n.catalog.Keys().Links },
-		PackOrigin: n.cfg.PackURL, ScratchDir: n.path(scratchDir), Keyring: n.catalog, Closing: n.front.closing,
+		PackOrigin: n.cfg.PackURL, ScratchDir: n.path(scratchDir), Closing: n.front.closing,
 	}
 	if !n.cfg.BucketLinks {
 		return fetch.New(n.objectDB, config)

@@ -20,7 +20,14 @@ var requestFolders = []string{"git/...", "repo/...", "service/...", "server/..."
 // or begin with the node.
 var harmless = []string{"checkout.Open", "gateway.serveConnection", "gateway.serveSession", "mergequeue.addWithin"}
 
-func TestEveryGoroutineOfARequestCatchesItsPanics(t *testing.T) {
+// function has a name such as gateway.wrap, and knows the others of its package.
+type function struct {
+	*ast.FuncDecl
+	name   string
+	beside []*ast.FuncDecl
+}
+
+func requestCode(t *testing.T) (code []function) {
 	args := []string{"list", "-f", "{{.Dir}}"}
 	for _, folder := range requestFolders {
 		args = append(args, internal+folder)
@@ -29,27 +36,28 @@ func TestEveryGoroutineOfARequestCatchesItsPanics(t *testing.T) {
 	if err != nil {
 		t.Fatalf("go list: %v", err)
 	}
-	files, started := token.NewFileSet(), 0
 	for dir := range strings.Lines(string(out)) {
 		if dir = strings.TrimSpace(dir); strings.HasSuffix(dir, "test") {
 			continue
 		}
-		functions := functionsIn(t, files, dir)
+		functions := functionsIn(t, token.NewFileSet(), dir)
 		for _, f := range functions {
-			for node := range ast.Preorder(f) {
-				work := startedBy(node)
-				if work == nil {
-					continue
-				}
-				started++
-				if !isGuarded(work, functions, 2) && !slices.Contains(harmless, path.Base(dir)+"."+f.Name.Name) {
-					t.Errorf("%s: a panic in this goroutine would end the node; see package panics", files.Position(node.Pos()))
-				}
-			}
+			code = append(code, function{f, path.Base(dir) + "." + f.Name.Name, functions})
 		}
 	}
-	if started == 0 {
-		t.Error("no goroutine was found")
+	if len(code) == 0 {
+		t.Fatal("no code was found")
+	}
+	return code
+}
+
+func TestEveryGoroutineOfARequestCatchesItsPanics(t *testing.T) {
+	for _, f := range requestCode(t) {
+		for node := range ast.Preorder(f.FuncDecl) {
+			if work := startedBy(node); work != nil && !isGuarded(work, f.beside, 2) && !slices.Contains(harmless, f.name) {
+				t.Errorf("a panic in a goroutine of %s would end the node; start it with package panics", f.name)
+			}
+		}
 	}
 }
 

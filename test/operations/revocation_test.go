@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -135,6 +136,36 @@ func TestACutOffNodeServesARevokedReaderNoPack(t *testing.T) {
 	if strings.Contains(s.ask(s.dial(), "fetch", "want "+s.first, "done")(), "PACK") {
 		t.Errorf("a node that has not caught up since it started (ready: %v) served trunk to a revoked token", s.sleeper.Ready())
 	}
+}
+
+// It cannot tell the operator's token from one that has been revoked elsewhere.
+func TestACutOffNodeTellsOnlyWhatEndsTheOutage(t *testing.T) {
+	s := open(t)
+	s.cutPower(s.Nodes[1:]...)
+	time.Sleep(5 * time.Second)
+	answers := map[string]int{
+		"/api/v1/status": 200, "/metrics": 200, "/api/v1/whoami": 200,
+		"/api/v1/repos": 503, "/api/v1/activity": 503, "/api/v1/tokens": 503, "/debug/pprof/heap": 503, "/api/v1/repos/demo/lost": 503,
+	}
+	var asking sync.WaitGroup
+	for path, want := range answers {
+		asking.Go(func() {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, s.Nodes[0].URL+path, nil)
+			request.Header.Set("Authorization", "Bearer "+s.Token)
+			answer, err := http.DefaultClient.Do(request)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			defer answer.Body.Close()
+			text, _ := io.ReadAll(answer.Body)
+			leaks := strings.Contains(string(text), "demo") || strings.Contains(string(text), s.Nodes[1].URL)
+			if answer.StatusCode != want || leaks {
+				t.Errorf("%s: %s %.500q", path, answer.Status, text)
+			}
+		})
+	}
+	asking.Wait()
 }
 
 // The holder of a stolen administrator's token keeps a request open, short of its body, and ends it only once the

@@ -47,6 +47,8 @@ type Status struct {
 	// Bucket is set if the cluster has one. LostPacks have no sound copy left.
 	Bucket    *BucketStatus `json:"bucket,omitempty"`
 	LostPacks int           `json:"lost_packs"`
+	// Unconfirmed is set if the node could not confirm the caller's token, and so has left out all but states and advice.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Advice is what an operator should know or do, a sentence or two each.
 	Advice []string `json:"advice,omitempty"`
 	// Crowded are the repositories whose listings some gateway last found over their limits.

@@ -12,7 +12,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/support/audit"
-	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // Cluster is what an operator can ask of the nodes. A *catalog.Agent is one.
@@ -70,18 +69,6 @@ type Recovered struct {
 	Survivor string `json:"survivor,omitempty"`
 	// SlotsGivenUp is set in place of Survivor once the group has been let serve without its lost slots.
 	SlotsGivenUp int `json:"slots_given_up,omitempty"`
-}
-
-func (s *server) status(ctx context.Context, _ request) (catalog.Status, error) {
-	status := s.Cluster.Status(ctx)
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
-	defer cancel()
-	for _, repo := range status.Crowded {
-		if advice := s.Gateway.Views.AdviseOnCrowd(ctx, repo); advice != "" {
-			status.Advice = append(status.Advice, advice)
-		}
-	}
-	return status, nil
 }
 
 func (s *server) removeNode(ctx context.Context, r request) (Leaving, error) {

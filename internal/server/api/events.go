@@ -65,15 +65,18 @@ func (s *server) streamEvents(w http.ResponseWriter, r request) error {
 	changes := make(chan watched, maxPendingEvents)
 	go s.watch(ctx, r, prefix, changes)
 
-	out := eventWriter{w: w, control: http.NewResponseController(w)}
-	err = s.relay(r, changes, &out)
-	if err == nil || !out.begun {
-		return err
+	return s.relay(r, changes, &eventWriter{w: w, control: http.NewResponseController(w)})
+}
+
+const eventsType = "text/event-stream"
+
+// endEvents says why an answer ends, if it is a stream of events.
+func endEvents(w http.ResponseWriter, c *gateway.Call, problem *gateway.Problem) (told bool) {
+	if told = w.Header().Get("Content-Type") == eventsType; told {
+		out := eventWriter{w: w, control: http.NewResponseController(w), begun: true}
+		out.write(eventEnd, Error{problem.Status, problem.Message, c.ID})
 	}
-	if problem, ok := errors.AsType[*gateway.Problem](err); ok {
-		out.write(eventEnd, Error{problem.Status, problem.Message, r.ID})
-	}
-	return nil
+	return told
 }
 
 func (s *server) watch(ctx context.Context, r request, prefix string, changes chan<- watched) {
@@ -131,11 +134,10 @@ func (s *server) relay(r request, changes <-chan watched, out *eventWriter) erro
 // mayGoOn fails if a stream's credential no longer stands, or if this node is cut off. A heartbeat would then say
 // that nothing has happened, and keep the consumer from moving to a node that knows.
 func (s *server) mayGoOn(r request) error {
-	ctx := r.http.Context()
-	if s.Gateway.BeginRead(ctx) != nil {
+	if s.Gateway.Vouch(r.http.Context(), r.Call) != nil {
 		return gateway.Problemf(http.StatusServiceUnavailable, "this node reaches no shard; resume from your cursor on another")
 	}
-	return cmp.Or(s.Gateway.Confirm(ctx, r.Call), s.Gateway.Recheck(r.Call))
+	return r.Recheck()
 }
 
 func updateOf(change refstore.Change) (Update, error) {
@@ -162,13 +164,16 @@ type eventWriter struct {
 // write leaves a failure for the next flush to find.
 func (e *eventWriter) write(name string, data any) {
 	if !e.begun {
-		e.w.Header().Set("Content-Type", "text/event-stream")
+		e.w.Header().Set("Content-Type", eventsType)
 		e.w.Header().Set("X-Accel-Buffering", "no")
 		e.begun = true
 	}
 	_ = e.control.SetWriteDeadline(time.Now().Add(callTimeout))
 	encoded, _ := json.Marshal(data)
-	_, _ = fmt.Fprintf(e.w, "id: %s\nevent: %s\ndata: %s\n\n", e.cursor, name, encoded)
+	if e.cursor != "" {
+		_, _ = fmt.Fprintf(e.w, "id: %s\n", e.cursor)
+	}
+	_, _ = fmt.Fprintf(e.w, "event: %s\ndata: %s\n\n", name, encoded)
 }
 
 // ReadEvents yields the events of a stream, and then the error that ended it, which is an *Error if

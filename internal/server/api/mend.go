@@ -1,11 +1,9 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
-	"io"
 	"net/http"
 	"time"
 
@@ -69,9 +67,7 @@ func untimed[T any](answer func(context.Context, request) (T, error)) handler {
 		control := http.NewResponseController(w)
 		_ = control.SetReadDeadline(time.Time{})
 		_ = control.SetWriteDeadline(time.Time{}) // The answer sets its own.
-		r.http.Body = confirmedBody{r.http.Body, r}
 		result, err := answer(r.http.Context(), r)
-		err = cmp.Or(r.confirm(), err)
 		_, invalid := errors.AsType[*packfile.InvalidError](err)
 		switch {
 		case invalid, errors.Is(err, mend.ErrCannot):
@@ -86,20 +82,6 @@ func untimed[T any](answer func(context.Context, request) (T, error)) handler {
 		send(w, http.StatusOK, result)
 		return nil
 	}
-}
-
-// confirmedBody is an upload that fails once its sender's credential has been revoked.
-type confirmedBody struct {
-	io.ReadCloser
-	r request
-}
-
-func (b confirmedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	if refusal := b.r.confirm(); refusal != nil {
-		return 0, refusal
-	}
-	return n, err
 }
 
 func (s *server) listLost(ctx context.Context, r request) (Lost, error) {

@@ -688,6 +688,7 @@ components:
             packs: { type: integer }
             short_packs: { type: integer }
         lost_packs: { type: integer }
+        unconfirmed: { type: boolean, description: "No majority could confirm the token, so addresses, versions, sizes and the bucket are left out" }
         bucket:
           type: object
           properties:

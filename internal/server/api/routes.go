@@ -25,15 +25,7 @@ func (r route) editsCatalog() bool {
 	return r.access == auth.Admin && !strings.HasPrefix(r.pattern, "GET ") && !exempt
 }
 
-// reads reports whether a route only reads. The status is left out, as a node that is behind must give it too.
-func (r route) reads() bool {
-	return strings.HasPrefix(r.pattern, "GET ") && !strings.HasSuffix(r.pattern, "/status")
-}
-
-// readsRepo reports whether a route shows a repository to its users.
-func (r route) readsRepo() bool {
-	return r.access == auth.Read && strings.Contains(r.pattern, "{repo}")
-}
+func (r route) reads() bool { return strings.HasPrefix(r.pattern, "GET ") }
 
 // public is the access of a route that needs no token.
 const public auth.Access = 0

@@ -4,7 +4,6 @@ package api
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,7 +14,6 @@ import (
 	"net/http"
 	"time"
 
-	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/maintain/mend"
@@ -24,7 +22,6 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/audit"
-	"coppice.dev/coppice/internal/support/panics"
 )
 
 const (
@@ -67,9 +64,8 @@ func New(config Config) http.Handler {
 // request is a call whose caller is known to have the route's access.
 type request struct {
 	*gateway.Call
-	http    *http.Request
-	gateway *gateway.Gateway
-	route   route
+	http  *http.Request
+	route route
 }
 
 // handler writes an answer, unless it fails before it has begun to.
@@ -84,57 +80,53 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message + " (request " + e.RequestID + ")" }
 
-func (s *server) serve(route route, w http.ResponseWriter, httpRequest *http.Request) {
-	r := request{gateway.NewCall("api", httpRequest.RemoteAddr), httpRequest, s.Gateway, route}
-	w.Header().Set("X-Request-Id", r.ID)
-	w.Header().Set("Cache-Control", "no-store")
-	err := s.admit(r, route.access)
-	if err == nil && route.editsCatalog() {
-		err = s.admitAfresh(r)
-		r.http = r.http.WithContext(catalog.OnBehalfOf(r.http.Context(), r.Who.Issue()))
-	}
-	if err == nil && route.readsRepo() {
-		err = s.Gateway.BeginRead(r.http.Context())
-	}
-	if err == nil {
-		r.http = r.http.WithContext(audit.WithActor(r.http.Context(), r.Actor()))
-		err = panics.Guard(func() error { return route.handle(w, r) })
-	}
-	problem := r.Finish(r.http.Context(), err)
-	if problem == nil {
+// serve takes a request through the gateway's wrapper, so a handler need not admit, meter or confirm anything.
+func (s *server) serve(route route, w http.ResponseWriter, r *http.Request) {
+	if route.access == public {
+		_ = route.handle(w, request{http: r, route: route})
 		return
 	}
-	if problem.Status == http.StatusUnauthorized {
-		w.Header().Set("WWW-Authenticate", `Bearer realm="Coppice"`)
-	}
-	status := problem.Status
-	if errors.Is(err, panics.ErrPanic) && r.http.Method != http.MethodGet {
-		status = http.StatusGatewayTimeout // Any other would say that the change was not made.
-	}
-	send(w, status, Error{status, problem.Message, r.ID})
+	s.Gateway.Serve(w, r, gateway.Endpoint{
+		Op: "api", Access: route.access, Repo: r.PathValue("repo"), Proof: route.proof(), Refuse: route.refuse, BreakOff: endEvents,
+		Serve: func(w http.ResponseWriter, r *http.Request, c *gateway.Call) error {
+			return s.handle(w, request{Call: c, http: r, route: route})
+		},
+	})
 }
 
-func (s *server) admit(r request, access auth.Access) error {
-	if access == public {
-		return nil
-	}
-	if err := s.Gateway.Authenticate(r.Call, r.http); err != nil {
-		return err
-	}
-	// A browser adds a password that it remembers to any site's form, but no form can claim to be JSON.
-	mediaType, _, _ := mime.ParseMediaType(r.http.Header.Get("Content-Type"))
-	if _, _, basic := r.http.BasicAuth(); basic && r.http.Method == http.MethodPost && mediaType != "application/json" {
+func (s *server) handle(w http.ResponseWriter, r request) error {
+	w.Header().Set("Cache-Control", "no-store")
+	if mayBeForm(r.http) {
 		return gateway.Problemf(http.StatusUnsupportedMediaType,
 			"send the token as Authorization: Bearer TOKEN, or the body as Content-Type: application/json")
 	}
-	if name := r.http.PathValue("repo"); name != "" {
-		return s.Gateway.Authorize(r.http.Context(), r.Call, name, access)
+	ctx := audit.WithActor(r.http.Context(), r.Actor())
+	if r.route.editsCatalog() {
+		if err := s.admitAfresh(r); err != nil {
+			return err
+		}
+		ctx = catalog.OnBehalfOf(ctx, r.Who.Issue())
 	}
-	if r.Who.Access < access {
-		return gateway.Problemf(http.StatusForbidden, "this needs %v access, and the token has only %v access",
-			access, r.Who.Access)
+	r.http = r.http.WithContext(ctx)
+	return r.route.handle(w, r)
+}
+
+// mayBeForm reports whether a browser may have added a password that it remembers to any site's form. No form can claim to be JSON.
+func mayBeForm(r *http.Request) bool {
+	mediaType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
+	_, _, basic := r.BasicAuth()
+	return basic && r.Method == http.MethodPost && mediaType != "application/json"
+}
+
+func (r route) refuse(w http.ResponseWriter, c *gateway.Call, problem *gateway.Problem) {
+	status := problem.Status
+	if status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", `Bearer realm="Coppice"`)
 	}
-	return nil
+	if problem == gateway.ErrBug && !r.reads() {
+		status = http.StatusGatewayTimeout // Any other would say that the change was not made.
+	}
+	send(w, status, Error{status, problem.Message, c.ID})
 }
 
 // admitAfresh asks the catalog group whether the caller's credential stands, as this node may have missed its revocation.
@@ -142,7 +134,7 @@ func (s *server) admitAfresh(r request) error {
 	if err := s.Catalog.Sync(r.http.Context()); err != nil {
 		return err
 	}
-	return s.Gateway.Recheck(r.Call)
+	return r.Recheck()
 }
 
 // catchUp comes before an answer that is read from this node's copy of the catalog.
@@ -157,9 +149,6 @@ func (s *server) catchUp(ctx context.Context) error {
 func document[T any](answer func(context.Context, request) (T, error)) handler {
 	return buffered(func(ctx context.Context, w http.ResponseWriter, r request) error {
 		body, err := answer(ctx, r)
-		if r.route.reads() {
-			err = cmp.Or(r.gateway.Confirm(ctx, r.Call), err)
-		}
 		if err == nil {
 			send(w, http.StatusOK, body)
 		}
@@ -181,20 +170,19 @@ func buffered(work func(context.Context, http.ResponseWriter, request) error) ha
 	return func(w http.ResponseWriter, r request) error {
 		control := http.NewResponseController(w)
 		_ = control.SetWriteDeadline(time.Time{}) // The answer sets its own.
-		release, err := r.readBody()
-		defer release()
-		if err != nil {
+		if err := r.readBody(); err != nil {
 			return err
+		}
+		if !r.route.reads() {
+			r.MustTell()
 		}
 		ctx, cancel := context.WithTimeout(r.http.Context(), callTimeout)
 		defer cancel()
 		answer := heldAnswer{header: http.Header{}, status: http.StatusOK}
-		if err := r.gateway.Admit(ctx, r.Call, func(ctx context.Context) error { return work(ctx, &answer, r) }); err != nil {
+		if err := r.InTurn(ctx, func() error { return work(ctx, &answer, r) }); err != nil {
 			return err
 		}
-		releaseAnswer, err := r.gateway.Hold(r.Call, int64(answer.Len()))
-		defer releaseAnswer()
-		if err != nil && r.route.reads() { // A change has been made, and must be told.
+		if err := r.Hold(r.http.ContentLength + int64(answer.Len())); err != nil && r.route.reads() {
 			return err
 		}
 		_ = control.SetWriteDeadline(time.Now().Add(callTimeout))
@@ -215,34 +203,30 @@ type heldAnswer struct {
 func (a *heldAnswer) Header() http.Header    { return a.header }
 func (a *heldAnswer) WriteHeader(status int) { a.status = status }
 
-// readBody puts the request's body in memory, and fails if the caller has been revoked meanwhile. Release must be
-// called either way.
-func (r request) readBody() (release func(), _ error) {
+// readBody puts the request's body in memory, and fails if the caller has been revoked meanwhile.
+func (r request) readBody() error {
 	size := min(r.http.ContentLength, maxBodyBytes)
-	if size < 0 {
+	if size == 0 {
+		return nil
+	} else if size < 0 {
 		size = usualBodyBytes
 	}
-	release, err := r.gateway.Hold(r.Call, size)
-	if err != nil {
-		return release, err
+	if err := r.Hold(size); err != nil {
+		return err
 	}
 	in := http.MaxBytesReader(nil, r.http.Body, maxBodyBytes)
 	body, err := io.ReadAll(io.LimitReader(in, size+1))
 	if err == nil && int64(len(body)) > size {
-		release()
-		if release, err = r.gateway.Hold(r.Call, maxBodyBytes); err != nil {
-			return release, err
+		if err := r.Hold(maxBodyBytes); err != nil {
+			return err
 		}
 		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), in))
 	}
 	if err != nil {
-		return release, invalid("the body cannot be read: %.200v", err)
+		return invalid("the body cannot be read: %.200v", err)
 	}
-	r.http.Body = io.NopCloser(bytes.NewReader(body))
-	if size == 0 {
-		return release, nil
-	}
-	return release, r.gateway.Recheck(r.Call)
+	r.http.Body, r.http.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	return r.Recheck()
 }
 
 func send(w http.ResponseWriter, status int, body any) {
@@ -255,9 +239,6 @@ func send(w http.ResponseWriter, status int, body any) {
 		slog.Debug("an answer was not delivered", "err", err)
 	}
 }
-
-// confirm fails if the caller may no longer be told what has been read for them.
-func (r request) confirm() error { return r.gateway.Confirm(r.http.Context(), r.Call) }
 
 // decode reads the request's body. It refuses unknown fields: a misspelt limit must not be ignored.
 func (r request) decode(into any) error {

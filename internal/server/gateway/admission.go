@@ -2,24 +2,18 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
-	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
-	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
-	"coppice.dev/coppice/internal/support/panics"
-	"coppice.dev/coppice/internal/support/wait"
 )
 
 // A short request, whose client cannot keep us waiting, works with one of the node's permits. On its way there it
@@ -49,9 +43,6 @@ const (
 	// One credential may have as many streamed requests open as can upload and download at once.
 	streamPermits = uploadPermits + downloadPermits
 
-	// recheckInterval is how long a request may outlive its client or its credential.
-	recheckInterval = 250 * time.Millisecond
-
 	maxWaiting    = 8192
 	maxRefWaiting = 1024
 
@@ -70,38 +61,50 @@ const (
 // maxBufferedBytes is the size of the largest request that is read whole before it gets a permit.
 var maxBufferedBytes = limit.Of[int64](1<<20, 4<<10)
 
-// Admit runs the work of a call to the API, in a queue of its own and on a budget. An administrator
-// is never kept waiting, since they may be coming to end an overload.
-func (g *Gateway) Admit(ctx context.Context, c *Call, work func(context.Context) error) error {
-	t := ticket{gateway: g, call: c}
-	defer t.end()
+// InTurn runs the work of a call to the API with one of the API's permits. An administrator is never kept waiting, since
+// they may be coming to end an overload.
+func (c *Call) InTurn(ctx context.Context, work func() error) error {
+	defer c.ticket.end()
 	if c.Who.Access != auth.Admin {
-		if err := enter(ctx, &t, g.admission.api, struct{}{}, admit.Begun); err != nil {
+		if err := enter(ctx, &c.ticket, c.ticket.gateway.admission.api, struct{}{}, admit.Begun); err != nil {
 			return err
 		}
 	}
-	ctx, end := t.startBudget(ctx, budget.Fetch)
-	defer end()
-	return explain(ctx, work(ctx))
+	return work()
 }
 
-// Hold counts the memory that a call keeps while it waits for its client, and fails if its credential has too much of
-// that. The caller must call release either way.
-func (g *Gateway) Hold(c *Call, bytes int64) (release func(), err error) {
-	bytes += openRequestBytes
-	release, err = g.admission.open.Take(c.Who.ID, bytes)
-	if err == nil || c.Who.Subject == "" {
-		return release, err
+// Hold sets how much memory the call keeps while it waits for its client. It fails if its credential has too much of that.
+func (c *Call) Hold(bytes int64) error {
+	c.end()
+	c.heldBytes, c.holdsSpare = bytes+openRequestBytes, false
+	within := c.countHeld(+1)
+	if !within && c.Who.Subject != "" {
+		c.countHeld(-1)
+		c.holdsSpare = true
+		within = c.countHeld(+1)
 	}
-	releaseOwn, err := g.admission.subjectSpareOpen.Take(c.Who.ID+" "+c.Who.Subject, bytes)
-	if err != nil {
-		return releaseOwn, err
+	if !within {
+		c.end()
+		return admit.ErrOverloaded
 	}
-	releaseTrusts, err := g.admission.spareOpen.Take(c.Who.ID, bytes)
-	return func() {
-		releaseTrusts()
-		releaseOwn()
-	}, err
+	return nil
+}
+
+func (c *Call) countHeld(sign int64) (within bool) {
+	a, bytes := c.ticket.gateway.admission, sign*c.heldBytes
+	if !c.holdsSpare {
+		return a.open.Add(c.Who.ID, bytes)
+	}
+	within = a.subjectSpareOpen.Add(c.Who.ID+" "+c.Who.Subject, bytes)
+	return a.spareOpen.Add(c.Who.ID, bytes) && within
+}
+
+// end gives back the memory that the call holds.
+func (c *Call) end() {
+	if c.heldBytes > 0 {
+		c.countHeld(-1)
+		c.heldBytes = 0
+	}
 }
 
 // anyShard is the queue of listings that need shards other than a named ref's.
@@ -177,60 +180,6 @@ func (t *ticket) onEnd(leave func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.leaves = append(t.leaves, leave)
-}
-
-// startBudget gives the request its budget. Whenever that has it wait, the request is long.
-func (t *ticket) startBudget(ctx context.Context, limits budget.Limits) (_ context.Context, end func()) {
-	if t.call.Who.Access == auth.Admin {
-		limits = budget.Admin
-	}
-	ctx, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, t.awaitBucket))
-	watch := time.AfterFunc(recheckInterval, func() { t.watch(ctx, cancel) })
-	metered, spent := budget.Start(ctx, budget.Request{
-		Caller: t.call.caller(), IsSubject: t.call.Who.Subject != "", Limits: limits, BeforeWait: t.becomeLong,
-	})
-	return metered, func() {
-		watch.Stop()
-		spent.End()
-		cancel(nil)
-	}
-}
-
-// watch ends a request's work, on every node, once its credential is revoked. Expiry does not, or a short
-// token could never finish a clone. It also looks for a client that has left, which net/http notices only
-// after the last of the body has been read.
-func (t *ticket) watch(ctx context.Context, cancel context.CancelCauseFunc) {
-	defer cancel(panics.ErrPanic) // Otherwise the loop ends only once ctx has.
-	defer panics.Catch(nil)
-	for ok := true; ok; ok = wait.For(ctx, recheckInterval) {
-		if err := t.abandoned(ctx); err != nil {
-			cancel(err)
-		}
-	}
-}
-
-// abandoned returns an error if the request's client has left, or its credential has been revoked.
-func (t *ticket) abandoned(ctx context.Context) error {
-	if hasHungUp(connOf(ctx)) {
-		return context.Canceled
-	}
-	return t.revoked()
-}
-
-// revoked returns an error if the request's credential has been revoked.
-func (t *ticket) revoked() error {
-	if t.call.Who.Issue().Revoked(t.gateway.Catalog) {
-		return errRevoked
-	}
-	return nil
-}
-
-// explain returns why a request was cancelled, if that is what ended its work.
-func explain(ctx context.Context, err error) error {
-	if errors.Is(err, context.Canceled) && !errors.Is(err, refstore.ErrUnknown) && ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
 }
 
 // enterNode takes one of the node's permits.

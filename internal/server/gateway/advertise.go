@@ -57,9 +57,6 @@ func send(w *protocol.Writer, err error) error {
 }
 
 func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Writer) (err error) {
-	if err := g.BeginRead(ctx); err != nil {
-		return err
-	}
 	g.contention.beforeAdvertising(ctx, x.Call)
 	x.ticket.pushes = true
 	if x.Scope == "" {

@@ -27,7 +27,7 @@ var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, control *http.ResponseController) error {
 	body := &pacedReader{
 		allowance: allowance{limit: httpStallLimit, setDeadline: control.SetReadDeadline},
-		r:         r.Body, ended: x.ticket.revoked,
+		r:         r.Body, ended: x.revoked,
 	}
 	x.in = body
 	size := r.ContentLength
@@ -53,7 +53,7 @@ func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, co
 		body.queuedFor(time.Since(began))
 	}
 	if !x.buffered {
-		body.ended = func() error { return x.ticket.abandoned(ctx) } // The kernel may hold megabytes of it.
+		body.ended = func() error { return x.abandoned(ctx) } // The kernel may hold megabytes of it.
 		x.in = bufio.NewReaderSize(body, uploadReadBytes)
 	}
 	switch encoding := r.Header.Get("Content-Encoding"); encoding {

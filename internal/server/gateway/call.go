@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -22,7 +23,7 @@ import (
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/audit"
-	"coppice.dev/coppice/internal/support/lobby"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -38,14 +39,30 @@ type Call struct {
 	start time.Time
 	// token is what the caller presented, if they came by HTTP.
 	token string
+	// link is set if the caller presented a link to a pack. It is whose link that is, or zero if it is everyone's.
+	link *auth.Issue
+
+	// The transport tells the wrapper what proof the call needs, the size of its budget, and how much of a body it will keep.
+	proof     Proof
+	limits    *budget.Limits
+	bodyBytes int64
+
+	ticket             ticket
+	heldBytes          int64
+	holdsSpare         bool
+	admitted, mustTell bool
+	// status is that of an answer that the work wrote for itself, if any.
+	status int
 }
 
-// NewCall starts a request. The op labels its metrics, so it must not come from the client.
-func NewCall(op, from string) *Call {
+// begin starts a request. The op labels its metrics, so it must not come from the client.
+func (g *Gateway) begin(c *Call, op, from string) *Call {
 	var id [8]byte
 	binary.BigEndian.PutUint64(id[:], rand.Uint64())
 	host, _, _ := net.SplitHostPort(from) // Without it, a push may only upload more.
-	return &Call{ID: hex.EncodeToString(id[:]), Caller: advertise.Caller{Address: host}, op: op, from: from, start: time.Now()}
+	*c = Call{ID: hex.EncodeToString(id[:]), Caller: advertise.Caller{Address: host}, op: op, from: from, start: time.Now()}
+	c.ticket.gateway, c.ticket.call = g, c
+	return c
 }
 
 // noteForwarded takes the client's address from the nearest proxy, if there is one. A client can forge that,
@@ -61,10 +78,10 @@ func (c *Call) noteForwarded(header http.Header) {
 	}
 }
 
-// Finish records how the call ended, and returns what to tell the caller if that was badly.
-func (c *Call) Finish(ctx context.Context, err error) *Problem {
+// finish records how the call ended, and returns what to tell the caller if that was badly.
+func (c *Call) finish(ctx context.Context, err error) *Problem {
 	if err == nil {
-		observe(c.op, http.StatusOK, time.Since(c.start))
+		observe(c.op, cmp.Or(c.status, http.StatusOK), time.Since(c.start))
 		c.log(ctx, slog.LevelDebug, "served", nil)
 		return nil
 	}
@@ -168,9 +185,6 @@ func (g *Gateway) Authenticate(c *Call, r *http.Request) (err error) {
 		c.Who, err = g.tokens.Check(r.Context(), userName(user), token)
 	}
 	c.Who.Subject, c.token = userName(c.Who.Subject), token
-	if err == nil && !lobby.SeatOf(r.Context()).Claim(c.Who.ID) {
-		return errOverloaded
-	}
 	return unauthorized(err)
 }
 
@@ -193,7 +207,8 @@ func userName(given string) string {
 }
 
 // Recheck fails once the call's credential has expired or been revoked, or its issuer has withdrawn the key that signed it.
-func (g *Gateway) Recheck(c *Call) error {
+func (c *Call) Recheck() error {
+	g := c.ticket.gateway
 	err := auth.Recheck(g.Catalog, c.Who)
 	if err == nil && c.token != "" {
 		_, err = g.tokens.Check(context.Background(), c.Who.User, c.token) // A call to an issuer has its own timeout.
@@ -210,30 +225,7 @@ func (g *Gateway) recheckAt(ctx context.Context, c *Call, revision int64) (*clus
 	if err != nil {
 		return nil, errBehind
 	}
-	return state, g.Recheck(c) // Credentials are never older than a state that was read before them.
-}
-
-// BeginRead refuses a read on a node that is cut off, and so cannot know who has been revoked.
-// A fetch's listing does without it, since that always asks a shard.
-func (g *Gateway) BeginRead(ctx context.Context) error {
-	if g.Touch == nil {
-		return nil
-	}
-	return g.Touch(ctx)
-}
-
-// Confirm must come after a read, and before its answer. The shard's reply that brought a tip has also told of every
-// revocation before that tip was pushed. Expiry does not count, or a short token could never finish a clone.
-func (g *Gateway) Confirm(ctx context.Context, c *Call) error {
-	if g.PolicyWatermark != nil {
-		if _, err := g.Catalog.Reach(ctx, g.PolicyWatermark()); err != nil {
-			return errBehind
-		}
-	}
-	if c.Who.Issue().Revoked(g.Catalog) {
-		return errRevoked
-	}
-	return nil
+	return state, c.Recheck() // Credentials are never older than a state that was read before them.
 }
 
 // Renew follows a read from a shard, whose reply tells of every policy that was acknowledged before the call began.

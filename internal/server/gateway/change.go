@@ -22,7 +22,6 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
-	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -75,11 +74,8 @@ func (g *Gateway) Restore(ctx context.Context, c *Call, update protocol.Update) 
 }
 
 func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update, error) {
-	t := ticket{gateway: g, call: c}
-	defer t.end()
-	ctx, end := t.startBudget(ctx, budget.Push)
-	defer end()
-	update, result := ch.updates[0], g.update(ctx, &t, ch)[0]
+	defer c.ticket.end()
+	update, result := ch.updates[0], g.update(ctx, &c.ticket, ch)[0]
 	if reasonOf(result.Err) == push.Policy && g.TryCatchUp(ctx) && g.Catalog.State().Repos[c.Repo.Name] != c.Repo {
 		return update, errBehind // A rule refuses without asking a shard, and this one may have been lifted.
 	}

@@ -17,7 +17,6 @@ import (
 	"coppice.dev/coppice/internal/service/forward"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
-	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
@@ -103,8 +102,6 @@ func (g *Gateway) readNamed(ctx context.Context, repo *cluster.Repo, likely stri
 // serveForwardedList reads tips for another gateway. That read begins after that gateway's request did, so it is as
 // linearizable as the gateway's own would be (I4). This node's replica of the shard may be behind, and is not enough.
 func (g *Gateway) serveForwardedList(ctx context.Context, request []byte) ([]byte, error) {
-	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
-	defer spent.End()
 	var asked listRequest
 	if err := message.Decode(request, asked.fields); err != nil {
 		return nil, err
@@ -193,8 +190,6 @@ func (g *Gateway) fetchAtOwner(ctx context.Context, x *exchange, req fetch.Reque
 
 // serveForwardedFetch answers another gateway's fetch, if that is quick and the answer short.
 func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]byte, error) {
-	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
-	defer spent.End()
 	var asked fetchRequest
 	if err := message.Decode(request, asked.fields); err != nil {
 		return nil, err

@@ -1,8 +1,8 @@
 // Package gateway is the front end for Git clients, over HTTP (http.go) or SSH (ssh.go). It owns authentication,
 // admission control and the wording of errors, and stores nothing.
 //
-// A transport learns who is calling and which repository they mean. All that follows is shared between transports,
-// and starts in advertise.go for a listing, in receive.go for a push and in upload.go for a fetch.
+// Every request passes one wrapper (wrapper.go), the API's too (endpoint.go). All that follows is shared between
+// transports, and starts in advertise.go for a listing, in receive.go for a push and in upload.go for a fetch.
 //
 // Every refusal reaches the user's terminal, and no client, however slow or greedy, can hold what others need (I7).
 package gateway
@@ -44,6 +44,7 @@ const (
 	opAdvertiseFetch = "advertise_fetch"
 	opListRefs       = "list_refs"
 	opFetch          = "fetch"
+	opDownload       = "download"
 )
 
 // maxDiscardedBytes bounds what is read of a push that has been refused. It is well above the size
@@ -91,15 +92,16 @@ func New(config Config) *Gateway {
 		contention: &contention{pacer: admit.NewPacer(cluster.Slots, contentionInterval, contentionBurst, maxContentionDelay)},
 		forwarding: admit.NewPacer(cluster.Slots, time.Second/forwardedFetchRate, forwardedFetchBurst, 0),
 	}
-	g.Forwarder.Serve(methodList, g.serveForwardedList)
-	g.Forwarder.Serve(methodFetch, g.serveForwardedFetch)
+	g.Forwarder.Serve(methodList, budget.Light, g.serveForwardedList)
+	g.Forwarder.Serve(methodFetch, budget.Light, g.serveForwardedFetch)
 	return g
 }
 
 // exchange is a Git request and its answer, as the services see them on any transport.
 type exchange struct {
+	// Call points at call, which saves an allocation.
 	*Call
-	ticket ticket
+	call Call
 	// in is what the client sends. If buffered is set it is all in memory, and cannot keep us waiting.
 	in       io.Reader
 	buffered bool
@@ -121,32 +123,32 @@ type exchange struct {
 	told bool
 }
 
-func (g *Gateway) newExchange(ctx context.Context, call *Call, client io.Writer) *exchange {
-	x := &exchange{Call: call, ticket: ticket{gateway: g, call: call}}
-	x.out = output{ctx: ctx, ticket: &x.ticket, client: client}
+func (g *Gateway) newExchange(ctx context.Context, op, from string) *exchange {
+	x := new(exchange)
+	x.Call = g.begin(&x.call, op, from)
+	x.out = output{ctx: ctx, call: x.Call}
 	return x
 }
 
-// run does the work of an exchange, on its budget. A bug in that work fails this request alone.
-func (x *exchange) run(ctx context.Context, work func(context.Context) error) (err error) {
-	defer panics.Catch(&err)
-	limits := budget.Fetch
-	if x.op == opPush {
-		limits = budget.Push
-		if x.encoded { // It would earn a thousand times what it had sent.
-			limits.WorkRatio, limits.WrittenRatio = 0, 0
+// serveExchange takes a Git request through the wrapper. What the answer still holds by then may be sent.
+func (g *Gateway) serveExchange(ctx context.Context, x *exchange, identify func() error, work func(context.Context) error) *Problem {
+	defer x.releaseShared()
+	x.limits, x.proof = &budget.Fetch, OwnReads
+	switch x.op {
+	case opAdvertisePush:
+		x.proof = InTouch // It does without any shard that is down.
+	case opPush:
+		x.MustTell()
+		if x.limits = &budget.Push; x.encoded { // It would earn a thousand times what it had sent.
+			x.limits = new(budget.Push)
+			x.limits.WorkRatio, x.limits.WrittenRatio = 0, 0
 		}
 	}
-	ctx, end := x.ticket.startBudget(ctx, limits)
-	defer end()
-	x.out.ctx = ctx
-	if x.op == opPush { // Its swaps are refused to a revoked credential, and whatever it did must be told.
-		return explain(ctx, work(ctx))
-	}
-	x.out.confirm = func() error { return x.ticket.gateway.Confirm(ctx, x.Call) }
-	defer func() { x.out.confirm = nil }()
-	err = explain(ctx, work(ctx))
-	return cmp.Or(x.out.vet(), err)
+	return g.wrap(ctx, x.Call, identify, func(ctx context.Context) error {
+		x.out.ctx = ctx
+		err := panics.Guard(func() error { return work(ctx) })
+		return cmp.Or(x.out.vet(), err)
+	})
 }
 
 // releaseShared gives back the permits and memory that other requests may be waiting for.
@@ -161,6 +163,7 @@ func (x *exchange) releaseShared() {
 func (x *exchange) close() {
 	x.releaseShared()
 	x.out.release()
+	x.end()
 	if x.leaveStream != nil {
 		x.leaveStream()
 	}

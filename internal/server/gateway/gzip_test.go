@@ -13,9 +13,9 @@ import (
 func TestACompressedAnswerThatFailsMidwaySaysWhy(t *testing.T) {
 	var client bytes.Buffer
 	ctx, endBudget := context.WithCancel(t.Context())
-	x := new(Gateway).newExchange(ctx, NewCall("api", ""), &client)
+	x := new(Gateway).newExchange(ctx, opFetch, "")
 	defer x.close()
-	x.out.header = http.Header{}
+	x.out.client, x.out.header = &client, http.Header{}
 	x.out.compressAll()
 	io.WriteString(&x.out, "0007ref")
 	x.out.flush()

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -29,20 +30,11 @@ func (g *Gateway) Handler(rest http.Handler) http.Handler {
 		if route, ok := routeOf(r); ok {
 			g.serveHTTP(w, r, route)
 		} else if strings.HasPrefix(r.URL.Path, fetch.DownloadPath) {
-			g.download(w, r)
+			g.serveLink(w, r)
 		} else {
 			rest.ServeHTTP(w, r)
 		}
 	})
-}
-
-// download serves a pack link, unless this node is cut off and so cannot know whose links have been revoked.
-func (g *Gateway) download(w http.ResponseWriter, r *http.Request) {
-	if g.BeginRead(r.Context()) != nil {
-		http.Error(w, "this node reaches no shard; fetch again", http.StatusServiceUnavailable)
-		return
-	}
-	g.Fetcher.Download(w, r)
 }
 
 // route is what an HTTP request asks for: a service's advertisement, or the service itself.
@@ -79,51 +71,47 @@ func (route route) op() (string, auth.Access) {
 	return opFetch, auth.Read
 }
 
+func (route route) checkService() error {
+	if route.service != servicePush && route.service != serviceFetch {
+		return Problemf(http.StatusForbidden, "this server speaks only Git's smart protocol")
+	}
+	return nil
+}
+
 func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route) {
 	ctx := r.Context()
 	op, access := route.op()
-	call := NewCall(op, r.RemoteAddr)
-	call.noteForwarded(r.Header)
-	err := g.Authenticate(call, r)
-	if err == nil {
-		err = g.locate(ctx, call, route.repo, access)
-	}
-	if err == nil && route.service != servicePush && route.service != serviceFetch {
-		err = Problemf(http.StatusForbidden, "this server speaks only Git's smart protocol")
-	}
-	if err == nil {
-		var release func()
-		release, err = g.Hold(call, min(max(r.ContentLength, 0), freeBufferedBytes))
-		defer release()
-	}
-	if err != nil {
-		if r.ContentLength != 0 {
-			w.Header().Set("Connection", "close") // or the refusal would wait for a stranger's body
-		}
-		refuseHTTP(w, call, call.Finish(ctx, err))
-		return
-	}
-
-	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Time{}) // Each write sets its own.
-	x := g.newExchange(ctx, call, &pacedWriter{
-		allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
-		func(p []byte) (int, error) { return sendNow(w, r, p) },
-	})
+	x := g.newExchange(ctx, op, r.RemoteAddr)
 	defer x.close()
-	x.stateless, x.origin = true, originOf(r)
+	call := x.Call
+	call.noteForwarded(r.Header)
+	call.bodyBytes = min(max(r.ContentLength, 0), freeBufferedBytes)
+	control, header := http.NewResponseController(w), w.Header()
 	x.encoded = strings.HasSuffix(r.Header.Get("Content-Encoding"), "gzip")
-	header := w.Header()
-	header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
-	header["Content-Type"] = contentTypes[route.kind()]
-	if (route.service == serviceFetch || route.advertisement) && acceptsGzip(r) {
-		x.out.header = header
-	}
 
-	err = x.run(ctx, func(ctx context.Context) error { return g.exchangeHTTP(ctx, x, r, route, control) })
-	x.releaseShared()
-	if problem := call.Finish(ctx, err); problem != nil {
-		if route.advertisement && x.out.retract() {
+	problem := g.serveExchange(ctx, x, func() error {
+		err := g.Authenticate(call, r)
+		if err == nil {
+			err = g.locate(ctx, call, route.repo, access)
+		}
+		return cmp.Or(err, route.checkService())
+	}, func(ctx context.Context) error {
+		_ = control.SetWriteDeadline(time.Time{}) // Each write sets its own.
+		x.out.client = &pacedWriter{
+			allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
+			func(p []byte) (int, error) { return sendNow(w, r, p) },
+		}
+		x.stateless, x.origin = true, originOf(r)
+		header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
+		header["Content-Type"] = contentTypes[route.kind()]
+		if op != opPush && acceptsGzip(r) {
+			x.out.header = header
+		}
+		return g.exchangeHTTP(ctx, x, r, route, control)
+	})
+	if problem != nil {
+		if !call.admitted || route.advertisement && x.out.retract() {
+			skipBody(w, r, call)
 			refuseHTTP(w, call, problem)
 			return
 		}

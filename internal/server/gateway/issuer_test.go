@@ -20,7 +20,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/server/gateway"
 )
 
 const issuerURL = "https://issuer.example.com"
@@ -60,19 +59,15 @@ func (i *issuer) sign(subject string) string {
 // A stream of events and a push both go by Recheck. Whoever has stolen a key chooses when their token expires.
 func TestAnOpenRequestDoesNotOutliveTheKeyThatSignedItsToken(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		issuer, call := s.trust(), gateway.NewCall("api", "")
-		request := httptest.NewRequest(http.MethodGet, "/", nil)
-		request.SetBasicAuth("job", issuer.sign("thief"))
-		if err := s.Authenticate(call, request); err != nil {
-			t.Fatal(err)
-		}
+		issuer := s.trust()
+		call := s.Call(issuer.sign("thief"))
 		time.Sleep(time.Hour)
-		if err := s.Recheck(call); err != nil {
+		if err := call.Recheck(); err != nil {
 			t.Errorf("while the key stands: %v", err)
 		}
 		issuer.replaceKey()
 		time.Sleep(21 * time.Minute)
-		if s.Recheck(call) == nil {
+		if call.Recheck() == nil {
 			t.Error("the request outlived the key")
 		}
 	})

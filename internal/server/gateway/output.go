@@ -20,12 +20,10 @@ var outputBuffers = sync.Pool{New: func() any { return new([maxOutputBytes]byte)
 // output holds an answer back while it is short. So a short answer costs one write and can still be
 // replaced by an error, and no request waits for its client while it has one of the node's permits.
 type output struct {
-	ctx    context.Context
-	ticket *ticket
+	ctx  context.Context
+	call *Call
 	// client takes the answer. It sends whatever it is given at once.
 	client io.Writer
-	// confirm, if not nil, says whether the client may still be told what has been read for it.
-	confirm func() error
 
 	// header is that of an HTTP answer whose client accepts gzip, and gzip is set if the answer is so encoded.
 	header http.Header
@@ -70,7 +68,7 @@ func (o *output) put(p []byte) {
 // flush sends what is held, for a client that must see it before the answer is complete.
 func (o *output) flush() error {
 	if o.err == nil {
-		o.err = o.ticket.becomeLong(o.ctx)
+		o.err = o.call.ticket.becomeLong(o.ctx)
 	}
 	return o.send()
 }
@@ -88,10 +86,10 @@ func (o *output) send() error {
 
 // vet drops what is held, and fails the answer, if the client may no longer have it.
 func (o *output) vet() error {
-	if o.confirm == nil || o.len == 0 {
+	if o.len == 0 {
 		return nil
 	}
-	err := o.confirm()
+	err := o.call.vet(o.ctx)
 	if err != nil {
 		o.len, o.err = 0, err
 	}

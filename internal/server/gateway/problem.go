@@ -47,6 +47,9 @@ var (
 	// errUnknown is the one answer after which a change may have been made (I3).
 	errUnknown = Problemf(http.StatusGatewayTimeout,
 		"outcome unknown: the change may or may not have been made; it is safe to try it again")
+	// ErrBug stands for a panic.
+	ErrBug = Problemf(http.StatusInternalServerError,
+		"outcome unknown: the server met a bug; it is safe to try again, and please give its operator the request id")
 	errStalled = Problemf(http.StatusRequestTimeout,
 		"the upload stalled and nothing was changed; check the connection and try again")
 )
@@ -79,8 +82,7 @@ func problemFrom(err error) *Problem {
 	case errors.Is(err, refstore.ErrUnknown):
 		return errUnknown
 	case errors.Is(err, panics.ErrPanic):
-		return Problemf(http.StatusInternalServerError,
-			"outcome unknown: the server met a bug; it is safe to try again, and please give its operator the request id")
+		return ErrBug
 	case errors.Is(err, budget.ErrSpent):
 		return Problemf(http.StatusUnprocessableEntity, "%v; nothing was changed, so try it in smaller parts", err)
 	case errors.Is(err, catalog.ErrUnavailable):

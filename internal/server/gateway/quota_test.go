@@ -6,8 +6,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
-	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,7 +18,6 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
-	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
@@ -309,7 +306,7 @@ func TestAQuotaBoundsWhatInventedUserNamesStore(t *testing.T) {
 func TestWhatInventedUserNamesStoreIsBoundedThoughNoQuotaIsSet(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
 		const names = 100
-		reader, call := s.Token(auth.Read), gateway.NewCall("api", "")
+		reader := s.Token(auth.Read)
 		invent := func(prefix string) (sets int) {
 			before := s.Cluster.Index.Sets()
 			for i := range names {
@@ -324,12 +321,7 @@ func TestWhatInventedUserNamesStoreIsBoundedThoughNoQuotaIsSet(t *testing.T) {
 		if made := invent("first"); made < names {
 			t.Errorf("at first, %d names made %d sets in the index", names, made)
 		}
-		request := httptest.NewRequest(http.MethodGet, "/", nil)
-		request.SetBasicAuth("", reader)
-		if err := s.Authenticate(call, request); err != nil {
-			t.Fatal(err)
-		}
-		s.Quotas.Account(call.Who).Overdraw(quota.Notes, quota.ReaderBytesPerDay) // as a day of such names would
+		s.Quotas.Account(s.Call(reader).Who).Overdraw(quota.Notes, quota.ReaderBytesPerDay) // as a day of such names would
 		if made := invent("later"); made > 0 {
 			t.Errorf("past a day's bytes, %d names made %d sets in the index", names, made)
 		}

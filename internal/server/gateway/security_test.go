@@ -23,7 +23,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/server/gateway/gatewaytest"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -272,8 +271,7 @@ func FuzzRequest(f *testing.F) {
 
 func TestANodeThatKnowsItHasMissedARevocationServesNoOne(t *testing.T) {
 	g := gatewaytest.New(t, pushtest.NewCluster(t))
-	call := gateway.NewCall("test", "")
-	call.Who.Access = auth.Admin
+	call := g.Call(g.Token(auth.Admin))
 	for missed, refused := range []bool{false, true} {
 		g.PolicyWatermark = func() int64 { return g.Catalog.State().Revision + int64(missed) }
 		if err := g.Authorize(t.Context(), call, g.Cluster.Repo.Name, auth.Read); (err != nil) != refused {

@@ -151,26 +151,24 @@ func (c *session) more() bool {
 
 // exchange checks the caller's rights afresh, since a session may last long, and then runs serve.
 func (c *session) exchange(ctx context.Context, op string, serve func(context.Context, *exchange) error) bool {
-	call := NewCall(op, c.from)
-	call.Who = c.who
-	x := c.newExchange(ctx, call, c.out)
+	x := c.newExchange(ctx, op, c.from)
 	defer x.close()
-	x.in = c.in
+	x.Who, x.in, x.out.client = c.who, c.in, c.out
 	_, access := route{service: c.service}.op()
-	err := c.Recheck(call)
-	if err == nil {
-		err = c.locate(ctx, call, c.repo, access)
+	problem := c.serveExchange(ctx, x, func() error {
+		if err := x.Recheck(); err != nil {
+			return err
+		}
+		return c.locate(ctx, x.Call, c.repo, access)
+	}, func(ctx context.Context) error {
+		if err := x.admitStream(ctx); err != nil {
+			return err
+		}
+		return serve(ctx, x)
+	})
+	if unread := op == opPush && x.leaveStream == nil; unread {
+		_ = x.tellOnSideband(problem)
 	}
-	if err == nil {
-		err = x.admitStream(ctx)
-	}
-	if err == nil {
-		err = x.run(ctx, func(ctx context.Context) error { return serve(ctx, x) })
-	} else if op == opPush {
-		err = x.tellOnSideband(err)
-	}
-	x.releaseShared()
-	problem := call.Finish(ctx, err)
 	if problem != nil {
 		x.tell(problem)
 	}

@@ -48,7 +48,7 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 		if slices.Contains(args.Wants, advertise.CanaryID) {
 			return errGlobInLastPlace
 		}
-		if err := g.BeginRead(ctx); err != nil {
+		if err := g.Vouch(ctx, x.Call); err != nil { // Caches may have all that it asks for.
 			return err
 		}
 		if err := x.ticket.enterNode(ctx, admit.Begun); err != nil {
@@ -67,7 +67,7 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 // endRequest follows the last of a command. A client can put that off for hours, so its credential is checked again.
 func (g *Gateway) endRequest(x *exchange) error {
 	x.finishReading()
-	return g.Recheck(x.Call)
+	return x.Recheck()
 }
 
 // uploadPackV0 serves a fetch in version 0, whose negotiation package fetch reads for itself.
@@ -77,7 +77,7 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 	if err != nil || len(args.Wants) == 0 {
 		return ignoreEOF(cutShort(err))
 	}
-	if err := cmp.Or(g.Recheck(x.Call), g.BeginRead(ctx)); err != nil {
+	if err := cmp.Or(x.Recheck(), g.Vouch(ctx, x.Call)); err != nil {
 		return err
 	}
 	if x.buffered {

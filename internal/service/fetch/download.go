@@ -21,7 +21,6 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/admit"
-	"coppice.dev/coppice/internal/support/lobby"
 	"coppice.dev/coppice/internal/support/wire"
 )
 
@@ -91,7 +90,7 @@ func (s signer) link(b grant) string {
 	return DownloadPath + linkEncoding.EncodeToString(append(s.sign(w), w...)) + ".pack"
 }
 
-// check is the inverse of link.
+// check is the inverse of link, for one that has not expired.
 func (s signer) check(path string) (b grant, ok bool) {
 	signed, err := linkEncoding.DecodeString(strings.TrimSuffix(strings.TrimPrefix(path, DownloadPath), ".pack"))
 	if s == nil || err != nil || len(signed) < sha256.Size {
@@ -112,7 +111,7 @@ func (s signer) check(path string) (b grant, ok bool) {
 	for range in.Len() {
 		b.packs = append(b.packs, line.DecodeLocation(in, repo, slot))
 	}
-	return b, in.Done() == nil
+	return b, in.Done() == nil && !clock.Now().After(b.expires)
 }
 
 // mayBeCopiedFor returns for how long a CDN or a mirror may give out a bulk without asking again, so that none does so
@@ -131,12 +130,17 @@ func (f *Fetcher) mayBeCopiedFor(ctx context.Context, b bulk) (time.Duration, er
 	}
 }
 
+// LinkHolder returns the credential that got a link, or zero if the link is everyone's. It reports whether the link is sound.
+func (f *Fetcher) LinkHolder(path string) (auth.Issue, bool) {
+	b, ok := f.signer().check(path)
+	return b.holder, ok
+}
+
 // Download answers a GET or HEAD of a link that a fetch gave out, whole or one range of it.
 func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 	b, ok := f.signer().check(r.URL.Path)
-	revoked := func() bool { return b.holder.ID != "" && f.keyring != nil && b.holder.Revoked(f.keyring) }
-	if !ok || clock.Now().After(b.expires) || revoked() {
-		http.Error(w, "this link is wrong or has expired, or its token was revoked; fetch again", http.StatusForbidden)
+	if !ok {
+		http.Error(w, "this link is wrong or has expired; fetch again", http.StatusForbidden)
 		return
 	}
 	narrow, leave, err := f.admitDownload(r, b.holder)
@@ -178,7 +182,7 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 		r = r.Clone(r.Context())
 		r.Header.Del("Range")
 	}
-	http.ServeContent(w, r, "", time.Time{}, pacedContent{content, control, revoked})
+	http.ServeContent(w, r, "", time.Time{}, pacedContent{content, control})
 }
 
 // admitDownload gives a download a permit. Those are shared by credential, but two credentials can keep them all, and so can
@@ -186,9 +190,6 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 func (f *Fetcher) admitDownload(r *http.Request, holder auth.Issue) (_ *narrowDownload, leave func(), _ error) {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
 	who := admit.Caller{Credential: cmp.Or(holder.ID, host), User: host}
-	if !lobby.SeatOf(r.Context()).Claim(who.Credential) {
-		return nil, nil, admit.ErrOverloaded
-	}
 	leave, err := f.downloads.Enter(r.Context(), struct{}{}, who, admit.New)
 	if err == nil {
 		return nil, leave, nil
@@ -221,17 +222,13 @@ func (d *narrowDownload) inTurn(ctx context.Context, read func() error) error {
 }
 
 // pacedContent renews the deadline of a response whenever more of it is read, so that a client
-// that has stalled gives up its place. It ends once the link's holder has been revoked.
+// that has stalled gives up its place.
 type pacedContent struct {
 	io.ReadSeeker
 	control *http.ResponseController
-	revoked func() bool
 }
 
 func (c pacedContent) Read(p []byte) (int, error) {
-	if c.revoked() {
-		return 0, auth.ErrUnrecognised
-	}
 	restart := stopDeadline(c.control)
 	defer restart()
 	return c.ReadSeeker.Read(p)

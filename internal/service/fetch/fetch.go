@@ -63,8 +63,6 @@ type Config struct {
 	LinkKey func() []byte
 	// PackOrigin is the scheme and host of those links, such as a CDN's. It defaults to each Request's.
 	PackOrigin string
-	// Keyring, if set, ends a link when the credential that got it is revoked.
-	Keyring auth.Keyring
 	// Mirror, if set, is asked first for a link of its own.
 	Mirror Mirror
 	// ScratchDir takes large plans and entries while they are sent. It defaults to the system's.
@@ -102,7 +100,6 @@ type Fetcher struct {
 
 	linkKey    func() []byte
 	packOrigin string
-	keyring    auth.Keyring
 	mirror     Mirror
 	checksums  *otter.Cache[string, checksum]
 	summing    singleflight.Group
@@ -125,7 +122,6 @@ func New(store *objectdb.Store, config Config) *Fetcher {
 		bundles:    recent[refKey, *Bundle]{ttl: listedTTL, size: maxBundledBytes, weigh: (*Bundle).Bytes},
 		unfinished: recent[progressKey, *progress]{ttl: progressTTL, size: maxProgressBytes, weigh: (*progress).bytes},
 		linkKey:    config.LinkKey, packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
-		keyring:   config.Keyring,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: admit.NewQueues[struct{}]("pack_url", maxDownloads, 0),
 

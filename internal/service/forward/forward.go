@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -71,8 +72,9 @@ func (f *Forwarder) Ask(ctx context.Context, addr string, m rpc.Method, request 
 	return f.Client.Call(ctx, addr, m, request)
 }
 
-// Serve has this node do one kind of work for other gateways, a bounded amount at a time (I7).
-func (f *Forwarder) Serve(m rpc.Method, work rpc.Handler) {
+// Serve has this node do one kind of work for other gateways, a bounded amount at a time and within limits (I7). The
+// gateway that asks has admitted the caller, and will confirm their credential.
+func (f *Forwarder) Serve(m rpc.Method, limits budget.Limits, work rpc.Handler) {
 	if f == nil {
 		return
 	}
@@ -82,6 +84,8 @@ func (f *Forwarder) Serve(m rpc.Method, work rpc.Handler) {
 			return nil, ErrDeclined
 		}
 		defer permits.Release(1)
+		ctx, spent := budget.Start(ctx, budget.Request{Limits: limits})
+		defer spent.End()
 		reply, err := work(ctx, request)
 		if err != nil {
 			return nil, ErrDeclined

@@ -12,7 +12,6 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/forward"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/wire"
 )
 
@@ -69,11 +68,6 @@ func (s *Pusher) serveBuild(ctx context.Context, encoded []byte) ([]byte, error)
 	p := s.begin(Request{Repo: repo, Commands: []protocol.Update{u.Update}, Pack: req.pack})
 	p.forwarded = true
 	defer p.close()
-	// Work that turns out to be long, or to store much, goes back to the gateway, which knows whose it is.
-	limits := budget.Light
-	limits.WrittenBytes = 2 * (int64(len(req.pack)) + maxCopyBytes)
-	ctx, spent := budget.Start(ctx, budget.Request{Limits: limits})
-	defer spent.End()
 
 	u.current = p.readLocally(u.Ref, req.onto)
 	if u.current == nil {

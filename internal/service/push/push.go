@@ -77,7 +77,10 @@ func New(store *objectdb.Store, config Config) *Pusher {
 		config.Limits = packfile.DefaultLimits
 	}
 	s := &Pusher{store: store, config: config, indexes: admit.Shares{Most: packfile.SenderIndexBytes}}
-	config.Forwarder.Serve(methodBuild, s.serveBuild)
+	// A build that turns out to be long, or to store much, goes back to the gateway, which knows whose it is.
+	limits := budget.Light
+	limits.WrittenBytes, limits.WrittenRatio = 2*maxCopyBytes, 2
+	config.Forwarder.Serve(methodBuild, limits, s.serveBuild)
 	return s
 }
 

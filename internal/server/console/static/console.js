@@ -115,7 +115,7 @@ function askForToken() {
 }
 
 async function start() {
-  const [me, { repos }] = await Promise.all([api("whoami"), api("repos")]);
+  const me = await api("whoami");
   const admin = me.access === "admin";
   $("sign-in").hidden = true;
   document.querySelector("main").hidden = $("sign-out").hidden = false;
@@ -124,6 +124,7 @@ async function start() {
     repeat(showActivity, 1000);
     repeat(showStatus, 5000);
   }
+  const { repos } = await api("repos"); // In an outage this fails, and the status is shown all the same.
   if (repos.length === 0) return;
   show("repo", ...repos.map((repo) => element("option", {}, repo.name)));
   chosen = { repo: repos[0].name, ref: repos[0].trunk };

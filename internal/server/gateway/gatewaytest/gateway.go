@@ -2,6 +2,8 @@
 package gatewaytest
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -58,4 +60,19 @@ func (g *Gateway) Token(access auth.Access, edit ...func(*auth.Credential)) stri
 		g.t.Fatal(err)
 	}
 	return secret
+}
+
+// Call returns a call that was made with a token, and has ended.
+func (g *Gateway) Call(token string) (call *gateway.Call) {
+	request := httptest.NewRequestWithContext(g.t.Context(), http.MethodGet, "/", nil)
+	request.SetBasicAuth("", token)
+	g.Serve(httptest.NewRecorder(), request, gateway.Endpoint{
+		Op: "api", Access: auth.Read,
+		Serve: func(_ http.ResponseWriter, _ *http.Request, c *gateway.Call) error {
+			call = c
+			return nil
+		},
+		Refuse: func(_ http.ResponseWriter, _ *gateway.Call, problem *gateway.Problem) { g.t.Fatal(problem) },
+	})
+	return call
 }

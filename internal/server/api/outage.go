@@ -1,0 +1,60 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/server/gateway"
+)
+
+// outageRoutes answer on a node that reaches no majority, and so cannot tell an operator's token from one that was revoked
+// elsewhere. None names a repository, a ref or another credential, and those that change anything have safeguards of their own.
+var outageRoutes = []string{
+	"GET /metrics",
+	"GET /api/v1/whoami",
+	"GET /api/v1/status",
+	"GET /api/v1/nodes/{node}/can-stop",
+	"POST /api/v1/groups/{group}/resume",
+	"POST /api/v1/groups/{group}/recover",
+}
+
+func (r route) proof() gateway.Proof {
+	switch {
+	case slices.Contains(outageRoutes, r.pattern):
+		return gateway.NoProof
+	case r.editsCatalog():
+		return gateway.OwnReads
+	}
+	return gateway.InTouch
+}
+
+func (s *server) status(ctx context.Context, r request) (catalog.Status, error) {
+	status := s.Cluster.Status(ctx)
+	worthAsking := slices.ContainsFunc(status.Groups, func(g catalog.GroupStatus) bool { return g.Leader != "" })
+	if confirmed := worthAsking && s.confirms(ctx, r); !confirmed {
+		return essentials(status), nil
+	}
+	return status, nil
+}
+
+func (s *server) confirms(ctx context.Context, r request) bool {
+	return s.Gateway.Vouch(ctx, r.Call) == nil && s.Gateway.Confirm(ctx, r.Call) == nil
+}
+
+// essentials is what it takes to end an outage: which nodes and groups are in what state, and what to do about that.
+func essentials(whole catalog.Status) catalog.Status {
+	told := catalog.Status{
+		Health: whole.Health, Replicas: whole.Replicas, Epoch: whole.Epoch, LostPacks: whole.LostPacks, Unconfirmed: true,
+		Nodes: make([]catalog.NodeStatus, len(whole.Nodes)), Groups: slices.Clone(whole.Groups), Advice: whole.Advice,
+	}
+	for i, n := range whole.Nodes {
+		told.Nodes[i] = catalog.NodeStatus{
+			ID: n.ID, Name: n.Name, Zone: n.Zone, Roles: n.Roles, State: n.State, Leaving: n.Leaving, Problem: n.Problem,
+		}
+	}
+	for i := range told.Groups {
+		told.Groups[i].Bytes = 0
+	}
+	return told
+}

@@ -1,0 +1,173 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/lobby"
+	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// recheckInterval is how long a request may outlive its client or its credential.
+const recheckInterval = 250 * time.Millisecond
+
+// Proof is how a node learns that its copy of the credentials is recent. One that is cut off hears of no revocation.
+type Proof int
+
+const (
+	// InTouch needs a recent answer from some shard. For a call that names no repository, the catalog group will do.
+	InTouch Proof = iota
+	// OwnReads is for work that asks a shard or the catalog group in any case, since every reply tells of revocations.
+	OwnReads
+	// NoProof is for what an operator needs during an outage. It may tell only what a revoked credential can do no harm with.
+	NoProof
+)
+
+// wrap is the one way in for every request that has a credential. In order, it
+//
+//   - learns who is calling and what they may do, by identify;
+//   - admits the call: its connection and its memory count for its credential, which this node must be able to vouch for;
+//   - runs work on a budget, until the client leaves or the credential is revoked;
+//   - and records the outcome, which for a panic is "unknown".
+//
+// It returns what to tell the caller if that went badly. Each transport's writer calls vet before any part of an answer
+// leaves, and the transport calls end once all of it has.
+func (g *Gateway) wrap(ctx context.Context, c *Call, identify func() error, work func(context.Context) error) *Problem {
+	err := panics.Guard(func() error {
+		if err := identify(); err != nil {
+			return err
+		}
+		if err := g.admit(ctx, c); err != nil {
+			return err
+		}
+		if err := g.run(ctx, c, work); err != nil {
+			return cmp.Or(c.vet(ctx), err) // A refusal tells something too.
+		}
+		return nil
+	})
+	c.ticket.end()
+	c.MustTell()
+	return c.finish(ctx, err)
+}
+
+func (g *Gateway) admit(ctx context.Context, c *Call) error {
+	if !lobby.SeatOf(ctx).Claim(c.Who.ID) {
+		return errOverloaded
+	}
+	err := c.Hold(c.bodyBytes)
+	if err == nil && c.proof == InTouch {
+		err = g.Vouch(ctx, c)
+	}
+	c.admitted = err == nil
+	return err
+}
+
+// run gives work its budget. Whenever that has it wait, the request is long.
+func (g *Gateway) run(ctx context.Context, c *Call, work func(context.Context) error) error {
+	watched, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, c.ticket.awaitBucket))
+	defer cancel(nil)
+	watch := time.AfterFunc(recheckInterval, func() { c.watch(watched, cancel) })
+	defer watch.Stop()
+	if c.limits == nil {
+		return explain(watched, work(watched))
+	}
+	if c.Who.Access == auth.Admin {
+		c.limits = &budget.Admin
+	}
+	metered, spent := budget.Start(watched, budget.Request{
+		Caller: c.caller(), IsSubject: c.Who.Subject != "", Limits: *c.limits, BeforeWait: c.ticket.becomeLong,
+	})
+	defer spent.End()
+	return explain(metered, work(metered))
+}
+
+// watch ends a request's work, on every node, once its credential is revoked. It also looks for a client that has left,
+// which net/http notices only after the last of the body has been read.
+func (c *Call) watch(ctx context.Context, cancel context.CancelCauseFunc) {
+	defer cancel(panics.ErrPanic) // Otherwise the loop ends only once ctx has.
+	defer panics.Catch(nil)
+	for ok := true; ok; ok = wait.For(ctx, recheckInterval) {
+		if err := c.abandoned(ctx); err != nil {
+			cancel(err)
+		}
+	}
+}
+
+// abandoned returns an error if the request's client has left, or its credential has been revoked.
+func (c *Call) abandoned(ctx context.Context) error {
+	if hasHungUp(connOf(ctx)) {
+		return context.Canceled
+	}
+	return c.revoked()
+}
+
+// revoked goes by this node's copy of the credentials. Expiry does not count, or a short token could never finish a clone.
+func (c *Call) revoked() error {
+	issue := c.Who.Issue()
+	if c.link != nil {
+		issue = *c.link
+	}
+	if issue.ID != "" && issue.Revoked(c.ticket.gateway.Catalog) {
+		return errRevoked
+	}
+	return nil
+}
+
+// explain returns why a request was cancelled, if that is what ended its work.
+func explain(ctx context.Context, err error) error {
+	if errors.Is(err, context.Canceled) && !errors.Is(err, refstore.ErrUnknown) {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return err
+}
+
+var errCutOff = Problemf(http.StatusServiceUnavailable, "part of the cluster cannot be reached, and nothing was changed: "+
+	"neither a shard nor the catalog group can confirm your token; try another node, or see `coppice status`")
+
+// Vouch is the proof InTouch, which the wrapper asks for when a call begins. A stream asks again as it goes on.
+func (g *Gateway) Vouch(ctx context.Context, c *Call) error {
+	if g.Touch == nil {
+		return nil
+	}
+	if err := g.Touch(ctx); err == nil || c.Repo != nil {
+		return err
+	}
+	if !g.TryCatchUp(ctx) {
+		return errCutOff
+	}
+	return nil
+}
+
+// Confirm comes after a read, and before its answer. The shard's reply that brought a tip has also told of every
+// revocation before that tip was pushed. Only work that MustTell has to call it, for what it tells and did not change.
+func (g *Gateway) Confirm(ctx context.Context, c *Call) error {
+	if g.PolicyWatermark != nil {
+		if _, err := g.Catalog.Reach(ctx, g.PolicyWatermark()); err != nil {
+			return errBehind
+		}
+	}
+	return c.revoked()
+}
+
+// MustTell lets an answer leave unconfirmed. That is for a change: the stores refuse it to a revoked credential, and the
+// caller must hear of whatever was done.
+func (c *Call) MustTell() { c.mustTell = true }
+
+// vet fails if the caller may no longer be told what has been read for them.
+func (c *Call) vet(ctx context.Context) error {
+	switch {
+	case c.mustTell:
+		return nil
+	case c.proof == NoProof:
+		return c.revoked()
+	}
+	return c.ticket.gateway.Confirm(ctx, c)
+}

@@ -1,0 +1,40 @@
+package layers
+
+import (
+	"go/ast"
+	"go/types"
+	"regexp"
+	"slices"
+	"testing"
+)
+
+// waysIn has each call that lets requests in or gives them a budget, with the only functions that may make it.
+// Those lead to the gateway's wrapper, or say here why they need not.
+var waysIn = map[string][]string{
+	`^http\.HandlerFunc$|\.Handle(Func|Inline)?$`: {
+		"gateway.Handler", "gateway.reportPanics", "api.New",
+		"console.Handler", // It has only static files.
+		"forward.Serve",   // The gateway that asks has wrapped the request.
+		"mergequeue.New",  // So has the gateway that offers a change.
+	},
+	`^budget\.Start$`: {
+		"gateway.run", "forward.Serve",
+		"mergequeue.addWithin", "mergequeue.pushWithin", // A queue is serial, so its changes get less than their requests have.
+	},
+	`\.Authenticate$`: {"gateway.Serve", "gateway.serveHTTP", "gateway.exchange"},
+}
+
+func TestEveryWayInLeadsThroughTheWrapper(t *testing.T) {
+	code := requestCode(t)
+	for callee, allowed := range waysIn {
+		pattern := regexp.MustCompile(callee)
+		for _, f := range code {
+			for node := range ast.Preorder(f.FuncDecl) {
+				call, ok := node.(*ast.CallExpr)
+				if ok && pattern.MatchString(types.ExprString(call.Fun)) && !slices.Contains(allowed, f.name) {
+					t.Errorf("%s calls %s; add a route to the API's table, or use gateway.Serve", f.name, types.ExprString(call.Fun))
+				}
+			}
+		}
+	}
+}
