@@ -29,7 +29,9 @@ the cluster has all its data.`,
 				}
 			})
 			options.Settings = cfg.Settings()
-			return dev.Run(cmd.Context(), options, cmd.OutOrStdout())
+			ctx, stop := untilHangup(cmd.Context())
+			defer stop()
+			return dev.Run(ctx, options, cmd.OutOrStdout())
 		},
 	}
 	flags := cmd.Flags()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 
@@ -13,6 +12,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/server/api"
+	"coppice.dev/coppice/internal/support/typed"
 )
 
 func keyCommand() *cobra.Command {
@@ -24,11 +24,11 @@ func keyCommand() *cobra.Command {
 	}
 	permission := permissionFlags(add)
 	printing(add, func(args []string) (auth.List[api.Credential], error) {
-		text, err := os.ReadFile(args[0])
+		text, err := typed.ReadFile(args[0])
 		if err != nil {
 			return nil, err
 		}
-		keys, err := keysIn(string(text), permission())
+		keys, err := keysIn(text, permission())
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", args[0], err)
 		}

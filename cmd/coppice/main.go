@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"coppice.dev/coppice/internal/node"
+	"coppice.dev/coppice/internal/support/typed"
 )
 
 func rootCommand() *cobra.Command {
@@ -84,7 +85,17 @@ func pointToHelp(cmd *cobra.Command, err error) error {
 	return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 }
 
+// tidyVariables drops the stray bytes that a file of secrets leaves in a variable. A node's keys are read by node.Config.
+func tidyVariables() {
+	for _, name := range []string{"COPPICE_URL", "COPPICE_TOKEN", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_REGION"} {
+		if value, set := os.LookupEnv(name); set {
+			os.Setenv(name, typed.Value(value))
+		}
+	}
+}
+
 func main() {
+	tidyVariables()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := rootCommand().ExecuteContext(ctx)
 	stop()

@@ -32,6 +32,7 @@ The same command founds a cluster, joins one, and brings a node back whatever be
   coppice node --peers git1:7700,git2:7700,git3:7700 --secret-file /etc/coppice/secret`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			outliveHangups()
 			if err := cfg.Load(cmd.Flags()); err != nil {
 				return err
 			}

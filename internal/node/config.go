@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/repo/checkout"
 	"coppice.dev/coppice/internal/store/packstore/s3"
@@ -34,6 +35,8 @@ type Config struct {
 	Secret string
 	// OldSecret is accepted beside Secret during a rotation.
 	OldSecret, OldSecretFile string
+	// secrets is every form of those two that the node accepts, with Secret first.
+	secrets auth.Secrets
 
 	HTTP, PublicURL string
 	TLSCert, TLSKey string
@@ -68,7 +71,7 @@ func (c *Config) Flags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Advertise, "advertise", "",
 		"the `address` at which other nodes reach it, which it keeps for life "+
 			"(default: --listen, with this machine's name if that has no host)")
-	flags.StringSliceVar(&c.Peers, "peers", nil,
+	flags.Var((*addressList)(&c.Peers), "peers",
 		"the advertised `addresses` of a new cluster's 1, 3 or 5 founders, or of other nodes in the cluster to join; "+
 			"an empty node that lists only itself founds a new cluster (default: this node alone)")
 	// With expect, a new cluster's shards start where they will stay. What that saves was not measured, and no journal

@@ -1,13 +1,42 @@
 package node
 
 import (
+	"errors"
 	"net"
 	"net/url"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+
+	"coppice.dev/coppice/internal/support/typed"
 )
+
+// addressList is a flag that may be repeated. It takes a list as people and templates write one: with commas, spaces or
+// lines between the addresses, and perhaps in brackets, as Go or JSON prints it.
+type addressList []string
+
+func (l *addressList) String() string { return strings.Join(*l, ",") }
+func (l *addressList) Type() string   { return "addresses" }
+
+func (l *addressList) Set(list string) error {
+	if left := typed.Placeholder(list); left != "" {
+		return unfilled(left)
+	}
+	if inner, closes := strings.CutSuffix(strings.TrimSpace(list), "]"); closes { // An address ends in its port.
+		list = strings.TrimPrefix(inner, "[")
+	}
+	entries := strings.Split(list, ",")
+	for _, entry := range entries {
+		addrs := strings.FieldsFunc(entry, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`"'`, r) })
+		if len(addrs) == 0 && len(entries) > 1 { // Without it there could be fewer founders than were meant.
+			return errors.New("an entry of the list is empty")
+		}
+		*l = append(*l, addrs...)
+	}
+	return nil
+}
 
 func (c *Config) completeAddresses() error {
 	host, port, err := net.SplitHostPort(c.Listen)

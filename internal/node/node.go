@@ -163,7 +163,7 @@ func (n *node) lock(context.Context) error {
 
 // connect opens the port that other nodes call.
 func (n *node) connect(ctx context.Context) (err error) {
-	if n.creds, err = rpc.NewCredentials(n.cfg.Secret, n.cfg.secrets()[1:]...); err != nil {
+	if n.creds, err = rpc.NewCredentials(n.cfg.Secret, n.cfg.secrets[1:]...); err != nil {
 		return badKey("secret-file", "%w", err)
 	}
 	if err := n.prove(); err != nil {
@@ -206,7 +206,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		Self:    cluster.Node{Name: cfg.Name, Zone: cfg.Zone, Roles: cfg.Roles, Addr: cfg.Advertise, URL: cfg.PublicURL},
 		Cluster: n.identity.Cluster, Founding: n.identity.Founding,
 		Peers: cfg.seeds(), Expect: cfg.Expect, Flags: cfg.Settings(),
-		Secrets: cfg.secrets(),
+		Secrets: cfg.secrets, Rotating: cfg.rotating(),
 		Version: Version(), Ready: n.ready.Load, Rebuilding: n.stillRebuilding, Disk: n.diskUsage,
 		Stopping: n.front.stopping, Progress: n.checkProgress, Store: n.storeReport, DiskFailed: n.diskFailed, Crowded: n.crowded,
 		CachePath: n.path(catalogFile), Host: n.host, Server: n.server, Client: n.client,

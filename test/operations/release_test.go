@@ -4,10 +4,12 @@ import (
 	"maps"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/test/devcluster"
 )
 
@@ -121,4 +123,29 @@ func TestAMigrationOutlastsPowerCuts(t *testing.T) {
 		s.restart(s.Nodes...)
 		s.checkEveryPart()
 	})
+}
+
+func TestASecretThatAnEarlierReleaseReadWithStrayBytesKeepsItsTokenAndHostKey(t *testing.T) {
+	t.Parallel()
+	old, err := devcluster.ReleaseBinary("2f65cbc")
+	s := &oldSite{site: &site{t: t}}
+	s.must(err)
+	s.Cluster = devcluster.StartProgram(t, old, "--drain=0s")
+	s.must(s.Stop())
+	s.each(s.Nodes, func(n *devcluster.Node) error { return os.RemoveAll(n.Dir) })
+	s.must(os.WriteFile(filepath.Join(s.Dir(), "secret"), []byte("\ufeffa secret that was saved on Windows\r\n"), 0o600))
+	s.must(s.Resume())
+	s.pushTo(0, gittest.New(t))
+	checkHostKey := sshKeys(s)
+
+	s.cutPower(s.Nodes...)
+	program, err := devcluster.Binary()
+	s.must(err)
+	s.switchTo(program)
+	s.restart(s.Nodes...)
+	checkHostKey()
+	s.Token = s.coppice("node", "token") + "\r\n"
+	if status := s.coppice("status"); strings.Contains(status, "old secret") {
+		t.Errorf("it is taken for a rotation:\n%s", status)
+	}
 }

@@ -36,7 +36,9 @@ type Config struct {
 	// Expect is used only to found the cluster: see cluster.State.
 	Expect  int
 	Secrets auth.Secrets
-	Flags   Flags
+	// Rotating means that one of the Secrets is being replaced.
+	Rotating bool
+	Flags    Flags
 
 	// These are what this node tells others of itself. All after Ready may be nil, and Disk may return nil.
 	Version    string

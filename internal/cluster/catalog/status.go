@@ -157,7 +157,7 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 	self, _ := nodeNamed(state, cfg.Self.Name)
 	reply := pong{
 		Name: cfg.Self.Name, Ready: a.ready(), Leaving: self.Leaving, Redundancy: state.Redundancy.Since,
-		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags, OldSecret: len(cfg.Secrets) > 1,
+		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags, OldSecret: cfg.Rotating,
 		Stored: a.follower.cache.revision.Load(), TrustsDisks: state.TrustDisks,
 		Rebuilding: cfg.Rebuilding != nil && cfg.Rebuilding(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
 	}

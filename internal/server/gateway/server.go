@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/support/lobby"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/stack"
+	"coppice.dev/coppice/internal/support/typed"
 )
 
 const (
@@ -118,12 +119,24 @@ func reportPanics(handler http.Handler) http.Handler {
 
 // LoadTLS serves the certificate in these files, and takes up a new one soon after they change.
 func LoadTLS(certFile, keyFile string) (*tls.Config, error) {
-	first, err := tls.LoadX509KeyPair(certFile, keyFile)
+	first, err := loadKeyPair(certFile, keyFile)
 	if err != nil {
 		return nil, fmt.Errorf("loading the certificate: %w", err)
 	}
 	c := &certificate{certFile: certFile, keyFile: keyFile, current: &first, checked: time.Now()}
 	return rationHTTP2(&tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: c.get}), nil
+}
+
+func loadKeyPair(certFile, keyFile string) (tls.Certificate, error) {
+	chain, err := typed.ReadFile(certFile)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := typed.ReadFile(keyFile)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair([]byte(chain), []byte(key))
 }
 
 type certificate struct {
@@ -140,7 +153,7 @@ func (c *certificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	if time.Since(c.checked) >= certificateCheckInterval {
 		c.checked = time.Now()
 		// The two files do not change at one moment, so a pair that does not match is expected.
-		if next, err := tls.LoadX509KeyPair(c.certFile, c.keyFile); err != nil {
+		if next, err := loadKeyPair(c.certFile, c.keyFile); err != nil {
 			slog.Warn("keeping the certificate in use, because its files cannot be loaded", "err", err)
 		} else {
 			c.current = &next
