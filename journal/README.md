@@ -24,6 +24,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 ## The merge queue
 
 - [tree-merge](tree-merge.md): Landing the tree that Git would.
+- [signed-landings](signed-landings.md): Keeping what a copy stands for in the commit itself.
 - [text-merge](text-merge.md): Merging text exactly as Git does.
 - [wide-folders](wide-folders.md): Landing in a folder of 50,000 entries.
 - [queue-budgets](queue-budgets.md): A budget for each change, so that one cannot hold up the rest.

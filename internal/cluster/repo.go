@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"crypto/rand"
 	"slices"
 	"strings"
 	"time"
@@ -23,6 +24,10 @@ type Repo struct {
 	Rules []Rule `json:"rules,omitempty"`
 	// LogRetention is how long a ref's log keeps each update. Zero keeps no log.
 	LogRetention time.Duration `json:"log_retention,omitempty"`
+	// LandingKey signs the merge queue's commits. It is secret, and never changes, or a change could land twice.
+	LandingKey string `json:"landing_key,omitempty"`
+	// UnsignedLandings says that the queue made commits before there was a LandingKey.
+	UnsignedLandings bool `json:"unsigned_landings,omitempty"`
 }
 
 // The settings of a new repository.
@@ -39,6 +44,7 @@ func NewRepo(name string) Repo {
 		Trunk:        trunk,
 		Listing:      Listing{Limit: DefaultListingLimit},
 		LogRetention: DefaultLogRetention,
+		LandingKey:   rand.Text(),
 		Rules:        []Rule{{Refs: trunk, NoForce: true, NoDelete: true}},
 	}
 }

@@ -206,11 +206,6 @@ func (w *Worker) restoreRoots(ctx context.Context, repo *cluster.Repo, r *refdb.
 	}
 	batch, now := entryBatch{store: w.ObjectDB.Index}, clock.Now()
 	err := w.eachRoot(ctx, r.Locations(), func(root pack.Root) error {
-		for _, pushed := range root.Landed {
-			if err := batch.add(ctx, objectdb.LandedEntry(repo.ID, root.ID, pushed, now)); err != nil {
-				return err
-			}
-		}
 		return batch.add(ctx, objectdb.RootEntry(repo.ID, root.ID, r.Line.Name, now))
 	})
 	return true, errors.Join(err, batch.flush(ctx))

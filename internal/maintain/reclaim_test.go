@@ -13,7 +13,6 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
-	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/push/pushtest"
@@ -221,25 +220,6 @@ func TestLostIndexEntriesAreRebuilt(t *testing.T) {
 		}
 		if copies, _ := w.Store.RefDB.SharedLines(t.Context(), w.Repo.ID); len(copies) != 1 {
 			t.Errorf("there are copies of %d shared lines", len(copies))
-		}
-	})
-}
-
-func TestWhatALinesCommitsStandForIsWrittenAgainToALostIndex(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
-		client, pushed := pushtest.NewClient(), object.ID{1}
-		made := &pack.Root{ID: client.Commit(pushtest.Files{"a": "1"})}
-		req := w.Request("refs/heads/dev", object.ID{}, made.ID, client.Pack(made.ID))
-		req.Landed = map[object.ID][]object.ID{made.ID: {pushed}}
-		if err := w.Pusher.Push(t.Context(), req)[0].Err; err != nil {
-			t.Fatal(err)
-		}
-		w.Index = index.NewMemory()
-		w.startWorker(&process{})
-		time.Sleep(grace)
-		err := w.storeWith(w.Index).RecallLanded(t.Context(), w.Repo.ID, []*pack.Root{made})
-		if err != nil || !slices.Equal(made.Landed, []object.ID{pushed}) {
-			t.Errorf("the commit stands for %v (%v)", made.Landed, err)
 		}
 	})
 }

@@ -242,11 +242,13 @@ func (m *Mender) Mend(ctx context.Context, repo *cluster.Repo, name line.Name, u
 
 // fill writes the gap's pack, and publishes it if all that rests on the gap is then true.
 func (m *Mender) fill(ctx context.Context, g *gap, roots []*root) (*refdb.Record, error) {
-	notes := make([]*pack.Root, len(roots))
-	for i, r := range roots {
-		notes[i] = &r.Root
+	var unsigned []*pack.Root
+	for _, r := range roots {
+		if r.unsigned {
+			unsigned = append(unsigned, &r.Root)
+		}
 	}
-	if err := g.store.RecallLanded(ctx, g.record.Key.Repo, notes); err != nil {
+	if err := g.store.RecallUnsigned(ctx, g.record.Key.Repo, unsigned); err != nil {
 		return nil, err
 	}
 	pending := m.store.RefDB.NewPendingPack(ctx, m.store.Packs, g.record.Key.Repo, g.line.Ref)

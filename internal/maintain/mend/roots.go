@@ -28,6 +28,8 @@ func (g *gap) object(ctx context.Context, id object.ID) (objectdb.Object, error)
 // root is one of the gap's.
 type root struct {
 	pack.Root
+	// unsigned is what objectdb.MayBeUnsigned says of it.
+	unsigned bool
 	// inside is its parents in the gap, and outside those that survive, earlier on the line or on a base.
 	inside  []*root
 	outside []objectdb.Root
@@ -134,6 +136,7 @@ func (g *gap) load(ctx context.Context, id object.ID) (*root, error) {
 	case object.TypeCommit:
 		commit, err := object.ParseCommit(o.Data)
 		r.Tree, r.Parents, r.Time = commit.Tree, commit.Parents, commit.Time
+		r.Landed, r.unsigned = objectdb.SignedLanded(g.line.Repo(), o.Data), objectdb.MayBeUnsigned(g.line.Repo(), commit)
 		return r, err
 	case object.TypeTag:
 		tag, err := object.ParseTag(o.Data)

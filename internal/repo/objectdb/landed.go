@@ -3,76 +3,85 @@ package objectdb
 import (
 	"bytes"
 	"context"
-	"errors"
-	"time"
-
-	"golang.org/x/sync/errgroup"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/pack"
-	"coppice.dev/coppice/internal/store/index"
-	"coppice.dev/coppice/internal/support/panics"
-	"coppice.dev/coppice/internal/support/wait"
 )
 
-// A root lists the pushed commits that the merge queue made it from. No clone knows those, so the index has a second
-// copy of the list. It is for whoever stores the commit again from a clone's bytes: a push to another ref, or a mend.
+// LandedHeader names the header in which a commit of the merge queue lists the pushed commits that it stands for:
+//
+//	coppice-landed SIGNATURE ID...
+//
+// So the list comes back with the commit from any clone. Whoever could forge one could have another's change pass for landed.
+// The signature is therefore an HMAC of all the rest of the commit, under the repository's LandingKey.
+const LandedHeader = "coppice-landed"
 
-// CopyZone is the committer's time zone in a commit that the merge queue made from another. In RFC 5322 it means UTC, with the
-// local zone unknown, and Git itself never writes it. It only spares other commits a lookup, so nothing is gained by forging it.
-const CopyZone = "-0000"
+const signatureBytes = 16
 
-// MayBeCopy reports whether a commit, or its headers, has the CopyZone.
-func MayBeCopy(commit []byte) bool {
-	_, committer, _ := bytes.Cut(commit, []byte("\ncommitter "))
-	committer, _, _ = bytes.Cut(committer, []byte("\n"))
-	return bytes.HasSuffix(committer, []byte(CopyZone))
+// SignLanded joins a commit's headers, which end in a newline, to its message, and has it stand for some pushed commits.
+func SignLanded(repo *cluster.Repo, headers []byte, message string, pushed []object.ID) []byte {
+	if len(pushed) == 0 {
+		return fmt.Appendf(headers, "\n%s", message)
+	}
+	var after []byte
+	for _, id := range pushed {
+		after = fmt.Appendf(after, " %s", id)
+	}
+	before, after := append(headers, LandedHeader+" "...), fmt.Appendf(after, "\n\n%s", message)
+	return slices.Concat(before, signature(repo, before, after), after)
 }
 
-// LandedEntry says that the merge queue made a commit from a pushed one.
-func LandedEntry(repo cluster.RepoID, made, pushed object.ID, now time.Time) index.Entry {
-	return index.Entry{Key: landedKey(repo, made), Member: string(pushed[:]), Stamp: now}
+func signature(repo *cluster.Repo, before, after []byte) []byte {
+	mac := hmac.New(sha256.New, []byte(repo.LandingKey))
+	mac.Write(before)
+	mac.Write(after)
+	return hex.AppendEncode(nil, mac.Sum(nil)[:signatureBytes])
 }
 
-func landedKey(repo cluster.RepoID, made object.ID) index.Key {
-	return index.Key{Kind: index.KindLanded, Repo: repo, Name: string(made[:])}
+// SignedLanded returns the pushed commits that a commit stands for, if this repository's merge queue signed it. A header that
+// another repository signed, or that an amended commit has inherited, says nothing.
+func SignedLanded(repo *cluster.Repo, commit []byte) (pushed []object.ID) {
+	headers, _, _ := bytes.Cut(commit, []byte("\n\n"))
+	_, rest, found := bytes.Cut(headers, []byte("\n"+LandedHeader+" "))
+	header, _, _ := bytes.Cut(rest, []byte("\n"))
+	signed, ids, _ := bytes.Cut(header, []byte(" "))
+	at := len(headers) - len(rest)
+	if !found || !hmac.Equal(signed, signature(repo, commit[:at], commit[at+len(signed):])) {
+		return nil
+	}
+	for text := range bytes.FieldsSeq(ids) {
+		id, _ := object.ParseID(text) // The queue wrote it.
+		pushed = append(pushed, id)
+	}
+	return pushed
 }
 
-// lookupsAtOnce bounds the calls to the index that RecallLanded has under way.
-const lookupsAtOnce = 64
+// MayBeUnsigned reports whether the merge queue may have made a commit before it signed any. Such a commit has the time zone
+// -0000, which Git never writes, and its list is in the ref store.
+func MayBeUnsigned(repo *cluster.Repo, commit object.Commit) bool {
+	return repo.UnsignedLandings && bytes.HasSuffix(commit.Committer, []byte("-0000"))
+}
 
-const quorumWait, quorumPause = 5 * time.Second, 200 * time.Millisecond
-
-// RecallLanded gives each root that has none the pushed commits that the index names for it. Without those the queue
-// would land a change again, or take an edit that undoes one for no change at all.
-func (s *Store) RecallLanded(ctx context.Context, repo cluster.RepoID, roots []*pack.Root) error {
-	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(lookupsAtOnce)
-	for _, root := range roots {
-		if len(root.Landed) > 0 {
-			continue
+// RecallUnsigned gives some roots that MayBeUnsigned the pushed commits that they stand for.
+func (s *Store) RecallUnsigned(ctx context.Context, repo cluster.RepoID, roots []*pack.Root) error {
+	for batch := range slices.Chunk(roots, linesPerRead) {
+		ids := make([]object.ID, len(batch))
+		for i, root := range batch {
+			ids[i] = root.ID
 		}
-		lookups.Go(func() (err error) {
-			defer panics.Catch(&err)
-			entries, err := s.landedEntries(ctx, landedKey(repo, root.ID))
-			for _, e := range entries {
-				var id object.ID
-				copy(id[:], e.Member)
-				root.Landed = append(root.Landed, id)
-			}
+		records, err := s.RefDB.ReadLandings(ctx, repo, ids)
+		if err != nil {
 			return err
-		})
-	}
-	return lookups.Wait()
-}
-
-// landedEntries waits a while for a quorum, which takes a moment after nodes have started.
-func (s *Store) landedEntries(ctx context.Context, key index.Key) ([]index.Entry, error) {
-	for began := time.Now(); ; {
-		entries, err := s.Index.Get(ctx, key, index.MaxMembers)
-		if !errors.Is(err, index.ErrIncomplete) || time.Since(began) > quorumWait || !wait.For(ctx, quorumPause) {
-			return entries, err
+		}
+		for i, root := range batch {
+			root.Landed = records[i].Landed
 		}
 	}
+	return nil
 }

@@ -52,11 +52,13 @@ const (
 	// Sealed says that no tag of the repository can move, and Unsealed that some may: see seal.go.
 	Sealed
 	Unsealed
+	// Landing says what a commit of the merge queue stands for: see landings.go.
+	Landing
 )
 
 func (k Kind) String() string {
 	return [...]string{
-		"absent", "live", "marker", "former", "replaced", "lease", "aborted", "log_tail", "archive", "sealed", "unsealed",
+		"absent", "live", "marker", "former", "replaced", "lease", "aborted", "log_tail", "archive", "sealed", "unsealed", "landing",
 	}[k]
 }
 
@@ -104,6 +106,8 @@ type Record struct {
 	Successor *Successor
 	// Born is the epoch of the line that an AbortedLine stops.
 	Born cluster.Epoch
+	// Landed are the pushed commits of a Landing.
+	Landed []object.ID
 }
 
 // Owner is someone who has pushed a ref.
@@ -211,6 +215,11 @@ func (r *Record) Encode() []byte {
 		w.Fixed(r.LogTail)
 	case AbortedLine:
 		w.Uint(uint64(r.Born))
+	case Landing:
+		w.Len(len(r.Landed))
+		for _, id := range r.Landed {
+			w.Fixed(id[:])
+		}
 	case Absent, DirMarker, Sealed, Unsealed:
 	}
 	return w
@@ -223,7 +232,7 @@ func (r *Record) decodeHead(in *wire.Reader) error {
 			r.Key.Name, v, format)
 	}
 	r.Kind = Kind(in.Byte())
-	if r.Kind > Unsealed {
+	if r.Kind > Landing {
 		return fmt.Errorf("the record of %q: %w", r.Key.Name, wire.ErrMalformed)
 	}
 	in.Fixed(r.Tip[:])
@@ -277,6 +286,11 @@ func Decode(e refstore.Entry) (*Record, error) {
 		r.LogTail = bytes.Clone(in.Rest())
 	case AbortedLine:
 		r.Born = cluster.Epoch(in.Uint())
+	case Landing:
+		r.Landed = make([]object.ID, in.Len())
+		for i := range r.Landed {
+			in.Fixed(r.Landed[i][:])
+		}
 	case Absent, DirMarker, Sealed, Unsealed:
 	}
 	if err := in.Done(); err != nil {

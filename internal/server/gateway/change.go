@@ -79,11 +79,11 @@ func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update
 	if reasonOf(result.Err) == push.Policy && g.TryCatchUp(ctx) && g.Catalog.State().Repos[c.Repo.Name] != c.Repo {
 		return update, errBehind // A rule refuses without asking a shard, and this one may have been lifted.
 	}
-	if reasonOf(result.Err) == push.Stale {
-		return update, Problemf(http.StatusConflict, "%s is not where you expected; read it again", update.Ref)
-	}
 	if branch, landing := mergequeue.Target(update.Ref); landing {
 		update.Ref = branch
+	}
+	if reasonOf(result.Err) == push.Stale {
+		return update, Problemf(http.StatusConflict, "%s is not where you expected; read it again", update.Ref)
 	}
 	return protocol.Update{Ref: update.Ref, Old: result.Old, New: result.New}, result.Err
 }

@@ -16,6 +16,8 @@ type commit struct {
 	id object.ID
 	// headers is what precedes the blank line, and message what follows it.
 	headers, message string
+	// landed are the pushed commits that it says it stands for, if the queue has signed it.
+	landed []object.ID
 }
 
 func (b *batch) commit(ctx context.Context, id object.ID) (commit, error) {
@@ -26,7 +28,7 @@ func (b *batch) commit(ctx context.Context, id object.ID) (commit, error) {
 	if err != nil {
 		return commit{}, err
 	}
-	c := commit{id: id}
+	c := commit{id: id, landed: objectdb.SignedLanded(b.reader.Repo, data)}
 	c.Commit, err = object.ParseCommit(data)
 	c.headers, c.message, _ = strings.Cut(string(data), "\n\n")
 	return c, err
@@ -42,28 +44,25 @@ func (c commit) firstParent() object.ID {
 	return c.Parents[0]
 }
 
-// with returns a copy of the commit, committed now, with another tree, message and parents. The
+// headersWith returns the headers of a copy of the commit, committed now, with another tree and parents. The
 // author and the committer's name are kept. Signatures would no longer hold, and are left out.
-func (c commit) with(tree object.ID, message string, parents ...object.ID) []byte {
+func (c commit) headersWith(tree object.ID, parents ...object.ID) []byte {
 	data := fmt.Appendf(nil, "tree %s\n", tree)
 	for _, parent := range parents {
 		data = fmt.Appendf(data, "parent %s\n", parent)
 	}
-	name, zone := "", objectdb.CopyZone
-	if len(parents) > 1 { // A merge stands for no pushed commit.
-		zone = "+0000"
-	}
+	name := ""
 	for header := range strings.SplitSeq(strings.TrimSuffix(c.headers, "\n"), "\n") {
 		if !strings.HasPrefix(header, " ") { // otherwise the last header goes on
 			name, _, _ = strings.Cut(header, " ")
 		}
 		switch name {
-		case "tree", "parent", "gpgsig", "gpgsig-sha256", "mergetag":
+		case "tree", "parent", "gpgsig", "gpgsig-sha256", "mergetag", objectdb.LandedHeader:
 		case "committer":
-			data = fmt.Appendf(data, "%s %d %s\n", header[:strings.LastIndexByte(header, '>')+1], clock.Now().Unix(), zone)
+			data = fmt.Appendf(data, "%s %d +0000\n", header[:strings.LastIndexByte(header, '>')+1], clock.Now().Unix())
 		default:
 			data = append(append(data, header...), '\n')
 		}
 	}
-	return append(append(data, '\n'), message...)
+	return data
 }

@@ -161,7 +161,8 @@ func New(config Config) *Lander {
 	return l
 }
 
-// Land lands the one command of a request, which is to a ref under refs/for/. The result's Ref is the
+// Land lands the one command of a request, which is to a ref under refs/for/. If it has an old id, the branch must be
+// there. The result's Ref is the
 // branch, New is the commit that the change became, and Old is the tip that it landed on. If the
 // change had landed before, or changes nothing, Old and New are equal. It calls checked when the
 // work on this node is over, and only the wait is left.
@@ -169,6 +170,7 @@ func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checke
 	start := time.Now()
 	target, _ := Target(req.Commands[0].Ref)
 	c := &change{repo: req.Repo, ref: target, style: style, pusher: req.Pusher, user: req.User, tip: req.Commands[0].New}
+	c.onto = req.Commands[0].Old
 	c.caller, c.issued, c.limited = budget.CallerOf(ctx), req.Credential.Created, req.Quota != nil
 	c.minted = req.Credential.Minted
 	result := push.Result{Err: l.check(ctx, req, c)}
@@ -435,6 +437,8 @@ type change struct {
 	// caller is whose share of the node the merge takes.
 	caller admit.Caller
 	tip    object.ID
+	// onto, unless it is zero, is the only tip of the branch on which the change may land.
+	onto object.ID
 	// issued says which issue of the caller's credential sent it, and revision is that of a catalog which had that.
 	issued, revision int64
 	// minted is the ID of the minted token that sent it, if one did.

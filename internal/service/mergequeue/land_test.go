@@ -2,6 +2,7 @@ package mergequeue
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,18 +10,16 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 type files = pushtest.Files
@@ -542,21 +541,10 @@ func TestACommitThatARebaseLeftOutStaysLandedWhenItsBranchIsSentAgain(t *testing
 	}
 }
 
-// forgetfulIndex has lost every copy of what has landed.
-type forgetfulIndex struct{ index.Store }
-
-func (f forgetfulIndex) Get(ctx context.Context, key index.Key, limit int) ([]index.Entry, error) {
-	if key.Kind == index.KindLanded {
-		return nil, nil
-	}
-	return f.Store.Get(ctx, key, limit)
-}
-
 func TestACopyStillStandsForWhatLandedThoughTheIndexIsLost(t *testing.T) {
-	knownbug.Expect(t, "lost-index-forgets-landings", "the change landed again")
 	s := newSite(t, files{"a": "0"})
 	change, tip, clone := s.landAndUndo("dev")
-	s.Store.Index = forgetfulIndex{s.Index}
+	s.Store.Index = index.NewMemory()
 	s.Push(pushtest.Trunk, tip, clone)
 	if again := s.landOn("main", change, Squash); again.Old != again.New {
 		t.Error("the change landed again")
@@ -569,31 +557,71 @@ func TestACopyFromAnotherRepositoryCanBePushed(t *testing.T) {
 	here.Push("refs/heads/dev", tip, there.git.Pack(tip))
 }
 
-// laggingIndex has no quorum for its first few reads of what has landed.
-type laggingIndex struct {
-	index.Store
-	reads *atomic.Int64
+func TestOnlyThisRepositorysQueueCanSayThatAChangeHasLanded(t *testing.T) {
+	for name, c := range map[string]struct {
+		key    string
+		tamper func(commit string, victim object.ID) string
+		stands bool
+	}{
+		"as it was signed":      {stands: true},
+		"by another repository": {key: "other"},
+		"amended":               {tamper: func(commit string, _ object.ID) string { return commit + "more\n" }},
+		"with a longer list": {tamper: func(commit string, victim object.ID) string {
+			return strings.Replace(commit, "\n\n", fmt.Sprintf(" %s\n\n", victim), 1)
+		}},
+	} {
+		s := newSite(t, files{"a": "0"})
+		victim, signer := s.git.Commit(files{"b": "1"}, s.first), cluster.Repo{LandingKey: cmp.Or(c.key, s.Repo.LandingKey)}
+		first := s.log()[0]
+		claim := string(objectdb.SignLanded(&signer, first.headersWith(first.Tree, s.first), "claim\n", []object.ID{victim}))
+		if c.tamper != nil {
+			claim = c.tamper(claim, victim)
+		}
+		s.land(s.git.Add(object.TypeCommit, []byte(claim), first.Tree, s.first), Rebase)
+		if got := s.try(victim, Rebase); got.Err != nil || (got.Old == got.New) != c.stands {
+			t.Errorf("after a claim %s, the change ended in %+v", name, got)
+		}
+	}
 }
 
-func (l laggingIndex) Get(ctx context.Context, key index.Key, limit int) ([]index.Entry, error) {
-	if key.Kind == index.KindLanded && l.reads.Add(-1) >= 0 {
-		return nil, index.ErrIncomplete
+func TestAnUnsignedCopyStandsForWhatItsRecordSays(t *testing.T) {
+	for name, bring := range map[string]func(s *site, made object.ID){
+		"pushed":  func(s *site, made object.ID) { s.Push(pushtest.Trunk, made, s.git.Pack(made, s.first)) },
+		"merged":  func(s *site, made object.ID) { s.land(made, Merge) },
+		"rebased": func(s *site, made object.ID) { s.land(made, Rebase) },
+	} {
+		s := newSite(t, files{"a": "0"})
+		s.Repo.Rules, s.Repo.UnsignedLandings = nil, true
+		change, first := s.git.Commit(files{"bad": "1"}, s.first), s.log()[0]
+		s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+		data := strings.ReplaceAll(string(first.headersWith(first.Tree, s.first)), "+0000", "-0000") + "\ncopy\n"
+		made := s.git.Add(object.TypeCommit, []byte(data), first.Tree, s.first)
+		if err := s.Store.RefDB.PutLanding(t.Context(), s.Repo.ID, made, []object.ID{change}); err != nil {
+			t.Fatal(err)
+		}
+		bring(s, made)
+		if again := s.landOn("main", change, Rebase); again.Old != again.New {
+			t.Errorf("the change landed again after its copy was %s", name)
+		}
 	}
-	return l.Store.Get(ctx, key, limit)
 }
 
-func TestAPushOfACopyWaitsAWhileForAQuorumOfTheIndex(t *testing.T) {
-	for reads, want := range map[int64]error{2: nil, 1000: index.ErrIncomplete} {
-		synctest.Test(t, func(t *testing.T) {
-			s, lagging := newSite(t, files{"a": "0"}), laggingIndex{reads: new(atomic.Int64)}
-			_, tip, clone := s.landAndUndo("dev")
-			lagging.Store, s.Store.Index = s.Index, &lagging
-			lagging.reads.Store(reads)
-			if err := s.Try(pushtest.Trunk, tip, clone); !errors.Is(err, want) {
-				t.Errorf("with no quorum for %d reads, the push ended in %v", reads, err)
-			}
-		})
+func TestAChangeThatNamesATipLandsOnNoOther(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	b, c := s.git.Commit(files{"b": "1"}, s.first), s.git.Commit(files{"c": "1"}, s.first)
+	s.landTogether(&change{tip: b, onto: s.first}, &change{tip: c, onto: s.first})
+	s.want(2, files{"a": "0", "b": "1"})
+	for _, step := range []struct {
+		tip, onto object.ID
+		want      push.Reason
+	}{{c, s.first, push.Stale}, {b, s.first, ""}, {c, b, ""}} {
+		req := s.request(step.tip)
+		req.Commands[0].Old = step.onto
+		if err := s.lander.Land(t.Context(), req, Rebase, func() {}).Err; !isVerdict(err) || reasonOf(err) != step.want {
+			t.Errorf("%+v ended in %v", step, err)
+		}
 	}
+	s.want(3, files{"a": "0", "b": "1", "c": "1"})
 }
 
 // landTogether has some changes wait in trunk's queue, and then runs it.
@@ -615,26 +643,6 @@ func TestAChangeDoesNotLandInOneBatchWithItsCopy(t *testing.T) {
 	s := newSite(t, files{"a": "0"})
 	original, tip, _ := s.landAndUndo("dev")
 	s.landTogether(&change{tip: tip, style: Merge}, &change{tip: original, style: Squash})
-	s.want(2, files{"a": "0", "b": "1"})
-}
-
-// deafIndex takes no entry that a writer waits for, and loses the others.
-type deafIndex struct{ index.Store }
-
-func (deafIndex) Put(_ context.Context, entries ...index.Entry) error {
-	if slices.ContainsFunc(entries, func(e index.Entry) bool { return e.Consistency != index.Async }) {
-		return index.ErrUnavailable
-	}
-	return nil
-}
-
-func TestNoCopyLandsUntilTheIndexKnowsWhatItStandsFor(t *testing.T) {
-	s := newSite(t, files{"a": "0"})
-	s.Store.Index = deafIndex{s.Index}
-	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
-	if err := s.try(s.git.Commit(files{"c": "1"}, s.first), Rebase).Err; !errors.Is(err, index.ErrUnavailable) {
-		t.Errorf("the change ended in %v", err)
-	}
 	s.want(2, files{"a": "0", "b": "1"})
 }
 

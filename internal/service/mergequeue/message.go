@@ -29,6 +29,7 @@ func (c *change) fields(m *message.Codec) {
 	message.Bool(m, 14, &c.limited)
 	message.Int(m, 15, &c.repo.ID)
 	message.Text(m, 16, &c.minted)
+	message.Fixed(m, 17, c.onto[:])
 }
 
 func (c *change) encode() []byte {

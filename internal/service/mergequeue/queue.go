@@ -272,7 +272,7 @@ func (t *ticket) conclude(batchErr error) bool {
 		return true
 	case t.ctx.Err() != nil:
 		t.inDoubt = true
-	case lostRace(err):
+	case lostRace(err) && !errors.Is(err, errNotOnto):
 		return false
 	case reasonOf(err) == "" && t.failures < maxFailures:
 		t.failures++

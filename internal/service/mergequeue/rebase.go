@@ -21,6 +21,8 @@ const (
 	maxPathBytes      = 512
 )
 
+var errNotOnto = &push.Refusal{Reason: push.Stale, Message: "stale info"}
+
 // landing is one change being added to a batch.
 type landing struct {
 	*batch
@@ -30,6 +32,8 @@ type landing struct {
 	sent, todo []commit
 	// bases are the latest ancestors of the change that have. There are several only if it has merges.
 	bases []object.ID
+	// originals holds what each of todo stands for, if some queue made it earlier. What it becomes stands for that too.
+	originals map[object.ID][]object.ID
 
 	// These join the batch's own only if the whole change applies.
 	tip     object.ID
@@ -45,10 +49,15 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 	}
 	l := &landing{batch: b, tip: b.tip, became: map[object.ID]object.ID{}}
 	done, err := l.sort(ctx, c)
+	if err == nil {
+		err = l.findOriginals(ctx)
+	}
 	switch {
 	case err != nil:
 	case done != nil:
 		return done.id, done.id, nil
+	case !c.onto.IsZero() && c.onto != b.tip:
+		err = errNotOnto
 	case b.tip.IsZero():
 		l.keep(l.todo...)
 	case len(l.bases) == 0:
@@ -66,10 +75,6 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 	if before = b.tip; err != nil || l.tip == before {
 		return before, before, err
 	}
-	originals, err := l.originals(ctx)
-	if err != nil {
-		return before, before, err
-	}
 
 	b.tip, b.commits = l.tip, append(b.commits, l.commits...)
 	b.steps = append(b.steps, push.Step{Tip: l.tip, Pusher: c.pusher, User: c.user})
@@ -77,12 +82,10 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 		// Only a commit of this change can stand for another.
 		if became, ok := l.became[pushed.id]; ok && became != before {
 			b.became[pushed.id] = became
-			if became != pushed.id {
-				b.landed[became] = append(b.landed[became], pushed.id)
+			if ids := l.standsFor(became, pushed); len(ids) > 0 {
+				b.landed[became] = append(b.landed[became], ids...)
 			}
-			if ids := originals[pushed.id]; len(ids) > 0 {
-				b.landed[became], b.bringsCopy = append(b.landed[became], ids...), true
-			}
+			b.bringsCopy = b.bringsCopy || len(l.originals[pushed.id]) > 0
 		}
 	}
 	// A merge also brings the commits that lie behind a landed one. The push finds out what those stand for.
@@ -92,27 +95,40 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 	return before, b.tip, nil
 }
 
-// originals returns what the change's commits stand for, if some queue made them earlier. What they become stands for that too.
-func (l *landing) originals(ctx context.Context) (map[object.ID][]object.ID, error) {
-	var copies []*pack.Root
+func (l *landing) findOriginals(ctx context.Context) error {
+	l.originals = map[object.ID][]object.ID{}
+	var unsigned []*pack.Root
+	count := 0
 	for _, pushed := range l.todo {
-		if _, lands := l.became[pushed.id]; lands && objectdb.MayBeCopy([]byte(pushed.headers)) {
-			copies = append(copies, &pack.Root{ID: pushed.id})
+		l.originals[pushed.id], count = pushed.landed, count+len(pushed.landed)
+		if objectdb.MayBeUnsigned(l.reader.Repo, pushed.Commit) {
+			unsigned = append(unsigned, &pack.Root{ID: pushed.id})
 		}
 	}
-	if err := l.reader.RecallLanded(ctx, l.reader.Repo.ID, copies); err != nil {
-		return nil, err
+	if err := l.reader.RecallUnsigned(ctx, l.reader.Repo.ID, unsigned); err != nil {
+		return err
 	}
-	originals, count := map[object.ID][]object.ID{}, 0
-	for _, root := range copies {
-		originals[root.ID], count = root.Landed, count+len(root.Landed)
+	for _, root := range unsigned {
+		l.originals[root.ID], count = root.Landed, count+len(root.Landed)
 	}
-	return originals, budget.Work(ctx, count*budget.StepBytes)
+	return budget.Work(ctx, count*budget.StepBytes)
+}
+
+// standsFor returns the other commits that one stands for, once some pushed commits have become it.
+func (l *landing) standsFor(id object.ID, commits ...commit) (ids []object.ID) {
+	for _, pushed := range commits {
+		if pushed.id != id {
+			ids = append(ids, pushed.id)
+		}
+		ids = append(ids, l.originals[pushed.id]...)
+	}
+	return ids
 }
 
 // isNewCopy reports whether some queue may have made a commit earlier, which the branch has not stored.
 func (l *landing) isNewCopy(c commit) bool {
-	return objectdb.MayBeCopy([]byte(c.headers)) && l.met.itself(c.id) == nil
+	isCopy := len(c.landed) > 0 || objectdb.MayBeUnsigned(l.reader.Repo, c.Commit)
+	return isCopy && l.met.itself(c.id) == nil
 }
 
 func (l *landing) last() commit { return l.todo[len(l.todo)-1] }
@@ -124,11 +140,19 @@ func (l *landing) keep(commits ...commit) {
 	}
 }
 
-// advance makes a commit, and moves the tip to it.
-func (l *landing) advance(ctx context.Context, data []byte) (err error) {
+// advance makes a commit, which some pushed commits become, and moves the tip to it.
+func (l *landing) advance(ctx context.Context, headers []byte, message string, pushed ...commit) (err error) {
+	data := objectdb.SignLanded(l.reader.Repo, headers, message, l.standsFor(object.ID{}, pushed...))
 	l.tip, err = l.Write(ctx, object.TypeCommit, data, merge.Version{})
 	l.commits = append(l.commits, l.tip)
+	l.becomeTip(pushed)
 	return err
+}
+
+func (l *landing) becomeTip(commits []commit) {
+	for _, pushed := range commits {
+		l.became[pushed.id] = l.tip
+	}
 }
 
 // rebase lands a copy of each commit. Like Git's rebase it leaves out merges, commits whose patch the
@@ -138,9 +162,9 @@ func (l *landing) rebase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	standsIn, err := l.pickAll(ctx, taken, true)
-	if err == nil && standsIn {
-		_, err = l.pickAll(ctx, taken, false)
+	picks, err := l.pickAll(ctx, taken)
+	if err == nil {
+		err = l.commitAll(ctx, picks)
 	}
 	if err != nil || !slices.ContainsFunc(l.todo, commit.isMerge) {
 		return err
@@ -157,46 +181,64 @@ func (l *landing) rebase(ctx context.Context) error {
 	return err
 }
 
-// pickAll stacks the commits on the batch's tip. If it may, it keeps those that are there already. It reports whether one
-// that it kept has come to stand for an edit that it left out. Only a copy can do that, as no push looks up any other commit.
-func (l *landing) pickAll(ctx context.Context, taken map[object.ID]bool, mayKeep bool) (standsIn bool, _ error) {
-	l.tip, l.commits = l.batch.tip, nil
-	clear(l.became)
-	leftOut := false
-	for _, pushed := range l.todo {
-		onto := l.tip
-		switch {
-		case pushed.isMerge(), taken[pushed.id]:
-		case mayKeep && pushed.firstParent() == onto:
-			l.keep(pushed)
-		default:
-			if err := l.pick(ctx, pushed); err != nil {
-				return false, err
-			}
-		}
-		l.became[pushed.id] = l.tip
-		if l.tip == onto {
-			leftOut = leftOut || !pushed.isMerge()
-			standsIn = standsIn || leftOut && l.became[onto] == onto
-		}
-	}
-	return standsIn, nil
+// pick is a commit that a rebase is to land. It must be known in full before it is made, since it names what it stands for.
+type pick struct {
+	tree object.ID
+	// pushed is the commit that it is made from, and then those after it that were left out.
+	pushed []commit
+	// standsIn says that those others bring an edit. Only a copy can say that it stands for them.
+	standsIn bool
 }
 
-func (l *landing) pick(ctx context.Context, pushed commit) error {
+// pickAll stacks the edits of the change's commits on the tree of the batch's tip.
+func (l *landing) pickAll(ctx context.Context, taken map[object.ID]bool) (picks []pick, _ error) {
+	tip, err := l.commit(ctx, l.tip)
+	if err != nil {
+		return nil, err
+	}
+	tree, leftOutEdit := tip.Tree, false
+	for _, pushed := range l.todo {
+		lands := !pushed.isMerge() && !taken[pushed.id]
+		if lands {
+			if tree, lands, err = l.apply(ctx, pushed, tree); err != nil {
+				return nil, err
+			}
+		}
+		if lands {
+			picks = append(picks, pick{tree: tree, pushed: []commit{pushed}})
+			continue
+		}
+		leftOutEdit = leftOutEdit || !pushed.isMerge()
+		if len(picks) > 0 {
+			last := &picks[len(picks)-1]
+			last.pushed, last.standsIn = append(last.pushed, pushed), leftOutEdit
+		}
+	}
+	return picks, nil
+}
+
+// apply returns a tree with a commit's edit. It reports false if the commit has one, and the tree had it already.
+func (l *landing) apply(ctx context.Context, pushed commit, onto object.ID) (tree object.ID, lands bool, _ error) {
 	parent, err := l.commit(ctx, pushed.firstParent())
-	if err != nil {
-		return err
+	if err != nil || parent.Tree == onto {
+		return pushed.Tree, true, err
 	}
-	onto, err := l.commit(ctx, l.tip)
-	if err != nil {
-		return err
+	tree, err = l.mergeTrees(ctx, parent.Tree, onto, pushed.Tree)
+	return tree, tree != onto || pushed.Tree == parent.Tree, err
+}
+
+// commitAll lands each pick as a copy, or as it was pushed if it sits on the tip.
+func (l *landing) commitAll(ctx context.Context, picks []pick) error {
+	for _, p := range picks {
+		first := p.pushed[0]
+		if first.firstParent() == l.tip && !p.standsIn {
+			l.keep(first)
+			l.becomeTip(p.pushed)
+		} else if err := l.advance(ctx, first.headersWith(p.tree, l.tip), first.message, p.pushed...); err != nil {
+			return err
+		}
 	}
-	tree, err := l.mergeTrees(ctx, parent.Tree, onto.Tree, pushed.Tree)
-	if err != nil || tree == onto.Tree && pushed.Tree != parent.Tree {
-		return err
-	}
-	return l.advance(ctx, pushed.with(tree, pushed.message, l.tip))
+	return nil
 }
 
 // squash lands one commit, which stands for the change's tip alone. The commits before the tip have not
@@ -210,9 +252,7 @@ func (l *landing) squash(ctx context.Context) error {
 	for i, pushed := range l.todo {
 		messages[i] = strings.TrimRight(pushed.message, "\n") + "\n"
 	}
-	err = l.advance(ctx, l.todo[0].with(tree, strings.Join(messages, "\n"), l.tip))
-	l.became[l.last().id] = l.tip
-	return err
+	return l.advance(ctx, l.todo[0].headersWith(tree, l.tip), strings.Join(messages, "\n"), l.last())
 }
 
 func (l *landing) merge(ctx context.Context, ref string) error {
@@ -224,7 +264,7 @@ func (l *landing) merge(ctx context.Context, ref string) error {
 	l.keep(l.todo...)
 	subject, _, _ := strings.Cut(last.message, "\n")
 	message := fmt.Sprintf("Merge \"%s\" into %s\n", subject, strings.TrimPrefix(ref, "refs/heads/"))
-	return l.advance(ctx, last.with(tree, message, tip, last.id))
+	return l.advance(ctx, last.headersWith(tree, tip, last.id), message)
 }
 
 // mergeWhole returns the tree of the batch's tip with all of the change merged in, and whether that changed it.

@@ -88,11 +88,6 @@ func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait fun
 			entries = append(entries, entry)
 		}
 	}
-	for _, id := range b.roots {
-		for _, pushed := range p.Landed[id] {
-			entries = append(entries, objectdb.LandedEntry(p.Repo.ID, id, pushed, clock.Now()))
-		}
-	}
 	if len(entries) == 0 {
 		return func() error { return nil }
 	}

@@ -29,8 +29,8 @@ type node struct {
 	on *objectdb.Line
 	// planned is set once the line being built has it, and Needs and Covers refer to that line.
 	planned bool
-	// mayBeCopy is set if it was sent, and may be one that the merge queue once made.
-	mayBeCopy bool
+	// unsigned is set if it was sent, and objectdb.MayBeUnsigned.
+	unsigned bool
 }
 
 // graph is the roots from the new tip down to those that are already stored.
@@ -169,7 +169,7 @@ func (g *graph) parse(ctx context.Context, id object.ID, t object.Type) (*node, 
 			return nil, refuse(BadPack, "commit %s has %d parents, and the limit is %d", id, len(commit.Parents), maxParents)
 		}
 		n.Tree, n.Parents, n.Time = commit.Tree, commit.Parents, commit.Time
-		n.mayBeCopy = objectdb.MayBeCopy(data)
+		n.Landed, n.unsigned = objectdb.SignedLanded(g.push.Repo, data), objectdb.MayBeUnsigned(g.push.Repo, commit)
 	}
 	return n, nil
 }

@@ -90,21 +90,18 @@ func (g *graph) planBy(ctx context.Context, u *update, how approach) (*plan, err
 	if pl.peeled, err = g.peel(ctx, tip); err != nil {
 		return nil, err
 	}
-	return pl, pl.recallLanded(ctx)
+	return pl, pl.recallUnsigned(ctx)
 }
 
-// recallLanded finds out what the queue's commits stand for, if they were sent and not copied from a line.
-func (pl *plan) recallLanded(ctx context.Context) error {
+// recallUnsigned finds out what the queue's unsigned commits stand for, if they were sent and not copied from a line.
+func (pl *plan) recallUnsigned(ctx context.Context) error {
 	var sent []*pack.Root
 	for _, n := range pl.roots {
-		if n.mayBeCopy && n.on == nil {
+		if n.unsigned && n.on == nil {
 			sent = append(sent, &n.Root)
 		}
 	}
-	if len(sent) == 0 || pl.push.salvaging { // A salvage looks on the damaged lines first.
-		return nil
-	}
-	err := pl.push.store.RecallLanded(ctx, pl.push.Repo.ID, sent)
+	err := pl.push.store.RecallUnsigned(ctx, pl.push.Repo.ID, sent)
 	for _, root := range sent {
 		err = cmp.Or(err, pl.charge(ctx, parentBytes*len(root.Landed)))
 	}
@@ -250,6 +247,9 @@ func (pl *plan) append(n *node, at, entered line.Position, isTip bool) {
 	}
 	n.Position, n.Needs = at, pl.line.Needs().With(pl.line.ID, at)
 	// A root that is copied from another line still stands for what it did there.
-	n.Landed, n.planned = slices.Concat(n.Landed, pl.push.Landed[n.ID]), true
+	if more := pl.push.Landed[n.ID]; len(more) > 0 {
+		n.Landed = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(n.Landed, more)), object.ID.Compare))
+	}
+	n.planned = true
 	pl.roots = append(pl.roots, n)
 }

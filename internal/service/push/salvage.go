@@ -12,7 +12,6 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
-	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 )
@@ -176,8 +175,7 @@ type copyOf struct {
 // finishSalvage carries over to the new line what the old ones said besides its objects.
 func (pl *plan) finishSalvage(ctx context.Context) error {
 	own := cmp.Or(pl.own, pl.line)
-	var others []*pack.Root
-	shared := own.Shared()
+	shared, fromOthers := own.Shared(), false
 	for _, n := range pl.roots {
 		root, found, err := pl.scope.FindRoot(ctx, n.ID)
 		if err != nil {
@@ -186,16 +184,14 @@ func (pl *plan) finishSalvage(ctx context.Context) error {
 		if found && len(n.Landed) == 0 {
 			n.Landed = root.Landed
 		}
-		if !found || root.Line.ID != own.ID {
-			others = append(others, &n.Root)
-		}
+		fromOthers = fromOthers || !found || root.Line.ID != own.ID
 		shared = shared || found && root.Line.Shared()
 	}
 	// A partial clone may have done without what a shared line held, and can ask only a shared line for it.
-	if shared || len(others) > 0 && slices.ContainsFunc(own.Bases, pl.isDamaged) {
+	if shared || fromOthers && slices.ContainsFunc(own.Bases, pl.isDamaged) {
 		pl.line = pl.line.Share()
 	}
-	return pl.push.store.RecallLanded(ctx, pl.push.Repo.ID, others)
+	return nil
 }
 
 func (s *stored) isDamaged(base line.Base) bool {

@@ -273,27 +273,6 @@ func TestAReadOfAllSeesWhatOnlyAFallbackReplicaCanShow(t *testing.T) {
 	})
 }
 
-// The write had to do without two owners, which are back and know nothing of it.
-func TestAReadOfWhatHasLandedSeesWhatFallbackReplicasTook(t *testing.T) {
-	c := startIndex(t, "abcabc").Cluster
-	entry := index.Entry{Key: index.Key{Kind: index.KindLanded, Name: "copy"}, Member: "m", Stamp: origin}
-	nodes := ranked(c, entry.Key)
-	for _, owner := range nodes[:2] {
-		owner.Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) { return nil, errors.New("not now") })
-	}
-	rpctest.Eventually(t, "the entry is taken", func() bool { return client(c).Put(t.Context(), entry) == nil })
-	if copies := sets(nodes[2:]...); copies < 3 {
-		t.Errorf("only %d nodes have it", copies)
-	}
-	rpctest.Eventually(t, "it can be read", func() bool {
-		got, err := client(c).Get(t.Context(), entry.Key, 1)
-		if err == nil && len(got) == 0 {
-			t.Fatal("the set was taken for empty")
-		}
-		return err == nil
-	})
-}
-
 // ranked returns a set's owners, and after them its fallback replicas.
 func ranked(c *nodestest.Cluster, key index.Key) (nodes []*nodestest.Node) {
 	for _, node := range index.Ranking(client(c), key) {
@@ -457,7 +436,7 @@ func TestAMinorityTakesNoEntriesButStillAnswers(t *testing.T) {
 	if !hasItsEntry(t, store, key(0)) {
 		t.Error("the last node did not answer")
 	}
-	for _, asked := range []index.Key{key(0), {Kind: index.KindLanded, Name: "copy"}} {
+	for _, asked := range []index.Key{key(0), {Kind: index.KindBoundary, Name: "request"}} {
 		if _, err := store.Get(t.Context(), asked, 9); !errors.Is(err, index.ErrIncomplete) {
 			t.Errorf("one node's answer passed for the whole set of kind %c: %v", asked.Kind, err)
 		}

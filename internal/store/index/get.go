@@ -46,9 +46,6 @@ type poll struct {
 
 // Get implements Store.
 func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Entry, error) {
-	if key.Kind == KindLanded {
-		return c.GetTagged(ctx, FromAll, limit, key)
-	}
 	p := c.placer.current()
 	return c.get(ctx, []Key{key}, limit, c.selfFirst(p, key.encode()), p.quorum(), nil)
 }

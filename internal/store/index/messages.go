@@ -99,13 +99,16 @@ func (l *digestList) fields(c *message.Codec) {
 type pageRequest struct {
 	after []byte
 	then  partitionList
+	// only, if set, leaves out the sets of other kinds.
+	only Kind
 }
 
-func firstPage(of []partition) pageRequest { return pageRequest{of[0].firstKey(), of[1:]} }
+func firstPage(of []partition) pageRequest { return pageRequest{after: of[0].firstKey(), then: of[1:]} }
 
 func (r *pageRequest) fields(c *message.Codec) {
 	message.Bytes(c, 1, &r.after)
 	message.Embed(c, 2, r.then.fields)
+	message.Int(c, 3, &r.only)
 }
 
 // advance makes r the request that follows a page, and reports whether there is one.
@@ -113,9 +116,9 @@ func (r *pageRequest) advance(past page) bool {
 	left := r.then[past.further:]
 	switch {
 	case past.more:
-		*r = pageRequest{past.sets[len(past.sets)-1].key, left}
+		r.after, r.then = past.sets[len(past.sets)-1].key, left
 	case len(left) > 0:
-		*r = firstPage(left)
+		r.after, r.then = left[0].firstKey(), left[1:]
 	default:
 		return false
 	}

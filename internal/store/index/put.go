@@ -86,7 +86,7 @@ func (c *Client) newItem(p *placement, entry Entry) *item {
 	if entry.Key.Kind.strict() {
 		it.owners = p.owners(s)
 	}
-	if (entry.Key.Kind == KindView || entry.Key.Kind == KindLanded) && entry.Consistency != Async {
+	if entry.Key.Kind == KindView && entry.Consistency != Async {
 		it.wide = p.wideQuorum()
 	}
 	c.reachPassedOver(p, s, it.untried[:min(len(it.untried), p.replicas)], it.encoded)

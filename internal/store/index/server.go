@@ -166,6 +166,9 @@ func (s *Server) readPage(req pageRequest, bytes int) (p page, _ error) {
 	defer s.table.endBulk()
 	for after := req.after; ; p.further++ {
 		err := s.table.scan(after, func(e encodedSet) bool {
+			if req.only != 0 && kindOf(e.key) != req.only {
+				return true
+			}
 			p.sets = append(p.sets, encodedSet{slices.Clone(e.key), slices.Clone(e.entries)})
 			bytes -= len(e.key) + len(e.entries)
 			p.more = bytes <= 0

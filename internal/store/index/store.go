@@ -30,8 +30,6 @@ const (
 	KindRoot Kind = 'c'
 	// KindTree maps the id of a tree or a blob that a partial clone was not sent to commits that have it.
 	KindTree Kind = 'e'
-	// KindLanded maps a commit that the merge queue made to the pushed commits that it stands for.
-	KindLanded Kind = 'l'
 	// KindShared has recent copies of the records of a repository's most recently used shared lines.
 	KindShared Kind = 's'
 	// KindSharedName names many more of those lines.
@@ -59,7 +57,7 @@ const (
 func (k Kind) tagged() bool { return k == KindView || k == KindServed }
 
 // strict reports whether a read of this kind can be sure to meet every write, even one that fallback replicas took.
-func (k Kind) strict() bool { return k.tagged() || k == KindLanded }
+func (k Kind) strict() bool { return k.tagged() }
 
 // needsQuorum reports whether readers of this kind act on the absence of a member.
 func (k Kind) needsQuorum() bool {
@@ -133,8 +131,8 @@ type Store interface {
 	Put(ctx context.Context, entries ...Entry) error
 
 	// Get returns at most limit members of a set, latest first. It makes do with one node's answer
-	// if a quorum is slow, and for KindRoot, KindBoundary and KindLanded it then returns ErrIncomplete too. A set keeps
-	// a bounded number of members, and drops the oldest. A set of KindLanded is read FromAll.
+	// if a quorum is slow, and for KindRoot and KindBoundary it then returns ErrIncomplete too. A set keeps
+	// a bounded number of members, and drops the oldest.
 	Get(ctx context.Context, key Key, limit int) ([]Entry, error)
 
 	// GetTagged is Get for sets that share a hash tag. The members of each set follow the last's. They come

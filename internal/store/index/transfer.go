@@ -72,7 +72,7 @@ func (s *Server) compare(ctx context.Context, p *placement, peer cluster.Node, s
 
 // differing returns those of some partitions on which a peer may have what this node lacks.
 func (s *Server) differing(ctx context.Context, peer cluster.Node, shared partitionList) (differing []partition, _ error) {
-	reply, err := s.bulkCall(ctx, peer, methodDigests, message.Encode(shared.fields))
+	reply, err := s.peers.bulkCall(ctx, peer, methodDigests, message.Encode(shared.fields))
 	if err != nil {
 		return nil, err
 	}
@@ -93,8 +93,20 @@ func (s *Server) differing(ctx context.Context, peer cluster.Node, shared partit
 }
 
 func (s *Server) fetch(ctx context.Context, peer cluster.Node, some []partition) error {
-	for req, more := firstPage(some), true; more; {
-		reply, err := s.bulkCall(ctx, peer, methodPage, message.Encode(req.fields))
+	return s.peers.eachPage(ctx, peer, firstPage(some), func(sets []encodedSet) error {
+		added, err := s.table.addNews(sets)
+		if err == nil {
+			fetchedSets.Add(float64(added))
+			s.fetched.Store(new(time.Now()))
+		}
+		return err
+	})
+}
+
+// eachPage passes take the page that a request asks a node for, and all that follow it.
+func (c *Client) eachPage(ctx context.Context, node cluster.Node, req pageRequest, take func([]encodedSet) error) error {
+	for more := true; more; {
+		reply, err := c.bulkCall(ctx, node, methodPage, message.Encode(req.fields))
 		if err != nil {
 			return err
 		}
@@ -103,12 +115,9 @@ func (s *Server) fetch(ctx context.Context, peer cluster.Node, some []partition)
 			return message.ErrMalformed
 		}
 		more = req.advance(p)
-		added, err := s.table.addNews(p.sets)
-		if err != nil {
+		if err := take(p.sets); err != nil {
 			return err
 		}
-		fetchedSets.Add(float64(added))
-		s.fetched.Store(new(time.Now()))
 	}
 	return nil
 }
@@ -165,7 +174,7 @@ func (s *Server) moveSets(ctx context.Context, p *placement, sets []encodedSet) 
 	var calls errgroup.Group
 	for owner, theirs := range byOwner {
 		calls.Go(func() error {
-			_, err := s.bulkCall(ctx, owner, methodPut, putRequest{sync: true, whole: true, sets: theirs}.encode(0))
+			_, err := s.peers.bulkCall(ctx, owner, methodPut, putRequest{sync: true, whole: true, sets: theirs}.encode(0))
 			return err
 		})
 	}
@@ -175,8 +184,8 @@ func (s *Server) moveSets(ctx context.Context, p *placement, sets []encodedSet) 
 	return s.table.drop(sets)
 }
 
-func (s *Server) bulkCall(ctx context.Context, peer cluster.Node, m rpc.Method, req []byte) ([]byte, error) {
+func (c *Client) bulkCall(ctx context.Context, peer cluster.Node, m rpc.Method, req []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	return s.peers.calls.CallBulk(ctx, peer.Addr, m, req)
+	return c.calls.CallBulk(ctx, peer.Addr, m, req)
 }

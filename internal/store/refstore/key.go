@@ -25,6 +25,8 @@ const (
 	// KindPin keys are named by a full ref name, a NUL and a suffix. They keep packs that the
 	// ref's record does not name.
 	KindPin Kind = 'h'
+	// KindLanding keys are named by an unsigned commit of the merge queue, and say what it stands for.
+	KindLanding Kind = 'q'
 )
 
 // Key names a value. Keys sort by kind, repository and name, so a listing is one range per shard.

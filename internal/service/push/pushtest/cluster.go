@@ -5,6 +5,7 @@ package pushtest
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"testing"
 	"time"
 
@@ -42,7 +43,7 @@ type Cluster struct {
 func NewCluster(t testing.TB) *Cluster {
 	c := &Cluster{
 		Refs: refstore.NewMemory(), Packs: packstore.NewMemory(), Index: index.NewMemory(),
-		Repo: &cluster.Repo{ID: 1, Name: "demo", Trunk: Trunk, Listing: cluster.NewRepo("").Listing},
+		Repo: &cluster.Repo{ID: 1, Name: "demo", Trunk: Trunk, LandingKey: rand.Text(), Listing: cluster.NewRepo("").Listing},
 		t:    t, grace: new(time.Duration), recovered: new(cluster.Epoch),
 	}
 	c.Refs.Labeler = owners.Labels
