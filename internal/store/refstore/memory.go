@@ -29,6 +29,7 @@ type Memory struct {
 	history []Change
 	changes int
 	changed chan struct{}
+	feeds   sync.Map // a consumer's name to *memoryFeed
 }
 
 // Counts says how often a Memory was called, so that tests can assert costs.

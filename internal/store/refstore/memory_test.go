@@ -23,3 +23,9 @@ func TestTheNamesGitTriesShareASlot(t *testing.T) {
 		}
 	}
 }
+
+func TestMemoryKeepsTheContractOfAFeed(t *testing.T) {
+	store, follower := refstore.NewMemory(), new(storetest.Follower)
+	store.Consume(follower.Consumer())
+	storetest.RunFeed(t, store, follower)
+}

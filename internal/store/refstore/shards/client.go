@@ -24,6 +24,7 @@ type Client struct {
 
 	routes      atomic.Pointer[routes]
 	shards      sync.Map // cluster.ShardID to *shard
+	feedRounds  sync.Map // a consumer's name to *batch.Batcher[feedWaiter]
 	relayTiming rpc.Timing
 	labelCalls  batch.Batcher[*labelCall]
 }

@@ -43,6 +43,10 @@ var (
 	MethodScan = Method{Name: "refs.scan", Bulk: true, Linearizable: true}
 	// MethodWatch is a long poll of the shard's log.
 	MethodWatch = Method{Name: "refs.watch", Bulk: true, Poll: WatchPoll}
+	// MethodAwaitFeed waits for a consumer of the shard's feed.
+	MethodAwaitFeed = Method{Name: "refs.await_feed", Linearizable: true, Poll: WatchPoll}
+	// MethodRescan has a consumer offered all the shard's entries again.
+	MethodRescan = Method{Name: "refs.rescan"}
 	// MethodRaise lifts the watermarks of the shard's slots.
 	MethodRaise = Method{Name: "refs.raise"}
 	// MethodReport reads the slot table.

@@ -1,6 +1,7 @@
 package proto
 
 import (
+	"bytes"
 	"math/bits"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -176,3 +177,15 @@ func (s *SlotSet) AddAll(other *SlotSet) SlotSet {
 	}
 	return added
 }
+
+// Remove takes a slot out of the set.
+func (s *SlotSet) Remove(slot cluster.Slot) { s[slot/8] &^= 1 << (slot % 8) }
+
+// Without returns the slots of the set that another lacks.
+func (s *SlotSet) Without(other SlotSet) SlotSet { return other.AddAll(s) }
+
+// And returns the slots that are in both sets.
+func (s *SlotSet) And(other SlotSet) SlotSet { return s.Without(s.Without(other)) }
+
+// AllSlots returns the set of every slot.
+func AllSlots() SlotSet { return SlotSet(bytes.Repeat([]byte{0xff}, cluster.Slots/8)) }

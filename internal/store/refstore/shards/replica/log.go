@@ -13,7 +13,7 @@ import (
 // LogWindow bounds the revisions in one read of the log (I7).
 const LogWindow = 512
 
-// errEnough, returned for the first change of a revision, ends a read of the log before it.
+// errEnough, returned for a change, ends a read of the log before that change's revision.
 var errEnough = errors.New("enough changes")
 
 // change is one write in the shard's log. Its bytes are etcd's, and last only as long as the visit.
@@ -34,6 +34,14 @@ func (c change) entry(headBytes int) (e refstore.Entry, err error) {
 	}
 	e.Value = bytes.Clone(e.Head(headBytes).Value)
 	return e, err
+}
+
+// states returns the state that a change found, and the one that it left.
+func (v snapshot) states(c change, headBytes int) (before, after refstore.Entry, err error) {
+	if after, err = c.entry(headBytes); err == nil {
+		before, _, err = v.at(c.rev - 1).entry(after.Key)
+	}
+	return before.Head(headBytes), after, err
 }
 
 // readLog visits the changes after revision since, in order, and returns the revision that it got

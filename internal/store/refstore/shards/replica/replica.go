@@ -62,6 +62,8 @@ type replica struct {
 	keyCount keyCount
 	// wake tells the tasks that there may be work.
 	wake chan struct{}
+	// feeds are by their consumers' names.
+	feeds map[string]*feed
 }
 
 func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, server *Server) *replica {
@@ -70,7 +72,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 		pool: server.pool, precondition: server.precondition, recoveries: server.Recoveries, log: slog.With("shard", id),
 		labels:   labelTable{labeler: server.labeler},
 		writers:  keyLocks{locks: map[refstore.Key]*keyLock{}},
-		scanning: make(chan struct{}, 1), wake: make(chan struct{}, 1),
+		scanning: make(chan struct{}, 1), wake: make(chan struct{}, 1), feeds: newFeeds(server.Consumers),
 	}
 	r.fullBytes.Store(etcdgroup.QuotaBytes / 4 * 3)
 	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))
@@ -128,6 +130,9 @@ func (r *replica) trackLeader(ctx context.Context) {
 		termCtx, cancel := context.WithCancel(ctx)
 		r.termCtx.Store(&termCtx)
 		tasks.Go(func() { r.runTasks(termCtx) })
+		for _, f := range r.feeds {
+			tasks.Go(func() { r.runFeed(termCtx, f) })
+		}
 		// etcd tells of a new leader at once, and the member tells when there is none.
 		for changed := r.member.Changed(); termCtx.Err() == nil && r.etcd.LeaderID() == leader; changed = r.member.Changed() {
 			select {

@@ -30,7 +30,7 @@ type rig struct {
 	catalog *catalog.Catalog
 }
 
-func newRig(t testing.TB, count, owning, size int) *rig {
+func newRig(t testing.TB, count, owning, size int, consumers ...refstore.Consumer) *rig {
 	shards := map[cluster.ShardID]cluster.Shard{}
 	for i := range count {
 		shards[cluster.ShardID(i+1)] = cluster.Shard{}
@@ -38,7 +38,7 @@ func newRig(t testing.TB, count, owning, size int) *rig {
 	r := &rig{catalog: catalog.NewMemory(cluster.State{Shards: shards})}
 	r.Cluster = shardtest.Start(t, func(calls *rpc.Server, pool *conn.Pool, precondition refstore.Precondition, labeler refstore.Labeler) *Server {
 		server := NewServer(calls, pool, precondition, labeler)
-		server.Recoveries = r.catalog
+		server.Recoveries, server.Consumers = r.catalog, consumers
 		return server
 	}, count, owning, size)
 	return r

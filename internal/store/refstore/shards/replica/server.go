@@ -30,6 +30,8 @@ type Member interface {
 type Server struct {
 	// Recoveries must be set before Run, if any shard may be recovered.
 	Recoveries Recoveries
+	// Consumers must be set before Run too, and be the same on every node.
+	Consumers []refstore.Consumer
 
 	pool         *conn.Pool
 	precondition refstore.Precondition
@@ -53,6 +55,8 @@ func NewServer(calls *rpc.Server, pool *conn.Pool, precondition refstore.Precond
 		proto.MethodPing:        func(*replica, context.Context, []byte, *proto.Response) error { return nil },
 		proto.MethodScan:        (*replica).serveScan,
 		proto.MethodWatch:       (*replica).serveWatch,
+		proto.MethodAwaitFeed:   (*replica).serveAwaitFeed,
+		proto.MethodRescan:      (*replica).serveRescan,
 		proto.MethodRaise:       (*replica).serveRaise,
 		proto.MethodReport:      (*replica).serveReport,
 		proto.MethodTouch:       (*replica).serveTouch,

@@ -110,6 +110,10 @@ func (r *replica) compact(ctx context.Context, rev int64) error {
 	if rev == 0 {
 		return nil
 	}
+	rev, err := r.spareCursors(rev)
+	if err != nil {
+		return err
+	}
 	return r.etcd.Compact(ctx, rev)
 }
 

@@ -104,12 +104,7 @@ func (r *replica) readEvents(v snapshot, req proto.WatchRequest, reply *proto.Wa
 		if c.task || proto.MarkAt(c.rev, c.number) < reply.Next || !req.Contains(c.key) {
 			return nil
 		}
-		after, err := c.entry(req.HeadBytes)
-		if err != nil {
-			return err
-		}
-		before, _, err := v.at(c.rev - 1).entry(after.Key)
-		before = before.Head(req.HeadBytes)
+		before, after, err := v.states(c, req.HeadBytes)
 		reply.Events = append(reply.Events, proto.Event{Before: before, After: after, Next: proto.MarkAt(c.rev, c.number+1)})
 		size += len(c.key) + len(before.Value) + len(after.Value)
 		return err

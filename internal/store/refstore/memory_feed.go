@@ -1,0 +1,68 @@
+package refstore
+
+import (
+	"context"
+	"fmt"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// memoryFeed is a consumer of a Memory, and its cursor.
+type memoryFeed struct {
+	Consumer
+	// taking is a lock for which a test's fake clock does not wait.
+	taking chan struct{}
+	// taken counts changes. rescans counts those that were asked for, and rescanned those that have been made up for.
+	taken, rescans, rescanned int
+}
+
+// Consume gives the store a consumer, in place of any of that name. It runs only when it is awaited, which is as late as the
+// contract allows.
+func (m *Memory) Consume(c Consumer) {
+	m.feeds.Store(c.Name, &memoryFeed{Consumer: c, taking: make(chan struct{}, 1)})
+}
+
+func (m *Memory) feed(name string) (*memoryFeed, error) {
+	if f, ok := m.feeds.Load(name); ok {
+		return f.(*memoryFeed), nil
+	}
+	return nil, fmt.Errorf("%w: there is no consumer %q", ErrUnavailable, name)
+}
+
+// AwaitConsumer implements Feed.
+func (m *Memory) AwaitConsumer(_ context.Context, name string) error {
+	f, err := m.feed(name)
+	if err != nil {
+		return err
+	}
+	f.taking <- struct{}{}
+	defer func() { <-f.taking }()
+	m.mu.Lock()
+	var batch Batch
+	changes, rescans := m.changes, f.rescans
+	if behind := changes - f.taken; behind <= len(m.history) && rescans == f.rescanned {
+		batch.Changes = m.history[len(m.history)-behind:]
+	} else {
+		batch.Rescanned = m.sorted(func(Key) bool { return true })
+		for slot := range cluster.Slot(cluster.Slots) {
+			batch.Missed = append(batch.Missed, slot)
+		}
+	}
+	m.mu.Unlock()
+	if err := f.Take(context.Background(), batch); err != nil {
+		return fmt.Errorf("%w: %s is behind: %s", ErrUnavailable, name, err.Error())
+	}
+	f.taken, f.rescanned = changes, rescans
+	return nil
+}
+
+// Rescan implements Feed.
+func (m *Memory) Rescan(_ context.Context, name string) error {
+	f, err := m.feed(name)
+	if err == nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		f.rescans++
+	}
+	return err
+}

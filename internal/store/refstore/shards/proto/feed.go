@@ -1,0 +1,22 @@
+package proto
+
+import "coppice.dev/coppice/internal/cluster/message"
+
+// FeedRequest is about one consumer of a shard's feed.
+type FeedRequest struct {
+	Consumer string
+	// Rev, if set, asks only that the consumer have passed a revision, and asks about slots that have left as well.
+	Rev int64
+}
+
+// Fields is the message's schema.
+func (q *FeedRequest) Fields(c *message.Codec) {
+	message.Text(c, 1, &q.Consumer)
+	message.Int(c, 2, &q.Rev)
+}
+
+// CursorKey holds how far a consumer has got.
+func CursorKey(consumer string) []byte { return []byte("c/cursor/" + consumer) }
+
+// RescanKey is written to ask for a rescan, which the consumer begins when it comes to that place in the log.
+func RescanKey(consumer string) []byte { return []byte("c/rescan/" + consumer) }

@@ -1,0 +1,223 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/background"
+	"coppice.dev/coppice/internal/support/wire"
+)
+
+// A shard's leader feeds each refstore.Consumer from its own copy of the log. Looking costs no message, and no swap knows of it.
+// The cursor is a key of the shard, so it is replicated with the changes that it counts, and a recovery takes back both together.
+
+const (
+	// feedInterval is how often a consumer is fed unasked, and its cursor saved.
+	feedInterval = time.Second
+	// A cursor that has passed nothing of interest is saved only once it has gone idleRevisions further.
+	idleRevisions = LogWindow
+)
+
+// cursor is how far a consumer has got in a shard.
+type cursor struct {
+	// rev is the last revision that it has passed.
+	rev int64
+	// whole are the slots of which it has missed no change here, or has had a rescan since. That stays on record for a
+	// slot that has left, whose next owner will ask.
+	whole proto.SlotSet
+	// rescan is the key with which a rescan of the other slots goes on, or empty.
+	rescan string
+}
+
+// missAll makes the cursor begin a rescan of every slot.
+func (c *cursor) missAll() { c.whole, c.rescan = proto.SlotSet{}, string(proto.AllEntries.Start) }
+
+// cursor returns a consumer's saved cursor, and the revision that saved it.
+func (v snapshot) cursor(consumer string) (c cursor, written int64, _ error) {
+	stored, written, err := v.control(proto.CursorKey(consumer))
+	if written == 0 || err != nil {
+		return cursor{rev: 1, whole: proto.AllSlots()}, 0, err
+	}
+	in := wire.NewReader(stored)
+	c.rev, c.rescan = in.Int(), in.Text()
+	in.Fixed(c.whole[:])
+	return c, written, in.Done()
+}
+
+func (c cursor) put(consumer string) *pb.RequestOp {
+	var w wire.Writer
+	w.Int(c.rev)
+	w.Text(c.rescan)
+	w.Fixed(c.whole[:])
+	return put(proto.CursorKey(consumer), proto.AddChecksum(proto.CursorKey(consumer), w))
+}
+
+// feed is what a replica keeps for one consumer, whether it leads or not.
+type feed struct {
+	refstore.Consumer
+	wake     chan struct{}
+	progress atomic.Pointer[progress]
+}
+
+// progress is a cursor that may not have been saved yet. outdated is closed when there is another.
+type progress struct {
+	cursor
+	outdated chan struct{}
+}
+
+func newFeeds(consumers []refstore.Consumer) map[string]*feed {
+	feeds := map[string]*feed{}
+	for _, c := range consumers {
+		feeds[c.Name] = &feed{Consumer: c, wake: make(chan struct{}, 1)}
+		feeds[c.Name].progress.Store(&progress{outdated: make(chan struct{})})
+	}
+	return feeds
+}
+
+// feeder feeds a consumer for one leader's term.
+type feeder struct {
+	*replica
+	feed *feed
+	// at is zero until the saved cursor has been read. savedRev is that one's rev, and written the revision that saved it.
+	at                cursor
+	savedRev, written int64
+	// unsaved says that the consumer has taken something since.
+	unsaved bool
+}
+
+// runFeed is safe if an old leader is doing the same. The consumer then gets some changes twice.
+func (r *replica) runFeed(termCtx context.Context, feed *feed) {
+	f, ticks := &feeder{replica: r, feed: feed}, time.Tick(feedInterval)
+	for termCtx.Err() == nil && r.leads() {
+		var err error
+		select {
+		case <-feed.wake:
+			err = f.pass(termCtx)
+		case <-ticks:
+			err = errors.Join(f.pass(termCtx), f.save())
+		case <-termCtx.Done():
+		}
+		if !errors.Is(r.explain(err), proto.ErrNotNow) {
+			background.NoteOf(termCtx, feed.Name, fmt.Sprint("shard ", r.id), err)
+		}
+	}
+}
+
+func (f *feed) wakeUp() {
+	select {
+	case f.wake <- struct{}{}:
+	default:
+	}
+}
+
+// advance moves the cursor, and tells those who wait for it.
+func (f *feeder) advance(to cursor) {
+	f.at = to
+	close(f.feed.progress.Swap(&progress{to, make(chan struct{})}).outdated)
+}
+
+func (f *feeder) load(v snapshot) error {
+	saved, written, err := v.cursor(f.feed.Name)
+	if err == nil {
+		f.savedRev, f.written, f.unsaved = saved.rev, written, false
+		f.advance(saved)
+	}
+	return err
+}
+
+func (f *feeder) save() error {
+	if !f.unsaved && f.at.rev < f.savedRev+idleRevisions {
+		return nil
+	}
+	written, err := f.write([]*pb.Compare{unchanged(proto.CursorKey(f.feed.Name), f.written)}, f.at.put(f.feed.Name))
+	if errors.Is(err, errOvertaken) {
+		return f.withSnapshot(brief, 0, f.load)
+	}
+	if err == nil {
+		f.savedRev, f.written, f.unsaved = f.at.rev, written, false
+	}
+	return err
+}
+
+// spareCursors lowers the revision of a compaction to any saved cursor just before it, whose consumer may only have been idle.
+func (r *replica) spareCursors(rev int64) (spared int64, _ error) {
+	spared = rev
+	err := r.withSnapshot(brief, 0, func(v snapshot) error {
+		for name := range r.feeds {
+			saved, _, err := v.cursor(name)
+			if err != nil {
+				return err
+			}
+			if saved.rev >= rev-2*idleRevisions {
+				spared = min(spared, saved.rev)
+			}
+		}
+		return nil
+	})
+	return spared, err
+}
+
+func (r *replica) feedOf(in []byte) (*feed, proto.FeedRequest, error) {
+	var req proto.FeedRequest
+	err := message.Decode(in, req.Fields)
+	if err == nil && r.feeds[req.Consumer] == nil {
+		err = fmt.Errorf("this node has no consumer %q", req.Consumer)
+	}
+	return r.feeds[req.Consumer], req, err
+}
+
+// serveAwaitFeed waits a while for a consumer. It answers with the slots that the consumer has whole, or with an empty page if
+// that has not got so far, as on a member that does not lead.
+func (r *replica) serveAwaitFeed(ctx context.Context, in []byte, out *proto.Response) error {
+	feed, req, err := r.feedOf(in)
+	if err != nil {
+		return err
+	}
+	var now proto.Page
+	if err := r.withSnapshot(brief, 0, func(v snapshot) error { now.Rev, now.Slots = v.rev, v.table.Owned; return nil }); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, proto.WatchPoll)
+	defer cancel()
+	feed.wakeUp()
+	var reply proto.Page
+	for reply.Rev == 0 && ctx.Err() == nil {
+		switch p := feed.progress.Load(); {
+		case req.Rev != 0 && p.rev >= min(req.Rev, now.Rev): // A recovery may have taken back the revision.
+			reply = proto.Page{Rev: p.rev, Slots: p.whole}
+		case req.Rev == 0 && p.rev >= now.Rev && p.rescan == "":
+			reply = proto.Page{Rev: p.rev, Slots: now.Slots.And(p.whole)}
+		default:
+			select {
+			case <-p.outdated:
+			case <-ctx.Done():
+			}
+		}
+	}
+	out.SetBody(reply.Fields)
+	return nil
+}
+
+// serveRescan answers with the slots that the rescan will cover.
+func (r *replica) serveRescan(_ context.Context, in []byte, out *proto.Response) error {
+	feed, _, err := r.feedOf(in)
+	if err != nil {
+		return err
+	}
+	rev, err := r.write(nil, put(proto.RescanKey(feed.Name), nil))
+	if err != nil {
+		return fmt.Errorf("%w: %w", proto.ErrNotNow, err) // To ask twice does no harm.
+	}
+	return r.withSnapshot(brief, rev, func(v snapshot) error {
+		out.SetBody((&proto.Page{Rev: rev, Slots: v.table.Owned}).Fields)
+		return nil
+	})
+}
