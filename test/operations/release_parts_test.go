@@ -18,7 +18,8 @@ import (
 // storedParts has a function for each kind of thing that users store. It is called while an earlier release runs, and returns
 // the check to be made after the upgrade. Both happen in this order.
 var storedParts = []func(*oldSite) (check func()){
-	trunkInTheBucket, branchesAndTags, ownUnlistedBranches, refLogs, landings, policies, tokens, sshKeys, settingsAndQuotas,
+	trunkInTheBucket, branchesAndTags, ownUnlistedBranches, refLogs, landings, resentLandings,
+	policies, tokens, sshKeys, settingsAndQuotas,
 }
 
 const demo = devcluster.Repo
@@ -193,6 +194,27 @@ func landings(s *oldSite) func() {
 		first.Run("fetch", "origin", "main")
 		s.requireSame("what landed after the upgrade", first.Run("diff", "--name-only", "HEAD", "FETCH_HEAD"), "third")
 	})
+}
+
+// The queue's copy of a change comes back from a clone, to a line that cannot take the list of what it stands for from another.
+func resentLandings(s *oldSite) func() {
+	const repo = "resent"
+	s.coppice("repo", "create", repo)
+	author, other := s.clone("author"), s.clone("other")
+	url := func() string { return s.GitURL(0, "author", repo) }
+	author.Run("push", url(), "HEAD:refs/heads/main")
+	change(other, "ahead")
+	other.Run("push", url(), "HEAD:refs/heads/dev")
+	change(author, "reverted")
+	author.Run("push", url(), "HEAD:refs/for/dev")
+	other.Run("pull", "--ff-only", url(), "dev")
+	other.Run("revert", "--no-edit", "HEAD")
+	return func() {
+		other.Run("push", url(), "HEAD:refs/for/main")
+		author.Run("push", "-o", "squash", url(), "HEAD:refs/for/main")
+		other.Run("fetch", url(), "main")
+		s.requireSame("trunk after a change was sent again", other.Run("rev-parse", "FETCH_HEAD"), other.Run("rev-parse", "HEAD"))
+	}
 }
 
 func policies(s *oldSite) func() {

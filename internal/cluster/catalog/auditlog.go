@@ -27,15 +27,12 @@ func (m *replica) auditEntries(rows []row) (entries []auditEntry) {
 		if err != nil {
 			continue // Such a row is never proposed.
 		}
-		entry := auditEntry{after: r.Value}
+		var entry auditEntry
 		switch kind, name, _ := strings.Cut(r.Key, "/"); kind + "/" {
 		case credentialPrefix:
 			entry = m.auditCredential(name, r.Value)
 		case repoPrefix:
-			entry.kind, entry.name = "repository", name
-			if old := before.Repos[name]; old != nil {
-				entry.before = encode(old)
-			}
+			entry = auditEntry{"repository", name, auditedRepo(before.Repos[name]), auditedRepo(after.Repos[name])}
 		case nodePrefix:
 			entry = auditNode(name, before, r.Value)
 		case settingsKey + "/":
@@ -46,6 +43,16 @@ func (m *replica) auditEntries(rows []row) (entries []auditEntry) {
 		}
 	}
 	return entries
+}
+
+// auditedRepo leaves out the repository's secret.
+func auditedRepo(repo *cluster.Repo) json.RawMessage {
+	if repo == nil {
+		return nil
+	}
+	shown := *repo
+	shown.LandingKey = ""
+	return encode(shown)
 }
 
 // auditCredential shortens the ID, as the API does. It is a hash of the secret.

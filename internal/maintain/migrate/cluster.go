@@ -18,7 +18,7 @@ import (
 type Stores struct {
 	Catalog  *catalog.Catalog
 	Refs     refstore.Store
-	Index    index.Store
+	Index    *index.Client
 	ObjectDB *objectdb.Store
 	Bucket   *s3.Bucket
 }

@@ -29,7 +29,9 @@ type Step struct {
 type Plan []Step
 
 // Steps is every step since the first release.
-var Steps = Plan{}
+var Steps = Plan{
+	{Format: 3, Name: "keep what the merge queue has landed", Cluster: keepLandings},
+}
 
 // between returns the steps that lead from one format to another.
 func (p Plan) between(from, to int) (due Plan) {
