@@ -86,6 +86,8 @@ type State struct {
 	// may have been undone. MarkersRestored is what Recovered was when every directory last had its marker.
 	Recovered       Epoch `json:",omitempty"`
 	MarkersRestored Epoch `json:",omitempty"`
+	// Clashes are the first few that a recovery has left, and that only an operator can part.
+	Clashes []Clash `json:",omitempty"`
 
 	// BucketSerial is at least the serial number of the marker in the bucket, unless the cluster was restored
 	// from older folders. It is zero until the bucket is first used.

@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/maintain"
+	"coppice.dev/coppice/internal/maintain/names"
 	"coppice.dev/coppice/internal/repo/checkout"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/owners"
@@ -168,12 +169,12 @@ func (n *node) checkProgress() cluster.CheckProgress {
 
 // startController stands by to control the cluster, should this node come to lead the catalog group.
 func (n *node) startController(context.Context) error {
+	repairer := names.Repairer{Store: n.objectDB, Pusher: push.New(n.objectDB, push.Config{ScratchDir: n.path(scratchDir)}), Catalog: n.catalog}
 	storage := catalog.Storage{
 		Migrate: n.migrateCluster,
 		Balance: n.refs.Balance, Drained: maintain.NewDrains(n.refs, n.catalog).Drained,
-		Fence:          func(ctx context.Context, epoch cluster.Epoch) error { return maintain.FenceWriters(ctx, n.refs, epoch) },
-		RestoreMarkers: n.refDB.RestoreMarkers,
-		PartClashes:    push.New(n.objectDB, push.Config{ScratchDir: n.path(scratchDir)}).PartClashes,
+		Fence:       func(ctx context.Context, epoch cluster.Epoch) error { return maintain.FenceWriters(ctx, n.refs, epoch) },
+		RepairNames: repairer.Repair,
 	}
 	n.background(func(ctx context.Context) { n.catalog.Control(ctx, storage) })
 	return nil

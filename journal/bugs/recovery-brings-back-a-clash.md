@@ -1,7 +1,5 @@
 # A recovery that loses a deletion can bring back `x` beside `x/y`
 
-This bug is open for the time between a recovery and the search that follows it, and for a pair of which neither can be renamed.
-
 **How it showed.** `x` was deleted, and `x/y` was made on another shard. A recovery undid the deletion, and both existed. Git cannot clone the two.
 
 **Cause.** `coppice recover --accept-loss` takes one shard back in time, and the rule that keeps the names apart spans two.
@@ -13,12 +11,15 @@ was taken. It now looks again before each swap, and if the name is taken, puts a
 While the deletion failed, each try then made one more copy, so a try now looks for the copy of an earlier one.
 A renaming that it gives up may leave its copy behind.
 One that has to wait [holds up no other](one-clash-holds-up-the-rest.md).
-To leave no time at all, the recovered shard could serve nothing until every other had been searched, and those may be stuck too.
-If both are protected, to rename either might delete a protected ref that no one ever deleted. That choice is the operator's, and the clone's failure loses nothing.
+If both are protected, to rename either might delete a protected ref that no one ever deleted. That choice is the operator's.
+
+That left the time before the search, and such pairs, in which Git was shown both and gave up halfway while `status` said healthy. Now a gateway refuses any
+listing that would have both, from the recovery until the search has found none. `status` says `repairing` meanwhile, and gives the command for a pair that is left.
+We did not keep the recovered shard from serving until then: a renaming is a push, which needs that shard, so the store would have needed a second class
+of caller. And one protected pair would have stopped every repository.
 
 **Cost.** One more scan of every repository's refs after a recovery. Until it ends, each creation still needs every shard.
 
 **Test.** `TestOfRefsThatClashAfterARecoveryOneIsRenamedAndNoneIsLost`, `TestARenamingThatIsTriedAgainMakesOneCopy` and
-`TestARefIsNotRenamedOnceItHasMovedOrBeenProtectedOrNoLongerClashes` in `internal/service/push`, and
+`TestARefIsNotRenamedOnceItHasMovedOrBeenProtectedOrNoLongerClashes` in `internal/maintain/names`, and
 `TestARepositoryCanBeClonedThoughARecoveryBringsBackRefsThatClash` in `test/operations`.
-`TestARecoveryBringsBackNoRefBesideADirectoryOfItsName` in `internal/repo/refdb` shows the time before the search, and is expected to fail.

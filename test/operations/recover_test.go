@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -148,6 +149,7 @@ func TestNoPushRestsOnWhatAnotherShardHasLost(t *testing.T) {
 }
 
 // The shard that is recovered loses the deletions of some branches, whose names are directories on the other shard by then.
+// Half of those pairs are protected, and wait for the operator. No listing ever has both of a pair.
 func TestARepositoryCanBeClonedThoughARecoveryBringsBackRefsThatClash(t *testing.T) {
 	s := open(t, "--nodes=6", "--drain=0s")
 	groups := s.awaitStatus("health", healthy).Groups
@@ -164,21 +166,43 @@ func TestARepositoryCanBeClonedThoughARecoveryBringsBackRefsThatClash(t *testing
 	commitFile(author, "README")
 	author.Run("push", url, "HEAD:refs/heads/main")
 	pushEach("HEAD:refs/heads/team-%d")
+	pushEach("HEAD:refs/heads/kept-%d")
 	s.restartWith(members[0]) // Once it is ready, it has those pushes.
 
 	s.must(members[0].Kill())
 	pushEach(":refs/heads/team-%d")
 	pushEach("HEAD:refs/heads/team-%d/topic")
+	pushEach(":refs/heads/kept-%d")
+	pushEach("HEAD:refs/heads/kept-%d/topic")
+	running := devcluster.Cluster{Token: s.Token, Nodes: s.Nodes[3:]}
+	_, err := running.Coppice("policy", "set", devcluster.Repo, "kept-*", "--no-delete")
+	s.must(err)
 	s.loseAllBut(members[0], members[1:]...)
 	s.coppice("recover", "--accept-loss")
 	s.replaceDisks(members[1:]...)
 
-	var reader *gittest.Repo
-	s.await("a fetch of every ref", func() bool {
-		reader = gittest.New(t)
-		_, err := reader.Try(nil, "fetch", url, "refs/*:refs/copy/*")
-		return err == nil
+	deletion := regexp.MustCompile("`coppice (ref delete [^`]*)`")
+	s.awaitStatus("a pair that only the operator can part", func(status catalog.Status) bool {
+		if listed, err := author.Try(nil, "ls-remote", url); err == nil {
+			t.Fatalf("refs that clash were listed:\n%s", listed)
+		}
+		return slices.ContainsFunc(status.Advice, deletion.MatchString)
 	})
+	for _, version := range []string{"0", "2"} {
+		if _, err := author.Try(nil, "-c", "protocol.version="+version, "ls-remote", url); err == nil || !strings.Contains(err.Error(), "a recovery has left both") {
+			t.Errorf("in version %s, a listing gave: %v", version, err)
+		}
+	}
+	author.Run("fetch", url, "main")
+	s.coppice("policy", "set", devcluster.Repo, "kept-*", "--allow-delete")
+	s.awaitStatus("health", func(status catalog.Status) bool {
+		for _, match := range deletion.FindAllStringSubmatch(strings.Join(status.Advice, " "), -1) {
+			_, _ = s.Coppice(strings.Fields(match[1])...) // The advice outlasts the deletion by a moment.
+		}
+		return healthy(status)
+	})
+	reader := gittest.New(t)
+	reader.Run("fetch", url, "refs/*:refs/copy/*")
 	if aside := reader.Run("for-each-ref", "refs/copy/recovered"); aside == "" || strings.Contains(aside, "topic") {
 		t.Errorf("these refs were set aside: %q", aside)
 	}

@@ -41,10 +41,8 @@ type Storage struct {
 	Drained func(context.Context, cluster.Node) bool
 	// Fence keeps packs from before an epoch from being named, unless a pin names them already.
 	Fence func(context.Context, cluster.Epoch) error
-	// RestoreMarkers gives a marker to each directory of a repository's refs that has none.
-	RestoreMarkers func(context.Context, cluster.RepoID) error
-	// PartClashes, if not nil, sets aside one of any two refs x and x/y.
-	PartClashes func(context.Context, cluster.Source, *cluster.Repo) error
+	// RepairNames follows a recovery. It returns the pairs of refs x and x/y that it could not part.
+	RepairNames func(context.Context, *cluster.Repo) ([]cluster.Clash, error)
 }
 
 // controller keeps the cluster in shape during one term as leader of the catalog group. It only edits
@@ -72,7 +70,7 @@ func (a *Agent) Control(ctx context.Context, storage Storage) {
 		if member.Leads() {
 			a.leader.followers.reset()
 			c := &controller{Agent: a, storage: storage, since: time.Now(), answered: map[cluster.NodeID]time.Time{}}
-			for _, job := range []func(context.Context){c.announceLeader, c.steer, c.balance, c.fenceChecks, c.restoreMarkers, c.compact, c.migrate} {
+			for _, job := range []func(context.Context){c.announceLeader, c.steer, c.balance, c.fenceChecks, c.repairNames, c.compact, c.migrate} {
 				running.Go(func() { job(term) })
 			}
 		}

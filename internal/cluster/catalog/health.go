@@ -25,6 +25,7 @@ func (s *Status) judge(state *cluster.State) {
 	s.checkNodes()
 	s.checkLinks()
 	s.checkSlots(state)
+	s.checkNames(state)
 	s.checkPacks(state)
 	s.checkZones(state)
 	s.warnOfLastQuorums(state)

@@ -3,49 +3,78 @@ package catalog
 import (
 	"context"
 	"fmt"
-	"log/slog"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-// restoreMarkers has every repository's markers made again after each recovery of a shard, and its clashing refs parted.
-func (c *controller) restoreMarkers(ctx context.Context) {
-	restored := map[cluster.RepoID]cluster.Epoch{}
-	for wait.For(ctx, controlEvery) {
-		state := c.State()
-		if state.MarkersRestored >= state.Recovered {
-			continue
+// maxClashes is how many the State lists at a time (I7).
+const maxClashes = 16
+
+// repairNames has the names of every repository's refs repaired after each recovery of a shard.
+func (c *controller) repairNames(ctx context.Context) {
+	repaired := map[cluster.RepoID]cluster.Epoch{}
+	for pause := controlEvery; wait.For(ctx, pause); {
+		began, state := time.Now(), c.State()
+		if state.NamesMayClash() {
+			left, err := c.repairRepos(ctx, state, repaired)
+			if err == nil {
+				err = c.Update(ctx, func(s *cluster.State) error {
+					s.MarkersRestored, s.Clashes = max(s.MarkersRestored, state.Recovered), left[:min(len(left), maxClashes)]
+					return nil
+				})
+			}
+			background.Note(ctx, "repair_names", err)
 		}
-		err := c.restoreRepos(ctx, state, restored)
-		if err == nil {
-			err = c.Update(ctx, func(s *cluster.State) error {
-				s.MarkersRestored = max(s.MarkersRestored, state.Recovered)
-				return nil
-			})
-		}
-		if err != nil && ctx.Err() == nil {
-			slog.Warn("cannot restore the markers of directories yet", "error", err)
-		}
+		pause = max(controlEvery, time.Since(began)) // A pair may wait long for the operator, and each look is a scan.
 	}
 }
 
-// restoreRepos goes on past a repository that fails. It notes in restored the recovery for which each is done, so that
+// repairRepos goes on past a repository that fails. It notes in repaired the recovery for which each is done, so that
 // the others are not scanned again while one waits.
-func (c *controller) restoreRepos(ctx context.Context, state *cluster.State, restored map[cluster.RepoID]cluster.Epoch) (failure error) {
-	for _, repo := range state.Repos {
-		if restored[repo.ID] == state.Recovered {
+func (c *controller) repairRepos(
+	ctx context.Context, state *cluster.State, repaired map[cluster.RepoID]cluster.Epoch,
+) (left []cluster.Clash, failure error) {
+	for _, name := range slices.Sorted(maps.Keys(state.Repos)) {
+		repo := state.Repos[name]
+		if repaired[repo.ID] == state.Recovered {
 			continue
 		}
-		err := c.storage.RestoreMarkers(ctx, repo.ID)
-		if err == nil && c.storage.PartClashes != nil {
-			err = c.storage.PartClashes(ctx, c, repo)
-		}
-		if err == nil {
-			restored[repo.ID] = state.Recovered
-		} else {
+		switch clashes, err := c.storage.RepairNames(ctx, repo); {
+		case err != nil:
 			failure = fmt.Errorf("%s: %w", repo.Name, err)
+		case len(clashes) > 0:
+			left = append(left, clashes...)
+		default:
+			repaired[repo.ID] = state.Recovered
 		}
 	}
-	return failure
+	return left, failure
+}
+
+// checkNames requires every repository to be one that Git can clone.
+func (s *Status) checkNames(state *cluster.State) {
+	if state.MarkersRestored < state.Recovered {
+		s.note(Repairing, "The names of refs are being checked after a recovery. A clone that meets both x and x/y is told to try again.")
+	}
+	for _, c := range state.Clashes {
+		s.note(Degraded, "%s cannot be cloned, since a recovery has left both %s and %s, and neither can be renamed (%s). "+
+			"Delete one, if need be after lifting its protection: `coppice ref delete %[1]s %[5]s %[6]s`.", c.Repo, c.With, c.Ref, c.Why, shellWord(c.Ref), c.Tip)
+	}
+}
+
+var plainWord = regexp.MustCompile(`^[\w./-]+$`)
+
+// shellWord quotes a name that any pusher may have chosen, for a command that an operator will paste.
+func shellWord(name string) string {
+	if plainWord.MatchString(name) {
+		return name
+	}
+	return "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
 }

@@ -375,19 +375,19 @@ func TestARepositoryWhoseRefsCannotBePartedYetHoldsUpNoOther(t *testing.T) {
 	}
 	scans, outage := 0, errors.New("the bucket is down")
 	c := &controller{storage: Storage{
-		RestoreMarkers: func(context.Context, cluster.RepoID) error { scans++; return nil },
-		PartClashes: func(_ context.Context, _ cluster.Source, repo *cluster.Repo) error {
+		RepairNames: func(_ context.Context, repo *cluster.Repo) ([]cluster.Clash, error) {
+			scans++
 			if repo.ID%2 == 0 {
-				return outage
+				return nil, outage
 			}
-			return nil
+			return nil, nil
 		},
 	}}
 	restored := map[cluster.RepoID]cluster.Epoch{}
 	expectScans := func(want int) {
 		t.Helper()
 		scans = 0
-		if err := c.restoreRepos(t.Context(), state, restored); !errors.Is(err, outage) || scans != want {
+		if _, err := c.repairRepos(t.Context(), state, restored); !errors.Is(err, outage) || scans != want {
 			t.Errorf("after %d scans, and not %d, it ended in %v", scans, want, err)
 		}
 	}

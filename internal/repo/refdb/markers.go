@@ -39,7 +39,7 @@ func (c *Clashes) Add(name string) (directory string) {
 		*c = (*c)[:len(*c)-1]
 	}
 	for _, earlier := range *c {
-		if name[len(earlier)] == '/' {
+		if strings.HasPrefix(name[len(earlier):], "/") {
 			directory = earlier
 		}
 	}

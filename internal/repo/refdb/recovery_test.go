@@ -10,7 +10,6 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // unaware is the catalog of a node that has learned a recovery's epoch from a watermark, and no more.
@@ -63,22 +62,6 @@ func TestADirectoryWhoseMarkerARecoveryLostKeepsItsName(t *testing.T) {
 	must(t, c.Store.RefDB.RestoreMarkers(t.Context(), c.Repo.ID))
 	if got := c.Refs.Read(t.Context(), refstore.Query{Key: marker})[0]; got.Version == refstore.Absent {
 		t.Errorf("the marker is not back: %v", got.Err)
-	}
-}
-
-// The controller parts the two, but not before the shard serves.
-func TestARecoveryBringsBackNoRefBesideADirectoryOfItsName(t *testing.T) {
-	knownbug.Expect(t, "recovery-brings-back-a-clash", "both exist")
-	const directory = "refs/heads/team"
-	c, git := pushtest.NewCluster(t), pushtest.NewClient()
-	tip := git.Commit(pushtest.Files{"a": "kept"})
-	deleted := c.Push(directory, tip, git.Pack(tip))
-	c.Push(directory, object.ID{}, nil)
-	must(t, move(c, directory+"/topic", 1))
-	marker := refstore.Key{Kind: refstore.KindMarker, Repo: c.Repo.ID, Name: directory}
-	c.Recover(refstore.Entry{Key: deleted.Key, Value: deleted.Encode()}, refstore.Entry{Key: marker})
-	if c.Record(directory).Exists() && c.Record(directory+"/topic").Exists() {
-		t.Errorf("%[1]s and %[1]s/topic both exist", directory)
 	}
 }
 

@@ -139,7 +139,8 @@ func (g *Gateway) forFetch(ctx context.Context, x *exchange, prefixes []string) 
 	if err := x.ticket.enterShard(ctx, named, admit.NewFetch); err != nil {
 		return advertise.FetchListing{}, err
 	}
-	return byCurrentPolicy(ctx, g, x.Call, func() (advertise.FetchListing, error) {
+	before := g.Catalog.State()
+	listing, err := byCurrentPolicy(ctx, g, x.Call, func() (advertise.FetchListing, error) {
 		return g.Views.ForFetch(ctx, x.Caller, prefixes, advertise.FetchHooks{
 			Long: x.ticket.becomeLong,
 			ReadNamed: func(ctx context.Context, likely string, refs []string) ([]refdb.Tip, error) {
@@ -147,6 +148,7 @@ func (g *Gateway) forFetch(ctx context.Context, x *exchange, prefixes []string) 
 			},
 		})
 	})
+	return g.refusingClashes(before, listing), err
 }
 
 // list writes a listing, HEAD first. Most of it has been encoded before, in the form that write gives it.

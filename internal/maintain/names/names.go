@@ -1,23 +1,27 @@
-package push
+// Package names repairs the names of refs after a disaster recovery.
+//
+// A recovery takes one shard back in time. So it may lose the marker of a directory. And it may undo the deletion of x, though
+// another shard has x/y by now, and Git cannot clone the two. No record says which of them came back, so the likelier is
+// renamed, and a wrong choice loses nothing. Until then gateways refuse any listing that would have both.
+package names
 
 import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
-
-// A recovery takes one shard back in time. So it may undo the deletion of x, though another shard has x/y by now, and Git
-// cannot clone the two. The ref that came back is the one that moved less lately. Only clocks say which that is, so the ref is
-// renamed, and a wrong choice loses nothing.
 
 const (
 	// RecoveredPrefix is the namespace of the refs that have been set aside so.
@@ -28,15 +32,27 @@ const (
 	maxRecoveredBytes = 200
 )
 
-// PartClashes sets aside one of any two refs x and x/y. It fails only if it is worth calling again, and warns of a pair
-// that it cannot part. A pair that has to wait, as for a bucket that is down, holds up no other.
-func (s *Pusher) PartClashes(ctx context.Context, catalog cluster.Source, repo *cluster.Repo) (failure error) {
+var errRace = &push.Refusal{Reason: push.Stale, Message: "the refs or their policy changed meanwhile"}
+
+// Repairer repairs names by ordinary pushes.
+type Repairer struct {
+	Store   *objectdb.Store
+	Pusher  *push.Pusher
+	Catalog cluster.Source
+}
+
+// Repair restores a repository's markers, and sets aside one of any two refs x and x/y. It returns the pairs that only an operator
+// can part, and fails only if it is worth calling again. A pair that has to wait, as for a bucket that is down, holds up no other.
+func (s Repairer) Repair(ctx context.Context, repo *cluster.Repo) (left []cluster.Clash, failure error) {
+	if err := s.Store.RefDB.RestoreMarkers(ctx, repo.ID); err != nil {
+		return nil, err
+	}
 	for again := true; again; { // A pass pairs a ref with only one of its directories.
-		again, failure = false, nil
+		again, left, failure = false, nil, nil
 		var names refdb.Clashes
-		for r, err := range s.store.RefDB.Scan(ctx, repo.ID) {
+		for r, err := range s.Store.RefDB.Scan(ctx, repo.ID) {
 			if err != nil {
-				return err
+				return nil, err
 			}
 			if r.Key.Kind != refstore.KindRef {
 				break
@@ -45,26 +61,25 @@ func (s *Pusher) PartClashes(ctx context.Context, catalog cluster.Source, repo *
 			if directory == "" {
 				continue
 			}
-			parted, err := s.part(ctx, catalog, repo, directory, r.Ref())
+			parted, err := s.part(ctx, repo, directory, r.Ref())
 			switch {
 			case ctx.Err() != nil:
-				return ctx.Err()
+				return nil, ctx.Err()
 			case isPassing(err):
 				failure = err
 			case err != nil:
-				slog.Warn("a recovery has left two refs that Git cannot clone together; delete one",
-					"repo", repo.Name, "ref", directory, "other", r.Ref(), "error", err)
+				left = append(left, cluster.Clash{Repo: repo.Name, Ref: r.Ref(), Tip: r.Tip.String(), With: directory, Why: fmt.Sprintf("%.200v", err)})
 			}
 			again = again || parted
 		}
 	}
-	return failure
+	return left, failure
 }
 
 // isPassing reports whether a change failed only for a race or an outage.
 func isPassing(err error) bool {
-	if refusal, ok := errors.AsType[*Refusal](err); ok {
-		return refusal.Reason == Stale || refusal.Reason == Busy
+	if refusal, ok := errors.AsType[*push.Refusal](err); ok {
+		return refusal.Reason == push.Stale || refusal.Reason == push.Busy
 	}
 	passing := []error{refstore.ErrUnavailable, refstore.ErrUnknown, refdb.ErrOutdated, packstore.ErrUnavailable}
 	return slices.ContainsFunc(passing, func(target error) bool { return errors.Is(err, target) })
@@ -72,15 +87,15 @@ func isPassing(err error) bool {
 
 // part sets aside the older of two refs, or the other if the older may not be deleted. It does so only if both existed at one
 // moment, which a scan does not show.
-func (s *Pusher) part(ctx context.Context, catalog cluster.Source, repo *cluster.Repo, directory, ref string) (parted bool, err error) {
+func (s Repairer) part(ctx context.Context, repo *cluster.Repo, directory, ref string) (parted bool, err error) {
 	var seen [3]*refdb.Record
 	for i, name := range [...]string{directory, ref, directory} {
-		if seen[i], err = s.store.RefDB.Read(ctx, repo.ID, name); err != nil || !seen[i].Exists() {
+		if seen[i], err = s.Store.RefDB.Read(ctx, repo.ID, name); err != nil || !seen[i].Exists() {
 			return false, err
 		}
 	}
 	if seen[0].Line.ID != seen[2].Line.ID {
-		return false, errStaleInfo
+		return false, errRace
 	}
 	aside, kept := seen[2], seen[1]
 	if kept.Time.Before(aside.Time) {
@@ -92,25 +107,27 @@ func (s *Pusher) part(ctx context.Context, catalog cluster.Source, repo *cluster
 	if !maySetAside(repo, aside.Ref()) {
 		return false, errors.New("both are protected")
 	}
-	req := Request{
+	req := push.Request{
 		Repo: repo, Pusher: recoveryPusher, Admin: true, Lenient: true,
 		Nearby: func(context.Context) []string { return []string{aside.Ref()} },
 		// The copy may take long, and meanwhile someone may protect the one ref or delete the other.
 		Recheck: func(ctx context.Context, watermark int64) (*cluster.State, error) {
-			other, err := s.store.RefDB.Read(ctx, repo.ID, kept.Ref())
+			other, err := s.Store.RefDB.Read(ctx, repo.ID, kept.Ref())
 			if err != nil {
 				return nil, err
 			}
-			state := catalog.State()
-			if now := state.Repos[repo.Name]; !other.Exists() || state.Revision < watermark || now == nil || !maySetAside(now, aside.Ref()) {
-				return nil, errStaleInfo
+			state := s.Catalog.State()
+			now := state.Repos[repo.Name]
+			stillAllowed := state.Revision >= watermark && now != nil && maySetAside(now, aside.Ref())
+			if !other.Exists() || !stillAllowed {
+				return nil, errRace
 			}
 			return state, nil
 		},
 	}
 	apply := func(u protocol.Update) error {
 		req.Commands, req.CreateOnly = []protocol.Update{u}, u.Old.IsZero() // A name that is taken is no race.
-		return s.Push(ctx, req)[0].Err
+		return s.Pusher.Push(ctx, req)[0].Err
 	}
 	copied := protocol.Update{Ref: recoveredName(aside.Ref(), aside.Tip.String()), New: aside.Tip}
 	err = apply(copied)
@@ -131,12 +148,12 @@ func (s *Pusher) part(ctx context.Context, catalog cluster.Source, repo *cluster
 }
 
 // spareName returns the name of the copy of a ref that an earlier try has left, or else a name that no one can have taken.
-func (s *Pusher) spareName(ctx context.Context, aside *refdb.Record) (string, error) {
-	for r, err := range s.store.RefDB.Records(ctx, refstore.Range{Repo: aside.Key.Repo, Prefix: recoveredName(aside.Ref(), "")}) {
+func (s Repairer) spareName(ctx context.Context, aside *refdb.Record) (string, error) {
+	for r, err := range s.Store.RefDB.Records(ctx, refstore.Range{Repo: aside.Key.Repo, Prefix: recoveredName(aside.Ref(), "")}) {
 		if err != nil {
 			return "", err
 		}
-		if r.Tip == aside.Tip && r.Pusher == author(recoveryPusher, "") {
+		if r.Tip == aside.Tip && r.Pusher == recoveryPusher+":" {
 			return r.Ref(), nil
 		}
 	}
@@ -144,7 +161,7 @@ func (s *Pusher) spareName(ctx context.Context, aside *refdb.Record) (string, er
 }
 
 func maySetAside(repo *cluster.Repo, ref string) bool {
-	return ref != repo.Trunk && !repo.RuleFor(ref).NoDelete && MayPush(repo, ref, recoveryPusher) == nil
+	return ref != repo.Trunk && !repo.RuleFor(ref).NoDelete && push.MayPush(repo, ref, recoveryPusher) == nil
 }
 
 // recoveredName has no directories, so that it cannot clash in its turn.

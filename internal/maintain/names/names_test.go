@@ -1,4 +1,4 @@
-package push_test
+package names_test
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/maintain/names"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -60,14 +60,14 @@ func TestOfRefsThatClashAfterARecoveryOneIsRenamedAndNoneIsLost(t *testing.T) {
 				c.Recover(undone...)
 				for _, ref := range test.taken {
 					tip := git.Commit(pushtest.Files{"a": ref})
-					c.Push(push.RecoveredPrefix+strings.Replace(ref, "TIP", c.Record(heads+test.back[0]).Tip.String(), 1), tip, git.Pack(tip))
+					c.Push(names.RecoveredPrefix+strings.Replace(ref, "TIP", c.Record(heads+test.back[0]).Tip.String(), 1), tip, git.Pack(tip))
 					lost[tip] = ref
 				}
 				for _, branch := range test.protected {
 					c.Repo.Rules = append(c.Repo.Rules, cluster.Rule{Refs: cluster.Pattern(heads + branch), NoDelete: true})
 				}
-				if err := c.Pusher.PartClashes(t.Context(), c, c.Repo); err != nil {
-					t.Fatal(err)
+				if left, err := repair(t, c, c); err != nil || (len(left) == 1) != (len(test.protected) == 2) {
+					t.Fatalf("it left %v to the operator, and ended in %v", left, err)
 				}
 				var got []string
 				for tip, err := range c.Store.RefDB.List(t.Context(), refstore.Range{Repo: c.Repo.ID, Prefix: "refs/"}) {
@@ -76,7 +76,7 @@ func TestOfRefsThatClashAfterARecoveryOneIsRenamedAndNoneIsLost(t *testing.T) {
 					}
 					c.Check(git, tip.Ref)
 					delete(lost, tip.ID)
-					if !strings.HasPrefix(tip.Ref, push.RecoveredPrefix) {
+					if !strings.HasPrefix(tip.Ref, names.RecoveredPrefix) {
 						got = append(got, strings.TrimPrefix(tip.Ref, heads))
 					}
 				}
@@ -117,8 +117,8 @@ func TestARefIsNotRenamedOnceItHasMovedOrBeenProtectedOrNoLongerClashes(t *testi
 					interfere()
 					return c.Refs.Swap(ctx, txn)
 				}}, c.Packs)
-				_ = controller.Pusher.PartClashes(t.Context(), c, c.Repo) // It may ask to be called again.
-				if err := controller.Pusher.PartClashes(t.Context(), c, c.Repo); err != nil {
+				_, _ = repair(t, c, controller) // It may ask to be called again.
+				if _, err := repair(t, c, controller); err != nil {
 					t.Errorf("a second try ended in %v", err)
 				}
 				if !c.Record(x).Exists() {
@@ -163,10 +163,10 @@ func TestARefThatCannotBeRenamedYetHoldsUpNoOther(t *testing.T) {
 		c.Recover(undone...)
 
 		hindered := c.Gateway(c.Refs, oneUnavailable{c.Packs, c.Record(first).Line.Packs[0].Name})
-		if err := hindered.Pusher.PartClashes(t.Context(), c, c.Repo); err == nil || !c.Record(first).Exists() || c.Record(second).Exists() {
+		if _, err := repair(t, c, hindered); err == nil || !c.Record(first).Exists() || c.Record(second).Exists() {
 			t.Errorf("it ended in %v, and whether the second is left is %v", err, c.Record(second).Exists())
 		}
-		if err := c.Pusher.PartClashes(t.Context(), c, c.Repo); err != nil || c.Record(first).Exists() {
+		if _, err := repair(t, c, c); err != nil || c.Record(first).Exists() {
 			t.Errorf("with the pack back, it ended in %v", err)
 		}
 	})
@@ -180,7 +180,7 @@ func TestARenamingThatIsTriedAgainMakesOneCopy(t *testing.T) {
 		bringBack(t, c, x, tip, git.Pack(tip))
 		taken := []string{"heads-x-0", "heads-x-" + tip.String()}
 		for _, name := range taken {
-			c.Push(push.RecoveredPrefix+name, tip, git.Pack(tip))
+			c.Push(names.RecoveredPrefix+name, tip, git.Pack(tip))
 		}
 
 		key := c.Record(x).Key
@@ -191,15 +191,15 @@ func TestARenamingThatIsTriedAgainMakesOneCopy(t *testing.T) {
 			return c.Refs.Swap(ctx, txn)
 		}}, c.Packs)
 		for range 3 {
-			if hindered.Pusher.PartClashes(t.Context(), c, c.Repo) == nil {
+			if _, err := repair(t, c, hindered); err == nil {
 				t.Fatal("it does not ask to be called again")
 			}
 		}
-		if err := c.Pusher.PartClashes(t.Context(), c, c.Repo); err != nil || c.Record(x).Exists() {
+		if _, err := repair(t, c, c); err != nil || c.Record(x).Exists() {
 			t.Fatalf("with the shard back, it ended in %v", err)
 		}
 		copies := -len(taken)
-		for ref, err := range c.Store.RefDB.List(t.Context(), refstore.Range{Repo: c.Repo.ID, Prefix: push.RecoveredPrefix}) {
+		for ref, err := range c.Store.RefDB.List(t.Context(), refstore.Range{Repo: c.Repo.ID, Prefix: names.RecoveredPrefix}) {
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -223,4 +223,22 @@ func bringBack(t *testing.T, c *pushtest.Cluster, ref string, tip object.ID, pac
 		undone = append(undone, refstore.Entry{Key: pin.Key})
 	}
 	c.Recover(undone...)
+}
+
+// repair repairs a cluster's repository, through one of its gateways.
+func repair(t *testing.T, c, through *pushtest.Cluster) ([]cluster.Clash, error) {
+	return names.Repairer{Store: through.Store, Pusher: through.Pusher, Catalog: c}.Repair(t.Context(), c.Repo)
+}
+
+// swapsThrough is a store that hands the swaps of refs to a function.
+type swapsThrough struct {
+	refstore.Store
+	swap func(context.Context, refstore.Txn) (refstore.Version, error)
+}
+
+func (s swapsThrough) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if txn.Steps[0].Key.Kind != refstore.KindRef {
+		return s.Store.Swap(ctx, txn)
+	}
+	return s.swap(ctx, txn)
 }
