@@ -73,6 +73,9 @@ type Agent struct {
 	// newID is the last ID that this node proposed for itself.
 	newID atomic.Uint32
 
+	// failedProbes has the IDs of the nodes that did not answer this one's last probe.
+	failedProbes sync.Map
+
 	meeting sync.Mutex
 	// strangers are the addresses of nodes that have introduced themselves, and that the copy lacks.
 	strangers map[string]bool
@@ -109,9 +112,8 @@ func Open(cfg Config) (*Agent, error) {
 	rpc.HandleJSON(cfg.Server, methodFollow, a.leader.follow)
 	rpc.HandleJSON(cfg.Server, methodFoundedWith, a.leader.foundedWith)
 	rpc.HandleJSON(cfg.Server, methodAnnounce, f.learnLeader)
-	rpc.HandleJSON(cfg.Server, methodLocate, func(context.Context, struct{}) ([]string, error) {
-		return m.State().CatalogMembers, nil
-	})
+	rpc.HandleJSON(cfg.Server, methodLocate, f.locate)
+	cfg.Server.Handle(methodRelay, f.relay)
 	rpc.HandleJSON(cfg.Server, methodPing, a.pong)
 	rpc.HandleJSON(cfg.Server, methodIntroduce, a.meet)
 	rpc.HandleJSON(cfg.Server, methodCopy, a.giveCopy)
@@ -123,6 +125,7 @@ func (a *Agent) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { a.follower.run(ctx) })
 	running.Go(func() { a.reach.watch(ctx) })
+	running.Go(func() { a.probeLinks(ctx) })
 	running.Go(func() { a.introduceWhileLeaderless(ctx) })
 	running.Go(func() { a.finishRecoveries(ctx) })
 	a.host(ctx, func(*cluster.State) []etcdgroup.Group { return []etcdgroup.Group{etcdgroup.Catalog} }, nil)

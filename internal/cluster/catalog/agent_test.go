@@ -31,6 +31,8 @@ type testNode struct {
 	peers           []string
 	stop            func()
 	rebuilding      atomic.Bool
+	// firewalled leaves new connections to the node unanswered. Those that it has go on working.
+	firewalled atomic.Bool
 }
 
 func must[T any](value T, err error) T {
@@ -78,7 +80,7 @@ func (n *testNode) serve(listener net.Listener) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { n.Run(ctx) })
-	go server.Serve(listener)
+	go server.Serve(firewall{listener, n})
 	n.stop = sync.OnceFunc(func() {
 		cancel()
 		running.Wait()

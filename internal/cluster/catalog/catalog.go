@@ -6,11 +6,11 @@
 // in touch has it. Nodes learn of changes by long polling, and are sent only what changed (I7).
 //
 //	catalog.go                  reading and changing the catalog; catchup.go makes a read current
-//	follower.go, replica.go     how a node keeps its copy; cache.go puts that on disk
+//	follower.go, replica.go     how a node keeps its copy; cache.go puts that on disk; relay.go goes round a cut link
 //	leader.go, store.go         how the leader commits changes and hands them out
 //	agent.go                    joining the cluster, and running this node's members of groups
 //	controller.go, place.go     the leader's reconciliation loop: it places shards and replaces dead nodes
-//	recover.go, survey.go       restarting a stuck group, and finding the latest copy when there is no leader
+//	recover.go, survey.go       restarting a stuck group, from the latest copy; leap.go and names.go follow a recovery
 //	status.go, health.go        what `coppice status` says; reach.go decides whether this node is ready
 package catalog
 

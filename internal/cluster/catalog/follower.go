@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -59,10 +58,7 @@ type follower struct {
 
 func (f *follower) commit(ctx context.Context, p proposal) (made change, err error) {
 	err = f.withLeader(ctx, func(leader string) error {
-		ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogCall)
-		defer cancel()
-		made, err = rpc.CallJSON[change](ctx, f.client, leader, methodCommit, p)
-		return err
+		return f.call(ctx, leaderCall{Leader: leader, Method: methodCommit, Body: encode(p)}, &made)
 	})
 	return made, err
 }
@@ -166,17 +162,37 @@ func (f *follower) advertised(ctx context.Context, seed string) string {
 	return cmp.Or(found.Addr, seed)
 }
 
+// whereabouts is what a node knows of the catalog group. It has a Leader if the node follows one.
+type whereabouts struct {
+	Members []string
+	Leader  string `json:",omitempty"`
+}
+
+func (f *follower) locate(context.Context, struct{}) (whereabouts, error) {
+	known := whereabouts{Members: f.replica.State().CatalogMembers}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.following.Load() {
+		known.Leader = f.leader
+	}
+	return known, nil
+}
+
+// searchThrough may return a leader that only the informers can reach.
 func (f *follower) searchThrough(ctx context.Context, informers []string) string {
 	asking, cancel := context.WithTimeout(ctx, timeouts.Probe/2)
 	defer cancel()
-	var news []string
-	for _, informer := range informers {
-		addrs, _ := rpc.CallJSON[[]string](asking, f.client, informer, methodLocate, struct{}{})
-		news = append(news, addrs...)
+	answers := make([]whereabouts, len(informers))
+	forEach(informers, func(i int, informer string) {
+		answers[i], _ = rpc.CallJSON[whereabouts](asking, f.client, informer, methodLocate, struct{}{})
+	})
+	var news whereabouts
+	for _, answer := range answers {
+		news = whereabouts{append(news.Members, answer.Members...), cmp.Or(news.Leader, answer.Leader)}
 	}
 	known := f.replica.State().CatalogMembers
-	news = slices.DeleteFunc(news, func(addr string) bool { return slices.Contains(known, addr) })
-	return etcdgroup.FindLeader(ctx, f.client, etcdgroup.Catalog, news)
+	news.Members = slices.DeleteFunc(news.Members, func(addr string) bool { return slices.Contains(known, addr) })
+	return cmp.Or(etcdgroup.FindLeader(ctx, f.client, etcdgroup.Catalog, news.Members), news.Leader)
 }
 
 // fetch asks the leader what has changed, and applies that.
@@ -204,17 +220,10 @@ func (f *follower) fetch(ctx context.Context, leader string, wait bool) error {
 }
 
 func (f *follower) ask(ctx context.Context, leader string, q question) (got answer, err error) {
-	timeout, call := timeouts.CatalogCall, f.client.CallBulk
-	if q.Wait {
-		timeout, call = timeouts.CatalogCall+pollPeriod, f.client.CallIdle
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	body, err := call(ctx, leader, methodFollow, encode(q))
+	err = f.call(ctx, leaderCall{Leader: leader, Method: methodFollow, Body: encode(q), Idle: q.Wait}, &got)
 	f.following.Store(err == nil)
 	if err == nil {
 		lastContact.SetToCurrentTime()
-		err = json.Unmarshal(body, &got)
 	}
 	return got, err
 }

@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/rpc"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // zoned returns a State with a node for each letter, in the zone of that name. A dash is no zone.
@@ -289,29 +288,6 @@ func TestAGatewayNamesTheNodesThatItHasFailedToCall(t *testing.T) {
 		reply, _ := nodes[0].pong(t.Context(), struct{}{})
 		return slices.Equal(reply.Unreached, []cluster.NodeID{gone.ID})
 	})
-}
-
-func TestStatusFindsAGatewaysCutLinkBeforeTheGatewayHasUsedIt(t *testing.T) {
-	knownbug.Expect(t, "unused-link-passes-for-sound", "no link was found cut")
-	nodes := startCluster(t, 4)
-	gateway, _ := nodes[3].Self()
-	must(0, nodes[0].Update(t.Context(), func(s *cluster.State) error {
-		editNode(s, gateway.ID, func(n *cluster.Node) { n.Roles = cluster.RoleGateway })
-		return nil
-	}))
-	rpc.HandleJSON(nodes[3].cfg.Server, methodPing, func(context.Context, struct{}) (pong, error) { return pong{Ready: true}, nil })
-	rpc.HandleJSON(nodes[3].cfg.Server, methodCallBack, func(context.Context, cluster.NodeID) (callBackResult, error) {
-		return callBackResult{Ready: true}, nil
-	})
-	var status Status
-	grouptest.Await(t, "every node to serve", func() bool {
-		each(nodes, func(n *testNode) { n.reach.trouble.Store(new("")) })
-		status = nodes[0].Status(t.Context())
-		return !slices.ContainsFunc(status.Nodes, func(n NodeStatus) bool { return !n.serves() })
-	})
-	if !slices.ContainsFunc(status.cuts, func(l link) bool { return l.from.ID == gateway.ID }) {
-		t.Error("no link was found cut")
-	}
 }
 
 func TestAClusterWithACutLinkIsNotHealthy(t *testing.T) {

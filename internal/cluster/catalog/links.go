@@ -3,14 +3,19 @@ package catalog
 import (
 	"context"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // maxSuspectLinks is how many of the links that gateways complain of are tried for one status (I7).
 const maxSuspectLinks = 16
+
+// probeEvery is how often a gateway calls the next storing node, whether or not it has work for it.
+const probeEvery = 500 * time.Millisecond
 
 // A link is the way from one node to another. A group works while its leader's links do, so nothing shows
 // that another is cut until the leader has gone.
@@ -47,10 +52,29 @@ func (a *Agent) cutLinks(ctx context.Context, state *cluster.State, groups []etc
 	return a.failingTwice(ctx, links)
 }
 
+// probeLinks has a gateway call each storing node in turn, so that it finds a cut in a link that it has not needed yet.
+func (a *Agent) probeLinks(ctx context.Context) {
+	var turn []cluster.Node
+	for wait.For(ctx, probeEvery) {
+		if self, _ := a.Self(); len(turn) == 0 && self.Roles.Has(cluster.RoleGateway) {
+			turn = storingNodes(a.State())
+		}
+		if len(turn) == 0 {
+			continue
+		}
+		if node := turn[0]; a.ping(ctx, node) == nil {
+			a.failedProbes.Store(node.ID, true)
+		} else {
+			a.failedProbes.Delete(node.ID)
+		}
+		turn = turn[1:]
+	}
+}
+
 // unreached returns the storing nodes that this one has lately failed to call.
 func (a *Agent) unreached(state *cluster.State) (ids []cluster.NodeID) {
 	for _, node := range storingNodes(state) {
-		if !a.cfg.Client.AliveWithin(node.Addr, timeouts.Probe) {
+		if _, failed := a.failedProbes.Load(node.ID); failed || !a.cfg.Client.AliveWithin(node.Addr, timeouts.Probe) {
 			ids = append(ids, node.ID)
 		}
 	}

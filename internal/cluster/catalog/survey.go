@@ -70,7 +70,22 @@ func (a *Agent) introduceWhileLeaderless(ctx context.Context) {
 			for range min(othersAsked, len(nodes)) {
 				addrs = append(addrs, nodes[rand.N(len(nodes))].Addr)
 			}
-			a.introduceTo(ctx, slices.Compact(slices.Sorted(slices.Values(addrs))))
+			a.catchUpFrom(ctx, distinct(addrs))
+		}
+	}
+}
+
+// catchUpFrom introduces this node to others, and takes any later copy of its own history. Otherwise a node that missed the
+// catalog group's last changes would refuse every request until the group was back.
+func (a *Agent) catchUpFrom(ctx context.Context, addrs []string) {
+	for i, got := range a.introduceTo(ctx, addrs) {
+		own := a.position()
+		sameHistory := got.Cluster == a.State().ID && got.Head.Leaps == own.Leaps
+		if !sameHistory || got.Head.Revision <= own.Revision {
+			continue
+		}
+		if later, err := a.takeCopy(ctx, addrs[i], got.Head); err == nil && !a.follower.following.Load() {
+			_, _ = a.follower.apply(own, later.whole()) // The next round tries again.
 		}
 	}
 }

@@ -1,0 +1,81 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+)
+
+type firewall struct {
+	net.Listener
+	of *testNode
+}
+
+func (f firewall) Accept() (net.Conn, error) {
+	for {
+		conn, err := f.Listener.Accept()
+		if err != nil || !f.of.firewalled.Load() {
+			return conn, err
+		}
+		context.AfterFunc(f.of.t.Context(), func() { conn.Close() })
+	}
+}
+
+func TestANodeThatCannotCallTheLeaderFollowsItThroughAnother(t *testing.T) {
+	nodes := startCluster(t, 5)
+	members, relay, cut := nodes[:3], nodes[3], nodes[4]
+	must(0, relay.PutCredential(t.Context(), token("revoked")))
+	cut.stop()
+	for _, n := range members { // Whichever of them leads, the relay has each class of connection to it, and the other gets none.
+		must(relay.cfg.Client.Call(t.Context(), n.addr, methodPing, encode(struct{}{})))
+		must(relay.cfg.Client.CallBulk(t.Context(), n.addr, methodPing, encode(struct{}{})))
+		must(relay.cfg.Client.CallIdle(t.Context(), n.addr, methodPing, encode(struct{}{})))
+		n.firewalled.Store(true)
+	}
+	cut.start()
+	grouptest.Await(t, "the node to follow", cut.follower.following.Load)
+
+	must(0, relay.DeleteCredential(t.Context(), "revoked"))
+	must(cut.Reach(t.Context(), relay.State().Revision))
+	if cut.Credential("revoked") != nil {
+		t.Error("it has missed the revocation")
+	}
+	must(cut.CreateRepo(t.Context(), cluster.NewRepo("relayed")))
+	if _, err := cut.propose(t.Context(), proposal{Edits: true}); !errors.Is(err, errConflict) {
+		t.Errorf("the leader's refusal came as %v", err)
+	}
+}
+
+func TestWithNoLeaderANodeCatchesUpFromAnothersCopy(t *testing.T) {
+	nodes := startCluster(t, 4)
+	behind := nodes[3]
+	behind.stop()
+	must(0, nodes[0].PutCredential(t.Context(), token("missed")))
+	stop(nodes[:3]...)
+	nodes[0].start()
+	behind.start()
+	grouptest.Await(t, "the node to catch up", func() bool { return behind.Credential("missed") != nil })
+}
+
+func TestStatusFindsAGatewaysCutLinkBeforeTheGatewayHasUsedIt(t *testing.T) {
+	nodes := startCluster(t, 5)
+	gateway, _ := nodes[3].Self()
+	store, _ := nodes[4].Self()
+	must(0, nodes[3].Update(t.Context(), func(s *cluster.State) error {
+		editNode(s, gateway.ID, func(n *cluster.Node) { n.Roles = cluster.RoleGateway })
+		return nil
+	}))
+	nodes[3].stop()
+	must(nodes[0].cfg.Client.Call(t.Context(), store.Addr, methodPing, encode(struct{}{})))
+	nodes[4].firewalled.Store(true)
+	nodes[3].start()
+	grouptest.Await(t, "the link to be found cut", func() bool {
+		each(nodes, func(n *testNode) { n.reach.trouble.Store(new("")) })
+		return slices.ContainsFunc(nodes[0].Status(t.Context()).cuts, func(l link) bool { return l.from.ID == gateway.ID && l.to.ID == store.ID })
+	})
+}
