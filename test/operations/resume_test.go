@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -27,17 +28,15 @@ func (s *site) awaitCommands(commands ...string) {
 	})
 }
 
-// n1 has missed a push and a revocation when the power fails, and is the node that the operator asks.
+// n1 has missed a push when the power fails, and is the node that the operator asks.
 func TestAfterAPowerCutThatTakesAMachineOneCommandResumesTheCluster(t *testing.T) {
 	t.Parallel()
 	for _, fate := range []string{"dead", "empty"} {
 		t.Run(fate, func(t *testing.T) {
 			s := open(t, "--drain=0s")
 			all, behind, lost := s.Nodes, s.Nodes[0], s.Nodes[2]
-			thief := devcluster.Cluster{Token: s.coppice("token", "create", "--admin", "--name", "stolen"), Nodes: all}
 			s.must(behind.Stop())
 			s.Nodes = all[1:]
-			s.coppice("token", "revoke", "stolen")
 			author := gittest.New(t)
 			tip := s.pushTo(0, author)
 			s.cutPower(s.Nodes...)
@@ -52,9 +51,6 @@ func TestAfterAPowerCutThatTakesAMachineOneCommandResumesTheCluster(t *testing.T
 				})
 			}
 			s.awaitCommands("resume")
-			if _, err := thief.Coppice("resume", "catalog"); err == nil || !strings.Contains(err.Error(), "revoked") {
-				t.Errorf("with a revoked token, resume gave: %v", err)
-			}
 			withoutSecret := devcluster.Cluster{Token: s.Token, Nodes: all}
 			if out, err := withoutSecret.Coppice("resume"); err != nil || !strings.Contains(out, "shard-1 is running again, without the data of n3") {
 				t.Fatalf("resume gave %q and %v", out, err)
@@ -120,5 +116,27 @@ func TestDevStartsAgainThoughANodesFolderHasBeenDeleted(t *testing.T) {
 	s.must(s.Stop())
 	s.must(os.RemoveAll(s.Nodes[0].Dir))
 	s.must(s.Resume())
+	s.requireTrunk(author, tip, 0, 1, 2)
+}
+
+// One node has joined the old release's recovery, and the other first returns after the upgrade.
+func TestAClusterThatAnEarlierReleaseRecoveredNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	s := &site{t: t}
+	oldProgram, oldErr := devcluster.ReleaseBinary("2f65cbc")
+	newProgram, err := devcluster.Binary()
+	s.must(errors.Join(oldErr, err))
+	s.Cluster = devcluster.StartProgram(t, oldProgram, "--drain=0s")
+	s.cutPower(s.Nodes[1:]...)
+	s.awaitStatus("every group to be stuck", stuck)
+	s.coppice("recover", "--accept-loss")
+	s.restart(s.Nodes[1])
+	author := gittest.New(t)
+	tip := s.pushTo(0, author)
+	s.each(s.Nodes[:2], (*devcluster.Node).Stop)
+
+	s.switchTo(newProgram)
+	s.restart(s.Nodes...)
+	s.awaitStatus("health", healthy)
 	s.requireTrunk(author, tip, 0, 1, 2)
 }

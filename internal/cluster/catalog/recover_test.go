@@ -368,6 +368,21 @@ func TestARecoveryKeepsTheCopyThatItFoundAsItBegan(t *testing.T) {
 	}
 }
 
+func TestATokenThatAnyNodeKnowsToBeRevokedResumesNothing(t *testing.T) {
+	nodes := startCluster(t, 3)
+	behind := nodes[0]
+	must(0, behind.PutCredential(t.Context(), token("stolen")))
+	stolen := behind.Credential("stolen").Issue()
+	behind.stop()
+	must(0, nodes[1].DeleteCredential(t.Context(), "stolen"))
+	stop(nodes[1:]...)
+	nodes[1].start()
+	behind.start()
+	if _, err := behind.Resume(t.Context(), "catalog", stolen); !errors.Is(err, ErrRevoked) {
+		t.Errorf("it ended in %v", err)
+	}
+}
+
 func TestARepositoryWhoseRefsCannotBePartedYetHoldsUpNoOther(t *testing.T) {
 	state := &cluster.State{Recovered: 7, Repos: map[string]*cluster.Repo{}}
 	for id := range cluster.RepoID(20) {
