@@ -41,7 +41,7 @@ faults-%:
 	COPPICE_FAULT_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='EveryFault/^$*$$' ./test/faults
 
 differential: ## Play long random games from SEED against Coppice and stock Git. See docs/faults.md.
-	COPPICE_DIFFERENTIAL_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='RandomGames/$(ONLY)' ./test/differential
+	COPPICE_DIFFERENTIAL_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='Games/$(if $(filter file,$(origin ONLY)),,$(ONLY))' ./test/differential
 
 fuzz: ## Run every fuzz test for FUZZTIME each.
 	scripts/fuzz $(FUZZTIME)
@@ -64,3 +64,4 @@ programs:
 	scripts/need npm npm
 	[ -d bin/tools/node_modules/isomorphic-git ] || npm install --silent --no-save --prefix bin/tools isomorphic-git@$(ISOMORPHIC_GIT_VERSION)
 	scripts/need chromium chromium google-chrome
+	scripts/need-recent

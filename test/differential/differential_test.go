@@ -18,6 +18,7 @@
 package differential
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -31,6 +32,7 @@ import (
 
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/test/devcluster"
+	"coppice.dev/coppice/test/recent"
 )
 
 // grace is short, so that packs are compacted, cut and reclaimed under the clones' feet.
@@ -40,29 +42,46 @@ type configuration struct {
 	name  string
 	nodes int
 	tiny  bool
+	// recent has a recent Git be the client and the stock server, in place of the system's.
+	recent bool
 }
 
 // With more nodes than replicas, a gateway forwards work to the node that has the branch.
 var configurations = []configuration{
-	{"tiny-3", 3, true},
-	{"usual-3", 3, false},
-	{"tiny-6", 6, true},
-	{"usual-6", 6, false},
+	{name: "tiny-3", nodes: 3, tiny: true},
+	{name: "usual-3", nodes: 3},
+	{name: "tiny-6", nodes: 6, tiny: true},
+	{name: "usual-6", nodes: 6},
+	{name: "recent-3", nodes: 3, tiny: true, recent: true},
+	{name: "recent-6", nodes: 6, recent: true},
 }
 
 func (c configuration) start(t *testing.T) *devcluster.Cluster {
+	if c.recent {
+		recent.Use(t)
+	}
 	t.Setenv(limit.TinyVariable, map[bool]string{true: "1"}[c.tiny])
 	return devcluster.Start(t, fmt.Sprint("--nodes=", c.nodes), "--grace="+grace.String())
 }
 
-// TestRandomGames plays a few short games, or many long ones from COPPICE_DIFFERENTIAL_SEED.
+func named(names ...string) []configuration {
+	return slices.DeleteFunc(slices.Clone(configurations), func(c configuration) bool { return !slices.Contains(names, c.name) })
+}
+
+// longSeed returns COPPICE_DIFFERENTIAL_SEED, which asks for many long games in place of a few short ones.
+func longSeed(t *testing.T) (seed uint64, given bool) {
+	text := os.Getenv("COPPICE_DIFFERENTIAL_SEED")
+	seed, err := strconv.ParseUint(cmp.Or(text, "0"), 10, 32)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return seed, text != ""
+}
+
 func TestRandomGames(t *testing.T) {
-	seed, games, moves, chosen := uint64(0), []int{0, 1, 2, 3}, 25, configurations[1:3]
-	if text := os.Getenv("COPPICE_DIFFERENTIAL_SEED"); text != "" {
-		var err error
-		if seed, err = strconv.ParseUint(text, 10, 32); err != nil {
-			t.Fatal(err)
-		}
+	games, moves, chosen := []int{0, 1, 2, 3}, 25, named("usual-3", "tiny-6", "recent-3")
+	seed, long := longSeed(t)
+	if long {
 		games, moves, chosen = append(games, 4, 5, 6, 7), 250, configurations
 		for n := range 4 {
 			games = append(games, firstWideGame+n)
@@ -88,7 +107,7 @@ func TestRandomGames(t *testing.T) {
 // COPPICE_DIFFERENTIAL_REPLAY names.
 func TestTranscripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt") // The pattern is well formed.
-	chosen := configurations[:1]
+	chosen := named("tiny-3", "recent-3")
 	if path := os.Getenv("COPPICE_DIFFERENTIAL_REPLAY"); path != "" {
 		paths, chosen = []string{path}, configurations
 	}
