@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -59,13 +61,15 @@ type keySet []signingKey
 
 // parseKeys reads a JSON Web Key Set. Issuers also publish keys for other uses and of other types, which it passes over.
 func parseKeys(text []byte) (keys keySet, _ error) {
-	var set struct{ Keys []json.RawMessage }
+	var set struct{ Keys []map[string]json.RawMessage }
 	if err := json.Unmarshal(text, &set); err != nil {
 		return nil, errors.New("the keys are not a JSON Web Key Set")
 	}
-	for _, encoded := range set.Keys {
+	for _, fields := range set.Keys {
+		// Nothing rests on a key's certificate, and the library would refuse the key for any flaw in that.
+		maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool { return strings.HasPrefix(name, "x5") })
 		var key jose.JSONWebKey
-		if key.UnmarshalJSON(encoded) != nil {
+		if key.UnmarshalJSON(must(json.Marshal(fields))) != nil {
 			continue
 		}
 		if !key.IsPublic() {

@@ -44,7 +44,8 @@ func (i *mockIssuer) replaceKey() {
 }
 
 func (i *mockIssuer) keySet() []byte {
-	return fmt.Appendf(nil, `{"keys":[{"kty":"of the future"},%s]}`, must(i.key.Load().Public().MarshalJSON()))
+	fields := must(i.key.Load().Public().MarshalJSON())[1:]
+	return fmt.Appendf(nil, `{"keys":[{"kty":"of the future"},{"x5c":["AAAA"],"x5t":"AA==",%s]}`, fields)
 }
 
 func (i *mockIssuer) RoundTrip(r *http.Request) (*http.Response, error) {
