@@ -6,10 +6,10 @@ stream of events or a push, under a token that was signed with a stolen key, wen
 **Cause.** A fetch was checked for expiry only as its headers arrived. A recheck looked at the trust and at the time of
 expiry, which the thief had chosen.
 
-**Fix.** A fetch or a listing is checked again once it has been read. A recheck checks the token itself, which is as a rule a
+**Fix.** A fetch or a listing is checked again once it has been read. A recheck checks the key that signed the token, which is as a rule a
 lookup in a cache.
 
-**Cost.** One more hash of the token for each request, ref and event. A long push fails if its issuer is down when its keys
+**Cost.** A long push fails if its issuer is down when its keys
 have grown old.
 
 **Test.** `TestARequestThatIsHeldOpenPastItsTokensExpiryReadsNothing` and

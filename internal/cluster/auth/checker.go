@@ -66,11 +66,11 @@ func (c *Checker) Check(ctx context.Context, user, token string) (Identity, erro
 		return c.stored(token).identify(user)
 	}
 	who, err := c.verifyOnce(ctx, token)
-	if err == nil {
-		err = Recheck(c.cluster, who)
+	if err == nil && who.Expired() {
+		err = ErrExpired
 	}
 	if err == nil {
-		err = c.confirmSigner(ctx, who.signer)
+		err = c.Confirm(ctx, who)
 	}
 	if err != nil {
 		return Identity{}, err

@@ -88,18 +88,6 @@ func newCredential(kind Kind, presented, name string, grant Grant) Credential {
 	return Credential{ID: digest(kind, presented), Kind: kind, Name: name, Grant: grant, Created: clock.Now().UTC()}
 }
 
-// Recheck reports whether the credential behind an identity still stands. Whatever outlasts a
-// request, such as an SSH connection or a stream of events, calls it again and again.
-func Recheck(ring Keyring, who Identity) error {
-	switch {
-	case who.Issue().Revoked(ring):
-		return ErrUnrecognised
-	case !who.Expires.IsZero() && clock.Now().After(who.Expires):
-		return ErrExpired
-	}
-	return nil
-}
-
 // Issue names one record of a credential. A key or a trust that is revoked and added again, perhaps with fewer
 // rights, has the same ID but is another issue.
 type Issue struct {
@@ -136,7 +124,12 @@ func digest(kind Kind, presented string) string {
 func ShortID(id string) string { return id[:min(len(id), 16)] }
 
 // Expired reports whether the credential is past its time.
-func (c *Credential) Expired() bool { return !c.Expires.IsZero() && clock.Now().After(c.Expires) }
+func (c *Credential) Expired() bool { return isPast(c.Expires) }
+
+// Expired reports whether the caller's proof has run out.
+func (who Identity) Expired() bool { return isPast(who.Expires) }
+
+func isPast(expiry time.Time) bool { return !expiry.IsZero() && clock.Now().After(expiry) }
 
 func (c *Credential) identify(user string) (Identity, error) {
 	switch {

@@ -37,8 +37,6 @@ type Call struct {
 	op    string
 	from  string
 	start time.Time
-	// token is what the caller presented, if they came by HTTP.
-	token string
 	// link is set if the caller presented a link to a pack. It is whose link that is, or zero if it is everyone's.
 	link *auth.Issue
 
@@ -184,7 +182,7 @@ func (g *Gateway) Authenticate(c *Call, r *http.Request) (err error) {
 		}
 		c.Who, err = g.tokens.Check(r.Context(), userName(user), token)
 	}
-	c.Who.Subject, c.token = userName(c.Who.Subject), token
+	c.Who.Subject = userName(c.Who.Subject)
 	return unauthorized(err)
 }
 
@@ -208,24 +206,27 @@ func userName(given string) string {
 
 // Recheck fails once the call's credential has expired or been revoked, or its issuer has withdrawn the key that signed it.
 func (c *Call) Recheck() error {
-	g := c.ticket.gateway
-	err := auth.Recheck(g.Catalog, c.Who)
-	if err == nil && c.token != "" {
-		_, err = g.tokens.Check(context.Background(), c.Who.User, c.token) // A call to an issuer has its own timeout.
+	if c.Who.Expired() {
+		return unauthorized(auth.ErrExpired)
 	}
-	return unauthorized(err)
+	return c.stands()
+}
+
+// stands is Recheck, except that expiry does not count.
+func (c *Call) stands() error {
+	return unauthorized(c.ticket.gateway.tokens.Confirm(context.Background(), c.Who)) // A call to an issuer has its own timeout.
 }
 
 var errBehind = Problemf(http.StatusServiceUnavailable,
 	"this node has yet to hear of a change of policy, and nothing was changed; try again shortly")
 
-// recheckAt is Recheck by a catalog that has reached a revision, which it returns.
+// recheckAt is stands by a catalog that has reached a revision, which it returns.
 func (g *Gateway) recheckAt(ctx context.Context, c *Call, revision int64) (*cluster.State, error) {
 	state, err := g.Catalog.Reach(ctx, revision)
 	if err != nil {
 		return nil, errBehind
 	}
-	return state, c.Recheck() // Credentials are never older than a state that was read before them.
+	return state, c.stands() // Credentials are never older than a state that was read before them.
 }
 
 // Renew follows a read from a shard, whose reply tells of every policy that was acknowledged before the call began.

@@ -25,7 +25,10 @@ import (
 const issuerURL = "https://issuer.example.com"
 
 // issuer signs tokens, and answers the gateway's calls with no network.
-type issuer struct{ key *rsa.PrivateKey }
+type issuer struct {
+	key  *rsa.PrivateKey
+	away bool
+}
 
 // trust returns an issuer whose tokens may write.
 func (s *site) trust() *issuer {
@@ -44,6 +47,9 @@ func (s *site) trust() *issuer {
 func (i *issuer) replaceKey() { i.key, _ = rsa.GenerateKey(rand.Reader, 2048) }
 
 func (i *issuer) RoundTrip(r *http.Request) (*http.Response, error) {
+	if i.away {
+		return nil, io.ErrUnexpectedEOF
+	}
 	server := oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: i.key.Public(), KeyID: "k", Algorithm: oidc.RS256}}}
 	server.SetIssuer(issuerURL)
 	answer := httptest.NewRecorder()
@@ -143,4 +149,36 @@ func TestTwoCallersWhoStallInDownloadsHoldUpNoOther(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A push's commands fix all that it can do, so only they must come while the token lasts.
+func TestAPushOutlastsItsTokenOnlyIfItsCommandsCameInTime(t *testing.T) {
+	for stallsAt, accepted := range map[string]bool{"PACK": true, "refs/heads/x": false} {
+		onSite(t, func(t *testing.T, s *site) {
+			token := s.Token(auth.Write, func(c *auth.Credential) { c.Expires = time.Now().Add(time.Second) })
+			request := s.pushOf("refs/heads/x", object.ID{}, "x")
+			body, sender := io.Pipe()
+			defer body.Close()
+			go func() {
+				defer sender.Close()
+				at := bytes.Index(request, []byte(stallsAt))
+				sender.Write(request[:at])
+				time.Sleep(5 * time.Second)
+				sender.Write(request[at:])
+			}()
+			if _, text := s.do("job", token, receivePack, body); strings.Contains(text, "ok refs/heads/x") != accepted {
+				t.Errorf("a push that stalled at %s got %q", stallsAt, text)
+			}
+		})
+	}
+}
+
+func TestATokenIsNotCalledUnauthorizedWhileItsIssuerIsAway(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		issuer := s.trust()
+		issuer.away = true
+		if status, text := s.do("job", issuer.sign("job"), uploadPack, strings.NewReader("0000")); status != http.StatusServiceUnavailable {
+			t.Errorf("got %d: %s", status, text)
+		}
+	})
 }

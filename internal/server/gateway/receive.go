@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
@@ -31,6 +32,9 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 	}
 	if len(req.Updates) == 0 {
 		return nil // Git sends this before a large push, to learn whether it needs a token.
+	}
+	if x.Who.Expired() { // The commands fix all that a push can do, so its pack may come later than this.
+		return x.tellOnSideband(unauthorized(auth.ErrExpired))
 	}
 	band := protocol.NewSideband(&x.out, req.Capabilities.Framing())
 	alive := keepAlive{band: band, out: &x.out}

@@ -43,3 +43,13 @@ func TestAQueueThatHasNotHeardOfARevocationLandsNothingForIt(t *testing.T) {
 		t.Errorf("the change ended in %v", result.Err)
 	}
 }
+
+func TestAQueueLandsNothingForAMintedTokenThatWasRevokedAlone(t *testing.T) {
+	s := newSite(t, files{"a": "1"})
+	s.lander = New(Config{Store: s.Store, Pusher: s.Pusher, Policy: &laggard{state: s.State()}})
+	request := s.request(s.git.Commit(files{"b": "1"}, s.first))
+	request.Credential.Minted = "root.child" // This catalog has a record under every ID, and so a revocation under that one.
+	if result := s.lander.Land(t.Context(), request, Rebase, func() {}); reasonOf(result.Err) != push.Policy {
+		t.Errorf("the change ended in %v", result.Err)
+	}
+}
