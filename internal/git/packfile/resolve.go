@@ -9,8 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/support/panics"
 )
@@ -91,12 +89,9 @@ func eachRecord(ctx context.Context, first, last number, workers int, visit func
 	if workers < 2 {
 		return work(ctx)
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.WithContext(ctx)
 	for range workers {
-		group.Go(func() (err error) {
-			defer panics.Catch(&err)
-			return work(ctx)
-		})
+		group.Go(func() error { return work(ctx) })
 	}
 	return group.Wait()
 }

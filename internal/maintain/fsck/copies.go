@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -27,7 +26,7 @@ var (
 func (k *check) checkCopies(ctx context.Context, l *line.Line, p *verification) error {
 	packs := l.Packs[l.PackAt(p.upTo+1):]
 	errs := make([]error, len(packs))
-	var checking sync.WaitGroup
+	var checking panics.WaitGroup
 	for i, pack := range packs {
 		if !p.packs[pack.Name] {
 			k.reading <- struct{}{}
@@ -85,7 +84,7 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 // verify has each node that should hold a pack read its copy, says what is wrong with which, and has damaged copies replaced.
 func (k *check) verify(ctx context.Context, at packstore.Location) (sound int, faults []string) {
 	errs := make([]error, len(at.Nodes))
-	var asking sync.WaitGroup
+	var asking panics.WaitGroup
 	for i, id := range at.Nodes {
 		asking.Go(func() {
 			defer panics.Catch(&errs[i])

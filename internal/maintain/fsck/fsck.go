@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -136,7 +135,7 @@ func (k *check) run(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	var refs errgroup.Group
+	var refs panics.Group
 	refs.SetLimit(refsPerPack * cap(k.reading))
 	defer refs.Wait() //nolint:errcheck // each ref's failure is in the tally
 	k.checkOwners(ctx)
@@ -176,7 +175,7 @@ func (k *check) checkOwners(ctx context.Context) {
 }
 
 // checkArchives has a group check the copies of the packs that hold the ref log. There may be an archive for each slot.
-func (k *check) checkArchives(ctx context.Context, group *errgroup.Group) error {
+func (k *check) checkArchives(ctx context.Context, group *panics.Group) error {
 	var archives []*refdb.Record
 	err := k.retrying(ctx, func() error {
 		archives = nil

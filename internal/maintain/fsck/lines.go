@@ -8,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -197,11 +195,10 @@ func (k *check) extend(ctx context.Context, p *verification, r *refdb.Record, bo
 	if p.err != nil {
 		return p.err
 	}
-	stretches, ctx := errgroup.WithContext(ctx)
+	stretches, ctx := panics.WithContext(ctx)
 	for after := p.upTo; after < end && ctx.Err() == nil; after += stretchPositions {
 		k.verifying <- struct{}{}
-		stretches.Go(func() (err error) {
-			defer panics.Catch(&err)
+		stretches.Go(func() error {
 			defer func() { <-k.verifying }()
 			return k.verifyStretch(ctx, r, after, min(after+stretchPositions, end), borrowed)
 		})

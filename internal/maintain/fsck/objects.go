@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zlib"
 
@@ -163,7 +162,7 @@ func hashStream(ctx context.Context, e objectdb.Entry) error {
 		return err
 	}
 	stream, fill := io.Pipe()
-	var copying sync.WaitGroup
+	var copying panics.WaitGroup
 	defer copying.Wait()
 	defer stream.Close()
 	copying.Go(func() {

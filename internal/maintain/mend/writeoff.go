@@ -5,8 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/line"
@@ -38,14 +36,11 @@ func (m *Mender) WriteOff(ctx context.Context, repo *cluster.Repo) error {
 			former = append(former, r)
 		}
 	}
-	var swaps errgroup.Group
+	var swaps panics.Group
 	swaps.SetLimit(writeOffsAtOnce)
 	for _, r := range former {
 		if r.Line.Intact(kept[r.Line.ID]) == nil {
-			swaps.Go(func() (err error) {
-				defer panics.Catch(&err)
-				return m.hideGaps(ctx, repo, r, grace)
-			})
+			swaps.Go(func() error { return m.hideGaps(ctx, repo, r, grace) })
 		}
 	}
 	return swaps.Wait()

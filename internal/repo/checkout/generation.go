@@ -159,10 +159,9 @@ func removeFiles(path string) {
 // discard gives back the disk of the entries at once. A clone that is still being sent some gets them from the packs.
 func (g *generation) discard() {
 	removeFiles(g.path)
-	go func() {
-		defer panics.Catch(nil)
+	panics.Go(func() {
 		_, _ = g.rows.Close(), g.entries.Close() // which may free gigabytes
-	}()
+	})
 }
 
 // end is the address of the next row.

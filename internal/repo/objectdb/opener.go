@@ -2,10 +2,7 @@ package objectdb
 
 import (
 	"context"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/support/panics"
@@ -20,11 +17,10 @@ const parallelOpens = 16
 // OpenPacks opens the packs of many lines side by side, ahead of a search that would wait for each in turn. The scope
 // must name each line once.
 func (s Scope) OpenPacks(ctx context.Context) {
-	var opening errgroup.Group
+	var opening panics.Group
 	opening.SetLimit(parallelOpens)
 	for _, span := range s {
 		opening.Go(func() error {
-			defer panics.Catch(nil)
 			for i := span.Line.PackAt(span.Last); span.After < span.Last && span.has(i) && ctx.Err() == nil; i-- {
 				if !span.Line.skips(i) {
 					_, _ = span.Line.Pack(ctx, i) // The search meets a failure again, if it gets so far.
@@ -53,10 +49,9 @@ func (o *opener) open(ctx context.Context, index int) (*pack.Reader, error) {
 		return l.Pack(ctx, index)
 	}
 	if o.cold {
-		var opening sync.WaitGroup
+		var opening panics.WaitGroup
 		for i := index - 1; o.has(i); i-- {
 			opening.Go(func() {
-				defer panics.Catch(nil)
 				_, _ = l.Pack(ctx, i) // The search meets a failure again, if it gets so far.
 			})
 		}

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
@@ -207,15 +205,11 @@ func (s *Store) CheckOrder(ctx context.Context, r *refdb.Record, after line.Posi
 		_, err := reader.checkOrder(ctx, record, after)
 		return err
 	}
-	checks, ctx := errgroup.WithContext(ctx)
+	checks, ctx := panics.WithContext(ctx)
 	checks.SetLimit(linesAtOnce)
-	checks.Go(func() (err error) {
-		defer panics.Catch(&err)
-		return check(ctx, r, after)
-	})
+	checks.Go(func() error { return check(ctx, r, after) })
 	for _, name := range borrowers {
-		checks.Go(func() (err error) {
-			defer panics.Catch(&err)
+		checks.Go(func() error {
 			borrower, err := s.RefDB.Line(ctx, r.Key.Repo, name)
 			if errors.Is(err, refdb.ErrNoLine) {
 				return nil
@@ -281,7 +275,7 @@ func (s *Store) EachBorrower(
 	if !of.Line.Shared() {
 		return nil
 	}
-	visits, ctx := errgroup.WithContext(ctx)
+	visits, ctx := panics.WithContext(ctx)
 	visits.SetLimit(linesAtOnce)
 	for r, err := range s.RefDB.Scan(ctx, of.Key.Repo) {
 		if err != nil {
@@ -291,10 +285,7 @@ func (s *Store) EachBorrower(
 			continue
 		}
 		if base, _ := r.Line.Base(of.Line.ID); base.Position > after {
-			visits.Go(func() (err error) {
-				defer panics.Catch(&err)
-				return visit(ctx, r)
-			})
+			visits.Go(func() error { return visit(ctx, r) })
 		}
 	}
 	return visits.Wait()

@@ -96,11 +96,10 @@ func (s *Store) Tidy(ctx context.Context, r *refdb.Record) {
 	}
 	done, first := s.shortening.TryLock(run[0].Name)
 	if first {
-		go func() {
-			defer panics.Catch(nil)
+		panics.Go(func() {
 			defer s.shortening.Unlock(run[0].Name)
 			s.shorten(context.WithoutCancel(ctx), r.Line.Name, run)
-		}()
+		})
 	}
 	select {
 	case <-done:

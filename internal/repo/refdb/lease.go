@@ -49,8 +49,7 @@ func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs Leased
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(min(grace/4, time.Second), func() {
-		defer panics.Catch(nil)
+	timer := panics.AfterFunc(min(grace/4, time.Second), func() {
 		for rest := grace/4 - time.Since(began); cluster.Rest(ctx, db.catalog, grace, rest); rest = grace / 4 {
 			if grace = db.Grace(); time.Since(began) >= maxLeaseGraces*grace {
 				return

@@ -56,7 +56,7 @@ func (db *DB) NewPendingPack(ctx context.Context, packs packstore.Store, repo cl
 		p.writer = packs.Create(ctx, name)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.renewal = time.AfterFunc(RenewEvery, func() { db.renew(ctx, p, name, pinKey(repo, ref, name.Nonce)) })
+		p.renewal = panics.AfterFunc(RenewEvery, func() { db.renew(ctx, p, name, pinKey(repo, ref, name.Nonce)) })
 	}
 	return p
 }
@@ -93,7 +93,6 @@ func CommittedElsewhere(at packstore.Location, shortfall packstore.Shortfall) *P
 func (p *PendingPack) Location() packstore.Location { return p.at }
 
 func (db *DB) renew(ctx context.Context, p *PendingPack, name packstore.Name, key refstore.Key) {
-	defer panics.Catch(nil)
 	lease := Record{Key: key, Kind: WriteLease, Time: clock.Now(), Packs: []packstore.Location{{Name: name}}}
 	p.mu.Lock()
 	if p.lease != nil {

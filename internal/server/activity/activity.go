@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/panics"
@@ -73,7 +71,7 @@ func (m *Monitor) Report(ctx context.Context) Report {
 	defer cancel()
 	var (
 		mu     sync.Mutex
-		asking errgroup.Group
+		asking panics.Group
 		total  = sample{Waits: map[string]float64{}}
 	)
 	asking.SetLimit(maxAsking)
@@ -82,7 +80,6 @@ func (m *Monitor) Report(ctx context.Context) Report {
 			continue
 		}
 		asking.Go(func() error {
-			defer panics.Catch(nil)
 			s, err := rpc.CallJSON[sample](ctx, m.client, node.Addr, methodSample, struct{}{})
 			mu.Lock()
 			defer mu.Unlock()

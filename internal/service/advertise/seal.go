@@ -78,7 +78,7 @@ func (v *Views) underSeal(s *repoState, seal *refdb.Record) *listing {
 		t.version, t.since, t.listing = seal.Version, time.Now(), nil
 	case seal.Kind == refdb.Unsealed && time.Since(t.since) > sealAfter:
 		t.since = time.Now()
-		go v.seal(seal)
+		panics.Go(func() { v.seal(seal) })
 	case time.Since(t.copied) < refdb.SealTTL && t.seen >= v.refDB.Recovered():
 		return t.listing
 	}
@@ -95,7 +95,6 @@ func (t *sealedTags) keep(seal *refdb.Record, l *listing) {
 }
 
 func (v *Views) seal(broken *refdb.Record) {
-	defer panics.Catch(nil)
 	ctx, cancel := detached(readTimeout)
 	defer cancel()
 	if err := v.refDB.Seal(ctx, broken); err != nil {

@@ -205,9 +205,8 @@ func (v *Views) created(ctx context.Context, s *repoState, updates []protocol.Up
 	if n > 1 && n >= limit/recountShare {
 		recount(ctx)
 	} else {
-		go func() {
-			defer panics.Catch(nil)
+		panics.Go(func() {
 			recount(context.WithoutCancel(ctx))
-		}()
+		})
 	}
 }

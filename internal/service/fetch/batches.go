@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
@@ -45,12 +43,11 @@ func eachSpan(ctx context.Context, spans objectdb.Scope, visit func(objectdb.Spa
 }
 
 func openPacks(ctx context.Context, spans objectdb.Scope) error {
-	var reads errgroup.Group
+	var reads panics.Group
 	reads.SetLimit(parallelReads)
 	for _, span := range spans {
 		for i, end := packsOf(span); i < end; i++ {
-			reads.Go(func() (err error) {
-				defer panics.Catch(&err)
+			reads.Go(func() error {
 				p, err := span.Line.Pack(ctx, i)
 				if err == nil {
 					_, err = p.Extent(ctx, span.After, span.Last)
@@ -73,11 +70,10 @@ func (s *sender) readAhead(ctx context.Context, batch []piece) error {
 	if len(firsts) <= manyLines {
 		return nil
 	}
-	var reads errgroup.Group
+	var reads panics.Group
 	reads.SetLimit(parallelReads)
 	for _, p := range firsts {
 		reads.Go(func() (err error) {
-			defer panics.Catch(&err)
 			from := p.pack
 			if s.sequential {
 				from = from.Sequential()

@@ -9,8 +9,6 @@ import (
 	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checkout"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -182,11 +180,10 @@ func (s *packSource) encodeMany(ctx context.Context, ids []object.ID, keep func(
 	entries := slices.SortedFunc(maps.Values(found), func(a, b objectdb.Entry) int {
 		return cmp.Or(cmp.Compare(a.Line.Rank, b.Line.Rank), cmp.Compare(a.Position, b.Position), cmp.Compare(a.Offset, b.Offset))
 	})
-	encoding, ctx := errgroup.WithContext(ctx)
+	encoding, ctx := panics.WithContext(ctx)
 	encoding.SetLimit(max(runtime.GOMAXPROCS(0)/4, minPrefetchers))
 	for part := range slices.Chunk(entries, fewEncodedObjects) {
-		encoding.Go(func() (err error) {
-			defer panics.Catch(&err)
+		encoding.Go(func() error {
 			if err := objectdb.Reopen(ctx, s.prefetchStore.NewReader(s.scope[0].Line.Repo()), part); err != nil {
 				return err
 			}

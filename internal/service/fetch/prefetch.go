@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -31,7 +30,7 @@ type prefetcher struct {
 	// ctx is that of the goroutines, and cancel ends it.
 	ctx     context.Context
 	cancel  context.CancelFunc
-	running sync.WaitGroup
+	running panics.WaitGroup
 }
 
 // request asks for an entry to be made soon, and never waits.

@@ -53,8 +53,7 @@ func (x *exchange) every(period time.Duration, do func()) (stop func()) {
 	x.calling.Lock()
 	defer x.calling.Unlock()
 	var timer *time.Timer
-	timer = time.AfterFunc(period, func() {
-		defer panics.Catch(nil)
+	timer = panics.AfterFunc(period, func() {
 		x.calling.Lock()
 		defer x.calling.Unlock()
 		if timer != nil {

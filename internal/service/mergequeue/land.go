@@ -300,7 +300,7 @@ func (l *Lander) listen(ctx context.Context, node cluster.Node, c *change, trans
 		return o
 	case <-time.After(timeout + transfer):
 		if node != ownQueue {
-			go l.askIfMoving(ctx, node, c)
+			panics.Go(func() { l.askIfMoving(ctx, node, c) })
 		}
 	case <-trusted.Done():
 	}
@@ -310,7 +310,6 @@ func (l *Lander) listen(ctx context.Context, node cluster.Node, c *change, trans
 // askIfMoving distrusts a node unless its queue for a change's branch is only slow. In that case another would be no quicker:
 // the two would race for the branch, and so both be slow for good. An answer that is merely late does not count against it.
 func (l *Lander) askIfMoving(ctx context.Context, node cluster.Node, c *change) {
-	defer panics.Catch(nil)
 	asking, cancel := context.WithTimeout(ctx, stalledAfter)
 	defer cancel()
 	_, err := l.config.Client.Call(asking, node.Addr, methodMoving, (&change{repo: c.repo, ref: c.ref}).encode())

@@ -55,16 +55,15 @@ func (ts *turns) of(key refstore.Key) *turn {
 
 // takeTurn asks every node to hold back plain pushes to a change's branch until ctx is done. It returns at once.
 func (l *Lander) takeTurn(ctx context.Context, c *change) {
-	go l.holdTurn(ctx, c.key())
+	panics.Go(func() { l.holdTurn(ctx, c.key()) })
 	if l.config.Client == nil {
 		return
 	}
 	message := (&change{repo: c.repo, ref: c.ref}).encode()
 	for _, node := range l.config.Catalog.State().Nodes { // Any node's API can move a ref.
-		go func() {
-			defer panics.Catch(nil)
+		panics.Go(func() {
 			_, _ = l.config.Client.CallIdle(ctx, node.Addr, methodTurn, message)
-		}()
+		})
 	}
 }
 
@@ -78,7 +77,6 @@ func (l *Lander) serveTurn(ctx context.Context, message []byte) ([]byte, error) 
 
 // holdTurn holds back this node's plain pushes to a branch, and returns when the turn is over.
 func (l *Lander) holdTurn(ctx context.Context, key refstore.Key) {
-	defer panics.Catch(nil)
 	ctx, cancel := context.WithTimeout(ctx, maxTurn)
 	defer cancel()
 	l.turns.count(key, +1)

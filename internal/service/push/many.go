@@ -4,10 +4,9 @@ import (
 	"context"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // maxParallelRefs is how many refs of one push are applied at once.
@@ -42,7 +41,7 @@ func (p *push) applyMany(ctx context.Context, updates []*update) {
 		{func(*update) bool { return true }, true},
 	}
 	for _, phase := range phases {
-		var group errgroup.Group
+		var group panics.Group
 		group.SetLimit(maxParallelRefs)
 		for _, u := range unfinished(updates) {
 			switch {

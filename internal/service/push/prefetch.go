@@ -3,7 +3,6 @@ package push
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
@@ -42,14 +41,13 @@ func (pl *plan) prefetch(ctx context.Context) (next func() deltas, stop func()) 
 		return func() deltas { return nil }, func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
+	var running panics.WaitGroup
 	var done [prefetchers]chan deltas
 	for first := range done {
 		done[first] = make(chan deltas, prefetchedRoots/prefetchers)
 		s := pl.copyFor(pl.push.store.NewReader(pl.push.Repo))
 		running.Go(func() {
 			defer close(done[first])
-			defer panics.Catch(nil)
 			for i := first; i < len(pl.roots); i += prefetchers {
 				pf := prefetcher{stored: s, made: deltas{}}
 				pf.object(ctx, pl.roots[i].Tree, pl.parentTrees(pl.roots[i]), 0)

@@ -1,7 +1,8 @@
 // Package panics makes a bug fail the one request that met it, loudly, and not the whole node.
 //
-// Every goroutine that works for a request defers Catch, or does its work in Guard, and test/layers checks that. The
-// stores' own loops do not: if one of them panics its state is in doubt, and a restart is the safe way on.
+// Code that works for a request starts its goroutines with this package (start.go), and test/layers checks that. Only one that
+// must hand the panic to a waiter uses Catch or Guard itself. The stores' own loops have no guard: if one of them panics its
+// state is in doubt, and a restart is the safe way on.
 package panics
 
 import (

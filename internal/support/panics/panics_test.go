@@ -1,0 +1,33 @@
+package panics
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+)
+
+func TestEveryWayToStartWorkCatchesItsPanic(t *testing.T) {
+	before := testutil.ToFloat64(caught)
+	synctest.Test(t, func(t *testing.T) {
+		bug := func() { panic("a bug") }
+		Go(bug)
+		AfterFunc(time.Second, bug)
+		var unheard WaitGroup
+		unheard.Go(bug)
+		unheard.Wait()
+
+		group, ctx := WithContext(t.Context())
+		group.Go(func() error { panic("a bug") })
+		<-ctx.Done()
+		if err := group.Wait(); !errors.Is(err, ErrPanic) {
+			t.Errorf("the group ended in %v", err)
+		}
+		time.Sleep(time.Minute)
+	})
+	if got := testutil.ToFloat64(caught) - before; got != 4 {
+		t.Errorf("%v panics were counted", got)
+	}
+}
