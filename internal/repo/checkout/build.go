@@ -167,9 +167,6 @@ func (b *builder) read(ctx context.Context, id object.ID) (folder, error) {
 	if b.kind == kindStructure {
 		f.objects = []object.ID{id}
 	}
-	if err := budget.Work(ctx, len(tree)+budget.StepBytes); err != nil {
-		return folder{}, err
-	}
 	err = object.Added(tree, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
 		if t := e.Mode.Type(); t == object.TypeTree {
 			f.subtrees = append(f.subtrees, e.ID)

@@ -208,9 +208,7 @@ func (s Scope) Entry(ctx context.Context, id object.ID) (Entry, error) {
 func (s Scope) Load(ctx context.Context, id object.ID) ([]byte, error) {
 	if len(s) > 0 {
 		if o, ok := s[0].Line.reader.Cached(id); ok {
-			return budget.Load(ctx, int64(len(o.Data)), func() ([]byte, error) {
-				return o.Data, budget.Work(ctx, len(o.Data)/copiesPerInflation+budget.StepBytes)
-			})
+			return budget.Load(ctx, int64(len(o.Data)), func() ([]byte, error) { return o.Data, nil })
 		}
 	}
 	e, err := s.Entry(ctx, id)

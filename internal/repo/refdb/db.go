@@ -46,7 +46,7 @@ type DB struct {
 // New returns a DB over a store.
 func New(store refstore.Store, idx index.Store, catalog cluster.Catalog) *DB {
 	db := &DB{
-		store: store, index: idx, catalog: catalog,
+		store: refstore.Metered{Store: store}, index: idx, catalog: catalog,
 		copies:      otter.Must(&otter.Options[refstore.Key, *recent]{MaximumSize: maxCachedCopies}),
 		markers:     otter.Must(&otter.Options[refstore.Key, cluster.Epoch]{MaximumSize: maxCachedMarkers}),
 		brokenSeals: otter.Must(&otter.Options[cluster.RepoID, brokenSeal]{MaximumSize: maxCachedCopies}),

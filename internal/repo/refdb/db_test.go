@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 const topic = "refs/heads/topic"
@@ -294,4 +295,30 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, value []byte) {
 		_, _ = refdb.Decode(refstore.Entry{Key: key, Version: 1, Value: value})
 	})
+}
+
+func TestReadsDrawOnTheBudgetByThemselves(t *testing.T) {
+	c := pushtest.NewCluster(t)
+	must(t, move(c, topic, 1))
+	db, repo := c.Store.RefDB, c.Repo.ID
+	for name, read := range map[string]func(context.Context) error{
+		"a tip": func(ctx context.Context) error { return db.Tips(ctx, repo, []string{topic})[0].Err },
+		"a scan": func(ctx context.Context) (last error) {
+			for _, err := range db.Scan(ctx, repo) {
+				last = err
+			}
+			return last
+		},
+	} {
+		ctx, spent := budget.Start(t.Context(), budget.Request{Limits: budget.Limits{WorkBytes: 1 << 20}})
+		must(t, read(ctx))
+		var err error
+		for i := 0; i < 1000 && err == nil; i++ {
+			err = read(ctx)
+		}
+		spent.End()
+		if !errors.Is(err, budget.ErrSpent) {
+			t.Errorf("a thousand reads of %s ended in %v", name, err)
+		}
+	}
 }

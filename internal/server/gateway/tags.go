@@ -9,7 +9,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push"
-	"coppice.dev/coppice/internal/support/budget"
 )
 
 // tagsReadAtOnce bounds one read of tags (I7).
@@ -93,9 +92,6 @@ func createsTag(u protocol.Update) bool {
 func (g *Gateway) noteTagsThere(ctx context.Context, c *Call, tags []protocol.Update, there map[protocol.Update]bool) error {
 	t := ticket{gateway: g, call: c}
 	defer t.end()
-	if err := budget.Work(ctx, len(tags)*budget.ReadBytes); err != nil {
-		return err
-	}
 	if err := t.enterSpanning(ctx); err != nil {
 		return err
 	}

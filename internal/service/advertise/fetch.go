@@ -12,7 +12,6 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -173,9 +172,6 @@ func namedTips(ctx context.Context, q *query, read func(refs []string) ([]refdb.
 	var found []refdb.Tip
 	for len(refs) > 0 {
 		batch := refs[:min(len(refs), namesPerRead)]
-		if err := budget.Work(ctx, len(batch)*budget.ReadBytes); err != nil {
-			return nil, err
-		}
 		tips, err := read(batch)
 		if err != nil {
 			return nil, err
@@ -257,9 +253,6 @@ func (v *Views) Tags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
 	}
 	annotated = slices.Clone(annotated)
 	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix}) {
-		if err == nil {
-			err = budget.Work(ctx, len(tip.Ref))
-		}
 		if err != nil {
 			return nil, err
 		}

@@ -10,11 +10,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/support/budget"
 )
-
-// scanWorkBytes is what it costs the cluster to begin a scan of every shard.
-const scanWorkBytes = 256 * budget.StepBytes
 
 func byRef(a, b refdb.Tip) int { return strings.Compare(a.Ref, b.Ref) }
 
@@ -87,16 +83,9 @@ func (v *Views) merged(ctx context.Context, repo cluster.RepoID, runs []Run, pre
 
 // stream yields every ref below a prefix, and reports whether to go on. It uses one Run's memory again.
 func (v *Views) stream(ctx context.Context, repo cluster.RepoID, prefix string, yield func(Run, error) bool) bool {
-	if err := budget.Work(ctx, scanWorkBytes); err != nil {
-		yield(Run{}, err)
-		return false
-	}
 	completeListings.Inc()
 	one := make([]refdb.Tip, 1)
 	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: repo, Prefix: prefix}) {
-		if err == nil {
-			err = budget.Work(ctx, budget.StepBytes)
-		}
 		if err != nil {
 			yield(Run{}, fmt.Errorf("listing %s: %w", prefix, err))
 			return false

@@ -7,7 +7,6 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/support/budget"
 )
 
 // A pull in a single-branch clone of release sends the same request as a fetch of release and release*. The glob needs every
@@ -62,9 +61,6 @@ func (v *Views) listedBelow(
 
 // fewBelow scans every shard for the first few refs with a prefix. It returns those that it has with any error.
 func (v *Views) fewBelow(ctx context.Context, s *repoState, prefix string) (tips []refdb.Tip, _ error) {
-	if err := budget.Work(ctx, scanWorkBytes); err != nil {
-		return nil, err
-	}
 	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix, Limit: maxBelowUpstream + 1}) {
 		if err != nil {
 			return tips, incomplete(err)

@@ -83,7 +83,7 @@ func (a *ancestry) passesOver(err error) bool { return a.rough && objectdb.NoCop
 
 func (a *ancestry) addParents(ctx context.Context, root objectdb.Root) error {
 	parents, err := root.ParentRoots(ctx)
-	if err := cmp.Or(budget.Work(ctx, (1+len(parents))*budget.StepBytes), err); err != nil {
+	if err != nil {
 		return err
 	}
 	for _, parent := range parents {

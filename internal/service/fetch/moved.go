@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -77,9 +76,6 @@ func (p *picker) ownRemoved(ctx context.Context, scope objectdb.Scope, all *remo
 		now, err = scope.Load(ctx, r.now)
 	}
 	defer budget.Release(ctx, len(old)+len(now))
-	if err == nil {
-		err = budget.Work(ctx, len(old)+len(now))
-	}
 	if err != nil {
 		return 0, err
 	}
@@ -145,7 +141,7 @@ func (p *picker) dropCopies(ctx context.Context, scope objectdb.Scope) error {
 		}
 		tree, err := scope.Load(ctx, next)
 		if err == nil {
-			err = errors.Join(budget.Work(ctx, len(tree)), object.Added(tree, nil, visit))
+			err = object.Added(tree, nil, visit)
 		}
 		budget.Release(ctx, len(tree))
 		if err != nil {

@@ -216,9 +216,6 @@ func (p *picker) pushAdded(ctx context.Context, scope objectdb.Scope, stored obj
 		oldTrees[i], err = scope.Load(ctx, olds[i])
 		held += len(oldTrees[i])
 	}
-	if err == nil {
-		err = budget.Work(ctx, held)
-	}
 	if err != nil {
 		return err
 	}

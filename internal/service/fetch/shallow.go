@@ -8,7 +8,6 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/support/budget"
 )
 
 // maxWalkedCommits bounds the commits that one walk holds in memory (I7).
@@ -186,9 +185,6 @@ func (s *session) wantedCommits(ctx context.Context) (commits []objectdb.Root, e
 func peel(ctx context.Context, root objectdb.Root) (objectdb.Root, error) {
 	for root.Type == object.TypeTag && len(root.Parents) > 0 {
 		targets, err := root.ParentRoots(ctx)
-		if err == nil {
-			err = budget.Work(ctx, budget.StepBytes)
-		}
 		if err != nil {
 			return objectdb.Root{}, err
 		}

@@ -130,9 +130,6 @@ func attributesIn(ctx context.Context, tree objectdb.Entry) (files []object.ID, 
 		return nil, err
 	}
 	defer budget.Release(ctx, len(data))
-	if err := budget.Work(ctx, len(data)); err != nil {
-		return nil, err
-	}
 	err = object.Added(data, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
 		if e.IsGitattributes() {
 			files = append(files, e.ID)

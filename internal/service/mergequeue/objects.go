@@ -112,7 +112,7 @@ func (o *objects) Read(ctx context.Context, id object.ID) (data []byte, err erro
 	if made, ok := o.made[id]; ok {
 		data = made
 	} else if p, e, ok := o.received(id); ok {
-		data, err = budget.Load(ctx, p.ContentBytes(e), func() ([]byte, error) { return p.Content(ctx, e) })
+		return budget.Load(ctx, p.ContentBytes(e), func() ([]byte, error) { return p.Content(ctx, e) })
 	} else {
 		var stored objectdb.Object
 		stored, err = o.readStored(ctx, id, true)

@@ -66,9 +66,6 @@ func (ch *checker) checkEntry(ctx context.Context, tree object.ID, e object.Tree
 	case e.Mode.Type() == object.TypeBlob && (e.IsGitmodules() || e.IsGitattributes()):
 		blob, err := ch.hold(ctx, e.ID)
 		defer budget.Release(ctx, len(blob))
-		if err == nil {
-			err = budget.Work(ctx, len(blob))
-		}
 		if err != nil {
 			return err
 		}

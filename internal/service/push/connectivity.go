@@ -187,9 +187,6 @@ func (ch *checker) compare(
 		}
 		trees, held = append(trees, tree), held+len(tree)
 	}
-	if err := budget.Work(ctx, held+budget.StepBytes); err != nil {
-		return err
-	}
 	if check != nil {
 		if err := check(trees[0]); err != nil {
 			return err

@@ -180,10 +180,7 @@ func (g *graph) tag(ctx context.Context, id object.ID) (object.Tag, error) {
 		return object.Tag{}, err
 	}
 	tag, err := object.ParseTag(data)
-	if err != nil {
-		return tag, malformed(object.TypeTag, id, err)
-	}
-	return tag, budget.Work(ctx, budget.StepBytes+len(data))
+	return tag, malformed(object.TypeTag, id, err)
 }
 
 func malformed(t object.Type, id object.ID, fault error) error {

@@ -15,8 +15,8 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// refWorkBytes is what it costs to read a ref's record and open its packs.
-const refWorkBytes = 32 * budget.StepBytes
+// refWorkBytes is what it costs to open a ref's packs.
+const refWorkBytes = 24 * budget.StepBytes
 
 // refsPerRead bounds one read of the ref store.
 var refsPerRead = limit.Of(256, 2)

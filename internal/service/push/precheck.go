@@ -87,11 +87,7 @@ func (p *push) compareBatch(ctx context.Context, batch []*update) {
 	for i, u := range batch {
 		refs[i] = u.Ref
 	}
-	err := budget.Work(ctx, len(refs)*budget.ReadBytes)
-	if err == nil {
-		err = budget.Hold(ctx, len(refs)*largeRecordBytes)
-	}
-	if err != nil {
+	if err := budget.Hold(ctx, len(refs)*largeRecordBytes); err != nil {
 		for _, u := range batch {
 			u.finish(err)
 		}

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/support/budget"
 )
 
 // RefuseReserved gives an error to each result that has none, if only an administrator may change its ref.
@@ -43,12 +42,6 @@ func (s *Pusher) RefuseReserved(ctx context.Context, repo *cluster.Repo, results
 		branches := make([]string, len(batch))
 		for i, result := range batch {
 			branches[i], _ = shadowed(repo, result.Ref)
-		}
-		if err := budget.Work(ctx, len(batch)*budget.ReadBytes); err != nil {
-			for _, result := range batch {
-				result.Err = err
-			}
-			continue
 		}
 		for i, tip := range s.store.RefDB.Tips(ctx, repo.ID, branches) {
 			batch[i].Err = tip.Err

@@ -209,7 +209,7 @@ func (s *stored) formerLines(ctx context.Context, ref string) (pins []*refdb.Rec
 	left := maxScannedPins
 	for pin, err := range s.reader.RefDB.Pins(ctx, s.push.Repo.ID, ref) {
 		left--
-		if err != nil || left < 0 || budget.Work(ctx, budget.StepBytes) != nil {
+		if err != nil || left < 0 {
 			return pins, false
 		}
 		if pin.Kind == refdb.FormerLine && !pin.Tip.IsZero() && pin.Line.Intact(pin.Line.Len()) == nil {

@@ -2,13 +2,15 @@
 //
 // A few bytes of Git can name a great deal of work: a tree can mention another twice, and so on forty
 // times. No list of such shapes is ever complete, so they are not looked for. Instead every request
-// has one budget, which travels in its context as a deadline does, and everything that reads, compares
-// or writes objects draws on it:
+// has one budget, which travels in its context as a deadline does, and has four parts:
 //
 //	Work    bytes inflated, hashed or compared; a lookup or a step of a walk counts as StepBytes
 //	Hold    bytes in memory while they are worked on, until Release
 //	Keep    bytes in memory until the request ends, however long it waits for its client or a queue
 //	Write   bytes stored
+//
+// The stores draw on it for whatever is read from them: refs and scans (refstore.Metered), lookups, inflation and deltas
+// (objectdb), and each object's content (Load). Other code pays only for memory, and for work that reads nothing.
 //
 // Each call fails once its part is spent or the context is done, which ends the work. Bytes that the
 // client sends or reads Earn more, so an import or a clone of any size pays its own way.
@@ -32,9 +34,6 @@ import (
 
 // StepBytes is the work of a step that handles few bytes, such as a lookup in an index.
 const StepBytes = 1 << 10
-
-// ReadBytes is the work of reading one ref, among many, from its shard.
-const ReadBytes = 8 * StepBytes
 
 // Limits are the size of a budget. A core does about 300 MiB of work in a second.
 type Limits struct {
@@ -189,13 +188,16 @@ func KeepOnDisk[N int | int64](ctx context.Context, bytes N) error {
 	return Keep(ctx, bytes/DiskPerMemory)
 }
 
-// Load waits for memory before it calls read, which may use so many bytes. Unless it fails, the caller must
-// Release the length of the result.
+// Load waits for memory before it calls read, which may use so many bytes. It also pays for one pass over the result.
+// Unless it fails, the caller must Release the length of that.
 func Load(ctx context.Context, bytes int64, read func() ([]byte, error)) (data []byte, err error) {
 	if err := Hold(ctx, bytes); err != nil {
 		return nil, err
 	}
-	if data, err = read(); err != nil {
+	if data, err = read(); err == nil {
+		err = Work(ctx, StepBytes+len(data))
+	}
+	if err != nil {
 		data = nil
 	}
 	Release(ctx, bytes-int64(len(data)))

@@ -207,3 +207,15 @@ func TestGreedyCallersLeaveMemoryForAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestLoadPaysForAPassOverWhatItReturns(t *testing.T) {
+	ctx, spent := Start(t.Context(), Request{Limits: Limits{WorkBytes: 3 << 19, MemoryBytes: 1 << 20}})
+	defer spent.End()
+	for _, want := range []error{nil, ErrSpent} {
+		data, err := Load(ctx, 1<<20, func() ([]byte, error) { return make([]byte, 1<<20), nil })
+		Release(ctx, len(data))
+		if !errors.Is(err, want) || spent.held.bytes != 0 {
+			t.Errorf("got %v with %d bytes still held, and want %v", err, spent.held.bytes, want)
+		}
+	}
+}
