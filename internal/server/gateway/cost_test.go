@@ -49,8 +49,9 @@ func BenchmarkCommands(b *testing.B) {
 			web.Client().CloseIdleConnections()
 		}
 	})
+	tip := g.First
 	b.Run("push", func(b *testing.B) {
-		for i, tip := 0, g.First; b.Loop(); i++ {
+		for i := 0; b.Loop(); i++ {
 			b.StopTimer()
 			update := protocol.Update{Ref: pushtest.Trunk, Old: tip, New: g.Client.Commit(pushtest.Files{"file": pushtest.Text(i)}, tip)}
 			request := protocol.PushRequest{Updates: []protocol.Update{update}, Capabilities: protocol.Capabilities{"report-status"}}
