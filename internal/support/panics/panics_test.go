@@ -6,11 +6,17 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
+	dto "github.com/prometheus/client_model/go"
 )
 
+func counted() float64 {
+	var metric dto.Metric
+	caught.Write(&metric)
+	return metric.GetCounter().GetValue()
+}
+
 func TestEveryWayToStartWorkCatchesItsPanic(t *testing.T) {
-	before := testutil.ToFloat64(caught)
+	before := counted()
 	synctest.Test(t, func(t *testing.T) {
 		bug := func() { panic("a bug") }
 		Go(bug)
@@ -27,7 +33,7 @@ func TestEveryWayToStartWorkCatchesItsPanic(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 	})
-	if got := testutil.ToFloat64(caught) - before; got != 4 {
+	if got := counted() - before; got != 4 {
 		t.Errorf("%v panics were counted", got)
 	}
 }
