@@ -54,11 +54,20 @@ func requestCode(t *testing.T) (code []function) {
 func TestEveryGoroutineOfARequestCatchesItsPanics(t *testing.T) {
 	for _, f := range requestCode(t) {
 		for node := range ast.Preorder(f.FuncDecl) {
-			if work := startedBy(node); work != nil && !isGuarded(work, f.beside, 2) && !slices.Contains(harmless, f.name) {
+			work := startedBy(node)
+			if isPlainGroup(node) {
+				work = f.FuncDecl
+			}
+			if work != nil && !isGuarded(work, f.beside, 2) && !slices.Contains(harmless, f.name) {
 				t.Errorf("a panic in a goroutine of %s would end the node; start it with package panics", f.name)
 			}
 		}
 	}
+}
+
+func isPlainGroup(node ast.Node) bool {
+	name, ok := node.(*ast.SelectorExpr)
+	return ok && (types.ExprString(name.X) == "errgroup" || types.ExprString(name) == "sync.WaitGroup")
 }
 
 func functionsIn(t *testing.T, files *token.FileSet, dir string) (functions []*ast.FuncDecl) {
@@ -84,7 +93,7 @@ func startedBy(node ast.Node) ast.Node {
 		return node.Call
 	case *ast.CallExpr:
 		switch calleeOf(node) {
-		case "Go", "TryGo", "DoChan":
+		case "DoChan":
 			return node.Args[len(node.Args)-1]
 		case "AfterFunc": // A context's callback only ends some work, as does a timer's that is given by name.
 			if work, ok := node.Args[1].(*ast.FuncLit); ok && types.ExprString(node.Fun) == "time.AfterFunc" {
