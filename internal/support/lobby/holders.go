@@ -34,6 +34,8 @@ type holders struct {
 	ranked []*holder
 	byName map[name]*holder
 	seats  int
+	// spare saves the next newcomer an allocation.
+	spare *holder
 }
 
 func (hs *holders) heaviest() *holder { return hs.ranked[0] }
@@ -48,7 +50,10 @@ func (hs *holders) seatsOf(who name) int {
 func (hs *holders) add(who name, s *Seat) {
 	h := hs.byName[who]
 	if h == nil {
-		h = &holder{name: who, among: hs, first: s}
+		if h = hs.spare; h == nil {
+			h = new(holder)
+		}
+		*h, hs.spare = holder{name: who, among: hs, first: s}, nil
 		s.prev, s.next = s, s
 		heap.Push(hs, h)
 	} else {
@@ -116,7 +121,7 @@ func (hs *holders) Pop() any {
 	last := len(hs.ranked) - 1
 	h := hs.ranked[last]
 	hs.ranked[last] = nil
-	hs.ranked = hs.ranked[:last]
+	hs.ranked, hs.spare = hs.ranked[:last], h
 	delete(hs.byName, h.name)
 	return h
 }
