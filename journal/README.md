@@ -97,6 +97,8 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 ## Overload and attacks
 
 - [admission](admission.md): Admission under overload, and when many clients contend for trunk.
+- [request-wrapper](request-wrapper.md): One wrapper for every request, and what it could not take over.
+- [connections](connections.md): A newcomer displaces whoever has the most connections.
 - [budgets](budgets.md): One budget for each request.
 - [kept-memory](kept-memory.md): Bounding the memory that a request keeps while it waits.
 
