@@ -37,7 +37,7 @@ func completeArguments(cmd *cobra.Command) {
 		if len(args) < len(names) {
 			name = strings.Trim(names[len(args)], "[].")
 		}
-		if name == "FILE" || name == "PATH" {
+		if slices.Contains([]string{"FILE", "PATH", "DEST"}, name) {
 			return nil, cobra.ShellCompDirectiveDefault
 		}
 		return listers[name].complete(cmd, args, typed)

@@ -52,8 +52,13 @@ func StoredRepoName(typed string) string {
 	return typed
 }
 
-// RepoNamed returns the repository that a user has named, or nil.
-func (s *State) RepoNamed(typed string) *Repo { return s.Repos[StoredRepoName(typed)] }
+// RepoNamed returns the repository that a user has named, or nil. It is never a hidden one.
+func (s *State) RepoNamed(typed string) *Repo {
+	if repo := s.Repos[StoredRepoName(typed)]; repo.Served() {
+		return repo
+	}
+	return nil
+}
 
 // RepoURL is what the path of a Git URL says. At most one of Prefix and Branch is set.
 type RepoURL struct {

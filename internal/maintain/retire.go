@@ -93,8 +93,15 @@ func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 	state := t.Catalog.State()
 	u = &uses{lineUses: newLineUses(state.Grace), directories: map[uint64]bool{}}
+	restoring := map[cluster.RepoID]bool{}
+	for _, repo := range state.Repos {
+		restoring[repo.ID] = repo.Is(cluster.Restoring)
+	}
 	u.watermarks, err = scanAllShards(ctx, t.Refs, state, func(r *refdb.Record) error {
-		u.add(r)
+		// A restore writes lenders long before their borrowers, and may have begun since the state was read.
+		if !restoring[r.Key.Repo] && r.Key.Repo <= state.LastRepo {
+			u.add(r)
+		}
 		return nil
 	})
 	return u, err

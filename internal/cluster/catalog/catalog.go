@@ -229,7 +229,12 @@ func (c *Catalog) CreateRepo(ctx context.Context, repo cluster.Repo) (*cluster.R
 			return fmt.Errorf("repository %s %w", repo.Name, ErrExists)
 		}
 		s.LastRepo++
-		repo.ID, s.Repos[repo.Name] = s.LastRepo, &repo
+		repo.ID = s.LastRepo
+		if repo.Hidden != nil {
+			s.Hide(new(repo), *repo.Hidden)
+		} else {
+			s.Repos[repo.Name] = &repo
+		}
 		return nil
 	})
 	if err != nil {

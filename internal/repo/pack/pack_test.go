@@ -240,3 +240,34 @@ func TestHoldingBlobsBackChangesNoByte(t *testing.T) {
 		}
 	}
 }
+
+func TestASliceIsThePackThatAWriterWouldMake(t *testing.T) {
+	ctx := t.Context()
+	rapid.Check(t, func(t *rapid.T) {
+		var all []position
+		for i, entries := range rapid.SliceOfN(rapid.IntRange(1, 40), 1, 60).Draw(t, "entries") {
+			var p position
+			for len(p) == 0 || len(p) < entries && typeOf(p[0]) != object.TypeBlob {
+				sum := sha256.Sum256(fmt.Append(nil, i, len(p)))
+				p = append(p, object.ID(sum[:]))
+			}
+			all = append(all, p)
+		}
+		after := rapid.IntRange(0, len(all)-1).Draw(t, "after")
+		last, perPack := rapid.IntRange(after+1, len(all)).Draw(t, "last"), rapid.IntRange(1, 30).Draw(t, "per pack")
+		var parts []*Reader
+		for from := after / perPack * perPack; from < last; from += perPack {
+			r, err := store(packstore.NewMemory(), func(w io.Writer) error {
+				return write(w, line.Position(from), all[from:min(from+perPack, len(all))])
+			})
+			must(t, err)
+			parts = append(parts, r)
+		}
+		var got, want bytes.Buffer
+		must(t, WriteSlice(ctx, &got, parts, line.Position(after), line.Position(last)))
+		must(t, write(&want, line.Position(after), all[after:last]))
+		if !bytes.Equal(got.Bytes(), want.Bytes()) {
+			t.Fatalf("the slice has %d bytes, and differs from the pack of %d", got.Len(), want.Len())
+		}
+	})
+}

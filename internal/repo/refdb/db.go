@@ -301,6 +301,11 @@ func (db *DB) Pins(ctx context.Context, repo cluster.RepoID, ref string) iter.Se
 	return db.decoded(ctx, r)
 }
 
+// Page yields the first few records of a kind whose keys sort after a name.
+func (db *DB) Page(ctx context.Context, repo cluster.RepoID, kind refstore.Kind, after string, limit int) iter.Seq2[*Record, error] {
+	return db.decoded(ctx, refstore.Range{Kind: kind, Repo: repo, After: after, Limit: limit})
+}
+
 func (db *DB) decoded(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
 	return func(yield func(*Record, error) bool) {
 		for e, err := range db.store.List(ctx, r) {

@@ -36,6 +36,7 @@
 //	namesakes.go keeping a protected branch and a tag of its name apart
 //	seal.go      the tag seal
 //	recovery.go  what may no longer be believed once a shard has been recovered
+//	restore.go   writing the records of a backup
 //	rewrite.go   changing a line's packs, for compaction and repair
 //	mend.go      keeping writers off the positions that mending is to rebuild
 //	retire.go    the steps by which a worker removes a record

@@ -25,9 +25,9 @@ func (db *DB) Recovered() cluster.Epoch { return db.catalog.State().Recovered }
 // void reports whether a recovery may have undone what a copy says.
 func (db *DB) void(r *Record) bool { return r.Seen < db.Recovered() }
 
-// Ended reports whether a recovery may have cut a line short. Such a line never grows again, and the next update
-// of its ref begins a new one.
-func (db *DB) Ended(l *line.Line) bool { return l.Born < db.Recovered() }
+// Ended reports whether a recovery or a restore may have cut a line short. Such a line never grows again, and the next
+// update of its ref begins a new one.
+func (db *DB) Ended(l *line.Line) bool { return l.Born < max(db.Recovered(), 1) }
 
 // MayShare reports whether a private line may be opened to borrowers. A recovery may have undone an earlier Share, and a
 // new one makes the borrowers from then whole again. But mending takes no notice of those while the line is private.

@@ -240,6 +240,7 @@ func (db *DB) buildLine(ctx context.Context, u Update, current *Record, txn *ref
 			return nil, ErrOutdated // it became shared, and may not be free to take these bases
 		}
 		built.Rank, built.Packs, built.Cold = max(built.Rank, current.Line.Rank), current.Line.Packs, current.Line.Cold
+		built.Born = current.Line.Born
 	case u.PendingPack != nil:
 		built.Born = u.PendingPack.at.Name.Epoch
 	default:

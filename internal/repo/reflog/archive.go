@@ -47,19 +47,32 @@ func samePeriod(repo *cluster.Repo, a, b time.Time) bool {
 // Archive moves up to refdb.MaxArchived LogTail pins of one slot into its archive. If it fails, the pins stay, and
 // are read where they are. Any number of workers may try at once.
 func Archive(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, pins []*refdb.Record) error {
-	from, err := store.RefDB.Archive(ctx, repo.ID, pins[0].Key.Slot())
+	var rows []byte
+	var latest time.Time
+	for _, pin := range pins {
+		rows = append(rows, Rows(pin)...)
+		if pin.Time.After(latest) {
+			latest = pin.Time
+		}
+	}
+	return archiveRows(ctx, store, repo, pins[0].Key.Slot(), rows, latest, refdb.Archiving{LogTails: pins})
+}
+
+// archiveRows completes and makes a change that adds rows, none later than latest, to a slot's archive.
+func archiveRows(
+	ctx context.Context, store *objectdb.Store, repo *cluster.Repo, slot cluster.Slot, rows []byte, latest time.Time,
+	change refdb.Archiving,
+) error {
+	from, err := store.RefDB.Archive(ctx, repo.ID, slot)
 	if err != nil {
 		return err
 	}
 	to := *from
-	to.LogTail = slices.Clip(to.LogTail)
-	for _, pin := range pins {
-		to.LogTail = row{pin.Ref(), pin.LogTail}.appendTo(to.LogTail)
-		if pin.Time.After(to.Time) {
-			to.Time = pin.Time
-		}
+	to.LogTail = slices.Concat(to.LogTail, rows)
+	if latest.After(to.Time) {
+		to.Time = latest
 	}
-	change := refdb.Archiving{From: from, To: &to, LogTails: pins}
+	change.From, change.To = from, &to
 	if len(to.LogTail) > maxInlineBytes || len(from.LogTail) > 0 && !samePeriod(repo, from.Time, to.Time) {
 		change.PendingPack = store.RefDB.NewPendingPack(ctx, store.Packs, repo.ID, from.Ref())
 		defer change.PendingPack.Close()
@@ -78,7 +91,7 @@ func flush(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, r *re
 		if last.Size > mergeRatio*size || last.Size+size > maxMergedBytes || !samePeriod(repo, endOf(last), r.Time) {
 			break
 		}
-		older, err := readRows(ctx, store.Packs, last.Location)
+		older, err := ReadRows(ctx, store.Packs, last.Location)
 		if err != nil {
 			break // A pack that cannot be read must not keep later entries out.
 		}

@@ -116,8 +116,8 @@ func readIndex(ctx context.Context, packs packstore.Store, at packstore.Location
 	return blocks, nil
 }
 
-// readRows returns all the rows of a pack, encoded.
-func readRows(ctx context.Context, packs packstore.Store, at packstore.Location) ([]byte, error) {
+// ReadRows returns all the rows of a pack, encoded.
+func ReadRows(ctx context.Context, packs packstore.Store, at packstore.Location) ([]byte, error) {
 	blocks, err := readIndex(ctx, packs, at)
 	if err != nil {
 		return nil, err

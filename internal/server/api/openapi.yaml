@@ -176,6 +176,16 @@ paths:
           description: A line of JSON about once a second. The last is `done`, and is the verdict.
           content: { application/x-ndjson: { schema: { $ref: "#/components/schemas/Check" } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/backup/{step}:
+    parameters: [{ name: step, in: path, required: true, schema: { type: string } }]
+    post:
+      operationId: transferStep
+      summary: Do one step of `coppice backup` or `coppice restore` (admin)
+      description: The steps are private to those commands, and may change with any release.
+      requestBody: { content: { application/octet-stream: {} } }
+      responses:
+        "200": { description: The step's answer., content: { application/octet-stream: {} } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/lost:
     parameters: [{ $ref: "#/components/parameters/repo" }]
     get:

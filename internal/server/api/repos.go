@@ -31,7 +31,7 @@ func (s *server) listRepos(ctx context.Context, r request) (Repos, error) {
 	s.Gateway.TryCatchUp(ctx)
 	repos := []Repo{}
 	for _, repo := range s.Catalog.State().Repos {
-		if r.Who.Allows(repo.ID, auth.Read) {
+		if repo.Served() && r.Who.Allows(repo.ID, auth.Read) {
 			repos = append(repos, Repo{repo.Name, repo.Trunk})
 		}
 	}

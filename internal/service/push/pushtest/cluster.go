@@ -63,7 +63,7 @@ func (c *Cluster) Gateway(refs refstore.Store, packs packstore.Store) *Cluster {
 // State makes the Cluster a cluster.Catalog.
 func (c *Cluster) State() *cluster.State {
 	state := &cluster.State{Revision: 1, Epoch: c.Refs.Epoch(), Repos: map[string]*cluster.Repo{c.Repo.Name: c.Repo}}
-	state.Grace, state.Recovered = *c.grace, *c.recovered
+	state.Grace, state.Recovered, state.LastRepo = *c.grace, *c.recovered, c.Repo.ID
 	return state
 }
 

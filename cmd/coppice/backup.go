@@ -1,0 +1,168 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"coppice.dev/coppice/internal/client/backup"
+)
+
+const aboutDest = `DEST is a folder on this machine, or s3://BUCKET/PREFIX[?endpoint=URL][&region=NAME] with keys
+in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. It holds the backups of one repository.`
+
+func backupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup REPO DEST",
+		Short: "Copy a repository to a folder or a bucket, while it is in use",
+		Long: `Copy a repository to a folder or a bucket, while it is in use: every ref with its history, the
+policy and the ref logs. Each ref is saved as it was at some moment after the command began.
+
+` + aboutDest + `
+Run again, the command adds a newer backup, and copies only what DEST lacks. That also resumes
+one that was interrupted. See also ` + "`coppice restore` and `coppice backups`.",
+		Args: cobra.ExactArgs(2),
+	}
+	credentials := cmd.Flags().Bool("credentials", false, "also save the tokens, keys and trusts that name the repository")
+	return printing(cmd, func(args []string) (copied, error) {
+		return runJob(cmd, args, *credentials, func(job *backup.Job) (backup.Summary, error) { return job.Backup(cmd.Context()) })
+	}, func(w io.Writer, done copied) {
+		fmt.Fprintf(w, "Saved backup %s of %s: %s\n", done.ID, done.Repo, done)
+	})
+}
+
+func restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore REPO DEST",
+		Short: "Create a repository from the latest backup in a folder or a bucket",
+		Long: `Create a repository from the latest backup in a folder or a bucket. The cluster may be of any size,
+and REPO may be any name that is free. It is not served until it is whole. Run the command again to
+resume after an interruption.
+
+` + aboutDest + `
+To put back one branch after a force-push or a deletion, see ` + "`coppice ref restore`.",
+		Args: cobra.ExactArgs(2),
+	}
+	id := cmd.Flags().String("backup", "", "the `id` or number of an older backup")
+	credentials := cmd.Flags().Bool("credentials", false, "also restore the saved credentials, even any that were revoked since")
+	return printing(cmd, func(args []string) (copied, error) {
+		return runJob(cmd, args, *credentials, func(job *backup.Job) (backup.Summary, error) { return job.Restore(cmd.Context(), *id) })
+	}, func(w io.Writer, done copied) {
+		fmt.Fprintf(w, "Restored %s from backup %s, of %s at %s: %s\n", cmd.Flags().Arg(0), done.ID, done.Repo, timeOr(done.Began, ""), done)
+		if done.Credentials > 0 && !*credentials {
+			fmt.Fprintf(w, "Its %d credentials were left out, since --credentials was not given.\n", done.Credentials)
+		}
+	})
+}
+
+// copied is what a backup or a restore did.
+type copied struct {
+	backup.Summary
+	Copied  int64   `json:"bytes_copied"`
+	Seconds float64 `json:"seconds"`
+}
+
+func (c copied) String() string {
+	return fmt.Sprintf("%d refs, %s. Copied %s in %.1fs.", c.Refs, inBytes(c.Bytes), inBytes(c.Copied), c.Seconds)
+}
+
+func inBytes(n int64) string { return humanize.IBytes(uint64(n)) }
+
+func runJob(cmd *cobra.Command, args []string, credentials bool, work func(*backup.Job) (backup.Summary, error)) (copied, error) {
+	began := time.Now()
+	client, err := dial()
+	if err != nil {
+		return copied{}, err
+	}
+	job := &backup.Job{Cluster: client, Repo: args[0], Credentials: credentials}
+	if job.Store, err = backup.OpenStore(cmd.Context(), args[1]); err != nil {
+		return copied{}, err
+	}
+	stop := showProgress(cmd.ErrOrStderr(), job)
+	summary, err := work(job)
+	stop(err == nil)
+	if err != nil && cmd.Context().Err() != nil {
+		err = errors.New("interrupted; run the same command to resume")
+	}
+	return copied{summary, job.Copied.Load(), time.Since(began).Seconds()}, err
+}
+
+func backupsCommand() *cobra.Command {
+	cmd := group("backups", "List, verify and prune backups", backupsListCommand(), backupsVerifyCommand(), backupsPruneCommand())
+	cmd.Long = "List, verify and prune backups. These commands need no cluster.\n\n" + aboutDest
+	return cmd
+}
+
+// backups is some backups, oldest first.
+type backups struct {
+	Backups []backup.Listed `json:"backups"`
+}
+
+func backupsListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list DEST", Short: "List the finished backups, oldest first", Args: cobra.ExactArgs(1)}
+	return printing(cmd, func(args []string) (list backups, err error) {
+		store, err := backup.OpenStore(cmd.Context(), args[0])
+		if err == nil {
+			list.Backups, err = backup.List(cmd.Context(), store)
+		}
+		return list, err
+	}, func(w io.Writer, list backups) {
+		fmt.Fprintln(w, "ID\tREPO\tBEGAN\tREFS\tSIZE\tCREDENTIALS")
+		for _, b := range list.Backups {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%d\n", b.ID, b.Repo, timeOr(b.Began, "damaged"), b.Refs, inBytes(b.Bytes), b.Credentials)
+		}
+	})
+}
+
+func backupsVerifyCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "verify DEST", Short: "Read every file of every backup, and check it", Args: cobra.ExactArgs(1)}
+	id := cmd.Flags().String("backup", "", "the `id` or number of the only backup to verify")
+	var verified backups
+	printing(cmd, func(args []string) (_ backups, err error) {
+		job := &backup.Job{}
+		if job.Store, err = backup.OpenStore(cmd.Context(), args[0]); err == nil {
+			stop := showProgress(cmd.ErrOrStderr(), job)
+			verified.Backups, err = job.Verify(cmd.Context(), *id)
+			stop(err == nil)
+		}
+		return verified, err
+	}, func(w io.Writer, list backups) {
+		for _, b := range list.Backups {
+			if len(b.Problems) == 0 {
+				fmt.Fprintf(w, "ok: %s\n", b.ID)
+			}
+			for _, problem := range b.Problems {
+				fmt.Fprintf(w, "damaged: %s: %s\n", b.ID, problem)
+			}
+		}
+	})
+	cmd.PostRunE = func(*cobra.Command, []string) error {
+		if slices.ContainsFunc(verified.Backups, func(b backup.Listed) bool { return len(b.Problems) > 0 }) {
+			return errors.New("some backups are damaged; move the damaged files away, and the next backup will copy what they held")
+		}
+		return nil
+	}
+	return cmd
+}
+
+func backupsPruneCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "prune DEST --keep N", Short: "Remove all but the latest backups, and the files that only they need", Args: cobra.ExactArgs(1),
+	}
+	keep := cmd.Flags().Int("keep", 0, "the `number` of backups to keep")
+	_ = cmd.MarkFlagRequired("keep")
+	return printing(cmd, func(args []string) (backup.Pruned, error) {
+		store, err := backup.OpenStore(cmd.Context(), args[0])
+		if err != nil {
+			return backup.Pruned{}, err
+		}
+		return backup.Prune(cmd.Context(), store, *keep)
+	}, func(w io.Writer, done backup.Pruned) {
+		fmt.Fprintf(w, "Removed %d backups and kept %d. Freed %s.\n", len(done.Removed), len(done.Kept), inBytes(done.Bytes))
+	})
+}

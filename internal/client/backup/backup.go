@@ -1,0 +1,239 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/maintain/transfer"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+const (
+	// maxRuns bounds how often a backup begins again, and maxReads how often it reads one ref (I7).
+	maxRuns, maxReads = 4, 16
+)
+
+// refsPerPage is the mean. Names decide where pages end, so a page whose refs have not changed is stored once.
+var refsPerPage = limit.Of[uint32](2048, 3)
+
+// errBeginAgain ends a run whose refs can no longer be relied on. The next keeps its slices.
+var errBeginAgain = errors.New("the backup had to begin again too often")
+
+// run is one attempt at a backup.
+type run struct {
+	*Job
+	subject  transfer.Description
+	manifest manifest
+	writer   *writer
+	earlier  earlier
+	// used holds the bytes that the manifest's parts need of each file.
+	used map[string]int64
+
+	// private holds the lines of the refs in hand, and shared every shared line.
+	private, shared holdings
+	// closed holds the shared lines as far as they are saved together with their bases.
+	closed map[line.ID]transfer.Line
+	// page is the refs that are saved, and not yet in the manifest.
+	page  []savedRef
+	names refdb.Clashes
+
+	checkpoints checkpoints
+}
+
+// Backup adds a backup to the store. It copies only what the latest backup, and any that was interrupted, lack.
+func (j *Job) Backup(ctx context.Context) (_ Summary, err error) {
+	for range maxRuns {
+		b := &run{
+			Job: j, writer: newWriter(ctx, j.Store), used: map[string]int64{}, shared: holdings{}, closed: map[line.ID]transfer.Line{},
+		}
+		if err = b.do(ctx); !errors.Is(err, errBeginAgain) {
+			return b.manifest.Summary, err
+		}
+		j.Refs.Store(0)
+		j.Bytes.Store(0)
+	}
+	return Summary{}, err
+}
+
+func (b *run) do(ctx context.Context) (err error) {
+	if b.subject, err = firstCall(ctx, b.Job, transfer.Describe, transfer.Subject{Name: b.Repo}); err != nil {
+		return err
+	}
+	defer func() {
+		for _, c := range b.earlier.cursors {
+			c.stop()
+		}
+	}()
+	if err := b.openEarlier(ctx); err != nil {
+		return err
+	}
+	b.manifest = manifest{
+		Summary: Summary{ID: nextID(b.earlier.ids), Repo: b.subject.Name, Began: time.UnixMicro(b.subject.Now).UTC()},
+		Origin:  b.subject.Origin, Settings: b.subject.Settings, Parts: map[string][]string{},
+	}
+	var measuring sync.WaitGroup
+	defer measuring.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	measuring.Go(func() { b.measure(ctx) })
+
+	for _, stage := range []func(context.Context) error{b.saveRefs, b.saveLog, b.saveLandings, b.saveSettings, b.commit} {
+		if err := stage(ctx); err != nil {
+			if b.Copied.Load() > b.checkpoints.copied {
+				_ = b.checkpoint(context.WithoutCancel(ctx)) // Without it, the next run only copies more.
+			}
+			_ = b.writer.uploads.Wait()
+			return err
+		}
+	}
+	return nil
+}
+
+// measure finds the totals, which are only for show.
+func (b *run) measure(ctx context.Context) {
+	var refs, bytes int64
+	shared := map[line.ID]int64{}
+	for listing := (transfer.Listing{Repo: b.subject.Repo}); ; {
+		m, err := call(ctx, b.Job, transfer.Measure, listing)
+		if err != nil || m.Refs == 0 {
+			return
+		}
+		listing.After, refs, bytes = m.Last, refs+m.Refs, bytes+m.Bytes
+		for id, size := range m.Shared {
+			bytes, shared[id] = bytes+size-shared[id], size
+		}
+		b.TotalRefs.Store(refs)
+		b.TotalBytes.Store(bytes)
+	}
+}
+
+func (b *run) saveRefs(ctx context.Context) error {
+	for listing := (transfer.Listing{Repo: b.subject.Repo}); ; {
+		refs, err := call(ctx, b.Job, transfer.ReadRefs, listing)
+		if err != nil {
+			return err
+		}
+		b.private = holdings{}
+		if len(refs) == 0 {
+			b.endPage(ctx)
+			return nil
+		}
+		listing.After = refs[len(refs)-1].Line.Ref
+		if err := b.recall(listing.After); err != nil {
+			return err
+		}
+		saved, err := b.saveLatest(ctx, refs)
+		if err != nil {
+			return err
+		}
+		for _, name := range slices.Sorted(maps.Keys(saved)) {
+			b.add(ctx, saved[name])
+		}
+		b.Refs.Add(int64(len(refs)))
+	}
+}
+
+// saveLatest saves each of some refs as it is given, or as it has been since. It leaves out any that has been deleted.
+func (b *run) saveLatest(ctx context.Context, refs []transfer.Ref) (map[string]savedRef, error) {
+	saved := make(map[string]savedRef, len(refs))
+	for reads := 1; len(refs) > 0; reads++ {
+		if reads > maxReads {
+			return nil, fmt.Errorf("the cluster lacks some history of %s; see `coppice fsck %s`", refs[0].Line.Ref, b.Repo)
+		}
+		moved, err := b.saveAsGiven(ctx, refs, saved)
+		if err != nil || len(moved) == 0 {
+			return saved, err
+		}
+		if refs, err = call(ctx, b.Job, transfer.ReadRefs, transfer.Listing{Repo: b.subject.Repo, Names: moved}); err != nil {
+			return nil, err
+		}
+	}
+	return saved, nil
+}
+
+// saveAsGiven adds some refs to saved, and returns the names of those whose history has gone.
+func (b *run) saveAsGiven(ctx context.Context, refs []transfer.Ref, saved map[string]savedRef) (moved []string, _ error) {
+	var bases []transfer.Base
+	var private []transfer.Line
+	for _, ref := range refs {
+		bases = append(bases, borrowed(ref.Line)...)
+		if !ref.Line.Shared() {
+			private = append(private, ref.Line)
+			if h := b.private.of(ref.Line); h.last().Root == ref.Tip {
+				b.check(h)
+			}
+		}
+	}
+	if err := b.saveBases(ctx, bases); err != nil {
+		return nil, err
+	}
+	if err := b.copyLines(ctx, b.private, private); err != nil {
+		return nil, err
+	}
+	for _, ref := range refs {
+		switch l := ref.Line; {
+		case !b.lendsAll(borrowed(l)), !l.Shared() && !b.private.have(l):
+			moved = append(moved, l.Ref)
+		case l.Shared():
+			saved[l.Ref] = savedRef{Ref: ref}
+		default:
+			saved[l.Ref] = savedRef{ref, b.private.of(l).slices}
+		}
+	}
+	return moved, nil
+}
+
+// borrowed returns what a ref needs of shared lines, its own among them.
+func borrowed(l transfer.Line) []transfer.Base {
+	if l.Shared() {
+		return append([]transfer.Base{l.AsBase()}, l.Bases...)
+	}
+	return l.Bases
+}
+
+// add takes the refs in order.
+//
+// It may meet both x and x/y, if one was deleted and the other created between the reads. Each was then absent at some
+// moment since the start, so it is right to leave out either.
+func (b *run) add(ctx context.Context, ref savedRef) {
+	if with := b.names.Add(ref.Line.Ref); with != "" {
+		b.Warn(fmt.Sprintf("%s is left out, since it cannot exist beside %s, which was read at another moment", ref.Line.Ref, with))
+		return
+	}
+	b.page = append(b.page, ref)
+	b.manifest.Refs++
+	b.manifest.Bytes += sizeOf(ref.Slices)
+	if crc32.ChecksumIEEE([]byte(ref.Line.Ref))%refsPerPage == 0 || len(b.page) == 4*int(refsPerPage) {
+		b.endPage(ctx)
+	}
+}
+
+func (b *run) endPage(ctx context.Context) {
+	for _, ref := range b.page {
+		useSlices(b.used, ref.Slices)
+	}
+	addPage(ctx, b, partRefs, b.page)
+	b.page = nil
+}
+
+// saveSettings comes last, and so also shows that the repository was not deleted under the listing.
+func (b *run) saveSettings(ctx context.Context) error {
+	now, err := call(ctx, b.Job, transfer.Describe, transfer.Subject{Repo: b.subject.Repo, Credentials: b.Credentials})
+	if err != nil {
+		return err
+	}
+	if now.Trunk != b.subject.Trunk {
+		return fmt.Errorf("%w: trunk was renamed", errBeginAgain) // The listing may have passed the new name already.
+	}
+	b.manifest.Settings, b.manifest.Credentials = now.Settings, len(now.Credentials)
+	addPage(ctx, b, partCredentials, now.Credentials)
+	return nil
+}

@@ -1,0 +1,220 @@
+package backup
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/maintain/transfer"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+func TestARestoreHasEveryRefAndLog(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	w.backup(store)
+	w.remove("hotfix")
+	w.backup(store)
+	restored := w.restore(store)
+	restored.wantTips(w.tips())
+	for _, branch := range []string{"main", "gone", "busy", "hotfix"} {
+		if got, want := restored.log(branch), w.log(branch); len(want) == 0 || !slices.Equal(got, want) {
+			t.Errorf("the log of %s has %d entries, and should be the original's %d", branch, len(got), len(want))
+		}
+	}
+	if _, clash := errors.AsType[*refdb.ClashError](second(restored.Store.RefDB.Update(t.Context(), refdb.Update{
+		From: restored.Record(full("stacked/on")), Tip: w.tip("main"), Line: restored.Record(full("pointer")).Line,
+	}))); !clash {
+		t.Error("a directory of restored refs can be given a ref's name")
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
+
+// A new field of a ref's record must go into transfer.Ref, or be named here as one that a restore does without.
+func TestARestoreKeepsEveryFieldOfARecord(t *testing.T) {
+	remade := []string{"Key", "Version", "Seen", "Kind", "Line", "Ops"}
+	needless := []string{"Retiring", "Discarded", "ByRestore", "Packs", "Successor", "Born", "Landed"}
+	for field := range reflect.TypeFor[refdb.Record]().Fields() {
+		_, saved := reflect.TypeFor[transfer.Ref]().FieldByName(field.Name)
+		if !saved && !slices.Contains(slices.Concat(remade, needless), field.Name) {
+			t.Errorf("backups lack the field %s", field.Name)
+		}
+	}
+}
+
+func TestARepeatCopiesOnlyWhatIsNewThoughPacksWereMerged(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	w.backup(store)
+	idle := w.backup(store) // Entries of the log that are in no pack yet have no name to be known by.
+	w.grow("main", "main", 1)
+	added := w.Record(full("main")).Line.Packs[7].Size
+	w.compact("main")
+	w.compact("busy")
+	if copied := w.backup(store); copied != idle+added || idle > 4<<10 {
+		t.Errorf("a repeat copied %d bytes, and then %d for a push of %d", idle, copied, added)
+	}
+	w.restore(store).wantTips(w.tips())
+}
+
+func TestABackupOutlastsMergesAndTheGracePeriod(t *testing.T) {
+	for _, step := range []string{transfer.ReadLines.Name, transfer.ReadSlices} {
+		for n := range 2 {
+			w, store := sample(t), folder(t.TempDir())
+			before := w.tips()
+			w.at(step, n, func() error {
+				w.grow("main", "main", 1)
+				w.compact("main")
+				w.grow("busy", "main", 1)
+				w.remove("hotfix")
+				w.reclaim()
+				return nil
+			})
+			w.backup(store)
+			want := w.tips()
+			want[full("main")] = before[full("main")]
+			restored := w.restore(store)
+			restored.wantTips(want)
+			restored.grow("main", "main", 1) // Its saved line is longer than its tip reaches.
+			w.checked(restored.Repo.Name)
+		}
+	}
+}
+
+func TestALineThatIsSharedDuringABackupIsRestoredOnce(t *testing.T) {
+	w, store := newWorld(t), folder(t.TempDir())
+	w.grow("a", "a", 2)
+	w.grow("b", "b", 1)
+	w.at(transfer.ReadSlices, 0, func() error {
+		w.share("a")
+		w.grow("b", "a", 1)
+		w.reclaim()
+		return nil
+	})
+	w.backup(store)
+	restored := w.restore(store)
+	restored.wantTips(w.tips())
+	restored.remove("a")
+	w.checked(restored.Repo.Name)
+}
+
+func TestARestoredLogEndsAtTheRestoredTip(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	var want int
+	w.before = func(step string, n int) error {
+		if step == transfer.ReadRefs.Name && n < 2 { // before the ref is read, and after
+			want = len(w.log("busy"))
+			w.grow("busy", "busy", 40)
+			w.reclaim()
+		}
+		return nil
+	}
+	w.backup(store)
+	restored := w.restore(store)
+	if log := restored.log("busy"); len(log) != want || log[0].New != restored.tip("busy") {
+		t.Errorf("the log has %d entries, up to %s, and should have %d, up to %s", len(log), log[0].New, want, restored.tip("busy"))
+	}
+}
+
+func TestARefAndItsDirectoryAreNotBothSaved(t *testing.T) {
+	w, store := newWorld(t), folder(t.TempDir())
+	w.grow("x", "x", 1)
+	x, want := w.Record(full("x")), w.tips()
+	w.remove("x")
+	w.grow("x/y", "x/y", 1)
+	// This is what a listing sees that reads the shard of x before the deletion, and that of x/y after the creation.
+	must(w.Refs.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{{Key: x.Key, Put: x.Encode()}}}))
+	w.backup(store)
+	w.restore(store).wantTips(want)
+}
+
+func TestAnInterruptedBackupResumesAndIsAsNewAsItsLastStart(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	all := w.backup(folder(t.TempDir()))
+	var copied int64
+	for _, step := range []string{transfer.ReadSlices, transfer.ReadRefs.Name} {
+		w.at(step, 1, func() error { return errCut })
+		job := w.job(store, "demo")
+		if _, err := job.Backup(t.Context()); !errors.Is(err, errCut) || job.Copied.Load() == 0 {
+			t.Fatalf("after %d bytes: %v", job.Copied.Load(), err)
+		}
+		copied += job.Copied.Load()
+	}
+	if _, err := w.job(store, "early").Restore(t.Context(), ""); !errors.Is(err, errNone) {
+		t.Fatalf("restoring an unfinished backup: %v", err)
+	}
+	w.Push(full("pointer"), w.tip("main"), w.client.PackOf())
+	if copied += w.backup(store); copied != all {
+		t.Errorf("three runs copied %d bytes, and one copies %d", copied, all)
+	}
+	w.restore(store).wantTips(w.tips())
+}
+
+func TestARestoredRepositoryAndItsOriginalCanShareAStore(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	all := w.backup(store)
+	fork := w.restore(store)
+	for _, side := range []*world{w, fork, w, fork} {
+		side.grow("main", "main", 1)
+		side.grow("hotfix", "hotfix", 1)
+		if copied := side.backup(store); copied > all/4 {
+			t.Errorf("a backup of %s copied %d bytes of %d", side.Repo.Name, copied, all)
+		}
+		side.restore(store).wantTips(side.tips())
+	}
+	for _, branch := range []string{"main", "hotfix"} {
+		if fork.Record(full(branch)).Line.ID == w.Record(full(branch)).Line.ID {
+			t.Errorf("one position of %s names two commits", branch)
+		}
+	}
+	must(w.catalog.CreateRepo(t.Context(), cluster.NewRepo("unrelated")))
+	if _, err := w.job(store, "unrelated").Backup(t.Context()); err == nil || !strings.Contains(err.Error(), "another repository") {
+		t.Errorf("backing up an unrelated repository: %v", err)
+	}
+}
+
+func TestARepeatNoticesThatEveryDiskWasPutBack(t *testing.T) {
+	w, store := newWorld(t), folder(t.TempDir())
+	w.grow("topic", "topic", 1)
+	old := w.Record(full("topic"))
+	w.grow("topic", "topic", 1)
+	w.backup(store)
+	step := refstore.Step{Key: old.Key, Expect: w.Record(full("topic")).Version, Put: old.Encode()}
+	must(w.Refs.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{step}}))
+	w.grow("topic", "topic", 1)
+	w.backup(store)
+	w.restore(store).wantTips(w.tips())
+}
+
+func TestALostPackFailsABackupUnlessItWasSavedBefore(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	w.backup(store)
+	l := w.Record(full("hotfix")).Line
+	check(w.Store.RefDB.MarkLost(t.Context(), l.Name, l.Packs[0]))
+	check(w.Packs.Delete(t.Context(), l.Packs[0].Location))
+	if _, err := w.job(folder(t.TempDir()), "demo").Backup(t.Context()); err == nil || !strings.Contains(err.Error(), l.Ref) {
+		t.Errorf("a first backup: %v", err)
+	}
+	w.backup(store)
+	w.restore(store).wantTips(w.tips())
+}
+
+func TestARepeatDoesWithoutAnyFileThatHasGone(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	w.backup(store)
+	for _, name := range slices.Sorted(maps.Keys(must(store.List(t.Context(), dataDir)))) {
+		lacking := folder(t.TempDir())
+		check(os.CopyFS(string(lacking), os.DirFS(string(store))))
+		check(lacking.Delete(t.Context(), name))
+		w.backup(lacking)
+		w.restore(lacking)
+		if !strings.Contains(strings.Join(w.warnings, " "), name) {
+			t.Errorf("nothing was said of %s", name)
+		}
+	}
+}

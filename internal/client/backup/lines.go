@@ -1,0 +1,192 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"coppice.dev/coppice/internal/maintain/transfer"
+	"coppice.dev/coppice/internal/repo/line"
+)
+
+// holding is the slices that the store has of one line.
+type holding struct {
+	ref    string
+	mends  uint32
+	slices []savedSlice
+	// checked is set once the last of them is known to be the cluster's.
+	checked bool
+}
+
+type holdings map[line.ID]*holding
+
+func (h *holding) last() (slice transfer.Slice) {
+	if len(h.slices) > 0 {
+		slice = h.slices[len(h.slices)-1].Slice
+	}
+	return slice
+}
+
+func (h *holding) betterThan(other *holding) bool {
+	return cmp.Or(cmp.Compare(h.mends, other.mends), cmp.Compare(h.last().Last, other.last().Last)) > 0
+}
+
+// of returns the holding of a line, less any slices that it has lost since, to a cut or to a mend.
+func (all holdings) of(l transfer.Line) *holding {
+	h := all[l.ID]
+	if h == nil || h.mends != l.Mends {
+		h = &holding{ref: l.Ref, mends: l.Mends}
+		all[l.ID] = h
+	}
+	for h.last().Last > l.Length {
+		h.slices = slices.Clip(h.slices[:len(h.slices)-1])
+	}
+	return h
+}
+
+// have reports whether the store has all of a line.
+func (all holdings) have(l transfer.Line) bool {
+	if l.Length == 0 {
+		return true
+	}
+	h := all.of(l)
+	return h.checked && h.last().Last == l.Length
+}
+
+// lends reports whether the backup has all that a base borrows, and all that this needs in turn.
+func (b *run) lends(base transfer.Base) bool { return b.closed[base.ID].Length >= base.Position }
+
+func (b *run) lendsAll(bases []transfer.Base) bool {
+	return !slices.ContainsFunc(bases, func(base transfer.Base) bool { return !b.lends(base) })
+}
+
+// saveBases saves the lines that some bases are on, and their bases in turn, but for any that have gone. Ranks fall
+// at each step, so it ends.
+func (b *run) saveBases(ctx context.Context, bases []transfer.Base) error {
+	lacking := map[line.ID]transfer.Base{}
+	for _, base := range bases {
+		if due := !b.lends(base) || base.Mends > b.closed[base.ID].Mends; due && base.Position > lacking[base.ID].Position {
+			lacking[base.ID] = base
+		}
+	}
+	for asked := range slices.Chunk(slices.Collect(maps.Values(lacking)), transfer.MaxItems) {
+		lines, err := call(ctx, b.Job, transfer.ReadLines, transfer.For[[]transfer.Base]{Repo: b.subject.Repo, Body: asked})
+		if err == nil {
+			err = b.saveShared(ctx, lines)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *run) saveShared(ctx context.Context, lines []transfer.Line) error {
+	var bases []transfer.Base
+	for _, l := range lines {
+		bases = append(bases, l.Bases...)
+	}
+	if err := b.saveBases(ctx, bases); err != nil {
+		return err
+	}
+	for _, l := range lines {
+		if saved, ok := b.closed[l.ID]; ok && saved.Mends != l.Mends {
+			return fmt.Errorf("%w: %s was mended", errBeginAgain, l.Ref) // Refs that are saved go by the old order.
+		}
+		if h := b.private[l.ID]; h != nil && b.shared[l.ID] == nil {
+			b.shared[l.ID] = &holding{ref: h.ref, mends: h.mends, slices: slices.Clip(h.slices)}
+		}
+	}
+	lines = slices.DeleteFunc(lines, func(l transfer.Line) bool { return b.lends(l.AsBase()) })
+	if err := b.copyLines(ctx, b.shared, lines); err != nil {
+		return err
+	}
+	for _, l := range lines {
+		if b.shared.have(l) && b.lendsAll(l.Bases) {
+			b.closed[l.ID] = l
+		}
+	}
+	return nil
+}
+
+// copyLines copies what the store lacks of some lines, until it has each, or the line has gone.
+func (b *run) copyLines(ctx context.Context, into holdings, lines []transfer.Line) error {
+	gone := map[line.ID]bool{}
+	for {
+		var wants []transfer.Want
+		err := retry(ctx, func() error {
+			wants = nil
+			for _, l := range lines {
+				if !gone[l.ID] && !into.have(l) {
+					last := into.of(l).last()
+					wants = append(wants, transfer.Want{Line: l, After: last.Last, Root: last.Root})
+				}
+			}
+			return b.copySlices(ctx, into, wants, gone)
+		})
+		if err != nil || len(wants) == 0 {
+			return err
+		}
+	}
+}
+
+// copySlices copies the next slice of each line that is wanted, in one call.
+func (b *run) copySlices(ctx context.Context, into holdings, wants []transfer.Want, gone map[line.ID]bool) error {
+	if len(wants) == 0 {
+		return nil
+	}
+	request := message(transfer.For[[]transfer.Want]{Repo: b.subject.Repo, Body: wants})
+	return b.send(ctx, transfer.ReadSlices, request, func(answer *transfer.Reader) error {
+		for _, want := range wants {
+			var outcome transfer.Outcome
+			err := answer.Chunks(b.writer)
+			spans := b.writer.endRun()
+			if err == nil {
+				err = answer.Message(&outcome)
+			}
+			if err == nil && !outcome.Gone {
+				err = b.note(ctx, into.of(want.Line), want.Line, outcome, spans)
+			}
+			if err != nil {
+				return err
+			}
+			gone[want.Line.ID] = outcome.Gone
+		}
+		return nil
+	})
+}
+
+// note takes in what became of a want whose line is still there.
+func (b *run) note(ctx context.Context, h *holding, l transfer.Line, outcome transfer.Outcome, spans []span) error {
+	switch {
+	case outcome.Lasting:
+		return backoff.Permanent(errors.New(outcome.Failure))
+	case outcome.Failure != "":
+		return errors.New(outcome.Failure)
+	case outcome.Differs && h.checked:
+		return backoff.Permanent(fmt.Errorf("%w: the history of %s was changed", errBeginAgain, l.Ref))
+	case outcome.Differs:
+		h.slices = nil
+		return nil
+	}
+	b.check(h)
+	if outcome.Slice != nil {
+		h.slices = append(h.slices, savedSlice{*outcome.Slice, spans})
+		b.Bytes.Add(outcome.Slice.Size)
+		b.Copied.Add(outcome.Slice.Size)
+	}
+	return backoff.Permanent(b.checkpointIfDue(ctx))
+}
+
+// check notes that a holding's slices are the cluster's.
+func (b *run) check(h *holding) {
+	if !h.checked {
+		h.checked = true
+		b.Bytes.Add(sizeOf(h.slices))
+	}
+}

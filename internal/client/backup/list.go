@@ -1,0 +1,120 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/support/ahead"
+)
+
+var errNone = errors.New("there is no finished backup there")
+
+// Listed is a backup, and what is known to be wrong with it.
+type Listed struct {
+	Summary
+	Problems []string `json:"problems,omitempty"`
+}
+
+// List returns the finished backups, oldest first. It reads only their manifests.
+func List(ctx context.Context, store Store) ([]Listed, error) {
+	ids, err := listManifests(ctx, store, backupsDir)
+	listed := make([]Listed, len(ids))
+	for i, id := range ids {
+		m, err := readManifest(ctx, store, manifestPath(backupsDir, id))
+		listed[i].Summary, listed[i].ID = m.Summary, id
+		if err := listed[i].note(err); err != nil {
+			return nil, err
+		}
+	}
+	return listed, err
+}
+
+// note takes damage as a problem, and returns any other error.
+func (l *Listed) note(err error) error {
+	if damage, is := errors.AsType[*DamageError](err); is {
+		l.Problems = append(l.Problems, damage.File+" "+damage.Problem)
+		return nil
+	}
+	return err
+}
+
+// choose returns the ids of all the finished backups, or of the one that was asked for, by its id or its number.
+func choose(ctx context.Context, store Store, asked string) ([]string, error) {
+	ids, err := listManifests(ctx, store, backupsDir)
+	if err == nil && len(ids) == 0 {
+		err = errNone
+	}
+	if err != nil || asked == "" {
+		return ids, err
+	}
+	ids = slices.DeleteFunc(ids, func(id string) bool {
+		return !strings.HasPrefix(strings.TrimLeft(id, "0")+"-", strings.TrimLeft(asked, "0")+"-")
+	})
+	if len(ids) != 1 {
+		return nil, fmt.Errorf("%.40q is not the id of one backup there; `coppice backups list` shows them", asked)
+	}
+	return ids, nil
+}
+
+// openWhole opens the backup that was asked for, or else the latest, unless one of its files is missing.
+func openWhole(ctx context.Context, store Store, asked string) (*snapshot, error) {
+	ids, err := choose(ctx, store, asked)
+	if err != nil {
+		return nil, err
+	}
+	s, err := open(ctx, store, backupsDir, ids[len(ids)-1])
+	if err != nil {
+		return nil, err
+	}
+	present, err := store.List(ctx, dataDir)
+	if err != nil {
+		return nil, err
+	}
+	return s, checkPresent(s.files, present)
+}
+
+// Verify reads every file of the backup with an id, or else of every backup, and reads each once. It needs no cluster.
+func (j *Job) Verify(ctx context.Context, id string) ([]Listed, error) {
+	ids, err := choose(ctx, j.Store, id)
+	verified, verdicts := make([]Listed, len(ids)), map[string]error{}
+	for i := 0; i < len(ids) && err == nil; i++ {
+		verified[i].ID = ids[i]
+		err = verified[i].note(j.verify(ctx, &verified[i], verdicts))
+	}
+	return verified, err
+}
+
+func (j *Job) verify(ctx context.Context, listed *Listed, verdicts map[string]error) error {
+	s, err := open(ctx, j.Store, backupsDir, listed.ID)
+	if err != nil {
+		return err
+	}
+	listed.Summary = s.Summary
+	names := slices.Sorted(maps.Keys(s.files))
+	var due []file
+	for _, name := range names {
+		if _, known := verdicts[name]; !known {
+			due = append(due, s.files[name])
+			j.TotalBytes.Add(s.files[name].Size)
+		}
+	}
+	check := func(ctx context.Context, f file) (file, error) {
+		_, err := f.read(ctx, j.Store)
+		return f, err
+	}
+	for f, err := range ahead.Load(ctx, readAhead, due, func(f file) int64 { return f.Size }, check) {
+		if err != nil && !isDamage(err) {
+			return err
+		}
+		verdicts[f.Name] = err
+		j.Bytes.Add(f.Size)
+	}
+	for _, name := range names {
+		_ = listed.note(verdicts[name]) // It is damage, or nothing.
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/maintain/transfer"
+	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// logBatchBytes is how much of the log a restore sends at once. Each batch costs a swap in every slot.
+var logBatchBytes = limit.Of(16<<20, 1<<10)
+
+// saveLog saves the entries that have left the refs' own records. It comes after those, as the entries travel.
+func (b *run) saveLog(ctx context.Context) error {
+	listing := transfer.LogListing{Repo: b.subject.Repo, Has: slices.Collect(maps.Keys(b.earlier.log))}
+	for {
+		page, err := call(ctx, b.Job, transfer.ReadLog, listing)
+		if err != nil || page.Next == "" {
+			return err
+		}
+		var pieces []logPiece
+		for _, read := range page.Pieces {
+			piece, had := b.earlier.log[read.ID]
+			if !had {
+				if _, err := b.writer.Write(read.Rows); err != nil {
+					return err
+				}
+				piece = logPiece{read.ID, b.writer.endRun()}
+				b.Copied.Add(int64(len(read.Rows)))
+			}
+			pieces = append(pieces, piece)
+			useSpans(b.used, piece.Spans)
+		}
+		addPage(ctx, b, partLog, pieces)
+		if err := b.checkpointIfDue(ctx); err != nil {
+			return err
+		}
+		listing.After = page.Next
+	}
+}
+
+// logEnds says where each ref's log is to end. The log was read after the refs, and may tell of updates that they lack.
+// So a restore takes the entries from before the backup began, and any others that come before a ref's own log tail.
+type logEnds struct {
+	began time.Time
+	// later holds, by the hash of a ref's name, the start of each log tail that is after began.
+	later map[uint64]int64
+}
+
+var nameSeed = maphash.MakeSeed()
+
+func (e logEnds) note(ref transfer.Ref) {
+	if from, continues := reflog.Continues(ref.LogTail); continues && from.After(e.began) {
+		e.later[maphash.String(nameSeed, ref.Line.Ref)] = from.UnixMicro()
+	}
+}
+
+func (e logEnds) of(ref string) time.Time {
+	if end, ok := e.later[maphash.String(nameSeed, ref)]; ok {
+		return time.UnixMicro(end)
+	}
+	return e.began
+}
+
+// restoreLog sends all of it again if it is resumed, which readers of the log allow for.
+func (r *restore) restoreLog(ctx context.Context) error {
+	var batch []span
+	var size int64
+	send := func() error {
+		var saved bytes.Buffer
+		if err := copySpans(ctx, r.Store, &saved, batch); err != nil {
+			return err
+		}
+		batch, size = nil, 0
+		rows, err := reflog.Until(saved.Bytes(), r.logEnds.of)
+		if err == nil && len(rows) > 0 {
+			_, err = call(ctx, r.Job, transfer.WriteLog, transfer.For[[]byte]{Repo: r.target.Repo, Body: rows})
+		}
+		return err
+	}
+	for piece, err := range entries[logPiece](ctx, r.from, partLog) {
+		for _, s := range piece.Spans {
+			batch, size = append(batch, s), size+s.Size
+		}
+		if err == nil && size >= int64(logBatchBytes) {
+			err = send()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return send()
+}

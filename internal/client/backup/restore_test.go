@@ -1,0 +1,175 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/maintain/transfer"
+	"coppice.dev/coppice/internal/repo/refdb"
+)
+
+func TestDamageToAnyFileIsNamedAndNothingIsServed(t *testing.T) {
+	ctx, w, store := t.Context(), sample(t), folder(t.TempDir())
+	w.backup(store)
+	files := must(store.List(ctx, dataDir))
+	maps.Copy(files, must(store.List(ctx, backupsDir)))
+	var repo string
+	for name := range files {
+		repo = newName("")
+		sound := must(store.Get(ctx, name, 0, whole))
+		flipped := bytes.Clone(sound)
+		flipped[len(sound)/2] ^= 1
+		for _, damaged := range [][]byte{flipped, sound[:len(sound)-1]} {
+			check(store.Put(ctx, name, damaged))
+			if _, err := w.job(store, repo).Restore(ctx, ""); !isDamage(err) || !strings.Contains(err.Error(), name) {
+				t.Fatalf("restoring with %s damaged: %v", name, err)
+			}
+			if problems := must(w.job(store, "").Verify(ctx, ""))[0].Problems; len(problems) != 1 || !strings.Contains(problems[0], name) {
+				t.Errorf("verifying with %s damaged: %q", name, problems)
+			}
+			if w.catalog.State().RepoNamed(repo) != nil {
+				t.Fatal("the repository is served")
+			}
+		}
+		check(store.Put(ctx, name, sound))
+	}
+	must(w.job(store, repo).Restore(ctx, ""))
+	w.checked(repo).wantTips(w.tips())
+}
+
+func TestAnInterruptedRestoreResumes(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	w.backup(store)
+	w.at(transfer.WriteLog.Name, 0, func() error { return errCut })
+	if _, err := w.job(store, "copy").Restore(t.Context(), ""); !errors.Is(err, errCut) {
+		t.Fatal(err)
+	}
+	w.at(transfer.Finish.Name, 0, func() error { return errCut })
+	for _, want := range []error{errCut, nil} {
+		job := w.job(store, "copy")
+		if _, err := job.Restore(t.Context(), ""); !errors.Is(err, want) || job.Copied.Load() != 0 {
+			t.Fatalf("after sending %d bytes of history again: %v", job.Copied.Load(), err)
+		}
+	}
+	restored := w.checked("copy")
+	restored.wantTips(w.tips())
+	if got, want := len(restored.log("busy")), len(w.log("busy")); got != want {
+		t.Errorf("the log has %d entries, and should have %d", got, want)
+	}
+}
+
+func TestARestoreOfANewerBackupKeepsNothingOfAnInterruptedOne(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	w.backup(store)
+	w.at(transfer.Finish.Name, 0, func() error { return errCut })
+	if _, err := w.job(store, "copy").Restore(t.Context(), ""); !errors.Is(err, errCut) {
+		t.Fatal(err)
+	}
+	w.remove("hotfix")
+	w.backup(store)
+	must(w.job(store, "copy").Restore(t.Context(), ""))
+	w.checked("copy").wantTips(w.tips())
+	if w.catalog.State().LastHidden("copy", cluster.Purging) == nil {
+		t.Error("the first restore's space does not come back")
+	}
+}
+
+type frozenCatalog struct {
+	cluster.Catalog
+	state *cluster.State
+}
+
+func (c frozenCatalog) State() *cluster.State { return c.state }
+
+func TestAWriteOfARestoreThatComesAfterItsEndIsFenced(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	w.backup(store)
+	var paused *refdb.DB
+	w.at(transfer.Finish.Name, 0, func() error {
+		paused = refdb.New(w.Refs, w.Index, frozenCatalog{w.catalog, w.catalog.State()})
+		return nil
+	})
+	restored := w.restore(store)
+	record := *restored.Record(full("pointer"))
+	restored.remove("pointer")
+	record.Version = 0
+	if err := paused.RestoreRef(t.Context(), restored.Repo.ID, record, nil); !errors.Is(err, refdb.ErrOutdated) {
+		t.Errorf("a paused node brought back a deleted ref: %v", err)
+	}
+}
+
+func TestARestoredRefHasItsTimeToLiveAfresh(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	check(w.catalog.UpdateRepo(t.Context(), "demo", func(repo *cluster.Repo) error {
+		repo.Rules = []cluster.Rule{{Refs: "refs/heads/hot*", TTL: time.Hour}}
+		return nil
+	}))
+	w.backup(store)
+	restored := w.restore(store)
+	for branch, kept := range map[string]bool{"hotfix": false, "release": true} {
+		if got := restored.Record(full(branch)).Time; got.Equal(w.Record(full(branch)).Time) != kept {
+			t.Errorf("%s has the time %v", branch, got)
+		}
+	}
+}
+
+func TestSavedCredentialsOpenTheRestoredRepositoryAndNoOther(t *testing.T) {
+	ctx, w, elsewhere, store := t.Context(), newWorld(t), newWorld(t), folder(t.TempDir())
+	second := must(w.catalog.CreateRepo(ctx, cluster.NewRepo("second")))
+	for name, grant := range map[string]auth.Grant{
+		"both":  {Access: auth.Write, Repos: []cluster.RepoID{w.Repo.ID, second.ID}},
+		"taken": {Access: auth.Read, Repos: []cluster.RepoID{w.Repo.ID}},
+		"other": {Access: auth.Read, Repos: []cluster.RepoID{second.ID}},
+		"admin": {Access: auth.Admin},
+	} {
+		check(w.catalog.AddCredential(ctx, auth.NewToken("secret-"+name, name, grant)))
+	}
+	check(elsewhere.catalog.AddCredential(ctx, auth.NewToken("its own", "taken", auth.Grant{Access: auth.Admin})))
+	jobs := []*Job{w.job(store, "demo"), w.job(store, "copy"), elsewhere.job(store, "copy")}
+	for _, job := range jobs {
+		job.Credentials = true
+	}
+	must(jobs[0].Backup(ctx))
+	must(jobs[1].Restore(ctx, ""))
+	must(jobs[2].Restore(ctx, ""))
+	must(elsewhere.job(store, "bare").Restore(ctx, ""))
+	opens := func(in *world, token, repo string) bool {
+		c := in.catalog.Credential(auth.NewToken("secret-"+token, "", auth.Grant{}).ID)
+		return c != nil && c.Allows(in.catalog.State().Repos[repo].ID, auth.Read)
+	}
+	for _, c := range []struct {
+		in          *world
+		token, repo string
+		want        bool
+	}{
+		{w, "both", "copy", true}, {w, "both", "second", true}, {w, "other", "copy", false},
+		{elsewhere, "both", "copy", true}, {elsewhere, "both", "demo", false}, {elsewhere, "both", "bare", false},
+		{elsewhere, "other", "copy", false}, {elsewhere, "admin", "copy", false}, {elsewhere, "taken", "copy", false},
+	} {
+		if opens(c.in, c.token, c.repo) != c.want {
+			t.Errorf("%s opens %s: %v (in the same cluster: %v)", c.token, c.repo, !c.want, c.in == w)
+		}
+	}
+	if len(elsewhere.warnings) != 1 || !strings.Contains(elsewhere.warnings[0], "taken") {
+		t.Errorf("the warnings are %q", elsewhere.warnings)
+	}
+}
+
+func TestAPartFromALaterReleaseIsKeptButNotRestored(t *testing.T) {
+	ctx, w, store := t.Context(), sample(t), folder(t.TempDir())
+	w.backup(store)
+	s := must(openWhole(ctx, store, ""))
+	s.Parts["lfs"], s.Parts[partLog] = s.Parts[partLog], nil
+	check(s.write(ctx, store, backupsDir))
+	if _, err := w.job(store, "copy").Restore(ctx, ""); err == nil || !strings.Contains(err.Error(), "upgrade") {
+		t.Errorf("restoring: %v", err)
+	}
+	must(Prune(ctx, store, 1))
+	must(openWhole(ctx, store, ""))
+}

@@ -1,0 +1,34 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/clock"
+)
+
+// RestoreCredential lets a credential from a backup open one repository. If the cluster has that very credential, it
+// keeps the others that it opens. Otherwise this is AddCredential.
+func (c *Catalog) RestoreCredential(ctx context.Context, saved auth.Credential, repo cluster.RepoID) error {
+	var present bool
+	err := c.serially(ctx, func(*cluster.State) ([]row, error) {
+		stored := c.Credential(saved.ID)
+		present = stored != nil && sameRights(stored.Grant, saved.Grant)
+		if !present || slices.Contains(stored.Repos, repo) {
+			return nil, nil
+		}
+		wider := *stored
+		wider.Repos = append(slices.Clone(stored.Repos), repo)
+		return []row{credentialRow(wider)}, nil
+	})
+	if present || err != nil {
+		return err
+	}
+	// It is a new issue, so the tokens that it minted stay dead. Their revocations were not saved.
+	saved.Repos, saved.Created = []cluster.RepoID{repo}, clock.Now().UTC()
+	return c.AddCredential(ctx, saved)
+}
+
+func sameRights(a, b auth.Grant) bool { return a.Access == b.Access && slices.Equal(a.Refs, b.Refs) }

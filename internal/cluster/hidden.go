@@ -1,0 +1,77 @@
+package cluster
+
+import (
+	"fmt"
+	"time"
+)
+
+// Phase says why a repository is hidden.
+//
+//	Restoring --> served <--> Deleted --> Purging --> gone
+//	    +------------------------------------^
+type Phase string
+
+// The phases of a hidden repository.
+const (
+	// Restoring is filled from a backup.
+	Restoring Phase = "restoring"
+	// Deleted is whole, and can be brought back.
+	Deleted Phase = "deleted"
+	// Purging has its records and packs removed by a worker. There is no way back.
+	Purging Phase = "purging"
+)
+
+// Hidden marks a repository that no request can reach. It stays among the State's Repos, so that workers keep its
+// packs safe, but under a name that no other can have.
+type Hidden struct {
+	Phase Phase `json:"phase"`
+	// Name is the one that it had, or is to have. Another repository may take that meanwhile.
+	Name  string    `json:"name"`
+	Since time.Time `json:"since"`
+	// Backup identifies the one that is being restored.
+	Backup string `json:"backup,omitempty"`
+}
+
+// Is reports whether a repository, which may be nil, is hidden in that phase.
+func (r *Repo) Is(phase Phase) bool { return r != nil && r.Hidden != nil && r.Hidden.Phase == phase }
+
+// Served reports whether a repository, which may be nil, is open to requests.
+func (r *Repo) Served() bool { return r != nil && r.Hidden == nil }
+
+// RepoByID returns a repository, hidden or not, or nil.
+func (s *State) RepoByID(id RepoID) *Repo {
+	for _, repo := range s.Repos {
+		if repo.ID == id {
+			return repo
+		}
+	}
+	return nil
+}
+
+// LastHidden returns the repository of a name that was last to enter a phase, or nil.
+func (s *State) LastHidden(name string, phase Phase) (last *Repo) {
+	for _, repo := range s.Repos {
+		if matches := repo.Is(phase) && repo.Hidden.Name == name; !matches {
+			continue
+		}
+		if last == nil || repo.Hidden.Since.After(last.Hidden.Since) {
+			last = repo
+		}
+	}
+	return last
+}
+
+// Hide edits a draft of the State, so that one of its repositories is hidden.
+func (s *State) Hide(repo *Repo, how Hidden) {
+	s.Serve(repo, fmt.Sprint("~", repo.ID))
+	repo.Hidden = &how
+}
+
+// Serve edits a draft of the State, so that a repository is served under a name, which must be free.
+func (s *State) Serve(repo *Repo, name string) {
+	if s.Repos[repo.Name] == repo {
+		delete(s.Repos, repo.Name)
+	}
+	repo.Name, repo.Hidden = name, nil
+	s.Repos[name] = repo
+}

@@ -1,0 +1,148 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// recordsPerPage is how many records one step lists.
+var recordsPerPage = limit.Of(MaxItems, 5)
+
+var errTooMany = refusef("a call may be about %d refs or lines at most", MaxItems)
+
+func (s *Service) describe(ctx context.Context, asked Subject) (Description, error) {
+	if err := s.Catalog.Sync(ctx); err != nil {
+		return Description{}, err
+	}
+	state := s.Catalog.State()
+	if asked.Repo == 0 {
+		named := state.RepoNamed(asked.Name)
+		if named == nil {
+			return Description{}, refusef("there is no repository %.100q; `coppice repo list` shows those there are", asked.Name)
+		}
+		asked.Repo = named.ID
+	}
+	repo, err := s.served(ctx, asked.Repo)
+	if err != nil {
+		return Description{}, err
+	}
+	described := Description{
+		Repo: repo.ID, Name: repo.Name, Trunk: repo.Trunk, Now: clock.Now().UnixMicro(),
+		Origin: cmp.Or(repo.Origin, fmt.Sprint(state.ID, "/", repo.ID)),
+	}
+	if asked.Credentials {
+		described.Credentials = s.readCredentials(repo.ID)
+	}
+	described.Settings, err = json.Marshal(repo)
+	return described, err
+}
+
+// records returns the refs that a Listing asks for, as they are now (I4).
+func (s *Service) records(ctx context.Context, asked Listing) (records []*refdb.Record, _ error) {
+	if _, err := s.served(ctx, asked.Repo); err != nil {
+		return nil, err
+	}
+	if len(asked.Names) > MaxItems {
+		return nil, errTooMany
+	}
+	if len(asked.Names) > 0 {
+		records, errs := s.Store.RefDB.ReadAll(ctx, asked.Repo, asked.Names)
+		return slices.DeleteFunc(records, func(r *refdb.Record) bool { return r == nil || !r.Exists() }), cmp.Or(errs...)
+	}
+	for r, err := range s.Store.RefDB.Records(ctx, refstore.Range{Repo: asked.Repo, After: asked.After, Limit: recordsPerPage}) {
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, r)
+	}
+	return records, nil
+}
+
+func (s *Service) readRefs(ctx context.Context, asked Listing) ([]Ref, error) {
+	records, err := s.records(ctx, asked)
+	refs := make([]Ref, len(records))
+	for i, r := range records {
+		refs[i] = refOf(r)
+	}
+	return refs, err
+}
+
+func (s *Service) measure(ctx context.Context, asked Listing) (Measurement, error) {
+	records, err := s.records(ctx, asked)
+	if err != nil {
+		return Measurement{}, err
+	}
+	m, shared := Measurement{Refs: int64(len(records)), Shared: map[line.ID]int64{}}, map[line.Name]bool{}
+	for _, r := range records {
+		m.Last = r.Ref()
+		if r.Line.Shared() {
+			shared[r.Line.Name] = true
+		} else {
+			m.Bytes += line.Size(r.Line.Packs)
+		}
+		for _, base := range r.Line.Bases {
+			shared[base.Name] = true
+		}
+	}
+	lenders, err := s.Store.RefDB.RemainingLines(ctx, asked.Repo, slices.Collect(maps.Keys(shared)))
+	for _, r := range lenders {
+		m.Shared[r.Line.ID] = r.Line.Bytes(r.Line.Visible())
+	}
+	return m, err
+}
+
+// readLines returns the lines that some bases are on, as they are now. It leaves out any that no longer has its base.
+func (s *Service) readLines(ctx context.Context, asked For[[]Base]) (lines []Line, _ error) {
+	repo, err := s.served(ctx, asked.Repo)
+	if err != nil {
+		return nil, err
+	}
+	if len(asked.Body) > MaxItems {
+		return nil, errTooMany
+	}
+	names := make([]line.Name, len(asked.Body))
+	for i, base := range asked.Body {
+		names[i] = line.Name{Ref: base.Ref, ID: base.ID}
+	}
+	records, errs := s.Store.RefDB.Lines(ctx, repo.ID, names)
+	for i, base := range asked.Body {
+		var l *line.Line
+		if err = errs[i]; err == nil {
+			l, err = lent(ctx, s.Store.NewReader(repo).Open(records[i].Line), base.Position)
+		}
+		if err == nil {
+			lines = append(lines, lineOf(l))
+		} else if !errors.Is(err, refdb.ErrNoLine) {
+			return nil, err
+		}
+	}
+	return lines, nil
+}
+
+// lent returns a line with as much visible as is closed, which must be at least a prefix that some ref borrows.
+func lent(ctx context.Context, l *objectdb.Line, borrowed line.Position) (*line.Line, error) {
+	if !l.Shared() || l.Len() < borrowed {
+		return nil, refdb.ErrNoLine
+	}
+	sound, err := l.Unsevered(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if sound.Visible() >= borrowed {
+		return sound.Line, nil
+	}
+	root, err := l.Root(ctx, borrowed) // A slow push borrowed it just as it was being hidden.
+	return l.Hide(root.Needs), err
+}

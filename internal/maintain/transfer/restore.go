@@ -1,0 +1,75 @@
+package transfer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/clock"
+)
+
+func errTaken(name string) error {
+	return refusef("the repository %s already exists; restore under another name, or first rename or delete that one", name)
+}
+
+// begin makes a hidden repository, or finds the one that an interrupted restore of the same backup left. It gives up
+// an interrupted restore of another.
+func (s *Service) begin(ctx context.Context, plan Plan) (Restore, error) {
+	plan.Name = cluster.StoredRepoName(plan.Name)
+	var settings cluster.Repo
+	if err := errors.Join(cluster.CheckRepoName(plan.Name), json.Unmarshal(plan.Settings, &settings)); err != nil {
+		return Restore{}, Refusal(err.Error())
+	}
+	var resumed bool
+	err := s.Catalog.Update(ctx, func(state *cluster.State) error {
+		if state.RepoNamed(plan.Name) != nil {
+			return errTaken(plan.Name)
+		}
+		earlier := state.LastHidden(plan.Name, cluster.Restoring)
+		resumed = earlier != nil && earlier.Hidden.Backup == plan.Backup
+		if earlier != nil && !resumed {
+			earlier.Hidden.Phase = cluster.Purging
+		}
+		return nil
+	})
+	if err == nil && !resumed {
+		settings.Name, settings.Origin = plan.Name, plan.Origin
+		settings.Hidden = &cluster.Hidden{Phase: cluster.Restoring, Name: plan.Name, Since: clock.Now(), Backup: plan.Backup}
+		_, err = s.Catalog.CreateRepo(ctx, settings)
+	}
+	if refusal, refused := errors.AsType[catalog.Refusal](err); refused {
+		return Restore{}, Refusal(refusal.Error())
+	} else if err != nil {
+		return Restore{}, err
+	}
+	state := s.Catalog.State()
+	repo := state.LastHidden(plan.Name, cluster.Restoring)
+	if repo == nil || repo.Hidden.Backup != plan.Backup {
+		return Restore{}, errOvertaken
+	}
+	return Restore{Repo: repo.ID, Resumed: resumed, Recovered: state.Recovered}, nil
+}
+
+// finish serves the repository, and stops any write of the restore that is still on its way.
+func (s *Service) finish(ctx context.Context, restore Restore) (none struct{}, _ error) {
+	err := s.Catalog.Update(ctx, func(state *cluster.State) error {
+		switch repo := state.RepoByID(restore.Repo); {
+		case repo.Served(): // This is a repeat.
+		case !repo.Is(cluster.Restoring):
+			return errOvertaken
+		case state.RepoNamed(repo.Hidden.Name) != nil:
+			return errTaken(repo.Hidden.Name)
+		case state.Recovered != restore.Recovered:
+			return refusef("a shard was recovered meanwhile, and may have lost some refs; run the same command again")
+		default:
+			state.Serve(repo, repo.Hidden.Name)
+		}
+		return nil
+	})
+	if err != nil {
+		return none, err
+	}
+	return none, s.Store.RefDB.Enforce(ctx, s.Catalog.State().Revision)
+}

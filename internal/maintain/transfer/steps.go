@@ -1,0 +1,149 @@
+package transfer
+
+import (
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+)
+
+// Step is a call that takes one message and gives one.
+type Step[In, Out any] struct{ Name string }
+
+// The steps of a backup.
+var (
+	Describe     = Step[Subject, Description]{"describe"}
+	Measure      = Step[Listing, Measurement]{"measure"}
+	ReadRefs     = Step[Listing, []Ref]{"read-refs"}
+	ReadLines    = Step[For[[]Base], []Line]{"read-lines"}
+	ReadLog      = Step[LogListing, LogPage]{"read-log"}
+	ReadLandings = Step[Listing, []Landing]{"read-landings"}
+)
+
+// The steps of a restore.
+var (
+	Begin            = Step[Plan, Restore]{"begin"}
+	Progress         = Step[For[[]Item], []Restored]{"progress"}
+	WriteLog         = Step[For[[]byte], struct{}]{"write-log"}
+	WriteLandings    = Step[For[[]Landing], struct{}]{"write-landings"}
+	WriteCredentials = Step[For[[][]byte], []string]{"write-credentials"}
+	Finish           = Step[Restore, struct{}]{"finish"}
+)
+
+// The steps that stream.
+const (
+	// ReadSlices takes a For[[]Want]. It answers each Want with the chunks of at most one slice, and then an Outcome.
+	ReadSlices = "read-slices"
+	// WriteLines takes a For[[]Item], and then the bytes of all their slices. It answers with an empty message.
+	WriteLines = "write-lines"
+)
+
+// MaxItems bounds the refs or lines of one call (I7).
+const MaxItems = 4096
+
+// For is a request about one repository. An id outlasts a change of name.
+type For[T any] struct {
+	Repo cluster.RepoID
+	Body T
+}
+
+// Subject names the repository to back up, by Repo if that is set.
+type Subject struct {
+	Name        string
+	Repo        cluster.RepoID
+	Credentials bool
+}
+
+// Description is what the catalog has of a repository.
+type Description struct {
+	Repo        cluster.RepoID
+	Name, Trunk string
+	// Origin is the same for a repository and for all that are restored from it.
+	Origin string
+	// Now is the cluster's time, in microseconds.
+	Now int64
+	// Settings is the cluster.Repo, and each of Credentials an auth.Credential, as JSON.
+	Settings    []byte
+	Credentials [][]byte
+}
+
+// Listing asks for the next records after a name, of which there are none at the end, or for the refs of Names that exist.
+type Listing struct {
+	Repo  cluster.RepoID
+	After string
+	Names []string
+}
+
+// Measurement counts the next refs of a Listing, up to Last.
+type Measurement struct {
+	Refs int64
+	Last string
+	// Bytes is the size of their private lines, and Shared that of each shared line which they rest on.
+	Bytes  int64
+	Shared map[line.ID]int64
+}
+
+// Want asks for the next slice of a line, of which the caller has After positions, the last with that Root.
+type Want struct {
+	Line  Line
+	After line.Position
+	Root  object.ID
+}
+
+// Outcome ends the answer to a Want. Unless it has a Slice, any chunks before it count for nothing. If it says nothing at
+// all, the caller has the whole line.
+type Outcome struct {
+	Slice *Slice `cbor:",omitempty"`
+	// Gone says that the line is no longer as it was described, and Differs that it has another root at After.
+	Gone    bool `cbor:",omitempty"`
+	Differs bool `cbor:",omitempty"`
+	// Failure ends the whole answer. It is Lasting if no repeat would do better.
+	Failure string `cbor:",omitempty"`
+	Lasting bool   `cbor:",omitempty"`
+}
+
+// LogListing asks for the ref log that is kept outside the refs' own records, from after a key.
+type LogListing struct {
+	Repo  cluster.RepoID
+	After string
+	// Has are the ids of the pieces whose rows need not be sent.
+	Has []string
+}
+
+// LogPage answers a LogListing. Next is empty at the end.
+type LogPage struct {
+	Pieces []LogPiece
+	Next   string
+}
+
+// LogPiece is some rows of the ref log. One that has an ID never changes.
+type LogPiece struct {
+	ID   string
+	Rows []byte
+}
+
+// Plan asks for a backup to be restored under a name.
+type Plan struct {
+	Name, Backup, Origin string
+	Settings             []byte
+}
+
+// Restore is one that has begun.
+type Restore struct {
+	Repo cluster.RepoID
+	// Resumed says that an earlier command began it.
+	Resumed bool
+	// Recovered is that of the cluster.State. If it changes, records that were written may have been lost.
+	Recovered cluster.Epoch
+}
+
+// Item is a record to restore: a ref, or with no Tip, a shared line. Slices are those that it still lacks.
+type Item struct {
+	Ref    Ref
+	Slices []Slice
+}
+
+// Restored says how much of an Item is there.
+type Restored struct {
+	Exists bool
+	Length line.Position
+}

@@ -1,0 +1,190 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// IsRef is false for a shared line.
+func (item Item) IsRef() bool { return !item.Ref.Tip.IsZero() }
+
+func (item Item) size() (bytes int64) {
+	for _, slice := range item.Slices {
+		bytes += slice.Size
+	}
+	return bytes
+}
+
+// check refuses an item that would make no sound record.
+func (item Item) check() error {
+	l := item.Ref.Line
+	if !strings.HasPrefix(l.Ref, "refs/") || strings.Contains(l.Ref, "\x00") {
+		return refusef("%.100q is not the name of a ref", l.Ref)
+	}
+	borrowsAll := item.IsRef() && (l.Shared() || l.Length == 0)
+	fits, end := borrowsAll == (len(item.Slices) == 0), l.Length
+	for _, slice := range slices.Backward(item.Slices) {
+		holdsSome := slice.After < slice.Last && slice.Size > 0
+		fits, end = fits && holdsSome && slice.Last == end, slice.After
+	}
+	if !fits || item.size() < 0 {
+		return refusef("the slices of %s do not make up its line", l.Ref)
+	}
+	return nil
+}
+
+func (s *Service) progress(ctx context.Context, asked For[[]Item]) ([]Restored, error) {
+	if len(asked.Body) > MaxItems {
+		return nil, errTooMany
+	}
+	refs, names := make([]string, len(asked.Body)), make([]line.Name, len(asked.Body))
+	for i, item := range asked.Body {
+		refs[i], names[i] = item.Ref.Line.Ref, item.Ref.Line.Name()
+	}
+	var records []*refdb.Record
+	var errs []error
+	if slices.ContainsFunc(asked.Body, Item.IsRef) { // A call is about refs or about shared lines.
+		records, errs = s.Store.RefDB.ReadAll(ctx, asked.Repo, refs)
+	} else {
+		records, errs = s.Store.RefDB.Lines(ctx, asked.Repo, names)
+	}
+	restored := make([]Restored, len(records))
+	for i, r := range records {
+		if errs[i] != nil && !errors.Is(errs[i], refdb.ErrNoLine) {
+			return nil, errs[i]
+		}
+		if r != nil && r.Line != nil {
+			restored[i] = Restored{true, r.Line.Len()}
+		}
+	}
+	return restored, nil
+}
+
+func (s *Service) writeLines(ctx context.Context, in *Reader, out *Writer) error {
+	var asked For[[]Item]
+	if err := in.Message(&asked); err != nil {
+		return err
+	}
+	repo, err := s.restoring(ctx, asked.Repo)
+	if err != nil {
+		return err
+	}
+	writing, ctx := errgroup.WithContext(ctx)
+	writing.SetLimit(heldAtOnce.Items)
+	room := semaphore.NewWeighted(heldAtOnce.Bytes)
+	take := func(item Item) error {
+		size := item.size()
+		if err := item.check(); err != nil {
+			return err
+		} else if size > heldBytes {
+			return s.writeItem(ctx, repo, item, in)
+		}
+		if err := room.Acquire(ctx, size); err != nil {
+			return err
+		}
+		held := make([]byte, size)
+		if _, err := io.ReadFull(in, held); err != nil {
+			return err
+		}
+		writing.Go(func() (err error) {
+			defer panics.Catch(&err)
+			defer room.Release(size)
+			ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+			defer cancel()
+			return s.writeItem(ctx, repo, item, bytes.NewReader(held))
+		})
+		return nil
+	}
+	for i := 0; i < len(asked.Body) && err == nil; i++ {
+		err = take(asked.Body[i])
+	}
+	if err := cmp.Or(writing.Wait(), err); err != nil {
+		return err
+	}
+	out.Message(struct{}{})
+	return out.Flush()
+}
+
+// writeItem stores each slice as a pack, and then names it in the record (I2).
+func (s *Service) writeItem(ctx context.Context, repo *cluster.Repo, item Item, data io.Reader) error {
+	if len(item.Slices) == 0 {
+		return s.createRecord(ctx, repo, item, nil)
+	}
+	for _, slice := range item.Slices {
+		if err := s.writePack(ctx, repo, item, slice, data); err != nil {
+			return fmt.Errorf("restoring the history of %s: %w", item.Ref.Line.Ref, err)
+		}
+	}
+	return nil
+}
+
+var errSpoilt = errors.New("a slice does not match its checksum")
+
+func (s *Service) writePack(ctx context.Context, repo *cluster.Repo, item Item, slice Slice, data io.Reader) error {
+	name, sum := item.Ref.Line.Name(), NewSum()
+	pending := s.Store.RefDB.NewPendingPack(ctx, s.Store.Packs, repo.ID, name.Ref)
+	defer pending.Close()
+	if _, err := io.CopyN(io.MultiWriter(pending, sum), data, slice.Size); err != nil {
+		return err
+	}
+	if sum.Sum32() != slice.Sum {
+		return errSpoilt
+	}
+	if _, err := pending.Commit(); err != nil {
+		return err
+	}
+	if slice.After == 0 {
+		return s.createRecord(ctx, repo, item, pending)
+	}
+	r, err := s.Store.RefDB.RestorePack(ctx, name, pending, slice.After, slice.Last)
+	if err != nil {
+		return err
+	}
+	if run := r.Line.Overflow(); run != nil { // Workers would not keep up (I7).
+		if _, err := s.Store.Compact(ctx, name, run, s.Store.Packs); !errors.Is(err, refdb.ErrOutdated) {
+			return err
+		}
+	}
+	return nil
+}
+
+// createRecord writes an item's record, with its first pack if it has any.
+//
+// A shared line goes into a pin, since the backup may have more of it than its ref had reached when that was read. The
+// ref begins a new line, which borrows its part.
+func (s *Service) createRecord(ctx context.Context, repo *cluster.Repo, item Item, pending *refdb.PendingPack) error {
+	saved := item.Ref.Line
+	if item.IsRef() && saved.Shared() {
+		saved = Line{Ref: saved.Ref, Bases: append([]Base{saved.AsBase()}, saved.Bases...)}
+	}
+	l := saved.withoutPacks()
+	if pending != nil {
+		l = l.Append(pending.Location(), int(item.Slices[0].Last))
+	}
+	if !item.IsRef() {
+		return s.Store.RefDB.RestoreShared(ctx, repo.ID, l, pending)
+	}
+	r := item.Ref.record(l)
+	if saved.Ref == repo.Trunk {
+		r.Line = r.Line.Share()
+	}
+	if repo.RuleFor(saved.Ref).TTL > 0 { // or it might expire as soon as it is back
+		r.Time = clock.Now()
+	}
+	return s.Store.RefDB.RestoreRef(ctx, repo.ID, r, pending)
+}
