@@ -35,6 +35,7 @@ func (s *server) status(ctx context.Context, r request) (catalog.Status, error) 
 	if confirmed := worthAsking && s.confirms(ctx, r); !confirmed {
 		return essentials(status), nil
 	}
+	status.Advice = append(status.Advice, s.adviseOnCrowds(ctx, status.Crowded)...)
 	return status, nil
 }
 
