@@ -25,6 +25,9 @@ No share can end the bug. A node cannot tell N greedy callers from N honest ones
 One token has any number of user names, so for its users N costs nothing. Only pre-emption is left, and it would end honest slow clones for whoever invents names.
 In a listing, a ref counts as its last pusher's, so by reading two tokens can also go on for ever, if one takes over the other's refs.
 
+The wrapper could now end any request, and [connections](../connections.md) are pre-empted so. For memory that was worked through and not built. If a waiter may end a request only of a credential
+with two more permits than its own, the five huge permits take five tokens in place of three, and the users of one token gain nothing. If it may end the slowest, any token can end others' slow clones.
+
 **Cost.** Under such an attack a node may keep an eighth more in each pool, and a fifth huge request. A subject has one huge request at a time on a node.
 A listing can reach eleven twelfths of its ceiling, so a node counts it at every 83rd creation and not every hundredth.
 A reader's fetch reads the index when a gateway first meets an entry, and its filtered fetches do not go to a

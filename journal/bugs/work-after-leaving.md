@@ -12,6 +12,9 @@ What is left is mostly bytes that were ahead of the client's close: 3.8 MB of on
 close sooner. A `100 Continue` before the body did so, and nothing was read. But libgit2 then failed with "unexpected http status code: 100", so
 it was taken out. Nor would it stop an attacker, who can leave the connection open.
 
+The other write is the answer's own header, since a POST of Git's always gets a 200. A small server sent that a second into an upload of 50 MB. Straight from curl it still got
+every byte. Behind nginx 1.22, with or without buffering, it got 4 MB and then nothing, because nginx stops sending a body once it has an answer. That would fail honest pushes, so it was not adopted.
+
 **Cost.** One system call for each read of a streamed body.
 
 **Test.** `TestWhatAClientHasLeftBehindIsNotRead` in `internal/server/gateway`, and `TestWhatAClientHasSentAheadOfItsLeavingIsNotRead`,

@@ -31,16 +31,24 @@ func (r route) proof() gateway.Proof {
 
 func (s *server) status(ctx context.Context, r request) (catalog.Status, error) {
 	status := s.Cluster.Status(ctx)
-	worthAsking := slices.ContainsFunc(status.Groups, func(g catalog.GroupStatus) bool { return g.Leader != "" })
-	if confirmed := worthAsking && s.confirms(ctx, r); !confirmed {
+	if !s.isInTouch(ctx, r, status.Groups) || s.Gateway.Confirm(ctx, r.Call) != nil {
 		return essentials(status), nil
 	}
 	status.Advice = append(status.Advice, s.adviseOnCrowds(ctx, status.Crowded)...)
 	return status, nil
 }
 
-func (s *server) confirms(ctx context.Context, r request) bool {
-	return s.Gateway.Vouch(ctx, r.Call) == nil && s.Gateway.Confirm(ctx, r.Call) == nil
+// isInTouch is the gateway's Vouch, but waits for no group that has just been found to have no leader.
+func (s *server) isInTouch(ctx context.Context, r request, groups []catalog.GroupStatus) bool {
+	switch slices.IndexFunc(groups, func(g catalog.GroupStatus) bool { return g.Leader != "" }) {
+	case -1:
+		return false
+	case 0: // the catalog group
+		if s.Gateway.TryCatchUp(ctx) {
+			return true
+		}
+	}
+	return s.Gateway.Vouch(ctx, r.Call) == nil
 }
 
 // essentials is what it takes to end an outage: which nodes and groups are in what state, and what to do about that.
