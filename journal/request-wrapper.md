@@ -17,9 +17,10 @@ never asked whether the node was cut off.
 
 - **A swap is not charged in the store.** It may repeat one whose outcome is unknown, and "the budget is spent, and nothing was changed" would then be false. A push pays for each ref before it builds.
 - **Memory.** Only the code that has some bytes knows when it lets go of them, so `Hold` and `Release` stay in pairs. So does work that reads nothing, such as a merge.
-- **The index and raw reads of packs** are not metered in their stores. A fetch still counts its own lookups.
+- **Raw reads of packs** are not metered in their store, only what is looked up or inflated there. Most of the rest is a clone, which goes at its client's pace.
 - **Administrators' repairs have no budget.** They push many times in one request, and a push holds some memory until its request ends.
 - **The callbacks of `push.Request`.** `Recheck` runs inside the retries of a swap, and the merge queue has one of its own. To gather the others in an interface would only rename them.
+  To return `Resent` in the results was begun and undone: a landing reports it too, and would have had to carry it through the queue.
 
 ## Cost
 

@@ -21,7 +21,7 @@ var waysIn = map[string][]string{
 		"gateway.run", "forward.Serve",
 		"mergequeue.addWithin", "mergequeue.pushWithin", // A queue is serial, so its changes get less than their requests have.
 	},
-	`\.Authenticate$`: {"gateway.Serve", "gateway.serveHTTP", "gateway.exchange"},
+	`\.authenticate$`: {"gateway.Serve", "gateway.serveHTTP", "gateway.exchange"},
 }
 
 func TestEveryWayInLeadsThroughTheWrapper(t *testing.T) {

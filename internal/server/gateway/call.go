@@ -161,8 +161,8 @@ var errNoToken = Problemf(http.StatusUnauthorized,
 
 var crossOrigin http.CrossOriginProtection
 
-// Authenticate learns who makes an HTTP request.
-func (g *Gateway) Authenticate(c *Call, r *http.Request) (err error) {
+// authenticate learns who makes an HTTP request.
+func (g *Gateway) authenticate(c *Call, r *http.Request) (err error) {
 	user, token, basic := r.BasicAuth()
 	if scheme, value, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		token = value

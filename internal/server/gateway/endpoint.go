@@ -40,7 +40,7 @@ func (g *Gateway) Serve(w http.ResponseWriter, r *http.Request, e Endpoint) {
 		c.limits = &budget.Push
 	}
 	g.serveEndpoint(w, r, e, c, func() error {
-		switch err := g.Authenticate(c, r); {
+		switch err := g.authenticate(c, r); {
 		case err != nil:
 			return err
 		case e.Repo != "":

@@ -90,7 +90,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	x.encoded = strings.HasSuffix(r.Header.Get("Content-Encoding"), "gzip")
 
 	problem := g.serveExchange(ctx, x, func() error {
-		err := g.Authenticate(call, r)
+		err := g.authenticate(call, r)
 		if err == nil {
 			err = g.locate(ctx, call, route.repo, access)
 		}

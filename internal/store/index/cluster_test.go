@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -551,4 +552,14 @@ func TestTheWriterOfAViewWaitsForAnOwnerThatIsOnlySlow(t *testing.T) {
 		rpctest.Eventually(t, "the slow owner has it", stored.Load)
 		return waited
 	})
+}
+
+func TestALookupDrawsOnTheBudget(t *testing.T) {
+	t.Parallel()
+	store := client(nodestest.Start(t, nodestest.Config{Zones: "a", Replicas: 1}))
+	ctx, spent := budget.Start(t.Context(), budget.Request{Limits: budget.Limits{WorkBytes: budget.StepBytes}})
+	defer spent.End()
+	if _, err := store.Get(ctx, key(0), 1); !errors.Is(err, budget.ErrSpent) {
+		t.Errorf("with no budget left, a lookup ended in %v", err)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wire"
 )
@@ -64,6 +65,9 @@ func (c *Client) GetTagged(ctx context.Context, width Width, limit int, keys ...
 func (c *Client) get(
 	ctx context.Context, keys []Key, limit int, unasked []cluster.Node, quorum int, wanted []cluster.Node,
 ) ([]Entry, error) {
+	if err := budget.Work(ctx, len(keys)*budget.ReadBytes); err != nil {
+		return nil, err
+	}
 	asked := getRequest{limit: uint64(max(limit, 0))}
 	for _, key := range keys {
 		asked.keys = append(asked.keys, key.encode())

@@ -8,11 +8,8 @@ import (
 	"coppice.dev/coppice/internal/support/budget"
 )
 
-// The work of reading one key among many, and that of asking every shard.
-const (
-	readWorkBytes = 8 * budget.StepBytes
-	scanWorkBytes = 256 * budget.StepBytes
-)
+// scanWorkBytes is what it costs the cluster to begin a scan of every shard.
+const scanWorkBytes = 256 * budget.StepBytes
 
 // Metered is a Store whose reads draw on the budget of the request that makes them (I7). They may so wait for a core, or
 // fail with budget.ErrSpent. A swap is not charged here, since it may be the repeat of one whose outcome is unknown.
@@ -20,7 +17,7 @@ type Metered struct{ Store }
 
 // Read charges for each key.
 func (m Metered) Read(ctx context.Context, queries ...Query) []Result {
-	if err := charge(ctx, len(queries)*readWorkBytes); err != nil {
+	if err := charge(ctx, len(queries)*budget.ReadBytes); err != nil {
 		return slices.Repeat([]Result{{Err: err}}, len(queries))
 	}
 	return m.Store.Read(ctx, queries...)

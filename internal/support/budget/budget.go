@@ -9,7 +9,7 @@
 //	Keep    bytes in memory until the request ends, however long it waits for its client or a queue
 //	Write   bytes stored
 //
-// The stores draw on it for whatever is read from them: refs and scans (refstore.Metered), lookups, inflation and deltas
+// The stores draw on it for whatever is read from them: refs and scans (refstore.Metered), the index, lookups, inflation and deltas
 // (objectdb), and each object's content (Load). Other code pays only for memory, and for work that reads nothing.
 //
 // Each call fails once its part is spent or the context is done, which ends the work. Bytes that the
@@ -34,6 +34,9 @@ import (
 
 // StepBytes is the work of a step that handles few bytes, such as a lookup in an index.
 const StepBytes = 1 << 10
+
+// ReadBytes is the work of reading one key, among many, from a store.
+const ReadBytes = 8 * StepBytes
 
 // Limits are the size of a budget. A core does about 300 MiB of work in a second.
 type Limits struct {
