@@ -27,9 +27,25 @@ var (
 		},
 	}
 
+	// The group was recovered from A, and D and E joined it. A has been emptied, and B and C know nothing of all that.
+	movedAway = design{
+		watermark: true, voters: 3, members: 5, terms: 2, entries: 3,
+		past: func(w *world) {
+			for _, toggles := range []memberSet{0b110, 0b1000, 0b10000} {
+				w.committed = w.committed.with(entry{recoveredTerm, toggles})
+			}
+			w.members[0].discard()
+			for i := 1; i <= 2; i++ {
+				w.members[i] = member{term: 1, rejoinState: rejoinState{stopped: true}}
+				w.members[i+2] = member{log: w.committed, term: recoveredTerm, applied: w.committed.length}
+			}
+		},
+	}
+
 	// C has been replaced by D, and then B by E. C missed all of that. B stopped as early as it could have.
+	// The old disks' plans are old too, so no one waits for D or E on a plan's word.
 	replacedTwice = design{
-		watermark: true, voters: 3, members: 5, planned: 0b11001,
+		watermark: true, noPlan: true, voters: 3, members: 5, planned: 0b11001,
 		terms: 2, entries: 5, crashes: 1, rollbacks: true, sturdy: 0b11110,
 		past: func(w *world) {
 			w.change(0b11001, 0b1000, 0b100, 0b10000, 0b10)
@@ -80,13 +96,14 @@ func onceTrusting(d *design) { d.onceTrusted = true }
 
 func TestAnOldMembershipLosesNoWrite(t *testing.T) {
 	designs := map[string]design{
-		"a recovery":                  recovered.with(hearsay),
-		"a recovery, once trusting":   recovered.with(onceTrusting),
-		"a second replacement":        replacedTwice.with(hearsay),
-		"a damaged voter of two":      damagedOfTwo.with(hearsay),
-		"two bad disks of five":       twoBad,
-		"two bad disks after growing": grown.with(hearsay),
-		"a setting that was changed":  three.with(watermark, onceTrusting),
+		"a recovery":                        recovered.with(hearsay),
+		"a recovery, once trusting":         recovered.with(onceTrusting),
+		"an old majority and an empty disk": movedAway.with(func(d *design) { d.unattended = true }),
+		"a second replacement":              replacedTwice.with(hearsay),
+		"a damaged voter of two":            damagedOfTwo.with(hearsay),
+		"two bad disks of five":             twoBad,
+		"two bad disks after growing":       grown.with(hearsay),
+		"a setting that was changed":        three.with(watermark, onceTrusting),
 	}
 	if isLong() {
 		maps.Copy(designs, map[string]design{
@@ -123,6 +140,7 @@ func TestEachRuleAboutOldMembershipsIsNeeded(t *testing.T) {
 		"no heed to a learner's log":              recovered.with(func(d *design) { d.noLearners = true }),
 		"trust on a disk's own word":              three.with(watermark, onceTrusting, func(d *design) { d.ownWord = true }),
 		"trust on the word of the known voters":   recovered.with(onceTrusting, func(d *design) { d.votersWord = true }),
+		"no wait beside an empty disk":            movedAway,
 		"four reports of five":                    twoBad.with(func(d *design) { d.allButOneWillDo = true }),
 	})
 }

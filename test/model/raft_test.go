@@ -240,6 +240,7 @@ func search[W comparable](start W, steps func(*W, func(W, func() string)), sough
 }
 
 func (d *design) search(sought func(*world) bool) (worlds int, story []string) {
+	d.verdicts = map[question]verdict{}
 	var current step
 	words := func() string { return current.String() }
 	return search(d.start(), func(w *world, yield func(world, func() string)) {

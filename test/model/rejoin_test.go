@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 )
 
 // This file is the rejoin of internal/cluster/etcdgroup, with the designs that it was chosen from. Collecting the members'
@@ -30,8 +32,10 @@ type design struct {
 	onceTrusted, ownWord, votersWord bool
 	// hearsay lets a stopped member apply an entry of its log that another has applied. With byIndex, any entry at that index will do.
 	hearsay, byIndex bool
-	// trust lets a disk that is not empty start at once. With forgetsEmptiness, so does one that is half rebuilt.
+	// trust is the setting trust-disks. With forgetsEmptiness, a disk that is half rebuilt passes for intact.
 	trust, forgetsEmptiness bool
+	// unattended has no operator. Otherwise one resumes the group without any empty voter, or with majorityWillDo any absent one.
+	unattended bool
 
 	voters                  int
 	terms, entries, crashes uint8
@@ -57,6 +61,8 @@ type design struct {
 	recovered bool
 	// damaged has the leader of two remove B, and then give a vote to the spare, which stands for B's fresh copy.
 	damaged bool
+
+	verdicts map[question]verdict
 }
 
 // rejoinState is what the rejoin adds to a member.
@@ -342,98 +348,13 @@ func (d *design) takeWord(w *world, i int, yield func(step)) {
 	}
 }
 
-// survey is what the reports of some members show.
-type survey struct {
-	// heard have reported, voters are the latest that any of those knows, and withLogs are the voters whose logs count.
-	heard, voters, withLogs memberSet
-	// applied is how much of the log those voters reflect.
-	applied uint8
-}
-
-func (d *design) survey(w *world, heard memberSet) survey {
-	latest, epoch := member{log: w.committed}, uint8(0)
-	for j := range d.size() {
-		if m := &w.members[j]; heard.has(j) {
-			latest.applied, epoch = max(latest.applied, m.applied, m.noted), max(epoch, m.term>>electionBits)
-		}
-	}
-	s := survey{heard: heard, voters: d.votersOf(&latest), applied: latest.applied}
-	for j := range d.size() {
-		m := &w.members[j]
-		outgrown := m.term>>electionBits < epoch ||
-			m.stopped && m.log.length < m.noted ||
-			d.votersOf(m) == 1<<j && m.log.length < latest.applied
-		if (s.voters & heard).has(j) && !m.empty && !outgrown {
-			s.withLogs |= 1 << j
-		}
-	}
-	return s
-}
-
 // isWhole reports whether a set has both member IDs of each node, or neither.
 func (d *design) isWhole(s memberSet) bool { return !d.recovered || s>>1&0b11 == s>>3&0b11 }
-
-// heardEnough reports whether every witness has reported.
-func (d *design) heardEnough(s survey) bool {
-	witnesses, short := s.voters, s.voters.count() < d.planned.count()
-	if d.planForMinority {
-		short = s.voters.count() < d.planned.quorum()
-	}
-	if short && !d.noPlan {
-		witnesses |= d.planned
-	}
-	absent := (witnesses &^ s.heard).count()
-	return absent == 0 || d.allButOneWillDo && absent == 1 || d.majorityWillDo && s.heard.decides(s.voters)
-}
-
-// overtaken reports whether a group that is growing has a learner whose log is better than any voter's, and has a
-// change of membership that no one has applied.
-func (d *design) overtaken(w *world, s survey) bool {
-	best := func(among memberSet) (end entryID) {
-		for j := range d.size() {
-			if among.has(j) && !w.members[j].empty {
-				end = max(end, w.members[j].log.end())
-			}
-		}
-		return end
-	}
-	var changed memberSet
-	for j := range d.size() {
-		for index, e := range w.members[j].log.entries[:w.members[j].log.length] {
-			if e.toggles != 0 && index >= int(s.applied) {
-				changed |= 1 << j
-			}
-		}
-	}
-	return !d.noLearners && s.voters.count() < d.planned.count() && best(s.heard&changed&d.planned&^s.voters) > best(s.withLogs)
-}
-
-// trusted reports whether enough members have reported, and none has a later word than that disks are trusted.
-func (d *design) trusted(w *world, i int, s survey) bool {
-	if d.ownWord {
-		return w.members[i].trusting
-	}
-	for j := range d.size() {
-		if s.heard.has(j) && !w.members[j].trusting && !w.members[j].empty {
-			return false
-		}
-	}
-	return s.withLogs.decides(s.voters) && (d.votersWord || s.withLogs.count() > d.planned.count()/2)
-}
 
 // resume is the way to rejoin when none of those who answer leads.
 func (d *design) resume(w *world, i int, yield func(step)) {
 	m := &w.members[i]
 	if m.empty || d.successor().has(i) {
-		return
-	}
-	trust := func() {
-		next := *w
-		d.rejoin(&next, i, 0, 0, 0)
-		yield(step{next, "is trusted%.0d", i, 0})
-	}
-	if d.trust && !m.incomplete {
-		trust()
 		return
 	}
 	var leaderless memberSet
@@ -446,36 +367,29 @@ func (d *design) resume(w *world, i int, yield func(step)) {
 		if !heard.has(i) || !d.isWhole(heard) {
 			continue
 		}
-		switch s := d.survey(w, heard); {
-		case !s.withLogs.has(i):
-		case d.trusted(w, i, s):
-			trust()
-		case d.heardEnough(s) && !d.overtaken(w, s):
-			d.startWithoutLeader(w, i, s, yield)
+		switch v := d.decide(w, i, heard); {
+		case v.step == etcdgroup.StartOnTrust, d.ownWord && m.trusting:
+			next := *w
+			d.rejoin(&next, i, 0, 0, 0)
+			yield(step{next, "is trusted%.0d", i, 0})
+		case v.step == etcdgroup.Start && (d.watermark || v.isAmongTheBest(w, i)):
+			next := *w
+			d.rejoin(&next, i, v.voters, v.term, v.log)
+			yield(step{next, "starts with no leader, having heard the set %06b", i, int(heard)})
 		}
 	}
 }
 
-func (d *design) startWithoutLeader(w *world, i int, s survey, yield func(step)) {
-	m := &w.members[i]
-	var term uint8
-	var best entryID
-	var ahead int
-	for j := range d.size() {
-		if other := &w.members[j]; s.withLogs.has(j) {
-			term, best = max(term, other.term), max(best, other.log.end())
-			outranks := other.log.end() > m.log.end() || other.log.end() == m.log.end() && j < i
-			if j != i && (!other.stopped || outranks) {
-				ahead++
-			}
+// isAmongTheBest is for designs with no watermark. Only a quorum may start, so that no one is elected without the best log's vote.
+func (v verdict) isAmongTheBest(w *world, i int) bool {
+	m, ahead := &w.members[i], 0
+	for j, other := range w.members {
+		outranks := other.log.end() > m.log.end() || other.log.end() == m.log.end() && j < i
+		if v.withLogs.has(j) && j != i && (!other.stopped || outranks) {
+			ahead++
 		}
 	}
-	// With no watermark, only a quorum may start, so that no one is elected without the best log's vote.
-	if d.watermark || ahead < s.voters.quorum() {
-		next := *w
-		d.rejoin(&next, i, s.voters, term, best)
-		yield(step{next, "starts with no leader, having heard the set %06b", i, int(s.heard)})
-	}
+	return ahead < v.voters.quorum()
 }
 
 // The cases. The last voter is the one that is replaced.
@@ -518,7 +432,8 @@ func TestARejoinLosesNoWrite(t *testing.T) {
 		"three voters":     three.with(watermark, hearsay),
 		"a former member":  former.with(watermark, hearsay),
 		"a deposed leader": five.with(watermark, deposed),
-		"trusted disks":    former.with(watermark, trusting),
+		"resumed without the absent, if no disk is old": three.with(watermark, func(d *design) { d.majorityWillDo, d.rollbacks, d.crashes = true, false, 2 }),
+		"trusted disks": former.with(watermark, trusting),
 	}
 	if isLong() {
 		maps.Copy(designs, map[string]design{
@@ -567,7 +482,7 @@ func TestOtherDesignsLoseWrites(t *testing.T) {
 		"a free vote for itself":   three.with(watermark, func(d *design) { d.noOwnVote = true }),
 		"a majority of reports":    three.with(watermark, func(d *design) { d.majorityWillDo = true }),
 		"trust in an old disk":     three.with(watermark, func(d *design) { d.trust = true }),
-		"trust in half a copy":     former.with(watermark, trusting, func(d *design) { d.forgetsEmptiness = true }),
+		"trust in half a copy":     former.with(watermark, trusting, func(d *design) { d.forgetsEmptiness, d.noNote = true, true }),
 		"hearsay by index alone":   three.with(watermark, hearsay, func(d *design) { d.byIndex = true }),
 		"deafness and five voters": five.with(deaf, deposed),
 	}
