@@ -44,6 +44,12 @@ witness of a recovery. A survey now moves only to a copy that descends from the 
 A recovery epoch is still at least the time in seconds. That keeps a recovery from reusing the revisions and epochs of an earlier one of which no trace
 is within reach. It chooses nothing.
 
+## The model
+
+`test/model` used to search its own copy of the rule, which had drifted: it counted voters where the server counts logs. It now calls `Reports.Decide` and
+`Reports.PlanRecovery`. The larger cases visit about as many states as before (255,568 in the largest, both times), and the searches take about 30 s and not 8.
+So `make test` runs them without the race detector. Two flawed designs passed at first, since the real rule caught each by a second safeguard. Those cases now lack both.
+
 ## What no node can tell
 
 - Every voter's disk is old. That is also a restore from a backup.

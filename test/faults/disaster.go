@@ -25,6 +25,8 @@ var disasters = []fault{
 	{name: "recover-behind", play: disaster{behind: true}.play, loses: true},
 	{name: "recover-wiped", play: disaster{behind: true, wiped: true}.play, loses: true},
 	{name: "recover-majority", play: (*run).recoverMajority},
+	{name: "resume", play: powerCut{}.play},
+	{name: "resume-wiped", play: powerCut{wiped: true}.play},
 	{name: "mend", play: (*run).losePacks, loses: true},
 }
 
@@ -85,7 +87,7 @@ func (d disaster) strike(r *run, survivor, lost []*rig.Node, loss *record.Loss) 
 	if err := starter(lost)(); err != nil {
 		return err
 	}
-	if _, err := r.load.Tips(r.ctx); err != nil {
+	if _, err := r.tips(r.load); err != nil {
 		return r.broke("recovery", err)
 	}
 	loss.Served = r.log.Now()
@@ -259,6 +261,30 @@ func (r *run) losePacks() error {
 	})
 }
 
+// advisesDeletion matches what `coppice status` says of x and x/y, if it can rename neither.
+var advisesDeletion = regexp.MustCompile("`coppice ref delete (\\S+) (\\S+) (\\w+)`")
+
+// tips lists a repository, which is refused while its refs clash. Meanwhile it deletes what `coppice status` says to.
+func (r *run) tips(l *workload.Load) (tips map[string]object.ID, _ error) {
+	err := r.await(r.Timeout, func() (err error) {
+		status, _ := r.cluster.Status(r.ctx, r.cluster.Nodes[0]) // without it, there is no advice
+		for _, words := range advisesDeletion.FindAllStringSubmatch(strings.Join(status.Advice, " "), -1) {
+			tip, err := object.ParseID(words[3])
+			if err == nil && words[1] == l.Repo {
+				_, err = l.Delete(r.ctx, words[2], tip, false)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		ctx, cancel := context.WithTimeout(r.ctx, r.Timeout/4)
+		defer cancel()
+		tips, err = l.Tips(ctx)
+		return err
+	})
+	return tips, err
+}
+
 // mendTimeouts is how many timeouts a repository's rescue may take, which is as many as a repair may.
 const mendTimeouts = 3
 
@@ -300,7 +326,7 @@ var saysSevered = regexp.MustCompile(`that line no longer exists|should have ran
 func (m *mending) try() error {
 	ctx, cancel := context.WithTimeout(m.ctx, mendTimeouts*m.Timeout)
 	defer cancel()
-	tips, err := m.repo.Tips(ctx)
+	tips, err := m.tips(m.repo)
 	clone, cloneErr := m.repo.Clone(ctx)
 	if err := errors.Join(err, cloneErr, m.revive()); err != nil {
 		return err

@@ -45,7 +45,7 @@ func TestEveryFault(t *testing.T) {
 			t.Error("no configuration has that name")
 		}
 	}()
-	disasters := []string{"recover", "recover-behind", "recover-wiped", "recover-majority", "mend"}
+	disasters := []string{"recover", "recover-behind", "recover-wiped", "recover-majority", "resume", "resume-wiped", "mend"}
 	for _, c := range []struct {
 		name            string
 		nodes, replicas int
@@ -69,7 +69,7 @@ func TestEveryFault(t *testing.T) {
 			"bucket-drop", "bucket-flip", "bucket-cut", "bucket-hang", "bucket-slow", "bucket-refuse", "wrong-flags", "blackout",
 		}},
 		{name: "one-zone", nodes: 3, replicas: 3, oneZone: true, only: []string{"wrong-zone", "wipe-in-turn"}},
-		{name: "outages", nodes: 9, replicas: 3, only: []string{"outages"}, replaceAfter: time.Hour},
+		{name: "outages", nodes: 9, replicas: 3, only: []string{"outages", "resume", "resume-wiped"}, replaceAfter: time.Hour},
 		{name: "disasters", nodes: 3, replicas: 3, only: disasters, replaceAfter: time.Hour, light: true},
 		{name: "disasters-six", nodes: 6, replicas: 3, only: disasters, replaceAfter: time.Hour, light: true},
 		{name: "wear", nodes: 6, replicas: 3, light: true, only: []string{
