@@ -63,17 +63,17 @@ func TestWithNoLeaderANodeCatchesUpFromAnothersCopy(t *testing.T) {
 }
 
 func TestStatusFindsAGatewaysCutLinkBeforeTheGatewayHasUsedIt(t *testing.T) {
-	nodes := startCluster(t, 5)
+	nodes := startCluster(t, 4)
+	grouptest.Await(t, "the gateway to follow", nodes[3].follower.following.Load) // Until then it calls every node.
+	nodes = append(nodes, nodes[0].add("unused"))
 	gateway, _ := nodes[3].Self()
 	store, _ := nodes[4].Self()
+	must(nodes[0].cfg.Client.Call(t.Context(), store.Addr, methodPing, encode(struct{}{})))
+	nodes[4].firewalled.Store(true)
 	must(0, nodes[3].Update(t.Context(), func(s *cluster.State) error {
 		editNode(s, gateway.ID, func(n *cluster.Node) { n.Roles = cluster.RoleGateway })
 		return nil
 	}))
-	nodes[3].stop()
-	must(nodes[0].cfg.Client.Call(t.Context(), store.Addr, methodPing, encode(struct{}{})))
-	nodes[4].firewalled.Store(true)
-	nodes[3].start()
 	grouptest.Await(t, "the link to be found cut", func() bool {
 		each(nodes, func(n *testNode) { n.reach.trouble.Store(new("")) })
 		return slices.ContainsFunc(nodes[0].Status(t.Context()).cuts, func(l link) bool { return l.from.ID == gateway.ID && l.to.ID == store.ID })
