@@ -34,6 +34,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [views](views.md): What a large repository lists to each caller.
 - [listings](listings.md): Listing everything but the crowd.
 - [url-forms](url-forms.md): A URL for one branch, and names with owners.
+- [owners](owners.md): Owners in place of views.
 - [named-prefixes](named-prefixes.md): No token chooses what is hidden.
 - [full-views](full-views.md): What full views and fetches of nothing cost.
 

@@ -1,4 +1,4 @@
-# Open in part: a glob that is a remote's last refspec can miss unlisted branches
+# A limit: a glob that is a remote's last refspec can miss unlisted branches
 
 **How it showed.** A remote tracked `release` and then `release*`, and the current branch had no upstream there. A fetch
 lacked `release-1`, and `--prune` dropped it.
@@ -28,4 +28,4 @@ fail would refuse that pull. The remedy is to put the glob first, or to end its 
 unlisted branch it waits for a scan of up to 16 shards instead. With `--prune`, Git drops the tracking refs that it was not shown before it is refused.
 
 **Test.** `glob-in-last-place.txtar`, `glob-in-last-place-unlisted.txtar` and `trunk-shard-down.txtar` in `test/scenarios/testdata`, and
-`TestAGlobInLastPlaceIsShownEveryUnlistedRefOrACanary` in `internal/service/advertise`. `glob-after-all-branches.txtar` is expected to fail.
+`TestAGlobInLastPlaceIsShownEveryUnlistedRefOrACanary` in `internal/service/advertise`. `as-with-hidden-refs.txtar` has what is left, which is the same on Git's own server.

@@ -1,4 +1,4 @@
-# Open: a create-only lease can move the caller's own branch
+# A create-only lease could move the caller's own branch
 
 **How it showed.** A branch has left its pusher's view. The same token and user name push a fast-forward of it with
 `--force-with-lease=NAME:`, and that lands.
@@ -11,11 +11,14 @@ advertisement, and does not send it.
 | `git push origin B:refs/heads/NAME` | `0000... B refs/heads/NAME`, and a pack | land |
 | `git push --force-with-lease=NAME: origin B:refs/heads/NAME` | the same | be refused |
 
-**Fix.** None without refusing ordinary work. Only showing the branch would part the two, and the advertisement comes before the name
+**What was tried.** There is no fix without refusing ordinary work. Only showing the branch would part the two, and the advertisement comes before the name
 is known, so that means showing every branch that the caller has ever pushed, against I7. To refuse every zero old id is exact, and was
 tried. It refused 6%, 57% and 100% of the plain pushes of fleets under one user name: 400 agents at 50 pushes a second, 2,000 at 100, and
 2,000 at 300. [Every other case](create-only-lease.md) is refused, and no commit is lost in this one.
 
-**Cost.** None. The remedy is `-o create-only`.
+**Fix.** Only a shared name has many such pushes, and [the owner table](../owners.md) can tell one: its refs have 200 different tips. Any other caller is refused,
+and is then shown all their own refs for a month. A small repository shows every hint, so there Git refuses the lease itself.
 
-**Test.** `test/scenarios/testdata/lease-on-own-work.txtar`, which is expected to fail.
+**Cost.** One refusal a month, for a caller who returns to an old branch with no fetch. Under a shared name the lease still lands, and the remedy is `-o create-only`.
+
+**Test.** `lease-on-own-work.txtar`, and the fault rule `claimed`.

@@ -1,4 +1,4 @@
-# Open: some commands miss unlisted refs, because they ask as a routine command does
+# A limit: some commands miss unlisted refs, because they ask as a routine command does
 
 **How it showed.** Each command on the left succeeds, and takes an unlisted ref outside the caller's view for absent.
 
@@ -27,4 +27,4 @@ push sends no command for a name that the clone lacks. No ref on the server is c
 
 **Cost.** None. The remedy is the `/~` or `/~/PREFIX` URL, which chooses the third answer.
 
-**Test.** `test/scenarios/testdata/lookalike-*.txtar`, which are expected to fail.
+**Test.** `as-with-hidden-refs.txtar`, in which each command does the same on Git's own server with `transfer.hideRefs`.

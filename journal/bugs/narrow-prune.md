@@ -1,4 +1,4 @@
-# Open in part: a push that prunes by a narrow glob deleted a ref unseen, and can still miss one
+# A push that prunes by a narrow glob deleted a ref unseen
 
 **How it showed.** A glob with a suffix, such as `agents/*/fix`, deleted an unlisted ref that had joined the view since the
 clone was made. And in a large repository `git push --prune origin 'refs/tags/v1*:refs/tags/v1*'` exited with 0, and left a
@@ -58,6 +58,9 @@ Its lines are no longer all in name order. Over HTTP, Git is slow to ask for the
 beside 128 ordinary names, and was still at it after a minute beside 128 of 256 bytes.
 No ref's name may contain `NOT_ALL_REFS_ARE_SHOWN`.
 
-**Test.** `prune-by-a-suffix.txtar`, `prune-part-of-a-folder.txtar` and `prune-past-a-canary.txtar` in `test/scenarios/testdata`, and in
-`internal/service/advertise` `TestEveryGlobThatMatchesAnUnlistedRefOfTheViewMatchesACanary` and the tests after it.
-`prune-part-of-a-crowd.txtar` and `prune-past-the-mark.txtar` are expected to fail, and so is `TestAMirrorHasFewEnoughCanariesToDeleteWhateverTheNames`.
+**The fix that held.** All the canaries above but the constant ones are gone. [A push may delete an unlisted ref only for an owner](../owners.md), which the swap checks, so no
+refspec gets past it. A mirror has three canaries to delete, and not 30,000. A narrow glob still leaves the refs that it was not shown, now in a small repository too.
+Git's own server does the same with hidden refs, so that is a limit.
+
+**Test.** `prune-with-negative-refspecs.txtar`, `prune-by-a-suffix.txtar`, `prune-beside-unlisted-refs.txtar` and `TestAMirrorHasFewEnoughCanariesToDeleteWhateverTheNames`.
+`as-with-hidden-refs.txtar` has the limit.

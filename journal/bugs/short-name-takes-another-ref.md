@@ -1,4 +1,4 @@
-# Open: a push to a short name can still go to another ref of that name
+# A push to a short name could go to another ref of that name
 
 **How it shows.** A tester found both forms, beside the fixes of [twins](push-hits-the-shown-namesake.md) and of [refs that swallow pushes](remotes-ref-swallows-protected-push.md).
 
@@ -12,6 +12,9 @@
 To show each ref's twin would close the race. That takes up to a thousand more reads for each advertisement, and canaries for each unlisted twin, and was not built.
 The second form is the same on the wire as an honest move of a tag `v1` under a rule for the branches `v*`, so no rule can refuse one and not the other.
 
-**Cost.** None. Full names are safe, and `coppice ref restore` brings back what was deleted.
+**Fix.** With [no canaries of refs](../owners.md), twins are cheap. A hinted ref is read with its twin, and a listed one is shown with a listed twin. In any other case the
+deletion or force is always refused, so the swap goes by no hint. The second form is Git's own behaviour, and stays.
 
-**Test.** `twin-joins-the-view.txtar` and `tag-takes-a-new-branch.txtar`, which are expected to fail.
+**Cost.** Twice the keys in a push's read of its hints, in the same calls. A listed ref with an unlisted twin is deleted through the URL for its name.
+
+**Test.** `twin-is-fetched-meanwhile.txtar` and `unshown-twin.txtar`. `as-with-hidden-refs.txtar` has the second form, beside stock Git.

@@ -1,4 +1,4 @@
-# Open in part: under heavy overload a push was not shown its own branch
+# Under heavy overload a push was not shown its own branch
 
 **How it showed.** Six starved nodes that were offered two or three times what they could take [left a user's branch out](view-under-overload.md) of
 50 advertisements in three minutes, and trunk out of two. Nothing is overwritten: the push is refused, or Git says that the branch does not exist.
@@ -21,6 +21,7 @@ But that is a false tip. Under faults the checkers saw refs that existed go back
 **Cost.** While reads are slow, the first pushes wait for a dead shard that has trunk or a ref of their view, whichever ref they push. That was 2 s
 with an average read of 50 ms, and 30 s with one of 1 s. An idle node keeps its last average. Each push whose view is on dead nodes waits as long.
 
-**Test.** `TestASlowShardThatSeemsDownForSecondsHidesNoRefOfAView` and the two after it in `internal/service/advertise`.
-`TestAShardThatIsStarvedAllOfASuddenHidesNoTipOfAView` is expected to fail, and so is `TestWhileReadsAreSlowAPushDoesNotWaitLongForADeadShard`, for that cost.
-Whatever made one pass would make the other worse.
+**The fix that held.** Such a ref is shown with the id `ffff…f`, which no ref has. Git then fails a push of it, and no longer takes it for absent. So the wait
+is a fixed 1.25 s again. The price is that a fast-forward is told "fetch first". If the nodes that keep the hints are down, a ref still goes unshown.
+
+**Test.** `TestAShardThatIsStarvedAllOfASuddenPassesNoRefOffAsAbsent`, `TestWhileReadsAreSlowAPushDoesNotWaitLongForADeadShard` and `trunk-shard-down.txtar`.

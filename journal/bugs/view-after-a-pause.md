@@ -6,7 +6,7 @@ dropped the branch. That lasted for up to an hour.
 **Cause.** A view was read from its first replica alone, and only the writer's memory knew what that replica had missed.
 A read that failed was passed over.
 
-**Fix.** A [view](../../docs/design/listings.md#views) is written to a quorum of disks and read from a quorum. A fetch's
+**Fix.** A [view](../views.md) is written to a quorum of disks and read from a quorum. A fetch's
 listing waits for every healthy replica, and fails without a quorum. A push whose unlisted ref could not be added is not
 acknowledged. Demotion, and the consistency `One`, are gone. With `trust-disks` an intact node's index counts after a
 restart, as its groups do.

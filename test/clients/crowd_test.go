@@ -41,7 +41,7 @@ type crowded struct {
 	// author has all its refs but the agents'.
 	author       *gittest.Repo
 	people, tags int
-	// url has a token that may only read, and so has no view.
+	// url has a token that may only read.
 	url string
 }
 

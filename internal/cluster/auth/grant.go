@@ -145,7 +145,7 @@ type Identity struct {
 	Name string
 	// Minted is the ID of a minted token, and Label is what its parent called it, which proves nothing.
 	Minted, Label string
-	// User is whatever the client gave as its user name. It selects a view and proves nothing.
+	// User is whatever the client gave as its user name. It says whose refs are listed, and proves nothing.
 	User string
 	// Subject is who the issuer of a signed token says that its holder is.
 	Subject string

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -62,4 +63,19 @@ func refuseNamesakes(own refstore.Key, records []*Record) error {
 		}
 	}
 	return nil
+}
+
+// Twin returns the tag with a branch's name, or the branch with a tag's, or else "". The two share a slot, unless they are named HEAD.
+func Twin(ref string) string {
+	const heads, tags = "refs/heads/", "refs/tags/"
+	if ref == heads+"HEAD" || ref == tags+"HEAD" {
+		return ""
+	}
+	if name, ok := strings.CutPrefix(ref, heads); ok {
+		return tags + name
+	}
+	if name, ok := strings.CutPrefix(ref, tags); ok {
+		return heads + name
+	}
+	return ""
 }

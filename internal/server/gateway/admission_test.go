@@ -185,15 +185,11 @@ func TestClientsThatDoNotReadHoldUpNoOne(t *testing.T) {
 	})
 }
 
-// fillView has the user "busy" push as many unlisted refs as a view holds.
-func (s *site) fillView() {
-	s.Catalog.UpdateRepo(s.t.Context(), "demo", func(r *cluster.Repo) error {
-		r.Listing.Unlist(cluster.Unlisted{Prefix: "refs/heads/agents/"})
-		return nil
-	})
-	updates := make([]protocol.Update, 128)
+// fillAdvertisement makes so many listed refs, with such long names, that a push's advertisement is a long answer.
+func (s *site) fillAdvertisement() {
+	updates := make([]protocol.Update, 512)
 	for i := range updates {
-		updates[i].Ref = fmt.Sprintf("refs/heads/agents/%03d/fix-it", i)
+		updates[i].Ref = fmt.Sprintf("refs/heads/%0240d/%0240d", 0, i)
 	}
 	if outcome := s.push("busy", s.writer, bytes.NewReader(s.pushOfAll("busy", updates...))); outcome != "ok" {
 		s.t.Fatal(outcome)
@@ -210,7 +206,7 @@ func TestTwoCallersWhoStallInLongPushesHoldUpNoOther(t *testing.T) {
 
 func pushLongAfter(t *testing.T, fill func(*gateway.Gateway, context.Context)) {
 	onSite(t, func(t *testing.T, s *site) {
-		s.fillView()
+		s.fillAdvertisement()
 		heavy := s.pushOf("refs/heads/heavy", object.ID{}, strings.Repeat("x", 20<<20)) // a short request, and long work
 		fill(s.Gateway.Gateway, t.Context())
 		start := time.Now()
@@ -221,18 +217,6 @@ func pushLongAfter(t *testing.T, fill func(*gateway.Gateway, context.Context)) {
 		start = time.Now()
 		if outcome := s.push("busy", s.writer, bytes.NewReader(heavy)); outcome != "ok" || time.Since(start) > 0 {
 			t.Errorf("the push got %q after %v", outcome, time.Since(start))
-		}
-	})
-}
-
-func TestTheAdvertisementOfAFullViewIsCompressed(t *testing.T) {
-	onSite(t, func(t *testing.T, s *site) {
-		s.fillView()
-		_, plain := s.do("busy", s.writer, advertisePush, nil, "Accept-Encoding", "identity")
-		_, sent := s.do("busy", s.writer, advertisePush, nil, "Accept-Encoding", "gzip")
-		_, inflated := s.do("busy", s.writer, advertisePush, nil)
-		if len(sent) > 20<<10 || inflated != plain {
-			t.Errorf("%d bytes were sent as %d, and came out as %d", len(plain), len(sent), len(inflated))
 		}
 	})
 }

@@ -25,8 +25,6 @@ var (
 
 	// minCompressedRefs is the shortest listing that is worth a client's while to inflate.
 	minCompressedRefs = limit.Of(128, 1)
-	// minCompressedCutRefs is the same for a push's advertisement, in refs that have cut canaries. Those shrink twentyfold.
-	minCompressedCutRefs = limit.Of(4, 1)
 )
 
 // advertise writes the first message of a service.
@@ -70,9 +68,6 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 	listing, err := byCurrentPolicy(ctx, g, x.Call, func() (advertise.PushListing, error) { return g.Views.ForPush(ctx, x.Caller) })
 	if err != nil {
 		return err
-	}
-	if listing.CutRefs >= minCompressedCutRefs {
-		x.out.compressAll()
 	}
 	advertiser := protocol.NewAdvertiser(w, pushCapabilities)
 	for _, commit := range listing.Haves {

@@ -153,7 +153,7 @@ func (c *Call) quote(message string) string { return message + " (request " + c.
 // caller is who waits in the queues. An issuer's tokens are told apart by their subjects, which their holders cannot invent.
 func (c *Call) caller() admit.Caller { return admit.Caller{Credential: c.Who.ID, User: c.Who.Person()} }
 
-// maxUserBytes bounds the part of a user name that selects a view.
+// maxUserBytes bounds the part of a user name that counts.
 const maxUserBytes = 128
 
 var errNoToken = Problemf(http.StatusUnauthorized,

@@ -3,19 +3,16 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
-	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/owners"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
@@ -39,10 +36,6 @@ const (
 // errPrunesUnseen answers each deletion of a push that has asked to delete a canary.
 var errPrunesUnseen = Problemf(http.StatusConflict, "nothing was deleted, because --mirror and --prune need every ref to be listed, "+
 	"and some were not; add /~ or /~/PREFIX to the URL, and FETCH from it first, since a push there deletes all that your clone lacks")
-
-// errMayPruneUnseen answers a deletion that no canary would have told from a prune.
-var errMayPruneUnseen = Problemf(http.StatusConflict, "this ref is unlisted, and its name is too long to tell whether --prune "+
-	"has taken it for one that you deleted; use coppice ref delete, or add /~/PREFIX to the URL")
 
 // change is some updates of refs, from a push or from the API.
 type change struct {
@@ -96,12 +89,8 @@ func (g *Gateway) update(ctx context.Context, t *ticket, ch change) []push.Resul
 	ch.options = slices.Compact(slices.Sorted(slices.Values(ch.options))) // Each update looks through them.
 	for i, u := range ch.updates {
 		results[i] = push.Result{Ref: u.Ref, Err: ch.permit(c, u)}
-		switch {
-		case !u.New.IsZero():
-		case prunes:
+		if prunes && u.New.IsZero() {
 			results[i].Err = errPrunesUnseen
-		case results[i].Err == nil && !ch.exact && g.Views.LacksCanaries(c.Caller, u.Ref):
-			results[i].Err = errMayPruneUnseen
 		}
 	}
 	permitted := unrefused(results)
@@ -272,7 +261,7 @@ func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 	}
 }
 
-// apply hands updates to package push, and keeps the caller's view in step.
+// apply hands updates to package push, and hints their refs.
 func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	refs := make([]string, len(ch.updates))
 	for i, u := range ch.updates {
@@ -282,24 +271,19 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	req.Owner, req.Restore = owners.Caller(c.Who), ch.restore
 	req.CreateOnly = slices.Contains(ch.options, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin
-	req.Strict = func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) }
 	if !ch.exact {
-		named := sync.OnceValue(func() []string { return slices.Sorted(slices.Values(refs)) })
-		req.Shown = func(ctx context.Context, ref string) bool {
-			_, pushed := slices.BinarySearch(named(), ref)
-			return pushed || g.Views.Shown(ctx, c.Caller, ref)
-		}
+		req.Strict = func(ctx context.Context) bool { return g.Views.Strict(ctx, c.Caller, refs) }
+		req.Sight = g.Views.SightOf(&c.Caller)
 	}
 	req.PayForCopies = func(bytes int64) error { return ch.payForCopies(g.Quotas.CopyAccount(c.Who), bytes) }
 	if !req.Admin {
 		req.MayCreate = func(ctx context.Context, ref string) error { return g.Views.MayCreate(ctx, c.Caller, ref) }
 	}
-	began, inView := clock.Now(), false
+	var hinted bool
 	if len(refs) == 1 {
 		req.PutIndex = func(ctx context.Context, entries ...index.Entry) error {
-			err := g.Views.UseWith(ctx, c.Caller, ch.updates[0], entries)
-			inView = err == nil
-			return err
+			hinted = true
+			return g.Views.HintWith(ctx, c.Caller, ch.updates[0], entries)
 		}
 	}
 	results := g.Pusher.Push(ctx, req)
@@ -309,73 +293,49 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 			updated = append(updated, protocol.Update{Ref: result.Ref, Old: result.Old, New: result.New})
 		}
 	}
-	if !inView || errors.Is(results[0].Err, push.ErrTwinUnlisted) {
-		g.updateView(ctx, c, results, began)
+	if !hinted {
+		g.Views.Hint(ctx, c.Caller, leftInPlace(results)...)
 	}
+	g.hintRefused(ctx, c, results)
 	g.Views.NotePushed(ctx, c.Caller, updated)
 	return results
 }
 
-// updateView takes the refs that a push deleted out of the caller's view, and adds those that it left in place. A view
-// has room for only some, so those go first that were refused for not being in it, and then those that moved.
-func (g *Gateway) updateView(ctx context.Context, c *Call, results []push.Result, began time.Time) {
-	var deleted, unlisted, moved, unmoved []string
+// leftInPlace returns the refs that a push has moved, or may have, and then those that were already as it asked.
+func leftInPlace(results []push.Result) []string {
+	var moved, unmoved []string
 	for _, result := range results {
 		switch {
-		case reasonOf(result.Err) == push.Unlisted:
-			unlisted = append(unlisted, result.Ref)
-		case result.Err == nil && result.New.IsZero():
-			deleted = append(deleted, result.Ref)
+		case result.New.IsZero():
 		case result.Err == nil && result.Old == result.New:
 			unmoved = append(unmoved, result.Ref)
-		case result.Err == nil, errors.Is(result.Err, refstore.ErrUnknown) && !result.New.IsZero():
+		case result.Err == nil, errors.Is(result.Err, refstore.ErrUnknown):
 			moved = append(moved, result.Ref)
 		}
 	}
-	unlisted = g.withTwins(ctx, c, unlisted)
-	if err := g.Views.PayFor(ctx, c.Caller, unlisted); err != nil { // A deletion comes this far though the quota's bytes are spent.
-		for i, result := range results {
-			if reasonOf(result.Err) == push.Unlisted {
-				results[i].Err = err
-			}
-		}
-		unlisted = nil
-	}
-	g.Views.Drop(ctx, c.Caller, deleted, began)
-	err := g.Views.Use(c.Caller, slices.Concat(unlisted, moved, unmoved)).Save()
-	for i, result := range results {
-		if err != nil && result.Err == nil && !result.New.IsZero() {
-			// The ref has moved, so the push has not failed. A repeat will add it to the view.
-			results[i].Err = fmt.Errorf("%w: the view was not saved: %s", refstore.ErrUnknown, err.Error())
-		}
-	}
+	return append(moved, unmoved...)
 }
 
-// maxTwinsRead is as many refs as a view has room for.
-const maxTwinsRead = 128
-
-// withTwins puts after each ref its twin, if that exists, so that the next push is refused for neither.
-func (g *Gateway) withTwins(ctx context.Context, c *Call, refs []string) (both []string) {
-	var twins []string
-	for _, ref := range refs[:min(len(refs), maxTwinsRead)] {
-		if twin := push.Twin(ref); twin != "" {
-			twins = append(twins, twin)
+// hintRefused hints the refs that a push was refused for not having been shown, so that the same command can be run again.
+func (g *Gateway) hintRefused(ctx context.Context, c *Call, results []push.Result) {
+	var refs []string
+	var own bool
+	for _, result := range results {
+		if errors.Is(result.Err, push.ErrTwinUnlisted) {
+			refs = append(refs, refdb.Twin(result.Ref))
+		} else if reasonOf(result.Err) == push.Unlisted {
+			refs, own = append(refs, result.Ref), own || errors.Is(result.Err, push.ErrOwnUnlisted)
 		}
 	}
-	if len(twins) == 0 {
-		return refs
+	if len(refs) == 0 {
+		return
 	}
-	absent := map[string]bool{}
-	for i, tip := range g.RefDB.Tips(ctx, c.Repo.ID, twins) {
-		absent[twins[i]] = tip.Err == nil && tip.ID.IsZero()
-	}
-	for _, ref := range refs {
-		both = append(both, ref)
-		if isAbsent, read := absent[push.Twin(ref)]; read && !isAbsent && !slices.Contains(refs, push.Twin(ref)) {
-			both = append(both, push.Twin(ref))
+	err := g.Views.HintRefused(ctx, c.Caller, refs, own)
+	for i, result := range results {
+		if err != nil && reasonOf(result.Err) == push.Unlisted {
+			results[i].Err = err // Another try would not help.
 		}
 	}
-	return both
 }
 
 // land hands a change to the merge queue, and gives up its permits while it waits there.

@@ -210,7 +210,7 @@ func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]by
 		g.Fetcher.NoteListed(repo, refdb.Tip{Ref: asked.branch.Ref, ID: id})
 	}
 	req.Tags = func(ctx context.Context) ([]refdb.Tip, error) { return g.Views.Tags(ctx, advertise.Caller{Repo: repo}) }
-	// Only the gateway that asked can read the caller's view, or add to it.
+	// Only the gateway that asked knows who the caller is, and so which refs they own.
 	needsView := false
 	req.Listed = func(context.Context) iter.Seq2[refdb.Tip, error] {
 		needsView = true

@@ -179,9 +179,6 @@ func (x *exchange) finishReading() {
 
 // tell gives the client a problem as the end of a message in Git's protocol.
 func (x *exchange) tell(problem *Problem) {
-	if x.out.gzip != nil {
-		x.out.gzip.deflatesAll = false // That needs the budget, which has ended.
-	}
 	// An answer that was refused a permit is lost, along with whatever it told.
 	if x.out.err != nil && x.out.retract() || !x.told {
 		w := protocol.NewWriter(&x.out)

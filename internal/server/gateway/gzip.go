@@ -11,20 +11,14 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/flate"
-
-	"coppice.dev/coppice/internal/support/budget"
 )
 
 // gzipStream makes one gzip member out of pieces that were compressed beforehand. Deflate allows that,
 // if each piece ends on a byte and refers to nothing before itself. What comes between them is stored
-// as it is, so a request compresses nothing, unless deflatesAll is set.
+// as it is, so a request compresses nothing.
 type gzipStream struct {
 	checksum, size uint32
-	deflatesAll    bool
 }
-
-// deflateWork is the work of making and compressing a byte.
-const deflateWork = 2
 
 var (
 	gzipHeader = []byte{0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff}
@@ -74,25 +68,6 @@ func (o *output) compress() {
 		o.header.Set("Content-Encoding", "gzip")
 		o.gzip = new(gzipStream)
 		o.put(gzipHeader)
-	}
-}
-
-// compressAll is compress for an answer that has no piece ready.
-func (o *output) compressAll() {
-	o.compress()
-	if o.gzip != nil {
-		o.gzip.deflatesAll = true
-	}
-}
-
-// deflate is put for bytes that are to be compressed, on the request's budget.
-func (o *output) deflate(plain []byte) {
-	if o.err == nil {
-		o.err = budget.Work(o.ctx, deflateWork*len(plain))
-	}
-	if o.err == nil {
-		o.gzip.count(plain)
-		o.put(deflate(plain))
 	}
 }
 

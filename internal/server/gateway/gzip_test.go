@@ -16,7 +16,7 @@ func TestACompressedAnswerThatFailsMidwaySaysWhy(t *testing.T) {
 	x := new(Gateway).newExchange(ctx, opFetch, "")
 	defer x.close()
 	x.out.client, x.out.header = &client, http.Header{}
-	x.out.compressAll()
+	x.out.compress()
 	io.WriteString(&x.out, "0007ref")
 	x.out.flush()
 	endBudget()

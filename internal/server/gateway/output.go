@@ -37,12 +37,9 @@ type output struct {
 }
 
 func (o *output) Write(p []byte) (int, error) {
-	switch {
-	case o.gzip == nil:
+	if o.gzip == nil {
 		o.put(p)
-	case o.gzip.deflatesAll:
-		o.deflate(p)
-	default:
+	} else {
 		o.store(p)
 	}
 	if o.err != nil {

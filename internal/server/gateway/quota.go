@@ -11,7 +11,7 @@ import (
 )
 
 // refUpdateBytes is about what the update of one ref leaves in its shard and its log. One that fails may still
-// leave the ref in a view.
+// leave a hint.
 const refUpdateBytes = 1 << 10
 
 // charge counts a change to so many refs against its credential's quota, or refuses it. Each ref counts as a push. An

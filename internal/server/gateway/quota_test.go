@@ -375,8 +375,8 @@ func TestAQuotaBoundsEveryKindOfEntryWhoseKeyAClientCanInvent(t *testing.T) {
 			s.commandAs(fmt.Sprint(i), (&protocol.FetchRequest{Wants: []object.ID{tip}, Filter: "blob:none", Done: true}).Write)
 		},
 		"fetches by name": func(s *site, _ object.ID, i int) { s.listAs(fmt.Sprint(i), agentsBranch) },
-		"refused deletions": func(s *site, _ object.ID, i int) {
-			s.push(fmt.Sprint(i), s.writer, bodyOf(nil, protocol.Update{Ref: agentsBranch}))
+		"refused pushes": func(s *site, _ object.ID, i int) {
+			s.push(fmt.Sprint(i), s.writer, bodyOf(s.Client.PackOf(), protocol.Update{Ref: agentsBranch, New: s.First}))
 		},
 		"pushes that change nothing": func(s *site, tip object.ID, i int) {
 			s.push(fmt.Sprint(i), s.writer, bodyOf(s.Client.PackOf(), protocol.Update{Ref: agentsBranch, New: tip}))
@@ -413,11 +413,11 @@ func TestAQuotaBoundsEveryKindOfEntryWhoseKeyAClientCanInvent(t *testing.T) {
 	}
 }
 
-func TestAFleetPaysOnlyForWhatIsNewAndIsRefusedRatherThanForgotten(t *testing.T) {
+func TestAFleetPaysOnlyForWhatIsNewAndNoFetchIsRefusedForAHint(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
 		const fleet = 30
 		s.withUnlistedBranch()
-		s.limit(cluster.Quota{BytesPerDay: 10_000})
+		s.limit(cluster.Quota{BytesPerDay: 20_000})
 		shows := func(user any, prefix string) bool {
 			return strings.Contains(s.listAs(fmt.Sprint(user), prefix), agentsBranch)
 		}
@@ -430,13 +430,13 @@ func TestAFleetPaysOnlyForWhatIsNewAndIsRefusedRatherThanForgotten(t *testing.T)
 			}
 		}
 		last := fleet
-		for ; shows(last, agentsBranch); last++ {
+		for ; shows(last, agentsBranch) && shows(last, "refs/heads/"); last++ {
 			if last > 100 {
-				t.Fatal("no new name is refused")
+				t.Fatal("every new name gets a hint")
 			}
 		}
-		if text := s.listAs("late", agentsBranch); !strings.Contains(text, "10 kB a day") {
-			t.Errorf("a new name was told %q", text)
+		if !shows("late", agentsBranch) || shows("late", "refs/heads/") {
+			t.Error("once the quota is spent, a new name is to get the branch, and no hint")
 		}
 		for i := range last {
 			if !shows(i, "refs/heads/") || !shows(i, agentsBranch) {
@@ -448,8 +448,8 @@ func TestAFleetPaysOnlyForWhatIsNewAndIsRefusedRatherThanForgotten(t *testing.T)
 			t.Errorf("a new name's fetch of a listed branch got %q", text)
 		}
 		time.Sleep(time.Hour)
-		if !shows("late", agentsBranch) {
-			t.Error("an hour later, a new name is still refused")
+		if !shows("late", agentsBranch) || !shows("late", "refs/heads/") {
+			t.Error("an hour later, a new name still gets no hint")
 		}
 	})
 }

@@ -61,19 +61,19 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 
 	g.contention.afterPush(ctx, x.Call, results[0])
 	x.told = true
-	return g.report(x, band, req.Capabilities, results)
+	return g.report(x, band, req, results)
 }
 
 // report tells the client what became of each ref, and returns the worst of it.
 func (g *Gateway) report(
-	x *exchange, band *protocol.Sideband, asked protocol.Capabilities, results []push.Result,
+	x *exchange, band *protocol.Sideband, req *protocol.PushRequest, results []push.Result,
 ) (worst error) {
 	report := protocol.Report{Results: make([]protocol.Result, len(results))}
-	var unlisted []string
+	var unlisted int
 	for i, result := range results {
 		report.Results[i].Ref = result.Ref
 		if result.Err == nil {
-			report.Results[i].Actual = tellLanded(band, result)
+			report.Results[i].Actual = tellApplied(band, req.Updates[i], result)
 			continue
 		}
 		problem := problemFrom(result.Err)
@@ -85,21 +85,21 @@ func (g *Gateway) report(
 		case push.Stale:
 			report.Results[i].Reason = problem.Message // Git knows these words, and adds its own advice.
 		case push.Unlisted:
-			unlisted = append(unlisted, result.Ref)
+			unlisted++
 		}
 	}
-	if len(unlisted) > 0 {
+	if unlisted > 0 {
 		advice := "Among many refs, a push is shown only those that you lately pushed or fetched by name.\n"
-		if len(unlisted) > 1 {
+		if unlisted > 1 {
 			advice += "To be shown them all at once, add /~ or /~/PREFIX to the URL.\n"
 		}
-		if g.Views.Promote(x.Caller, unlisted) {
+		if g.Views.Hot(x.Caller) {
 			advice += "Too many clients share your user name for that to work well: give each its own.\n"
 		}
 		_ = band.Progress(advice) // Close reports a failure.
 	}
 	w := protocol.NewWriter(band)
-	report.Write(w, asked)
+	report.Write(w, req.Capabilities)
 	err := errors.Join(w.Send(), band.Close())
 	if worst == nil {
 		return err
@@ -107,13 +107,20 @@ func (g *Gateway) report(
 	return worst
 }
 
+// tellApplied returns the update to report, if that is not the one that was asked for.
+func tellApplied(band *protocol.Sideband, asked protocol.Update, result push.Result) protocol.Update {
+	if branch, landing := mergequeue.Target(result.Ref); landing {
+		return tellLanded(band, branch, result)
+	}
+	if result.Old != asked.Old && result.Old != result.New { // Git was not shown the branch, and would call it new.
+		return protocol.Update{Ref: result.Ref, Old: result.Old, New: result.New}
+	}
+	return protocol.Update{}
+}
+
 // tellLanded names the commit that a landed change became, and returns the update to report. That is
 // under a name outside refs/heads/, or Git would try to point its tracking ref at a commit that it lacks.
-func tellLanded(band *protocol.Sideband, result push.Result) protocol.Update {
-	branch, landing := mergequeue.Target(result.Ref)
-	if !landing {
-		return protocol.Update{}
-	}
+func tellLanded(band *protocol.Sideband, branch string, result push.Result) protocol.Update {
 	format := "Landed on %s as %s\n"
 	if result.Old == result.New {
 		format = "Already on %s, as of %s\n"

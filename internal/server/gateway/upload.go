@@ -19,6 +19,20 @@ import (
 var errGlobInLastPlace = Problemf(http.StatusConflict, "not every ref that your last refspec matches could be listed, "+
 	"because Git asks for it as for an upstream; put that glob first among the remote's refspecs")
 
+// errUnread answers a partial clone that asks for a tip which its push was shown, and which is no tip.
+var errUnread = Problemf(http.StatusConflict, "the shard of the ref that you are pushing cannot be reached; try again shortly")
+
+// refuseStandIns spares a search for an id that an advertisement has in place of a tip.
+func refuseStandIns(args *protocol.FetchRequest) error {
+	switch {
+	case slices.Contains(args.Wants, advertise.CanaryID):
+		return errGlobInLastPlace
+	case slices.Contains(args.Wants, advertise.UnreadID):
+		return errUnread
+	}
+	return nil
+}
+
 // serveCommand serves one command of version 2. It returns io.EOF if the client has no more to ask.
 func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 	in := x.metered(ctx, memoryPerIDByte)
@@ -45,8 +59,8 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 		if err := g.endRequest(x); err != nil {
 			return err
 		}
-		if slices.Contains(args.Wants, advertise.CanaryID) {
-			return errGlobInLastPlace
+		if err := refuseStandIns(args); err != nil {
+			return err
 		}
 		if err := g.Vouch(ctx, x.Call); err != nil { // Caches may have all that it asks for.
 			return err
@@ -59,7 +73,7 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 			return nil
 		}
 		served, err := g.Fetcher.ServeV2(ctx, &x.out, req)
-		return g.fetched(ctx, x, served, err)
+		return g.fetched(x, served, err)
 	}
 	return Problemf(http.StatusBadRequest, "there is no command %.32q", command.Name)
 }
@@ -77,6 +91,9 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 	if err != nil || len(args.Wants) == 0 {
 		return ignoreEOF(cutShort(err))
 	}
+	if err := refuseStandIns(args); err != nil {
+		return err
+	}
 	if err := cmp.Or(x.Recheck(), g.Vouch(ctx, x.Call)); err != nil {
 		return err
 	}
@@ -89,7 +106,7 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 		return err
 	}
 	served, err := g.Fetcher.ServeV0(ctx, &x.out, in, g.fetchRequest(ctx, x, args), x.stateless)
-	return g.fetched(ctx, x, served, err)
+	return g.fetched(x, served, err)
 }
 
 func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.FetchRequest) fetch.Request {
@@ -110,13 +127,13 @@ func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.
 
 // fetched remembers the trunk commit that the client now owns, before the client hears the last of
 // the answer, so that its next push is small.
-func (g *Gateway) fetched(ctx context.Context, x *exchange, served fetch.Served, err error) error {
+func (g *Gateway) fetched(x *exchange, served fetch.Served, err error) error {
 	x.told = true
 	if refusal, refused := errors.AsType[*fetch.Refusal](err); refused {
 		return Problemf(http.StatusBadRequest, "%v", refusal)
 	}
 	if err == nil && served.Sent && !served.Trunk.IsZero() {
-		g.Views.Served(ctx, x.Caller, served.Trunk, served.TrunkLine, served.Fresh)
+		g.Views.Served(x.Caller, served.Trunk, served.TrunkLine, served.Fresh)
 	}
 	return err
 }

@@ -55,8 +55,8 @@ func (v *Views) branchForPush(ctx context.Context, c Caller) (PushListing, error
 		return PushListing{}, err
 	}
 	tips = existing(tips)
-	seen := &servedSets{views: v, caller: c, view: v.viewOf(c)}
-	seen.read(ctx)
+	seen := &pushNotes{views: v, caller: c, book: v.notebookOf(c)}
+	seen.read(ctx, maxNotes)
 	return PushListing{
 		Refs:  tipsOf(v.merged(ctx, c.Repo.ID, interleave(nil, tips), nil)),
 		Haves: v.haves(ctx, v.stateOf(c.Repo), seen, tips),

@@ -132,7 +132,7 @@ func (v *Views) checkRoom(ctx context.Context, s *repoState, c Caller) error {
 // hasSeenRoom reports whether this node last saw the listing short of its brim, or has a census to go by. Otherwise each
 // start of a node would have a leeway of its own.
 func (s *repoState) hasSeenRoom() bool {
-	counted := s.listedAt.Load() != 0 || s.lastCount.Load() > 0
+	counted := s.listedAt.Load() != 0 || int64(len(s.lastSmall())) > 0
 	return s.census.Load() != nil || counted && int(s.listedRefs.Load()) <= s.brim()
 }
 

@@ -5,14 +5,10 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
-	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/support/panics"
 )
 
 const (
@@ -42,7 +38,7 @@ type FetchHooks struct {
 }
 
 // ForFetch answers a request for the refs with some prefixes, or for all if there are none. The refs
-// that it asks for by name join the caller's view.
+// that it asks for by name are hinted.
 func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string, hooks FetchHooks) (FetchListing, error) {
 	if c.Branch != "" {
 		return v.branchForFetch(ctx, c, prefixes)
@@ -62,10 +58,12 @@ func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string, hooks
 	} else if len(q.wide) > 0 {
 		refresh = v.refresh(s)
 	}
-	tips, err := v.useNamed(ctx, c, &q, hooks)
+	guess := v.guessFetched(c, q.likelyRef())
+	named, err := v.readNamed(ctx, c, &q, hooks)
 	if err != nil {
 		return FetchListing{}, err
 	}
+	tips := slices.Clone(named)
 
 	if q.upstream != "" && !hasAnyPrefix(q.upstream, slices.Concat(q.wide, q.complete)) {
 		more, err := v.belowUpstream(ctx, s, q.upstream, hooks.Long)
@@ -77,10 +75,13 @@ func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string, hooks
 
 	var runs []Run
 	if refresh != nil {
-		var listed *listing
-		own, err := v.ownTips(ctx, c, s, q.wide)
+		var own earlyRead
+		if s.listsUnlisted(q.wide) {
+			own.start(func() ([]refdb.Tip, error) { return v.unlistedTips(ctx, c, s, q.wide) })
+		}
+		listed, err := refresh.waitLong(ctx, hooks.Long)
 		if err == nil {
-			listed, err = refresh.waitLong(ctx, hooks.Long)
+			err = own.wait()
 		}
 		if v.outgrown(ctx, s, listed, err) {
 			return v.ForFetch(ctx, c, prefixes, hooks)
@@ -88,10 +89,11 @@ func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string, hooks
 			return FetchListing{}, err
 		}
 		runs = listed.runs(q.wide...)
-		tips = slices.DeleteFunc(existing(append(tips, own...)), func(tip refdb.Tip) bool {
+		tips = slices.DeleteFunc(existing(append(tips, own.tips...)), func(tip refdb.Tip) bool {
 			return hasAnyPrefix(tip.Ref, q.wide) && !s.unlisted.Contains(tip.Ref)
 		})
 	}
+	v.hintFetched(c, named, guess)
 	answer := FetchListing{Runs: v.merged(ctx, s.ID, interleave(runs, tips), q.complete)}
 	for _, run := range runs {
 		answer.SharedRefs += len(run.Tips)
@@ -121,38 +123,14 @@ func (f *refresh) waitLong(ctx context.Context, long func(context.Context) error
 	return f.wait(ctx)
 }
 
-// useNamed returns the refs that a query asks for exactly, once they are in the caller's view. The client's next
-// command may reach another gateway, so the write must be waited for. It follows the read, so that a name which
-// does not exist leaves nothing behind.
-func (v *Views) useNamed(ctx context.Context, c Caller, q *query, hooks FetchHooks) ([]refdb.Tip, error) {
+// readNamed returns the refs that a query asks for exactly, if they exist.
+func (v *Views) readNamed(ctx context.Context, c Caller, q *query, hooks FetchHooks) ([]refdb.Tip, error) {
 	read := func(refs []string) ([]refdb.Tip, error) { return v.neededTips(ctx, c.Repo.ID, refs) }
 	if likely := q.likelyRef(); likely != "" && hooks.ReadNamed != nil {
 		read = func(refs []string) ([]refdb.Tip, error) { return hooks.ReadNamed(ctx, likely, refs) }
 	}
-	var reading sync.WaitGroup // The read that the write needs overlaps that of the tips.
-	if likely := q.likelyRef(); likely != "" && v.stateOf(c.Repo).unlisted.Contains(likely) {
-		reading.Go(func() {
-			defer panics.Catch(nil)
-			v.freshen(ctx, v.viewOf(c))
-		})
-	}
 	tips, err := namedTips(ctx, q, read)
-	reading.Wait()
-	if err != nil {
-		return nil, err
-	}
-	tips = existing(tips)
-	refs := make([]string, len(tips))
-	for i, tip := range tips {
-		refs[i] = tip.Ref
-	}
-	if err := v.PayFor(ctx, c, refs); err != nil {
-		if slices.ContainsFunc(refs, v.stateOf(c.Repo).unlisted.Contains) {
-			return nil, err
-		}
-		return tips, nil
-	}
-	return tips, v.use(c, refs, clock.Now(), index.Unhurried).Save()
+	return existing(tips), err
 }
 
 // namedTips returns the refs that a query asks for exactly, whether or not they exist.
@@ -191,24 +169,10 @@ func namedTips(ctx context.Context, q *query, read func(refs []string) ([]refdb.
 	return found, nil
 }
 
-// ownTips reads the refs of the caller's view that have one of some prefixes, and are unlisted. A
-// request that is not for all branches does without them, since nearly every fetch asks for the tags.
-func (v *Views) ownTips(ctx context.Context, c Caller, s *repoState, prefixes []string) ([]refdb.Tip, error) {
-	if !hasAnyPrefix(branches, prefixes) || !slices.ContainsFunc(prefixes, s.hidesAny) {
-		return nil, nil
-	}
-	members, err := v.readWhole(ctx, v.viewOf(c))
-	if err != nil {
-		return nil, err
-	}
-	tips, _, err := shownTips(members, false, func(refs []string) ([]refdb.Tip, error) {
-		refs = slices.DeleteFunc(refs, func(ref string) bool { return !hasAnyPrefix(ref, prefixes) || !s.unlisted.Contains(ref) })
-		if len(refs) == 0 {
-			return nil, nil
-		}
-		return v.neededTips(ctx, s.ID, refs)
-	})
-	return tips, err
+// listsUnlisted reports whether a fetch of some wide prefixes is shown unlisted refs. One that is not for all branches does
+// without them, since nearly every fetch asks for the tags.
+func (s *repoState) listsUnlisted(prefixes []string) bool {
+	return hasAnyPrefix(branches, prefixes) && slices.ContainsFunc(prefixes, s.hidesAny)
 }
 
 // trunkTip finds trunk among what is being shown, so that HEAD agrees with it, or else reads it.

@@ -16,13 +16,13 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-func TestFetchByNameAsksOneShardAndJoinsTheView(t *testing.T) {
+func TestFetchByNameAsksOneShardAndLeavesAHint(t *testing.T) {
 	inWorld(t, 300, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")
 		for name, ref := range map[string]string{"others/1": "others/1", "refs/heads/others/2": "others/2"} {
 			time.Sleep(copyTTL)
 			got := w.costOf(func() { w.wantFetch(v, alice, byName(name), ref) })
-			if want := (cost{reads: 1, shards: 1, gets: 1, puts: 1}); got != want {
+			if want := (cost{reads: 1, shards: 1, puts: 1}); got != want {
 				t.Errorf("%s costs %+v, want %+v", name, got, want)
 			}
 		}
@@ -79,20 +79,20 @@ func TestAGlobIsToldFromAnUpstreamByItsPlace(t *testing.T) {
 		reader.Who.Access = auth.Read
 		w.wantFetch(v, reader, append([]string{release}, byName("release")...), "release", "release-1")
 		w.wantFetch(v, reader, byName("release", release, release), "release", "release-1")
-		w.wantFetch(v, reader, []string{branches, v1}, "main", v1, v1+".0")
+		w.wantFetch(v, w.user("new"), []string{branches, v1}, "main", v1, v1+".0")
 		w.wantFetch(v, reader, []string{branches, release, trunk, tags}, "main", "release", "release-1")
 		w.wantFetch(v, reader, []string{branches, release, tags, tags}, "main", "release", "release-1")
 		w.wantFetch(v, reader, []string{branches, release, tags, head}, head, "main", "release")
 
 		// A single-branch clone repeats its branch as the upstream, and its pull needs no other shard.
 		w.fail(trunk)
-		w.wantFetch(v, reader, byName(release, release), "release", "release"+cutMark)
+		w.wantFetch(v, reader, byName(release, release), "release", "release-"+canaryName)
 	})
 }
 
 func TestAGlobInLastPlaceIsShownEveryUnlistedRefOrACanary(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
-		const release, canary = "refs/heads/release", "release" + cutMark
+		const release, canary = "refs/heads/release", "release-" + canaryName
 		w.create(release, release+"-1")
 		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: release + "-"}) })
 		v, ci, last := w.gateway(), w.user("ci"), byName(release, release)
@@ -185,7 +185,7 @@ func TestListingFollowsEveryChange(t *testing.T) {
 		})
 		v, alice, random := w.gateway(), w.user("alice"), rand.New(rand.NewPCG(1, 2))
 		mine := "refs/heads/b33"
-		v.Use(alice, []string{mine}).Save()
+		awaitNote(v.saveFetched(alice, mine).done)
 		for round := range 300 {
 			for range random.IntN(6) {
 				ref := []string{"refs/heads/a", "refs/heads/b", "refs/heads/z", "refs/notes/", tags}[random.IntN(5)]

@@ -26,7 +26,7 @@ const (
 
 // haves returns commits that the caller may own. Each is on trunk's line, and so stays stored for as
 // long as trunk is not rewritten, which is what a ".have" line promises.
-func (v *Views) haves(ctx context.Context, s *repoState, seen *servedSets, listed []refdb.Tip) []object.ID {
+func (v *Views) haves(ctx context.Context, s *repoState, seen *pushNotes, listed []refdb.Tip) []object.ID {
 	up, stop := whileUp(ctx, v.anyDown(s.ID, []string{s.Trunk}))
 	defer stop()
 	trunk, err := v.refDB.Trunk(up, s.Repo)

@@ -18,12 +18,17 @@ var chunkRefs = limit.Of(256, 3)
 // another listing, which shares the chunks that the change did not touch, and so their encodings.
 //
 // No chunk crosses a border of the policy. So a request for the branches or the tags takes whole
-// chunks, and the refs that it adds from the caller's view fall between them.
+// chunks, and the unlisted refs that it adds fall between them.
 type listing struct {
 	chunks []*chunk
 	refs   int
 	// annotated are the tags that have an object of their own, ordered by what they point at.
 	annotated []refdb.Tip
+	// small is found by the first push that asks for it.
+	small struct {
+		once sync.Once
+		part smallPart
+	}
 }
 
 // Encodings is the number of forms in which a Run can be kept.

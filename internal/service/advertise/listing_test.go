@@ -49,7 +49,7 @@ func TestFindingThatThereIsNoSmallPartGathersNoRefs(t *testing.T) {
 		tips = append(tips, refdb.Tip{Ref: fmt.Sprint([]string{branches, tags}[i%2], i), ID: object.ID{1}})
 	}
 	l := newListing(policyOf(&cluster.Repo{Trunk: branches + "main"}), existing(tips))
-	if allocations := testing.AllocsPerRun(100, func() { l.smallPart() }); allocations > 0 {
+	if allocations := testing.AllocsPerRun(100, func() { l.findSmallPart() }); allocations > 0 {
 		t.Errorf("it took %v allocations", allocations)
 	}
 }

@@ -18,12 +18,12 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/panics"
-	"coppice.dev/coppice/internal/support/wait"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // A trunk commit that was served is remembered in three sets, and a push is shown all three:
 //
-//	the view                    this credential and user name  no other credential can write to it
+//	the credential's own set    this credential and user name  no other credential can write to it
 //	the name's set              any credential with this name  for a renewed token, or a clone by a read token
 //	the name's set at a host    the same, from this address    for a name that many clones share
 //
@@ -50,17 +50,16 @@ const (
 	addressOffset = lineOffset + len(line.ID{})
 )
 
-// Served learns that the caller now owns a commit on a line of trunk, and whether it began a clone. It
-// waits only for a caller who can push, since any other must first change tokens.
-func (v *Views) Served(ctx context.Context, c Caller, commit object.ID, on line.ID, cloned bool) {
-	w, value := v.copyOf(c), servedValue(c, commit, on)
-	if c.Who.Allows(c.Repo.ID, auth.Write) {
-		_ = v.serve(ctx, c, w, value, cloned).Save() // It fails only for an unlisted ref.
-	} else {
-		inBackground(func(ctx context.Context) error { return v.serveReader(ctx, c, w, value, cloned) })
+// Served learns that the caller now has a commit on a line of trunk, and whether it began a clone. Only a writer's clone
+// waits for the note: a push may follow at once, and without the note a shallow one uploads its whole tree.
+func (v *Views) Served(c Caller, commit object.ID, on line.ID, cloned bool) {
+	b, value := v.notebookOf(c), servedValue(c, commit, on)
+	noted := inBackground(func(ctx context.Context) error { return v.serve(ctx, c, b, value, cloned) })
+	if cloned && c.Who.Allows(c.Repo.ID, auth.Write) {
+		awaitNote(noted)
 	}
 	if c.Address != "" {
-		inBackground(func(ctx context.Context) error { return v.serveAddress(ctx, c, w, value, cloned) })
+		inBackground(func(ctx context.Context) error { return v.serveAddress(ctx, c, b, value, cloned) })
 	}
 }
 
@@ -70,60 +69,62 @@ func servedValue(c Caller, commit object.ID, on line.ID) []byte {
 	return address.Sum(slices.Concat(commit[:], on[:]))
 }
 
-func inBackground(remember func(context.Context) error) {
+// inBackground returns a channel that is closed when the work is done.
+func inBackground(remember func(context.Context) error) <-chan struct{} {
+	done := make(chan struct{})
 	go func() {
+		defer close(done)
 		ctx, cancel := detached(readTimeout)
 		defer cancel()
 		if err := panics.Guard(func() error { return remember(ctx) }); err != nil {
 			slog.Debug("a hint is not remembered", "err", err)
 		}
 	}()
+	return done
 }
 
-// serve notes a commit in the view and in the name's set.
-func (v *Views) serve(ctx context.Context, c Caller, w *view, value []byte, cloned bool) *Change {
-	var members []index.Entry
-	if cloned {
-		members, _, _ = v.read(ctx, w, index.FromQuorum) // Without them, the first cell will do.
+// awaitNote waits a little for a write, if there is one, that the client's next push may need through another gateway.
+func awaitNote(done <-chan struct{}) {
+	if done == nil {
+		return
 	}
-	own := index.Entry{Key: w.key, Value: value, TTL: viewTTL, Stamp: clock.Now()}
-	own.Member = chooseCell(members, "", value, cloned, servedCells)
-	named := own
-	named.Key, named.Member = w.named, holderOf(c)+own.Member
-	if w.has(own, baseRefs/2) || !v.toll.Allows(ctx, c.Quota, own, named) {
-		return nil
+	select {
+	case <-done:
+	case <-time.After(timeouts.Optional):
 	}
-	return v.change(w, []index.Entry{own, named}, index.Unhurried, false)
 }
 
-// serveReader notes a commit in the name's set alone. A fleet of readers under one name is served the
-// same tip many times over, and writes it once a second.
-func (v *Views) serveReader(ctx context.Context, c Caller, w *view, value []byte, cloned bool) error {
+// serve notes a commit in the name's set, and in a writer's own. A fleet under one name is served the same tip many times
+// over, and writes it once a second.
+func (v *Views) serve(ctx context.Context, c Caller, b *notebook, value []byte, cloned bool) error {
+	var known notes
 	if cloned {
-		_, _, _ = v.read(ctx, w, index.FromQuorum) // as in serve
+		known = v.read(ctx, b, index.FromQuorum, maxNotes)
 	}
-	e := index.Entry{Key: w.named, Value: value, TTL: viewTTL, Stamp: clock.Now(), Consistency: index.Unhurried}
-	w.mu.Lock()
-	e.Member = chooseCell(w.served, holderOf(c), value, cloned, servedCells)
-	last := w.lastServed
-	repeated := last.Member == e.Member && sameCommit(last.Value, value) && e.Stamp.Sub(last.Stamp) < copyTTL
-	if !repeated {
-		w.lastServed = e
+	holder := holderOf(c)
+	named := index.Entry{Key: b.keys[namedServed], Value: value, TTL: noteTTL, Stamp: clock.Now(), Consistency: index.Hint}
+	var entries []index.Entry
+	if c.Who.Allows(c.Repo.ID, auth.Write) {
+		own := named
+		own.Key, own.Member = b.keys[ownPushed], chooseCell(known.sets[ownPushed], "", value, cloned, servedCells)
+		entries, named.Member = append(entries, own), holder+own.Member
+	} else {
+		named.Member = chooseCell(known.sets[namedServed], holder, value, cloned, servedCells)
 	}
-	w.mu.Unlock()
-	if repeated || !v.toll.Allows(ctx, c.Quota, e) {
+	entries = append(entries, named)
+	if b.has(namedServed, named, servedCells) || !v.toll.Allows(ctx, c.Quota, entries...) {
 		return nil
 	}
-	return v.index.Put(ctx, e)
+	return v.write(ctx, b, entries)
 }
 
 // serveAddress notes a commit in the name's set at the caller's address. For a fetch that makes no call of its own.
-func (v *Views) serveAddress(ctx context.Context, c Caller, w *view, value []byte, cloned bool) error {
-	e := index.Entry{Key: w.atAddress(c), Value: value, TTL: addressTTL, Stamp: clock.Now(), Consistency: index.Async}
+func (v *Views) serveAddress(ctx context.Context, c Caller, b *notebook, value []byte, cloned bool) error {
+	e := index.Entry{Key: b.atAddress(c), Value: value, TTL: addressTTL, Stamp: clock.Now(), Consistency: index.Async}
 	var members []index.Entry
 	if cloned {
 		members, _ = v.index.GetTagged(ctx, index.FromQuorum, index.MaxServed, e.Key) // Without them, the first cell will do.
-		e.Consistency = index.Unhurried
+		e.Consistency = index.Hint
 	}
 	e.Member = chooseCell(members, holderOf(c), value, cloned, cloneCellsAtAddress)
 	if !v.toll.Allows(ctx, c.Quota, e) {
@@ -132,8 +133,8 @@ func (v *Views) serveAddress(ctx context.Context, c Caller, w *view, value []byt
 	return v.index.Put(ctx, e)
 }
 
-func (w *view) atAddress(c Caller) index.Key {
-	key := w.named
+func (b *notebook) atAddress(c Caller) index.Key {
+	key := b.keys[namedServed]
 	key.Name = c.Address + " " + key.Name
 	return key
 }
@@ -176,51 +177,39 @@ func sameCommit(a, b []byte) bool {
 // pushedTrunk notes a commit that the caller owns because they made it. The push does not wait.
 func (v *Views) pushedTrunk(ctx context.Context, c Caller, commit object.ID) {
 	if trunk, err := v.refDB.Trunk(ctx, c.Repo); err == nil && trunk.Tip == commit {
-		inBackground(func(ctx context.Context) error {
-			v.Served(ctx, c, commit, trunk.Line.ID, false)
-			return nil
-		})
+		v.Served(c, commit, trunk.Line.ID, false)
 	}
 }
 
-// servedSets is what one push's advertisement reads of the caller's three sets.
-type servedSets struct {
+// pushNotes is what one push's advertisement reads of the caller's notes.
+type pushNotes struct {
 	views  *Views
 	caller Caller
-	view   *view
+	book   *notebook
 
-	begun, hot, shared        bool
-	members, named, atAddress []index.Entry
-	reading                   sync.WaitGroup
+	notes
+	begun, shared bool
+	atAddress     []index.Entry
+	reading       sync.WaitGroup
 }
 
-// read returns the view's members and whether it is hot, and reads them only once. If the name looks
-// shared it starts a read of the set at the caller's address, which overlaps the read of the tips.
-func (r *servedSets) read(ctx context.Context) (members []index.Entry, hot bool) {
-	if r.begun || r.view == nil {
-		return r.members, r.hot
+// read reads the notes only once. If the name looks shared it starts a read of the set at the caller's address, which
+// overlaps the read of the tips.
+func (r *pushNotes) read(ctx context.Context, limit int) notes {
+	if r.begun {
+		return r.notes
 	}
-	r.begun = true
-	for began := time.Now(); ; {
-		var err error // A ref that is not shown is safe from a push, so in the end it makes do.
-		r.members, r.hot, err = r.views.read(ctx, r.view, index.FromQuorum)
-		if err == nil || time.Since(began) >= r.views.reads.patience() || !wait.For(ctx, rereadPause(began)) {
-			break
-		}
-	}
-	r.view.mu.Lock()
-	r.named = r.view.served
-	r.view.mu.Unlock()
-	r.shared = looksShared(r.named)
+	r.begun, r.notes = true, r.views.read(ctx, r.book, index.FromQuorum, limit)
+	r.shared = looksShared(r.sets[namedServed])
 	if r.shared && r.caller.Address != "" {
 		r.reading.Go(func() {
 			_ = panics.Guard(func() (err error) { // The have samples are left.
-				r.atAddress, err = r.views.index.GetTagged(ctx, index.FromQuorum, maxServedAtAddress, r.view.atAddress(r.caller))
+				r.atAddress, err = r.views.index.GetTagged(ctx, index.FromQuorum, maxServedAtAddress, r.book.atAddress(r.caller))
 				return err
 			})
 		})
 	}
-	return r.members, r.hot
+	return r.notes
 }
 
 // looksShared reports whether a name's set may have had to forget a commit that some clone still stands on.
@@ -239,9 +228,9 @@ func looksShared(named []index.Entry) bool {
 }
 
 // servedOn returns the distinct commits of a line that the sets hold.
-func (r *servedSets) servedOn(on line.ID) (commits []object.ID) {
+func (r *pushNotes) servedOn(on line.ID) (commits []object.ID) {
 	r.reading.Wait()
-	for _, set := range [][]index.Entry{r.members, r.named, r.atAddress} {
+	for _, set := range [][]index.Entry{r.sets[ownPushed], r.sets[namedServed], r.atAddress} {
 		for _, e := range set {
 			if len(e.Value) > addressOffset && line.ID(e.Value[lineOffset:]) == on {
 				commits = append(commits, object.ID(e.Value))

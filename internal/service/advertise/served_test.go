@@ -12,12 +12,12 @@ import (
 // holder is a caller with a credential of its own.
 func (w *world) holder(name, credential string, access auth.Access, address string) Caller {
 	c := w.user(name)
-	c.Who.ID, c.Who.Access, c.Address = credential, access, address
+	c.Who.ID, c.Who.Name, c.Who.Access, c.Address = credential, credential, access, address
 	return c
 }
 
 func (w *world) serve(v *Views, c Caller, commit int, cloned bool) {
-	v.Served(w.t.Context(), c, w.commits[commit], w.Record(trunk).Line.ID, cloned)
+	v.Served(c, w.commits[commit], w.Record(trunk).Line.ID, cloned)
 	time.Sleep(time.Millisecond)
 }
 
@@ -36,12 +36,12 @@ func TestServedCommitsFollowTheNameAcrossTokens(t *testing.T) {
 		w.serve(w.gateway(), w.holder("alice", "reader", auth.Read, "10.0.0.1"), 100, true)
 		w.serve(w.gateway(), expired, 102, true)
 		w.serve(w.gateway(), expired, 104, false)
-		v.Use(expired, []string{"refs/heads/others/1"}).Save()
+		v.Hint(w.t.Context(), expired, "refs/heads/others/1")
 		for _, commit := range []int{100, 102, 104} {
 			w.wantHave(v, renewed, commit, true)
 			w.wantHave(v, w.holder("bob", "renewed", auth.Write, "10.0.0.1"), commit, false)
 		}
-		w.wantPush(v, renewed, "main")
+		w.wantPush(v, renewed, "main", "others/1")
 		if got := w.costOf(func() { w.forPush(v, renewed) }); got.gets != 1 {
 			t.Errorf("an advertisement costs %+v", got)
 		}
@@ -66,7 +66,7 @@ func TestStrangersCannotPushOutWhatWasServed(t *testing.T) {
 		intrude("writes", auth.Write, "10.0.0.1")
 		w.wantHave(v, w.holder("alice", "renewed", auth.Write, "10.0.0.2"), 100, true)
 
-		// Enough tokens fill the name's set, but not the one at her address, nor her view.
+		// Enough tokens fill the name's set, but not the one at her address, nor her own.
 		for i := range 10 {
 			intrude(fmt.Sprint("gang-", i), auth.Write, "10.6.6.6")
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -24,6 +25,70 @@ const (
 // errLarge means that a repository has more refs than a push is shown.
 var errLarge = errors.New("the repository is large")
 
+// showSmall reads every ref, and shows the listed ones and the hinted. A hint costs no read here, so even the oldest counts.
+func (v *Views) showSmall(ctx context.Context, s *repoState, seen *pushNotes) (shown, error) {
+	c, known := seen.caller, seen.read(ctx, smallRefs+maxNotes)
+	all, err := v.allTips(ctx, s, true)
+	partial := errors.Is(err, refstore.ErrPartial)
+	if err != nil && !partial {
+		return shown{}, err
+	}
+	var got shown
+	var hidden []string
+	hinted := v.allHinted(ctx, c, s, known)
+	wanted := withTwins(hinted)
+	for _, tip := range all {
+		if !s.unlisted.Contains(tip.Ref) || contains(wanted, tip.Ref) {
+			got.tips = append(got.tips, tip)
+		} else if !c.Lists(tip.Ref) {
+			hidden = append(hidden, tip.Ref)
+		}
+	}
+	got.canaries = s.canaries(c, func(prefix string) bool {
+		at, _ := slices.BinarySearch(hidden, prefix)
+		hides := at < len(hidden) && strings.HasPrefix(hidden[at], prefix)
+		return !partial && !hides
+	})
+	missing := func(ref string) bool {
+		_, found := search(all, ref)
+		return !found
+	}
+	if !partial {
+		seen.book.discard(known.gone(missing))
+		return got, nil
+	}
+	expected := append(hinted, slices.DeleteFunc(refsOf(s.lastSmall()), s.unlisted.Contains)...)
+	slices.Sort(expected)
+	more, err := v.readMissing(ctx, s, s.withTrunk(withTwins(expected)), missing)
+	got.tips = s.showable(append(got.tips, more...), expected)
+	return got, err
+}
+
+// readMissing reads those of some refs that a partial listing lacks, since their shards may have been only slow.
+func (v *Views) readMissing(ctx context.Context, s *repoState, refs []string, missing func(string) bool) ([]refdb.Tip, error) {
+	var down []refdb.Tip
+	var slow []string
+	for _, ref := range refs {
+		switch {
+		case !missing(ref):
+		case v.isDown(shardOf(v.catalog.State(), s.ID, ref)):
+			down = append(down, refdb.Tip{Ref: ref, Err: refstore.ErrUnavailable})
+		default:
+			slow = append(slow, ref)
+		}
+	}
+	tips, err := v.tips(ctx, s.ID, slow)
+	return append(tips, down...), err
+}
+
+// lastSmall returns every ref, as this node last read them all.
+func (s *repoState) lastSmall() []refdb.Tip {
+	if tips := s.small.Load(); tips != nil {
+		return *tips
+	}
+	return nil
+}
+
 // allTips reads every ref of a repository that is thought to be small. Callers share them. If it may be partial it leaves
 // out the refs of slow shards, unless the cluster has no others, and returns the rest with refstore.ErrPartial.
 func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refdb.Tip, error) {
@@ -31,7 +96,7 @@ func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refd
 	defer cancel()
 	partial = partial && len(v.catalog.State().Shards) > 1
 	most := min(smallRefs, s.Listing.Limit)
-	tips := make([]refdb.Tip, 0, s.lastCount.Load()+1)
+	tips := make([]refdb.Tip, 0, len(s.lastSmall())+1)
 	all := refstore.Range{Repo: s.ID, Prefix: allRefs, Limit: most + 1, Partial: partial, Cached: true}
 	var short error
 	for tip, err := range v.refDB.List(ctx, all) {
@@ -51,10 +116,9 @@ func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refd
 	// The refs of some shards can show a repository to be large, but never to have become small.
 	if !partial || !s.large.cached() {
 		s.large.set(false)
-		s.lastCount.Store(int64(len(tips)))
 	}
 	if short == nil {
-		s.survey.set(survey{folders: v.noteFolders(s, folders{}.addTips(tips), s.survey.cached().folders), refs: tips})
+		s.small.Store(&tips)
 	}
 	return tips, short
 }
@@ -76,5 +140,8 @@ func (v *Views) Strict(ctx context.Context, c Caller, refs []string) bool {
 		return true
 	}
 	s := v.stateOf(c.Repo)
-	return !s.large.cached() && !slices.ContainsFunc(refs, s.unlisted.Contains) && !v.isLarge(ctx, s, strictTTL)
+	if !s.mayChangeListed(c) || slices.ContainsFunc(refs, s.unlisted.Contains) {
+		return false
+	}
+	return !s.large.cached() && !v.isLarge(ctx, s, strictTTL)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -36,8 +37,6 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 		return v.neededTips(ctx, repo, refs)
 	}
 	tips := make([]refdb.Tip, 0, len(refs)+1)
-	start := time.Now()
-	patient := func() bool { return time.Since(start) < v.reads.patience() }
 	for refs = slices.Clone(refs); ctx.Err() == nil; {
 		refs = slices.DeleteFunc(refs, func(ref string) bool {
 			slot := slotOf(repo, ref)
@@ -50,20 +49,13 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 		if len(refs) == 0 {
 			break
 		}
-		began, down := time.Now(), v.anyDown(repo, refs)
-		up, stop := whileUp(ctx, func() bool { return !patient() && down() })
+		up, stop := whileUp(ctx, v.anyDown(repo, refs))
 		answers, again := v.refDB.Tips(up, repo, refs), []string(nil)
 		interrupted := up.Err() != nil
 		stop()
-		if !slices.ContainsFunc(answers, func(tip refdb.Tip) bool { return tip.Err != nil }) {
-			v.reads.note(began)
-		}
 		for _, tip := range answers {
 			if tip.Err != nil && ctx.Err() == nil {
 				switch shard := shardOf(state, repo, tip.Ref); {
-				case patient() && errors.Is(tip.Err, refstore.ErrUnavailable):
-					again = append(again, tip.Ref)
-					continue
 				case v.isDown(shard):
 					v.skipUntilBack(shard, repo, tip.Ref, func() bool { return v.isDown(shard) })
 				case interrupted:
@@ -75,9 +67,7 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 			}
 			tips = append(tips, tip)
 		}
-		if refs = again; len(again) > 0 && !interrupted {
-			wait.For(ctx, probeInterval)
-		}
+		refs = again
 	}
 	return tips, ctx.Err()
 }
@@ -107,6 +97,9 @@ func whileUp(ctx context.Context, down func() bool) (context.Context, context.Ca
 
 // neededTips reads the tips of refs that the caller cannot do without.
 func (v *Views) neededTips(ctx context.Context, repo cluster.RepoID, refs []string) ([]refdb.Tip, error) {
+	if len(refs) == 0 {
+		return nil, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	tips := v.refDB.Tips(ctx, repo, refs)
@@ -153,3 +146,30 @@ func (v *Views) skipUntilBack(shardOrSlot any, repo cluster.RepoID, ref string, 
 func exists(tip refdb.Tip) bool { return tip.Err == nil && !tip.ID.IsZero() }
 
 func absent(tip refdb.Tip) bool { return tip.Err == nil && tip.ID.IsZero() }
+
+func refsOf(tips []refdb.Tip) []string {
+	refs := make([]string, len(tips))
+	for i, tip := range tips {
+		refs[i] = tip.Ref
+	}
+	return refs
+}
+
+// earlyRead is a read of tips that goes on beside other work. One that was never started has none.
+type earlyRead struct {
+	reading sync.WaitGroup
+	tips    []refdb.Tip
+	err     error
+}
+
+func (r *earlyRead) start(read func() ([]refdb.Tip, error)) {
+	r.reading.Go(func() {
+		defer panics.Catch(&r.err)
+		r.tips, r.err = read()
+	})
+}
+
+func (r *earlyRead) wait() error {
+	r.reading.Wait()
+	return r.err
+}

@@ -4,16 +4,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // distantGateway is a gateway whose every read of refs, and every call to the index, takes some time. A write
@@ -75,19 +73,24 @@ func (w *world) wantTrips(want int, what string, work func()) {
 	}
 }
 
-func TestAFetchByNameWaitsForItsWriteToTheView(t *testing.T) {
+func TestAFetchByNameWritesItsHintBesideItsRead(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		w.create("refs/tags/v1")
 		v, alice := w.distantGateway(trip, trip), w.user("alice")
 		w.awaitSeal(v)
-		w.wantTrips(2, "a fetch", func() { w.wantFetch(v, alice, byName("others/1", tags), "others/1", "refs/tags/v1") })
+		w.wantTrips(1, "a fetch", func() { w.wantFetch(v, alice, byName("others/1", tags), "others/1", "refs/tags/v1") })
 
-		// However late the write is, a lease through another gateway finds the ref.
-		slow := w.distantGateway(trip, 3*timeouts.Listing)
+		// A lease through another gateway finds the ref, though the write is slower than the read, or was of the wrong name.
+		slow := w.distantGateway(trip, timeouts.Optional/2)
 		w.wantFetch(slow, alice, byName("others/2"), "others/2")
 		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")
 		w.wantFetch(slow, alice, byName("v1"), "refs/tags/v1")
 		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2", "refs/tags/v1")
+
+		stuck := w.distantGateway(trip, timeouts.IndexCall)
+		w.wantTrips(1+int(timeouts.Optional/trip), "a fetch beside a stuck index", func() { w.wantFetch(stuck, alice, byName("others/3"), "others/3") })
+		alice.Who.Access = auth.Read
+		w.wantTrips(1, "a reader's", func() { w.wantFetch(stuck, alice, byName("others/4"), "others/4") })
 	})
 }
 
@@ -103,37 +106,35 @@ func TestAFetchDoesNotRelyOnAWriteThatIsStillOnItsWay(t *testing.T) {
 	})
 }
 
-func TestNamesThatDoNotExistPushNothingOutOfTheView(t *testing.T) {
+func TestNamesThatDoNotExistPushOutNoHint(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")
-		v.Use(alice, []string{"refs/heads/others/1"}).Save()
+		w.wantFetch(v, alice, byName("others/1"), "others/1")
 		time.Sleep(2 * recentSpan)
-		for i := range 2 * baseRefs {
+		for i := range 2 * baseHints {
 			w.wantFetch(v, alice, byName(fmt.Sprint("not-yet-", i)))
+			time.Sleep(trip)
 		}
 		for range 3 {
 			w.wantPush(v, alice, "main", "others/1")
 			w.wantFetch(v, alice, []string{branches}, "main", "others/1")
 			time.Sleep(recentSpan)
-			v.Use(alice, []string{"refs/heads/absent"}).Save() // with the removals that the advertisement left
+			v.Hint(w.t.Context(), alice, "refs/heads/absent") // with the removals that the advertisement left
 		}
 	})
 }
 
-func TestAnAdvertisementTakesOneTripIfTheNodeKnowsTheView(t *testing.T) {
+func TestAnAdvertisementTakesOneTripIfTheNodeKnowsTheHints(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		v, alice := w.distantGateway(trip, trip), w.user("alice")
 		w.forPush(v, w.user("bob"))
-		w.gateway().Use(alice, []string{"refs/heads/others/1"}).Save()
+		w.gateway().Hint(w.t.Context(), alice, "refs/heads/others/1")
 		w.wantTrips(2, "the first advertisement", func() { w.wantPush(v, alice, "main", "others/1") })
 		w.wantTrips(1, "the second", func() { w.wantPush(v, alice, "main", "others/1") })
 
-		// The copy says only what to read first: the view decides what is shown.
-		other := w.gateway()
-		other.Use(alice, []string{"refs/heads/others/2"}).Save()
-		w.forPush(other, alice)
-		other.Drop(w.t.Context(), alice, []string{"refs/heads/others/1"}, time.Now())
-		w.wantTrips(2, "one from an outdated copy", func() { w.wantPush(v, alice, "main", "others/2") })
+		// The copy says only what to read first: the index decides what is shown.
+		w.gateway().Hint(w.t.Context(), alice, "refs/heads/others/2")
+		w.wantTrips(2, "one from an outdated copy", func() { w.wantPush(v, alice, "main", "others/1", "others/2") })
 	})
 }
 
@@ -145,12 +146,12 @@ func TestASlowMachineChangesNothingThatIsAdvertised(t *testing.T) {
 		time.Sleep(sizeTTL / 2)
 		other := w.distantGateway(0, 2*timeouts.Listing)
 		w.serve(other, alice, 42, true)
-		other.Use(alice, []string{"refs/heads/others/1", "refs/heads/others/2"}).Save()
+		other.Hint(w.t.Context(), alice, "refs/heads/others/1", "refs/heads/others/2")
 		w.wantPush(slow, alice, "main", "others/1", "others/2")
 		w.wantHave(slow, alice, 42, true)
 
 		w.fail("refs/heads/others/2")
-		w.wantPush(slow, alice, "main", "others/1")
+		w.wantPush(slow, alice, "main", "others/1", "others/2?")
 	})
 }
 
@@ -158,143 +159,53 @@ func TestASlowShardThatSeemsDownNowAndThenIsWaitedFor(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
 		slow.isDown = func(cluster.ShardID) bool { return time.Now().UnixMilli()%400 < 300 }
-		slow.Use(alice, []string{"refs/heads/others/1"}).Save()
+		slow.Hint(w.t.Context(), alice, "refs/heads/others/1")
 		w.wantPush(slow, alice, "main", "others/1")
-	})
-}
-
-func TestASlowShardThatSeemsDownForSecondsHidesNoRefOfAView(t *testing.T) {
-	inWorld(t, 30, func(w *world) {
-		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
-		slow.Use(alice, []string{"refs/heads/others/1"}).Save()
-		w.wantPush(slow, alice, "main", "others/1")
-		slow.isDown = func(shard cluster.ShardID) bool { return shard == shardOf(w.state, w.Repo.ID, "refs/heads/others/1") }
-		w.wantPush(slow, alice, "main", "others/1")
-	})
-}
-
-// lapsingIndex has no quorum until some time.
-type lapsingIndex struct {
-	index.Store
-	until time.Time
-}
-
-func (l lapsingIndex) GetTagged(ctx context.Context, width index.Width, limit int, keys ...index.Key) ([]index.Entry, error) {
-	if time.Now().Before(l.until) {
-		return nil, index.ErrIncomplete
-	}
-	return l.Store.GetTagged(ctx, width, limit, keys...)
-}
-
-func TestWhileReadsAreSlowAPushWaitsForItsViewButNotForEver(t *testing.T) {
-	inWorld(t, 30, func(w *world) {
-		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
-		w.gateway().Use(alice, []string{"refs/heads/others/1"}).Save()
-		for range averagedReads {
-			w.wantPush(slow, w.user("bob"), "main")
-		}
-		slow.index = lapsingIndex{w.Index, time.Now().Add(2 * timeouts.IndexCall)}
-		w.wantPush(slow, alice, "main", "others/1")
-
-		w.fail("refs/heads/others/1")
-		for _, allowed := range []time.Duration{2 * maxPatience, 8 * timeouts.Listing} {
-			start := time.Now()
-			if w.wantPush(slow, alice, "main"); time.Since(start) > allowed {
-				t.Errorf("beside a shard that is down it took %v, not %v", time.Since(start), allowed)
-			}
-		}
 	})
 }
 
 func TestWhileReadsAreSlowAPushDoesNotWaitLongForADeadShard(t *testing.T) {
-	knownbug.Expect(t, "slow-shard-taken-for-down", "beside a dead shard it took 3")
 	inWorld(t, 30, func(w *world) {
 		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
-		w.gateway().Use(alice, []string{"refs/heads/others/1"}).Save()
-		for range averagedReads {
+		w.gateway().Hint(w.t.Context(), alice, "refs/heads/others/1")
+		for range 16 { // Every read is slow.
 			w.wantPush(slow, w.user("bob"), "main")
 		}
 		w.fail("refs/heads/others/1")
 		start := time.Now()
-		w.wantPush(slow, alice, "main")
+		w.wantPush(slow, alice, "main", "others/1?")
 		if took := time.Since(start); took > readTimeout {
 			t.Errorf("beside a dead shard it took %v", took)
 		}
 	})
 }
 
-// countedIndex counts the reads of views.
-type countedIndex struct {
-	index.Store
-	reads *atomic.Int64
-}
-
-func (c countedIndex) GetTagged(ctx context.Context, width index.Width, limit int, keys ...index.Key) ([]index.Entry, error) {
-	c.reads.Add(1)
-	return c.Store.GetTagged(ctx, width, limit, keys...)
-}
-
-func TestAPushDoesNotFloodAnIndexThatIsCatchingUp(t *testing.T) {
-	inWorld(t, 30, func(w *world) {
-		const seconds = 10
-		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
-		w.gateway().Use(alice, []string{"refs/heads/others/1"}).Save()
-		for range averagedReads {
-			w.wantPush(slow, w.user("bob"), "main")
-		}
-		var reads atomic.Int64
-		slow.index = countedIndex{lapsingIndex{w.Index, time.Now().Add(seconds * time.Second)}, &reads}
-		if w.wantPush(slow, alice, "main", "others/1"); reads.Load() > 2*seconds {
-			t.Errorf("it read the view %d times in %d s", reads.Load(), seconds)
-		}
-	})
-}
-
-// Git takes any name that it is shown for a branch that matches, and would make it again.
-func TestARefThatWasDeletedIsNotNamedToAPushWhileItsShardIsDown(t *testing.T) {
-	inWorld(t, 30, func(w *world) {
-		const ref = "refs/heads/others/1"
-		v, alice := w.gateway(), w.user("alice")
-		v.Use(alice, []string{ref}).Save()
-		w.Push(ref, object.ID{}, nil)
-		w.fail(ref)
-		if names, _ := w.advertised(v, alice); slices.Contains(names, "others/1") {
-			t.Errorf("a deleted ref is among %v", names)
-		}
-	})
-}
-
-func TestAShardThatIsStarvedAllOfASuddenHidesNoTipOfAView(t *testing.T) {
-	knownbug.Expect(t, "slow-shard-taken-for-down", `alice is shown \[main\]; want`)
+func TestAShardThatIsStarvedAllOfASuddenPassesNoRefOffAsAbsent(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
-		slow.Use(alice, []string{"refs/heads/others/1"}).Save()
+		slow.Hint(w.t.Context(), alice, "refs/heads/others/1")
 		slow.isDown = func(shard cluster.ShardID) bool { return shard == shardOf(w.state, w.Repo.ID, "refs/heads/others/1") }
-		w.wantPush(slow, alice, "main", "others/1")
+		w.wantPush(slow, alice, "main", "others/1?")
 	})
 }
 
-func TestNoNumberOfAbsentNamesFillsTheView(t *testing.T) {
+func TestNoNumberOfAbsentNamesPushesOutAHint(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")
-		v.Use(alice, []string{"refs/heads/others/1"}).Save()
+		v.Hint(w.t.Context(), alice, "refs/heads/others/1")
 		w.wantFetch(v, alice, byName("others/2"), "others/2")
-		puts := w.Index.Counts().Puts
-		for i := range 2 * maxMembers {
+		for i := range 2 * maxNotes {
 			time.Sleep(trip)
 			w.wantFetch(v, alice, byName(fmt.Sprint("not-yet-", i)))
-		}
-		if w.Index.Counts().Puts > puts {
-			t.Error("names that do not exist were stored")
 		}
 		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")
 	})
 }
 
-func TestAFetchThatFindsNothingLeavesAPushUnderWayInTheView(t *testing.T) {
+func TestAFetchThatFindsNothingLeavesTheHintOfAPushUnderWay(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		alice := w.user("alice")
-		w.gateway().Use(alice, []string{"refs/heads/new"}).Save()
+		w.gateway().Hint(w.t.Context(), alice, "refs/heads/new")
 		time.Sleep(trip)
 		w.wantFetch(w.gateway(), alice, byName("new"))
 		w.create("refs/heads/new")
@@ -305,10 +216,10 @@ func TestAFetchThatFindsNothingLeavesAPushUnderWayInTheView(t *testing.T) {
 func TestARefThatWasFetchedAndPushedTakesOnePlace(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		alice, want := w.user("alice"), []string{"main"}
-		for i := range baseRefs {
+		for i := range baseHints {
 			name := fmt.Sprint("others/", 10+i)
 			w.wantFetch(w.gateway(), alice, byName(name), name)
-			w.gateway().Use(alice, []string{branches + name}).Save()
+			w.gateway().Hint(w.t.Context(), alice, branches+name)
 			want = append(want, name)
 			time.Sleep(recentSpan)
 		}

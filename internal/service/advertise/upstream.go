@@ -38,7 +38,7 @@ func (v *Views) belowUpstream(
 		err = ErrTooMany
 	}
 	if errors.Is(err, context.Canceled) || errors.Is(err, ErrIncomplete) || errors.Is(err, ErrTooMany) {
-		return append(tips, refdb.Tip{Ref: prefix + cutMark, ID: CanaryID}), ctx.Err()
+		return append(tips, refdb.Tip{Ref: prefix + "-" + canaryName, ID: CanaryID}), ctx.Err()
 	}
 	return tips, err
 }

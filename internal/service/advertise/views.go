@@ -1,21 +1,21 @@
-// Package advertise makes ref advertisements: the list of refs that Git asks for before it fetches or pushes. It owns
-// each node's cached listings, the callers' views, and the decision to unlist a prefix.
+// Package advertise makes ref advertisements: the list of refs that Git asks for before it fetches or pushes.
 //
 // A fetch is shown every ref, except under the prefixes that a repository's policy unlists (fetch.go). There it is
-// shown the caller's view: the refs that they lately pushed or fetched by name (view.go). Each node keeps the listed
+// shown the refs that the caller owns, and those that they lately fetched by name (owned.go). Each node keeps the listed
 // refs, encoded, and brings them up to date by their changes (refresh.go). When they outgrow their limit, a crowd
 // under a prefix that the policy names is unlisted (unlist.go). Any other is reported (crowd.go), and stopped (brim.go).
 //
-// A push is shown trunk and the view, and the listed refs if they are few (push.go, large.go). It is also shown some
-// trunk commits that the caller may have, so that it uploads little (haves.go, served.go). Where it is not
-// shown every ref, a canary gives away a push that would prune (canary.go). One does so for a glob that looks
-// like a pull, too (upstream.go).
+// A push is shown trunk, the listed refs if they are few, and a guess at the others that it may name (push.go, small.go,
+// large.go). The guess is the caller's hints (hints.go), which are among their notes in the index (notes.go). A push is also shown
+// some trunk commits that the caller may have, so that it uploads little (haves.go, served.go). Where it is not shown every ref,
+// a canary gives away a push that would prune (canary.go). One does so for a glob that looks like a pull, too (upstream.go).
 //
 // The package guarantees that:
 //
 //   - No listing costs more with more unlisted refs, unless it asked for them (I7).
 //   - A tip is read for the request that shows it (I4).
-//   - A fetch's listing is complete, view and all, or fails. A push's leaves out what it cannot read.
+//   - A fetch lists the listed refs, the URL's and the caller's own, or fails.
+//   - No request fails for a hint.
 package advertise
 
 import (
@@ -83,7 +83,6 @@ type Views struct {
 	copies copies
 	// skipped holds each cluster.ShardID or cluster.Slot that failed the last read, so that one listing waits for it and not each.
 	skipped sync.Map
-	reads   readTimes
 }
 
 // New returns Views over a cluster's stores. IsDown is the ref store's judgement of a shard.
@@ -120,10 +119,11 @@ type repoState struct {
 	census   atomic.Pointer[census]
 	counting singleflight.Group
 
-	large     memo[bool]
-	lastCount atomic.Int64
-	survey    memo[survey]
-	noted     memo[folders]
+	large memo[bool]
+	// small is every ref, if the repository has been small. It gives the names of refs that cannot be read, and never a tip.
+	small atomic.Pointer[[]refdb.Tip]
+	// noSmallPart is when the listing was last seen to have no part that a push could be shown.
+	noSmallPart atomic.Pointer[time.Time]
 	// denseSamples are built only for callers who share a user name.
 	samples, denseSamples memo[haveSamples]
 }

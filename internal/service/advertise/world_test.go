@@ -140,7 +140,7 @@ func (w *world) reaches(key refstore.Key) bool {
 	return w.state.Owners[key.Slot()] != w.down
 }
 
-type cost struct{ reads, shards, lists, refreshes, gets, puts int }
+type cost struct{ reads, shards, lists, refreshes, gets, puts, owned int }
 
 func (w *world) costOf(work func()) cost {
 	synctest.Wait()
@@ -152,6 +152,7 @@ func (w *world) costOf(work func()) cost {
 		w.Refs.Counts().Reads - refs.Reads, len(w.asked), w.Refs.Counts().Lists - refs.Lists,
 		w.Refs.Counts().Changes - refs.Changes,
 		w.Index.Counts().Gets - entries.Gets, w.Index.Counts().Puts - entries.Puts,
+		w.Refs.Counts().Labelled - refs.Labelled,
 	}
 }
 
@@ -213,10 +214,14 @@ func (s shardedStore) Changes(
 // tripTime is how long the answer to a call for changes takes to come back.
 const tripTime = time.Millisecond
 
+// names shortens the name of a branch, and ends that of a ref which was not read with a question mark.
 func names(tips iter.Seq2[refdb.Tip, error]) (refs []string, _ error) {
 	for tip, err := range tips {
 		if err != nil {
 			return refs, err
+		}
+		if tip.ID == UnreadID {
+			tip.Ref += "?"
 		}
 		refs = append(refs, strings.TrimPrefix(tip.Ref, branches))
 	}

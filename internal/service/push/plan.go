@@ -159,7 +159,8 @@ func (pl *plan) chooseLine(ctx context.Context, tip *node, u *update) (*line.Lin
 	return own, nil
 }
 
-// admitUnshown decides on a push with a zero old id, to a branch that exists and that its caller pushed last.
+// admitUnshown decides on a push with a zero old id, to a branch that exists and that its caller owns, under a name
+// that hundreds of clients share.
 //
 // A plain push to a branch that it was not shown sends the same bytes as a lease that says "only if it does not exist".
 // To refuse both would refuse most pushes of a fleet that shares a user name. So the push lands if it is a fast-forward

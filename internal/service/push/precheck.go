@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
@@ -53,6 +54,9 @@ func (p *push) precheck(ctx context.Context, updates []*update) {
 // likelyToPass reports whether an update would pass its precheck, if the ref is where its pusher saw it.
 // Clients that contend for a shared line are seldom right about that, and must lose before they cost anything.
 func (p *push) likelyToPass(u *update) bool {
+	if p.needsOwner(u) {
+		return false
+	}
 	return u.Old != u.New && (!p.CreateOnly || u.Old.IsZero()) && p.permit(p.Repo, u) == nil &&
 		u.Ref != p.Repo.Trunk && !p.store.RefDB.KnownShared(p.Repo.ID, u.Ref)
 }
@@ -186,20 +190,38 @@ func (p *push) compare(ctx context.Context, u *update) {
 		u.finish(refuse(Exists, "the ref already exists, and -o create-only was given"))
 	case u.current.Tip == u.New:
 		u.finish(nil)
+	case p.needsOwner(u) && !owners.Has(u.current, p.Owner):
+		u.finish(p.refuseStranger(u))
 	case u.current.Tip == u.Old:
 	case !exists:
 		u.finish(errStaleInfo)
 	case !u.Old.IsZero() || p.isStrict(ctx):
 		u.finish(errFetchFirst)
-	case u.New.IsZero():
-		u.finish(errUnlisted)
-	case strings.HasPrefix(u.Ref, tagsPrefix):
+	case strings.HasPrefix(u.Ref, tagsPrefix) && !u.New.IsZero():
 		u.finish(errUnlistedTag)
-	case u.current.Pusher != p.author():
+	case !owners.Has(u.current, p.Owner):
 		u.finish(errUnlisted)
+	case u.New.IsZero() || !p.Sight.SharesName(ctx):
+		u.finish(ErrOwnUnlisted)
 	}
-	// What is left is either up to date, or a push to an unlisted branch that the build may let pass: see admitUnshown.
+	// What is left is either up to date, or a push to an unshown branch that the build may let pass: see admitUnshown.
 }
+
+// needsOwner reports whether only an owner of the ref may make an update. With --prune, Git deletes whatever it is shown
+// and the clone lacks, and a hint can show a push a ref that its clone never had. The check is of the record that the swap
+// replaces, so it holds whatever was shown.
+func (p *push) needsOwner(u *update) bool {
+	deletedByGit := u.New.IsZero() && p.Sight != nil
+	return deletedByGit && !p.Sight.Lists(u.Ref)
+}
+
+func (p *push) refuseStranger(u *update) error {
+	return refuse(Policy, "this ref is unlisted, and your token and user name are not among its owners; if you mean to delete it, "+
+		"push to the URL %s, or run: coppice ref delete %s %s %s", cluster.BranchPath(p.Repo.Name, u.Ref), p.Repo.Name, u.Ref, u.current.Tip)
+}
+
+// ErrOwnUnlisted refuses an update of a ref that the caller owns, and was not shown.
+var ErrOwnUnlisted = new(*errUnlisted)
 
 var errUnlisted = &Refusal{Unlisted, "this ref exists but was not listed to you, so Git could not check your push against it; " +
 	"it is listed from now on, so run the same command again"}

@@ -110,6 +110,9 @@ type push struct {
 	// strict is what Strict said, once askedStrict is done.
 	strict      bool
 	askedStrict sync.Once
+	// refs are those of the commands, in name order, once sortedRefs is done.
+	refs       []string
+	sortedRefs sync.Once
 }
 
 func (s *Pusher) begin(req Request) *push {

@@ -220,16 +220,48 @@ func TestBadPushesChangeNothing(t *testing.T) {
 	}
 }
 
-func TestAnUnlistedBranchTakesOnlyAFastForward(t *testing.T) {
+// blind is the Sight of a caller who is sure to be shown nothing.
+type blind struct{ sharesName bool }
+
+func (blind) Lists(string) bool                              { return false }
+func (blind) Shows(context.Context, string) bool             { return false }
+func (blind) ShowsWith(context.Context, string, string) bool { return false }
+func (b blind) SharesName(context.Context) bool              { return b.sharesName }
+
+func TestAPushDeletesNoUnlistedRefThatAStrangerHasJustMadeAgain(t *testing.T) {
+	c, git, first := start(t)
+	request := func(user string, from, to object.ID) push.Request {
+		req := c.Request(topic, from, to, git.PackOf())
+		req.User, req.Owner.Person, req.Sight = user, user, blind{}
+		return req
+	}
+	other := c.Gateway(c.Refs, c.Packs).Pusher
+	other.Push(t.Context(), request("alice", zero, first))
+	deletion := request("alice", first, zero)
+	deletion.Recheck = func(ctx context.Context, _ int64) (*cluster.State, error) { // just before the swap
+		other.Push(ctx, request("alice", first, zero))
+		other.Push(ctx, request("bob", zero, first))
+		return c.State(), nil
+	}
+	wantRefusal(t, c.Pusher.Push(t.Context(), deletion)[0].Err, push.Policy)
+	if r := c.Record(topic); r.Tip != first || r.Pusher != ":bob" {
+		t.Errorf("the ref is now %+v", r)
+	}
+}
+
+func TestAnUnshownBranchTakesOnlyAFastForwardUnderASharedName(t *testing.T) {
 	c, git, first := start(t)
 	old := edits(git, first, "src/a", 1)
 	c.Push(topic, old, git.Pack(old, first))
 	forward, rival := edits(git, old, "src/a", 1), edits(git, first, "README", 1)
+	var sight blind
 	try := func(tip object.ID, strict, createOnly bool) error {
 		req := c.Request(topic, zero, tip, git.Pack(tip, first))
-		req.Strict, req.CreateOnly = func(context.Context) bool { return strict }, createOnly
+		req.Strict, req.CreateOnly, req.Sight = func(context.Context) bool { return strict }, createOnly, sight
 		return c.Pusher.Push(t.Context(), req)[0].Err
 	}
+	wantRefusal(t, try(forward, false, false), push.Unlisted) // It may be a lease that says "only if it does not exist".
+	sight.sharesName = true
 	wantRefusal(t, try(forward, true, false), push.Stale)
 	wantRefusal(t, try(forward, false, true), push.Exists)
 	wantRefusal(t, try(rival, false, false), push.Unlisted)

@@ -46,10 +46,10 @@ type Request struct {
 	Known []packfile.Known
 
 	// Strict reports whether the caller was shown every ref, so that a zero old id means "create".
-	// If it is nil they were.
+	// If it is nil they were. Otherwise it needs Sight.
 	Strict func(context.Context) bool
-	// Shown, if not nil, reports whether the caller was shown one ref, which exists.
-	Shown func(ctx context.Context, ref string) bool
+	// Sight is nil unless the commands come from Git, which chose them by what it was shown.
+	Sight Sight
 	// Nearby, if not nil, names refs that the caller was shown, and so may have left objects out for.
 	Nearby func(context.Context) []string
 	// Lister, if not nil, has the listed refs, which the caller may have been shown as well.
@@ -72,6 +72,18 @@ type Request struct {
 	PayForCopies func(bytes int64) error
 	// Resent, if not nil, is told how much of a pack that was accepted came with no new commit.
 	Resent func(objects, bytes int64)
+}
+
+// Sight says what a caller's advertisements have.
+type Sight interface {
+	// Lists reports whether a ref is listed to everyone, or by the caller's URL.
+	Lists(ref string) bool
+	// Shows reports whether an advertisement would now have a ref, which exists.
+	Shows(ctx context.Context, ref string) bool
+	// ShowsWith reports whether every advertisement that has a ref has its twin too.
+	ShowsWith(ctx context.Context, ref, twin string) bool
+	// SharesName reports whether so many clients share the caller's user name that they cannot each be shown their branch.
+	SharesName(ctx context.Context) bool
 }
 
 // A Step is one change of several that land together. The ref's log shows it as an update of its own.

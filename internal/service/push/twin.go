@@ -5,53 +5,58 @@ import (
 	"slices"
 	"strings"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 )
 
-// ErrTwinUnlisted refuses an update whose ref has a Twin that the caller was not shown.
-var ErrTwinUnlisted = &Refusal{Unlisted, "this name is also that of a tag or a branch that was not listed to you, which you may have meant; " +
+// ErrTwinUnlisted refuses a push that makes a branch beside a tag that the caller was not shown.
+var ErrTwinUnlisted = &Refusal{Unlisted, "this name is also that of a tag that was not listed to you, which you may have meant; " +
 	"it is listed from now on, so run the command again, with the ref's full name if Git asks for it"}
 
 // maxNamedRefs is as many as a user may spell out. A push of more comes from a glob, which gives full names.
 const maxNamedRefs = 16
 
-// Twin returns the tag with a branch's name, or the branch with a tag's, or else "". The two share a slot, unless they are named HEAD.
-func Twin(ref string) string {
-	if ref == headsPrefix+"HEAD" || ref == tagsPrefix+"HEAD" {
-		return ""
-	}
-	if name, ok := strings.CutPrefix(ref, headsPrefix); ok {
-		return tagsPrefix + name
-	}
-	if name, ok := strings.CutPrefix(ref, tagsPrefix); ok {
-		return headsPrefix + name
-	}
-	return ""
-}
-
 // guardTwin keeps a push from taking one ref for another. Git resolves "--delete v1.0" against what it was shown, and
 // stops if that has both a branch and a tag. It sends only the result. So an update that discards a tip is refused if its
-// ref has a twin that was not shown. So is a new branch, which is what Git makes of "HEAD:v1.0" if it does not see the tag.
+// ref has a twin that may not have been shown with it. So is a new branch, which is what Git makes of "HEAD:v1.0" if it does not see the tag.
 func (p *push) guardTwin(change *refdb.Update, u *update) {
-	twin := Twin(u.Ref)
+	twin := refdb.Twin(u.Ref)
 	isTag := strings.HasPrefix(u.Ref, tagsPrefix)
 	doubtful := u.New.IsZero() || change.Forced || isTag
 	if !u.current.Exists() {
 		doubtful = !isTag && len(p.Commands) <= maxNamedRefs
 	}
-	if p.Shown == nil || twin == "" || twin == p.Repo.Trunk || !doubtful || u.New == u.current.Tip {
+	hideable := p.Sight != nil && twin != "" && twin != p.Repo.Trunk
+	if !hideable || !doubtful {
 		return
 	}
 	change.Twin = twin
 	change.MeetTwin = func(ctx context.Context) error {
-		if !u.current.Exists() {
-			if refused, _ := change.Namesakes(); slices.Contains(refused, twin) {
-				return &refdb.NamesakeError{With: twin}
+		if u.current.Exists() {
+			if p.Sight.ShowsWith(ctx, u.Ref, twin) || p.names(twin) {
+				return nil
 			}
+			return refuse(Policy, "a branch and a tag both have this name, and Git may have been shown only this one; "+
+				"push to the URL %s, which shows both", cluster.BranchPath(p.Repo.Name, u.Ref))
 		}
-		if p.Shown(ctx, twin) {
+		if refused, _ := change.Namesakes(); slices.Contains(refused, twin) {
+			return &refdb.NamesakeError{With: twin}
+		}
+		if p.names(twin) || p.Sight.Shows(ctx, twin) {
 			return nil
 		}
 		return ErrTwinUnlisted
 	}
+}
+
+// names reports whether one of the push's commands is for a ref.
+func (p *push) names(ref string) bool {
+	p.sortedRefs.Do(func() {
+		for _, command := range p.Commands {
+			p.refs = append(p.refs, command.Ref)
+		}
+		slices.Sort(p.refs)
+	})
+	_, found := slices.BinarySearch(p.refs, ref)
+	return found
 }

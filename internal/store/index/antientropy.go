@@ -150,14 +150,10 @@ func (s *Server) review(p *placement, left unheard, missed, all bool) {
 	for i := range partition(partitions) {
 		if !p.owns(s.peers.self, i) {
 			s.synced[i].Store(false)
-			s.settled[i].Store(nil)
 			delete(left, i)
 			continue
 		}
-		if p.wideQuorumSince(s.settled[i].Load(), i) == p.wideQuorum() {
-			s.settled[i].Store(p)
-		}
-		if all || left[i] != nil || !s.synced[i].Load() || s.settled[i].Load() != p {
+		if all || left[i] != nil || !s.synced[i].Load() {
 			left[i] = slices.DeleteFunc(p.holders(i), s.isSelf)
 		}
 	}
@@ -193,9 +189,6 @@ func (s *Server) syncWith(ctx context.Context, p *placement, left unheard) {
 			ready = false
 		} else {
 			s.synced[i].Store(true)
-		}
-		if !p.couldBeWideQuorum(nodes, p.wideQuorumSince(s.settled[i].Load(), i)) {
-			s.settled[i].Store(p)
 		}
 		if len(nodes) == 0 {
 			delete(left, i)

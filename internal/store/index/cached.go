@@ -49,9 +49,9 @@ func (c cachedSet) all(yield func(Entry) bool) {
 	}
 }
 
-// merge drops expired removals, as a compaction does, and from a view all removals. A busy view has
+// merge drops expired removals, as a compaction does, and from a caller's sets all removals. A busy caller has
 // several times as many of those as of members, and the worst that comes of forgetting one is that a
-// late write lists its ref again, until the next listing discards it.
+// late write hints its ref again, until the next listing discards it.
 func (c cachedSet) merge(kind Kind) cachedSet {
 	merged, now, room := make([]byte, 0, c.bytes()), clock.Earliest(), setRoom{}
 	for e := range c.all {

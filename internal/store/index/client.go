@@ -47,7 +47,7 @@ func (c *Client) candidates(p *placement, key []byte) []cluster.Node {
 		return p.ranking(s)
 	}
 	nodes := putLast(p.ranking(s), c.unhealthy)
-	if kindOf(key).strict() {
+	if kindOf(key).tagged() {
 		nodes = putLast(nodes, func(n cluster.Node) bool { return !p.owns(n.ID, s) || c.down(n) })
 	}
 	return nodes

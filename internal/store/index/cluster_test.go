@@ -19,7 +19,6 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/support/budget"
-	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const keys = 200
@@ -100,7 +99,7 @@ func TestPutMakesOneCallToEachNodeThatItWaitsFor(t *testing.T) {
 			return nil, nil
 		})
 	}
-	for consistency, want := range map[index.Consistency]int64{index.Quorum: 2, index.Unhurried: 2, index.Async: 0} {
+	for consistency, want := range map[index.Consistency]int64{index.Quorum: 2, index.Hint: 2, index.Async: 0} {
 		// A put that a busy machine holds up calls more nodes.
 		rpctest.Eventually(t, fmt.Sprint("a put of consistency ", consistency, " makes ", want, " calls"), func() bool {
 			store, entry := client(c), index.Entry{Key: key(0), Member: "m", Consistency: consistency}
@@ -132,7 +131,7 @@ func TestUnhurriedEntriesShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
 		for range puts {
 			writers.Go(func() {
 				member := rand.Text()
-				put(t, store, index.Entry{Key: index.Key{Kind: index.KindView}, Member: member, Consistency: index.Unhurried})
+				put(t, store, index.Entry{Key: index.Key{Kind: index.KindPushed}, Member: member, Consistency: index.Hint})
 				mu.Lock()
 				defer mu.Unlock()
 				if bytes.Count(bytes.Join(received, nil), []byte(member)) < 2 {
@@ -164,7 +163,7 @@ func requireView(t *testing.T, store index.Store, width index.Width, view index.
 // views returns an entry for each of enough views that every node is the first owner of some.
 func views(member int, consistency index.Consistency) (entries []index.Entry) {
 	for i := range 24 {
-		view := index.Key{Kind: index.KindView, Name: fmt.Sprint(i)}
+		view := index.Key{Kind: index.KindPushed, Name: fmt.Sprint(i)}
 		entries = append(entries, index.Entry{Key: view, Member: fmt.Sprint(member), Stamp: at(member), Consistency: consistency})
 	}
 	return entries
@@ -185,7 +184,7 @@ func TestAViewIsSeenThoughClientsDisagreeOnWhoIsSlow(t *testing.T) {
 	index.JudgeSlow(wary, c.Nodes[0].Addr)
 	index.WithholdHandoff(wary, c.Nodes[0].ID) // as if each read came a moment after its write
 	writes := 0
-	for _, consistency := range []index.Consistency{index.Quorum, index.Unhurried} {
+	for _, consistency := range []index.Consistency{index.Quorum, index.Hint} {
 		for _, pair := range [][2]*index.Client{{wary, trusting}, {trusting, wary}} {
 			writes++
 			entries := views(writes, consistency)
@@ -235,15 +234,6 @@ func TestAReadOfAllOwnersSeesWhatOnlyOneHasAndSaysSo(t *testing.T) {
 	}
 }
 
-func TestAReadOfAViewWaitsForOwnersThatAreOnlySlow(t *testing.T) {
-	a, entry := startIndex(t, "abc"), views(0, index.Quorum)[0]
-	for _, n := range a.Nodes[:2] {
-		putOnly(t, a.Cluster, n, entry)
-		index.DelayReads(n.Server, a.server(n), timeouts.IndexSlow+timeouts.IndexSlow/4)
-	}
-	requireView(t, client(a.Cluster), index.FromQuorum, entry.Key, entry.Member)
-}
-
 // strandView leaves an entry where a write does while two of its owners are paused: on the third, and on a fallback
 // replica. The third owner has since gone down, so nothing is handed back.
 func strandView(t *testing.T, c *nodestest.Cluster, entry index.Entry) {
@@ -280,80 +270,6 @@ func ranked(c *nodestest.Cluster, key index.Key) (nodes []*nodestest.Node) {
 		nodes = append(nodes, c.Nodes[slices.IndexFunc(c.Nodes, func(n *nodestest.Node) bool { return n.ID == node.ID })])
 	}
 	return nodes
-}
-
-// A write that most owners miss needs half of the nodes, and a read fails without half. So the two always meet.
-func TestAReadOfAViewFailsIfEveryCopyOfAWriteIsDown(t *testing.T) {
-	entry := views(0, index.Quorum)[0]
-	t.Run("the write", func(t *testing.T) {
-		c := startIndex(t, "abcabc").Cluster
-		nodes := ranked(c, entry.Key)
-		zone := func(n *nodestest.Node) string { return c.State().Nodes[n.ID].Zone }
-		fallbacks := nodes[3:]
-		twin := slices.IndexFunc(fallbacks, func(n *nodestest.Node) bool { return zone(n) == zone(nodes[2]) })
-		for _, n := range []*nodestest.Node{nodes[0], nodes[1], fallbacks[twin]} {
-			n.Stop()
-		}
-		rpctest.Eventually(t, "three nodes take it", func() bool { return client(c).Put(t.Context(), entry) == nil })
-		fallbacks[(twin+1)%len(fallbacks)].Stop() // The two that are left are in different zones.
-		if err := client(c).Put(t.Context(), entry); !errors.Is(err, index.ErrUnavailable) {
-			t.Errorf("with two nodes left, the write ended with %v", err)
-		}
-	})
-	t.Run("the read", func(t *testing.T) {
-		c := startIndex(t, "abcabc").Cluster
-		nodes := ranked(c, entry.Key)
-		nodes[2].Stop()
-		nodes[3].Stop()
-		putOnly(t, c, nodes[4], entry)
-		requireView(t, client(c), index.FromAll, entry.Key, entry.Member)
-		nodes[4].Stop()
-		for range 20 { // On a busy machine a read may fail by chance.
-			if got, err := client(c).GetTagged(t.Context(), index.FromAll, 1, entry.Key); err == nil {
-				t.Fatalf("%d members passed for the whole view", len(got))
-			}
-		}
-	})
-}
-
-// Half of six nodes took the write, and they are no longer half once a seventh has joined.
-func TestAReadOfAViewFailsIfEveryCopyOfAWriteIsDownThoughANodeHasJoinedSince(t *testing.T) {
-	a := startIndex(t, "abcabc")
-	var entries []index.Entry
-	var owners []*nodestest.Node
-	for i := 0; len(entries) < 8; i++ { // The new node will own few of them.
-		entry := index.Entry{Key: index.Key{Kind: index.KindView, Name: fmt.Sprint(i)}, Member: "m", Stamp: origin}
-		if nodes := ranked(a.Cluster, entry.Key); owners == nil || slices.Equal(nodes[:2], owners) {
-			entries, owners = append(entries, entry), nodes[:2]
-		}
-	}
-	others := slices.DeleteFunc(slices.Clone(a.Nodes), func(n *nodestest.Node) bool { return slices.Contains(owners, n) })
-	for _, n := range others[:3] {
-		n.Stop() // They stand for the nodes that took the entries.
-	}
-	a.Add("a")
-	for until := time.Now().Add(2 * time.Second); time.Now().Before(until); { // past the round that follows a join
-		for _, entry := range entries {
-			if got, err := client(a.Cluster).GetTagged(t.Context(), index.FromAll, 1, entry.Key); err == nil {
-				t.Fatalf("%d members passed for the whole view", len(got))
-			}
-		}
-	}
-
-	// Once the owners have heard from those nodes, it takes half of seven to fail a read.
-	for _, n := range others[:3] {
-		n.Start()
-	}
-	rpctest.Eventually(t, "the views are written", func() bool { return client(a.Cluster).Put(t.Context(), entries...) == nil })
-	a.awaitDrained(a.Nodes...)
-	for _, n := range others[:2] {
-		n.Stop()
-	}
-	for _, entry := range entries {
-		if nodes := ranked(a.Cluster, entry.Key); slices.Equal(nodes[:2], owners) {
-			requireView(t, client(a.Cluster), index.FromAll, entry.Key, entry.Member)
-		}
-	}
 }
 
 func TestViewsAreWrittenAndReadInFullWhileAZoneWithMostNodesIsDown(t *testing.T) {
@@ -399,7 +315,7 @@ func TestEntriesOfEveryConsistencyReachAllTheirNodes(t *testing.T) {
 func TestAViewIsSeenWhicheverNodeHasDiedSince(t *testing.T) {
 	a := startIndex(t, "abc")
 	for i, n := range a.Nodes {
-		writer, entries := client(a.Cluster), views(i, index.Unhurried)
+		writer, entries := client(a.Cluster), views(i, index.Hint)
 		put(t, writer, entries...)
 		n.Stop()
 		requireViews(t, client(a.Cluster), index.FromQuorum, entries)
@@ -504,7 +420,7 @@ func TestEntriesFollowAWhollyNewMembership(t *testing.T) {
 
 func TestEveryWriterOfAHotSetReadsItsOwnWrite(t *testing.T) {
 	c := start(t, "a", 1)
-	store, hot := client(c), index.Key{Kind: index.KindView, Name: "hot"}
+	store, hot := client(c), index.Key{Kind: index.KindPushed, Name: "hot"}
 	var writers sync.WaitGroup
 	for w := range 8 {
 		writers.Go(func() {
@@ -529,7 +445,7 @@ func TestEveryWriterOfAHotSetReadsItsOwnWrite(t *testing.T) {
 func TestTheWriterOfAViewWaitsForAnOwnerThatIsOnlySlow(t *testing.T) {
 	t.Parallel()
 	c := nodestest.Start(t, nodestest.Config{Zones: "abcabc", Replicas: 3})
-	view := index.Key{Kind: index.KindView, Name: "alice"}
+	view := index.Key{Kind: index.KindPushed, Name: "alice"}
 	owners := index.Ranking(client(c), view)
 	var stored atomic.Bool
 	for _, n := range c.Nodes {
@@ -561,5 +477,33 @@ func TestALookupDrawsOnTheBudget(t *testing.T) {
 	defer spent.End()
 	if _, err := store.Get(ctx, key(0), 1); !errors.Is(err, budget.ErrSpent) {
 		t.Errorf("with no budget left, a lookup ended in %v", err)
+	}
+}
+
+func TestAHintFailsNoPutAndWaitsForNoDisk(t *testing.T) {
+	t.Parallel()
+	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
+	hint, synced, hung := views(0, index.Hint)[0], make(chan bool, 16), make(chan struct{})
+	for _, n := range c.Nodes {
+		n.Server.Handle("index.put", func(_ context.Context, req []byte) ([]byte, error) {
+			select {
+			case synced <- index.AsksForSync(req):
+			default:
+			}
+			<-hung
+			return nil, nil
+		})
+	}
+	put(t, client(c), hint)
+	if <-synced {
+		t.Error("a hint asked for an fsync")
+	}
+	close(hung)
+	for _, n := range c.Nodes {
+		n.Stop()
+	}
+	put(t, client(c), hint)
+	if err := client(c).Put(t.Context(), hint, views(0, index.Quorum)[1]); !errors.Is(err, index.ErrUnavailable) {
+		t.Errorf("beside a hint, a write that no node took ended in %v", err)
 	}
 }

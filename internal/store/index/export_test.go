@@ -89,3 +89,9 @@ func CountHandedOver(calls *rpc.Server, s *Server, count *atomic.Int64) {
 }
 
 const MaxHandoffAge = maxHandoffAge
+
+// AsksForSync reports whether the body of a put has its node wait for an fsync.
+func AsksForSync(body []byte) bool {
+	var req putRequest
+	return decodeSets(body, req.fields, &req.sets) != nil || req.sync
+}

@@ -33,13 +33,7 @@ type poll struct {
 	// A node that may lack entries, such as one back with an old disk, answers but is not synced (I8).
 	answered, synced int
 	// wanted are the nodes that are waited for while they are healthy, even once there is a quorum.
-	wanted []cluster.Node
-	// missing are those of them that have given no answer.
-	missing []cluster.Node
-	// wide is the largest wide quorum that a synced node has vouched for.
-	wide int
-	// patient is set for a view, whose reader waits for a node that is only slow.
-	patient bool
+	wanted  []cluster.Node
 	began   time.Time
 	hedges  int
 	failure error
@@ -78,7 +72,6 @@ func (c *Client) get(
 	defer tries.Stop()
 	answers := tries.Answers
 	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), heard: make([][][]byte, len(keys)), wanted: wanted, began: tries.Began}
-	poll.missing, poll.patient = slices.Clone(wanted), keys[0].Kind == KindView
 	for !c.enough(&poll, quorum) {
 		width := max(quorum+poll.hedges, len(wanted))
 		for len(unasked) > 0 && poll.synced+len(poll.unheard)-len(unasked) < width {
@@ -104,10 +97,7 @@ func (c *Client) get(
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(poll.failure, errNoNodes))
 	}
 	if keys[0].Kind.needsQuorum() && poll.synced < quorum {
-		// A push would take a missing entry for proof that no ref has the commit, and a listing would leave out a ref.
-		return poll.members(keys, quorum), ErrIncomplete
-	}
-	if c.placer.current().couldBeWideQuorum(poll.missing, poll.wide) {
+		// A push would take a missing entry for proof that no ref has the commit.
 		return poll.members(keys, quorum), ErrIncomplete
 	}
 	return poll.members(keys, quorum), nil
@@ -202,11 +192,9 @@ func (p *poll) note(a answer) {
 	for i, encoded := range reply.sets {
 		p.heard[i] = append(p.heard[i], encoded)
 	}
-	p.missing = slices.DeleteFunc(p.missing, func(n cluster.Node) bool { return n.ID == a.from })
 	p.answered++
 	if reply.synced {
 		p.synced++
-		p.wide = max(p.wide, reply.wide)
 	}
 }
 
@@ -216,14 +204,12 @@ func (c *Client) enough(p *poll, quorum int) bool {
 	switch {
 	case len(p.unheard) == 0:
 		return true
-	case p.synced >= quorum && c.placer.current().couldBeWideQuorum(p.missing, p.wide):
-		return !slices.ContainsFunc(p.unheard, alive)
 	case p.synced >= quorum:
 		return !slices.ContainsFunc(p.wanted, awaited) || time.Since(p.began) >= timeouts.IndexSlow
 	case p.answered == 0 || p.answered < quorum && time.Since(p.began) < timeouts.IndexDown:
 		return false
 	}
-	return !p.patient && time.Since(p.began) >= timeouts.IndexSlow || !slices.ContainsFunc(p.unheard, alive)
+	return time.Since(p.began) >= timeouts.IndexSlow || !slices.ContainsFunc(p.unheard, alive)
 }
 
 // selfFirst is candidates, with this node ahead of the other owners.

@@ -102,7 +102,7 @@ func TestANodeThatMissedTooMuchIsToldToCatchUp(t *testing.T) {
 func TestNoReadOfAViewRestsOnOneNode(t *testing.T) {
 	c, _, gets := listen(t)
 	rpctest.Eventually(t, "a view can be read", func() bool {
-		_, err := client(c).GetTagged(t.Context(), index.FromQuorum, 1, index.Key{Kind: index.KindView})
+		_, err := client(c).GetTagged(t.Context(), index.FromQuorum, 1, index.Key{Kind: index.KindPushed})
 		return err == nil
 	})
 	if gets.Load() < 2 {

@@ -66,8 +66,6 @@ func (r *getRequest) fields(c *message.Codec) {
 type getReply struct {
 	// synced is whether the node has synced the keys' partition.
 	synced bool
-	// wide is the fewest nodes that hold any entry of a view which this node, and most owners, have missed.
-	wide int
 	// sets has the entries of each key.
 	sets [][]byte
 }
@@ -75,7 +73,6 @@ type getReply struct {
 func (r *getReply) fields(c *message.Codec) {
 	message.Bool(c, 1, &r.synced)
 	message.List(c, 2, &r.sets, storedFields)
-	message.Int(c, 3, &r.wide)
 }
 
 type partitionList []partition

@@ -23,7 +23,7 @@ const (
 	delayPerNode       = 25 * time.Millisecond
 	minDelay, maxDelay = 250 * time.Millisecond, 5 * time.Second
 
-	// Every fetch by name writes an Unhurried entry, and those would be most of a cluster's calls. So, as
+	// Every fetch by name writes a Hint, and those would be most of a cluster's calls. So, as
 	// in Nagle's algorithm, one leaves at once only if its node has not been called lately: within restPerNode for
 	// each node of the cluster. Otherwise it waits out that rest, or rides with a push's call.
 	restPerNode, maxCallRest = 2500 * time.Microsecond, 60 * time.Millisecond
@@ -93,7 +93,7 @@ func (p *placement) postponement() time.Duration {
 }
 
 // sendWithin leaves entries for the next call to a node, and makes that call itself if none has left after a delay.
-// If done is set, the call waits for an fsync, and done gets its outcome.
+// If done is set, it gets the outcome of that call.
 func (c *Client) sendWithin(delay time.Duration, node cluster.Node, entries []byte, done func(error)) {
 	box := c.outbox(node.ID)
 	box.mu.Lock()
@@ -124,7 +124,7 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 		return
 	}
 	resync := box.handoff.forgotten.Load() && box.handoff.forgotten.Swap(false)
-	req := putRequest{resync: resync, sync: sync || len(riders) > 0}.encode(len(postponed) + len(entries))
+	req := putRequest{resync: resync, sync: sync}.encode(len(postponed) + len(entries))
 	head := len(req)
 	req = append(append(req, postponed...), entries...)
 	cost := int64(len(req) + putOverheadBytes)

@@ -83,32 +83,6 @@ func (p *placement) couldBeQuorum(nodes []cluster.Node) bool {
 	return len(nodes) >= p.quorum() && cluster.CountZones(nodes) >= p.minZones
 }
 
-// wideQuorum is how many nodes must take a view's entry if no quorum of its owners does: half of those that may.
-func (p *placement) wideQuorum() int { return max(p.quorum(), (len(p.ranking(0))+1)/2) }
-
-// wideQuorumSince is the fewest of a partition's present nodes that hold such a write, if it may have been made
-// under an earlier placement. With nil, it may have been made under any.
-func (p *placement) wideQuorumSince(earlier *placement, s partition) int {
-	if earlier == nil {
-		return p.quorum()
-	}
-	copies := earlier.wideQuorum()
-	if earlier == p {
-		return copies
-	}
-	for _, was := range earlier.ranking(s) {
-		if !slices.ContainsFunc(p.ranking(s), func(n cluster.Node) bool { return n.ID == was.ID }) {
-			copies--
-		}
-	}
-	return max(p.quorum(), min(copies, p.wideQuorum()))
-}
-
-// couldBeWideQuorum reports whether some nodes may be all that such a write reached, which is at least so many.
-func (p *placement) couldBeWideQuorum(nodes []cluster.Node, copies int) bool {
-	return len(nodes) >= max(p.quorum(), min(copies, p.wideQuorum())) && cluster.CountZones(nodes) >= p.minZones
-}
-
 // placer keeps a placement in step with the catalog.
 type placer struct {
 	catalog cluster.Source

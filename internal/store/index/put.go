@@ -31,13 +31,10 @@ type item struct {
 	// owners is set for an entry whose readers count only those, and atOwners is how many of them have confirmed.
 	owners   []cluster.Node
 	atOwners int
-	// wide is how many copies it needs without a quorum of those, and copies is how many it has, in any zones.
-	wide, copies int
 }
 
 // confirm counts a node's copy, unless that would let a quorum be made in too few zones.
 func (it *item) confirm(node cluster.Node) {
-	it.copies++
 	if slices.Contains(it.owners, node) {
 		it.atOwners++
 	}
@@ -48,6 +45,8 @@ func (it *item) confirm(node cluster.Node) {
 	}
 	it.confirmed++
 }
+
+func (it *item) lacksNodes() bool { return it.confirmed+it.pending < it.needed }
 
 // delivery is one call, with all the items that a round has for one node.
 type delivery struct {
@@ -83,11 +82,8 @@ func (c *Client) newItem(p *placement, entry Entry) *item {
 	if entry.Consistency != Async {
 		it.needed, it.minZones = p.quorum(), p.minZones
 	}
-	if entry.Key.Kind.strict() {
+	if entry.Key.Kind.tagged() {
 		it.owners = p.owners(s)
-	}
-	if entry.Key.Kind == KindView && entry.Consistency != Async {
-		it.wide = p.wideQuorum()
 	}
 	c.reachPassedOver(p, s, it.untried[:min(len(it.untried), p.replicas)], it.encoded)
 	return it
@@ -140,7 +136,11 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 				c.deliver(d, 0, tries.Answers)
 			}
 		}
-		if slices.ContainsFunc(items, func(it *item) bool { return it.confirmed+it.pending < it.needed }) {
+		items = slices.DeleteFunc(items, func(it *item) bool { return it.consistency == Hint && it.lacksNodes() })
+		if len(items) == 0 {
+			return nil
+		}
+		if slices.ContainsFunc(items, (*item).lacksNodes) {
 			return fmt.Errorf("%w: %w", ErrUnavailable, failure)
 		}
 		stuck := func(d *delivery) bool { return c.unhealthy(d.node) }
@@ -163,20 +163,19 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 }
 
 // arrived reports whether an item has got as far as its writer waits for. If its readers count only owners, a
-// fallback replica stands in only for one that is down, or has had timeouts.IndexSlow. An entry of a view or a landing
-// then needs a wide quorum, which a read from all cannot miss.
+// fallback replica stands in only for one that is down, or has had timeouts.IndexSlow.
 func (c *Client) arrived(p *placement, it *item, awaited []*delivery, start time.Time) bool {
 	toOwner := func(d *delivery) bool { return slices.Contains(it.owners, d.node) && !c.down(d.node) }
 	switch {
 	case len(it.zones) >= it.minZones && it.atOwners >= p.quorum():
 		return true
+	case it.consistency == Hint && time.Since(start) >= timeouts.Optional:
+		return true
 	case it.confirmed < it.needed:
 		return false
-	case it.needed > 0 && slices.ContainsFunc(awaited, toOwner) && time.Since(start) < timeouts.IndexSlow:
-		return false
 	}
-	it.needed, it.confirmed = max(it.needed, it.wide), it.copies
-	return it.confirmed >= it.needed
+	awaitsOwner := slices.ContainsFunc(awaited, toOwner) && time.Since(start) < timeouts.IndexSlow
+	return it.needed == 0 || !awaitsOwner
 }
 
 // postpone leaves each item to be sent later to the rest of its nodes.
@@ -193,7 +192,7 @@ func (c *Client) postpone(p *placement, items []*item) {
 func (c *Client) deliver(d *delivery, within time.Duration, results chan<- *delivery) {
 	entries, sync := make([]byte, 0, len(d.items)*len(d.items[0].encoded)), false
 	for _, it := range d.items {
-		entries, sync = append(entries, it.encoded...), sync || it.consistency != Async
+		entries, sync = append(entries, it.encoded...), sync || it.consistency == Quorum
 	}
 	done := func(err error) {
 		d.err = err

@@ -36,8 +36,6 @@ type Server struct {
 	peers *Client
 	// synced marks the partitions that this node owns and has synced.
 	synced [partitions]atomic.Bool
-	// settled holds a placement for each of those. A wide write that this node has missed has as many copies as it asked for.
-	settled [partitions]atomic.Pointer[placement]
 	// ready is set once it has heard from all their other owners, and fetched is when it last got a page.
 	ready   atomic.Bool
 	fetched atomic.Pointer[time.Time]
@@ -128,7 +126,6 @@ func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
 		if i == 0 { // The other keys are on the same partition.
 			on := partitionOf(key)
 			reply.synced = s.synced[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on)
-			reply.wide = s.peers.placer.current().wideQuorumSince(s.settled[on].Load(), on)
 		}
 		head, err := s.table.appendHead(nil, key, min(int(min(req.limit, MaxMembers)), kindOf(key).maxMembers()))
 		if err != nil {

@@ -7,17 +7,19 @@ import (
 	"time"
 )
 
-// These bound a set (I7). Removed members count, except in a view.
+// These bound a set (I7). Removed members count, except among hints.
 const (
 	MaxMembers  = 4096
 	MaxSetBytes = 8 << 20
 	// MaxServed is the most members in a set of KindServed, which gains some with every renewed token.
 	MaxServed = 128
+	// MaxHints is the most in a set of KindHint.
+	MaxHints = 32
 	// maxCopies is the most in a set of KindShared, whose members are large. A set is one block to Pebble, which
 	// spends time in proportion to a damaged block's size on looking for the flipped bit: half a minute for 1.6 MB.
 	maxCopies = 512
-	// maxViewRemovals is how many a view remembers. To forget one at worst brings back the name of a ref that is gone.
-	maxViewRemovals = 1024
+	// maxHintRemovals is how many a set of hints remembers. To forget one at worst brings back the name of a ref that is gone.
+	maxHintRemovals = 1024
 )
 
 // latestFirst orders entries. It breaks every tie, so that all nodes agree on a winner.
@@ -51,6 +53,20 @@ func merge(entries []Entry) []Entry {
 	})
 }
 
+// Apply writes one entry, in place, to a copy of a set's live members, and keeps the latest limit of those.
+func Apply(set []Entry, e Entry, limit int) []Entry {
+	if at := slices.IndexFunc(set, func(old Entry) bool { return old.Member == e.Member }); at >= 0 {
+		if latestFirst(set[at], e) < 0 {
+			return set
+		}
+		set = slices.Delete(set, at, at+1)
+	}
+	if at, _ := slices.BinarySearchFunc(set, e, latestFirst); !e.Removed {
+		set = slices.Insert(set, at, e)
+	}
+	return set[:min(len(set), limit)]
+}
+
 // trim keeps, in place, the latest entries of a set that fit its bounds.
 func trim(kind Kind, set []Entry) []Entry {
 	var room setRoom
@@ -61,9 +77,9 @@ func trim(kind Kind, set []Entry) []Entry {
 type setRoom struct{ members, bytes, removals int }
 
 func (r *setRoom) take(kind Kind, e Entry) bool {
-	if e.Removed && kind == KindView {
+	if e.Removed && kind.hintsRefs() {
 		r.removals++
-		return r.removals <= maxViewRemovals
+		return r.removals <= maxHintRemovals
 	}
 	r.members, r.bytes = r.members+1, r.bytes+len(e.Member)+len(e.Value)
 	return r.members <= kind.maxMembers() && r.bytes <= MaxSetBytes

@@ -88,7 +88,7 @@ func TestAReadDoesNotDecodeEveryAnswerIntoMemory(t *testing.T) {
 		reply := getReply{sets: [][]byte{appendEntries(nil, set[i:]...)}}
 		p.note(answer{reply: message.Encode(reply.fields)})
 	}
-	if got := p.members([]Key{{Kind: KindView}}, 3); len(got) != len(set) || cap(got) > 2*len(set) {
+	if got := p.members([]Key{{Kind: KindPushed}}, 3); len(got) != len(set) || cap(got) > 2*len(set) {
 		t.Errorf("it found %d of %d members, and made room for %d", len(got), len(set), cap(got))
 	}
 }
@@ -113,7 +113,7 @@ func TestACachedSetDropsOnlyTheRemovalsThatItCanSpare(t *testing.T) {
 	if got := slices.Collect(set.all); len(got) != 1 || got[0].Member != "fresh" {
 		t.Errorf("the set has %v", got)
 	}
-	if view := set.merge(KindView); view.bytes() > 0 {
+	if view := set.merge(KindPushed); view.bytes() > 0 {
 		t.Errorf("a view has %v", slices.Collect(view.all))
 	}
 }

@@ -6,7 +6,7 @@
 // partition is kept by a few pack nodes, its owners. While an owner is down, a fallback replica takes its writes.
 //
 // The index decides no ref's tip. Most entries are hints, which can be rebuilt from records and packs. That is slow
-// for the entries of commits, on which a fetch by id relies, and impossible for views, which say what a listing covers.
+// for the entries of commits, on which a fetch by id relies.
 // So those are written to a quorum and read from one, and a node leaves the cluster only once it is drained.
 //
 // A Client writes (put.go) and reads (get.go). It batches what no one waits for (outbox.go), and sends a node again
@@ -36,8 +36,10 @@ const (
 	KindSharedName Kind = 'n'
 	// KindMarker maps a directory of refs to an epoch in which its directory marker was seen to stand.
 	KindMarker Kind = 'm'
-	// KindView maps a user to the refs and trunk commits that they lately used.
-	KindView Kind = 'v'
+	// KindPushed maps a credential and a user name to the refs that they lately pushed, and the trunk commits that they were served.
+	KindPushed Kind = 'v'
+	// KindHint has a caller's other, shorter lists of refs.
+	KindHint Kind = 'h'
 	// KindServed maps a user name to the trunk commits that were lately served under it, to any credential.
 	KindServed Kind = 'u'
 	// KindChecksum maps a run of packs to the checksum of the Git pack that they make.
@@ -46,22 +48,20 @@ const (
 	KindBoundary Kind = 'b'
 	// KindFetched has the other notes that partial clones leave of what they have fetched.
 	KindFetched Kind = 'f'
-	// KindListed maps a repository to the length of its listing, once that has passed its limit. Under another name
-	// it has the folders of the repository's refs.
+	// KindListed maps a repository to the length of its listing, once that has passed its limit.
 	KindListed Kind = 'z'
 	// KindReadLease maps a slot to the packs that slow fetches are reading.
 	KindReadLease Kind = 'r'
 )
 
 // tagged reports whether sets of this kind are placed by a hash tag, and read by GetTagged.
-func (k Kind) tagged() bool { return k == KindView || k == KindServed }
+func (k Kind) tagged() bool { return k == KindServed || k.hintsRefs() }
 
-// strict reports whether a read of this kind can be sure to meet every write, even one that fallback replicas took.
-func (k Kind) strict() bool { return k.tagged() }
+func (k Kind) hintsRefs() bool { return k == KindPushed || k == KindHint }
 
 // needsQuorum reports whether readers of this kind act on the absence of a member.
 func (k Kind) needsQuorum() bool {
-	return k == KindRoot || k == KindBoundary || k.strict()
+	return k == KindRoot || k == KindBoundary || k.tagged()
 }
 
 // maxMembers bounds a set of this kind.
@@ -69,6 +69,8 @@ func (k Kind) maxMembers() int {
 	switch k {
 	case KindServed:
 		return MaxServed
+	case KindHint:
+		return MaxHints
 	case KindShared:
 		return maxCopies
 	default:
@@ -76,7 +78,7 @@ func (k Kind) maxMembers() int {
 	}
 }
 
-// TagEnd ends the hash tag with which the name of a view or a served set may begin. As in Redis Cluster, only the tag
+// TagEnd ends the hash tag with which the name of a caller's set may begin. As in Redis Cluster, only the tag
 // is hashed, so the sets that share one are on the same nodes, and one call reads or writes them all.
 const TagEnd = "\x00"
 
@@ -108,8 +110,9 @@ type Consistency byte
 const (
 	// Quorum puts an entry on a quorum, so every later read sees it though a minority fails.
 	Quorum Consistency = iota
-	// Unhurried is Quorum, but may wait some milliseconds to share its calls.
-	Unhurried
+	// Hint puts it in the memory of a quorum, if that takes no longer than timeouts.Optional, and fails no Put. It may wait some
+	// milliseconds to share its calls.
+	Hint
 	// Async leaves it only in the writer's memory.
 	Async
 )
@@ -121,7 +124,7 @@ const (
 	// FromQuorum meets every write that a quorum of the owners took.
 	FromQuorum Width = iota
 	// FromAll waits for the other healthy owners too, and for the healthy fallback replicas. So it also meets a write
-	// that those took, before they have handed it back. It is incomplete if the others could have every copy of one.
+	// that those took, before they have handed it back.
 	FromAll
 )
 

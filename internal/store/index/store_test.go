@@ -82,11 +82,11 @@ func contract(t *testing.T, store index.Store) {
 		put(t, store, index.Entry{Key: key, Member: "b", Stamp: at(2)}, index.Entry{Key: key, Member: "c", Stamp: at(4)})
 		expect(t, store, key, 9, "c= a=new b=")
 		expect(t, store, key, 2, "c= a=new")
-		expect(t, store, index.Key{Kind: index.KindView, Repo: 1, Name: key.Name}, 9, "")
+		expect(t, store, index.Key{Kind: index.KindPushed, Repo: 1, Name: key.Name}, 9, "")
 		expect(t, store, index.Key{Kind: index.KindRoot, Repo: 2, Name: key.Name}, 9, "")
 	})
 	t.Run("RemovedAndExpiredMembersAreHiddenAndNotCounted", func(t *testing.T) {
-		key, now := index.Key{Kind: index.KindView, Name: t.Name()}, time.Now()
+		key, now := index.Key{Kind: index.KindPushed, Name: t.Name()}, time.Now()
 		put(t, store,
 			index.Entry{Key: key, Member: "kept", Stamp: at(1), TTL: 24 * time.Hour},
 			index.Entry{Key: key, Member: "expired", Stamp: at(2), TTL: time.Minute},
@@ -99,7 +99,7 @@ func contract(t *testing.T, store index.Store) {
 	t.Run("GetTaggedReadsSetsThatShareATag", func(t *testing.T) {
 		for user := range 20 {
 			served := index.Key{Kind: index.KindServed, Name: fmt.Sprint(user, index.TagEnd)}
-			view := index.Key{Kind: index.KindView, Name: served.Name + "token"}
+			view := index.Key{Kind: index.KindPushed, Name: served.Name + "token"}
 			entries := []index.Entry{{Key: view, Member: "ref", Stamp: at(0)}}
 			for i := range index.MaxServed + 5 {
 				entries = append(entries, index.Entry{Key: served, Member: fmt.Sprint(i), Stamp: at(i)})
@@ -112,7 +112,7 @@ func contract(t *testing.T, store index.Store) {
 		}
 	})
 	t.Run("RemovalsTakeNoRoomInAView", func(t *testing.T) {
-		key := index.Key{Kind: index.KindView, Name: t.Name()}
+		key := index.Key{Kind: index.KindPushed, Name: t.Name()}
 		entries := []index.Entry{{Key: key, Member: "kept", Stamp: at(0)}}
 		for i := range index.MaxMembers + 5 {
 			entries = append(entries, index.Entry{Key: key, Member: fmt.Sprint(i), Stamp: time.Now(), Removed: true})
@@ -121,7 +121,7 @@ func contract(t *testing.T, store index.Store) {
 		expect(t, store, key, 9, "kept=")
 	})
 	t.Run("ASetDropsItsOldestMembers", func(t *testing.T) {
-		key := index.Key{Kind: index.KindView, Name: t.Name()}
+		key := index.Key{Kind: index.KindPushed, Name: t.Name()}
 		var entries []index.Entry
 		for i := range index.MaxMembers + 5 {
 			entries = append(entries, index.Entry{Key: key, Member: fmt.Sprint(i), Stamp: at(i)})

@@ -132,7 +132,7 @@ func (t *table) appendHead(dst, key []byte, limit int) ([]byte, error) {
 	return dst, nil
 }
 
-// get remembers an empty view, which is about to be written, but no other set that is empty.
+// get remembers a caller's empty set, which is about to be written, but no other set that is empty.
 func (t *table) get(key []byte) (cachedSet, error) {
 	if set, ok := t.cache.GetIfPresent(string(key)); ok && len(set.unmerged) <= maxUnmergedBytes {
 		return set, nil

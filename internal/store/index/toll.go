@@ -17,11 +17,14 @@ const (
 	maxPaid = 1 << 17
 	// tollMembers is how many members of a set are read, beside one for each entry. Any older one counts as new.
 	tollMembers = 256
+	// everyMember stands for all the members of a set of hints that is full. A new one only takes the place of the oldest.
+	everyMember = "\x00"
 )
 
 // A Toll charges a quota for entries under keys that a client can invent, such as those of a user name. An entry that
 // replaces another is free, so a fleet pays once for each name and not for each fetch. To tell which those are takes a
-// read, unless this node has met the member lately. A credential with no quota costs no read.
+// read, unless this node has met the member lately. A credential with no quota costs no read. The entries of one
+// charge must share a hash tag, or have none.
 type Toll struct {
 	store Store
 	seed  maphash.Seed
@@ -48,15 +51,12 @@ func (t *Toll) Allows(ctx context.Context, account *quota.Account, entries ...En
 }
 
 func (t *Toll) charge(ctx context.Context, take func(bytes int64) error, entries []Entry) error {
-	sets, bytes := map[Key][]Entry{}, 0
+	entries = slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return t.isPaid(e) || t.isPaid(Entry{Key: e.Key, Member: everyMember}) })
+	sets, bytes := t.read(ctx, entries), 0
 	for _, e := range entries {
-		if _, paid := t.paid.GetIfPresent(t.hash(e)); paid {
-			continue
-		}
-		if _, read := sets[e.Key]; !read {
-			sets[e.Key], _ = t.store.Get(ctx, e.Key, tollMembers+len(entries)) // What was not heard of counts as new.
-		}
-		if !slices.ContainsFunc(sets[e.Key], func(old Entry) bool { return old.Member == e.Member }) {
+		if set := sets[e.Key]; e.Key.Kind == KindHint && len(set) == MaxHints {
+			t.paid.SetIfAbsent(t.hash(Entry{Key: e.Key, Member: everyMember}), struct{}{})
+		} else if !slices.ContainsFunc(set, func(old Entry) bool { return old.Member == e.Member }) {
 			bytes += entryBytes + len(e.Key.Name) + len(e.Member) + len(e.Value)
 		}
 	}
@@ -69,6 +69,33 @@ func (t *Toll) charge(ctx context.Context, take func(bytes int64) error, entries
 		t.paid.SetIfAbsent(t.hash(e), struct{}{})
 	}
 	return nil
+}
+
+// read returns the sets of some entries, as far as they can be read. What was not heard of counts as new.
+func (t *Toll) read(ctx context.Context, entries []Entry) map[Key][]Entry {
+	var keys []Key
+	for _, e := range entries {
+		if !slices.Contains(keys, e.Key) {
+			keys = append(keys, e.Key)
+		}
+	}
+	sets := map[Key][]Entry{}
+	if len(keys) > 0 && keys[0].Kind.tagged() {
+		members, _ := t.store.GetTagged(ctx, FromQuorum, tollMembers+len(entries), keys...)
+		for _, e := range members {
+			sets[e.Key] = append(sets[e.Key], e)
+		}
+		return sets
+	}
+	for _, key := range keys {
+		sets[key], _ = t.store.Get(ctx, key, tollMembers+len(entries))
+	}
+	return sets
+}
+
+func (t *Toll) isPaid(e Entry) bool {
+	_, paid := t.paid.GetIfPresent(t.hash(e))
+	return paid
 }
 
 func (t *Toll) hash(e Entry) uint64 {

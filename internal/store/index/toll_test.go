@@ -13,7 +13,7 @@ import (
 func TestAMemberIsPaidForOnceThroughAnyNodeAndReadOnceByEach(t *testing.T) {
 	state := cluster.State{Quotas: []cluster.Quota{{Credentials: "*", BytesPerDay: 1}}}
 	account := quota.NewMeter(catalog.NewMemory(state)).Account(auth.Identity{ID: "1", Name: "agent"})
-	store, entry := NewMemory(), Entry{Key: Key{Kind: KindView, Name: "alice"}, Member: "first", Stamp: clock.Now()}
+	store, entry := NewMemory(), Entry{Key: Key{Kind: KindPushed, Name: "alice"}, Member: "first", Stamp: clock.Now()}
 	if err := NewToll(store).Pay(t.Context(), nil, entry); err != nil || store.Counts().Gets > 0 {
 		t.Errorf("with no quota, it took %d reads: %v", store.Counts().Gets, err)
 	}

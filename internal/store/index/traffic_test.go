@@ -36,7 +36,7 @@ func (tr *traffic) push(b *testing.B, due time.Time) {
 	ctx, via, user := context.Background(), rand.N(len(tr.nodes)), rand.N(len(tr.latest))
 	packs, entries := tr.nodes[via].Packs, tr.entries[via]
 	name := packstore.NewName(1, cluster.Slot(user%cluster.Slots), cluster.Epoch(due.Unix()/10))
-	view := index.Key{Kind: index.KindView, Name: fmt.Sprint(user)}
+	view := index.Key{Kind: index.KindPushed, Name: fmt.Sprint(user)}
 	entries.Get(ctx, view, 64)
 	if at := tr.latest[user].Load(); at != nil {
 		packs.ReadBlocks(ctx, *at, at.Blocks()-1, 1)

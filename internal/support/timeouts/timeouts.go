@@ -102,7 +102,7 @@ var (
 // The index.
 var (
 	// A read does without the replicas that are down after IndexDown. After IndexSlow, a read does without
-	// any replica, unless it is of a view, and a write turns to a fallback replica.
+	// any replica, and a write turns to a fallback replica.
 	IndexDown time.Duration
 	IndexSlow time.Duration
 	// IndexCall bounds the wait for nodes that answer pings but whose disks hang.

@@ -28,8 +28,10 @@ type client struct {
 	node  *node
 	user  string
 	token string // if it is not the load's
-	due   time.Time
-	final bool
+	// selector, if set, follows the repository in the URL.
+	selector string
+	due      time.Time
+	final    bool
 	// sticky says that all the requests of one fetch must go to the same node.
 	sticky bool
 }
@@ -52,7 +54,7 @@ func (c client) request(ctx context.Context, service string, body io.Reader) (*p
 	if service == uploadPack {
 		header.Set("Git-Protocol", "version=2")
 	}
-	reply, err := c.call(ctx, method, "/"+c.Repo+".git/"+path, header, body)
+	reply, err := c.call(ctx, method, "/"+c.Repo+".git"+c.selector+"/"+path, header, body)
 	return protocol.NewReader(bytes.NewReader(reply)), err
 }
 
@@ -117,6 +119,9 @@ func (c client) end(op *record.Op, err error) bool {
 	return op.Outcome == record.OK
 }
 
+// notRead is the id with which a push is shown a ref whose shard is down.
+var notRead = object.ID(bytes.Repeat([]byte{0xff}, object.IDBytes))
+
 // advertised begins a push: it returns where the advertisement shows ref, or zero if it is not shown.
 func (c client) advertised(ctx context.Context, ref string) (object.ID, error) {
 	op := c.begin(record.Read, ref)
@@ -128,9 +133,9 @@ func (c client) advertised(ctx context.Context, ref string) (object.ID, error) {
 	if err != nil {
 		return op.New, err
 	}
-	// A ref may be left out, so absence says nothing. What is shown must be fresh.
+	// A ref may be left out, so absence says nothing. Nor does the id of a ref that was not read. Any other must be fresh.
 	for _, shown := range advertisement.Refs {
-		if shown.Name == ref {
+		if shown.Name == ref && shown.ID != notRead {
 			op.New = shown.ID
 			c.end(op, nil)
 		}

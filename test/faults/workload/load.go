@@ -39,7 +39,7 @@ type Config struct {
 	Rate, TrunkRate, LogRate float64
 	// LargeShare is the share of commits that write a file of megabytes.
 	LargeShare float64
-	// Users is how many user names there are. With few, every view is full, and every push reads it all.
+	// Users is how many user names there are. With few, each has the most hints, and every push reads them all.
 	Users int
 	// Stock is how many clients run stock Git.
 	Stock int
@@ -66,13 +66,15 @@ type Load struct {
 	graph          *graph
 	branches, tags *branches
 	trunkRef       string
-	unrecorded     bool                   // only violations and commits go into the record
-	trunk          atomic.Pointer[commit] // the newest that was fetched
-	changes        atomic.Int64
-	nodes          atomic.Pointer[[]*node]
-	watch          atomic.Pointer[progress]
-	landing        sync.RWMutex       // read-locked for each landing, so that HoldLandings can stop them
-	cloned         map[object.ID]bool // what Clone has written
+	unrecorded     bool // only violations and commits go into the record
+	// otherToken is a second credential, which only stories have.
+	otherToken string
+	trunk      atomic.Pointer[commit] // the newest that was fetched
+	changes    atomic.Int64
+	nodes      atomic.Pointer[[]*node]
+	watch      atomic.Pointer[progress]
+	landing    sync.RWMutex       // read-locked for each landing, so that HoldLandings can stop them
+	cloned     map[object.ID]bool // what Clone has written
 
 	mu      sync.Mutex
 	refused []object.ID // a sample

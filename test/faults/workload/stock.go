@@ -92,9 +92,9 @@ func (s stock) git(ctx context.Context, input []byte, args ...string) (stdout, s
 
 func (s stock) url() string {
 	if s.overSSH {
-		return "ssh://" + s.user + "@" + s.SSH(s.node.url) + "/" + s.Repo + ".git"
+		return "ssh://" + s.user + "@" + s.SSH(s.node.url) + "/" + s.Repo + ".git" + s.selector
 	}
-	return strings.Replace(s.node.url, "//", "//"+s.user+":"+s.Token+"@", 1) + "/" + s.Repo + ".git"
+	return strings.Replace(s.node.url, "//", "//"+s.user+":"+s.Token+"@", 1) + "/" + s.Repo + ".git" + s.selector
 }
 
 // act fetches a branch and trunk, and then pushes the branch, deletes it, or lands a change.
@@ -165,6 +165,8 @@ func (s stock) push(ctx context.Context, w write) {
 	var from, lease string
 	if w.new != nil {
 		from = w.new.id.String()
+	} else if s.Unlisted {
+		s.selector = "/~/" + w.ref // It may be another's.
 	}
 	if w.old != nil {
 		lease = w.old.id.String()

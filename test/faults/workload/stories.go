@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -31,8 +29,8 @@ type Stories struct{ *Load }
 type story func(client, context.Context) bool
 
 var (
-	usualStories = map[string]story{"promotion": client.promote, "toggle": client.toggle, "claim": client.claim}
-	extraStories = map[string]story{"glob": client.glob, "prune": client.prune, "swap": client.swap, "retag": client.retag}
+	usualStories = map[string]story{"promotion": client.promote, "toggle": client.toggle, "claim": client.claim, "prune": client.prune}
+	extraStories = map[string]story{"glob": client.glob, "swap": client.swap, "retag": client.retag}
 )
 
 func (s Stories) stories() map[string]story {
@@ -141,33 +139,6 @@ func (c client) toggle(ctx context.Context) bool {
 	return true
 }
 
-// claim creates an unlisted branch. Another user then sends what a lease that says "only if it does not exist" does, which
-// must fail though it is a fast-forward. For about a grace period, each plain listing must show the branch to its maker.
-func (c client) claim(ctx context.Context) bool {
-	const listings = 4
-	ref, trunk := c.storyRef(), c.trunk.Load()
-	defer c.tidy(ctx, ref)
-	c.user = "maker-" + c.uniqueName() // who is never the rival, and has nothing else in their view
-	tip := c.change(trunk, topicFile(), 0)
-	if !c.move(ctx, ref, nil, trunk, tip) {
-		return false
-	}
-	if rival := c.elsewhere(); rival.move(ctx, ref, nil, trunk, c.change(tip, topicFile(), 0)) {
-		c.Log.Violation("claimed", "%s existed, and yet %s was told via %s that it had created it", ref, rival.user, rival.node.name)
-	}
-	var answered bool
-	for range listings {
-		c.node = c.elsewhere().node
-		refs, err := c.lsRefs(ctx, "HEAD", branchPrefix, tagPrefix)
-		if err == nil && refs[ref].IsZero() {
-			c.Log.Violation("view", "%s has pushed %s, and at %v was not shown it by %s", c.user, ref, c.Log.Now(), c.node.name)
-		}
-		answered = answered || err == nil
-		time.Sleep(time.Duration(rand.Float64() * float64(2*c.Grace/listings)))
-	}
-	return answered
-}
-
 // glob asks for what a refspec such as release* matches, beside all branches, while a branch is named release.
 func (c client) glob(ctx context.Context) bool {
 	ref, trunk := c.storyRef(), c.trunk.Load()
@@ -177,37 +148,12 @@ func (c client) glob(ctx context.Context) bool {
 	if !c.move(ctx, ref, nil, trunk, trunk) || !c.elsewhere().move(ctx, sibling, nil, trunk, trunk) {
 		return false
 	}
-	c.user = "reader-" + c.uniqueName() // whose view is empty
+	c.user = "reader-" + c.uniqueName() // who owns nothing
 	refs, err := c.lsRefs(ctx, ref, branchPrefix, tagPrefix, "HEAD")
 	if err == nil && (refs[ref].IsZero() || refs[sibling].IsZero()) {
 		c.Log.Violation("globbed", "%s did not match both %s and %s to %s*", c.node.name, ref, sibling, ref)
 	}
 	return err == nil
-}
-
-// prune begins a push that is to prune the stories' folder. Git must be shown another's branch there, or else a ref that
-// does not exist, whose deletion will fail the push. Otherwise it would report success, and leave the branch.
-func (c client) prune(ctx context.Context) bool {
-	ref, trunk := c.storyRef(), c.trunk.Load()
-	defer c.tidy(ctx, ref)
-	if !c.elsewhere().move(ctx, ref, nil, trunk, trunk) {
-		return false
-	}
-	c.user = "pruner-" + c.uniqueName()
-	reply, err := c.request(ctx, receivePack, nil)
-	if err != nil {
-		return false
-	}
-	advertisement, err := protocol.ReadAdvertisement(reply)
-	if err != nil {
-		return false
-	}
-	if !slices.ContainsFunc(advertisement.Refs, func(shown protocol.Ref) bool {
-		return shown.Name == ref || strings.HasPrefix(shown.Name, StoryPrefix) && shown.ID.IsZero()
-	}) {
-		c.Log.Violation("pruned", "a push through %s would have pruned %s* and left %s", c.node.name, StoryPrefix, ref)
-	}
-	return true
 }
 
 // swap creates a branch twice through the API. Only one of those can have made it, and one that is refused has not.

@@ -29,6 +29,8 @@ type write struct {
 	// forbidden says that a rule has been acknowledged that the write breaks.
 	forbidden bool
 	severed   bool // see record.Op
+	// asOwner sends a deletion to the plain URL. Any other goes to the URL that lists every ref, where anyone may make it.
+	asOwner bool
 
 	// These hold for a whole POST, and are taken from its first write.
 	option string
@@ -118,6 +120,8 @@ func (c client) sendAll(ctx context.Context, writes []write) (ops []*record.Op) 
 		request.Updates = append(request.Updates, protocol.Update{Ref: w.ref, Old: w.old.ID(), New: w.new.ID()})
 		if w.new != nil {
 			haves, tips = append(haves, w.haves()...), append(tips, w.new)
+		} else if !w.asOwner {
+			c.selector = "/~"
 		}
 		if len(writes) > 1 {
 			c.mark(w, &severalRefs)
@@ -207,7 +211,7 @@ func setOutcome(op *record.Op, ref string, report *protocol.Report, err error) e
 var (
 	saysUnknown = regexp.MustCompile(`outcome.* unknown|unknown whether|may or may not`)
 	saysStale   = regexp.MustCompile(`^(fetch first|stale info|non-fast.forward)`)
-	saysRefused = regexp.MustCompile(`cannot create|conflict|already exists|not listed`)
+	saysRefused = regexp.MustCompile(`cannot create|conflict|already exists|not listed|not among its owners`)
 	saysLacking = regexp.MustCompile(`cannot find|missing`)
 )
 

@@ -1,0 +1,251 @@
+package advertise
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/cluster/quota"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
+)
+
+// Git asks for a push's advertisement before it names a ref, so among millions the server must guess. The guess is the
+// caller's hints: the names that they lately pushed, were refused, or fetched by name.
+//
+// A hint can do no harm. It is only a name, and its tip is read from the record. It lets a push delete nothing. If it is lost,
+// a push is refused, and the refusal or a fetch leaves it again. So hints are not synced, and no request fails for one.
+
+const (
+	// Of each set the latest baseHints count. So do up to maxPushed that the credential pushed within recentSpan, or hotPushed
+	// if the caller is hot.
+	baseHints, maxPushed, hotPushed = 16, 128, 24
+	recentSpan                      = 5 * time.Minute
+	// absentTTL is how long a hint outlasts its ref, as a push of that may still be under way.
+	absentTTL = time.Minute
+	// maxSkew is how far apart two nodes' clocks may be, and still count as agreeing.
+	maxSkew = 100 * time.Millisecond
+	// retrySpan is how long the hint of a refusal stays ahead of a hot caller's others.
+	retrySpan = 10 * time.Second
+)
+
+// byPush is the value of a push's hint. One in ownPushed with no value was stored before fetches had a set of their own.
+var byPush = []byte{'p'}
+
+func isRef(e index.Entry) bool { return strings.HasPrefix(e.Member, allRefs) }
+
+func isAhead(e index.Entry, now time.Time) bool { return e.Stamp.Sub(now) > maxSkew }
+
+// latest divides the hints of a set into those that count, and the rest. A hint with a stamp in the future takes none of
+// the places, so that a wrong clock keeps no later one out.
+func latest(set []index.Entry, most int) (refs []string, dropped []index.Entry) {
+	now, earliest, places := clock.Now(), clock.Earliest(), 0
+	for _, e := range set {
+		switch recent := earliest.Sub(e.Stamp) < recentSpan; {
+		case !isRef(e):
+		case isAhead(e, now):
+			refs = append(refs, e.Member)
+		case places < baseHints, places < most && recent:
+			refs, places = append(refs, e.Member), places+1
+		default:
+			dropped = append(dropped, e)
+		}
+	}
+	return refs, dropped
+}
+
+// forPush returns the hints that count for a push, likeliest first and with repeats, and those that never will again.
+func (n notes) forPush() (refs []string, dropped []index.Entry) {
+	if n.hot {
+		refs, _ = latest(n.sets[ownPushed], hotPushed)
+	} else {
+		refs, dropped = latest(n.sets[ownPushed], maxPushed)
+	}
+	for _, set := range n.sets[ownFetched:namedServed] {
+		more, _ := latest(set, baseHints)
+		refs = append(refs, more...)
+	}
+	return refs, dropped
+}
+
+// fetched returns the hints that count for a fetch, with repeats.
+func (n notes) fetched() (refs []string) {
+	unmarked := slices.DeleteFunc(slices.Clone(n.sets[ownPushed]), func(e index.Entry) bool { return len(e.Value) > 0 })
+	for _, set := range [][]index.Entry{n.sets[ownFetched], n.sets[namedFetched], unmarked} {
+		more, _ := latest(set, baseHints)
+		refs = append(refs, more...)
+	}
+	return refs
+}
+
+// hints yields every hint, whether or not it counts.
+func (n notes) hints(yield func(index.Entry) bool) {
+	for _, set := range n.sets[:namedServed] {
+		for _, e := range set {
+			if isRef(e) && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// gone returns the hints whose refs have been deleted, or were never made.
+func (n notes) gone(isAbsent func(ref string) bool) (entries []index.Entry) {
+	now := clock.Earliest()
+	for e := range n.hints {
+		if now.Sub(e.Stamp) > absentTTL && isAbsent(e.Member) {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// pushesOnly reports whether the credential has lately pushed under this name, and only to some refs.
+func (n notes) pushesOnly(among func(ref string) bool) bool {
+	refs, _ := latest(n.sets[ownPushed], baseHints)
+	return len(refs) > 0 && !slices.ContainsFunc(refs, func(ref string) bool { return !among(ref) })
+}
+
+// hints returns the entries that hint some refs, in one of a credential's own sets and in the user name's. Trunk needs none.
+func (b *notebook) hints(c Caller, set int, refs []string, stamp time.Time) (entries []index.Entry) {
+	for _, ref := range refs {
+		own := index.Entry{Key: b.keys[set], Member: ref, Stamp: stamp, TTL: noteTTL, Consistency: index.Hint}
+		named := own
+		named.Key = b.keys[set+toNamed]
+		if set == ownPushed {
+			own.Value = byPush
+		}
+		if ref != c.Repo.Trunk && len(entries) < 2*maxPushed {
+			entries = append(entries, own, named)
+		}
+	}
+	return entries
+}
+
+// Hint notes some refs that the caller has pushed, or else the first of them. It comes before the client is answered, so
+// that the client's next push finds them through any gateway.
+func (v *Views) Hint(ctx context.Context, c Caller, refs ...string) {
+	b := v.notebookOf(c)
+	if entries := b.hints(c, ownPushed, refs, clock.Now()); len(entries) > 0 {
+		_ = v.write(ctx, b, entries) // No request fails for a hint.
+	}
+}
+
+// HintWith hints the ref of an update that is about to be made, in the same calls as some other entries of the index. A
+// zero old id shows that the ref was not hinted, whatever this gateway's copy says.
+func (v *Views) HintWith(ctx context.Context, c Caller, u protocol.Update, others []index.Entry) error {
+	b := v.notebookOf(c)
+	entries := b.hints(c, ownPushed, []string{u.Ref}, clock.Now())
+	if needless := len(entries) == 0 || !u.Old.IsZero() && b.has(ownPushed, entries[0], 1); needless {
+		return v.index.Put(ctx, others...)
+	}
+	return v.write(ctx, b, entries, others...)
+}
+
+// HintRefused hints refs whose push was refused because they were not shown. It reads the caller's hints first and outbids
+// them, so that the next try is not refused too. If some ref was the caller's own, they are shown all their own from now on.
+// It fails only if the caller's quota cannot pay, as no push has.
+func (v *Views) HintRefused(ctx context.Context, c Caller, refs []string, own bool) error {
+	b := v.notebookOf(c)
+	known, stamp := v.read(ctx, b, index.FromQuorum, maxNotes), clock.Now()
+	if known.hot {
+		stamp = stamp.Add(retrySpan)
+	}
+	if top := known.sets[ownPushed]; len(top) > 0 && !stamp.After(top[0].Stamp) {
+		stamp = top[0].Stamp.Add(time.Microsecond)
+	}
+	entries := b.hints(c, ownPushed, refs, stamp)
+	if own {
+		entries = append(entries, b.mark(afterRefusal))
+	}
+	if err := v.toll.Pay(ctx, c.Quota, entries...); err != nil {
+		return err
+	}
+	_ = v.write(ctx, b, entries) // as in Hint
+	return nil
+}
+
+// Hot reports whether so many clients share the caller's name that hints cannot serve them.
+func (v *Views) Hot(c Caller) bool { return v.notebookOf(c).cached(generationTTL).hot }
+
+// NotePushed is told of the updates that the caller has made. It counts new refs toward the listing's limit, and
+// remembers that the caller has a commit which they pushed to trunk.
+func (v *Views) NotePushed(ctx context.Context, c Caller, updates []protocol.Update) {
+	if slices.ContainsFunc(updates, func(u protocol.Update) bool { return u.Old.IsZero() }) {
+		v.created(ctx, v.stateOf(c.Repo), updates)
+	}
+	for _, u := range updates {
+		if u.Ref == c.Repo.Trunk && !u.New.IsZero() {
+			v.pushedTrunk(ctx, c, u.New)
+		}
+	}
+}
+
+// saving is a write of notes that has begun. The zero saving has nothing to write.
+type saving struct {
+	entries []index.Entry
+	done    <-chan struct{}
+}
+
+// save begins to write some hints for a fetch, if the caller's quota can pay. A writer's may take all of that, since a lease needs them.
+func (v *Views) save(c Caller, b *notebook, entries ...index.Entry) saving {
+	if len(entries) == 0 {
+		return saving{}
+	}
+	done := inBackground(func(ctx context.Context) error {
+		if c.Who.Allows(c.Repo.ID, auth.Write) {
+			if err := v.toll.Pay(ctx, c.Quota, entries...); err != nil {
+				return err
+			}
+		} else if !v.toll.Allows(ctx, c.Quota, entries...) {
+			return nil
+		}
+		return v.write(ctx, b, entries)
+	})
+	return saving{entries, done}
+}
+
+// saveFetched begins to hint those of some fetched refs that are not known to be hinted.
+func (v *Views) saveFetched(c Caller, refs ...string) saving {
+	b, now := v.notebookOf(c), clock.Now()
+	refs = slices.DeleteFunc(refs, func(ref string) bool { return b.has(ownFetched, index.Entry{Member: ref, Stamp: now}, baseHints/2) })
+	return v.save(c, b, b.hints(c, ownFetched, refs, now)...)
+}
+
+// guessFetched begins to hint the ref that a fetch most likely means, so that the write overlaps the read of its tip. That
+// is worth a wrong guess only if the fetch will wait for the write, and no quota pays for it.
+func (v *Views) guessFetched(c Caller, likely string) saving {
+	awaited := likely != "" && c.Who.MayChange(c.Repo.ID, likely)
+	if !awaited || c.Quota.Limits(quota.Notes) {
+		return saving{}
+	}
+	return v.saveFetched(c, likely)
+}
+
+// hintFetched hints the refs that a fetch has found by name. It takes back a wrong guess, so that names which do not exist
+// take no places.
+func (v *Views) hintFetched(c Caller, found []refdb.Tip, guess saving) {
+	refs := refsOf(found[:min(len(found), index.MaxHints)])
+	awaited := slices.ContainsFunc(refs, func(ref string) bool { return c.Who.MayChange(c.Repo.ID, ref) })
+	if len(guess.entries) > 0 {
+		if at := slices.Index(refs, guess.entries[0].Member); at >= 0 {
+			refs = slices.Delete(refs, at, at+1)
+			awaitNote(guess.done)
+		} else {
+			inBackground(func(ctx context.Context) error {
+				<-guess.done
+				return v.write(ctx, v.notebookOf(c), removals(guess.entries))
+			})
+		}
+	}
+	if len(refs) == 0 {
+		return
+	}
+	if rest := v.saveFetched(c, refs...); awaited {
+		awaitNote(rest.done)
+	}
+}

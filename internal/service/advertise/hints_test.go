@@ -1,0 +1,132 @@
+package advertise
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/store/index"
+)
+
+// deadIndex takes no write, and answers no read.
+type deadIndex struct{ index.Store }
+
+func (deadIndex) Put(context.Context, ...index.Entry) error { return index.ErrUnavailable }
+
+func (deadIndex) GetTagged(context.Context, index.Width, int, ...index.Key) ([]index.Entry, error) {
+	return nil, index.ErrUnavailable
+}
+
+func TestNoRequestFailsForAHint(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		w.createAs(alice, "mine", 1)
+		v.index = deadIndex{w.Index}
+		w.wantFetch(v, alice, []string{branches}, "main", "mine/0")
+		w.wantFetch(v, alice, byName("others/1"), "others/1")
+		if err := v.HintRefused(w.t.Context(), alice, []string{"refs/heads/others/2"}, false); err != nil {
+			t.Error(err)
+		}
+		w.wantPush(v, alice, "main", "mine/0", "others/1", "others/2") // from the gateway's copy
+	})
+}
+
+func TestHintsFollowTheNameAndNoStrangerPushesOutACredentialsOwn(t *testing.T) {
+	inWorld(t, 200, func(w *world) {
+		reader, writer := w.holder("git", "reader", auth.Read, ""), w.holder("git", "writer", auth.Write, "")
+		w.wantFetch(w.gateway(), reader, byName("others/1"), "others/1")
+		time.Sleep(trip)
+		w.wantFetch(w.gateway(), reader, []string{branches}, "main", "others/1")
+		w.wantPush(w.gateway(), writer, "main", "others/1")
+		w.gateway().Hint(w.t.Context(), writer, "refs/heads/others/2")
+
+		v, stranger := w.gateway(), w.holder("git", "stranger", auth.Write, "")
+		for i := 3; i < 200; i++ {
+			time.Sleep(time.Second)
+			w.forFetch(v, stranger, byName(fmt.Sprint("others/", i))...)
+			v.Hint(w.t.Context(), stranger, fmt.Sprint("refs/heads/others/", i))
+		}
+		if got, err := w.forFetch(v, reader, branches); !slices.Contains(got, "others/1") {
+			t.Errorf("the reader is listed %v, %v", got, err)
+		}
+		if got, _ := w.forPush(v, writer); !slices.Contains(got, "others/2") {
+			t.Errorf("the writer is shown %v", got)
+		}
+	})
+}
+
+func TestARefThatIsMadeAgainOutlastsTheRemovalOfItsOldHint(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		const ref = "refs/heads/others/1"
+		v, alice := w.gateway(), w.user("alice")
+		v.Hint(w.t.Context(), alice, ref)
+		w.Push(ref, object.ID{}, nil)
+		time.Sleep(2 * absentTTL)
+		w.wantPush(v, alice, "main")
+		w.gateway().HintWith(w.t.Context(), alice, protocol.Update{Ref: ref}, nil)
+		w.create(ref)
+		time.Sleep(trip)
+		v.Hint(w.t.Context(), alice, "refs/heads/others/2") // with the removal
+		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")
+	})
+}
+
+func TestHintsFromAClockThatWasAheadKeepNoLaterOneOut(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		alice := w.user("alice")
+		hintAhead := func(hints int) {
+			clock.Suppose(time.Hour, time.Hour, func() {
+				for i := range hints {
+					w.gateway().Hint(w.t.Context(), alice, fmt.Sprint("refs/heads/ahead/", i))
+				}
+			})
+		}
+		hintAhead(maxPushed)
+		w.gateway().Hint(w.t.Context(), alice, "refs/heads/others/1")
+		w.wantPush(w.gateway(), alice, "main", "others/1")
+
+		// So many fill a whole read, and then it takes one refusal.
+		hintAhead(maxNotes)
+		w.gateway().HintRefused(w.t.Context(), alice, []string{"refs/heads/others/2"}, false)
+		w.wantPush(w.gateway(), alice, "main", "others/2")
+	})
+}
+
+func TestANodeThatIsUnsureOfTheTimeRemovesNoHint(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		for i := range 30 {
+			v.Hint(w.t.Context(), alice, fmt.Sprint("refs/heads/others/", i))
+		}
+		clock.Suppose(0, time.Hour, func() {
+			w.forPush(v, alice)
+			v.Hint(w.t.Context(), alice, "refs/heads/others/0")
+		})
+		if got, _ := w.forPush(w.gateway(), alice); len(got) != 31 {
+			t.Errorf("a push is shown %v", got)
+		}
+	})
+}
+
+func TestCopiesOfNotesAreBoundedInBytes(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		var refs []string
+		for i := range baseHints {
+			refs = append(refs, fmt.Sprint(branches, i, strings.Repeat("/nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnn", 96)))
+		}
+		v := w.gateway()
+		for user := range maxNewCopies {
+			v.Hint(w.t.Context(), w.user(fmt.Sprint(user)), refs...)
+		}
+		if bytes := (len(v.copies.new) + len(v.copies.old)) * len(strings.Join(refs, "")); bytes > 2*maxGenerationBytes {
+			t.Errorf("the copies have %d MiB of names", bytes>>20)
+		}
+	})
+}

@@ -1,0 +1,48 @@
+package advertise
+
+import (
+	"context"
+	"slices"
+
+	"coppice.dev/coppice/internal/store/index"
+)
+
+// Sight says what a caller's pushes are sure to have been shown. It is a push.Sight.
+type Sight struct {
+	views  *Views
+	caller *Caller
+}
+
+// SightOf returns a caller's Sight.
+func (v *Views) SightOf(c *Caller) Sight { return Sight{v, c} }
+
+// Lists reports whether a ref is listed to everyone, or by the caller's URL.
+func (g Sight) Lists(ref string) bool {
+	return g.caller.Lists(ref) || !g.views.stateOf(g.caller.Repo).unlisted.Contains(ref)
+}
+
+// ShowsWith reports whether every advertisement that has a ref has its twin too. That goes by no hint, since hints may have
+// changed since the advertisement.
+func (g Sight) ShowsWith(ctx context.Context, ref, twin string) bool {
+	switch c := *g.caller; {
+	case g.views.Strict(ctx, c, []string{twin}):
+		return true
+	case c.Lists(ref), ref == c.Repo.Trunk:
+		return false
+	}
+	return !g.Lists(ref) || g.Lists(twin) // A hint brings any twin, and a listed ref brings one that is listed.
+}
+
+// Shows reports whether an advertisement would now have a ref that exists. The small part of a large listing does not
+// count, since whether that is shown depends on the node and the moment.
+func (g Sight) Shows(ctx context.Context, ref string) bool {
+	v, c := g.views, *g.caller
+	if v.Strict(ctx, c, []string{ref}) {
+		return true
+	}
+	refs, _ := v.read(ctx, v.notebookOf(c), index.FromQuorum, maxNotes).forPush()
+	return slices.Contains(refs, ref)
+}
+
+// SharesName reports whether hundreds of clients seem to share the caller's user name.
+func (g Sight) SharesName(ctx context.Context) bool { return g.views.sharesName(ctx, *g.caller) }

@@ -1,0 +1,52 @@
+# Owners in place of views
+
+## Problem
+
+A [view](views.md) was a set in the index of the refs that a token and user name had lately used. It did three jobs: it said what a fetch listed,
+what a push could delete, and what a push was shown. These faults were each reproduced from outside.
+
+- A renewed token had an empty view. Jujutsu prunes at every fetch, so it abandoned its user's commits.
+- A fetch by name widened what `--prune` deleted. The canaries against that took 327 KB for a full view, and two negative refspecs still got past them.
+- A listing needed the view whole. After two nodes' restarts, plain pulls failed until the dead one was replaced.
+- Every fetch by name was a read of the index and then a durable write. A read token had no view, so a reviewer's `git fetch` left an old commit.
+
+Only the third job has to be a guess, since Git asks before it names a ref.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Hide refs by prefix, as `hideRefs` does | One's own branch can be neither forced nor deleted. |
+| List by URL, credential and policy alone | After `git fetch origin NAME`, a lease says "stale info" for ever. Git sends nothing that could be answered. |
+| A folder for each user, on one shard | It serves only names that hold the user's, and changes the slot of every key. |
+| Exact views, in the ref store | Five fetches a push would be 15,000 Raft writes a second at the target. A fetch would still widen a prune. |
+| Tips in the hints | With a stale tip, `git push -f` back to it says "Everything up-to-date". |
+| **Owners in the record, and hints for the rest** | Chosen. |
+
+## Decisions
+
+**A credential goes by its name, and not its id.** Old records already hold the name, so none is rewritten. Names are unique, and survive a backup.
+
+**The ref store indexes opaque labels.** It knows nothing of records, so `repo/owners` gives it one pure function. The table holds every key that etcd has, and a query
+filters by the slot table. That is why migration and recovery needed no code. The scan at start goes on at whatever revision the table has reached, so it pins no history.
+
+**The table is pages of sorted rows.** Three million refs of 45,000 users take 68 bytes each and 60,551 pointers in all (`BenchmarkRowsOfThreeMillionRefs`). The estimate had been
+half that, which left out the names. To remove a row the table reads the ref's earlier value from etcd, where a second index would have doubled the memory.
+
+**The query for owners is a call of its own.** The plan was for the refresh to carry the waiting callers. But a refresh is the same for every gateway, and so could be shared
+among them, which it cannot once it depends on who waits. The cost is a second call to each shard for a batch of wide fetches, in the same round trip.
+
+**Fair shares were not enough.** A thousand SSH keys that are all called `git` would each get less than one of 256 places. So the caller's own credential keeps 64.
+
+**One mark hints all of a caller's refs.** The plan was for a wide fetch to hint each owned ref. With 256 refs and 128 places, every fetch would have rewritten the other half.
+The mark is one entry. It costs that caller's pushes a call to every shard and one more trip, while it lasts.
+
+**Each hint is written to two sets,** in one call. With one set for a user name, a few strangers could fill what a read returns. Cells chosen by a hash of the name would
+lose one of 16 names in a ninth of cases, even with 1,024 cells.
+
+**A shared name is told by its refs.** A rate of pushes would miss 300 agents that each push every twenty minutes. A count of refs would take one bulk push for a fleet.
+So it is 200 different tips.
+
+## What went
+
+The canaries of refs and their cuts, compression on the fly, surveys and the index's notes of folders, the views' logical clock, the wait that grew with slow reads, and the index's wide quorums.
