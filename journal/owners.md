@@ -27,6 +27,9 @@ Only the third job has to be a guess, since Git asks before it names a ref.
 
 **A credential goes by its name, and not its id.** Old records already hold the name, so none is rewritten. Names are unique, and survive a backup.
 
+**Renewed tokens share a place.** At first the oldest pusher gave way to a fifth. Random games beside stock Git then found refs that left a listing with only three people
+at work, because others had renewed their tokens. So an owner whose user name has another place goes first.
+
 **The ref store indexes opaque labels.** It knows nothing of records, so `repo/owners` gives it one pure function. The table holds every key that etcd has, and a query
 filters by the slot table. That is why migration and recovery needed no code. The scan at start goes on at whatever revision the table has reached, so it pins no history.
 

@@ -72,9 +72,20 @@ func with(list []refdb.Owner, pusher refdb.Owner) []refdb.Owner {
 	case at > 0:
 		list = slices.Delete(list, at, at+1)
 	case len(list) == maxOwners:
-		list = slices.Delete(list, 1, 2)
+		list = append(list, pusher)
+		at = spare(list)
+		return slices.Delete(list, at, at+1)
 	}
 	return append(list, pusher)
+}
+
+// spare returns the place of the owner to drop: the oldest whose person has another place, or else the oldest but the creator.
+// So one person's renewed tokens take the ref out of no other's listing.
+func spare(list []refdb.Owner) int {
+	at := slices.IndexFunc(list[1:], func(owner refdb.Owner) bool {
+		return slices.ContainsFunc(list, func(other refdb.Owner) bool { return other != owner && labelOf(other).Name == labelOf(owner).Name })
+	})
+	return 1 + max(at, 0)
 }
 
 // After returns the list to store when a ref is moved, and its record is to name pusher. The ref gains no owner if by is

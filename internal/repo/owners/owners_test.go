@@ -68,6 +68,7 @@ func TestARefIsOwnedByItsCreatorAndItsLastThreeOtherPushers(t *testing.T) {
 		{"t:a u:a", "t:a u:a", true},
 		{"t:a t:b t:c t:d t:b t:e t:a", "t:a t:d t:b t:e", true},
 		{"t:a" + strings.Repeat(" t:b", 40), "t:a t:b", true},
+		{"t:a t:b t:c u:c v:c u:a", "t:a t:b v:c u:a", true},
 		{"t:a queue:b t:a", "t:a", true},
 		{"ci:repo:x!", "ci:repo:x!", true},
 	} {
