@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -157,19 +156,15 @@ func refsOf(tips []refdb.Tip) []string {
 
 // earlyRead is a read of tips that goes on beside other work. One that was never started has none.
 type earlyRead struct {
-	reading sync.WaitGroup
+	reading panics.Group
 	tips    []refdb.Tip
-	err     error
 }
 
 func (r *earlyRead) start(read func() ([]refdb.Tip, error)) {
-	r.reading.Go(func() {
-		defer panics.Catch(&r.err)
-		r.tips, r.err = read()
+	r.reading.Go(func() (err error) {
+		r.tips, err = read()
+		return err
 	})
 }
 
-func (r *earlyRead) wait() error {
-	r.reading.Wait()
-	return r.err
-}
+func (r *earlyRead) wait() error { return r.reading.Wait() }
