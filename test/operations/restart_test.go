@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"encoding/json"
 	"flag"
 	"math/rand/v2"
 	"os"
@@ -42,7 +43,7 @@ func (s *site) drainAndRestart(n *devcluster.Node) {
 }
 
 // Each round kills any number of nodes, and gives up to a minority an old disk or none. The writers
-// notice if an acknowledged tip is ever lost.
+// notice if an acknowledged tip is ever lost. An operator steps in only if a disk was emptied while a majority was down.
 func TestCrashesLoseNothing(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []string{"3", "5"} {
@@ -60,23 +61,49 @@ func TestCrashesLoseNothing(t *testing.T) {
 					s.must(n.Kill())
 					time.Sleep(time.Duration(random.IntN(2)*random.IntN(700)) * time.Millisecond)
 				}
+				var wiped []string
 				for _, n := range victims {
 					switch fate := random.IntN(3); {
 					case !slices.Contains(flaky, n):
 					case fate == 0:
 						s.must(os.RemoveAll(n.Dir))
+						wiped = append(wiped, n.Name)
 					case restores[n] != nil:
 						restores[n]()
 					default:
 						restores[n] = s.backUp(n)
 					}
 				}
-				s.restart(victims...)
+				if len(wiped) > 0 && len(victims) > len(s.Nodes)/2 {
+					s.restartAndResume(victims, wiped)
+				} else {
+					s.restart(victims...)
+				}
 				s.awaitProgress()
 			}
 			stop()
 		})
 	}
+}
+
+// restartAndResume is restart with an operator, who resumes a group if it waits for none but the wiped nodes.
+func (s *site) restartAndResume(nodes []*devcluster.Node, wiped []string) {
+	s.each(nodes, (*devcluster.Node).Restart)
+	sound := devcluster.Cluster{Token: s.Token, Nodes: s.Nodes[len(s.Nodes)-1:]}
+	hasDisk := func(name string) bool { return !slices.Contains(wiped, name) }
+	s.await("every node to be ready", func() bool {
+		var status catalog.Status
+		if out, err := sound.Coppice("status", "--json"); err == nil {
+			s.must(json.Unmarshal([]byte(out), &status))
+		}
+		for _, group := range status.Groups {
+			if group.ResumesWithout != nil && !slices.ContainsFunc(group.ResumesWithout, hasDisk) {
+				_, err := sound.Coppice("resume", group.Name)
+				s.must(err)
+			}
+		}
+		return !slices.ContainsFunc(nodes, func(n *devcluster.Node) bool { return !n.Ready() })
+	})
 }
 
 func TestPushesGoOnWithoutTheCatalogGroup(t *testing.T) {
