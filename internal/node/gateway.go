@@ -38,11 +38,11 @@ func (n *node) startGateway(ctx context.Context) error {
 	n.lander = mergequeue.New(mergequeue.Config{
 		Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: quotas, Client: n.client, Server: n.server,
 	})
-	n.views.Store(advertise.New(n.objectDB, n.catalog, n.refs.Down))
+	n.lister.Store(advertise.New(n.objectDB, n.catalog, n.refs.Down))
 	gw := gateway.New(gateway.Config{
 		Quotas:          quotas,
 		Catalog:         n.catalog.Catalog,
-		Views:           n.views.Load(),
+		Lister:          n.lister.Load(),
 		Pusher:          pusher,
 		RefDB:           n.refDB,
 		ShardDown:       n.refs.Down,
@@ -104,8 +104,8 @@ func (n *node) newFetcher() *fetch.Fetcher {
 }
 
 func (n *node) crowded() []string {
-	if views := n.views.Load(); views != nil {
-		return views.Crowded()
+	if lister := n.lister.Load(); lister != nil {
+		return lister.Crowded()
 	}
 	return nil
 }

@@ -71,7 +71,7 @@ type node struct {
 	refDB        *refdb.DB
 	objectDB     *objectdb.Store
 	worker       atomic.Pointer[maintain.Worker]
-	views        atomic.Pointer[advertise.Views]
+	lister       atomic.Pointer[advertise.Lister]
 	lander       *mergequeue.Lander
 
 	// wiped means that the pack store had to be made afresh, empty that this process made it, and rebuilding that it may still lack packs.

@@ -12,7 +12,7 @@ func (s *server) adviseOnCrowds(ctx context.Context, crowded []*cluster.Repo) (a
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
 	defer cancel()
 	for _, repo := range crowded {
-		if words := s.Gateway.Views.AdviseOnCrowd(ctx, repo); words != "" {
+		if words := s.Gateway.Lister.AdviseOnCrowd(ctx, repo); words != "" {
 			advice = append(advice, words)
 		}
 	}

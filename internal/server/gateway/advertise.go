@@ -65,7 +65,7 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 	if err != nil {
 		return err
 	}
-	listing, err := byCurrentPolicy(ctx, g, x.Call, func() (advertise.PushListing, error) { return g.Views.ForPush(ctx, x.Caller) })
+	listing, err := byCurrentPolicy(ctx, g, x.Call, func() (advertise.PushListing, error) { return g.Lister.ForPush(ctx, x.Caller) })
 	if err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (g *Gateway) forFetch(ctx context.Context, x *exchange, prefixes []string) 
 	}
 	before := g.Catalog.State()
 	listing, err := byCurrentPolicy(ctx, g, x.Call, func() (advertise.FetchListing, error) {
-		return g.Views.ForFetch(ctx, x.Caller, prefixes, advertise.FetchHooks{
+		return g.Lister.ForFetch(ctx, x.Caller, prefixes, advertise.FetchHooks{
 			Long: x.ticket.becomeLong,
 			ReadNamed: func(ctx context.Context, likely string, refs []string) ([]refdb.Tip, error) {
 				return g.readNamed(ctx, x.Repo, likely, refs)

@@ -253,8 +253,8 @@ func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 	return push.Request{
 		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Scope: c.Scope, Commands: ch.updates,
 		Credential: c.Who.Issue(), Admin: c.Who.Access == auth.Admin,
-		Pack: ch.pack, Upload: ch.upload, Quota: ch.quota, Received: ch.received, Resent: ch.resent, Lister: g.Views,
-		Nearby: func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
+		Pack: ch.pack, Upload: ch.upload, Quota: ch.quota, Received: ch.received, Resent: ch.resent, Lister: g.Lister,
+		Nearby: func(ctx context.Context) []string { return g.Lister.Nearby(ctx, c.Caller) },
 		Recheck: func(ctx context.Context, revision int64) (*cluster.State, error) {
 			return g.recheckAt(ctx, c, revision)
 		},
@@ -272,18 +272,18 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	req.CreateOnly = slices.Contains(ch.options, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin
 	if !ch.exact {
-		req.Strict = func(ctx context.Context) bool { return g.Views.Strict(ctx, c.Caller, refs) }
-		req.Sight = g.Views.SightOf(&c.Caller)
+		req.Strict = func(ctx context.Context) bool { return g.Lister.Strict(ctx, c.Caller, refs) }
+		req.Sight = g.Lister.SightOf(&c.Caller)
 	}
 	req.PayForCopies = func(bytes int64) error { return ch.payForCopies(g.Quotas.CopyAccount(c.Who), bytes) }
 	if !req.Admin {
-		req.MayCreate = func(ctx context.Context, ref string) error { return g.Views.MayCreate(ctx, c.Caller, ref) }
+		req.MayCreate = func(ctx context.Context, ref string) error { return g.Lister.MayCreate(ctx, c.Caller, ref) }
 	}
 	var hinted bool
 	if len(refs) == 1 {
 		req.PutIndex = func(ctx context.Context, entries ...index.Entry) error {
 			hinted = true
-			return g.Views.HintWith(ctx, c.Caller, ch.updates[0], entries)
+			return g.Lister.HintWith(ctx, c.Caller, ch.updates[0], entries)
 		}
 	}
 	results := g.Pusher.Push(ctx, req)
@@ -294,10 +294,10 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 		}
 	}
 	if !hinted {
-		g.Views.Hint(ctx, c.Caller, leftInPlace(results)...)
+		g.Lister.Hint(ctx, c.Caller, leftInPlace(results)...)
 	}
 	g.hintRefused(ctx, c, results)
-	g.Views.NotePushed(ctx, c.Caller, updated)
+	g.Lister.NotePushed(ctx, c.Caller, updated)
 	return results
 }
 
@@ -330,7 +330,7 @@ func (g *Gateway) hintRefused(ctx context.Context, c *Call, results []push.Resul
 	if len(refs) == 0 {
 		return
 	}
-	err := g.Views.HintRefused(ctx, c.Caller, refs, own)
+	err := g.Lister.HintRefused(ctx, c.Caller, refs, own)
 	for i, result := range results {
 		if err != nil && reasonOf(result.Err) == push.Unlisted {
 			results[i].Err = err // Another try would not help.
@@ -348,7 +348,7 @@ func (g *Gateway) land(ctx context.Context, t *ticket, ch change) push.Result {
 	result := g.Lander.Land(ctx, g.pushRequest(c, ch), style, t.end)
 	// The caller does not own a commit that the queue made, so that must not count as served to them.
 	if result.Err == nil && result.Old != result.New && result.New == ch.updates[0].New {
-		g.Views.NotePushed(ctx, c.Caller, []protocol.Update{{Ref: result.Ref, Old: result.Old, New: result.New}})
+		g.Lister.NotePushed(ctx, c.Caller, []protocol.Update{{Ref: result.Ref, Old: result.Old, New: result.New}})
 	}
 	result.Ref = ch.updates[0].Ref
 	return result

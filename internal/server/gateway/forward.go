@@ -209,7 +209,9 @@ func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]by
 	for _, id := range req.Args.Wants {
 		g.Fetcher.NoteListed(repo, refdb.Tip{Ref: asked.branch.Ref, ID: id})
 	}
-	req.Tags = func(ctx context.Context) ([]refdb.Tip, error) { return g.Views.Tags(ctx, advertise.Caller{Repo: repo}) }
+	req.Tags = func(ctx context.Context) ([]refdb.Tip, error) {
+		return g.Lister.Tags(ctx, advertise.Caller{Repo: repo})
+	}
 	// Only the gateway that asked knows who the caller is, and so which refs they own.
 	needsView := false
 	req.Listed = func(context.Context) iter.Seq2[refdb.Tip, error] {

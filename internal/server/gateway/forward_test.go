@@ -107,7 +107,7 @@ func newPair(t *testing.T) *pair {
 
 	node := func(c *pushtest.Cluster, self cluster.NodeID, server *rpc.Server, watermark func() int64) http.Handler {
 		config := p.Config
-		config.Views = advertise.New(c.Store, p.Catalog, func(cluster.ShardID) bool { return false })
+		config.Lister = advertise.New(c.Store, p.Catalog, func(cluster.ShardID) bool { return false })
 		config.Fetcher = fetch.New(c.Store, fetch.Config{})
 		config.PolicyWatermark = watermark
 		config.Forwarder = &forward.Forwarder{

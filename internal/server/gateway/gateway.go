@@ -57,7 +57,7 @@ var commonCapabilities = protocol.Capabilities{"object-format=sha1", "agent=copp
 // Config is what a Gateway stands on.
 type Config struct {
 	Catalog *catalog.Catalog
-	Views   *advertise.Views
+	Lister  *advertise.Lister
 	Pusher  *push.Pusher
 	Lander  *mergequeue.Lander
 	Fetcher *fetch.Fetcher

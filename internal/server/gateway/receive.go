@@ -93,7 +93,7 @@ func (g *Gateway) report(
 		if unlisted > 1 {
 			advice += "To be shown them all at once, add /~ or /~/PREFIX to the URL.\n"
 		}
-		if g.Views.Hot(x.Caller) {
+		if g.Lister.Hot(x.Caller) {
 			advice += "Too many clients share your user name for that to work well: give each its own.\n"
 		}
 		_ = band.Progress(advice) // Close reports a failure.

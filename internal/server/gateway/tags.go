@@ -70,7 +70,7 @@ func (g *Gateway) tagsInTheWay(ctx context.Context, c *Call, ch change) map[prot
 	for i, u := range tags {
 		refs[i] = u.Ref
 	}
-	if !slices.ContainsFunc(ch.updates, refused) && (len(ch.updates) == 1 || g.Views.Strict(ctx, c.Caller, refs)) {
+	if !slices.ContainsFunc(ch.updates, refused) && (len(ch.updates) == 1 || g.Lister.Strict(ctx, c.Caller, refs)) {
 		return nil
 	}
 	there := map[protocol.Update]bool{}

@@ -113,8 +113,8 @@ func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.
 	req := fetch.Request{
 		ID: x.ID, Repo: x.Repo, Args: args, Caller: x.caller(), Credential: x.Who.Issue(), Quota: x.Quota,
 		Origin: x.origin, Flush: x.out.flush,
-		Listed: func(ctx context.Context) iter.Seq2[refdb.Tip, error] { return g.Views.Listed(ctx, x.Caller) },
-		Tags:   func(ctx context.Context) ([]refdb.Tip, error) { return g.Views.Tags(ctx, x.Caller) },
+		Listed: func(ctx context.Context) iter.Seq2[refdb.Tip, error] { return g.Lister.Listed(ctx, x.Caller) },
+		Tags:   func(ctx context.Context) ([]refdb.Tip, error) { return g.Lister.Tags(ctx, x.Caller) },
 		Long:   x.ticket.becomeLong,
 	}
 	// A clone is told even if no one seems to be watching.
@@ -133,7 +133,7 @@ func (g *Gateway) fetched(x *exchange, served fetch.Served, err error) error {
 		return Problemf(http.StatusBadRequest, "%v", refusal)
 	}
 	if err == nil && served.Sent && !served.Trunk.IsZero() {
-		g.Views.Served(x.Caller, served.Trunk, served.TrunkLine, served.Fresh)
+		g.Lister.Served(x.Caller, served.Trunk, served.TrunkLine, served.Fresh)
 	}
 	return err
 }

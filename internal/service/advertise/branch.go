@@ -33,7 +33,7 @@ func (c Caller) branchRefs() []string {
 }
 
 // branchForFetch reads only the refs that have one of the prefixes, so a fetch by name does without trunk's shard.
-func (v *Views) branchForFetch(ctx context.Context, c Caller, prefixes []string) (FetchListing, error) {
+func (v *Lister) branchForFetch(ctx context.Context, c Caller, prefixes []string) (FetchListing, error) {
 	asked := func(name string) bool { return len(prefixes) == 0 || hasAnyPrefix(name, prefixes) }
 	isHead := func(ref string) bool { return ref == c.Repo.Trunk && asked(head) }
 	tips, err := v.neededTips(ctx, c.Repo.ID, slices.DeleteFunc(c.branchRefs(), func(ref string) bool { return !asked(ref) && !isHead(ref) }))
@@ -49,13 +49,13 @@ func (v *Views) branchForFetch(ctx context.Context, c Caller, prefixes []string)
 	return answer, nil
 }
 
-func (v *Views) branchForPush(ctx context.Context, c Caller) (PushListing, error) {
+func (v *Lister) branchForPush(ctx context.Context, c Caller) (PushListing, error) {
 	tips, err := v.neededTips(ctx, c.Repo.ID, c.branchRefs())
 	if err != nil {
 		return PushListing{}, err
 	}
 	tips = existing(tips)
-	seen := &pushNotes{views: v, caller: c, book: v.notebookOf(c)}
+	seen := &pushNotes{lister: v, caller: c, book: v.notebookOf(c)}
 	seen.read(ctx, maxNotes)
 	return PushListing{
 		Refs:  tipsOf(v.merged(ctx, c.Repo.ID, interleave(nil, tips), nil)),
@@ -63,7 +63,7 @@ func (v *Views) branchForPush(ctx context.Context, c Caller) (PushListing, error
 	}, nil
 }
 
-func (v *Views) branchTags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
+func (v *Lister) branchTags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
 	tips, err := v.neededTips(ctx, c.Repo.ID, []string{tags + c.Branch})
 	return slices.DeleteFunc(tips, func(tip refdb.Tip) bool { return tip.Peeled.IsZero() }), err
 }

@@ -42,7 +42,7 @@ func (s *repoState) spareRoom(listed int) int { return s.ceiling - s.ceiling/lee
 
 // MayCreate is asked before a caller creates a ref, and fails if they have filled the listing. The creation counts as
 // under way until ctx ends. No listing has those refs yet, so it waits while they could take its node's share of the room.
-func (v *Views) MayCreate(ctx context.Context, c Caller, ref string) error {
+func (v *Lister) MayCreate(ctx context.Context, c Caller, ref string) error {
 	s := v.stateOf(c.Repo)
 	if s.unlisted.Contains(ref) {
 		return nil
@@ -96,7 +96,7 @@ func (c *creations) end(credential string) {
 
 // checkRoom counts the listed refs so often that all nodes together let at most the leeway by, and past the
 // brim for every ref.
-func (v *Views) checkRoom(ctx context.Context, s *repoState, c Caller) error {
+func (v *Lister) checkRoom(ctx context.Context, s *repoState, c Caller) error {
 	leeway := s.ceiling / leewayParts / max(len(v.catalog.State().Nodes), minCounters)
 	due := s.unchecked.Add(1) >= int64(leeway) || !s.hasSeenRoom()
 	if !due && s.checkCensus(c.Who.Name) == nil {
@@ -167,7 +167,7 @@ func (s *repoState) policyMark() []byte {
 
 // noteListed is told of each whole listing, and when its refresh began. Past the limit it leaves the length in the index
 // whenever that has changed much, for the census of a node that has no listing as recent.
-func (v *Views) noteListed(s *repoState, refs int, began time.Time) {
+func (v *Lister) noteListed(s *repoState, refs int, began time.Time) {
 	before, step := int(s.listedRefs.Load()), s.Listing.CrowdRefs()
 	v.setListedRefs(s, int64(refs))
 	s.listedAt.Store(began.UnixMilli())
@@ -179,7 +179,7 @@ func (v *Views) noteListed(s *repoState, refs int, began time.Time) {
 }
 
 // takeCensus waits for one that is shared with other callers. The next whole listing discards it.
-func (v *Views) takeCensus(ctx context.Context, s *repoState) {
+func (v *Lister) takeCensus(ctx context.Context, s *repoState) {
 	done := s.counting.DoChan("", func() (any, error) {
 		taken := &census{byPusher: map[string]int{}}
 		if err := panics.Guard(func() error { return v.count(s, taken) }); err != nil {
@@ -195,7 +195,7 @@ func (v *Views) takeCensus(ctx context.Context, s *repoState) {
 	}
 }
 
-func (v *Views) count(s *repoState, into *census) error {
+func (v *Lister) count(s *repoState, into *census) error {
 	ctx, cancel := detached(readTimeout)
 	defer cancel()
 	listed, since := s.listedRange(allRefs), time.UnixMilli(s.listedAt.Load())

@@ -66,7 +66,7 @@ func (s *repoState) remedy() string {
 }
 
 // Crowded names the repositories whose listings were over their limits when this node last read them.
-func (v *Views) Crowded() (names []string) {
+func (v *Lister) Crowded() (names []string) {
 	for s := range v.repos.Values() {
 		if s.wasOverLimit() && s.governs(v.latest(s.Repo)) {
 			names = append(names, s.Name)
@@ -83,7 +83,7 @@ func (s *repoState) wasOverLimit() bool {
 }
 
 // AdviseOnCrowd returns what an administrator should do about a listing that is over its limit now, or else "".
-func (v *Views) AdviseOnCrowd(ctx context.Context, repo *cluster.Repo) string {
+func (v *Lister) AdviseOnCrowd(ctx context.Context, repo *cluster.Repo) string {
 	s := v.stateOf(repo)
 	listed, err := v.waitIfUseful(ctx, s, v.refresh(s))
 	switch {

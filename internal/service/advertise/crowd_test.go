@@ -74,7 +74,7 @@ func TestWhichCrowdAnAdministratorIsToldOf(t *testing.T) {
 }
 
 // push creates a batch of refs in pushes of ten, as a gateway would.
-func (w *world) push(v *Views, b batch) (refs []string) {
+func (w *world) push(v *Lister, b batch) (refs []string) {
 	w.t.Helper()
 	for from := 0; from < b.refs; from += 10 {
 		time.Sleep(time.Second)
@@ -184,7 +184,7 @@ func TestListingWithNoCrowdIsWholeUpToItsCeilingAndThenFails(t *testing.T) {
 }
 
 // tryToCreate pushes a batch as a gateway would, and returns how many of its refs were made.
-func (w *world) tryToCreate(v *Views, b batch) (made int) {
+func (w *world) tryToCreate(v *Lister, b batch) (made int) {
 	c := w.user("")
 	c.Who.Name = b.maker
 	request := push.Request{Repo: w.Repo, Pusher: b.maker}
@@ -198,7 +198,7 @@ func (w *world) tryToCreate(v *Views, b batch) (made int) {
 func TestNoOneCredentialTakesAListingToItsCeiling(t *testing.T) {
 	inSmallWorld(t, func(w *world) {
 		honest := w.push(nil, batch{"alice", "people/%[1]d/x", 90})
-		gateways := []*Views{w.gateway(), w.gateway(), w.gateway()}
+		gateways := []*Lister{w.gateway(), w.gateway(), w.gateway()}
 		for i, v := range gateways {
 			v.minCeiling = 0
 			w.tryToCreate(v, batch{"mallory", "people/%[1]d" + fmt.Sprint(i), 1100})
@@ -217,7 +217,7 @@ func TestNoOneCredentialTakesAListingToItsCeiling(t *testing.T) {
 	})
 }
 
-func (w *world) withLowCeiling() *Views {
+func (w *world) withLowCeiling() *Lister {
 	v := w.gateway()
 	v.minCeiling = 0
 	return v

@@ -39,7 +39,7 @@ type FetchHooks struct {
 
 // ForFetch answers a request for the refs with some prefixes, or for all if there are none. The refs
 // that it asks for by name are hinted.
-func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string, hooks FetchHooks) (FetchListing, error) {
+func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hooks FetchHooks) (FetchListing, error) {
 	if c.Branch != "" {
 		return v.branchForFetch(ctx, c, prefixes)
 	}
@@ -124,7 +124,7 @@ func (f *refresh) waitLong(ctx context.Context, long func(context.Context) error
 }
 
 // readNamed returns the refs that a query asks for exactly, if they exist.
-func (v *Views) readNamed(ctx context.Context, c Caller, q *query, hooks FetchHooks) ([]refdb.Tip, error) {
+func (v *Lister) readNamed(ctx context.Context, c Caller, q *query, hooks FetchHooks) ([]refdb.Tip, error) {
 	read := func(refs []string) ([]refdb.Tip, error) { return v.neededTips(ctx, c.Repo.ID, refs) }
 	if likely := q.likelyRef(); likely != "" && hooks.ReadNamed != nil {
 		read = func(refs []string) ([]refdb.Tip, error) { return hooks.ReadNamed(ctx, likely, refs) }
@@ -176,7 +176,7 @@ func (s *repoState) listsUnlisted(prefixes []string) bool {
 }
 
 // trunkTip finds trunk among what is being shown, so that HEAD agrees with it, or else reads it.
-func (v *Views) trunkTip(ctx context.Context, s *repoState, tips []refdb.Tip, done *refresh, lenient bool) (*refdb.Tip, error) {
+func (v *Lister) trunkTip(ctx context.Context, s *repoState, tips []refdb.Tip, done *refresh, lenient bool) (*refdb.Tip, error) {
 	if at, found := search(tips, s.Trunk); found {
 		return &tips[at], nil
 	}
@@ -195,7 +195,7 @@ func (v *Views) trunkTip(ctx context.Context, s *repoState, tips []refdb.Tip, do
 }
 
 // Tags returns the annotated tags that the caller's URL lists now, ordered by what they point at. Callers share them.
-func (v *Views) Tags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
+func (v *Lister) Tags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
 	if c.Branch != "" {
 		return v.branchTags(ctx, c)
 	}
@@ -229,7 +229,7 @@ func (v *Views) Tags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
 }
 
 // Listed yields all that the caller's URL lists, in name order.
-func (v *Views) Listed(ctx context.Context, c Caller) iter.Seq2[refdb.Tip, error] {
+func (v *Lister) Listed(ctx context.Context, c Caller) iter.Seq2[refdb.Tip, error] {
 	return tipsOf(func(yield func(Run, error) bool) {
 		if listing, err := v.ForFetch(ctx, c, nil, FetchHooks{}); err != nil {
 			yield(Run{}, err)

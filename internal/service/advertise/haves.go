@@ -26,7 +26,7 @@ const (
 
 // haves returns commits that the caller may own. Each is on trunk's line, and so stays stored for as
 // long as trunk is not rewritten, which is what a ".have" line promises.
-func (v *Views) haves(ctx context.Context, s *repoState, seen *pushNotes, listed []refdb.Tip) []object.ID {
+func (v *Lister) haves(ctx context.Context, s *repoState, seen *pushNotes, listed []refdb.Tip) []object.ID {
 	up, stop := whileUp(ctx, v.anyDown(s.ID, []string{s.Trunk}))
 	defer stop()
 	trunk, err := v.refDB.Trunk(up, s.Repo)
@@ -84,7 +84,7 @@ func samplePositions(last, density line.Position) (positions []line.Position) {
 }
 
 // loadSamples builds trunk's have samples, and reads only the commits that the old samples lack.
-func (v *Views) loadSamples(ctx context.Context, s *repoState, old haveSamples, density line.Position) (haveSamples, error) {
+func (v *Lister) loadSamples(ctx context.Context, s *repoState, old haveSamples, density line.Position) (haveSamples, error) {
 	trunk, err := v.refDB.Trunk(ctx, s.Repo)
 	if err != nil || !trunk.Exists() {
 		return haveSamples{}, err

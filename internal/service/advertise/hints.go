@@ -128,7 +128,7 @@ func (b *notebook) hints(c Caller, set int, refs []string, stamp time.Time) (ent
 
 // Hint notes some refs that the caller has pushed, or else the first of them. It comes before the client is answered, so
 // that the client's next push finds them through any gateway.
-func (v *Views) Hint(ctx context.Context, c Caller, refs ...string) {
+func (v *Lister) Hint(ctx context.Context, c Caller, refs ...string) {
 	b := v.notebookOf(c)
 	if entries := b.hints(c, ownPushed, refs, clock.Now()); len(entries) > 0 {
 		_ = v.write(ctx, b, entries) // No request fails for a hint.
@@ -137,7 +137,7 @@ func (v *Views) Hint(ctx context.Context, c Caller, refs ...string) {
 
 // HintWith hints the ref of an update that is about to be made, in the same calls as some other entries of the index. A
 // zero old id shows that the ref was not hinted, whatever this gateway's copy says.
-func (v *Views) HintWith(ctx context.Context, c Caller, u protocol.Update, others []index.Entry) error {
+func (v *Lister) HintWith(ctx context.Context, c Caller, u protocol.Update, others []index.Entry) error {
 	b := v.notebookOf(c)
 	entries := b.hints(c, ownPushed, []string{u.Ref}, clock.Now())
 	if needless := len(entries) == 0 || !u.Old.IsZero() && b.has(ownPushed, entries[0], 1); needless {
@@ -149,7 +149,7 @@ func (v *Views) HintWith(ctx context.Context, c Caller, u protocol.Update, other
 // HintRefused hints refs whose push was refused because they were not shown. It reads the caller's hints first and outbids
 // them, so that the next try is not refused too. If some ref was the caller's own, they are shown all their own from now on.
 // It fails only if the caller's quota cannot pay, as no push has.
-func (v *Views) HintRefused(ctx context.Context, c Caller, refs []string, own bool) error {
+func (v *Lister) HintRefused(ctx context.Context, c Caller, refs []string, own bool) error {
 	b := v.notebookOf(c)
 	known, stamp := v.read(ctx, b, index.FromQuorum, maxNotes), clock.Now()
 	if known.hot {
@@ -170,11 +170,11 @@ func (v *Views) HintRefused(ctx context.Context, c Caller, refs []string, own bo
 }
 
 // Hot reports whether so many clients share the caller's name that hints cannot serve them.
-func (v *Views) Hot(c Caller) bool { return v.notebookOf(c).cached(generationTTL).hot }
+func (v *Lister) Hot(c Caller) bool { return v.notebookOf(c).cached(generationTTL).hot }
 
 // NotePushed is told of the updates that the caller has made. It counts new refs toward the listing's limit, and
 // remembers that the caller has a commit which they pushed to trunk.
-func (v *Views) NotePushed(ctx context.Context, c Caller, updates []protocol.Update) {
+func (v *Lister) NotePushed(ctx context.Context, c Caller, updates []protocol.Update) {
 	if slices.ContainsFunc(updates, func(u protocol.Update) bool { return u.Old.IsZero() }) {
 		v.created(ctx, v.stateOf(c.Repo), updates)
 	}
@@ -192,7 +192,7 @@ type saving struct {
 }
 
 // save begins to write some hints for a fetch, if the caller's quota can pay. A writer's may take all of that, since a lease needs them.
-func (v *Views) save(c Caller, b *notebook, entries ...index.Entry) saving {
+func (v *Lister) save(c Caller, b *notebook, entries ...index.Entry) saving {
 	if len(entries) == 0 {
 		return saving{}
 	}
@@ -210,7 +210,7 @@ func (v *Views) save(c Caller, b *notebook, entries ...index.Entry) saving {
 }
 
 // saveFetched begins to hint those of some fetched refs that are not known to be hinted.
-func (v *Views) saveFetched(c Caller, refs ...string) saving {
+func (v *Lister) saveFetched(c Caller, refs ...string) saving {
 	b, now := v.notebookOf(c), clock.Now()
 	refs = slices.DeleteFunc(refs, func(ref string) bool { return b.has(ownFetched, index.Entry{Member: ref, Stamp: now}, baseHints/2) })
 	return v.save(c, b, b.hints(c, ownFetched, refs, now)...)
@@ -218,7 +218,7 @@ func (v *Views) saveFetched(c Caller, refs ...string) saving {
 
 // guessFetched begins to hint the ref that a fetch most likely means, so that the write overlaps the read of its tip. That
 // is worth a wrong guess only if the fetch will wait for the write, and no quota pays for it.
-func (v *Views) guessFetched(c Caller, likely string) saving {
+func (v *Lister) guessFetched(c Caller, likely string) saving {
 	awaited := likely != "" && c.Who.MayChange(c.Repo.ID, likely)
 	if !awaited || c.Quota.Limits(quota.Notes) {
 		return saving{}
@@ -228,7 +228,7 @@ func (v *Views) guessFetched(c Caller, likely string) saving {
 
 // hintFetched hints the refs that a fetch has found by name. It takes back a wrong guess, so that names which do not exist
 // take no places.
-func (v *Views) hintFetched(c Caller, found []refdb.Tip, guess saving) {
+func (v *Lister) hintFetched(c Caller, found []refdb.Tip, guess saving) {
 	refs := refsOf(found[:min(len(found), index.MaxHints)])
 	awaited := slices.ContainsFunc(refs, func(ref string) bool { return c.Who.MayChange(c.Repo.ID, ref) })
 	if len(guess.entries) > 0 {

@@ -23,7 +23,7 @@ const (
 
 // showLarge reads trunk and the caller's hints. On few shards it reads the small part of the listing too, so that a push
 // behaves there as on stock Git. An agent, who pushes only to unlisted refs, has no use for that, and need not ask every shard.
-func (v *Views) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (shown, error) {
+func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (shown, error) {
 	var refresh *refresh // Its trip overlaps the other reads.
 	refreshFor := func(n notes) {
 		if wanted := s.mayChangeListed(seen.caller) && !n.pushesOnly(s.unlisted.Contains); !wanted {
@@ -87,7 +87,7 @@ type prediction struct {
 
 // predict starts on trunk, and on the refs in this node's copy of the caller's hints, before the hints have been read. So a
 // right prediction saves a trip, and a wrong one only wastes a call.
-func (v *Views) predict(ctx context.Context, s *repoState, b *notebook) (early []*prediction) {
+func (v *Lister) predict(ctx context.Context, s *repoState, b *notebook) (early []*prediction) {
 	start := func(refs ...string) {
 		p := &prediction{refs: refs}
 		p.start(func() ([]refdb.Tip, error) { return v.tips(ctx, s.ID, refs) })
@@ -108,7 +108,7 @@ func (v *Views) predict(ctx context.Context, s *repoState, b *notebook) (early [
 }
 
 // finishReading returns the tips of some refs, in name order. It waits only for the predictions that have any of them.
-func (v *Views) finishReading(ctx context.Context, s *repoState, early []*prediction, refs []string) ([]refdb.Tip, error) {
+func (v *Lister) finishReading(ctx context.Context, s *repoState, early []*prediction, refs []string) ([]refdb.Tip, error) {
 	wanted := func(ref string) bool { return contains(refs, ref) }
 	early = slices.DeleteFunc(early, func(p *prediction) bool { return !slices.ContainsFunc(p.refs, wanted) })
 	tips, err := v.tips(ctx, s.ID, slices.DeleteFunc(slices.Clone(refs), func(ref string) bool {
@@ -159,7 +159,7 @@ func (l *listing) findSmallPart() (part smallPart) {
 	return part
 }
 
-func (v *Views) lacksAShard() bool {
+func (v *Lister) lacksAShard() bool {
 	for shard := range v.catalog.State().Shards {
 		if v.isDown(shard) {
 			return true
@@ -168,10 +168,10 @@ func (v *Views) lacksAShard() bool {
 	return false
 }
 
-func (v *Views) hasFewShards() bool { return len(v.catalog.State().Shards) <= fewShards }
+func (v *Lister) hasFewShards() bool { return len(v.catalog.State().Shards) <= fewShards }
 
 // refreshForPush returns the next refresh of the listing, or nil if a push is not to wait for one.
-func (v *Views) refreshForPush(s *repoState) *refresh {
+func (v *Lister) refreshForPush(s *repoState) *refresh {
 	if at := s.noSmallPart.Load(); at != nil && time.Since(*at) < sizeTTL {
 		return nil
 	}
@@ -182,7 +182,7 @@ func (v *Views) refreshForPush(s *repoState) *refresh {
 }
 
 // awaitSmallPart returns the small part of the listing that a refresh makes, if every shard answers it. Callers share its tips.
-func (v *Views) awaitSmallPart(ctx context.Context, s *repoState, f *refresh) (part smallPart) {
+func (v *Lister) awaitSmallPart(ctx context.Context, s *repoState, f *refresh) (part smallPart) {
 	if f == nil {
 		return part
 	}

@@ -59,7 +59,7 @@ func split(runs []Run, name string) (before, rest []Run) {
 
 // merged yields, in name order and each once, the refs of some runs and every ref below the prefixes.
 // Those are streamed from every shard, and end with an error rather than come back short.
-func (v *Views) merged(ctx context.Context, repo cluster.RepoID, runs []Run, prefixes []string) iter.Seq2[Run, error] {
+func (v *Lister) merged(ctx context.Context, repo cluster.RepoID, runs []Run, prefixes []string) iter.Seq2[Run, error] {
 	slices.Sort(prefixes)
 	return func(yield func(Run, error) bool) {
 		yieldAll := func(runs []Run) bool {
@@ -82,7 +82,7 @@ func (v *Views) merged(ctx context.Context, repo cluster.RepoID, runs []Run, pre
 }
 
 // stream yields every ref below a prefix, and reports whether to go on. It uses one Run's memory again.
-func (v *Views) stream(ctx context.Context, repo cluster.RepoID, prefix string, yield func(Run, error) bool) bool {
+func (v *Lister) stream(ctx context.Context, repo cluster.RepoID, prefix string, yield func(Run, error) bool) bool {
 	completeListings.Inc()
 	one := make([]refdb.Tip, 1)
 	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: repo, Prefix: prefix}) {

@@ -74,7 +74,7 @@ type notebook struct {
 }
 
 // notebookOf tags the sets of a caller with no user name by the credential, so that such callers do not all fall to one node.
-func (v *Views) notebookOf(c Caller) *notebook {
+func (v *Lister) notebookOf(c Caller) *notebook {
 	credential := auth.ShortID(c.Who.Root())
 	name := cmp.Or(c.Who.User, "\n"+credential) + index.TagEnd + credential // No user name has a control character.
 	return v.copies.of(index.Key{Kind: index.KindPushed, Repo: c.Repo.ID, Name: name})
@@ -106,7 +106,7 @@ func (b *notebook) cached(ttl time.Duration) notes {
 }
 
 // read returns up to limit members of each of a caller's sets. It makes do with whatever the index can tell.
-func (v *Views) read(ctx context.Context, b *notebook, width index.Width, limit int) notes {
+func (v *Lister) read(ctx context.Context, b *notebook, width index.Width, limit int) notes {
 	b.mu.Lock()
 	now := clock.Now()
 	known := notes{b.sets, now.Before(b.hotUntil)}
@@ -187,7 +187,7 @@ func (b *notebook) has(set int, e index.Entry, latest int) bool {
 }
 
 // write saves some notes, in the same calls as some other entries. It fails only for those others.
-func (v *Views) write(ctx context.Context, b *notebook, entries []index.Entry, others ...index.Entry) error {
+func (v *Lister) write(ctx context.Context, b *notebook, entries []index.Entry, others ...index.Entry) error {
 	b.mu.Lock()
 	batch := append(b.pending[max(0, len(b.pending)-maxNotes):], entries...)
 	b.pending = nil
@@ -208,7 +208,7 @@ func (v *Views) write(ctx context.Context, b *notebook, entries []index.Entry, o
 }
 
 // flushSoon sends a hot caller's pending writes after hotInterval. b.mu is held.
-func (v *Views) flushSoon(b *notebook) {
+func (v *Lister) flushSoon(b *notebook) {
 	if b.flushing {
 		return
 	}

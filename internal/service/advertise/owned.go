@@ -43,12 +43,12 @@ func (n notes) marked(m mark, within time.Duration) bool {
 	return slices.ContainsFunc(n.sets[ownPushed], func(e index.Entry) bool { return e.Member == m.member && clock.Since(e.Stamp) < within })
 }
 
-func (v *Views) owned(ctx context.Context, c Caller, within *refstore.Intervals) ([]refdb.Tip, error) {
+func (v *Lister) owned(ctx context.Context, c Caller, within *refstore.Intervals) ([]refdb.Tip, error) {
 	return owners.List(ctx, v.refDB, c.Repo.ID, owners.Caller(c.Who), within)
 }
 
 // ownedIfUp is owned for a push, which must not wait for a shard that is down.
-func (v *Views) ownedIfUp(ctx context.Context, c Caller, within *refstore.Intervals) ([]refdb.Tip, error) {
+func (v *Lister) ownedIfUp(ctx context.Context, c Caller, within *refstore.Intervals) ([]refdb.Tip, error) {
 	if v.lacksAShard() {
 		return nil, refstore.ErrUnavailable
 	}
@@ -58,7 +58,7 @@ func (v *Views) ownedIfUp(ctx context.Context, c Caller, within *refstore.Interv
 }
 
 // markedRefs returns the refs that the caller's marks hint.
-func (v *Views) markedRefs(ctx context.Context, c Caller, s *repoState, n notes) (refs []string) {
+func (v *Lister) markedRefs(ctx context.Context, c Caller, s *repoState, n notes) (refs []string) {
 	add := func(m mark, within *refstore.Intervals) {
 		if !n.hot && n.marked(m, m.ttl) {
 			tips, _ := v.ownedIfUp(ctx, c, within) // No request fails for a hint.
@@ -72,7 +72,7 @@ func (v *Views) markedRefs(ctx context.Context, c Caller, s *repoState, n notes)
 
 // unlistedTips reads the unlisted refs that a fetch of some wide prefixes lists: the caller's own, and those that they lately
 // fetched by name.
-func (v *Views) unlistedTips(ctx context.Context, c Caller, s *repoState, prefixes []string) ([]refdb.Tip, error) {
+func (v *Lister) unlistedTips(ctx context.Context, c Caller, s *repoState, prefixes []string) ([]refdb.Tip, error) {
 	var own earlyRead
 	own.start(func() ([]refdb.Tip, error) { return v.owned(ctx, c, &s.unlisted) })
 	b := v.notebookOf(c)
@@ -107,7 +107,7 @@ func (n notes) lacksAny(c Caller, tips []refdb.Tip) bool {
 
 // sharesName reports whether hundreds of clients seem to share the caller's name. Each would have a commit of its own, so
 // one client that makes many refs at one commit does not count.
-func (v *Views) sharesName(ctx context.Context, c Caller) bool {
+func (v *Lister) sharesName(ctx context.Context, c Caller) bool {
 	b, ttl := v.notebookOf(c), copyTTL
 	if b.sharedName.cached() {
 		ttl = sharedTTL

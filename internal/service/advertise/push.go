@@ -35,11 +35,11 @@ type shown struct {
 
 // ForPush returns the advertisement for a push: trunk, the URL's refs, the caller's hints, and the listed refs if they are few
 // and the caller may want them. Without those last it costs one read of the index, and one trip to the shards of the hints.
-func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
+func (v *Lister) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	if c.Branch != "" {
 		return v.branchForPush(ctx, c)
 	}
-	s, seen := v.stateOf(c.Repo), &pushNotes{views: v, caller: c, book: v.notebookOf(c)}
+	s, seen := v.stateOf(c.Repo), &pushNotes{lister: v, caller: c, book: v.notebookOf(c)}
 	var got shown
 	var scope []string
 	if c.Scope != "" {
@@ -61,7 +61,7 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	return PushListing{Refs: withCanaries(refs, got.canaries), Haves: v.haves(ctx, s, seen, got.tips)}, nil
 }
 
-func (v *Views) reachesNoShard() bool {
+func (v *Lister) reachesNoShard() bool {
 	shards := v.catalog.State().Shards
 	for shard := range shards {
 		if !v.isDown(shard) {
@@ -71,7 +71,7 @@ func (v *Views) reachesNoShard() bool {
 	return len(shards) > 0
 }
 
-func (v *Views) show(ctx context.Context, s *repoState, seen *pushNotes) (shown, error) {
+func (v *Lister) show(ctx context.Context, s *repoState, seen *pushNotes) (shown, error) {
 	if s.mayChangeListed(seen.caller) && !v.isLarge(ctx, s, sizeTTL) {
 		if got, err := v.showSmall(ctx, s, seen); !errors.Is(err, errLarge) {
 			return got, err
@@ -127,7 +127,7 @@ func (s *repoState) showable(tips []refdb.Tip, expected []string) []refdb.Tip {
 }
 
 // allHinted returns in name order every ref that some notes hint, however long ago.
-func (v *Views) allHinted(ctx context.Context, c Caller, s *repoState, n notes) []string {
+func (v *Lister) allHinted(ctx context.Context, c Caller, s *repoState, n notes) []string {
 	refs := v.markedRefs(ctx, c, s, n)
 	for e := range n.hints {
 		refs = append(refs, e.Member)
@@ -137,7 +137,7 @@ func (v *Views) allHinted(ctx context.Context, c Caller, s *repoState, n notes) 
 }
 
 // Nearby names refs that the caller was shown, and so may have left objects out of a push for.
-func (v *Views) Nearby(ctx context.Context, c Caller) []string {
+func (v *Lister) Nearby(ctx context.Context, c Caller) []string {
 	if c.Branch != "" {
 		return c.branchRefs()
 	}

@@ -241,7 +241,7 @@ func TestHavesHoldWhatWasServedAndSamples(t *testing.T) {
 
 func TestSharedUserNameIsNoHotSpot(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
-		gateways, agent := []*Views{w.gateway(), w.gateway(), w.gateway()}, w.user("agent")
+		gateways, agent := []*Lister{w.gateway(), w.gateway(), w.gateway()}, w.user("agent")
 		pushes := 0
 		pushFor := func(span time.Duration) {
 			for range span / time.Millisecond {
@@ -272,7 +272,7 @@ func TestSharedUserNameIsNoHotSpot(t *testing.T) {
 	})
 }
 
-func (w *world) wantCanaries(v *Views, c Caller, folders ...string) {
+func (w *world) wantCanaries(v *Lister, c Caller, folders ...string) {
 	w.t.Helper()
 	shown, _ := w.advertised(v, c)
 	var got []string

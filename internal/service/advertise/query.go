@@ -22,7 +22,7 @@ type query struct {
 	names []string
 	// upstream, if set, is where Git puts the current branch's upstream. If it is not a ref, it may be the start of a glob.
 	upstream string
-	// wide prefixes are sent by routine commands, and are answered with the listed refs and the view.
+	// wide prefixes are sent by routine commands, and are answered with the listed refs and the caller's own.
 	wide []string
 	// complete prefixes are answered in full.
 	complete []string

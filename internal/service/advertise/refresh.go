@@ -58,7 +58,7 @@ type refresh struct {
 }
 
 // refresh returns the next refresh of a repository's listing, which goes on whether or not anyone waits.
-func (v *Views) refresh(s *repoState) *refresh {
+func (v *Lister) refresh(s *repoState) *refresh {
 	r := &s.refresher
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -72,7 +72,7 @@ func (v *Views) refresh(s *repoState) *refresh {
 	return r.next
 }
 
-func (v *Views) runRefreshes(s *repoState) {
+func (v *Lister) runRefreshes(s *repoState) {
 	for f := s.refresher.take(); f != nil; f = s.refresher.take() {
 		refreshes.Inc()
 		began := clock.Now()
@@ -107,7 +107,7 @@ func (f *refresh) wait(ctx context.Context) (*listing, error) {
 
 // waitIfUseful is wait for a push, which can do without a refresh. It outwaits a shard that is only slow. It gives up
 // on one that is down, and soon on a refresh that follows a failure.
-func (v *Views) waitIfUseful(ctx context.Context, s *repoState, f *refresh) (*listing, error) {
+func (v *Lister) waitIfUseful(ctx context.Context, s *repoState, f *refresh) (*listing, error) {
 	if v.lacksAShard() {
 		return nil, incomplete(refstore.ErrUnavailable)
 	}
@@ -122,7 +122,7 @@ func (v *Views) waitIfUseful(ctx context.Context, s *repoState, f *refresh) (*li
 }
 
 // catchUp brings the copy up to date by its changes, or else makes it afresh.
-func (v *Views) catchUp(s *repoState) error {
+func (v *Lister) catchUp(s *repoState) error {
 	ctx, cancel := detached(readTimeout)
 	defer cancel()
 	r := &s.refresher
@@ -144,7 +144,7 @@ func (v *Views) catchUp(s *repoState) error {
 
 // scan reads every listed ref. The checkpoint is from before that, so the next refresh may repeat
 // changes that the scan saw, on its way to a later moment.
-func (v *Views) scan(ctx context.Context, s *repoState) error {
+func (v *Lister) scan(ctx context.Context, s *repoState) error {
 	r := &s.refresher
 	if time.Since(r.overflowed) < overflowRest {
 		return ErrTooMany
@@ -178,7 +178,7 @@ func (s *repoState) listedRange(prefix string) refstore.Range {
 }
 
 // ListedRefs scans the listed refs. It leaves out those of a shard that is down, and then ends with refstore.ErrPartial.
-func (v *Views) ListedRefs(ctx context.Context, repo *cluster.Repo) iter.Seq2[refdb.Tip, error] {
+func (v *Lister) ListedRefs(ctx context.Context, repo *cluster.Repo) iter.Seq2[refdb.Tip, error] {
 	listed := v.stateOf(repo).listedRange(allRefs)
 	listed.Partial = v.lacksAShard()
 	return v.refDB.List(ctx, listed)

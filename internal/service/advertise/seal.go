@@ -33,7 +33,7 @@ type sealedTags struct {
 
 // refreshTags is refresh for a request that needs only the tags and trunk. While the tags are sealed it asks
 // one shard, and not all of them.
-func (v *Views) refreshTags(s *repoState) *refresh {
+func (v *Lister) refreshTags(s *repoState) *refresh {
 	f := &refresh{done: make(chan struct{})}
 	go func() {
 		defer close(f.done)
@@ -68,7 +68,7 @@ func (v *Views) refreshTags(s *repoState) *refresh {
 
 // underSeal returns a listing whose tags a seal shows to be current, if the node has one. It sees to it that
 // a broken seal is made good.
-func (v *Views) underSeal(s *repoState, seal *refdb.Record) *listing {
+func (v *Lister) underSeal(s *repoState, seal *refdb.Record) *listing {
 	t := &s.sealed
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -94,7 +94,7 @@ func (t *sealedTags) keep(seal *refdb.Record, l *listing) {
 	}
 }
 
-func (v *Views) seal(broken *refdb.Record) {
+func (v *Lister) seal(broken *refdb.Record) {
 	ctx, cancel := detached(readTimeout)
 	defer cancel()
 	if err := v.refDB.Seal(ctx, broken); err != nil {

@@ -15,7 +15,7 @@ import (
 )
 
 // listedTags is what "git fetch origin main" is shown of the tags.
-func (w *world) listedTags(v *Views) []string {
+func (w *world) listedTags(v *Lister) []string {
 	refs, err := w.forFetch(v, w.user("reader"), byName("main", tags)...)
 	if err != nil {
 		w.t.Error(err)
@@ -23,7 +23,7 @@ func (w *world) listedTags(v *Views) []string {
 	return slices.DeleteFunc(refs, func(ref string) bool { return !hasAnyPrefix(ref, []string{tags}) })
 }
 
-func (w *world) awaitSeal(v *Views) {
+func (w *world) awaitSeal(v *Lister) {
 	for range 3 {
 		w.listedTags(v)
 		time.Sleep(sealAfter + time.Millisecond)
@@ -91,8 +91,8 @@ func (d dawdler) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 
 func TestNoSealHidesATagFromAWriterThatWasPaused(t *testing.T) {
 	inWorld(t, 0, func(w *world) {
-		gateway := func() *Views { return New(w.Gateway(dawdler{w.Refs}, w.Packs).Store, w, w.isDown) }
-		readers := []*Views{gateway(), gateway()}
+		gateway := func() *Lister { return New(w.Gateway(dawdler{w.Refs}, w.Packs).Store, w, w.isDown) }
+		readers := []*Lister{gateway(), gateway()}
 		ctx, stop := context.WithCancel(w.t.Context())
 		var reading, writing sync.WaitGroup
 		for _, v := range readers {

@@ -52,7 +52,7 @@ const (
 
 // Served learns that the caller now has a commit on a line of trunk, and whether it began a clone. Only a writer's clone
 // waits for the note: a push may follow at once, and without the note a shallow one uploads its whole tree.
-func (v *Views) Served(c Caller, commit object.ID, on line.ID, cloned bool) {
+func (v *Lister) Served(c Caller, commit object.ID, on line.ID, cloned bool) {
 	b, value := v.notebookOf(c), servedValue(c, commit, on)
 	noted := inBackground(func(ctx context.Context) error { return v.serve(ctx, c, b, value, cloned) })
 	if cloned && c.Who.Allows(c.Repo.ID, auth.Write) {
@@ -96,7 +96,7 @@ func awaitNote(done <-chan struct{}) {
 
 // serve notes a commit in the name's set, and in a writer's own. A fleet under one name is served the same tip many times
 // over, and writes it once a second.
-func (v *Views) serve(ctx context.Context, c Caller, b *notebook, value []byte, cloned bool) error {
+func (v *Lister) serve(ctx context.Context, c Caller, b *notebook, value []byte, cloned bool) error {
 	var known notes
 	if cloned {
 		known = v.read(ctx, b, index.FromQuorum, maxNotes)
@@ -119,7 +119,7 @@ func (v *Views) serve(ctx context.Context, c Caller, b *notebook, value []byte, 
 }
 
 // serveAddress notes a commit in the name's set at the caller's address. For a fetch that makes no call of its own.
-func (v *Views) serveAddress(ctx context.Context, c Caller, b *notebook, value []byte, cloned bool) error {
+func (v *Lister) serveAddress(ctx context.Context, c Caller, b *notebook, value []byte, cloned bool) error {
 	e := index.Entry{Key: b.atAddress(c), Value: value, TTL: addressTTL, Stamp: clock.Now(), Consistency: index.Async}
 	var members []index.Entry
 	if cloned {
@@ -175,7 +175,7 @@ func sameCommit(a, b []byte) bool {
 }
 
 // pushedTrunk notes a commit that the caller owns because they made it. The push does not wait.
-func (v *Views) pushedTrunk(ctx context.Context, c Caller, commit object.ID) {
+func (v *Lister) pushedTrunk(ctx context.Context, c Caller, commit object.ID) {
 	if trunk, err := v.refDB.Trunk(ctx, c.Repo); err == nil && trunk.Tip == commit {
 		v.Served(c, commit, trunk.Line.ID, false)
 	}
@@ -183,7 +183,7 @@ func (v *Views) pushedTrunk(ctx context.Context, c Caller, commit object.ID) {
 
 // pushNotes is what one push's advertisement reads of the caller's notes.
 type pushNotes struct {
-	views  *Views
+	lister *Lister
 	caller Caller
 	book   *notebook
 
@@ -199,12 +199,12 @@ func (r *pushNotes) read(ctx context.Context, limit int) notes {
 	if r.begun {
 		return r.notes
 	}
-	r.begun, r.notes = true, r.views.read(ctx, r.book, index.FromQuorum, limit)
+	r.begun, r.notes = true, r.lister.read(ctx, r.book, index.FromQuorum, limit)
 	r.shared = looksShared(r.sets[namedServed])
 	if r.shared && r.caller.Address != "" {
 		r.reading.Go(func() {
 			_ = panics.Guard(func() (err error) { // The have samples are left.
-				r.atAddress, err = r.views.index.GetTagged(ctx, index.FromQuorum, maxServedAtAddress, r.book.atAddress(r.caller))
+				r.atAddress, err = r.lister.index.GetTagged(ctx, index.FromQuorum, maxServedAtAddress, r.book.atAddress(r.caller))
 				return err
 			})
 		})

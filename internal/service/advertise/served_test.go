@@ -16,12 +16,12 @@ func (w *world) holder(name, credential string, access auth.Access, address stri
 	return c
 }
 
-func (w *world) serve(v *Views, c Caller, commit int, cloned bool) {
+func (w *world) serve(v *Lister, c Caller, commit int, cloned bool) {
 	v.Served(c, w.commits[commit], w.Record(trunk).Line.ID, cloned)
 	time.Sleep(time.Millisecond)
 }
 
-func (w *world) wantHave(v *Views, c Caller, commit int, want bool) {
+func (w *world) wantHave(v *Lister, c Caller, commit int, want bool) {
 	w.t.Helper()
 	if _, haves := w.forPush(v, c); slices.Contains(haves, w.commits[commit]) != want || len(haves) > maxHaves {
 		w.t.Errorf("%s with %s: commit %d should be shown: %v; there are %d haves", c.Who.User, c.Who.ID, commit, want, len(haves))

@@ -9,23 +9,23 @@ import (
 
 // Sight says what a caller's pushes are sure to have been shown. It is a push.Sight.
 type Sight struct {
-	views  *Views
+	lister *Lister
 	caller *Caller
 }
 
 // SightOf returns a caller's Sight.
-func (v *Views) SightOf(c *Caller) Sight { return Sight{v, c} }
+func (v *Lister) SightOf(c *Caller) Sight { return Sight{v, c} }
 
 // Lists reports whether a ref is listed to everyone, or by the caller's URL.
 func (g Sight) Lists(ref string) bool {
-	return g.caller.Lists(ref) || !g.views.stateOf(g.caller.Repo).unlisted.Contains(ref)
+	return g.caller.Lists(ref) || !g.lister.stateOf(g.caller.Repo).unlisted.Contains(ref)
 }
 
 // ShowsWith reports whether every advertisement that has a ref has its twin too. That goes by no hint, since hints may have
 // changed since the advertisement.
 func (g Sight) ShowsWith(ctx context.Context, ref, twin string) bool {
 	switch c := *g.caller; {
-	case g.views.Strict(ctx, c, []string{twin}):
+	case g.lister.Strict(ctx, c, []string{twin}):
 		return true
 	case c.Lists(ref), ref == c.Repo.Trunk:
 		return false
@@ -36,7 +36,7 @@ func (g Sight) ShowsWith(ctx context.Context, ref, twin string) bool {
 // Shows reports whether an advertisement would now have a ref that exists. The small part of a large listing does not
 // count, since whether that is shown depends on the node and the moment.
 func (g Sight) Shows(ctx context.Context, ref string) bool {
-	v, c := g.views, *g.caller
+	v, c := g.lister, *g.caller
 	if v.Strict(ctx, c, []string{ref}) {
 		return true
 	}
@@ -45,4 +45,4 @@ func (g Sight) Shows(ctx context.Context, ref string) bool {
 }
 
 // SharesName reports whether hundreds of clients seem to share the caller's user name.
-func (g Sight) SharesName(ctx context.Context) bool { return g.views.sharesName(ctx, *g.caller) }
+func (g Sight) SharesName(ctx context.Context) bool { return g.lister.sharesName(ctx, *g.caller) }

@@ -26,7 +26,7 @@ const (
 var errLarge = errors.New("the repository is large")
 
 // showSmall reads every ref, and shows the listed ones and the hinted. A hint costs no read here, so even the oldest counts.
-func (v *Views) showSmall(ctx context.Context, s *repoState, seen *pushNotes) (shown, error) {
+func (v *Lister) showSmall(ctx context.Context, s *repoState, seen *pushNotes) (shown, error) {
 	c, known := seen.caller, seen.read(ctx, smallRefs+maxNotes)
 	all, err := v.allTips(ctx, s, true)
 	partial := errors.Is(err, refstore.ErrPartial)
@@ -65,7 +65,7 @@ func (v *Views) showSmall(ctx context.Context, s *repoState, seen *pushNotes) (s
 }
 
 // readMissing reads those of some refs that a partial listing lacks, since their shards may have been only slow.
-func (v *Views) readMissing(ctx context.Context, s *repoState, refs []string, missing func(string) bool) ([]refdb.Tip, error) {
+func (v *Lister) readMissing(ctx context.Context, s *repoState, refs []string, missing func(string) bool) ([]refdb.Tip, error) {
 	var down []refdb.Tip
 	var slow []string
 	for _, ref := range refs {
@@ -91,7 +91,7 @@ func (s *repoState) lastSmall() []refdb.Tip {
 
 // allTips reads every ref of a repository that is thought to be small. Callers share them. If it may be partial it leaves
 // out the refs of slow shards, unless the cluster has no others, and returns the rest with refstore.ErrPartial.
-func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refdb.Tip, error) {
+func (v *Lister) allTips(ctx context.Context, s *repoState, partial bool) ([]refdb.Tip, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	partial = partial && len(v.catalog.State().Shards) > 1
@@ -123,7 +123,7 @@ func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refd
 	return tips, short
 }
 
-func (v *Views) isLarge(ctx context.Context, s *repoState, ttl time.Duration) bool {
+func (v *Lister) isLarge(ctx context.Context, s *repoState, ttl time.Duration) bool {
 	return s.large.get(ctx, ttl, func(ctx context.Context, wasLarge bool) (bool, error) {
 		_, err := v.allTips(ctx, s, !wasLarge)
 		if large := errors.Is(err, errLarge); large || errors.Is(err, refstore.ErrPartial) {
@@ -135,7 +135,7 @@ func (v *Views) isLarge(ctx context.Context, s *repoState, ttl time.Duration) bo
 
 // Strict reports whether the caller was shown every ref that they are pushing to, so that a zero old
 // id can only mean "create".
-func (v *Views) Strict(ctx context.Context, c Caller, refs []string) bool {
+func (v *Lister) Strict(ctx context.Context, c Caller, refs []string) bool {
 	if !slices.ContainsFunc(refs, func(ref string) bool { return !c.Lists(ref) }) {
 		return true
 	}

@@ -27,7 +27,7 @@ const (
 // tips reads the tips of refs, and gives an Err to those that cannot be read. A shard that is only slow is
 // waited for, so that what a client is shown does not depend on how busy some machine is. It fails only if
 // the cluster has no other shard, since the caller could then do nothing with the answer.
-func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([]refdb.Tip, error) {
+func (v *Lister) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([]refdb.Tip, error) {
 	if len(refs) == 0 {
 		return nil, nil
 	}
@@ -72,7 +72,7 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 }
 
 // anyDown returns a function that reports whether the shard of one of some refs is down.
-func (v *Views) anyDown(repo cluster.RepoID, refs []string) func() bool {
+func (v *Lister) anyDown(repo cluster.RepoID, refs []string) func() bool {
 	return func() bool {
 		return slices.ContainsFunc(refs, func(ref string) bool { return v.isDown(shardOf(v.catalog.State(), repo, ref)) })
 	}
@@ -95,7 +95,7 @@ func whileUp(ctx context.Context, down func() bool) (context.Context, context.Ca
 }
 
 // neededTips reads the tips of refs that the caller cannot do without.
-func (v *Views) neededTips(ctx context.Context, repo cluster.RepoID, refs []string) ([]refdb.Tip, error) {
+func (v *Lister) neededTips(ctx context.Context, repo cluster.RepoID, refs []string) ([]refdb.Tip, error) {
 	if len(refs) == 0 {
 		return nil, nil
 	}
@@ -118,13 +118,13 @@ func shardOf(state *cluster.State, repo cluster.RepoID, ref string) cluster.Shar
 	return state.Owners[slotOf(repo, ref)]
 }
 
-func (v *Views) isSkipped(shardOrSlot any) bool {
+func (v *Lister) isSkipped(shardOrSlot any) bool {
 	_, skipped := v.skipped.Load(shardOrSlot)
 	return skipped
 }
 
 // skipUntilBack has listings do without a shard or a slot, while it is down and gives no answer about ref.
-func (v *Views) skipUntilBack(shardOrSlot any, repo cluster.RepoID, ref string, down func() bool) {
+func (v *Lister) skipUntilBack(shardOrSlot any, repo cluster.RepoID, ref string, down func() bool) {
 	if _, known := v.skipped.LoadOrStore(shardOrSlot, true); known {
 		return
 	}

@@ -16,7 +16,7 @@ import (
 
 // distantGateway is a gateway whose every read of refs, and every call to the index, takes some time. A write
 // takes effect only at the end of that.
-func (w *world) distantGateway(refs, indexCalls time.Duration) *Views {
+func (w *world) distantGateway(refs, indexCalls time.Duration) *Lister {
 	v := New(w.Gateway(distantRefs{shardedStore{w.Refs, w}, refs}, w.Packs).Store, w, w.isDown)
 	v.index = distantIndex{w.Index, indexCalls}
 	return v

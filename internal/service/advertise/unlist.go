@@ -58,7 +58,7 @@ func (r *reviews) largestCrowd() string {
 
 // outgrown sees to it that a listing over its limit is reviewed, given the result of a refresh. It waits
 // for a review that is likely to find a crowd, and reports whether the policy has changed.
-func (v *Views) outgrown(ctx context.Context, s *repoState, l *listing, err error) bool {
+func (v *Lister) outgrown(ctx context.Context, s *repoState, l *listing, err error) bool {
 	refs := s.ceiling + 1
 	if err == nil {
 		refs = l.refs
@@ -78,7 +78,7 @@ func (v *Views) outgrown(ctx context.Context, s *repoState, l *listing, err erro
 }
 
 // startReview returns the end of a review that is worth waiting for, or nil.
-func (v *Views) startReview(s *repoState, refs int) <-chan struct{} {
+func (v *Lister) startReview(s *repoState, refs int) <-chan struct{} {
 	r := &s.reviews
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -94,7 +94,7 @@ func (v *Views) startReview(s *repoState, refs int) <-chan struct{} {
 	return nil
 }
 
-func (v *Views) runReview(s *repoState) {
+func (v *Lister) runReview(s *repoState) {
 	ctx, cancel := detached(reviewTimeout)
 	defer cancel()
 	began, found := time.Now(), findings{byPusher: map[string]int{}}
@@ -120,7 +120,7 @@ func (v *Views) runReview(s *repoState) {
 var errNoCrowd = errors.New("no prefix of agents' tools holds a crowd")
 
 // review reads the listed refs, and unlists the crowds that the policy allows it to.
-func (v *Views) review(ctx context.Context, s *repoState, found *findings) error {
+func (v *Lister) review(ctx context.Context, s *repoState, found *findings) error {
 	var unruled []string
 	refs := 0
 	for record, err := range v.refDB.Records(ctx, s.listedRange(allRefs)) {
@@ -161,7 +161,7 @@ func credentialOf(record *refdb.Record) string {
 }
 
 // record adds a verdict to the policy, unless that has changed since the review began.
-func (v *Views) record(ctx context.Context, s *repoState, verdict []cluster.Unlisted) error {
+func (v *Lister) record(ctx context.Context, s *repoState, verdict []cluster.Unlisted) error {
 	stands := false
 	err := v.catalog.UpdateRepo(ctx, s.Name, func(repo *cluster.Repo) error {
 		if stands = s.governs(repo); !stands {
@@ -185,7 +185,7 @@ func (v *Views) record(ctx context.Context, s *repoState, verdict []cluster.Unli
 
 // created counts the listed refs that a push made, so that a crowd is unlisted as it forms, whether or
 // not anyone fetches. Only a push of many refs waits for that.
-func (v *Views) created(ctx context.Context, s *repoState, updates []protocol.Update) {
+func (v *Lister) created(ctx context.Context, s *repoState, updates []protocol.Update) {
 	n := int64(len(slices.DeleteFunc(slices.Clone(updates), func(u protocol.Update) bool {
 		return !u.Old.IsZero() || s.unlisted.Contains(u.Ref)
 	})))

@@ -22,7 +22,7 @@ const maxBelowUpstream = 128
 var CanaryID = object.ID([]byte(canaryName))
 
 // belowUpstream returns the refs whose names begin with an upstream's, and a canary if there may be more.
-func (v *Views) belowUpstream(
+func (v *Lister) belowUpstream(
 	ctx context.Context, s *repoState, prefix string, long func(context.Context) error,
 ) (tips []refdb.Tip, err error) {
 	up, stop := whileUp(ctx, v.lacksAShard)
@@ -44,7 +44,7 @@ func (v *Views) belowUpstream(
 }
 
 // listedBelow takes the refs with a prefix from the node's listing.
-func (v *Views) listedBelow(
+func (v *Lister) listedBelow(
 	ctx context.Context, s *repoState, prefix string, long func(context.Context) error,
 ) (tips []refdb.Tip, _ error) {
 	listed, err := v.refresh(s).waitLong(ctx, long)
@@ -60,7 +60,7 @@ func (v *Views) listedBelow(
 }
 
 // fewBelow scans every shard for the first few refs with a prefix. It returns those that it has with any error.
-func (v *Views) fewBelow(ctx context.Context, s *repoState, prefix string) (tips []refdb.Tip, _ error) {
+func (v *Lister) fewBelow(ctx context.Context, s *repoState, prefix string) (tips []refdb.Tip, _ error) {
 	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix, Limit: maxBelowUpstream + 1}) {
 		if err != nil {
 			return tips, incomplete(err)

@@ -90,7 +90,7 @@ func (w *world) setPolicy(edit func(*cluster.Listing)) {
 	w.UpdateRepo(w.t.Context(), w.Repo.Name, func(repo *cluster.Repo) error { edit(&repo.Listing); return nil })
 }
 
-func (w *world) gateway() *Views {
+func (w *world) gateway() *Lister {
 	return New(w.Gateway(shardedStore{w.Refs, w}, w.Packs).Store, w, w.isDown)
 }
 
@@ -229,7 +229,7 @@ func names(tips iter.Seq2[refdb.Tip, error]) (refs []string, _ error) {
 }
 
 // advertised returns all the names that a push is shown.
-func (w *world) advertised(v *Views, c Caller) (refs []string, haves []object.ID) {
+func (w *world) advertised(v *Lister, c Caller) (refs []string, haves []object.ID) {
 	w.t.Helper()
 	listing, err := v.ForPush(w.t.Context(), c)
 	if err == nil {
@@ -242,13 +242,13 @@ func (w *world) advertised(v *Views, c Caller) (refs []string, haves []object.ID
 }
 
 // forPush is advertised, without the canaries.
-func (w *world) forPush(v *Views, c Caller) (refs []string, haves []object.ID) {
+func (w *world) forPush(v *Lister, c Caller) (refs []string, haves []object.ID) {
 	w.t.Helper()
 	refs, haves = w.advertised(v, c)
 	return slices.DeleteFunc(refs, func(ref string) bool { return IsCanary(branches + ref) }), haves
 }
 
-func (w *world) forFetch(v *Views, c Caller, prefixes ...string) ([]string, error) {
+func (w *world) forFetch(v *Lister, c Caller, prefixes ...string) ([]string, error) {
 	listing, err := v.ForFetch(w.t.Context(), c, prefixes, FetchHooks{})
 	if err != nil {
 		return nil, err
@@ -260,14 +260,14 @@ func (w *world) forFetch(v *Views, c Caller, prefixes ...string) ([]string, erro
 	return refs, err
 }
 
-func (w *world) wantFetch(v *Views, c Caller, prefixes []string, want ...string) {
+func (w *world) wantFetch(v *Lister, c Caller, prefixes []string, want ...string) {
 	w.t.Helper()
 	if got, err := w.forFetch(v, c, prefixes...); err != nil || !slices.Equal(got, want) {
 		w.t.Errorf("%v lists %v, %v; want %v", prefixes, got, err, want)
 	}
 }
 
-func (w *world) wantPush(v *Views, c Caller, want ...string) {
+func (w *world) wantPush(v *Lister, c Caller, want ...string) {
 	w.t.Helper()
 	if got, _ := w.forPush(v, c); !slices.Equal(got, want) {
 		w.t.Errorf("%s is shown %v; want %v", c.Who.User, got, want)

@@ -148,36 +148,36 @@ func TestUnhurriedEntriesShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
 	})
 }
 
-// requireView lets a read of a view fail, and be tried again, but never come back without its latest member.
-func requireView(t *testing.T, store index.Store, width index.Width, view index.Key, latest string) {
+// requireSet lets a read of a set fail, and be tried again, but never come back without its latest member.
+func requireSet(t *testing.T, store index.Store, width index.Width, set index.Key, latest string) {
 	t.Helper()
-	rpctest.Eventually(t, "a view can be read", func() bool {
-		got, err := store.GetTagged(t.Context(), width, 1, view)
+	rpctest.Eventually(t, "a set can be read", func() bool {
+		got, err := store.GetTagged(t.Context(), width, 1, set)
 		if err == nil && (len(got) == 0 || got[0].Member != latest) {
-			t.Fatalf("view %s lacks %s: %v", view.Name, latest, got)
+			t.Fatalf("set %s lacks %s: %v", set.Name, latest, got)
 		}
 		return err == nil
 	})
 }
 
-// views returns an entry for each of enough views that every node is the first owner of some.
-func views(member int, consistency index.Consistency) (entries []index.Entry) {
+// tagged returns an entry for each of enough sets that every node is the first owner of some.
+func tagged(member int, consistency index.Consistency) (entries []index.Entry) {
 	for i := range 24 {
-		view := index.Key{Kind: index.KindPushed, Name: fmt.Sprint(i)}
-		entries = append(entries, index.Entry{Key: view, Member: fmt.Sprint(member), Stamp: at(member), Consistency: consistency})
+		set := index.Key{Kind: index.KindPushed, Name: fmt.Sprint(i)}
+		entries = append(entries, index.Entry{Key: set, Member: fmt.Sprint(member), Stamp: at(member), Consistency: consistency})
 	}
 	return entries
 }
 
-func requireViews(t *testing.T, store index.Store, width index.Width, entries []index.Entry) {
+func requireSets(t *testing.T, store index.Store, width index.Width, entries []index.Entry) {
 	t.Helper()
 	for _, e := range entries {
-		requireView(t, store, width, e.Key, e.Member)
+		requireSet(t, store, width, e.Key, e.Member)
 	}
 }
 
 // Nodes judge each other's health separately. Here one client finds an owner slow, and the other does not.
-func TestAViewIsSeenThoughClientsDisagreeOnWhoIsSlow(t *testing.T) {
+func TestATaggedSetIsSeenThoughClientsDisagreeOnWhoIsSlow(t *testing.T) {
 	c := startIndex(t, "abc").Cluster
 	trusting, wary := client(c), client(c)
 	index.JudgeSlow(trusting, "")
@@ -187,17 +187,17 @@ func TestAViewIsSeenThoughClientsDisagreeOnWhoIsSlow(t *testing.T) {
 	for _, consistency := range []index.Consistency{index.Quorum, index.Hint} {
 		for _, pair := range [][2]*index.Client{{wary, trusting}, {trusting, wary}} {
 			writes++
-			entries := views(writes, consistency)
+			entries := tagged(writes, consistency)
 			put(t, pair[0], entries...)
-			requireViews(t, pair[1], index.FromQuorum, entries)
+			requireSets(t, pair[1], index.FromQuorum, entries)
 		}
 	}
 }
 
-func TestAViewIsSeenThoughAnOwnerMissedItAndItsWriterIsGone(t *testing.T) {
+func TestATaggedSetIsSeenThoughAnOwnerMissedItAndItsWriterIsGone(t *testing.T) {
 	c := startIndex(t, "abc").Cluster
 	for i, paused := range c.Nodes {
-		writer, entries := client(c), views(i, index.Quorum)
+		writer, entries := client(c), tagged(i, index.Quorum)
 		index.WithholdHandoff(writer, paused.ID)
 		paused.Freeze()
 		rpctest.Eventually(t, "the node is found silent", func() bool {
@@ -207,7 +207,7 @@ func TestAViewIsSeenThoughAnOwnerMissedItAndItsWriterIsGone(t *testing.T) {
 		put(t, writer, entries...)
 		paused.Thaw()
 		rpctest.Eventually(t, "the node is back", func() bool { return c.Calls.Alive(paused.Addr) })
-		requireViews(t, client(c), index.FromQuorum, entries)
+		requireSets(t, client(c), index.FromQuorum, entries)
 	}
 }
 
@@ -222,7 +222,7 @@ func putOnly(t *testing.T, c *nodestest.Cluster, n *nodestest.Node, entries ...i
 func TestAReadOfAllOwnersSeesWhatOnlyOneHasAndSaysSo(t *testing.T) {
 	c := startIndex(t, "abc").Cluster
 	for i, n := range c.Nodes {
-		entries := views(i, index.Quorum)
+		entries := tagged(i, index.Quorum)
 		putOnly(t, c, n, entries...)
 		for _, e := range entries {
 			// On a busy machine the node may look unhealthy.
@@ -234,9 +234,9 @@ func TestAReadOfAllOwnersSeesWhatOnlyOneHasAndSaysSo(t *testing.T) {
 	}
 }
 
-// strandView leaves an entry where a write does while two of its owners are paused: on the third, and on a fallback
+// strand leaves an entry where a write does while two of its owners are paused: on the third, and on a fallback
 // replica. The third owner has since gone down, so nothing is handed back.
-func strandView(t *testing.T, c *nodestest.Cluster, entry index.Entry) {
+func strand(t *testing.T, c *nodestest.Cluster, entry index.Entry) {
 	nodes := ranked(c, entry.Key)
 	third, fallback := nodes[2], nodes[len(nodes)-1]
 	putOnly(t, c, third, entry)
@@ -249,8 +249,8 @@ func strandView(t *testing.T, c *nodestest.Cluster, entry index.Entry) {
 }
 
 func TestAReadOfAllSeesWhatOnlyAFallbackReplicaCanShow(t *testing.T) {
-	c, entry := startIndex(t, "abcabc").Cluster, views(0, index.Quorum)[0]
-	strandView(t, c, entry)
+	c, entry := startIndex(t, "abcabc").Cluster, tagged(0, index.Quorum)[0]
+	strand(t, c, entry)
 	reader := client(c)
 	index.JudgeSlow(reader, "")
 	// One read may come upon it by chance, and on a busy machine the node may seem down.
@@ -272,24 +272,24 @@ func ranked(c *nodestest.Cluster, key index.Key) (nodes []*nodestest.Node) {
 	return nodes
 }
 
-func TestViewsAreWrittenAndReadInFullWhileAZoneWithMostNodesIsDown(t *testing.T) {
+func TestTaggedSetsAreWrittenAndReadInFullWhileAZoneWithMostNodesIsDown(t *testing.T) {
 	c := startIndex(t, "bcaaaa").Cluster
 	for _, n := range c.Nodes[2:] {
 		n.Stop()
 	}
-	entries := views(1, index.Quorum)
-	rpctest.Eventually(t, "the views are written", func() bool { return client(c).Put(t.Context(), entries...) == nil })
-	requireViews(t, client(c), index.FromAll, entries)
+	entries := tagged(1, index.Quorum)
+	rpctest.Eventually(t, "the sets are written", func() bool { return client(c).Put(t.Context(), entries...) == nil })
+	requireSets(t, client(c), index.FromAll, entries)
 }
 
 func TestARestartedNodeCountsWithoutTheThirdOnlyIfItsDiskIsTrusted(t *testing.T) {
-	c, entries := startIndex(t, "abc").Cluster, views(0, index.Quorum)
+	c, entries := startIndex(t, "abc").Cluster, tagged(0, index.Quorum)
 	put(t, client(c), entries...)
 	requireIncomplete := func() {
 		t.Helper()
 		time.Sleep(time.Second) // Let the round that follows a start go by.
 		if got, err := client(c).GetTagged(t.Context(), index.FromAll, 1, entries[0].Key); !errors.Is(err, index.ErrUnavailable) {
-			t.Fatalf("one synced node's answer passed for the whole view: %v, %v", got, err)
+			t.Fatalf("one synced node's answer passed for the whole set: %v, %v", got, err)
 		}
 	}
 	c.Nodes[0].Stop()
@@ -297,7 +297,7 @@ func TestARestartedNodeCountsWithoutTheThirdOnlyIfItsDiskIsTrusted(t *testing.T)
 	c.Nodes[1].Start()
 	requireIncomplete()
 	c.Update(func(s *cluster.State) { s.TrustDisks = true })
-	requireViews(t, client(c), index.FromAll, entries)
+	requireSets(t, client(c), index.FromAll, entries)
 	c.Nodes[1].Wipe()
 	requireIncomplete()
 }
@@ -312,13 +312,13 @@ func TestEntriesOfEveryConsistencyReachAllTheirNodes(t *testing.T) {
 	awaitSets(t, 3*keys, c.Nodes...)
 }
 
-func TestAViewIsSeenWhicheverNodeHasDiedSince(t *testing.T) {
+func TestATaggedSetIsSeenWhicheverNodeHasDiedSince(t *testing.T) {
 	a := startIndex(t, "abc")
 	for i, n := range a.Nodes {
-		writer, entries := client(a.Cluster), views(i, index.Hint)
+		writer, entries := client(a.Cluster), tagged(i, index.Hint)
 		put(t, writer, entries...)
 		n.Stop()
-		requireViews(t, client(a.Cluster), index.FromQuorum, entries)
+		requireSets(t, client(a.Cluster), index.FromQuorum, entries)
 		n.Start()
 		a.awaitDrained(n)
 	}
@@ -442,11 +442,11 @@ func TestEveryWriterOfAHotSetReadsItsOwnWrite(t *testing.T) {
 	expect(t, index.NewClient(c.Nodes[0].Calls, c, 1), hot, 9, want)
 }
 
-func TestTheWriterOfAViewWaitsForAnOwnerThatIsOnlySlow(t *testing.T) {
+func TestTheWriterOfATaggedSetWaitsForAnOwnerThatIsOnlySlow(t *testing.T) {
 	t.Parallel()
 	c := nodestest.Start(t, nodestest.Config{Zones: "abcabc", Replicas: 3})
-	view := index.Key{Kind: index.KindPushed, Name: "alice"}
-	owners := index.Ranking(client(c), view)
+	set := index.Key{Kind: index.KindPushed, Name: "alice"}
+	owners := index.Ranking(client(c), set)
 	var stored atomic.Bool
 	for _, n := range c.Nodes {
 		n.Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) {
@@ -463,7 +463,7 @@ func TestTheWriterOfAViewWaitsForAnOwnerThatIsOnlySlow(t *testing.T) {
 	// On a busy machine the writer's timeout may pass.
 	rpctest.Eventually(t, "a put outlasts the slow owner", func() bool {
 		stored.Store(false)
-		put(t, client(c), index.Entry{Key: view, Member: "m"})
+		put(t, client(c), index.Entry{Key: set, Member: "m"})
 		waited := stored.Load()
 		rpctest.Eventually(t, "the slow owner has it", stored.Load)
 		return waited
@@ -483,7 +483,7 @@ func TestALookupDrawsOnTheBudget(t *testing.T) {
 func TestAHintFailsNoPutAndWaitsForNoDisk(t *testing.T) {
 	t.Parallel()
 	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
-	hint, synced, hung := views(0, index.Hint)[0], make(chan bool, 16), make(chan struct{})
+	hint, synced, hung := tagged(0, index.Hint)[0], make(chan bool, 16), make(chan struct{})
 	for _, n := range c.Nodes {
 		n.Server.Handle("index.put", func(_ context.Context, req []byte) ([]byte, error) {
 			select {
@@ -503,7 +503,7 @@ func TestAHintFailsNoPutAndWaitsForNoDisk(t *testing.T) {
 		n.Stop()
 	}
 	put(t, client(c), hint)
-	if err := client(c).Put(t.Context(), hint, views(0, index.Quorum)[1]); !errors.Is(err, index.ErrUnavailable) {
+	if err := client(c).Put(t.Context(), hint, tagged(0, index.Quorum)[1]); !errors.Is(err, index.ErrUnavailable) {
 		t.Errorf("beside a hint, a write that no node took ended in %v", err)
 	}
 }

@@ -35,7 +35,7 @@ func New(t testing.TB, c *pushtest.Cluster) *Gateway {
 	g := &Gateway{Cluster: c, Client: pushtest.NewClient(), t: t, Gateway: gateway.New(gateway.Config{
 		Catalog: registry,
 		Quotas:  quotas,
-		Views:   advertise.New(c.Store, registry, func(cluster.ShardID) bool { return false }),
+		Lister:  advertise.New(c.Store, registry, func(cluster.ShardID) bool { return false }),
 		Pusher:  c.Pusher,
 		RefDB:   c.Store.RefDB,
 		Lander:  mergequeue.New(mergequeue.Config{Store: c.Store, Pusher: c.Pusher, Catalog: registry, Quotas: quotas}),

@@ -68,8 +68,8 @@ type Catalog interface {
 	UpdateRepo(ctx context.Context, name string, edit func(*cluster.Repo) error) error
 }
 
-// Views answers for every repository. It is safe for concurrent use.
-type Views struct {
+// Lister answers for every repository. It is safe for concurrent use.
+type Lister struct {
 	objectDB *objectdb.Store
 	refDB    *refdb.DB
 	index    index.Store
@@ -85,9 +85,9 @@ type Views struct {
 	skipped sync.Map
 }
 
-// New returns Views over a cluster's stores. IsDown is the ref store's judgement of a shard.
-func New(store *objectdb.Store, catalog Catalog, isDown func(cluster.ShardID) bool) *Views {
-	return &Views{
+// New returns a Lister over a cluster's stores. IsDown is the ref store's judgement of a shard.
+func New(store *objectdb.Store, catalog Catalog, isDown func(cluster.ShardID) bool) *Lister {
+	return &Lister{
 		objectDB: store, refDB: store.RefDB, index: store.Index, catalog: catalog, isDown: isDown, minCeiling: minCeilingRefs,
 		toll: index.NewToll(store.Index),
 		repos: otter.Must(&otter.Options[cluster.RepoID, *repoState]{
@@ -134,7 +134,7 @@ func (s *repoState) governs(repo *cluster.Repo) bool {
 }
 
 // stateOf goes by the latest policy, so that a request which began under an earlier one cannot bring that back.
-func (v *Views) stateOf(repo *cluster.Repo) *repoState {
+func (v *Lister) stateOf(repo *cluster.Repo) *repoState {
 	repo = v.latest(repo)
 	if s, ok := v.repos.GetIfPresent(repo.ID); ok && s.same.Load() == repo {
 		return s
@@ -150,7 +150,7 @@ func (v *Views) stateOf(repo *cluster.Repo) *repoState {
 	return s
 }
 
-func (v *Views) latest(repo *cluster.Repo) *cluster.Repo {
+func (v *Lister) latest(repo *cluster.Repo) *cluster.Repo {
 	if latest := v.catalog.State().Repos[repo.Name]; latest != nil && latest.ID == repo.ID {
 		return latest
 	}
@@ -158,7 +158,7 @@ func (v *Views) latest(repo *cluster.Repo) *cluster.Repo {
 }
 
 // setListedRefs notes the length of a listing, and has the cache weigh it again if that has changed much.
-func (v *Views) setListedRefs(s *repoState, refs int64) {
+func (v *Lister) setListedRefs(s *repoState, refs int64) {
 	if before := s.listedRefs.Swap(refs); before/repoWeightRefs != refs/repoWeightRefs {
 		v.repos.ComputeIfPresent(s.ID, func(kept *repoState) (*repoState, otter.ComputeOp) { return kept, otter.WriteOp })
 	}
