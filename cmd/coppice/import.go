@@ -123,10 +123,15 @@ func repoToImportInto(ctx context.Context, client *api.Client, name string, sour
 	if source.Head == "" || hasTrunk && source.Head != repo.Trunk {
 		return repo, nil
 	}
+	if source.Head != repo.Trunk {
+		if err := client.Do(ctx, http.MethodGet, refPath(name, "", repo.Trunk), nil, &api.Ref{}); !isNotFound(err) {
+			return repo, err // A trunk that has commits stays.
+		}
+	}
 	err := client.Do(ctx, http.MethodPut, repoPath(name, ""), asked, &repo)
 	refusal, refused := errors.AsType[*api.Error](err)
 	if refused && refusal.Status < http.StatusInternalServerError && refusal.Status != http.StatusUnprocessableEntity {
-		return repo, nil // trunk has commits, or the token is not an administrator's
+		return repo, nil // the token is not an administrator's
 	}
 	return repo, err
 }

@@ -14,7 +14,8 @@ import (
 )
 
 func repoCommand() *cobra.Command {
-	return group("repo", "Create and list repositories", repoCreateCommand(), repoListCommand())
+	return group("repo", "Create, list, rename and delete repositories", repoCreateCommand(), repoListCommand(),
+		repoRenameCommand(), repoTrunkCommand(), repoDeleteCommand(), repoUndeleteCommand(), repoHiddenCommand())
 }
 
 func repoCreateCommand() *cobra.Command {

@@ -38,6 +38,14 @@ func (r *Repo) Is(phase Phase) bool { return r != nil && r.Hidden != nil && r.Hi
 // Served reports whether a repository, which may be nil, is open to requests.
 func (r *Repo) Served() bool { return r != nil && r.Hidden == nil }
 
+// Title is what people are told that the repository is called.
+func (r *Repo) Title() string {
+	if r.Served() {
+		return r.Name
+	}
+	return fmt.Sprintf("%s (%s)", r.Hidden.Name, r.Hidden.Phase)
+}
+
 // RepoByID returns a repository, hidden or not, or nil.
 func (s *State) RepoByID(id RepoID) *Repo {
 	for _, repo := range s.Repos {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +17,7 @@ type Repo struct {
 	Name string `json:"name"`
 	// Trunk is the full name of the ref that HEAD points to.
 	Trunk string `json:"trunk"`
-	// FormerTrunks are the last few refs that were trunk before it.
+	// FormerTrunks are the refs that were trunk before it.
 	FormerTrunks []string `json:"former_trunks,omitempty"`
 	// Listing says which refs a fetch is shown.
 	Listing Listing `json:"listing"`
@@ -56,10 +57,17 @@ func NewRepo(name string) Repo {
 // maxFormerTrunks bounds FormerTrunks (I7).
 const maxFormerTrunks = 16
 
-// RetireTrunk remembers the ref that is about to stop being trunk.
-func (r *Repo) RetireTrunk() {
-	former := append(slices.Clone(r.FormerTrunks), r.Trunk)
-	r.FormerTrunks = former[max(0, len(former)-maxFormerTrunks):]
+// RetireTrunk remembers the ref that is about to stop being trunk. None is ever forgotten, since the index does not
+// lead to a trunk's commits.
+func (r *Repo) RetireTrunk() error {
+	if slices.Contains(r.FormerTrunks, r.Trunk) {
+		return nil
+	}
+	if len(r.FormerTrunks) == maxFormerTrunks {
+		return fmt.Errorf("trunk has had %d other names, and can have no more", maxFormerTrunks)
+	}
+	r.FormerTrunks = append(slices.Clip(r.FormerTrunks), r.Trunk)
+	return nil
 }
 
 // HasBeenTrunk reports whether a ref is trunk, or once was.

@@ -119,6 +119,7 @@ func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 	if shard == wholeCluster {
 		running.Go(func() { w.repeat(ctx, "fence", (&fence{Worker: w}).advance) })
 		running.Go(func() { (&retirement{Worker: w}).run(ctx) })
+		running.Go(func() { w.repeat(ctx, "purge", w.purgeRepos) })
 		running.Go(func() { w.repeat(ctx, "bucket_marker", w.renewMarker) })
 	} else {
 		s := newShardOwner(w, shard)

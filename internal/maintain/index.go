@@ -101,7 +101,7 @@ func (w *Worker) eachRoot(ctx context.Context, packs []packstore.Location, visit
 // dropEntries removes the index entries that lead to lines which have been reclaimed.
 func (w *Worker) dropEntries(ctx context.Context, removed []*refdb.Record) error {
 	batch, now := entryBatch{store: w.ObjectDB.Index}, clock.Now()
-	lines := slices.DeleteFunc(slices.Clone(removed), func(r *refdb.Record) bool { return r.Line == nil })
+	lines := slices.DeleteFunc(slices.Clone(removed), func(r *refdb.Record) bool { return r.Line == nil || r.Kind == refdb.Archive })
 	each(ctx, "index", lines, func(ctx context.Context, r *refdb.Record) error {
 		var err error
 		if r.Line.Shared() {

@@ -52,16 +52,8 @@ func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 	if s.inBucket {
 		due.items = s.spareLastCopies(ctx, due.items)
 	}
-	bySlot := map[cluster.Slot][]*refdb.Record{}
-	for _, r := range s.spareCopies(ctx, due.items) {
-		if slot := r.Key.Slot(); unrepeatable(r, watermarks[slot]) {
-			bySlot[slot] = append(bySlot[slot], r)
-		}
-	}
-	var groups [][]*refdb.Record
-	for group := range maps.Values(bySlot) {
-		groups = slices.AppendSeq(groups, slices.Chunk(group, refstore.MaxSteps))
-	}
+	needed := func(r *refdb.Record) bool { return !unrepeatable(r, watermarks[r.Key.Slot()]) }
+	groups := groupBySlot(slices.DeleteFunc(s.spareCopies(ctx, due.items), needed))
 	s.gauge("pins", pins)
 	backlog := "pins_due"
 	if s.inBucket {
@@ -79,6 +71,18 @@ func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 		return 0, nil
 	}
 	return pace.rest(pins-removed, s.shards()) - time.Since(began), nil
+}
+
+// groupBySlot divides records into groups that one transaction can remove.
+func groupBySlot(records []*refdb.Record) (groups [][]*refdb.Record) {
+	bySlot := map[cluster.Slot][]*refdb.Record{}
+	for _, r := range records {
+		bySlot[r.Key.Slot()] = append(bySlot[r.Key.Slot()], r)
+	}
+	for group := range maps.Values(bySlot) {
+		groups = slices.AppendSeq(groups, slices.Chunk(group, refstore.MaxSteps))
+	}
+	return groups
 }
 
 // reclaimBetweenScans is reclaim, but a scan that comes meanwhile waits only for the batches under way.

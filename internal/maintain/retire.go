@@ -93,13 +93,13 @@ func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 	state := t.Catalog.State()
 	u = &uses{lineUses: newLineUses(state.Grace), directories: map[uint64]bool{}}
-	restoring := map[cluster.RepoID]bool{}
+	partial := map[cluster.RepoID]bool{}
 	for _, repo := range state.Repos {
-		restoring[repo.ID] = repo.Is(cluster.Restoring)
+		partial[repo.ID] = repo.Is(cluster.Restoring) || repo.Is(cluster.Purging)
 	}
 	u.watermarks, err = scanAllShards(ctx, t.Refs, state, func(r *refdb.Record) error {
 		// A restore writes lenders long before their borrowers, and may have begun since the state was read.
-		if !restoring[r.Key.Repo] && r.Key.Repo <= state.LastRepo {
+		if !partial[r.Key.Repo] && r.Key.Repo <= state.LastRepo {
 			u.add(r)
 		}
 		return nil

@@ -39,9 +39,11 @@ type Config struct {
 	Self    cluster.NodeID
 	Catalog cluster.Catalog
 	// Edit changes the catalog, to record what a redundancy check has shown.
-	Edit  func(context.Context, func(*cluster.State) error) error
-	Calls *rpc.Client
-	Refs  refstore.Store
+	Edit func(context.Context, func(*cluster.State) error) error
+	// ForgetRepo takes a repository out of the catalog, once it has been purged.
+	ForgetRepo func(context.Context, cluster.RepoID) error
+	Calls      *rpc.Client
+	Refs       refstore.Store
 	// ObjectDB's pack store must read and delete packs wherever they are.
 	ObjectDB *objectdb.Store
 	Disks    Disks
@@ -103,14 +105,7 @@ func (w *Worker) LostPacks() (n int) {
 func (w *Worker) pace() pace { return pace{w.Catalog.State().Grace} }
 
 // repo returns nil for a repository that this node has not heard of yet.
-func (w *Worker) repo(id cluster.RepoID) *cluster.Repo {
-	for _, repo := range w.Catalog.State().Repos {
-		if repo.ID == id {
-			return repo
-		}
-	}
-	return nil
-}
+func (w *Worker) repo(id cluster.RepoID) *cluster.Repo { return w.Catalog.State().RepoByID(id) }
 
 // note records how a task ended. Nothing more is needed, as a later round finds whatever is left.
 func note(ctx context.Context, task string, err error) { noteOf(ctx, task, "", err) }

@@ -148,7 +148,7 @@ func (n *node) startWorker(context.Context) error {
 	if n.cfg.Roles.Has(cluster.RoleWorker) {
 		worker := maintain.New(maintain.Config{
 			Self: n.self, Catalog: n.catalog, Edit: n.catalog.Update, Calls: n.client, Refs: n.refs, ObjectDB: n.objectDB,
-			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir),
+			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir), ForgetRepo: n.catalog.ForgetRepo,
 		})
 		n.worker.Store(worker)
 		n.background(func(ctx context.Context) {

@@ -43,7 +43,7 @@ func (c *controller) repairRepos(
 ) (left []cluster.Clash, failure error) {
 	for _, name := range slices.Sorted(maps.Keys(state.Repos)) {
 		repo := state.Repos[name]
-		if repaired[repo.ID] == state.Recovered {
+		if repaired[repo.ID] == state.Recovered || repo.Is(cluster.Purging) {
 			continue
 		}
 		switch clashes, err := c.storage.RepairNames(ctx, repo); {

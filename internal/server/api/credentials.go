@@ -73,7 +73,7 @@ func (s *server) present(c *auth.Credential) Credential {
 	}
 	for _, repo := range s.Catalog.State().Repos {
 		if slices.Contains(c.Repos, repo.ID) {
-			shown.Repos = append(shown.Repos, repo.Name)
+			shown.Repos = append(shown.Repos, repo.Title())
 		}
 	}
 	slices.Sort(shown.Repos)

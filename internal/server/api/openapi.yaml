@@ -45,10 +45,47 @@ paths:
       - { $ref: "#/components/parameters/repo" }
     put:
       operationId: setTrunk
-      summary: Name another branch as trunk, while trunk has no commits yet (admin)
+      summary: Rename the repository, or make another branch its trunk (admin)
+      description: An empty field is left as it is. A new trunk that does not exist is created at the old one's tip.
       requestBody: { $ref: "#/components/requestBodies/Repo" }
       responses:
         "200": { $ref: "#/components/responses/Repo" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteRepo
+      summary: Delete the repository, which can be undone for the grace period (admin)
+      responses:
+        "200": { $ref: "#/components/responses/HiddenRepo" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/hidden-repos:
+    get:
+      operationId: listHiddenRepos
+      summary: List the deleted repositories that still take space, and unfinished restores (admin)
+      responses:
+        "200":
+          description: Oldest first
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  repos: { type: array, items: { $ref: "#/components/schemas/HiddenRepo" } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/hidden-repos/{name}/undelete:
+    parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+    post:
+      operationId: undeleteRepo
+      summary: Bring back the last deleted repository of that name (admin)
+      responses:
+        "200": { $ref: "#/components/responses/Repo" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/hidden-repos/{name}/restore:
+    parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+    delete:
+      operationId: giveUpRestore
+      summary: Give up the unfinished restore to that name (admin)
+      responses:
+        "200": { $ref: "#/components/responses/HiddenRepo" }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/policy:
     parameters:
@@ -614,6 +651,9 @@ components:
     Refs:
       description: A page of refs
       content: { application/json: { schema: { $ref: "#/components/schemas/Refs" } } }
+    HiddenRepo:
+      description: The repository, which is no longer served
+      content: { application/json: { schema: { $ref: "#/components/schemas/HiddenRepo" } } }
     Repo:
       description: The repository
       content: { application/json: { schema: { $ref: "#/components/schemas/Repo" } } }
@@ -776,6 +816,14 @@ components:
       properties:
         name: { type: string }
         trunk: { type: string, default: refs/heads/main }
+    HiddenRepo:
+      type: object
+      required: [name, phase, since]
+      properties:
+        name: { type: string }
+        phase: { type: string, enum: [restoring, deleted, purging] }
+        since: { type: string, format: date-time }
+        until: { type: string, format: date-time, description: How long a deletion can be undone }
     Repos:
       type: object
       required: [repos]

@@ -142,7 +142,7 @@ func (s *server) replacePolicy(ctx context.Context, r request) (stored Policy, e
 		return Policy{}, err
 	}
 	var changed bool
-	err = s.Catalog.UpdateRepo(ctx, r.Repo.Name, func(repo *cluster.Repo) error {
+	err = s.editRepo(ctx, r, func(_ *cluster.State, repo *cluster.Repo) error {
 		if changed = asked.Version != "" && asked.Version != policyOf(repo).Version; changed {
 			return conflict("the policy has changed since it was read; read it again")
 		}

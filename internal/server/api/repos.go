@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/server/gateway"
 )
 
@@ -64,31 +65,102 @@ func (s *server) createRepo(ctx context.Context, r request) (Repo, error) {
 	return Repo{repo.Name, repo.Trunk}, err
 }
 
-// setTrunk refuses once trunk has commits, since those have no index entries and could not be found by id.
-func (s *server) setTrunk(ctx context.Context, r request) (Repo, error) {
+// editRepo changes the request's repository, unless that has been deleted meanwhile.
+func (s *server) editRepo(ctx context.Context, r request, edit func(*cluster.State, *cluster.Repo) error) error {
+	return s.Catalog.Update(ctx, func(state *cluster.State) error {
+		repo := state.RepoByID(r.Repo.ID)
+		if !repo.Served() {
+			return notFound("the repository has just been deleted")
+		}
+		return edit(state, repo)
+	})
+}
+
+// changeRepo gives a repository another name, another trunk, or both.
+func (s *server) changeRepo(ctx context.Context, r request) (changed Repo, _ error) {
 	var asked Repo
 	if err := r.decode(&asked); err != nil {
 		return Repo{}, err
 	}
-	if record, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, r.Repo.Trunk); err != nil {
+	asked.Name = cluster.StoredRepoName(asked.Name)
+	// A trial comes first, so that a request which is refused creates no branch.
+	if err := asked.applyTo(s.Catalog.State(), new(*r.Repo)); err != nil {
 		return Repo{}, err
-	} else if record.Exists() && asked.Trunk != r.Repo.Trunk {
-		return Repo{}, conflict("%s has commits, so it stays trunk", r.Repo.Trunk)
 	}
-	err := s.Catalog.UpdateRepo(ctx, r.Repo.Name, func(repo *cluster.Repo) error {
-		switch repo.Trunk {
-		case asked.Trunk:
-			return nil
-		case r.Repo.Trunk:
-			repo.RetireTrunk()
-			return renameTrunk(repo, asked.Trunk)
-		}
-		return conflict("%s has become trunk meanwhile; try again", repo.Trunk)
-	})
+	copied, err := s.readyTrunk(ctx, r, asked.Trunk)
 	if err != nil {
 		return Repo{}, err
 	}
-	return Repo{r.Repo.Name, asked.Trunk}, s.enforce(ctx)
+	err = s.editRepo(ctx, r, func(state *cluster.State, repo *cluster.Repo) error {
+		if repo.Trunk != r.Repo.Trunk && repo.Trunk != asked.Trunk {
+			return conflict("%s has become trunk meanwhile; try again", repo.Trunk)
+		}
+		if err := asked.applyTo(state, repo); err != nil {
+			return err
+		}
+		state.Serve(repo, cmp.Or(asked.Name, repo.Name))
+		changed = Repo{repo.Name, repo.Trunk}
+		return nil
+	})
+	if err == nil {
+		err = s.enforce(ctx)
+	}
+	if err != nil || copied == nil {
+		return changed, err
+	}
+	return changed, s.followTrunk(ctx, r, copied)
+}
+
+// applyTo changes a repository's trunk, and checks that it may have the name.
+func (asked Repo) applyTo(state *cluster.State, repo *cluster.Repo) error {
+	if asked == (Repo{}) {
+		return invalid("give a name or a trunk")
+	}
+	if asked.Name != "" && asked.Name != repo.Name {
+		if err := cluster.CheckRepoName(asked.Name); err != nil {
+			return invalid("%v", err)
+		}
+		if state.RepoNamed(asked.Name) != nil {
+			return conflict("the repository %s already exists", asked.Name)
+		}
+	}
+	if asked.Trunk == "" || asked.Trunk == repo.Trunk {
+		return nil
+	}
+	if err := repo.RetireTrunk(); err != nil {
+		return conflict("%v", err)
+	}
+	return renameTrunk(repo, asked.Trunk)
+}
+
+// readyTrunk readies a branch to become trunk. If it had to create the branch, it returns trunk's record as it copied it.
+func (s *server) readyTrunk(ctx context.Context, r request, branch string) (copied *refdb.Record, err error) {
+	if branch == "" || branch == r.Repo.Trunk {
+		return nil, nil
+	}
+	records, errs := s.ObjectDB.RefDB.ReadAll(ctx, r.Repo.ID, []string{r.Repo.Trunk, branch})
+	switch err = cmp.Or(errs...); {
+	case err != nil:
+	case records[1].Exists():
+		_, err = s.ObjectDB.RefDB.Share(ctx, r.Repo.ID, records[1].Line.Name)
+	case records[0].Exists():
+		copied = records[0]
+		_, err = s.swap(ctx, r, Update{Ref: branch, New: copied.Tip})
+	}
+	return copied, err
+}
+
+// followTrunk gives the new trunk whatever landed on the old one since it was copied.
+func (s *server) followTrunk(ctx context.Context, r request, copied *refdb.Record) error {
+	r.Repo = cmp.Or(s.Catalog.State().RepoByID(r.Repo.ID), r.Repo)
+	former, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, copied.Ref())
+	if moved := err == nil && former.Tip != copied.Tip; moved && former.Exists() {
+		_, err = s.swap(ctx, r, Update{r.Repo.Trunk, copied.Tip, former.Tip})
+	}
+	if err != nil {
+		return unfinished("%s is now trunk, but may lack the last commits of %s; merge that into it: %v", r.Repo.Trunk, copied.Ref(), err)
+	}
+	return nil
 }
 
 // renameTrunk adds what trunk's own rule forbids to the rule that governs the new trunk. The old rule goes, unless it

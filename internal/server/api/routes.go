@@ -37,7 +37,11 @@ func (s *server) routes() []route {
 
 		{"GET /api/v1/repos", auth.Read, document(s.listRepos)},
 		{"POST /api/v1/repos", auth.Admin, document(s.createRepo)},
-		{"PUT /api/v1/repos/{repo}", auth.Admin, document(s.setTrunk)},
+		{"PUT /api/v1/repos/{repo}", auth.Admin, document(s.changeRepo)},
+		{"DELETE /api/v1/repos/{repo}", auth.Admin, document(s.deleteRepo)},
+		{"GET /api/v1/hidden-repos", auth.Admin, document(s.listHiddenRepos)},
+		{"POST /api/v1/hidden-repos/{name}/undelete", auth.Admin, document(s.undeleteRepo)},
+		{"DELETE /api/v1/hidden-repos/{name}/restore", auth.Admin, document(s.giveUpRestore)},
 		{"GET /api/v1/repos/{repo}/policy", auth.Read, document(s.readPolicy)},
 		{"PUT /api/v1/repos/{repo}/policy", auth.Admin, document(s.replacePolicy)},
 

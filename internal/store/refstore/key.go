@@ -29,6 +29,9 @@ const (
 	KindLanding Kind = 'q'
 )
 
+// Kinds lists every kind of key, with the pins last.
+var Kinds = []Kind{KindRef, KindMarker, KindSeal, KindLanding, KindPin}
+
 // Key names a value. Keys sort by kind, repository and name, so a listing is one range per shard.
 type Key struct {
 	Kind Kind

@@ -32,3 +32,31 @@ func (c *Catalog) RestoreCredential(ctx context.Context, saved auth.Credential, 
 }
 
 func sameRights(a, b auth.Grant) bool { return a.Access == b.Access && slices.Equal(a.Refs, b.Refs) }
+
+// ForgetRepo removes a repository that has been purged, and the credentials that open no other.
+func (c *Catalog) ForgetRepo(ctx context.Context, id cluster.RepoID) error {
+	if err := c.Sync(ctx); err != nil {
+		return err
+	}
+	remains := func(other cluster.RepoID) bool { return other != id && c.State().RepoByID(other) != nil }
+	for _, credential := range c.Credentials() {
+		if !slices.Contains(credential.Repos, id) {
+			continue
+		}
+		err := c.serially(ctx, func(*cluster.State) ([]row, error) {
+			if latest := c.Credential(credential.ID); latest != credential || slices.ContainsFunc(latest.Repos, remains) {
+				return nil, nil // A restore may just have given it another.
+			}
+			return []row{{Key: credentialPrefix + credential.ID}}, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return c.Update(ctx, func(state *cluster.State) error {
+		if repo := state.RepoByID(id); repo.Is(cluster.Purging) {
+			delete(state.Repos, repo.Name)
+		}
+		return nil
+	})
+}
