@@ -14,7 +14,7 @@ import (
 )
 
 // requestFolders hold the code that works for requests, on what clients have chosen.
-var requestFolders = []string{"git/...", "repo/...", "service/...", "server/...", "maintain/fsck", "maintain/mend"}
+var requestFolders = []string{"git/...", "repo/...", "service/...", "server/...", "maintain/fsck", "maintain/mend", "maintain/transfer"}
 
 // harmless names the functions that may start goroutines with no guard, since those only cancel or discard,
 // or begin with the node.
@@ -54,16 +54,16 @@ func requestCode(t *testing.T) (code []function) {
 func TestEveryGoroutineOfARequestCatchesItsPanics(t *testing.T) {
 	for _, f := range requestCode(t) {
 		for node := range ast.Preorder(f.FuncDecl) {
-			work := startedBy(node)
-			if isPlainGroup(node) {
-				work = f.FuncDecl
-			}
+			work := startedBy(node, plainGroups[f.FuncDecl])
 			if work != nil && !isGuarded(work, f.beside, 2) && !slices.Contains(harmless, f.name) {
 				t.Errorf("a panic in a goroutine of %s would end the node; start it with package panics", f.name)
 			}
 		}
 	}
 }
+
+// plainGroups has the functions whose files use a group that catches no panics.
+var plainGroups = map[*ast.FuncDecl]bool{}
 
 func isPlainGroup(node ast.Node) bool {
 	name, ok := node.(*ast.SelectorExpr)
@@ -77,9 +77,10 @@ func functionsIn(t *testing.T, files *token.FileSet, dir string) (functions []*a
 		if err != nil {
 			t.Fatal(err)
 		}
+		plain := slices.ContainsFunc(slices.Collect(ast.Preorder(file)), isPlainGroup)
 		for _, declared := range file.Decls {
 			if f, ok := declared.(*ast.FuncDecl); ok {
-				functions = append(functions, f)
+				functions, plainGroups[f] = append(functions, f), plain
 			}
 		}
 	}
@@ -87,12 +88,16 @@ func functionsIn(t *testing.T, files *token.FileSet, dir string) (functions []*a
 }
 
 // startedBy returns the work that a node of syntax gives to another goroutine, if any.
-func startedBy(node ast.Node) ast.Node {
+func startedBy(node ast.Node, plainGroups bool) ast.Node {
 	switch node := node.(type) {
 	case *ast.GoStmt:
 		return node.Call
 	case *ast.CallExpr:
 		switch calleeOf(node) {
+		case "Go", "TryGo":
+			if plainGroups && types.ExprString(node.Fun) != "panics.Go" {
+				return node.Args[0]
+			}
 		case "DoChan":
 			return node.Args[len(node.Args)-1]
 		case "AfterFunc": // A context's callback only ends some work, as does a timer's that is given by name.

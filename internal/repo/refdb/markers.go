@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"strings"
-	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -70,11 +69,10 @@ func (db *DB) claimDirectories(ctx context.Context, repo cluster.RepoID, ref str
 // ClaimEarly starts what the creation of a ref would otherwise do just before its swap, so that the
 // trips to other shards overlap the building of its pack. It returns the function that waits for them.
 func (db *DB) ClaimEarly(ctx context.Context, repo cluster.RepoID, ref string) (wait func()) {
-	var claiming sync.WaitGroup
+	var claiming panics.WaitGroup
 	for key := range directories(repo, ref) {
 		if _, ok := db.knownMarker(key); !ok {
 			claiming.Go(func() {
-				defer panics.Catch(nil)
 				_, _ = db.claimDirectories(ctx, repo, ref) // The Update will meet any error again.
 			})
 			break

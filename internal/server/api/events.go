@@ -63,7 +63,7 @@ func (s *server) streamEvents(w http.ResponseWriter, r request) error {
 	ctx, cancel := context.WithCancel(r.http.Context())
 	defer cancel()
 	changes := make(chan watched, maxPendingEvents)
-	go s.watch(ctx, r, prefix, changes)
+	panics.Go(func() { s.watch(ctx, r, prefix, changes) })
 
 	return s.relay(r, changes, &eventWriter{w: w, control: http.NewResponseController(w)})
 }
@@ -81,7 +81,6 @@ func endEvents(w http.ResponseWriter, c *gateway.Call, problem *gateway.Problem)
 
 func (s *server) watch(ctx context.Context, r request, prefix string, changes chan<- watched) {
 	defer close(changes)
-	defer panics.Catch(nil)
 	asked := refstore.Range{Kind: refstore.KindRef, Repo: r.Repo.ID, Prefix: prefix, HeadBytes: refdb.HeadBytes}
 	from := refstore.Cursor(cmp.Or(r.http.Header.Get("Last-Event-ID"), r.query("cursor")))
 	for change, err := range s.Watcher.Watch(ctx, asked, from) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -190,7 +189,7 @@ type pushNotes struct {
 	notes
 	begun, shared bool
 	atAddress     []index.Entry
-	reading       sync.WaitGroup
+	reading       panics.WaitGroup
 }
 
 // read reads the notes only once. If the name looks shared it starts a read of the set at the caller's address, which

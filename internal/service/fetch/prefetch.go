@@ -52,7 +52,6 @@ func (s *prefetcher) request(ctx context.Context, e *encoding) {
 }
 
 func (s *prefetcher) run(ctx context.Context, reader *objectdb.Reader) {
-	defer panics.Catch(nil)
 	defer s.prefetchPermits.Release(1)
 	for {
 		var e *encoding
