@@ -47,7 +47,7 @@ func keysIn(text string, asked api.NewCredential) (keys []api.NewCredential, _ e
 		return nil, errors.New("that is a private key, and was not sent; give the file that ends in .pub")
 	}
 	namesakes := map[string]int{}
-	for i, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+	for i, line := range strings.Split(text, "\n") {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}

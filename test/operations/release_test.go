@@ -14,7 +14,7 @@ import (
 )
 
 // releases are the commits whose clusters must open.
-var releases = []string{"2f65cbc"}
+var releases = []string{"bd82da2", "2f65cbc"}
 
 func init() {
 	// Nodes inherit these, for the buckets that tests serve.
@@ -105,7 +105,7 @@ func TestAClusterOfAnEarlierReleaseOpensWhole(t *testing.T) {
 
 		s.must(first.Stop())
 		s.switchTo(s.oldProgram)
-		s.requireUntouchedRefusal(first, "dir: ")
+		s.requireUntouchedRefusal(first, map[string]string{"bd82da2": "a newer Coppice", "2f65cbc": "is in format 3"}[s.release])
 	})
 }
 

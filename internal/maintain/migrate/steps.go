@@ -30,6 +30,10 @@ type Plan []Step
 
 // Steps is every step since the first release.
 var Steps = Plan{
+	{Format: 1, Name: "lock out the first release", Folder: lockOutFirstRelease},
+	{Format: 1, Name: "checksum the groups, and count mends in their records", Folder: transcribeGroups},
+	{Format: 1, Name: "drop the index's copies of records", Folder: dropRecordCopies},
+	{Format: 2, Name: "give the bucket's marker an object for each serial number", Folder: splitBucketMarker},
 	{Format: 3, Name: "keep what the merge queue has landed", Cluster: keepLandings},
 }
 
