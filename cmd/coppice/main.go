@@ -32,7 +32,7 @@ Start with "coppice dev". The commands that administer a cluster read COPPICE_UR
 		devCommand(), nodeCommand(), statusCommand(), settingsCommand(), resumeCommand(), recoverCommand(), fsckCommand(),
 		repoCommand(), importCommand(), policyCommand(), tokenCommand(), keyCommand(), trustCommand(), quotaCommand(),
 		mendCommand(), bucketCommand(), refCommand(), explainCommand(), watchCommand(),
-		backupCommand(), restoreCommand(), backupsCommand(), benchCommand(), versionCommand(),
+		backupCommand(), restoreCommand(), backupsCommand(), upgradeCommand(), benchCommand(), versionCommand(),
 	)
 	explainArguments(root)
 	refuseSecondRepo(root)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/node"
 )
 
@@ -15,11 +16,12 @@ func versionCommand() *cobra.Command {
 		Version  string `json:"version"`
 		Go       string `json:"go"`
 		Platform string `json:"platform"`
+		Format   int    `json:"format"`
 	}
 	cmd := &cobra.Command{Use: "version", Short: "Print this program's version", Args: cobra.NoArgs}
 	return printing(cmd, func([]string) (build, error) {
-		return build{node.Version(), runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}, nil
+		return build{node.Version(), runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH, cluster.NewestFormat}, nil
 	}, func(w io.Writer, b build) {
-		fmt.Fprintf(w, "coppice %s (%s, %s)\n", b.Version, b.Go, b.Platform)
+		fmt.Fprintf(w, "coppice %s (%s, %s), format %d\n", b.Version, b.Go, b.Platform, b.Format)
 	})
 }

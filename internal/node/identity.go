@@ -153,7 +153,7 @@ func (n *node) awaitCluster(ctx context.Context) (identity, error) {
 			return found, nil
 		}
 		if poll.otherRelease != nil {
-			return identity{}, badKey("peers", "%w; run the release that the cluster runs", poll.otherRelease)
+			return identity{}, badKey("peers", "%w; %s", poll.otherRelease, runClustersRelease)
 		}
 		if n.cfg.listsItself() && !n.cfg.founder() {
 			return identity{}, badKey("peers", "%w, and to found one the list must have 1, 3 or 5 addresses: one for "+
@@ -247,7 +247,7 @@ func (n *node) askPeers(ctx context.Context, patience time.Duration) (poll peerP
 
 // assume records an identity in the folder, and only then proves it to other nodes.
 func (n *node) assume(own identity) error {
-	own.Format = n.format
+	own.Format = max(own.Format, n.folderFormat())
 	if own != n.identity {
 		if err := writeIdentity(n.path(identityFile), own); err != nil {
 			return fmt.Errorf("recording the node's identity: %w", err)
@@ -261,7 +261,7 @@ func (n *node) assume(own identity) error {
 func (n *node) prove() error {
 	return n.creds.Assume(rpc.Identity{
 		Cluster: n.identity.Cluster, Founding: n.identity.Founding, Addr: n.cfg.Advertise,
-		Format: n.format, NewestFormat: cluster.NewestFormat,
+		Format: max(n.identity.Format, n.folderFormat()), NewestFormat: cluster.NewestFormat,
 	})
 }
 

@@ -51,7 +51,8 @@ type node struct {
 	self     cluster.NodeID
 	identity identity
 	// foundFormat is the format of the folder's contents at the start, and format the one that it now requires.
-	foundFormat, format int
+	foundFormat int
+	format      atomic.Int64
 
 	creds   *rpc.Credentials
 	server  *rpc.Server
@@ -111,7 +112,7 @@ func run(ctx context.Context, cfg *Config) error {
 	defer n.stop()
 	for _, step := range []func(context.Context) error{
 		n.lock, n.checkFolder, n.checkFormat, n.listen, n.connect, n.identify, n.startCatalog, n.startClock, n.startRefs, n.join,
-		n.openBucket, n.startPacks, n.openRepositories, n.startController, n.startWorker,
+		n.followFormat, n.openBucket, n.startPacks, n.openRepositories, n.startController, n.startWorker,
 		n.awaitCatalog, n.startGateway, n.catchUp, n.serve,
 	} {
 		if err := step(running); err != nil {
@@ -208,7 +209,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		Peers: cfg.seeds(), Expect: cfg.Expect, Flags: cfg.Settings(),
 		Secrets: cfg.secrets, Rotating: cfg.rotating(),
 		Version: Version(), Ready: n.ready.Load, Rebuilding: n.stillRebuilding, Disk: n.diskUsage,
-		Stopping: n.front.stopping, Progress: n.checkProgress, Store: n.storeReport, DiskFailed: n.diskFailed, Crowded: n.crowded,
+		Stopping: n.front.stopping, Progress: n.checkProgress, Store: n.storeReport, DiskFailed: n.diskFailed, FolderFormat: n.folderFormat, Crowded: n.crowded,
 		CachePath: n.path(catalogFile), Host: n.host, Server: n.server, Client: n.client,
 	})
 	if err == nil {

@@ -12,15 +12,23 @@ import (
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
+// nextRelease is the release that this source leads up to.
+const nextRelease = "v0.3.0"
+
 // version is set by the release build.
 var version string
 
-// Version names this build.
+// Version names this build: by its release, or else by the next one and the commit, if Go recorded that.
 func Version() string {
-	if info, ok := debug.ReadBuildInfo(); version == "" && ok && info.Main.Version != "(devel)" {
-		return info.Main.Version
+	var commit string
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				commit = fmt.Sprintf("+%.8s", setting.Value)
+			}
+		}
 	}
-	return cmp.Or(version, "development")
+	return cmp.Or(version, nextRelease+"-dev"+commit)
 }
 
 // SetUpProcess sets what is global: the timeouts, the log, and the collector unless the environment has.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,7 +16,15 @@ import (
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/maintain/migrate"
+	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	formatPoll = 500 * time.Millisecond
+
+	runClustersRelease = "run the release that the cluster runs"
 )
 
 // checkFormat finds out which format the folder's contents are in, and refuses one that a later release has claimed.
@@ -28,17 +37,20 @@ func (n *node) checkFormat(context.Context) error {
 	case n.identity.Cluster != "":
 		formats = append(formats, n.identity.Format)
 	case !slices.ContainsFunc([]string{catalogFile, "groups", "packs"}, n.hasData):
-		formats = []int{cluster.OldestServedFormat}
+		n.identity, formats = identity{}, []int{cluster.OldestServedFormat}
 	case len(formats) == 0:
 		formats = []int{0} // It has lost its identity, and only that format has no mark.
 	}
-	n.foundFormat, n.format = slices.Min(formats), max(slices.Max(formats), cluster.OldestServedFormat)
-	if n.format > cluster.NewestFormat {
+	n.foundFormat = slices.Min(formats)
+	n.format.Store(int64(max(slices.Max(formats), cluster.OldestServedFormat)))
+	if n.folderFormat() > cluster.NewestFormat {
 		return badKey("dir", "%s is in format %d, and has not been touched: this release reads formats up to %d, so run "+
-			"the later release that wrote it", n.cfg.Dir, n.format, cluster.NewestFormat)
+			"the later release that wrote it", n.cfg.Dir, n.folderFormat(), cluster.NewestFormat)
 	}
 	return nil
 }
+
+func (n *node) folderFormat() int { return int(n.format.Load()) }
 
 // migrateFolder is the first thing that changes the folder.
 func (n *node) migrateFolder(ctx context.Context) error {
@@ -49,7 +61,7 @@ func (n *node) migrateFolder(ctx context.Context) error {
 	}
 	n.front.await("it is migrating its folder")
 	defer n.front.await(catchingUp)
-	if err := migrate.Steps.Folder(n.cfg.Dir, n.foundFormat, n.format, func() error { return n.assume(n.identity) }); err != nil {
+	if err := migrate.Steps.Folder(n.cfg.Dir, n.foundFormat, n.folderFormat(), func() error { return n.assume(n.identity) }); err != nil {
 		return badKey("dir", "%w", err)
 	}
 	return nil
@@ -76,6 +88,49 @@ func (n *node) refuseRunningRelease(ctx context.Context, reason error) error {
 		})
 	}
 	return asking.Wait()
+}
+
+// followFormat keeps the folder's format up with the cluster's, and stops a build that the cluster has left behind.
+func (n *node) followFormat(ctx context.Context) error {
+	if err := n.adoptFormat(ctx); err != nil {
+		return err
+	}
+	n.background(func(ctx context.Context) {
+		for wait.For(ctx, formatPoll) {
+			if err := n.adoptFormat(ctx); err != nil {
+				n.ready.Store(false)
+				n.fail(err)
+				return
+			}
+		}
+	})
+	return nil
+}
+
+func (n *node) adoptFormat(ctx context.Context) error {
+	state := n.catalog.State()
+	// An old folder has an old catalog too, and only the refusal of other nodes shows that the cluster has moved on.
+	isNewer := func(addr string) bool { return errors.Is(n.client.Misconfiguration(addr), rpc.ErrNewerRelease) }
+	if slices.ContainsFunc(slices.Concat(state.CatalogMembers, n.cfg.Peers), isNewer) {
+		if err := n.refuseRunningRelease(ctx, rpc.ErrNewerRelease); err != nil {
+			return fmt.Errorf("%w; %s", err, runClustersRelease)
+		}
+	}
+	required := state.Version.Required()
+	if required > cluster.NewestFormat {
+		return fmt.Errorf("the cluster has been upgraded to format %d, which this release cannot read; %s", required, runClustersRelease)
+	}
+	if required <= n.folderFormat() {
+		return nil
+	}
+	own := n.identity
+	own.Format = required
+	err := n.assume(own)
+	if err == nil {
+		n.format.Store(int64(required))
+	}
+	background.Note(ctx, "recording the format", err) // The upgrade waits for it, and the node can serve meanwhile.
+	return nil
 }
 
 // migrateCluster is run by the controller.

@@ -10,9 +10,10 @@ import (
 // NewerBinary returns the path of a build that plays a later release:
 //   - every message that it sends, and every message within one, has fields that Binary does not know;
 //   - every error has an unknown code, and some calls that did their work fail with no other;
-//   - it serves one more method, and calls that on its peers.
+//   - it serves one more method, and calls that on its peers;
+//   - it has one more format, with a step of each kind, in which shards store values that Binary cannot read.
 //
-// It logs each such failure and call, on a line that begins "newer:".
+// It logs each such failure, call and step, on a line that begins "newer:".
 func NewerBinary() (string, error) { return newerBinary() }
 
 var newerBinary = sync.OnceValues(func() (string, error) { return build("test-newer", makeNewer) })
@@ -20,8 +21,13 @@ var newerBinary = sync.OnceValues(func() (string, error) { return build("test-ne
 //go:embed testdata/newer_rpc.go
 var newerRPC string
 
+//go:embed testdata/newer_node.go
+var newerNode string
+
 func makeNewer(root string, files overlay) (err error) {
 	files[filepath.Join(root, "internal", "cluster", "rpc", "newer.go")] = newerRPC
+	files[filepath.Join(root, "internal", "node", "newer.go")] = newerNode
+	const values = "store/refstore/shards/proto/format.go"
 	// These are field 1000, a number, and field 1001, bytes.
 	const unknown = `"\xc0\x3e\x07\xca\x3e\x03new"...`
 	for _, edit := range []struct{ file, old, replacement string }{
@@ -33,6 +39,11 @@ func makeNewer(root string, files overlay) (err error) {
 		{"cluster/rpc/server.go", ".guarded(ctx, req)\n", ".guarded(ctx, req)\n\terr = newerOutcome(m, err)\n"},
 		{"cluster/rpc/server.go", "\treturn s\n", "\ts.Handle(newerMethod, greeted)\n\treturn s\n"},
 		{"cluster/rpc/client.go", "\treturn c.peer(addr).connection", "\tc.greet(addr)\n\treturn c.peer(addr).connection"},
+		{"cluster/format.go", "\tNewestFormat = ", "\tNewestFormat = 1 + "},
+		{"node/node.go", "n.startCatalog,", "n.startCatalog, n.gateNewerValues,"},
+		{values, "\nconst Format = ", "\nvar WritesNewer func() bool\nconst Format = "},
+		{values, "] = Format\n", "] = Format\n\tif WritesNewer() { b[checksumBytes]++ }\n"},
+		{values, "] != Format:", "] > Format+1:"},
 	} {
 		err = errors.Join(err, files.replace(filepath.Join(root, "internal", edit.file), edit.old, edit.replacement))
 	}

@@ -2,6 +2,8 @@ package operations
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -43,12 +45,24 @@ func TestARollingUpgradeAndItsRollbackFailNoPush(t *testing.T) {
 	}
 
 	stop := s.startWriters()
-	for _, binary := range []string{newer, s.Nodes[0].Command[0]} {
-		for _, n := range s.Nodes {
+	older, last := s.Nodes[0].Command[0], s.Nodes[3]
+	roll := func(binary string, nodes ...*devcluster.Node) {
+		for _, n := range nodes {
 			n.Command[0] = binary
 			s.drainAndRestart(n)
 			useGit()
 		}
+	}
+	format := s.awaitStatus("an answer", anyStatus).Format
+	s.coppice("upgrade", "finish") // There is nothing to do yet.
+	roll(newer, s.others(last)...)
+	s.awaitAdvice("Restart n4 with")
+	s.requireRefusal("Restart n4 with", "upgrade", "finish")
+	roll(newer, last)
+	s.awaitAdvice("Every node reads format")
+	roll(older, s.Nodes...)
+	if strings.Contains(s.Logs(), "newer: migrated") || s.awaitStatus("an answer", anyStatus).Format != format {
+		t.Fatal("something was migrated, though the upgrade was never finished")
 	}
 	stop()
 	s.requireNoFailure()
@@ -70,6 +84,59 @@ func TestARollingUpgradeAndItsRollbackFailNoPush(t *testing.T) {
 	for row := range strings.Lines(logs) {
 		if strings.Contains(row, "newer: wrong") || strings.Contains(row, "malformed") {
 			t.Fatal(row)
+		}
+	}
+}
+
+func TestAnUpgradeFinishesUnderLoadAndTheOlderReleaseIsThenRefused(t *testing.T) {
+	s := open(t)
+	newer, err := devcluster.NewerBinary()
+	s.must(err)
+	n := s.Nodes[2]
+	older := n.Command[0]
+	s.must(n.Stop())
+	rollBack := s.backUp(n)
+	s.restart(n)
+
+	stop := s.startWriters()
+	format := s.awaitStatus("health", healthy).Format
+	for _, n := range s.Nodes {
+		n.Command[0] = newer
+		s.drainAndRestart(n)
+	}
+	s.coppice("upgrade", "finish")
+	s.awaitProgress()
+	if status := s.awaitStatus("health", healthy); status.Format != format+1 || len(status.Advice) > 0 {
+		t.Errorf("the format is %d, and the advice %q", status.Format, status.Advice)
+	}
+
+	// It makes no difference whether the folder is the node's own, one from before the upgrade, or empty.
+	s.sendTo(s.others(n)...)
+	s.awaitProgress()
+	s.must(n.Stop())
+	s.requireNoFailure()
+	n.Command[0] = older
+	s.requireUntouchedRefusal(n, fmt.Sprint("is in format ", format+1))
+	for _, folder := range []func(){func() { s.must(os.RemoveAll(n.Dir)) }, rollBack} {
+		folder()
+		if out, err := s.runToExit(n); err == nil || !strings.Contains(out, "run the release that the cluster runs") {
+			t.Fatalf("the older release ended with %v:\n%s", err, out)
+		}
+	}
+
+	// The folder from before learns of the upgrade at its first start, and is migrated at the next.
+	n.Command[0] = newer
+	s.restart(n)
+	s.await("the folder to record the format", func() bool {
+		identity, _ := os.ReadFile(filepath.Join(n.Dir, "identity"))
+		return strings.Contains(string(identity), fmt.Sprint(`"Format":`, format+1))
+	})
+	s.drainAndRestart(n)
+	stop()
+	s.coppice("fsck", devcluster.Repo)
+	for _, part := range []string{"cluster", "folder"} {
+		if !strings.Contains(s.Logs(), "newer: migrated the "+part) {
+			t.Errorf("the %s was not migrated", part)
 		}
 	}
 }

@@ -41,15 +41,16 @@ type Config struct {
 	Flags    Flags
 
 	// These are what this node tells others of itself. All after Ready may be nil, and Disk may return nil.
-	Version    string
-	Ready      func() bool
-	Rebuilding func() bool
-	Stopping   func() bool
-	DiskFailed func() bool
-	Progress   func() cluster.CheckProgress
-	Disk       func() *cluster.DiskUsage
-	Store      func() StoreReport
-	Crowded    func() []string
+	Version      string
+	Ready        func() bool
+	Rebuilding   func() bool
+	Stopping     func() bool
+	FolderFormat func() int
+	DiskFailed   func() bool
+	Progress     func() cluster.CheckProgress
+	Disk         func() *cluster.DiskUsage
+	Store        func() StoreReport
+	Crowded      func() []string
 
 	CachePath string
 	Host      *etcdgroup.Host

@@ -40,6 +40,7 @@ type Status struct {
 	Health   Health        `json:"health"`
 	Replicas int           `json:"replicas"`
 	Epoch    cluster.Epoch `json:"epoch"`
+	Format   int           `json:"format,omitempty"`
 	Nodes    []NodeStatus  `json:"nodes"`
 	Groups   []GroupStatus `json:"groups"`
 	// Repair is set until every pack has been shown to have enough copies.
@@ -147,7 +148,8 @@ type pong struct {
 	Disk       *cluster.DiskUsage
 	Store      StoreReport
 	Flags      Flags `json:",omitempty"`
-	OldSecret  bool  `json:",omitempty"`
+	Formats    formats
+	OldSecret  bool `json:",omitempty"`
 }
 
 func (a *Agent) ready() bool { return a.cfg.Ready() && a.Trouble() == "" }
@@ -160,6 +162,9 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags, OldSecret: cfg.Rotating,
 		Stored: a.follower.cache.revision.Load(), TrustsDisks: state.TrustDisks,
 		Rebuilding: cfg.Rebuilding != nil && cfg.Rebuilding(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
+	}
+	if cfg.FolderFormat != nil {
+		reply.Formats = formats{Folder: cfg.FolderFormat(), Newest: cluster.NewestFormat}
 	}
 	if a.follower.following.Load() {
 		reply.Following = state.Revision
@@ -256,6 +261,7 @@ func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
 	status.judge(state)
 	status.addStores(state, nodes, pongs)
 	status.noteRotation(pongs)
+	status.noteUpgrade(state.Version, nodes, pongs)
 	return status
 }
 

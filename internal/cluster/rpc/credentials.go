@@ -49,6 +49,8 @@ type Credentials struct {
 	trusted     []*x509.Certificate
 	crossSigned [][]byte
 	current     atomic.Pointer[certified]
+	// filesDir is where WriteFiles has put the certificate, or nil.
+	filesDir atomic.Pointer[string]
 	// serial names this process, and roster is the others that it has met.
 	serial int64
 	roster roster
@@ -122,7 +124,10 @@ func (c *Credentials) Assume(id Identity) error {
 	}
 	chain := append([][]byte{node.Raw}, c.crossSigned...)
 	c.current.Store(&certified{id, tls.Certificate{Certificate: chain, PrivateKey: c.nodeKey, Leaf: node}})
-	return nil
+	if dir := c.filesDir.Load(); dir != nil {
+		_, err = c.WriteFiles(*dir)
+	}
+	return err
 }
 
 func (c *Credentials) cluster() string { return c.current.Load().Cluster }
@@ -174,6 +179,7 @@ type Files struct{ CA, Cert, Key string }
 // WriteFiles puts the credentials in dir, for etcd, which takes them no other way. etcd cannot
 // check who answers, so for its connections the server does: see Server.Divert.
 func (c *Credentials) WriteFiles(dir string) (Files, error) {
+	c.filesDir.Store(&dir)
 	key, err := x509.MarshalPKCS8PrivateKey(c.nodeKey)
 	if err != nil {
 		return Files{}, fmt.Errorf("encoding the node's key: %w", err)

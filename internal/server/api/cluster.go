@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
@@ -22,6 +23,7 @@ type Cluster interface {
 	CanStop(ctx context.Context, node string) error
 	Reserve(ctx context.Context, node string, while time.Duration) error
 	Admit(ctx context.Context, node string) error
+	FinishUpgrade(ctx context.Context) (cluster.Version, error)
 	Resume(ctx context.Context, group string, by auth.Issue) (without []string, err error)
 	Recover(ctx context.Context, group, keep string) (survivor string, err error)
 }

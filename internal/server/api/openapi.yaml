@@ -473,6 +473,16 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Leaving" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/upgrade/finish:
+    post:
+      operationId: finishUpgrade
+      summary: Commit the cluster to the last format that its nodes read (admin)
+      description: Repeat it until the answer has no target. It answers 409 while a node is down or runs an older release.
+      responses:
+        "200":
+          description: The cluster's format, and the one that it is moving to
+          content: { application/json: { schema: { type: object, properties: { format: { type: integer }, target: { type: integer } } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/nodes/{node}/admit:
     parameters:
       - { name: node, in: path, required: true, schema: { type: string } }
@@ -729,6 +739,7 @@ components:
         health: { $ref: "#/components/schemas/Health" }
         replicas: { type: integer }
         epoch: { type: integer }
+        format: { type: integer, description: The format of what the cluster stores }
         repair:
           type: object
           description: Set until every pack has been shown to have enough copies

@@ -90,6 +90,7 @@ func (s *server) routes() []route {
 		{"POST /api/v1/groups/{group}/resume", auth.Admin, document(s.resumeGroup)},
 		{"POST /api/v1/groups/{group}/recover", auth.Admin, document(s.recoverGroup)},
 		{"POST /api/v1/groups/{group}/give-up-slots", auth.Admin, document(s.giveUpSlots)},
+		{"POST /api/v1/upgrade/finish", auth.Admin, document(s.finishUpgrade)},
 		{"POST /api/v1/bucket/adopt", auth.Admin, document(s.adoptBucket)},
 
 		// Metrics name no repository, ref or user, so a scraper can do with the weakest token.

@@ -42,9 +42,9 @@ func decodeChange(request []byte, state *cluster.State) (*change, error) {
 	if err := message.Decode(request, c.fields); err != nil {
 		return nil, err
 	}
-	// The name may have been given to another repository, and either node may be behind. An older node sends no id.
+	// The name may have been given to another repository, and either node may be behind.
 	c.repo = state.Repos[sent.Name]
-	if c.repo == nil || sent.ID != 0 && sent.ID != c.repo.ID {
+	if c.repo == nil || sent.ID != c.repo.ID {
 		return nil, fmt.Errorf("this node has not heard of the repository %q, or knows another of that name", sent.Name)
 	}
 	if c.style > Squash {
