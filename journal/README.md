@@ -83,6 +83,8 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 
 ## The cluster
 
+- [upgrades](upgrades.md): Migrating old data, keeping releases apart, and finishing a rolling upgrade.
+- [reading-settings](reading-settings.md): Settings and secrets as templates and editors deliver them.
 - [catalog-at-scale](catalog-at-scale.md): One catalog for a thousand nodes.
 - [calls-between-nodes](calls-between-nodes.md): Why calls between nodes do not use gRPC.
 - [messages](messages.md): Messages that can gain a field during a rolling upgrade.

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"bufio"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,7 +20,7 @@ import (
 // storedParts has a function for each kind of thing that users store. It is called while an earlier release runs, and returns
 // the check to be made after the upgrade. Both happen in this order.
 var storedParts = []func(*oldSite) (check func()){
-	trunkInTheBucket, branchesAndTags, ownUnlistedBranches, refLogs, landings, resentLandings,
+	trunkInTheBucket, archivedLogs, branchesAndTags, ownUnlistedBranches, refLogs, landings, resentLandings,
 	policies, tokens, sshKeys, settingsAndQuotas,
 }
 
@@ -91,13 +93,10 @@ func all(checks ...func()) func() {
 	}
 }
 
-// moveToBucket waits until a branch has a pack in the bucket.
-func (s *oldSite) moveToBucket(repo string) {
+// awaitWorkers hurries the workers until they have done something. They also drop all that could be restored.
+func (s *oldSite) awaitWorkers(what string, done func() bool) {
 	s.coppice("settings", "set", "grace", "2s")
-	s.await("trunk to be in the bucket", func() bool {
-		out, err := s.Coppice("explain", repo, "main")
-		return err == nil && strings.Contains(out, "bucket")
-	})
+	s.await(what, done)
 	s.coppice("settings", "set", "grace", "1h")
 }
 
@@ -106,7 +105,10 @@ func trunkInTheBucket(s *oldSite) func() {
 	change(author, "README")
 	tip := change(author, "README")
 	author.Run("push", s.GitURL(0, "author", demo), "HEAD:refs/heads/main")
-	s.moveToBucket(demo)
+	s.awaitWorkers("trunk to be in the bucket", func() bool {
+		out, err := s.Coppice("explain", demo, "main")
+		return err == nil && strings.Contains(out, "bucket")
+	})
 	return func() {
 		reader := s.clone("reader")
 		reader.Run("merge-base", "--is-ancestor", tip, "HEAD")
@@ -115,6 +117,28 @@ func trunkInTheBucket(s *oldSite) func() {
 			s.t.Errorf("the bucket is not in order:\n%s", status)
 		}
 	}
+}
+
+var archivings = regexp.MustCompile(`outcome="done",task="archive"\} [1-9]`)
+
+// The first push is also too large for a segment, and so gets a file of its own.
+func archivedLogs(s *oldSite) func() {
+	author, large := s.clone("author"), make([]byte, 3<<20)
+	rand.Read(large)
+	author.Write("large", large)
+	for range 20 {
+		change(author, "busy")
+		author.Run("push", "origin", "HEAD:refs/heads/busy")
+	}
+	s.awaitWorkers("the log to be archived", func() bool {
+		return slices.ContainsFunc(s.Nodes, func(n *devcluster.Node) bool {
+			answer, err := http.Get(strings.Replace(n.URL, "://", "://u:"+s.Token+"@", 1) + "/metrics")
+			s.must(err)
+			defer answer.Body.Close()
+			return archivings.MatchReader(bufio.NewReader(answer.Body))
+		})
+	})
+	return s.keepsAnswer("ref", "log", demo, "busy")
 }
 
 func branchesAndTags(s *oldSite) func() {
@@ -198,6 +222,9 @@ func landings(s *oldSite) func() {
 
 // The queue's copy of a change comes back from a clone, to a line that cannot take the list of what it stands for from another.
 func resentLandings(s *oldSite) func() {
+	if s.release == "bd82da2" { // It kept no record of this, and itself lands such a change again.
+		return all()
+	}
 	const repo = "resent"
 	s.coppice("repo", "create", repo)
 	author, other := s.clone("author"), s.clone("other")

@@ -125,6 +125,25 @@ func TestAMigrationOutlastsPowerCuts(t *testing.T) {
 	})
 }
 
+// One machine does not come back, so the migration waits for an operator, who must be able to reach the cluster meanwhile.
+func TestAMigrationIsResumedWithoutANodeWhichLaterJoins(t *testing.T) {
+	forEachRelease(t, func(s *oldSite) {
+		late := s.Nodes[2]
+		s.cutPower(s.Nodes...)
+		s.switchTo(s.newProgram)
+		s.each(s.others(late), (*devcluster.Node).Restart)
+		s.awaitAdvice("is being migrated")
+		s.requireGitRefusal(gittest.New(s.t), "is being migrated", "ls-remote", s.GitURL(0, "reader", demo))
+		s.awaitStatus("every group to wait", stuck)
+		s.coppice("resume")
+		for _, n := range s.others(late) {
+			s.await(n.Name+" to be ready", n.Ready)
+		}
+		s.restart(late)
+		s.checkEveryPart()
+	})
+}
+
 func TestASecretThatAnEarlierReleaseReadWithStrayBytesKeepsItsTokenAndHostKey(t *testing.T) {
 	t.Parallel()
 	old, err := devcluster.ReleaseBinary("2f65cbc")
