@@ -38,9 +38,13 @@ The routes that mend a cluster stay open.
 One write of the new format is not enough: a node can step back between the check and the write, and serve from its cached catalog. So the catalog first names a target,
 each node records that in its folder, and only then does the format rise. Dead nodes get no exemption, since one may only be paused.
 
+## Rewriting records
+
+At first any failed swap ended the step, which was then run again. With 3 million branches and a build that loses one reply in ten, it never ended. A batch is now sent again.
+
 ## Numbers
 
-One run each, on four cores of a machine whose load was over 60, with the folder in memory. One shard held all 3 million branches (992 MB), which no larger cluster's does.
+One run each, on four cores of a machine whose load was over 60, with the folder in memory. One shard held all 3 million branches (992 MB). `fsck` passed afterwards.
 
 | | Time |
 |---|---|

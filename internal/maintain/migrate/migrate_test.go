@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -75,10 +76,24 @@ func TestAClustersMigrationResumesWithTheStepThatWasCutShort(t *testing.T) {
 	}
 }
 
+// losingReplies applies every swap, and loses the reply to one in a hundred.
+type losingReplies struct {
+	refstore.Store
+	swaps atomic.Int64
+}
+
+func (s *losingReplies) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	version, err := s.Store.Swap(ctx, txn)
+	if s.swaps.Add(1)%100 == 0 {
+		return 0, refstore.ErrUnknown
+	}
+	return version, err
+}
+
 func TestARewriteEditsEveryRecordOnceInFewSwapsAndLosesNoRivalWrite(t *testing.T) {
 	const records = 20_000
 	refs := refstore.NewMemory()
-	stores := Stores{Refs: refs, Catalog: catalog.NewMemory(cluster.State{Shards: map[cluster.ShardID]cluster.Shard{1: {ID: 1, Founded: true}}})}
+	stores := Stores{Refs: &losingReplies{Store: refs}, Catalog: catalog.NewMemory(cluster.State{Shards: map[cluster.ShardID]cluster.Shard{1: {ID: 1, Founded: true}}})}
 	key := func(i int) refstore.Key {
 		return refstore.Key{Kind: refstore.KindRef, Repo: 1, Name: fmt.Sprint("refs/heads/", i)}
 	}

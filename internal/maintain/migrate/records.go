@@ -7,17 +7,20 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // Bounds on a rewrite (I7). A slot's batch is sent once it has batchBytes, or refstore.MaxSteps records.
 const (
 	batchBytes           = 64 << 10
 	swapsPerShardAtATime = 8
+	maxResendPause       = 5 * time.Second
 )
 
 // An Edit returns a record's new value, or nil to leave it as it is. It is called from many goroutines, and may be
@@ -93,7 +96,7 @@ func (s Stores) swap(ctx context.Context, steps []refstore.Step, edit Edit) erro
 	if len(steps) == 0 {
 		return nil
 	}
-	_, err := s.Refs.Swap(ctx, refstore.Txn{Steps: steps})
+	err := s.send(ctx, refstore.Txn{Steps: steps})
 	conflict, ok := errors.AsType[*refstore.ConflictError](err)
 	if !ok {
 		return err
@@ -105,4 +108,16 @@ func (s Stores) swap(ctx context.Context, steps []refstore.Step, edit Edit) erro
 		}
 	}
 	return nil
+}
+
+// send rides out an election or a lost reply, which would otherwise cost a whole new scan. A transaction that was applied
+// conflicts with itself the second time.
+func (s Stores) send(ctx context.Context, txn refstore.Txn) error {
+	for pause := 10 * time.Millisecond; ; pause *= 2 {
+		_, err := s.Refs.Swap(ctx, txn)
+		passing := errors.Is(err, refstore.ErrUnknown) || errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, refstore.ErrBusy)
+		if worthResending := passing && pause <= maxResendPause; !worthResending || !wait.For(ctx, pause) {
+			return err
+		}
+	}
 }
