@@ -110,3 +110,13 @@ and one could not clone through a link. The same four pass now.
 SSH, a bucket, and repositories of over 1,000 refs. A push from a shallow clone is never raced. These sizes
 have no tiny value: the 1 MiB from which a pack is streamed to a file, since it decides the layout on disk; the bound of
 64 packs on a line; and the pages and batches of the ref store and the index.
+
+## A recent Git, and unlisted refs
+
+Twelve long games with Git 2.56, as client and as stock server, made 3,136 clones and fetches and 1,452 pushes, and found no new difference.
+
+The other games use the URL that lists every ref, so they could say nothing of listings. A model of what a push is shown would have repeated the code.
+The listing games need none: they bound what a push may do, whatever it was shown. Against the views that owners replaced, all eight short games failed, in 39 to 168 steps.
+
+Against the first form of owners, the short games passed and 10 of 16 long ones failed, all in one way. A ref keeps four owners, each a person and a credential, so a colleague's renewed tokens
+pushed a person out. A person's older token now goes first.

@@ -12,6 +12,8 @@
 //	stock_test.go      where Git itself is wrong, and Coppice need not follow
 //	land_test.go       compares the merge queue with git rebase and git merge
 //	dropped_test.go    checks that what no ref reaches is no longer given out
+//	listing_test.go    games with unlisted refs, and their oracles
+//	outage_test.go     the same, with a dead shard
 //	side_test.go       the two servers, each behind a proxy that can run a push in the middle of a command
 //
 // See docs/faults.md for how to run it at length, and how to replay a failure.
@@ -96,6 +98,28 @@ func TestRandomGames(t *testing.T) {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					t.Parallel()
 					newGenerator(newGame(t, cluster, seed, total), seed, c.tiny).play(moves)
+				})
+			}
+		})
+	}
+	t.Log("played", total)
+}
+
+func TestListingGames(t *testing.T) {
+	games, moves, chosen := 4, 60, named("usual-3", "recent-6")
+	seed, long := longSeed(t)
+	if long {
+		games, moves, chosen = 8, 500, configurations
+	}
+	total := &tally{counts: map[string]int{}}
+	for i, c := range chosen {
+		t.Run(c.name, func(t *testing.T) {
+			cluster := c.start(t)
+			for n := range games {
+				seed := seed*1000 + uint64(i*100+n)
+				t.Run(fmt.Sprint(seed), func(t *testing.T) {
+					t.Parallel()
+					newListingGame(newGenerator(newGame(t, cluster, seed, total), seed, c.tiny)).play(moves)
 				})
 			}
 		})

@@ -20,6 +20,8 @@ type game struct {
 	coppice, stock *side
 	tally          *tally
 	transcript     []string
+	// fromSeedOnly says that the transcript is for people, and cannot be played.
+	fromSeedOnly bool
 	// skew is how wrong the clock is that dates commits.
 	skew time.Duration
 
@@ -194,6 +196,9 @@ func (g *game) failf(format string, args ...any) {
 	}
 	_ = os.Rename(g.coppice.dir, dir+"/coppice") // The clones are a courtesy.
 	_ = os.Rename(g.stock.dir, dir+"/stock")
+	if g.fromSeedOnly {
+		g.t.Fatalf("the clones and the steps are in %s. To replay, run this game again with the same seed", dir)
+	}
 	g.t.Fatalf("the clones are in %s. To replay:\nCOPPICE_DIFFERENTIAL_REPLAY=%[1]s/transcript.txt "+
 		"go test ./test/differential -run Transcripts/%s", dir, strings.Split(g.t.Name(), "/")[1])
 }

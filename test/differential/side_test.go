@@ -64,6 +64,9 @@ const settings = `
 type side struct {
 	dir   string
 	proxy *httptest.Server
+	// gateways and token are those that the proxy uses, on Coppice's side.
+	gateways atomic.Pointer[[]*devcluster.Node]
+	token    atomic.Pointer[string]
 	// listsAll has the proxy use the URL that lists every ref.
 	listsAll atomic.Bool
 	// rival runs once, just before the next request that asks for a pack or brings one.
@@ -114,10 +117,8 @@ func unzipped(body []byte) []byte {
 
 // newCoppiceSide creates a repository, and sends each request for it to a node drawn at random.
 func newCoppiceSide(t *testing.T, cluster *devcluster.Cluster, repo string, seed uint64, total *tally) *side {
-	var token string
-	for _, command := range []string{"repo create %s", "policy set %s main --allow-force", "token create --repo %s --write"} {
-		var err error
-		if token, err = cluster.Coppice(strings.Fields(fmt.Sprintf(command, repo))...); err != nil {
+	for _, command := range []string{"repo create %s", "policy set %s main --allow-force"} {
+		if _, err := cluster.Coppice(strings.Fields(fmt.Sprintf(command, repo))...); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -125,11 +126,12 @@ func newCoppiceSide(t *testing.T, cluster *devcluster.Cluster, repo string, seed
 	random := rand.New(rand.NewPCG(seed, 0))
 	// A connection that a node has just closed as idle would fail a request that Git never sees fail.
 	transport := &http.Transport{DisableKeepAlives: true}
-	return newSide(t, func(s *side, clone string, w http.ResponseWriter, r *http.Request) {
+	s := newSide(t, func(s *side, clone string, w http.ResponseWriter, r *http.Request) {
 		mu.Lock()
-		node := cluster.Nodes[random.IntN(len(cluster.Nodes))]
+		gateways := *s.gateways.Load()
+		node := gateways[random.IntN(len(gateways))]
 		mu.Unlock()
-		target, _ := url.Parse(node.URL + "/" + repo + ".git") // The node is listening there.
+		target, _ := url.Parse(node.URL + r.Header.Get(selectHeader) + "/" + repo + ".git") // The node is listening there.
 		switch {
 		case clone == "-": // A pack link has the proxy's host, and no clone's name.
 			target.Path = "/-"
@@ -137,11 +139,25 @@ func newCoppiceSide(t *testing.T, cluster *devcluster.Cluster, repo string, seed
 		case s.listsAll.Load() && r.Header.Get("Plain-Url") == "":
 			target.Path += "/~"
 		}
-		r.SetBasicAuth(clone, token)
+		r.SetBasicAuth(clone, *s.token.Load())
 		proxy := httputil.NewSingleHostReverseProxy(target)
 		proxy.Transport, proxy.ErrorLog = transport, log.New(io.Discard, "", 0)
 		proxy.ServeHTTP(w, r)
 	})
+	s.gateways.Store(&cluster.Nodes)
+	s.renewToken(t, cluster, repo)
+	return s
+}
+
+// selectHeader has the proxy put its value before the repository in the URL.
+const selectHeader = "Select"
+
+func (s *side) renewToken(t *testing.T, cluster *devcluster.Cluster, repo string) {
+	token, err := cluster.Coppice("token", "create", "--repo", repo, "--write")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.token.Store(&token)
 }
 
 // stockRepo is the folder of the stock server's repository, among that side's clones.
