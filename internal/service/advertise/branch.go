@@ -49,17 +49,22 @@ func (v *Lister) branchForFetch(ctx context.Context, c Caller, prefixes []string
 	return answer, nil
 }
 
+// branchForPush does without trunk's shard, as any push does, and waits for the branch's.
 func (v *Lister) branchForPush(ctx context.Context, c Caller) (PushListing, error) {
-	tips, err := v.neededTips(ctx, c.Repo.ID, c.branchRefs())
+	tips, err := v.tips(ctx, c.Repo.ID, c.branchRefs())
+	if slices.ContainsFunc(tips, func(tip refdb.Tip) bool { return tip.Err != nil && tip.Ref != c.Repo.Trunk }) {
+		tips, err = v.neededTips(ctx, c.Repo.ID, c.branchRefs())
+	}
 	if err != nil {
 		return PushListing{}, err
 	}
-	tips = existing(tips)
+	s := v.stateOf(c.Repo)
+	tips = s.showable(tips, nil)
 	seen := &pushNotes{lister: v, caller: c, book: v.notebookOf(c)}
 	seen.read(ctx, maxNotes)
 	return PushListing{
 		Refs:  tipsOf(v.merged(ctx, c.Repo.ID, interleave(nil, tips), nil)),
-		Haves: v.haves(ctx, v.stateOf(c.Repo), seen, tips),
+		Haves: v.haves(ctx, s, seen, tips),
 	}, nil
 }
 
