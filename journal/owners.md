@@ -40,6 +40,8 @@ half that, which left out the names. To remove a row the table reads the ref's e
 among them, which it cannot once it depends on who waits. The cost is a second call to each shard for a batch of wide fetches, in the same round trip.
 
 **Fair shares were not enough.** A thousand SSH keys that are all called `git` would each get less than one of 256 places. So the caller's own credential keeps 64.
+The first query then read 256 rows of every credential, which for such a name is all of them. Now equal credentials give way in a fixed order, and not by time,
+so a query looks at a few hundred rows at most.
 
 **One mark hints all of a caller's refs.** The plan was for a wide fetch to hint each owned ref. With 256 refs and 128 places, every fetch would have rewritten the other half.
 The mark is one entry. It costs that caller's pushes a call to every shard and one more trip, while it lasts.
@@ -49,6 +51,9 @@ lose one of 16 names in a ninth of cases, even with 1,024 cells.
 
 **A shared name is told by its refs.** A rate of pushes would miss 300 agents that each push every twenty minutes. A count of refs would take one bulk push for a fleet.
 So it is 200 different tips.
+
+**A reader's hint is paid for unread.** Every read token has a quota on notes, and the toll read a set to learn whether a member was new. That took a reader's
+fetches from 7 calls to the index for each push to 20. Now the toll charges blindly while three quarters of the quota are left, and a full set of hints is free.
 
 ## What went
 

@@ -165,7 +165,11 @@ func (v *Lister) HintRefused(ctx context.Context, c Caller, refs []string, own b
 	if err := v.toll.Pay(ctx, c.Quota, entries...); err != nil {
 		return err
 	}
-	_ = v.write(ctx, b, entries) // as in Hint
+	var urgent []index.Entry
+	if known.hot {
+		urgent = entries // Such a caller's writes are put off, and the earliest of them may be dropped.
+	}
+	_ = v.write(ctx, b, entries, urgent...) // as in Hint
 	return nil
 }
 

@@ -62,6 +62,15 @@ func TestHintsFollowTheNameAndNoStrangerPushesOutACredentialsOwn(t *testing.T) {
 	})
 }
 
+func TestAHintOfTheEarlierFormatCountsAsPushedAndAsFetched(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		key := index.Key{Kind: 'v', Repo: w.Repo.ID, Name: "alice\x00token"}
+		w.Index.Put(w.t.Context(), index.Entry{Key: key, Member: "refs/heads/others/1", Stamp: clock.Now()})
+		w.wantPush(w.gateway(), w.user("alice"), "main", "others/1")
+		w.wantFetch(w.gateway(), w.user("alice"), []string{branches}, "main", "others/1")
+	})
+}
+
 func TestARefThatIsMadeAgainOutlastsTheRemovalOfItsOldHint(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		const ref = "refs/heads/others/1"

@@ -143,7 +143,7 @@ func (b *notebook) apply(entries []index.Entry) {
 		if !cloned[i] {
 			b.sets[i], cloned[i] = slices.Clone(b.sets[i]), true
 		}
-		b.sets[i] = index.Apply(b.sets[i], e, maxNotes)
+		b.sets[i] = index.Apply(b.sets[i], e, max(len(b.sets[i]), maxNotes))
 	}
 	b.checkHot()
 	b.count()

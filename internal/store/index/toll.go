@@ -42,17 +42,30 @@ func (t *Toll) Pay(ctx context.Context, account *quota.Account, entries ...Entry
 	if !account.Limits(quota.Notes) {
 		return nil
 	}
-	return t.charge(ctx, account.TakeNote, entries)
+	entries = t.unpaid(entries)
+	return t.settle(account.TakeNote, entries, t.read(ctx, entries))
 }
 
-// Allows is Pay for entries that only save work, and reports whether they may be written.
+// Allows is Pay for entries that only save work, and reports whether they may be written. While the quota has plenty
+// to spare, it pays for them all, and saves the read.
 func (t *Toll) Allows(ctx context.Context, account *quota.Account, entries ...Entry) bool {
-	return !account.Limits(quota.Notes) || t.charge(ctx, account.TakeHint, entries) == nil
+	if !account.Limits(quota.Notes) {
+		return true
+	}
+	entries = t.unpaid(entries)
+	if t.settle(account.TakeSpare, entries, nil) == nil {
+		return true
+	}
+	return t.settle(account.TakeHint, entries, t.read(ctx, entries)) == nil
 }
 
-func (t *Toll) charge(ctx context.Context, take func(bytes int64) error, entries []Entry) error {
-	entries = slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return t.isPaid(e) || t.isPaid(Entry{Key: e.Key, Member: everyMember}) })
-	sets, bytes := t.read(ctx, entries), 0
+func (t *Toll) unpaid(entries []Entry) []Entry {
+	return slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return t.isPaid(e) || t.isPaid(Entry{Key: e.Key, Member: everyMember}) })
+}
+
+// settle charges for those of some entries that add to the sets given.
+func (t *Toll) settle(take func(bytes int64) error, entries []Entry, sets map[Key][]Entry) error {
+	bytes := 0
 	for _, e := range entries {
 		if set := sets[e.Key]; e.Key.Kind == KindHint && len(set) == MaxHints {
 			t.paid.SetIfAbsent(t.hash(Entry{Key: e.Key, Member: everyMember}), struct{}{})

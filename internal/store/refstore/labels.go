@@ -45,10 +45,11 @@ type Labelled struct {
 }
 
 // Choose keeps, in place, the refs that answer the query. Past the limit it drops the oldest of the group that has
-// the most, so that no group can push out a smaller one. A ref that is in several groups takes one place.
+// the most, so that no group can push out a smaller one. Of equal groups the highest gives way. A ref that is in several
+// groups takes one place.
 func (q LabelQuery) Choose(found []Labelled) []Labelled {
 	slices.SortFunc(found, func(a, b Labelled) int {
-		return cmp.Or(cmp.Compare(b.Label.Time, a.Label.Time), cmp.Compare(a.Key.Name, b.Key.Name), cmp.Compare(a.Label.Group, b.Label.Group))
+		return cmp.Or(cmp.Compare(a.Label.Group, b.Label.Group), cmp.Compare(b.Label.Time, a.Label.Time), cmp.Compare(a.Key.Name, b.Key.Name))
 	})
 	var rounds [][]Labelled // Each group has one ref in each round, but for those that are reserved.
 	taken := map[uint32]int{q.Group: -q.Reserved}

@@ -154,28 +154,49 @@ func (t *labelTable) eachRow(e refstore.Entry, visit func(row []byte)) {
 	}
 }
 
-// find returns the keys and labels of the latest refs of each group of a query's name, in the slots that the shard owns.
-func (t *labelTable) find(q proto.LabelQuery, owned *proto.SlotSet) (found []refstore.Labelled) {
-	name := proto.EncodeRow(refstore.Key{Repo: q.Repo}, refstore.Label{Name: q.Name})[:proto.RowNameEnd]
-	for start := name; start != nil; {
-		rows := t.rows.from(start, name)
-		var group []byte
-		var taken int
-		start = nil
-		for row := range rows {
-			if !bytes.Equal(group, row[:proto.RowGroupEnd]) {
-				group, taken = row[:proto.RowGroupEnd], 0
-			}
-			if ref := proto.DecodeRow(row); q.Within.Contains(ref.Key.Name) && owned.Has(ref.Key.Slot()) {
+// find returns the keys and labels of the refs that a query chooses, in the slots that the shard owns. A name may have
+// millions in thousands of groups, so it looks no deeper into each than it takes to fill the answer (I7).
+func (t *labelTable) find(q proto.LabelQuery, owned *proto.SlotSet) []refstore.Labelled {
+	counts := func(key refstore.Key) bool { return q.Within.Contains(key.Name) && owned.Has(key.Slot()) }
+	for depth := 1; ; depth = min(4*depth, q.Depth) {
+		found, more := t.latestOfEachGroup(q, depth, counts)
+		distinct := make(map[string]bool, len(found))
+		for _, ref := range found {
+			distinct[ref.Key.Name] = true
+		}
+		if filled := len(distinct) >= q.Limit || depth == q.Depth; filled || !more {
+			return q.Choose(found)
+		}
+	}
+}
+
+// latestOfEachGroup returns so many refs of each group that could have a place, beside the reserved ones. It reports whether
+// some group may have more.
+func (t *labelTable) latestOfEachGroup(q proto.LabelQuery, depth int, counts func(refstore.Key) bool) (found []refstore.Labelled, more bool) {
+	take := func(group []byte, most int) (taken int) {
+		for row := range t.rows.from(group, group) {
+			if ref := proto.DecodeRow(row); counts(ref.Key) {
 				found, taken = append(found, ref), taken+1
 			}
-			if taken == q.Depth {
-				start = []byte(refstore.Below(string(group)).End) // A group may have millions more (I7).
+			if taken == most {
+				more = true
 				break
 			}
 		}
+		return taken
 	}
-	return q.Choose(found)
+	own := proto.EncodeRow(refstore.Key{Repo: q.Repo}, refstore.Label{Name: q.Name, Group: q.Group})[:proto.RowGroupEnd]
+	take(own, min(depth+q.Reserved, q.Depth))
+	groups := 0
+	for group := range t.rows.distinct(own[:proto.RowNameEnd], proto.RowGroupEnd) {
+		if !bytes.Equal(group, own) && take(group, depth) > 0 {
+			groups++
+		}
+		if groups == q.Limit {
+			break
+		}
+	}
+	return found, more
 }
 
 func (r *replica) serveLabelled(ctx context.Context, in []byte, out *proto.Response) error {

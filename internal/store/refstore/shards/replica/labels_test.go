@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/storetest"
@@ -122,6 +124,32 @@ func TestACheckFindsALabelThatIsMissingOrLeftOver(t *testing.T) {
 		r.leader(1).withLabels(t.Context(), func(snapshot) error { spoil(); return nil })
 		if err := f.Store.CheckLabels(t.Context(), f.Repo, storetest.Labeler); !errors.Is(err, refstore.ErrMislabelled) {
 			t.Errorf("the check ended in %v", err)
+		}
+	}
+}
+
+func TestAQueryChoosesAsAScanWouldAndCostsNoMoreWithMoreRefs(t *testing.T) {
+	var all proto.SlotSet
+	for slot := range cluster.Slot(cluster.Slots) {
+		all.Add(slot)
+	}
+	q := proto.LabelQuery{Depth: 32, LabelQuery: refstore.LabelQuery{
+		Repo: 1, Name: 1, Within: &refstore.Intervals{refstore.Below("refs/")}, Limit: 32, Reserved: 8,
+	}}
+	for _, groups := range []int{1, 3, 30, 3000} {
+		var table labelTable
+		var refs []refstore.Labelled
+		for i := range 20_000 {
+			key := refstore.Key{Repo: 1, Name: fmt.Sprint("refs/", i)}
+			q.Group = uint32(i * i % groups)
+			row := proto.EncodeRow(key, refstore.Label{Name: 1, Group: q.Group, Time: uint64(i % 1000)})
+			table.rows.add(row)
+			refs = append(refs, proto.DecodeRow(row))
+		}
+		var got []refstore.Labelled
+		allocations := testing.AllocsPerRun(1, func() { got = table.find(q, &all) }) // Each row that it looks at takes one.
+		if !reflect.DeepEqual(got, q.Choose(refs)) || allocations > 1000 {
+			t.Errorf("among %d groups it made %v allocations, and chose %v", groups, allocations, got)
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"iter"
 	"slices"
 	"sort"
+
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // rowPageBytes is the size past which a page of a rowSet is split.
@@ -98,6 +100,19 @@ func (s *rowSet) from(start, prefix []byte) iter.Seq[[]byte] {
 				}
 			}
 			at = 0
+		}
+	}
+}
+
+// distinct yields once each the first so many bytes of the rows that begin with a prefix. It seeks from one to the next.
+func (s *rowSet) distinct(prefix []byte, length int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for start, more := prefix, true; more; {
+			more = false
+			for row := range s.from(start, prefix) {
+				start, more = []byte(refstore.Below(string(row[:length])).End), yield(row[:length])
+				break
+			}
 		}
 	}
 }
