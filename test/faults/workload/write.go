@@ -11,6 +11,7 @@ import (
 	"net/http/httptrace"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/git/protocol"
@@ -105,6 +106,16 @@ func (w write) op(c client) *record.Op {
 	return op
 }
 
+// needsEveryRef reports whether the plain URL might refuse a write for good: a deletion of what may be another's unlisted
+// ref, or a move of a tag that may have an unlisted branch of its name.
+func (c client) needsEveryRef(w write) bool {
+	if w.new == nil {
+		return !w.asOwner
+	}
+	movesTag := w.old != nil && strings.HasPrefix(w.ref, tagPrefix)
+	return movesTag && c.Unlisted
+}
+
 // send makes one attempt at a write, and records it.
 func (c client) send(ctx context.Context, w write) *record.Op { return c.sendAll(ctx, []write{w})[0] }
 
@@ -120,7 +131,8 @@ func (c client) sendAll(ctx context.Context, writes []write) (ops []*record.Op) 
 		request.Updates = append(request.Updates, protocol.Update{Ref: w.ref, Old: w.old.ID(), New: w.new.ID()})
 		if w.new != nil {
 			haves, tips = append(haves, w.haves()...), append(tips, w.new)
-		} else if !w.asOwner {
+		}
+		if c.needsEveryRef(w) {
 			c.selector = "/~"
 		}
 		if len(writes) > 1 {
