@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/panics"
 )
@@ -221,17 +222,17 @@ func (w *Worker) dropHiddenEntries(ctx context.Context, r *refdb.Record) error {
 		return refdb.ErrOutdated
 	}
 	open := w.uncachedReader(repo).Open(r.Line)
-	batch, now := entryBatch{store: w.ObjectDB.Index}, clock.Now()
+	batch, now := index.Batch{Store: w.ObjectDB.Index}, clock.Now()
 	for at := r.Line.Visible() + 1; at <= r.Line.Len(); at++ {
 		root, err := open.Root(ctx, at)
 		if err == nil {
-			err = batch.add(ctx, removal(objectdb.RootEntry(r.Key.Repo, root.ID, r.Line.Name, now), now))
+			err = batch.Add(ctx, removal(objectdb.RootEntry(r.Key.Repo, root.ID, r.Line.Name, now), now))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return batch.flush(ctx)
+	return batch.Flush(ctx)
 }
 
 // trim replaces the last pack of a line that has been cut with one that holds nothing hidden.

@@ -8,8 +8,7 @@
 //	line rebuild     every worker         gives a ref a new line, to free a base's surplus       cut.go
 //	expiring pins    each shard's owner   removes old pins with their packs; archives ref logs   pins.go
 //	expiring refs    each shard's owner   deletes refs that have outlived their time to live     expiry.go
-//	shard scan       each shard's owner   deletes orphans, rebuilds the index, and finds work    owner.go
-//	                                      for compaction and repair
+//	shard scan       each shard's owner   deletes orphans; finds work for compaction and repair  owner.go
 //	repair           each shard's owner   copies packs; strikes slots off the redundancy check   repairer.go
 //	bucket           each shard's owner   expiring pins and the shard scan, for the bucket       bucket.go
 //	fence            the cluster's owner  advances the epoch, and raises watermarks behind it    fence.go

@@ -34,10 +34,6 @@ var (
 		Name: "coppice_maintenance_orphans_total",
 		Help: "Packs that were deleted because nothing named them.",
 	})
-	reindexedLines = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_maintenance_reindexed_lines_total",
-		Help: "Lines whose index entries were found missing and written again.",
-	})
 	found = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "coppice_maintenance_found",
 		Help: "What the last scan of a shard found: pins, pins_due, log_tails, packs, " +

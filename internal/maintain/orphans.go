@@ -14,9 +14,8 @@ import (
 // named such a pack at that moment, and the watermark refuses every later attempt to (I5). The watermarks must
 // be the scan's own; a slot that it did not cover has none, and so no orphans.
 func (w *Worker) deleteOrphans(ctx context.Context, inv *inventory, watermarks map[cluster.Slot]refstore.Fence) {
-	quorum := w.Catalog.State().Replicas/2 + 1
 	byNode := map[cluster.NodeID][]packstore.Name{}
-	var inBucket, refused []packstore.Location
+	var inBucket []packstore.Location
 	for name, s := range inv.packs {
 		if s.named || name.Epoch >= watermarks[name.Slot].Packs {
 			continue
@@ -29,12 +28,7 @@ func (w *Worker) deleteOrphans(ctx context.Context, inv *inventory, watermarks m
 		if s.inBucket {
 			inBucket = append(inBucket, packstore.Location{Name: name, Size: s.size})
 		}
-		// One with fewer copies is what a node kept because it was away when the others were deleted.
-		if s.inBucket || len(s.sound) >= quorum {
-			refused = append(refused, packstore.Location{Name: name, Size: s.size, Nodes: s.sound})
-		}
 	}
-	each(ctx, "index", refused, w.dropOrphanEntries)
 	each(ctx, "delete", slices.Collect(maps.Keys(byNode)), func(ctx context.Context, id cluster.NodeID) error {
 		return w.Disks.DeleteOn(ctx, id, byNode[id]...)
 	})

@@ -21,8 +21,6 @@ type shardOwner struct {
 	inBucket bool
 	// expiredBy is the grace period of the last expiry of pins.
 	expiredBy time.Duration
-	// unindexed is how many lines of the last sample had index entries missing.
-	unindexed int
 	round     round
 	workerSet cluster.Memo[workerSet]
 }
@@ -83,5 +81,4 @@ func (s *shardOwner) actOn(ctx context.Context, scan *shardScan) {
 		return nil
 	})
 	s.renewCopies(ctx, scan.shared.items, false)
-	s.unindexed = s.rebuildIndex(ctx, scan)
 }

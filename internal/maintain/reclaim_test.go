@@ -26,7 +26,14 @@ func inWorld(t *testing.T, test func(t *testing.T, w *world)) {
 	synctest.Test(t, func(t *testing.T) { test(t, newWorld(t)) })
 }
 
+func (w *world) awaitIndexer() {
+	if err := w.Refs.AwaitConsumer(w.t.Context(), objectdb.Indexer); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
 func (w *world) indexed(id object.ID) int {
+	w.awaitIndexer()
 	entries, _ := w.Index.Get(w.t.Context(), objectdb.RootEntry(w.Repo.ID, id, line.Name{}, time.Time{}).Key, 10)
 	return len(entries)
 }
@@ -206,11 +213,13 @@ func TestAWorkerExpiresNothingByARuleThatHasBeenChanged(t *testing.T) {
 func TestLostIndexEntriesAreRebuilt(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		var roots []object.ID
-		for i := range 4 * indexSample {
+		for i := range 20 {
 			ref := fmt.Sprint("refs/heads/topic", i)
 			roots = append(roots, w.grow(ref, 1), w.grow(ref, 1))
 		}
+		w.awaitIndexer()
 		w.Index = index.NewMemory()
+		w.Store.Index = w.Index
 		w.startWorker(&process{})
 		time.Sleep(grace)
 		for _, id := range roots {

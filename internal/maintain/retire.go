@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -274,7 +275,7 @@ func (t *retirement) copiesAreStale(u *uses) bool {
 
 // copyMarkers renews the index entries that let a ref be created in a directory while that directory's shard is down.
 func (t *retirement) copyMarkers(ctx context.Context, u *uses) {
-	epoch, batches := t.Refs.Epoch(), slices.Collect(slices.Chunk(u.markers.items, entriesPerPut))
+	epoch, batches := t.Refs.Epoch(), slices.Collect(slices.Chunk(u.markers.items, index.EntriesPerPut))
 	copied := eachAtMost(ctx, 1, "index", batches, func(ctx context.Context, keys []refstore.Key) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()

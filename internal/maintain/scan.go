@@ -2,7 +2,6 @@ package maintain
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -43,9 +42,6 @@ type shardScan struct {
 	suspects findings[linePack]
 	untidy   findings[compactionRequest]
 	shared   findings[lineKey]
-	// sample is a few of the lines, each as likely as any other, whose index entries will be checked.
-	sample []*refdb.Record
-	lines  int
 }
 
 // scanSlots covers as many of the slots as an inventory can hold. It passes examineLine each record that
@@ -64,7 +60,6 @@ func (s *shardOwner) scanSlots(
 	}
 	scan.minZones = scan.state.MinZones()
 	scan.evidence.copies = min(scan.state.Replicas, max(1, len(scan.state.PackNodes())))
-	scan.sample = make([]*refdb.Record, 0, min(indexSample*(1+s.unindexed), maxFindings))
 	for _, n := range scan.state.PackNodes() {
 		if heard, asked := scan.inventory.heard[n.ID]; heard || !asked {
 			scan.stayingNodes++
@@ -88,7 +83,7 @@ func (s *shardOwner) scanSlots(
 // scanned is what the scan counts as, towards scannedPerSecond.
 func (scan *shardScan) scanned() int {
 	return scan.records + scan.inventory.copies + scannedPerNode*len(scan.inventory.heard) +
-		scannedPerLookup*(len(scan.sample)+len(scan.shared.items))
+		scannedPerLookup*len(scan.shared.items)
 }
 
 // spareUnreadable keeps the packs of each slot that has an unreadable record, which may name any of them.
@@ -138,14 +133,6 @@ func (s *shardOwner) examineLine(scan *shardScan, r *refdb.Record) {
 	}
 	if queue := s.queueFor(r); queue >= 0 {
 		scan.untidy.add(compactionRequest{key, uint64(queue)})
-	}
-	if lasting(r) && r.Line.Hidden == 0 && (r.Line.Len() > 0 || r.Exists()) {
-		scan.lines++
-		if len(scan.sample) < cap(scan.sample) {
-			scan.sample = append(scan.sample, r)
-		} else if i := rand.IntN(scan.lines); i < len(scan.sample) {
-			scan.sample[i] = r
-		}
 	}
 }
 

@@ -74,6 +74,8 @@ type node struct {
 	worker       atomic.Pointer[maintain.Worker]
 	lister       atomic.Pointer[advertise.Lister]
 	lander       *mergequeue.Lander
+	// reposOpened is closed once objectDB is set.
+	reposOpened chan struct{}
 
 	// wiped means that the pack store had to be made afresh, empty that this process made it, and rebuilding that it may still lack packs.
 	wiped, empty bool
@@ -106,7 +108,7 @@ func Run(ctx context.Context, cfg *Config) error {
 }
 
 func run(ctx context.Context, cfg *Config) error {
-	n := &node{cfg: cfg, joined: make(chan struct{}), packsStarted: make(chan struct{}), closeDisk: func() {}}
+	n := &node{cfg: cfg, joined: make(chan struct{}), packsStarted: make(chan struct{}), reposOpened: make(chan struct{}), closeDisk: func() {}}
 	running, fail := context.WithCancelCause(ctx)
 	n.fail = fail
 	defer n.stop()

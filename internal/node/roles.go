@@ -22,6 +22,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/packstore/s3"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards"
 	"coppice.dev/coppice/internal/store/refstore/shards/replica"
 	"coppice.dev/coppice/internal/support/background"
@@ -37,6 +38,7 @@ func (n *node) startRefs(context.Context) error {
 	n.refs.ServeRelays(n.server)
 	server := replica.NewServer(n.server, n.refs.Pool, n.awaitDurable, owners.Labels)
 	server.Recoveries = n.catalog
+	server.Consumers = []refstore.Consumer{{Name: objectdb.Indexer, Take: n.indexRoots}}
 	n.background(func(ctx context.Context) {
 		var serving sync.WaitGroup
 		defer serving.Wait()
@@ -54,6 +56,16 @@ func (n *node) awaitDurable(ctx context.Context, lacking packstore.Shortfall) er
 		return n.packNodes.Await(ctx, lacking)
 	default:
 		return packstore.ErrUnavailable
+	}
+}
+
+// indexRoots is the indexer of the shards that this node leads. It may lead one before it can read a pack.
+func (n *node) indexRoots(ctx context.Context, batch refstore.Batch) error {
+	select {
+	case <-n.reposOpened:
+		return n.objectDB.IndexRoots(ctx, batch)
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
@@ -141,6 +153,7 @@ func (n *node) openRepositories(context.Context) error {
 	n.refDB = refdb.New(n.refs, n.index, n.catalog)
 	n.objectDB = objectdb.NewStore(n.refDB, n.packs, n.index, n.cfg.CacheMemoryMiB<<20/3)
 	n.objectDB.Checkouts = checkout.Open(n.path("checkouts"), n.cfg.CheckoutDiskMiB<<20)
+	close(n.reposOpened)
 	return nil
 }
 

@@ -2,7 +2,7 @@
 //
 // There is no table of all a repository's objects. A request opens a [Reader], starts from the record of a ref,
 // and searches a [Scope], which is a few spans of lines. So all that it finds was reached from a record (I4).
-// The index only suggests which records to read (discover.go), and the caches only spare reads.
+// To find one by id, [Reader.Locate] says which records to read. It goes by the index, which indexer.go derives from them.
 //
 // A pack may be compacted away under a slow request, which then plans again with [Reader.Replan]. The package
 // also stores the results of compaction (rewrite.go), for workers and for a push that finds them behind.
@@ -14,7 +14,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/singleflight"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -41,14 +41,12 @@ type Store struct {
 	// shortening is locked, by its first pack, for each compaction that Tidy has begun.
 	shortening keylock.Locks[packstore.Name]
 	objects    *objectCache
-	filters    *otter.Cache[lineFilterKey, *LineFilter]
+	reindexing singleflight.Group
 }
 
 // NewStore returns a Store that keeps up to cacheBytes of inflated objects.
 func NewStore(refs *refdb.DB, packs packstore.Store, idx index.Store, cacheBytes int64) *Store {
-	return &Store{
-		RefDB: refs, Packs: packs, Index: idx, objects: newObjectCache(cacheBytes), filters: newLineFilterCache(),
-	}
+	return &Store{RefDB: refs, Packs: packs, Index: idx, objects: newObjectCache(cacheBytes)}
 }
 
 // Aside returns a Store with a cache of objects of its own, for work that passes through old versions
@@ -74,6 +72,8 @@ type Reader struct {
 	opened []*line.Line
 	// failure fails every read until a Restart.
 	failure error
+	// settled are the witnesses of the index that stood before this Reader awaited the indexer.
+	settled []index.Witness
 }
 
 // NewReader returns a Reader of a repository.

@@ -1,7 +1,9 @@
 package objectdb
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
@@ -249,4 +252,26 @@ func (r Root) Reaches(ctx context.Context, ancestor Root) (bool, error) {
 		stack = append(stack, parents...)
 	}
 	return false, nil
+}
+
+// TipRoot returns the root of a record's tip.
+func (r *Reader) TipRoot(ctx context.Context, record *refdb.Record) (Root, error) {
+	scope, err := r.Open(record.Line).Within(ctx, record.Line.Needs())
+	if err != nil {
+		return Root{}, err
+	}
+	// The tip is the last position of the line, or of a base, unless it was found on a side branch.
+	for _, span := range scope {
+		if span.Last == 0 {
+			continue
+		}
+		if root, err := span.Line.Root(ctx, span.Last); err != nil || root.ID == record.Tip {
+			return root, err
+		}
+	}
+	root, found, err := scope.FindRoot(ctx, record.Tip)
+	if err == nil && !found {
+		err = cmp.Or(scope.Intact(), errors.New("the tip of "+record.Ref()+" is not on its line"))
+	}
+	return root, err
 }

@@ -3,6 +3,7 @@ package refdb
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"strings"
 	"sync/atomic"
@@ -60,6 +61,19 @@ func (db *DB) epoch() cluster.Epoch { return max(db.store.Epoch(), 1) }
 
 // Grace is how long history that no ref reaches is kept.
 func (db *DB) Grace() time.Duration { return db.catalog.State().Grace }
+
+// Feed is that of the store's changes.
+func (db *DB) Feed() refstore.Feed { return db.store }
+
+// Repo returns the repository that has an id, or nil if that has been deleted. It fails if this node has yet to hear of it.
+func (db *DB) Repo(id cluster.RepoID) (*cluster.Repo, error) {
+	state := db.catalog.State()
+	repo := state.RepoByID(id)
+	if repo == nil && id > state.LastRepo {
+		return nil, fmt.Errorf("this node has yet to hear of repository %d", id)
+	}
+	return repo, nil
+}
 
 func refKey(repo cluster.RepoID, ref string) refstore.Key {
 	return refstore.Key{Kind: refstore.KindRef, Repo: repo, Name: ref}
@@ -342,43 +356,6 @@ func (db *DB) Scan(ctx context.Context, repo cluster.RepoID) iter.Seq2[*Record, 
 					}
 				}
 				more = len(page) == r.Limit
-			}
-		}
-	}
-}
-
-// Head is what a listing says of the line under a key.
-type Head struct {
-	// Key is the name of the key, after which a listing can go on.
-	Key string
-	// Name has a zero ID for a ref's present line.
-	line.Name
-	// Tip is zero if the key has no line.
-	Tip object.ID
-}
-
-// Heads yields the head of every key of a kind that sorts after a name. Asking again soon for the first
-// few thousand costs only what has changed.
-func (db *DB) Heads(
-	ctx context.Context, repo cluster.RepoID, kind refstore.Kind, after string,
-) iter.Seq2[Head, error] {
-	const pageKeys = 4096
-	return func(yield func(Head, error) bool) {
-		r := refstore.Range{Kind: kind, Repo: repo, After: after, HeadBytes: HeadBytes, Limit: pageKeys, Cached: true}
-		for keys := pageKeys; keys == pageKeys; {
-			keys = 0
-			for e, err := range db.store.List(ctx, r) {
-				var tip Tip
-				if err == nil {
-					tip, err = DecodeTip(e)
-				}
-				ref, id, _ := strings.Cut(e.Key.Name, "\x00")
-				head := Head{Key: e.Key.Name, Name: line.Name{Ref: ref}, Tip: tip.ID}
-				copy(head.ID[:], id)
-				if !yield(head, err) || err != nil {
-					return
-				}
-				keys, r.After = keys+1, e.Key.Name
 			}
 		}
 	}

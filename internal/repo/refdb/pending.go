@@ -67,14 +67,14 @@ func (p *PendingPack) Write(data []byte) (int, error) {
 		p.held = append(p.held, data...)
 		return len(data), nil
 	}
-	if err := p.Begin(); err != nil {
+	if err := p.open(); err != nil {
 		return 0, err
 	}
 	return p.writer.Write(data)
 }
 
-// Begin gives the pack its name, and hands what has been written to the store. A commit does so too.
-func (p *PendingPack) Begin() error {
+// open gives the pack its name, and hands what has been written to the store. A commit does so too.
+func (p *PendingPack) open() error {
 	if p.writer != nil {
 		return nil
 	}
@@ -132,7 +132,7 @@ func (db *DB) release(ctx context.Context, lease *Record) {
 
 // Commit returns once the pack is durable (I2).
 func (p *PendingPack) Commit() (packstore.Location, error) {
-	if err := p.Begin(); err != nil {
+	if err := p.open(); err != nil {
 		return packstore.Location{}, err
 	}
 	at, err := p.writer.Commit()
@@ -145,7 +145,7 @@ func (p *PendingPack) Commit() (packstore.Location, error) {
 // CommitEarly may return before the pack is durable. An Update that names the pack then waits for that at
 // the shard (I2), and fails with refstore.ErrUnmet if it does not come.
 func (p *PendingPack) CommitEarly() error {
-	if err := p.Begin(); err != nil {
+	if err := p.open(); err != nil {
 		return err
 	}
 	at, shortfall, err := packstore.CommitEarly(p.writer)

@@ -7,9 +7,6 @@ import "testing"
 // SetMaxScannedKeys sets how many refs and pins one request scans.
 func SetMaxScannedKeys(t *testing.T, keys int) { setLimit(t, &maxScannedKeys, keys) }
 
-// SetRecordsPerRead sets how many records one call reads.
-func SetRecordsPerRead(t *testing.T, records int) { setLimit(t, &recordsPerRead, records) }
-
 // SetWalkMemory sets how many ids a walk may hold, and has it forget long before that.
 func SetWalkMemory(t *testing.T, ids int) {
 	setLimit(t, &maxPicks, ids)
@@ -37,14 +34,4 @@ func setLimit[T any](t *testing.T, limit *T, value T) {
 	usual := *limit
 	*limit = value
 	t.Cleanup(func() { *limit = usual })
-}
-
-// HoldSharedSearches has requests gather for a Fetcher's next shared search, as if one were running.
-func HoldSharedSearches(f *Fetcher) (release func()) {
-	f.shared.active.Add(1)
-	f.shared.running <- struct{}{}
-	return func() {
-		f.shared.active.Add(-1)
-		<-f.shared.running
-	}
 }

@@ -6,8 +6,7 @@
 // A fetch starts in v2.go or v0.go. Both go through response.go, which retries it and reports its errors. It has
 // four steps:
 //
-//  1. It finds the lines that hold its wants (search.go), if need be by an exhaustive search (exhaustive.go),
-//     which requests may share (absent.go).
+//  1. It finds the lines that hold its wants (search.go).
 //  2. It learns what the client has (haves.go). What the wants need and the haves do not cover is the gap (gap.go).
 //  3. It makes a plan, which lists where the pack's bytes will come from (plan.go).
 //  4. It sends the plan (send.go).
@@ -67,7 +66,7 @@ type Config struct {
 	Mirror Mirror
 	// ScratchDir takes large plans and entries while they are sent. It defaults to the system's.
 	ScratchDir string
-	// Closing, once it is closed, ends exhaustive searches, which may outlast any shutdown.
+	// Closing, once it is closed, ends the scans of many lines, which may outlast any shutdown.
 	Closing <-chan struct{}
 }
 
@@ -91,12 +90,9 @@ type Fetcher struct {
 
 	planners *admit.CappedQueue
 	searches *admit.CappedQueue
-	shared   sharedSearches
 	named    recent[tipKey, string]
 	records  recent[tipKey, *refdb.Record]
 	bundles  recent[refKey, *Bundle]
-
-	unfinished recent[progressKey, *progress]
 
 	linkKey    func() []byte
 	packOrigin string
@@ -113,15 +109,13 @@ type Fetcher struct {
 func New(store *objectdb.Store, config Config) *Fetcher {
 	return &Fetcher{
 		store: store, toll: index.NewToll(store.Index), encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
-		closing:    config.Closing,
-		planners:   admit.NewCappedQueue("large_plan", admit.Bulk, maxLargePlanners, maxLargePlanners-1, maxWaiting),
-		searches:   admit.NewCappedQueue("search", admit.Begun, maxExhaustiveSearches, maxExhaustiveSearches-1, maxWaiting),
-		shared:     sharedSearches{running: make(chan struct{}, 1), next: map[cluster.RepoID]*sharedSearch{}},
-		named:      recent[tipKey, string]{ttl: namedTTL, size: maxNamed},
-		records:    recent[tipKey, *refdb.Record]{ttl: listedTTL, size: maxListedRecords},
-		bundles:    recent[refKey, *Bundle]{ttl: listedTTL, size: maxBundledBytes, weigh: (*Bundle).Bytes},
-		unfinished: recent[progressKey, *progress]{ttl: progressTTL, size: maxProgressBytes, weigh: (*progress).bytes},
-		linkKey:    config.LinkKey, packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
+		closing:  config.Closing,
+		planners: admit.NewCappedQueue("large_plan", admit.Bulk, maxLargePlanners, maxLargePlanners-1, maxWaiting),
+		searches: admit.NewCappedQueue("search", admit.Begun, maxLongScans, maxLongScans-1, maxWaiting),
+		named:    recent[tipKey, string]{ttl: namedTTL, size: maxNamed},
+		records:  recent[tipKey, *refdb.Record]{ttl: listedTTL, size: maxListedRecords},
+		bundles:  recent[refKey, *Bundle]{ttl: listedTTL, size: maxBundledBytes, weigh: (*Bundle).Bytes},
+		linkKey:  config.LinkKey, packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: admit.NewQueues[struct{}]("pack_url", maxDownloads, 0),
 
@@ -171,7 +165,7 @@ type Served struct {
 // Refusal is a request that cannot be served as it stands. Its text is meant for the user.
 type Refusal struct {
 	Message string
-	// notOurRef says that an exhaustive search showed a wanted object not to exist.
+	// notOurRef says that a wanted object was shown not to exist.
 	notOurRef bool
 }
 
@@ -204,13 +198,14 @@ type session struct {
 	// privateRoots is filled in at its first use.
 	privateRoots map[object.ID][]objectdb.Span
 	// unindexed are entries on their way to the index.
-	unindexed []index.Entry
+	unindexed index.Batch
 }
 
 // open resolves a request's wants and its shallow boundary.
 func (f *Fetcher) open(ctx context.Context, request Request, reader *objectdb.Reader, usage *usage) (*session, error) {
 	defer usage.release()
 	s := &session{Request: request, fetcher: f, reader: reader, usage: usage, gap: newGap()}
+	s.unindexed.Store = reader.Index
 	s.thin = s.Args.ThinPack && (s.Args.Filter == "" || s.Args.OfsDelta) // see offsets.go
 	var err error
 	if s.filter, err = parseFilter(s.Args.Filter); err != nil {

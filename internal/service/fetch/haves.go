@@ -163,7 +163,7 @@ func (s *session) lookFurther(ctx context.Context, unknown, common []object.ID) 
 		}
 	}
 	inIndex := func(ctx context.Context) error {
-		return search.inIndexOf(ctx, search.remaining()[:min(len(search.missing), maxIndexedHaves)])
+		return search.ask(ctx, s.reader.TryIndexed, search.remaining()[:min(len(search.missing), maxIndexedHaves)], maxIndexedHaves)
 	}
 	err := search.run(ctx, search.onTrunk, ifWorth(indexWorthBytes, inIndex),
 		ifWorth(listingWorthBytes, search.onLatestTrunk), ifWorth(listingWorthBytes, search.amongTips))

@@ -28,10 +28,6 @@ var (
 		Name: "coppice_fetch_downloads_total",
 		Help: "Requests answered for the packs behind packfile-uris.",
 	})
-	exhaustiveSearches = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_fetch_exhaustive_searches_total",
-		Help: "Exhaustive searches of a repository, for a wanted id that was neither listed nor in the index.",
-	})
 	notOurRefs = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_fetch_not_our_ref_total",
 		Help: `Fetches that ended in "not our ref", because the repository does not hold a wanted object.`,

@@ -158,10 +158,5 @@ func (s *search) onNotedRefs(ctx context.Context) error {
 	for _, name := range noted {
 		names = append(names, name, line.Name{Ref: name.Ref}) // The ref may have left the line since.
 	}
-	for batch := range inGrowingBatches(slices.Values(names)) {
-		if err := s.onHeads(ctx, batch); err != nil || s.scanIsOver() {
-			return err
-		}
-	}
-	return nil
+	return s.scan(ctx, names)
 }

@@ -24,7 +24,7 @@ var fewIDs = limit.Of(4, 2)
 //
 // A search is a list of steps, from cheap to dear, each of which looks for what is still missing. A step
 // only predicts which records to read, and so may pass over an object or fail. What it finds is named by
-// a record (I4). That an object does not exist is shown by no step, but by an exhaustive search (exhaustive.go).
+// a record (I4). Only the step locate can show that a commit or tag does not exist.
 type search struct {
 	*session
 	missing set
@@ -38,15 +38,13 @@ type search struct {
 	optional bool
 	// pastGivenUp says that what a pinned line is known to have lost counts as absent, and not as a failure.
 	pastGivenUp bool
-	// shared says that it is a shared search (absent.go).
-	shared bool
 	// failure is the last error that left part of a step undone.
 	failure error
 	// searched holds how much of each line has been tried.
 	searched map[line.ID]line.Position
-	// opened counts the lines that its scans have read.
-	opened int
-	// releasePermit is set while the search has one of the node's permits for exhaustive searches.
+	// scanned holds the lines that it has read on the off chance.
+	scanned map[line.Name]bool
+	// releasePermit is set while the search has one of the node's permits for long scans.
 	releasePermit func()
 }
 
@@ -86,6 +84,13 @@ func (s *search) note(failure error) {
 	if !s.bucketFailed() {
 		s.failure = failure
 	}
+}
+
+func (s *search) unanswered() error {
+	if errors.Is(s.failure, objectdb.ErrCrowdedOut) {
+		return refuse("%v", s.failure)
+	}
+	return fmt.Errorf("a store did not answer the search for %s: %w", s.remaining()[0], s.failure)
 }
 
 // remaining returns the missing ids. The slice stays as it is when some are found.
@@ -177,21 +182,11 @@ func (s *search) onLatestTrunk(ctx context.Context) error {
 
 // onLines searches the line of each record, until nothing is missing.
 func (s *search) onLines(ctx context.Context, records []*refdb.Record) error {
-	return s.tryLines(ctx, records, s.whole, s.on)
-}
-
-func (s *search) whole(record *refdb.Record) objectdb.Span { return s.reader.Open(record.Line).Whole() }
-
-// tryLines has try search the line of each record. It reads ahead the part of each that try is expected to need.
-func (s *search) tryLines(
-	ctx context.Context, records []*refdb.Record,
-	expected func(*refdb.Record) objectdb.Span, try func(context.Context, *refdb.Record) error,
-) error {
 	records = slices.DeleteFunc(records, func(r *refdb.Record) bool { return r == nil || r.Line == nil })
 	for batch := range slices.Chunk(records, batchPacks) {
 		many := len(batch) > parallelReads && len(s.missing) > 0
 		if many {
-			s.prefetch(ctx, batch, expected)
+			s.prefetch(ctx, batch)
 		}
 		for _, record := range batch {
 			if len(s.missing) == 0 {
@@ -199,7 +194,7 @@ func (s *search) tryLines(
 			}
 			err := s.usage.work(ctx, 1)
 			if err == nil {
-				err = try(ctx, record)
+				err = s.on(ctx, record)
 			}
 			if err := s.tolerate(ctx, s.unlessPinned(ctx, record, err)); err != nil {
 				return err
@@ -213,10 +208,10 @@ func (s *search) tryLines(
 }
 
 // prefetch opens the packs of many lines at once. The search meets any error again.
-func (s *search) prefetch(ctx context.Context, records []*refdb.Record, part func(*refdb.Record) objectdb.Span) {
+func (s *search) prefetch(ctx context.Context, records []*refdb.Record) {
 	var spans objectdb.Scope
 	for _, record := range records {
-		if span := part(record); max(span.After, s.searched[record.Line.ID]) < span.Last {
+		if span := s.reader.Open(record.Line).Whole(); s.searched[record.Line.ID] < span.Last {
 			spans = append(spans, span)
 		}
 	}
@@ -249,6 +244,9 @@ func (s *search) on(ctx context.Context, record *refdb.Record) error {
 	if lost := scope.Intact(); lost != nil && !record.Exists() { // Its ref may have been salvaged, and have sound copies.
 		if !s.pastGivenUp {
 			s.note(lost)
+		}
+		for i, span := range scope { // It may go on borrowing dropped history, only for the sake of its mend.
+			scope[i].Last = min(span.Last, span.Line.Visible())
 		}
 		scope, err = scope.Sound(ctx)
 	}

@@ -2,7 +2,6 @@ package fetch_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -57,35 +56,49 @@ func TestASearchByIDScansNoLinesWhileTheBucketIsDown(t *testing.T) {
 	}
 }
 
-func TestASecondExhaustiveSearchReadsNoShortLineAndStillFindsWhatTheyHold(t *testing.T) {
+func TestOneRequestFindsAnyCommitAmongACrowdThoughTheIndexIsLost(t *testing.T) {
 	w := newWorld(t, 0)
 	base := w.edit(trunk, "README", 0)
+	w.crowd()
 	var buried []object.ID
 	for i := range 40 {
-		ref := fmt.Sprint("refs/heads/b", i)
+		ref := fmt.Sprint(agents, "b", i)
 		buried = append(buried, w.commit(ref, pushtest.Files{"file": ref}, base))
 		w.edit(ref, "file", i)
 		if i%2 == 0 {
 			w.push(ref, object.ID{})
 		}
 	}
+	w.readsToMiss() // The indexer's cursor passes them all.
 	w.reconnect(w.Packs, index.NewMemory())
-	want := func(id object.ID) (reads int, err error) {
-		before := w.Packs.Counts().Reads
-		_, err = w.ask(&protocol.FetchRequest{Wants: []object.ID{id}, Done: true})
-		return w.Packs.Counts().Reads - before, err
-	}
-	first, _ := want(object.ID{1})
-	if again, err := want(object.ID{2}); err == nil || first < 80 || again > 2 {
-		t.Errorf("two searches for nothing made %d and %d reads, and the second ended with %v", first, again, err)
-	}
-	buried = append(buried, w.edit("refs/heads/b1", "file", "after the line filter was made"))
-	w.edit("refs/heads/b1", "file", "so that it is no tip")
-	for i, id := range buried {
-		if _, err := want(id); err != nil {
-			t.Errorf("commit %d: %v", i, err)
+	w.newClone().fetch(protocol.FetchRequest{Wants: buried})
+	w.readsToMiss()
+}
+
+func TestAMistypedIDCostsNoMoreAmongMoreBranches(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	var reads [2]int
+	for round := range reads {
+		for i := range 150 {
+			w.commit(fmt.Sprint("refs/heads/b", round, "-", i), pushtest.Files{"file": fmt.Sprint(round, i)}, base)
 		}
+		w.readsToMiss() // The indexer reads the new packs.
+		reads[round] = w.readsToMiss()
 	}
+	if reads[1] > reads[0] {
+		t.Errorf("it took %d reads, and among twice the branches %d", reads[0], reads[1])
+	}
+}
+
+func TestATreelessCloneOfAnUnlistedBranchFindsItsTreesThoughTheIndexIsLost(t *testing.T) {
+	w := newWorld(t, 0)
+	tip := w.commit(agents+"topic", pushtest.Files{"dir/mine": "1"}, w.edit(trunk, "README", 0))
+	c := w.newClone()
+	c.filter = "tree:0"
+	c.fetchRefs(agents + "topic")
+	w.reconnect(w.Packs, index.NewMemory())
+	c.fill(w.treeOf(tip))
 }
 
 // readsToMiss asks for an id that does not exist, and returns how many reads of packs that took.
@@ -98,142 +111,30 @@ func (w *world) readsToMiss() int {
 	return w.Packs.Counts().Reads - before
 }
 
-func TestASecondExhaustiveSearchReadsOnlyWhatTheLinesHaveGained(t *testing.T) {
-	const branches, packs = 60, 6
+func TestACommitIsFoundThoughItsPushCouldWriteNoHint(t *testing.T) {
 	w := newWorld(t, 0)
-	base := w.edit(trunk, "README", 0)
-	for i := range branches {
-		w.commit(fmt.Sprint(agents, i), pushtest.Files{"file": fmt.Sprint(i)}, base)
-		for version := range packs - 1 {
-			w.edit(fmt.Sprint(agents, i), "file", version)
-		}
-	}
-	w.reconnect(w.Packs, w.Index)
-	first := w.readsToMiss()
-	for i := range branches {
-		w.edit(fmt.Sprint(agents, i), "file", "later")
-	}
-	if again := w.readsToMiss(); again > 2*first/packs {
-		t.Errorf("the first search made %d reads, and one after a push to each branch made %d", first, again)
-	}
-}
-
-func TestARequestReadsAheadNoLineThatItLeavesToASharedSearch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const branches, freeLines = 300, 128
-		w := newWorld(t, 0)
-		base := w.edit(trunk, "README", 0)
-		for i := range branches {
-			w.commit(fmt.Sprint("refs/heads/b", i), pushtest.Files{"file": fmt.Sprint(i)}, base)
-		}
-		w.reconnect(w.Packs, w.Index)
-		release := fetch.HoldSharedSearches(w.fetcher)
-		before := w.Packs.Counts().Reads
-		var request sync.WaitGroup
-		request.Go(func() { w.readsToMiss() })
-		synctest.Wait()
-		if reads := w.Packs.Counts().Reads - before; reads > freeLines+2 {
-			t.Errorf("it made %d reads before it waited", reads)
-		}
-		before = w.Packs.Counts().Reads
-		request.Go(func() { w.readsToMiss() })
-		synctest.Wait()
-		if reads := w.Packs.Counts().Reads - before; reads > 2 {
-			t.Errorf("the next made %d reads, though it knew that a shared search was to come", reads)
-		}
-		release()
-		request.Wait()
-		time.Sleep(time.Hour) // The shared search has its rest.
-	})
-}
-
-func TestASharedSearchPassesOverFilteredLinesWhereverTheyLeaveTrunk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const branches = 60
-		w := newWorld(t, 0)
-		for i := range branches {
-			w.commit(fmt.Sprintf("%s%02d", agents, i), pushtest.Files{"file": fmt.Sprint(i)}, w.edit(trunk, "README", i))
-		}
-		w.compact(trunk)
-		w.reconnect(w.Packs, w.Index)
-		w.readsToMiss()
-		time.AfterFunc(time.Second, fetch.HoldSharedSearches(w.fetcher))
-		if reads := w.readsToMiss(); reads > branches/4 {
-			t.Errorf("it made %d reads", reads)
-		}
-		time.Sleep(time.Hour) // The shared search has its rest.
-	})
-}
-
-// insist asks for some objects for as long as it is told that the search will go further.
-func (w *world) insist(wants ...object.ID) (tries int, err error) {
-	for tries = 1; tries < 20; tries++ {
-		_, err = w.ask(&protocol.FetchRequest{Wants: wants, Done: true})
-		if err == nil || !strings.Contains(err.Error(), "try again to search further") {
-			break
-		}
-	}
-	return tries, err
-}
-
-func TestAnExhaustiveSearchThatIsCutShortSaysSoAndTheNextGoesOn(t *testing.T) {
-	fetch.SetMaxScannedKeys(t, 10)
-	w := newWorld(t, 0)
-	base := w.edit(trunk, "README", 0)
-	var tips []object.ID
-	for i := range 30 {
-		tips = append(tips, w.commit(fmt.Sprintf("%s%02d", agents, i), pushtest.Files{"file": fmt.Sprint(i)}, base))
-	}
-	w.push(agents+"00", object.ID{})
-	w.reconnect(w.Packs, index.NewMemory())
-	// One is found at the first try, one at the second, and the one in a hold at the fourth.
-	if tries, err := w.insist(tips[5], tips[15], tips[0]); tries != 4 || err != nil {
-		t.Errorf("try %d ended with %v", tries, err)
-	}
-	for range 2 {
-		if tries, err := w.insist(object.ID{1}); tries != 4 || !strings.Contains(fmt.Sprint(err), "was not found") {
-			t.Errorf("try %d for what does not exist ended with %v", tries, err)
-		}
-	}
-}
-
-// The index is asked for only so many ids that it lacks, so it does not find again all that an earlier try found.
-func TestAnExhaustiveSearchForHundredsOfBlobsGoesOnFromWhereItStopped(t *testing.T) {
-	w := newWorld(t, 0)
-	base := w.edit(trunk, "README", 0)
+	tip := w.edit(trunk, "README", 0)
 	w.crowd()
-	var wants []object.ID
-	for _, ref := range []string{"z", "a"} {
-		files := pushtest.Files{}
-		for i := range 300 {
-			files[fmt.Sprint(i)] = fmt.Sprint(ref, i)
-			wants = append(wants, w.author.Add(object.TypeBlob, fmt.Append(nil, ref, i)))
+	w.readsToMiss()
+	cutOff := w.Gateway(w.Refs, w.Packs)
+	cutOff.Store.Index = &writesOf{Store: w.Index, full: true}
+	for i, commits := range []int{1, 1, 3} {
+		var wants []object.ID
+		old := tip
+		for k := range commits {
+			tip = w.author.Commit(pushtest.Files{"file": fmt.Sprint(i, k)}, tip)
+			wants = append(wants, tip)
 		}
-		w.commit(agents+ref+"-files", files, base)
-	}
-	if tries, err := w.insist(wants...); tries != 3 || err != nil {
-		t.Errorf("try %d ended with %v", tries, err)
-	}
-}
-
-func TestNotOurRefIsNeverSaidOfWhatWasPushedBehindASearch(t *testing.T) {
-	w := newWorld(t, 0)
-	base := w.edit(trunk, "README", 0)
-	w.crowd()
-	blob := w.author.Add(object.TypeBlob, []byte("late"))
-	if _, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{blob}, Done: true}); err == nil {
-		t.Fatal("the blob was sent before it was pushed")
-	}
-	w.commit(agents+"0", pushtest.Files{"file": "late"}, base)
-	if _, err := w.insist(blob); strings.Contains(fmt.Sprint(err), "not our ref") {
-		t.Errorf("the client was told: %v", err)
-	}
-	if _, err := w.insist(blob); err != nil {
-		t.Errorf("the next search ended with %v", err)
+		cutOff.Push(agents+"late", tip, w.author.Pack(tip, old))
+		for _, id := range wants {
+			if _, found, err := w.Store.NewReader(w.Repo).LocateRoot(t.Context(), id); !found {
+				t.Errorf("a commit of push %d was not found (%v)", i, err)
+			}
+		}
 	}
 }
 
-// partlyDown is a ref store that cannot read the keys of one ref, or cannot list one kind of key.
+// partlyDown is a ref store that cannot read the keys of one ref, nor hear of its shard's feed, or else cannot list one kind of key.
 type partlyDown struct {
 	refstore.Store
 	ref  string
@@ -248,6 +149,13 @@ func (d partlyDown) Read(ctx context.Context, queries ...refstore.Query) []refst
 		}
 	}
 	return results
+}
+
+func (d partlyDown) AwaitConsumer(ctx context.Context, name string) error {
+	if d.ref != "" {
+		return refstore.ErrUnavailable
+	}
+	return d.Store.AwaitConsumer(ctx, name)
 }
 
 func (d partlyDown) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
@@ -291,147 +199,16 @@ func TestMadeUpIDsCostTheIndexABoundedNumberOfLookups(t *testing.T) {
 	}
 }
 
-func TestSearchesForWhatDoesNotExistAreShared(t *testing.T) {
+func TestOneCredentialCannotTakeEveryLongScan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 0)
-		base := w.commit(trunk, pushtest.Files{"README": "0"})
-		hidden := w.commit(agents+"1", pushtest.Files{"secret": "not in the index"}, base)
-		blob, _ := object.Hash(object.TypeBlob, []byte("not in the index"))
-		w.fetcher = fetch.New(w.Gateway(slowLists{w.Refs}, w.Packs).Store, fetch.Config{})
-		before := w.Refs.Counts().Lists
-		var all sync.WaitGroup
-		for i := range 100 {
-			all.Go(func() {
-				time.Sleep(time.Duration(i) * time.Millisecond)
-				request := w.request(&protocol.FetchRequest{Wants: []object.ID{{1, byte(i)}}, Done: true})
-				request.Listed = nil
-				if i == 50 {
-					request.Args.Wants = []object.ID{blob}
-				}
-				_, err := w.fetcher.ServeV2(t.Context(), io.Discard, request)
-				if refused := strings.Contains(fmt.Sprint(err), "not our ref"); i == 50 && err != nil || i != 50 && !refused {
-					t.Errorf("request %d, beside %s: %v", i, hidden, err)
-				}
-			})
-		}
-		all.Wait()
-		if lists := w.Refs.Counts().Lists - before; lists > 8 {
-			t.Errorf("100 searches made %d listings", lists)
-		}
-		time.Sleep(time.Minute) // The last shared search has its rest.
-	})
-}
-
-func TestASharedSearchRunsToItsEndHoweverSlowItIs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const requests = 20
-		w := newWorld(t, 0)
-		w.edit(trunk, "README", 0)
-		w.fetcher = fetch.New(w.Gateway(stalledLists{w.Refs}, w.Packs).Store, fetch.Config{})
-		var all sync.WaitGroup
-		for i := range requests {
-			all.Go(func() {
-				time.Sleep(time.Duration(i) * time.Millisecond)
-				request := w.request(&protocol.FetchRequest{Wants: []object.ID{{1, byte(i)}}, Done: true})
-				request.Listed = nil
-				if _, err := w.fetcher.ServeV2(t.Context(), io.Discard, request); !strings.Contains(fmt.Sprint(err), "not our ref") {
-					t.Errorf("request %d: %v", i, err)
-				}
-			})
-		}
-		all.Wait()
-		time.Sleep(time.Hour) // The shared search has its rest.
-	})
-}
-
-func TestAFullSharedSearchReadsNoLineThatHasAFilter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const branches, requests = 100, 131
 		w := newWorld(t, 0)
 		base := w.edit(trunk, "README", 0)
-		for i := range branches {
-			w.commit(fmt.Sprint(agents, i), pushtest.Files{"file": fmt.Sprint(i)}, base)
+		for i := range 200 {
+			w.Push(fmt.Sprint(agents, i), base, w.author.PackOf())
 		}
-		w.fetcher = fetch.New(w.Gateway(stalledLists{w.Refs}, w.Packs).Store, fetch.Config{})
-		ask := func(wants ...object.ID) {
-			request := w.request(&protocol.FetchRequest{Wants: wants, Done: true})
-			request.Listed = nil
-			if _, err := w.fetcher.ServeV2(t.Context(), io.Discard, request); !strings.Contains(fmt.Sprint(err), "not our ref") {
-				t.Errorf("the client was told: %v", err)
-			}
-		}
-		ask(object.ID{1})
-		// The first searches alone, and the second has a shared search to itself. The last takes the next past its bound.
-		var all sync.WaitGroup
-		for i := range requests {
-			wants := []object.ID{{2, byte(i)}, {3, byte(i)}}
-			all.Go(func() { ask(wants[:min(max(i-1, 1), 2)]...) })
-			synctest.Wait()
-		}
-		before := w.Refs.Counts().Keys
-		all.Wait()
-		if keys := w.Refs.Counts().Keys - before; keys >= branches {
-			t.Errorf("the searches read %d records", keys)
-		}
-		time.Sleep(time.Hour) // The shared search has its rest.
-	})
-}
-
-// Each read takes a second of the bubble's clock, so a wait is a count of the reads that were made in turn.
-func TestASharedSearchReadsSideBySideAndTellsAtOnceOfWhatItFinds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const branches = 96
-		w := newWorld(t, 0)
-		base := w.edit(trunk, "README", 0)
-		var lastTip object.ID
-		for i := range branches {
-			lastTip = w.commit(fmt.Sprintf("%s%03d", agents, i), pushtest.Files{"file": fmt.Sprint(i)}, base)
-		}
-		fetch.SetRecordsPerRead(t, 1)
-		gateway := w.Gateway(slowReads{w.Refs}, w.Packs)
-		gateway.Store.Index = index.NewMemory()
-		w.fetcher = fetch.New(gateway.Store, fetch.Config{})
-		release := fetch.HoldSharedSearches(w.fetcher)
-		var all sync.WaitGroup
-		var began time.Time
-		var readsInTurn [2]int
-		for i, want := range []object.ID{{1}, lastTip} {
-			all.Go(func() {
-				request := w.request(&protocol.FetchRequest{Wants: []object.ID{want}, Done: true})
-				request.Listed = nil
-				_, err := w.fetcher.ServeV2(t.Context(), io.Discard, request)
-				if refused := strings.Contains(fmt.Sprint(err), "not our ref"); want == lastTip && err != nil || want != lastTip && !refused {
-					t.Errorf("request %d: %v", i, err)
-				}
-				readsInTurn[i] = int(time.Since(began) / time.Second)
-			})
-		}
-		time.Sleep(time.Minute) // Both are waiting for the same search.
-		began = time.Now()
-		release()
-		all.Wait()
-		if absent, tip := readsInTurn[0], readsInTurn[1]; absent > branches/2 || tip > branches/12 {
-			t.Errorf("an absent id waited for %d reads in turn, and an unlisted tip for %d", absent, tip)
-		}
-		time.Sleep(time.Hour) // The shared search has its rest.
-	})
-}
-
-type slowReads struct{ refstore.Store }
-
-func (s slowReads) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
-	time.Sleep(time.Second)
-	return s.Store.Read(ctx, queries...)
-}
-
-// A search for over four ids is not shared, and so needs a permit for as long as it takes.
-func TestOneCredentialCannotTakeEveryExhaustiveSearch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 0)
-		w.edit(trunk, "README", 0)
 		w.fetcher = fetch.New(w.Gateway(stalledLists{w.Refs}, w.Packs).Store, fetch.Config{})
 		ask := func(who admit.Caller) error {
-			request := w.request(&protocol.FetchRequest{Wants: []object.ID{{1}, {2}, {3}, {4}, {5}}, Done: true})
+			request := w.request(&protocol.FetchRequest{Wants: []object.ID{{1}}, Filter: "blob:none", Done: true})
 			request.Listed, request.Caller = nil, who
 			_, err := w.fetcher.ServeV2(t.Context(), io.Discard, request)
 			return err
@@ -476,29 +253,6 @@ func (s stalledLists) List(ctx context.Context, r refstore.Range) iter.Seq2[refs
 	return s.Store.List(ctx, r)
 }
 
-func TestAClosingNodeEndsItsSearchesOfTheWholeRepository(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w, closing := newWorld(t, 0), make(chan struct{})
-		base := w.commit(trunk, pushtest.Files{"README": "0"})
-		w.commit(agents+"1", pushtest.Files{"README": "1"}, base)
-		w.fetcher = fetch.New(w.Gateway(slowLists{w.Refs}, w.Packs).Store, fetch.Config{Closing: closing})
-		time.AfterFunc(50*time.Millisecond, func() { close(closing) })
-		var all sync.WaitGroup
-		for i := range 3 { // The first searches, and the others wait for a shared search.
-			all.Go(func() {
-				time.Sleep(time.Duration(i) * time.Millisecond)
-				request := w.request(&protocol.FetchRequest{Wants: []object.ID{{1, byte(i)}}, Done: true})
-				request.Listed = nil
-				if _, err := w.fetcher.ServeV2(t.Context(), io.Discard, request); !errors.Is(err, admit.ErrOverloaded) {
-					t.Errorf("request %d: %v", i, err)
-				}
-			})
-		}
-		all.Wait()
-		time.Sleep(time.Minute) // The last shared search has its rest.
-	})
-}
-
 func TestAClosingNodeEndsALongSearchOfTheSharedLines(t *testing.T) {
 	const lines, freeLines = 200, 128
 	w, closing := newWorld(t, 0), make(chan struct{})
@@ -514,11 +268,4 @@ func TestAClosingNodeEndsALongSearchOfTheSharedLines(t *testing.T) {
 	if reads := w.Packs.Counts().Reads - before; !strings.Contains(fmt.Sprint(err), "is stopping") || reads > freeLines+8 {
 		t.Errorf("after %d reads the client was told: %v", reads, err)
 	}
-}
-
-type slowLists struct{ refstore.Store }
-
-func (s slowLists) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
-	time.Sleep(100 * time.Millisecond)
-	return s.Store.List(ctx, r)
 }

@@ -193,8 +193,7 @@ func peel(ctx context.Context, root objectdb.Root) (objectdb.Root, error) {
 	return root, nil
 }
 
-// shallowRoots finds the commits of the client's boundary that may move. Any other stays as it is, which
-// is never wrong, so this search has no last resort.
+// shallowRoots finds the commits of the client's boundary that may move. Any other stays as it is.
 func (s *session) shallowRoots(
 	ctx context.Context, mayMove func(objectdb.Root) (bool, error),
 ) (roots []objectdb.Root, err error) {
@@ -210,8 +209,11 @@ func (s *session) shallowRoots(
 		return moves, err
 	})
 	search.pastGivenUp = true // No boundary there could move, and the wanted lines report their own losses.
-	err = search.run(ctx, search.onWantedLines, search.onTrunk, search.inIndex, search.onLatestTrunk,
-		search.amongTips, search.onSharedLines, search.onListedLines)
+	defer search.close()
+	err = search.run(ctx, search.onWantedLines, search.onTrunk, search.locate(maxIndexMisses))
+	if err == nil && len(search.missing) > maxIndexMisses {
+		err = search.run(ctx, search.onLatestTrunk, search.onListedLines)
+	}
 	if err == nil && len(search.missing) > 0 && search.failure != nil {
 		err = search.unanswered()
 	}

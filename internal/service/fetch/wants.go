@@ -55,22 +55,33 @@ func (s *session) resolveWants(ctx context.Context) error {
 	search := s.newSearch(s.Args.Wants, func(w want) (bool, error) { return true, s.addWant(ctx, w) })
 	defer search.close()
 	search.content = true
-	if err := search.run(ctx, search.stepsForWants()...); err != nil || len(search.missing) == 0 {
+	if err := search.run(ctx, search.likelySteps()...); err != nil || len(search.missing) == 0 {
 		return err
 	}
-	return search.exhaustively(ctx)
+	err := search.run(ctx, search.onNotedRefs, search.onListedLines, search.locate(1), search.onAllOfFewRefs)
+	if err != nil || len(search.missing) == 0 {
+		return err
+	}
+	if search.failure != nil {
+		return search.unanswered()
+	}
+	message := "not our ref %s: no branch or tag of this repository holds such a commit"
+	if s.Args.Filter != "" {
+		message += ", and none that your URL lists holds such a tree or file"
+	}
+	return &Refusal{Message: fmt.Sprintf(message, search.remaining()[0]), notOurRef: true}
 }
 
-// stepsForWants orders the steps by what the request looks like. Any order gives the same answer.
-func (s *search) stepsForWants() []step {
+// likelySteps orders the first steps by what the request looks like. Any order gives the same answer.
+func (s *search) likelySteps() []step {
 	switch {
-	case len(s.missing) <= fewIDs && s.Args.Filter == "": // most likely tips, which must not wait behind a shared search
-		return []step{s.onNamedRefs, s.onTrunk, s.inIndex, s.onLatestTrunk, s.amongTips, s.onSharedLines, s.onNotedRefs, s.onListedLines}
+	case len(s.missing) <= fewIDs && s.Args.Filter == "": // most likely tips
+		return []step{s.onNamedRefs, s.onTrunk, s.inIndex, s.onLatestTrunk, s.amongTips, s.onSharedLines}
 	case len(s.missing) <= fewIDs:
-		return []step{s.onNamedRefs, s.onTrunk, s.inIndex, s.onLatestTrunk, s.onSharedLines, s.amongTips, s.onNotedRefs, s.onListedLines}
+		return []step{s.onNamedRefs, s.onTrunk, s.inIndex, s.onLatestTrunk, s.onSharedLines, s.amongTips}
 	case s.Args.Filter != "" && len(s.Args.Haves) == 0: // most likely the files of a checkout
-		return []step{s.onTrunk, s.onLatestTrunk, s.amongTips, s.onSharedLines, s.inIndex, s.onNotedRefs, s.onListedLines}
+		return []step{s.onTrunk, s.onLatestTrunk, s.amongTips, s.onSharedLines, s.inIndex}
 	default:
-		return []step{s.onNamedRefs, s.amongTips, s.onTrunk, s.onLatestTrunk, s.inIndex, s.onSharedLines, s.onNotedRefs, s.onListedLines}
+		return []step{s.onNamedRefs, s.amongTips, s.onTrunk, s.onLatestTrunk, s.inIndex, s.onSharedLines}
 	}
 }

@@ -32,7 +32,7 @@ type build struct {
 
 func (b *build) close() {
 	if b.indexed != nil {
-		_ = b.indexed() // The commit has waited, if it mattered.
+		_ = b.indexed() // So the next request can find the commits even if their shard is then down.
 	}
 	if b.PendingPack != nil {
 		b.PendingPack.Close()
@@ -124,9 +124,6 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 	watch.lap(stageCheck)
 
 	if err := p.chargeQuota(out.Size()); err != nil {
-		return err
-	}
-	if err := b.PendingPack.Begin(); err != nil { // Its index entries have its name.
 		return err
 	}
 	if !p.forwarded { // The gateway must see the index written, so the gateway writes it.

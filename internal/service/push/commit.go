@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/reflog"
@@ -15,8 +14,7 @@ import (
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-// commit swaps the ref's record, which is the commit point (I3). The commits go into the index first,
-// since that is how they are found by id, and the gateway may not outlive its swap.
+// commit swaps the ref's record, which is the commit point (I3).
 func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	watch := startWatch()
 	if p.MayCreate != nil && !u.current.Exists() && !u.New.IsZero() {
@@ -28,9 +26,6 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	}
 	if b.indexed == nil {
 		b.indexed = p.startIndexing(ctx, u, b)
-	}
-	if err := b.indexed(); err != nil {
-		return err
 	}
 	if u.claimed != nil {
 		u.claimed()
@@ -76,20 +71,15 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	return nil
 }
 
-// startIndexing begins to write the index entries of a build's roots, forks and landings, and returns the function that
-// waits for them.
+// startIndexing begins to write hints of where a build's roots are, and returns the function that waits for them. They go
+// beside the swap. If they fail, a search by id waits for the indexer.
 func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait func() error) {
-	var entries []index.Entry
-	if len(b.roots) > 0 && u.Ref != p.Repo.Trunk {
-		now, writtenWith := clock.Now(), objectdb.WrittenWith(b.PendingPack.Location().Name)
-		for _, id := range b.roots {
-			entry := objectdb.RootEntry(p.Repo.ID, id, b.Line.Name, now)
-			entry.Value = writtenWith
-			entries = append(entries, entry)
-		}
-	}
-	if len(entries) == 0 {
+	if len(b.roots) == 0 || u.Ref == p.Repo.Trunk {
 		return func() error { return nil }
+	}
+	entries := make([]index.Entry, len(b.roots))
+	for i, id := range b.roots {
+		entries[i] = objectdb.RootHint(p.Repo.ID, id, b.Line.Name)
 	}
 	put := p.PutIndex
 	if put == nil {

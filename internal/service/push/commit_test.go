@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/service/push"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -144,19 +144,21 @@ func TestAPushWhoseReplyIsLostDoesNotApplyAgainOnceForcesRestoreItsOldTip(t *tes
 	})
 }
 
-func TestNoRefMovesWithoutItsIndexEntry(t *testing.T) {
+type unwritable struct{ index.Store }
+
+func (unwritable) Put(context.Context, ...index.Entry) error { return index.ErrUnavailable }
+
+func TestAPushThatCanWriteNoHintLandsAndItsCommitCanBeLocated(t *testing.T) {
 	optimistically(t, func(t *testing.T, c *Cluster, git *Client, _ object.ID, through func(refstore.Store) *Cluster) {
 		gateway := through(c.Refs)
 		gateway.Store.Index = unwritable{c.Index}
 		tries := 0
-		untilEarly(t, gateway, git, func(tip object.ID, pack []byte, err error) bool {
-			_, refused := errors.AsType[*push.Refusal](err)
-			if moved := c.Record(topic).Tip == tip; err == nil || refused || moved || errors.Is(err, refstore.ErrUnknown) {
-				t.Fatalf("with no index the push gave %v, and moved=%v", err, moved)
+		untilEarly(t, gateway, git, func(tip object.ID, _ []byte, err error) bool {
+			if err != nil || c.Record(topic).Tip != tip {
+				t.Fatalf("with no index the push gave %v", err)
 			}
-			c.Push(topic, tip, pack)
-			if _, found, err := c.Store.NewReader(c.Repo).Discover(t.Context(), tip); !found {
-				t.Errorf("the repeat was acknowledged, and its commit is not in the index (%v)", err)
+			if _, found, err := c.Store.NewReader(c.Repo).LocateRoot(t.Context(), tip); !found {
+				t.Errorf("the push was acknowledged, and its commit was not found (%v)", err)
 			}
 			tries++
 			return tries == 10

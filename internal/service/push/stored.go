@@ -32,7 +32,7 @@ type stored struct {
 	trunkLine line.ID
 
 	// These say which further lines have been taken in.
-	hasTrunks, hasParents, widened, hasFormerLines bool
+	hasParents, widened, hasFormerLines bool
 	// fixed keeps findEntry to the lines at hand.
 	fixed bool
 	// failure is why some line could not be opened. It matters only if something is missing.
@@ -233,31 +233,6 @@ func (s *stored) addParents(ctx context.Context) bool {
 	return true
 }
 
-// addTrunks takes in trunk as it is now, and the lines that it has left. Their roots are not in the index, and they may
-// have dropped out of the most recent shared lines. It reports false if it did so before.
-func (s *stored) addTrunks(ctx context.Context) bool {
-	if s.hasTrunks || s.isStranded(ctx) {
-		return false
-	}
-	s.hasTrunks = true
-	repo := s.push.Repo
-	trunk, err := s.reader.RefDB.Read(ctx, repo.ID, repo.Trunk)
-	if err == nil && trunk.Exists() {
-		err = s.add(ctx, trunk.Line)
-	}
-	s.note(err)
-	if s.isStranded(ctx) {
-		return true
-	}
-	names, err := s.reader.RefDB.SharedNames(ctx, repo.ID)
-	s.note(err)
-	names = slices.DeleteFunc(names, func(name line.Name) bool { return name.Ref != repo.Trunk })
-	records, errs := s.reader.RefDB.Lines(ctx, repo.ID, names)
-	s.note(errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, refdb.ErrNoLine) })...))
-	s.addAll(ctx, records)
-	return true
-}
-
 // rootIn is FindRoot for some of the lines at hand. It prefers a copy that rests on no lost pack, since a line that a
 // salvage has left keeps its gaps.
 func (s *stored) rootIn(ctx context.Context, scope objectdb.Scope, id object.ID) (objectdb.Root, bool, error) {
@@ -290,15 +265,19 @@ func (s *stored) restsOnLoss(ctx context.Context, root objectdb.Root) bool {
 	return s.damaged && root.RestsOnLoss(ctx)
 }
 
-// findRoot looks for a commit or tag: on the lines at hand, then where the index says, then on trunk's lines, and only
-// then widely, which costs more with more branches (I7). It looks on past a copy that rests on a lost pack, unless that is
+// findRoot looks for a commit or tag: on the lines at hand, then by objectdb's search, and last on the lines nearby, which may
+// make up for a store that is silent. It looks on past a copy that rests on a lost pack, unless that is
 // to be salvaged, or is on the ref's own line or trunk's.
 func (s *stored) findRoot(ctx context.Context, id object.ID) (objectdb.Root, bool, error) {
-	discover := func(ctx context.Context) bool {
+	locate := func(ctx context.Context) bool {
 		if s.isStranded(ctx) {
 			return false
 		}
-		root, found, err := s.reader.Discover(ctx, id)
+		search := s.reader.LocateRoot
+		if errors.Is(s.failure, refstore.ErrUnavailable) { // Each proof would take as long to fail.
+			search = s.reader.Discover
+		}
+		root, found, err := search(ctx, id)
 		if found {
 			err = s.add(ctx, root.Line.Line)
 		}
@@ -306,7 +285,7 @@ func (s *stored) findRoot(ctx context.Context, id object.ID) (objectdb.Root, boo
 		return found && err == nil
 	}
 	root, found, err := s.rootIn(ctx, s.scope, id)
-	for _, addMore := range []func(context.Context) bool{discover, s.addTrunks, s.widen} {
+	for _, addMore := range []func(context.Context) bool{locate, s.widen} {
 		if err != nil || found && (s.push.salvaging || !s.restsOnLoss(ctx, root) || s.isOwnOrTrunk(root.Line.ID)) {
 			break
 		}

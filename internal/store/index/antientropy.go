@@ -135,6 +135,9 @@ func (s *Server) startOver() bool {
 	s.ready.Store(false)
 	s.table.noteReady(false)
 	s.table.forgetDigests()
+	if err := s.table.dropWitnesses(); err != nil {
+		slog.Warn("cannot note that the index has lost entries", "error", err)
+	}
 	s.missed.Store(true)
 	return true
 }

@@ -53,15 +53,11 @@ func (c cachedSet) all(yield func(Entry) bool) {
 // several times as many of those as of members, and the worst that comes of forgetting one is that a
 // late write hints its ref again, until the next listing discards it.
 func (c cachedSet) merge(kind Kind) cachedSet {
-	merged, now, room := make([]byte, 0, c.bytes()), clock.Earliest(), setRoom{}
-	for e := range c.all {
-		if e.Removed && (kind.tagged() || e.expired(now)) {
-			continue
+	merged, now := make([]byte, 0, c.bytes()), clock.Earliest()
+	for e := range bounded(kind, c.all) {
+		if forgotten := e.Removed && (kind.tagged() || e.expired(now)); !forgotten {
+			merged = appendEntries(merged, e)
 		}
-		if !room.take(kind, e) {
-			break
-		}
-		merged = appendEntries(merged, e)
 	}
 	return cachedSet{merged: merged}
 }

@@ -40,9 +40,12 @@ func (m *Memory) Put(_ context.Context, entries ...Entry) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counts.Puts += min(len(entries), 1)
-	for _, e := range entries {
+	for i, e := range entries {
 		e.Consistency = Quorum
-		m.sets[e.Key] = trim(e.Key.Kind, merge(append(m.sets[e.Key], e)))
+		m.sets[e.Key] = append(m.sets[e.Key], e)
+		if i+1 == len(entries) || entries[i+1].Key != e.Key {
+			m.sets[e.Key] = trim(e.Key.Kind, merge(m.sets[e.Key]))
+		}
 	}
 	return nil
 }

@@ -47,10 +47,9 @@ func (m *setMerger) Finish(includesBase bool) ([]byte, io.Closer, error) {
 		return nil, nil, wire.ErrMalformed
 	}
 	encoded := make([]byte, 0, m.set.bytes())
-	var room setRoom
-	for e := range m.set.all {
+	for e := range bounded(m.kind, m.set.all) {
 		// Until the whole set is in view, an expired entry may still be hiding an earlier one.
-		if room.take(m.kind, e) && !(includesBase && e.expired(now)) {
+		if !includesBase || !e.expired(now) {
 			encoded = appendEntries(encoded, e)
 		}
 	}

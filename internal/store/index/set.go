@@ -3,11 +3,12 @@ package index
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 )
 
-// These bound a set (I7). Removed members count, except among hints.
+// These bound a set (I7). Removed members count, except among hints and in a set of KindRoot.
 const (
 	MaxMembers  = 4096
 	MaxSetBytes = 8 << 20
@@ -18,8 +19,8 @@ const (
 	// maxCopies is the most in a set of KindShared, whose members are large. A set is one block to Pebble, which
 	// spends time in proportion to a damaged block's size on looking for the flipped bit: half a minute for 1.6 MB.
 	maxCopies = 512
-	// maxHintRemovals is how many a set of hints remembers. To forget one at worst brings back the name of a ref that is gone.
-	maxHintRemovals = 1024
+	// maxRemovals is how many those remember. To forget one at worst brings back the name of a ref that is gone.
+	maxRemovals = 1024
 )
 
 // latestFirst orders entries. It breaks every tie, so that all nodes agree on a winner.
@@ -69,20 +70,34 @@ func Apply(set []Entry, e Entry, limit int) []Entry {
 
 // trim keeps, in place, the latest entries of a set that fit its bounds.
 func trim(kind Kind, set []Entry) []Entry {
-	var room setRoom
-	return slices.DeleteFunc(set, func(e Entry) bool { return !room.take(kind, e) })
+	return slices.AppendSeq(set[:0], bounded(kind, slices.Values(set)))
 }
 
-// setRoom is how much of a set's bounds has been used, by its latest entries.
-type setRoom struct{ members, bytes, removals int }
+// Overflowed is the last member of a set of KindRoot that has had to drop one which was to last. It stays for good.
+const Overflowed = ""
 
-func (r *setRoom) take(kind Kind, e Entry) bool {
-	if e.Removed && kind.hintsRefs() {
-		r.removals++
-		return r.removals <= maxHintRemovals
+// bounded yields the latest entries of a set that fit its bounds.
+func bounded(kind Kind, set iter.Seq[Entry]) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		var members, bytes, removals int
+		for e := range set {
+			var fits bool
+			if e.Removed && (kind.hintsRefs() || kind == KindRoot) {
+				removals++
+				fits = removals <= maxRemovals
+			} else {
+				members, bytes = members+1, bytes+len(e.Member)+len(e.Value)
+				fits = members <= kind.maxMembers() && bytes <= MaxSetBytes
+			}
+			if isMissed := kind == KindRoot && e.TTL == 0 && !e.Removed; isMissed && !fits {
+				yield(Entry{Key: e.Key, Member: Overflowed, Stamp: time.Unix(0, 0)})
+				return
+			}
+			if fits && !yield(e) {
+				return
+			}
+		}
 	}
-	r.members, r.bytes = r.members+1, r.bytes+len(e.Member)+len(e.Value)
-	return r.members <= kind.maxMembers() && r.bytes <= MaxSetBytes
 }
 
 // live keeps, in place, the first members of a set that are alive.

@@ -5,9 +5,9 @@
 // each member, so copies agree in whatever order writes reach them. A key hashes to one of 4,096 partitions, and a
 // partition is kept by a few pack nodes, its owners. While an owner is down, a fallback replica takes its writes.
 //
-// The index decides no ref's tip. Most entries are hints, which can be rebuilt from records and packs. That is slow
-// for the entries of commits, on which a fetch by id relies.
-// So those are written to a quorum and read from one, and a node leaves the cluster only once it is drained.
+// The index decides no ref's tip. The entries of commits are derived from records and packs, and a reader can tell if any
+// have been lost (witness.go). To derive them again is slow, so they are written to a quorum and read from one, and a node
+// leaves the cluster only once it is drained.
 //
 // A Client writes (put.go) and reads (get.go). It batches what no one waits for (outbox.go), and sends a node again
 // what that node missed (handoff.go). A Server keeps one node's share (table.go), and compares it with the other
@@ -52,6 +52,8 @@ const (
 	KindListed Kind = 'z'
 	// KindReadLease maps a slot to the packs that slow fetches are reading.
 	KindReadLease Kind = 'r'
+	// KindWitness has a set in each partition, which shows that the partition has not been lost.
+	KindWitness Kind = 'w'
 )
 
 // tagged reports whether sets of this kind are placed by a hash tag, and read by GetTagged.

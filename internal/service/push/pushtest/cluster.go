@@ -47,7 +47,14 @@ func NewCluster(t testing.TB) *Cluster {
 		t:    t, grace: new(time.Duration), recovered: new(cluster.Epoch),
 	}
 	c.Refs.Labeler = owners.Labels
-	return c.Gateway(c.Refs, c.Packs)
+	c = c.Gateway(c.Refs, c.Packs)
+	c.RunIndexer()
+	return c
+}
+
+// RunIndexer has this gateway's Store do the indexer's work from now on.
+func (c *Cluster) RunIndexer() {
+	c.Refs.Consume(refstore.Consumer{Name: objectdb.Indexer, Take: c.Store.IndexRoots})
 }
 
 // Gateway returns the cluster as seen from a gateway with nothing cached, which reaches the records

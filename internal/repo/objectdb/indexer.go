@@ -1,0 +1,194 @@
+package objectdb
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+const (
+	// Indexer names the consumer of the shards' feed that derives the index's entries for roots. IndexRoots is its Take.
+	Indexer = "indexer"
+	// linesIndexedAtOnce bounds the packs that one shard's indexer has open.
+	linesIndexedAtOnce = 16
+
+	// A hint lasts for hintTTL, so none has to be removed if its push fails. It is stamped hintAge in the past, so that the
+	// indexer's entry takes its place whatever the clocks say.
+	hintTTL = time.Hour
+	hintAge = 20 * 365 * 24 * time.Hour
+)
+
+// RootEntry says that a line holds a root. Those of trunk's lines have none, as every search looks there.
+func RootEntry(repo cluster.RepoID, id object.ID, on line.Name, stamp time.Time) index.Entry {
+	return index.Entry{Key: rootKey(repo, id), Member: string(on.ID[:]) + on.Ref, Stamp: stamp}
+}
+
+// RootHint is the RootEntry that a push writes beside its swap, so that no one need wait for the indexer.
+func RootHint(repo cluster.RepoID, id object.ID, on line.Name) index.Entry {
+	hint := RootEntry(repo, id, on, clock.Now().Add(-hintAge))
+	hint.TTL = hintAge + hintTTL
+	return hint
+}
+
+func rootKey(repo cluster.RepoID, id object.ID) index.Key {
+	return index.Key{Kind: index.KindRoot, Repo: repo, Name: string(id[:])}
+}
+
+// growth is the part of a record's line after some position.
+type growth struct {
+	*refdb.Record
+	after line.Position
+	// justTip says that a push has added one root to the line that its ref had.
+	justTip bool
+}
+
+// IndexRoots returns once the index has, durably, an entry for each root that a batch has added to any line.
+func (s *Store) IndexRoots(ctx context.Context, b refstore.Batch) error {
+	grown, err := growthIn(b)
+	if err != nil {
+		return err
+	}
+	entries := index.Batch{Store: s.Index}
+	lines, indexing := panics.WithContext(ctx)
+	lines.SetLimit(linesIndexedAtOnce)
+	for _, g := range grown {
+		lines.Go(func() error { return s.indexGrowth(indexing, &entries, g) })
+	}
+	return cmp.Or(lines.Wait(), entries.Flush(ctx))
+}
+
+// growthIn returns what a batch adds to lines. One that only moves from its ref to a pin does not grow.
+func growthIn(b refstore.Batch) (grown []growth, _ error) {
+	indexed := map[line.ID]*refdb.Record{}
+	see := func(e refstore.Entry, isNew bool) error {
+		r, err := refdb.Decode(e)
+		if err != nil || r.Kind != refdb.Live && r.Kind != refdb.FormerLine {
+			return err
+		}
+		g := growth{Record: r}
+		if was := indexed[r.Line.ID]; was != nil && !mayHaveRegained(r.Line, was.Line) {
+			pushed := was.Exists() && r.Exists()
+			g.after, g.justTip = was.Line.Len(), pushed && r.Line.Len() == was.Line.Len()+1
+		}
+		if isNew && g.after < r.Line.Len() {
+			grown = append(grown, g)
+		}
+		indexed[r.Line.ID] = r
+		return nil
+	}
+	for _, c := range b.Changes {
+		if err := cmp.Or(see(c.Before, false), see(c.Entry, true)); err != nil {
+			return nil, err
+		}
+	}
+	for _, e := range b.Rescanned {
+		if err := see(e, true); err != nil {
+			return nil, err
+		}
+	}
+	return grown, nil
+}
+
+// mayHaveRegained reports whether a line may have roots that could not be read in an earlier state of it.
+func mayHaveRegained(l, earlier *line.Line) bool {
+	return l.Mends != earlier.Mends || earlier.FirstLost() != nil
+}
+
+// indexGrowth passes over a pack that is lost, which is read when its line is mended. One that has only been compacted away
+// is told from that by the line's present record.
+func (s *Store) indexGrowth(ctx context.Context, entries *index.Batch, g growth) error {
+	repo, err := s.RefDB.Repo(g.Key.Repo)
+	if repo == nil || g.Ref() == repo.Trunk {
+		return err
+	}
+	if g.justTip {
+		return entries.Add(ctx, RootEntry(repo.ID, g.Tip, g.Line.Name, g.Time))
+	}
+	for {
+		unreadable := false
+		for _, k := range g.Line.Packs {
+			if k.Last <= g.after {
+				continue
+			}
+			err := s.EachRoot(ctx, k.Location, g.after, func(root pack.Root) error {
+				return entries.Add(ctx, RootEntry(repo.ID, root.ID, g.Line.Name, g.Time))
+			})
+			if isUnreadable(err) || err != nil && k.Lost {
+				unreadable = true
+			} else if err != nil {
+				return fmt.Errorf("indexing %s: %w", g.Ref(), err)
+			}
+		}
+		if !unreadable {
+			return nil
+		}
+		now, err := s.RefDB.Line(ctx, repo.ID, g.Line.Name)
+		if errors.Is(err, refdb.ErrNoLine) {
+			return nil
+		} else if err != nil || now.Version == g.Version {
+			return err
+		}
+		g.Record = now
+	}
+}
+
+func isUnreadable(err error) bool {
+	return errors.Is(err, packstore.ErrGone) || packstore.NoCopy(err) || errors.Is(err, pack.ErrDamaged)
+}
+
+// EachRoot visits a pack's roots after some position, and leaves nothing in the cache.
+func (s *Store) EachRoot(ctx context.Context, at packstore.Location, after line.Position, visit func(pack.Root) error) error {
+	p, err := pack.Open(ctx, packstore.Uncached(s.Packs), at)
+	if err != nil {
+		return err
+	}
+	before, last := p.Positions()
+	for position := max(before, after) + 1; position <= last; position++ {
+		root, err := p.Root(ctx, position)
+		if err == nil {
+			err = visit(root)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Reindex has the indexer write every entry again, and returns the witness of that. Concurrent callers share one.
+func (s *Store) Reindex(ctx context.Context) (index.Witness, error) {
+	rescan := func(ctx context.Context) error { return s.RefDB.Feed().Rescan(ctx, Indexer) }
+	// Each of its calls has a timeout, and none is a request's to pay for or to cut short.
+	refilled := s.reindexing.DoChan("", func() (any, error) {
+		reindexings.Inc()
+		return index.Refill(context.Background(), s.Index, rescan)
+	})
+	select {
+	case result := <-refilled:
+		return result.Val.(index.Witness), result.Err
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+}
+
+// WitnessIndex calls Reindex for an index that seems never to have had a witness, so that no request has to wait for that.
+func (s *Store) WitnessIndex(ctx context.Context) error {
+	_, witnesses, err := index.GetWitnessed(ctx, s.Index, rootKey(0, object.ID{}))
+	if err == nil && len(witnesses) == 0 {
+		_, err = s.Reindex(ctx)
+	}
+	return err
+}

@@ -1,0 +1,186 @@
+package objectdb
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// quorumPause spaces the lookups that wait for a quorum of the index, which takes a moment after nodes have started.
+const quorumPause = 200 * time.Millisecond
+
+// ErrCrowdedOut means that the index has had to forget some of the lines that hold a commit.
+var ErrCrowdedOut = errors.New("so many branches have held it that it can no longer be found by its id; name one that has it")
+
+// A Search looks for objects by id. The Reader says which records to try, and the Search says what will do.
+type Search struct {
+	IDs []object.ID
+	// Lacks reports whether one of IDs is still to be found.
+	Lacks func(object.ID) bool
+	// Try looks on the lines of some records. Its error ends the search.
+	Try func(context.Context, []*refdb.Record) error
+	// Within, if not nil, names commits that may have an id as a tree or a blob. It must be safe for concurrent use.
+	Within func(context.Context, object.ID) ([]object.ID, error)
+}
+
+// Locate has a search try every line that holds any of its ids as a root, until it lacks none. So if Locate returns nil, no
+// line had what is still lacking when the Reader was made. If a store is silent, it fails instead.
+//
+// The index names those lines, but for trunk's. Its silence is proof only once the indexer has been awaited, and only in a
+// partition whose witness has stood since before that.
+func (r *Reader) Locate(ctx context.Context, s Search) error {
+	heard, err := r.lookUp(ctx, s)
+	if err != nil || s.done() {
+		return err
+	}
+	if errors.Is(heard.failure, refstore.ErrUnavailable) { // There will be no proof, and each step may take as long to fail.
+		return heard.failure
+	}
+	trunks, err := r.tryTrunks(ctx, s)
+	for began := time.Now(); err == nil && !s.done() && heard.inDoubt(s, r.settled); {
+		if errors.Is(heard.failure, index.ErrIncomplete) {
+			wait.For(ctx, quorumPause)
+		}
+		unsettled := r.settle(ctx, heard)
+		heard, err = r.lookUp(ctx, s) // Even so, the shards that did answer may have caught up.
+		if heard.failure = cmp.Or(unsettled, heard.failure); unsettled != nil || time.Since(began) > timeouts.IndexCall {
+			break
+		}
+	}
+	switch {
+	case err != nil || s.done():
+		return err
+	case heard.inDoubt(s, r.settled):
+		return cmp.Or(heard.failure, index.ErrIncomplete)
+	}
+	for _, a := range heard.answers {
+		if a.overflowed && s.Lacks(a.id) {
+			return fmt.Errorf("commit %s: %w", a.id, ErrCrowdedOut)
+		}
+	}
+	return cmp.Or(heard.failure, trunks)
+}
+
+// TryIndexed has a search try the lines that the index names now. What it then lacks may exist all the same.
+func (r *Reader) TryIndexed(ctx context.Context, s Search) error {
+	heard, err := r.lookUp(ctx, s)
+	if errors.Is(heard.failure, index.ErrIncomplete) {
+		return err
+	}
+	return cmp.Or(err, heard.failure)
+}
+
+func (s Search) done() bool { return !slices.ContainsFunc(s.IDs, s.Lacks) }
+
+// settle waits for the indexer, and notes the witnesses that stood before. A partition that has none is indexed again.
+func (r *Reader) settle(ctx context.Context, heard lookups) error {
+	var witnesses []index.Witness
+	lost := false
+	for _, a := range heard.answers {
+		if a.err != nil && !errors.Is(a.err, index.ErrIncomplete) {
+			return a.err
+		}
+		witnesses, lost = append(witnesses, a.witnesses...), lost || a.err == nil && len(a.witnesses) == 0
+	}
+	if lost {
+		witness, err := r.Reindex(ctx)
+		if err != nil {
+			return err
+		}
+		witnesses = append(witnesses, witness)
+	}
+	err := r.RefDB.Feed().AwaitConsumer(ctx, Indexer)
+	if err == nil {
+		slices.Sort(witnesses)
+		r.settled = append(r.settled, slices.Compact(witnesses)...)
+	}
+	return err
+}
+
+// tryTrunks has a search try the present and former lines of every ref that has been trunk. It returns why any could not be
+// read, and the search's own error. A line only ever moves from a ref to a pin, so the pins are read last.
+func (r *Reader) tryTrunks(ctx context.Context, s Search) (failure, _ error) {
+	for _, ref := range slices.Concat([]string{r.Repo.Trunk}, r.Repo.FormerTrunks) {
+		present, unread := r.RefDB.Read(ctx, r.Repo.ID, ref)
+		if unread != nil {
+			failure = unread
+			continue
+		}
+		if err := s.try(ctx, present); err != nil || s.done() {
+			return nil, err
+		}
+		var pins []*refdb.Record
+		for pin, unread := range r.RefDB.Pins(ctx, r.Repo.ID, ref) {
+			if unread != nil {
+				failure = unread
+			} else if pin.Kind == refdb.FormerLine {
+				pins = append(pins, pin)
+			}
+		}
+		if err := s.try(ctx, pins...); err != nil || s.done() {
+			return nil, err
+		}
+	}
+	return failure, nil
+}
+
+// try is Try for those of some records that are not nil, and have a line.
+func (s Search) try(ctx context.Context, records ...*refdb.Record) error {
+	records = slices.DeleteFunc(records, func(r *refdb.Record) bool { return r == nil || r.Line == nil })
+	if len(records) == 0 {
+		return nil
+	}
+	return s.Try(ctx, records)
+}
+
+// LocateRoot is Locate for one commit or tag.
+func (r *Reader) LocateRoot(ctx context.Context, id object.ID) (Root, bool, error) {
+	return r.searchForRoot(ctx, id, r.Locate)
+}
+
+// Discover is TryIndexed for one commit or tag.
+func (r *Reader) Discover(ctx context.Context, id object.ID) (Root, bool, error) {
+	return r.searchForRoot(ctx, id, r.TryIndexed)
+}
+
+// searchForRoot passes over any copy that is severed. One that rests on a lost pack is the last resort.
+func (r *Reader) searchForRoot(ctx context.Context, id object.ID, run func(context.Context, Search) error) (Root, bool, error) {
+	var best Root
+	var failure error
+	sound := false
+	err := run(ctx, Search{
+		IDs:   []object.ID{id},
+		Lacks: func(object.ID) bool { return !sound },
+		Try: func(ctx context.Context, records []*refdb.Record) error {
+			lines := make(Scope, len(records))
+			for i, record := range records {
+				lines[i] = r.Open(record.Line).Whole()
+			}
+			if len(lines) > 1 {
+				lines.OpenPacks(ctx)
+			}
+			for i := 0; i < len(lines) && !sound; i++ {
+				root, found, err := lines[i:i+1].FindRoot(ctx, id)
+				if found && !root.Line.lacks(ctx, root.Needs) {
+					best, sound = root, !root.RestsOnLoss(ctx)
+				}
+				failure = cmp.Or(err, failure)
+			}
+			return ctx.Err()
+		},
+	})
+	if best.Line != nil {
+		return best, true, nil
+	}
+	return Root{}, false, cmp.Or(failure, err)
+}

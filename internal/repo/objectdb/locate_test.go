@@ -1,0 +1,145 @@
+package objectdb_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+const topic = "refs/heads/topic"
+
+// site is a cluster in which pushes leave no hints.
+type site struct {
+	*pushtest.Cluster
+	t      *testing.T
+	pusher *pushtest.Cluster
+	git    *pushtest.Client
+	made   int
+}
+
+func newSite(t *testing.T) *site {
+	s := &site{Cluster: pushtest.NewCluster(t), t: t, git: pushtest.NewClient()}
+	s.pusher = s.Gateway(s.Refs, s.Packs)
+	s.pusher.Store.Index = index.NewMemory()
+	return s
+}
+
+// push starts a ref anew with two commits, and returns the one that is not its tip.
+func (s *site) push(ref string) object.ID {
+	s.made++
+	inner := s.git.Commit(pushtest.Files{"inner": fmt.Sprint(s.made)})
+	tip := s.git.Commit(pushtest.Files{"tip": "1"}, inner)
+	s.pusher.Push(ref, tip, s.git.Pack(tip))
+	return inner
+}
+
+func (s *site) expect(through *pushtest.Cluster, id object.ID, found bool, failure error) {
+	s.t.Helper()
+	if _, got, err := through.Store.NewReader(s.Repo).LocateRoot(s.t.Context(), id); got != found || !errors.Is(err, failure) {
+		s.t.Errorf("found: %t, and the error is %v", got, err)
+	}
+}
+
+// awaited is a ref store that does something else in place of each wait for a consumer.
+type awaited struct {
+	refstore.Store
+	await func() error
+}
+
+func (a awaited) AwaitConsumer(context.Context, string) error { return a.await() }
+
+func TestAMissIsNoProofWhileAShardIsSilent(t *testing.T) {
+	s := newSite(t)
+	id, silent := s.push(topic), s.Gateway(awaited{s.Refs, func() error { return refstore.ErrUnavailable }}, s.Packs)
+	s.expect(silent, id, false, refstore.ErrUnavailable)
+	s.expect(s.Cluster, object.ID{1}, false, nil)
+	s.expect(silent, id, true, nil)
+}
+
+func TestAMissIsNoProofIfTheIndexWasLostAndWitnessedAgainDuringTheWait(t *testing.T) {
+	s, waits := newSite(t), 0
+	id := s.push(topic)
+	var gateway *pushtest.Cluster
+	gateway = s.Gateway(awaited{s.Refs, func() error {
+		err := s.Refs.AwaitConsumer(t.Context(), objectdb.Indexer)
+		if waits++; waits == 1 {
+			s.Store.Index = index.NewMemory()
+			gateway.Store.Index = s.Store.Index
+			_, err = s.Store.Reindex(t.Context())
+		}
+		return err
+	}}, s.Packs)
+	s.expect(gateway, id, true, nil)
+}
+
+func TestTheIndexerFollowsAPackThatWasCompactedAway(t *testing.T) {
+	s := newSite(t)
+	id := s.push(topic)
+	r := s.Record(topic)
+	if _, err := s.Store.Compact(t.Context(), r.Line.Name, r.Line.Packs, s.Packs); err != nil {
+		t.Fatal(err)
+	}
+	s.Packs.Delete(t.Context(), r.Locations()...)
+	s.expect(s.Cluster, id, true, nil)
+}
+
+func TestALostPackDoesNotHoldUpTheIndexer(t *testing.T) {
+	s := newSite(t)
+	s.push("refs/heads/lost")
+	s.Packs.Delete(t.Context(), s.Record("refs/heads/lost").Locations()...)
+	s.expect(s.Cluster, s.push(topic), true, nil)
+}
+
+func TestWhatAnyTrunkHasHadIsLocated(t *testing.T) {
+	s := newSite(t)
+	forced, renamed := s.push(pushtest.Trunk), s.push(pushtest.Trunk)
+	s.expect(s.Cluster, object.ID{1}, false, nil)
+	s.Repo.RetireTrunk()
+	s.Repo.Trunk = topic
+	for _, id := range []object.ID{forced, renamed, s.push(topic)} {
+		s.expect(s.Cluster, id, true, nil)
+	}
+}
+
+func TestAHintExpiresAndTheIndexersEntryOutlivesOneFromAFastClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		id, refused := s.push(topic), object.ID{2}
+		s.expect(s.Cluster, id, true, nil)
+		time.Sleep(365 * 24 * time.Hour)
+		on := s.Record(topic).Line.Name
+		s.Index.Put(t.Context(), objectdb.RootHint(s.Repo.ID, id, on), objectdb.RootHint(s.Repo.ID, refused, on))
+		time.Sleep(2 * time.Hour)
+		s.expect(s.Cluster, id, true, nil)
+		if lines, _ := s.Store.NewReader(s.Repo).IndexedLines(t.Context(), refused); len(lines) > 0 {
+			t.Error("a hint has stayed")
+		}
+	})
+}
+
+func TestALineThatOthersHaveCrowdedOutOfTheIndexIsNotTakenForAbsent(t *testing.T) {
+	for others, failure := range map[int]error{index.MaxMembers - 2: nil, index.MaxMembers: objectdb.ErrCrowdedOut} {
+		s := newSite(t)
+		id := s.push(topic)
+		s.expect(s.Cluster, id, true, nil)
+		for _, removed := range []bool{false, true} {
+			entries := make([]index.Entry, others)
+			for i := range entries {
+				entries[i] = objectdb.RootEntry(s.Repo.ID, id, line.Name{Ref: fmt.Sprint("refs/heads/", i)}, time.Now().Add(time.Second))
+				entries[i].Removed = removed
+			}
+			s.Index.Put(t.Context(), entries...)
+		}
+		s.expect(s.Cluster, id, failure == nil, failure)
+	}
+}
