@@ -42,6 +42,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 
 - [small-fetches](small-fetches.md): A small fetch in two round trips.
 - [deepening](deepening.md): Which commits `--deepen` moves.
+- [feed](feed.md): Each shard's changes with durable cursors, and an index whose miss is proof.
 - [fetching-by-id](fetching-by-id.md): Serving what was listed, and finding a commit by its id.
 - [dropping-repeats](dropping-repeats.md): Sending each object once, without a set of every object.
 - [shallow-checkouts](shallow-checkouts.md): Serving shallow clones from a cache.

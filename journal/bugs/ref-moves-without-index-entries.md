@@ -7,9 +7,9 @@ restored.
 
 **Fix.** The entries are on a quorum before the swap, on every path. The code for an unknown outcome and for replays is gone.
 
-**Cost.** Up to one more round trip for a small push.
+**Cost.** Up to one more round trip for a small push. Since [the feed](../feed.md), the entries go beside the swap again, and the indexer makes up for any that fail.
 
 **Test.** `TestCommitsWhoseIndexEntriesWereNeverWrittenAreStillInTheRepository` in `internal/server/api`, and
-`TestNoRefMovesWithoutItsIndexEntry` in `internal/service/push`.
+`TestAPushThatCanWriteNoHintLandsAndItsCommitCanBeLocated` in `internal/service/push`.
 
 **Found by** the review of bd82da2.

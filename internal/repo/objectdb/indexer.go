@@ -114,8 +114,13 @@ func (s *Store) indexGrowth(ctx context.Context, entries *index.Batch, g growth)
 	if repo == nil || g.Ref() == repo.Trunk {
 		return err
 	}
+	add := func(root pack.Root) error {
+		entry := RootEntry(repo.ID, root.ID, g.Line.Name, g.Time)
+		entry.Consistency = index.Strict
+		return entries.Add(ctx, entry)
+	}
 	if g.justTip {
-		return entries.Add(ctx, RootEntry(repo.ID, g.Tip, g.Line.Name, g.Time))
+		return add(pack.Root{ID: g.Tip})
 	}
 	for {
 		unreadable := false
@@ -123,9 +128,7 @@ func (s *Store) indexGrowth(ctx context.Context, entries *index.Batch, g growth)
 			if k.Last <= g.after {
 				continue
 			}
-			err := s.EachRoot(ctx, k.Location, g.after, func(root pack.Root) error {
-				return entries.Add(ctx, RootEntry(repo.ID, root.ID, g.Line.Name, g.Time))
-			})
+			err := s.EachRoot(ctx, k.Location, g.after, add)
 			if isUnreadable(err) || err != nil && k.Lost {
 				unreadable = true
 			} else if err != nil {
@@ -168,27 +171,21 @@ func (s *Store) EachRoot(ctx context.Context, at packstore.Location, after line.
 	return nil
 }
 
-// Reindex has the indexer write every entry again, and returns the witness of that. Concurrent callers share one.
-func (s *Store) Reindex(ctx context.Context) (index.Witness, error) {
-	rescan := func(ctx context.Context) error { return s.RefDB.Feed().Rescan(ctx, Indexer) }
-	// Each of its calls has a timeout, and none is a request's to pay for or to cut short.
-	refilled := s.reindexing.DoChan("", func() (any, error) {
+// Reindex has the indexer write every entry again, and returns the witness of that. Concurrent callers share one. Each of its
+// calls has a timeout, and none is a request's to pay for or to cut short.
+func (s *Store) Reindex() (index.Witness, error) {
+	witness, err, _ := s.reindexing.Do("", func() (any, error) {
 		reindexings.Inc()
-		return index.Refill(context.Background(), s.Index, rescan)
+		return index.Refill(context.Background(), s.Index, func(ctx context.Context) error { return s.RefDB.Feed().Rescan(ctx, Indexer) })
 	})
-	select {
-	case result := <-refilled:
-		return result.Val.(index.Witness), result.Err
-	case <-ctx.Done():
-		return "", ctx.Err()
-	}
+	return witness.(index.Witness), err
 }
 
 // WitnessIndex calls Reindex for an index that seems never to have had a witness, so that no request has to wait for that.
 func (s *Store) WitnessIndex(ctx context.Context) error {
 	_, witnesses, err := index.GetWitnessed(ctx, s.Index, rootKey(0, object.ID{}))
 	if err == nil && len(witnesses) == 0 {
-		_, err = s.Reindex(ctx)
+		_, err = s.Reindex()
 	}
 	return err
 }

@@ -93,7 +93,7 @@ func (r *Reader) settle(ctx context.Context, heard lookups) error {
 		witnesses, lost = append(witnesses, a.witnesses...), lost || a.err == nil && len(a.witnesses) == 0
 	}
 	if lost {
-		witness, err := r.Reindex(ctx)
+		witness, err := r.Reindex()
 		if err != nil {
 			return err
 		}

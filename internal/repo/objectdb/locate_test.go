@@ -75,7 +75,7 @@ func TestAMissIsNoProofIfTheIndexWasLostAndWitnessedAgainDuringTheWait(t *testin
 		if waits++; waits == 1 {
 			s.Store.Index = index.NewMemory()
 			gateway.Store.Index = s.Store.Index
-			_, err = s.Store.Reindex(t.Context())
+			_, err = s.Store.Reindex()
 		}
 		return err
 	}}, s.Packs)

@@ -78,6 +78,9 @@ func (c *Client) newItem(p *placement, entry Entry) *item {
 	e := encodedSet{key: entry.Key.encode(), entries: appendEntries(make([]byte, 0, len(entry.Member)+len(entry.Value)+32), entry)}
 	s := partitionOf(e.key)
 	it := &item{consistency: entry.Consistency, untried: c.candidates(p, e.key)}
+	if entry.Consistency == Strict {
+		it.untried = putLast(p.owners(s), c.unhealthy)
+	}
 	it.encoded = putRequest{sets: []encodedSet{e}}.encode(len(e.key) + len(e.entries) + 8)
 	if entry.Consistency != Async {
 		it.needed, it.minZones = p.quorum(), p.minZones

@@ -31,7 +31,7 @@ func Refill(ctx context.Context, store Store, ask func(context.Context) error) (
 	put := func(half string) error {
 		entries := make([]Entry, partitions)
 		for on := range partition(partitions) {
-			entries[on] = Entry{Key: witnessKey(on), Member: half + witness, Stamp: clock.Now()}
+			entries[on] = Entry{Key: witnessKey(on), Member: half + witness, Stamp: clock.Now(), Consistency: Strict}
 		}
 		return store.Put(ctx, entries...)
 	}

@@ -68,3 +68,16 @@ func TestADamagedDiskVouchesForNothingThatNoOtherHas(t *testing.T) {
 		t.Errorf("it has the witnesses %q", got)
 	}
 }
+
+func TestNoFallbackReplicaStandsInForAStrictWrite(t *testing.T) {
+	c := start(t, "abcabc", 3)
+	for _, n := range ranked(c, key(0))[:2] {
+		n.Stop()
+	}
+	entry := index.Entry{Key: key(0), Member: "m", Stamp: origin}
+	put(t, client(c), entry)
+	entry.Consistency = index.Strict
+	if err := client(c).Put(t.Context(), entry); !errors.Is(err, index.ErrUnavailable) {
+		t.Errorf("with one owner left, the write ended in %v", err)
+	}
+}

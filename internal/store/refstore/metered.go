@@ -49,3 +49,11 @@ func charge(ctx context.Context, bytes int) error {
 	}
 	return nil
 }
+
+// AwaitConsumer implements Feed.
+func (m Metered) AwaitConsumer(ctx context.Context, name string) error {
+	if err := charge(ctx, scanWorkBytes); err != nil {
+		return err
+	}
+	return m.Store.AwaitConsumer(ctx, name)
+}

@@ -14,7 +14,7 @@ import (
 )
 
 // saysNoObject matches the answer that the repository does not have what was wanted.
-var saysNoObject = regexp.MustCompile(`not our ref|not in the index`)
+var saysNoObject = regexp.MustCompile(`not our ref|no longer be found by its id`)
 
 // read asks where a ref is. Zero means that there is no such ref.
 func (c client) read(ctx context.Context, ref string) (tip object.ID, ok bool) {
