@@ -44,6 +44,7 @@ removed the sweep of failed pushes' entries, whose removals could have beaten a 
 
 - A push makes the same calls, and no longer waits for the index before its swap. Each second in which a shard has changed, its leader sends one batch to the index and saves the cursor.
   It reads a pack only for a new line, or for a push of several commits.
+- Three idle nodes made no call for the feed or the index in a minute.
 - A mistyped id costs a call to each shard, which concurrent requests share, and opens at most 384 lines. It used to open up to 32,768.
 - A tree or a blob that only a pin or an unlisted private line holds, and that no partial clone has noted, is found only in a small repository.
 - A commit that over 4,096 lines hold at once loses its oldest entries. The set is marked, so if the others all go the answer is "name its branch", and not "not our ref".
