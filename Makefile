@@ -9,7 +9,7 @@ PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc 2>/dev/null || getconf _NPROCESSO
 SEED           ?= 1
 ONLY           ?= twenty-four nine five-replicas bucket three usual-limits trust-disks disasters-six disasters wear rot stories outages lying-bucket one-zone
 
-.PHONY: build test lint format long faults differential fuzz programs help
+.PHONY: build test lint format long faults promises differential fuzz programs help
 
 build: ## Build bin/coppice.
 	go build -o bin/coppice ./cmd/coppice
@@ -40,6 +40,11 @@ faults: $(ONLY:%=faults-%) ## Play every fault from SEED, in every configuration
 
 faults-%:
 	COPPICE_FAULT_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='EveryFault/^$*$$' ./test/faults
+
+promises: build ## Check the promises from outside, on three nodes and on six, from SEED. See test/promises.
+	$(PYTHON) test/promises/check --selftest
+	$(PYTHON) test/promises/check --binary bin/coppice --seed $(SEED)
+	$(PYTHON) test/promises/check --binary bin/coppice --seed $$(($(SEED) + 1)) --nodes 6 --tiny
 
 differential: ## Play long random games from SEED against Coppice and stock Git. See docs/faults.md.
 	COPPICE_DIFFERENTIAL_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='Games/$(if $(filter file,$(origin ONLY)),,$(ONLY))' ./test/differential

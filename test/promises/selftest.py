@@ -1,0 +1,132 @@
+"""Feeds the rules a small sound record, which must pass, and doctored copies of it, each of which a rule must reject."""
+import rules
+from rules import MAIN, ZERO
+
+X, LEAF, OWN = "refs/heads/x", "refs/heads/x/leaf", "refs/heads/agents/own"
+CANARY = "refs/heads/agents/" + rules.CANARY
+GUARDS = "pruned", "exact", "minted"
+EDIT, FLAG = ["file", ZERO, "blob"], ["flags/f", ZERO, "on"]
+
+
+def sound():
+    line = lambda op, t0, **facts: {"op": op, "t0": t0, "t1": t0 + 1, "node": "n0", "msg": ""} | facts
+    write = lambda t0, ref, old, new, result="ok", **more: line("write", t0, ref=ref, old=old, new=new, result=result, how="push", who="w:u") | more
+    log = lambda ref, *states: line("log", 99, ref=ref, final=True, entries=[[a, b, "w:u"] for a, b in zip((ZERO, *states), states)])
+    event = lambda ref, old, new: line("event", 0, watcher="w", ref=ref, old=old, new=new)
+    return {
+        "settings": line("settings", 0, grace=10, settle=5, ttl=4, faults=[]),
+        **{oid: line("commit", 0, id=oid, parents=list(parents)) for oid, *parents in ("a", "ba", "cb", "ra", "l", "o", "po")},
+        "create": write(0, X, ZERO, "a"), "unsure": write(2, X, "a", "b", "unknown"), "read a": line("read", 4, refs={X: "a"}),
+        "read b": line("read", 6, refs={X: "b"}), "stale": write(8, X, "a", "r", "stale"), "advance": write(10, X, "b", "c"),
+        "list": line("read", 12, refs={X: "c", MAIN: "t1"}, covers=["refs/"]), "delete": write(14, X, "c", ZERO, named=ZERO, named_old="c"),
+        "leaf": write(16, LEAF, ZERO, "l"), "read leaf": line("read", 18, refs={LEAF: "l"}),
+        "own": write(0, OWN, ZERO, "o", how="lease"), "more": write(2, OWN, "o", "p", how="restore", since=1, status=200, named="p", named_old="o"),
+        "mine": line("read", 4, refs={OWN: "p"}, owned=[OWN], only=[OWN], globbed=[OWN], pruned=[OWN], user="u", fetched={OWN: [3, 3.1]}),
+        "again": line("read", 6, refs={OWN: "p"}, user="u", fetched={OWN: [3, 3.9]}), "one": line("read", 12, refs={X: "c"}, exact=[X]),
+        **{f"not {name}": write(20, OWN, "p", ZERO, "refused", banned=name) for name in GUARDS},
+        **{f"may {name}": write(20, OWN, "o", ZERO, "stale", entitled=name) for name in GUARDS},
+        "by id": line("fetch", 40, ok=True, since=0, exists=True), "no id": line("fetch", 40, ok=False, since=0, exists=False, msg="not our ref"),
+        "backup": line("backup", 12, ok=True), "copy": line("copy", 12, refs={MAIN: "t1", X: "c", OWN: "p"}, covers=["refs/"], fsck=""),
+        "sees trunk": line("read", 6, refs={MAIN: "t1"}), "errand": line("errand", 42, ok=True),
+        **{f"look {t}": line("status", t, ready=True, leaders={"catalog": "n0"}, waiting=[], advised=[]) for t in (38, 44)},
+        "power cut": line("play", 50, kind="power-cut"), "wait": line("wait", 51, t1=60, nodes=["n1"]), "early": write(55, LEAF, "l", "l", "refused"),
+        "stuck": line("status", 55, ready=False, leaders={"catalog": None}, waiting=["catalog"], advised=["resume"]),
+        "resume": line("command", 60, what=["resume"], ok=True),
+        "shown": line("read", 12, how="advertisement", refs={X: "c", CANARY: "a"}, watched=[X, OWN]), "prune": write(12, CANARY, "a", ZERO, "refused"),
+        "stall": line("stall", 8.5, who="the proxy of n0", what="did not run"),
+        "land": write(2, "refs/for/main", ZERO, "change", op="land", edits=[EDIT, FLAG], risky=False, named="t1"),
+        "trunk": line("trunk", 99, history=[["t1", [EDIT, FLAG]]]), "log now": log(X, "a", "b", "c") | {"t0": 12, "t1": 13, "final": False, "limit": 9},
+        "log": log(X, "a", "b", "c", ZERO), "log leaf": log(LEAF, "l"), "log own": log(OWN, "o", "p"), "log main": log(MAIN, "t1"),
+        **{f"event {new}": event(ref, old, new) for ref, old, new in [
+            (X, ZERO, "a"), (X, "a", "b"), (X, "b", "c"), (X, "c", ZERO), (LEAF, ZERO, "l"), (OWN, ZERO, "o"), (OWN, "o", "p"), (MAIN, ZERO, "t1")]},
+        "fetch": line("fetch", 12, ok=True, since=12, depth=2, tip="c", has=["c", "b"]),
+        "final": line("final", 99, refs={MAIN: "t1", LEAF: "l", OWN: "p"}, fsck="", server={"ok": True}),
+        "revoked": write(20, X, ZERO, "r", "refused", banned="revoked"), "forbidden": write(22, X, ZERO, "r", "refused", banned="forbidden"),
+        "cut off": write(24, LEAF, "l", "l", "refused", node="n1"), "fault": line("fault", 1, t1=30, kind="isolate", nodes=["n1"]),
+        "planned": line("planned", 9, t1=12, nodes=["n1"]), "healed": line("healed", 30, ok=True, after="isolate"), "dropped": line("dropped", 99, given=False),
+        "process": line("process", 99, exit=None), "output": line("output", 99, panics=[], tokens=0)}
+
+
+DOCTORED = [  # The rule, what is wrong, the line, and what changes in it. None removes the line.
+    ("linearizable", "a stale push is acknowledged", "stale", {"result": "ok"}),
+    ("linearizable", "an acknowledged push is not seen", "list", {"refs": {X: "b"}}),
+    ("linearizable", "a listing is short", "list", {"refs": {}}),
+    ("linearizable", "a push that was refused took effect", "unsure", {"result": "refused"}),
+    ("linearizable", "a push is seen before it was sent", "unsure", {"t0": 7.5, "t1": 7.9}),
+    ("linearizable", "a push is called stale, and was not", "stale", {"old": "b"}),
+    ("linearizable", "a push is shown a ref that no one made", "shown", {"refs": {"refs/heads/ghost": "a"}}),
+    ("linearizable", "a push is shown an old tip beside a canary", "shown", {"refs": {X: "a", CANARY: "a"}}),
+    ("linearizable", "a fetch is shown a canary", "shown", {"how": "ls-remote"}),
+    ("pruned", "a canary is said to have been deleted", "prune", {"result": "ok"}),
+    ("create-only", "a lease on absence fast-forwards a branch", "more", {"how": "lease", "old": ZERO}),
+    *[(name, "a ref is left out", "mine", {"refs": {}}) for name in ("owned", "hinted", "globbed", "pruned")],
+    ("owned", "a stranger's ref is listed", "mine", {"only": []}),
+    ("hinted", "a ref that was shown leaves the listing", "again", {"refs": {}}),
+    ("pruned", "a push is shown neither a ref nor a canary", "shown", {"refs": {X: "c"}}),
+    ("pruned", "only another prefix has a canary", "shown", {"refs": {CANARY: "a"}}),
+    *[(name, "a write succeeds that must not", f"not {name}", {"result": "ok"}) for name in GUARDS],
+    *[(name, "a rightful write is refused", f"may {name}", {"result": "refused"}) for name in GUARDS],
+    ("exact", "another ref is shown", "one", {"refs": {X: "c", OWN: "p"}}),
+    ("linearizable", "the URL for a branch lacks it", "one", {"refs": {}}),
+    ("proof", "an old commit is unknown", "by id", {"ok": False, "msg": "not our ref"}),
+    ("proof", "a miss is no proof", "no id", {"msg": "it can no longer be found by its id"}),
+    ("restored", "a backup cannot be restored", "backup", {"ok": False}),
+    ("restored", "a copy lacks an object", "copy", {"fsck": "missing blob"}),
+    ("restored", "a copy lacks a ref", "copy", {"refs": {MAIN: "t1", X: "c"}}),
+    ("restored", "a copy has a tip from before its backup", "copy", {"refs": {MAIN: "t1", X: "b", OWN: "p"}}),
+    ("restored", "a copy lacks a landing", "copy", {"refs": {X: "c", OWN: "p"}}),
+    ("ordinary", "a step of someone's day fails", "errand", {"ok": False}),
+    ("ordinary", "a fetch is told to try again", "by id", {"ok": False, "msg": "try again"}),
+    ("waits", "a group resumes by itself", "early", {"result": "ok"}),
+    ("waits", "status advises a loss", "stuck", {"advised": ["resume", "recover"]}),
+    ("waits", "the command fails", "resume", {"ok": False}),
+    ("waits", "a group waits while a majority runs on", "look 44", {"waiting": ["catalog"]}),
+    ("reported", "the API reports an update that was not made", "delete", {"named_old": "b"}),
+    ("forward", "a reader goes back", "read a", {"t0": 8, "t1": 9}),
+    ("forward", "a landing is not seen", "list", {"refs": {X: "c"}}),
+    ("invisible", "a refused commit is fetched", "fetch", {"extra": ["r"]}),
+    ("closed", "a fetch has a broken link", "fetch", {"fsck": "missing blob"}),
+    ("closed", "a pack lacks what was wanted", "fetch", {"ok": False, "msg": "did not send all necessary objects"}),
+    ("closed", "a depth is wrong", "fetch", {"has": ["c"]}),
+    ("listed", "a listed tip is unknown", "fetch", {"ok": False, "msg": "not our ref"}),
+    ("saved", "the last mirror cannot be cloned", "final", {"refs": None}),
+    ("landed", "a change lands twice", "trunk", {"history": [["t0", [EDIT, FLAG]], ["t1", [EDIT]]]}),
+    ("landed", "a change loses a commit", "trunk", {"history": [["t1", [EDIT]]]}),
+    ("landed", "a refused change lands", "land", {"result": "refused"}),
+    ("landed", "trunk has an edit that no one made", "trunk", {"history": [["t1", [EDIT, FLAG, ["other", ZERO, "blob"]]]]}),
+    ("logged", "the log has a hole", "log", {"entries": [[ZERO, "a", "w:u"], ["b", "c", "w:u"], ["c", ZERO, "w:u"]]}),
+    ("logged", "the log names another pusher", "log leaf", {"entries": [[ZERO, "l", "other:u"]]}),
+    ("logged", "a read of the log is behind", "log now", {"entries": [[ZERO, "a", "w:u"]]}),
+    ("events", "an event is missed", "event b", None),
+    ("events", "an event comes twice", "event c", {"old": "a", "new": "b"}),
+    ("events", "the last event never comes", "event p", None),
+    ("clash", "a branch and a folder share a name", "leaf", {"t0": 9, "t1": 10}),
+    *[(name, "a write succeeds", name, {"result": "ok"}) for name in ("revoked", "forbidden")],
+    ("restore", "a restore is refused in time", "more", {"status": 404, "named": None}),
+    ("dropped", "dropped history is given out", "dropped", {"given": True}),
+    ("minority", "a cut-off node acknowledges", "cut off", {"result": "ok"}),
+    ("progress", "the majority lands nothing", "land", {"node": "n1"}),
+    ("recovery", "the cluster does not heal", "healed", {"ok": False}),
+    ("gentle", "a rolling restart fails a push", "advance", {"result": "unknown"}),
+    ("answered", "a request hangs", "cut off", {"msg": "TIMEOUT"}),
+    ("alive", "a node exits", "process", {"exit": 2})]
+
+
+def run():
+    number = lambda lines: [line | {"n": n} for n, line in enumerate(filter(None, lines.values()))]
+    judge = lambda lines: rules.judge(number(lines))
+    results = [(count > 0 and not witnesses, name, "passes a sound record") for name, (count, witnesses) in judge(sound()).items()]
+    for name, wrong, key, change in DOCTORED:
+        results.append((bool(judge(sound() | {key: change and sound()[key] | change})[name][1]), name, "fails if " + wrong))
+    for name, key, change, near in ("gentle", "advance", {"result": "unknown"}, 1), ("answered", "cut off", {"msg": "TIMEOUT"}, 0):
+        lines = sound() | {key: sound()[key] | change}
+        found = [len(rules.stalls_near(number(lines), witness)) for witness in judge(lines)[name][1]]
+        results.append((found == [near], name, "fails all the same beside a stall, which is named" if near else "names no stall that was long over"))
+    results += [(False, name, "is never shown to fail") for name in set(rules.RULES) - {d[0] for d in DOCTORED}]
+    for ok, name, what in results:
+        print("ok  " if ok else "FAIL", name.ljust(13), what)
+    return 0 if all(ok for ok, _, _ in results) else 1
+
+
+if __name__ == "__main__":
+    raise SystemExit(run())
