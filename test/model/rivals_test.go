@@ -38,6 +38,9 @@ type rivalry struct {
 	last uint8
 	// undone is set when a member of that history has joined another, or has been passed over by a recovery that asked nothing.
 	undone bool
+	// deleted is set when a member has joined a history that no operator chose over its own. Or one of its own epoch, whose leader
+	// may take its disk for redundant.
+	deleted bool
 }
 
 // rules is the case that is searched. With byTheClock, a history claims to descend from every one that has a lower epoch.
@@ -124,6 +127,8 @@ func (w *rivalry) rejoin(reports etcdgroup.Reports, i int, move func(rivalry, st
 			return
 		}
 		next.sites[i].history, next.undone = h, own.history == w.last && h != w.last
+		chosen := w.histories[h].ancestors&(1<<own.history) != 0 || own.history == 0
+		next.deleted = h != own.history && (!chosen || w.histories[h].epoch == w.histories[own.history].epoch)
 		next.histories[h].voters |= 1 << i
 		move(next, "%s joins history %d", addrOf(i), h)
 	}
@@ -160,7 +165,8 @@ func (r rules) story(t *testing.T, sought func(*rivalry) bool) string {
 	return strings.Join(story, "\n")
 }
 
-func undoes(w *rivalry) bool { return w.undone }
+func undoes(w *rivalry) bool  { return w.undone }
+func deletes(w *rivalry) bool { return w.deleted }
 
 func TestTheLastOfSeveralRecoveriesStandsUnderAnyClock(t *testing.T) {
 	for _, trust := range []bool{false, true} {
@@ -168,15 +174,17 @@ func TestTheLastOfSeveralRecoveriesStandsUnderAnyClock(t *testing.T) {
 		if isLong() {
 			r.recoveries = maxRecoveries
 		}
-		if story := r.story(t, undoes); story != "" {
+		if story := r.story(t, func(w *rivalry) bool { return undoes(w) || deletes(w) }); story != "" {
 			t.Errorf("acknowledged writes are lost:\n%s", story)
 		}
 	}
 }
 
 func TestToRankHistoriesByTheClockLosesWrites(t *testing.T) {
-	if (rules{recoveries: 2, byTheClock: true}).story(t, undoes) == "" {
-		t.Error("the model does not notice the flaw")
+	for name, flaw := range map[string]func(*rivalry) bool{"undone": undoes, "deleted": deletes} {
+		if (rules{recoveries: 2, byTheClock: true}).story(t, flaw) == "" {
+			t.Errorf("the model does not notice that a history is %s", name)
+		}
 	}
 }
 

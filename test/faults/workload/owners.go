@@ -92,7 +92,7 @@ func (c client) prune(ctx context.Context) bool {
 		c.Log.Violation("pruned", "%s is gone, though no owner has deleted it", ref)
 	}
 	op := c.send(ctx, deletion)
-	if op.Outcome == record.Refused {
+	if op.Outcome == record.Refused || op.Outcome == record.Stale || strings.Contains(op.Text, "owners") {
 		c.Log.Violation("pruned", "%s owns %s, and %s refused its deletion: %s", c.user, ref, c.node.name, op.Text)
 	}
 	return advertised && read && op.Outcome == record.OK

@@ -30,7 +30,7 @@ type write struct {
 	// forbidden says that a rule has been acknowledged that the write breaks.
 	forbidden bool
 	severed   bool // see record.Op
-	// asOwner sends a deletion to the plain URL. Any other goes to the URL that lists every ref, where anyone may make it.
+	// asOwner sends the deletion of an unlisted ref to the plain URL, and not to the one that lists every ref, where anyone may make it.
 	asOwner bool
 
 	// These hold for a whole POST, and are taken from its first write.
@@ -110,7 +110,8 @@ func (w write) op(c client) *record.Op {
 // ref, or a move of a tag that may have an unlisted branch of its name.
 func (c client) needsEveryRef(w write) bool {
 	if w.new == nil {
-		return !w.asOwner
+		amongUnlisted := c.Unlisted || strings.HasPrefix(w.ref, StoryPrefix)
+		return amongUnlisted && !w.asOwner
 	}
 	movesTag := w.old != nil && strings.HasPrefix(w.ref, tagPrefix)
 	return movesTag && c.Unlisted
@@ -223,7 +224,7 @@ func setOutcome(op *record.Op, ref string, report *protocol.Report, err error) e
 var (
 	saysUnknown = regexp.MustCompile(`outcome.* unknown|unknown whether|may or may not`)
 	saysStale   = regexp.MustCompile(`^(fetch first|stale info|non-fast.forward)`)
-	saysRefused = regexp.MustCompile(`cannot create|conflict|already exists|not listed|not among its owners`)
+	saysRefused = regexp.MustCompile(`cannot create|conflict|already exists|not listed`)
 	saysLacking = regexp.MustCompile(`cannot find|missing`)
 )
 
