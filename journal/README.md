@@ -123,6 +123,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 
 - [fault-runs](fault-runs.md): Earlier fault runs, and the first bugs that they found.
 - [fault-checker](fault-checker.md): Making the fault checker able to fail, and able to finish.
+- [ordinary-requests](ordinary-requests.md): Judging requests that fail, on a machine where any one may.
 - [unanswered-writes](unanswered-writes.md): What the fault checker counts as a write with no answer.
 - [differential-test](differential-test.md): Comparing with Git's own server.
 - [trying-the-deployment](trying-the-deployment.md): Running what is in `deploy/` by hand.

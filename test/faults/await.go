@@ -93,12 +93,20 @@ func (r *run) recover() error {
 	if err := r.awaitHealth(); err != nil {
 		return err
 	}
-	return r.broke("recovery", r.load.AwaitProgress(r.ctx, urls(r.cluster.Nodes)))
+	return r.awaitWork("recovery", r.cluster.Nodes)
 }
 
 // awaitMajority waits until the cluster works through every node but the victims.
 func (r *run) awaitMajority(victims []*rig.Node) error {
-	return r.broke("progress", r.load.AwaitProgress(r.ctx, urls(r.others(victims))))
+	return r.awaitWork("progress", r.others(victims))
+}
+
+// awaitWork waits for progress through some nodes, whose lack breaks a rule. They then owe every ordinary request.
+func (r *run) awaitWork(rule string, nodes []*rig.Node) error {
+	if err := r.broke(rule, r.load.AwaitProgress(r.ctx, urls(nodes))); err != nil {
+		return err
+	}
+	return r.checkOrdinary(nodes)
 }
 
 // awaitRepair waits until `coppice fsck` finds every copy in place. Until then, harming another disk

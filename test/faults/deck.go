@@ -32,6 +32,7 @@ func faults() (all []fault) {
 		fault{name: "combined", play: (*run).combine},
 		fault{name: "cut-and-wipe", play: func(r *run) error { return r.harmMinority(isolate, emptyDisk) }},
 		fault{name: "one-link", play: (*run).cutOneLink},
+		fault{name: "two-apart", play: (*run).twoApart},
 		fault{name: "amnesia", play: (*run).amnesia},
 		fault{name: "wipe-in-turn", play: (*run).wipeInTurn},
 		fault{name: "starve", play: (*run).starve, needs: ownDisks},
