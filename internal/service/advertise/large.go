@@ -47,9 +47,34 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (
 	}
 	seen.book.discard(spent(known, dropped, tips))
 
+	twins, err := v.listedTwins(ctx, s, seen.caller.Scope)
+	if err != nil {
+		return shown{}, err
+	}
 	part := v.awaitSmallPart(ctx, s, refresh)
 	inFull := func(prefix string) bool { return part.covers(prefix) && !s.hidesAny(prefix) }
-	return shown{s.showable(slices.Concat(part.tips, tips), hinted), s.canaries(seen.caller, inFull)}, nil
+	return shown{s.showable(slices.Concat(part.tips, twins, tips), hinted), s.canaries(seen.caller, inFull)}, nil
+}
+
+// listedTwins reads the listed refs whose twins would be in a URL's scope.
+func (v *Lister) listedTwins(ctx context.Context, s *repoState, scope string) (tips []refdb.Tip, _ error) {
+	if scope == "" {
+		return nil, nil
+	}
+	for own, other := range map[string]string{branches: tags, tags: branches} {
+		if rest, within := strings.CutPrefix(scope, own); within {
+			other += rest
+		} else if !strings.HasPrefix(own, scope) {
+			continue
+		}
+		for tip, err := range v.refDB.List(ctx, s.listedRange(other)) {
+			if err != nil {
+				return nil, err
+			}
+			tips = append(tips, tip)
+		}
+	}
+	return tips, nil
 }
 
 // spent returns the hints that are of no more use. Those of deleted refs go first, since older ones may then count again.

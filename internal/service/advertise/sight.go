@@ -27,10 +27,10 @@ func (g Sight) ShowsWith(ctx context.Context, ref, twin string) bool {
 	switch c := *g.caller; {
 	case g.lister.Strict(ctx, c, []string{twin}):
 		return true
-	case c.Lists(ref), ref == c.Repo.Trunk:
-		return false
+	case ref == c.Repo.Trunk:
+		return false // Every push reads it, and is not to read its twin as well.
 	}
-	return !g.Lists(ref) || g.Lists(twin) // A hint brings any twin, and a listed ref brings one that is listed.
+	return !g.Lists(ref) || g.Lists(twin) // A hint brings any twin, and any other ref brings one that is listed.
 }
 
 // Shows reports whether an advertisement would now have a ref that exists. The small part of a large listing does not
