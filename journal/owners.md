@@ -55,6 +55,19 @@ So it is 200 different tips.
 **A reader's hint is paid for unread.** Every read token has a quota on notes, and the toll read a set to learn whether a member was new. That took a reader's
 fetches from 7 calls to the index for each push to 20. Now the toll charges blindly while three quarters of the quota are left, and a full set of hints is free.
 
+## Counts
+
+Three nodes ran `coppice bench --rate 20 --users 100 --fetches 5 --duration 15s` on unlisted branches, once for each column. The machine was crowded, so times say nothing.
+
+| For a push and its five fetches | Views | Owners | Views, fetching by read token | Owners, the same |
+|---|---|---|---|---|
+| Reads of the index | 11.6 | 2.3 | 3.0 | 2.2 |
+| Writes to the index | 9.0 | 10.2 | 4.1 | 10.0 |
+| Mean bytes of the advertisement | 3,269 | 913 | 3,484 | 986 |
+
+A fetch's writes no longer wait for a disk. A read token's are new, and are the price of listing what it has fetched. At 100 pushes and 20 wide fetches a second,
+the owner tables took 0.3% of the nodes' CPU.
+
 ## What went
 
 The canaries of refs and their cuts, compression on the fly, surveys and the index's notes of folders, the views' logical clock, the wait that grew with slow reads, and the index's wide quorums.
