@@ -131,12 +131,17 @@ func (r *run) play(deck []fault) error {
 	if err := r.prepare(); err != nil {
 		return err
 	}
+	backingUp, abandon := context.WithCancel(r.ctx)
+	defer abandon()
 	loading, stop := context.WithCancel(r.ctx)
 	var loads sync.WaitGroup
 	loads.Go(func() { r.load.Run(loading) })
 	loads.Go(func() { r.rewriter.Run(loading) })
+	// While history is lost, a backup is right to fail. So a run with such faults has only one, at its end.
+	finishBackups := func() { r.startBackups(backingUp)() }
 	if !slices.ContainsFunc(deck, func(f fault) bool { return f.loses }) {
 		loads.Go(func() { r.stories.Run(loading) })
+		finishBackups = r.startBackups(backingUp)
 	}
 	err := r.deal(deck)
 	stop()
@@ -150,6 +155,7 @@ func (r *run) play(deck []fault) error {
 	if err != nil && !errors.Is(err, errBroken) {
 		return err
 	}
+	defer finishBackups()
 	return r.finish()
 }
 
