@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"crypto/rand"
 	"errors"
 	"maps"
 	"os"
@@ -11,7 +12,9 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/maintain/transfer"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -217,4 +220,49 @@ func TestARepeatDoesWithoutAnyFileThatHasGone(t *testing.T) {
 			t.Errorf("nothing was said of %s", name)
 		}
 	}
+}
+
+func TestLargeFilesAreCopiedInOrder(t *testing.T) {
+	w, store := newWorld(t), folder(t.TempDir())
+	w.grow("main", "main", 1)
+	w.backup(store)
+	content := make([]byte, 3<<20)
+	rand.Read(content)
+	tip := w.client.Commit(pushtest.Files{"large": string(content)}, w.tip("main"))
+	w.Push(full("main"), tip, w.client.Pack(tip, w.tip("main")))
+	w.compact("main")
+	w.backup(store)
+	w.restore(store).wantTips(w.tips())
+}
+
+func TestALineSavedInManySlicesIsRestoredInFewPacks(t *testing.T) {
+	defer func(usual int64) { smallBytes = usual }(smallBytes)
+	for small, most := range map[int64]int{1 << 20: maxSmallSlices, 0: line.MaxPacks} {
+		smallBytes = small
+		w, store := newWorld(t), folder(t.TempDir())
+		for range line.MaxPacks + 1 {
+			w.grow("main", "main", 1)
+			w.backup(store)
+		}
+		restored := w.restore(store)
+		restored.wantTips(w.tips())
+		if pin := must(w.Store.RefDB.Line(t.Context(), restored.Repo.ID, w.Record(full("main")).Line.Name)); len(pin.Line.Packs) > most {
+			t.Errorf("the line has %d packs, and may have %d", len(pin.Line.Packs), most)
+		}
+	}
+}
+
+func TestABackupBeginsAgainIfALineThatItHasSavedIsMended(t *testing.T) {
+	w, store := newWorld(t), folder(t.TempDir())
+	w.grow("main", "main", 1)
+	w.grow("topic", "main", 1)
+	w.at(transfer.ReadSlices, 1, func() error {
+		check(w.Store.RefDB.InterruptMends(t.Context(), []*refdb.Record{w.Record(full("main"))}))
+		w.grow("main", "main", 1)
+		w.grow("topic", "main", 1)
+		w.reclaim()
+		return nil
+	})
+	w.backup(store)
+	w.restore(store).wantTips(w.tips())
 }

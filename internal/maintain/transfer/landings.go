@@ -3,8 +3,6 @@ package transfer
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
-
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/panics"
@@ -31,11 +29,10 @@ func (s *Service) writeLandings(ctx context.Context, asked For[[]Landing]) (none
 	if _, err := s.restoring(ctx, asked.Repo); err != nil {
 		return none, err
 	}
-	var writing errgroup.Group
+	var writing panics.Group
 	writing.SetLimit(heldAtOnce.Items)
 	for _, landing := range asked.Body {
-		writing.Go(func() (err error) {
-			defer panics.Catch(&err)
+		writing.Go(func() error {
 			return s.Store.RefDB.PutLanding(ctx, asked.Repo, landing.Made, landing.Pushed)
 		})
 	}

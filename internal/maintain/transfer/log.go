@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -73,11 +71,10 @@ func (s *Service) writeLog(ctx context.Context, asked For[[]byte]) (none struct{
 	if err != nil {
 		return none, refusef("the rows of the ref log cannot be read: %v", err)
 	}
-	var writing errgroup.Group
+	var writing panics.Group
 	writing.SetLimit(heldAtOnce.Items / 8) // Each may merge a few MiB.
 	for slot, rows := range slots {
-		writing.Go(func() (err error) {
-			defer panics.Catch(&err)
+		writing.Go(func() error {
 			return reflog.Restore(ctx, s.Store, repo, revision, slot, rows)
 		})
 	}

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -84,7 +83,7 @@ func (s *Service) writeLines(ctx context.Context, in *Reader, out *Writer) error
 	if err != nil {
 		return err
 	}
-	writing, ctx := errgroup.WithContext(ctx)
+	writing, ctx := panics.WithContext(ctx)
 	writing.SetLimit(heldAtOnce.Items)
 	room := semaphore.NewWeighted(heldAtOnce.Bytes)
 	take := func(item Item) error {
@@ -101,8 +100,7 @@ func (s *Service) writeLines(ctx context.Context, in *Reader, out *Writer) error
 		if _, err := io.ReadFull(in, held); err != nil {
 			return err
 		}
-		writing.Go(func() (err error) {
-			defer panics.Catch(&err)
+		writing.Go(func() error {
 			defer room.Release(size)
 			ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 			defer cancel()

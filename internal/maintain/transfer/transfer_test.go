@@ -1,0 +1,77 @@
+package transfer
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+)
+
+// newService has a repository with a trunk, whose id is 1, and one that is being restored, whose id is 2.
+func newService(t testing.TB) (*Service, *pushtest.Cluster) {
+	c, client := pushtest.NewCluster(t), pushtest.NewClient()
+	tip := client.Commit(pushtest.Files{"a": "b"})
+	c.Push(pushtest.Trunk, tip, client.Pack(tip))
+	state := c.State()
+	state.Hide(&cluster.Repo{ID: 2}, cluster.Hidden{Phase: cluster.Restoring, Name: "copy"})
+	known := catalog.NewMemory(*state)
+	return &Service{objectdb.NewStore(refdb.New(c.Refs, c.Index, known), c.Packs, c.Index, 1<<20), known}, c
+}
+
+func request(value any, data string) []byte {
+	var body bytes.Buffer
+	out := NewWriter(&body)
+	out.Message(value)
+	out.Flush()
+	return append(body.Bytes(), data...)
+}
+
+func upload(change func(*For[[]Item])) []byte {
+	sum := NewSum()
+	io.WriteString(sum, "pack")
+	ref := Ref{Line: Line{Ref: "refs/heads/x", Length: 1}, Tip: object.ID{1}}
+	asked := For[[]Item]{2, []Item{{ref, []Slice{{Last: 1, Size: 4, Sum: sum.Sum32()}}}}}
+	change(&asked)
+	return request(asked, "pack")
+}
+
+func TestOnlyASoundItemIsWrittenAndOnlyToARestore(t *testing.T) {
+	for name, change := range map[string]func(*For[[]Item]){
+		"Sound":    func(*For[[]Item]) {},
+		"Served":   func(asked *For[[]Item]) { asked.Repo = 1 },
+		"Spoilt":   func(asked *For[[]Item]) { asked.Body[0].Slices[0].Sum++ },
+		"CutShort": func(asked *For[[]Item]) { asked.Body[0].Slices[0].Size++ },
+		"TooFew":   func(asked *For[[]Item]) { asked.Body[0].Ref.Line.Length++ },
+		"NoSlices": func(asked *For[[]Item]) { asked.Body[0].Slices = nil },
+	} {
+		s, c := newService(t)
+		err := s.Serve(t.Context(), WriteLines, bytes.NewReader(upload(change)), io.Discard)
+		written, _ := s.Store.RefDB.Read(t.Context(), 2, "refs/heads/x")
+		if want := name == "Sound"; (err == nil) != want || written.Exists() != want || c.Record("refs/heads/x").Exists() {
+			t.Errorf("%s: written is %v, and the error %v", name, written.Exists(), err)
+		}
+	}
+}
+
+func FuzzNoStepChangesAServedRepository(f *testing.F) {
+	s, c := newService(f)
+	trunk := c.Record(pushtest.Trunk)
+	f.Add(WriteLines, upload(func(*For[[]Item]) {}))
+	f.Add(ReadSlices, request(For[[]Want]{1, []Want{{Line: lineOf(trunk.Line)}}}, ""))
+	f.Add(ReadLines.Name, request(For[[]Base]{1, []Base{lineOf(trunk.Line).AsBase()}}, ""))
+	f.Add(WriteLog.Name, request(For[[]byte]{2, []byte("\x01x\x01\x01")}, ""))
+	f.Fuzz(func(t *testing.T, step string, body []byte) {
+		s.Serve(t.Context(), step, bytes.NewReader(body), io.Discard)
+		for r, err := range s.Store.RefDB.Scan(t.Context(), 1) {
+			if err != nil || r.Version != trunk.Version {
+				t.Fatalf("the repository has %+v (%v)", r, err)
+			}
+		}
+	})
+}
