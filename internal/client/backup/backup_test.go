@@ -240,7 +240,7 @@ func TestALineSavedInManySlicesIsRestoredInFewPacks(t *testing.T) {
 	for small, most := range map[int64]int{1 << 20: maxSmallSlices, 0: line.MaxPacks} {
 		smallBytes = small
 		w, store := newWorld(t), folder(t.TempDir())
-		for range line.MaxPacks + 1 {
+		for range most + 1 {
 			w.grow("main", "main", 1)
 			w.backup(store)
 		}

@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/support/admit"
 )
 
 // stepTimeout bounds a step that moves no slices.
@@ -36,6 +37,7 @@ type Service struct {
 
 // Serve does one step. If it fails, its answer is cut short.
 func (s *Service) Serve(ctx context.Context, step string, request io.Reader, answer io.Writer) error {
+	admit.Yield(ctx)
 	in, out := NewReader(request), NewWriter(answer)
 	switch step {
 	case Describe.Name:
