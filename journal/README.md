@@ -81,6 +81,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [repair-loop](repair-loop.md): Why repair has a loop of its own.
 - [mending](mending.md): Mending a lost pack from a clone.
 - [fsck-waits](fsck-waits.md): What made `fsck` slow.
+- [backups](backups.md): Backups that need no pause, and keep no garbage from being reclaimed.
 
 ## The cluster
 

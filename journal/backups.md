@@ -1,0 +1,59 @@
+# Backups that need no pause, and hold nothing back
+
+## The problem
+
+A backup froze every node, and restored only at the same addresses. One that runs beside pushes takes hours at 600 GB. Meanwhile
+packs are merged and deleted, lines are cut, and `x` may be deleted to make room for `x/y`.
+
+## Options
+
+Only the last was built. The figures for the others are estimates.
+
+| Option | For | Against |
+|---|---|---|
+| A Git mirror or bundles | Any Git reads it. | No policy or log. A restore pushes everything again, at 8,800 objects a second: three hours for 100 million. It keeps no positions, so it cannot replace a lost pack. |
+| Copy packs by name | Very simple. | Each merge has up to 64 GiB copied again, and a copy must end within the grace period. |
+| A job in the catalog, with a leased hold in each slot that stops reclaim | It scales with the shards. | A new watermark, a lease and a loop. Three hours of hold keep 4.7 TB of garbage, unless it is narrowed as it goes. Nodes cannot write to the caller's folder. |
+| The caller drives stateless steps, and copies lines by position | Nothing is held, and no node keeps a job. | All bytes pass through one node and one client. |
+
+The hold proved needless. A backup promises only that each ref is closed and as new as the start. History is reclaimed only once
+its ref has moved, so whoever finds it gone reads the ref again. The same argument settles `x` against `x/y`: if both were seen, each was
+absent at some moment since the start, and either may be left out. A resumed backup is just a new one, which takes slices from
+the old one's checkpoint and no refs.
+
+## Smaller choices
+
+- **A shared line is restored into a pin, and its ref begins a new line.** Trunk may be read at position 100, and a later branch need
+  it up to 120. Trunk's own record cannot have those 20. The price is one more base on trunk for each restore.
+- **Private lines are restored as ended.** Otherwise the original and the copy would put different commits at one position, and could
+  not share a store. Keying slices by cluster would also do, but the first backup after a restore would then copy everything.
+  The price is that the first push to each restored branch copies or shares its line.
+- **A restore does not run `fsck`.** Checksums cover each slice from the node that read it to the node that writes it. In a disaster, hours
+  of hashing or one bad branch should not keep the rest away.
+- **A lost pack fails the backup,** unless an earlier one has those positions. To leave the ref out would let a prune trade a whole backup for a partial one.
+- **A prune takes no lock.** A lock that a dead process left must expire by a clock. A list of condemned files need not.
+- **Hidden repositories stay among the others, under a reserved name.** A map of their own would have to be added to every background loop, and
+  a loop that forgot it would let a deleted repository rot before it was brought back.
+
+## Wrong guesses
+
+- The ref log can be read last and restored as it is. It then tells of updates beyond the saved tips, so a restore trims it.
+- Pieces of the log can be reused by id. Those still in records have none, and a repeat took the first of them for all. A test of pruning found that.
+- `WritePrefix` can make slices. It reads the whole pack's id table, which for 64 slices of one pack is 64 times.
+
+## Figures
+
+`scripts/bench backup` and `backup-bulk`, at small sizes: one run each, on three nodes with their data in memory, and on a machine
+of 32 cores with a load of 60 to 160. They show the order of magnitude, and no more.
+
+| | Time | Client's memory |
+|---|---|---|
+| First backup of 200,000 branches, each with a pack of one empty commit | 17 s | 113 MiB |
+| A repeat, which copied no history | 6.7 s | 99 MiB |
+| Restore of 202,000 such branches. Pushing them had taken 87 s | 135 s | 146 MiB |
+| Backup of 1 GiB of trunk; `dd` wrote as much in 0.9 s | 3.5 s | 116 MiB |
+| Its restore, to three replicas | 12 s | 122 MiB |
+
+Push p99 alone and beside a first backup was 49 and 49 ms, 76 and 143, and 120 and 231. With 30,000 branches it was 31 and 76, 93 and 45, and 44 and 34.
+So these aims are not shown: p99 within 1.25 times, half the speed of the disk, and a restore of 3 million branches in 15 minutes.
+All need a quiet machine. The client holds one entry for each shared line and each file, and none for a private line.
