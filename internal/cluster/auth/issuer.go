@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"maps"
 	"net"
 	"net/http"
@@ -22,6 +21,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -94,11 +94,11 @@ func (keys keySet) find(wanted func(signingKey) bool) (signingKey, error) {
 
 // issuer is a node's cache of the keys that one issuer publishes.
 type issuer struct {
-	url        string
-	client     http.Client
-	last       atomic.Pointer[reading]
-	flight     singleflight.Group
-	background rate.Sometimes
+	url    string
+	client http.Client
+	last   atomic.Pointer[reading]
+	flight singleflight.Group
+	early  rate.Sometimes
 }
 
 // reading is what an issuer published at some moment after began.
@@ -112,7 +112,7 @@ func (c *Checker) issuer(url string) *issuer {
 		transport := issuerTransport{rate.NewLimiter(rate.Every(issuerInterval), issuerBurst)}
 		return &issuer{
 			url: url, client: http.Client{Timeout: issuerTimeout, Transport: transport},
-			background: rate.Sometimes{Interval: keysRetryInterval},
+			early: rate.Sometimes{Interval: keysRetryInterval},
 		}, false
 	})
 	return found
@@ -132,7 +132,7 @@ func (i *issuer) find(ctx context.Context, wanted func(signingKey) bool) (signin
 	asked := time.Now()
 	if last := i.last.Load(); last != nil && asked.Sub(last.began) < issuerKeysSpan {
 		if asked.Sub(last.began) > keysRefreshAge {
-			i.background.Do(func() { i.refresh() })
+			i.early.Do(func() { i.refresh() })
 		}
 		if key, err := last.keys.find(wanted); err == nil {
 			return key, nil
@@ -157,9 +157,8 @@ func (i *issuer) find(ctx context.Context, wanted func(signingKey) bool) (signin
 func (i *issuer) refresh() <-chan singleflight.Result {
 	return i.flight.DoChan("", func() (any, error) {
 		err := panics.Guard(i.read)
-		if err != nil { // The error may quote the issuer's answer, which is not for a stranger to see.
-			slog.Warn("cannot read a trusted issuer's keys", "issuer", i.url, "error", fmt.Sprintf("%.300v", err))
-		}
+		// The error may quote the issuer's answer, which is for an operator to see, and not for a stranger.
+		background.NoteOf(context.Background(), "read_issuer_keys", i.url, err)
 		return nil, err
 	})
 }

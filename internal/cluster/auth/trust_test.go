@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/support/background"
 )
 
 // mockIssuer answers every HTTP call of its test, with no network.
@@ -219,6 +221,25 @@ func TestAnIssuerThatIsAwayCostsNoTokenItsGoodName(t *testing.T) {
 		i.require("by keys that are too old", token, ErrIssuerAway)
 		i.away.Store(false)
 		i.require("by the new key", i.sign(`{}`), nil)
+	})
+}
+
+func TestAnIssuerThatKeepsFailingIsNamedWhileItsKeysAreStillBelieved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		i := newMockIssuer(t)
+		i.trust("sub", "*")
+		token := i.sign(`{}`)
+		for _, away := range []bool{false, true, false} {
+			i.away.Store(away)
+			for range 6 {
+				i.require("a sound token", token, nil)
+				time.Sleep(time.Minute)
+			}
+			failing := background.Failing()
+			if slices.ContainsFunc(failing, func(f background.Failure) bool { return f.Subject == i.url }) != away {
+				t.Errorf("away: %v; failing: %v", away, failing)
+			}
+		}
 	})
 }
 
