@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"regexp"
 	"strings"
@@ -86,6 +87,16 @@ func NewToken(secret, name string, grant Grant) Credential {
 
 func newCredential(kind Kind, presented, name string, grant Grant) Credential {
 	return Credential{ID: digest(kind, presented), Kind: kind, Name: name, Grant: grant, Created: clock.Now().UTC()}
+}
+
+// SameTerms reports whether two records let the same callers do the same for as long, in whatever repositories.
+// Their ID does not show that: a trust's leaves out its claims and keys.
+func (c *Credential) SameTerms(other *Credential) bool {
+	terms := func(c Credential) string {
+		c.Name, c.Repos, c.Created = "", nil, time.Time{}
+		return string(must(json.Marshal(c)))
+	}
+	return terms(*c) == terms(*other)
 }
 
 // Issue names one record of a credential. A key or a trust that is revoked and added again, perhaps with fewer

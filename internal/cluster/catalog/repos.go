@@ -12,10 +12,14 @@ import (
 // RestoreCredential lets a credential from a backup open one repository. If the cluster has that very credential, it
 // keeps the others that it opens. Otherwise this is AddCredential.
 func (c *Catalog) RestoreCredential(ctx context.Context, saved auth.Credential, repo cluster.RepoID) error {
+	saved.Repos = []cluster.RepoID{repo}
+	if err := saved.Validate(); err != nil { // Whoever can edit a backup must not become an administrator.
+		return refusef("%v", err)
+	}
 	var present bool
 	err := c.serially(ctx, func(*cluster.State) ([]row, error) {
 		stored := c.Credential(saved.ID)
-		present = stored != nil && sameRights(stored.Grant, saved.Grant)
+		present = stored != nil && stored.SameTerms(&saved)
 		if !present || slices.Contains(stored.Repos, repo) {
 			return nil, nil
 		}
@@ -27,11 +31,9 @@ func (c *Catalog) RestoreCredential(ctx context.Context, saved auth.Credential, 
 		return err
 	}
 	// It is a new issue, so the tokens that it minted stay dead. Their revocations were not saved.
-	saved.Repos, saved.Created = []cluster.RepoID{repo}, clock.Now().UTC()
+	saved.Created = clock.Now().UTC()
 	return c.AddCredential(ctx, saved)
 }
-
-func sameRights(a, b auth.Grant) bool { return a.Access == b.Access && slices.Equal(a.Refs, b.Refs) }
 
 // ForgetRepo removes a repository that has been purged, and the credentials that open no other.
 func (c *Catalog) ForgetRepo(ctx context.Context, id cluster.RepoID) error {
