@@ -130,11 +130,15 @@ func (s *server) relay(r request, changes <-chan watched, out *eventWriter) erro
 	}
 }
 
-// mayGoOn fails if a stream's credential no longer stands, or if this node is cut off. A heartbeat would then say
-// that nothing has happened, and keep the consumer from moving to a node that knows.
+// mayGoOn fails if a stream's credential no longer stands, if this node is cut off, or if the name that is watched may now
+// be another repository's. A heartbeat would then say that nothing has happened, and keep the consumer from finding out.
 func (s *server) mayGoOn(r request) error {
 	if s.Gateway.Vouch(r.http.Context(), r.Call) != nil {
 		return gateway.Problemf(http.StatusServiceUnavailable, "this node reaches no shard; resume from your cursor on another")
+	}
+	if now := s.Catalog.State().Repos[r.Repo.Name]; now == nil || now.ID != r.Repo.ID {
+		return gateway.Problemf(http.StatusGone, "the repository has been deleted or renamed: "+
+			"watch again by its present name and with no cursor, then list the refs")
 	}
 	return r.Recheck()
 }

@@ -123,3 +123,20 @@ func FuzzReadEvents(f *testing.F) {
 		}
 	})
 }
+
+// Its heartbeats would say that nothing happens, while another repository takes pushes under that name.
+func TestAStreamEndsOnceItsRepositoryLosesItsName(t *testing.T) {
+	for method, body := range map[string]any{"DELETE": nil, "PUT": Repo{Name: "renamed"}} {
+		n := start(t, nil)
+		next := n.watch(n.Token(auth.Read), "")
+		if _, err := next(); err != nil {
+			t.Fatal(err)
+		}
+		n.want(200, n.admin, method, "/repos/demo", body, nil)
+		n.want(200, n.admin, "POST", "/repos", Repo{Name: "demo"}, nil)
+		n.Cluster.Push("refs/heads/x", n.First, nil) // It saves the wait for a heartbeat.
+		if event, err := next(); statusOf(err) != 410 {
+			t.Errorf("after a %s, the stream gives %+v, %v", method, event, err)
+		}
+	}
+}
