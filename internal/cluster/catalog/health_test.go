@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/background"
 )
 
 // zoned returns a State with a node for each letter, in the zone of that name. A dash is no zone.
@@ -299,5 +301,21 @@ func TestAClusterWithACutLinkIsNotHealthy(t *testing.T) {
 	status.cuts = []link{{state.Nodes[2], state.Nodes[3]}}
 	if status.judge(state); status.Health != Degraded {
 		t.Errorf("it is %s: %q", status.Health, status.Advice)
+	}
+}
+
+func TestTheEssentialsNameNoRepositoryRefOrBucket(t *testing.T) {
+	s := zoned(3, "abc")
+	s.Bucket, s.Clashes = "s3://private", []cluster.Clash{{Repo: "private", Ref: "refs/heads/private"}}
+	status := found(s, "n3")
+	var answer pong
+	answer.Store.BucketProblem = "s3://private refuses"
+	answer.Store.Failing = []background.Failure{{Task: "compact", Subject: "refs/heads/private"}}
+	status.addStores(s, sortedNodes(s), []*pong{&answer})
+	if whole := strings.Join(status.Advice, "\n"); strings.Count(whole, "private") < 4 {
+		t.Errorf("the whole advice is %s", whole)
+	}
+	if told := string(must(json.Marshal(status.Essentials()))); strings.Contains(told, "private") || !strings.Contains(told, "Do not stop") {
+		t.Errorf("the essentials are %s", told)
 	}
 }

@@ -64,7 +64,7 @@ func (s *Status) checkNames(state *cluster.State) {
 		s.note(Repairing, "The names of refs are being checked after a recovery. A clone that meets both x and x/y is told to try again.")
 	}
 	for _, c := range state.Clashes {
-		s.note(Degraded, "%s cannot be cloned, since a recovery has left both %s and %s, and neither can be renamed (%s). "+
+		s.notePrivately(Degraded, "%s cannot be cloned, since a recovery has left both %s and %s, and neither can be renamed (%s). "+
 			"Delete one, if need be after lifting its protection: `coppice ref delete %[1]s %[5]s %[6]s`.", c.Repo, c.With, c.Ref, c.Why, shellWord(c.Ref), c.Tip)
 	}
 }

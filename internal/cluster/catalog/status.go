@@ -56,6 +56,8 @@ type Status struct {
 	Crowded []*cluster.Repo `json:"-"`
 
 	cuts []link
+	// private is the part of Advice that Essentials leaves out.
+	private []string
 }
 
 // Repair is how far a cluster.RedundancyCheck has got.
@@ -249,7 +251,9 @@ func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
 	for i, pong := range pongs {
 		status.Nodes = append(status.Nodes, nodeStatus(nodes[i], pong))
 		if pong != nil {
-			status.Advice = append(status.Advice, pong.Flags.disagreements(nodes[i].Name, state.Settings)...)
+			for _, sentence := range pong.Flags.disagreements(nodes[i].Name, state.Settings) {
+				status.notePrivately(Healthy, "%s", sentence)
+			}
 		} else if err := a.cfg.Client.Misconfiguration(nodes[i].Addr); err != nil {
 			status.Advice = append(status.Advice, adviseOnCalls(nodes[i], err))
 		}

@@ -45,7 +45,7 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 		s.Bucket = &BucketStatus{Address: state.Bucket, Problems: problems}
 	}
 	if len(troubled) > 0 {
-		s.note(Degraded, "Nothing is written to the bucket by %s, so new packs stay on the nodes. %s says: %s.",
+		s.notePrivately(Degraded, "Nothing is written to the bucket by %s, so new packs stay on the nodes. %s says: %s.",
 			list(troubled, "or"), troubled[0], problems[troubled[0]])
 	}
 	if s.LostPacks > 0 {
@@ -68,7 +68,7 @@ func (s *Status) adviseOnFailingWork() {
 		if f.Subject != "" {
 			f.Error = f.Subject + ": " + f.Error
 		}
-		s.note(Healthy, "The background task %s keeps failing on %s. On %s it has failed %d times in %v, last with: %s.",
+		s.notePrivately(Healthy, "The background task %s keeps failing on %s. On %s it has failed %d times in %v, last with: %s.",
 			task, list(slices.Compact(nodes[task]), "and"), nodes[task][0], f.Count, f.Last.Sub(f.First).Round(time.Second), f.Error)
 	}
 }

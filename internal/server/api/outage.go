@@ -32,7 +32,7 @@ func (r route) proof() gateway.Proof {
 func (s *server) status(ctx context.Context, r request) (catalog.Status, error) {
 	status := s.Cluster.Status(ctx)
 	if !s.isInTouch(ctx, r, status.Groups) || s.Gateway.Confirm(ctx, r.Call) != nil {
-		return essentials(status), nil
+		return status.Essentials(), nil
 	}
 	status.Advice = append(status.Advice, s.adviseOnCrowds(ctx, status.Crowded)...)
 	return status, nil
@@ -49,21 +49,4 @@ func (s *server) isInTouch(ctx context.Context, r request, groups []catalog.Grou
 		}
 	}
 	return s.Gateway.Vouch(ctx, r.Call) == nil
-}
-
-// essentials is what it takes to end an outage: which nodes and groups are in what state, and what to do about that.
-func essentials(whole catalog.Status) catalog.Status {
-	told := catalog.Status{
-		Health: whole.Health, Replicas: whole.Replicas, Epoch: whole.Epoch, LostPacks: whole.LostPacks, Unconfirmed: true,
-		Nodes: make([]catalog.NodeStatus, len(whole.Nodes)), Groups: slices.Clone(whole.Groups), Advice: whole.Advice,
-	}
-	for i, n := range whole.Nodes {
-		told.Nodes[i] = catalog.NodeStatus{
-			ID: n.ID, Name: n.Name, Zone: n.Zone, Roles: n.Roles, State: n.State, Leaving: n.Leaving, Problem: n.Problem,
-		}
-	}
-	for i := range told.Groups {
-		told.Groups[i].Bytes = 0
-	}
-	return told
 }
