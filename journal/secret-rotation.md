@@ -31,3 +31,13 @@ The first plan was one secret on each line of the file. But `openssl rand -base6
 
 A secret that opens no copy gets new keys, which is what an operator wants after a break-in. The other copies stay, so a start with the wrong secret loses nothing.
 A new cluster's host key is random. An older cluster keeps the one that its clients know, which its first secret still gives, until that is replaced outright.
+
+## A stranger who revokes the first token
+
+Whoever has a leaked secret can make an administrator's token of their own, and revoke all others. As the first token stayed revoked, the operator
+who then replaced the secret had no way in, not even to take a backup.
+
+| Option | Outcome |
+|---|---|
+| Bring the first token's record back when a secret opens no copy of the keys. | Not built. A lone node that is started once with a wrong secret would revive the leaked token of the right one. |
+| Store another record, which only the new secret reaches, and which lasts a day. | Chosen. A restart or a rotation still brings nothing back. |

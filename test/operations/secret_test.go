@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/crypto/ssh"
 
@@ -98,8 +99,17 @@ func TestASecretThatIsReplacedOutrightOpensNothing(t *testing.T) {
 		t.Error("the host key is still one that the old secret opens")
 	}
 
-	s.coppice("token", "revoke", "admin")
+	// A stranger who has the secret leaves the operator no token.
+	s.coppice("token", "revoke", auth.FirstToken(nextSecret))
 	s.coppice("token", "create", "--admin", "--name", "admin")
 	replaceWith(nextSecret + " again")
-	s.requireToken("a later secret's token, once the first was revoked", auth.FirstToken(nextSecret+" again"), false)
+	var rescuer api.Credential
+	operator := api.Client{URL: n.URL, Token: auth.FirstToken(nextSecret + " again")}
+	s.must(operator.Do(t.Context(), http.MethodGet, "/whoami", nil, &rescuer))
+	if left := time.Until(rescuer.Expires).Round(time.Hour); rescuer.Access != auth.Admin || left != 24*time.Hour {
+		t.Errorf("once the first token was revoked, a later secret's is %+v", rescuer)
+	}
+	replaceWith(nextSecret)
+	s.requireToken("the first token that was revoked", auth.FirstToken(nextSecret), false)
+	s.requireToken("the token of a secret that was given by mistake", operator.Token, false)
 }

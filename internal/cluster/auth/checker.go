@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -94,11 +93,11 @@ func isSigned(token string) bool { return strings.Count(token, ".") == 2 }
 // stored returns the record of a stored token, or nil. The first token's record goes by the secrets that this node
 // holds now, and never by the hash that it was stored under.
 func (c *Checker) stored(token string) *Credential {
-	id, first := digest(KindToken, token), c.cluster.State().FirstToken
+	id := digest(KindToken, token)
 	switch {
 	case slices.Contains(c.firstTokens, id):
-		return c.cluster.Credential(cmp.Or(first, id))
-	case id == first:
+		return recordOfFirst(c.cluster, id)
+	case id == c.cluster.State().FirstToken:
 		return nil
 	}
 	return c.cluster.Credential(id)

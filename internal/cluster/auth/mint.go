@@ -114,6 +114,7 @@ func verifyMinted(c Cluster, token string) (Identity, error) {
 
 // IDOfToken returns the ID by which a token is revoked, so that the token itself need not be sent. It checks nothing.
 func IDOfToken(text string) (id string, isToken bool) {
+	text = strings.TrimSpace(text)
 	if !strings.HasPrefix(text, secretPrefix) || Redact(text) != Redacted {
 		return "", false
 	}

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -10,12 +11,14 @@ import (
 	"crypto/subtle"
 	"encoding/base32"
 	"slices"
+	"time"
 )
 
 const (
 	keyBytes = 32
 	// maxSealedCopies bounds the secrets for which the cluster's keys are kept. The oldest copy goes first.
 	maxSealedCopies = 16
+	rescueTTL       = 24 * time.Hour
 )
 
 // Secrets is what a node holds: the cluster's secret, and after it the old one while that is being replaced.
@@ -36,6 +39,36 @@ type Keys struct {
 // own, but it does not reveal the secret, and can be revoked like any other.
 func FirstToken(secret string) string {
 	return secretPrefix + deriveText(secret, "coppice first token")
+}
+
+// NewRescue returns a record that makes a secret's FirstToken an administrator's for a day, though the first token has
+// been revoked. Only a node that holds that secret looks for it.
+func NewRescue(secret string) Credential {
+	c := NewToken(FirstToken(secret), "", Grant{Access: Admin})
+	c.ID = rescueID(c.ID)
+	c.Name, c.Expires = "rescue-"+ShortID(c.ID), c.Created.Add(rescueTTL)
+	return c
+}
+
+func rescueID(tokenDigest string) string { return digest("rescue", tokenDigest) }
+
+// recordOfFirst returns what a FirstToken proves, given its digest, or nil.
+func recordOfFirst(c Cluster, tokenDigest string) *Credential {
+	if record := c.Credential(cmp.Or(c.State().FirstToken, tokenDigest)); record != nil {
+		return record
+	}
+	return c.Credential(rescueID(tokenDigest))
+}
+
+// RecordID turns what IDOfToken gives into the short ID of the token's record. They differ only for a FirstToken.
+func RecordID(c Cluster, id string) string {
+	for _, secret := range c.Secrets() {
+		first := digest(KindToken, FirstToken(secret))
+		if record := recordOfFirst(c, first); record != nil && ShortID(first) == id {
+			return ShortID(record.ID)
+		}
+	}
+	return id
 }
 
 // RecoveryKey shows that its sender has the secret. It is no token, so it cannot leak as one does.

@@ -25,6 +25,9 @@ func (c *Catalog) Keys() auth.Keys { return c.secrets.Keys(c.State().SealedKeys)
 
 // sealKeys sees to it that each of this node's secrets opens the cluster's keys.
 func (a *Agent) sealKeys(ctx context.Context) error {
+	if err := a.rescue(ctx); err != nil {
+		return err
+	}
 	first, err := a.findFirstToken(ctx)
 	if err != nil {
 		return err
@@ -32,6 +35,20 @@ func (a *Agent) sealKeys(ctx context.Context) error {
 	return a.Update(ctx, func(s *cluster.State) error {
 		s.FirstToken, s.SealedKeys = first, a.secrets.Reseal(s.SealedKeys)
 		return nil
+	})
+}
+
+// rescue lets the operator in if the secret has just been replaced outright. A stranger who had the old one may have
+// revoked every token but their own.
+func (a *Agent) rescue(ctx context.Context) error {
+	record := auth.NewRescue(a.secrets[0])
+	return a.serially(ctx, func(s *cluster.State) ([]row, error) {
+		replaced := len(s.SealedKeys) > 0 && a.secrets.Keys(s.SealedKeys).Tokens == nil
+		letsIn := a.Credential(s.FirstToken) != nil || a.Credential(record.ID) != nil
+		if !replaced || letsIn {
+			return nil, nil
+		}
+		return []row{credentialRow(record)}, nil
 	})
 }
 

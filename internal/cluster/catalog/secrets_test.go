@@ -27,3 +27,16 @@ func TestAnOlderCatalogsFirstTokenIsToldFromItsNamesake(t *testing.T) {
 		t.Error("a first token that was revoked has come back, as its namesake")
 	}
 }
+
+func TestARotationBringsBackNoFirstTokenThatWasRevoked(t *testing.T) {
+	c := NewMemory(cluster.State{FirstToken: "revoked"})
+	old := c.secrets[0]
+	for _, held := range []auth.Secrets{{old}, {"next", old}, {"next"}, {"outright"}} {
+		c.secrets = held
+		must(0, (&Agent{Catalog: c}).sealKeys(t.Context()))
+		_, err := auth.NewChecker(c).Check(t.Context(), "", auth.FirstToken(held[0]))
+		if (err == nil) != (held[0] == "outright") {
+			t.Errorf("with the secrets %v: %v", held, err)
+		}
+	}
+}

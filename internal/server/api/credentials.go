@@ -201,9 +201,10 @@ func checkName(name string) error {
 
 func (s *server) revokeCredential(kind auth.Kind) func(context.Context, request) (Credential, error) {
 	return func(ctx context.Context, r request) (Credential, error) {
+		id := auth.RecordID(s.Catalog, r.http.PathValue("id"))
 		var found []*auth.Credential
 		for _, c := range s.Catalog.Credentials() {
-			if id := r.http.PathValue("id"); c.Kind == kind && (auth.ShortID(c.ID) == id || c.Name == id) {
+			if c.Kind == kind && (auth.ShortID(c.ID) == id || c.Name == id) {
 				found = append(found, c)
 			}
 		}

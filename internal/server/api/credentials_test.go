@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 )
 
@@ -49,5 +50,22 @@ func TestOnlyTheRevocationOfAMintedTokenChangesTheCatalog(t *testing.T) {
 	n.want(401, minted.Token, "GET", "/whoami", nil, nil)
 	if changes := n.Catalog.State().Revision - before; changes != 1 {
 		t.Errorf("the catalog changed %d times", changes)
+	}
+}
+
+// To be told that there is no such token would pass a leaked one off as dead.
+func TestAnyTokenThatWorksCanBeRevokedByItself(t *testing.T) {
+	n := start(t, nil)
+	n.Token(auth.Admin, func(c *auth.Credential) {
+		n.Catalog.Update(t.Context(), func(s *cluster.State) error {
+			s.FirstToken = c.ID
+			return nil
+		})
+	})
+	for token, ending := range map[string]string{auth.FirstToken(n.Catalog.Secrets()[0]): "", n.Token(auth.Read): "\r"} {
+		n.want(200, token, "GET", "/whoami", nil, nil)
+		id, _ := auth.IDOfToken(token + ending)
+		n.want(200, n.admin, "DELETE", "/tokens/"+id, nil, nil)
+		n.want(401, token, "GET", "/whoami", nil, nil)
 	}
 }
