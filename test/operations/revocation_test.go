@@ -146,6 +146,7 @@ func TestACutOffNodeTellsOnlyWhatEndsTheOutage(t *testing.T) {
 	answers := map[string]int{
 		"/api/v1/status": 200, "/metrics": 200, "/api/v1/whoami": 200,
 		"/api/v1/repos": 503, "/api/v1/activity": 503, "/api/v1/tokens": 503, "/debug/pprof/heap": 503, "/api/v1/repos/demo/lost": 503,
+		"/api/v1/hidden-repos": 503,
 	}
 	var asking sync.WaitGroup
 	for path, want := range answers {

@@ -73,6 +73,25 @@ func TestEveryRouteRefusesTooLittleAccess(t *testing.T) {
 	}
 }
 
+// The test above takes each route's access from the table, so this one says what that may be.
+func TestOnlyTheseRoutesNeedNoAdministrator(t *testing.T) {
+	const repo = "/api/v1/repos/{repo}"
+	want := map[auth.Access][]string{
+		public: {"GET /api/v1/openapi.yaml"},
+		auth.Read: {
+			"GET /api/v1/whoami", "GET /api/v1/repos", "GET /metrics", "POST /api/v1/tokens", "DELETE /api/v1/tokens/{id}",
+			"GET " + repo + "/policy", "GET " + repo + "/refs", "GET " + repo + "/refs/{ref...}", "GET " + repo + "/events",
+			"GET " + repo + "/log/refs/{ref...}", "GET " + repo + "/line/refs/{ref...}", "GET " + repo + "/explain/refs/{ref...}",
+		},
+		auth.Write: {"PUT " + repo + "/refs/{ref...}", "DELETE " + repo + "/refs/{ref...}", "POST " + repo + "/restore"},
+	}
+	for _, route := range new(server).routes() {
+		if route.access != auth.Admin && !slices.Contains(want[route.access], route.pattern) {
+			t.Errorf("%s needs only the access %v", route.pattern, route.access)
+		}
+	}
+}
+
 func TestAFormCannotUseARememberedPassword(t *testing.T) {
 	n := start(t, nil)
 	for contentType, want := range map[string]int{"text/plain": 415, "": 415, "application/json": 200} {
