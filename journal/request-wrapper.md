@@ -20,6 +20,7 @@ never asked whether the node was cut off.
 - **Raw reads of packs** are not metered in their store, only what is looked up or inflated there. Most of the rest is a clone, which goes at its client's pace.
 - **Administrators' repairs have no budget.** They push many times in one request, and a push holds some memory until its request ends.
 - **The callbacks of `push.Request`.** `Recheck` runs inside the retries of a swap, and the merge queue has one of its own. To gather the others in an interface would only rename them.
+  `Strict` went, since it was set exactly when `Sight` was. `PutIndex` saves a plain push a call, and `Received` marks the end of a pack, which over SSH only its parser knows.
   To return `Resent` in the results was begun and undone: a landing reports it too, and would have had to carry it through the queue.
 
 ## Cost

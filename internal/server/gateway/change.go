@@ -263,16 +263,11 @@ func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 
 // apply hands updates to package push, and hints their refs.
 func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
-	refs := make([]string, len(ch.updates))
-	for i, u := range ch.updates {
-		refs[i] = u.Ref
-	}
 	req := g.pushRequest(c, ch)
 	req.Owner, req.Restore = owners.Caller(c.Who), ch.restore
 	req.CreateOnly = slices.Contains(ch.options, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin
 	if !ch.exact {
-		req.Strict = func(ctx context.Context) bool { return g.Lister.Strict(ctx, c.Caller, refs) }
 		req.Sight = g.Lister.SightOf(&c.Caller)
 	}
 	req.PayForCopies = func(bytes int64) error { return ch.payForCopies(g.Quotas.CopyAccount(c.Who), bytes) }
@@ -280,7 +275,7 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 		req.MayCreate = func(ctx context.Context, ref string) error { return g.Lister.MayCreate(ctx, c.Caller, ref) }
 	}
 	var hinted bool
-	if len(refs) == 1 {
+	if len(ch.updates) == 1 {
 		req.PutIndex = func(ctx context.Context, entries ...index.Entry) error {
 			hinted = true
 			return g.Lister.HintWith(ctx, c.Caller, ch.updates[0], entries)

@@ -21,6 +21,11 @@ func (g Sight) Lists(ref string) bool {
 	return g.caller.Lists(ref) || !g.lister.stateOf(g.caller.Repo).unlisted.Contains(ref)
 }
 
+// Strict is the Lister's, for this caller.
+func (g Sight) Strict(ctx context.Context, refs []string) bool {
+	return g.lister.Strict(ctx, *g.caller, refs)
+}
+
 // ShowsWith reports whether every advertisement that has a ref has its twin too. That goes by no hint, since hints may have
 // changed since the advertisement.
 func (g Sight) ShowsWith(ctx context.Context, ref, twin string) bool {

@@ -119,9 +119,9 @@ func roughBytes(r *refdb.Record) int {
 	return bytes
 }
 
-// isStrict asks Strict once, since that may look at every ref of the push.
+// isStrict asks the Sight once, since that may look at every ref of the push.
 func (p *push) isStrict(ctx context.Context) bool {
-	p.askedStrict.Do(func() { p.strict = p.Strict == nil || p.Strict(ctx) })
+	p.askedStrict.Do(func() { p.strict = p.Sight == nil || p.Sight.Strict(ctx, p.namedRefs()) })
 	return p.strict
 }
 

@@ -134,12 +134,23 @@ func TestAPushKeepsFewRecordsHoweverManyCommandsItHas(t *testing.T) {
 	}
 }
 
+// countingSight counts the calls of Strict, which looks at every ref of the push.
+type countingSight struct {
+	blind
+	asked *int
+}
+
+func (s countingSight) Strict(context.Context, []string) bool {
+	*s.asked++
+	return true
+}
+
 func TestAPushAsksOnceWhetherItsRefsWereShown(t *testing.T) {
 	c, git, first := start(t)
 	c.Push(topic, first, git.PackOf())
 	req, asked := c.Request(topic, zero, object.ID{1}, git.PackOf()), 0
 	req.Commands = slices.Repeat(req.Commands, 100)
-	req.Strict = func(context.Context) bool { asked++; return true } // It looks at every ref of the push.
+	req.Sight = countingSight{asked: &asked}
 	if c.Pusher.Push(t.Context(), req); asked != 1 {
 		t.Errorf("it asked %d times", asked)
 	}

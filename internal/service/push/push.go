@@ -107,7 +107,7 @@ type push struct {
 	expansionBytes atomic.Int64
 	// unneeded and unneededBytes count the objects of the pack, less those that new commits have been found to add.
 	unneeded, unneededBytes atomic.Int64
-	// strict is what Strict said, once askedStrict is done.
+	// strict is what Sight.Strict said, once askedStrict is done.
 	strict      bool
 	askedStrict sync.Once
 	// refs are those of the commands, in name order, once sortedRefs is done.

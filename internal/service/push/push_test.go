@@ -221,11 +221,12 @@ func TestBadPushesChangeNothing(t *testing.T) {
 }
 
 // blind is the Sight of a caller who is sure to be shown nothing.
-type blind struct{ sharesName bool }
+type blind struct{ sharesName, strict bool }
 
 func (blind) Lists(string) bool                              { return false }
 func (blind) Shows(context.Context, string) bool             { return false }
 func (blind) ShowsWith(context.Context, string, string) bool { return false }
+func (b blind) Strict(context.Context, []string) bool        { return b.strict }
 func (b blind) SharesName(context.Context) bool              { return b.sharesName }
 
 func TestAPushDeletesNoUnlistedRefThatAStrangerHasJustMadeAgain(t *testing.T) {
@@ -257,7 +258,8 @@ func TestAnUnshownBranchTakesOnlyAFastForwardUnderASharedName(t *testing.T) {
 	var sight blind
 	try := func(tip object.ID, strict, createOnly bool) error {
 		req := c.Request(topic, zero, tip, git.Pack(tip, first))
-		req.Strict, req.CreateOnly, req.Sight = func(context.Context) bool { return strict }, createOnly, sight
+		sight.strict = strict
+		req.CreateOnly, req.Sight = createOnly, sight
 		return c.Pusher.Push(t.Context(), req)[0].Err
 	}
 	wantRefusal(t, try(forward, false, false), push.Unlisted) // It may be a lease that says "only if it does not exist".

@@ -45,9 +45,6 @@ type Request struct {
 	// Known is the merge queue's as well: objects of Pack that it has hashed already.
 	Known []packfile.Known
 
-	// Strict reports whether the caller was shown every ref, so that a zero old id means "create".
-	// If it is nil they were. Otherwise it needs Sight.
-	Strict func(context.Context) bool
 	// Sight is nil unless the commands come from Git, which chose them by what it was shown.
 	Sight Sight
 	// Nearby, if not nil, names refs that the caller was shown, and so may have left objects out for.
@@ -78,6 +75,8 @@ type Request struct {
 type Sight interface {
 	// Lists reports whether a ref is listed to everyone, or by the caller's URL.
 	Lists(ref string) bool
+	// Strict reports whether the caller was shown all of these refs that exist, so that a zero old id means "create".
+	Strict(ctx context.Context, refs []string) bool
 	// Shows reports whether an advertisement would now have a ref, which exists.
 	Shows(ctx context.Context, ref string) bool
 	// ShowsWith reports whether every advertisement that has a ref has its twin too.

@@ -51,12 +51,17 @@ func (p *push) guardTwin(change *refdb.Update, u *update) {
 
 // names reports whether one of the push's commands is for a ref.
 func (p *push) names(ref string) bool {
+	_, found := slices.BinarySearch(p.namedRefs(), ref)
+	return found
+}
+
+// namedRefs returns the refs of the commands, in name order.
+func (p *push) namedRefs() []string {
 	p.sortedRefs.Do(func() {
 		for _, command := range p.Commands {
 			p.refs = append(p.refs, command.Ref)
 		}
 		slices.Sort(p.refs)
 	})
-	_, found := slices.BinarySearch(p.refs, ref)
-	return found
+	return p.refs
 }
