@@ -545,8 +545,8 @@ class Clients:
         self.cluster.insist("PUT", "repos/r/policy", {**policy, "version": "", "rules": [r for r in policy["rules"] if "ttl" not in r]})
         self.still = self.record.now()
 
-    def read_back(self):
-        """Everything is fetched and checked, trunk and every log are read, and dropped commits are asked for."""
+    def read_back(self, copied):
+        """Everything is fetched and checked, trunk and every log are read, and dropped commits are asked for, some that were `copied` too."""
         time.sleep(max(8, self.still + 3 * GRACE - self.record.now()))
         with self.scratch(init=False) as where:
             refs = self.fetch(self.reader, where, "clone", "--mirror", "URL", ".", path=choice(WHOLE), covers=["refs/"], unlisted=True, mirrors=True)
@@ -562,7 +562,8 @@ class Clients:
             self.record.add("log", t0=t0, ref=ref, final=True, entries=[[e["old"], e["new"], e["pusher"]] for e in entries][::-1])
         self.stop_watching.set()
         dropped = [oid for oid in self.since if oid and oid != ZERO and oid not in reached]
-        for oid in random.sample(dropped, min(len(dropped), 30)) + dropped[-10:] if refs else ():
+        some = lambda oids: random.sample(oids, min(len(oids), 30))
+        for oid in some(dropped) + some(list(copied - reached)) + dropped[-10:] if refs else ():
             with self.scratch() as where:
                 given = lambda: self.git(where, "fetch", "--refetch", "--depth=1", self.url(choice(self.cluster.nodes), self.reader), oid)[0] == 0
                 kept = not wait_for(lambda: not given(), self.still + 9 * GRACE - self.record.now())

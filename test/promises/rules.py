@@ -7,7 +7,7 @@ CANARY = "NOT_ALL_REFS_ARE_SHOWN"  # is in the name of each ref that a push is s
 NOT_CLOSED = re.compile(r"necessary objects|missing (blob|tree|commit|object)|unresolved delta|appears twice|fsck error|did not receive expected|"
                         r"bad object|is corrupt|inflate|bad tree|bad pack|Could not read [0-9a-f]|Failed to traverse|error in object")
 NOT_FOUND = re.compile(r"not our ref|lost part of this history|no longer be found by its id")
-FAILED = re.compile(r"try again|overloaded|server failed|RPC failed|unable to access|TIMEOUT")  # the cluster's fault, and not the request's
+FAILED = re.compile(r"try again|tried again|overloaded|server failed|RPC failed|unable to access|TIMEOUT")  # the cluster's fault, and not the request's
 HINT_WAIT = 0.25  # seconds for which a fetch by name waits for its hint to be stored
 Seen = collections.namedtuple("Seen", "t0 t1 value line")
 RULES = {}
