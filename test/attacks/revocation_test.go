@@ -103,7 +103,8 @@ func TestAPackLinkEndsWithTheTokenThatGotIt(t *testing.T) {
 	}
 	s.admin("token", "revoke", minted.token)
 	s.admin("token", "revoke", "revoked")
-	for link, want := range links {
+	require := func(link string, want int) {
+		t.Helper()
 		answer, err := http.Get(link)
 		if err != nil {
 			t.Fatal(err)
@@ -112,5 +113,12 @@ func TestAPackLinkEndsWithTheTokenThatGotIt(t *testing.T) {
 		if answer.StatusCode != want {
 			t.Errorf("got %d, want %d", answer.StatusCode, want)
 		}
+	}
+	for link, want := range links {
+		require(link, want)
+	}
+	s.admin("repo", "delete", s.repo, "--yes")
+	for link := range links {
+		require(link, http.StatusForbidden)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/support/budget"
 )
@@ -63,9 +64,12 @@ func (g *Gateway) serveLink(w http.ResponseWriter, r *http.Request) {
 	c := g.begin(new(Call), e.Op, r.RemoteAddr)
 	c.limits = &budget.Fetch
 	g.serveEndpoint(w, r, e, c, func() error {
-		holder, ok := g.Fetcher.LinkHolder(r.URL.Path)
+		holder, id, ok := g.Fetcher.LinkHolder(r.URL.Path)
 		if c.link = &holder; !ok || c.revoked() != nil {
 			return errBadLink
+		}
+		if repo := g.Catalog.State().RepoByID(id); repo.Is(cluster.Deleted) || repo.Is(cluster.Purging) {
+			return Problemf(http.StatusForbidden, "this link's repository has been deleted")
 		}
 		c.Who.ID = cmp.Or(holder.ID, c.Address) // A link that is everyone's counts for its user's address.
 		return nil

@@ -130,10 +130,14 @@ func (f *Fetcher) mayBeCopiedFor(ctx context.Context, b bulk) (time.Duration, er
 	}
 }
 
-// LinkHolder returns the credential that got a link, or zero if the link is everyone's. It reports whether the link is sound.
-func (f *Fetcher) LinkHolder(path string) (auth.Issue, bool) {
+// LinkHolder returns the credential that got a link, or zero if the link is everyone's, and the link's repository.
+// It reports whether the link is sound.
+func (f *Fetcher) LinkHolder(path string) (auth.Issue, cluster.RepoID, bool) {
 	b, ok := f.signer().check(path)
-	return b.holder, ok
+	if !ok {
+		return auth.Issue{}, 0, false
+	}
+	return b.holder, b.packs[0].Name.Repo, true
 }
 
 // Download answers a GET or HEAD of a link that a fetch gave out, whole or one range of it.
