@@ -15,6 +15,9 @@ a rename through the walk, which was not tried under faults, with a mirror's man
 **Fix.** The gap is still copied. Before it go the objects from outside the gap that each commit which is not complete adds to its parents.
 Only those commits are compared, by the picker of shallow fetches, which leaves out what was renamed or copied.
 
+At first copies were sent all the same: 4 MB for a copied folder, where 5 KB will do. The price of leaving out either is that a partial clone which has no checkout, drops its filter
+and sets `transfer.fsckObjects` still fails on a folder that one commit both edits and renames or copies.
+
 **Cost.** A fetch with haves reads the root of each position in its gap, and the trees that its reverts and renames change. A full clone is sent a reverted file again,
 as it is by Git's own server. The time was not measured.
 

@@ -202,9 +202,13 @@ func TestShallowFetchAroundItsBoundaryInflatesNoOldHistory(t *testing.T) {
 	}
 }
 
-func TestShallowFetchOfACopiedFolderSendsOnlyWhatIsNew(t *testing.T) {
+func TestShallowFetchOfACopiedFolderSendsOnlyWhatIsNew(t *testing.T) { fetchCopies(t, "--depth=1") }
+
+func TestAFullClonesFetchOfACopiedFolderSendsOnlyWhatIsNew(t *testing.T) { fetchCopies(t) }
+
+func fetchCopies(t *testing.T, cloneFlags ...string) {
 	w := newWorld(t, 0)
-	tw, files := w.monorepo("--depth=1")
+	tw, files := w.monorepo(cloneFlags...)
 	for _, copied := range []struct {
 		from, to, edit string
 		objects        int
