@@ -24,6 +24,10 @@ eight tests of damage for nothing: its node still has the plan, and the lineage 
 
 `resume` takes an administrator's token without the secret. It undoes no revocation, and the token is checked against the latest copy of the catalog on any node.
 
+At first `resume` asked only the members. A tester recovered a group from A, stopped A, and resumed B and C as `status` advised, beside a gateway whose copy showed
+the recovery. A push was acknowledged, and vanished when A returned. So the catalog now records each shard's last recovery, and members that have missed one are not resumed.
+If no node knows, or disks are trusted, such a push is still lost. To have every `resume` begin a history would make it a rival instead. That was not built.
+
 ## Rivals
 
 The old rules ranked two histories by the clock, the size of each side and which had served lately (`givesWay`, `favoured`, `runsWithout`). The operator chose
@@ -36,6 +40,7 @@ by stopping one side's nodes, so waiting members had to remember whom they had m
 | **Ids with ancestry. Rivals stop, and `recover --keep NODE` begins a history that descends from both** | Chosen. It is the lineage that disks already have, so nothing stored changes. |
 
 The price: after two recoveries from different nodes, a machine of the first that returns with its folder stops a healthy group until one command is run.
+If that machine has been replaced, no leader asks it, so the group runs on and the machine waits. `status` then names the folders to move away.
 Four of the ten cases in `TestOnlyAnOperatorChoosesBetweenTwoRecoveriesAndNeitherIsDeleted` used to need no operator, and one lost five writes of eight.
 
 The catalog's copies keep their own list of leaps. We hoped to use the group's lineage, but a gateway has a copy and no member, and may be the only

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -42,22 +43,30 @@ The missing nodes may return at any time, with any disk.`,
 				}
 			}
 		}
-		return resumeGroups(cmd, names)
+		resumed, err := resumeGroups(cmd, names)
+		if err != nil {
+			printResumed(cmd.ErrOrStderr(), resumed)
+		}
+		return resumed, err
 	}, func(w io.Writer, resumed []api.Resumed) {
 		if len(resumed) == 0 {
 			fmt.Fprintln(w, "No group is stuck.")
 		}
-		for _, done := range resumed {
-			if len(done.Without) == 0 {
-				fmt.Fprintf(w, "%s is not stuck.\n", done.Group)
-			} else {
-				fmt.Fprintf(w, "%s is running again, without the data of %s.\n", done.Group, strings.Join(done.Without, " and "))
-			}
-		}
+		printResumed(w, resumed)
 	})
 }
 
-// resumeGroups goes on past a group that cannot be resumed.
+func printResumed(w io.Writer, resumed []api.Resumed) {
+	for _, done := range resumed {
+		if len(done.Without) == 0 {
+			fmt.Fprintf(w, "%s is not stuck.\n", done.Group)
+		} else {
+			fmt.Fprintf(w, "%s is running again, without the data of %s.\n", done.Group, strings.Join(done.Without, " and "))
+		}
+	}
+}
+
+// resumeGroups goes on past a group that cannot be resumed, and returns the others.
 func resumeGroups(cmd *cobra.Command, names []string) ([]api.Resumed, error) {
 	resumed := make([]api.Resumed, len(names))
 	var resuming errgroup.Group
@@ -70,5 +79,6 @@ func resumeGroups(cmd *cobra.Command, names []string) ([]api.Resumed, error) {
 			return nil
 		})
 	}
-	return resumed, resuming.Wait()
+	err := resuming.Wait()
+	return slices.DeleteFunc(resumed, func(done api.Resumed) bool { return done.Group == "" }), err
 }

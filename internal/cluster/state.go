@@ -57,7 +57,9 @@ type Shard struct {
 	Members []NodeID
 	// Founded is set once the group has run. From then on, empty disks never start it afresh.
 	Founded bool
-	Loss    SlotLoss `json:",omitzero"`
+	// RecoveryEpoch is that of its last recovery. Members that have missed that must not be resumed.
+	RecoveryEpoch uint64   `json:",omitempty"`
+	Loss          SlotLoss `json:",omitzero"`
 }
 
 // SlotLoss is what a shard found after its last recovery: that no shard had a complete copy of so many slots. Those

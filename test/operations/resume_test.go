@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -68,6 +69,7 @@ func TestAfterAPowerCutThatTakesAMachineOneCommandResumesTheCluster(t *testing.T
 				t.Errorf("with nothing to do, resume says %q", out)
 			}
 			s.requireRefusal("there is no group", "resume", "shard-9")
+			s.requireRefusal("shard-1 is not stuck", "resume", "shard-9", "shard-1")
 		})
 	}
 }
@@ -139,4 +141,66 @@ func TestAClusterThatAnEarlierReleaseRecoveredNeedsNoOperator(t *testing.T) {
 	s.restart(s.Nodes...)
 	s.awaitStatus("health", healthy)
 	s.requireTrunk(author, tip, 0, 1, 2)
+}
+
+// What the pair acknowledged after a resume would be set aside, with no question, when the recovered node returned.
+func TestNoMembersAreResumedThatAGatewayKnowsToHaveBeenLeftBehind(t *testing.T) {
+	s := open(t, "--drain=0s")
+	recovered, pair := s.Nodes[0], slices.Clone(s.Nodes[1:])
+	gateway := s.add("--roles=gateway")
+	s.cutPower(pair...)
+	s.awaitStatus("every group to be stuck", stuck)
+	s.coppice("recover", "--accept-loss")
+	s.await("the shard to serve", recovered.Ready)
+	gittest.New(t).Run("ls-remote", s.GitURL(0, "reader", devcluster.Repo))
+	s.restartWith(gateway) // Once it is ready, it has heard of both recoveries.
+	s.cutPower(recovered)
+
+	s.Nodes = pair
+	s.each(pair, (*devcluster.Node).Restart)
+	s.awaitStatus("the pair to read their disks", func(status catalog.Status) bool {
+		return stuck(status) && !slices.ContainsFunc(status.Groups, func(g catalog.GroupStatus) bool {
+			return len(slices.DeleteFunc(g.Members, func(m catalog.MemberStatus) bool { return !m.HasData })) != len(pair)
+		})
+	})
+	for _, group := range []string{"shard-1", "catalog"} {
+		s.requireRefusal("may lack acknowledged changes", "resume", group)
+		s.requireRefusal(group+" may lose acknowledged changes", "recover", group)
+	}
+	if advice := s.coppice("status"); strings.Contains(advice, "coppice resume") || !strings.Contains(advice, "coppice recover shard-1") {
+		t.Errorf("status says:\n%s", advice)
+	}
+	s.restart(recovered)
+	s.awaitStatus("health", healthy)
+}
+
+// No leader asks a node that has been replaced for its history, so the groups run on and `coppice recover` does not apply.
+func TestStatusSaysWhatToDoWithARivalThatHasBeenReplaced(t *testing.T) {
+	s := open(t, "--drain=0s")
+	rival, pair := s.Nodes[0], s.Nodes[1:]
+	s.cutPower(pair...)
+	s.awaitStatus("every group to be stuck", stuck)
+	s.coppice("recover", "--accept-loss")
+	s.cutPower(rival)
+
+	s.Nodes = append(slices.Clone(pair), rival)
+	s.each(pair, (*devcluster.Node).Restart)
+	s.awaitCommands("resume")
+	s.coppice("recover", "--accept-loss")
+	s.add()
+	s.coppice("settings", "set", "replace-after", "5s")
+	s.awaitStatus("the rival to be replaced", func(status catalog.Status) bool { return !holdsMember(status, rival) })
+	s.coppice("settings", "set", "replace-after", "10m")
+	author := gittest.New(t)
+	tip := s.pushTo(0, author)
+
+	s.must(rival.Restart())
+	s.awaitAdvice("move groups/catalog and groups/shard-1 out of its folder")
+	s.must(rival.Kill())
+	for _, group := range []string{"catalog", "shard-1"} {
+		s.must(os.RemoveAll(filepath.Join(rival.Dir, "groups", group)))
+	}
+	s.restart(rival)
+	s.awaitStatus("health", healthy)
+	s.requireTrunk(author, tip, 0, 1, 2, 3)
 }

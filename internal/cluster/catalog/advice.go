@@ -93,4 +93,21 @@ func (g GroupStatus) DescribeRivals() string {
 		g.Name, list(g.Rivals[0], "and"), list(g.Rivals[1], "and"))
 }
 
+// adviseOnFormerRival is for a node that has another history of groups in which it has been replaced. No leader asks such a
+// node, so those groups run on, and cannot be recovered.
+func adviseOnFormerRival(node cluster.Node, disputed []string, groups []GroupStatus) []string {
+	var names, folders []string
+	for _, group := range groups {
+		isMember := slices.ContainsFunc(group.Members, func(m MemberStatus) bool { return m.Node == node.Name })
+		if !isMember && slices.Contains(disputed, group.Name) {
+			names, folders = append(names, group.Name), append(folders, "groups/"+group.Name)
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("%s has another history of %s, from a recovery that the cluster has gone on without. To give that "+
+		"history up, stop %[1]s, move %[3]s out of its folder, and start it again.", node.Name, list(names, "and"), list(folders, "and"))}
+}
+
 func distinct(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }

@@ -8,10 +8,17 @@ import (
 )
 
 // NoteRecovery begins the epoch that follows a shard's recovery, and returns a State that records it.
-func (c *Catalog) NoteRecovery(ctx context.Context) (*cluster.State, error) {
+func (c *Catalog) NoteRecovery(ctx context.Context, id cluster.ShardID, recoveryEpoch uint64) (*cluster.State, error) {
 	epoch, err := c.AdvanceEpoch(ctx)
 	if err == nil {
-		err = c.Update(ctx, func(s *cluster.State) error { s.Recovered = max(s.Recovered, epoch); return nil })
+		err = c.Update(ctx, func(s *cluster.State) error {
+			s.Recovered = max(s.Recovered, epoch)
+			if shard, ok := s.Shards[id]; ok {
+				shard.RecoveryEpoch = recoveryEpoch
+				s.Shards[id] = shard
+			}
+			return nil
+		})
 	}
 	if err == nil {
 		err = c.Sync(ctx)

@@ -137,6 +137,8 @@ type pong struct {
 	Unreached []cluster.NodeID `json:",omitempty"`
 	// Crowded names the repositories whose listings a gateway last found over their limits.
 	Crowded []string `json:",omitempty"`
+	// Disputed names the groups whose leaders have another history than its members.
+	Disputed []string `json:",omitempty"`
 	// Following is the revision of its catalog, or zero if it is not hearing from the catalog group.
 	Following int64
 	// Stored is the revision of the catalog on its disk, and TrustsDisks is that setting as it has it.
@@ -167,6 +169,11 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 	}
 	if cfg.FolderFormat != nil {
 		reply.Formats = formats{Folder: cfg.FolderFormat(), Newest: cluster.NewestFormat}
+	}
+	for _, member := range cfg.Host.Members() {
+		if member.RivalsLeader() {
+			reply.Disputed = append(reply.Disputed, etcdgroup.Name(member.Group()))
+		}
 	}
 	if a.follower.following.Load() {
 		reply.Following = state.Revision
@@ -236,16 +243,17 @@ func sortedNodes(s *cluster.State) []cluster.Node {
 
 // Status asks every node and group how it is. It needs no quorum anywhere.
 func (a *Agent) Status(ctx context.Context) Status {
-	return a.status(ctx, a.latestCopy(ctx).State())
+	return a.status(ctx, a.latestCopy(ctx))
 }
 
-func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
+func (a *Agent) status(ctx context.Context, known *replica) Status {
+	state := known.State()
 	status := Status{Replicas: state.Replicas, Epoch: state.Epoch}
 	nodes, groups := sortedNodes(state), groupsOf(state)
 	pinged := make(chan []*pong, 1)
 	go func() { pinged <- a.pingAll(ctx, nodes) }()
 	status.Groups = make([]GroupStatus, len(groups))
-	forEach(groups, func(i int, g etcdgroup.Group) { status.Groups[i] = a.groupStatus(ctx, state, g) })
+	forEach(groups, func(i int, g etcdgroup.Group) { status.Groups[i] = a.groupStatus(ctx, state, g, known.recoveredIn(g)) })
 
 	pongs := <-pinged
 	for i, pong := range pongs {
@@ -254,6 +262,7 @@ func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
 			for _, sentence := range pong.Flags.disagreements(nodes[i].Name, state.Settings) {
 				status.notePrivately(Healthy, "%s", sentence)
 			}
+			status.Advice = append(status.Advice, adviseOnFormerRival(nodes[i], pong.Disputed, status.Groups)...)
 		} else if err := a.cfg.Client.Misconfiguration(nodes[i].Addr); err != nil {
 			status.Advice = append(status.Advice, adviseOnCalls(nodes[i], err))
 		}
@@ -317,12 +326,12 @@ func (n NodeStatus) serves() bool { return n.State == "ready" || n.State == "reb
 
 func (n NodeStatus) full() bool { return n.Disk != nil && n.Disk.Full }
 
-func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgroup.Group) GroupStatus {
+func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgroup.Group, recoveredIn uint64) GroupStatus {
 	plan := a.plan(state, g)
 	reports := etcdgroup.Examine(ctx, a.cfg.Client, g, plan.Addrs())
 	leader := reports.Leader()
 	status := GroupStatus{Name: etcdgroup.Name(g), Leader: nameAt(state, leader), Bytes: reports[leader].Bytes}
-	status.MajorityHasData = reports.MajorityHasData()
+	status.MajorityHasData = reports.MajorityHasData() && !reports.Predate(recoveredIn)
 	switch {
 	case reports.Matches(plan):
 		status.Health = Healthy
@@ -332,7 +341,7 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgro
 		status.Health = Stuck
 		if rivals := reports.Rivals(); rivals != nil {
 			status.Rivals = [][]string{namesAt(state, rivals[0]), namesAt(state, rivals[1])}
-		} else if reports.Resumable() {
+		} else if reports.Resumable() && !reports.Predate(recoveredIn) {
 			status.ResumesWithout = namesAt(state, reports.Missing())
 		}
 	default:

@@ -22,7 +22,7 @@ func (a *Agent) CanStop(ctx context.Context, name string) error {
 	if err := reservedForAnother(state, node); err != nil {
 		return err
 	}
-	status := a.status(ctx, state)
+	status := a.status(ctx, a.replica)
 	if reasons := status.objections(state, node); len(reasons) > 0 {
 		return refusef("do not stop %s now: %s", name, strings.Join(reasons, "; "))
 	}

@@ -102,6 +102,16 @@ func (s Reports) Rivals() *Rivals {
 	return &Rivals{s.outside(s[others[0]].Lineage), others}
 }
 
+// rivalsLeader reports whether there is a leader, and neither its history nor a member's descends from the other.
+func (s Reports) rivalsLeader(addr string) bool {
+	own, leaders := s[addr].Lineage, s[s.Leader()].Lineage
+	return !own.descendsFrom(leaders) && !leaders.descendsFrom(own)
+}
+
+// Predate reports whether all these members have missed the recovery that began an epoch. If they went on, what they
+// acknowledged would be set aside as soon as a member of that recovery returned.
+func (s Reports) Predate(epoch uint64) bool { return s.membership().RecoveryEpoch < epoch }
+
 // outside returns the addresses of the members from whose histories a given one does not descend.
 func (s Reports) outside(l Lineage) (addrs []string) {
 	for addr, report := range s {

@@ -39,6 +39,8 @@ type Member struct {
 	refounding atomic.Pointer[Lineage]
 	// excused has the addresses without which the member may resume, for as long as an operator's request lasts.
 	excused atomic.Pointer[[]string]
+	// rivalsLeader is set while the rejoin finds a leader of a rival history.
+	rivalsLeader atomic.Bool
 	// trustedSince is when the rejoin found that it may start on trust. Only the rejoin uses it.
 	trustedSince time.Time
 	// yielded means that the last run ended on word of another history. Only the rejoin reads it.
@@ -110,6 +112,9 @@ func (m *Member) Leads() bool {
 	e := m.serving.Load()
 	return e != nil && e.leads()
 }
+
+// RivalsLeader reports whether the member cannot join the leader, since their histories are rivals.
+func (m *Member) RivalsLeader() bool { return m.rivalsLeader.Load() }
 
 // Changed returns a channel that is closed when there is a new leader, or Server changes.
 func (m *Member) Changed() <-chan struct{} {

@@ -32,6 +32,7 @@ var (
 func (m *Member) rejoin(ctx context.Context) (startOptions, error) {
 	m.inspectDisk()
 	m.trustedSince = time.Time{}
+	defer m.rivalsLeader.Store(false)
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(max(pause*5/4, minRejoinPause), maxRejoinPause) {
 		if lineage := m.refounding.Swap(nil); lineage != nil {
 			m.setPhase(Entering, nil)
@@ -76,6 +77,7 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 		// So the second, unlike the first, sees every write that did.
 		reports, verdict = m.decide(ctx)
 	}
+	m.rivalsLeader.Store(reports.rivalsLeader(m.host.addr))
 	if verdict.Step != StartOnTrust {
 		m.trustedSince = time.Time{}
 	}

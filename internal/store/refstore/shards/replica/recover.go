@@ -20,7 +20,7 @@ var errSlotsLost = errors.New("no shard has a complete copy of some slots; see `
 // Recoveries is the catalog's part in a shard's recovery. A *catalog.Catalog is one.
 type Recoveries interface {
 	// NoteRecovery begins an epoch, and returns a State that has it as Recovered.
-	NoteRecovery(context.Context) (*cluster.State, error)
+	NoteRecovery(ctx context.Context, id cluster.ShardID, recoveryEpoch uint64) (*cluster.State, error)
 	// NoteLoss records how many slots are lost, and reports whether the shard may serve without them.
 	NoteLoss(context.Context, cluster.ShardID, cluster.SlotLoss) (bool, error)
 }
@@ -94,7 +94,7 @@ func (r *replica) beginFence(ctx context.Context) (refstore.Fence, error) {
 	if fence := r.recoveryFence.Load(); fence != nil {
 		return *fence, nil
 	}
-	state, err := r.recoveries.NoteRecovery(ctx)
+	state, err := r.recoveries.NoteRecovery(ctx, r.id, r.recoveryEpoch())
 	if err != nil {
 		return refstore.Fence{}, err
 	}
