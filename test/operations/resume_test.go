@@ -56,9 +56,10 @@ func TestAfterAPowerCutThatTakesAMachineOneCommandResumesTheCluster(t *testing.T
 			if out, err := withoutSecret.Coppice("resume"); err != nil || !strings.Contains(out, "shard-1 is running again, without the data of n3") {
 				t.Fatalf("resume gave %q and %v", out, err)
 			}
-			s.await("n1 to be ready", behind.Ready)
+			s.await("n1 and n2 to be ready", func() bool { return behind.Ready() && all[1].Ready() })
 			s.requireTrunk(author, tip, 0)
 			tip = s.pushTo(0, author)
+			s.requireGitRefusal(author, "not our ref", "fetch", s.GitURL(0, "author", devcluster.Repo), strings.Repeat("1", 40))
 
 			if fate == "dead" {
 				s.restart(lost)

@@ -183,7 +183,8 @@ func (s *Server) syncWith(ctx context.Context, p *placement, left unheard) {
 		}
 	}
 	ready := slices.ContainsFunc(p.nodes, s.isSelf)
-	intact := s.ready.Load() || s.peers.placer.catalog.State().TrustDisks && s.table.wasReady()
+	vouchedFor := s.trusted.Load() || s.peers.placer.catalog.State().TrustDisks
+	intact := s.ready.Load() || vouchedFor && s.table.wasReady()
 	for i, nodes := range left {
 		// Every index entry is on a quorum, so nodes that make none cannot be hiding one. But a node that has just
 		// started may have been of that quorum, and have lost its disk since (I8), unless the operator vouches for that.
@@ -245,6 +246,9 @@ func (s *Server) AwaitReady(ctx context.Context, timeout time.Duration) {
 func (s *Server) Drained() bool {
 	return s.drained.Load() == s.peers.placer.current() && !s.damaged.Load() && s.lateMoved.Load() == s.late.Load()
 }
+
+// Trust is the setting trust-disks for this node alone, until it stops.
+func (s *Server) Trust() { s.trusted.Store(true) }
 
 // Distrust has this node resync as after a start, for when its disk has lost some of what it held.
 func (s *Server) Distrust() {

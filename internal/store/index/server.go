@@ -43,6 +43,8 @@ type Server struct {
 	drained atomic.Pointer[placement]
 	// missed is set when this node is known to lack some entries, and damaged if it once had them.
 	missed, damaged atomic.Bool
+	// trusted is set once an operator has vouched for the disk.
+	trusted atomic.Bool
 	// misplaced is set when this node may hold entries that belong elsewhere.
 	misplaced atomic.Bool
 	// late counts the durable puts of misplaced entries during a redundancy check, and lateMoved those since moved.
