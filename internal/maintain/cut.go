@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -46,7 +47,7 @@ func (p prefixes) extend(id line.ID, to line.Position) {
 	}
 }
 
-// lineUses is what a scan found of the use of each shared line.
+// lineUses is what a scan found of the use of each shared line of one repository.
 type lineUses struct {
 	// borrowed is by any record. Kept is by refs, and by pins from which a ref can still be restored.
 	borrowed, kept prefixes
@@ -91,12 +92,12 @@ func (u lineUses) anyStranded() bool {
 // rebuildStranded has those refs rebuilt. Remembering every ref that has surplus would take too much
 // memory, so this scans again, which is seldom needed.
 func (t *retirement) rebuildStranded(ctx context.Context, u *uses) error {
-	if !u.anyStranded() {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(u.lines)), lineUses.anyStranded) {
 		return nil
 	}
-	stranded := func(b line.Base) bool { return b.Position > max(b.Covered, u.reached[b.ID]) }
 	var refs findings[*refdb.Record]
 	_, err := scanAllShards(ctx, t.Refs, t.Catalog.State(), func(r *refdb.Record) error {
+		stranded := func(b line.Base) bool { return b.Position > max(b.Covered, u.lines[r.Key.Repo].reached[b.ID]) }
 		if r.Exists() && slices.ContainsFunc(r.Line.Bases, stranded) {
 			refs.add(r)
 		}

@@ -506,3 +506,30 @@ func TestHistoryIsHiddenInTwoGracePeriodsThoughTheLastRoundBeganUnderALongerOne(
 		}
 	})
 }
+
+// A restore keeps the ids of lines, so two repositories may each have a line of one id.
+func TestABorrowerInAnotherRepositoryKeepsNoDroppedHistory(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const lender, borrower = "refs/heads/lender", "refs/heads/borrower"
+		w.grow(lender, 2)
+		w.share(lender)
+		w.commit(borrower, w.tips[lender])
+		name := w.Record(lender).Line.Name
+		if _, borrows := w.Record(borrower).Line.Base(name.ID); !borrows {
+			t.Fatal("nothing is borrowed")
+		}
+		for _, ref := range []string{borrower, lender} {
+			w.CopyRecord(ref, 0)
+			w.remove(ref)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), ages)
+		defer cancel()
+		(&retirement{Worker: New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.Store})}).run(ctx)
+		if r, err := w.Store.RefDB.Line(t.Context(), w.Repo.ID, name); err != nil || r.Line.Visible() > 0 {
+			t.Errorf("the dropped line is not hidden: %+v (%v)", r, err)
+		}
+		if r, err := w.Store.RefDB.Line(t.Context(), 0, name); err != nil || r.Line.Visible() != 2 {
+			t.Errorf("the other repository's line became %+v (%v)", r, err)
+		}
+	})
+}

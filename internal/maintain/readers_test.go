@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -14,8 +15,11 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -121,6 +125,32 @@ func TestASlowReaderKeepsNoDroppedHistory(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALeaseIsJudgedByTheLineOfItsOwnRepository(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const ref = "refs/heads/topic"
+		w.SetGrace(grace)
+		w.grow(ref, 1)
+		pin := *w.Record(ref)
+		pin.Kind, pin.Packs = refdb.ReplacedPacks, pin.Locations()
+		w.CopyRecord(ref, 0)
+		w.remove(ref)
+		repos := []cluster.RepoID{0, w.Repo.ID}
+		for _, repo := range repos {
+			pin.Key.Repo = repo
+			leased := packstore.Name{Slot: pin.Key.Slot(), Nonce: pin.Packs[0].Name.Nonce}
+			t.Cleanup(w.Store.RefDB.LeaseIfSlow(t.Context(), repo, maps.All(map[packstore.Name]line.ID{leased: pin.Line.ID})))
+		}
+		time.Sleep(2 * grace)
+		leases := w.Store.RefDB.ReadLeases()
+		for _, repo := range repos {
+			pin.Key.Repo = repo
+			if kept, err := leases.Keep(t.Context(), &pin); err != nil || kept != (repo == 0) {
+				t.Errorf("in repository %d, kept: %t (%v)", repo, kept, err)
+			}
+		}
+	})
 }
 
 // link clones trunk as a client that takes packfile-uris, and returns the link that it is given.

@@ -55,13 +55,19 @@ func (t *retirement) run(ctx context.Context) {
 type uses struct {
 	records    int
 	watermarks map[cluster.Slot]refstore.Fence
-	lineUses
+	grace      time.Duration
+	// lines has an entry for each repository in which a line was seen.
+	lines map[cluster.RepoID]lineUses
 	// directories, kept as hashes, have a ref below them.
 	directories map[uint64]bool
 	// shared is every shared line; idle is the markers and former lines that are past their grace.
 	shared  []lineKey
 	idle    []*refdb.Record
 	markers findings[refstore.Key]
+}
+
+func newUses(grace time.Duration) *uses {
+	return &uses{grace: grace, lines: map[cluster.RepoID]lineUses{}, directories: map[uint64]bool{}}
 }
 
 var directorySeed = maphash.MakeSeed()
@@ -93,7 +99,7 @@ func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 
 func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 	state := t.Catalog.State()
-	u = &uses{lineUses: newLineUses(state.Grace), directories: map[uint64]bool{}}
+	u = newUses(state.Grace)
 	partial := map[cluster.RepoID]bool{}
 	for _, repo := range state.Repos {
 		partial[repo.ID] = repo.Is(cluster.Restoring) || repo.Is(cluster.Purging)
@@ -160,7 +166,10 @@ func (u *uses) add(r *refdb.Record) {
 	u.records++
 	pace, age := pace{u.grace}, clock.Since(r.Time)
 	if r.Line != nil {
-		u.addLine(r, age >= pace.grace)
+		if _, seen := u.lines[r.Key.Repo]; !seen {
+			u.lines[r.Key.Repo] = newLineUses(u.grace)
+		}
+		u.lines[r.Key.Repo].addLine(r, age >= pace.grace)
 	}
 	shared := r.Line != nil && r.Line.Shared()
 	if shared {
@@ -187,7 +196,7 @@ func (u *uses) include(r *refdb.Record) bool {
 	if r.Kind == refdb.DirMarker {
 		return u.directories[directoryHash(r.Key.Repo, r.Key.Name)]
 	}
-	return u.borrowed[r.Line.ID] > r.Line.Visible()
+	return u.lines[r.Key.Repo].borrowed[r.Line.ID] > r.Line.Visible()
 }
 
 // removeMarked removes or cuts the marked records that nothing uses. A writer that saw one before it was
@@ -294,7 +303,7 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record)
 	shown := slices.DeleteFunc(slices.Clone(u.idle), func(r *refdb.Record) bool { return !isShown(r) })
 	for _, r := range append(shown, slices.DeleteFunc(slices.Clone(u.idle), isShown)...) {
 		if r.Kind != refdb.DirMarker {
-			if _, due := u.keeps(r); due {
+			if _, due := u.lines[r.Key.Repo].keeps(r); due {
 				unused.add(r)
 			}
 		} else if !u.include(r) {
@@ -313,7 +322,7 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record)
 		if r.Kind == refdb.DirMarker {
 			r, err = t.ObjectDB.RefDB.MarkRetiring(ctx, r)
 		} else {
-			r, err = t.hide(ctx, r, u.lineUses)
+			r, err = t.hide(ctx, r, u.lines[r.Key.Repo])
 		}
 		if err != nil {
 			return err

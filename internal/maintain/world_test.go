@@ -152,13 +152,13 @@ func (w *world) expectSound() {
 func (w *world) expectClean() {
 	w.t.Helper()
 	records, needed := w.records(), 0
-	u := uses{lineUses: newLineUses(grace), directories: map[uint64]bool{}}
+	u := newUses(grace)
 	for _, r := range records {
 		u.add(r)
 	}
 	for _, r := range records {
 		kept := r.Exists() || r.Key.Kind == refstore.KindSeal || r.Kind == refdb.DirMarker && u.include(r) ||
-			r.Kind == refdb.FormerLine && r.Line.Len() > 0 && u.borrowed[r.Line.ID] == r.Line.Len()
+			r.Kind == refdb.FormerLine && r.Line.Len() > 0 && u.lines[r.Key.Repo].borrowed[r.Line.ID] == r.Line.Len()
 		needed += len(r.Locations())
 		if !kept {
 			w.t.Fatalf("a %s record of %s was not reclaimed", r.Kind, r.Ref())

@@ -10,7 +10,8 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// ID identifies a line, and is never reused.
+// ID identifies a line within its repository, and is never reused there. A restored repository has the ids of its
+// original, since packs hold them, so whatever spans repositories must key on refdb.LineKey.
 type ID [12]byte
 
 // NewID returns an id that nothing has had.

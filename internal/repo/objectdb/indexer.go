@@ -72,21 +72,21 @@ func (s *Store) IndexRoots(ctx context.Context, b refstore.Batch) error {
 
 // growthIn returns what a batch adds to lines. One that only moves from its ref to a pin does not grow.
 func growthIn(b refstore.Batch) (grown []growth, _ error) {
-	indexed := map[line.ID]*refdb.Record{}
+	indexed := map[refdb.LineKey]*refdb.Record{}
 	see := func(e refstore.Entry, isNew bool) error {
 		r, err := refdb.Decode(e)
 		if err != nil || r.Kind != refdb.Live && r.Kind != refdb.FormerLine {
 			return err
 		}
 		g := growth{Record: r}
-		if was := indexed[r.Line.ID]; was != nil && !mayHaveRegained(r.Line, was.Line) {
+		if was := indexed[r.LineKey()]; was != nil && !mayHaveRegained(r.Line, was.Line) {
 			pushed := was.Exists() && r.Exists()
 			g.after, g.justTip = was.Line.Len(), pushed && r.Line.Len() == was.Line.Len()+1
 		}
 		if isNew && g.after < r.Line.Len() {
 			grown = append(grown, g)
 		}
-		indexed[r.Line.ID] = r
+		indexed[r.LineKey()] = r
 		return nil
 	}
 	for _, c := range b.Changes {

@@ -58,6 +58,19 @@ type awaited struct {
 
 func (a awaited) AwaitConsumer(context.Context, string) error { return a.await() }
 
+func TestALineIsIndexedThoughAnotherRepositoryHasOneOfTheSameID(t *testing.T) {
+	s := newSite(t)
+	id, store := s.push(topic), s.Gateway(s.Refs, s.Packs).Store
+	store.Index = index.NewMemory()
+	both := s.CopyRecord(topic, 0)
+	if err := store.IndexRoots(t.Context(), refstore.Batch{Rescanned: []refstore.Entry{both[1], both[0]}}); err != nil {
+		t.Fatal(err)
+	}
+	if lines, err := store.NewReader(s.Repo).IndexedLines(t.Context(), id); len(lines) != 1 {
+		t.Errorf("the index names the lines %v (%v)", lines, err)
+	}
+}
+
 func TestAMissIsNoProofWhileAShardIsSilent(t *testing.T) {
 	s := newSite(t)
 	id, silent := s.push(topic), s.Gateway(awaited{s.Refs, func() error { return refstore.ErrUnavailable }}, s.Packs)

@@ -87,13 +87,13 @@ type ReadLeases struct {
 	db   *DB
 	sets map[index.Key]map[string]line.ID
 	// dropped says of a line whether it lost its ref over a grace period ago.
-	dropped map[line.ID]bool
+	dropped map[LineKey]bool
 	failure error
 }
 
 // ReadLeases reads nothing until it is asked.
 func (db *DB) ReadLeases() *ReadLeases {
-	return &ReadLeases{db: db, sets: map[index.Key]map[string]line.ID{}, dropped: map[line.ID]bool{}}
+	return &ReadLeases{db: db, sets: map[index.Key]map[string]line.ID{}, dropped: map[LineKey]bool{}}
 }
 
 // Keep reports whether a lease keeps a pin. After a failure it reads nothing more.
@@ -116,14 +116,15 @@ func (l *ReadLeases) Keep(ctx context.Context, pin *Record) (bool, error) {
 }
 
 func (l *ReadLeases) isDropped(ctx context.Context, repo cluster.RepoID, name line.Name) bool {
-	if _, known := l.dropped[name.ID]; !known && l.failure == nil {
+	key := LineKey{repo, name.ID}
+	if _, known := l.dropped[key]; !known && l.failure == nil {
 		r, err := l.db.Line(ctx, repo, name)
 		if err != nil && !errors.Is(err, ErrNoLine) {
 			l.failure = err
 		}
-		l.dropped[name.ID] = err != nil || !r.Exists() && clock.Since(r.Time) >= l.db.Grace()
+		l.dropped[key] = err != nil || !r.Exists() && clock.Since(r.Time) >= l.db.Grace()
 	}
-	return l.dropped[name.ID]
+	return l.dropped[key]
 }
 
 func (l *ReadLeases) set(ctx context.Context, key index.Key) map[string]line.ID {

@@ -130,6 +130,15 @@ func (r *Record) Exists() bool { return r.Kind == Live }
 // Ref is the name of the ref that the record belongs to.
 func (r *Record) Ref() string { return refOf(r.Key) }
 
+// LineKey identifies a line among those of every repository.
+type LineKey struct {
+	Repo cluster.RepoID
+	ID   line.ID
+}
+
+// LineKey is for a record that has a line.
+func (r *Record) LineKey() LineKey { return LineKey{r.Key.Repo, r.Line.ID} }
+
 // Locations returns every pack that the record names.
 func (r *Record) Locations() []packstore.Location {
 	if r.Line == nil {

@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -36,7 +37,8 @@ type patchCache struct {
 
 // blockKey is where a block begins, and its line's count of mends. A recovery may set that count back.
 type blockKey struct {
-	line.Mark
+	line      refdb.LineKey
+	first     line.Position
 	mends     uint32
 	recovered cluster.Epoch
 }
@@ -107,15 +109,16 @@ func (b *batch) patchAt(ctx context.Context, on *objectdb.Line, at line.Position
 
 // eachStoredPatch visits the patches of a span.
 func (b *batch) eachStoredPatch(ctx context.Context, span objectdb.Span, visit func(*patch) error) error {
+	on := refdb.LineKey{Repo: span.Line.Repo().ID, ID: span.Line.ID}
 	for at := span.After + 1; at <= span.Last; {
-		key := blockKey{line.Mark{Line: span.Line.ID, Position: at - at%blockPositions}, span.Line.Mends, b.recovered}
+		key := blockKey{on, at - at%blockPositions, span.Line.Mends, b.recovered}
 		block, ok := b.patches.blocks.GetIfPresent(key)
 		if !ok {
 			block, _ = b.patches.blocks.SetIfAbsent(key, new([blockPositions]atomic.Pointer[patch]))
 		}
 		err := budget.Work(ctx, blockPositions*scanBytes)
-		for ; err == nil && at <= min(span.Last, key.Position+blockPositions-1); at++ {
-			cell := &block[at-key.Position]
+		for ; err == nil && at <= min(span.Last, key.first+blockPositions-1); at++ {
+			cell := &block[at-key.first]
 			if cell.Load() == nil {
 				p, err := b.patchAt(ctx, span.Line, at)
 				if err != nil {

@@ -111,6 +111,20 @@ func (c *Cluster) Record(ref string) *refdb.Record {
 	return record
 }
 
+// CopyRecord gives another repository a ref's record, with the same line, as a restore does. It returns both entries.
+func (c *Cluster) CopyRecord(ref string, to cluster.RepoID) []refstore.Entry {
+	c.t.Helper()
+	ctx := context.Background()
+	original := c.Refs.Read(ctx, refstore.Query{Key: c.Record(ref).Key})[0].Entry
+	copied := original
+	copied.Key.Repo = to
+	step := refstore.Step{Key: copied.Key, Expect: refstore.Absent, Put: copied.Value}
+	if _, err := c.Refs.Swap(ctx, refstore.Txn{Steps: []refstore.Step{step}}); err != nil {
+		c.t.Fatal(err)
+	}
+	return []refstore.Entry{original, copied}
+}
+
 // Request returns the request that moves one ref.
 func (c *Cluster) Request(ref string, from, to object.ID, pack []byte) push.Request {
 	return push.Request{Repo: c.Repo, Commands: []protocol.Update{{Ref: ref, Old: from, New: to}}, Pack: pack}
