@@ -101,6 +101,43 @@ func TestEmptyPeersFoundNoCluster(t *testing.T) {
 	}
 }
 
+func TestAMisspeltVariableIsRefused(t *testing.T) {
+	for given, meant := range map[string]string{
+		"COPPICE_PEER=a:1":                   "COPPICE_PEERS",
+		"COPPICE_PERES=a:1":                  "COPPICE_PEERS",
+		"COPICE_PEERS=a:1":                   "COPPICE_PEERS",
+		"coppice_peers=a:1":                  "COPPICE_PEERS",
+		"\ufeffCOPPICE_PEERS =a:1":           "COPPICE_PEERS",
+		"COPPICE_SEEDS=a:1,b:1":              "COPPICE_PEERS",
+		"COPPICE_CONFIG_FILE=c":              "",
+		"COPPICE_TLS_CERT_FILE=c":            "COPPICE_TLS_CERT",
+		"COPPICE_ROUND-TRIP=80ms":            "COPPICE_ROUND_TRIP",
+		"COPPICE_OLDSECRET=" + testSecret:    "COPPICE_OLD_SECRET",
+		"COPPICE_ZONES=a":                    "", // The file gives the zone.
+		"COPPICE_SECRETS=/run":               "",
+		"COPPICE_HOME=/opt":                  "",
+		"COPPICE_BIN=/opt":                   "",
+		"COPPICE_URL=http://a:1":             "",
+		"COPPICE_URLS=http://a:1,http://b:1": "",
+		// Kubernetes sets these, for services named coppice, coppice-peers and coppice-ssh.
+		"COPPICE_PORT=tcp://10.0.0.1:7400":       "",
+		"COPPICE_SERVICE_HOST=10.0.0.1":          "",
+		"COPPICE_PEERS_PORT=tcp://10.0.0.1:7700": "",
+		"COPPICE_SSH_SERVICE_PORT=22":            "",
+	} {
+		t.Run(given, func(t *testing.T) {
+			name, value, _ := strings.Cut(given, "=")
+			t.Setenv("COPPICE_SECRET", testSecret)
+			t.Setenv(name, value)
+			_, err := configure(t, "", "zone: a")
+			said := fmt.Sprint(err)
+			if (err == nil) != (meant == "") || !strings.Contains(said, meant) || strings.Contains(said, testSecret) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
 func TestASecretIsTheSameHoweverItArrives(t *testing.T) {
 	for _, given := range []string{testSecret + "\n", "\ufeff" + testSecret + "\r\n", `"` + testSecret + `"`, utf16(testSecret + "\r\n")} {
 		path := filepath.Join(t.TempDir(), "secret")

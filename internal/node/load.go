@@ -42,7 +42,7 @@ func (c *Config) Load(flags *pflag.FlagSet) error {
 	case isGiven(flags, "config") && len(file) == 0:
 		return badKey("config", "%q sets no key, "+alone+"leave it out", path)
 	}
-	return refusePlaceholders(flags)
+	return errors.Join(refusePlaceholders(flags), refuseMisspelt(flags))
 }
 
 func variable(key string) string {
