@@ -37,8 +37,9 @@ func writeCertificate(t *testing.T, certFile, keyFile string) {
 		t.Fatal(err)
 	}
 	key, _ := x509.MarshalPKCS8PrivateKey(private)
-	os.WriteFile(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), 0o600)
-	os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600)
+	const saved = "\ufeff%s" // with a byte order mark, as editors on Windows do
+	os.WriteFile(certFile, fmt.Appendf(nil, saved, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert})), 0o600)
+	os.WriteFile(keyFile, fmt.Appendf(nil, saved, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})), 0o600)
 }
 
 // serveTLS serves HTTPS until the test ends, with the certificate that is in two files.
