@@ -26,7 +26,7 @@ the old one's checkpoint and no refs.
 - **A shared line is restored into a pin, and its ref begins a new line.** Trunk may be read at position 100, and a later branch need
   it up to 120. Trunk's own record cannot have those 20. The price is one more base on trunk for each restore.
 - **Private lines are restored as ended.** Otherwise the original and the copy would put different commits at one position, and could
-  not share a store. Keying slices by cluster would also do, but the first backup after a restore would then copy everything.
+  not follow one another in a store. Keying slices by cluster would also do, but the first backup after a restore would then copy everything.
   The price is that the first push to each restored branch copies or shares its line.
 - **A restore does not run `fsck`.** Checksums cover each slice from the node that read it to the node that writes it. In a disaster, hours
   of hashing or one bad branch should not keep the rest away.

@@ -28,8 +28,6 @@ type Hidden struct {
 	// Name is the one that it had, or is to have. Another repository may take that meanwhile.
 	Name  string    `json:"name"`
 	Since time.Time `json:"since"`
-	// Backup identifies the one that is being restored.
-	Backup string `json:"backup,omitempty"`
 }
 
 // Is reports whether a repository, which may be nil, is hidden in that phase.

@@ -29,8 +29,8 @@ type Repo struct {
 	LandingKey string `json:"landing_key,omitempty"`
 	// UnsignedLandings says that the queue made commits before there was a LandingKey.
 	UnsignedLandings bool `json:"unsigned_landings,omitempty"`
-	// Origin is set if the repository was restored. It identifies the one that was first backed up.
-	Origin string `json:"origin,omitempty"`
+	// RestoredFrom is the id of the backup from which the repository was made, or is being made.
+	RestoredFrom string `json:"restored_from,omitempty"`
 	// Hidden is nil while the repository is served.
 	Hidden *Hidden `json:"hidden,omitempty"`
 }

@@ -158,27 +158,51 @@ func TestAnInterruptedBackupResumesAndIsAsNewAsItsLastStart(t *testing.T) {
 	w.restore(store).wantTips(w.tips())
 }
 
-func TestARestoredRepositoryAndItsOriginalCanShareAStore(t *testing.T) {
+func TestARestoredRepositoryCarriesOnItsBackups(t *testing.T) {
 	w, store := sample(t), folder(t.TempDir())
 	all := w.backup(store)
-	fork := w.restore(store)
-	for _, side := range []*world{w, fork, w, fork} {
-		side.grow("main", "main", 1)
-		side.grow("hotfix", "hotfix", 1)
-		if copied := side.backup(store); copied > all/4 {
-			t.Errorf("a backup of %s copied %d bytes of %d", side.Repo.Name, copied, all)
+	for range 4 {
+		fork := w.restore(store)
+		for _, branch := range []string{"main", "hotfix"} {
+			w.grow(branch, branch, 1)
+			fork.grow(branch, branch, 1)
+			if fork.Record(full(branch)).Line.ID == w.Record(full(branch)).Line.ID {
+				t.Errorf("one position of %s names two commits", branch)
+			}
 		}
-		side.restore(store).wantTips(side.tips())
+		if copied := fork.backup(store); copied > all/4 {
+			t.Errorf("a backup of %s copied %d bytes of %d", fork.Repo.Name, copied, all)
+		}
+		fork.restore(store).wantTips(fork.tips())
+		w = fork
 	}
-	for _, branch := range []string{"main", "hotfix"} {
-		if fork.Record(full(branch)).Line.ID == w.Record(full(branch)).Line.ID {
-			t.Errorf("one position of %s names two commits", branch)
+}
+
+func TestAStoreHoldsTheBackupsOfOneRepository(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	wantRefused := func(what string, other *world) {
+		t.Helper()
+		if _, err := other.job(store, other.Repo.Name).Backup(t.Context()); err == nil || !strings.Contains(err.Error(), "another repository") {
+			t.Errorf("backing up %s: %v", what, err)
 		}
 	}
+	namesake := newWorld(t)
+	namesake.at("read-refs", 0, func() error { w.backup(store); return nil })
+	wantRefused("a namesake that found the store empty", namesake)
+	wantRefused("a namesake in another cluster", newWorld(t))
+
+	stale := w.restore(store)
+	w.grow("main", "main", 1)
+	w.backup(store)
+	wantRefused("a copy that lacks the latest backup", stale)
+	w.restore(store).wantTips(w.tips())
+
 	must(w.catalog.CreateRepo(t.Context(), cluster.NewRepo("unrelated")))
-	if _, err := w.job(store, "unrelated").Backup(t.Context()); err == nil || !strings.Contains(err.Error(), "another repository") {
-		t.Errorf("backing up an unrelated repository: %v", err)
-	}
+	wantRefused("an unrelated repository", w.checked("unrelated"))
+	ids := must(listManifests(t.Context(), store, backupsDir))
+	check(store.Put(t.Context(), manifestPath(backupsDir, ids[len(ids)-1]), []byte("damaged")))
+	wantRefused("a namesake, after damage to the latest backup", newWorld(t))
+	w.backup(store)
 }
 
 func TestARepeatNoticesThatEveryDiskWasPutBack(t *testing.T) {

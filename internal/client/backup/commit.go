@@ -146,6 +146,9 @@ func (b *run) commit(ctx context.Context) (err error) {
 	if b.manifest.Table, err = b.table(b.used); err != nil {
 		return err
 	}
+	if err := b.checkSuccession(ctx); err != nil {
+		return err
+	}
 	if err := b.replaceCheckpoint(ctx, &b.manifest, nil); err != nil {
 		return err
 	}

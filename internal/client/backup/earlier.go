@@ -39,8 +39,33 @@ type cursor struct {
 	waiting *savedRef
 }
 
+// checkSuccession refuses a store unless its latest backup is of this repository, or is the one from which it was
+// restored. A name proves nothing. Restores take the latest backup and prunes keep it, so a stranger's would displace the real ones.
+func (b *run) checkSuccession(ctx context.Context) error {
+	ids, err := listManifests(ctx, b.Store, backupsDir)
+	if err != nil {
+		return err
+	}
+	for _, id := range slices.Backward(ids) {
+		switch m, err := readManifest(ctx, b.Store, manifestPath(backupsDir, id)); {
+		case id == b.subject.RestoredFrom:
+			return nil
+		case isDamage(err): // The one before it will tell.
+		case err != nil, m.Origin == b.subject.Origin:
+			return err
+		default:
+			return fmt.Errorf("the latest backup there, %s, is of another repository, which was called %s, "+
+				"and this one was not restored from it; back up to a new place", id, m.Repo)
+		}
+	}
+	return nil
+}
+
 // openEarlier finds what the store has already.
 func (b *run) openEarlier(ctx context.Context) error {
+	if err := b.checkSuccession(ctx); err != nil {
+		return err
+	}
 	backups, err := listManifests(ctx, b.Store, backupsDir)
 	if err != nil {
 		return err
@@ -78,9 +103,6 @@ func (b *run) takeFrom(ctx context.Context, dir, id string, lasting map[string]i
 	s, err := open(ctx, b.Store, dir, id)
 	if err != nil {
 		return err
-	}
-	if unrelated := s.Origin != b.subject.Origin && s.Repo != b.subject.Name; unrelated && dir == backupsDir {
-		return fmt.Errorf("that place has the backups of another repository, %s; give each its own", s.Repo)
 	}
 	for name, f := range s.files {
 		if lasting[name] == f.Size {

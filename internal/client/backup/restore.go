@@ -48,7 +48,7 @@ func (j *Job) Restore(ctx context.Context, id string) (_ Summary, err error) {
 	if err := r.plan(ctx); err != nil {
 		return Summary{}, err
 	}
-	plan := transfer.Plan{Name: j.Repo, Backup: r.from.ID, Origin: r.from.Origin, Settings: r.from.Settings}
+	plan := transfer.Plan{Name: j.Repo, Backup: r.from.ID, Settings: r.from.Settings}
 	if r.target, err = firstCall(ctx, j, transfer.Begin, plan); err != nil {
 		return Summary{}, err
 	}

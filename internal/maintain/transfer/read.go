@@ -40,7 +40,7 @@ func (s *Service) describe(ctx context.Context, asked Subject) (Description, err
 	}
 	described := Description{
 		Repo: repo.ID, Name: repo.Name, Trunk: repo.Trunk, Now: clock.Now().UnixMicro(),
-		Origin: cmp.Or(repo.Origin, fmt.Sprint(state.ID, "/", repo.ID)),
+		Origin: fmt.Sprint(state.ID, "/", repo.ID), RestoredFrom: repo.RestoredFrom,
 	}
 	if asked.Credentials {
 		described.Credentials = s.readCredentials(repo.ID)

@@ -28,15 +28,15 @@ func (s *Service) begin(ctx context.Context, plan Plan) (Restore, error) {
 			return errTaken(plan.Name)
 		}
 		earlier := state.LastHidden(plan.Name, cluster.Restoring)
-		resumed = earlier != nil && earlier.Hidden.Backup == plan.Backup
+		resumed = earlier != nil && earlier.RestoredFrom == plan.Backup
 		if earlier != nil && !resumed {
 			earlier.Hidden.Phase = cluster.Purging
 		}
 		return nil
 	})
 	if err == nil && !resumed {
-		settings.Name, settings.Origin = plan.Name, plan.Origin
-		settings.Hidden = &cluster.Hidden{Phase: cluster.Restoring, Name: plan.Name, Since: clock.Now(), Backup: plan.Backup}
+		settings.Name, settings.RestoredFrom = plan.Name, plan.Backup
+		settings.Hidden = &cluster.Hidden{Phase: cluster.Restoring, Name: plan.Name, Since: clock.Now()}
 		_, err = s.Catalog.CreateRepo(ctx, settings)
 	}
 	if refusal, refused := errors.AsType[catalog.Refusal](err); refused {
@@ -46,7 +46,7 @@ func (s *Service) begin(ctx context.Context, plan Plan) (Restore, error) {
 	}
 	state := s.Catalog.State()
 	repo := state.LastHidden(plan.Name, cluster.Restoring)
-	if repo == nil || repo.Hidden.Backup != plan.Backup {
+	if repo == nil || repo.RestoredFrom != plan.Backup {
 		return Restore{}, errOvertaken
 	}
 	return Restore{Repo: repo.ID, Resumed: resumed, Recovered: state.Recovered}, nil

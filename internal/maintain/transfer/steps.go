@@ -57,8 +57,10 @@ type Subject struct {
 type Description struct {
 	Repo        cluster.RepoID
 	Name, Trunk string
-	// Origin is the same for a repository and for all that are restored from it.
+	// Origin tells the repository from every other, in any cluster and under any name.
 	Origin string
+	// RestoredFrom is the id of a backup, or empty.
+	RestoredFrom string
 	// Now is the cluster's time, in microseconds.
 	Now int64
 	// Settings is the cluster.Repo, and each of Credentials an auth.Credential, as JSON.
@@ -123,8 +125,8 @@ type LogPiece struct {
 
 // Plan asks for a backup to be restored under a name.
 type Plan struct {
-	Name, Backup, Origin string
-	Settings             []byte
+	Name, Backup string
+	Settings     []byte
 }
 
 // Restore is one that has begun.
