@@ -55,6 +55,9 @@ So it is 200 different tips.
 **A reader's hint is paid for unread.** Every read token has a quota on notes, and the toll read a set to learn whether a member was new. That took a reader's
 fetches from 7 calls to the index for each push to 20. Now the toll charges blindly while three quarters of the quota are left, and a full set of hints is free.
 
+**A fetch lists the hints of pushes that made no owner.** At first it listed only those of fetches. Then `git fetch` did not bring the branch of which Git had just said
+"fetch first", and a push of a commit that the branch already had was followed by a prune. To list every hint of a push would have each plain fetch read its caller's own refs twice.
+
 ## Counts
 
 Three nodes ran `coppice bench --rate 20 --users 100 --fetches 5 --duration 15s` on unlisted branches, once for each column. The machine was crowded, so times say nothing.

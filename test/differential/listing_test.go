@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -23,7 +24,7 @@ type listingGame struct {
 	*generator
 	// owners have pushed each ref since it was made. A ref keeps more people than a game has users.
 	owners map[string]set
-	// named are the names that each user has fetched.
+	// named are the names that each user has fetched, or has pushed without moving them.
 	named map[string]set
 }
 
@@ -163,7 +164,7 @@ func isUnlisted(ref string) bool {
 
 func (g *listingGame) inScope(user, ref string) bool { return !isUnlisted(ref) || g.owners[ref][user] }
 
-// fetchWidely lets Coppice add to the scope the refs whose names the user has fetched, and no others.
+// fetchWidely lets Coppice add to the scope the refs that the user has named, and no others.
 func (g *listingGame) fetchWidely(user string) {
 	shown := tipsIn(g.ask(g.coppice, user, "ls-remote", "--refs", "origin"))
 	g.mustEqual(user, g.drawWideFetch(), func(ref string) bool {
@@ -223,6 +224,9 @@ func (g *listingGame) tryPush(user, name string) triedPush {
 	return triedPush{user, command, before, g.compare(user, command, func(string) bool { return false })}
 }
 
+// unshownRef finds in a push's report the names that Git took for new.
+var unshownRef = regexp.MustCompile(`\[new \w+\] .* -> (\S+)|-> (\S+) \(.*not listed to you`)
+
 func (g *listingGame) judgePush(p triedPush) {
 	after := g.settle(p.user, p.before)
 	fail := func(what, ref string) {
@@ -234,6 +238,11 @@ func (g *listingGame) judgePush(p triedPush) {
 		}
 		if after.coppice[ref] != after.stock[ref] && !g.advancedBesideATag(p, ref, after.coppice[ref]) {
 			fail("only Coppice changed", ref)
+		}
+	}
+	for _, sent := range unshownRef.FindAllStringSubmatch(p.coppice.stderr, -1) {
+		if name := sent[1] + sent[2]; p.before["refs/heads/"+name]+p.before["refs/tags/"+name] != "" {
+			g.named[p.user][name] = true
 		}
 	}
 	undone := slices.DeleteFunc(after.coppice.changes(after.stock), func(ref string) bool { return after.coppice[ref] != p.before[ref] })

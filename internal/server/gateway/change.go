@@ -288,27 +288,34 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 			updated = append(updated, protocol.Update{Ref: result.Ref, Old: result.Old, New: result.New})
 		}
 	}
+	if unmoved := refsWhere(results, wasAsAsked); len(unmoved) > 0 {
+		g.Lister.HintUnmoved(ctx, c.Caller, unmoved)
+	}
 	if !hinted {
-		g.Lister.Hint(ctx, c.Caller, leftInPlace(results)...)
+		g.Lister.Hint(ctx, c.Caller, refsWhere(results, mayHaveMoved)...)
 	}
 	g.hintRefused(ctx, c, results)
 	g.Lister.NotePushed(ctx, c.Caller, updated)
 	return results
 }
 
-// leftInPlace returns the refs that a push has moved, or may have, and then those that were already as it asked.
-func leftInPlace(results []push.Result) []string {
-	var moved, unmoved []string
+// refsWhere returns the refs of some results of a push, other than deletions.
+func refsWhere(results []push.Result, holds func(push.Result) bool) (refs []string) {
 	for _, result := range results {
-		switch {
-		case result.New.IsZero():
-		case result.Err == nil && result.Old == result.New:
-			unmoved = append(unmoved, result.Ref)
-		case result.Err == nil, errors.Is(result.Err, refstore.ErrUnknown):
-			moved = append(moved, result.Ref)
+		if !result.New.IsZero() && holds(result) {
+			refs = append(refs, result.Ref)
 		}
 	}
-	return append(moved, unmoved...)
+	return refs
+}
+
+func wasAsAsked(r push.Result) bool { return r.Err == nil && r.Old == r.New }
+
+func mayHaveMoved(r push.Result) bool {
+	if r.Err != nil {
+		return errors.Is(r.Err, refstore.ErrUnknown)
+	}
+	return r.Old != r.New
 }
 
 // hintRefused hints the refs that a push was refused for not having been shown, so that the same command can be run again.

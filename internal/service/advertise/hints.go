@@ -33,8 +33,9 @@ const (
 	retrySpan = 10 * time.Second
 )
 
-// byPush is the value of a push's hint. One in ownPushed with no value was stored before fetches had a set of their own.
-var byPush = []byte{'p'}
+// asOwner is the value of a hint whose push made its caller an owner. A fetch finds that ref by its owners, and lists
+// the ref of any other hint.
+var asOwner = []byte{'p'}
 
 func isRef(e index.Entry) bool { return strings.HasPrefix(e.Member, allRefs) }
 
@@ -74,9 +75,9 @@ func (n notes) forPush() (refs []string, dropped []index.Entry) {
 
 // fetched returns the hints that count for a fetch, with repeats.
 func (n notes) fetched() (refs []string) {
-	unmarked := slices.DeleteFunc(slices.Clone(n.sets[ownPushed]), func(e index.Entry) bool { return len(e.Value) > 0 })
-	for _, set := range [][]index.Entry{n.sets[ownFetched], n.sets[namedFetched], unmarked} {
-		more, _ := latest(set, baseHints)
+	for _, set := range n.sets[:namedServed] {
+		unowned := slices.DeleteFunc(slices.Clone(set), func(e index.Entry) bool { return slices.Equal(e.Value, asOwner) })
+		more, _ := latest(unowned, baseHints)
 		refs = append(refs, more...)
 	}
 	return refs
@@ -111,14 +112,11 @@ func (n notes) pushesOnly(among func(ref string) bool) bool {
 }
 
 // hints returns the entries that hint some refs, in one of a credential's own sets and in the user name's. Trunk needs none.
-func (b *notebook) hints(c Caller, set int, refs []string, stamp time.Time) (entries []index.Entry) {
+func (b *notebook) hints(c Caller, set int, refs []string, value []byte, stamp time.Time) (entries []index.Entry) {
 	for _, ref := range refs {
-		own := index.Entry{Key: b.keys[set], Member: ref, Stamp: stamp, TTL: noteTTL, Consistency: index.Hint}
+		own := index.Entry{Key: b.keys[set], Member: ref, Value: value, Stamp: stamp, TTL: noteTTL, Consistency: index.Hint}
 		named := own
 		named.Key = b.keys[set+toNamed]
-		if set == ownPushed {
-			own.Value = byPush
-		}
 		if ref != c.Repo.Trunk && len(entries) < 2*maxPushed {
 			entries = append(entries, own, named)
 		}
@@ -128,9 +126,14 @@ func (b *notebook) hints(c Caller, set int, refs []string, stamp time.Time) (ent
 
 // Hint notes some refs that the caller has pushed, or else the first of them. It comes before the client is answered, so
 // that the client's next push finds them through any gateway.
-func (v *Lister) Hint(ctx context.Context, c Caller, refs ...string) {
+func (v *Lister) Hint(ctx context.Context, c Caller, refs ...string) { v.hint(ctx, c, refs, asOwner) }
+
+// HintUnmoved is Hint for refs that were already as a push asked. Its client now tracks them, though it may not own them.
+func (v *Lister) HintUnmoved(ctx context.Context, c Caller, refs []string) { v.hint(ctx, c, refs, nil) }
+
+func (v *Lister) hint(ctx context.Context, c Caller, refs []string, value []byte) {
 	b := v.notebookOf(c)
-	if entries := b.hints(c, ownPushed, refs, clock.Now()); len(entries) > 0 {
+	if entries := b.hints(c, ownPushed, refs, value, clock.Now()); len(entries) > 0 {
 		_ = v.write(ctx, b, entries) // No request fails for a hint.
 	}
 }
@@ -139,7 +142,7 @@ func (v *Lister) Hint(ctx context.Context, c Caller, refs ...string) {
 // zero old id shows that the ref was not hinted, whatever this gateway's copy says.
 func (v *Lister) HintWith(ctx context.Context, c Caller, u protocol.Update, others []index.Entry) error {
 	b := v.notebookOf(c)
-	entries := b.hints(c, ownPushed, []string{u.Ref}, clock.Now())
+	entries := b.hints(c, ownPushed, []string{u.Ref}, asOwner, clock.Now())
 	if needless := len(entries) == 0 || !u.Old.IsZero() && b.has(ownPushed, entries[0], 1); needless {
 		return v.index.Put(ctx, others...)
 	}
@@ -158,7 +161,7 @@ func (v *Lister) HintRefused(ctx context.Context, c Caller, refs []string, own b
 	if top := known.sets[ownPushed]; len(top) > 0 && !stamp.After(top[0].Stamp) {
 		stamp = top[0].Stamp.Add(time.Microsecond)
 	}
-	entries := b.hints(c, ownPushed, refs, stamp)
+	entries := b.hints(c, ownPushed, refs, nil, stamp)
 	if own {
 		entries = append(entries, b.mark(afterRefusal))
 	}
@@ -217,7 +220,7 @@ func (v *Lister) save(c Caller, b *notebook, entries ...index.Entry) saving {
 func (v *Lister) saveFetched(c Caller, refs ...string) saving {
 	b, now := v.notebookOf(c), clock.Now()
 	refs = slices.DeleteFunc(refs, func(ref string) bool { return b.has(ownFetched, index.Entry{Member: ref, Stamp: now}, baseHints/2) })
-	return v.save(c, b, b.hints(c, ownFetched, refs, now)...)
+	return v.save(c, b, b.hints(c, ownFetched, refs, nil, now)...)
 }
 
 // guessFetched begins to hint the ref that a fetch most likely means, so that the write overlaps the read of its tip. That

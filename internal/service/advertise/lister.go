@@ -1,7 +1,7 @@
 // Package advertise makes ref advertisements: the list of refs that Git asks for before it fetches or pushes.
 //
 // A fetch is shown every ref, except under the prefixes that a repository's policy unlists (fetch.go). There it is
-// shown the refs that the caller owns, and those that they lately fetched by name (owned.go). Each node keeps the listed
+// shown the refs that the caller owns, and others that they lately named (owned.go). Each node keeps the listed
 // refs, encoded, and brings them up to date by their changes (refresh.go). When they outgrow their limit, a crowd
 // under a prefix that the policy names is unlisted (unlist.go). Any other is reported (crowd.go), and stopped (brim.go).
 //

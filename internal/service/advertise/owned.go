@@ -70,8 +70,8 @@ func (v *Lister) markedRefs(ctx context.Context, c Caller, s *repoState, n notes
 	return refs
 }
 
-// unlistedTips reads the unlisted refs that a fetch of some wide prefixes lists: the caller's own, and those that they lately
-// fetched by name.
+// unlistedTips reads the unlisted refs that a fetch of some wide prefixes lists: the caller's own, and others that they
+// lately named.
 func (v *Lister) unlistedTips(ctx context.Context, c Caller, s *repoState, prefixes []string) ([]refdb.Tip, error) {
 	var own earlyRead
 	own.start(func() ([]refdb.Tip, error) { return v.owned(ctx, c, &s.unlisted) })
