@@ -128,10 +128,14 @@ func shortName(ref string) string {
 	return strings.TrimPrefix(ref, tagPrefix)
 }
 
-// BranchPath returns the escaped path of the URL for one branch or tag, given its full name.
+// BranchPath returns the escaped path of the URL for one branch or tag, given its full name. Any other ref has no such
+// URL, and gets that of a prefix.
 func BranchPath(repo, ref string) string {
-	if name := shortName(ref); name == shortName(name) {
+	form := "/branch/"
+	if name := shortName(ref); name == ref {
+		form = "/prefix/"
+	} else if name == shortName(name) {
 		ref = name
 	}
-	return (&url.URL{Path: "/branch/" + ref + "/~/" + repo + ".git"}).EscapedPath()
+	return (&url.URL{Path: form + ref + "/~/" + repo + ".git"}).EscapedPath()
 }
