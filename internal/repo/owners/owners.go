@@ -45,9 +45,9 @@ func fromPusher(pusher string) (owner refdb.Owner) {
 	return owner
 }
 
-// Of returns the owners of a ref. If its record has no list, they are the pushers that the record names.
+// Of returns the owners of a ref, from its record or a pin of it. If that has no list, they are the pushers that it names.
 func Of(r *refdb.Record) (list []refdb.Owner) {
-	if r.Owners != nil || !r.Exists() {
+	if r.Owners != nil || r.Tip.IsZero() {
 		return r.Owners
 	}
 	for _, e := range reflog.Carried(r) {

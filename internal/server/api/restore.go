@@ -51,7 +51,11 @@ func (s *server) restoreRef(ctx context.Context, r request) (Update, error) {
 	if err != nil || asked.To == current.Tip {
 		return Update{asked.Ref, current.Tip, current.Tip}, cmp.Or(s.Gateway.Confirm(ctx, r.Call), err)
 	}
-	made, err := s.Gateway.Restore(ctx, r.Call, protocol.Update{Ref: asked.Ref, Old: current.Tip, New: asked.To})
+	var deleted *refdb.Record
+	if !current.Exists() && len(pins) > 0 {
+		deleted = pins[0]
+	}
+	made, err := s.Gateway.Restore(ctx, r.Call, protocol.Update{Ref: asked.Ref, Old: current.Tip, New: asked.To}, deleted)
 	return Update{made.Ref, made.Old, made.New}, err
 }
 

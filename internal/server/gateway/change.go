@@ -47,6 +47,7 @@ type change struct {
 	exact bool
 	// The rest are as in a push.Request.
 	restore  bool
+	deleted  *refdb.Record
 	pack     []byte
 	upload   io.Reader
 	quota    push.Quota
@@ -61,9 +62,9 @@ func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (pr
 	return g.swap(ctx, c, change{updates: []protocol.Update{update}, exact: true})
 }
 
-// Restore is a Swap that puts back an earlier tip. The pin of what it discards says so.
-func (g *Gateway) Restore(ctx context.Context, c *Call, update protocol.Update) (protocol.Update, error) {
-	return g.swap(ctx, c, change{updates: []protocol.Update{update}, exact: true, restore: true})
+// Restore is a Swap that puts back an earlier tip. The pin of what it discards says so. Deleted is as in a push.Request.
+func (g *Gateway) Restore(ctx context.Context, c *Call, update protocol.Update, deleted *refdb.Record) (protocol.Update, error) {
+	return g.swap(ctx, c, change{updates: []protocol.Update{update}, exact: true, restore: true, deleted: deleted})
 }
 
 func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update, error) {
@@ -264,7 +265,7 @@ func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 // apply hands updates to package push, and hints their refs.
 func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	req := g.pushRequest(c, ch)
-	req.Owner, req.Restore = owners.Caller(c.Who), ch.restore
+	req.Owner, req.Restore, req.Deleted = owners.Caller(c.Who), ch.restore, ch.deleted
 	req.CreateOnly = slices.Contains(ch.options, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin
 	if !ch.exact {

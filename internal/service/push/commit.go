@@ -37,7 +37,7 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	change.Owners, change.Restore = u.current.Owners, p.Restore
 	if u.New != u.current.Tip { // A Rebuild is no update to log.
 		change.Pusher = p.author()
-		change.Owners = owners.After(u.current, p.Owner, change.Pusher)
+		change.Owners = owners.After(cmp.Or(p.Deleted, u.current), p.Owner, change.Pusher)
 		var via []reflog.Entry
 		for _, step := range p.Steps {
 			via = append(via, reflog.Entry{New: step.Tip, Pusher: author(step.Pusher, step.User)})

@@ -38,6 +38,8 @@ type Request struct {
 	Lenient bool
 	// Restore is as in a refdb.Update.
 	Restore bool
+	// Deleted, if not nil, is the pin of the deletion that a restore undoes. The ref gets its owners back.
+	Deleted *refdb.Record
 	// Landed is set by the merge queue, and maps each commit that it made to those that were pushed.
 	Landed map[object.ID][]object.ID
 	// Steps is set by the merge queue too, to the changes that come before Pusher's own.
