@@ -27,10 +27,11 @@ var (
 	// afterRefusal is left by a push to an own ref that it was not shown, so that such a caller is refused once a month at most.
 	afterRefusal = mark{"owned/refused", 30 * 24 * time.Hour}
 
-	everyRef = &refstore.Intervals{refstore.Below(allRefs)}
+	everyRef    = &refstore.Intervals{refstore.Below(allRefs)}
+	everyBranch = &refstore.Intervals{refstore.Below(branches)}
 )
 
-// A name counts as shared by hundreds of clients if its refs have sharedTips different tips. A gateway remembers that
+// A name counts as shared by hundreds of clients if its branches have sharedTips different tips. A gateway remembers that
 // for sharedTTL.
 const sharedTips, sharedTTL = 200, time.Minute
 
@@ -113,7 +114,7 @@ func (v *Lister) sharesName(ctx context.Context, c Caller) bool {
 		ttl = sharedTTL
 	}
 	return v.Hot(c) || b.sharedName.get(ctx, ttl, func(ctx context.Context, _ bool) (bool, error) {
-		tips, err := v.ownedIfUp(ctx, c, everyRef)
+		tips, err := v.ownedIfUp(ctx, c, everyBranch)
 		commits := map[object.ID]bool{}
 		for _, tip := range tips {
 			commits[tip.ID] = true
