@@ -49,5 +49,12 @@ removed the sweep of failed pushes' entries, whose removals could have beaten a 
 - A tree or a blob that only a pin or an unlisted private line holds, and that no partial clone has noted, is found only in a small repository.
 - A commit that over 4,096 lines hold at once loses its oldest entries. The set is marked, so if the others all go the answer is "name its branch", and not "not our ref".
 
-A witness does not notice the loss of most of a partition's replicas if the survivor had missed a write, nor old disks that are put back under all of them. For a moment
-after the pack nodes change, a writer and a reader may also count different majorities. Each of those hides a commit only if its push's hint is missing too.
+- Nothing tells old disks under all of a partition's replicas from a plain restart. So a node drops its witnesses as it starts, and a restart of the whole cluster
+  costs one rescan, during which a miss gets "try again". A single node that restarts fetches every partition again, as it already did on a busy cluster.
+
+The first `Strict` write asked for no fsync, since the code tested for `Quorum` alone. A power cut could then keep a cursor and lose the last 250 ms of entries behind it.
+A witness still misses [a stale survivor](bugs/stale-survivor-keeps-its-witness.md).
+
+**One rule still goes by an unsettled miss.** Under a user name that hundreds share, a push with a zero old id may fast-forward its own branch if no other branch has the
+old tip. If the index lacks that other branch, a lease that meant "only if absent" lands, as it does when there is no other. No commit is lost. Proof would
+cost each such push a call to every shard, and fail it while any is down.

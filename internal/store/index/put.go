@@ -48,6 +48,8 @@ func (it *item) confirm(node cluster.Node) {
 
 func (it *item) lacksNodes() bool { return it.confirmed+it.pending < it.needed }
 
+func (it *item) durable() bool { return it.consistency == Quorum || it.consistency == Strict }
+
 // delivery is one call, with all the items that a round has for one node.
 type delivery struct {
 	node  cluster.Node
@@ -195,7 +197,7 @@ func (c *Client) postpone(p *placement, items []*item) {
 func (c *Client) deliver(d *delivery, within time.Duration, results chan<- *delivery) {
 	entries, sync := make([]byte, 0, len(d.items)*len(d.items[0].encoded)), false
 	for _, it := range d.items {
-		entries, sync = append(entries, it.encoded...), sync || it.consistency == Quorum
+		entries, sync = append(entries, it.encoded...), sync || it.durable()
 	}
 	done := func(err error) {
 		d.err = err

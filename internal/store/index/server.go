@@ -61,6 +61,9 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Server{table: newTable(db), peers: peers, stop: stop}
 	s.fetched.Store(new(time.Now()))
+	if mayBeRolledBack(peers.placer.catalog.State()) && s.table.dropWitnesses() != nil {
+		s.Distrust()
+	}
 	calls.Handle(methodPut, s.put)
 	calls.Handle(methodGet, s.get)
 	calls.Handle(methodDigests, s.digests)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 )
 
@@ -63,7 +64,11 @@ func GetWitnessed(ctx context.Context, store Store, key Key) (set []Entry, witne
 	return set, witnesses, err
 }
 
-// dropWitnesses is for a disk that has lost part of what it held. Anti-entropy brings them back with the rest, if any node has that.
+// mayBeRolledBack reports whether a node that starts may have lost entries which the shards take for written. A lone node's
+// shards would have gone back with it.
+func mayBeRolledBack(state *cluster.State) bool { return !state.TrustDisks && len(state.Nodes) > 1 }
+
+// dropWitnesses is for a disk that may lack part of what it held. Anti-entropy brings them back with the rest, if any node has that.
 func (t *table) dropWitnesses() error {
 	batch := t.db.NewBatch()
 	defer batch.Close()

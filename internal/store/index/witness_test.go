@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // witnesses returns those of a key's partition, once a quorum answers for that.
@@ -79,5 +82,65 @@ func TestNoFallbackReplicaStandsInForAStrictWrite(t *testing.T) {
 	entry.Consistency = index.Strict
 	if err := client(c).Put(t.Context(), entry); !errors.Is(err, index.ErrUnavailable) {
 		t.Errorf("with one owner left, the write ended in %v", err)
+	}
+}
+
+// The indexer saves its cursor once the write has returned, so a power cut must not take the write back.
+func TestAStrictWriteWaitsForTheDisk(t *testing.T) {
+	t.Parallel()
+	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
+	var synced atomic.Int64
+	for _, n := range c.Nodes {
+		n.Server.Handle("index.put", func(_ context.Context, req []byte) ([]byte, error) {
+			if index.AsksForSync(req) {
+				synced.Add(1)
+			}
+			return nil, nil
+		})
+	}
+	put(t, client(c), index.Entry{Key: key(0), Member: "m", Stamp: origin, Consistency: index.Strict})
+	if synced.Load() < 2 {
+		t.Errorf("%d nodes were asked for an fsync", synced.Load())
+	}
+}
+
+// Nothing tells a disk that was put back from one that was only switched off.
+func TestNoWitnessOutlivesARestartOfAllItsReplicas(t *testing.T) {
+	a := startIndex(t, "abc")
+	writer := client(a.Cluster)
+	refill(t, writer)
+	writer.Flush(t.Context())
+	for _, n := range a.Nodes {
+		index.WithholdHandoff(writer, n.ID)
+		n.Stop()
+	}
+	for _, n := range a.Nodes {
+		n.Start()
+	}
+	if got := witnesses(t, client(a.Cluster), key(0)); len(got) > 0 {
+		t.Errorf("disks that may all be old have the witnesses %q", got)
+	}
+}
+
+func TestALoneSurvivorThatMissedAnEntryVouchesForNothing(t *testing.T) {
+	knownbug.Expect(t, "stale-survivor-keeps-its-witness", "a witness stands, and an entry is lost")
+	a := startIndex(t, "abc")
+	refill(t, client(a.Cluster))
+	awaitSets(t, 3*(4096+keys), a.Nodes...)
+	survivor, lost := a.Nodes[0], a.Nodes[1:]
+	survivor.Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) { return nil, errors.New("cut off") })
+	entry := index.Entry{Key: key(keys), Member: "m", Stamp: origin, Consistency: index.Strict}
+	writer := client(a.Cluster)
+	index.WithholdHandoff(writer, survivor.ID)
+	put(t, writer, entry)
+	for _, n := range lost {
+		n.Stop()
+	}
+	for _, n := range lost {
+		n.Wipe()
+	}
+	vouching := witnesses(t, client(a.Cluster), entry.Key)
+	if len(vouching) > 0 && !hasItsEntry(t, client(a.Cluster), entry.Key) {
+		t.Error("a witness stands, and an entry is lost")
 	}
 }
