@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -45,6 +46,12 @@ func permissionFlags(cmd *cobra.Command) func() api.NewCredential {
 	flags.StringVar(&asked.Name, "name", "", "what rules and logs call it")
 	cmd.MarkFlagsOneRequired("read", "write", "admin")
 	cmd.MarkFlagsMutuallyExclusive("read", "write", "admin")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if flags.Changed("refs") && len(*refs) == 0 { // as when a script's variable is unset
+			return errors.New("--refs is empty; to allow every ref, leave it out")
+		}
+		return nil
+	}
 	return func() api.NewCredential {
 		asked.Refs = refPatterns(*refs)
 		switch {

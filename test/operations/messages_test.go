@@ -65,6 +65,11 @@ func TestASecondRepoIsRefusedAndNotIgnored(t *testing.T) {
 	s.coppice("token", "create", "--read", "--repo", "other")
 }
 
+func TestAnEmptyPatternDoesNotOpenEveryRef(t *testing.T) {
+	s := open(t, "--nodes=1", "--replicas=1")
+	s.requireRefusal("--refs is empty", "token", "create", "--write", "--repo", devcluster.Repo, "--refs", "")
+}
+
 func TestANodeThatListsOnlyItselfAsAPeerIsWarned(t *testing.T) {
 	const warning = "it would found a new cluster"
 	s := open(t)
