@@ -4,9 +4,11 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // resume has the group go on without one node, once it is stuck for want of that one.
@@ -69,4 +71,27 @@ func TestAMinorityCannotBeResumed(t *testing.T) {
 	if _, err := resume(); !errors.Is(err, etcdgroup.ErrNotResumable) {
 		t.Errorf("to resume one member of three gives %v", err)
 	}
+}
+
+// Nodes 1 and 2 know nothing of the recovery from node 0, which is off when they are resumed.
+func TestAResumedGroupIsARivalOfARecoveryThatItMissed(t *testing.T) {
+	knownbug.Expect(t, "resume-after-an-unseen-recovery", "node 1 holds 3 of 8 acknowledged writes")
+	s := begin(t, 3)
+	s.catchUp(0, 1, 2)
+	s.stop(1, 2)
+	s.recoverAt(time.Now(), 0)
+	s.Stop(0)
+	s.launch(1, 2)
+	s.resume(1, 0)
+	s.write(5)
+	s.Launch(0)
+	var reports etcdgroup.Reports
+	grouptest.Await(t, "the two histories to meet", func() bool {
+		reports = s.reports(1)
+		return reports.Matches(s.Plan()) || reports.Stuck() && reports.Rivals() != nil
+	})
+	if reports.Rivals() != nil {
+		twoRecoveries{second: recovery{[]int{1, 2}, time.Now()}}.keepSecond(s)
+	}
+	s.check(1, 2, 0)
 }
