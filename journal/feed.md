@@ -58,3 +58,16 @@ A witness still misses [a stale survivor](bugs/stale-survivor-keeps-its-witness.
 **One rule still goes by an unsettled miss.** Under a user name that hundreds share, a push with a zero old id may fast-forward its own branch if no other branch has the
 old tip. If the index lacks that other branch, a lease that meant "only if absent" lands, as it does when there is no other. No commit is lost. Proof would
 cost each such push a call to every shard, and fail it while any is down.
+
+## Two pushes that took over 30 s during a resize
+
+One fault run (6 nodes, seed 2, tiny limits, a load of 140 on 32 cores) broke the rule `gentle`. The first guess was a wait for the indexer for each ref. Two runs of
+the same code, with every node's stacks sampled each 2 s, did not repeat it. The slowest push of their resizes took 1.2 s, and 13 s when all shared two cores. In that run:
+
+| Samples | Where |
+|---|---|
+| 2 of over 800 in a push's search of stored lines | Waiting for the indexer. |
+| 320 of 369 in the indexer | Writing to the index, three entries at a time. Each write could wait to share its call, as a hint does. It no longer waits. |
+
+In the failed run, the refs landed one by one, and the slow ones built on busy private branches. So they may have been long copies, begun again as a grace period of
+2 s passed. That is not shown. Reading did find that a push waited 5 s for each unknown parent while the index had no quorum. It now waits once.

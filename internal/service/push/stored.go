@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 )
@@ -274,8 +275,8 @@ func (s *stored) findRoot(ctx context.Context, id object.ID) (objectdb.Root, boo
 			return false
 		}
 		search := s.reader.LocateRoot
-		if errors.Is(s.failure, refstore.ErrUnavailable) { // Each proof would take as long to fail.
-			search = s.reader.Discover
+		if errors.Is(s.failure, refstore.ErrUnavailable) || errors.Is(s.failure, index.ErrUnavailable) {
+			search = s.reader.Discover // Each proof would take as long to fail.
 		}
 		root, found, err := search(ctx, id)
 		if found {
