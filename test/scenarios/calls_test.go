@@ -19,6 +19,7 @@ type calls map[string]int
 
 // TestCallsOfAPushAndAFetch pins what the two usual commands cost, in a repository whose branches are
 // unlisted. Lower these counts when a change saves a call, and raise one only on purpose.
+// Three of a push's writes to the index are the indexer's, which all the pushes of one second share.
 func TestCallsOfAPushAndAFetch(t *testing.T) {
 	t.Parallel()
 	for _, want := range []struct {
@@ -27,15 +28,15 @@ func TestCallsOfAPushAndAFetch(t *testing.T) {
 	}{
 		{
 			nodes: 3,
-			push:  calls{"index.get": 2, "refs.refresh": 1, "packs.put": 3, "index.put": 3, "refs.swap": 1},
-			fetch: calls{"refs.read": 3, "index.get": 2, "index.put": 3},
+			push:  calls{"index.get": 2, "refs.refresh": 1, "packs.put": 3, "index.put": 6, "refs.swap": 1},
+			fetch: calls{"refs.read": 3, "index.put": 3},
 		},
 		{
 			nodes: 4,
 			push: calls{
-				"index.get": 2, "refs.refresh": 1, "refs.terms": 1, "push.build": 1, "packs.put": 3, "index.put": 3, "refs.swap": 1,
+				"index.get": 2, "refs.refresh": 1, "refs.terms": 1, "push.build": 1, "packs.put": 3, "index.put": 6, "refs.swap": 1,
 			},
-			fetch: calls{"refs.read": 3, "refs.terms": 2, "fetch.list": 1, "index.get": 2, "index.put": 3},
+			fetch: calls{"refs.read": 3, "refs.terms": 2, "fetch.list": 1, "index.put": 3},
 		},
 	} {
 		t.Run(fmt.Sprint(want.nodes, " nodes"), func(t *testing.T) {
@@ -67,12 +68,19 @@ func TestCallsOfAPushAndAFetch(t *testing.T) {
 				author.Run("checkout", "--detach", "main")
 				commit()
 				push()
+				time.Sleep(indexed)
+				push() // It sends nothing, and warms the caches again.
 				fetch("reader")
 				commit()
 			}
 			expectCalls(t, c, "a push", want.push, prepare, push)
+			prepareFetch := func() {
+				prepare()
+				push()
+				time.Sleep(indexed)
+			}
 			// As with CI, the user who fetches has not seen the branch before.
-			expectCalls(t, c, "a fetch", want.fetch, func() { prepare(); push() }, func() { fetch(fmt.Sprint("ci-", commits)) })
+			expectCalls(t, c, "a fetch", want.fetch, prepareFetch, func() { fetch(fmt.Sprint("ci-", commits)) })
 		})
 	}
 }
@@ -105,9 +113,9 @@ func expectCalls(t *testing.T, c *devcluster.Cluster, what string, want calls, p
 	made := map[string][]int{}
 	for range runs {
 		prepare()
-		before := callsServed(t, c)
+		before := callsServed(t, c, replicated)
 		command()
-		for method, count := range callsServed(t, c) {
+		for method, count := range callsServed(t, c, indexed) {
 			made[method] = append(made[method], count-before[method])
 		}
 	}
@@ -131,10 +139,13 @@ var (
 	periodic = regexp.MustCompile(`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|index\.digests|\w+\.report|group\.load|refs\.stats)$`)
 )
 
-// callsServed returns the cluster's totals after a pause, since a command is answered before the last
-// replica has its writes: the index postpones those by a quarter of a second.
-func callsServed(t *testing.T, c *devcluster.Cluster) calls {
-	time.Sleep(350 * time.Millisecond)
+// A command is answered before the last replica has its writes, which the index postpones by a quarter of a second.
+// The indexer runs once a second.
+const replicated, indexed = 350 * time.Millisecond, 1400 * time.Millisecond
+
+// callsServed returns the cluster's totals after a pause.
+func callsServed(t *testing.T, c *devcluster.Cluster, pause time.Duration) calls {
+	time.Sleep(pause)
 	sum := calls{}
 	for _, n := range c.Nodes {
 		metrics, err := scrape(n.URL, c.Token)
