@@ -21,4 +21,6 @@ and is then shown all their own refs for a month. A small repository shows every
 
 **Cost.** One refusal a month, for a caller who returns to an old branch with no fetch. Under a shared name the lease still lands, and the remedy is `-o create-only`.
 
-**Test.** `lease-on-own-work.txtar`, and the fault rule `claimed`.
+**What is left.** Git does not say which clone a push comes from, so one client with that many branches looks like a fleet.
+
+**Test.** `lease-on-own-work.txtar`, and the fault rule `claimed`. `lease-among-many-own-branches.txtar` is expected to fail.
