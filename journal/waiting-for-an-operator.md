@@ -28,9 +28,6 @@ At first `resume` asked only the members. A tester recovered a group from A, sto
 the recovery. A push was acknowledged, and vanished when A returned. So the catalog now records each shard's last recovery, and members that have missed one are not resumed.
 If no node knows, or disks are trusted, such a push is still lost. To have every `resume` begin a history would make it a rival instead. That was not built.
 
-Nor did the word reach the index, whose restarted nodes wait for a dead replica by the same rule. Every miss by id then ended in "try again". Each running node
-now keeps the word in memory, and its index takes that as it takes `trust-disks`.
-
 ## Rivals
 
 The old rules ranked two histories by the clock, the size of each side and which had served lately (`givesWay`, `favoured`, `runsWithout`). The operator chose

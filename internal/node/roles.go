@@ -112,7 +112,6 @@ func (n *node) startPacks(context.Context) error {
 		entries := index.Serve(n.server, disk.DB(), n.index)
 		n.indexServer.Store(entries)
 		disk.OnCut(entries.Distrust)
-		n.catalog.OnceVouchedFor(entries.Trust)
 		n.closeDisk = func() {
 			entries.Close()
 			disk.Close()

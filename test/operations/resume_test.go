@@ -40,6 +40,9 @@ func TestAfterAPowerCutThatTakesAMachineOneCommandResumesTheCluster(t *testing.T
 			s.Nodes = all[1:]
 			author := gittest.New(t)
 			tip := s.pushTo(0, author)
+			inner := author.Run("commit-tree", "-m", "inner", "-p", tip, tip+"^{tree}")
+			outer := author.Run("commit-tree", "-m", "outer", "-p", inner, tip+"^{tree}")
+			author.Run("push", s.GitURL(0, "author", devcluster.Repo), outer+":refs/heads/topic")
 			s.cutPower(s.Nodes...)
 
 			s.Nodes = all
@@ -58,6 +61,7 @@ func TestAfterAPowerCutThatTakesAMachineOneCommandResumesTheCluster(t *testing.T
 			}
 			s.await("n1 and n2 to be ready", func() bool { return behind.Ready() && all[1].Ready() })
 			s.requireTrunk(author, tip, 0)
+			gittest.New(t).Run("fetch", s.GitURL(0, "reader", devcluster.Repo), inner)
 			tip = s.pushTo(0, author)
 			s.requireGitRefusal(author, "not our ref", "fetch", s.GitURL(0, "author", devcluster.Repo), strings.Repeat("1", 40))
 

@@ -74,9 +74,6 @@ type Agent struct {
 	// newID is the last ID that this node proposed for itself.
 	newID atomic.Uint32
 
-	// unvouched ends when an operator vouches for this node's disk.
-	unvouched context.Context
-
 	// failedProbes has the IDs of the nodes that did not answer this one's last probe.
 	failedProbes sync.Map
 
@@ -121,9 +118,6 @@ func Open(cfg Config) (*Agent, error) {
 	rpc.HandleJSON(cfg.Server, methodPing, a.pong)
 	rpc.HandleJSON(cfg.Server, methodIntroduce, a.meet)
 	rpc.HandleJSON(cfg.Server, methodCopy, a.giveCopy)
-	unvouched, vouch := context.WithCancel(context.Background())
-	a.unvouched = unvouched
-	rpc.HandleJSON(cfg.Server, methodVouch, func(context.Context, struct{}) (struct{}, error) { vouch(); return struct{}{}, nil })
 	return a, nil
 }
 

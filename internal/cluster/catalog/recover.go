@@ -11,11 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
-	"coppice.dev/coppice/internal/cluster/rpc"
-	"coppice.dev/coppice/internal/support/timeouts"
 )
-
-const methodVouch rpc.Method = "catalog.vouch"
 
 // Resume has a stuck group go on without the members that it waits for, and returns their nodes' names. That loses nothing
 // if the disks within reach are as the group left them. So the caller's credential need only stand in the latest copy of
@@ -31,23 +27,8 @@ func (a *Agent) Resume(ctx context.Context, group string, by auth.Issue) (withou
 		return nil, err
 	}
 	without, err = etcdgroup.Resume(ctx, a.cfg.Client, g, a.plan(state, g).Addrs(), latest.recoveredIn(g))
-	if err == nil && len(without) > 0 {
-		a.vouchForDisks(ctx, state)
-	}
 	return namesAt(state, without), err
 }
-
-// vouchForDisks passes the operator's word to every running node. One that misses it only goes on waiting for its peers.
-func (a *Agent) vouchForDisks(ctx context.Context, state *cluster.State) {
-	forEach(sortedNodes(state), func(_ int, node cluster.Node) {
-		ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogCall)
-		defer cancel()
-		_, _ = rpc.CallJSON[struct{}](ctx, a.cfg.Client, node.Addr, methodVouch, struct{}{})
-	})
-}
-
-// OnceVouchedFor calls do once an operator has said, by resuming a group while this process ran, that its disk is not old.
-func (a *Agent) OnceVouchedFor(do func()) { context.AfterFunc(a.unvouched, do) }
 
 // recoveredIn returns the epoch of a group's last recovery. A copy may know of one that no member within reach does.
 func (m *replica) recoveredIn(g etcdgroup.Group) uint64 {

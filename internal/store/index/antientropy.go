@@ -29,6 +29,10 @@ const (
 	// maxComparisons bounds the peers that are compared with at a time.
 	maxComparisons = 8
 
+	// ownerPatience is how long a starting node that fetches nothing waits for an owner that seems down. That one may only
+	// be starting too, and to go on without it can cost a refill.
+	ownerPatience = 2 * time.Second
+
 	readyPoll = 20 * time.Millisecond
 )
 
@@ -139,6 +143,9 @@ func (s *Server) startOver() bool {
 		slog.Warn("cannot note that the index has lost entries", "error", err)
 	}
 	s.missed.Store(true)
+	for i := range s.doubted { // Later witnesses are now in doubt too.
+		s.doubted[i].Store(nil)
+	}
 	return true
 }
 
@@ -153,6 +160,7 @@ func (s *Server) review(p *placement, left unheard, missed, all bool) {
 	for i := range partition(partitions) {
 		if !p.owns(s.peers.self, i) {
 			s.synced[i].Store(false)
+			s.doubted[i].Store(nil)
 			delete(left, i)
 			continue
 		}
@@ -183,15 +191,24 @@ func (s *Server) syncWith(ctx context.Context, p *placement, left unheard) {
 		}
 	}
 	ready := slices.ContainsFunc(p.nodes, s.isSelf)
-	vouchedFor := s.trusted.Load() || s.peers.placer.catalog.State().TrustDisks
-	intact := s.ready.Load() || vouchedFor && s.table.wasReady()
+	intact := s.ready.Load() || s.peers.placer.catalog.State().TrustDisks && s.table.wasReady()
+	givenUp := func(n cluster.Node) bool { return s.peers.down(n) && time.Since(*s.fetched.Load()) >= ownerPatience }
 	for i, nodes := range left {
 		// Every index entry is on a quorum, so nodes that make none cannot be hiding one. But a node that has just
 		// started may have been of that quorum, and have lost its disk since (I8), unless the operator vouches for that.
-		owner := func(n cluster.Node) bool { return p.owns(n.ID, i) }
-		if p.couldBeQuorum(nodes) || !intact && slices.ContainsFunc(nodes, owner) {
+		// It does not wait for an owner that stays down, since the entries can be derived again.
+		needed := func(n cluster.Node) bool { return !intact && p.owns(n.ID, i) }
+		awaited := func(n cluster.Node) bool { return needed(n) && !givenUp(n) }
+		switch {
+		case p.couldBeQuorum(nodes) || slices.ContainsFunc(nodes, awaited):
 			ready = false
-		} else {
+		case slices.ContainsFunc(nodes, needed):
+			ready = false
+			if s.doubtWitnesses(i) == nil { // or else the next round tries again
+				s.synced[i].Store(true)
+			}
+		default:
+			s.doubted[i].Store(nil)
 			s.synced[i].Store(true)
 		}
 		if len(nodes) == 0 {
@@ -246,9 +263,6 @@ func (s *Server) AwaitReady(ctx context.Context, timeout time.Duration) {
 func (s *Server) Drained() bool {
 	return s.drained.Load() == s.peers.placer.current() && !s.damaged.Load() && s.lateMoved.Load() == s.late.Load()
 }
-
-// Trust is the setting trust-disks for this node alone, until it stops.
-func (s *Server) Trust() { s.trusted.Store(true) }
 
 // Distrust has this node resync as after a start, for when its disk has lost some of what it held.
 func (s *Server) Distrust() {

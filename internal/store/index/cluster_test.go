@@ -282,26 +282,6 @@ func TestTaggedSetsAreWrittenAndReadInFullWhileAZoneWithMostNodesIsDown(t *testi
 	requireSets(t, client(c), index.FromAll, entries)
 }
 
-func TestARestartedNodeCountsWithoutTheThirdOnlyIfItsDiskIsTrusted(t *testing.T) {
-	c, entries := startIndex(t, "abc").Cluster, tagged(0, index.Quorum)
-	put(t, client(c), entries...)
-	requireIncomplete := func() {
-		t.Helper()
-		time.Sleep(time.Second) // Let the round that follows a start go by.
-		if got, err := client(c).GetTagged(t.Context(), index.FromAll, 1, entries[0].Key); !errors.Is(err, index.ErrUnavailable) {
-			t.Fatalf("one synced node's answer passed for the whole set: %v, %v", got, err)
-		}
-	}
-	c.Nodes[0].Stop()
-	c.Nodes[1].Stop()
-	c.Nodes[1].Start()
-	requireIncomplete()
-	c.Update(func(s *cluster.State) { s.TrustDisks = true })
-	requireSets(t, client(c), index.FromAll, entries)
-	c.Nodes[1].Wipe()
-	requireIncomplete()
-}
-
 func TestEntriesOfEveryConsistencyReachAllTheirNodes(t *testing.T) {
 	c, entries := start(t, "abcabc", 3), many()
 	time.Sleep(time.Second) // Let the round that follows a start go by.
@@ -378,17 +358,27 @@ func TestAWipedNodeRegainsItsShare(t *testing.T) {
 func TestAWipedNodeGetsWhatOnlyAnAbsentOneHadOnceThatIsBack(t *testing.T) {
 	c := start(t, "abc", 3)
 	wiped, absent, behind := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-	behind.Stop()
+	witness := refill(t, client(c))
+	awaitSets(t, 3*4096, c.Nodes...)
+	behind.Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) { return nil, errors.New("cut off") })
 	put(t, index.NewClient(wiped.Calls, c, wiped.ID), many()...) // Its hinted handoff for the third goes with it.
 	absent.Stop()
 	wiped.Wipe()
-	behind.Start()
-	time.Sleep(2 * time.Second) // Let the rounds that follow a start go by.
-	if got, err := client(c).Get(t.Context(), key(0), 1); !errors.Is(err, index.ErrUnavailable) {
-		t.Errorf("an entry was read without it: %v, %v", got, err)
+	for i := range keys {
+		if got := witnesses(t, client(c), key(i)); len(got) > 0 {
+			t.Fatalf("the witnesses %q vouch for the miss of key %d", got, i)
+		}
 	}
 	absent.Start()
-	awaitSets(t, keys, wiped)
+	rpctest.Eventually(t, "the witness stands again", func() bool {
+		set, standing, err := index.GetWitnessed(t.Context(), client(c), key(0))
+		stands := err == nil && slices.Contains(standing, witness)
+		if stands && len(set) == 0 {
+			t.Fatal("the witness came back before the entry")
+		}
+		return stands
+	})
+	awaitSets(t, keys+4096, wiped)
 }
 
 func TestANodeThatWasCutOffCatchesUp(t *testing.T) {

@@ -36,6 +36,8 @@ type Server struct {
 	peers *Client
 	// synced marks the partitions that this node owns and has synced.
 	synced [partitions]atomic.Bool
+	// doubted has encoded removals of witnesses, for each partition that was synced without one of its owners.
+	doubted [partitions]atomic.Pointer[[]byte]
 	// ready is set once it has heard from all their other owners, and fetched is when it last got a page.
 	ready   atomic.Bool
 	fetched atomic.Pointer[time.Time]
@@ -43,8 +45,6 @@ type Server struct {
 	drained atomic.Pointer[placement]
 	// missed is set when this node is known to lack some entries, and damaged if it once had them.
 	missed, damaged atomic.Bool
-	// trusted is set once an operator has vouched for the disk.
-	trusted atomic.Bool
 	// misplaced is set when this node may hold entries that belong elsewhere.
 	misplaced atomic.Bool
 	// late counts the durable puts of misplaced entries during a redundancy check, and lateMoved those since moved.
@@ -124,6 +124,7 @@ func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
 		return nil, message.ErrMalformed
 	}
 	var reply getReply
+	var doubted *[]byte
 	for i, key := range req.keys {
 		if !validKey(key) {
 			return nil, message.ErrMalformed
@@ -131,8 +132,12 @@ func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
 		if i == 0 { // The other keys are on the same partition.
 			on := partitionOf(key)
 			reply.synced = s.synced[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on)
+			doubted = s.doubted[on].Load() // before the sets, which may gain what ends the doubt
 		}
 		head, err := s.table.appendHead(nil, key, min(int(min(req.limit, MaxMembers)), kindOf(key).maxMembers()))
+		if doubts := doubted != nil && kindOf(key) == KindWitness; doubts && err == nil {
+			head, err = recode(append(head, *doubted...), merge)
+		}
 		if err != nil {
 			return nil, err
 		}

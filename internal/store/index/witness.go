@@ -64,6 +64,29 @@ func GetWitnessed(ctx context.Context, store Store, key Key) (set []Entry, witne
 	return set, witnesses, err
 }
 
+// doubtWitnesses is for a partition in which this node may have lost an entry that only an absent owner has. Until that
+// owner is heard from, this node's answers cancel the witnesses that it has now, and so the other nodes' copies of them.
+// A reader then refills the index, and the new witness stands. Nothing is stored, since each start begins in doubt.
+func (s *Server) doubtWitnesses(on partition) error {
+	if s.doubted[on].Load() != nil {
+		return nil
+	}
+	held, err := s.table.stored(witnessKey(on).encode())
+	if err != nil {
+		return err
+	}
+	removals, err := recode(held, func(halves []Entry) []Entry {
+		for i := range halves {
+			halves[i].Removed = true
+		}
+		return halves
+	})
+	if err == nil {
+		s.doubted[on].Store(&removals)
+	}
+	return err
+}
+
 // mayBeRolledBack reports whether a node that starts may have lost entries which the shards take for written. A lone node's
 // shards would have gone back with it.
 func mayBeRolledBack(state *cluster.State) bool { return !state.TrustDisks && len(state.Nodes) > 1 }

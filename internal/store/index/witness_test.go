@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
@@ -50,6 +51,34 @@ func TestAWitnessIsLostOnlyWithItsPartition(t *testing.T) {
 	if got := witnesses(t, client(c), key(0)); len(got) > 0 {
 		t.Errorf("a lost partition has the witnesses %q", got)
 	}
+}
+
+func TestANodeThatStartsWithoutTheThirdVouchesForEarlierWitnessesOnlyIfItsDiskIsTrusted(t *testing.T) {
+	c := startIndex(t, "abc").Cluster
+	expect := func(when string, count int) {
+		t.Helper()
+		if got := witnesses(t, client(c), key(0)); len(got) != count {
+			t.Fatalf("%s, the witnesses are %q", when, got)
+		}
+	}
+	restart := func() {
+		c.Nodes[1].Stop()
+		c.Nodes[1].Start()
+	}
+	refill(t, client(c))
+	c.Nodes[0].Stop()
+	restart()
+	expect("after a restart", 0)
+	refill(t, client(c))
+	expect("after a refill", 1)
+	restart()
+	expect("after another restart", 0)
+
+	c.Update(func(s *cluster.State) { s.TrustDisks = true })
+	restart()
+	expect("with a trusted disk", 2)
+	c.Nodes[1].Wipe()
+	expect("with an empty one", 0)
 }
 
 func TestARefillThatWasNotAskedForLeavesNoWitness(t *testing.T) {
