@@ -71,3 +71,7 @@ the same code, with every node's stacks sampled each 2 s, did not repeat it. The
 
 In the failed run, the refs landed one by one, and the slow ones built on busy private branches. So they may have been long copies, begun again as a grace period of
 2 s passed. That is not shown. Reading did find that a push waited 5 s for each unknown parent while the index had no quorum. It now waits once.
+
+A run on two cores with the faster writes, at a load of 210, still broke `gentle` once: a push failed with "try again", 3 s after a restore had ended, because
+the indexer was behind. So did 35 of 510 fetches by id during the resize, against 113 of 1,205 before. A miss waits for every repository's changes, and only for
+4 s. To try next: a wait that goes on while the cursors advance, and a cursor that lets a restore's records fall behind.
