@@ -116,6 +116,45 @@ func TestOneCommandChoosesBetweenTwoRecoveries(t *testing.T) {
 	s.coppice("fsck", devcluster.Repo)
 }
 
+// The pair know nothing of the recovery from the lone node, which is off when they are resumed.
+func TestOneCommandChoosesBetweenAResumeAndARecovery(t *testing.T) {
+	t.Parallel()
+	sides := []string{"recovered", "resumed"}
+	for keep, kept := range sides {
+		t.Run(kept, func(t *testing.T) {
+			s := open(t, "--drain=0s")
+			all, lone, pair := s.Nodes, s.Nodes[0], s.Nodes[1:]
+			author := gittest.New(t)
+			tips := []string{s.pushTo(0, author)}
+			s.restartWith(lone) // Once it is ready, it has that push.
+			s.cutPower(pair...)
+			s.awaitStatus("every group to be stuck", stuck)
+			s.coppice("recover", "--accept-loss")
+			s.coppice("repo", "create", "recovered")
+			s.cutPower(lone)
+
+			s.Nodes = pair
+			s.each(pair, (*devcluster.Node).Restart)
+			s.awaitCommands("resume")
+			s.coppice("resume")
+			s.await("the pair to be ready", func() bool { return pair[0].Ready() && pair[1].Ready() })
+			s.coppice("repo", "create", "resumed")
+			tips = append(tips, s.pushTo(0, author))
+
+			s.Nodes = all
+			s.must(lone.Restart())
+			s.awaitCommands("recover catalog --keep NODE --accept-loss", "recover shard-1 --keep NODE --accept-loss")
+			s.coppice("recover", "--accept-loss", "--keep", all[keep].Name)
+			s.awaitStatus("health", healthy)
+			s.requireTrunk(author, tips[keep], 0, 1, 2)
+			if repos := s.coppice("repo", "list"); !strings.Contains(repos, kept) || strings.Contains(repos, sides[1-keep]) {
+				t.Errorf("the repositories are:\n%s", repos)
+			}
+			s.coppice("fsck", devcluster.Repo)
+		})
+	}
+}
+
 func TestDevStartsAgainThoughANodesFolderHasBeenDeleted(t *testing.T) {
 	s := open(t, "--drain=0s")
 	author := gittest.New(t)

@@ -88,8 +88,9 @@ func adviseOnLoss(group GroupStatus) string {
 
 // DescribeRivals says what to do about a group that has Rivals.
 func (g GroupStatus) DescribeRivals() string {
-	return fmt.Sprintf("%s has two histories, from two recoveries: one on %s, and one on %s. Run `coppice recover %[1]s --keep NODE "+
-		"--accept-loss`, with a node that has the one to keep. The other's changes are then lost, and its data is set aside.",
+	return fmt.Sprintf("%s has two histories, from two recoveries or from one and a resume: one on %s, and one on %s. "+
+		"Run `coppice recover %[1]s --keep NODE --accept-loss`, with a node that has the one to keep. "+
+		"The other's changes are then lost, and its data is set aside.",
 		g.Name, list(g.Rivals[0], "and"), list(g.Rivals[1], "and"))
 }
 

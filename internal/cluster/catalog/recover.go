@@ -98,6 +98,9 @@ func (a *Agent) chooseCopy(ctx context.Context, latest *replica, heads map[strin
 	}
 	others := partedFrom(heads, latest.position())
 	if len(others) == 0 {
+		if epoch := reports[keep].RecoveryEpoch; reports.Rivals() != nil && epoch < latest.position().LeaptIn {
+			return a.keepResumedCopy(ctx, heads, keep, epoch)
+		}
 		return a.keepIfLater(latest.whole())
 	}
 	if holders := partedFrom(heads, heads[others[0]]); !slices.Contains(slices.Concat(holders, others), keep) {
@@ -112,6 +115,26 @@ func (a *Agent) chooseCopy(ctx context.Context, latest *replica, heads map[strin
 	if err != nil {
 		return err
 	}
+	return a.keepAboveAll(kept, heads)
+}
+
+// keepResumedCopy chooses the latest copy that has not leapt past an epoch. A resume makes no leap, so the copies of the
+// recovery that it rivals seem to descend from its own.
+func (a *Agent) keepResumedCopy(ctx context.Context, heads map[string]head, holder string, epoch uint64) error {
+	for addr, other := range heads {
+		if other.LeaptIn <= epoch && other.isLaterThan(heads[holder]) {
+			holder = addr
+		}
+	}
+	kept, err := a.takeCopy(ctx, holder, heads[holder])
+	if err != nil {
+		return err
+	}
+	return a.keepAboveAll(kept, heads)
+}
+
+// keepAboveAll makes a copy this node's own, raised to descend from all the heads.
+func (a *Agent) keepAboveAll(kept *replica, heads map[string]head) error {
 	whole := kept.whole()
 	for _, other := range heads {
 		whole.head = whole.passing(other)

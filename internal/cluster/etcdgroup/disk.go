@@ -37,6 +37,7 @@ type Membership struct {
 	Applied       uint64
 	Members       Members `json:"Seats"`
 	Lineage       Lineage `json:",omitempty"`
+	Reached       Reached `json:",omitempty"`
 }
 
 // latest returns whichever of two memberships is the later. Before any entry, one with members is.

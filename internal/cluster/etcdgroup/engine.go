@@ -45,6 +45,7 @@ type engine struct {
 	store  *checkedStore
 	// lineage does not change during a run, since a recovery stops its survivor and removes every other member.
 	lineage Lineage
+	reached *reachedFile
 
 	// refusedCopies has the sender of a damaged copy.
 	refusedCopies chan uint64
@@ -89,7 +90,10 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	e = &engine{EtcdServer: server, lineage: how.lineage, refusedCopies: make(chan uint64, 1), changingMembers: make(chan struct{}, 1)}
+	e = &engine{
+		EtcdServer: server, lineage: how.lineage, reached: m.reached,
+		refusedCopies: make(chan uint64, 1), changingMembers: make(chan struct{}, 1),
+	}
 	if e.store, err = interceptDatabase(server); err != nil {
 		server.Cleanup()
 		return nil, fmt.Errorf("reading the database: %w", err)
@@ -181,7 +185,7 @@ func (e *engine) isOnlyVoter() bool { return e.members().hasOnlyVoter(uint64(e.M
 func (e *engine) members() Members { return membersOf(e.Cluster().Members()) }
 
 func (e *engine) membership() Membership {
-	return Membership{recoveryEpoch(e.raft.Status().GetTerm()), e.AppliedIndex(), e.members(), e.lineage}
+	return Membership{recoveryEpoch(e.raft.Status().GetTerm()), e.AppliedIndex(), e.members(), e.lineage, e.reached.get()}
 }
 
 func membersOf(etcds []*membership.Member) Members {

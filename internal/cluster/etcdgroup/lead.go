@@ -56,8 +56,8 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 	if e == nil || !e.leads() {
 		return admission{}, errNotLeader
 	}
-	if !e.lineage.descendsFrom(a.Lineage) {
-		if a.Lineage.supersedes(e.lineage) {
+	if own := e.membership(); !own.descendsFrom(a.Membership) {
+		if a.descendsFrom(own) {
 			m.interrupt(errOtherHistory)
 		}
 		return admission{}, errOtherHistory

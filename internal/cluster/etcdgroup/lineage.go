@@ -89,22 +89,23 @@ func (l Lineage) at(epoch uint64) Lineage {
 type Rivals [2][]string
 
 func (r *Rivals) Error() string {
-	return fmt.Sprintf("two recoveries have left one history on %s and another on %s; `coppice recover --keep NODE` chooses one",
+	return fmt.Sprintf("two recoveries, or one and a resume, have left one history on %s and another on %s; "+
+		"`coppice recover --keep NODE` chooses one",
 		strings.Join(r[0], " and "), strings.Join(r[1], " and "))
 }
 
 // Rivals returns nil if one of the reported histories descends from all the others. Only the one with the highest epoch can.
 func (s Reports) Rivals() *Rivals {
-	others := s.outside(s.membership().Lineage)
+	others := s.outside(s.membership())
 	if len(others) == 0 {
 		return nil
 	}
-	return &Rivals{s.outside(s[others[0]].Lineage), others}
+	return &Rivals{s.outside(s[others[0]].Membership), others}
 }
 
 // rivalsLeader reports whether there is a leader, and neither its history nor a member's descends from the other.
 func (s Reports) rivalsLeader(addr string) bool {
-	own, leaders := s[addr].Lineage, s[s.Leader()].Lineage
+	own, leaders := s[addr].Membership, s[s.Leader()].Membership
 	return !own.descendsFrom(leaders) && !leaders.descendsFrom(own)
 }
 
@@ -113,9 +114,9 @@ func (s Reports) rivalsLeader(addr string) bool {
 func (s Reports) Predate(epoch uint64) bool { return s.membership().RecoveryEpoch < epoch }
 
 // outside returns the addresses of the members from whose histories a given one does not descend.
-func (s Reports) outside(l Lineage) (addrs []string) {
+func (s Reports) outside(m Membership) (addrs []string) {
 	for addr, report := range s {
-		if !l.descendsFrom(report.Lineage) {
+		if !m.descendsFrom(report.Membership) {
 			addrs = append(addrs, addr)
 		}
 	}

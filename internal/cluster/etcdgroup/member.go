@@ -26,6 +26,8 @@ type Member struct {
 	plan  func() Plan
 	log   *slog.Logger
 
+	reached *reachedFile
+
 	engine    atomic.Pointer[engine] // from the rejoin to the stop
 	serving   atomic.Pointer[engine] // while it may answer
 	leader    atomic.Pointer[knownLeader]
@@ -67,6 +69,7 @@ func startMember(h *Host, g Group) *Member {
 		host: h, group: g, dir: h.groupDir(g), plan: func() Plan { return h.plan(g) },
 		log:    slog.With("group", Name(g)),
 		cancel: cancel, done: make(chan struct{}), changed: make(chan struct{}),
+		reached:      &reachedFile{dir: h.groupDir(g)},
 		whileStopped: Report{Phase: Inspecting},
 		interrupts:   make(chan error, 1),
 		warnOfDamage: rate.Sometimes{Interval: time.Minute},
@@ -214,7 +217,7 @@ func (m *Member) report() Report {
 	report := m.whileStopped
 	m.mu.Unlock()
 	if e == nil {
-		report.HasServed = m.hasServed.Load()
+		report.HasServed, report.Reached = m.hasServed.Load(), report.Reached.with(m.reached.get())
 		return report
 	}
 	report = Report{

@@ -67,9 +67,10 @@ func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string, k
 }
 
 func recoverAt(ctx context.Context, client *rpc.Client, g Group, addrs []string, keep string, now time.Time) (string, error) {
-	survivor, lineage, err := Examine(ctx, client, g, addrs).PlanRecovery(keep, epochAt(now))
+	reports := Examine(ctx, client, g, addrs)
+	survivor, lineage, err := reports.PlanRecovery(keep, epochAt(now))
 	if err == nil {
-		_, err = ask[struct{}](ctx, client, survivor, g, methodRefound, lineage)
+		_, err = ask[struct{}](ctx, client, survivor, g, methodRefound, newHistory{lineage, reports.reached()})
 	}
 	return survivor, err
 }
@@ -81,7 +82,7 @@ func (s Reports) PlanRecovery(keep string, leastEpoch uint64) (survivor string, 
 	}
 	kept := maps.Clone(s)
 	if rivals := s.Rivals(); rivals != nil {
-		maps.DeleteFunc(kept, func(_ string, r Report) bool { return !r.Lineage.descendsFrom(s[keep].Lineage) })
+		maps.DeleteFunc(kept, func(_ string, r Report) bool { return !r.descendsFrom(s[keep].Membership) })
 		if kept.Rivals() != nil {
 			return "", nil, rivals
 		}
@@ -97,10 +98,19 @@ func (s Reports) PlanRecovery(keep string, leastEpoch uint64) (survivor string, 
 	return best.Addr, s.nextLineage(best.Addr, leastEpoch), nil
 }
 
+// newHistory is what a recovery asks its survivor to begin.
+type newHistory struct {
+	Lineage Lineage
+	Reached Reached
+}
+
 // refound has the member start again as the whole group, and waits until it serves.
-func (m *Member) refound(ctx context.Context, lineage Lineage) (struct{}, error) {
+func (m *Member) refound(ctx context.Context, next newHistory) (struct{}, error) {
 	m.log.Warn("an operator is restarting the group from this member alone")
-	m.refounding.Store(&lineage)
+	if err := m.reached.add(next.Reached); err != nil {
+		return struct{}{}, err
+	}
+	m.refounding.Store(&next.Lineage)
 	defer m.refounding.Store(nil)
 	for m.refounding.Load() != nil && wait.For(ctx, minRejoinPause) {
 		switch e := m.engine.Load(); {

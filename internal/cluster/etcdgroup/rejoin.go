@@ -48,6 +48,7 @@ func (m *Member) rejoin(ctx context.Context) (startOptions, error) {
 }
 
 func (m *Member) inspectDisk() {
+	m.reached.load()
 	progress, err := inspect(m.dir)
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -138,6 +139,7 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions,
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
 	request := applicant{Addr: m.host.addr, Progress: own.Progress, Doubtful: own.Rebuilding || isUnproven(m.dir)}
+	request.Reached = own.Reached.with(m.reached.get())
 	verdict, err := ask[admission](ctx, m.host.client, leader, m.group, methodAdmit, request)
 	switch {
 	case err != nil:
@@ -150,7 +152,7 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions,
 		}
 		return startOptions{}, errors.Join(errRemoved, m.clear(own, verdict.Redundant))
 	case verdict.KeepDisk:
-		return startOptions{mark: verdict.Mark, lineage: verdict.Lineage}, verdict.Lineage.store(m.dir)
+		return startOptions{mark: verdict.Mark, lineage: verdict.Lineage}, m.storeHistory(verdict.Membership)
 	}
 	m.log.Info("taking a fresh copy of the group's data")
 	if err := writeNote(m.dir, verdict.Membership); err != nil {
@@ -160,7 +162,7 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions,
 		return startOptions{}, err
 	}
 	m.hasServed.Store(false)
-	if err := verdict.Lineage.store(m.dir); err != nil {
+	if err := m.storeHistory(verdict.Membership); err != nil {
 		return startOptions{}, err
 	}
 	m.mu.Lock()
@@ -172,6 +174,12 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions,
 		how.seat = &seat{verdict.GroupID, verdict.Members}
 	}
 	return how, nil
+}
+
+// storeHistory records the history to which a leader has admitted the member.
+func (m *Member) storeHistory(joined Membership) error {
+	m.reached.load() // The folder may have been cleared.
+	return errors.Join(m.reached.add(joined.Reached), joined.Lineage.store(m.dir))
 }
 
 // unappliedRemoval returns the latest entry by which another member has removed itself, if a member's log seems to hold

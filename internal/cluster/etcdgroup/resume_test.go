@@ -8,7 +8,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // resume has the group go on without one node, once it is stuck for want of that one.
@@ -75,7 +74,6 @@ func TestAMinorityCannotBeResumed(t *testing.T) {
 
 // Nodes 1 and 2 know nothing of the recovery from node 0, which is off when they are resumed.
 func TestAResumedGroupIsARivalOfARecoveryThatItMissed(t *testing.T) {
-	knownbug.Expect(t, "resume-after-an-unseen-recovery", "node 1 holds 3 of 8 acknowledged writes")
 	s := begin(t, 3)
 	s.catchUp(0, 1, 2)
 	s.stop(1, 2)
@@ -94,4 +92,25 @@ func TestAResumedGroupIsARivalOfARecoveryThatItMissed(t *testing.T) {
 		twoRecoveries{second: recovery{[]int{1, 2}, time.Now()}}.keepSecond(s)
 	}
 	s.check(1, 2, 0)
+}
+
+// The survivor either took part in the resume, or was absent and has rejoined since.
+func TestARecoveryAfterAResumeIsNoRival(t *testing.T) {
+	t.Parallel()
+	for name, absent := range map[string]int{"the survivor was resumed": 2, "the survivor was absent": 0} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, 3)
+			s.stop(0, 1, 2)
+			s.launch(1, 2-absent)
+			s.resume(1, absent)
+			s.write(2)
+			s.Launch(absent)
+			s.catchUp(0, 1, 2)
+			s.stop(1, 2)
+			s.recoverAt(time.Now(), 0)
+			s.launch(1, 2)
+			s.awaitVoters(3)
+			s.check(0, 1, 2)
+		})
+	}
 }

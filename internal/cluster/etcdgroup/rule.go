@@ -128,7 +128,7 @@ func (s Reports) Resumable() bool {
 
 // leftBehind reports whether some recovery has superseded the history of each of these members.
 func (s Reports) leftBehind(addrs ...string) bool {
-	return !slices.ContainsFunc(addrs, func(addr string) bool { return len(s.outside(s[addr].Lineage)) == 0 })
+	return !slices.ContainsFunc(addrs, func(addr string) bool { return len(s.outside(s[addr].Membership)) == 0 })
 }
 
 func (s Reports) mayFound(self string) bool {

@@ -172,7 +172,7 @@ func (m *Member) yieldToRecovery(ctx context.Context, e *engine) {
 			member, _ := members.at(addr)
 			return addr == m.host.addr || progress[member.ID].State == tracker.StateReplicate
 		})
-		if len(Poll(ctx, m.host.client, m.group, strangers).outside(e.lineage)) > 0 {
+		if len(Poll(ctx, m.host.client, m.group, strangers).outside(e.membership())) > 0 {
 			m.interrupt(errOtherHistory)
 		}
 	}
