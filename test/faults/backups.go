@@ -17,6 +17,12 @@ import (
 // startBackups has each busy repository backed up and restored again and again, whatever is being done to the cluster.
 // The function that it returns is for when the cluster is whole, and waits for the rounds that are under way.
 func (r *run) startBackups(run context.Context) (finish func()) {
+	// A node that has founded a cluster by mistake takes the secret's own token, and would say that a repository is gone.
+	token, err := r.cluster.Coppice(run, &rig.Node{URL: r.load.AnyURL()}, "token", "create", "--admin", "--name=backups")
+	if err != nil {
+		r.log.Violation("backup", "%v", err)
+		return func() {}
+	}
 	ctx, giveUp := context.WithCancel(run)
 	resting, stop := context.WithCancel(ctx)
 	var rounds sync.WaitGroup
@@ -24,7 +30,7 @@ func (r *run) startBackups(run context.Context) (finish func()) {
 		rounds.Go(func() {
 			for again := true; again; {
 				began := time.Now()
-				if err := r.backUpAndRestore(ctx, load); run.Err() != nil {
+				if err := r.backUpAndRestore(ctx, token, load); run.Err() != nil {
 					return
 				} else if err != nil {
 					r.log.Violation("backup", "%v", err)
@@ -44,13 +50,13 @@ func (r *run) startBackups(run context.Context) (finish func()) {
 }
 
 // backUpAndRestore repeats each of its steps, through any node, until that succeeds.
-func (r *run) backUpAndRestore(ctx context.Context, load *workload.Load) error {
+func (r *run) backUpAndRestore(ctx context.Context, token string, load *workload.Load) error {
 	dest, restored := filepath.Join(r.Cluster.Dir, "backups-"+load.Repo), "restored-"+load.Repo
 	var start, end time.Duration
 	// A command that was cut short may have done its work, and its repeat then fails with those words.
 	command := func(done string, args ...string) func(context.Context) error {
 		return func(ctx context.Context) error {
-			_, err := r.cluster.Coppice(ctx, &rig.Node{URL: load.AnyURL()}, args...)
+			_, err := r.cluster.CoppiceAs(ctx, token, &rig.Node{URL: load.AnyURL()}, args...)
 			if err != nil && done != "" && strings.Contains(err.Error(), done) {
 				return nil
 			}

@@ -174,11 +174,16 @@ func (c *Cluster) Close() (err error) {
 
 // Coppice runs an administrative command through a node, and returns what it printed.
 func (c *Cluster) Coppice(ctx context.Context, through *Node, args ...string) (string, error) {
+	return c.CoppiceAs(ctx, c.Token, through, args...)
+}
+
+// CoppiceAs is Coppice with another token.
+func (c *Cluster) CoppiceAs(ctx context.Context, token string, through *Node, args ...string) (string, error) {
 	var stderr strings.Builder
 	cmd := exec.CommandContext(ctx, c.Binary, args...)
 	cmd.Env, cmd.Stderr = slices.Clone(c.Env), &stderr
 	if through != nil {
-		cmd.Env = append(cmd.Env, "COPPICE_URL="+through.URL, "COPPICE_TOKEN="+c.Token)
+		cmd.Env = append(cmd.Env, "COPPICE_URL="+through.URL, "COPPICE_TOKEN="+token)
 	}
 	out, err := cmd.Output()
 	if err != nil {
