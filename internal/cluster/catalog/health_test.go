@@ -199,6 +199,8 @@ func TestANodeThatMissesItsOwnRemovalIsNotReady(t *testing.T) {
 		return nil
 	}
 	must(0, nodes[0].PutCredential(t.Context(), token("ends the polls under way")))
+	// A poll that the first handler answers late would bring the removal too.
+	grouptest.Await(t, "it to be refused", func() bool { return !removed.follower.following.Load() })
 	must(0, nodes[0].Update(t.Context(), remove))
 	watch := &reach{Agent: removed.Agent}
 	grouptest.Await(t, "it to notice", func() bool { return strings.Contains(watch.check(t.Context()), "catalog group") })
