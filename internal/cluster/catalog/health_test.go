@@ -186,6 +186,7 @@ func TestANodeThatMissesItsOwnRemovalIsNotReady(t *testing.T) {
 	removed := nodes[3]
 	self, _ := removed.Self()
 	for _, n := range nodes[:3] {
+		n.cfg.Server.Handle(methodCopy, func(context.Context, []byte) ([]byte, error) { return nil, ErrUnavailable })
 		rpc.HandleJSON(n.cfg.Server, methodFollow, func(ctx context.Context, q question) (answer, error) {
 			got, err := n.leader.follow(ctx, q)
 			if q.Addr != removed.addr {
