@@ -19,6 +19,7 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const keys = 200
@@ -130,8 +131,11 @@ func TestUnhurriedEntriesShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
 		defer store.Flush(t.Context())
 		for range puts {
 			writers.Go(func() {
-				member := rand.Text()
+				member, began := rand.Text(), time.Now()
 				put(t, store, index.Entry{Key: index.Key{Kind: index.KindPushed}, Member: member, Consistency: index.Hint})
+				if time.Since(began) >= timeouts.Optional {
+					return // No one waits longer for a hint.
+				}
 				mu.Lock()
 				defer mu.Unlock()
 				if bytes.Count(bytes.Join(received, nil), []byte(member)) < 2 {

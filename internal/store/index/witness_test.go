@@ -24,11 +24,16 @@ func witnesses(t *testing.T, store index.Store, key index.Key) (standing []index
 	return standing
 }
 
-func refill(t *testing.T, store index.Store) index.Witness {
-	witness, err := index.Refill(t.Context(), store, func(context.Context) error { return nil })
-	if err != nil {
-		t.Fatal(err)
+// refill writes to every partition. As its callers do, it begins again if the nodes are too slow for so much.
+func refill(t *testing.T, store index.Store) (witness index.Witness) {
+	for range 5 {
+		witness, err := index.Refill(t.Context(), store, func(context.Context) error { return nil })
+		if err == nil {
+			return witness
+		}
+		t.Log(err)
 	}
+	t.FailNow()
 	return witness
 }
 
