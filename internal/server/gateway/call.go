@@ -288,11 +288,12 @@ func (g *Gateway) Authorize(ctx context.Context, c *Call, name string, access au
 	if g.Catalog.State().RepoNamed(name) == nil && c.Who.Access == auth.Admin && g.Catalog.CatchUp(ctx) != nil {
 		return errMayBeNew("repository")
 	}
-	state := g.Catalog.State()
+	state, err := g.enforcedState(ctx)
+	if err != nil {
+		return errBehind
+	}
 	repo := state.RepoNamed(name)
 	switch {
-	case g.PolicyWatermark != nil && state.Revision < g.PolicyWatermark():
-		return errBehind
 	case repo == nil && c.Who.Access == auth.Admin:
 		return Problemf(http.StatusNotFound, "there is no such repository; `coppice repo create NAME` makes one")
 	case repo == nil || !c.Who.Allows(repo.ID, auth.Read):
@@ -304,6 +305,17 @@ func (g *Gateway) Authorize(ctx context.Context, c *Call, name string, access au
 	}
 	c.Repo, c.Quota = repo, g.Quotas.Account(c.Who)
 	return nil
+}
+
+// enforcedState returns a catalog that is as new as the shards require. They often hear of a change a moment before
+// this node does, so it waits briefly.
+func (g *Gateway) enforcedState(ctx context.Context) (*cluster.State, error) {
+	if state := g.Catalog.State(); g.PolicyWatermark == nil || state.Revision >= g.PolicyWatermark() {
+		return state, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
+	defer cancel()
+	return g.Catalog.Reach(ctx, g.PolicyWatermark())
 }
 
 // locate is Authorize for the path of a Git URL.
