@@ -139,7 +139,12 @@ func (c twoRecoveries) choose(s *story) {
 // keepSecond recovers the group from the second history, and waits until the nodes of the first have joined it.
 func (c twoRecoveries) keepSecond(s *story) {
 	kept := s.Nodes[c.second.nodes[0]]
-	_, err := etcdgroup.RecoverAt(s.t.Context(), kept.Client, s.ID, s.Plan().Addrs(), kept.Addr, c.second.clock)
+	var err error
+	// Members stop one by one, and one that has yet to hear of its rival may be elected meanwhile.
+	grouptest.Await(s.t, "the group to be stuck", func() bool {
+		_, err = etcdgroup.RecoverAt(s.t.Context(), kept.Client, s.ID, s.Plan().Addrs(), kept.Addr, c.second.clock)
+		return !errors.Is(err, etcdgroup.ErrNotStuck)
+	})
 	s.must(err)
 	grouptest.Await(s.t, "every member to join", func() bool { return s.reports(0).Matches(s.Plan()) })
 }
