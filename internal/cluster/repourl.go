@@ -52,6 +52,14 @@ func StoredRepoName(typed string) string {
 	return typed
 }
 
+// FullName returns the repository's name as OWNER/NAME.
+func (r *Repo) FullName() string {
+	if strings.Contains(r.Name, "/") {
+		return r.Name
+	}
+	return DefaultOwner + "/" + r.Name
+}
+
 // RepoNamed returns the repository that a user has named, or nil. It is never a hidden one.
 func (s *State) RepoNamed(typed string) *Repo {
 	if repo := s.Repos[StoredRepoName(typed)]; repo.Served() {

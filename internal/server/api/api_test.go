@@ -36,6 +36,9 @@ func TestDescriptionHasExactlyTheRoutes(t *testing.T) {
 		}
 	}
 	for _, route := range new(server).routes() {
+		if route.isGitHubs() {
+			continue
+		}
 		pattern := strings.ReplaceAll(route.pattern, "...", "")
 		if operation := described[pattern]; operation == nil {
 			t.Errorf("%s is not described", pattern)
@@ -86,6 +89,9 @@ func TestOnlyTheseRoutesNeedNoAdministrator(t *testing.T) {
 		auth.Write: {"PUT " + repo + "/refs/{ref...}", "DELETE " + repo + "/refs/{ref...}", "POST " + repo + "/restore"},
 	}
 	for _, route := range new(server).routes() {
+		if strings.HasPrefix(route.pattern, "GET "+gitHubRepo) && route.access == auth.Read {
+			continue
+		}
 		if route.access != auth.Admin && !slices.Contains(want[route.access], route.pattern) {
 			t.Errorf("%s needs only the access %v", route.pattern, route.access)
 		}

@@ -31,7 +31,7 @@ func (r route) reads() bool { return strings.HasPrefix(r.pattern, "GET ") }
 const public auth.Access = 0
 
 func (s *server) routes() []route {
-	return []route{
+	return append(s.gitHubRoutes(), []route{
 		{"GET /api/v1/openapi.yaml", public, describe},
 		{"GET /api/v1/whoami", auth.Read, document(s.whoami)},
 
@@ -96,7 +96,7 @@ func (s *server) routes() []route {
 		// Metrics name no repository, ref or user, so a scraper can do with the weakest token.
 		{"GET /metrics", auth.Read, plain(metricsPage)},
 		{"GET /debug/pprof/{profile}", auth.Admin, profile},
-	}
+	}...)
 }
 
 //go:embed openapi.yaml

@@ -1,5 +1,5 @@
 // Package api is the JSON API that the command line and the console use, and its client. Every route
-// is in one table with the access that it needs, and openapi.yaml describes exactly that table.
+// is in one table with the access that it needs, and openapi.yaml describes all but those that are GitHub's (github.go).
 package api
 
 import (
@@ -58,6 +58,7 @@ func New(config Config) http.Handler {
 	for _, route := range s.routes() {
 		mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) { s.serve(route, w, r) })
 	}
+	mux.HandleFunc(gitHubRoot, refuseUnknownGitHubRoute)
 	return newRouter(mux, s.routes())
 }
 
@@ -87,7 +88,7 @@ func (s *server) serve(route route, w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.Gateway.Serve(w, r, gateway.Endpoint{
-		Op: "api", Access: route.access, Repo: r.PathValue("repo"), Proof: route.proof(), Refuse: route.refuse, BreakOff: endEvents,
+		Op: "api", Access: route.access, Repo: repoName(r), Proof: route.proof(), Refuse: route.refuse, BreakOff: endEvents,
 		Serve: func(w http.ResponseWriter, r *http.Request, c *gateway.Call) error {
 			return s.handle(w, request{Call: c, http: r, route: route})
 		},
@@ -125,6 +126,10 @@ func (r route) refuse(w http.ResponseWriter, c *gateway.Call, problem *gateway.P
 	}
 	if problem == gateway.ErrBug && !r.reads() {
 		status = http.StatusGatewayTimeout // Any other would say that the change was not made.
+	}
+	if r.isGitHubs() {
+		refuseAsGitHub(w, status, problem.Message)
+		return
 	}
 	send(w, status, Error{status, problem.Message, c.ID})
 }

@@ -164,10 +164,10 @@ var crossOrigin http.CrossOriginProtection
 // authenticate learns who makes an HTTP request.
 func (g *Gateway) authenticate(c *Call, r *http.Request) (err error) {
 	user, token, basic := r.BasicAuth()
-	if scheme, value, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+	if scheme, value, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") || strings.EqualFold(scheme, "token") {
 		token = value
-	} else if basic && token == "" {
-		user, token = "", user // as in https://TOKEN@host
+	} else if token == "" || token == "x-oauth-basic" {
+		user, token = "", user // as in https://TOKEN@host, or with the password that GitHub's clients then give
 	}
 	if token == "" {
 		return errNoToken

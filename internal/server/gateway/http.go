@@ -101,7 +101,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 			allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
 			func(p []byte) (int, error) { return sendNow(w, r, p) },
 		}
-		x.stateless, x.origin = true, originOf(r)
+		x.stateless, x.origin = true, Origin(r)
 		header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
 		header["Content-Type"] = contentTypes[route.kind()]
 		if op != opPush && acceptsGzip(r) {
@@ -193,7 +193,8 @@ func refuseHTTP(w http.ResponseWriter, call *Call, problem *Problem) {
 	_, _ = io.WriteString(w, call.quote(problem.Message)+"\n")
 }
 
-func originOf(r *http.Request) string {
+// Origin returns the scheme and host that a client used.
+func Origin(r *http.Request) string {
 	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
 		return "https://" + r.Host
 	}

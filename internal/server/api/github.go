@@ -1,0 +1,158 @@
+//nolint:unused // The routes that have pages come next.
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/server/gateway"
+)
+
+// The routes under gitHubRoot are part of GitHub's REST API, at the address where GitHub Enterprise Server has it. GitHub
+// describes them, so openapi.yaml does not. This file has what they share: errors, pages and links.
+const (
+	gitHubRoot = "/api/v3/"
+	gitHubRepo = gitHubRoot + "repos/{owner}/{repo}"
+
+	defaultGitHubPageItems = 30
+	maxGitHubPageItems     = 100
+)
+
+func (s *server) gitHubRoutes() []route {
+	return []route{
+		{"GET " + gitHubRepo, auth.Read, document(s.readRepository)},
+	}
+}
+
+func (r route) isGitHubs() bool { return strings.Contains(r.pattern, gitHubRoot) }
+
+// repoName returns the repository that a path names, if any.
+func repoName(r *http.Request) string {
+	if owner := r.PathValue("owner"); owner != "" {
+		return owner + "/" + r.PathValue("repo")
+	}
+	return r.PathValue("repo")
+}
+
+type gitHubError struct {
+	Message          string         `json:"message"`
+	Errors           []gitHubDetail `json:"errors,omitempty"`
+	DocumentationURL string         `json:"documentation_url"`
+	Status           int            `json:"status,string"`
+}
+
+type gitHubDetail struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// gitHubMessages are the words by which some of GitHub's clients tell errors apart.
+var gitHubMessages = map[int]string{http.StatusUnauthorized: "Bad credentials", http.StatusNotFound: "Not Found"}
+
+func refuseAsGitHub(w http.ResponseWriter, status int, message string) {
+	body := gitHubError{Message: cmp.Or(gitHubMessages[status], message), DocumentationURL: "https://docs.github.com/rest", Status: status}
+	if body.Message != message {
+		body.Errors = []gitHubDetail{{"custom", message}}
+	}
+	send(w, status, body)
+}
+
+func refuseUnknownGitHubRoute(w http.ResponseWriter, _ *http.Request) {
+	refuseAsGitHub(w, http.StatusNotFound, "Coppice does not serve this part of GitHub's API")
+}
+
+// unprocessable is GitHub's answer to a request that can be parsed, but is wrong.
+func unprocessable(format string, args ...any) error {
+	return gateway.Problemf(http.StatusUnprocessableEntity, format, args...)
+}
+
+// A page is the part of a list that the parameters "page" and "per_page" ask for.
+type page struct {
+	number, size int
+	// A handler sets more if a page follows, and last if it knows the number of the last.
+	more bool
+	last int
+}
+
+// start is how many items come before the page.
+func (p *page) start() int { return (p.number - 1) * p.size }
+
+// count reads a parameter as GitHub does, which puts a default in the place of nonsense.
+func (r request) count(name string, usual, most int) int {
+	if n, err := strconv.Atoi(r.query(name)); err == nil && n > 0 {
+		return min(n, most)
+	}
+	return usual
+}
+
+// paged is document for an answer that has one page of a list. It links to the pages around that one.
+func paged[T any](answer func(context.Context, request, *page) (T, error)) handler {
+	return buffered(func(ctx context.Context, w http.ResponseWriter, r request) error {
+		p := r.page(defaultGitHubPageItems, maxGitHubPageItems)
+		body, err := answer(ctx, r, p)
+		if err == nil {
+			p.link(w, r)
+			send(w, http.StatusOK, body)
+		}
+		return err
+	})
+}
+
+func (r request) page(usualItems, mostItems int) *page {
+	return &page{number: r.count("page", 1, math.MaxInt32), size: r.count("per_page", usualItems, mostItems)}
+}
+
+func (p *page) link(w http.ResponseWriter, r request) {
+	var links []string
+	add := func(relation string, number int, applies bool) {
+		if applies {
+			query := r.http.URL.Query()
+			query.Set("page", strconv.Itoa(number))
+			links = append(links, fmt.Sprintf("<%s%s?%s>; rel=%q", gateway.Origin(r.http), r.http.URL.EscapedPath(), query.Encode(), relation))
+		}
+	}
+	add("prev", p.number-1, p.number > 1)
+	add("next", p.number+1, p.more)
+	add("last", p.last, p.last > p.number)
+	add("first", 1, p.number > 1)
+	if len(links) > 0 {
+		w.Header().Set("Link", strings.Join(links, ", "))
+	}
+}
+
+// pageOf returns a page of a list that is all at hand. It is never nil.
+func pageOf[T any](p *page, all []T) []T {
+	p.last = (len(all) + p.size - 1) / p.size
+	p.more = p.number < p.last
+	return append([]T{}, all[min(p.start(), len(all)):min(p.start()+p.size, len(all))]...)
+}
+
+// takePage reads a list no further than it must, to return a page of it. That is never nil.
+func takePage[T any](p *page, all iter.Seq2[T, error]) ([]T, error) {
+	items, skip := []T{}, p.start()
+	for item, err := range all {
+		switch {
+		case err != nil:
+			return nil, err
+		case skip > 0:
+			skip--
+		case len(items) < p.size:
+			items = append(items, item)
+		default:
+			p.more = true
+			return items, nil
+		}
+	}
+	return items, nil
+}
+
+// escapePath leaves a path's slashes as they are.
+func escapePath(path string) string { return strings.ReplaceAll(url.PathEscape(path), "%2F", "/") }
