@@ -21,6 +21,16 @@ and is then shown all their own refs for a month. A small repository shows every
 
 **Cost.** One refusal a month, for a caller who returns to an old branch with no fetch. Under a shared name the lease still lands, and the remedy is `-o create-only`.
 
-**What is left.** Git does not say which clone a push comes from, so one client with that many branches looks like a fleet.
+**What is left.** Git does not say which clone a push comes from, so one client with that many branches looks like a fleet. No rule can part them.
+Take a fleet under one name, behind one address, with more branches than an advertisement may hold, and one client that sends the same requests in turn.
+Some branch is not shown. The fleet's plain push to it must land, as the guide promises, and the client's lease must not. Those two requests are equal
+byte for byte, in Git 2.39 and 2.56. So each of these would only move the line.
+
+| Sign of a fleet | A fleet that lacks it | One client that has it |
+|---|---|---|
+| More branches than 200 | one just past what a push can be shown | a bot, after some more weeks |
+| Branches made by separate pushes | one whose launcher makes them all at once | the same bot |
+| Many addresses | one behind a NAT or a balancer | a CI job, on a new runner each time |
+| Requests that overlap | 300 agents that each push every twenty minutes | `xargs -P` |
 
 **Test.** `lease-on-own-work.txtar`, and the fault rule `claimed`. `lease-among-many-own-branches.txtar` is expected to fail.
