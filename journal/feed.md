@@ -55,9 +55,9 @@ removed the sweep of failed pushes' entries, whose removals could have beaten a 
 The first `Strict` write asked for no fsync, since the code tested for `Quorum` alone. A power cut could then keep a cursor and lose the last 250 ms of entries behind it.
 A witness still misses [a stale survivor](bugs/stale-survivor-keeps-its-witness.md).
 
-**One rule still goes by an unsettled miss.** Under a user name that hundreds share, a push with a zero old id may fast-forward its own branch if no other branch has the
-old tip. If the index lacks that other branch, a lease that meant "only if absent" lands, as it does when there is no other. No commit is lost. Proof would
-cost each such push a call to every shard, and fail it while any is down.
+**One rule went by an unsettled miss.** Under a user name that hundreds share, a push with a zero old id may fast-forward its own branch if no other branch has the
+old tip. If the index lacked that other branch, a lease that meant "only if absent" landed. It now asks for proof. That costs each such push a shared call to
+every shard, and while one is down the push is refused as unlisted, as under any other name.
 
 ## Two pushes that took over 30 s during a resize
 
@@ -74,4 +74,5 @@ In the failed run, the refs landed one by one, and the slow ones built on busy p
 
 A run on two cores with the faster writes, at a load of 210, still broke `gentle` once: a push failed with "try again", 3 s after a restore had ended, because
 the indexer was behind. So did 35 of 510 fetches by id during the resize, against 113 of 1,205 before. A miss waits for every repository's changes, and only for
-4 s. To try next: a wait that goes on while the cursors advance, and a cursor that lets a restore's records fall behind.
+4 s. Worse, each poll of 500 ms took a new target, so an indexer that stayed a poll behind was never found to have caught up. The target is now fixed at the
+first poll, and the wait goes on while the cursor advances. Not tried: a cursor that lets a restore's records fall behind.

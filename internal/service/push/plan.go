@@ -173,16 +173,36 @@ func (pl *plan) admitUnshown(ctx context.Context, current *refdb.Record, forward
 	if err != nil {
 		return err
 	}
-	// The index names the other branches that have a copy. It does not name trunk, which is in scope.
-	holders, err := pl.reader.IndexedLines(ctx, old.ID)
-	if err != nil || old.Line.ID != current.Line.ID || slices.ContainsFunc(holders, func(n line.Name) bool { return n.Ref != current.Ref() }) {
+	if old.Line.ID != current.Line.ID {
 		return errUnlisted
 	}
 	_, elsewhere, err := pl.scope.Beyond(old.Covers.With(current.Line.ID, current.Line.Len())).FindRoot(ctx, old.ID)
-	if elsewhere {
+	if err == nil && (elsewhere || !pl.isOnlyOn(ctx, current.Ref(), old.ID)) {
 		return errUnlisted
 	}
 	return err
+}
+
+// isOnlyOn reports whether it can be proved that no other ref's line holds a commit.
+func (pl *plan) isOnlyOn(ctx context.Context, ref string, id object.ID) bool {
+	elsewhere := false
+	err := pl.reader.Locate(ctx, objectdb.Search{
+		IDs:   []object.ID{id},
+		Lacks: func(object.ID) bool { return !elsewhere },
+		Try: func(ctx context.Context, records []*refdb.Record) (err error) {
+			var others objectdb.Scope
+			for _, r := range records {
+				if r.Ref() != ref {
+					others = append(others, pl.reader.Open(r.Line).Whole())
+				}
+			}
+			if !elsewhere {
+				_, elsewhere, err = others.FindRoot(ctx, id)
+			}
+			return err
+		},
+	})
+	return err == nil && !elsewhere
 }
 
 // order appends the roots that the line lacks, parents first.

@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/push"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
 )
 
 const topic = "refs/heads/topic"
@@ -274,6 +275,21 @@ func TestAnUnshownBranchTakesOnlyAFastForwardUnderASharedName(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+func TestALeaseIsNotTakenForAPushBecauseTheIndexIsBehind(t *testing.T) {
+	c, git, first := start(t)
+	old := edits(git, first, "src/a", 1)
+	c.Push(topic, old, git.Pack(old, first))
+	copied := c.Request("refs/heads/copy", zero, old, git.PackOf())
+	copied.PutIndex = func(context.Context, ...index.Entry) error { return index.ErrUnavailable }
+	if err := c.Pusher.Push(t.Context(), copied)[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	forward := edits(git, old, "src/a", 1)
+	lease := c.Request(topic, zero, forward, git.Pack(forward, old))
+	lease.Sight = blind{sharesName: true}
+	wantRefusal(t, c.Pusher.Push(t.Context(), lease)[0].Err, push.Unlisted)
 }
 
 func TestPolicy(t *testing.T) {

@@ -1,15 +1,18 @@
 package shards
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/batch"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // maxFeedWaiters bounds the callers that wait for one consumer (I7).
@@ -21,12 +24,8 @@ func (feedWaiter) Weight() int { return 1 }
 
 // AwaitConsumer implements refstore.Feed. The callers that come during one round of calls share the next.
 func (c *Client) AwaitConsumer(ctx context.Context, name string) error {
-	errBehind := fmt.Errorf("%w: the %s has yet to catch up with some shard", refstore.ErrUnavailable, name)
 	round := func(waiters []feedWaiter) {
-		err := c.askAbout(context.Background(), proto.MethodAwaitFeed, name)
-		if errors.Is(err, errBetweenOwners) {
-			err = errBehind
-		}
+		err := c.awaitEveryShard(name)
 		for _, w := range waiters {
 			w <- err
 		}
@@ -36,7 +35,7 @@ func (c *Client) AwaitConsumer(ctx context.Context, name string) error {
 	})
 	w := make(feedWaiter, 1)
 	if !rounds.(*batch.Batcher[feedWaiter]).Add(w) {
-		return errBehind
+		return errBehind(name)
 	}
 	select {
 	case err := <-w:
@@ -46,12 +45,37 @@ func (c *Client) AwaitConsumer(ctx context.Context, name string) error {
 	}
 }
 
-// Rescan implements refstore.Feed. A rescan that is due goes with a slot when it migrates.
-func (c *Client) Rescan(ctx context.Context, name string) error {
-	return c.askAbout(ctx, proto.MethodRescan, name)
+func errBehind(consumer string) error {
+	return fmt.Errorf("%w: the %s has yet to catch up with some shard", refstore.ErrUnavailable, consumer)
 }
 
-func (c *Client) askAbout(ctx context.Context, m proto.Method, consumer string) error {
-	_, err := c.askAll(ctx, m, message.Encode((&proto.FeedRequest{Consumer: consumer}).Fields))
+func (c *Client) awaitEveryShard(consumer string) error {
+	_, err := c.askEach(context.Background(), func(ctx context.Context, s *shard) (*proto.Page, error) { return s.await(ctx, consumer) })
+	if errors.Is(err, errBetweenOwners) {
+		return errBehind(consumer)
+	}
+	return err
+}
+
+// await waits for a consumer to take what the shard has now, for as long as its cursor advances.
+func (s *shard) await(ctx context.Context, consumer string) (*proto.Page, error) {
+	req := proto.FeedRequest{Consumer: consumer}
+	var cursor []byte
+	for advanced := time.Now(); time.Since(advanced) < timeouts.ShardCall; {
+		page, err := s.Page(ctx, proto.MethodAwaitFeed, message.Encode(req.Fields))
+		if err != nil || !page.Behind {
+			return page, err
+		}
+		if cursor != nil && !bytes.Equal(page.Next, cursor) {
+			advanced = time.Now()
+		}
+		req.AsOf, cursor = page.Rev, page.Next
+	}
+	return nil, errBehind(consumer)
+}
+
+// Rescan implements refstore.Feed. A rescan that is due goes with a slot when it migrates.
+func (c *Client) Rescan(ctx context.Context, name string) error {
+	_, err := c.askAll(ctx, proto.MethodRescan, message.Encode((&proto.FeedRequest{Consumer: name}).Fields))
 	return err
 }

@@ -118,14 +118,25 @@ func (c *Client) Raise(ctx context.Context, watermark refstore.Fence) error {
 
 // askAll makes the same call to every shard, until their answers account for every slot.
 func (c *Client) askAll(ctx context.Context, m proto.Method, body []byte) ([]partialResult, error) {
+	return c.askEach(ctx, func(ctx context.Context, s *shard) (*proto.Page, error) { return s.Page(ctx, m, body) })
+}
+
+// askEach is askAll for a question that may take several calls.
+func (c *Client) askEach(ctx context.Context, ask func(context.Context, *shard) (*proto.Page, error)) ([]partialResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return c.gather(ctx, refstore.Range{}, func(s *shard, answers chan<- partialResult) { go s.askForPart(ctx, m, body, answers) })
+	return c.gather(ctx, refstore.Range{}, func(s *shard, answers chan<- partialResult) {
+		go s.answerPart(answers, func() (*proto.Page, error) { return ask(ctx, s) })
+	})
 }
 
 func (s *shard) askForPart(ctx context.Context, m proto.Method, body []byte, answers chan<- partialResult) {
+	s.answerPart(answers, func() (*proto.Page, error) { return s.Page(ctx, m, body) })
+}
+
+func (s *shard) answerPart(answers chan<- partialResult, ask func() (*proto.Page, error)) {
 	answer := partialResult{shard: s}
 	defer func() { answers <- answer }()
 	defer panics.Catch(&answer.err)
-	answer.page, answer.err = s.Page(ctx, m, body)
+	answer.page, answer.err = ask()
 }

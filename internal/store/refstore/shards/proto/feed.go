@@ -7,12 +7,15 @@ type FeedRequest struct {
 	Consumer string
 	// Rev, if set, asks only that the consumer have passed a revision, and asks about slots that have left as well.
 	Rev int64
+	// AsOf, if set, is the Rev of an earlier answer that was Behind. Later swaps are not waited for.
+	AsOf int64
 }
 
 // Fields is the message's schema.
 func (q *FeedRequest) Fields(c *message.Codec) {
 	message.Text(c, 1, &q.Consumer)
 	message.Int(c, 2, &q.Rev)
+	message.Int(c, 3, &q.AsOf)
 }
 
 // CursorKey holds how far a consumer has got.

@@ -174,27 +174,39 @@ func (r *replica) feedOf(in []byte) (*feed, proto.FeedRequest, error) {
 	return r.feeds[req.Consumer], req, err
 }
 
-// serveAwaitFeed waits a while for a consumer. It answers with the slots that the consumer has whole, or with an empty page if
-// that has not got so far, as on a member that does not lead.
+// serveAwaitFeed waits a while for a consumer, and answers with the slots that it has whole. If it has not got so far, as on a
+// member that does not lead, the page is Behind: Rev is then what was waited for, and Next stands for the cursor.
 func (r *replica) serveAwaitFeed(ctx context.Context, in []byte, out *proto.Response) error {
 	feed, req, err := r.feedOf(in)
 	if err != nil {
 		return err
 	}
 	var now proto.Page
-	if err := r.withSnapshot(brief, 0, func(v snapshot) error { now.Rev, now.Slots = v.rev, v.table.Owned; return nil }); err != nil {
+	err = r.withSnapshot(brief, 0, func(v snapshot) (err error) {
+		if req.AsOf != 0 && req.AsOf < v.rev {
+			v = v.at(req.AsOf)
+			if v.table, err = r.tableAt(v); err != nil {
+				return err
+			}
+		}
+		now.Rev, now.Slots = v.rev, v.table.Owned
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, proto.WatchPoll)
 	defer cancel()
 	feed.wakeUp()
 	var reply proto.Page
-	for reply.Rev == 0 && ctx.Err() == nil {
+	for reply.Rev == 0 {
 		switch p := feed.progress.Load(); {
 		case req.Rev != 0 && p.rev >= min(req.Rev, now.Rev): // A recovery may have taken back the revision.
 			reply = proto.Page{Rev: p.rev, Slots: p.whole}
 		case req.Rev == 0 && p.rev >= now.Rev && p.rescan == "":
 			reply = proto.Page{Rev: p.rev, Slots: now.Slots.And(p.whole)}
+		case ctx.Err() != nil:
+			reply = proto.Page{Rev: now.Rev, Behind: true, Next: fmt.Append(nil, p.rev, p.rescan)}
 		default:
 			select {
 			case <-p.outdated:

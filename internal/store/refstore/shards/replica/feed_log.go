@@ -152,7 +152,7 @@ func (f *feeder) awaitSource(ctx context.Context, m *migration) (whole proto.Slo
 	if err != nil {
 		return whole, err
 	}
-	if p.Rev == 0 {
+	if p.Behind {
 		return whole, fmt.Errorf("slots have come from shard %d, where it is behind", m.From)
 	}
 	return p.Slots, nil

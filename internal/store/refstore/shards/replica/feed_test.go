@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"context"
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/storetest"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // followed is a rig whose shards feed a follower.
@@ -138,5 +142,28 @@ func TestAnIdleFeedWritesNothingAndOutlastsCompaction(t *testing.T) {
 	f.leader(1)
 	if got := f.await(); got != (storetest.Tally{Changes: 1}) {
 		t.Errorf("the follower had %+v", got)
+	}
+}
+
+func TestTheWaitForAConsumerLastsWhileItAdvancesAndIgnoresLaterSwaps(t *testing.T) {
+	t.Parallel()
+	// Each batch takes longer than a poll, and is followed by another. The one that is waited for comes after any timeout.
+	var f storetest.Fixture
+	var hindered atomic.Bool
+	var batches atomic.Int32
+	r := newRig(t, 1, 1, 1, refstore.Consumer{Name: "slow", Take: func(ctx context.Context, _ refstore.Batch) error {
+		if hindered.Load() && wait.For(ctx, 2*proto.WatchPoll) {
+			f.Store.Swap(ctx, refstore.Txn{Steps: []refstore.Step{{Key: f.Key(fmt.Sprint("later", batches.Add(1))), Put: []byte("1")}}})
+		}
+		return nil
+	}})
+	f = r.NewFixture()
+	hindered.Store(true)
+	const valueBytes = refstore.MaxTxnBytes / 2
+	for i := range 6 * proto.PageBytes / valueBytes {
+		f.Set(f.Key(fmt.Sprint("large", i)), strings.Repeat("x", valueBytes))
+	}
+	if err := f.Store.AwaitConsumer(t.Context(), "slow"); err != nil {
+		t.Errorf("after %d batches: %v", batches.Load(), err)
 	}
 }
