@@ -13,8 +13,12 @@ pushes. When A returns they set their data aside and copy A's, and no one is ask
 **Fix.** Each member keeps those terms in the file `reached`, and an admission passes them on. A folder without the file has seen no resume.
 The catalog needed a change too: the recovered side's copy has leapt, and so seems to descend from the resumed side's, whichever `--keep` names.
 
-**What remains.** With `trust-disks` the old members start unasked and note nothing, so a recovery that returns still supersedes them.
-And a resume is a rival even if it acknowledged nothing, which costs the operator one command.
+At first only the command noted its term, so with `trust-disks`, where no one runs it, the recovery still superseded five writes of eight.
+Now the note belongs to the start: any member that starts without a leader first has a majority note the term. If members are missing, the
+note passes every earlier one, since a missing member may share the note of a restart that never came to an election.
+
+**The price.** A restart is a rival even if it acknowledged nothing, which costs the operator one command. Members that never stopped, and
+ran on beyond a partition, note nothing: what only they hold is what `recover --accept-loss` gave up.
 
 **Tests.** `TestAResumedGroupIsARivalOfARecoveryThatItMissed` and `TestARecoveryAfterAResumeIsNoRival` in `internal/cluster/etcdgroup`;
 `TestOneCommandChoosesBetweenAResumeAndARecovery` in `test/operations`.

@@ -146,7 +146,10 @@ func Suspicions() int {
 	return int(m.GetCounter().GetValue())
 }
 
-const MethodReport = methodReport
+const MethodReport, MethodReach = methodReport, methodReach
+
+// KnowEveryTerm has a recovery from this member supersede even members that restart, as it does those that run on beyond a partition.
+func (m *Member) KnowEveryTerm() error { return m.reached.add(reaching(1<<electionBits - 1)) }
 
 // RefuseDigests keeps other members from comparing their data with that of the Host's.
 func (h *Host) RefuseDigests() {

@@ -403,6 +403,7 @@ func TestAMemberThatIsTheOnlyVoterOfAPastStretchDoesNotStand(t *testing.T) {
 func (s *story) leaveBehind() etcdgroup.Report {
 	s.catchUp(0, 1, 2)
 	s.stop(1, 2)
+	s.must(s.Nodes[0].Member.KnowEveryTerm())
 	s.recoverAt(time.Now(), 0)
 	s.write(5)
 	recovered := s.reports(0)[s.Nodes[0].Addr]
@@ -444,6 +445,7 @@ func TestAnOldGroupThatCanSpareItsLeaderStopsForARecovery(t *testing.T) {
 	s := begin(t, 5)
 	s.catchUp(0, 1, 2, 3, 4)
 	s.stop(1, 2, 3, 4)
+	s.must(s.Nodes[0].Member.KnowEveryTerm())
 	s.recoverAt(time.Now(), 0)
 	s.write(5)
 	s.Stop(0)

@@ -25,6 +25,7 @@ const (
 	methodLoad      rpc.Method = "group.load"
 	methodRefound   rpc.Method = "group.refound"
 	methodResume    rpc.Method = "group.resume"
+	methodReach     rpc.Method = "group.reach"
 	methodReinspect rpc.Method = "group.reinspect"
 )
 
@@ -65,6 +66,7 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	handle(h, server, methodLoad, (*Member).machineLoad)
 	handle(h, server, methodRefound, (*Member).refound)
 	handle(h, server, methodResume, (*Member).resume)
+	handle(h, server, methodReach, (*Member).reach)
 	handle(h, server, methodReinspect, (*Member).reinspect)
 	return h, nil
 }

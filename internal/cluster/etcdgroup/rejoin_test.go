@@ -421,6 +421,7 @@ func (s *story) impersonate(i int, report etcdgroup.Report) (silence func()) {
 	rpc.HandleJSON(server, etcdgroup.MethodReport, func(context.Context, etcdgroup.Group) (etcdgroup.Report, error) {
 		return report, nil
 	})
+	rpc.HandleJSON(server, etcdgroup.MethodReach, func(context.Context, any) (struct{}, error) { return struct{}{}, nil })
 	go server.Serve(listener)
 	return server.Close
 }

@@ -28,29 +28,20 @@ func Resume(ctx context.Context, client *rpc.Client, g Group, addrs []string, re
 	asking, ctx := errgroup.WithContext(ctx)
 	for _, voter := range reports.withLogs() {
 		asking.Go(func() error {
-			_, err := ask[struct{}](ctx, client, voter.Addr, g, methodResume, resumption{without, reports.watermark().Term + 1})
+			_, err := ask[struct{}](ctx, client, voter.Addr, g, methodResume, without)
 			return err
 		})
 	}
 	return without, asking.Wait()
 }
 
-// resumption is the members that a group goes on without, and the first term in which it does.
-type resumption struct {
-	Without []string
-	Term    uint64
-}
-
 // resume lets the member start without some others, and waits until it has a leader. The permission ends with the request,
 // so it cannot apply to a later outage.
-func (m *Member) resume(ctx context.Context, r resumption) (struct{}, error) {
-	m.log.Warn("an operator is resuming the group", "without", r.Without)
-	if err := m.reached.add(reaching(r.Term)); err != nil {
-		return struct{}{}, err
-	}
-	defer m.excused.CompareAndSwap(&r.Without, nil)
+func (m *Member) resume(ctx context.Context, without []string) (struct{}, error) {
+	m.log.Warn("an operator is resuming the group", "without", without)
+	defer m.excused.CompareAndSwap(&without, nil)
 	for !m.hasLeader() && ctx.Err() == nil {
-		m.excused.Store(&r.Without) // Again, since another operator's request may have come and gone.
+		m.excused.Store(&without) // Again, since another operator's request may have come and gone.
 		wait.For(ctx, minRejoinPause)
 	}
 	return struct{}{}, ctx.Err()

@@ -72,26 +72,36 @@ func TestAMinorityCannotBeResumed(t *testing.T) {
 	}
 }
 
-// Nodes 1 and 2 know nothing of the recovery from node 0, which is off when they are resumed.
+// Nodes 1 and 2 know nothing of the recovery from node 0, which is off when they go on.
 func TestAResumedGroupIsARivalOfARecoveryThatItMissed(t *testing.T) {
-	s := begin(t, 3)
-	s.catchUp(0, 1, 2)
-	s.stop(1, 2)
-	s.recoverAt(time.Now(), 0)
-	s.Stop(0)
-	s.launch(1, 2)
-	s.resume(1, 0)
-	s.write(5)
-	s.Launch(0)
-	var reports etcdgroup.Reports
-	grouptest.Await(t, "the two histories to meet", func() bool {
-		reports = s.reports(1)
-		return reports.Matches(s.Plan()) || reports.Stuck() && reports.Rivals() != nil
-	})
-	if reports.Rivals() != nil {
-		twoRecoveries{second: recovery{[]int{1, 2}, time.Now()}}.keepSecond(s)
+	t.Parallel()
+	for name, onTrust := range map[string]bool{"by an operator": false, "on trust": true} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, 3)
+			if onTrust {
+				s.TrustDisks()
+			}
+			s.catchUp(0, 1, 2)
+			s.stop(1, 2)
+			s.recoverAt(time.Now(), 0)
+			s.Stop(0)
+			s.launch(1, 2)
+			if !onTrust {
+				s.resume(1, 0)
+			}
+			s.write(5)
+			s.Launch(0)
+			var reports etcdgroup.Reports
+			grouptest.Await(t, "the two histories to meet", func() bool {
+				reports = s.reports(1)
+				return reports.Matches(s.Plan()) || reports.Stuck() && reports.Rivals() != nil
+			})
+			if reports.Rivals() != nil {
+				twoRecoveries{second: recovery{[]int{1, 2}, time.Now()}}.keepSecond(s)
+			}
+			s.check(1, 2, 0)
+		})
 	}
-	s.check(1, 2, 0)
 }
 
 // The survivor either took part in the resume, or was absent and has rejoined since.
