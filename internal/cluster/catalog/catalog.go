@@ -29,6 +29,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -72,7 +73,7 @@ type Catalog struct {
 	editing sync.Mutex
 	// advancing lets one call of NextEpoch at a time advance the epoch, for all that are waiting.
 	advancing sync.Mutex
-	catchUps  catchUps
+	catchUps  batch.Shared[any]
 }
 
 // origin is where the truth is kept.

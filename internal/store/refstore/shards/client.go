@@ -11,10 +11,10 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/balance"
-	"coppice.dev/coppice/internal/store/refstore/shards/batch"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/shards/watch"
+	"coppice.dev/coppice/internal/support/batch"
 )
 
 // Client is a refstore.Store and a refstore.Watcher. It runs nothing while nobody is calling it.

@@ -9,7 +9,6 @@
 // The other parts are in the folders below this one, and each imports only from those before it:
 //
 //	proto      messages, stored formats and the slot table
-//	batch      pipelined batching
 //	conn       finding a member of a shard that can answer, and confirming its term
 //	watch      following the shards' logs
 //	balance    choosing which slots to migrate

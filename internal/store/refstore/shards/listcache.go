@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/store/refstore/shards/batch"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/batch"
 )
 
 // maxListCaches bounds the listings that a node keeps of one shard (I7).

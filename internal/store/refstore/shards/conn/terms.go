@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/message"
-	"coppice.dev/coppice/internal/store/refstore/shards/batch"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/batch"
 )
 
 // MaxReaders bounds the calls that wait for one shard (I7).
