@@ -40,7 +40,8 @@ const (
 	longPushPermits     = 512
 	bucketPermits       = 512
 	apiPermits          = 64
-	// One credential may have as many streamed requests open as can upload and download at once.
+	// One credential may have as many streamed requests open as can upload and download at once. Its pushes and its fetches
+	// count apart, so that no push waits behind a clone.
 	streamPermits = uploadPermits + downloadPermits
 
 	maxWaiting    = 8192
@@ -119,7 +120,7 @@ type admission struct {
 
 	// heat counts only the pushes of several refs.
 	heat    admit.Heat[refstore.Key]
-	streams *admit.Queues[string]
+	streams *admit.Queues[streamKey]
 	buffers *semaphore.Weighted
 
 	open, spareOpen, subjectSpareOpen admit.Shares
@@ -140,7 +141,7 @@ func newAdmission() *admission {
 		longPushes:    admit.NewQueues[struct{}]("long_push", longPushPermits, maxWaiting).WithSpares(),
 		bucket:        admit.NewQueues[struct{}]("bucket", bucketPermits, maxWaiting),
 		api:           admit.NewQueues[struct{}]("api", apiPermits, maxWaiting),
-		streams:       admit.NewQueues[string]("credential_stream", streamPermits, maxWaiting).WithSpares(),
+		streams:       admit.NewQueues[streamKey]("credential_stream", streamPermits, maxWaiting).WithSpares(),
 		buffers:       semaphore.NewWeighted(bufferBudgetBytes),
 		open:          admit.Shares{Most: openBudgetBytes},
 		spareOpen:     admit.Shares{Most: spareOpenBytes},
@@ -162,6 +163,8 @@ type ticket struct {
 	pushes bool
 	// working is set while it holds one of the node's permits.
 	working atomic.Bool
+	// short is set from then until it turns out to be long, even if it has stepped aside meanwhile.
+	short atomic.Bool
 
 	// mu guards leaves, since any goroutine that works for the request may find that it is long.
 	mu     sync.Mutex
@@ -186,6 +189,7 @@ func (t *ticket) onEnd(leave func()) {
 func (t *ticket) enterNode(ctx context.Context, stage admit.Stage) error {
 	err := enter(ctx, t, t.gateway.admission.node, struct{}{}, stage)
 	t.working.Store(err == nil)
+	t.short.Store(err == nil)
 	return err
 }
 
@@ -258,13 +262,13 @@ func (t *ticket) upload(ctx context.Context) error {
 // download admits a fetch that goes at the pace of its client, and gives up any permit that it had.
 func (t *ticket) download(ctx context.Context) error {
 	t.end()
-	return enter(ctx, t, t.gateway.admission.downloads, struct{}{}, admit.Bulk)
+	return enter(ctx, t, t.gateway.admission.downloads, struct{}{}, admit.Download)
 }
 
-// becomeLong moves a request that has turned out to be long to the queue for such requests, if it has one of the
-// node's permits. Pushes have their own, so that none waits behind a clone.
+// becomeLong moves a request that has turned out to be long to the queue for such requests, if it was admitted as a
+// short one. Pushes have their own, so that none waits behind a clone.
 func (t *ticket) becomeLong(ctx context.Context) error {
-	if !t.working.Swap(false) {
+	if !t.short.Swap(false) {
 		return nil
 	}
 	if !t.pushes {
@@ -277,16 +281,31 @@ func (t *ticket) becomeLong(ctx context.Context) error {
 // awaitBucket moves a request that the bucket keeps waiting to the bucket's queue, if it has one of the node's
 // permits. So a bucket that hangs delays only those who need it.
 func (t *ticket) awaitBucket(ctx context.Context) error {
-	if !t.working.Swap(false) {
+	if !t.stepAside() {
 		return nil
 	}
-	t.end()
 	return enter(ctx, t, t.gateway.admission.bucket, struct{}{}, admit.Begun)
+}
+
+// stepAside gives back the permits of a request that has one of the node's, and reports whether it had.
+func (t *ticket) stepAside() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	working := t.working.Load()
+	if working {
+		t.leaveAll()
+	}
+	return working
 }
 
 func (t *ticket) end() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.short.Store(false)
+	t.leaveAll()
+}
+
+func (t *ticket) leaveAll() {
 	t.working.Store(false)
 	for _, leave := range t.leaves {
 		leave()

@@ -75,8 +75,17 @@ func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, co
 // its buffers and some MiB before it meets any other queue, and one connection can carry hundreds. This permit comes
 // before all others, and lasts until the request ends.
 func (x *exchange) admitStream(ctx context.Context) (err error) {
-	x.leaveStream, err = x.ticket.gateway.admission.streams.Enter(ctx, x.Who.ID, x.caller(), admit.Bulk)
+	key, stage := streamKey{credential: x.Who.ID}, admit.Download
+	if x.op == opPush || x.op == opAdvertisePush {
+		key.pushes, stage = true, admit.Bulk
+	}
+	x.leaveStream, err = x.ticket.gateway.admission.streams.Enter(ctx, key, x.caller(), stage)
 	return err
+}
+
+type streamKey struct {
+	credential string
+	pushes     bool
 }
 
 // A request takes about so many bytes of memory for each byte of its lines, until it is answered.

@@ -70,6 +70,12 @@ func (o *output) flush() error {
 	return o.send()
 }
 
+// sendEarly is flush for the start of an answer, whose client is kept alive while the rest waits in a queue.
+func (o *output) sendEarly() error {
+	o.call.ticket.stepAside()
+	return o.send()
+}
+
 // send is flush for a few bytes, which cannot keep a request waiting for its client.
 func (o *output) send() error {
 	if o.vet() == nil && o.err == nil && o.len > 0 {

@@ -112,7 +112,7 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.FetchRequest) fetch.Request {
 	req := fetch.Request{
 		ID: x.ID, Repo: x.Repo, Args: args, Caller: x.caller(), Credential: x.Who.Issue(), Quota: x.Quota,
-		Origin: x.origin, Flush: x.out.flush,
+		Origin: x.origin, Flush: x.out.sendEarly,
 		Listed: func(ctx context.Context) iter.Seq2[refdb.Tip, error] { return g.Lister.Listed(ctx, x.Caller) },
 		Tags:   func(ctx context.Context) ([]refdb.Tip, error) { return g.Lister.Tags(ctx, x.Caller) },
 		Long:   x.ticket.becomeLong,

@@ -74,10 +74,10 @@ func (p *picker) place(e *pick) {
 			p.depths[e.ID] = depth + 1
 		}
 	case canEncode:
-		p.encode(encoding{scope: e.scope, id: e.ID, base: e.old})
+		p.encode(encoding{scope: e.scope, id: e.ID, base: e.old}, e.End-e.Offset)
 		p.depths[e.ID] = p.depths[e.old] + 1
 	default:
-		p.encode(encoding{scope: e.scope, id: e.ID})
+		p.encode(encoding{scope: e.scope, id: e.ID}, e.Size)
 	}
 	p.fates[e.ID] = placed
 }

@@ -135,7 +135,7 @@ func (c *copier) addFilteredWants(ctx context.Context, wants []want) error {
 			return err
 		}
 		if c.filter.excludes(e.Type, e.Size) {
-			c.encode(encoding{scope: scope, id: w.id})
+			c.encode(encoding{scope: scope, id: w.id}, e.Size)
 		}
 	}
 	return nil
@@ -290,7 +290,7 @@ func (c *copier) addEntry(ctx context.Context, e objectdb.Entry, remember bool) 
 	}
 	delete(c.receipt.awaited, e.ID)
 	if !usable {
-		c.encode(encoding{scope: objectdb.Scope{{Line: e.Line, After: e.Position - 1, Last: e.Position}}, id: e.ID})
+		c.encode(encoding{scope: objectdb.Scope{{Line: e.Line, After: e.Position - 1, Last: e.Position}}, id: e.ID}, e.Size)
 		return nil
 	}
 	if remember && !base.IsZero() {

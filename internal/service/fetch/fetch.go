@@ -145,7 +145,8 @@ type Request struct {
 	Tags func(context.Context) ([]refdb.Tip, error)
 	// Long is called when the answer turns out to take a while, and before it waits for other fetches.
 	Long func(context.Context) error
-	// Flush sends what the writer holds back, for a client that must see it before the answer is complete.
+	// Flush sends what the writer holds back, for a client that must see it before the answer is complete. It may
+	// be called while Long waits.
 	Flush func() error
 	// Origin is the scheme and host by which the caller reached the cluster, if it came over HTTP.
 	Origin string

@@ -14,6 +14,9 @@ import (
 	"coppice.dev/coppice/internal/support/wire"
 )
 
+// shortPackBytes is a little less than a gateway sends in one piece.
+const shortPackBytes = 120 << 10
+
 var (
 	// sequentialBytes is the size of pack past which its blocks would only push others out of memory.
 	sequentialBytes = limit.Of[int64](32<<20, 8<<10)
@@ -26,6 +29,8 @@ type plan struct {
 	// method labels the metrics.
 	method               string
 	objects, copiedBytes int64
+	// encodedBytes is a guess at the size of the entries that are yet to be made.
+	encodedBytes int64
 	// checkout, if not nil, goes before the pieces, and is not counted in objects. Its objects are in checkoutScope.
 	checkout      *checkout.Checkout
 	checkoutScope objectdb.Scope
@@ -67,10 +72,16 @@ func (p *plan) copyEntry(e objectdb.Entry, base object.ID) {
 	p.number(e.ID, base, e.End-e.Offset)
 }
 
-func (p *plan) encode(e encoding) {
+func (p *plan) encode(e encoding, bytes int64) {
 	p.objects++
+	p.encodedBytes += bytes
 	p.pieces = append(p.pieces, piece{encode: &e})
 	p.number(e.id, e.base, 0)
+}
+
+// isLong reports whether the pack is likely to go at the pace of its client.
+func (p *plan) isLong() bool {
+	return p.checkout != nil || p.copiedBytes+p.encodedBytes > shortPackBytes
 }
 
 func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {

@@ -38,8 +38,6 @@ type exchange struct {
 	packets *protocol.Writer
 	// band is set while a pack is being sent.
 	band *protocol.Sideband
-	// calling keeps the planner and its keep-alives from calling the gateway at once.
-	calling sync.Mutex
 }
 
 // client notes whether any of the current answer has left.

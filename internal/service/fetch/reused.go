@@ -66,7 +66,7 @@ func (c *copier) addReusedBy(ctx context.Context, p *picker, root objectdb.Root)
 		if err != nil {
 			return err
 		}
-		c.encode(encoding{scope: scope, id: e.ID, base: base})
+		c.encode(encoding{scope: scope, id: e.ID, base: base}, e.Size)
 	}
 	return nil
 }

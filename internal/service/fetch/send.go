@@ -9,7 +9,7 @@ import (
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-// keepAliveEvery is how long a client goes without a byte while its pack is planned. Proxies end a
+// keepAliveEvery is how long a client goes without a byte while its pack is planned, or waits for its turn. Proxies end a
 // silent transfer, and Git with http.lowSpeedLimit=1 ends one that averages under a byte a second.
 const keepAliveEvery = 2 * time.Second
 
@@ -22,18 +22,23 @@ func (x *exchange) sendPack(ctx context.Context, s *session, framing protocol.Fr
 		x.band = protocol.NewSideband(x.held, framing)
 		_ = x.band.Progress(s.Notice)
 	})
-	stop := x.every(keepAliveEvery, func() {
+	stop := every(keepAliveEvery, func() {
 		begin()
 		_ = x.band.KeepAlive()
 		_ = x.flush()
 	})
-	defer stop() // in case of a panic
+	defer stop()
 	p, err := s.plan(ctx)
-	stop()
 	if err != nil {
 		return err
 	}
 	defer p.close()
+	if p.isLong() { // It must wait for its turn now, since no keep-alive fits into the middle of a packet.
+		if err := s.usage.beLong(ctx); err != nil {
+			return err
+		}
+	}
+	stop()
 	endLease := s.reader.LeaseIfSlow(ctx)
 	defer endLease()
 	begin()
@@ -49,21 +54,22 @@ func (x *exchange) sendPack(ctx context.Context, s *session, framing protocol.Fr
 }
 
 // every calls do on another goroutine, until stop returns.
-func (x *exchange) every(period time.Duration, do func()) (stop func()) {
-	x.calling.Lock()
-	defer x.calling.Unlock()
+func every(period time.Duration, do func()) (stop func()) {
+	var mu sync.Mutex
+	mu.Lock()
+	defer mu.Unlock()
 	var timer *time.Timer
 	timer = panics.AfterFunc(period, func() {
-		x.calling.Lock()
-		defer x.calling.Unlock()
+		mu.Lock()
+		defer mu.Unlock()
 		if timer != nil {
 			do()
 			timer.Reset(period)
 		}
 	})
 	return sync.OnceFunc(func() {
-		x.calling.Lock()
-		defer x.calling.Unlock()
+		mu.Lock()
+		defer mu.Unlock()
 		timer.Stop()
 		timer = nil
 	})
@@ -81,7 +87,7 @@ func (x *exchange) long(ctx context.Context) error {
 	if x.request.Long == nil {
 		return nil
 	}
-	x.calling.Lock()
-	defer x.calling.Unlock()
+	endLease := x.reader.LeaseIfSlow(ctx)
+	defer endLease()
 	return x.request.Long(ctx)
 }

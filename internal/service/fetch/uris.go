@@ -112,9 +112,9 @@ func (c *copier) repeatAttributesOf(ctx context.Context, linked objectdb.Scope, 
 		if c.remembered.has(id) {
 			continue
 		}
-		_, found, err := linked.FindEntry(ctx, id)
+		e, found, err := linked.FindEntry(ctx, id)
 		if found {
-			c.encode(encoding{scope: linked, id: id})
+			c.encode(encoding{scope: linked, id: id}, e.Size)
 			err = c.remember(id)
 		}
 		if err != nil {

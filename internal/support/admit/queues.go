@@ -25,6 +25,8 @@ const (
 	// Work that has begun was paid for in part already, and is the last to be refused.
 	begunTimeout = 5 * time.Second
 	bulkTimeout  = time.Minute
+	// Git does not try a clone again, and a thousand may be ahead of it.
+	downloadTimeout = time.Hour
 
 	// While pushes and fetches both wait, one permit in fetchShare goes to a new fetch.
 	fetchShare = 8
@@ -59,6 +61,8 @@ const (
 	Begun Stage = "begun"
 	// Bulk work is a long transfer, which waits behind others as long.
 	Bulk Stage = "bulk"
+	// Download is a long fetch, which waits for its turn however many are ahead.
+	Download Stage = "download"
 )
 
 // Queues is a set of semaphores, one for each key, such as a ref or a shard. Each has a fixed number of permits and a
@@ -257,6 +261,8 @@ func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, timeout tim
 		timeout = begunTimeout
 	case stage == Bulk:
 		timeout = bulkTimeout
+	case stage == Download:
+		timeout = downloadTimeout
 	case time.Now().Before(waiting.overloadedUntil):
 		timeout = overloadTimeout
 	}
