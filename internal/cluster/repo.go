@@ -92,15 +92,21 @@ type Rule struct {
 	Pushers []Pattern `json:"pushers,omitempty"`
 	// TTL, if set, is how long after its last push the ref is deleted.
 	TTL time.Duration `json:"ttl,omitempty"`
+	// Checks must have passed before the branch moves. CheckTimeout, if set, takes the place of DefaultCheckTimeout.
+	Checks       []Check       `json:"checks,omitempty"`
+	CheckTimeout time.Duration `json:"check_timeout,omitempty"`
 }
 
 // Protects reports whether the rule restricts how a ref may move, or who may move it.
-func (r Rule) Protects() bool { return r.NoForce || r.NoDelete || r.QueueOnly || len(r.Pushers) > 0 }
+func (r Rule) Protects() bool { return r.NoForce || r.NoDelete || r.Gates() }
+
+// Gates reports whether the rule may refuse even a fast-forward.
+func (r Rule) Gates() bool { return r.QueueOnly || len(r.Pushers) > 0 || len(r.Checks) > 0 }
 
 // RuleFor returns the rule that governs ref.
 func (r *Repo) RuleFor(ref string) Rule {
 	for _, rule := range r.Rules {
-		if rule.Refs.Match(ref) {
+		if rule.Refs.Match(ref) && !MadeByQueue(ref) {
 			return rule
 		}
 	}

@@ -35,6 +35,7 @@
 //	markers.go   keeping x and x/y apart
 //	namesakes.go keeping a protected branch and a tag of its name apart
 //	seal.go      the tag seal
+//	notes.go     records that other packages give meaning, such as commit statuses
 //	recovery.go  what may no longer be believed once a shard has been recovered
 //	restore.go   writing the records of a backup
 //	rewrite.go   changing a line's packs, for compaction and repair

@@ -54,11 +54,13 @@ const (
 	Unsealed
 	// Landing says what a commit of the merge queue stands for: see landings.go.
 	Landing
+	// Note holds a Body of another package's: see notes.go.
+	Note
 )
 
 func (k Kind) String() string {
 	return [...]string{
-		"absent", "live", "marker", "former", "replaced", "lease", "aborted", "log_tail", "archive", "sealed", "unsealed", "landing",
+		"absent", "live", "marker", "former", "replaced", "lease", "aborted", "log_tail", "archive", "sealed", "unsealed", "landing", "note",
 	}[k]
 }
 
@@ -108,6 +110,8 @@ type Record struct {
 	Born cluster.Epoch
 	// Landed are the pushed commits of a Landing.
 	Landed []object.ID
+	// Body is that of a Note. It must not be changed.
+	Body []byte
 }
 
 // Owner is someone who has pushed a ref.
@@ -229,6 +233,8 @@ func (r *Record) Encode() []byte {
 		for _, id := range r.Landed {
 			w.Fixed(id[:])
 		}
+	case Note:
+		w.Fixed(r.Body)
 	case Absent, DirMarker, Sealed, Unsealed:
 	}
 	return w
@@ -241,7 +247,7 @@ func (r *Record) decodeHead(in *wire.Reader) error {
 			r.Key.Name, v, format)
 	}
 	r.Kind = Kind(in.Byte())
-	if r.Kind > Landing {
+	if r.Kind > Note {
 		return fmt.Errorf("the record of %q: %w", r.Key.Name, wire.ErrMalformed)
 	}
 	in.Fixed(r.Tip[:])
@@ -300,6 +306,8 @@ func Decode(e refstore.Entry) (*Record, error) {
 		for i := range r.Landed {
 			in.Fixed(r.Landed[i][:])
 		}
+	case Note:
+		r.Body = in.Rest()
 	case Absent, DirMarker, Sealed, Unsealed:
 	}
 	if err := in.Done(); err != nil {

@@ -59,6 +59,8 @@ type Update struct {
 	// ahead only if MeetTwin returns nil.
 	Twin     string
 	MeetTwin func(context.Context) error
+	// Also are steps on notes in the ref's slot, which join the swap. If one of them conflicts, the error is ErrMoved.
+	Also []refstore.Step
 }
 
 // Update changes a ref if its tip is still From's, and returns the new record. Maintenance that
@@ -103,7 +105,7 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 				return nil, ErrOutdated
 			}
 		case found != nil:
-			if current = found[0]; !sameUpdates(current, u.From) {
+			if current = found[0]; !sameUpdates(current, u.From) || overtakes(found, u.Also) {
 				return nil, ErrMoved
 			}
 			if u.Twin != "" && found[1].Exists() {
@@ -156,6 +158,7 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 	if u.Twin != "" {
 		txn.Steps = append(txn.Steps, refstore.Step{Key: refKey(repo, u.Twin)})
 	}
+	txn.Steps = append(txn.Steps, u.Also...)
 
 	if current.Exists() && (u.Tip.IsZero() || u.Line.ID != current.Line.ID) {
 		former := *current

@@ -133,7 +133,9 @@ func (p *push) permit(repo *cluster.Repo, u *update) error {
 	switch rule := repo.RuleFor(u.Ref); {
 	case strings.HasPrefix(u.Ref, QueuePrefix):
 		return refuse(BadName, "%s is the landing queue, and holds no refs", QueuePrefix)
-	case p.Landed != nil:
+	case cluster.KeptForQueue(u.Ref):
+		return p.permitQueueRef(u)
+	case p.Landed != nil, p.ByQueue:
 		return nil // the queue has asked MayPush about each change
 	case rule.QueueOnly && !u.New.IsZero():
 		return refuse(Policy, "this branch moves only through the landing queue: git push origin HEAD:%s%s",
@@ -154,6 +156,9 @@ func (p *push) permitAgain(ctx context.Context, u *update, forced bool, watermar
 	repo := state.Repos[p.Repo.Name]
 	if repo == nil || repo.ID != p.Repo.ID {
 		return nil, 0, refuse(Policy, "the repository no longer exists")
+	}
+	if err := p.requireChecks(ctx, repo, u); err != nil {
+		return nil, 0, err
 	}
 	if repo == p.Repo {
 		return repo, state.Revision, nil // These rules have been applied.
@@ -193,6 +198,9 @@ func (p *push) compare(ctx context.Context, u *update) {
 	case p.needsOwner(u) && !owners.Has(u.current, p.Owner):
 		u.finish(p.refuseStranger(u))
 	case u.current.Tip == u.Old:
+		if err := p.requireChecks(ctx, p.Repo, u); err != nil { // This spares the build. permitAgain has the last word.
+			u.finish(err)
+		}
 	case !exists:
 		u.finish(errStaleInfo)
 	case !u.Old.IsZero() || p.isStrict(ctx):

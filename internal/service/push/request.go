@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // Request is one push, from a caller who may write to the refs that it names.
@@ -46,6 +47,10 @@ type Request struct {
 	Steps []Step
 	// Known is the merge queue's as well: objects of Pack that it has hashed already.
 	Known []packfile.Known
+	// ByQueue is set by the queue of a branch that requires checks. It may write its own refs, and has seen to the approvals.
+	ByQueue bool
+	// Also is as in a refdb.Update.
+	Also []refstore.Step
 
 	// Sight is nil unless the commands come from Git, which chose them by what it was shown.
 	Sight Sight

@@ -27,10 +27,19 @@ const (
 	KindPin Kind = 'h'
 	// KindLanding keys are named by an unsigned commit of the merge queue, and say what it stands for.
 	KindLanding Kind = 'q'
+	// KindStatus keys are named by a commit, a NUL and the name of a check.
+	KindStatus Kind = 't'
+	// KindQueued keys are named by a branch, a NUL and a suffix. They hold the changes that wait for that branch's checks.
+	// KindOutcome keys are named likewise, and say what became of those that no longer wait.
+	KindQueued  Kind = 'w'
+	KindOutcome Kind = 'o'
 )
 
 // Kinds lists every kind of key, with the pins last.
-var Kinds = []Kind{KindRef, KindMarker, KindSeal, KindLanding, KindPin}
+var Kinds = []Kind{KindRef, KindMarker, KindSeal, KindLanding, KindStatus, KindQueued, KindOutcome, KindPin}
+
+// NoteKinds lists the kinds whose values name no pack and no line, so that a backup can copy them as they are.
+var NoteKinds = []Kind{KindQueued, KindOutcome, KindStatus}
 
 // Key names a value. Keys sort by kind, repository and name, so a listing is one range per shard.
 type Key struct {

@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// DefaultCheckTimeout is how long a candidate waits for its checks, unless its branch's rule says otherwise.
+const DefaultCheckTimeout = time.Hour
+
+// A Check is a commit status that must be a success before a branch moves to that commit.
+type Check struct {
+	// Name is the status's context. As on GitHub, case does not matter.
+	Name string `json:"name"`
+	// Reporters match the names of the credentials that may report it, besides the administrators'.
+	Reporters []Pattern `json:"reporters,omitempty"`
+	// An Approval is asked of each commit that was pushed, and not of the commit that lands.
+	Approval bool `json:"approval,omitempty"`
+}
+
+// CheckKey is the same for all spellings of a check's name.
+func CheckKey(name string) string { return strings.ToLower(name) }
+
+// Is reports whether the check has a name.
+func (c Check) Is(name string) bool { return CheckKey(c.Name) == CheckKey(name) }
+
+// Trusts reports whether a credential's name is among the reporters.
+func (c Check) Trusts(credential string) bool {
+	return slices.ContainsFunc(c.Reporters, func(p Pattern) bool { return p.Match(credential) })
+}
+
+// Equal reports whether two checks ask for the same.
+func (c Check) Equal(other Check) bool {
+	return c.Is(other.Name) && c.Approval == other.Approval && slices.Equal(c.Reporters, other.Reporters)
+}
+
+// Approvals returns the rule's checks that are approvals, and Tests returns the others.
+func (r Rule) Approvals() []Check {
+	return slices.DeleteFunc(slices.Clone(r.Checks), func(c Check) bool { return !c.Approval })
+}
+
+// Tests returns the rule's checks that are asked of the commit that lands.
+func (r Rule) Tests() []Check {
+	return slices.DeleteFunc(slices.Clone(r.Checks), func(c Check) bool { return c.Approval })
+}
+
+// Patience is how long a candidate waits for its checks.
+func (r Rule) Patience() time.Duration { return cmp.Or(r.CheckTimeout, DefaultCheckTimeout) }
+
+// Only the merge queue writes refs in these namespaces, and no rule governs them. Each ref is PREFIX/BRANCH/ID.
+const (
+	// CandidatePrefix has the commits that wait to be tested.
+	CandidatePrefix = "refs/queue/"
+	// EnqueuedPrefix has the changes as they were pushed. It sorts before the branches, so a backup that misses
+	// a change's ref has the branch on which that change landed.
+	EnqueuedPrefix = "refs/enqueued/"
+)
+
+// KeptForQueue reports whether a name is in one of the merge queue's namespaces, or would stand in the way of one.
+func KeptForQueue(ref string) bool {
+	within := func(prefix string) bool { return strings.HasPrefix(ref, prefix) || ref == prefix[:len(prefix)-1] }
+	return within(CandidatePrefix) || within(EnqueuedPrefix)
+}
+
+var queueRefID = regexp.MustCompile(`/[0-9a-f]{11}-[0-9a-f]{8}$`)
+
+// MadeByQueue tells the merge queue's refs from any that users made before their names were kept for it.
+func MadeByQueue(ref string) bool { return KeptForQueue(ref) && queueRefID.MatchString(ref) }

@@ -1,0 +1,181 @@
+package checks
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// A commit keeps its latest statusesKept statuses of each name. Once it has maxNames names, it takes only those that
+// some rule requires (I7).
+const statusesKept, maxNames = 16, 100
+
+// ErrTooManyNames refuses a status of one more name.
+var ErrTooManyNames = fmt.Errorf("this commit has statuses of %d contexts, and can have no more", maxNames)
+
+// State is what a status says, in GitHub's words.
+type State string
+
+// The states.
+const (
+	Pending State = "pending"
+	Success State = "success"
+	Failure State = "failure"
+	Error   State = "error"
+)
+
+// Failed is true of both ways to fail.
+func (s State) Failed() bool { return s == Failure || s == Error }
+
+// Status is one report of one check of one commit.
+type Status struct {
+	ID          int64     `json:"id"`
+	Commit      object.ID `json:"commit"`
+	Name        string    `json:"name"`
+	State       State     `json:"state"`
+	Description string    `json:"description,omitempty"`
+	URL         string    `json:"url,omitempty"`
+	Time        time.Time `json:"time"`
+	// Reporter is the name of the credential that sent it, and Admin says that this was an administrator's.
+	Reporter string `json:"reporter"`
+	Admin    bool   `json:"admin,omitempty"`
+}
+
+// statusKey names the record of a commit's statuses of one name, the latest first. All of a commit's share a slot.
+func statusKey(repo cluster.RepoID, commit object.ID, name string) refstore.Key {
+	return refstore.Key{Kind: refstore.KindStatus, Repo: repo, Name: commit.String() + "\x00" + cluster.CheckKey(name)}
+}
+
+func decodeStatuses(r *refdb.Record) (statuses []Status, _ error) {
+	err := decode(r, &statuses)
+	return statuses, err
+}
+
+// required returns the checks of a name in all of a repository's rules.
+func required(repo *cluster.Repo, name string) (found []cluster.Check) {
+	for _, rule := range repo.Rules {
+		for _, check := range rule.Checks {
+			if check.Is(name) {
+				found = append(found, check)
+			}
+		}
+	}
+	return found
+}
+
+// MayReport says why a caller, who may read a repository, may not report a status there.
+func MayReport(repo *cluster.Repo, who auth.Identity, name string) error {
+	switch checks := required(repo, name); {
+	case who.Minted != "":
+		return fmt.Errorf("a minted token may report no check, not even %q", name)
+	case who.Access == auth.Admin, slices.ContainsFunc(checks, func(c cluster.Check) bool { return c.Trusts(who.Name) }):
+	case len(checks) > 0:
+		return fmt.Errorf("your credential is named %q, and may not report %q; `coppice policy show %s` says who may", who.Name, name, repo.Name)
+	case !who.Allows(repo.ID, auth.Write):
+		return fmt.Errorf("no rule requires %q, so it takes a token that may write to report it", name)
+	}
+	return nil
+}
+
+// Report stores a status, and returns it with its ID and Time.
+func Report(ctx context.Context, db *refdb.DB, repo *cluster.Repo, s Status, permit refdb.Permit) (Status, error) {
+	s.ID, s.Time = rand.Int64N(1<<53), clock.Now().UTC() // JavaScript can hold no larger integer.
+	return s, Retry(ctx, func() error {
+		records, err := db.ReadNotes(ctx, statusKey(repo.ID, s.Commit, s.Name))
+		if err != nil {
+			return err
+		}
+		earlier, err := decodeStatuses(records[0])
+		if err != nil || slices.ContainsFunc(earlier, func(other Status) bool { return other.ID == s.ID }) {
+			return err
+		}
+		if len(earlier) == 0 && len(required(repo, s.Name)) == 0 {
+			if names, err := Statuses(ctx, db, repo.ID, s.Commit); err != nil || len(names) >= maxNames {
+				return cmp.Or(err, ErrTooManyNames)
+			}
+		}
+		all := append([]Status{s}, earlier[:min(len(earlier), statusesKept-1)]...)
+		_, err = db.SwapNotes(ctx, permit, put(records[0].Key, records[0].Version, all))
+		return err
+	})
+}
+
+// Statuses returns a commit's statuses of each name, the latest first.
+func Statuses(ctx context.Context, db *refdb.DB, repo cluster.RepoID, commit object.ID) ([][]Status, error) {
+	return list(ctx, db, refstore.Range{Kind: refstore.KindStatus, Repo: repo, Prefix: statusKey(repo, commit, "").Name}, decodeStatuses)
+}
+
+// A Question asks for each of some checks of each of some commits.
+type Question struct {
+	Commits []object.ID
+	Checks  []cluster.Check
+}
+
+// An Answer has the status that counts for each commit and check of a Question. That is the latest from a reporter whom
+// the check trusts now, so nothing counts that was planted before the rule was made. If there is none, it is Pending.
+type Answer []Status
+
+// Verdict returns the first status that has failed, or else the first that is pending, or else a success.
+func (a Answer) Verdict() Status {
+	if i := slices.IndexFunc(a, func(s Status) bool { return s.State.Failed() }); i >= 0 {
+		return a[i]
+	}
+	if i := slices.IndexFunc(a, func(s Status) bool { return s.State != Success }); i >= 0 {
+		return a[i]
+	}
+	return Status{State: Success}
+}
+
+// Ask answers each of some questions.
+func Ask(ctx context.Context, db *refdb.DB, repo cluster.RepoID, questions ...Question) ([]Answer, error) {
+	type asked struct {
+		question int
+		commit   object.ID
+		check    cluster.Check
+	}
+	var all []asked
+	var keys []refstore.Key
+	for i, q := range questions {
+		for _, commit := range q.Commits {
+			for _, check := range q.Checks {
+				all, keys = append(all, asked{i, commit, check}), append(keys, statusKey(repo, commit, check.Name))
+			}
+		}
+	}
+	records, err := db.ReadNotes(ctx, keys...)
+	if err != nil {
+		return nil, err
+	}
+	answers := make([]Answer, len(questions))
+	for i, a := range all {
+		statuses, err := decodeStatuses(records[i])
+		if err != nil {
+			return nil, err
+		}
+		counts := Status{Commit: a.commit, Name: a.check.Name, State: Pending}
+		if at := slices.IndexFunc(statuses, func(s Status) bool { return s.Admin || a.check.Trusts(s.Reporter) }); at >= 0 {
+			counts = statuses[at]
+		}
+		answers[a.question] = append(answers[a.question], counts)
+	}
+	return answers, nil
+}
+
+// VerdictOn is the Verdict of some checks of one commit.
+func VerdictOn(ctx context.Context, db *refdb.DB, repo cluster.RepoID, commit object.ID, checks []cluster.Check) (Status, error) {
+	answers, err := Ask(ctx, db, repo, Question{[]object.ID{commit}, checks})
+	if err != nil {
+		return Status{}, err
+	}
+	return answers[0].Verdict(), nil
+}

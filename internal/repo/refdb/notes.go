@@ -1,0 +1,60 @@
+package refdb
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// A Note is a record that names no pack, and whose Body another package gives meaning. Every note is in backups, and goes
+// with its repository.
+
+// A Permit checks a write against a catalog that is at least as new as watermark, and returns that catalog's revision.
+type Permit = func(ctx context.Context, watermark int64) (revision int64, _ error)
+
+// ReadNotes returns the record of each key, which may be Absent.
+func (db *DB) ReadNotes(ctx context.Context, keys ...refstore.Key) (notes []*Record, _ error) {
+	for page := range slices.Chunk(keys, keysPerRead) {
+		records, errs := db.read(ctx, page...)
+		if err := cmp.Or(errs...); err != nil {
+			return nil, err
+		}
+		notes = append(notes, records...)
+	}
+	return notes, nil
+}
+
+const keysPerRead = 1024
+
+// Notes yields the records of a range in name order.
+func (db *DB) Notes(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
+	return db.decoded(ctx, r)
+}
+
+// SwapNotes applies one transaction, with the errors of a refstore.Store's Swap. The permit may be nil.
+func (db *DB) SwapNotes(ctx context.Context, permit Permit, steps ...refstore.Step) (version refstore.Version, err error) {
+	for range maxAttempts {
+		txn := refstore.Txn{Steps: steps}
+		if permit != nil {
+			if txn.Relies.Policy, err = permit(ctx, db.watermark.Load().Policy); err != nil {
+				break
+			}
+		}
+		version, _, err = db.swap(ctx, txn)
+		if _, fenced := errors.AsType[*refstore.FencedError](err); !fenced {
+			break
+		}
+	}
+	return version, err
+}
+
+// overtakes reports whether any of some records is not as one of some steps expects.
+func overtakes(found []*Record, steps []refstore.Step) bool {
+	return slices.ContainsFunc(steps, func(step refstore.Step) bool {
+		return slices.ContainsFunc(found, func(r *Record) bool { return r.Key == step.Key && r.Version != step.Expect })
+	})
+}
