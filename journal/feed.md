@@ -53,7 +53,7 @@ removed the sweep of failed pushes' entries, whose removals could have beaten a 
   costs one rescan, during which a miss gets "try again". A single node that restarts fetches every partition again, as it already did on a busy cluster.
 
 The first `Strict` write asked for no fsync, since the code tested for `Quorum` alone. A power cut could then keep a cursor and lose the last 250 ms of entries behind it.
-A witness still misses [a stale survivor](bugs/stale-survivor-keeps-its-witness.md).
+Witnesses missed [a stale survivor](bugs/stale-survivor-keeps-its-witness.md), and gaps took their place.
 
 **One rule went by an unsettled miss.** Under a user name that hundreds share, a push with a zero old id may fast-forward its own branch if no other branch has the
 old tip. If the index lacked that other branch, a lease that meant "only if absent" landed. It now asks for proof. That costs each such push a shared call to

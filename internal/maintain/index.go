@@ -44,8 +44,8 @@ func (w *Worker) dropEntries(ctx context.Context, removed []*refdb.Record) error
 	return batch.Flush(ctx)
 }
 
-// witnessIndex gives a new index its first witness while that costs little.
-func (w *Worker) witnessIndex(ctx context.Context) {
-	for wait.For(ctx, electionEvery) && w.ObjectDB.WitnessIndex(ctx) != nil {
+// refillIndex begins to derive a lost index again before a request has to wait for that.
+func (w *Worker) refillIndex(ctx context.Context) {
+	for wait.For(ctx, electionEvery) && w.ObjectDB.ReindexIfLost(ctx) != nil {
 	}
 }

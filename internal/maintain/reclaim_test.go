@@ -218,7 +218,7 @@ func TestLostIndexEntriesAreRebuilt(t *testing.T) {
 			roots = append(roots, w.grow(ref, 1), w.grow(ref, 1))
 		}
 		w.awaitIndexer()
-		w.Index = index.NewMemory()
+		w.Index = index.NewMemory().Lose()
 		w.Store.Index = w.Index
 		w.startWorker(&process{})
 		time.Sleep(grace)

@@ -109,7 +109,7 @@ func (n *node) startPacks(context.Context) error {
 		disk.SetRefilling(n.empty && !n.catalog.Newcomer())
 		n.disk.Store(disk)
 		nodes.Serve(n.server, disk, n.packNodes)
-		entries := index.Serve(n.server, disk.DB(), n.index)
+		entries := index.Serve(n.server, disk.DB(), n.index, n.catalog.Newcomer())
 		n.indexServer.Store(entries)
 		disk.OnCut(entries.Distrust)
 		n.closeDisk = func() {

@@ -7,7 +7,7 @@
 might be old. Any restart beside a dead node had that effect on the partitions that the two shared.
 
 **Fix.** It waits only two seconds for a replica that is down. Its answers cancel the witnesses that it had on catching up with the rest, so the first
-miss has the index derived again. If the replica returns first, the old witnesses stand.
+miss has the index derived again. If the replica returns first, the old witnesses stand. [Gaps](stale-survivor-keeps-its-witness.md) later replaced witnesses.
 
 | Other option | Why not |
 |---|---|
@@ -20,7 +20,7 @@ miss has the index derived again. If the replica returns first, the old witnesse
 only on the dead node and on a disk that came back old.
 
 **Test.** `TestAWipedNodeGetsWhatOnlyAnAbsentOneHadOnceThatIsBack` and
-`TestANodeThatStartsWithoutTheThirdVouchesForEarlierWitnessesOnlyIfItsDiskIsTrusted` in `internal/store/index`, and
+`TestANodeThatStartsWithoutTheThirdOpensAGapUnlessItsDiskIsTrusted` in `internal/store/index`, and
 `TestAfterAPowerCutThatTakesAMachineOneCommandResumesTheCluster` in `test/operations`.
 
 **Found by** the check of the promises, seed 310.

@@ -300,7 +300,7 @@ func TestALineThatHadCopiesIsAlwaysMendedWithNoIndex(t *testing.T) {
 	t.Parallel()
 	forSeeds(t, 0, []uint64{15, 24, 42, 75, 81, 89, 107}, func(w *world, seed uint64) {
 		w.tangle(rand.New(rand.NewPCG(seed, 1)), 40)
-		w.Index = index.NewMemory()
+		w.Index = index.NewMemory().Lose()
 		if r := w.Record([]string{develop, release}[seed%2]); r.Exists() && r.Line.Len() > 0 {
 			w.lose(r.Line.Packs...)
 			w.expectMended()

@@ -171,20 +171,22 @@ func (s *Store) EachRoot(ctx context.Context, at packstore.Location, after line.
 	return nil
 }
 
-// Reindex has the indexer write every entry again, and returns the witness of that. Concurrent callers share one. Each of its
-// calls has a timeout, and none is a request's to pay for or to cut short.
-func (s *Store) Reindex() (index.Witness, error) {
-	witness, err, _ := s.reindexing.Do("", func() (any, error) {
-		reindexings.Inc()
-		return index.Refill(context.Background(), s.Index, func(ctx context.Context) error { return s.RefDB.Feed().Rescan(ctx, Indexer) })
+// Reindex has the indexer write every entry again if the index has open gaps, and returns those that it closed. Concurrent
+// callers share one. Each of its calls has a timeout, and none is a request's to pay for or to cut short.
+func (s *Store) Reindex() ([]index.Gap, error) {
+	closed, err, _ := s.reindexing.Do("", func() (any, error) {
+		return index.CloseGaps(context.Background(), s.Index, func(ctx context.Context) error {
+			reindexings.Inc()
+			return s.RefDB.Feed().Rescan(ctx, Indexer)
+		})
 	})
-	return witness.(index.Witness), err
+	return closed.([]index.Gap), err
 }
 
-// WitnessIndex calls Reindex for an index that seems never to have had a witness, so that no request has to wait for that.
-func (s *Store) WitnessIndex(ctx context.Context) error {
-	_, witnesses, err := index.GetWitnessed(ctx, s.Index, rootKey(0, object.ID{}))
-	if err == nil && len(witnesses) == 0 {
+// ReindexIfLost calls Reindex if one partition has an open gap. All then may, as after a restart of every node.
+func (s *Store) ReindexIfLost(ctx context.Context) error {
+	_, gaps, err := index.GetWithGaps(ctx, s.Index, rootKey(0, object.ID{}))
+	if err == nil && len(gaps.Open) > 0 {
 		_, err = s.Reindex()
 	}
 	return err

@@ -37,7 +37,7 @@ type Search struct {
 // line had what is still lacking when the Reader was made. If a store is silent, it fails instead.
 //
 // The index names those lines, but for trunk's. Its silence is proof only once the indexer has been awaited, and only in a
-// partition whose witness has stood since before that.
+// partition whose gaps were all closed before that.
 func (r *Reader) Locate(ctx context.Context, s Search) error {
 	heard, err := r.lookUp(ctx, s)
 	if err != nil || s.done() {
@@ -82,29 +82,30 @@ func (r *Reader) TryIndexed(ctx context.Context, s Search) error {
 
 func (s Search) done() bool { return !slices.ContainsFunc(s.IDs, s.Lacks) }
 
-// settle waits for the indexer, and notes the witnesses that stood before. A partition that has none is indexed again.
-func (r *Reader) settle(ctx context.Context, heard lookups) error {
-	var witnesses []index.Witness
-	lost := false
+// settle closes the gaps that some lookups met, waits for the indexer, and notes that it has filled them.
+func (r *Reader) settle(ctx context.Context, heard lookups) (err error) {
+	var closed, opened []index.Gap
 	for _, a := range heard.answers {
 		if a.err != nil && !errors.Is(a.err, index.ErrIncomplete) {
 			return a.err
 		}
-		witnesses, lost = append(witnesses, a.witnesses...), lost || a.err == nil && len(a.witnesses) == 0
+		closed, opened = append(closed, a.gaps.Closed...), append(opened, a.gaps.Open...)
 	}
-	if lost {
-		witness, err := r.Reindex()
-		if err != nil {
+	if len(opened) > 0 {
+		if opened, err = r.Reindex(); err != nil {
 			return err
 		}
-		witnesses = append(witnesses, witness)
 	}
-	err := r.RefDB.Feed().AwaitConsumer(ctx, Indexer)
-	if err == nil {
-		slices.Sort(witnesses)
-		r.settled = append(r.settled, slices.Compact(witnesses)...)
+	if err := r.RefDB.Feed().AwaitConsumer(ctx, Indexer); err != nil {
+		return err
 	}
-	return err
+	if r.settled == nil {
+		r.settled = map[index.Gap]bool{}
+	}
+	for _, gap := range slices.Concat(closed, opened) {
+		r.settled[gap] = true
+	}
+	return nil
 }
 
 // tryTrunks has a search try the present and former lines of every ref that has been trunk. It returns why any could not be

@@ -79,15 +79,13 @@ func TestAMissIsNoProofWhileAShardIsSilent(t *testing.T) {
 	s.expect(silent, id, true, nil)
 }
 
-func TestAMissIsNoProofIfTheIndexWasLostAndWitnessedAgainDuringTheWait(t *testing.T) {
+func TestAMissIsNoProofIfTheIndexWasLostAndItsGapClosedDuringTheWait(t *testing.T) {
 	s, waits := newSite(t), 0
 	id := s.push(topic)
-	var gateway *pushtest.Cluster
-	gateway = s.Gateway(awaited{s.Refs, func() error {
+	gateway := s.Gateway(awaited{s.Refs, func() error {
 		err := s.Refs.AwaitConsumer(t.Context(), objectdb.Indexer)
 		if waits++; waits == 1 {
-			s.Store.Index = index.NewMemory()
-			gateway.Store.Index = s.Store.Index
+			s.Index.Lose()
 			_, err = s.Store.Reindex()
 		}
 		return err

@@ -23,17 +23,17 @@ var linesPerRead = limit.Of(256, 2)
 
 // answer is what the index says of one id. A line that it names counts for nothing until its record and packs bear that out (I4).
 type answer struct {
-	id        object.ID
-	lines     []line.Name
-	witnesses []index.Witness
+	id    object.ID
+	lines []line.Name
+	gaps  index.Gaps
 	// overflowed says that the set has been too full for some lines.
 	overflowed bool
 	err        error
 }
 
 func (r *Reader) ask(ctx context.Context, id object.ID) answer {
-	entries, witnesses, err := index.GetWitnessed(ctx, r.Index, rootKey(r.Repo.ID, id))
-	a := answer{id: id, witnesses: witnesses, overflowed: len(entries) == index.MaxMembers, err: err}
+	entries, gaps, err := index.GetWithGaps(ctx, r.Index, rootKey(r.Repo.ID, id))
+	a := answer{id: id, gaps: gaps, overflowed: len(entries) == index.MaxMembers, err: err}
 	for _, e := range entries {
 		if e.Member == index.Overflowed {
 			a.overflowed = true
@@ -74,10 +74,11 @@ type lookups struct {
 }
 
 // inDoubt reports whether the index may yet name more lines for something that a search lacks.
-func (l lookups) inDoubt(s Search, settled []index.Witness) bool {
-	isSettled := func(w index.Witness) bool { return slices.Contains(settled, w) }
+func (l lookups) inDoubt(s Search, settled map[index.Gap]bool) bool {
+	isUnsettled := func(g index.Gap) bool { return !settled[g] }
 	return slices.ContainsFunc(l.answers, func(a answer) bool {
-		final := a.err == nil && slices.ContainsFunc(a.witnesses, isSettled)
+		whole := settled != nil && !slices.ContainsFunc(slices.Concat(a.gaps.Open, a.gaps.Closed), isUnsettled)
+		final := a.err == nil && whole
 		return s.Lacks(a.id) && !final
 	})
 }

@@ -72,8 +72,8 @@ type Reader struct {
 	opened []*line.Line
 	// failure fails every read until a Restart.
 	failure error
-	// settled are the witnesses of the index that stood before this Reader awaited the indexer.
-	settled []index.Witness
+	// settled is nil until this Reader has awaited the indexer. It has the gaps of the index that were closed before that.
+	settled map[index.Gap]bool
 }
 
 // NewReader returns a Reader of a repository.

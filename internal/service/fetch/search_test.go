@@ -70,7 +70,7 @@ func TestOneRequestFindsAnyCommitAmongACrowdThoughTheIndexIsLost(t *testing.T) {
 		}
 	}
 	w.readsToMiss() // The indexer's cursor passes them all.
-	w.reconnect(w.Packs, index.NewMemory())
+	w.reconnect(w.Packs, index.NewMemory().Lose())
 	w.newClone().fetch(protocol.FetchRequest{Wants: buried})
 	w.readsToMiss()
 }

@@ -544,7 +544,7 @@ func TestACommitThatARebaseLeftOutStaysLandedWhenItsBranchIsSentAgain(t *testing
 func TestACopyStillStandsForWhatLandedThoughTheIndexIsLost(t *testing.T) {
 	s := newSite(t, files{"a": "0"})
 	change, tip, clone := s.landAndUndo("dev")
-	s.Store.Index = index.NewMemory()
+	s.Store.Index = index.NewMemory().Lose()
 	s.Push(pushtest.Trunk, tip, clone)
 	if again := s.landOn("main", change, Squash); again.Old != again.New {
 		t.Error("the change landed again")

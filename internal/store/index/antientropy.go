@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -102,6 +103,9 @@ func (s *Server) runAntiEntropy(ctx context.Context, restAfter pacing) {
 		if routine {
 			compared = start
 		}
+		if last != nil && p != last {
+			s.suspectTheDead(last, p)
+		}
 		if missed || routine || p != last {
 			s.review(p, left, missed, routine)
 		}
@@ -112,6 +116,7 @@ func (s *Server) runAntiEntropy(ctx context.Context, restAfter pacing) {
 		misplaced := s.misplaced.Swap(false) || p != last
 		backOff := (len(left) > 0 || misplaced) && s.Drained()
 		s.syncWith(ctx, p, left)
+		s.markSynced(ctx, p, left)
 		var unmoved []partition
 		if misplaced {
 			unmoved = s.moveMisplaced(ctx, p)
@@ -135,17 +140,12 @@ func (s *Server) startOver() bool {
 		return false
 	}
 	s.drained.Store(nil)
+	s.suspectSelf()
 	s.damaged.Store(false)
 	s.ready.Store(false)
 	s.table.noteReady(false)
 	s.table.forgetDigests()
-	if err := s.table.dropWitnesses(); err != nil {
-		slog.Warn("cannot note that the index has lost entries", "error", err)
-	}
 	s.missed.Store(true)
-	for i := range s.doubted { // Later witnesses are now in doubt too.
-		s.doubted[i].Store(nil)
-	}
 	return true
 }
 
@@ -160,11 +160,12 @@ func (s *Server) review(p *placement, left unheard, missed, all bool) {
 	for i := range partition(partitions) {
 		if !p.owns(s.peers.self, i) {
 			s.synced[i].Store(false)
-			s.doubted[i].Store(nil)
+			s.suspects.clear(i)
 			delete(left, i)
 			continue
 		}
-		if all || left[i] != nil || !s.synced[i].Load() {
+		mayBeBehind := left[i] != nil || !s.synced[i].Load() || len(s.suspects.of(i)) > 0
+		if all || mayBeBehind {
 			left[i] = slices.DeleteFunc(p.holders(i), s.isSelf)
 		}
 	}
@@ -190,28 +191,40 @@ func (s *Server) syncWith(ctx context.Context, p *placement, left unheard) {
 			}
 		}
 	}
-	ready := slices.ContainsFunc(p.nodes, s.isSelf)
-	intact := s.ready.Load() || s.peers.placer.catalog.State().TrustDisks && s.table.wasReady()
-	givenUp := func(n cluster.Node) bool { return s.peers.down(n) && time.Since(*s.fetched.Load()) >= ownerPatience }
+}
+
+// markSynced marks the partitions for which this node has heard from enough others, and opens the gaps that they need.
+//
+// Every entry is on a quorum, so nodes that make none cannot be hiding one. But a suspect may have been of that quorum (I8),
+// so then all the owners are awaited. One that stays down is given up, since the entries can be derived again.
+func (s *Server) markSynced(ctx context.Context, p *placement, left unheard) {
+	ready, starting := hasNode(p.nodes, s.peers.self), !s.ready.Load() && !s.hasTrustedDisk()
+	awaited := func(n cluster.Node) bool { return !s.peers.down(n) || time.Since(*s.fetched.Load()) < ownerPatience }
+	var heard, lossy []partition
 	for i, nodes := range left {
-		// Every index entry is on a quorum, so nodes that make none cannot be hiding one. But a node that has just
-		// started may have been of that quorum, and have lost its disk since (I8), unless the operator vouches for that.
-		// It does not wait for an owner that stays down, since the entries can be derived again.
-		needed := func(n cluster.Node) bool { return !intact && p.owns(n.ID, i) }
-		awaited := func(n cluster.Node) bool { return needed(n) && !givenUp(n) }
-		switch {
-		case p.couldBeQuorum(nodes) || slices.ContainsFunc(nodes, awaited):
-			ready = false
-		case slices.ContainsFunc(nodes, needed):
-			ready = false
-			if s.doubtWitnesses(i) == nil { // or else the next round tries again
-				s.synced[i].Store(true)
-			}
-		default:
-			s.doubted[i].Store(nil)
-			s.synced[i].Store(true)
+		suspected := s.suspects.of(i)
+		var absent []cluster.Node
+		if starting || len(suspected) > 0 {
+			absent = slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return !p.owns(n.ID, i) })
 		}
-		if len(nodes) == 0 {
+		if p.couldBeQuorum(nodes) || slices.ContainsFunc(absent, awaited) {
+			ready = false
+			continue
+		}
+		ready, heard = ready && len(absent) == 0, append(heard, i)
+		if p.mayHaveLost(suspected, absent) {
+			lossy = append(lossy, i)
+		}
+	}
+	err := s.table.openGap(lossy)
+	background.Note(ctx, "note_index_gap", err)
+	if err != nil {
+		return
+	}
+	for _, i := range heard {
+		s.suspects.clear(i)
+		s.synced[i].Store(true)
+		if len(left[i]) == 0 {
 			delete(left, i)
 		}
 	}

@@ -30,7 +30,7 @@ func startIndex(t *testing.T, zones string) *filled {
 	a.Cluster = nodestest.Start(t, nodestest.Config{
 		Zones: zones, Replicas: 3, Merger: index.Merger,
 		Also: func(c *nodestest.Cluster, n *nodestest.Node) func() {
-			server := index.Serve(n.Server, n.Disk.DB(), index.NewClient(n.Calls, c, n.ID))
+			server := serve(c, n)
 			a.servers.Store(n.ID, server)
 			return server.Close
 		},

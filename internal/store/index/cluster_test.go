@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -29,9 +30,17 @@ func start(t *testing.T, zones string, replicas int) *nodestest.Cluster {
 	return nodestest.Start(t, nodestest.Config{
 		Zones: zones, Replicas: replicas, Merger: index.Merger,
 		Also: func(c *nodestest.Cluster, n *nodestest.Node) func() {
-			return index.Serve(n.Server, n.Disk.DB(), index.NewClient(n.Calls, c, n.ID)).Close
+			return serve(c, n).Close
 		},
 	})
+}
+
+// started has the nodes that have run before.
+var started sync.Map
+
+func serve(c *nodestest.Cluster, n *nodestest.Node) *index.Server {
+	_, again := started.LoadOrStore(weak.Make(n), nil)
+	return index.Serve(n.Server, n.Disk.DB(), index.NewClient(n.Calls, c, n.ID), !again)
 }
 
 func client(c *nodestest.Cluster) *index.Client { return index.NewClient(c.Calls, c, 0) }
@@ -78,7 +87,9 @@ func sets(nodes ...*nodestest.Node) (n int) {
 	for _, node := range nodes {
 		iter, _ := node.Disk.DB().NewIter(&pebble.IterOptions{LowerBound: []byte("h"), UpperBound: []byte("h\x10")})
 		for iter.First(); iter.Valid(); iter.Next() {
-			n++
+			if index.Kind(iter.Key()[3]) != index.KindGap {
+				n++
+			}
 		}
 		iter.Close()
 	}
@@ -362,27 +373,17 @@ func TestAWipedNodeRegainsItsShare(t *testing.T) {
 func TestAWipedNodeGetsWhatOnlyAnAbsentOneHadOnceThatIsBack(t *testing.T) {
 	c := start(t, "abc", 3)
 	wiped, absent, behind := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-	witness := refill(t, client(c))
-	awaitSets(t, 3*4096, c.Nodes...)
 	behind.Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) { return nil, errors.New("cut off") })
 	put(t, index.NewClient(wiped.Calls, c, wiped.ID), many()...) // Its hinted handoff for the third goes with it.
 	absent.Stop()
 	wiped.Wipe()
 	for i := range keys {
-		if got := witnesses(t, client(c), key(i)); len(got) > 0 {
-			t.Fatalf("the witnesses %q vouch for the miss of key %d", got, i)
+		if len(gaps(t, client(c), key(i)).Open) == 0 {
+			t.Fatalf("the miss of key %d would pass for proof", i)
 		}
 	}
 	absent.Start()
-	rpctest.Eventually(t, "the witness stands again", func() bool {
-		set, standing, err := index.GetWitnessed(t.Context(), client(c), key(0))
-		stands := err == nil && slices.Contains(standing, witness)
-		if stands && len(set) == 0 {
-			t.Fatal("the witness came back before the entry")
-		}
-		return stands
-	})
-	awaitSets(t, keys+4096, wiped)
+	awaitSets(t, keys, wiped)
 }
 
 func TestANodeThatWasCutOffCatchesUp(t *testing.T) {

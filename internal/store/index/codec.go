@@ -31,7 +31,7 @@ func (k Key) encode() []byte {
 		hashed = key[4 : keyHeadBytes+tagBytes]
 	}
 	binary.BigEndian.PutUint16(key[1:], uint16(crc32.ChecksumIEEE(hashed)%partitions))
-	if k.Kind == KindWitness { // Its name is its partition.
+	if k.Kind == KindGap { // Its name is its partition.
 		copy(key[1:3], k.Name)
 	}
 	return key

@@ -35,6 +35,18 @@ func (m *Memory) Sets() int {
 	return len(m.sets)
 }
 
+// Lose forgets every entry, and opens a gap as nodes would.
+func (m *Memory) Lose() *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	clear(m.sets)
+	gap := newGap()
+	for on := range partition(partitions) {
+		m.sets[gapKey(on)] = []Entry{gap.opening(on, nil)}
+	}
+	return m
+}
+
 // Put implements Store.
 func (m *Memory) Put(_ context.Context, entries ...Entry) error {
 	m.mu.Lock()

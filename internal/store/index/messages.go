@@ -11,7 +11,7 @@ import (
 const (
 	methodPut     rpc.Method = "index.put"     // putRequest
 	methodGet     rpc.Method = "index.get"     // getRequest, getReply
-	methodDigests rpc.Method = "index.digests" // partitionList, digestList
+	methodDigests rpc.Method = "index.digests" // partitionList, digestReply
 	methodPage    rpc.Method = "index.page"    // pageRequest, page
 )
 
@@ -85,11 +85,15 @@ func (l *partitionList) valid() bool {
 	return !slices.ContainsFunc(*l, func(i partition) bool { return i >= partitions })
 }
 
-// digestList has a digest for each partition that was asked about.
-type digestList []uint64
+// digestReply has a digest for each partition that was asked about, and those of them from which the node may have lost entries.
+type digestReply struct {
+	digests []uint64
+	suspect partitionList
+}
 
-func (l *digestList) fields(c *message.Codec) {
-	message.List(c, 1, (*[]uint64)(l), func(d *uint64, c *message.Codec) { message.Int(c, 1, d) })
+func (r *digestReply) fields(c *message.Codec) {
+	message.List(c, 1, &r.digests, func(d *uint64, c *message.Codec) { message.Int(c, 1, d) })
+	message.Embed(c, 2, r.suspect.fields)
 }
 
 // pageRequest asks for the sets after a key, on its partition and then on some others.

@@ -35,9 +35,8 @@ type Server struct {
 	table *table
 	peers *Client
 	// synced marks the partitions that this node owns and has synced.
-	synced [partitions]atomic.Bool
-	// doubted has encoded removals of witnesses, for each partition that was synced without one of its owners.
-	doubted [partitions]atomic.Pointer[[]byte]
+	synced   [partitions]atomic.Bool
+	suspects suspects
 	// ready is set once it has heard from all their other owners, and fetched is when it last got a page.
 	ready   atomic.Bool
 	fetched atomic.Pointer[time.Time]
@@ -56,13 +55,13 @@ type Server struct {
 }
 
 // Serve answers calls about the entries in db, which must have been opened with Merger. Through peers
-// it fetches the entries that it lacks, and moves misplaced ones to their owners.
-func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
+// it fetches the entries that it lacks, and moves misplaced ones to their owners. A newcomer has never run before.
+func Serve(calls *rpc.Server, db *pebble.DB, peers *Client, newcomer bool) *Server {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Server{table: newTable(db), peers: peers, stop: stop}
 	s.fetched.Store(new(time.Now()))
-	if mayBeRolledBack(peers.placer.catalog.State()) && s.table.dropWitnesses() != nil {
-		s.Distrust()
+	if !newcomer && !s.hasTrustedDisk() {
+		s.suspectSelf()
 	}
 	calls.Handle(methodPut, s.put)
 	calls.Handle(methodGet, s.get)
@@ -124,7 +123,6 @@ func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
 		return nil, message.ErrMalformed
 	}
 	var reply getReply
-	var doubted *[]byte
 	for i, key := range req.keys {
 		if !validKey(key) {
 			return nil, message.ErrMalformed
@@ -132,12 +130,8 @@ func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
 		if i == 0 { // The other keys are on the same partition.
 			on := partitionOf(key)
 			reply.synced = s.synced[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on)
-			doubted = s.doubted[on].Load() // before the sets, which may gain what ends the doubt
 		}
 		head, err := s.table.appendHead(nil, key, min(int(min(req.limit, MaxMembers)), kindOf(key).maxMembers()))
-		if doubts := doubted != nil && kindOf(key) == KindWitness; doubts && err == nil {
-			head, err = recode(append(head, *doubted...), merge)
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -151,8 +145,9 @@ func (s *Server) digests(_ context.Context, body []byte) (_ []byte, err error) {
 	if message.Decode(body, asked.fields) != nil || !asked.valid() {
 		return nil, message.ErrMalformed
 	}
-	var reply digestList
-	reply, err = s.table.digests(asked)
+	// It says where it is suspect first, since it opens a gap before it clears itself.
+	reply := digestReply{suspect: slices.DeleteFunc(slices.Clone(asked), func(i partition) bool { return !s.isSuspect(i) })}
+	reply.digests, err = s.table.digests(asked)
 	return message.Encode(reply.fields), err
 }
 

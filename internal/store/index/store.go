@@ -6,7 +6,7 @@
 // partition is kept by a few pack nodes, its owners. While an owner is down, a fallback replica takes its writes.
 //
 // The index decides no ref's tip. The entries of commits are derived from records and packs, and a reader can tell if any
-// have been lost (witness.go). To derive them again is slow, so they are written to a quorum and read from one, and a node
+// have been lost (gap.go). To derive them again is slow, so they are written to a quorum and read from one, and a node
 // leaves the cluster only once it is drained.
 //
 // A Client writes (put.go) and reads (get.go). It batches what no one waits for (outbox.go), and sends a node again
@@ -52,8 +52,8 @@ const (
 	KindListed Kind = 'z'
 	// KindReadLease maps a slot to the packs that slow fetches are reading.
 	KindReadLease Kind = 'r'
-	// KindWitness has a set in each partition, which shows that the partition has not been lost.
-	KindWitness Kind = 'w'
+	// KindGap has a set in each partition, of the times that entries may have been lost from it.
+	KindGap Kind = 'g'
 )
 
 // tagged reports whether sets of this kind are placed by a hash tag, and read by GetTagged.
@@ -73,6 +73,8 @@ func (k Kind) maxMembers() int {
 		return MaxServed
 	case KindHint:
 		return MaxHints
+	case KindGap:
+		return maxGaps
 	case KindShared:
 		return maxCopies
 	default:

@@ -290,15 +290,18 @@ func (t *table) drop(sets []encodedSet) error {
 // readyKey follows every set. It is there from when a disk has caught up until that disk is found damaged.
 var readyKey = partition(partitions).firstKey()
 
+// readyValue differs from that of formats which had no indexer, so their disks start with a gap.
+const readyValue = "\x02"
+
 func (t *table) wasReady() bool {
 	value, err := t.stored(readyKey)
-	return err == nil && len(value) > 0
+	return err == nil && string(value) == readyValue
 }
 
 func (t *table) noteReady(ready bool) {
 	var value []byte
 	if ready {
-		value = []byte{1}
+		value = []byte(readyValue)
 	}
 	if err := t.db.Set(readyKey, value, pebble.Sync); err != nil {
 		slog.Warn("cannot note whether the index has caught up", "error", err)

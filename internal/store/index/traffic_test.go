@@ -72,7 +72,7 @@ func measure(b *testing.B, drive func(*traffic, *sync.WaitGroup)) {
 		Also: func(c *nodestest.Cluster, n *nodestest.Node) func() {
 			client := index.NewClient(n.Calls, c, n.ID)
 			tr.entries = append(tr.entries, client)
-			return index.Serve(n.Server, n.Disk.DB(), client).Close
+			return index.Serve(n.Server, n.Disk.DB(), client, true).Close
 		},
 	}).Nodes
 	ballast := make([]byte, 256<<20) // A node's caches make its collections as rare as this does.

@@ -76,10 +76,17 @@ func (s *Server) differing(ctx context.Context, peer cluster.Node, shared partit
 	if err != nil {
 		return nil, err
 	}
-	var theirs digestList
-	if message.Decode(reply, theirs.fields) != nil || len(theirs) != len(shared) {
+	var said digestReply
+	err = message.Decode(reply, said.fields)
+	if wellFormed := len(said.digests) == len(shared) && said.suspect.valid(); err != nil || !wellFormed {
 		return nil, message.ErrMalformed
 	}
+	for _, on := range said.suspect {
+		if len(s.suspects.of(on)) > 0 && s.peers.placer.current().owns(peer.ID, on) { // Otherwise the peer decides.
+			s.suspects.add(on, peer)
+		}
+	}
+	theirs := said.digests
 	if slices.Max(theirs) == 0 {
 		return nil, nil
 	}

@@ -32,7 +32,7 @@ func TestNodesAreNotDrainedUntilTheEntriesOfAnOlderTopologyAreSpread(t *testing.
 	c := nodestest.Start(t, nodestest.Config{
 		Zones: "aaa", Replicas: 3, Merger: index.Merger,
 		Also: func(c *nodestest.Cluster, n *nodestest.Node) func() {
-			server := index.Serve(n.Server, n.Disk.DB(), index.NewClient(n.Calls, c, n.ID))
+			server := serve(c, n)
 			servers.Store(server, nil)
 			return server.Close
 		},

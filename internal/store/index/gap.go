@@ -1,0 +1,111 @@
+package index
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A gap is a note, in a partition, that entries may have been lost from it. The partition's nodes open one (suspects.go).
+// Whoever has asked for all the entries to be written again then closes it. A closed gap stays, so that a reader can tell
+// that one was opened and closed while it waited.
+
+const (
+	// maxGaps is how many a partition remembers. Whatever closes the later ones makes up for the earlier ones too.
+	maxGaps = 8
+	// gapReadsAtOnce bounds the calls that CloseGaps has under way.
+	gapReadsAtOnce = 64
+)
+
+// Gap names one possible loss. Its partitions are closed one by one, but after the same refill.
+type Gap string
+
+// Gaps are those of one partition.
+type Gaps struct{ Open, Closed []Gap }
+
+func gapKey(on partition) Key {
+	return Key{Kind: KindGap, Name: string(binary.BigEndian.AppendUint16(nil, uint16(on)))}
+}
+
+func newGap() Gap { return Gap(rand.Text()[:12]) }
+
+// opening returns the entry that opens a gap after some others. Its stamp is a count, so no clock can have it forgotten first.
+func (g Gap) opening(on partition, earlier []Entry) Entry {
+	last := time.Unix(0, 0)
+	if len(earlier) > 0 {
+		last = earlier[0].Stamp
+	}
+	return Entry{Key: gapKey(on), Member: string(g), Stamp: last.Add(time.Second)}
+}
+
+func closing(opened Entry) Entry {
+	return Entry{Key: opened.Key, Member: opened.Member, Value: []byte{1}, Stamp: opened.Stamp.Add(time.Millisecond)}
+}
+
+func isClosing(e Entry) bool { return len(e.Value) > 0 }
+
+// GetWithGaps returns a whole set, and the gaps of its partition. It takes one call to each node.
+func GetWithGaps(ctx context.Context, store Store, key Key) (set []Entry, gaps Gaps, _ error) {
+	entries, err := store.GetTagged(ctx, FromQuorum, MaxMembers, key, gapKey(partitionOf(key.encode())))
+	for _, e := range entries {
+		switch {
+		case e.Key == key:
+			set = append(set, e)
+		case isClosing(e):
+			gaps.Closed = append(gaps.Closed, Gap(e.Member))
+		default:
+			gaps.Open = append(gaps.Open, Gap(e.Member))
+		}
+	}
+	return set, gaps, err
+}
+
+// CloseGaps closes the open gaps of all the partitions that answer, and returns them. If there are any it first calls
+// refill, which must see to it that every entry is written again.
+func CloseGaps(ctx context.Context, store Store, refill func(context.Context) error) (closed []Gap, _ error) {
+	noted := make([][]Entry, partitions)
+	var reads errgroup.Group
+	reads.SetLimit(gapReadsAtOnce)
+	for on := range partition(partitions) {
+		reads.Go(func() (err error) {
+			noted[on], err = store.Get(ctx, gapKey(on), maxGaps)
+			return err
+		})
+	}
+	unread := reads.Wait()
+	entries := slices.DeleteFunc(slices.Concat(noted...), isClosing)
+	if len(entries) == 0 {
+		return nil, unread
+	}
+	if err := refill(ctx); err != nil {
+		return nil, err
+	}
+	for i, e := range entries {
+		entries[i], closed = closing(e), append(closed, Gap(e.Member))
+	}
+	return closed, store.Put(ctx, entries...)
+}
+
+// openGap returns once some partitions have a new gap on disk.
+func (t *table) openGap(in []partition) error {
+	if len(in) == 0 {
+		return nil
+	}
+	gap, sets := newGap(), make([]encodedSet, len(in))
+	for i, on := range in {
+		key := gapKey(on).encode()
+		held, err := t.stored(key)
+		if err == nil {
+			held, err = recode(held, func(earlier []Entry) []Entry { return []Entry{gap.opening(on, earlier)} })
+		}
+		if err != nil {
+			return err
+		}
+		sets[i] = encodedSet{key, held}
+	}
+	return t.add(sets, true)
+}

@@ -1,0 +1,176 @@
+package index_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+)
+
+// gaps returns those of a key's partition, once a quorum answers for that.
+func gaps(t *testing.T, store index.Store, key index.Key) (noted index.Gaps) {
+	rpctest.Eventually(t, "a quorum answers", func() bool {
+		var err error
+		_, noted, err = index.GetWithGaps(t.Context(), store, key)
+		return err == nil
+	})
+	return noted
+}
+
+func expectGap(t *testing.T, c *nodestest.Cluster, when string, open bool) {
+	t.Helper()
+	if got := gaps(t, client(c), key(0)); len(got.Open) > 0 != open {
+		t.Fatalf("%s, the gaps are %+v", when, got)
+	}
+}
+
+// closeGaps may write to every partition. As its callers do, it begins again if the nodes are too slow for so much.
+func closeGaps(t *testing.T, store index.Store) {
+	rpctest.Eventually(t, "the gaps are closed", func() bool {
+		_, err := index.CloseGaps(t.Context(), store, func(context.Context) error { return nil })
+		return err == nil && len(gaps(t, store, key(0)).Open) == 0
+	})
+}
+
+func TestNodesThatLoseTheirDisksOneAtATimeLeaveNoGap(t *testing.T) {
+	a := startIndex(t, "abcabc")
+	owners := ranked(a.Cluster, key(0))[:3]
+	for _, n := range owners {
+		n.Wipe()
+		a.awaitDrained(n)
+	}
+	a.bury(owners[0])
+	expectGap(t, a.Cluster, "after three wipes and a death", false)
+	expectAll(t, client(a.Cluster))
+}
+
+// bury declares some nodes dead, and waits until the others have taken their places.
+func (a *filled) bury(dead ...*nodestest.Node) {
+	for _, n := range dead {
+		n.Stop()
+	}
+	a.Update(func(s *cluster.State) {
+		for _, n := range dead {
+			node := s.Nodes[n.ID]
+			node.Dead = true
+			s.Nodes[n.ID] = node
+		}
+	})
+	a.awaitDrained(slices.DeleteFunc(slices.Clone(a.Nodes), func(n *nodestest.Node) bool { return slices.Contains(dead, n) })...)
+}
+
+func TestANodeThatStartsWithoutTheThirdOpensAGapUnlessItsDiskIsTrusted(t *testing.T) {
+	c := startIndex(t, "abc").Cluster
+	restart := func() {
+		c.Nodes[1].Stop()
+		c.Nodes[1].Start()
+	}
+	c.Nodes[0].Stop()
+	for range 2 {
+		restart()
+		expectGap(t, c, "after a restart", true)
+		closeGaps(t, client(c))
+	}
+	c.Update(func(s *cluster.State) { s.TrustDisks = true })
+	restart()
+	expectGap(t, c, "with a trusted disk", false)
+	c.Nodes[1].Wipe()
+	expectGap(t, c, "with an empty one", true)
+}
+
+func TestAGapStaysOpenIfNoRefillWasAskedFor(t *testing.T) {
+	store := index.NewMemory()
+	store.Lose()
+	_, err := index.CloseGaps(t.Context(), store, func(context.Context) error { return errors.New("a shard is down") })
+	if got := gaps(t, store, key(0)); err == nil || len(got.Open) == 0 {
+		t.Errorf("it ended in %v, and left %+v", err, got)
+	}
+}
+
+func TestADamagedDiskThatNoOtherMakesUpForOpensAGap(t *testing.T) {
+	a := startIndex(t, "abc")
+	dismiss(a.Cluster, a.Nodes[1:]...)
+	awaitSets(t, 0, a.Nodes[1:]...)
+	a.awaitDrained(a.Nodes...)
+	expectGap(t, a.Cluster, "at first", false)
+	a.server(a.Nodes[0]).Distrust()
+	expectGap(t, a.Cluster, "after the damage", true)
+}
+
+func TestNoFallbackReplicaStandsInForAStrictWrite(t *testing.T) {
+	c := start(t, "abcabc", 3)
+	for _, n := range ranked(c, key(0))[:2] {
+		n.Stop()
+	}
+	entry := index.Entry{Key: key(0), Member: "m", Stamp: origin}
+	put(t, client(c), entry)
+	entry.Consistency = index.Strict
+	if err := client(c).Put(t.Context(), entry); !errors.Is(err, index.ErrUnavailable) {
+		t.Errorf("with one owner left, the write ended in %v", err)
+	}
+}
+
+// The indexer saves its cursor once the write has returned, so a power cut must not take the write back.
+func TestAStrictWriteWaitsForTheDisk(t *testing.T) {
+	t.Parallel()
+	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
+	var synced atomic.Int64
+	for _, n := range c.Nodes {
+		n.Server.Handle("index.put", func(_ context.Context, req []byte) ([]byte, error) {
+			if index.AsksForSync(req) {
+				synced.Add(1)
+			}
+			return nil, nil
+		})
+	}
+	put(t, client(c), index.Entry{Key: key(0), Member: "m", Stamp: origin, Consistency: index.Strict})
+	if synced.Load() < 2 {
+		t.Errorf("%d nodes were asked for an fsync", synced.Load())
+	}
+}
+
+// Nothing tells a disk that was put back from one that was only switched off.
+func TestARestartOfAllReplicasOpensAGap(t *testing.T) {
+	a := startIndex(t, "abc")
+	for _, n := range a.Nodes {
+		n.Stop()
+	}
+	for _, n := range a.Nodes {
+		n.Start()
+	}
+	expectGap(t, a.Cluster, "on disks that may all be old", true)
+}
+
+func TestALoneSurvivorThatMissedAnEntryVouchesForNothing(t *testing.T) {
+	for _, c := range []struct {
+		name, zones string
+		dead        bool
+	}{{"wiped", "abc", false}, {"dead", "abc", true}, {"replaced", "abcabc", true}} {
+		t.Run(c.name, func(t *testing.T) {
+			a := startIndex(t, c.zones)
+			entry := index.Entry{Key: key(keys), Member: "m", Stamp: origin, Consistency: index.Strict}
+			owners := ranked(a.Cluster, entry.Key)
+			survivor, lost := owners[0], owners[1:3]
+			survivor.Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) { return nil, errors.New("cut off") })
+			writer := client(a.Cluster)
+			index.WithholdHandoff(writer, survivor.ID)
+			put(t, writer, entry)
+			if c.dead {
+				a.bury(lost...)
+			} else {
+				lost[1].Stop()
+				lost[0].Wipe()
+				lost[1].Wipe()
+			}
+			if got := gaps(t, client(a.Cluster), entry.Key); len(got.Open) == 0 {
+				t.Error("an entry is lost, and no gap is open")
+			}
+		})
+	}
+}
