@@ -31,6 +31,7 @@ type Sideband struct {
 	framing Framing
 	buf     *[MaxPacketBytes + lengthBytes]byte // a header, then the data not yet sent
 	end     int
+	hasData bool
 	err     error
 }
 
@@ -47,6 +48,7 @@ func (s *Sideband) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.gather(bandData, p)
+	s.hasData = s.hasData || len(p) > 0
 	if s.err != nil {
 		return 0, s.err
 	}
@@ -75,6 +77,18 @@ func (s *Sideband) Fatal(message string) error {
 	defer s.mu.Unlock()
 	s.say(bandFatal, clip(message)+"\n")
 	return s.release()
+}
+
+// AbandonPack is Fatal for a stream that was to carry a pack. If none of the pack has come, Git follows the message with
+// "protocol error: bad pack header", as if the server were corrupt. Given a header, it reports a transfer that ended early.
+func (s *Sideband) AbandonPack(message string) error {
+	const headerOfOneObject = "PACK\x00\x00\x00\x02\x00\x00\x00\x01"
+	s.mu.Lock()
+	if !s.hasData {
+		s.gather(bandData, []byte(headerOfOneObject))
+	}
+	s.mu.Unlock()
+	return s.Fatal(message)
 }
 
 // Close sends the rest of the data and ends the stream.

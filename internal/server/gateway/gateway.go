@@ -179,11 +179,9 @@ func (x *exchange) finishReading() {
 
 // tell gives the client a problem as the end of a message in Git's protocol.
 func (x *exchange) tell(problem *Problem) {
-	// An answer that was refused a permit is lost, along with whatever it told.
-	if x.out.err != nil && x.out.retract() || !x.told {
-		w := protocol.NewWriter(&x.out)
-		w.Error(x.quote(problem.Message))
-		_ = w.Send() // There is no one else to tell.
+	if !x.told || x.out.err != nil { // A failed output has lost what it held, along with whatever that told.
+		x.out.retract()
+		_ = x.out.position.BreakOff(&x.out, x.quote(problem.Message)) // There is no one else to tell.
 	}
 }
 

@@ -64,7 +64,7 @@ func acceptsGzip(r *http.Request) bool {
 
 // compress makes the answer a gzip stream, if the client accepts one and nothing has been written.
 func (o *output) compress() {
-	if o.header != nil && o.len == 0 && !o.begun {
+	if o.header != nil && len(o.held) == 0 && !o.begun {
 		o.header.Set("Content-Encoding", "gzip")
 		o.gzip = new(gzipStream)
 		o.put(gzipHeader)
@@ -81,13 +81,18 @@ func (o *output) store(plain []byte) {
 
 // splice is Write for bytes that deflated can give in compressed form.
 func (o *output) splice(plain []byte, deflated func() []byte) error {
-	if o.gzip == nil {
-		o.put(plain)
-	} else {
-		o.gzip.count(plain)
-		o.put(deflated())
+	piece := plain
+	if o.gzip != nil {
+		piece = deflated()
 	}
-	return o.err
+	if err := o.makeRoom(len(piece)); err != nil {
+		return err
+	}
+	if o.gzip != nil {
+		o.gzip.count(plain)
+	}
+	o.put(piece)
+	return nil
 }
 
 // end follows the last of an answer.

@@ -98,8 +98,8 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	}, func(ctx context.Context) error {
 		_ = control.SetWriteDeadline(time.Time{}) // Each write sets its own.
 		x.out.client = &pacedWriter{
-			allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
-			func(p []byte) (int, error) { return sendNow(w, r, p) },
+			allowance: allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
+			write:     func(p []byte) (int, error) { return sendNow(w, r, p) },
 		}
 		x.stateless, x.origin = true, Origin(r)
 		header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
@@ -121,7 +121,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	}
 	x.out.end()
 	if !x.out.begun {
-		header["Content-Length"] = []string{strconv.Itoa(len(x.out.held()))}
+		header["Content-Length"] = []string{strconv.Itoa(len(x.out.held))}
 	}
 	_ = x.out.flush() // A client that has gone needs no answer.
 }

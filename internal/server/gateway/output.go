@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync"
 
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 )
@@ -19,6 +20,7 @@ var outputBuffers = sync.Pool{New: func() any { return new([maxOutputBytes]byte)
 
 // output holds an answer back while it is short. So a short answer costs one write and can still be
 // replaced by an error, and no request waits for its client while it has one of the node's permits.
+// Each write is of whole packets, and is never split, so a long answer can be followed by an error wherever it stops.
 type output struct {
 	ctx  context.Context
 	call *Call
@@ -29,37 +31,42 @@ type output struct {
 	header http.Header
 	gzip   *gzipStream
 
-	buf *[maxOutputBytes]byte
-	len int
-	// begun is set once any of the answer has gone.
-	begun bool
-	err   error
+	// held is the part of the answer that has not been sent. It is in buf, unless one write was larger than that.
+	held []byte
+	buf  *[maxOutputBytes]byte
+	// begun is set once any of the answer has gone. Then position and gzipSent are where that part ended.
+	begun    bool
+	position protocol.Position
+	gzipSent gzipStream
+	err      error
 }
 
 func (o *output) Write(p []byte) (int, error) {
+	if err := o.makeRoom(len(p)); err != nil {
+		return 0, err
+	}
 	if o.gzip == nil {
 		o.put(p)
 	} else {
 		o.store(p)
 	}
-	if o.err != nil {
-		return 0, o.err
-	}
 	return len(p), nil
 }
 
-// put adds bytes to the answer as they are. It leaves its failure in o.err.
+func (o *output) makeRoom(bytes int) error {
+	if len(o.held)+bytes > outputBytes {
+		return o.flush()
+	}
+	return o.err
+}
+
+// put adds bytes to the answer as they are.
 func (o *output) put(p []byte) {
 	if o.buf == nil {
 		o.buf = outputBuffers.Get().(*[maxOutputBytes]byte)
+		o.held = o.buf[:0]
 	}
-	for rest := p; len(rest) > 0 && o.err == nil; {
-		if o.len == outputBytes {
-			_ = o.flush() // It leaves its failure in o.err.
-		}
-		n := copy(o.buf[o.len:outputBytes], rest)
-		o.len, rest = o.len+n, rest[n:]
-	}
+	o.held = append(o.held, p...)
 }
 
 // flush sends what is held, for a client that must see it before the answer is complete.
@@ -78,40 +85,45 @@ func (o *output) sendEarly() error {
 
 // send is flush for a few bytes, which cannot keep a request waiting for its client.
 func (o *output) send() error {
-	if o.vet() == nil && o.err == nil && o.len > 0 {
-		o.begun = true
-		_, o.err = o.client.Write(o.buf[:o.len])
-		budget.Earn(o.ctx, o.len)
+	if o.vet() == nil && o.err == nil && len(o.held) > 0 {
+		o.noteSent()
+		_, o.err = o.client.Write(o.held)
+		budget.Earn(o.ctx, len(o.held))
 	}
-	o.len = 0
+	o.held = o.held[:0]
 	return o.err
+}
+
+func (o *output) noteSent() {
+	o.begun = true
+	if o.gzip != nil {
+		o.gzipSent = *o.gzip
+	} else {
+		o.position.Advance(o.held)
+	}
 }
 
 // vet drops what is held, and fails the answer, if the client may no longer have it.
 func (o *output) vet() error {
-	if o.len == 0 {
+	if len(o.held) == 0 {
 		return nil
 	}
 	err := o.call.vet(o.ctx)
 	if err != nil {
-		o.len, o.err = 0, err
+		o.held, o.err = o.held[:0], err
 	}
 	return err
 }
 
-// held returns the part of the answer that has not been sent.
-func (o *output) held() []byte {
-	if o.buf == nil {
-		return nil
-	}
-	return o.buf[:o.len]
-}
-
-// retract forgets an answer of which nothing has gone, and reports whether it could.
+// retract forgets what has not been sent, and any failure to send it. It reports whether that was the whole answer.
 func (o *output) retract() bool {
-	if !o.begun {
-		o.len, o.err, o.gzip = 0, nil, nil
+	o.held, o.err = o.held[:0], nil
+	switch {
+	case !o.begun:
+		o.gzip = nil
 		o.header.Del("Content-Encoding")
+	case o.gzip != nil:
+		*o.gzip = o.gzipSent
 	}
 	return !o.begun
 }
@@ -120,5 +132,5 @@ func (o *output) release() {
 	if o.buf != nil {
 		outputBuffers.Put(o.buf)
 	}
-	o.buf, o.len = nil, 0
+	o.buf, o.held = nil, nil
 }

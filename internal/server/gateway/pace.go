@@ -68,12 +68,16 @@ func (r *pacedReader) Read(p []byte) (n int, err error) {
 type pacedWriter struct {
 	allowance
 	write func([]byte) (int, error)
+	err   error
 }
 
 func (w *pacedWriter) Write(p []byte) (int, error) {
+	if w.err != nil {
+		return 0, w.err
+	}
 	n, err := w.transfer(w.write, p)
 	if err != nil {
-		return n, Problemf(statusClientGone, "the client stopped reading: %v", err)
+		w.err = Problemf(statusClientGone, "the client stopped reading: %v", err)
 	}
-	return n, nil
+	return n, w.err
 }

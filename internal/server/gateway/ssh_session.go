@@ -43,7 +43,7 @@ func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, back
 		Gateway: s.gateway, who: identityOf(conn),
 		from: conn.RemoteAddr().String(),
 		in:   bufio.NewReader(&pacedReader{allowance: sshAllowance(hangUp), r: reader}),
-		out:  &pacedWriter{sshAllowance(hangUp), channel.Write},
+		out:  &pacedWriter{allowance: sshAllowance(hangUp), write: channel.Write},
 	}
 	silent := time.AfterFunc(headerTimeout, hangUp)
 	c.awaitCommand(requests)

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -21,48 +20,70 @@ const maxAttempts = 3
 // and a small answer costs one write.
 var heldBytes = limit.Of(64<<10, 4<<10)
 
-var heldBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, heldBytes) }}
+var heldBuffers = sync.Pool{New: func() any { return new(held) }}
 
 // exchange is the answers to one Request: one over HTTP, and one for each round over SSH.
 type exchange struct {
 	*Fetcher
 	request Request
-	client  client
+	client  io.Writer
 	reader  *objectdb.Reader
 	usage   usage
 	// session is nil until the first answer, and again after its records prove outdated.
 	session *session
 	served  Served
 
-	held    *bufio.Writer
+	held    *held
 	packets *protocol.Writer
 	// band is set while a pack is being sent.
 	band *protocol.Sideband
 }
 
-// client notes whether any of the current answer has left.
-type client struct {
-	io.Writer
+// held gathers the writes of one answer. It splits none, so the client is only ever given whole packets.
+type held struct {
+	client io.Writer
+	buf    []byte
+	// begun is set once any of the answer has left.
 	begun bool
+	err   error
 }
 
-func (c *client) Write(p []byte) (int, error) {
-	c.begun = true
-	return c.Writer.Write(p)
+func (h *held) reset(client io.Writer) { *h = held{client: client, buf: h.buf[:0]} }
+
+func (h *held) Write(p []byte) (int, error) {
+	if len(h.buf)+len(p) <= heldBytes {
+		h.buf = append(h.buf, p...)
+	} else if h.Flush() == nil {
+		h.send(p)
+	}
+	return len(p), h.err
+}
+
+func (h *held) Flush() error {
+	h.send(h.buf)
+	h.buf = h.buf[:0]
+	return h.err
+}
+
+func (h *held) send(p []byte) {
+	if h.err == nil && len(p) > 0 {
+		h.begun = true
+		_, h.err = h.client.Write(p)
+	}
 }
 
 func (f *Fetcher) newExchange(w io.Writer, request Request) *exchange {
-	x := &exchange{Fetcher: f, request: request, client: client{Writer: w}, reader: f.store.NewReader(request.Repo)}
+	x := &exchange{Fetcher: f, request: request, client: w, reader: f.store.NewReader(request.Repo)}
 	return x
 }
 
 // answer runs write, and tells the client if it fails. If a pack is gone and nothing has left yet,
 // it starts again from fresh records (I5).
 func (x *exchange) answer(ctx context.Context, write func(*session) error) (err error) {
-	x.held, x.client.begun = heldBuffers.Get().(*bufio.Writer), false
+	x.held = heldBuffers.Get().(*held)
 	x.usage = usage{planners: x.planners, caller: x.request.Caller, long: x.long}
 	defer func() {
-		x.held.Reset(nil)
+		x.held.reset(nil)
 		heldBuffers.Put(x.held)
 	}()
 	err = x.reader.Replan(maxAttempts, func() error { return x.attempt(ctx, write) }, x.dropPlan)
@@ -81,7 +102,7 @@ func (x *exchange) answer(ctx context.Context, write func(*session) error) (err 
 func (x *exchange) dropPlan() (again bool) {
 	x.forgetRecords(x.request.Repo, x.request.Args.Wants)
 	x.session = nil
-	if x.client.begun {
+	if x.held.begun {
 		return false
 	}
 	replans.Inc()
@@ -99,7 +120,7 @@ func (x *exchange) attempt(ctx context.Context, write func(*session) error) (err
 }
 
 func (x *exchange) takeBack() {
-	x.held.Reset(&x.client)
+	x.held.reset(x.client)
 	x.packets, x.band = protocol.NewWriter(x.held), nil
 }
 
@@ -112,11 +133,11 @@ func (x *exchange) fail(err error) {
 	if x.request.ID != "" {
 		message += " (request " + x.request.ID + ")"
 	}
-	if !x.client.begun {
+	if !x.held.begun {
 		x.takeBack()
 	}
 	if x.band != nil {
-		_ = x.band.Fatal(message) // the client may be what failed
+		_ = x.band.AbandonPack(message) // the client may be what failed
 		return
 	}
 	x.packets.Error(message)
