@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/crypto/ssh"
 
 	"coppice.dev/coppice/internal/client/bench"
 	"coppice.dev/coppice/internal/client/bench/report"
@@ -18,7 +19,7 @@ func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench [URL...]",
 		Short: "Put a load on a repository, and report its latency",
-		Long: "Push to and fetch from any smart-HTTP repository as a crowd of stock Git clients would, and check\n" +
+		Long: "Push to and fetch from any repository, by HTTP or SSH, as a crowd of stock Git clients would, and check\n" +
 			"every answer. It adds commits to trunk, so do not aim it at a repository that matters.",
 		Example: "  coppice bench --cluster .coppice/cluster.json --rate 1000 --users 5000\n" +
 			"  coppice bench http://me:TOKEN@a:7400/demo.git http://me:TOKEN@b:7400/demo.git --clients 256",
@@ -61,6 +62,9 @@ func loadFlags(cmd *cobra.Command, c *bench.Config) {
 	f.Float64Var(&c.TrunkRate, "trunk", c.TrunkRate, "changes a minute to trunk, by fetch, rebase and push")
 	f.Float64Var(&c.QueueRate, "queue", 0, "changes a minute to refs/for/main, from stale clones")
 	f.IntVar(&c.Racers, "racers", 0, "writers that race for trunk without pause")
+	f.Float64Var(&c.ReleaseRate, "releases", 0, "new annotated tags a minute")
+	f.StringVar(&c.Fleet, "fleet", "", "give each user a confined token and each reader a read token, of this `kind`: stored or minted")
+	f.BoolVar(&c.SSH, "ssh", false, "with --cluster, add a key and use SSH")
 	f.IntVar(&c.GitClients, "git", 0, "stock git processes among the load, each pushing once a second")
 	f.Float64Var(&c.Starts, "starts", 0, "sparse, shallow, blobless clones a second, by stock git")
 	f.Float64Var(&c.Pulls, "pulls", 0, "pulls a second in such clones, by stock git")
@@ -78,6 +82,13 @@ func targetFlags(cmd *cobra.Command, c *bench.Config) func(urls []string) error 
 	repo := f.String("repo", "demo", "the repository, with --cluster or COPPICE_URL")
 	f.StringVar(&c.Token, "token", "", "the password to send (default: the URL's, or COPPICE_TOKEN)")
 	f.IntVar(&c.Files, "files", c.Files, "files in the first commit, if the repository is empty")
+	f.Func("ssh-key", "the `file` of the private key for ssh:// URLs, with no passphrase", func(path string) error {
+		text, err := os.ReadFile(path)
+		if err == nil {
+			c.Key, err = ssh.ParsePrivateKey(text)
+		}
+		return err
+	})
 	return func(urls []string) (err error) {
 		c.Progress = cmd.ErrOrStderr()
 		if *manifest != "" {

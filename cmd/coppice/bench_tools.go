@@ -49,12 +49,11 @@ func benchPopulateCommand() *cobra.Command {
 
 // unlistBuildTags does what the administrator of such a repository would, unless its policy already speaks of them.
 func unlistBuildTags(ctx context.Context, target bench.Target) error {
-	u := target.URLs[0]
-	named, err := cluster.ParseRepoURL(u.Path)
+	client, repo, err := target.API()
 	if err != nil {
 		return err
 	}
-	client, path := api.Client{URL: u.Scheme + "://" + u.Host, Token: target.Token}, repoPath(named.Repo, "/policy")
+	path := repoPath(repo, "/policy")
 	var policy api.Policy
 	if err := client.Do(ctx, http.MethodGet, path, nil, &policy); err != nil {
 		return err

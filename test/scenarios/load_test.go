@@ -34,3 +34,18 @@ func TestMixedLoad(t *testing.T) {
 		t.Errorf("the run went badly:\n%v", result)
 	}
 }
+
+func TestTheLoadGoesThroughWithATokenEachAndOverSSH(t *testing.T) {
+	t.Parallel()
+	c := bench.Defaults()
+	c.Target = targetOf(t, devcluster.Start(t))
+	c.Warmup, c.Duration, c.Timeout = 0, time.Second, 2*time.Minute
+	c.Files, c.Users, c.Clients, c.ReleaseRate = 100, 4, 1, 300
+	for _, c.Fleet = range []string{"stored", "minted", ""} {
+		c.SSH = c.Fleet == ""
+		result, err := bench.Run(t.Context(), c)
+		if err != nil || len(result.Errors) > 0 || result.Series["push"] == nil {
+			t.Errorf("with a fleet of %q tokens, the run went badly: %v\n%v", c.Fleet, err, result)
+		}
+	}
+}

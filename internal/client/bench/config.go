@@ -3,6 +3,8 @@ package bench
 import (
 	"errors"
 	"io"
+	"net/url"
+	"slices"
 	"time"
 )
 
@@ -14,6 +16,9 @@ type Config struct {
 	Warmup, Duration time.Duration // in whole seconds
 	Timeout          time.Duration // after which an operation is a miss
 	Files            int           // in the first commit, if the repository is empty
+
+	SSH   bool   // whether to use a cluster's ports for SSH, with a key that the run adds
+	Fleet string // "stored" or "minted" gives each user and each reader such a token of its own
 
 	Rate    float64 // pushes a second, arriving at random whatever the server does
 	Clients int     // if set, so many clients push without pause instead
@@ -33,6 +38,8 @@ type Config struct {
 	QueueRate float64 // changes a minute that reach it through refs/for/main, from stale clones
 	Racers    int     // writers that race for trunk without pause
 
+	ReleaseRate float64 // new tags a minute, which every default fetch is listed
+
 	GitClients int // stock git processes, each pushing and fetching once a second
 
 	Starts float64 // sparse clones a second
@@ -51,7 +58,15 @@ func Defaults() Config {
 }
 
 func (c *Config) check() error {
+	needsKey := slices.ContainsFunc(c.URLs, func(u *url.URL) bool { return u.Scheme == "ssh" })
+	needsHTTP := c.Fleet != "" || max(c.Scatter, c.Starts, c.Pulls, float64(c.GitClients)) > 0
 	switch {
+	case needsKey && c.Key == nil:
+		return errors.New("a URL of SSH needs --ssh-key")
+	case needsHTTP && (needsKey || c.SSH):
+		return errors.New("fleets, scattered fetches, sandboxes and stock git processes need HTTP")
+	case !slices.Contains([]string{"", fleetStored, fleetMinted}, c.Fleet):
+		return errors.New("a fleet's tokens must be stored or minted")
 	case len(c.URLs) == 0:
 		return errors.New("there is no repository to push to")
 	case c.Duration < time.Second || c.Warmup < 0 || c.Duration%time.Second != 0 || c.Warmup%time.Second != 0:

@@ -21,7 +21,7 @@ func (r *run) followPush(b *branch, pushed *commit) {
 		due := time.Now().Add(rand.N(fetchDelay))
 		r.pending.Go(func() {
 			time.Sleep(time.Until(due))
-			s := r.open(fmt.Sprintf("%s-reader-%d", r.name, rand.N(r.Users)), r.ReadToken, due)
+			s := r.open(r.readerName(rand.N(r.Users)), r.ReadToken, due)
 			defer s.Close()
 			series, scattered := "fetch/branch", rand.Float64() < r.Scatter
 			if scattered {
@@ -32,6 +32,8 @@ func (r *run) followPush(b *branch, pushed *commit) {
 		})
 	}
 }
+
+func (r *run) readerName(i int) string { return fmt.Sprintf("%s-reader-%d", r.name, i) }
 
 // fetchBranch is `git fetch origin NAME` in a clone that has the branch's base and the commit owned.
 // It returns how long checking the pack took, which is no wait of a user's: it may replay the whole branch.

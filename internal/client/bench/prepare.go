@@ -22,6 +22,16 @@ const (
 
 // prepare does all that comes before the clock starts.
 func (r *run) prepare(ctx context.Context) error {
+	if r.Fleet != "" {
+		if err := r.equipFleet(ctx); err != nil {
+			return fmt.Errorf("making the fleet's tokens: %w", err)
+		}
+	}
+	if r.SSH {
+		if err := r.switchToSSH(ctx); err != nil {
+			return fmt.Errorf("switching to SSH: %w", err)
+		}
+	}
 	if err := r.cloneTrunk(); err != nil {
 		return fmt.Errorf("cloning trunk: %w", err)
 	}
@@ -82,7 +92,10 @@ func (r *run) cloneTrunk() error {
 func (r *run) pushUntimed(pack *synth.Pack, updates ...protocol.Update) error {
 	s := r.open(r.name, r.Token, untimed())
 	defer s.Close()
-	_, err := s.Push(pack.Seal(), updates...)
+	_, _, err := s.Advertisement()
+	if err == nil {
+		_, err = s.Push(pack.Seal(), updates...)
+	}
 	return err
 }
 

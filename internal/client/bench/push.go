@@ -72,18 +72,22 @@ func (r *run) nextKind(u *user) string {
 	return pushDelete
 }
 
-// startTask fetches trunk and starts a branch there. Half the users nest their branches in a folder
-// of their own, and half share one flat folder.
+// branchPrefix begins the names of a user's branches. Half the users have a folder of their own, and half share one.
+func branchPrefix(user string) string {
+	if user[len(user)-1]%2 == 0 {
+		return "codex/" + user + "-"
+	}
+	return "agents/" + user + "/"
+}
+
+// startTask fetches trunk and starts a branch there.
 func (r *run) startTask(u *user, due time.Time) (node string, err error) {
 	r.catchUp(u)
 	if node, err = r.fetchTrunk(u, due); err != nil {
 		return node, err
 	}
 	u.tasks++
-	b := &branch{name: fmt.Sprintf("agents/%s/task-%d", u.name, u.tasks), base: u.synced}
-	if u.name[len(u.name)-1]%2 == 0 {
-		b.name = fmt.Sprintf("codex/%s-%d-task", u.name, u.tasks)
-	}
+	b := &branch{name: fmt.Sprint(branchPrefix(u.name), "task-", u.tasks), base: u.synced}
 	b.start, err = r.trunk.checkout(b.base)
 	b.work, u.branch = b.start, b
 	return node, err

@@ -1,4 +1,4 @@
-// Package bench is a load generator for any Git server that speaks smart HTTP.
+// Package bench is a load generator for any Git server that speaks smart HTTP or SSH.
 //
 // It is an open loop: pushes fall due at random whatever the server does, each is timed from when it
 // was due, and an error counts as a miss. It sends what stock Git would send, given what the server
@@ -27,6 +27,7 @@ type run struct {
 	corpus *synth.Corpus
 	trunk  *mirror
 	tips   sync.Map // the trunk position under each live branch's tip, by id
+	tokens sync.Map // of those users who have their own, by name
 
 	users, landers *crowd
 	gits           *gitFolder
@@ -105,6 +106,7 @@ func (r *run) startLoad(ctx context.Context) {
 	r.arrivals(ctx, r.Pulls*(1-r.Simulate), func(due time.Time) { r.inSandbox(ctx, "sparse pull", due, r.pullSparse) })
 	r.arrivals(ctx, r.Starts*r.Simulate, r.simulateStart)
 	r.arrivals(ctx, r.Pulls*r.Simulate, r.simulatePull)
+	r.arrivals(ctx, r.ReleaseRate/60, r.release)
 	r.arrivals(ctx, r.TrunkRate/60, r.pushToTrunk)
 	r.arrivals(ctx, r.QueueRate/60, r.pushToQueue)
 	for range r.Clients {
@@ -149,9 +151,12 @@ func (r *run) loop(ctx context.Context, period time.Duration, operation func(due
 	})
 }
 
-// open starts one Git command, which fell due at the given time.
+// open starts one Git command, which fell due at the given time. The token is for a user who has none.
 func (r *run) open(user, token string, due time.Time) *remote.Session {
-	return remote.Open(r.URLs, rand.N(len(r.URLs)), remote.Caller{User: user, Token: token}, due.Add(r.Timeout))
+	if own, has := r.tokens.Load(user); has {
+		token = own.(string)
+	}
+	return remote.Open(r.URLs, rand.N(len(r.URLs)), remote.Caller{User: user, Token: token, Key: r.Key}, due.Add(r.Timeout))
 }
 
 func newChange(addOnly bool) synth.Change {

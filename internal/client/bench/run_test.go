@@ -81,6 +81,26 @@ func TestStockGitAcceptsEverythingAndIsFoundHonest(t *testing.T) {
 	mustGit(t, repo, "fsck", "--full", "--strict")
 }
 
+func TestNothingIsAskedForThatTheServerHasNotOffered(t *testing.T) {
+	withheld := regexp.MustCompile(`report-status-v2|unborn|side-band-64k|object-format|agent=`)
+	c, _ := serveStock(t, func(stock http.Handler, w http.ResponseWriter, r *http.Request, body []byte) {
+		if commands, _, _ := bytes.Cut(body, []byte("PACK")); withheld.Match(commands) {
+			t.Errorf("it asked for %s", withheld.Find(commands))
+		}
+		recorded := httptest.NewRecorder()
+		stock.ServeHTTP(recorded, r)
+		answer := recorded.Body.Bytes()
+		if r.Method == http.MethodGet {
+			answer = withheld.ReplaceAllFunc(answer, bytes.ToUpper)
+		}
+		w.WriteHeader(recorded.Code)
+		w.Write(answer)
+	})
+	if result := mustRun(t, c); len(result.Errors) > 0 || result.Series["fetch/branch"] == nil {
+		t.Errorf("the run went badly:\n%v", result)
+	}
+}
+
 func TestSandboxesStartAndPull(t *testing.T) {
 	c, _ := serveStock(t, honestly)
 	c.Rate, c.Starts, c.Pulls, c.Simulate = 0, 10, 10, 0.5

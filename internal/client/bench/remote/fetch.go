@@ -17,8 +17,6 @@ const uploadPack = "git-upload-pack"
 // MaxHaves is how many commits Git offers in its first round, which is nearly always enough.
 const MaxHaves = 16
 
-var fetchCapabilities = protocol.Capabilities{"agent=" + agent, "object-format=sha1"}
-
 // Fetch is `git fetch origin Branch`, by a client that owns Haves.
 type Fetch struct {
 	Branch string // without refs/heads/
@@ -41,31 +39,51 @@ type Fetched struct {
 	ListingBytes int
 }
 
+func (s *Session) beginFetch() error {
+	server, _, err := s.advertisement(uploadPack)
+	if err == nil && server.Version != 2 {
+		return errors.New("the server does not offer version 2 of Git's protocol")
+	}
+	return err
+}
+
+// supports reports whether the server has offered a feature of a command.
+func (s *Session) supports(command, feature string) bool {
+	features, _ := s.offered.Value(command)
+	return slices.Contains(strings.Fields(features), feature)
+}
+
+func (s *Session) fetchCapabilities() protocol.Capabilities {
+	return s.ifOffered("agent="+agent, "object-format=sha1")
+}
+
+func (s *Session) listRefs(prefixes ...string) ([]byte, error) {
+	request := protocol.LsRefsRequest{Symrefs: true, Peel: true, Unborn: s.supports("ls-refs", "unborn"), Prefixes: prefixes}
+	return s.request(uploadPack, encode(func(w *protocol.Writer) { request.Write(w, s.fetchCapabilities()) }))
+}
+
 // Fetch lists the branch over protocol version 2, and gets it unless it is up to date.
 func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 	s.scattered = f.Scattered
-	reply, err := s.request(uploadPack)
-	if err != nil {
-		return got, err
-	}
-	server, err := protocol.ReadAdvertisement(reader(reply))
-	if err != nil {
+	if err := s.beginFetch(); err != nil {
 		return got, err
 	}
 	if got, err = s.list(f); err != nil || got.Tip.IsZero() || slices.Contains(f.Haves, got.Tip) {
 		return got, err
 	}
 	request := protocol.FetchRequest{
-		Wants: []object.ID{got.Tip}, Haves: f.Haves, Done: len(f.Haves) == 0, Capabilities: fetchCapabilities,
-		ThinPack: true, OfsDelta: true, NoProgress: true, IncludeTag: !f.NoTags, Filter: f.Filter, Shallows: f.Shallows,
+		Wants: []object.ID{got.Tip}, Haves: f.Haves, Done: len(f.Haves) == 0, Capabilities: s.fetchCapabilities(),
+		ThinPack: true, OfsDelta: true, NoProgress: true, IncludeTag: !f.NoTags,
 	}
-	features, _ := server.Capabilities.Value("fetch")
-	if strings.Contains(features, "shallow") {
-		request.Depth = f.Depth
+	if s.supports("fetch", "shallow") {
+		request.Depth, request.Shallows = f.Depth, f.Shallows
+	}
+	if s.supports("fetch", "filter") {
+		request.Filter = f.Filter
 	}
 	round := func() error {
 		message := encode(request.Write)
-		if strings.Contains(features, "ref-in-want") {
+		if s.supports("fetch", "ref-in-want") {
 			message = wantByName(message, request.Wants[0], "refs/heads/"+f.Branch)
 		}
 		return s.negotiate(message, &got)
@@ -82,11 +100,11 @@ func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 
 // FetchLazily gets objects by id, as Git does in a shallow, blobless clone that finds it lacks them.
 func (s *Session) FetchLazily(ids []object.ID, shallow object.ID) (pack []byte, _ error) {
-	if _, err := s.request(uploadPack); err != nil {
+	if err := s.beginFetch(); err != nil {
 		return nil, err
 	}
 	request := protocol.FetchRequest{
-		Wants: ids, Shallows: []object.ID{shallow}, Filter: "blob:none", Done: true, Capabilities: fetchCapabilities,
+		Wants: ids, Shallows: []object.ID{shallow}, Filter: "blob:none", Done: true, Capabilities: s.fetchCapabilities(),
 		ThinPack: true, OfsDelta: true, NoProgress: true,
 	}
 	var got Fetched
@@ -97,13 +115,10 @@ func (s *Session) FetchLazily(ids []object.ID, shallow object.ID) (pack []byte, 
 // Poll asks for what a plain `git fetch` does on a branch with an upstream, and counts the refs listed.
 // It does not parse them, which would cost the generator more than they cost the server.
 func (s *Session) Poll(upstream string) (refs int, err error) {
-	if _, err := s.request(uploadPack); err != nil {
+	if err := s.beginFetch(); err != nil {
 		return 0, err
 	}
-	request := protocol.LsRefsRequest{
-		Symrefs: true, Peel: true, Unborn: true, Prefixes: []string{"refs/heads/", upstream, "refs/tags/"},
-	}
-	reply, err := s.request(uploadPack, encode(func(w *protocol.Writer) { request.Write(w, fetchCapabilities) }))
+	reply, err := s.listRefs("refs/heads/", upstream, "refs/tags/")
 	if err == nil && (!bytes.HasSuffix(reply, []byte("\n0000")) || !bytes.Contains(reply, []byte(" "+upstream+"\n"))) {
 		err = fmt.Errorf("the listing is cut short, or lacks %s: it ends %q", upstream, reply[max(0, len(reply)-200):])
 	}
@@ -113,17 +128,17 @@ func (s *Session) Poll(upstream string) (refs int, err error) {
 // list asks for every ref that the branch's name could mean, as Git does.
 func (s *Session) list(f Fetch) (got Fetched, err error) {
 	name := f.Branch
-	request := protocol.LsRefsRequest{Symrefs: true, Peel: true, Unborn: true, Prefixes: []string{
+	prefixes := []string{
 		name, "refs/" + name, "refs/tags/" + name, "refs/heads/" + name,
 		"refs/remotes/" + name, "refs/remotes/" + name + "/HEAD",
-	}}
+	}
 	if f.Clone {
-		request.Prefixes = []string{"HEAD", "refs/heads/"}
+		prefixes = []string{"HEAD", "refs/heads/"}
 	}
 	if !f.NoTags {
-		request.Prefixes = append(request.Prefixes, "refs/tags/")
+		prefixes = append(prefixes, "refs/tags/")
 	}
-	reply, err := s.request(uploadPack, encode(func(w *protocol.Writer) { request.Write(w, fetchCapabilities) }))
+	reply, err := s.listRefs(prefixes...)
 	if err != nil {
 		return got, err
 	}

@@ -17,21 +17,22 @@ var ErrRefused = errors.New("refused")
 
 // Advertisement begins a push. It also returns the advertisement's size before any compression.
 func (s *Session) Advertisement() (advertisement *protocol.Advertisement, size int, err error) {
-	reply, err := s.request(receivePack)
-	if err != nil {
-		return nil, 0, err
-	}
-	advertisement, err = protocol.ReadAdvertisement(reader(reply))
-	return advertisement, len(reply), err
+	return s.advertisement(receivePack)
 }
 
-// Push sends updates with their pack, and returns their results if every one succeeded.
+// Push sends updates with their pack, and returns their results if every one succeeded. If it does not follow an
+// Advertisement, the server must offer all that stock Git does.
 func (s *Session) Push(pack []byte, updates ...protocol.Update) ([]protocol.Result, error) {
-	request := protocol.PushRequest{Updates: updates, Capabilities: protocol.Capabilities{
-		"report-status-v2", "side-band-64k", "quiet", "object-format=sha1", "agent=" + agent,
-	}}
+	asked := protocol.Capabilities{"report-status-v2", "side-band-64k", "quiet", "object-format=sha1", "agent=" + agent}
+	if s.offered != nil {
+		if !s.offered.Has(asked[0]) {
+			asked[0] = "report-status"
+		}
+		asked = s.ifOffered(asked...)
+	}
+	request := protocol.PushRequest{Updates: updates, Capabilities: asked}
 	commands := encode(request.Write)
-	if len(commands)+len(pack) > postBufferBytes {
+	if len(commands)+len(pack) > postBufferBytes && s.command == nil {
 		if _, err := s.request(receivePack, []byte("0000")); err != nil {
 			return nil, err
 		}
@@ -40,7 +41,11 @@ func (s *Session) Push(pack []byte, updates ...protocol.Update) ([]protocol.Resu
 	if err != nil {
 		return nil, err
 	}
-	answer, err := protocol.ReadReport(protocol.NewReader(protocol.NewSidebandReader(reader(reply), io.Discard)))
+	packets := reader(reply)
+	if asked.Framing() != protocol.NoSideband {
+		packets = protocol.NewReader(protocol.NewSidebandReader(packets, io.Discard))
+	}
+	answer, err := protocol.ReadReport(packets)
 	if err != nil {
 		return nil, err
 	}

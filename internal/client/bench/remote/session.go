@@ -9,15 +9,20 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
+	"golang.org/x/crypto/ssh"
+
+	"coppice.dev/coppice/internal/git/protocol"
 )
 
 const (
@@ -31,7 +36,11 @@ const (
 )
 
 // Caller is whom a session speaks for.
-type Caller struct{ User, Token string }
+type Caller struct {
+	User, Token string
+	// Key takes the place of Token for a URL of SSH.
+	Key ssh.Signer
+}
 
 // Session is the connection of one Git command. What it returns is valid until its next request.
 type Session struct {
@@ -42,12 +51,17 @@ type Session struct {
 	// scattered moves the session to another node before each request that has a body.
 	scattered bool
 
+	// offered is what the server's last advertisement said it can do.
+	offered protocol.Capabilities
+
 	authorization  string // empty until the server has asked
 	conn           net.Conn
 	reader         *bufio.Reader
 	head, body     bytes.Buffer
 	pack, unzipped bytes.Buffer
 	unzip          gzip.Reader
+	// command is the input of the service that runs over SSH.
+	command io.WriteCloser
 }
 
 var sessions = sync.Pool{New: func() any { return &Session{reader: bufio.NewReaderSize(nil, readBufferBytes)} }}
@@ -57,7 +71,7 @@ var sessions = sync.Pool{New: func() any { return &Session{reader: bufio.NewRead
 func Open(urls []*url.URL, first int, caller Caller, deadline time.Time) *Session {
 	s := sessions.Get().(*Session)
 	s.urls, s.at, s.caller, s.deadline = urls, first, caller, deadline
-	s.authorization, s.scattered = "", false
+	s.authorization, s.scattered, s.offered = "", false, nil
 	return s
 }
 
@@ -73,6 +87,7 @@ func (s *Session) Close() {
 }
 
 func (s *Session) hangUp() {
+	s.endCommand()
 	if s.conn != nil {
 		s.conn.Close()
 		s.conn = nil
@@ -91,7 +106,8 @@ func (s *Session) dial() (err error) {
 		if s.conn, err = dialer.Dial("tcp", address); err == nil {
 			err = errors.Join(s.conn.(*net.TCPConn).SetLinger(0), s.conn.SetDeadline(s.deadline))
 			if u.Scheme == "https" {
-				s.conn = tls.Client(s.conn, &tls.Config{ServerName: u.Hostname()})
+				// Like curl, it takes a ticket for resuming the session, and forgets that when the command ends.
+				s.conn = tls.Client(s.conn, &tls.Config{ServerName: u.Hostname(), ClientSessionCache: tls.NewLRUClientSessionCache(1)})
 			}
 			s.reader.Reset(s.conn)
 			return err
@@ -101,8 +117,31 @@ func (s *Session) dial() (err error) {
 	return err
 }
 
+// advertisement begins a command. It also returns the advertisement's size before any compression.
+func (s *Session) advertisement(service string) (advertised *protocol.Advertisement, size int, err error) {
+	reply, err := s.request(service)
+	if err == nil {
+		advertised, err = protocol.ReadAdvertisement(reader(reply))
+	}
+	if err == nil {
+		s.offered = advertised.Capabilities
+	}
+	return advertised, len(reply), err
+}
+
+// ifOffered returns those of some capabilities that the server has.
+func (s *Session) ifOffered(wanted ...string) protocol.Capabilities {
+	return slices.DeleteFunc(wanted, func(capability string) bool {
+		name, _, _ := strings.Cut(capability, "=")
+		return !s.offered.Has(name)
+	})
+}
+
 // request sends a POST with the given body to a service, or with no body gets its advertisement.
 func (s *Session) request(service string, body ...[]byte) ([]byte, error) {
+	if s.urls[s.at].Scheme == "ssh" {
+		return s.converse(service, body)
+	}
 	if others := len(s.urls) - 1; s.scattered && body != nil && others > 0 {
 		s.hangUp()
 		s.at = (s.at + 1 + rand.N(others)) % len(s.urls)
