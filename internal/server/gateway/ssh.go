@@ -21,6 +21,8 @@ import (
 const (
 	maxSessionsPerConnection = 32
 	acceptRetryDelay         = 50 * time.Millisecond
+	// loginTimeout is OpenSSH's, and lets a person check the host key and type a passphrase. The lobby bounds who waits.
+	loginTimeout = 2 * time.Minute
 )
 
 // SSHServer serves Git over SSH to the holders of known keys.
@@ -123,7 +125,7 @@ func (s *SSHServer) serveConnection(seat *lobby.Seat) {
 	ctx, hangUp := context.WithCancel(s.open)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	_ = raw.SetDeadline(time.Now().Add(headerTimeout)) // It fails only if the handshake will.
+	_ = raw.SetDeadline(time.Now().Add(loginTimeout)) // It fails only if the handshake will.
 	backlog := &backlog{Conn: raw, shares: &s.unread}
 	conn, channels, requests, err := ssh.NewServerConn(backlog, s.configure(ctx))
 	if err != nil {

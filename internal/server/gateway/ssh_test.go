@@ -6,6 +6,8 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/crypto/ssh"
 
@@ -107,5 +109,27 @@ func TestABusySSHConnectionIsChargedOnlyForWhatItsSessionsMayKeep(t *testing.T) 
 	b.begin() // Anything that comes from now on may be for this one.
 	if commands := relay(dataBytes); commands > mostBytes/dataBytes {
 		t.Errorf("a session could keep what came during %d commands", commands)
+	}
+}
+
+func TestAPersonHasTimeToCheckTheHostKey(t *testing.T) {
+	for pause, wantAsked := range map[time.Duration]bool{100 * time.Second: true, 3 * time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			server := New(Config{Catalog: catalog.NewMemory(cluster.State{})}).NewSSHServer()
+			client, near := net.Pipe()
+			far, served := net.Pipe()
+			for from, to := range map[net.Conn]net.Conn{near: far, far: near} { // Both ends speak first.
+				go func() { io.Copy(to, from); to.Close() }()
+			}
+			go server.serveConnection(clients.Enter(served))
+			asked := false
+			ssh.NewClientConn(client, "", &ssh.ClientConfig{
+				HostKeyCallback: func(string, net.Addr, ssh.PublicKey) error { time.Sleep(pause); return nil },
+				Auth:            []ssh.AuthMethod{ssh.PublicKeysCallback(func() ([]ssh.Signer, error) { asked = true; return nil, nil })},
+			})
+			if asked != wantAsked {
+				t.Errorf("after %v, asked for a key: %v", pause, asked)
+			}
+		})
 	}
 }
