@@ -50,9 +50,13 @@ func violated(t *testing.T, model string, defines ...string) bool {
 
 func TestTheFenceHoldsAndNeedsEachOfItsParts(t *testing.T) {
 	for model, safeguards := range map[string][]string{
-		"reclaim.pml": {"PACK_WATERMARK", "LINE_WATERMARK", "HIDING", "LEASE_CHECK", "SPARING_LEASED", "BIRTH_CHECK"},
-		"cut.pml":     {"LINE_WATERMARK", "HIDING", "LENGTH_CHECK", "VERSION_CHECK", "TRIM_CHECK"},
-		"names.pml":   {"NAME_WATERMARK", "UNMARKING"},
+		"reclaim.pml": {
+			"PACK_WATERMARK", "LINE_WATERMARK", "HIDING", "LEASE_CHECK", "SPARING_LEASED", "BIRTH_CHECK",
+			"RUN_CHECK", "SPARING_EXTENTS", "LEASED_EXTENTS", "SPARING_UNREADABLE",
+		},
+		"shed.pml":  {"TICKET", "REVOKING", "TICKET_FIRST", "CONFIRMING"},
+		"cut.pml":   {"LINE_WATERMARK", "HIDING", "LENGTH_CHECK", "VERSION_CHECK", "TRIM_CHECK"},
+		"names.pml": {"NAME_WATERMARK", "UNMARKING"},
 	} {
 		t.Run(model, func(t *testing.T) {
 			t.Parallel()

@@ -5,6 +5,9 @@
  * The second is created on top of that line, and deleted. Meanwhile workers expire pins, delete
  * orphans and retire the shared line. Here it goes whole; cut.pml has the case where a part is kept.
  *
+ * FIRST is an extent, which a compaction may share with the pack that it replaces. PUSHED is a whole pack, and also stands
+ * for the later extents of a pending pack, which its lease does not list.
+ *
  * Each d_step is one transaction or one read of one slot. Spin tries every interleaving of them, so
  * any process may be paused for ever between any two steps, which is also what a crash is. There is
  * no clock and no grace period: watermarks may rise, and pins expire, at any moment.
@@ -24,6 +27,7 @@
 #define COMPACTED 2
 #define TOPIC  3
 #define BIT(p) (1 << (p))
+#define EXTENTS BIT(FIRST)
 #define SLOT_OF(p) ((p) == TOPIC -> BORROWER : OWNER)
 
 /* A line is in its ref's record, then in a FormerLine pin, and then nowhere. */
@@ -118,13 +122,23 @@ proctype push() {
 
 /* A compaction, which follows the line into its pin. */
 proctype compact() {
-	byte inputs;
+	byte inputs, shared;
 	d_step { slot[OWNER].packs != 0 -> inputs = slot[OWNER].packs; write(COMPACTED) }
+	if
+	:: shared = inputs & EXTENTS
+	:: skip
+	fi;
 	d_step {
+#ifdef WITHOUT_RUN_CHECK
+		PACK_ADMITTED(COMPACTED) ->
+#else
+		/* No watermark covers a shared extent. It is safe because the line has named it all along. */
 		(slot[OWNER].packs & inputs) == inputs && PACK_ADMITTED(COMPACTED) ->
-		publish(COMPACTED, false, (slot[OWNER].packs & ~inputs));
+#endif
+		publish(COMPACTED, false, (slot[OWNER].packs & ~inputs | shared));
 		slot[OWNER].replaced = inputs;
-		inputs = 0
+		inputs = 0;
+		shared = 0
 	}
 }
 
@@ -166,8 +180,15 @@ proctype fence() {
 	od
 }
 
+/* Whoever removes a record deletes its whole packs, and leaves its extents to a scan. */
+#ifdef WITHOUT_SPARING_EXTENTS
+#define RELEASED(packs) (packs)
+#else
+#define RELEASED(packs) (packs & ~EXTENTS)
+#endif
+
 inline remove(s) {
-	doomed = doomed | slot[s].packs;
+	doomed = doomed | RELEASED(slot[s].packs);
 	slot[s].packs = 0;
 	slot[s].kind = absent;
 	slot[s].retiring = false
@@ -176,7 +197,7 @@ inline remove(s) {
 /* The maintenance owner expires pins. */
 proctype expire_pins() {
 	do
-	:: d_step { slot[OWNER].replaced -> doomed = doomed | slot[OWNER].replaced; slot[OWNER].replaced = 0 }
+	:: d_step { slot[OWNER].replaced -> doomed = doomed | RELEASED(slot[OWNER].replaced); slot[OWNER].replaced = 0 }
 	:: d_step {
 		slot[OWNER].leased ->
 #ifdef WITHOUT_SPARING_LEASED
@@ -195,12 +216,24 @@ proctype expire_pins() {
 	od
 }
 
-#define ORPHAN(p) (begun[p] != 0 && begun[p] < slot[SLOT_OF(p)].packWatermark && \
-	!((NAMED(SLOT_OF(p)) | slot[SLOT_OF(p)].leased | doomed) & BIT(p)))
+#ifdef WITHOUT_LEASED_EXTENTS
+#define LEASED(s) 0
+#else
+#define LEASED(s) slot[s].leased
+#endif
+
+#define UNNAMED(p, named) (begun[p] != 0 && begun[p] < slot[SLOT_OF(p)].packWatermark && \
+	!((named | LEASED(SLOT_OF(p)) | doomed) & BIT(p)))
+#define ORPHAN(p) UNNAMED(p, NAMED(SLOT_OF(p)))
 
 /* The deletion of orphans, which sees a slot's records and its watermark at one moment. */
 proctype orphans() {
 	do
+	:: d_step { ORPHAN(FIRST) -> doomed = doomed | BIT(FIRST) }
+#ifdef WITHOUT_SPARING_UNREADABLE
+	/* A scan that cannot read the line's list of extents goes by the other records. */
+	:: d_step { UNNAMED(FIRST, slot[OWNER].replaced) -> doomed = doomed | BIT(FIRST) }
+#endif
 	:: d_step { ORPHAN(PUSHED) -> doomed = doomed | BIT(PUSHED) }
 	:: d_step { ORPHAN(COMPACTED) -> doomed = doomed | BIT(COMPACTED) }
 	:: d_step { ORPHAN(TOPIC) -> doomed = doomed | BIT(TOPIC) }
