@@ -123,8 +123,16 @@ func (w *Worker) largeTask(r *refdb.Record) rewriteTask {
 		}
 		return task
 	}
-	return rewriteTask{run: w.compactable(r.Line).LargeCompaction(), to: w.archive()}
+	l := w.compactable(r.Line)
+	run := l.LargeCompaction()
+	if i := slices.IndexFunc(l.Packs, oversized); run == nil && i >= 0 {
+		run = l.Packs[i : i+1]
+	}
+	return rewriteTask{run: run, to: w.archive()}
 }
+
+// oversized reports whether a pack is from before there were extents, and takes more of each of its nodes than one would.
+func oversized(k line.Pack) bool { return len(k.Nodes) > 0 && k.Size > packstore.MaxExtentBytes }
 
 // An upload takes about as long however small it is, so a great many small lines may be waiting for theirs. The few
 // lines that hold most of the bytes have a queue of their own, for which bulkTask takes them from coldTask.

@@ -10,6 +10,7 @@
 //	expiring refs    each shard's owner   deletes refs that have outlived their time to live     expiry.go
 //	shard scan       each shard's owner   deletes orphans; finds work for compaction and repair  owner.go
 //	repair           each shard's owner   copies packs; strikes slots off the redundancy check   repairer.go
+//	mover            each shard's owner   moves large packs and extents to emptier disks         mover.go
 //	bucket           each shard's owner   expiring pins and the shard scan, for the bucket       bucket.go
 //	fence            the cluster's owner  advances the epoch, and raises watermarks behind it    fence.go
 //	retirement       the cluster's owner  reclaims unused shared lines and directory markers     retire.go
@@ -22,7 +23,8 @@
 // pack is deleted only on evidence that stays true for ever (I5):
 //
 //   - this worker removed the pin that named it (pins.go), or cut it off a line (cut.go), or
-//   - one shard scan saw that its epoch was below its slot's watermark and that nothing named it (orphans.go).
+//   - one shard scan saw that its epoch was below its slot's watermark and that nothing named it (orphans.go). Packs may
+//     share an extent, so that goes in no other way.
 //
 // Clocks say when to look, and never what is safe.
 package maintain

@@ -84,7 +84,7 @@ func needs(r *refdb.Record, id cluster.NodeID, leftBefore cluster.Epoch) bool {
 	if r.Kind == refdb.WriteLease {
 		return r.Packs[0].Name.Epoch < leftBefore
 	}
-	return r.Line != nil && slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool {
+	return r.Line != nil && slices.ContainsFunc(r.Line.Parts(), func(k line.Pack) bool {
 		return slices.Contains(k.Nodes, id)
 	})
 }

@@ -30,6 +30,8 @@ type inventory struct {
 	withBucket bool
 	// unlisted holds the packs that records name and that no store listed, such as those being written.
 	unlisted map[packstore.Name]bool
+	// leased holds the families of the packs that have leases, which do not list their extents.
+	leased map[packstore.Name]bool
 
 	mu     sync.Mutex
 	packs  map[packstore.Name]*stock
@@ -52,6 +54,7 @@ func (w *Worker) takeInventory(
 	inv := &inventory{
 		slots: map[cluster.Slot]bool{}, heard: map[cluster.NodeID]bool{},
 		epoch: w.Refs.Epoch(), packs: map[packstore.Name]*stock{}, unlisted: map[packstore.Name]bool{},
+		leased: map[packstore.Name]bool{},
 	}
 	for _, id := range ids {
 		inv.heard[id] = true

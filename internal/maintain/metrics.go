@@ -37,7 +37,7 @@ var (
 	found = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "coppice_maintenance_found",
 		Help: "What the last scan of a shard found: pins, pins_due, log_tails, packs, " +
-			"packs_short of copies, packs_lost, lines_untidy, bucket_pins_due.",
+			"packs_short of copies, packs_lost, lines_untidy, bucket_pins_due, bytes_to_move.",
 	}, []string{"shard", "what"})
 	namedBytes = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "coppice_maintenance_named_bytes",

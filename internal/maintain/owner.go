@@ -3,11 +3,13 @@ package maintain
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/refdb"
 )
 
 // shardOwner is the state of one shard's maintenance owner.
@@ -23,6 +25,8 @@ type shardOwner struct {
 	expiredBy time.Duration
 	round     round
 	workerSet cluster.Memo[workerSet]
+	// movables is what the last scan left for the mover.
+	movables atomic.Pointer[movables]
 }
 
 func newShardOwner(w *Worker, shard cluster.ShardID) *shardOwner {
@@ -47,8 +51,12 @@ func (s *shardOwner) scanShard(ctx context.Context, repairs *repairer) (time.Dur
 	var sum totals
 	var failure error
 	ids, holders := s.round.next(state), map[cluster.NodeID]bool{}
+	var large movables
 	for slots := s.slots(state); len(slots) > 0; {
-		scan, err := s.scanSlots(ctx, ids, slots, s.examineLine)
+		scan, err := s.scanSlots(ctx, ids, slots, func(scan *shardScan, r *refdb.Record) {
+			s.examineLine(scan, r)
+			large.add(scan, r)
+		})
 		if err != nil {
 			return pace.rest(sum.scanned, s.shards()), err
 		}
@@ -62,6 +70,7 @@ func (s *shardOwner) scanShard(ctx context.Context, repairs *repairer) (time.Dur
 	}
 	first := s.round.holders == nil
 	s.round.holders = holders
+	s.movables.Store(&large)
 	s.publish(sum)
 	if first { // It has only now learned whom to ask.
 		return pace.tick(), failure

@@ -161,7 +161,9 @@ func (w *Worker) release(ctx context.Context, removed []*refdb.Record) error {
 			continue // its pack may have been published
 		}
 		for _, at := range r.Locations() {
-			packs, bytes = append(packs, at), bytes+at.Size
+			if at.Extents == nil { // Another pack may share those, so they are left to a scan (I5).
+				packs, bytes = append(packs, at), bytes+at.Size
+			}
 		}
 	}
 	reclaimedBytes.WithLabelValues("pin").Add(float64(bytes))

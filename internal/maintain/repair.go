@@ -19,7 +19,7 @@ import (
 const (
 	// A pack is large from largeRepairBytes. The rest say how many are repaired at a time, in one shard.
 	largeRepairBytes                          = 256 << 10
-	largeRepairLines                          = 8
+	largeRepairLines, largeRepairPacksPerLine = 8, 8
 	smallRepairLines, smallRepairPacksPerLine = 256, 4
 )
 
@@ -108,7 +108,7 @@ func (r *repairer) repairAll(ctx context.Context, fixes []repair) int {
 	}
 	var pools sync.WaitGroup
 	pools.Go(func() { pool(small, smallRepairLines, smallRepairPacksPerLine) })
-	pools.Go(func() { pool(large, largeRepairLines, 1) })
+	pools.Go(func() { pool(large, largeRepairLines, largeRepairPacksPerLine) })
 	pools.Wait()
 	return int(repaired.Load())
 }
@@ -117,13 +117,17 @@ func (r *repairer) repairAll(ctx context.Context, fixes []repair) int {
 // in each repair. However many the packs, it swaps the record at most twice: once to list the new nodes, and
 // once to drop the departing ones.
 //
-// It deletes nothing: a copy that a record has stopped listing may be listed again by the time a paused
-// worker's deletion arrives, so it stays until the pack itself goes.
+// It deletes nothing. A copy that a record has stopped listing stays until the pack goes, or the mover has it shed.
 func (w *Worker) repairLine(ctx context.Context, fixes []*repair, width int) {
 	inParallel(ctx, width, fixes, func(fix *repair) {
 		w.copyToLacking(ctx, fix)
 		w.copyToSpares(ctx, fix)
 	})
+	w.relist(ctx, fixes, width)
+}
+
+// relist has the packs of one line list the nodes that were added, and then drop those that are departing.
+func (w *Worker) relist(ctx context.Context, fixes []*repair, width int) {
 	w.relocate(ctx, fixes, func(fix *repair) []cluster.NodeID {
 		if len(fix.added) == 0 {
 			return fix.pack.Nodes
@@ -229,7 +233,7 @@ func (w *Worker) explain(ctx context.Context, fix *repair) error {
 	defer cancel()
 	r, err := w.ObjectDB.RefDB.Line(ctx, fix.line.repo, fix.line.Name)
 	same := func(k line.Pack) bool { return k.Name == fix.pack.Name }
-	if errors.Is(err, refdb.ErrNoLine) || err == nil && !slices.ContainsFunc(r.Line.Packs, same) {
+	if errors.Is(err, refdb.ErrNoLine) || err == nil && !slices.ContainsFunc(r.Line.Parts(), same) {
 		return refdb.ErrOutdated
 	}
 	return fmt.Errorf("pack %s of %s: %w", fix.pack.Name, fix.line.Ref, fix.failure)

@@ -7,6 +7,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -110,13 +111,16 @@ func (scan *shardScan) examine(e refstore.Entry) *refdb.Record {
 	for _, at := range r.Locations() {
 		scan.packs++
 		scan.bytes[r.Kind] += at.Size
-		if stock := scan.inventory.packs[at.Name]; stock != nil {
-			stock.named = true
-		} else if scan.inventory.withBucket {
-			scan.inventory.unlisted[at.Name] = true
+		for part := range at.Parts {
+			if stock := scan.inventory.packs[part.Name]; stock != nil {
+				stock.named = true
+			} else if scan.inventory.withBucket {
+				scan.inventory.unlisted[part.Name] = true
+			}
 		}
 	}
 	if r.Kind == refdb.WriteLease {
+		scan.inventory.leased[r.Packs[0].Name.Family()] = true
 		scan.weigh(r.Packs[0].Name, nil)
 	}
 	return r
@@ -136,20 +140,27 @@ func (s *shardOwner) examineLine(scan *shardScan, r *refdb.Record) {
 	}
 }
 
-// checkLost counts a line's lost packs, and suspects those of which no pack node has a sound copy.
+// checkLost counts a line's lost packs, and suspects those with a part of which no pack node has a sound copy.
 func (scan *shardScan) checkLost(l *line.Line) {
 	for _, k := range l.Packs {
 		if k.Lost {
 			scan.lostPacks++
 		}
-		stock := scan.inventory.packs[k.Name]
-		unheard := slices.ContainsFunc(k.Nodes, func(id cluster.NodeID) bool {
-			return scan.mayAnswer(id) && !scan.inventory.heard[id]
-		})
-		found := stock != nil && len(stock.sound) > 0
-		missing := !found && !unheard && k.Name.Epoch < scan.inventory.epoch
+		found, missing := true, false
+		for part := range k.Parts {
+			if stock := scan.inventory.packs[part.Name]; stock == nil || len(stock.sound) == 0 {
+				found, missing = false, missing || scan.shouldHaveSeen(part)
+			}
+		}
 		if !k.InBucket() && (k.Lost && found || !k.Lost && missing) {
 			scan.suspects.add(linePack{l.Name, k})
 		}
 	}
+}
+
+// shouldHaveSeen reports whether a part is older than the inventory, and all its nodes that may answer did.
+func (scan *shardScan) shouldHaveSeen(part packstore.Location) bool {
+	return part.Name.Epoch < scan.inventory.epoch && !slices.ContainsFunc(part.Nodes, func(id cluster.NodeID) bool {
+		return scan.mayAnswer(id) && !scan.inventory.heard[id]
+	})
 }

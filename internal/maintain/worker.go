@@ -22,6 +22,8 @@ type Disks interface {
 	DeleteOn(ctx context.Context, id cluster.NodeID, names ...packstore.Name) error
 	CopyTo(ctx context.Context, id cluster.NodeID, at packstore.Location) error
 	Spares(holders []cluster.NodeID) []cluster.NodeID
+	Usage(ctx context.Context, ids []cluster.NodeID) map[cluster.NodeID]cluster.DiskUsage
+	Shed(ctx context.Context, id cluster.NodeID, at packstore.Location) error
 }
 
 // Bucket is where aged packs go. *s3.Bucket is one.
@@ -58,8 +60,8 @@ type Worker struct {
 	Config
 	// Lines wait in a queue for each kind of rewrite, so that slow ones never hold up quick ones.
 	small, large, cold, bulk *rewriteQueue
-	// repairers is the set of those at work here.
-	repairers sync.Map
+	// repairers and movers are the sets of those at work here.
+	repairers, movers sync.Map
 	// readingBack holds the packs that are being read back.
 	readingBack keylock.Locks[packstore.Name]
 	// lost holds, for each shard whose maintenance this worker owns, how many packs are lost.

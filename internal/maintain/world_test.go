@@ -159,7 +159,9 @@ func (w *world) expectClean() {
 	for _, r := range records {
 		kept := r.Exists() || r.Key.Kind == refstore.KindSeal || r.Kind == refdb.DirMarker && u.include(r) ||
 			r.Kind == refdb.FormerLine && r.Line.Len() > 0 && u.lines[r.Key.Repo].borrowed[r.Line.ID] == r.Line.Len()
-		needed += len(r.Locations())
+		for _, at := range r.Locations() {
+			needed += len(slices.Collect(at.Parts))
+		}
 		if !kept {
 			w.t.Fatalf("a %s record of %s was not reclaimed", r.Kind, r.Ref())
 		}

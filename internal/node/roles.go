@@ -87,7 +87,7 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 		}
 	}
 	if worker := n.worker.Load(); worker != nil {
-		report.LostPacks = worker.LostPacks()
+		report.LostPacks, report.BytesToMove = worker.LostPacks(), worker.BytesToMove()
 	}
 	report.Failing = background.Failing()
 	return report

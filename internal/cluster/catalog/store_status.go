@@ -16,6 +16,8 @@ type StoreReport struct {
 	BucketProblem string `json:",omitempty"`
 	// LostPacks counts those of the shards that the node looks after.
 	LostPacks int `json:",omitempty"`
+	// BytesToMove is what those shards would move to even out the disks.
+	BytesToMove int64 `json:",omitempty"`
 	// Failing is the background work that keeps failing there.
 	Failing []background.Failure `json:",omitempty"`
 }
@@ -36,6 +38,7 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 			continue
 		}
 		s.LostPacks += pong.Store.LostPacks
+		s.BytesToMove += pong.Store.BytesToMove
 		s.Nodes[i].Failing = pong.Store.Failing
 		if problem := pong.Store.BucketProblem; problem != "" {
 			problems[nodes[i].Name], troubled = problem, append(troubled, nodes[i].Name)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -47,7 +48,17 @@ func (k *check) checkCopies(ctx context.Context, l *line.Line, p *verification) 
 // checkPack checks each copy of a pack, and leaves a small one at hand for its verification.
 func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) error {
 	ref, at := name.Ref, pack.Location
-	sound, faults := k.verify(ctx, at)
+	state := k.catalog.State()
+	// A pack is as well kept as the worst of its extents.
+	sound, zones := math.MaxInt, math.MaxInt
+	var faults []string
+	for part := range at.Parts {
+		copies, wrong := k.verify(ctx, part)
+		if copies < sound {
+			sound, faults = copies, wrong
+		}
+		zones = min(zones, state.Zones(part.Nodes))
+	}
 	// With no sound copy it is in the bucket, or the good blocks of damaged ones may still add up to a whole.
 	var outcome error
 	if sound == 0 || at.Size <= maxFreshPackBytes {
@@ -67,8 +78,7 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 	}
 	k.tally.packs.Add(1)
 	k.tally.bytes.Add(at.Size)
-	state := k.catalog.State()
-	zones, minZones := state.Zones(at.Nodes), k.minZones.Of(state, (*cluster.State).MinZones)
+	minZones := k.minZones.Of(state, (*cluster.State).MinZones)
 	if at.InBucket() || sound >= state.Replicas && zones >= minZones {
 		return nil
 	}

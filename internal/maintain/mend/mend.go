@@ -251,7 +251,7 @@ func (m *Mender) fill(ctx context.Context, g *gap, roots []*root) (*refdb.Record
 	if err := g.store.RecallUnsigned(ctx, g.record.Key.Repo, unsigned); err != nil {
 		return nil, err
 	}
-	pending := m.store.RefDB.NewPendingPack(ctx, m.store.Packs, g.record.Key.Repo, g.line.Ref)
+	pending := m.store.RefDB.NewPendingPack(ctx, m.store.Packs, g.record.Key.Repo, g.line.Ref).Spread(line.Size(g.line.Packs))
 	defer pending.Close()
 	if err := g.write(ctx, pending, roots, m.scratchDir); err != nil {
 		return nil, err

@@ -135,7 +135,7 @@ var errSpoilt = errors.New("a slice does not match its checksum")
 
 func (s *Service) writePack(ctx context.Context, repo *cluster.Repo, item Item, slice Slice, data io.Reader) error {
 	name, sum := item.Ref.Line.Name(), NewSum()
-	pending := s.Store.RefDB.NewPendingPack(ctx, s.Store.Packs, repo.ID, name.Ref)
+	pending := s.Store.RefDB.NewPendingPack(ctx, s.Store.Packs, repo.ID, name.Ref).Spread(slice.Size * slicesPerLine)
 	defer pending.Close()
 	if _, err := io.CopyN(io.MultiWriter(pending, sum), data, slice.Size); err != nil {
 		return err

@@ -59,27 +59,73 @@ func Decode(r *wire.Reader, repo cluster.RepoID, slot cluster.Slot, ref string) 
 	return l
 }
 
-// EncodeLocation writes where a pack is, less its repository and slot.
+// EncodeLocation writes where a pack is, less its repository and slot. A negative size says that extents follow, and not nodes.
 func EncodeLocation(w *wire.Writer, at packstore.Location) {
-	w.Uint(uint64(at.Name.Epoch))
-	w.Fixed(at.Name.Nonce[:])
-	w.Int(at.Size)
-	w.Len(len(at.Nodes))
-	for _, n := range at.Nodes {
-		w.Uint(uint64(n))
+	encodeName(w, at.Name)
+	if at.Extents == nil {
+		w.Int(at.Size)
+		encodeNodes(w, at.Nodes)
+		return
+	}
+	w.Int(-at.Size)
+	w.Len(len(at.Extents))
+	previous := at.Name
+	for _, x := range at.Extents {
+		follows := x.Name == previous.Next()
+		w.Bool(follows)
+		if !follows {
+			encodeName(w, x.Name)
+		}
+		w.Uint(uint64(x.Size))
+		encodeNodes(w, x.Nodes)
+		previous = x.Name
 	}
 }
 
 // DecodeLocation is the inverse of EncodeLocation.
 func DecodeLocation(r *wire.Reader, repo cluster.RepoID, slot cluster.Slot) packstore.Location {
-	at := packstore.Location{Name: packstore.Name{Repo: repo, Slot: slot, Epoch: cluster.Epoch(r.Uint())}}
-	r.Fixed(at.Name.Nonce[:])
-	at.Size = r.Int()
-	if n := r.Len(); n > 0 {
-		at.Nodes = make([]cluster.NodeID, n)
+	at := packstore.Location{Name: decodeName(r, repo, slot), Size: r.Int()}
+	if at.Size >= 0 {
+		at.Nodes = decodeNodes(r)
+		return at
 	}
-	for i := range at.Nodes {
-		at.Nodes[i] = cluster.NodeID(r.Uint())
+	at.Size, at.Extents = -at.Size, make([]packstore.Location, r.Len())
+	name := at.Name
+	for i := range at.Extents {
+		if follows := r.Bool(); follows {
+			name = name.Next()
+		} else {
+			name = decodeName(r, repo, slot)
+		}
+		at.Extents[i] = packstore.Location{Name: name, Size: int64(r.Uint()), Nodes: decodeNodes(r)}
 	}
 	return at
+}
+
+func encodeName(w *wire.Writer, name packstore.Name) {
+	w.Uint(uint64(name.Epoch))
+	w.Fixed(name.Nonce[:])
+}
+
+func decodeName(r *wire.Reader, repo cluster.RepoID, slot cluster.Slot) packstore.Name {
+	name := packstore.Name{Repo: repo, Slot: slot, Epoch: cluster.Epoch(r.Uint())}
+	r.Fixed(name.Nonce[:])
+	return name
+}
+
+func encodeNodes(w *wire.Writer, nodes []cluster.NodeID) {
+	w.Len(len(nodes))
+	for _, n := range nodes {
+		w.Uint(uint64(n))
+	}
+}
+
+func decodeNodes(r *wire.Reader) (nodes []cluster.NodeID) {
+	if n := r.Len(); n > 0 {
+		nodes = make([]cluster.NodeID, n)
+	}
+	for i := range nodes {
+		nodes[i] = cluster.NodeID(r.Uint())
+	}
+	return nodes
 }

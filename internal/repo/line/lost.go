@@ -32,13 +32,13 @@ func (l *Line) FirstLost() []Pack {
 	return l.Packs[first:end]
 }
 
-// Awaited returns the packs that should have their copies. It leaves out a lost pack that is hidden, and all that follow,
+// Awaited returns the parts that should have their copies. It leaves out a lost pack that is hidden, and all that follow,
 // since nothing can come to rest on those.
 func (l *Line) Awaited() []Pack {
 	if i := slices.IndexFunc(l.Packs, func(k Pack) bool { return k.Lost && k.After >= l.Visible() }); i >= 0 {
-		return l.Packs[:i]
+		return partsOf(l.Packs[:i])
 	}
-	return l.Packs
+	return l.Parts()
 }
 
 // Newest returns the line with only the packs after the last that is lost, or in the bucket if that is to be

@@ -30,7 +30,10 @@ const (
 func (s *Store) Rewrite(
 	ctx context.Context, rewrite refdb.Rewrite, to packstore.Store, write func(io.Writer) error,
 ) (*refdb.Record, error) {
-	pending := s.RefDB.NewPendingPack(ctx, to, rewrite.Run[0].Name.Repo, rewrite.Line.Ref)
+	pending, err := s.newSuccessor(ctx, rewrite, to)
+	if err != nil {
+		return nil, err
+	}
 	defer pending.Close()
 	if err := write(pending); err != nil {
 		return nil, err
@@ -44,12 +47,29 @@ func (s *Store) Rewrite(
 		return nil, err
 	}
 	// The new pack has the mark of a lost run. If that stays on now, a scan tries again.
+	if at.Extents != nil {
+		return r, nil // Those that it shares have not been read.
+	}
 	if i := slices.IndexFunc(r.Line.Packs, func(k line.Pack) bool { return k.Name == at.Name && k.Lost }); i >= 0 {
 		if unmarked, err := s.unmark(ctx, rewrite.Line, r.Line.Packs[i]); err == nil {
 			return unmarked, nil
 		}
 	}
 	return r, nil
+}
+
+// newSuccessor returns an empty pack to take the place of a run.
+func (s *Store) newSuccessor(ctx context.Context, rewrite refdb.Rewrite, to packstore.Store) (*refdb.PendingPack, error) {
+	repo := rewrite.Run[0].Name.Repo
+	pending := s.RefDB.NewPendingPack(ctx, to, repo, rewrite.Line.Ref)
+	if to != s.Packs || line.Size(rewrite.Run) < packstore.MinExtentBytes/2 {
+		return pending, nil
+	}
+	r, err := s.RefDB.Line(ctx, repo, rewrite.Line)
+	if err != nil {
+		return nil, err
+	}
+	return pending.Spread(line.Size(r.Line.Packs), rewrite.Run...), nil
 }
 
 // Publish is the last step of Rewrite, for a pack that is committed.

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -13,9 +14,10 @@ import (
 )
 
 // Merge writes one pack that holds the positions of several consecutive ones. Entries are copied
-// and indexes merged as they stream, so its memory does not depend on their sizes.
+// and indexes merged as they stream, so its memory does not depend on their sizes. If out is a packstore.Splicer,
+// extents that hold only entries are shared, and are neither read nor written.
 func Merge(ctx context.Context, out io.Writer, packs []*Reader) error {
-	m := merger{out: bufio.NewWriterSize(out, packstore.BlockBytes), packs: packs}
+	m := merger{to: out, out: bufio.NewWriterSize(out, packstore.BlockBytes), packs: packs}
 	total := &m.total
 	total.after = packs[0].after
 	for _, r := range packs {
@@ -31,9 +33,17 @@ func Merge(ctx context.Context, out io.Writer, packs []*Reader) error {
 		total.positions += r.positions
 		total.rootIDs += r.rootIDs
 	}
-	for _, section := range []func(context.Context, *Reader, footer) error{
-		m.blobs, m.structure, m.blobRows, m.structureRows, m.positions, m.notes,
-	} {
+	for _, section := range []func(context.Context, *Reader) error{m.blobs, m.structure} {
+		for _, r := range packs {
+			if err := section(ctx, r); err != nil {
+				return err
+			}
+		}
+		if err := m.endSection(); err != nil {
+			return err
+		}
+	}
+	for _, section := range []func(context.Context, *Reader, footer) error{m.blobRows, m.structureRows, m.positions, m.notes} {
 		for i, r := range packs {
 			if err := section(ctx, r, m.before[i]); err != nil {
 				return err
@@ -58,6 +68,8 @@ func Merge(ctx context.Context, out io.Writer, packs []*Reader) error {
 }
 
 type merger struct {
+	// out is a buffer in front of to.
+	to    io.Writer
 	out   *bufio.Writer
 	packs []*Reader
 	// before holds, for each pack, the sizes of the sections of all those before it.
@@ -68,12 +80,37 @@ type merger struct {
 // put leaves any error for Flush to report.
 func (m *merger) put(b []byte) { _, _ = m.out.Write(b) }
 
-func (m *merger) blobs(ctx context.Context, r *Reader, _ footer) error {
-	return r.Copy(ctx, m.out, 0, r.blobBytes)
+func (m *merger) blobs(ctx context.Context, r *Reader) error {
+	return m.entries(ctx, r, 0, r.blobBytes)
 }
 
-func (m *merger) structure(ctx context.Context, r *Reader, _ footer) error {
-	return r.Copy(ctx, m.out, r.blobBytes, r.dataBytes)
+func (m *merger) structure(ctx context.Context, r *Reader) error {
+	return m.entries(ctx, r, r.blobBytes, r.dataBytes)
+}
+
+// entries adds a range of a pack. It shares only extents that lie wholly within, so no byte from outside is kept.
+func (m *merger) entries(ctx context.Context, r *Reader, from, to int64) error {
+	splicer, splices := m.to.(packstore.Splicer)
+	var start, end int64
+	for _, x := range r.at.Extents {
+		start, end = end, end+x.Size
+		within := from <= start && end <= to
+		if !within || !splices || !splicer.MayShare(x) {
+			continue
+		}
+		if err := cmp.Or(r.Copy(ctx, m.out, from, start), m.out.Flush()); err != nil {
+			return err
+		}
+		splicer.Share(x)
+		from = end
+	}
+	return r.Copy(ctx, m.out, from, to)
+}
+
+func (m *merger) endSection() error {
+	err := m.out.Flush()
+	packstore.EndSection(m.to)
+	return err
 }
 
 func (m *merger) blobRows(ctx context.Context, r *Reader, before footer) error {

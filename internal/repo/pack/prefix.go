@@ -19,7 +19,7 @@ func (r *Reader) WritePrefix(ctx context.Context, out io.Writer, last line.Posit
 	if err != nil {
 		return err
 	}
-	m := merger{out: bufio.NewWriterSize(out, packstore.BlockBytes), total: footer{
+	m := merger{to: out, out: bufio.NewWriterSize(out, packstore.BlockBytes), total: footer{
 		dataBytes: x.Bytes(), blobBytes: x.Blobs.End, noteBytes: end.noteBytes,
 		entries: x.Count(), blobs: x.Blobs.Count, positions: uint32(last - r.after), after: r.after,
 	}}
@@ -37,8 +37,10 @@ func (r *Reader) WritePrefix(ctx context.Context, out io.Writer, last line.Posit
 		return number - r.blobs + end.blobs, number-r.blobs < end.structure
 	}
 	for _, section := range []func() error{
-		func() error { return r.Copy(ctx, m.out, 0, x.Blobs.End) },
-		func() error { return r.Copy(ctx, m.out, x.Structure.Offset, x.Structure.End) },
+		func() error { return m.entries(ctx, r, 0, x.Blobs.End) },
+		m.endSection,
+		func() error { return m.entries(ctx, r, x.Structure.Offset, x.Structure.End) },
+		m.endSection,
 		func() error { return m.rows(ctx, r, 0, end.blobs, 0) },
 		func() error { return m.rows(ctx, r, r.blobs, r.blobs+end.structure, x.Blobs.End-r.blobBytes) },
 		func() error { return m.positionRows(ctx, r, m.total.positions, positionRow{}) },

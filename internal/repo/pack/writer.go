@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/space"
 	"coppice.dev/coppice/internal/support/wire"
 )
@@ -106,6 +107,7 @@ func (w *Writer) Close() error {
 		if err := held.moveTo(w.out); err != nil {
 			return err
 		}
+		packstore.EndSection(w.out)
 	}
 	for i := range w.structureIndex.ids {
 		w.structureIndex.ids[i].target += w.blobs

@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/panics"
@@ -34,6 +35,12 @@ type PendingPack struct {
 	held   []byte
 	writer packstore.Writer
 
+	// spread, lineBytes and replaced are set by Spread. splicer is writer, if that makes extents.
+	spread    bool
+	lineBytes int64
+	replaced  []line.Pack
+	splicer   packstore.Splicer
+
 	at        packstore.Location
 	shortfall packstore.Shortfall
 	// bucket is the address that the cluster's bucket had when the pack was begun.
@@ -53,13 +60,44 @@ func (db *DB) NewPendingPack(ctx context.Context, packs packstore.Store, repo cl
 	p.begin = func() {
 		name := packstore.NewName(repo, refKey(repo, ref).Slot(), db.epoch())
 		p.at.Name, p.bucket = name, db.catalog.State().Bucket
-		p.writer = packs.Create(ctx, name)
+		if p.spread {
+			extents := packstore.NewExtentWriter(ctx, packs, name, p.lineBytes)
+			p.writer, p.splicer = extents, extents
+		} else {
+			p.writer = packs.Create(ctx, name)
+		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.renewal = panics.AfterFunc(RenewEvery, func() { db.renew(ctx, p, name, pinKey(repo, ref, name.Nonce)) })
 	}
 	return p
 }
+
+// Spread has the pack stored as extents, should it turn out large for a line of lineBytes. It may share those of the
+// packs that it is to replace. Call it before the first write, unless the pack goes to the bucket.
+func (p *PendingPack) Spread(lineBytes int64, replaced ...line.Pack) *PendingPack {
+	p.spread, p.lineBytes, p.replaced = true, lineBytes, replaced
+	return p
+}
+
+// EndSection implements packstore.Splicer.
+func (p *PendingPack) EndSection() {
+	small := p.writer == nil && int64(len(p.held)) < packstore.MinExtentBytes/2
+	if !small && p.splices() {
+		p.splicer.EndSection()
+	}
+}
+
+// MayShare implements packstore.Splicer.
+func (p *PendingPack) MayShare(extent packstore.Location) bool {
+	_, replaces := (&line.Line{Packs: p.replaced}).Part(extent.Name)
+	return replaces && p.splices() && p.splicer.MayShare(extent)
+}
+
+// Share implements packstore.Splicer.
+func (p *PendingPack) Share(extent packstore.Location) { p.splicer.Share(extent) }
+
+func (p *PendingPack) splices() bool { return p.spread && p.open() == nil }
 
 // Write implements io.Writer.
 func (p *PendingPack) Write(data []byte) (int, error) {

@@ -41,6 +41,7 @@ func (db *DB) Rewrite(ctx context.Context, rewrite Rewrite, pending *PendingPack
 			return nil, ErrOutdated
 		}
 		replaced := r.Line.Packs[r.Line.PackAt(run[0].Last):][:len(run)]
+		next.Packs[next.PackAt(run[0].Last)].Extents = whereNow(pending.at.Extents, r.Line)
 		marked := slices.ContainsFunc(replaced, func(k line.Pack) bool { return k.Lost })
 		next.Packs[next.PackAt(run[0].Last)].Lost = marked && rewrite.Mending == nil
 		if rewrite.TrimAfter != 0 {
@@ -73,6 +74,18 @@ func (db *DB) Rewrite(ctx context.Context, rewrite Rewrite, pending *PendingPack
 	})
 }
 
+// whereNow returns some extents, with those that a line has too on the nodes that it lists. They may have been moved
+// since they were shared. They cannot have been deleted, as the line still has the packs that they came from (I5).
+func whereNow(extents []packstore.Location, l *line.Line) []packstore.Location {
+	extents = slices.Clone(extents)
+	for i, x := range extents {
+		if now, shared := l.Part(x.Name); shared {
+			extents[i] = now
+		}
+	}
+	return extents
+}
+
 // guardBucket makes a transaction fail if its pack went to a bucket that the cluster has since moved from. A location
 // does not say which bucket it means. A move raises the policy watermark, which stops a writer that has not heard.
 func (db *DB) guardBucket(txn *refstore.Txn, pending *PendingPack) error {
@@ -96,7 +109,7 @@ func replacedPin(repo cluster.RepoID, ref string, packs []line.Pack) *Record {
 	return pin
 }
 
-// Relocation gives a pack of a line other nodes.
+// Relocation gives a part of a line other nodes.
 type Relocation struct {
 	// Pack is as the line had it. If it has since left the line or been moved, the Relocation is void.
 	Pack line.Pack
@@ -104,11 +117,9 @@ type Relocation struct {
 }
 
 // Done reports whether a line has the pack on its new nodes.
-func (rel Relocation) Done(l *line.Line) bool { return packOn(l, rel.Pack.Name, rel.To) >= 0 }
-
-// packOn returns where a line has a pack, if that lists just these nodes, and otherwise -1.
-func packOn(l *line.Line, name packstore.Name, nodes []cluster.NodeID) int {
-	return slices.IndexFunc(l.Packs, func(k line.Pack) bool { return k.Name == name && slices.Equal(k.Nodes, nodes) })
+func (rel Relocation) Done(l *line.Line) bool {
+	now, named := l.Part(rel.Pack.Name)
+	return named && slices.Equal(now.Nodes, rel.To)
 }
 
 // Relocate records, in one swap, where the copies of some packs of a line now are. The record that it returns
@@ -116,11 +127,8 @@ func packOn(l *line.Line, name packstore.Name, nodes []cluster.NodeID) int {
 func (db *DB) Relocate(ctx context.Context, name line.Name, relocations ...Relocation) (*Record, error) {
 	return db.amendLine(ctx, relocations[0].Pack.Name.Repo, name, nil, func(r *Record) (txn *refstore.Txn, _ error) {
 		for _, rel := range relocations {
-			if i := packOn(r.Line, rel.Pack.Name, rel.Pack.Nodes); i >= 0 {
-				r.Line = new(*r.Line)
-				r.Line.Packs = slices.Clone(r.Line.Packs)
-				r.Line.Packs[i].Nodes = rel.To
-				txn = &refstore.Txn{}
+			if next, ok := r.Line.Relocate(rel.Pack.Location, rel.To); ok {
+				r.Line, txn = next, &refstore.Txn{}
 			}
 		}
 		return txn, nil
@@ -150,7 +158,7 @@ func (db *DB) MarkFound(ctx context.Context, checked *Record, k line.Pack) (*Rec
 }
 
 func setLost(r *Record, k line.Pack, lost bool, relies refstore.Fence) (*refstore.Txn, error) {
-	i := packOn(r.Line, k.Name, k.Nodes)
+	i := slices.IndexFunc(r.Line.Packs, func(now line.Pack) bool { return now.Equal(k.Location) })
 	switch {
 	case i < 0:
 		return nil, ErrOutdated

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -85,6 +86,7 @@ func (s signer) link(b grant) string {
 	w.Uint(uint64(b.last))
 	w.Len(len(b.packs))
 	for _, at := range b.packs {
+		at.Extents = at.Extents[:0] // They would make it too long, so findExtents fills them in.
 		line.EncodeLocation(&w, at)
 	}
 	return DownloadPath + linkEncoding.EncodeToString(append(s.sign(w), w...)) + ".pack"
@@ -112,6 +114,32 @@ func (s signer) check(path string) (b grant, ok bool) {
 		b.packs = append(b.packs, line.DecodeLocation(in, repo, slot))
 	}
 	return b, in.Done() == nil && !clock.Now().After(b.expires)
+}
+
+// findExtents fills in what a link leaves out. A pack only ever goes from its line to a pin, so they are read in that order.
+func (f *Fetcher) findExtents(ctx context.Context, b bulk) error {
+	lacks := func(at packstore.Location) bool { return at.Extents != nil && len(at.Extents) == 0 }
+	completeWith := func(named []packstore.Location) bool {
+		for _, at := range named {
+			if i := slices.IndexFunc(b.packs, func(linked packstore.Location) bool { return linked.Name == at.Name }); i >= 0 {
+				b.packs[i] = at
+			}
+		}
+		return !slices.ContainsFunc(b.packs, lacks)
+	}
+	if completeWith(nil) {
+		return nil
+	}
+	repo := b.packs[0].Name.Repo
+	if r, err := f.store.RefDB.Line(ctx, repo, b.line); err != nil || completeWith(r.Locations()) {
+		return err
+	}
+	for pin, err := range f.store.RefDB.Pins(ctx, repo, b.line.Ref) {
+		if err != nil || completeWith(pin.Locations()) {
+			return err
+		}
+	}
+	return packstore.ErrGone
 }
 
 // mayBeCopiedFor returns for how long a CDN or a mirror may give out a bulk without asking again, so that none does so
@@ -160,6 +188,9 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 	restart := stopDeadline(control)
 	err = narrow.inTurn(r.Context(), func() (err error) {
 		if maxAge, err = f.mayBeCopiedFor(r.Context(), b.bulk); err == nil {
+			err = f.findExtents(r.Context(), b.bulk)
+		}
+		if err == nil {
 			content, err = b.open(r.Context(), f.store.Packs)
 		}
 		return err

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -108,12 +108,8 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 
 	// A node that restarts or leaves waits for every pending pack, and to copy from other lines takes a read for each
 	// object. So the pack is begun as late as it can be.
-	out := pack.NewWriter(lateWriter(func() io.Writer {
-		if b.PendingPack == nil {
-			b.PendingPack = p.store.RefDB.NewPendingPack(ctx, p.store.Packs, p.Repo.ID, u.Ref)
-		}
-		return b.PendingPack
-	}), pl.line.Len(), p.pusher.config.ScratchDir)
+	b.PendingPack = p.store.RefDB.NewPendingPack(ctx, p.store.Packs, p.Repo.ID, u.Ref).Spread(line.Size(pl.line.Packs))
+	out := pack.NewWriter(b.PendingPack, pl.line.Len(), p.pusher.config.ScratchDir)
 	defer out.Discard()
 	if slices.ContainsFunc(pl.roots, func(n *node) bool { return n.on != nil }) {
 		out.HoldBlobs(maxHeldBlobBytes)
@@ -140,11 +136,6 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 	watch.lap(stageStore)
 	return nil
 }
-
-// lateWriter is a writer that need not exist before its first bytes do.
-type lateWriter func() io.Writer
-
-func (open lateWriter) Write(p []byte) (int, error) { return open().Write(p) }
 
 // cacheKept leaves the new objects for the next push to build on.
 func (p *push) cacheKept(b *build) {

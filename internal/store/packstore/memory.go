@@ -69,6 +69,9 @@ func (m *Memory) Create(ctx context.Context, name Name) Writer {
 
 // ReadBlocks implements Store.
 func (m *Memory) ReadBlocks(ctx context.Context, at Location, first int64, count int) ([][]byte, error) {
+	if at.Extents != nil {
+		return ReadExtents(ctx, m, at, first, count)
+	}
 	start, end, err := at.Span(first, count)
 	if err != nil {
 		return nil, err

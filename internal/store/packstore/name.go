@@ -24,6 +24,22 @@ func NewName(repo cluster.RepoID, slot cluster.Slot, epoch cluster.Epoch) Name {
 	return name
 }
 
+// familyBytes is how much of the nonce a pack shares with the extents that were written for it. The rest counts them.
+const familyBytes = 8
+
+// Next returns the following name of the same family.
+func (n Name) Next() Name {
+	count := n.Nonce[familyBytes:]
+	binary.BigEndian.PutUint32(count, binary.BigEndian.Uint32(count)+1)
+	return n
+}
+
+// Family is the same for a name and all that follow it.
+func (n Name) Family() Name {
+	clear(n.Nonce[familyBytes:])
+	return n
+}
+
 func (n Name) String() string { return fmt.Sprintf("%04d-%d-%d-%x", n.Slot, n.Repo, n.Epoch, n.Nonce) }
 
 // NameBytes is the length of a name's Key.

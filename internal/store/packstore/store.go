@@ -59,9 +59,10 @@ var (
 type Location struct {
 	Name Name
 	Size int64
-	// Nodes were each sent a copy, and a write quorum of them confirmed it. No nodes means that
-	// the pack is in the bucket.
+	// Nodes were each sent a copy, and a write quorum of them confirmed it.
 	Nodes []cluster.NodeID
+	// Extents take the place of Nodes if the pack is stored in pieces. With neither, it is in the bucket.
+	Extents []Location `json:",omitempty"`
 }
 
 // Store is somewhere to keep packs.
@@ -73,7 +74,7 @@ type Store interface {
 	// be short. The caller must not change them.
 	ReadBlocks(ctx context.Context, at Location, first int64, count int) ([][]byte, error)
 
-	// Delete removes every copy that it can reach. A pack that is not there is no error.
+	// Delete removes every copy that it can reach, but none of a pack's Extents. A pack that is not there is no error.
 	Delete(ctx context.Context, packs ...Location) error
 }
 

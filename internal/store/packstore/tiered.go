@@ -12,7 +12,12 @@ type Tiered struct {
 }
 
 // InBucket reports whether the pack is in the bucket, rather than on pack nodes.
-func (at Location) InBucket() bool { return len(at.Nodes) == 0 }
+func (at Location) InBucket() bool {
+	if len(at.Extents) > 0 {
+		at = at.Extents[0]
+	}
+	return len(at.Nodes) == 0
+}
 
 // Create implements Store.
 func (t Tiered) Create(ctx context.Context, name Name) Writer {

@@ -38,10 +38,13 @@ func Measure(dir string) (Disk, error) {
 // Reserve is the room that is kept from packs, since ref records need it, and so does deleting.
 func (d Disk) Reserve() int64 { return min(max(d.Bytes/10, minReserveBytes), maxReserveBytes) }
 
+// Room is how much more large writes may take.
+func (d Disk) Room() int64 { return d.FreeBytes - d.Reserve() - marginBytes }
+
 // Check returns ErrFull unless a folder has room for so many bytes of a large write. A disk that cannot be
 // measured passes, and is left to fail the write.
 func Check(dir string, bytes int64) error {
-	if d, err := Measure(dir); err == nil && d.FreeBytes-bytes < d.Reserve()+marginBytes {
+	if d, err := Measure(dir); err == nil && d.Room() < bytes {
 		return ErrFull
 	}
 	return nil

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/maypok86/otter/v2"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -19,7 +21,8 @@ const (
 	// A node that is full is chosen last for a while.
 	fullFor = 2 * time.Second
 	// deleteGrace is how long a deletion waits for a node that falls silent meanwhile.
-	deleteGrace = time.Second
+	deleteGrace   = time.Second
+	maxMovedPacks = 4096
 )
 
 var errLeft = errors.New("has left the cluster")
@@ -35,6 +38,8 @@ type Client struct {
 	layout   atomic.Pointer[layout]
 	loads    sync.Map // cluster.NodeID to *load
 	receipts receipts
+	// moved has the nodes on which packs were found that had left those of their Location.
+	moved *otter.Cache[packstore.Name, []cluster.NodeID]
 
 	puts, smallReads, largeReads rpc.Timing
 }
@@ -55,7 +60,8 @@ func (l *load) full() bool {
 
 // NewClient returns the Client of the node self.
 func NewClient(calls *rpc.Client, catalog cluster.Source, self cluster.NodeID) *Client {
-	return &Client{calls: calls, catalog: catalog, self: self}
+	moved := otter.Must(&otter.Options[packstore.Name, []cluster.NodeID]{MaximumSize: maxMovedPacks})
+	return &Client{calls: calls, catalog: catalog, self: self, moved: moved}
 }
 
 func (c *Client) load(id cluster.NodeID) *load {

@@ -2,7 +2,7 @@
 //
 // A writer sends a pack to as many nodes as the cluster has replicas, and commits it once a majority
 // of them have synced it, in more zones than a minority (I2). It picks the nodes itself and the
-// pack's Location names them, so a failed node costs no election and a new one no rebalancing.
+// pack's Location names them, so a failed node costs no election.
 // Blocks carry the writer's checksums all the way to the reader.
 package nodes
 
@@ -37,6 +37,8 @@ const (
 const (
 	methodCopy   rpc.Method = "packs.copy"   // copyRequest
 	methodVerify rpc.Method = "packs.verify" // packstore.Location
+	methodShed   rpc.Method = "packs.shed"   // shedRequest; a ticket
+	methodUsage  rpc.Method = "packs.usage"  // nothing; cluster.DiskUsage
 )
 
 type copyRequest struct {
@@ -50,6 +52,7 @@ func init() {
 	rpc.RegisterError("packs.damaged", packstore.ErrDamaged)
 	rpc.RegisterError("packs.unavailable", packstore.ErrUnavailable)
 	rpc.RegisterError("packs.full", packstore.ErrFull)
+	rpc.RegisterError("packs.wanted", ErrWanted)
 }
 
 // Copy is one node's copy of a pack.

@@ -17,6 +17,9 @@ const bulkBlocks = 8
 
 // ReadBlocks implements packstore.Store.
 func (c *Client) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if at.Extents != nil {
+		return packstore.ReadExtents(ctx, c, at, first, count)
+	}
 	if _, _, err := at.Span(first, count); err != nil {
 		return nil, err
 	}
@@ -35,8 +38,8 @@ func (c *Client) ReadBlocks(ctx context.Context, at packstore.Location, first in
 	return blocks, nil
 }
 
-// readChunk returns checked blocks, with and without their checksums, from the first copy that has them.
-func (c *Client) readChunk(
+// readListed returns checked blocks, with and without their checksums, from the first copy that has them.
+func (c *Client) readListed(
 	ctx context.Context, timing *rpc.Timing, at packstore.Location, first int64, count int,
 ) (checksummed []byte, blocks [][]byte, _ error) {
 	sources, req := c.sources(at), request{name: at.Name, size: at.Size, first: first, count: uint64(count)}.encode()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
@@ -31,11 +32,13 @@ type server struct {
 	copyReads *rpc.Timing
 	// copying is locked for each pack that is being copied here. A replica rebuild and repair ask for the same ones.
 	copying *keylock.Locks[packstore.Name]
+	// tickets has, by name, those of the copies that may be shed.
+	tickets *sync.Map
 }
 
 // Serve answers calls about the packs on disk. It fetches copies from other nodes through peers.
 func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
-	s := server{disk, peers, &rpc.Timing{Patience: streamHedgeAfter}, &keylock.Locks[packstore.Name]{}}
+	s := server{disk, peers, &rpc.Timing{Patience: streamHedgeAfter}, &keylock.Locks[packstore.Name]{}, &sync.Map{}}
 	peers.own = s
 	calls.Handle(methodPut, decoded(s.put))
 	calls.Handle(methodAppend, decoded(s.append))
@@ -57,6 +60,8 @@ func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
 		}
 		return struct{}{}, err
 	})
+	rpc.HandleJSON(calls, methodShed, s.shed)
+	rpc.HandleJSON(calls, methodUsage, func(context.Context, struct{}) (cluster.DiskUsage, error) { return disk.Usage() })
 	rpc.HandleJSON(calls, methodVerify, func(ctx context.Context, at packstore.Location) (struct{}, error) {
 		return struct{}{}, s.verify(ctx, at)
 	})
@@ -195,6 +200,7 @@ func (s server) copy(ctx context.Context, at packstore.Location, read chunkReade
 		}
 	}
 	defer s.copying.Unlock(at.Name)
+	s.tickets.Delete(at.Name)
 	held := s.verify(ctx, at)
 	if held == nil {
 		// The write that put it here may still be waiting for its fsync.

@@ -48,7 +48,7 @@ type feed struct {
 }
 
 func (c *Client) newStream(ctx context.Context, name packstore.Name) *stream {
-	s := &stream{client: c, layout: c.currentLayout(), upload: upload{name: name, id: rand.Uint64()}}
+	s := &stream{client: c, layout: c.forLarge(ctx, c.currentLayout()), upload: upload{name: name, id: rand.Uint64()}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.detach = context.AfterFunc(ctx, s.cancel)
 	for _, node := range c.extend(s.layout, nil, s.layout.state.Replicas) {
@@ -102,13 +102,17 @@ func (s *stream) send(ctx context.Context, chunk []byte) error {
 }
 
 func (s *stream) offer(f *feed, req []byte) {
+	lag := maxLag
+	if s.client.unable(f.node) { // It was chosen for want of another, and must not hold up every extent for so long.
+		lag /= 100
+	}
 	for {
 		select {
 		case f.chunks <- req:
 			return
 		case <-f.done:
 			return
-		case <-time.After(maxLag):
+		case <-time.After(lag):
 		}
 		if others, _ := s.alive(f); s.layout.durable(others) {
 			f.drop()

@@ -1,0 +1,172 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore/nodes"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	// movesAtOnce is how many copies one shard moves at a time. They are few so that pushes come first.
+	movesAtOnce = 2
+	// moverPause is how often an idle mover looks whether there has been a scan or a join.
+	moverPause = 500 * time.Millisecond
+)
+
+// mover evens out the disks with one shard's large parts. A move is a repair in which a healthy node departs, after which
+// that node sheds its copy. It reads no records of its own, and goes by what the last shard scan saw.
+type mover struct {
+	*shardOwner
+	// scanned is where the shard's scans leave what they find.
+	scanned     *atomic.Pointer[movables]
+	bytesToMove atomic.Int64
+}
+
+func newMover(s *shardOwner) *mover {
+	return &mover{shardOwner: newShardOwner(s.Worker, s.shard), scanned: &s.movables}
+}
+
+// movables is what a scan has for the mover. It leaves out any part that needs repair.
+type movables struct {
+	parts findings[linePack]
+	// leftOver has copies that are not needed, as a move leaves if it is cut short, or a node that was given up for dead.
+	leftOver findings[move]
+}
+
+func (found *movables) add(scan *shardScan, r *refdb.Record) {
+	l, replicas := r.Line, scan.state.Replicas
+	for _, k := range l.Parts() {
+		if !nodes.Movable(k.Location) || !lasting(r) {
+			continue
+		}
+		stock := scan.inventory.packs[k.Name]
+		if len(k.Nodes) < replicas || !stock.soundOn(k.Nodes) {
+			continue
+		}
+		for _, id := range slices.Concat(stock.sound, stock.damaged) {
+			if !slices.Contains(k.Nodes[:replicas], id) { // Departing nodes are listed last.
+				found.leftOver.add(move{part: &linePack{l.Name, k}, from: id})
+			}
+		}
+		if len(k.Nodes) == replicas {
+			found.parts.add(linePack{l.Name, k})
+		}
+	}
+}
+
+func (s *stock) soundOn(ids []cluster.NodeID) bool {
+	return s != nil && !slices.ContainsFunc(ids, func(id cluster.NodeID) bool { return !slices.Contains(s.sound, id) })
+}
+
+func (m *mover) run(ctx context.Context) {
+	m.movers.Store(m, nil)
+	defer m.movers.Delete(m)
+	var found *movables
+	var before *cluster.State
+	for wait.For(ctx, moverPause) {
+		latest, state := m.scanned.Load(), m.Catalog.State()
+		changed := before != nil && (state.LastNode != before.LastNode || state.Redundancy.Done() != before.Redundancy.Done())
+		for again := latest != found || changed; again; {
+			found = m.scanned.Load()
+			again = found != nil && m.pass(ctx, found) > 0
+		}
+		before = state
+	}
+}
+
+// pass makes some of the moves that are due, and returns how many. Other shards' movers fill the same disks, so it
+// makes only its share before it looks at them again. It leaves the disks to repair while a redundancy check lasts.
+func (m *mover) pass(ctx context.Context, found *movables) int {
+	state := m.Catalog.State()
+	moves := planMoves(state, m.measure(ctx, state, found.parts.items), found.parts.items)
+	var bytes int64
+	for _, due := range slices.Concat(moves, found.leftOver.items) {
+		bytes += due.part.pack.Size
+	}
+	m.bytesToMove.Store(bytes)
+	m.gauge("bytes_to_move", int(bytes))
+	if !state.Redundancy.Done() {
+		return 0
+	}
+	share := max(movesAtOnce, len(moves)/(2*max(m.shards(), 1)))
+	taken := map[*linePack]bool{}
+	moves = slices.DeleteFunc(moves, func(due move) bool { // Two moves of one part would overtake each other.
+		again := taken[due.part]
+		taken[due.part] = true
+		return again
+	})
+	moves = append(moves[:min(share, len(moves))], found.leftOver.items...)
+	found.leftOver.items = nil
+	return eachAtMost(ctx, movesAtOnce, "move", moves, m.move)
+}
+
+// measure asks the nodes that have some parts, and a few others in turn, unless they are departing.
+func (m *mover) measure(ctx context.Context, state *cluster.State, parts []linePack) map[cluster.NodeID]cluster.DiskUsage {
+	if len(parts) == 0 {
+		return nil
+	}
+	m.round.holders = map[cluster.NodeID]bool{}
+	for _, part := range parts {
+		for _, id := range part.pack.Nodes {
+			m.round.holders[id] = true
+		}
+	}
+	departing := func(id cluster.NodeID) bool { return !state.Nodes[id].Works(cluster.RolePacks) }
+	return m.Disks.Usage(ctx, slices.DeleteFunc(m.round.next(state), departing))
+}
+
+// move makes a move, or with no node to go to finishes one, and notes in its part where that now is.
+func (w *Worker) move(ctx context.Context, m move) error {
+	fix := &repair{line: lineKey{m.part.pack.Name.Repo, m.part.line}, pack: m.part.pack, departing: []cluster.NodeID{m.from}}
+	if err := w.stillAsScanned(ctx, m.part); err != nil {
+		return err
+	}
+	fix.sound = fix.staying()
+	if m.to != 0 {
+		if err := w.Disks.CopyTo(ctx, m.to, fix.pack.Location); err != nil {
+			return err
+		}
+		fix.added = []cluster.NodeID{m.to}
+	}
+	w.relist(ctx, []*repair{fix}, 1)
+	m.part.pack = fix.pack
+	if fix.failure != nil || slices.Contains(fix.pack.Nodes, m.from) {
+		return fix.failure
+	}
+	err := w.Disks.Shed(ctx, m.from, fix.pack.Location)
+	if errors.Is(err, nodes.ErrWanted) {
+		return refdb.ErrOutdated
+	}
+	return err
+}
+
+// stillAsScanned fails if a part has moved or gone, and then keeps it out of plans until the next scan.
+func (w *Worker) stillAsScanned(ctx context.Context, part *linePack) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	r, err := w.ObjectDB.RefDB.Line(ctx, part.pack.Name.Repo, part.line)
+	if err == nil {
+		if now, _ := r.Line.Part(part.pack.Name); !now.Equal(part.pack.Location) {
+			err = refdb.ErrOutdated
+		}
+	}
+	if err != nil {
+		part.pack.Nodes = nil
+	}
+	return err
+}
+
+// BytesToMove is how much this worker's movers would move to even out the disks.
+func (w *Worker) BytesToMove() (bytes int64) {
+	for m := range w.movers.Range {
+		bytes += m.(*mover).bytesToMove.Load()
+	}
+	return bytes
+}

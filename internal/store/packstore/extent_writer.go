@@ -1,0 +1,129 @@
+package packstore
+
+import (
+	"context"
+	"io"
+)
+
+// Splicer is a writer that may store what it is given as extents. A later Write or Commit reports its failures.
+type Splicer interface {
+	// EndSection says that a merge will want what has been written apart from what follows.
+	EndSection()
+	// MayShare reports whether Share may be given an extent of another pack, in place of its bytes.
+	MayShare(extent Location) bool
+	Share(extent Location)
+}
+
+// EndSection tells w that a section has ended, if it cares.
+func EndSection(w io.Writer) {
+	if s, ok := w.(interface{ EndSection() }); ok {
+		s.EndSection()
+	}
+}
+
+// ExtentWriter is a Writer and a Splicer. It stores a pack whole unless that outgrows an extent.
+type ExtentWriter struct {
+	ctx   context.Context
+	store Store
+	// name is that of the open extent, or of the next. The pack takes the one after its last extent's.
+	name Name
+	// lineBytes is the size of the pack's line, and packBytes that of the pack's finished extents.
+	lineBytes, packBytes int64
+	extents              []Location
+	// unclaimed has the extents that were written, until the pack is committed.
+	unclaimed []Location
+
+	open      Writer
+	openBytes int64
+	err       error
+}
+
+// NewExtentWriter begins a pack for a line of about lineBytes. All that it stores is of the family of name.
+func NewExtentWriter(ctx context.Context, store Store, name Name, lineBytes int64) *ExtentWriter {
+	return &ExtentWriter{ctx: ctx, store: store, name: name, lineBytes: lineBytes, open: store.Create(ctx, name)}
+}
+
+func (w *ExtentWriter) extentBytes() int64 {
+	return min(max(max(w.lineBytes, w.packBytes)/extentsPerLine, MinExtentBytes), MaxExtentBytes)
+}
+
+func (w *ExtentWriter) Write(p []byte) (written int, _ error) {
+	for w.err == nil && written < len(p) {
+		room := w.extentBytes() - w.openBytes
+		if room == 0 {
+			w.endExtent()
+			continue
+		}
+		var n int
+		n, w.err = w.open.Write(p[written:][:min(int64(len(p)-written), room)])
+		written, w.openBytes = written+n, w.openBytes+int64(n)
+	}
+	return written, w.err
+}
+
+func (w *ExtentWriter) endExtent() {
+	if w.err != nil || w.openBytes == 0 {
+		return
+	}
+	var extent Location
+	if extent, w.err = w.open.Commit(); w.err == nil {
+		w.add(extent)
+		w.name, w.unclaimed = w.name.Next(), append(w.unclaimed, extent)
+		w.open, w.openBytes = w.store.Create(w.ctx, w.name), 0
+	}
+}
+
+func (w *ExtentWriter) add(extent Location) {
+	w.extents, w.packBytes = append(w.extents, extent), w.packBytes+extent.Size
+}
+
+// EndSection implements Splicer.
+func (w *ExtentWriter) EndSection() {
+	if w.extents != nil || w.openBytes >= w.extentBytes()/2 {
+		w.endExtent()
+	}
+}
+
+// MayShare implements Splicer.
+func (w *ExtentWriter) MayShare(extent Location) bool {
+	return extent.Size >= w.extentBytes()/crumbsPerExtent
+}
+
+// Share implements Splicer.
+func (w *ExtentWriter) Share(extent Location) {
+	w.endExtent()
+	w.add(extent)
+}
+
+// Commit implements Writer.
+func (w *ExtentWriter) Commit() (Location, error) {
+	if w.whole() {
+		return w.open.Commit()
+	}
+	w.endExtent()
+	if w.err != nil {
+		return Location{}, w.err
+	}
+	w.unclaimed = nil
+	return Location{Name: w.name, Size: w.packBytes, Extents: w.extents}, nil
+}
+
+// CommitEarly is for the function of that name.
+func (w *ExtentWriter) CommitEarly() (Location, Shortfall, error) {
+	if w.whole() {
+		return CommitEarly(w.open)
+	}
+	at, err := w.Commit()
+	return at, nil, err
+}
+
+func (w *ExtentWriter) whole() bool { return w.extents == nil && w.err == nil }
+
+// Abort implements Writer. No one else has heard of the extents that it wrote, so it deletes them.
+func (w *ExtentWriter) Abort() {
+	w.open.Abort()
+	if len(w.unclaimed) > 0 {
+		_ = w.store.Delete(context.WithoutCancel(w.ctx), w.unclaimed...) // Any that stay are orphans.
+		w.unclaimed, w.err = nil, context.Canceled
+	}
+}

@@ -1,0 +1,93 @@
+package packstore
+
+// A large pack on the nodes is stored as extents: consecutive pieces, each of which has a name, checksums and nodes of its
+// own. So no disk needs room for the whole, and a merge can name its inputs' extents where it would have copied them:
+//
+//	inputs   [ blobs ][ blobs ][ structure ][ index ]     [ blobs ][ structure ][ index ]
+//	             a        b          c          d             e          f          g
+//	merged       a  b  e  c  f  h                         only the index, h, is written
+//
+// Two packs may therefore name one extent. Store.Delete leaves extents alone, and a scan deletes those that no
+// record names (I5).
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// These bound the size at which an extent ends.
+var (
+	MinExtentBytes = limit.Of[int64](4<<20, 4<<10)
+	MaxExtentBytes = limit.Of[int64](1<<30, 4<<20)
+)
+
+const (
+	// An extent ends at one part in extentsPerLine of its line so far. So a short line is still fine enough to spread
+	// evenly, and the record of a long one lists only some hundreds.
+	extentsPerLine = 32
+	// A merge copies an extent that is under one part in crumbsPerExtent of that, to join it with its neighbours.
+	crumbsPerExtent = 8
+)
+
+// Parts yields what is stored of a pack: its extents, or else itself.
+func (at Location) Parts(yield func(Location) bool) {
+	if at.Extents == nil {
+		yield(at)
+	}
+	for _, x := range at.Extents {
+		if !yield(x) {
+			return
+		}
+	}
+}
+
+// Holders returns the nodes that have any part of a pack.
+func (at Location) Holders() []cluster.NodeID {
+	holders := []cluster.NodeID{}
+	for part := range at.Parts {
+		for _, id := range part.Nodes {
+			if !slices.Contains(holders, id) {
+				holders = append(holders, id)
+			}
+		}
+	}
+	return holders
+}
+
+// Equal reports whether two locations have the same pack in the same places.
+func (at Location) Equal(other Location) bool {
+	return at.Name == other.Name && slices.Equal(at.Nodes, other.Nodes) && slices.EqualFunc(at.Extents, other.Extents, Location.Equal)
+}
+
+// ReadExtents is how a Store reads the blocks of a pack that has extents. Those begin at any byte, so their own blocks
+// need not line up with the pack's.
+func ReadExtents(ctx context.Context, store Store, at Location, first int64, count int) ([][]byte, error) {
+	start, end, err := at.Span(first, count)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, 0, end-start)
+	for _, x := range at.Extents {
+		from, to := max(start, 0), min(end, x.Size)
+		start, end = start-x.Size, end-x.Size
+		if from >= to {
+			continue
+		}
+		blocks, err := store.ReadBlocks(ctx, x, from/BlockBytes, int((to-1)/BlockBytes-from/BlockBytes+1))
+		if failure, is := errors.AsType[*NoCopyError](err); is {
+			return nil, &NoCopyError{Name: at.Name, Cause: failure.Cause}
+		} else if err != nil {
+			return nil, err
+		}
+		for _, block := range blocks {
+			block = block[from%BlockBytes:]
+			block = block[:min(int64(len(block)), to-from)]
+			data, from = append(data, block...), from+int64(len(block))
+		}
+	}
+	return Split(data), nil
+}

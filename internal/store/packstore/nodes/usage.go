@@ -1,0 +1,81 @@
+package nodes
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
+)
+
+const (
+	// A large pack goes to the emptiest of sampledPerReplica nodes for each replica. The sample bounds the calls, and
+	// keeps the writers of a large cluster from all choosing the same nodes. They wait sampleTimeout for it.
+	sampledPerReplica = 5
+	sampleTimeout     = 100 * time.Millisecond
+	// askedAtOnce bounds the calls of one askEach.
+	askedAtOnce = 64
+)
+
+// Usage returns how full some nodes are. It leaves out those that do not answer.
+func (c *Client) Usage(ctx context.Context, ids []cluster.NodeID) map[cluster.NodeID]cluster.DiskUsage {
+	return askEach(ctx, c, ids, func(ctx context.Context, n cluster.Node) (cluster.DiskUsage, error) {
+		return rpc.CallJSON[cluster.DiskUsage](ctx, c.calls, n.Addr, methodUsage, struct{}{})
+	})
+}
+
+// askEach returns the answers of those of some nodes that give one.
+func askEach[T any](
+	ctx context.Context, c *Client, ids []cluster.NodeID, ask func(context.Context, cluster.Node) (T, error),
+) map[cluster.NodeID]T {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(askedAtOnce)
+	answers := map[cluster.NodeID]T{}
+	for _, id := range ids {
+		n, err := c.node(id)
+		if err != nil || !c.calls.Alive(n.Addr) {
+			continue
+		}
+		calls.Go(func() error {
+			if answer, err := ask(ctx, n); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[id] = answer
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // None fails.
+	return answers
+}
+
+// forLarge puts the emptiest nodes first. Zones still come before that, as next sees to.
+func (c *Client) forLarge(ctx context.Context, l *layout) *layout {
+	all := l.state.PackNodes()
+	if len(all) <= l.state.Replicas {
+		return l
+	}
+	ctx, cancel := context.WithTimeout(ctx, sampleTimeout+c.smallReads.HedgeAfter())
+	defer cancel()
+	sample := cluster.Rendezvous(all, rand.Uint64(), sampledPerReplica*l.state.Replicas)
+	usage := c.Usage(ctx, ids(slices.DeleteFunc(slices.Clone(sample), func(n cluster.Node) bool { return !c.willing(n) })))
+	sample = slices.DeleteFunc(sample, func(n cluster.Node) bool { _, answered := usage[n.ID]; return !answered })
+	slices.SortFunc(sample, func(a, b cluster.Node) int { return cmp.Compare(usage[a.ID].Fill(), usage[b.ID].Fill()) })
+	large := *l
+	large.self, large.near, large.far = nil, nil, sample
+	for _, n := range slices.Concat(l.near, l.far) {
+		if _, answered := usage[n.ID]; !answered {
+			large.far = append(large.far, n)
+		}
+	}
+	return &large
+}
