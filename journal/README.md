@@ -20,6 +20,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [pushed-pack-memory](pushed-pack-memory.md): Checking any pack in bounded memory.
 - [inflate](inflate.md): Why Coppice has an inflater of its own.
 - [uploads](uploads.md): How a stale clone uploads only its change.
+- [import](import.md): Importing millions of branches.
 
 ## The merge queue
 

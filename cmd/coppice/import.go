@@ -71,7 +71,11 @@ func runImport(cmd *cobra.Command, name, path string) (imported, error) {
 	}
 	url := strings.TrimSuffix(client.URL, "/") + "/" + repo.Name + ".git"
 	target := importer.Target{URL: url, Token: client.Token, Trunk: repo.Trunk}
-	err = importer.Import(ctx, source, target, cmd.ErrOrStderr())
+	var progress importer.Progress
+	tell, stop := showBar(cmd.ErrOrStderr(), func(bool) string { return importBar(&progress, int64(len(source.Refs))) })
+	progress.Tell = tell
+	err = importer.Import(ctx, source, target, &progress)
+	stop(err == nil)
 	if ctx.Err() != nil {
 		return imported{}, errors.New("the import was interrupted; run the same command to resume it")
 	}
@@ -82,6 +86,12 @@ func runImport(cmd *cobra.Command, name, path string) (imported, error) {
 		return imported{}, fmt.Errorf("%w\nWhat was imported is kept; run the same command to resume", err)
 	}
 	return imported{URL: url, Trunk: repo.Trunk, Refs: len(source.Refs), Seconds: time.Since(start).Seconds(), Left: left}, nil
+}
+
+func importBar(p *importer.Progress, allRefs int64) string {
+	refs := p.Refs.Load()
+	percent := 100 * (refs + p.Commits.Load()) / max(allRefs+p.TotalCommits.Load(), 1)
+	return fmt.Sprintf("%s  %s sent, %d of %d refs", bar(int(percent)), inBytes(p.Bytes.Load()), refs, allRefs)
 }
 
 func showImport(w io.Writer, done imported) {

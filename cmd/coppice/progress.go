@@ -19,32 +19,39 @@ const (
 	refBytes = 16 << 10
 )
 
-// showProgress draws a bar until it is stopped, and gives the job somewhere to warn. On a terminal the bar stays in
-// place, and elsewhere it is a line every few seconds.
+// showProgress draws the bar of a backup or a restore until it is stopped, and gives the job somewhere to warn.
 func showProgress(w io.Writer, job *backup.Job) (stop func(finished bool)) {
+	tell, stop := showBar(w, func(finished bool) string { return progressBar(job, finished) })
+	job.Warn = func(message string) { tell("warning: " + message) }
+	return stop
+}
+
+// showBar draws a bar until it is stopped, below the lines that are told. On a terminal the bar stays in
+// place, and elsewhere it is a line every few seconds.
+func showBar(w io.Writer, draw func(finished bool) string) (tell func(string), stop func(finished bool)) {
 	every, begin, end := 5*time.Second, "", "\n"
 	if file, ok := w.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
 		every, begin, end = 200*time.Millisecond, "\r\x1b[K", ""
 	}
-	job.Warn = func(message string) { fmt.Fprintf(w, "%swarning: %s\n", begin, message) }
+	tell = func(line string) { fmt.Fprint(w, begin, line, "\n") }
 	var drawing sync.WaitGroup
 	stopped := make(chan struct{})
 	drawing.Go(func() {
 		for {
 			select {
 			case <-time.After(every):
-				fmt.Fprint(w, begin, progressBar(job, false), end)
+				fmt.Fprint(w, begin, draw(false), end)
 			case <-stopped:
 				return
 			}
 		}
 	})
-	return func(finished bool) {
+	return tell, func(finished bool) {
 		close(stopped)
 		drawing.Wait()
 		fmt.Fprint(w, begin)
 		if finished {
-			fmt.Fprintln(w, progressBar(job, true))
+			fmt.Fprintln(w, draw(true))
 		}
 	}
 }
@@ -56,10 +63,13 @@ func progressBar(job *backup.Job, finished bool) string {
 		allRefs, allBytes = max(refs, job.TotalRefs.Load()), max(bytes, job.TotalBytes.Load())
 		percent = int(100 * (bytes + refs*refBytes) / (allBytes + allRefs*refBytes + 1))
 	}
-	bar := strings.Repeat("=", percent*barColumns/100)
-	text := fmt.Sprintf("[%-*s] %3d%%  %s of %s", barColumns, bar, percent, inBytes(bytes), inBytes(allBytes))
+	text := fmt.Sprintf("%s  %s of %s", bar(percent), inBytes(bytes), inBytes(allBytes))
 	if allRefs > 0 {
 		text += fmt.Sprintf(", %d of %d refs", refs, allRefs)
 	}
 	return text
+}
+
+func bar(percent int) string {
+	return fmt.Sprintf("[%-*s] %3d%%", barColumns, strings.Repeat("=", percent*barColumns/100), percent)
 }

@@ -26,9 +26,6 @@ func TestAnImportIsExactWhateverItsBranchesAreNamed(t *testing.T) {
 			for _, gained := range [][]string{{"status"}, {"tag", "v1"}} {
 				source.Run(gained...)
 				out, err := s.Coppice("import", devcluster.Repo, source.Dir)
-				if err != nil && gained[0] == "tag" && strings.Contains(err.Error(), "Git would take it for refs/heads/refs/tags/v1") {
-					return
-				}
 				s.must(err)
 				want := strings.ReplaceAll(source.Run("show-ref"), " ", "\t")
 				if got := source.Run("ls-remote", "--refs", s.GitURL(0, "reader", devcluster.Repo)); got != want {

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/git/object"
 )
 
 // Left is what a source has that an import does not bring.
@@ -49,7 +51,8 @@ func (s *Source) otherRefs(ctx context.Context) (map[string]int, error) {
 	lines, err := s.git(ctx, nil, "", "for-each-ref", "--format=%(if)%(symref)%(then)%(else)%(objectname) %(refname)%(end)")
 	counts := map[string]int{}
 	for _, line := range lines {
-		id, name, _ := strings.Cut(line, " ")
+		digits, name, _ := strings.Cut(line, " ")
+		id, _ := object.ParseID(digits) // Git has printed it.
 		parts := strings.SplitN(name, "/", 4)
 		if parts[1] == "remotes" {
 			name = "refs/heads/" + parts[len(parts)-1]

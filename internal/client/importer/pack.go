@@ -31,14 +31,19 @@ func (s *Source) Pack(ctx context.Context, wants, extras, haves []string, send f
 			fmt.Fprintln(&input, "^"+id)
 		}
 	}
+	return s.packRevisions(ctx, input.String(), send)
+}
+
+func (s *Source) packRevisions(ctx context.Context, revisions string, send func(io.Reader) error, flags ...string) error {
+	args := append([]string{"pack-objects", "--revs", "--stdout", "--delta-base-offset", "--quiet"}, flags...)
 	pack, out := io.Pipe()
 	packed := make(chan error, 1)
 	go func() {
-		err := s.run(ctx, nil, strings.NewReader(input.String()), out, "pack-objects", "--revs", "--stdout", "--delta-base-offset", "--quiet")
+		err := s.run(ctx, nil, strings.NewReader(revisions), out, args...)
 		out.CloseWithError(err)
 		packed <- err
 	}()
-	err = send(pack)
+	err := send(pack)
 	pack.Close()
 	packErr := <-packed
 	if err != nil {

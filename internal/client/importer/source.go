@@ -12,10 +12,17 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"coppice.dev/coppice/internal/git/object"
 )
 
-// Ref is a branch or a tag. Ids stay as Git prints them.
-type Ref struct{ Name, ID string }
+const headsPrefix = "refs/heads/"
+
+// Ref is a branch or a tag.
+type Ref struct {
+	Name string
+	ID   object.ID
+}
 
 // Source is a repository on this machine.
 type Source struct {
@@ -42,7 +49,11 @@ func Open(ctx context.Context, path string) (*Source, error) {
 	lines, err := s.git(ctx, nil, "", "for-each-ref", format, "refs/heads", "refs/tags")
 	for _, line := range lines {
 		fields := strings.Split(line, " ")
-		s.Refs = append(s.Refs, Ref{Name: fields[1], ID: fields[0]})
+		id, err := object.ParseID(fields[0])
+		if err != nil {
+			return nil, err
+		}
+		s.Refs = append(s.Refs, Ref{Name: fields[1], ID: id})
 		if fields[2] == "*" {
 			s.Head = fields[1]
 		}
@@ -66,14 +77,19 @@ func (s *Source) git(ctx context.Context, env []string, input string, args ...st
 	return strings.FieldsFunc(out.String(), func(c rune) bool { return c == '\n' }), err
 }
 
-func (s *Source) run(ctx context.Context, env []string, input io.Reader, out io.Writer, args ...string) error {
-	var complaint bytes.Buffer
+func (s *Source) command(ctx context.Context, env []string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, "git", append([]string{"-C", s.path}, args...)...)
 	// History goes in as it is stored, and not as replacements or grafts would have it.
 	cmd.Env = append(slices.DeleteFunc(os.Environ(), namesARepository), "GIT_NO_REPLACE_OBJECTS=1", "GIT_GRAFT_FILE=", "GIT_TERMINAL_PROMPT=0")
 	cmd.Env = append(cmd.Env, env...)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = input, out, &complaint
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, time.Second
+	return cmd
+}
+
+func (s *Source) run(ctx context.Context, env []string, input io.Reader, out io.Writer, args ...string) error {
+	var complaint bytes.Buffer
+	cmd := s.command(ctx, env, args...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = input, out, &complaint
 	err := cmd.Run()
 	if _, exited := errors.AsType[*exec.ExitError](err); exited {
 		err = fmt.Errorf("git %s: %s", args[0], strings.TrimSpace(complaint.String()))
@@ -87,11 +103,31 @@ func namesARepository(variable string) bool {
 	return slices.Contains([]string{"GIT_DIR", "GIT_COMMON_DIR", "GIT_WORK_TREE", "GIT_OBJECT_DIRECTORY", "GIT_SHALLOW_FILE"}, name)
 }
 
-// revList lists what tips reach and stops do not. A stop that the repository lacks is ignored.
-func (s *Source) revList(ctx context.Context, tips, stops []string, flags ...string) ([]string, error) {
-	input := strings.Join(tips, "\n") + "\n"
-	for _, id := range stops {
-		input += "^" + id + "\n"
+// revList walks what tips reach and stops do not. Any of them that the repository lacks is ignored.
+func (s *Source) revList(ctx context.Context, tips, stops []object.ID, flags ...string) ([]string, error) {
+	var input strings.Builder
+	for _, id := range tips {
+		fmt.Fprintln(&input, id)
 	}
-	return s.git(ctx, nil, input, append([]string{"rev-list", "--ignore-missing", "--stdin"}, flags...)...)
+	for _, id := range stops {
+		fmt.Fprintf(&input, "^%s\n", id)
+	}
+	return s.git(ctx, nil, input.String(), append([]string{"rev-list", "--ignore-missing", "--stdin"}, flags...)...)
+}
+
+func (s *Source) commits(ctx context.Context, tips, stops []object.ID, flags ...string) ([]object.ID, error) {
+	return parseIDs(s.revList(ctx, tips, stops, flags...))
+}
+
+func parseIDs(lines []string, err error) ([]object.ID, error) {
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]object.ID, len(lines))
+	for i, line := range lines {
+		if ids[i], err = object.ParseID(line); err != nil {
+			return nil, err
+		}
+	}
+	return ids, nil
 }

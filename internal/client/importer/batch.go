@@ -1,0 +1,73 @@
+package importer
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+)
+
+// A batch is full at either of these. A branch that alone has more commits goes in steps.
+const (
+	maxBatchRefs    = 256
+	maxBatchCommits = 2048
+)
+
+// update is one ref's part of a batch.
+type update struct {
+	protocol.Update
+	commits int
+	// bases are the commits that it rests on, which the server has by its turn.
+	bases []object.ID
+}
+
+// batch is the refs of one push.
+type batch struct {
+	updates []update
+	commits int
+	// after has the earlier batches that bring its bases, and sent is closed once the server has all its own commits.
+	after map[*batch]bool
+	sent  chan struct{}
+}
+
+func newBatch() *batch { return &batch{after: map[*batch]bool{}, sent: make(chan struct{})} }
+
+func (b *batch) isFull() bool { return len(b.updates) >= maxBatchRefs || b.commits >= maxBatchCommits }
+
+func (im *importer) goesInSteps(u update) bool {
+	isLongBranch := u.commits > maxBatchCommits && strings.HasPrefix(u.Ref, headsPrefix)
+	return isLongBranch || u.Ref == im.target.Trunk
+}
+
+// send tries a batch in one push. What that leaves goes ref by ref, which also makes the packs smaller.
+func (im *importer) send(ctx context.Context, b *batch) error {
+	for earlier := range b.after {
+		select {
+		case <-earlier.sent:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	var applied map[string]bool
+	if short := slices.DeleteFunc(slices.Clone(b.updates), im.goesInSteps); len(short) > 1 {
+		applied, _ = im.push(ctx, short...)
+	}
+	for _, u := range b.updates {
+		var err error
+		switch {
+		case im.goesInSteps(u):
+			err = im.pushInSteps(ctx, u)
+		case !applied[u.Ref]:
+			err = im.pushPatiently(ctx, u)
+		}
+		if err != nil {
+			return err
+		}
+		im.progress.Refs.Add(1)
+	}
+	b.updates, b.after = nil, nil
+	close(b.sent)
+	return nil
+}

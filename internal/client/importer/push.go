@@ -1,0 +1,87 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	maxTries   = 4
+	retryPause = time.Second
+)
+
+// pushPatiently tries again after a failure, as a repeated push is harmless.
+func (im *importer) pushPatiently(ctx context.Context, u update) error {
+	for try := 1; ; try++ {
+		_, err := im.push(ctx, u)
+		if isLast := err == nil || try == maxTries; isLast || !wait.For(ctx, time.Duration(try)*retryPause) {
+			return err
+		}
+		im.progress.Tell(fmt.Sprintf("a push failed, and is being tried again: %v", err))
+	}
+}
+
+// push returns the refs that were updated, and why any was not.
+func (im *importer) push(ctx context.Context, updates ...update) (applied map[string]bool, _ error) {
+	var commands []protocol.Update
+	for _, u := range updates {
+		commands = append(commands, u.Update)
+	}
+	var report *protocol.Report
+	err := im.source.packRevisions(ctx, im.revisions(updates), func(pack io.Reader) (err error) {
+		report, err = im.target.push(ctx, commands, io.TeeReader(pack, counter{&im.progress.Bytes}))
+		return err
+	}, "--thin")
+	if err != nil {
+		return nil, err
+	}
+	applied = map[string]bool{}
+	for _, result := range report.Results {
+		if result.Reason == "" {
+			applied[result.Ref] = true
+		} else {
+			err = errors.Join(err, fmt.Errorf("[remote rejected] %s (%s)", result.Ref, result.Reason))
+		}
+	}
+	if err == nil && len(applied) < len(updates) {
+		err = fmt.Errorf("the server did not report on every ref: %s", report.UnpackError)
+	}
+	return applied, err
+}
+
+// revisions is what `git pack-objects` is asked for. The bases of a short branch are called shallow, or Git would walk all of
+// trunk between the oldest and the latest of a batch.
+func (im *importer) revisions(updates []update) string {
+	var shallows, revisions strings.Builder
+	for _, u := range updates {
+		if u.commits == 0 {
+			continue
+		}
+		fmt.Fprintln(&revisions, u.New)
+		if !u.Old.IsZero() {
+			fmt.Fprintf(&revisions, "^%s\n", u.Old)
+		}
+		for _, base := range u.bases {
+			fmt.Fprintf(&revisions, "^%s\n", base)
+			if !im.goesInSteps(u) {
+				fmt.Fprintln(&shallows, "--shallow", base)
+			}
+		}
+	}
+	return shallows.String() + revisions.String()
+}
+
+type counter struct{ bytes *atomic.Int64 }
+
+func (c counter) Write(p []byte) (int, error) {
+	c.bytes.Add(int64(len(p)))
+	return len(p), nil
+}
