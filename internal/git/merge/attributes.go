@@ -31,16 +31,18 @@ const (
 	blanks       = " \t\r\n"
 )
 
-// attributes reads the .gitattributes files of a tree, as gitattributes(5) describes them. It
+// Attributes reads the .gitattributes files of a tree, as gitattributes(5) describes them. It
 // reads nothing until it is asked.
-type attributes struct {
+type Attributes struct {
 	objects Objects
 	root    object.ID
-	folders map[string]*folderRules
-	macros  map[string][]string
+	// above has the folders above the last path that was asked about, outermost first.
+	above  []*folderRules
+	macros map[string][]string
 }
 
 type folderRules struct {
+	path  string
 	tree  []byte
 	rules []*rule
 }
@@ -53,36 +55,36 @@ type rule struct {
 	matcher *regexp.Regexp
 }
 
-func newAttributes(objects Objects, root object.ID) *attributes {
-	return &attributes{objects: objects, root: root}
+// NewAttributes returns the attributes of a tree.
+func NewAttributes(objects Objects, root object.ID) *Attributes {
+	return &Attributes{objects: objects, root: root, macros: map[string][]string{"binary": {"-diff", "-merge", "-text"}}}
 }
 
 // binary reports whether Git's diff treats a file as binary.
-func (a *attributes) binary(ctx context.Context, path string, data []byte) (bool, error) {
+func (a *Attributes) binary(ctx context.Context, path string, data []byte) (bool, error) {
 	state, err := a.get(ctx, path, attributeDiff)
 	return state == unset || state != set && binary(data), err
 }
 
-// get returns the state or the value of one attribute of a file. The innermost folder has the first word,
-// and in each the last line.
-func (a *attributes) get(ctx context.Context, path, name string) (string, error) {
-	above := slices.Collect(folders(path))
-	var parent *folderRules
-	for _, folder := range above {
-		var err error
-		if parent, err = a.open(ctx, parent, folder); err != nil {
-			return unspecified, err
-		}
+// get returns the state or the value of one attribute of a file, or of a folder whose path ends in a slash. The innermost
+// folder has the first word, and in each the last line.
+func (a *Attributes) get(ctx context.Context, path, name string) (string, error) {
+	if err := a.enter(ctx, strings.TrimSuffix(path, "/")); err != nil {
+		return unspecified, err
 	}
 	states := map[string]string{}
-	for _, folder := range slices.Backward(above) {
-		for _, r := range slices.Backward(a.folders[folder].rules) {
+	for _, folder := range slices.Backward(a.above) {
+		for _, r := range slices.Backward(folder.rules) {
+			below := path[len(folder.path):]
+			if !strings.HasSuffix(r.pattern, "/") {
+				below = strings.TrimSuffix(below, "/")
+			}
 			work := len(r.pattern) * len(path)
 			if r.matcher == nil {
 				work += len(r.pattern) * compileRatio
 				r.matcher = compilePattern(r.pattern)
 			}
-			if r.matcher.MatchString(bytesAsRunes(path[len(folder):])) {
+			if r.matcher.MatchString(bytesAsRunes(below)) {
 				work += pathBytes * a.assign(states, r.assignments)
 			}
 			if err := a.objects.Work(ctx, work); err != nil {
@@ -95,7 +97,7 @@ func (a *attributes) get(ctx context.Context, path, name string) (string, error)
 
 // assign gives a state to each attribute that has none yet, expands the macros that it sets, and returns
 // how many assignments it read.
-func (a *attributes) assign(states map[string]string, assignments []string) (count int) {
+func (a *Attributes) assign(states map[string]string, assignments []string) (count int) {
 	for stack := slices.Clone(assignments); len(stack) > 0; count++ {
 		name, state, hasValue := strings.Cut(stack[len(stack)-1], "=")
 		stack = stack[:len(stack)-1]
@@ -117,14 +119,26 @@ func (a *attributes) assign(states map[string]string, assignments []string) (cou
 	return count
 }
 
+// enter opens the folders above a path, and closes the others.
+func (a *Attributes) enter(ctx context.Context, path string) error {
+	var parent *folderRules
+	depth := 0
+	for folder := range folders(path) {
+		if depth == len(a.above) || a.above[depth].path != folder {
+			opened, err := a.open(ctx, parent, folder)
+			if err != nil {
+				return err
+			}
+			a.above = append(a.above[:depth], opened)
+		}
+		parent, depth = a.above[depth], depth+1
+	}
+	a.above = a.above[:depth]
+	return a.objects.Work(ctx, depth*len(path))
+}
+
 // open reads the rules of a folder, given those of the folder above it, if there is one.
-func (a *attributes) open(ctx context.Context, parent *folderRules, folder string) (*folderRules, error) {
-	if a.folders == nil {
-		a.folders, a.macros = map[string]*folderRules{}, map[string][]string{"binary": {"-diff", "-merge", "-text"}}
-	}
-	if f := a.folders[folder]; f != nil {
-		return f, a.objects.Work(ctx, len(folder))
-	}
+func (a *Attributes) open(ctx context.Context, parent *folderRules, folder string) (*folderRules, error) {
 	id := a.root
 	if parent != nil {
 		if err := a.objects.Work(ctx, len(parent.tree)); err != nil {
@@ -133,7 +147,7 @@ func (a *attributes) open(ctx context.Context, parent *folderRules, folder strin
 		id = lookUp(parent.tree, baseName(strings.TrimSuffix(folder, "/")), object.TypeTree).id
 	}
 	trees, err := readTrees(ctx, a.objects, folder, [3]object.ID{id})
-	f := &folderRules{tree: trees[0]}
+	f := &folderRules{path: folder, tree: trees[0]}
 	if file := lookUp(f.tree, ".gitattributes", object.TypeBlob); file.regular() {
 		var text []byte
 		text, err = a.objects.Read(ctx, file.id)
@@ -144,7 +158,6 @@ func (a *attributes) open(ctx context.Context, parent *folderRules, folder strin
 			f.rules = a.parse(string(text), parent == nil)
 		}
 	}
-	a.folders[folder] = f
 	return f, err
 }
 
@@ -156,7 +169,7 @@ func lookUp(tree []byte, name string, t object.Type) entry {
 			return entry{}
 		}
 		if string(e.Name) == name && e.Mode.Type() == t {
-			return entry{canonical(e.Mode), e.ID}
+			return entry{e.Mode.Canonical(), e.ID}
 		}
 	}
 }
@@ -164,7 +177,7 @@ func lookUp(tree []byte, name string, t object.Type) entry {
 var validAssignment = regexp.MustCompile(`^[-!]?[\w.][-\w.]*(=|$)`)
 
 // parse returns the rules of a file. Only the top folder's may define macros.
-func (a *attributes) parse(text string, top bool) (rules []*rule) {
+func (a *Attributes) parse(text string, top bool) (rules []*rule) {
 	for line := range strings.SplitSeq(strings.TrimPrefix(text, "\ufeff"), "\n") {
 		pattern, rest := cutPattern(strings.TrimLeft(line, blanks))
 		assignments := strings.FieldsFunc(rest, func(c rune) bool { return strings.ContainsRune(blanks, c) })
@@ -205,7 +218,7 @@ var (
 func compilePattern(pattern string) *regexp.Regexp {
 	var expression strings.Builder
 	expression.WriteString(`(?s)^`)
-	if !strings.Contains(pattern, "/") {
+	if !strings.Contains(strings.TrimSuffix(pattern, "/"), "/") {
 		expression.WriteString(`(.*/)?`)
 	}
 	pieces := patternPiece.FindAllString(bytesAsRunes(strings.TrimPrefix(pattern, "/")), -1)

@@ -32,6 +32,8 @@ type differ struct {
 	steps int
 	// By line: how often it is in the part at hand, and where first. Both are zero between uses.
 	count, first []int32
+	// texts, if set, has each line, and has changes placed for a reader (indent.go).
+	texts []string
 }
 
 func newDiffer(distinctLines int) *differ {

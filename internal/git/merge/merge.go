@@ -9,6 +9,7 @@
 //	attributes.go  ask .gitattributes whether a file may be merged as text
 //	text.go        merge one file's lines, with the diffs of histogram.go and myers.go
 //	patch.go       tell whether two commits make the same change, as a rebase must
+//	compare.go     list the files of "git diff", whose lines unified.go prints
 //
 // The package does no I/O but through Objects, and reports all its work there.
 package merge
@@ -70,7 +71,7 @@ func TreesFavouringOurs(ctx context.Context, objects Objects, base, ours, theirs
 }
 
 func (m *treeMerge) run(ctx context.Context, checkedOut object.ID) (object.ID, []Conflict, error) {
-	m.attributes = newAttributes(m.objects, checkedOut)
+	m.attributes = NewAttributes(m.objects, checkedOut)
 	tree, err := m.folder(ctx, "", m.roots)
 	if err == nil && len(m.removals) > 0 {
 		removals := m.removals
@@ -94,7 +95,7 @@ func (m *treeMerge) run(ctx context.Context, checkedOut object.ID) (object.ID, [
 type treeMerge struct {
 	objects    Objects
 	roots      [3]object.ID
-	attributes *attributes
+	attributes *Attributes
 	favourOurs bool
 
 	conflicts []Conflict

@@ -117,7 +117,7 @@ func TestSimilarityIsGits(t *testing.T) {
 			git.Pipe(text, "hash-object", "-w", "--stdin")
 			trees[i] = string(bytes.TrimSpace(git.Pipe(fmt.Appendf(nil, "100644 blob %s\t%d\n", files[i].id, i), "mktree")))
 		}
-		p := pairing{objects: m, attributes: newAttributes(m, object.ID{})}
+		p := pairing{objects: m, attributes: NewAttributes(m, object.ID{})}
 		score, err := p.score(t.Context(), files[0], files[1], true)
 		want := git.Run("diff-tree", "-M1%", "--name-status", trees[0], trees[1])
 		if got := fmt.Sprintf("R%03d\t0\t1", score*100/fullScore); got != want || err != nil {
@@ -157,7 +157,7 @@ func TestRandomAttributesAreReadAsGitReadsThem(t *testing.T) {
 		m, top, inner := newMemory(), rules(), rules()
 		git.Write(".gitattributes", []byte(top))
 		git.Write("d/.gitattributes", []byte(inner))
-		a := newAttributes(m, m.folder("", m.file(".gitattributes", top), m.folder("d", m.file(".gitattributes", inner))).ID)
+		a := NewAttributes(m, m.folder("", m.file(".gitattributes", top), m.folder("d", m.file(".gitattributes", inner))).ID)
 		var paths []byte
 		for range 200 {
 			paths = append(paths, some(2, "", "d/", "a/", "ab/")+some(3, "a", "b", "é", "a.b", "]")+"\x00"...)

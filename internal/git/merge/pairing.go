@@ -17,6 +17,8 @@ const (
 	// Git remembers keptSources for each target, and gives up if it would have to score over maxPairs.
 	keptSources = 4
 	maxPairs    = 7000 * 7000
+	// Git looks at maxTwins of the sources that are identical to a target.
+	maxTwins = 100
 )
 
 var emptyBlob, _ = object.Hash(object.TypeBlob, nil)
@@ -37,10 +39,12 @@ type candidate struct {
 // is not an order of their paths. So here a tie that matters makes its source ambiguous.
 type pairing struct {
 	objects          Objects
-	attributes       *attributes
+	attributes       *Attributes
 	sources, targets []*candidate
 	// sawTail is set once a file has been scored that does not end in a newline.
 	sawTail bool
+	// scoredBytes is the size of all the files that have been read.
+	scoredBytes int
 }
 
 // renames maps the path of a source to that of its target, or to ambiguous.
@@ -68,10 +72,7 @@ func (p *pairing) pairIdentical() renames {
 	type twins struct{ sources, targets []*candidate }
 	groups := map[entry]*twins{}
 	group := func(c *candidate) *twins {
-		key := c.entry
-		if c.regular() {
-			key.mode = object.ModeFile
-		}
+		key := c.twinKey()
 		if groups[key] == nil {
 			groups[key] = &twins{}
 		}
@@ -112,7 +113,6 @@ func (p *pairing) pairIdentical() renames {
 
 // pairTwins gives each target a source, among identical files. It is ok only if their order cannot matter.
 func pairTwins(sources, targets []*candidate) (pairs map[*candidate]*candidate, ok bool) {
-	const maxTwins = 100 // Git looks no further
 	if len(sources) == 1 && len(targets) == 1 {
 		return map[*candidate]*candidate{sources[0]: targets[0]}, true
 	}
@@ -180,6 +180,13 @@ type likeness struct {
 	rank int
 }
 
+func newLikeness(source, target *candidate, score int) likeness {
+	if baseName(source.path) == baseName(target.path) {
+		return likeness{source, target, 2*score + 1}
+	}
+	return likeness{source, target, 2 * score}
+}
+
 // pairBest takes pairs greedily, the most similar first, and adds them to found.
 func (p *pairing) pairBest(ctx context.Context, sources, targets []*candidate, tails bool, found renames) error {
 	var all []*likeness
@@ -191,10 +198,7 @@ func (p *pairing) pairBest(ctx context.Context, sources, targets []*candidate, t
 				return err
 			}
 			if score >= renameScore {
-				l := &likeness{s, t, 2 * score}
-				if baseName(s.path) == baseName(t.path) {
-					l.rank++
-				}
+				l := new(newLikeness(s, t, score))
 				all, of[s], of[t] = append(all, l), append(of[s], l), append(of[t], l)
 			}
 		}

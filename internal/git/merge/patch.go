@@ -43,7 +43,7 @@ func Footprint(ctx context.Context, objects Objects, from, to object.ID) (uint64
 // Patch returns the id of the change between two trees. The .gitattributes files of checkedOut, which
 // may be zero, have a say in which files are binary.
 func Patch(ctx context.Context, objects Objects, from, to, checkedOut object.ID) (PatchID, error) {
-	hash, attributes := sha256.New(), newAttributes(objects, checkedOut)
+	hash, attributes := sha256.New(), NewAttributes(objects, checkedOut)
 	for c, err := range changes(ctx, objects, from, to) {
 		if err == nil {
 			c.writeHeader(hash)
@@ -64,7 +64,7 @@ func (c change) writeHeader(w io.Writer) {
 }
 
 // writeBody writes the hunks of a text, and the ids of anything else.
-func (c change) writeBody(ctx context.Context, w io.Writer, attributes *attributes) error {
+func (c change) writeBody(ctx context.Context, w io.Writer, attributes *Attributes) error {
 	var texts [2][]byte
 	for i, e := range []entry{c.old, c.new} {
 		var isText bool

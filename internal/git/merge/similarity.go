@@ -105,6 +105,7 @@ func (p *pairing) read(ctx context.Context, c *candidate) error {
 	if err != nil {
 		return err
 	}
+	p.scoredBytes += len(data)
 	buckets := map[uint32]bucket{}
 	for len(data) > 0 {
 		chunk := data[:min(len(data), chunkBytes)]

@@ -65,15 +65,19 @@ func (r *run) slideDown(other *run) bool {
 func (d *differ) slide(t, other text) {
 	r, facing := t.firstRun(), other.firstRun()
 	for more := true; more && !d.exhausted(); more = r.next() && facing.next() {
-		canFace := false
+		canFace, firstEnd := false, r.end
 		for size := 0; r.len() != size && !d.exhausted(); {
 			size = r.len()
 			for r.slideUp(facing) {
 				d.steps += 1 + facing.len()
 			}
+			firstEnd = r.end
 			for canFace = facing.len() > 0; r.slideDown(facing); d.steps += 1 + facing.len() {
 				canFace = canFace || facing.len() > 0
 			}
+		}
+		if isFree := !canFace && r.end > firstEnd; isFree && d.texts != nil {
+			d.slideToBestSplit(r, facing, r.end-firstEnd)
 		}
 		for canFace && facing.len() == 0 {
 			canFace = r.slideUp(facing)

@@ -25,21 +25,6 @@ func (e entry) regular() bool { return e.mode == object.ModeFile || e.mode == ob
 
 func idsOf(sides [3]entry) [3]object.ID { return [3]object.ID{sides[0].id, sides[1].id, sides[2].id} }
 
-// canonical returns the mode that Git reads an entry's as. Old trees hold others, such as 0o100664.
-func canonical(mode object.Mode) object.Mode {
-	switch {
-	case mode.Type() == object.TypeTree:
-		return object.ModeTree
-	case mode.Type() == object.TypeCommit:
-		return object.ModeSubmodule
-	case mode.IsSymlink():
-		return object.ModeSymlink
-	case mode&0o100 != 0:
-		return object.ModeExecutable
-	}
-	return object.ModeFile
-}
-
 // readTrees reads the versions of the folder at a path. The zero id is an empty tree.
 func readTrees(ctx context.Context, objects Objects, path string, ids [3]object.ID) (trees [3][]byte, err error) {
 	// Each level is charged for its whole path, so no budget reaches a depth that would overflow the stack.
@@ -101,7 +86,7 @@ func takeAlike(alike []byte, shared *[]byte) (taken int) {
 			return taken
 		}
 		if shared != nil {
-			*shared = object.AppendEntry(*shared, object.TreeEntry{Mode: canonical(e.Mode), Name: e.Name, ID: e.ID})
+			*shared = object.AppendEntry(*shared, object.TreeEntry{Mode: e.Mode.Canonical(), Name: e.Name, ID: e.ID})
 		}
 		taken = len(alike) - len(rest)
 	}
@@ -144,7 +129,7 @@ func takeFirst(trees *[3][]byte) (first string, sides [3]entry, err error) {
 		if e, rests[side], err = object.NextEntry(tree); err != nil {
 			return "", sides, err
 		}
-		names[side], sides[side] = string(e.Name), entry{canonical(e.Mode), e.ID}
+		names[side], sides[side] = string(e.Name), entry{e.Mode.Canonical(), e.ID}
 		if sides[side].mode == object.ModeTree {
 			names[side] += "/"
 		}

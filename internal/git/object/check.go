@@ -44,7 +44,7 @@ func CheckTag(data []byte) error {
 		return err
 	}
 	if tag.hasTagger { // The first tags had none, and Git lets that pass.
-		if err := checkSignature([]byte(tag.tagger)); err != nil {
+		if err := checkSignature([]byte(tag.Tagger)); err != nil {
 			return fmt.Errorf("the tag's tagger line %w", err)
 		}
 	}

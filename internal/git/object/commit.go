@@ -47,6 +47,16 @@ func ParseCommit(data []byte) (Commit, error) {
 	return c, nil
 }
 
+// Field returns the first line of a field in the header of a commit, such as "encoding ", or nil.
+func Field(data []byte, key string) []byte {
+	for line := range bytes.Lines(data) {
+		if value, _, ok := cutField(line, key); ok || len(line) == 1 {
+			return value
+		}
+	}
+	return nil
+}
+
 // cutField takes the first line of data, if it is complete and starts with key.
 func cutField(data []byte, key string) (value, rest []byte, ok bool) {
 	if after, found := bytes.CutPrefix(data, []byte(key)); found {

@@ -37,6 +37,19 @@ func CheckGitmodules(blob []byte) error {
 	return nil
 }
 
+// SubmoduleURL returns the URL that a .gitmodules file gives the submodule at a path, if any.
+func SubmoduleURL(gitmodules []byte, path string) string {
+	urls, section := map[string]string{}, ""
+	for variable, value := range settings(gitmodules) {
+		if name, ok := strings.CutSuffix(variable, ".url"); ok {
+			urls[name] = value
+		} else if name, ok := strings.CutSuffix(variable, ".path"); ok && value == path {
+			section = name
+		}
+	}
+	return urls[section]
+}
+
 func isSeparator(r rune) bool { return r == '/' || r == '\\' }
 
 // isSafeURL refuses what could pass for an option, inject a line into a credential helper's input,

@@ -6,6 +6,20 @@ import (
 	"strconv"
 )
 
+// Signature is who made a commit or a tag, and when.
+type Signature struct {
+	Name, Email string
+	// Time is in Unix seconds.
+	Time int64
+}
+
+// ParseSignature reads what it can of "Name <address> seconds zone".
+func ParseSignature(line []byte) Signature {
+	name, rest, _ := bytes.Cut(line, []byte("<"))
+	email, _, _ := bytes.Cut(rest, []byte(">"))
+	return Signature{string(bytes.TrimRight(name, " \t")), string(email), signatureTime(line)}
+}
+
 // checkSignature requires "Name <address> seconds +hhmm", exactly as "git fsck" does.
 func checkSignature(line []byte) error {
 	open := bytes.IndexAny(line, "<>")

@@ -11,8 +11,10 @@ type Tag struct {
 	// Type is what the tag claims its target to be.
 	Type Type
 	Name string
+	// Tagger is as a commit's Author. Message aliases the data that was parsed.
+	Tagger  string
+	Message []byte
 
-	tagger    string
 	hasTagger bool
 }
 
@@ -33,5 +35,5 @@ func ParseTag(data []byte) (Tag, error) {
 		return Tag{}, errors.New("the tag has no name")
 	}
 	tagger, _, hasTagger := cutField(rest, "tagger ")
-	return Tag{Target: target, Type: t, Name: string(name), tagger: string(tagger), hasTagger: hasTagger}, nil
+	return Tag{Target: target, Type: t, Name: string(name), Tagger: string(tagger), Message: message(rest), hasTagger: hasTagger}, nil
 }

@@ -38,6 +38,21 @@ func (m Mode) Type() Type {
 // IsSymlink reports whether the entry's blob is the target of a symbolic link.
 func (m Mode) IsSymlink() bool { return m.kind() == ModeSymlink }
 
+// Canonical returns the mode that Git reads this one as.
+func (m Mode) Canonical() Mode {
+	switch {
+	case m.Type() == TypeTree:
+		return ModeTree
+	case m.Type() == TypeCommit:
+		return ModeSubmodule
+	case m.IsSymlink():
+		return ModeSymlink
+	case m&0o100 != 0:
+		return ModeExecutable
+	}
+	return ModeFile
+}
+
 // TreeEntry is one name in a tree. Name aliases the tree that it was read from.
 type TreeEntry struct {
 	Mode Mode

@@ -86,7 +86,7 @@ func TestOnlyTheseRoutesNeedNoAdministrator(t *testing.T) {
 			"GET " + repo + "/policy", "GET " + repo + "/refs", "GET " + repo + "/refs/{ref...}", "GET " + repo + "/events",
 			"GET " + repo + "/log/refs/{ref...}", "GET " + repo + "/line/refs/{ref...}", "GET " + repo + "/explain/refs/{ref...}",
 		},
-		auth.Write: {"PUT " + repo + "/refs/{ref...}", "DELETE " + repo + "/refs/{ref...}", "POST " + repo + "/restore"},
+		auth.Write: {"PUT " + repo + "/refs/{ref...}", "DELETE " + repo + "/refs/{ref...}", "POST " + repo + "/restore", commitRoute},
 	}
 	for _, route := range new(server).routes() {
 		if strings.HasPrefix(route.pattern, "GET "+gitHubRepo) && route.access == auth.Read {

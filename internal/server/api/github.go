@@ -1,8 +1,6 @@
-//nolint:unused // The routes that have pages come next.
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -11,9 +9,11 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/service/browse"
 )
 
 // The routes under gitHubRoot are part of GitHub's REST API, at the address where GitHub Enterprise Server has it. GitHub
@@ -27,8 +27,32 @@ const (
 )
 
 func (s *server) gitHubRoutes() []route {
+	tarball, zipball := archive("/tarball/", browse.Tarball, "application/x-gzip"), archive("/zipball/", browse.Zip, "application/zip")
+	get := func(path string, read func(*reading, context.Context) (any, error)) route {
+		return route{"GET " + gitHubRepo + path, auth.Read, s.reads(read)}
+	}
 	return []route{
 		{"GET " + gitHubRepo, auth.Read, document(s.readRepository)},
+		get("/contents", (*reading).contents),
+		get("/contents/{path...}", (*reading).contents),
+		get("/readme", (*reading).readme),
+		get("/readme/{path...}", (*reading).readme),
+		get("/commits", (*reading).log),
+		get("/commits/{ref...}", (*reading).commitWithDiff),
+		get("/compare/{range...}", (*reading).compare),
+		get("/branches", (*reading).branches),
+		get("/branches/{name...}", (*reading).oneBranch),
+		get("/tags", (*reading).tags),
+		get("/git/blobs/{sha}", (*reading).blob),
+		get("/git/trees/{name...}", (*reading).tree),
+		get("/git/commits/{sha}", (*reading).commitObject),
+		get("/git/tags/{sha}", (*reading).tagObject),
+		get("/git/ref/{ref...}", (*reading).oneRef),
+		get("/git/matching-refs/{ref...}", (*reading).matchingRefs),
+		get("/git/refs", (*reading).refOrRefs),
+		get("/git/refs/{ref...}", (*reading).refOrRefs),
+		get("/tarball", tarball), get("/tarball/{ref...}", tarball),
+		get("/zipball", zipball), get("/zipball/{ref...}", zipball),
 	}
 }
 
@@ -57,16 +81,17 @@ type gitHubDetail struct {
 // gitHubMessages are the words by which some of GitHub's clients tell errors apart.
 var gitHubMessages = map[int]string{http.StatusUnauthorized: "Bad credentials", http.StatusNotFound: "Not Found"}
 
+// refuseAsGitHub takes a message that begins with a capital for GitHub's own words.
 func refuseAsGitHub(w http.ResponseWriter, status int, message string) {
-	body := gitHubError{Message: cmp.Or(gitHubMessages[status], message), DocumentationURL: "https://docs.github.com/rest", Status: status}
-	if body.Message != message {
-		body.Errors = []gitHubDetail{{"custom", message}}
+	body := gitHubError{Message: message, DocumentationURL: "https://docs.github.com/rest", Status: status}
+	if usual := gitHubMessages[status]; usual != "" && strings.IndexFunc(message, unicode.IsUpper) != 0 {
+		body.Message, body.Errors = usual, []gitHubDetail{{"custom", message}}
 	}
 	send(w, status, body)
 }
 
 func refuseUnknownGitHubRoute(w http.ResponseWriter, _ *http.Request) {
-	refuseAsGitHub(w, http.StatusNotFound, "Coppice does not serve this part of GitHub's API")
+	refuseAsGitHub(w, http.StatusNotFound, "this part of GitHub's API is not served by Coppice")
 }
 
 // unprocessable is GitHub's answer to a request that can be parsed, but is wrong.

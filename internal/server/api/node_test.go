@@ -49,7 +49,7 @@ func start(t *testing.T, watcher refstore.Watcher) *node {
 	n.mux = New(Config{
 		Catalog: n.Catalog, Gateway: n.Gateway.Gateway, ObjectDB: n.Cluster.Store, Watcher: watcher, Draining: draining.Done(),
 	}).(*router)
-	server := httptest.NewServer(n.mux)
+	server := httptest.NewServer(n.Handler(n.mux))
 	t.Cleanup(server.Close)
 	n.url, n.admin, n.drain = server.URL, n.Token(auth.Admin), drain
 	return n

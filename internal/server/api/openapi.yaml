@@ -176,6 +176,21 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Explanation" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/commits:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+    post:
+      operationId: createCommit
+      summary: Commit files, under the rules of a push (write)
+      description: The ref must be at the parent, or not exist; otherwise the status is 409. It is safe to send a request again.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/NewCommit" } } }
+      responses:
+        "200":
+          description: The commit, and the update that a push of it would report. Its ids are equal if an earlier request made it.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Committed" } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/restore:
     parameters:
       - { $ref: "#/components/parameters/repo" }
@@ -931,6 +946,40 @@ components:
       type: object
       required: [ref, old, new]
       properties:
+        ref: { type: string }
+        old: { $ref: "#/components/schemas/ID" }
+        new: { $ref: "#/components/schemas/ID" }
+    NewCommit:
+      type: object
+      required: [ref, message, files]
+      properties:
+        ref: { type: string, description: "A full name, such as refs/heads/x or refs/for/main" }
+        parent: { $ref: "#/components/schemas/ID" }
+        message: { type: string }
+        author:
+          type: object
+          description: The committer too. The name defaults to the caller's, and the date to the present.
+          properties: { name: { type: string }, email: { type: string }, date: { type: string, format: date-time } }
+        options: { type: array, items: { type: string }, description: Those of git push -o }
+        files:
+          type: array
+          maxItems: 10000
+          items:
+            type: object
+            required: [path]
+            description: It has one of text, base64, submodule and delete, or else only a mode.
+            properties:
+              path: { type: string }
+              text: { type: string }
+              base64: { type: string }
+              submodule: { $ref: "#/components/schemas/ID" }
+              delete: { type: boolean }
+              mode: { type: string, enum: ["100644", "100755", "120000"] }
+    Committed:
+      type: object
+      required: [commit, ref, old, new]
+      properties:
+        commit: { $ref: "#/components/schemas/ID" }
         ref: { type: string }
         old: { $ref: "#/components/schemas/ID" }
         new: { $ref: "#/components/schemas/ID" }

@@ -27,6 +27,14 @@ func (r route) editsCatalog() bool {
 
 func (r route) reads() bool { return strings.HasPrefix(r.pattern, "GET ") }
 
+// bodyBytes is the size of the largest body that a route takes.
+func (r route) bodyBytes() int64 {
+	if r.pattern == commitRoute {
+		return maxCommitBodyBytes
+	}
+	return maxBodyBytes
+}
+
 // public is the access of a route that needs no token.
 const public auth.Access = 0
 
@@ -52,6 +60,7 @@ func (s *server) routes() []route {
 		{"GET /api/v1/repos/{repo}/log/refs/{ref...}", auth.Read, document(s.readLog)},
 		{"GET /api/v1/repos/{repo}/line/refs/{ref...}", auth.Read, document(s.readLine)},
 		{"GET /api/v1/repos/{repo}/explain/refs/{ref...}", auth.Read, document(s.explainRef)},
+		{commitRoute, auth.Write, document(s.createCommit)},
 		{"POST /api/v1/repos/{repo}/restore", auth.Write, document(s.restoreRef)},
 		{"GET /api/v1/repos/{repo}/events", auth.Read, s.streamEvents},
 		{"POST /api/v1/repos/{repo}/fsck", auth.Admin, s.checkRepo},

@@ -88,7 +88,8 @@ func (s *server) serve(route route, w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.Gateway.Serve(w, r, gateway.Endpoint{
-		Op: "api", Access: route.access, Repo: repoName(r), Proof: route.proof(), Refuse: route.refuse, BreakOff: endEvents,
+		Op: "api", Access: route.access, Repo: repoName(r), Proof: route.proof(), Signable: route.isGitHubs() && route.reads(),
+		Refuse: route.refuse, BreakOff: endEvents,
 		Serve: func(w http.ResponseWriter, r *http.Request, c *gateway.Call) error {
 			return s.handle(w, request{Call: c, http: r, route: route})
 		},
@@ -210,7 +211,7 @@ func (a *heldAnswer) WriteHeader(status int) { a.status = status }
 
 // readBody puts the request's body in memory, and fails if the caller has been revoked meanwhile.
 func (r request) readBody() error {
-	size := min(r.http.ContentLength, maxBodyBytes)
+	size := min(r.http.ContentLength, r.route.bodyBytes())
 	if size == 0 {
 		return nil
 	} else if size < 0 {
@@ -219,10 +220,10 @@ func (r request) readBody() error {
 	if err := r.Hold(size); err != nil {
 		return err
 	}
-	in := http.MaxBytesReader(nil, r.http.Body, maxBodyBytes)
+	in := http.MaxBytesReader(nil, r.http.Body, r.route.bodyBytes())
 	body, err := io.ReadAll(io.LimitReader(in, size+1))
 	if err == nil && int64(len(body)) > size {
-		if err := r.Hold(maxBodyBytes); err != nil {
+		if err := r.Hold(r.route.bodyBytes()); err != nil {
 			return err
 		}
 		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), in))
@@ -247,7 +248,7 @@ func send(w http.ResponseWriter, status int, body any) {
 
 // decode reads the request's body. It refuses unknown fields: a misspelt limit must not be ignored.
 func (r request) decode(into any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, r.http.Body, maxBodyBytes))
+	decoder := json.NewDecoder(http.MaxBytesReader(nil, r.http.Body, r.route.bodyBytes()))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(into); err != nil {
 		return invalid("the body cannot be read: %.200v", err)

@@ -70,6 +70,8 @@ func (c *Call) InTurn(ctx context.Context, work func() error) error {
 		if err := enter(ctx, &c.ticket, c.ticket.gateway.admission.api, struct{}{}, admit.Begun); err != nil {
 			return err
 		}
+		c.ticket.working.Store(true)
+		c.ticket.short.Store(true) // If it turns out to be long, it makes way.
 	}
 	return work()
 }

@@ -20,6 +20,8 @@ type Endpoint struct {
 	Access auth.Access
 	Repo   string
 	Proof  Proof
+	// Signable lets a signed URL stand for a token.
+	Signable bool
 
 	// Serve writes the answer, unless it fails. Its writes fail once the caller may no longer be told anything.
 	Serve func(http.ResponseWriter, *http.Request, *Call) error
@@ -41,7 +43,13 @@ func (g *Gateway) Serve(w http.ResponseWriter, r *http.Request, e Endpoint) {
 		c.limits = &budget.Push
 	}
 	g.serveEndpoint(w, r, e, c, func() error {
-		switch err := g.authenticate(c, r); {
+		var err error
+		if e.Signable && r.URL.Query().Has(signatureParameter) {
+			err = g.checkSignedURL(c, r)
+		} else {
+			err = g.authenticate(c, r)
+		}
+		switch {
 		case err != nil:
 			return err
 		case e.Repo != "":
@@ -91,7 +99,7 @@ func (g *Gateway) serveEndpoint(w http.ResponseWriter, r *http.Request, e Endpoi
 	switch {
 	case problem == nil:
 	case !answer.begun:
-		for _, name := range []string{"Content-Length", "Content-Encoding", "Content-Range", "Etag"} {
+		for _, name := range []string{"Content-Length", "Content-Encoding", "Content-Range", "Content-Disposition", "Etag"} {
 			w.Header().Del(name)
 		}
 		w.Header().Set("Cache-Control", "no-store")

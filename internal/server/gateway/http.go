@@ -54,10 +54,12 @@ func routeOf(r *http.Request) (route, bool) {
 	case r.Method == http.MethodPost:
 		last := strings.LastIndexByte(path, '/')
 		service := path[last+1:]
-		return route{repo: path[:max(last, 0)], service: service}, service == servicePush || service == serviceFetch
+		return route{repo: path[:max(last, 0)], service: service}, isService(service)
 	}
 	return route{}, false
 }
+
+func isService(name string) bool { return contentTypes[route{service: name}] != nil }
 
 func (route route) op() (string, auth.Access) {
 	switch {
@@ -72,7 +74,7 @@ func (route route) op() (string, auth.Access) {
 }
 
 func (route route) checkService() error {
-	if route.service != servicePush && route.service != serviceFetch {
+	if contentTypes[route.kind()] == nil {
 		return Problemf(http.StatusForbidden, "this server speaks only Git's smart protocol")
 	}
 	return nil
@@ -155,6 +157,8 @@ func (g *Gateway) exchangeHTTP(
 		return err
 	case route.service == servicePush:
 		return g.receivePack(ctx, x)
+	case route.service == serviceArchive:
+		return g.uploadArchive(ctx, x)
 	case version == 2:
 		return ignoreEOF(g.serveCommand(ctx, x))
 	}
@@ -168,6 +172,7 @@ var (
 		{service: servicePush}:                       {"application/x-git-receive-pack-result"},
 		{service: serviceFetch, advertisement: true}: {"application/x-git-upload-pack-advertisement"},
 		{service: serviceFetch}:                      {"application/x-git-upload-pack-result"},
+		{service: serviceArchive}:                    {"application/x-git-upload-archive-result"},
 	}
 )
 

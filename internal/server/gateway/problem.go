@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
+	"coppice.dev/coppice/internal/service/browse"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -69,6 +70,9 @@ func problemFrom(err error) *Problem {
 	}
 	if refusal, ok := errors.AsType[*push.Refusal](err); ok {
 		return &Problem{cmp.Or(refusalStatuses[refusal.Reason], http.StatusUnprocessableEntity), refusal.Message}
+	}
+	if refusal, ok := errors.AsType[browse.Refusal](err); ok {
+		return &Problem{http.StatusUnprocessableEntity, refusal.Error()}
 	}
 	if exceeded, ok := errors.AsType[*quota.Exceeded](err); ok {
 		return &Problem{http.StatusTooManyRequests, exceeded.Error()}

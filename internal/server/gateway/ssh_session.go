@@ -57,7 +57,7 @@ func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, back
 	}()
 	var exit struct{ Status uint32 }
 	unread := false
-	if c.service != servicePush && c.service != serviceFetch {
+	if !isService(c.service) {
 		_, _ = io.WriteString(channel.Stderr(), "Your key works, but Coppice serves only git push and git fetch.\n")
 		exit.Status = 1
 	} else {
@@ -123,6 +123,9 @@ func parseCommand(command string) (service, repo string) {
 
 // serve runs the session's exchanges, and reports whether they all went well and were read to their end.
 func (c *session) serve(ctx context.Context) bool {
+	if c.service == serviceArchive {
+		return c.exchange(ctx, opFetch, c.uploadArchive)
+	}
 	opening, _ := route{service: c.service, advertisement: true}.op()
 	if !c.exchange(ctx, opening, func(ctx context.Context, x *exchange) error {
 		return c.advertise(ctx, x, c.service, c.version)

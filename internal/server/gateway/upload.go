@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"net/http"
 	"slices"
 
@@ -110,13 +109,9 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 }
 
 func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.FetchRequest) fetch.Request {
-	req := fetch.Request{
-		ID: x.ID, Repo: x.Repo, Args: args, Caller: x.caller(), Credential: x.Who.Issue(), Quota: x.Quota,
-		Origin: x.origin, Flush: x.out.sendEarly,
-		Listed: func(ctx context.Context) iter.Seq2[refdb.Tip, error] { return g.Lister.Listed(ctx, x.Caller) },
-		Tags:   func(ctx context.Context) ([]refdb.Tip, error) { return g.Lister.Tags(ctx, x.Caller) },
-		Long:   x.ticket.becomeLong,
-	}
+	req := g.fetchBy(x.Call)
+	req.Args, req.Origin, req.Flush = args, x.origin, x.out.sendEarly
+	req.Tags = func(ctx context.Context) ([]refdb.Tip, error) { return g.Lister.Tags(ctx, x.Caller) }
 	// A clone is told even if no one seems to be watching.
 	clone := len(args.Haves) == 0 && args.Filter == "" && len(args.Wants) > 0
 	if (clone || !args.NoProgress) && !x.Selects() {

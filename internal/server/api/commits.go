@@ -1,0 +1,182 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/service/browse"
+	"coppice.dev/coppice/internal/service/mergequeue"
+)
+
+const (
+	commitRoute = "POST /api/v1/repos/{repo}/commits"
+
+	maxCommitBodyBytes = 32 << 20
+	maxCommitFiles     = 10_000
+)
+
+// NewCommit asks for a commit on Parent, and for Ref to be moved from there to it.
+type NewCommit struct {
+	// Ref is created if it does not exist. It may be a queue's, as is refs/for/main.
+	Ref string `json:"ref"`
+	// Parent is zero for the first commit of a history.
+	Parent  object.ID `json:"parent,omitzero"`
+	Message Text      `json:"message"`
+	// Each part of Author defaults to the caller's, or to the present.
+	Author signature `json:"author,omitzero"`
+	Files  []NewFile `json:"files"`
+	// Options are those of "git push -o".
+	Options []string `json:"options,omitempty"`
+}
+
+// NewFile changes one path. It has one of Text, Base64, Submodule and Delete, or else only a Mode.
+type NewFile struct {
+	Path      Text      `json:"path"`
+	Text      *Text     `json:"text,omitempty"`
+	Base64    []byte    `json:"base64,omitzero"`
+	Submodule object.ID `json:"submodule,omitzero"`
+	Delete    bool      `json:"delete,omitempty"`
+	Mode      string    `json:"mode,omitempty"`
+}
+
+// Committed is the commit that was made, and the update that a push of it would have reported.
+type Committed struct {
+	Commit object.ID `json:"commit"`
+	Update
+}
+
+// Text is a string that is refused if it is not Unicode. Package json would quietly mend it.
+type Text string
+
+// UnmarshalJSON counts the replacement characters, before and after.
+func (t *Text) UnmarshalJSON(data []byte) error {
+	if err := json.Unmarshal(data, (*string)(t)); err != nil || !strings.Contains(string(*t), "\ufffd") {
+		return err
+	}
+	escapes := bytes.ToLower(bytes.ReplaceAll(data, []byte(`\\`), nil))
+	if strings.Count(string(*t), "\ufffd") > bytes.Count(data, []byte("\ufffd"))+bytes.Count(escapes, []byte(`\ufffd`)) {
+		return errors.New(`some text is not valid Unicode; send such content as "base64"`)
+	}
+	return nil
+}
+
+var fileModes = map[string]object.Mode{"": 0, "100644": object.ModeFile, "100755": object.ModeExecutable, "120000": object.ModeSymlink}
+
+func (f NewFile) edit() (browse.Edit, error) {
+	mode, known := fileModes[f.Mode]
+	edit := browse.Edit{Path: string(f.Path), Delete: f.Delete, Content: f.Base64, Commit: f.Submodule, Mode: mode}
+	if f.Text != nil {
+		edit.Content = []byte(*f.Text)
+	}
+	changes := []bool{f.Text != nil, f.Base64 != nil, !f.Submodule.IsZero(), f.Delete, mode != 0 && edit.Content == nil}
+	switch first := slices.Index(changes, true); {
+	case !known:
+		return edit, invalid(`the mode of %.200q must be "100644", "100755", or "120000" for a symbolic link`, f.Path)
+	case first < 0 || slices.Contains(changes[first+1:], true):
+		return edit, invalid(`%.200q needs just one of "text", "base64", "submodule" and "delete", or else only a "mode"`, f.Path)
+	case mode == object.ModeSymlink && (len(edit.Content) == 0 || slices.Contains(edit.Content, 0)):
+		return edit, invalid("the symbolic link %.200q needs a path as its text", f.Path)
+	}
+	return edit, nil
+}
+
+func (c NewCommit) draft(r request) (d browse.Draft, err error) {
+	name := cmp.Or(c.Author.Name, withoutBrackets(cmp.Or(r.Who.Person(), r.Who.Label, r.Who.Name)))
+	date := cmp.Or(c.Author.Date, clock.Now().UTC())
+	switch {
+	case strings.TrimSpace(string(c.Message)) == "":
+		return d, invalid(`give a "message"`)
+	case len(c.Files) == 0 || len(c.Files) > maxCommitFiles:
+		return d, invalid(`give from 1 to %d "files"`, maxCommitFiles)
+	case withoutBrackets(name+c.Author.Email) != name+c.Author.Email || date.Unix() < 0:
+		return d, invalid("an author's name and email cannot hold <, > or a line break, and the date cannot be before 1970")
+	}
+	d.Message, d.Author = string(c.Message), fmt.Sprintf("%s <%s> %d %s", name, c.Author.Email, date.Unix(), date.Format("-0700"))
+	d.Edits = make([]browse.Edit, len(c.Files))
+	for i := 0; i < len(c.Files) && err == nil; i++ {
+		d.Edits[i], err = c.Files[i].edit()
+	}
+	return d, cmp.Or(checkRefName(c.Ref), err)
+}
+
+var withoutBrackets = strings.NewReplacer("<", "", ">", "", "\n", "").Replace
+
+// createCommit makes the pack that Git would, and pushes it. So every rule and check is the push's own.
+func (s *server) createCommit(ctx context.Context, r request) (Committed, error) {
+	var asked NewCommit
+	if err := r.decode(&asked); err != nil {
+		return Committed{}, err
+	}
+	draft, err := asked.draft(r)
+	if err != nil {
+		return Committed{}, err
+	}
+	var made browse.Made
+	var old object.ID
+	objects := s.ObjectDB.NewReader(r.Repo)
+	err = objects.Replan(maxReadAttempts, func() (err error) {
+		if draft.Parent, old, err = asked.findParent(ctx, objects); err == nil {
+			made, err = draft.Make(ctx)
+		}
+		return err
+	}, nil)
+	if err != nil {
+		return Committed{}, cmp.Or(s.Gateway.Confirm(ctx, r.Call), explainRead(err))
+	}
+	moved, err := s.Gateway.Push(ctx, r.Call, protocol.Update{Ref: asked.Ref, Old: old, New: made.ID}, made.Pack, asked.Options)
+	if problem, ok := errors.AsType[*gateway.Problem](err); ok && problem.Status == http.StatusConflict {
+		earlier, err := findEarlier(ctx, objects, asked.Ref, made)
+		return earlier, cmp.Or(s.Gateway.Confirm(ctx, r.Call), ifMissing(err, problem))
+	}
+	return Committed{made.ID, Update{moved.Ref, moved.Old, moved.New}}, err
+}
+
+// findParent also returns the tip that the ref must still have, which is zero if it is to be created.
+func (c NewCommit) findParent(ctx context.Context, objects *objectdb.Reader) (parent objectdb.Root, old object.ID, _ error) {
+	if c.Parent.IsZero() {
+		return parent, old, nil
+	}
+	if _, queues := mergequeue.Target(c.Ref); !queues {
+		switch record, err := objects.RefDB.Read(ctx, objects.Repo.ID, c.Ref); {
+		case err != nil:
+			return parent, old, err
+		case record.Tip == c.Parent:
+			parent, err = objects.TipRoot(ctx, record)
+			return parent, c.Parent, c.checkParent(parent, err)
+		case record.Exists():
+			old = c.Parent
+		}
+	}
+	parent, err := browse.Root(ctx, objects, c.Parent)
+	return parent, old, c.checkParent(parent, err)
+}
+
+func (c NewCommit) checkParent(parent objectdb.Root, err error) error {
+	if ifMissing(err, nil) == nil && parent.Type != object.TypeCommit {
+		return unprocessable("the parent %s is no commit of this repository", c.Parent)
+	}
+	return err
+}
+
+// findEarlier answers a request that is sent again because its reply was lost. Its commit would have another date, and so
+// another id.
+func findEarlier(ctx context.Context, objects *objectdb.Reader, ref string, made browse.Made) (Committed, error) {
+	tip, err := browse.Commit(ctx, objects, ref)
+	if err != nil {
+		return Committed{}, err
+	}
+	id, err := made.FindEarlier(ctx, tip)
+	return Committed{id, Update{ref, tip.ID, tip.ID}}, err
+}

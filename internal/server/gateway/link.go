@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/support/wire"
+)
+
+// A signed URL lets whoever has it make one GET of the API with no token, as GitHub's links to downloads do. The request
+// counts as its signer's, and the URL dies with that credential.
+const (
+	signatureParameter = "token"
+	signedURLLife      = 5 * time.Minute
+)
+
+// SignURL returns the query for a signed URL, given its unescaped path and its other parameters.
+func (g *Gateway) SignURL(c *Call, path string, query url.Values) string {
+	expires, issue := clock.Now().Add(signedURLLife), c.Who.Issue()
+	if !c.Who.Expires.IsZero() && c.Who.Expires.Before(expires) {
+		expires = c.Who.Expires
+	}
+	var claims wire.Writer
+	claims.Text(issue.ID)
+	claims.Int(issue.Created)
+	claims.Text(issue.Minted)
+	claims.Uint(uint64(c.Repo.ID))
+	claims.Int(expires.Unix())
+	query.Set(signatureParameter, base64.RawURLEncoding.EncodeToString(append(g.urlMAC(claims, path, query), claims...)))
+	return query.Encode()
+}
+
+func (g *Gateway) urlMAC(claims []byte, path string, query url.Values) []byte {
+	mac := hmac.New(sha256.New, append([]byte("signed URL "), g.Catalog.Keys().Links...))
+	fmt.Fprintf(mac, "%x %q %s", claims, path, query.Encode())
+	return mac.Sum(nil)
+}
+
+// BySignedURL reports whether the caller has a signed URL in place of a token.
+func (c *Call) BySignedURL() bool { return c.link != nil }
+
+// checkSignedURL is authenticate for a request that has a signatureParameter.
+func (g *Gateway) checkSignedURL(c *Call, r *http.Request) error {
+	query := r.URL.Query()
+	signed, err := base64.RawURLEncoding.DecodeString(query.Get(signatureParameter))
+	query.Del(signatureParameter)
+	if wellFormed := err == nil && len(signed) > sha256.Size; !wellFormed || g.Catalog.Keys().Links == nil {
+		return errBadLink
+	}
+	if !hmac.Equal(signed[:sha256.Size], g.urlMAC(signed[sha256.Size:], r.URL.Path, query)) {
+		return errBadLink
+	}
+	claims := wire.NewReader(signed[sha256.Size:])
+	c.link = &auth.Issue{ID: claims.Text(), Created: claims.Int(), Minted: claims.Text()}
+	c.Who.Grant = auth.Grant{Access: auth.Read, Repos: []cluster.RepoID{cluster.RepoID(claims.Uint())}}
+	c.Who.ID, c.Who.Expires = c.link.ID, time.Unix(claims.Int(), 0)
+	if c.Who.Expired() || c.revoked() != nil {
+		return errBadLink
+	}
+	return nil
+}

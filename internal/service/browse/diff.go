@@ -1,0 +1,72 @@
+package browse
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/git/merge"
+	"coppice.dev/coppice/internal/git/object"
+)
+
+const (
+	// A diff looks for renames among maxComparedPaths, and has the first maxDiffFiles of what it finds.
+	maxComparedPaths, maxDiffFiles = 30_000, 3000
+	// maxDiffBytes bounds the text of a whole diff.
+	maxDiffBytes = 16 << 20
+)
+
+// ErrDiffTooLarge says that the text of a diff would be incomplete.
+var ErrDiffTooLarge = errors.New("the diff has over 3,000 files or 16 MiB, or a file too large to compare; " +
+	"ask for it as JSON, or use a clone")
+
+// A Diff is the files that differ between two trees.
+type Diff struct {
+	Files      []merge.Difference
+	whole      bool
+	objects    objects
+	attributes *merge.Attributes
+}
+
+// Compare is "git diff -M".
+func Compare(ctx context.Context, from, to Tree) (*Diff, error) {
+	d := &Diff{objects: objects{slices.Concat(to.Scope, from.Scope), object.TypeTree, new(room)}, attributes: to.attributes()}
+	files, whole, err := merge.Compare(ctx, d.objects, d.attributes, from.ID, to.ID, maxComparedPaths)
+	d.Files, d.whole = files[:min(len(files), maxDiffFiles)], whole && len(files) <= maxDiffFiles
+	return d, err
+}
+
+// Lines compares the two sides of one of the files.
+func (d *Diff) Lines(ctx context.Context, file merge.Difference) (merge.Unified, error) {
+	return merge.Unify(ctx, d.objects, d.attributes, file)
+}
+
+// Text returns the diff as "git apply" reads it.
+func (d *Diff) Text(ctx context.Context) (string, error) {
+	if !d.whole {
+		return "", ErrDiffTooLarge
+	}
+	var text strings.Builder
+	var memory room
+	for _, file := range d.Files {
+		parts := []merge.Difference{file}
+		if absent := (File{Path: file.New.Path}); file.ChangesType() {
+			parts = []merge.Difference{{Old: file.Old, New: absent}, {Old: absent, New: file.New}}
+		}
+		for _, part := range parts {
+			lines, err := d.Lines(ctx, part)
+			if err != nil {
+				return "", err
+			}
+			text.WriteString(lines.Text(part))
+			if lines.TooLarge || text.Len() > maxDiffBytes {
+				return "", ErrDiffTooLarge
+			}
+		}
+		if err := memory.fit(ctx, int64(text.Len())); err != nil {
+			return "", err
+		}
+	}
+	return text.String(), nil
+}
