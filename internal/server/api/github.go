@@ -119,7 +119,7 @@ func (r request) count(name string, usual, most int) int {
 }
 
 // paged is document for an answer that has one page of a list. It links to the pages around that one.
-func paged[T any](answer func(context.Context, request, *page) (T, error)) handler {
+func paged[T any](answer func(context.Context, request, *page) (T, error)) handler { //nolint:unused // Statuses will use it.
 	return buffered(func(ctx context.Context, w http.ResponseWriter, r request) error {
 		p := r.page(defaultGitHubPageItems, maxGitHubPageItems)
 		body, err := answer(ctx, r, p)
