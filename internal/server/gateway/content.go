@@ -45,7 +45,7 @@ func (c *Call) Download(ctx context.Context, w http.ResponseWriter, write func(i
 		return false, err
 	}
 	pace := allowance{limit: readStallLimit, setDeadline: http.NewResponseController(w).SetWriteDeadline}
-	out := bufio.NewWriterSize(&pacedWriter{pace, func(p []byte) (int, error) {
+	out := bufio.NewWriterSize(&pacedWriter{allowance: pace, write: func(p []byte) (int, error) {
 		begun = true
 		return w.Write(p)
 	}}, downloadBufferBytes)
