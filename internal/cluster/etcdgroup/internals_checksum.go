@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"reflect"
 	"sync"
 	"sync/atomic"
 
@@ -36,7 +37,7 @@ func interceptDatabase(server *etcdserver.EtcdServer) (*checkedStore, error) {
 	committing.Unlock()
 	store := &checkedStore{WatchableKV: server.KV(), damaged: make(signal, 1)}
 	*storeOf(server) = store
-	return store, store.Restore(server.Backend())
+	return store, store.adopt(server.Backend())
 }
 
 // checkedStore wraps each database that etcd gives its store: the member's own, and then any copy from a leader.
@@ -46,6 +47,31 @@ type checkedStore struct {
 	database atomic.Pointer[checkedBackend]
 	// damaged is raised by a read that meets a damaged row.
 	damaged signal
+}
+
+// adopt is Restore for the database that etcd has just opened. Most of a start goes to building the store's index, so this
+// keeps the one that is there, unless a compaction must be made or resumed.
+func (s *checkedStore) adopt(database backend.Backend) error {
+	checked := &checkedBackend{Backend: database, damaged: s.damaged}
+	tx := checked.ReadTx()
+	tx.RLock()
+	begun, _ := mvcc.UnsafeReadScheduledCompact(tx)
+	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
+	err := tx.UnsafeForEach(schema.Key, func(place, row []byte) error { checked.scanned(place, row); return nil })
+	tx.RUnlock()
+	if compacts := begun > finished || checked.scannedDamage; compacts || err != nil {
+		return s.Restore(database)
+	}
+	checked.restored.Store(true)
+	*databaseOf(s.WatchableKV) = checked
+	s.database.Store(checked)
+	return nil
+}
+
+// databaseOf is a field of a type that etcd does not export. It panics in an etcd that differs.
+func databaseOf(store mvcc.WatchableKV) *backend.Backend {
+	found := reflect.ValueOf(store).Elem().FieldByName("b")
+	return reflect.NewAt(found.Type(), found.Addr().UnsafePointer()).Interface().(*backend.Backend)
 }
 
 // Restore implements mvcc.KV. The database has been inspected, so a damaged row is one that has been replaced, or
@@ -75,6 +101,11 @@ type checkedBackend struct {
 	// The lock of the BatchTx guards these. tally is stored whenever it has changed.
 	tally   tally
 	changed bool
+}
+
+func (b *checkedBackend) scanned(place, row []byte) {
+	b.tally.add(place)
+	b.scannedDamage = b.scannedDamage || !isSound(place, row)
 }
 
 func (b *checkedBackend) fail() error {
@@ -119,8 +150,7 @@ func (tx checkedReadTx) UnsafeRange(bucket backend.Bucket, start, end []byte, li
 	keys, values = tx.ReadTx.UnsafeRange(bucket, storedKey(start), end, limit)
 	if isChanges(bucket) && !tx.of.restored.Load() {
 		for i, place := range keys {
-			tx.of.tally.add(place)
-			tx.of.scannedDamage = tx.of.scannedDamage || !isSound(place, values[i])
+			tx.of.scanned(place, values[i])
 		}
 	}
 	return keys, values

@@ -131,14 +131,18 @@ func decodeOwnRow(bucket, key, value []byte) error {
 }
 
 func (c *contents) readChange(place, row []byte) error {
+	c.revision = mvcc.BytesToRev(place).Main
+	c.tally.add(place)
+	sound := isSound(place, row)
+	if sound && len(c.damaged) == 0 {
+		return nil
+	}
 	var change mvccpb.KeyValue
 	if err := proto.Unmarshal(row, &change); err != nil {
 		return err
 	}
-	c.revision = mvcc.BytesToRev(place).Main
-	c.tally.add(place)
 	switch {
-	case isSound(place, row):
+	case sound:
 		delete(c.damaged, string(change.Key))
 	case belongsTo(place, row, change.Key):
 		c.damaged[string(change.Key)] = true

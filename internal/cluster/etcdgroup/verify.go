@@ -1,20 +1,29 @@
 package etcdgroup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"golang.org/x/sync/errgroup"
 
+	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
 	digestPageKeys = 1000
 	digestTimeout  = time.Minute
+	// A digest takes one core in so many.
+	coresPerDigester = 4
 )
 
 var (
@@ -41,15 +50,23 @@ func (m *Member) verify(ctx context.Context, e *engine) error {
 		return nil
 	}
 	var revision int64 // The first member to answer chooses it.
+	var own *batch.Call[digest]
 	dissent := map[uint64]bool{}
 	err := errors.New("no other member can be reached to compare data with")
 	for _, addr := range m.comparisonOrder(e) {
+		if own == nil {
+			latest, askErr := ask[digest](ctx, m.host.client, addr, m.group, methodDigest, revision)
+			if askErr != nil {
+				continue
+			}
+			revision = latest.Revision
+			own = batch.Go(func() (digest, error) { return e.digest(ctx, revision) })
+		}
 		theirs, askErr := ask[digest](ctx, m.host.client, addr, m.group, methodDigest, revision)
 		if askErr != nil {
 			continue
 		}
-		revision = theirs.Revision
-		ours, ourErr := e.digest(ctx, revision)
+		ours, ourErr := own.Wait(ctx)
 		switch {
 		case ourErr != nil:
 			return ourErr
@@ -81,7 +98,7 @@ func (m *Member) comparisonOrder(e *engine) []string {
 	return append(append(followers, leader...), silent...)
 }
 
-// digestNow answers another member. Revision zero means the latest.
+// digestNow answers another member. Revision zero asks only which is the latest.
 func (m *Member) digestNow(ctx context.Context, revision int64) (digest, error) {
 	e := m.engine.Load()
 	if e == nil || m.distrusted.Load() {
@@ -100,33 +117,56 @@ func (e *engine) digest(ctx context.Context, revision int64) (digest, error) {
 		return digest{}, err
 	}
 	if revision == 0 {
-		revision = e.KV().Rev()
+		return digest{Revision: e.KV().Rev()}, nil
 	}
-	sum, row := xxhash.New(), []byte(nil)
+	var sum atomic.Uint64
+	pages, ctx := errgroup.WithContext(ctx)
+	pages.SetLimit(max(runtime.GOMAXPROCS(0)/coresPerDigester, 1))
+	err := e.eachPage(ctx, revision, func(from, to []byte) {
+		pages.Go(func() error {
+			page, err := e.readPage(from, to, RangeOptions{Rev: revision})
+			sum.Add(hashOf(page))
+			return err
+		})
+	})
+	if err = cmp.Or(pages.Wait(), err); errors.Is(err, ErrFutureRevision) {
+		return digest{Revision: revision}, nil // It has caught up, so it has skipped writes.
+	}
+	return digest{revision, sum.Load()}, err
+}
+
+// eachPage divides the keys of a revision into ranges. It reads no value.
+func (e *engine) eachPage(ctx context.Context, revision int64, visit func(from, to []byte)) error {
 	from, toTheEnd := []byte{0}, []byte{}
 	for ctx.Err() == nil && !e.stopping.Load() {
-		tx := e.public.Read(Lengthy)
-		page, err := tx.Range(from, toTheEnd, RangeOptions{Rev: revision, Limit: digestPageKeys})
-		tx.End()
-		switch {
-		case errors.Is(err, ErrFutureRevision):
-			return digest{Revision: revision}, nil // It has caught up, so it has skipped writes.
-		case err != nil:
-			return digest{}, err
-		case len(page) == 0:
-			return digest{revision, sum.Sum64()}, nil
+		keys, err := e.readPage(from, toTheEnd, RangeOptions{Rev: revision, Limit: digestPageKeys, FastKeysOnly: true})
+		if err != nil || len(keys) == 0 {
+			return err
 		}
-		for _, kv := range page {
-			row = row[:0]
-			for _, n := range [...]int64{kv.CreateRevision, kv.ModRevision, kv.Version, int64(len(kv.Key))} {
-				row = binary.AppendVarint(row, n)
-			}
-			row = append(append(row, kv.Key...), kv.Value...)
-			_, _ = sum.Write(row)
-		}
-		from = append(page[len(page)-1].Key, 0)
+		to := append(slices.Clip(keys[len(keys)-1].Key), 0)
+		visit(from, to)
+		from = to
 	}
-	return digest{}, errNotRunning
+	return errNotRunning
+}
+
+func (e *engine) readPage(from, to []byte, options RangeOptions) ([]*mvccpb.KeyValue, error) {
+	tx := e.public.Read(Lengthy)
+	defer tx.End()
+	return tx.Range(from, to, options)
+}
+
+func hashOf(page []*mvccpb.KeyValue) uint64 {
+	sum, row := xxhash.New(), []byte(nil)
+	for _, kv := range page {
+		row = row[:0]
+		for _, n := range [...]int64{kv.CreateRevision, kv.ModRevision, kv.Version, int64(len(kv.Key))} {
+			row = binary.AppendVarint(row, n)
+		}
+		row = append(append(row, kv.Key...), kv.Value...)
+		_, _ = sum.Write(row)
+	}
+	return sum.Sum64()
 }
 
 // catchUp waits until the member has applied everything that was committed before the call.
