@@ -88,11 +88,12 @@ func (s *Server) runAntiEntropy(ctx context.Context, restAfter pacing) {
 	var moving sweep
 	var compared time.Time
 	var missed bool
+	var check int64
 	var resting rest
 	left := unheard{}
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = checkEvery {
 		start, p := time.Now(), s.peers.placer.current()
-		// The cluster's health waits for a node that is not drained, and readers for one that has missed writes.
+		// An operator waits for a node that is not drained, and readers for one that has missed writes.
 		// But one that misses them round after round is overloaded.
 		urgent := !s.Drained() || s.missed.Load() && !missed
 		if !s.startOver() && p == last && !resting.isOver(urgent) {
@@ -111,12 +112,20 @@ func (s *Server) runAntiEntropy(ctx context.Context, restAfter pacing) {
 		}
 		if p != last {
 			moving, swept = sweep{}, nil
+			// What this node holds from before a redundancy check is as late as what it takes during one.
+			if since := s.peers.placer.catalog.State().Redundancy.Since; since != check {
+				check = since
+				s.late.Add(1)
+			}
 		}
 		late := s.late.Load()
 		misplaced := s.misplaced.Swap(false) || p != last
 		backOff := (len(left) > 0 || misplaced) && s.Drained()
 		s.syncWith(ctx, p, left)
 		s.markSynced(ctx, p, left)
+		if len(left) == 0 {
+			s.filled.Store(p)
+		}
 		var unmoved []partition
 		if misplaced {
 			unmoved = s.moveMisplaced(ctx, p)
@@ -139,6 +148,7 @@ func (s *Server) startOver() bool {
 	if !s.damaged.Load() {
 		return false
 	}
+	s.filled.Store(nil)
 	s.drained.Store(nil)
 	s.suspectSelf()
 	s.damaged.Store(false)
@@ -270,12 +280,14 @@ func (s *Server) AwaitReady(ctx context.Context, timeout time.Duration) {
 	}
 }
 
-// Drained reports whether this node has, since it started and since the pack nodes last changed, fetched all
-// that others had of its partitions and moved the rest to their owners. Until every node has, some entry may be
-// short of a copy.
-func (s *Server) Drained() bool {
-	return s.drained.Load() == s.peers.placer.current() && !s.damaged.Load() && s.lateMoved.Load() == s.late.Load()
+// Safe reports whether this node has, since it started and since the pack nodes last changed, fetched all that others
+// had of its partitions, and moved its late entries. Until every node has, some entry may be short of a copy.
+func (s *Server) Safe() bool {
+	return s.filled.Load() == s.peers.placer.current() && !s.damaged.Load() && s.lateMoved.Load() == s.late.Load()
 }
+
+// Drained reports whether it has moved all its other misplaced entries too.
+func (s *Server) Drained() bool { return s.Safe() && s.drained.Load() == s.peers.placer.current() }
 
 // Distrust has this node resync as after a start, for when its disk has lost some of what it held.
 func (s *Server) Distrust() {

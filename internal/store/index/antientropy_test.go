@@ -1,6 +1,8 @@
 package index_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,7 +16,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // filled is a cluster that holds many entries.
@@ -182,8 +183,47 @@ func TestAWipedNodeFetchesManyPartitionsInACall(t *testing.T) {
 	}
 }
 
+func TestANodeThatRestartsIsSentOnlyTheSetsThatItMissed(t *testing.T) {
+	a := startIndex(t, "abc")
+	const had, missed = 4000, 1000
+	var entries []index.Entry
+	for i := range had + missed {
+		entries = append(entries, index.Entry{Key: key(keys + i), Member: "m", Stamp: origin})
+	}
+	var sent atomic.Int64
+	behind := a.Nodes[0]
+	putOnly(t, a.Cluster, behind, entries[:had]...)
+	behind.Stop()
+	for _, n := range a.Nodes[1:] {
+		putOnly(t, a.Cluster, n, entries...)
+		index.CountPagedSets(n.Server, a.server(n), &sent)
+	}
+	behind.Start()
+	a.awaitDrained(behind)
+	if sets(behind) != keys+had+missed || sent.Load() != missed {
+		t.Errorf("it has %d sets, and was sent %d", sets(behind), sent.Load())
+	}
+}
+
+func TestAfterAJoinANodeIsSafeBeforeItHasHandedOnButNotAfterARedundancyCheck(t *testing.T) {
+	a := startIndex(t, "abc")
+	a.Nodes[1].Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) { return nil, errors.New("not now") })
+	a.Add("a")
+	former, newcomer := a.server(a.Nodes[0]), a.Nodes[3]
+	a.awaitDrained(newcomer)
+	rpctest.Eventually(t, "the former owner is safe", former.Safe)
+	if former.Drained() || sets(newcomer) == 0 {
+		t.Fatalf("it is drained, or the newcomer has only %d sets", sets(newcomer))
+	}
+	a.Update(func(s *cluster.State) { s.Redundancy.Since++ })
+	a.Add("d")
+	a.awaitDrained(a.Nodes[4])
+	if former.Safe() {
+		t.Error("it is safe with entries from before the check")
+	}
+}
+
 func TestAfterAJoinNoOwnerIsSentTheSetsThatItHas(t *testing.T) {
-	knownbug.Expect(t, "slow-recovery-on-full-cores", `it was sent \d+ sets that it had`)
 	a := startIndex(t, "abc")
 	var sent atomic.Int64
 	owner := a.Nodes[1] // It is alone in its zone, and so keeps every partition.

@@ -77,6 +77,17 @@ func CountPages(calls *rpc.Server, s *Server, count *atomic.Int64, earlierReleas
 	})
 }
 
+// CountPagedSets has a node count the sets that others fetch from it.
+func CountPagedSets(calls *rpc.Server, s *Server, count *atomic.Int64) {
+	calls.Handle(methodPage, func(ctx context.Context, body []byte) ([]byte, error) {
+		var p page
+		reply, err := s.page(ctx, body)
+		message.Decode(reply, p.fields)
+		count.Add(int64(len(p.sets)))
+		return reply, err
+	})
+}
+
 // CountHandedOver has a node count the whole sets that others hand to it.
 func CountHandedOver(calls *rpc.Server, s *Server, count *atomic.Int64) {
 	calls.Handle(methodPut, func(ctx context.Context, body []byte) ([]byte, error) {

@@ -12,6 +12,7 @@ const (
 	methodPut     rpc.Method = "index.put"     // putRequest
 	methodGet     rpc.Method = "index.get"     // getRequest, getReply
 	methodDigests rpc.Method = "index.digests" // partitionList, digestReply
+	methodSummary rpc.Method = "index.summary" // partitionList, a summary
 	methodPage    rpc.Method = "index.page"    // pageRequest, page
 )
 
@@ -102,6 +103,8 @@ type pageRequest struct {
 	then  partitionList
 	// only, if set, leaves out the sets of other kinds.
 	only Kind
+	// except is a summary of sets to leave out.
+	except []byte
 }
 
 func firstPage(of []partition) pageRequest { return pageRequest{after: of[0].firstKey(), then: of[1:]} }
@@ -110,6 +113,7 @@ func (r *pageRequest) fields(c *message.Codec) {
 	message.Bytes(c, 1, &r.after)
 	message.Embed(c, 2, r.then.fields)
 	message.Int(c, 3, &r.only)
+	message.Bytes(c, 4, &r.except)
 }
 
 // advance makes r the request that follows a page, and reports whether there is one.

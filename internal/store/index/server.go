@@ -23,14 +23,15 @@ const (
 )
 
 // Server keeps a pack node's share of the index. A node may start with an old or empty disk, so it must not take
-// what it has for all there is (I8). Anti-entropy takes it through three states:
+// what it has for all there is (I8). Anti-entropy takes it through four states:
 //
 //	synced   Of one partition: the nodes that it has yet to compare that with make no quorum, so they cannot
 //	         be hiding an entry. Only a synced answer counts towards a reader's quorum.
 //	ready    Every partition that it owns is synced, and it has heard from all their other owners.
 //	         The node may report that it has started.
-//	drained  It has nothing left to fetch from anyone, and has moved the misplaced entries that it held to their owners.
-//	         Once all nodes are drained, one of them may lose its disk, or leave.
+//	safe     It has nothing left to fetch from anyone, and holds no misplaced entry that its owners may not have fetched.
+//	         Once all nodes are safe, one of them may lose its disk.
+//	drained  It has also moved the misplaced entries that it held to their owners, and so may leave.
 type Server struct {
 	table *table
 	peers *Client
@@ -40,8 +41,8 @@ type Server struct {
 	// ready is set once it has heard from all their other owners, and fetched is when it last got a page.
 	ready   atomic.Bool
 	fetched atomic.Pointer[time.Time]
-	// drained is the last placement under which it had nothing left to fetch or to move.
-	drained atomic.Pointer[placement]
+	// filled is the last placement under which it had nothing left to fetch, and drained the last with nothing to move either.
+	filled, drained atomic.Pointer[placement]
 	// missed is set when this node is known to lack some entries, and damaged if it once had them.
 	missed, damaged atomic.Bool
 	// misplaced is set when this node may hold entries that belong elsewhere.
@@ -66,6 +67,7 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client, newcomer bool) *Serv
 	calls.Handle(methodPut, s.put)
 	calls.Handle(methodGet, s.get)
 	calls.Handle(methodDigests, s.digests)
+	calls.Handle(methodSummary, s.summary)
 	calls.Handle(methodPage, s.page)
 	s.tasks.Go(func() { s.runAntiEntropy(ctx, usualPacing()) })
 	s.tasks.Go(func() { s.runExpiry(ctx) })
@@ -151,6 +153,14 @@ func (s *Server) digests(_ context.Context, body []byte) (_ []byte, err error) {
 	return message.Encode(reply.fields), err
 }
 
+func (s *Server) summary(_ context.Context, body []byte) ([]byte, error) {
+	var asked partitionList
+	if message.Decode(body, asked.fields) != nil || !asked.valid() {
+		return nil, message.ErrMalformed
+	}
+	return s.table.summarize(asked)
+}
+
 func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
 	var req pageRequest
 	err := message.Decode(body, req.fields)
@@ -166,9 +176,10 @@ func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
 func (s *Server) readPage(req pageRequest, bytes int) (p page, _ error) {
 	s.table.beginBulk()
 	defer s.table.endBulk()
+	known := listedIn(req.except)
 	for after := req.after; ; p.further++ {
 		err := s.table.scan(after, func(e encodedSet) bool {
-			if req.only != 0 && kindOf(e.key) != req.only {
+			if otherKind := req.only != 0 && kindOf(e.key) != req.only; otherKind || known(e) {
 				return true
 			}
 			p.sets = append(p.sets, encodedSet{slices.Clone(e.key), slices.Clone(e.entries)})

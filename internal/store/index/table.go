@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/maypok86/otter/v2"
 
@@ -234,7 +233,7 @@ func (t *table) digests(of []partition) ([]uint64, error) {
 			known = &versionedDigest{version: version}
 			err := t.scan(on.firstKey(), func(e encodedSet) bool {
 				if len(e.entries) > 0 {
-					known.digest += xxhash.Sum64(e.key) ^ xxhash.Sum64(e.entries)
+					known.digest += e.hash()
 				}
 				return true
 			})

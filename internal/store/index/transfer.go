@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,12 +17,9 @@ import (
 )
 
 const (
-	// partitionsPerCall is small so that two nodes take their digests at nearly the same moment. A partition that is
-	// written between the two is fetched in vain.
-	partitionsPerCall = 16
-	// partitionsPerMove share their calls.
-	partitionsPerMove = 64
-	// A node that is not drained transfers this many groups of partitions at a time, and a drained node one.
+	// So many partitions share a call for their digests, the calls that fetch them, and those that move them.
+	partitionsPerDigest, partitionsPerFetch, partitionsPerMove = 256, 16, 64
+	// A node that is not safe transfers this many groups of partitions at a time, and any other node one.
 	urgentTransfers = 64
 )
 
@@ -35,13 +33,16 @@ var (
 func transfer[T any](ctx context.Context, s *Server, p *placement, on iter.Seq[T], move func(context.Context, T) error) error {
 	moves, ctx := errgroup.WithContext(ctx)
 	moves.SetLimit(1)
-	if !s.Drained() {
+	if !s.Safe() {
 		moves.SetLimit(urgentTransfers)
 	}
 	for i := range on {
 		moves.Go(func() error {
 			if s.peers.placer.current() != p {
 				return errOutdated
+			}
+			if s.damaged.Load() {
+				return errStartOver
 			}
 			return move(ctx, i)
 		})
@@ -54,16 +55,20 @@ func (s *Server) compare(ctx context.Context, p *placement, peer cluster.Node, s
 	if s.peers.down(peer) {
 		return ErrUnavailable
 	}
-	err := transfer(ctx, s, p, slices.Chunk(shared, partitionsPerCall), func(ctx context.Context, some []partition) error {
-		if s.damaged.Load() {
-			return errStartOver
-		}
-		differing, err := s.differing(ctx, peer, some)
-		if err != nil || len(differing) == 0 {
-			return err
-		}
-		return s.fetch(ctx, peer, differing)
+	var differing []partition
+	var mu sync.Mutex
+	err := transfer(ctx, s, p, slices.Chunk(shared, partitionsPerDigest), func(ctx context.Context, some []partition) error {
+		some, err := s.differing(ctx, peer, some)
+		mu.Lock()
+		defer mu.Unlock()
+		differing = append(differing, some...)
+		return err
 	})
+	if err == nil {
+		err = transfer(ctx, s, p, slices.Chunk(differing, partitionsPerFetch), func(ctx context.Context, some []partition) error {
+			return s.fetch(ctx, peer, some)
+		})
+	}
 	if err != nil {
 		return err
 	}
@@ -99,8 +104,12 @@ func (s *Server) differing(ctx context.Context, peer cluster.Node, shared partit
 	return differing, err
 }
 
-func (s *Server) fetch(ctx context.Context, peer cluster.Node, some []partition) error {
-	return s.peers.eachPage(ctx, peer, firstPage(some), func(sets []encodedSet) error {
+func (s *Server) fetch(ctx context.Context, peer cluster.Node, some []partition) (err error) {
+	req := firstPage(some)
+	if req.except, err = s.table.summarize(some); err != nil {
+		return err
+	}
+	return s.peers.eachPage(ctx, peer, req, func(sets []encodedSet) error {
 		added, err := s.table.addNews(sets)
 		if err == nil {
 			fetchedSets.Add(float64(added))
@@ -156,22 +165,52 @@ func (s *Server) moveMisplaced(ctx context.Context, p *placement) []partition {
 }
 
 // movePartitions moves large pages, since every call waits for a disk.
-func (s *Server) movePartitions(ctx context.Context, p *placement, some []partition) error {
+func (s *Server) movePartitions(ctx context.Context, p *placement, some []partition) (err error) {
+	// What a fallback replica took is less than the owners' summaries would be.
+	var has map[cluster.Node]func(encodedSet) bool
+	if s.drained.Load() != p {
+		if has, err = s.askOwners(ctx, p, some); err != nil {
+			return err
+		}
+	}
 	for req, more := firstPage(some), true; more; {
 		page, err := s.readPage(req, maxPutBytes)
 		if err != nil {
 			return err
 		}
 		more = req.advance(page)
-		if err := s.moveSets(ctx, p, page.sets); err != nil {
+		if err := s.moveSets(ctx, p, page.sets, has); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// moveSets makes one call to each owner, and drops the sets once all have them on disk.
-func (s *Server) moveSets(ctx context.Context, p *placement, sets []encodedSet) error {
+// askOwners returns which sets each owner of some partitions has of them.
+func (s *Server) askOwners(ctx context.Context, p *placement, some []partition) (map[cluster.Node]func(encodedSet) bool, error) {
+	byOwner := map[cluster.Node]partitionList{}
+	for _, on := range some {
+		for _, owner := range p.owners(on) {
+			byOwner[owner] = append(byOwner[owner], on)
+		}
+	}
+	has := map[cluster.Node]func(encodedSet) bool{}
+	var mu sync.Mutex
+	var calls errgroup.Group
+	for owner, theirs := range byOwner {
+		calls.Go(func() error {
+			summary, err := s.peers.bulkCall(ctx, owner, methodSummary, message.Encode(theirs.fields))
+			mu.Lock()
+			defer mu.Unlock()
+			has[owner] = listedIn(summary)
+			return err
+		})
+	}
+	return has, calls.Wait()
+}
+
+// moveSets makes one call to each owner, and drops the sets once all have them on disk. One that has them all must still sync.
+func (s *Server) moveSets(ctx context.Context, p *placement, sets []encodedSet, has map[cluster.Node]func(encodedSet) bool) error {
 	byOwner := map[cluster.Node][]encodedSet{}
 	for _, e := range sets {
 		for _, owner := range p.owners(partitionOf(e.key)) {
@@ -180,6 +219,9 @@ func (s *Server) moveSets(ctx context.Context, p *placement, sets []encodedSet) 
 	}
 	var calls errgroup.Group
 	for owner, theirs := range byOwner {
+		if has != nil {
+			theirs = slices.DeleteFunc(theirs, has[owner])
+		}
 		calls.Go(func() error {
 			_, err := s.peers.bulkCall(ctx, owner, methodPut, putRequest{sync: true, whole: true, sets: theirs}.encode(0))
 			return err
