@@ -26,7 +26,8 @@ A group is healthy, degraded (it works, but is short of a member), down (it will
 or stuck (it waits for members to return, or for ` + "`coppice recover`" + `).
 
 The cluster is healthy once it has been shown that a minority of its nodes, or of its zones, may go
-now. After any change of nodes it is repairing, until every pack has been checked or copied.`,
+now. After a node has gone it is repairing, until every pack has been checked or copied.
+It is balanced once it has also spread its work over any new nodes, which is safe to interrupt.`,
 		Args: cobra.NoArgs,
 	}
 	return printing(cmd, func([]string) (catalog.Status, error) { return getStatus(cmd) }, showStatus)

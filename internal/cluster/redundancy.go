@@ -1,19 +1,18 @@
 package cluster
 
 import (
-	"maps"
 	"math/bits"
 )
 
 // RedundancyCheck is the proof, finished or under way, that every pack is placed as the present topology
 // requires. A pack has enough copies in enough zones when it is written (I2), but only by the nodes
-// that its writer knew. So each change of topology begins a new check, in three steps:
+// that its writer knew. So a change of topology that asks for more, or takes a node away, begins a new check, in three steps:
 //
 //  1. The controller waits until every node knows of the change, and then advances the epoch. Packs of
 //     that epoch and later are placed under the new topology.
 //  2. It raises the pack watermarks to that epoch, and publishes it as Fence. An earlier pack can now
 //     come to be named only if a write lease names it already (I5).
-//  3. Each shard's maintenance owner repairs the earlier packs. It strikes a slot off Pending when one scan
+//  3. Each shard's maintenance owner repairs the earlier packs. It strikes a slot off Pending when one census
 //     of the shard finds no such lease there, and every such pack on enough nodes in enough zones.
 //
 // The zero RedundancyCheck is finished, as befits a cluster that has no packs.
@@ -33,18 +32,43 @@ func (s *State) BeginRedundancyCheck() {
 	if len(s.Shards) == 0 {
 		return
 	}
-	s.Redundancy = RedundancyCheck{Since: s.Revision}
-	for slot := range Slot(Slots) {
-		s.Redundancy.Pending.Add(slot)
+	s.Redundancy = RedundancyCheck{Since: s.Revision, Pending: AllSlots()}
+}
+
+// Attestation is a maintenance owner's word that some slots have passed the last step of one check.
+type Attestation struct {
+	Since int64
+	Slots SlotSet
+}
+
+// StrikeOff takes an Attestation, unless that is for another check.
+func (c *RedundancyCheck) StrikeOff(word Attestation) {
+	if word.Since == c.Since {
+		for slot := range word.Slots.All {
+			c.Pending.Remove(slot)
+		}
 	}
 }
 
-// SameTopology reports whether two States have the same nodes, as far as placing a pack is concerned.
-func (s *State) SameTopology(other *State) bool {
-	return maps.EqualFunc(s.Nodes, other.Nodes, func(a, b Node) bool {
-		return a.Zone == b.Zone && a.Roles == b.Roles && a.Leaving == b.Leaving && a.Dead == b.Dead
-	})
+// UnsettlesPacksOf reports whether a pack that was well placed in an earlier State may not be in this one. A node that joins
+// does that only if it lets packs have more copies or zones, and one that has been drained never does.
+func (s *State) UnsettlesPacksOf(earlier *State) bool {
+	for id, was := range earlier.Nodes {
+		is, stays := s.Nodes[id]
+		if drained := was.Leaving && !stays; !drained && is.place() != was.place() {
+			return true
+		}
+	}
+	return s.MinZones() > earlier.MinZones() || s.Copies() > earlier.Copies()
 }
+
+// place is all that counts of a node in placing a pack.
+func (n Node) place() Node {
+	return Node{Zone: n.Zone, Roles: n.Roles, Leaving: n.Leaving, Dead: n.Dead}
+}
+
+// Copies is how many each pack can have.
+func (s *State) Copies() int { return min(s.Replicas, max(1, len(s.PackNodes()))) }
 
 // CheckProgress is what the maintenance owners last saw of the packs that a RedundancyCheck is about.
 type CheckProgress struct {
@@ -53,8 +77,32 @@ type CheckProgress struct {
 	Short int64 `json:"short_packs"`
 }
 
+// RebuildProgress is how far a node that has started has got with its own packs.
+type RebuildProgress struct {
+	SlotsDone int64 `json:"slots_done"`
+	Slots     int64 `json:"slots"`
+	Fetched   int64 `json:"fetched_packs"`
+}
+
 // SlotSet is a set of slots.
 type SlotSet [Slots / 64]uint64
+
+// AllSlots returns the set of every slot.
+func AllSlots() (all SlotSet) {
+	for i := range all {
+		all[i] = ^uint64(0)
+	}
+	return all
+}
+
+// All yields the slots of the set, in order.
+func (s *SlotSet) All(yield func(Slot) bool) {
+	for slot := range Slot(Slots) {
+		if s.Has(slot) && !yield(slot) {
+			return
+		}
+	}
+}
 
 // Add puts a slot in the set.
 func (s *SlotSet) Add(slot Slot) { s[slot/64] |= 1 << (slot % 64) }

@@ -4,15 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/repo/line"
-	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -24,7 +21,7 @@ type Drains struct {
 	reports rate.Sometimes
 
 	mu sync.Mutex
-	// leaving holds, for each node, an epoch that began after it was told to leave, and when to look next.
+	// leaving holds, for each node, an epoch that began after it was told to leave, and when to begin to look.
 	leaving map[cluster.NodeID]beginning
 	// check is the redundancy check that leaving is good for. A removal that is called off and made again begins
 	// another.
@@ -40,7 +37,7 @@ func NewDrains(refs refstore.Store, catalog cluster.Catalog) *Drains {
 }
 
 // Drained reports whether no line has a pack on a leaving node, and no write under way can give it
-// one. It may be asked often; it looks only as often as a scan would.
+// one. It may be asked often.
 func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 	if !node.Roles.Has(cluster.RolePacks) {
 		return true
@@ -61,30 +58,29 @@ func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 	if time.Now().Before(next.at) {
 		return false
 	}
-	records := 0
 	err := d.refs.Raise(ctx, refstore.Fence{Packs: next.epoch})
 	if err == nil {
-		_, err = scanAllShards(ctx, d.refs, d.catalog.State(), func(r *refdb.Record) error {
-			records++
-			if needs(r, node.ID, next.epoch) {
-				return fmt.Errorf("a %s record of %s still needs it", r.Kind, r.Ref())
-			}
-			return nil
-		})
+		err = d.requireUnneeded(ctx, node.ID, next.epoch)
 	}
-	d.leaving[node.ID] = beginning{next.epoch, time.Now().Add(pace{}.rest(records, 1))}
 	if err != nil {
 		d.reports.Do(func() { slog.InfoContext(ctx, "a node is still draining", "node", node.Name, "reason", err) })
 	}
 	return err == nil
 }
 
-// needs reports whether a record keeps history on a node, or holds a write that may have chosen it.
-func needs(r *refdb.Record, id cluster.NodeID, leftBefore cluster.Epoch) bool {
-	if r.Kind == refdb.WriteLease {
-		return r.Packs[0].Name.Epoch < leftBefore
-	}
-	return r.Line != nil && slices.ContainsFunc(r.Line.Parts(), func(k line.Pack) bool {
-		return slices.Contains(k.Nodes, id)
+// requireUnneeded fails if a record keeps history on a node, or holds a write that may have chosen it.
+func (d *Drains) requireUnneeded(ctx context.Context, id cluster.NodeID, leftBefore cluster.Epoch) error {
+	q := refstore.CensusQuery{Slots: cluster.AllSlots(), Node: id}
+	covered, err := censusOfAll(ctx, d.refs, d.catalog.State(), q, func(page []refstore.Holding) error {
+		for _, h := range page {
+			if h.Need != refstore.Unsettled || h.Name.Epoch < leftBefore {
+				return fmt.Errorf("pack %s still needs it", h.Name)
+			}
+		}
+		return nil
 	})
+	if err == nil && covered != q.Slots {
+		return errSlotsMigrated
+	}
+	return err
 }

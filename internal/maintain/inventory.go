@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/nodes"
 )
 
 const (
@@ -83,22 +84,24 @@ func (w *Worker) takeInventory(
 func (w *Worker) listNode(ctx context.Context, inv *inventory, id cluster.NodeID, slots []cluster.Slot) error {
 	for after := (packstore.Name{}); ; {
 		page, err := w.Disks.List(ctx, id, slots, after, listingPage)
-		inv.mu.Lock()
-		if err != nil {
-			inv.heard[id] = false
-		}
-		for _, c := range page {
-			s := inv.stock(c.Name, c.Size)
-			if c.Damaged {
-				s.damaged = append(s.damaged, id)
-			} else {
-				s.sound = append(s.sound, id)
-			}
-			after = c.Name
-		}
-		inv.mu.Unlock()
+		inv.add(id, page, err)
 		if err != nil || len(page) < listingPage {
 			return err
+		}
+		after = page[len(page)-1].Name
+	}
+}
+
+// add notes a node's answer.
+func (inv *inventory) add(id cluster.NodeID, copies []nodes.Copy, failure error) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	inv.heard[id] = failure == nil
+	for _, c := range copies {
+		if s := inv.stock(c.Name, c.Size); c.Damaged {
+			s.damaged = append(s.damaged, id)
+		} else {
+			s.sound = append(s.sound, id)
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (s *shardOwner) scanShard(ctx context.Context, repairs *repairer) (time.Dur
 		failure = errors.Join(failure, scan.spareUnreadable())
 		sum.add(scan)
 		scan.noteHolders(holders)
-		repairs.request(scan.needRepair, scan.holders)
+		repairs.request(scan.needRepair)
 		eachAtMost(ctx, readBacksSideBySide, "scrub", scan.suspects.items, s.readBack)
 		s.actOn(ctx, scan)
 		slots = slots[len(scan.inventory.slots):]

@@ -14,8 +14,11 @@ import (
 
 const (
 	// scannedPerSecond is how many records and copies each kind of scan may look at, over the whole
-	// cluster. So scans cost the same small share of a core however much is stored.
-	scannedPerSecond = 20_000
+	// cluster. So scans cost the same small share of a core however much is stored. But each
+	// shard may look at scannedPerShardSecond, so that a larger cluster gets round its data no more slowly.
+	scannedPerSecond, scannedPerShardSecond = 20_000, 2_000
+	// A shard scan gives way to requests after so many records.
+	recordsPerYield = 4096
 	// These are what it counts as to ask a node, which in a large cluster takes a new connection, and
 	// to check a line's index entries.
 	scannedPerNode, scannedPerLookup = 100, 50
@@ -46,7 +49,8 @@ func (p pace) watermarkLag() time.Duration {
 
 // rest is how long to wait after scanning some items in one of so many shards.
 func (p pace) rest(items, shards int) time.Duration {
-	return max(p.tick(), time.Duration(items*shards)*(time.Second/scannedPerSecond))
+	perItem := min(time.Duration(shards)*time.Second/scannedPerSecond, time.Second/scannedPerShardSecond)
+	return max(p.tick(), time.Duration(items)*perItem)
 }
 
 // repeat does a task until ctx ends, and waits in between for as long as the task says, or until the grace period changes.

@@ -19,55 +19,30 @@ func FenceWriters(ctx context.Context, refs refstore.Store, epoch cluster.Epoch)
 	return refs.Raise(ctx, refstore.Fence{Packs: epoch})
 }
 
-// evidence is what one scan has to say to the last step of a cluster.RedundancyCheck.
-type evidence struct {
-	cluster.CheckProgress
-	// copies is how many each pack must have.
-	copies int
-	// doubtful holds the slots in which something is short, or could not be checked.
-	doubtful cluster.SlotSet
-}
-
-// awaited reports whether the redundancy check is waiting for word on a pack.
-func (scan *shardScan) awaited(name packstore.Name) bool {
-	return name.Epoch < scan.state.Redundancy.Fence && scan.state.Redundancy.Pending.Has(name.Slot)
-}
-
 // weigh notes which of a pack's nodes were seen to have it, and reports whether the redundancy check needs more.
-func (scan *shardScan) weigh(name packstore.Name, sound []cluster.NodeID) (short bool) {
-	if !scan.awaited(name) {
+func (r *repairer) weigh(c *copyCheck, name packstore.Name, sound []cluster.NodeID) (short bool) {
+	if check := &c.state.Redundancy; name.Epoch >= check.Fence || !check.Pending.Has(name.Slot) {
 		return false
 	}
-	scan.evidence.Packs++
-	if short = len(sound) < scan.evidence.copies || scan.state.Zones(sound) < scan.minZones; short {
-		scan.evidence.Short++
-		scan.evidence.doubtful.Add(name.Slot)
+	r.progress.packs.Add(1)
+	if short = len(sound) < c.copies || c.state.Zones(sound) < c.minZones; short {
+		r.progress.short.Add(1)
 	}
 	return short
 }
 
-// attest strikes off the slots that a scan found in order, and reports whether it struck off any.
-func (r *repairer) attest(ctx context.Context, scan *shardScan) bool {
-	check := scan.state.Redundancy
-	var shown []cluster.Slot
-	for slot := range scan.inventory.slots {
-		// A slot that the shard did not own, or whose records could not all be read, has no watermark.
-		fenced := check.Fence != 0 && scan.watermarks[slot].Packs >= check.Fence
-		if fenced && check.Pending.Has(slot) && !scan.evidence.doubtful.Has(slot) {
-			shown = append(shown, slot)
+// attest strikes off the slots that a census found in order, given their watermarks, and reports whether it struck off any.
+func (r *repairer) attest(ctx context.Context, check cluster.RedundancyCheck, inOrder map[cluster.Slot]refstore.Fence) bool {
+	word := cluster.Attestation{Since: check.Since}
+	for slot, watermark := range inOrder {
+		if fenced := check.Fence != 0 && watermark.Packs >= check.Fence; fenced && check.Pending.Has(slot) {
+			word.Slots.Add(slot)
 		}
 	}
-	if len(shown) == 0 {
+	if word.Slots.Len() == 0 {
 		return false
 	}
-	err := r.Edit(ctx, func(state *cluster.State) error {
-		if state.Redundancy.Since == check.Since {
-			for _, slot := range shown {
-				state.Redundancy.Pending.Remove(slot)
-			}
-		}
-		return nil
-	})
+	err := r.Attest(ctx, word)
 	note(ctx, "redundancy", err)
 	return err == nil
 }
@@ -100,11 +75,6 @@ type progress struct{ packs, short atomic.Int64 }
 func (p *progress) reset() {
 	p.packs.Store(0)
 	p.short.Store(0)
-}
-
-func (p *progress) add(found cluster.CheckProgress) {
-	p.packs.Add(found.Packs)
-	p.short.Add(found.Short)
 }
 
 // CheckProgress sums what this worker's repairers have found.

@@ -2,7 +2,6 @@ package maintain
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -21,6 +20,10 @@ func (f *farm) edit(_ context.Context, edit func(*cluster.State) error) error {
 	err := edit(state)
 	f.redundancy = state.Redundancy
 	return err
+}
+
+func (f *farm) attest(ctx context.Context, word cluster.Attestation) error {
+	return f.edit(ctx, func(s *cluster.State) error { s.Redundancy.StrikeOff(word); return nil })
 }
 
 // beginCheck does the controller's part.
@@ -87,26 +90,16 @@ func TestARedundancyCheckWaitsForASlowWriteThatBeganBeforeIt(t *testing.T) {
 	}
 }
 
-// A few slow writes keep their slots pending, and the cluster's health waits for a whole pass after the last has ended.
-func TestAPassOverOneSlotDoesNotReadTheRecordsOfTheOthers(t *testing.T) {
-	const branches = 40
+func TestARedundancyCheckAndARebuildReadNoRecord(t *testing.T) {
 	f := newFarm(t, "abc")
-	for i := range branches {
-		f.grow(fmt.Sprint("refs/heads/other-", i), 1)
-	}
-	f.beginCheck()
-	f.edit(t.Context(), func(s *cluster.State) error {
-		s.Redundancy.Pending = cluster.SlotSet{}
-		s.Redundancy.Pending.Add(f.Record(trunk).Key.Slot())
-		return nil
-	})
 	refs := &countedScans{Memory: f.Refs}
-	worker := New(Config{Catalog: f, Edit: f.edit, Refs: refs, ObjectDB: f.Store, Disks: f.nodes.Packs})
-	if _, err := newRepairer(worker, 1).pass(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	if refs.records > branches/2 {
-		t.Errorf("it read %d records for the sake of one slot", refs.records)
+	rebuild, reads := f.wipe(refs), f.Refs.Counts().Reads
+	rpctest.Eventually(t, "the node is rebuilt", func() bool { return rebuild.Run(t.Context()) == nil })
+	f.beginCheck()
+	r := newRepairer(New(Config{Catalog: f, Attest: f.attest, Refs: refs, ObjectDB: f.Store, Disks: f.nodes.Packs}), 1)
+	rpctest.Eventually(t, "the check is done", func() bool { r.pass(t.Context()); return f.checked() })
+	if read := refs.records + f.Refs.Counts().Reads - reads; read > 0 {
+		t.Errorf("they read %d records", read)
 	}
 }
 

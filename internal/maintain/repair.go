@@ -46,46 +46,56 @@ func (fix *repair) staying() []cluster.NodeID {
 	})
 }
 
-// checkCopies notes the packs of a line that need repair. A node that is merely down is waited for,
+// copyCheck holds packs to a topology, by what their nodes have said.
+type copyCheck struct {
+	inventory *inventory
+	state     *cluster.State
+	// stayingNodes counts the pack nodes that are staying, but for those that did not answer.
+	stayingNodes int
+	// Each pack must have so many copies, in so many zones.
+	copies, minZones int
+}
+
+func newCopyCheck(inv *inventory, state *cluster.State) *copyCheck {
+	c := &copyCheck{inventory: inv, state: state, copies: state.Copies(), minZones: state.MinZones()}
+	c.countStayingNodes()
+	return c
+}
+
+func (c *copyCheck) countStayingNodes() {
+	c.stayingNodes = len(slices.DeleteFunc(c.state.PackNodes(), func(n cluster.Node) bool {
+		heard, asked := c.inventory.heard[n.ID]
+		return asked && !heard
+	}))
+}
+
+// diagnose sorts out the nodes of a pack. It reports whether the pack is short of copies or zones, and whether a repair
+// has anywhere to go: those that do not must not crowd out the others. A node that is merely down is waited for,
 // until the cluster gives it up as dead.
-func (scan *shardScan) checkCopies(r *refdb.Record) {
-	key := lineKey{r.Key.Repo, r.Line.Name}
-	for _, k := range r.Line.Awaited() {
-		if k.InBucket() {
-			continue
-		}
-		if !scan.askedAbout(k.Location) {
-			scan.weigh(k.Name, nil)
-			continue
-		}
-		fix, stock := repair{line: key, pack: k}, scan.inventory.packs[k.Name]
-		for _, id := range k.Nodes {
-			switch n := scan.state.Nodes[id]; {
-			case !n.Works(cluster.RolePacks):
-				fix.departing = append(fix.departing, id)
-			case stock != nil && slices.Contains(stock.sound, id):
-				fix.sound = append(fix.sound, id)
-			case scan.inventory.heard[id]:
-				fix.lacking = append(fix.lacking, id)
-			}
-		}
-		fix.awaited = scan.weigh(k.Name, fix.sound)
-		staying, heard := fix.staying(), len(fix.sound)+len(fix.lacking)
-		if k.Name.Epoch >= scan.inventory.epoch && heard == len(k.Nodes) && heard >= scan.state.Replicas {
-			continue // its copies may have arrived since they were listed
-		}
-		narrow := scan.state.Zones(staying) < scan.minZones
-		if len(fix.sound) < scan.state.Replicas || narrow {
-			scan.shortPacks++
-		}
-		// Repairs that have nowhere to go must not crowd out the others.
-		canGrow := (len(staying) < scan.state.Replicas || narrow) && heard < scan.stayingNodes
-		canShrink := len(fix.departing) > 0 && heard >= scan.state.Replicas
-		if len(fix.lacking) > 0 || canGrow || canShrink {
-			scan.repairs.add(fix)
-			scan.needRepair.Add(r.Key.Slot())
+func (c *copyCheck) diagnose(at packstore.Location) (fix repair, short, feasible bool) {
+	if !c.askedAbout(at) {
+		return fix, false, false
+	}
+	fix.pack.Location = at
+	stock := c.inventory.packs[at.Name]
+	for _, id := range at.Nodes {
+		switch n := c.state.Nodes[id]; {
+		case !n.Works(cluster.RolePacks):
+			fix.departing = append(fix.departing, id)
+		case stock != nil && slices.Contains(stock.sound, id):
+			fix.sound = append(fix.sound, id)
+		case c.inventory.heard[id]:
+			fix.lacking = append(fix.lacking, id)
 		}
 	}
+	staying, heard := fix.staying(), len(fix.sound)+len(fix.lacking)
+	if at.Name.Epoch >= c.inventory.epoch && heard == len(at.Nodes) && heard >= c.state.Replicas {
+		return fix, false, false // Its copies may have arrived since they were listed.
+	}
+	narrow := c.state.Zones(staying) < c.minZones
+	canGrow := (len(staying) < c.state.Replicas || narrow) && heard < c.stayingNodes
+	canShrink := len(fix.departing) > 0 && heard >= c.state.Replicas
+	return fix, len(fix.sound) < c.state.Replicas || narrow, len(fix.lacking) > 0 || canGrow || canShrink
 }
 
 // repairAll returns how many of the repairs succeeded. Small packs mostly wait for calls, and large ones

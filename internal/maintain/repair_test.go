@@ -35,7 +35,7 @@ type farm struct {
 func newFarm(t *testing.T, zones string) *farm {
 	f := &farm{world: emptyWorld(t), nodes: nodestest.Start(t, nodestest.Config{Zones: zones, Replicas: 3})}
 	f.Cluster = f.Gateway(f.Refs, f.nodes.Packs)
-	f.owner = newShardOwner(New(Config{Catalog: f, Edit: f.edit, Refs: f.Refs, ObjectDB: f.Store, Disks: f.nodes.Packs}), 1)
+	f.owner = newShardOwner(New(Config{Catalog: f, Edit: f.edit, Attest: f.attest, Refs: f.Refs, ObjectDB: f.Store, Disks: f.nodes.Packs}), 1)
 	f.repairer = newRepairer(f.owner.Worker, 1)
 	f.root = f.commit(trunk)
 	f.grow("refs/heads/topic", 3)
@@ -90,7 +90,9 @@ func (f *farm) change(id cluster.NodeID, change func(*cluster.Node)) {
 }
 
 func (f *farm) lists(id cluster.NodeID) bool {
-	return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool { return needs(r, id, 0) })
+	return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool {
+		return r.Line != nil && slices.ContainsFunc(r.Line.Awaited(), func(k line.Pack) bool { return slices.Contains(k.Nodes, id) })
+	})
 }
 
 func TestAMissedWriteIsRepaired(t *testing.T) {
@@ -355,7 +357,7 @@ func TestAWorkerLeavesAloneAPackOnNodesThatItHasYetToHearOf(t *testing.T) {
 
 	disks := nodes.NewClient(f.nodes.Calls, old, 0)
 	store := f.Gateway(f.Refs, disks).Store
-	f.owner = newShardOwner(New(Config{Catalog: old, Edit: f.edit, Refs: f.Refs, ObjectDB: store, Disks: disks}), 1)
+	f.owner = newShardOwner(New(Config{Catalog: old, Edit: f.edit, Attest: f.attest, Refs: f.Refs, ObjectDB: store, Disks: disks}), 1)
 	f.repairer = newRepairer(f.owner.Worker, 1)
 	f.scanUntil("a scan is over", func() bool { return true })
 	if report := fsck.New(store, disks, old).Check(t.Context(), f.Repo, func(fsck.Report) {}); report.OK || report.LostPacks > 0 {

@@ -2,18 +2,22 @@ package maintain
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
 // minRepairPause is the pause between passes that are getting somewhere, and how often an idle repairer looks for work.
 const minRepairPause = 200 * time.Millisecond
+
+// slotsPerCensus are struck off the redundancy check together.
+const slotsPerCensus = 256
 
 // repairer keeps one shard's packs on enough nodes, and gives the redundancy check its word on them.
 //
@@ -22,7 +26,7 @@ const minRepairPause = 200 * time.Millisecond
 // it looks only at the slots that are due:
 //
 //   - those in which a scan saw something to repair,
-//   - all of them, once, when a redundancy check begins, which is whenever the topology changes, and
+//   - all of them, once, when a redundancy check begins, and
 //   - those that the check is waiting for, again and again.
 type repairer struct {
 	*shardOwner
@@ -30,25 +34,21 @@ type repairer struct {
 	// check is the last redundancy check that it has seen begin.
 	check int64
 
-	// mu guards requested, and the shardOwner's round.
 	mu        sync.Mutex
 	requested cluster.SlotSet
 }
 
 func newRepairer(w *Worker, shard cluster.ShardID) *repairer {
-	r := &repairer{shardOwner: newShardOwner(w, shard)}
-	r.round.holders = map[cluster.NodeID]bool{}
-	return r
+	return &repairer{shardOwner: newShardOwner(w, shard)}
 }
 
-// request has the next pass look at some slots, and every pass ask some nodes what they hold.
-func (r *repairer) request(slots cluster.SlotSet, holders map[cluster.NodeID]bool) {
+// request has the next pass look at some slots.
+func (r *repairer) request(slots cluster.SlotSet) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i := range slots {
 		r.requested[i] |= slots[i]
 	}
-	maps.Copy(r.round.holders, holders)
 }
 
 // run makes passes until ctx ends. While they get nowhere, as when a pack is lost, each pause is twice the last,
@@ -71,20 +71,20 @@ func (r *repairer) run(ctx context.Context) {
 }
 
 // rest waits out a pause. It ends early, and says so, if a redundancy check has begun or been fenced since an
-// earlier State, or if slots have migrated.
+// earlier State, if slots have migrated, or if a node has joined.
 func (r *repairer) rest(ctx context.Context, pause time.Duration, before *cluster.State) (early bool) {
 	for ; pause > 0 && wait.For(ctx, minRepairPause); pause -= minRepairPause {
 		now := r.Catalog.State()
-		if now.Redundancy.Since != before.Redundancy.Since || now.Redundancy.Fence != before.Redundancy.Fence ||
-			now.Owners != before.Owners {
+		checkMoved := now.Redundancy.Since != before.Redundancy.Since || now.Redundancy.Fence != before.Redundancy.Fence
+		if checkMoved || now.Owners != before.Owners || now.LastNode != before.LastNode {
 			return true
 		}
 	}
 	return false
 }
 
-// due returns the slots for the next pass, and the nodes to ask about them.
-func (r *repairer) due(state *cluster.State) ([]cluster.Slot, []cluster.NodeID) {
+// due returns the slots for the next pass.
+func (r *repairer) due(state *cluster.State) []cluster.Slot {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	check := state.Redundancy
@@ -93,10 +93,7 @@ func (r *repairer) due(state *cluster.State) ([]cluster.Slot, []cluster.NodeID) 
 		return !r.requested.Has(slot) && !(awaited && check.Pending.Has(slot))
 	})
 	r.check, r.requested = check.Since, cluster.SlotSet{}
-	if len(slots) == 0 {
-		return nil, nil
-	}
-	return slots, r.round.next(state)
+	return slots
 }
 
 // passOutcome is what sets the pause after a pass.
@@ -106,33 +103,53 @@ type passOutcome struct {
 	advanced bool
 }
 
-// pass scans the slots that are due, strikes off those that are in order, and repairs the others.
+// pass takes the census of the slots that are due, strikes off those that are in order, and repairs the others.
 // What it cannot repair is left to a later scan, unless the redundancy check is waiting for it.
-func (r *repairer) pass(ctx context.Context) (outcome passOutcome, failure error) {
-	slots, ids := r.due(r.Catalog.State())
-	if len(slots) == 0 {
-		r.progress.reset()
-	}
-	for first := true; len(slots) > 0; first = false {
-		scan, err := r.scanSlots(ctx, ids, slots, (*shardScan).checkCopies)
+func (r *repairer) pass(ctx context.Context) (outcome passOutcome, _ error) {
+	r.progress.reset()
+	inv := &inventory{heard: map[cluster.NodeID]bool{}, epoch: r.Refs.Epoch()}
+	for slots := range slices.Chunk(r.due(r.Catalog.State()), slotsPerCensus) {
+		var q refstore.CensusQuery
+		for _, slot := range slots {
+			q.Slots.Add(slot)
+		}
+		var doubtful cluster.SlotSet
+		c := newCopyCheck(inv, r.Catalog.State())
+		covered, err := r.Refs.Census(ctx, r.shard, q, func(page []refstore.Holding) error {
+			outcome.advanced = r.repairPage(ctx, c, page, &doubtful) || outcome.advanced
+			outcome.scanned += len(page)
+			return ctx.Err()
+		})
+		outcome.scanned += scannedPerNode * (1 + len(inv.heard))
 		if err != nil {
 			return outcome, err
 		}
-		failure = errors.Join(failure, scan.spareUnreadable())
-		if first {
-			r.progress.reset()
-		}
-		r.progress.add(scan.evidence.CheckProgress)
-		struck := r.attest(ctx, scan)
-		repaired := r.repairAll(ctx, scan.repairs.items)
-		var again cluster.SlotSet
-		if 0 < repaired && repaired < scan.repairs.total {
-			again = scan.needRepair
-		}
-		r.request(again, scan.holders)
-		outcome.scanned += scan.scanned()
-		outcome.advanced = outcome.advanced || struck || repaired > 0
-		slots = slots[len(scan.inventory.slots):]
+		maps.DeleteFunc(covered, func(slot cluster.Slot, _ refstore.Fence) bool { return doubtful.Has(slot) })
+		outcome.advanced = r.attest(ctx, c.state.Redundancy, covered) || outcome.advanced
 	}
-	return outcome, failure
+	return outcome, nil
+}
+
+// repairPage notes the slots of some holdings that the redundancy check must wait for, and reports whether it repaired any.
+func (r *repairer) repairPage(ctx context.Context, c *copyCheck, page []refstore.Holding, doubtful *cluster.SlotSet) bool {
+	r.lookUp(ctx, c, page)
+	var fixes []repair
+	var slots cluster.SlotSet
+	for _, h := range page {
+		fix, _, feasible := c.diagnose(h.Location)
+		if h.Need != refstore.Forsaken && r.weigh(c, h.Name, fix.sound) {
+			fix.awaited = true
+			doubtful.Add(h.Name.Slot)
+		}
+		if feasible && h.Need == refstore.Needed {
+			fix.line = lineKey{h.Name.Repo, refdb.LineOf(h)}
+			fixes = append(fixes, fix)
+			slots.Add(h.Name.Slot)
+		}
+	}
+	repaired := r.repairAll(ctx, fixes)
+	if 0 < repaired && repaired < len(fixes) {
+		r.request(slots)
+	}
+	return repaired > 0
 }

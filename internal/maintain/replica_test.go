@@ -3,11 +3,8 @@ package maintain
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,24 +16,19 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// eventful is a store in which something happens just after each scan, and each read of the topic branch.
+// eventful is a store in which something happens as each census is on its way.
 type eventful struct {
 	*refstore.Memory
-	scanned, read func()
+	taken func(refstore.CensusQuery)
 }
 
-func (s eventful) ScanShard(
-	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error, only ...cluster.Slot,
+func (s eventful) Census(
+	ctx context.Context, shard cluster.ShardID, q refstore.CensusQuery, visit func([]refstore.Holding) error,
 ) (map[cluster.Slot]refstore.Fence, error) {
-	defer s.scanned()
-	return s.Memory.ScanShard(ctx, shard, kind, visit, only...)
-}
-
-func (s eventful) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
-	if queries[0].Key.Name == "refs/heads/topic" {
-		defer s.read()
-	}
-	return s.Memory.Read(ctx, queries...)
+	return s.Memory.Census(ctx, shard, q, func(page []refstore.Holding) error {
+		s.taken(q)
+		return visit(page)
+	})
 }
 
 // wipe empties the first node, and returns its ReplicaRebuild.
@@ -60,44 +52,39 @@ func (f *farm) compactAway(ref string) {
 	f.nodes.Packs.DeleteOn(ctx, 1, compacted.Name)
 }
 
-func TestAReplicaRebuildScansOnceAndFetchesWhatReplacedAReclaimedPack(t *testing.T) {
-	for _, moment := range []string{"after the scan", "after the record is read"} {
-		t.Run(moment, func(t *testing.T) {
-			f, scans := newFarm(t, "abc"), 0
-			compact := func() { f.compactAway("refs/heads/topic") }
-			first := sync.OnceFunc(compact) // Only a pack that is gone makes it read the record.
-			refs := eventful{f.Refs, func() { scans++; first() }, func() {}}
-			if moment == "after the record is read" {
-				refs.read = sync.OnceFunc(compact)
-			}
-			_, err := f.wipe(refs).Run(t.Context())
-			if report := f.check(); err != nil || scans != 1 || !report.OK || report.ShortPacks > 0 {
-				t.Errorf("after %d scans the rebuild ended in %v, and fsck says %+v", scans, err, report)
-			}
-		})
+func TestAReplicaRebuildFetchesWhatReplacedAReclaimedPack(t *testing.T) {
+	f := newFarm(t, "abc")
+	var slots []int
+	err := f.wipe(eventful{f.Refs, func(q refstore.CensusQuery) {
+		if slots = append(slots, q.Slots.Len()); len(slots) <= 2 {
+			f.compactAway("refs/heads/topic")
+		}
+	}}).Run(t.Context())
+	if report := f.check(); err != nil || !slices.Equal(slots, []int{cluster.Slots, 1, 1}) || !report.OK || report.ShortPacks > 0 {
+		t.Errorf("after looking at %v slots the rebuild ended in %v, and fsck says %+v", slots, err, report)
 	}
 }
 
-// migrating is a store in which the topic branch's slot is on the move during every scan of a whole shard.
+// migrating is a store in which the topic branch's slot is on the move during every census of a whole shard.
 type migrating struct {
 	*refstore.Memory
 	slot cluster.Slot
 }
 
-func (s migrating) ScanShard(
-	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error, only ...cluster.Slot,
+func (s migrating) Census(
+	ctx context.Context, shard cluster.ShardID, q refstore.CensusQuery, visit func([]refstore.Holding) error,
 ) (map[cluster.Slot]refstore.Fence, error) {
-	if len(only) == 0 {
-		only = slices.DeleteFunc(allSlots(), func(slot cluster.Slot) bool { return slot == s.slot })
+	if q.Slots == cluster.AllSlots() {
+		q.Slots.Remove(s.slot)
 	}
-	return s.Memory.ScanShard(ctx, shard, kind, visit, only...)
+	return s.Memory.Census(ctx, shard, q, visit)
 }
 
 // A node whose tries keep failing says that it is ready all the same.
 func TestAReplicaRebuildGetsThePacksOfSlotsThatMigrateWhileItScans(t *testing.T) {
 	f := newFarm(t, "abc")
 	topic := f.Record("refs/heads/topic")
-	_, err := f.wipe(migrating{f.Refs, topic.Key.Slot()}).Run(t.Context())
+	err := f.wipe(migrating{f.Refs, topic.Key.Slot()}).Run(t.Context())
 	if err = errors.Join(err, f.nodes.Packs.Verify(t.Context(), 1, topic.Line.Packs[0].Location)); err != nil {
 		t.Error(err)
 	}
@@ -106,41 +93,30 @@ func TestAReplicaRebuildGetsThePacksOfSlotsThatMigrateWhileItScans(t *testing.T)
 func TestAReplicaRebuildDoesNotTakeALostPackForAReclaimedOne(t *testing.T) {
 	f := newFarm(t, "abc")
 	f.nodes.Packs.Delete(t.Context(), f.Record("refs/heads/topic").Line.Packs[0].Location)
-	if copied, err := f.wipe(f.Refs).Run(t.Context()); err == nil || copied != 3 {
+	rebuild := f.wipe(f.Refs)
+	err := rebuild.Run(t.Context())
+	if copied := rebuild.Progress().Fetched; err == nil || copied != 3 {
 		t.Errorf("the rebuild copied %d of the 3 packs that are left, and ended in %v", copied, err)
 	}
 }
 
-func TestAReplicaRebuildDoesNotLookUpTheCopiesThatItHasListed(t *testing.T) {
+func TestARecordThatCannotBeReadHoldsUpItsSlotAlone(t *testing.T) {
+	t.Parallel()
 	f := newFarm(t, "abc")
+	step := refstore.Step{Key: refstore.Key{Kind: refstore.KindRef, Repo: f.Repo.ID, Name: "refs/heads/later"}, Put: []byte{0xff}}
+	if _, err := f.Refs.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{step}}); err != nil {
+		t.Fatal(err)
+	}
 	rebuild := f.wipe(f.Refs)
-	rpctest.Eventually(t, "the node is rebuilt", func() bool { _, err := rebuild.Run(t.Context()); return err == nil })
-	f.nodes.Nodes[0].Server.Handle("packs.stat", func(context.Context, []byte) ([]byte, error) {
-		return nil, errors.New("a copy was looked up")
+	f.beginCheck()
+	rpctest.Eventually(t, "one slot is left", func() bool {
+		f.repairer.pass(t.Context())
+		if rebuild.Run(t.Context()) == nil || f.checked() {
+			t.Fatal("the record was taken to name no pack")
+		}
+		pending := f.State().Redundancy.Pending
+		return rebuild.Progress().SlotsDone == cluster.Slots-1 && pending.Len() == 1
 	})
-	if _, err := rebuild.Run(t.Context()); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestTheRebuildOfAnEmptyDiskDoesNotLookUpThePacksOfEachRecord(t *testing.T) {
-	const branches = 20
-	f := newFarm(t, "abc")
-	for i := range branches {
-		f.grow(fmt.Sprint("refs/heads/other-", i), 1)
-	}
-	rpctest.Eventually(t, "every copy is written", func() bool { return f.check().ShortPacks == 0 })
-	var lookups atomic.Int64
-	during := int64(-1)
-	rebuild := f.wipe(eventful{f.Refs, sync.OnceFunc(func() { during = lookups.Load() }), func() {}})
-	rebuild.Empty = true
-	f.nodes.Nodes[0].Server.Handle("packs.stat", func(context.Context, []byte) ([]byte, error) {
-		lookups.Add(1)
-		return nil, nil
-	})
-	if copied, err := rebuild.Run(t.Context()); during != 0 || copied < branches {
-		t.Errorf("its scan made %d lookups, and it fetched %d packs (%v)", during, copied, err)
-	}
 }
 
 func TestWorkersLeaveANodeThatIsRefillingToItself(t *testing.T) {
@@ -189,7 +165,7 @@ func TestAWriterThatWasFrozenWhileADiskWasWipedOrRolledBackCannotPublishItsPack(
 			update.PendingPack = refdb.CommittedElsewhere(update.PendingPack.Location(), nil)
 			rebuild := f.wipe(f.Refs)
 			rebuild.Wiped = wiped
-			rpctest.Eventually(t, "the node is rebuilt", func() bool { _, err := rebuild.Run(t.Context()); return err == nil })
+			rpctest.Eventually(t, "the node is rebuilt", func() bool { return rebuild.Run(t.Context()) == nil })
 			if _, err := f.Store.RefDB.Update(t.Context(), update); !errors.Is(err, refdb.ErrOutdated) {
 				t.Errorf("a swap that counted on the lost copy ended in %v", err)
 			}
@@ -207,7 +183,7 @@ func TestAReplicaRebuildDropsTheLeaseOfAWriterThatHasFallenSilent(t *testing.T) 
 	})
 	fallSilent()
 	rebuild := f.wipe(f.Refs)
-	rpctest.Eventually(t, "the node is rebuilt", func() bool { _, err := rebuild.Run(t.Context()); return err == nil })
+	rpctest.Eventually(t, "the node is rebuilt", func() bool { return rebuild.Run(t.Context()) == nil })
 	if _, err := f.Store.RefDB.Update(t.Context(), update); !errors.Is(err, refdb.ErrOutdated) {
 		t.Errorf("a swap that counted on the lost copy ended in %v", err)
 	}
@@ -217,22 +193,22 @@ func TestAReplicaRebuildIsNotDoneUntilASlowWriteThatBeganBeforeTheWipeIs(t *test
 	for name, deleted := range map[string]bool{"to a ref": false, "to a ref that is then deleted": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f, scans := newFarm(t, "abc"), 0
+			f, slots := newFarm(t, "abc"), 0
 			update := f.pendingUpdate()
 			rpctest.Eventually(t, "the pending pack has a pin", func() bool {
 				return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool { return r.Kind == refdb.WriteLease })
 			})
-			rebuild := f.wipe(eventful{f.Refs, func() { scans++ }, func() {}})
+			rebuild := f.wipe(eventful{f.Refs, func(q refstore.CensusQuery) { slots += q.Slots.Len() }})
 			rpctest.Eventually(t, "only the write is left to wait for", func() bool {
-				_, err := rebuild.Run(t.Context())
+				err := rebuild.Run(t.Context())
 				if err == nil {
 					t.Fatal("the rebuild ended without the pack that is about to be published")
 				}
 				return strings.Contains(err.Error(), "may be counting")
 			})
-			scans = 0
-			if _, err := rebuild.Run(t.Context()); err == nil || scans > 0 {
-				t.Fatalf("after %d more scans the rebuild ended in %v", scans, err)
+			slots = 0
+			if err := rebuild.Run(t.Context()); err == nil || slots > 1 {
+				t.Fatalf("after looking at %d more slots the rebuild ended in %v", slots, err)
 			}
 			rpctest.Eventually(t, "the pack is published", func() bool {
 				_, err := f.Store.RefDB.Update(t.Context(), update)
@@ -241,7 +217,7 @@ func TestAReplicaRebuildIsNotDoneUntilASlowWriteThatBeganBeforeTheWipeIs(t *test
 			if deleted {
 				f.Push(update.From.Ref(), object.ID{}, nil)
 			}
-			rpctest.Eventually(t, "the node is rebuilt", func() bool { _, err := rebuild.Run(t.Context()); return err == nil })
+			rpctest.Eventually(t, "the node is rebuilt", func() bool { return rebuild.Run(t.Context()) == nil })
 			if err := f.nodes.Packs.Verify(t.Context(), 1, update.PendingPack.Location()); err != nil {
 				t.Error(err)
 			}
@@ -254,10 +230,12 @@ func TestAReplicaRebuildIsNotDoneUntilASlowWriteThatBeganBeforeTheWipeIs(t *test
 func TestPacksWrittenSinceTheWipeAreNotProgressOfAReplicaRebuild(t *testing.T) {
 	f := newFarm(t, "abc")
 	rebuild := f.wipe(f.Refs)
-	rpctest.Eventually(t, "the node is rebuilt", func() bool { _, err := rebuild.Run(t.Context()); return err == nil })
+	rpctest.Eventually(t, "the node is rebuilt", func() bool { return rebuild.Run(t.Context()) == nil })
 	f.compactAway("refs/heads/topic")
 	later := f.Record("refs/heads/topic").Line.Packs[0].Location
-	if copied, err := rebuild.Run(t.Context()); err != nil || copied != 0 {
+	before := rebuild.Progress().Fetched
+	err := rebuild.Run(t.Context())
+	if copied := rebuild.Progress().Fetched - before; err != nil || copied != 0 {
 		t.Errorf("the rebuild counted %d packs, and ended in %v", copied, err)
 	}
 	if err := f.nodes.Packs.Verify(t.Context(), 1, later); err != nil {

@@ -51,21 +51,16 @@ func (r *round) next(state *cluster.State) (ids []cluster.NodeID) {
 func listable(n cluster.Node) bool { return n.Roles.Has(cluster.RolePacks) && !n.Dead }
 
 // mayAnswer reports whether a node has been neither removed nor given up as dead, as far as this worker knows.
-func (scan *shardScan) mayAnswer(id cluster.NodeID) bool {
-	return listable(scan.state.Nodes[id]) || scan.state.Unheard(id)
+func (c *copyCheck) mayAnswer(id cluster.NodeID) bool {
+	return listable(c.state.Nodes[id]) || c.state.Unheard(id)
 }
 
-// askedAbout notes a pack's nodes as holders, and reports whether the inventory can speak of them all.
-// If not, the pack waits for the next scan.
-func (scan *shardScan) askedAbout(at packstore.Location) bool {
-	all := true
-	for _, id := range at.Nodes {
-		scan.holders[id] = true
-		if _, asked := scan.inventory.heard[id]; !asked && scan.mayAnswer(id) {
-			all = false
-		}
-	}
-	return all
+// askedAbout reports whether the inventory can speak of all a pack's nodes. If not, the pack waits for the next.
+func (c *copyCheck) askedAbout(at packstore.Location) bool {
+	return !slices.ContainsFunc(at.Nodes, func(id cluster.NodeID) bool {
+		_, asked := c.inventory.heard[id]
+		return !asked && c.mayAnswer(id)
+	})
 }
 
 // noteHolders adds the nodes that lines list, and those that have any pack of these slots.

@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 )
 
 // shardScan is what one pass over a shard's records found, for some of its slots.
@@ -16,17 +17,12 @@ import (
 // The inventory of the pack stores is taken first, and the records and watermarks are then read at one moment. So a
 // listed pack that is below its watermark, and that no record names, can never be named later: it is an orphan.
 type shardScan struct {
-	inventory  *inventory
+	*copyCheck
 	watermarks map[cluster.Slot]refstore.Fence
-	state      *cluster.State
 	repos      map[cluster.RepoID]*cluster.Repo
 	// unreadable holds the slots that have a record which this program cannot decode.
 	unreadable map[cluster.Slot]error
 
-	// stayingNodes counts the pack nodes that are staying, but for those that did not answer.
-	stayingNodes int
-	// minZones is how many zones each pack must be in.
-	minZones int
 	// holders are the nodes that lines list.
 	holders map[cluster.NodeID]bool
 
@@ -34,10 +30,7 @@ type shardScan struct {
 	// bytes counts each pack once, by the kind of record that names it.
 	bytes map[refdb.Kind]int64
 
-	evidence evidence
-
-	repairs findings[repair]
-	// needRepair holds the slots of all the repairs, even of those that were too many to keep.
+	// needRepair holds the slots in which the repairer has something to do.
 	needRepair cluster.SlotSet
 	// suspects may be lost, or may be lost no longer.
 	suspects findings[linePack]
@@ -55,16 +48,9 @@ func (s *shardOwner) scanSlots(
 	}
 	defer s.scanning.Release(sideBySide)
 	scan = &shardScan{
-		inventory: s.takeInventory(ctx, ids, slots, s.inBucket), state: s.Catalog.State(),
-		repos: map[cluster.RepoID]*cluster.Repo{}, holders: map[cluster.NodeID]bool{},
+		copyCheck: newCopyCheck(s.takeInventory(ctx, ids, slots, s.inBucket), s.Catalog.State()),
+		repos:     map[cluster.RepoID]*cluster.Repo{}, holders: map[cluster.NodeID]bool{},
 		unreadable: map[cluster.Slot]error{}, bytes: map[refdb.Kind]int64{},
-	}
-	scan.minZones = scan.state.MinZones()
-	scan.evidence.copies = min(scan.state.Replicas, max(1, len(scan.state.PackNodes())))
-	for _, n := range scan.state.PackNodes() {
-		if heard, asked := scan.inventory.heard[n.ID]; heard || !asked {
-			scan.stayingNodes++
-		}
 	}
 	for _, repo := range scan.state.Repos {
 		scan.repos[repo.ID] = repo
@@ -73,6 +59,9 @@ func (s *shardOwner) scanSlots(
 	scan.watermarks, err = s.Refs.ScanShard(ctx, s.shard, refstore.AnyKind, func(e refstore.Entry) error {
 		if r := scan.examine(e); r != nil && r.Line != nil {
 			examineLine(scan, r)
+		}
+		if scan.records%recordsPerYield == 0 {
+			admit.Yield(ctx)
 		}
 		return nil
 	}, slots...)
@@ -121,9 +110,27 @@ func (scan *shardScan) examine(e refstore.Entry) *refdb.Record {
 	}
 	if r.Kind == refdb.WriteLease {
 		scan.inventory.leased[r.Packs[0].Name.Family()] = true
-		scan.weigh(r.Packs[0].Name, nil)
 	}
 	return r
+}
+
+// checkCopies notes the nodes of a line, and whether it needs repair.
+func (scan *shardScan) checkCopies(r *refdb.Record) {
+	for _, k := range r.Line.Awaited() {
+		if k.InBucket() {
+			continue
+		}
+		for _, id := range k.Nodes {
+			scan.holders[id] = true
+		}
+		_, short, feasible := scan.diagnose(k.Location)
+		if short {
+			scan.shortPacks++
+		}
+		if feasible {
+			scan.needRepair.Add(k.Name.Slot)
+		}
+	}
 }
 
 func (s *shardOwner) examineLine(scan *shardScan, r *refdb.Record) {

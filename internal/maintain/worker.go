@@ -19,6 +19,7 @@ import (
 type Disks interface {
 	List(ctx context.Context, id cluster.NodeID, slots []cluster.Slot, after packstore.Name, limit int) (
 		[]nodes.Copy, error)
+	Stat(ctx context.Context, id cluster.NodeID, names ...packstore.Name) ([]nodes.Copy, error)
 	DeleteOn(ctx context.Context, id cluster.NodeID, names ...packstore.Name) error
 	CopyTo(ctx context.Context, id cluster.NodeID, at packstore.Location) error
 	Spares(holders []cluster.NodeID) []cluster.NodeID
@@ -40,8 +41,9 @@ type Bucket interface {
 type Config struct {
 	Self    cluster.NodeID
 	Catalog cluster.Catalog
-	// Edit changes the catalog, to record what a redundancy check has shown.
-	Edit func(context.Context, func(*cluster.State) error) error
+	// Edit changes the catalog, to begin a redundancy check, and Attest records what one has shown.
+	Edit   func(context.Context, func(*cluster.State) error) error
+	Attest func(context.Context, cluster.Attestation) error
 	// ForgetRepo takes a repository out of the catalog, once it has been purged.
 	ForgetRepo func(context.Context, cluster.RepoID) error
 	Calls      *rpc.Client

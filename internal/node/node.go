@@ -77,9 +77,10 @@ type node struct {
 	// reposOpened is closed once objectDB is set.
 	reposOpened chan struct{}
 
-	// wiped means that the pack store had to be made afresh, empty that this process made it, and rebuilding that it may still lack packs.
+	// wiped means that the pack store had to be made afresh, and empty that this process made it.
 	wiped, empty bool
-	rebuilding   atomic.Bool
+	// rebuild is set while it may lack packs.
+	rebuild atomic.Pointer[maintain.ReplicaRebuild]
 
 	// diskOwes is when the disk was asked for a write that it has yet to make, or nil.
 	diskOwes atomic.Pointer[time.Time]
@@ -210,7 +211,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		Cluster: n.identity.Cluster, Founding: n.identity.Founding,
 		Peers: cfg.seeds(), Expect: cfg.Expect, Flags: cfg.Settings(),
 		Secrets: cfg.secrets, Rotating: cfg.rotating(),
-		Version: Version(), Ready: n.ready.Load, Rebuilding: n.stillRebuilding, Disk: n.diskUsage,
+		Version: Version(), Ready: n.ready.Load, Rebuilding: n.stillRebuilding, Rebuild: n.rebuildProgress, HandingOn: n.handingOn, Disk: n.diskUsage,
 		Stopping: n.front.stopping, Progress: n.checkProgress, Store: n.storeReport, DiskFailed: n.diskFailed, FolderFormat: n.folderFormat, Crowded: n.crowded,
 		CachePath: n.path(catalogFile), Host: n.host, Server: n.server, Client: n.client,
 	})

@@ -47,20 +47,20 @@ func (n *node) catchUp(running context.Context) error {
 		return os.RemoveAll(n.path(wipedMark))
 	}
 	rebuild := &maintain.ReplicaRebuild{
-		Self: n.self, Wiped: n.wiped, Empty: n.empty, Catalog: n.catalog, Refs: n.refs, RefDB: n.refDB, Disks: n.packNodes,
+		Self: n.self, Wiped: n.wiped, Catalog: n.catalog, Refs: n.refs, RefDB: n.refDB, Disks: n.packNodes,
 	}
 	waiting, stopWaiting := context.WithCancel(running)
 	groups, groupsCaughtUp := context.WithCancel(running)
-	n.rebuilding.Store(true)
+	n.rebuild.Store(rebuild)
 	n.background(func(ctx context.Context) {
 		defer stopWaiting()
-		// Empty members take a while to be copied, and the packs need only the others. But the rebuild's patience does
+		// Members take a while to catch up, and the packs need only the others. But the rebuild's patience does
 		// not begin until the groups are there, since without them a try may well get nowhere.
-		if n.wiped && hasShards(n.catalog.State()) {
+		if hasShards(n.catalog.State()) {
 			_, _ = n.tryRebuild(ctx, rebuild) // If it fails, the node is still rebuilding.
 		}
 		n.endRefilling()
-		if n.rebuilding.Load() {
+		if n.rebuild.Load() != nil {
 			<-groups.Done()
 			n.fetchPacks(ctx, rebuild, stopWaiting)
 		}
@@ -82,10 +82,23 @@ func (n *node) endRefilling() {
 	}
 }
 
-// stillRebuilding reports whether this node may have packs to fetch, or index entries to fetch or to hand on.
+// stillRebuilding reports whether this node may have packs or index entries to fetch.
 func (n *node) stillRebuilding() bool {
 	entries := n.indexServer.Load()
-	return n.rebuilding.Load() || n.cfg.Roles.Has(cluster.RolePacks) && (entries == nil || !entries.Drained())
+	return n.rebuild.Load() != nil || n.cfg.Roles.Has(cluster.RolePacks) && (entries == nil || !entries.Safe())
+}
+
+// handingOn reports whether this node may hold index entries that belong elsewhere.
+func (n *node) handingOn() bool {
+	entries := n.indexServer.Load()
+	return entries != nil && !entries.Drained()
+}
+
+func (n *node) rebuildProgress() *cluster.RebuildProgress {
+	if rebuild := n.rebuild.Load(); rebuild != nil {
+		return new(rebuild.Progress())
+	}
+	return nil
 }
 
 // fetchPacks tries until this node lacks no pack. It calls stalled once the rebuild's patience has run out.
@@ -111,13 +124,15 @@ func (n *node) fetchPacks(ctx context.Context, rebuild *maintain.ReplicaRebuild,
 
 // tryRebuild makes one try, and notes it if this node then lacks no pack.
 func (n *node) tryRebuild(ctx context.Context, rebuild *maintain.ReplicaRebuild) (copied int64, err error) {
-	copied, err = rebuild.Run(ctx)
+	before := rebuild.Progress().Fetched
+	err = rebuild.Run(ctx)
+	copied = rebuild.Progress().Fetched - before
 	if copied > 0 {
 		slog.Info("fetched packs that this node lacked", "count", copied)
 	}
 	if err == nil {
 		_ = os.Remove(n.path(wipedMark)) // A mark that stays costs only a slower start.
-		n.rebuilding.Store(false)
+		n.rebuild.Store(nil)
 	}
 	return copied, err
 }

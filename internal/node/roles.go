@@ -36,7 +36,7 @@ const scratchDir = "scratch"
 func (n *node) startRefs(context.Context) error {
 	n.refs = shards.NewClient(n.client, n.catalog)
 	n.refs.ServeRelays(n.server)
-	server := replica.NewServer(n.server, n.refs.Pool, n.awaitDurable, owners.Labels)
+	server := replica.NewServer(n.server, n.refs.Pool, n.awaitDurable, owners.Labels, refdb.Holdings)
 	server.Recoveries = n.catalog
 	server.Consumers = []refstore.Consumer{{Name: objectdb.Indexer, Take: n.indexRoots}}
 	n.background(func(ctx context.Context) {
@@ -160,7 +160,7 @@ func (n *node) openRepositories(context.Context) error {
 func (n *node) startWorker(context.Context) error {
 	if n.cfg.Roles.Has(cluster.RoleWorker) {
 		worker := maintain.New(maintain.Config{
-			Self: n.self, Catalog: n.catalog, Edit: n.catalog.Update, Calls: n.client, Refs: n.refs, ObjectDB: n.objectDB,
+			Self: n.self, Catalog: n.catalog, Edit: n.catalog.Update, Attest: n.catalog.Attest, Calls: n.client, Refs: n.refs, ObjectDB: n.objectDB,
 			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir), ForgetRepo: n.catalog.ForgetRepo,
 		})
 		n.worker.Store(worker)

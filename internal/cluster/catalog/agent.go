@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/batch"
 )
 
 var (
@@ -40,10 +41,12 @@ type Config struct {
 	Rotating bool
 	Flags    Flags
 
-	// These are what this node tells others of itself. All after Ready may be nil, and Disk may return nil.
+	// These are what this node tells others of itself. All after Ready may be nil, and Rebuild and Disk may return nil.
 	Version      string
 	Ready        func() bool
 	Rebuilding   func() bool
+	Rebuild      func() *cluster.RebuildProgress
+	HandingOn    func() bool
 	Stopping     func() bool
 	FolderFormat func() int
 	DiskFailed   func() bool
@@ -71,8 +74,10 @@ type Agent struct {
 	cachedID cluster.NodeID
 	// cachedCheck is the last redundancy check that it knew of then.
 	cachedCheck int64
-	// newID is the last ID that this node proposed for itself.
-	newID atomic.Uint32
+	// newcomer is set once this node has asked to join a cluster that did not list it.
+	newcomer atomic.Bool
+
+	amendments batch.Batcher[*waitingAmendment]
 
 	// failedProbes has the IDs of the nodes that did not answer this one's last probe.
 	failedProbes sync.Map
@@ -97,6 +102,9 @@ func Open(cfg Config) (*Agent, error) {
 		leader: &leader{host: cfg.Host, replica: m, followers: newFollowers()},
 	}
 	a.agent, a.reach = a, newReach(a)
+	a.amendments = batch.Batcher[*waitingAmendment]{
+		MaxInFlight: 1, MaxWaiting: maxAmendments, MaxWeight: amendmentsPerChange, Start: batch.InBackground(a.makeAmendments),
+	}
 	f.uncalled = func() bool {
 		_, listed := a.Self() // If not, the address may be that of a lost node, for which this one must not pass.
 		return !listed || a.reach.uncalled.Load()
@@ -110,6 +118,7 @@ func Open(cfg Config) (*Agent, error) {
 	a.cachedID = cached.ID
 	cfg.Host.Follow(func(g etcdgroup.Group) etcdgroup.Plan { return a.plan(a.State(), g) })
 	rpc.HandleJSON(cfg.Server, methodCommit, a.leader.commit)
+	rpc.HandleJSON(cfg.Server, methodAmend, a.serveAmend)
 	rpc.HandleJSON(cfg.Server, methodFollow, a.leader.follow)
 	rpc.HandleJSON(cfg.Server, methodFoundedWith, a.leader.foundedWith)
 	rpc.HandleJSON(cfg.Server, methodAnnounce, f.learnLeader)
@@ -214,10 +223,7 @@ func (a *Agent) Self() (cluster.Node, bool) {
 }
 
 // Newcomer reports whether this node was never in the cluster before this process started.
-func (a *Agent) Newcomer() bool {
-	self, ok := a.Self()
-	return ok && uint32(self.ID) == a.newID.Load()
-}
+func (a *Agent) Newcomer() bool { return a.newcomer.Load() }
 
 // Behind returns the groups that this node should serve, and does not yet.
 func (a *Agent) Behind() (behind []etcdgroup.Group) {
@@ -244,7 +250,7 @@ func (a *Agent) Join(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := a.Update(ctx, a.enrol); err != nil {
+	if err := a.enrol(ctx); err != nil {
 		return err
 	}
 	if err := a.sealKeys(ctx); err != nil {
@@ -271,55 +277,16 @@ func (a *Agent) found(ctx context.Context) error {
 	return err
 }
 
-func (a *Agent) enrol(s *cluster.State) error {
-	self := a.cfg.Self
-	if a.isRemoved(s) {
-		return ErrRemoved
-	}
-	for _, node := range s.Nodes {
-		switch {
-		case node.Name == self.Name && node.Addr == self.Addr:
-			if node.Roles.Has(cluster.RolePacks) && !self.Roles.Has(cluster.RolePacks) {
-				return fmt.Errorf("%s holds packs, so it cannot give up that role: start it with the role, run "+
-					"`coppice node remove %[1]s`, and once it has left, `coppice node admit %[1]s`", node.Name)
-			}
-			self.ID, self.Leaving = node.ID, node.Leaving
-		case node.Name == self.Name || node.Addr == self.Addr:
-			return fmt.Errorf("the cluster has a node named %s at %s, and a node keeps both for life: "+
-				"if this is that node, set name and advertise to them; if it is another, give it its own; "+
-				"if it replaces that one, first run `coppice node remove %[1]s`", node.Name, node.Addr)
-		}
-	}
-	if a.cachedID != 0 && self.ID != a.cachedID {
-		return ErrStaleID
-	}
-	if self.ID == 0 {
-		s.LastNode++
-		self.ID = s.LastNode
-		a.newID.Store(uint32(self.ID))
-	}
-	s.Nodes[self.ID] = self
-	endReservation(s, self.ID)
-	if a.cachedID != 0 && a.cachedCheck != s.Redundancy.Since {
-		s.BeginRedundancyCheck() // Its copy was old, and it may have placed packs by that.
-	}
-	return nil
-}
-
 // CheckID returns ErrRemoved or ErrStaleID unless the copy has the ID under which this node runs.
 func (a *Agent) CheckID(id cluster.NodeID) error {
 	state := a.State()
 	switch _, listed := state.Nodes[id]; {
 	case listed:
 		return nil
-	case a.isRemoved(state):
+	case isRemoved(state, a.cfg.Self):
 		return ErrRemoved
 	}
 	return ErrStaleID
-}
-
-func (a *Agent) isRemoved(s *cluster.State) bool {
-	return slices.Contains(s.Removed, cluster.Tombstone{Name: a.cfg.Self.Name, Addr: a.cfg.Self.Addr})
 }
 
 func nodeNamed(s *cluster.State, name string) (cluster.Node, bool) {

@@ -8,7 +8,8 @@
 //	catalog.go                  reading and changing the catalog; catchup.go makes a read current
 //	follower.go, replica.go     how a node keeps its copy; cache.go puts that on disk; relay.go goes round a cut link
 //	leader.go, store.go         how the leader commits changes and hands them out
-//	agent.go                    joining the cluster, and running this node's members of groups
+//	amend.go                    the edits that many nodes want at once, which share a change
+//	agent.go, enrol.go          joining the cluster, and running this node's members of groups
 //	controller.go, place.go     the leader's reconciliation loop: it places shards and replaces dead nodes
 //	recover.go, survey.go       restarting a stuck group, from the latest copy; leap.go and names.go follow a recovery
 //	status.go, health.go        what `coppice status` says; reach.go decides whether this node is ready

@@ -12,7 +12,7 @@ func (s *Status) notePrivately(health Health, format string, args ...any) {
 // It is for a caller whose token cannot be confirmed.
 func (s *Status) Essentials() Status {
 	told := Status{
-		Health: s.Health, Replicas: s.Replicas, Epoch: s.Epoch, LostPacks: s.LostPacks, Unconfirmed: true,
+		Health: s.Health, Balanced: s.Balanced, Replicas: s.Replicas, Epoch: s.Epoch, LostPacks: s.LostPacks, Unconfirmed: true,
 		Nodes: make([]NodeStatus, len(s.Nodes)), Groups: slices.Clone(s.Groups),
 		Advice: slices.DeleteFunc(slices.Clone(s.Advice), func(advice string) bool { return slices.Contains(s.private, advice) }),
 	}

@@ -49,6 +49,22 @@ func (s *Status) checkNodes() {
 			s.Health = worse(s.Health, Repairing)
 		}
 	}
+	s.noteRebuilds()
+}
+
+func (s *Status) noteRebuilds() {
+	var names []string
+	var sum cluster.RebuildProgress
+	for _, node := range s.Nodes {
+		if r := node.Rebuild; r != nil {
+			names = append(names, node.Name)
+			sum = cluster.RebuildProgress{SlotsDone: sum.SlotsDone + r.SlotsDone, Slots: sum.Slots + r.Slots, Fetched: sum.Fetched + r.Fetched}
+		}
+	}
+	if sum.Slots > 0 {
+		s.note(Repairing, "The packs of %s are being compared with the records: %d%% are done, and %d have been fetched.",
+			list(names, "and"), 100*sum.SlotsDone/sum.Slots, sum.Fetched)
+	}
 }
 
 func (s *Status) checkSlots(state *cluster.State) {

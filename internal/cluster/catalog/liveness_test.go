@@ -80,7 +80,7 @@ func TestANodeCannotGiveUpItsPacksByRestarting(t *testing.T) {
 	self := cluster.Node{ID: 1, Name: "n1", Addr: "n1:7700", Roles: cluster.AllRoles}
 	state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{1: self}}
 	self.Roles = cluster.RoleGateway | cluster.RoleRefs
-	if err := (&Agent{cfg: Config{Self: self}}).enrol(state); err == nil || !strings.Contains(err.Error(), "remove n1") {
+	if err := (enrolment{Self: self}).apply(state); err == nil || !strings.Contains(err.Error(), "remove n1") {
 		t.Errorf("it joined with %v", err)
 	}
 }

@@ -36,7 +36,7 @@ func (c leaderCall) send(ctx context.Context, client *rpc.Client, through string
 	call := client.CallBulk
 	if c.Idle {
 		call = client.CallIdle
-	} else if c.Method == methodCommit {
+	} else if c.Method != methodFollow {
 		call = client.Call
 	}
 	if through == c.Leader {
@@ -50,6 +50,8 @@ func (f *follower) call(ctx context.Context, c leaderCall, reply any) error {
 	timeout, patience := timeouts.CatalogCall, timeouts.Failover
 	if c.Idle {
 		timeout, patience = timeout+pollPeriod, patience+pollPeriod
+	} else if c.Method == methodAmend {
+		timeout, patience = timeout+maxJoinSpacing, patience+maxJoinSpacing
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -96,7 +98,7 @@ func (f *follower) relay(ctx context.Context, request []byte) ([]byte, error) {
 	if err := json.Unmarshal(request, &c); err != nil {
 		return nil, errors.Join(errNoRelay, err)
 	}
-	if c.Method != methodFollow && c.Method != methodCommit {
+	if !slices.Contains([]rpc.Method{methodFollow, methodCommit, methodAmend}, c.Method) {
 		return nil, errNoRelay
 	}
 	body, err := c.send(ctx, f.client, c.Leader)

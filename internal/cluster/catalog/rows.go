@@ -144,7 +144,7 @@ func editRows(base *cluster.State, edit func(*cluster.State) error) ([]row, erro
 	if err := edit(draft); err != nil {
 		return nil, err
 	}
-	if !draft.SameTopology(base) {
+	if draft.UnsettlesPacksOf(base) {
 		draft.BeginRedundancyCheck()
 	}
 	return difference(before, stateRows(draft)), nil

@@ -43,6 +43,9 @@ type Status struct {
 	Format   int           `json:"format,omitempty"`
 	Nodes    []NodeStatus  `json:"nodes"`
 	Groups   []GroupStatus `json:"groups"`
+	// Balanced is false while there is Balancing to do. A cluster is healthy as soon as it is safe.
+	Balanced  bool      `json:"balanced"`
+	Balancing Balancing `json:"balancing,omitzero"`
 	// Repair is set until every pack has been shown to have enough copies.
 	Repair *Repair `json:"repair,omitempty"`
 	// Bucket is set if the cluster has one. LostPacks have no sound copy left.
@@ -82,6 +85,8 @@ type NodeStatus struct {
 	Version string         `json:"version,omitempty"`
 	// Problem is why it is cut off.
 	Problem string `json:"problem,omitempty"`
+	// Rebuild is set while it compares its packs with the records, and fetches those that it lacks.
+	Rebuild *cluster.RebuildProgress `json:"rebuild,omitempty"`
 	// Disk is set for a pack node that answered.
 	Disk *cluster.DiskUsage `json:"disk,omitempty"`
 	// Failing is the background work that keeps failing there.
@@ -131,6 +136,7 @@ type pong struct {
 	Name       string
 	Ready      bool
 	Rebuilding bool
+	HandingOn  bool
 	Stopping   bool
 	Leaving    bool
 	// Trouble is why a node that has caught up is not ready.
@@ -149,6 +155,7 @@ type pong struct {
 	// Redundancy is the latest check that it knows of, and Progress its share of that.
 	Redundancy int64
 	Progress   cluster.CheckProgress
+	Rebuild    *cluster.RebuildProgress `json:",omitempty"`
 	Version    string
 	Members    int
 	Disk       *cluster.DiskUsage
@@ -168,6 +175,7 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags, OldSecret: cfg.Rotating,
 		Stored: a.follower.cache.revision.Load(), TrustsDisks: state.TrustDisks,
 		Rebuilding: cfg.Rebuilding != nil && cfg.Rebuilding(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
+		HandingOn: cfg.HandingOn != nil && cfg.HandingOn(),
 	}
 	if cfg.FolderFormat != nil {
 		reply.Formats = formats{Folder: cfg.FolderFormat(), Newest: cluster.NewestFormat}
@@ -189,6 +197,9 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 	if cfg.Progress != nil {
 		reply.Progress = cfg.Progress()
 	}
+	if cfg.Rebuild != nil {
+		reply.Rebuild = cfg.Rebuild()
+	}
 	if cfg.Store != nil {
 		reply.Store = cfg.Store()
 	}
@@ -201,8 +212,10 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 	return reply, nil
 }
 
-// emptied reports whether a leaving node is in no group, and has handed on its ref logs.
-func (p *pong) emptied() bool { return p != nil && p.Leaving && !p.Rebuilding && p.Members == 0 }
+// emptied reports whether a leaving node is in no group, and has handed on its index entries.
+func (p *pong) emptied() bool {
+	return p != nil && p.Leaving && !p.Rebuilding && !p.HandingOn && p.Members == 0
+}
 
 func (a *Agent) ping(ctx context.Context, node cluster.Node) *pong {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
@@ -275,6 +288,7 @@ func (a *Agent) status(ctx context.Context, known *replica) Status {
 	status.Crowded = crowdedRepos(state, pongs)
 	status.judge(state)
 	status.addStores(state, nodes, pongs)
+	status.judgeBalance(state, pongs)
 	status.noteRotation(pongs)
 	status.noteUpgrade(state.Version, nodes, pongs)
 	return status
@@ -319,7 +333,7 @@ func nodeStatus(node cluster.Node, pong *pong) NodeStatus {
 		status.State = "dead"
 	}
 	if pong != nil {
-		status.Disk = pong.Disk
+		status.Disk, status.Rebuild = pong.Disk, pong.Rebuild
 	}
 	return status
 }

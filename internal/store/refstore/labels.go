@@ -8,7 +8,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 )
 
-// Labels are the store's one secondary index: they find refs by something in their values, such as an owner. A label is
+// Labels are a secondary index: they find refs by something in their values, such as an owner. A label is
 // computed from the value, so a swap writes nothing more, and a label is exactly as current as its ref.
 
 // ErrMislabelled means that a shard's table of labels differs from what a scan of the shard finds.

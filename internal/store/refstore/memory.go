@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 
@@ -17,6 +18,8 @@ type Memory struct {
 	Precondition Precondition
 	// Labeler must be set before Labelled is called.
 	Labeler Labeler
+	// Holder must be set before Census is called.
+	Holder Holder
 
 	mu        sync.Mutex
 	epoch     cluster.Epoch
@@ -202,6 +205,23 @@ func (m *Memory) ScanShard(
 		}
 	}
 	return watermarks, nil
+}
+
+// Census implements Store, in one page.
+func (m *Memory) Census(
+	ctx context.Context, shard cluster.ShardID, q CensusQuery, visit func([]Holding) error,
+) (map[cluster.Slot]Fence, error) {
+	var chosen []Holding
+	watermarks, _ := m.ScanShard(ctx, shard, AnyKind, func(e Entry) error { // It fails only if this does.
+		chosen = append(chosen, slices.DeleteFunc(m.Holder(e), func(h Holding) bool { return !q.Chooses(h) })...)
+		return nil
+	})
+	maps.DeleteFunc(watermarks, func(slot cluster.Slot, _ Fence) bool { return !q.Slots.Has(slot) })
+	slices.SortFunc(chosen, func(a, b Holding) int {
+		first, second := a.Name.Key(), b.Name.Key()
+		return bytes.Compare(first[:], second[:])
+	})
+	return watermarks, visit(chosen)
 }
 
 // Raise implements Store.

@@ -9,7 +9,7 @@ import (
 
 func TestMemoryKeepsTheContract(t *testing.T) {
 	store := refstore.NewMemory()
-	store.Labeler = storetest.Labeler
+	store.Labeler, store.Holder = storetest.Labeler, storetest.Holder
 	storetest.Run(t, store, 1)
 }
 

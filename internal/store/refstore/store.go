@@ -67,6 +67,11 @@ type Store interface {
 		ctx context.Context, shard cluster.ShardID, kind Kind, visit func(Entry) error, only ...cluster.Slot,
 	) (map[cluster.Slot]Fence, error)
 
+	// Census visits the holdings of a shard that a query chooses, a page at a time, in order of name. It returns the
+	// slots that it covered, with watermarks from before it began. It is not of one moment, but misses no pack that such a
+	// slot held all the while, even if the pack passed from one entry to another.
+	Census(ctx context.Context, shard cluster.ShardID, q CensusQuery, visit func([]Holding) error) (map[cluster.Slot]Fence, error)
+
 	// Raise lifts the watermarks of every slot to at least the one given, or fails having lifted some.
 	Raise(ctx context.Context, watermark Fence) error
 }

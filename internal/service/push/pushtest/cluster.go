@@ -46,7 +46,7 @@ func NewCluster(t testing.TB) *Cluster {
 		Repo: &cluster.Repo{ID: 1, Name: "demo", Trunk: Trunk, LandingKey: rand.Text(), Listing: cluster.NewRepo("").Listing},
 		t:    t, grace: new(time.Duration), recovered: new(cluster.Epoch),
 	}
-	c.Refs.Labeler = owners.Labels
+	c.Refs.Labeler, c.Refs.Holder = owners.Labels, refdb.Holdings
 	c = c.Gateway(c.Refs, c.Packs)
 	c.RunIndexer()
 	return c

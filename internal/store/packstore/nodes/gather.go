@@ -25,10 +25,25 @@ const (
 	smallGathered, largeGathered = 64, 64
 )
 
-// Gather gives this node sound and durable copies of packs, and returns the names of those that it got.
+// Lacking returns those of some packs of which this node has no sound copy. The Client must have been given to Serve.
+func (c *Client) Lacking(packs []packstore.Location) (lacking []packstore.Location, _ error) {
+	sound := make([]bool, len(packs))
+	nameOf := func(i int) packstore.Name { return packs[i].Name }
+	if err := c.own.disk.statAll(len(packs), nameOf, func(i int, held Copy) { sound[i] = !held.Damaged }); err != nil {
+		return nil, err
+	}
+	for i, at := range packs {
+		if !sound[i] {
+			lacking = append(lacking, at)
+		}
+	}
+	return lacking, nil
+}
+
+// Gather gives this node sound and durable copies of packs. It tells of each as it comes, and returns the names of all.
 // The Client must have been given to Serve.
-func (c *Client) Gather(ctx context.Context, packs []packstore.Location) map[packstore.Name]bool {
-	g := &gathering{server: c.own, window: newWindow(), got: map[packstore.Name]bool{}}
+func (c *Client) Gather(ctx context.Context, packs []packstore.Location, came func(packstore.Name)) map[packstore.Name]bool {
+	g := &gathering{server: c.own, window: newWindow(), came: came, got: make(map[packstore.Name]bool, len(packs))}
 	var pools sync.WaitGroup
 	pools.Go(func() { g.gatherSmall(ctx, packs) })
 	pools.Go(func() { g.gatherLarge(ctx, packs) })
@@ -40,6 +55,7 @@ func (c *Client) Gather(ctx context.Context, packs []packstore.Location) map[pac
 type gathering struct {
 	server
 	window *window
+	came   func(packstore.Name)
 
 	mu sync.Mutex
 	// got is the packs that are on this node's disk.
@@ -51,6 +67,7 @@ func (g *gathering) add(names ...packstore.Name) {
 	defer g.mu.Unlock()
 	for _, name := range names {
 		g.got[name] = true
+		g.came(name)
 	}
 }
 

@@ -27,7 +27,7 @@ func TestOnASlowLinkAWipedNodeHasAtMost16MiBOnTheirWay(t *testing.T) {
 		wiped.Wipe()
 		link.MostInFlight.Store(0)
 		link.Sent.Store(0)
-		got := wiped.Packs.Gather(t.Context(), packs)
+		got := wiped.Packs.Gather(t.Context(), packs, func(packstore.Name) {})
 		t.Logf("it got %d packs in %d bytes, with up to %d on their way", len(got), link.Sent.Load(), link.MostInFlight.Load())
 		return len(got) == len(packs) && link.MostInFlight.Load() < 17*mib && link.Sent.Load() < (2*each+1)*mib
 	})
@@ -47,7 +47,7 @@ func TestGatherAsksEveryNodeOfASmallPack(t *testing.T) {
 	}
 	rpctest.Eventually(t, "the packs are gathered", func() bool {
 		c.Nodes[0].Wipe()
-		return len(c.Nodes[0].Packs.Gather(t.Context(), packs)) == len(packs)
+		return len(c.Nodes[0].Packs.Gather(t.Context(), packs, func(packstore.Name) {})) == len(packs)
 	})
 }
 
@@ -62,12 +62,12 @@ func TestAPackThatIsGatheredAndRepairedAtOnceIsStoredOnce(t *testing.T) {
 	wiped.Wipe()
 	rpctest.Eventually(t, "it has every pack", func() bool {
 		var copies sync.WaitGroup
-		copies.Go(func() { wiped.Packs.Gather(t.Context(), slices.Repeat(packs, 3)) })
+		copies.Go(func() { wiped.Packs.Gather(t.Context(), slices.Repeat(packs, 3), func(packstore.Name) {}) })
 		for _, at := range packs {
 			copies.Go(func() { c.Packs.CopyTo(t.Context(), wiped.ID, at) })
 		}
 		copies.Wait()
-		return len(wiped.Packs.Gather(t.Context(), packs)) == len(packs)
+		return len(wiped.Packs.Gather(t.Context(), packs, func(packstore.Name) {})) == len(packs)
 	})
 	if usage, err := wiped.Disk.Usage(); err != nil || usage.Packs != int64(len(packs)) {
 		t.Errorf("it counts %d packs of %d (%v)", usage.Packs, len(packs), err)

@@ -1,6 +1,7 @@
 package nodes
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -75,6 +76,20 @@ func (d *Disk) lookUp(name packstore.Name) (entry, error) {
 func (d *Disk) stat(name packstore.Name) (Copy, error) {
 	e, err := d.lookUp(name)
 	return e.Copy, err
+}
+
+// statAll visits the copies that there are of some packs, with their places among the names. It is quickest if those ascend.
+func (d *Disk) statAll(count int, nameOf func(int) packstore.Name, visit func(int, Copy)) error {
+	iter, err := d.db.NewIter(&pebble.IterOptions{LowerBound: []byte{indexPrefix}, UpperBound: []byte{indexPrefix + 1}})
+	if err != nil {
+		return err
+	}
+	for i := 0; i < count && iter.Error() == nil; i++ {
+		if key := indexKey(nameOf(i)); iter.SeekGE(key) && bytes.Equal(iter.Key(), key) {
+			visit(i, parseEntry(key, iter.Value()).Copy)
+		}
+	}
+	return iter.Close()
 }
 
 // list returns the copies in a slot that come after a name.

@@ -151,15 +151,12 @@ func (s server) stat(_ context.Context, req []byte) ([]byte, error) {
 	if err := message.Decode(req, names.fields); err != nil {
 		return nil, err
 	}
-	var copies copyList
-	for _, name := range names {
-		if c, err := s.disk.stat(name); err == nil {
-			copies = append(copies, c)
-		} else if !errors.Is(err, packstore.ErrGone) {
-			return nil, err
-		}
+	if s.disk.refilling.Load() {
+		return nil, errRefilling
 	}
-	return message.Encode(copies.fields), nil
+	copies := make(copyList, 0, len(names))
+	err := s.disk.statAll(len(names), func(i int) packstore.Name { return names[i] }, func(_ int, c Copy) { copies = append(copies, c) })
+	return message.Encode(copies.fields), err
 }
 
 func (s server) delete(_ context.Context, req []byte) ([]byte, error) {

@@ -365,7 +365,7 @@ func TestGatherGetsThePacksThatSomeNodeHasSoundAndNoOthers(t *testing.T) {
 	// On a busy machine a source may seem down.
 	var got map[packstore.Name]bool
 	rpctest.Eventually(t, "the packs are gathered", func() bool {
-		got = wiped.Packs.Gather(t.Context(), packs)
+		got = wiped.Packs.Gather(t.Context(), packs, func(packstore.Name) {})
 		return len(got) >= len(packs)-1
 	})
 	if got[gone.Name] || !got[largeOne.Name] || !got[damagedOnOne.Name] {
@@ -399,7 +399,7 @@ func TestAWipedNodeFetchesEachPackOnceFromPeersThatAreBusy(t *testing.T) {
 		repair := c.Packs.CopyTo(t.Context(), wiped.ID, packs[0])
 		var repairing sync.WaitGroup
 		repairing.Go(func() { repair = errors.Join(repair, c.Packs.CopyTo(t.Context(), wiped.ID, packs[1])) })
-		got := wiped.Packs.Gather(t.Context(), packs)
+		got := wiped.Packs.Gather(t.Context(), packs, func(packstore.Name) {})
 		repairing.Wait()
 		return repair == nil && len(got) == len(packs) && sent.Load() < small+twoChunks+small/2
 	})

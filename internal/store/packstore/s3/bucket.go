@@ -11,6 +11,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/batch"
 )
 
 const (
@@ -31,14 +32,16 @@ var errUnchecked = errors.New("it has not answered yet")
 type Catalog interface {
 	cluster.Source
 	Changed() <-chan struct{}
-	Update(ctx context.Context, change func(*cluster.State) error) error
+	Sync(ctx context.Context) error
+	RaiseBucketSerial(ctx context.Context, address string) (uint64, error)
 }
 
 // Bucket is the cluster's bucket, wherever its settings say that is. It writes and deletes only while
 // the marker there is in order; see marker.go. It is safe for concurrent use.
 type Bucket struct {
-	catalog  Catalog
-	renewals *renewals
+	catalog Catalog
+	// renewals are shared by the uploads that are waiting.
+	renewals batch.Shared[any]
 
 	mu sync.Mutex
 	// store is open at address, and problem is what the last check found there.
@@ -49,7 +52,7 @@ type Bucket struct {
 
 // NewBucket returns a Bucket that can read at once, and can write once Run has checked the marker.
 func NewBucket(catalog Catalog) *Bucket {
-	return &Bucket{catalog: catalog, renewals: newRenewals()}
+	return &Bucket{catalog: catalog}
 }
 
 // openFor opens a folder named for the cluster. Workers delete whatever their own records do not name,
@@ -187,8 +190,8 @@ func (w markedWriter) Commit() (packstore.Location, error) {
 	if err != nil {
 		return at, err
 	}
-	b := w.bucket
-	if err = b.renewals.await(w.ctx, len(b.catalog.State().Nodes), b.renew); err != nil {
+	renewal := w.bucket.renewals.Next(func() (any, error) { return nil, w.bucket.Renew(context.Background()) })
+	if _, err := renewal.Wait(w.ctx); err != nil {
 		// Its writer will try again, and no scan deletes an orphan while the catalog group is down.
 		_ = w.store.Delete(w.ctx, at)
 		return packstore.Location{}, unavailable(fmt.Errorf("renewing the marker after an upload: %w", err))

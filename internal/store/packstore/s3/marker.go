@@ -24,7 +24,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
@@ -100,8 +99,7 @@ func (b *Bucket) verify(ctx context.Context, store *Store) (marker, error) {
 	m, err := store.readMarker(ctx, b.catalog.State().ID)
 	ahead := func() bool { return err == nil && slices.Max(m) > b.catalog.State().BucketSerial }
 	if ahead() {
-		// Another node may have just renewed it. An empty change brings this node's catalog up to date.
-		_ = b.catalog.Update(ctx, func(*cluster.State) error { return nil })
+		_ = b.catalog.Sync(ctx) // Another node may have just renewed it.
 	}
 	if ahead() {
 		return m, unavailable(errAhead)
@@ -111,42 +109,26 @@ func (b *Bucket) verify(ctx context.Context, store *Store) (marker, error) {
 
 // Renew raises the serial number. A restore is noticed if its folders are from before the last renewal.
 func (b *Bucket) Renew(ctx context.Context) error {
-	_, err := b.renew(ctx)
-	return err
-}
-
-// renew is Renew, and says how long its change of the catalog took.
-func (b *Bucket) renew(ctx context.Context) (took time.Duration, _ error) {
 	before := b.catalog.State()
 	store, err := b.open()
 	if err != nil {
-		return took, err
+		return err
 	}
 	m, err := b.verify(ctx, store)
 	if errors.Is(err, errUnmarked) && before.BucketSerial == 0 {
 		err = store.addSerial(ctx, before.ID, 0)
 	}
 	if err != nil {
-		return took, err
+		return err
 	}
 	if spent := m.spent(); len(spent) >= spentPerDeletion {
 		_ = store.deleteSerials(ctx, before.ID, spent) // If this fails, the next renewal tries again.
 	}
-	var serial uint64
-	began := time.Now()
-	err = b.catalog.Update(ctx, func(s *cluster.State) error {
-		if s.Bucket != before.Bucket {
-			return errors.New("the bucket's address has just changed")
-		}
-		s.BucketSerial++
-		serial = s.BucketSerial
-		return nil
-	})
-	took = time.Since(began)
+	serial, err := b.catalog.RaiseBucketSerial(ctx, before.Bucket)
 	if err != nil {
-		return took, err
+		return err
 	}
-	return took, store.addSerial(ctx, before.ID, serial)
+	return store.addSerial(ctx, before.ID, serial)
 }
 
 // Adopt makes the bucket the cluster's as it is now, on an operator's word. Workers will delete the packs

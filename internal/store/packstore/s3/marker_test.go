@@ -49,6 +49,13 @@ func (c *catalog) Update(_ context.Context, change func(*cluster.State) error) e
 	return change(&c.state)
 }
 
+func (c *catalog) Sync(context.Context) error { return nil }
+
+func (c *catalog) RaiseBucketSerial(ctx context.Context, _ string) (serial uint64, err error) {
+	err = c.Update(ctx, func(s *cluster.State) error { s.BucketSerial++; serial = s.BucketSerial; return nil })
+	return serial, err
+}
+
 func runBucket(t *testing.T, c *catalog) *s3.Bucket {
 	bucket := s3.NewBucket(c)
 	go bucket.Run(t.Context())
@@ -101,9 +108,9 @@ type pausedCatalog struct {
 	meanwhile func()
 }
 
-func (c pausedCatalog) Update(ctx context.Context, change func(*cluster.State) error) error {
+func (c pausedCatalog) RaiseBucketSerial(ctx context.Context, address string) (uint64, error) {
 	defer c.meanwhile()
-	return c.catalog.Update(ctx, change)
+	return c.catalog.RaiseBucketSerial(ctx, address)
 }
 
 func aLateRenewalDoesNotHideARestore(t *testing.T, engine *seaweed.Engine, _ *s3.Store) {

@@ -37,6 +37,7 @@ func Run(t *testing.T, store Store, shards ...cluster.ShardID) {
 		{"LabelsFollowEveryChange", labelsFollow},
 		{"NoGroupPushesOutASmallerOne", groupsShare},
 		{"ShardScansAccountForEverySlot", func(f Fixture) { shardScans(f, shards) }},
+		{"TheCensusFollowsEveryChange", func(f Fixture) { censusFollows(f, shards) }},
 		{"AWatchResumesFromAnyCursor", watchResumes},
 		{"WatermarksFenceOldEpochs", watermarksFence},
 	} {

@@ -37,6 +37,8 @@ var (
 	// MethodLabelled finds refs by their labels, and MethodLabelDigest sums up all the labels of a repository.
 	MethodLabelled    = Method{Name: "refs.labelled", Linearizable: true}
 	MethodLabelDigest = Method{Name: "refs.label_digest", Linearizable: true}
+	// MethodCensus reads one page of the census.
+	MethodCensus = Method{Name: "refs.census", Bulk: true, Linearizable: true, Poll: WatchPoll}
 	// MethodPing shows that a member still runs.
 	MethodPing = Method{Name: "refs.ping"}
 	// MethodScan reads one page of a listing.

@@ -97,6 +97,8 @@ type Page struct {
 	// Labelled answers each query of a LabelRequest. Digest is the sum of the hashes of a repository's rows of labels.
 	Labelled [][]refstore.Labelled
 	Digest   uint64
+	// Census has rows for DecodeHolding.
+	Census [][]byte
 }
 
 // Fields is the message's schema.
@@ -110,6 +112,7 @@ func (p *Page) Fields(c *message.Codec) {
 	message.Bool(c, 7, &p.Behind)
 	message.List(c, 8, &p.Labelled, labelledFields)
 	message.Int(c, 9, &p.Digest)
+	message.List(c, 15, &p.Census, func(row *[]byte, c *message.Codec) { message.Bytes(c, 1, row) })
 }
 
 // entryOverheadBytes is room for all of an encoded entry but its name and its value.

@@ -46,7 +46,7 @@ func TestLabelsOutlastARestartOfEveryMember(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 3)
 	f := r.NewFixture()
-	refs := f.Fill("b", labelScanKeys+10)
+	refs := f.Fill("b", derivedKeys+10)
 	for i := range 3 {
 		r.Groups[1].Stop(i)
 	}
@@ -85,20 +85,20 @@ func TestATableOfLabelsIsRightWhateverHappensAsItIsBuilt(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 1)
 	f := r.NewFixture()
-	refs, member := f.Fill("b", labelScanKeys+10), r.leader(1)
+	refs, member := f.Fill("b", derivedKeys+10), r.leader(1)
 	// This second replica of the member has no background work, so the test takes each step.
-	slow := &replica{etcd: member.etcd, open: true, labels: labelTable{labeler: storetest.Labeler}}
+	slow := &replica{etcd: member.etcd, open: true, labels: newLabelTable(storetest.Labeler)}
 	rows := func(of *replica) (all []byte) {
 		if err := of.withLabels(t.Context(), func(snapshot) error { all = bytes.Join(of.labels.rows.pages, nil); return nil }); err != nil {
 			t.Fatal(err)
 		}
 		return all
 	}
-	if seen, err := slow.stepLabels(nil); seen || err != nil {
+	if seen, err := slow.stepDerived(&slow.labels.derivedTable, nil); seen || err != nil {
 		t.Fatalf("after one step the table is complete: %v, %v", seen, err)
 	}
 	for i, between := range []func(){func() {}, func() { r.compact(1) }} {
-		for _, at := range []int{i, labelScanKeys + i} { // on both sides of where the scan stands
+		for _, at := range []int{i, derivedKeys + i} { // on both sides of where the scan stands
 			f.Set(refs[at].Key, "")
 			f.Set(refs[at+2].Key, "moved")
 		}
@@ -114,12 +114,12 @@ func TestACheckFindsALabelThatIsMissingOrLeftOver(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 1)
 	f := r.NewFixture()
-	ref, table := f.Fill("b", 3)[0], &r.leader(1).labels
+	ref, table := f.Fill("b", 3)[0], r.leader(1).labels
 	stray := ref
 	stray.Value = []byte("never stored")
 	for _, spoil := range []func(){
-		func() { table.eachRow(ref, table.rows.remove) },
-		func() { table.eachRow(ref, table.rows.add); table.eachRow(stray, table.rows.add) },
+		func() { table.replace(ref, refstore.Entry{}) },
+		func() { table.replace(refstore.Entry{}, ref); table.replace(refstore.Entry{}, stray) },
 	} {
 		r.leader(1).withLabels(t.Context(), func(snapshot) error { spoil(); return nil })
 		if err := f.Store.CheckLabels(t.Context(), f.Repo, storetest.Labeler); !errors.Is(err, refstore.ErrMislabelled) {

@@ -47,7 +47,8 @@ type replica struct {
 	termCtx atomic.Pointer[context.Context]
 
 	readCache readCache
-	labels    labelTable
+	labels    *labelTable
+	census    derivedTable
 	writers   keyLocks
 	commits   batch.Batcher[*plan]
 	// full is set once the database has more than fullBytes in use.
@@ -70,7 +71,8 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 	r := &replica{
 		id: id, member: member, etcd: etcd,
 		pool: server.pool, precondition: server.precondition, recoveries: server.Recoveries, log: slog.With("shard", id),
-		labels:   labelTable{labeler: server.labeler},
+		labels:   newLabelTable(server.labeler),
+		census:   derivedTable{span: proto.AllEntries, rowsOf: censusRows(server.holder)},
 		writers:  keyLocks{locks: map[refstore.Key]*keyLock{}},
 		scanning: make(chan struct{}, 1), wake: make(chan struct{}, 1), feeds: newFeeds(server.Consumers),
 	}
@@ -130,6 +132,7 @@ func (r *replica) trackLeader(ctx context.Context) {
 		termCtx, cancel := context.WithCancel(ctx)
 		r.termCtx.Store(&termCtx)
 		tasks.Go(func() { r.runTasks(termCtx) })
+		tasks.Go(func() { r.keepCensus(termCtx) })
 		for _, f := range r.feeds {
 			tasks.Go(func() { r.runFeed(termCtx, f) })
 		}

@@ -36,6 +36,7 @@ type Server struct {
 	pool         *conn.Pool
 	precondition refstore.Precondition
 	labeler      refstore.Labeler
+	holder       refstore.Holder
 	replicas     sync.Map // cluster.ShardID to *replica
 }
 
@@ -43,8 +44,8 @@ type Server struct {
 type handler func(r *replica, ctx context.Context, in []byte, out *proto.Response) error
 
 // NewServer registers the handlers. The pool must be the node's own.
-func NewServer(calls *rpc.Server, pool *conn.Pool, precondition refstore.Precondition, labeler refstore.Labeler) *Server {
-	s := &Server{pool: pool, precondition: precondition, labeler: labeler}
+func NewServer(calls *rpc.Server, pool *conn.Pool, precondition refstore.Precondition, labeler refstore.Labeler, holder refstore.Holder) *Server {
+	s := &Server{pool: pool, precondition: precondition, labeler: labeler, holder: holder}
 	for m, h := range map[proto.Method]handler{
 		proto.MethodRead:        (*replica).serveRead,
 		proto.MethodSwap:        (*replica).serveSwap,
@@ -52,6 +53,7 @@ func NewServer(calls *rpc.Server, pool *conn.Pool, precondition refstore.Precond
 		proto.MethodChanges:     (*replica).serveChanges,
 		proto.MethodLabelled:    (*replica).serveLabelled,
 		proto.MethodLabelDigest: (*replica).serveLabelDigest,
+		proto.MethodCensus:      (*replica).serveCensus,
 		proto.MethodPing:        func(*replica, context.Context, []byte, *proto.Response) error { return nil },
 		proto.MethodScan:        (*replica).serveScan,
 		proto.MethodWatch:       (*replica).serveWatch,

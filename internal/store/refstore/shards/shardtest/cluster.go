@@ -43,11 +43,11 @@ type Host interface {
 // Start starts count shards of the given size, and spreads the slots over the first owning of them. newServer is
 // replica.NewServer.
 func Start[H Host](
-	t testing.TB, newServer func(*rpc.Server, *conn.Pool, refstore.Precondition, refstore.Labeler) H, count, owning, size int,
+	t testing.TB, newServer func(*rpc.Server, *conn.Pool, refstore.Precondition, refstore.Labeler, refstore.Holder) H, count, owning, size int,
 ) *Cluster {
 	r := &Cluster{T: t, Groups: map[cluster.ShardID]*grouptest.Group{}}
 	r.newServer = func(s *rpc.Server, pool *conn.Pool, p refstore.Precondition) Host {
-		return newServer(s, pool, p, storetest.Labeler)
+		return newServer(s, pool, p, storetest.Labeler, storetest.Holder)
 	}
 	t.Cleanup(r.running.Wait)
 	state := &cluster.State{Epoch: 1, Nodes: map[cluster.NodeID]cluster.Node{}, Shards: map[cluster.ShardID]cluster.Shard{}}

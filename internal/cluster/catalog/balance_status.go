@@ -1,0 +1,50 @@
+package catalog
+
+import (
+	"fmt"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// Balancing is what a cluster has yet to move so that its nodes share the work. Health does not wait for any of it to begin.
+type Balancing struct {
+	Members int `json:"members"`
+	Slots   int `json:"slots"`
+	// IndexNodes still hold index entries that belong elsewhere.
+	IndexNodes int `json:"index_nodes"`
+}
+
+func (s *Status) judgeBalance(state *cluster.State, pongs []*pong) {
+	l := newLayout(state)
+	b := Balancing{Members: len(l.nextMoves(groupsOf(state), func(move) bool { return true })), Slots: slotsToMove(state)}
+	for _, pong := range pongs {
+		if pong != nil && pong.HandingOn {
+			b.IndexNodes++
+		}
+	}
+	var left []string
+	add := func(count int, what string) {
+		if count > 0 {
+			left = append(left, fmt.Sprintf(what, count))
+		}
+	}
+	add(b.Members, "%d of the groups' members")
+	add(b.Slots, "%d of the slots")
+	add(b.IndexNodes, "index entries from %d of the nodes")
+	s.Balancing, s.Balanced = b, len(left) == 0 && !l.wantsShard()
+	if len(left) > 0 && s.Health == Healthy {
+		s.note(Healthy, "It is safe, but not yet balanced. It has still to move %s.", list(left, "and"))
+	}
+}
+
+// slotsToMove counts those that shards lack of an even share.
+func slotsToMove(state *cluster.State) (count int) {
+	owned := map[cluster.ShardID]int{}
+	for _, id := range state.Owners {
+		owned[id]++
+	}
+	for id := range state.Shards {
+		count += max(cluster.Slots/len(state.Shards)-owned[id], 0)
+	}
+	return count
+}

@@ -1,0 +1,48 @@
+package refstore
+
+import (
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+// The census is the store's index of the packs that its values name. Keys sort by name, so a scan for some slots, or for
+// one node's packs, reads a whole shard. The census sorts by slot, as a pack node's disk does, and reads no value.
+
+// A Holder returns the holdings of an entry. It is a pure function, and the same on every node.
+type Holder func(Entry) []Holding
+
+// Holding is one pack, or one extent, that an entry keeps on the pack nodes.
+type Holding struct {
+	packstore.Location
+	Need Need
+	// Owner tells apart the entries that hold one pack. Package refdb gives it meaning.
+	Owner []byte
+}
+
+// Need says how an entry depends on a pack.
+type Need byte
+
+// The needs.
+const (
+	// Needed packs should be on all their nodes.
+	Needed Need = iota
+	// Forsaken packs are still listed, but are not worth a repair.
+	Forsaken
+	// Unsettled stands for packs of its name's epoch that may be on any nodes, as those of a write under way are.
+	Unsettled
+)
+
+// CensusQuery chooses holdings.
+type CensusQuery struct {
+	Slots cluster.SlotSet
+	// Node, if set, leaves out those that cannot be on that node.
+	Node cluster.NodeID
+}
+
+// Chooses reports whether the query asks for a holding.
+func (q *CensusQuery) Chooses(h Holding) bool {
+	mayBeThere := q.Node == 0 || h.Need == Unsettled || slices.Contains(h.Nodes, q.Node)
+	return mayBeThere && q.Slots.Has(h.Name.Slot)
+}
