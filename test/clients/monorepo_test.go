@@ -24,7 +24,7 @@ func TestAgentsInATinyMonorepo(t *testing.T) {
 	var log strings.Builder
 	cmd := exec.Command(binary, "bench", "monorepo", filepath.Join(dir, "tiny.git"), "--scale=0.001", "--json",
 		"--dir", dir, "--port", strconv.Itoa(devcluster.ReservePorts(t)), "--server=dev --nodes 1",
-		"--only=fetch|pull|start|^depth-1 clone|^depth-1 push.*(the token|negotiate)|landing")
+		"--only=fetch|pull|start|^depth-1 clone|^depth-1 push.*(the token|negotiate)|landing|no clone")
 	// It starts dozens of commands, and the race detector would have each sleep for a second.
 	cmd.Env, cmd.Stderr = append(os.Environ(), "GORACE=atexit_sleep_ms=0 halt_on_error=1"), &log
 	out, err := cmd.Output()
@@ -32,7 +32,7 @@ func TestAgentsInATinyMonorepo(t *testing.T) {
 	if err == nil {
 		err = json.Unmarshal(out, &result)
 	}
-	if err != nil || len(result.Rows) != 14 {
+	if err != nil || len(result.Rows) != 17 {
 		t.Fatalf("%d rows: %v\n%s", len(result.Rows), err, &log)
 	}
 	for _, row := range result.Rows {
@@ -40,7 +40,7 @@ func TestAgentsInATinyMonorepo(t *testing.T) {
 		switch {
 		case strings.Contains(row.Name, "push"):
 			fine = ours.Objects == 3
-		case strings.Contains(row.Name, "clone"):
+		case strings.Contains(row.Name, "depth-1 clone"):
 			fine = ours.Objects == theirs.Objects && ours.Objects > int64(result.Files) && ours.Bytes < 2*theirs.Bytes
 		case strings.Contains(row.Name, "start"):
 			fine = ours.LazyFetches == theirs.LazyFetches && ours.LazyFetches >= ours.Runs

@@ -36,8 +36,8 @@ func (s site) checkRefs(t *testing.T) {
 		fmt.Fprintln(&tips, must(tag, err).GetName(), tag.Commit.GetSHA())
 		same(t, "a tag's commit", answer(s.Repositories.GetCommitSHA1(t.Context(), owner, repo, "tags/"+tag.GetName(), "")), tag.Commit.GetSHA())
 	}
-	const format = "--format=%(refname:lstrip=2) %(if)%(*objectname)%(then)%(*objectname)%(else)%(objectname)%(end)"
-	same(t, "branches and tags", tips.String(), s.git.Run("for-each-ref", format, "refs/heads", "refs/tags")+"\n")
+	names := s.git.Pipe(nil, "for-each-ref", "--format=%(refname)^{} %(refname:lstrip=2)", "refs/heads", "refs/tags")
+	same(t, "branches and tags", tips.String(), string(s.git.Pipe(names, "cat-file", "--batch-check=%(rest) %(objectname)")))
 }
 
 func (s site) checkCommits(t *testing.T) {
@@ -69,7 +69,7 @@ func (s site) checkCommits(t *testing.T) {
 var statusLetters = map[string]string{"added": "A", "removed": "D", "modified": "M", "renamed": "R", "changed": "T"}
 
 func (s site) checkDiff(t *testing.T, between string, files []*github.CommitFile, text string) {
-	same(t, "the diff of "+between, text, string(s.git.Pipe(nil, "diff", "--full-index", between)))
+	same(t, "the diff of "+between, text, string(s.git.Pipe(nil, "diff", "--full-index", "--minimal", between)))
 	var got strings.Builder
 	text, hunksLeft := asJSON(text), 0
 	for _, f := range files {

@@ -104,8 +104,15 @@ func (c Cost) cells() []string {
 	}
 	return []string{
 		size(float64(c.Bytes) / float64(runs)), fmt.Sprint(c.Objects / int64(runs)), fmt.Sprint(c.LazyFetches / runs),
-		fmt.Sprintf("%.2f s", c.CPUSeconds/float64(runs)), wait, memory, outcome,
+		seconds(c.CPUSeconds / float64(runs)), wait, memory, outcome,
 	}
+}
+
+func seconds(s float64) string {
+	if s < 0.1 {
+		return fmt.Sprintf("%.2f ms", s*1e3)
+	}
+	return fmt.Sprintf("%.2f s", s)
 }
 
 func size(bytes float64) string {

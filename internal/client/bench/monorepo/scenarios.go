@@ -76,7 +76,7 @@ func allScenarios(h history) []scenario {
 	}
 	all = append(all, uploads(shallow, h.distance(1000))...)
 	all = append(all, uploads(full, h.distance(1000))...)
-	return append(all, landings(h.files/10, false), landings(h.files/10, true))
+	return append(all, withoutClone(2+h.files/1250), landings(h.files/10, false), landings(h.files/10, true))
 }
 
 // catchUp is a plain `git fetch`, or in a sparse clone `git pull`.
