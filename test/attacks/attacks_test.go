@@ -45,6 +45,7 @@ var attacks = []attack{
 	{"deepen-not", 390, deepenNot},
 	{"stalled-readers", 27, stalledReaders},
 	{"many-refs", 6, manyRefs},
+	{"costly-content", 150, costlyContent},
 	{"reused-folders", 12, reusedFolders},
 }
 
