@@ -3,6 +3,7 @@ package console
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -49,6 +50,45 @@ func shows(id, text string) action {
 	return until(`document.getElementById("` + id + `").textContent.includes("` + text + `")`)
 }
 
+type step struct {
+	name    string
+	actions []action
+}
+
+// play takes steps in a new browser. If COPPICE_SCREENSHOTS names a folder, it leaves a picture of each there.
+func play(t *testing.T, url string, steps []step) {
+	browser := openBrowser(t, url)
+	err := chromedp.Listen(browser, func(event any) {
+		switch event := event.(type) {
+		case *runtime.EventExceptionThrown:
+			t.Errorf("the page threw: %v", event.ExceptionDetails)
+		case *network.EventRequestWillBeSent:
+			if !strings.HasPrefix(event.Request.URL, url+"/") {
+				t.Errorf("the page loads %s", event.Request.URL)
+			}
+		}
+	})
+	if err != nil {
+		t.Fatalf("this test needs Chromium or Chrome: %v", err)
+	}
+	for _, step := range steps {
+		if err := chromedp.Do(browser, append(step.actions, until(`!document.querySelector("main img")`), photograph(step.name))...); err != nil {
+			t.Fatalf("%s: %v", step.name, err)
+		}
+	}
+}
+
+func photograph(name string) action {
+	return chromedp.Func(func(ctx context.Context, page *chromedp.Target) error {
+		dir := os.Getenv("COPPICE_SCREENSHOTS")
+		if dir == "" {
+			return nil
+		}
+		picture, err := chromedp.CaptureScreenshot()(ctx, page)
+		return errors.Join(err, os.WriteFile(filepath.Join(dir, name+".png"), picture, 0o600))
+	})
+}
+
 func TestAnOperatorWatchesTheClusterAndFindsABranch(t *testing.T) {
 	c := devcluster.Start(t)
 	var load sync.WaitGroup
@@ -68,24 +108,7 @@ func TestAnOperatorWatchesTheClusterAndFindsABranch(t *testing.T) {
 		}
 	})
 
-	browser := openBrowser(t, c.Nodes[0].URL)
-	err := chromedp.Listen(browser, func(event any) {
-		switch event := event.(type) {
-		case *runtime.EventExceptionThrown:
-			t.Errorf("the page threw: %v", event.ExceptionDetails)
-		case *network.EventRequestWillBeSent:
-			if !strings.HasPrefix(event.Request.URL, c.Nodes[0].URL+"/") {
-				t.Errorf("the page loads %s", event.Request.URL)
-			}
-		}
-	})
-	if err != nil {
-		t.Fatalf("this test needs Chromium or Chrome: %v", err)
-	}
-	for _, step := range []struct {
-		name    string
-		actions []action
-	}{
+	play(t, c.Nodes[0].URL, []step{
 		{"a wrong token shows nothing", []action{
 			chromedp.Navigate(c.Nodes[0].URL), chromedp.SendKeys("#token", "wrong\n"),
 			shows("problem", "not recognised"), until(`document.querySelector("main").hidden`),
@@ -109,9 +132,5 @@ func TestAnOperatorWatchesTheClusterAndFindsABranch(t *testing.T) {
 			chromedp.Func(func(context.Context, *chromedp.Target) error { return c.Nodes[2].Kill() }),
 			until(`document.querySelectorAll("#nodes .bad").length == 1`),
 		}},
-	} {
-		if err := chromedp.Do(browser, step.actions...); err != nil {
-			t.Fatalf("%s: %v", step.name, err)
-		}
-	}
+	})
 }

@@ -1,31 +1,51 @@
-// Package console is the page that operators watch the cluster on. It is a few static files with no
-// build step and no outside resource. They hold no data: all that the page shows comes from the API,
-// with the token that its user types in.
+// Package console is the pages on which operators watch the cluster and developers read repositories. It is a few static
+// files with no build step and no outside resource. They hold no data: all that a page shows comes from the API, with the
+// token that its user types in.
 package console
 
 import (
+	"bytes"
 	"embed"
+	"io/fs"
 	"net/http"
+	"regexp"
 	"strings"
+	"time"
 )
 
 //go:embed static
 var files embed.FS
 
-// Handler serves the console at the root, and hands every other request to rest.
+// repoPage matches /OWNER/NAME and the pages below it, which are at GitHub's addresses. See static/browse.js.
+var repoPage = regexp.MustCompile(`^/[^/]+/[^/]+(/?$|/(tree|blob|commits?|compare|branches|queue)(/|$))`)
+
+// Handler serves the console, and hands every other request to rest.
 func Handler(rest http.Handler) http.Handler {
-	static := http.FileServerFS(files)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != "/" && !strings.HasPrefix(r.URL.Path, "/static/") {
+		name := fileFor(r)
+		if name == "" {
 			rest.ServeHTTP(w, r)
 			return
 		}
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; form-action 'none'; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		if r.URL.Path == "/" {
-			http.ServeFileFS(w, r, files, "static/index.html")
-		} else {
-			static.ServeHTTP(w, r)
-		}
+		w.Header().Set("Referrer-Policy", "no-referrer")
+		content, _ := files.ReadFile(name) // It exists.
+		http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(content))
 	})
+}
+
+// fileFor returns the file that answers a request, if any does.
+func fileFor(r *http.Request) string {
+	path := r.URL.Path
+	if strings.HasPrefix(path, "/api/") || strings.HasPrefix(path, "/debug/pprof") {
+		return ""
+	}
+	if info, err := fs.Stat(files, strings.TrimPrefix(path, "/")); err == nil && !info.IsDir() {
+		return path[1:]
+	}
+	if isRepos := repoPage.MatchString(path) && strings.Contains(r.Header.Get("Accept"), "text/html"); isRepos || path == "/" {
+		return "static/index.html"
+	}
+	return ""
 }

@@ -1,3 +1,5 @@
+import { api } from "./api.js";
+import { isRepoPage, showRepo } from "./browse.js";
 import { CHART_POINTS, bytes, chart, element, levels, number, table } from "./draw.js";
 
 const HEADS = "refs/heads/";
@@ -8,13 +10,6 @@ const state = (text, good) => element("span", { class: good ? "good" : "bad" }, 
 
 const samples = [];
 let chosen; // the ref whose packs and history are shown
-
-async function api(path) {
-  const answer = await fetch(`/api/v1/${path}`, { headers: { Authorization: `Bearer ${sessionStorage.token}` } });
-  const body = await answer.json();
-  if (!answer.ok) throw Object.assign(new Error(body.error), { status: answer.status });
-  return body;
-}
 
 // attempt runs a task, and shows its error until the same task next works.
 async function attempt(task) {
@@ -119,6 +114,8 @@ async function start() {
   const admin = me.access === "admin";
   $("sign-in").hidden = true;
   document.querySelector("main").hidden = $("sign-out").hidden = false;
+  for (const section of document.querySelectorAll("section")) section.hidden = section.matches("#browse") !== isRepoPage;
+  if (isRepoPage) return showRepo();
   for (const section of document.querySelectorAll(".admin")) section.hidden = !admin;
   if (admin) {
     repeat(showActivity, 1000);
@@ -126,6 +123,7 @@ async function start() {
   }
   const { repos } = await api("repos"); // In an outage this fails, and the status is shown all the same.
   if (repos.length === 0) return;
+  show("repos", ...repos.map(({ name }) => element("a", { href: name.includes("/") ? `/${name}` : `/coppice/${name}` }, name)));
   show("repo", ...repos.map((repo) => element("option", {}, repo.name)));
   chosen = { repo: repos[0].name, ref: repos[0].trunk };
   $("repo").onchange = $("search").oninput = () => attempt(showRefs);

@@ -1,0 +1,123 @@
+// The pages of a repository. Each is drawn once, from its address alone, so any address can be shared:
+//
+//   /OWNER/NAME/tree/REF/PATH, /blob/REF/PATH and /commits/REF/PATH, where the slashes of REF are escaped
+//   /OWNER/NAME/commit/ID, /compare/BASE...HEAD, /branches and /queue/BRANCH
+//
+// The parts of an address stay escaped, since a file's name need not be UTF-8.
+
+import { api, call } from "./api.js";
+import { diff, listing, visible } from "./code.js";
+import { bytes, element, table } from "./draw.js";
+
+const [, owner, name, view, ...rest] = location.pathname.replace(/\/$/, "").split("/");
+const home = `/${owner}/${name?.replace(/\.git$/, "")}`;
+const ours = `repos/${encodeURIComponent(home.slice(1))}`;
+const query = new URLSearchParams(location.search);
+const page = parseInt(query.get("page")) || 1;
+
+export const isRepoPage = Boolean(name);
+
+const gitHub = (path, accept) => call(`v3/repos${home}${path}${path.includes("?") ? "&" : "?"}page=${page}`, accept);
+const decode = (binary) => new TextDecoder().decode(Uint8Array.from(binary, (c) => c.charCodeAt(0)));
+const plain = (escaped) => decode(unescape(escaped));
+const parameter = (escaped) => escaped.replace(/[+&;]/g, encodeURIComponent);
+const link = (href, text) => element("a", { href }, visible(text));
+const commitLink = (id) => element("a", { href: `${home}/commit/${id}`, class: "id" }, id.slice(0, 8));
+const bar = (...parts) => element("div", { class: "bar" }, ...parts);
+const title = (...parts) => element("h2", {}, ...parts);
+const note = (...parts) => element("p", {}, ...parts);
+const when = (time) => new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+const pager = (more) => bar(page > 1 ? link(`?page=${page - 1}`, "Previous") : "", more ? link(`?page=${page + 1}`, "Next") : "");
+
+function crumbs(ref, path) {
+  return title(link(`${home}/tree/${ref}`, plain(ref)),
+    ...path.flatMap((part, i) => [" / ", link(`${home}/tree/${ref}/${path.slice(0, i + 1).join("/")}`, plain(part))]));
+}
+
+async function files(trunk) {
+  const [ref = trunk, ...path] = rest;
+  const { body, more } = await gitHub(`/contents/${path.join("/")}?ref=${parameter(ref)}`, "application/vnd.github.object");
+  const actions = [link(`${home}/commits/${ref}/${path.join("/")}`, "History")];
+  if (body.download_url) {
+    const raw = new URL(body.download_url);
+    actions.push(link(`${home}/blob/${raw.searchParams.get("ref")}/${path.join("/")}`, "Permalink"), link(raw.pathname + raw.search, "Raw"));
+  }
+  return [bar(crumbs(ref, path), ...actions), content(body), pager(more)];
+}
+
+function content(file) {
+  if (file.type === "dir") {
+    const entries = file.entries.toSorted((a, b) => (b.type === "dir") - (a.type === "dir"));
+    return table(["Name", "Size"], entries.map(({ name, type, size, sha, html_url }) => [
+      html_url ? link(new URL(html_url).pathname, type === "dir" ? `${name}/` : name) : visible(`${name} @ ${sha.slice(0, 8)}`),
+      type === "dir" || !html_url ? "" : bytes(size),
+    ]), "There are no files.");
+  }
+  if (file.type === "submodule") return note(visible(`A submodule: ${file.submodule_git_url ?? ""} at ${file.sha}`));
+  if (file.encoding === "none") return note(`This file of ${bytes(file.size)} is too large to show.`);
+  if (file.type === "symlink") return note(visible(`A symbolic link to ${file.target}`));
+  const binary = atob(file.content);
+  return binary.includes("\0") ? note(`A binary file of ${bytes(file.size)}.`) : listing(decode(binary));
+}
+
+function commits(list) {
+  return table(["Commit", "Subject", "Author", "When"], list.map(({ sha, commit }) => [
+    commitLink(sha), visible(commit.message.split("\n")[0]), visible(commit.author.name), when(commit.committer.date),
+  ]), "There are no commits.");
+}
+
+async function log(trunk) {
+  const [ref = trunk, ...path] = rest;
+  const { body, more } = await gitHub(`/commits?sha=${parameter(ref)}&path=${parameter(path.join("/"))}`);
+  return [bar(crumbs(ref, path), link(`${home}/compare/${trunk}...${ref}`, "Compare with trunk")), commits(body), pager(more)];
+}
+
+async function commit() {
+  const { body: { sha, commit, parents, stats, files }, more } = await gitHub(`/commits/${rest.join("/")}`);
+  const [subject, ...message] = visible(commit.message).split("\n");
+  return [
+    bar(title(subject), link(`${home}/tree/${sha}`, "Files")),
+    element("pre", {}, message.join("\n").trim()),
+    note(visible(`${commit.author.name} <${commit.author.email}>, ${when(commit.author.date)}`)),
+    note(`Commit ${sha}`, ...parents.flatMap((parent) => [", parent ", commitLink(parent.sha)])),
+    note(`${stats.additions} lines added, ${stats.deletions} deleted`),
+    ...diff(files), pager(more),
+  ];
+}
+
+async function compare() {
+  const { body } = await call(`v3/repos${home}/compare/${rest.join("/")}`);
+  const isCut = body.files.length === 300 || body.commits.length < body.ahead_by;
+  return [
+    bar(title(plain(rest.join("/"))), link(new URL(body.permalink_url).pathname, "Permalink")),
+    note(`${body.ahead_by} ahead and ${body.behind_by} behind, since `, commitLink(body.merge_base_commit.sha)),
+    isCut ? note("At most 250 commits and 300 files are shown.") : "",
+    commits(body.commits), ...diff(body.files),
+  ];
+}
+
+async function branches(trunk) {
+  const prefix = query.get("prefix") ?? "";
+  const { refs, next } = await api(`${ours}/refs?${new URLSearchParams({ prefix: `refs/heads/${prefix}`, after: query.get("after") ?? "" })}`);
+  const search = element("input", { type: "search", placeholder: "starts with…", "aria-label": "Start of a branch's name", value: prefix });
+  search.onchange = () => (location.search = new URLSearchParams({ prefix: search.value }));
+  return [bar(title("Branches"), search), table(["Branch", "Tip", ""], refs.map(({ ref, id }) => {
+    const branch = encodeURIComponent(ref.replace("refs/heads/", ""));
+    return [link(`${home}/tree/${branch}`, plain(branch)), commitLink(id), link(`${home}/compare/${trunk}...${branch}`, "Compare")];
+  }), "No branch matches."), bar(next ? link(`?${new URLSearchParams({ prefix, after: next })}`, "Next") : "")];
+}
+
+const views = { tree: files, blob: files, commits: log, commit, compare, branches };
+
+export async function showRepo() {
+  const { body: repo } = await gitHub("");
+  const trunk = encodeURIComponent(repo.default_branch);
+  const ref = ([files, log].includes(views[view]) && rest[0]) || trunk;
+  document.title = `${repo.full_name} ${plain(rest.join("/"))}`;
+  document.getElementById("repo-bar").replaceChildren(
+    title(link(home, repo.full_name)), link(`${home}/tree/${ref}`, "Files"), link(`${home}/commits/${ref}`, "Commits"),
+    link(`${home}/branches`, "Branches"),
+    element("code", { id: "clone" }, `git clone ${location.origin}${home}.git`));
+  document.getElementById("view").replaceChildren(...(await views[view ?? "tree"](trunk)));
+  if (location.hash) location.replace(location.hash); // Its line did not exist when the page loaded.
+}

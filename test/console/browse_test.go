@@ -1,0 +1,78 @@
+package console
+
+import (
+	"context"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/test/devcluster"
+)
+
+// markup would become an element if a page took any name or content for HTML.
+const markup = "<img src=x onerror=alert(1)>"
+
+// follow opens the first link with some text, as one does who was sent its address.
+func follow(text string) action {
+	find := `[...document.links].find((a) => a.textContent == ` + strconv.Quote(text) + `)?.href`
+	return chromedp.Func(func(ctx context.Context, page *chromedp.Target) error {
+		address, err := chromedp.Poll[string](find, chromedp.WithPollingTimeout(2*time.Minute))(ctx, page)
+		if err == nil {
+			_, err = chromedp.Navigate(address)(ctx, page)
+		}
+		return err
+	})
+}
+
+func has(selector, text string) action {
+	return until(`[...document.querySelectorAll(` + strconv.Quote(selector) + `)].some((e) => e.textContent.includes(` + strconv.Quote(text) + `))`)
+}
+
+func TestADeveloperReadsARepository(t *testing.T) {
+	c, git := devcluster.Start(t, "--nodes=1", "--replicas=1"), gittest.New(t)
+	coppice := func(args ...string) string {
+		out, err := c.Coppice(args...)
+		if err != nil {
+			t.Fatal(out, err)
+		}
+		return strings.TrimSpace(out)
+	}
+	const program, branch = "package main\n\nfunc main() {\n\tprintln(\"héllo\")\n}\n", "team/a+b#1"
+	for name, text := range map[string]string{
+		"README.md": "hello\n", "src/main.go": program, "src/logo.png": "\x00", "src/100% #?.txt": "odd", "src/caf\xe9": "latin", markup: markup + "\u202e",
+	} {
+		git.Write(name, []byte(text))
+	}
+	git.Commit()
+	git.Run("switch", "--create", branch)
+	git.Write("src/main.go", []byte(strings.Replace(program, "héllo", markup, 1)))
+	git.Run("mv", "README.md", "README")
+	git.Run("commit", "--all", "--message=Greet with "+markup+"\n\nA body.")
+	change := git.Run("rev-parse", "HEAD")
+	git.Run("push", c.GitURL(0, "ann", devcluster.Repo), "main", branch)
+
+	home := c.Nodes[0].URL + "/coppice/demo"
+	play(t, c.Nodes[0].URL, []step{
+		{"a shared address asks for a token, and then shows its line", []action{
+			chromedp.Navigate(home + "/blob/main/src/main.go#L4"),
+			chromedp.SendKeys("#token", coppice("token", "create", "--repo", devcluster.Repo, "--read")+"\n"),
+			has(":target", `println("héllo")`), shows("clone", "git clone "+home+".git"),
+		}},
+		{"the first page leads to the files", []action{chromedp.Navigate(c.Nodes[0].URL), follow("demo"), has("#view a", "README.md")}},
+		{"names and contents stay text", []action{follow(markup), has("#L1", markup+"‹U+202E›")}},
+		{"odd names have addresses", []action{
+			follow("Branches"), follow(branch), follow("src/"), follow("100% #?.txt"), has("#L1", "odd"),
+			follow("src"), follow("caf\ufffd"), has("#L1", "latin"), follow("src"), follow("logo.png"), shows("view", "binary"),
+		}},
+		{"a file has a history", []action{follow("src"), follow("main.go"), follow("History"), shows("view", "Greet with "+markup)}},
+		{"a commit has a diff", []action{follow(change[:8]), has(".added", markup), has(".removed", "héllo"), shows("view", "README.md → README")}},
+		{"a branch is compared with trunk", []action{
+			follow("Branches"), follow(branch), follow("Commits"), follow("Compare with trunk"), shows("view", "1 ahead and 0 behind"), has(".added", markup),
+		}},
+		{"what is missing is explained", []action{chromedp.Navigate(home + "/tree/absent"), shows("problem", "No commit found")}},
+	})
+}
