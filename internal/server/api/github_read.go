@@ -48,6 +48,8 @@ func (s *server) reads(read func(*reading, context.Context) (any, error)) handle
 			body, err := read(asked, ctx)
 			if err == nil {
 				asked.send(w, body)
+			} else if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				return gateway.Problemf(http.StatusServiceUnavailable, "the answer took over %v; ask for less, or try again", callTimeout)
 			}
 			return err
 		})

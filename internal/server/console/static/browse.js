@@ -80,7 +80,7 @@ async function commit() {
     element("pre", {}, message.join("\n").trim()),
     note(visible(`${commit.author.name} <${commit.author.email}>, ${when(commit.author.date)}`)),
     note(`Commit ${sha}`, ...parents.flatMap((parent) => [", parent ", commitLink(parent.sha)])),
-    note(`${stats.additions} lines added, ${stats.deletions} deleted`),
+    note(`Lines: ${stats.additions} added, ${stats.deletions} deleted`),
     ...diff(files), pager(more),
   ];
 }
