@@ -56,7 +56,7 @@ func newBucketOwner(s *shardOwner) *bucketOwner {
 
 // needsBucket reports whether reclaiming a pin would call the bucket.
 func (w *Worker) needsBucket(r *refdb.Record) bool {
-	return w.Bucket != nil && r.Kind != refdb.WriteLease &&
+	return w.Bucket != nil && !r.Kind.IsLease() &&
 		(r.Successor != nil || slices.ContainsFunc(r.Locations(), packstore.Location.InBucket))
 }
 

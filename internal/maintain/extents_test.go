@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -132,6 +133,26 @@ func TestALeaseKeepsTheExtentsThatItDoesNotList(t *testing.T) {
 	}
 	pending.Close()
 	f.scanUntil("the extents go", func() bool { return len(f.holders(at.Extents[0]))+len(f.holders(at.Extents[1])) == 0 })
+}
+
+func TestASpoolOnTheNodesLastsUntilItIsClosed(t *testing.T) {
+	t.Parallel()
+	f, data := newFarm(t, "abcabc"), make([]byte, 3<<20)
+	rand.NewChaCha8([32]byte{}).Read(data)
+	spool := refdb.New(f.Refs, f.Index, f).NewSpool(t.Context(), f.Store.Packs, f.Repo.ID, trunk)
+	spool.Write(data)
+	var lease *refdb.Record
+	rpctest.Eventually(t, "the spool has a lease", func() bool {
+		return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool { lease = r; return r.Kind == refdb.SpoolLease })
+	})
+	for _, r := range [][2]int64{{0, 1}, {5, 3 << 20}, {32<<10 - 1, 32<<10 + 1}} {
+		if got, err := io.ReadAll(spool.Range(r[0], r[1])); err != nil || !bytes.Equal(got, data[r[0]:r[1]]) {
+			t.Errorf("the range %v is wrong (%v)", r, err)
+		}
+		f.scanOnce()
+	}
+	spool.Close()
+	f.scanUntil("the spool goes", func() bool { return len(f.holders(lease.Packs[0])) == 0 })
 }
 
 func TestARecordThatCannotBeReadKeepsItsExtents(t *testing.T) {

@@ -101,7 +101,7 @@ func (s *shardOwner) reclaimBetweenScans(ctx context.Context, grace time.Duratio
 
 // served reports whether a pin has been kept for long enough. Shared lines are left to retirement.
 func (p pace) served(r *refdb.Record) bool {
-	if r.Kind == refdb.WriteLease {
+	if r.Kind.IsLease() {
 		return clock.Since(r.Time) >= p.watermarkLag()
 	}
 	return clock.Since(r.Time) >= p.grace && (r.Line == nil || !r.Line.Shared())
@@ -119,7 +119,7 @@ func unrepeatable(r *refdb.Record, watermark refstore.Fence) bool {
 	if r.Kind == refdb.AbortedLine {
 		return r.Born < watermark.Packs
 	}
-	if r.Kind == refdb.WriteLease {
+	if r.Kind.IsLease() {
 		return r.Packs[0].Name.Epoch < watermark.Packs
 	}
 	return r.Line == nil || r.Line.Born < watermark.Packs
@@ -157,7 +157,7 @@ func (w *Worker) release(ctx context.Context, removed []*refdb.Record) error {
 	var bytes int64
 	for _, r := range removed {
 		reclaimedRecords.WithLabelValues(r.Kind.String()).Inc()
-		if r.Kind == refdb.WriteLease {
+		if r.Kind.IsLease() {
 			continue // its pack may have been published
 		}
 		for _, at := range r.Locations() {

@@ -108,7 +108,7 @@ func (scan *shardScan) examine(e refstore.Entry) *refdb.Record {
 			}
 		}
 	}
-	if r.Kind == refdb.WriteLease {
+	if r.Kind.IsLease() {
 		scan.inventory.leased[r.Packs[0].Name.Family()] = true
 	}
 	return r

@@ -22,6 +22,8 @@ type Limits struct {
 	InflatedRatio int64
 	// Meter, if not nil, is told of work before it is done, in bytes inflated or made by a delta.
 	Meter Meter
+	// Overflow, if not nil, may return a place for what follows the first GiB of the pack.
+	Overflow func() Overflow
 }
 
 // A Meter may delay work, or end it with an error. It must be safe for concurrent use.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"os"
 	"sync"
 
 	"coppice.dev/coppice/internal/support/limit"
@@ -26,11 +25,12 @@ type spool struct {
 	src      io.Reader
 	maxBytes int64
 	dir      string
+	overflow func() Overflow
 	// failure is why reading stopped, unless the input just ended. The inflater hides it.
 	failure error
 
-	checksum hash.Hash // of the file
-	file     *os.File  // nil for a small pack
+	checksum hash.Hash  // of the file
+	file     *spoolFile // nil for a small pack
 	spilled  int64
 	tail     *[]byte // what follows the file
 }
@@ -41,8 +41,10 @@ var (
 	readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBytes) }}
 )
 
-func newSpool(src io.Reader, maxBytes int64, dir string) spool {
-	return spool{src: src, maxBytes: maxBytes, dir: dir, checksum: sha1.New(), tail: tails.Get().(*[]byte)}
+func newSpool(src io.Reader, limits Limits, dir string) spool {
+	return spool{
+		src: src, maxBytes: limits.PackBytes, dir: dir, overflow: limits.Overflow, checksum: sha1.New(), tail: tails.Get().(*[]byte),
+	}
 }
 
 func (s *spool) size() int64 { return s.spilled + int64(len(*s.tail)) }
@@ -66,15 +68,16 @@ func (s *spool) Read(p []byte) (int, error) {
 }
 
 // spill moves the first n bytes of the tail to the file.
-func (s *spool) spill(n int) (err error) {
+func (s *spool) spill(n int) error {
 	if s.file == nil {
-		s.file, err = space.NamelessFile(s.dir)
+		local, err := space.NamelessFile(s.dir)
+		if err != nil {
+			return fmt.Errorf("spooling the pack: %w", err)
+		}
+		s.file = &spoolFile{local: local, newOverflow: s.overflow}
 	}
 	tail := *s.tail
-	if err == nil {
-		_, err = s.file.Write(tail[:n])
-	}
-	if err != nil {
+	if _, err := s.file.Write(tail[:n]); err != nil {
 		return fmt.Errorf("spooling the pack: %w", err)
 	}
 	_, _ = s.checksum.Write(tail[:n])
@@ -100,11 +103,12 @@ func (s *spool) inflate(start, end, size int64) ([]byte, error) {
 	if s.file == nil {
 		return Inflate((*s.tail)[start:end], size)
 	}
-	in := bufferedReader(io.NewSectionReader(s.file, start, end-start))
+	in := bufferedReader(s.file.Range(start, end))
 	defer releaseReader(in)
 	data := make([]byte, size)
 	if inflateFrom(in, size, data, nil) != nil { // it inflated once, so the pack is not to blame
-		return nil, errors.New("the spooled pack cannot be read back")
+		_, cause := in.WriteTo(io.Discard)
+		return nil, errors.Join(errors.New("the spooled pack cannot be read back"), cause)
 	}
 	return data, nil
 }
@@ -117,9 +121,9 @@ func (s *spool) copyTo(w io.Writer, start, end int64) (err error) {
 	}
 	buf := chunks.Get().(*[readBytes]byte)
 	defer chunks.Put(buf)
-	for ; start < end && err == nil; start += readBytes {
+	for in := s.file.Range(start, end); start < end && err == nil; start += readBytes {
 		chunk := buf[:min(end-start, readBytes)]
-		if _, err := s.file.ReadAt(chunk, start); err != nil {
+		if _, err := io.ReadFull(in, chunk); err != nil {
 			return fmt.Errorf("reading the spooled pack: %w", err)
 		}
 		_, err = w.Write(chunk)

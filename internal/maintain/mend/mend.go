@@ -210,7 +210,9 @@ func (m *Mender) Wanted(ctx context.Context, repo *cluster.Repo, name line.Name)
 func (m *Mender) Mend(ctx context.Context, repo *cluster.Repo, name line.Name, upload io.Reader) (more bool, _ error) {
 	m.underWay.Add(1)
 	defer m.underWay.Add(-1)
-	sent, err := packfile.Receive(upload, packfile.DefaultLimits, m.scratchDir)
+	limits := packfile.DefaultLimits
+	limits.Overflow = func() packfile.Overflow { return m.store.RefDB.NewSpool(ctx, m.store.Packs, repo.ID, name.Ref) }
+	sent, err := packfile.Receive(upload, limits, m.scratchDir)
 	if err != nil {
 		return false, err
 	}

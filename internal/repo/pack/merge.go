@@ -88,23 +88,11 @@ func (m *merger) structure(ctx context.Context, r *Reader) error {
 	return m.entries(ctx, r, r.blobBytes, r.dataBytes)
 }
 
-// entries adds a range of a pack. It shares only extents that lie wholly within, so no byte from outside is kept.
+// entries adds a range of a pack, by sharing its extents where it can.
 func (m *merger) entries(ctx context.Context, r *Reader, from, to int64) error {
-	splicer, splices := m.to.(packstore.Splicer)
-	var start, end int64
-	for _, x := range r.at.Extents {
-		start, end = end, end+x.Size
-		within := from <= start && end <= to
-		if !within || !splices || !splicer.MayShare(x) {
-			continue
-		}
-		if err := cmp.Or(r.Copy(ctx, m.out, from, start), m.out.Flush()); err != nil {
-			return err
-		}
-		splicer.Share(x)
-		from = end
-	}
-	return r.Copy(ctx, m.out, from, to)
+	return packstore.Splice(m.to, r.at, from, to, func(from, to int64) error {
+		return cmp.Or(r.Copy(ctx, m.out, from, to), m.out.Flush())
+	})
 }
 
 func (m *merger) endSection() error {

@@ -46,17 +46,18 @@ type PendingPack struct {
 	// bucket is the address that the cluster's bucket had when the pack was begun.
 	bucket string
 
-	mu      sync.Mutex
-	renewal *time.Timer // nil once renewals have stopped
-	lease   *Record
-	closed  bool
+	mu        sync.Mutex
+	renewal   *time.Timer // nil once renewals have stopped
+	lease     *Record
+	leaseKind Kind
+	closed    bool
 	// release removes a lease, in the background.
 	release func(*Record)
 }
 
 // NewPendingPack returns an empty pack for a line of a ref. The caller must Close it.
 func (db *DB) NewPendingPack(ctx context.Context, packs packstore.Store, repo cluster.RepoID, ref string) *PendingPack {
-	p := &PendingPack{release: func(lease *Record) { go db.release(ctx, lease) }}
+	p := &PendingPack{leaseKind: WriteLease, release: func(lease *Record) { go db.release(ctx, lease) }}
 	p.begin = func() {
 		name := packstore.NewName(repo, refKey(repo, ref).Slot(), db.epoch())
 		p.at.Name, p.bucket = name, db.catalog.State().Bucket
@@ -131,7 +132,7 @@ func CommittedElsewhere(at packstore.Location, shortfall packstore.Shortfall) *P
 func (p *PendingPack) Location() packstore.Location { return p.at }
 
 func (db *DB) renew(ctx context.Context, p *PendingPack, name packstore.Name, key refstore.Key) {
-	lease := Record{Key: key, Kind: WriteLease, Time: clock.Now(), Packs: []packstore.Location{{Name: name}}}
+	lease := Record{Key: key, Kind: p.leaseKind, Time: clock.Now(), Packs: []packstore.Location{{Name: name}}}
 	p.mu.Lock()
 	if p.lease != nil {
 		lease.Version = p.lease.Version
@@ -222,7 +223,7 @@ func (p *PendingPack) stopRenewing() *Record {
 		p.renewal.Stop()
 		p.renewal = nil
 	}
-	if p.lease == nil || p.lease.Kind != WriteLease {
+	if p.lease == nil || !p.lease.Kind.IsLease() {
 		return nil
 	}
 	return p.lease

@@ -56,11 +56,17 @@ const (
 	Landing
 	// Note holds a Body of another package's: see notes.go.
 	Note
+	// SpoolLease is a pin like a WriteLease, for a pack that will never be published: see spool.go.
+	SpoolLease
 )
+
+// IsLease reports whether a pin lasts only while it is renewed. It has a pack's name, and not its place.
+func (k Kind) IsLease() bool { return k == WriteLease || k == SpoolLease }
 
 func (k Kind) String() string {
 	return [...]string{
 		"absent", "live", "marker", "former", "replaced", "lease", "aborted", "log_tail", "archive", "sealed", "unsealed", "landing", "note",
+		"spool",
 	}[k]
 }
 
@@ -102,7 +108,7 @@ type Record struct {
 	// LogTail is the part of the ref log that a Live, LogTail or Archive record carries. Package reflog reads it.
 	LogTail []byte
 
-	// Packs are those of a ReplacedPacks pin or a WriteLease.
+	// Packs are those of a ReplacedPacks pin or a lease.
 	Packs []packstore.Location
 	// Successor is set on a ReplacedPacks pin if the pack that took the place of Packs is in the bucket.
 	Successor *Successor
@@ -212,7 +218,7 @@ func (r *Record) Encode() []byte {
 		}
 		r.Line.Encode(&w)
 		w.Fixed(r.LogTail)
-	case ReplacedPacks, WriteLease:
+	case ReplacedPacks, WriteLease, SpoolLease:
 		w.Len(len(r.Packs))
 		for _, at := range r.Packs {
 			line.EncodeLocation(&w, at)
@@ -247,7 +253,7 @@ func (r *Record) decodeHead(in *wire.Reader) error {
 			r.Key.Name, v, format)
 	}
 	r.Kind = Kind(in.Byte())
-	if r.Kind > Note {
+	if r.Kind > SpoolLease {
 		return fmt.Errorf("the record of %q: %w", r.Key.Name, wire.ErrMalformed)
 	}
 	in.Fixed(r.Tip[:])
@@ -285,7 +291,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 		if in.More() {
 			r.LogTail = bytes.Clone(in.Rest())
 		}
-	case ReplacedPacks, WriteLease:
+	case ReplacedPacks, WriteLease, SpoolLease:
 		r.Packs = make([]packstore.Location, in.Len())
 		for i := range r.Packs {
 			r.Packs[i] = line.DecodeLocation(in, e.Key.Repo, e.Key.Slot())

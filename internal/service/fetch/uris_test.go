@@ -85,6 +85,24 @@ func TestLinkAndInlinePackEachStandAlone(t *testing.T) {
 	}
 }
 
+func TestALinkListsNoExtentsAndFindsThemInTheLineOrAPin(t *testing.T) {
+	_, plain, _ := linkedWorld(t).askForLink()
+	w := newWorld(t, 0)
+	w.edit(trunk, "README", 0)
+	w.commit(trunk, pushtest.Files{"large": noise(5 << 19)}, w.tips[trunk])
+	w.reconnect(w.Packs, w.Index)
+	hash, link, _ := w.askForLink()
+	if len(link) > len(plain)+4 {
+		t.Errorf("the link has %d bytes, and one to whole packs %d", len(link), len(plain))
+	}
+	for _, place := range []string{"line", "pin"} {
+		if got := w.download(link, ""); !strings.HasSuffix(fmt.Sprintf("%x", got.Body.Bytes()), hash) {
+			t.Errorf("with its packs in a %s, the link was answered with %d", place, got.Code)
+		}
+		w.compact(trunk)
+	}
+}
+
 // Several ranges would be read on a goroutine that can outlive the response, and crash the node if the client left.
 func TestSeveralRangesOfALinkAreAnsweredWithTheWhole(t *testing.T) {
 	w := linkedWorld(t)

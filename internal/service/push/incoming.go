@@ -56,6 +56,11 @@ func (p *push) readPack(ctx context.Context, own *line.Line) error {
 	}
 	limits, metered := p.pusher.config.Limits, &meteredPack{ctx, p, sent}
 	limits.Meter = metered
+	if p.Pack == nil {
+		limits.Overflow = func() packfile.Overflow {
+			return p.store.RefDB.NewSpool(ctx, p.store.Packs, p.Repo.ID, p.Commands[0].Ref)
+		}
+	}
 	received, err := packfile.Receive(metered, limits, p.pusher.config.ScratchDir)
 	if err != nil {
 		return err

@@ -73,7 +73,7 @@ type Pusher struct {
 
 // New returns a Pusher.
 func New(store *objectdb.Store, config Config) *Pusher {
-	if config.Limits == (packfile.Limits{}) {
+	if config.Limits.PackBytes == 0 {
 		config.Limits = packfile.DefaultLimits
 	}
 	s := &Pusher{store: store, config: config, indexes: admit.Shares{Most: packfile.SenderIndexBytes}}

@@ -16,9 +16,29 @@ type Splicer interface {
 
 // EndSection tells w that a section has ended, if it cares.
 func EndSection(w io.Writer) {
-	if s, ok := w.(interface{ EndSection() }); ok {
+	if s, ok := w.(Splicer); ok {
 		s.EndSection()
 	}
+}
+
+// Splice adds a range of another pack to w. It shares the extents that w will take, and calls write for the bytes between
+// them. Only an extent that lies wholly within the range is shared, so no byte from outside is kept.
+func Splice(w io.Writer, at Location, from, to int64, write func(from, to int64) error) error {
+	s, splices := w.(Splicer)
+	var start, end int64
+	for _, x := range at.Extents {
+		start, end = end, end+x.Size
+		within := from <= start && end <= to
+		if shared := splices && within && s.MayShare(x); !shared {
+			continue
+		}
+		if err := write(from, start); err != nil {
+			return err
+		}
+		s.Share(x)
+		from = end
+	}
+	return write(from, to)
 }
 
 // ExtentWriter is a Writer and a Splicer. It stores a pack whole unless that outgrows an extent.
