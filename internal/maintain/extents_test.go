@@ -7,15 +7,18 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -189,17 +192,31 @@ func (f *farm) balance(ctx context.Context) {
 	f.scanUntil("the disks are even", func() bool { return m.pass(ctx, m.scanned.Load()) == 0 && m.bytesToMove.Load() == 0 })
 }
 
+type interruptedDisks struct {
+	fsck.Disks
+	before func()
+}
+
+func (d interruptedDisks) Verify(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
+	if nodes.Movable(at) {
+		d.before()
+	}
+	return d.Disks.Verify(ctx, id, at)
+}
+
 func TestExtentsMoveToNodesThatJoinAndLeaveNoCopyBehind(t *testing.T) {
 	t.Parallel()
 	f := newFarm(t, "abc")
 	packs := []line.Pack{f.pushLarge(), f.pushLarge()}
 	f.nodes.Add("abc")
-	f.balance(t.Context())
+	// The moves come between fsck's reading of the record and its look at the copies.
+	disks := interruptedDisks{f.nodes.Packs, sync.OnceFunc(func() { f.balance(t.Context()) })}
+	report := fsck.New(f.Store, disks, f).Check(t.Context(), f.Repo, func(fsck.Report) {})
 	holders := slices.Concat(f.holders(packs[0].Extents[0]), f.holders(packs[1].Extents[0]))
 	if slices.Sort(holders); !slices.Equal(holders, []cluster.NodeID{1, 2, 3, 4, 5, 6}) {
 		t.Errorf("the two extents are on %v", holders)
 	}
-	if report := f.check(); !report.OK || report.ShortPacks > 0 {
+	if !report.OK || report.ShortPacks > 0 {
 		t.Errorf("fsck says %+v", report)
 	}
 }

@@ -16,7 +16,7 @@ import (
 const (
 	// movesAtOnce is how many copies one shard moves at a time. They are few so that pushes come first.
 	movesAtOnce = 2
-	// moverPause is how often an idle mover looks whether there has been a scan or a join.
+	// moverPause is the pause between passes, and how often an idle mover looks whether there has been a scan or a join.
 	moverPause = 500 * time.Millisecond
 )
 
@@ -69,15 +69,14 @@ func (m *mover) run(ctx context.Context) {
 	m.movers.Store(m, nil)
 	defer m.movers.Delete(m)
 	var found *movables
-	var before *cluster.State
+	before, moved := m.Catalog.State(), 0
 	for wait.For(ctx, moverPause) {
 		latest, state := m.scanned.Load(), m.Catalog.State()
-		changed := before != nil && (state.LastNode != before.LastNode || state.Redundancy.Done() != before.Redundancy.Done())
-		for again := latest != found || changed; again; {
-			found = m.scanned.Load()
-			again = found != nil && m.pass(ctx, found) > 0
+		changed := state.LastNode != before.LastNode || state.Redundancy.Done() != before.Redundancy.Done()
+		if due := moved > 0 || latest != found || changed; due && latest != nil {
+			moved = m.pass(ctx, latest)
 		}
-		before = state
+		found, before = latest, state
 	}
 }
 

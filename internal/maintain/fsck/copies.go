@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -53,7 +54,10 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 	sound, zones := math.MaxInt, math.MaxInt
 	var faults []string
 	for part := range at.Parts {
-		copies, wrong := k.verify(ctx, part)
+		copies, wrong, err := k.verifyWhereItIs(ctx, name, part)
+		if err != nil {
+			return err
+		}
 		if copies < sound {
 			sound, faults = copies, wrong
 		}
@@ -89,6 +93,30 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 	k.tally.shortPacks.Add(1)
 	k.tally.warn(ref, strings.Join(append([]string{summary}, faults...), "; "))
 	return nil
+}
+
+// verifyWhereItIs is verify for a part that the mover may have taken elsewhere since its record was read.
+func (k *check) verifyWhereItIs(ctx context.Context, name line.Name, part packstore.Location) (sound int, faults []string, _ error) {
+	for {
+		if sound, faults = k.verify(ctx, part); len(faults) == 0 || !nodes.Movable(part) {
+			return sound, faults, nil
+		}
+		r, err := k.line(ctx, name)
+		if err != nil && !errors.Is(err, refdb.ErrNoLine) {
+			return 0, nil, err
+		}
+		var now packstore.Location
+		if err == nil {
+			now, _ = r.Line.Part(part.Name)
+		}
+		switch {
+		case now.Equal(part):
+			return sound, faults, nil
+		case now.Name != part.Name:
+			return 0, nil, fmt.Errorf("pack %s has left its line: %w", part.Name, packstore.ErrGone)
+		}
+		part = now
+	}
 }
 
 // verify has each node that should hold a pack read its copy, says what is wrong with which, and has damaged copies replaced.
