@@ -211,9 +211,8 @@ func (w *Worker) cut(ctx context.Context, r *refdb.Record) error {
 	for i, k := range dropped {
 		packs[i] = k.Location
 	}
-	reclaimedBytes.WithLabelValues("pin").Add(float64(line.Size(dropped)))
 	indexErr := w.dropHiddenEntries(ctx, r) // first, as it reads the packs
-	return errors.Join(indexErr, w.ObjectDB.Packs.Delete(ctx, packs...))
+	return errors.Join(indexErr, w.deletePacks(ctx, packs))
 }
 
 // dropHiddenEntries removes the index entries that lead to the hidden part of a line.

@@ -6,6 +6,7 @@
 //	Loop             Runs on              Does                                                   File
 //	compaction       every worker         rewrites a line's small, large or cold packs           compact.go
 //	line rebuild     every worker         gives a ref a new line, to free a base's surplus       cut.go
+//	sweep            every worker         scans the slots of the extents that it has released    sweep.go
 //	expiring pins    each shard's owner   removes old pins with their packs; archives ref logs   pins.go
 //	expiring refs    each shard's owner   deletes refs that have outlived their time to live     expiry.go
 //	shard scan       each shard's owner   deletes orphans; finds work for compaction and repair  owner.go

@@ -154,19 +154,13 @@ func (w *Worker) reclaim(ctx context.Context, grace time.Duration, groups [][]*r
 // release deletes the index entries and the packs of records that this worker has removed.
 func (w *Worker) release(ctx context.Context, removed []*refdb.Record) error {
 	var packs []packstore.Location
-	var bytes int64
 	for _, r := range removed {
 		reclaimedRecords.WithLabelValues(r.Kind.String()).Inc()
 		if r.Kind.IsLease() {
 			continue // its pack may have been published
 		}
-		for _, at := range r.Locations() {
-			if at.Extents == nil { // Another pack may share those, so they are left to a scan (I5).
-				packs, bytes = append(packs, at), bytes+at.Size
-			}
-		}
+		packs = append(packs, r.Locations()...)
 	}
-	reclaimedBytes.WithLabelValues("pin").Add(float64(bytes))
 	indexErr := w.dropEntries(ctx, removed) // first, as it reads the packs
-	return errors.Join(indexErr, w.ObjectDB.Packs.Delete(ctx, packs...))
+	return errors.Join(indexErr, w.deletePacks(ctx, packs))
 }

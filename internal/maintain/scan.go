@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -47,16 +48,26 @@ func (s *shardOwner) scanSlots(
 		return nil, err
 	}
 	defer s.scanning.Release(sideBySide)
+	scan, err = s.scanAgainst(ctx, s.shard, s.takeInventory(ctx, ids, slots, s.inBucket), examineLine)
+	// The shard has stepped over the keys of its other slots too, which counts towards the pace.
+	covered := len(scan.inventory.slots)
+	scan.records = scan.records * max(len(s.slots(scan.state)), covered) / max(covered, 1)
+	return scan, err
+}
+
+// scanAgainst reads the records of an inventory's slots.
+func (w *Worker) scanAgainst(
+	ctx context.Context, shard cluster.ShardID, inv *inventory, examineLine func(*shardScan, *refdb.Record),
+) (scan *shardScan, err error) {
 	scan = &shardScan{
-		copyCheck: newCopyCheck(s.takeInventory(ctx, ids, slots, s.inBucket), s.Catalog.State()),
+		copyCheck: newCopyCheck(inv, w.Catalog.State()),
 		repos:     map[cluster.RepoID]*cluster.Repo{}, holders: map[cluster.NodeID]bool{},
 		unreadable: map[cluster.Slot]error{}, bytes: map[refdb.Kind]int64{},
 	}
 	for _, repo := range scan.state.Repos {
 		scan.repos[repo.ID] = repo
 	}
-	slots = slots[:len(scan.inventory.slots)]
-	scan.watermarks, err = s.Refs.ScanShard(ctx, s.shard, refstore.AnyKind, func(e refstore.Entry) error {
+	scan.watermarks, err = w.Refs.ScanShard(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
 		if r := scan.examine(e); r != nil && r.Line != nil {
 			examineLine(scan, r)
 		}
@@ -64,9 +75,7 @@ func (s *shardOwner) scanSlots(
 			admit.Yield(ctx)
 		}
 		return nil
-	}, slots...)
-	// The shard has stepped over the keys of its other slots too, which counts towards the pace.
-	scan.records = scan.records * max(len(s.slots(scan.state)), len(slots)) / max(len(slots), 1)
+	}, slices.Sorted(maps.Keys(inv.slots))...)
 	return scan, err
 }
 

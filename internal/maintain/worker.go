@@ -64,6 +64,7 @@ type Worker struct {
 	small, large, cold, bulk *rewriteQueue
 	// repairers and movers are the sets of those at work here.
 	repairers, movers sync.Map
+	released          released
 	// readingBack holds the packs that are being read back.
 	readingBack keylock.Locks[packstore.Name]
 	// lost holds, for each shard whose maintenance this worker owns, how many packs are lost.
@@ -94,6 +95,7 @@ func (w *Worker) Run(ctx context.Context, server *rpc.Server) {
 		running.Go(func() { q.serve(ctx, q.width, func(key lineKey) bool { return w.tend(ctx, q, key) }) })
 	}
 	running.Go(func() { w.rebuilding.serve(ctx, rebuilders, func(key lineKey) bool { return w.rebuild(ctx, key) }) })
+	running.Go(func() { w.repeat(ctx, "sweep", w.sweep) })
 	w.runElections(ctx)
 	running.Wait()
 }
