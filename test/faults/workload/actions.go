@@ -87,6 +87,7 @@ func (c client) pushSeveral(ctx context.Context) {
 
 func (c client) pushAndLook(ctx context.Context, branches []*branch, writes []write) {
 	writes[0].mishap = drawMishap()
+	writes[0].byAPI = writes[0].fitsAPI() && chance(apiShare)
 	ops := c.deliver(ctx, writes...)
 	for i, op := range ops {
 		if op.Outcome == record.OK {
@@ -216,6 +217,7 @@ func (c client) advanceTrunk(ctx context.Context) {
 		w.merged = c.otherTip()
 		w.new = c.merge(w.new, w.merged)
 	}
+	w.byAPI = w.fitsAPI() && chance(apiShare)
 	c.deliver(ctx, w)
 	c.elsewhere().fetchTrunk(ctx, c.trunk.Load().back(rand.N(3)))
 }

@@ -37,6 +37,8 @@ type write struct {
 	option string
 	repeat bool
 	mishap mishap
+	// byAPI sends a lone write as a commit by the API. Any repeat is a push.
+	byAPI bool
 }
 
 // The push options that clients use.
@@ -167,7 +169,13 @@ func (c client) sendAll(ctx context.Context, writes []write) (ops []*record.Op) 
 		w.option, w.repeat, w.mishap = first.option, first.repeat, first.mishap
 		ops = append(ops, w.op(c))
 	}
-	report, failure := c.post(ctx, body)
+	var report *protocol.Report
+	var failure error
+	if isLone := len(writes) == 1 && !first.repeat; isLone && first.byAPI {
+		report, failure = c.commitByAPI(ctx, first)
+	} else {
+		report, failure = c.post(ctx, body)
+	}
 	for i, op := range ops {
 		w := writes[i]
 		err := setOutcome(op, w.ref, report, failure)
