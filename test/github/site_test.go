@@ -108,13 +108,13 @@ func makeHistory(t *testing.T, git *gittest.Repo) {
 	git.Run("switch", "main")
 	dated("merge", "--no-edit", "--strategy=ours", "team/x/topic")
 
-	wide := map[string]string{"empty": "deleted", "odd/latin\xe9": "d\xe9j\xe0 vu\n"}
+	wide := map[string]string{"huge.bin": strings.Repeat("\x00", 9<<20), "empty": "deleted", "odd/latin\xe9": "d\xe9j\xe0 vu\n"}
 	for i := range 1010 {
 		wide[fmt.Sprint("wide/", i)] = fmt.Sprintln(i)
 	}
 	submodule("2")
 	commit(wide)
-	commit(map[string]string{"empty/now a folder": "11\n"})
+	commit(map[string]string{"empty/now a folder": "11\n", "huge.bin": "deleted"})
 	commit(nil)
 	git.Run("switch", "team/x/topic")
 	commit(map[string]string{"src/b.c": code("b", 0, 1, 2, 3)})

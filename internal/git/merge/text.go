@@ -16,8 +16,8 @@ const (
 	maxSteps = 1 << 26
 	// newLineSteps is what it costs to enter a line in the dictionary.
 	newLineSteps = 32
-	// sniffBytes is how far Git looks for the NUL that marks a file as binary.
-	sniffBytes = 8000
+	// SniffBytes is how far Git looks for the NUL that marks a file as binary.
+	SniffBytes = 8000
 )
 
 // mergeLines returns base with both ours' and theirs' changes, and how many lines it compared. It aligns
@@ -44,7 +44,7 @@ func mergeable(text []byte) bool {
 	return len(text) <= MaxBytes && bytes.Count(text, []byte("\n")) <= MaxLines && !binary(text)
 }
 
-func binary(text []byte) bool { return bytes.IndexByte(text[:min(len(text), sniffBytes)], 0) >= 0 }
+func binary(text []byte) bool { return bytes.IndexByte(text[:min(len(text), SniffBytes)], 0) >= 0 }
 
 // A side is one edit of the base, and how far the merge has come in it.
 type side struct {

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -241,21 +240,16 @@ func (r *reading) raw(blob browse.Blob) download {
 	return func(ctx context.Context, header http.Header, w io.Writer) error {
 		endLease := r.objects.LeaseIfSlow(ctx)
 		defer endLease()
-		opened, err := blob.Open(ctx)
-		if err != nil {
-			return err
-		}
-		in := bufio.NewReader(opened)
-		start, err := in.Peek(int(min(blob.Size, int64(in.Size()))))
+		in, binary, err := blob.Open(ctx)
 		if err != nil {
 			return err
 		}
 		header.Set("Content-Type", "application/octet-stream")
-		if !slices.Contains(start, 0) {
+		if !binary {
 			header.Set("Content-Type", "text/plain; charset=utf-8")
 		}
 		header.Set("Content-Length", strconv.FormatInt(blob.Size, 10))
-		_, err = in.WriteTo(w)
+		_, err = io.Copy(w, in)
 		return err
 	}
 }

@@ -67,7 +67,7 @@ func (r *reading) blob(ctx context.Context) (any, error) {
 	return nil, download(func(ctx context.Context, header http.Header, w io.Writer) error {
 		endLease := r.objects.LeaseIfSlow(ctx)
 		defer endLease()
-		in, err := blob.Open(ctx)
+		in, _, err := blob.Open(ctx)
 		header.Set("Content-Type", "application/json")
 		address, _ := json.Marshal(r.objectURL(t, found.ID)) // A string cannot fail.
 		fmt.Fprintf(w, `{"sha":"%s","size":%d,"url":%s,"encoding":"base64","content":"`, found.ID, blob.Size, address)

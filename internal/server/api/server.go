@@ -129,6 +129,7 @@ func (r route) refuse(w http.ResponseWriter, c *gateway.Call, problem *gateway.P
 		status = http.StatusGatewayTimeout // Any other would say that the change was not made.
 	}
 	if r.isGitHubs() {
+		w.Header().Set("X-GitHub-Request-Id", c.ID)
 		refuseAsGitHub(w, status, problem.Message)
 		return
 	}

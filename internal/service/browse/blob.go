@@ -1,13 +1,16 @@
 package browse
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/klauspost/compress/zlib"
 
+	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -62,8 +65,20 @@ func (b Blob) load(ctx context.Context, memory *room) ([]byte, error) {
 	return o.Data, err
 }
 
-// Open returns a reader of the content, however large that is.
-func (b Blob) Open(ctx context.Context) (io.Reader, error) { return b.open(ctx, new(room)) }
+// Open returns a reader of the content, however large that is, and whether Git would call it binary.
+func (b Blob) Open(ctx context.Context) (_ io.Reader, binary bool, _ error) {
+	return b.sniff(ctx, new(room))
+}
+
+func (b Blob) sniff(ctx context.Context, memory *room) (_ io.Reader, binary bool, _ error) {
+	opened, err := b.open(ctx, memory)
+	if err != nil {
+		return nil, false, err
+	}
+	in := bufio.NewReaderSize(opened, merge.SniffBytes)
+	start, err := in.Peek(int(min(b.Size, merge.SniffBytes)))
+	return in, slices.Contains(start, 0), err
+}
 
 func (b Blob) open(ctx context.Context, memory *room) (io.Reader, error) {
 	if b.entry.Depth > 0 || b.Size <= pieceBytes {

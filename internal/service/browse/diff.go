@@ -56,11 +56,14 @@ func (d *Diff) Text(ctx context.Context) (string, error) {
 		}
 		for _, part := range parts {
 			lines, err := d.Lines(ctx, part)
+			if lines.TooLarge && err == nil {
+				lines.Binary, err = d.isBinary(ctx, part)
+			}
 			if err != nil {
 				return "", err
 			}
 			text.WriteString(lines.Text(part))
-			if lines.TooLarge || text.Len() > maxDiffBytes {
+			if isLeftOut := lines.TooLarge && !lines.Binary; isLeftOut || text.Len() > maxDiffBytes {
 				return "", ErrDiffTooLarge
 			}
 		}
@@ -69,4 +72,21 @@ func (d *Diff) Text(ctx context.Context) (string, error) {
 		}
 	}
 	return text.String(), nil
+}
+
+// isBinary reads only the start of each side.
+func (d *Diff) isBinary(ctx context.Context, file merge.Difference) (bool, error) {
+	for _, side := range []File{file.Old, file.New} {
+		if side.Mode.Type() != object.TypeBlob {
+			continue
+		}
+		blob, err := Tree{Scope: d.objects.Scope}.Blob(ctx, side.ID)
+		if err != nil {
+			return false, err
+		}
+		if _, binary, err := blob.sniff(ctx, d.objects.passing); binary || err != nil {
+			return binary, err
+		}
+	}
+	return false, nil
 }
