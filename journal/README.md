@@ -28,6 +28,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [signed-landings](signed-landings.md): Keeping what a copy stands for in the commit itself.
 - [text-merge](text-merge.md): Merging text exactly as Git does.
 - [wide-folders](wide-folders.md): Landing in a folder of 50,000 entries.
+- [checked-queue](checked-queue.md): Each change alone, then a chain of batches; what a durable queue stores.
 - [queue-budgets](queue-budgets.md): A budget for each change, so that one cannot hold up the rest.
 
 ## Listings

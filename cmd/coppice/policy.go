@@ -33,6 +33,7 @@ func policySetCommand() *cobra.Command {
 			"a new rule goes before any wider one. What no flag mentions stays as it was.",
 		Example: "  coppice policy set demo main --allow-force\n" +
 			"  coppice policy set demo 'release/*' --no-force --no-delete --pushers releaser\n" +
+			"  coppice policy set demo main --require-check tests=ci --require-approval review=ann,bob\n" +
 			"  coppice policy set demo 'agents/*' --ttl 14d",
 		Args: cobra.ExactArgs(2),
 	}
@@ -45,9 +46,16 @@ func policySetCommand() *cobra.Command {
 	pushers := flags.StringSlice("pushers", nil, "let only credentials with these `names` push (\"\": anyone)")
 	var ttl api.Duration
 	flags.Var(&ttl, "ttl", "delete a ref this long after its last push (0: never)")
+	tests := flags.StringArray("require-check", nil,
+		"move only to commits that have passed a check, which administrators and these credentials may report: `NAME[=WHO,...]`")
+	approvals := flags.StringArray("require-approval", nil, "the same, for a check that is asked of each pushed commit: `NAME[=WHO,...]`")
+	dropped := flags.StringArray("drop-check", nil, "no longer require the check or approval of this `name`")
+	var timeout api.Duration
+	flags.Var(&timeout, "check-timeout", "drop a change whose checks take longer than this (0: one hour)")
 	cmd.MarkFlagsMutuallyExclusive("allow-force", "no-force")
 	cmd.MarkFlagsMutuallyExclusive("allow-delete", "no-delete")
-	cmd.MarkFlagsOneRequired("allow-force", "no-force", "allow-delete", "no-delete", "queue-only", "pushers", "ttl")
+	cmd.MarkFlagsOneRequired("allow-force", "no-force", "allow-delete", "no-delete", "queue-only", "pushers", "ttl",
+		"require-check", "require-approval", "drop-check", "check-timeout")
 	return editingPolicy(cmd, func(policy *api.Policy, args []string) error {
 		rule := policy.RuleFor(auth.RefPattern(args[1]))
 		setIfGiven(cmd, "allow-force", &rule.NoForce, !*allowForce)
@@ -61,8 +69,35 @@ func policySetCommand() *cobra.Command {
 			names = append(names, cluster.Pattern(name))
 		}
 		setIfGiven(cmd, "pushers", &rule.Pushers, names)
+		setIfGiven(cmd, "check-timeout", &rule.CheckTimeout, timeout)
+		for _, name := range *dropped {
+			kept := slices.DeleteFunc(slices.Clone(rule.Checks), func(c cluster.Check) bool { return c.Is(name) })
+			if len(kept) == len(rule.Checks) {
+				return fmt.Errorf("that rule requires no check %q; `coppice policy show %s` lists them", name, args[0])
+			}
+			rule.Checks = kept
+		}
+		for _, typed := range *tests {
+			rule.Require(parseCheck(typed, false))
+		}
+		for _, typed := range *approvals {
+			rule.Require(parseCheck(typed, true))
+		}
 		return nil
 	})
+}
+
+// parseCheck reads NAME, which says nothing of the reporters, or NAME=WHO,...
+func parseCheck(typed string, approval bool) cluster.Check {
+	name, who, given := strings.Cut(typed, "=")
+	check := cluster.Check{Name: name, Approval: approval}
+	if given {
+		check.Reporters = []cluster.Pattern{}
+	}
+	for reporter := range strings.FieldsFuncSeq(who, func(r rune) bool { return r == ',' }) {
+		check.Reporters = append(check.Reporters, cluster.Pattern(strings.TrimSpace(reporter)))
+	}
+	return check
 }
 
 func policyUnsetCommand() *cobra.Command {
@@ -160,6 +195,7 @@ func showPolicy(w io.Writer, policy api.Policy) {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", rule.Refs, verdict[rule.NoForce], verdict[rule.NoDelete],
 			verdict[rule.QueueOnly], cmp.Or(joinPatterns(rule.Pushers), "anyone"), ttl)
 	}
+	showChecks(w, policy.Rules)
 	if len(policy.Listing.Always)+len(policy.Listing.Unlisted) > 0 {
 		fmt.Fprintln(w, "\nPREFIX\tLISTED\tBECAUSE OF")
 	}
@@ -179,4 +215,18 @@ func showPolicy(w io.Writer, policy api.Policy) {
 			strings.ReplaceAll(prefixes, "refs/heads/", ""), policy.Listing.CrowdRefs())
 	}
 	fmt.Fprintf(w, "Log retention:\t%v\n", policy.LogRetention)
+}
+
+func showChecks(w io.Writer, rules []api.Rule) {
+	heading := "\nREFS\tREQUIRE\tOF\tREPORTED BY\n"
+	for _, rule := range rules {
+		for _, check := range rule.Checks {
+			of := fmt.Sprintf("what lands, within %v", cmp.Or(rule.CheckTimeout, api.Duration(cluster.DefaultCheckTimeout)))
+			if check.Approval {
+				of = "each pushed commit"
+			}
+			fmt.Fprintf(w, "%s%s\t%s\t%s\t%s\n", heading, rule.Refs, check.Name, of, cmp.Or(joinPatterns(check.Reporters), "administrators only"))
+			heading = ""
+		}
+	}
 }

@@ -32,12 +32,7 @@ func (c Check) Trusts(credential string) bool {
 	return slices.ContainsFunc(c.Reporters, func(p Pattern) bool { return p.Match(credential) })
 }
 
-// Equal reports whether two checks ask for the same.
-func (c Check) Equal(other Check) bool {
-	return c.Is(other.Name) && c.Approval == other.Approval && slices.Equal(c.Reporters, other.Reporters)
-}
-
-// Approvals returns the rule's checks that are approvals, and Tests returns the others.
+// Approvals returns the rule's checks that are approvals.
 func (r Rule) Approvals() []Check {
 	return slices.DeleteFunc(slices.Clone(r.Checks), func(c Check) bool { return !c.Approval })
 }
@@ -59,10 +54,9 @@ const (
 	EnqueuedPrefix = "refs/enqueued/"
 )
 
-// KeptForQueue reports whether a name is in one of the merge queue's namespaces, or would stand in the way of one.
+// KeptForQueue reports whether a name is in one of the merge queue's namespaces.
 func KeptForQueue(ref string) bool {
-	within := func(prefix string) bool { return strings.HasPrefix(ref, prefix) || ref == prefix[:len(prefix)-1] }
-	return within(CandidatePrefix) || within(EnqueuedPrefix)
+	return strings.HasPrefix(ref, CandidatePrefix) || strings.HasPrefix(ref, EnqueuedPrefix)
 }
 
 var queueRefID = regexp.MustCompile(`/[0-9a-f]{11}-[0-9a-f]{8}$`)

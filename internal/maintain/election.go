@@ -131,6 +131,10 @@ func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 		scan := func(ctx context.Context) (time.Duration, error) { return s.scanShard(ctx, r) }
 		running.Go(func() { w.repeat(ctx, "expire_pins", s.expirePins) })
 		running.Go(func() { w.repeat(ctx, "expire_refs", s.expireRefs) })
+		running.Go(func() { w.repeat(ctx, "expire_notes", s.expireNotes) })
+		if w.Queues != nil {
+			running.Go(func() { w.Queues.RunChecked(ctx, w.Refs, shard) })
+		}
 		running.Go(func() { w.repeat(ctx, "shard_scan", scan) })
 		running.Go(func() { r.run(ctx) })
 		running.Go(func() { newMover(s).run(ctx) })

@@ -7,6 +7,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
@@ -53,6 +54,8 @@ type Config struct {
 	Disks    Disks
 	// Bucket may be nil.
 	Bucket Bucket
+	// Queues, if not nil, runs the queues of the branches that require checks.
+	Queues *mergequeue.Lander
 	// ScratchDir is for files that have no name.
 	ScratchDir string
 }

@@ -17,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -159,9 +160,11 @@ func (n *node) openRepositories(context.Context) error {
 
 func (n *node) startWorker(context.Context) error {
 	if n.cfg.Roles.Has(cluster.RoleWorker) {
+		pusher := push.New(n.objectDB, push.Config{ScratchDir: n.path(scratchDir)})
 		worker := maintain.New(maintain.Config{
 			Self: n.self, Catalog: n.catalog, Edit: n.catalog.Update, Attest: n.catalog.Attest, Calls: n.client, Refs: n.refs, ObjectDB: n.objectDB,
-			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir), ForgetRepo: n.catalog.ForgetRepo,
+			Queues: mergequeue.New(mergequeue.Config{Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog}),
+			Disks:  n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir), ForgetRepo: n.catalog.ForgetRepo,
 		})
 		n.worker.Store(worker)
 		n.background(func(ctx context.Context) {

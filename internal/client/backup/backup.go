@@ -85,7 +85,7 @@ func (b *run) do(ctx context.Context) (err error) {
 	defer cancel()
 	measuring.Go(func() { b.measure(ctx) })
 
-	for _, stage := range []func(context.Context) error{b.saveRefs, b.saveLog, b.saveLandings, b.saveSettings, b.commit} {
+	for _, stage := range []func(context.Context) error{b.saveNotes, b.saveRefs, b.saveLog, b.saveLandings, b.saveSettings, b.commit} {
 		if err := stage(ctx); err != nil {
 			if b.Copied.Load() > b.checkpoints.copied {
 				_ = b.checkpoint(context.WithoutCancel(ctx)) // Without it, the next run only copies more.

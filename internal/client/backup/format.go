@@ -37,10 +37,11 @@ const (
 	partLines       = "lines"       // savedLine
 	partLog         = "log"         // logPiece
 	partLandings    = "landings"    // transfer.Landing
+	partNotes       = "notes"       // transfer.Note
 	partCredentials = "credentials" // JSON
 )
 
-var knownParts = []string{partRefs, partLines, partLog, partLandings, partCredentials}
+var knownParts = []string{partRefs, partLines, partLog, partLandings, partNotes, partCredentials}
 
 // Summary describes a backup.
 type Summary struct {

@@ -18,14 +18,5 @@ func (b *run) saveLandings(ctx context.Context) error {
 }
 
 func (r *restore) restoreLandings(ctx context.Context) error {
-	for _, name := range r.from.Parts[partLandings] {
-		page, err := readPage[transfer.Landing](ctx, r.Store, r.from.files[name])
-		if err == nil {
-			_, err = call(ctx, r.Job, transfer.WriteLandings, transfer.For[[]transfer.Landing]{Repo: r.target.Repo, Body: page})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return restorePages(ctx, r, partLandings, transfer.WriteLandings)
 }

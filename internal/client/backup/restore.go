@@ -53,7 +53,7 @@ func (j *Job) Restore(ctx context.Context, id string) (_ Summary, err error) {
 		return Summary{}, err
 	}
 	for _, stage := range []func(context.Context) error{
-		r.restoreLines, r.restoreRefs, r.restoreLog, r.restoreLandings, r.restoreCredentials,
+		r.restoreLines, r.restoreRefs, r.restoreLog, r.restoreLandings, r.restoreNotes, r.restoreCredentials,
 	} {
 		if err := stage(ctx); err != nil {
 			return Summary{}, err

@@ -17,6 +17,7 @@ var (
 	ReadLines    = Step[For[[]Base], []Line]{"read-lines"}
 	ReadLog      = Step[LogListing, LogPage]{"read-log"}
 	ReadLandings = Step[Listing, []Landing]{"read-landings"}
+	ReadNotes    = Step[For[Note], []Note]{"read-notes"}
 )
 
 // The steps of a restore.
@@ -25,6 +26,7 @@ var (
 	Progress         = Step[For[[]Item], []Restored]{"progress"}
 	WriteLog         = Step[For[[]byte], struct{}]{"write-log"}
 	WriteLandings    = Step[For[[]Landing], struct{}]{"write-landings"}
+	WriteNotes       = Step[For[[]Note], struct{}]{"write-notes"}
 	WriteCredentials = Step[For[[][]byte], []string]{"write-credentials"}
 	Finish           = Step[Restore, struct{}]{"finish"}
 )

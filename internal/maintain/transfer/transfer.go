@@ -54,6 +54,8 @@ func (s *Service) Serve(ctx context.Context, step string, request io.Reader, ans
 		return serve(ctx, in, out, s.readLog)
 	case ReadLandings.Name:
 		return serve(ctx, in, out, s.readLandings)
+	case ReadNotes.Name:
+		return serve(ctx, in, out, s.readNotes)
 	case Begin.Name:
 		return serve(ctx, in, out, s.begin)
 	case Progress.Name:
@@ -64,6 +66,8 @@ func (s *Service) Serve(ctx context.Context, step string, request io.Reader, ans
 		return serve(ctx, in, out, s.writeLog)
 	case WriteLandings.Name:
 		return serve(ctx, in, out, s.writeLandings)
+	case WriteNotes.Name:
+		return serve(ctx, in, out, s.writeNotes)
 	case WriteCredentials.Name:
 		return serve(ctx, in, out, s.writeCredentials)
 	case Finish.Name:

@@ -1,4 +1,4 @@
-// Package checks keeps commit statuses (status.go) and the changes that wait for them (change.go), as JSON in the ref store.
+// Package checks keeps commit statuses (status.go) and the changes that wait for them (change.go, queue.go), as JSON in the ref store.
 // Package mergequeue decides what becomes of those changes.
 package checks
 

@@ -85,8 +85,12 @@ func TestOnlyTheseRoutesNeedNoAdministrator(t *testing.T) {
 			"GET /api/v1/whoami", "GET /api/v1/repos", "GET /metrics", "POST /api/v1/tokens", "DELETE /api/v1/tokens/{id}",
 			"GET " + repo + "/policy", "GET " + repo + "/refs", "GET " + repo + "/refs/{ref...}", "GET " + repo + "/events",
 			"GET " + repo + "/log/refs/{ref...}", "GET " + repo + "/line/refs/{ref...}", "GET " + repo + "/explain/refs/{ref...}",
+			"GET " + repo + "/queue", "GET " + repo + "/queue/{commit}", "POST " + gitHubRepo + "/statuses/{ref}",
 		},
-		auth.Write: {"PUT " + repo + "/refs/{ref...}", "DELETE " + repo + "/refs/{ref...}", "POST " + repo + "/restore", commitRoute},
+		auth.Write: {
+			"PUT " + repo + "/refs/{ref...}", "DELETE " + repo + "/refs/{ref...}", "POST " + repo + "/restore", commitRoute,
+			"DELETE " + repo + "/queue/{commit}",
+		},
 	}
 	for _, route := range new(server).routes() {
 		if strings.HasPrefix(route.pattern, "GET "+gitHubRepo) && route.access == auth.Read {

@@ -19,7 +19,7 @@ type Client struct {
 	Token string
 }
 
-// Do sends in, unless it is nil, to a path below /api/v1, and decodes the answer into out. A refusal
+// Do sends in, unless it is nil, to a path below /api/v1 or to a whole path of GitHub's, and decodes the answer into out. A refusal
 // is an *Error.
 func (c *Client) Do(ctx context.Context, method, path string, in, out any) error {
 	body, err := c.Open(ctx, method, path, in)
@@ -46,7 +46,10 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (io.Read
 		}
 		body, contentType = &text, "application/json"
 	}
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+"/api/v1"+path, body)
+	if !strings.HasPrefix(path, gitHubRoot) {
+		path = "/api/v1" + path
+	}
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, body)
 	if err != nil {
 		return nil, err
 	}
@@ -58,14 +61,21 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (io.Read
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot reach the node: %w", err)
 	}
-	if response.StatusCode == http.StatusOK {
+	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusCreated {
 		return response.Body, nil
 	}
 	defer response.Body.Close()
 	refusal := &Error{Status: response.StatusCode}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
+	var asGitHub gitHubError
 	switch {
 	case json.Unmarshal(text, refusal) == nil && refusal.Message != "":
+		return nil, refusal
+	case json.Unmarshal(text, &asGitHub) == nil && asGitHub.Message != "":
+		refusal.Message, refusal.RequestID = asGitHub.Message, response.Header.Get("X-Request-Id")
+		for _, detail := range asGitHub.Errors {
+			refusal.Message = detail.Message
+		}
 		return nil, refusal
 	case response.StatusCode == http.StatusServiceUnavailable: // from a node that is starting, or a load balancer
 		return nil, fmt.Errorf("%s is unavailable: %.1000q", c.URL, bytes.TrimSpace(text))

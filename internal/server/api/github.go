@@ -33,6 +33,11 @@ func (s *server) gitHubRoutes() []route {
 	}
 	return []route{
 		{"GET " + gitHubRepo, auth.Read, document(s.readRepository)},
+		// A rule may let a token report that may not push.
+		{"POST " + gitHubRepo + "/statuses/{ref}", auth.Read, buffered(s.createStatus)},
+		{"GET " + gitHubRepo + "/statuses/{ref...}", auth.Read, paged(s.listStatuses)},
+		{"GET " + gitHubRepo + "/commits/{ref}/statuses", auth.Read, paged(s.listStatuses)},
+		{"GET " + gitHubRepo + "/commits/{ref}/status", auth.Read, paged(s.combineStatuses)},
 		get("/contents", (*reading).contents),
 		get("/contents/{path...}", (*reading).contents),
 		get("/readme", (*reading).readme),
@@ -119,7 +124,7 @@ func (r request) count(name string, usual, most int) int {
 }
 
 // paged is document for an answer that has one page of a list. It links to the pages around that one.
-func paged[T any](answer func(context.Context, request, *page) (T, error)) handler { //nolint:unused // Statuses will use it.
+func paged[T any](answer func(context.Context, request, *page) (T, error)) handler {
 	return buffered(func(ctx context.Context, w http.ResponseWriter, r request) error {
 		p := r.page(defaultGitHubPageItems, maxGitHubPageItems)
 		body, err := answer(ctx, r, p)

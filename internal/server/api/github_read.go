@@ -140,7 +140,7 @@ func (r *reading) reveal(ctx context.Context, commit objectdb.Root) (browse.Tree
 }
 
 // commitNamed returns the commit that a ref or an id leads to, for a route that reads no content.
-func (s *server) commitNamed(ctx context.Context, r request, name string) (commit objectdb.Root, err error) { //nolint:unused // Statuses will use it.
+func (s *server) commitNamed(ctx context.Context, r request, name string) (commit objectdb.Root, err error) {
 	objects := s.ObjectDB.NewReader(r.Repo)
 	err = objects.Replan(maxReadAttempts, func() error {
 		commit, err = browse.Commit(ctx, objects, name)

@@ -201,6 +201,44 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Update" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/queue:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { $ref: "#/components/parameters/branch" }
+      - { $ref: "#/components/parameters/limit" }
+      - { name: ended, in: query, description: "List those that have ended, the latest first", schema: { type: boolean } }
+      - { name: after, in: query, description: The "next" of the page before, schema: { type: string } }
+    get:
+      operationId: listChanges
+      summary: List the changes that wait for a branch's checks, the oldest first
+      responses:
+        "200":
+          description: A page of changes
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes]
+                properties: { changes: { type: array, items: { $ref: "#/components/schemas/Change" } }, next: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/queue/{commit}:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { $ref: "#/components/parameters/branch" }
+      - { name: commit, in: path, required: true, description: The commit that was pushed, schema: { type: string } }
+    get:
+      operationId: readChange
+      summary: Read a change, or wait for it to end
+      parameters: [{ name: wait, in: query, description: Answer once it has ended or after this long; 1m at most, schema: { type: string } }]
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: withdrawChange
+      summary: Withdraw a change of your own, or fail with 409 if it has landed (write)
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/events:
     parameters:
       - { $ref: "#/components/parameters/repo" }
@@ -618,6 +656,7 @@ components:
     ref:
       { name: ref, in: path, required: true, description: The name after refs/, example: heads/main, schema: { type: string } }
     id: { name: id, in: path, required: true, description: An id or a unique name, schema: { type: string } }
+    branch: { name: branch, in: query, description: Trunk by default, example: main, schema: { type: string } }
     prefix: { name: prefix, in: query, example: refs/heads/agents/, schema: { type: string } }
     limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
 
@@ -639,6 +678,9 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/Swap" } } }
 
   responses:
+    Change:
+      description: The change
+      content: { application/json: { schema: { $ref: "#/components/schemas/Change" } } }
     Status:
       description: The cluster
       content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
@@ -899,6 +941,51 @@ components:
         queue_only: { type: boolean }
         pushers: { $ref: "#/components/schemas/Patterns" }
         ttl: { $ref: "#/components/schemas/Duration" }
+        check_timeout: { $ref: "#/components/schemas/Duration" }
+        checks:
+          type: array
+          items:
+            type: object
+            required: [name]
+            properties:
+              name: { type: string, description: The context of a commit status }
+              reporters: { $ref: "#/components/schemas/Patterns" }
+              approval: { type: boolean, description: It is asked of each pushed commit }
+    Change:
+      type: object
+      required: [commit, branch, subject, pusher, queued, state, checks]
+      properties:
+        commit: { type: string, description: What was pushed }
+        ref: { type: string, description: Where that can be fetched while the change waits }
+        branch: { type: string }
+        subject: { type: string }
+        pusher: { type: string }
+        queued: { type: string, format: date-time }
+        state: { type: string, enum: [waiting, landed, dropped] }
+        candidate:
+          type: object
+          description: The latest commit that was made to test the change
+          properties:
+            ref: { type: string }
+            commit: { type: string }
+            base: { type: string }
+            changes: { type: integer }
+            batch: { type: boolean, description: Each of its changes has passed alone }
+            made: { type: string, format: date-time }
+        checks:
+          type: array
+          description: What a waiting change needs. Its other commits' approvals are listed once its tip has its own.
+          items:
+            type: object
+            properties:
+              name: { type: string }
+              state: { type: string, enum: [pending, success, failure, error] }
+              commit: { type: string }
+              url: { type: string }
+        ended: { type: string, format: date-time }
+        landed_as: { type: string }
+        reason: { type: string, enum: [failed, failed_together, rejected, timed_out, withdrawn, conflict, refused] }
+        message: { type: string }
 
     Ref:
       type: object

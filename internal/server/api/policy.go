@@ -15,6 +15,9 @@ import (
 // maxRules bounds the policy that every push consults (I7).
 const maxRules = 256
 
+// maxChecks bounds those of one rule, and maxReporters those of one check (I7).
+const maxChecks, maxReporters = 16, 64
+
 var errTooManyRules = invalid("a repository may have at most %d rules", maxRules)
 
 // Policy is all that an administrator may change about a repository.
@@ -30,10 +33,44 @@ type Policy struct {
 	LogRetention Duration `json:"log_retention"`
 }
 
-// Rule is cluster.Rule, with a duration that people can read.
+// Rule is cluster.Rule, with durations that people can read.
 type Rule struct {
 	cluster.Rule
-	TTL Duration `json:"ttl,omitempty"`
+	TTL          Duration `json:"ttl,omitempty"`
+	CheckTimeout Duration `json:"check_timeout,omitempty"`
+}
+
+// Require adds a check, in place of any that has its name. If it has no list of reporters, it takes that one's.
+func (r *Rule) Require(check cluster.Check) {
+	r.Checks = slices.Clone(r.Checks) // Another rule may share them.
+	at := slices.IndexFunc(r.Checks, func(c cluster.Check) bool { return c.Is(check.Name) })
+	if at < 0 {
+		r.Checks = append(r.Checks, check)
+		return
+	}
+	if check.Reporters == nil {
+		check.Reporters = r.Checks[at].Reporters
+	}
+	r.Checks[at] = check
+}
+
+func (r *Rule) validateChecks() error {
+	if len(r.Checks) > maxChecks {
+		return invalid("a rule may require at most %d checks", maxChecks)
+	}
+	for i, check := range r.Checks {
+		switch {
+		case !strings.HasPrefix(string(r.Refs), branchPrefix):
+			return invalid("only branches can require checks, and the rule for %.100q is for other refs", r.Refs)
+		case !isCheckName(check.Name):
+			return invalid("a check's name must be one line of 1 to %d bytes", maxCheckNameBytes)
+		case slices.ContainsFunc(r.Checks[:i], func(c cluster.Check) bool { return c.Is(check.Name) }):
+			return invalid("a rule names the check %q twice", check.Name)
+		case len(check.Reporters) > maxReporters:
+			return invalid("a check may have at most %d reporters; a * matches many names", maxReporters)
+		}
+	}
+	return nil
 }
 
 // RuleFor returns the rule for exactly this pattern, for the caller to change. A new one starts as
@@ -57,7 +94,7 @@ func policyOf(repo *cluster.Repo) Policy {
 		LogRetention: Duration(repo.LogRetention),
 	}
 	for _, rule := range repo.Rules {
-		p.Rules = append(p.Rules, Rule{rule, Duration(rule.TTL)})
+		p.Rules = append(p.Rules, Rule{rule, Duration(rule.TTL), Duration(rule.CheckTimeout)})
 	}
 	text, _ := json.Marshal(p) // Nothing in a Policy can fail to encode.
 	p.Version = fmt.Sprintf("%.8x", sha256.Sum256(text))
@@ -68,7 +105,7 @@ func (p *Policy) applyTo(repo *cluster.Repo) {
 	repo.Listing, repo.LogRetention = p.Listing, time.Duration(p.LogRetention)
 	repo.Rules = nil
 	for _, rule := range p.Rules {
-		rule.Rule.TTL = time.Duration(rule.TTL)
+		rule.Rule.TTL, rule.Rule.CheckTimeout = time.Duration(rule.TTL), time.Duration(rule.CheckTimeout)
 		repo.Rules = append(repo.Rules, rule.Rule)
 	}
 }
@@ -82,6 +119,9 @@ func (p *Policy) validate() error {
 	}
 	var patterns []cluster.Pattern
 	for _, rule := range p.Rules {
+		if err := rule.validateChecks(); err != nil {
+			return err
+		}
 		patterns = append(patterns, rule.Refs)
 	}
 	return checkPatterns(patterns)

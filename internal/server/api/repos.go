@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/server/gateway"
 )
@@ -88,6 +89,9 @@ func (s *server) changeRepo(ctx context.Context, r request) (changed Repo, _ err
 		return Repo{}, err
 	}
 	copied, err := s.readyTrunk(ctx, r, asked.Trunk)
+	if err == nil {
+		err = s.checkNewTrunk(ctx, r, asked.Trunk, copied)
+	}
 	if err != nil {
 		return Repo{}, err
 	}
@@ -150,6 +154,43 @@ func (s *server) readyTrunk(ctx context.Context, r request, branch string) (copi
 	return copied, err
 }
 
+// checkNewTrunk keeps a change of name from moving a trunk that requires checks to a commit that has not passed them. The
+// branch gets trunk's rule before the last look at it, so that no push can slip in between.
+func (s *server) checkNewTrunk(ctx context.Context, r request, branch string, copied *refdb.Record) error {
+	rule := r.Repo.RuleFor(r.Repo.Trunk)
+	if stays := branch == "" || branch == r.Repo.Trunk; stays || len(rule.Checks) == 0 {
+		return nil
+	}
+	look := func() error {
+		tips := s.ObjectDB.RefDB.Tips(ctx, r.Repo.ID, []string{r.Repo.Trunk, branch})
+		wasTrunks := tips[1].ID == tips[0].ID || copied != nil && tips[1].ID == copied.Tip
+		if err := cmp.Or(tips[0].Err, tips[1].Err); err != nil || wasTrunks {
+			return err
+		}
+		verdict, err := checks.VerdictOn(ctx, s.ObjectDB.RefDB, r.Repo.ID, tips[1].ID, rule.Checks)
+		if passed := verdict.State == checks.Success && len(rule.Approvals()) == 0; passed || err != nil {
+			return err
+		}
+		return conflict("%s cannot become trunk, since it is at a commit that has not been through trunk's checks", branch)
+	}
+	if err := look(); err != nil {
+		return err
+	}
+	err := s.editRepo(ctx, r, func(_ *cluster.State, repo *cluster.Repo) error {
+		renamed := *repo
+		err := renameTrunk(&renamed, branch)
+		repo.Rules = renamed.Rules
+		return err
+	})
+	if err == nil {
+		err = s.enforce(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return look()
+}
+
 // followTrunk gives the new trunk whatever landed on the old one since it was copied.
 func (s *server) followTrunk(ctx context.Context, r request, copied *refdb.Record) error {
 	r.Repo = cmp.Or(s.Catalog.State().RepoByID(r.Repo.ID), r.Repo)
@@ -170,15 +211,20 @@ func renameTrunk(repo *cluster.Repo, trunk string) error {
 		return invalid("trunk must be the full name of a branch, such as refs/heads/main")
 	}
 	old := repo.RuleFor(repo.Trunk)
-	if old.Refs == cluster.Pattern(repo.Trunk) && trunk != repo.Trunk {
+	if passesOn := old.Refs == cluster.Pattern(repo.Trunk) || len(old.Checks) > 0; passesOn && trunk != repo.Trunk {
 		policy := policyOf(repo)
-		if !old.QueueOnly && len(old.Pushers) == 0 {
+		if !old.Gates() {
 			policy.Rules = slices.DeleteFunc(policy.Rules, func(rule Rule) bool { return rule.Refs == old.Refs })
 		}
 		rule := policy.RuleFor(cluster.Pattern(trunk))
 		rule.NoForce = rule.NoForce || old.NoForce
 		rule.NoDelete = rule.NoDelete || old.NoDelete
 		rule.QueueOnly = rule.QueueOnly || old.QueueOnly
+		rule.CheckTimeout = cmp.Or(Duration(old.CheckTimeout), rule.CheckTimeout)
+		for _, check := range old.Checks {
+			check.Reporters = append([]cluster.Pattern{}, check.Reporters...) // Trunk's hold, even if it has none.
+			rule.Require(check)
+		}
 		pushers, some := commonPushers(rule.Pushers, old.Pushers)
 		if !some {
 			return gateway.Problemf(http.StatusUnprocessableEntity, "%s cannot become trunk, since only %v may push to it and only %v "+

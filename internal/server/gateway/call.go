@@ -19,6 +19,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/support/admit"
@@ -227,6 +228,11 @@ func (g *Gateway) recheckAt(ctx context.Context, c *Call, revision int64) (*clus
 		return nil, errBehind
 	}
 	return state, c.stands() // Credentials are never older than a state that was read before them.
+}
+
+// Permit is for a call's writes that are no push. They fail once its credential is revoked, or its repository deleted.
+func (g *Gateway) Permit(c *Call) refdb.Permit {
+	return g.pushRequest(c, change{}).Permit
 }
 
 // Renew follows a read from a shard, whose reply tells of every policy that was acknowledged before the call began.

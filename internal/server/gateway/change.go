@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -74,7 +75,7 @@ func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update
 		return update, errBehind // A rule refuses without asking a shard, and this one may have been lifted.
 	}
 	if branch, landing := mergequeue.Target(update.Ref); landing {
-		update.Ref = branch
+		update.Ref = cmp.Or(result.Queued, branch)
 	}
 	if reasonOf(result.Err) == push.Stale {
 		return update, Problemf(http.StatusConflict, "%s is not where you expected; read it again", update.Ref)
@@ -350,7 +351,8 @@ func (g *Gateway) land(ctx context.Context, t *ticket, ch change) push.Result {
 	}
 	result := g.Lander.Land(ctx, g.pushRequest(c, ch), style, t.end)
 	// The caller does not own a commit that the queue made, so that must not count as served to them.
-	if result.Err == nil && result.Old != result.New && result.New == ch.updates[0].New {
+	landed := result.Err == nil && result.Old != result.New && result.Queued == ""
+	if landed && result.New == ch.updates[0].New {
 		g.Lister.NotePushed(ctx, c.Caller, []protocol.Update{{Ref: result.Ref, Old: result.Old, New: result.New}})
 	}
 	result.Ref = ch.updates[0].Ref

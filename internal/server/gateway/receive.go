@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/mergequeue"
@@ -72,6 +73,10 @@ func (g *Gateway) report(
 	var unlisted int
 	for i, result := range results {
 		report.Results[i].Ref = result.Ref
+		if result.Err == nil && result.Queued != "" {
+			tellQueued(band, x.Repo, result)
+			continue
+		}
 		if result.Err == nil {
 			report.Results[i].Actual = tellApplied(band, req.Updates[i], result)
 			continue
@@ -128,6 +133,17 @@ func tellLanded(band *protocol.Sideband, branch string, result push.Result) prot
 	branch = strings.TrimPrefix(branch, "refs/heads/")
 	_ = band.Progress(fmt.Sprintf(format, branch, result.New)) // Close reports a failure.
 	return protocol.Update{Ref: "refs/landed/" + branch, Old: result.Old, New: result.New}
+}
+
+// tellQueued says how to follow a change that waits for checks.
+func tellQueued(band *protocol.Sideband, repo *cluster.Repo, result push.Result) {
+	ref, _ := mergequeue.Target(result.Ref)
+	branch, flag := strings.TrimPrefix(ref, "refs/heads/"), ""
+	if ref != repo.Trunk {
+		flag = " --branch " + branch
+	}
+	const format = "Queued for %s, to land once its checks pass. To follow it:\n  coppice queue wait %s %s%s\n"
+	_ = band.Progress(fmt.Sprintf(format, branch, repo.Name, result.New, flag)) // Close reports a failure.
 }
 
 func reasonOf(err error) push.Reason {

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -24,7 +23,8 @@ type batch struct {
 	patches *patchCache
 	// recovered is the last recovery that the node knew of before it read the branch.
 	recovered cluster.Epoch
-	// start is the branch's tip. It is empty for a new trunk.
+	// ref is the branch, or a candidate for it, and start is its tip. That is empty for a new trunk.
+	ref   string
 	start objectdb.Root
 
 	tip object.ID
@@ -39,7 +39,13 @@ type batch struct {
 	bringsCopy bool
 	// steps says how far each change took the branch, and whose it was.
 	steps []push.Step
+	// todo are the pushed commits that the last change had yet to land.
+	todo []commit
 }
+
+func (b *batch) isFull() bool { return b.madeBytes >= maxMadeBytes || b.bringsCopy }
+
+var errRevoked = &push.Refusal{Reason: push.Policy, Message: "your token or key was revoked while the change waited"}
 
 // landBatch stacks changes on the branch as it is now, and pushes the result. It returns how many tickets
 // it took, which is at least one. Each of those has a result, which stands unless there is an error.
@@ -56,7 +62,7 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 	defer b.close()
 	var failures error
 	var bill bill
-	for ; taken < len(tickets) && b.madeBytes < maxMadeBytes && !b.bringsCopy; taken++ {
+	for ; taken < len(tickets) && !b.isFull(); taken++ {
 		t, before := tickets[taken], b.madeBytes
 		t.result = l.addTicket(b, t)
 		bill.add(t, b.madeBytes-before)
@@ -105,8 +111,8 @@ func (l *Lander) recheck(ctx context.Context, watermark int64, tickets []*ticket
 		if t.result.Err != nil || repo == nil { // The push refuses a repository that is gone.
 			continue
 		}
-		if (auth.Issue{ID: t.caller.Credential, Created: t.issued, Minted: t.minted}).Revoked(l.config.Policy) {
-			return nil, &push.Refusal{Reason: push.Policy, Message: "your token or key was revoked while the change waited"}
+		if t.issue().Revoked(l.config.Policy) {
+			return nil, errRevoked
 		}
 		if err := push.MayPush(repo, t.ref, t.pusher); err != nil {
 			return nil, err
@@ -138,7 +144,7 @@ func whileAnyWaits(tickets []*ticket) (context.Context, func()) {
 func (l *Lander) openBatch(ctx context.Context, reader *objectdb.Reader, ref string) (*batch, error) {
 	b := &batch{
 		objects: objects{reader: reader, made: map[object.ID][]byte{}},
-		patches: l.patches, recovered: reader.RefDB.Recovered(),
+		ref:     ref, patches: l.patches, recovered: reader.RefDB.Recovered(),
 		landed: map[object.ID][]object.ID{}, became: map[object.ID]object.ID{},
 	}
 	record, err := reader.RefDB.Read(ctx, reader.Repo.ID, ref)

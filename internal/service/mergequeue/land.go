@@ -17,6 +17,14 @@
 //	upstream.go   find the patches that the branch has taken already
 //	bases.go      make the tree that a change with merges is compared with
 //	ancestry.go   find merge bases
+//
+// A branch that requires checks has a durable queue instead, which merges in the same way.
+//
+//	admit.go      store a change
+//	schedule.go   decide what to test, land and drop
+//	tend.go       read a queue, and do as was decided
+//	candidate.go  make the commits that are to be tested
+//	run.go        find a shard's queues, and keep tending them
 package mergequeue
 
 import (
@@ -129,6 +137,7 @@ type Config struct {
 type Policy interface {
 	auth.Keyring
 	Reach(ctx context.Context, revision int64) (*cluster.State, error)
+	Sync(ctx context.Context) error
 }
 
 // Lander sends changes to their queues, and runs the queues that fall to this node.
@@ -166,6 +175,8 @@ func New(config Config) *Lander {
 // branch, New is the commit that the change became, and Old is the tip that it landed on. If the
 // change had landed before, or changes nothing, Old and New are equal. It calls checked when the
 // work on this node is over, and only the wait is left.
+//
+// If the branch requires checks, Land returns once the change is Queued.
 func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checked func()) push.Result {
 	start := time.Now()
 	target, _ := Target(req.Commands[0].Ref)
@@ -178,7 +189,11 @@ func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checke
 	if result.Err == nil {
 		ctx, cancel := context.WithTimeout(ctx, landWithin)
 		defer cancel()
-		result = l.send(ctx, c)
+		if len(c.repo.RuleFor(target).Checks) > 0 {
+			result = l.admit(ctx, req, c)
+		} else {
+			result = l.send(ctx, c)
+		}
 	}
 	result.Ref = target
 	observe(start, result.Err)
@@ -449,6 +464,19 @@ type change struct {
 	limited bool
 	// large is set once the change has spent the usual allowance.
 	large bool
+
+	// The rest is for a checked queue. mustCopy keeps a rebase from landing commits as they were pushed.
+	mustCopy bool
+	// only, if not nil, are the only commits that may land. Any other is one that a force-push has taken off the branch.
+	only []object.ID
+}
+
+func (c *change) isStranger(pushed commit) bool {
+	return c.only != nil && !slices.Contains(c.only, pushed.id)
+}
+
+func (c *change) issue() auth.Issue {
+	return auth.Issue{ID: c.caller.Credential, Created: c.issued, Minted: c.minted}
 }
 
 func (c *change) key() refstore.Key { return refstore.Key{Repo: c.repo.ID, Name: c.ref} }

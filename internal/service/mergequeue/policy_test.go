@@ -53,3 +53,5 @@ func TestAQueueLandsNothingForAMintedTokenThatWasRevokedAlone(t *testing.T) {
 		t.Errorf("the change ended in %v", result.Err)
 	}
 }
+
+func (*laggard) Sync(context.Context) error { return nil }

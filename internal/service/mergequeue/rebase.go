@@ -34,6 +34,8 @@ type landing struct {
 	bases []object.ID
 	// originals holds what each of todo stands for, if some queue made it earlier. What it becomes stands for that too.
 	originals map[object.ID][]object.ID
+	// mustCopy is the change's.
+	mustCopy bool
 
 	// These join the batch's own only if the whole change applies.
 	tip     object.ID
@@ -47,7 +49,7 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 	if err := b.receive(ctx, c.pack); err != nil {
 		return before, after, err
 	}
-	l := &landing{batch: b, tip: b.tip, became: map[object.ID]object.ID{}}
+	l := &landing{batch: b, tip: b.tip, mustCopy: c.mustCopy, became: map[object.ID]object.ID{}}
 	done, err := l.sort(ctx, c)
 	if err == nil {
 		err = l.findOriginals(ctx)
@@ -58,6 +60,8 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 		return done.id, done.id, nil
 	case !c.onto.IsZero() && c.onto != b.tip:
 		err = errNotOnto
+	case slices.ContainsFunc(l.todo, c.isStranger):
+		err = errRewritten
 	case b.tip.IsZero():
 		l.keep(l.todo...)
 	case len(l.bases) == 0:
@@ -76,7 +80,7 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 		return before, before, err
 	}
 
-	b.tip, b.commits = l.tip, append(b.commits, l.commits...)
+	b.tip, b.commits, b.todo = l.tip, append(b.commits, l.commits...), l.todo
 	b.steps = append(b.steps, push.Step{Tip: l.tip, Pusher: c.pusher, User: c.user})
 	for _, pushed := range l.todo {
 		// Only a commit of this change can stand for another.
@@ -231,7 +235,7 @@ func (l *landing) apply(ctx context.Context, pushed commit, onto object.ID) (tre
 func (l *landing) commitAll(ctx context.Context, picks []pick) error {
 	for _, p := range picks {
 		first := p.pushed[0]
-		if first.firstParent() == l.tip && !p.standsIn {
+		if needsCopy := p.standsIn || l.mustCopy; first.firstParent() == l.tip && !needsCopy {
 			l.keep(first)
 			l.becomeTip(p.pushed)
 		} else if err := l.advance(ctx, first.headersWith(p.tree, l.tip), first.message, p.pushed...); err != nil {

@@ -78,6 +78,18 @@ type Request struct {
 	Resent func(objects, bytes int64)
 }
 
+// Permit is the refdb.Permit of the caller's writes that move no ref.
+func (r Request) Permit(ctx context.Context, watermark int64) (revision int64, _ error) {
+	state, err := r.Recheck(ctx, watermark)
+	if err != nil {
+		return 0, err
+	}
+	if !state.RepoByID(r.Repo.ID).Served() {
+		return 0, refuse(Policy, "the repository no longer exists")
+	}
+	return state.Revision, nil
+}
+
 // Sight says what a caller's advertisements have.
 type Sight interface {
 	// Lists reports whether a ref is listed to everyone, or by the caller's URL.
@@ -111,6 +123,8 @@ type Result struct {
 	Ref string
 	// Old is the tip that New replaced. They are equal if the ref was already where it was asked to be.
 	Old, New object.ID
+	// Queued is set if nothing has landed yet, and the change waits for checks. It is the ref that keeps New meanwhile.
+	Queued string
 	// Err is a *Refusal if the change is at fault, and wraps refstore.ErrUnknown if it may have been
 	// applied. Any other error is a failure of the server, which changed nothing.
 	Err error

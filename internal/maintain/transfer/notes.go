@@ -1,0 +1,58 @@
+package transfer
+
+import (
+	"context"
+	"slices"
+
+	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// Note is a commit's statuses, or a record of a checked queue, as it is stored.
+type Note struct {
+	Kind        refstore.Kind
+	Name, Value []byte
+}
+
+// readNotes returns the next notes of one kind, after one that has only its kind and name.
+func (s *Service) readNotes(ctx context.Context, after For[Note]) (notes []Note, _ error) {
+	if _, err := s.served(ctx, after.Repo); err != nil {
+		return nil, err
+	}
+	for r, err := range s.Store.RefDB.Page(ctx, after.Repo, after.Body.Kind, string(after.Body.Name), recordsPerPage) {
+		if err != nil {
+			return nil, err
+		}
+		notes = append(notes, Note{r.Key.Kind, []byte(r.Key.Name), r.Encode()})
+	}
+	return notes, nil
+}
+
+func (s *Service) writeNotes(ctx context.Context, asked For[[]Note]) (none struct{}, _ error) {
+	stillRestoring := func(ctx context.Context, watermark int64) (int64, error) {
+		state, err := s.Catalog.Reach(ctx, watermark)
+		if err != nil {
+			return 0, err
+		}
+		_, err = s.restoring(ctx, asked.Repo)
+		return state.Revision, err
+	}
+	var writing panics.Group
+	writing.SetLimit(heldAtOnce.Items)
+	for _, note := range asked.Body {
+		writing.Go(func() error {
+			key := refstore.Key{Kind: note.Kind, Repo: asked.Repo, Name: string(note.Name)}
+			r, err := refdb.Decode(refstore.Entry{Key: key, Version: 1, Value: note.Value})
+			if isNote := err == nil && r.Kind == refdb.Note; !isNote || !slices.Contains(refstore.NoteKinds, note.Kind) {
+				return refusef("the backup has a record, %.100q, that this cluster cannot read", note.Name)
+			}
+			if _, err = s.Store.RefDB.SwapNotes(ctx, stillRestoring, refstore.Step{Key: key, Put: note.Value}); checks.IsConflict(err) {
+				return nil // An earlier try wrote it.
+			}
+			return err
+		})
+	}
+	return none, writing.Wait()
+}

@@ -1,0 +1,178 @@
+package checks
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// Stage is how far a change has come.
+type Stage string
+
+// The stages. A change that is given none is forgotten.
+const (
+	// Arriving changes have not been acknowledged. Their records only keep their new refs from being taken for litter.
+	Arriving Stage = "arriving"
+	Waiting  Stage = "waiting"
+	Landed   Stage = "landed"
+	Dropped  Stage = "dropped"
+)
+
+// Reason is why a change was dropped.
+type Reason string
+
+// The reasons.
+const (
+	// Failed changes did not pass a check when they were tested alone.
+	Failed Reason = "failed"
+	// FailedTogether changes passed alone, and then failed with what had landed since.
+	FailedTogether Reason = "failed_together"
+	// Rejected changes were denied an approval.
+	Rejected  Reason = "rejected"
+	TimedOut  Reason = "timed_out"
+	Withdrawn Reason = "withdrawn"
+	Conflict  Reason = "conflict"
+	// Refused is for whatever else would refuse a push, such as a credential that has been revoked.
+	Refused Reason = "refused"
+)
+
+// Change is a push to the queue of a branch that requires checks. The branch and the pushed Commit identify it.
+type Change struct {
+	Branch string    `json:"branch"`
+	Commit object.ID `json:"commit"`
+	// Ref keeps Commit while the change waits.
+	Ref     string `json:"ref"`
+	Subject string `json:"subject"`
+	// Commits are those that the branch lacked, parents first. No other may land as part of this change.
+	Commits []object.ID `json:"commits,omitempty"`
+	// Style is a mergequeue.Style. Onto, unless it is zero, is the only tip on which the change may land.
+	Style byte      `json:"style,omitempty"`
+	Onto  object.ID `json:"onto,omitzero"`
+
+	// Pusher is the name of the Credential, and User is the name that came with it.
+	Pusher     string     `json:"pusher"`
+	User       string     `json:"user"`
+	Credential auth.Issue `json:"credential"`
+	Queued     time.Time  `json:"queued"`
+	// RestoredFrom is the repository's, as it was then.
+	RestoredFrom string `json:"restored_from,omitempty"`
+
+	Stage Stage `json:"stage"`
+	// Candidate is the latest that was made for the change, or nil if it needs one. The change is number Place in that,
+	// counted from zero, and Became its own last commit there.
+	Candidate *Candidate `json:"candidate,omitempty"`
+	Place     int        `json:"place,omitempty"`
+	Became    object.ID  `json:"became,omitzero"`
+	// PassedOn is the tip on which it last passed alone. Strikes counts the batches that have failed with it.
+	PassedOn object.ID `json:"passed_on,omitzero"`
+	Strikes  int       `json:"strikes,omitempty"`
+	// Behind is the ref of a candidate onto which it could not be merged. It waits to see whether that lands.
+	Behind string `json:"behind,omitempty"`
+
+	Ended   time.Time `json:"ended,omitzero"`
+	Reason  Reason    `json:"reason,omitempty"`
+	Message string    `json:"message,omitempty"`
+
+	// version is that of its record in the queue, and batched says that this has it in a batch.
+	version refstore.Version
+	batched bool
+}
+
+// Candidate is a commit that the branch may move to from Base, once it has passed. It has so many Changes.
+type Candidate struct {
+	Ref     string    `json:"ref"`
+	Commit  object.ID `json:"commit"`
+	Base    object.ID `json:"base"`
+	Changes int       `json:"changes"`
+	// Batch says that each of those has passed alone. Any other candidate tests one change alone.
+	Batch bool      `json:"batch,omitempty"`
+	Made  time.Time `json:"made"`
+}
+
+// InBatch reports whether the change's latest candidate is a batch.
+func (c *Change) InBatch() bool { return c.Candidate != nil && c.Candidate.Batch }
+
+// Alone reports whether the change has a candidate that tests it alone.
+func (c *Change) Alone() bool { return c.Candidate != nil && !c.Candidate.Batch }
+
+// Land ends a change that is on the branch, as of some commit.
+func (c *Change) Land(as object.ID) {
+	c.Stage, c.Became, c.Commits, c.Ended = Landed, as, nil, clock.Now().UTC()
+}
+
+// Drop ends a change that has not landed.
+func (c *Change) Drop(reason Reason, format string, args ...any) {
+	c.Stage, c.Became, c.Commits, c.Ended = Dropped, object.ID{}, nil, clock.Now().UTC()
+	c.Reason, c.Message = reason, fmt.Sprintf("%.2000s", fmt.Sprintf(format, args...))
+}
+
+// Revoked reports whether the change's credential has been. A backup need not bring that along, so whoever restores one
+// vouches for its changes.
+func (c *Change) Revoked(repo *cluster.Repo, ring auth.Keyring) bool {
+	return c.RestoredFrom == repo.RestoredFrom && c.Credential.Revoked(ring)
+}
+
+// MayWithdraw reports whether a caller pushed the change, or minted the token that did, or is an administrator.
+func (c *Change) MayWithdraw(who auth.Identity) bool {
+	if who.Access == auth.Admin {
+		return true
+	}
+	if c.Credential.Minted != "" {
+		return who.MayRevoke(c.Credential.Minted)
+	}
+	samePerson := who.Subject == "" || who.Person() == c.User
+	return who.Issue() == c.Credential && samePerson
+}
+
+func decodeChange(r *refdb.Record) (*Change, error) {
+	c := &Change{}
+	err := decode(r, c)
+	if r.Key.Kind == refstore.KindQueued {
+		c.version, c.batched = r.Version, c.InBatch()
+	}
+	return c, err
+}
+
+// Reports are the statuses that count for a change: the Tests of its candidate, and the Approvals of its commits.
+type Reports struct{ Tests, Approvals Answer }
+
+// Reports returns those of each of some changes. A change's other commits are asked about only once its tip is approved,
+// so a long change that no one has looked at costs no more than a short one.
+func (q *Queue) Reports(ctx context.Context, rule cluster.Rule, changes []*Change) ([]Reports, error) {
+	tests, approvals := rule.Tests(), rule.Approvals()
+	questions := make([]Question, 2*len(changes))
+	for i, c := range changes {
+		if c.Stage != Waiting {
+			continue
+		}
+		if c.Candidate != nil {
+			questions[2*i] = Question{[]object.ID{c.Candidate.Commit}, tests}
+		}
+		questions[2*i+1] = Question{[]object.ID{c.Commit}, approvals}
+	}
+	answers, err := Ask(ctx, q.DB, q.Repo, questions...)
+	if err != nil {
+		return nil, err
+	}
+	reports, questions := make([]Reports, len(changes)), make([]Question, len(changes))
+	for i, c := range changes {
+		reports[i] = Reports{answers[2*i], answers[2*i+1]}
+		if len(c.Commits) > 1 && reports[i].Approvals.Verdict().State == Success {
+			questions[i] = Question{c.Commits[:len(c.Commits)-1], approvals}
+		}
+	}
+	if answers, err = Ask(ctx, q.DB, q.Repo, questions...); err != nil {
+		return nil, err
+	}
+	for i, more := range answers {
+		reports[i].Approvals = append(reports[i].Approvals, more...)
+	}
+	return reports, nil
+}

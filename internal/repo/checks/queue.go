@@ -1,0 +1,281 @@
+package checks
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// A queue's records are in its branch's slot. Each is named by the branch, a NUL and one of these:
+//
+//	KindQueued   (nothing)           the head
+//	KindQueued   c COMMIT            a change that waits
+//	KindOutcome  @ AGE COMMIT        a change that has ended, the latest first
+//	KindOutcome  c COMMIT            the same, to be found by its commit
+const byCommit, byAge = "c", "@"
+
+// maxOutcomes bounds those that are kept for one branch (I7).
+const maxOutcomes = 50_000
+
+// Queue is the durable state of one branch's queue.
+//
+// One swap may land more changes than a transaction can name. So the head stands in for every change that is in a batch:
+// whoever writes such a change writes the head too. The swap that moves the branch expects the head as it was read, and
+// notes there which candidates have landed. A change therefore either lands or is dropped, however many work on the queue.
+type Queue struct {
+	DB     *refdb.DB
+	Repo   cluster.RepoID
+	Branch string
+	// Permit, if not nil, is asked before each write.
+	Permit refdb.Permit
+
+	head    head
+	version refstore.Version
+}
+
+type head struct {
+	// Landed are the refs of the candidates that the last swap landed.
+	Landed []string `json:"landed,omitempty"`
+}
+
+func (q *Queue) key(kind refstore.Kind, suffix string) refstore.Key {
+	return refstore.Key{Kind: kind, Repo: q.Repo, Name: q.Branch + "\x00" + suffix}
+}
+
+func (q *Queue) headKey() refstore.Key { return q.key(refstore.KindQueued, "") }
+
+// Cursor orders the changes that wait, the oldest first, or those that have ended, the latest first.
+func (c *Change) Cursor() string {
+	order := c.Queued.UnixMicro()
+	if !c.Ended.IsZero() {
+		order = math.MaxInt64 - c.Ended.UnixMicro()
+	}
+	return fmt.Sprintf("%016x%s", order, c.Commit)
+}
+
+// Unsettled reports whether a change has landed, though its record does not say so yet. Save puts that right.
+func (c *Change) Unsettled() bool { return c.Stage == Landed && c.version != refstore.Absent }
+
+// IsOpen reports whether the queue had a head when it was read.
+func (q *Queue) IsOpen() bool { return q.version != refstore.Absent }
+
+// Read returns the changes that have a record in the queue, the oldest first, as they were at one moment.
+func (q *Queue) Read(ctx context.Context) ([]*Change, error) {
+	keys := refstore.Range{Kind: refstore.KindQueued, Repo: q.Repo, Prefix: q.headKey().Name}
+	records, err := list(ctx, q.DB, keys, func(r *refdb.Record) (*refdb.Record, error) { return r, nil })
+	if err != nil {
+		return nil, err
+	}
+	changes, err := q.take(records)
+	slices.SortStableFunc(changes, func(a, b *Change) int { return cmp.Compare(a.Queued.UnixMicro(), b.Queued.UnixMicro()) })
+	return changes, err
+}
+
+// Find returns the latest change that pushed a commit, or nil.
+func (q *Queue) Find(ctx context.Context, commit object.ID) (*Change, error) {
+	name := byCommit + commit.String()
+	records, err := q.DB.ReadNotes(ctx, q.headKey(), q.key(refstore.KindQueued, name), q.key(refstore.KindOutcome, name))
+	if err != nil {
+		return nil, err
+	}
+	changes, err := q.take(records)
+	if len(changes) == 0 {
+		return nil, err
+	}
+	return changes[0], nil
+}
+
+// take decodes records of one moment, among which the head comes first.
+func (q *Queue) take(records []*refdb.Record) (changes []*Change, _ error) {
+	q.head, q.version = head{}, refstore.Absent
+	for _, r := range records {
+		if r.Key == q.headKey() {
+			q.version = r.Version
+			if err := decode(r, &q.head); err != nil {
+				return nil, err
+			}
+		} else if r.Kind != refdb.Absent {
+			c, err := decodeChange(r)
+			if err != nil {
+				return nil, err
+			}
+			if q.hasLanded(c) {
+				c.Land(c.Became)
+			}
+			changes = append(changes, c)
+		}
+	}
+	return changes, nil
+}
+
+func (q *Queue) hasLanded(c *Change) bool {
+	return c.Stage == Waiting && c.Candidate != nil && slices.Contains(q.head.Landed, c.Candidate.Ref)
+}
+
+// Len is about how many changes wait. It costs far less than Read.
+func (q *Queue) Len(ctx context.Context) (int, error) {
+	return q.DB.CountNotes(ctx, refstore.Range{Kind: refstore.KindQueued, Repo: q.Repo, Prefix: q.headKey().Name + byCommit})
+}
+
+// Outcomes returns some of the changes that have ended, from after a Cursor.
+func (q *Queue) Outcomes(ctx context.Context, after string, limit int) ([]*Change, error) {
+	prefix := q.key(refstore.KindOutcome, byAge).Name
+	keys := refstore.Range{Kind: refstore.KindOutcome, Repo: q.Repo, Prefix: prefix, After: prefix + after, Limit: limit}
+	return list(ctx, q.DB, keys, decodeChange)
+}
+
+// Admit stores a change that is new, or was Arriving, whatever else happens in the queue.
+func (q *Queue) Admit(ctx context.Context, c *Change) (err error) {
+	c.version, err = q.DB.SwapNotes(ctx, q.Permit, put(q.key(refstore.KindQueued, byCommit+c.Commit.String()), c.version, c))
+	return err
+}
+
+// Replace has a change take the place of one that never arrived, and take over its ref.
+func (c *Change) Replace(arriving *Change) { c.Ref, c.version = arriving.Ref, arriving.version }
+
+// Save stores some changes, a few at a time, unless they or the head have been written since they were read.
+func (q *Queue) Save(ctx context.Context, changes ...*Change) error {
+	const stepsPerChange = 3
+	for some := range slices.Chunk(changes, (refstore.MaxSteps-1)/stepsPerChange) {
+		steps, err := q.steps(ctx, some)
+		if err != nil {
+			return err
+		}
+		// A head also keeps the queue running until its last refs have been deleted.
+		writesHead := !q.IsOpen() || slices.ContainsFunc(some, func(c *Change) bool { return c.batched })
+		guard := put(q.headKey(), q.version, q.head)
+		if !writesHead {
+			guard.Put = nil
+		}
+		version, err := q.DB.SwapNotes(ctx, q.Permit, append(steps, guard)...)
+		if err != nil {
+			return err
+		}
+		if writesHead {
+			q.version = version
+		}
+		for _, c := range some {
+			c.version, c.batched = version, c.InBatch()
+		}
+	}
+	return nil
+}
+
+func (q *Queue) steps(ctx context.Context, changes []*Change) (steps []refstore.Step, _ error) {
+	var ended []*Change
+	var outcomes []refstore.Key
+	for _, c := range changes {
+		name := byCommit + c.Commit.String()
+		step := refstore.Step{Key: q.key(refstore.KindQueued, name), Expect: c.version, Delete: true}
+		switch c.Stage {
+		case Waiting:
+			step = put(step.Key, c.version, c)
+		case Landed, Dropped:
+			ended, outcomes = append(ended, c), append(outcomes, q.key(refstore.KindOutcome, name))
+		}
+		steps = append(steps, step)
+	}
+	earlier, err := q.DB.ReadNotes(ctx, outcomes...)
+	for i, r := range earlier {
+		c := ended[i]
+		steps = append(steps, put(r.Key, r.Version, c), put(q.key(refstore.KindOutcome, byAge+c.Cursor()), refstore.Absent, c))
+	}
+	return steps, err
+}
+
+// Landing returns the steps that must join the swap which lands some changes. The queue must be open, and have none Unsettled.
+func (q *Queue) Landing(changes []*Change) (steps []refstore.Step) {
+	var landed []string
+	for _, c := range changes {
+		landed = append(landed, c.Candidate.Ref)
+		if !c.batched {
+			steps = append(steps, refstore.Step{Key: q.key(refstore.KindQueued, byCommit+c.Commit.String()), Expect: c.version})
+		}
+	}
+	return append(steps, put(q.headKey(), q.version, head{slices.Compact(landed)}))
+}
+
+// Open gives the queue a head. Absence can recur, so no landing may rely on that.
+func (q *Queue) Open(ctx context.Context) (err error) {
+	q.version, err = q.DB.SwapNotes(ctx, q.Permit, put(q.headKey(), refstore.Absent, head{}))
+	return err
+}
+
+// Close removes the head of a queue that has nothing left.
+func (q *Queue) Close(ctx context.Context) error {
+	_, err := q.DB.SwapNotes(ctx, q.Permit, refstore.Step{Key: q.headKey(), Expect: q.version, Delete: true})
+	return err
+}
+
+// Event is something that has happened to a change.
+type Event string
+
+// The events.
+const (
+	EventQueued    Event = "queued"
+	EventCandidate Event = "candidate"
+	EventLanded          = Event(Landed)
+	EventDropped         = Event(Dropped)
+)
+
+// Events reads a change in the shards' feed, of any kind. It returns what has happened, in order, and to which change.
+func Events(fed refstore.Change) (events []Event, _ *Change, _ error) {
+	ofQueue := fed.Key.Kind == refstore.KindQueued || fed.Key.Kind == refstore.KindOutcome
+	if !ofQueue || !strings.Contains(fed.Key.Name, "\x00"+byCommit) {
+		return nil, nil, nil
+	}
+	var states [2]*Change
+	for i, e := range [...]refstore.Entry{fed.Before, fed.Entry} {
+		r, err := refdb.Decode(e)
+		if err == nil {
+			states[i], err = decodeChange(r)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	switch before, now := states[0], states[1]; now.Stage {
+	case Landed, Dropped:
+		events = []Event{Event(now.Stage)}
+	case Waiting:
+		if before.Stage != Waiting {
+			events, before = []Event{EventQueued}, &Change{}
+		}
+		if now.Candidate != nil && now.Candidate.Ref != cmp.Or(before.Candidate, &Candidate{}).Ref {
+			events = append(events, EventCandidate)
+		}
+	}
+	return events, states[1], nil
+}
+
+// Expiry finds the statuses and outcomes that need no longer be kept. It must be shown each kind's records in order.
+type Expiry struct {
+	branch   refstore.Key
+	outcomes int
+	// oldest is the time of the branch's last outcome to be kept, if it has too many.
+	oldest time.Time
+}
+
+// Due reports whether a record has expired.
+func (e *Expiry) Due(r *refdb.Record) bool {
+	if branch := (refstore.Key{Kind: r.Key.Kind, Repo: r.Key.Repo, Name: r.Ref()}); branch != e.branch {
+		*e = Expiry{branch: branch}
+	}
+	if r.Key.Kind == refstore.KindOutcome && strings.Contains(r.Key.Name, "\x00"+byAge) {
+		e.outcomes++
+		if e.outcomes == maxOutcomes {
+			e.oldest = r.Time
+		}
+	}
+	return clock.Since(r.Time) >= Lifetime || r.Time.Before(e.oldest)
+}

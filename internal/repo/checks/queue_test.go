@@ -1,0 +1,27 @@
+package checks
+
+import (
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+func TestABranchKeepsOnlyItsLatestOutcomes(t *testing.T) {
+	var expiry Expiry
+	now := time.Now()
+	due := func(branch, form string, count int) (expired int) {
+		key := (&Queue{Branch: branch}).key(refstore.KindOutcome, form)
+		for i := range count {
+			if expiry.Due(&refdb.Record{Key: key, Time: now.Add(-time.Duration(i) * time.Second)}) {
+				expired++
+			}
+		}
+		return expired
+	}
+	got := [...]int{due("busy", byAge, maxOutcomes+7), due("busy", byCommit, maxOutcomes+7), due("other", byAge, maxOutcomes)}
+	if got != [...]int{7, 7, 0} {
+		t.Errorf("%v have expired", got)
+	}
+}

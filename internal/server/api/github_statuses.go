@@ -1,0 +1,179 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/quota"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/server/gateway"
+)
+
+// Bounds on a status (I7), and what it counts as beside its text.
+const (
+	maxCheckNameBytes, maxDescriptionBytes, maxTargetURLBytes = 255, 1024, 2048
+	statusBytes                                               = 256
+)
+
+// NewStatus reports one check of a commit.
+type NewStatus struct {
+	State       checks.State `json:"state"`
+	Context     string       `json:"context"`
+	Description string       `json:"description"`
+	TargetURL   string       `json:"target_url"`
+}
+
+// Status is a report as GitHub gives it.
+type Status struct {
+	ID          int64        `json:"id"`
+	URL         string       `json:"url"`
+	State       checks.State `json:"state"`
+	Context     string       `json:"context"`
+	Description *string      `json:"description"`
+	TargetURL   *string      `json:"target_url"`
+	Creator     account      `json:"creator"`
+	CreatedAt   time.Time    `json:"created_at"`
+	UpdatedAt   time.Time    `json:"updated_at"`
+}
+
+type combinedStatus struct {
+	State      checks.State `json:"state"`
+	SHA        object.ID    `json:"sha"`
+	TotalCount int          `json:"total_count"`
+	Statuses   []Status     `json:"statuses"`
+	Repository repository   `json:"repository"`
+	URL        string       `json:"url"`
+	CommitURL  string       `json:"commit_url"`
+}
+
+func isCheckName(name string) bool {
+	return name != "" && len(name) <= maxCheckNameBytes && !strings.ContainsFunc(name, unicode.IsControl)
+}
+
+// isWebLink is false of a URL that would run in the page which links to it.
+func isWebLink(text string) bool {
+	link, err := url.Parse(text)
+	return err == nil && len(text) <= maxTargetURLBytes && slices.Contains([]string{"http", "https"}, link.Scheme)
+}
+
+func (s NewStatus) validate() error {
+	switch {
+	case !slices.Contains([]checks.State{checks.Pending, checks.Success, checks.Failure, checks.Error}, s.State):
+		return unprocessable("state must be pending, success, failure or error")
+	case !isCheckName(s.Context):
+		return unprocessable("context must be one line of at most %d bytes", maxCheckNameBytes)
+	case len(s.Description) > maxDescriptionBytes:
+		return unprocessable("description may have at most %d bytes", maxDescriptionBytes)
+	case s.TargetURL != "" && !isWebLink(s.TargetURL):
+		return unprocessable("target_url must be an http or https URL of at most %d bytes", maxTargetURLBytes)
+	}
+	return nil
+}
+
+func (r request) statusesOf(stored ...checks.Status) []Status {
+	orNull := func(text string) *string {
+		if text == "" {
+			return nil
+		}
+		return &text
+	}
+	statuses := make([]Status, len(stored))
+	for i, s := range stored {
+		at := s.Time.Truncate(time.Second)
+		statuses[i] = Status{
+			ID: s.ID, URL: r.apiURL("/statuses/" + s.Commit.String()), State: s.State, Context: s.Name,
+			Description: orNull(s.Description), TargetURL: orNull(s.URL), Creator: account{s.Reporter, "User"}, CreatedAt: at, UpdatedAt: at,
+		}
+	}
+	return statuses
+}
+
+// createStatus takes an id and no name of a ref, which may have moved since the commit was tested.
+func (s *server) createStatus(ctx context.Context, w http.ResponseWriter, r request) error {
+	var asked NewStatus
+	if err := json.NewDecoder(r.http.Body).Decode(&asked); err != nil { // GitHub ignores other fields, and clients send some.
+		return invalid("Problems parsing JSON")
+	}
+	asked.Context = cmp.Or(asked.Context, "default")
+	commit, err := object.ParseID(r.http.PathValue("ref"))
+	if err != nil {
+		return unprocessable("name the commit by all 40 digits of its id")
+	}
+	if err := asked.validate(); err != nil {
+		return err
+	}
+	_, missing := s.commitNamed(ctx, r, commit.String())
+	if _, err := s.Gateway.Renew(ctx, r.Call); err != nil || missing != nil {
+		return cmp.Or(err, missing)
+	}
+	if err := checks.MayReport(r.Repo, r.Who, asked.Context); err != nil {
+		return gateway.Problemf(http.StatusForbidden, "%v", err)
+	}
+	size := statusBytes + len(asked.Context) + len(asked.Description) + len(asked.TargetURL)
+	if err := s.Gateway.Quotas.Account(r.Who).Take(quota.Bytes, int64(size)); err != nil {
+		return err
+	}
+	stored, err := checks.Report(ctx, s.ObjectDB.RefDB, r.Repo, checks.Status{
+		Commit: commit, Name: asked.Context, State: asked.State, Description: asked.Description, URL: asked.TargetURL,
+		Reporter: r.Who.Name, Admin: r.Who.Access == auth.Admin,
+	}, s.Gateway.Permit(r.Call))
+	if errors.Is(err, checks.ErrTooManyNames) {
+		return unprocessable("%v", err)
+	}
+	if err == nil {
+		send(w, http.StatusCreated, r.statusesOf(stored)[0])
+	}
+	return err
+}
+
+// readStatuses returns those of the commit that a request's path names, as checks.Statuses does.
+func (s *server) readStatuses(ctx context.Context, r request) (object.ID, [][]checks.Status, error) {
+	commit, err := s.commitNamed(ctx, r, r.http.PathValue("ref"))
+	if problem, ok := errors.AsType[*gateway.Problem](err); ok && problem.Status == http.StatusUnprocessableEntity {
+		err = notFound("%v", problem)
+	}
+	if err != nil {
+		return object.ID{}, nil, err
+	}
+	byName, err := checks.Statuses(ctx, s.ObjectDB.RefDB, r.Repo.ID, commit.ID)
+	return commit.ID, byName, err
+}
+
+func (s *server) listStatuses(ctx context.Context, r request, p *page) ([]Status, error) {
+	_, byName, err := s.readStatuses(ctx, r)
+	all := slices.Concat(byName...)
+	slices.SortStableFunc(all, func(a, b checks.Status) int { return b.Time.Compare(a.Time) })
+	return r.statusesOf(pageOf(p, all)...), err
+}
+
+func (s *server) combineStatuses(ctx context.Context, r request, p *page) (combinedStatus, error) {
+	commit, byName, err := s.readStatuses(ctx, r)
+	if err != nil {
+		return combinedStatus{}, err
+	}
+	var latest checks.Answer
+	for _, statuses := range byName {
+		latest = append(latest, statuses[0])
+	}
+	combined := combinedStatus{
+		State: latest.Verdict().State, SHA: commit, TotalCount: len(latest), Statuses: r.statusesOf(pageOf(p, latest)...),
+		URL: r.apiURL("/commits/" + commit.String() + "/status"), CommitURL: r.apiURL("/commits/" + commit.String()),
+	}
+	if combined.State.Failed() {
+		combined.State = checks.Failure
+	} else if len(latest) == 0 {
+		combined.State = checks.Pending
+	}
+	combined.Repository, err = s.readRepository(ctx, r)
+	return combined, err
+}

@@ -1,0 +1,187 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// A call waits for a change for maxChangeWait at most, and looks every changePoll.
+const maxChangeWait, changePoll = time.Minute, 250 * time.Millisecond
+
+// Change is a push to the queue of a branch that requires checks.
+type Change struct {
+	// Commit is what was pushed. Ref has it while the change waits.
+	Commit  object.ID `json:"commit"`
+	Ref     string    `json:"ref,omitempty"`
+	Branch  string    `json:"branch"`
+	Subject string    `json:"subject"`
+	// Pusher is as in a LogEntry.
+	Pusher string       `json:"pusher"`
+	Queued time.Time    `json:"queued"`
+	State  checks.Stage `json:"state"`
+	// Candidate is the latest that had the change. Checks are what the branch requires of a change that waits.
+	Candidate *checks.Candidate `json:"candidate,omitempty"`
+	Checks    []ChangeCheck     `json:"checks"`
+
+	Ended    time.Time     `json:"ended,omitzero"`
+	LandedAs object.ID     `json:"landed_as,omitzero"`
+	Reason   checks.Reason `json:"reason,omitempty"`
+	Message  string        `json:"message,omitempty"`
+}
+
+// ChangeCheck is the state of one check: of a change's candidate, or for an approval, of one of its commits.
+type ChangeCheck struct {
+	Name   string       `json:"name"`
+	State  checks.State `json:"state"`
+	Commit object.ID    `json:"commit"`
+	URL    string       `json:"url,omitempty"`
+}
+
+// Changes is a page of those that wait, the oldest first, or of those that have ended, the latest first.
+type Changes struct {
+	Changes []Change `json:"changes"`
+	// Next, if there are more, is the "after" that gets them.
+	Next string `json:"next,omitempty"`
+}
+
+// queue returns that of the branch which a request names, or else trunk's.
+func (s *server) queue(r request) (*checks.Queue, error) {
+	branch := string(auth.RefPattern(cmp.Or(r.query("branch"), r.Repo.Trunk)))
+	if !strings.HasPrefix(branch, branchPrefix) {
+		return nil, invalid("only a branch has a queue")
+	}
+	return &checks.Queue{DB: s.ObjectDB.RefDB, Repo: r.Repo.ID, Branch: branch, Permit: s.Gateway.Permit(r.Call)}, checkRefName(branch)
+}
+
+func describeChanges(ctx context.Context, r request, q *checks.Queue, changes ...*checks.Change) ([]Change, error) {
+	described := make([]Change, len(changes))
+	reports, err := q.Reports(ctx, r.Repo.RuleFor(q.Branch), changes)
+	for i, report := range reports {
+		c := changes[i]
+		d := Change{
+			Commit: c.Commit, Branch: c.Branch, Subject: c.Subject, Pusher: c.Pusher + ":" + c.User, Queued: c.Queued,
+			State: c.Stage, Candidate: c.Candidate, Checks: []ChangeCheck{}, Ended: c.Ended, Reason: c.Reason, Message: c.Message,
+		}
+		switch c.Stage {
+		case checks.Landed:
+			d.LandedAs = c.Became
+		case checks.Waiting:
+			d.Ref = c.Ref
+			for _, status := range slices.Concat(report.Tests, report.Approvals) {
+				d.Checks = append(d.Checks, ChangeCheck{status.Name, status.State, status.Commit, status.URL})
+			}
+		}
+		described[i] = d
+	}
+	return described, err
+}
+
+func (s *server) listChanges(ctx context.Context, r request) (page Changes, _ error) {
+	q, err := s.queue(r)
+	limit, badLimit := r.limit()
+	if err := cmp.Or(err, badLimit); err != nil {
+		return page, err
+	}
+	var changes []*checks.Change
+	switch r.query("ended") {
+	case "true":
+		changes, err = q.Outcomes(ctx, r.query("after"), limit+1)
+	case "false", "":
+		changes, err = q.Read(ctx)
+		after := r.query("after")
+		changes = slices.DeleteFunc(changes, func(c *checks.Change) bool { return c.Stage != checks.Waiting || c.Cursor() <= after })
+	default:
+		err = invalid("ended must be true or false")
+	}
+	if err != nil {
+		return page, err
+	}
+	if len(changes) > limit {
+		changes, page.Next = changes[:limit], changes[limit-1].Cursor()
+	}
+	page.Changes, err = describeChanges(ctx, r, q, changes...)
+	return page, err
+}
+
+// findChange returns the change that a request's path names.
+func (s *server) findChange(ctx context.Context, r request) (*checks.Queue, *checks.Change, error) {
+	commit, err := object.ParseID(r.http.PathValue("commit"))
+	if err != nil {
+		return nil, nil, invalid("name a change by all 40 digits of the commit that was pushed")
+	}
+	q, err := s.queue(r)
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := q.Find(ctx, commit)
+	if absent := c == nil || c.Stage == checks.Arriving; absent && err == nil {
+		err = notFound("%s has not lately been in the queue of %s", commit, q.Branch)
+	}
+	return q, c, err
+}
+
+// awaitChange is readChange, but may first wait for the change to end. It has one of the API's permits only while it looks.
+func (s *server) awaitChange(w http.ResponseWriter, r request) error {
+	var patience Duration
+	if patience.Set(cmp.Or(r.query("wait"), "0s")) != nil || time.Duration(patience) > maxChangeWait {
+		return invalid("wait must be a duration such as 20s, and at most %v", maxChangeWait)
+	}
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // The answer sets its own.
+	ctx, cancel := context.WithTimeout(r.http.Context(), time.Duration(patience))
+	defer cancel()
+	for waiting := patience > 0; waiting; {
+		// Any failure ends the wait, and the answer tells of it.
+		failure := r.InTurn(ctx, func() error {
+			_, c, err := s.findChange(ctx, r)
+			waiting = err == nil && c.Stage == checks.Waiting
+			return err
+		})
+		waiting = failure == nil && waiting && wait.For(ctx, changePoll)
+	}
+	return document(s.readChange)(w, r)
+}
+
+func (s *server) readChange(ctx context.Context, r request) (Change, error) {
+	q, c, err := s.findChange(ctx, r)
+	if err != nil {
+		return Change{}, err
+	}
+	described, err := describeChanges(ctx, r, q, c)
+	return described[0], err
+}
+
+// withdrawChange succeeds only if the change can no longer land. So it is safe to repeat.
+func (s *server) withdrawChange(ctx context.Context, r request) (Change, error) {
+	var q *checks.Queue
+	var c *checks.Change
+	err := checks.Retry(ctx, func() (err error) {
+		q, c, err = s.findChange(ctx, r)
+		switch err = cmp.Or(s.Gateway.Confirm(ctx, r.Call), err); {
+		case err != nil:
+			return err
+		case !c.MayWithdraw(r.Who):
+			return gateway.Problemf(http.StatusForbidden, "only the credential that pushed a change, or an administrator, may withdraw it")
+		case c.Stage == checks.Landed:
+			return conflict("it is too late: the change has landed, as %s", c.Became)
+		case c.Stage == checks.Dropped:
+			return nil
+		}
+		c.Drop(checks.Withdrawn, "it was withdrawn by %s", r.Who.Name)
+		return q.Save(ctx, c)
+	})
+	if err != nil {
+		return Change{}, err
+	}
+	described, err := describeChanges(ctx, r, q, c)
+	return described[0], err
+}

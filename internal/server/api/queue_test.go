@@ -1,0 +1,61 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+)
+
+// require has trunk require a check.
+func (n *node) require(check string) {
+	var policy Policy
+	n.want(200, n.admin, "GET", "/repos/demo/policy", nil, &policy)
+	policy.RuleFor(pushtest.Trunk).Require(cluster.Check{Name: check})
+	n.want(200, n.admin, "PUT", "/repos/demo/policy", policy, nil)
+}
+
+func TestCommitsMadeByAPIAreQueuedListedAndWithdrawn(t *testing.T) {
+	n := start(t, nil)
+	n.require("ci")
+	var sent []object.ID
+	for i := range 5 {
+		var made Committed
+		files := []NewFile{{Path: Text(fmt.Sprint(i)), Text: new(Text("x"))}}
+		n.want(200, n.admin, "POST", "/repos/demo/commits", NewCommit{Ref: "refs/for/main", Parent: n.First, Message: "m", Files: files}, &made)
+		var c Change
+		n.want(200, n.admin, "GET", fmt.Sprintf("/repos/demo/queue/%s?wait=1ms", made.Commit), nil, &c)
+		if c.Ref != made.Ref || c.State != checks.Waiting || len(c.Checks) != 1 {
+			t.Errorf("%+v is %+v", made, c)
+		}
+		sent = append(sent, made.Commit)
+	}
+	list := func(ended bool) (commits []object.ID) {
+		for after := ""; ; {
+			var page Changes
+			n.want(200, n.admin, "GET", fmt.Sprintf("/repos/demo/queue?limit=2&ended=%t&after=%s", ended, after), nil, &page)
+			for _, c := range page.Changes {
+				commits = append(commits, c.Commit)
+			}
+			if after = page.Next; after == "" {
+				return commits
+			}
+		}
+	}
+	if got := list(false); !slices.Equal(got, sent) {
+		t.Errorf("%v are waiting, want %v", got, sent)
+	}
+	for _, commit := range slices.Backward(sent) {
+		n.want(200, n.admin, "DELETE", "/repos/demo/queue/"+commit.String(), nil, nil)
+	}
+	if got := list(true); !slices.Equal(got, sent) || len(list(false)) > 0 {
+		t.Errorf("%v have ended, want %v", got, sent)
+	}
+	for _, bad := range []string{"/abc", "?ended=maybe", "?branch=refs/tags/v1", "?branch=a%00b", "/" + sent[0].String() + "?wait=1h"} {
+		n.want(400, n.admin, "GET", "/repos/demo/queue"+bad, nil, nil)
+	}
+}

@@ -1,0 +1,233 @@
+package mergequeue
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// queuePusher is who makes candidates and deletes them, as their logs have it.
+const queuePusher = "queue"
+
+// queueFolder is where a branch's queue has its refs of one namespace.
+func queueFolder(namespace, branch string) string {
+	return namespace + strings.TrimPrefix(branch, "refs/heads/") + "/"
+}
+
+// newQueueRef returns a name that has never been used. Names sort by age, so CI that goes through them in order is fair.
+func newQueueRef(namespace, branch string) string {
+	return fmt.Sprintf("%s%011x-%08x", queueFolder(namespace, branch), clock.Now().UnixMilli(), rand.Uint32())
+}
+
+// queueRequest returns a push of the queue's own, which builds on what another ref has.
+func queueRequest(repo *cluster.Repo, u protocol.Update, buildsOn ...string) push.Request {
+	return push.Request{
+		Repo: repo, Pusher: queuePusher, ByQueue: true, Admin: true, Commands: []protocol.Update{u},
+		Nearby: func(context.Context) []string { return buildsOn },
+	}
+}
+
+// candidate describes all that has been stacked.
+func (b *batch) candidate(branch string) *checks.Candidate {
+	return &checks.Candidate{
+		Ref: newQueueRef(cluster.CandidatePrefix, branch), Commit: b.tip, Base: b.start.ID, Changes: len(b.steps), Made: clock.Now().UTC(),
+	}
+}
+
+// publish creates a candidate's ref.
+func (l *Lander) publish(ctx context.Context, b *batch, c *checks.Candidate, quota push.Quota) (err error) {
+	req := queueRequest(b.reader.Repo, protocol.Update{Ref: c.Ref, New: c.Commit}, b.ref)
+	req.Landed, req.Known, req.Quota = b.landed, b.wideTrees(), quota
+	if req.Pack, err = b.pack(); err != nil {
+		return err
+	}
+	if err = l.pushWithin(ctx, req, b.madeBytes, warmUpAllowance); err == nil {
+		candidatesMade.Inc()
+	}
+	return err
+}
+
+// mergeAlone returns a batch of one change on its branch's tip. The caller closes it, whatever the result.
+//
+// CI tests a commit once, and a failure may have been a flake. So if the result has failed before, it is made again as a copy,
+// or else with a later date.
+func (l *Lander) mergeAlone(ctx context.Context, c *change) (*batch, push.Result) {
+	for {
+		b, result := l.mergeOnce(ctx, c)
+		if result.Err != nil || result.Old == result.New {
+			return b, result
+		}
+		var verdict checks.Status
+		verdict, result.Err = checks.VerdictOn(ctx, l.config.Store.RefDB, c.repo.ID, b.tip, c.repo.RuleFor(c.ref).Tests())
+		if !verdict.State.Failed() || b.start.ID.IsZero() { // A branch's first commits are never copied.
+			return b, result
+		}
+		b.close()
+		if c.mustCopy {
+			wait.For(ctx, time.Second)
+		}
+		c.mustCopy = true
+	}
+}
+
+func (l *Lander) mergeOnce(ctx context.Context, c *change) (b *batch, result push.Result) {
+	b = &batch{}
+	reader := l.config.Store.NewReader(c.repo)
+	err := reader.Replan(maxFailures, func() error {
+		opened, err := l.openBatch(ctx, reader, c.ref)
+		if err != nil {
+			return err
+		}
+		b.close()
+		b = opened
+		result, _ = b.addWithin(ctx, c, warmUpAllowance)
+		return result.Err
+	}, nil)
+	result.Err = err
+	return b, result
+}
+
+// load reads a waiting change back from its ref, less whatever another ref has.
+func (t *tending) load(ctx context.Context, e *entry, onto string) (c *change, err error) {
+	c = &change{
+		repo: t.repo, ref: e.Branch, tip: e.Commit, style: Style(e.Style), onto: e.Onto, only: e.Commits,
+		pusher: e.Pusher, user: e.User, caller: admit.Caller{Credential: e.Credential.ID, User: e.User},
+	}
+	c.commits, c.pack, err = t.config.Pusher.Extract(ctx, queueRequest(t.repo, protocol.Update{Ref: onto, New: e.Commit}, e.Ref))
+	if err != nil {
+		return nil, err
+	}
+	if len(c.commits) == 0 {
+		c.commits = []object.ID{c.tip}
+	}
+	return c, nil
+}
+
+// onTip is mergeAlone for a waiting change. If that can never land, or has landed, onTip ends it and returns no batch.
+func (t *tending) onTip(ctx context.Context, e *entry) (*batch, error) {
+	c, err := t.load(ctx, e, e.Branch)
+	if err != nil {
+		return nil, e.dropIfRefused(err)
+	}
+	b, result := t.mergeAlone(ctx, c)
+	if result.Err == nil && result.Old != result.New {
+		return b, nil
+	}
+	b.close()
+	if result.Err == nil {
+		e.Land(result.New)
+	}
+	return nil, e.dropIfRefused(result.Err)
+}
+
+// dropIfRefused returns any error that is not the change's own fault.
+func (e *entry) dropIfRefused(err error) error {
+	switch reasonOf(err) {
+	case "", push.Busy:
+		return err
+	case push.Conflict:
+		e.Drop(checks.Conflict, "%v", err)
+	case push.Stale:
+		e.Drop(checks.Conflict, "it was to land only on %s, and the branch has moved", e.Onto)
+	default:
+		e.Drop(checks.Refused, "%v", err)
+	}
+	return nil
+}
+
+// testAlone gives a change a candidate of its own, or ends it.
+func (t *tending) testAlone(ctx context.Context, e *entry) error {
+	b, err := t.onTip(ctx, e)
+	if b == nil {
+		return err
+	}
+	defer b.close()
+	made := b.candidate(e.Branch)
+	if err := t.publish(ctx, b, made, nil); err != nil {
+		return e.dropIfRefused(err)
+	}
+	e.Candidate, e.Place, e.Became = made, 0, b.tip
+	return nil
+}
+
+// extend makes a batch of some changes on a ref, which is the chain's last link or else the branch. It may leave some for later.
+func (t *tending) extend(ctx context.Context, onto string, entries []*entry) error {
+	reader := t.config.Store.NewReader(t.repo)
+	b, err := t.openBatch(ctx, reader, onto)
+	if err != nil {
+		reader.RestartIfGone(err)
+		return err
+	}
+	defer b.close()
+	var members []*entry
+	for _, e := range entries {
+		if b.isFull() || b.receivedBytes >= maxBatchBytes {
+			break
+		}
+		if added, err := t.stack(ctx, b, e); err != nil {
+			reader.RestartIfGone(err)
+			return err
+		} else if added {
+			members = append(members, e)
+		}
+	}
+	if len(members) == 0 {
+		return nil
+	}
+	made := b.candidate(t.queue.Branch)
+	made.Batch = true
+	if err := t.publish(ctx, b, made, nil); err != nil {
+		return t.blame(members, onto, err)
+	}
+	for i, e := range members {
+		if e.Alone() {
+			e.PassedOn = e.Candidate.Base
+		}
+		e.Candidate, e.Place, e.Became = made, i, b.steps[i].Tip
+	}
+	return nil
+}
+
+// stack adds a change to a batch. One that conflicts there, or adds nothing, is judged only by what has really landed.
+func (t *tending) stack(ctx context.Context, b *batch, e *entry) (added bool, _ error) {
+	var result push.Result
+	c, err := t.load(ctx, e, b.ref)
+	if err == nil {
+		result, _ = b.addWithin(ctx, c, warmUpAllowance)
+		err = result.Err
+	}
+	if !isVerdict(err) || result.Old != result.New {
+		return err == nil, err
+	}
+	alone, err := t.onTip(ctx, e)
+	if alone != nil {
+		alone.close()
+		e.Behind = b.ref
+	}
+	return false, err
+}
+
+// blame narrows down whose fault it is that a batch was refused, as when two changes make a tree that cannot be checked out.
+func (t *tending) blame(members []*entry, onto string, err error) error {
+	switch {
+	case !isVerdict(err) || lostRace(err):
+		return err
+	case len(members) == 1 && onto == t.queue.Branch:
+		return members[0].dropIfRefused(err)
+	}
+	for _, e := range members {
+		e.Strikes, e.Behind = maxStrikes, onto
+	}
+	return nil
+}

@@ -1,0 +1,300 @@
+package mergequeue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// A round makes or deletes refsPerRound refs at most, refsAtOnce at a time.
+const refsPerRound, refsAtOnce = 256, 16
+
+// tending is one round of work on a checked queue. It begins from the records alone, and each of its writes is conditional.
+// So a round may stop anywhere, and two nodes may do one at once.
+type tending struct {
+	*Lander
+	queue checks.Queue
+	// state is the catalog that the whole round goes by. The shard refuses its writes if the rules have changed since.
+	state *cluster.State
+	repo  *cluster.Repo
+	// listed are the queue's refs, as of before its records were read. acted is set once the round has changed anything.
+	listed map[string]object.ID
+	acted  bool
+}
+
+// errClosed ends the rounds of a queue that has nothing left.
+var errClosed = errors.New("the queue is closed")
+
+// tend does one round, and reports whether that changed anything.
+func (l *Lander) tend(ctx context.Context, repo cluster.RepoID, branch string) (acted bool, _ error) {
+	t := &tending{Lander: l, listed: map[string]object.ID{}}
+	t.queue = checks.Queue{DB: l.config.Store.RefDB, Repo: repo, Branch: branch, Permit: t.permit}
+	err := t.round(ctx)
+	return t.acted, err
+}
+
+func (t *tending) round(ctx context.Context) error {
+	changes, err := t.read(ctx)
+	switch {
+	case err != nil:
+		return err
+	case len(changes)+len(t.listed) == 0:
+		return errors.Join(errClosed, t.queue.Close(ctx)) // If the head stays, the queue is found again.
+	case !t.queue.IsOpen():
+		t.acted = true
+		return t.queue.Open(ctx)
+	}
+	entries, err := t.judge(ctx, changes)
+	if err != nil {
+		return err
+	}
+	branch, err := t.queue.DB.Read(ctx, t.repo.ID, t.queue.Branch)
+	if err != nil {
+		return err
+	}
+	p := schedule(branch.Tip, entries)
+	litter := t.litter(changes, p.chain)
+	for _, e := range p.failed {
+		e.dropFailed()
+	}
+	for _, e := range p.suspects {
+		e.Candidate, e.Strikes = nil, e.Strikes+1
+	}
+	if err := t.save(ctx, changesOf(slices.Concat(p.failed, p.suspects))); err != nil {
+		return err
+	}
+	var sweeping panics.Group
+	sweeping.Go(func() error { return t.sweep(ctx, litter) })
+	t.acted = t.acted || len(litter) > 0
+	// The landing comes last, since it writes the head. No other failure holds it up.
+	return errors.Join(t.testEachAlone(ctx, p.untested), t.addLink(ctx, p), t.land(ctx, p.chain[:p.landing]), sweeping.Wait())
+}
+
+// read lists the queue's refs, reads its changes, and finds a catalog that knows of all their credentials.
+func (t *tending) read(ctx context.Context) ([]*checks.Change, error) {
+	for _, namespace := range []string{cluster.CandidatePrefix, cluster.EnqueuedPrefix} {
+		folder := queueFolder(namespace, t.queue.Branch)
+		for tip, err := range t.queue.DB.List(ctx, refstore.Range{Repo: t.queue.Repo, Prefix: folder}) {
+			if err != nil {
+				return nil, err
+			}
+			if cluster.MadeByQueue(tip.Ref) && !strings.Contains(tip.Ref[len(folder):], "/") {
+				t.listed[tip.Ref] = tip.ID
+			}
+		}
+	}
+	changes, err := t.queue.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t.state = t.config.Catalog.State()
+	if t.repo = t.state.RepoByID(t.queue.Repo); !t.repo.Served() {
+		return nil, errClosed
+	}
+	// A credential that this node lacks may only be new.
+	if slices.ContainsFunc(changes, func(c *checks.Change) bool { return c.Revoked(t.repo, t.config.Policy) }) {
+		err = t.config.Policy.Sync(ctx)
+	}
+	return changes, err
+}
+
+func (t *tending) permit(_ context.Context, watermark int64) (int64, error) {
+	if watermark > t.state.Revision {
+		return 0, refdb.ErrOutdated
+	}
+	return t.state.Revision, nil
+}
+
+// judge ends the changes that may wait no longer, and returns the others with what has been reported of them.
+func (t *tending) judge(ctx context.Context, changes []*checks.Change) (entries []*entry, _ error) {
+	var ended []*checks.Change
+	for _, c := range changes {
+		switch {
+		case c.Unsettled():
+			ended = append(ended, c)
+		case c.Stage == checks.Waiting:
+			entries = append(entries, &entry{Change: c})
+		case clock.Since(c.Queued) > 2*landWithin: // Its push has given up.
+			c.Stage, ended = "", append(ended, c)
+		}
+	}
+	if err := errors.Join(t.readVerdicts(ctx, entries), t.findGone(ctx, entries)); err != nil {
+		return nil, err
+	}
+	entries = slices.DeleteFunc(entries, func(e *entry) bool {
+		switch refusal := push.MayPush(t.repo, e.Branch, e.Pusher); {
+		case refusal != nil:
+			e.Drop(checks.Refused, "%v", refusal)
+		case e.Revoked(t.repo, t.config.Policy):
+			e.Drop(checks.Refused, "%v", errRevoked)
+		case e.approved.State.Failed():
+			e.Drop(checks.Rejected, "%s", describe(e.approved))
+		case clock.Since(e.Queued) > checks.Lifetime:
+			e.Drop(checks.TimedOut, "it had not landed after %v", checks.Lifetime)
+		default:
+			return false
+		}
+		ended = append(ended, e.Change)
+		return true
+	})
+	return entries, t.save(ctx, ended)
+}
+
+// readVerdicts goes by the rule as it is now, whatever it was when each change came.
+func (t *tending) readVerdicts(ctx context.Context, entries []*entry) error {
+	rule := t.repo.RuleFor(t.queue.Branch)
+	reports, err := t.queue.Reports(ctx, rule, changesOf(entries))
+	for i, report := range reports {
+		e := entries[i]
+		e.tested, e.approved = report.Tests.Verdict(), report.Approvals.Verdict()
+		if e.tested.State == checks.Pending && clock.Since(e.Candidate.Made) > rule.Patience() {
+			e.tested.State, e.timedOut = checks.Failure, true
+		}
+	}
+	return err
+}
+
+// findGone notes which candidates have no ref. One that was not listed may have been made since.
+func (t *tending) findGone(ctx context.Context, entries []*entry) error {
+	var unlisted []*entry
+	var refs []string
+	for _, e := range entries {
+		if e.Candidate != nil && t.listed[e.Candidate.Ref].IsZero() {
+			unlisted, refs = append(unlisted, e), append(refs, e.Candidate.Ref)
+		}
+	}
+	for i, tip := range t.queue.DB.Tips(ctx, t.repo.ID, refs) {
+		if tip.Err != nil {
+			return tip.Err
+		}
+		unlisted[i].gone = tip.ID.IsZero()
+	}
+	return nil
+}
+
+// describe tells an author of a status that is a failure.
+func describe(s checks.Status) string {
+	return strings.TrimSpace(fmt.Sprintf("the check %q failed on %s. %s %s", s.Name, s.Commit, printable(s.Description), printable(s.URL)))
+}
+
+func (e *entry) dropFailed() {
+	switch {
+	case e.timedOut:
+		e.Drop(checks.TimedOut, "the check %q timed out on %s", e.tested.Name, e.tested.Commit)
+	case e.PassedOn.IsZero() || e.PassedOn == e.Candidate.Base:
+		e.Drop(checks.Failed, "%s", describe(e.tested))
+	default:
+		e.Drop(checks.FailedTogether, "it passed alone, but fails together with what has landed since (git log %s..%s): %s",
+			e.PassedOn, e.Candidate.Base, describe(e.tested))
+	}
+}
+
+func changesOf(entries []*entry) []*checks.Change {
+	changes := make([]*checks.Change, len(entries))
+	for i, e := range entries {
+		changes[i] = e.Change
+	}
+	return changes
+}
+
+func (t *tending) save(ctx context.Context, changes []*checks.Change) error {
+	if err := t.queue.Save(ctx, changes...); err != nil {
+		return err
+	}
+	for _, c := range changes {
+		t.acted = true
+		observeChecked(c)
+	}
+	return nil
+}
+
+func (t *tending) testEachAlone(ctx context.Context, entries []*entry) error {
+	entries = entries[:min(len(entries), maxLinkChanges)]
+	var merging panics.Group
+	merging.SetLimit(4) // Each may hold a large change in memory.
+	for _, e := range entries {
+		merging.Go(func() error { return t.testAlone(ctx, e) })
+	}
+	return errors.Join(merging.Wait(), t.save(ctx, changesOf(entries)))
+}
+
+func (t *tending) addLink(ctx context.Context, p plan) error {
+	if len(p.next) == 0 {
+		return nil
+	}
+	onto := t.queue.Branch
+	if len(p.chain) > 0 {
+		onto = p.chain[len(p.chain)-1][0].Candidate.Ref
+	}
+	if err := t.extend(ctx, onto, p.next); err != nil {
+		return err
+	}
+	return t.save(ctx, changesOf(p.next))
+}
+
+// land moves the branch to the last of some links. The next round finds their changes Unsettled.
+func (t *tending) land(ctx context.Context, links []link) error {
+	if len(links) == 0 {
+		return nil
+	}
+	changes := changesOf(slices.Concat(links...))
+	first, last := changes[0], changes[len(changes)-1]
+	move := protocol.Update{Ref: t.queue.Branch, Old: first.Candidate.Base, New: last.Candidate.Commit}
+	req := queueRequest(t.repo, move, last.Candidate.Ref)
+	req.Pusher, req.User, req.Also = last.Pusher, last.User, t.queue.Landing(changes)
+	for _, c := range changes[:len(changes)-1] {
+		req.Steps = append(req.Steps, push.Step{Tip: c.Became, Pusher: c.Pusher, User: c.User})
+	}
+	req.Recheck = func(ctx context.Context, watermark int64) (*cluster.State, error) {
+		_, err := t.permit(ctx, watermark)
+		return t.state, err
+	}
+	err := t.config.Pusher.Push(ctx, req)[0].Err
+	if err == nil {
+		t.acted = true
+		swaps.Inc()
+	}
+	return err
+}
+
+// litter returns the deletions of the refs that nothing needs. They were listed before the records were read, and a change has a
+// record before it has a ref, so no change loses its commits. A candidate that another node has just made may go, and is made again.
+func (t *tending) litter(changes []*checks.Change, chain []link) (deletions []protocol.Update) {
+	needed := map[string]bool{}
+	for _, k := range chain {
+		needed[k[0].Candidate.Ref] = true
+	}
+	for _, c := range changes {
+		needed[c.Ref] = c.Stage == checks.Waiting || c.Stage == checks.Arriving
+		if needed[c.Ref] && c.Alone() {
+			needed[c.Candidate.Ref] = true
+		}
+	}
+	for ref, tip := range t.listed {
+		if !needed[ref] && len(deletions) < refsPerRound {
+			deletions = append(deletions, protocol.Update{Ref: ref, Old: tip})
+		}
+	}
+	return deletions
+}
+
+func (t *tending) sweep(ctx context.Context, deletions []protocol.Update) error {
+	var deleting panics.Group
+	deleting.SetLimit(refsAtOnce)
+	for _, u := range deletions {
+		deleting.Go(func() error { return t.config.Pusher.Push(ctx, queueRequest(t.repo, u))[0].Err })
+	}
+	return deleting.Wait()
+}
