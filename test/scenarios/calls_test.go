@@ -1,162 +1,223 @@
 package scenarios
 
 import (
-	"encoding/json"
 	"fmt"
+	"maps"
+	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
-	"coppice.dev/coppice/internal/cluster/catalog"
-	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/internal/client/bench/remote"
+	"coppice.dev/coppice/internal/client/bench/synth"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/test/devcluster"
 )
 
-// calls counts calls between nodes by method. A node's calls to itself count, and Raft's messages do not.
-type calls map[string]int
+// costs counts calls between nodes by method, and allocations. A node's calls to itself count, and Raft's messages do not.
+type costs map[string]int
 
-// TestCallsOfAPushAndAFetch pins what the two usual commands cost, in a repository whose branches are
-// unlisted. Lower these counts when a change saves a call, and raise one only on purpose.
-// Three of a push's writes to the index are the indexer's, which all the pushes of one second share.
-func TestCallsOfAPushAndAFetch(t *testing.T) {
+// What an agent's commands may cost on 12 nodes, through a gateway that stores nothing and has no other client to share
+// a call with. Lower a figure when a change saves something, and raise one only on purpose.
+var (
+	pushCalls  = costs{"index.get": 2, indexWrites: 2, "refs.read": 2, "refs.terms": 2, "push.build": 1, "packs.put": 3, "refs.swap": 1}
+	fetchCalls = costs{indexWrites: 2, "refs.read": 3, "refs.terms": 3, "fetch.list": 1}
+	// unitMemory is for a push and its five fetches.
+	unitMemory = costs{allocations: 1, allocatedKB: 1}
+)
+
+const indexWrites, allocations, allocatedKB = "awaited writes to the index", "allocations", "KB allocated"
+
+func TestTheCostOfAPushAndItsFetchesDoesNotRise(t *testing.T) {
 	t.Parallel()
-	for _, want := range []struct {
-		nodes       int // of four, one is no member of the shard, and the client uses that one
-		push, fetch calls
-	}{
-		{
-			nodes: 3,
-			push:  calls{"index.get": 2, "refs.refresh": 1, "packs.put": 3, "index.put": 6, "refs.swap": 1},
-			fetch: calls{"refs.read": 3, "index.put": 3},
-		},
-		{
-			nodes: 4,
-			push: calls{
-				"index.get": 2, "refs.refresh": 1, "refs.terms": 1, "push.build": 1, "packs.put": 3, "index.put": 6, "refs.swap": 1,
-			},
-			fetch: calls{"refs.read": 3, "refs.terms": 2, "fetch.list": 1, "index.put": 3},
-		},
-	} {
-		t.Run(fmt.Sprint(want.nodes, " nodes"), func(t *testing.T) {
-			t.Parallel()
-			c := devcluster.Start(t, fmt.Sprint("--nodes=", want.nodes))
-			if _, err := c.Coppice("policy", "config", devcluster.Repo, "--unlist", "agents/"); err != nil {
-				t.Fatal(err)
-			}
-			gateway := furthestFromShard(t, c)
-			author, reader := gittest.New(t), gittest.New(t)
-			commits := 0
-			commit := func() {
-				commits++
-				author.Write("count", fmt.Append(nil, commits))
-				author.Commit()
-			}
-			var branch string
-			push := func() { author.Run("push", c.GitURL(gateway, "author", devcluster.Repo), "HEAD:refs/heads/"+branch) }
-			fetch := func(user string) {
-				reader.Run("fetch", c.GitURL(gateway, user, devcluster.Repo), "+"+branch+":latest")
-			}
-			branch = "main"
-			commit()
-			push()
-
-			// Each try has a branch of its own, so that no branch grows long enough to be compacted.
-			prepare := func() {
-				branch = fmt.Sprint("agents/task-", commits)
-				author.Run("checkout", "--detach", "main")
-				commit()
-				push()
-				time.Sleep(indexed)
-				push() // It sends nothing, and warms the caches again.
-				fetch("reader")
-				commit()
-			}
-			expectCalls(t, c, "a push", want.push, prepare, push)
-			prepareFetch := func() {
-				prepare()
-				push()
-				time.Sleep(indexed)
-			}
-			// As with CI, the user who fetches has not seen the branch before.
-			expectCalls(t, c, "a fetch", want.fetch, prepareFetch, func() { fetch(fmt.Sprint("ci-", commits)) })
-		})
-	}
-}
-
-// furthestFromShard returns a node that is no member of the only shard, or failing that a follower.
-func furthestFromShard(t *testing.T, c *devcluster.Cluster) int {
-	var status catalog.Status
-	out, err := c.Coppice("status", "--json")
+	c := devcluster.Start(t, "--nodes=12")
+	front, err := c.AddNode("--roles=gateway")
 	if err == nil {
-		err = json.Unmarshal([]byte(out), &status)
+		err = front.AwaitReady()
+	}
+	if err == nil {
+		_, err = c.Coppice("policy", "config", devcluster.Repo, "--unlist", "agents/", "--list-limit", "3")
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	shard := status.Groups[len(status.Groups)-1]
-	outsider := slices.IndexFunc(c.Nodes, func(n *devcluster.Node) bool {
-		return !slices.ContainsFunc(shard.Members, func(m catalog.MemberStatus) bool { return m.Node == n.Name })
-	})
-	if outsider >= 0 {
-		return outsider
+	readToken, err := c.Coppice("token", "create", "--repo", devcluster.Repo, "--read")
+	if err != nil {
+		t.Fatal(err)
 	}
-	return slices.IndexFunc(c.Nodes, func(n *devcluster.Node) bool { return n.Name != shard.Leader })
+	a := &agent{racers: newRacers(t, c), cluster: c, gateway: front.URL}
+	a.race(object.ID{}, "agents/a", "agents/b", "agents/c", "agents/d") // The repository is now large.
+
+	a.expectCalls("a first push", withHint(pushCalls), a.begin, a.push)
+	a.expectCalls("a push", pushCalls, func() { a.begin(); a.push() }, a.push)
+	pushTwice := func() { a.begin(); a.push(); a.push() }
+	a.expectCalls("a fetch", fetchCalls, pushTwice, func() { a.fetch("", c.Token) })
+	a.expectCalls("a fetch by a read token", fetchCalls, pushTwice, func() { a.fetch("", strings.TrimSpace(readToken)) })
+	a.expectCalls("a fetch from the URL of one branch", costs{"refs.read": 2, "refs.terms": 2}, pushTwice,
+		func() { a.fetch("/branch/"+a.branch+"/~", c.Token) })
+	a.expectMemory()
 }
 
-// expectCalls checks a command's own calls, which are those that it makes every time. Maintenance, a hedge or a
-// cache that has expired adds calls to some runs, so each method is judged by itself, over a fixed number of runs.
-func expectCalls(t *testing.T, c *devcluster.Cluster, what string, want calls, prepare, command func()) {
+// withHint adds what a push costs more if its branch is new.
+func withHint(calls costs) costs {
+	calls = maps.Clone(calls)
+	calls[indexWrites] += 2
+	return calls
+}
+
+// agent works on one branch at a time, under a new user name for each.
+type agent struct {
+	*racers
+	cluster       *devcluster.Cluster
+	gateway       string
+	serial        int
+	user, branch  string
+	previous, tip object.ID
+	checkout      synth.Work
+}
+
+func (a *agent) begin() {
+	a.serial++
+	a.user, a.branch, a.tip, a.checkout = fmt.Sprint("agent-", a.serial), fmt.Sprint("agents/", a.serial), object.ID{}, a.work
+}
+
+func (a *agent) connect(path, user, token string) *remote.Session {
+	address, err := url.Parse(a.gateway + path + "/" + devcluster.Repo + ".git")
+	if err != nil {
+		a.t.Fatal(err)
+	}
+	return remote.Open([]*url.URL{address}, 0, remote.Caller{User: user, Token: token}, time.Now().Add(time.Minute))
+}
+
+func (a *agent) push() {
+	var pack synth.Pack
+	a.serial++
+	a.previous, a.checkout = a.checkout.Head(), a.corpus.Commit(a.checkout, synth.Change{Seed: uint64(a.serial)}, &pack)
+	s := a.connect("", a.user, a.cluster.Token)
+	defer s.Close()
+	_, _, err := s.Advertisement()
+	if err == nil {
+		_, err = s.Push(pack.Seal(), protocol.Update{Ref: "refs/heads/" + a.branch, Old: a.tip, New: a.checkout.Head()})
+	}
+	if err != nil {
+		a.t.Fatal(err)
+	}
+	a.tip = a.checkout.Head()
+}
+
+// fetch gets the last push, with tags. As in CI, the user who fetches has not seen the branch before.
+func (a *agent) fetch(path, token string) {
+	a.serial++
+	s := a.connect(path, fmt.Sprint("ci-", a.serial), token)
+	defer s.Close()
+	if got, err := s.Fetch(remote.Fetch{Branch: a.branch, Haves: []object.ID{a.previous}}); err != nil || got.Tip != a.tip {
+		a.t.Fatalf("fetched %s, and not %s: %v", got.Tip, a.tip, err)
+	}
+}
+
+// expectCalls checks a command's own calls, which are those that it makes every time. Maintenance, a hedge or a cache that
+// has expired adds calls to some runs. So each method is judged by its least, in a fixed number of runs.
+func (a *agent) expectCalls(what string, most costs, prepare, command func()) {
 	const runs = 8
-	t.Helper()
 	made := map[string][]int{}
 	for range runs {
 		prepare()
-		before := callsServed(t, c, replicated)
-		command()
-		for method, count := range callsServed(t, c, indexed) {
-			made[method] = append(made[method], count-before[method])
+		for name, count := range a.costOf(command) {
+			made[name] = append(made[name], count)
 		}
 	}
-	for method := range want {
-		if made[method] == nil {
-			t.Errorf("no node serves %s", method)
+	own := costs{}
+	for name, counts := range made {
+		if _, isMemory := unitMemory[name]; !isMemory && slices.Min(counts) > 0 {
+			own[name] = slices.Min(counts)
+		}
+		if own[name] > most[name] {
+			a.t.Errorf("%s may cost %d of %s, and its runs cost %v", what, most[name], name, counts)
 		}
 	}
-	for method, counts := range made {
-		if slices.Min(counts) > want[method] || slices.Max(counts) < want[method] {
-			t.Errorf("%s should call %s %d times, and its runs did so %v times", what, method, want[method], counts)
-		} else if slices.Max(counts) > 0 {
-			t.Logf("%s called %s %v times", what, method, counts)
+	if len(own) == 0 {
+		a.t.Errorf("no call of %s was counted", what)
+	}
+	a.t.Logf("%s: %v", what, own)
+}
+
+// expectMemory checks what all the nodes allocate, beyond what they do when idle for as long.
+func (a *agent) expectMemory() {
+	const branches, pushesEach = 16, 4
+	var took time.Duration
+	busy := a.costOf(func() {
+		began := time.Now()
+		for unit := range branches * pushesEach {
+			if unit%pushesEach == 0 {
+				a.begin()
+			}
+			a.push()
+			for range 5 {
+				a.fetch("", a.cluster.Token)
+			}
+		}
+		took = time.Since(began)
+	})
+	idle := a.costOf(func() { time.Sleep(took) })
+	for name, most := range unitMemory {
+		each := (busy[name] - idle[name]) / (branches * pushesEach)
+		a.t.Logf("%s: %d for a push and five fetches, beside %d of the background's", name, each, idle[name]/(branches*pushesEach))
+		if each > most || busy[name] == 0 {
+			a.t.Errorf("a push and five fetches may cost %d %s, and cost %d", most, name, each)
 		}
 	}
 }
 
+func (a *agent) costOf(work func()) costs {
+	before := a.totals()
+	work()
+	spent := a.totals()
+	for name := range spent {
+		spent[name] -= before[name]
+	}
+	spent[allocatedKB] /= 1000
+	return spent
+}
+
 var (
-	callsRow = regexp.MustCompile(`coppice_rpc_calls_total{method="(.*)"} (\d+)`)
-	// periodic matches the methods that nodes call by the clock, with or without clients.
-	periodic = regexp.MustCompile(`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|index\.digests|\w+\.report|group\.load|refs\.stats)$`)
+	counters = map[string]string{
+		"coppice_index_awaited_puts_total": indexWrites, 
+"coppice_go_memstats_mallocs_total": allocations,
+"coppice_go_memstats_alloc_bytes_total": allocatedKB,
+	}
+	// background matches the methods that nodes call by the clock. Of writes to the index, a request's own are counted apart.
+	background = regexp.MustCompile(
+		`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|index\.(digests|put)|\w+\.report|group\.\w+|raft\.\w+|refs\.stats)$`)
 )
 
-// A command is answered before the last replica has its writes, which the index postpones by a quarter of a second.
-// The indexer runs once a second.
-const replicated, indexed = 350 * time.Millisecond, 1400 * time.Millisecond
-
-// callsServed returns the cluster's totals after a pause.
-func callsServed(t *testing.T, c *devcluster.Cluster, pause time.Duration) calls {
-	time.Sleep(pause)
-	sum := calls{}
-	for _, n := range c.Nodes {
-		metrics, err := scrape(n.URL, c.Token)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, row := range callsRow.FindAllStringSubmatch(metrics, -1) {
-			count, _ := strconv.Atoi(row[2])
-			if !periodic.MatchString(row[1]) {
-				sum[row[1]] += count
+// totals sums the counters of all the nodes.
+func (a *agent) totals() costs {
+	pages := make([]string, len(a.cluster.Nodes))
+	var scraping sync.WaitGroup
+	for i, n := range a.cluster.Nodes {
+		scraping.Go(func() {
+			var err error
+			if pages[i], err = scrape(n.URL, a.cluster.Token); err != nil {
+				a.t.Error(err)
 			}
+		})
+	}
+	scraping.Wait()
+	sum := costs{}
+	for row := range strings.Lines(strings.Join(pages, "")) {
+		series, value, _ := strings.Cut(strings.TrimSpace(row), " ")
+		name := counters[series]
+		if method, isCall := strings.CutPrefix(series, `coppice_rpc_calls_total{method="`); isCall {
+			name = strings.TrimSuffix(method, `"}`)
+		}
+		if name != "" && !background.MatchString(name) {
+			count, _ := strconv.ParseFloat(value, 64)
+			sum[name] += int(count)
 		}
 	}
 	return sum

@@ -14,4 +14,8 @@ var (
 		Name: "coppice_index_fetched_sets_total",
 		Help: "Sets of the index that this node lacked, and fetched from another.",
 	})
+	awaitedPuts = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_index_awaited_puts_total",
+		Help: "Calls that writers to the index have waited for, other than the indexer.",
+	})
 )

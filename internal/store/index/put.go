@@ -199,6 +199,9 @@ func (c *Client) deliver(d *delivery, within time.Duration, results chan<- *deli
 	for _, it := range d.items {
 		entries, sync = append(entries, it.encoded...), sync || it.durable()
 	}
+	if d.items[0].consistency != Strict {
+		awaitedPuts.Inc()
+	}
 	done := func(err error) {
 		d.err = err
 		results <- d
