@@ -21,6 +21,7 @@ import (
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/packstore/s3"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // startGateway opens the node to clients. Every node serves the API and its metrics; only a gateway
@@ -39,6 +40,7 @@ func (n *node) startGateway(ctx context.Context) error {
 		Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: quotas, Client: n.client, Server: n.server,
 	})
 	n.lister.Store(advertise.New(n.objectDB, n.catalog, n.refs.Down))
+	n.fetcher.Store(n.newFetcher())
 	gw := gateway.New(gateway.Config{
 		Quotas:          quotas,
 		Catalog:         n.catalog.Catalog,
@@ -50,7 +52,7 @@ func (n *node) startGateway(ctx context.Context) error {
 		Touch:           n.refs.Touch,
 		Forwarder:       forwarder,
 		Lander:          n.lander,
-		Fetcher:         n.newFetcher(),
+		Fetcher:         n.fetcher.Load(),
 		Activity:        activity.New(n.catalog, n.client, n.server),
 	})
 	checker := fsck.New(n.objectDB, n.packNodes, n.catalog)
@@ -106,6 +108,14 @@ func (n *node) newFetcher() *fetch.Fetcher {
 func (n *node) crowded() []string {
 	if lister := n.lister.Load(); lister != nil {
 		return lister.Crowded()
+	}
+	return nil
+}
+
+// attachLastPush is the Fetcher's, once there is one.
+func (n *node) attachLastPush(ctx context.Context, e refstore.Entry, held string) []byte {
+	if fetcher := n.fetcher.Load(); fetcher != nil {
+		return fetcher.AttachLastPush(ctx, e, held)
 	}
 	return nil
 }

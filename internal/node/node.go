@@ -25,6 +25,7 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
+	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -73,6 +74,7 @@ type node struct {
 	objectDB     *objectdb.Store
 	worker       atomic.Pointer[maintain.Worker]
 	lister       atomic.Pointer[advertise.Lister]
+	fetcher      atomic.Pointer[fetch.Fetcher]
 	lander       *mergequeue.Lander
 	// reposOpened is closed once objectDB is set.
 	reposOpened chan struct{}

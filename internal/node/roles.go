@@ -38,7 +38,7 @@ func (n *node) startRefs(context.Context) error {
 	n.refs = shards.NewClient(n.client, n.catalog)
 	n.refs.ServeRelays(n.server)
 	server := replica.NewServer(n.server, n.refs.Pool, n.awaitDurable, owners.Labels, refdb.Holdings)
-	server.Recoveries = n.catalog
+	server.Recoveries, server.Attacher = n.catalog, n.attachLastPush
 	server.Consumers = []refstore.Consumer{{Name: objectdb.Indexer, Take: n.indexRoots}}
 	n.background(func(ctx context.Context) {
 		var serving sync.WaitGroup

@@ -26,7 +26,7 @@ type costs map[string]int
 // a call with. Lower a figure when a change saves something, and raise one only on purpose.
 var (
 	pushCalls  = costs{"index.get": 2, indexWrites: 2, "refs.read": 2, "refs.terms": 2, "push.build": 1, "packs.put": 3, "refs.swap": 1}
-	fetchCalls = costs{indexWrites: 2, "refs.read": 3, "refs.terms": 3, "fetch.list": 1}
+	fetchCalls = costs{indexWrites: 2, "refs.read": 3, "refs.terms": 3}
 	// unitMemory is for a push and its five fetches.
 	unitMemory = costs{allocations: 1, allocatedKB: 1}
 )
@@ -186,9 +186,9 @@ func (a *agent) costOf(work func()) costs {
 
 var (
 	counters = map[string]string{
-		"coppice_index_awaited_puts_total": indexWrites, 
-"coppice_go_memstats_mallocs_total": allocations,
-"coppice_go_memstats_alloc_bytes_total": allocatedKB,
+		"coppice_index_awaited_puts_total":      indexWrites,
+		"coppice_go_memstats_mallocs_total":     allocations,
+		"coppice_go_memstats_alloc_bytes_total": allocatedKB,
 	}
 	// background matches the methods that nodes call by the clock. Of writes to the index, a request's own are counted apart.
 	background = regexp.MustCompile(

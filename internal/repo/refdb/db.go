@@ -114,9 +114,15 @@ func (db *DB) ReadAll(ctx context.Context, repo cluster.RepoID, refs []string) (
 	return db.read(ctx, refKeys(repo, refs)...)
 }
 
-// ReadUnhurried is ReadAll for a fetch's listing. Those are most of all reads, so they wait a little to share calls.
-func (db *DB) ReadUnhurried(ctx context.Context, repo cluster.RepoID, refs []string) ([]*Record, []error) {
-	return db.readKeys(ctx, refKeys(repo, refs), true)
+// ReadForFetch is ReadAll for a fetch's listing. Those are most of all reads, so they wait a little to share calls.
+func (db *DB) ReadForFetch(ctx context.Context, repo cluster.RepoID, refs []string, with *Attachment) ([]*Record, []error) {
+	return db.readKeys(ctx, refKeys(repo, refs), true, with)
+}
+
+// Attachment is a request to the refstore.Attacher at a ref's shard, and then its reply, if any.
+type Attachment struct {
+	Ref, Request string
+	Reply        []byte
 }
 
 func refKeys(repo cluster.RepoID, refs []string) []refstore.Key {
@@ -129,20 +135,26 @@ func refKeys(repo cluster.RepoID, refs []string) []refstore.Key {
 
 // read reads keys linearizably.
 func (db *DB) read(ctx context.Context, keys ...refstore.Key) ([]*Record, []error) {
-	return db.readKeys(ctx, keys, false)
+	return db.readKeys(ctx, keys, false, nil)
 }
 
-func (db *DB) readKeys(ctx context.Context, keys []refstore.Key, unhurried bool) ([]*Record, []error) {
+func (db *DB) readKeys(ctx context.Context, keys []refstore.Key, unhurried bool, with *Attachment) ([]*Record, []error) {
 	queries := make([]refstore.Query, len(keys))
 	records, errs := make([]*Record, len(keys)), make([]error, len(keys))
 	for i, key := range keys {
 		queries[i], records[i] = db.query(key, 0)
 		queries[i].Unhurried = unhurried
+		if asked := with != nil && with.Ref == key.Name; asked && !queries[i].Hot {
+			queries[i].Attach = with.Request
+		}
 	}
 	seen := db.epoch()
 	for i, result := range db.store.Read(ctx, queries...) {
 		result.Key = keys[i]
 		records[i], errs[i] = db.record(result, records[i], seen)
+		if queries[i].Attach != "" {
+			with.Reply = result.Attachment
+		}
 	}
 	return records, errs
 }

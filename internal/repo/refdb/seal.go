@@ -30,7 +30,7 @@ func sealKey(repo cluster.RepoID) refstore.Key {
 // ReadSeal returns a repository's seal, with its trunk. The record is never deleted, so a seal's version does
 // not recur. It is Absent, which counts as sealed, until the first tag is pushed.
 func (db *DB) ReadSeal(ctx context.Context, repo *cluster.Repo) (seal *Record, trunk Tip, err error) {
-	records, errs := db.readKeys(ctx, []refstore.Key{sealKey(repo.ID), refKey(repo.ID, repo.Trunk)}, true)
+	records, errs := db.readKeys(ctx, []refstore.Key{sealKey(repo.ID), refKey(repo.ID, repo.Trunk)}, true, nil)
 	if trunk = (Tip{Ref: repo.Trunk, Err: errs[1]}); trunk.Err == nil {
 		trunk.ID = records[1].Tip
 	}

@@ -36,9 +36,9 @@ func TestOnlyReadsOfSharedLinesAreHot(t *testing.T) {
 
 	ctx, repo := t.Context(), c.Repo.ID
 	for name, read := range map[string]func(*refdb.DB, ...string){
-		"ReadAll":       func(db *refdb.DB, refs ...string) { db.ReadAll(ctx, repo, refs) },
-		"ReadUnhurried": func(db *refdb.DB, refs ...string) { db.ReadUnhurried(ctx, repo, refs) },
-		"Tips":          func(db *refdb.DB, refs ...string) { db.Tips(ctx, repo, refs) },
+		"ReadAll":      func(db *refdb.DB, refs ...string) { db.ReadAll(ctx, repo, refs) },
+		"ReadForFetch": func(db *refdb.DB, refs ...string) { db.ReadForFetch(ctx, repo, refs, nil) },
+		"Tips":         func(db *refdb.DB, refs ...string) { db.Tips(ctx, repo, refs) },
 	} {
 		for ref, hot := range map[string]bool{pushtest.Trunk: true, release: true, topic: false, absent: false} {
 			store := lastQueries{c.Refs, map[string]refstore.Query{}}

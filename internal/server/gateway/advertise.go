@@ -139,7 +139,7 @@ func (g *Gateway) forFetch(ctx context.Context, x *exchange, prefixes []string) 
 		return g.Lister.ForFetch(ctx, x.Caller, prefixes, advertise.FetchHooks{
 			Long: x.ticket.becomeLong,
 			ReadNamed: func(ctx context.Context, likely string, refs []string) ([]refdb.Tip, error) {
-				return g.readNamed(ctx, x.Repo, likely, refs)
+				return g.Fetcher.ReadNamed(ctx, x.Repo, likely, refs)
 			},
 		})
 	})

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"context"
 	"iter"
-	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
@@ -21,15 +19,11 @@ import (
 )
 
 const (
-	methodList  rpc.Method = "fetch.list"
 	methodFetch rpc.Method = "fetch.answer"
 
 	// forwardedFetchRate is about the most fetches of one branch that all gateways together send to its owner
 	// in a second. They serve the others themselves, from their caches.
 	forwardedFetchRate, forwardedFetchBurst = 1000, 2000
-
-	// listReplyBytes is room for all of a usual listReply but its bundle.
-	listReplyBytes = 256
 )
 
 // maxForwardedHaves bounds a fetch that goes to an owner, and outputBytes its answer.
@@ -46,88 +40,6 @@ func (g *Gateway) forwardTo(repo *cluster.Repo, ref string) string {
 	return addr
 }
 
-// listRequest asks an owner for the current tips of the refs that one name may mean.
-type listRequest struct {
-	branch forward.Branch
-	refs   []string
-	// bundled is the tip of the branch's bundle that the gateway has already, if any.
-	bundled object.ID
-	// revision is that of the catalog by which the gateway let the caller in.
-	revision int64
-}
-
-func (r *listRequest) fields(c *message.Codec) {
-	message.Embed(c, 1, r.branch.Fields)
-	message.List(c, 2, &r.refs, func(ref *string, c *message.Codec) { message.Text(c, 1, ref) })
-	message.Fixed(c, 3, r.bundled[:])
-	message.Int(c, 4, &r.revision)
-}
-
-// listReply has a tip for each ref of the request, in order. Its bundle is empty unless the branch was lately pushed.
-type listReply struct {
-	tips   []refdb.Tip
-	bundle fetch.Bundle
-}
-
-func (r *listReply) fields(c *message.Codec) {
-	message.List(c, 1, &r.tips, func(tip *refdb.Tip, c *message.Codec) {
-		message.Fixed(c, 1, tip.ID[:])
-		message.Fixed(c, 2, tip.Peeled[:])
-	})
-	message.Embed(c, 2, r.bundle.Fields)
-}
-
-// readNamed reads the tips of the refs that one name may mean. It has the likely one's owner do that, which costs
-// a trip more than asking the shard. But the owner shares its read among all who ask, and its answer brings the
-// branch's last push, so that the fetch which follows makes no call at all.
-func (g *Gateway) readNamed(ctx context.Context, repo *cluster.Repo, likely string, refs []string) ([]refdb.Tip, error) {
-	if addr := g.forwardTo(repo, likely); addr != "" {
-		began := time.Now()
-		request := listRequest{forward.BranchOf(repo, likely), refs, g.Fetcher.Bundled(repo, likely), g.Catalog.State().Revision}
-		encoded, err := g.Forwarder.Ask(ctx, addr, methodList, message.Encode(request.fields))
-		var reply listReply
-		if err == nil && message.Decode(encoded, reply.fields) == nil && len(reply.tips) == len(refs) {
-			for i, ref := range refs {
-				reply.tips[i].Ref = ref
-			}
-			if !reply.bundle.Tip.IsZero() {
-				g.Fetcher.KeepBundle(repo, likely, new(reply.bundle), began)
-			}
-			return reply.tips, nil
-		}
-	}
-	return g.Fetcher.ReadNamed(ctx, repo, refs)
-}
-
-// serveForwardedList reads tips for another gateway. That read begins after that gateway's request did, so it is as
-// linearizable as the gateway's own would be (I4). This node's replica of the shard may be behind, and is not enough.
-func (g *Gateway) serveForwardedList(ctx context.Context, request []byte) ([]byte, error) {
-	var asked listRequest
-	if err := message.Decode(request, asked.fields); err != nil {
-		return nil, err
-	}
-	repo, err := g.Forwarder.Repo(asked.branch)
-	if err != nil {
-		return nil, err
-	}
-	var reply listReply
-	if reply.tips, err = g.Fetcher.ReadNamed(ctx, repo, asked.refs); err != nil {
-		return nil, err
-	}
-	if g.mayHaveMissedRevocation(asked.revision) {
-		return nil, forward.ErrDeclined
-	}
-	for _, tip := range reply.tips {
-		if tip.Ref != asked.branch.Ref || tip.ID == asked.bundled {
-			continue
-		}
-		if bundle := g.Fetcher.LastPush(ctx, repo, tip); bundle != nil {
-			reply.bundle = *bundle
-		}
-	}
-	return message.Append(make([]byte, 0, reply.bundle.Bytes()+listReplyBytes), reply.fields), nil
-}
-
 // mayHaveMissedRevocation reports whether a gateway's catalog is too old for it to be given what has just been read.
 // It must then ask the shard itself, and so hear of that.
 func (g *Gateway) mayHaveMissedRevocation(revision int64) bool {
@@ -140,8 +52,10 @@ type fetchRequest struct {
 	notice  string
 	command []byte
 	caller  admit.Caller
-	// revision is as in a listRequest.
+	// revision is that of the catalog by which the gateway let the caller in.
 	revision int64
+	// urlScope and urlBranch say which tags the caller is listed.
+	urlScope, urlBranch string
 }
 
 func (r *fetchRequest) fields(c *message.Codec) {
@@ -151,6 +65,8 @@ func (r *fetchRequest) fields(c *message.Codec) {
 	message.Text(c, 4, &r.caller.Credential)
 	message.Text(c, 5, &r.caller.User)
 	message.Int(c, 6, &r.revision)
+	message.Text(c, 7, &r.urlScope)
+	message.Text(c, 8, &r.urlBranch)
 }
 
 // fetchAtOwner has a plain fetch of one branch answered by the branch's owner, and reports whether it was.
@@ -158,9 +74,6 @@ func (g *Gateway) fetchAtOwner(ctx context.Context, x *exchange, req fetch.Reque
 	args := req.Args
 	if len(args.Wants) != 1 || args.Deepens() || len(args.Haves) == 0 || len(args.Haves)+len(args.Shallows) > maxForwardedHaves {
 		return false
-	}
-	if args.IncludeTag && x.Selects() {
-		return false // Its URL may list tags that the owner would leave out.
 	}
 	if args.Filter != "" && x.Quota != nil {
 		return false // The owner would not charge for its notes.
@@ -178,7 +91,9 @@ func (g *Gateway) fetchAtOwner(ctx context.Context, x *exchange, req fetch.Reque
 	args.Write(packets)
 	_ = packets.Send() // A buffer takes anything.
 
-	request := fetchRequest{forward.BranchOf(x.Repo, ref), req.Notice, command.Bytes(), req.Caller, g.Catalog.State().Revision}
+	request := fetchRequest{
+		forward.BranchOf(x.Repo, ref), req.Notice, command.Bytes(), req.Caller, g.Catalog.State().Revision, x.Scope, x.Branch,
+	}
 	reply, err := g.Forwarder.Ask(ctx, addr, methodFetch, message.Encode(request.fields))
 	var answer shortAnswer
 	if err != nil || message.Decode(reply, answer.fields) != nil {
@@ -210,7 +125,7 @@ func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]by
 		g.Fetcher.NoteListed(repo, refdb.Tip{Ref: asked.branch.Ref, ID: id})
 	}
 	req.Tags = func(ctx context.Context) ([]refdb.Tip, error) {
-		return g.Lister.Tags(ctx, advertise.Caller{Repo: repo})
+		return g.Lister.Tags(ctx, advertise.Caller{Repo: repo, Scope: asked.urlScope, Branch: asked.urlBranch})
 	}
 	// Only the gateway that asked knows who the caller is, and so which refs they own.
 	needsView := false

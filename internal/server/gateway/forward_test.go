@@ -33,7 +33,7 @@ type pair struct {
 	*gatewaytest.Gateway
 	t   *testing.T
 	url string
-	// touched counts the gateway's own reads of topic's record and packs.
+	// touched counts the gateway's own reads of topic's packs, and of its record but for the listing's.
 	touched atomic.Int64
 	// replica is what the owner's own copy of the shard says of topic, and watermark is its watermark of policy.
 	replica   atomic.Pointer[refstore.Entry]
@@ -64,7 +64,9 @@ type watchedRefs struct {
 
 func (s watchedRefs) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
 	for _, q := range queries {
-		s.read(q.Key)
+		if q.Attach == "" {
+			s.read(q.Key)
+		}
 	}
 	return s.Store.Read(ctx, queries...)
 }
@@ -109,6 +111,9 @@ func newPair(t *testing.T) *pair {
 		config := p.Config
 		config.Lister = advertise.New(c.Store, p.Catalog, func(cluster.ShardID) bool { return false })
 		config.Fetcher = fetch.New(c.Store, fetch.Config{})
+		if self == 1 {
+			p.Cluster.Refs.Attacher = config.Fetcher.AttachLastPush
+		}
 		config.PolicyWatermark = watermark
 		config.Forwarder = &forward.Forwarder{
 			Catalog: ownerCatalog{p.Catalog, listener.Addr().String()}, RefDB: c.Store.RefDB, Client: client, Server: server, Self: self,
@@ -175,7 +180,7 @@ func (p *pair) clone() *gittest.Repo {
 	return clone
 }
 
-func TestAnOwnerListsABranchAndServesItsFetch(t *testing.T) {
+func TestAnOwnerServesTheFetchOfABranch(t *testing.T) {
 	p := newPair(t)
 	clone := p.clone()
 	p.fetchAtOwner(clone, 1) // from the bundle
@@ -195,18 +200,6 @@ func TestAnOwnerDoesNotListFromItsOwnReplica(t *testing.T) {
 	behind := p.Cluster.Refs.Read(t.Context(), refstore.Query{Key: p.Cluster.Record(topic).Key})[0].Entry
 	p.replica.Store(&behind)
 	p.fetchAtOwner(clone, 1)
-}
-
-// A gateway that is cut off from the catalog hears of a revocation in the shards' answers.
-func TestAGatewayThatMayHaveMissedARevocationAsksTheShardItself(t *testing.T) {
-	p := newPair(t)
-	clone := p.clone()
-	p.fetchAtOwner(clone, 1)
-	p.watermark.Store(p.Catalog.State().Revision + 1)
-	p.push()
-	if p.fetch(clone) {
-		t.Error("the owner answered for it")
-	}
 }
 
 func TestAnOwnerAnswersNoFetchForAGatewayThatMayHaveMissedARevocation(t *testing.T) {

@@ -92,7 +92,6 @@ func New(config Config) *Gateway {
 		contention: &contention{pacer: admit.NewPacer(cluster.Slots, contentionInterval, contentionBurst, maxContentionDelay)},
 		forwarding: admit.NewPacer(cluster.Slots, time.Second/forwardedFetchRate, forwardedFetchBurst, 0),
 	}
-	g.Forwarder.Serve(methodList, budget.Light, g.serveForwardedList)
 	g.Forwarder.Serve(methodFetch, budget.Light, g.serveForwardedFetch)
 	return g
 }

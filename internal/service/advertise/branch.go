@@ -33,10 +33,11 @@ func (c Caller) branchRefs() []string {
 }
 
 // branchForFetch reads only the refs that have one of the prefixes, so a fetch by name does without trunk's shard.
-func (v *Lister) branchForFetch(ctx context.Context, c Caller, prefixes []string) (FetchListing, error) {
+func (v *Lister) branchForFetch(ctx context.Context, c Caller, prefixes []string, hooks FetchHooks) (FetchListing, error) {
 	asked := func(name string) bool { return len(prefixes) == 0 || hasAnyPrefix(name, prefixes) }
 	isHead := func(ref string) bool { return ref == c.Repo.Trunk && asked(head) }
-	tips, err := v.neededTips(ctx, c.Repo.ID, slices.DeleteFunc(c.branchRefs(), func(ref string) bool { return !asked(ref) && !isHead(ref) }))
+	refs := slices.DeleteFunc(c.branchRefs(), func(ref string) bool { return !asked(ref) && !isHead(ref) })
+	tips, err := v.readNamed(ctx, c, hooks, branches+c.Branch, refs)
 	if err != nil {
 		return FetchListing{}, err
 	}

@@ -41,7 +41,7 @@ type FetchHooks struct {
 // that it asks for by name are hinted.
 func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hooks FetchHooks) (FetchListing, error) {
 	if c.Branch != "" {
-		return v.branchForFetch(ctx, c, prefixes)
+		return v.branchForFetch(ctx, c, prefixes, hooks)
 	}
 	s, q := v.stateOf(c.Repo), parseQuery(prefixes, c.Scope)
 	if slices.Equal(q.wide, []string{tags}) {
@@ -58,8 +58,9 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	} else if len(q.wide) > 0 {
 		refresh = v.refresh(s)
 	}
-	guess := v.guessFetched(c, q.likelyRef())
-	named, err := v.readNamed(ctx, c, &q, hooks)
+	likely := q.likelyRef()
+	guess := v.guessFetched(c, likely)
+	named, err := namedTips(&q, func(refs []string) ([]refdb.Tip, error) { return v.readNamed(ctx, c, hooks, likely, refs) })
 	if err != nil {
 		return FetchListing{}, err
 	}
@@ -123,18 +124,16 @@ func (f *refresh) waitLong(ctx context.Context, long func(context.Context) error
 	return f.wait(ctx)
 }
 
-// readNamed returns the refs that a query asks for exactly, if they exist.
-func (v *Lister) readNamed(ctx context.Context, c Caller, q *query, hooks FetchHooks) ([]refdb.Tip, error) {
-	read := func(refs []string) ([]refdb.Tip, error) { return v.neededTips(ctx, c.Repo.ID, refs) }
-	if likely := q.likelyRef(); likely != "" && hooks.ReadNamed != nil {
-		read = func(refs []string) ([]refdb.Tip, error) { return hooks.ReadNamed(ctx, likely, refs) }
+// readNamed reads refs that a fetch asks for exactly. If it asks for one name, likely is the ref that this most often means.
+func (v *Lister) readNamed(ctx context.Context, c Caller, hooks FetchHooks, likely string, refs []string) ([]refdb.Tip, error) {
+	if likely != "" && hooks.ReadNamed != nil {
+		return hooks.ReadNamed(ctx, likely, refs)
 	}
-	tips, err := namedTips(ctx, q, read)
-	return existing(tips), err
+	return v.neededTips(ctx, c.Repo.ID, refs)
 }
 
-// namedTips returns the refs that a query asks for exactly, whether or not they exist.
-func namedTips(ctx context.Context, q *query, read func(refs []string) ([]refdb.Tip, error)) ([]refdb.Tip, error) {
+// namedTips returns the refs that a query asks for exactly, if they exist.
+func namedTips(q *query, read func(refs []string) ([]refdb.Tip, error)) ([]refdb.Tip, error) {
 	var refs []string
 	fallbacks := map[string][]string{}
 	for _, name := range q.names {
@@ -166,7 +165,7 @@ func namedTips(ctx context.Context, q *query, read func(refs []string) ([]refdb.
 			delete(fallbacks, tip.Ref)
 		}
 	}
-	return found, nil
+	return existing(found), nil
 }
 
 // listsUnlisted reports whether a fetch of some wide prefixes is shown unlisted refs. One that is not for all branches does

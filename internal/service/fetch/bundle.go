@@ -15,11 +15,13 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
 // Most fetches of a branch come just after a push to it, from clients that have all but that push. So they all
-// get the same pack. The branch's owner plans it once, and sends it along with each listing, before anyone has
+// get the same pack. The leader of the branch's shard plans it once, and sends it along with each listing, before anyone has
 // asked. Any other client's fetch is planned as usual.
 const (
 	// A push is bundled for bundleTTL. Later listings are more likely to be polls that will fetch nothing.
@@ -34,28 +36,28 @@ const (
 // maxBundleBytes and maxBundleCommits bound one bundle.
 var maxBundleBytes, maxBundleCommits = limit.Of[int64](124<<10, 4<<10), limit.Of(64, 2)
 
-// Bundle is a thin pack and the commits that it rests on, as git-bundle(1) would make them. It never changes.
-type Bundle struct {
-	Tip object.ID
+// bundle is a thin pack and the commits that it rests on, as git-bundle(1) would make them. It never changes.
+type bundle struct {
+	tip object.ID
 	// The pack holds what Tip reaches and the prerequisites do not, which includes commits.
 	prerequisites, commits []object.ID
 	objects                int64
-	pack                   []byte
+	// encoded is the whole bundle, and the pack is part of it.
+	pack, encoded []byte
 }
 
-// Fields is the schema of a Bundle.
-func (b *Bundle) Fields(c *message.Codec) {
+func (b *bundle) fields(c *message.Codec) {
 	id := func(id *object.ID, c *message.Codec) { message.Fixed(c, 1, id[:]) }
-	message.Fixed(c, 1, b.Tip[:])
+	message.Fixed(c, 1, b.tip[:])
 	message.List(c, 2, &b.prerequisites, id)
 	message.List(c, 3, &b.commits, id)
 	message.Int(c, 4, &b.objects)
 	message.Bytes(c, 5, &b.pack)
 }
 
-// Bytes is about how much memory a Bundle takes.
-func (b *Bundle) Bytes() int {
-	return bundleOverheadBytes + len(b.pack) + object.IDBytes*(len(b.prerequisites)+len(b.commits))
+// bytes is about how much memory a bundle takes.
+func (b *bundle) bytes() int {
+	return bundleOverheadBytes + len(b.pack) + 2*object.IDBytes*(len(b.prerequisites)+len(b.commits))
 }
 
 type refKey struct {
@@ -63,28 +65,43 @@ type refKey struct {
 	ref  string
 }
 
-// LastPush returns the bundle of the push that brought a ref to the tip that ReadNamed has just returned. It
-// returns nil unless that push was recent and small.
-func (f *Fetcher) LastPush(ctx context.Context, repo *cluster.Repo, tip refdb.Tip) *Bundle {
-	record := f.listedRecord(repo, tip.ID)
-	if record == nil || record.Line.Shared() || !record.Peeled.IsZero() || clock.Now().Sub(record.Time) > bundleTTL {
+// AttachLastPush is the cluster's refstore.Attacher. It returns the bundle of the push that brought a ref to its tip, if that
+// push was recent and small. Held is the tip of the bundle that the reader has already.
+func (f *Fetcher) AttachLastPush(ctx context.Context, e refstore.Entry, held string) []byte {
+	tip, err := refdb.DecodeTip(e)
+	if err != nil || string(tip.ID[:]) == held {
 		return nil
 	}
-	if b := f.bundle(repo, tip.Ref); b != nil && b.Tip == tip.ID {
-		return b
+	repo, _ := f.store.RefDB.Repo(e.Key.Repo)
+	if repo == nil {
+		return nil
+	}
+	if b := f.bundle(repo, tip.Ref); b != nil && b.tip == tip.ID {
+		return b.encoded
+	}
+	record, err := refdb.Decode(e)
+	if err != nil || !isBundled(record) {
+		return nil
 	}
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, bundleTimeout)
-	defer cancel()
+	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
+	defer spent.End()
 	b, _ := f.makeBundle(ctx, repo, record) // The fetch will meet any failure again.
-	if b != nil {
-		f.KeepBundle(repo, tip.Ref, b, began)
+	if b == nil {
+		return nil
 	}
-	return b
+	encoded := message.Append(make([]byte, 0, b.bytes()), b.fields)
+	f.keepBundle(repo, tip.Ref, encoded, began)
+	return encoded
+}
+
+func isBundled(r *refdb.Record) bool {
+	isTopic := !r.Line.Shared() && r.Peeled.IsZero()
+	return isTopic && clock.Since(r.Time) <= bundleTTL
 }
 
 // makeBundle answers the fetch of a client that has the ref's previous tip, or else the parents of its present one.
-func (f *Fetcher) makeBundle(ctx context.Context, repo *cluster.Repo, record *refdb.Record) (*Bundle, error) {
+func (f *Fetcher) makeBundle(ctx context.Context, repo *cluster.Repo, record *refdb.Record) (*bundle, error) {
 	reader := f.store.NewReader(repo)
 	own := reader.Open(record.Line).Whole()
 	if own.Last == 0 {
@@ -94,7 +111,7 @@ func (f *Fetcher) makeBundle(ctx context.Context, repo *cluster.Repo, record *re
 	if err != nil || tip.ID != record.Tip || len(tip.Parents) == 0 {
 		return nil, err
 	}
-	b := &Bundle{Tip: tip.ID, prerequisites: tip.Parents}
+	b := &bundle{tip: tip.ID, prerequisites: tip.Parents}
 	if previous := reflog.PreviousTip(record); !previous.IsZero() && !slices.Contains(tip.Parents[:1], previous) {
 		if _, found, err := (objectdb.Scope{own}).FindRoot(ctx, previous); err != nil {
 			return nil, err
@@ -138,20 +155,25 @@ func (f *Fetcher) makeBundle(ctx context.Context, repo *cluster.Repo, record *re
 	return b, nil
 }
 
-// KeepBundle takes a bundle whose tip a ref had at some moment, or later.
-func (f *Fetcher) KeepBundle(repo *cluster.Repo, ref string, b *Bundle, asOf time.Time) {
-	f.bundles.putAsOf(refKey{repo.ID, ref}, b, asOf)
+// keepBundle takes an encoded bundle, if there is one, whose tip a ref had at some moment or later.
+func (f *Fetcher) keepBundle(repo *cluster.Repo, ref string, encoded []byte, asOf time.Time) {
+	if len(encoded) == 0 {
+		return
+	}
+	if b := (&bundle{encoded: encoded}); message.Decode(encoded, b.fields) == nil {
+		f.bundles.putAsOf(refKey{repo.ID, ref}, b, asOf)
+	}
 }
 
-// Bundled returns the tip of a ref's bundle if this node has one that will last until the next fetch, or else zero.
-func (f *Fetcher) Bundled(repo *cluster.Repo, ref string) object.ID {
+// bundled returns the tip of a ref's bundle if this node has one that will last until the next fetch, or else zero.
+func (f *Fetcher) bundled(repo *cluster.Repo, ref string) object.ID {
 	if b := f.bundles.getWithin(refKey{repo.ID, ref}, f.maxListedAge()/4); b != nil {
-		return b.Tip
+		return b.tip
 	}
 	return object.ID{}
 }
 
-func (f *Fetcher) bundle(repo *cluster.Repo, ref string) *Bundle {
+func (f *Fetcher) bundle(repo *cluster.Repo, ref string) *bundle {
 	return f.bundles.getWithin(refKey{repo.ID, ref}, f.maxListedAge())
 }
 
@@ -186,10 +208,10 @@ func (f *Fetcher) ServeBundle(ctx context.Context, w io.Writer, request Request)
 
 // fits reports whether a bundle is the answer to a request. The client must have each prerequisite and all that
 // it reaches, which a shallow or partial one may not. If it has one of the commits, a smaller pack will do.
-func (b *Bundle) fits(args *protocol.FetchRequest) bool {
+func (b *bundle) fits(args *protocol.FetchRequest) bool {
 	has := func(id object.ID) bool { return slices.Contains(args.Haves, id) }
 	lacks := func(id object.ID) bool { return !has(id) }
 	whole := args.Filter == "" && len(args.Shallows) == 0 && !args.Deepens()
-	return args.Wants[0] == b.Tip && whole && args.ThinPack && (args.Done || !args.WaitForDone) && len(args.Haves) <= maxHaves &&
+	return args.Wants[0] == b.tip && whole && args.ThinPack && (args.Done || !args.WaitForDone) && len(args.Haves) <= maxHaves &&
 		!slices.ContainsFunc(b.prerequisites, lacks) && !slices.ContainsFunc(b.commits, has)
 }

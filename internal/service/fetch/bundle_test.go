@@ -14,11 +14,10 @@ import (
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
 
-// listByName does what a listing by name does at a branch's owner, and returns the bundle, if there is one.
-func (w *world) listByName(ref string) *fetch.Bundle {
-	tip := must(w.fetcher.ReadNamed(w.t.Context(), w.Repo, []string{ref}))[0]
-	w.fetcher.NoteListed(w.Repo, tip)
-	return w.fetcher.LastPush(w.t.Context(), w.Repo, tip)
+// listByName does what a listing by name does, at the gateway and at the shard.
+func (w *world) listByName(ref string) {
+	w.Refs.Attacher = fetch.New(w.Store, fetch.Config{}).AttachLastPush
+	w.fetcher.NoteListed(w.Repo, must(w.fetcher.ReadNamed(w.t.Context(), w.Repo, ref, []string{ref}))[0])
 }
 
 // askBundle returns the pack that a bundle answers with, or nil.

@@ -92,7 +92,7 @@ type Fetcher struct {
 	searches *admit.CappedQueue
 	named    recent[tipKey, string]
 	records  recent[tipKey, *refdb.Record]
-	bundles  recent[refKey, *Bundle]
+	bundles  recent[refKey, *bundle]
 
 	linkKey    func() []byte
 	packOrigin string
@@ -114,7 +114,7 @@ func New(store *objectdb.Store, config Config) *Fetcher {
 		searches: admit.NewCappedQueue("search", admit.Begun, maxLongScans, maxLongScans-1, maxWaiting),
 		named:    recent[tipKey, string]{ttl: namedTTL, size: maxNamed},
 		records:  recent[tipKey, *refdb.Record]{ttl: listedTTL, size: maxListedRecords},
-		bundles:  recent[refKey, *Bundle]{ttl: listedTTL, size: maxBundledBytes, weigh: (*Bundle).Bytes},
+		bundles:  recent[refKey, *bundle]{ttl: listedTTL, size: maxBundledBytes, weigh: (*bundle).bytes},
 		linkKey:  config.LinkKey, packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: admit.NewQueues[struct{}]("pack_url", maxDownloads, 0),

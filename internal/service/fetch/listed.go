@@ -35,10 +35,13 @@ func (f *Fetcher) NoteListed(repo *cluster.Repo, tip refdb.Tip) {
 	f.named.put(tipKey{repo.ID, tip.ID}, tip.Ref)
 }
 
-// ReadNamed returns the current tip of each of a few refs, for a listing, and remembers their records.
-func (f *Fetcher) ReadNamed(ctx context.Context, repo *cluster.Repo, refs []string) ([]refdb.Tip, error) {
-	began, tips := time.Now(), make([]refdb.Tip, len(refs))
-	records, errs := f.store.RefDB.ReadUnhurried(ctx, repo.ID, refs)
+// ReadNamed returns the current tip of each of a few refs, for a listing, and remembers their records. The same call
+// brings the likely one's last push, so that the fetch which follows needs no pack from another node.
+func (f *Fetcher) ReadNamed(ctx context.Context, repo *cluster.Repo, likely string, refs []string) ([]refdb.Tip, error) {
+	began, tips, held := time.Now(), make([]refdb.Tip, len(refs)), f.bundled(repo, likely)
+	lastPush := refdb.Attachment{Ref: likely, Request: string(held[:])}
+	records, errs := f.store.RefDB.ReadForFetch(ctx, repo.ID, refs, &lastPush)
+	f.keepBundle(repo, likely, lastPush.Reply, began)
 	for i, record := range records {
 		if errs[i] != nil {
 			return nil, fmt.Errorf("reading %s: %w", refs[i], errs[i])

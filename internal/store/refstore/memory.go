@@ -14,6 +14,8 @@ import (
 // Memory is a Store in one process, for the tests of the packages above. It is one shard, under any
 // id, that owns every slot. It passes the same contract suite as the real one.
 type Memory struct {
+	// Attacher may be set before use.
+	Attacher Attacher
 	// Precondition must be set before a transaction has an After.
 	Precondition Precondition
 	// Labeler must be set before Labelled is called.
@@ -74,7 +76,17 @@ func (m *Memory) Epoch() cluster.Epoch {
 }
 
 // Read implements Store.
-func (m *Memory) Read(_ context.Context, queries ...Query) []Result {
+func (m *Memory) Read(ctx context.Context, queries ...Query) []Result {
+	results := m.read(queries)
+	for i, q := range queries {
+		if m.Attacher != nil && q.Attaches(results[i].Entry) {
+			results[i].Attachment = m.Attacher(ctx, results[i].Entry, q.Attach)
+		}
+	}
+	return results
+}
+
+func (m *Memory) read(queries []Query) []Result {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counts.Reads++

@@ -107,12 +107,19 @@ type Query struct {
 	// Unhurried lets a busy node keep the query for a few milliseconds, to share a call. The queries of a
 	// Read must agree on it.
 	Unhurried bool
+	// Attach, if set, is a request to the Attacher of the node that answers. It is passed on only if the key exists.
+	Attach string
 }
+
+// An Attacher returns what a reader of an entry is about to need from the node that has it, or nil. That saves a call, and
+// decides nothing. It must not outlast ctx.
+type Attacher func(ctx context.Context, e Entry, request string) []byte
 
 // Result answers a Query.
 type Result struct {
 	Entry
-	Err error
+	Attachment []byte
+	Err        error
 }
 
 // Range is the keys of one kind and repository whose names start with Prefix and sort after After.

@@ -91,3 +91,6 @@ func (q Query) Answer(e Entry) Entry {
 	}
 	return e.Head(q.HeadBytes)
 }
+
+// Attaches reports whether an Attacher is to be asked about the query's answer.
+func (q Query) Attaches(answer Entry) bool { return q.Attach != "" && len(answer.Value) > 0 }

@@ -109,7 +109,8 @@ type shard struct {
 	*conn.Shard
 	client *Client
 
-	reads batch.Batcher[*readPart]
+	// Reads with attachments are apart, so that no push waits for one.
+	reads, attached batch.Batcher[*readPart]
 	// While the shard has relays, reads of hot keys go by relayed. The two are apart because a relay's
 	// own trip must never queue behind one that waits for another relay.
 	relays  atomic.Pointer[relays]
@@ -121,7 +122,7 @@ type shard struct {
 
 func newShard(c *Client, id cluster.ShardID) *shard {
 	s := &shard{Shard: c.Shard(id), client: c, listCaches: map[refstore.Range]*listCache{}}
-	s.reads, s.relayed = newReadBatcher(s.ask), newReadBatcher(s.askByRelay)
+	s.reads, s.attached, s.relayed = newReadBatcher(s.ask), newReadBatcher(s.ask), newReadBatcher(s.askByRelay)
 	return s
 }
 

@@ -131,6 +131,8 @@ func (p *readPart) enqueue() {
 	reads := &s.reads
 	if !p.call.direct && slices.ContainsFunc(p.queries, isHot) && len(s.currentRelays().nodes) > 0 {
 		reads = &s.relayed
+	} else if slices.ContainsFunc(p.queries, func(q refstore.Query) bool { return q.Attach != "" }) {
+		reads = &s.attached
 	}
 	var rest time.Duration
 	if p.queries[0].Unhurried {
@@ -238,7 +240,7 @@ func (s *shard) results(queries []refstore.Query, reply proto.ReadReply) ([]refs
 	}
 	results := make([]refstore.Result, len(queries))
 	for i, answer := range reply {
-		results[i].Entry = answer.Entry
+		results[i].Entry, results[i].Attachment = answer.Entry, answer.Attachment
 		results[i].Key = queries[i].Key
 		if !answer.Owned {
 			results[i].Err = errMoved

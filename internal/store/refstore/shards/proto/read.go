@@ -43,6 +43,7 @@ func (r *ReadRequest) Fields(c *message.Codec) {
 		message.Int(c, 2, &q.HeadBytes)
 		message.Int(c, 3, &q.Known)
 		message.Bool(c, 4, &q.Hot)
+		message.Text(c, 5, &q.Attach)
 	})
 }
 
@@ -56,9 +57,10 @@ type ReadReply []ReadAnswer
 
 // ReadAnswer is a key's state if the shard owns its slot, and otherwise the shard to ask instead.
 type ReadAnswer struct {
-	Owned bool
-	Entry refstore.Entry
-	Peer  cluster.ShardID
+	Owned      bool
+	Entry      refstore.Entry
+	Peer       cluster.ShardID
+	Attachment []byte
 }
 
 // Fields is the message's schema.
@@ -67,5 +69,6 @@ func (r *ReadReply) Fields(c *message.Codec) {
 		message.Bool(c, 1, &a.Owned)
 		stateFields(&a.Entry, c)
 		message.Int(c, 4, &a.Peer)
+		message.Bytes(c, 5, &a.Attachment)
 	})
 }

@@ -44,11 +44,15 @@ func (r *replica) readOwned(key refstore.Key, e *refstore.Entry) (ok bool) {
 	return ok && err == nil
 }
 
-// answerBytes is a guess at the length of the answer to a query for a head.
-const answerBytes = 56
+const (
+	// answerBytes is about the length of an answer, beside its value and its attachment.
+	answerBytes = 24
+	// A read waits attachTimeout for all its attachments, and asks for no more once it has maxAttachedBytes (I7).
+	attachTimeout, maxAttachedBytes = 50 * time.Millisecond, 512 << 10
+)
 
 // serveRead answers queries. With none, it only shows that this member can answer.
-func (r *replica) serveRead(_ context.Context, in []byte, out *proto.Response) error {
+func (r *replica) serveRead(ctx context.Context, in []byte, out *proto.Response) error {
 	var queries proto.ReadRequest
 	if err := message.Decode(in, queries.Fields); err != nil {
 		return err
@@ -56,17 +60,33 @@ func (r *replica) serveRead(_ context.Context, in []byte, out *proto.Response) e
 	if len(queries) > 0 && r.recovering() {
 		return errRecovering
 	}
+	reply, err := r.answer(queries)
+	if err != nil {
+		return err
+	}
+	if r.attacher != nil && slices.ContainsFunc(queries, func(q refstore.Query) bool { return q.Attach != "" }) {
+		r.attach(ctx, queries, reply)
+	}
+	size := 2 * answerBytes // for the header
+	for _, a := range reply {
+		size += answerBytes + len(a.Entry.Value) + len(a.Attachment)
+	}
+	*out = slices.Grow(*out, size)
+	out.SetBody(reply.Fields)
+	return nil
+}
+
+func (r *replica) answer(queries proto.ReadRequest) (proto.ReadReply, error) {
 	mode, entry := brief, snapshot.state
 	if len(queries) >= proto.WideKeys {
 		mode, entry = lengthy, r.readCache.entry
 	}
 	readBatchKeys.Observe(float64(len(queries)))
-	return r.withSnapshot(mode, 0, func(v snapshot) error {
+	reply := make(proto.ReadReply, len(queries))
+	return reply, r.withSnapshot(mode, 0, func(v snapshot) error {
 		if mode == lengthy {
 			r.updateReadCache(v)
-			*out = slices.Grow(*out, len(queries)*answerBytes)
 		}
-		reply := make(proto.ReadReply, len(queries))
 		for i, q := range queries {
 			if slot := &v.table.Slots[q.Key.Slot()]; slot.State != proto.Owned {
 				reply[i].Peer = slot.Peer
@@ -78,7 +98,18 @@ func (r *replica) serveRead(_ context.Context, in []byte, out *proto.Response) e
 			}
 			reply[i] = proto.ReadAnswer{Owned: true, Entry: q.Answer(e)}
 		}
-		out.SetBody(reply.Fields)
 		return nil
 	})
+}
+
+func (r *replica) attach(ctx context.Context, queries proto.ReadRequest, reply proto.ReadReply) {
+	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
+	defer cancel()
+	room := maxAttachedBytes
+	for i, q := range queries {
+		if room > 0 && q.Attaches(reply[i].Entry) {
+			reply[i].Attachment = r.attacher(ctx, reply[i].Entry, q.Attach)
+			room -= len(reply[i].Attachment)
+		}
+	}
 }

@@ -29,6 +29,7 @@ type replica struct {
 	pool         *conn.Pool
 	precondition refstore.Precondition
 	recoveries   Recoveries
+	attacher     refstore.Attacher
 	log          *slog.Logger
 
 	// recoveryFence is set once this replica has told the catalog of its shard's recovery.
@@ -73,6 +74,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 		pool: server.pool, precondition: server.precondition, recoveries: server.Recoveries, log: slog.With("shard", id),
 		labels:   newLabelTable(server.labeler),
 		census:   derivedTable{span: proto.AllEntries, rowsOf: censusRows(server.holder)},
+		attacher: server.Attacher,
 		writers:  keyLocks{locks: map[refstore.Key]*keyLock{}},
 		scanning: make(chan struct{}, 1), wake: make(chan struct{}, 1), feeds: newFeeds(server.Consumers),
 	}

@@ -32,6 +32,8 @@ type Server struct {
 	Recoveries Recoveries
 	// Consumers must be set before Run too, and be the same on every node.
 	Consumers []refstore.Consumer
+	// Attacher may be set before Run.
+	Attacher refstore.Attacher
 
 	pool         *conn.Pool
 	precondition refstore.Precondition
