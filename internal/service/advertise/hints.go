@@ -115,6 +115,9 @@ func (n notes) pushesOnly(among func(ref string) bool) bool {
 func (b *notebook) hints(c Caller, set int, refs []string, value []byte, stamp time.Time) (entries []index.Entry) {
 	for _, ref := range refs {
 		own := index.Entry{Key: b.keys[set], Member: ref, Value: value, Stamp: stamp, TTL: noteTTL, Consistency: index.Hint}
+		if set == ownPushed {
+			own.Consistency = index.UrgentHint
+		}
 		named := own
 		named.Key = b.keys[set+toNamed]
 		if ref != c.Repo.Trunk && len(entries) < 2*maxPushed {

@@ -65,9 +65,9 @@ func (box *outbox) takePostponed() (entries []byte, riders []func(error)) {
 	return entries, riders
 }
 
-// restLeft returns how long some items may wait to share a call, which is not at all if any is durable.
+// restLeft returns how long some items may wait to share a call, which is not at all if any is durable or urgent.
 func (c *Client) restLeft(p *placement, items []*item) time.Duration {
-	if slices.ContainsFunc(items, (*item).durable) {
+	if slices.ContainsFunc(items, func(it *item) bool { return it.durable() || it.consistency == UrgentHint }) {
 		return 0
 	}
 	var left time.Duration

@@ -50,6 +50,8 @@ func (it *item) lacksNodes() bool { return it.confirmed+it.pending < it.needed }
 
 func (it *item) durable() bool { return it.consistency == Quorum || it.consistency == Strict }
 
+func (it *item) hint() bool { return it.consistency == Hint || it.consistency == UrgentHint }
+
 // delivery is one call, with all the items that a round has for one node.
 type delivery struct {
 	node  cluster.Node
@@ -141,7 +143,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 				c.deliver(d, 0, tries.Answers)
 			}
 		}
-		items = slices.DeleteFunc(items, func(it *item) bool { return it.consistency == Hint && it.lacksNodes() })
+		items = slices.DeleteFunc(items, func(it *item) bool { return it.hint() && it.lacksNodes() })
 		if len(items) == 0 {
 			return nil
 		}
@@ -174,7 +176,7 @@ func (c *Client) arrived(p *placement, it *item, awaited []*delivery, start time
 	switch {
 	case len(it.zones) >= it.minZones && it.atOwners >= p.quorum():
 		return true
-	case it.consistency == Hint && time.Since(start) >= timeouts.Optional:
+	case it.hint() && time.Since(start) >= timeouts.Optional:
 		return true
 	case it.confirmed < it.needed:
 		return false

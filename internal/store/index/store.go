@@ -117,6 +117,8 @@ const (
 	// Hint puts it in the memory of a quorum, if that takes no longer than timeouts.Optional, and fails no Put. It may wait some
 	// milliseconds to share its calls.
 	Hint
+	// UrgentHint is Hint, but leaves at once.
+	UrgentHint
 	// Strict is Quorum, but no fallback replica stands in for an owner. So no read from a quorum can miss the entry.
 	Strict
 	// Async leaves it only in the writer's memory.
