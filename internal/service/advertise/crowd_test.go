@@ -19,7 +19,7 @@ import (
 	"coppice.dev/coppice/test/knownbug"
 )
 
-// batch is some refs that are pushed one after another. In both formats, the first argument is the
+// manyRefs is some refs that are pushed one after another. In both formats, the first argument is the
 // ref's number, the second a fiftieth of that, the third a hash of it, and the fourth a thousandth.
 type batch struct {
 	maker, format string

@@ -105,12 +105,6 @@ func (n notes) gone(isAbsent func(ref string) bool) (entries []index.Entry) {
 	return entries
 }
 
-// pushesOnly reports whether the credential has lately pushed under this name, and only to some refs.
-func (n notes) pushesOnly(among func(ref string) bool) bool {
-	refs, _ := latest(n.sets[ownPushed], baseHints)
-	return len(refs) > 0 && !slices.ContainsFunc(refs, func(ref string) bool { return !among(ref) })
-}
-
 // hints returns the entries that hint some refs, in one of a credential's own sets and in the user name's. Trunk needs none.
 func (b *notebook) hints(c Caller, set int, refs []string, value []byte, stamp time.Time) (entries []index.Entry) {
 	for _, ref := range refs {
@@ -182,8 +176,8 @@ func (v *Lister) HintRefused(ctx context.Context, c Caller, refs []string, own b
 // Hot reports whether so many clients share the caller's name that hints cannot serve them.
 func (v *Lister) Hot(c Caller) bool { return v.notebookOf(c).cached(generationTTL).hot }
 
-// NotePushed is told of the updates that the caller has made. It counts new refs toward the listing's limit, and
-// remembers that the caller has a commit which they pushed to trunk.
+// NotePushed is told of the updates that the caller has made. It counts new refs toward the listing's limit, drops
+// the hints of deleted ones, and remembers that the caller has a commit which they pushed to trunk.
 func (v *Lister) NotePushed(ctx context.Context, c Caller, updates []protocol.Update) {
 	if slices.ContainsFunc(updates, func(u protocol.Update) bool { return u.Old.IsZero() }) {
 		v.created(ctx, v.stateOf(c.Repo), updates)
@@ -193,6 +187,18 @@ func (v *Lister) NotePushed(ctx context.Context, c Caller, updates []protocol.Up
 			v.pushedTrunk(ctx, c, u.New)
 		}
 	}
+	if len(updates) == 1 && updates[0].New.IsZero() {
+		v.unhint(ctx, v.notebookOf(c), updates[0].Ref)
+	}
+}
+
+// unhint spares the caller's next pushes a call to the shard of a ref that is gone. It waits for nothing.
+func (v *Lister) unhint(ctx context.Context, b *notebook, ref string) {
+	gone := removals(slices.DeleteFunc(slices.Collect(b.cached(generationTTL).hints), func(e index.Entry) bool { return e.Member != ref }))
+	for i := range gone {
+		gone[i].Consistency = index.Async
+	}
+	_ = v.index.Put(ctx, gone...) // The hints would go anyway, after absentTTL.
 }
 
 // saving is a write of notes that has begun. The zero saving has nothing to write.

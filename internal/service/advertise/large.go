@@ -10,38 +10,35 @@ import (
 
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/batch"
 )
 
 const (
-	// A refresh asks every shard. Up to fewShards, that is no more than a caller's hints may need.
-	fewShards = baseHints
+	// A refresh asks every shard, which a push may do only in a cluster of fewNodes.
+	fewNodes = 48
 	// maxHintedBytes keeps the hints and the haves of an advertisement under 64 KiB, however long the names are (I7).
 	maxHintedBytes, refLineBytes = 44 << 10, 46
-	// likelyTTL is how long a copy of a caller's hints is worth calls to other shards, which a wrong prediction wastes.
-	likelyTTL = 2 * time.Second
 )
 
 // showLarge reads trunk and the caller's hints. On few shards it reads the small part of the listing too, so that a push
-// behaves there as on stock Git. An agent, who pushes only to unlisted refs, has no use for that, and need not ask every shard.
+// behaves there as on stock Git, unless the caller has no use for that.
 func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (shown, error) {
 	var refresh *refresh // Its trip overlaps the other reads.
-	refreshFor := func(n notes) {
-		if wanted := s.mayChangeListed(seen.caller) && !n.pushesOnly(s.unlisted.Contains); !wanted {
-			refresh = nil
-		} else if refresh == nil {
-			refresh = v.refreshForPush(s)
-		}
+	likely := seen.book.cached(2 * generationTTL)
+	if len(likely.sets[ownPushed]) > 0 && v.wantsListed(s, seen.caller, likely) {
+		refresh = v.refreshForPush(s)
 	}
-	if likely := seen.book.cached(generationTTL); len(likely.sets[ownPushed]) > 0 {
-		refreshFor(likely)
-	}
-	early := v.predict(ctx, s, seen.book)
+	finishReading := v.readAhead(ctx, s, likely)
 	known := seen.read(ctx, maxNotes)
-	refreshFor(known)
+	if !v.wantsListed(s, seen.caller, known) {
+		refresh = nil
+	} else if refresh == nil {
+		refresh = v.refreshForPush(s)
+	}
 
 	hinted, dropped := known.forPush()
 	hinted = fitting(append(hinted, v.markedRefs(ctx, seen.caller, s, known)...))
-	tips, err := v.finishReading(ctx, s, early, s.withTrunk(withTwins(hinted)))
+	tips, err := finishReading(s.withTrunk(withTwins(hinted)))
 	if err != nil {
 		return shown{}, err
 	}
@@ -54,6 +51,20 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (
 	part := v.awaitSmallPart(ctx, s, refresh)
 	inFull := func(prefix string) bool { return part.covers(prefix) && !s.hidesAny(prefix) }
 	return shown{s.showable(slices.Concat(part.tips, twins, tips), hinted), s.canaries(seen.caller, inFull)}, nil
+}
+
+// wantsListed guesses whether a push may be to a listed ref other than trunk. An agent's is not: it has lately pushed only to
+// unlisted refs, or else has yet to push, and has not cloned either. A wrong guess costs one refusal.
+func (v *Lister) wantsListed(s *repoState, c Caller, n notes) bool {
+	switch pushed, _ := latest(n.sets[ownPushed], baseHints); {
+	case !s.mayChangeListed(c):
+		return false
+	case len(pushed) > 0:
+		return slices.ContainsFunc(pushed, func(ref string) bool { return !s.unlisted.Contains(ref) })
+	case len(s.unlisted) == 0, len(v.catalog.State().Shards) <= 1:
+		return true
+	}
+	return n.hasCloned()
 }
 
 // listedTwins reads the listed refs whose twins would be in a URL's scope.
@@ -104,48 +115,24 @@ func (s *repoState) withTrunk(sorted []string) []string {
 	return sorted
 }
 
-// prediction is an early read of some refs, which are in name order.
-type prediction struct {
-	earlyRead
-	refs []string
-}
-
-// predict starts on trunk, and on the refs in this node's copy of the caller's hints, before the hints have been read. So a
-// right prediction saves a trip, and a wrong one only wastes a call.
-func (v *Lister) predict(ctx context.Context, s *repoState, b *notebook) (early []*prediction) {
-	start := func(refs ...string) {
-		p := &prediction{refs: refs}
-		p.start(func() ([]refdb.Tip, error) { return v.tips(ctx, s.ID, refs) })
-		early = append(early, p)
-	}
+// readAhead starts on trunk before the caller's hints have been read. It returns the function that reads the rest of some
+// refs, and gives all their tips in name order. Where one shard has every ref, the likely ones share that first call, and
+// without any it is not worth making.
+func (v *Lister) readAhead(ctx context.Context, s *repoState, likely notes) func(refs []string) ([]refdb.Tip, error) {
+	ahead := []string{s.Trunk}
 	if len(v.catalog.State().Shards) <= 1 {
-		// All refs share trunk's call, so even an old copy is worth a try.
-		if likely, _ := b.cached(2 * generationTTL).forPush(); len(likely) > 0 {
-			start(s.withTrunk(withTwins(fitting(likely)))...)
+		if ahead, _ = likely.forPush(); len(ahead) > 0 {
+			ahead = s.withTrunk(withTwins(fitting(ahead)))
 		}
-		return early
 	}
-	start(s.Trunk)
-	if likely, _ := b.cached(likelyTTL).forPush(); len(likely) > 0 {
-		start(withTwins(fitting(likely))...)
+	early := batch.Go(func() ([]refdb.Tip, error) { return v.tips(ctx, s.ID, ahead) })
+	return func(refs []string) ([]refdb.Tip, error) {
+		rest, err := v.tips(ctx, s.ID, slices.DeleteFunc(slices.Clone(refs), func(ref string) bool { return contains(ahead, ref) }))
+		first, earlyErr := early.Wait(ctx)
+		tips := slices.DeleteFunc(append(rest, first...), func(tip refdb.Tip) bool { return !contains(refs, tip.Ref) })
+		slices.SortFunc(tips, byRef)
+		return tips, cmp.Or(err, earlyErr)
 	}
-	return early
-}
-
-// finishReading returns the tips of some refs, in name order. It waits only for the predictions that have any of them.
-func (v *Lister) finishReading(ctx context.Context, s *repoState, early []*prediction, refs []string) ([]refdb.Tip, error) {
-	wanted := func(ref string) bool { return contains(refs, ref) }
-	early = slices.DeleteFunc(early, func(p *prediction) bool { return !slices.ContainsFunc(p.refs, wanted) })
-	tips, err := v.tips(ctx, s.ID, slices.DeleteFunc(slices.Clone(refs), func(ref string) bool {
-		return slices.ContainsFunc(early, func(p *prediction) bool { return contains(p.refs, ref) })
-	}))
-	for _, p := range early {
-		err = cmp.Or(err, p.wait())
-		tips = append(tips, p.tips...)
-	}
-	tips = slices.DeleteFunc(tips, func(tip refdb.Tip) bool { return !wanted(tip.Ref) })
-	slices.SortFunc(tips, byRef)
-	return tips, err
 }
 
 // smallPart is the listed refs with a prefix, if they are few enough to show to a push: all of them, or else the
@@ -193,7 +180,7 @@ func (v *Lister) lacksAShard() bool {
 	return false
 }
 
-func (v *Lister) hasFewShards() bool { return len(v.catalog.State().Shards) <= fewShards }
+func (v *Lister) hasFewShards() bool { return len(v.catalog.State().Nodes) <= fewNodes }
 
 // refreshForPush returns the next refresh of the listing, or nil if a push is not to wait for one.
 func (v *Lister) refreshForPush(s *repoState) *refresh {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -286,14 +287,9 @@ func (w *world) wantCanaries(v *Lister, c Caller, folders ...string) {
 	}
 }
 
-// onFewShards moves every slot to one of the first few shards.
+// onFewShards makes the cluster a small one.
 func (w *world) onFewShards() {
-	for slot, shard := range w.state.Owners {
-		if shard > fewShards {
-			w.state.Owners[slot] = 1 + shard%fewShards
-			delete(w.state.Shards, shard)
-		}
-	}
+	maps.DeleteFunc(w.state.Nodes, func(id cluster.NodeID, _ cluster.Node) bool { return id > fewNodes })
 }
 
 // Over HTTP, Git compares each deletion with every ref that it was shown. It takes seconds over 4,000, and minutes over 30,000.
@@ -439,11 +435,18 @@ func TestAnAgentsPushDoesNotAskEveryShard(t *testing.T) {
 				got := w.costOf(func() { w.forPush(v, c) })
 				return got.lists+got.refreshes+got.owned > 0
 			}
+			large := others > w.Repo.Listing.Limit
+			w.forPush(v, w.user("another")) // The gateway learns the repository's size.
+			if asksAll(agent) == large {
+				t.Errorf("beside %d refs, the first push under a name that has not cloned asks every shard: %v", others, large)
+			}
+			w.serve(v, agent, 0, true)
+			w.serve(v, confined, 0, true)
 			if !asksAll(agent) || asksAll(confined) {
-				t.Error("with no hints, a push is to be shown the listed refs only if it may change one")
+				t.Error("after a clone, a push is to be shown the listed refs only if it may change one")
 			}
 			v.Hint(w.t.Context(), agent, "refs/heads/others/1")
-			if large := others > w.Repo.Listing.Limit; asksAll(agent) == large {
+			if asksAll(agent) == large {
 				t.Errorf("beside %d refs, an agent's push asks every shard: %v", others, large)
 			}
 			v.HintRefused(w.t.Context(), agent, []string{"refs/tags/v1"}, false)
@@ -452,4 +455,18 @@ func TestAnAgentsPushDoesNotAskEveryShard(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPushAsksNothingAboutABranchThatItsCallerHasJustDeleted(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		const ref = "refs/heads/others/1"
+		v, agent := w.gateway(), w.user("agent")
+		v.Hint(w.t.Context(), agent, ref)
+		w.wantPush(v, agent, "main", "others/1")
+		w.Push(ref, object.ID{}, nil)
+		v.NotePushed(w.t.Context(), agent, []protocol.Update{{Ref: ref, Old: w.commits[0]}})
+		if got := w.costOf(func() { w.forPush(v, agent) }); got.shards != 1 {
+			t.Errorf("it cost %+v", got)
+		}
+	})
 }

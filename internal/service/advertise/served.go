@@ -211,6 +211,11 @@ func (r *pushNotes) read(ctx context.Context, limit int) notes {
 	return r.notes
 }
 
+// hasCloned reports whether trunk has been cloned under the caller's name, by any credential.
+func (n notes) hasCloned() bool {
+	return slices.ContainsFunc(n.sets[namedServed], func(e index.Entry) bool { return strings.Contains(e.Member, cloneCell) })
+}
+
 // looksShared reports whether a name's set may have had to forget a commit that some clone still stands on.
 func looksShared(named []index.Entry) bool {
 	lastCloneCell := cloneCell + strconv.Itoa(servedCells-1)
