@@ -11,10 +11,7 @@ const catchUpSpacing = 10 * time.Millisecond
 // CatchUp is a Sync that any client may cause, since all who wait share one call. It comes before an answer that rests on
 // this node's copy alone, such as that a token is unknown: a change does not wait for a node that is paused or cut off.
 func (c *Catalog) CatchUp(ctx context.Context) error {
-	_, err := c.catchUps.Next(func() (any, error) {
-		c.catchUps.Rest(catchUpSpacing)
-		return nil, c.Sync(context.Background())
-	}).Wait(ctx)
+	_, err := c.catchUps.NextAfter(catchUpSpacing, func() (any, error) { return nil, c.Sync(context.Background()) }).Wait(ctx)
 	if err != nil && ctx.Err() != nil {
 		return ErrUnavailable
 	}

@@ -161,12 +161,12 @@ func (db *DB) readKeys(ctx context.Context, keys []refstore.Key, unhurried bool,
 
 // query asks for the head of a key, or for all of it if headBytes is zero. If there is a cached copy it
 // returns that, and asks for whatever it takes to keep it fresh. Only trunks and shared lines have copies,
-// and every gateway reads those, so such a query is marked as hot.
+// and every gateway reads those, so such a query is marked as hot, as a seal's is.
 func (db *DB) query(key refstore.Key, headBytes int) (refstore.Query, *Record) {
 	if c, ok := db.copies.GetIfPresent(key); ok && !db.void(c.record) {
 		return refstore.Query{Key: key, Known: c.record.Version, Hot: true}, c.record
 	}
-	return refstore.Query{Key: key, HeadBytes: headBytes}, nil
+	return refstore.Query{Key: key, HeadBytes: headBytes, Hot: key.Kind == refstore.KindSeal}, nil
 }
 
 // record is the answer to a query for a whole key, which was sent in the epoch seen or later.

@@ -18,7 +18,7 @@
 //	Lines   each new base was open to borrowers
 //	Mends   each base was intact, and had not been mended since the writer read it
 //	Names   each directory of a new ref had its marker
-//	Tags    the tag seal was broken
+//	Tags    the tag seal let the tag change
 //
 // Policy and Clock do the same for the rules and for the cluster's time. A worker marks a record, raises the
 // watermarks, and only then looks for what depends on the record. A writer that came in time is found. One that

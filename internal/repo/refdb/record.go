@@ -49,7 +49,7 @@ const (
 	// Archive keeps the older entries of the logs of all a repository's refs in its slot. Its Line lists packs
 	// that are package reflog's, and hold no Git objects.
 	Archive
-	// Sealed says that no tag of the repository can move, and Unsealed that some may: see seal.go.
+	// Sealed says that no tag of the repository can move without notice, and Unsealed that any may: see seal.go.
 	Sealed
 	Unsealed
 	// Landing says what a commit of the merge queue stands for: see landings.go.
@@ -118,6 +118,9 @@ type Record struct {
 	Landed []object.ID
 	// Body is that of a Note. It must not be changed.
 	Body []byte
+	// Notices are the latest of a seal, oldest first. Noticed is the number of the last.
+	Notices []Notice
+	Noticed int
 }
 
 // Owner is someone who has pushed a ref.
@@ -241,7 +244,15 @@ func (r *Record) Encode() []byte {
 		}
 	case Note:
 		w.Fixed(r.Body)
-	case Absent, DirMarker, Sealed, Unsealed:
+	case Sealed, Unsealed:
+		w.Uint(uint64(r.Noticed))
+		w.Len(len(r.Notices))
+		for _, n := range r.Notices {
+			w.Fixed(n.ID[:])
+			w.Text(n.Tag)
+			w.Bool(n.Open)
+		}
+	case Absent, DirMarker:
 	}
 	return w
 }
@@ -314,12 +325,26 @@ func Decode(e refstore.Entry) (*Record, error) {
 		}
 	case Note:
 		r.Body = in.Rest()
-	case Absent, DirMarker, Sealed, Unsealed:
+	case Sealed, Unsealed:
+		r.decodeNotices(in)
+	case Absent, DirMarker:
 	}
 	if err := in.Done(); err != nil {
 		return nil, fmt.Errorf("the record of %q: %w", e.Key.Name, err)
 	}
 	return r, nil
+}
+
+// decodeNotices reads the rest of a seal. One from before format 3 has none.
+func (r *Record) decodeNotices(in *wire.Reader) {
+	if !in.More() {
+		return
+	}
+	r.Noticed, r.Notices = int(in.Uint()), make([]Notice, in.Len())
+	for i := range r.Notices {
+		in.Fixed(r.Notices[i].ID[:])
+		r.Notices[i].Tag, r.Notices[i].Open = in.Text(), in.Bool()
+	}
 }
 
 // put is the step that replaces the record that was read with r.

@@ -37,7 +37,7 @@ func (db *DB) restore(ctx context.Context, r *Record, pending *PendingPack) erro
 	for range maxAttempts {
 		relies, err := db.relyOnRestoring(r.Key.Repo)
 		if err == nil && r.Exists() {
-			if relies.Tags, err = db.unseal(ctx, r.Key); err == nil {
+			if relies.Tags, _, err = db.unseal(ctx, r.Key, 0); err == nil {
 				relies.Names, err = db.claimDirectories(ctx, r.Key.Repo, r.Ref())
 			}
 		}

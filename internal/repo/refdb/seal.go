@@ -2,25 +2,64 @@ package refdb
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-// Nearly every fetch asks for all the tags, which lie on every shard, and seldom change. So each repository
-// has one record, its seal, that says whether they can. A copy of the tags that was made under a seal is
-// current for as long as that seal stands, and one read shows that (I4).
+// Nearly every fetch asks for all the tags, which lie on every shard, and seldom change. So each repository has one record,
+// its seal, that says which of them can. One read of that shows what a copy of the tags must read again (I4).
 //
-// The seal is fenced as a directory's marker is. Whoever updates a tag must have seen it broken, and the swap
-// relies on the epoch in which they did. To seal again: mark the record, advance the epoch, raise the watermarks,
-// and swap the record if no writer has taken the mark off.
+// Whoever updates a tag first adds a numbered notice to the seal, and closes it once the swap has been applied or never can be:
+//
+//	7 v1.0 closed    8 v1.1 closed    9 nightly open
+//
+// A copy that was made when notices up to 7 were closed needs v1.1 and nightly. It is then good up to 8.
+//
+// Writers who crowd each other break the seal instead, and any tag can then change with no notice. A broken seal, or one
+// with the open notice of a writer that died, is renewed through the fence, as a directory's marker is: mark the record,
+// advance the epoch, raise the watermarks, and swap the record if no writer has taken the mark off. So each swap of a tag
+// relies on the epoch in which its writer read the seal.
 
-// SealTTL is how long anyone goes by what they learned from a seal. No promise rests on it: it only
-// bounds the confusion of a node that has not heard of a recovery which lost writes.
-const SealTTL = 10 * time.Second
+const (
+	// A seal keeps its latest maxNotices. A writer tries noticeAttempts times to add one.
+	maxNotices, noticeAttempts = 16, 3
+	// brokenSealTTL is how long a writer goes by a seal that it has seen broken. The fence, and not this, makes that safe.
+	brokenSealTTL = time.Second
+)
+
+// Notice says that a tag may have changed. While it is Open, the tag still may.
+type Notice struct {
+	ID   Op
+	Tag  string
+	Open bool
+}
+
+// Closed returns the number up to which all of a seal's notices are closed.
+func (r *Record) Closed() int {
+	if open := slices.IndexFunc(r.Notices, func(n Notice) bool { return n.Open }); open >= 0 {
+		return r.Noticed - len(r.Notices) + open
+	}
+	return r.Noticed
+}
+
+// ChangedAfter returns the tags that may differ from a copy which is good up to some notice, if the seal can tell.
+func (r *Record) ChangedAfter(notice int) (tags []string, known bool) {
+	later := max(r.Noticed-notice, 0)
+	if r.Kind == Unsealed || later > len(r.Notices) {
+		return nil, false
+	}
+	for _, n := range r.Notices[len(r.Notices)-later:] {
+		tags = append(tags, n.Tag)
+	}
+	return tags, true
+}
 
 // sealKey shares a slot with the usual trunk, which the same fetches read.
 func sealKey(repo cluster.RepoID) refstore.Key {
@@ -37,7 +76,7 @@ func (db *DB) ReadSeal(ctx context.Context, repo *cluster.Repo) (seal *Record, t
 	return records[0], trunk, errs[0]
 }
 
-// Seal stops every tag from moving until some writer breaks the seal again. It needs the catalog group and every shard.
+// Seal stops every tag from moving until some writer gives notice again. It needs the catalog group and every shard.
 func (db *DB) Seal(ctx context.Context, unsealed *Record) error {
 	marked, err := db.MarkRetiring(ctx, unsealed)
 	if err != nil {
@@ -50,7 +89,8 @@ func (db *DB) Seal(ctx context.Context, unsealed *Record) error {
 	if err := db.store.Raise(ctx, refstore.Fence{Tags: epoch}); err != nil {
 		return err
 	}
-	_, err = db.replace(ctx, Record{Key: marked.Key, Version: marked.Version, Kind: Sealed, Time: clock.Now()})
+	// It skips a number, so that no earlier copy is good.
+	_, err = db.replace(ctx, Record{Key: marked.Key, Version: marked.Version, Kind: Sealed, Time: clock.Now(), Noticed: marked.Noticed + 1})
 	return err
 }
 
@@ -60,28 +100,80 @@ type brokenSeal struct {
 	at   time.Time
 }
 
-// unseal returns what an update of a ref relies on, which is nothing unless the ref is a tag.
-func (db *DB) unseal(ctx context.Context, ref refstore.Key) (cluster.Epoch, error) {
+// commitWithNotice is commit, but for a tag it sees to the seal.
+func (db *DB) commitWithNotice(ctx context.Context, txn refstore.Txn, u Update, op Op) (_ refstore.Version, _ []*Record, err error) {
+	var notice *Record
+	if txn.Relies.Tags, notice, err = db.unseal(ctx, u.From.Key, noticeAttempts); err != nil {
+		return 0, nil, err
+	}
+	version, found, err := db.commit(ctx, txn, u, op)
+	if notice != nil && !errors.Is(err, refstore.ErrUnknown) {
+		db.closeNotice(ctx, notice)
+	}
+	return version, found, err
+}
+
+// unseal returns what an update of a ref relies on, which is nothing unless the ref is a tag. If it gives notice, it also
+// returns the seal that has that last. It breaks the seal after so many attempts.
+func (db *DB) unseal(ctx context.Context, ref refstore.Key, attempts int) (cluster.Epoch, *Record, error) {
 	if !strings.HasPrefix(ref.Name, "refs/tags/") {
-		return 0, nil
+		return 0, nil, nil
 	}
 	known, ok := db.brokenSeals.GetIfPresent(ref.Repo)
-	if ok && known.seen >= db.watermark.Load().Tags && time.Since(known.at) < SealTTL {
-		return known.seen, nil
+	if stands := ok && known.seen >= db.watermark.Load().Tags; stands && time.Since(known.at) < brokenSealTTL {
+		return known.seen, nil, nil
 	}
-	for range maxAttempts {
+	for attempt := range maxAttempts {
 		records, errs := db.read(ctx, sealKey(ref.Repo))
 		seal, err := records[0], errs[0]
-		if err == nil && (seal.Kind != Unsealed || seal.Retiring) {
-			_, err = db.replace(ctx, Record{Key: seal.Key, Version: seal.Version, Kind: Unsealed, Time: clock.Now()})
+		if err != nil {
+			return 0, nil, err
 		}
-		if err == nil {
-			db.brokenSeals.Set(ref.Repo, brokenSeal{seal.Seen, time.Now()})
-			return seal.Seen, nil
+		seen := seal.Seen
+		if seal.Kind != Unsealed || seal.Retiring {
+			seal, err = db.replace(ctx, seal.openedFor(ref.Name, attempt >= attempts))
 		}
-		if !retryable(err) {
-			return 0, err
+		switch {
+		case retryable(err):
+		case err != nil:
+			return 0, nil, err
+		case seal.Kind == Sealed:
+			return seen, seal, nil
+		default:
+			db.brokenSeals.Set(ref.Repo, brokenSeal{seen, time.Now()})
+			return seen, nil, nil
 		}
 	}
-	return 0, refstore.ErrBusy
+	return 0, nil, refstore.ErrBusy
+}
+
+// openedFor returns a seal with one more notice. It is broken instead if that would push out one that is open.
+func (r *Record) openedFor(tag string, mustBreak bool) Record {
+	next := Record{Key: r.Key, Version: r.Version, Kind: Unsealed, Time: clock.Now(), Noticed: r.Noticed + 1}
+	if hasRoom := r.Kind != Unsealed && r.Noticed-r.Closed() < maxNotices; hasRoom && !mustBreak {
+		kept := r.Notices[max(len(r.Notices)+1-maxNotices, 0):]
+		next.Kind, next.Notices = Sealed, append(slices.Clone(kept), Notice{newOp(), tag, true})
+	}
+	return next
+}
+
+// closeNotice closes the notice that was last in a seal. If it fails, that is left to the fence.
+func (db *DB) closeNotice(ctx context.Context, seal *Record) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeouts.Listing)
+	defer cancel()
+	id := seal.Notices[len(seal.Notices)-1].ID
+	for range maxAttempts {
+		at := slices.IndexFunc(seal.Notices, func(n Notice) bool { return n.ID == id })
+		if at < 0 {
+			return
+		}
+		closed := *seal
+		closed.Notices = slices.Clone(seal.Notices)
+		closed.Notices[at].Open = false
+		_, found, _ := db.swap(ctx, refstore.Txn{Steps: []refstore.Step{closed.put()}})
+		if found == nil {
+			return
+		}
+		seal = found[0]
+	}
 }

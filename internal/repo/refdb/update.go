@@ -86,7 +86,7 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 			return nil, err
 		}
 		began := clock.Now()
-		version, found, err := db.commit(ctx, txn, u, op)
+		version, found, err := db.commitWithNotice(ctx, txn, u, op)
 		var fenced *refstore.FencedError
 		switch {
 		case err == nil && found != nil:
@@ -141,9 +141,6 @@ func sameUpdates(a, b *Record) bool {
 func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Record) (refstore.Txn, []*Record, error) {
 	var txn refstore.Txn
 	now, err := db.stamp(ctx, &txn)
-	if err == nil {
-		txn.Relies.Tags, err = db.unseal(ctx, current.Key)
-	}
 	if err == nil && u.Permit != nil {
 		txn.Relies.Policy, err = u.Permit(ctx, db.watermark.Load().Policy)
 	}

@@ -19,16 +19,16 @@ import (
 	"coppice.dev/coppice/test/knownbug"
 )
 
-// manyRefs is some refs that are pushed one after another. In both formats, the first argument is the
+// series is some refs that are pushed one after another. In both formats, the first argument is the
 // ref's number, the second a fiftieth of that, the third a hash of it, and the fourth a thousandth.
-type batch struct {
+type series struct {
 	maker, format string
 	refs          int
 }
 
 type madeRef struct{ name, maker string }
 
-func (b batch) ref(i int) madeRef {
+func (b series) ref(i int) madeRef {
 	expand := func(format string) string {
 		if !strings.Contains(format, "%") {
 			return format
@@ -39,26 +39,26 @@ func (b batch) ref(i int) madeRef {
 }
 
 var (
-	people   = batch{"person-%[2]d", "people/%[2]d/fix-%[1]d", 5000}
-	imported = batch{"admin", "people/%[2]d/fix-%[1]d", 5000}
-	releases = batch{"releaser", "refs/tags/v1.%[2]d.%[1]d", 2000}
+	people   = series{"person-%[2]d", "people/%[2]d/fix-%[1]d", 5000}
+	imported = series{"admin", "people/%[2]d/fix-%[1]d", 5000}
+	releases = series{"releaser", "refs/tags/v1.%[2]d.%[1]d", 2000}
 )
 
-func (b batch) times(refs int) batch { return batch{b.maker, b.format, refs} }
+func (b series) times(refs int) series { return series{b.maker, b.format, refs} }
 
 func TestWhichCrowdAnAdministratorIsToldOf(t *testing.T) {
 	for name, c := range map[string]struct {
-		history []batch
+		history []series
 		want    string
 	}{
-		"a folder":                   {[]batch{people, releases, {"", "bots/%[2]d/%[1]d", 6000}}, "bots/"},
-		"inside the people's prefix": {[]batch{people, {"", "people/x/%[1]d", 60000}}, "people/x/"},
-		"among tags":                 {[]batch{people, releases, {"", "refs/tags/build-%[1]d", 6000}}, "refs/tags/build-"},
-		"beside other work":          {[]batch{{"", "feature/login-%[1]d", 50}, {"", "feature/bot-%[1]d", 10000}}, "feature/bot-"},
-		"no longer than it must be":  {[]batch{{"", "bots/task-%[1]d", 10000}}, "bots/"},
-		"scattered":                  {[]batch{{"", "%[3]x/topic", 10001}}, ""},
-		"no word":                    {[]batch{{"", "%[3]x", 10001}}, ""},
-		"not safe in a shell":        {[]batch{{"", "bots/a", 1}, {"", "bots/a;b,c/%[1]d", 10001}}, "bots/"},
+		"a folder":                   {[]series{people, releases, {"", "bots/%[2]d/%[1]d", 6000}}, "bots/"},
+		"inside the people's prefix": {[]series{people, {"", "people/x/%[1]d", 60000}}, "people/x/"},
+		"among tags":                 {[]series{people, releases, {"", "refs/tags/build-%[1]d", 6000}}, "refs/tags/build-"},
+		"beside other work":          {[]series{{"", "feature/login-%[1]d", 50}, {"", "feature/bot-%[1]d", 10000}}, "feature/bot-"},
+		"no longer than it must be":  {[]series{{"", "bots/task-%[1]d", 10000}}, "bots/"},
+		"scattered":                  {[]series{{"", "%[3]x/topic", 10001}}, ""},
+		"no word":                    {[]series{{"", "%[3]x", 10001}}, ""},
+		"not safe in a shell":        {[]series{{"", "bots/a", 1}, {"", "bots/a;b,c/%[1]d", 10001}}, "bots/"},
 	} {
 		var names []string
 		for _, b := range c.history {
@@ -73,8 +73,8 @@ func TestWhichCrowdAnAdministratorIsToldOf(t *testing.T) {
 	}
 }
 
-// push creates a batch of refs in pushes of ten, as a gateway would.
-func (w *world) push(v *Lister, b batch) (refs []string) {
+// push creates a series of refs in pushes of ten, as a gateway would.
+func (w *world) push(v *Lister, b series) (refs []string) {
 	w.t.Helper()
 	for from := 0; from < b.refs; from += 10 {
 		time.Sleep(time.Second)
@@ -107,7 +107,7 @@ func TestCrowdIsUnlistedAsItFormsAndStaysSo(t *testing.T) {
 	inSmallWorld(t, func(w *world) {
 		v := w.gateway()
 		want := append(w.push(v, imported.times(50)), "main")
-		crowd := w.push(v, batch{"agents", "agents/%[1]d", 60})
+		crowd := w.push(v, series{"agents", "agents/%[1]d", 60})
 		if got := w.policy().Unlisted; len(got) != 1 || got[0].Prefix != "refs/heads/agents/" || got[0].Reason == "" {
 			t.Fatalf("with no fetch yet, the policy has %+v", got)
 		}
@@ -122,7 +122,7 @@ func TestCrowdIsUnlistedAsItFormsAndStaysSo(t *testing.T) {
 }
 
 func TestNoTokenChoosesWhatIsUnlisted(t *testing.T) {
-	for name, history := range map[string][]batch{
+	for name, history := range map[string][]series{
 		"under its crowd's prefix":      {{"mallory", "team/%[1]d", 120}, {"alice", "team/fix", 1}},
 		"once the limit is used up":     {{"mallory", "people/mallory/%[1]d", 89}, {"alice", "alice/%[1]d", 20}},
 		"around another's refs":         {{"alice", "alice/x", 1}, {"mallory", "alice/x%[1]d", 150}, releases.times(20)},
@@ -146,11 +146,11 @@ func TestACrowdThatStaysListedIsReportedUntilItIsDealtWith(t *testing.T) {
 		const command = "`coppice policy config demo --unlist refs/heads/bots/`"
 		v, ctx, bots := w.gateway(), w.t.Context(), w.user("")
 		v.minCeiling, bots.Who.Name = 0, "bots"
-		w.push(v, batch{"bots", "bots/%[1]d", 110})
+		w.push(v, series{"bots", "bots/%[1]d", 110})
 		if advice := w.gateway().AdviseOnCrowd(ctx, w.Repo); len(v.Crowded()) != 1 || !strings.Contains(advice, command) {
 			t.Errorf("%v are crowded, and the advice is %q", v.Crowded(), advice)
 		}
-		w.tryToCreate(v, batch{"bots", "bots/more-%[1]d", 700})
+		w.tryToCreate(v, series{"bots", "bots/more-%[1]d", 700})
 		if err := v.MayCreate(ctx, bots, branches+"bots/last"); err == nil || !strings.Contains(err.Error(), command) {
 			t.Errorf("at the brim: %v", err)
 		}
@@ -158,7 +158,7 @@ func TestACrowdThatStaysListedIsReportedUntilItIsDealtWith(t *testing.T) {
 		if advice := v.AdviseOnCrowd(ctx, w.Repo); len(v.Crowded()) > 0 || advice != "" {
 			t.Errorf("afterwards %v are crowded, and the advice is %q", v.Crowded(), advice)
 		}
-		if w.tryToCreate(v, batch{"bots", "bots/last", 1}) != 1 {
+		if w.tryToCreate(v, series{"bots", "bots/last", 1}) != 1 {
 			t.Error("the command made no room")
 		}
 	})
@@ -169,11 +169,11 @@ func TestListingWithNoCrowdIsWholeUpToItsCeilingAndThenFails(t *testing.T) {
 		v, bob := w.gateway(), w.user("bob")
 		v.minCeiling = 0
 		w.setPolicy(func(l *cluster.Listing) { l.ListAlways("refs/heads/codex/") })
-		w.push(v, batch{"any", "codex/%[1]d", 999})
+		w.push(v, series{"any", "codex/%[1]d", 999})
 		if got, err := w.forFetch(v, bob, branches); len(got) != 1000 || err != nil {
 			t.Errorf("%d refs are listed: %v", len(got), err)
 		}
-		w.push(v, batch{"any", "codex/more", 1})
+		w.push(v, series{"any", "codex/more", 1})
 		if got, err := w.forFetch(v, bob, branches); !errors.Is(err, ErrTooMany) {
 			t.Errorf("%d refs are listed: %v", len(got), err)
 		}
@@ -183,8 +183,8 @@ func TestListingWithNoCrowdIsWholeUpToItsCeilingAndThenFails(t *testing.T) {
 	})
 }
 
-// tryToCreate pushes a batch as a gateway would, and returns how many of its refs were made.
-func (w *world) tryToCreate(v *Lister, b batch) (made int) {
+// tryToCreate pushes a series as a gateway would, and returns how many of its refs were made.
+func (w *world) tryToCreate(v *Lister, b series) (made int) {
 	c := w.user("")
 	c.Who.Name = b.maker
 	request := push.Request{Repo: w.Repo, Pusher: b.maker}
@@ -197,13 +197,13 @@ func (w *world) tryToCreate(v *Lister, b batch) (made int) {
 
 func TestNoOneCredentialTakesAListingToItsCeiling(t *testing.T) {
 	inSmallWorld(t, func(w *world) {
-		honest := w.push(nil, batch{"alice", "people/%[1]d/x", 90})
+		honest := w.push(nil, series{"alice", "people/%[1]d/x", 90})
 		gateways := []*Lister{w.gateway(), w.gateway(), w.gateway()}
 		for i, v := range gateways {
 			v.minCeiling = 0
-			w.tryToCreate(v, batch{"mallory", "people/%[1]d" + fmt.Sprint(i), 1100})
+			w.tryToCreate(v, series{"mallory", "people/%[1]d" + fmt.Sprint(i), 1100})
 		}
-		if w.tryToCreate(gateways[0], batch{"alice", "people/new", 1}) != 1 {
+		if w.tryToCreate(gateways[0], series{"alice", "people/new", 1}) != 1 {
 			t.Error("another credential is refused")
 		}
 		got, err := w.forFetch(gateways[1], w.user("bob"), branches)
@@ -211,7 +211,7 @@ func TestNoOneCredentialTakesAListingToItsCeiling(t *testing.T) {
 			t.Errorf("%d refs are listed: %v", len(got), err)
 		}
 		w.setPolicy(func(l *cluster.Listing) { l.Limit *= 2 })
-		if w.tryToCreate(gateways[0], batch{"mallory", "people/more", 1}) != 1 {
+		if w.tryToCreate(gateways[0], series{"mallory", "people/more", 1}) != 1 {
 			t.Error("a higher limit makes no room")
 		}
 	})
@@ -223,9 +223,9 @@ func (w *world) withLowCeiling() *Lister {
 	return v
 }
 
-// greedy is the batch of one of many credentials. The first would fill a listing alone.
-func greedy(i int) batch {
-	return batch{fmt.Sprint("mallory", i), fmt.Sprint("people/", i, "/%[1]d"), max(1000-1000*i, 120)}
+// greedy is the series of one of many credentials. The first would fill a listing alone.
+func greedy(i int) series {
+	return series{fmt.Sprint("mallory", i), fmt.Sprint("people/", i, "/%[1]d"), max(1000-1000*i, 120)}
 }
 
 func TestCredentialsTogetherTakeNoListingToItsCeiling(t *testing.T) {
@@ -233,7 +233,7 @@ func TestCredentialsTogetherTakeNoListingToItsCeiling(t *testing.T) {
 		v := w.withLowCeiling()
 		for i := range 30 {
 			w.tryToCreate(v, greedy(i))
-			if i == 3 && w.tryToCreate(v, batch{"alice", "people/new", 1}) != 1 {
+			if i == 3 && w.tryToCreate(v, series{"alice", "people/new", 1}) != 1 {
 				t.Error("four credentials have had another refused")
 			}
 			if got, err := w.forFetch(v, w.user("bob"), branches); err != nil {
@@ -257,7 +257,7 @@ func createBeside(t *testing.T, credentials int) {
 		for i := range credentials {
 			w.tryToCreate(v, greedy(i))
 		}
-		if w.tryToCreate(v, batch{"alice", "people/new", 1}) != 1 {
+		if w.tryToCreate(v, series{"alice", "people/new", 1}) != 1 {
 			t.Error("another credential is refused")
 		}
 	})
@@ -268,7 +268,7 @@ func TestNoListingIsTakenToItsCeilingByPushesThatAreCheckedAtOnce(t *testing.T) 
 		v := w.withLowCeiling()
 		var pushing sync.WaitGroup
 		for i := range 60 {
-			pushing.Go(func() { w.tryToCreate(v, batch{"mallory", fmt.Sprint("people/", i, "/%[1]d"), 20}) })
+			pushing.Go(func() { w.tryToCreate(v, series{"mallory", fmt.Sprint("people/", i, "/%[1]d"), 20}) })
 		}
 		pushing.Wait()
 		if got, err := w.forFetch(v, w.user("bob"), branches); err != nil || len(got) < 750 {
@@ -282,13 +282,13 @@ func TestNoListingIsTakenToItsCeilingThroughNodesThatHaveJustStarted(t *testing.
 		const ceiling = 3 * leewayParts * minCounters // so that a node lets two creations by uncounted
 		w.setPolicy(func(l *cluster.Listing) { l.Limit = ceiling / ceilingFactor })
 		v := w.withLowCeiling()
-		w.tryToCreate(v, batch{"mallory", "people/%[1]d", v.stateOf(w.Repo).brim() + 10})
+		w.tryToCreate(v, series{"mallory", "people/%[1]d", v.stateOf(w.Repo).brim() + 10})
 		for _, surveyed := range []bool{false, true} {
 			restarted := w.withLowCeiling()
 			if surveyed {
 				w.forPush(restarted, w.user("mallory"))
 			}
-			if made := w.tryToCreate(restarted, batch{"mallory", "people/more-%[1]d-" + fmt.Sprint(surveyed), 1}); made > 0 {
+			if made := w.tryToCreate(restarted, series{"mallory", "people/more-%[1]d-" + fmt.Sprint(surveyed), 1}); made > 0 {
 				t.Errorf("each start of a node lets another ref by (surveyed: %v)", surveyed)
 			}
 		}
@@ -299,24 +299,24 @@ func TestNoListingIsTakenToItsCeilingWhileAShardIsDown(t *testing.T) {
 	for _, credentials := range []int{1, 12} {
 		inSmallWorld(t, func(w *world) {
 			w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + "people/") })
-			w.push(nil, batch{"alice", "people/old/%[1]d", 300})
+			w.push(nil, series{"alice", "people/old/%[1]d", 300})
 			time.Sleep(time.Second)
 			v, restarted := w.gateway(), w.gateway()
 			v.minCeiling, restarted.minCeiling = 0, 0
 			w.forFetch(v, w.user("bob"), branches)
 			w.fail("refs/heads/elsewhere")
-			if made := w.tryToCreate(v, batch{"alice", "people/new/%[1]d", 50}); made != 50 {
+			if made := w.tryToCreate(v, series{"alice", "people/new/%[1]d", 50}); made != 50 {
 				t.Errorf("a credential with many old refs made %d of 50", made)
 			}
-			w.tryToCreate(restarted, batch{"mallory0", "people/first/%[1]d", 800})
+			w.tryToCreate(restarted, series{"mallory0", "people/first/%[1]d", 800})
 			for i := range credentials {
 				w.tryToCreate(v, greedy(i).times(150))
 			}
-			if credentials == 1 && w.tryToCreate(v, batch{"alice", "people/last", 1}) != 1 {
+			if credentials == 1 && w.tryToCreate(v, series{"alice", "people/last", 1}) != 1 {
 				t.Error("another credential is refused")
 			}
 			w.fail("")
-			if credentials == 1 && w.tryToCreate(v, batch{"mallory0", "people/back", 1}) != 1 {
+			if credentials == 1 && w.tryToCreate(v, series{"mallory0", "people/back", 1}) != 1 {
 				t.Error("a credential is still refused once the shard is back")
 			}
 			if got, err := w.forFetch(v, w.user("bob"), branches); err != nil {
@@ -353,7 +353,7 @@ func TestANodeThatStartsDuringAnOutageKnowsOfTheRefsOnTheLostShard(t *testing.T)
 func TestACensusForgetsTheRefsThatHaveSinceBeenUnlisted(t *testing.T) {
 	inSmallWorld(t, func(w *world) {
 		w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + "people/") })
-		w.push(nil, batch{"admin", "people/%[1]d", 900})
+		w.push(nil, series{"admin", "people/%[1]d", 900})
 		v, restarted := w.gateway(), w.gateway()
 		v.minCeiling, restarted.minCeiling = 0, 0
 		w.forFetch(v, w.user("bob"), branches)
@@ -365,7 +365,7 @@ func TestACensusForgetsTheRefsThatHaveSinceBeenUnlisted(t *testing.T) {
 		w.wantFetch(v, w.user("bob"), []string{branches}, "main")
 		time.Sleep(time.Second)
 		w.fail("refs/heads/elsewhere")
-		if w.tryToCreate(restarted, batch{"alice", "topic", 1}) != 1 {
+		if w.tryToCreate(restarted, series{"alice", "topic", 1}) != 1 {
 			t.Error("a listing of one ref is taken to be full")
 		}
 	})

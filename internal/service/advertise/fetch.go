@@ -9,6 +9,7 @@ import (
 
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/batch"
 )
 
 const (
@@ -75,22 +76,24 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	}
 
 	var runs []Run
+	var trunk *refdb.Tip
 	if refresh != nil {
-		var own earlyRead
+		var own []refdb.Tip
+		var unlisted *batch.Call[[]refdb.Tip]
 		if s.listsUnlisted(q.wide) {
-			own.start(func() ([]refdb.Tip, error) { return v.unlistedTips(ctx, c, s, q.wide) })
+			unlisted = batch.Go(func() ([]refdb.Tip, error) { return v.unlistedTips(ctx, c, s, q.wide) })
 		}
-		listed, err := refresh.waitLong(ctx, hooks.Long)
-		if err == nil {
-			err = own.wait()
+		listed, err := waitLong(ctx, refresh, hooks.Long)
+		if err == nil && unlisted != nil {
+			own, err = unlisted.Wait(ctx)
 		}
-		if v.outgrown(ctx, s, listed, err) {
+		if v.outgrown(ctx, s, listed.listing, err) {
 			return v.ForFetch(ctx, c, prefixes, hooks)
 		} else if err != nil {
 			return FetchListing{}, err
 		}
-		runs = listed.runs(q.wide...)
-		tips = slices.DeleteFunc(existing(append(tips, own.tips...)), func(tip refdb.Tip) bool {
+		runs, trunk = listed.runs(q.wide...), &listed.trunk
+		tips = slices.DeleteFunc(existing(append(tips, own...)), func(tip refdb.Tip) bool {
 			return hasAnyPrefix(tip.Ref, q.wide) && !s.unlisted.Contains(tip.Ref)
 		})
 	}
@@ -101,27 +104,22 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	}
 	if q.head {
 		// A client that named what it needs can do without HEAD, so trunk's shard cannot stop it.
-		answer.Head, err = v.trunkTip(ctx, s, tips, refresh, len(q.names) > 0)
+		answer.Head, err = v.trunkTip(ctx, s, tips, trunk, len(q.names) > 0)
 	}
 	return answer, err
 }
 
-func (f *refresh) waitLong(ctx context.Context, long func(context.Context) error) (*listing, error) {
+func waitLong(ctx context.Context, f *refresh, long func(context.Context) error) (refreshed, error) {
 	select {
-	case <-f.done:
-		return f.listing, f.err
-	default:
-	}
-	select {
-	case <-f.done:
+	case <-f.Done():
 	case <-time.After(longWait):
 		if long != nil {
 			if err := long(ctx); err != nil {
-				return nil, err
+				return refreshed{}, err
 			}
 		}
 	}
-	return f.wait(ctx)
+	return f.Wait(ctx)
 }
 
 // readNamed reads refs that a fetch asks for exactly. If it asks for one name, likely is the ref that this most often means.
@@ -175,12 +173,12 @@ func (s *repoState) listsUnlisted(prefixes []string) bool {
 }
 
 // trunkTip finds trunk among what is being shown, so that HEAD agrees with it, or else reads it.
-func (v *Lister) trunkTip(ctx context.Context, s *repoState, tips []refdb.Tip, done *refresh, lenient bool) (*refdb.Tip, error) {
+func (v *Lister) trunkTip(ctx context.Context, s *repoState, tips []refdb.Tip, known *refdb.Tip, lenient bool) (*refdb.Tip, error) {
 	if at, found := search(tips, s.Trunk); found {
 		return &tips[at], nil
 	}
-	if done != nil {
-		return new(done.trunk), nil
+	if known != nil {
+		return known, nil
 	}
 	read := v.neededTips
 	if lenient {
@@ -201,7 +199,7 @@ func (v *Lister) Tags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
 	s := v.stateOf(c.Repo)
 	var annotated []refdb.Tip
 	if !s.hidesAll(tags) {
-		listing, err := v.refreshTags(s).wait(ctx)
+		listing, err := v.refreshTags(s).Wait(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -144,7 +144,9 @@ func (v *Lister) stateOf(repo *cluster.Repo) *repoState {
 			return old, otter.CancelOp
 		}
 		ceiling := max(ceilingFactor*repo.Listing.Limit, v.minCeiling)
-		return &repoState{Repo: repo, policy: policyOf(repo), ceiling: ceiling}, otter.WriteOp
+		s := &repoState{Repo: repo, policy: policyOf(repo), ceiling: ceiling}
+		s.sealed.refreshes.Pipelined = true
+		return s, otter.WriteOp
 	})
 	s.same.Store(repo)
 	return s

@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/batch"
 )
 
 // A mark is one note that hints all of a caller's own refs, for a while. To find those takes a call to every shard, so only a
@@ -74,23 +75,23 @@ func (v *Lister) markedRefs(ctx context.Context, c Caller, s *repoState, n notes
 // unlistedTips reads the unlisted refs that a fetch of some wide prefixes lists: the caller's own, and others that they
 // lately named.
 func (v *Lister) unlistedTips(ctx context.Context, c Caller, s *repoState, prefixes []string) ([]refdb.Tip, error) {
-	var own earlyRead
-	own.start(func() ([]refdb.Tip, error) { return v.owned(ctx, c, &s.unlisted) })
+	reading := batch.Go(func() ([]refdb.Tip, error) { return v.owned(ctx, c, &s.unlisted) })
 	b := v.notebookOf(c)
 	known := v.read(ctx, b, index.FromAll, maxNotes)
 	refs := slices.DeleteFunc(known.fetched(), func(ref string) bool { return !s.unlisted.Contains(ref) })
 	slices.Sort(refs)
 	fetched, err := v.neededTips(ctx, s.ID, slices.Compact(refs))
+	var own []refdb.Tip
 	if err == nil {
-		err = own.wait()
+		own, err = reading.Wait(ctx)
 	}
 	if err != nil {
 		return nil, incomplete(err)
 	}
-	if known.lacksAny(c, own.tips) {
+	if known.lacksAny(c, own) {
 		awaitNote(v.save(c, b, b.mark(afterFetch)).done)
 	}
-	return slices.DeleteFunc(append(fetched, own.tips...), func(tip refdb.Tip) bool { return !hasAnyPrefix(tip.Ref, prefixes) }), nil
+	return slices.DeleteFunc(append(fetched, own...), func(tip refdb.Tip) bool { return !hasAnyPrefix(tip.Ref, prefixes) }), nil
 }
 
 // lacksAny reports whether the caller may push one of some refs, and will soon have no hint of it.

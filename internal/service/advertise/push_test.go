@@ -319,6 +319,7 @@ func TestOnFewShardsAPushIsShownTheSmallPartOfTheListing(t *testing.T) {
 			*l = cluster.Listing{Limit: 20, Unlisted: []cluster.Unlisted{{Prefix: branches + "others/"}}}
 		})
 		v, alice := w.gateway(), w.user("alice")
+		w.serve(v, alice, 0, true)
 		w.create("refs/tags/v1")
 		w.wantPush(v, alice, "main", "refs/tags/v1")
 		w.create("refs/heads/new/1")
@@ -351,6 +352,7 @@ func TestPushesStopWaitingForAListingThatLacksASlot(t *testing.T) {
 		w.onFewShards()
 		w.create("refs/tags/v1")
 		v, alice := w.gateway(), w.user("alice")
+		w.serve(v, alice, 0, true)
 		w.wantPush(v, alice, "main", "refs/tags/v1")
 
 		w.migrating.Store(true)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -38,9 +37,7 @@ func incomplete(cause error) error { return fmt.Errorf("%w: %w", ErrIncomplete, 
 // each request waits for a refresh that began after it arrived, which makes its answer linearizable
 // (I4). All who arrive while one refresh is under way share the next.
 type refresher struct {
-	mu      sync.Mutex
-	next    *refresh
-	running bool
+	refreshes batch.Shared[refreshed]
 	// failing says that the last refresh failed though no shard was down, as one does while a slot has no owner.
 	failing atomic.Bool
 
@@ -50,59 +47,27 @@ type refresher struct {
 	overflowed time.Time
 }
 
-type refresh struct {
-	done    chan struct{}
-	listing *listing
-	trunk   refdb.Tip
-	err     error
+type refresh = batch.Call[refreshed]
+
+type refreshed struct {
+	*listing
+	trunk refdb.Tip
 }
 
 // refresh returns the next refresh of a repository's listing, which goes on whether or not anyone waits.
 func (v *Lister) refresh(s *repoState) *refresh {
 	r := &s.refresher
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.next == nil {
-		r.next = &refresh{done: make(chan struct{})}
-	}
-	if !r.running {
-		r.running = true
-		go v.runRefreshes(s)
-	}
-	return r.next
-}
-
-func (v *Lister) runRefreshes(s *repoState) {
-	for f := s.refresher.take(); f != nil; f = s.refresher.take() {
+	return r.refreshes.Next(func() (refreshed, error) {
 		refreshes.Inc()
 		began := clock.Now()
-		f.err = panics.Guard(func() error { return v.catchUp(s) })
-		s.refresher.failing.Store(errors.Is(f.err, ErrIncomplete) && !v.lacksAShard())
-		if f.err == nil {
-			f.listing = s.refresher.listing
-			f.trunk = f.listing.tip(s.Trunk)
-			v.noteListed(s, f.listing.refs, began)
+		err := v.catchUp(s)
+		r.failing.Store(errors.Is(err, ErrIncomplete) && !v.lacksAShard())
+		if err != nil {
+			return refreshed{}, err
 		}
-		close(f.done)
-	}
-}
-
-// take closes the next refresh to newcomers. If it returns nil, the caller is no longer running.
-func (r *refresher) take() (f *refresh) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	f, r.next = r.next, nil
-	r.running = f != nil
-	return f
-}
-
-func (f *refresh) wait(ctx context.Context) (*listing, error) {
-	select {
-	case <-f.done:
-		return f.listing, f.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+		v.noteListed(s, r.listing.refs, began)
+		return refreshed{r.listing, r.listing.tip(s.Trunk)}, nil
+	})
 }
 
 // waitIfUseful is wait for a push, which can do without a refresh. It outwaits a shard that is only slow. It gives up
@@ -111,14 +76,15 @@ func (v *Lister) waitIfUseful(ctx context.Context, s *repoState, f *refresh) (*l
 	if v.lacksAShard() {
 		return nil, incomplete(refstore.ErrUnavailable)
 	}
+	var stop context.CancelFunc
 	if s.refresher.failing.Load() {
-		brief, cancel := context.WithTimeout(ctx, timeouts.Optional)
-		defer cancel()
-		return f.wait(brief)
+		ctx, stop = context.WithTimeout(ctx, timeouts.Optional)
+	} else {
+		ctx, stop = whileUp(ctx, func() bool { return v.lacksAShard() || s.refresher.failing.Load() })
 	}
-	ctx, stop := whileUp(ctx, func() bool { return v.lacksAShard() || s.refresher.failing.Load() })
 	defer stop()
-	return f.wait(ctx)
+	listed, err := f.Wait(ctx)
+	return listed.listing, err
 }
 
 // catchUp brings the copy up to date by its changes, or else makes it afresh.

@@ -1,96 +1,97 @@
 package advertise
 
 import (
+	"cmp"
 	"log/slog"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-// sealAfter is how long a node sees a seal broken before it seals the tags again.
+// sealAfter is how long a node sees a seal broken, or a notice open, before it renews the seal.
 var sealAfter = limit.Of(3*time.Second, 200*time.Millisecond)
 
-// sealedTags is what a node knows of a repository's tag seal: see refdb/seal.go.
+// sealedTags keeps a node's copy of a repository's tags current by their seal: see refdb/seal.go.
 type sealedTags struct {
-	broken atomic.Bool
+	refreshes batch.Shared[refreshed]
 
-	mu sync.Mutex
-	// version is that of the latest seal that was read, and since is when it was first.
-	version refstore.Version
-	since   time.Time
-	// listing, if not nil, was refreshed under that seal, at the time copied, and in the epoch seen or a later one. Only
-	// its tags are current, and only until a recovery, which may bring back a seal that has been broken.
-	listing *listing
-	copied  time.Time
-	seen    cluster.Epoch
+	mu   sync.Mutex
+	kept tagCopy
+	// openSince is when the seal was first seen to be closed only up to the notice closed.
+	closed    int
+	openSince time.Time
 }
 
-// refreshTags is refresh for a request that needs only the tags and trunk. While the tags are sealed it asks
-// one shard, and not all of them.
+// tagCopy is a listing of which only the tags count. It is good up to a notice, but only until the first recovery after the epoch
+// seen, since that may undo notices.
+type tagCopy struct {
+	*listing
+	notice int
+	seen   cluster.Epoch
+}
+
+// refreshTags is refresh for a request that needs only the tags and trunk. It asks the seal's shard, and those of the tags
+// that have changed.
 func (v *Lister) refreshTags(s *repoState) *refresh {
-	f := &refresh{done: make(chan struct{})}
-	go func() {
-		defer close(f.done)
-		defer panics.Catch(&f.err)
+	return s.sealed.refreshes.Next(func() (refreshed, error) {
 		ctx, cancel := detached(readTimeout)
 		defer cancel()
-		var all *refresh
-		if s.sealed.broken.Load() {
-			all = v.refresh(s) // It will most likely be needed, so its trip overlaps this one.
-		}
 		seal, trunk, err := v.refDB.ReadSeal(ctx, s.Repo)
-		if err != nil {
-			f.err = incomplete(err)
-			return
+		if err = cmp.Or(err, trunk.Err); err != nil {
+			return refreshed{}, incomplete(err)
 		}
-		f.listing = v.underSeal(s, seal)
-		if f.listing != nil && trunk.Err == nil {
-			f.trunk = trunk
-			return
+		kept := v.keptUnder(&s.sealed, seal)
+		changed, known := seal.ChangedAfter(kept.notice)
+		if !known || kept.listing == nil {
+			all, err := v.refresh(s).Wait(ctx)
+			if err == nil && seal.Kind != refdb.Unsealed {
+				s.sealed.keep(tagCopy{all.listing, seal.Closed(), seal.Seen})
+			}
+			return all, err
 		}
-		if all == nil || seal.Kind != refdb.Unsealed {
-			all = v.refresh(s)
+		if len(changed) > 0 {
+			tips, err := v.neededTips(ctx, s.ID, slices.DeleteFunc(changed, s.unlisted.Contains))
+			if err != nil {
+				return refreshed{}, incomplete(err)
+			}
+			tips = slices.DeleteFunc(tips, func(tip refdb.Tip) bool { return tip.ID == kept.tip(tip.Ref).ID })
+			kept = tagCopy{kept.with(s.policy, tips), max(kept.notice, seal.Closed()), min(kept.seen, seal.Seen)}
+			s.sealed.keep(kept)
 		}
-		f.listing, f.err = all.wait(ctx)
-		if f.err == nil {
-			f.trunk = all.trunk
-			s.sealed.keep(seal, f.listing)
-		}
-	}()
-	return f
+		return refreshed{kept.listing, trunk}, nil
+	})
 }
 
-// underSeal returns a listing whose tags a seal shows to be current, if the node has one. It sees to it that
-// a broken seal is made good.
-func (v *Lister) underSeal(s *repoState, seal *refdb.Record) *listing {
-	t := &s.sealed
+// keptUnder returns the node's copy, if it has one. It sees to it that a seal which stays open is renewed.
+func (v *Lister) keptUnder(t *sealedTags, seal *refdb.Record) tagCopy {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.broken.Store(seal.Kind == refdb.Unsealed)
-	switch {
-	case seal.Version != t.version:
-		t.version, t.since, t.listing = seal.Version, time.Now(), nil
-	case seal.Kind == refdb.Unsealed && time.Since(t.since) > sealAfter:
-		t.since = time.Now()
+	switch closed := seal.Closed(); {
+	case seal.Kind != refdb.Unsealed && closed == seal.Noticed:
+		t.openSince = time.Time{}
+	case closed != t.closed || t.openSince.IsZero():
+		t.closed, t.openSince = closed, time.Now()
+	case time.Since(t.openSince) > sealAfter:
+		t.openSince = time.Now()
 		panics.Go(func() { v.seal(seal) })
-	case time.Since(t.copied) < refdb.SealTTL && t.seen >= v.refDB.Recovered():
-		return t.listing
 	}
-	return nil
+	if t.kept.seen < v.refDB.Recovered() {
+		t.kept = tagCopy{}
+	}
+	return t.kept
 }
 
-// keep takes a listing whose refresh began after a seal was read.
-func (t *sealedTags) keep(seal *refdb.Record, l *listing) {
+func (t *sealedTags) keep(c tagCopy) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if seal.Kind != refdb.Unsealed && seal.Version == t.version {
-		t.listing, t.copied, t.seen = l, time.Now(), seal.Seen
+	if c.notice >= t.kept.notice {
+		t.kept = c
 	}
 }
 

@@ -9,9 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // listedTags is what "git fetch origin main" is shown of the tags.
@@ -148,4 +150,79 @@ func TestNoTagIsHiddenByASealWhoseBreakingARecoveryHasUndone(t *testing.T) {
 			t.Errorf("the tags are %v", got)
 		}
 	})
+}
+
+func TestANewTagCostsAGatewayOneReadAndTheClusterNoFence(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		w.setPolicy(func(l *cluster.Listing) { l.Limit = 100 })
+		v, idle, epoch := w.gateway(), w.gateway(), w.Refs.Epoch()
+		w.listedTags(v)
+		w.listedTags(idle)
+		usual := w.costOf(func() { w.listedTags(v) })
+		for i := range 40 {
+			time.Sleep(sealAfter)
+			tag := fmt.Sprint(tags, "v", i)
+			w.create(tag)
+			for _, more := range []int{1, 0} {
+				var listed []string
+				got := w.costOf(func() { listed = w.listedTags(v) })
+				if len(listed) != i+1 || got.reads != usual.reads+more || got.refreshes > 0 {
+					t.Fatalf("after %s, a fetch listed %v for %+v; it usually costs %+v", tag, listed, got, usual)
+				}
+			}
+		}
+		if got := w.listedTags(idle); len(got) != 40 || w.Refs.Epoch() != epoch {
+			t.Errorf("a gateway that missed the notices lists %v, and the epoch went from %d to %d", got, epoch, w.Refs.Epoch())
+		}
+	})
+}
+
+// slowTags has each swap of a tag take a while. If it is dying, the swap is applied only after its outcome has been called unknown.
+type slowTags struct {
+	refstore.Store
+	delay time.Duration
+	dying bool
+}
+
+func (s slowTags) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	switch {
+	case txn.Steps[0].Key.Kind != refstore.KindRef:
+	case s.dying:
+		time.AfterFunc(s.delay, func() { _, _ = s.Store.Swap(context.Background(), txn) })
+		return 0, refstore.ErrUnknown
+	default:
+		time.Sleep(s.delay)
+	}
+	return s.Store.Swap(ctx, txn)
+}
+
+func TestTagsAreListedAsTheyAreThoughTheirWritersCrowdTheSealOrDie(t *testing.T) {
+	for _, store := range []slowTags{{delay: sealAfter / 2}, {delay: 2 * timeouts.Resolve, dying: true}} {
+		for _, writers := range []int{1, 30} {
+			inWorld(t, 0, func(w *world) {
+				w.setPolicy(func(l *cluster.Listing) { l.Limit = 100 })
+				store.Store = w.Refs
+				v := w.gateway()
+				w.listedTags(v)
+				var writing sync.WaitGroup
+				for i := range writers {
+					g := w.Gateway(store, w.Packs)
+					writing.Go(func() { g.Pusher.Push(w.t.Context(), g.Request(fmt.Sprint(tags, i), object.ID{}, w.commits[0], nil)) })
+				}
+				writing.Wait()
+				for range 3 {
+					stored, _ := names(w.Store.RefDB.List(w.t.Context(), refstore.Range{Repo: w.Repo.ID, Prefix: tags}))
+					if got := w.listedTags(v); !slices.Equal(got, stored) {
+						t.Errorf("%v are listed, and %v stored", got, stored)
+					}
+					time.Sleep(2*store.delay + sealAfter)
+				}
+				w.listedTags(v)
+				var listed []string
+				if got := w.costOf(func() { listed = w.listedTags(v) }); len(listed) != writers || got.shards+got.refreshes != 1 {
+					t.Errorf("long after %d writers, %d tags are listed for %+v", writers, len(listed), got)
+				}
+			})
+		}
+	}
 }

@@ -153,18 +153,3 @@ func refsOf(tips []refdb.Tip) []string {
 	}
 	return refs
 }
-
-// earlyRead is a read of tips that goes on beside other work. One that was never started has none.
-type earlyRead struct {
-	reading panics.Group
-	tips    []refdb.Tip
-}
-
-func (r *earlyRead) start(read func() ([]refdb.Tip, error)) {
-	r.reading.Go(func() (err error) {
-		r.tips, err = read()
-		return err
-	})
-}
-
-func (r *earlyRead) wait() error { return r.reading.Wait() }

@@ -124,8 +124,9 @@ func TestNamesThatDoNotExistPushOutNoHint(t *testing.T) {
 	})
 }
 
-func TestAnAdvertisementTakesOneTripIfTheNodeKnowsTheHints(t *testing.T) {
+func TestOnOneShardAnAdvertisementTakesOneTripIfTheNodeKnowsTheHints(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
+		w.state.Shards = map[cluster.ShardID]cluster.Shard{1: w.state.Shards[1]}
 		v, alice := w.distantGateway(trip, trip), w.user("alice")
 		w.forPush(v, w.user("bob"))
 		w.gateway().Hint(w.t.Context(), alice, "refs/heads/others/1")

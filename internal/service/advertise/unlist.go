@@ -199,8 +199,8 @@ func (v *Lister) created(ctx context.Context, s *repoState, updates []protocol.U
 	}
 	s.uncounted.Add(-uncounted)
 	recount := func(ctx context.Context) {
-		l, err := v.refresh(s).wait(ctx)
-		v.outgrown(ctx, s, l, err)
+		l, err := v.refresh(s).Wait(ctx)
+		v.outgrown(ctx, s, l.listing, err)
 	}
 	if n > 1 && n >= limit/recountShare {
 		recount(ctx)

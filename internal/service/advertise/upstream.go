@@ -47,7 +47,7 @@ func (v *Lister) belowUpstream(
 func (v *Lister) listedBelow(
 	ctx context.Context, s *repoState, prefix string, long func(context.Context) error,
 ) (tips []refdb.Tip, _ error) {
-	listed, err := v.refresh(s).waitLong(ctx, long)
+	listed, err := waitLong(ctx, v.refresh(s), long)
 	if err != nil {
 		return nil, err
 	}

@@ -178,7 +178,7 @@ type Fence struct {
 	Names cluster.Epoch
 	// Clock concerns the epoch in which the clock that stamped a record was last compared with others.
 	Clock cluster.Epoch
-	// Tags concerns the epoch in which the seal on a repository's tags was last seen to be broken.
+	// Tags concerns the epoch in which the seal on a repository's tags was last seen to let one change.
 	Tags cluster.Epoch
 	// Mends concerns the epoch in which each base was last seen to be intact, and in the order that the writer knew.
 	Mends cluster.Epoch

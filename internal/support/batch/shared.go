@@ -8,12 +8,14 @@ import (
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-// Shared makes one call at a time. All who arrive during a call share the next. The zero value is ready for use.
+// Shared is a call that all who are waiting share. The zero value makes one call at a time.
 type Shared[T any] struct {
-	mu        sync.Mutex
-	next      *Call[T]
-	running   bool
-	restUntil time.Time
+	// Pipelined lets calls overlap, as a Batcher's batches do.
+	Pipelined bool
+
+	mu    sync.Mutex
+	next  *Call[T]
+	calls *Batcher[*Call[T]]
 }
 
 // Call is one call of a Shared. It goes on whether or not anyone waits for it.
@@ -25,38 +27,38 @@ type Call[T any] struct {
 }
 
 // Next returns a call that has yet to begin. It does the work of the first who asked for it.
-func (s *Shared[T]) Next(work func() (T, error)) *Call[T] {
+func (s *Shared[T]) Next(work func() (T, error)) *Call[T] { return s.NextAfter(0, work) }
+
+// NextAfter is Next for a call that is not to begin until some rest has passed since the last one did.
+func (s *Shared[T]) NextAfter(rest time.Duration, work func() (T, error)) *Call[T] {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.next == nil {
+	if s.calls == nil {
+		s.calls = &Batcher[*Call[T]]{MaxInFlight: 1, MaxWaiting: 1, MaxWeight: 1, Start: InBackground(s.run)}
+		if s.Pipelined {
+			s.calls.MaxInFlight = PipelineDepth
+		}
+	}
+	first := s.next == nil
+	if first {
 		s.next = &Call[T]{work: work, done: make(chan struct{})}
 	}
-	if !s.running {
-		s.running = true
-		go s.run()
+	call := s.next
+	s.mu.Unlock()
+	if first {
+		s.calls.AddUnhurried(call, rest)
 	}
-	return s.next
+	return call
 }
 
-// Rest keeps the next call from beginning for a while. Only the work of a call may use it.
-func (s *Shared[T]) Rest(d time.Duration) { s.restUntil = time.Now().Add(d) }
-
-func (s *Shared[T]) run() {
-	for more := true; more; {
-		time.Sleep(time.Until(s.restUntil))
-		s.mu.Lock()
-		c := s.next
-		s.next = nil
-		s.mu.Unlock()
-
-		c.run()
-
-		s.mu.Lock()
-		more = s.next != nil
-		s.running = more
-		s.mu.Unlock()
-	}
+func (s *Shared[T]) run(calls []*Call[T]) {
+	s.mu.Lock()
+	s.next = nil
+	s.mu.Unlock()
+	calls[0].run()
 }
+
+// Weight is for a Batcher.
+func (*Call[T]) Weight() int { return 1 }
 
 func (c *Call[T]) run() {
 	defer close(c.done)

@@ -16,13 +16,12 @@ func TestCallersShareOnlyACallThatBeganAfterTheyArrived(t *testing.T) {
 			began := time.Now()
 			calls++
 			time.Sleep(10 * time.Second)
-			s.Rest(15500 * time.Millisecond)
 			return began, nil
 		}
 		for range 100 {
 			callers.Go(func() {
 				arrived := time.Now()
-				if began, err := s.Next(work).Wait(t.Context()); err != nil || began.Before(arrived) {
+				if began, err := s.NextAfter(25500*time.Millisecond, work).Wait(t.Context()); err != nil || began.Before(arrived) {
 					t.Errorf("a caller from %v got a call from %v: %v", arrived, began, err)
 				}
 			})

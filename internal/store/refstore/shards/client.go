@@ -24,7 +24,7 @@ type Client struct {
 
 	routes      atomic.Pointer[routes]
 	shards      sync.Map // cluster.ShardID to *shard
-	feedRounds  sync.Map // a consumer's name to *batch.Batcher[feedWaiter]
+	feedRounds  sync.Map // a consumer's name to *batch.Shared[any]
 	relayTiming rpc.Timing
 	labelCalls  batch.Batcher[*labelCall]
 }

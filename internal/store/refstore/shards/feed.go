@@ -15,34 +15,14 @@ import (
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-// maxFeedWaiters bounds the callers that wait for one consumer (I7).
-const maxFeedWaiters = 4096
-
-type feedWaiter chan error
-
-func (feedWaiter) Weight() int { return 1 }
-
 // AwaitConsumer implements refstore.Feed. The callers that come during one round of calls share the next.
 func (c *Client) AwaitConsumer(ctx context.Context, name string) error {
-	round := func(waiters []feedWaiter) {
-		err := c.awaitEveryShard(name)
-		for _, w := range waiters {
-			w <- err
-		}
-	}
-	rounds, _ := c.feedRounds.LoadOrStore(name, &batch.Batcher[feedWaiter]{
-		MaxInFlight: 1, MaxWaiting: maxFeedWaiters, MaxWeight: maxFeedWaiters, Start: batch.InBackground(round),
-	})
-	w := make(feedWaiter, 1)
-	if !rounds.(*batch.Batcher[feedWaiter]).Add(w) {
-		return errBehind(name)
-	}
-	select {
-	case err := <-w:
-		return err
-	case <-ctx.Done():
+	rounds, _ := c.feedRounds.LoadOrStore(name, new(batch.Shared[any]))
+	_, err := rounds.(*batch.Shared[any]).Next(func() (any, error) { return nil, c.awaitEveryShard(name) }).Wait(ctx)
+	if err != nil && ctx.Err() != nil {
 		return conn.Unanswered(ctx)
 	}
+	return err
 }
 
 func errBehind(consumer string) error {
