@@ -32,6 +32,12 @@ func moduleRoot() (string, error) {
 	return filepath.Dir(strings.TrimSpace(string(module))), nil
 }
 
+// DetectsRaces reports whether the test, and so its nodes, run with the race detector.
+func DetectsRaces() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 // build links coppice in a folder of bin. An edit may replace more files than those of the clock.
 func build(folder string, edit func(root string, files overlay) error) (string, error) {
 	root, err := moduleRoot()
@@ -39,8 +45,7 @@ func build(folder string, edit func(root string, files overlay) error) (string, 
 		return "", err
 	}
 	dir, race := filepath.Join(root, "bin", folder), "-race=false"
-	if info, ok := debug.ReadBuildInfo(); ok &&
-		slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if DetectsRaces() {
 		dir, race = filepath.Join(root, "bin", folder+"-race"), "-race"
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {

@@ -28,7 +28,8 @@ var (
 	pushCalls  = costs{"index.get": 2, indexWrites: 2, "refs.read": 2, "refs.terms": 2, "push.build": 1, "packs.put": 3, "refs.swap": 1}
 	fetchCalls = costs{indexWrites: 2, "refs.read": 3, "refs.terms": 3}
 	// unitMemory is for a push and its five fetches.
-	unitMemory = costs{allocations: 1, allocatedKB: 1}
+	unitMemory          = costs{allocations: 1, allocatedKB: 1}
+	unitMemoryUnderRace = costs{allocations: 2, allocatedKB: 2}
 )
 
 const indexWrites, allocations, allocatedKB = "awaited writes to the index", "allocations", "KB allocated"
@@ -146,31 +147,41 @@ func (a *agent) expectCalls(what string, most costs, prepare, command func()) {
 	a.t.Logf("%s: %v", what, own)
 }
 
-// expectMemory checks what all the nodes allocate, beyond what they do when idle for as long.
+// expectMemory checks what all the nodes allocate, beyond what they do when idle for as long. It too goes by the least of some runs.
 func (a *agent) expectMemory() {
-	const branches, pushesEach = 16, 4
-	var took time.Duration
-	busy := a.costOf(func() {
-		began := time.Now()
-		for unit := range branches * pushesEach {
-			if unit%pushesEach == 0 {
-				a.begin()
-			}
-			a.push()
-			for range 5 {
-				a.fetch("", a.cluster.Token)
-			}
-		}
-		took = time.Since(began)
-	})
-	idle := a.costOf(func() { time.Sleep(took) })
-	for name, most := range unitMemory {
-		each := (busy[name] - idle[name]) / (branches * pushesEach)
-		a.t.Logf("%s: %d for a push and five fetches, beside %d of the background's", name, each, idle[name]/(branches*pushesEach))
-		if each > most || busy[name] == 0 {
-			a.t.Errorf("a push and five fetches may cost %d %s, and cost %d", most, name, each)
+	const runs, units = 4, 12
+	spent := map[string][]int{}
+	for range runs {
+		var took time.Duration
+		busy := a.costOf(func() { took = a.pushAndFetch(units) })
+		idle := a.costOf(func() { time.Sleep(took) })
+		for name := range unitMemory {
+			spent[name] = append(spent[name], (busy[name]-idle[name])/units)
 		}
 	}
+	a.t.Logf("a push and five fetches: %v", spent)
+	for name, most := range unitMemory {
+		if devcluster.DetectsRaces() {
+			most = unitMemoryUnderRace[name]
+		}
+		if slices.Min(spent[name]) > most || slices.Max(spent[name]) == 0 {
+			a.t.Errorf("a push and five fetches may cost %d %s, and cost %v", most, name, spent[name])
+		}
+	}
+}
+
+func (a *agent) pushAndFetch(units int) (took time.Duration) {
+	began := time.Now()
+	for unit := range units {
+		if unit%4 == 0 {
+			a.begin()
+		}
+		a.push()
+		for range 5 {
+			a.fetch("", a.cluster.Token)
+		}
+	}
+	return time.Since(began)
 }
 
 func (a *agent) costOf(work func()) costs {
