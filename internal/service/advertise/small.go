@@ -124,6 +124,9 @@ func (v *Lister) allTips(ctx context.Context, s *repoState, partial bool) ([]ref
 }
 
 func (v *Lister) isLarge(ctx context.Context, s *repoState, ttl time.Duration) bool {
+	if s.large.cached() { // To measure it asks every shard, and it will seldom have shrunk.
+		ttl *= time.Duration(max(len(v.catalog.State().Shards), 1))
+	}
 	return s.large.get(ctx, ttl, func(ctx context.Context, wasLarge bool) (bool, error) {
 		_, err := v.allTips(ctx, s, !wasLarge)
 		if large := errors.Is(err, errLarge); large || errors.Is(err, refstore.ErrPartial) {

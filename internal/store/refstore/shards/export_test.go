@@ -16,3 +16,5 @@ func PicksRelay(c *Client, id cluster.ShardID) bool {
 	s := c.shard(id)
 	return s.pickRelay(s.currentRelays()) >= 0
 }
+
+var ServeRelay = (*Client).serveRelay

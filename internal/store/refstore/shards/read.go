@@ -28,7 +28,7 @@ const (
 	// readKeys closes a batch of reads.
 	readKeys = 1024
 	// Unhurried reads leave with any others, or else restPerNode after the last batch for each node of the cluster.
-	// So all the nodes together send one shard about 1,250 such batches a second at most, until they use relays.
+	// So all the nodes together send one shard about 1,250 such batches a second at most. Relays rest likewise, for each relay.
 	restPerNode, maxReadRest = 800 * time.Microsecond, 20 * time.Millisecond
 )
 
@@ -134,11 +134,13 @@ func (p *readPart) enqueue() {
 	} else if slices.ContainsFunc(p.queries, func(q refstore.Query) bool { return q.Attach != "" }) {
 		reads = &s.attached
 	}
-	var rest time.Duration
-	if p.queries[0].Unhurried {
-		rest = min(restPerNode*time.Duration(len(p.call.client.Catalog.State().Nodes)), maxReadRest)
+	senders := 0
+	if p.call.direct {
+		senders = len(s.currentRelays().nodes)
+	} else if p.queries[0].Unhurried {
+		senders = len(p.call.client.Catalog.State().Nodes)
 	}
-	if !reads.AddUnhurried(p, rest) {
+	if !reads.AddUnhurried(p, min(restPerNode*time.Duration(senders), maxReadRest)) {
 		p.fail(errTooManyReaders)
 	}
 }

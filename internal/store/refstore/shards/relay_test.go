@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/shards/replica"
 	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
 )
@@ -95,5 +97,23 @@ func TestAShardThatIsDownIsUnavailableThoughItsRelayAnswersLast(t *testing.T) {
 	})
 	if !errors.Is(err, refstore.ErrUnavailable) {
 		t.Errorf("the read ended in %T: %v", err, err)
+	}
+}
+
+func TestARelayRestsBetweenItsCallsToTheShard(t *testing.T) {
+	t.Parallel()
+	const reads = 100
+	r := shardtest.Start(t, replica.NewServer, 2, 1, 1)
+	f, relay := r.NewFixture(), r.NewClient()
+	addGateways(r, r.Groups[2].Nodes[0].Addr)
+	request := proto.EncodeQueries([]refstore.Query{{Key: f.Set(f.Key("trunk"), "first").Key, Hot: true}})
+	began := time.Now()
+	for range reads {
+		if _, err := shards.ServeRelay(relay, t.Context(), request); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if fromAll := math.Sqrt(float64(shards.RelayThreshold)) * reads / time.Since(began).Seconds(); fromAll > 1300 {
+		t.Errorf("the relays together could call the leader %.0f times a second", fromAll)
 	}
 }

@@ -36,6 +36,9 @@ var (
 		Name: "coppice_shard_read_keys", Help: "Keys that shared one read of a shard.",
 		Buckets: prometheus.ExponentialBuckets(1, 4, 7),
 	})
+	followedChanges = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_shard_followed_changes_total", Help: "Writes that were read from the log again, to bring listings up to date.",
+	})
 	slowBarriers = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_shard_slow_barriers_total", Help: "Calls that waited for a round of Raft's heartbeats.",
 	})

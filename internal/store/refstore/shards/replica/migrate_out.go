@@ -18,7 +18,7 @@ func (r *replica) serveFollow(ctx context.Context, in []byte, out *proto.Respons
 	}
 	r.pins.pin(req.Since)
 	return r.withFreshSnapshot(ctx, lengthy, func(v snapshot) error {
-		p, _, err := r.changes(v, req)
+		p, err := r.changes(v, req)
 		if err == nil {
 			out.SetPage(p)
 		}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -131,5 +133,34 @@ func TestACatchUpPassesOverOnlySoManyChangesToOtherKeys(t *testing.T) {
 		if _, _, err = f.Store.Changes(t.Context(), listed, at); errors.Is(err, refstore.ErrTooOld) != (crowd > maxCatchUpChanges) {
 			t.Errorf("a catch-up past %d other keys gave %v", crowd, err)
 		}
+	}
+}
+
+func TestAShardReadsItsLogOnceForAllWhoFollowARange(t *testing.T) {
+	const followers, rounds, crowd = 20, 3, 50
+	f := newRig(t, 1, 1, 1).NewFixture()
+	listed := f.Range()
+	listed.Except = &refstore.Intervals{refstore.Below("refs/heads/crowd/")}
+	var at [followers]refstore.Checkpoint
+	var missed [followers]int
+	before := testutil.ToFloat64(followedChanges)
+	for round := range rounds + 1 {
+		for i := range at {
+			changes, next, err := f.Store.Changes(t.Context(), listed, at[i])
+			if err != nil || round > 0 && len(changes) != missed[i] {
+				t.Fatalf("follower %d missed %d changes, and got %d: %v", i, missed[i], len(changes), err)
+			}
+			at[i], missed[i] = next, 0
+			if i%5 == 0 {
+				f.Set(f.Key("listed"), fmt.Sprint(round, i))
+				for j := range missed {
+					missed[j]++
+				}
+			}
+		}
+		f.Fill(fmt.Sprint("crowd/", round, "/"), crowd)
+	}
+	if read := testutil.ToFloat64(followedChanges) - before; read > 2*rounds*crowd {
+		t.Errorf("%d writes to other keys were read %v times", rounds*crowd, read)
 	}
 }

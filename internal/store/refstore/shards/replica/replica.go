@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/maypok86/otter/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -48,6 +49,7 @@ type replica struct {
 	termCtx atomic.Pointer[context.Context]
 
 	readCache readCache
+	rangeLogs *otter.Cache[string, *rangeLog]
 	labels    *labelTable
 	census    derivedTable
 	writers   keyLocks
@@ -72,11 +74,12 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 	r := &replica{
 		id: id, member: member, etcd: etcd,
 		pool: server.pool, precondition: server.precondition, recoveries: server.Recoveries, log: slog.With("shard", id),
-		labels:   newLabelTable(server.labeler),
-		census:   derivedTable{span: proto.AllEntries, rowsOf: censusRows(server.holder)},
-		attacher: server.Attacher,
-		writers:  keyLocks{locks: map[refstore.Key]*keyLock{}},
-		scanning: make(chan struct{}, 1), wake: make(chan struct{}, 1), feeds: newFeeds(server.Consumers),
+		labels:    newLabelTable(server.labeler),
+		census:    derivedTable{span: proto.AllEntries, rowsOf: censusRows(server.holder)},
+		attacher:  server.Attacher,
+		rangeLogs: otter.Must(&otter.Options[string, *rangeLog]{MaximumSize: maxRangeLogs}),
+		writers:   keyLocks{locks: map[refstore.Key]*keyLock{}},
+		scanning:  make(chan struct{}, 1), wake: make(chan struct{}, 1), feeds: newFeeds(server.Consumers),
 	}
 	r.fullBytes.Store(etcdgroup.QuotaBytes / 4 * 3)
 	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))

@@ -111,7 +111,7 @@ func (r *replica) serveRefresh(_ context.Context, in []byte, out *proto.Response
 		copied.End = req.CopyEnd
 	}
 	return r.withSnapshot(lengthy, 0, func(v snapshot) error {
-		if p, ok := r.allChanges(v, copied, LogWindow); ok {
+		if p, ok := r.changesSince(v, &copied, new(rangeLog), LogWindow); ok {
 			out.SetPage(p)
 			return nil
 		}
@@ -124,63 +124,13 @@ func (r *replica) serveRefresh(_ context.Context, in []byte, out *proto.Response
 	})
 }
 
-// maxCatchUpRevisions is how far behind a checkpoint may be. Past that, to read the log would cost
-// more than to scan ten thousand keys.
-const maxCatchUpRevisions = 32 * LogWindow
-
-// maxCatchUpChanges bounds the same in writes, to whatever keys, since a revision may have a thousand (I7). A catch-up that
-// outlasted its call would be begun again and again, from the same checkpoint.
-var maxCatchUpChanges = 1 << 16
-
-// serveChanges sends what has changed since the caller's checkpoint, or else only where the shard stands.
-func (r *replica) serveChanges(_ context.Context, in []byte, out *proto.Response) error {
-	req, err := proto.DecodeScanRequest(in)
-	if err != nil {
-		return err
-	}
-	return r.withSnapshot(lengthy, 0, func(v snapshot) error {
-		p, ok := r.allChanges(v, *req, maxCatchUpRevisions)
-		if !ok {
-			p = &proto.Page{Rev: v.rev, RecoveryEpoch: v.table.RecoveryEpoch, Slots: v.table.Owned}
-		}
-		out.SetPage(p)
-		return nil
-	})
-}
-
-// allChanges reads the swaps from req.since up to the snapshot, if they are few, are within some revisions,
-// and no slot has come or gone meanwhile.
-func (r *replica) allChanges(v snapshot, req proto.ScanRequest, revisions int64) (all *proto.Page, ok bool) {
-	recent := max(v.table.StableSince, v.rev-revisions) <= req.Since && req.Since <= v.rev
-	if !recent || req.RecoveryEpoch != v.table.RecoveryEpoch || req.Slots != v.table.Owned {
-		return nil, false
-	}
-	left := maxCatchUpChanges
-	for entries := []refstore.Entry(nil); len(entries) <= proto.MaxPageEntries; req.Since = all.Rev {
-		var read int
-		var err error
-		all, read, err = r.changes(v, &req)
-		left -= read
-		if err != nil || left < 0 {
-			return nil, false // The scan that follows will meet any error, if it is the shard's.
-		}
-		entries = append(entries, all.Entries...)
-		if !all.Behind {
-			all.Entries = entries
-			return all, true
-		}
-	}
-	return nil, false
-}
-
-// changes reads a page of the swaps made after req.since, and says how many writes it had to read for that.
-func (r *replica) changes(v snapshot, req *proto.ScanRequest) (_ *proto.Page, read int, err error) {
+// changes reads a page of the swaps made after req.since.
+func (r *replica) changes(v snapshot, req *proto.ScanRequest) (_ *proto.Page, err error) {
 	p, bytes := &proto.Page{RecoveryEpoch: v.table.RecoveryEpoch, Slots: req.Slots, Delta: true}, 0
 	p.Rev, err = r.readLog(v, req.Since, func(c change) error {
 		if c.number == 0 && bytes >= proto.PageBytes {
 			return errEnough
 		}
-		read++
 		if c.task || !req.Contains(c.key) {
 			return nil
 		}
@@ -191,7 +141,7 @@ func (r *replica) changes(v snapshot, req *proto.ScanRequest) (_ *proto.Page, re
 		return err
 	})
 	p.Behind = p.Rev < v.rev
-	return p, read, err
+	return p, err
 }
 
 // latest keeps the last change to each key.
