@@ -17,9 +17,9 @@ build: ## Build bin/coppice.
 # End-to-end tests run a binary that Go's test cache does not know about, hence -count=1. Most packages run
 # whole clusters, many at once, so a package gets eight cores; with fewer, their elections starve.
 test: lint programs ## Lint, then run every test with the race detector.
-	go build -race ./... && go test -race -count=1 -timeout=60m -p $(PACKAGES_AT_ONCE) -skip=CallsOfAPush $$(go list ./... | grep -v /test/model)
+	go build -race ./... && go test -race -count=1 -timeout=60m -p $(PACKAGES_AT_ONCE) -skip=TheCostOfAPush $$(go list ./... | grep -v /test/model)
 	go test -count=1 ./test/model # Its searches share no memory, and the race detector would only slow them.
-	go test -count=1 -run=CallsOfAPush ./test/scenarios # Alone, since a starved command outlasts caches, and makes more calls.
+	go test -count=1 -run=TheCostOfAPush ./test/scenarios # Alone, since a starved command outlasts caches, and makes more calls.
 
 lint: $(LINTER) ## Check formatting, vet, the linters and import layering.
 	$(LINTER) fmt --diff

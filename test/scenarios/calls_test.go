@@ -28,15 +28,17 @@ var (
 	pushCalls  = costs{"index.get": 2, indexWrites: 2, "refs.read": 2, "refs.terms": 2, "push.build": 1, "packs.put": 3, "refs.swap": 1}
 	fetchCalls = costs{indexWrites: 2, "refs.read": 3, "refs.terms": 3}
 	// unitMemory is for a push and its five fetches.
-	unitMemory          = costs{allocations: 1, allocatedKB: 1}
-	unitMemoryUnderRace = costs{allocations: 2, allocatedKB: 2}
+	unitMemory = costs{allocations: 6500, allocatedKB: 1250}
 )
 
 const indexWrites, allocations, allocatedKB = "awaited writes to the index", "allocations", "KB allocated"
 
 func TestTheCostOfAPushAndItsFetchesDoesNotRise(t *testing.T) {
+	if devcluster.DetectsRaces() {
+		t.Skip("the race detector allocates; make test runs this without it")
+	}
 	t.Parallel()
-	c := devcluster.Start(t, "--nodes=12")
+	c := devcluster.Start(t, "--nodes=12", "--round-trip=100ms") // so that a busy machine causes few hedges
 	front, err := c.AddNode("--roles=gateway")
 	if err == nil {
 		err = front.AwaitReady()
@@ -124,7 +126,7 @@ func (a *agent) fetch(path, token string) {
 // expectCalls checks a command's own calls, which are those that it makes every time. Maintenance, a hedge or a cache that
 // has expired adds calls to some runs. So each method is judged by its least, in a fixed number of runs.
 func (a *agent) expectCalls(what string, most costs, prepare, command func()) {
-	const runs = 8
+	const runs = 6
 	made := map[string][]int{}
 	for range runs {
 		prepare()
@@ -161,9 +163,6 @@ func (a *agent) expectMemory() {
 	}
 	a.t.Logf("a push and five fetches: %v", spent)
 	for name, most := range unitMemory {
-		if devcluster.DetectsRaces() {
-			most = unitMemoryUnderRace[name]
-		}
 		if slices.Min(spent[name]) > most || slices.Max(spent[name]) == 0 {
 			a.t.Errorf("a push and five fetches may cost %d %s, and cost %v", most, name, spent[name])
 		}

@@ -26,8 +26,6 @@ import (
 const (
 	// A push is bundled for bundleTTL. Later listings are more likely to be polls that will fetch nothing.
 	bundleTTL = 30 * time.Second
-	// bundleTimeout is how long a listing waits for a bundle whose packs are not at hand.
-	bundleTimeout = 50 * time.Millisecond
 	// maxBundledBytes bounds a generation of a node's bundles (I7).
 	maxBundledBytes     = 8 << 20
 	bundleOverheadBytes = 256

@@ -8,6 +8,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // localReadTimeout is how long ReadLocal waits for a snapshot. etcd lets no one read while it syncs its database,
@@ -47,8 +48,8 @@ func (r *replica) readOwned(key refstore.Key, e *refstore.Entry) (ok bool) {
 const (
 	// answerBytes is about the length of an answer, beside its value and its attachment.
 	answerBytes = 24
-	// A read waits attachTimeout for all its attachments, and asks for no more once it has maxAttachedBytes (I7).
-	attachTimeout, maxAttachedBytes = 50 * time.Millisecond, 512 << 10
+	// A read asks for no more attachments once it has maxAttachedBytes (I7).
+	maxAttachedBytes = 512 << 10
 )
 
 // serveRead answers queries. With none, it only shows that this member can answer.
@@ -103,7 +104,7 @@ func (r *replica) answer(queries proto.ReadRequest) (proto.ReadReply, error) {
 }
 
 func (r *replica) attach(ctx context.Context, queries proto.ReadRequest, reply proto.ReadReply) {
-	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Optional)
 	defer cancel()
 	room := maxAttachedBytes
 	for i, q := range queries {
