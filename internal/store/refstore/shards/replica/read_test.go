@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
+	dto "github.com/prometheus/client_model/go"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -143,7 +143,7 @@ func TestAShardReadsItsLogOnceForAllWhoFollowARange(t *testing.T) {
 	listed.Except = &refstore.Intervals{refstore.Below("refs/heads/crowd/")}
 	var at [followers]refstore.Checkpoint
 	var missed [followers]int
-	before := testutil.ToFloat64(followedChanges)
+	before := countFollowed()
 	for round := range rounds + 1 {
 		for i := range at {
 			changes, next, err := f.Store.Changes(t.Context(), listed, at[i])
@@ -160,7 +160,13 @@ func TestAShardReadsItsLogOnceForAllWhoFollowARange(t *testing.T) {
 		}
 		f.Fill(fmt.Sprint("crowd/", round, "/"), crowd)
 	}
-	if read := testutil.ToFloat64(followedChanges) - before; read > 2*rounds*crowd {
+	if read := countFollowed() - before; read > 2*rounds*crowd {
 		t.Errorf("%d writes to other keys were read %v times", rounds*crowd, read)
 	}
+}
+
+func countFollowed() float64 {
+	var m dto.Metric
+	_ = followedChanges.Write(&m)
+	return m.GetCounter().GetValue()
 }
