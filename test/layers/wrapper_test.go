@@ -19,6 +19,7 @@ var waysIn = map[string][]string{
 	},
 	`^budget\.Start$`: {
 		"gateway.run", "forward.Serve",
+		"fetch.AttachLastPush",                          // The gateway that reads has wrapped the request.
 		"mergequeue.addWithin", "mergequeue.pushWithin", // A queue is serial, so its changes get less than their requests have.
 	},
 	`\.authenticate$`: {"gateway.Serve", "gateway.serveHTTP", "gateway.exchange"},
