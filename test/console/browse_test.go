@@ -73,6 +73,21 @@ func TestADeveloperReadsARepository(t *testing.T) {
 		{"a branch is compared with trunk", []action{
 			follow("Branches"), follow(branch), follow("Commits"), follow("Compare with trunk"), shows("view", "1 ahead and 0 behind"), has(".added", markup),
 		}},
+		{"the queue shows a change's checks", []action{
+			chromedp.Func(func(context.Context, *chromedp.Target) error {
+				coppice("policy", "set", devcluster.Repo, "main", "--require-check", "tests", "--require-approval", "review")
+				_, err := git.Try(nil, "push", c.GitURL(0, "ann", devcluster.Repo), "HEAD:refs/for/main")
+				return err
+			}),
+			follow("Queue"), has(".pending", "tests pending"), has(".pending", "review pending"), shows("view", markup),
+		}},
+		{"and then its outcome", []action{
+			chromedp.Func(func(context.Context, *chromedp.Target) error {
+				_, err := c.Coppice("check", "set", devcluster.Repo, change, "review", "fail")
+				return err
+			}),
+			has(".bad", "rejected"),
+		}},
 		{"what is missing is explained", []action{chromedp.Navigate(home + "/tree/absent"), shows("problem", "No commit found")}},
 	})
 }

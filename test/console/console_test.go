@@ -19,7 +19,7 @@ import (
 )
 
 func openBrowser(t *testing.T, url string) context.Context {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.WSURLReadTimeout(2*time.Minute),
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.WSURLReadTimeout(2*time.Minute), chromedp.WindowSize(1280, 900),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
 		chromedp.Flag("explicitly-allowed-ports", url[strings.LastIndexByte(url, ':')+1:])) // browsers shun some, such as 6000
 	if os.Geteuid() == 0 {

@@ -47,6 +47,7 @@ const (
 type Change struct {
 	Branch string    `json:"branch"`
 	Commit object.ID `json:"commit"`
+	Tree   object.ID `json:"tree"`
 	// Ref keeps Commit while the change waits.
 	Ref     string `json:"ref"`
 	Subject string `json:"subject"`

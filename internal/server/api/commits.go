@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/service/browse"
@@ -125,15 +126,21 @@ func (s *server) createCommit(ctx context.Context, r request) (Committed, error)
 	}
 	var made browse.Made
 	var old object.ID
+	var queued *Committed
 	objects := s.ObjectDB.NewReader(r.Repo)
 	err = objects.Replan(maxReadAttempts, func() (err error) {
 		if draft.Parent, old, err = asked.findParent(ctx, objects); err == nil {
 			made, err = draft.Make(ctx)
 		}
+		if err == nil {
+			queued, err = findQueued(ctx, r, objects, asked.Ref, made)
+		}
 		return err
 	}, nil)
 	if err != nil {
 		return Committed{}, cmp.Or(s.Gateway.Confirm(ctx, r.Call), explainRead(err))
+	} else if queued != nil {
+		return *queued, s.Gateway.Confirm(ctx, r.Call)
 	}
 	moved, err := s.Gateway.Push(ctx, r.Call, protocol.Update{Ref: asked.Ref, Old: old, New: made.ID}, made.Pack, asked.Options)
 	if problem, ok := errors.AsType[*gateway.Problem](err); ok && problem.Status == http.StatusConflict {
@@ -179,4 +186,28 @@ func findEarlier(ctx context.Context, objects *objectdb.Reader, ref string, made
 	}
 	id, err := made.FindEarlier(ctx, tip)
 	return Committed{id, Update{ref, tip.ID, tip.ID}}, err
+}
+
+// findQueued is findEarlier for a change that waits for its checks. It returns nil if the caller has queued no such change.
+func findQueued(ctx context.Context, r request, objects *objectdb.Reader, ref string, made browse.Made) (*Committed, error) {
+	branch, queues := mergequeue.Target(ref)
+	if !queues || len(r.Repo.RuleFor(branch).Checks) == 0 {
+		return nil, nil
+	}
+	changes, err := (&checks.Queue{DB: objects.RefDB, Repo: r.Repo.ID, Branch: branch}).Read(ctx)
+	for _, c := range changes {
+		isOwn := c.Stage == checks.Waiting && c.Credential == r.Who.Issue()
+		if !isOwn || c.Tree != made.Tree {
+			continue
+		}
+		repeats := false
+		commit, err := browse.Commit(ctx, objects, c.Ref)
+		if err == nil {
+			repeats, err = made.Repeats(ctx, commit)
+		}
+		if err = ifMissing(err, nil); repeats || err != nil {
+			return &Committed{c.Commit, Update{c.Ref, c.Commit, c.Commit}}, err
+		}
+	}
+	return nil, err
 }

@@ -164,7 +164,7 @@ func TestOfCommitsOnOneParentOneWinsAndItsRepeatsAreToldSo(t *testing.T) {
 	try := func(ref string, change, attempt int) (made Committed) {
 		n.call(token, "POST", commitsPath, NewCommit{
 			Ref: ref, Parent: parent, Message: "m", Author: signature{Date: time.Unix(int64(attempt), 0)},
-			Files: []NewFile{writing("b", fmt.Sprint(change))},
+			Files: []NewFile{writing(fmt.Sprint("b", change), "1")},
 		}, &made)
 		return made
 	}
@@ -187,8 +187,13 @@ func TestOfCommitsOnOneParentOneWinsAndItsRepeatsAreToldSo(t *testing.T) {
 
 	n.commit(pushtest.Trunk, n.First, writing("c", "1"))
 	landed := try("refs/for/main", 7, 1)
-	later = n.commit(pushtest.Trunk, landed.New, writing("b", "later")).Commit
+	later = n.commit(pushtest.Trunk, landed.New, writing("b7", "later")).Commit
 	if again := try("refs/for/main", 7, 2); landed.New == landed.Commit || again.Update != (Update{pushtest.Trunk, later, later}) {
 		t.Errorf("the queue answers %v, and then %v", landed, again)
+	}
+	n.require("ci")
+	queued, other := try("refs/for/main", 8, 1), try("refs/for/main", 9, 1)
+	if again := try("refs/for/main", 8, 2); queued.Commit == other.Commit || again.Commit != queued.Commit || again.Ref != queued.Ref {
+		t.Errorf("a checked queue answers %v, then %v, and to a repeat of the first %v", queued, other, again)
 	}
 }

@@ -105,7 +105,7 @@ func (c *change) record(todo []commit) *checks.Change {
 	queued := &checks.Change{
 		Branch: c.ref, Commit: c.tip, Ref: newQueueRef(cluster.EnqueuedPrefix, c.ref), Subject: fmt.Sprintf("%.120s", subject),
 		Style: byte(c.style), Onto: c.onto, Pusher: c.pusher, User: c.user, Credential: c.issue(),
-		Queued: clock.Now().UTC(), RestoredFrom: c.repo.RestoredFrom, Stage: checks.Arriving,
+		Queued: clock.Now().UTC(), RestoredFrom: c.repo.RestoredFrom, Stage: checks.Arriving, Tree: todo[len(todo)-1].Tree,
 	}
 	for _, pushed := range todo {
 		queued.Commits = append(queued.Commits, pushed.id)

@@ -1,4 +1,4 @@
-// The pages of a repository. Each is drawn once, from its address alone, so any address can be shared:
+// The pages of a repository. Each is drawn from its address alone, so any address can be shared:
 //
 //   /OWNER/NAME/tree/REF/PATH, /blob/REF/PATH and /commits/REF/PATH, where the slashes of REF are escaped
 //   /OWNER/NAME/commit/ID, /compare/BASE...HEAD, /branches and /queue/BRANCH
@@ -16,6 +16,7 @@ const query = new URLSearchParams(location.search);
 const page = parseInt(query.get("page")) || 1;
 
 export const isRepoPage = Boolean(name);
+export const isLive = view === "queue";
 
 const gitHub = (path, accept) => call(`v3/repos${home}${path}${path.includes("?") ? "&" : "?"}page=${page}`, accept);
 const decode = (binary) => new TextDecoder().decode(Uint8Array.from(binary, (c) => c.charCodeAt(0)));
@@ -107,7 +108,30 @@ async function branches(trunk) {
   }), "No branch matches."), bar(next ? link(`?${new URLSearchParams({ prefix, after: next })}`, "Next") : "")];
 }
 
-const views = { tree: files, blob: files, commits: log, commit, compare, branches };
+const TONES = { success: "good", landed: "good", pending: "pending" };
+const verdict = (state, ...parts) => element("div", { class: TONES[state] ?? "bad" }, ...parts);
+
+function outcome({ state, checks, landed_as, reason, message }) {
+  if (state === "landed") return verdict(state, "landed as ", commitLink(landed_as));
+  if (state === "dropped") return verdict(state, visible(`${reason}: ${message}`));
+  return element("div", {}, ...checks.map(({ name, state, url }) =>
+    verdict(state, /^https?:/.test(url) ? link(url, name) : visible(name), ` ${state}`)));
+}
+
+async function queue(trunk) {
+  const branch = plain(rest.join("/") || trunk);
+  const part = async (heading, cursor, ended) => {
+    const { changes, next } = await api(`${ours}/queue?${new URLSearchParams({ branch, ended, after: query.get(cursor) ?? "" })}`);
+    return [bar(title(visible(heading)), next ? link(`?${new URLSearchParams({ [cursor]: next })}`, "Next") : ""),
+      table(["Change", "Subject", "Pusher", "Queued", "Candidate", ended ? "Outcome" : "Checks"], changes.map((change) => [
+        commitLink(change.commit), visible(change.subject), visible(change.pusher), when(change.queued),
+        change.candidate ? commitLink(change.candidate.commit) : "", outcome(change),
+      ]), ended ? "None." : "None. Changes wait only for a branch that requires checks.")];
+  };
+  return (await Promise.all([part(`Waiting for ${branch}`, "waiting", false), part("Landed or dropped", "ended", true)])).flat();
+}
+
+const views = { tree: files, blob: files, commits: log, commit, compare, branches, queue };
 
 export async function showRepo() {
   const { body: repo } = await gitHub("");
@@ -116,7 +140,7 @@ export async function showRepo() {
   document.title = `${repo.full_name} ${plain(rest.join("/"))}`;
   document.getElementById("repo-bar").replaceChildren(
     title(link(home, repo.full_name)), link(`${home}/tree/${ref}`, "Files"), link(`${home}/commits/${ref}`, "Commits"),
-    link(`${home}/branches`, "Branches"),
+    link(`${home}/branches`, "Branches"), link(`${home}/queue`, "Queue"),
     element("code", { id: "clone" }, `git clone ${location.origin}${home}.git`));
   document.getElementById("view").replaceChildren(...(await views[view ?? "tree"](trunk)));
   if (location.hash) location.replace(location.hash); // Its line did not exist when the page loaded.

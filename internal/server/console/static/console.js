@@ -1,5 +1,5 @@
 import { api } from "./api.js";
-import { isRepoPage, showRepo } from "./browse.js";
+import { isLive, isRepoPage, showRepo } from "./browse.js";
 import { CHART_POINTS, bytes, chart, element, levels, number, table } from "./draw.js";
 
 const HEADS = "refs/heads/";
@@ -115,7 +115,7 @@ async function start() {
   $("sign-in").hidden = true;
   document.querySelector("main").hidden = $("sign-out").hidden = false;
   for (const section of document.querySelectorAll("section")) section.hidden = section.matches("#browse") !== isRepoPage;
-  if (isRepoPage) return showRepo();
+  if (isRepoPage) return isLive ? repeat(showRepo, 5000) : showRepo();
   for (const section of document.querySelectorAll(".admin")) section.hidden = !admin;
   if (admin) {
     repeat(showActivity, 1000);
