@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -33,8 +35,37 @@ type Search struct {
 	Within func(context.Context, object.ID) ([]object.ID, error)
 }
 
+// Awaited is how a request's wait for the indexer ended, so that it need not wait again for each of its refs. It is safe for
+// concurrent use.
+type Awaited struct {
+	mu sync.Mutex
+	// gaps is nil until a wait has succeeded. It has those that were closed before that, and is never changed in place.
+	gaps    map[index.Gap]bool
+	failure error
+}
+
+func (a *Awaited) outcome() (map[index.Gap]bool, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.gaps, a.failure
+}
+
+func (a *Awaited) note(closed []index.Gap, failure error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.failure = failure; failure != nil {
+		return
+	}
+	gaps := map[index.Gap]bool{}
+	maps.Copy(gaps, a.gaps)
+	for _, gap := range closed {
+		gaps[gap] = true
+	}
+	a.gaps = gaps
+}
+
 // Locate has a search try every line that holds any of its ids as a root, until it lacks none. So if Locate returns nil, no
-// line had what is still lacking when the Reader was made. If a store is silent, it fails instead.
+// line had what is still lacking when the request began. If a store is silent, it fails instead.
 //
 // The index names those lines, but for trunk's. Its silence is proof only once the indexer has been awaited, and only in a
 // partition whose gaps were all closed before that.
@@ -46,8 +77,11 @@ func (r *Reader) Locate(ctx context.Context, s Search) error {
 	if errors.Is(heard.failure, refstore.ErrUnavailable) { // There will be no proof, and each step may take as long to fail.
 		return heard.failure
 	}
+	if r.Awaited == nil {
+		r.Awaited = new(Awaited)
+	}
 	trunks, err := r.tryTrunks(ctx, s)
-	for began := time.Now(); err == nil && !s.done() && heard.inDoubt(s, r.settled); {
+	for began := time.Now(); err == nil && !s.done() && heard.inDoubt(s, r.Awaited); {
 		if errors.Is(heard.failure, index.ErrIncomplete) {
 			wait.For(ctx, quorumPause)
 		}
@@ -60,7 +94,7 @@ func (r *Reader) Locate(ctx context.Context, s Search) error {
 	switch {
 	case err != nil || s.done():
 		return err
-	case heard.inDoubt(s, r.settled):
+	case heard.inDoubt(s, r.Awaited):
 		return cmp.Or(heard.failure, index.ErrIncomplete)
 	}
 	for _, a := range heard.answers {
@@ -84,6 +118,9 @@ func (s Search) done() bool { return !slices.ContainsFunc(s.IDs, s.Lacks) }
 
 // settle closes the gaps that some lookups met, waits for the indexer, and notes that it has filled them.
 func (r *Reader) settle(ctx context.Context, heard lookups) (err error) {
+	if _, err := r.Awaited.outcome(); err != nil {
+		return err
+	}
 	var closed, opened []index.Gap
 	for _, a := range heard.answers {
 		if a.err != nil && !errors.Is(a.err, index.ErrIncomplete) {
@@ -96,16 +133,11 @@ func (r *Reader) settle(ctx context.Context, heard lookups) (err error) {
 			return err
 		}
 	}
-	if err := r.RefDB.Feed().AwaitConsumer(ctx, Indexer); err != nil {
-		return err
+	err = r.RefDB.Feed().AwaitConsumer(ctx, Indexer)
+	if err == nil || ctx.Err() == nil {
+		r.Awaited.note(slices.Concat(closed, opened), err)
 	}
-	if r.settled == nil {
-		r.settled = map[index.Gap]bool{}
-	}
-	for _, gap := range slices.Concat(closed, opened) {
-		r.settled[gap] = true
-	}
-	return nil
+	return err
 }
 
 // tryTrunks has a search try the present and former lines of every ref that has been trunk. It returns why any could not be

@@ -74,7 +74,8 @@ type lookups struct {
 }
 
 // inDoubt reports whether the index may yet name more lines for something that a search lacks.
-func (l lookups) inDoubt(s Search, settled map[index.Gap]bool) bool {
+func (l lookups) inDoubt(s Search, awaited *Awaited) bool {
+	settled, _ := awaited.outcome()
 	isUnsettled := func(g index.Gap) bool { return !settled[g] }
 	return slices.ContainsFunc(l.answers, func(a answer) bool {
 		whole := settled != nil && !slices.ContainsFunc(slices.Concat(a.gaps.Open, a.gaps.Closed), isUnsettled)

@@ -66,14 +66,14 @@ type Reader struct {
 	SkipLost bool
 	// LostBase, if not nil, returns the content of a delta's base that may have been in a lost pack.
 	LostBase func(context.Context, object.ID) ([]byte, error)
-	packs    packstore.Store
-	lines    map[line.ID]*Line
+	// Awaited, if not nil, is shared with the other Readers of a request.
+	Awaited *Awaited
+	packs   packstore.Store
+	lines   map[line.ID]*Line
 	// opened has every copy of a line that has been opened, since a plan may rest on several. It only grows.
 	opened []*line.Line
 	// failure fails every read until a Restart.
 	failure error
-	// settled is nil until this Reader has awaited the indexer. It has the gaps of the index that were closed before that.
-	settled map[index.Gap]bool
 }
 
 // NewReader returns a Reader of a repository.

@@ -75,7 +75,7 @@ func (p *push) readPack(ctx context.Context, own *line.Line) error {
 		return err
 	}
 	defer budget.Release(ctx, received.ResolveBytes())
-	bases := &thinBases{push: p, reader: p.store.NewReader(p.Repo), own: own, began: time.Now()}
+	bases := &thinBases{push: p, reader: p.newReader(), own: own, began: time.Now()}
 	if err := bases.resolveMany(ctx, received); err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func (pl *plan) prefetch(ctx context.Context) (next func() deltas, stop func()) 
 	var done [prefetchers]chan deltas
 	for first := range done {
 		done[first] = make(chan deltas, prefetchedRoots/prefetchers)
-		s := pl.copyFor(pl.push.store.NewReader(pl.push.Repo))
+		s := pl.copyFor(pl.push.newReader())
 		running.Go(func() {
 			defer close(done[first])
 			for i := first; i < len(pl.roots); i += prefetchers {

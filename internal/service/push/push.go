@@ -91,6 +91,7 @@ type push struct {
 	pusher   *Pusher
 	incoming *incoming
 	holders  holders
+	awaited  objectdb.Awaited
 	// forwarded is set at a branch's owner, which only builds.
 	forwarded bool
 	// salvaging is set for a Salvage, and for a push with no pack once it has met a lost one.
@@ -173,6 +174,13 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 	return results
 }
 
+// newReader returns a Reader that shares the push's one wait for the indexer.
+func (p *push) newReader() *objectdb.Reader {
+	reader := p.store.NewReader(p.Repo)
+	reader.Awaited = &p.awaited
+	return reader
+}
+
 // apply builds and commits one update. If the ref or what the change rests on moves meanwhile, it starts again
 // from fresh records, which is also how a loser learns that it is stale.
 func (p *push) apply(ctx context.Context, u *update) {
@@ -184,7 +192,7 @@ func (p *push) apply(ctx context.Context, u *update) {
 		p.readAndCompare(ctx, []*update{u})
 	}
 	for attempt := 1; !u.finished; attempt++ {
-		reader := p.store.NewReader(p.Repo)
+		reader := p.newReader()
 		err := p.buildAndCommit(ctx, reader, u)
 		switch {
 		case errors.Is(err, packstore.ErrGone), errors.Is(err, refdb.ErrOutdated):
