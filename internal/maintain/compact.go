@@ -125,14 +125,29 @@ func (w *Worker) largeTask(r *refdb.Record) rewriteTask {
 	}
 	l := w.compactable(r.Line)
 	run := l.LargeCompaction()
-	if i := slices.IndexFunc(l.Packs, oversized); run == nil && i >= 0 {
-		run = l.Packs[i : i+1]
+	if run == nil {
+		run = w.oversized(l)
 	}
 	return rewriteTask{run: run, to: w.archive()}
 }
 
-// oversized reports whether a pack is from before there were extents, and takes more of each of its nodes than one would.
-func oversized(k line.Pack) bool { return len(k.Nodes) > 0 && k.Size > packstore.MaxExtentBytes }
+// oversized returns a pack that was stored whole before there were extents, and is larger than one, if there are more nodes
+// to spread it over. The old copies stay for a grace period, so a line divides only one such pack in each.
+func (w *Worker) oversized(l *line.Line) (run []line.Pack) {
+	for i, k := range l.Packs {
+		switch {
+		case k.Size <= packstore.MaxExtentBytes || k.InBucket():
+		case k.Extents == nil:
+			run = l.Packs[i : i+1]
+		case w.age(k.Name.Epoch) < w.pace().grace:
+			return nil
+		}
+	}
+	if state := w.Catalog.State(); run == nil || len(state.PackNodes()) <= state.Replicas {
+		return nil
+	}
+	return run
+}
 
 // An upload takes about as long however small it is, so a great many small lines may be waiting for theirs. The few
 // lines that hold most of the bytes have a queue of their own, for which bulkTask takes them from coldTask.

@@ -118,6 +118,35 @@ func TestAMergeSharesExtentsAndTheyOutlastThePacksThatTheyCameFrom(t *testing.T)
 	}
 }
 
+func TestOversizedPacksOfAnEarlierReleaseAreDividedOneAtATime(t *testing.T) {
+	f := newFarm(t, "abc")
+	for _, k := range []line.Pack{f.pushLarge(), f.pushLarge()} {
+		whole := struct{ packstore.Store }{f.Store.Packs} // Only the usual store gets extents.
+		if _, err := f.Store.Compact(t.Context(), f.Record(trunk).Line.Name, []line.Pack{k}, whole); err != nil {
+			t.Fatal(err)
+		}
+	}
+	defer func(usual int64) { packstore.MaxExtentBytes = usual }(packstore.MaxExtentBytes)
+	packstore.MaxExtentBytes = 1 << 20
+	for want, step := range []func(){
+		func() {},
+		func() { f.nodes.Add("a") },
+		func() {
+			for range grace / f.owner.pace().tick() {
+				f.Refs.Advance()
+			}
+		},
+	} {
+		step()
+		for f.owner.tend(t.Context(), f.owner.large, lineKey{f.Repo.ID, f.Record(trunk).Line.Name}) {
+		}
+		divided := slices.DeleteFunc(slices.Clone(f.Record(trunk).Line.Packs), func(k line.Pack) bool { return k.Extents == nil })
+		if len(divided) != want || !f.check().OK {
+			t.Fatalf("after step %d, %d packs are divided, and fsck says %+v", want, len(divided), f.check())
+		}
+	}
+}
+
 func TestALeaseKeepsTheExtentsThatItDoesNotList(t *testing.T) {
 	t.Parallel()
 	f := newFarm(t, "abc")

@@ -29,6 +29,13 @@ const readBackBlocks = 32
 // ReadBack reads all of a pack from storage itself, which checks it, and passes the blocks to visit.
 func ReadBack(ctx context.Context, store Store, at Location, visit func(blocks [][]byte)) error {
 	store = Uncached(store)
+	var start int64
+	for _, x := range at.Extents { // An extent that is gone shows at once, however far in it is.
+		if _, err := store.ReadBlocks(ctx, at, start/BlockBytes, 1); err != nil {
+			return err
+		}
+		start += x.Size
+	}
 	for first := int64(0); first < at.Blocks(); first += readBackBlocks {
 		blocks, err := store.ReadBlocks(ctx, at, first, int(min(readBackBlocks, at.Blocks()-first)))
 		if err != nil {

@@ -113,6 +113,7 @@ func (w *ExtentWriter) MayShare(extent Location) bool {
 func (w *ExtentWriter) Share(extent Location) {
 	w.endExtent()
 	w.add(extent)
+	sharedBytes.Add(float64(extent.Size))
 }
 
 // Commit implements Writer.
