@@ -76,6 +76,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 
 ## Maintenance
 
+- [extents](extents.md): A trunk that is larger than any disk.
 - [merging](merging.md): Which packs to compact.
 - [cold-history](cold-history.md): Compressing cold history by resemblance.
 - [reclaiming](reclaiming.md): Finding garbage without looking at everything.

@@ -187,5 +187,10 @@ func (w *cachingWriter) keep(name Name) {
 
 // worthDisk reports whether reading a pack again would cost much more than reading the local disk.
 func (c *Cache) worthDisk(at Location) bool {
-	return at.InBucket() || at.Size > freshBytes && !slices.Contains(at.Nodes, c.self)
+	for part := range at.Parts {
+		if !slices.Contains(part.Nodes, c.self) {
+			return at.InBucket() || at.Size > freshBytes
+		}
+	}
+	return false
 }

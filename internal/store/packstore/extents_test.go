@@ -19,7 +19,7 @@ func TestExtentsThatEndAtAnyByteAreReadAsOnePack(t *testing.T) {
 	}
 	at, err := w.Commit()
 	w.Abort()
-	if err != nil || len(at.Extents) != 5 || at.InBucket() {
+	if err != nil || len(at.Extents) != 5 {
 		t.Fatalf("the pack is at %+v (%v)", at, err)
 	}
 	for first := range at.Blocks() {
