@@ -12,6 +12,8 @@ type Balancing struct {
 	Slots   int `json:"slots"`
 	// IndexNodes still hold index entries that belong elsewhere.
 	IndexNodes int `json:"index_nodes"`
+	// PackBytes would even out the disks.
+	PackBytes int64 `json:"pack_bytes"`
 }
 
 func (s *Status) judgeBalance(state *cluster.State, pongs []*pong) {
@@ -20,6 +22,9 @@ func (s *Status) judgeBalance(state *cluster.State, pongs []*pong) {
 	for _, pong := range pongs {
 		if pong != nil && pong.HandingOn {
 			b.IndexNodes++
+		}
+		if pong != nil {
+			b.PackBytes += pong.Store.BytesToMove
 		}
 	}
 	var left []string
@@ -31,6 +36,7 @@ func (s *Status) judgeBalance(state *cluster.State, pongs []*pong) {
 	add(b.Members, "%d of the groups' members")
 	add(b.Slots, "%d of the slots")
 	add(b.IndexNodes, "index entries from %d of the nodes")
+	add(int((b.PackBytes+1<<20-1)>>20), "%d MiB of packs")
 	s.Balancing, s.Balanced = b, len(left) == 0 && !l.wantsShard()
 	if len(left) > 0 && s.Health == Healthy {
 		s.note(Healthy, "It is safe, but not yet balanced. It has still to move %s.", list(left, "and"))

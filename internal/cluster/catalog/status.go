@@ -51,8 +51,6 @@ type Status struct {
 	// Bucket is set if the cluster has one. LostPacks have no sound copy left.
 	Bucket    *BucketStatus `json:"bucket,omitempty"`
 	LostPacks int           `json:"lost_packs"`
-	// BytesToMove is what is left to do to even out the disks. It has no bearing on health.
-	BytesToMove int64 `json:"bytes_to_move"`
 	// Unconfirmed is set if the node could not confirm the caller's token, and so has left out all but states and advice.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Advice is what an operator should know or do, a sentence or two each.

@@ -38,7 +38,6 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 			continue
 		}
 		s.LostPacks += pong.Store.LostPacks
-		s.BytesToMove += pong.Store.BytesToMove
 		s.Nodes[i].Failing = pong.Store.Failing
 		if problem := pong.Store.BucketProblem; problem != "" {
 			problems[nodes[i].Name], troubled = problem, append(troubled, nodes[i].Name)

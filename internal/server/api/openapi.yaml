@@ -806,7 +806,6 @@ components:
             packs: { type: integer }
             short_packs: { type: integer }
         lost_packs: { type: integer }
-        bytes_to_move: { type: integer, description: What is left to do to even out the disks }
         unconfirmed: { type: boolean, description: "No majority could confirm the token, so addresses, versions, sizes and the bucket are left out" }
         bucket:
           type: object
