@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/support/express"
 )
 
 // finishTimeout is how long the requests in flight have to finish, after the drain. With the usual drain it
@@ -21,7 +21,7 @@ const finishTimeout = 20 * time.Second
 // front is the port that clients call. It answers health checks from the start, and all else once
 // the node has been wired.
 type front struct {
-	server  *http.Server
+	server  *express.Server
 	handler atomic.Pointer[http.Handler]
 	ssh     *gateway.SSHServer // or nil
 	// draining is closed when the node begins to stop, and closing when it takes no more requests.
@@ -38,13 +38,11 @@ func (n *node) listen(context.Context) error {
 	f := &front{draining: make(chan struct{}), closing: make(chan struct{})}
 	f.await(catchingUp)
 	f.server = gateway.NewServer(http.HandlerFunc(n.route))
-	serve := f.server.Serve
 	if n.cfg.TLSCert != "" {
 		var err error
 		if f.server.TLSConfig, err = gateway.LoadTLS(n.cfg.TLSCert, n.cfg.TLSKey); err != nil {
 			return badKey("tls-cert", "%w", err)
 		}
-		serve = func(l net.Listener) error { return f.server.ServeTLS(l, "", "") }
 	}
 	listener, err := gateway.Listen(n.cfg.HTTP)
 	if err != nil {
@@ -53,7 +51,7 @@ func (n *node) listen(context.Context) error {
 	n.front = f
 	n.onStop(func() { f.server.Close() })
 	go func() {
-		if err := serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := f.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			n.fail(fmt.Errorf("serving clients: %w", err))
 		}
 	}()

@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"syscall"
 
+	"coppice.dev/coppice/internal/support/stack"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -34,6 +35,7 @@ func Version() string {
 // SetUpProcess sets what is global: the timeouts, the log, and the collector unless the environment has.
 func SetUpProcess(cfg *Config) {
 	timeouts.SetRoundTrip(cfg.RoundTrip)
+	stack.Reuse()
 
 	options := &slog.HandlerOptions{Level: cfg.LogLevel}
 	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)

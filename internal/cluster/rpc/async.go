@@ -1,6 +1,10 @@
 package rpc
 
-import "context"
+import (
+	"context"
+
+	"coppice.dev/coppice/internal/support/stack"
+)
 
 // Start begins an asynchronous call: a short one that no goroutine waits for, and that is never cancelled.
 // It is for sending to several nodes at once, which it does with no goroutine, context or timer for
@@ -24,7 +28,7 @@ func (c *Client) startLocal(m Method, req []byte, done func([]byte, error)) {
 		done(nil, notSent(c.self, errBusy))
 		return
 	}
-	c.local.spawn(func() {
+	stack.Go(func() {
 		reply := c.local.run(c.local.open, m, req)
 		c.localInFlight.Add(-cost)
 		done(outcome(c.self, reply))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/stack"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -143,12 +144,12 @@ func Hedge[T any](ctx context.Context, timing *Timing, n int, try func(ctx conte
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	start := func(i int, results chan<- result) {
-		go func() {
+		stack.Go(func() {
 			var r result
 			defer func() { results <- r }()
 			defer panics.Catch(&r.err)
 			r.value, r.err = try(ctx, i)
-		}()
+		})
 	}
 	var last result
 	_, err := FirstAnswer(ctx, timing, n, 0, start, func(r result) bool {

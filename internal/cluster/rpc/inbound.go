@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"coppice.dev/coppice/internal/support/stack"
 )
 
 const (
@@ -81,7 +83,7 @@ func (in *inbound) start(call frame) bool {
 	in.inFlight += cost
 	in.cancels[call.id] = cancel
 
-	in.server.spawn(func() {
+	stack.Go(func() {
 		began := uptime()
 		reply := in.server.run(ctx, call.method, call.body)
 		reply.id, reply.worked, reply.lag = call.id, uptime()-began, in.lag()

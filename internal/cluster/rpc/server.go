@@ -21,9 +21,7 @@ import (
 const (
 	// maxHandshakes bounds the connections that have not yet proved who they are.
 	maxHandshakes = 1024
-	// maxIdleWorkers bounds the goroutines that are kept, with their grown stacks, for the next call.
-	maxIdleWorkers = 128
-	acceptPause    = 50 * time.Millisecond
+	acceptPause   = 50 * time.Millisecond
 	// strangerMemory outlasts a restart of the cluster that calls.
 	strangerMemory = time.Minute
 )
@@ -38,9 +36,7 @@ type Server struct {
 	stranger atomic.Pointer[visit]
 	machine  machineLag
 
-	work        chan func()
-	idleWorkers chan struct{}
-	handshakes  *lobby.Lobby
+	handshakes *lobby.Lobby
 
 	open    context.Context
 	shut    context.CancelFunc
@@ -51,12 +47,10 @@ type Server struct {
 // NewServer returns a Server with no handlers.
 func NewServer(creds *Credentials) *Server {
 	s := &Server{
-		creds:       creds,
-		warning:     rate.Sometimes{Interval: warnEvery},
-		config:      linkConfig(creds),
-		work:        make(chan func()),
-		idleWorkers: make(chan struct{}, maxIdleWorkers),
-		handshakes:  lobby.New(lobby.Descriptors()/8, maxHandshakes),
+		creds:      creds,
+		warning:    rate.Sometimes{Interval: warnEvery},
+		config:     linkConfig(creds),
+		handshakes: lobby.New(lobby.Descriptors()/8, maxHandshakes),
 	}
 	s.open, s.shut = context.WithCancel(context.Background())
 	return s
@@ -233,29 +227,3 @@ func (s *Server) run(ctx context.Context, m Method, req []byte) frame {
 }
 
 func refusal(why error) frame { return frame{kind: frameRefused, body: encodeError(why)} }
-
-// spawn runs job on an idle worker or a new one.
-func (s *Server) spawn(job func()) {
-	select {
-	case s.work <- job:
-	default:
-		go s.worker(job)
-	}
-}
-
-func (s *Server) worker(job func()) {
-	for {
-		job()
-		select {
-		case s.idleWorkers <- struct{}{}:
-		default:
-			return
-		}
-		select {
-		case job = <-s.work:
-			<-s.idleWorkers
-		case <-s.open.Done():
-			return
-		}
-	}
-}

@@ -2,8 +2,8 @@ package gateway_test
 
 import (
 	"bytes"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster/auth"
@@ -17,20 +17,20 @@ import (
 // Each command has a connection of its own, as Git's have. The counts include the client's part.
 func BenchmarkCommands(b *testing.B) {
 	g := gatewaytest.New(b, pushtest.NewCluster(b))
-	web, token := httptest.NewUnstartedServer(nil), g.Token(auth.Write)
-	web.Config = gateway.NewServer(g.Handler(http.NotFoundHandler()))
-	web.Start()
-	defer web.Close()
+	listener, _ := net.Listen("tcp", "127.0.0.1:0")
+	server, token := gateway.NewServer(g.Handler(http.NotFoundHandler())), g.Token(auth.Write)
+	go server.Serve(listener)
+	defer server.Close()
 	ask := func(method, path string, write func(*protocol.Writer), pack []byte, want string) {
 		var body, answer bytes.Buffer
 		w := protocol.NewWriter(&body)
 		write(w)
 		w.Send()
 		body.Write(pack)
-		request, _ := http.NewRequest(method, web.URL+"/demo.git/"+path, &body)
+		request, _ := http.NewRequest(method, "http://"+listener.Addr().String()+"/demo.git/"+path, &body)
 		request.SetBasicAuth("alice", token)
 		request.Header.Set("Git-Protocol", "version=2")
-		response, err := web.Client().Do(request)
+		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			b.Fatal(err)
 		}
@@ -46,7 +46,7 @@ func BenchmarkCommands(b *testing.B) {
 		for b.Loop() {
 			ask("GET", "info/refs?service=git-upload-pack", nothing, nil, "version 2")
 			ask("POST", "git-upload-pack", request.Write, nil, "PACK")
-			web.Client().CloseIdleConnections()
+			http.DefaultClient.CloseIdleConnections()
 		}
 	})
 	tip := g.First
@@ -59,7 +59,7 @@ func BenchmarkCommands(b *testing.B) {
 			b.StartTimer()
 			ask("GET", "info/refs?service=git-receive-pack", nothing, nil, pushtest.Trunk)
 			ask("POST", "git-receive-pack", request.Write, pack, "ok "+pushtest.Trunk)
-			web.Client().CloseIdleConnections()
+			http.DefaultClient.CloseIdleConnections()
 			tip = update.New
 		}
 	})

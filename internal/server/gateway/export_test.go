@@ -33,3 +33,10 @@ func fill(ctx context.Context, queue *admit.Queues[struct{}], credential func(i 
 		}
 	}
 }
+
+// HTTP2Connections returns how many places for HTTP/2 are taken.
+func HTTP2Connections() int {
+	http2.mu.Lock()
+	defer http2.mu.Unlock()
+	return len(http2.open)
+}

@@ -18,8 +18,6 @@ const (
 	// A client may keep us waiting this long for what it sends, and for it to read what we send.
 	httpStallLimit = 30 * time.Second
 	readStallLimit = 2 * time.Minute
-	// oneWriteBytes fit in net/http's buffer beside the headers. More take two or three writes.
-	oneWriteBytes = 3 << 10
 
 	advertisementPath = "/info/refs"
 )
@@ -101,7 +99,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 		_ = control.SetWriteDeadline(time.Time{}) // Each write sets its own.
 		x.out.client = &pacedWriter{
 			allowance: allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
-			write:     func(p []byte) (int, error) { return sendNow(w, r, p) },
+			write:     func(p []byte) (int, error) { return sendNow(w, p) },
 		}
 		x.stateless, x.origin = true, Origin(r)
 		header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
@@ -128,13 +126,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	_ = x.out.flush() // A client that has gone needs no answer.
 }
 
-// sendNow sends part of an answer in as few packets as it can.
-func sendNow(w http.ResponseWriter, r *http.Request, p []byte) (int, error) {
-	if len(p) > oneWriteBytes && r.ProtoMajor == 1 { // In HTTP/2, other answers share the connection.
-		conn := connOf(r.Context())
-		cork(conn)
-		defer uncork(conn)
-	}
+func sendNow(w http.ResponseWriter, p []byte) (int, error) {
 	n, err := w.Write(p)
 	if err != nil {
 		return n, err
@@ -184,7 +176,8 @@ func (route route) kind() route {
 
 // refuseHTTP answers with a status, and with text that Git shows if the request was a GET.
 func refuseHTTP(w http.ResponseWriter, call *Call, problem *Problem) {
-	header := w.Header()
+	header, text := w.Header(), call.quote(problem.Message)+"\n"
+	header.Set("Content-Length", strconv.Itoa(len(text)))
 	header.Set("Content-Type", "text/plain; charset=utf-8")
 	header.Set("X-Request-Id", call.ID)
 	switch problem.Status {
@@ -195,7 +188,7 @@ func refuseHTTP(w http.ResponseWriter, call *Call, problem *Problem) {
 	}
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(httpStallLimit))
 	w.WriteHeader(problem.Status)
-	_, _ = io.WriteString(w, call.quote(problem.Message)+"\n")
+	_, _ = io.WriteString(w, text)
 }
 
 // Origin returns the scheme and host that a client used.

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"coppice.dev/coppice/internal/support/express"
 	"coppice.dev/coppice/internal/support/lobby"
 	"coppice.dev/coppice/internal/support/panics"
-	"coppice.dev/coppice/internal/support/stack"
 	"coppice.dev/coppice/internal/support/typed"
 )
 
@@ -44,24 +44,12 @@ func connOf(ctx context.Context) net.Conn {
 	return nil
 }
 
-// socketOf returns a connection without its TLS.
-func socketOf(conn net.Conn) net.Conn {
-	if secure, ok := conn.(*tls.Conn); ok {
-		return secure.NetConn()
-	}
-	return conn
-}
-
 // NewServer returns a server that no slow client can tie up. A request that may rightly last
 // longer replaces its limits on reading and writing with ones on stalling, once it knows its caller.
-func NewServer(handler http.Handler) *http.Server {
-	http2 := &http2Connections{open: map[net.Conn]*lobby.Seat{}}
-	return &http.Server{
-		BaseContext: func(net.Listener) context.Context {
-			return context.WithValue(context.Background(), http2Key{}, http2)
-		},
+func NewServer(handler http.Handler) *express.Server {
+	return &express.Server{Takes: isGit, Server: &http.Server{
 		ConnState: func(conn net.Conn, state http.ConnState) {
-			switch conn = socketOf(conn); state {
+			switch conn = express.Socket(conn); state {
 			case http.StateIdle:
 				clients.Rest(conn)
 			case http.StateClosed, http.StateHijacked:
@@ -71,7 +59,7 @@ func NewServer(handler http.Handler) *http.Server {
 			}
 		},
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return lobby.WithSeat(ctx, clients.Enter(socketOf(conn)))
+			return lobby.WithSeat(ctx, clients.Enter(express.Socket(conn)))
 		},
 		Handler:           reportPanics(handler),
 		ReadHeaderTimeout: headerTimeout,
@@ -87,7 +75,12 @@ func NewServer(handler http.Handler) *http.Server {
 			MaxReceiveBufferPerConnection: uploadWindowBytes - 1, // net/http takes no more
 			MaxReceiveBufferPerStream:     uploadWindowBytes - 1,
 		},
-	}
+	}}
+}
+
+func isGit(r *http.Request) bool {
+	_, ok := routeOf(r)
+	return ok
 }
 
 // Listen opens a port for HTTP. Each Git command is a new connection, and deadlines find the dead ones,
@@ -106,7 +99,6 @@ func Listen(addr string) (net.Listener, error) {
 // reportPanics logs a panic that nothing else has caught, which net/http would log among its complaints about clients.
 func reportPanics(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		stack.Grow()
 		err := panics.Guard(func() error {
 			handler.ServeHTTP(w, r)
 			return nil
@@ -124,7 +116,11 @@ func LoadTLS(certFile, keyFile string) (*tls.Config, error) {
 		return nil, fmt.Errorf("loading the certificate: %w", err)
 	}
 	c := &certificate{certFile: certFile, keyFile: keyFile, current: &first, checked: time.Now()}
-	return rationHTTP2(&tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: c.get}), nil
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12, GetCertificate: c.get,
+		NextProtos: []string{protocolHTTP1, protocolHTTP2}, GetConfigForClient: http2.admit,
+		DynamicRecordSizingDisabled: true, // Each record is a system call, and Git has no use for part of an answer.
+	}, nil
 }
 
 func loadKeyPair(certFile, keyFile string) (tls.Certificate, error) {

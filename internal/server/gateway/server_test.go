@@ -11,6 +11,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"sync"
@@ -54,7 +57,7 @@ func serveTLS(t *testing.T, handler http.HandlerFunc) (addr, certFile, keyFile s
 	if err != nil {
 		t.Fatal(err)
 	}
-	go server.ServeTLS(listener, "", "")
+	go server.Serve(listener)
 	t.Cleanup(func() { server.Close() })
 	return listener.Addr().String(), certFile, keyFile
 }
@@ -69,7 +72,7 @@ func TestStockGitOverHTTPSWithACertificateThatChanges(t *testing.T) {
 	})
 
 	url := fmt.Sprintf("https://alice:%s@%s/demo.git", g.Token(auth.Write), addr)
-	for want, version := range map[int64]string{1: "HTTP/1.1", 2: "HTTP/2"} {
+	for _, version := range []string{"HTTP/1.1", "HTTP/2"} {
 		// Git trusts only the certificate that is in the file now.
 		writeCertificate(t, certFile, keyFile)
 		time.Sleep(time.Second)
@@ -84,7 +87,7 @@ func TestStockGitOverHTTPSWithACertificateThatChanges(t *testing.T) {
 		tip := pusher.Commit()
 		pusher.Run("push", url, "HEAD:refs/heads/"+version)
 		fetcher.Run("fetch", url, version)
-		if got := fetcher.Run("rev-parse", "FETCH_HEAD"); got != tip || major.Load() != want {
+		if got := fetcher.Run("rev-parse", "FETCH_HEAD"); got != tip || major.Load() != 1 {
 			t.Errorf("%s: fetched %s, not %s, over HTTP/%d", version, got, tip, major.Load())
 		}
 	}
@@ -119,9 +122,8 @@ func TestOnlySomeConnectionsGetHTTP2AndGitIsServedWithout(t *testing.T) {
 		}
 		return got
 	}
-	// The bounds are loose, since the server may give up on a connection that is slow to begin.
-	either, only := dial(70, "h2", "http/1.1"), dial(70, "h2")
-	if either["h2"] < 64 || either["http/1.1"] == 0 || only["h2"] != 70 {
+	either, only := dial(70, "h2", "http/1.1"), dial(140, "h2")
+	if either["http/1.1"] != 70 || only["h2"] != 140 {
 		t.Errorf("clients of both versions got %v, and those of HTTP/2 alone %v", either, only)
 	}
 	var open atomic.Int64
@@ -144,9 +146,36 @@ func TestOnlySomeConnectionsGetHTTP2AndGitIsServedWithout(t *testing.T) {
 	repo.Run("-c", "http.sslCAInfo="+certFile, "-c", "http.version=HTTP/2", "fetch",
 		fmt.Sprintf("https://alice:%s@%s/demo.git", g.Token(auth.Read), addr), "main")
 	hangUp()
-	for began := time.Now(); dial(1, "h2", "http/1.1")["h2"] == 0; time.Sleep(100 * time.Millisecond) {
+	for began := time.Now(); gateway.HTTP2Connections() > 0; time.Sleep(100 * time.Millisecond) {
 		if time.Since(began) > time.Minute {
 			t.Fatal("the places were not given back")
 		}
+	}
+}
+
+func TestStockGitThroughAProxyThatSpeaksOnlyHTTP2(t *testing.T) {
+	g := gatewaytest.New(t, pushtest.NewCluster(t))
+	addr, _, _ := serveTLS(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor != 2 {
+			t.Errorf("a request came by %s", r.Proto)
+		}
+		g.Handler(http.NotFoundHandler()).ServeHTTP(w, r)
+	})
+	transport := &http.Transport{Protocols: new(http.Protocols), TLSClientConfig: &tls.Config{InsecureSkipVerify: true}} //nolint:gosec
+	transport.Protocols.SetHTTP2(true)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: addr})
+	proxy.Transport = transport
+	front := httptest.NewServer(proxy)
+	defer front.Close()
+
+	remote := fmt.Sprintf("http://alice:%s@%s/demo.git", g.Token(auth.Write), front.Listener.Addr())
+	pusher, fetcher, noise := gittest.New(t), gittest.New(t), make([]byte, 3<<20)
+	rand.Read(noise)
+	pusher.Write("big", noise)
+	tip := pusher.Commit()
+	pusher.Run("push", remote, "HEAD:refs/heads/topic")
+	fetcher.Run("fetch", remote, "topic")
+	if got := fetcher.Run("rev-parse", "FETCH_HEAD"); got != tip {
+		t.Errorf("fetched %s, not %s", got, tip)
 	}
 }

@@ -15,10 +15,6 @@ func expectRequests(listener net.Listener) {
 	setOption(listener, unix.TCP_QUICKACK, 0)
 }
 
-// cork makes the kernel gather what is written to a connection, until uncork.
-func cork(conn net.Conn)   { setOption(conn, unix.TCP_CORK, 1) }
-func uncork(conn net.Conn) { setOption(conn, unix.TCP_CORK, 0) }
-
 // setOption ignores a failure, since these options only save work.
 func setOption(socket any, option, value int) {
 	_ = withDescriptor(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, option, value) })

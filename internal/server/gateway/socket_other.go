@@ -7,8 +7,5 @@ import "net"
 // hasHungUp cannot tell here, so a client is missed only once all that it sent has been read.
 func hasHungUp(net.Conn) bool { return false }
 
-// These only save packets and wake-ups.
-
+// expectRequests only saves packets and wake-ups.
 func expectRequests(net.Listener) {}
-func cork(net.Conn)               {}
-func uncork(net.Conn)             {}

@@ -90,7 +90,7 @@ func (g *Gateway) run(ctx context.Context, c *Call, work func(context.Context) e
 }
 
 // watch ends a request's work, on every node, once its credential is revoked. It also looks for a client that has left,
-// which net/http notices only after the last of the body has been read.
+// which the transport may not notice.
 func (c *Call) watch(ctx context.Context, cancel context.CancelCauseFunc) {
 	defer cancel(panics.ErrPanic) // Otherwise the loop ends only once ctx has.
 	defer panics.Catch(nil)

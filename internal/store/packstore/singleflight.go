@@ -29,7 +29,7 @@ func (c *Cache) fill(
 	}
 	reads, begun := c.join(at, first, blocks, tier)
 	for _, r := range begun {
-		go c.run(context.WithoutCancel(ctx), r, at, tier)
+		stack.Go(func() { c.run(context.WithoutCancel(ctx), r, at, tier) })
 	}
 	for i, r := range reads {
 		if r == nil {
@@ -74,7 +74,6 @@ func (c *Cache) join(
 }
 
 func (c *Cache) run(ctx context.Context, r *sharedRead, at Location, tier *otter.Cache[blockID, []byte]) {
-	stack.Grow()
 	r.err = panics.Guard(func() (err error) {
 		r.blocks, err = c.load(ctx, at, r.first, int(r.end-r.first))
 		return err

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"sync"
 	"time"
+
+	"coppice.dev/coppice/internal/support/stack"
 )
 
 const (
@@ -44,10 +46,10 @@ type Batcher[T interface{ Weight() int }] struct {
 // InBackground makes a Batcher's Start from work that blocks.
 func InBackground[T any](work func([]T)) func([]T, func()) {
 	return func(batch []T, done func()) {
-		go func() {
+		stack.Go(func() {
 			work(batch)
 			done()
-		}()
+		})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/stack"
 )
 
 // Shared is a call that all who are waiting share. The zero value makes one call at a time.
@@ -69,7 +70,7 @@ func (c *Call[T]) run() {
 // Go begins a call at once, and shares it with no one.
 func Go[T any](work func() (T, error)) *Call[T] {
 	c := &Call[T]{work: work, done: make(chan struct{})}
-	go c.run()
+	stack.Go(c.run)
 	return c
 }
 

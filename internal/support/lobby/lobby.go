@@ -56,11 +56,14 @@ type Seat struct {
 	idle       bool
 }
 
-// Enter seats a connection, and may close a stranger's to make room. The loop that accepts must call it, since it can
+// Enter seats a connection that has no seat, and may close a stranger's to make room. The loop that accepts must call it, since it can
 // wait for up to the grace. To close conn must not block.
 func (l *Lobby) Enter(conn net.Conn) *Seat {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if s := l.seats[conn]; s != nil {
+		return s
+	}
 	for len(l.seats) >= l.size || l.strangers.seats >= l.maxStrangers {
 		oldest := l.strangers.heaviest().first
 		if left := l.grace - time.Since(oldest.arrived); left > 0 {

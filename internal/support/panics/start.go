@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/support/stack"
 )
 
 // Go is the statement go, for work whose failure no one needs to hear of.
-func Go(work func()) { go run(work) }
+func Go(work func()) { stack.Go(func() { run(work) }) }
 
 // AfterFunc is time.AfterFunc for such work.
 func AfterFunc(d time.Duration, work func()) *time.Timer {
@@ -22,10 +24,10 @@ type WaitGroup struct{ running sync.WaitGroup }
 // Go starts some work.
 func (g *WaitGroup) Go(work func()) {
 	g.running.Add(1)
-	go func() {
+	stack.Go(func() {
 		defer g.running.Done()
 		run(work)
-	}()
+	})
 }
 
 // Wait returns once all the work has ended.

@@ -1,0 +1,111 @@
+package express
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// response is an http.ResponseWriter that sends each write at once, with its head or framing, in one system call.
+type response struct {
+	conn     net.Conn
+	body     body
+	header   http.Header
+	deadline time.Time
+	closing  *atomic.Bool
+
+	status               int
+	begun, chunked, last bool
+	// owed is what remains of the length that the header gave.
+	owed int
+	err  error
+}
+
+func (w *response) Header() http.Header    { return w.header }
+func (w *response) WriteHeader(status int) { w.status = cmp.Or(w.status, status) }
+
+func (w *response) Write(p []byte) (int, error) {
+	if w.send(p, ""); w.err != nil {
+		return 0, w.err
+	}
+	return len(p), nil
+}
+
+func (w *response) FlushError() error {
+	if !w.begun {
+		w.send(nil, "")
+	}
+	return w.err
+}
+
+func (w *response) SetReadDeadline(t time.Time) error {
+	w.body.deadline = t
+	return nil
+}
+
+func (w *response) SetWriteDeadline(t time.Time) error {
+	w.deadline = t
+	return nil
+}
+
+// finish reports whether the client has had a whole answer.
+func (w *response) finish() bool {
+	if !w.begun || w.chunked {
+		w.send(nil, "0\r\n\r\n")
+	}
+	return w.err == nil && w.owed == 0
+}
+
+func (w *response) send(p []byte, lastChunk string) {
+	out := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(out)
+	out.Reset()
+	if !w.begun {
+		w.writeHead(out)
+	}
+	switch {
+	case w.chunked && len(p) == 0:
+		out.WriteString(lastChunk)
+	case w.chunked:
+		fmt.Fprintf(out, "%x\r\n", len(p))
+		out.Write(p)
+		out.WriteString("\r\n")
+	case len(p) > w.owed:
+		w.err = http.ErrContentLength
+	default:
+		w.owed -= len(p)
+		out.Write(p)
+	}
+	if w.err == nil && out.Len() > 0 {
+		_ = w.conn.SetWriteDeadline(w.deadline) // It fails only if the write will.
+		_, w.err = w.conn.Write(out.Bytes())
+	}
+}
+
+func (w *response) writeHead(out *bytes.Buffer) {
+	w.WriteHeader(http.StatusOK)
+	length, err := strconv.Atoi(w.header.Get("Content-Length"))
+	w.begun, w.owed, w.chunked = true, length, err != nil
+	if w.chunked {
+		w.header.Set("Transfer-Encoding", "chunked")
+	}
+	if mustClose := w.last || w.body.left > 0 || w.closing.Load(); mustClose {
+		w.header.Set("Connection", "close")
+	}
+	w.last = w.header["Connection"] != nil
+
+	line := strconv.AppendInt(append(out.AvailableBuffer(), "HTTP/1.1 "...), int64(w.status), 10)
+	line = append(append(line, ' '), http.StatusText(w.status)...)
+	line = time.Now().UTC().AppendFormat(append(line, "\r\nDate: "...), http.TimeFormat)
+	out.Write(append(line, "\r\n"...))
+	_ = w.header.Write(out) // A Buffer cannot fail.
+	out.WriteString("\r\n")
+}
