@@ -29,6 +29,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [text-merge](text-merge.md): Merging text exactly as Git does.
 - [wide-folders](wide-folders.md): Landing in a folder of 50,000 entries.
 - [checked-queue](checked-queue.md): Each change alone, then a chain of batches; what a durable queue stores.
+- [webhooks](webhooks.md): Where events wait, and what to do about a receiver that fails.
 - [queue-budgets](queue-budgets.md): A budget for each change, so that one cannot hold up the rest.
 
 ## Listings

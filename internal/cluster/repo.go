@@ -25,6 +25,7 @@ type Repo struct {
 	Rules []Rule `json:"rules,omitempty"`
 	// LogRetention is how long a ref's log keeps each update. Zero keeps no log.
 	LogRetention time.Duration `json:"log_retention,omitempty"`
+	Webhooks     []Webhook     `json:"webhooks,omitempty"`
 	// LandingKey signs the merge queue's commits. It is secret, and never changes, or a change could land twice.
 	LandingKey string `json:"landing_key,omitempty"`
 	// UnsignedLandings says that the queue made commits before there was a LandingKey.

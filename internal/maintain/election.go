@@ -132,6 +132,9 @@ func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 		running.Go(func() { w.repeat(ctx, "expire_pins", s.expirePins) })
 		running.Go(func() { w.repeat(ctx, "expire_refs", s.expireRefs) })
 		running.Go(func() { w.repeat(ctx, "expire_notes", s.expireNotes) })
+		if w.Webhooks != nil {
+			running.Go(func() { w.Webhooks.Run(ctx, shard) })
+		}
 		if w.Queues != nil {
 			running.Go(func() { w.Queues.RunChecked(ctx, w.Refs, shard) })
 		}

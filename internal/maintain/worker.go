@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/service/webhook"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -56,6 +57,8 @@ type Config struct {
 	Bucket Bucket
 	// Queues, if not nil, runs the queues of the branches that require checks.
 	Queues *mergequeue.Lander
+	// Webhooks, if not nil, sends their events.
+	Webhooks *webhook.Service
 	// ScratchDir is for files that have no name.
 	ScratchDir string
 }

@@ -19,6 +19,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/service/webhook"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
@@ -39,7 +40,7 @@ func (n *node) startRefs(context.Context) error {
 	n.refs.ServeRelays(n.server)
 	server := replica.NewServer(n.server, n.refs.Pool, n.awaitDurable, owners.Labels, refdb.Holdings)
 	server.Recoveries, server.Attacher = n.catalog, n.attachLastPush
-	server.Consumers = []refstore.Consumer{{Name: objectdb.Indexer, Take: n.indexRoots}}
+	server.Consumers = []refstore.Consumer{{Name: objectdb.Indexer, Take: n.indexRoots}, {Name: webhook.Consumer, Take: n.enqueueEvents}}
 	n.background(func(ctx context.Context) {
 		var serving sync.WaitGroup
 		defer serving.Wait()
@@ -68,6 +69,20 @@ func (n *node) indexRoots(ctx context.Context, batch refstore.Batch) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// enqueueEvents goes by a catalog that has every webhook whose adding was acknowledged, since the shards have been told of that.
+func (n *node) enqueueEvents(ctx context.Context, batch refstore.Batch) error {
+	select {
+	case <-n.reposOpened:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	state, err := n.catalog.Reach(ctx, n.refs.PolicyWatermark())
+	if err != nil {
+		return err
+	}
+	return webhook.Enqueue(ctx, n.refDB, state, batch)
 }
 
 // openBucket follows the cluster's setting, which may be empty now and be set later.
@@ -165,6 +180,7 @@ func (n *node) startWorker(context.Context) error {
 			Self: n.self, Catalog: n.catalog, Edit: n.catalog.Update, Attest: n.catalog.Attest, Calls: n.client, Refs: n.refs, ObjectDB: n.objectDB,
 			Queues: mergequeue.New(mergequeue.Config{Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog}),
 			Disks:  n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir), ForgetRepo: n.catalog.ForgetRepo,
+			Webhooks: &webhook.Service{Store: n.objectDB, Refs: n.refs, Catalog: n.catalog, RoomBytes: webhook.UsualRoomBytes},
 		})
 		n.worker.Store(worker)
 		n.background(func(ctx context.Context) {

@@ -21,6 +21,7 @@ var waysIn = map[string][]string{
 		"gateway.run", "forward.Serve",
 		"fetch.AttachLastPush",                          // The gateway that reads has wrapped the request.
 		"mergequeue.addWithin", "mergequeue.pushWithin", // A queue is serial, so its changes get less than their requests have.
+		"webhook.payload", // No caller has asked for it, but what was pushed may be costly to describe.
 	},
 	`\.authenticate$`: {"gateway.Serve", "gateway.serveHTTP", "gateway.exchange"},
 }

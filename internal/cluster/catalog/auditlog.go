@@ -45,13 +45,16 @@ func (m *replica) auditEntries(rows []row) (entries []auditEntry) {
 	return entries
 }
 
-// auditedRepo leaves out the repository's secret.
+// auditedRepo leaves out the repository's secrets.
 func auditedRepo(repo *cluster.Repo) json.RawMessage {
 	if repo == nil {
 		return nil
 	}
 	shown := *repo
-	shown.LandingKey = ""
+	shown.LandingKey, shown.Webhooks = "", nil
+	for _, hook := range repo.Webhooks {
+		shown.Webhooks = append(shown.Webhooks, hook.Shown())
+	}
 	return encode(shown)
 }
 

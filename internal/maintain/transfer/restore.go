@@ -37,6 +37,9 @@ func (s *Service) begin(ctx context.Context, plan Plan) (Restore, error) {
 	if err == nil && !resumed {
 		settings.Name, settings.RestoredFrom = plan.Name, plan.Backup
 		settings.Hidden = &cluster.Hidden{Phase: cluster.Restoring, Name: plan.Name, Since: clock.Now()}
+		for i := range settings.Webhooks {
+			settings.Webhooks[i].Off = true
+		}
 		_, err = s.Catalog.CreateRepo(ctx, settings)
 	}
 	if refusal, refused := errors.AsType[catalog.Refusal](err); refused {

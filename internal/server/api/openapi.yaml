@@ -87,6 +87,51 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/HiddenRepo" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/webhooks:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+    get:
+      operationId: listWebhooks
+      summary: List the webhooks, and what has become of their events (admin)
+      responses:
+        "200":
+          description: The webhooks
+          content:
+            application/json:
+              schema: { type: object, required: [webhooks], properties: { webhooks: { type: array, items: { $ref: "#/components/schemas/Webhook" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: addWebhook
+      summary: Add a webhook, or replace the one that has the same URL, events and prefixes (admin)
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Webhook" } } }
+      responses:
+        "200": { description: The webhook, content: { application/json: { schema: { $ref: "#/components/schemas/Webhook" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/webhooks/{id}:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { name: id, in: path, required: true, schema: { type: string } }
+    patch:
+      operationId: changeWebhook
+      summary: Change a webhook, and keep the events that wait for it (admin)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: { url: { type: string }, secret: { type: string }, origin: { type: string }, "on": { type: boolean } }
+      responses:
+        "200": { description: The webhook, content: { application/json: { schema: { $ref: "#/components/schemas/Webhook" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: removeWebhook
+      summary: Remove a webhook, and the events that wait for it (admin)
+      responses:
+        "200": { description: The webhook, content: { application/json: { schema: { $ref: "#/components/schemas/Webhook" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/policy:
     parameters:
       - { $ref: "#/components/parameters/repo" }
@@ -1006,6 +1051,32 @@ components:
       required: [settings]
       properties:
         settings: { type: array, items: { $ref: "#/components/schemas/Setting" } }
+    Webhook:
+      type: object
+      required: [url]
+      properties:
+        id: { type: string }
+        url: { type: string }
+        secret: { type: string, description: It is never shown. }
+        events: { type: array, items: { type: string, enum: [push, merge_group, queue] } }
+        prefixes: { type: array, items: { type: string } }
+        origin: { type: string, description: Where the receiver reaches this cluster. }
+        "off": { type: boolean, description: Set by a restore. }
+        delivered: { type: integer, description: This and what follows are only in a list. }
+        dropped: { type: integer }
+        waiting: { type: integer }
+        oldest: { type: string, format: date-time }
+        failures:
+          type: array
+          items:
+            type: object
+            properties:
+              time: { type: string, format: date-time }
+              delivery: { type: string }
+              event: { type: string }
+              ref: { type: string }
+              error: { type: string }
+              dropped: { type: boolean }
     Quota:
       type: object
       description: A limit that is left out, or zero, is off.

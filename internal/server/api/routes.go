@@ -52,6 +52,10 @@ func (s *server) routes() []route {
 		{"DELETE /api/v1/hidden-repos/{name}/restore", auth.Admin, document(s.giveUpRestore)},
 		{"GET /api/v1/repos/{repo}/policy", auth.Read, document(s.readPolicy)},
 		{"PUT /api/v1/repos/{repo}/policy", auth.Admin, document(s.replacePolicy)},
+		{"GET /api/v1/repos/{repo}/webhooks", auth.Admin, document(s.listWebhooks)},
+		{"POST /api/v1/repos/{repo}/webhooks", auth.Admin, document(s.addWebhook)},
+		{"PATCH /api/v1/repos/{repo}/webhooks/{id}", auth.Admin, document(s.changeWebhook)},
+		{"DELETE /api/v1/repos/{repo}/webhooks/{id}", auth.Admin, document(s.removeWebhook)},
 
 		{"GET /api/v1/repos/{repo}/refs", auth.Read, document(s.listRefs)},
 		{"GET /api/v1/repos/{repo}/refs/{ref...}", auth.Read, document(s.readRef)},

@@ -33,10 +33,13 @@ const (
 	// KindOutcome keys are named likewise, and say what became of those that no longer wait.
 	KindQueued  Kind = 'w'
 	KindOutcome Kind = 'o'
+	// KindOutbox keys hold the events that wait for a webhook, and KindWebhook keys the rest of each outbox.
+	KindOutbox  Kind = 'x'
+	KindWebhook Kind = 'y'
 )
 
 // Kinds lists every kind of key, with the pins last.
-var Kinds = []Kind{KindRef, KindMarker, KindSeal, KindLanding, KindStatus, KindQueued, KindOutcome, KindPin}
+var Kinds = []Kind{KindRef, KindMarker, KindSeal, KindLanding, KindStatus, KindQueued, KindOutcome, KindOutbox, KindWebhook, KindPin}
 
 // NoteKinds lists the kinds whose values name no pack and no line, so that a backup can copy them as they are.
 var NoteKinds = []Kind{KindQueued, KindOutcome, KindStatus}

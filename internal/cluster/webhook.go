@@ -1,0 +1,52 @@
+package cluster
+
+import (
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// The events that a Webhook may ask for.
+const (
+	EventPush       = "push"
+	EventMergeGroup = "merge_group"
+	EventQueue      = "queue"
+)
+
+// Webhook is a receiver of a repository's events.
+type Webhook struct {
+	ID  string `json:"id"`
+	URL string `json:"url"`
+	// Secret signs each delivery.
+	Secret string   `json:"secret,omitempty"`
+	Events []string `json:"events,omitempty"`
+	// Prefixes are those of the refs that it is told of. A queue's events go by its branch.
+	Prefixes []string `json:"prefixes,omitempty"`
+	// Origin is where the receiver reaches this cluster. The addresses in a delivery begin with it.
+	Origin string `json:"origin"`
+	// Off is set by a restore, so that a copy of a repository tells the original's receivers nothing.
+	Off bool `json:"off,omitempty"`
+}
+
+// Wants reports whether the receiver is to be told of an event of a ref.
+func (h Webhook) Wants(event, ref string) bool {
+	covers := func(prefix string) bool { return strings.HasPrefix(ref, prefix) }
+	return !h.Off && slices.Contains(h.Events, event) && slices.ContainsFunc(h.Prefixes, covers)
+}
+
+// Shown is the webhook without its secret, or any password of its URL.
+func (h Webhook) Shown() Webhook {
+	if parsed, err := url.Parse(h.URL); err == nil {
+		h.URL = parsed.Redacted()
+	}
+	h.Secret = ""
+	return h
+}
+
+// Webhook returns the one that has an id, or nil.
+func (r *Repo) Webhook(id string) *Webhook {
+	if i := slices.IndexFunc(r.Webhooks, func(h Webhook) bool { return h.ID == id }); i >= 0 {
+		return &r.Webhooks[i]
+	}
+	return nil
+}

@@ -1,0 +1,187 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"net/url"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/service/webhook"
+)
+
+// These bound what the catalog keeps for a repository (I7).
+const (
+	maxWebhooks         = 20
+	maxWebhookPrefixes  = 32
+	maxWebhookTextBytes = 1024
+)
+
+var (
+	webhookEvents = []string{cluster.EventPush, cluster.EventMergeGroup, cluster.EventQueue}
+	// usualPrefixes take in the queue's candidates, so that CI which builds every push builds those too.
+	usualPrefixes = []string{branchPrefix, "refs/tags/", "refs/queue/"}
+)
+
+// Webhook is one with no secret, and what has become of its events.
+type Webhook struct {
+	cluster.Webhook
+	webhook.Report
+}
+
+// Webhooks are all those of a repository.
+type Webhooks struct {
+	Webhooks []Webhook `json:"webhooks"`
+}
+
+// WebhookChange leaves as it is whatever it does not set.
+type WebhookChange struct {
+	URL    string `json:"url,omitempty"`
+	Secret string `json:"secret,omitempty"`
+	Origin string `json:"origin,omitempty"`
+	// On switches on a webhook that a restore has left off.
+	On bool `json:"on,omitempty"`
+}
+
+func (s *server) listWebhooks(ctx context.Context, r request) (Webhooks, error) {
+	all := Webhooks{[]Webhook{}}
+	err := s.catchUp(ctx)
+	repo := s.Catalog.State().RepoByID(r.Repo.ID)
+	if err != nil || repo == nil {
+		return all, err
+	}
+	for _, hook := range repo.Webhooks {
+		report, err := webhook.ReportOn(ctx, s.ObjectDB.RefDB, repo.ID, hook.ID)
+		if err != nil {
+			return all, err
+		}
+		all.Webhooks = append(all.Webhooks, Webhook{hook.Shown(), report})
+	}
+	return all, nil
+}
+
+// addWebhook answers once every later event will be sent. A repeat of the request adds no second one.
+func (s *server) addWebhook(ctx context.Context, r request) (hook cluster.Webhook, _ error) {
+	if err := r.decode(&hook); err != nil {
+		return hook, err
+	}
+	hook.ID, hook.Off, hook.Origin = strings.ToLower(rand.Text()[:10]), false, cmp.Or(hook.Origin, gateway.Origin(r.http))
+	if err := settleWebhook(&hook); err != nil {
+		return hook, err
+	}
+	if err := s.passEarlierEvents(ctx); err != nil {
+		return hook, err
+	}
+	err := s.editRepo(ctx, r, func(_ *cluster.State, repo *cluster.Repo) error {
+		same := slices.IndexFunc(repo.Webhooks, func(h cluster.Webhook) bool {
+			return h.URL == hook.URL && slices.Equal(slices.Concat(h.Events, h.Prefixes), slices.Concat(hook.Events, hook.Prefixes))
+		})
+		repo.Webhooks = slices.Clone(repo.Webhooks)
+		switch {
+		case same >= 0:
+			hook.ID = repo.Webhooks[same].ID
+			repo.Webhooks[same] = hook
+		case len(repo.Webhooks) == maxWebhooks:
+			return conflict("a repository may have at most %d webhooks", maxWebhooks)
+		default:
+			repo.Webhooks = append(repo.Webhooks, hook)
+		}
+		return nil
+	})
+	if err != nil {
+		return hook, err
+	}
+	return hook.Shown(), s.enforce(ctx)
+}
+
+// passEarlierEvents waits for the feed, so that a new receiver is not told of what came before it.
+func (s *server) passEarlierEvents(ctx context.Context) error {
+	return s.ObjectDB.RefDB.Feed().AwaitConsumer(ctx, webhook.Consumer)
+}
+
+// settleWebhook checks a webhook, and fills in its defaults.
+func settleWebhook(hook *cluster.Webhook) error {
+	hook.Origin = strings.TrimSuffix(hook.Origin, "/")
+	for _, address := range []string{hook.URL, hook.Origin} {
+		parsed, err := url.Parse(address)
+		if isWeb := err == nil && slices.Contains([]string{"http", "https"}, parsed.Scheme); !isWeb || parsed.Hostname() == "" {
+			return invalid("%.100q is not an address that begins with http:// or https://", address)
+		}
+	}
+	if hook.Secret == "" {
+		return invalid("a webhook needs a secret, with which its receiver checks each delivery")
+	}
+	isLong := func(text string) bool { return len(text) > maxWebhookTextBytes }
+	if len(hook.Prefixes) > maxWebhookPrefixes || slices.ContainsFunc(append([]string{hook.URL, hook.Origin, hook.Secret}, hook.Prefixes...), isLong) {
+		return invalid("a webhook has at most %d prefixes, and no text of over %d bytes", maxWebhookPrefixes, maxWebhookTextBytes)
+	}
+	for _, event := range hook.Events {
+		if !slices.Contains(webhookEvents, event) {
+			return invalid("there is no event %.100q; there are %s", event, strings.Join(webhookEvents, ", "))
+		}
+	}
+	var prefixes []string
+	for _, prefix := range hook.Prefixes {
+		if strings.ContainsAny(prefix, "*?[ ") {
+			return invalid("no ref begins with %.100q; a prefix is plain text, such as agents/", prefix)
+		}
+		if !strings.HasPrefix(prefix, "refs/") {
+			prefix = branchPrefix + prefix
+		}
+		prefixes = append(prefixes, prefix)
+	}
+	hook.Events, hook.Prefixes = sortedOr(hook.Events, webhookEvents), sortedOr(prefixes, usualPrefixes)
+	return nil
+}
+
+func sortedOr(given, usual []string) []string {
+	if len(given) == 0 {
+		given = usual
+	}
+	return slices.Compact(slices.Sorted(slices.Values(given)))
+}
+
+func (s *server) changeWebhook(ctx context.Context, r request) (cluster.Webhook, error) {
+	var asked WebhookChange
+	err := r.decode(&asked)
+	if err == nil && asked.On {
+		err = s.passEarlierEvents(ctx)
+	}
+	if err != nil {
+		return cluster.Webhook{}, err
+	}
+	return s.editWebhook(ctx, r, func(_ *cluster.Repo, hook *cluster.Webhook) error {
+		if asked.On && hook.Off { // It came from another cluster, perhaps.
+			hook.Off, hook.Origin = false, gateway.Origin(r.http)
+		}
+		hook.URL, hook.Secret, hook.Origin = cmp.Or(asked.URL, hook.URL), cmp.Or(asked.Secret, hook.Secret), cmp.Or(asked.Origin, hook.Origin)
+		return settleWebhook(hook)
+	})
+}
+
+func (s *server) removeWebhook(ctx context.Context, r request) (cluster.Webhook, error) {
+	return s.editWebhook(ctx, r, func(repo *cluster.Repo, hook *cluster.Webhook) error {
+		repo.Webhooks = slices.DeleteFunc(slices.Clone(repo.Webhooks), func(h cluster.Webhook) bool { return h.ID == hook.ID })
+		return nil
+	})
+}
+
+func (s *server) editWebhook(ctx context.Context, r request, edit func(*cluster.Repo, *cluster.Webhook) error) (shown cluster.Webhook, _ error) {
+	err := s.editRepo(ctx, r, func(_ *cluster.State, repo *cluster.Repo) error {
+		repo.Webhooks = slices.Clone(repo.Webhooks)
+		hook := repo.Webhook(r.http.PathValue("id"))
+		if hook == nil {
+			return notFound("there is no such webhook; `coppice webhook list` shows them")
+		}
+		err := edit(repo, hook)
+		shown = hook.Shown()
+		return err
+	})
+	if err != nil {
+		return shown, err
+	}
+	return shown, s.enforce(ctx)
+}

@@ -1,0 +1,71 @@
+// Package webhook tells other systems of a repository's events, in GitHub's shape: at least once, and in order for each ref.
+//
+//	a shard's feed --feed.go--> an outbox in the ref store --sender.go--> payload.go, post.go --> the receiver
+//
+// No push knows of any of this. Each webhook has outboxes of its own (outbox.go), so one that fails delays no other.
+package webhook
+
+import (
+	"fmt"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/support/wire"
+)
+
+// eventGap tells every receiver, asked or not, that it has missed some events for good.
+const eventGap = "gap"
+
+// event is what an outbox keeps. It is small, since the commits of a push are read only when it is sent.
+type event struct {
+	// id is the same however often the event is made or sent.
+	id        [16]byte
+	name, ref string
+	time      time.Time
+	old, new  object.ID
+	forced    bool
+	// pusher is as in the ref log.
+	pusher string
+	// detail is the JSON fields that any event but a push has of its own.
+	detail string
+}
+
+// delivery writes the id as a UUID.
+func (e event) delivery() string {
+	return fmt.Sprintf("%x-%x-%x-%x-%x", e.id[:4], e.id[4:6], e.id[6:8], e.id[8:10], e.id[10:])
+}
+
+// encodeEvents begins with the count and the first time, which is all that a report reads.
+func encodeEvents(events []event) []byte {
+	var w wire.Writer
+	w.Uint(uint64(len(events)))
+	for _, e := range events {
+		w.Int(e.time.UnixMilli())
+		w.Fixed(e.id[:])
+		w.Text(e.name)
+		w.Text(e.ref)
+		w.Fixed(e.old[:])
+		w.Fixed(e.new[:])
+		w.Bool(e.forced)
+		w.Text(e.pusher)
+		w.Text(e.detail)
+	}
+	return w
+}
+
+func decodeEvents(encoded []byte) (events []event, _ error) {
+	in := wire.NewReader(encoded)
+	for count := in.Uint(); count > 0 && in.Err() == nil; count-- {
+		e := event{time: time.UnixMilli(in.Int())}
+		in.Fixed(e.id[:])
+		e.name, e.ref = in.Text(), in.Text()
+		in.Fixed(e.old[:])
+		in.Fixed(e.new[:])
+		e.forced, e.pusher, e.detail = in.Bool(), in.Text(), in.Text()
+		events = append(events, e)
+	}
+	return events, in.Done()
+}
+
+// bytes is about the length of the event's encoding.
+func (e event) bytes() int { return 80 + len(e.ref) + len(e.pusher) + len(e.detail) }

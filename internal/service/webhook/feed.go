@@ -1,0 +1,150 @@
+package webhook
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+const (
+	// Consumer names the consumer of the shards' feed whose Take is Enqueue.
+	Consumer = "webhooks"
+
+	appendsAtOnce = 32
+)
+
+// Enqueue returns once the events of a batch are in the outboxes of the webhooks that want them.
+func Enqueue(ctx context.Context, db *refdb.DB, state *cluster.State, b refstore.Batch) error {
+	due := map[outbox][]event{}
+	for _, repo := range state.Repos {
+		if len(repo.Webhooks) == 0 || !repo.Served() {
+			continue
+		}
+		events, err := eventsOf(repo.ID, b)
+		if err != nil {
+			return err
+		}
+		for _, hook := range repo.Webhooks {
+			for _, e := range events {
+				if isForAll := e.name == eventGap && !hook.Off; isForAll || hook.Wants(e.name, e.ref) {
+					box := outboxFor(db, repo.ID, hook.ID, e.ref)
+					due[box] = append(due[box], e)
+				}
+			}
+		}
+	}
+	var appends panics.Group
+	appends.SetLimit(appendsAtOnce)
+	for box, events := range due {
+		appends.Go(func() error { return box.append(ctx, events) })
+	}
+	return appends.Wait()
+}
+
+// eventsOf returns one repository's events, in the order of their swaps.
+func eventsOf(repo cluster.RepoID, b refstore.Batch) (events []event, _ error) {
+	if len(b.Missed) > 0 {
+		events = append(events, gap("a shard has lost part of its history of updates, or has been recovered"))
+	}
+	changes := slices.DeleteFunc(slices.Clone(b.Changes), func(c refstore.Change) bool { return c.Key.Repo != repo })
+	pins := map[string][]*refdb.Record{}
+	for _, c := range changes {
+		if c.Key.Kind != refstore.KindPin {
+			continue
+		}
+		pin, err := refdb.Decode(c.Entry)
+		if err != nil {
+			return nil, err
+		}
+		pins[pin.Ref()] = append(pins[pin.Ref()], pin)
+	}
+	for _, c := range changes {
+		before, unreadBefore := refdb.Decode(c.Before)
+		after, unreadAfter := refdb.Decode(c.Entry)
+		happened, change, err := checks.Events(c)
+		if err := cmp.Or(unreadBefore, unreadAfter, err); err != nil {
+			return nil, err
+		}
+		made := queueEvents(happened, change, after.Time)
+		if after.Key.Kind == refstore.KindRef && before.Tip != after.Tip {
+			made = append(made, pushEvent(before, after, pins))
+		}
+		for i, e := range made {
+			sum := sha256.Sum256(fmt.Appendln(nil, after.Key, before.Version, after.Version, e.new, i))
+			copy(e.id[:], sum[:])
+			events = append(events, e)
+		}
+	}
+	return events, nil
+}
+
+// pushEvent finds in the pins of the same swap what the ref's record does not say: that it was forced, or who deleted it.
+// It uses up the pin of a deletion, which may be repeated within a batch.
+func pushEvent(before, after *refdb.Record, pins map[string][]*refdb.Record) event {
+	e := event{name: cluster.EventPush, ref: after.Key.Name, old: before.Tip, new: after.Tip, pusher: after.Pusher, time: after.Time}
+	if after.Exists() {
+		e.forced = slices.ContainsFunc(pins[e.ref], func(pin *refdb.Record) bool { return pin.Discarded && pin.Version == after.Version })
+		return e
+	}
+	e.time = clock.Now()
+	for i, pin := range pins[e.ref] {
+		log := reflog.Carried(pin)
+		if deleted := len(log) > 0 && log[len(log)-1].New.IsZero(); deleted && pin.Kind == refdb.LogTail {
+			e.pusher, e.time = log[len(log)-1].Pusher, pin.Time
+			pins[e.ref] = slices.Delete(pins[e.ref], i, i+1)
+			break
+		}
+	}
+	return e
+}
+
+// queueEvents tells of a candidate once, with the first of its changes.
+func queueEvents(happened []checks.Event, c *checks.Change, at time.Time) (events []event) {
+	for _, what := range happened {
+		change := fields{"commit": c.Commit, "branch": c.Branch, "subject": c.Subject, "queued": c.Queued}
+		name, detail := cluster.EventQueue, fields{"action": what, "change": change}
+		switch what {
+		case checks.EventQueued:
+			change["ref"] = c.Ref
+		case checks.EventLanded:
+			change["landed_as"] = c.Became
+		case checks.EventDropped:
+			change["reason"], change["message"] = c.Reason, c.Message
+		case checks.EventCandidate:
+			if c.Place > 0 {
+				continue
+			}
+			group := fields{"head_sha": c.Candidate.Commit, "head_ref": c.Candidate.Ref, "base_sha": c.Candidate.Base, "base_ref": c.Branch}
+			name, detail = cluster.EventMergeGroup, fields{"action": "checks_requested", "merge_group": group}
+		}
+		events = append(events, event{name: name, ref: c.Branch, time: at, pusher: c.Pusher + ":" + c.User, detail: detail.encode()})
+	}
+	return events
+}
+
+func gap(reason string) event {
+	e := event{name: eventGap, time: clock.Now(), detail: fields{"reason": reason}.encode()}
+	rand.Read(e.id[:])
+	return e
+}
+
+// fields is a JSON object.
+type fields map[string]any
+
+func (f fields) encode() string {
+	encoded, _ := json.Marshal(f) // Nothing of this package can fail to encode.
+	return string(encoded)
+}

@@ -1,0 +1,109 @@
+package webhook
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/service/browse"
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+// commitsPatience is how long an event waits for its commits to be readable. It then goes without them.
+const commitsPatience = 10 * time.Minute
+
+// envelope is what every payload has.
+type envelope struct {
+	Repository repository `json:"repository"`
+	Sender     user       `json:"sender"`
+}
+
+type repository struct {
+	ID            cluster.RepoID `json:"id"`
+	Name          string         `json:"name"`
+	FullName      string         `json:"full_name"`
+	Owner         user           `json:"owner"`
+	Private       bool           `json:"private"`
+	DefaultBranch string         `json:"default_branch"`
+	URL           string         `json:"url"`
+	HTMLURL       string         `json:"html_url"`
+	CloneURL      string         `json:"clone_url"`
+	StatusesURL   string         `json:"statuses_url"`
+}
+
+type user struct {
+	Login string `json:"login"`
+	Name  string `json:"name"`
+	// Email is always null.
+	Email *string `json:"email"`
+	// Credential is the name of the token, key or trust. It is what the server vouches for, since callers choose their own user names.
+	Credential string `json:"credential,omitempty"`
+}
+
+type push struct {
+	Ref        string    `json:"ref"`
+	Before     object.ID `json:"before"`
+	After      object.ID `json:"after"`
+	Created    bool      `json:"created"`
+	Deleted    bool      `json:"deleted"`
+	Forced     bool      `json:"forced"`
+	BaseRef    *string   `json:"base_ref"`
+	Compare    string    `json:"compare"`
+	Commits    []*commit `json:"commits"`
+	HeadCommit *commit   `json:"head_commit"`
+	// Truncated says that commits or files were left out.
+	Truncated bool `json:"truncated,omitempty"`
+	Pusher    user `json:"pusher"`
+	envelope
+}
+
+// payload returns the body of an event's delivery. Unless it is patient, it leaves out any commits that it cannot read.
+func payload(ctx context.Context, r *objectdb.Reader, origin string, e event, patient bool) ([]byte, error) {
+	fullName := r.Repo.FullName()
+	owner, name, _ := strings.Cut(fullName, "/")
+	credential, person, _ := strings.Cut(e.pusher, ":")
+	person = cmp.Or(person, credential) // The queue pushes under no user name.
+	page := origin + "/" + fullName
+	common := envelope{
+		Sender: user{Login: person, Name: person, Credential: credential},
+		Repository: repository{
+			ID: r.Repo.ID, Name: name, FullName: fullName, Owner: user{Login: owner, Name: owner}, Private: true,
+			DefaultBranch: strings.TrimPrefix(r.Repo.Trunk, "refs/heads/"),
+			URL:           page, HTMLURL: page, CloneURL: page + ".git", StatusesURL: origin + "/api/v3/repos/" + fullName + "/statuses/{sha}",
+		},
+	}
+	if e.name != cluster.EventPush {
+		all := fields{"repository": common.Repository, "sender": common.Sender}
+		err := json.Unmarshal([]byte(e.detail), &all)
+		return []byte(all.encode()), err
+	}
+	p := push{
+		Ref: e.ref, Before: e.old, After: e.new, Created: e.old.IsZero(), Deleted: e.new.IsZero(), Forced: e.forced,
+		Compare: page + "/compare/" + e.old.String() + "..." + e.new.String(), Commits: []*commit{}, Pusher: common.Sender, envelope: common,
+	}
+	if p.Created {
+		p.Compare = page + "/commit/" + e.new.String()
+	}
+	if p.Deleted {
+		return json.Marshal(p)
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	ctx, spending := budget.Start(ctx, budget.Request{Caller: admit.Caller{Credential: Consumer}, Limits: budget.Push})
+	defer spending.End()
+	if err := p.addCommits(ctx, r); err != nil {
+		if mayPass := !errors.Is(err, browse.ErrNotFound) && !errors.Is(err, budget.ErrSpent); mayPass && patient {
+			return nil, fmt.Errorf("reading its commits: %w", err)
+		}
+		p.Truncated = true
+	}
+	return json.Marshal(p)
+}

@@ -1,0 +1,87 @@
+package webhook
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/background"
+	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	// A shard is searched for new events every searchEvery while there is a webhook. An outbox outlasts its
+	// webhook, so it is searched every searchAnywayEvery otherwise.
+	searchEvery, searchAnywayEvery = 250 * time.Millisecond, time.Minute
+	// storeTimeout bounds one step in the ref store.
+	storeTimeout = 30 * time.Second
+	// UsualRoomBytes is an eighth of what a shard may hold, or about 8 million events.
+	UsualRoomBytes = 1 << 30
+
+	sendTask = "send_webhooks"
+)
+
+// Service sends what is in the outboxes.
+type Service struct {
+	Store   *objectdb.Store
+	Refs    refstore.Store
+	Catalog interface {
+		cluster.Source
+		Sync(context.Context) error
+	}
+	// RoomBytes is shared equally by the outboxes of one shard (I7).
+	RoomBytes int
+}
+
+// Run has a sender serve each outbox of one shard, until ctx ends. If another node does the same, some events are sent twice.
+func (s *Service) Run(ctx context.Context, shard cluster.ShardID) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	var senders sync.Map
+	var count atomic.Int64
+	see := func(head refstore.Entry) error {
+		name, isHead := strings.CutSuffix(head.Key.Name, "\x00")
+		if !isHead {
+			return nil
+		}
+		if known, ok := senders.Load(head.Key); ok {
+			known.(*sender).see(head.Version)
+			return nil
+		}
+		sender := newSender(s, outbox{s.Store.RefDB, head.Key.Repo, name}, func() int { return s.RoomBytes / int(count.Load()) })
+		senders.Store(head.Key, sender)
+		count.Add(1)
+		running.Go(func() {
+			defer senders.Delete(head.Key)
+			defer count.Add(-1)
+			defer panics.Catch(nil)
+			sender.run(ctx, shard)
+		})
+		return nil
+	}
+	var searched time.Time
+	for ok := true; ok; ok = wait.For(ctx, searchEvery) {
+		if hasWebhooks(s.Catalog.State()) || time.Since(searched) >= searchAnywayEvery {
+			brief, cancel := context.WithTimeout(ctx, storeTimeout)
+			_, err := s.Refs.ScanShard(brief, shard, refstore.KindWebhook, see)
+			cancel()
+			background.Note(ctx, sendTask, err)
+			searched = time.Now()
+		}
+	}
+}
+
+func hasWebhooks(state *cluster.State) bool {
+	for _, repo := range state.Repos {
+		if len(repo.Webhooks) > 0 {
+			return true
+		}
+	}
+	return false
+}
