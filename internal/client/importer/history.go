@@ -50,32 +50,32 @@ func (h *history) close() {
 }
 
 // links returns the parents of a commit, or the target of a tag.
-func (h *history) links(id object.ID) ([]object.ID, error) {
+func (h *history) links(id object.ID) (_ []object.ID, isCommit bool, _ error) {
 	if _, err := fmt.Fprintln(h.asked, id); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	header, err := h.answers.ReadString('\n')
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	kind, digits, _ := strings.Cut(strings.TrimSpace(header), " ")
 	size, err := strconv.Atoi(digits)
 	if err != nil {
-		return nil, errMissing
+		return nil, false, errMissing
 	}
 	data := make([]byte, size+len("\n"))
 	if _, err := io.ReadFull(h.answers, data); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	switch kind {
 	case "commit":
 		commit, err := object.ParseCommit(data[:size])
-		return commit.Parents, err
+		return commit.Parents, true, err
 	case "tag":
 		tag, err := object.ParseTag(data[:size])
-		return []object.ID{tag.Target}, err
+		return []object.ID{tag.Target}, false, err
 	}
-	return nil, nil
+	return nil, false, nil
 }
 
 // claim gives a batch the commits and tags that a tip reaches and no one has yet. It returns how many those are, and what
@@ -95,13 +95,16 @@ func (h *history) claim(tip object.ID, b *batch) (commits int, bases []object.ID
 			}
 			continue
 		}
-		links, err := h.links(id)
+		links, isCommit, err := h.links(id)
 		if errors.Is(err, errMissing) && b == nil {
 			continue
 		} else if err != nil {
 			return 0, nil, fmt.Errorf("reading %s from %s: %w", id, h.source.path, err)
 		}
-		h.broughtBy[id], next, commits = b, append(next, links...), commits+1
+		if isCommit { // Nothing else can be a base, so a tag goes with each ref that reaches it.
+			h.broughtBy[id] = b
+		}
+		next, commits = append(next, links...), commits+1
 	}
 	return commits, bases, nil
 }
@@ -119,7 +122,7 @@ func (h *history) noteLong(ctx context.Context, tips ...object.ID) error {
 func (h *history) reaches(ctx context.Context, tip, old object.ID) bool {
 	at := tip
 	for range nearCommits {
-		parents, err := h.links(at)
+		parents, _, err := h.links(at)
 		if err != nil || len(parents) == 0 {
 			break
 		} else if slices.Contains(parents, old) {
