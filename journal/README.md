@@ -15,6 +15,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 
 ## Pushes
 
+- [one-round](one-round.md): A push in one call and one round of replication.
 - [three-trips](three-trips.md): Committing a push in three round trips.
 - [homes](homes.md): Branch owners: building a push where its branch's packs are.
 - [pushed-pack-memory](pushed-pack-memory.md): Checking any pack in bounded memory.

@@ -162,7 +162,6 @@ func TestAWriterThatWasFrozenWhileADiskWasWipedOrRolledBackCannotPublishItsPack(
 			f := newFarm(t, "abc")
 			update := f.pendingUpdate()
 			update.PendingPack.Close() // It takes no pin, as if it were frozen.
-			update.PendingPack = refdb.CommittedElsewhere(update.PendingPack.Location(), nil)
 			rebuild := f.wipe(f.Refs)
 			rebuild.Wiped = wiped
 			rpctest.Eventually(t, "the node is rebuilt", func() bool { return rebuild.Run(t.Context()) == nil })

@@ -59,7 +59,7 @@ func workerSetOf(state *cluster.State) workerSet {
 }
 
 // requestCompaction reports whether a worker took the line. A line always goes to the same one, so that two seldom
-// make the same compaction. That is its branch owner if possible, which has its packs.
+// make the same compaction. That is a member of its shard if possible, which has its packs.
 func (s workerSet) requestCompaction(ctx context.Context, calls *rpc.Client, request compactionRequest) bool {
 	req, key := message.Encode(request.fields), request.lineKey
 	workers := rankWorkers(s.workers, uint64(key.slot()))

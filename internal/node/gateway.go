@@ -31,7 +31,7 @@ func (n *node) startGateway(ctx context.Context) error {
 	n.objectDB.RequestCompaction = compactions.RequestCompaction
 	n.background(compactions.Run)
 
-	forwarder := &forward.Forwarder{Catalog: n.catalog, RefDB: n.refDB, Client: n.client, Server: n.server, Self: n.self}
+	forwarder := &forward.Forwarder{Catalog: n.catalog, RefDB: n.refDB, Leaders: n.refs, Client: n.client, Server: n.server, Self: n.self}
 	pusher := push.New(n.objectDB, push.Config{Limits: packfile.DefaultLimits, ScratchDir: n.path(scratchDir), Forwarder: forwarder})
 	quotas := quota.NewMeter(n.catalog)
 	quotas.Serve(n.server)

@@ -61,21 +61,20 @@ type node struct {
 	host    *etcdgroup.Host
 	catalog *catalog.Agent
 
-	refs *shards.Client
-	disk atomic.Pointer[nodes.Disk]
-	// packsStarted is closed once packNodes is set.
-	packsStarted chan struct{}
-	packNodes    *nodes.Client
-	bucket       atomic.Pointer[s3.Bucket]
-	packs        packstore.Store
-	index        *index.Client
-	indexServer  atomic.Pointer[index.Server]
-	refDB        *refdb.DB
-	objectDB     *objectdb.Store
-	worker       atomic.Pointer[maintain.Worker]
-	lister       atomic.Pointer[advertise.Lister]
-	fetcher      atomic.Pointer[fetch.Fetcher]
-	lander       *mergequeue.Lander
+	refs        *shards.Client
+	disk        atomic.Pointer[nodes.Disk]
+	sideloads   *sideloads
+	packNodes   *nodes.Client
+	bucket      atomic.Pointer[s3.Bucket]
+	packs       packstore.Store
+	index       *index.Client
+	indexServer atomic.Pointer[index.Server]
+	refDB       *refdb.DB
+	objectDB    *objectdb.Store
+	worker      atomic.Pointer[maintain.Worker]
+	lister      atomic.Pointer[advertise.Lister]
+	fetcher     atomic.Pointer[fetch.Fetcher]
+	lander      *mergequeue.Lander
 	// reposOpened is closed once objectDB is set.
 	reposOpened chan struct{}
 
@@ -111,7 +110,7 @@ func Run(ctx context.Context, cfg *Config) error {
 }
 
 func run(ctx context.Context, cfg *Config) error {
-	n := &node{cfg: cfg, joined: make(chan struct{}), packsStarted: make(chan struct{}), reposOpened: make(chan struct{}), closeDisk: func() {}}
+	n := &node{cfg: cfg, joined: make(chan struct{}), sideloads: newSideloads(), reposOpened: make(chan struct{}), closeDisk: func() {}}
 	running, fail := context.WithCancelCause(ctx)
 	n.fail = fail
 	defer n.stop()
@@ -207,7 +206,9 @@ func (n *node) startCatalog(context.Context) (err error) {
 	if n.host, err = etcdgroup.NewHost(n.path("groups"), cfg.Advertise, n.creds, n.server, n.client); err != nil {
 		return err
 	}
+	n.host.Sideloads = n.sideloads
 	n.onStop(n.host.Close)
+	n.onStop(n.sideloads.abandon)
 	n.catalog, err = catalog.Open(catalog.Config{
 		Self:    cluster.Node{Name: cfg.Name, Zone: cfg.Zone, Roles: cfg.Roles, Addr: cfg.Advertise, URL: cfg.PublicURL},
 		Cluster: n.identity.Cluster, Founding: n.identity.Founding,

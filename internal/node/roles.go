@@ -38,7 +38,7 @@ const scratchDir = "scratch"
 func (n *node) startRefs(context.Context) error {
 	n.refs = shards.NewClient(n.client, n.catalog)
 	n.refs.ServeRelays(n.server)
-	server := replica.NewServer(n.server, n.refs.Pool, n.awaitDurable, owners.Labels, refdb.Holdings)
+	server := replica.NewServer(n.server, n.refs.Pool, owners.Labels, refdb.Holdings)
 	server.Recoveries, server.Attacher = n.catalog, n.attachLastPush
 	server.Consumers = []refstore.Consumer{{Name: objectdb.Indexer, Take: n.indexRoots}, {Name: webhook.Consumer, Take: n.enqueueEvents}}
 	n.background(func(ctx context.Context) {
@@ -49,16 +49,6 @@ func (n *node) startRefs(context.Context) error {
 		})
 	})
 	return nil
-}
-
-// awaitDurable is what a shard waits for before a swap that names a pack which was committed early (I2).
-func (n *node) awaitDurable(ctx context.Context, lacking packstore.Shortfall) error {
-	select {
-	case <-n.packsStarted:
-		return n.packNodes.Await(ctx, lacking)
-	default:
-		return packstore.ErrUnavailable
-	}
 }
 
 // indexRoots is the indexer of the shards that this node leads. It may lead one before it can read a pack.
@@ -112,7 +102,6 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 // startPacks reaches the cluster's packs and its index, and keeps a share of them on a pack node.
 func (n *node) startPacks(context.Context) error {
 	n.packNodes = nodes.NewClient(n.client, n.catalog, n.self)
-	close(n.packsStarted)
 	n.index = index.NewClient(n.client, n.catalog, n.self)
 	if n.cfg.Roles.Has(cluster.RolePacks) {
 		if err := n.noteWiped(); err != nil {
@@ -133,6 +122,7 @@ func (n *node) startPacks(context.Context) error {
 			disk.Close()
 		}
 	}
+	n.sideloads.open(n.disk.Load())
 	n.onStop(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()

@@ -1,5 +1,5 @@
-// Package model checks two protocols over every interleaving of a small case: the fence, with Spin, and
-// the rejoin of a Raft member, with a search of its own.
+// Package model checks protocols over every interleaving of a small case: the fence and the commit of a push, with Spin,
+// and the rejoin of a Raft member, with a search of its own.
 package model
 
 import (
@@ -49,7 +49,7 @@ func violated(t *testing.T, model string, defines ...string) bool {
 }
 
 func TestTheFenceHoldsAndNeedsEachOfItsParts(t *testing.T) {
-	for model, safeguards := range map[string][]string{
+	check(t, map[string][]string{
 		"reclaim.pml": {
 			"PACK_WATERMARK", "LINE_WATERMARK", "HIDING", "LEASE_CHECK", "SPARING_LEASED", "BIRTH_CHECK",
 			"RUN_CHECK", "SPARING_EXTENTS", "LEASED_EXTENTS", "SPARING_UNREADABLE",
@@ -57,14 +57,26 @@ func TestTheFenceHoldsAndNeedsEachOfItsParts(t *testing.T) {
 		"shed.pml":  {"TICKET", "REVOKING", "TICKET_FIRST", "CONFIRMING"},
 		"cut.pml":   {"LINE_WATERMARK", "HIDING", "LENGTH_CHECK", "VERSION_CHECK", "TRIM_CHECK"},
 		"names.pml": {"NAME_WATERMARK", "UNMARKING"},
-	} {
+	})
+}
+
+func TestAPushAppliesOnceAndWithItsPack(t *testing.T) {
+	check(t, map[string][]string{
+		"sideload.pml": {"WAITING", "RESENDING", "CUTTING", "SECOND_WRITE"},
+		"forward.pml":  {"VOIDING", "ORDER", "HISTORY", "TICKET_EPOCH", "GATEWAY_REVISION"},
+	})
+}
+
+// check requires that each model be safe, get somewhere, and be unsafe without any one of its safeguards.
+func check(t *testing.T, models map[string][]string) {
+	for model, safeguards := range models {
 		t.Run(model, func(t *testing.T) {
 			t.Parallel()
 			if violated(t, model) {
 				t.Errorf("the protocol is unsafe; to see how: spin -run -E %s; spin -t -p %[1]s", model)
 			}
 			if !violated(t, model, "-DSHOW_PROGRESS") {
-				t.Error("the model is safe only because it never reclaims anything")
+				t.Error("the model is safe only because it never gets anywhere")
 			}
 		})
 		for _, safeguard := range safeguards {

@@ -74,7 +74,7 @@ func TestARollingUpgradeAndItsRollbackFailNoPush(t *testing.T) {
 	logs := s.Logs()
 	for _, event := range []string{
 		"greeting accepted", "greeting refused",
-		"failed refs.swap", "failed push.build", "failed fetch.answer", "failed land.submit",
+		"failed refs.swap", "failed push.apply", "failed fetch.answer", "failed land.submit",
 	} {
 		if !strings.Contains(logs, "newer: "+event) {
 			t.Errorf("no newer node logged %q", event)

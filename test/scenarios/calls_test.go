@@ -25,7 +25,7 @@ type costs map[string]int
 // What an agent's commands may cost on 12 nodes, through a gateway that stores nothing and has no other client to share
 // a call with. Lower a figure when a change saves something, and raise one only on purpose.
 var (
-	pushCalls  = costs{"index.get": 2, indexWrites: 2, "refs.read": 2, "refs.terms": 2, "push.build": 1, "packs.put": 3, "refs.swap": 1}
+	pushCalls  = costs{"index.get": 2, indexWrites: 2, "refs.read": 2, "refs.terms": 2, "push.apply": 1, "refs.swap": 1}
 	fetchCalls = costs{indexWrites: 2, "refs.read": 3, "refs.terms": 3}
 	// unitMemory is for a push and its five fetches.
 	unitMemory = costs{allocations: 6500, allocatedKB: 1250}
@@ -202,7 +202,7 @@ var (
 	}
 	// background matches the methods that nodes call by the clock. Of writes to the index, a request's own are counted apart.
 	background = regexp.MustCompile(
-		`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|index\.(digests|put)|\w+\.report|group\.\w+|raft\.\w+|refs\.stats)$`)
+		`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|index\.(digests|put)|\w+\.report|group\.\w+|raft\.\w+|packs\.room|refs\.stats)$`)
 )
 
 // totals sums the counters of all the nodes.

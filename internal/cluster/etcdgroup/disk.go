@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // minFreeBytes is the room below which a member steps out. etcd ends the process if a write fails.
@@ -28,6 +29,8 @@ type Progress struct {
 	// Removal is the entry that removed a stopped member, if it has applied that.
 	Removal entryID `json:",omitzero"`
 	Membership
+	// doubtful are a stopped member's entries that have sideloads, and that it does not know to be committed.
+	doubtful []*raftpb.Entry
 }
 
 // Membership is a group's members as of entry Applied, in the history of one recovery epoch.
@@ -52,6 +55,9 @@ func (p Progress) empty() bool { return p.MemberID == 0 }
 
 // inspect reads all of a stopped member's files. An error means that they cannot be trusted.
 func inspect(dir string) (p Progress, err error) {
+	if err := finishCut(dir); err != nil {
+		return Progress{}, err
+	}
 	if !wal.Exist(datadir.ToWALDir(dir)) {
 		return Progress{}, nil
 	}

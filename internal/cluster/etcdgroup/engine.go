@@ -43,6 +43,7 @@ type engine struct {
 	peers  http.Handler
 	public *Server
 	store  *checkedStore
+	keeper *keeper
 	// lineage does not change during a run, since a recovery stops its survivor and removes every other member.
 	lineage Lineage
 	reached *reachedFile
@@ -99,6 +100,7 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 		return nil, fmt.Errorf("reading the database: %w", err)
 	}
 	e.public = &Server{e: e}
+	e.interceptLog(m.host.Sideloads, m.interrupt)
 	e.interceptElections(how.mark)
 	e.sender = e.interceptMessages(m.host.creds, how.mark, m.interrupt)
 	e.sender.distrusted = &m.distrusted
@@ -176,6 +178,7 @@ func (e *engine) stop() {
 	e.stopping.Store(true)
 	e.inUse.Lock()
 	e.HardStop()
+	e.keeper.await(0)
 }
 
 func (e *engine) leads() bool { return e.Leader() == e.MemberID() }

@@ -34,6 +34,9 @@ var errNotRunning = errors.New("that member is not running")
 // Host is one node's members. They share the node's port: etcd's traffic is told apart from calls,
 // and one group's from another's, by the server name in the TLS handshake.
 type Host struct {
+	// Sideloads must be set before Run, if any entry may have them.
+	Sideloads Sideloads
+
 	dir    string
 	addr   string
 	client *rpc.Client

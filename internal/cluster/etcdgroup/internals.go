@@ -6,6 +6,7 @@ package etcdgroup
 //
 //	internals.go            unexported fields
 //	internals_raft.go       Raft's messages, elections and terms
+//	internals_sideload.go     sideloads in entries and messages
 //	internals_store.go      reads that bypass etcd's request path
 //	internals_log.go        reading and editing a stopped member's log
 //	internals_database.go   inspecting a stopped member's database

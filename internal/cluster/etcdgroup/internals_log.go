@@ -3,6 +3,7 @@ package etcdgroup
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -55,6 +56,11 @@ func (p *Progress) readLog(dir string) error {
 	if state.GetCommit() > p.Last.Index {
 		return errors.New("the log ends before its last commit")
 	}
+	for _, entry := range entries {
+		if entry.GetIndex() > state.GetCommit() && hasSideloads(entry) {
+			p.doubtful = append(p.doubtful, entry)
+		}
+	}
 	return nil
 }
 
@@ -85,6 +91,60 @@ func editLog(dir string, edit func(*wal.WAL, *raftpb.HardState, []*raftpb.Entry)
 		return fmt.Errorf("reading the log: %w", err)
 	}
 	return edit(log, state, entries)
+}
+
+// copyLog writes a new log in the folder to, with whatever edit makes of a stopped member's entries.
+func copyLog(dir, to string, edit func([]*raftpb.Entry) ([]*raftpb.Entry, error)) error {
+	snapshot, err := lastSnapshot(dir)
+	if err != nil {
+		return err
+	}
+	old, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(dir), snapshot)
+	if err != nil {
+		return err
+	}
+	defer old.Close()
+	header, state, entries, err := old.ReadAll()
+	if err == nil {
+		entries, err = edit(entries)
+	}
+	if err != nil {
+		return err
+	}
+	log, err := wal.Create(zap.NewNop(), to, header)
+	if err != nil {
+		return err
+	}
+	if snapshot.GetIndex() > 0 {
+		err = log.SaveSnapshot(snapshot)
+	}
+	return errors.Join(err, log.Save(state, entries), log.Close())
+}
+
+// truncateLog drops a stopped member's entries from an index on. etcd's log can only be overwritten, so this replaces it by a copy.
+func truncateLog(dir string, from uint64) error {
+	log := datadir.ToWALDir(dir)
+	if err := finishCut(dir); err != nil {
+		return err
+	}
+	err := copyLog(dir, log+".cut", func(entries []*raftpb.Entry) ([]*raftpb.Entry, error) {
+		return slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetIndex() >= from }), nil
+	})
+	if err == nil {
+		err = os.Rename(log, log+".uncut")
+	}
+	return errors.Join(err, finishCut(dir))
+}
+
+// finishCut completes a cut that has set the old log aside, and undoes any other.
+func finishCut(dir string) error {
+	log := datadir.ToWALDir(dir)
+	if !wal.Exist(log) && wal.Exist(log+".cut") {
+		if err := errors.Join(os.Rename(log+".cut", log), syncFolders(log)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(os.RemoveAll(log+".cut"), os.RemoveAll(log+".uncut"))
 }
 
 // noteCommitted has a stopped member's log say that an entry is committed, if it holds that entry. Two logs that

@@ -25,7 +25,7 @@ func (e *engine) interceptMessages(creds *rpc.Credentials, mark watermark, inter
 	server := e.EtcdServer
 	slot := transportOf(server)
 	transport := (*slot).(*rafthttp.Transport)
-	guard := &staleAckGuard{Raft: transport.Raft, mark: mark, interrupt: interrupt}
+	guard := &staleAckGuard{Raft: transport.Raft, mark: mark, interrupt: interrupt, keeper: e.keeper}
 	guard.changed, _ = (*raftLogOf(server)).LastIndex() // It never fails.
 	// The transport has begun to dial, and each peer keeps the receiver that it began with. So they begin again.
 	transport.RemoveAllPeers()
@@ -38,6 +38,7 @@ func (e *engine) interceptMessages(creds *rpc.Credentials, mark watermark, inter
 		}
 	}
 	out := &sender{Transporter: transport, guard: guard, mark: mark, applied: server.AppliedIndex, held: map[uint64]*raftpb.Message{}}
+	out.keeper = e.keeper
 	*slot = out
 	return out
 }
@@ -78,6 +79,7 @@ func (g *staleAckGuard) Process(ctx context.Context, m *raftpb.Message) error {
 	if index := max(lastChangeIn(m.GetEntries()).Index, m.GetSnapshot().GetMetadata().GetIndex()); index > 0 {
 		g.noteChange(index)
 	}
+	g.keeper.extract(m)
 	return g.Raft.Process(ctx, m)
 }
 

@@ -20,7 +20,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
 	"coppice.dev/coppice/internal/support/durable"
@@ -54,7 +53,7 @@ func Transcribe(from, to string, convert Conversion) error {
 			}
 		}
 		return errors.Join(
-			convert.log(from, to),
+			copyLog(from, datadir.ToWALDir(to), convert.entries),
 			linkSnapshots(datadir.ToSnapDir(from), datadir.ToSnapDir(to)),
 			syncFolders(datadir.ToSnapDir(to)),
 		)
@@ -75,40 +74,20 @@ func linkSnapshots(from, to string) error {
 	return err
 }
 
-func (convert Conversion) log(from, to string) error {
-	snapshot, err := lastSnapshot(from)
-	if err != nil {
-		return err
-	}
-	old, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(from), snapshot)
-	if err != nil {
-		return err
-	}
-	defer old.Close()
-	header, state, entries, err := old.ReadAll()
-	if err != nil {
-		return err
-	}
+func (convert Conversion) entries(entries []*raftpb.Entry) (_ []*raftpb.Entry, err error) {
 	for _, entry := range entries {
 		if entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 {
 			continue
 		}
 		var request pb.InternalRaftRequest
 		if err := cmp.Or(proto.Unmarshal(entry.Data, &request), convert.put(request.GetPut()), convert.txn(request.GetTxn())); err != nil {
-			return err
+			return nil, err
 		}
 		if entry.Data, err = proto.Marshal(&request); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	log, err := wal.Create(zap.NewNop(), datadir.ToWALDir(to), header)
-	if err != nil {
-		return err
-	}
-	if snapshot.GetIndex() > 0 {
-		err = log.SaveSnapshot(snapshot)
-	}
-	return errors.Join(err, log.Save(state, entries), log.Close())
+	return entries, nil
 }
 
 func (convert Conversion) put(put *pb.PutRequest) (err error) {

@@ -30,7 +30,7 @@ var (
 // rejoin waits until it is safe for this member to take part in Raft, whatever its disk has forgotten (I8).
 // Reports.Decide has the rule.
 func (m *Member) rejoin(ctx context.Context) (startOptions, error) {
-	m.inspectDisk()
+	m.inspectDisk(ctx)
 	m.trustedSince = time.Time{}
 	defer m.rivalsLeader.Store(false)
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(max(pause*5/4, minRejoinPause), maxRejoinPause) {
@@ -47,9 +47,12 @@ func (m *Member) rejoin(ctx context.Context) (startOptions, error) {
 	return startOptions{}, ctx.Err()
 }
 
-func (m *Member) inspectDisk() {
+func (m *Member) inspectDisk(ctx context.Context) {
 	m.reached.load()
 	progress, err := inspect(m.dir)
+	if !m.cutToSideloads(ctx, &progress) {
+		return
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err == nil && m.distrusted.Load() {

@@ -1,6 +1,7 @@
 package etcdgroup
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +23,9 @@ const noticeDelay = 10 * time.Millisecond
 // Raft is correct however its messages are delayed or lost.
 type sender struct {
 	rafthttp.Transporter
-	guard *staleAckGuard
-	mark  watermark
+	guard  *staleAckGuard
+	mark   watermark
+	keeper *keeper
 	// answered is set whenever this member answers a leader.
 	answered atomic.Bool
 	// term is that of the latest message. It rises before the message leaves.
@@ -44,6 +46,7 @@ type sender struct {
 func (c *sender) Send(messages []*raftpb.Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	enclosed := enclosures{}
 	for i, m := range messages {
 		// A pre-vote binds no one, and names a term that may never begin.
 		if kind := m.GetType(); kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp {
@@ -52,8 +55,13 @@ func (c *sender) Send(messages []*raftpb.Message) {
 		if m.GetTo() == c.leaving.Load() && (m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat) {
 			m.Commit = new(min(m.GetCommit(), c.applied()))
 		}
+		if m.GetType() == raftpb.MsgApp {
+			c.keeper.enclose(m, enclosed)
+		}
 		switch {
-		case c.mark.forbids(m):
+		case c.mark.forbids(m), c.keeper.failed.Load():
+			continue
+		case m.GetType() == raftpb.MsgProp && slices.ContainsFunc(m.Entries, hasSideloads):
 			continue
 		case m.GetType() == raftpb.MsgAppResp:
 			c.guard.noteAnswer(m)

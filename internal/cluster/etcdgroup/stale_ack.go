@@ -21,6 +21,7 @@ type staleAckGuard struct {
 	rafthttp.Raft
 	mark      watermark
 	interrupt func(error)
+	keeper    *keeper
 	// ignored is the ID of a leader that is being replaced for its slowness.
 	ignored atomic.Uint64
 

@@ -30,6 +30,7 @@
 //	db.go        reading and listing
 //	update.go    creating, moving and deleting a ref
 //	resolve.go   finding out what became of a swap whose reply was lost
+//	ticket.go    letting another node make an update, and calling that off
 //	pending.go   a pack that no record names yet, and the pin that keeps it (a WriteLease)
 //	shared.go    copies of shared lines' records, so that a push need not wait for trunk's shard
 //	markers.go   keeping x and x/y apart

@@ -2,6 +2,7 @@ package refdb
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,8 +42,9 @@ type PendingPack struct {
 	replaced  []line.Pack
 	splicer   packstore.Splicer
 
-	at        packstore.Location
-	shortfall packstore.Shortfall
+	at packstore.Location
+	// sideloaded is the pack's bytes, for as long as it is up to a swap to store them.
+	sideloaded []byte
 	// bucket is the address that the cluster's bucket had when the pack was begun.
 	bucket string
 
@@ -123,11 +125,6 @@ func (p *PendingPack) open() error {
 	return err
 }
 
-// CommittedElsewhere returns a pending pack that another node has stored. It relies on the pack's epoch.
-func CommittedElsewhere(at packstore.Location, shortfall packstore.Shortfall) *PendingPack {
-	return &PendingPack{at: at, shortfall: shortfall}
-}
-
 // Location is where a committed pending pack is. One that has only begun has just a name.
 func (p *PendingPack) Location() packstore.Location { return p.at }
 
@@ -176,30 +173,35 @@ func (p *PendingPack) Commit() (packstore.Location, error) {
 	}
 	at, err := p.writer.Commit()
 	if err == nil {
-		p.at = at
+		p.at, p.sideloaded = at, nil
 	}
 	return at, err
 }
 
-// CommitEarly may return before the pack is durable. An Update that names the pack then waits for that at
-// the shard (I2), and fails with refstore.ErrUnmet if it does not come.
-func (p *PendingPack) CommitEarly() error {
+// Sideload is Commit for a pack that an Update will name. If it can, it leaves the pack for that swap to store (I2).
+func (p *PendingPack) Sideload() error {
 	if err := p.open(); err != nil {
 		return err
 	}
-	at, shortfall, err := packstore.CommitEarly(p.writer)
-	if err == nil {
-		p.at, p.shortfall = at, shortfall
+	at, sideloaded := packstore.Sideload(p.writer)
+	if sideloaded == nil {
+		_, err := p.Commit()
+		return err
 	}
-	return err
+	p.at, p.sideloaded = at, sideloaded
+	return nil
 }
 
-// Shortfall is what a pending pack lacked to be durable when it was committed. A nil PendingPack lacks nothing.
-func (p *PendingPack) Shortfall() packstore.Shortfall {
-	if p == nil {
-		return nil
+// detach stores the pack that a shard has refused as the sideload of a transaction. That then does without, unless the pack has
+// had to go to other nodes than it names.
+func (p *PendingPack) detach(txn *refstore.Txn) {
+	if p.sideloaded == nil {
+		return
 	}
-	return p.shortfall
+	isUnnamed := func(id cluster.NodeID) bool { return !slices.Contains(txn.Sideload.Nodes, id) }
+	if at, err := p.Commit(); err == nil && !slices.ContainsFunc(at.Nodes, isUnnamed) {
+		txn.Sideload = refstore.Sideload{}
+	}
 }
 
 // Close ends the lease, and abandons the pack unless it was committed.
@@ -229,13 +231,16 @@ func (p *PendingPack) stopRenewing() *Record {
 	return p.lease
 }
 
-// guard makes a transaction that publishes the pack wait until the pack is durable, and fail if it may
+// guard makes a transaction that publishes the pack store it if need be, and fail if it may
 // have been reclaimed.
 func (p *PendingPack) guard(txn *refstore.Txn) {
 	if p == nil {
 		return
 	}
-	txn.After = p.shortfall
+	if p.sideloaded != nil {
+		key := p.at.Name.Key()
+		txn.Sideload = refstore.Sideload{Name: string(key[:]), Data: p.sideloaded, Nodes: p.at.Nodes}
+	}
 	if lease := p.stopRenewing(); lease != nil {
 		txn.Steps = append(txn.Steps, lease.remove())
 	} else {

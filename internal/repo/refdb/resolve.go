@@ -73,6 +73,9 @@ func (db *DB) commit(ctx context.Context, txn refstore.Txn, u Update, op Op) (re
 		if found != nil || isFenced {
 			break
 		}
+		if errors.Is(err, refstore.ErrNoSideload) {
+			u.PendingPack.detach(&txn)
+		}
 		wait.For(ctx, rest)
 	}
 	switch db.outcome(ctx, u, op, found) {

@@ -45,7 +45,7 @@ type Update struct {
 	Log func(now time.Time) (carried, pinned []byte)
 	// Line is From's line or a new one, with the bases that Tip needs, and without PendingPack's pack.
 	Line *line.Line
-	// PendingPack, if not nil, is a committed pack of Positions positions to append to Line.
+	// PendingPack, if not nil, is a committed or sideloaded pack of Positions positions to append to Line.
 	PendingPack *PendingPack
 	Positions   int
 	// Permit, if not nil, is asked before each transaction. It checks the update against a catalog that is at least
@@ -59,6 +59,8 @@ type Update struct {
 	// ahead only if MeetTwin returns nil.
 	Twin     string
 	MeetTwin func(context.Context) error
+	// Ticket is set if the update is made for another node. If that has voided it, the error is ErrOutdated.
+	Ticket *Ticket
 	// Also are steps on notes in the ref's slot, which join the swap. If one of them conflicts, the error is ErrMoved.
 	Also []refstore.Step
 }
@@ -67,7 +69,7 @@ type Update struct {
 // changed the record meanwhile does not get in its way. An error that wraps refstore.ErrUnknown
 // means that the update may have been applied; any other means that it was not, and never will be.
 func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
-	op, current := newOp(), u.From
+	op, current := u.Ticket.op(), u.From
 	// A creation supposes that its name is no directory, until a conflict shows it a marker.
 	marker := &Record{Key: markerKey(current.Key.Repo, current.Key.Name)}
 	// Taking a marker's name raises the watermarks, which may fence this very update. It must not then be
@@ -85,6 +87,7 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 		if err != nil {
 			return nil, err
 		}
+		u.Ticket.guard(&txn)
 		began := clock.Now()
 		version, found, err := db.commitWithNotice(ctx, txn, u, op)
 		var fenced *refstore.FencedError
@@ -100,10 +103,16 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 			}
 			db.publish(ctx, began, written...)
 			return written[0], nil
+		case errors.Is(err, refstore.ErrNoSideload):
+			if _, err := u.PendingPack.Commit(); err != nil {
+				return nil, err
+			}
 		case errors.As(err, &fenced):
-			if u.PendingPack != nil && !fenced.Watermark.Admits(refstore.Fence{Packs: txn.Relies.Packs}) {
+			if dated := u.PendingPack != nil || u.Ticket != nil; dated && !fenced.Watermark.Admits(refstore.Fence{Packs: txn.Relies.Packs}) {
 				return nil, ErrOutdated
 			}
+		case u.Ticket.isVoidIn(found):
+			return nil, ErrOutdated
 		case found != nil:
 			if current = found[0]; !sameUpdates(current, u.From) || overtakes(found, u.Also) {
 				return nil, ErrMoved
@@ -117,8 +126,8 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 			if err := refuseNamesakes(current.Key, found); err != nil {
 				return nil, err
 			}
-			if last := found[len(found)-1]; last.Key == marker.Key {
-				marker = last
+			if i := slices.IndexFunc(found, func(r *Record) bool { return r.Key == marker.Key }); i >= 0 {
+				marker = found[i]
 			}
 			u.PendingPack.observe(found)
 		default:

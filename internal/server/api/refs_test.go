@@ -12,23 +12,8 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
-	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
-
-// packsCommittedEarly returns from a commit as three healthy pack nodes do, before the second copy is known of.
-type packsCommittedEarly struct{ packstore.Store }
-
-type writerCommittedEarly struct{ packstore.Writer }
-
-func (s packsCommittedEarly) Create(ctx context.Context, name packstore.Name) packstore.Writer {
-	return writerCommittedEarly{s.Store.Create(ctx, name)}
-}
-
-func (w writerCommittedEarly) CommitEarly() (packstore.Location, packstore.Shortfall, error) {
-	at, err := w.Commit()
-	return at, []byte("one more copy"), err
-}
 
 // refsWithALocalCopy is the ref store as a member of the shard sees it.
 type refsWithALocalCopy struct{ refstore.Store }
@@ -52,12 +37,11 @@ func TestCommitsWhoseIndexEntriesWereNeverWrittenAreStillInTheRepository(t *test
 		n.Catalog.Update(t.Context(), func(s *cluster.State) error { s.Grace = time.Hour; return nil })
 		n.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error { r.Listing.Limit = 1; return nil }) // as if large
 		c := n.Cluster
-		c.Refs.Precondition = func(context.Context, []byte) error { return nil }
 		first = n.Client.Commit(pushtest.Files{"a": "1"}, n.First)
 		second = n.Client.Commit(pushtest.Files{"a": "2"}, first)
 		pack = n.Client.Pack(second, n.First)
 
-		other := c.Gateway(refsWithALocalCopy{c.Refs}, packsCommittedEarly{c.Packs})
+		other := c.Gateway(refsWithALocalCopy{c.Refs}, c.Packs)
 		if cutOff {
 			other.Store.Index = indexOutOfReach{c.Index}
 		}

@@ -1,14 +1,14 @@
 // Package forward is request affinity: it sends the work on a branch to where the branch is stored. A gateway that a
 // load balancer chose has neither the branch's record nor its packs, and would ask for them one call after another.
-// The branch's owner is a gateway among the members of its shard, which has both on its own disk. This package
-// chooses the owner, and bounds both the wait for it and the work that it takes on.
+// The branch's owner is the leader of its shard, which has both on its own disk. This package finds the owner, and
+// bounds both the wait for it and the work that it takes on.
 //
-// An owner only ever saves time. It writes no record, so the worst that a slow or paused one can do is leave an
-// orphaned pack. If it fails for any reason, the gateway that asked does the work itself.
+// An owner only ever saves time. If it declines, or does not answer, the gateway that asked does the work itself.
 package forward
 
 import (
 	"context"
+	"errors"
 	"runtime"
 
 	"golang.org/x/sync/semaphore"
@@ -31,16 +31,27 @@ const (
 // caller was shown, finds the reason for itself.
 var ErrDeclined = rpc.NewError("forward.declined", "the branch's owner did not take this request")
 
+// Leaders is what a node knows of who leads the shard of each slot. *shards.Client is one.
+type Leaders interface {
+	// Leader returns an address, or "" if none is known. Doubt has that checked, in the background.
+	Leader(cluster.Slot) string
+	Doubt(cluster.Slot)
+	// UntilReplaced returns a context that ends if another member takes over from a leader that has fallen silent.
+	UntilReplaced(ctx context.Context, slot cluster.Slot, addr string) (context.Context, context.CancelFunc)
+}
+
 // Forwarder sends one node's requests to the owners of branches, and serves those that are sent to it. A nil
 // Forwarder does neither.
 type Forwarder struct {
 	Catalog cluster.Source
 	RefDB   *refdb.DB
+	Leaders Leaders
 	Client  *rpc.Client
 	Server  *rpc.Server
 	Self    cluster.NodeID
 
-	groups cluster.Memo[*cluster.AffinityGroups]
+	// others holds the addresses of the other gateways.
+	others cluster.Memo[map[string]bool]
 }
 
 // OwnerOf returns the address of a ref's owner, or "" if this node had better do the work.
@@ -54,14 +65,35 @@ func (f *Forwarder) OwnerOf(repo *cluster.Repo, ref string) string {
 	if len(state.Nodes) <= state.Replicas {
 		return ""
 	}
-	groups := f.groups.Of(state, (*cluster.State).AffinityGroups)
-	healthy := func(n cluster.Node) bool { return f.Client.Healthy(n.Addr) }
-	node, ok := groups.OwnerAmong(refstore.Key{Repo: repo.ID, Name: ref}.Slot(), ref, healthy)
-	if !ok || node.ID == f.Self {
+	addr := f.Leaders.Leader(BranchOf(repo, ref).slot())
+	if !f.others.Of(state, f.otherGateways)[addr] || !f.Client.Healthy(addr) {
 		return ""
 	}
-	return node.Addr
+	return addr
 }
+
+func (f *Forwarder) otherGateways(state *cluster.State) map[string]bool {
+	others := map[string]bool{}
+	for _, n := range state.Working(cluster.RoleGateway) {
+		others[n.Addr] = n.ID != f.Self
+	}
+	return others
+}
+
+// Entrust calls a branch's owner for work that is costly to call off. It waits for as long as it would for a swap.
+func (f *Forwarder) Entrust(ctx context.Context, addr string, b Branch, m rpc.Method, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.ShardCall)
+	defer cancel()
+	ctx, stop := f.Leaders.UntilReplaced(ctx, b.slot(), addr)
+	defer stop()
+	return f.Client.Call(ctx, addr, m, request)
+}
+
+// Undone reports whether the error of a call shows that the owner has done nothing, and never will.
+func Undone(err error) bool { return errors.Is(err, rpc.ErrNotSent) || errors.Is(err, ErrDeclined) }
+
+// Doubt has this node check who owns a branch.
+func (f *Forwarder) Doubt(b Branch) { f.Leaders.Doubt(b.slot()) }
 
 // Ask calls an owner, and does not wait long for it.
 func (f *Forwarder) Ask(ctx context.Context, addr string, m rpc.Method, request []byte) ([]byte, error) {
@@ -103,6 +135,8 @@ type Branch struct {
 
 // BranchOf names a ref for a request.
 func BranchOf(repo *cluster.Repo, ref string) Branch { return Branch{repo.Name, repo.ID, ref} }
+
+func (b Branch) slot() cluster.Slot { return refstore.Key{Repo: b.repoID, Name: b.Ref}.Slot() }
 
 // Fields is the schema of a Branch.
 func (b *Branch) Fields(c *message.Codec) {

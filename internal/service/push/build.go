@@ -16,8 +16,8 @@ import (
 // maxHeldBlobBytes is how much scratch space a build that copies may take, to put off beginning its pack (I7).
 const maxHeldBlobBytes = 32 << 20
 
-// errPlainPath ends an optimistic attempt that cannot go on. It decides nothing about the push.
-var errPlainPath = errors.New("the push must take the plain path")
+// errAgain ends a first attempt that cannot go on without a fresh record. It decides nothing about the push.
+var errAgain = errors.New("the push must begin again")
 
 // build is a change to one ref that lacks only its commit.
 type build struct {
@@ -27,28 +27,25 @@ type build struct {
 	// kept is those of its objects that the next push is likely to need.
 	kept map[object.ID]objectdb.Object
 	// indexed waits for the writes to the index, and is nil until those have begun.
-	indexed func() error
+	indexed func()
 }
 
 func (b *build) close() {
 	if b.indexed != nil {
-		_ = b.indexed() // So the next request can find the commits even if their shard is then down.
+		b.indexed() // So the next request can find the commits even if their shard is then down.
 	}
 	if b.PendingPack != nil {
 		b.PendingPack.Close()
 	}
 }
 
-// build fills in b, here or at the branch's owner. It stores a pack, and writes no ref's record.
+// build fills in b. It writes no ref's record.
 func (p *push) build(ctx context.Context, reader *objectdb.Reader, u *update, b *build) error {
-	if owner := p.ownerOf(u); owner != "" {
-		return p.forward(ctx, owner, u, b)
-	}
 	if u.current == nil {
 		u.current = p.readLocally(u.Ref, u.Old)
 	}
 	if u.current == nil {
-		return errPlainPath
+		return errAgain
 	}
 	if err := p.receive(ctx, u.current.Line); err != nil {
 		return err
@@ -122,15 +119,8 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 	if err := p.chargeQuota(out.Size()); err != nil {
 		return err
 	}
-	if !p.forwarded { // The gateway must see the index written, so the gateway writes it.
-		b.indexed = p.startIndexing(ctx, u, b)
-	}
-	if u.optimistic {
-		err = b.PendingPack.CommitEarly()
-	} else {
-		_, err = b.PendingPack.Commit()
-	}
-	if err != nil {
+	b.indexed = p.startIndexing(ctx, u, b)
+	if err := b.PendingPack.Sideload(); err != nil {
 		return err
 	}
 	watch.lap(stageStore)

@@ -17,11 +17,11 @@ import (
 // commit swaps the ref's record, which is the commit point (I3).
 func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	watch := startWatch()
-	if p.MayCreate != nil && !u.current.Exists() && !u.New.IsZero() {
+	if !u.current.Exists() && !u.New.IsZero() {
 		creating, created := context.WithCancel(ctx)
 		defer created()
-		if err := p.MayCreate(creating, u.Ref); err != nil {
-			return cmp.Or(ctx.Err(), refuse(Policy, "%v", err))
+		if err := p.mayCreate(creating, u); err != nil {
+			return err
 		}
 	}
 	if b.indexed == nil {
@@ -50,6 +50,9 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 			return revision, err
 		}
 	}
+	if p.forwarded != nil {
+		p.forwarded.bind(&change)
+	}
 	change.Namesakes = func() ([]string, error) { return p.namesakes(rules, u.Ref) }
 	change.Rival = rivalOf(u.Ref)
 	p.guardTwin(&change, u)
@@ -71,16 +74,32 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	return nil
 }
 
+// mayCreate must be given a context that ends after the swap.
+func (p *push) mayCreate(ctx context.Context, u *update) error {
+	if p.MayCreate == nil {
+		return nil
+	}
+	if err := p.MayCreate(ctx, u.Ref); err != nil {
+		return cmp.Or(ctx.Err(), refuse(Policy, "%v", err))
+	}
+	return nil
+}
+
 // startIndexing begins to write hints of where a build's roots are, and returns the function that waits for them. They go
 // beside the swap. If they fail, a search by id waits for the indexer.
-func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait func() error) {
+func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait func()) {
 	if len(b.roots) == 0 || u.Ref == p.Repo.Trunk {
-		return func() error { return nil }
+		return func() {}
 	}
 	entries := make([]index.Entry, len(b.roots))
 	for i, id := range b.roots {
 		entries[i] = objectdb.RootHint(p.Repo.ID, id, b.Line.Name)
 	}
+	return p.putIndex(ctx, entries...)
+}
+
+// putIndex begins to write some entries, and the caller's own.
+func (p *push) putIndex(ctx context.Context, entries ...index.Entry) (wait func()) {
 	put := p.PutIndex
 	if put == nil {
 		put = p.store.Index.Put
@@ -90,5 +109,5 @@ func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait fun
 		defer panics.Catch(&err)
 		return put(ctx, entries...)
 	})
-	return saving.Wait
+	return func() { _ = saving.Wait() }
 }

@@ -12,18 +12,39 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// earlyPacks is a store in which the shortfall of an early commit is the pack's name.
-type earlyPacks struct{ packstore.Store }
+// sideloading is a store that leaves every pack to its swap.
+type sideloading struct{ packstore.Store }
 
-type earlyWriter struct{ packstore.Writer }
-
-func (s earlyPacks) Create(ctx context.Context, name packstore.Name) packstore.Writer {
-	return earlyWriter{s.Store.Create(ctx, name)}
+type sideloadingWriter struct {
+	packstore.Writer
+	name packstore.Name
+	data []byte
 }
 
-func (w earlyWriter) CommitEarly() (packstore.Location, packstore.Shortfall, error) {
-	at, err := w.Commit()
-	return at, []byte(at.Name.String()), err
+func (s sideloading) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	return &sideloadingWriter{Writer: s.Store.Create(ctx, name), name: name}
+}
+
+func (w *sideloadingWriter) Write(p []byte) (int, error) {
+	w.data = append(w.data, p...)
+	return w.Writer.Write(p)
+}
+
+func (w *sideloadingWriter) Sideload() (packstore.Location, []byte) {
+	elsewhere := packstore.NewMemory().Create(context.Background(), w.name)
+	elsewhere.Write(w.data)
+	at, _ := elsewhere.Commit()
+	return at, w.data
+}
+
+// keepSideloaded has a cluster's shard put sideloads in its pack store.
+func keepSideloaded(c *Cluster) {
+	c.Refs.Keep = func(a refstore.Sideload) error {
+		w := c.Packs.Create(context.Background(), packstore.NameOfKey([packstore.NameBytes]byte([]byte(a.Name))))
+		w.Write(a.Data)
+		_, err := w.Commit()
+		return err
+	}
 }
 
 // besideReplica is a store of which this node has a copy.
@@ -48,18 +69,20 @@ func (s swapsThrough) Swap(ctx context.Context, txn refstore.Txn) (refstore.Vers
 	return s.swap(ctx, txn)
 }
 
-// optimistically runs a test with a gateway that builds for itself, and with one that has an owner build. The
-// topic is at first, and the test makes its gateway from a ref store.
-func optimistically(t *testing.T, test func(t *testing.T, c *Cluster, git *Client, first object.ID, through func(refstore.Store) *Cluster)) {
-	for _, place := range []string{"here", "at the owner"} {
+// hereAndForwarded runs a test with a gateway that pushes for itself, and with one that has a leader do so. The
+// topic is at first, and the test gives the ref store through which both go.
+func hereAndForwarded(t *testing.T, test func(t *testing.T, c *Cluster, git *Client, first object.ID, through func(refstore.Store) *Cluster)) {
+	for _, place := range []string{"here", "at the leader"} {
 		t.Run(place, func(t *testing.T) {
 			c, git, first := start(t)
 			c.Push(topic, first, git.PackOf())
-			c.Refs.Precondition = func(context.Context, []byte) error { return nil }
+			keepSideloaded(c)
 			test(t, c, git, first, func(refs refstore.Store) *Cluster {
-				gateway := c.Gateway(besideReplica{refs}, earlyPacks{c.Packs})
+				gateway := c.Gateway(besideReplica{refs}, sideloading{c.Packs})
 				if place != "here" {
-					connect(t, gateway, c.Gateway(c.Refs, earlyPacks{c.Packs}))
+					leader := c.Gateway(refs, nil)
+					leader.Store = gateway.Store
+					connect(t, gateway, leader)
 				}
 				return gateway
 			})
@@ -67,65 +90,67 @@ func optimistically(t *testing.T, test func(t *testing.T, c *Cluster, git *Clien
 	}
 }
 
-// untilEarly pushes new commits to the topic until done, as an owner on a busy machine may be passed over.
-func untilEarly(t *testing.T, gateway *Cluster, git *Client, done func(tip object.ID, pack []byte, err error) bool) {
-	for range 50 {
-		from := gateway.Record(topic).Tip
-		tip := edits(git, from, "src/a", 1)
-		pack := git.Pack(tip, from)
-		if done(tip, pack, gateway.Try(topic, tip, pack)) {
-			return
+func TestAPackIsStoredByItsSwapOrElseByItsWriter(t *testing.T) {
+	hereAndForwarded(t, func(t *testing.T, c *Cluster, git *Client, tip object.ID, through func(refstore.Store) *Cluster) {
+		gateway, offers := through(c.Refs), 0
+		for _, keep := range []func(refstore.Sideload) error{c.Refs.Keep, func(refstore.Sideload) error { return refstore.ErrNoSideload }} {
+			c.Refs.Keep = func(a refstore.Sideload) error { offers++; return keep(a) }
+			next := edits(git, tip, "src/a", 1)
+			gateway.Push(topic, next, git.Pack(next, tip))
+			c.Check(git, topic)
+			tip = next
 		}
-	}
-	t.Fatal("no pack was committed early")
+		if offers != 2 {
+			t.Errorf("two pushes made %d swaps with a pack", offers)
+		}
+	})
 }
 
-func TestAPackWhoseCopiesFailIsNeverPublishedAndThePushBuildsAnother(t *testing.T) {
-	optimistically(t, func(t *testing.T, c *Cluster, git *Client, _ object.ID, through func(refstore.Store) *Cluster) {
-		var lost string
-		c.Refs.Precondition = func(_ context.Context, name []byte) error {
-			lost = string(name)
-			return packstore.ErrUnavailable
-		}
-		untilEarly(t, through(c.Refs), git, func(tip object.ID, _ []byte, err error) bool {
-			if err != nil || c.Record(topic).Tip != tip {
-				t.Fatalf("the push gave %v", err)
+func TestASwapThatIsSentAgainToALeaderThatTakesNoPackGoesWithout(t *testing.T) {
+	hereAndForwarded(t, func(t *testing.T, c *Cluster, git *Client, first object.ID, through func(refstore.Store) *Cluster) {
+		c.Refs.Keep = func(refstore.Sideload) error { return refstore.ErrNoSideload }
+		sends := 0
+		gateway := through(swapsThrough{c.Refs, func(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+			if sends++; sends == 1 {
+				return 0, refstore.ErrUnknown
 			}
-			return lost != ""
-		})
-		for _, at := range c.Record(topic).Locations() {
-			if at.Name.String() == lost {
-				t.Error("the record names the pack that has one copy")
-			}
-		}
+			return c.Refs.Swap(ctx, txn)
+		}})
+		tip := edits(git, first, "src/a", 1)
+		gateway.Push(topic, tip, git.Pack(tip, first))
 		c.Check(git, topic)
 	})
 }
 
-// The first send may still be held at a leader that does see the copies.
-func TestASwapThatMayYetApplyIsUnknownThoughAnotherLeaderMissesItsCopies(t *testing.T) {
-	optimistically(t, func(t *testing.T, c *Cluster, git *Client, first object.ID, through func(refstore.Store) *Cluster) {
+// The first send may still be in the log of a leader that did take the pack.
+func TestASwapThatMayYetApplyIsUnknownThoughAnotherLeaderRefusesItsPack(t *testing.T) {
+	hereAndForwarded(t, func(t *testing.T, c *Cluster, git *Client, first object.ID, through func(refstore.Store) *Cluster) {
 		ctx, giveUp := context.WithCancel(t.Context())
 		defer giveUp()
 		sends := 0
-		gateway := through(swapsThrough{c.Refs, func(context.Context, refstore.Txn) (refstore.Version, error) {
+		delayed := make(chan refstore.Txn, 1)
+		gateway := through(swapsThrough{c.Refs, func(_ context.Context, txn refstore.Txn) (refstore.Version, error) {
 			sends++
 			if sends == 1 {
+				delayed <- txn
 				return 0, refstore.ErrUnknown
 			} else if sends == 3 {
 				giveUp()
+			} else if t.Context().Err() != nil {
+				return 1, nil // A leader would go on asking.
 			}
-			return 0, refstore.ErrUnmet
+			return 0, refstore.ErrNoSideload
 		}})
 		tip := edits(git, first, "src/a", 1)
-		if err := gateway.Pusher.Push(ctx, c.Request(topic, first, tip, git.Pack(tip, first)))[0].Err; !errors.Is(err, refstore.ErrUnknown) {
-			t.Errorf("the push gave %v", err)
+		err := gateway.Pusher.Push(ctx, c.Request(topic, first, tip, git.Pack(tip, first)))[0].Err
+		if _, late := c.Refs.Swap(t.Context(), <-delayed); err == nil || late == nil && !errors.Is(err, refstore.ErrUnknown) {
+			t.Errorf("the push gave %v, and its first send then gave %v", err, late)
 		}
 	})
 }
 
 func TestAPushWhoseReplyIsLostDoesNotApplyAgainOnceForcesRestoreItsOldTip(t *testing.T) {
-	optimistically(t, func(t *testing.T, c *Cluster, git *Client, first object.ID, through func(refstore.Store) *Cluster) {
+	hereAndForwarded(t, func(t *testing.T, c *Cluster, git *Client, first object.ID, through func(refstore.Store) *Cluster) {
 		tip, rival := edits(git, first, "src/a", 1), edits(git, first, "README", 1)
 		sends := 0
 		gateway := through(swapsThrough{c.Refs, func(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
@@ -149,19 +174,13 @@ type unwritable struct{ index.Store }
 func (unwritable) Put(context.Context, ...index.Entry) error { return index.ErrUnavailable }
 
 func TestAPushThatCanWriteNoHintLandsAndItsCommitCanBeLocated(t *testing.T) {
-	optimistically(t, func(t *testing.T, c *Cluster, git *Client, _ object.ID, through func(refstore.Store) *Cluster) {
+	hereAndForwarded(t, func(t *testing.T, c *Cluster, git *Client, first object.ID, through func(refstore.Store) *Cluster) {
 		gateway := through(c.Refs)
 		gateway.Store.Index = unwritable{c.Index}
-		tries := 0
-		untilEarly(t, gateway, git, func(tip object.ID, _ []byte, err error) bool {
-			if err != nil || c.Record(topic).Tip != tip {
-				t.Fatalf("with no index the push gave %v", err)
-			}
-			if _, found, err := c.Store.NewReader(c.Repo).LocateRoot(t.Context(), tip); !found {
-				t.Errorf("the push was acknowledged, and its commit was not found (%v)", err)
-			}
-			tries++
-			return tries == 10
-		})
+		tip := edits(git, first, "src/a", 1)
+		gateway.Push(topic, tip, git.Pack(tip, first))
+		if _, found, err := c.Store.NewReader(c.Repo).LocateRoot(t.Context(), tip); !found {
+			t.Errorf("the push was acknowledged, and its commit was not found (%v)", err)
+		}
 	})
 }

@@ -1,62 +1,113 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/forward"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/support/wire"
 )
 
-const methodBuild rpc.Method = "push.build"
+// The usual push is one call: the gateway hands it to the leader of the ref's shard, which builds it and proposes the swap.
+// The leader refuses nothing. Whatever it cannot apply at the first attempt it declines, and the gateway then does the push itself.
+// If there is no answer, the gateway first voids the leader's ticket, which also tells whether the push was applied (I3).
 
-// ownerOf returns the address of the node that should build an update, or "" if this one should. A push
-// that has nothing to build, or more to it than a buildRequest can tell, stays here.
-func (p *push) ownerOf(u *update) string {
-	if !u.optimistic || p.forwarded || p.Pack == nil || u.New.IsZero() || p.Lenient || p.Landed != nil {
+const methodApply rpc.Method = "push.apply"
+
+// leaderFor returns the address of the node that should make an update, or "" if this one should. A push
+// that has nothing to build, or more to it than a forwarded can tell, stays here.
+func (p *push) leaderFor(u *update) string {
+	special := p.Lenient || p.Restore
+	queued := p.Landed != nil || p.ByQueue
+	builds := p.Pack != nil && !u.New.IsZero()
+	if ordinary := !special && !queued; !ordinary || !builds {
 		return ""
 	}
 	return p.pusher.config.Forwarder.OwnerOf(p.Repo, u.Ref)
 }
 
-// forward has the branch's owner build an update, and gives the update the record that the owner built on.
-// The owner sends no swap, so however late it acts, it can leave only an orphan.
-func (p *push) forward(ctx context.Context, owner string, u *update, b *build) error {
-	if err := p.chargeQuota(0); err != nil { // Afterwards it is too late to refuse what the owner has stored.
+// forward has a leader make an update. It returns errAgain if that has not applied it, and never will.
+func (p *push) forward(ctx context.Context, leader string, u *update) error {
+	watch := startWatch()
+	ctx, ended := context.WithCancel(ctx)
+	defer ended()
+	req, err := p.delegate(ctx, u)
+	if err != nil {
 		return err
 	}
-	watch := startWatch()
-	req := buildRequest{branch: forward.BranchOf(p.Repo, u.Ref), old: u.Old, new: u.New, onto: u.Old, pack: p.Pack}
-	if u.current != nil {
-		req.onto = u.current.Tip
-	}
-	encoded := message.Append(make([]byte, 0, len(p.Pack)+len(u.Ref)+256), req.fields)
-	reply, err := p.pusher.config.Forwarder.Ask(ctx, owner, methodBuild, encoded)
+	hinted := p.putIndex(ctx)
+	defer hinted()
+
+	encoded := message.Append(make([]byte, 0, len(p.Pack)+len(u.Ref)+512), req.fields)
+	answer, err := p.pusher.config.Forwarder.Entrust(ctx, leader, req.branch, methodApply, encoded)
+	var reply verdict
 	if err == nil {
-		err = p.decodeBuilt(reply, u, b)
+		err = message.Decode(answer, reply.fields)
 	}
-	if err == nil && p.Quota != nil && b.PendingPack != nil {
-		p.Quota.Stored(b.PendingPack.Location().Size)
+	if err != nil || reply.deposed {
+		p.pusher.config.Forwarder.Doubt(req.branch)
 	}
-	// An owner gives no reasons, and its catalog may be behind. Building here finds the right refusal.
-	if err != nil || b.Forced && p.Repo.RuleFor(u.Ref).NoForce {
+	if p.Quota != nil {
+		p.Quota.Stored(cmp.Or(reply.storedBytes, guessStored(p.Pack, err)))
+	}
+	if inDoubt := reply.unknown || err != nil && !forward.Undone(err); inDoubt {
+		if reply.applied, err = p.store.RefDB.Void(ctx, req.ticket); err != nil {
+			return err
+		}
+	}
+	if !reply.applied {
 		builtAway.Inc()
-		return errPlainPath
+		return errAgain
 	}
+	p.unneeded.Store(reply.unneeded)
+	p.unneededBytes.Store(reply.unneededBytes)
 	watch.lap(stageOwner)
 	return nil
 }
 
-// serveBuild builds a push that another gateway has forwarded.
-func (s *Pusher) serveBuild(ctx context.Context, encoded []byte) ([]byte, error) {
-	var req buildRequest
+// guessStored is what a leader may have stored of a pack, given the error of its call.
+func guessStored(pack []byte, err error) int64 {
+	if err == nil || forward.Undone(err) {
+		return 0
+	}
+	return int64(len(pack))
+}
+
+// delegate makes the checks that only the caller's gateway can.
+func (p *push) delegate(ctx context.Context, u *update) (req forwarded, err error) {
+	req = forwarded{
+		branch: forward.BranchOf(p.Repo, u.Ref), old: u.Old, new: u.New, pack: p.Pack,
+		pusher: p.Pusher, user: p.User, owner: p.Owner, fromGit: p.Sight != nil,
+	}
+	if err := p.chargeQuota(0); err != nil { // Afterwards it is too late to refuse what the leader has stored.
+		return req, err
+	}
+	if u.Old.IsZero() && p.mayCreate(ctx, u) != nil {
+		return req, errAgain // It may turn out to be no creation.
+	}
+	if req.ticket, err = p.store.RefDB.NewTicket(ctx, p.Repo.ID, u.Ref); err != nil {
+		return req, err
+	}
+	rules := p.Repo
+	if p.Recheck != nil {
+		if rules, req.revision, err = p.permitAgain(ctx, u, false, 0); err != nil {
+			return req, errAgain // The precheck may find that there is nothing to do.
+		}
+	}
+	req.noForce = rules.RuleFor(u.Ref).NoForce
+	return req, nil
+}
+
+// serveApply makes one attempt at a push that a gateway has forwarded. It fails only if it has stored nothing.
+func (s *Pusher) serveApply(ctx context.Context, encoded []byte) ([]byte, error) {
+	var req forwarded
 	if err := message.Decode(encoded, req.fields); err != nil {
 		return nil, err
 	}
@@ -64,92 +115,102 @@ func (s *Pusher) serveBuild(ctx context.Context, encoded []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	u := &update{Update: protocol.Update{Ref: req.branch.Ref, Old: req.old, New: req.new}, optimistic: true}
-	p := s.begin(Request{Repo: repo, Commands: []protocol.Update{u.Update}, Pack: req.pack})
-	p.forwarded = true
+	var reply verdict
+	u := &update{Update: protocol.Update{Ref: req.branch.Ref, Old: req.old, New: req.new}}
+	p := s.begin(Request{
+		Repo: repo, Commands: []protocol.Update{u.Update}, Pack: req.pack,
+		Pusher: req.pusher, User: req.user, Owner: req.owner, Quota: &reply,
+		Recheck: func(_ context.Context, watermark int64) (*cluster.State, error) {
+			state := s.config.Forwarder.Catalog.State()
+			if watermark > min(state.Revision, req.revision) {
+				return nil, forward.ErrDeclined // Only the gateway can check the credential again.
+			}
+			return state, nil
+		},
+	})
+	p.forwarded = &req
 	defer p.close()
-
-	u.current = p.readLocally(u.Ref, req.onto)
-	if u.current == nil {
-		u.current, err = p.store.RefDB.Read(ctx, repo.ID, u.Ref)
-	}
-	if !buildable(u.current, req.onto) {
-		return nil, errors.Join(forward.ErrDeclined, err)
-	}
-	var b build
-	defer b.close()
-	if err := p.build(ctx, p.store.NewReader(repo), u, &b); err != nil {
+	if err := p.permit(repo, u); err != nil {
 		return nil, err
 	}
-	p.cacheKept(&b) // An owner is not told what becomes of the swap.
-	return p.encodeBuilt(u, &b), nil
+	if u.current = p.readLocally(u.Ref, u.Old); u.current == nil {
+		u.current, err = p.store.RefDB.Read(ctx, repo.ID, u.Ref)
+	}
+	if !buildable(u.current, u.Old) {
+		return nil, errors.Join(forward.ErrDeclined, err)
+	}
+	p.claimEarly(ctx, u)
+	err = p.buildAndCommit(ctx, p.store.NewReader(repo), u)
+	reply.applied, reply.unknown = err == nil, errors.Is(err, refstore.ErrUnknown)
+	reply.deposed = s.config.Forwarder.OwnerOf(repo, u.Ref) != ""
+	reply.unneeded, reply.unneededBytes = p.unneeded.Load(), p.unneededBytes.Load()
+	return message.Encode(reply.fields), nil
 }
 
-// buildRequest asks an owner to build an update, on a record whose tip is onto.
-type buildRequest struct {
-	branch         forward.Branch
-	old, new, onto object.ID
-	pack           []byte
+// forwarded is a push as a leader gets it.
+type forwarded struct {
+	branch       forward.Branch
+	old, new     object.ID
+	pusher, user string
+	owner        refdb.Owner
+	ticket       refdb.Ticket
+	// revision is that of the catalog by which the gateway checked the credential, and noForce is that catalog's rule.
+	revision int64
+	noForce  bool
+	// fromGit says that the request has a Sight, which only the gateway can consult.
+	fromGit bool
+	pack    []byte
 }
 
-func (r *buildRequest) fields(c *message.Codec) {
+func (r *forwarded) fields(c *message.Codec) {
 	message.Embed(c, 1, r.branch.Fields)
 	message.Fixed(c, 2, r.old[:])
 	message.Fixed(c, 3, r.new[:])
-	message.Fixed(c, 4, r.onto[:])
-	message.Bytes(c, 5, &r.pack)
+	message.Text(c, 4, &r.pusher)
+	message.Text(c, 5, &r.user)
+	message.Text(c, 6, &r.owner.Credential)
+	message.Text(c, 7, &r.owner.Person)
+	message.Bool(c, 8, &r.owner.Verified)
+	message.Fixed(c, 9, r.ticket.ID[:])
+	message.Int(c, 10, &r.ticket.Epoch)
+	message.Int(c, 11, &r.revision)
+	message.Bool(c, 12, &r.noForce)
+	message.Bool(c, 13, &r.fromGit)
+	message.Bytes(c, 14, &r.pack)
 }
 
-// buildReply is a build, and the record that the owner built on. The record, the line and the location
-// of the new pack are in their stored forms.
-type buildReply struct {
-	from                      refstore.Entry
-	build                     *build
-	line, location, shortfall []byte
-	unneeded, unneededBytes   int64
+// bind makes the leader's swap depend on the ticket, and on what the gateway has checked.
+func (r *forwarded) bind(change *refdb.Update) {
+	permit := change.Permit
+	change.Ticket = &r.ticket
+	change.Permit = func(ctx context.Context, watermark int64) (int64, error) {
+		if change.Forced && r.noForce {
+			return 0, forward.ErrDeclined
+		}
+		revision, err := permit(ctx, watermark)
+		return min(revision, r.revision), err
+	}
 }
 
-func (r *buildReply) fields(c *message.Codec) {
-	message.Int(c, 1, &r.from.Version)
-	message.Bytes(c, 2, &r.from.Value)
-	message.Fixed(c, 3, r.build.Peeled[:])
-	message.Bool(c, 4, &r.build.Forced)
-	message.List(c, 5, &r.build.roots, func(id *object.ID, c *message.Codec) { message.Fixed(c, 1, id[:]) })
-	message.Bytes(c, 6, &r.line)
-	message.Bytes(c, 7, &r.location)
-	message.Int(c, 8, &r.unneeded)
-	message.Bytes(c, 9, &r.shortfall)
-	message.Int(c, 10, &r.unneededBytes)
+// verdict is a leader's answer. If the push is neither applied nor unknown, it never will be applied.
+type verdict struct {
+	applied, unknown bool
+	// deposed says that the node knows of another leader.
+	deposed                              bool
+	storedBytes, unneeded, unneededBytes int64
 }
 
-func (p *push) encodeBuilt(u *update, b *build) []byte {
-	var storedLine, location wire.Writer
-	b.Line.Encode(&storedLine)
-	if b.PendingPack != nil {
-		line.EncodeLocation(&location, b.PendingPack.Location())
-	}
-	from := refstore.Entry{Version: u.current.Version, Value: u.current.Encode()}
-	reply := buildReply{from, b, storedLine, location, b.PendingPack.Shortfall(), p.unneeded.Load(), p.unneededBytes.Load()}
-	return message.Append(make([]byte, 0, len(from.Value)+len(storedLine)+256), reply.fields)
+func (r *verdict) fields(c *message.Codec) {
+	message.Bool(c, 1, &r.applied)
+	message.Bool(c, 2, &r.unknown)
+	message.Bool(c, 3, &r.deposed)
+	message.Int(c, 4, &r.storedBytes)
+	message.Int(c, 5, &r.unneeded)
+	message.Int(c, 6, &r.unneededBytes)
 }
 
-func (p *push) decodeBuilt(body []byte, u *update, b *build) error {
-	key := refstore.Key{Kind: refstore.KindRef, Repo: p.Repo.ID, Name: u.Ref}
-	reply := buildReply{from: refstore.Entry{Key: key}, build: b}
-	if err := message.Decode(body, reply.fields); err != nil {
-		return err
-	}
-	from, err := refdb.Decode(reply.from)
-	storedLine, location := wire.NewReader(reply.line), wire.NewReader(reply.location)
-	b.Line, b.Positions = line.Decode(storedLine, key.Repo, key.Slot(), key.Name), len(b.roots)
-	if b.Positions > 0 {
-		b.PendingPack = refdb.CommittedElsewhere(line.DecodeLocation(location, key.Repo, key.Slot()), reply.shortfall)
-	}
-	if err := errors.Join(err, storedLine.Done(), location.Done()); err != nil {
-		return err
-	}
-	u.current = from
-	p.unneeded.Store(reply.unneeded)
-	p.unneededBytes.Store(reply.unneededBytes)
-	return nil
-}
+// MayStore implements Quota. The gateway has asked the real one.
+func (*verdict) MayStore() error { return nil }
+
+// Stored implements Quota.
+func (r *verdict) Stored(bytes int64) { r.storedBytes += bytes }

@@ -1,6 +1,7 @@
 package push_test
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -12,27 +13,42 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/forward"
 	"coppice.dev/coppice/internal/service/push"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // onlyGateway is a catalog in which one node is the owner of every branch.
 type onlyGateway struct {
 	*Cluster
 	addr string
+	// deposed ends when the gateway is to give up on it.
+	deposed context.Context
+}
+
+func (g onlyGateway) Leader(cluster.Slot) string { return g.addr }
+func (onlyGateway) Doubt(cluster.Slot)           {}
+
+func (g onlyGateway) UntilReplaced(ctx context.Context, _ cluster.Slot, _ string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(g.deposed, cancel)
+	return ctx, cancel
 }
 
 func (g onlyGateway) State() *cluster.State {
 	state := g.Cluster.State()
+	state.Revision = 2
 	state.Nodes = map[cluster.NodeID]cluster.Node{1: {ID: 1, Addr: g.addr, Roles: cluster.RoleGateway}}
 	return state
 }
 
-// connect makes one gateway the owner of another's pushes, and returns the function that stops it.
-func connect(t *testing.T, gateway, host *Cluster) (stop func()) {
+// connect makes one gateway the owner of another's pushes, and returns functions that stop it, and that give up on it.
+func connect(t *testing.T, gateway, host *Cluster) (stop, depose func()) {
+	deposed, depose := context.WithCancel(t.Context())
 	credentials, err := rpc.NewCredentials("a secret for this test")
 	if err != nil {
 		t.Fatal(err)
@@ -42,16 +58,21 @@ func connect(t *testing.T, gateway, host *Cluster) (stop func()) {
 		t.Fatal(err)
 	}
 	addr, server, client := listener.Addr().String(), rpc.NewServer(credentials), rpc.NewClient(credentials, "", nil)
+	inner := rpc.NewServer(credentials) // It does not hear that a call was given up, as a paused process would not.
+	server.Handle("push.apply", func(ctx context.Context, req []byte) ([]byte, error) {
+		return rpc.NewClient(credentials, addr, inner).Call(context.WithoutCancel(ctx), addr, "push.apply", req)
+	})
 	go server.Serve(listener)
 	t.Cleanup(client.Close)
 	t.Cleanup(server.Close)
 	join := func(c *Cluster, self cluster.NodeID, server *rpc.Server) {
-		forwarder := &forward.Forwarder{Catalog: onlyGateway{host, addr}, RefDB: c.Store.RefDB, Client: client, Server: server, Self: self}
+		only := onlyGateway{host, addr, deposed}
+		forwarder := &forward.Forwarder{Catalog: only, Leaders: only, RefDB: c.Store.RefDB, Client: client, Server: server, Self: self}
 		c.Pusher = push.New(c.Store, push.Config{ScratchDir: t.TempDir(), Forwarder: forwarder})
 	}
-	join(host, 1, server)
+	join(host, 1, inner)
 	join(gateway, 2, rpc.NewServer(credentials))
-	return server.Close
+	return server.Close, depose
 }
 
 func TestAGatewayTouchesNoPackOfAPushThatItsOwnerBuilds(t *testing.T) {
@@ -74,7 +95,7 @@ func TestAGatewayTouchesNoPackOfAPushThatItsOwnerBuilds(t *testing.T) {
 func TestAGatewayBuildsWhatItsOwnerCannot(t *testing.T) {
 	owner, git, first := start(t)
 	gateway := owner.Gateway(owner.Refs, owner.Packs)
-	stop := connect(t, gateway, owner)
+	stop, _ := connect(t, gateway, owner)
 	tip := edits(git, first, "src/a", 1)
 	wantRefusal(t, gateway.Try(topic, tip, git.PackOf(tip)), push.Incomplete)
 	stop()
@@ -194,5 +215,87 @@ func TestAnOwnerStoresLittleMoreThanItIsSent(t *testing.T) {
 	}
 	if builds(topic+"2", git.CommitTree(tree)) {
 		t.Error("the owner built a commit that has no parent, and so copies the file")
+	}
+}
+
+func TestAPushAppliesOnceThoughItsLeaderIsPausedAndForcesRestoreItsOldTip(t *testing.T) {
+	for _, paused := range []string{"before its swap", "after its swap", "until the pin has gone"} {
+		t.Run(paused, func(t *testing.T) {
+			c, git, first := start(t)
+			c.Push(topic, first, git.PackOf())
+			tip, rival := edits(git, first, "src/a", 1), edits(git, first, "README", 1)
+			restore := func() {
+				for range 10 { // more updates than a record lists
+					c.Push(topic, rival, git.Pack(rival, first))
+					c.Push(topic, first, git.PackOf())
+				}
+			}
+			var depose func()
+			resume, ended := make(chan struct{}), make(chan struct{})
+			pause := func() { depose(); <-resume }
+			leader := c.Gateway(pausedReads{swapsThrough{c.Refs, func(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+				defer close(ended)
+				version, err := c.Refs.Swap(ctx, txn)
+				if paused == "after its swap" {
+					restore()
+					pause()
+				}
+				return version, err
+			}}, func() {
+				if paused != "after its swap" {
+					pause()
+				}
+			}}, c.Packs)
+			gateway := c.Gateway(c.Refs, c.Packs)
+			_, depose = connect(t, gateway, leader)
+			if err := gateway.Try(topic, tip, git.Pack(tip, first)); err != nil {
+				t.Fatal(err)
+			}
+			if paused != "after its swap" {
+				restore()
+			}
+			if paused == "until the pin has gone" {
+				c.Refs.Raise(t.Context(), refstore.Fence{Packs: c.Refs.Advance()})
+				for pin := range c.Store.RefDB.Pins(t.Context(), c.Repo.ID, topic) {
+					if pin.Kind == refdb.AbortedLine {
+						c.Store.RefDB.Remove(t.Context(), pin)
+					}
+				}
+			}
+			close(resume)
+			<-ended
+			if now := c.Record(topic).Tip; now != first {
+				t.Error("the push was applied again")
+			}
+		})
+	}
+}
+
+// pausedReads is a replica that is slow to read.
+type pausedReads struct {
+	refstore.Store
+	pause func()
+}
+
+func (s pausedReads) ReadLocal(key refstore.Key) (refstore.Entry, bool) {
+	s.pause()
+	return besideReplica{s.Store}.ReadLocal(key)
+}
+
+func TestALeaderDoesNotVouchForACredentialThatItsGatewayCheckedBeforeARevocation(t *testing.T) {
+	leader, git, first := start(t)
+	gateway := leader.Gateway(leader.Refs, leader.Packs)
+	connect(t, gateway, leader)
+	leader.Refs.Raise(t.Context(), refstore.Fence{Policy: 2})
+	tip, errRevoked := edits(git, first, "src/a", 1), errors.New("revoked")
+	req := gateway.Request(topic, zero, tip, git.Pack(tip, first))
+	req.Recheck = func(_ context.Context, watermark int64) (*cluster.State, error) {
+		if watermark > gateway.State().Revision {
+			return nil, errRevoked
+		}
+		return gateway.State(), nil
+	}
+	if err := gateway.Pusher.Push(t.Context(), req)[0].Err; !errors.Is(err, errRevoked) || leader.Record(topic).Exists() {
+		t.Errorf("the push gave %v", err)
 	}
 }

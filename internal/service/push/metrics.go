@@ -25,7 +25,7 @@ var (
 
 	builtAway = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_push_built_away_total",
-		Help: "Pushes that their branch's owner did not build, being down, busy or unable to, so that the gateway did.",
+		Help: "Pushes that their branch's owner did not apply, being down, busy or unable to, so that the gateway did.",
 	})
 
 	resentObjects = promauto.NewCounter(prometheus.CounterOpts{

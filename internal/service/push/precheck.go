@@ -39,14 +39,20 @@ func (p *push) precheck(ctx context.Context, updates []*update) {
 		return
 	}
 	u := updates[0]
-	u.optimistic = true
 	key := refstore.Key{Repo: p.Repo.ID, Name: u.Ref}
 	if p.likelyToPass(u) {
 		p.tryLock(key)
 	}
 	if p.locked == nil {
 		p.precheckAndLock(ctx, key, u)
-	} else if u.Old.IsZero() {
+	} else if u.leader = p.leaderFor(u); u.leader == "" {
+		p.claimEarly(ctx, u)
+	}
+}
+
+// claimEarly begins to claim a new ref's directories, beside its build.
+func (p *push) claimEarly(ctx context.Context, u *update) {
+	if u.Old.IsZero() {
 		u.claimed = p.store.RefDB.ClaimEarly(ctx, p.Repo.ID, u.Ref)
 	}
 }

@@ -8,8 +8,10 @@
 // meanwhile:
 //
 //	precheck.go  apply policy, take the ref's lock (lock.go), and turn away what is stale before its pack is decoded
-//	build.go     make the pack that the ref lacks, here or at the branch's owner (forward.go)
+//	build.go     make the pack that the ref lacks
 //	commit.go    swap the ref's record
+//
+// In a large cluster the last two are first tried at the leader of the ref's shard (forward.go).
 //
 // A build is, in order:
 //
@@ -80,7 +82,7 @@ func New(store *objectdb.Store, config Config) *Pusher {
 	// A build that turns out to be long, or to store much, goes back to the gateway, which knows whose it is.
 	limits := budget.Light
 	limits.WrittenBytes, limits.WrittenRatio = 2*maxCopyBytes, 2
-	config.Forwarder.Serve(methodBuild, limits, s.serveBuild)
+	config.Forwarder.Serve(methodApply, limits, s.serveApply)
 	return s
 }
 
@@ -92,8 +94,8 @@ type push struct {
 	incoming *incoming
 	holders  holders
 	awaited  objectdb.Awaited
-	// forwarded is set at a branch's owner, which only builds.
-	forwarded bool
+	// forwarded is set at a leader that does the push for a gateway.
+	forwarded *forwarded
 	// salvaging is set for a Salvage, and for a push with no pack once it has met a lost one.
 	salvaging bool
 	// locked is the ref whose lock the push has, if it has one.
@@ -129,9 +131,8 @@ type update struct {
 	// current is the ref's record, as last read. It is nil if the precheck left the read to the build, or had no room
 	// to keep the record, and once the update is finished.
 	current *refdb.Record
-	// optimistic is set for the first attempt of a push that is alone. That attempt saves three trips: it builds
-	// on a local read, at the branch's owner, and commits its pack early. Any later one takes the plain path.
-	optimistic bool
+	// leader, if set, is the address of the node that is to make the first attempt.
+	leader string
 	// claimed, if not nil, waits for the ref's directories to be claimed.
 	claimed func()
 	// finished is set once err is final.
@@ -188,7 +189,7 @@ func (p *push) apply(ctx context.Context, u *update) {
 	defer panics.Catch(&u.err)
 	if err := budget.Work(ctx, swapWorkBytes); err != nil {
 		u.finish(err)
-	} else if u.current == nil && !u.optimistic {
+	} else if u.current == nil && !p.alone() {
 		p.readAndCompare(ctx, []*update{u})
 	}
 	for attempt := 1; !u.finished; attempt++ {
@@ -197,7 +198,7 @@ func (p *push) apply(ctx context.Context, u *update) {
 		switch {
 		case errors.Is(err, packstore.ErrGone), errors.Is(err, refdb.ErrOutdated):
 			reader.Restart() // This node's copies of the records that the build read are out of date.
-		case errors.Is(err, refdb.ErrMoved), errors.Is(err, refstore.ErrUnmet), errors.Is(err, errPlainPath):
+		case errors.Is(err, refdb.ErrMoved), errors.Is(err, errAgain):
 			// Nothing was written, and another attempt may do better.
 		case errors.Is(err, line.ErrLost) && p.alone() && p.Pack == nil && !p.salvaging:
 			// A restore takes its tip from a pin, which may rest on a gap that salvages have left behind.
@@ -206,7 +207,7 @@ func (p *push) apply(ctx context.Context, u *update) {
 			u.finish(err)
 			return
 		}
-		u.optimistic = false
+		u.leader = ""
 		p.readAndCompare(ctx, []*update{u})
 		if !u.finished && attempt == maxAttempts {
 			u.finish(err)
@@ -216,6 +217,9 @@ func (p *push) apply(ctx context.Context, u *update) {
 
 // buildAndCommit is one attempt at an update.
 func (p *push) buildAndCommit(ctx context.Context, reader *objectdb.Reader, u *update) error {
+	if u.leader != "" {
+		return p.forward(ctx, u.leader, u)
+	}
 	var b build
 	defer b.close()
 	if err := p.build(ctx, reader, u, &b); err != nil {

@@ -26,12 +26,16 @@ func (p *push) guardTwin(change *refdb.Update, u *update) {
 	if !u.current.Exists() {
 		doubtful = !isTag && len(p.Commands) <= maxNamedRefs
 	}
-	hideable := p.Sight != nil && twin != "" && twin != p.Repo.Trunk
+	fromGit := p.Sight != nil || p.forwarded != nil && p.forwarded.fromGit
+	hideable := fromGit && twin != "" && twin != p.Repo.Trunk
 	if !hideable || !doubtful {
 		return
 	}
 	change.Twin = twin
 	change.MeetTwin = func(ctx context.Context) error {
+		if p.Sight == nil {
+			return errAgain
+		}
 		if u.current.Exists() {
 			if p.Sight.ShowsWith(ctx, u.Ref, twin) || p.names(twin) {
 				return nil

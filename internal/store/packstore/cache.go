@@ -165,12 +165,12 @@ func (w *cachingWriter) Commit() (Location, error) {
 	return at, err
 }
 
-func (w *cachingWriter) CommitEarly() (Location, Shortfall, error) {
-	at, shortfall, err := CommitEarly(w.Writer)
-	if err == nil {
+func (w *cachingWriter) Sideload() (Location, []byte) {
+	at, checksummed := Sideload(w.Writer)
+	if checksummed != nil {
 		w.keep(at.Name)
 	}
-	return at, shortfall, err
+	return at, checksummed
 }
 
 func (w *cachingWriter) keep(name Name) {

@@ -129,13 +129,12 @@ func (w *ExtentWriter) Commit() (Location, error) {
 	return Location{Name: w.name, Size: w.packBytes, Extents: w.extents}, nil
 }
 
-// CommitEarly is for the function of that name.
-func (w *ExtentWriter) CommitEarly() (Location, Shortfall, error) {
+// Sideload is for the function of that name.
+func (w *ExtentWriter) Sideload() (Location, []byte) {
 	if w.whole() {
-		return CommitEarly(w.open)
+		return Sideload(w.open)
 	}
-	at, err := w.Commit()
-	return at, nil, err
+	return Location{}, nil
 }
 
 func (w *ExtentWriter) whole() bool { return w.extents == nil && w.err == nil }

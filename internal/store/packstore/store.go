@@ -87,21 +87,14 @@ type Writer interface {
 	Abort()
 }
 
-// A Shortfall says what a pack still lacks to be durable, and is nil if it lacks nothing. It is opaque,
-// and is meant for the pack store of the node that leads the pack's shard.
-type Shortfall = []byte
+// sideloader is a Writer that can leave the storing of its pack to the pack's shard.
+type sideloader interface{ Sideload() (Location, []byte) }
 
-// earlyCommitter is a Writer that can leave the end of its wait to another node.
-type earlyCommitter interface {
-	CommitEarly() (Location, Shortfall, error)
-}
-
-// CommitEarly is Commit, but may return while copies are on their way. No record may name the pack until
-// its Shortfall has been met (I2).
-func CommitEarly(w Writer) (Location, Shortfall, error) {
-	if early, ok := w.(earlyCommitter); ok {
-		return early.CommitEarly()
+// Sideload stands in for Commit, if the pack can travel with the swap that names it. It stores nothing, and returns where
+// the pack will then be, and its bytes with their checksums. Otherwise those are nil. Commit may still follow either way.
+func Sideload(w Writer) (_ Location, checksummed []byte) {
+	if a, ok := w.(sideloader); ok {
+		return a.Sideload()
 	}
-	at, err := w.Commit()
-	return at, nil, err
+	return Location{}, nil
 }

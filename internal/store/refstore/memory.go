@@ -16,8 +16,8 @@ import (
 type Memory struct {
 	// Attacher may be set before use.
 	Attacher Attacher
-	// Precondition must be set before a transaction has an After.
-	Precondition Precondition
+	// Keep must be set before a transaction has a Sideload.
+	Keep func(Sideload) error
 	// Labeler must be set before Labelled is called.
 	Labeler Labeler
 	// Holder must be set before Census is called.
@@ -105,11 +105,11 @@ func (m *Memory) get(key Key) Entry {
 }
 
 // Swap implements Store.
-func (m *Memory) Swap(ctx context.Context, txn Txn) (Version, error) {
+func (m *Memory) Swap(_ context.Context, txn Txn) (Version, error) {
 	if err := txn.Check(); err != nil {
 		return Absent, err
 	}
-	met := len(txn.After) == 0 || m.Precondition(ctx, txn.After) == nil
+	kept := txn.Sideload.Data == nil || m.Keep(txn.Sideload) == nil
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counts.Swaps++
@@ -124,8 +124,8 @@ func (m *Memory) Swap(ctx context.Context, txn Txn) (Version, error) {
 	if !m.watermark.Admits(txn.Relies) {
 		return Absent, &FencedError{Watermark: m.watermark}
 	}
-	if !met {
-		return Absent, ErrUnmet
+	if !kept {
+		return Absent, ErrNoSideload
 	}
 	m.version++
 	for i, step := range txn.Steps {

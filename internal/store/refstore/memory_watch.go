@@ -3,6 +3,7 @@ package refstore
 import (
 	"context"
 	"iter"
+	"slices"
 	"strconv"
 )
 
@@ -36,6 +37,19 @@ func (m *Memory) Changes(_ context.Context, r Range, since Checkpoint) (changes 
 		}
 	}
 	return changes, m.changes, nil
+}
+
+// Earlier implements Store.
+func (m *Memory) Earlier(context.Context, Key) (Checkpoint, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.changes, nil
+}
+
+// History implements Store.
+func (m *Memory) History(ctx context.Context, key Key, since Checkpoint) ([]Entry, error) {
+	changes, _, err := m.Changes(ctx, Range{Kind: key.Kind, Repo: key.Repo, Prefix: key.Name}, since)
+	return slices.DeleteFunc(changes, func(e Entry) bool { return e.Key != key }), err
 }
 
 // Watch implements Watcher.

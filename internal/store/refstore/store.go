@@ -36,9 +36,9 @@ type Store interface {
 	ReadLocal(key Key) (Entry, bool)
 
 	// Swap applies txn or does nothing. It returns the version that the written keys now have, or
-	// a *ConflictError, a *FencedError, ErrUnmet, ErrUnavailable or ErrBusy (all: certainly not applied), or
+	// a *ConflictError, a *FencedError, ErrNoSideload, ErrUnavailable or ErrBusy (all: certainly not applied), or
 	// ErrUnknown. It never resends a transaction that may have been applied. A transaction that is both
-	// stale and fenced, or stale and unmet, gets the *ConflictError, whose entries may resolve an earlier try.
+	// stale and fenced, or stale and refused its sideload, gets the *ConflictError, whose entries may resolve an earlier try.
 	Swap(ctx context.Context, txn Txn) (Version, error)
 
 	// List yields the entries of a range in name order, in bounded memory. It accounts for every
@@ -52,6 +52,13 @@ type Store interface {
 	//
 	// To keep a copy of a range, get a first checkpoint by passing nil, and then List the range.
 	Changes(ctx context.Context, r Range, since Checkpoint) ([]Entry, Checkpoint, error)
+
+	// Earlier returns a recent moment, before the call, in the history of a key. It seldom takes a trip.
+	Earlier(ctx context.Context, key Key) (Checkpoint, error)
+
+	// History returns every state that a key has been given since such a moment, up to every swap that was acknowledged
+	// before the call, or else fails with ErrTooOld.
+	History(ctx context.Context, key Key, since Checkpoint) ([]Entry, error)
 
 	// Labelled returns the refs that a query chooses, as of every swap that was acknowledged before the call. It takes one
 	// trip to every shard, which concurrent calls share, and fails rather than come back short. Callers share the answer.
@@ -148,13 +155,18 @@ type Txn struct {
 	// Relies holds the oldest epochs that the writer relied on. Zero fields rely on nothing.
 	Relies Fence
 	Steps  []Step
-	// After, if not empty, describes something outside the store that must come first, and that stays so once
-	// it has come. The shard delays the transaction until its node's Precondition has seen it.
-	After []byte
+	// Sideload, unless its Data is nil, is durable before the transaction is applied.
+	Sideload Sideload
 }
 
-// A Precondition returns once it has seen what a transaction's After describes, or soon fails.
-type Precondition func(ctx context.Context, after []byte) error
+// A Sideload is a blob that the shard replicates along with a swap, and leaves in its members' pack stores. They may be
+// left with it even if the swap is not applied.
+type Sideload struct {
+	Name string
+	Data []byte
+	// Nodes must be the shard's members. A quorum of them will have synced it.
+	Nodes []cluster.NodeID
+}
 
 // Step requires a key to be at a version, and may then change it.
 type Step struct {
@@ -205,8 +217,8 @@ var (
 	ErrUnavailable = errors.New("ref shard unavailable")
 	// ErrPartial follows the entries of a Partial range, if those of some shard are missing.
 	ErrPartial = errors.New("some shards were left out")
-	// ErrUnmet means that the shard did not see what had to come before a swap, and nothing was written.
-	ErrUnmet = errors.New("what the write had to wait for did not come")
+	// ErrNoSideload means that the shard takes no such sideload just now, and nothing was written.
+	ErrNoSideload = errors.New("the shard cannot store a pack with this write")
 	// ErrBusy means that too many writers wait for one key or shard, and nothing was written.
 	ErrBusy = errors.New("too many writers are waiting")
 )

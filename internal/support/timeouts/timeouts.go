@@ -93,8 +93,6 @@ var (
 	// SilentQueue, since a second queue would race with it.
 	Queue       time.Duration
 	SilentQueue time.Duration
-	// Receipts is how long a shard waits to hear that a pack is durable. It outlasts the resending of a lost packet.
-	Receipts time.Duration
 	// Optional is how long a push waits for a read or a write that it can do without.
 	Optional time.Duration
 )
@@ -149,7 +147,6 @@ func SetRoundTrip(roundTrip time.Duration) {
 	SilentOwner = 100*ms + 3*extra
 	Queue = 2000*ms + 20*extra
 	SilentQueue = 900*ms + 8*extra
-	Receipts = 350*ms + 4*extra
 	Optional = 250*ms + 3*extra
 
 	IndexDown = 100*ms + 3*extra

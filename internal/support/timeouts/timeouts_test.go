@@ -29,7 +29,6 @@ func TestTimeoutsStayInOrderAtEveryRoundTrip(t *testing.T) {
 			"an owner has time for a push of four trips":              {4 * trip, Owner, ShardCall},
 			"a silent owner is given up sooner":                       {trip, SilentOwner, Owner},
 			"a queue outlasts an election":                            {Silence, SilentQueue, Quorum, Queue},
-			"a pack's receipts come before its swap is given up":      {3 * trip, Receipts, Commit},
 			"optional work has time for two trips":                    {2 * trip, Optional, Owner},
 			"the index does without the down, then the slow":          {trip, IndexDown, MaxHedge, IndexSlow, IndexCall},
 		} {

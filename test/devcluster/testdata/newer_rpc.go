@@ -30,7 +30,7 @@ func newerJSON(v any) ([]byte, error) {
 }
 
 var successes = map[Method]*atomic.Int64{
-	"refs.swap": {}, "push.build": {}, "fetch.answer": {}, "land.submit": {},
+	"refs.swap": {}, "push.apply": {}, "fetch.answer": {}, "land.submit": {},
 }
 
 // newerOutcome turns some successes into a failure that no node has a code for, starting with the first.

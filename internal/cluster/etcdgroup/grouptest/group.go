@@ -19,7 +19,7 @@ const Secret = "a secret for tests alone"
 // timeout is long enough for a busy machine.
 const timeout = time.Minute
 
-// Node is one member with a node's worth of networking. Restart replaces all but ID, Addr and Dir.
+// Node is one member with a node's worth of networking. Restart replaces all but ID, Addr, Dir and Sideloads.
 type Node struct {
 	ID     cluster.NodeID
 	Addr   string
@@ -29,7 +29,8 @@ type Node struct {
 	Host   *etcdgroup.Host
 	Member *etcdgroup.Member
 
-	serving sync.WaitGroup
+	Sideloads Sideloads
+	serving   sync.WaitGroup
 }
 
 // Group is the nodes of one group.
@@ -88,6 +89,7 @@ func (g *Group) launch(n *Node, listener net.Listener) {
 	if n.Host, err = etcdgroup.NewHost(n.Dir, n.Addr, creds, n.RPC, n.Client); err != nil {
 		g.t.Fatal(err)
 	}
+	n.Host.Sideloads = &n.Sideloads
 	n.Host.Follow(func(etcdgroup.Group) etcdgroup.Plan { return g.Plan() })
 	n.Member = n.Host.Run(g.ID)
 	n.serving.Go(func() { _ = n.RPC.Serve(listener) }) // It ends when the node is stopped.

@@ -35,9 +35,9 @@ type Client struct {
 	// own is set by Serve.
 	own server
 
-	layout   atomic.Pointer[layout]
-	loads    sync.Map // cluster.NodeID to *load
-	receipts receipts
+	layout  atomic.Pointer[layout]
+	loads   sync.Map // cluster.NodeID to *load
+	keepers cluster.Memo[map[cluster.ShardID][]cluster.Node]
 	// moved has the nodes on which packs were found that had left those of their Location.
 	moved *otter.Cache[packstore.Name, []cluster.NodeID]
 
@@ -48,7 +48,8 @@ type Client struct {
 type load struct {
 	// backlog is the bytes of small packs that the node has yet to confirm.
 	backlog atomic.Int64
-	fullAt  atomic.Pointer[time.Time]
+	// askedAt is when it was last asked whether it is full, and fullAt when it last was.
+	askedAt, fullAt atomic.Pointer[time.Time]
 }
 
 func (l *load) noteFull() { l.fullAt.Store(new(time.Now())) }

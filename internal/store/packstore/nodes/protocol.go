@@ -23,6 +23,7 @@ const (
 
 const (
 	methodPut    rpc.Method = "packs.put"    // request: size, checksummed
+	methodRoom   rpc.Method = "packs.room"   // fails if the node is full
 	methodAppend rpc.Method = "packs.append" // request: upload, first, checksummed
 	methodFinish rpc.Method = "packs.finish" // request: upload, size
 	methodAbort  rpc.Method = "packs.abort"  // request: upload

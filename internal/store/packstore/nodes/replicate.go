@@ -22,8 +22,6 @@ type replication struct {
 	// hedgeAfter is how long to wait for a quorum before trying a further node as well, and limit,
 	// if set, how long to wait at all.
 	hedgeAfter, limit time.Duration
-	// early lets it end with this node's copy alone, so long as all the others are still on their way.
-	early bool
 
 	tried, confirmed, pending []cluster.Node
 	results                   chan result
@@ -35,7 +33,7 @@ type result struct {
 	err error
 }
 
-// run returns the nodes of the pack's Location as soon as it is durable (I2), or may end early.
+// run returns the nodes of the pack's Location as soon as it is durable (I2).
 func (r *replication) run(ctx context.Context, first []cluster.Node) ([]cluster.NodeID, error) {
 	tries := rpc.NewTries[result](r.maxTries(), r.hedgeAfter, r.limit, errSlow)
 	defer tries.Stop()
@@ -44,7 +42,7 @@ func (r *replication) run(ctx context.Context, first []cluster.Node) ([]cluster.
 	for _, node := range first {
 		r.start(node)
 	}
-	for !r.layout.durable(r.confirmed) && !r.endsEarly(first) {
+	for !r.layout.durable(r.confirmed) {
 		if !r.hopeful() && !r.tryAnother() {
 			return nil, r.failure()
 		}
@@ -60,11 +58,6 @@ func (r *replication) run(ctx context.Context, first []cluster.Node) ([]cluster.
 		}
 	}
 	return r.holders(), nil
-}
-
-func (r *replication) endsEarly(first []cluster.Node) bool {
-	asPlanned := len(r.tried) == len(first) && len(r.failures) == 0
-	return r.early && asPlanned && len(r.confirmed) == 1 && r.confirmed[0].ID == r.client.self
 }
 
 // hopeful reports whether the pack will be durable if all the nodes that are awaited confirm it.

@@ -41,6 +41,7 @@ func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
 	s := server{disk, peers, &rpc.Timing{Patience: streamHedgeAfter}, &keylock.Locks[packstore.Name]{}, &sync.Map{}}
 	peers.own = s
 	calls.Handle(methodPut, decoded(s.put))
+	calls.HandleInline(methodRoom, s.room)
 	calls.Handle(methodAppend, decoded(s.append))
 	calls.Handle(methodFinish, decoded(s.finish))
 	calls.Handle(methodAbort, decoded(s.abort))
@@ -89,11 +90,14 @@ func (s server) put(req request) ([]byte, error) {
 	if s.leaving() {
 		return nil, errLeaving
 	}
-	err := s.disk.put(req.name, req.size, req.checksummed)
-	if err == nil {
-		s.peers.receipts.add(req.name, s.peers.self)
+	return nil, s.disk.put(req.name, req.size, req.checksummed)
+}
+
+func (s server) room(context.Context, []byte) ([]byte, error) {
+	if s.disk.full.Load() {
+		return nil, packstore.ErrFull
 	}
-	return nil, err
+	return nil, nil
 }
 
 func (s server) append(req request) ([]byte, error) {

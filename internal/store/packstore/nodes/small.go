@@ -20,9 +20,7 @@ var indexedKey = []byte("s")
 
 // put stores a small pack durably, once however often it is sent. Concurrent puts share an fsync.
 func (d *Disk) put(name packstore.Name, size int64, checksummed []byte) error {
-	for unlocked, ok := d.putting.TryLock(name); !ok; unlocked, ok = d.putting.TryLock(name) {
-		<-unlocked
-	}
+	d.lockToPut(name)
 	defer d.putting.Unlock(name)
 	switch held, ok := d.find(name); {
 	case !ok:
@@ -31,6 +29,12 @@ func (d *Disk) put(name packstore.Name, size int64, checksummed []byte) error {
 		return d.replace(name, size, checksummed)
 	default:
 		return nil
+	}
+}
+
+func (d *Disk) lockToPut(name packstore.Name) {
+	for unlocked, ok := d.putting.TryLock(name); !ok; unlocked, ok = d.putting.TryLock(name) {
+		<-unlocked
 	}
 }
 
@@ -77,10 +81,17 @@ func (d *Disk) appendSmall(packs ...segments.Record) error {
 	if err := d.roomForSmall(bytes); err != nil {
 		return err
 	}
+	return d.appendRecords(packs)
+}
+
+// appendRecords is appendSmall, whether or not there is room.
+func (d *Disk) appendRecords(packs []segments.Record) error {
 	if err := d.segments.Append(packs...); err != nil {
 		return err
 	}
-	d.account(int64(len(packs)), bytes)
+	for _, r := range packs {
+		d.account(1, r.Size)
+	}
 	return nil
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
@@ -69,17 +68,7 @@ func (w *writer) flush() {
 	w.chunk.Reset()
 }
 
-func (w *writer) Commit() (packstore.Location, error) {
-	at, _, err := w.commit(false)
-	return at, err
-}
-
-// CommitEarly is for packstore.CommitEarly.
-func (w *writer) CommitEarly() (packstore.Location, packstore.Shortfall, error) {
-	return w.commit(true)
-}
-
-func (w *writer) commit(early bool) (_ packstore.Location, lacking packstore.Shortfall, err error) {
+func (w *writer) Commit() (_ packstore.Location, err error) {
 	if w.err == nil {
 		w.err = w.ctx.Err()
 	}
@@ -87,23 +76,21 @@ func (w *writer) commit(early bool) (_ packstore.Location, lacking packstore.Sho
 		w.flush()
 	}
 	if w.err != nil {
-		return packstore.Location{}, nil, w.err
+		return packstore.Location{}, w.err
 	}
 	start, at := time.Now(), packstore.Location{Name: w.name, Size: w.size}
 	if w.stream != nil {
 		at.Nodes, err = w.stream.commit(w.ctx, w.size)
 	} else {
-		at.Nodes, lacking, err = w.client.put(w.ctx, w.name, w.chunk.Bytes(), early)
-		if lacking == nil {
-			w.client.puts.Observe(time.Since(start))
-		}
+		at.Nodes, err = w.client.put(w.ctx, w.name, w.chunk.Bytes())
+		w.client.puts.Observe(time.Since(start))
 	}
 	commitSeconds.Observe(time.Since(start).Seconds())
 	w.finish()
 	if err != nil {
-		return packstore.Location{}, nil, err
+		return packstore.Location{}, err
 	}
-	return at, lacking, nil
+	return at, nil
 }
 
 func (w *writer) Abort() {
@@ -123,9 +110,7 @@ func (w *writer) finish() {
 }
 
 // put writes a small pack with one call to each node.
-func (c *Client) put(
-	ctx context.Context, name packstore.Name, data []byte, early bool,
-) ([]cluster.NodeID, packstore.Shortfall, error) {
+func (c *Client) put(ctx context.Context, name packstore.Name, data []byte) ([]cluster.NodeID, error) {
 	req := request{name: name, size: int64(len(data))}.encodeWithBlocks(data)
 	cost := int64(len(req) + putOverheadBytes)
 	r := replication{client: c, layout: c.currentLayout().forSmall(name.Slot), hedgeAfter: c.puts.HedgeAfter(), limit: callTimeout}
@@ -133,9 +118,6 @@ func (c *Client) put(
 		load := c.load(node.ID)
 		sent := func(_ []byte, err error) {
 			load.backlog.Add(-cost)
-			if err == nil && early {
-				c.receipts.add(name, node.ID)
-			}
 			done(c.learn(node, err))
 		}
 		if load.backlog.Add(cost) > maxBacklogBytes {
@@ -144,11 +126,5 @@ func (c *Client) put(
 		}
 		c.calls.Start(node.Addr, methodPut, req, sent)
 	}
-	first := c.extend(r.layout, nil, r.layout.state.Replicas)
-	r.early = early && c.mayCommitEarly(r.layout, name.Slot, first)
-	holders, err := r.run(ctx, first)
-	if err != nil || r.layout.durable(r.confirmed) {
-		return holders, nil, err
-	}
-	return holders, message.Encode((&shortfall{name, ids(r.pending)}).fields), nil
+	return r.run(ctx, c.extend(r.layout, nil, r.layout.state.Replicas))
 }

@@ -25,7 +25,7 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 	defer cancel()
 	slot, body := txn.Slot(), proto.EncodeTxn(txn)
 	for try := 1; ; try++ {
-		s := c.shard(c.currentRoutes().owners[slot])
+		s := c.shardOf(slot)
 		reply, err := s.swap(ctx, body)
 		if err != nil {
 			return refstore.Absent, err

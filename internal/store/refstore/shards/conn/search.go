@@ -64,6 +64,36 @@ func (s *Shard) Locate(ctx context.Context) (string, error) {
 	return "", s.unavailable(ctx)
 }
 
+// Leader returns the address of the member that is believed to lead. If there is none it returns "", and looks for one.
+func (s *Shard) Leader() string {
+	s.mu.Lock()
+	addr, leads := s.target, s.targetLeads
+	s.mu.Unlock()
+	if addr == "" || !leads {
+		s.SeekLeader()
+		return ""
+	}
+	return addr
+}
+
+// UntilReplaced returns a context for a call to the member at addr. It ends once another is found to have taken over.
+func (s *Shard) UntilReplaced(ctx context.Context, addr string, m proto.Method) (context.Context, context.CancelFunc) {
+	ctx, abandon := context.WithCancel(ctx)
+	stalled := time.AfterFunc(m.Poll+timeouts.Stall, func() {
+		if !s.awaitTakeover(ctx, addr) {
+			return
+		}
+		if m.Once {
+			s.outwait(ctx, addr)
+		}
+		abandon()
+	})
+	return ctx, func() {
+		stalled.Stop()
+		abandon()
+	}
+}
+
 // awaitTakeover searches until a member other than the one at addr is the target, or ctx ends. A new
 // leader takes over at once. A follower does only in time, for the leader may be just slow, and to
 // abandon a swap is to make its outcome unknown.
@@ -106,8 +136,8 @@ func (s *Shard) outwait(ctx context.Context, addr string) {
 	}
 }
 
-// seekLeader looks for a better target in the background.
-func (s *Shard) seekLeader() {
+// SeekLeader looks for a better target in the background.
+func (s *Shard) SeekLeader() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Since(s.searched) > leaderGap {

@@ -48,6 +48,7 @@ type Shard struct {
 	ID    cluster.ShardID
 	Pool  *Pool
 	local atomic.Pointer[Local]
+	seen  atomic.Pointer[Sighting]
 	// firstFollower picks the follower that is asked for its term.
 	firstFollower atomic.Uint32
 
@@ -64,6 +65,16 @@ type Shard struct {
 	// failing is when an unbroken run of failed searches began, and wanted is when a call last waited for one.
 	failing, wanted time.Time
 }
+
+// A Sighting says that a shard had reached a place by some time.
+type Sighting struct {
+	Shard cluster.ShardID
+	proto.Place
+	At time.Time
+}
+
+// LastSeen returns what the shard's last reply said, or nil if there has been none.
+func (s *Shard) LastSeen() *Sighting { return s.seen.Load() }
 
 // Call repeats an idempotent call until some member answers it, and decodes the answer into reply.
 func (s *Shard) Call(ctx context.Context, m proto.Method, body []byte, reply message.Fields) error {
@@ -86,18 +97,8 @@ func Undone(err error) bool { return errors.Is(err, rpc.ErrNotSent) || errors.Is
 
 // Try makes a call once. It gives up on the member as soon as another is found to have taken over.
 func (s *Shard) Try(ctx context.Context, addr string, m proto.Method, body []byte, reply message.Fields) error {
-	attempt, abandon := context.WithCancel(ctx)
-	defer abandon()
-	stalled := time.AfterFunc(m.Poll+timeouts.Stall, func() {
-		if !s.awaitTakeover(attempt, addr) {
-			return
-		}
-		if m.Once {
-			s.outwait(attempt, addr)
-		}
-		abandon()
-	})
-	defer stalled.Stop()
+	attempt, stop := s.UntilReplaced(ctx, addr, m)
+	defer stop()
 	send := s.Send
 	if m.Linearizable {
 		send = s.SendAndConfirm
@@ -105,7 +106,7 @@ func (s *Shard) Try(ctx context.Context, addr string, m proto.Method, body []byt
 	leads, err := send(attempt, addr, m, body, reply)
 	switch {
 	case err == nil && !leads:
-		s.seekLeader()
+		s.SeekLeader()
 	case ctx.Err() == nil && (Undone(err) || errors.Is(err, rpc.ErrNoReply)):
 		s.drop(addr, err)
 	}
@@ -159,6 +160,7 @@ func (s *Shard) exchange(
 	}
 	if body, h, err = proto.Response(encoded).Open(); err == nil {
 		s.Pool.Learn(h.Epoch, h.Policy)
+		s.seen.Store(&Sighting{s.ID, h.Reached, time.Now()})
 	}
 	return body, h, err
 }

@@ -12,6 +12,8 @@ type Header struct {
 	Epoch cluster.Epoch
 	// Policy is its highest policy watermark.
 	Policy int64
+	// Reached is a place that the shard has reached.
+	Reached Place
 	// Claim, if made, must be confirmed before the reply is believed.
 	Claim LeaderClaim
 }
@@ -20,6 +22,7 @@ func (h *Header) fields(c *message.Codec) {
 	message.Bool(c, 1, &h.Leads)
 	message.Int(c, 2, &h.Epoch)
 	message.Int(c, 3, &h.Policy)
+	message.Embed(c, 4, h.Reached.fields)
 	message.Embed(c, 5, h.Claim.fields)
 }
 

@@ -34,6 +34,8 @@ var (
 	MethodRefresh = Method{Name: "refs.refresh", Linearizable: true}
 	// MethodChanges reads what has changed since a checkpoint.
 	MethodChanges = Method{Name: "refs.changes", Linearizable: true}
+	// MethodHistory reads the states that one key has had.
+	MethodHistory = Method{Name: "refs.history", Linearizable: true}
 	// MethodLabelled finds refs by their labels, and MethodLabelDigest sums up all the labels of a repository.
 	MethodLabelled    = Method{Name: "refs.labelled", Linearizable: true}
 	MethodLabelDigest = Method{Name: "refs.label_digest", Linearizable: true}

@@ -20,12 +20,14 @@ func (r *SwapRequest) Fields(c *message.Codec) {
 		message.Bool(c, 3, &step.Delete)
 		message.OptionalBytes(c, 4, &step.Put)
 	})
-	message.Bytes(c, 3, &r.After)
+	message.Text(c, 3, &r.Sideload.Name)
+	message.List(c, 4, &r.Sideload.Nodes, func(id *cluster.NodeID, c *message.Codec) { message.Int(c, 1, id) })
+	message.Bytes(c, 5, &r.Sideload.Data)
 }
 
 // EncodeTxn returns the body of a swap.
 func EncodeTxn(txn refstore.Txn) []byte {
-	return message.Append(make([]byte, 0, txn.Size()+32*len(txn.Steps)+len(txn.After)+32), (&SwapRequest{txn}).Fields)
+	return message.Append(make([]byte, 0, txn.Size()+32*len(txn.Steps)+len(txn.Sideload.Data)+128), (&SwapRequest{txn}).Fields)
 }
 
 // RaiseRequest is the body of MethodRaise.
@@ -50,13 +52,13 @@ const (
 	Full
 	// Overtaken: what the swap was planned from changed before the log applied it. It is planned again.
 	Overtaken
-	// Unmet: what had to come before the swap was not seen in time.
-	Unmet
+	// NoSideload: the sideload's nodes are not the members, or not all are in step with this one as their leader.
+	NoSideload
 )
 
 // VerdictNames are the verdicts' labels in metrics.
 var VerdictNames = [...]string{
-	"unknown", "applied", "conflict", "fenced", "moved", "busy", "full", "overtaken", "unmet",
+	"unknown", "applied", "conflict", "fenced", "moved", "busy", "full", "overtaken", "no_sideload",
 }
 
 // SwapReply is a verdict, with whichever field explains it.
@@ -86,8 +88,8 @@ func (s SwapReply) Err(shard cluster.ShardID) error {
 		return &refstore.ConflictError{Current: s.Current}
 	case Fenced:
 		return &refstore.FencedError{Watermark: s.Watermark}
-	case Unmet:
-		return refstore.ErrUnmet
+	case NoSideload:
+		return refstore.ErrNoSideload
 	case Full:
 		return fmt.Errorf("%w: shard %d is full; delete refs, or add nodes with the refs role", refstore.ErrUnavailable, shard)
 	}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -21,6 +23,8 @@ const (
 	minCommitGap = 2 * time.Millisecond
 	// commitBytes closes a log entry. One more swap of the greatest size still fits etcd's limit.
 	commitBytes = 256 << 10
+	// An entry's sideloads may be sideloadedPerCommitByte times that.
+	sideloadedPerCommitByte = 4
 	// stepBytes is a generous guess at what a step takes besides its name and value.
 	stepBytes = 128
 	// maxShardWriters bounds the swaps that wait for a log entry (I7).
@@ -33,6 +37,7 @@ const (
 type plan struct {
 	// txn checks that the keys are as the plan saw them, and writes.
 	txn        *pb.TxnRequest
+	sideload   refstore.Sideload
 	bytes      int
 	tableRev   int64
 	generation uint32
@@ -47,6 +52,10 @@ func (p *plan) Weight() int { return p.bytes }
 // commit makes one log entry of many swaps, each of which succeeds or fails alone. etcd decides all
 // their conditions before it writes, which is sound because no two share a key.
 func (r *replica) commit(plans []*plan) {
+	plans, sideloads, conditions := r.sideload(plans)
+	if len(plans) == 0 {
+		return
+	}
 	tableRev, ops := plans[0].tableRev, make([]*pb.RequestOp, 0, 1+len(plans))
 	if signature := r.signature.Load(); signature != nil {
 		ops = append(ops, signature)
@@ -57,7 +66,7 @@ func (r *replica) commit(plans []*plan) {
 		ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: p.txn}})
 	}
 	began := time.Now()
-	done, err := r.propose(&pb.TxnRequest{Compare: []*pb.Compare{unchanged(proto.TableKey, tableRev)}, Success: ops})
+	done, err := r.propose(&pb.TxnRequest{Compare: append(conditions, unchanged(proto.TableKey, tableRev)), Success: ops}, sideloads...)
 	if first > 0 && done.GetSucceeded() {
 		r.signature.Store(nil)
 	}
@@ -80,8 +89,36 @@ func (r *replica) commit(plans []*plan) {
 	}
 }
 
+// sideload refuses the plans whose sideloads the log would not bring to a quorum of their nodes. It returns the other plans,
+// their sideloads, and the conditions on which that is so.
+func (r *replica) sideload(plans []*plan) (rest []*plan, sideloads []etcdgroup.Sideload, conditions []*pb.Compare) {
+	if !slices.ContainsFunc(plans, func(p *plan) bool { return p.sideload.Data != nil }) {
+		return plans, nil, nil
+	}
+	var sameMembers *pb.Compare
+	var members []string
+	if r.withSnapshot(brief, 0, func(v snapshot) (err error) { sameMembers, err = v.txn.SameMembers(); return err }) == nil {
+		conditions, members = []*pb.Compare{sameMembers}, r.etcd.InStep()
+	}
+	state := r.pool.Catalog.State()
+	isStranger := func(id cluster.NodeID) bool { return !slices.Contains(members, state.Nodes[id].Addr) }
+	for _, p := range plans {
+		switch a := p.sideload; {
+		case a.Data == nil:
+		case len(members) > 0 && len(a.Nodes) == len(members) && !slices.ContainsFunc(a.Nodes, isStranger):
+			sideloads = append(sideloads, etcdgroup.Sideload{Name: a.Name, Data: a.Data})
+		default:
+			p.reply.Verdict = proto.NoSideload
+			close(p.done)
+			continue
+		}
+		rest = append(rest, p)
+	}
+	return rest, sideloads, conditions
+}
+
 // propose puts a transaction through the log. After ErrNotNow or ErrBusy it is certainly not there.
-func (r *replica) propose(txn *pb.TxnRequest) (*pb.TxnResponse, error) {
+func (r *replica) propose(txn *pb.TxnRequest, sideloads ...etcdgroup.Sideload) (*pb.TxnResponse, error) {
 	termCtx := r.termCtx.Load()
 	if termCtx == nil || (*termCtx).Err() != nil || r.etcd.LeaderID() == 0 {
 		return nil, fmt.Errorf("%w: it knows no leader", proto.ErrNotNow)
@@ -93,7 +130,7 @@ func (r *replica) propose(txn *pb.TxnRequest) (*pb.TxnResponse, error) {
 		cancel()
 	})
 	defer stop()
-	done, err := r.etcd.Txn(ctx, txn)
+	done, err := r.etcd.TxnWith(ctx, txn, sideloads)
 	switch {
 	case errors.Is(err, etcdgroup.ErrDropped):
 		return nil, fmt.Errorf("%w: the leader is changing", proto.ErrNotNow)

@@ -24,14 +24,13 @@ import (
 // replica serves one shard from one run of its etcd member. A member that restarts or rejoins gets a new replica,
 // so nothing cached here outlives the database that it came from.
 type replica struct {
-	id           cluster.ShardID
-	member       Member
-	etcd         *etcdgroup.Server
-	pool         *conn.Pool
-	precondition refstore.Precondition
-	recoveries   Recoveries
-	attacher     refstore.Attacher
-	log          *slog.Logger
+	id         cluster.ShardID
+	member     Member
+	etcd       *etcdgroup.Server
+	pool       *conn.Pool
+	recoveries Recoveries
+	attacher   refstore.Attacher
+	log        *slog.Logger
 
 	// recoveryFence is set once this replica has told the catalog of its shard's recovery.
 	recoveryFence atomic.Pointer[refstore.Fence]
@@ -42,6 +41,8 @@ type replica struct {
 
 	// table is the latest that any snapshot has decoded.
 	table atomic.Pointer[proto.Table]
+	// seenRev is the revision of a recent snapshot.
+	seenRev atomic.Int64
 	// stuckLocalReads counts the local reads that timed out and still wait for a snapshot.
 	stuckLocalReads atomic.Int32
 
@@ -73,7 +74,7 @@ type replica struct {
 func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, server *Server) *replica {
 	r := &replica{
 		id: id, member: member, etcd: etcd,
-		pool: server.pool, precondition: server.precondition, recoveries: server.Recoveries, log: slog.With("shard", id),
+		pool: server.pool, recoveries: server.Recoveries, log: slog.With("shard", id),
 		labels:    newLabelTable(server.labeler),
 		census:    derivedTable{span: proto.AllEntries, rowsOf: censusRows(server.holder)},
 		attacher:  server.Attacher,
@@ -164,6 +165,7 @@ func (r *replica) header(cl proto.LeaderClaim) proto.Header {
 	h := proto.Header{Leads: r.leads(), Claim: cl}
 	if t := r.table.Load(); t != nil {
 		h.Epoch, h.Policy = t.Highest.Highest(), t.Highest.Policy
+		h.Reached = proto.Place{Rev: r.seenRev.Load(), RecoveryEpoch: t.RecoveryEpoch}
 	}
 	return h
 }

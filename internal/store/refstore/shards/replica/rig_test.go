@@ -36,8 +36,8 @@ func newRig(t testing.TB, count, owning, size int, consumers ...refstore.Consume
 		shards[cluster.ShardID(i+1)] = cluster.Shard{}
 	}
 	r := &rig{catalog: catalog.NewMemory(cluster.State{Shards: shards})}
-	r.Cluster = shardtest.Start(t, func(calls *rpc.Server, pool *conn.Pool, precondition refstore.Precondition, labeler refstore.Labeler, holder refstore.Holder) *Server {
-		server := NewServer(calls, pool, precondition, labeler, holder)
+	r.Cluster = shardtest.Start(t, func(calls *rpc.Server, pool *conn.Pool, labeler refstore.Labeler, holder refstore.Holder) *Server {
+		server := NewServer(calls, pool, labeler, holder)
 		server.Recoveries, server.Consumers = r.catalog, consumers
 		return server
 	}, count, owning, size)

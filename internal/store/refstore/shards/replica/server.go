@@ -35,24 +35,24 @@ type Server struct {
 	// Attacher may be set before Run.
 	Attacher refstore.Attacher
 
-	pool         *conn.Pool
-	precondition refstore.Precondition
-	labeler      refstore.Labeler
-	holder       refstore.Holder
-	replicas     sync.Map // cluster.ShardID to *replica
+	pool     *conn.Pool
+	labeler  refstore.Labeler
+	holder   refstore.Holder
+	replicas sync.Map // cluster.ShardID to *replica
 }
 
 // handler decodes the body of a request, and sets the body of the reply.
 type handler func(r *replica, ctx context.Context, in []byte, out *proto.Response) error
 
 // NewServer registers the handlers. The pool must be the node's own.
-func NewServer(calls *rpc.Server, pool *conn.Pool, precondition refstore.Precondition, labeler refstore.Labeler, holder refstore.Holder) *Server {
-	s := &Server{pool: pool, precondition: precondition, labeler: labeler, holder: holder}
+func NewServer(calls *rpc.Server, pool *conn.Pool, labeler refstore.Labeler, holder refstore.Holder) *Server {
+	s := &Server{pool: pool, labeler: labeler, holder: holder}
 	for m, h := range map[proto.Method]handler{
 		proto.MethodRead:        (*replica).serveRead,
 		proto.MethodSwap:        (*replica).serveSwap,
 		proto.MethodRefresh:     (*replica).serveRefresh,
 		proto.MethodChanges:     (*replica).serveChanges,
+		proto.MethodHistory:     (*replica).serveHistory,
 		proto.MethodLabelled:    (*replica).serveLabelled,
 		proto.MethodLabelDigest: (*replica).serveLabelDigest,
 		proto.MethodCensus:      (*replica).serveCensus,

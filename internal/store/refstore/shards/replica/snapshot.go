@@ -46,6 +46,7 @@ func (r *replica) withSnapshot(mode etcdgroup.ReadMode, rev int64, see func(snap
 	if v.table, err = r.tableAt(v); err != nil {
 		return err
 	}
+	r.seenRev.Store(v.txn.Revision())
 	return see(v)
 }
 

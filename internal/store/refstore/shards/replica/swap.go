@@ -33,9 +33,6 @@ func (r *replica) serveSwap(ctx context.Context, in []byte, out *proto.Response)
 // refuses one only after a barrier, because the copy may be stale. So a winner needs no barrier, and
 // a loser no write.
 func (r *replica) swap(ctx context.Context, req refstore.Txn) (proto.SwapReply, error) {
-	if len(req.After) > 0 && r.precondition(ctx, req.After) != nil {
-		return r.refuseUnmet(ctx, req)
-	}
 	for fresh := false; ; {
 		reply, err := r.trySwap(ctx, req, fresh)
 		switch {
@@ -52,17 +49,6 @@ func (r *replica) swap(ctx context.Context, req refstore.Txn) (proto.SwapReply, 
 			fresh = true
 		}
 	}
-}
-
-// refuseUnmet prefers any other refusal, since a conflict may show that an earlier send was applied.
-func (r *replica) refuseUnmet(ctx context.Context, req refstore.Txn) (proto.SwapReply, error) {
-	if err := r.barrier(ctx); err != nil {
-		return proto.SwapReply{}, err
-	}
-	if p, refusal, err := r.plan(req); p == nil {
-		return refusal, err
-	}
-	return proto.SwapReply{Verdict: proto.Unmet}, nil
 }
 
 // trySwap locks the transaction's keys, and proposes it if it still looks right.
@@ -129,7 +115,8 @@ func (v snapshot) plan(req refstore.Txn) (*plan, proto.SwapReply, error) {
 	}
 	txn.Success = writes(req, slot.Generation)
 	p := &plan{txn: txn, tableRev: v.table.Rev, generation: slot.Generation, done: make(chan struct{})}
-	p.bytes = 2*req.Size() + stepBytes*len(req.Steps)
+	p.sideload = req.Sideload
+	p.bytes = 2*req.Size() + stepBytes*len(req.Steps) + len(req.Sideload.Data)/sideloadedPerCommitByte
 	return p, proto.SwapReply{}, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -121,40 +123,58 @@ func TestAnEntryThatOutlivesItsTermIsAnswered(t *testing.T) {
 	}
 }
 
-func TestASwapIsHeldUntilWhatMustComeFirstIsSeen(t *testing.T) {
+func TestASwapStoresItsSideloadOnlyOnTheNodesThatItNames(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 3)
-	f := r.NewFixture()
+	f, members := r.NewFixture(), r.State().Shards[1].Members
 	old := f.Set(f.Key("x"), "old")
-	txn := refstore.Txn{After: []byte("copies"), Steps: []refstore.Step{{Key: old.Key, Expect: old.Version, Put: []byte("new")}}}
-	var waits atomic.Int32
-	// swap sends the transaction, and has the shard's wait end with seen.
-	swap := func(seen error) (err error) {
-		r.MemberPrecondition.Store(new(refstore.Precondition(func(ctx context.Context, after []byte) error {
-			first := waits.Add(1) == 1
-			now := f.Store.Read(ctx, refstore.Query{Key: old.Key})[0]
-			if string(after) != "copies" || first && now.Err == nil && now.Version != old.Version {
-				t.Errorf("while the shard waited for %q, the key was %q", after, now.Value)
-			}
-			return seen
-		})))
+	swap := func(nodes ...cluster.NodeID) (err error) {
+		txn := refstore.Txn{Steps: []refstore.Step{{Key: old.Key, Expect: old.Version, Put: []byte("new")}}}
+		txn.Sideload = refstore.Sideload{Name: "pack", Data: []byte("bytes"), Nodes: nodes}
 		grouptest.Await(t, "a verdict", func() bool {
 			_, err = f.Store.Swap(t.Context(), txn)
 			return !errors.Is(err, refstore.ErrUnknown) && !errors.Is(err, refstore.ErrUnavailable)
 		})
 		return err
 	}
-
-	lost := errors.New("the copies were lost")
-	if err := swap(lost); !errors.Is(err, refstore.ErrUnmet) || f.Get(old.Key).Version != old.Version {
-		t.Fatalf("without its copies the swap gave %v, and left %q", err, f.Get(old.Key).Value)
+	for _, others := range [][]cluster.NodeID{members[:2], {members[0], members[1], 99}} {
+		if err := swap(others...); !errors.Is(err, refstore.ErrNoSideload) || f.Get(old.Key).Version != old.Version {
+			t.Fatalf("for the nodes %v the swap gave %v, and left %q", others, err, f.Get(old.Key).Value)
+		}
 	}
-	err := swap(nil)
-	if string(f.Get(old.Key).Value) != "new" {
-		t.Fatalf("with its copies the swap gave %v", err)
+	grouptest.Await(t, "the followers to be in step", func() bool { return !errors.Is(swap(members...), refstore.ErrNoSideload) })
+	if now, copies := f.Get(old.Key).Value, r.Groups[1].Copies("pack", "bytes"); string(now) != "new" || copies < 2 {
+		t.Fatalf("the swap left %q, with %d copies", now, copies)
 	}
-	// A writer that lost the reply learns what happened, even from a leader that cannot see the copies.
-	if conflict, ok := errors.AsType[*refstore.ConflictError](swap(lost)); !ok || string(conflict.Current[0].Value) != "new" {
+	// A writer that lost the reply learns what happened, even from a leader that would not take the sideload.
+	if conflict, ok := errors.AsType[*refstore.ConflictError](swap(99)); !ok || string(conflict.Current[0].Value) != "new" {
 		t.Errorf("sent again, the swap met %+v", conflict)
+	}
+}
+
+func TestAKeysHistoryIsWholeOrRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1, 1)
+	f := r.NewFixture()
+	key := f.Set(f.Key("x"), "0").Key
+	f.Get(key)
+	since, err := f.Store.Earlier(t.Context(), key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := []string{"1", "", "2"}
+	for _, value := range want {
+		f.Set(key, value)
+		f.Set(f.Key("x2"), "another"+value)
+	}
+	states, err := f.Store.History(t.Context(), key, since)
+	if !slices.EqualFunc(states, want, func(e refstore.Entry, value string) bool { return string(e.Value) == value }) {
+		t.Errorf("the history is %+v, %v", states, err)
+	}
+	for _, owner := range []cluster.ShardID{2, 1} {
+		r.Balance(owner)
+		if _, err := f.Store.History(t.Context(), key, since); !errors.Is(err, refstore.ErrTooOld) {
+			t.Errorf("after a move to shard %d, the history gave %v", owner, err)
+		}
 	}
 }

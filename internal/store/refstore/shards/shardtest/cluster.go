@@ -20,7 +20,7 @@ import (
 
 // Cluster is real shards on real sockets, with a catalog of its own and a way to meddle with calls.
 type Cluster struct {
-	newServer func(*rpc.Server, *conn.Pool, refstore.Precondition) Host
+	newServer func(*rpc.Server, *conn.Pool) Host
 	T         testing.TB
 	Groups    map[cluster.ShardID]*grouptest.Group
 	// Current is the catalog that every node sees.
@@ -31,8 +31,6 @@ type Cluster struct {
 	// Cut holds the addresses of the nodes that calls get to neither in nor out.
 	Cut    sync.Map
 	meddle atomic.Pointer[Meddler]
-	// MemberPrecondition is every member's precondition.
-	MemberPrecondition atomic.Pointer[refstore.Precondition]
 }
 
 // Host is a *replica.Server. This package does not import that one, so that its tests can import this.
@@ -43,11 +41,11 @@ type Host interface {
 // Start starts count shards of the given size, and spreads the slots over the first owning of them. newServer is
 // replica.NewServer.
 func Start[H Host](
-	t testing.TB, newServer func(*rpc.Server, *conn.Pool, refstore.Precondition, refstore.Labeler, refstore.Holder) H, count, owning, size int,
+	t testing.TB, newServer func(*rpc.Server, *conn.Pool, refstore.Labeler, refstore.Holder) H, count, owning, size int,
 ) *Cluster {
 	r := &Cluster{T: t, Groups: map[cluster.ShardID]*grouptest.Group{}}
-	r.newServer = func(s *rpc.Server, pool *conn.Pool, p refstore.Precondition) Host {
-		return newServer(s, pool, p, storetest.Labeler, storetest.Holder)
+	r.newServer = func(s *rpc.Server, pool *conn.Pool) Host {
+		return newServer(s, pool, storetest.Labeler, storetest.Holder)
 	}
 	t.Cleanup(r.running.Wait)
 	state := &cluster.State{Epoch: 1, Nodes: map[cluster.NodeID]cluster.Node{}, Shards: map[cluster.ShardID]cluster.Shard{}}
@@ -85,14 +83,10 @@ func (r *Cluster) IDs() []cluster.ShardID { return slices.Sorted(maps.Keys(r.Gro
 func (r *Cluster) Serve(id cluster.ShardID, n *grouptest.Node) {
 	gateway := shards.NewClient(network{r, n.Client, n.Addr}, r)
 	gateway.ServeRelays(n.RPC)
-	server, member := r.newServer(n.RPC, gateway.Pool, r.precondition), n.Member
+	server, member := r.newServer(n.RPC, gateway.Pool), n.Member
 	r.gateways.Store(n.ID, gateway)
 	r.servers.Store(n.ID, server)
 	r.running.Go(func() { server.Run(context.Background(), id, member) })
-}
-
-func (r *Cluster) precondition(ctx context.Context, after []byte) error {
-	return (*r.MemberPrecondition.Load())(ctx, after)
 }
 
 // Restart starts a shard's stopped member again.

@@ -1,0 +1,45 @@
+package grouptest
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+)
+
+// Sideloads is an etcdgroup.Sideloads in memory. It maps names to data.
+type Sideloads struct {
+	sync.Map
+	// BeforeKeep, if set, can delay or fail each write.
+	BeforeKeep atomic.Pointer[func() error]
+}
+
+// Keep implements etcdgroup.Sideloads.
+func (s *Sideloads) Keep(sideloads []etcdgroup.Sideload) error {
+	if before := s.BeforeKeep.Load(); before != nil {
+		if err := (*before)(); err != nil {
+			return err
+		}
+	}
+	for _, a := range sideloads {
+		s.Store(a.Name, a.Data)
+	}
+	return nil
+}
+
+// Load implements etcdgroup.Sideloads.
+func (s *Sideloads) Load(name string) ([]byte, error) {
+	kept, _ := s.Map.Load(name)
+	data, _ := kept.([]byte)
+	return data, nil
+}
+
+// Copies counts the nodes that have a sideload.
+func (g *Group) Copies(name, data string) (count int) {
+	for _, n := range g.Nodes {
+		if kept, _ := n.Sideloads.Load(name); string(kept) == data {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,148 @@
+package etcdgroup
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"go.etcd.io/etcd/server/v3/storage"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Sideloads, as etcd sees them.
+//
+// An entry's data begins with the names of its sideloads. On the wire, the sideloads come before those. This assumes that
+// etcd passes over the fields of a request that it does not know, and that it acknowledges no entry before Save has returned.
+const nameField, dataField protowire.Number = 20000, 20001
+
+var storageOf = raftField[storage.Storage]("storage")
+
+// interceptLog must be called before interceptElections.
+func (e *engine) interceptLog(store Sideloads, interrupt func(error)) {
+	node := *raftNodeOf(e.EtcdServer)
+	e.keeper = &keeper{store: store, halt: func(why error) {
+		node.Stop() // Or a leader would count its own log.
+		interrupt(why)
+	}}
+	*raftNodeOf(e.EtcdServer) = namingNode{node}
+	*storageOf(e.EtcdServer) = keptLog{*storageOf(e.EtcdServer), e.keeper}
+}
+
+type keptLog struct {
+	storage.Storage
+	keeper *keeper
+}
+
+// Save implements storage.Storage.
+func (l keptLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
+	err := l.Storage.Save(state, entries)
+	if len(entries) > 0 {
+		l.keeper.await(0)
+	} else {
+		l.keeper.await(maxUnawaited)
+	}
+	return err
+}
+
+// namingNode names in each proposal the sideloads that its context has.
+type namingNode struct{ raft.Node }
+
+type sideloadsKey struct{}
+
+func withSideloads(ctx context.Context, sideloads []Sideload) context.Context {
+	return context.WithValue(ctx, sideloadsKey{}, sideloads)
+}
+
+// Propose implements raft.Node.
+func (n namingNode) Propose(ctx context.Context, data []byte) error {
+	sideloads, _ := ctx.Value(sideloadsKey{}).([]Sideload)
+	var names []byte
+	for _, a := range sideloads {
+		names = protowire.AppendString(protowire.AppendTag(names, nameField, protowire.BytesType), a.Name)
+	}
+	if names != nil {
+		data = append(names, data...)
+	}
+	return n.Node.Propose(ctx, data)
+}
+
+// leading returns the values of a field with which some data begins, and the rest.
+func leading(field protowire.Number, data []byte) (values [][]byte, rest []byte) {
+	for {
+		number, _, tagBytes := protowire.ConsumeTag(data)
+		if tagBytes < 0 || number != field {
+			return values, data
+		}
+		value, n := protowire.ConsumeBytes(data[tagBytes:])
+		if n < 0 {
+			return values, data
+		}
+		values, data = append(values, value), data[tagBytes+n:]
+	}
+}
+
+func namesIn(entry *raftpb.Entry) (names []string) {
+	values, _ := leading(nameField, entry.Data)
+	for _, name := range values {
+		names = append(names, string(name))
+	}
+	return names
+}
+
+func hasSideloads(entry *raftpb.Entry) bool {
+	number, _, _ := protowire.ConsumeTag(entry.Data)
+	return number == nameField
+}
+
+// enclosures maps entries to their forms on the wire, which the followers share.
+type enclosures map[*raftpb.Entry]*raftpb.Entry
+
+// enclose puts its entries' sideloads in an append that is about to leave.
+func (k *keeper) enclose(m *raftpb.Message, made enclosures) {
+	if !slices.ContainsFunc(m.Entries, hasSideloads) {
+		return
+	}
+	m.Entries = slices.Clone(m.Entries) // They are the log's own.
+	for i, entry := range m.Entries {
+		if made[entry] == nil {
+			sideloads, err := k.find(namesIn(entry), entry.GetIndex() > m.GetCommit())
+			if err != nil {
+				k.fail(err)
+			}
+			if sideloads == nil {
+				continue
+			}
+			made[entry] = enclosing(entry, sideloads)
+		}
+		m.Entries[i] = made[entry]
+	}
+}
+
+func enclosing(entry *raftpb.Entry, sideloads []Sideload) *raftpb.Entry {
+	parts := make([][]byte, 0, 2*len(sideloads)+1)
+	for _, a := range sideloads {
+		head := protowire.AppendTag(make([]byte, 0, 8), dataField, protowire.BytesType)
+		parts = append(parts, protowire.AppendVarint(head, uint64(len(a.Data))), a.Data)
+	}
+	return &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entry.Type, Data: bytes.Join(append(parts, entry.Data), nil)}
+}
+
+// extract takes the sideloads out of a message that has come, and begins to store them.
+func (k *keeper) extract(m *raftpb.Message) {
+	var sideloads []Sideload
+	for _, entry := range m.Entries {
+		blobs, rest := leading(dataField, entry.Data)
+		if blobs == nil {
+			continue
+		}
+		entry.Data = bytes.Clone(rest) // The log stays in memory.
+		for i, name := range namesIn(entry) {
+			sideloads = append(sideloads, Sideload{name, blobs[i]})
+		}
+	}
+	if sideloads != nil {
+		k.keep(sideloads)
+	}
+}

@@ -1,0 +1,197 @@
+package etcdgroup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// An entry may have sideloads: blobs that travel in its messages, and that each member stores outside its log. CockroachDB
+// calls this sideloading. It replicates a blob in the same round as the write that names it, and writes it to each disk once.
+//
+// An entry that commits has its sideloads on a quorum, because a member that has the entry has those too, or knows
+// that the entry is committed. Three rules keep that so, and test/model/sideload.pml fails without any one of them.
+//
+//   - A member syncs its log and the sideloads side by side, and acknowledges the entry only after both.
+//   - A leader sends an entry without its sideloads only once it is committed.
+//   - A member that starts cuts its log before the first uncommitted entry whose sideloads it lacks. If it had acknowledged
+//     that entry, it is no worse than a member with an old disk (I8).
+//
+// So a sideload may be deleted only after a write that was proposed once its entry had been applied.
+
+// A Sideload is a blob, and a name that no other has.
+type Sideload struct {
+	Name string
+	Data []byte
+}
+
+// Sideloads is where a node keeps them.
+type Sideloads interface {
+	// Keep returns once they are durable. It may be given one that it has already.
+	Keep([]Sideload) error
+	// Load returns nil for one that is absent or damaged. It fails if it cannot tell.
+	Load(name string) ([]byte, error)
+}
+
+// maxUnawaited bounds the writes that no entry has come to wait for, as when their messages were rejected (I7).
+const maxUnawaited = 64
+
+// keeper stores the sideloads of one engine's entries.
+type keeper struct {
+	store Sideloads
+	// halt takes the member out of Raft. No message leaves once failed is set.
+	halt   func(error)
+	failed atomic.Bool
+	// proposed has, by their names, the sideloads of this member's own proposals.
+	proposed sync.Map
+
+	mu      sync.Mutex
+	writing []<-chan struct{}
+}
+
+// keep begins to store some sideloads, and closes the channel when they are durable or the member has failed.
+func (k *keeper) keep(sideloads []Sideload) <-chan struct{} {
+	done := make(chan struct{})
+	k.mu.Lock()
+	k.writing = append(k.writing, done)
+	k.mu.Unlock()
+	go func() {
+		defer close(done)
+		if err := k.store.Keep(sideloads); err != nil {
+			k.fail(err)
+		}
+	}()
+	return done
+}
+
+// await waits for the writes that have begun, if they are more than so many.
+func (k *keeper) await(moreThan int) {
+	var begun []<-chan struct{}
+	k.mu.Lock()
+	if len(k.writing) > moreThan {
+		begun, k.writing = k.writing, nil
+	}
+	k.mu.Unlock()
+	for _, done := range begun {
+		<-done
+	}
+}
+
+func (k *keeper) fail(err error) {
+	k.failed.Store(true)
+	k.halt(fmt.Errorf("it cannot keep the packs that come with its log: %w", err))
+}
+
+// find returns the sideloads of an entry that is to be sent. Unless they are needed, it looks only in memory.
+func (k *keeper) find(names []string, needed bool) (found []Sideload, _ error) {
+	for _, name := range names {
+		if data, ok := k.proposed.Load(name); ok {
+			found = append(found, Sideload{name, *data.(*[]byte)})
+			continue
+		}
+		if !needed {
+			return nil, nil
+		}
+		data, err := k.store.Load(name)
+		if data == nil {
+			return nil, errors.Join(errors.New("one is missing"), err)
+		}
+		found = append(found, Sideload{name, data})
+	}
+	return found, nil
+}
+
+// TxnWith is Txn for an entry with sideloads. If this member turns out not to lead, the entry is lost.
+func (s *Server) TxnWith(ctx context.Context, txn *pb.TxnRequest, sideloads []Sideload) (*pb.TxnResponse, error) {
+	if len(sideloads) == 0 {
+		return s.Txn(ctx, txn)
+	}
+	k := s.e.keeper
+	for i, a := range sideloads {
+		k.proposed.Store(a.Name, &sideloads[i].Data)
+	}
+	kept := k.keep(sideloads)
+	reply, err := s.Txn(withSideloads(ctx, sideloads), txn)
+	forget := func() {
+		<-kept
+		for i, a := range sideloads {
+			k.proposed.CompareAndDelete(a.Name, &sideloads[i].Data)
+		}
+	}
+	if err == nil {
+		forget()
+	} else {
+		go forget() // The disk may be what has failed it.
+	}
+	return reply, err
+}
+
+// SameMembers returns a condition that fails unless the members have changed at most once since the transaction. Any quorum
+// then includes a quorum of the voters that InStep returns next. It relies on reconcile, which adopts a plan before each change.
+func (tx ReadTx) SameMembers() (*pb.Compare, error) {
+	found, err := tx.Range([]byte(planKey), nil, RangeOptions{FastKeysOnly: true})
+	adopted := new(pb.Compare_ModRevision)
+	if len(found) > 0 {
+		adopted.ModRevision = found[0].ModRevision
+	}
+	return &pb.Compare{Key: []byte(planKey), Target: pb.Compare_MOD, TargetUnion: adopted}, err
+}
+
+// InStep returns the members' addresses, if this one leads, and all are voters that are sent each entry as it is proposed.
+func (s *Server) InStep() (addrs []string) {
+	for id, progress := range s.e.raft.Status().Progress {
+		addr, known := s.AddrOf(id)
+		if !known || progress.IsLearner || progress.State != tracker.StateReplicate {
+			return nil
+		}
+		addrs = append(addrs, addr)
+	}
+	return addrs
+}
+
+// cutToSideloads applies the third rule to a stopped member, and brings its progress up to date. It tries until ctx ends.
+func (m *Member) cutToSideloads(ctx context.Context, p *Progress) (done bool) {
+	for len(p.doubtful) > 0 {
+		if err := withoutFaults(func() error { return m.settleDoubt(p) }); err != nil {
+			m.setPhase(Inspecting, err)
+			if !wait.For(ctx, restartPause) {
+				return false
+			}
+		}
+	}
+	p.doubtful = nil
+	return true
+}
+
+// settleDoubt keeps the first doubtful entry, or else cuts the log there.
+func (m *Member) settleDoubt(p *Progress) error {
+	entry, whole := p.doubtful[0], true
+	for _, name := range namesIn(entry) {
+		if whole && entry.GetIndex() > p.Applied {
+			data, err := m.host.Sideloads.Load(name)
+			if err != nil {
+				return err
+			}
+			whole = data != nil
+		}
+	}
+	if whole {
+		p.doubtful = p.doubtful[1:]
+		return nil
+	}
+	var cut Progress
+	if err := cmp.Or(truncateLog(m.dir, entry.GetIndex()), cut.readLog(m.dir)); err != nil {
+		return err
+	}
+	m.log.Info("dropped the unconfirmed end of the log, whose packs are not here", "entries", p.Last.Index-cut.Last.Index)
+	p.Last, p.LastChange, p.doubtful = cut.Last, cut.LastChange, nil
+	return nil
+}

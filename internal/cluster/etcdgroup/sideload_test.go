@@ -1,0 +1,109 @@
+package etcdgroup_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+)
+
+const blob = "the bytes of a pack"
+
+// putWith writes a key through one member, with a sideload of the same name.
+func putWith(n *grouptest.Node, key string, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	server := n.Member.Server()
+	if server == nil {
+		return errors.New("not serving")
+	}
+	write := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key)}}}
+	_, err := server.TxnWith(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{write}}, []etcdgroup.Sideload{{Name: key, Data: []byte(blob)}})
+	return err
+}
+
+// checkSideloaded waits for a later write, and requires that a key be absent or have its sideload on a quorum.
+func checkSideloaded(t *testing.T, g *grouptest.Group, key string) (written bool) {
+	t.Helper()
+	grouptest.Await(t, "a write and a read", func() bool {
+		leader := g.Nodes[g.Leader()]
+		server := leader.Member.Server()
+		if putWith(leader, "later", time.Second) != nil || server == nil {
+			return false
+		}
+		found, err := server.Range(t.Context(), &pb.RangeRequest{Key: []byte(key)})
+		written = len(found.GetKvs()) > 0
+		return err == nil
+	})
+	if copies := g.Copies(key, blob); written && copies < 2 {
+		t.Errorf("the write was applied with %d copies of its sideload", copies)
+	}
+	return written
+}
+
+func TestAnEntryWaitsForAQuorumOfItsSideload(t *testing.T) {
+	t.Parallel()
+	g := grouptest.Start(t, 3)
+	leader, slow := g.Leader(), make(chan struct{})
+	release := sync.OnceFunc(func() { close(slow) })
+	defer release()
+	for i, n := range g.Nodes {
+		if i != leader {
+			n.Sideloads.BeforeKeep.Store(new(func() error { <-slow; return nil }))
+		}
+	}
+	if putWith(g.Nodes[leader], "x", 200*time.Millisecond) == nil {
+		t.Error("the write was applied with one copy of its sideload")
+	}
+	release()
+	checkSideloaded(t, g, "x")
+	_ = putWith(g.Nodes[(g.Leader()+1)%3], "through a follower", 200*time.Millisecond)
+	checkSideloaded(t, g, "through a follower")
+}
+
+func TestAnEntryThatIsSentAgainBringsItsSideload(t *testing.T) {
+	t.Parallel()
+	g := grouptest.Start(t, 3)
+	g.Stop(0) // So only the member with the longer log can lead.
+	leader := g.Leader()
+	var follower types.ID
+	grouptest.Await(t, "a follower", func() bool {
+		if server := g.Nodes[3-leader].Member.Server(); server != nil {
+			follower = types.ID(server.ID())
+		}
+		return follower != 0
+	})
+	transport := g.Nodes[leader].Member.Server().InternalsForTest().Transport
+	transport.CutPeer(follower)
+	_ = putWith(g.Nodes[leader], "x", 100*time.Millisecond)
+	transport.MendPeer(follower)
+	t.Log("written:", checkSideloaded(t, g, "x"))
+}
+
+func TestAMemberThatCannotKeepASideloadDropsItsEntryAndRejoins(t *testing.T) {
+	t.Parallel()
+	g := grouptest.Start(t, 3)
+	for _, n := range g.Nodes {
+		n.Sideloads.BeforeKeep.Store(new(func() error {
+			time.Sleep(200 * time.Millisecond) // The log comes first.
+			return errors.New("no space left")
+		}))
+	}
+	if putWith(g.Nodes[g.Leader()], "x", time.Second) == nil {
+		t.Error("the write was applied with no copy of its sideload")
+	}
+	for _, n := range g.Nodes {
+		n.Sideloads.BeforeKeep.Store(nil)
+	}
+	checkSideloaded(t, g, "x")
+	for i := range g.Nodes {
+		g.AwaitServing(i)
+	}
+}

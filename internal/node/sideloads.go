@@ -1,0 +1,60 @@
+package node
+
+import (
+	"errors"
+
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/store/packstore/nodes"
+)
+
+var errNoPackStore = errors.New("this node has no pack store open")
+
+// sideloads lends the node's pack store to its shards, which start before that is open.
+type sideloads struct {
+	// opened is closed once disk is set, or is known to be nil for good, and abandoned as the node stops.
+	opened, abandoned chan struct{}
+	disk              *nodes.Disk
+}
+
+func newSideloads() *sideloads {
+	return &sideloads{opened: make(chan struct{}), abandoned: make(chan struct{})}
+}
+
+func (a *sideloads) open(disk *nodes.Disk) {
+	a.disk = disk
+	close(a.opened)
+}
+
+func (a *sideloads) abandon() {
+	select {
+	case <-a.opened:
+	default:
+		close(a.abandoned)
+	}
+}
+
+func (a *sideloads) await() (*nodes.Disk, error) {
+	select {
+	case <-a.opened:
+		return a.disk, nil
+	case <-a.abandoned:
+		return nil, errNoPackStore
+	}
+}
+
+// Keep implements etcdgroup.Sideloads.
+func (a *sideloads) Keep(packs []etcdgroup.Sideload) error {
+	if disk, _ := a.await(); disk != nil {
+		return disk.Keep(packs)
+	}
+	return errNoPackStore
+}
+
+// Load implements etcdgroup.Sideloads.
+func (a *sideloads) Load(name string) ([]byte, error) {
+	disk, err := a.await()
+	if disk == nil {
+		return nil, err
+	}
+	return disk.Load(name)
+}

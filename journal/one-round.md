@@ -1,0 +1,56 @@
+# A push in one call and one round
+
+**Problem.** A push on a large cluster made five calls for its storage: one to the branch's owner, three to put the pack, and one to swap. It waited for
+[three round trips](three-trips.md). A server with no features needs one call and two trips, and the cost of a push follows its messages and wake-ups.
+
+## Replicating the pack with its swap
+
+Only the last was built. The others' figures are by reading etcd 3.7.
+
+| Design | Writes of the pack to each disk | Fsyncs in series | Why not |
+|---|---|---|---|
+| The pack is inside the entry | 2 | 1 | At 3,000 pushes a second a shard's log grows by 78 MB/s. etcd keeps 5,000 entries in memory, cuts its log by count, and reads all of it at a start. It would begin five files a second. |
+| The entry goes in the pack's segment, and etcd's log is written late | 1 | 1, shared by all groups | The best by counts. But Raft's log would then live in two files with two owners, and to lose `packs/` would lose votes and records. |
+| The pack goes beside the entry, by calls of its own | 1 | 1 or 2 | No packet is saved, and an entry that is sent again can commit with one copy. |
+| **The pack is in the entry's messages, and not in the log** | 1 | 1: two files, side by side | Chosen. CockroachDB does this with SSTables. |
+
+So a pack shares its swap's packets and its batch, and **not its fsync**.
+
+The model (`sideload.pml`) fails without any of four rules. Two were foreseen: wait for both syncs, and send the pack again with an uncommitted entry. Two were not.
+
+- **Cut the log at a start.** With two syncs side by side, a crash can leave the entry without its pack. To sync the pack first would not do: a lone
+  holder of the entry may lose `packs/`, be elected, and commit a ref that no one can read.
+- **Write once more after raising the pack watermark.** The pack of a swap that lost is an orphan. If it were deleted before a quorum had logged that its entry is committed,
+  a blackout would have every member cut that entry, and the acknowledged swaps that share it.
+
+A pack's record names the nodes that the writer took for the shard's members. The entry therefore also compares the key that a leader writes before each change
+of membership. One change cannot make a quorum that lacks a quorum of the old voters, and two fail the comparison.
+
+## Forwarding the swap
+
+| Design | Why not |
+|---|---|
+| Send it again under the same operation id | A paused leader reads the ref after two forces have restored the old tip, and applies the push again. |
+| The gateway fixes the record's version | It has none without a read, or a cache of what the advertisement read. |
+| Bind the call to the leader's term | A lost reply does not end a term. |
+| **A ticket** | Chosen. The swap needs a pin to be absent, as a creation's already did. To write the pin calls the push off. |
+
+The pin does not say whether the push came first. A record lists only its last few updates, and a deletion ends the list. So the gateway reads the ref's history
+from the last revision that it had heard of, which every reply now carries. That is exact, unless the slot has moved meanwhile.
+`forward.pml` fails if the pin is not written, or is written after the look; if the look is at the tip; and if the leader uses its own epoch, or its own catalog's revision.
+
+Where every node is a replica, nothing is forwarded. The pack would cross the network as often, and one node would do all the building.
+
+## Measured
+
+Before and after this change alone, in turn, three runs of 6 s each on 32 cores, with 3,000 users and no fetches. The host was crowded, so the waits say little.
+
+| CPU for a push, ms | Before | After |
+|---|---|---|
+| 3 nodes, 500 a second | 10.41, 9.36, 9.08 | 8.95, 8.71, 7.93 |
+| 3 nodes, 256 clients | 7.20, 4.38, 4.21 | 4.49, 4.17, 4.12 |
+| 12 nodes, 1,500 a second | 9.54, 8.95, 9.25 | 8.64, 8.38, 8.45 |
+| p99 at 500 a second, ms | 121, 47, 24 | 46, 37, 21 |
+| p99 on 12 nodes, ms | 150, 115, 56 | 126, 124, 61 |
+
+We had hoped for a quarter, and got a tenth below saturation and next to nothing at it. There the old calls and fsyncs were already shared by many pushes.
