@@ -40,6 +40,10 @@ which CI would not test twice. Making it a copy was not enough, since two copies
 
 So each change has a record, the chain is derived from those, and one small head joins the branch's swap. None of these other options was built.
 
+**The first bound collapsed under load.** Each push counted the queue's records. With time twelve times as fast on four busy cores, those scans filled the shard's leader, so rounds slowed,
+the queue grew, and the scans grew with it: 464 of 2,900 changes had landed after nine checks' time. A push now reads the sixteenth of the queue that shares its commit's first digit.
+A round also loads a batch's changes side by side, and makes up to eight links where it made one. The three were not measured apart.
+
 The queue polls, every 50 to 500 ms, and reads all its records and their statuses each time. The feed could wake it, but statuses lie on every shard,
 and a consumer there would look at every plain push.
 

@@ -27,8 +27,13 @@ func TestStatusesAndOutcomesExpireAndGoWithTheirRepository(t *testing.T) {
 		want := func(counts ...int) {
 			t.Helper()
 			for i, kind := range refstore.NoteKinds {
-				if got, err := w.Store.RefDB.CountNotes(ctx, refstore.Range{Kind: kind, Repo: w.Repo.ID}); got != counts[i] {
-					t.Errorf("%d records of kind %c are left, want %d: %v", got, kind, counts[i], err)
+				got := 0
+				for r, err := range w.Store.RefDB.Notes(ctx, refstore.Range{Kind: kind, Repo: w.Repo.ID}) {
+					must(r, err)
+					got++
+				}
+				if got != counts[i] {
+					t.Errorf("%d records of kind %c are left, want %d", got, kind, counts[i])
 				}
 			}
 		}

@@ -53,6 +53,8 @@ type Change struct {
 	Subject string `json:"subject"`
 	// Commits are those that the branch lacked, parents first. No other may land as part of this change.
 	Commits []object.ID `json:"commits,omitempty"`
+	// Bytes is the size of what those add.
+	Bytes int `json:"bytes"`
 	// Style is a mergequeue.Style. Onto, unless it is zero, is the only tip on which the change may land.
 	Style byte      `json:"style,omitempty"`
 	Onto  object.ID `json:"onto,omitzero"`

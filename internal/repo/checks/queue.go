@@ -122,9 +122,13 @@ func (q *Queue) hasLanded(c *Change) bool {
 	return c.Stage == Waiting && c.Candidate != nil && slices.Contains(q.head.Landed, c.Candidate.Ref)
 }
 
-// Len is about how many changes wait. It costs far less than Read.
-func (q *Queue) Len(ctx context.Context) (int, error) {
-	return q.DB.CountNotes(ctx, refstore.Range{Kind: refstore.KindQueued, Repo: q.Repo, Prefix: q.headKey().Name + byCommit})
+// Parts is how many parts a queue is read in by Sample.
+const Parts = 16
+
+// Sample returns the changes whose commits begin with the same digit as one does.
+func (q *Queue) Sample(ctx context.Context, like object.ID) ([]*Change, error) {
+	prefix := q.key(refstore.KindQueued, byCommit+like.String()[:1]).Name
+	return list(ctx, q.DB, refstore.Range{Kind: refstore.KindQueued, Repo: q.Repo, Prefix: prefix}, decodeChange)
 }
 
 // Outcomes returns some of the changes that have ended, from after a Cursor.

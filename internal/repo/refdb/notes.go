@@ -58,15 +58,3 @@ func overtakes(found []*Record, steps []refstore.Step) bool {
 		return slices.ContainsFunc(found, func(r *Record) bool { return r.Key == step.Key && r.Version != step.Expect })
 	})
 }
-
-// CountNotes counts the records of a range.
-func (db *DB) CountNotes(ctx context.Context, r refstore.Range) (count int, _ error) {
-	r.HeadBytes = 1
-	for _, err := range db.store.List(ctx, r) {
-		if err != nil {
-			return 0, err
-		}
-		count++
-	}
-	return count, nil
-}

@@ -3,6 +3,7 @@ package mergequeue
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -79,21 +80,12 @@ func (l *Lander) admitAnew(ctx context.Context, q *checks.Queue, c *change, earl
 	return push.Result{New: c.tip, Queued: queued.Ref}, q.Admit(ctx, queued)
 }
 
+// checkRoom gives each part of a queue its share of the bounds, so that a push need read only one.
 func checkRoom(ctx context.Context, q *checks.Queue, c *change) error {
-	switch count, err := q.Len(ctx); {
-	case err != nil || count < crowdedChanges:
-		return err
-	case count >= 2*crowdedChanges:
-		return errQueueFull
-	}
-	all, err := q.Read(ctx)
-	own := 0
-	for _, other := range all {
-		if other.Credential.ID == c.caller.Credential {
-			own++
-		}
-	}
-	if own >= crowdedChanges/reserveShare {
+	sample, err := q.Sample(ctx, c.tip)
+	all := checks.Parts * len(sample)
+	own := checks.Parts * len(slices.DeleteFunc(sample, func(other *checks.Change) bool { return other.Credential.ID != c.caller.Credential }))
+	if reserved := all < 2*crowdedChanges && own < crowdedChanges/reserveShare; all >= crowdedChanges && !reserved {
 		return errQueueFull
 	}
 	return err
@@ -104,7 +96,7 @@ func (c *change) record(todo []commit) *checks.Change {
 	subject, _, _ := strings.Cut(todo[len(todo)-1].message, "\n")
 	queued := &checks.Change{
 		Branch: c.ref, Commit: c.tip, Ref: newQueueRef(cluster.EnqueuedPrefix, c.ref), Subject: fmt.Sprintf("%.120s", subject),
-		Style: byte(c.style), Onto: c.onto, Pusher: c.pusher, User: c.user, Credential: c.issue(),
+		Bytes: len(c.pack), Style: byte(c.style), Onto: c.onto, Pusher: c.pusher, User: c.user, Credential: c.issue(),
 		Queued: clock.Now().UTC(), RestoredFrom: c.repo.RestoredFrom, Stage: checks.Arriving, Tree: todo[len(todo)-1].Tree,
 	}
 	for _, pushed := range todo {

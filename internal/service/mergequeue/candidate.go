@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -157,7 +158,7 @@ func (t *tending) testAlone(ctx context.Context, e *entry) error {
 	if err := t.publish(ctx, b, made, nil); err != nil {
 		return e.dropIfRefused(err)
 	}
-	e.Candidate, e.Place, e.Became = made, 0, b.tip
+	e.assign(made, 0, b.tip)
 	return nil
 }
 
@@ -171,15 +172,15 @@ func (t *tending) extend(ctx context.Context, onto string, entries []*entry) err
 	}
 	defer b.close()
 	var members []*entry
-	for _, e := range entries {
-		if b.isFull() || b.receivedBytes >= maxBatchBytes {
+	for _, e := range t.loadSome(ctx, entries, onto) {
+		if b.isFull() {
 			break
 		}
 		if added, err := t.stack(ctx, b, e); err != nil {
 			reader.RestartIfGone(err)
 			return err
 		} else if added {
-			members = append(members, e)
+			members = append(members, e.entry)
 		}
 	}
 	if len(members) == 0 {
@@ -194,23 +195,40 @@ func (t *tending) extend(ctx context.Context, onto string, entries []*entry) err
 		if e.Alone() {
 			e.PassedOn = e.Candidate.Base
 		}
-		e.Candidate, e.Place, e.Became = made, i, b.steps[i].Tip
+		e.assign(made, i, b.steps[i].Tip)
 	}
 	return nil
 }
 
+// loaded is an entry with the results of load.
+type loaded struct {
+	*entry
+	change *change
+	err    error
+}
+
+// loadSome loads as many changes as fit a batch. Each takes several round trips, so they go side by side.
+func (t *tending) loadSome(ctx context.Context, entries []*entry, onto string) (some []*loaded) {
+	var loading panics.WaitGroup
+	defer loading.Wait()
+	for i, bytes := 0, 0; i < len(entries) && bytes < maxBatchBytes; i++ {
+		e := &loaded{entry: entries[i], err: panics.ErrPanic}
+		loading.Go(func() { e.change, e.err = t.load(ctx, e.entry, onto) })
+		some, bytes = append(some, e), bytes+e.Bytes
+	}
+	return some
+}
+
 // stack adds a change to a batch. One that conflicts there, or adds nothing, is judged only by what has really landed.
-func (t *tending) stack(ctx context.Context, b *batch, e *entry) (added bool, _ error) {
-	var result push.Result
-	c, err := t.load(ctx, e, b.ref)
-	if err == nil {
-		result, _ = b.addWithin(ctx, c, warmUpAllowance)
-		err = result.Err
+func (t *tending) stack(ctx context.Context, b *batch, e *loaded) (added bool, _ error) {
+	result := push.Result{Err: e.err}
+	if e.err == nil {
+		result, _ = b.addWithin(ctx, e.change, warmUpAllowance)
 	}
-	if !isVerdict(err) || result.Old != result.New {
-		return err == nil, err
+	if !isVerdict(result.Err) || result.Old != result.New {
+		return result.Err == nil, result.Err
 	}
-	alone, err := t.onTip(ctx, e)
+	alone, err := t.onTip(ctx, e.entry)
 	if alone != nil {
 		alone.close()
 		e.Behind = b.ref

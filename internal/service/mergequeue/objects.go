@@ -30,8 +30,6 @@ type objects struct {
 	stored objectdb.Scope
 	packs  []*packfile.Received
 	payer  payer
-	// receivedBytes is the size of the packs.
-	receivedBytes int
 
 	made map[object.ID][]byte
 	// order lists the keys of made, and entries is those objects as a pack holds them.
@@ -78,7 +76,7 @@ func (o *objects) receive(ctx context.Context, thin []byte) error {
 	if err != nil {
 		return err
 	}
-	o.packs, o.receivedBytes = append(o.packs, received), o.receivedBytes+len(thin)
+	o.packs = append(o.packs, received)
 	if err := budget.Hold(ctx, received.ResolveBytes()); err != nil {
 		return err
 	}

@@ -33,6 +33,12 @@ type entry struct {
 	gone bool
 }
 
+// assign gives a change a new candidate, in which it has a place and became some commit.
+func (e *entry) assign(made *checks.Candidate, place int, became object.ID) {
+	e.Candidate, e.Place, e.Became = made, place, became
+	e.tested, e.timedOut, e.gone = checks.Status{State: checks.Pending}, false, false
+}
+
 // link is all the changes of one candidate, in order.
 type link []*entry
 

@@ -18,8 +18,8 @@ import (
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-// A round makes or deletes refsPerRound refs at most, refsAtOnce at a time.
-const refsPerRound, refsAtOnce = 256, 16
+// A round makes linksPerRound links at most. It deletes refsPerRound refs, refsAtOnce at a time.
+const linksPerRound, refsPerRound, refsAtOnce = 8, 1024, 16
 
 // tending is one round of work on a checked queue. It begins from the records alone, and each of its writes is conditional.
 // So a round may stop anywhere, and two nodes may do one at once.
@@ -79,7 +79,7 @@ func (t *tending) round(ctx context.Context) error {
 	sweeping.Go(func() error { return t.sweep(ctx, litter) })
 	t.acted = t.acted || len(litter) > 0
 	// The landing comes last, since it writes the head. No other failure holds it up.
-	return errors.Join(t.testEachAlone(ctx, p.untested), t.addLink(ctx, p), t.land(ctx, p.chain[:p.landing]), sweeping.Wait())
+	return errors.Join(t.testEachAlone(ctx, p.untested), t.addLinks(ctx, branch.Tip, entries), t.land(ctx, p.chain[:p.landing]), sweeping.Wait())
 }
 
 // read lists the queue's refs, reads its changes, and finds a catalog that knows of all their credentials.
@@ -230,18 +230,22 @@ func (t *tending) testEachAlone(ctx context.Context, entries []*entry) error {
 	return errors.Join(merging.Wait(), t.save(ctx, changesOf(entries)))
 }
 
-func (t *tending) addLink(ctx context.Context, p plan) error {
-	if len(p.next) == 0 {
-		return nil
+// addLinks makes the links that are due. It makes several, or a backlog would slow the rounds that are to clear it.
+func (t *tending) addLinks(ctx context.Context, tip object.ID, entries []*entry) error {
+	for range linksPerRound {
+		entries = slices.DeleteFunc(entries, func(e *entry) bool { return e.Stage != checks.Waiting })
+		p, onto := schedule(tip, entries), t.queue.Branch
+		if len(p.next) == 0 {
+			break
+		}
+		if len(p.chain) > 0 {
+			onto = p.chain[len(p.chain)-1][0].Candidate.Ref
+		}
+		if err := errors.Join(t.extend(ctx, onto, p.next), t.save(ctx, changesOf(p.next))); err != nil {
+			return err
+		}
 	}
-	onto := t.queue.Branch
-	if len(p.chain) > 0 {
-		onto = p.chain[len(p.chain)-1][0].Candidate.Ref
-	}
-	if err := t.extend(ctx, onto, p.next); err != nil {
-		return err
-	}
-	return t.save(ctx, changesOf(p.next))
+	return nil
 }
 
 // land moves the branch to the last of some links. The next round finds their changes Unsettled.

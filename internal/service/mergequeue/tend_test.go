@@ -333,14 +333,16 @@ func TestACandidateThatLostItsRefIsMadeAgain(t *testing.T) {
 func TestOneCredentialCannotFillAQueue(t *testing.T) {
 	defer func(usual int) { crowdedChanges = usual }(crowdedChanges)
 	s := newCheckedSite(t)
-	crowdedChanges = reserveShare
-	for i := range crowdedChanges {
-		s.propose(files{"b": fmt.Sprint(i)})
-	}
-	if result := s.offer(s.lander, s.git.Commit(files{"c": "c"}, s.first), Rebase); !errors.Is(result.Err, errQueueFull) {
-		t.Errorf("one change too many ends in %+v", result)
-	}
+	crowdedChanges = 2 * checks.Parts
 	other := &change{}
+	for i := 0; ; i++ {
+		other.tip = s.git.Commit(files{"b": fmt.Sprint(i)}, s.first)
+		if err := s.offer(s.lander, other.tip, Rebase).Err; errors.Is(err, errQueueFull) {
+			break
+		} else if err != nil || i == crowdedChanges {
+			t.Fatalf("change %d ends in %v", i+1, err)
+		}
+	}
 	other.caller.Credential = "other"
 	s.must(checkRoom(t.Context(), s.queue(), other))
 }
