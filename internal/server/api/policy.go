@@ -61,7 +61,7 @@ func (r *Rule) validateChecks() error {
 	for i, check := range r.Checks {
 		switch {
 		case !strings.HasPrefix(string(r.Refs), branchPrefix):
-			return invalid("only branches can require checks, and the rule for %.100q is for other refs", r.Refs)
+			return invalid("only branches can require checks, and %.100q matches other refs; all branches are refs/heads/*", r.Refs)
 		case !isCheckName(check.Name):
 			return invalid("a check's name must be one line of 1 to %d bytes", maxCheckNameBytes)
 		case slices.ContainsFunc(r.Checks[:i], func(c cluster.Check) bool { return c.Is(check.Name) }):

@@ -146,7 +146,12 @@ func (s *server) awaitChange(w http.ResponseWriter, r request) error {
 			waiting = err == nil && c.Stage == checks.Waiting
 			return err
 		})
-		waiting = failure == nil && waiting && wait.For(ctx, changePoll)
+		select {
+		case <-s.Draining:
+			waiting = false
+		default:
+			waiting = failure == nil && waiting && wait.For(ctx, changePoll)
+		}
 	}
 	return document(s.readChange)(w, r)
 }

@@ -2,6 +2,7 @@ package mergequeue
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -172,19 +173,20 @@ func (t *tending) extend(ctx context.Context, onto string, entries []*entry) err
 	}
 	defer b.close()
 	var members []*entry
+	var failures error // A change that cannot be read must not hold up the rest.
 	for _, e := range t.loadSome(ctx, entries, onto) {
 		if b.isFull() {
 			break
 		}
-		if added, err := t.stack(ctx, b, e); err != nil {
-			reader.RestartIfGone(err)
-			return err
-		} else if added {
+		added, err := t.stack(ctx, b, e)
+		if added {
 			members = append(members, e.entry)
 		}
+		failures = errors.Join(failures, err)
 	}
+	reader.RestartIfGone(failures)
 	if len(members) == 0 {
-		return nil
+		return failures
 	}
 	made := b.candidate(t.queue.Branch)
 	made.Batch = true
@@ -197,7 +199,7 @@ func (t *tending) extend(ctx context.Context, onto string, entries []*entry) err
 		}
 		e.assign(made, i, b.steps[i].Tip)
 	}
-	return nil
+	return failures
 }
 
 // loaded is an entry with the results of load.

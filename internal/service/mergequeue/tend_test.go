@@ -310,7 +310,10 @@ func TestWaitingChangesObeyThePolicyAsItIsNow(t *testing.T) {
 		"no checks":     {func(_ *checkedSite, r *cluster.Rule) { r.Checks = nil }, checks.Landed, ""},
 		"other pushers": {func(_ *checkedSite, r *cluster.Rule) { r.Pushers = []cluster.Pattern{"x"} }, checks.Dropped, checks.Refused},
 		"a revocation":  {func(s *checkedSite, _ *cluster.Rule) { s.revoked = s.test() == 1 }, checks.Dropped, checks.Refused},
-		"no branch":     {func(s *checkedSite, _ *cluster.Rule) { s.test(); s.Push(pushtest.Trunk, object.ID{}, nil) }, checks.Dropped, checks.Conflict},
+		"a restore without its credential": {func(s *checkedSite, _ *cluster.Rule) {
+			s.revoked, s.Repo.RestoredFrom = s.test() == 1, "backup"
+		}, checks.Landed, ""},
+		"no branch": {func(s *checkedSite, _ *cluster.Rule) { s.test(); s.Push(pushtest.Trunk, object.ID{}, nil) }, checks.Dropped, checks.Conflict},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newCheckedSite(t)
@@ -328,6 +331,21 @@ func TestACandidateThatLostItsRefIsMadeAgain(t *testing.T) {
 	s.must(s.Pusher.Push(t.Context(), queueRequest(s.Repo, protocol.Update{Ref: made.Ref, Old: made.Commit}))[0].Err)
 	s.drain()
 	s.want(2, files{"a": "a", "b": "b"})
+}
+
+func TestAChangeThatCannotBeReadHoldsUpNoOther(t *testing.T) {
+	s := newCheckedSite(t)
+	s.propose(files{"b": "b"})
+	lost := s.change(s.propose(files{"c": "c"}))
+	s.propose(files{"d": "d"})
+	s.test()
+	s.must(s.Packs.Delete(t.Context(), slices.Concat(s.Record(lost.Ref).Locations(), s.Record(lost.Candidate.Ref).Locations())...))
+	cold := s.through(s.Refs)
+	for range 5 {
+		s.test()
+		cold.tend(t.Context(), s.Repo.ID, pushtest.Trunk)
+	}
+	s.want(3, files{"a": "a", "b": "b", "d": "d"})
 }
 
 func TestOneCredentialCannotFillAQueue(t *testing.T) {
