@@ -45,6 +45,9 @@ func (l *Lander) admitAnew(ctx context.Context, q *checks.Queue, c *change, earl
 	if err := checkRoom(ctx, q, c); err != nil {
 		return result, err
 	}
+	if earlier != nil && earlier.Reason == checks.TimedOut {
+		c.mustCopy = earlier.Alone() && earlier.Candidate.Commit == c.tip // CI may have seen that commit, and never finished.
+	}
 	b, result := l.mergeAlone(ctx, c)
 	defer b.close()
 	if result.Err != nil || result.Old == result.New {

@@ -297,6 +297,15 @@ func TestATimeOutDropsThatChangeAlone(t *testing.T) {
 	s.wantEnd(quick, checks.Landed, "")
 }
 
+func TestAChangeThatTimedOutIsTestedAsANewCommit(t *testing.T) {
+	s := newCheckedSite(t)
+	tip := s.propose(files{"b": "b"})
+	clock.Suppose(2*cluster.DefaultCheckTimeout, 2*cluster.DefaultCheckTimeout, func() { s.settle() })
+	if again := s.change(s.enqueue(tip, Rebase)); again.Candidate.Commit == tip {
+		t.Error("CI is given a commit that it has seen")
+	}
+}
+
 func TestWaitingChangesObeyThePolicyAsItIsNow(t *testing.T) {
 	for name, c := range map[string]struct {
 		edit   func(*checkedSite, *cluster.Rule)
