@@ -55,6 +55,19 @@ and a scan's period grows with the cluster. So whoever releases extents now scan
 The first fault run failed its rule `repair`. `fsck` read a record, the mover then moved a pack, and `fsck` called that pack short of copies.
 It now reads the record again. The same run then passed: six nodes, tiny limits, seven faults and 3,246 pushes.
 
+## On twelve nodes
+
+`scripts/bench disks`, with the usual limits and a grace period of 4 s. These are MiB on the fullest and the emptiest node.
+
+| After | At b42019b | With extents, two runs |
+|---|---|---|
+| 80 pushes of 6 MiB | 480, 0 | 126, 115; 126, 116 |
+| one more of 480 MiB | 960, 0 | 246, 232; 250, 228 |
+| three nodes join | 960, 0 | 200, 182; 201, 184 |
+
+Merges replaced 876 MiB there, and shared 786 of them. On six nodes, a push of 1,104 MiB spooled 1,024 on its gateway, and left 532 to
+572 on each node. The same pack as 2f65cbc stored it, whole, was divided within 20 s of the upgrade, and passed `fsck`.
+
 ## What is left
 
 - The bucket keeps whole packs, so merges there still copy. Each upload waits for the bucket marker, and extents would multiply those.
