@@ -106,5 +106,8 @@ func (c *Client) serveRelay(ctx context.Context, req []byte) ([]byte, error) {
 	return out, err
 }
 
-// ServeRelays has this node read on behalf of other gateways.
-func (c *Client) ServeRelays(calls *rpc.Server) { calls.Handle(methodRelay, c.serveRelay) }
+// ServeRelays has this node read and watch on behalf of other gateways.
+func (c *Client) ServeRelays(calls *rpc.Server) {
+	calls.Handle(methodRelay, c.serveRelay)
+	c.RelayWatches(calls)
+}

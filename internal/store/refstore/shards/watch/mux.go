@@ -8,7 +8,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
@@ -16,6 +15,8 @@ const (
 	// muxInterval is the rest between a multiplexer's polls, unless one brought muxBacklog events.
 	muxInterval = 40 * time.Millisecond
 	muxBacklog  = 128
+	// intervalPerShard makes that rest longer in a large cluster, to bound the calls of a relay.
+	intervalPerShard = 2 * time.Millisecond
 	// muxReplies is how many of its latest replies a multiplexer keeps (I7).
 	muxReplies = 32
 	// muxLinger is how long a multiplexer outlives its last watcher.
@@ -36,7 +37,10 @@ type mux struct {
 
 type muxKey struct {
 	shard cluster.ShardID
-	keys  refstore.Range
+	// keys are all those of one kind in a repository.
+	keys refstore.Range
+	// relayed says that the multiplexer is filled from a relay's.
+	relayed bool
 }
 
 type muxReply struct {
@@ -44,34 +48,48 @@ type muxReply struct {
 	*proto.WatchReply
 }
 
-// muxFor returns the multiplexer that covers a range, and starts it if need be.
-func (w *Watcher) muxFor(s *conn.Shard, r refstore.Range) *mux {
+// continues reports whether it is of the same history as a reply that it may be added to.
+func (m muxReply) continues(p *proto.WatchReply) bool {
+	adds := m.Next > p.Next
+	return m.RecoveryEpoch == p.RecoveryEpoch && (!adds || m.Writer == p.Writer)
+}
+
+func (w *Watcher) muxKey(shard cluster.ShardID, r refstore.Range) muxKey {
 	whole := refstore.Range{Kind: r.Kind, Repo: r.Repo, HeadBytes: r.HeadBytes}
+	return muxKey{shard, whole, len(w.pool.Catalog.State().Shards) >= minRelayedShards}
+}
+
+func (w *Watcher) interval() time.Duration {
+	return min(max(muxInterval, intervalPerShard*time.Duration(len(w.pool.Catalog.State().Shards))), proto.WatchPoll/2)
+}
+
+// muxFor returns a multiplexer, and starts it if need be.
+func (w *Watcher) muxFor(key muxKey) *mux {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	f := w.muxes[muxKey{s.ID, whole}]
+	f := w.muxes[key]
 	if f == nil {
 		f = &mux{grown: make(chan struct{}), used: time.Now()}
-		w.muxes[muxKey{s.ID, whole}] = f
-		go w.follow(s, f, whole)
+		w.muxes[key] = f
+		go w.follow(key, f)
 	}
 	return f
 }
 
 // follow fills a multiplexer from now on, until it has no watchers or a poll fails.
-func (w *Watcher) follow(s *conn.Shard, f *mux, whole refstore.Range) {
+func (w *Watcher) follow(key muxKey, f *mux) {
 	for from := (place{}); ; {
-		reply, err := pollShard(context.Background(), s, whole, from)
+		reply, err := w.pollFor(w.pool.Shard(key.shard), key, from)
 		if err != nil || from.mark != 0 && !f.add(muxReply{from.mark, reply}) {
 			break
 		}
 		from = placeIn(reply, reply.Next)
-		if len(reply.Events) < muxBacklog {
-			time.Sleep(muxInterval)
+		if !key.relayed && len(reply.Events) < muxBacklog {
+			time.Sleep(w.interval())
 		}
 	}
 	w.mu.Lock()
-	delete(w.muxes, muxKey{s.ID, whole})
+	delete(w.muxes, key)
 	w.mu.Unlock()
 
 	f.mu.Lock()
@@ -109,7 +127,7 @@ func (f *mux) poll(ctx context.Context, r refstore.Range, from place) *proto.Wat
 			return nil
 		}
 		for _, shared := range replies {
-			if shared.RecoveryEpoch != from.recoveryEpoch || shared.Next > reply.Next && shared.Writer != from.writer {
+			if !shared.continues(reply) {
 				return nil
 			}
 			if shared.Next > reply.Next && extend(reply, shared, r, from.mark) {

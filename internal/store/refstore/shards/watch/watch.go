@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -29,12 +31,23 @@ const (
 type Watcher struct {
 	pool *conn.Pool
 
+	// seed gives this node an order of its own among the relays.
+	seed       uint64
+	relays     cluster.Memo[[]cluster.Node]
+	relayCalls batch.Batcher[*relayedPoll]
+
 	mu    sync.Mutex
 	muxes map[muxKey]*mux
 }
 
 // NewWatcher returns a watcher of the shards in a pool.
-func NewWatcher(pool *conn.Pool) *Watcher { return &Watcher{pool: pool, muxes: map[muxKey]*mux{}} }
+func NewWatcher(pool *conn.Pool) *Watcher {
+	w := &Watcher{pool: pool, seed: rand.Uint64(), muxes: map[muxKey]*mux{}}
+	w.relayCalls = batch.Batcher[*relayedPoll]{
+		MaxInFlight: 1, MaxWaiting: conn.MaxReaders, MaxWeight: conn.MaxReaders, Start: batch.InBackground(w.askRelay),
+	}
+	return w
+}
 
 // watch is one call of Watch. It has one poll under way at each shard, and makes the next only when
 // the consumer has taken the last, so a slow consumer holds one reply per shard (I7).
@@ -151,7 +164,7 @@ func pollShard(ctx context.Context, s *conn.Shard, r refstore.Range, from place)
 func (w *watch) poll(ctx context.Context, id cluster.ShardID, from place, mayShare bool) {
 	s, p := w.pool.Shard(id), polled{shard: id}
 	if mayShare {
-		p.reply = w.muxFor(s, w.keys).poll(ctx, w.keys, from)
+		p.reply = w.muxFor(w.muxKey(id, w.keys)).poll(ctx, w.keys, from)
 	}
 	if p.reply == nil {
 		p.reply, p.err = pollShard(ctx, s, w.keys, from)

@@ -3,6 +3,7 @@ package watch_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -82,9 +83,64 @@ func TestWatchersOnANodeShareTheirTrips(t *testing.T) {
 	}
 }
 
+// startRelayed starts enough shards for relays, and makes the last one's node the only relay. That shard owns no slots.
+func startRelayed(t *testing.T) *shardtest.Cluster {
+	r := shardtest.Start(t, replica.NewServer, 4, 3, 1)
+	state, relay := *r.State(), r.Groups[4].Nodes[0]
+	state.Nodes = maps.Clone(state.Nodes)
+	state.Nodes[relay.ID] = cluster.Node{ID: relay.ID, Addr: relay.Addr, Roles: cluster.RoleGateway}
+	r.Current.Store(&state)
+	return r
+}
+
+func TestNodesWithWatchersShareARelaysPollsOrDoWithoutIt(t *testing.T) {
+	t.Parallel()
+	const nodes, rounds, keys = 10, 20, 12
+	r := startRelayed(t)
+	f := r.NewFixture()
+	var seen []*atomic.Int64
+	for range nodes {
+		seen = append(seen, startWatcher(t, r.NewClient(), f.Range(), func() {}))
+	}
+	var polls atomic.Int64
+	r.MeddleWith(func(ctx context.Context, m rpc.Method, send shardtest.Sender) ([]byte, error) {
+		if m == proto.MethodWatch.Name {
+			polls.Add(1)
+		}
+		return send(ctx)
+	})
+	write := func(round int64) {
+		for i := range keys {
+			f.Set(f.Key(fmt.Sprint(i)), fmt.Sprint(round))
+		}
+		for _, changes := range seen {
+			grouptest.Await(t, "every change", func() bool { return changes.Load() == keys*(round+1) })
+		}
+	}
+	for round := range int64(rounds) {
+		write(round)
+	}
+	// Each node would otherwise poll three shards in every round.
+	if polls.Load() > 3*nodes*rounds*3/4 {
+		t.Errorf("%d polls of shards in %d rounds", polls.Load(), rounds)
+	}
+	t.Log(polls.Load(), "polls")
+	heal := r.Isolate(4, 0)
+	defer heal()
+	write(rounds)
+}
+
 func TestWatchersKeepEachKeyInOrderWhileSlotsMove(t *testing.T) {
 	t.Parallel()
-	r := shardtest.Start(t, replica.NewServer, 3, 3, 1)
+	watchSlotsMove(t, shardtest.Start(t, replica.NewServer, 3, 3, 1))
+}
+
+func TestARelayKeepsEachKeyInOrderWhileSlotsMove(t *testing.T) {
+	t.Parallel()
+	watchSlotsMove(t, startRelayed(t))
+}
+
+func watchSlotsMove(t *testing.T, r *shardtest.Cluster) {
 	client, moved := r.NewClient(), make(chan struct{})
 	var seen []*atomic.Int64
 	for _, between := range []func(){

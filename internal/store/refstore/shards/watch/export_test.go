@@ -1,0 +1,3 @@
+package watch
+
+func init() { minRelayedShards = 4 }
