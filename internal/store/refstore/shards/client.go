@@ -22,11 +22,12 @@ type Client struct {
 	*conn.Pool
 	*watch.Watcher
 
-	routes      atomic.Pointer[routes]
-	shards      sync.Map // cluster.ShardID to *shard
-	feedRounds  sync.Map // a consumer's name to *batch.Shared[any]
-	relayTiming rpc.Timing
-	labelCalls  batch.Batcher[*labelCall]
+	routes        atomic.Pointer[routes]
+	shards        sync.Map // cluster.ShardID to *shard
+	feedRounds    sync.Map // a consumer's name to *batch.Shared[any]
+	askedForFetch atomic.Pointer[time.Time]
+	relayTiming   rpc.Timing
+	labelCalls    batch.Batcher[*labelCall]
 }
 
 var _ interface {
@@ -122,7 +123,7 @@ type shard struct {
 
 func newShard(c *Client, id cluster.ShardID) *shard {
 	s := &shard{Shard: c.Shard(id), client: c, listCaches: map[refstore.Range]*listCache{}}
-	s.reads, s.attached, s.relayed = newReadBatcher(s.ask), newReadBatcher(s.ask), newReadBatcher(s.askByRelay)
+	s.reads, s.attached, s.relayed = newReadBatcher(s.ask), newReadBatcher(s.askForFetch), newReadBatcher(s.askByRelay)
 	return s
 }
 

@@ -24,13 +24,8 @@ func (c *Client) ReadLocal(key refstore.Key) (refstore.Entry, bool) {
 	return refstore.Entry{}, false
 }
 
-const (
-	// readKeys closes a batch of reads.
-	readKeys = 1024
-	// Unhurried reads leave with any others, or else restPerNode after the last batch for each node of the cluster.
-	// So all the nodes together send one shard about 1,250 such batches a second at most. Relays rest likewise, for each relay.
-	restPerNode, maxReadRest = 800 * time.Microsecond, 20 * time.Millisecond
-)
+// readKeys closes a batch of reads.
+const readKeys = 1024
 
 var (
 	errMoved          = errors.New("the slot has moved")
@@ -140,7 +135,7 @@ func (p *readPart) enqueue() {
 	} else if p.queries[0].Unhurried {
 		senders = len(p.call.client.Catalog.State().Nodes)
 	}
-	if !reads.AddUnhurried(p, min(restPerNode*time.Duration(senders), maxReadRest)) {
+	if !reads.AddUnhurried(p, conn.Rest(senders)) {
 		p.fail(errTooManyReaders)
 	}
 }
@@ -228,8 +223,23 @@ func combine(parts []*readPart) (queries []refstore.Query, places []int) {
 }
 
 func (s *shard) ask(ctx context.Context, queries []refstore.Query) ([]refstore.Result, error) {
+	return s.askBy(ctx, proto.MethodRead, queries)
+}
+
+// askForFetch is ask for reads with attachments. Those are spread over all shards, so few of one node's could share a call for
+// terms. A node that is busy with them leaves that to the leaders, unless it has a term of its own.
+func (s *shard) askForFetch(ctx context.Context, queries []refstore.Query) ([]refstore.Result, error) {
+	last := s.client.askedForFetch.Swap(new(time.Now()))
+	busy := last != nil && time.Since(*last) < conn.Rest(len(s.client.Catalog.State().Nodes))
+	if busy && s.Local() == nil {
+		return s.askBy(ctx, proto.MethodSharedRead, queries)
+	}
+	return s.ask(ctx, queries)
+}
+
+func (s *shard) askBy(ctx context.Context, m proto.Method, queries []refstore.Query) ([]refstore.Result, error) {
 	var reply proto.ReadReply
-	if err := s.Call(ctx, proto.MethodRead, proto.EncodeQueries(queries), reply.Fields); err != nil {
+	if err := s.Call(ctx, m, proto.EncodeQueries(queries), reply.Fields); err != nil {
 		return nil, err
 	}
 	return s.results(queries, reply)

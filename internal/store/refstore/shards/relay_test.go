@@ -117,3 +117,32 @@ func TestARelayRestsBetweenItsCallsToTheShard(t *testing.T) {
 		t.Errorf("the relays together could call the leader %.0f times a second", fromAll)
 	}
 }
+
+func TestABusyGatewayLeavesTheTermsOfItsFetchesToTheLeader(t *testing.T) {
+	t.Parallel()
+	const rounds = 30
+	r := shardtest.Start(t, replica.NewServer, 2, 2, 3)
+	f, client := r.NewFixture(), r.NewClient()
+	addGateways(r, r.Groups[2].Nodes[0].Addr)
+	var shared atomic.Int32
+	r.MeddleWith(func(ctx context.Context, m rpc.Method, send shardtest.Sender) ([]byte, error) {
+		if m == proto.MethodSharedRead.Name {
+			shared.Add(1)
+		}
+		return send(ctx)
+	})
+	for round := range rounds {
+		var queries []refstore.Query
+		for i := range 8 { // on both shards, so that one call closely follows another
+			queries = append(queries, refstore.Query{Key: f.Set(f.Key(fmt.Sprint(i)), fmt.Sprint(round)).Key, Attach: "any"})
+		}
+		for _, got := range client.Read(t.Context(), queries...) {
+			if got.Err != nil || string(got.Value) != fmt.Sprint(round) {
+				t.Fatalf("read %+v in round %d", got, round)
+			}
+		}
+	}
+	if shared.Load() < rounds/2 {
+		t.Errorf("only %d of %d calls were left to the leader", shared.Load(), 2*rounds)
+	}
+}

@@ -100,7 +100,7 @@ func (s *Shard) Try(ctx context.Context, addr string, m proto.Method, body []byt
 	attempt, stop := s.UntilReplaced(ctx, addr, m)
 	defer stop()
 	send := s.Send
-	if m.Linearizable {
+	if m.Linearizable && !m.LeaderConfirms {
 		send = s.SendAndConfirm
 	}
 	leads, err := send(attempt, addr, m, body, reply)

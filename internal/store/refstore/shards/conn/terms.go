@@ -13,6 +13,12 @@ import (
 // MaxReaders bounds the calls that wait for one shard (I7).
 const MaxReaders = 1 << 15
 
+// Rest is the least time between one node's unhurried calls to another, if so many nodes send them. Together they send it about
+// 1,250 a second at most.
+func Rest(senders int) time.Duration {
+	return min(800*time.Microsecond*time.Duration(senders), 20*time.Millisecond)
+}
+
 // termsWaiter is sent a node's terms, or none if the call fails. It must have room for them.
 type termsWaiter chan<- []proto.MemberTerm
 
@@ -20,7 +26,7 @@ func (termsWaiter) Weight() int { return 1 }
 
 // AskTerms has the terms of the node at addr sent to a waiter. All who wait for one node share a call,
 // whatever their shards, and that call begins after the last of them arrived.
-func (p *Pool) AskTerms(addr string, waiter termsWaiter) {
+func (p *Pool) AskTerms(addr string, rest time.Duration, waiter termsWaiter) {
 	calls, ok := p.termCalls.Load(addr)
 	if !ok {
 		calls, _ = p.termCalls.LoadOrStore(addr, &batch.Batcher[termsWaiter]{
@@ -28,7 +34,7 @@ func (p *Pool) AskTerms(addr string, waiter termsWaiter) {
 			Start: func(waiters []termsWaiter, done func()) { p.callForTerms(addr, waiters, done) },
 		})
 	}
-	if !calls.(*batch.Batcher[termsWaiter]).Add(waiter) {
+	if !calls.(*batch.Batcher[termsWaiter]).AddUnhurried(waiter, rest) {
 		waiter <- nil
 	}
 }
@@ -56,12 +62,14 @@ type TermPoll struct {
 	first uint32
 	// spare are the followers that have not been asked.
 	spare []string
+	// rest is how long after the last call for terms the poll may wait to share the next.
+	rest time.Duration
 }
 
 // PollTerms asks as many followers as are needed, or returns nil if too few are alive. A node asks
 // the same ones until they disappoint it, and slow ones last: ReadIndex would wait for those too.
-func (s *Shard) PollTerms(followers []string, need int) *TermPoll {
-	p := &TermPoll{shard: s, answers: make(chan []proto.MemberTerm, len(followers)), first: s.firstFollower.Load()}
+func (s *Shard) PollTerms(followers []string, need int, rest time.Duration) *TermPoll {
+	p := &TermPoll{shard: s, answers: make(chan []proto.MemberTerm, len(followers)), first: s.firstFollower.Load(), rest: rest}
 	local := s.Local()
 	var slow []string
 	for i := range followers {
@@ -85,7 +93,7 @@ func (s *Shard) PollTerms(followers []string, need int) *TermPoll {
 
 func (p *TermPoll) ask(count int) {
 	for _, addr := range p.spare[:count] {
-		p.shard.Pool.AskTerms(addr, p.answers)
+		p.shard.Pool.AskTerms(addr, p.rest, p.answers)
 	}
 	p.spare, p.pending = p.spare[count:], p.pending+count
 }
@@ -94,13 +102,15 @@ func (p *TermPoll) ask(count int) {
 // that were asked are late, it asks the rest.
 func (p *TermPoll) Confirms(ctx context.Context, cl proto.LeaderClaim) bool {
 	timing, began := &p.shard.Pool.termTiming, time.Now()
-	confirmed := p.await(ctx, cl, timing.HedgeAfter())
+	confirmed := p.await(ctx, cl, p.rest+timing.HedgeAfter())
 	if !confirmed && !cl.OutdatedBy(p.heard) && ctx.Err() == nil {
 		p.shard.firstFollower.CompareAndSwap(p.first, p.first+1)
 		p.ask(len(p.spare))
-		confirmed = p.await(ctx, cl, timing.HedgeAfter())
+		confirmed = p.await(ctx, cl, p.rest+timing.HedgeAfter())
 	}
-	timing.Observe(time.Since(began))
+	if p.rest == 0 {
+		timing.Observe(time.Since(began))
+	}
 	return confirmed
 }
 
@@ -134,5 +144,5 @@ func (s *Shard) PollFollowers(leader string) *TermPoll {
 	for i, id := range members {
 		addrs[i] = state.Nodes[id].Addr
 	}
-	return s.PollTerms(slices.DeleteFunc(addrs, func(addr string) bool { return addr == leader }), len(members)/2)
+	return s.PollTerms(slices.DeleteFunc(addrs, func(addr string) bool { return addr == leader }), len(members)/2, 0)
 }

@@ -16,6 +16,8 @@ type Method struct {
 	Bulk bool
 	// Linearizable calls see every write that was acknowledged before they began.
 	Linearizable bool
+	// LeaderConfirms calls leave the barrier to the leader. That takes a trip more, but all its callers share that trip.
+	LeaderConfirms bool
 	// Poll is how long a healthy member may hold the call back.
 	Poll time.Duration
 	// Once calls are not repeated, so to abandon one is to make its outcome unknown.
@@ -28,6 +30,8 @@ type Method struct {
 var (
 	// MethodRead reads keys.
 	MethodRead = Method{Name: "refs.read", Linearizable: true, WhileRecovering: true}
+	// MethodSharedRead is MethodRead for a busy node whose readers can wait.
+	MethodSharedRead = Method{Name: "refs.shared_read", Linearizable: true, LeaderConfirms: true}
 	// MethodSwap applies a transaction.
 	MethodSwap = Method{Name: "refs.swap", Once: true}
 	// MethodRefresh brings a client's list cache up to date.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -66,7 +67,10 @@ func (r *replica) catchUp(ctx context.Context) (proto.LeaderClaim, error) {
 }
 
 // barrier returns once this member has applied every write that was acknowledged before the call.
-func (r *replica) barrier(ctx context.Context) error {
+func (r *replica) barrier(ctx context.Context) error { return r.sharedBarrier(ctx, 0) }
+
+// sharedBarrier is barrier for a caller who can wait out a rest since the last call for terms.
+func (r *replica) sharedBarrier(ctx context.Context, rest time.Duration) error {
 	cl, err := r.catchUp(ctx)
 	if err != nil || !cl.Made() {
 		return err
@@ -78,7 +82,7 @@ func (r *replica) barrier(ctx context.Context) error {
 		}
 	}
 	slices.Sort(followers)
-	if poll := r.pool.Shard(r.id).PollTerms(followers, len(cl.Voters)/2); poll != nil && poll.Confirms(ctx, cl) {
+	if poll := r.pool.Shard(r.id).PollTerms(followers, len(cl.Voters)/2, rest); poll != nil && poll.Confirms(ctx, cl) {
 		return nil
 	}
 	return r.readIndex(ctx)

@@ -158,7 +158,7 @@ func TestATermThatWasAskedForBeforeAReadBeganDoesNotConfirmIt(t *testing.T) {
 		}
 		return reply
 	}
-	p.gateway.Pool.AskTerms(p.addr(p.rest[0]), make(chan []proto.MemberTerm, 1))
+	p.gateway.Pool.AskTerms(p.addr(p.rest[0]), 0, make(chan []proto.MemberTerm, 1))
 	<-given
 	before := p.replica(1, p.rest[0]).etcd.Term()
 	p.depose()
@@ -235,9 +235,11 @@ func TestALeaderBehindAPartitionIsNotBelievedByAGatewayThatReachesIt(t *testing.
 	p.writeThrough(p.successor)
 	var reply proto.ReadReply
 	query := proto.EncodeQueries([]refstore.Query{{Key: p.key}})
-	_, err := p.NewClient().Shard(1).SendAndConfirm(t.Context(), p.addr(p.old), proto.MethodRead, query, reply.Fields)
-	if !errors.Is(err, proto.ErrNotNow) {
-		t.Errorf("read %+v, %v", reply, err)
+	for _, m := range []proto.Method{proto.MethodRead, proto.MethodSharedRead} {
+		_, err := p.NewClient().Shard(1).SendAndConfirm(t.Context(), p.addr(p.old), m, query, reply.Fields)
+		if !errors.Is(err, proto.ErrNotNow) {
+			t.Errorf("%s gave %+v, %v", m.Name, reply, err)
+		}
 	}
 	if p.readsOld() {
 		t.Error("it would have been believed before it found out")

@@ -49,6 +49,7 @@ func NewServer(calls *rpc.Server, pool *conn.Pool, labeler refstore.Labeler, hol
 	s := &Server{pool: pool, labeler: labeler, holder: holder}
 	for m, h := range map[proto.Method]handler{
 		proto.MethodRead:        (*replica).serveRead,
+		proto.MethodSharedRead:  (*replica).serveRead,
 		proto.MethodSwap:        (*replica).serveSwap,
 		proto.MethodRefresh:     (*replica).serveRefresh,
 		proto.MethodChanges:     (*replica).serveChanges,
@@ -92,9 +93,12 @@ func (s *Server) serve(ctx context.Context, m proto.Method, h handler, encoded [
 	}
 	var cl proto.LeaderClaim
 	var err error
-	if m.Linearizable && req.Confirms {
+	switch {
+	case m.LeaderConfirms:
+		err = r.sharedBarrier(ctx, conn.Rest(len(s.pool.Catalog.State().Nodes)))
+	case m.Linearizable && req.Confirms:
 		cl, err = r.catchUp(ctx)
-	} else if m.Linearizable {
+	case m.Linearizable:
 		err = r.barrier(ctx)
 	}
 	if err != nil {
