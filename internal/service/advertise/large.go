@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/batch"
@@ -54,14 +55,14 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (
 }
 
 // wantsListed guesses whether a push may be to a listed ref other than trunk. An agent's is not: it has lately pushed only to
-// unlisted refs, or else has yet to push, and has not cloned either. A wrong guess costs one refusal.
+// unlisted refs or those of agents' tools, or else has yet to push, and has not cloned either. A wrong guess costs one refusal.
 func (v *Lister) wantsListed(s *repoState, c Caller, n notes) bool {
 	switch pushed, _ := latest(n.sets[ownPushed], baseHints); {
 	case !s.mayChangeListed(c):
 		return false
 	case len(pushed) > 0:
-		return slices.ContainsFunc(pushed, func(ref string) bool { return !s.unlisted.Contains(ref) })
-	case len(s.unlisted) == 0, len(v.catalog.State().Shards) <= 1:
+		return slices.ContainsFunc(pushed, func(ref string) bool { return !s.unlisted.Contains(ref) && !hasAnyPrefix(ref, cluster.AgentPrefixes) })
+	case len(v.catalog.State().Shards) <= 1:
 		return true
 	}
 	return n.hasCloned()

@@ -472,3 +472,15 @@ func TestAPushAsksNothingAboutABranchThatItsCallerHasJustDeleted(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAgentIsKnownByItsToolsPrefixThoughThatIsStillListed(t *testing.T) {
+	inWorld(t, 20, func(w *world) {
+		w.onFewShards()
+		w.create("refs/heads/codex/task")
+		v, agent := w.gateway(), w.user("agent")
+		v.Hint(w.t.Context(), agent, "refs/heads/codex/task")
+		if got := w.costOf(func() { w.wantPush(v, agent, "codex/task", "main") }); got.refreshes > 0 {
+			t.Errorf("its push cost %+v", got)
+		}
+	})
+}

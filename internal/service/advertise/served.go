@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
@@ -70,16 +71,14 @@ func servedValue(c Caller, commit object.ID, on line.ID) []byte {
 
 // inBackground returns a channel that is closed when the work is done.
 func inBackground(remember func(context.Context) error) <-chan struct{} {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
+	return batch.Go(func() (any, error) {
 		ctx, cancel := detached(readTimeout)
 		defer cancel()
-		if err := panics.Guard(func() error { return remember(ctx) }); err != nil {
+		if err := remember(ctx); err != nil {
 			slog.Debug("a hint is not remembered", "err", err)
 		}
-	}()
-	return done
+		return nil, ctx.Err()
+	}).Done()
 }
 
 // awaitNote waits a little for a write, if there is one, that the client's next push may need through another gateway.
