@@ -4,12 +4,13 @@ import (
 	"context"
 	"time"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-// coldOpen is how long it takes, at the least, to open a pack of the bucket that no cache has.
-const coldOpen = 5 * time.Millisecond
+// coldSearch is how long it takes, at the least, to search a pack of the bucket that no cache has.
+const coldSearch = 5 * time.Millisecond
 
 // parallelOpens is how many lines OpenPacks works on at once.
 const parallelOpens = 16
@@ -32,33 +33,51 @@ func (s Scope) OpenPacks(ctx context.Context) {
 	_ = opening.Wait()
 }
 
-// opener opens a span's packs for a search, from the newest back. A node that has just started has none
-// of them cached, and would make dozens of trips to the bucket in a row, with every push behind it. So
-// a search that goes on past a cold pack opens all the rest at once. A line's packs are bounded (I7).
+// sought is what a search is for.
+type sought struct {
+	id     object.ID
+	isRoot bool
+}
+
+// opener opens a span's packs for a search, from the newest back. The indexes of a long history fit no cache, and
+// to search them in turn would take dozens of trips to the bucket. So a search that goes on past a cold pack has all
+// the rest searched at once, and then finds their blocks at hand. A line's packs are bounded (I7).
 type opener struct {
 	Span
-	cold bool
+	sought
+	// began is when the search came to the bucket.
+	began  time.Time
+	warmed bool
 }
 
 // has reports whether a pack, which is not after the span, holds any of it.
 func (s Span) has(index int) bool { return index >= 0 && s.Line.Packs[index].Last > s.After }
 
 func (o *opener) open(ctx context.Context, index int) (*pack.Reader, error) {
-	l := o.Line
-	if l.packs[index] != nil || !l.Packs[index].InBucket() {
-		return l.Pack(ctx, index)
+	switch {
+	case o.warmed || !o.Line.Packs[index].InBucket():
+	case o.began.IsZero():
+		o.began = time.Now()
+	case time.Since(o.began) >= coldSearch:
+		o.warmed = true
+		o.warm(ctx, o.sought, index)
 	}
-	if o.cold {
-		var opening panics.WaitGroup
-		for i := index - 1; o.has(i); i-- {
-			opening.Go(func() {
-				_, _ = l.Pack(ctx, i) // The search meets a failure again, if it gets so far.
-			})
-		}
-		defer opening.Wait()
+	return o.Line.Pack(ctx, index)
+}
+
+// warm searches the span's packs up to one, side by side. The search proper meets a failure again, if it gets so far.
+func (s Span) warm(ctx context.Context, what sought, last int) {
+	var searches panics.WaitGroup
+	defer searches.Wait()
+	for i := last; s.has(i); i-- {
+		searches.Go(func() {
+			switch p, err := s.Line.Pack(ctx, i); {
+			case err != nil:
+			case what.isRoot:
+				_, _, _ = p.FindRoot(ctx, what.id)
+			default:
+				_, _, _ = p.FindEntry(ctx, what.id)
+			}
+		})
 	}
-	began := time.Now()
-	p, err := l.Pack(ctx, index)
-	o.cold = time.Since(began) >= coldOpen
-	return p, err
 }

@@ -20,7 +20,7 @@ import (
 )
 
 // parallelSearches is how many packs FindEntries searches at once.
-const parallelSearches = 6
+const parallelSearches = 16
 
 // For over manyIDs, FindEntries reads so much of each pack index that it keeps out of the cache of lookups.
 var manyIDs = limit.Of(1024, 4)
@@ -75,7 +75,7 @@ func (s Scope) Beyond(f line.Frontier) Scope {
 
 // FindRoot looks for a commit or tag.
 func (s Scope) FindRoot(ctx context.Context, id object.ID) (root Root, found bool, err error) {
-	found, err = s.search(ctx, func(l *Line, p *pack.Reader) (at line.Position, ok bool, err error) {
+	found, err = s.search(ctx, sought{id: id, isRoot: true}, func(l *Line, p *pack.Reader) (at line.Position, ok bool, err error) {
 		root.Root, ok, err = p.FindRoot(ctx, id)
 		root.Line = l
 		return root.Position, ok, err
@@ -86,7 +86,7 @@ func (s Scope) FindRoot(ctx context.Context, id object.ID) (root Root, found boo
 // FindLanded looks for a commit that the merge queue made from a pushed one, and that tip reaches. A line may hold
 // several such copies, if the commit landed on branches that have since been merged.
 func (s Span) FindLanded(ctx context.Context, id object.ID, tip Root) (root Root, found bool, err error) {
-	found, err = s.search(ctx, func(l *Line, p *pack.Reader) (at line.Position, ok bool, err error) {
+	found, err = s.search(ctx, sought{id: id, isRoot: true}, func(l *Line, p *pack.Reader) (at line.Position, ok bool, err error) {
 		root.Root, ok, err = p.FindLanded(ctx, id, func(made pack.Root) (bool, error) {
 			if made.Position <= s.After || made.Position > s.Last {
 				return false, nil
@@ -101,7 +101,7 @@ func (s Span) FindLanded(ctx context.Context, id object.ID, tip Root) (root Root
 
 // FindEntry looks for any object.
 func (s Scope) FindEntry(ctx context.Context, id object.ID) (e Entry, found bool, err error) {
-	found, err = s.search(ctx, func(l *Line, p *pack.Reader) (at line.Position, ok bool, err error) {
+	found, err = s.search(ctx, sought{id: id}, func(l *Line, p *pack.Reader) (at line.Position, ok bool, err error) {
 		e.Entry, ok, err = p.FindEntry(ctx, id)
 		e.Line, e.Pack = l, p
 		return e.Position, ok, err
@@ -149,9 +149,9 @@ func (s Scope) FindEntries(ctx context.Context, ids []object.ID) (map[object.ID]
 type probe func(*Line, *pack.Reader) (at line.Position, found bool, _ error)
 
 // search tries each span in turn.
-func (s Scope) search(ctx context.Context, try probe) (bool, error) {
+func (s Scope) search(ctx context.Context, what sought, try probe) (bool, error) {
 	for _, span := range s {
-		if found, err := span.search(ctx, try); found || err != nil {
+		if found, err := span.search(ctx, what, try); found || err != nil {
 			return found, err
 		}
 	}
@@ -160,11 +160,11 @@ func (s Scope) search(ctx context.Context, try probe) (bool, error) {
 
 // search tries the span's packs, newest first, as most lookups are for recent things. A line holds each object
 // once, so a pack with no copy matters only if no other pack has the object.
-func (s Span) search(ctx context.Context, try probe) (found bool, unread error) {
+func (s Span) search(ctx context.Context, what sought, try probe) (found bool, unread error) {
 	if s.After >= s.Last {
 		return false, nil
 	}
-	opener := opener{Span: s}
+	opener := opener{Span: s, sought: what}
 	for i := s.Line.PackAt(s.Last); s.has(i); i-- {
 		if s.Line.skips(i) {
 			continue

@@ -8,9 +8,6 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// runBlocks is how many blocks a long read asks for at a time.
-const runBlocks = 32
-
 // blocks reads byte ranges of a pack, and remembers the last few blocks that it touched, since a
 // search returns to them.
 type blocks struct {
@@ -75,31 +72,39 @@ func (b *blocks) Copy(ctx context.Context, w io.Writer, from, to int64) error {
 	if err := b.check(from, to); err != nil {
 		return err
 	}
+	// A range of two blocks is most often a small entry or row that straddles them, so those are remembered.
+	if (to-1)/packstore.BlockBytes-from/packstore.BlockBytes >= 2 {
+		return b.stream(ctx, w, from, to)
+	}
 	for from < to {
-		run, err := b.run(ctx, from/packstore.BlockBytes, (to-1)/packstore.BlockBytes)
+		block, err := b.block(ctx, from/packstore.BlockBytes)
+		if err == nil {
+			from, err = writeWithin(w, block, from, to)
+		}
 		if err != nil {
 			return err
-		}
-		for _, data := range run {
-			data = data[from%packstore.BlockBytes:]
-			data = data[:min(int64(len(data)), to-from)]
-			if _, err := w.Write(data); err != nil {
-				return err
-			}
-			from += int64(len(data))
 		}
 	}
 	return nil
 }
 
-// run returns the blocks from first on, and stops at last or before. A range of two blocks is most
-// often a small entry or row that straddles them, so those are remembered.
-func (b *blocks) run(ctx context.Context, first, last int64) ([][]byte, error) {
-	if last-first < 2 {
-		data, err := b.block(ctx, first)
-		return [][]byte{data}, err
+func (b *blocks) stream(ctx context.Context, w io.Writer, from, to int64) error {
+	for run, err := range packstore.Stream(ctx, b.store, b.at, from/packstore.BlockBytes, (to-1)/packstore.BlockBytes+1) {
+		for i := 0; i < len(run) && err == nil; i++ {
+			from, err = writeWithin(w, run[i], from, to)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return b.store.ReadBlocks(ctx, b.at, first, int(min(last-first+1, runBlocks)))
+	return nil
+}
+
+// writeWithin writes what a block has of a range that begins in it, and returns where the rest begins.
+func writeWithin(w io.Writer, block []byte, from, to int64) (rest int64, _ error) {
+	block = block[from%packstore.BlockBytes:]
+	n, err := w.Write(block[:min(int64(len(block)), to-from)])
+	return from + int64(n), err
 }
 
 type appender []byte

@@ -42,6 +42,13 @@ func (r *Reader) Through(store packstore.Store) *Reader {
 	return &view
 }
 
+// Fork returns a Reader of the same pack, for another goroutine.
+func (r *Reader) Fork() *Reader {
+	fork := *r
+	fork.recent = new(recentBlocks)
+	return &fork
+}
+
 // Sequential returns a view of r for reads that go once through much of the pack.
 func (r *Reader) Sequential() *Reader {
 	view := *r

@@ -9,7 +9,9 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // FindEntry looks up an object.
@@ -23,31 +25,60 @@ func (r *Reader) FindEntry(ctx context.Context, id object.ID) (e Entry, found bo
 
 // FindEntries looks up many objects, whose ids are sorted. It goes through each table in order, so
 // however many they are it costs about one reading of the index at most.
-func (r *Reader) FindEntries(ctx context.Context, ids []object.ID) (found []Entry, err error) {
-	var likely []Entry
-	for _, id := range ids {
-		if _, err := r.search(ctx, r.entryIDsAt(), r.entries, id, func(number uint32) (bool, error) {
-			likely = append(likely, Entry{ID: id, Number: number})
+func (r *Reader) FindEntries(ctx context.Context, ids []object.ID) ([]Entry, error) {
+	likely, err := lookUpAll(r, ids, func(r *Reader, id object.ID) (e Entry, found bool, err error) {
+		found, err = r.search(ctx, r.entryIDsAt(), r.entries, id, func(number uint32) (bool, error) {
+			e = Entry{ID: id, Number: number}
 			return true, nil
-		}); err != nil {
-			return nil, err
-		}
+		})
+		return e, found, err
+	})
+	if err != nil {
+		return nil, err
 	}
 	slices.SortFunc(likely, func(a, b Entry) int { return cmp.Compare(a.Number, b.Number) })
-	for _, want := range likely {
+	return lookUpAll(r, likely, func(r *Reader, want Entry) (Entry, bool, error) {
 		e, err := r.entry(ctx, want.Number)
-		ok := e.ID == want.ID
-		if err == nil && !ok { // the two share a prefix
-			e, ok, err = r.FindEntry(ctx, want.ID)
+		if err == nil && e.ID != want.ID { // the two share a prefix
+			return r.FindEntry(ctx, want.ID)
 		}
-		if err != nil {
-			return nil, err
+		return e, true, err
+	})
+}
+
+// Many lookups are shared among goroutines. Those in the bucket mostly wait, and those on the nodes mostly work.
+const bucketSearchers, nodeSearchers, lookupsPerNodeSearcher = 32, 4, 64
+
+// lookUpAll returns the entries that lookUp finds for some keys, in order. Each goroutine takes a stretch of the keys.
+func lookUpAll[K any](r *Reader, keys []K, lookUp func(*Reader, K) (Entry, bool, error)) ([]Entry, error) {
+	inTurn := func(r *Reader, keys []K) (found []Entry, _ error) {
+		for _, key := range keys {
+			if e, ok, err := lookUp(r, key); err != nil {
+				return nil, err
+			} else if ok {
+				found = append(found, e)
+			}
 		}
-		if ok {
-			found = append(found, e)
-		}
+		return found, nil
 	}
-	return found, nil
+	searchers := min(len(keys)/lookupsPerNodeSearcher, nodeSearchers)
+	if r.at.InBucket() {
+		searchers = min(len(keys), bucketSearchers)
+	}
+	searchers = min(searchers, int((r.at.Size-r.entriesAt())/packstore.BlockBytes))
+	if searchers < 2 {
+		return inTurn(r, keys)
+	}
+	var searches panics.Group
+	found := make([][]Entry, searchers)
+	for i := range searchers {
+		searches.Go(func() (err error) {
+			found[i], err = inTurn(r.Fork(), keys[i*len(keys)/searchers:(i+1)*len(keys)/searchers])
+			return err
+		})
+	}
+	err := searches.Wait()
+	return slices.Concat(found...), err
 }
 
 // maxScannedEntries is how many rows are read more cheaply than an id is searched for.

@@ -9,14 +9,13 @@ import (
 
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/packstore"
-	"coppice.dev/coppice/internal/support/ahead"
 )
 
 // WriteSlice writes one pack that holds the positions after after, up to last, of some consecutive packs, each of
 // which has some of them. It reads only what it copies, and holds 16 bytes for each entry.
 func WriteSlice(ctx context.Context, out io.Writer, packs []*Reader, after, last line.Position) error {
 	if from, to := packs[0].Positions(); from == after && to == last {
-		return packs[0].copyAhead(ctx, out, 0, packs[0].at.Size)
+		return packs[0].Copy(ctx, out, 0, packs[0].at.Size)
 	}
 	s := slicer{merger: merger{out: bufio.NewWriterSize(out, packstore.BlockBytes), total: footer{after: after}}}
 	parts := make([]part, len(packs))
@@ -79,11 +78,11 @@ func (s *slicer) measure(ctx context.Context, r *Reader, after, last line.Positi
 }
 
 func (s *slicer) blobData(ctx context.Context, p part) error {
-	return p.pack.copyAhead(ctx, s.out, p.Blobs.Offset, p.Blobs.End)
+	return p.pack.Copy(ctx, s.out, p.Blobs.Offset, p.Blobs.End)
 }
 
 func (s *slicer) structureData(ctx context.Context, p part) error {
-	return p.pack.copyAhead(ctx, s.out, p.Structure.Offset, p.Structure.End)
+	return p.pack.Copy(ctx, s.out, p.Structure.Offset, p.Structure.End)
 }
 
 func (s *slicer) blobEntries(ctx context.Context, p part) error {
@@ -132,31 +131,5 @@ func (s *slicer) roots(ctx context.Context, p part) error {
 }
 
 func (s *slicer) rootNotes(ctx context.Context, p part) error {
-	return p.pack.copyAhead(ctx, s.out, p.pack.notesAt()+p.from.noteBytes, p.pack.notesAt()+p.to.noteBytes)
-}
-
-// copyAhead is Copy with several reads under way, since a slice is often long, and in a bucket.
-func (r *Reader) copyAhead(ctx context.Context, out io.Writer, from, to int64) error {
-	const runBytes, runsAtOnce = runBlocks * packstore.BlockBytes, 16
-	if to-from <= runBytes {
-		return r.Copy(ctx, out, from, to)
-	}
-	var starts []int64
-	for start := from / runBytes * runBytes; start < to; start += runBytes {
-		starts = append(starts, start)
-	}
-	read := func(ctx context.Context, start int64) ([]byte, error) {
-		own := blocks{store: r.store, at: r.at, recent: new(recentBlocks)}
-		return own.Bytes(ctx, max(from, start), min(to, start+runBytes))
-	}
-	window := ahead.Window{Items: runsAtOnce, Bytes: runsAtOnce * runBytes}
-	for data, err := range ahead.Load(ctx, window, starts, func(int64) int64 { return runBytes }, read) {
-		if err == nil {
-			_, err = out.Write(data)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return p.pack.Copy(ctx, s.out, p.pack.notesAt()+p.from.noteBytes, p.pack.notesAt()+p.to.noteBytes)
 }

@@ -25,7 +25,7 @@ func packsOf(span objectdb.Span) (first, end int) {
 func eachSpan(ctx context.Context, spans objectdb.Scope, visit func(objectdb.Span) error) error {
 	many := len(spans) > manyLines
 	for batch := range slices.Chunk(spans, batchPacks) {
-		if many {
+		if many || slices.ContainsFunc(batch, isFar) {
 			if err := openPacks(ctx, batch); err != nil {
 				return err
 			}
@@ -40,6 +40,12 @@ func eachSpan(ctx context.Context, spans objectdb.Scope, visit func(objectdb.Spa
 		}
 	}
 	return nil
+}
+
+// isFar reports whether a span has several packs, and begins in the bucket.
+func isFar(span objectdb.Span) bool {
+	first, end := packsOf(span)
+	return end-first > 1 && span.Line.Packs[first].InBucket()
 }
 
 func openPacks(ctx context.Context, spans objectdb.Scope) error {

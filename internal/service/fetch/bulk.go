@@ -13,11 +13,8 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/store/packstore"
-	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/panics"
 )
-
-// windowBytes is how much of a bulk is read at a time.
-var windowBytes = limit.Of[int64](1<<20, 1<<10)
 
 // bulk is the first packs of a line that has no bases, as one Git pack: a header, their entries, and
 // a checksum. It is never stored, and as packs are immutable it is the same wherever it is put together.
@@ -56,16 +53,17 @@ func (b bulk) packNames(yield func(packstore.Name, line.ID) bool) {
 	}
 }
 
-// bulkReader reads a bulk from any offset.
+// bulkReader reads a bulk from any offset. Unless it is read to the end, its context must end.
 type bulkReader struct {
 	ctx             context.Context
 	header, trailer []byte
 	pieces          []piece
 	size, offset    int64
-	// window holds the bytes from offset on that have been read ahead.
-	window bytes.Buffer
-	// narrow is set if that may be one block at most.
+	// ahead has the bytes from offset on, once reading has begun.
+	ahead *io.PipeReader
+	// A narrow download has a window of one block at most, in place of that.
 	narrow *narrowDownload
+	window bytes.Buffer
 }
 
 func (b bulk) open(ctx context.Context, store packstore.Store) (*bulkReader, error) {
@@ -97,38 +95,55 @@ func (b bulk) open(ctx context.Context, store packstore.Store) (*bulkReader, err
 }
 
 func (r *bulkReader) Read(p []byte) (int, error) {
-	if r.window.Len() == 0 {
-		if err := r.narrow.inTurn(r.ctx, r.readAhead); err != nil {
-			return 0, err
-		}
+	from, err := r.source()
+	if err != nil {
+		return 0, err
 	}
-	n, err := r.window.Read(p)
+	n, err := from.Read(p)
 	r.offset += int64(n)
 	return n, err
 }
 
-func (r *bulkReader) readAhead() error {
-	at := r.offset
-	if at < int64(len(r.header)) {
-		r.window.Write(r.header[at:])
-		return nil
-	}
-	at -= int64(len(r.header))
-	step := windowBytes
+// source returns where the bytes from offset on are.
+func (r *bulkReader) source() (_ io.Reader, err error) {
 	if r.narrow != nil {
-		step = min(step, packstore.BlockBytes)
+		if r.window.Len() == 0 {
+			err = r.narrow.inTurn(r.ctx, func() error { return r.copy(&r.window, r.offset, r.offset+packstore.BlockBytes) })
+		}
+		return &r.window, err
+	}
+	if r.ahead == nil {
+		out, in := io.Pipe()
+		r.ahead = out
+		go func(offset int64) {
+			stop := context.AfterFunc(r.ctx, func() { in.CloseWithError(r.ctx.Err()) })
+			defer stop()
+			in.CloseWithError(panics.Guard(func() error { return r.copy(in, offset, r.size) }))
+		}(r.offset)
+	}
+	return r.ahead, nil
+}
+
+// copy writes as much as the bulk has of a range. It is safe for concurrent use.
+func (r *bulkReader) copy(w io.Writer, from, to int64) (err error) {
+	// within returns how much of the range is in the next so many bytes, and goes past those.
+	within := func(bytes int64) (start, end int64) {
+		start, end = min(max(from, 0), bytes), min(max(to, 0), bytes)
+		from, to = from-bytes, to-bytes
+		return start, end
+	}
+	if start, end := within(int64(len(r.header))); start < end {
+		_, err = w.Write(r.header[start:end])
 	}
 	for _, part := range r.pieces {
-		at += part.from
-		if at < part.to {
-			err := part.pack.Copy(r.ctx, &r.window, at, min(at-at%step+step, part.to))
-			part.pack.Release()
-			return err
+		if start, end := within(part.to - part.from); start < end && err == nil {
+			err = part.pack.Fork().Copy(r.ctx, w, part.from+start, part.from+end)
 		}
-		at -= part.to
 	}
-	r.window.Write(r.trailer[min(at, int64(len(r.trailer))):])
-	return nil
+	if start, end := within(int64(len(r.trailer))); start < end && err == nil {
+		_, err = w.Write(r.trailer[start:end])
+	}
+	return err
 }
 
 func (r *bulkReader) Seek(offset int64, whence int) (int64, error) {
@@ -143,5 +158,9 @@ func (r *bulkReader) Seek(offset int64, whence int) (int64, error) {
 	}
 	r.offset = offset
 	r.window.Reset()
+	if r.ahead != nil {
+		r.ahead.CloseWithError(nil)
+		r.ahead = nil
+	}
 	return offset, nil
 }

@@ -218,7 +218,7 @@ func (f *Fetcher) learnChecksum(ctx context.Context, b bulk) (checksum, error) {
 		return checksum{}, err
 	}
 	hash := sha1.New()
-	if _, err := io.CopyN(hash, content, content.size-sha1.Size); err != nil {
+	if err := content.copy(hash, 0, content.size-sha1.Size); err != nil {
 		return checksum{}, err
 	}
 	sum := hash.Sum(nil)

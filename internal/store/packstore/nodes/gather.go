@@ -105,7 +105,7 @@ func (g *gathering) gatherSmall(ctx context.Context, packs []packstore.Location)
 	for len(left) > 0 && ctx.Err() == nil {
 		bySource := map[cluster.NodeID][]packstore.Location{}
 		for i, at := range left {
-			untried := slices.DeleteFunc(g.peers.sources(at), func(id cluster.NodeID) bool { return id == g.peers.self })
+			untried := slices.DeleteFunc(g.peers.sources(at, 0), func(id cluster.NodeID) bool { return id == g.peers.self })
 			if len(untried) > 0 {
 				bySource[untried[0]], untried = append(bySource[untried[0]], at), untried[1:]
 			}

@@ -42,7 +42,7 @@ func (c *Client) ReadBlocks(ctx context.Context, at packstore.Location, first in
 func (c *Client) readListed(
 	ctx context.Context, timing *rpc.Timing, at packstore.Location, first int64, count int,
 ) (checksummed []byte, blocks [][]byte, _ error) {
-	sources, req := c.sources(at), request{name: at.Name, size: at.Size, first: first, count: uint64(count)}.encode()
+	sources, req := c.sources(at, int(first/chunkBlocks)), request{name: at.Name, size: at.Size, first: first, count: uint64(count)}.encode()
 	var failures []error
 	// hope is whether some node that failed may yet turn out to have the blocks.
 	hope := false
@@ -138,12 +138,12 @@ func readFailure(at packstore.Location, failures []error) error {
 }
 
 // sources orders a pack's nodes: this one, the healthy, then the rest. Every gateway reads trunk's
-// packs, so among equals each starts with a different one.
-func (c *Client) sources(at packstore.Location) []cluster.NodeID {
+// packs, so among equals each starts with a different one, and so does each chunk of a long read.
+func (c *Client) sources(at packstore.Location, chunk int) []cluster.NodeID {
 	members := c.catalog.State().Nodes
 	var healthy, rest []cluster.NodeID
 	for i := range at.Nodes {
-		id := at.Nodes[(i+int(c.self))%len(at.Nodes)]
+		id := at.Nodes[(i+chunk+int(c.self))%len(at.Nodes)]
 		switch node, known := members[id]; {
 		case id == c.self:
 			healthy = slices.Insert(healthy, 0, id)

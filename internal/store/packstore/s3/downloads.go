@@ -126,6 +126,8 @@ func (d *Downloads) make(ctx context.Context, wanted download) error {
 	if err := store.put(ctx, sourcesOf(store).key(wanted.name), []byte(wanted.source)); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx) // which ends the content's reading ahead
+	defer cancel()
 	content, err := wanted.open(ctx)
 	if err != nil {
 		return err
