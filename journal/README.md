@@ -50,6 +50,8 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [fetching-by-id](fetching-by-id.md): Serving what was listed, and finding a commit by its id.
 - [dropping-repeats](dropping-repeats.md): Sending each object once, without a set of every object.
 - [shallow-checkouts](shallow-checkouts.md): Serving shallow clones from a cache.
+- [snapshot](snapshot.md): Reading trunk's tip cold, from a stored snapshot.
+- [long-reads](long-reads.md): Reading ahead, and a herd of clones.
 - [partial-and-shallow-pulls](partial-and-shallow-pulls.md): Cheap pulls in partial and shallow clones.
 - [large-histories](large-histories.md): What changes when pack indexes outgrow the cache.
 - [pack-links](pack-links.md): One link for `packfile-uris`, served by gateways.

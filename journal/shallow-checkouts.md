@@ -1,5 +1,7 @@
 # A shallow clone is served from a cache of entries and of the graph of trees
 
+[A stored snapshot](snapshot.md) has since taken the place of the graph. The code is in `208f3e97`.
+
 ## Problem
 
 Deltas point backward, so nearly every file of trunk's tip is stored as a delta that a `--depth=1` client cannot use.

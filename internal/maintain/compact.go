@@ -22,13 +22,15 @@ const (
 // A line has bulk if it has bulkBytes or more on the nodes.
 const bulkBytes = 1 << 20
 
-// rewriteTask is a rewrite that a line is due. One with no run is nothing to do.
+// rewriteTask is a rewrite that a line is due. The zero one is nothing to do.
 type rewriteTask struct {
 	run []line.Pack
 	to  packstore.Store
 	// compress says that run is one pack to compress for keeps, and trim that it is the one in which the
 	// line was cut. Otherwise its entries are copied.
 	compress, trim bool
+	// snapshot says that the line's snapshot is due, and not its packs.
+	snapshot bool
 }
 
 // rewriteQueue is the lines that wait for one kind of rewrite.
@@ -43,8 +45,8 @@ func newRewriteQueue(name string, width int, due func(*refdb.Record) rewriteTask
 	return &rewriteQueue{newQueue(name), name, width, due}
 }
 
-func (w *Worker) rewriteQueues() [4]*rewriteQueue {
-	return [...]*rewriteQueue{w.small, w.large, w.cold, w.bulk}
+func (w *Worker) rewriteQueues() [5]*rewriteQueue {
+	return [...]*rewriteQueue{w.small, w.large, w.cold, w.bulk, w.snapshots}
 }
 
 // lasting reports whether a record has a line that is not about to be reclaimed.
@@ -52,7 +54,13 @@ func lasting(r *refdb.Record) bool {
 	return r.Exists() || r.Kind == refdb.FormerLine && r.Line.Shared() && !r.Retiring
 }
 
-func (q *rewriteQueue) wants(r *refdb.Record) bool { return lasting(r) && len(q.due(r).run) > 0 }
+func (q *rewriteQueue) wants(r *refdb.Record) bool {
+	if !lasting(r) {
+		return false
+	}
+	task := q.due(r)
+	return len(task.run) > 0 || task.snapshot
+}
 
 // queueFor returns which of rewriteQueues is the first to have something to do for a line, or -1.
 func (w *Worker) queueFor(r *refdb.Record) int {
@@ -74,6 +82,10 @@ func (w *Worker) tend(ctx context.Context, q *rewriteQueue, key lineKey) (again 
 		return false
 	}
 	task := q.due(r)
+	if task.snapshot {
+		w.tendSnapshot(ctx, r)
+		return false
+	}
 	r, err = w.rewrite(ctx, r, task)
 	noteOf(ctx, q.name, key.Ref, err)
 	if err != nil {

@@ -86,6 +86,7 @@ func (w *world) stored() idSet {
 			}
 		}
 	}
+	delete(ids, object.ID{}) // That entry of a snapshot's layer is its graph, and no object.
 	return ids
 }
 

@@ -5,6 +5,7 @@
 //
 //	Loop             Runs on              Does                                                   File
 //	compaction       every worker         rewrites a line's small, large or cold packs           compact.go
+//	snapshot         every worker         renews the snapshot of trunk's tip                     snapshot.go
 //	line rebuild     every worker         gives a ref a new line, to free a base's surplus       cut.go
 //	sweep            every worker         scans the slots of the extents that it has released    sweep.go
 //	expiring pins    each shard's owner   removes old pins with their packs; archives ref logs   pins.go

@@ -67,7 +67,9 @@ type Config struct {
 type Worker struct {
 	Config
 	// Lines wait in a queue for each kind of rewrite, so that slow ones never hold up quick ones.
-	small, large, cold, bulk *rewriteQueue
+	small, large, cold, bulk, snapshots *rewriteQueue
+	// resting holds the lines whose snapshots have just been renewed.
+	resting keylock.Locks[lineKey]
 	// repairers and movers are the sets of those at work here.
 	repairers, movers sync.Map
 	released          released
@@ -89,6 +91,7 @@ func New(config Config) *Worker {
 	w.large = newRewriteQueue("large", largeCompactors, w.largeTask)
 	w.cold = newRewriteQueue("cold", coldRewriters, w.coldTask)
 	w.bulk = newRewriteQueue("bulk", bulkRewriters, w.bulkTask)
+	w.snapshots = newRewriteQueue("snapshot", snapshotters, w.snapshotTask)
 	return w
 }
 

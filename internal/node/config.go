@@ -15,7 +15,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
-	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/repo/encoded"
 	"coppice.dev/coppice/internal/store/packstore/s3"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
@@ -120,8 +120,8 @@ func (c *Config) SharedFlags(flags *pflag.FlagSet) {
 		"how long a stopping node still takes requests; a second signal cuts that short")
 	flags.Int64Var(&c.CacheMemoryMiB, "cache-memory", 192, "`MiB` of memory for caching packs and objects")
 	flags.Int64Var(&c.CacheDiskMiB, "cache-disk", 2048, "`MiB` of disk for caching packs that are kept elsewhere")
-	flags.Int64Var(&c.CheckoutDiskMiB, "checkout-disk", checkout.DefaultBytes>>20,
-		"`MiB` of disk for caching what shallow clones check out")
+	flags.Int64Var(&c.CheckoutDiskMiB, "checkout-disk", encoded.DefaultBytes>>20,
+		"`MiB` of disk for caching objects that fetches had to encode again")
 	// With pack-url, a CDN serves nearly all of a clone: one of Git's history took 120 MB from its link, and 49 KB inline.
 	// The gain with a real CDN was not measured. It is off because it needs one, and its links work with no token for up
 	// to two hours. Turn it on if that is acceptable, and clones fill the gateways' links. See journal/pack-links.md.

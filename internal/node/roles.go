@@ -13,7 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/maintain"
 	"coppice.dev/coppice/internal/maintain/names"
-	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/repo/encoded"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -158,7 +158,7 @@ func (n *node) openRepositories(context.Context) error {
 	}
 	n.refDB = refdb.New(n.refs, n.index, n.catalog)
 	n.objectDB = objectdb.NewStore(n.refDB, n.packs, n.index, n.cfg.CacheMemoryMiB<<20/3)
-	n.objectDB.Checkouts = checkout.Open(n.path("checkouts"), n.cfg.CheckoutDiskMiB<<20)
+	n.objectDB.TakeShortcuts(encoded.New(scratch, n.cfg.CheckoutDiskMiB<<20))
 	close(n.reposOpened)
 	return nil
 }

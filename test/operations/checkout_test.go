@@ -15,7 +15,7 @@ import (
 	"coppice.dev/coppice/test/devcluster"
 )
 
-func TestShallowClonesStayWarmThroughACrash(t *testing.T) {
+func TestShallowClonesAreSentTheSnapshotEvenAfterACrash(t *testing.T) {
 	s := open(t, "--nodes=1")
 	url, author := s.GitURL(0, "agent", devcluster.Repo), gittest.New(t)
 	push := func(files int, version string) {
@@ -25,19 +25,21 @@ func TestShallowClonesStayWarmThroughACrash(t *testing.T) {
 		author.Commit()
 		author.Run("push", url, "HEAD:refs/heads/main")
 	}
+	large := make([]byte, 5<<20) // which makes trunk long enough, and is left out
+	rand.Read(large)
+	author.Write("large", large)
 	push(20, "first")
-	author.Run("clone", "--depth=1", url, t.TempDir())
-	if added := s.addedToCheckouts(); added != 42 {
-		t.Errorf("the first clone added %d objects to the cache, and has 22 trees and 20 blobs", added)
-	}
-	push(1, "second")
+	s.await("a clone is sent the snapshot", func() bool {
+		author.Run("clone", "--depth=1", url, t.TempDir())
+		return s.sentFromSnapshots() > 0
+	})
 	s.must(s.Nodes[0].Kill())
 	s.restart(s.Nodes[0])
 
 	dir := t.TempDir()
 	author.Run("clone", "--depth=1", url, dir)
-	if added := s.addedToCheckouts(); added != 4 {
-		t.Errorf("the next clone added %d objects to the cache, and 3 trees and a blob had changed", added)
+	if sent := s.sentFromSnapshots(); sent != 42 {
+		t.Errorf("a clone took %d objects from the snapshot, and has 22 trees and 20 small blobs", sent)
 	}
 	push(2, "third")
 	for _, args := range [][]string{{"fsck", "--full"}, {"pull"}, {"fetch", "--unshallow"}, {"fsck", "--full"}} {
@@ -63,7 +65,7 @@ func TestARunningNodeMayLoseItsCaches(t *testing.T) {
 	s.coppice("fsck", devcluster.Repo)
 }
 
-func (s *site) addedToCheckouts() int {
+func (s *site) sentFromSnapshots() int {
 	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, s.Nodes[0].URL+"/metrics", nil)
 	s.must(err)
 	request.Header.Set("Authorization", "Bearer "+s.Token)
@@ -72,7 +74,7 @@ func (s *site) addedToCheckouts() int {
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
 	s.must(err)
-	added, err := strconv.Atoi(string(regexp.MustCompile(`\ncoppice_fetch_checkout_added_objects_total (\d+)`).FindSubmatch(metrics)[1]))
+	sent, err := strconv.Atoi(string(regexp.MustCompile(`\ncoppice_fetch_checkout_sent_objects_total (\d+)`).FindSubmatch(metrics)[1]))
 	s.must(err)
-	return added
+	return sent
 }

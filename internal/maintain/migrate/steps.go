@@ -11,7 +11,11 @@
 // To change what is stored, add a step to the end of Steps, and a part to test/operations/release_parts_test.go.
 package migrate
 
-import "context"
+import (
+	"context"
+	"os"
+	"path/filepath"
+)
 
 // Step is one change of what is stored. It has a Folder function or a Cluster function.
 type Step struct {
@@ -34,8 +38,12 @@ var Steps = Plan{
 	{Format: 1, Name: "checksum the groups, and count mends in their records", Folder: transcribeGroups},
 	{Format: 1, Name: "drop the index's copies of records", Folder: dropRecordCopies},
 	{Format: 2, Name: "give the bucket's marker an object for each serial number", Folder: splitBucketMarker},
+	{Format: 3, Name: "drop the cache of checkouts", Folder: dropCheckouts},
 	{Format: 3, Name: "keep what the merge queue has landed", Cluster: keepLandings},
 }
+
+// dropCheckouts frees the disk that gateways used before trunk had a snapshot.
+func dropCheckouts(dir string) error { return os.RemoveAll(filepath.Join(dir, "checkouts")) }
 
 // between returns the steps that lead from one format to another.
 func (p Plan) between(from, to int) (due Plan) {

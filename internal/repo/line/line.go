@@ -77,6 +77,8 @@ type Line struct {
 	Mends uint32
 	// Mended is the last position that has ever been mended.
 	Mended Position
+	// Snapshot is kept only of trunk's line. Encode leaves it to the record.
+	Snapshot Snapshot
 }
 
 // New returns an empty, private line for a ref.

@@ -8,7 +8,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
-	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/repo/encoded"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/support/budget"
@@ -28,7 +28,7 @@ const (
 	spareBytes = 128 << 10
 )
 
-// An object that took longChainDeltas to rebuild is kept whole in Checkouts, so that its later
+// An object that took longChainDeltas to rebuild is kept whole in Encoded, so that its later
 // versions are rebuilt from there. A large one must have taken more. On a private line it never
 // pays, since few will ask again.
 var longChainDeltas = limit.Of(4, 2)
@@ -38,8 +38,8 @@ func (e Entry) Object(ctx context.Context) (Object, error) {
 	o, deltas, err := e.rebuild(ctx)
 	r := e.Line.reader
 	worthKeeping := deltas >= max(longChainDeltas, len(o.Data)/stepBytes) && e.Line.Shared()
-	if err == nil && r.Checkouts != nil && worthKeeping {
-		r.Checkouts.Put(checkout.Key{Repo: r.Repo.ID, ID: e.ID}, packfile.AppendCompact(nil, o.Type, o.Data))
+	if err == nil && r.Encoded != nil && worthKeeping {
+		r.Encoded.Put(encoded.Key{Repo: r.Repo.ID, ID: e.ID}, packfile.AppendCompact(nil, o.Type, o.Data))
 	}
 	return o, err
 }
@@ -93,10 +93,10 @@ func (e Entry) rebuild(ctx context.Context) (o Object, deltas int, err error) {
 // so a chain of any length needs memory for only a few versions.
 type chain struct {
 	reader *Reader
-	// The base is one of three: an object that is cached, an entry of the Checkouts, or a whole entry of a pack.
-	cached, checkedOut []byte
-	whole              *Entry
-	deltas             []step
+	// The base is one of three: an object that is cached, an entry of Encoded or of a snapshot, or a whole entry of a pack.
+	cached, shortcut []byte
+	whole            *Entry
+	deltas           []step
 	// largest is the size of the largest version or delta, and keptBytes that of the entries which have been read.
 	largest, keptBytes int64
 }
@@ -109,10 +109,11 @@ type step struct {
 	stored []byte
 }
 
-// followChain reads the header of each delta from the entry down to a base. It passes over a checkout of over maxBytes.
+// followChain reads the header of each delta from the entry down to a base. It passes over a shortcut of over maxBytes.
 func (e Entry) followChain(ctx context.Context, maxBytes int64) (chain, error) {
 	c := chain{reader: e.Line.reader}
-	for at, done := e, c.startAtCheckout(e.ID, maxBytes); !done; {
+	done := c.startInCache(e.ID, maxBytes) || c.startInSnapshot(ctx, e.Line.snapshotAt(ctx, e.Position), e.ID, maxBytes)
+	for at := e; !done; {
 		c.largest = max(c.largest, at.Size)
 		if at.Depth == 0 {
 			c.whole = new(at)
@@ -132,31 +133,55 @@ func (e Entry) followChain(ctx context.Context, maxBytes int64) (chain, error) {
 			c.cached = o.Data
 			break
 		}
-		if done = c.startAtCheckout(header.Base, maxBytes); !done {
-			at, err = at.FindBase(ctx, header.Base)
-			if done = errors.Is(err, line.ErrLost) && c.reader.LostBase != nil; done {
-				c.cached, err = c.reader.LostBase(ctx, header.Base)
-			}
-			if err != nil {
-				return chain{}, err
-			}
+		at, done, err = c.stepDown(ctx, at, header.Base, maxBytes)
+		if errors.Is(err, line.ErrLost) && c.reader.LostBase != nil {
+			c.cached, err = c.reader.LostBase(ctx, header.Base)
+			done = true
+		}
+		if err != nil {
+			return chain{}, err
 		}
 	}
 	slices.Reverse(c.deltas)
 	return c, nil
 }
 
-// startAtCheckout makes an object the chain's base if the Checkouts have it, in at most maxBytes.
-func (c *chain) startAtCheckout(id object.ID, maxBytes int64) bool {
-	if c.reader.Checkouts == nil {
+// stepDown is FindBase, unless the chain can start at a shortcut to that base.
+func (c *chain) stepDown(ctx context.Context, delta Entry, id object.ID, maxBytes int64) (base Entry, started bool, _ error) {
+	if c.startInCache(id, maxBytes) || c.startInSnapshot(ctx, delta.Line.snapshotAt(ctx, delta.BaseAt), id, maxBytes) {
+		return Entry{}, true, nil
+	}
+	base, borrowed, err := delta.findOwnBase(ctx, id)
+	if borrowed == nil {
+		return base, false, err
+	}
+	if c.startInSnapshot(ctx, borrowed.snapshot(ctx), id, maxBytes) {
+		return Entry{}, true, nil
+	}
+	base, err = delta.findBorrowedBase(ctx, borrowed, id)
+	return base, false, err
+}
+
+func (c *chain) startInCache(id object.ID, maxBytes int64) bool {
+	if c.reader.Encoded == nil {
 		return false
 	}
-	entry, ok := c.reader.Checkouts.GetUpTo(checkout.Key{Repo: c.reader.Repo.ID, ID: id}, nil, maxBytes)
-	header, _, err := packfile.ParseHeader(entry)
-	if !ok || err != nil {
+	entry, _ := c.reader.Encoded.Get(encoded.Key{Repo: c.reader.Repo.ID, ID: id}, nil, maxBytes)
+	return c.startAt(entry)
+}
+
+func (c *chain) startInSnapshot(ctx context.Context, s *openSnapshot, id object.ID, maxBytes int64) bool {
+	_, entry := s.entry(ctx, id, maxBytes)
+	return c.startAt(entry)
+}
+
+// startAt makes a whole entry the chain's base, unless it is nil.
+func (c *chain) startAt(entry []byte) bool {
+	if entry == nil {
 		return false
 	}
-	c.checkedOut, c.largest = entry, max(c.largest, header.Size)
+	header, _, _ := packfile.ParseHeader(entry) // If it is damaged, inflate says so.
+	c.shortcut, c.largest = entry, max(c.largest, header.Size)
 	return true
 }
 
@@ -196,9 +221,9 @@ func (c *chain) apply(ctx context.Context) ([]byte, error) {
 
 func (c *chain) base(ctx context.Context) (data []byte, err error) {
 	switch e := c.whole; {
-	case c.checkedOut != nil:
-		data, _, err = inflate(c.checkedOut)
-		c.checkedOut = nil
+	case c.shortcut != nil:
+		data, _, err = inflate(c.shortcut)
+		c.shortcut = nil
 	case e != nil:
 		var base object.ID
 		if data, base, err = e.Inflate(ctx); !base.IsZero() {

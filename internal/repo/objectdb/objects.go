@@ -94,15 +94,30 @@ func (e Entry) readStart(ctx context.Context, maxBytes int64) ([]byte, packfile.
 // FindBase returns the entry of the object that e is a delta against. A line may repeat an object of
 // its bases, even as a delta against e, so only what was written before e will do.
 func (e Entry) FindBase(ctx context.Context, id object.ID) (Entry, error) {
-	base, found, err := Scope{{Line: e.Line, Last: e.Position}}.findBase(ctx, e, id)
-	if err != nil || found && (base.Position < e.Position || base.Offset < e.Offset) {
+	base, borrowed, err := e.findOwnBase(ctx, id)
+	if borrowed == nil {
 		return base, err
+	}
+	return e.findBorrowedBase(ctx, borrowed, id)
+}
+
+// findOwnBase returns the base if the entry's own line has it, and otherwise a scope of that line and then its bases.
+func (e Entry) findOwnBase(ctx context.Context, id object.ID) (Entry, Scope, error) {
+	base, found, err := Scope{{Line: e.Line, Last: e.Position}}.findBase(ctx, e, id)
+	isEarlier := base.Position < e.Position || base.Offset < e.Offset
+	if err != nil || found && isEarlier {
+		return base, nil, err
 	}
 	scope, err := e.needed(ctx)
 	if err != nil {
-		return Entry{}, err
+		return Entry{}, nil, err
 	}
-	if base, found, err = scope[1:].findBase(ctx, e, id); err == nil && !found {
+	return Entry{}, scope, nil
+}
+
+func (e Entry) findBorrowedBase(ctx context.Context, scope Scope, id object.ID) (Entry, error) {
+	base, found, err := scope[1:].findBase(ctx, e, id)
+	if err == nil && !found {
 		err = scope.missing(fmt.Sprintf("base %s of %s", id, e.ID))
 	}
 	return base, err
@@ -181,18 +196,25 @@ func Reopen(ctx context.Context, r *Reader, entries []Entry) (err error) {
 }
 
 // Object returns the content of an object that the caller knows the scope to hold. It does not show
-// that it does: the answer may come from the cache.
+// that it does: the answer may come from the cache, or from a snapshot.
 func (s Scope) Object(ctx context.Context, id object.ID) (Object, error) {
-	if len(s) > 0 {
-		if o, ok := s[0].Line.reader.Cached(id); ok {
-			return o, budget.Work(ctx, len(o.Data)/copiesPerInflation+budget.StepBytes)
-		}
+	if o, ok := s.atHand(ctx, id); ok {
+		return o, budget.Work(ctx, len(o.Data)/copiesPerInflation+budget.StepBytes)
 	}
 	e, err := s.Entry(ctx, id)
 	if err != nil {
 		return Object{}, err
 	}
 	return e.Object(ctx)
+}
+
+func (s Scope) atHand(ctx context.Context, id object.ID) (Object, bool) {
+	if len(s) > 0 {
+		if o, ok := s[0].Line.reader.Cached(id); ok {
+			return o, true
+		}
+	}
+	return s.FromSnapshot(ctx, id)
 }
 
 // Entry returns the entry of an object that the caller knows the scope to hold.
@@ -206,10 +228,8 @@ func (s Scope) Entry(ctx context.Context, id object.ID) (Entry, error) {
 
 // Load is Object for a caller who works on the content for a while, and then releases its length from the budget.
 func (s Scope) Load(ctx context.Context, id object.ID) ([]byte, error) {
-	if len(s) > 0 {
-		if o, ok := s[0].Line.reader.Cached(id); ok {
-			return budget.Load(ctx, int64(len(o.Data)), func() ([]byte, error) { return o.Data, nil })
-		}
+	if o, ok := s.atHand(ctx, id); ok {
+		return budget.Load(ctx, int64(len(o.Data)), func() ([]byte, error) { return o.Data, nil })
 	}
 	e, err := s.Entry(ctx, id)
 	if err != nil {

@@ -81,3 +81,18 @@ func (s Span) warm(ctx context.Context, what sought, last int) {
 		})
 	}
 }
+
+// WarmRoots reads side by side the roots of those entries that are in the bucket, ahead of a caller who would wait for each.
+func WarmRoots(ctx context.Context, entries map[object.ID]Entry) {
+	var reads panics.Group
+	reads.SetLimit(2 * parallelOpens)
+	for _, e := range entries {
+		if e.Line.Packs[e.Line.PackAt(e.Position)].InBucket() && ctx.Err() == nil {
+			reads.Go(func() error {
+				_, err := e.Pack.Fork().Root(ctx, e.Position)
+				return err
+			})
+		}
+	}
+	_ = reads.Wait() // The caller meets a failure again.
+}

@@ -13,12 +13,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/singleflight"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/repo/encoded"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -35,8 +36,9 @@ type Store struct {
 	Index index.Store
 	// RequestCompaction, if set, tells a worker that a line has packs to compact. It must not block.
 	RequestCompaction func(cluster.RepoID, line.Name)
-	// Checkouts, if set, shortens chains of deltas.
-	Checkouts *checkout.Cache
+	// Encoded and shunned are nil until TakeShortcuts. Shunned has the names of the layers of snapshots that have lately failed.
+	Encoded *encoded.Cache
+	shunned *sync.Map
 
 	// shortening is locked, by its first pack, for each compaction that Tidy has begun.
 	shortening keylock.Locks[packstore.Name]
@@ -49,11 +51,15 @@ func NewStore(refs *refdb.DB, packs packstore.Store, idx index.Store, cacheBytes
 	return &Store{RefDB: refs, Packs: packs, Index: idx, objects: newObjectCache(cacheBytes)}
 }
 
+// TakeShortcuts lets a new Store's readers end their chains of deltas in a cache, or in trunk's snapshot. Otherwise they read
+// nothing but lines, as a check must.
+func (s *Store) TakeShortcuts(cache *encoded.Cache) { s.Encoded, s.shunned = cache, new(sync.Map) }
+
 // Aside returns a Store with a cache of objects of its own, for work that passes through old versions
 // and must push out none that a push needs.
 func (s *Store) Aside(cacheBytes int64) *Store {
 	aside := NewStore(s.RefDB, s.Packs, s.Index, cacheBytes)
-	aside.Checkouts = s.Checkouts
+	aside.Encoded, aside.shunned = s.Encoded, s.shunned
 	return aside
 }
 
@@ -91,6 +97,8 @@ type Line struct {
 	*line.Line
 	reader *Reader
 	packs  []*pack.Reader
+	// opened is nil until the line's snapshot is first asked for.
+	opened *openSnapshot
 }
 
 // Open returns an open line that holds all that l does. One request may meet copies of a record of several ages.

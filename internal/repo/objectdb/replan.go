@@ -49,6 +49,11 @@ func (r *Reader) LeaseIfSlow(ctx context.Context) (end func()) {
 	opened := r.opened
 	return r.RefDB.LeaseIfSlow(ctx, r.Repo.ID, func(yield func(packstore.Name, line.ID) bool) {
 		for _, l := range opened {
+			for _, layer := range l.Snapshot.Layers {
+				if !yield(layer.Name, l.ID) {
+					return
+				}
+			}
 			for _, k := range l.Packs {
 				if !yield(k.Name, l.ID) {
 					return

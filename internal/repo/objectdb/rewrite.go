@@ -107,7 +107,9 @@ func (s *Store) Tidy(ctx context.Context, r *refdb.Record) {
 	if !r.Exists() {
 		return
 	}
-	if s.RequestCompaction != nil && (r.Line.SmallCompaction() != nil || r.Line.LargeCompaction() != nil) {
+	isUntidy := r.Line.SmallCompaction() != nil || r.Line.LargeCompaction() != nil
+	mayNeedSnapshot := r.Line.Shared() && r.Line.IsLong()
+	if s.RequestCompaction != nil && (isUntidy || mayNeedSnapshot) {
 		s.RequestCompaction(r.Key.Repo, r.Line.Name)
 	}
 	run := r.Line.Overflow()

@@ -118,8 +118,9 @@ func (s Scope) FindEntries(ctx context.Context, ids []object.ID) (map[object.ID]
 		var mu sync.Mutex
 		var searches errgroup.Group
 		searches.SetLimit(parallelSearches)
-		for i, k := range span.Line.Packs {
-			if k.Last <= span.After || k.After >= span.Last || span.Line.skips(i) {
+		for i, ids := range span.byPack(ctx, ids) {
+			isWithin := span.has(i) && span.Line.Packs[i].After < span.Last
+			if len(ids) == 0 || !isWithin || span.Line.skips(i) {
 				continue
 			}
 			searches.Go(func() (err error) {
@@ -164,13 +165,20 @@ func (s Span) search(ctx context.Context, what sought, try probe) (found bool, u
 	if s.After >= s.Last {
 		return false, nil
 	}
-	opener := opener{Span: s, sought: what}
+	opener, asked := opener{Span: s, sought: what}, what.isRoot
 	for i := s.Line.PackAt(s.Last); s.has(i); i-- {
 		if s.Line.skips(i) {
 			continue
 		}
 		if err := budget.Work(ctx, budget.StepBytes); err != nil {
 			return false, err
+		}
+		if !asked && s.isWorthAsking(i) {
+			asked = true
+			item, _ := s.Line.snapshot(ctx).find(ctx, what.id)
+			if index, known := s.Line.packOf(item); known && s.has(min(i, index)) {
+				i = min(i, index)
+			}
 		}
 		var at line.Position
 		p, err := opener.open(ctx, i)

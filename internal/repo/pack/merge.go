@@ -112,7 +112,7 @@ func (m *merger) structureRows(ctx context.Context, r *Reader, before footer) er
 // rows writes those of some entries, which have moved by so many bytes.
 func (m *merger) rows(ctx context.Context, r *Reader, first, stop uint32, moved int64) error {
 	for number := first; number < stop; number++ {
-		e, err := r.entry(ctx, number)
+		e, err := r.Entry(ctx, number)
 		if err != nil {
 			return err
 		}

@@ -85,10 +85,10 @@ func (x Extent) Bytes() int64 {
 func (r *Reader) Extent(ctx context.Context, after, last line.Position) (x Extent, err error) {
 	from, to, err := r.bounds(ctx, after, max(after, last))
 	if err == nil {
-		x.Structure, err = r.locate(ctx, r.blobs+from.structure, r.blobs+to.structure)
+		x.Structure, err = r.Locate(ctx, r.blobs+from.structure, r.blobs+to.structure)
 	}
 	if err == nil {
-		x.Blobs, err = r.locate(ctx, from.blobs, to.blobs)
+		x.Blobs, err = r.Locate(ctx, from.blobs, to.blobs)
 	}
 	return x, err
 }
@@ -115,7 +115,8 @@ func (r *Reader) upTo(ctx context.Context, p line.Position) (positionRow, error)
 	return parsePositionRow(row), nil
 }
 
-func (r *Reader) locate(ctx context.Context, first, stop uint32) (run Run, err error) {
+// Locate returns the entries from number first up to stop.
+func (r *Reader) Locate(ctx context.Context, first, stop uint32) (run Run, err error) {
 	run = Run{First: first, Count: stop - first}
 	if run.Offset, err = r.offset(ctx, first); err == nil {
 		run.End, err = r.offset(ctx, stop)
@@ -133,7 +134,7 @@ func (r *Reader) offset(ctx context.Context, number uint32) (int64, error) {
 	case r.entries:
 		return r.dataBytes, nil
 	}
-	e, err := r.entry(ctx, number)
+	e, err := r.Entry(ctx, number)
 	return e.Offset, err
 }
 
@@ -143,7 +144,7 @@ func (r *Reader) Entries(ctx context.Context, x Extent) iter.Seq2[Entry, error] 
 	return func(yield func(Entry, error) bool) {
 		for _, run := range x.Runs() {
 			for n := range run.Count {
-				if e, err := r.entry(ctx, run.First+n); !yield(e, err) || err != nil {
+				if e, err := r.Entry(ctx, run.First+n); !yield(e, err) || err != nil {
 					return
 				}
 			}
@@ -156,7 +157,8 @@ func (r *Reader) rows(ctx context.Context, table, rowBytes int64, first, count u
 	return r.Bytes(ctx, from, from+int64(count)*rowBytes)
 }
 
-func (r *Reader) entry(ctx context.Context, number uint32) (Entry, error) {
+// Entry returns the entry with a number.
+func (r *Reader) Entry(ctx context.Context, number uint32) (Entry, error) {
 	if number >= r.entries {
 		return Entry{}, fmt.Errorf("%w: %s has no entry %d", ErrDamaged, r.at.Name, number)
 	}
@@ -191,9 +193,9 @@ func (r *Reader) RootEntries(ctx context.Context, after, last line.Position) ite
 // rootEntry returns the first entry of the position that lies between two rows.
 func (r *Reader) rootEntry(ctx context.Context, from, to positionRow) (Entry, error) {
 	if from.structure == to.structure {
-		return r.entry(ctx, from.blobs)
+		return r.Entry(ctx, from.blobs)
 	}
-	return r.entry(ctx, r.blobs+from.structure)
+	return r.Entry(ctx, r.blobs+from.structure)
 }
 
 // Root returns the root at a position that this pack holds.

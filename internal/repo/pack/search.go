@@ -17,7 +17,7 @@ import (
 // FindEntry looks up an object.
 func (r *Reader) FindEntry(ctx context.Context, id object.ID) (e Entry, found bool, err error) {
 	found, err = r.search(ctx, r.entryIDsAt(), r.entries, id, func(number uint32) (bool, error) {
-		e, err = r.entry(ctx, number)
+		e, err = r.Entry(ctx, number)
 		return e.ID == id, err
 	})
 	return e, found, err
@@ -38,7 +38,7 @@ func (r *Reader) FindEntries(ctx context.Context, ids []object.ID) ([]Entry, err
 	}
 	slices.SortFunc(likely, func(a, b Entry) int { return cmp.Compare(a.Number, b.Number) })
 	return lookUpAll(r, likely, func(r *Reader, want Entry) (Entry, bool, error) {
-		e, err := r.entry(ctx, want.Number)
+		e, err := r.Entry(ctx, want.Number)
 		if err == nil && e.ID != want.ID { // the two share a prefix
 			return r.FindEntry(ctx, want.ID)
 		}
@@ -99,7 +99,7 @@ func (r *Reader) FindEntryAt(ctx context.Context, id object.ID, t object.Type, p
 		return r.FindEntry(ctx, id)
 	}
 	for number := first; number < stop; number++ {
-		if e, err := r.entry(ctx, number); err != nil || e.ID == id {
+		if e, err := r.Entry(ctx, number); err != nil || e.ID == id {
 			return e, err == nil, err
 		}
 	}

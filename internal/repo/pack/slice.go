@@ -96,7 +96,7 @@ func (s *slicer) structureEntries(ctx context.Context, p part) error {
 // entries writes the rows of a run that now begins at an offset.
 func (s *slicer) entries(ctx context.Context, r *Reader, run Run, offset int64) error {
 	for n := range run.Count {
-		e, err := r.entry(ctx, run.First+n)
+		e, err := r.Entry(ctx, run.First+n)
 		if err != nil {
 			return err
 		}

@@ -16,7 +16,9 @@ import (
 
 const (
 	// format is the newest that this program reads. A record is written in the oldest that can hold it.
-	format = formatOwners
+	format = formatSnapshot
+	// formatSnapshot is the first in which a line has a snapshot.
+	formatSnapshot = 5
 	// formatOwners is the first in which a ref has a list of owners.
 	formatOwners = 4
 	// HeadBytes is the part of a stored record that a listing needs.
@@ -161,10 +163,13 @@ func (r *Record) Locations() []packstore.Location {
 	for i, k := range r.Line.Packs {
 		packs[i] = k.Location
 	}
-	return packs
+	return append(packs, r.Line.Snapshot.Layers...)
 }
 
 func (r *Record) format() byte {
+	if r.Line != nil && len(r.Line.Snapshot.Layers) > 0 {
+		return formatSnapshot
+	}
 	if len(r.Owners) > 0 {
 		return formatOwners
 	}
@@ -220,6 +225,9 @@ func (r *Record) Encode() []byte {
 			w.Fixed(op[:])
 		}
 		r.Line.Encode(&w)
+		if r.format() >= formatSnapshot {
+			r.Line.Snapshot.Encode(&w)
+		}
 		w.Fixed(r.LogTail)
 	case ReplacedPacks, WriteLease, SpoolLease:
 		w.Len(len(r.Packs))
@@ -299,6 +307,9 @@ func Decode(e refstore.Entry) (*Record, error) {
 			in.Fixed(r.Ops[i][:])
 		}
 		r.Line = line.Decode(in, e.Key.Repo, e.Key.Slot(), r.Ref())
+		if e.Value[0] >= formatSnapshot {
+			r.Line.Snapshot = line.DecodeSnapshot(in, e.Key.Repo, e.Key.Slot())
+		}
 		if in.More() {
 			r.LogTail = bytes.Clone(in.Rest())
 		}

@@ -235,6 +235,7 @@ func (db *DB) Enforce(ctx context.Context, revision int64) error {
 // buildLine returns the line that an update leaves the ref with, and notes in txn what it relies on.
 func (db *DB) buildLine(ctx context.Context, u Update, current *Record, txn *refstore.Txn) (*line.Line, error) {
 	built := *u.Line
+	built.Snapshot = line.Snapshot{}
 	switch {
 	case current.has(built.Name) && db.Ended(current.Line):
 		return nil, ErrOutdated
@@ -249,7 +250,7 @@ func (db *DB) buildLine(ctx context.Context, u Update, current *Record, txn *ref
 			return nil, ErrOutdated // it became shared, and may not be free to take these bases
 		}
 		built.Rank, built.Packs, built.Cold = max(built.Rank, current.Line.Rank), current.Line.Packs, current.Line.Cold
-		built.Born = current.Line.Born
+		built.Born, built.Snapshot = current.Line.Born, current.Line.Snapshot
 	case u.PendingPack != nil:
 		built.Born = u.PendingPack.at.Name.Epoch
 	default:

@@ -84,9 +84,9 @@ func (p *picker) place(e *pick) {
 
 // canLeanOn never allows a base that is yet to be sent, even if the client has it (I6).
 func (p *picker) canLeanOn(base object.ID, t object.Type) bool {
-	if p.numbers != nil && p.checkout.Has(base) {
-		return false // Its offset is not known.
-	}
 	fate := p.fates[base]
-	return fate == placed || fate == owned && p.thin && !p.filter.concerns(t)
+	if fate == placed {
+		return p.numbers == nil || p.numbers[base] != 0 // The offsets of a checkout's entries are not known.
+	}
+	return fate == owned && p.thin && !p.filter.concerns(t)
 }

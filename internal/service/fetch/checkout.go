@@ -1,115 +1,139 @@
 package fetch
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"log/slog"
-	"maps"
-	"runtime"
 	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/repo/checkout"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/snapshot"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
-	"coppice.dev/coppice/internal/support/panics"
 )
 
 // A tree that has nothing to be compared with is sent whole, with all that is below it. That is the first commit
-// of a shallow clone, or a tree that a treeless clone asks for. The walk could do it, but would read every
-// tree and hold every object. So it starts with those objects in a checkout, which the gateway's cache gives for
-// the cost of what has changed, and it passes over whatever that has.
+// of a shallow clone, or a tree that a treeless clone asks for. The walk could do it, but would follow every object's chain
+// of deltas. So the plan starts with as much as trunk's snapshot has, and the walk passes over that.
 
-// Up to fewEncodedObjects are looked up and encoded one by one, from the node's cache of objects.
-var fewEncodedObjects = limit.Of(256, 2)
+// lookupsPerBatch is how many objects are looked for in the snapshot at once.
+var lookupsPerBatch = limit.Of(4096, 3)
 
-// subtree is a tree, and a scope that holds all that it reaches.
-type subtree struct {
-	id    object.ID
-	scope objectdb.Scope
+// part is a tree or blob to check out, and a scope that holds all that it reaches.
+type part struct {
+	id     object.ID
+	isTree bool
+	// A blob that is wanted is sent whatever the filter says.
+	wanted bool
+	scope  objectdb.Scope
 }
 
-// checkOutWants checks out the trees that are wanted by id.
+// checkOutWants checks out the trees and blobs that are wanted by id.
 func (s *session) checkOutWants(ctx context.Context, p *picker) error {
-	var trees []subtree
+	var parts []part
 	for _, w := range s.wants {
-		if w.tree {
+		if w.content {
 			scope, err := w.scope(ctx)
 			if err != nil {
 				return err
 			}
-			trees = append(trees, subtree{w.id, scope})
+			parts = append(parts, part{id: w.id, isTree: w.tree, wanted: !w.tree, scope: scope})
 		}
 	}
-	return p.checkOut(ctx, s.gap.needed, trees...)
+	return p.checkOut(ctx, s.gap.needed, parts...)
 }
 
-// checkOut gives the plan a checkout of some trees, which scope holds. It does nothing unless the plan is empty,
-// so no object is sent twice (I6).
-func (p *picker) checkOut(ctx context.Context, scope objectdb.Scope, trees ...subtree) error {
-	if len(trees) == 0 || p.filter.trees || !p.isEmpty() {
+// checkOut plans what the snapshot has of some parts, which scope holds. It does nothing unless the plan is empty, so
+// no object is sent twice (I6).
+func (p *picker) checkOut(ctx context.Context, scope objectdb.Scope, parts ...part) error {
+	if len(parts) == 0 || p.filter.trees || !p.isEmpty() {
 		return nil
 	}
-	roots, err := p.sharedTrees(ctx, trees)
-	if err != nil || len(roots) == 0 {
+	reader := scope.Snapshot(ctx)
+	if reader == nil {
+		return nil
+	}
+	if slices.ContainsFunc(parts, func(next part) bool { return next.isTree }) {
+		if err := p.usage.beLong(ctx); err != nil {
+			return err
+		}
+	}
+	checkout, err := reader.NewCheckout(ctx)
+	if err != nil {
 		return err
 	}
-	blobBytes := int64(checkout.AllBlobs)
-	if p.filter.blobs {
-		blobBytes = p.filter.blobBytes
+	if err := p.mark(ctx, checkout, parts); err != nil {
+		return err
 	}
-	shared := slices.DeleteFunc(slices.Clone(scope), func(span objectdb.Span) bool { return !span.Line.Shared() })
-	c, err := p.encoder.cache.New(ctx, shared[0].Line.Repo().ID)
-	if err == nil {
-		err = c.Add(ctx, &packSource{encoder: p.encoder, usage: p.usage, scope: shared}, roots, blobBytes)
-	}
-	if errors.Is(err, checkout.ErrUnavailable) {
-		slog.DebugContext(ctx, "a clone is walked in full", "error", err)
-		return nil
-	}
-	p.checkout, p.checkoutScope = c, shared
-	return err
+	p.checkout = checkout
+	return checkout.Visit(ctx, func(layer *pack.Reader, run pack.Run) error {
+		p.copyRun(layer, run)
+		p.skipNumbers(run.End - run.Offset)
+		return p.spillIfLarge(ctx, p.usage, p.encoder.scratchDir)
+	}, func(leftOut pack.Entry) error {
+		p.encode(encoding{scope: scope, id: leftOut.ID}, leftOut.Size)
+		return p.spillIfLarge(ctx, p.usage, p.encoder.scratchDir)
+	})
 }
 
-// sharedTrees returns the topmost trees, at or below some, that only lasting history holds. The few above those
-// are left to the walk, since a filter must not omit their blobs, and no other clone will want them.
-func (p *picker) sharedTrees(ctx context.Context, stack []subtree) (roots []object.ID, _ error) {
-	for seen := (set{}); len(stack) > 0; {
-		next := stack[len(stack)-1]
-		stack = stack[:len(stack)-1]
-		if !seen.add(next.id) {
-			continue
+// mark adds some parts to a checkout. It opens only the trees that it cannot add whole, which are left to the walk.
+func (p *picker) mark(ctx context.Context, checkout *snapshot.Checkout, queue []part) error {
+	for opened := (set{}); len(queue) > 0; {
+		batch := queue[:min(len(queue), lookupsPerBatch)]
+		queue = queue[len(batch):]
+		ids := make([]object.ID, len(batch))
+		for i, next := range batch {
+			ids[i] = next.id
 		}
-		fleeting, err := p.kept.mayLose(ctx, next.scope, next.id)
-		if err == nil && fleeting {
-			stack, err = appendSubtrees(ctx, stack, next)
-		} else {
-			roots = append(roots, next.id)
-		}
-		if err == nil {
-			err = p.usage.spend(ctx)
-		}
+		items, err := checkout.FindAll(ctx, ids)
 		if err != nil {
+			return err
+		}
+		for _, next := range batch {
+			item, added := items[next.id]
+			if added {
+				added, err = p.markItem(ctx, checkout, next, item)
+			}
+			mustOpen := err == nil && !added && next.isTree
+			if mustOpen && opened.add(next.id) {
+				queue, err = p.appendChildren(ctx, queue, next)
+			}
+			if err != nil {
+				return err
+			}
+			if len(opened)+len(queue) > maxPicks {
+				return errLongWalk
+			}
+		}
+	}
+	return nil
+}
+
+// markItem reports false for what does not last, since a filter must not omit its blobs.
+func (p *picker) markItem(ctx context.Context, checkout *snapshot.Checkout, next part, item snapshot.Item) (bool, error) {
+	if !p.filter.blobs || next.wanted {
+		return true, checkout.Add(ctx, item, snapshot.AllBlobs)
+	}
+	if fleeting, err := p.kept.mayLose(ctx, next.scope, next.id); fleeting || err != nil {
+		return false, err
+	}
+	return true, checkout.Add(ctx, item, p.filter.blobBytes)
+}
+
+func (p *picker) appendChildren(ctx context.Context, to []part, parent part) ([]part, error) {
+	if len(to) >= largePlanItems {
+		if err := p.usage.beLarge(ctx); err != nil {
 			return nil, err
 		}
-		if len(seen)+len(stack) > maxPicks {
-			return nil, errLongWalk
-		}
 	}
-	return roots, nil
-}
-
-func appendSubtrees(ctx context.Context, to []subtree, parent subtree) ([]subtree, error) {
 	tree, err := parent.scope.Load(ctx, parent.id)
 	if err != nil {
 		return nil, err
 	}
 	defer budget.Release(ctx, len(tree))
 	err = object.Added(tree, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
-		if e.Mode.Type() == object.TypeTree {
-			to = append(to, subtree{e.ID, parent.scope})
+		if t := e.Mode.Type(); t != object.TypeCommit && !p.filter.excludes(t, 0) {
+			to = append(to, part{id: e.ID, isTree: t == object.TypeTree, scope: parent.scope})
 		}
 		return nil
 	})
@@ -127,90 +151,4 @@ func (k *lasting) mayLose(ctx context.Context, scope objectdb.Scope, id object.I
 		}
 	}
 	return false, nil
-}
-
-// packSource is a checkout.Source that reads lines.
-type packSource struct {
-	*encoder
-	usage *usage
-	scope objectdb.Scope
-}
-
-func (s *packSource) Long(ctx context.Context) error { return s.usage.beLong(ctx) }
-
-func (s *packSource) Keep(ctx context.Context, bytes int) error { return s.usage.keep(ctx, bytes) }
-
-func (s *packSource) Load(ctx context.Context, id object.ID) ([]byte, error) {
-	return s.scope.Load(ctx, id)
-}
-
-func (s *packSource) Encode(ctx context.Context, ids []object.ID, keep func([]checkout.Object) error) error {
-	if err := s.usage.work(ctx, len(ids)); err != nil {
-		return err
-	}
-	if len(ids) > fewEncodedObjects {
-		return s.encodeMany(ctx, ids, keep)
-	}
-	entries := make([]objectdb.Entry, len(ids))
-	for i, id := range ids {
-		var err error
-		if entries[i], err = s.scope.Entry(ctx, id); err != nil {
-			return err
-		}
-	}
-	return encodeWhole(ctx, entries, keep)
-}
-
-// encodeMany goes through the indexes and then the packs in order, on a few goroutines. It keeps out of the
-// caches that pushes need.
-func (s *packSource) encodeMany(ctx context.Context, ids []object.ID, keep func([]checkout.Object) error) error {
-	const bytesPerID = 256
-	if err := budget.Hold(ctx, bytesPerID*len(ids)); err != nil {
-		return err
-	}
-	defer budget.Release(ctx, bytesPerID*len(ids))
-	found, err := s.scope.FindEntries(ctx, ids)
-	if err != nil {
-		return err
-	}
-	if i := slices.IndexFunc(ids, func(id object.ID) bool { return found[id].Line == nil }); i >= 0 {
-		_, err := s.scope.Entry(ctx, ids[i]) // which says what is wrong
-		return cmp.Or(err, errors.New("an index contradicts itself"))
-	}
-	entries := slices.SortedFunc(maps.Values(found), func(a, b objectdb.Entry) int {
-		return cmp.Or(cmp.Compare(a.Line.Rank, b.Line.Rank), cmp.Compare(a.Position, b.Position), cmp.Compare(a.Offset, b.Offset))
-	})
-	encoding, ctx := panics.WithContext(ctx)
-	encoding.SetLimit(max(runtime.GOMAXPROCS(0)/4, minPrefetchers))
-	for part := range slices.Chunk(entries, fewEncodedObjects) {
-		encoding.Go(func() error {
-			if err := objectdb.Reopen(ctx, s.prefetchStore.NewReader(s.scope[0].Line.Repo()), part); err != nil {
-				return err
-			}
-			return encodeWhole(ctx, part, keep)
-		})
-	}
-	return encoding.Wait()
-}
-
-func encodeWhole(ctx context.Context, entries []objectdb.Entry, keep func([]checkout.Object) error) (err error) {
-	var objects []checkout.Object
-	var buffer []byte
-	for _, e := range entries {
-		start := len(buffer)
-		if e.Size <= checkout.MaxObjectBytes {
-			if buffer, err = e.AppendWhole(ctx, buffer); err == nil {
-				err = budget.Work(ctx, len(buffer)-start)
-			}
-		}
-		objects = append(objects, checkout.Object{ID: e.ID, Size: e.Size, Entry: buffer[min(start, len(buffer)):]})
-		if err == nil && int64(len(buffer)) >= checkout.MaxObjectBytes {
-			err = keep(objects)
-			objects, buffer = objects[:0], buffer[:0]
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return keep(objects)
 }

@@ -1,24 +1,26 @@
 package fetch_test
 
 import (
+	"bytes"
+	"context"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// wideTrunk pushes 60 files in 20 folders, and then a second version of each, so that all are stored as deltas.
+// wideTrunk pushes 60 files in 20 folders, and then a second version of each, so that all are stored as deltas. It
+// ends with a snapshot.
 func (w *world) wideTrunk() {
 	w.edit(trunk, "README", 0)
 	for version := range 2 {
@@ -28,14 +30,7 @@ func (w *world) wideTrunk() {
 		}
 		w.commit(trunk, files, w.tips[trunk])
 	}
-}
-
-// restart goes to a gateway that has nothing but what is in a folder of checkouts.
-func (w *world) restart(dir string, bytes int64) *objectdb.Store {
-	store := w.reconnect(w.Packs, w.Index)
-	store.Checkouts = checkout.Open(dir, bytes)
-	w.fetcher = fetch.New(store, fetch.Config{})
-	return store
+	w.Snapshot()
 }
 
 // start makes a shallow clone, which must be sent nothing that it does not reach or that its filter omits.
@@ -70,13 +65,16 @@ func TestStartsAreSentExactlyWhatTheyReach(t *testing.T) {
 	w := newWorld(t, 0)
 	w.wideTrunk()
 	same := pushtest.Text("in two places")
-	for _, change := range []pushtest.Files{
-		{"a/x": same, "b/x": same, "c/y": same, "big": noise(int(checkout.MaxObjectBytes) + 1)},
+	for i, change := range []pushtest.Files{
+		{"a/x": same, "b/x": same, "c/y": same, "big": noise(1<<20 + 1)},
 		{"a/x": ""}, // Its blob and its tree are still elsewhere.
 		{"b/x": "", "c/y": "", "src/0/0/0": ""},
 		{"d/x": same},
 	} {
 		w.commit(trunk, change, w.tips[trunk])
+		if i%2 == 0 {
+			w.Snapshot()
+		}
 		w.commit(topic+fmt.Sprint(len(w.tips)), pushtest.Files{"src/1/1/mine": noise(2000), "e/x": same}, w.tips[trunk])
 		for _, filter := range []string{"", "blob:none", fmt.Sprint("blob:limit=", sizeLimit)} {
 			for depth := 1; depth <= 3; depth += 2 {
@@ -92,25 +90,20 @@ func TestStartIsNotSentWhatWasForcedOffTrunk(t *testing.T) {
 	w.wideTrunk()
 	before := w.tips[trunk]
 	w.edit(trunk, "src/0/0/secret", 0)
+	w.Snapshot()
 	w.start(trunk, "", 1)
 	w.commit(trunk, pushtest.Files{"README": "after"}, before)
 	w.start(trunk, "", 1)
+	w.Snapshot()
+	w.start(trunk, "", 1)
 }
 
-func TestStartAfterARestartReadsOnlyWhatChanged(t *testing.T) {
-	if os.Getenv(limit.TinyVariable) != "" {
-		t.Skip("a tiny cache does not hold the checkout")
-	}
-	w, dir := newWorld(t, 0), t.TempDir()
+func TestAGatewaysFirstStartsRebuildOnlyWhatChangedSinceTheSnapshot(t *testing.T) {
+	w := newWorld(t, 0)
 	w.wideTrunk()
-	store := w.restart(dir, checkout.DefaultBytes)
-	w.start(trunk, "", 1)
-	if n := w.inflated(store); n < 60 {
-		t.Fatalf("the first clone rebuilt only %d objects", n)
-	}
 	w.edit(trunk, "src/0/0/0", 2)
 	w.commit(topic, pushtest.Files{"src/1/1/1": "mine"}, w.tips[trunk])
-	store = w.restart(dir, checkout.DefaultBytes)
+	store := w.reconnect(w.Packs, w.Index)
 	w.start(trunk, "blob:none", 1)
 	w.start(trunk, "", 2)
 	w.start(topic, "", 1)
@@ -118,65 +111,90 @@ func TestStartAfterARestartReadsOnlyWhatChanged(t *testing.T) {
 	c.fill(w.tips[trunk])
 	// That allows for a few versions of each tree on the two paths.
 	if n := w.inflated(store); n > 16 {
-		t.Errorf("clones after a restart rebuilt %d objects", n)
+		t.Errorf("the clones rebuilt %d objects", n)
 	}
 }
 
-func TestStartsOutliveAnyDamageToTheCache(t *testing.T) {
+// flawed fails every read of one block.
+type flawed struct {
+	packstore.Store
+	name  packstore.Name
+	block int64
+	err   error
+}
+
+func (s flawed) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if at.Name == s.name && first <= s.block && s.block < first+int64(count) {
+		return nil, s.err
+	}
+	return s.Store.ReadBlocks(ctx, at, first, count)
+}
+
+// layeredTrunk has a snapshot of two layers, the first of which is partly out of date.
+func (w *world) layeredTrunk() []packstore.Location {
+	w.edit(trunk, "README", 0)
+	for version, count := range []int{1500, 20} {
+		files := pushtest.Files{}
+		for i := range count {
+			files[fmt.Sprintf("src/%d/%d", i%50, i)] = noise(100+i%100) + fmt.Sprint(i, version)
+		}
+		w.commit(trunk, files, w.tips[trunk])
+		w.Snapshot()
+	}
+	layers := w.Record(trunk).Line.Snapshot.Layers
+	if len(layers) != 2 {
+		w.t.Fatalf("the snapshot has %d layers", len(layers))
+	}
+	return layers
+}
+
+func TestStartsOutliveTheLossOfAnyBlockOfTheSnapshot(t *testing.T) {
 	w := newWorld(t, 0)
-	w.wideTrunk()
-	for name, damage := range map[string]func([]byte) []byte{
-		"flipped":   func(b []byte) []byte { b[w.rand.IntN(len(b))] ^= 1 << w.rand.IntN(8); return b },
-		"truncated": func(b []byte) []byte { return b[:len(b)/2+1] },
-		"zeroed":    func(b []byte) []byte { clear(b[len(b)/3:][:len(b)/3]); return b },
-		// The last row is that of the root. It comes to name the first row in place of a subtree.
-		"redirected": func(b []byte) []byte { clear(b[len(b)-12:]); return b },
-		"emptied":    func([]byte) []byte { return nil },
-	} {
-		for _, suffix := range []string{".rows", ".entries"} {
-			t.Log(name, suffix)
-			dir := t.TempDir()
-			w.restart(dir, checkout.DefaultBytes)
-			w.start(trunk, "", 1)
-			path := must(filepath.Glob(filepath.Join(dir, "*"+suffix)))[0]
-			if err := os.WriteFile(path, damage(must(os.ReadFile(path))), 0o600); err != nil {
-				t.Fatal(err)
+	for _, layer := range w.layeredTrunk() {
+		for block := range layer.Blocks() {
+			w.reconnect(flawed{w.Packs, layer.Name, block, packstore.ErrUnavailable}, w.Index)
+			var out bytes.Buffer
+			request := w.request(&protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1, Done: true})
+			if _, err := w.fetcher.ServeV2(t.Context(), &out, request); err != nil && !bytes.Contains(out.Bytes(), []byte("PACK")) {
+				t.Errorf("without block %d, a clone failed before it had begun: %v", block, err)
 			}
-			w.restart(dir, checkout.DefaultBytes)
-			w.start(trunk, "", 1)
 			w.start(trunk, "", 1)
 		}
 	}
 }
 
-func TestStartsNeedNoRoomInTheCache(t *testing.T) {
+func TestASnapshotThatIsOftenRenewedStaysSmallAndExact(t *testing.T) {
 	w := newWorld(t, 0)
-	w.wideTrunk()
-	const bytes = 3000
-	small, blocked := t.TempDir(), filepath.Join(t.TempDir(), "file")
-	if err := os.WriteFile(blocked, nil, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	for _, dir := range []string{small, blocked} {
-		for range 3 {
-			w.restart(dir, bytes) // A full generation is replaced at a restart, if not before.
+	first := w.layeredTrunk()[0].Size
+	for round := range 40 {
+		files := pushtest.Files{}
+		for range 10 {
+			i := w.rand.IntN(1 + w.rand.IntN(1500))
+			files[fmt.Sprintf("src/%d/%d", i%50, i)] = noise(100+i%100) + fmt.Sprint(i, round%3)
+		}
+		w.commit(trunk, files, w.tips[trunk])
+		w.Snapshot()
+		var size int64
+		for _, layer := range w.Record(trunk).Line.Snapshot.Layers {
+			size += layer.Size
+		}
+		if size > first*3/2 {
+			t.Fatalf("after %d renewals the snapshot has grown from %d bytes to %d", round, first, size)
+		}
+		if round%10 == 9 {
 			w.start(trunk, "", 1)
 		}
 	}
-	newest := must(fs.Glob(os.DirFS(small), "*.entries"))
-	if size := len(must(os.ReadFile(filepath.Join(small, newest[len(newest)-1])))); size > 4*bytes {
-		t.Errorf("a cache of %d bytes has a file of %d", bytes, size)
-	}
 }
 
-func TestStartsAtOnceShareOneCache(t *testing.T) {
+func TestStartsAtOnceShareOneSnapshot(t *testing.T) {
 	w := newWorld(t, 0)
 	w.wideTrunk()
 	var tips []object.ID
 	for i := range 4 {
 		tips = append(tips, w.edit(trunk, "src/0/0/0", i))
 	}
-	w.restart(t.TempDir(), checkout.DefaultBytes)
+	w.reconnect(w.Packs, w.Index)
 	var starts sync.WaitGroup
 	for i := range 12 {
 		starts.Go(func() {
@@ -226,17 +244,15 @@ func TestPartialFetchLeansOnNoTreeOfACheckout(t *testing.T) {
 	c.fetch(protocol.FetchRequest{Wants: []object.ID{tree, w.tips[trunk]}})
 }
 
-// To read past the end of a mapped file raises the same signal as a disk that fails to read.
-func TestStartsOutliveACacheThatCannotBeRead(t *testing.T) {
-	w, dir := newWorld(t, 0), t.TempDir()
-	w.wideTrunk()
-	w.restart(dir, checkout.DefaultBytes)
-	w.start(trunk, "", 1)
-	for _, path := range must(filepath.Glob(filepath.Join(dir, "*.rows"))) {
-		if err := os.Truncate(path, 0); err != nil {
-			t.Fatal(err)
+func TestAStartThatIsTooLargeToWalkWaitsForTheSnapshot(t *testing.T) {
+	fetch.SetWalkMemory(t, 40)
+	synctest.Test(t, func(t *testing.T) {
+		w, files := newWorld(t, 0), pushtest.Files{"large": noise(int(line.LargePackBytes))}
+		for i := range 100 {
+			files[fmt.Sprint(i)] = fmt.Sprint(i)
 		}
-	}
-	w.start(trunk, "", 1)
-	w.start(trunk, "", 1)
+		w.commit(trunk, files)
+		time.AfterFunc(time.Minute, w.Snapshot)
+		w.start(trunk, "", 1)
+	})
 }

@@ -14,7 +14,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
-	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/repo/encoded"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
@@ -38,8 +38,8 @@ type encoding struct {
 	id, base object.ID
 }
 
-func (e *encoding) key() checkout.Key {
-	return checkout.Key{Repo: e.scope[0].Line.Repo().ID, ID: e.id, Base: e.base}
+func (e *encoding) key() encoded.Key {
+	return encoded.Key{Repo: e.scope[0].Line.Repo().ID, ID: e.id, Base: e.base}
 }
 
 // isCopied reports whether the stored entry is the one to send, since it is whole and no delta will be tried.
@@ -49,7 +49,7 @@ func (e *encoding) isCopied(stored objectdb.Entry) bool {
 
 // encoder makes the entries that cannot be copied, and keeps them for the next client.
 type encoder struct {
-	cache      *checkout.Cache
+	cache      *encoded.Cache
 	scratchDir string
 	// locks are striped by object id. They make clients that ask for an entry at once wait for one to encode it.
 	locks [256]chan struct{}
@@ -61,7 +61,7 @@ type encoder struct {
 
 func newEncoder(store *objectdb.Store, scratchDir string) *encoder {
 	n := &encoder{
-		cache:           store.Checkouts,
+		cache:           store.Encoded,
 		scratchDir:      scratchDir,
 		prefetchPermits: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), minPrefetchers))),
 		prefetchStore:   store.Aside(prefetchCacheBytes),
@@ -155,7 +155,7 @@ func (n *encoder) encodeLarge(ctx context.Context, e *encoding, stored objectdb.
 
 // entry returns the bytes of a small entry, in buffer if they fit; or else nil, and where a large one is stored.
 func (n *encoder) entry(ctx context.Context, e *encoding, buffer []byte) ([]byte, objectdb.Entry, error) {
-	if entry, cached := n.cache.GetUpTo(e.key(), buffer, smallObjectBytes); cached {
+	if entry, cached := n.cache.Get(e.key(), buffer, smallObjectBytes); cached {
 		return entry, objectdb.Entry{}, nil
 	}
 	stored, err := e.scope.Entry(ctx, e.id)
@@ -173,7 +173,7 @@ func (n *encoder) entry(ctx context.Context, e *encoding, buffer []byte) ([]byte
 }
 
 func (n *encoder) cachedOrEncoded(ctx context.Context, e *encoding, stored objectdb.Entry, buffer []byte) ([]byte, error) {
-	if entry, cached := n.cache.Get(e.key(), buffer); cached {
+	if entry, cached := n.cache.Get(e.key(), buffer, encoded.MaxEntryBytes); cached {
 		return entry, nil
 	}
 	entry, err := e.encode(ctx, stored, buffer[:0])

@@ -27,6 +27,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"runtime"
 	"strings"
 	"time"
 
@@ -88,6 +89,8 @@ type Fetcher struct {
 	scratchDir string
 	closing    <-chan struct{}
 
+	// cores has a place for each that long packs may be sent on.
+	cores    chan struct{}
 	planners *admit.CappedQueue
 	searches *admit.CappedQueue
 	named    recent[tipKey, string]
@@ -110,6 +113,7 @@ func New(store *objectdb.Store, config Config) *Fetcher {
 	return &Fetcher{
 		store: store, toll: index.NewToll(store.Index), encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
 		closing:  config.Closing,
+		cores:    make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		planners: admit.NewCappedQueue("large_plan", admit.Bulk, maxLargePlanners, maxLargePlanners-1, maxWaiting),
 		searches: admit.NewCappedQueue("search", admit.Begun, maxLongScans, maxLongScans-1, maxWaiting),
 		named:    recent[tipKey, string]{ttl: namedTTL, size: maxNamed},

@@ -17,7 +17,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/repo/encoded"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/fetch"
@@ -46,7 +46,7 @@ func (w *world) longTrunk(commits int) (ids []object.ID) {
 func (w *world) reconnect(packs packstore.Store, lookups index.Store) *objectdb.Store {
 	w.Store.Index = lookups // for the indexer
 	store := objectdb.NewStore(refdb.New(w.Refs, lookups, w), packs, lookups, 64<<20)
-	store.Checkouts = checkout.Open(w.t.TempDir(), checkout.DefaultBytes)
+	store.TakeShortcuts(encoded.New(w.t.TempDir(), encoded.DefaultBytes))
 	w.fetcher = fetch.New(store, fetch.Config{LinkKey: linkKey})
 	return store
 }

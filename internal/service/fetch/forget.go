@@ -103,8 +103,12 @@ func (p *picker) recall(ctx context.Context, id object.ID) error {
 
 // recallFromOthers is recall for an entry of the position that is being sent. Its own line holds it only once.
 func (p *picker) recallFromOthers(ctx context.Context, own *objectdb.Line, id object.ID) error {
-	if p.fates[id] != placed && p.checkout.Has(id) {
-		p.fates[id], p.memory.recalled = placed, append(p.memory.recalled, id)
+	if p.fates[id] != placed && p.checkout != nil {
+		if has, err := p.checkout.Has(ctx, id); err != nil {
+			return err
+		} else if has {
+			p.fates[id], p.memory.recalled = placed, append(p.memory.recalled, id)
+		}
 	}
 	for _, sent := range p.memory.forgotten {
 		if sent.line == own || id.IsZero() || p.isPicked(id) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -66,6 +67,8 @@ type touched struct {
 }
 
 func (s touched) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	touching.Lock()
+	defer touching.Unlock()
 	if s.blocks[at.Name] == nil {
 		s.blocks[at.Name] = map[int64]bool{}
 	}
@@ -140,3 +143,6 @@ func BenchmarkPlanningOnALongLine(b *testing.B) {
 		}
 	}
 }
+
+// touching guards every touched store, since packs are opened side by side.
+var touching sync.Mutex

@@ -43,6 +43,15 @@ func (p *plan) number(id, base object.ID, bytes int64) {
 	}
 }
 
+// skipNumbers is number for a run of whole entries, on which no delta may then lean.
+func (p *plan) skipNumbers(bytes int64) {
+	if p.numbers != nil {
+		p.links.Uint(0)
+		p.links.Int(bytes)
+		p.numbered++
+	}
+}
+
 // dropNumbers frees what only planning needs. It returns the size of the links and of the sender's offsets.
 func (p *plan) dropNumbers() (keptBytes int) {
 	p.numbers = nil

@@ -8,6 +8,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/snapshot"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -40,6 +41,8 @@ type picker struct {
 	// indexTree lets the client ask later for the tree of a commit on a private line.
 	indexTree func(context.Context, objectdb.Root) error
 	fates     map[object.ID]fate
+	// checkout, if not nil, is what the plan starts with. Fates has only those of its objects that have been recalled.
+	checkout *snapshot.Checkout
 	// picks are those of one root, until they are arranged.
 	picks []pick
 	// depths holds the length of each chain in the pack since its first delta that is not as it is stored.
@@ -75,9 +78,10 @@ func (s *session) newPicker() *picker {
 	}
 }
 
-func (p *picker) isPicked(id object.ID) bool { return p.fates[id] >= picked || p.checkout.Has(id) }
+// isPicked is for an object that has just been recalled.
+func (p *picker) isPicked(id object.ID) bool { return p.fates[id] >= picked }
 
-func (p *picker) isEmpty() bool { return p.objects == 0 && p.checkout == nil && len(p.picks) == 0 }
+func (p *picker) isEmpty() bool { return p.objects == 0 && len(p.picks) == 0 }
 
 // own notes an object of a tree that the client will have. Unless it has been met, the client has it now,
 // or does without it.

@@ -7,7 +7,6 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
-	"coppice.dev/coppice/internal/repo/checkout"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/support/limit"
@@ -20,6 +19,8 @@ const shortPackBytes = 120 << 10
 var (
 	// sequentialBytes is the size of pack past which its blocks would only push others out of memory.
 	sequentialBytes = limit.Of[int64](32<<20, 8<<10)
+	// A gap of up to maxGapBytes between two pieces costs less to read than to skip.
+	maxGapBytes = limit.Of[int64](128<<10, 64)
 	// Up to fewPieces are dealt with on the spot, so that a small fetch starts no goroutine.
 	fewPieces = limit.Of(32, 2)
 )
@@ -31,9 +32,6 @@ type plan struct {
 	objects, copiedBytes int64
 	// encodedBytes is a guess at the size of the entries that are yet to be made.
 	encodedBytes int64
-	// checkout, if not nil, goes before the pieces, and is not counted in objects. Its objects are in checkoutScope.
-	checkout      *checkout.Checkout
-	checkoutScope objectdb.Scope
 	// The first pieces may be in a spill.
 	spill  *spill
 	pieces []piece
@@ -81,23 +79,16 @@ func (p *plan) encode(e encoding, bytes int64) {
 
 // isLong reports whether the pack is likely to go at the pace of its client.
 func (p *plan) isLong() bool {
-	return p.checkout != nil || p.copiedBytes+p.encodedBytes > shortPackBytes
+	return p.copiedBytes+p.encodedBytes > shortPackBytes
 }
 
 func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
-	objects := p.objects + p.checkout.Objects()
-	if objects > math.MaxUint32 {
+	if p.objects > math.MaxUint32 {
 		return errTooLarge
 	}
-	out := packfile.NewWriter(w, uint32(objects))
+	out := packfile.NewWriter(w, uint32(p.objects))
 	s := sender{out: out, prefetcher: prefetcher{encoder: encoder}}
 	defer s.prefetcher.stop()
-	if p.checkout != nil {
-		encode := func(id object.ID) error { return s.writeEncoded(ctx, &encoding{scope: p.checkoutScope, id: id}) }
-		if err := p.checkout.Write(ctx, out, encode); err != nil {
-			return err
-		}
-	}
 	if p.links != nil {
 		s.offsets = &offsetWriter{out: out, links: wire.NewReader(p.links), starts: make([]int64, 0, p.objects)}
 		s.out = s.offsets
@@ -126,15 +117,54 @@ type sender struct {
 	keptBytes int64
 }
 
-// writeCopied sends a piece as it is stored.
-func (s *sender) writeCopied(ctx context.Context, run piece) error {
+// countNear returns how many pieces, from the first, are to be read as one range.
+func countNear(pieces []piece) (count int) {
+	for count = 1; count < len(pieces) && pieces[0].pack != nil; count++ {
+		gap := pieces[count].from - pieces[count-1].to
+		if isNear := gap >= 0 && gap <= maxGapBytes; !isNear || pieces[count].pack != pieces[0].pack {
+			break
+		}
+	}
+	return count
+}
+
+// writeCopied sends pieces that are near each other, as they are stored.
+func (s *sender) writeCopied(ctx context.Context, runs []piece) error {
+	from := runs[0].pack
 	if s.sequential {
-		run.pack = run.pack.Sequential()
+		from = from.Sequential()
 	}
-	if s.offsets != nil {
-		return s.offsets.copyRun(ctx, run)
+	if s.offsets == nil {
+		return from.Copy(ctx, &sieve{s.out, runs, runs[0].from}, runs[0].from, runs[len(runs)-1].to)
 	}
-	return run.pack.Copy(ctx, s.out, run.from, run.to)
+	for _, run := range runs {
+		run.pack = from
+		if err := s.offsets.copyRun(ctx, run); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sieve is given a range of a pack, and passes on the runs that are in it.
+type sieve struct {
+	out    io.Writer
+	runs   []piece
+	offset int64
+}
+
+func (s *sieve) Write(p []byte) (int, error) {
+	start, end := s.offset, s.offset+int64(len(p))
+	for s.offset = end; len(s.runs) > 0 && s.runs[0].from < end; s.runs = s.runs[1:] {
+		run := s.runs[0]
+		if _, err := s.out.Write(p[max(run.from, start)-start : min(run.to, end)-start]); err != nil {
+			return 0, err
+		}
+		if run.to > end {
+			break
+		}
+	}
+	return len(p), nil
 }
 
 func (s *sender) write(ctx context.Context, batch []piece) error {
@@ -148,8 +178,8 @@ func (s *sender) write(ctx context.Context, batch []piece) error {
 			}
 		}
 	}
-	for _, piece := range batch {
-		err := ctx.Err()
+	for rest := batch; len(rest) > 0; {
+		piece, count, err := rest[0], countNear(rest), ctx.Err()
 		switch {
 		case err != nil:
 		case piece.encode != nil:
@@ -158,11 +188,12 @@ func (s *sender) write(ctx context.Context, batch []piece) error {
 			}
 			err = s.writeEncoded(ctx, piece.encode)
 		default:
-			err = s.writeCopied(ctx, piece)
+			err = s.writeCopied(ctx, rest[:count])
 		}
 		if err != nil {
 			return err
 		}
+		rest = rest[count:]
 	}
 	for _, piece := range batch {
 		if piece.pack != nil {

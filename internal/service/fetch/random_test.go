@@ -23,6 +23,9 @@ func TestRandomHistoriesAreServedWholeToEveryKindOfClient(t *testing.T) {
 				if seed%12 == 11 && i%25 == 10 {
 					w.bulk(pick(w, w.refs("refs/heads/")))
 				}
+				if seed%3 > 0 && i%7 == 2 {
+					w.Snapshot()
+				}
 				if len(clones) == 0 || w.rand.IntN(6) == 0 {
 					clones = append(clones, w.randomClone())
 				}

@@ -342,6 +342,7 @@ func entriesAmong(
 		}
 		sorted := slices.Clone(ids())
 		entries, err := scope.FindEntries(ctx, sorted)
+		objectdb.WarmRoots(ctx, entries)
 		if err != nil {
 			yield(objectdb.Entry{}, err)
 			return

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"io"
 	"sync"
 	"time"
 
@@ -42,15 +43,41 @@ func (x *exchange) sendPack(ctx context.Context, s *session, framing protocol.Fr
 	endLease := s.reader.LeaseIfSlow(ctx)
 	defer endLease()
 	begin()
-	if err := p.write(ctx, x.band, x.encoder); err != nil {
+	if err := p.write(ctx, &turnTaker{Writer: x.band, cores: x.cores}, x.encoder); err != nil {
 		return err
 	}
 	if err := x.band.Close(); err != nil {
 		return err
 	}
-	countPack(p.method, p.objects+p.checkout.Objects(), p.copiedBytes)
+	countPack(p.method, p.objects, p.copiedBytes)
 	x.served = s.served()
 	return nil
+}
+
+// A long pack is sent in turns of turnBytes, on half of the cores. So a herd of clones queues for those, and not in the
+// scheduler ahead of pushes. A turn lapses after turnLease, since its sender may be waiting for its client or for a read.
+const turnBytes, turnLease = 1 << 20, 3 * time.Millisecond
+
+// turnTaker makes its writer wait for each turn. A short pack needs none.
+type turnTaker struct {
+	io.Writer
+	cores chan struct{}
+	// The next turn begins once turnsBytes more than a short pack have been written.
+	written, turnsBytes int64
+	endTurn             func()
+}
+
+func (t *turnTaker) Write(p []byte) (int, error) {
+	t.written += int64(len(p))
+	if t.written > shortPackBytes+t.turnsBytes {
+		if t.endTurn != nil {
+			t.endTurn()
+		}
+		t.cores <- struct{}{}
+		t.turnsBytes, t.endTurn = t.turnsBytes+turnBytes, sync.OnceFunc(func() { <-t.cores })
+		time.AfterFunc(turnLease, t.endTurn)
+	}
+	return t.Writer.Write(p)
 }
 
 // every calls do on another goroutine, until stop returns.

@@ -54,6 +54,15 @@ type walker struct {
 
 func (s *session) planWalk(ctx context.Context) (*plan, error) {
 	p, err := s.walk(ctx, maxReferences)
+	if errors.Is(err, objectdb.ErrSnapshot) {
+		p, err = s.walk(ctx, maxReferences)
+	}
+	if errors.Is(err, errLongWalk) && s.Args.Deepens() {
+		s.usage.release()
+		if s.gap.needed.AwaitSnapshot(ctx) {
+			p, err = s.walk(ctx, maxReferences)
+		}
+	}
 	if objectdb.NoCopy(err) && len(s.haves) > 0 { // The pack may be one that only the client's own commits rest on.
 		p, err = s.walk(ctx, 0)
 	}
@@ -71,9 +80,6 @@ func (s *session) planWalk(ctx context.Context) (*plan, error) {
 func (s *session) walk(ctx context.Context, references int) (*plan, error) {
 	b := cmp.Or(s.boundary, &boundary{})
 	w := s.newWalker(b, references)
-	if err := s.checkOutWants(ctx, w.picker); err != nil {
-		return nil, err
-	}
 	// The new boundary is sent even where it lies behind itself, as one drawn by date can. Git's own server
 	// names such commits without sending them, and the client can then never deepen past them.
 	starts := slices.Clone(b.added)
@@ -84,7 +90,10 @@ func (s *session) walk(ctx context.Context, references int) (*plan, error) {
 		}
 		starts = append(starts, parents...)
 	}
-	err := w.send(ctx, s.wants, starts)
+	err := s.checkOutWants(ctx, w.picker)
+	if err == nil {
+		err = w.send(ctx, s.wants, starts)
+	}
 	if err == nil {
 		err = s.includeTagsOfWalk(ctx, w)
 	}
@@ -287,7 +296,7 @@ func (w *walker) pickRoot(ctx context.Context, root objectdb.Root) error {
 		}
 	}
 	if len(parents) == 0 {
-		if err := w.checkOut(ctx, scope, subtree{root.Tree, scope}); err != nil {
+		if err := w.checkOut(ctx, scope, part{id: root.Tree, isTree: true, scope: scope}); err != nil {
 			return err
 		}
 	}

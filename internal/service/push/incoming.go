@@ -254,8 +254,7 @@ const (
 
 func (t *thinBases) within(r reach) packfile.BaseFunc {
 	return func(ctx context.Context, id object.ID) (object.Type, []byte, error) {
-		// The cache also has objects that no ref reaches any more, which a delta would give out.
-		if o, ok := t.reader.Cached(id); ok && t.began.Sub(o.Vouched) < t.reader.RefDB.Grace()/4 {
+		if o, ok := t.cached(id); ok {
 			return o.Type, o.Data, nil
 		}
 		o, err := t.read(ctx, id, r)
@@ -264,6 +263,18 @@ func (t *thinBases) within(r reach) packfile.BaseFunc {
 		}
 		return o.Type, o.Data, err
 	}
+}
+
+// cached returns a base that has lately been vouched for. The cache also has objects that no ref reaches any more, which a
+// delta would give out.
+func (t *thinBases) cached(id object.ID) (objectdb.Object, bool) {
+	o, ok := t.reader.Cached(id)
+	return o, ok && t.began.Sub(o.Vouched) < t.reader.RefDB.Grace()/4
+}
+
+func (t *thinBases) vouchFor(id object.ID, o objectdb.Object) {
+	o.Vouched = time.Now()
+	t.reader.Cache(id, o)
 }
 
 func (t *thinBases) read(ctx context.Context, id object.ID, r reach) (o objectdb.Object, err error) {
@@ -283,13 +294,24 @@ func (t *thinBases) dropLines() (again bool) {
 	return true
 }
 
-func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (objectdb.Object, error) {
+func (t *thinBases) open(ctx context.Context) (err error) {
 	if t.stored == nil {
-		stored, err := t.push.openStored(ctx, t.reader, t.own)
-		if err != nil {
-			return objectdb.Object{}, err
+		if t.stored, err = t.push.openStored(ctx, t.reader, t.own); err != nil {
+			t.stored = nil
+			return err
 		}
-		t.stored, stored.hasParents = stored, true // That is left to discoverParents, which may read the pack.
+		t.stored.hasParents = true // That is left to discoverParents, which may read the pack.
+	}
+	return nil
+}
+
+func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (objectdb.Object, error) {
+	if err := t.open(ctx); err != nil {
+		return objectdb.Object{}, err
+	}
+	if o, ok := t.stored.atTrunksTip(ctx, id); ok {
+		t.vouchFor(id, o)
+		return o, nil
 	}
 	e, found, err := t.stored.entryAtHand(ctx, id)
 	if !found && err == nil && t.discovered && (r == allLines || t.restarted) {
@@ -303,8 +325,7 @@ func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (objectdb
 	}
 	o, err := t.stored.read(ctx, e)
 	if err == nil {
-		o.Vouched = time.Now()
-		t.reader.Cache(id, o)
+		t.vouchFor(id, o)
 	}
 	return o, err
 }

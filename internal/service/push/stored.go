@@ -67,6 +67,9 @@ func (p *push) openStored(ctx context.Context, reader *objectdb.Reader, own *lin
 func (s *stored) copyFor(reader *objectdb.Reader) *stored {
 	reader.SkipLost = true
 	other := &stored{push: s.push, reader: reader, own: s.own, fixed: true}
+	if !s.damaged && s.failure == nil {
+		other.trunkLine = s.trunkLine
+	}
 	for _, span := range s.scope {
 		span.Line = reader.Open(span.Line.Line)
 		other.scope = append(other.scope, span)
@@ -334,6 +337,15 @@ func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, b
 	return e, found, err
 }
 
+// atTrunksTip returns an object from the snapshot of trunk's present line. Trunk reaches all that is there.
+func (s *stored) atTrunksTip(ctx context.Context, id object.ID) (objectdb.Object, bool) {
+	i := slices.IndexFunc(s.scope, func(span objectdb.Span) bool { return span.Line.ID == s.trunkLine })
+	if i < 0 || s.damaged || s.failure != nil {
+		return objectdb.Object{}, false
+	}
+	return s.scope[i:i+1].FromSnapshot(ctx, id)
+}
+
 // read returns the content of an entry, unless it is too large to hold.
 func (s *stored) read(ctx context.Context, e objectdb.Entry) (objectdb.Object, error) {
 	if limit := s.push.pusher.config.Limits.ObjectBytes; e.Size > limit {
@@ -356,7 +368,11 @@ func (s *stored) hold(ctx context.Context, id object.ID) ([]byte, error) {
 	if e, ok := in.find(id); ok {
 		return in.hold(ctx, e)
 	}
-	if o, ok := s.reader.Cached(id); ok {
+	o, ok := s.reader.Cached(id)
+	if !ok {
+		o, ok = s.atTrunksTip(ctx, id)
+	}
+	if ok {
 		return budget.Load(ctx, int64(len(o.Data)), func() ([]byte, error) { return o.Data, nil })
 	}
 	e, found, err := s.findEntry(ctx, id)

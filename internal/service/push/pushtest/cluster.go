@@ -12,10 +12,11 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/repo/encoded"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/snapshot"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -62,9 +63,18 @@ func (c *Cluster) RunIndexer() {
 func (c *Cluster) Gateway(refs refstore.Store, packs packstore.Store) *Cluster {
 	other := *c
 	other.Store = objectdb.NewStore(refdb.New(refs, c.Index, c), packs, c.Index, 64<<20)
-	other.Store.Checkouts = checkout.Open(c.t.TempDir(), checkout.DefaultBytes)
+	other.Store.TakeShortcuts(encoded.New(c.t.TempDir(), encoded.DefaultBytes))
 	other.Pusher = push.New(other.Store, push.Config{ScratchDir: c.t.TempDir()})
 	return &other
+}
+
+// Snapshot renews that of trunk, as a worker does.
+func (c *Cluster) Snapshot() {
+	c.t.Helper()
+	r := c.Record(Trunk)
+	if err := c.Store.RenewSnapshot(c.t.Context(), c.Repo, r, snapshot.Keep(r.Line.Snapshot.Layers), c.t.TempDir()); err != nil {
+		c.t.Fatal(err)
+	}
 }
 
 // State makes the Cluster a cluster.Catalog.

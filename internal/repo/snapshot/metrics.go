@@ -1,4 +1,4 @@
-package checkout
+package snapshot
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
@@ -6,16 +6,12 @@ import (
 )
 
 var (
-	hits = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_fetch_checkout_hits_total",
-		Help: "Single entries found in the cache of checkouts.",
-	})
 	objectsSent = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_fetch_checkout_sent_objects_total",
-		Help: "Objects sent as part of a checkout.",
+		Help: "Trees and blobs that fetches took from a snapshot of trunk.",
 	})
 	objectsAdded = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_fetch_checkout_added_objects_total",
-		Help: "Objects of checkouts that the cache lacked, and that were read from packs.",
+		Help: "Trees and blobs that this worker wrote to snapshots of trunk.",
 	})
 )

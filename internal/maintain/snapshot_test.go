@@ -1,0 +1,110 @@
+package maintain
+
+import (
+	"bytes"
+	"crypto/rand"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+)
+
+// longWorld has a worker, and a trunk that is long enough for a snapshot.
+func longWorld(t *testing.T) *world {
+	w, bulk := newWorld(t), make([]byte, line.LargePackBytes)
+	rand.Read(bulk)
+	w.SetGrace(grace)
+	w.startWorker(&process{})
+	w.change(pushtest.Files{"bulk": string(bulk)}, w.root)
+	return w
+}
+
+func (w *world) change(files pushtest.Files, parent object.ID) object.ID {
+	tip := w.client.Commit(files, parent)
+	w.Push(trunk, tip, w.client.Pack(tip, parent))
+	w.tips[trunk] = tip
+	return tip
+}
+
+// inSnapshot asks a gateway that has nothing cached.
+func (w *world) inSnapshot(content string) bool {
+	l := w.Gateway(w.Refs, w.Packs).Store.NewReader(w.Repo).Open(w.Record(trunk).Line)
+	o, _ := objectdb.Scope{l.Whole()}.FromSnapshot(w.t.Context(), w.client.Add(object.TypeBlob, []byte(content)))
+	return string(o.Data) == content
+}
+
+func TestTheSnapshotFollowsTrunkAndIsMadeAgainIfLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := longWorld(t)
+		for i := range 3 {
+			w.change(pushtest.Files{"file": pushtest.Text(i)}, w.tips[trunk])
+			time.Sleep(time.Second)
+		}
+		time.Sleep(minSnapshotRest)
+		if !w.inSnapshot(pushtest.Text(2)) {
+			t.Fatal("the snapshot lacks trunk's latest file")
+		}
+		w.Packs.Delete(t.Context(), w.Record(trunk).Line.Snapshot.Layers...)
+		w.expectSound()
+		w.inSnapshot(pushtest.Text(2))
+		time.Sleep(ages)
+		if !w.inSnapshot(pushtest.Text(2)) {
+			t.Error("the snapshot was not made again")
+		}
+		w.expectClean()
+	})
+}
+
+func TestASnapshotKeepsNothingThatWasForcedOffTrunk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, secret := longWorld(t), pushtest.Text("secret")
+		before := w.tips[trunk]
+		leaked := w.change(pushtest.Files{"secret": secret}, before)
+		time.Sleep(2 * minSnapshotRest)
+		if !w.inSnapshot(secret) {
+			t.Fatal("the snapshot lacks trunk's latest file")
+		}
+		w.change(pushtest.Files{"file": "after"}, before)
+		time.Sleep(ages)
+		if w.inSnapshot(secret) || !w.inSnapshot("after") {
+			t.Error("the snapshot is not that of the new tip")
+		}
+		guess := w.client.Commit(pushtest.Files{"secret": secret + "?"}, leaked)
+		if err := w.Gateway(w.Refs, w.Packs).Try("refs/heads/guess", guess, w.client.Pack(guess, leaked)); err == nil {
+			t.Error("a push could build on the secret")
+		}
+		w.expectSound()
+		w.expectClean()
+		id := w.client.Add(object.TypeBlob, []byte(secret))
+		for _, r := range w.records() {
+			for _, at := range r.Locations() {
+				blocks, err := w.Packs.ReadBlocks(t.Context(), at, 0, int(at.Blocks()))
+				if err != nil || bytes.Contains(bytes.Join(blocks, nil), id[:]) {
+					t.Errorf("a pack of a %s record has the secret (%v)", r.Kind, err)
+				}
+			}
+		}
+	})
+}
+
+func TestASlowReaderKeepsTheLayersThatItBeganWith(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := longWorld(t)
+		time.Sleep(2 * minSnapshotRest)
+		reader := w.Store.NewReader(w.Repo)
+		layer := reader.Open(w.Record(trunk).Line).Snapshot.Layers[0]
+		endLease := reader.LeaseIfSlow(t.Context())
+		w.grow(trunk, 1)
+		time.Sleep(ages)
+		if _, err := w.Packs.ReadBlocks(t.Context(), layer, 0, 1); err != nil || w.Record(trunk).Line.Snapshot.Layer(layer.Name) >= 0 {
+			t.Errorf("the layer should have been replaced, and kept (%v)", err)
+		}
+		endLease()
+		time.Sleep(ages)
+		w.expectClean()
+	})
+}

@@ -1,0 +1,52 @@
+package encoded
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"coppice.dev/coppice/internal/git/object"
+)
+
+func numbered(n int) (Key, []byte) {
+	return Key{ID: object.ID{byte(n)}}, bytes.Repeat([]byte{byte(n)}, 1+n)
+}
+
+func TestACacheKeepsItsLatestEntriesWithinItsSizeAndGivesNoWrongOne(t *testing.T) {
+	const size = 1000
+	c, random := New(t.TempDir(), size), rand.New(rand.NewPCG(0, 0))
+	for range 1000 {
+		key, entry := numbered(random.IntN(256))
+		c.Put(key, entry)
+		if got, _ := c.Get(key, nil, size); !bytes.Equal(got, entry) {
+			t.Fatalf("the latest entry came back as %v", got)
+		}
+		key, entry = numbered(random.IntN(256))
+		if got, found := c.Get(key, nil, size); found != c.Has(key) || found && !bytes.Equal(got, entry) {
+			t.Fatalf("the entry %v came back as %v", entry, got)
+		}
+	}
+	if info, _ := c.file.Stat(); info.Size() > size {
+		t.Errorf("a cache of %d bytes has a file of %d", size, info.Size())
+	}
+}
+
+func TestDamageAndAnUnusableFolderAreMisses(t *testing.T) {
+	blocked := filepath.Join(t.TempDir(), "file")
+	os.WriteFile(blocked, nil, 0o600)
+	for dir, damage := range map[string]func(*os.File){
+		t.TempDir(): func(f *os.File) { f.WriteAt([]byte{0}, 50) },
+		t.TempDir(): func(f *os.File) { f.Truncate(50) },
+		blocked:     func(*os.File) {},
+	} {
+		c := New(dir, DefaultBytes)
+		key, entry := numbered(100)
+		c.Put(key, entry)
+		damage(c.file)
+		if got, found := c.Get(key, nil, MaxEntryBytes); found {
+			t.Errorf("got %v", got)
+		}
+	}
+}

@@ -1,0 +1,1 @@
+# Long reads: reading ahead, and a herd of clones
