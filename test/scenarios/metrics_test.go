@@ -18,7 +18,7 @@ func await(ts *testscript.TestScript, _ bool, args []string) {
 	if len(args) != 2 {
 		ts.Fatalf("usage: await METRIC N")
 	}
-	want, err := strconv.ParseFloat(strings.TrimSuffix(args[1], "+"), 64)
+	want, err := strconv.ParseFloat(strings.TrimRight(args[1], "+-"), 64)
 	ts.Check(err)
 	c := worldOf(ts).own()
 	for deadline := time.Now().Add(3 * time.Minute); ; time.Sleep(200 * time.Millisecond) {
@@ -28,7 +28,8 @@ func await(ts *testscript.TestScript, _ bool, args []string) {
 				sum += metric(ts, n.URL, c.Token, args[0])
 			}
 		}
-		if sum == want || sum > want && strings.HasSuffix(args[1], "+") {
+		mayBeMore, mayBeLess := strings.HasSuffix(args[1], "+"), strings.HasSuffix(args[1], "-")
+		if sum == want || sum > want && mayBeMore || sum < want && mayBeLess {
 			return
 		}
 		if time.Now().After(deadline) {
