@@ -191,8 +191,10 @@ func TestARemovedWebhookLeavesNoRecord(t *testing.T) {
 	s.run(webhook.UsualRoomBytes)
 	for _, kind := range []refstore.Kind{refstore.KindWebhook, refstore.KindOutbox} {
 		rpctest.Eventually(t, "its records have gone", func() bool {
-			count, err := s.Store.RefDB.CountNotes(t.Context(), refstore.Range{Kind: kind, Repo: s.Repo.ID})
-			return count == 0 && err == nil
+			for range s.Store.RefDB.Notes(t.Context(), refstore.Range{Kind: kind, Repo: s.Repo.ID}) {
+				return false
+			}
+			return true
 		})
 	}
 	s.expectInOrder(0)
