@@ -135,6 +135,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [unanswered-writes](unanswered-writes.md): What the fault checker counts as a write with no answer.
 - [differential-test](differential-test.md): Comparing with Git's own server.
 - [trying-the-deployment](trying-the-deployment.md): Running what is in `deploy/` by hand.
+- [git-without-a-clone](git-without-a-clone.md): Diffs, blobs by id, commits and links in the API.
 
 ## Bugs
 
