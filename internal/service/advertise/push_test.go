@@ -33,7 +33,7 @@ func TestRepositoryGrowsLargeAndShrinks(t *testing.T) {
 			t.Error("a large repository is strict")
 		}
 		w.Push(mine[0], object.ID{}, nil)
-		time.Sleep(2 * sizeTTL)
+		time.Sleep(2 * sizeTTL * time.Duration(len(w.state.Shards)/shardsPerTTL))
 		if refs, _ := w.forPush(v, alice); len(refs) != 20 {
 			t.Errorf("once small again, it lists %v", refs)
 		}
@@ -375,6 +375,7 @@ func TestAPushDoesNotWaitForAListingThatIsPastItsCeiling(t *testing.T) {
 	inWorld(t, 19, func(w *world) {
 		w.onFewShards()
 		v, alice := w.gateway(), w.user("alice")
+		w.serve(v, alice, 0, true)
 		v.minCeiling = 0
 		for i := range ceilingFactor * w.Repo.Listing.Limit {
 			w.create(fmt.Sprint("refs/heads/more/", i))

@@ -18,6 +18,8 @@ const (
 	smallRefs = 1000
 	// sizeTTL is how often a repository is measured, if no advertisement has done so.
 	sizeTTL = 15 * time.Second
+	// A large one is measured once in as many sizeTTLs as the cluster has shardsPerTTL.
+	shardsPerTTL = 8
 	// strictTTL is how recently a repository must have been small for a push to be held to that.
 	strictTTL = time.Second
 )
@@ -125,7 +127,7 @@ func (v *Lister) allTips(ctx context.Context, s *repoState, partial bool) ([]ref
 
 func (v *Lister) isLarge(ctx context.Context, s *repoState, ttl time.Duration) bool {
 	if s.large.cached() { // To measure it asks every shard, and it will seldom have shrunk.
-		ttl *= time.Duration(max(len(v.catalog.State().Shards), 1))
+		ttl *= time.Duration(max(len(v.catalog.State().Shards)/shardsPerTTL, 1))
 	}
 	return s.large.get(ctx, ttl, func(ctx context.Context, wasLarge bool) (bool, error) {
 		_, err := v.allTips(ctx, s, !wasLarge)
