@@ -38,7 +38,7 @@ func (s *site) enqueue(file string) (c api.Change) {
 }
 
 func TestNothingLandsUnchecked(t *testing.T) {
-	c := devcluster.Start(t, "--nodes=1", "--replicas=1")
+	c := devcluster.Start(t, "--nodes=2", "--replicas=1") // One of them forwards pushes to the other.
 
 	t.Run("by a forged report", func(t *testing.T) {
 		s := newSite(t, c, "forging")
@@ -62,6 +62,22 @@ func TestNothingLandsUnchecked(t *testing.T) {
 		ci.wantReport(http.StatusOK, tip, "tests", checks.Success)
 		author.wantReport(http.StatusOK, tip, "tests", checks.Failure)
 		author.mustPush(trunk, s.first, tip, author.Pack(tip, s.first))
+	})
+
+	t.Run("by a push that is forwarded", func(t *testing.T) {
+		const release = "refs/heads/release"
+		s := newSite(t, c, "forwarding")
+		old := s.Commit(pushtest.Files{"a": "a"}, s.first)
+		s.mustPush(release, object.ID{}, old, s.Pack(old, s.first))
+		move := protocol.Update{Ref: release, Old: old, New: s.Commit(pushtest.Files{"b": "b"}, old)}
+		for _, flag := range []string{"--require-check", "--require-approval"} {
+			s.admin("policy", "set", s.repo, release, flag, "x")
+			for node := range c.Nodes {
+				if err := s.push(t.Context(), node, s.Pack(move.New, old), move); err == nil || !strings.Contains(err.Error(), "refs/for/release") {
+					t.Errorf("with %s, a push to node %d ends in %v", flag, node, err)
+				}
+			}
+		}
 	})
 
 	t.Run("by writing the queue's refs", func(t *testing.T) {

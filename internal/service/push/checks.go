@@ -18,9 +18,10 @@ func (p *push) requireChecks(ctx context.Context, repo *cluster.Repo, u *update)
 		return nil
 	}
 	required, advice := rule.Checks, "git push origin HEAD:"+QueuePrefix+strings.TrimPrefix(u.Ref, headsPrefix)
+	exists := !u.Old.IsZero() || u.current != nil && u.current.Exists() // A push that is forwarded has read no record.
 	if p.ByQueue {
 		required = rule.Tests()
-	} else if len(rule.Approvals()) > 0 && u.current.Exists() {
+	} else if len(rule.Approvals()) > 0 && exists {
 		return refuse(Policy, "this branch needs each commit to be approved, so it moves only through the landing queue: %s", advice)
 	}
 	verdict, err := checks.VerdictOn(ctx, p.store.RefDB, repo.ID, u.New, required)
