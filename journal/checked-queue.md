@@ -28,6 +28,18 @@ know which changes are independent. A failed batch is not bisected, which would 
 really broken, and a CI that can tell a flake can retry before it reports. So there is none. The first version had a trap: a change pushed again became the same commit, which had already failed, and
 which CI would not test twice. Making it a copy was not enough, since two copies of one second are equal too.
 
+## On a cluster
+
+`scripts/bench checks` sends 430 changes a minute to three nodes, and tests them with stock Git and go-github. Each figure is one run, on a machine that was busy with other work,
+and in a repository of a few thousand small files. The rate is bounded by what is sent, so it is no peak.
+
+| A minute takes | Landed | Dropped | Landings a minute | Runs each | Median and worst wait, in minutes |
+|---|---|---|---|---|---|
+| 60 s | 3,761 | 109 | 416 | 1.07 | 2.1, 2.1 |
+| 6 s, on four cores | 6,250 | 200 | 418 | 1.07 | 2.4, 3.2 |
+
+In real time the nodes used 0.56 cores together, which is 100 ms for each change. That was not profiled. The likely cause is that each round reads everything again.
+
 ## What is stored
 
 | Option | Why not |
