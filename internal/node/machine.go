@@ -30,7 +30,7 @@ func (n *node) timeDisk(ctx context.Context) {
 	var file *os.File
 	defer func() { file.Close() }()
 	block := make([]byte, probeBytes)
-	for wait.For(ctx, probeEvery) {
+	for wait.Beat(ctx, probeEvery) {
 		n.diskOwes.CompareAndSwap(nil, new(time.Now()))
 		var err error
 		if file == nil {
@@ -69,7 +69,7 @@ func (n *node) watchCores(ctx context.Context) {
 		return
 	}
 	cores := len(stat.CPU)
-	for wait.For(ctx, probeEvery) {
+	for wait.Beat(ctx, probeEvery) {
 		queued := max(runnableThreads()-cores, 0)
 		n.server.ReportCoreWait(time.Duration(queued) * timeSlice / time.Duration(cores))
 	}

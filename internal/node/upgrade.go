@@ -96,7 +96,7 @@ func (n *node) followFormat(ctx context.Context) error {
 		return err
 	}
 	n.background(func(ctx context.Context) {
-		for wait.For(ctx, formatPoll) {
+		for wait.Beat(ctx, formatPoll) {
 			if err := n.adoptFormat(ctx); err != nil {
 				n.ready.Store(false)
 				n.fail(err)

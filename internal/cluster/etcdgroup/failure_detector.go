@@ -35,7 +35,7 @@ const (
 
 // detectLeaderFailure runs for as long as the engine does.
 func (m *Member) detectLeaderFailure(ctx context.Context, e *engine) {
-	for quiet := 0; wait.For(ctx, timeouts.LeaderCheck); {
+	for quiet := 0; wait.Beat(ctx, timeouts.LeaderCheck); {
 		leader := e.Lead()
 		quiet++
 		if e.sender.answered.Swap(false) || leader == raft.None || e.leads() {

@@ -31,7 +31,7 @@ const (
 func (m *Member) replaceSlowLeaders(ctx context.Context, e *engine) {
 	var committed uint64
 	var committedAt time.Time
-	for wait.For(ctx, judgeChecks*timeouts.LeaderCheck) {
+	for wait.Beat(ctx, judgeChecks*timeouts.LeaderCheck) {
 		if index := e.CommittedIndex(); index != committed {
 			committed, committedAt = index, time.Now()
 		}

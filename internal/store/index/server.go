@@ -72,7 +72,7 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client, newcomer bool) *Serv
 	s.tasks.Go(func() { s.runAntiEntropy(ctx, usualPacing()) })
 	s.tasks.Go(func() { s.runExpiry(ctx) })
 	s.tasks.Go(func() {
-		for wait.For(ctx, syncEvery) {
+		for wait.Beat(ctx, syncEvery) {
 			unsynced := s.table.unsynced.Swap(false)
 			if !unsynced {
 				continue

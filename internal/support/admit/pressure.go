@@ -29,7 +29,7 @@ func MeasureCores(ctx context.Context) {
 	defer coresBusy.Store(false)
 	sample := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	var lastAll, lastLong uint64
-	for wait.For(ctx, measureEvery) {
+	for wait.Beat(ctx, measureEvery) {
 		metrics.Read(sample)
 		waits := sample[0].Value.Float64Histogram()
 		firstLong, _ := slices.BinarySearch(waits.Buckets, busyWait.Seconds())

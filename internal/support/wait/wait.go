@@ -3,6 +3,7 @@ package wait
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 )
 
@@ -20,3 +21,12 @@ func For(ctx context.Context, d time.Duration) bool {
 
 // Until is For with a time to wake at.
 func Until(ctx context.Context, t time.Time) bool { return For(ctx, time.Until(t)) }
+
+// phase keeps the beats of different processes apart.
+var phase = rand.N(time.Hour)
+
+// Beat is For until the next multiple of a period. Loops that poll use it, so that they wake the process together: to
+// be woken costs an idle node far more than what it then does.
+func Beat(ctx context.Context, period time.Duration) bool {
+	return For(ctx, period-(time.Duration(time.Now().UnixNano())+phase)%period)
+}
