@@ -127,8 +127,9 @@ func (i Issue) Revoked(ring Keyring) bool {
 // hash is enough, and a lookup by hash leaks nothing through its timing. The kind is hashed too, or
 // a public key would pass for a token.
 func digest(kind Kind, presented string) string {
-	sum := sha256.Sum256([]byte(string(kind) + "\x00" + presented))
-	return hex.EncodeToString(sum[:])
+	buf := make([]byte, 0, 128) // on the stack
+	sum := sha256.Sum256(append(append(append(buf, kind...), 0), presented...))
+	return string(hex.AppendEncode(buf, sum[:]))
 }
 
 // ShortID returns as much of a credential's ID as is shown: enough to tell millions apart.

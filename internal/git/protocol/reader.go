@@ -44,10 +44,16 @@ const (
 type Reader struct {
 	r   io.Reader
 	buf []byte
+	// first is where buf begins, which saves an allocation.
+	first [128]byte
 }
 
 // NewReader reads packets from r.
-func NewReader(r io.Reader) *Reader { return &Reader{r: r, buf: make([]byte, 256)} }
+func NewReader(r io.Reader) *Reader {
+	packets := &Reader{r: r}
+	packets.buf = packets.first[:]
+	return packets
+}
 
 // Packet returns the next packet, whose payload is valid until the next call. It returns io.EOF only
 // if the stream ends between packets.

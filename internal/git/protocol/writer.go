@@ -18,10 +18,16 @@ type Writer struct {
 	buf   []byte
 	start int // of the open packet in buf
 	err   error
+	// first is where buf begins, which saves an allocation.
+	first [256]byte
 }
 
 // NewWriter writes packets to w.
-func NewWriter(w io.Writer) *Writer { return &Writer{w: w, buf: make([]byte, 0, 512)} }
+func NewWriter(w io.Writer) *Writer {
+	packets := &Writer{w: w}
+	packets.buf = packets.first[:0]
+	return packets
+}
 
 // Line adds a packet that holds the parts and a newline.
 func (w *Writer) Line(parts ...string) { w.open().text(parts...).closeLine() }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/space"
@@ -17,9 +18,19 @@ type backlog struct {
 	dir  string
 	file *os.File
 	tail []byte
+	// first is where tail begins. The objects of a usual push fit in it.
+	first *firstBuffer
 }
 
+type firstBuffer [128 << 10]byte
+
+var firstBuffers = sync.Pool{New: func() any { return new(firstBuffer) }}
+
 func (b *backlog) Write(p []byte) (int, error) {
+	if b.first == nil {
+		b.first = firstBuffers.Get().(*firstBuffer)
+		b.tail = b.first[:0]
+	}
 	b.tail = append(b.tail, p...)
 	if len(b.tail) > backlogBytes {
 		if err := b.spill(); err != nil {
@@ -58,7 +69,10 @@ func (b *backlog) moveTo(w io.Writer) (err error) {
 }
 
 func (b *backlog) release() {
-	b.tail = nil
+	if b.first != nil {
+		firstBuffers.Put(b.first)
+	}
+	b.tail, b.first = nil, nil
 	if b.file != nil {
 		_ = b.file.Close() // nothing in it matters any more
 		b.file = nil

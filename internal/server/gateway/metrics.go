@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,9 +22,30 @@ var (
 	}, []string{"op"})
 )
 
+type outcome struct {
+	op     string
+	status int
+}
+
+// observers has a function for each outcome that has occurred, since to find a series by its labels is slow.
+var observers sync.Map
+
 func observe(op string, status int, took time.Duration) {
-	requests.WithLabelValues(op, strconv.Itoa(status)).Inc()
-	if status < 300 {
-		requestSeconds.WithLabelValues(op).Observe(took.Seconds())
+	observer, known := observers.Load(outcome{op, status})
+	if !known {
+		observer, _ = observers.LoadOrStore(outcome{op, status}, newObserver(op, status))
+	}
+	observer.(func(time.Duration))(took)
+}
+
+func newObserver(op string, status int) func(took time.Duration) {
+	count := requests.WithLabelValues(op, strconv.Itoa(status))
+	if status >= http.StatusMultipleChoices {
+		return func(time.Duration) { count.Inc() }
+	}
+	seconds := requestSeconds.WithLabelValues(op)
+	return func(took time.Duration) {
+		count.Inc()
+		seconds.Observe(took.Seconds())
 	}
 }

@@ -46,9 +46,11 @@ func (g *Gateway) NewSSHServer() *SSHServer {
 	s.draining, s.drain = context.WithCancel(s.open)
 	sound := ssh.SupportedAlgorithms() // The library's defaults have more, which use SHA-1.
 	macs := slices.DeleteFunc(sound.MACs, func(name string) bool { return name == ssh.HMACSHA1 })
+	// OpenSSH would choose ChaCha20, for which Go has no assembly on x86. Every client has AES too.
+	ciphers := slices.DeleteFunc(sound.Ciphers, func(name string) bool { return name == ssh.CipherChaCha20Poly1305 })
 	s.config = ssh.ServerConfig{
 		ServerVersion: "SSH-2.0-Coppice", PublicKeyAuthAlgorithms: sound.PublicKeyAuths,
-		Config: ssh.Config{KeyExchanges: sound.KeyExchanges, Ciphers: sound.Ciphers, MACs: macs},
+		Config: ssh.Config{KeyExchanges: sound.KeyExchanges, Ciphers: ciphers, MACs: macs},
 	}
 	return s
 }

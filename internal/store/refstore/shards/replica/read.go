@@ -8,6 +8,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/stack"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -22,7 +23,7 @@ func (r *replica) ReadLocal(key refstore.Key) (refstore.Entry, bool) {
 	}
 	var e refstore.Entry
 	found := make(chan bool, 1)
-	go func() { found <- r.readOwned(key, &e) }()
+	stack.Go(func() { found <- r.readOwned(key, &e) })
 	timeout := time.NewTimer(localReadTimeout)
 	defer timeout.Stop()
 	select {
