@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -46,6 +47,7 @@ const (
 
 	maxWaiting    = 8192
 	maxRefWaiting = 1024
+	maxLanders    = 1024
 
 	// Requests of up to maxBufferedBytes are read before they are admitted, into bufferBudgetBytes in all.
 	// That is the most that Git sends without chunking. The smallest cost little more than their
@@ -126,6 +128,8 @@ type admission struct {
 	buffers *semaphore.Weighted
 
 	open, spareOpen, subjectSpareOpen admit.Shares
+	// landers have lately had a change taken by the merge queue.
+	landers *otter.Cache[admit.Caller, struct{}]
 }
 
 func newAdmission() *admission {
@@ -149,6 +153,7 @@ func newAdmission() *admission {
 		spareOpen:     admit.Shares{Most: spareOpenBytes},
 
 		subjectSpareOpen: admit.Shares{Most: subjectSpareOpenBytes},
+		landers:          otter.Must(&otter.Options[admit.Caller, struct{}]{MaximumSize: maxLanders}),
 	}
 }
 
@@ -185,6 +190,15 @@ func (t *ticket) onEnd(leave func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.leaves = append(t.leaves, leave)
+}
+
+// pushStage is the stage of a push's advertisement. A landing is the last work to be shed, but Git does not say what it
+// will push until it has the advertisement. So that of a caller who has lately landed a change counts as begun.
+func (t *ticket) pushStage() admit.Stage {
+	if _, lands := t.gateway.admission.landers.GetIfPresent(t.call.caller()); lands {
+		return admit.Begun
+	}
+	return admit.New
 }
 
 // enterNode takes one of the node's permits.

@@ -587,6 +587,30 @@ func TestOverloadIsRefusedAtTheAdvertisementAndSparesTheModest(t *testing.T) {
 	})
 }
 
+func TestOverloadSparesThoseWhoLandChanges(t *testing.T) {
+	var delay atomic.Int64
+	withSlowRefs(t, func(refstore.Key) time.Duration { return time.Duration(delay.Load()) }, func(t *testing.T, s *site) {
+		s.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error { r.Listing.Limit = 0; return nil })
+		if outcome := s.push("lander", s.writer, bytes.NewReader(s.pushOf("refs/for/main", object.ID{}, "1"))); outcome != "ok" {
+			t.Fatal(outcome)
+		}
+		delay.Store(int64(time.Second))
+		var crowd sync.WaitGroup
+		defer crowd.Wait()
+		for i := range 3000 {
+			crowd.Go(func() { s.do(fmt.Sprint(i), s.writer, advertisePush, nil) })
+		}
+		synctest.Wait()
+		for user, want := range map[string]int{"lander": http.StatusOK, "latecomer": http.StatusServiceUnavailable} {
+			crowd.Go(func() {
+				if status, text := s.do(user, s.writer, advertisePush, nil); status != want {
+					t.Errorf("the %s got %d %s", user, status, text)
+				}
+			})
+		}
+	})
+}
+
 func TestOverloadOfSeveralShardsRefusesNoPushThatWasAdvertisedTo(t *testing.T) {
 	// The most permits that a node has serve 256 of these pushes a second, and 500 come.
 	withSlowRefs(t, func(k refstore.Key) time.Duration {

@@ -58,9 +58,9 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 	g.contention.beforeAdvertising(ctx, x.Call)
 	x.ticket.pushes = true
 	if x.Scope == "" {
-		err = x.ticket.enterNode(ctx, admit.New)
+		err = x.ticket.enterNode(ctx, x.ticket.pushStage())
 	} else {
-		err = x.ticket.enterShard(ctx, "", admit.New)
+		err = x.ticket.enterShard(ctx, "", x.ticket.pushStage())
 	}
 	if err != nil {
 		return err

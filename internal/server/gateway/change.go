@@ -139,6 +139,9 @@ func (g *Gateway) updatePermitted(ctx context.Context, t *ticket, ch change, res
 	}
 	if _, landing := mergequeue.Target(ch.updates[0].Ref); landing {
 		results[0] = g.land(ctx, t, ch)
+		if results[0].Err == nil {
+			g.admission.landers.Set(t.call.caller(), struct{}{})
+		}
 		return nil
 	}
 	settle, err := ch.chargeRefs(account)
