@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
@@ -91,6 +92,7 @@ func (s *shardOwner) reclaimBetweenScans(ctx context.Context, grace time.Duratio
 	var removed atomic.Int64
 	batches := slices.Collect(slices.Chunk(groups, removalsPerBatch))
 	inParallel(ctx, max(2, sideBySide/removalsPerBatch), batches, func(batch [][]*refdb.Record) {
+		admit.Yield(ctx)
 		if s.scanning.Acquire(ctx, 1) == nil {
 			defer s.scanning.Release(1)
 			removed.Add(int64(s.reclaim(ctx, grace, batch)))

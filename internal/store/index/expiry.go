@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -22,6 +23,7 @@ func (s *Server) runExpiry(ctx context.Context) {
 		occupied, err := s.table.occupied()
 		background.Note(ctx, "list_index", err)
 		for _, on := range occupied {
+			admit.Yield(ctx)
 			seen, err := s.table.expire(on)
 			background.Note(ctx, "expire_index", err)
 			if err != nil {
