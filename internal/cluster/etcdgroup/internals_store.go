@@ -81,12 +81,11 @@ func (s *Server) Changes(tx ReadTx, since, until int64, visit func(Change) error
 	raw := database.Backend.ConcurrentReadTx()
 	defer raw.RUnlock()
 	// A damaged place can end the range early. So that goes on to the next revision, or else has no end.
-	bound := func(rev int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: rev}, mvcc.NewRevBytes()) }
-	end, last := bound(until+2), until+1
+	end, last := placeOf(until+2), until+1
 	if until == tx.Revision() {
 		end, last = []byte{0xff}, until
 	}
-	places, stored := raw.UnsafeRange(schema.Key, bound(since+1), end, 0)
+	places, stored := raw.UnsafeRange(schema.Key, placeOf(since+1), end, 0)
 
 	c := Change{Revision: max(since, 1)} // Every revision but the first has a change.
 	for i, place := range places {

@@ -1,30 +1,16 @@
 package etcdgroup
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"runtime"
-	"slices"
-	"sync/atomic"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-const (
-	digestPageKeys = 1000
-	digestTimeout  = time.Minute
-	// A digest takes one core in so many.
-	coresPerDigester = 4
-)
+const digestTimeout = time.Minute
 
 var (
 	errDiffers   = errors.New("this member's data differs from that of the others")
@@ -107,7 +93,6 @@ func (m *Member) digestNow(ctx context.Context, revision int64) (digest, error) 
 	return e.digest(ctx, revision)
 }
 
-// digest reads a page at a time, unlike etcd's own hash, which holds up every commit until it ends.
 func (e *engine) digest(ctx context.Context, revision int64) (digest, error) {
 	if !e.inUse.TryRLock() {
 		return digest{}, errNotRunning
@@ -119,54 +104,11 @@ func (e *engine) digest(ctx context.Context, revision int64) (digest, error) {
 	if revision == 0 {
 		return digest{Revision: e.KV().Rev()}, nil
 	}
-	var sum atomic.Uint64
-	pages, ctx := errgroup.WithContext(ctx)
-	pages.SetLimit(max(runtime.GOMAXPROCS(0)/coresPerDigester, 1))
-	err := e.eachPage(ctx, revision, func(from, to []byte) {
-		pages.Go(func() error {
-			page, err := e.readPage(from, to, RangeOptions{Rev: revision})
-			sum.Add(hashOf(page))
-			return err
-		})
-	})
-	if err = cmp.Or(pages.Wait(), err); errors.Is(err, ErrFutureRevision) {
+	sum, err := e.sumAt(ctx, revision)
+	if errors.Is(err, ErrFutureRevision) {
 		return digest{Revision: revision}, nil // It has caught up, so it has skipped writes.
 	}
-	return digest{revision, sum.Load()}, err
-}
-
-// eachPage divides the keys of a revision into ranges. It reads no value.
-func (e *engine) eachPage(ctx context.Context, revision int64, visit func(from, to []byte)) error {
-	from, toTheEnd := []byte{0}, []byte{}
-	for ctx.Err() == nil && !e.stopping.Load() {
-		keys, err := e.readPage(from, toTheEnd, RangeOptions{Rev: revision, Limit: digestPageKeys, FastKeysOnly: true})
-		if err != nil || len(keys) == 0 {
-			return err
-		}
-		to := append(slices.Clip(keys[len(keys)-1].Key), 0)
-		visit(from, to)
-		from = to
-	}
-	return errNotRunning
-}
-
-func (e *engine) readPage(from, to []byte, options RangeOptions) ([]*mvccpb.KeyValue, error) {
-	tx := e.public.Read(Lengthy)
-	defer tx.End()
-	return tx.Range(from, to, options)
-}
-
-func hashOf(page []*mvccpb.KeyValue) uint64 {
-	sum, row := xxhash.New(), []byte(nil)
-	for _, kv := range page {
-		row = row[:0]
-		for _, n := range [...]int64{kv.CreateRevision, kv.ModRevision, kv.Version, int64(len(kv.Key))} {
-			row = binary.AppendVarint(row, n)
-		}
-		row = append(append(row, kv.Key...), kv.Value...)
-		_, _ = sum.Write(row)
-	}
-	return sum.Sum64()
+	return digest{revision, sum}, err
 }
 
 // catchUp waits until the member has applied everything that was committed before the call.
