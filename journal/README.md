@@ -85,6 +85,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [cold-history](cold-history.md): Compressing cold history by resemblance.
 - [reclaiming](reclaiming.md): Finding garbage without looking at everything.
 - [counting-copies](counting-copies.md): Counting a pack's copies, by node and by zone.
+- [census](census.md): Recovery that does not read every record.
 - [repair-loop](repair-loop.md): Why repair has a loop of its own.
 - [mending](mending.md): Mending a lost pack from a clone.
 - [fsck-waits](fsck-waits.md): What made `fsck` slow.
@@ -94,6 +95,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 
 - [upgrades](upgrades.md): Migrating old data, keeping releases apart, and finishing a rolling upgrade.
 - [reading-settings](reading-settings.md): Settings and secrets as templates and editors deliver them.
+- [sharing-catalog-changes](sharing-catalog-changes.md): Joins, uploads and checks share one change of the catalog.
 - [catalog-at-scale](catalog-at-scale.md): One catalog for a thousand nodes.
 - [calls-between-nodes](calls-between-nodes.md): Why calls between nodes do not use gRPC.
 - [messages](messages.md): Messages that can gain a field during a rolling upgrade.

@@ -8,4 +8,4 @@
 
 **Cost.** One failure now wastes every upload that was waiting on that node, which is six at most.
 
-**Test.** `TestUploadsShareARenewalThatFails` in `internal/store/packstore/s3`.
+**Test.** [Shared changes](../sharing-catalog-changes.md) have since replaced this. See `TestJoinsRenewalsAndAttestationsThatWaitTogetherTakeOneChange` in `internal/cluster/catalog`.

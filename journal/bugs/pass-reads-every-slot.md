@@ -8,4 +8,4 @@
 
 **Cost.** None. A shard could already filter by slot.
 
-**Test.** `TestAPassOverOneSlotDoesNotReadTheRecordsOfTheOthers` in `internal/maintain`, and the scans of the ref store's contract.
+**Test.** [The census](../census.md) has since replaced this. See `TestARedundancyCheckAndARebuildReadNoRecord` in `internal/maintain`.

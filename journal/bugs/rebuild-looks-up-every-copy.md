@@ -8,4 +8,4 @@
 
 **Cost.** The memory of one inventory, which is bounded, while the rebuild lasts.
 
-**Test.** `TestAReplicaRebuildDoesNotLookUpTheCopiesThatItHasListed` in `internal/maintain`.
+**Test.** [The census](../census.md) has since replaced this. See `TestARedundancyCheckAndARebuildReadNoRecord` in `internal/maintain`.

@@ -11,5 +11,5 @@ On that run's cluster, under a lighter load, 65,000 packs took 21 s before, and 
 **Cost.** Until that try ends, a redundancy check cannot strike off a slot that has packs on the node. The cluster is not healthy before then in any case.
 The node cannot list its own disk during that try either. So if it lacks packs of over 50,000 lines, the further scans of that try look up each record's packs.
 
-**Test.** `TestWorkersLeaveANodeThatIsRefillingToItself` and `TestTheRebuildOfAnEmptyDiskDoesNotLookUpThePacksOfEachRecord` in `internal/maintain`,
+**Test.** `TestWorkersLeaveANodeThatIsRefillingToItself` in `internal/maintain`,
 and `TestAWipedNodeListsItsPacksOnceItHasFetchedThem` in `test/operations`.

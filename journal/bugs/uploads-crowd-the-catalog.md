@@ -12,4 +12,4 @@ keep the catalog busy for about a third of the time.
 
 **Cost.** Packs move to the bucket more slowly while the catalog group is slow or far away.
 
-**Test.** `TestUploadsShareRenewalsAndLeaveASlowCatalogToOthers` in `internal/store/packstore/s3`.
+**Test.** [Shared changes](../sharing-catalog-changes.md) have since replaced this. See `TestJoinsRenewalsAndAttestationsThatWaitTogetherTakeOneChange` in `internal/cluster/catalog`.

@@ -1,0 +1,22 @@
+# Changes of the catalog that every node wants at once
+
+**The problem.** Any two edits of the catalog conflict, and every node stores every change. Founding 60 nodes took 128 tries for each join. Each upload to the bucket
+made a change, and then rested in proportion to the number of nodes, so 3 nodes moved 23 lines a second and 60 moved 1.2.
+
+| Option | Result |
+|---|---|
+| Conflicts by row | A join takes the next id, a renewal the next serial number, and an attestation edits one set. All are in one row, and each would still be a change that every node stores. |
+| The marker's serial number rises only with the epoch | That brings back [the bug](bugs/older-folders-delete-bucket-pack.md) for which each upload renews it. |
+| A serial number for each shard | It must move with slots and outlast recoveries, and a check of the marker would list 40 objects for each shard. |
+| A check's progress in the owners' memory | The proof [dies with the process](healthy.md). |
+| **The leader makes all such edits that are waiting in one change** | Chosen. One mechanism serves all three, and nothing stored changes. |
+
+So they are still in the catalog, but cost it ten changes a second at most, however many nodes ask. Joins are spaced by 10 ms for each node, up to a second, since each
+change has every node work out its placements again. An upload still cannot end while the catalog group is down.
+
+`scripts/bench founding`, one run each on a busy machine:
+
+| Nodes | Commits tried, before | Now | Polls answered, before | Now |
+|---|---|---|---|---|
+| 12 | 40 | 14 | 289 | 231 |
+| 36 | 250 | 12 | 2,069 | 668 |
