@@ -17,13 +17,10 @@ type enrolment struct {
 	CachedCheck int64
 }
 
-// enrol tries the enrolment on this node's own copy first. That explains a refusal, and most restarts change nothing.
+// enrol tries the enrolment on this node's own copy first, which must be current. That explains a refusal, and most restarts change nothing.
 func (a *Agent) enrol(ctx context.Context) error {
 	e := enrolment{a.cfg.Self, a.cachedID, a.cachedCheck}
 	for {
-		if err := a.Sync(ctx); err != nil {
-			return err
-		}
 		_, listed := a.Self()
 		if rows, err := editRows(a.State(), e.apply); err != nil || len(rows) == 0 {
 			return err
@@ -32,6 +29,9 @@ func (a *Agent) enrol(ctx context.Context) error {
 			a.newcomer.Store(true)
 		}
 		if _, err := a.amend(ctx, amendment{Enrol: &e}); !errors.Is(err, errNotAmended) {
+			return err
+		}
+		if err := a.Sync(ctx); err != nil {
 			return err
 		}
 	}

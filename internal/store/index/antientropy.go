@@ -27,8 +27,8 @@ const (
 	restFactor         = 10
 	firstRest, maxRest = 500 * time.Millisecond, time.Minute
 
-	// maxComparisons bounds the peers that are compared with at a time.
-	maxComparisons = 8
+	// maxComparisons bounds the peers that are compared with at a time, and maxFetches those that are fetched from.
+	maxComparisons, maxFetches = 32, 8
 
 	// ownerPatience is how long a starting node that fetches nothing waits for an owner that seems down. That one may only
 	// be starting too, and to go on without it can cost a refill.
@@ -244,15 +244,16 @@ func (s *Server) markSynced(ctx context.Context, p *placement, left unheard) {
 	}
 }
 
-// compareAll returns the peers that answered. It asks several at once only as far as each has a small part of
+// compareAll returns the peers that answered. It fetches from several at once only as far as each has a small part of
 // the work, as in a large cluster. Peers that share most partitions would all send the same sets.
 func (s *Server) compareAll(ctx context.Context, p *placement, byPeer map[cluster.Node][]partition) (answered []cluster.Node) {
 	var mu sync.Mutex
 	var peers errgroup.Group
-	peers.SetLimit(min(disjointPeers(byPeer), maxComparisons))
+	peers.SetLimit(maxComparisons)
+	fetching := make(chan struct{}, min(disjointPeers(byPeer), maxFetches))
 	for peer, shared := range byPeer {
 		peers.Go(func() error {
-			if err := s.compare(ctx, p, peer, shared); err != nil {
+			if err := s.compare(ctx, p, peer, shared, fetching); err != nil {
 				slog.Debug("cannot compare the index with another node's", "node", peer.Name, "error", err)
 				return nil
 			}

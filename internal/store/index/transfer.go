@@ -21,6 +21,7 @@ const (
 	partitionsPerDigest, partitionsPerFetch, partitionsPerMove = 256, 16, 64
 	// A node that is not safe transfers this many groups of partitions at a time, and any other node one.
 	urgentTransfers = 64
+	transferTimeout = time.Minute
 )
 
 var (
@@ -50,8 +51,8 @@ func transfer[T any](ctx context.Context, s *Server, p *placement, on iter.Seq[T
 	return moves.Wait()
 }
 
-// compare gives this node, durably, all that a peer has on some partitions.
-func (s *Server) compare(ctx context.Context, p *placement, peer cluster.Node, shared []partition) error {
+// compare gives this node, durably, all that a peer has on some partitions. It needs a place in fetching if they differ.
+func (s *Server) compare(ctx context.Context, p *placement, peer cluster.Node, shared []partition, fetching chan struct{}) error {
 	if s.peers.down(peer) {
 		return ErrUnavailable
 	}
@@ -64,10 +65,12 @@ func (s *Server) compare(ctx context.Context, p *placement, peer cluster.Node, s
 		differing = append(differing, some...)
 		return err
 	})
-	if err == nil {
+	if err == nil && len(differing) > 0 {
+		fetching <- struct{}{}
 		err = transfer(ctx, s, p, slices.Chunk(differing, partitionsPerFetch), func(ctx context.Context, some []partition) error {
 			return s.fetch(ctx, peer, some)
 		})
+		<-fetching
 	}
 	if err != nil {
 		return err
@@ -77,7 +80,10 @@ func (s *Server) compare(ctx context.Context, p *placement, peer cluster.Node, s
 
 // differing returns those of some partitions on which a peer may have what this node lacks.
 func (s *Server) differing(ctx context.Context, peer cluster.Node, shared partitionList) (differing []partition, _ error) {
-	reply, err := s.peers.bulkCall(ctx, peer, methodDigests, message.Encode(shared.fields))
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	// Most peers have nothing, and are not worth the handshake of a bulk connection.
+	reply, err := s.peers.calls.Call(ctx, peer.Addr, methodDigests, message.Encode(shared.fields))
 	if err != nil {
 		return nil, err
 	}
@@ -234,7 +240,7 @@ func (s *Server) moveSets(ctx context.Context, p *placement, sets []encodedSet, 
 }
 
 func (c *Client) bulkCall(ctx context.Context, peer cluster.Node, m rpc.Method, req []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	return c.calls.CallBulk(ctx, peer.Addr, m, req)
 }
