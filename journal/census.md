@@ -8,10 +8,10 @@ Three nodes, one shard, a million branches with a pack each, no load: `scripts/b
 
 | Until healthy | Before | With the census | And the sequential digest |
 |---|---|---|---|
-| A clean restart | 38 s | 7.9 s | RESTART |
-| An empty node joins | 58 s | 1.9 s | JOIN |
-| A wiped node | 554 s | 19.3 s | WIPE |
-| All four restart | | 20.4 s | BLACK |
+| A clean restart | 38 s | 7.9 s |  |
+| An empty node joins | 58 s | 1.9 s |  |
+| A wiped node | 554 s | 19.3 s |  |
+| All four restart | | 20.4 s |  |
 
 ## Finding what a node lacks
 
