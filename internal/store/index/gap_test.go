@@ -174,3 +174,31 @@ func TestALoneSurvivorThatMissedAnEntryVouchesForNothing(t *testing.T) {
 		})
 	}
 }
+
+// heardOnce is a catalog that a node has stopped hearing from.
+type heardOnce struct {
+	cluster.Source
+	state *cluster.State
+}
+
+func (h heardOnce) State() *cluster.State { return h.state }
+
+// The former owners hand such an entry on, but until they have, a miss at the present ones would pass for proof.
+func TestAStrictWriteByAnOldPlacementIsSeenAtOnceOrFails(t *testing.T) {
+	a := startIndex(t, "abc")
+	behind := index.NewClient(a.Calls, heardOnce{a.Cluster, a.State()}, 0)
+	for _, zone := range "abc" {
+		a.Add(string(zone))
+	}
+	a.awaitDrained(a.Nodes...)
+	for i := range 50 {
+		entry := index.Entry{Key: key(keys + i), Member: "m", Stamp: origin, Consistency: index.Strict}
+		if behind.Put(t.Context(), entry) != nil {
+			continue
+		}
+		set, noted, err := index.GetWithGaps(t.Context(), client(a.Cluster), entry.Key)
+		if isProof := err == nil && len(noted.Open) == 0; isProof && len(set) == 0 {
+			t.Fatal("an entry was acknowledged, and a quorum of its owners vouch that there is none")
+		}
+	}
+}

@@ -9,7 +9,7 @@ import (
 
 // Keys and entries travel in their stored forms.
 const (
-	methodPut     rpc.Method = "index.put"     // putRequest
+	methodPut     rpc.Method = "index.put"     // putRequest; the reply lists the partitions that the node does not own
 	methodGet     rpc.Method = "index.get"     // getRequest, getReply
 	methodDigests rpc.Method = "index.digests" // partitionList, digestReply
 	methodSummary rpc.Method = "index.summary" // partitionList, a summary

@@ -99,7 +99,7 @@ func (c *Client) sendWithin(delay time.Duration, node cluster.Node, entries []by
 	box.mu.Lock()
 	at := time.Now().Add(delay)
 	if box.due == nil {
-		box.due, box.dueAt = time.AfterFunc(delay, func() { c.send(node, nil, false, func(error) {}) }), at
+		box.due, box.dueAt = time.AfterFunc(delay, func() { c.send(node, nil, false, func([]byte, error) {}) }), at
 	} else if at.Before(box.dueAt) {
 		box.due.Reset(delay)
 		box.dueAt = at
@@ -111,16 +111,16 @@ func (c *Client) sendWithin(delay time.Duration, node cluster.Node, entries []by
 	full := len(box.postponed) >= maxPostponedBytes
 	box.mu.Unlock()
 	if full {
-		c.send(node, nil, false, func(error) {})
+		c.send(node, nil, false, func([]byte, error) {})
 	}
 }
 
 // send starts a call with some entries and all that were postponed, if there are any.
-func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(error)) {
+func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func([]byte, error)) {
 	box := c.outbox(node.ID)
 	postponed, riders := box.takePostponed()
 	if len(postponed)+len(entries) == 0 {
-		done(nil)
+		done(nil, nil)
 		return
 	}
 	resync := box.handoff.forgotten.Load() && box.handoff.forgotten.Swap(false)
@@ -128,7 +128,7 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 	head := len(req)
 	req = append(append(req, postponed...), entries...)
 	cost := int64(len(req) + putOverheadBytes)
-	sent := func(_ []byte, err error) {
+	sent := func(reply []byte, err error) {
 		box.backlog.Add(-cost)
 		if err != nil {
 			missedPuts.Inc()
@@ -137,7 +137,7 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 			}
 			c.keepForHandoff(node, req[head:])
 		}
-		done(err)
+		done(reply, err)
 		for _, rider := range riders {
 			rider(err)
 		}
@@ -155,7 +155,7 @@ func (c *Client) Flush(ctx context.Context) {
 	nodes := c.placer.catalog.State().Nodes
 	answered := make(chan struct{}, len(nodes))
 	for _, node := range nodes {
-		c.send(node, nil, true, func(error) { answered <- struct{}{} })
+		c.send(node, nil, true, func([]byte, error) { answered <- struct{}{} })
 	}
 	for range nodes {
 		select {

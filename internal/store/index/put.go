@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
@@ -21,6 +22,7 @@ const (
 // item is one entry on its way to its nodes.
 type item struct {
 	encoded     []byte
+	on          partition
 	consistency Consistency
 	// untried are the nodes left to try, best first.
 	untried                    []cluster.Node
@@ -57,6 +59,8 @@ type delivery struct {
 	node  cluster.Node
 	items []*item
 	err   error
+	// foreign has the partitions that the node says it does not own.
+	foreign partitionList
 }
 
 // Put implements Store.
@@ -81,7 +85,7 @@ func (c *Client) newItem(p *placement, entry Entry) *item {
 	}
 	e := encodedSet{key: entry.Key.encode(), entries: appendEntries(make([]byte, 0, len(entry.Member)+len(entry.Value)+32), entry)}
 	s := partitionOf(e.key)
-	it := &item{consistency: entry.Consistency, untried: c.candidates(p, e.key)}
+	it := &item{on: s, consistency: entry.Consistency, untried: c.candidates(p, e.key)}
 	if entry.Consistency == Strict {
 		it.untried = putLast(p.owners(s), c.unhealthy)
 	}
@@ -159,6 +163,8 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 			d.count()
 			if d.err != nil {
 				failure = d.err
+			} else if len(d.foreign) > 0 && d.items[0].consistency == Strict {
+				failure = errOutdated
 			}
 		case width == 0:
 			width = p.replicas
@@ -204,12 +210,15 @@ func (c *Client) deliver(d *delivery, within time.Duration, results chan<- *deli
 	if d.items[0].consistency != Strict {
 		awaitedPuts.Inc()
 	}
-	done := func(err error) {
+	done := func(reply []byte, err error) {
+		if len(reply) > 0 && err == nil {
+			err = message.Decode(reply, d.foreign.fields)
+		}
 		d.err = err
 		results <- d
 	}
 	if within > 0 {
-		c.sendWithin(within, d.node, entries, done)
+		c.sendWithin(within, d.node, entries, func(err error) { done(nil, err) })
 	} else {
 		c.send(d.node, entries, sync, done)
 	}
@@ -232,11 +241,12 @@ func plan(items []*item, width int) []*delivery {
 	return deliveries
 }
 
-// count adds the outcome of the call to its items.
+// count adds the outcome of the call to its items. Readers ask only the present owners, so a Strict entry does not count
+// at a node that knows better than this one that it is a former owner.
 func (d *delivery) count() {
 	for _, it := range d.items {
 		it.pending--
-		if d.err == nil {
+		if astray := it.consistency == Strict && slices.Contains(d.foreign, it.on); d.err == nil && !astray {
 			it.confirm(d.node)
 		}
 	}

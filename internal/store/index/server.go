@@ -100,13 +100,20 @@ func (s *Server) put(_ context.Context, body []byte) ([]byte, error) {
 	err := s.store(req)
 	// The placement is read last, so that an entry which arrives as its partition leaves is moved to its owners.
 	p := s.peers.placer.current()
-	if slices.ContainsFunc(req.sets, func(e encodedSet) bool { return !p.owns(s.peers.self, partitionOf(e.key)) }) {
-		s.misplaced.Store(true)
-		if req.sync && !s.peers.placer.catalog.State().Redundancy.Done() {
-			s.late.Add(1)
+	var foreign partitionList
+	for _, e := range req.sets {
+		if on := partitionOf(e.key); !p.owns(s.peers.self, on) {
+			foreign = append(foreign, on)
 		}
 	}
-	return nil, err
+	if foreign == nil {
+		return nil, err
+	}
+	s.misplaced.Store(true)
+	if req.sync && !s.peers.placer.catalog.State().Redundancy.Done() {
+		s.late.Add(1)
+	}
+	return message.Encode(foreign.fields), err
 }
 
 func (s *Server) store(req putRequest) error {
