@@ -25,10 +25,14 @@ func (r *repairer) weigh(c *copyCheck, name packstore.Name, sound []cluster.Node
 		return false
 	}
 	r.progress.packs.Add(1)
-	if short = len(sound) < c.copies || c.state.Zones(sound) < c.minZones; short {
+	if short = c.isShort(sound); short {
 		r.progress.short.Add(1)
 	}
 	return short
+}
+
+func (c *copyCheck) isShort(sound []cluster.NodeID) bool {
+	return len(sound) < c.copies || c.state.Zones(sound) < c.minZones
 }
 
 // attest strikes off the slots that a census found in order, given their watermarks, and reports whether it struck off any.

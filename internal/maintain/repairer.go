@@ -113,43 +113,64 @@ func (r *repairer) pass(ctx context.Context) (outcome passOutcome, _ error) {
 		for _, slot := range slots {
 			q.Slots.Add(slot)
 		}
-		var doubtful cluster.SlotSet
-		c := newCopyCheck(inv, r.Catalog.State())
+		lot := &repairLot{repairer: r, copyCheck: newCopyCheck(inv, r.Catalog.State())}
 		covered, err := r.Refs.Census(ctx, r.shard, q, func(page []refstore.Holding) error {
-			outcome.advanced = r.repairPage(ctx, c, page, &doubtful) || outcome.advanced
+			lot.examine(ctx, page)
 			outcome.scanned += len(page)
 			return ctx.Err()
 		})
+		lot.repair(ctx)
 		outcome.scanned += scannedPerNode * (1 + len(inv.heard))
+		outcome.advanced = outcome.advanced || lot.repaired > 0
 		if err != nil {
 			return outcome, err
 		}
-		maps.DeleteFunc(covered, func(slot cluster.Slot, _ refstore.Fence) bool { return doubtful.Has(slot) })
-		outcome.advanced = r.attest(ctx, c.state.Redundancy, covered) || outcome.advanced
+		maps.DeleteFunc(covered, func(slot cluster.Slot, _ refstore.Fence) bool { return lot.doubtful.Has(slot) })
+		outcome.advanced = r.attest(ctx, lot.state.Redundancy, covered) || outcome.advanced
 	}
 	return outcome, nil
 }
 
-// repairPage notes the slots of some holdings that the redundancy check must wait for, and reports whether it repaired any.
-func (r *repairer) repairPage(ctx context.Context, c *copyCheck, page []refstore.Holding, doubtful *cluster.SlotSet) bool {
-	r.lookUp(ctx, c, page)
-	var fixes []repair
-	var slots cluster.SlotSet
+// repairLot is the work that one census finds. Its repairs are made in large batches, since each waits for its slowest.
+type repairLot struct {
+	*repairer
+	*copyCheck
+	fixes    []repair
+	repaired int
+	// doubtful has the slots that the redundancy check must still wait for.
+	doubtful cluster.SlotSet
+}
+
+func (lot *repairLot) examine(ctx context.Context, page []refstore.Holding) {
+	lot.lookUp(ctx, lot.copyCheck, page)
 	for _, h := range page {
-		fix, _, feasible := c.diagnose(h.Location)
-		if h.Need != refstore.Forsaken && r.weigh(c, h.Name, fix.sound) {
-			fix.awaited = true
-			doubtful.Add(h.Name.Slot)
-		}
+		fix, _, feasible := lot.diagnose(h.Location)
+		fix.awaited = h.Need != refstore.Forsaken && lot.weigh(lot.copyCheck, h.Name, fix.sound)
 		if feasible && h.Need == refstore.Needed {
 			fix.line = lineKey{h.Name.Repo, refdb.LineOf(h)}
-			fixes = append(fixes, fix)
-			slots.Add(h.Name.Slot)
+			lot.fixes = append(lot.fixes, fix)
+		} else if fix.awaited {
+			lot.doubtful.Add(h.Name.Slot)
 		}
 	}
-	repaired := r.repairAll(ctx, fixes)
-	if 0 < repaired && repaired < len(fixes) {
-		r.request(slots)
+	if len(lot.fixes) >= maxFindings {
+		lot.repair(ctx)
 	}
-	return repaired > 0
+}
+
+func (lot *repairLot) repair(ctx context.Context) {
+	repaired := lot.repairAll(ctx, lot.fixes)
+	var failed cluster.SlotSet
+	for _, fix := range lot.fixes {
+		if fix.failure != nil {
+			failed.Add(fix.pack.Name.Slot)
+		}
+		if stillShort := fix.failure != nil || lot.isShort(fix.sound); fix.awaited && stillShort {
+			lot.doubtful.Add(fix.pack.Name.Slot)
+		}
+	}
+	if repaired > 0 {
+		lot.request(failed)
+	}
+	lot.fixes, lot.repaired = nil, lot.repaired+repaired
 }

@@ -2,7 +2,9 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -186,4 +188,36 @@ func TestAScanDoesNotWaitForAllPinsToExpire(t *testing.T) {
 			t.Errorf("%d pins were removed in %v", removed, time.Since(began))
 		}
 	})
+}
+
+// trickling is a store whose census has one holding to a page.
+type trickling struct{ *refstore.Memory }
+
+func (s trickling) Census(
+	ctx context.Context, shard cluster.ShardID, q refstore.CensusQuery, visit func([]refstore.Holding) error,
+) (map[cluster.Slot]refstore.Fence, error) {
+	return s.Memory.Census(ctx, shard, q, func(all []refstore.Holding) (err error) {
+		for page := range slices.Chunk(all, 1) {
+			err = errors.Join(err, visit(page))
+		}
+		return err
+	})
+}
+
+func TestThePassThatDrainsALineStrikesOffItsSlotHoweverTheCensusIsPaged(t *testing.T) {
+	f := newFarm(t, "abc")
+	refs := metered{Memory: f.Refs, swaps: new(atomic.Int64)}
+	f.owner.ObjectDB = f.Gateway(refs, f.nodes.Packs).Store
+	f.owner.Disks, f.owner.Refs = oneSpare{f.nodes.Packs}, trickling{f.Refs}
+	f.nodes.Add("a")
+	rpctest.Eventually(t, "the new node can take packs", func() bool {
+		_, err := f.nodes.Packs.Stat(t.Context(), 4, packstore.Name{})
+		return err == nil
+	})
+	f.change(1, func(n *cluster.Node) { n.Leaving = true })
+	f.beginCheck()
+	rpctest.Eventually(t, "the node is drained", func() bool { f.repairer.pass(t.Context()); return !f.lists(1) })
+	if swaps := refs.swaps.Load(); swaps != 2*2 || !f.checked() {
+		t.Errorf("after %d swaps for two lines, that the check is done is %v", swaps, f.checked())
+	}
 }
