@@ -14,7 +14,7 @@ import (
 // step it knows them by: one per contentionInterval after the first contentionBurst, and none by more than
 // maxContentionDelay. They wait outside every queue, where they cost nothing (promise 5).
 const (
-	contentionInterval = 10 * time.Millisecond
+	contentionInterval = 30 * time.Millisecond
 	contentionBurst    = 32
 	maxContentionDelay = 2 * time.Second
 	// A caller is contending if they fetch after contendingTries advertisements that came to nothing, or ask for
