@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
@@ -116,15 +114,14 @@ func (s Scope) FindEntries(ctx context.Context, ids []object.ID) (map[object.ID]
 	all := map[object.ID]Entry{}
 	for _, span := range slices.Backward(s) {
 		var mu sync.Mutex
-		var searches errgroup.Group
+		var searches panics.Group
 		searches.SetLimit(parallelSearches)
 		for i, ids := range span.byPack(ctx, ids) {
 			isWithin := span.has(i) && span.Line.Packs[i].After < span.Last
 			if len(ids) == 0 || !isWithin || span.Line.skips(i) {
 				continue
 			}
-			searches.Go(func() (err error) {
-				defer panics.Catch(&err)
+			searches.Go(func() error {
 				if err := budget.Work(ctx, len(ids)*object.IDBytes+budget.StepBytes); err != nil {
 					return err
 				}

@@ -176,8 +176,7 @@ type keepAlive struct {
 func (k *keepAlive) start() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.timer = time.AfterFunc(keepAliveInterval, func() {
-		defer panics.Catch(nil)
+	k.timer = panics.AfterFunc(keepAliveInterval, func() {
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		if k.timer != nil && k.band.KeepAlive() == nil && k.out.send() == nil {

@@ -81,8 +81,7 @@ func (v *Lister) anyDown(repo cluster.RepoID, refs []string) func() bool {
 // whileUp returns a context that ends, once timeouts.Listing has passed, if something stays down.
 func whileUp(ctx context.Context, down func() bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	watch := time.AfterFunc(timeouts.Listing, func() {
-		defer panics.Catch(nil)
+	watch := panics.AfterFunc(timeouts.Listing, func() {
 		for inARow := 0; inARow < downProbes && wait.For(ctx, probeInterval); {
 			inARow++
 			if !down() {

@@ -5,8 +5,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/reflog"
@@ -104,10 +102,7 @@ func (p *push) putIndex(ctx context.Context, entries ...index.Entry) (wait func(
 	if put == nil {
 		put = p.store.Index.Put
 	}
-	var saving errgroup.Group
-	saving.Go(func() (err error) {
-		defer panics.Catch(&err)
-		return put(ctx, entries...)
-	})
-	return func() { _ = saving.Wait() }
+	var saving panics.WaitGroup
+	saving.Go(func() { _ = put(ctx, entries...) })
+	return saving.Wait
 }

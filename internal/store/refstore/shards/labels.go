@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
@@ -126,11 +125,10 @@ func (c *Client) CheckLabels(ctx context.Context, repo cluster.RepoID, labeler r
 		return err
 	}
 	req := firstPage(refstore.Range{Kind: refstore.KindRef, Repo: repo})
-	var checks errgroup.Group
+	var checks panics.Group
 	for _, part := range results {
 		part.slots, part.page.Next = part.page.Slots, req.Start
-		checks.Go(func() (err error) {
-			defer panics.Catch(&err)
+		checks.Go(func() error {
 			return (&scan{partialResult: part, req: req}).checkDigest(ctx, part.page.Digest, labeler)
 		})
 	}
