@@ -120,6 +120,7 @@ func (q *query) widen(scope string) {
 // candidates returns the refs that a name may mean. Those of a short name share a slot. A full name
 // wins if it exists, so its other forms, which are in another slot, are only a fallback.
 func candidates(name string) (first, fallback []string) {
+	fallback = make([]string, 0, len(forms)-1)
 	for _, form := range forms[1:] {
 		fallback = append(fallback, form[0]+name+form[1])
 	}

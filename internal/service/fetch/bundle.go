@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -58,6 +59,9 @@ func (b *bundle) bytes() int {
 	return bundleOverheadBytes + len(b.pack) + 2*object.IDBytes*(len(b.prerequisites)+len(b.commits))
 }
 
+// packBuffers hold a bundle's pack until the bundle is encoded.
+var packBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 type refKey struct {
 	repo cluster.RepoID
 	ref  string
@@ -84,7 +88,9 @@ func (f *Fetcher) AttachLastPush(ctx context.Context, e refstore.Entry, held str
 	began := time.Now()
 	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
 	defer spent.End()
-	b, _ := f.makeBundle(ctx, repo, record) // The fetch will meet any failure again.
+	pack := packBuffers.Get().(*bytes.Buffer)
+	defer packBuffers.Put(pack)
+	b, _ := f.makeBundle(ctx, repo, record, pack) // The fetch will meet any failure again.
 	if b == nil {
 		return nil
 	}
@@ -99,7 +105,7 @@ func isBundled(r *refdb.Record) bool {
 }
 
 // makeBundle answers the fetch of a client that has the ref's previous tip, or else the parents of its present one.
-func (f *Fetcher) makeBundle(ctx context.Context, repo *cluster.Repo, record *refdb.Record) (*bundle, error) {
+func (f *Fetcher) makeBundle(ctx context.Context, repo *cluster.Repo, record *refdb.Record, pack *bytes.Buffer) (*bundle, error) {
 	reader := f.store.NewReader(repo)
 	own := reader.Open(record.Line).Whole()
 	if own.Last == 0 {
@@ -145,7 +151,7 @@ func (f *Fetcher) makeBundle(ctx context.Context, repo *cluster.Repo, record *re
 	if p.copiedBytes > maxBundleBytes {
 		return nil, nil
 	}
-	pack := bytes.NewBuffer(make([]byte, 0, p.copiedBytes+bundleOverheadBytes))
+	pack.Reset()
 	if err := p.write(ctx, pack, f.encoder); err != nil {
 		return nil, err
 	}
