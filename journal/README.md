@@ -125,6 +125,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [counting-trips](counting-trips.md): Counting round trips on one machine.
 - [one-machine](one-machine.md): Where a push's CPU goes on one machine.
 - [whole-target](whole-target.md): The whole target on 24 small machines, and two feedback loops that only they showed.
+- [cheap-requests](cheap-requests.md): What a request costs outside storage, by HTTP, HTTPS and SSH, and what idle nodes cost.
 - [wake-ups](wake-ups.md): Why a half-busy cluster spends more CPU on each push.
 - [collector](collector.md): How much room the garbage collector gets.
 - [scaling-out](scaling-out.md): What limits a large cluster.

@@ -57,7 +57,7 @@ HTTP/2's window. These are of 72 stock pushes each, six at a time, against a gat
 | **a window of 4 MiB, read 256 KiB at a time** | 3, 8, 16 MiB | 0, 0, 1 |
 
 A wider window only moves the limit, and each of a node's 256 uploads may fill its own. Preferring HTTP/1.1 would end it,
-but Git always offers both, so it could then never use HTTP/2. The user guide gives the remedy.
+but Git always offers both, so it could then never use HTTP/2. [Later](cheap-requests.md) we chose that all the same.
 
 ## SHA-1 collisions
 
