@@ -15,6 +15,9 @@ const coldSearch = 5 * time.Millisecond
 // parallelOpens is how many lines OpenPacks works on at once.
 const parallelOpens = 16
 
+// parallelWarmings is how many entries Warm works on at once.
+const parallelWarmings = 24
+
 // OpenPacks opens the packs of many lines side by side, ahead of a search that would wait for each in turn. The scope
 // must name each line once.
 func (s Scope) OpenPacks(ctx context.Context) {
@@ -82,17 +85,21 @@ func (s Span) warm(ctx context.Context, what sought, last int) {
 	}
 }
 
-// WarmRoots reads side by side the roots of those entries that are in the bucket, ahead of a caller who would wait for each.
-func WarmRoots(ctx context.Context, entries map[object.ID]Entry) {
-	var reads panics.Group
-	reads.SetLimit(2 * parallelOpens)
+// Warm has read visit, side by side, those of some entries that are in the bucket. That is ahead of a caller who would wait
+// for each in turn, and who meets any failure again.
+func Warm(ctx context.Context, entries map[object.ID]Entry, read func(Entry) error) {
+	reads, ctx := panics.WithContext(ctx)
+	reads.SetLimit(parallelWarmings)
 	for _, e := range entries {
-		if e.Line.Packs[e.Line.PackAt(e.Position)].InBucket() && ctx.Err() == nil {
+		if r := e.Line.reader; e.Line.Packs[e.Line.PackAt(e.Position)].InBucket() && ctx.Err() == nil {
 			reads.Go(func() error {
-				_, err := e.Pack.Fork().Root(ctx, e.Position)
-				return err
+				own, err := e.On(ctx, r.NewReader(r.Repo))
+				if err != nil {
+					return err
+				}
+				return read(own)
 			})
 		}
 	}
-	_ = reads.Wait() // The caller meets a failure again.
+	_ = reads.Wait()
 }

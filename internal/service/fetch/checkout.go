@@ -62,7 +62,7 @@ func (p *picker) checkOut(ctx context.Context, scope objectdb.Scope, parts ...pa
 	if err != nil {
 		return err
 	}
-	if err := p.mark(ctx, checkout, parts); err != nil {
+	if err := p.mark(ctx, checkout, scope, parts); err != nil {
 		return err
 	}
 	p.checkout = checkout
@@ -77,7 +77,7 @@ func (p *picker) checkOut(ctx context.Context, scope objectdb.Scope, parts ...pa
 }
 
 // mark adds some parts to a checkout. It opens only the trees that it cannot add whole, which are left to the walk.
-func (p *picker) mark(ctx context.Context, checkout *snapshot.Checkout, queue []part) error {
+func (p *picker) mark(ctx context.Context, checkout *snapshot.Checkout, scope objectdb.Scope, queue []part) error {
 	for opened := (set{}); len(queue) > 0; {
 		batch := queue[:min(len(queue), lookupsPerBatch)]
 		queue = queue[len(batch):]
@@ -89,6 +89,7 @@ func (p *picker) mark(ctx context.Context, checkout *snapshot.Checkout, queue []
 		if err != nil {
 			return err
 		}
+		warm(ctx, scope, slices.DeleteFunc(ids, func(id object.ID) bool { return items[id].Pack != nil }))
 		for _, next := range batch {
 			item, added := items[next.id]
 			if added {
@@ -107,6 +108,23 @@ func (p *picker) mark(ctx context.Context, checkout *snapshot.Checkout, queue []
 		}
 	}
 	return nil
+}
+
+// warm reads ahead what the walk will need of the objects that the snapshot lacks, if those are many, as in an old commit.
+func warm(ctx context.Context, scope objectdb.Scope, ids []object.ID) {
+	const maxTreeBytes = 16 << 10 // so that all of them together need no memory permit
+	if len(ids) <= fewPieces || !slices.ContainsFunc(scope, isFar) {
+		return
+	}
+	entries, _ := scope.FindEntries(ctx, ids) // The walk meets a failure again.
+	objectdb.Warm(ctx, entries, func(e objectdb.Entry) (err error) {
+		if e.Type == object.TypeTree && e.Size <= maxTreeBytes {
+			_, err = e.Object(ctx)
+		} else {
+			_, err = e.Header(ctx)
+		}
+		return err
+	})
 }
 
 // markItem reports false for what does not last, since a filter must not omit its blobs.

@@ -342,7 +342,10 @@ func entriesAmong(
 		}
 		sorted := slices.Clone(ids())
 		entries, err := scope.FindEntries(ctx, sorted)
-		objectdb.WarmRoots(ctx, entries)
+		objectdb.Warm(ctx, entries, func(e objectdb.Entry) error {
+			_, err := e.Pack.Root(ctx, e.Position)
+			return err
+		})
 		if err != nil {
 			yield(objectdb.Entry{}, err)
 			return
