@@ -2,9 +2,12 @@ package objectdb
 
 import (
 	"context"
+	"iter"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/support/panics"
 )
@@ -87,10 +90,10 @@ func (s Span) warm(ctx context.Context, what sought, last int) {
 
 // Warm has read visit, side by side, those of some entries that are in the bucket. That is ahead of a caller who would wait
 // for each in turn, and who meets any failure again.
-func Warm(ctx context.Context, entries map[object.ID]Entry, read func(Entry) error) {
+func Warm(ctx context.Context, entries iter.Seq[Entry], read func(Entry) error) {
 	reads, ctx := panics.WithContext(ctx)
 	reads.SetLimit(parallelWarmings)
-	for _, e := range entries {
+	for e := range entries {
 		if r := e.Line.reader; e.Line.Packs[e.Line.PackAt(e.Position)].InBucket() && ctx.Err() == nil {
 			reads.Go(func() error {
 				own, err := e.On(ctx, r.NewReader(r.Repo))
@@ -102,4 +105,16 @@ func Warm(ctx context.Context, entries map[object.ID]Entry, read func(Entry) err
 		}
 	}
 	_ = reads.Wait()
+}
+
+// WarmRoots is Warm for the roots at some positions of the line.
+func (l *Line) WarmRoots(ctx context.Context, positions []line.Position) {
+	places := make([]Entry, len(positions))
+	for i, at := range positions {
+		places[i].Line, places[i].Position = l, at
+	}
+	Warm(ctx, slices.Values(places), func(e Entry) error {
+		_, err := e.Pack.Root(ctx, e.Position)
+		return err
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,11 +19,13 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
+const bucketTrip = 200 * time.Millisecond
+
 // distantBucket takes long enough over each read that a request gives up the node's permit.
 type distantBucket struct{ packstore.Store }
 
 func (b distantBucket) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
-	time.Sleep(200 * time.Millisecond)
+	time.Sleep(bucketTrip)
 	return b.Store.ReadBlocks(ctx, at, first, count)
 }
 
@@ -91,4 +94,26 @@ func TestAHerdOfClonesWaitsItsTurnAndDelaysNoPush(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAColdAdvertisementReadsItsSamplesOfTrunkSideBySide(t *testing.T) {
+	var near *pushtest.Cluster
+	onSiteOf(t, func(c *pushtest.Cluster) *pushtest.Cluster {
+		cache, _ := packstore.NewCache(distantBucket{c.Packs}, packstore.CacheConfig{MemoryBytes: 8 << 20})
+		near = c
+		return c.Gateway(c.Refs, cache)
+	}, func(t *testing.T, s *site) {
+		tip := s.First
+		for i := range 40 {
+			next := s.Client.Commit(pushtest.Files{"file": fmt.Sprint(i)}, tip)
+			near.Push(pushtest.Trunk, next, s.Client.Pack(next, tip))
+			tip = next
+		}
+		time.Sleep(time.Minute)
+		began := time.Now()
+		_, text := s.do("", s.writer, advertisePush, nil)
+		if trips := time.Since(began) / bucketTrip; trips > 1 || !strings.Contains(text, s.First.String()) {
+			t.Errorf("after %d trips it was %q", trips, text)
+		}
+	})
 }

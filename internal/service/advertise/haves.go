@@ -101,7 +101,11 @@ func buildSamples(
 	spans, err := trunk.Closure(ctx)
 	built := haveSamples{line: trunk.ID, known: map[line.Mark]object.ID{}}
 	for _, span := range spans {
-		for _, at := range samplePositions(span.Last, density) {
+		positions := samplePositions(span.Last, density)
+		if len(known) == 0 && span.Last > 1 {
+			span.Line.WarmRoots(ctx, positions[:min(len(positions), maxSamples)])
+		}
+		for _, at := range positions {
 			if at > span.Last || len(built.commits) == maxSamples {
 				break
 			}

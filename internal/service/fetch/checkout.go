@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -117,7 +118,7 @@ func warm(ctx context.Context, scope objectdb.Scope, ids []object.ID) {
 		return
 	}
 	entries, _ := scope.FindEntries(ctx, ids) // The walk meets a failure again.
-	objectdb.Warm(ctx, entries, func(e objectdb.Entry) (err error) {
+	objectdb.Warm(ctx, maps.Values(entries), func(e objectdb.Entry) (err error) {
 		if e.Type == object.TypeTree && e.Size <= maxTreeBytes {
 			_, err = e.Object(ctx)
 		} else {

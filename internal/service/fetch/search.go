@@ -342,10 +342,11 @@ func entriesAmong(
 		}
 		sorted := slices.Clone(ids())
 		entries, err := scope.FindEntries(ctx, sorted)
-		objectdb.Warm(ctx, entries, func(e objectdb.Entry) error {
-			_, err := e.Pack.Root(ctx, e.Position)
-			return err
-		})
+		var positions []line.Position
+		for _, e := range entries {
+			positions = append(positions, e.Position)
+		}
+		span.Line.WarmRoots(ctx, positions)
 		if err != nil {
 			yield(objectdb.Entry{}, err)
 			return
