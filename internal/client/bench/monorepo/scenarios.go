@@ -131,8 +131,7 @@ func coldAndWarm(kind cloneKind) scenario {
 			name    string
 			prepare func(context.Context) error
 		}{
-			{", cold", func(ctx context.Context) error { return a.server.restart(ctx, true) }},
-			{", restarted", func(ctx context.Context) error { return a.server.restart(ctx, false) }},
+			{", cold", a.server.restart},
 			{", warm", func(context.Context) error { return nil }},
 		} {
 			if err := errors.Join(a.server.advanceTrunk(ctx), state.prepare(ctx)); err != nil {

@@ -123,21 +123,12 @@ func (s *server) stop() {
 	}
 }
 
-// restart empties the server's caches in memory, and perhaps that of checkouts on disk, though not the kernel's.
-// Stock Git has none.
-func (s *server) restart(ctx context.Context, dropCheckouts bool) error {
+// restart empties the server's caches, though not the kernel's. Stock Git has none.
+func (s *server) restart(ctx context.Context) error {
 	if s.name == stockName {
 		return nil
 	}
 	s.stop()
-	if dropCheckouts {
-		dirs, _ := filepath.Glob(filepath.Join(s.dir, "*", "checkouts")) // The pattern is sound.
-		for _, dir := range dirs {
-			if err := os.RemoveAll(dir); err != nil {
-				return err
-			}
-		}
-	}
 	err := s.start(ctx)
 	s.awaitIdle(ctx)
 	return err
