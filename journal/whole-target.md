@@ -98,3 +98,8 @@ CPU and memory too, so we cannot say how much of that is the server's. Agents in
 - A swap takes 15 ms where its commit takes 5.
 - Frames, a listing's reply and Raft's status are a quarter of all that is allocated.
 - Keys that are not in Go's heap would shorten each mark by most of its time. That means Raft over Pebble in place of etcd's store.
+
+## After one call and one round
+
+**The question.** A push is now one call and one round of replication, and a fetch by name one read. One machine cannot carry the whole target and its
+generators. Do 24 machines of four cores now hold it, how far is the p99 from the floor's (dfd1036e) on the same machines, and where does the rest go?
