@@ -39,7 +39,18 @@ func (w nodeWriter) Commit() (packstore.Location, error) {
 }
 
 // noDisks is for a scan of a cluster that has no pack node to ask.
-type noDisks struct{ Disks }
+type noDisks struct {
+	Disks
+	packs packstore.Store
+}
+
+// DeleteOn is for the sweep of extents, which lists no disk.
+func (d noDisks) DeleteOn(ctx context.Context, _ cluster.NodeID, names ...packstore.Name) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, d.packs.Delete(ctx, packstore.Location{Name: name}))
+	}
+	return err
+}
 
 func (noDisks) Spares([]cluster.NodeID) []cluster.NodeID { return nil }
 
@@ -120,7 +131,7 @@ func inTieredWorld(t *testing.T, test func(w tieredWorld)) {
 		server := rpc.NewServer(creds)
 		calls := rpc.NewClient(creds, "self", server)
 		worker := New(Config{
-			Self: 1, Catalog: w.world, Calls: calls, Refs: w.Refs, ObjectDB: w.Store, Disks: noDisks{}, Bucket: w.bucket,
+			Self: 1, Catalog: w.world, Calls: calls, Refs: w.Refs, ObjectDB: w.Store, Disks: noDisks{packs: w.nodes}, Bucket: w.bucket,
 		})
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
