@@ -46,11 +46,14 @@ Go's first 12,000 commits along trunk (113,000 objects, 35 MiB) were tried only 
 | 1,000 files by id, as a sparse checkout asks | 0.8 to 0.9 s | 170 | 0.19 s |
 | Depth-1 clone of a commit 1,000 behind the snapshot | 12.2 s | 351 | 1.3 s |
 | The same, once its missing trees were read side by side | **4.5 s** | 331 | **1.1 s** |
+| Push of ten files, once the advertisement read side by side too | 0.45 to 0.69 s, in four runs | 6 to 23 | |
+| Depth-1 clone, with all history on the pack nodes | 0.25 s | | 0.08 s |
 
 ## What we got wrong
 
 **A push's trips were mostly not the push's.** With the snapshot it still took 0.77 s. Its own lookups were three trips: the packs' tables of
 commits must all be asked, and now are at once. The rest was the advertisement, which read its samples of trunk one after another.
+Those are now read at once, which has not been timed on a quiet machine. With the bucket 125 ms away the push takes 0.9 s, so it makes seven trips at most.
 
 **A filter for each large pack would not help a cold search.** It is itself a block to read in each pack, as the id table is. The snapshot
 knows each object's position, so a lookup of anything at the tip searches one pack. Any other searches all the cold ones at once.
