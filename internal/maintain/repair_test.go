@@ -91,7 +91,7 @@ func (f *farm) change(id cluster.NodeID, change func(*cluster.Node)) {
 
 func (f *farm) lists(id cluster.NodeID) bool {
 	return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool {
-		return r.Line != nil && slices.ContainsFunc(r.Line.Awaited(), func(k line.Pack) bool { return slices.Contains(k.Nodes, id) })
+		return r.Line != nil && slices.ContainsFunc(r.Line.Parts(), func(k line.Pack) bool { return slices.Contains(k.Nodes, id) })
 	})
 }
 
