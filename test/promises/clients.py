@@ -11,6 +11,7 @@ CLASHING, TAGS = [f"{H}dir/{i}{leaf}" for i in range(2) for leaf in ("", "/leaf"
 EMPTY_TREE, PROMISOR = "4b825dc642cb6eb9a060e54bf8d69288fbee4904", ["-c", "remote.origin.url=URL", "-c", "remote.origin.promisor=true"]
 PROTOCOLS = [["-c", "protocol.version=0"], ["-c", "fetch.uriProtocols=http"], []]
 PLAIN, WHOLE, NOT_READ = "r.git", ["r.git/~", "~/r.git"], "f" * 40  # the last is how a push is shown a ref whose shard is down
+LOOSE = "-c", "fetch.unpackLimit=1000000", "-c", "transfer.fsckObjects=false"  # a fetch then leaves objects that a Store can read
 KINDS = {"commit": 1, "tree": 2, "blob": 3, "tag": 4}
 Caller = collections.namedtuple("Caller", "name user token banned", defaults=[None])  # banned: the rule that forbids it to succeed
 
@@ -358,8 +359,7 @@ class Clients:
                          how=style, kill_after=0.03 + chance() * 0.2 if chance() < 0.08 else None, **facts)
 
     def follower(self, who):
-        loose = "-c", "fetch.unpackLimit=1000000", "-c", "transfer.fsckObjects=false"
-        refs = self.fetch(who, self.store.path, *loose, "fetch", "--no-tags", "URL", "+main:refs/trunk", check=False, names=[MAIN])
+        refs = self.fetch(who, self.store.path, *LOOSE, "fetch", "--no-tags", "URL", "+main:refs/trunk", check=False, names=[MAIN])
         if refs and refs[MAIN] != self.trunk[-1]:
             self.trunk.append(refs[MAIN])
 
@@ -502,6 +502,9 @@ class Clients:
 
     # The run.
 
+    def prepare(self):
+        """What further clients need before the first push."""
+
     def begin(self, large):
         """With `large`, the listing's limit is so low that the repository counts as large."""
         self.git(self.folder, "init", "-q", "--bare", "store")
@@ -512,6 +515,7 @@ class Clients:
             "listing": {"limit": 50 if large else 10000, "unlisted": [{"prefix": prefix} for prefix in UNLISTED]}})
         self.writer, self.reader = writer, reader = self.token("writer"), self.token("reader", "read")
         self.record.add("settings", grace=GRACE, settle=SETTLE, ttl=TTL, large=large, **vars(self.cluster.options))
+        self.prepare()
         for name in "steady", "fickle":
             threading.Thread(target=self.watcher, args=(reader, name, name == "fickle"), daemon=True).start()
         time.sleep(2)

@@ -8,6 +8,8 @@ NOT_CLOSED = re.compile(r"necessary objects|missing (blob|tree|commit|object)|un
                         r"bad object|is corrupt|inflate|bad tree|bad pack|Could not read [0-9a-f]|Failed to traverse|error in object")
 NOT_FOUND = re.compile(r"not our ref|lost part of this history|no longer be found by its id")
 FAILED = re.compile(r"try again|tried again|overloaded|server failed|RPC failed|unable to access|TIMEOUT")  # the cluster's fault, and not the request's
+HOOKS = {"steady": ("r", ("refs/heads/", "refs/tags/")), "fickle": ("r", ("refs/heads/dir/", "refs/heads/team/1", "refs/tags/", MAIN)),
+         "queue": ("q", (MAIN,))}  # each webhook's repository and prefixes
 HINT_WAIT = 0.25  # seconds for which a fetch by name waits for its hint to be stored
 Seen = collections.namedtuple("Seen", "t0 t1 value line")
 RULES = {}
@@ -86,7 +88,7 @@ class History:
         for w in writes:
             def moves(state, w=w):
                 unshown = w["how"] in ("push", "post") or w["how"] == "lease" and not strict  # see docs/users.md, "Among many refs"
-                return state in (w["old"], w["new"]) or w["old"] == ZERO and unshown and "/heads/" in ref and self.descends(w["new"], state)
+                return state in (w["old"], w["new"], w.get("parent") if w["result"] == "unknown" else None) or w["old"] == ZERO and unshown and "/heads/" in ref and self.descends(w["new"], state)
             if w["result"] == "ok" or w["result"] == "unknown" and w["new"] in known:
                 ops.append((w["t0"], w["t1"] if w["result"] == "ok" else math.inf, None, moves, w["new"], w))
             elif w["result"] in ("stale", "exists") and w["how"] != "restore":
@@ -376,6 +378,20 @@ def logged(h):
                 yield show(line, f"a log that ends at {sight.value} is {'behind' if earlier else 'not whole'}:") if earlier or not whole else None
 
 
+def in_order(h, ref, events, hearer, whole=True):
+    """Judges what someone heard of a ref against its log. One event of trunk stands for a whole batch of changes."""
+    states, place = h.states(ref), 0
+    for event in events:
+        ahead = states[place + 1:] if ref == MAIN else states[place + 1:place + 2]
+        if event["old"] != states[place] or event["new"] not in ahead:
+            yield show(event, f"the update from {states[place]} to {ahead[:1]} was due:")
+            return
+        place += 1 + ahead.index(event["new"])
+        yield None
+    if whole and place < len(states) - 1:
+        yield f"{hearer} never heard of the last {len(states) - 1 - place} updates of {ref}"
+
+
 @rule
 def events(h):
     """A watcher that resumes through any node gets each update of each ref once and in order, and no 410 within three minutes."""
@@ -385,17 +401,118 @@ def events(h):
         streams[event["watcher"], event["ref"]].append(event)
     for watcher in {watcher for watcher, _ in streams}:
         for ref in h.logs:
-            states, place = h.states(ref), 0
-            for event in streams[watcher, ref]:  # One event of trunk stands for a whole batch of changes.
-                ahead = states[place + 1:] if ref == MAIN else states[place + 1:place + 2]
-                if event["old"] != states[place] or event["new"] not in ahead:
-                    yield show(event, f"the update from {states[place]} to {ahead[:1]} was due:")
-                    break
-                place += 1 + ahead.index(event["new"])
-                yield None
-            else:
-                if place < len(states) - 1 and watcher not in gone:
-                    yield f"{watcher} never heard of the last {len(states) - 1 - place} updates of {ref}"
+            yield from in_order(h, ref, streams[watcher, ref], watcher, whole=watcher not in gone)
+
+
+def firsts(deliveries):
+    """The first of each delivery and its repeats."""
+    return sorted({d["id"]: d for d in reversed(deliveries)}.values(), key=lambda d: d["n"])
+
+
+@rule
+def delivered(h):
+    """A webhook takes each update under its prefixes, and nothing else. They first arrive, and are first taken, in their ref's order. It is told of no gap."""
+    streams = collections.defaultdict(list)
+    for d in h.of["delivery"]:
+        repo, prefixes = HOOKS[d["hook"]]
+        stray = d["event"] == "push" and not (d["ref"].startswith(prefixes) and d["ref"] in h.logs)
+        yield from [show(d)] if stray or d["event"] == "gap" or d["repo"] != repo else ()
+        streams[d["hook"], d.get("ref")].append(d)
+    for hook, (repo, prefixes) in HOOKS.items():
+        for ref in (ref for ref in h.logs if repo == "r" and ref.startswith(prefixes)):
+            yield from filter(None, in_order(h, ref, firsts(streams[hook, ref]), hook, whole=False))
+            yield from in_order(h, ref, firsts([d for d in streams[hook, ref] if d["taken"]]), hook)
+
+
+@rule
+def truthful(h):
+    """A delivery is signed, and says what its repeats say. A push's names its tip's commit, says whether it was forced, and names the pusher that the log does."""
+    pushers, said = collections.defaultdict(list), {}
+    merged = h.reach(land["new"] for land in h.of["land"] if land["how"] == "merge")  # `descends` does not know the queue's merges.
+    for ref, log in h.logs.items():
+        for old, new, who in log["entries"]:
+            credential, _, user = who.partition(":")
+            pushers[ref, old if ref != MAIN else None, new].append([credential, user or credential])
+    for d in h.of["delivery"]:
+        gist = [d.get(key) for key in ("event", "ref", "old", "new", "by", "forced", "action", "change")]
+        faults = {"unsigned": not d["signed"], "unlike its first copy": said.setdefault((d["hook"], d["id"]), gist) != gist}
+        if d["event"] == "push" and d["repo"] == "r":
+            moved = d["ref"].startswith("refs/heads/") and ZERO not in (d["old"], d["new"])
+            faults |= {"another pusher": d["by"] not in pushers[d["ref"], d["old"] if d["ref"] != MAIN else None, d["new"]],
+                       "another commit": moved and d["head"] != d["new"] and not d.get("truncated"),
+                       "called forced": moved and d["forced"] and h.descends(d["new"], d["old"]),
+                       "not called forced": moved and not (d["forced"] or h.descends(d["new"], d["old"]) or d["old"] in merged)}
+        yield next((show(d, fault + ":") for fault, found in faults.items() if found), None)
+
+
+@rule
+def checked(h):
+    """Each tip of a branch that requires a check is a commit that CI had already passed, as that very commit. No fetch sees the branch go back."""
+    passed = {}
+    for verdict in sorted(h.possible(h.of["verdict"]), key=lambda v: -v["t0"]):
+        passed |= {verdict["commit"]: verdict["t0"]} if (verdict["by"], verdict["state"]) == ("ci", "success") else {}
+    for tip in h.of["checked tip"] + [d for d in h.of["delivery"] if (d["repo"], d["event"]) == ("q", "push")]:
+        yield show(tip, "had not passed:") if passed.get(tip["new"], math.inf) > tip["t1"] else None
+    for trunk in h.of["checked trunk"]:
+        for sight, earlier in backward([c[0] for c in trunk["history"]], [Seen(t["t0"], t["t1"], t["new"], t) for t in h.of["checked tip"]]):
+            yield earlier and show(sight.line, "went back, or was lost:")
+
+
+def by_commit(lines):
+    grouped = collections.defaultdict(list)
+    for line in lines:
+        grouped[line["commit"]].append(line)
+    return grouped
+
+
+@rule
+def queued(h):
+    """An acknowledged change lands once and whole, or is dropped for a reason that is true. A refused, withdrawn or dropped one never lands."""
+    fates, withdrawals, landings = by_commit(h.of["fate"]), by_commit(h.of["withdrawal"]), collections.defaultdict(list)
+    failed = {v["commit"] for v in h.possible(h.of["verdict"]) if v["state"] == "failure"}
+    for commit, subject, *paths in (c for trunk in h.of["checked trunk"] for c in trunk["history"][1:]):
+        landings[subject].append((commit, paths))
+    for commit, offers in by_commit(h.of["offer"]).items():
+        found, possible = landings.pop(offers[0]["subject"], []), h.possible(offers)
+        acked = min([o["t1"] for o in offers if o["result"] == "ok"] + [math.inf])
+        last_offer = max([o["t1"] if o["result"] == "ok" else math.inf for o in possible] + [0])  # One with no answer may arrive at any time.
+        if found and (not possible or [paths for _, paths in found] != [offers[0]["paths"]]):
+            yield show(offers[0], f"landed as {found}:")
+        for w in withdrawals[commit]:
+            yield show(w, f"landed as {found}:") if found and w["result"] == "ok" and last_offer < w["t0"] else None
+        for fate in fates[commit]:
+            cause = h.possible(withdrawals[commit]) if fate["reason"] == "withdrawn" else "failed" in (fate["reason"] or "") and fate["candidate"] in failed
+            true = {"unheard of": fate["t0"] < acked and not (fate["final"] and found), "waiting": possible and not fate["final"],
+                    "landed": [fate["landed_as"]] == [c for c, _ in found],
+                    "dropped": possible and cause and not (found and (fate["final"] or last_offer < fate["t0"]))}
+            yield None if true[fate["state"]] else show(fate, f"trunk has it as {found}, and its offers were {[o['result'] for o in offers]}:")
+    yield from (f"no one offered {found}" for found in landings.values())
+
+
+@rule
+def announced(h):
+    """A webhook is told that a change was queued before it is told how that ended, and is told each of the checked branch's moves in order."""
+    taken = firsts([d for d in h.of["delivery"] if d["hook"] == "queue" and d["taken"]])
+    told = by_commit(d["change"] | {"action": d["action"]} for d in taken if d["event"] == "queue")
+    for fate in (f for f in h.of["fate"] if f["final"] and f["state"] != "waiting"):
+        actions = [change["action"] for change in told[fate["commit"]]]
+        due = ["queued", "dropped"] * (len(actions) // 2 - 1) + ["queued", fate["state"]] if fate["state"] != "unheard of" else []
+        yield show(fate, f"told as {actions}:") if actions != due else None
+    for history in (trunk["history"] for trunk in h.of["checked trunk"] if trunk["history"]):
+        moves = [d for d in taken if d["event"] == "push"]
+        for was, move in zip([history[0][0]] + [d["new"] for d in moves], moves + [{"old": history[-1][0]}]):
+            yield f"the checked branch was told to be at {was}, and next to have been at {move['old']}" if was != move["old"] else None
+
+
+@rule
+def cloneless(h):
+    """A commit by the API is the one that Git would make, and moves its ref only from its parent. A file is read back as it was committed.
+
+    `linearizable` judges these commits, and the refs that GitHub's API shows, with all the others."""
+    for made in h.of["made"]:
+        true = h.descends(made["new"], made["commit"]) if made["old"] == made["new"] else made["new"] == made["commit"] and made["old"] in (made["parent"], ZERO)
+        yield None if true and made["commit"] == made["expected"] else show(made)
+    yield from (show(line) if line["got"] != line["expected"] else None for line in h.of["content"])
 
 
 @rule

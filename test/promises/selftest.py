@@ -6,6 +6,7 @@ X, LEAF, OWN = "refs/heads/x", "refs/heads/x/leaf", "refs/heads/agents/own"
 CANARY = "refs/heads/agents/" + rules.CANARY
 GUARDS = "pruned", "exact", "minted"
 EDIT, FLAG = ["file", ZERO, "blob"], ["flags/f", ZERO, "on"]
+CHECKED = [["q0", "first", "first"], ["q1", "good", "good"]]  # each commit, its subject and its paths
 
 
 def sound():
@@ -13,7 +14,21 @@ def sound():
     write = lambda t0, ref, old, new, result="ok", **more: line("write", t0, ref=ref, old=old, new=new, result=result, how="push", who="w:u") | more
     log = lambda ref, *states: line("log", 99, ref=ref, final=True, entries=[[a, b, "w:u"] for a, b in zip((ZERO, *states), states)])
     event = lambda ref, old, new: line("event", 0, watcher="w", ref=ref, old=old, new=new)
+    updates = [(X, ZERO, "a"), (X, "a", "b"), (X, "b", "c"), (X, "c", ZERO), (LEAF, ZERO, "l"), (OWN, ZERO, "o"), (OWN, "o", "p"), (MAIN, ZERO, "t1")]
+    told = lambda hook, id, **facts: line("delivery", 9, hook=hook, id=id, repo=rules.HOOKS[hook][0], signed=True, taken=True, by=["w", "u"]) | facts
+    pushed = lambda hook, ref, old, new: told(hook, new, event="push", ref=ref, old=old, new=new, head=new, forced=False)
+    fate = lambda commit, state, **more: line("fate", 99, commit=commit, state=state, final=True, reason=None, landed_as=None) | more
+    verdict = lambda commit, state: line("verdict", 4, by="ci", commit=commit, state=state, result="ok")
     return {
+        "not taken": pushed("steady", X, ZERO, "a") | {"taken": False}, **{f"told {u[2]}": pushed("steady", *u) for u in updates},
+        "repeat": pushed("steady", X, ZERO, "a"), "told fickle": pushed("fickle", MAIN, ZERO, "t1"), "told q": pushed("queue", MAIN, "q0", "q1"),
+        **{f"offer {c}": line("offer", 0, commit=c, subject=c, paths=[c], result="ok") for c in ("good", "bad", "left")},
+        **{f"{c} {action}": told("queue", c + action, event="queue", action=action, change={"commit": c})
+           for c, end in (("good", "landed"), ("bad", "dropped"), ("left", "dropped")) for action in ("queued", end)},
+        "pass": verdict("q1", "success"), "fail": verdict("q2", "failure"), "withdrawal": line("withdrawal", 2, commit="left", result="ok"),
+        "good": fate("good", "landed", landed_as="q1"), "bad": fate("bad", "dropped", reason="failed", candidate="q2"),
+        "left": fate("left", "dropped", reason="withdrawn"), "tip": line("checked tip", 6, new="q1"), "q": line("checked trunk", 99, history=CHECKED),
+        "made": line("made", 10, expected="c", commit="c", parent="b", old="b", new="c"), "content": line("content", 12, got="blob", expected="blob"),
         "settings": line("settings", 0, grace=10, settle=5, ttl=4, faults=[]),
         **{oid: line("commit", 0, id=oid, parents=list(parents)) for oid, *parents in ("a", "ba", "cb", "ra", "l", "o", "po")},
         "create": write(0, X, ZERO, "a"), "unsure": write(2, X, "a", "b", "unknown"), "read a": line("read", 4, refs={X: "a"}),
@@ -37,8 +52,7 @@ def sound():
         "land": write(2, "refs/for/main", ZERO, "change", op="land", edits=[EDIT, FLAG], risky=False, named="t1"),
         "trunk": line("trunk", 99, history=[["t1", [EDIT, FLAG]]]), "log now": log(X, "a", "b", "c") | {"t0": 12, "t1": 13, "final": False, "limit": 9},
         "log": log(X, "a", "b", "c", ZERO), "log leaf": log(LEAF, "l"), "log own": log(OWN, "o", "p"), "log main": log(MAIN, "t1"),
-        **{f"event {new}": event(ref, old, new) for ref, old, new in [
-            (X, ZERO, "a"), (X, "a", "b"), (X, "b", "c"), (X, "c", ZERO), (LEAF, ZERO, "l"), (OWN, ZERO, "o"), (OWN, "o", "p"), (MAIN, ZERO, "t1")]},
+        **{f"event {new}": event(ref, old, new) for ref, old, new in updates},
         "fetch": line("fetch", 12, ok=True, since=12, depth=2, tip="c", has=["c", "b"]),
         "final": line("final", 99, refs={MAIN: "t1", LEAF: "l", OWN: "p"}, fsck="", server={"ok": True}),
         "revoked": write(20, X, ZERO, "r", "refused", banned="revoked"), "forbidden": write(22, X, ZERO, "r", "refused", banned="forbidden"),
@@ -100,6 +114,42 @@ DOCTORED = [  # The rule, what is wrong, the line, and what changes in it. None 
     ("events", "an event is missed", "event b", None),
     ("events", "an event comes twice", "event c", {"old": "a", "new": "b"}),
     ("events", "the last event never comes", "event p", None),
+    ("delivered", "an update is skipped", "told b", None),
+    ("delivered", "the last update is refused, and not sent again", "told p", {"taken": False}),
+    ("delivered", "an update first arrives too early", "not taken", {"id": "b", "old": "a", "new": "b"}),
+    ("delivered", "a repeat has another id", "repeat", {"id": "other"}),
+    ("delivered", "a ref is outside the prefixes", "repeat", {"hook": "fickle"}),
+    ("delivered", "a restored copy sends events", "repeat", {"repo": "copy"}),
+    ("delivered", "there is a gap", "repeat", {"event": "gap"}),
+    ("truthful", "a signature is wrong", "told b", {"signed": False}),
+    ("truthful", "another pusher is named", "told b", {"by": ["other", "u"]}),
+    ("truthful", "another commit is described", "told b", {"head": "a"}),
+    ("truthful", "a fast-forward is called forced", "told b", {"forced": True}),
+    ("truthful", "a force-push is not called so", "told c", {"new": "r", "head": "r"}),
+    ("truthful", "two events share an id", "told b", {"id": "a"}),
+    ("checked", "another commit passed", "pass", {"commit": "good"}),
+    ("checked", "the tip failed", "pass", {"state": "failure"}),
+    ("checked", "only its author vouched for the tip", "pass", {"by": "agent"}),
+    ("checked", "the tip passed only later", "pass", {"t0": 8}),
+    ("checked", "a landing is lost", "q", {"history": CHECKED[:1]}),
+    ("queued", "an acknowledged change is forgotten", "bad", {"state": "unheard of"}),
+    ("queued", "a change waits for good", "bad", {"state": "waiting"}),
+    ("queued", "a change is said to have landed, and has not", "q", {"history": CHECKED[:1]}),
+    *[("queued", wrong, "q", {"history": CHECKED + [["q3", c, c]]}) for c, wrong in (
+        ("good", "a change lands twice"), ("bad", "a failed change lands"), ("left", "a withdrawn change lands"), ("odd", "what no one offered lands"))],
+    ("queued", "a withdrawal is acknowledged too late", "withdrawal", {"commit": "good"}),
+    ("queued", "a refused change lands", "offer good", {"result": "refused"}),
+    ("queued", "a change lands in part", "offer good", {"paths": ["good", "more"]}),
+    ("queued", "a change is dropped though nothing failed", "fail", None),
+    ("queued", "a change is withdrawn by no one", "withdrawal", None),
+    ("announced", "a landing is not told", "good landed", None),
+    ("announced", "a change ends before it is queued", "bad queued", {"action": "dropped"}),
+    ("announced", "a move of the branch is not told", "told q", None),
+    ("cloneless", "a commit is not Git's", "made", {"expected": "r"}),
+    ("cloneless", "a commit replaces what is not its parent", "made", {"old": "a"}),
+    ("cloneless", "a commit passes for a repeat, and the ref lacks it", "made", {"new": "b"}),
+    ("cloneless", "a committed file is not found", "content", {"got": None}),
+    ("linearizable", "a commit with no answer lands on another parent", "unsure", {"how": "commit", "old": ZERO, "parent": "r"}),
     ("clash", "a branch and a folder share a name", "leaf", {"t0": 9, "t1": 10}),
     *[(name, "a write succeeds", name, {"result": "ok"}) for name in ("revoked", "forbidden")],
     ("restore", "a restore is refused in time", "more", {"status": 404, "named": None}),
