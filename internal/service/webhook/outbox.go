@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"strconv"
 	"strings"
 
@@ -54,6 +55,15 @@ func (o outbox) key(kind refstore.Kind, suffix string) refstore.Key {
 func (o outbox) headKey() refstore.Key    { return o.key(refstore.KindWebhook, "") }
 func (o outbox) accountKey() refstore.Key { return o.key(refstore.KindWebhook, "account") }
 
+func (o outbox) chunkKey(sequence int, random string) refstore.Key {
+	return o.key(refstore.KindOutbox, fmt.Sprintf("%016x%.12s", sequence, random))
+}
+
+func nextSequence(head *refdb.Record) int {
+	sequence, _ := strconv.Atoi(string(head.Body)) // An absent head has none.
+	return sequence
+}
+
 func (o outbox) chunks() refstore.Range {
 	return refstore.Range{Kind: refstore.KindOutbox, Repo: o.repo, Prefix: o.name + "\x00"}
 }
@@ -72,8 +82,8 @@ func (o outbox) append(ctx context.Context, events []event) error {
 		if err != nil {
 			return err
 		}
-		sequence, _ := strconv.Atoi(string(heads[0].Body)) // An absent head has none.
-		chunk := &refdb.Record{Key: o.key(refstore.KindOutbox, fmt.Sprintf("%016x%.12s", sequence, rand.Text()))}
+		sequence := nextSequence(heads[0])
+		chunk := &refdb.Record{Key: o.chunkKey(sequence, rand.Text())}
 		write := put(chunk, encodeEvents(events[:count]))
 		_, err = o.db.SwapNotes(ctx, nil, write, put(heads[0], []byte(strconv.Itoa(sequence+1))))
 		if checks.IsConflict(err) {
@@ -96,13 +106,17 @@ type page struct {
 	isLast bool
 }
 
-// read returns the page that follows a chunk's name, or the first.
-func (o outbox) read(ctx context.Context, after string) (p page, _ error) {
+// read returns the page that follows a chunk's name, or the first. It stops short of the name end.
+func (o outbox) read(ctx context.Context, after, end string) (p page, _ error) {
 	keys := o.chunks()
 	keys.After, keys.Limit = after, refstore.MaxSteps-1
 	for chunk, err := range o.db.Notes(ctx, keys) {
-		if isFull := err == nil && p.bytes > 0 && p.bytes+len(chunk.Body) > pageBytes; isFull || err != nil {
+		if err != nil {
 			return p, err
+		}
+		p.isLast = chunk.Key.Name >= end
+		if isFull := p.bytes > 0 && p.bytes+len(chunk.Body) > pageBytes; isFull || p.isLast {
+			return p, nil
 		}
 		events, err := decodeEvents(chunk.Body)
 		if err != nil {
@@ -131,7 +145,7 @@ func (p page) keeping(events []event) (steps []refstore.Step) {
 // delete removes the head last, since it is by that that an outbox is found.
 func (o outbox) delete(ctx context.Context) error {
 	for {
-		p, err := o.read(ctx, "")
+		p, err := o.read(ctx, "", o.chunkKey(math.MaxInt, "").Name)
 		if err != nil {
 			return err
 		}

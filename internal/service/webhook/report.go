@@ -50,15 +50,11 @@ func (a *Account) add(more Account) {
 	}
 }
 
-func (o outbox) account(ctx context.Context) (a Account, _ *refdb.Record, _ error) {
-	records, err := o.db.ReadNotes(ctx, o.accountKey())
-	if err != nil {
-		return a, nil, err
+func decodeAccount(r *refdb.Record) (a Account, err error) {
+	if len(r.Body) > 0 {
+		err = json.Unmarshal(r.Body, &a)
 	}
-	if records[0].Kind != refdb.Absent {
-		err = json.Unmarshal(records[0].Body, &a)
-	}
-	return a, records[0], err
+	return a, err
 }
 
 // Report is how a webhook stands.
@@ -85,7 +81,11 @@ func ReportOn(ctx context.Context, db *refdb.DB, repo cluster.RepoID, hook strin
 				r.Oldest = first
 			}
 		}
-		account, _, err := box.account(ctx)
+		records, err := db.ReadNotes(ctx, box.accountKey())
+		if err != nil {
+			return r, err
+		}
+		account, err := decodeAccount(records[0])
 		if err != nil {
 			return r, err
 		}

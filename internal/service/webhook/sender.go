@@ -16,6 +16,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/panics"
@@ -40,6 +41,9 @@ var attempts = promauto.NewCounterVec(prometheus.CounterOpts{
 // sender empties one outbox. It passes through the pages in order, and leaves in each what it could not deliver. Once it has
 // left an event of a ref, it sends none of that ref's for the rest of the pass. That keeps their order, and holds up no other ref.
 //
+// No event may get behind a pass while a later one of its ref lies ahead. A slow append can put one there, so a pass ends where
+// the outbox did when it began. So can another sender that merges chunks, so a pass ends if that has written the account.
+//
 // While the receiver is down, it tries one event of each page, slowly. It still passes through them all, which merges small
 // chunks and measures the outbox.
 type sender struct {
@@ -50,6 +54,8 @@ type sender struct {
 	// head is the version that was last seen, and excess how many bytes the last pass found beyond the room.
 	head   refstore.Version
 	excess int
+	// account is the record as this pass found it, or last wrote it.
+	account *refdb.Record
 
 	mu sync.Mutex
 	// resting has the refs whose last delivery failed, and failures counts the attempts since one succeeded.
@@ -123,13 +129,17 @@ func (s *sender) deleteIfRemoved(ctx context.Context) error {
 
 // pass reports whether it has left any event.
 func (s *sender) pass(ctx context.Context) (left bool, _ error) {
+	end, err := s.open(ctx)
+	if err != nil {
+		return true, err
+	}
 	held, bytes := map[string]bool{}, 0
 	for after := ""; ; {
 		repo, hook := s.receiver()
 		if hook == nil || !repo.Served() {
 			return true, nil
 		}
-		p, err := s.read(ctx, after)
+		p, err := s.read(ctx, after, end)
 		if err != nil {
 			return true, err
 		}
@@ -169,10 +179,32 @@ func (s *sender) pass(ctx context.Context) (left bool, _ error) {
 	return len(held) > 0, nil
 }
 
-func (s *sender) read(ctx context.Context, after string) (page, error) {
+// open begins a pass, and returns the name at which that ends.
+func (s *sender) open(ctx context.Context) (end string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	return s.box.read(ctx, after)
+	records, err := s.box.db.ReadNotes(ctx, s.box.headKey(), s.box.accountKey())
+	if err != nil {
+		return "", err
+	}
+	s.account = new(*records[1])
+	return s.box.chunkKey(nextSequence(records[0]), "").Name, nil
+}
+
+var errRival = errors.New("another node is sending from the same outbox")
+
+func (s *sender) read(ctx context.Context, after, end string) (page, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	p, err := s.box.read(ctx, after, end)
+	if err != nil || after == "" {
+		return p, err
+	}
+	now, err := s.box.db.ReadNotes(ctx, s.box.accountKey())
+	if err == nil && now[0].Version != s.account.Version {
+		err = errRival
+	}
+	return p, err
 }
 
 // drop gives up the oldest events of an outbox that is over its room. The receiver will be told of that.
@@ -200,14 +232,14 @@ func (s *sender) save(ctx context.Context, p page, kept []event) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	account, stored, err := s.box.account(ctx)
+	account, err := decodeAccount(s.account)
 	if err != nil {
 		return err
 	}
 	account.add(s.unsaved)
 	s.unsaved = Account{}
-	body, _ := json.Marshal(account) // It cannot fail to encode.
-	_, err = s.box.db.SwapNotes(ctx, nil, append(steps, put(stored, body))...)
+	s.account.Body, _ = json.Marshal(account) // It cannot fail to encode.
+	s.account.Version, err = s.box.db.SwapNotes(ctx, nil, append(steps, put(s.account, s.account.Body))...)
 	return err
 }
 
