@@ -138,6 +138,7 @@ func (g *Gateway) forFetch(ctx context.Context, x *exchange, prefixes []string) 
 	listing, err := byCurrentPolicy(ctx, g, x.Call, func() (advertise.FetchListing, error) {
 		return g.Lister.ForFetch(ctx, x.Caller, prefixes, advertise.FetchHooks{
 			Long: x.ticket.becomeLong,
+			Idle: func() { x.ticket.stepAside() },
 			ReadNamed: func(ctx context.Context, likely string, refs []string) ([]refdb.Tip, error) {
 				return g.Fetcher.ReadNamed(ctx, x.Repo, likely, refs)
 			},

@@ -29,10 +29,12 @@ type FetchListing struct {
 	SharedRefs int
 }
 
-// FetchHooks are the gateway's callbacks for a fetch's listing. Both fields are optional.
+// FetchHooks are the gateway's callbacks for a fetch's listing. Each is optional.
 type FetchHooks struct {
 	// Long is called before a long wait.
 	Long func(context.Context) error
+	// Idle is called if all that is left is to wait for a hint to be written.
+	Idle func()
 	// ReadNamed reads the current tips of the few refs that one name may mean, of which likely is most often
 	// the one. It lets the gateway prepare for the fetch that will follow.
 	ReadNamed func(ctx context.Context, likely string, refs []string) ([]refdb.Tip, error)
@@ -96,6 +98,9 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 		tips = slices.DeleteFunc(existing(append(tips, own...)), func(tip refdb.Tip) bool {
 			return hasAnyPrefix(tip.Ref, q.wide) && !s.unlisted.Contains(tip.Ref)
 		})
+	}
+	if allRead := len(named) > 0 && len(q.complete) == 0; allRead && hooks.Idle != nil {
+		hooks.Idle()
 	}
 	v.hintFetched(c, named, guess)
 	answer := FetchListing{Runs: v.merged(ctx, s.ID, interleave(runs, tips), q.complete)}

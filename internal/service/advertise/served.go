@@ -88,7 +88,7 @@ func awaitNote(done <-chan struct{}) {
 	}
 	select {
 	case <-done:
-	case <-time.After(timeouts.Optional):
+	case <-time.After(index.MaxHintRest + timeouts.Optional):
 	}
 }
 

@@ -88,7 +88,7 @@ func TestAFetchByNameWritesItsHintBesideItsRead(t *testing.T) {
 		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2", "refs/tags/v1")
 
 		stuck := w.distantGateway(trip, timeouts.IndexCall)
-		w.wantTrips(1+int(timeouts.Optional/trip), "a fetch beside a stuck index", func() { w.wantFetch(stuck, alice, byName("others/3"), "others/3") })
+		w.wantTrips(1+int((index.MaxHintRest+timeouts.Optional)/trip), "a fetch beside a stuck index", func() { w.wantFetch(stuck, alice, byName("others/3"), "others/3") })
 		alice.Who.Access = auth.Read
 		w.wantTrips(1, "a reader's", func() { w.wantFetch(stuck, alice, byName("others/4"), "others/4") })
 	})
@@ -225,5 +225,18 @@ func TestARefThatWasFetchedAndPushedTakesOnePlace(t *testing.T) {
 			time.Sleep(recentSpan)
 		}
 		w.wantPush(w.gateway(), alice, want...)
+	})
+}
+
+func TestAFetchGivesUpItsPermitWhileItWaitsOnlyForItsHint(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, start := w.distantGateway(trip, 10*trip), time.Now()
+		var idle []time.Duration
+		hooks := FetchHooks{Idle: func() { idle = append(idle, time.Since(start)) }}
+		v.ForFetch(w.t.Context(), w.user("alice"), byName("others/1"), hooks)
+		v.ForFetch(w.t.Context(), w.user("alice"), byName("others/2", "refs/heads/others/"), hooks) // which has yet to scan
+		if !slices.Equal(idle, []time.Duration{trip}) {
+			t.Errorf("they were idle after %v", idle)
+		}
 	})
 }

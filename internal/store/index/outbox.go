@@ -22,12 +22,19 @@ const (
 	maxPostponedBytes  = 32 << 10
 	delayPerNode       = 25 * time.Millisecond
 	minDelay, maxDelay = 250 * time.Millisecond, 5 * time.Second
-
-	// Every fetch by name writes a Hint, and those would be most of a cluster's calls. So, as
-	// in Nagle's algorithm, one leaves at once only if its node has not been called lately: within restPerNode for
-	// each node of the cluster. Otherwise it waits out that rest, or rides with a push's call.
-	restPerNode, maxCallRest = 2500 * time.Microsecond, 60 * time.Millisecond
 )
+
+// MaxHintRest is the longest that a Hint waits to share a call.
+const MaxHintRest = 150 * time.Millisecond
+
+// hintRest is for the Hints of fetches, which would otherwise be most of a cluster's calls. As in Nagle's algorithm, one
+// leaves at once only if its node has not been called for this long. Otherwise it waits out that rest, or rides with
+// a push's call. The rest grows with the square of the nodes, as their links do.
+func (p *placement) hintRest() time.Duration {
+	const perNode, perLink = 2 * time.Millisecond, 180 * time.Microsecond
+	nodes := time.Duration(len(p.nodes))
+	return min(nodes*perNode+nodes*nodes*perLink, MaxHintRest)
+}
 
 var errBacklog = errors.New("a node is too far behind")
 
@@ -74,7 +81,7 @@ func (c *Client) restLeft(p *placement, items []*item) time.Duration {
 	for _, it := range items {
 		for _, node := range it.untried[:min(it.needed, len(it.untried))] {
 			if node.ID != c.self {
-				left = max(left, min(restPerNode*time.Duration(len(p.nodes)), maxCallRest)-c.outbox(node.ID).sinceSent())
+				left = max(left, p.hintRest()-c.outbox(node.ID).sinceSent())
 			}
 		}
 	}

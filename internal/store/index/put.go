@@ -132,7 +132,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 	failure := errNoNodes
 	var awaited []*delivery
 	for width, start := 0, tries.Began; ; {
-		items = slices.DeleteFunc(items, func(it *item) bool { return c.arrived(p, it, awaited, start) })
+		items = slices.DeleteFunc(items, func(it *item) bool { return c.arrived(p, it, awaited, start.Add(rest)) })
 		if len(items) == 0 {
 			if rest == 0 {
 				c.puts.Observe(time.Since(start))

@@ -31,7 +31,7 @@ var (
 	// MethodRead reads keys.
 	MethodRead = Method{Name: "refs.read", Linearizable: true, WhileRecovering: true}
 	// MethodSharedRead is MethodRead for a busy node whose readers can wait.
-	MethodSharedRead = Method{Name: "refs.shared_read", Linearizable: true, LeaderConfirms: true}
+	MethodSharedRead = Method{Name: "refs.shared_read", Linearizable: true, LeaderConfirms: true, Poll: 200 * time.Millisecond}
 	// MethodSwap applies a transaction.
 	MethodSwap = Method{Name: "refs.swap", Once: true}
 	// MethodRefresh brings a client's list cache up to date.
