@@ -32,8 +32,8 @@ const MaxHintRest = 150 * time.Millisecond
 // a push's call. The rest grows with the square of the nodes, as their links do.
 func (p *placement) hintRest() time.Duration {
 	const perNode, perLink = 2 * time.Millisecond, 180 * time.Microsecond
-	nodes := time.Duration(len(p.nodes))
-	return min(nodes*perNode+nodes*nodes*perLink, MaxHintRest)
+	nodes := len(p.nodes)
+	return min(time.Duration(nodes)*perNode+time.Duration(nodes*nodes)*perLink, MaxHintRest)
 }
 
 var errBacklog = errors.New("a node is too far behind")

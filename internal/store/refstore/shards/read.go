@@ -24,8 +24,12 @@ func (c *Client) ReadLocal(key refstore.Key) (refstore.Entry, bool) {
 	return refstore.Entry{}, false
 }
 
-// readKeys closes a batch of reads.
-const readKeys = 1024
+const (
+	// readKeys closes a batch of reads.
+	readKeys = 1024
+	// The reads of fetches are spread over every link from a node to a shard, so they must rest longer to share a call.
+	restPerLink, maxFetchRest = 150 * time.Microsecond, 80 * time.Millisecond
+)
 
 var (
 	errMoved          = errors.New("the slot has moved")
@@ -122,20 +126,21 @@ func (call *readCall) send(indexes []int, try int) {
 }
 
 func (p *readPart) enqueue() {
-	s := p.call.client.shard(p.shard)
-	reads := &s.reads
-	if !p.call.direct && slices.ContainsFunc(p.queries, isHot) && len(s.currentRelays().nodes) > 0 {
+	s, state := p.call.client.shard(p.shard), p.call.client.Catalog.State()
+	reads, rest := &s.reads, time.Duration(0)
+	if p.queries[0].Unhurried {
+		rest = conn.Rest(len(state.Nodes))
+	}
+	switch {
+	case p.call.direct:
+		rest = conn.Rest(len(s.currentRelays().nodes))
+	case slices.ContainsFunc(p.queries, isHot) && len(s.currentRelays().nodes) > 0:
 		reads = &s.relayed
-	} else if slices.ContainsFunc(p.queries, func(q refstore.Query) bool { return q.Attach != "" }) {
-		reads = &s.attached
+	case slices.ContainsFunc(p.queries, func(q refstore.Query) bool { return q.Attach != "" }):
+		links := len(state.Nodes) * len(state.Shards)
+		reads, rest = &s.attached, max(rest, min(time.Duration(links)*restPerLink, maxFetchRest))
 	}
-	senders := 0
-	if p.call.direct {
-		senders = len(s.currentRelays().nodes)
-	} else if p.queries[0].Unhurried {
-		senders = len(p.call.client.Catalog.State().Nodes)
-	}
-	if !reads.AddUnhurried(p, conn.Rest(senders)) {
+	if !reads.AddUnhurried(p, rest) {
 		p.fail(errTooManyReaders)
 	}
 }
