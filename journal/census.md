@@ -31,6 +31,9 @@ ref's pushes in that time cost one read of its old record, on one member. A new 
 The census is not of one moment. But it sorts by the pack's name, and a page ends between names, so a pack that passes from a lease to a ref to a pin is seen in one of
 them. That removed the rebuild's following of leases. Repair now reads the census first, and asks exactly the nodes that it names, where it used to guess and waste a pass.
 
+At first repair dealt with each page before it asked for the next, and so waited for each page's slowest pack. With tiny limits a drain of 40,000 packs then took 97 s, and failed the fault
+run `three`. It now gathers up to 50,000 repairs. With no load it drains 2,000 lines a second, mostly in their two swaps.
+
 ## What else grew with the data
 
 | Cost | Change | Gain |

@@ -27,7 +27,14 @@ For `five-replicas` there followed [moves that began in turn](moves-begin-in-tur
 and [repair beside a rebuild](repair-crowds-out-a-rebuild.md). The canaries in a push's advertisement were measured too, and take 0.15% of the nodes' time.
 It passed once [a rebuild's calls no longer waited for its disk](rebuild-waits-in-turn.md). For `twenty-four` there followed [the handing on of index entries](drain-waits-for-a-clean-round.md).
 
-**What is left.**
+**Since [the census](../census.md).** A start no longer reads the records, a join begins no redundancy check, and the index sends only the sets that differ.
+In the next run of `twenty-four`, at 4ba6083, each of three zones was wiped and back within 9 s. But after five minutes the load alone filled its cores,
+on a busy host. A start then took 11 to 26 s, and the catalog's lead changed every few seconds. The run failed after ten minutes, in `wrong-clock`.
+
+We profiled that load on 12 nodes, at two thirds of its rate. The nodes took 2.9 cores after one minute and 3.4 after five, and the checker and its Git 1.5 more. Each action cost
+about 75 calls between nodes. Maintenance took about 2%, and no task stood out. So what is left is the cost of ordinary requests, and not that of recovery.
+
+**What was left before the census.**
 
 - A wiped node is ready only once it has every pack, and the checker's cluster gains about 50 packs and 2 MB a second. In `five-replicas`, two nodes that were wiped at once
   took 18 and 19 s for 66,000 packs each. An older cluster takes longer.
@@ -64,5 +71,4 @@ These were seen too.
   while it read their records, which with tiny limits is three at a time. The checker's Git gives up after 60 s of silence.
 - Small lines move to the bucket at about four a second on full cores, and fall idle at about twenty. [The rest stay on the nodes](bulk-waits-behind-small-moves.md).
 
-**Test.** `make faults SEED=1 ONLY=twenty-four`, which takes 17 minutes to get there. `TestAfterAJoinNoOwnerIsSentTheSetsThatItHas` in `internal/store/index`
-shows one of the causes, and is marked as expected to fail.
+**Test.** `make faults SEED=1 ONLY=twenty-four`. `TestAfterAJoinNoOwnerIsSentTheSetsThatItHas` in `internal/store/index` showed one of the causes, and now passes.
