@@ -6,12 +6,12 @@ for each 50,000 lines. Any join rechecked every pack, and a leaving node cost a 
 Three nodes, one shard, a million branches with a pack each, no load: `scripts/bench recovery`. Each figure is one run. Those from before are of
 2f65cbc on five cores of a busy machine, and the others of 32 quiet cores, so the ratios flatter the change.
 
-| Until healthy | Before | With the census | And the sequential digest |
-|---|---|---|---|
-| A clean restart | 38 s | 7.9 s |  |
-| An empty node joins | 58 s | 1.9 s |  |
-| A wiped node | 554 s | 19.3 s |  |
-| All four restart | | 20.4 s |  |
+| Until healthy | Before | At 4534835 |
+|---|---|---|
+| A clean restart | 38 s | 7.9 s: 4.6 to open etcd, and 3 for digests |
+| An empty node joins | 58 s | 1.9 s |
+| A wiped node | 554 s | 19.3 s |
+| All four restart | | 20.4 s |
 
 ## Finding what a node lacks
 
@@ -26,7 +26,7 @@ Only the last was built.
 | **A table in the leader's memory, kept from the log** | Chosen. The table of owners already worked so, and the two now share that code. |
 
 A row has the pack's name, size and nodes, and its line: about 90 bytes. The table is brought up to date every 30 s, and when it is asked. So all of a
-ref's pushes in that time cost one read of its old record, on one member. A new leader builds it in about 11 s for a million records, which is half of the last row above.
+ref's pushes in that time cost one read of its old record, on one member. A new leader must first build it. In the last row above, nodes were ready 11 s after their shard served, which we put down to that.
 
 The census is not of one moment. But it sorts by the pack's name, and a page ends between names, so a pack that passes from a lease to a ref to a pin is seen in one of
 them. That removed the rebuild's following of leases. Repair now reads the census first, and asks exactly the nodes that it names, where it used to guess and waste a pass.
@@ -39,9 +39,9 @@ run `three`. It now gathers up to 50,000 repairs. With no load it drains 2,000 l
 | Cost | Change | Gain |
 |---|---|---|
 | Any join began a redundancy check | Only one that lets packs have more copies or zones does. | All of the join's. |
-| A member built etcd's index twice, since the checksums' wrapper was put in by a restore | The wrapper is put in its place. | About 3 s a million keys. |
+| A member built etcd's index twice, since the checksums' wrapper was put in by a restore | The wrapper is put in its place. | Most of the time to open it, once. |
 | It asked for a peer's digest, and then made its own | Both are made at once. | Half. |
-| A digest looked each key up | We first spread the lookups over eight cores, which still took 3 s. One pass over the history, in which the last change of a key wins, takes 0.7 µs a row on one. | See the table. It needs about 30 bytes a key meanwhile. |
+| A digest looked each key up | We first spread the lookups over eight cores, which still took 3 s. One pass over the history, in which the last change of a key wins, takes 0.7 µs a row on one. | It came after the run above. It needs about 30 bytes a key meanwhile. |
 | The index fetched each partition that differed, from each peer. Under load all differ | The request lists a hash of each set that the node has. | In the test, 1,000 sets are sent for 1,000 missed. |
 | A former owner sent its share to every owner, and health waited for that | It asks first. Health waits only for the owners' fetching, unless a redundancy check has begun. | |
 

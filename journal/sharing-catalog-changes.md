@@ -20,3 +20,10 @@ change has every node work out its placements again. An upload still cannot end 
 |---|---|---|---|---|
 | 12 | 40 | 14 | 289 | 231 |
 | 36 | 250 | 12 | 2,069 | 668 |
+
+`scripts/bench moves`, in branches a second. The machine had eight times more work than cores, so this shows a gain, and not how that grows with nodes:
+
+| Nodes | Before | Now |
+|---|---|---|
+| 3 | 5 | 20 |
+| 9 | 4 | 25 |
