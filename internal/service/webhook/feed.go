@@ -62,7 +62,7 @@ func eventsOf(repo cluster.RepoID, b refstore.Batch) (events []event, _ error) {
 	changes := slices.DeleteFunc(slices.Clone(b.Changes), func(c refstore.Change) bool { return c.Key.Repo != repo })
 	pins := map[string][]*refdb.Record{}
 	for _, c := range changes {
-		if c.Key.Kind != refstore.KindPin {
+		if c.Key.Kind != refstore.KindPin || c.Before.Version != refstore.Absent { // Upkeep writes old pins again.
 			continue
 		}
 		pin, err := refdb.Decode(c.Entry)
