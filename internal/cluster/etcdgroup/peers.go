@@ -1,12 +1,14 @@
 package etcdgroup
 
 import (
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -33,6 +35,7 @@ func servePeers(server *rpc.Server, addr string, handlerFor func(serverName stri
 		ReadHeaderTimeout: rafthttp.DefaultConnReadTimeout,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch handler := handlerFor(r.TLS.ServerName); {
 			case r.Host != addr:
@@ -42,7 +45,9 @@ func servePeers(server *rpc.Server, addr string, handlerFor func(serverName stri
 			case handler == nil || strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) && r.Header.Get(guardedHeader) == "":
 				http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)
 			default:
-				serveGuarded(handler, deadlineWriter{w, http.NewResponseController(w)}, r)
+				out := &peerWriter{ResponseWriter: w, control: http.NewResponseController(w), conn: r.Context().Value(connKey{}).(*tls.Conn)}
+				defer out.release()
+				serveGuarded(handler, out, r)
 			}
 		}),
 	}
@@ -81,14 +86,25 @@ func serveEtcd(handler http.Handler, w http.ResponseWriter, r *http.Request) (re
 	return nil
 }
 
-// deadlineWriter gives up on a peer that has stopped reading. Otherwise one dead stream would keep
-// the peer's next from being attached.
-type deadlineWriter struct {
+type connKey struct{}
+
+// peerWriter sends all that comes between two flushes in one system call, where HTTP and TLS would make several. It gives up on a
+// peer that has stopped reading. Otherwise one dead stream would keep the peer's next from being attached.
+type peerWriter struct {
 	http.ResponseWriter
 	control *http.ResponseController
+	conn    *tls.Conn
+	uncork  atomic.Pointer[func() error]
+	failed  atomic.Bool
 }
 
-func (w deadlineWriter) Write(p []byte) (int, error) {
+func (w *peerWriter) Write(p []byte) (int, error) {
+	if w.failed.Load() {
+		return 0, net.ErrClosed
+	}
+	if w.uncork.Load() == nil {
+		w.uncork.Store(new(rpc.Cork(w.conn)))
+	}
 	if err := w.control.SetWriteDeadline(time.Now().Add(rafthttp.DefaultConnWriteTimeout)); err != nil {
 		return 0, err
 	}
@@ -96,7 +112,17 @@ func (w deadlineWriter) Write(p []byte) (int, error) {
 }
 
 // Flush implements http.Flusher. A failure shows at the next Write.
-func (w deadlineWriter) Flush() { _ = w.control.Flush() }
+func (w *peerWriter) Flush() {
+	_ = w.control.Flush()
+	w.release()
+}
+
+func (w *peerWriter) release() {
+	if uncork := w.uncork.Swap(nil); uncork != nil && (*uncork)() != nil {
+		w.failed.Store(true)
+		w.conn.NetConn().Close()
+	}
+}
 
 func (p *peerServer) close() { p.http.Close() }
 

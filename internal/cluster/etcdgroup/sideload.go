@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"coppice.dev/coppice/internal/support/stack"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -63,12 +64,12 @@ func (k *keeper) keep(sideloads []Sideload) <-chan struct{} {
 	k.mu.Lock()
 	k.writing = append(k.writing, done)
 	k.mu.Unlock()
-	go func() {
+	stack.Go(func() {
 		defer close(done)
 		if err := k.store.Keep(sideloads); err != nil {
 			k.fail(err)
 		}
-	}()
+	})
 	return done
 }
 

@@ -24,6 +24,8 @@ const (
 	releaseTimeout = 2 * time.Second
 )
 
+var heldBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // PendingPack is a pack that no record names yet. A quick one relies on the epoch in its name. A slow one takes a
 // lease, so that the watermark may pass that epoch. If its writer stalls, the lease is dropped, and the pack can
 // then never be published (I5).
@@ -105,6 +107,9 @@ func (p *PendingPack) splices() bool { return p.spread && p.open() == nil }
 // Write implements io.Writer.
 func (p *PendingPack) Write(data []byte) (int, error) {
 	if p.writer == nil && len(p.held)+len(data) <= heldBytes {
+		if p.held == nil {
+			p.held = *heldBuffers.Get().(*[]byte)
+		}
 		p.held = append(p.held, data...)
 		return len(data), nil
 	}
@@ -121,6 +126,7 @@ func (p *PendingPack) open() error {
 	}
 	p.begin()
 	_, err := p.writer.Write(p.held)
+	heldBuffers.Put(new(p.held[:0]))
 	p.held = nil
 	return err
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -16,6 +18,8 @@ import (
 // busyRest is the least that a writer waits before it tries a full queue again.
 const busyRest = 10 * time.Millisecond
 
+var txnBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Swap implements refstore.Store.
 func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
 	if err := txn.Check(); err != nil {
@@ -23,10 +27,13 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeouts.ShardCall)
 	defer cancel()
-	slot, body := txn.Slot(), proto.EncodeTxn(txn)
+	body := txnBuffers.Get().(*[]byte) // Each call copies it into an envelope.
+	defer txnBuffers.Put(body)
+	*body = message.Append((*body)[:0], (&proto.SwapRequest{Txn: txn}).Fields)
+	slot := txn.Slot()
 	for try := 1; ; try++ {
 		s := c.shardOf(slot)
-		reply, err := s.swap(ctx, body)
+		reply, err := s.swap(ctx, *body)
 		if err != nil {
 			return refstore.Absent, err
 		}
