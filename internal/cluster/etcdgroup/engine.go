@@ -44,6 +44,7 @@ type engine struct {
 	public *Server
 	store  *checkedStore
 	keeper *keeper
+	dozer  *dozer
 	// lineage does not change during a run, since a recovery stops its survivor and removes every other member.
 	lineage Lineage
 	reached *reachedFile

@@ -41,7 +41,7 @@ func (m *Member) detectLeaderFailure(ctx context.Context, e *engine) {
 		if e.sender.answered.Swap(false) || leader == raft.None || e.leads() {
 			quiet = 0
 		}
-		if quiet == quietChecks {
+		if quiet >= quietChecks*e.dozer.pace() {
 			quiet = 0
 			if m.isGone(ctx, e, leader) {
 				suspicions.Inc()

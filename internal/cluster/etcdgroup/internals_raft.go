@@ -38,7 +38,7 @@ func (e *engine) interceptMessages(creds *rpc.Credentials, mark watermark, inter
 		}
 	}
 	out := &sender{Transporter: transport, guard: guard, mark: mark, applied: server.AppliedIndex, held: map[uint64]*raftpb.Message{}}
-	out.keeper = e.keeper
+	out.keeper, out.dozer = e.keeper, e.dozer
 	*slot = out
 	return out
 }
@@ -64,7 +64,8 @@ func (d guardedDialer) RoundTrip(r *http.Request) (*http.Response, error) {
 // or at the word of a leader that has brought it up to date.
 func (e *engine) interceptElections(mark watermark) {
 	slot := raftNodeOf(e.EtcdServer)
-	e.raft = &loneVoterGuard{Node: *slot, caughtUp: func() bool { return e.lastEntry().compare(mark.Log) >= 0 }}
+	e.dozer = &dozer{Node: *slot, self: uint64(e.MemberID()), leader: e.Lead}
+	e.raft = &loneVoterGuard{Node: e.dozer, caughtUp: func() bool { return e.lastEntry().compare(mark.Log) >= 0 }}
 	*slot = e.raft
 }
 

@@ -26,6 +26,7 @@ type sender struct {
 	guard  *staleAckGuard
 	mark   watermark
 	keeper *keeper
+	dozer  *dozer
 	// answered is set whenever this member answers a leader.
 	answered atomic.Bool
 	// term is that of the latest message. It rises before the message leaves.
@@ -48,6 +49,7 @@ func (c *sender) Send(messages []*raftpb.Message) {
 	defer c.mu.Unlock()
 	enclosed := enclosures{}
 	for i, m := range messages {
+		c.dozer.notice(m)
 		// A pre-vote binds no one, and names a term that may never begin.
 		if kind := m.GetType(); kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp {
 			c.term.Store(max(c.term.Load(), m.GetTerm()))
