@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -51,11 +52,11 @@ func (r *CompactionRequester) Run(ctx context.Context) {
 // workerSet is the workers that a request can go to, in one State.
 type workerSet struct {
 	workers []cluster.Node
-	groups  *cluster.AffinityGroups
+	state   *cluster.State
 }
 
 func workerSetOf(state *cluster.State) workerSet {
-	return workerSet{workersOf(state), state.AffinityGroups()}
+	return workerSet{workersOf(state), state}
 }
 
 // requestCompaction reports whether a worker took the line. A line always goes to the same one, so that two seldom
@@ -63,8 +64,11 @@ func workerSetOf(state *cluster.State) workerSet {
 func (s workerSet) requestCompaction(ctx context.Context, calls *rpc.Client, request compactionRequest) bool {
 	req, key := message.Encode(request.fields), request.lineKey
 	workers := rankWorkers(s.workers, uint64(key.slot()))
-	if owner, ok := s.groups.Owner(key.slot(), key.Ref); ok && owner.Roles.Has(cluster.RoleWorker) {
-		workers = slices.Insert(workers, 0, owner)
+	if members := s.state.Shards[s.state.Owners[key.slot()]].Members; len(members) > 0 {
+		member := members[crc32.ChecksumIEEE(key.ID[:])%uint32(len(members))]
+		if i := slices.IndexFunc(s.workers, func(n cluster.Node) bool { return n.ID == member }); i >= 0 {
+			workers = slices.Insert(workers, 0, s.workers[i])
+		}
 	}
 	for _, worker := range workers {
 		if calls.Alive(worker.Addr) {

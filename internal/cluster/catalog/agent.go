@@ -64,6 +64,7 @@ type Config struct {
 // Agent is a node's Catalog, together with its part in keeping the original: it joins the node to
 // the cluster, runs the members that the State gives it, and controls the cluster while it leads.
 type Agent struct {
+	leaders cluster.Memo[map[cluster.ShardID]string]
 	*Catalog
 	cfg      Config
 	follower *follower
@@ -197,7 +198,7 @@ func (a *Agent) plan(state *cluster.State, g etcdgroup.Group) etcdgroup.Plan {
 	switch {
 	case g != etcdgroup.Catalog:
 		shard := state.Shards[g]
-		plan.MayFound = !shard.Founded
+		plan.MayFound, plan.Leader = !shard.Founded, a.leaders.Of(state, preferredLeaders)[g]
 		for _, id := range shard.Members {
 			plan.Peers = append(plan.Peers, etcdgroup.Peer{ID: id, Addr: state.Nodes[id].Addr})
 		}

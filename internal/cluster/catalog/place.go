@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"cmp"
+	"maps"
+	"net"
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -9,10 +11,10 @@ import (
 )
 
 const (
-	// nodesPerShard sets the number of shards. Members that share a machine slow each other down.
+	// nodesPerShard sets the least number of shards. Members that share a machine slow each other down.
 	nodesPerShard = 3
-	// maxShards bounds what a complete listing has to ask (I7).
-	maxShards = 64
+	// maxShards leaves each enough slots for their shares to be even, and bounds what a complete listing has to ask (I7).
+	maxShards = cluster.Slots / 4
 )
 
 // layout decides which nodes hold which groups. It does no I/O, and edits the State that it is given.
@@ -117,7 +119,47 @@ func (l *layout) wantsShard() bool {
 	if len(l.fit) < s.Replicas || len(s.Shards) == 0 && len(s.Nodes) < s.Expect {
 		return false
 	}
-	return len(s.Shards) < min(max(len(l.fit)/nodesPerShard, 1), maxShards)
+	return len(s.Shards) < shardsFor(l.fit)
+}
+
+// shardsFor gives each machine of a large cluster a shard to lead, since a leader does half as much again as its followers.
+// Fewer shards make larger batches, so they are better for a small cluster, and for nodes that share their cores.
+func shardsFor(nodes []cluster.Node) int {
+	machines := map[string]bool{}
+	for _, node := range nodes {
+		host, _, _ := net.SplitHostPort(node.Addr)
+		machines[host] = true
+	}
+	shards := max(len(nodes)/nodesPerShard, 1)
+	if len(machines) >= 2*nodesPerShard {
+		shards = max(shards, len(machines))
+	}
+	return min(shards, maxShards)
+}
+
+// preferredLeaders gives each shard the address of the member that leads the fewest of those before it. A shard that shares
+// no member with another has none.
+func preferredLeaders(s *cluster.State) map[cluster.ShardID]string {
+	leaders, led, held := map[cluster.ShardID]string{}, map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
+	for _, shard := range s.Shards {
+		for _, member := range shard.Members {
+			held[member]++
+		}
+	}
+	chances := maps.Clone(held)
+	for _, id := range shardIDs(s) {
+		members := s.Shards[id].Members
+		if !slices.ContainsFunc(members, func(member cluster.NodeID) bool { return held[member] > 1 }) {
+			continue
+		}
+		chosen := slices.MinFunc(members, func(a, b cluster.NodeID) int { return cmp.Or(led[a]-led[b], chances[a]-chances[b]) })
+		leaders[id] = s.Nodes[chosen].Addr
+		led[chosen]++
+		for _, member := range members {
+			chances[member]--
+		}
+	}
+	return leaders
 }
 
 // addShards places as many shards as the nodes call for. The first ones share out the slots; later

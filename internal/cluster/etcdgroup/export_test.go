@@ -158,19 +158,6 @@ func (h *Host) RefuseDigests() {
 	})
 }
 
-// ClaimLoad has the Host's members say what their machine's load is, instead of measuring it.
-func (h *Host) ClaimLoad(load float64) {
-	handle(h, h.server, methodLoad, func(*Member, context.Context, struct{}) (float64, error) { return load, nil })
-}
-
-// EmptierVoter returns the address of the member that should lead in this one's place, or "".
-func (m *Member) EmptierVoter(ctx context.Context) string {
-	if transferee, ok := m.emptierVoter(ctx, m.engine.Load()); ok {
-		return transferee.Addr
-	}
-	return ""
-}
-
 func RaftField[T any](name string) { raftField[T](name) }
 
 var (

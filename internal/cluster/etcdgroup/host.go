@@ -22,7 +22,6 @@ const (
 	methodAdmit     rpc.Method = "group.admit"
 	methodDigest    rpc.Method = "group.digest"
 	methodSlow      rpc.Method = "group.slow"
-	methodLoad      rpc.Method = "group.load"
 	methodRefound   rpc.Method = "group.refound"
 	methodResume    rpc.Method = "group.resume"
 	methodReach     rpc.Method = "group.reach"
@@ -66,7 +65,6 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	handle(h, server, methodAdmit, (*Member).admit)
 	handle(h, server, methodDigest, (*Member).digestNow)
 	handle(h, server, methodSlow, (*Member).slowVoters)
-	handle(h, server, methodLoad, (*Member).machineLoad)
 	handle(h, server, methodRefound, (*Member).refound)
 	handle(h, server, methodResume, (*Member).resume)
 	handle(h, server, methodReach, (*Member).reach)

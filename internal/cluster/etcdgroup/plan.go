@@ -30,6 +30,8 @@ type Peer struct {
 // Plan is who should be in a group. The group's leader works towards it one safe step at a time.
 type Plan struct {
 	Peers []Peer
+	// Leader, if set, is the address of the peer that should lead while it is well.
+	Leader string
 	// Revision orders plans. A group never follows one older than the last it acted on.
 	Revision int64
 	// MayFound lets the peers create the group, if every one of them says that it never ran.

@@ -43,7 +43,7 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	tasks, endTasks := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	for _, task := range []func(context.Context, *engine){
-		m.serve, m.maintainMembership, m.detectLeaderFailure, m.replaceSlowLeaders, m.leaveFullMachine,
+		m.serve, m.maintainMembership, m.detectLeaderFailure, m.replaceSlowLeaders, m.yieldToPreferred,
 		m.yieldToRecovery, m.leaveDamagedDisk, m.reportDamagedCopies,
 	} {
 		running.Go(func() { task(tasks, e) })

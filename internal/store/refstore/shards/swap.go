@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -29,7 +28,7 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 	defer cancel()
 	body := txnBuffers.Get().(*[]byte) // Each call copies it into an envelope.
 	defer txnBuffers.Put(body)
-	*body = message.Append((*body)[:0], (&proto.SwapRequest{Txn: txn}).Fields)
+	*body = proto.AppendTxn((*body)[:0], txn)
 	slot := txn.Slot()
 	for try := 1; ; try++ {
 		s := c.shardOf(slot)

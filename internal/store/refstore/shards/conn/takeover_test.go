@@ -42,7 +42,7 @@ func TestASwapStaysWithAReplacedMemberThatStillAnswers(t *testing.T) {
 	txn := refstore.Txn{Steps: []refstore.Step{{Key: f.Key("x"), Put: []byte("x")}}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if err := s.Try(ctx, r.Groups[1].Nodes[0].Addr, proto.MethodSwap, proto.EncodeTxn(txn), proto.Ignored); err != nil {
+	if err := s.Try(ctx, r.Groups[1].Nodes[0].Addr, proto.MethodSwap, proto.AppendTxn(nil, txn), proto.Ignored); err != nil {
 		t.Error(err)
 	}
 }

@@ -25,9 +25,9 @@ func (r *SwapRequest) Fields(c *message.Codec) {
 	message.Bytes(c, 5, &r.Sideload.Data)
 }
 
-// EncodeTxn returns the body of a swap.
-func EncodeTxn(txn refstore.Txn) []byte {
-	return message.Append(make([]byte, 0, txn.Size()+32*len(txn.Steps)+len(txn.Sideload.Data)+128), (&SwapRequest{txn}).Fields)
+// AppendTxn appends the body of a swap.
+func AppendTxn(dst []byte, txn refstore.Txn) []byte {
+	return message.Append(dst, (&SwapRequest{txn}).Fields)
 }
 
 // RaiseRequest is the body of MethodRaise.
