@@ -54,3 +54,16 @@ Before and after this change alone, in turn, three runs of 6 s each on 32 cores,
 | p99 on 12 nodes, ms | 150, 115, 56 | 126, 124, 61 |
 
 We had hoped for a quarter, and got a tenth below saturation and next to nothing at it. There the old calls and fsyncs were already shared by many pushes.
+
+## Smaller changes
+
+Counts for a push, on three nodes at 200 a second, side by side on a crowded machine. Each count belongs to one change.
+
+| Change | Before | After |
+|---|---|---|
+| An append leaves in one system call, where HTTP's chunks and TLS's records made several | 23.6 writes | 17.7 |
+| Two buffers on a pack's way to its swap are reused | 769 KB allocated | 721, with other work of the same hour |
+| etcd's database is synced once a second, and not ten times. No one can read or apply meanwhile | 0.14 syncs | under 0.02 |
+| An idle group's clocks run six times slower | 80 messages a second | 13, by design |
+
+Sideloading itself added about 80 KB of allocation to a push, since etcd's transport wants each entry in one piece. Raft over our own calls would save that, and would let groups share packets. It is not built.
