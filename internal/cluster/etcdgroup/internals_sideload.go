@@ -118,7 +118,7 @@ func namesIn(entry *raftpb.Entry) (names []string) {
 }
 
 func hasSideloads(entry *raftpb.Entry) bool {
-	number, _, _ := protowire.ConsumeTag(entry.Data)
+	number, _, _ := protowire.ConsumeTag(entry.GetData())
 	return number == nameField
 }
 

@@ -25,7 +25,7 @@ func (r recorder) Send(messages []*raftpb.Message) {
 func TestANoticeOfCommitGoesOnlyIfNoAppendSaysTheSame(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := recorder{sent: make(chan string, 8)}
-		c := &sender{Transporter: r, held: map[uint64]*raftpb.Message{}}
+		c := &sender{keeper: new(keeper), dozer: new(dozer), Transporter: r, held: map[uint64]*raftpb.Message{}}
 		send := func(to, commit uint64, entries int) {
 			c.Send([]*raftpb.Message{{Type: raftpb.MsgApp.Enum(), To: &to, Commit: &commit, Entries: make([]*raftpb.Entry, entries)}})
 		}
