@@ -66,7 +66,7 @@ func (f *Forwarder) OwnerOf(repo *cluster.Repo, ref string) string {
 		return ""
 	}
 	addr := f.Leaders.Leader(BranchOf(repo, ref).slot())
-	if !f.others.Of(state, f.otherGateways)[addr] || !f.Client.Healthy(addr) {
+	if !f.others.Of(state, f.otherGateways)[addr] || !f.Client.Alive(addr) { // To go round a slow leader would only give it more to do.
 		return ""
 	}
 	return addr

@@ -44,7 +44,7 @@ func (c *Client) membersFor(name packstore.Name) []cluster.Node {
 	members := c.keepers.Of(state, keepersOf)[state.Owners[name.Slot]]
 	for _, n := range members {
 		c.askRoom(n)
-		if !c.willing(n) {
+		if c.unable(n) { // A slow one delays no quorum that it would not delay anyway.
 			return nil
 		}
 	}

@@ -105,7 +105,7 @@ func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 			s.mu.Unlock()
 			return true
 		}
-		if s.target != "" && time.Since(s.searched) < timeouts.Stall {
+		if s.target != "" && time.Since(s.searched) < timeouts.Stall || s.targetLedWithin(timeouts.Stall) {
 			s.mu.Unlock()
 			wait.For(ctx, timeouts.Stall/4)
 			continue
@@ -118,6 +118,13 @@ func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 		}
 	}
 	return false
+}
+
+// targetLedWithin reports whether the target has lately answered as the leader. It is then merely busy, and to search for another,
+// or to go through a follower, would only give it more to do. s.mu is held.
+func (s *Shard) targetLedWithin(span time.Duration) bool {
+	led := s.led.Load()
+	return led != nil && led.leader == s.target && time.Since(led.At) < span
 }
 
 // outwait returns once the member at addr has stopped answering, or ctx ends. One that has lost the lead
@@ -175,6 +182,9 @@ func (s *Shard) startSearch() <-chan struct{} {
 		found := s.probe()
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		if found.err == nil && !found.leads && s.targetLedWithin(timeouts.Failover) {
+			found = finding{addr: s.target, leads: true}
+		}
 		s.target, s.targetLeads, s.why, s.searched = found.addr, found.leads, found.err, time.Now()
 		if found.err == nil {
 			s.lost = time.Time{}

@@ -48,7 +48,8 @@ type Shard struct {
 	ID    cluster.ShardID
 	Pool  *Pool
 	local atomic.Pointer[Local]
-	seen  atomic.Pointer[Sighting]
+	// seen is the last sighting, and led the last by a leader.
+	seen, led atomic.Pointer[Sighting]
 	// firstFollower picks the follower that is asked for its term.
 	firstFollower atomic.Uint32
 
@@ -71,6 +72,8 @@ type Sighting struct {
 	Shard cluster.ShardID
 	proto.Place
 	At time.Time
+	// leader is the address of the member that said so, if that leads.
+	leader string
 }
 
 // LastSeen returns what the shard's last reply said, or nil if there has been none.
@@ -160,7 +163,12 @@ func (s *Shard) exchange(
 	}
 	if body, h, err = proto.Response(encoded).Open(); err == nil {
 		s.Pool.Learn(h.Epoch, h.Policy)
-		s.seen.Store(&Sighting{s.ID, h.Reached, time.Now()})
+		seen := &Sighting{Shard: s.ID, Place: h.Reached, At: time.Now()}
+		if h.Leads {
+			seen.leader = addr
+			s.led.Store(seen)
+		}
+		s.seen.Store(seen)
 	}
 	return body, h, err
 }
