@@ -70,6 +70,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [failover](failover.md): Shortening the wait when a leader fails under load.
 - [etcd-boundary](etcd-boundary.md): Where etcd's public API ends, and what still reaches inside.
 - [other-engines](other-engines.md): Two other storage engines, and why etcd stays.
+- [raft-over-pebble](raft-over-pebble.md): Whether the collector's marking is a reason to replace etcd.
 - [spreading-leaders](spreading-leaders.md): A shard for each machine.
 
 ## Pack storage

@@ -67,3 +67,11 @@ Counts for a push, on three nodes at 200 a second, side by side on a crowded mac
 | An idle group's clocks run six times slower | 80 messages a second | 13, by design |
 
 Sideloading itself added about 80 KB of allocation to a push, since etcd's transport wants each entry in one piece. Raft over our own calls would save that, and would let groups share packets. It is not built.
+
+Together those four took a push and its five fetches, at 375 a second, from 13.0, 12.3 and 12.3 ms of CPU to 11.7, 12.2 and 12.2. They did not visibly change the p99.
+
+## A spiral on real machines
+
+At first a gateway forwarded nothing to a leader that it judged slow, and sideloaded nothing if any member was. On 24 machines near their limit, 10 to 30% of pushes then took the
+dearer way, which made more nodes slow. There were also 640 searches for a leader each second, and a search chose a follower whenever the leader answered 50 ms later. A follower takes
+no sideload, and reads by ReadIndex. A leader that still answers now keeps its calls, and only its followers may replace it.

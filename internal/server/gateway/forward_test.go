@@ -115,8 +115,9 @@ func newPair(t *testing.T) *pair {
 			p.Cluster.Refs.Attacher = config.Fetcher.AttachLastPush
 		}
 		config.PolicyWatermark = watermark
+		owner := ownerCatalog{p.Catalog, listener.Addr().String()}
 		config.Forwarder = &forward.Forwarder{
-			Catalog: ownerCatalog{p.Catalog, listener.Addr().String()}, RefDB: c.Store.RefDB, Client: client, Server: server, Self: self,
+			Catalog: owner, Leaders: owner, RefDB: c.Store.RefDB, Client: client, Server: server, Self: self,
 		}
 		return gateway.New(config).Handler(http.NotFoundHandler())
 	}
@@ -213,4 +214,11 @@ func TestAnOwnerAnswersNoFetchForAGatewayThatMayHaveMissedARevocation(t *testing
 	if p.touched.Load() == before {
 		t.Error("the owner answered for it")
 	}
+}
+
+func (c ownerCatalog) Leader(cluster.Slot) string { return c.addr }
+func (ownerCatalog) Doubt(cluster.Slot)           {}
+
+func (ownerCatalog) UntilReplaced(ctx context.Context, _ cluster.Slot, _ string) (context.Context, context.CancelFunc) {
+	return context.WithCancel(ctx)
 }

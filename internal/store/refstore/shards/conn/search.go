@@ -105,7 +105,7 @@ func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 			s.mu.Unlock()
 			return true
 		}
-		if s.target != "" && time.Since(s.searched) < timeouts.Stall || s.targetLedWithin(timeouts.Stall) {
+		if known := time.Since(s.searched) < timeouts.Stall || s.ledWithin(timeouts.Stall) == s.target; known && s.target != "" {
 			s.mu.Unlock()
 			wait.For(ctx, timeouts.Stall/4)
 			continue
@@ -120,11 +120,13 @@ func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 	return false
 }
 
-// targetLedWithin reports whether the target has lately answered as the leader. It is then merely busy, and to search for another,
-// or to go through a follower, would only give it more to do. s.mu is held.
-func (s *Shard) targetLedWithin(span time.Duration) bool {
-	led := s.led.Load()
-	return led != nil && led.leader == s.target && time.Since(led.At) < span
+// ledWithin returns the address of a member that has lately answered as the leader, or "". That one is merely busy, and to
+// search for another, or to go through a follower, would only give it more to do.
+func (s *Shard) ledWithin(span time.Duration) string {
+	if led := s.led.Load(); led != nil && time.Since(led.At) < span {
+		return led.leader
+	}
+	return ""
 }
 
 // outwait returns once the member at addr has stopped answering, or ctx ends. One that has lost the lead
@@ -158,6 +160,7 @@ func (s *Shard) drop(addr string, why error) {
 	defer s.mu.Unlock()
 	if s.target == addr {
 		s.target, s.why = "", why
+		s.led.Store(nil)
 	}
 }
 
@@ -182,8 +185,8 @@ func (s *Shard) startSearch() <-chan struct{} {
 		found := s.probe()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if found.err == nil && !found.leads && s.targetLedWithin(timeouts.Failover) {
-			found = finding{addr: s.target, leads: true}
+		if busy := s.ledWithin(timeouts.Failover); busy != "" && found.kind() == "follower" {
+			found = finding{addr: busy, leads: true}
 		}
 		s.target, s.targetLeads, s.why, s.searched = found.addr, found.leads, found.err, time.Now()
 		if found.err == nil {

@@ -1,0 +1,56 @@
+package conn_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
+)
+
+// busyLeader is a shard of two members, whose leader takes lag to answer.
+type busyLeader struct {
+	conn.Caller
+	lag, followerCalls atomic.Int64
+}
+
+func (*busyLeader) State() *cluster.State {
+	return &cluster.State{
+		Nodes:  map[cluster.NodeID]cluster.Node{1: {Addr: "leader"}, 2: {Addr: "follower"}},
+		Shards: map[cluster.ShardID]cluster.Shard{1: {Members: []cluster.NodeID{1, 2}}},
+	}
+}
+
+func (b *busyLeader) Call(_ context.Context, addr string, _ rpc.Method, _ []byte) ([]byte, error) {
+	if addr == "leader" {
+		time.Sleep(time.Duration(b.lag.Load()))
+	} else {
+		b.followerCalls.Add(1)
+	}
+	var reply proto.Response
+	reply.SetHeader(proto.Header{Leads: addr == "leader"})
+	return reply, nil
+}
+
+func TestALeaderThatIsMerelyBusyKeepsItsCallsAndIsNotSearchedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := new(busyLeader)
+		s := conn.NewPool(b, b).Shard(1)
+		s.Locate(t.Context())
+		b.lag.Store(int64(3 * timeouts.Stall))
+		for range 500 {
+			go s.Call(t.Context(), proto.MethodPing, nil, proto.Ignored)
+			time.Sleep(timeouts.Stall / 10)
+		}
+		if leader, asked := s.Leader(), b.followerCalls.Load(); leader != "leader" || asked > 50 {
+			t.Errorf("the leader is taken to be %q, and the follower was called %d times", leader, asked)
+		}
+		time.Sleep(time.Minute)
+	})
+}
