@@ -1,6 +1,10 @@
 package cluster
 
-import "coppice.dev/coppice/internal/support/space"
+import (
+	"time"
+
+	"coppice.dev/coppice/internal/support/space"
+)
 
 // DiskUsage is how much a node holds, and how much more it can.
 type DiskUsage struct {
@@ -9,13 +13,30 @@ type DiskUsage struct {
 	// DiskBytes is the size of the file system, and FreeBytes what is left of it.
 	DiskBytes int64 `json:"disk_bytes"`
 	FreeBytes int64 `json:"free_bytes"`
+	// DeletedBytes are of small packs that have gone since the segments were last cleaned, and so are not free yet.
+	DeletedBytes int64 `json:"deleted_bytes"`
 	// Full nodes take no new packs.
 	Full bool `json:"full"`
 }
 
+// Forfeit says that force-pushes and deletions up to some time may no longer be undone, for want of room. It is about the
+// refs that just these credentials had pushed to.
+type Forfeit struct {
+	Credentials string    `json:"credentials"`
+	UpTo        time.Time `json:"up_to"`
+}
+
+func (u DiskUsage) disk() space.Disk { return space.Disk{Bytes: u.DiskBytes, FreeBytes: u.FreeBytes} }
+
+// Room is how much more large packs may take. It is negative once they are refused.
+func (u DiskUsage) Room() int64 { return u.disk().Room() }
+
+// StaysFullWithout reports whether the node would take no pack even if so many bytes were freed.
+func (u DiskUsage) StaysFullWithout(bytes int64) bool { return u.FreeBytes+bytes < u.disk().Reserve() }
+
 // Fill is the share that a node's packs take of all the room that they could have.
 func (u DiskUsage) Fill() float64 {
-	room := space.Disk{Bytes: u.DiskBytes, FreeBytes: u.FreeBytes}.Room()
+	room := u.Room()
 	if room <= 0 {
 		return 1
 	}

@@ -11,7 +11,7 @@ import (
 // catalog/settings.go, which names it and checks its values. A setting may change at any moment, so
 // read it from the latest State and do not keep it.
 type Settings struct {
-	// Grace is how long superseded packs stay readable.
+	// Grace is how long superseded packs stay readable, while the disks have room for them.
 	Grace time.Duration
 	// ReplaceAfter is how long a node may be silent before it is Dead.
 	ReplaceAfter time.Duration
@@ -20,6 +20,12 @@ type Settings struct {
 	// Bucket is the address of the bucket for bulk history, or empty if there is none.
 	Bucket string
 }
+
+// maxReadGrace is long beside the time from a listing to its fetch. Disks must hold this much garbage.
+const maxReadGrace = 2 * time.Minute
+
+// ReadGrace is how long superseded packs stay readable however full the disks are. A slower reader takes a lease.
+func (s Settings) ReadGrace() time.Duration { return min(s.Grace, maxReadGrace) }
 
 // graceCheckEvery is how soon a loop that rests sees a change of the grace period.
 const graceCheckEvery = time.Second

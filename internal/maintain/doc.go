@@ -16,6 +16,7 @@
 //	bucket           each shard's owner   expiring pins and the shard scan, for the bucket       bucket.go
 //	fence            the cluster's owner  advances the epoch, and raises watermarks behind it    fence.go
 //	retirement       the cluster's owner  reclaims unused shared lines and directory markers     retire.go
+//	making room      the cluster's owner  gives up garbage early, when disks are short of room   room.go
 //	purge            the cluster's owner  removes the records and packs of deleted repositories  purge.go
 //	bucket marker    the cluster's owner  raises the serial number in the bucket                 bucket.go
 //	replica rebuild  a starting node      fetches the packs that records expect of it, once      replica.go

@@ -88,10 +88,7 @@ func (w *Worker) ownedNow(ctx context.Context) map[cluster.ShardID]bool {
 	state, mine, answers := w.Catalog.State(), map[cluster.ShardID]bool{}, map[cluster.NodeID]bool{}
 	atWork := func(n cluster.Node) bool {
 		if _, asked := answers[n.ID]; !asked {
-			ctx, cancel := context.WithTimeout(ctx, electionEvery)
-			defer cancel()
-			_, err := w.Calls.Call(ctx, n.Addr, methodPing, nil)
-			answers[n.ID] = err == nil
+			answers[n.ID] = w.isAtWork(ctx, n)
 		}
 		return answers[n.ID]
 	}
@@ -104,6 +101,13 @@ func (w *Worker) ownedNow(ctx context.Context) map[cluster.ShardID]bool {
 		}
 	}
 	return mine
+}
+
+func (w *Worker) isAtWork(ctx context.Context, n cluster.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, electionEvery)
+	defer cancel()
+	_, err := w.Calls.Call(ctx, n.Addr, methodPing, nil)
+	return err == nil
 }
 
 // shardsOf returns the shards that own slots.
@@ -119,6 +123,7 @@ func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 	if shard == wholeCluster {
 		running.Go(func() { w.repeat(ctx, "fence", (&fence{Worker: w}).advance) })
 		running.Go(func() { (&retirement{Worker: w}).run(ctx) })
+		running.Go(func() { w.keepRoom(ctx) })
 		running.Go(func() { w.repeat(ctx, "purge", w.purgeRepos) })
 		running.Go(func() { w.repeat(ctx, "bucket_marker", w.renewMarker) })
 		running.Go(func() { w.refillIndex(ctx) })

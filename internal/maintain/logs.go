@@ -20,11 +20,7 @@ type logWork struct {
 }
 
 func newLogWork(state *cluster.State) *logWork {
-	work := &logWork{state: state, repos: map[cluster.RepoID]*cluster.Repo{}}
-	for _, repo := range state.Repos {
-		work.repos[repo.ID] = repo
-	}
-	return work
+	return &logWork{state: state, repos: reposByID(state)}
 }
 
 // take reports whether a pin is part of the ref log, and notes what it needs.

@@ -16,10 +16,14 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // removalsPerBatch is how many transactions share the calls that delete their packs and index entries.
 var removalsPerBatch = limit.Of(256, 2)
+
+// removeEvery is the longest pause between batches.
+const removeEvery = 100 * time.Millisecond
 
 // leasesTake is how long readers are given to lease their packs, once the grace period has been made shorter.
 const leasesTake = 3 * time.Second
@@ -53,15 +57,14 @@ func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 	if s.inBucket {
 		due.items = s.spareLastCopies(ctx, due.items)
 	}
-	needed := func(r *refdb.Record) bool { return !unrepeatable(r, watermarks[r.Key.Slot()]) }
-	groups := groupBySlot(slices.DeleteFunc(s.spareCopies(ctx, due.items), needed))
+	groups := s.removable(ctx, due.items, watermarks)
 	s.gauge("pins", pins)
 	backlog := "pins_due"
 	if s.inBucket {
 		backlog = "bucket_pins_due"
 	}
 	s.gauge(backlog, due.total)
-	removed := s.reclaimBetweenScans(ctx, pace.grace, groups)
+	removed := s.reclaimBetweenScans(ctx, pace.grace, groups, pace.tick()*3/4)
 	s.gauge(backlog, due.total-removed)
 	archived := 0
 	if !s.inBucket {
@@ -72,6 +75,12 @@ func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 		return 0, nil
 	}
 	return pace.rest(pins-removed, s.shards()) - time.Since(began), nil
+}
+
+// removable returns, in groups, those of some due pins that no copy of a record and no late swap needs.
+func (w *Worker) removable(ctx context.Context, due []*refdb.Record, watermarks map[cluster.Slot]refstore.Fence) [][]*refdb.Record {
+	needed := func(r *refdb.Record) bool { return !unrepeatable(r, watermarks[r.Key.Slot()]) }
+	return groupBySlot(slices.DeleteFunc(w.spareCopies(ctx, due), needed))
 }
 
 // groupBySlot divides records into groups that one transaction can remove.
@@ -87,12 +96,18 @@ func groupBySlot(records []*refdb.Record) (groups [][]*refdb.Record) {
 }
 
 // reclaimBetweenScans is reclaim, but a scan that comes meanwhile waits only for the batches under way.
-// It has enough of those that sideBySide removals need not wait for each other.
-func (s *shardOwner) reclaimBetweenScans(ctx context.Context, grace time.Duration, groups [][]*refdb.Record) int {
-	var removed atomic.Int64
-	batches := slices.Collect(slices.Chunk(groups, removalsPerBatch))
-	inParallel(ctx, max(2, sideBySide/removalsPerBatch), batches, func(batch [][]*refdb.Record) {
-		admit.Yield(ctx)
+// It has enough of those that sideBySide removals need not wait for each other. They share their shard's log and their
+// disks with pushes, so they are spread over the time given, and give way to requests unless they are behind.
+func (s *shardOwner) reclaimBetweenScans(ctx context.Context, grace time.Duration, groups [][]*refdb.Record, within time.Duration) int {
+	var begun, removed atomic.Int64
+	size := min(len(groups)/max(1, int(within/removeEvery))+1, removalsPerBatch)
+	batches, began := slices.Collect(slices.Chunk(groups, size)), time.Now()
+	step := min(removeEvery, within/time.Duration(max(1, len(batches))))
+	inParallel(ctx, max(2, sideBySide/size), batches, func(batch [][]*refdb.Record) {
+		if early := time.Duration(begun.Add(1)-1)*step - time.Since(began); early > 0 {
+			wait.For(ctx, early)
+			admit.Yield(ctx)
+		}
 		if s.scanning.Acquire(ctx, 1) == nil {
 			defer s.scanning.Release(1)
 			removed.Add(int64(s.reclaim(ctx, grace, batch)))

@@ -176,7 +176,7 @@ func TestAScanDoesNotWaitForAllPinsToExpire(t *testing.T) {
 		slow := w.Gateway(metered{w.Refs, new(atomic.Int64), swap}, w.Packs)
 		s := newShardOwner(New(Config{Catalog: w, Refs: w.Refs, ObjectDB: slow.Store}), 1)
 		began, expired := time.Now(), make(chan int)
-		go func() { expired <- s.reclaimBetweenScans(t.Context(), grace, groups) }()
+		go func() { expired <- s.reclaimBetweenScans(t.Context(), grace, groups, 0) }()
 		time.Sleep(swap / 2)
 		if _, err := s.scanSlots(t.Context(), nil, s.slots(w.State()), s.examineLine); err != nil {
 			t.Error(err)

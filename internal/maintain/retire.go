@@ -32,8 +32,10 @@ type retirement struct {
 	// marked were seen to be retiring before epoch began.
 	marked []*refdb.Record
 	epoch  cluster.Epoch
-	// hidden is how many lines the last round began to hide.
-	hidden int
+	// records is how many the last round scanned, and hidden how many lines it began to hide.
+	records, hidden int
+	// forfeited is set in an early retirement, which leaves markers alone. It says which shared lines' grace is cut short.
+	forfeited func(*refdb.Record) bool
 	// copiedIn and copiedAt say when the markers were last copied to the index.
 	copiedIn cluster.Epoch
 	copiedAt time.Time
@@ -56,6 +58,7 @@ type uses struct {
 	records    int
 	watermarks map[cluster.Slot]refstore.Fence
 	grace      time.Duration
+	forfeited  func(*refdb.Record) bool
 	// lines has an entry for each repository in which a line was seen.
 	lines map[cluster.RepoID]lineUses
 	// directories, kept as hashes, have a ref below them.
@@ -80,6 +83,7 @@ func directoryHash(repo cluster.RepoID, name string) uint64 {
 func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 	pace := t.pace()
 	u, err := t.scan(ctx)
+	t.records = u.records
 	// History must be hidden within two grace periods: a round to rebuild, one period, and a round to mark.
 	rest := max(pace.rest(u.records, 1), pace.grace/4)
 	if err != nil {
@@ -100,6 +104,7 @@ func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 	state := t.Catalog.State()
 	u = newUses(state.Grace)
+	u.forfeited = t.forfeited
 	partial := map[cluster.RepoID]bool{}
 	for _, repo := range state.Repos {
 		partial[repo.ID] = repo.Is(cluster.Restoring) || repo.Is(cluster.Purging)
@@ -165,13 +170,19 @@ func scanShards(
 func (u *uses) add(r *refdb.Record) {
 	u.records++
 	pace, age := pace{u.grace}, clock.Since(r.Time)
+	shared, early := r.Line != nil && r.Line.Shared(), u.forfeited != nil
+	if early && r.Kind == refdb.DirMarker {
+		return
+	}
+	if cutShort := early && shared && u.forfeited(r); cutShort {
+		age = max(age, pace.grace)
+	}
 	if r.Line != nil {
 		if _, seen := u.lines[r.Key.Repo]; !seen {
 			u.lines[r.Key.Repo] = newLineUses(u.grace)
 		}
 		u.lines[r.Key.Repo].addLine(r, age >= pace.grace)
 	}
-	shared := r.Line != nil && r.Line.Shared()
 	if shared {
 		u.shared = append(u.shared, lineKey{r.Key.Repo, r.Line.Name})
 	}

@@ -60,13 +60,11 @@ func (w *Worker) scanAgainst(
 	ctx context.Context, shard cluster.ShardID, inv *inventory, examineLine func(*shardScan, *refdb.Record),
 ) (scan *shardScan, err error) {
 	scan = &shardScan{
-		copyCheck: newCopyCheck(inv, w.Catalog.State()),
-		repos:     map[cluster.RepoID]*cluster.Repo{}, holders: map[cluster.NodeID]bool{},
+		copyCheck:  newCopyCheck(inv, w.Catalog.State()),
+		holders:    map[cluster.NodeID]bool{},
 		unreadable: map[cluster.Slot]error{}, bytes: map[refdb.Kind]int64{},
 	}
-	for _, repo := range scan.state.Repos {
-		scan.repos[repo.ID] = repo
-	}
+	scan.repos = reposByID(scan.state)
 	scan.watermarks, err = w.Refs.ScanShard(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
 		if r := scan.examine(e); r != nil && r.Line != nil {
 			examineLine(scan, r)

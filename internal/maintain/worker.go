@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
@@ -73,6 +74,8 @@ type Worker struct {
 	// repairers and movers are the sets of those at work here.
 	repairers, movers sync.Map
 	released          released
+	// room is set while this worker is the cluster's owner.
+	room atomic.Pointer[roomMaker]
 	// readingBack holds the packs that are being read back.
 	readingBack keylock.Locks[packstore.Name]
 	// lost holds, for each shard whose maintenance this worker owns, how many packs are lost.
@@ -98,6 +101,7 @@ func New(config Config) *Worker {
 // Run works until ctx ends. It takes other nodes' calls from server.
 func (w *Worker) Run(ctx context.Context, server *rpc.Server) {
 	server.Handle(methodCompact, w.compactionRequested)
+	rpc.HandleJSON(server, methodCollect, w.collect)
 	server.Handle(methodPing, func(context.Context, []byte) ([]byte, error) { return nil, ctx.Err() })
 	var running sync.WaitGroup
 	for _, q := range w.rewriteQueues() {
@@ -121,6 +125,14 @@ func (w *Worker) pace() pace { return pace{w.Catalog.State().Grace} }
 
 // repo returns nil for a repository that this node has not heard of yet.
 func (w *Worker) repo(id cluster.RepoID) *cluster.Repo { return w.Catalog.State().RepoByID(id) }
+
+func reposByID(state *cluster.State) map[cluster.RepoID]*cluster.Repo {
+	repos := map[cluster.RepoID]*cluster.Repo{}
+	for _, repo := range state.Repos {
+		repos[repo.ID] = repo
+	}
+	return repos
+}
 
 // note records how a task ended. Nothing more is needed, as a later round finds whatever is left.
 func note(ctx context.Context, task string, err error) { noteOf(ctx, task, "", err) }

@@ -94,6 +94,7 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 	}
 	if worker := n.worker.Load(); worker != nil {
 		report.LostPacks, report.BytesToMove = worker.LostPacks(), worker.BytesToMove()
+		report.Forfeits = worker.Forfeits()
 	}
 	report.Failing = background.Failing()
 	return report

@@ -51,6 +51,8 @@ type Status struct {
 	// Bucket is set if the cluster has one. LostPacks have no sound copy left.
 	Bucket    *BucketStatus `json:"bucket,omitempty"`
 	LostPacks int           `json:"lost_packs"`
+	// Forfeits are the latest of the undo that was given up for want of room.
+	Forfeits []cluster.Forfeit `json:"forfeits,omitempty"`
 	// Unconfirmed is set if the node could not confirm the caller's token, and so has left out all but states and advice.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Advice is what an operator should know or do, a sentence or two each.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ type StoreReport struct {
 	LostPacks int `json:",omitempty"`
 	// BytesToMove is what those shards would move to even out the disks.
 	BytesToMove int64 `json:",omitempty"`
+	// Forfeits is the undo that the node has given up, as the cluster's maintenance owner.
+	Forfeits []cluster.Forfeit `json:",omitempty"`
 	// Failing is the background work that keeps failing there.
 	Failing []background.Failure `json:",omitempty"`
 }
@@ -38,6 +41,7 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 			continue
 		}
 		s.LostPacks += pong.Store.LostPacks
+		s.Forfeits = append(s.Forfeits, pong.Store.Forfeits...)
 		s.Nodes[i].Failing = pong.Store.Failing
 		if problem := pong.Store.BucketProblem; problem != "" {
 			problems[nodes[i].Name], troubled = problem, append(troubled, nodes[i].Name)
@@ -54,7 +58,19 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 		s.note(Degraded, "%d packs are lost, and pushes that rest on them are refused. `coppice fsck REPO` looks again "+
 			"and names the refs, and `coppice mend REPO PATH` rebuilds the packs from a clone.", s.LostPacks)
 	}
+	s.adviseOnForfeits(state.Grace)
 	s.adviseOnFailingWork()
+}
+
+func (s *Status) adviseOnForfeits(grace time.Duration) {
+	var whose []string
+	for _, f := range s.Forfeits {
+		whose = append(whose, fmt.Sprintf("%s (up to %s UTC)", f.Credentials, f.UpTo.Format(time.DateTime)))
+	}
+	if len(whose) > 0 {
+		s.notePrivately(Healthy, "The disks lack room for %v of garbage, so some force-pushes and deletions can no longer be undone: "+
+			"those of refs pushed by %s. To keep more, add disk space or give the credential a quota.", grace, list(whose, "and"))
+	}
 }
 
 // adviseOnFailingWork names each task once, with one of its failures. Health is about what may be lost now, and stays as it is.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -17,15 +19,18 @@ import (
 )
 
 // The grace period protects a reader for only so long, and a clone may take hours. So a slow reader takes a read
-// lease on its packs, and workers put off deleting those that compaction has replaced. A lease keeps no history that
-// has been dropped: it ends a grace period after its line has lost its ref. It is in the index, since its loss can do
-// no more than fail that reader, loudly.
+// lease on its packs. Workers then put off deleting those that compaction has replaced, and give up none for want of room.
+// Dropped history must go on time, so a lease ends a grace period after its line has lost its ref. It is in the index,
+// since its loss can do no more than fail that reader, loudly.
 //
 // Each slot has a set of its leased packs, each with the id of its line. One more set for each repository says whether
 // there are any at all.
 
 // maxLeaseGraces is for how many grace periods one reader can keep space from being reclaimed (I7).
 const maxLeaseGraces = 24
+
+// maxLeaseTTL bounds how long packs stay after their reader has gone.
+const maxLeaseTTL = 10 * time.Minute
 
 var leasesPerPut = limit.Of(1024, 3)
 
@@ -40,8 +45,8 @@ func leaseKey(repo cluster.RepoID, slot cluster.Slot) index.Key {
 // LeasedPacks yields packs, each with its line.
 type LeasedPacks = iter.Seq2[packstore.Name, line.ID]
 
-// LeaseIfSlow has some packs of a repository kept until the caller ends the lease. It does nothing for a quarter of a
-// grace period, or until that changes, and then ranges over packs on another goroutine.
+// LeaseIfSlow has some packs of a repository kept until the caller ends the lease. It does nothing for a quarter of the
+// readers' grace, or until the grace period changes, and then ranges over packs on another goroutine.
 func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs LeasedPacks) (end func()) {
 	began, grace := time.Now(), db.Grace()
 	if grace == 0 {
@@ -50,11 +55,12 @@ func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs Leased
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	timer := panics.AfterFunc(min(grace/4, time.Second), func() {
-		for rest := grace/4 - time.Since(began); cluster.Rest(ctx, db.catalog, grace, rest); rest = grace / 4 {
+		first := cluster.Settings{Grace: grace}.ReadGrace()/4 - time.Since(began)
+		for rest := first; cluster.Rest(ctx, db.catalog, grace, rest); rest = min(grace, maxLeaseTTL) / 4 {
 			if grace = db.Grace(); time.Since(began) >= maxLeaseGraces*grace {
 				return
 			}
-			if err := db.renewLease(ctx, repo, packs, grace); err != nil {
+			if err := db.renewLease(ctx, repo, packs, min(grace, maxLeaseTTL)); err != nil {
 				slog.DebugContext(ctx, "a read lease was not renewed, and will be later", "error", err)
 			}
 		}
@@ -99,13 +105,17 @@ func (db *DB) ReadLeases() *ReadLeases {
 // Keep reports whether a lease keeps a pin. After a failure it reads nothing more.
 func (l *ReadLeases) Keep(ctx context.Context, pin *Record) (bool, error) {
 	repo := pin.Key.Repo
-	if pin.Kind != ReplacedPacks {
+	early := pin.Kind == FormerLine && clock.Since(pin.Time) < l.db.Grace()
+	if pin.Kind != ReplacedPacks && !early {
 		return false, nil
 	}
 	if len(l.set(ctx, anyLeaseKey(repo))) == 0 {
 		return false, l.failure
 	}
 	leased := l.set(ctx, leaseKey(repo, pin.Key.Slot()))
+	if early { // The reader may have packs that the line has since replaced, and those go with it.
+		return slices.Contains(slices.Collect(maps.Values(leased)), pin.Line.ID), l.failure
+	}
 	for _, at := range pin.Packs {
 		if id, ok := leased[string(at.Name.Nonce[:])]; ok {
 			kept := !l.isDropped(ctx, repo, line.Name{Ref: pin.Ref(), ID: id})

@@ -851,6 +851,14 @@ components:
             packs: { type: integer }
             short_packs: { type: integer }
         lost_packs: { type: integer }
+        forfeits:
+          type: array
+          description: Whose force-pushes and deletions can no longer be undone, for want of room
+          items:
+            type: object
+            properties:
+              credentials: { type: string }
+              up_to: { type: string, format: date-time }
         unconfirmed: { type: boolean, description: "No majority could confirm the token, so addresses, versions, sizes and the bucket are left out" }
         bucket:
           type: object
@@ -883,6 +891,7 @@ components:
                   pack_bytes: { type: integer }
                   disk_bytes: { type: integer }
                   free_bytes: { type: integer }
+                  deleted_bytes: { type: integer, description: Of small packs whose space is not free yet }
                   full: { type: boolean }
         groups:
           type: array

@@ -14,7 +14,16 @@ func (d *Disk) StopTasks() {
 	d.tasks.Wait()
 }
 
-func (d *Disk) Reclaim(ctx context.Context) error { return d.reclaim(ctx) }
+func (d *Disk) Reclaim(ctx context.Context) error {
+	u, err := d.Usage()
+	if err != nil {
+		return err
+	}
+	if d.full.Load() {
+		u.FreeBytes = 0
+	}
+	return d.reclaim(ctx, u)
+}
 
 func (d *Disk) Salvage(ctx context.Context) error { return d.salvage(ctx) }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/segments"
 	"coppice.dev/coppice/internal/support/background"
@@ -19,7 +20,7 @@ import (
 const (
 	reclaimEvery = 5 * time.Second
 	// A segment goes once no more of it is live than this, which copies at most half of what it frees.
-	// A full node tries harder.
+	// A node tries harder as it fills.
 	sparsePercent, sparseWhenFullPercent = 33, 87
 	// maxMovingPacks bounds the index entries that a round holds at once (I7).
 	maxMovingPacks = 1 << 18
@@ -27,9 +28,19 @@ const (
 	moveBytes = 512 << 10
 )
 
-// A round reads the whole index twice, so it waits until an eighth of the node's bytes have been
-// deleted, and minReclaimBytes at least.
 var minReclaimBytes = limit.Of[int64](1<<20, 16<<10)
+
+// worthARound reports whether enough has been deleted, beside what is stored or the room that is left, to read the
+// whole index twice.
+func worthARound(u cluster.DiskUsage) bool {
+	return u.DeletedBytes >= max(minReclaimBytes, min(u.PackBytes/8, u.Room()/4))
+}
+
+// sparseAt is the percentage of live bytes up to which a segment goes.
+func sparseAt(u cluster.DiskUsage) int64 {
+	fill := u.Fill()
+	return min(max(int64(100*fill*fill), sparsePercent), sparseWhenFullPercent)
+}
 
 // discard accounts for a copy that is no longer in the index.
 func (d *Disk) discard(c Copy) {
@@ -49,15 +60,11 @@ func (d *Disk) keepReclaimed(ctx context.Context) {
 		if !wait.For(ctx, reclaimEvery) {
 			return
 		}
-		worthwhile := minReclaimBytes
-		if !d.full.Load() {
-			worthwhile = max(worthwhile, d.bytes.Load()/8)
-		}
-		if !due && d.garbage.Load() < worthwhile {
+		u, _ := d.Usage() // A disk that cannot be measured will fail its writes too.
+		if !due && !worthARound(u) {
 			continue
 		}
-		d.garbage.Store(0)
-		err := d.reclaim(ctx)
+		err := d.reclaim(ctx, u)
 		due = err != nil
 		background.Note(ctx, "reclaim_segments", err)
 	}
@@ -71,15 +78,13 @@ type tally struct {
 
 // reclaim removes the segments that are mostly garbage, having moved what is left in them. So packs
 // that die together are never copied.
-func (d *Disk) reclaim(ctx context.Context) error {
+func (d *Disk) reclaim(ctx context.Context, u cluster.DiskUsage) error {
+	defer d.garbage.Add(-u.DeletedBytes)
 	sparse, err := d.tallySegments(ctx)
 	if err != nil {
 		return err
 	}
-	livePercent := int64(sparsePercent)
-	if d.full.Load() {
-		livePercent = sparseWhenFullPercent
-	}
+	livePercent := sparseAt(u)
 	sparse = slices.DeleteFunc(sparse, func(t tally) bool { return t.liveBytes > t.Bytes*livePercent/100 })
 	slices.SortFunc(sparse, func(a, b tally) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
 	for len(sparse) > 0 {

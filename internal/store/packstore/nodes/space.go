@@ -22,7 +22,7 @@ func (d *Disk) Usage() (cluster.DiskUsage, error) {
 		return cluster.DiskUsage{}, err
 	}
 	return cluster.DiskUsage{
-		Packs: d.packs.Load(), PackBytes: d.bytes.Load(),
+		Packs: d.packs.Load(), PackBytes: d.bytes.Load(), DeletedBytes: d.garbage.Load(),
 		DiskBytes: disk.Bytes, FreeBytes: disk.FreeBytes, Full: disk.FreeBytes < disk.Reserve(),
 	}, nil
 }

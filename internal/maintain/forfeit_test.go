@@ -1,0 +1,96 @@
+package maintain
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// diskWithRoom is a large disk of which large packs may take so many more bytes.
+func diskWithRoom(bytes int64) cluster.DiskUsage {
+	disk := cluster.DiskUsage{DiskBytes: 1 << 42}
+	disk.FreeBytes = bytes - disk.Room()
+	return disk
+}
+
+func TestWhichGarbageIsForfeited(t *testing.T) {
+	const gib, ripe = 1 << 30, 50
+	at := func(minute int64) time.Time { return time.Unix(60*minute, 0) }
+	of := func(a account, minute, gibs int64) lot { return lot{1, a, at(minute), gibs * gib} }
+	type upTo = map[account]int64
+	for name, c := range map[string]struct {
+		room, deleted int64
+		lots          []lot
+		want          upTo
+	}{
+		"none while a quarter is free":       {10, 0, []lot{of("a", 1, 30)}, nil},
+		"none of a huge disk with room":      {32, 0, []lot{of("a", 1, 900)}, nil},
+		"none while space is on its way":     {1, 9, []lot{of("a", 1, 30)}, nil},
+		"none if the node stays full anyway": {-3, 0, []lot{of("a", 1, 2)}, nil},
+		"none if it is a trifle":             {0, 0, []lot{{1, "a", at(1), trifleBytes}}, nil},
+		"none if there is none":              {0, 0, nil, nil},
+		"the oldest, and no more than needed": {
+			0, 0, []lot{of("a", 3, 30), of("a", 1, 5), of("a", 2, 5)}, upTo{"a": 2},
+		},
+		"enough for a full node to recover": {-3, 0, []lot{of("a", 1, 2), of("a", 2, 2), of("a", 3, 2)}, upTo{"a": 2}},
+		"what serves no undo first":         {5, 0, []lot{of("a", 1, 30), of(noUndo, 9, 5)}, upTo{noUndo: 9}},
+		"the heaviest's before older": {
+			0, 0, []lot{of("light", 1, 10), of("heavy", 8, 6), of("heavy", 9, 6), of("heavy", 10, 18)}, upTo{"heavy": 9},
+		},
+		"two heavy ones' in turn": {
+			0, 0, []lot{of("a", 1, 5), of("a", 2, 15), of("b", 3, 5), of("b", 4, 13), of("c", 0, 2)}, upTo{"a": 1, "b": 3},
+		},
+		"not a burst that may have readers, nor others' for it": {0, 0, []lot{of("light", 1, 10), of("heavy", ripe+1, 30)}, nil},
+		"by weight on the node that is short": {
+			0, 0, []lot{of("a", 2, 8), of("b", 1, 2), {2, "b", at(1), 99 * gib}}, upTo{"a": 2},
+		},
+	} {
+		disk := diskWithRoom(c.room * gib)
+		disk.DeletedBytes = c.deleted * gib
+		got := chooseForfeits(map[cluster.NodeID]cluster.DiskUsage{1: disk, 2: diskWithRoom(99 * gib)}, c.lots, at(ripe))
+		if !maps.EqualFunc(got, c.want, func(upTo time.Time, minute int64) bool { return upTo.Equal(at(minute)) }) {
+			t.Errorf("%s: chose %v, and not the minutes %v", name, got, c.want)
+		}
+	}
+}
+
+func TestWhoseGarbageAPinIs(t *testing.T) {
+	const never, topic = "never", "refs/heads/topic"
+	repo := cluster.NewRepo("demo")
+	repo.Rules = []cluster.Rule{{Refs: "refs/heads/release", NoDelete: true}, {Refs: topic, TTL: time.Hour}}
+	dropped := func(ref string, credentials ...string) refdb.Record {
+		pin := refdb.Record{Key: refstore.Key{Kind: refstore.KindRef, Name: ref}, Kind: refdb.FormerLine, Tip: object.ID{1}, Discarded: true}
+		for _, name := range credentials {
+			pin.Owners = append(pin.Owners, refdb.Owner{Credential: name})
+		}
+		return pin
+	}
+	left := dropped(topic, "a")
+	left.Discarded = false
+	for name, c := range map[string]struct {
+		pin  refdb.Record
+		want account
+	}{
+		"one credential's, under two user names": {dropped(topic, "a", "a"), "a"},
+		"two credentials'":                       {dropped(topic, "b", "a"), "a with b"},
+		"a line that a fast-forward left":        {left, noUndo},
+		"replaced packs":                         {refdb.Record{Kind: refdb.ReplacedPacks}, noUndo},
+		"packs that went to the bucket":          {refdb.Record{Kind: refdb.ReplacedPacks, Successor: &refdb.Successor{}}, never},
+		"a protected ref's":                      {dropped("refs/heads/release", "a"), never},
+		"trunk's, though its rule was lifted":    {dropped(trunk, "a"), never},
+		"a pack that is being written":           {refdb.Record{Kind: refdb.WriteLease}, never},
+	} {
+		got, forfeitable := accountOf(&repo, &c.pin)
+		if !forfeitable {
+			got = never
+		}
+		if got != c.want {
+			t.Errorf("%s: the account is %q, and not %q", name, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	// makeRoomEvery is how often the disks are measured.
+	makeRoomEvery = 10 * time.Second
+	// collectTimeout keeps one shard from holding up the others' next turn for long.
+	collectTimeout = time.Minute
+	// maxEarlyRounds bounds one early retirement. A stack of shared lines takes a round for each, and one more.
+	maxEarlyRounds = 4
+	// maxForfeitsShown bounds the accounts that status names (I7).
+	maxForfeitsShown = 10
+)
+
+// roomMaker keeps garbage from filling the disks. It weighs that of all shards together, since a writer that uses one ref
+// can fill every disk, and the other shards must not take their own writers for the cause.
+type roomMaker struct {
+	*Worker
+	// retire asks for an early retirement.
+	retire chan struct{}
+
+	mu sync.Mutex
+	// forfeited is all that has been chosen, and retired the part of it that has been through an early retirement. Both
+	// are replaced, and never changed. A new owner begins without them, and chooses again.
+	forfeited, retired forfeits
+}
+
+func (w *Worker) keepRoom(ctx context.Context) {
+	m := &roomMaker{Worker: w, retire: make(chan struct{}, 1)}
+	w.room.Store(m)
+	defer w.room.CompareAndSwap(m, nil)
+	var running sync.WaitGroup
+	running.Go(func() { w.repeat(ctx, "retire", m.retireEarly) })
+	w.repeat(ctx, "make_room", m.makeRoom)
+	running.Wait()
+}
+
+func (m *roomMaker) choices() (forfeited, retired forfeits) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.forfeited, m.retired
+}
+
+// makeRoom has the shards remove what the last turn chose, and chooses from what they have left.
+func (m *roomMaker) makeRoom(ctx context.Context) (time.Duration, error) {
+	state, began := m.Catalog.State(), time.Now()
+	if state.ReadGrace() == state.Grace {
+		return time.Hour, nil // Nothing can go early.
+	}
+	var all []cluster.NodeID
+	for _, n := range state.PackNodes() {
+		all = append(all, n.ID)
+	}
+	request := collectRequest{Within: makeRoomEvery / 2}
+	for id, disk := range m.Disks.Usage(ctx, all) {
+		if shortfall(disk, disk.PackBytes) == 0 {
+			continue
+		}
+		request.Tight = append(request.Tight, id)
+		if disk.Room() <= 0 {
+			request.Within = 0
+		}
+	}
+	if len(request.Tight) == 0 {
+		return makeRoomEvery, nil
+	}
+	// What serves no undo goes unweighed, as no pin says which of its extents the line still has.
+	m.forfeit(state, forfeits{noUndo: clock.Now().Add(-state.ReadGrace())})
+	request.Forfeited, request.Retired = m.choices()
+	lots := m.collectAll(ctx, state, request)
+	if chosen := chooseForfeits(m.Disks.Usage(ctx, request.Tight), lots, clock.Now().Add(-state.ReadGrace())); len(chosen) > 0 {
+		m.forfeit(state, chosen)
+		select {
+		case m.retire <- struct{}{}:
+		default:
+		}
+	}
+	return makeRoomEvery - time.Since(began), nil
+}
+
+// forfeit takes over some choices, and adds the earlier ones that the grace period has not overtaken.
+func (m *roomMaker) forfeit(state *cluster.State, chosen forfeits) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for a, upTo := range m.forfeited {
+		if clock.Since(upTo) < state.Grace {
+			chosen.extend(a, upTo)
+		}
+	}
+	m.forfeited = chosen
+}
+
+// collectAll leaves out the shards that fail, whose garbage cannot go anyway.
+func (m *roomMaker) collectAll(ctx context.Context, state *cluster.State, request collectRequest) (all []lot) {
+	var mu sync.Mutex
+	workers := workersOf(state)
+	each(ctx, "collect", shardsOf(state), func(ctx context.Context, shard cluster.ShardID) error {
+		ctx, cancel := context.WithTimeout(ctx, collectTimeout)
+		defer cancel()
+		ranked := ownerCandidates(state, workers, shard)
+		owner := slices.IndexFunc(ranked, func(n cluster.Node) bool { return m.isAtWork(ctx, n) })
+		if owner < 0 {
+			return errors.New("none of a shard's workers answers")
+		}
+		request := request
+		request.Shard = shard
+		lots, err := rpc.CallJSON[[]lot](ctx, m.Calls, ranked[owner].Addr, methodCollect, request)
+		mu.Lock()
+		defer mu.Unlock()
+		all = append(all, lots...)
+		return err
+	})
+	return all
+}
+
+// retireEarly waits for a choice, and takes its shared lines through the fence without the usual rests between rounds.
+func (m *roomMaker) retireEarly(ctx context.Context) (_ time.Duration, err error) {
+	select {
+	case <-m.retire:
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	forfeited, _ := m.choices()
+	wait.For(ctx, 2*makeRoomEvery) // The private lines that borrow from them go first.
+	t := &retirement{Worker: m.Worker}
+	for range maxEarlyRounds {
+		leases := m.ObjectDB.RefDB.ReadLeases()
+		t.forfeited = func(pin *refdb.Record) bool {
+			a, forfeitable := accountOf(m.repo(pin.Key.Repo), pin)
+			return forfeitable && forfeited.cover(a, pin.Time) && !isBeingRead(ctx, leases, pin)
+		}
+		_, err = t.round(ctx)
+		_ = t.removals.Wait() // They return no error.
+		if err != nil || len(t.marked) == 0 {
+			break
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.retired = forfeited
+	return eager.rest(t.records, 1), err
+}
+
+// Forfeits returns whose undo this worker has given up within the grace period, those that have least left first.
+func (w *Worker) Forfeits() (list []cluster.Forfeit) {
+	m := w.room.Load()
+	if m == nil {
+		return nil
+	}
+	forfeited, _ := m.choices()
+	for a, upTo := range forfeited {
+		if a != noUndo && clock.Since(upTo) < w.pace().grace {
+			list = append(list, cluster.Forfeit{Credentials: string(a), UpTo: upTo.UTC()})
+		}
+	}
+	slices.SortFunc(list, func(a, b cluster.Forfeit) int {
+		return cmp.Or(b.UpTo.Compare(a.UpTo), cmp.Compare(a.Credentials, b.Credentials))
+	})
+	return list[:min(len(list), maxForfeitsShown)]
+}

@@ -1,0 +1,221 @@
+package maintain
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// tightWorld has the default grace period, and all its packs on one node's small disk.
+type tightWorld struct {
+	*world
+	Disks
+	capacity atomic.Int64
+	worker   *Worker
+}
+
+// soon is long enough to make room, and far short of the grace period.
+const soon = 6 * time.Minute
+
+func inTightWorld(t *testing.T, test func(t *testing.T, w *tightWorld)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &tightWorld{world: emptyWorld(t)}
+		w.capacity.Store(1 << 30)
+		w.SetGrace(time.Hour)
+		w.Cluster = w.Gateway(w.Refs, packsOnNode{w.Packs})
+		w.root = w.commit(trunk)
+		creds := rpctest.Credentials(t)
+		server := rpc.NewServer(creds)
+		defer server.Close()
+		calls := rpc.NewClient(creds, "self", server)
+		defer calls.Close()
+		w.worker = New(Config{Self: 1, Catalog: w, Calls: calls, Refs: w.Refs, ObjectDB: w.Store, Disks: w})
+		rpc.HandleJSON(server, methodCollect, w.worker.collect)
+		server.Handle(methodPing, func(context.Context, []byte) ([]byte, error) { return nil, nil })
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		running.Go(func() { w.worker.keepRoom(ctx) })
+		running.Go(func() { w.worker.repeat(ctx, "fence", (&fence{Worker: w.worker}).advance) })
+		test(t, w)
+		w.expectSound()
+	})
+}
+
+func (w *tightWorld) State() *cluster.State {
+	state := w.world.State()
+	state.Grace, state.Nodes[1] = time.Hour, cluster.Node{ID: 1, Roles: cluster.RoleWorker | cluster.RolePacks, Addr: "self"}
+	return state
+}
+
+func (w *tightWorld) stored() (bytes int64) {
+	for _, name := range w.Packs.Names() {
+		inSlot, _ := w.Packs.List(w.t.Context(), name.Slot, packstore.Name{}, maxFindings)
+		if i := slices.IndexFunc(inSlot, func(at packstore.Location) bool { return at.Name == name }); i >= 0 {
+			bytes += inSlot[i].Size
+		}
+	}
+	return bytes
+}
+
+func (w *tightWorld) Usage(context.Context, []cluster.NodeID) map[cluster.NodeID]cluster.DiskUsage {
+	return map[cluster.NodeID]cluster.DiskUsage{1: diskWithRoom(w.capacity.Load()).With(w.stored())}
+}
+
+// fillAndWait leaves the disk no room, and returns how much it soon has again.
+func (w *tightWorld) fillAndWait() int64 {
+	w.capacity.Store(w.stored())
+	time.Sleep(soon)
+	return w.capacity.Load() - w.stored()
+}
+
+type packsOnNode struct{ *packstore.Memory }
+
+func (s packsOnNode) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	return writerToNode{s.Memory.Create(ctx, name)}
+}
+
+type writerToNode struct{ packstore.Writer }
+
+func (w writerToNode) Commit() (packstore.Location, error) {
+	at, err := w.Writer.Commit()
+	at.Nodes = []cluster.NodeID{1}
+	return at, err
+}
+
+// pushNoise has a credential put a ref at a new commit of 400 KiB.
+func (w *world) pushNoise(credential, ref string) object.ID {
+	file := make([]byte, 400<<10)
+	rand.Read(file)
+	tip := w.client.Commit(pushtest.Files{"noise": string(file)}, w.root)
+	request := w.Request(ref, w.tips[ref], tip, w.client.Pack(tip, w.root))
+	request.Pusher, request.Owner = credential, refdb.Owner{Credential: credential, Person: request.User}
+	if err := w.Pusher.Push(w.t.Context(), request)[0].Err; err != nil {
+		w.t.Fatal(err)
+	}
+	w.tips[ref] = tip
+	return tip
+}
+
+func (w *world) canRestore(tip object.ID) bool {
+	return slices.ContainsFunc(w.records(), func(r *refdb.Record) bool { return r.Discarded && r.Tip == tip })
+}
+
+func TestUndoStaysWhileThereIsRoomAndThenTheHeaviestLosesItsOldest(t *testing.T) {
+	for _, shared := range []bool{false, true} {
+		inTightWorld(t, func(t *testing.T, w *tightWorld) {
+			const mine, churned = "refs/heads/mine", "refs/heads/churned"
+			precious, protected := w.pushNoise("light", mine), w.pushNoise("heavy", trunk)
+			w.remove(mine)
+			w.commit(trunk, w.root)
+			var churn []object.ID
+			for range 8 {
+				time.Sleep(lotSpan)
+				churn = append(churn, w.pushNoise("heavy", churned))
+				if shared {
+					w.share(churned)
+				}
+			}
+			time.Sleep(soon)
+			if !w.canRestore(churn[0]) || w.worker.Forfeits() != nil {
+				t.Fatalf("shared %t: undo was given up though there is room", shared)
+			}
+			if room := w.fillAndWait(); room < 800<<10 {
+				t.Errorf("shared %t: only %d bytes came back", shared, room)
+			}
+			for tip, want := range map[object.ID]bool{precious: true, protected: true, churn[0]: false, churn[3]: true} {
+				if w.canRestore(tip) != want {
+					t.Errorf("shared %t: push %d of the churn, or else another, can be restored: %t", shared, slices.Index(churn, tip), !want)
+				}
+			}
+			if said := w.worker.Forfeits(); len(said) != 1 || said[0].Credentials != "heavy" {
+				t.Errorf("shared %t: status is told %v", shared, said)
+			}
+		})
+	}
+}
+
+func TestAFullDiskTakesNothingFromAReader(t *testing.T) {
+	const ref = "refs/heads/topic"
+	for _, shared := range []bool{false, true} {
+		inTightWorld(t, func(t *testing.T, w *tightWorld) {
+			wants := []object.ID{w.growLarge(ref, w.root)}
+			if shared {
+				w.share(ref)
+			}
+			client := newSlowClient(func() {
+				w.remove(ref)
+				w.pushNoise("other", "refs/heads/other")
+				for range 4 { // so that there is a choice, and an early retirement
+					w.pushNoise("other", "refs/heads/other")
+				}
+				w.fillAndWait()
+			})
+			if err := w.fetch(t.Context(), client, protocol.FetchRequest{Wants: wants}); err != nil {
+				t.Errorf("shared %t: %v", shared, err)
+			}
+			time.Sleep(2 * soon)
+			if room := w.fillAndWait(); w.canRestore(wants[0]) || room < 1<<20 {
+				t.Errorf("shared %t: only %d bytes came back after the reader had gone", shared, room)
+			}
+		})
+	}
+}
+
+func TestAFullDiskKeepsWhatWasJustListed(t *testing.T) {
+	inTightWorld(t, func(t *testing.T, w *tightWorld) {
+		const ref = "refs/heads/topic"
+		tip := w.growLarge(ref, w.root)
+		w.fillAndWait()
+		w.remove(ref)
+		time.Sleep(w.State().ReadGrace() - time.Second)
+		if !w.canRestore(tip) {
+			t.Error("it went within the readers' grace")
+		}
+		time.Sleep(3 * makeRoomEvery)
+		if w.canRestore(tip) {
+			t.Error("it outlasts the readers' grace")
+		}
+	})
+}
+
+func TestPinsThatFallDueTogetherAreRemovedAFewAtATime(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const pins = 60
+		for i := range pins {
+			w.grow(fmt.Sprint("refs/heads/topic", i), 1)
+			w.remove(fmt.Sprint("refs/heads/topic", i))
+		}
+		w.Refs.Raise(t.Context(), refstore.Fence{Packs: w.Refs.Advance()})
+		time.Sleep(grace)
+		left := len(w.Packs.Names())
+		go newShardOwner(New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.Store}), 1).expirePins(t.Context())
+		for range (pace{grace}).tick() / removeEvery {
+			time.Sleep(removeEvery)
+			before := left
+			if left = len(w.Packs.Names()); before-left > pins/10 {
+				t.Errorf("%d packs went at once", before-left)
+			}
+		}
+		if left != 1 {
+			t.Errorf("%d packs are left after a tick", left)
+		}
+	})
+}
