@@ -24,8 +24,9 @@ const (
 type collectRequest struct {
 	Shard cluster.ShardID
 	// Tight are the nodes that may be short of room.
-	Tight              []cluster.NodeID
-	Forfeited, Retired forfeits
+	Tight []cluster.NodeID
+	// Retired is the part of Verdict that has been through an early retirement.
+	Verdict, Retired verdict
 	// Within is the time over which to spread the removals.
 	Within time.Duration
 }
@@ -50,9 +51,9 @@ func (w *Worker) collect(ctx context.Context, request collectRequest) ([]lot, er
 		shared := pin.Line != nil && pin.Line.Shared()
 		switch {
 		case len(freed) == 0 && len(pin.Locations()) > 0: // There is room for it. One with no packs may keep a shared line.
-		case shared && request.Retired.cover(a, pin.Time): // What is left of it is borrowed.
+		case shared && request.Retired.takes(a, pin): // What is left of it is borrowed.
 		case isBeingRead(ctx, leases, pin):
-		case !request.Forfeited.cover(a, pin.Time):
+		case !request.Verdict.takes(a, pin):
 			left.add(a, pin.Time, freed)
 		case shared:
 			left.add(noUndo, pin.Time, freed) // It is on its way through the fence.

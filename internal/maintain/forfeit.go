@@ -2,12 +2,14 @@ package maintain
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 )
@@ -37,7 +39,7 @@ func accountOf(repo *cluster.Repo, pin *refdb.Record) (_ account, forfeitable bo
 		return noUndo, pin.Successor == nil // Otherwise it stands in for a pack that the bucket may yet lose.
 	case pin.Kind != refdb.FormerLine, repo.HasBeenTrunk(pin.Ref()), repo.RuleFor(pin.Ref()).Protects():
 		return noUndo, false
-	case !pin.Discarded, pin.Tip.IsZero():
+	case !servesUndo(pin):
 		return noUndo, true
 	}
 	var credentials []string
@@ -48,6 +50,8 @@ func accountOf(repo *cluster.Repo, pin *refdb.Record) (_ account, forfeitable bo
 	return account(cmp.Or(strings.Join(slices.Compact(credentials), " with "), "no one")), true
 }
 
+func servesUndo(pin *refdb.Record) bool { return pin.Discarded && !pin.Tip.IsZero() }
+
 // forfeits holds, for each account, the time up to which its pins are given up.
 type forfeits map[account]time.Time
 
@@ -57,6 +61,26 @@ func (f forfeits) extend(a account, upTo time.Time) {
 	if !f.cover(a, upTo) {
 		f[a] = upTo
 	}
+}
+
+// lenders holds the forfeited shared lines of which pins keep more than refs do, each with the position that refs need.
+// Those pins may be too light ever to be chosen, so they go with it.
+type lenders map[string]line.Position
+
+func lenderKey(repo cluster.RepoID, id line.ID) string { return fmt.Sprintf("%d/%x", repo, id[:]) }
+
+// A verdict is all that has been given up.
+type verdict struct {
+	Forfeited forfeits
+	Lenders   lenders
+}
+
+func (v verdict) takes(a account, pin *refdb.Record) bool {
+	keepsLender := pin.Line != nil && len(v.Lenders) > 0 && slices.ContainsFunc(pin.Line.Bases, func(base line.Base) bool {
+		needed, forfeited := v.Lenders[lenderKey(pin.Key.Repo, base.ID)]
+		return forfeited && base.Position > needed
+	})
+	return v.Forfeited.cover(a, pin.Time) || keepsLender && v.Forfeited.cover(noUndo, pin.Time)
 }
 
 // A lot is what an account's pins of about one age keep on one node.

@@ -32,8 +32,8 @@ type retirement struct {
 	// marked were seen to be retiring before epoch began.
 	marked []*refdb.Record
 	epoch  cluster.Epoch
-	// records is how many the last round scanned, and hidden how many lines it began to hide.
-	records, hidden int
+	// hidden is how many lines the last round began to hide.
+	hidden int
 	// forfeited is set in an early retirement, which leaves markers alone. It says which shared lines' grace is cut short.
 	forfeited func(*refdb.Record) bool
 	// copiedIn and copiedAt say when the markers were last copied to the index.
@@ -83,22 +83,25 @@ func directoryHash(repo cluster.RepoID, name string) uint64 {
 func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 	pace := t.pace()
 	u, err := t.scan(ctx)
-	t.records = u.records
 	// History must be hidden within two grace periods: a round to rebuild, one period, and a round to mark.
 	rest := max(pace.rest(u.records, 1), pace.grace/4)
 	if err != nil {
 		return rest, err
 	}
 	scanned := time.Now()
-	t.removeMarked(ctx, u)
-	if t.copiesAreStale(u) {
-		t.copyMarkers(ctx, u)
-	}
-	err = errors.Join(t.rebuildStranded(ctx, u), t.markUnused(ctx, u))
+	err = t.actOn(ctx, u)
 	if t.hidden > maxFindings/2 {
 		return 0, err
 	}
 	return rest - time.Since(scanned), err
+}
+
+func (t *retirement) actOn(ctx context.Context, u *uses) error {
+	t.removeMarked(ctx, u)
+	if t.copiesAreStale(u) {
+		t.copyMarkers(ctx, u)
+	}
+	return errors.Join(t.rebuildStranded(ctx, u), t.markUnused(ctx, u))
 }
 
 func (t *retirement) scan(ctx context.Context) (u *uses, err error) {

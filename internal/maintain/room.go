@@ -34,9 +34,9 @@ type roomMaker struct {
 	retire chan struct{}
 
 	mu sync.Mutex
-	// forfeited is all that has been chosen, and retired the part of it that has been through an early retirement. Both
+	// given is the whole verdict, and retired the part of it that has been through an early retirement. Their maps
 	// are replaced, and never changed. A new owner begins without them, and chooses again.
-	forfeited, retired forfeits
+	given, retired verdict
 }
 
 func (w *Worker) keepRoom(ctx context.Context) {
@@ -49,10 +49,10 @@ func (w *Worker) keepRoom(ctx context.Context) {
 	running.Wait()
 }
 
-func (m *roomMaker) choices() (forfeited, retired forfeits) {
+func (m *roomMaker) verdicts() (given, retired verdict) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.forfeited, m.retired
+	return m.given, m.retired
 }
 
 // makeRoom has the shards remove what the last turn chose, and chooses from what they have left.
@@ -80,28 +80,27 @@ func (m *roomMaker) makeRoom(ctx context.Context) (time.Duration, error) {
 	}
 	// What serves no undo goes unweighed, as no pin says which of its extents the line still has.
 	m.forfeit(state, forfeits{noUndo: clock.Now().Add(-state.ReadGrace())})
-	request.Forfeited, request.Retired = m.choices()
+	request.Verdict, request.Retired = m.verdicts()
 	lots := m.collectAll(ctx, state, request)
-	if chosen := chooseForfeits(m.Disks.Usage(ctx, request.Tight), lots, clock.Now().Add(-state.ReadGrace())); len(chosen) > 0 {
-		m.forfeit(state, chosen)
-		select {
-		case m.retire <- struct{}{}:
-		default:
-		}
+	chosen := chooseForfeits(m.Disks.Usage(ctx, request.Tight), lots, clock.Now().Add(-state.ReadGrace()))
+	if len(chosen) > 0 || request.Within == 0 {
+		m.askToRetire()
 	}
-	return makeRoomEvery - time.Since(began), nil
+	m.forfeit(state, chosen)
+	took := time.Since(began)
+	return max(makeRoomEvery-took, took-makeRoomEvery), nil // A long scan earns a long rest.
 }
 
 // forfeit takes over some choices, and adds the earlier ones that the grace period has not overtaken.
 func (m *roomMaker) forfeit(state *cluster.State, chosen forfeits) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for a, upTo := range m.forfeited {
+	for a, upTo := range m.given.Forfeited {
 		if clock.Since(upTo) < state.Grace {
 			chosen.extend(a, upTo)
 		}
 	}
-	m.forfeited = chosen
+	m.given.Forfeited = chosen
 }
 
 // collectAll leaves out the shards that fail, whose garbage cannot go anyway.
@@ -134,25 +133,51 @@ func (m *roomMaker) retireEarly(ctx context.Context) (_ time.Duration, err error
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
-	forfeited, _ := m.choices()
 	wait.For(ctx, 2*makeRoomEvery) // The private lines that borrow from them go first.
-	t := &retirement{Worker: m.Worker}
+	given, _ := m.verdicts()
+	t, found, records := &retirement{Worker: m.Worker}, lenders{}, 0
 	for range maxEarlyRounds {
 		leases := m.ObjectDB.RefDB.ReadLeases()
 		t.forfeited = func(pin *refdb.Record) bool {
 			a, forfeitable := accountOf(m.repo(pin.Key.Repo), pin)
-			return forfeitable && forfeited.cover(a, pin.Time) && !isBeingRead(ctx, leases, pin)
+			return forfeitable && given.takes(a, pin) && !isBeingRead(ctx, leases, pin)
 		}
-		_, err = t.round(ctx)
+		var u *uses
+		if u, err = t.scan(ctx); err == nil {
+			found.addFrom(u)
+			err = t.actOn(ctx, u)
+		}
+		records = u.records
 		_ = t.removals.Wait() // They return no error.
 		if err != nil || len(t.marked) == 0 {
 			break
 		}
 	}
+	if len(found) > 0 || len(t.marked) > 0 {
+		m.askToRetire()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.retired = forfeited
-	return eager.rest(t.records, 1), err
+	m.given.Lenders, m.retired = found, given
+	return eager.rest(records, 1), err
+}
+
+func (m *roomMaker) askToRetire() {
+	select {
+	case m.retire <- struct{}{}:
+	default:
+	}
+}
+
+// addFrom takes the scan of an early retirement, in which a line is idle within its grace period only if it is forfeited.
+func (l lenders) addFrom(u *uses) {
+	for _, r := range u.idle {
+		id, lines := r.Line.ID, u.lines[r.Key.Repo]
+		chosen := servesUndo(r) && clock.Since(r.Time) < u.grace
+		if needed := max(lines.reached[id], lines.carried[id]); chosen && lines.kept[id] > needed && len(l) < maxFindings {
+			l[lenderKey(r.Key.Repo, id)] = needed
+		}
+	}
 }
 
 // Forfeits returns whose undo this worker has given up within the grace period, those that have least left first.
@@ -161,8 +186,8 @@ func (w *Worker) Forfeits() (list []cluster.Forfeit) {
 	if m == nil {
 		return nil
 	}
-	forfeited, _ := m.choices()
-	for a, upTo := range forfeited {
+	given, _ := m.verdicts()
+	for a, upTo := range given.Forfeited {
 		if a != noUndo && clock.Since(upTo) < w.pace().grace {
 			list = append(list, cluster.Forfeit{Credentials: string(a), UpTo: upTo.UTC()})
 		}

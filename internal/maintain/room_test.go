@@ -55,7 +55,9 @@ func inTightWorld(t *testing.T, test func(t *testing.T, w *tightWorld)) {
 		running.Go(func() { w.worker.keepRoom(ctx) })
 		running.Go(func() { w.worker.repeat(ctx, "fence", (&fence{Worker: w.worker}).advance) })
 		test(t, w)
-		w.expectSound()
+		for ref := range w.tips {
+			w.Check(w.client, ref)
+		}
 	})
 }
 
@@ -177,6 +179,24 @@ func TestAFullDiskTakesNothingFromAReader(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFullDiskTakesAStackThatWasDeletedFromTheBottom(t *testing.T) {
+	inTightWorld(t, func(t *testing.T, w *tightWorld) {
+		stack := []string{"refs/heads/bottom", "refs/heads/middle", "refs/heads/top"}
+		w.growLarge(stack[0], w.root)
+		for i, ref := range stack[1:] {
+			w.share(stack[i])
+			w.commit(ref, w.tips[stack[i]])
+		}
+		for _, ref := range stack {
+			w.remove(ref)
+			time.Sleep(time.Minute)
+		}
+		if room := w.fillAndWait(); room < 1<<20 {
+			t.Errorf("only %d bytes came back", room)
+		}
+	})
 }
 
 func TestAFullDiskKeepsWhatWasJustListed(t *testing.T) {

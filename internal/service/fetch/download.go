@@ -70,7 +70,7 @@ type grant struct {
 	holder auth.Issue
 }
 
-// link names the packs themselves, so it holds for a grace period after compaction has replaced them.
+// link names the packs themselves, so after compaction has replaced them it holds for as long as their pin stays.
 func (s signer) link(b grant) string {
 	var w wire.Writer
 	w.Byte(linkFormat)

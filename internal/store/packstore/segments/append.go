@@ -16,8 +16,7 @@ const (
 	minSyncInterval = 500 * time.Microsecond
 )
 
-// segmentBytes is the size from which a segment is finished.
-var segmentBytes = limit.Of[int64](64<<20, 256<<10)
+var maxSegmentBytes = limit.Of[int64](64<<20, 256<<10)
 
 // A batch is the records that share one write and one fsync. Whoever begins it writes it.
 type batch struct {
@@ -61,7 +60,7 @@ func (l *Log) commit(b *batch) {
 		b.err = l.index(b.records, l.end)
 	}
 	// After a failure nothing is known of the file's end, and a second fsync could wrongly succeed.
-	if b.err != nil || l.end.Offset >= segmentBytes {
+	if b.err != nil || l.end.Offset >= l.segmentBytes {
 		l.finishSegment()
 	}
 }

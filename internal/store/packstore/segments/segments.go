@@ -16,6 +16,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"coppice.dev/coppice/internal/support/space"
 )
 
 // Place is a position in a Log.
@@ -38,6 +40,8 @@ type Log struct {
 	dir     string
 	index   Index
 	readers [openSegments]reader
+	// segmentBytes is the size from which a segment is finished. A full disk must have room to copy one, as it cleans.
+	segmentBytes int64
 
 	mu sync.Mutex
 	// next gathers the records that arrive while the batch before is written.
@@ -54,7 +58,10 @@ type Log struct {
 // Open returns the Log in a folder, and the Place where it will go on: in a new segment, beyond both
 // those that exist and indexed. So nothing is ever written after a torn record.
 func Open(dir string, indexed Place, index Index) (*Log, Place, error) {
-	l := &Log{dir: dir, index: index, out: bufio.NewWriterSize(nil, writeBytes)}
+	l := &Log{dir: dir, index: index, out: bufio.NewWriterSize(nil, writeBytes), segmentBytes: maxSegmentBytes}
+	if disk, err := space.Measure(dir); err == nil {
+		l.segmentBytes = min(maxSegmentBytes, disk.Reserve()/8)
+	}
 	l.end.Segment = indexed.Segment + 1
 	all, err := l.list()
 	for _, s := range all {

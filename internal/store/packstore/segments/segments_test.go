@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"os/exec"
 	"slices"
 	"sync"
 	"testing"
@@ -190,4 +191,19 @@ func FuzzReplay(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestASmallDiskHasSegmentsThatItCanCopyWhenFull(t *testing.T) {
+	dir := t.TempDir()
+	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", dir).CombinedOutput(); err != nil {
+		t.Skipf("cannot mount a small disk: %v: %s", err, out)
+	}
+	t.Cleanup(func() { _ = exec.Command("umount", "--lazy", dir).Run() })
+	l := open(t, dir, ignore)
+	const spareBytes = 16 << 20 // between a full disk and one whose members step out of their groups
+	for range 20 {
+		if at := appendAll(t, l, MaxPackBytes)[0].At; at.Offset > spareBytes {
+			t.Fatalf("a segment has over %d bytes", at.Offset)
+		}
+	}
 }
