@@ -18,7 +18,7 @@ import (
 
 const (
 	// Garbage must leave free one part in headroomShare of the room that live data leaves, or maxHeadroomBytes.
-	headroomShare, maxHeadroomBytes = 4, 32 << 30
+	headroomShare, maxHeadroomBytes = 3, 32 << 30
 	// trifleBytes of a node's garbage always stay, since to give them up would make room for nothing.
 	trifleBytes = 1 << 20
 )

@@ -28,22 +28,22 @@ func TestWhichGarbageIsForfeited(t *testing.T) {
 		lots          []lot
 		want          upTo
 	}{
-		"none while a quarter is free":       {10, 0, []lot{of("a", 1, 30)}, nil},
+		"none while a third is free":         {15, 0, []lot{of("a", 1, 30)}, nil},
 		"none of a huge disk with room":      {32, 0, []lot{of("a", 1, 900)}, nil},
-		"none while space is on its way":     {1, 9, []lot{of("a", 1, 30)}, nil},
+		"none while space is on its way":     {1, 14, []lot{of("a", 1, 30)}, nil},
 		"none if the node stays full anyway": {-3, 0, []lot{of("a", 1, 2)}, nil},
 		"none if it is a trifle":             {0, 0, []lot{{1, "a", at(1), trifleBytes}}, nil},
 		"none if there is none":              {0, 0, nil, nil},
 		"the oldest, and no more than needed": {
-			0, 0, []lot{of("a", 3, 30), of("a", 1, 5), of("a", 2, 5)}, upTo{"a": 2},
+			0, 0, []lot{of("a", 3, 20), of("a", 1, 5), of("a", 2, 5)}, upTo{"a": 2},
 		},
 		"enough for a full node to recover": {-3, 0, []lot{of("a", 1, 2), of("a", 2, 2), of("a", 3, 2)}, upTo{"a": 2}},
-		"what serves no undo first":         {5, 0, []lot{of("a", 1, 30), of(noUndo, 9, 5)}, upTo{noUndo: 9}},
+		"what serves no undo first":         {10, 0, []lot{of("a", 1, 30), of(noUndo, 9, 5)}, upTo{noUndo: 9}},
 		"the heaviest's before older": {
-			0, 0, []lot{of("light", 1, 10), of("heavy", 8, 6), of("heavy", 9, 6), of("heavy", 10, 18)}, upTo{"heavy": 9},
+			0, 0, []lot{of("light", 1, 10), of("heavy", 8, 6), of("heavy", 9, 6), of("heavy", 10, 14)}, upTo{"heavy": 9},
 		},
 		"two heavy ones' in turn": {
-			0, 0, []lot{of("a", 1, 5), of("a", 2, 15), of("b", 3, 5), of("b", 4, 13), of("c", 0, 2)}, upTo{"a": 1, "b": 3},
+			0, 0, []lot{of("a", 1, 5), of("a", 2, 10), of("b", 3, 5), of("b", 4, 8), of("c", 0, 2)}, upTo{"a": 1, "b": 3},
 		},
 		"not a burst that may have readers, nor others' for it": {0, 0, []lot{of("light", 1, 10), of("heavy", ripe+1, 30)}, nil},
 		"by weight on the node that is short": {
