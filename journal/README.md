@@ -86,6 +86,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [merging](merging.md): Which packs to compact.
 - [cold-history](cold-history.md): Compressing cold history by resemblance.
 - [reclaiming](reclaiming.md): Finding garbage without looking at everything.
+- [making-room](making-room.md): Whose garbage goes first when the disks fill.
 - [counting-copies](counting-copies.md): Counting a pack's copies, by node and by zone.
 - [census](census.md): Recovery that does not read every record.
 - [repair-loop](repair-loop.md): Why repair has a loop of its own.
