@@ -35,6 +35,7 @@ const (
 // tuneCollector sets the collector's room after each collection, for as long as the process runs.
 func tuneCollector(cacheBytes int64) {
 	memory := cmp.Or(memoryBytes(), math.MaxInt64)
+	useHugePages(min(cacheBytes+usualHeapBytes+maxRoomBytes, memoryBytes()/100*maxRoomPercent))
 	debug.SetMemoryLimit(memory / 100 * maxHeapPercent)
 	afterEachCollection(func() {
 		roots := runtimeBytes("/gc/scan/stack:bytes") + runtimeBytes("/gc/scan/globals:bytes")
