@@ -17,7 +17,8 @@ import (
 // that the caller may have been served, which is exact, and a sample of others, which is close.
 const (
 	maxSamples = 104
-	samplesTTL = time.Second
+	// A push that follows its fetch at once may go by the samples, and sends again what trunk has gained since they were taken.
+	samplesTTL = 100 * time.Millisecond
 	// denseSampling is how many multiples of each power of two the dense samples have. The usual samples have one.
 	denseSampling = 8
 
