@@ -31,6 +31,20 @@ fell from 2.5% to 1.1% of the profile.
 
 **Small trims,** which were not timed: pooled buffers for a pack's backlog and a bundle (7% of the bytes allocated), and one lookup for a request's metrics (0.5% of CPU).
 
+## Huge pages, and the sum so far
+
+These ran at `e7c6ccb6`, which also has fewer calls between nodes.
+
+| CPU, ms | A push at saturation | A unit at saturation | A unit at 250 a second | Its push's p99, ms |
+|---|---|---|---|---|
+| `2f65cbc` | 4.14, 3.04, 2.78 | 9.20, 8.96, 8.09 | 12.5, 12.8, 12.1 | 58, 41, 32 |
+| Small pages | 3.63, 2.96, 2.81 | 7.92, 6.77, 6.22 | 11.8, 12.0, 11.9 | 28, 33, 166 |
+| **Huge pages: kept** | 3.73, 2.78, 2.60 | 7.34, 6.92, 5.99 | 11.3, 11.7, 11.0 | 17, 39, 24 |
+| And `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, for Pebble | 3.66, 2.70, 2.44 | 7.26, 7.01, 5.77 | 10.9, 11.7, 10.7 | 30, 19, 71 |
+
+Huge pages won 12 of the 18 pairs in the two tables, by about 4%. The last row is within the noise, and a release has no glibc.
+**The aims are missed:** a push costs 2.8 ms against 2.0, and a fetch, as a fifth of the difference, 0.7 against 0.45. A push still makes 1,700 allocations.
+
 ## The ways in
 
 A unit at 250 a second, by `scripts/bench ways`. Each command has a new connection.
@@ -65,6 +79,34 @@ The rest of SSH's cost is its handshake, which `ControlMaster` spares.
 
 Three took 0.24 of a core, of which 60% was the scheduler and its monitor going to sleep and waking. A trace showed 200 timers a second in each from our own polling
 loops, all out of step. With `wait.Beat` they fire together, and three nodes took 0.15 (one run each, on a busy machine). The rest was Raft's ticks and heartbeats, and timers inside etcd and Pebble.
+
+## Racers and overload
+
+Bystanders made 300 pushes a second, and 200 writers raced for trunk. The first row is from the earlier set.
+
+| | Their p99 when quiet, ms | With racers | Landings in 9 s |
+|---|---|---|---|
+| Racers paced at 100 a second on each gateway | 14, 13, 19 | 40, 41, 39 | about 200 |
+| At 33 a second | 15, 16, 14 | 38, 40, 36 | 159, 179, 188 |
+| **And trunk sampled every 100 ms, not every second** | 12, 14, 14 | 29, 33, 29 | 192, 173, 193 |
+
+**Wrong guess: the retries are the harm.** A third as many changed almost nothing. The harm is that trunk moves 20 times a second. A push that follows its fetch at once
+outruns the note of what it was served, and sent 17 of trunk's commits again, or now 2.5. Each racer also still downloads every commit. **The aim of 1.2 times is missed, at 2.3.**
+
+Overload was run with 10,000 users and 1,200 landings a minute, which is harsher than `scripts/bench overload`, and with no run of `2f65cbc` beside it.
+
+| Offered | Pushes a second | Share of the peak | Landings missed |
+|---|---|---|---|
+| The peak | 1,279, 1,329, 1,524 | | none |
+| 3,300 | 785, 947, 1,000 | 61%, 71%, 66% | 33%, 23%, 27% |
+| 8,200 | 359, 546, 841 | 28%, 41%, 55% | 60%, 54%, 47% |
+
+**The aims of 90% and 80% are missed.** At the higher rate, about 70% of the fetches of trunk that were served were followed by a push that was missed, and each carried all that had
+landed while it waited. Fetches get more than their one permit in eight, probably because pushes give up after 50 ms and leave their queue empty. The next thing to try is to refuse a
+credential's fetches while its pushes are refused, without letting one user shut out another.
+
+Git does not say what it will push until it has the advertisement. So a node favours the callers who have lately landed a change through it. In these short runs most landers
+were still new to most nodes, so only a test shows that gain.
 
 ## The wrapper
 
