@@ -42,7 +42,7 @@ These ran at `e7c6ccb6`, which also has fewer calls between nodes.
 | **Huge pages: kept** | 3.73, 2.78, 2.60 | 7.34, 6.92, 5.99 | 11.3, 11.7, 11.0 | 17, 39, 24 |
 | And `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, for Pebble | 3.66, 2.70, 2.44 | 7.26, 7.01, 5.77 | 10.9, 11.7, 10.7 | 30, 19, 71 |
 
-Huge pages won 12 of the 18 pairs in the two tables, by about 4%. The last row is within the noise, and a release has no glibc.
+Huge pages won 13 of the 18 pairs in the two tables, by about 4%. The last row is within the noise, and a release has no glibc.
 **The aims are missed:** a push costs 2.8 ms against 2.0, and a fetch, as a fifth of the difference, 0.7 against 0.45. A push still makes 1,700 allocations.
 
 ## The ways in

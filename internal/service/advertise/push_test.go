@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -233,7 +234,7 @@ func TestHavesHoldWhatWasServedAndSamples(t *testing.T) {
 
 		rewritten := w.client.Commit(pushtest.Files{"new": "history"})
 		w.Push(trunk, rewritten, w.client.Pack(rewritten))
-		time.Sleep(samplesTTL)
+		time.Sleep(refdb.CopyTTL)
 		if _, haves := w.forPush(v, alice); slices.ContainsFunc(haves, func(id object.ID) bool { return id != rewritten }) {
 			t.Errorf("history that may be reclaimed is still promised: %v", haves)
 		}
