@@ -110,6 +110,30 @@ func TestALostFastForwardIsResolvedThoughItsRefIsDeleted(t *testing.T) {
 	}
 }
 
+func TestALostFastForwardIsResolvedThoughNoRecordListsItsNeighbours(t *testing.T) {
+	for sent, want := range map[bool]error{true: nil, false: refdb.ErrMoved} {
+		c := pushtest.NewCluster(t)
+		forward := func(through *pushtest.Cluster, tip byte) error {
+			from := c.Record(topic)
+			_, err := through.Store.RefDB.Update(t.Context(), refdb.Update{From: from, Tip: object.ID{tip}, Line: from.Line})
+			return err
+		}
+		must(t, move(c, topic, 1))
+		lossy := &intercepted{c.Refs, topic, func(send func() (refstore.Version, error)) (refstore.Version, error) {
+			if sent {
+				_, _ = send()
+			}
+			for tip := range byte(20) {
+				must(t, forward(c, 3+tip))
+			}
+			return 0, refstore.ErrUnknown
+		}}
+		if err := forward(c.Gateway(lossy, c.Packs), 2); !errors.Is(err, want) {
+			t.Errorf("with the first send applied = %v, got %v, want %v", sent, err, want)
+		}
+	}
+}
+
 func TestAWatermarkThatRisesAfterALostSwapResolvesItUnlessItCouldHaveComeAndGone(t *testing.T) {
 	const nested = "refs/heads/team/topic"
 	for watermark, want := range map[refstore.Fence]error{{Names: 2}: nil, {Packs: 2}: refstore.ErrUnknown} {

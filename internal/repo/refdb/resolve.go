@@ -38,24 +38,57 @@ func (u Update) outcome(op Op, found []*Record) outcome {
 	return result
 }
 
-// outcome is the update's, with the help of one more record if need be. Once a ref has been deleted, its
-// last updates are listed only in the pin of its line.
-func (db *DB) outcome(ctx context.Context, u Update, op Op, found []*Record) outcome {
+// outcome is the update's, with the help of the shard's history if need be, or failing that of one more record. Once a
+// ref has been deleted, its last updates are listed only in the pin of its line.
+func (db *DB) outcome(ctx context.Context, u Update, op Op, found []*Record, since refstore.Checkpoint) outcome {
 	result := u.outcome(op, found)
-	if result != unknown || found == nil || !u.From.Exists() {
+	if result != unknown || found == nil {
 		return result
 	}
-	pin, errs := db.read(ctx, pinKey(u.From.Key.Repo, u.From.Key.Name, u.From.Line.ID))
+	if !u.From.Exists() {
+		if was, _ := db.hasListed(ctx, u.From.Key, op, since); was {
+			return applied
+		}
+		return unknown // Its name may become free again.
+	}
+	former, lists := pinKey(u.From.Key.Repo, u.From.Key.Name, u.From.Line.ID), u.From.Key
+	if u.Tip.IsZero() {
+		lists = former
+	}
+	if was, err := db.hasListed(ctx, lists, op, since); was {
+		return applied
+	} else if err == nil {
+		return lost
+	}
+	pin, errs := db.read(ctx, former)
 	if errs[0] != nil {
 		return unknown
 	}
 	return u.outcome(op, pin)
 }
 
+// hasListed reports whether any record that a key has been given since a checkpoint lists an update.
+func (db *DB) hasListed(ctx context.Context, key refstore.Key, op Op, since refstore.Checkpoint) (bool, error) {
+	states, err := db.store.History(ctx, key, since)
+	for _, e := range states {
+		e.Key = key
+		if r, unreadable := Decode(e); unreadable != nil {
+			err = unreadable
+		} else if slices.Contains(r.Ops, op) {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
 // commit sends an update's transaction until its outcome is known. Sending it again is safe, as it can
 // apply only once. If its keys were not as expected it returns their records, with a nil error if
 // they show that an earlier send was applied.
 func (db *DB) commit(ctx context.Context, txn refstore.Txn, u Update, op Op) (refstore.Version, []*Record, error) {
+	since, err := db.store.Earlier(ctx, u.From.Key)
+	if err != nil {
+		return 0, nil, err
+	}
 	version, found, err := db.swap(ctx, txn)
 	if !errors.Is(err, refstore.ErrUnknown) {
 		return version, found, err
@@ -78,7 +111,7 @@ func (db *DB) commit(ctx context.Context, txn refstore.Txn, u Update, op Op) (re
 		}
 		wait.For(ctx, rest)
 	}
-	switch db.outcome(ctx, u, op, found) {
+	switch db.outcome(ctx, u, op, found, since) {
 	case applied:
 		return 0, found, nil
 	case lost:

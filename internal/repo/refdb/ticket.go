@@ -64,27 +64,18 @@ func (t *Ticket) isVoidIn(found []*Record) bool {
 func (db *DB) Void(ctx context.Context, t Ticket) (applied bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Resolve)
 	defer cancel()
-	var states []refstore.Entry
 	err := db.writePin(ctx, t)
 	if err == nil {
-		states, err = db.store.History(ctx, t.ref, t.since)
+		applied, err = db.hasListed(ctx, t.ref, t.op(), t.since)
 	}
-	if err != nil { // The ref's last few updates may still show that it was.
-		states = []refstore.Entry{db.store.Read(ctx, refstore.Query{Key: t.ref})[0].Entry}
+	if err == nil {
+		return applied, nil
 	}
-	for _, e := range states {
-		e.Key = t.ref
-		r, unreadable := Decode(e)
-		if unreadable != nil {
-			err = unreadable
-		} else if slices.Contains(r.Ops, t.op()) {
-			return true, nil
-		}
+	// The ref's last few updates may still show that it was.
+	if now, errs := db.read(ctx, t.ref); errs[0] == nil && slices.Contains(now[0].Ops, t.op()) {
+		return true, nil
 	}
-	if err != nil {
-		return false, fmt.Errorf("%w: %s", refstore.ErrUnknown, err.Error())
-	}
-	return false, nil
+	return false, fmt.Errorf("%w: %s", refstore.ErrUnknown, err.Error())
 }
 
 func (db *DB) writePin(ctx context.Context, t Ticket) error {
