@@ -70,6 +70,9 @@ Sideloading itself added about 80 KB of allocation to a push, since etcd's trans
 
 Together those four took a push and its five fetches, at 375 a second, from 13.0, 12.3 and 12.3 ms of CPU to 11.7, 12.2 and 12.2. They did not visibly change the p99.
 
+**The rarer sync was taken back.** A rejoin reads the membership from the database. So a power cut within a second of a cluster's founding left groups that had served, and that found
+too few members with data. The stall is real on a slow disk, and to try again, the database must first be synced before a member serves and at each change of members.
+
 ## A spiral on real machines
 
 At first a gateway forwarded nothing to a leader that it judged slow, and sideloaded nothing if any member was. On 24 machines near their limit, 10 to 30% of pushes then took the

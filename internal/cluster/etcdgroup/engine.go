@@ -33,9 +33,6 @@ const (
 	// catchUpEntries is how far a member may fall behind before it needs a whole copy. They are
 	// all in memory, and one entry of a busy shard holds hundreds of swaps.
 	catchUpEntries = 5000
-	// etcd lets no one read or apply while it syncs its database, which by default is ten times a second. The log is what
-	// makes a write durable, so the database is synced only after so long, or so many changes.
-	databaseSyncEvery, databaseSyncChanges = time.Second, 2000
 )
 
 // engine is one run of etcd, from a rejoin to its stop. Other packages see it as a Server.
@@ -164,8 +161,6 @@ func (m *Member) engineConfig(how startOptions) (config.ServerConfig, error) {
 		SnapshotCatchUpEntries: catchUpEntries,
 		MaxSnapFiles:           2,
 		MaxWALFiles:            2,
-		BackendBatchInterval:   databaseSyncEvery,
-		BackendBatchLimit:      databaseSyncChanges,
 		BackendFreelistType:    bolt.FreelistMapType,
 		QuotaBackendBytes:      QuotaBytes,
 		MaxRequestBytes:        maxRequestBytes,

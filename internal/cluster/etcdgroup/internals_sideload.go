@@ -26,54 +26,28 @@ func (e *engine) interceptLog(store Sideloads, interrupt func(error)) {
 		node.Stop() // Or a leader would count its own log.
 		interrupt(why)
 	}}
-	log := &keptLog{Storage: *storageOf(e.EtcdServer), keeper: e.keeper}
-	*raftNodeOf(e.EtcdServer) = namingNode{node, log}
-	*storageOf(e.EtcdServer) = log
+	*raftNodeOf(e.EtcdServer) = namingNode{node}
+	*storageOf(e.EtcdServer) = keptLog{*storageOf(e.EtcdServer), e.keeper}
 }
 
 type keptLog struct {
 	storage.Storage
 	keeper *keeper
-	// unsettled says that the last entries had sideloads. etcd syncs word of their commit only with the next.
-	unsettled  bool
-	quietTicks int
 }
 
 // Save implements storage.Storage.
-func (l *keptLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
+func (l keptLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
 	err := l.Storage.Save(state, entries)
 	if len(entries) > 0 {
 		l.keeper.await(0)
-		l.unsettled, l.quietTicks = l.unsettled || slices.ContainsFunc(entries, hasSideloads), 0
 	} else {
 		l.keeper.await(maxUnawaited)
 	}
 	return err
 }
 
-// tick syncs a log that has fallen quiet. Otherwise a disaster that took every copy of the last packs could take their swaps too.
-func (l *keptLog) tick() {
-	const settleTicks = 3
-	l.quietTicks++
-	if l.unsettled && l.quietTicks == settleTicks {
-		l.unsettled = false
-		if err := l.Sync(); err != nil {
-			l.keeper.fail(err)
-		}
-	}
-}
-
 // namingNode names in each proposal the sideloads that its context has.
-type namingNode struct {
-	raft.Node
-	log *keptLog
-}
-
-// Tick implements raft.Node. etcd calls it on the goroutine that saves.
-func (n namingNode) Tick() {
-	n.Node.Tick()
-	n.log.tick()
-}
+type namingNode struct{ raft.Node }
 
 type sideloadsKey struct{}
 
