@@ -165,10 +165,13 @@ func TestAFullDiskTakesNothingFromAReader(t *testing.T) {
 			client := newSlowClient(func() {
 				w.remove(ref)
 				w.pushNoise("other", "refs/heads/other")
-				for range 4 { // so that there is a choice, and an early retirement
+				for range 3 { // lighter, but enough for a choice, and an early retirement
 					w.pushNoise("other", "refs/heads/other")
 				}
 				w.fillAndWait()
+				if !w.canRestore(wants[0]) {
+					t.Errorf("shared %t: a line was forfeited while it was being read", shared)
+				}
 			})
 			if err := w.fetch(t.Context(), client, protocol.FetchRequest{Wants: wants}); err != nil {
 				t.Errorf("shared %t: %v", shared, err)
