@@ -169,7 +169,7 @@ class Fleet(Stories):
     def report(self, who, commit, state):
         t0, (status, answer, node) = self.record.now(), self.ask(who, "POST", f"/api/v3/repos/coppice/q/statuses/{commit}", {"state": state, "context": "tests"})
         self.record.add("verdict", t0=t0, node=node.name, by=who.name, commit=commit, state=state, result=result_of(status, answer))
-        return status == 201
+        return status in (201, 422)  # The second is for a candidate that has been reclaimed. If one was still needed, its change waits for good.
 
     def builder(self):
         """CI. It fetches the branch and its candidates, and tests each new one."""
