@@ -22,7 +22,7 @@ on four more. Each load lasted 6 s, and ran three times. The first run was cold,
 |---|---|
 | Gather net/http's writes in a wrapper of the connection | Not built. It would save 2% by the profile. The goroutine that watches each request cannot be turned off. |
 | fasthttp | Not built. Every handler would need an adaptor, and HTTP/2 a second server. |
-| **A loop in front, which hands over whatever is not plain** | Kept, at 450 lines. It refuses nothing, and a fuzz test holds its parser to net/http's. A client that leaves is now noticed within 250 ms, and not at once. |
+| **A loop in front, which hands over whatever is not plain** | Kept, at 510 lines. It refuses nothing, and a fuzz test holds its parser to net/http's. A client that leaves is now noticed within 250 ms, and not at once. |
 
 What is left of HTTP is mostly the kernel's: accept, read, write and close are 11% of a unit.
 
