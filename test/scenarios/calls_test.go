@@ -27,8 +27,8 @@ type costs map[string]int
 var (
 	pushCalls  = costs{"index.get": 2, indexWrites: 2, "refs.read": 2, "refs.terms": 2, "push.apply": 1, "refs.swap": 1}
 	fetchCalls = costs{indexWrites: 2, "refs.read": 3, "refs.terms": 3}
-	// unitMemory is for a push and its five fetches.
-	unitMemory = costs{allocations: 6500, allocatedKB: 1250}
+	// unitMemory is for a push and its five fetches. A starved machine adds a third, since groups that are not idle tick faster.
+	unitMemory = costs{allocations: 8000, allocatedKB: 1500}
 )
 
 const indexWrites, allocations, allocatedKB = "awaited writes to the index", "allocations", "KB allocated"
@@ -200,9 +200,11 @@ var (
 		"coppice_go_memstats_mallocs_total":     allocations,
 		"coppice_go_memstats_alloc_bytes_total": allocatedKB,
 	}
-	// background matches the methods that nodes call by the clock. Of writes to the index, a request's own are counted apart.
+	blocksRead = regexp.MustCompile(`coppice_cache_blocks_total{from="store"} (\d+)`)
+	// background matches the methods that nodes call by the clock. The indexer also writes to the index and reads packs,
+	// so a request's own writes and reads are counted apart.
 	background = regexp.MustCompile(
-		`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|index\.(digests|put)|\w+\.report|group\.\w+|raft\.\w+|packs\.room|refs\.stats)$`)
+		`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|index\.(digests|put)|\w+\.report|group\.\w+|raft\.\w+|packs\.room|refs\.stats|packs\.read)$`)
 )
 
 // totals sums the counters of all the nodes.
@@ -219,6 +221,9 @@ func (a *agent) totals() costs {
 	}
 	scraping.Wait()
 	sum := costs{}
+	if read := blocksRead.FindStringSubmatch(pages[len(pages)-1]); read != nil {
+		sum["blocks of packs read by the gateway"], _ = strconv.Atoi(read[1])
+	}
 	for row := range strings.Lines(strings.Join(pages, "")) {
 		series, value, _ := strings.Cut(strings.TrimSpace(row), " ")
 		name := counters[series]
