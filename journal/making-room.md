@@ -41,8 +41,9 @@ by other work, so only counts mean anything, and each was run once.
 | `b42019b` | 10 | 20,996 | about 8,300: all but deletions, from the sixth minute | restored |
 | Headroom of a quarter, segments of 64 MiB | 12 | 25,234 | 117 | restored |
 | Headroom of a third, segments of 10 MiB | 12 | 25,016 | 0 | restored |
+| The same, with two shards, six disks of 600 MiB and 50 pushes a second | 7 | 19,877 | 0 | restored |
 
-The two changes were not tried apart. In the last run the heavy credential kept about three minutes of undo, and cleaning
+The two changes were not tried apart. In the third run the heavy credential kept about three minutes of undo, and cleaning
 copied about a byte for each that it freed.
 
 In a separate run, stock Git filled disks of 400 MiB in 34 s with deleted stacks, so all the garbage was in shared lines and extents. A push of 12 MiB
