@@ -27,7 +27,7 @@ type costs map[string]int
 var (
 	pushCalls  = costs{"index.get": 2, indexWrites: 2, "refs.read": 2, "refs.terms": 2, "push.apply": 1, "refs.swap": 1}
 	fetchCalls = costs{indexWrites: 2, "refs.read": 3, "refs.terms": 3}
-	// unitMemory is for a push and its five fetches. A starved machine adds a third, since groups that are not idle tick faster.
+	// unitMemory is for a push and its five fetches. They take about 4,000 and 750, and a starved machine has made that 6,500 and 1,250.
 	unitMemory = costs{allocations: 8000, allocatedKB: 1500}
 )
 
