@@ -21,6 +21,8 @@ An event is about 130 bytes. Its commits are read when it is sent, so after a lo
 ## A receiver that fails
 
 A plain queue stops at one event that the receiver always fails on. To give up after some tries loses events to a receiver that is only flaky. So nothing is
-given up unless the receiver refuses it, and a failed event holds back only its own ref. Buildbot answers 400 to a wrong signature, so 400 does not drop a push.
+given up unless the receiver refuses it, and a failed event holds back only its own ref. Buildbot answers 400 to a wrong signature, and also to a kind of event that it does not know.
+At first 400 dropped all but a push. A webhook for `merge_group` alone then lost its candidates to a mistyped secret, and their changes could only time out.
+So 400 never drops the best-known kind of event that a webhook listens for.
 
 **A wrong guess.** A full outbox first dropped whole pages. With little room that dropped everything, the latest event included.

@@ -12,6 +12,7 @@ import (
 	"hash"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -64,10 +65,20 @@ func post(ctx context.Context, hook *cluster.Webhook, e event, body []byte) erro
 		return fmt.Errorf("%w with %w", errRefused, err)
 	}
 	// Receivers say 400 both to a kind of event that they do not know, and to a wrong signature, which will be put right.
-	if response.StatusCode == http.StatusBadRequest && e.name != cluster.EventPush {
+	if response.StatusCode == http.StatusBadRequest && e.name != bestKnownEvent(hook) {
 		return fmt.Errorf("%w with %w", errRefused, err)
 	}
 	return err
+}
+
+// bestKnownEvent is the one kind of event that a webhook's receiver surely knows.
+func bestKnownEvent(hook *cluster.Webhook) string {
+	for _, name := range []string{cluster.EventPush, cluster.EventMergeGroup} {
+		if slices.Contains(hook.Events, name) {
+			return name
+		}
+	}
+	return cluster.EventQueue
 }
 
 func sign(newHash func() hash.Hash, secret string, body []byte) string {
