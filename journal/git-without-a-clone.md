@@ -35,6 +35,9 @@ A repeated request would get a later date, and so another id. An idempotency key
 branch's clock. So after a conflict the server looks between the tip and the parent for a commit with the same tree, parent, author and message, and before it queues a
 change for checks it looks among the caller's waiting ones. That second look is not atomic with the queueing.
 
+**A wrong guess** was that the queue would leave out a repeat that had landed. Only a rebase does: with `merge` or `squash`, a repeat undid the revert of its original.
+Those now first search the branch. The queue's copy keeps the author's date and names its original, so the request is hashed with that date and the ids are compared.
+
 ## Links
 
 go-github expects an archive to be a redirect, and hands `download_url` to plain HTTP clients. A minted token in the URL would have opened the whole repository,

@@ -135,6 +135,9 @@ func (s *server) createCommit(ctx context.Context, r request) (Committed, error)
 		if err == nil {
 			queued, err = findQueued(ctx, r, objects, asked.Ref, made)
 		}
+		if err == nil && queued == nil {
+			queued, err = asked.findLanded(ctx, objects, made)
+		}
 		return err
 	}, nil)
 	if err != nil {
@@ -146,6 +149,10 @@ func (s *server) createCommit(ctx context.Context, r request) (Committed, error)
 	if problem, ok := errors.AsType[*gateway.Problem](err); ok && problem.Status == http.StatusConflict {
 		earlier, err := findEarlier(ctx, objects, asked.Ref, made)
 		return earlier, cmp.Or(s.Gateway.Confirm(ctx, r.Call), ifMissing(err, problem))
+	}
+	if err == nil && moved.Old == moved.New { // The queue has left it out, so made.ID may name nothing.
+		earlier, _ := findEarlier(ctx, objects, moved.Ref, made) // The push has succeeded, whatever this finds.
+		made.ID = cmp.Or(earlier.Commit, made.ID)
 	}
 	return Committed{made.ID, Update{moved.Ref, moved.Old, moved.New}}, err
 }
@@ -188,6 +195,20 @@ func findEarlier(ctx context.Context, objects *objectdb.Reader, ref string, made
 	return Committed{id, Update{ref, tip.ID, tip.ID}}, err
 }
 
+// findLanded is findEarlier for a change that was merged or squashed, and returns nil if none was. A request with no
+// options is spared the search, since a rebase leaves out a patch that has landed.
+func (c NewCommit) findLanded(ctx context.Context, objects *objectdb.Reader, made browse.Made) (*Committed, error) {
+	branch, queues := mergequeue.Target(c.Ref)
+	if !queues || len(c.Options) == 0 {
+		return nil, nil
+	}
+	earlier, err := findEarlier(ctx, objects, branch, made)
+	if err != nil {
+		return nil, ifMissing(err, nil)
+	}
+	return &earlier, nil
+}
+
 // findQueued is findEarlier for a change that waits for its checks. It returns nil if the caller has queued no such change.
 func findQueued(ctx context.Context, r request, objects *objectdb.Reader, ref string, made browse.Made) (*Committed, error) {
 	branch, queues := mergequeue.Target(ref)
@@ -200,12 +221,12 @@ func findQueued(ctx context.Context, r request, objects *objectdb.Reader, ref st
 		if !isOwn || c.Tree != made.Tree {
 			continue
 		}
-		repeats := false
+		var repeated object.ID
 		commit, err := browse.Commit(ctx, objects, c.Ref)
 		if err == nil {
-			repeats, err = made.Repeats(ctx, commit)
+			repeated, err = made.Repeats(ctx, commit)
 		}
-		if err = ifMissing(err, nil); repeats || err != nil {
+		if err = ifMissing(err, nil); !repeated.IsZero() || err != nil {
 			return &Committed{c.Commit, Update{c.Ref, c.Commit, c.Commit}}, err
 		}
 	}

@@ -197,3 +197,22 @@ func TestOfCommitsOnOneParentOneWinsAndItsRepeatsAreToldSo(t *testing.T) {
 		t.Errorf("a checked queue answers %v, then %v, and to a repeat of the first %v", queued, other, again)
 	}
 }
+
+func TestARepeatOfACommitThatHasLandedDoesNotUndoItsRevert(t *testing.T) {
+	n := start(t, nil)
+	for _, options := range [][]string{nil, {"merge"}, {"squash"}} {
+		file := writing(fmt.Sprint("f", options), "1")
+		asked := NewCommit{Ref: "refs/for/main", Parent: n.First, Message: "m", Files: []NewFile{file}, Options: options}
+		try := func(second int64) (made Committed) {
+			asked.Author.Date = time.Unix(second, 0)
+			n.want(200, n.admin, "POST", commitsPath, asked, &made)
+			return made
+		}
+		n.commit(pushtest.Trunk, n.Cluster.Record(pushtest.Trunk).Tip, writing("other", fmt.Sprint(options)))
+		first := try(1)
+		reverted := n.commit(pushtest.Trunk, first.New, NewFile{Path: file.Path, Delete: true}).Commit
+		if again := try(2); again != (Committed{first.Commit, Update{pushtest.Trunk, reverted, reverted}}) {
+			t.Errorf("with the options %v the queue answers %v, and then %v", options, first, again)
+		}
+	}
+}

@@ -48,6 +48,8 @@ type Made struct {
 	ID object.ID
 	// Pack is what Git would send to push it. Only the push checks it.
 	Pack []byte
+
+	parent objectdb.Root
 }
 
 // Make reads only the folders that the edits are in.
@@ -58,24 +60,31 @@ func (d Draft) Make(ctx context.Context) (made Made, err error) {
 			return made, err
 		}
 	}
-	parent := ""
 	if !d.Parent.ID.IsZero() {
-		parent = fmt.Sprintf("parent %s\n", d.Parent.ID)
+		made.parent = d.Parent
 		if e.Tree, err = TreeOf(ctx, d.Parent); err != nil {
 			return made, err
 		}
 	}
-	top, err := e.folder(ctx, "", e.ID, d.Edits)
-	if err != nil {
+	if made.Tree, err = e.folder(ctx, "", e.ID, d.Edits); err != nil {
 		return made, err
 	}
-	text := fmt.Appendf(nil, "tree %s\n%sauthor %s\ncommitter %[3]s\n\n%s\n", top, parent, d.Author, strings.TrimSuffix(d.Message, "\n"))
+	made.Message = []byte(strings.TrimSuffix(d.Message, "\n") + "\n")
+	text := made.textBy(d.Author)
 	if made.ID, err = e.add(ctx, object.TypeCommit, text, object.ID{}, nil); err != nil {
 		return made, err
 	}
 	made.Pack = e.pack()
 	made.Commit, err = object.ParseCommit(text)
 	return made, err
+}
+
+func (m Made) textBy(author string) []byte {
+	text := fmt.Appendf(nil, "tree %s\n", m.Tree)
+	if !m.parent.ID.IsZero() {
+		text = fmt.Appendf(text, "parent %s\n", m.parent.ID)
+	}
+	return fmt.Appendf(text, "author %s\ncommitter %[1]s\n\n%s", author, m.Message)
 }
 
 func checkPath(path string) error {
@@ -247,33 +256,46 @@ func (e *editor) pack() []byte {
 	return pack.Bytes()
 }
 
-// Repeats reports whether a stored commit is the same as this one but for its dates.
-func (m Made) Repeats(ctx context.Context, stored objectdb.Root) (bool, error) {
-	if stored.Tree != m.Tree || !slices.Equal(stored.Parents, m.Parents) {
-		return false, nil
+// Repeats returns the id that this commit had at another date, if a stored commit is that one or the merge queue's copy
+// of it. Otherwise it returns zero.
+func (m Made) Repeats(ctx context.Context, stored objectdb.Root) (object.ID, error) {
+	if stored.Tree != m.Tree && len(stored.Landed) == 0 {
+		return object.ID{}, nil
 	}
-	text, err := Text(ctx, stored)
-	if err != nil {
-		return false, err
-	}
-	earlier, err := object.ParseCommit(text)
+	text, unread := Text(ctx, stored)
+	earlier, malformed := object.ParseCommit(text)
 	a, b := object.ParseSignature(earlier.Author), object.ParseSignature(m.Author)
 	a.Time = b.Time
-	return a == b && bytes.Equal(earlier.Message, m.Message), err
+	if err := cmp.Or(unread, malformed); err != nil || a != b {
+		return object.ID{}, err
+	}
+	if err := budget.Work(ctx, len(m.Message)); err != nil {
+		return object.ID{}, err
+	}
+	id, err := object.Hash(object.TypeCommit, m.textBy(string(earlier.Author)))
+	if id != stored.ID && !slices.Contains(stored.Landed, id) {
+		return object.ID{}, err
+	}
+	return id, err
 }
 
-// FindEarlier returns the recent commit of a history that this one repeats, or fails with ErrNotFound.
+// FindEarlier returns what Repeats finds among the recent commits of a history, or fails with ErrNotFound.
 func (m Made) FindEarlier(ctx context.Context, tip objectdb.Root) (object.ID, error) {
+	var id object.ID
 	walked := 0
-	for commit, err := range newestFirst(ctx, tip, func(commit objectdb.Root, parents []objectdb.Root) (bool, []objectdb.Root, error) {
+	for _, err := range newestFirst(ctx, tip, func(commit objectdb.Root, parents []objectdb.Root) (_ bool, _ []objectdb.Root, err error) {
 		walked++
-		if slices.Contains(m.Parents, commit.ID) || walked > maxRepeatCommits {
-			return false, nil, nil
+		tooOld := walked > maxRepeatCommits
+		if !tooOld && !m.parent.ID.IsZero() {
+			tooOld, err = m.parent.Reaches(ctx, commit)
 		}
-		repeats, err := m.Repeats(ctx, commit)
-		return repeats, parents, err
+		if tooOld || err != nil {
+			return false, nil, err
+		}
+		id, err = m.Repeats(ctx, commit)
+		return !id.IsZero(), parents, err
 	}) {
-		return commit.ID, err
+		return id, err
 	}
 	return object.ID{}, ErrNotFound
 }
