@@ -63,6 +63,8 @@ $(LINTER):
 # Spin checks the model in test/model, Chromium shows the console in test/console, and the rest are clients in test/clients.
 programs:
 	scripts/need spin spin
+	scripts/need curl curl
+	scripts/need jq jq
 	scripts/need openssh-client ssh-keygen
 	echo '#include <git2.h>' | cc -E - >/dev/null 2>&1 || scripts/need libgit2-dev
 	scripts/need jgit-cli jgit
