@@ -22,8 +22,9 @@ import (
 const (
 	// Indexer names the consumer of the shards' feed that derives the index's entries for roots. IndexRoots is its Take.
 	Indexer = "indexer"
-	// linesIndexedAtOnce bounds the packs that one shard's indexer has open.
-	linesIndexedAtOnce = 16
+	// linesIndexedAtOnce bounds the packs that one shard's indexer has open. Those who wait for it give up on a batch that takes
+	// seconds, and one of a rescan has a thousand lines, which may be in a bucket.
+	linesIndexedAtOnce = 128
 
 	// A hint lasts for hintTTL, so none has to be removed if its push fails. It is stamped hintAge in the past, so that the
 	// indexer's entry takes its place whatever the clocks say.

@@ -13,7 +13,10 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const topic = "refs/heads/topic"
@@ -102,6 +105,36 @@ func TestTheIndexerFollowsAPackThatWasCompactedAway(t *testing.T) {
 	}
 	s.Packs.Delete(t.Context(), r.Locations()...)
 	s.expect(s.Cluster, id, true, nil)
+}
+
+// farPacks takes as long over each read as a bucket may.
+type farPacks struct{ packstore.Store }
+
+func (s farPacks) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	time.Sleep(100 * time.Millisecond)
+	return s.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func TestAPageOfLinesInABucketIsIndexedBeforeItsWaitersGiveUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		var page refstore.Batch
+		var last object.ID
+		for i := range proto.PageEntries {
+			ref := fmt.Sprint(topic, i)
+			last = s.push(ref)
+			r := s.Record(ref)
+			page.Rescanned = append(page.Rescanned, refstore.Entry{Key: r.Key, Version: r.Version, Value: r.Encode()})
+		}
+		store, began := s.Gateway(s.Refs, farPacks{s.Packs}).Store, time.Now()
+		store.Index = index.NewMemory()
+		if err := store.IndexRoots(t.Context(), page); err != nil || time.Since(began) > timeouts.ShardCall/2 {
+			t.Errorf("the cursor stood still for %v (%v)", time.Since(began), err)
+		}
+		if lines, err := store.NewReader(s.Repo).IndexedLines(t.Context(), last); len(lines) != 1 {
+			t.Errorf("the index names the lines %v (%v)", lines, err)
+		}
+	})
 }
 
 func TestALostPackDoesNotHoldUpTheIndexer(t *testing.T) {

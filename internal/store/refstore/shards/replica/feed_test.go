@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -13,7 +14,9 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/storetest"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // followed is a rig whose shards feed a follower.
@@ -165,5 +168,19 @@ func TestTheWaitForAConsumerLastsWhileItAdvancesAndIgnoresLaterSwaps(t *testing.
 	}
 	if err := f.Store.AwaitConsumer(t.Context(), "slow"); err != nil {
 		t.Errorf("after %d batches: %v", batches.Load(), err)
+	}
+}
+
+func TestTheWaitForAConsumerOutlastsASlowPageOfARescan(t *testing.T) {
+	knownbug.Expect(t, "no-proof-during-a-rescan", "has yet to catch up")
+	t.Parallel()
+	const entries = 100
+	f := newRig(t, 1, 1, 1, refstore.Consumer{Name: "slow", Take: func(ctx context.Context, b refstore.Batch) error {
+		wait.For(ctx, time.Duration(len(b.Rescanned))*2*timeouts.ShardCall/entries)
+		return nil
+	}}).NewFixture()
+	f.Fill("b", entries)
+	if err := cmp.Or(f.Store.Rescan(t.Context(), "slow"), f.Store.AwaitConsumer(t.Context(), "slow")); err != nil {
+		t.Error(err)
 	}
 }

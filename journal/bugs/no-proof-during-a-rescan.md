@@ -1,0 +1,23 @@
+# Open: while the indexer rescans, a request for what does not exist is told to try again
+
+**How it showed.** In `make faults SEED=1 ONLY=three`, a push of a tag failed during a rolling restart, with "part of the cluster cannot be reached".
+
+**Cause.** It was neither the tag seal, which was the first guess, nor the restart. The tag's commit had been forced off its branch 3 s before,
+under a grace period of 2 s. The search did not find it, and to refuse the push takes a proof that no line has it. Earlier faults had opened
+gaps in the index, so that proof waited for a rescan, which each new gap begins again. No miss was proved from about 60 s into the run until about 535 s.
+A waiter gives up once the cursor has stood still for 4 s, and the cursor moves once for each page of 1,024 records.
+
+**Fix, in part.** The indexer works on 128 lines at once, and not 16. Each line waits for its reads and for synced writes, which with tiny limits have three entries.
+
+| | 16 lines | 128 lines |
+|---|---|---|
+| Until a miss is proved after all three nodes restart: 3,700 refs, tiny limits, a busy machine | 18 s, and three failed fetches | 2 s, and none |
+| A page of lines whose packs are 100 ms away, in simulated time | 6.4 s | 0.8 s |
+
+With the usual limits and 16 lines, 2,100 of those refs took 1 s, against 15 s with tiny ones.
+
+**What is left.** A page with one very long line can still outlast its waiters. Pages that are sized by time would end that, but requests
+would then wait for a whole rescan, however long. `status` should also say that a rescan is under way, so that a rolling restart waits for it.
+
+**Test.** `TestAPageOfLinesInABucketIsIndexedBeforeItsWaitersGiveUp` in `internal/repo/objectdb`, and
+`TestTheWaitForAConsumerOutlastsASlowPageOfARescan`, which is expected to fail.
