@@ -21,6 +21,8 @@ type update struct {
 	commits int
 	// bases are the commits that it rests on, which the server has by its turn.
 	bases []object.ID
+	// stacked says that its own batch brings one of those.
+	stacked bool
 }
 
 // batch is the refs of one push.
@@ -41,6 +43,10 @@ func (im *importer) goesInSteps(u update) bool {
 	return isLongBranch || u.Ref == im.target.Trunk
 }
 
+// goesAlone keeps a stacked update out of its batch's push. A pack leaves out all the bases, and so would lack the commits of
+// the branch below. With those in it, the server would store them again for each branch above.
+func (im *importer) goesAlone(u update) bool { return u.stacked || im.goesInSteps(u) }
+
 // send tries a batch in one push. What that leaves goes ref by ref, which also makes the packs smaller.
 func (im *importer) send(ctx context.Context, b *batch) error {
 	for earlier := range b.after {
@@ -51,7 +57,7 @@ func (im *importer) send(ctx context.Context, b *batch) error {
 		}
 	}
 	var applied map[string]bool
-	if short := slices.DeleteFunc(slices.Clone(b.updates), im.goesInSteps); len(short) > 1 {
+	if short := slices.DeleteFunc(slices.Clone(b.updates), im.goesAlone); len(short) > 1 {
 		applied, _ = im.push(ctx, short...)
 	}
 	for _, u := range b.updates {

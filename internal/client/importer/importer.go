@@ -133,7 +133,8 @@ func (im *importer) add(ctx context.Context, b *batch, u protocol.Update) error 
 		return nil
 	}
 	commits, bases, err := im.history.claim(u.New, b)
-	b.updates, b.commits = append(b.updates, update{u, commits, bases}), b.commits+commits
+	stacked := slices.ContainsFunc(bases, func(base object.ID) bool { return im.history.broughtBy[base] == b })
+	b.updates, b.commits = append(b.updates, update{u, commits, bases, stacked}), b.commits+commits
 	return err
 }
 
