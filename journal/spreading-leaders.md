@@ -23,6 +23,7 @@ not, the busiest machine sets the tail.
 | **A shard for each machine, from six machines** | Chosen. A machine is a host in the nodes' addresses. |
 
 Each shard prefers one member as its leader, by a pure function of the catalog. That replaces the hand-over from a full machine to an emptier one, which would have fought it.
-**The gain on separate machines has not been measured.** Three to five machines keep one shard: three build each push where it arrives.
+On 24 separate machines of four cores, at half the target, a push's p50 and p99 were 82 and 299 ms with 24 shards, and 144 and 1,036 with 8 (one run each, at `186b8d48`).
+Three to five machines keep one shard: three build each push where it arrives.
 
 The limit of 64 shards is now 256, which leaves each four slots. Between 128 and 256 machines the shares differ by up to a quarter.
