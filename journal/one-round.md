@@ -78,3 +78,17 @@ too few members with data. The stall is real on a slow disk, and to try again, t
 At first a gateway forwarded nothing to a leader that it judged slow, and sideloaded nothing if any member was. On 24 machines near their limit, 10 to 30% of pushes then took the
 dearer way, which made more nodes slow. There were also 640 searches for a leader each second, and a search chose a follower whenever the leader answered 50 ms later. A follower takes
 no sideload, and reads by ReadIndex. A leader that still answers now keeps its calls, and only its followers may replace it.
+
+## Against the release
+
+In turn on 32 quiet cores, by `scripts/bench peak --users 3000 --trunk 60` for 5 s and `NODES=12 scripts/bench trips`. The later commit has all the other work since the release too.
+
+| | `2f65cbc` | `aedbfa4e` | Aim |
+|---|---|---|---|
+| Round trips of a push, on 12 nodes | 6.1, 6.1, 6.2 | 4.1, 4.1, 4.1 | 4.5 |
+| CPU of a push at saturation, on 3 nodes, ms | 3.56, 3.16, 3.30 | 3.14, 3.28, 3.20 | 2.0: **missed** |
+| Pushes a second from 256 clients | 4,563, 5,496, 5,144 | 4,711, 4,683, 4,857 | |
+| Their p99, ms | 94, 84, 84 | 101, 90, 95 | |
+
+**The peak on three nodes is 8% lower, and its p99 an eighth longer,** by the medians. The cause was not isolated. One suspect is that every pack now passes through the leader, and is copied
+on Raft's one goroutine. In a profile of three nodes, the swap and its pack were about a quarter of the CPU, so they cannot meet the aim alone.
