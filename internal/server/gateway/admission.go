@@ -24,8 +24,10 @@ const (
 	permitsPerCore = 16
 	minNodePermits = 128
 	maxNodePermits = 512
-	// While the cores are not busy there are up to widening times as many permits, within maxWidePermits.
-	widening, maxWidePermits = 4, 1024
+	// While the cores are not busy there are up to widePermits.
+	widePermits = 1024
+	// Among manyShards, requests spend most of their time waiting to share calls. Fewer permits would only make those calls smaller.
+	manyShards = 16
 	// One shard's requests may take shardSixteenths of the permits, and one ref's may take refPermits. Any two shards
 	// must overfill the node: only pushes that wait for its permits make an overload reach the advertisements.
 	shardSixteenths = 9
@@ -132,9 +134,10 @@ type admission struct {
 	landers *otter.Cache[admit.Caller, struct{}]
 }
 
-func newAdmission() *admission {
+func newAdmission(catalog cluster.Source) *admission {
 	permits := min(max(permitsPerCore*runtime.GOMAXPROCS(0), minNodePermits), maxNodePermits)
-	node := admit.NewWideningQueues[struct{}]("node", permits, min(widening*permits, maxWidePermits), maxWaiting)
+	node := admit.NewWideningQueues[struct{}]("node", permits, widePermits, maxWaiting).
+		WideWhile(func() bool { return len(catalog.State().Shards) >= manyShards })
 	return &admission{
 		refs:          admit.NewQueues[refstore.Key]("ref", refPermits, maxRefWaiting),
 		guests:        admit.NewQueues[refstore.Key]("ref_guest", guestPermits, maxRefWaiting),

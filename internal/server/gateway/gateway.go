@@ -88,7 +88,7 @@ type Gateway struct {
 // New returns a Gateway.
 func New(config Config) *Gateway {
 	g := &Gateway{
-		Config: config, tokens: auth.NewChecker(config.Catalog), admission: newAdmission(),
+		Config: config, tokens: auth.NewChecker(config.Catalog), admission: newAdmission(config.Catalog),
 		contention: &contention{pacer: admit.NewPacer(cluster.Slots, contentionInterval, contentionBurst, maxContentionDelay)},
 		forwarding: admit.NewPacer(cluster.Slots, time.Second/forwardedFetchRate, forwardedFetchBurst, 0),
 	}

@@ -365,3 +365,14 @@ func TestInventedUserNamesCannotFillAQueueAgainstAnotherCredential(t *testing.T)
 		}
 	})
 }
+
+func TestAQueueThatIsToldToStayWideDoesSoOnBusyCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		coresBusy.Store(true)
+		defer coresBusy.Store(false)
+		whole := NewWideningQueues[struct{}]("test", 8, 32, 4096).WideWhile(func() bool { return true })
+		if refused := crowd(t, NewSubqueues[int]("test", whole, 16), New, 250, 100*time.Millisecond); refused > 0 {
+			t.Errorf("%d were refused", refused)
+		}
+	})
+}

@@ -82,6 +82,8 @@ type Queues[K comparable] struct {
 	// meanHold is the mean time for which a permit is held. Subqueues read that of the queue they lead into.
 	meanHold   *atomic.Int64
 	isSubqueue bool
+	// staysWide, if not nil, says that long holds and busy cores are no reason to narrow.
+	staysWide func() bool
 
 	mu     sync.Mutex
 	queues map[K]*queue
@@ -146,10 +148,16 @@ func NewWideningQueues[K comparable](name string, permits, widest, maxWaiting in
 	}
 }
 
+// WideWhile has the queues, and any that are later made to lead into them, stay wide while a condition holds.
+func (l *Queues[K]) WideWhile(holds func() bool) *Queues[K] {
+	l.staysWide = holds
+	return l
+}
+
 // NewSubqueues returns queues that lead into whole, and are each so many sixteenths as wide as it is at the time.
 func NewSubqueues[K comparable](name string, whole *Queues[struct{}], sixteenths int) *Queues[K] {
 	sub := NewWideningQueues[K](name, whole.permits*sixteenths/16, whole.widest*sixteenths/16, whole.maxWaiting)
-	sub.meanHold, sub.isSubqueue = whole.meanHold, true
+	sub.meanHold, sub.staysWide, sub.isSubqueue = whole.meanHold, whole.staysWide, true
 	return sub
 }
 
@@ -174,7 +182,9 @@ func (l *Queues[K]) hasRoom(at *queue) bool {
 // mayWiden reports whether more callers would only overlap their waits. The measures of that lag behind a burst,
 // so a queue does not widen while one user holds as many permits as it has when narrow.
 func (l *Queues[K]) mayWiden(at *queue) bool {
-	return l.meanHold.Load() < int64(quickHold) && !coresBusy.Load() && at.reserve.users.heldByHog() < l.permits
+	hasSlack := l.meanHold.Load() < int64(quickHold) && !coresBusy.Load()
+	staysWide := l.staysWide != nil && l.staysWide()
+	return (hasSlack || staysWide) && at.reserve.users.heldByHog() < l.permits
 }
 
 // count notes that a caller has taken or returned a permit.
