@@ -26,7 +26,7 @@ each node, show what a crash did and to whom.
 
 ## What the fixes cost
 
-Each commit ran in turn with `bd82da2`, by [the same commands](../docs/performance.md#what-correctness-cost). No answer was wrong. At `76c683f` a push took 4.3 round trips.
+Each commit ran in turn with `bd82da2`, by [the same commands](#what-correctness-cost-in-sum). No answer was wrong. At `76c683f` a push took 4.3 round trips.
 
 | | `bd82da2` | `6acf407` | `bd82da2` | `39388b1` |
 |---|---|---|---|---|
@@ -616,3 +616,67 @@ misses of any kind from 600 s on.
 **With a bucket** we ran only an eighth of the target, at `29f1c4f`: 18 machines, 375,000 branches, 4 GB of history, 375 pushes/s with their
 fetches, and all 400 landings a minute. Workers moved the history to one SeaweedFS machine in 45 s. The push p99 was 58 ms before (40 s, one
 generator's figure), and 69 and 77 ms after (30 s, each generator's). Nothing missed.
+
+## What correctness cost, in sum
+
+The figures in the other sections predate the fixes of [the bugs in the journal](README.md#bugs), unless they say otherwise. `bd82da2`, from before those,
+and `7a52c9b`, which has nearly all of them, ran in turn on three nodes and one quiet machine of 32 cores. The runs at saturation were of `92946e5`, just before that. No answer was wrong.
+
+    NODES=3 SECONDS_EACH=6 scripts/bench trips
+    scripts/bench peak --users 3000 --warmup 8s --duration 10s      a fetch is the difference that --fetches 10 --no-tags makes
+
+| | Before | After | Aim |
+|---|---|---|---|
+| Round trips in series for a push | 3.2, 3.2, 3.2 | **4.5, 4.6, 4.8** | 4 |
+| For a small fetch on one connection | 1.1, 1.1, 1.1 | **3.2, 3.1, 3.1** | 2.5 |
+| For a fetch whose requests reach different nodes | 3.1, 3.2, 3.2 | 5.2, 5.2, 5.2 | |
+| A small fetch at p50, with no delay on the links, ms | 6.6, 5.6, 5.8 | 9.5, 9.3, 9.4 | |
+| CPU per push at saturation, ms | **4.49, 3.62, 3.36, 3.13** | **3.98, 3.63, 3.71, 3.83** | 2.3 |
+| CPU per small fetch at saturation, ms | 0.63, 0.67, 0.74, 0.66 | 0.79, 0.73, 0.80, **0.85** | 0.8 |
+| Pushes a second at saturation | 2,926, 4,353, 5,019, 5,210 | 3,010, 4,794, 4,718, 4,521 | |
+| Pushes missed at saturation, with ten fetches to each | 0, 0, 0, 0 | **25**, 0, 0, 0 | |
+| A push's advertisement, mean bytes | 810 to 860 | 2,750 to 2,790 | |
+
+`a41bf27`, which has most of the later fixes, ran beside `bd82da2` in the same way. A push took 4.5 to 4.6 round trips, and a small fetch 3.1 to 3.2. CPU per push at saturation was
+4.19, 3.75 and 3.70 ms, against 4.00, 3.49 and 3.32. No push was missed. CPU per fetch was not measured again, nor was the wait of a landing, which now
+[includes a write to the index](bugs/resent-copy-forgets-landing.md).
+
+A push now [waits for its index entries](bugs/ref-moves-without-index-entries.md) before its swap. A fetch by name
+that follows tags [reads the tag seal again](bugs/reference-clone-loses-tags.md).
+Those are the likely causes, but no fix was measured alone. The misses were refusals as overloaded, as were 1,864 fetches in the same run. Slower fetches would fill the queues
+sooner, but that is not shown to be why. [The journal](performance-runs.md#what-the-fixes-cost) has the runs of earlier commits. Larger clusters have not been measured again.
+
+On up to 16 shards a push is now [shown up to 1,000 listed refs](bugs/narrow-prune.md). With 900 tags its advertisement
+has **63 KB**, where the aim is 16 KiB.
+
+## The push, at bedbb9b
+
+`644e086` and `bedbb9b` ran in turn on one quiet machine of 32 cores, three times each, under the same generator. Every run is shown, and no answer was wrong.
+
+    SECONDS_EACH=6 scripts/bench trips
+    scripts/bench peak --users 3000 --warmup 8s --duration 10s      a fetch is the difference that --fetches 10 --no-tags makes
+
+| | `644e086` | `bedbb9b` | Aim |
+|---|---|---|---|
+| Round trips in series for a push, 27 nodes | 8.0, 8.3, 8.1 | 5.1, 5.1, 5.1 | 5.5 |
+| The same, 3 nodes | 5.3, 5.2, 5.2 | 3.2, 3.3, 3.2 | 4 |
+| For a small fetch, 27 nodes | 5.2, 5.2, 5.3 | 2.0, 2.0, 2.0 | 2.5 |
+| The same, 3 nodes | 3.4, 3.4, 3.2 | 1.1, 1.1, 1.1 | 2.5 |
+| For a fetch whose requests reach different nodes, of 27 | 5.1, 5.2, 5.2 | 4.0, 4.0, 4.1 | |
+| CPU per push at saturation, ms | 3.98, 3.03, 3.16 | **3.73, 3.31, 3.15** | 2.3 |
+| CPU per small fetch at saturation, ms | 0.68, 0.75, 0.73 | 0.61, 0.68, 0.67 | 0.8 |
+
+With no delay on the links, a small fetch on three nodes has become slower: 5.8 ms at p50, where it took 4.0.
+
+**The whole target** is 3,000 pushes a second with five fetches each, 3 million branches, 45,000 users and 400 landings a minute. We ran it on 24 machines of
+four cores, whose network is a tunnel on those same cores. [The journal](whole-target.md) has the commands and every run.
+
+| | Push p50, ms | p99 (aim: 100) | Pushes missed | Calls for a push and its fetches (aim: 22) |
+|---|---|---|---|---|
+| `644e086`, three runs of 40 s | 147, 238, 183 | 559, a miss, 1,191 | 0, 9,457, 737 | 27.0, 26.6, 26.6 |
+| `9d6ae74`, in turn with those | 95, 127, 103 | **537, 630, 521** | 0 | **22.2, 22.4, 23.4** |
+| `bedbb9b`, 30 minutes | 140 | **808**, and higher at the end than at the start | **194** of 5.4 million | **22.7** |
+| `9d6ae74` on six cores each, 70 s | 48 | **171** | 0 | 20.6 |
+
+We know of no size that meets the aim on this network, where an empty request has a p99 of 73 ms under that load. **With 2,000 listed tags, a third of the pushes missed**,
+since every default fetch is then sent 223 kB. In a monorepo, 30 sparse starts and 60 pulls a second took 7 more cores, and raised the push p99 from 147 to 182 ms.

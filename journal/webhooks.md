@@ -26,3 +26,6 @@ At first 400 dropped all but a push. A webhook for `merge_group` alone then lost
 So 400 never drops the best-known kind of event that a webhook listens for.
 
 **A wrong guess.** A full outbox first dropped whole pages. With little room that dropped everything, the latest event included.
+
+**Found by the check of the promises.** A pass of several pages could skip a chunk that a slow shard had put behind it, and so send a ref's events out of order (47f438bb).
+A fast-forward could be called forced (0be4e43a).

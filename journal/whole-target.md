@@ -103,3 +103,33 @@ CPU and memory too, so we cannot say how much of that is the server's. Agents in
 
 **The question.** A push is now one call and one round of replication, and a fetch by name one read. One machine cannot carry the whole target and its
 generators. Do 24 machines of four cores now hold it, how far is the p99 from the floor's (dfd1036e) on the same machines, and where does the rest go?
+
+**They now miss no push in short runs, with a p99 of 10 to 14 times the floor's.** The set-up is as above, with 100,000 branches (20,000 for the floor, which has `--trunk 66`
+for the queue), `--warmup 10s`, and half the load before the whole. Runs lasted 30 s on set E and 20 s on set F. Each cell is one run: a push's p50 and p99 in ms.
+
+| Set | Build | Half the target | The whole | Server's cores: half; whole |
+|---|---|---|---|---|
+| E | the floor | 28; 100 | 55; 240 | 19.6; 27.8 |
+| E | `2f65cbc` | 117; 454 | 910; 9% missed | 33.9; 42.0 |
+| E | `3cffc50d`: one call and one round, 8 shards | 99; 436 | 599; 6% missed | 30.8; 40.0 |
+| F | the floor | 34; 103 | 57; 176 | 20.4; 28.9 |
+| F | `186b8d48`: busy leaders keep their calls, fetches rest longer, 24 shards | 82; 299 | 587; 18% missed | 33.5; 37.7 |
+| F | about the same build, later | 107; 901, and 62 missed | 333; 3% missed | |
+| F | with 8 shards | 144; 1,036 | 976; 19% missed | 31.1; 36.6 |
+| F | with 8 shards, and no hints from fetches | 245; 1,342 | 800; 9% missed | |
+| F | 24 shards and at least 512 permits | 211; 800 | 1,687; 24% missed | 27.4; 37.2 |
+| F | 1,024 permits | 47; 160 | 296; 1,845 | 29.9; 39.5 |
+| F | 1,024 permits, and no hints from fetches | 67; 308 | 1,100; 5,680, and 345 missed | |
+| F | as `abdc2abd`, which keeps 1,024 from 16 shards on | 57; 337 | 501; 2,487 | |
+| F | the same cluster with 3 million branches; 40 s for the whole | 59; 276 | 372; 2,038 | |
+
+**Runs differ by more than most changes do.** Permits should not matter at half the load, where the p99 ran from 160 to 901 ms. The hosts took up to 1.2 cores from single machines.
+In the run with 512 permits, those were the two that served most of trunk's reads, and an advertisement took 160 ms on every node, against 11 in the run before. Every
+advertisement waits for trunk's shard, and every fetch does so twice. Its leader and one follower serve three times the calls of other nodes. **That is the next thing to remove.**
+
+- **Permits.** Every run with 128 missed pushes, while the machines had room. A fetch keeps its permit while it waits to share a call. With 1,024 no safe build missed any, and the excess became waiting.
+- **A wrong guess.** A third of all calls carried the hints of fetches, so we took those out, unsafely, to see the most that it could gain. No gain showed above the noise.
+- **The machines are still full** at the whole target: 69 cores, of which the tunnel takes 30. The server would have to come down from 39 cores to about 33.
+- **Fetches pay for the rests.** At half the load their p50 is 127 to 136 ms, against 122 on set E.
+
+After every node of the last cluster had been killed, it was healthy in 23 s. That took 184 s at `2f65cbc`.
