@@ -32,7 +32,7 @@ func TestAgentsInATinyMonorepo(t *testing.T) {
 	if err == nil {
 		err = json.Unmarshal(out, &result)
 	}
-	if err != nil || len(result.Rows) != 17 {
+	if err != nil || len(result.Rows) != 16 {
 		t.Fatalf("%d rows: %v\n%s", len(result.Rows), err, &log)
 	}
 	for _, row := range result.Rows {
