@@ -105,18 +105,24 @@ func (k *keeper) enclose(m *raftpb.Message, made enclosures) {
 		return
 	}
 	m.Entries = slices.Clone(m.Entries) // They are the log's own.
+	enclosedBytes := 0
 	for i, entry := range m.Entries {
+		// A committed entry can do without them. But a member that lags would then miss every one, for as long as it lags.
+		needed := entry.GetIndex() > m.GetCommit()
+		if wanted := needed || enclosedBytes < maxCatchUpBytes; !wanted || !hasSideloads(entry) {
+			continue
+		}
 		if made[entry] == nil {
-			sideloads, err := k.find(namesIn(entry), entry.GetIndex() > m.GetCommit())
-			if err != nil {
+			sideloads, err := k.find(namesIn(entry))
+			if err != nil && needed {
 				k.fail(err)
 			}
-			if sideloads == nil {
+			if err != nil {
 				continue
 			}
 			made[entry] = enclosing(entry, sideloads)
 		}
-		m.Entries[i] = made[entry]
+		m.Entries[i], enclosedBytes = made[entry], enclosedBytes+len(made[entry].Data)
 	}
 }
 

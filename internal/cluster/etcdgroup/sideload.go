@@ -45,6 +45,9 @@ type Sideloads interface {
 // maxUnawaited bounds the writes that no entry has come to wait for, as when their messages were rejected (I7).
 const maxUnawaited = 64
 
+// maxCatchUpBytes bounds the sideloads of committed entries in one message (I7). A member misses the rest, and repair brings them later.
+const maxCatchUpBytes = 32 << 20
+
 // keeper stores the sideloads of one engine's entries.
 type keeper struct {
 	store Sideloads
@@ -91,15 +94,12 @@ func (k *keeper) fail(err error) {
 	k.halt(fmt.Errorf("it cannot keep the packs that come with its log: %w", err))
 }
 
-// find returns the sideloads of an entry that is to be sent. Unless they are needed, it looks only in memory.
-func (k *keeper) find(names []string, needed bool) (found []Sideload, _ error) {
+// find returns the sideloads of an entry that is to be sent.
+func (k *keeper) find(names []string) (found []Sideload, _ error) {
 	for _, name := range names {
 		if data, ok := k.proposed.Load(name); ok {
 			found = append(found, Sideload{name, *data.(*[]byte)})
 			continue
-		}
-		if !needed {
-			return nil, nil
 		}
 		data, err := k.store.Load(name)
 		if data == nil {

@@ -107,3 +107,19 @@ func TestAMemberThatCannotKeepASideloadDropsItsEntryAndRejoins(t *testing.T) {
 		g.AwaitServing(i)
 	}
 }
+
+func TestAMemberThatLagsGetsTheSideloadsOfCommittedEntries(t *testing.T) {
+	t.Parallel()
+	g := grouptest.Start(t, 3)
+	leader := g.Leader()
+	lagging := (leader + 1) % 3
+	g.AwaitServing(lagging)
+	follower := types.ID(g.Nodes[lagging].Member.Server().ID())
+	transport := g.Nodes[leader].Member.Server().InternalsForTest().Transport
+	transport.CutPeer(follower)
+	_ = putWith(g.Nodes[leader], "x", 10*time.Second) // It is lost if the leader has changed.
+	transport.MendPeer(follower)
+	if checkSideloaded(t, g, "x") {
+		grouptest.Await(t, "the third copy", func() bool { return g.Copies("x", blob) == 3 })
+	}
+}
