@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/quota"
@@ -56,7 +57,7 @@ func (n *node) startGateway(ctx context.Context) error {
 		Activity:        activity.New(n.catalog, n.client, n.server),
 	})
 	checker := fsck.New(n.objectDB, n.packNodes, n.catalog)
-	checker.Replace = n.packNodes.CopyTo
+	checker.Replace, checker.MaxLag = n.packNodes.CopyTo, 10*time.Second
 	handler := api.New(api.Config{
 		Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gw, Checker: checker,
 		Mender: mend.New(n.objectDB, n.path(scratchDir)), Disks: n.packNodes, Bucket: n.bucket.Load(),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // What may be wrong with a node that should hold a pack.
@@ -98,7 +100,7 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 // verifyWhereItIs is verify for a part that the mover may have taken elsewhere since its record was read.
 func (k *check) verifyWhereItIs(ctx context.Context, name line.Name, part packstore.Location) (sound int, faults []string, _ error) {
 	for {
-		if sound, faults = k.verify(ctx, part); len(faults) == 0 || !nodes.Movable(part) {
+		if sound, faults = k.verifyOnceArrived(ctx, part); len(faults) == 0 || !nodes.Movable(part) {
 			return sound, faults, nil
 		}
 		r, err := k.line(ctx, name)
@@ -118,6 +120,24 @@ func (k *check) verifyWhereItIs(ctx context.Context, name line.Name, part packst
 		part = now
 	}
 }
+
+// verifyOnceArrived is verify, but gives a missing copy time to reach a node that lags behind its shard. Once one has been
+// awaited in vain the report has a warning anyway, and no other is.
+func (k *check) verifyOnceArrived(ctx context.Context, at packstore.Location) (sound int, faults []string) {
+	const pause = 100 * time.Millisecond
+	isMissing := func(fault string) bool { return strings.HasSuffix(fault, errNone.Error()) }
+	for began := time.Now(); ; {
+		sound, faults = k.verify(ctx, at)
+		if mayCome := sound > 0 && slices.ContainsFunc(faults, isMissing); !mayCome || k.tally.shortPacks.Load() > 0 {
+			return sound, faults
+		}
+		if time.Since(began) >= k.MaxLag || !wait.For(ctx, pause) {
+			return sound, faults
+		}
+	}
+}
+
+var errNone = errors.New("has none")
 
 // verify has each node that should hold a pack read its copy, says what is wrong with which, and has damaged copies replaced.
 func (k *check) verify(ctx context.Context, at packstore.Location) (sound int, faults []string) {
@@ -154,7 +174,7 @@ func (k *check) verifyOn(ctx context.Context, id cluster.NodeID, at packstore.Lo
 	case err == nil:
 		return nil
 	case errors.Is(err, packstore.ErrGone):
-		return errors.New("has none")
+		return errNone
 	case errors.Is(err, packstore.ErrDamaged):
 		return errDamaged
 	case ctx.Err() == nil:

@@ -53,6 +53,8 @@ type Disks interface {
 
 // Checker checks one repository at a time.
 type Checker struct {
+	// MaxLag is how long a copy that may still be on its way is awaited.
+	MaxLag time.Duration
 	// Replace, if set, is called to give a node a sound copy of a pack, in place of a damaged one. The check reports
 	// the damage all the same. It leaves a missing copy to repair, which finds that unaided.
 	Replace func(ctx context.Context, id cluster.NodeID, at packstore.Location) error
