@@ -27,11 +27,14 @@ type costs map[string]int
 var (
 	pushCalls  = costs{"index.get": 2, indexWrites: 2, "refs.read": 2, "refs.terms": 2, "push.apply": 1, "refs.swap": 1}
 	fetchCalls = costs{indexWrites: 2, "refs.read": 3, "refs.terms": 3}
-	// unitMemory is for a push and its five fetches. They take about 4,000 and 750, and a starved machine has made that 6,500 and 1,250.
-	unitMemory = costs{allocations: 8000, allocatedKB: 1500}
+	// unitMemory is for a push and its five fetches. All the nodes' figures include the upkeep that any write wakes, and run
+	// from 5,000 to 12,000 allocations by how busy the machine is. So they show only a gross rise, and the gateway's a small one.
+	unitMemory = costs{allocations: 16000, allocatedKB: 2500, gatewayAllocations: 4500}
 )
 
 const indexWrites, allocations, allocatedKB = "awaited writes to the index", "allocations", "KB allocated"
+
+const gatewayAllocations = "allocations by the gateway"
 
 func TestTheCostOfAPushAndItsFetchesDoesNotRise(t *testing.T) {
 	if devcluster.DetectsRaces() {
@@ -201,6 +204,7 @@ var (
 		"coppice_go_memstats_alloc_bytes_total": allocatedKB,
 	}
 	blocksRead = regexp.MustCompile(`coppice_cache_blocks_total{from="store"} (\d+)`)
+	mallocs    = regexp.MustCompile(`\ncoppice_go_memstats_mallocs_total (\S+)`)
 	// background matches the methods that nodes call by the clock. The indexer also writes to the index and reads packs,
 	// so a request's own writes and reads are counted apart.
 	background = regexp.MustCompile(
@@ -223,6 +227,10 @@ func (a *agent) totals() costs {
 	sum := costs{}
 	if read := blocksRead.FindStringSubmatch(pages[len(pages)-1]); read != nil {
 		sum["blocks of packs read by the gateway"], _ = strconv.Atoi(read[1])
+	}
+	if made := mallocs.FindStringSubmatch(pages[len(pages)-1]); made != nil {
+		count, _ := strconv.ParseFloat(made[1], 64)
+		sum[gatewayAllocations] = int(count)
 	}
 	for row := range strings.Lines(strings.Join(pages, "")) {
 		series, value, _ := strings.Cut(strings.TrimSpace(row), " ")
