@@ -20,3 +20,5 @@ against every local ref, so 3 million would have taken about 100 days.
 
 **Costs.** The 3% more that is stored was not traced. A catch-up first walks the commits of every ref that the server has, and the command keeps
 every ref and commit id in memory.
+
+On a quiet machine, `BRANCHES=300000` took 76 s and 320 MiB, and its catch-up 35 s.

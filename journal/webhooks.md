@@ -29,3 +29,15 @@ So 400 never drops the best-known kind of event that a webhook listens for.
 
 **Found by the check of the promises.** A pass of several pages could skip a chunk that a slow shard had put behind it, and so send a ref's events out of order (47f438bb).
 A fast-forward could be called forced (0be4e43a).
+
+## Measured
+
+`SECONDS_EACH=10 scripts/bench webhooks --users 3000` at `abdc2abd`, on a host that took CPU from all three runs, and least from the first. Each cell is CPU per push and the push's p99, in ms.
+
+| No webhook | A dead one | A dead and a live one | The live one's events: delivered; waiting |
+|---|---|---|---|
+| 3.84; 55 | 4.22; 114 | 5.02; 158 | 45,282; 0 |
+| 4.58; 1,439 | 5.69; 3,617 missed | 5.89; 11,802 missed | 24,648; 8,556 |
+| 3.78; 46 | 4.47; 1,863 | 4.78; 8,197 missed | 30,917; 5,982 |
+
+One run of three kept up with 3,000 a second. **Pushes were slower beside a dead receiver in each,** and the cause is not known. The columns ran in turn on one cluster, so its age may be part of it.
