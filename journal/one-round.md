@@ -92,3 +92,10 @@ In turn on 32 quiet cores, by `scripts/bench peak --users 3000 --trunk 60` for 5
 
 **The peak on three nodes is 8% lower, and its p99 an eighth longer,** by the medians. The cause was not isolated. One suspect is that every pack now passes through the leader, and is copied
 on Raft's one goroutine. In a profile of three nodes, the swap and its pack were about a quarter of the CPU, so they cannot meet the aim alone.
+
+## A member that lags
+
+An entry that was already committed carried its packs only if they were still in memory. In one run of `TestPromisesHoldOnThreeNodes` on full cores, `fsck` found copies
+short for nine minutes, and last of all 274, of which those that it named were recent and on one node. There are two likely causes, and the run did not tell them apart: a lagging member never
+got those packs, or `fsck` asked before they came. The leader now reads them from its disk, up to 32 MiB a message, and `fsck` waits up to 10 s for a missing copy.
+The test passed once with the first change alone, and once with both, each time on a quieter machine.
