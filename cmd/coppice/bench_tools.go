@@ -21,10 +21,10 @@ import (
 )
 
 func benchPopulateCommand() *cobra.Command {
-	c, p := bench.Defaults(), bench.Population{}
+	c, p, assets := bench.Defaults(), bench.Population{}, bench.Assets{}
 	cmd := &cobra.Command{
 		Use:     "populate [URL...]",
-		Short:   "Fill a repository with idle branches and tags",
+		Short:   "Fill a repository with idle branches, tags and large files",
 		Example: "  coppice bench populate --cluster .coppice/cluster.json --branches 3000000 --tags 100000",
 	}
 	aim := targetFlags(cmd, &c)
@@ -33,9 +33,17 @@ func benchPopulateCommand() *cobra.Command {
 	cmd.Flags().IntVar(&p.From, "from", 0, "number them from here, to add to an earlier population")
 	cmd.Flags().BoolVar(&p.Commits, "commits", false, "give each branch a commit of its own")
 	cmd.Flags().BoolVar(&p.People, "people", false, "make people's branches and release tags, not agents' and builds'")
+	cmd.Flags().Float64Var(&assets.Gigabytes, "gigabytes", 0, "history to add, in large files that do not compress")
+	cmd.Flags().IntVar(&assets.Streams, "streams", 1, "branches that take those side by side")
+	cmd.Flags().StringVar(&assets.Place, "place", bench.Merged, "`where` they go: trunk, branches, or merged from branches into trunk")
 	cmd.RunE = func(cmd *cobra.Command, urls []string) error {
 		if err := aim(urls); err != nil {
 			return err
+		}
+		if assets.From = p.From; assets.Gigabytes != 0 {
+			if err := bench.AddAssets(cmd.Context(), c, assets); err != nil || p.Branches+p.Tags == 0 {
+				return err
+			}
 		}
 		if p.CrowdsBuildTags() {
 			if err := unlistBuildTags(cmd.Context(), c.Target); err != nil { // The server may not be Coppice.

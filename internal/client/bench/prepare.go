@@ -90,11 +90,15 @@ func (r *run) cloneTrunk() error {
 }
 
 func (r *run) pushUntimed(pack *synth.Pack, updates ...protocol.Update) error {
+	return r.pushSealed(pack.Seal(), updates...)
+}
+
+func (r *run) pushSealed(pack []byte, updates ...protocol.Update) error {
 	s := r.open(r.name, r.Token, untimed())
 	defer s.Close()
 	_, _, err := s.Advertisement()
 	if err == nil {
-		_, err = s.Push(pack.Seal(), updates...)
+		_, err = s.Push(pack, updates...)
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -79,6 +80,26 @@ func TestStockGitAcceptsEverythingAndIsFoundHonest(t *testing.T) {
 		t.Errorf("the run went badly:\n%v", result)
 	}
 	mustGit(t, repo, "fsck", "--full", "--strict")
+}
+
+func TestAssetsGrowHistoryAndNotTheCheckout(t *testing.T) {
+	c, repo := serveStock(t, honestly)
+	for _, a := range []Assets{
+		{Gigabytes: 0.006, Streams: 2, Place: Merged},
+		{Gigabytes: 0.002, Streams: 2, Place: Merged},
+		{Gigabytes: 0.001, Streams: 1, From: 2, Place: OnTrunk},
+		{Gigabytes: 0.001, Streams: 1, From: 3, Place: OnBranches},
+	} {
+		if err := AddAssets(t.Context(), c, a); err != nil {
+			t.Fatal(err)
+		}
+	}
+	mustGit(t, repo, "fsck", "--full", "--strict")
+	bytes, _ := strconv.Atoi(strings.TrimSpace(mustGit(t, repo, "rev-list", "--objects", "--disk-usage", "main")))
+	assets := strings.Count(mustGit(t, repo, "ls-tree", "main"), "asset-")
+	if bytes/1e6 != 9 || assets != 3 {
+		t.Errorf("trunk reaches %d bytes, and its tip has %d assets", bytes, assets)
+	}
 }
 
 func TestNothingIsAskedForThatTheServerHasNotOffered(t *testing.T) {

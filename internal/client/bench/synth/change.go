@@ -151,10 +151,13 @@ func Tag(name string, target object.ID, change Change, pack *Pack) object.ID {
 	return it.id
 }
 
-func commit(tree, parent object.ID, change Change) item {
+func commit(tree, parent object.ID, change Change, merged ...object.ID) item {
 	text := fmt.Appendf(nil, "tree %s\n", tree)
 	if !parent.IsZero() {
 		text = fmt.Appendf(text, "parent %s\n", parent)
+	}
+	for _, other := range merged {
+		text = fmt.Appendf(text, "parent %s\n", other)
 	}
 	return whole(object.TypeCommit, fmt.Appendf(text,
 		"author Agent <agent@example.com> %d +0000\ncommitter Agent <agent@example.com> %[1]d +0000\n\n%s",
