@@ -71,7 +71,8 @@ func webhookSetCommand() *cobra.Command {
 	cmd.Flags().StringVar(&asked.Secret, "secret", "", webhookSecretHelp)
 	cmd.Flags().StringVar(&asked.Origin, "origin", "", webhookOriginHelp)
 	cmd.Flags().BoolVar(&asked.On, "on", false, "switch it on after a restore")
-	cmd.MarkFlagsOneRequired("to", "secret", "origin", "on")
+	cmd.Flags().StringSliceVar(&asked.Events, "event", nil, "only this `kind`, even of the events that wait; repeatable")
+	cmd.MarkFlagsOneRequired("to", "secret", "origin", "event", "on")
 	return printing(cmd, func(args []string) (cluster.Webhook, error) {
 		return call[cluster.Webhook](cmd, http.MethodPatch, webhookPath(args), asked)
 	}, sayOfWebhook("Changed"))

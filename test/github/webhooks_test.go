@@ -71,6 +71,12 @@ func (r *receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		json.Unmarshal(body, &queue)
 		line = fmt.Sprint(github.WebHookType(req), queue)
 	}
+	var passed struct {
+		Options []string `json:"push_options"`
+	}
+	if json.Unmarshal(body, &passed); len(passed.Options) > 0 {
+		line += fmt.Sprintf(" %q", passed.Options)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if id := github.DeliveryID(req); !r.seen[id] {
@@ -130,18 +136,19 @@ func TestWebhooksTellOfPushesAndLandings(t *testing.T) {
 	commit("two", "d/b")
 	git.Run("push", alice, "HEAD:refs/heads/topic")
 	commit("three", "c")
-	git.Run("push", alice, "HEAD:topic")
+	git.Run("push", "-o", "ci.variable=A=b c", "-o", "ci.skip", alice, "HEAD:topic")
 	all.await("coppice/demo refs/heads/topic ", 2)
 
 	all.down.Store(true)
 	commit("amended", "c", "--amend")
 	git.Run("tag", "--message=release", "v1")
 	git.Run("push", "--force", alice, "HEAD:topic", "v1")
-	git.Run("push", bob, ":topic")
+	git.Run("push", "-o", "task.done", bob, ":topic")
 	c.Nodes[0].Kill()
 	all.down.Store(false)
 	all.expect("coppice/demo refs/heads/topic ", "by alice at two created; one[] [a] []; two[d/b] [] [a]",
-		"by alice at three; three[c] [] []", "by alice at amended forced; amended[c] [] []", "by bob at  deleted")
+		`by alice at three; three[c] [] [] ["ci.variable=A=b c" "ci.skip"]`, "by alice at amended forced; amended[c] [] []",
+		`by bob at  deleted ["task.done"]`)
 	if err := errors.Join(c.Nodes[0].Restart(), c.Nodes[0].AwaitReady()); err != nil {
 		t.Fatal(err)
 	}
@@ -154,11 +161,15 @@ func TestWebhooksTellOfPushesAndLandings(t *testing.T) {
 	must(c.Coppice("webhook", "set", "demo", mistyped, "--secret", hookSecret))
 	tags.expect("coppice/demo ", "refs/tags/v1 by alice at amended created")
 
+	git.Run("checkout", "--detach", "v1~3")
+	commit("unchecked", "u")
+	git.Run("push", "-o", "squash=", "-o", "ci.skip", bob, "HEAD:refs/for/main")
+
 	must(c.Coppice("policy", "set", "demo", "main", "--require-check", "ci"))
 	for i, verdict := range []string{"fail", "pass"} {
 		git.Run("checkout", "--detach", "v1~3")
 		commit(verdict, "e")
-		git.Run("push", bob, "HEAD:refs/for/main")
+		git.Run("push", "-o", "will."+verdict, bob, "HEAD:refs/for/main")
 		all.await("test ", i+1)
 		rpctest.Eventually(t, "the change has ended", func() bool {
 			tests := all.await("test ", i+1)
@@ -166,8 +177,9 @@ func TestWebhooksTellOfPushesAndLandings(t *testing.T) {
 			return len(all.await("queue", 0)) == 2*i+2
 		})
 	}
-	all.expect("queue", "{queued {fail }}", "{dropped {fail failed}}", "{queued {pass }}", "{landed {pass }}")
-	all.expect("coppice/demo refs/heads/main ", "by bob at pass; pass[e] [] []")
+	all.expect("queue", `{queued {fail }} ["will.fail"]`, `{dropped {fail failed}} ["will.fail"]`,
+		`{queued {pass }} ["will.pass"]`, `{landed {pass }} ["will.pass"]`)
+	all.expect("coppice/demo refs/heads/main ", `by bob at unchecked; unchecked[u] [] [] ["ci.skip"]`, `by bob at pass; pass[e] [] [] ["will.pass"]`)
 
 	backups := t.TempDir()
 	must(c.Coppice("backup", "demo", backups))

@@ -58,6 +58,8 @@ type Change struct {
 	// Style is a mergequeue.Style. Onto, unless it is zero, is the only tip on which the change may land.
 	Style byte      `json:"style,omitempty"`
 	Onto  object.ID `json:"onto,omitzero"`
+	// Options is as in a refdb.Record.
+	Options string `json:"options,omitempty"`
 
 	// Pusher is the name of the Credential, and User is the name that came with it.
 	Pusher     string     `json:"pusher"`

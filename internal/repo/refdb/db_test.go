@@ -170,7 +170,7 @@ func TestOnlyNewKindsNeedANewFormatAndNewerOnesAreRefused(t *testing.T) {
 	if lease[0] != 1 || aborted[0] != 2 {
 		t.Errorf("the formats are %d and %d, want 1 and 2", lease[0], aborted[0])
 	}
-	aborted[0] = 6
+	aborted[0] = 7
 	_, err := refdb.Decode(refstore.Entry{Version: 1, Value: aborted})
 	if err == nil || !strings.Contains(err.Error(), "upgrade") {
 		t.Errorf("a record from the future gave %v", err)

@@ -16,7 +16,9 @@ import (
 
 const (
 	// format is the newest that this program reads. A record is written in the oldest that can hold it.
-	format = formatSnapshot
+	format = formatOptions
+	// formatOptions is the first in which an update has push options.
+	formatOptions = 6
 	// formatSnapshot is the first in which a line has a snapshot.
 	formatSnapshot = 5
 	// formatOwners is the first in which a ref has a list of owners.
@@ -101,6 +103,8 @@ type Record struct {
 	Pusher      string
 	Line        *line.Line
 	Ops         []Op
+	// Options are the push options that the last update had for webhooks, one to a line. Only the feed reads them.
+	Options string
 	// Owners, the creator first, is nil while Pusher says it all. Package owners reads it.
 	Owners []Owner
 	// Discarded says that a FormerLine was force-pushed away or deleted. A fast-forward may leave a line too.
@@ -167,6 +171,9 @@ func (r *Record) Locations() []packstore.Location {
 }
 
 func (r *Record) format() byte {
+	if r.Options != "" {
+		return formatOptions
+	}
 	if r.Line != nil && len(r.Line.Snapshot.Layers) > 0 {
 		return formatSnapshot
 	}
@@ -218,6 +225,9 @@ func (r *Record) Encode() []byte {
 				w.Text(owner.Person)
 				w.Bool(owner.Verified)
 			}
+		}
+		if r.format() >= formatOptions {
+			w.Text(r.Options)
 		}
 		w.Byte(r.fate())
 		w.Len(len(r.Ops))
@@ -299,6 +309,9 @@ func Decode(e refstore.Entry) (*Record, error) {
 			for range in.Len() {
 				r.Owners = append(r.Owners, Owner{Credential: in.Text(), Person: in.Text(), Verified: in.Bool()})
 			}
+		}
+		if e.Value[0] >= formatOptions {
+			r.Options = in.Text()
 		}
 		fate := in.Byte()
 		r.Discarded, r.ByRestore = r.Kind == FormerLine && fate != fateKept, fate == fateByRestore

@@ -33,9 +33,9 @@ type Update struct {
 	From *Record
 	// Tip is zero to delete the ref.
 	Tip, Peeled object.ID
-	// Pusher and Owners are those of the new record.
-	Pusher string
-	Owners []Owner
+	// Pusher, Options and Owners are those of the new record.
+	Pusher, Options string
+	Owners          []Owner
 	// Forced says that Tip does not descend from From's.
 	Forced bool
 	// Restore says that the update puts back an earlier tip, at a user's request.
@@ -171,7 +171,7 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 		former.Key, former.Version, former.Seen = pinKey(repo, ref, current.Line.ID), refstore.Absent, seen
 		former.Kind, former.Time, former.Ops, former.LogTail = FormerLine, now, ops, nil
 		former.Discarded, former.Retiring = u.Tip.IsZero() || u.Forced && u.Tip != current.Tip, false
-		former.ByRestore = former.Discarded && u.Restore
+		former.ByRestore, former.Options = former.Discarded && u.Restore, u.Options
 		txn.Steps, written = append(txn.Steps, former.put()), append(written, &former)
 	}
 	logTail := current.LogTail
@@ -197,7 +197,7 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 		next.Time, next.ByRestore = current.Time, current.ByRestore // only its line is new
 	}
 	next.Tip, next.Peeled, next.Line = u.Tip, u.Peeled, built
-	next.Pusher, next.Owners = u.Pusher, u.Owners
+	next.Pusher, next.Options, next.Owners = u.Pusher, u.Options, u.Owners
 	next.Retiring = current.Retiring && current.has(built.Name)
 	txn.Steps[0] = next.put()
 	if !current.Exists() {

@@ -122,7 +122,12 @@ paths:
           application/json:
             schema:
               type: object
-              properties: { url: { type: string }, secret: { type: string }, origin: { type: string }, "on": { type: boolean } }
+              properties:
+                url: { type: string }
+                secret: { type: string }
+                origin: { type: string }
+                events: { type: array, items: { type: string }, description: Events of other kinds that wait are dropped. }
+                "on": { type: boolean }
       responses:
         "200": { description: The webhook, content: { application/json: { schema: { $ref: "#/components/schemas/Webhook" } } } }
         default: { $ref: "#/components/responses/Error" }

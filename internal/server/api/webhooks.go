@@ -42,6 +42,8 @@ type WebhookChange struct {
 	URL    string `json:"url,omitempty"`
 	Secret string `json:"secret,omitempty"`
 	Origin string `json:"origin,omitempty"`
+	// Events also drops those that wait, if they are of any other kind.
+	Events []string `json:"events,omitempty"`
 	// On switches on a webhook that a restore has left off.
 	On bool `json:"on,omitempty"`
 }
@@ -158,6 +160,7 @@ func (s *server) changeWebhook(ctx context.Context, r request) (cluster.Webhook,
 			hook.Off, hook.Origin = false, gateway.Origin(r.http)
 		}
 		hook.URL, hook.Secret, hook.Origin = cmp.Or(asked.URL, hook.URL), cmp.Or(asked.Secret, hook.Secret), cmp.Or(asked.Origin, hook.Origin)
+		hook.Events = sortedOr(asked.Events, hook.Events)
 		return settleWebhook(hook)
 	})
 }

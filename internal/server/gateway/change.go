@@ -23,17 +23,6 @@ import (
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-// The options of a plain push.
-const (
-	// optionCreateOnly refuses a ref that exists, even an unlisted one. It is off because most pushes are meant to move a
-	// ref. Give it to claim a name. There is no gain to measure. See journal/bugs/lease-on-own-work.md.
-	optionCreateOnly = "create-only"
-	// optionLenient, from an admin, accepts the malformed objects of old histories. It is off because those fail a clone
-	// that checks its objects. Give it only to bring in such a history. There is no gain to measure. See
-	// journal/bugs/accepted-objects-break-clones.md.
-	optionLenient = "lenient"
-)
-
 // errPrunesUnseen answers each deletion of a push that has asked to delete a canary.
 var errPrunesUnseen = Problemf(http.StatusConflict, "nothing was deleted, because --mirror and --prune need every ref to be listed, "+
 	"and some were not; add /~ or /~/PREFIX to the URL, and FETCH from it first, since a push there deletes all that your clone lacks")
@@ -41,7 +30,7 @@ var errPrunesUnseen = Problemf(http.StatusConflict, "nothing was deleted, becaus
 // change is some updates of refs, from a push or from the API.
 type change struct {
 	updates []protocol.Update
-	options []string
+	options options
 	atomic  bool
 
 	// exact says that a zero old id means "create", whatever the caller was shown.
@@ -88,7 +77,6 @@ func (g *Gateway) update(ctx context.Context, t *ticket, ch change) []push.Resul
 	t.pushes = true
 	c, results := t.call, make([]push.Result, len(ch.updates))
 	prunes := slices.ContainsFunc(ch.updates, func(u protocol.Update) bool { return u.New.IsZero() && advertise.IsCanary(u.Ref) })
-	ch.options = slices.Compact(slices.Sorted(slices.Values(ch.options))) // Each update looks through them.
 	for i, u := range ch.updates {
 		results[i] = push.Result{Ref: u.Ref, Err: ch.permit(c, u)}
 		if prunes && u.New.IsZero() {
@@ -171,7 +159,7 @@ func (ch *change) permit(c *Call, u protocol.Update) error {
 	if landing {
 		u.Ref = push.QueuePrefix + strings.TrimPrefix(target, "refs/heads/") // It has two spellings.
 	}
-	if err := ch.checkOptions(landing); err != nil {
+	if err := ch.options.check(landing); err != nil {
 		return err
 	}
 	switch {
@@ -186,21 +174,6 @@ func (ch *change) permit(c *Call, u protocol.Update) error {
 		return Problemf(http.StatusForbidden, "this URL is for trunk and %s alone; push any other ref to /%s.git", c.Branch, c.Repo.Name)
 	case !c.Who.MayChange(c.Repo.ID, u.Ref):
 		return Problemf(http.StatusForbidden, "your token or key may change only the refs that match %v", c.Who.Refs)
-	}
-	return nil
-}
-
-// checkOptions refuses an option that would be ignored. It may be a slip, or a "dry-run" that is not one.
-func (ch *change) checkOptions(landing bool) error {
-	known, what := []string{optionCreateOnly, optionLenient}, "a push to a ref"
-	if landing {
-		known, what = []string{mergequeue.OptionMerge, mergequeue.OptionSquash}, "a push to the landing queue"
-	}
-	for _, option := range ch.options {
-		if !slices.Contains(known, option) {
-			return Problemf(http.StatusUnprocessableEntity, "unknown push option %.64q, so nothing was changed; %s takes -o %s",
-				option, what, strings.Join(known, " or -o "))
-		}
 	}
 	return nil
 }
@@ -257,7 +230,7 @@ func (g *Gateway) awaitDownShards(ctx context.Context, c *Call, results []push.R
 func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 	return push.Request{
 		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Scope: c.Scope, Commands: ch.updates,
-		Credential: c.Who.Issue(), Admin: c.Who.Access == auth.Admin,
+		Credential: c.Who.Issue(), Admin: c.Who.Access == auth.Admin, Options: ch.options.passed,
 		Pack: ch.pack, Upload: ch.upload, Quota: ch.quota, Received: ch.received, Resent: ch.resent, Lister: g.Lister,
 		Nearby: func(ctx context.Context) []string { return g.Lister.Nearby(ctx, c.Caller) },
 		Recheck: func(ctx context.Context, revision int64) (*cluster.State, error) {
@@ -270,8 +243,8 @@ func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	req := g.pushRequest(c, ch)
 	req.Owner, req.Restore, req.Deleted = owners.Caller(c.Who), ch.restore, ch.deleted
-	req.CreateOnly = slices.Contains(ch.options, optionCreateOnly)
-	req.Lenient = slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin
+	req.CreateOnly = slices.Contains(ch.options.own, optionCreateOnly)
+	req.Lenient = slices.Contains(ch.options.own, optionLenient) && c.Who.Access == auth.Admin
 	if !ch.exact {
 		req.Sight = g.Lister.SightOf(&c.Caller)
 	}
@@ -348,7 +321,7 @@ func (g *Gateway) hintRefused(ctx context.Context, c *Call, results []push.Resul
 // land hands a change to the merge queue, and gives up its permits while it waits there.
 func (g *Gateway) land(ctx context.Context, t *ticket, ch change) push.Result {
 	c := t.call
-	style, err := mergequeue.StyleOf(ch.options)
+	style, err := mergequeue.StyleOf(ch.options.own)
 	if err != nil {
 		return push.Result{Ref: ch.updates[0].Ref, Err: err}
 	}

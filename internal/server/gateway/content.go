@@ -58,7 +58,7 @@ func (c *Call) Download(ctx context.Context, w http.ResponseWriter, write func(i
 
 // Push is Swap to a commit that a pack brings, with the options of "git push -o".
 func (g *Gateway) Push(ctx context.Context, c *Call, update protocol.Update, pack []byte, options []string) (protocol.Update, error) {
-	ch := change{updates: []protocol.Update{update}, options: options, exact: true, pack: pack}
+	ch := change{updates: []protocol.Update{update}, options: parseOptions(options), exact: true, pack: pack}
 	if int64(len(pack)) > maxBufferedBytes {
 		ch.pack, ch.upload = nil, bytes.NewReader(pack)
 	}

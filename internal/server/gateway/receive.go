@@ -39,7 +39,7 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 	}
 	band := protocol.NewSideband(&x.out, req.Capabilities.Framing())
 	alive := keepAlive{band: band, out: &x.out}
-	ch := change{updates: req.Updates, options: req.Options, atomic: req.Capabilities.Has("atomic")}
+	ch := change{updates: req.Updates, options: parseOptions(req.Options), atomic: req.Capabilities.Has("atomic")}
 	if req.HasPack() {
 		ch.pack, ch.upload = x.rest()
 		x.packUnread = true

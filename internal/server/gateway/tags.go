@@ -45,7 +45,7 @@ func alreadyMade(u protocol.Update, err error) push.Result {
 // isLoneTagThere reads the one tag of a push after its refusal. To do that first would add a trip to each creation of a tag.
 func (g *Gateway) isLoneTagThere(ctx context.Context, t *ticket, ch change) bool {
 	isLoneTag := len(ch.updates) == 1 && createsTag(ch.updates[0])
-	if !isLoneTag || slices.Contains(ch.options, optionCreateOnly) {
+	if !isLoneTag || slices.Contains(ch.options.own, optionCreateOnly) {
 		return false
 	}
 	t.end() // The read must not wait for permits while the push holds others.
@@ -59,11 +59,10 @@ func (g *Gateway) tagsInTheWay(ctx context.Context, c *Call, ch change) map[prot
 	tags := slices.DeleteFunc(slices.Clone(ch.updates), func(u protocol.Update) bool {
 		return !createsTag(u) || c.Hides(u.Ref)
 	})
-	ch.options = slices.Compact(slices.Sorted(slices.Values(ch.options)))
 	refused := func(u protocol.Update) bool {
 		return ch.permit(c, u) != nil || push.MayPush(c.Repo, u.Ref, c.Who.Name) != nil
 	}
-	if len(tags) == 0 || slices.Contains(ch.options, optionCreateOnly) {
+	if len(tags) == 0 || slices.Contains(ch.options.own, optionCreateOnly) {
 		return nil
 	}
 	refs := make([]string, len(tags))

@@ -99,7 +99,7 @@ func (c *change) record(todo []commit) *checks.Change {
 	subject, _, _ := strings.Cut(todo[len(todo)-1].message, "\n")
 	queued := &checks.Change{
 		Branch: c.ref, Commit: c.tip, Ref: newQueueRef(cluster.EnqueuedPrefix, c.ref), Subject: fmt.Sprintf("%.120s", subject),
-		Bytes: len(c.pack), Style: byte(c.style), Onto: c.onto, Pusher: c.pusher, User: c.user, Credential: c.issue(),
+		Bytes: len(c.pack), Style: byte(c.style), Onto: c.onto, Pusher: c.pusher, User: c.user, Credential: c.issue(), Options: c.options,
 		Queued: clock.Now().UTC(), RestoredFrom: c.repo.RestoredFrom, Stage: checks.Arriving, Tree: todo[len(todo)-1].Tree,
 	}
 	for _, pushed := range todo {

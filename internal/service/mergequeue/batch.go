@@ -62,7 +62,9 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 	defer b.close()
 	var failures error
 	var bill bill
-	for ; taken < len(tickets) && !b.isFull(); taken++ {
+	// A swap is one event, with one set of push options.
+	joins := func(t *ticket) bool { return !b.isFull() && t.options == tickets[0].options }
+	for ; taken < len(tickets) && joins(tickets[taken]); taken++ {
 		t, before := tickets[taken], b.madeBytes
 		t.result = l.addTicket(b, t)
 		bill.add(t, b.madeBytes-before)
@@ -81,7 +83,7 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 	req := push.Request{
 		Repo: repo, Pusher: last.Pusher, User: last.User, Steps: b.steps[:len(b.steps)-1], Landed: b.landed,
 		Commands: []protocol.Update{{Ref: ref, Old: b.start.ID, New: b.tip}},
-		Pack:     pack, Known: b.wideTrees(), Quota: &bill,
+		Pack:     pack, Known: b.wideTrees(), Quota: &bill, Options: tickets[0].options,
 	}
 	if l.config.Policy != nil {
 		req.Recheck = func(ctx context.Context, watermark int64) (*cluster.State, error) {

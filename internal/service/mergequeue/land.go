@@ -183,7 +183,7 @@ func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checke
 	c := &change{repo: req.Repo, ref: target, style: style, pusher: req.Pusher, user: req.User, tip: req.Commands[0].New}
 	c.onto = req.Commands[0].Old
 	c.caller, c.issued, c.limited = budget.CallerOf(ctx), req.Credential.Created, req.Quota != nil
-	c.minted = req.Credential.Minted
+	c.minted, c.options = req.Credential.Minted, req.Options
 	result := push.Result{Err: l.check(ctx, req, c)}
 	checked()
 	if result.Err == nil {
@@ -448,6 +448,8 @@ type change struct {
 	ref          string
 	style        Style
 	pusher, user string
+	// options is as in a push.Request.
+	options string
 	// caller is whose share of the node the merge takes.
 	caller admit.Caller
 	tip    object.ID

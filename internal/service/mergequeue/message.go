@@ -30,6 +30,7 @@ func (c *change) fields(m *message.Codec) {
 	message.Int(m, 15, &c.repo.ID)
 	message.Text(m, 16, &c.minted)
 	message.Fixed(m, 17, c.onto[:])
+	message.Text(m, 18, &c.options)
 }
 
 func (c *change) encode() []byte {

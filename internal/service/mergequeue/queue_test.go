@@ -16,6 +16,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/push"
@@ -93,6 +94,19 @@ func TestEachChangeOfABatchIsLoggedUnderItsOwnToken(t *testing.T) {
 	}
 	if pusher := s.Record(pushtest.Trunk).Pusher; pusher != "1:u" {
 		t.Errorf("trunk was last moved by %q", pusher)
+	}
+}
+
+func TestNoChangeLandsUnderThePushOptionsOfAnother(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	skipped, tested := s.request(s.git.Commit(files{"a": "1"}, s.first)), s.request(s.git.Commit(files{"b": "1"}, s.first))
+	skipped.Options, tested.Options = "ci.skip", "ci.full"
+	s.together(skipped, tested)
+	if options := s.Record(pushtest.Trunk).Options; options != tested.Options {
+		t.Errorf("the last change landed with %q", options)
+	}
+	if options := sharedOptions([]*checks.Change{{Options: "ci.skip\nteam.a"}, {Options: "team.a\nci.full"}}); options != "team.a" {
+		t.Errorf("a checked batch lands with %q", options)
 	}
 }
 

@@ -258,6 +258,7 @@ func (t *tending) land(ctx context.Context, links []link) error {
 	move := protocol.Update{Ref: t.queue.Branch, Old: first.Candidate.Base, New: last.Candidate.Commit}
 	req := queueRequest(t.repo, move, last.Candidate.Ref)
 	req.Pusher, req.User, req.Also = last.Pusher, last.User, t.queue.Landing(changes)
+	req.Options = sharedOptions(changes)
 	for _, c := range changes[:len(changes)-1] {
 		req.Steps = append(req.Steps, push.Step{Tip: c.Became, Pusher: c.Pusher, User: c.User})
 	}
@@ -271,6 +272,16 @@ func (t *tending) land(ctx context.Context, links []link) error {
 		swaps.Inc()
 	}
 	return err
+}
+
+// sharedOptions returns the push options that every change has. One change's ci.skip must not speak for a whole batch.
+func sharedOptions(changes []*checks.Change) string {
+	shared := strings.Split(changes[0].Options, "\n")
+	for _, c := range changes[1:] {
+		own := strings.Split(c.Options, "\n")
+		shared = slices.DeleteFunc(shared, func(option string) bool { return !slices.Contains(own, option) })
+	}
+	return strings.Join(shared, "\n")
 }
 
 // litter returns the deletions of the refs that nothing needs. They were listed before the records were read, and a change has a

@@ -34,7 +34,7 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	change.From, change.Tip, change.Pusher = u.current, u.New, u.current.Pusher
 	change.Owners, change.Restore, change.Also = u.current.Owners, p.Restore, p.Also
 	if u.New != u.current.Tip { // A Rebuild is no update to log.
-		change.Pusher = p.author()
+		change.Pusher, change.Options = p.author(), p.Options
 		change.Owners = owners.After(cmp.Or(p.Deleted, u.current), p.Owner, change.Pusher)
 		var via []reflog.Entry
 		for _, step := range p.Steps {

@@ -84,7 +84,7 @@ func guessStored(pack []byte, err error) int64 {
 func (p *push) delegate(ctx context.Context, u *update) (req forwarded, err error) {
 	req = forwarded{
 		branch: forward.BranchOf(p.Repo, u.Ref), old: u.Old, new: u.New, pack: p.Pack,
-		pusher: p.Pusher, user: p.User, owner: p.Owner, fromGit: p.Sight != nil,
+		pusher: p.Pusher, user: p.User, owner: p.Owner, options: p.Options, fromGit: p.Sight != nil,
 	}
 	if err := p.chargeQuota(0); err != nil { // Afterwards it is too late to refuse what the leader has stored.
 		return req, err
@@ -119,7 +119,7 @@ func (s *Pusher) serveApply(ctx context.Context, encoded []byte) ([]byte, error)
 	u := &update{Update: protocol.Update{Ref: req.branch.Ref, Old: req.old, New: req.new}}
 	p := s.begin(Request{
 		Repo: repo, Commands: []protocol.Update{u.Update}, Pack: req.pack,
-		Pusher: req.pusher, User: req.user, Owner: req.owner, Quota: &reply,
+		Pusher: req.pusher, User: req.user, Owner: req.owner, Options: req.options, Quota: &reply,
 		Recheck: func(_ context.Context, watermark int64) (*cluster.State, error) {
 			state := s.config.Forwarder.Catalog.State()
 			if watermark > min(state.Revision, req.revision) {
@@ -152,6 +152,7 @@ type forwarded struct {
 	branch       forward.Branch
 	old, new     object.ID
 	pusher, user string
+	options      string
 	owner        refdb.Owner
 	ticket       refdb.Ticket
 	// revision is that of the catalog by which the gateway checked the credential, and noForce is that catalog's rule.
@@ -176,7 +177,8 @@ func (r *forwarded) fields(c *message.Codec) {
 	message.Int(c, 11, &r.revision)
 	message.Bool(c, 12, &r.noForce)
 	message.Bool(c, 13, &r.fromGit)
-	message.Bytes(c, 14, &r.pack)
+	message.Text(c, 14, &r.options)
+	message.Bytes(c, 15, &r.pack)
 }
 
 // bind makes the leader's swap depend on the ticket, and on what the gateway has checked.

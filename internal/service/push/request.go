@@ -33,6 +33,8 @@ type Request struct {
 	// Received, if not nil, is called when the last of the pack has been read.
 	Received func()
 
+	// Options is as in a refdb.Record.
+	Options string
 	// CreateOnly refuses refs that exist.
 	CreateOnly bool
 	// Lenient accepts the malformed objects of old histories, so long as Git can read them.

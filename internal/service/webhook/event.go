@@ -19,13 +19,16 @@ const eventGap = "gap"
 // event is what an outbox keeps. It is small, since the commits of a push are read only when it is sent.
 type event struct {
 	// id is the same however often the event is made or sent.
-	id        [16]byte
-	name, ref string
-	time      time.Time
-	old, new  object.ID
-	forced    bool
-	// pusher is as in the ref log.
-	pusher string
+	id   [16]byte
+	name string
+	// ref orders events: each waits for the earlier ones that have the same. For a queue's it is the branch, a space and the commit
+	// of the change or candidate, so that a busy branch's go side by side.
+	ref      string
+	time     time.Time
+	old, new object.ID
+	forced   bool
+	// pusher and options are as in a refdb.Record.
+	pusher, options string
 	// detail is the JSON fields that any event but a push has of its own.
 	detail string
 }
@@ -48,6 +51,7 @@ func encodeEvents(events []event) []byte {
 		w.Fixed(e.new[:])
 		w.Bool(e.forced)
 		w.Text(e.pusher)
+		w.Text(e.options)
 		w.Text(e.detail)
 	}
 	return w
@@ -61,11 +65,11 @@ func decodeEvents(encoded []byte) (events []event, _ error) {
 		e.name, e.ref = in.Text(), in.Text()
 		in.Fixed(e.old[:])
 		in.Fixed(e.new[:])
-		e.forced, e.pusher, e.detail = in.Bool(), in.Text(), in.Text()
+		e.forced, e.pusher, e.options, e.detail = in.Bool(), in.Text(), in.Text(), in.Text()
 		events = append(events, e)
 	}
 	return events, in.Done()
 }
 
 // bytes is about the length of the event's encoding.
-func (e event) bytes() int { return 80 + len(e.ref) + len(e.pusher) + len(e.detail) }
+func (e event) bytes() int { return 80 + len(e.ref) + len(e.pusher) + len(e.options) + len(e.detail) }

@@ -40,7 +40,7 @@ func Enqueue(ctx context.Context, db *refdb.DB, state *cluster.State, b refstore
 		for _, hook := range repo.Webhooks {
 			for _, e := range events {
 				if isForAll := e.name == eventGap && !hook.Off; isForAll || hook.Wants(e.name, e.ref) {
-					box := outboxFor(db, repo.ID, hook.ID, e.ref)
+					box := outboxFor(db, repo.ID, hook.ID, e)
 					due[box] = append(due[box], e)
 				}
 			}
@@ -91,31 +91,43 @@ func eventsOf(repo cluster.RepoID, b refstore.Batch) (events []event, _ error) {
 	return events, nil
 }
 
-// pushEvent finds in the pins of the same swap what the ref's record does not say: that it was forced, or who deleted it.
-// It uses up the pin of a deletion, which may be repeated within a batch.
+// pushEvent finds in the pins of the same swap what the ref's record does not say: that it was forced, or how it was deleted.
+// It uses up the pins of a deletion, which may be repeated within a batch.
 func pushEvent(before, after *refdb.Record, pins map[string][]*refdb.Record) event {
-	e := event{name: cluster.EventPush, ref: after.Key.Name, old: before.Tip, new: after.Tip, pusher: after.Pusher, time: after.Time}
+	e := event{name: cluster.EventPush, ref: after.Key.Name, old: before.Tip, new: after.Tip, pusher: after.Pusher, options: after.Options, time: after.Time}
 	if after.Exists() {
 		e.forced = slices.ContainsFunc(pins[e.ref], func(pin *refdb.Record) bool { return pin.Discarded && pin.Version == after.Version })
 		return e
 	}
-	e.time = clock.Now()
-	for i, pin := range pins[e.ref] {
-		log := reflog.Carried(pin)
-		if deleted := len(log) > 0 && log[len(log)-1].New.IsZero(); deleted && pin.Kind == refdb.LogTail {
-			e.pusher, e.time = log[len(log)-1].Pusher, pin.Time
+	take := func(wanted func(*refdb.Record) bool) (pin *refdb.Record) {
+		if i := slices.IndexFunc(pins[e.ref], wanted); i >= 0 {
+			pin = pins[e.ref][i]
 			pins[e.ref] = slices.Delete(pins[e.ref], i, i+1)
-			break
 		}
+		return pin
+	}
+	e.time = clock.Now()
+	if pin := take(func(pin *refdb.Record) bool { return pin.Kind == refdb.FormerLine && pin.Line.ID == before.Line.ID }); pin != nil {
+		e.options = pin.Options
+	}
+	if pin := take(logsDeletion); pin != nil {
+		log := reflog.Carried(pin)
+		e.pusher, e.time = log[len(log)-1].Pusher, pin.Time
 	}
 	return e
+}
+
+func logsDeletion(pin *refdb.Record) bool {
+	log := reflog.Carried(pin)
+	return pin.Kind == refdb.LogTail && len(log) > 0 && log[len(log)-1].New.IsZero()
 }
 
 // queueEvents tells of a candidate once, with the first of its changes.
 func queueEvents(happened []checks.Event, c *checks.Change, at time.Time) (events []event) {
 	for _, what := range happened {
 		change := fields{"commit": c.Commit, "branch": c.Branch, "subject": c.Subject, "queued": c.Queued}
-		name, detail := cluster.EventQueue, fields{"action": what, "change": change}
+		e := event{name: cluster.EventQueue, ref: c.Branch + " " + c.Commit.String(), time: at, pusher: c.Pusher + ":" + c.User, options: c.Options}
+		detail := fields{"action": what, "change": change}
 		switch what {
 		case checks.EventQueued:
 			change["ref"] = c.Ref
@@ -128,9 +140,12 @@ func queueEvents(happened []checks.Event, c *checks.Change, at time.Time) (event
 				continue
 			}
 			group := fields{"head_sha": c.Candidate.Commit, "head_ref": c.Candidate.Ref, "base_sha": c.Candidate.Base, "base_ref": c.Branch}
-			name, detail = cluster.EventMergeGroup, fields{"action": "checks_requested", "merge_group": group}
+			// It has no options, or a pusher could steer a required check.
+			e.name, e.ref, e.options = cluster.EventMergeGroup, c.Branch+" "+c.Candidate.Commit.String(), ""
+			detail = fields{"action": "checks_requested", "merge_group": group}
 		}
-		events = append(events, event{name: name, ref: c.Branch, time: at, pusher: c.Pusher + ":" + c.User, detail: detail.encode()})
+		e.detail = detail.encode()
+		events = append(events, e)
 	}
 	return events
 }

@@ -10,8 +10,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
@@ -69,7 +72,7 @@ func TestAPassSendsNoEventWhoseForerunnerIsBehindIt(t *testing.T) {
 				w.WriteHeader(http.StatusServiceUnavailable)
 			}))
 			defer receiver.Close()
-			c.Repo.Webhooks = []cluster.Webhook{{ID: "h", URL: receiver.URL}}
+			c.Repo.Webhooks = []cluster.Webhook{{ID: "h", URL: receiver.URL, Events: []string{cluster.EventQueue}}}
 
 			for _, events := range race.waiting {
 				if err := box.append(t.Context(), events); err != nil {
@@ -88,4 +91,46 @@ func TestAPassSendsNoEventWhoseForerunnerIsBehindIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The receiver knows only merge_group, and answers none until it has been sent all.
+func TestABranchsCandidatesGoSideBySideWhileItsOtherEventsFail(t *testing.T) {
+	c := pushtest.NewCluster(t)
+	var arriving sync.WaitGroup
+	arriving.Add(refsAtOnce)
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("X-GitHub-Event") != cluster.EventMergeGroup {
+			w.WriteHeader(http.StatusBadRequest)
+			return
+		}
+		arriving.Done()
+		arriving.Wait()
+	}))
+	c.Repo.Webhooks = []cluster.Webhook{{ID: "h", URL: receiver.URL, Events: []string{cluster.EventMergeGroup, cluster.EventQueue}}}
+	due := map[outbox][]event{}
+	for i := range byte(refsAtOnce) {
+		change := &checks.Change{Branch: pushtest.Trunk, Commit: object.ID{i}, Candidate: &checks.Candidate{Commit: object.ID{i}}}
+		for _, e := range queueEvents([]checks.Event{checks.EventQueued, checks.EventCandidate}, change, time.Now()) {
+			box := outboxFor(c.Store.RefDB, c.Repo.ID, "h", e)
+			due[box] = append(due[box], e)
+		}
+	}
+	pass := func(waiting int) {
+		var passes sync.WaitGroup
+		for box, events := range due {
+			due[box] = nil
+			passes.Go(func() {
+				box.append(t.Context(), events)
+				newSender(&Service{Store: c.Store, Catalog: catalog{c}}, box, func() int { return UsualRoomBytes }).pass(t.Context())
+			})
+		}
+		passes.Wait()
+		if r, err := ReportOn(t.Context(), c.Store.RefDB, c.Repo.ID, "h"); r.Delivered != refsAtOnce || r.Waiting != waiting {
+			t.Fatalf("for %v, %d were delivered and %d wait (%v)", c.Repo.Webhooks[0].Events, r.Delivered, r.Waiting, err)
+		}
+	}
+	pass(refsAtOnce)
+	c.Repo.Webhooks[0].Events = []string{cluster.EventMergeGroup}
+	pass(0)
+	receiver.Close()
 }

@@ -17,13 +17,19 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// outboxesPerWebhook lets as many workers share one webhook's deliveries. It is part of the stored format.
-const outboxesPerWebhook = 8
+// outboxesPerWebhook lets as many workers share one webhook's deliveries.
+const outboxesPerWebhook = 12
+
+// outboxesOf gives each kind of event outboxes of its own, so a receiver that fails on one kind gets the others at full speed.
+// It is part of the stored format.
+var outboxesOf = map[string]struct{ first, count uint32 }{
+	cluster.EventPush: {0, 8}, eventGap: {0, 1}, cluster.EventMergeGroup: {8, 2}, cluster.EventQueue: {10, 2},
+}
 
 // pageBytes is about the most that is read, or written, at once.
 var pageBytes = limit.Of(128<<10, 1<<10)
 
-// outbox is the events that one webhook has yet to be sent, for the refs that hash to one number. Its records share a slot.
+// outbox is the events that one webhook has yet to be sent, for the kind and the refs that have one number. Its records share a slot.
 // Each is named by the webhook, the number, a NUL and one of these:
 //
 //	KindWebhook  (nothing)        the head, which has the next sequence number
@@ -39,8 +45,9 @@ func numberedOutbox(db *refdb.DB, repo cluster.RepoID, hook string, number uint3
 	return outbox{db, repo, hook + "/" + strconv.Itoa(int(number))}
 }
 
-func outboxFor(db *refdb.DB, repo cluster.RepoID, hook, ref string) outbox {
-	return numberedOutbox(db, repo, hook, crc32.ChecksumIEEE([]byte(ref))%outboxesPerWebhook)
+func outboxFor(db *refdb.DB, repo cluster.RepoID, hook string, e event) outbox {
+	boxes := outboxesOf[e.name]
+	return numberedOutbox(db, repo, hook, boxes.first+crc32.ChecksumIEEE([]byte(e.ref))%boxes.count)
 }
 
 func (o outbox) hook() string {

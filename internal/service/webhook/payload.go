@@ -22,8 +22,9 @@ const commitsPatience = 10 * time.Minute
 
 // envelope is what every payload has.
 type envelope struct {
-	Repository repository `json:"repository"`
-	Sender     user       `json:"sender"`
+	Repository  repository `json:"repository"`
+	Sender      user       `json:"sender"`
+	PushOptions []string   `json:"push_options"`
 }
 
 type repository struct {
@@ -73,7 +74,8 @@ func payload(ctx context.Context, r *objectdb.Reader, origin string, e event, pa
 	person = cmp.Or(person, credential) // The queue pushes under no user name.
 	page := origin + "/" + fullName
 	common := envelope{
-		Sender: user{Login: person, Name: person, Credential: credential},
+		PushOptions: strings.FieldsFunc(e.options, func(c rune) bool { return c == '\n' }),
+		Sender:      user{Login: person, Name: person, Credential: credential},
 		Repository: repository{
 			ID: r.Repo.ID, Name: name, FullName: fullName, Owner: user{Login: owner, Name: owner}, Private: true,
 			DefaultBranch: strings.TrimPrefix(r.Repo.Trunk, "refs/heads/"),
@@ -81,7 +83,7 @@ func payload(ctx context.Context, r *objectdb.Reader, origin string, e event, pa
 		},
 	}
 	if e.name != cluster.EventPush {
-		all := fields{"repository": common.Repository, "sender": common.Sender}
+		all := fields{"repository": common.Repository, "sender": common.Sender, "push_options": common.PushOptions}
 		err := json.Unmarshal([]byte(e.detail), &all)
 		return []byte(all.encode()), err
 	}

@@ -12,7 +12,6 @@ import (
 	"hash"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -61,24 +60,19 @@ func post(ctx context.Context, hook *cluster.Webhook, e event, body []byte) erro
 		return nil
 	}
 	err = fmt.Errorf("status %d: %.200q", response.StatusCode, bytes.TrimSpace(answer))
-	if response.StatusCode == http.StatusRequestEntityTooLarge || response.StatusCode == http.StatusUnprocessableEntity {
-		return fmt.Errorf("%w with %w", errRefused, err)
-	}
-	// Receivers say 400 both to a kind of event that they do not know, and to a wrong signature, which will be put right.
-	if response.StatusCode == http.StatusBadRequest && e.name != bestKnownEvent(hook) {
+	if isFinal(response.StatusCode, e) {
 		return fmt.Errorf("%w with %w", errRefused, err)
 	}
 	return err
 }
 
-// bestKnownEvent is the one kind of event that a webhook's receiver surely knows.
-func bestKnownEvent(hook *cluster.Webhook) string {
-	for _, name := range []string{cluster.EventPush, cluster.EventMergeGroup} {
-		if slices.Contains(hook.Events, name) {
-			return name
-		}
+// isFinal reports whether a status drops an event. Receivers say 400 both to a wrong signature, which will be put right, and to a
+// kind of event that they do not know. So that drops only the one kind that no one has asked for.
+func isFinal(status int, e event) bool {
+	if status == http.StatusBadRequest {
+		return e.name == eventGap
 	}
-	return cluster.EventQueue
+	return status == http.StatusRequestEntityTooLarge || status == http.StatusUnprocessableEntity
 }
 
 func sign(newHash func() hash.Hash, secret string, body []byte) string {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -15,14 +14,10 @@ func TestAWrongSecretLosesNoEventThatTheWebhookIsFor(t *testing.T) {
 		http.Error(w, "Hash mismatch", http.StatusBadRequest)
 	}))
 	defer receiver.Close()
-	for events, kept := range map[string]string{
-		"merge_group push queue": "push", "merge_group": "merge_group", "merge_group queue": "merge_group", "queue": "queue",
-	} {
-		hook := &cluster.Webhook{URL: receiver.URL, Events: strings.Fields(events)}
-		for name := range strings.FieldsSeq(events + " " + eventGap) {
-			if err := post(t.Context(), hook, event{name: name}, nil); err == nil || errors.Is(err, errRefused) == (name == kept) {
-				t.Errorf("for a webhook of %s, a %s event ends in %v", events, name, err)
-			}
+	hook := &cluster.Webhook{URL: receiver.URL, Events: []string{cluster.EventMergeGroup, cluster.EventPush, cluster.EventQueue}}
+	for _, name := range append(hook.Events, eventGap) {
+		if err := post(t.Context(), hook, event{name: name}, nil); err == nil || errors.Is(err, errRefused) != (name == eventGap) {
+			t.Errorf("a %s event ends in %v", name, err)
 		}
 	}
 }

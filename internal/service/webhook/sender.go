@@ -296,6 +296,9 @@ func (s *sender) mayWait(e event) bool {
 
 // attempt reports whether an event needs no other.
 func (s *sender) attempt(ctx context.Context, repo *cluster.Repo, hook *cluster.Webhook, e event) bool {
+	if e.name != eventGap && !slices.Contains(hook.Events, e.name) { // It was wanted once.
+		return true
+	}
 	body, err := payload(ctx, s.Store.NewReader(repo), hook.Origin, e, s.mayWait(e))
 	if err == nil {
 		err = post(ctx, hook, e, body)
