@@ -35,9 +35,9 @@ type Batcher[T interface{ Weight() int }] struct {
 	mu      sync.Mutex
 	waiting []T
 	running int
-	// began is when the latest batch did, and gap is how long after that the next may. It is zero until one has ended.
+	// began is when the latest batch did, and usual is how long one takes. That is zero until one has ended.
 	began time.Time
-	gap   time.Duration
+	usual time.Duration
 	// rest is the least that a waiting item allows.
 	rest  time.Duration
 	alarm *time.Timer
@@ -85,8 +85,8 @@ func (b *Batcher[T]) dispatch() {
 func (b *Batcher[T]) finish(took time.Duration) {
 	b.mu.Lock()
 	b.running--
-	gap := min(took/2, maxBatchGap)
-	b.gap = (3*cmp.Or(b.gap, gap) + gap) / 4
+	took = min(took, max(4*b.usual, 2*maxBatchGap)) // One stall says little of the next batch.
+	b.usual = (3*cmp.Or(b.usual, took) + took) / 4
 	b.mu.Unlock()
 	b.dispatch()
 }
@@ -101,7 +101,7 @@ func (b *Batcher[T]) take() []T {
 	now := time.Now()
 	pause := b.rest
 	if b.running > 0 {
-		pause = max(pause, cmp.Or(b.gap, maxBatchGap), b.MinGap)
+		pause = max(pause, min(cmp.Or(b.usual/2, maxBatchGap), maxBatchGap), b.MinGap)
 	}
 	if early := pause - now.Sub(b.began); early > 0 {
 		b.setAlarm(early)
@@ -129,6 +129,13 @@ func (b *Batcher[T]) setAlarm(after time.Duration) {
 	} else {
 		b.alarm.Reset(after)
 	}
+}
+
+// Usual is how long batches have lately taken.
+func (b *Batcher[T]) Usual() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.usual
 }
 
 // Backlog is the number of items that wait for a batch.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/message"
@@ -107,5 +108,29 @@ func TestARepeatedListingCarriesOnlyTheChanges(t *testing.T) {
 	f.Same(f.List(listing), all, 8)
 	if bytes.Load() > 256 {
 		t.Errorf("one change to 1,000 refs took %d bytes", bytes.Load())
+	}
+}
+
+func TestReadsOfAHotKeyBackOffFromASlowLeader(t *testing.T) {
+	t.Parallel()
+	const trip, readers = 150 * time.Millisecond, 100
+	r := shardtest.Start(t, replica.NewServer, 1, 1, 1)
+	f, client := r.NewFixture(), r.NewClient()
+	hot := refstore.Query{Key: f.Set(f.Key("trunk"), "tip").Key, Hot: true}
+	var calls atomic.Int64
+	client.Calls = heldReplies{client.Calls, func([]byte) { calls.Add(1); time.Sleep(trip) }}
+	crowd := func() {
+		var reading sync.WaitGroup
+		for range readers {
+			reading.Go(func() { client.Read(t.Context(), hot) })
+			time.Sleep(5 * time.Millisecond)
+		}
+		reading.Wait()
+	}
+	crowd()
+	before, began := calls.Load(), time.Now()
+	crowd()
+	if made, trips := calls.Load()-before, int64(time.Since(began)/trip)+1; made > 5*trips {
+		t.Errorf("%d calls in the time of %d trips", made, trips)
 	}
 }

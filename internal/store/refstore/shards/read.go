@@ -29,6 +29,8 @@ const (
 	readKeys = 1024
 	// The reads of fetches are spread over every link from a node to a shard, so they must rest longer to share a call.
 	restPerLink, maxFetchRest = 150 * time.Microsecond, 80 * time.Millisecond
+	// maxHotRest bounds how far a node backs off from a slow leader.
+	maxHotRest = 100 * time.Millisecond
 )
 
 var (
@@ -140,9 +142,18 @@ func (p *readPart) enqueue() {
 		links := len(state.Nodes) * len(state.Shards)
 		reads, rest = &s.attached, max(rest, min(time.Duration(links)*restPerLink, maxFetchRest))
 	}
+	if !slices.ContainsFunc(p.queries, func(q refstore.Query) bool { return !q.Hot }) {
+		rest = max(rest, hotRest(len(state.Nodes), reads.Usual()))
+	}
 	if !reads.AddUnhurried(p, rest) {
 		p.fail(errTooManyReaders)
 	}
+}
+
+// hotRest is the least time between a node's reads of hot keys, which all go to one leader from every node. It is at most a
+// trip, so that a push's read of trunk ends no later than its two other reads. A leader that falls behind is called less often.
+func hotRest(nodes int, trip time.Duration) time.Duration {
+	return max(min(trip, conn.Rest(nodes)), min(trip/3, maxHotRest))
 }
 
 func isHot(q refstore.Query) bool { return q.Hot }
@@ -212,6 +223,7 @@ func combine(parts []*readPart) (queries []refstore.Query, places []int) {
 	for _, part := range parts {
 		for _, q := range part.queries {
 			at, repeated := len(queries), false
+			q.Unhurried = false
 			if len(part.queries) < proto.WideKeys || q.Hot {
 				if earlier, ok := asked[q]; ok {
 					at, repeated = earlier, true

@@ -2,6 +2,7 @@ package conn
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,6 +13,10 @@ import (
 
 // MaxReaders bounds the calls that wait for one shard (I7).
 const MaxReaders = 1 << 15
+
+// pollsPerFollower is how long a node stays with a follower, on average. If it stayed for good, each pause of one follower would
+// leave every node with the other.
+const pollsPerFollower = 128
 
 // Rest is the least time between one node's unhurried calls to another, if so many nodes send them. Together they send it about
 // 1,250 a second at most.
@@ -67,8 +72,11 @@ type TermPoll struct {
 }
 
 // PollTerms asks as many followers as are needed, or returns nil if too few are alive. A node asks
-// the same ones until they disappoint it, and slow ones last: ReadIndex would wait for those too.
+// the same ones for a while, or until they disappoint it, and slow ones last: ReadIndex would wait for those too.
 func (s *Shard) PollTerms(followers []string, need int, rest time.Duration) *TermPoll {
+	if rand.N(pollsPerFollower) == 0 {
+		s.firstFollower.Add(1)
+	}
 	p := &TermPoll{shard: s, answers: make(chan []proto.MemberTerm, len(followers)), first: s.firstFollower.Load(), rest: rest}
 	local := s.Local()
 	var slow []string
