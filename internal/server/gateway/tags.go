@@ -15,7 +15,8 @@ import (
 const tagsReadAtOnce = 1024
 
 // updateShown is update for a push by Git. With --follow-tags or --tags, Git asks to create each tag that it was not shown.
-// It would not have sent those that are there already, so they must get no part of the push refused.
+// It would not have sent those that are there already, so they must get no part of the push refused. The same goes for trunk,
+// under --all, if the caller may not move that.
 func (g *Gateway) updateShown(ctx context.Context, t *ticket, ch change) []push.Result {
 	all, there := ch.updates, g.tagsInTheWay(ctx, t.call, ch)
 	if len(there) == 0 {
@@ -57,7 +58,8 @@ func (g *Gateway) isLoneTagThere(ctx context.Context, t *ticket, ch change) bool
 // or the push has other refs and may not have been shown its tags. Then they would count against its quota.
 func (g *Gateway) tagsInTheWay(ctx context.Context, c *Call, ch change) map[protocol.Update]bool {
 	tags := slices.DeleteFunc(slices.Clone(ch.updates), func(u protocol.Update) bool {
-		return !createsTag(u) || c.Hides(u.Ref)
+		unshownTrunk := u.Ref == c.Repo.Trunk && creates(u) && !c.Who.MayChange(c.Repo.ID, u.Ref)
+		return !unshownTrunk && (!createsTag(u) || c.Hides(u.Ref))
 	})
 	refused := func(u protocol.Update) bool {
 		return ch.permit(c, u) != nil || push.MayPush(c.Repo, u.Ref, c.Who.Name) != nil
@@ -81,10 +83,11 @@ func (g *Gateway) tagsInTheWay(ctx context.Context, c *Call, ch change) map[prot
 	return there
 }
 
+func creates(u protocol.Update) bool { return u.Old.IsZero() && !u.New.IsZero() }
+
 func createsTag(u protocol.Update) bool {
-	creates := u.Old.IsZero() && !u.New.IsZero()
 	isTag := strings.HasPrefix(u.Ref, "refs/tags/") && protocol.CheckRefName(u.Ref) == nil
-	return creates && isTag
+	return creates(u) && isTag
 }
 
 // noteTagsThere reads some tags, with permits of its own.

@@ -29,7 +29,7 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (
 	if len(likely.sets[ownPushed]) > 0 && v.wantsListed(s, seen.caller, likely) {
 		refresh = v.refreshForPush(s)
 	}
-	finishReading := v.readAhead(ctx, s, likely)
+	finishReading := v.readAhead(ctx, s, seen.caller, likely)
 	known := seen.read(ctx, maxNotes)
 	if !v.wantsListed(s, seen.caller, known) {
 		refresh = nil
@@ -39,7 +39,7 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (
 
 	hinted, dropped := known.forPush()
 	hinted = fitting(append(hinted, v.markedRefs(ctx, seen.caller, s, known)...))
-	tips, err := finishReading(s.withTrunk(withTwins(hinted)))
+	tips, err := finishReading(withTwins(hinted))
 	if err != nil {
 		return shown{}, err
 	}
@@ -116,10 +116,23 @@ func (s *repoState) withTrunk(sorted []string) []string {
 	return sorted
 }
 
-// readAhead starts on trunk before the caller's hints have been read. It returns the function that reads the rest of some
-// refs, and gives all their tips in name order. Where one shard has every ref, the likely ones share that first call, and
-// without any it is not worth making.
-func (v *Lister) readAhead(ctx context.Context, s *repoState, likely notes) func(refs []string) ([]refdb.Tip, error) {
+// needsTrunk reports whether a push is shown trunk's tip. One that cannot move trunk needs only some of its commits, which may
+// be old, and so does not wait for the shard that everyone reads.
+func (v *Lister) needsTrunk(c Caller) bool {
+	return c.Who.MayChange(c.Repo.ID, c.Repo.Trunk) || len(v.catalog.State().Shards) <= 1
+}
+
+// readAhead starts on trunk, if that is needed, before the caller's hints have been read. It returns the function that reads
+// some other refs, and gives all the tips in name order. Where one shard has every ref, the likely ones share that first call,
+// and without any it is not worth making.
+func (v *Lister) readAhead(ctx context.Context, s *repoState, c Caller, likely notes) func(refs []string) ([]refdb.Tip, error) {
+	if !v.needsTrunk(c) {
+		return func(refs []string) ([]refdb.Tip, error) {
+			tips, err := v.tips(ctx, s.ID, refs)
+			slices.SortFunc(tips, byRef)
+			return tips, err
+		}
+	}
 	ahead := []string{s.Trunk}
 	if len(v.catalog.State().Shards) <= 1 {
 		if ahead, _ = likely.forPush(); len(ahead) > 0 {
@@ -128,6 +141,7 @@ func (v *Lister) readAhead(ctx context.Context, s *repoState, likely notes) func
 	}
 	early := batch.Go(func() ([]refdb.Tip, error) { return v.tips(ctx, s.ID, ahead) })
 	return func(refs []string) ([]refdb.Tip, error) {
+		refs = s.withTrunk(refs)
 		rest, err := v.tips(ctx, s.ID, slices.DeleteFunc(slices.Clone(refs), func(ref string) bool { return contains(ahead, ref) }))
 		first, earlyErr := early.Wait(ctx)
 		tips := slices.DeleteFunc(append(rest, first...), func(tip refdb.Tip) bool { return !contains(refs, tip.Ref) })

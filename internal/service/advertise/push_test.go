@@ -486,3 +486,20 @@ func TestAnAgentIsKnownByItsToolsPrefixThoughThatIsStillListed(t *testing.T) {
 		}
 	})
 }
+
+func TestAPushThatCannotMoveTrunkDoesNotAskItsShard(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, confined := w.gateway(), w.user("confined")
+		confined.Who.Refs = []cluster.Pattern{"refs/heads/others/*", "refs/for/*"}
+		v.Hint(w.t.Context(), confined, "refs/heads/others/1")
+		w.forPush(v, w.user("another")) // The gateway gets its copy of trunk.
+		w.costOf(func() {
+			if refs, haves := w.forPush(v, confined); !slices.Equal(refs, []string{"others/1"}) || !slices.Contains(haves, w.commits[0]) {
+				t.Errorf("it is shown %v, and the commits %v", refs, haves)
+			}
+		})
+		if w.asked[shardOf(w.state, w.Repo.ID, trunk)] {
+			t.Error("trunk's shard was asked")
+		}
+	})
+}
