@@ -17,14 +17,30 @@ type shardCheckpoint struct {
 	slots         proto.SlotSet
 }
 
-// Changes implements refstore.Store. Each shard picks the range's changes out of its log, so the swaps
-// of other keys are never sent. No log accounts for a slot that has moved, so a migration is ErrTooOld.
+// Changes implements refstore.Store. An aggregator's checkpoint is good only with that aggregator.
 func (c *Client) Changes(
 	ctx context.Context, r refstore.Range, since refstore.Checkpoint,
 ) ([]refstore.Entry, refstore.Checkpoint, error) {
+	place, aggregated := since.(logPlace)
+	switch page, answered := c.askAboutRange(ctx, methodAllChanges, rangeRequest{r, place}); {
+	case answered && (page.Delta || since == nil):
+		return page.Entries, logPlace{page.Digest, page.Rev}, nil
+	case answered || aggregated:
+		return nil, nil, refstore.ErrTooOld
+	}
+	from, _ := since.(checkpoint)
+	changes, reached, err := c.changesAtShards(ctx, r, from)
+	if err != nil {
+		return nil, nil, err
+	}
+	return changes, reached, nil
+}
+
+// changesAtShards has each shard pick the range's changes out of its log, so the swaps of other keys are never sent. No log
+// accounts for a slot that has moved, so a migration is ErrTooOld.
+func (c *Client) changesAtShards(ctx context.Context, r refstore.Range, from checkpoint) ([]refstore.Entry, checkpoint, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	from, _ := since.(checkpoint)
 	all := firstPage(r)
 	r.Partial = false
 	results, err := c.gather(ctx, r, func(s *shard, answers chan<- partialResult) {

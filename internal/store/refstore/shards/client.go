@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/maypok86/otter/v2"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -28,6 +30,8 @@ type Client struct {
 	askedForFetch atomic.Pointer[time.Time]
 	relayTiming   rpc.Timing
 	labelCalls    batch.Batcher[*labelCall]
+	gateways      cluster.Memo[[]cluster.Node]
+	aggregates    *otter.Cache[string, *aggregate]
 }
 
 var _ interface {
@@ -40,6 +44,7 @@ func NewClient(calls conn.Caller, catalog cluster.Source) *Client {
 	pool := conn.NewPool(calls, catalog)
 	c := &Client{Pool: pool, Watcher: watch.NewWatcher(pool)}
 	c.routes.Store(&routes{state: new(cluster.State)})
+	c.aggregates = otter.Must(&otter.Options[string, *aggregate]{MaximumSize: maxAggregates})
 	c.labelCalls = batch.Batcher[*labelCall]{
 		MaxInFlight: labelCallsInFlight, MaxWaiting: maxLabelQueries, MaxWeight: labelQueriesPerCall,
 		Start: batch.InBackground(c.answerLabelCalls),

@@ -13,8 +13,7 @@ var RelayThreshold = minRelayedGateways
 func WaitingReads(c *Client, id cluster.ShardID) int { return c.shard(id).reads.Backlog() }
 
 func PicksRelay(c *Client, id cluster.ShardID) bool {
-	s := c.shard(id)
-	return s.pickRelay(s.currentRelays()) >= 0
+	return len(c.shard(id).pickRelays()) > 0
 }
 
 var ServeRelay = (*Client).serveRelay

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -17,7 +18,7 @@ import (
 
 const (
 	// These bound the queries for labels that share a call, the calls in flight to each shard, and the queries that wait (I7).
-	labelQueriesPerCall, labelCallsInFlight, maxLabelQueries = 32, 4, 1 << 14
+	labelQueriesPerCall, labelCallsInFlight, maxLabelQueries = 128, 4, 1 << 14
 	// minDepth is how many refs of a group each shard is first asked for, beside twice its share of the limit.
 	minDepth = 8
 )
@@ -34,8 +35,20 @@ func (*labelCall) Weight() int { return 1 }
 
 // Labelled implements refstore.Store.
 func (c *Client) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
+	page, answered := c.askAggregator(ctx, uint64(q.Repo), methodAllLabelled, (&proto.LabelQuery{LabelQuery: q}).Fields)
+	if answered && len(page.Labelled) == 1 {
+		return page.Labelled[0], nil
+	}
+	return c.labelledAtShards(ctx, q, 0)
+}
+
+// labelledAtShards waits out a rest since the last trip, unless a whole call's worth of queries is waiting.
+func (c *Client) labelledAtShards(ctx context.Context, q refstore.LabelQuery, rest time.Duration) ([]refstore.Labelled, error) {
+	if c.labelCalls.Backlog()+1 >= labelQueriesPerCall {
+		rest = 0
+	}
 	call := &labelCall{query: q, done: make(chan struct{})}
-	if !c.labelCalls.Add(call) {
+	if !c.labelCalls.AddUnhurried(call, rest) {
 		return nil, errTooManyReaders
 	}
 	select {

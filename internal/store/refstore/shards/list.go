@@ -13,9 +13,27 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
-// List implements refstore.Store. Each shard is read at one revision, so slots that migrate meanwhile
-// are neither missed nor listed twice.
+// List implements refstore.Store.
 func (c *Client) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
+	if !r.Cached || !cacheable(r) {
+		return c.listShards(ctx, r)
+	}
+	return func(yield func(refstore.Entry, error) bool) {
+		page, answered := c.askAboutRange(ctx, methodAllListed, rangeRequest{Range: r})
+		if !answered {
+			c.listShards(ctx, r)(yield)
+			return
+		}
+		for _, e := range page.Entries {
+			if !yield(e, nil) {
+				return
+			}
+		}
+	}
+}
+
+// listShards reads each shard at one revision, so slots that migrate meanwhile are neither missed nor listed twice.
+func (c *Client) listShards(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
 	return func(yield func(refstore.Entry, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

@@ -3,7 +3,6 @@ package shards
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // Every advertisement reads trunk, and with many gateways no two share a trip. So in a large cluster
@@ -24,6 +24,19 @@ const methodRelay rpc.Method = "refs.relay"
 
 // minRelayedGateways is the size of cluster from which relays are worth their round trip.
 var minRelayedGateways = limit.Of(48, 9)
+
+// relaysTried is how many relays, or aggregators, a gateway considers before it asks the shards itself.
+const relaysTried = 2
+
+// relayingGateways returns the working gateways, or nil if they are too few to need relays. Callers share them.
+func (c *Client) relayingGateways(state *cluster.State) []cluster.Node {
+	return c.gateways.Of(state, func(state *cluster.State) []cluster.Node {
+		if gateways := state.Working(cluster.RoleGateway); len(gateways) >= minRelayedGateways {
+			return gateways
+		}
+		return nil
+	})
+}
 
 // relays are those of one shard, in one State, in the order that this gateway prefers them.
 type relays struct {
@@ -37,7 +50,7 @@ func (s *shard) currentRelays() *relays {
 		return r
 	}
 	r := &relays{state: state}
-	if gateways := state.Working(cluster.RoleGateway); len(gateways) >= minRelayedGateways {
+	if gateways := slices.Clone(s.client.relayingGateways(state)); gateways != nil {
 		count := int(math.Ceil(math.Sqrt(float64(len(gateways)))))
 		member := func(n cluster.Node) bool { return slices.Contains(state.Shards[s.ID].Members, n.ID) }
 		r.nodes = cluster.Rendezvous(slices.DeleteFunc(gateways, member), uint64(s.ID), count)
@@ -47,45 +60,61 @@ func (s *shard) currentRelays() *relays {
 	return r
 }
 
-// pickRelay returns the place of the first that is healthy, or -1.
-func (s *shard) pickRelay(r *relays) int {
-	return slices.IndexFunc(r.nodes, func(n cluster.Node) bool { return s.client.Calls.Healthy(n.Addr) })
+// pickRelays returns the addresses of the first few that are alive, and of those the healthy first.
+func (s *shard) pickRelays() (addrs []string) {
+	for _, suits := range []func(string) bool{s.client.Calls.Healthy, s.client.Calls.Alive} {
+		for _, n := range s.currentRelays().nodes {
+			if len(addrs) == relaysTried {
+				return addrs
+			}
+			if !slices.Contains(addrs, n.Addr) && suits(n.Addr) {
+				addrs = append(addrs, n.Addr)
+			}
+		}
+	}
+	return addrs
 }
 
-// askByRelay is ask through a relay. If that fails or is late, the shard is asked too.
+// askByRelay is ask through a relay. A relay is most often late because the leader is busy, and would be swamped if every gateway
+// then called it. So the hedge goes to another relay. The shard is asked only if both fail, or an election's time has passed.
 func (s *shard) askByRelay(ctx context.Context, queries []refstore.Query) ([]refstore.Result, error) {
-	r := s.currentRelays()
-	relay := s.pickRelay(r)
-	if relay < 0 {
+	addrs := s.pickRelays()
+	if len(addrs) == 0 {
 		return s.ask(ctx, queries)
 	}
-	return rpc.Hedge(ctx, &s.client.relayTiming, 2, func(ctx context.Context, try int) ([]refstore.Result, error) {
-		if try > 0 {
-			return s.ask(ctx, queries)
-		}
-		results, err := s.askRelay(ctx, r.nodes[relay].Addr, queries)
-		if err != nil { // Only the text of the relay's error has come.
-			return nil, fmt.Errorf("%w: through %s: %w", refstore.ErrUnavailable, r.nodes[relay].Name, err)
-		}
-		return results, nil
+	brief, cancel := context.WithTimeout(ctx, timeouts.Quorum)
+	defer cancel()
+	reply, err := rpc.Hedge(brief, &s.client.relayTiming, len(addrs), func(ctx context.Context, try int) (reply proto.ReadReply, err error) {
+		err = s.client.callRelay(ctx, s.client.Calls.Call, addrs[try], methodRelay, proto.EncodeQueries(queries), reply.Fields)
+		return reply, err
 	})
+	if err != nil {
+		return s.ask(ctx, queries)
+	}
+	return s.results(queries, reply)
 }
 
-func (s *shard) askRelay(ctx context.Context, addr string, queries []refstore.Query) ([]refstore.Result, error) {
-	encoded, err := s.client.Calls.Call(ctx, addr, methodRelay, proto.EncodeQueries(queries))
+// callRelay asks another gateway, and learns of the watermarks that the shards have told it.
+func (c *Client) callRelay(
+	ctx context.Context, call func(context.Context, string, rpc.Method, []byte) ([]byte, error),
+	addr string, m rpc.Method, request []byte, reply message.Fields,
+) error {
+	encoded, err := call(ctx, addr, m, request)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var reply proto.ReadReply
 	body, h, err := proto.Response(encoded).Open()
-	if err == nil {
-		err = message.Decode(body, reply.Fields)
-	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	s.client.Learn(h.Epoch, h.Policy)
-	return s.results(queries, reply)
+	c.Learn(h.Epoch, h.Policy)
+	return message.Decode(body, reply)
+}
+
+func (c *Client) relayReply(body message.Fields) (out proto.Response) {
+	out.SetBody(body)
+	out.SetHeader(proto.Header{Epoch: c.Epoch(), Policy: c.PolicyWatermark()})
+	return out
 }
 
 // serveRelay reads for another gateway.
@@ -100,14 +129,14 @@ func (c *Client) serveRelay(ctx context.Context, req []byte) ([]byte, error) {
 		reply[i] = proto.ReadAnswer{Owned: true, Entry: result.Entry}
 		err = errors.Join(err, result.Err)
 	}
-	var out proto.Response
-	out.SetBody(reply.Fields)
-	out.SetHeader(proto.Header{Epoch: c.Epoch(), Policy: c.PolicyWatermark()})
-	return out, err
+	return c.relayReply(reply.Fields), err
 }
 
 // ServeRelays has this node read and watch on behalf of other gateways.
 func (c *Client) ServeRelays(calls *rpc.Server) {
 	calls.Handle(methodRelay, c.serveRelay)
+	calls.Handle(methodAllChanges, c.aboutRange(c.allChanges))
+	calls.Handle(methodAllListed, c.aboutRange(c.allListed))
+	calls.Handle(methodAllLabelled, c.serveAllLabelled)
 	c.RelayWatches(calls)
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,9 +17,12 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/shards/replica"
 	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
+	"coppice.dev/coppice/internal/store/refstore/storetest"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // addGateways makes the cluster large enough for relays. They all answer at one address.
@@ -144,5 +148,114 @@ func TestABusyGatewayLeavesTheTermsOfItsFetchesToTheLeader(t *testing.T) {
 	}
 	if shared.Load() < rounds/2 {
 		t.Errorf("only %d of %d calls were left to the leader", shared.Load(), 2*rounds)
+	}
+}
+
+// callCounter counts the calls of one client, by method.
+type callCounter struct {
+	conn.Caller
+	mu    sync.Mutex
+	calls map[rpc.Method]int
+}
+
+func countCalls(client *shards.Client) *callCounter {
+	counter := &callCounter{Caller: client.Calls, calls: map[rpc.Method]int{}}
+	client.Calls = counter
+	return counter
+}
+
+func (c *callCounter) add(m rpc.Method, calls int) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.calls[m] += calls
+	return c.calls[m]
+}
+
+func (c *callCounter) of(m rpc.Method) int { return c.add(m, 0) }
+
+func (c *callCounter) Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
+	c.add(m, 1)
+	return c.Caller.Call(ctx, addr, m, req)
+}
+
+func TestALateRelaySendsNoGatewayToTheLeader(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 2, 1, 1)
+	f, client := r.NewFixture(), r.NewClient()
+	hot := refstore.Query{Key: f.Set(f.Key("trunk"), "tip").Key, Hot: true}
+	addGateways(r, r.Groups[2].Nodes[0].Addr)
+	r.MeddleWith(func(ctx context.Context, m rpc.Method, send shardtest.Sender) ([]byte, error) {
+		if m == shards.RelayMethod {
+			defer time.Sleep(timeouts.MaxHedge)
+		}
+		return send(ctx)
+	})
+	calls, began := countCalls(client), time.Now()
+	if got := client.Read(t.Context(), hot)[0]; string(got.Value) != "tip" {
+		t.Errorf("read %+v", got)
+	}
+	if direct := calls.of(proto.MethodRead.Name); direct > 0 && time.Since(began) < timeouts.Quorum {
+		t.Errorf("the gateway called the shard %d times", direct)
+	}
+}
+
+func TestShardsKeepTheContractThroughAnAggregator(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 4, 3, 1)
+	addGateways(r, r.Groups[4].Nodes[0].Addr)
+	storetest.Run(t, r.NewClient(), r.IDs()...)
+}
+
+func TestAGatewayAsksNoShardWhileItsAggregatorAnswersAndAllOfThemOtherwise(t *testing.T) {
+	t.Parallel()
+	const rounds = 10
+	r := shardtest.Start(t, replica.NewServer, 3, 2, 1)
+	addGateways(r, r.Groups[3].Nodes[0].Addr)
+	f := r.NewFixture()
+	calls, small := countCalls(f.Store.(*shards.Client)), f.Range()
+	small.Limit, small.Cached = 10, true
+	var at refstore.Checkpoint
+	rescans := 0
+	asksShards := func() (asked int) {
+		for round := range rounds {
+			want := []refstore.Entry{f.Set(f.Key("x"), fmt.Sprint(round))}
+			f.Same(f.List(small), want, 0)
+			changes, next, err := f.Store.Changes(t.Context(), f.Range(), at)
+			if errors.Is(err, refstore.ErrTooOld) {
+				rescans++
+			} else if err != nil || at != nil {
+				f.Same(changes, want, 0)
+			}
+			at = next
+			if _, err := f.Store.Labelled(t.Context(), refstore.LabelQuery{Repo: f.Repo, Limit: 1}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return calls.of(proto.MethodChanges.Name) + calls.of(proto.MethodLabelled.Name) + calls.of(proto.MethodRefresh.Name)
+	}
+	if asked := asksShards(); asked >= rounds {
+		t.Errorf("the gateway made %d calls to shards", asked)
+	}
+	r.Groups[3].Stop(0)
+	if asked := asksShards(); asked < rounds || rescans == 0 {
+		t.Errorf("without its aggregator it made %d calls to shards, and was told to scan %d times", asked, rescans)
+	}
+}
+
+func TestAnAggregatorsCheckpointDoesNotOutlastAMigration(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 2, 1, 1)
+	addGateways(r, r.Groups[2].Nodes[0].Addr)
+	f := r.NewFixture()
+	_, before, err := f.Store.Changes(t.Context(), f.Range(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.Fill("b", 8)
+	r.Balance(1, 2)
+	for range 2 { // The second call finds the new log in place.
+		if _, _, err := f.Store.Changes(t.Context(), f.Range(), before); !errors.Is(err, refstore.ErrTooOld) {
+			t.Errorf("the call ended in %v", err)
+		}
 	}
 }

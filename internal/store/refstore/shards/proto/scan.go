@@ -45,6 +45,26 @@ func (s *ScanRequest) fields(c *message.Codec) {
 	message.Bytes(c, 10, &s.CopyEnd)
 }
 
+// RangeFields is the schema of a range.
+func RangeFields(r *refstore.Range, c *message.Codec) {
+	var except refstore.Intervals
+	if r.Except != nil {
+		except = *r.Except
+	}
+	message.Int(c, 1, &r.Kind)
+	message.Int(c, 2, &r.Repo)
+	message.Text(c, 3, &r.Prefix)
+	message.Text(c, 4, &r.After)
+	message.List(c, 5, (*[]refstore.Interval)(&except), intervalFields)
+	message.Int(c, 6, &r.HeadBytes)
+	message.Int(c, 7, &r.Limit)
+	message.Bool(c, 8, &r.Cached)
+	message.Bool(c, 9, &r.Partial)
+	if r.Except == nil && len(except) > 0 {
+		r.Except = &except
+	}
+}
+
 func intervalFields(keys *refstore.Interval, c *message.Codec) {
 	message.Text(c, 1, &keys.Start)
 	message.Text(c, 2, &keys.End)

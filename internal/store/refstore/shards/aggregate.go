@@ -1,0 +1,167 @@
+package shards
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/batch"
+	"coppice.dev/coppice/internal/support/timeouts"
+)
+
+// Some questions go to every shard: what has changed in a range, which refs have a label, and a small listing. If each gateway
+// asked for itself, the calls would grow with gateways times shards. So in a large cluster each kind of question about a
+// repository goes to one gateway, its aggregator. That asks the shards in rounds, each for all who were waiting when it began (I4).
+//
+// An aggregator only saves calls. If it fails, or cannot reach some shard, a gateway asks the shards itself.
+const (
+	methodAllChanges  rpc.Method = "refs.all_changes"
+	methodAllLabelled rpc.Method = "refs.all_labelled"
+	methodAllListed   rpc.Method = "refs.all_listed"
+)
+
+const (
+	// Rounds are restPerShard apart for each shard, so that an aggregator makes 2,500 calls a second to them at most.
+	restPerShard = 400 * time.Microsecond
+	// maxAggregates bounds the ranges that a node aggregates (I7).
+	maxAggregates = 256
+)
+
+// aggregate is what an aggregator keeps for one range.
+type aggregate struct {
+	listings batch.Shared[*proto.Page]
+	rounds   batch.Shared[changeLog]
+	// The rest belongs to the round under way. The log has every change up to reached.
+	log     changeLog
+	reached checkpoint
+}
+
+// changeLog is the latest changes to a range, from all the shards. Its entries are only ever appended to.
+type changeLog struct {
+	end     logPlace
+	entries []refstore.Entry
+}
+
+// logPlace is a refstore.Checkpoint: how many changes a log has had. A log that loses its place begins again with another id.
+type logPlace struct {
+	id      uint64
+	changes int64
+}
+
+// rangeRequest is the body of a call about a range.
+type rangeRequest struct {
+	refstore.Range
+	since logPlace
+}
+
+func (r *rangeRequest) fields(c *message.Codec) {
+	message.Nested(c, 1, &r.Range, proto.RangeFields)
+	message.Int(c, 2, &r.since.id)
+	message.Int(c, 3, &r.since.changes)
+}
+
+func encodeRange(r refstore.Range) []byte { return message.Encode((&rangeRequest{Range: r}).fields) }
+
+// askAggregator reports whether the aggregator of a topic has answered. A small cluster has none.
+func (c *Client) askAggregator(ctx context.Context, topic uint64, m rpc.Method, request message.Fields) (*proto.Page, bool) {
+	gateways := c.relayingGateways(c.Catalog.State())
+	for i := range uint64(min(len(gateways), relaysTried)) {
+		if addr := gateways[(topic+i)%uint64(len(gateways))].Addr; c.Calls.Alive(addr) {
+			ctx, cancel := context.WithTimeout(ctx, timeouts.ShardDown)
+			defer cancel()
+			ctx, stop := rpc.WhileHealthy(ctx, c.Calls.Alive, addr, timeouts.Failover)
+			defer stop()
+			page := new(proto.Page)
+			return page, c.callRelay(ctx, c.Calls.CallBulk, addr, m, message.Encode(request), page.Fields) == nil
+		}
+	}
+	return nil, false
+}
+
+func (c *Client) askAboutRange(ctx context.Context, m rpc.Method, req rangeRequest) (*proto.Page, bool) {
+	if c.relayingGateways(c.Catalog.State()) == nil {
+		return nil, false
+	}
+	return c.askAggregator(ctx, xxhash.Sum64(encodeRange(req.Range)), m, req.fields)
+}
+
+func (c *Client) roundRest() time.Duration {
+	return time.Duration(len(c.Catalog.State().Shards)) * restPerShard
+}
+
+// aboutRange makes a handler of calls about a range.
+func (c *Client) aboutRange(answer func(context.Context, *aggregate, rangeRequest) (*proto.Page, error)) rpc.Handler {
+	return func(ctx context.Context, body []byte) ([]byte, error) {
+		var req rangeRequest
+		if err := message.Decode(slices.Clone(body), req.fields); err != nil { // A round may outlast this call.
+			return nil, err
+		}
+		a, _ := c.aggregates.SetIfAbsent(string(encodeRange(req.Range)), new(aggregate))
+		page, err := answer(ctx, a, req)
+		if err != nil {
+			return nil, err
+		}
+		return c.relayReply(page.Fields), nil
+	}
+}
+
+// allChanges answers with the end of the log. The page is a Delta if the log has all that the caller lacks.
+func (c *Client) allChanges(ctx context.Context, a *aggregate, req rangeRequest) (*proto.Page, error) {
+	log, err := a.rounds.NextAfter(c.roundRest(), func() (changeLog, error) { return c.extendLog(a, req.Range) }).Wait(ctx)
+	page := &proto.Page{Digest: log.end.id, Rev: log.end.changes}
+	if lacking := int(log.end.changes - req.since.changes); req.since.id == log.end.id && lacking <= len(log.entries) {
+		page.Delta, page.Entries = true, log.entries[len(log.entries)-lacking:]
+	}
+	return page, err
+}
+
+func (c *Client) extendLog(a *aggregate, r refstore.Range) (changeLog, error) {
+	changes, reached, err := c.changesAtShards(context.Background(), r, a.reached)
+	if errors.Is(err, refstore.ErrTooOld) {
+		a.reached = nil
+		return c.extendLog(a, r)
+	} else if err != nil {
+		return changeLog{}, err
+	}
+	if a.reached == nil {
+		a.log, changes = changeLog{end: logPlace{id: rand.Uint64() | 1}}, nil
+	}
+	a.reached, a.log.entries = reached, append(a.log.entries, changes...)
+	a.log.entries = a.log.entries[max(len(a.log.entries)-proto.MaxPageEntries, 0):]
+	a.log.end.changes += int64(len(changes))
+	return a.log, nil
+}
+
+// allListed answers with the whole of a range that can be cached.
+func (c *Client) allListed(ctx context.Context, a *aggregate, req rangeRequest) (*proto.Page, error) {
+	if !cacheable(req.Range) {
+		return nil, message.ErrMalformed
+	}
+	return a.listings.NextAfter(c.roundRest(), func() (*proto.Page, error) {
+		page := new(proto.Page)
+		for e, err := range c.listShards(context.Background(), req.Range) {
+			if err != nil {
+				return nil, err
+			}
+			page.Entries = append(page.Entries, e)
+		}
+		return page, nil
+	}).Wait(ctx)
+}
+
+func (c *Client) serveAllLabelled(ctx context.Context, body []byte) ([]byte, error) {
+	var q proto.LabelQuery
+	if err := message.Decode(slices.Clone(body), q.Fields); err != nil { // A round may outlast this call.
+		return nil, err
+	}
+	found, err := c.labelledAtShards(ctx, q.LabelQuery, c.roundRest())
+	return c.relayReply((&proto.Page{Labelled: [][]refstore.Labelled{found}}).Fields), err
+}
