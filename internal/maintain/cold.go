@@ -85,7 +85,7 @@ type written struct {
 }
 
 func (c *compressor) run(ctx context.Context, k line.Pack) error {
-	all, err := c.from.Extent(ctx, k.After, k.Last)
+	all, err := c.from.Stretch(ctx, k.After, k.Last)
 	if err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func (c *compressor) writePosition(ctx context.Context, at line.Position) error 
 		return err
 	}
 	c.out.StartRoot(root)
-	x, err := c.from.Extent(ctx, at-1, at)
+	x, err := c.from.Stretch(ctx, at-1, at)
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func (w *world) depths(l *line.Line) (deepest uint8) {
 	depths := map[object.ID]uint8{}
 	for i, k := range l.Packs {
 		p, _ := open.Pack(ctx, i)
-		all, _ := p.Extent(ctx, k.After, k.Last)
+		all, _ := p.Stretch(ctx, k.After, k.Last)
 		for e := range p.Entries(ctx, all) {
 			base, _ := objectdb.Entry{Entry: e, Pack: p}.Base(ctx)
 			if below, earlier := depths[base]; !base.IsZero() && (!earlier || e.Depth != below+1) {

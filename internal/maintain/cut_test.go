@@ -43,7 +43,7 @@ func (w *world) addEntries(ids idSet, at packstore.Location, last line.Position)
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	x, err := p.Extent(w.t.Context(), 0, last)
+	x, err := p.Stretch(w.t.Context(), 0, last)
 	if err != nil {
 		w.t.Fatal(err)
 	}

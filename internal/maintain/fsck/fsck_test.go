@@ -49,7 +49,7 @@ func tamper(
 	ctx, l := t.Context(), c.Record(ref).Line
 	_, err := c.Store.Rewrite(ctx, refdb.Rewrite{Line: l.Name, Run: l.Packs}, c.Packs, func(w io.Writer) error {
 		p, _ := pack.Open(ctx, c.Packs, l.Packs[0].Location)
-		all, _ := p.Extent(ctx, 0, 1)
+		all, _ := p.Stretch(ctx, 0, 1)
 		r, _ := p.Root(ctx, 1)
 		root(&r)
 		out := pack.NewWriter(w, 0, t.TempDir())

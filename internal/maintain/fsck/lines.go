@@ -256,13 +256,13 @@ func (k *check) verifyRoot(ctx context.Context, reader *objectdb.Reader, root ob
 	if err != nil {
 		return err
 	}
-	extent, err := p.Extent(ctx, root.Position-1, root.Position)
+	stretch, err := p.Stretch(ctx, root.Position-1, root.Position)
 	if err != nil {
 		return err
 	}
 	w := walker{reader: reader, root: root, scope: scope, proofs: k.proofs}
 	onPrevious := 0
-	for e, err := range p.Entries(ctx, extent) {
+	for e, err := range p.Entries(ctx, stretch) {
 		if err == nil {
 			err = w.verify(ctx, objectdb.Entry{Entry: e, Line: root.Line, Pack: p})
 		}
@@ -273,8 +273,8 @@ func (k *check) verifyRoot(ctx context.Context, reader *objectdb.Reader, root ob
 			onPrevious++
 		}
 	}
-	k.tally.objects.Add(int64(extent.Count()))
-	return w.verifyFlags(ctx, p, int(extent.Count()), onPrevious)
+	k.tally.objects.Add(int64(stretch.Count()))
+	return w.verifyFlags(ctx, p, int(stretch.Count()), onPrevious)
 }
 
 // closedScope returns what a frontier holds, and fails unless the frontier includes all that it needs.

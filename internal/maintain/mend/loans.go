@@ -36,11 +36,11 @@ func (g *gap) loansOf(ctx context.Context, root objectdb.Root, needed objectdb.S
 	if err != nil {
 		return nil, err
 	}
-	extent, err := p.Extent(ctx, root.Position-1, root.Position)
+	stretch, err := p.Stretch(ctx, root.Position-1, root.Position)
 	if err != nil {
 		return nil, err
 	}
-	for e, err := range p.Entries(ctx, extent) {
+	for e, err := range p.Entries(ctx, stretch) {
 		if err == nil {
 			err = g.eachUse(ctx, objectdb.Entry{Entry: e, Line: root.Line, Pack: p}, use)
 		}

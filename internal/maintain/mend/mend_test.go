@@ -247,8 +247,8 @@ func (w *world) expectSound() {
 			root, _ := l.Root(ctx, at)
 			covers[root.ID] = covers[root.ID].Join(root.Covers)
 			p, _ := l.Pack(ctx, l.PackAt(at))
-			extent, _ := p.Extent(ctx, at-1, at)
-			for e := range p.Entries(ctx, extent) {
+			stretch, _ := p.Stretch(ctx, at-1, at)
+			for e := range p.Entries(ctx, stretch) {
 				if held[l.ID][e.ID] != 0 {
 					w.t.Fatalf("%s holds %s twice", ref, e.ID)
 				}

@@ -178,7 +178,7 @@ func (s *Service) openSlice(ctx context.Context, g *slicing) (packs []*pack.Read
 			return nil, 0, err
 		}
 		weight := func(upTo line.Position) int64 {
-			x, failure := p.Extent(ctx, after, upTo)
+			x, failure := p.Stretch(ctx, after, upTo)
 			err = cmp.Or(err, failure)
 			return x.Bytes() + int64(x.Count())*entryBytes
 		}

@@ -151,11 +151,11 @@ func (r Root) checkUses(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	extent, err := p.Extent(ctx, r.Position-1, r.Position)
+	stretch, err := p.Stretch(ctx, r.Position-1, r.Position)
 	if err != nil {
 		return err
 	}
-	for e, err := range p.Entries(ctx, extent) {
+	for e, err := range p.Entries(ctx, stretch) {
 		if err == nil {
 			err = Entry{e, r.Line, p}.eachUse(ctx, use)
 		}

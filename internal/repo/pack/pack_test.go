@@ -122,9 +122,9 @@ func wantHolds(t rapid.TB, merged *Reader, all []position) {
 		if root, found, err := merged.FindLanded(ctx, object.ID{9, 9, byte(at)}, first); !found || root.Position != at {
 			t.Fatalf("what landed at %d is at %d (%v)", at, root.Position, err)
 		}
-		extent, err := merged.Extent(ctx, at-1, at)
-		if err != nil || int(extent.Count()) != len(p) || extent.Bytes() != int64(len(p))*40 {
-			t.Fatalf("extent of %d is %+v (%v)", at, extent, err)
+		stretch, err := merged.Stretch(ctx, at-1, at)
+		if err != nil || int(stretch.Count()) != len(p) || stretch.Bytes() != int64(len(p))*40 {
+			t.Fatalf("stretch of %d is %+v (%v)", at, stretch, err)
 		}
 		for _, id := range p {
 			e, found, err := merged.FindEntry(ctx, id)
@@ -197,7 +197,7 @@ func TestMoreStructureThanMemoryHoldsComesBackInOrder(t *testing.T) {
 	}
 	r, err := store(packstore.NewMemory(), func(w io.Writer) error { return write(w, 0, positions) })
 	must(t, err)
-	all, err := r.Extent(t.Context(), 0, math.MaxUint32)
+	all, err := r.Stretch(t.Context(), 0, math.MaxUint32)
 	must(t, err)
 	for e, err := range r.Entries(t.Context(), all) {
 		must(t, err)
@@ -219,7 +219,7 @@ func FuzzReader(f *testing.F) {
 		_, _, _ = r.FindRoot(t.Context(), object.ID{3})
 		_, _, _ = r.FindEntry(t.Context(), object.ID{2})
 		_, _, _ = r.FindEntryAt(t.Context(), object.ID{2}, object.TypeCommit, 1)
-		_, _ = r.Extent(t.Context(), 1, 2)
+		_, _ = r.Stretch(t.Context(), 1, 2)
 	})
 }
 

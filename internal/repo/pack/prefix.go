@@ -11,7 +11,7 @@ import (
 
 // WritePrefix writes a pack that holds this one's positions up to last. It streams, as Merge does.
 func (r *Reader) WritePrefix(ctx context.Context, out io.Writer, last line.Position) error {
-	x, err := r.Extent(ctx, r.after, last)
+	x, err := r.Stretch(ctx, r.after, last)
 	if err != nil {
 		return err
 	}

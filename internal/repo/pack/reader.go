@@ -67,22 +67,22 @@ type Run struct {
 	Offset, End  int64
 }
 
-// Extent is the entries of some consecutive positions.
-type Extent struct{ Structure, Blobs Run }
+// Stretch is the entries of some consecutive positions.
+type Stretch struct{ Structure, Blobs Run }
 
-// Runs returns the extent in an order that puts bases before their deltas.
-func (x Extent) Runs() [2]Run { return [...]Run{x.Structure, x.Blobs} }
+// Runs returns the stretch in an order that puts bases before their deltas.
+func (x Stretch) Runs() [2]Run { return [...]Run{x.Structure, x.Blobs} }
 
 // Count is the number of entries.
-func (x Extent) Count() uint32 { return x.Structure.Count + x.Blobs.Count }
+func (x Stretch) Count() uint32 { return x.Structure.Count + x.Blobs.Count }
 
 // Bytes is their size.
-func (x Extent) Bytes() int64 {
+func (x Stretch) Bytes() int64 {
 	return x.Structure.End - x.Structure.Offset + x.Blobs.End - x.Blobs.Offset
 }
 
-// Extent locates the positions after after, up to last, as far as this pack holds them.
-func (r *Reader) Extent(ctx context.Context, after, last line.Position) (x Extent, err error) {
+// Stretch locates the positions after after, up to last, as far as this pack holds them.
+func (r *Reader) Stretch(ctx context.Context, after, last line.Position) (x Stretch, err error) {
 	from, to, err := r.bounds(ctx, after, max(after, last))
 	if err == nil {
 		x.Structure, err = r.Locate(ctx, r.blobs+from.structure, r.blobs+to.structure)
@@ -138,9 +138,9 @@ func (r *Reader) offset(ctx context.Context, number uint32) (int64, error) {
 	return e.Offset, err
 }
 
-// Entries yields the entries of an extent in the order of its runs. That of one position begins
+// Entries yields the entries of a stretch in the order of its runs. That of one position begins
 // with its root.
-func (r *Reader) Entries(ctx context.Context, x Extent) iter.Seq2[Entry, error] {
+func (r *Reader) Entries(ctx context.Context, x Stretch) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		for _, run := range x.Runs() {
 			for n := range run.Count {

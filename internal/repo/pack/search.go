@@ -49,7 +49,7 @@ func (r *Reader) FindEntries(ctx context.Context, ids []object.ID) ([]Entry, err
 // Many lookups are shared among goroutines. Those in the bucket mostly wait, and those on the nodes mostly work.
 const bucketSearchers, nodeSearchers, lookupsPerNodeSearcher = 32, 4, 64
 
-// lookUpAll returns the entries that lookUp finds for some keys, in order. Each goroutine takes a stretch of the keys.
+// lookUpAll returns the entries that lookUp finds for some keys, in order. Each goroutine takes a share of the keys.
 func lookUpAll[K any](r *Reader, keys []K, lookUp func(*Reader, K) (Entry, bool, error)) ([]Entry, error) {
 	inTurn := func(r *Reader, keys []K) (found []Entry, _ error) {
 		for _, key := range keys {

@@ -53,7 +53,7 @@ type slicer struct {
 // part is what one pack gives to a slice.
 type part struct {
 	pack *Reader
-	Extent
+	Stretch
 	after, last line.Position
 	from, to    positionRow
 	// before holds the sizes of the sections of the parts before it.
@@ -67,7 +67,7 @@ func (s *slicer) measure(ctx context.Context, r *Reader, after, last line.Positi
 	if p.from, p.to, err = r.bounds(ctx, p.after, p.last); err != nil {
 		return p, err
 	}
-	p.Extent, err = r.Extent(ctx, p.after, p.last)
+	p.Stretch, err = r.Stretch(ctx, p.after, p.last)
 	s.total.dataBytes += p.Bytes()
 	s.total.blobBytes += p.Blobs.End - p.Blobs.Offset
 	s.total.noteBytes += p.to.noteBytes - p.from.noteBytes

@@ -53,7 +53,7 @@ func (r *Reader) graphs(ctx context.Context) ([]graph, error) {
 		if err != nil {
 			return nil, err
 		}
-		all, err := p.Extent(ctx, 0, 1)
+		all, err := p.Stretch(ctx, 0, 1)
 		if err != nil {
 			return nil, err
 		}

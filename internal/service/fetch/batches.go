@@ -56,7 +56,7 @@ func openPacks(ctx context.Context, spans objectdb.Scope) error {
 			reads.Go(func() error {
 				p, err := span.Line.Pack(ctx, i)
 				if err == nil {
-					_, err = p.Extent(ctx, span.After, span.Last)
+					_, err = p.Stretch(ctx, span.After, span.Last)
 				}
 				return err
 			})

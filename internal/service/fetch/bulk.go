@@ -74,7 +74,7 @@ func (b bulk) open(ctx context.Context, store packstore.Store) (*bulkReader, err
 		if err != nil {
 			return nil, err
 		}
-		x, err := p.Extent(ctx, 0, math.MaxUint32)
+		x, err := p.Stretch(ctx, 0, math.MaxUint32)
 		if err != nil {
 			return nil, err
 		}

@@ -61,7 +61,7 @@ type copier struct {
 // stretch is the part of a span that one pack holds.
 type stretch struct {
 	pack *pack.Reader
-	pack.Extent
+	pack.Stretch
 }
 
 func (s *session) planCopy(ctx context.Context) (*plan, error) {
@@ -162,7 +162,7 @@ func locate(ctx context.Context, span objectdb.Span) (stretches []stretch, count
 		if err != nil {
 			return nil, 0, err
 		}
-		x, err := p.Extent(ctx, span.After, span.Last)
+		x, err := p.Stretch(ctx, span.After, span.Last)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -209,7 +209,7 @@ func (c *copier) addSpan(ctx context.Context, span objectdb.Span, rest int64) er
 			}
 			continue
 		}
-		entries := part.pack.Entries(ctx, part.Extent)
+		entries := part.pack.Entries(ctx, part.Stretch)
 		if onlyRoots {
 			entries = part.pack.RootEntries(ctx, span.After, span.Last)
 		}

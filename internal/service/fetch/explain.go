@@ -91,7 +91,7 @@ func (s *session) explainLines(ctx context.Context) (lines []ExplainedLine, err 
 			if err != nil {
 				return nil, err
 			}
-			x, err := p.Extent(ctx, l.Covered, l.Needed)
+			x, err := p.Stretch(ctx, l.Covered, l.Needed)
 			if err != nil {
 				return nil, err
 			}

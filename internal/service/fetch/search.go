@@ -366,7 +366,7 @@ func allEntries(ctx context.Context, span objectdb.Span) iter.Seq2[objectdb.Entr
 			yield(objectdb.Entry{}, err)
 		}
 		for _, part := range stretches {
-			for e, err := range part.pack.Entries(ctx, part.Extent) {
+			for e, err := range part.pack.Entries(ctx, part.Stretch) {
 				if !yield(objectdb.Entry{Entry: e, Line: span.Line, Pack: part.pack}, err) {
 					return
 				}

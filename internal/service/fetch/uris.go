@@ -88,7 +88,7 @@ func (c *copier) repeatAttributes(ctx context.Context, linked objectdb.Span, spa
 		}
 		for _, part := range stretches {
 			part.Blobs = pack.Run{}
-			for e, err := range part.pack.Entries(ctx, part.Extent) {
+			for e, err := range part.pack.Entries(ctx, part.Stretch) {
 				if err == nil && e.Type == object.TypeTree {
 					err = c.repeatAttributesOf(ctx, objectdb.Scope{linked}, objectdb.Entry{Entry: e, Line: span.Line, Pack: part.pack})
 				}

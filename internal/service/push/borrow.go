@@ -64,7 +64,7 @@ func (pl *plan) countCopy(ctx context.Context, n *node) error {
 	if err != nil {
 		return err
 	}
-	entries, err := from.Extent(ctx, n.Position-1, n.Position)
+	entries, err := from.Stretch(ctx, n.Position-1, n.Position)
 	pl.rootBytes += max(entries.Bytes(), minRootBytes)
 	if err == nil && pl.rootBytes > muchCopyBytes {
 		err = errMuchToCopy

@@ -38,7 +38,7 @@ func TestAPushOfManyObjectsStoresEachOnce(t *testing.T) {
 	open, stored := c.Store.NewReader(c.Repo).Open(c.Record(Trunk).Line), 0
 	for i, k := range open.Packs {
 		p, _ := open.Pack(t.Context(), i)
-		all, _ := p.Extent(t.Context(), k.After, k.Last)
+		all, _ := p.Stretch(t.Context(), k.After, k.Last)
 		stored += int(all.Count())
 	}
 	if want := len(git.Reachable(tip)); stored != want {
@@ -53,8 +53,8 @@ func TestALongPushStoresEachVersionAgainstTheOneBefore(t *testing.T) {
 	l := c.Push(Trunk, tip, git.Pack(tip, first)).Line
 	c.Check(git, Trunk)
 	p, _ := c.Store.NewReader(c.Repo).Open(l).Pack(t.Context(), 1)
-	all, _ := p.Extent(t.Context(), 1, l.Len())
-	for e := range p.Entries(t.Context(), pack.Extent{Blobs: all.Blobs}) {
+	all, _ := p.Stretch(t.Context(), 1, l.Len())
+	for e := range p.Entries(t.Context(), pack.Stretch{Blobs: all.Blobs}) {
 		if depth := uint8((e.Position - 1) % line.Position(pack.MaxDepth+1)); e.Depth != depth || depth > 0 && e.BaseAt != e.Position-1 {
 			t.Fatalf("the version at %d has depth %d, and a base at %d", e.Position, e.Depth, e.BaseAt)
 		}
