@@ -84,6 +84,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 ## Maintenance
 
 - [extents](extents.md): A trunk that is larger than any disk.
+- [full-size](full-size.md): Does it hold 600 GB?
 - [merging](merging.md): Which packs to compact.
 - [cold-history](cold-history.md): Compressing cold history by resemblance.
 - [reclaiming](reclaiming.md): Finding garbage without looking at everything.
