@@ -133,3 +133,8 @@ advertisement waits for trunk's shard, and every fetch does so twice. Its leader
 - **Fetches pay for the rests.** At half the load their p50 is 127 to 136 ms, against 122 on set E.
 
 After every node of the last cluster had been killed, it was healthy in 23 s. That took 184 s at `2f65cbc`.
+
+## With no wait for trunk's shard
+
+**The question.** With a shard on each machine, where do the server's 39 cores and the tunnel's 30 go? One machine hides the cost of packets and of wake-ups.
+Then: what does each cut gain there, is the p99 level over 15 minutes, and what do users see when a leader is killed, frozen or slowed?
