@@ -175,18 +175,12 @@ func TestALoneSurvivorThatMissedAnEntryVouchesForNothing(t *testing.T) {
 	}
 }
 
-// heardOnce is a catalog that a node has stopped hearing from.
-type heardOnce struct {
-	cluster.Source
-	state *cluster.State
-}
-
-func (h heardOnce) State() *cluster.State { return h.state }
-
 // The former owners hand such an entry on, but until they have, a miss at the present ones would pass for proof.
 func TestAStrictWriteByAnOldPlacementIsSeenAtOnceOrFails(t *testing.T) {
 	a := startIndex(t, "abc")
-	behind := index.NewClient(a.Calls, heardOnce{a.Cluster, a.State()}, 0)
+	view := &lagging{Source: a.Cluster}
+	view.stuckAt.Store(a.State())
+	behind := index.NewClient(a.Calls, view, 0)
 	for _, zone := range "abc" {
 		a.Add(string(zone))
 	}

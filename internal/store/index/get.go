@@ -42,7 +42,7 @@ type poll struct {
 // Get implements Store.
 func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Entry, error) {
 	p := c.placer.current()
-	return c.get(ctx, []Key{key}, limit, c.selfFirst(p, key.encode()), p.quorum(), nil)
+	return c.get(ctx, p, []Key{key}, limit, c.selfFirst(p, key.encode()), nil)
 }
 
 // GetTagged implements Store.
@@ -52,13 +52,11 @@ func (c *Client) GetTagged(ctx context.Context, width Width, limit int, keys ...
 	if width == FromAll {
 		wanted = p.ranking(partitionOf(first))
 	}
-	return c.get(ctx, keys, limit, c.candidates(p, first), p.quorum(), wanted)
+	return c.get(ctx, p, keys, limit, c.candidates(p, first), wanted)
 }
 
 // get asks nodes in order, until a quorum of them that are synced have answered.
-func (c *Client) get(
-	ctx context.Context, keys []Key, limit int, unasked []cluster.Node, quorum int, wanted []cluster.Node,
-) ([]Entry, error) {
+func (c *Client) get(ctx context.Context, p *placement, keys []Key, limit int, unasked, wanted []cluster.Node) ([]Entry, error) {
 	if err := budget.Work(ctx, len(keys)*budget.ReadBytes); err != nil {
 		return nil, err
 	}
@@ -66,7 +64,8 @@ func (c *Client) get(
 	for _, key := range keys {
 		asked.keys = append(asked.keys, key.encode())
 	}
-	req := message.Encode(asked.fields)
+	asked.roster = p.roster(partitionOf(asked.keys[0]))
+	req, quorum := message.Encode(asked.fields), p.quorum()
 
 	tries := rpc.NewTries[answer](len(unasked), c.gets.HedgeAfter(), timeouts.IndexCall, errSlow)
 	defer tries.Stop()

@@ -9,7 +9,7 @@ import (
 
 // Keys and entries travel in their stored forms.
 const (
-	methodPut     rpc.Method = "index.put"     // putRequest; the reply lists the partitions that the node does not own
+	methodPut     rpc.Method = "index.put"     // putRequest; the reply lists the partitions whose roster the node disputes
 	methodGet     rpc.Method = "index.get"     // getRequest, getReply
 	methodDigests rpc.Method = "index.digests" // partitionList, digestReply
 	methodSummary rpc.Method = "index.summary" // partitionList, a summary
@@ -38,6 +38,19 @@ type putRequest struct {
 	// whole says that each set is all that its sender had, so the node may well have the same.
 	whole bool
 	sets  []encodedSet
+	// rosters are the writer's, for its Strict entries.
+	rosters []claim
+}
+
+// claim is the roster that a writer has for one partition.
+type claim struct {
+	on     partition
+	roster uint64
+}
+
+func (r *claim) fields(c *message.Codec) {
+	message.Int(c, 1, &r.on)
+	message.Int(c, 2, &r.roster)
 }
 
 func (r *putRequest) fields(c *message.Codec) {
@@ -45,6 +58,7 @@ func (r *putRequest) fields(c *message.Codec) {
 	message.Bool(c, 2, &r.sync)
 	message.List(c, 3, &r.sets, (*encodedSet).fields)
 	message.Bool(c, 4, &r.whole)
+	message.List(c, 5, &r.rosters, (*claim).fields)
 }
 
 // encode leaves room for so many bytes of entries.
@@ -55,17 +69,18 @@ func (r putRequest) encode(bytes int) []byte {
 func storedFields(b *[]byte, c *message.Codec) { message.Bytes(c, 1, b) }
 
 type getRequest struct {
-	keys  [][]byte
-	limit uint64
+	keys          [][]byte
+	limit, roster uint64
 }
 
 func (r *getRequest) fields(c *message.Codec) {
 	message.List(c, 1, &r.keys, storedFields)
 	message.Int(c, 2, &r.limit)
+	message.Int(c, 3, &r.roster)
 }
 
 type getReply struct {
-	// synced is whether the node has synced the keys' partition.
+	// synced is whether the node has synced the keys' partition, and has the reader's roster for it.
 	synced bool
 	// sets has the entries of each key.
 	sets [][]byte
@@ -90,11 +105,13 @@ func (l *partitionList) valid() bool {
 type digestReply struct {
 	digests []uint64
 	suspect partitionList
+	roster  uint64
 }
 
 func (r *digestReply) fields(c *message.Codec) {
 	message.List(c, 1, &r.digests, func(d *uint64, c *message.Codec) { message.Int(c, 1, d) })
 	message.Embed(c, 2, r.suspect.fields)
+	message.Int(c, 3, &r.roster)
 }
 
 // pageRequest asks for the sets after a key, on its partition and then on some others.

@@ -62,6 +62,18 @@ func (p *placement) owns(id cluster.NodeID, s partition) bool {
 	return slices.ContainsFunc(p.owners(s), func(n cluster.Node) bool { return n.ID == id })
 }
 
+// roster is a digest of the owners of some partitions. Nodes learn of a change at different times, and quorums of two
+// rosters need not meet. So an answer counts only if it was given under the asker's own roster.
+func (p *placement) roster(of ...partition) (digest uint64) {
+	const prime = 1099511628211
+	for _, s := range of {
+		for _, owner := range p.owners(s) {
+			digest = (digest + uint64(owner.ID)) * prime
+		}
+	}
+	return digest
+}
+
 // holders returns the nodes that may have entries of a partition: its owners, its fallback replicas, the nodes that
 // owned it before later ones joined, and those that are leaving.
 func (p *placement) holders(s partition) []cluster.Node {

@@ -59,8 +59,8 @@ type delivery struct {
 	node  cluster.Node
 	items []*item
 	err   error
-	// foreign has the partitions that the node says it does not own.
-	foreign partitionList
+	// disputed has the partitions for which the node has another roster.
+	disputed partitionList
 }
 
 // Put implements Store.
@@ -86,10 +86,11 @@ func (c *Client) newItem(p *placement, entry Entry) *item {
 	e := encodedSet{key: entry.Key.encode(), entries: appendEntries(make([]byte, 0, len(entry.Member)+len(entry.Value)+32), entry)}
 	s := partitionOf(e.key)
 	it := &item{on: s, consistency: entry.Consistency, untried: c.candidates(p, e.key)}
+	req := putRequest{sets: []encodedSet{e}}
 	if entry.Consistency == Strict {
-		it.untried = putLast(p.owners(s), c.unhealthy)
+		it.untried, req.rosters = putLast(p.owners(s), c.unhealthy), []claim{{s, p.roster(s)}}
 	}
-	it.encoded = putRequest{sets: []encodedSet{e}}.encode(len(e.key) + len(e.entries) + 8)
+	it.encoded = req.encode(len(e.key) + len(e.entries) + 8)
 	if entry.Consistency != Async {
 		it.needed, it.minZones = p.quorum(), p.minZones
 	}
@@ -163,7 +164,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 			d.count()
 			if d.err != nil {
 				failure = d.err
-			} else if len(d.foreign) > 0 && d.items[0].consistency == Strict {
+			} else if len(d.disputed) > 0 {
 				failure = errOutdated
 			}
 		case width == 0:
@@ -212,7 +213,7 @@ func (c *Client) deliver(d *delivery, within time.Duration, results chan<- *deli
 	}
 	done := func(reply []byte, err error) {
 		if len(reply) > 0 && err == nil {
-			err = message.Decode(reply, d.foreign.fields)
+			err = message.Decode(reply, d.disputed.fields)
 		}
 		d.err = err
 		results <- d
@@ -241,12 +242,11 @@ func plan(items []*item, width int) []*delivery {
 	return deliveries
 }
 
-// count adds the outcome of the call to its items. Readers ask only the present owners, so a Strict entry does not count
-// at a node that knows better than this one that it is a former owner.
+// count adds the outcome of the call to its items. A Strict entry does not count at a node that disputes its roster.
 func (d *delivery) count() {
 	for _, it := range d.items {
 		it.pending--
-		if astray := it.consistency == Strict && slices.Contains(d.foreign, it.on); d.err == nil && !astray {
+		if astray := it.consistency == Strict && slices.Contains(d.disputed, it.on); d.err == nil && !astray {
 			it.confirm(d.node)
 		}
 	}

@@ -100,20 +100,22 @@ func (s *Server) put(_ context.Context, body []byte) ([]byte, error) {
 	err := s.store(req)
 	// The placement is read last, so that an entry which arrives as its partition leaves is moved to its owners.
 	p := s.peers.placer.current()
-	var foreign partitionList
-	for _, e := range req.sets {
-		if on := partitionOf(e.key); !p.owns(s.peers.self, on) {
-			foreign = append(foreign, on)
+	if slices.ContainsFunc(req.sets, func(e encodedSet) bool { return !p.owns(s.peers.self, partitionOf(e.key)) }) {
+		s.misplaced.Store(true)
+		if req.sync && !s.peers.placer.catalog.State().Redundancy.Done() {
+			s.late.Add(1)
 		}
 	}
-	if foreign == nil {
+	var disputed partitionList
+	for _, claimed := range req.rosters {
+		if claimed.on >= partitions || claimed.roster != p.roster(claimed.on) {
+			disputed = append(disputed, claimed.on)
+		}
+	}
+	if disputed == nil {
 		return nil, err
 	}
-	s.misplaced.Store(true)
-	if req.sync && !s.peers.placer.catalog.State().Redundancy.Done() {
-		s.late.Add(1)
-	}
-	return message.Encode(foreign.fields), err
+	return message.Encode(disputed.fields), err
 }
 
 func (s *Server) store(req putRequest) error {
@@ -137,8 +139,9 @@ func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
 			return nil, message.ErrMalformed
 		}
 		if i == 0 { // The other keys are on the same partition.
-			on := partitionOf(key)
-			reply.synced = s.synced[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on)
+			on, p := partitionOf(key), s.peers.placer.current()
+			isTheirOwner := p.owns(s.peers.self, on) && p.roster(on) == req.roster
+			reply.synced = isTheirOwner && s.synced[on].Load() && !s.missed.Load()
 		}
 		head, err := s.table.appendHead(nil, key, min(int(min(req.limit, MaxMembers)), kindOf(key).maxMembers()))
 		if err != nil {
@@ -156,6 +159,8 @@ func (s *Server) digests(_ context.Context, body []byte) (_ []byte, err error) {
 	}
 	// It says where it is suspect first, since it opens a gap before it clears itself.
 	reply := digestReply{suspect: slices.DeleteFunc(slices.Clone(asked), func(i partition) bool { return !s.isSuspect(i) })}
+	// The roster comes before the digests too. Any write that those miss is then judged by this roster, or a later one.
+	reply.roster = s.peers.placer.current().roster(asked...)
 	reply.digests, err = s.table.digests(asked)
 	return message.Encode(reply.fields), err
 }

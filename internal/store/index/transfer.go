@@ -59,7 +59,7 @@ func (s *Server) compare(ctx context.Context, p *placement, peer cluster.Node, s
 	var differing []partition
 	var mu sync.Mutex
 	err := transfer(ctx, s, p, slices.Chunk(shared, partitionsPerDigest), func(ctx context.Context, some []partition) error {
-		some, err := s.differing(ctx, peer, some)
+		some, err := s.differing(ctx, p, peer, some)
 		mu.Lock()
 		defer mu.Unlock()
 		differing = append(differing, some...)
@@ -79,7 +79,7 @@ func (s *Server) compare(ctx context.Context, p *placement, peer cluster.Node, s
 }
 
 // differing returns those of some partitions on which a peer may have what this node lacks.
-func (s *Server) differing(ctx context.Context, peer cluster.Node, shared partitionList) (differing []partition, _ error) {
+func (s *Server) differing(ctx context.Context, p *placement, peer cluster.Node, shared partitionList) (differing []partition, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	// Most peers have nothing, and are not worth the handshake of a bulk connection.
@@ -91,6 +91,9 @@ func (s *Server) differing(ctx context.Context, peer cluster.Node, shared partit
 	err = message.Decode(reply, said.fields)
 	if wellFormed := len(said.digests) == len(shared) && said.suspect.valid(); err != nil || !wellFormed {
 		return nil, message.ErrMalformed
+	}
+	if said.roster != p.roster(shared...) {
+		return nil, errOutdated
 	}
 	for _, on := range said.suspect {
 		if len(s.suspects.of(on)) > 0 && s.peers.placer.current().owns(peer.ID, on) { // Otherwise the peer decides.
