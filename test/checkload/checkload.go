@@ -29,14 +29,16 @@ import (
 
 // Load describes a run against the empty repository "demo", whose trunk requires the check "ci".
 type Load struct {
-	// Nodes are the URLs of the nodes, Token is an administrator's, and Dir is an empty folder.
-	Nodes      []string
+	// Node returns the URL of any node, Token is an administrator's, and Dir is an empty folder.
+	Node       func() string
 	Token, Dir string
 	// So many Changes come at random, on average one in each Gap. A run of CI takes Check.
 	Changes    int
 	Gap, Check time.Duration
 	// Failing is the fraction of changes that break the build, and Flaky that of runs which fail for no reason.
 	Failing, Flaky float64
+	// Stop, if not nil, ends the sending of changes early.
+	Stop context.Context
 	// Midway, if not nil, is called once half of the changes have been sent.
 	Midway func()
 }
@@ -46,6 +48,10 @@ type Result struct {
 	Landed, Dropped, Runs int
 	// Rate is the landings in each such time, from the third until the last change was sent.
 	Rate, MedianWait, WorstWait float64
+	// Ends are the changes as they ended, Passed has CI's verdicts, and Trunk is the last tip.
+	Ends   []api.Change
+	Passed map[string]bool
+	Trunk  string
 }
 
 type run struct {
@@ -88,7 +94,8 @@ func (load Load) Run(ctx context.Context) (result Result, _ error) {
 			return err
 		}
 		result = r.measure(ends, last)
-		return r.verify(ctx, changes, ends)
+		result.Trunk, err = r.verify(ctx, changes, ends)
+		return err
 	})
 	err := all.Wait()
 	return result, err
@@ -97,7 +104,7 @@ func (load Load) Run(ctx context.Context) (result Result, _ error) {
 // persist tries one node after another, as a client behind a balancer would.
 func (r *run) persist(ctx context.Context, try func(node string) error) error {
 	for {
-		if err := try(r.Nodes[rand.N(len(r.Nodes))]); err == nil || !wait.For(ctx, 100*time.Millisecond) {
+		if err := try(r.Node()); err == nil || !wait.For(ctx, 100*time.Millisecond) {
 			return err
 		}
 	}
@@ -158,6 +165,9 @@ func (r *run) send(ctx context.Context, all *errgroup.Group) (changes []change, 
 		})
 		if len(changes) == r.Changes/2 && r.Midway != nil {
 			r.Midway()
+		}
+		if r.Stop != nil && r.Stop.Err() != nil {
+			break
 		}
 	}
 	return changes, due, err
@@ -220,7 +230,7 @@ func (r *run) await(ctx context.Context, commit object.ID) (end api.Change, _ er
 }
 
 func (r *run) measure(ends []api.Change, last time.Time) Result {
-	result, from := Result{Runs: len(r.passed) - 1}, ends[0].Queued.Add(3*r.Check)
+	result, from := Result{Runs: len(r.passed) - 1, Ends: ends, Passed: r.passed}, ends[0].Queued.Add(3*r.Check)
 	waits := []float64{0}
 	for _, end := range ends {
 		if end.State != checks.Landed {
@@ -239,13 +249,13 @@ func (r *run) measure(ends []api.Change, last time.Time) Result {
 }
 
 // verify checks that trunk was only ever at commits that passed, and has once each exactly the changes that are said to have landed.
-func (r *run) verify(ctx context.Context, changes []change, ends []api.Change) error {
+func (r *run) verify(ctx context.Context, changes []change, ends []api.Change) (trunk string, _ error) {
 	err := r.fetch(ctx)
 	log, logErr := r.git(ctx, "", "log", "--format=", "--name-only", "--no-renames", "main")
 	commits, countErr := r.git(ctx, "", "rev-list", "main")
 	_, unsound := r.git(ctx, "", "fsck", "--no-dangling")
 	if err := errors.Join(err, logErr, countErr, unsound); err != nil {
-		return err
+		return "", err
 	}
 	times, landed := map[string]int{}, 0
 	for file := range strings.FieldsSeq(log) {
@@ -267,11 +277,12 @@ func (r *run) verify(ctx context.Context, changes []change, ends []api.Change) e
 	if count := strings.Count(commits, "\n"); count != 1+landed {
 		err = errors.Join(err, fmt.Errorf("%d changes have landed as %d commits", landed, count-1))
 	}
-	r.tips[strings.Fields(commits)[0]] = true
+	trunk = strings.Fields(commits)[0]
+	r.tips[trunk] = true
 	for tip := range r.tips {
 		if !r.passed[tip] {
 			err = errors.Join(err, fmt.Errorf("trunk was at %s, which has not passed", tip))
 		}
 	}
-	return err
+	return trunk, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"testing"
@@ -32,9 +33,7 @@ func TestAQueueOutlivesTheNodeThatRunsIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	load := Load{Token: c.Token, Dir: t.TempDir(), Changes: 120, Gap: 50 * time.Millisecond, Check: time.Second, Failing: 0.05, Flaky: 0.05}
-	for _, n := range c.Nodes {
-		load.Nodes = append(load.Nodes, n.URL)
-	}
+	load.Node = func() string { return c.Nodes[rand.N(len(c.Nodes))].URL }
 	killed := errors.New("no node was running the queue")
 	load.Midway = func() {
 		for _, n := range c.Nodes {

@@ -50,7 +50,7 @@ func TestEveryFault(t *testing.T) {
 		name            string
 		nodes, replicas int
 		// usualLimits is for a few, since tiny limits leave the paths for small inputs less trodden.
-		usualLimits, oneZone, trustDisks, bucket, liar, allStories bool
+		usualLimits, oneZone, trustDisks, bucket, liar, allStories, fleet bool
 
 		logRate      float64
 		only         []string
@@ -76,6 +76,9 @@ func TestEveryFault(t *testing.T) {
 			"flipped-rows", "flipped-rows", "flipped-rows", "short-packs", "short-packs", "flap", "wipe-beside-slow",
 		}},
 		{name: "rot", nodes: 3, replicas: 3, light: true, only: []string{"rot"}},
+		{name: "fleet", nodes: 6, replicas: 3, fleet: true, light: true, only: []string{
+			"kill", "pause", "stutter", "isolate", "lost-replies", "cut-and-wipe", "amnesia", "blackout", "resize-crash",
+		}},
 		{name: "stories", nodes: 6, replicas: 3, allStories: true, only: []string{
 			"forbid", "pause", "mute", "deaf", "kill", "amnesia", "unreachable", "lost-replies", "majority",
 		}},
@@ -89,7 +92,7 @@ func TestEveryFault(t *testing.T) {
 				Seed: seed, Grace: 2 * time.Second, Timeout: 30 * time.Second,
 			}
 			config.Load.LogRate = cmp.Or(c.logRate, config.Load.LogRate)
-			config.Load.AllStories = c.allStories
+			config.Load.AllStories, config.Fleet = c.allStories, c.fleet
 			if c.light {
 				config.Load.Rate, config.Load.TrunkRate, config.Load.LogRate, config.Load.Stock = 40, 4, 2, 2
 				config.Timeout = 90 * time.Second

@@ -50,7 +50,9 @@ type Config struct {
 	Liar *lyingbucket.Proxy
 	// TrustDisks turns on the setting of that name. No disk is then rolled back.
 	TrustDisks bool
-	Seed       uint64
+	// Fleet adds a repository with a checked queue and a webhook. No fault of the run may lose data.
+	Fleet bool
+	Seed  uint64
 	// Faults names the faults to draw from. If it is empty, they are all that can be had.
 	Faults []string
 	// Each fault is drawn once before any is drawn again. With no Duration, that is the whole run.
@@ -130,6 +132,13 @@ func Judge(out io.Writer, path string) ([]*record.Violation, error) {
 func (r *run) play(deck []fault) error {
 	if err := r.prepare(); err != nil {
 		return err
+	}
+	if r.Fleet {
+		finishFleet, err := r.startFleet()
+		if err != nil {
+			return err
+		}
+		defer finishFleet()
 	}
 	backingUp, abandon := context.WithCancel(r.ctx)
 	defer abandon()

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -33,9 +34,7 @@ func main() {
 	must(err)
 	must(json.Unmarshal(text, &cluster))
 	load.Token = cluster.Token
-	for _, node := range cluster.Nodes {
-		load.Nodes = append(load.Nodes, node.URL)
-	}
+	load.Node = func() string { return cluster.Nodes[rand.N(len(cluster.Nodes))].URL }
 	load.Dir, err = os.MkdirTemp(filepath.Dir(*manifest), "ci")
 	must(err)
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(2**minutes+10)*load.Check)

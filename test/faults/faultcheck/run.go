@@ -51,6 +51,7 @@ func runCommand() *cobra.Command {
 	flags.BoolVar(&c.Cluster.Disks, "disks", os.Geteuid() == 0, "give each node its own file system, which needs root")
 	flags.BoolVar(&c.Cluster.OneZone, "one-zone", false, "found the cluster in one zone, then add the others and lose the first")
 	flags.BoolVar(&c.TrustDisks, "trust-disks", false, "turn that setting on, and roll no disk back")
+	flags.BoolVar(&c.Fleet, "fleet", false, "add a checked queue and a webhook")
 	flags.BoolVar(&c.Load.AllStories, "all-stories", false, "tell the extra stories too")
 	flags.BoolVar(&tiny, "tiny", false, "run the nodes with tiny size limits")
 	flags.StringArrayVar(&c.Cluster.Flags, "node-flag", nil, "a flag for every node")
