@@ -2,6 +2,7 @@ package github
 
 import (
 	"fmt"
+	"os"
 	"path"
 	"regexp"
 	"slices"
@@ -26,7 +27,7 @@ func (s site) checkRefs(t *testing.T) {
 				asJSON(s.git.Run("for-each-ref", "--format=%(object) %(taggername) %(contents)", ref.GetRef())))
 		}
 	}
-	same(t, "the refs", refs.String(), s.git.Run("for-each-ref", "refs/heads", "refs/tags")+"\n")
+	same(t, "the refs", refs.String(), s.git.Run("for-each-ref", "refs/heads", "refs/odd", "refs/tags")+"\n")
 	for branch, err := range s.Repositories.ListBranchesIter(t.Context(), owner, repo, &github.BranchListOptions{ListOptions: github.ListOptions{PerPage: 1}}) {
 		alone := answer(s.Repositories.GetBranch(t.Context(), owner, repo, must(branch, err).GetName(), 0))
 		same(t, "a branch alone", alone.Commit.GetSHA(), branch.Commit.GetSHA())
@@ -38,6 +39,22 @@ func (s site) checkRefs(t *testing.T) {
 	}
 	names := s.git.Pipe(nil, "for-each-ref", "--format=%(refname)^{} %(refname:lstrip=2)", "refs/heads", "refs/tags")
 	same(t, "branches and tags", tips.String(), string(s.git.Pipe(names, "cat-file", "--batch-check=%(rest) %(objectname)")))
+}
+
+// checkShortIDs finds commits on trunk and off it. The twins share their first four digits.
+func (s site) checkShortIDs(t *testing.T) {
+	if os.Getenv("COPPICE_HISTORY") != "" {
+		t.Skip("it needs the history that is made here")
+	}
+	for _, name := range []string{"main~1", "team/x/topic"} {
+		id := s.git.Run("rev-parse", name)
+		same(t, "a short id", answer(s.Repositories.GetCommitSHA1(t.Context(), owner, repo, strings.ToUpper(id[:9]), "")), id)
+	}
+	for short, words := range map[string]string{s.git.Run("rev-parse", "twin0")[:4]: "422 that short id is ambiguous", "0123456789a": "422 No commit found"} {
+		if _, _, err := s.Repositories.GetCommit(t.Context(), owner, repo, short, nil); !strings.Contains(fmt.Sprint(err), words) {
+			t.Errorf("%s gives %v", short, err)
+		}
+	}
 }
 
 func (s site) checkCommits(t *testing.T) {

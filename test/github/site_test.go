@@ -16,6 +16,7 @@ import (
 	"github.com/google/go-github/v93/github"
 
 	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/test/devcluster"
 )
 
@@ -36,11 +37,17 @@ func TestAnswersAreThoseOfStockGit(t *testing.T) {
 	}
 	c := devcluster.Start(t)
 	must(c.Coppice("import", owner+"/"+repo, git.Dir))
+	if os.Getenv("COPPICE_HISTORY") == "" {
+		for name, object := range map[string]string{"blob": "v1:README.md", "commit": "team/x/topic~", "tree": "v1:src"} {
+			git.Run("update-ref", "refs/odd/"+name, object)
+		}
+		git.Run("push", c.GitURL(0, "u", owner+"/"+repo), "refs/odd/*")
+	}
 	token := strings.TrimSpace(must(c.Coppice("token", "create", "--repo", owner+"/"+repo, "--read")))
 	s := site{must(github.NewClient(github.WithEnterpriseURLs(c.Nodes[1].URL, c.Nodes[1].URL), github.WithAuthToken(token))), git}
 	for name, check := range map[string]func(*testing.T){
 		"refs": s.checkRefs, "trees": s.checkTrees, "contents": s.checkContents, "commits": s.checkCommits,
-		"logs": s.checkLogs, "comparisons": s.checkComparisons, "archives": s.checkArchives,
+		"logs": s.checkLogs, "comparisons": s.checkComparisons, "archives": s.checkArchives, "short ids": s.checkShortIDs,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -119,6 +126,18 @@ func makeHistory(t *testing.T, git *gittest.Repo) {
 	git.Run("switch", "team/x/topic")
 	commit(map[string]string{"src/b.c": code("b", 0, 1, 2, 3)})
 	git.Run("switch", "main")
+
+	for i, tree, texts := 0, git.Run("rev-parse", "v1^{tree}"), map[string][]byte{}; ; i++ {
+		text := fmt.Appendf(nil, "tree %s\nauthor a <a> 1 +0000\ncommitter a <a> 1 +0000\n\n%d\n", tree, i)
+		short := must(object.Hash(object.TypeCommit, text)).String()[:4]
+		if twin := texts[short]; twin != nil {
+			for n, text := range [][]byte{text, twin} {
+				git.Run("tag", fmt.Sprint("twin", n), strings.TrimSpace(string(git.Pipe(text, "hash-object", "-w", "-tcommit", "--stdin"))))
+			}
+			return
+		}
+		texts[short] = text
+	}
 }
 
 func must[T any](value T, err error) T {

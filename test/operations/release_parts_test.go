@@ -163,6 +163,7 @@ func branchesAndTags(s *oldSite) func() {
 			mirror.Run("fsck")
 		}
 		gittest.New(s.t).Run("fetch", "--depth=1", s.GitURL(2, "ci", demo), author.Run("rev-parse", "kept/stacked~"))
+		s.coppice("check", "show", demo, author.Run("rev-parse", "--short=9", "kept/stacked~"))
 		s.requireGitRefusal(author, "rejected", "push", "origin", "HEAD:refs/heads/kept/deep")
 		change(author, "file")
 		author.Run("push", "origin", "kept/deep/er", "HEAD:refs/heads/kept/new")

@@ -39,6 +39,7 @@ var Steps = Plan{
 	{Format: 1, Name: "drop the index's copies of records", Folder: dropRecordCopies},
 	{Format: 2, Name: "give the bucket's marker an object for each serial number", Folder: splitBucketMarker},
 	{Format: 3, Name: "drop the cache of checkouts", Folder: dropCheckouts},
+	{Format: 3, Name: "place the index's commits by their first digits", Folder: placeRootsByPrefix},
 	{Format: 3, Name: "keep what the merge queue has landed", Cluster: keepLandings},
 }
 

@@ -16,7 +16,7 @@ import (
 
 // FindEntry looks up an object.
 func (r *Reader) FindEntry(ctx context.Context, id object.ID) (e Entry, found bool, err error) {
-	found, err = r.search(ctx, r.entryIDsAt(), r.entries, id, func(number uint32) (bool, error) {
+	found, err = r.search(ctx, r.entryIDsAt(), r.entries, id, id, func(number uint32) (bool, error) {
 		e, err = r.Entry(ctx, number)
 		return e.ID == id, err
 	})
@@ -27,7 +27,7 @@ func (r *Reader) FindEntry(ctx context.Context, id object.ID) (e Entry, found bo
 // however many they are it costs about one reading of the index at most.
 func (r *Reader) FindEntries(ctx context.Context, ids []object.ID) ([]Entry, error) {
 	likely, err := lookUpAll(r, ids, func(r *Reader, id object.ID) (e Entry, found bool, err error) {
-		found, err = r.search(ctx, r.entryIDsAt(), r.entries, id, func(number uint32) (bool, error) {
+		found, err = r.search(ctx, r.entryIDsAt(), r.entries, id, id, func(number uint32) (bool, error) {
 			e = Entry{ID: id, Number: number}
 			return true, nil
 		})
@@ -111,6 +111,18 @@ func (r *Reader) FindRoot(ctx context.Context, id object.ID) (Root, bool, error)
 	return r.findRoot(ctx, id, func(root Root) (bool, error) { return root.ID == id, nil })
 }
 
+// Expand returns the ids of the roots that an abbreviation matches. It may repeat one.
+func (r *Reader) Expand(ctx context.Context, short object.Abbreviation) (ids []object.ID, _ error) {
+	_, err := r.search(ctx, r.rootIDsAt(), r.rootIDs, short.First, short.Last, func(position uint32) (bool, error) {
+		root, err := r.Root(ctx, line.Position(position))
+		if short.Matches(root.ID) { // The row may be that of a commit which it landed.
+			ids = append(ids, root.ID)
+		}
+		return false, err
+	})
+	return ids, err
+}
+
 // FindLanded offers accept the roots that the merge queue made from a pushed commit, until it takes one.
 func (r *Reader) FindLanded(ctx context.Context, id object.ID, accept func(Root) (bool, error)) (Root, bool, error) {
 	return r.findRoot(ctx, id, func(root Root) (bool, error) {
@@ -122,7 +134,7 @@ func (r *Reader) FindLanded(ctx context.Context, id object.ID, accept func(Root)
 }
 
 func (r *Reader) findRoot(ctx context.Context, id object.ID, match func(Root) (bool, error)) (root Root, found bool, err error) {
-	found, err = r.search(ctx, r.rootIDsAt(), r.rootIDs, id, func(position uint32) (bool, error) {
+	found, err = r.search(ctx, r.rootIDsAt(), r.rootIDs, id, id, func(position uint32) (bool, error) {
 		if root, err = r.Root(ctx, line.Position(position)); err != nil {
 			return false, err
 		}
@@ -135,11 +147,11 @@ func (r *Reader) findRoot(ctx context.Context, id object.ID, match func(Root) (b
 // row of any honest table, touching a block or two; ids mined to be uneven fall back on bisection.
 const interpolations = 8
 
-// search offers the rows of an id table that share id's prefix to try, until it accepts one.
+// search offers the rows of an id table whose prefixes lie between those of two ids to try, until it accepts one.
 func (r *Reader) search(
-	ctx context.Context, table int64, count uint32, id object.ID, try func(target uint32) (bool, error),
+	ctx context.Context, table int64, count uint32, first, last object.ID, try func(target uint32) (bool, error),
 ) (bool, error) {
-	prefix := prefixOf(id)
+	prefix, lastPrefix := prefixOf(first), prefixOf(last)
 	low, high := uint32(0), count
 	lowPrefix, highPrefix := uint64(0), uint64(math.MaxUint64)
 	for step := 0; low < high; step++ {
@@ -164,10 +176,10 @@ func (r *Reader) search(
 			}
 		}
 	}
-	// Only ids that collide in their first 64 bits come this far.
-	for ; low < count && highPrefix == prefix; low++ {
+	// Only a range of ids, or those that collide in their first 64 bits, come this far.
+	for ; low < count && highPrefix <= lastPrefix; low++ {
 		row, err := r.idRow(ctx, table, low)
-		if err != nil || row.prefix != prefix {
+		if err != nil || row.prefix > lastPrefix {
 			return false, err
 		}
 		if ok, err := try(row.target); ok || err != nil {

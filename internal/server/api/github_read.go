@@ -88,12 +88,12 @@ func (r *reading) paged(usualItems, mostItems int) *page {
 
 func explainRead(err error) error {
 	switch {
-	case errors.Is(err, objectdb.ErrCrowdedOut):
+	case errors.Is(err, objectdb.ErrCrowdedOut), errors.Is(err, objectdb.ErrAmbiguous):
 		return unprocessable("%v", err)
 	case errors.Is(err, browse.ErrDiffTooLarge):
 		return gateway.Problemf(http.StatusNotAcceptable, "%v", err)
 	}
-	return ifMissing(err, notFound("the repository has no such ref, object or path; an id must have all 40 digits"))
+	return ifMissing(err, notFound("the repository has no such ref, object or path"))
 }
 
 // ifMissing puts a problem in the place of browse.ErrNotFound.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/browse"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -17,6 +19,7 @@ const (
 	tagPrefix = "refs/tags/"
 	// maxMatchingRefs is large, since GitHub's clients expect all the matching refs on one page.
 	maxMatchingRefs = 10_000
+	refsTypedAtOnce = 256
 )
 
 type gitRef struct {
@@ -38,14 +41,54 @@ func (r *reading) oneRef(ctx context.Context) (any, error) {
 	return r.presentRef(r.ref(), tip.Type, tip.ID), err
 }
 
-// matchingRefs opens no pack, so it takes any tip but an annotated tag for a commit.
 func (r *reading) matchingRefs(ctx context.Context) (any, error) {
-	return listTips(ctx, r, r.paged(maxMatchingRefs, maxMatchingRefs), r.ref(), func(tip refdb.Tip) (gitRef, bool) {
-		if tip.Peeled.IsZero() {
-			return r.presentRef(tip.Ref, object.TypeCommit, tip.ID), true
+	tips, err := listTips(ctx, r, r.paged(maxMatchingRefs, maxMatchingRefs), r.ref(), func(tip refdb.Tip) (refdb.Tip, bool) { return tip, true })
+	if err != nil {
+		return nil, err
+	}
+	refs := []gitRef{}
+	for some := range slices.Chunk(tips, refsTypedAtOnce) {
+		typed, err := r.withTypes(ctx, some)
+		if err != nil {
+			return nil, err
 		}
-		return r.presentRef(tip.Ref, object.TypeTag, tip.ID), true
-	})
+		refs = append(refs, typed...)
+	}
+	return refs, nil
+}
+
+// withTypes reads again each ref that is neither a branch nor an annotated tag, since it may point to a tree or a blob.
+func (r *reading) withTypes(ctx context.Context, tips []refdb.Tip) (refs []gitRef, _ error) {
+	var others []string
+	for _, tip := range tips {
+		switch {
+		case !tip.Peeled.IsZero():
+			refs = append(refs, r.presentRef(tip.Ref, object.TypeTag, tip.ID))
+		case strings.HasPrefix(tip.Ref, branchPrefix):
+			refs = append(refs, r.presentRef(tip.Ref, object.TypeCommit, tip.ID))
+		default:
+			others = append(others, tip.Ref)
+		}
+	}
+	records, errs := r.objects.RefDB.ReadAll(ctx, r.Repo.ID, others)
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
+	}
+	records = slices.DeleteFunc(records, func(record *refdb.Record) bool { return !record.Exists() })
+	var lines objectdb.Scope
+	for _, record := range records {
+		lines = append(lines, r.objects.Open(record.Line).Whole())
+	}
+	lines.OpenPacks(ctx)
+	for _, record := range records {
+		tip, err := r.objects.TipRoot(ctx, record)
+		if err != nil {
+			return nil, err
+		}
+		refs = append(refs, r.presentRef(record.Ref(), tip.Type, tip.ID))
+	}
+	slices.SortFunc(refs, func(a, b gitRef) int { return cmp.Compare(a.Ref, b.Ref) })
+	return refs, nil
 }
 
 // refOrRefs is GitHub's older route, which many clients still use.

@@ -3,6 +3,7 @@ package browse
 import (
 	"cmp"
 	"context"
+	"errors"
 	"regexp"
 	"strconv"
 	"strings"
@@ -43,7 +44,7 @@ func meanings(trunk, name string) []string {
 
 var ancestryStep = regexp.MustCompile(`[~^][^~^]*`)
 
-// Commit returns the commit that a ref or a full id leads to. Either may be followed by ~N and ^N, as in Git.
+// Commit returns the commit that a ref or an id leads to. Either may be followed by ~N and ^N, as in Git.
 func Commit(ctx context.Context, r *objectdb.Reader, name string) (root objectdb.Root, err error) {
 	var steps []string
 	if at := strings.IndexAny(name, "~^"); at > 0 {
@@ -74,10 +75,33 @@ func rootNamed(ctx context.Context, r *objectdb.Reader, name string) (objectdb.R
 		return Root(ctx, r, id)
 	}
 	record, err := Ref(ctx, r, meanings(r.Repo.Trunk, name)...)
+	if short, isShort := object.ParseAbbreviation(name); isShort && errors.Is(err, ErrNotFound) {
+		return abbreviated(ctx, r, short)
+	}
 	if err != nil {
 		return objectdb.Root{}, err
 	}
 	return r.TipRoot(ctx, record)
+}
+
+// abbreviated returns the only commit or tag whose id begins with some digits.
+func abbreviated(ctx context.Context, r *objectdb.Reader, short object.Abbreviation) (only objectdb.Root, _ error) {
+	ids, err := r.Expand(ctx, short)
+	for _, id := range ids {
+		switch root, err := Root(ctx, r, id); {
+		case errors.Is(err, ErrNotFound):
+		case err != nil:
+			return root, err
+		case !only.ID.IsZero():
+			return root, objectdb.ErrAmbiguous
+		default:
+			only = root
+		}
+	}
+	if only.ID.IsZero() {
+		return only, cmp.Or(err, ErrNotFound)
+	}
+	return only, nil
 }
 
 // Root finds a commit or a tag by its id. Most are on a recent copy of trunk, which costs no call.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha1"
 	"errors"
 	"fmt"
 	"slices"
@@ -45,7 +46,10 @@ func serve(c *nodestest.Cluster, n *nodestest.Node) *index.Server {
 
 func client(c *nodestest.Cluster) *index.Client { return index.NewClient(c.Calls, c, 0) }
 
-func key(i int) index.Key { return index.Key{Kind: index.KindRoot, Repo: 1, Name: fmt.Sprint(i)} }
+func key(i int) index.Key {
+	id := sha1.Sum(fmt.Append(nil, i))
+	return index.Key{Kind: index.KindRoot, Repo: 1, Name: string(id[:])}
+}
 
 func many() (entries []index.Entry) {
 	for i := range keys {

@@ -30,6 +30,9 @@ func (k Key) encode() []byte {
 	if tagBytes := strings.Index(k.Name, TagEnd); tagBytes >= 0 && k.Kind.tagged() {
 		hashed = key[4 : keyHeadBytes+tagBytes]
 	}
+	if k.Kind.isOfRoots() {
+		hashed = key[4:min(len(key), keyHeadBytes+MinPrefixBytes)]
+	}
 	binary.BigEndian.PutUint16(key[1:], uint16(crc32.ChecksumIEEE(hashed)%partitions))
 	if k.Kind == KindGap { // Its name is its partition.
 		copy(key[1:3], k.Name)

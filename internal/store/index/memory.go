@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"coppice.dev/coppice/internal/cluster/clock"
@@ -73,7 +72,7 @@ func (m *Memory) GetTagged(_ context.Context, _ Width, limit int, keys ...Key) (
 	defer m.mu.Unlock()
 	m.counts.Gets++
 	for _, key := range keys {
-		entries = append(entries, live(slices.Clone(m.sets[key]), min(limit, key.Kind.maxMembers()), clock.Earliest())...)
+		entries = append(entries, live(m.set(key), min(limit, key.Kind.maxMembers()), clock.Earliest())...)
 	}
 	return entries, nil
 }

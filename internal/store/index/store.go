@@ -28,6 +28,8 @@ type Kind byte
 const (
 	// KindRoot maps the id of a commit or tag to lines that hold it.
 	KindRoot Kind = 'c'
+	// KindRootPrefix maps the first bytes of an id to the ids that have sets of KindRoot. It is derived as it is read.
+	KindRootPrefix Kind = 'C'
 	// KindTree maps the id of a tree or a blob that a partial clone was not sent to commits that have it.
 	KindTree Kind = 'e'
 	// KindShared has recent copies of the records of a repository's most recently used shared lines.
@@ -61,9 +63,11 @@ func (k Kind) tagged() bool { return k == KindServed || k.hintsRefs() }
 
 func (k Kind) hintsRefs() bool { return k == KindPushed || k == KindHint }
 
+func (k Kind) isOfRoots() bool { return k == KindRoot || k == KindRootPrefix }
+
 // needsQuorum reports whether readers of this kind act on the absence of a member.
 func (k Kind) needsQuorum() bool {
-	return k == KindRoot || k == KindBoundary || k.tagged()
+	return k.isOfRoots() || k == KindBoundary || k.tagged()
 }
 
 // maxMembers bounds a set of this kind.

@@ -85,6 +85,14 @@ func contract(t *testing.T, store index.Store) {
 		expect(t, store, index.Key{Kind: index.KindPushed, Repo: 1, Name: key.Name}, 9, "")
 		expect(t, store, index.Key{Kind: index.KindRoot, Repo: 2, Name: key.Name}, 9, "")
 	})
+	t.Run("APrefixListsTheIDsThatALineStillHolds", func(t *testing.T) {
+		for _, id := range []string{"aba1", "abb1", "abb2", "abb3", "abc1"} {
+			put(t, store, index.Entry{Key: index.Key{Kind: index.KindRoot, Repo: 3, Name: id}, Member: "l", Stamp: at(1), Removed: id == "abb2"})
+		}
+		expect(t, store, index.Key{Kind: index.KindRootPrefix, Repo: 3, Name: "abb"}, 9, "abb1= abb3=")
+		expect(t, store, index.Key{Kind: index.KindRootPrefix, Repo: 3, Name: "ab"}, 2, "aba1= abb1=")
+		expect(t, store, index.Key{Kind: index.KindRootPrefix, Repo: 4, Name: "ab"}, 9, "")
+	})
 	t.Run("RemovedAndExpiredMembersAreHiddenAndNotCounted", func(t *testing.T) {
 		key, now := index.Key{Kind: index.KindPushed, Name: t.Name()}, time.Now()
 		put(t, store,

@@ -113,6 +113,9 @@ func (t *table) updateCached(e encodedSet) {
 // appendHead encodes the start of a set, up to its limit of live members. It keeps the dead ones among
 // them, which may cancel members in another node's copy.
 func (t *table) appendHead(dst, key []byte, limit int) ([]byte, error) {
+	if kindOf(key) == KindRootPrefix {
+		return t.appendRoots(dst, key, limit)
+	}
 	set, err := t.get(key)
 	if err != nil {
 		return nil, err
