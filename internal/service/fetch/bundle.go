@@ -189,7 +189,7 @@ func (f *Fetcher) ServeBundle(ctx context.Context, w io.Writer, request Request)
 		return false
 	}
 	b := f.bundle(request.Repo, f.named.get(tipKey{request.Repo.ID, args.Wants[0]}))
-	if b == nil || !b.fits(args) {
+	if b == nil || !b.fits(args) || needsOffsets(args) {
 		return false
 	}
 	tags, err := request.offeredTags(ctx)

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/fetch"
 )
 
 type ids = map[object.ID]bool
@@ -28,6 +29,8 @@ type clone struct {
 	thick bool
 	// noOffsets says that it cannot take deltas that name their bases by offset.
 	noOffsets bool
+	// gitoxide says that it looks for a base that is named by id only among what it had before.
+	gitoxide bool
 }
 
 func (w *world) newClone() *clone { return &clone{world: w, owns: ids{}, shallow: ids{}} }
@@ -75,6 +78,9 @@ func (c *clone) fetch(args protocol.FetchRequest) []object.ID {
 	c.t.Helper()
 	args.Haves, args.Done, args.Filter, args.ThinPack = c.tips, true, c.filter, !c.thick
 	args.OfsDelta = !c.noOffsets
+	if c.gitoxide {
+		args.Capabilities = protocol.Capabilities{"agent=git/oxide-0.77.0"}
+	}
 	args.Shallows = slices.SortedFunc(maps.Keys(c.shallow), func(a, b object.ID) int { return bytes.Compare(a[:], b[:]) })
 	r, err := c.ask(&args)
 	if err != nil {
@@ -153,6 +159,9 @@ func (c *clone) receive(pack []byte, thin bool) (sent []object.ID) {
 	}
 	if isThin && lazy && c.filter != "" {
 		c.t.Fatal("a thin pack names a base that the partial clone lacks, so Git would fetch it lazily")
+	}
+	if fewEnough := len(sent) <= fetch.MaxNumberedEntries; c.gitoxide && lazy && fewEnough {
+		c.t.Fatal("a delta names by id a base that gitoxide does not have yet")
 	}
 	if len(rest) > 0 {
 		c.t.Fatalf("%d bytes follow the last entry", len(rest))

@@ -84,7 +84,7 @@ func (s *session) planCopy(ctx context.Context) (*plan, error) {
 func (s *session) copyGap(ctx context.Context, remembered *idSet) (*plan, error) {
 	c := copier{plan: s.newPlan("copy"), usage: s.usage, gap: &s.gap, filter: s.filter, kept: s.kept, remembered: remembered}
 	c.thin, c.whole, c.receipt = s.thin, len(s.gap.covered) == 0, newReceipt(s.wants)
-	if c.whole {
+	if c.whole && !s.offsets {
 		c.numbers = nil // The pack will not be thin.
 	}
 	if s.filter != (filter{}) {
@@ -311,11 +311,12 @@ func (c *copier) remember(id object.ID) error {
 func (c *copier) baseOf(ctx context.Context, e objectdb.Entry, remember bool) (object.ID, bool, error) {
 	// A delta has the type of its base, so only a limit on size can part an entry that passes from it.
 	filtered := c.filter.concerns(e.Type)
-	if e.Depth == 0 || !filtered && (c.whole || c.thin && !remember && c.numbers == nil) {
+	anyBaseWillDo := !filtered && (c.whole || c.thin && !remember)
+	if e.Depth == 0 || anyBaseWillDo && c.numbers == nil {
 		return object.ID{}, true, nil
 	}
 	id, err := e.Base(ctx)
-	if err != nil || !filtered && c.thin || c.remembered.has(id) {
+	if hasBase := !filtered && (c.whole || c.thin) || c.remembered.has(id); hasBase || err != nil {
 		return id, true, err
 	}
 	base, err := e.FindBase(ctx, id)

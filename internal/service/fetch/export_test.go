@@ -35,3 +35,5 @@ func setLimit[T any](t *testing.T, limit *T, value T) {
 	*limit = value
 	t.Cleanup(func() { *limit = usual })
 }
+
+var MaxNumberedEntries = maxNumberedEntries

@@ -190,6 +190,8 @@ type session struct {
 	kept    *lasting
 	// thin says that deltas may lean on what the client has.
 	thin bool
+	// offsets says that each base in the pack is named by its offset, whether or not the pack is thin.
+	offsets bool
 
 	wants []want
 	gap   gap
@@ -212,6 +214,7 @@ func (f *Fetcher) open(ctx context.Context, request Request, reader *objectdb.Re
 	s := &session{Request: request, fetcher: f, reader: reader, usage: usage, gap: newGap()}
 	s.unindexed.Store = reader.Index
 	s.thin = s.Args.ThinPack && (s.Args.Filter == "" || s.Args.OfsDelta) // see offsets.go
+	s.offsets = needsOffsets(s.Args)
 	var err error
 	if s.filter, err = parseFilter(s.Args.Filter); err != nil {
 		return nil, err
@@ -236,7 +239,7 @@ func (s *session) plan(ctx context.Context) (p *plan, err error) {
 	s.kept = s.lasting(ctx)
 	p, err = s.choosePieces(ctx)
 	if errors.Is(err, errManyOffsets) {
-		s.thin = false
+		s.thin, s.offsets = false, false
 		p, err = s.choosePieces(ctx)
 	}
 	if err != nil {

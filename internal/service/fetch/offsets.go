@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/wire"
 )
@@ -16,17 +18,26 @@ import (
 // the trees below it. So such a client is sent either a pack that is not thin, or one in which each base that
 // comes with it is named by offset. For that the plan notes each entry's length and the number of its base,
 // and the sender notes where each entry starts.
+//
+// Gitoxide needs offsets in every pack, since it looks for a base that is named by id only on its disk.
 
 // maxNumberedEntries bounds a pack with offsets, at about 60 bytes an entry while it is planned and 12 while it
-// is sent (I7). A larger one is not thin.
+// is sent (I7). A larger one is not thin, and names its bases by id.
 var maxNumberedEntries = limit.Of(1<<20, 48)
 
 var errManyOffsets = errors.New("the pack has too many entries to be sent with offsets")
 
+// needsOffsets reports whether a client cannot find a base by its id in the pack itself. No capability says so.
+func needsOffsets(args *protocol.FetchRequest) bool {
+	agent, _ := args.Capabilities.Value("agent")
+	return args.OfsDelta && strings.HasPrefix(agent, "git/oxide")
+}
+
 // newPlan returns an empty plan, which numbers its entries if the client needs offsets.
 func (s *session) newPlan(method string) *plan {
 	p := &plan{method: method}
-	if s.thin && s.Args.Filter != "" && len(s.haves)+len(s.Args.Shallows) > 0 {
+	fetchesBasesLazily := s.thin && s.Args.Filter != "" && len(s.haves)+len(s.Args.Shallows) > 0
+	if s.offsets || fetchesBasesLazily {
 		p.numbers = map[object.ID]uint32{}
 	}
 	return p

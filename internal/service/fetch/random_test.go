@@ -39,7 +39,7 @@ func TestRandomHistoriesAreServedWholeToEveryKindOfClient(t *testing.T) {
 func (w *world) randomClone() *clone {
 	c := w.newClone()
 	kind := w.rand.IntN(8)
-	c.thick, c.noOffsets = kind%4 == 0, kind/2 == 0
+	c.thick, c.noOffsets, c.gitoxide = kind%4 == 0, kind/2 == 0, kind >= 6
 	if w.rand.IntN(3) == 0 {
 		c.filter = pick(w, []string{"blob:none", "tree:0", fmt.Sprint("blob:limit=", sizeLimit)})
 	}
