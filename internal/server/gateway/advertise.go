@@ -21,7 +21,8 @@ var (
 		"report-status", "report-status-v2", "delete-refs", "side-band-64k", "quiet", "atomic", "ofs-delta",
 		"push-options",
 	}, commonCapabilities...)
-	fetchCapabilitiesV2 = append(protocol.Capabilities{"ls-refs=unborn", fetch.CapabilityV2}, commonCapabilities...)
+	// Server options are ignored, as they are by Git's own server.
+	fetchCapabilitiesV2 = append(protocol.Capabilities{"ls-refs=unborn", fetch.CapabilityV2, "server-option"}, commonCapabilities...)
 
 	// minCompressedRefs is the shortest listing that is worth a client's while to inflate.
 	minCompressedRefs = limit.Of(128, 1)
