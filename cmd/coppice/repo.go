@@ -25,9 +25,13 @@ func repoCreateCommand() *cobra.Command {
 		Long:  "Create an empty repository. Its trunk refuses force-pushes and deletion; see `coppice policy`.",
 		Args:  cobra.ExactArgs(1),
 	}
-	trunk := cmd.Flags().String("trunk", "main", "the `branch` that a clone checks out")
+	trunk := cmd.Flags().String("trunk", "", "the `branch` that a clone checks out (default main, unless the first push is of another)")
 	return printing(cmd, func(args []string) (api.Repo, error) {
-		return call[api.Repo](cmd, http.MethodPost, "/repos", api.Repo{Name: args[0], Trunk: fullRef(*trunk)})
+		asked := api.Repo{Name: args[0]}
+		if cmd.Flags().Changed("trunk") {
+			asked.Trunk = fullRef(*trunk)
+		}
+		return call[api.Repo](cmd, http.MethodPost, "/repos", asked)
 	}, func(w io.Writer, repo api.Repo) {
 		fmt.Fprintf(w, "Created %s/%s.git\n", strings.TrimSuffix(os.Getenv("COPPICE_URL"), "/"), repo.Name)
 		fmt.Fprintf(w, "For a token to push with: coppice token create --repo %s --write\n", repo.Name)

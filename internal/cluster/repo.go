@@ -17,6 +17,8 @@ type Repo struct {
 	Name string `json:"name"`
 	// Trunk is the full name of the ref that HEAD points to.
 	Trunk string `json:"trunk"`
+	// TrunkUnsettled says that no one has chosen trunk yet, so that a push may (trunk.go).
+	TrunkUnsettled bool `json:"trunk_unsettled,omitempty"`
 	// FormerTrunks are the refs that were trunk before it.
 	FormerTrunks []string `json:"former_trunks,omitempty"`
 	// Listing says which refs a fetch is shown.
@@ -38,20 +40,20 @@ type Repo struct {
 
 // The settings of a new repository.
 const (
+	DefaultTrunk        = "refs/heads/main"
 	DefaultListingLimit = 10_000
 	DefaultLogRetention = 7 * 24 * time.Hour
 )
 
 // NewRepo returns a repository with no id yet, whose trunk can be neither force-pushed nor deleted.
 func NewRepo(name string) Repo {
-	const trunk = "refs/heads/main"
 	return Repo{
 		Name:         name,
-		Trunk:        trunk,
+		Trunk:        DefaultTrunk,
 		Listing:      Listing{Limit: DefaultListingLimit},
 		LogRetention: DefaultLogRetention,
 		LandingKey:   rand.Text(),
-		Rules:        []Rule{{Refs: trunk, NoForce: true, NoDelete: true}},
+		Rules:        []Rule{{Refs: DefaultTrunk, NoForce: true, NoDelete: true}},
 	}
 }
 

@@ -942,7 +942,7 @@ components:
       required: [name]
       properties:
         name: { type: string }
-        trunk: { type: string, default: refs/heads/main }
+        trunk: { type: string, description: "If none is given it is refs/heads/main, unless the first push is of another branch" }
     HiddenRepo:
       type: object
       required: [name, phase, since]

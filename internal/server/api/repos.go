@@ -51,6 +51,7 @@ func (s *server) createRepo(ctx context.Context, r request) (Repo, error) {
 		return Repo{}, invalid("%v", err)
 	}
 	repo := cluster.NewRepo(asked.Name)
+	repo.TrunkUnsettled = true
 	if asked.Trunk != "" {
 		if err := renameTrunk(&repo, asked.Trunk); err != nil {
 			return Repo{}, err
@@ -128,11 +129,13 @@ func (asked Repo) applyTo(state *cluster.State, repo *cluster.Repo) error {
 			return conflict("the repository %s already exists", asked.Name)
 		}
 	}
-	if asked.Trunk == "" || asked.Trunk == repo.Trunk {
+	if asked.Trunk == "" {
 		return nil
 	}
-	if err := repo.RetireTrunk(); err != nil {
-		return conflict("%v", err)
+	if asked.Trunk != repo.Trunk {
+		if err := repo.RetireTrunk(); err != nil {
+			return conflict("%v", err)
+		}
 	}
 	return renameTrunk(repo, asked.Trunk)
 }
@@ -210,6 +213,10 @@ func renameTrunk(repo *cluster.Repo, trunk string) error {
 	if err := protocol.CheckRefName(trunk); err != nil || !cluster.Pattern("refs/heads/*").Match(trunk) {
 		return invalid("trunk must be the full name of a branch, such as refs/heads/main")
 	}
+	if repo.HasStandIn() {
+		repo.Trunk = cluster.DefaultTrunk // A branch that only stood in has left trunk's rule there.
+	}
+	repo.TrunkUnsettled = false
 	old := repo.RuleFor(repo.Trunk)
 	if passesOn := old.Refs == cluster.Pattern(repo.Trunk) || len(old.Checks) > 0; passesOn && trunk != repo.Trunk {
 		policy := policyOf(repo)

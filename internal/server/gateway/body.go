@@ -20,6 +20,9 @@ import (
 // smaller the steps, the likelier the deadlock.
 const uploadReadBytes = 256 << 10
 
+// maxPackDelay bounds the time that awaitPack adds to a client's allowance.
+const maxPackDelay = 10 * time.Minute
+
 var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // readBody gives an exchange its input. A short body is read now, before the request is admitted,
@@ -54,7 +57,7 @@ func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, co
 	}
 	if !x.buffered {
 		body.ended = func() error { return x.abandoned(ctx) } // The kernel may hold megabytes of it.
-		x.in = bufio.NewReaderSize(body, uploadReadBytes)
+		x.in, x.streamed = bufio.NewReaderSize(body, uploadReadBytes), body
 	}
 	switch encoding := r.Header.Get("Content-Encoding"); encoding {
 	case "", "identity":
@@ -125,6 +128,20 @@ func (l *meteredInput) Read(p []byte) (int, error) {
 	n, err := l.in.Read(p)
 	l.unpaid += n
 	return n, err
+}
+
+// awaitPack waits for a push's pack to begin, before the push takes any permit. If the commands alone fill Git's buffer, it
+// sends them and only then prepares the pack. It may take as long over that as it could have taken to send them.
+func (x *exchange) awaitPack(ctx context.Context) error {
+	in, ok := x.in.(*bufio.Reader)
+	if arrived := !ok || in.Buffered() > 0; arrived || x.streamed == nil {
+		return nil
+	}
+	x.streamed.spent -= min(timeEarnedBy(x.streamed.bytes), maxPackDelay)
+	stop := context.AfterFunc(ctx, func() { _ = x.streamed.setDeadline(time.Now()) })
+	defer stop()
+	_, err := in.Peek(1)
+	return ignoreEOF(err) // Package push says that the pack is missing.
 }
 
 // rest returns the unread input: as bytes if those are all in memory, and otherwise as a stream.

@@ -104,6 +104,8 @@ type exchange struct {
 	// in is what the client sends. If buffered is set it is all in memory, and cannot keep us waiting.
 	in       io.Reader
 	buffered bool
+	// streamed is the body behind in, if that comes over HTTP and is not buffered.
+	streamed *pacedReader
 	// encoded is set if in is larger than what the client sent.
 	encoded bool
 	// releaseInput, if set, gives back the memory of a buffered request.

@@ -31,8 +31,12 @@ func (a *allowance) transfer(move func([]byte) (int, error), p []byte) (int, err
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		_ = a.setDeadline(time.Time{})
 	}
-	a.spent = max(0, a.spent+time.Since(start)-time.Duration(n)*time.Second/minBytesPerSecond)
+	a.spent = max(0, a.spent+time.Since(start)-timeEarnedBy(n))
 	return n, err
+}
+
+func timeEarnedBy(bytes int) time.Duration {
+	return time.Duration(bytes) * time.Second / minBytesPerSecond
 }
 
 // pacedReader reads from a client that must keep up. Its errors are the client's own doing.
@@ -42,6 +46,8 @@ type pacedReader struct {
 	// ended, if not nil, returns an error once the rest is not worth reading.
 	ended func() error
 	err   error
+	// bytes counts what has been read.
+	bytes int
 }
 
 func (r *pacedReader) Read(p []byte) (n int, err error) {
@@ -61,6 +67,7 @@ func (r *pacedReader) Read(p []byte) (n int, err error) {
 	case err != nil:
 		r.err = Problemf(http.StatusBadRequest, "the upload was cut short and nothing was changed: %v", err)
 	}
+	r.bytes += n
 	return n, r.err
 }
 

@@ -41,6 +41,9 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 	alive := keepAlive{band: band, out: &x.out}
 	ch := change{updates: req.Updates, options: parseOptions(req.Options), atomic: req.Capabilities.Has("atomic")}
 	if req.HasPack() {
+		if err := x.awaitPack(ctx); err != nil {
+			return x.tellOnSideband(err)
+		}
 		ch.pack, ch.upload = x.rest()
 		x.packUnread = true
 		ch.received = func() {
@@ -60,6 +63,9 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 		_ = band.Progress(fmt.Sprintf(resentAdvice, resent)) // Close reports a failure.
 	}
 
+	if x.Repo.TrunkUnsettled {
+		_ = band.Progress(g.settleTrunk(ctx, x.Call, results)) // Close reports a failure.
+	}
 	g.contention.afterPush(ctx, x.Call, results[0])
 	x.told = true
 	return g.report(x, band, req, results)

@@ -1,0 +1,54 @@
+package cluster
+
+import "slices"
+
+// A repository that is created with no word on its trunk takes that from its first pushes, so that a clone has something to
+// check out. A branch with one of the usual names becomes trunk for good. Any other may be a topic that merely came first. So it
+// only stands in, without trunk's rule, until one with a usual name is pushed. The outcome then does not depend on which of a
+// topic and a trunk won a race.
+
+// usualTrunks are in order of preference.
+var usualTrunks = []string{DefaultTrunk, "refs/heads/master", "refs/heads/trunk", "refs/heads/develop"}
+
+// HasStandIn reports whether trunk is a branch that only stands in. One that has been given a rule of its own stays.
+func (r *Repo) HasStandIn() bool {
+	rule := r.RuleFor(r.Trunk)
+	hasOwnRule := rule.Refs == Pattern(r.Trunk) || rule.Gates()
+	return r.TrunkUnsettled && r.Trunk != DefaultTrunk && !hasOwnRule
+}
+
+// TrunkAmong returns the one of some pushed branches that is to be trunk, or "". The caller must know that DefaultTrunk, if it is
+// trunk now, is among them or does not exist.
+func (r *Repo) TrunkAmong(pushed []string) string {
+	if !r.TrunkUnsettled || len(pushed) == 0 {
+		return ""
+	}
+	// A rule that says who may push to trunk, or how, is not to be got round by making another branch trunk.
+	isUnclaimed := r.Trunk == DefaultTrunk && !r.RuleFor(DefaultTrunk).Gates()
+	for _, usual := range usualTrunks {
+		if mayBe := usual == r.Trunk || isUnclaimed || r.HasStandIn(); mayBe && slices.Contains(pushed, usual) {
+			return usual
+		}
+	}
+	if isUnclaimed {
+		return pushed[0]
+	}
+	return ""
+}
+
+// TakeTrunk edits a draft, so that a branch from TrunkAmong is trunk.
+func (r *Repo) TakeTrunk(branch string) error {
+	if branch != r.Trunk {
+		if err := r.RetireTrunk(); err != nil {
+			return err
+		}
+	}
+	r.Trunk, r.TrunkUnsettled = branch, !slices.Contains(usualTrunks, branch)
+	rule, trunks := r.RuleFor(branch), r.RuleFor(DefaultTrunk)
+	if keepsItsRule := r.TrunkUnsettled || branch == DefaultTrunk || rule.Refs == Pattern(branch); keepsItsRule {
+		return nil
+	}
+	rule.Refs, rule.NoForce, rule.NoDelete = Pattern(branch), rule.NoForce || trunks.NoForce, rule.NoDelete || trunks.NoDelete
+	r.Rules = slices.DeleteFunc(append([]Rule{rule}, r.Rules...), func(old Rule) bool { return old.Refs == DefaultTrunk && !old.Gates() })
+	return nil
+}

@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/support/timeouts"
+)
+
+// settleTrunk follows a push to a repository whose trunk no one has chosen, and returns what to tell the pusher.
+// The push stands whatever happens here.
+func (g *Gateway) settleTrunk(ctx context.Context, c *Call, results []push.Result) string {
+	var pushed []string
+	for _, r := range results {
+		movedBranch := r.Err == nil && !r.New.IsZero() && strings.HasPrefix(r.Ref, "refs/heads/")
+		if movedBranch && mayChoose(c, c.Repo, r.Ref) {
+			pushed = append(pushed, r.Ref)
+		}
+	}
+	branch := c.Repo.TrunkAmong(pushed)
+	if branch == "" {
+		return ""
+	}
+	err := g.takeTrunk(ctx, c, branch)
+	name, repo := strings.TrimPrefix(branch, "refs/heads/"), g.Catalog.State().RepoByID(c.Repo.ID)
+	switch {
+	case branch == c.Repo.Trunk, repo == nil:
+		return ""
+	case repo.Trunk == branch && repo.TrunkUnsettled:
+		return fmt.Sprintf("Clones check out %s until a branch such as main or master is pushed. To keep it as trunk, and protect it:\n"+
+			"  coppice repo trunk %s %[1]s\n", name, repo.Name)
+	case repo.Trunk == branch:
+		return fmt.Sprintf("%s is now the trunk of %s.\n", name, repo.Name)
+	case err != nil:
+		return fmt.Sprintf("Clones may have nothing to check out yet. If %s is to be trunk:\n  coppice repo trunk %s %[1]s\n", name, repo.Name)
+	}
+	return ""
+}
+
+// mayChoose lets only a credential that may push to every ref make another branch trunk.
+func mayChoose(c *Call, repo *cluster.Repo, branch string) bool {
+	return len(c.Who.Refs) == 0 || branch == repo.Trunk
+}
+
+// takeTrunk makes a branch trunk, unless another has got there first. The catalog decides between rivals.
+func (g *Gateway) takeTrunk(ctx context.Context, c *Call, branch string) error {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
+	defer cancel()
+	if branch != c.Repo.Trunk {
+		trunk, err := g.RefDB.Read(ctx, c.Repo.ID, c.Repo.Trunk)
+		if isTaken := err == nil && trunk.Exists() && !c.Repo.HasStandIn(); isTaken {
+			return g.takeTrunk(ctx, c, c.Repo.Trunk) // The API or the merge queue made it.
+		}
+		if err == nil {
+			err = g.shareLine(ctx, c.Repo.ID, branch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	var moves bool
+	err := g.Catalog.Update(catalog.OnBehalfOf(ctx, c.Who.Issue()), func(state *cluster.State) error {
+		repo := state.RepoByID(c.Repo.ID)
+		if holds := repo.Served() && mayChoose(c, repo, branch) && repo.TrunkAmong([]string{branch}) != ""; !holds {
+			return nil
+		}
+		moves = branch != repo.Trunk
+		return repo.TakeTrunk(branch)
+	})
+	if err != nil || !moves {
+		return err
+	}
+	return g.RefDB.Enforce(ctx, g.Catalog.State().Revision)
+}
+
+// shareLine lets other refs borrow from a branch, as they do from trunk.
+func (g *Gateway) shareLine(ctx context.Context, repo cluster.RepoID, branch string) error {
+	record, err := g.RefDB.Read(ctx, repo, branch)
+	if err == nil && record.Exists() {
+		_, err = g.RefDB.Share(ctx, repo, record.Line.Name)
+	}
+	return err
+}
