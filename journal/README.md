@@ -22,6 +22,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [inflate](inflate.md): Why Coppice has an inflater of its own.
 - [uploads](uploads.md): How a stale clone uploads only its change.
 - [import](import.md): Importing millions of branches.
+- [moving-in](moving-in.md): How a mirror knows its refs, and how a first push names trunk.
 
 ## The merge queue
 

@@ -70,7 +70,7 @@ func group(use, short string, commands ...*cobra.Command) *cobra.Command {
 	return cmd
 }
 
-func repoPath(repo, rest string) string { return "/repos/" + url.PathEscape(repo) + rest }
+var repoPath = api.RepoPath
 
 func timeOr(t time.Time, unset string) string {
 	if t.IsZero() {

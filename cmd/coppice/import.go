@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +15,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"coppice.dev/coppice/internal/client/importer"
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/server/api"
 )
 
@@ -24,15 +22,19 @@ func importCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import REPO PATH",
 		Short: "Bring in a local Git repository, with all its branches and tags",
-		Long: `Bring in a local Git repository, with all its branches and tags, using the git on this machine.
+		Long: `Bring in a local Git repository, using the git on this machine: its branches, tags and notes, and the
+proposed changes of its old server, such as refs/pull/*.
 
 REPO is created if need be. If its trunk has no commits and PATH has no branch of that name, the branch
-that HEAD names in PATH becomes trunk. Nothing is forced or deleted. Run the command again to resume
+that HEAD names in PATH becomes trunk. No branch or tag is forced or deleted. Run the command again to resume
 after an interruption, or to bring in what PATH has gained since. Packs that are known to be lost are
 mended first, as by ` + "`coppice mend`" + `.`,
 		Args: cobra.ExactArgs(2),
 	}
-	return printing(cmd, func(args []string) (imported, error) { return runImport(cmd, args[0], args[1]) }, showImport)
+	// This is off because a clone keeps private work in other refs, and `git filter-branch` what it has removed. Give it for a
+	// server's own repository, to lose nothing. See journal/moving-in.md.
+	allRefs := cmd.Flags().Bool("all-refs", false, "bring every other ref too, even the stash and remote-tracking branches")
+	return printing(cmd, func(args []string) (imported, error) { return runImport(cmd, args[0], args[1], *allRefs) }, showImport)
 }
 
 // imported is what an import did.
@@ -45,13 +47,16 @@ type imported struct {
 	Left importer.Left `json:"left_behind,omitzero"`
 }
 
-func runImport(cmd *cobra.Command, name, path string) (imported, error) {
+func runImport(cmd *cobra.Command, name, path string, allRefs bool) (imported, error) {
 	ctx, start := cmd.Context(), time.Now()
 	client, err := dial()
 	if err != nil {
 		return imported{}, err
 	}
 	source, err := importer.Open(ctx, path)
+	if err == nil && allRefs {
+		err = source.IncludeAllRefs(ctx)
+	}
 	if err != nil {
 		return imported{}, err
 	}
@@ -60,7 +65,7 @@ func runImport(cmd *cobra.Command, name, path string) (imported, error) {
 		return imported{}, err
 	}
 	showLeft(cmd.ErrOrStderr(), "This import will leave behind", left)
-	repo, err := repoToImportInto(ctx, client, name, source)
+	repo, err := importer.ReadyRepo(ctx, client, name, source)
 	if err != nil {
 		return imported{}, err
 	}
@@ -69,8 +74,7 @@ func runImport(cmd *cobra.Command, name, path string) (imported, error) {
 	if refusal, refused := errors.AsType[*api.Error](err); err != nil && (!refused || refusal.Status != http.StatusForbidden) {
 		return imported{}, err
 	}
-	url := strings.TrimSuffix(client.URL, "/") + "/" + repo.Name + ".git"
-	target := importer.Target{URL: url, Token: client.Token, Trunk: repo.Trunk}
+	target := importer.TargetOf(client, repo)
 	var progress importer.Progress
 	tell, stop := showBar(cmd.ErrOrStderr(), func(bool) string { return importBar(&progress, int64(len(source.Refs))) })
 	progress.Tell = tell
@@ -85,7 +89,7 @@ func runImport(cmd *cobra.Command, name, path string) (imported, error) {
 	if err != nil {
 		return imported{}, fmt.Errorf("%w\nWhat was imported is kept; run the same command to resume", err)
 	}
-	return imported{URL: url, Trunk: repo.Trunk, Refs: len(source.Refs), Seconds: time.Since(start).Seconds(), Left: left}, nil
+	return imported{URL: target.URL, Trunk: repo.Trunk, Refs: len(source.Refs), Seconds: time.Since(start).Seconds(), Left: left}, nil
 }
 
 func importBar(p *importer.Progress, allRefs int64) string {
@@ -113,35 +117,7 @@ func showLeft(w io.Writer, heading string, left importer.Left) {
 	}
 	if left.Refs["refs/remotes"] > 0 {
 		fmt.Fprintln(w, "To bring all of a remote's branches, import a `git clone --mirror` of it.")
+	} else if len(left.Refs) > 0 {
+		fmt.Fprintln(w, "With --all-refs, an import brings every ref but those of Coppice's own merge queue.")
 	}
-}
-
-func repoToImportInto(ctx context.Context, client *api.Client, name string, source *importer.Source) (api.Repo, error) {
-	var list api.Repos
-	if err := client.Do(ctx, http.MethodGet, "/repos", nil, &list); err != nil {
-		return api.Repo{}, err
-	}
-	asked := api.Repo{Name: name, Trunk: source.Head}
-	i := slices.IndexFunc(list.Repos, func(repo api.Repo) bool { return repo.Name == cluster.StoredRepoName(name) })
-	if i < 0 {
-		err := client.Do(ctx, http.MethodPost, "/repos", asked, &asked)
-		return asked, err
-	}
-	repo := list.Repos[i]
-	// A trunk that is right already is set again, since an earlier run may have saved it and failed to enforce it.
-	hasTrunk := slices.ContainsFunc(source.Refs, func(ref importer.Ref) bool { return ref.Name == repo.Trunk })
-	if source.Head == "" || hasTrunk && source.Head != repo.Trunk {
-		return repo, nil
-	}
-	if source.Head != repo.Trunk {
-		if err := client.Do(ctx, http.MethodGet, refPath(name, "", repo.Trunk), nil, &api.Ref{}); !isNotFound(err) {
-			return repo, err // A trunk that has commits stays.
-		}
-	}
-	err := client.Do(ctx, http.MethodPut, repoPath(name, ""), asked, &repo)
-	refusal, refused := errors.AsType[*api.Error](err)
-	if refused && refusal.Status < http.StatusInternalServerError && refusal.Status != http.StatusUnprocessableEntity {
-		return repo, nil // the token is not an administrator's
-	}
-	return repo, err
 }

@@ -34,7 +34,7 @@ func TestACommandThatFindsItsChangeMadeStillHasItEnforced(t *testing.T) {
 	}
 
 	source := &importer.Source{Head: "refs/heads/master", Refs: []importer.Ref{{Name: "refs/heads/master"}}}
-	if _, err := repoToImportInto(t.Context(), &api.Client{URL: server.URL}, "demo", source); err != nil || puts.Load() != 1 {
+	if _, err := importer.ReadyRepo(t.Context(), &api.Client{URL: server.URL}, "demo", source); err != nil || puts.Load() != 1 {
 		t.Errorf("import ended in %v, or set no trunk", err)
 	}
 }

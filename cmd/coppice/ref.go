@@ -20,7 +20,7 @@ func refCommand() *cobra.Command {
 
 // refPath is the API's path for a ref as it was typed, below one of a repository's collections.
 func refPath(repo, collection, typed string) string {
-	return repoPath(repo, collection+(&url.URL{Path: "/" + fullRef(typed)}).EscapedPath())
+	return api.RefPath(repo, collection, fullRef(typed))
 }
 
 func refListCommand() *cobra.Command {

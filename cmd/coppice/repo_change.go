@@ -34,7 +34,7 @@ If no repository has the name, this gives up an unfinished restore to it.`,
 			}
 		}
 		deleted, err := call[api.HiddenRepo](cmd, http.MethodDelete, repoPath(args[0], ""), nil)
-		if isNotFound(err) {
+		if api.IsNotFound(err) {
 			return call[api.HiddenRepo](cmd, http.MethodDelete, hiddenPath(args[0], "/restore"), nil)
 		}
 		return deleted, err
@@ -45,11 +45,6 @@ If no repository has the name, this gives up an unfinished restore to it.`,
 			fmt.Fprintf(w, "Gave up the restore of %s.\n", repo.Name)
 		}
 	})
-}
-
-func isNotFound(err error) bool {
-	refusal, refused := errors.AsType[*api.Error](err)
-	return refused && refusal.Status == http.StatusNotFound
 }
 
 func hiddenPath(name, rest string) string { return "/hidden-repos/" + url.PathEscape(name) + rest }

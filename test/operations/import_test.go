@@ -49,12 +49,11 @@ func TestAnImportNamesWhatItLeavesBehind(t *testing.T) {
 	source.Commit()
 	source.Run("rm", "film") // A file that only history has counts too.
 	source.Commit()
-	source.Run("notes", "add", "-m", "a note")
-	for _, ref := range []string{"refs/pull/1/head", "refs/pull/2/head", "refs/remotes/origin/topic", "refs/remotes/origin/main"} {
+	for _, ref := range []string{"refs/wip/1", "refs/wip/2", "refs/remotes/origin/topic", "refs/remotes/origin/main"} {
 		source.Run("update-ref", ref, "HEAD")
 	}
 	out := s.coppice("import", "moved", source.Dir)
-	for _, want := range []string{"1 file in Git LFS (2.0 KiB)", "1 ref in refs/notes", "2 refs in refs/pull", "1 ref in refs/remotes"} {
+	for _, want := range []string{"1 file in Git LFS (2.0 KiB)", "2 refs in refs/wip", "1 ref in refs/remotes"} {
 		if !strings.Contains(out, want) {
 			t.Errorf("the import did not name %s:\n%s", want, out)
 		}

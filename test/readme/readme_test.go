@@ -1,4 +1,4 @@
-// Package readme runs the commands in the README and in the guide for a fleet, as a new user would.
+// Package readme runs the commands in the README and in the guides, as a new user would.
 package readme
 
 import (
@@ -21,6 +21,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/test/devcluster"
+	"coppice.dev/coppice/test/recent"
 )
 
 var block = regexp.MustCompile("(?s)```sh\n(.*?)```")
@@ -88,7 +89,37 @@ func TestTheReadmeWorks(t *testing.T) {
 	first, _, _ := strings.Cut(readme[0], "#")
 	setup := start(t, first)
 	run(t, setup+strings.Join(readme[1:], "")+"git ls-remote --exit-code origin main")
+	t.Run("and the guide to moving in", func(t *testing.T) { followMovingGuide(t, setup) })
+	t.Run("and the recipe for a sandbox", func(t *testing.T) { pushFromSandbox(t, setup, "old") })
+	t.Run("and that with a recent Git", func(t *testing.T) {
+		recent.Use(t)
+		pushFromSandbox(t, setup, "recent")
+	})
 	t.Run("and then the guide for a fleet", func(t *testing.T) { followFleetGuide(t, setup) })
+}
+
+func followMovingGuide(t *testing.T, setup string) {
+	const before = `git init -q -b master old
+git -C old commit --allow-empty -m First
+git -C old tag -m Release v1
+git -C old notes add -m Reviewed
+git -C old update-ref refs/pull/1/head HEAD
+git clone --mirror old old.git
+OLD=file://$PWD/old.git
+`
+	const after = `git ls-remote --symref "$OLD" > old-refs
+git ls-remote --symref origin | diff - old-refs
+grep refs/heads/trial/hello old-refs
+`
+	run(t, setup+before+strings.Join(blocks(t, "docs/moving-in.md"), "")+after)
+}
+
+func pushFromSandbox(t *testing.T, setup, branch string) {
+	out := run(t, setup+"export GIT_TERMINAL_PROMPT=0\n"+blocks(t, "docs/users.md")[0]+
+		"cd demo\ngit commit --allow-empty -m Work\nGIT_TRACE_PACKET=1 git push origin HEAD:refs/heads/"+branch)
+	if !strings.Contains(out, "< ACK ") || strings.Contains(out, "negotiation failed") {
+		t.Errorf("the push did not negotiate:\n%s", out)
+	}
 }
 
 func followFleetGuide(t *testing.T, setup string) {

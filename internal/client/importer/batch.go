@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -21,8 +22,10 @@ type update struct {
 	commits int
 	// bases are the commits that it rests on, which the server has by its turn.
 	bases []object.ID
-	// stacked says that its own batch brings one of those.
-	stacked bool
+	// borrows says that another update brings one of those, and stacked that one of its own batch does.
+	borrows, stacked bool
+	// lends says that it brings commits, on which others may rest.
+	lends bool
 }
 
 // batch is the refs of one push.
@@ -40,14 +43,11 @@ func (b *batch) isFull() bool { return len(b.updates) >= maxBatchRefs || b.commi
 
 func (im *importer) goesInSteps(u update) bool {
 	isLongBranch := u.commits > maxBatchCommits && strings.HasPrefix(u.Ref, headsPrefix)
-	return isLongBranch || u.Ref == im.target.Trunk
+	return isLongBranch || u.Ref == im.target.Trunk && !u.New.IsZero()
 }
 
-// goesAlone keeps a stacked update out of its batch's push. A pack leaves out all the bases, and so would lack the commits of
+// send keeps a stacked update out of its batch's first push. A pack leaves out all the bases, and so would lack the commits of
 // the branch below. With those in it, the server would store them again for each branch above.
-func (im *importer) goesAlone(u update) bool { return u.stacked || im.goesInSteps(u) }
-
-// send tries a batch in one push. What that leaves goes ref by ref, which also makes the packs smaller.
 func (im *importer) send(ctx context.Context, b *batch) error {
 	for earlier := range b.after {
 		select {
@@ -56,11 +56,35 @@ func (im *importer) send(ctx context.Context, b *batch) error {
 			return ctx.Err()
 		}
 	}
-	var applied map[string]bool
-	if short := slices.DeleteFunc(slices.Clone(b.updates), im.goesAlone); len(short) > 1 {
-		applied, _ = im.push(ctx, short...)
-	}
+	var first, last []update
+	var alone [][]update
 	for _, u := range b.updates {
+		switch {
+		case im.goesInSteps(u), u.stacked && u.lends:
+			alone = append(alone, []update{u})
+		case u.stacked:
+			last = append(last, u)
+		default:
+			first = append(first, u)
+		}
+	}
+	for _, together := range slices.Concat([][]update{first}, alone, [][]update{last}) {
+		if err := im.sendTogether(ctx, together); err != nil {
+			return err
+		}
+	}
+	b.updates, b.after = nil, nil
+	close(b.sent)
+	return nil
+}
+
+// sendTogether tries some updates in one push. What that leaves goes ref by ref, which also makes the packs smaller.
+func (im *importer) sendTogether(ctx context.Context, updates []update) error {
+	var applied map[string]bool
+	if len(updates) > 1 {
+		applied, _ = im.push(ctx, updates...)
+	}
+	for _, u := range updates {
 		var err error
 		switch {
 		case im.goesInSteps(u):
@@ -68,12 +92,12 @@ func (im *importer) send(ctx context.Context, b *batch) error {
 		case !applied[u.Ref]:
 			err = im.pushPatiently(ctx, u)
 		}
-		if err != nil {
+		if refused, ok := errors.AsType[refusal](err); ok && refused.lasts() {
+			im.reject(u.Ref, refused.Reason)
+		} else if err != nil {
 			return err
 		}
 		im.progress.Refs.Add(1)
 	}
-	b.updates, b.after = nil, nil
-	close(b.sent)
 	return nil
 }

@@ -19,9 +19,9 @@ const nearCommits = 64
 
 var errMissing = errors.New("the source lacks it")
 
-// history walks the source's commits, and knows which batch brings each. It reads them one by one, since Git's own walk takes
+// History walks the source's commits, and knows which batch brings each. It reads them one by one, since Git's own walk takes
 // time by the square of the tips that it is given.
-type history struct {
+type History struct {
 	source  *Source
 	process *exec.Cmd
 	asked   io.WriteCloser
@@ -30,8 +30,9 @@ type history struct {
 	broughtBy map[object.ID]*batch
 }
 
-func openHistory(ctx context.Context, source *Source) (_ *history, err error) {
-	h := &history{source: source, broughtBy: map[object.ID]*batch{}}
+// OpenHistory starts a process of Git's, which runs until Close.
+func OpenHistory(ctx context.Context, source *Source) (_ *History, err error) {
+	h := &History{source: source, broughtBy: map[object.ID]*batch{}}
 	h.process = source.command(ctx, nil, "cat-file", "--batch=%(objecttype) %(objectsize)")
 	if h.asked, err = h.process.StdinPipe(); err != nil {
 		return nil, err
@@ -44,13 +45,14 @@ func openHistory(ctx context.Context, source *Source) (_ *history, err error) {
 	return h, h.process.Start()
 }
 
-func (h *history) close() {
+// Close ends that process.
+func (h *History) Close() {
 	h.asked.Close()
 	_ = h.process.Wait() // A failure has shown as a missing answer.
 }
 
 // links returns the parents of a commit, or the target of a tag.
-func (h *history) links(id object.ID) (_ []object.ID, isCommit bool, _ error) {
+func (h *History) links(id object.ID) (_ []object.ID, isCommit bool, _ error) {
 	if _, err := fmt.Fprintln(h.asked, id); err != nil {
 		return nil, false, err
 	}
@@ -80,7 +82,7 @@ func (h *history) links(id object.ID) (_ []object.ID, isCommit bool, _ error) {
 
 // claim gives a batch the commits and tags that a tip reaches and no one has yet. It returns how many those are, and what
 // they rest on. With no batch it notes a tip of the server's, which the source may lack.
-func (h *history) claim(tip object.ID, b *batch) (commits int, bases []object.ID, _ error) {
+func (h *History) claim(tip object.ID, b *batch) (commits int, bases []object.ID, _ error) {
 	seen := map[object.ID]bool{}
 	for next := []object.ID{tip}; len(next) > 0; next = next[1:] {
 		id := next[0]
@@ -110,7 +112,7 @@ func (h *history) claim(tip object.ID, b *batch) (commits int, bases []object.ID
 }
 
 // noteLong notes that the server has the history of a few tips, which the source may lack.
-func (h *history) noteLong(ctx context.Context, tips ...object.ID) error {
+func (h *History) noteLong(ctx context.Context, tips ...object.ID) error {
 	commits, err := h.source.commits(ctx, tips, nil)
 	for _, id := range commits {
 		h.broughtBy[id] = nil
@@ -118,8 +120,8 @@ func (h *history) noteLong(ctx context.Context, tips ...object.ID) error {
 	return err
 }
 
-// reaches reports whether a commit is known to descend from another.
-func (h *history) reaches(ctx context.Context, tip, old object.ID) bool {
+// Reaches reports whether a commit is known to descend from another.
+func (h *History) Reaches(ctx context.Context, tip, old object.ID) bool {
 	at := tip
 	for range nearCommits {
 		parents, _, err := h.links(at)
@@ -130,6 +132,6 @@ func (h *history) reaches(ctx context.Context, tip, old object.ID) bool {
 		}
 		at = parents[0]
 	}
-	_, err := h.source.git(ctx, nil, "", "merge-base", "--is-ancestor", old.String(), tip.String())
+	_, err := h.source.Git(ctx, nil, "", "merge-base", "--is-ancestor", old.String(), tip.String())
 	return err == nil
 }

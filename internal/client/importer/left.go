@@ -48,7 +48,7 @@ func (s *Source) otherRefs(ctx context.Context) (map[string]int, error) {
 	for _, ref := range s.Refs {
 		brought[ref] = true
 	}
-	lines, err := s.git(ctx, nil, "", "for-each-ref", "--format=%(if)%(symref)%(then)%(else)%(objectname) %(refname)%(end)")
+	lines, err := s.Git(ctx, nil, "", "for-each-ref", "--format=%(if)%(symref)%(then)%(else)%(objectname) %(refname)%(end)")
 	counts := map[string]int{}
 	for _, line := range lines {
 		digits, name, _ := strings.Cut(line, " ")

@@ -16,7 +16,7 @@ func (s *Source) Pack(ctx context.Context, wants, extras, haves []string, send f
 	for _, id := range slices.Concat(wants, extras, haves) {
 		fmt.Fprintln(&asked, id)
 	}
-	answers, err := s.git(ctx, nil, asked.String(), "cat-file", "--batch-check=%(objectname)")
+	answers, err := s.Git(ctx, nil, asked.String(), "cat-file", "--batch-check=%(objectname)")
 	if err != nil {
 		return err
 	}

@@ -18,11 +18,30 @@ const (
 	retryPause = time.Second
 )
 
+// refusal is the server's word on a ref that it did not update.
+type refusal protocol.Result
+
+func (r refusal) Error() string { return fmt.Sprintf("[remote rejected] %s (%s)", r.Ref, r.Reason) }
+
+// lasts goes by the words, which are all that Git's protocol has. The server says "try again" whenever that may help.
+func (r refusal) lasts() bool {
+	return !strings.Contains(r.Reason, "try again") && !strings.HasPrefix(r.Reason, "outcome unknown")
+}
+
 // pushPatiently tries again after a failure, as a repeated push is harmless.
 func (im *importer) pushPatiently(ctx context.Context, u update) error {
 	for try := 1; ; try++ {
 		_, err := im.push(ctx, u)
-		if isLast := err == nil || try == maxTries; isLast || !wait.For(ctx, time.Duration(try)*retryPause) {
+		refused, isRefusal := errors.AsType[refusal](err)
+		if mayLackBase := isRefusal && u.borrows && im.anyRejected(); mayLackBase {
+			u.borrows, u.commits = false, max(u.commits, 1)
+			if u.bases, err = im.target.common(ctx, im.source, u.New); err != nil {
+				return err
+			}
+			continue
+		}
+		isLast := err == nil || try >= maxTries || isRefusal && refused.lasts()
+		if isLast || !wait.For(ctx, time.Duration(try)*retryPause) {
 			return err
 		}
 		im.progress.Tell(fmt.Sprintf("a push failed, and is being tried again: %v", err))
@@ -30,16 +49,21 @@ func (im *importer) pushPatiently(ctx context.Context, u update) error {
 }
 
 // push returns the refs that were updated, and why any was not.
-func (im *importer) push(ctx context.Context, updates ...update) (applied map[string]bool, _ error) {
+func (im *importer) push(ctx context.Context, updates ...update) (applied map[string]bool, err error) {
 	var commands []protocol.Update
 	for _, u := range updates {
 		commands = append(commands, u.Update)
 	}
 	var report *protocol.Report
-	err := im.source.packRevisions(ctx, im.revisions(updates), func(pack io.Reader) (err error) {
+	send := func(pack io.Reader) (err error) {
 		report, err = im.target.push(ctx, commands, io.TeeReader(pack, counter{&im.progress.Bytes}))
 		return err
-	}, "--thin")
+	}
+	if (&protocol.PushRequest{Updates: commands}).HasPack() {
+		err = im.source.packRevisions(ctx, im.revisions(updates), send, "--thin")
+	} else {
+		err = send(strings.NewReader(""))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +72,7 @@ func (im *importer) push(ctx context.Context, updates ...update) (applied map[st
 		if result.Reason == "" {
 			applied[result.Ref] = true
 		} else {
-			err = errors.Join(err, fmt.Errorf("[remote rejected] %s (%s)", result.Ref, result.Reason))
+			err = errors.Join(err, refusal(result))
 		}
 	}
 	if err == nil && len(applied) < len(updates) {
@@ -66,7 +90,7 @@ func (im *importer) revisions(updates []update) string {
 			continue
 		}
 		fmt.Fprintln(&revisions, u.New)
-		if !u.Old.IsZero() {
+		if isLaterStep := im.goesInSteps(u) && !u.Old.IsZero(); isLaterStep {
 			fmt.Fprintf(&revisions, "^%s\n", u.Old)
 		}
 		for _, base := range u.bases {

@@ -9,16 +9,24 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 )
 
-const headsPrefix = "refs/heads/"
+const headsPrefix, tagsPrefix = "refs/heads/", "refs/tags/"
 
-// Ref is a branch or a tag.
+// reviewKinds are the refs in which other servers keep proposed changes. Those servers rewrite them as a matter of course.
+var reviewKinds = []string{"refs/pull/", "refs/merge-requests/", "refs/pull-requests/", "refs/changes/"}
+
+// sharedKinds are the refs that a team shares. Others, such as the stash, may be private to one clone.
+var sharedKinds = append([]string{headsPrefix, tagsPrefix, "refs/notes/"}, reviewKinds...)
+
+// Ref is a ref and its tip.
 type Ref struct {
 	Name string
 	ID   object.ID
@@ -33,10 +41,10 @@ type Source struct {
 	path string
 }
 
-// Open reads the branches and tags of the repository at path.
+// Open reads the branches, tags, notes and proposed changes of the repository at path.
 func Open(ctx context.Context, path string) (*Source, error) {
 	s := &Source{path: path}
-	facts, err := s.git(ctx, nil, "", "rev-parse", "--is-shallow-repository", "--show-object-format")
+	facts, err := s.Git(ctx, nil, "", "rev-parse", "--is-shallow-repository", "--show-object-format")
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s is not a Git repository: %w", path, err)
@@ -45,33 +53,69 @@ func Open(ctx context.Context, path string) (*Source, error) {
 	case facts[1] != "sha1":
 		return nil, fmt.Errorf("%s uses %s, and Coppice keeps only SHA-1 repositories", path, facts[1])
 	}
+	return s, s.readRefs(ctx, sharedKinds...)
+}
+
+// Create makes a bare repository, unless it is there already. It reads no refs.
+func Create(ctx context.Context, path string) (*Source, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	s := &Source{path: path}
+	_, err := s.Git(ctx, nil, "", "init", "--quiet", "--bare", "--template=", "--object-format=sha1")
+	return s, err
+}
+
+// IncludeAllRefs adds the refs of every other kind, but for the names that the merge queue keeps.
+func (s *Source) IncludeAllRefs(ctx context.Context) error {
+	err := s.readRefs(ctx)
+	s.Refs = slices.DeleteFunc(s.Refs, func(ref Ref) bool { return cluster.KeptForQueue(ref.Name) })
+	return err
+}
+
+func (s *Source) readRefs(ctx context.Context, kinds ...string) error {
 	const format = "--format=%(objectname) %(refname) %(HEAD)"
-	lines, err := s.git(ctx, nil, "", "for-each-ref", format, "refs/heads", "refs/tags")
+	lines, err := s.Git(ctx, nil, "", append([]string{"for-each-ref", format}, kinds...)...)
+	s.Refs = nil
 	for _, line := range lines {
 		fields := strings.Split(line, " ")
 		id, err := object.ParseID(fields[0])
 		if err != nil {
-			return nil, err
+			return err
 		}
 		s.Refs = append(s.Refs, Ref{Name: fields[1], ID: id})
 		if fields[2] == "*" {
 			s.Head = fields[1]
 		}
 	}
-	return s, err
+	return err
 }
 
-// checkRefs fails if a branch or a tag is damaged, since Git lists the others as if they were all.
+// checkRefs fails if a ref is damaged, since Git lists the others as if they were all.
 func (s *Source) checkRefs(ctx context.Context) error {
-	_, err := s.git(ctx, []string{"GIT_REF_PARANOIA=1"}, "", "rev-list", "--max-count=0", "--glob=refs/heads", "--glob=refs/tags")
-	if err != nil {
+	args := []string{"rev-list", "--max-count=0"}
+	for _, kind := range sharedKinds {
+		args = append(args, "--glob="+kind+"*")
+	}
+	if _, err := s.Git(ctx, []string{"GIT_REF_PARANOIA=1"}, "", args...); err != nil {
 		return fmt.Errorf("%s has a damaged ref, which was left out; repair or delete it: %w", s.path, err)
 	}
 	return nil
 }
 
-// git runs a command in the repository, and returns the lines that it printed.
-func (s *Source) git(ctx context.Context, env []string, input string, args ...string) ([]string, error) {
+// Settings returns the variables that give Git some settings, as keys and values in turn. Secrets then stay off its command
+// line, where anyone could read them.
+func Settings(pairs ...string) (env []string) {
+	count, _ := strconv.Atoi(os.Getenv("GIT_CONFIG_COUNT")) // The user's own come first, if there are any.
+	for pair := range slices.Chunk(pairs, 2) {
+		env = append(env, fmt.Sprintf("GIT_CONFIG_KEY_%d=%s", count, pair[0]), fmt.Sprintf("GIT_CONFIG_VALUE_%d=%s", count, pair[1]))
+		count++
+	}
+	return append(env, fmt.Sprint("GIT_CONFIG_COUNT=", count))
+}
+
+// Git runs a command in the repository, and returns the lines that it printed.
+func (s *Source) Git(ctx context.Context, env []string, input string, args ...string) ([]string, error) {
 	var out bytes.Buffer
 	err := s.run(ctx, env, strings.NewReader(input), &out, args...)
 	return strings.FieldsFunc(out.String(), func(c rune) bool { return c == '\n' }), err
@@ -112,7 +156,7 @@ func (s *Source) revList(ctx context.Context, tips, stops []object.ID, flags ...
 	for _, id := range stops {
 		fmt.Fprintf(&input, "^%s\n", id)
 	}
-	return s.git(ctx, nil, input.String(), append([]string{"rev-list", "--ignore-missing", "--stdin"}, flags...)...)
+	return s.Git(ctx, nil, input.String(), append([]string{"rev-list", "--ignore-missing", "--stdin"}, flags...)...)
 }
 
 func (s *Source) commits(ctx context.Context, tips, stops []object.ID, flags ...string) ([]object.ID, error) {

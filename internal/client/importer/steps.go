@@ -71,7 +71,7 @@ func (im *importer) path(ctx context.Context, u update) ([]object.ID, error) {
 	tip := []object.ID{u.New}
 	path, err := im.source.commits(ctx, tip, u.bases, "--first-parent", "--reverse")
 	if !u.Old.IsZero() {
-		path = path[sort.Search(len(path), func(i int) bool { return im.history.reaches(ctx, path[i], u.Old) }):]
+		path = path[sort.Search(len(path), func(i int) bool { return im.history.Reaches(ctx, path[i], u.Old) }):]
 	}
 	if len(path) == 0 {
 		path = tip

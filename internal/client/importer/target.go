@@ -22,24 +22,35 @@ type Target struct {
 	// URL ends in .git. An administrator's Token also lets in the malformed objects of old histories.
 	URL, Token string
 	Trunk      string
+	// User is the name under which the refs' records and logs show the pushes.
+	User string
+	// Mirrors has refs forced and deleted as the updates say, even unlisted ones.
+	Mirrors bool
 }
 
+// User is the name under which an import pushes.
+const User = "import"
+
 func (t Target) authorization() string {
-	return "Basic " + base64.StdEncoding.EncodeToString([]byte("import:"+t.Token))
+	return "Basic " + base64.StdEncoding.EncodeToString([]byte(t.User+":"+t.Token))
 }
 
 // push speaks Git's protocol itself, since `git push` matches each refspec against every ref on both sides.
 func (t Target) push(ctx context.Context, updates []protocol.Update, pack io.Reader) (*protocol.Report, error) {
+	url, options := t.URL, []string{"lenient"}
+	if t.Mirrors {
+		url, options = t.URL+"/~", append(options, "mirror")
+	}
 	var commands bytes.Buffer
 	w := protocol.NewWriter(&commands)
 	(&protocol.PushRequest{
-		Updates: updates, Options: []string{"lenient"},
+		Updates: updates, Options: options,
 		Capabilities: protocol.Capabilities{"report-status", "side-band-64k", "push-options", "quiet"},
 	}).Write(w)
 	if err := w.Send(); err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, t.URL+"/git-receive-pack", io.MultiReader(&commands, pack))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+"/git-receive-pack", io.MultiReader(&commands, pack))
 	if err != nil {
 		return nil, err
 	}
@@ -58,12 +69,17 @@ func (t Target) push(ctx context.Context, updates []protocol.Update, pack io.Rea
 	return protocol.ReadReport(protocol.NewReader(band))
 }
 
-// list returns all the server's refs.
-func (t Target) list(ctx context.Context, source *Source) (map[string]object.ID, error) {
-	lines, err := t.ask(ctx, source, "ls-remote", "--refs", t.URL+"/~")
+// List returns all the server's refs.
+func (t Target) List(ctx context.Context, source *Source) (map[string]object.ID, error) {
+	lines, err := source.Git(ctx, t.Env(), "", "ls-remote", "--refs", t.URL+"/~")
 	if err != nil {
 		return nil, err
 	}
+	return ParseListing(lines)
+}
+
+// ParseListing reads the lines of `git ls-remote`.
+func ParseListing(lines []string) (_ map[string]object.ID, err error) {
 	refs := make(map[string]object.ID, len(lines))
 	for _, line := range lines {
 		id, name, _ := strings.Cut(line, "\t")
@@ -76,17 +92,11 @@ func (t Target) list(ctx context.Context, source *Source) (map[string]object.ID,
 
 // common returns the latest commits in a tip's history that the server has.
 func (t Target) common(ctx context.Context, source *Source, tip object.ID) ([]object.ID, error) {
-	return parseIDs(t.ask(ctx, source, "fetch", "--negotiate-only", "--negotiation-tip="+tip.String(), t.URL))
+	return parseIDs(source.Git(ctx, t.Env(), "", "fetch", "--negotiate-only", "--negotiation-tip="+tip.String(), t.URL))
 }
 
-// ask runs a command of Git's that talks to the server. The token stays off the command line, where
-// anyone could read it.
-func (t Target) ask(ctx context.Context, source *Source, args ...string) ([]string, error) {
-	env := []string{
-		"LC_ALL=C", "GIT_CONFIG_COUNT=3", "GIT_CONFIG_KEY_0=http.extraHeader", "GIT_CONFIG_VALUE_0=Authorization: " + t.authorization(),
-		// Git cannot negotiate without these, and the user may have set others.
-		"GIT_CONFIG_KEY_1=protocol.version", "GIT_CONFIG_VALUE_1=2",
-		"GIT_CONFIG_KEY_2=fetch.negotiationAlgorithm", "GIT_CONFIG_VALUE_2=default",
-	}
-	return source.git(ctx, env, "", args...)
+// Env returns the variables with which Git can talk to the server.
+func (t Target) Env() []string {
+	// Git cannot negotiate without the last two, and the user may have set others.
+	return Settings("http.extraHeader", "Authorization: "+t.authorization(), "protocol.version", "2", "fetch.negotiationAlgorithm", "default")
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 )
 
@@ -17,6 +18,20 @@ type Client struct {
 	// URL is the node's, such as https://git.example.com.
 	URL   string
 	Token string
+}
+
+// RepoPath is the path of a repository, or of something below it, as Do takes it.
+func RepoPath(repo, rest string) string { return "/repos/" + url.PathEscape(repo) + rest }
+
+// RefPath is the path of a ref, or of its part of a collection such as "/log".
+func RefPath(repo, collection, ref string) string {
+	return RepoPath(repo, collection+(&url.URL{Path: "/" + ref}).EscapedPath())
+}
+
+// IsNotFound reports whether a call was told that there is no such thing.
+func IsNotFound(err error) bool {
+	refusal, refused := errors.AsType[*Error](err)
+	return refused && refusal.Status == http.StatusNotFound
 }
 
 // Do sends in, unless it is nil, to a path below /api/v1 or to a whole path of GitHub's, and decodes the answer into out. A refusal

@@ -245,6 +245,7 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	req.Owner, req.Restore, req.Deleted = owners.Caller(c.Who), ch.restore, ch.deleted
 	req.CreateOnly = slices.Contains(ch.options.own, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options.own, optionLenient) && c.Who.Access == auth.Admin
+	req.Mirrors = slices.Contains(ch.options.own, optionMirror) && req.Admin
 	if !ch.exact {
 		req.Sight = g.Lister.SightOf(&c.Caller)
 	}

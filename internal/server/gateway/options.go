@@ -19,6 +19,9 @@ const (
 	// that checks its objects. Give it only to bring in such a history. There is no gain to measure. See
 	// journal/bugs/accepted-objects-break-clones.md.
 	optionLenient = "lenient"
+	// optionMirror, from an admin, may force trunk away from a tip that a token of the same name put there. It is off because
+	// trunk's rule is meant to bind administrators too. Only `coppice mirror` needs it. See journal/moving-in.md.
+	optionMirror = "mirror"
 
 	// maxPassedBytes bounds what each ref's record keeps for webhooks (I7).
 	maxPassedBytes = 1024
@@ -51,7 +54,7 @@ func (o options) check(landing bool) error {
 	if len(o.passed) > maxPassedBytes {
 		return Problemf(http.StatusUnprocessableEntity, "the push options for webhooks are over %d bytes, so nothing was changed", maxPassedBytes)
 	}
-	known, what := []string{optionCreateOnly, optionLenient}, "a push to a ref"
+	known, what := []string{optionCreateOnly, optionLenient, optionMirror}, "a push to a ref"
 	if landing {
 		known, what = []string{mergequeue.OptionMerge, mergequeue.OptionSquash}, "a push to the landing queue"
 	}

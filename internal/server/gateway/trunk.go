@@ -32,11 +32,11 @@ func (g *Gateway) settleTrunk(ctx context.Context, c *Call, results []push.Resul
 		return ""
 	case repo.Trunk == branch && repo.TrunkUnsettled:
 		return fmt.Sprintf("Clones check out %s until a branch such as main or master is pushed. To keep it as trunk, and protect it:\n"+
-			"  coppice repo trunk %s %[1]s\n", name, repo.Name)
+			"  coppice repo rename-trunk %s %[1]s\n", name, repo.Name)
 	case repo.Trunk == branch:
 		return fmt.Sprintf("%s is now the trunk of %s.\n", name, repo.Name)
 	case err != nil:
-		return fmt.Sprintf("Clones may have nothing to check out yet. If %s is to be trunk:\n  coppice repo trunk %s %[1]s\n", name, repo.Name)
+		return fmt.Sprintf("Clones may have nothing to check out yet. If %s is to be trunk:\n  coppice repo rename-trunk %s %[1]s\n", name, repo.Name)
 	}
 	return ""
 }

@@ -146,7 +146,7 @@ func (pl *plan) chooseLine(ctx context.Context, tip *node, u *update) (*line.Lin
 	switch {
 	case err != nil:
 		return nil, err
-	case !forward && rule.NoForce:
+	case !forward && pl.push.forbidsForce(rule, u):
 		return nil, pl.push.refuseForce(rule)
 	case !forward:
 		pl.forced = true

@@ -169,10 +169,16 @@ func (p *push) permitAgain(ctx context.Context, u *update, forced bool, watermar
 	if repo == p.Repo {
 		return repo, state.Revision, nil // These rules have been applied.
 	}
-	if rule := repo.RuleFor(u.Ref); forced && rule.NoForce {
+	if rule := repo.RuleFor(u.Ref); forced && p.forbidsForce(rule, u) {
 		return nil, 0, p.refuseForce(rule)
 	}
 	return repo, state.Revision, p.permit(repo, u)
+}
+
+// forbidsForce goes by the token that last moved trunk, since any writer can push under a mirror's user name.
+func (p *push) forbidsForce(rule cluster.Rule, u *update) bool {
+	mirrorsTrunk := p.Mirrors && u.Ref == p.Repo.Trunk && strings.HasPrefix(u.current.Pusher, author(p.Pusher, ""))
+	return rule.NoForce && !mirrorsTrunk
 }
 
 func (p *push) refuseForce(rule cluster.Rule) error {

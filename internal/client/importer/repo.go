@@ -1,0 +1,58 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/server/api"
+)
+
+// TargetOf returns a repository as the target of an import.
+func TargetOf(client *api.Client, repo api.Repo) Target {
+	return Target{URL: strings.TrimSuffix(client.URL, "/") + "/" + repo.Name + ".git", Token: client.Token, Trunk: repo.Trunk, User: User}
+}
+
+// FindRepo looks for a repository among those that the client may read.
+func FindRepo(ctx context.Context, client *api.Client, name string) (_ api.Repo, found bool, _ error) {
+	var list api.Repos
+	err := client.Do(ctx, http.MethodGet, "/repos", nil, &list)
+	for _, repo := range list.Repos {
+		if repo.Name == cluster.StoredRepoName(name) {
+			return repo, true, nil
+		}
+	}
+	return api.Repo{}, false, err
+}
+
+// ReadyRepo creates a repository if need be. The source's Head becomes its trunk, unless trunk has commits here or in the source.
+func ReadyRepo(ctx context.Context, client *api.Client, name string, source *Source) (api.Repo, error) {
+	repo, found, err := FindRepo(ctx, client, name)
+	if err != nil {
+		return repo, err
+	}
+	asked := api.Repo{Name: name, Trunk: source.Head}
+	if !found {
+		err := client.Do(ctx, http.MethodPost, "/repos", asked, &repo)
+		return repo, err
+	}
+	// A trunk that is right already is set again, since an earlier run may have saved it and failed to enforce it.
+	hasTrunk := slices.ContainsFunc(source.Refs, func(ref Ref) bool { return ref.Name == repo.Trunk })
+	if source.Head == "" || hasTrunk && source.Head != repo.Trunk {
+		return repo, nil
+	}
+	if source.Head != repo.Trunk {
+		if err := client.Do(ctx, http.MethodGet, api.RefPath(name, "", repo.Trunk), nil, &api.Ref{}); !api.IsNotFound(err) {
+			return repo, err // A trunk that has commits stays.
+		}
+	}
+	err = client.Do(ctx, http.MethodPut, api.RepoPath(name, ""), asked, &repo)
+	refusal, refused := errors.AsType[*api.Error](err)
+	if refused && refusal.Status < http.StatusInternalServerError && refusal.Status != http.StatusUnprocessableEntity {
+		return repo, nil // the token is not an administrator's
+	}
+	return repo, err
+}

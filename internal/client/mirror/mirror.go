@@ -1,0 +1,92 @@
+// Package mirror keeps a repository in step with another Git server. It is a client, built on package importer, and works in
+// rounds: list both sides, survey the refs that differ (survey.go), decide on each (decide.go), and make the updates (round.go).
+//
+// It keeps no state. It pushes under a user name of its own, and a ref's record says who moved it last. So the swap that moves a
+// ref also marks it as the mirror's, and any other push takes that mark away. Every update, on either side, is a compare-and-swap.
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"regexp"
+	"strings"
+
+	"coppice.dev/coppice/internal/client/importer"
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/server/api"
+)
+
+// Config says what to mirror.
+type Config struct {
+	Client *api.Client
+	// Repo follows the repository at URL, which may hold a secret.
+	Repo, URL string
+	// User marks the refs that are the mirror's. It defaults to a name that is made from the URL.
+	User string
+	// Push matches the refs that are pushed out when they move here.
+	Push []cluster.Pattern
+	// Dir takes a copy of the objects.
+	Dir string
+	// DryRun changes neither side.
+	DryRun bool
+}
+
+// Mirror is not safe for concurrent use, though any number may run at once.
+type Mirror struct {
+	Config
+	remote remote
+	cache  cache
+	// ready is set once the repository has been created, if need be. It is not created again.
+	ready bool
+	// ignored has the refs that were found to be made here, so that their records are read only once.
+	ignored map[string]bool
+}
+
+// Report is what a round did or, in a dry run, would have done.
+type Report struct {
+	// In and Out are the updates of this side, and of the other.
+	In  []api.Update `json:"in"`
+	Out []api.Update `json:"out"`
+	// Held are the refs that were left to differ.
+	Held []Held `json:"held"`
+	// Behind counts the refs that have yet to get a change, in either direction.
+	Behind int `json:"refs_behind"`
+}
+
+// Held is a ref that was not updated.
+type Held struct {
+	Ref    string `json:"ref"`
+	Reason string `json:"reason"`
+}
+
+// Open checks a Config, and asks neither side anything.
+func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
+	m := &Mirror{Config: config, ignored: map[string]bool{}}
+	if strings.ContainsAny(m.Repo, ":@") {
+		return nil, errors.New("the repository's name comes first, and then the URL")
+	}
+	if m.remote, err = parseRemote(m.URL); err != nil {
+		return nil, err
+	}
+	m.User = cmp.Or(m.User, m.remote.user())
+	if !userName.MatchString(m.User) {
+		return nil, errors.New("a mirror's name is up to 40 letters, digits, dots, dashes and underscores")
+	}
+	m.cache, err = openCache(ctx, m.Dir)
+	return m, err
+}
+
+var userName = regexp.MustCompile(`^[\w.-]{1,40}$`)
+
+// Source is the other server's URL, without its secret.
+func (m *Mirror) Source() string { return m.remote.url }
+
+// Round brings the two sides into step once. After a failure, the next goes on from whatever was done.
+func (m *Mirror) Round(ctx context.Context, progress *importer.Progress) (Report, error) {
+	r := &round{Mirror: m, progress: progress, report: Report{In: []api.Update{}, Out: []api.Update{}, Held: []Held{}}}
+	if err := r.run(ctx); err != nil {
+		return r.report, errors.New(m.remote.redact(err.Error()))
+	}
+	return r.report, nil
+}

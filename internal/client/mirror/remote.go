@@ -1,0 +1,164 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/client/importer"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+)
+
+const (
+	listingTimeout = 10 * time.Minute
+	// maxPushedRefs bounds the command line of one push to the other server.
+	maxPushedRefs = 100
+)
+
+// remote is the other server. Only this machine's Git talks to it, so the user's keys, helpers and proxies all work.
+type remote struct {
+	// url has no secret, and is all that is ever shown or given to Git as an argument.
+	url string
+	// place is the same for the usual spellings of one repository, over HTTP and SSH.
+	place string
+	// login is for origin, which is a scheme and a host.
+	login  *url.Userinfo
+	origin string
+}
+
+var scpLike = regexp.MustCompile(`^(?:\w[^@:/]*@)?(\w[^@:/]*|\[[^@\]]+\]):([^@:]*)$`)
+
+// errBadURL does not repeat the URL, which may hold a secret.
+var errBadURL = errors.New("the URL must look like https://USER:TOKEN@HOST/PATH, ssh://USER@HOST/PATH, USER@HOST:PATH or file:///PATH; " +
+	"percent-encode any special character of a password")
+
+func parseRemote(typed string) (r remote, err error) {
+	place := func(host, path string) string {
+		return strings.ToLower(host) + "/" + strings.Trim(strings.TrimSuffix(strings.TrimRight(path, "/"), ".git"), "/")
+	}
+	if !strings.Contains(typed, "://") {
+		if parts := scpLike.FindStringSubmatch(typed); parts != nil {
+			return remote{url: typed, place: place(parts[1], parts[2])}, nil
+		}
+		if typed == "" || strings.ContainsAny(typed, ":@") {
+			return r, errBadURL
+		}
+		path, err := filepath.Abs(typed)
+		return remote{url: path, place: place("", path)}, err
+	}
+	u, err := url.Parse(typed)
+	// A password with a slash in it can pass for a port and a path.
+	if misread := err != nil || strings.ContainsAny(typed, "?#") || u.Host != "" && strings.Contains(u.Path, "@"); misread {
+		return r, errBadURL
+	}
+	_, hasPassword := u.User.Password()
+	switch {
+	case u.Scheme == "http", u.Scheme == "https":
+		r.login, r.origin, u.User = u.User, u.Scheme+"://"+u.Host, nil
+	case u.Scheme == "ssh" && !hasPassword, u.Scheme == "file" && u.User == nil:
+	default:
+		return r, errBadURL
+	}
+	r.url, r.place = u.String(), place(u.Host, u.Path)
+	return r, nil
+}
+
+// user is the name under which the remote's refs are pushed here. It tells them from those of any other server.
+func (r remote) user() string { return fmt.Sprintf("mirror-%.4x", sha256.Sum256([]byte(r.place))) }
+
+// env gives Git the URL's login by a helper, in place of the user's own helpers, which would store it.
+func (r remote) env() []string {
+	const helper = `!f() { printf 'username=%s\npassword=%s\n' "$COPPICE_MIRROR_USER" "$COPPICE_MIRROR_PASSWORD"; }; f`
+	settings := []string{"http.lowSpeedLimit", "1", "http.lowSpeedTime", "600"}
+	if r.login == nil {
+		return importer.Settings(settings...)
+	}
+	password, hasPassword := r.login.Password()
+	key := "credential." + r.origin
+	if hasPassword {
+		settings = append(settings, key+".helper", "")
+	}
+	// A name alone is for the user's helpers, or else is a token itself.
+	settings = append(settings, key+".username", r.login.Username(), key+".helper", helper)
+	return append(importer.Settings(settings...), "COPPICE_MIRROR_USER="+r.login.Username(), "COPPICE_MIRROR_PASSWORD="+password)
+}
+
+// redact is for what Git or the server says.
+func (r remote) redact(text string) string {
+	password, _ := r.login.Password()
+	if secret := cmp.Or(password, r.login.Username()); secret != "" {
+		return strings.ReplaceAll(text, secret, "[secret]")
+	}
+	return text
+}
+
+// list returns the server's branches and tags, and the branch that its HEAD names.
+func (r remote) list(ctx context.Context, git *importer.Source) (refs map[string]object.ID, head string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+	defer cancel()
+	lines, err := git.Git(ctx, r.env(), "", "ls-remote", "--symref", r.url, "HEAD", "refs/heads/*", "refs/tags/*")
+	if err != nil {
+		return nil, "", err
+	}
+	var tips []string
+	for _, line := range lines {
+		if link, isLink := strings.CutPrefix(line, "ref: "); !isLink {
+			tips = append(tips, line)
+		} else if branch, isHead := strings.CutSuffix(link, "\tHEAD"); isHead {
+			head = branch
+		}
+	}
+	if refs, err = importer.ParseListing(tips); err != nil {
+		return nil, "", fmt.Errorf("%s does not use SHA-1, as a repository in Coppice must: %w", r.url, err)
+	}
+	maps.DeleteFunc(refs, func(ref string, _ object.ID) bool { return !isMirrored(ref) || strings.HasSuffix(ref, "^{}") })
+	for ref, id := range refs {
+		if id.IsZero() {
+			return nil, "", fmt.Errorf("%s has a damaged ref, %s; repair or delete it", r.url, ref)
+		}
+	}
+	return refs, head, nil
+}
+
+func isBranch(ref string) bool { return strings.HasPrefix(ref, "refs/heads/") }
+
+func isMirrored(ref string) bool { return isBranch(ref) || strings.HasPrefix(ref, "refs/tags/") }
+
+// push makes each update only if its ref is still where it was listed.
+func (r remote) push(ctx context.Context, git *importer.Source, updates []protocol.Update) (importer.Rejections, error) {
+	rejected := importer.Rejections{}
+	for some := range slices.Chunk(updates, maxPushedRefs) {
+		args := []string{"push", "--porcelain", "--no-verify", "--no-follow-tags", "--no-recurse-submodules", r.url}
+		for _, u := range some {
+			args = append(args, "--force-with-lease="+u.Ref+":"+idOrNothing(u.Old), idOrNothing(u.New)+":"+u.Ref)
+		}
+		lines, err := git.Git(ctx, r.env(), "", args...)
+		for _, line := range lines {
+			if fields := strings.SplitN(line, "\t", 3); len(fields) == 3 && fields[0] == "!" {
+				_, ref, _ := strings.Cut(fields[1], ":")
+				rejected[ref], err = "the other server says: "+r.redact(fields[2]), nil
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return rejected, nil
+}
+
+func idOrNothing(id object.ID) string {
+	if id.IsZero() {
+		return ""
+	}
+	return id.String()
+}

@@ -1,0 +1,187 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"path"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"coppice.dev/coppice/internal/client/importer"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/server/api"
+)
+
+type round struct {
+	*Mirror
+	progress *importer.Progress
+	// target is the repository here. Only in a dry run may it not exist.
+	target importer.Target
+	exists bool
+	// here and there are the listings, and head is the other server's default branch.
+	here, there map[string]object.ID
+	head        string
+	report      Report
+}
+
+func (r *round) run(ctx context.Context) error {
+	if err := r.list(ctx); err != nil {
+		return err
+	}
+	found, err := r.survey(ctx)
+	if err != nil {
+		return err
+	}
+	in, out := r.sort(found)
+	isEmpty := !slices.ContainsFunc(slices.Collect(maps.Keys(r.there)), isBranch)
+	if isEmpty && slices.ContainsFunc(in, isDeletion) {
+		return fmt.Errorf("%s lists no branch, which is more likely a fault than their deletion, so nothing was changed", r.remote.url)
+	}
+	r.report.Behind += len(in) + len(out)
+	if r.DryRun {
+		r.report.In, r.report.Out = r.note(r.report.In, in, nil), r.note(r.report.Out, out, nil)
+		return nil
+	}
+	if len(in) > 0 {
+		r.progress.Tell(fmt.Sprintf("%s behind %s", english.Plural(len(in), "ref is", "refs are"), r.remote.url))
+	}
+	defer func() { r.report.Behind -= len(r.report.In) + len(r.report.Out) }()
+	if err := r.bringIn(ctx, in); err != nil {
+		return err
+	}
+	return r.pushOut(ctx, out)
+}
+
+// list reads this side first, so that a tip which a rival mirror has brought is never newer than the other side's listing.
+func (r *round) list(ctx context.Context) error {
+	repo, found, err := importer.FindRepo(ctx, r.Client, r.Repo)
+	if found {
+		r.here, err = importer.TargetOf(r.Client, repo).List(ctx, r.cache.Source)
+	} else if err == nil && r.ready {
+		err = fmt.Errorf("the repository %s has been deleted or renamed", r.Repo)
+	}
+	if err != nil {
+		return err
+	}
+	if r.there, r.head, err = r.remote.list(ctx, r.cache.Source); err != nil {
+		return err
+	}
+	if isNew := !r.ready && r.here[repo.Trunk].IsZero(); isNew && !r.DryRun {
+		if repo, err = importer.ReadyRepo(ctx, r.Client, r.Repo, &importer.Source{Head: r.head}); err != nil {
+			return err
+		}
+		found = true
+	}
+	r.target, r.exists, r.ready = importer.TargetOf(r.Client, repo), found, found
+	r.target.User, r.target.Mirrors = r.User, true
+	maps.DeleteFunc(r.ignored, func(ref string, _ bool) bool { return r.here[ref].IsZero() || !r.there[ref].IsZero() })
+	return nil
+}
+
+// sort returns the updates that are due on each side, and reports the refs that are held.
+func (r *round) sort(found []*difference) (in, out []protocol.Update) {
+	for _, d := range found {
+		switch verdict := decide(d.facts); verdict {
+		case bringIn:
+			in = append(in, protocol.Update{Ref: d.ref, Old: d.here, New: d.there})
+		case pushOut:
+			out = append(out, protocol.Update{Ref: d.ref, Old: d.there, New: d.here})
+		case ignore:
+			r.ignored[d.ref] = true
+		case movedHere, deletedThere:
+			r.report.Held = append(r.report.Held, Held{d.ref, string(verdict)})
+		case diverged, namesake, overtaken:
+			r.report.Held = append(r.report.Held, Held{d.ref, string(verdict)})
+			r.report.Behind++
+		}
+	}
+	return in, out
+}
+
+// note appends the updates that were made, and reports the others as held.
+func (r *round) note(made []api.Update, updates []protocol.Update, rejected importer.Rejections) []api.Update {
+	for _, u := range updates {
+		if reason, isRejected := rejected[u.Ref]; isRejected {
+			r.report.Held = append(r.report.Held, Held{u.Ref, reason})
+		} else {
+			made = append(made, api.Update{Ref: u.Ref, Old: u.Old, New: u.New})
+		}
+	}
+	return made
+}
+
+func isDeletion(u protocol.Update) bool { return u.New.IsZero() }
+
+// bringIn deletes last, so that a renamed branch is never without a name. Only x must go before x/y can come, and the reverse.
+func (r *round) bringIn(ctx context.Context, updates []protocol.Update) error {
+	moves := slices.DeleteFunc(slices.Clone(updates), isDeletion)
+	folders := map[string]bool{}
+	for _, u := range moves {
+		for _, folder := range foldersOf(u.Ref) {
+			folders[folder] = true
+		}
+	}
+	var inTheWay, deletions []protocol.Update
+	for _, u := range updates {
+		switch {
+		case !isDeletion(u):
+		case folders[u.Ref] || slices.ContainsFunc(foldersOf(u.Ref), func(name string) bool { return !r.there[name].IsZero() }):
+			inTheWay = append(inTheWay, u)
+			delete(r.here, u.Ref)
+		default:
+			deletions = append(deletions, u)
+		}
+	}
+	if err := r.send(ctx, inTheWay, nil); err != nil {
+		return err
+	}
+	known := maps.Clone(r.here)
+	maps.DeleteFunc(known, func(ref string, _ object.ID) bool { return r.ignored[ref] })
+	if err := r.send(ctx, moves, known); err != nil {
+		return err
+	}
+	r.followRenamedTrunk(ctx, deletions)
+	return r.send(ctx, deletions, nil)
+}
+
+func foldersOf(ref string) (folders []string) {
+	for folder := path.Dir(ref); folder != "."; folder = path.Dir(folder) {
+		folders = append(folders, folder)
+	}
+	return folders
+}
+
+func (r *round) send(ctx context.Context, updates []protocol.Update, known map[string]object.ID) error {
+	rejected, err := importer.Send(ctx, r.cache.Source, r.target, updates, known, r.progress)
+	if err == nil {
+		r.report.In = r.note(r.report.In, updates, rejected)
+	}
+	return err
+}
+
+// followRenamedTrunk makes the other server's default branch trunk, if it has deleted the present one. Failing that, trunk's
+// rule refuses the deletion.
+func (r *round) followRenamedTrunk(ctx context.Context, deletions []protocol.Update) {
+	isDeleted := slices.ContainsFunc(deletions, func(u protocol.Update) bool { return u.Ref == r.target.Trunk })
+	hasSuccessor := !r.there[r.head].IsZero() && !slices.ContainsFunc(r.report.Held, func(h Held) bool { return h.Ref == r.head })
+	if !isDeleted || !hasSuccessor {
+		return
+	}
+	if err := r.Client.Do(ctx, http.MethodPut, api.RepoPath(r.Repo, ""), api.Repo{Trunk: r.head}, &api.Repo{}); err != nil {
+		r.progress.Tell(fmt.Sprintf("%s could not be made trunk: %v", r.head, err))
+		return
+	}
+	r.progress.Tell(r.head + " is now trunk")
+}
+
+func (r *round) pushOut(ctx context.Context, updates []protocol.Update) error {
+	rejected, err := r.remote.push(ctx, r.cache.Source, updates)
+	if err == nil {
+		r.report.Out = r.note(r.report.Out, updates, rejected)
+	}
+	return err
+}
