@@ -22,3 +22,9 @@ against every local ref, so 3 million would have taken about 100 days.
 every ref and commit id in memory.
 
 On a quiet machine, `BRANCHES=300000` took 76 s and 320 MiB, and its catch-up 35 s.
+
+## A stack of branches
+
+602 branches, each one commit above the last, took 13.6 s. In order of name each rested on the one before, so they made 602 pushes in turn, at 23 ms each.
+Newest first would need the dates, which tie in scripted histories. In order of tip id, which is as good as random, about ln n branches bring
+all the commits, and the rest go together. That took 0.9 s. Each figure is one run, at a load of over 100.

@@ -48,6 +48,10 @@ func TestScripts(t *testing.T) {
 	t.Parallel()
 	shared := devcluster.Start(t)
 	bin := boundedGit(t)
+	binary, err := devcluster.Binary()
+	if err != nil {
+		t.Fatal(err)
+	}
 	var repos atomic.Int32
 	testscript.RunT(scriptT{t}, testscript.Params{
 		Dir:  "testdata",
@@ -61,6 +65,7 @@ func TestScripts(t *testing.T) {
 				"AWS_ACCESS_KEY_ID="+seaweed.AccessKey, "AWS_SECRET_ACCESS_KEY="+seaweed.SecretKey)
 			env.Setenv("HOME", env.WorkDir)
 			env.Setenv("PATH", bin+":"+env.Getenv("PATH"))
+			env.Setenv("PROGRAM", binary)
 			w.export(env.Setenv)
 			_, err := shared.Coppice("repo", "create", w.repo)
 			return err
