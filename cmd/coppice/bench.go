@@ -48,6 +48,7 @@ func loadFlags(cmd *cobra.Command, c *bench.Config) {
 	f.DurationVar(&c.Duration, "duration", c.Duration, "how long to measure")
 	f.DurationVar(&c.Warmup, "warmup", c.Warmup, "how long to run before that")
 	f.DurationVar(&c.Timeout, "timeout", c.Timeout, "the wait after which an operation is a miss")
+	f.BoolVar(&c.Audit, "audit", false, "at the end, fetch every branch of the run whole, and compare it with what was acknowledged")
 	f.Float64Var(&c.Rate, "rate", c.Rate, "pushes a second, arriving at random")
 	f.IntVar(&c.Clients, "clients", 0, "saturate the server instead: so many clients push without pause")
 	f.IntVar(&c.Users, "users", c.Users, "users, each working on one branch at a time")

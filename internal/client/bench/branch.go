@@ -18,7 +18,7 @@ type branch struct {
 	tip    *commit
 
 	mu    sync.Mutex
-	sent  []*commit // every tip that was ever pushed, with nil for a delete
+	sent  []*commit // every tip that it may have had, with nil for none
 	acked int       // the index in sent of the last that was acknowledged
 }
 

@@ -17,6 +17,10 @@ type Config struct {
 	Timeout          time.Duration // after which an operation is a miss
 	Files            int           // in the first commit, if the repository is empty
 
+	// Audit has every branch of the run fetched whole at the end. Otherwise only the tips of those in use are read. It is off since
+	// it keeps each push in memory. Turn it on when nodes are to fail (journal/scaling-out.md).
+	Audit bool
+
 	SSH   bool   // whether to use a cluster's ports for SSH, with a key that the run adds
 	Fleet string // "stored" or "minted" gives each user and each reader such a token of its own
 

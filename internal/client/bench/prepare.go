@@ -103,29 +103,6 @@ func (r *run) pushSealed(pack []byte, updates ...protocol.Update) error {
 	return err
 }
 
-// audit checks, once the load has stopped, that nothing acknowledged was lost or landed twice.
-func (r *run) audit(ctx context.Context) {
-	const during = "final check"
-	_ = inParallel(ctx, r.Users, func(i int) error { // every failure is recorded instead
-		if u := &r.users.users[i]; u.branch != nil {
-			s := r.open(u.name, r.Token, time.Now())
-			defer s.Close()
-			if _, err := r.fetchBranch(s, u.branch, u.branch.tip, false); err != nil {
-				r.record.Failed(during, err)
-			}
-		}
-		return nil
-	})
-	if _, err := r.fetchTrunk(&user{name: r.name, synced: r.trunk.newest()}, untimed()); err != nil {
-		return // which has recorded it
-	}
-	for _, message := range r.trunk.landed {
-		if times := r.trunk.messages[message]; times != 1 {
-			r.record.Failed(during, wrong("the change %q is on trunk %d times", message, times))
-		}
-	}
-}
-
 // untimed is the due time of a request that is no part of the load.
 func untimed() time.Time { return time.Now().Add(setupTimeout) }
 

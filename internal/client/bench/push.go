@@ -89,7 +89,10 @@ func (r *run) startTask(u *user, due time.Time) (node string, err error) {
 		return node, err
 	}
 	u.tasks++
-	b := &branch{name: fmt.Sprint(branchPrefix(u.name), "task-", u.tasks), base: u.synced}
+	b := &branch{name: fmt.Sprint(branchPrefix(u.name), "task-", u.tasks), base: u.synced, sent: []*commit{nil}}
+	if r.Audit {
+		u.begun = append(u.begun, b)
+	}
 	b.start, err = r.trunk.checkout(b.base)
 	b.work, u.branch = b.start, b
 	return node, err

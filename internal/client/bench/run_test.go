@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -145,6 +146,44 @@ func TestLostPushIsAWrongAnswer(t *testing.T) {
 	})
 	if result := mustRun(t, c); result.Wrong == 0 {
 		t.Errorf("no one noticed:\n%v", result)
+	}
+}
+
+func TestAnAuditAllowsEitherOutcomeOfAFailedPushButNotALostDeletion(t *testing.T) {
+	command := regexp.MustCompile(`([0-9a-f]{40}) (refs/heads/(agents|codex)/[^\x00]*)`)
+	var pushes, lost atomic.Int64
+	c, _ := serveStock(t, func(stock http.Handler, w http.ResponseWriter, r *http.Request, body []byte) {
+		found := command.FindSubmatch(body)
+		switch {
+		case found == nil:
+			stock.ServeHTTP(w, r)
+		case strings.Trim(string(found[1]), "0") == "":
+			lost.Add(1)
+			answer := fmt.Sprintf("\x01000eunpack ok\n%04xok %s\n0000", len(found[2])+8, found[2])
+			fmt.Fprintf(w, "%04x%s0000", len(answer)+4, answer)
+		case pushes.Add(1) == 1:
+			w.WriteHeader(http.StatusBadGateway)
+		case pushes.Load() == 2:
+			stock.ServeHTTP(httptest.NewRecorder(), r)
+			w.WriteHeader(http.StatusBadGateway)
+		default:
+			stock.ServeHTTP(w, r)
+		}
+	})
+	c.Audit, c.Users, c.Fetches, c.Force, c.Finish = true, 1, 0, 0, 1
+	r, err := newRun(c)
+	if err == nil {
+		err = r.prepare(t.Context())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 5 { // Two creations fail. Then one succeeds, its deletion is lost, and another succeeds.
+		r.push(time.Now())
+	}
+	r.audit(t.Context())
+	if result := r.record.Result(); lost.Load() != 1 || result.Wrong != 1 {
+		t.Errorf("%d deletions were lost:\n%v", lost.Load(), result)
 	}
 }
 

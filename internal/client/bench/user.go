@@ -16,6 +16,7 @@ type user struct {
 	synced int     // the newest position of trunk that the clone has
 	branch *branch // nil between tasks
 	tasks  int
+	begun  []*branch // all its branches, if they are to be audited
 }
 
 // crowd hands out users that are not busy.
