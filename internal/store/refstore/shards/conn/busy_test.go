@@ -18,6 +18,7 @@ import (
 type busyLeader struct {
 	conn.Caller
 	lag, followerCalls atomic.Int64
+	silent             atomic.Bool
 }
 
 func (*busyLeader) State() *cluster.State {
@@ -26,6 +27,8 @@ func (*busyLeader) State() *cluster.State {
 		Shards: map[cluster.ShardID]cluster.Shard{1: {Members: []cluster.NodeID{1, 2}}},
 	}
 }
+
+func (b *busyLeader) Alive(string) bool { return !b.silent.Load() }
 
 func (b *busyLeader) Call(_ context.Context, addr string, _ rpc.Method, _ []byte) ([]byte, error) {
 	if addr == "leader" {
@@ -50,6 +53,28 @@ func TestALeaderThatIsMerelyBusyKeepsItsCallsAndIsNotSearchedFor(t *testing.T) {
 		}
 		if leader, asked := s.Leader(), b.followerCalls.Load(); leader != "leader" || asked > 50 {
 			t.Errorf("the leader is taken to be %q, and the follower was called %d times", leader, asked)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// A gateway of a large cluster calls each shard so seldom that no other call has just shown who leads.
+func TestALoneSlowCallStartsASearchOnlyIfTheLeaderAnswersNoPing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := new(busyLeader)
+		b.lag.Store(int64(3 * timeouts.Stall))
+		s := conn.NewPool(b, b).Shard(1)
+		for range 10 {
+			s.Call(t.Context(), proto.MethodPing, nil, proto.Ignored)
+			time.Sleep(time.Second)
+		}
+		if leader, asked := s.Leader(), b.followerCalls.Load(); leader != "leader" || asked != 1 {
+			t.Errorf("the leader is taken to be %q, and the follower was called %d times", leader, asked)
+		}
+		b.silent.Store(true)
+		s.Call(t.Context(), proto.MethodPing, nil, proto.Ignored)
+		if b.followerCalls.Load() == 1 {
+			t.Error("no one looked for a silent leader's successor")
 		}
 		time.Sleep(time.Minute)
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -97,15 +98,23 @@ func (s *Shard) UntilReplaced(ctx context.Context, addr string, m proto.Method) 
 // awaitTakeover searches until a member other than the one at addr is the target, or ctx ends. A new
 // leader takes over at once. A follower does only in time, for the leader may be just slow, and to
 // abandon a swap is to make its outcome unknown.
+//
+// A search costs each member more than the call did, and in a large cluster no two calls share one. So a member that
+// answers pings gets until timeouts.Failover, or every gateway would heap searches on whichever shard is busiest.
 func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 	for began := time.Now(); ctx.Err() == nil; {
+		patience := timeouts.Stall
+		if s.Pool.Calls.Alive(addr) {
+			patience = timeouts.Failover
+		}
 		s.mu.Lock()
 		other := s.target != addr && s.target != ""
 		if other && (s.targetLeads || time.Since(began) > timeouts.Failover) {
 			s.mu.Unlock()
 			return true
 		}
-		if known := time.Since(s.searched) < timeouts.Stall || s.ledWithin(timeouts.Stall) == s.target; known && s.target != "" {
+		unchecked := min(time.Since(s.searched), time.Since(began)+timeouts.Stall)
+		if known := unchecked < patience || s.ledWithin(timeouts.Stall) == s.target; known && s.target != "" {
 			s.mu.Unlock()
 			wait.For(ctx, timeouts.Stall/4)
 			continue
@@ -227,16 +236,17 @@ func (f finding) kind() string {
 
 // probe sends an empty read to every member. One that answers has just reached a quorum, and during
 // an election the answers come the moment that it ends. A follower is chosen when this node cannot
-// reach the leader and the follower can.
+// reach the leader and the follower can. A member that answers pings may be a busy leader, and is waited for.
 func (s *Shard) probe() finding {
 	ctx, cancel := context.WithTimeout(context.Background(), timeouts.Search)
 	defer cancel()
 	state := s.Pool.Catalog.State()
-	members := state.Shards[s.ID].Members
-	findings := make(chan finding, len(members))
-	for _, id := range members {
+	var pending []string
+	findings := make(chan finding, len(state.Shards[s.ID].Members))
+	for _, id := range state.Shards[s.ID].Members {
+		addr := state.Nodes[id].Addr
+		pending = append(pending, addr)
 		go func() {
-			addr := state.Nodes[id].Addr
 			leads, err := s.Send(ctx, addr, proto.MethodRead, proto.EncodeQueries(nil), proto.Ignored)
 			findings <- finding{addr, leads, err}
 		}()
@@ -244,9 +254,10 @@ func (s *Shard) probe() finding {
 
 	best := finding{err: errors.New("this node knows of no members")}
 	var limit <-chan time.Time
-	for range members {
+	for began := time.Now(); len(pending) > 0; {
 		select {
 		case f := <-findings:
+			pending = slices.DeleteFunc(pending, func(addr string) bool { return addr == f.addr })
 			switch {
 			case f.err == nil && f.leads:
 				return f
@@ -260,7 +271,11 @@ func (s *Shard) probe() finding {
 				}
 			}
 		case <-limit:
-			return best
+			mayBeBusy := best.err == nil && time.Since(began) < timeouts.Failover && slices.ContainsFunc(pending, s.Pool.Calls.Alive)
+			if !mayBeBusy {
+				return best
+			}
+			limit = time.After(timeouts.LeaderGrace)
 		}
 	}
 	return best

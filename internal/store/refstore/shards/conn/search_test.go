@@ -133,6 +133,7 @@ type silent struct {
 }
 
 func (*silent) Healthy(string) bool { return false }
+func (*silent) Alive(string) bool   { return false }
 
 func (s *silent) Call(ctx context.Context, _ string, _ rpc.Method, _ []byte) ([]byte, error) {
 	s.calls.Add(1)
