@@ -20,6 +20,8 @@ import (
 const (
 	// migrationSlots bounds one migration. Each migration scans its source, and pauses all its slots at once.
 	migrationSlots = 128
+	// maxMigrations bounds those of one step. A listing of all shards begins again if any slot changes hands meanwhile.
+	maxMigrations = 32
 	// balanceInterval is how often Step asks whether a migration has ended.
 	balanceInterval = 25 * time.Millisecond
 )
@@ -36,8 +38,12 @@ func Step(
 	if err != nil {
 		return owners, false, err
 	}
-	if t := nextTransfer(all, active); len(t.Slots) > 0 && !waited {
-		if err := pool.Shard(t.To).Call(ctx, proto.MethodReceive, t.Encode(), proto.Ignored); err != nil {
+	if transfers := nextTransfers(all, active); len(transfers) > 0 && !waited {
+		var calls errgroup.Group
+		for _, t := range transfers {
+			calls.Go(func() error { return pool.Shard(t.To).Call(ctx, proto.MethodReceive, t.Encode(), proto.Ignored) })
+		}
+		if err := calls.Wait(); err != nil {
 			return owners, false, err
 		}
 		if all, _, err = awaitStable(ctx, pool); err != nil {
@@ -90,15 +96,15 @@ func awaitStable(ctx context.Context, pool *conn.Pool) (all map[cluster.ShardID]
 	}
 }
 
-// nextTransfer picks slots to go from the shard with most to spare to the one most in want. Larger
+// nextTransfers pairs the shards that have most slots to spare with those most in want, each at most once. Larger
 // shards get the odd slots, so that no slot migrates needlessly.
-func nextTransfer(all map[cluster.ShardID]*proto.Table, active []cluster.ShardID) proto.Transfer {
+func nextTransfers(all map[cluster.ShardID]*proto.Table, active []cluster.ShardID) (transfers []proto.Transfer) {
 	ids := slices.SortedFunc(maps.Keys(all), func(a, b cluster.ShardID) int {
 		return cmp.Or(all[b].Owned.Len()-all[a].Owned.Len(), cmp.Compare(a, b))
 	})
 	takers := slices.DeleteFunc(slices.Clone(ids), func(id cluster.ShardID) bool { return !slices.Contains(active, id) })
 	if len(takers) == 0 {
-		return proto.Transfer{}
+		return nil
 	}
 	surplus := func(id cluster.ShardID) int {
 		rank, fair := slices.Index(takers, id), 0
@@ -107,13 +113,18 @@ func nextTransfer(all map[cluster.ShardID]*proto.Table, active []cluster.ShardID
 		}
 		return all[id].Owned.Len() - fair
 	}
-	bySurplus := func(a, b cluster.ShardID) int { return surplus(a) - surplus(b) }
-	t := proto.Transfer{From: slices.MaxFunc(ids, bySurplus), To: slices.MinFunc(ids, bySurplus), Slots: map[cluster.Slot]uint32{}}
-	count := min(surplus(t.From), -surplus(t.To), migrationSlots)
-	for slot, s := range all[t.From].Slots {
-		if s.State == proto.Owned && len(t.Slots) < count {
-			t.Slots[cluster.Slot(slot)] = s.Generation
+	slices.SortStableFunc(ids, func(a, b cluster.ShardID) int { return surplus(b) - surplus(a) })
+	for i := range min(len(ids)/2, maxMigrations) {
+		t := proto.Transfer{From: ids[i], To: ids[len(ids)-1-i], Slots: map[cluster.Slot]uint32{}}
+		count := min(surplus(t.From), -surplus(t.To), migrationSlots)
+		for slot, s := range all[t.From].Slots {
+			if s.State == proto.Owned && len(t.Slots) < count {
+				t.Slots[cluster.Slot(slot)] = s.Generation
+			}
+		}
+		if count > 0 {
+			transfers = append(transfers, t)
 		}
 	}
-	return t
+	return transfers
 }
