@@ -23,6 +23,7 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
+	"coppice.dev/coppice/internal/store/packstore/relay"
 	"coppice.dev/coppice/internal/store/packstore/s3"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards"
@@ -130,7 +131,8 @@ func (n *node) startPacks(context.Context) error {
 		n.index.Flush(ctx)
 	})
 	tiers := packstore.Tiered{Nodes: n.packNodes, Bucket: n.bucket.Load()}
-	cache, err := packstore.NewCache(tiers, packstore.CacheConfig{
+	relayed := &relay.Store{Store: tiers, Calls: n.client, Catalog: n.catalog, Self: n.self}
+	cache, err := packstore.NewCache(relayed, packstore.CacheConfig{
 		MemoryBytes: n.cfg.CacheMemoryMiB << 20 * 2 / 3, // The rest is for objects.
 		Dir:         n.path("cache"), DiskBytes: n.cfg.CacheDiskMiB << 20, Self: n.self,
 	})
@@ -139,6 +141,7 @@ func (n *node) startPacks(context.Context) error {
 	}
 	n.onStop(func() { cache.Close() })
 	n.packs = cache
+	relay.Serve(n.server, cache)
 	return nil
 }
 

@@ -5,9 +5,10 @@
 // Store is the contract, and package storetest checks it. A running node stacks these:
 //
 //	Cache              blocks in memory and on the local disk; Sequential and Uncached are views of it
-//	  Tiered           writes to the nodes, and reads from wherever the Location says
-//	    nodes.Client   replicas on the disks of pack nodes
-//	    s3.Bucket      aged packs, if the cluster has a bucket
+//	  relay.Store      reads trunk's blocks through other gateways' caches, in a large cluster
+//	    Tiered         writes to the nodes, and reads from wherever the Location says
+//	      nodes.Client replicas on the disks of pack nodes
+//	      s3.Bucket    aged packs, if the cluster has a bucket
 package packstore
 
 import (

@@ -31,7 +31,7 @@ func Uncached(store Store) Store {
 func (c *Cache) Sequential() Store { return sequentialCache{c} }
 
 // Uncached implements Caching.
-func (c *Cache) Uncached() Store { return c.store }
+func (c *Cache) Uncached() Store { return Uncached(c.store) }
 
 type sequentialCache struct{ *Cache }
 
