@@ -29,7 +29,7 @@ func rankWorkers(workers []cluster.Node, seed uint64) []cluster.Node {
 }
 
 // ownerCandidates is rankWorkers with a shard's members first. They have its small packs, which are read when
-// pins expire.
+// pins expire. If all of them are workers, no other is needed: without them there is no shard to look after.
 func ownerCandidates(state *cluster.State, workers []cluster.Node, shard cluster.ShardID) []cluster.Node {
 	var ranked []cluster.Node
 	for _, id := range state.Shards[shard].Members {
@@ -38,6 +38,9 @@ func ownerCandidates(state *cluster.State, workers []cluster.Node, shard cluster
 		}
 	}
 	ranked = rankWorkers(ranked, uint64(shard))
+	if len(ranked) > 0 && len(ranked) == len(state.Shards[shard].Members) {
+		return ranked
+	}
 	for _, n := range rankWorkers(workers, uint64(shard)) {
 		if len(ranked) < candidates && !slices.Contains(ranked, n) {
 			ranked = append(ranked, n)

@@ -22,4 +22,8 @@ func TestAShardsOwnWorkersAreFirstInLineToBeItsMaintenanceOwner(t *testing.T) {
 	if len(queue) != candidates || min(queue[0], queue[1]) != 40 || max(queue[0], queue[1]) != 50 || slices.Contains(queue, 3) {
 		t.Errorf("the line is %v", queue)
 	}
+	state.Shards[1].Members[0] = 60
+	if line := ownerCandidates(state, workersOf(state), 1); len(line) != 3 {
+		t.Errorf("all the members are workers, and the line is %v", line)
+	}
 }

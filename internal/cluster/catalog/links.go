@@ -58,6 +58,8 @@ func (a *Agent) probeLinks(ctx context.Context) {
 	for wait.For(ctx, probeEvery) {
 		if self, _ := a.Self(); len(turn) == 0 && self.Roles.Has(cluster.RoleGateway) {
 			turn = storingNodes(a.State())
+			own := int(self.ID) % max(len(turn), 1) // Gateways that started together must not all call the same node.
+			turn = slices.Concat(turn[own:], turn[:own])
 		}
 		if len(turn) == 0 {
 			continue

@@ -25,7 +25,7 @@ const (
 	minReachPause, maxReachPause = 20 * time.Millisecond, time.Second
 	// reachTimeout is how long checks must fail before the node says so. An election takes far less.
 	reachTimeout = 3 * time.Second
-	// othersAskedAtOnce is how many nodes a check calls, besides those that share a group (I7).
+	// othersAskedAtOnce is how many nodes or shards a check calls, besides the nodes that share a group (I7).
 	othersAskedAtOnce = 16
 )
 
@@ -149,8 +149,7 @@ func (r *reach) reachesPacks(ctx context.Context, state *cluster.State, self clu
 		return true
 	}
 	nodes := slices.DeleteFunc(sortedNodes(state), func(n cluster.Node) bool { return !n.Roles.Has(cluster.RolePacks) })
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	for i, pong := range r.pingAll(ctx, nodes[:min(len(nodes), othersAskedAtOnce)]) {
+	for i, pong := range r.pingAll(ctx, sample(nodes, othersAskedAtOnce)) {
 		if pong != nil {
 			r.packNode = nodes[i].ID
 			return true
@@ -166,14 +165,14 @@ func (r *reach) reachesShard(ctx context.Context, state *cluster.State) bool {
 	if r.shard != 0 && led(r.shard) {
 		return true
 	}
-	ids := foundedShards(state)
+	ids := sample(foundedShards(state), othersAskedAtOnce)
 	forEach(ids, func(i int, id cluster.ShardID) {
 		if !led(id) {
 			ids[i] = 0
 		}
 	})
 	if ids = slices.DeleteFunc(ids, func(id cluster.ShardID) bool { return id == 0 }); len(ids) > 0 {
-		r.shard = ids[rand.N(len(ids))]
+		r.shard = ids[0]
 	}
 	return len(ids) > 0
 }
@@ -241,8 +240,7 @@ func peersOf(state *cluster.State, self cluster.Node) []cluster.Node {
 			}
 		}
 	}
-	nodes, others := sortedNodes(state), 0
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	nodes, others := sample(sortedNodes(state), len(state.Nodes)), 0
 	return slices.DeleteFunc(nodes, func(node cluster.Node) bool {
 		if node.ID == self.ID || node.Dead {
 			return true
@@ -252,4 +250,10 @@ func peersOf(state *cluster.State, self cluster.Node) []cluster.Node {
 		}
 		return !mates[node.ID] && others > othersAskedAtOnce
 	})
+}
+
+// sample shuffles some items, and returns the first few.
+func sample[T any](items []T, most int) []T {
+	rand.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	return items[:min(len(items), most)]
 }

@@ -34,6 +34,7 @@ type Client struct {
 	localInFlight atomic.Int64
 	// repeating has a token for each handshake with a stalled peer.
 	repeating chan struct{}
+	redials   *rate.Limiter
 
 	open       context.Context
 	shut       context.CancelFunc
@@ -55,6 +56,7 @@ type Client struct {
 func NewClient(creds *Credentials, self string, local *Server) *Client {
 	c := &Client{creds: creds, config: linkConfig(creds), self: self, local: local, peers: map[string]*peer{}}
 	c.repeating = make(chan struct{}, maxRepeatedHandshakes)
+	c.redials = rate.NewLimiter(redialsPerSecond, redialBurst)
 	c.open, c.shut = context.WithCancel(context.Background())
 	c.superseded, c.supersede = context.WithCancel(context.Background())
 	return c

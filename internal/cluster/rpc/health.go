@@ -47,8 +47,8 @@ const (
 	// the next, over about smoothedRounds. Otherwise every busy machine would be avoided in its turn.
 	standOutFactor, smoothedRounds = 2, 24
 	// probeEvery is how often a peer is pinged for want of calls. It must be often enough to meet a few
-	// lost packets in a probation.
-	probeEvery = 25 * time.Millisecond
+	// lost packets in a probation. But every node pings a slow one, so they wait probeGapPerPeer for each that they know.
+	probeEvery, probeGapPerPeer = 25 * time.Millisecond, time.Millisecond
 )
 
 // Alive reports whether the node at addr answers at all, from recent calls alone; one that was never
@@ -74,7 +74,10 @@ func (c *Client) Slow(addr string) bool {
 	if p == nil || !p.health.slow.Load() {
 		return false
 	}
-	p.probe()
+	c.mu.RLock()
+	peers := len(c.peers)
+	c.mu.RUnlock()
+	p.probe(max(probeEvery, time.Duration(peers)*probeGapPerPeer))
 	return true
 }
 
@@ -89,12 +92,12 @@ func (c *Client) UsualLag() time.Duration {
 // Probe pings a peer that has not just answered, for a caller that needs it judged and has nothing to ask it.
 func (c *Client) Probe(addr string) {
 	if !c.isSelf(addr) {
-		c.peer(addr).probe()
+		c.peer(addr).probe(probeEvery)
 	}
 }
 
-func (p *peer) probe() {
-	if claim(&p.health.heard, probeEvery) {
+func (p *peer) probe(gap time.Duration) {
+	if claim(&p.health.heard, gap) {
 		p.connection(quickClass).ping()
 	}
 }

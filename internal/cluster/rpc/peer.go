@@ -10,8 +10,12 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// redialEvery is how often a peer that is down is tried again, for as long as anyone asks about it.
-const redialEvery = 100 * time.Millisecond
+// redialEvery is how often a peer that is down is tried again, for as long as anyone asks about it. But a whole zone may
+// be down, so all peers share a budget (I7).
+const (
+	redialEvery                   = 100 * time.Millisecond
+	redialsPerSecond, redialBurst = 100, 400
+)
 
 // peer is what a Client knows about one address.
 type peer struct {
@@ -52,7 +56,7 @@ func (p *peer) alive(patience time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.down.Load() {
-		if time.Since(p.dialed) >= redialEvery {
+		if time.Since(p.dialed) >= redialEvery && p.client.redials.Allow() {
 			p.connectionLocked(quickClass).ping()
 		}
 		return false

@@ -39,6 +39,25 @@ func TestAClientKeepsNoMoreThanSoManyPeers(t *testing.T) {
 	}
 }
 
+func TestPeersThatAreDownShareABudgetOfRedials(t *testing.T) {
+	client, server, port := pair(t)
+	server.Close()
+	const peers = 300
+	for i := range peers {
+		client.Call(t.Context(), peerName(port, i), "echo", nil)
+	}
+	began, before := time.Now(), port.Accepted.Load()
+	for range 5 {
+		time.Sleep(110 * time.Millisecond)
+		for i := range peers {
+			client.Alive(peerName(port, i))
+		}
+	}
+	if dials := port.Accepted.Load() - before; float64(dials) > 400+100*time.Since(began).Seconds() {
+		t.Errorf("%d dials in %v", dials, time.Since(began))
+	}
+}
+
 // A frozen server stands for cores that cannot finish so many handshakes in time.
 func TestHandshakesThatHaveTimedOutAreNotAllBegunAgainAtOnce(t *testing.T) {
 	const peers = 200
