@@ -42,7 +42,7 @@ func second[T any](_ T, err error) error { return err }
 // A new field of a ref's record must go into transfer.Ref, or be named here as one that a restore does without.
 func TestARestoreKeepsEveryFieldOfARecord(t *testing.T) {
 	remade := []string{"Key", "Version", "Seen", "Kind", "Line", "Ops"}
-	needless := []string{"Retiring", "Discarded", "ByRestore", "Packs", "Successor", "Born", "Landed", "Body", "Notices", "Noticed"}
+	needless := []string{"Retiring", "Discarded", "ByRestore", "Packs", "Successor", "Born", "Landed", "Body", "Notices", "Noticed", "Options"}
 	for field := range reflect.TypeFor[refdb.Record]().Fields() {
 		_, saved := reflect.TypeFor[transfer.Ref]().FieldByName(field.Name)
 		if !saved && !slices.Contains(slices.Concat(remade, needless), field.Name) {
