@@ -63,10 +63,10 @@ func (n *node) startGateway(ctx context.Context) error {
 		Mender: mend.New(n.objectDB, n.path(scratchDir)), Disks: n.packNodes, Bucket: n.bucket.Load(),
 		ObjectDB: n.objectDB, Watcher: n.refs, Draining: n.front.draining,
 	})
-	handler = console.Handler(handler)
 	if n.cfg.Roles.Has(cluster.RoleGateway) {
 		handler = gw.Handler(handler)
 	}
+	handler = console.Handler(handler) // It comes first, since the page of a file may end as any of Git's paths does.
 	n.onStop(n.drain)
 	if err := n.serveRepairsUntilMigrated(ctx, handler); err != nil {
 		return err

@@ -95,6 +95,18 @@ func TestNothingLandsUnchecked(t *testing.T) {
 		}
 	})
 
+	t.Run("by a commit through the API", func(t *testing.T) {
+		s := newSite(t, c, "committing")
+		s.admin("policy", "set", s.repo, "main", "--require-check", "tests")
+		writer, narrow := s.as("--write"), s.as("--write", "--refs", "agents/*")
+		for ref, who := range map[string]*site{trunk: writer, "refs/queue/main/x": writer, "refs/for/main": narrow} {
+			commit := api.NewCommit{Ref: ref, Parent: s.first, Message: "m", Files: []api.NewFile{{Path: "a", Text: new(api.Text("a"))}}}
+			if status, _ := who.api(http.MethodPost, "/repos/"+s.repo+"/commits", commit); status != http.StatusForbidden {
+				t.Errorf("a commit to %s got %d", ref, status)
+			}
+		}
+	})
+
 	t.Run("or is kept from it by a stranger", func(t *testing.T) {
 		s := newSite(t, c, "withdrawing")
 		s.admin("policy", "set", s.repo, "main", "--require-check", "tests")
@@ -115,7 +127,7 @@ func TestNothingLandsUnchecked(t *testing.T) {
 		}
 		s.admin("token", "revoke", "fleet")
 		s.wantReport(http.StatusOK, fleets.Candidate.Commit, "tests", checks.Success)
-		if _, err := c.Coppice("queue", "wait", s.repo, fleets.Commit.String()); err == nil || !strings.Contains(err.Error(), "revoked") {
+		if _, err := c.Coppice("queue", "wait", s.repo, fleets.Commit.String()[:9]); err == nil || !strings.Contains(err.Error(), "revoked") {
 			t.Errorf("the change of a revoked token ends in %v", err)
 		}
 	})

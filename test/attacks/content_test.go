@@ -74,6 +74,7 @@ func TestContentIsServedOnlyToThoseWhoCouldFetchIt(t *testing.T) {
 	for _, path := range []string{
 		"/contents/page.html?ref=" + tip.String(), "/git/blobs/" + blob.String(), "/git/trees/" + tree.String(), "/git/commits/" + tip.String(),
 		"/commits/" + tip.String(), "/commits?sha=" + tip.String(), "/compare/main..." + tip.String(), "/tarball/" + tip.String(),
+		"/commits/" + tip.String()[:9],
 	} {
 		reader.mustGet(http.StatusOK, path) // Now it is cached.
 		other.mustGet(map[bool]int{true: 422, false: 404}[strings.HasPrefix(path, "/commits/")], path)

@@ -113,11 +113,28 @@ func (s *server) listChanges(ctx context.Context, r request) (page Changes, _ er
 	return page, err
 }
 
+// pushedCommit takes a whole id on trust, since a change's outcome outlasts its commit.
+func (s *server) pushedCommit(ctx context.Context, r request) (object.ID, error) {
+	name := r.http.PathValue("commit")
+	if _, isShort := object.ParseAbbreviation(name); isShort {
+		commit, err := s.commitNamed(ctx, r, name)
+		if err == nil {
+			r.http.SetPathValue("commit", commit.ID.String()) // A wait asks many times.
+		}
+		return commit.ID, err
+	}
+	id, err := object.ParseID(name)
+	if err != nil {
+		return id, invalid("name a change by the id of the commit that was pushed")
+	}
+	return id, nil
+}
+
 // findChange returns the change that a request's path names.
 func (s *server) findChange(ctx context.Context, r request) (*checks.Queue, *checks.Change, error) {
-	commit, err := object.ParseID(r.http.PathValue("commit"))
+	commit, err := s.pushedCommit(ctx, r)
 	if err != nil {
-		return nil, nil, invalid("name a change by all 40 digits of the commit that was pushed")
+		return nil, nil, err
 	}
 	q, err := s.queue(r)
 	if err != nil {

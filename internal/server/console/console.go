@@ -38,14 +38,22 @@ func Handler(rest http.Handler) http.Handler {
 // fileFor returns the file that answers a request, if any does.
 func fileFor(r *http.Request) string {
 	path := r.URL.Path
-	if strings.HasPrefix(path, "/api/") || strings.HasPrefix(path, "/debug/pprof") {
-		return ""
+	if strings.HasPrefix(path, "/static/") {
+		if info, err := fs.Stat(files, path[1:]); err == nil && !info.IsDir() {
+			return path[1:]
+		}
 	}
-	if info, err := fs.Stat(files, strings.TrimPrefix(path, "/")); err == nil && !info.IsDir() {
-		return path[1:]
-	}
-	if isRepos := repoPage.MatchString(path) && strings.Contains(r.Header.Get("Accept"), "text/html"); isRepos || path == "/" {
+	if isRepos := wantsPage(r) && repoPage.MatchString(path); isRepos || path == "/" {
 		return "static/index.html"
 	}
 	return ""
+}
+
+// wantsPage tells a browser from a program, though Java's accept HTML too.
+func wantsPage(r *http.Request) bool {
+	if r.Method != http.MethodGet || !strings.Contains(r.Header.Get("Accept"), "text/html") {
+		return false
+	}
+	isAPI := strings.HasPrefix(r.URL.Path, "/api/") || strings.HasPrefix(r.URL.Path, "/debug/pprof")
+	return !isAPI && !r.URL.Query().Has("service")
 }

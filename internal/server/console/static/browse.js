@@ -22,7 +22,7 @@ const gitHub = (path, accept) => call(`v3/repos${home}${path}${path.includes("?"
 const decode = (binary) => new TextDecoder().decode(Uint8Array.from(binary, (c) => c.charCodeAt(0)));
 const plain = (escaped) => decode(unescape(escaped));
 const parameter = (escaped) => escaped.replace(/[+&;]/g, encodeURIComponent);
-const link = (href, text) => element("a", { href }, visible(text));
+const link = (href, text) => element("a", { href }, visible(text).replaceAll("\n", "␊"));
 const commitLink = (id) => element("a", { href: `${home}/commit/${id}`, class: "id" }, id.slice(0, 8));
 const bar = (...parts) => element("div", { class: "bar" }, ...parts);
 const title = (...parts) => element("h2", {}, ...parts);

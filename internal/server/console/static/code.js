@@ -6,8 +6,8 @@ import { element } from "./draw.js";
 const OPEN_LINES = 3000;
 
 // visible spells out the characters that would hide or reorder what a reader sees.
-export const visible = (text) =>
-  text.replace(/[\0-\x08\v-\x1f\x7f\u202a-\u202e\u2066-\u2069]/g, (c) => `‹U+${c.charCodeAt(0).toString(16).toUpperCase().padStart(4, "0")}›`);
+const UNSEEN = /[\0-\x08\v-\x1f\x7f-\x9f\u061c\u200b\u200e\u200f\u2028-\u202e\u2060-\u2069\ufeff\u{e0000}-\u{e007f}]/gu;
+export const visible = (text) => text.replace(UNSEEN, (c) => `‹U+${c.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}›`);
 
 const cell = (text) => element("td", {}, visible(text));
 
