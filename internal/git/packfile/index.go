@@ -39,6 +39,7 @@ type index struct {
 	records number
 	table   []number // open addressing
 	objects int      // in the table
+	exempt  bool     // from indexBudget
 }
 
 // tableSeed keeps a sender from grinding ids that collide in the table.
@@ -52,7 +53,7 @@ func (x *index) add(r record) (number, error) {
 	case x.records == 0:
 		x.pages = append(x.pages, make([]record, 0, 16))
 	case x.records%pageRecords == 0:
-		if !indexBudget.TryAcquire(pageBytes) {
+		if !x.exempt && !indexBudget.TryAcquire(pageBytes) {
 			return 0, ErrBusy
 		}
 		x.pages = append(x.pages, make([]record, 0, pageRecords))
@@ -64,7 +65,7 @@ func (x *index) add(r record) (number, error) {
 }
 
 func (x *index) release() {
-	if len(x.pages) > 1 {
+	if !x.exempt && len(x.pages) > 1 {
 		indexBudget.Release(int64(len(x.pages)-1) * pageBytes)
 	}
 	*x = index{}

@@ -16,7 +16,10 @@ import (
 // in scratchDir. The caller must Resolve the result before it uses it, and Close it.
 func Receive(r io.Reader, limits Limits, scratchDir string) (*Received, error) {
 	limits.ObjectBytes = min(limits.ObjectBytes, math.MaxInt32) // as a record can hold
-	p := &Received{limits: limits, spool: newSpool(r, limits, scratchDir)}
+	if limits.Stored {
+		limits.PackBytes, limits.Objects = math.MaxInt64, math.MaxInt32
+	}
+	p := &Received{limits: limits, spool: newSpool(r, limits, scratchDir), index: index{exempt: limits.Stored}}
 	p.cache.init()
 	s := scanner{Received: p, in: bufferedReader(&p.spool)}
 	err := s.scan()

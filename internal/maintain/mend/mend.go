@@ -55,6 +55,7 @@ func cannot(format string, args ...any) error {
 type Mender struct {
 	store      *objectdb.Store
 	pusher     *push.Pusher
+	limits     packfile.Limits
 	scratchDir string
 	// underWay counts the calls of Mend.
 	underWay atomic.Int64
@@ -62,7 +63,10 @@ type Mender struct {
 
 // New returns a Mender, which keeps what it is sent in nameless files in scratchDir.
 func New(store *objectdb.Store, scratchDir string) *Mender {
-	return &Mender{store: store, pusher: push.New(store, push.Config{ScratchDir: scratchDir}), scratchDir: scratchDir}
+	limits := packfile.DefaultLimits
+	limits.Stored = true
+	pusher := push.New(store, push.Config{Limits: limits, ScratchDir: scratchDir})
+	return &Mender{store: store, pusher: pusher, limits: limits, scratchDir: scratchDir}
 }
 
 // gap is the first run of lost packs of a line, and what is known of it.
@@ -210,7 +214,7 @@ func (m *Mender) Wanted(ctx context.Context, repo *cluster.Repo, name line.Name)
 func (m *Mender) Mend(ctx context.Context, repo *cluster.Repo, name line.Name, upload io.Reader) (more bool, _ error) {
 	m.underWay.Add(1)
 	defer m.underWay.Add(-1)
-	limits := packfile.DefaultLimits
+	limits := m.limits
 	limits.Overflow = func() packfile.Overflow { return m.store.RefDB.NewSpool(ctx, m.store.Packs, repo.ID, name.Ref) }
 	sent, err := packfile.Receive(upload, limits, m.scratchDir)
 	if err != nil {

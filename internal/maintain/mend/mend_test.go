@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/maintain/mend"
 	"coppice.dev/coppice/internal/repo/line"
@@ -456,5 +457,29 @@ func TestOnlyALineThatNoneBorrowsMayBeMendedBesideOthers(t *testing.T) {
 		if err != nil || !maps.Equal(borrowed, map[string]bool{develop: true, release: false}) {
 			t.Errorf("the damaged lines, and whether each is borrowed: %v, %v", borrowed, err)
 		}
+	})
+}
+
+// Merges make packs of up to 64 GiB, which is four times what one push may have.
+func TestAPackLargerThanAnyPushIsMended(t *testing.T) {
+	usual := packfile.DefaultLimits
+	defer func() { packfile.DefaultLimits = usual }()
+	packfile.DefaultLimits.Objects, packfile.DefaultLimits.PackBytes = 5, 2000
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		for range 12 {
+			w.push(trunk, w.commit(w.tips[trunk]))
+		}
+		l := w.Record(trunk).Line
+		merged, err := w.Store.Compact(t.Context(), l.Name, l.Packs, w.Store.Packs)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.lose(merged.Line.Packs...)
+		if err := w.mend(); err != nil {
+			t.Fatal(err)
+		}
+		packfile.DefaultLimits = usual
+		w.expectSound()
 	})
 }
