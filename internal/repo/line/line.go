@@ -198,3 +198,8 @@ func (l *Line) Replace(run []Pack, with packstore.Location) (*Line, bool) {
 	next.Packs = slices.Concat(l.Packs[:i], []Pack{compacted}, l.Packs[i+len(run):])
 	return &next, true
 }
+
+// Lends reports whether this copy of a base's line is new enough to have the base's positions, in the borrower's order, and a rank.
+func (l *Line) Lends(base Base) bool {
+	return l.Shared() && l.Len() >= base.Position && l.Mends >= base.Mends
+}

@@ -25,6 +25,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/ahead"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/keylock"
 )
@@ -134,9 +135,45 @@ func (r *Reader) OpenPending(l *line.Line) *Line {
 
 // OpenBase opens the line that a base is on. It may be longer than the base.
 func (r *Reader) OpenBase(ctx context.Context, base line.Base) (*Line, error) {
-	if open := r.lines[base.ID]; open != nil && open.Len() >= base.Position && open.Shared() && open.Mends >= base.Mends {
+	if open := r.lines[base.ID]; open != nil && open.Lends(base) {
 		return open, nil
 	}
+	l, err := r.readBase(ctx, base)
+	if err != nil {
+		return nil, err
+	}
+	return r.Open(l), nil
+}
+
+// openBases opens those of some bases that a frontier has. It reads their records side by side, since a trunk that has merged
+// large branches gives every branch a dozen bases, whose copies all lapse together.
+func (r *Reader) openBases(ctx context.Context, bases []line.Base, f line.Frontier) error {
+	var unread []line.Base
+	for _, base := range bases {
+		base.Position = f.At(base.ID)
+		if open := r.lines[base.ID]; base.Position == 0 || open != nil && open.Lends(base) {
+			continue
+		}
+		if record := r.RefDB.CachedBase(r.Repo.ID, base); record != nil {
+			r.Open(record.Line)
+		} else {
+			unread = append(unread, base)
+		}
+	}
+	if unread == nil {
+		return nil
+	}
+	weightless := func(line.Base) int64 { return 0 }
+	for l, err := range ahead.Load(ctx, ahead.Window{Items: len(unread)}, unread, weightless, r.readBase) {
+		if err != nil {
+			return err
+		}
+		r.Open(l)
+	}
+	return nil
+}
+
+func (r *Reader) readBase(ctx context.Context, base line.Base) (*line.Line, error) {
 	record, err := r.RefDB.Base(ctx, r.Repo.ID, base)
 	if errors.Is(err, refdb.ErrNoLine) {
 		// Only a borrower that has itself been reclaimed can outlive its base.
@@ -145,7 +182,7 @@ func (r *Reader) OpenBase(ctx context.Context, base line.Base) (*Line, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the history of %s: %w", base.Ref, err)
 	}
-	return r.Open(record.Line), nil
+	return record.Line, nil
 }
 
 // Pack opens one of the line's packs.

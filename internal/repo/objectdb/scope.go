@@ -43,6 +43,11 @@ func (r Root) Closure(ctx context.Context) (Scope, error) { return r.Line.Within
 
 // Within is the part of the line and its bases that is within a frontier, highest rank first.
 func (l *Line) Within(ctx context.Context, f line.Frontier) (Scope, error) {
+	if len(l.Bases) > 1 {
+		if err := l.reader.openBases(ctx, l.Bases, f); err != nil {
+			return nil, err
+		}
+	}
 	scope := make(Scope, 0, 1+len(l.Bases))
 	scope = append(scope, Span{Line: l, Last: min(f.At(l.ID), l.Len())})
 	for _, base := range l.Bases {

@@ -60,15 +60,25 @@ func (db *DB) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error) {
 		func(ctx context.Context) (*Record, error) { return db.Read(ctx, repo.ID, repo.Trunk) })
 }
 
-// Base returns a recent record of the line that a base is on, without waiting long for its shard. A
-// copy will do only if it is new enough to have the base's positions, in the borrower's order, and the line's rank.
+// Base returns a recent record of the line that a base is on, without waiting long for its shard.
 func (db *DB) Base(ctx context.Context, repo cluster.RepoID, base line.Base) (*Record, error) {
-	suffices := func(r *Record) bool { return r.shared() && r.Line.Len() >= base.Position }
-	r, err := db.recentLine(ctx, repo, base.Name, func(r *Record) bool { return suffices(r) && r.Line.Mends >= base.Mends })
-	if err == nil && !suffices(r) {
-		return nil, ErrNoLine // it has been cut
+	r, err := db.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.Line.Lends(base) })
+	if cut := err == nil && (!r.shared() || r.Line.Len() < base.Position); cut {
+		return nil, ErrNoLine
 	}
 	return r, err
+}
+
+// CachedBase returns what Base would, or nil if that would take a call.
+func (db *DB) CachedBase(repo cluster.RepoID, base line.Base) *Record {
+	for _, key := range [...]refstore.Key{refKey(repo, base.Ref), pinKey(repo, base.Ref, base.ID)} {
+		c, ok := db.copies.GetIfPresent(key)
+		isYoung := ok && !db.void(c.record) && time.Since(c.checked) < CopyTTL
+		if isYoung && c.record.has(base.Name) && c.record.Line.Lends(base) {
+			return c.record
+		}
+	}
+	return nil
 }
 
 func (db *DB) recentLine(
