@@ -40,7 +40,7 @@ func RootEntry(repo cluster.RepoID, id object.ID, on line.Name, stamp time.Time)
 // RootHint is the RootEntry that a push writes beside its swap, so that no one need wait for the indexer.
 func RootHint(repo cluster.RepoID, id object.ID, on line.Name) index.Entry {
 	hint := RootEntry(repo, id, on, clock.Now().Add(-hintAge))
-	hint.TTL, hint.Consistency = hintAge+hintTTL, index.UrgentHint
+	hint.TTL, hint.Consistency = hintAge+hintTTL, index.OneCopy
 	return hint
 }
 

@@ -115,7 +115,7 @@ func TestPutMakesOneCallToEachNodeThatItWaitsFor(t *testing.T) {
 			return nil, nil
 		})
 	}
-	for consistency, want := range map[index.Consistency]int64{index.Quorum: 2, index.Hint: 2, index.Async: 0} {
+	for consistency, want := range map[index.Consistency]int64{index.Quorum: 2, index.Hint: 2, index.OneCopy: 1, index.Async: 0} {
 		// A put that a busy machine holds up calls more nodes.
 		rpctest.Eventually(t, fmt.Sprint("a put of consistency ", consistency, " makes ", want, " calls"), func() bool {
 			store, entry := client(c), index.Entry{Key: key(0), Member: "m", Consistency: consistency}
@@ -124,6 +124,16 @@ func TestPutMakesOneCallToEachNodeThatItWaitsFor(t *testing.T) {
 			put(t, store, entry, entry, entry)
 			return calls.Load() == want
 		})
+	}
+}
+
+func TestEveryNodeFindsAnEntryThatHasOneCopy(t *testing.T) {
+	c := start(t, "abcabc", 3)
+	for i, n := range slices.Repeat(c.Nodes, 4) {
+		entry := index.Entry{Key: key(i), Member: "m", Stamp: origin, Consistency: index.OneCopy}
+		put(t, client(c), entry)
+		reader := index.NewClient(c.Calls, c, n.ID)
+		rpctest.Eventually(t, "a read that needs no hedge finds it", func() bool { return hasItsEntry(t, reader, entry.Key) })
 	}
 }
 

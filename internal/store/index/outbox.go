@@ -74,7 +74,7 @@ func (box *outbox) takePostponed() (entries []byte, riders []func(error)) {
 
 // restLeft returns how long some items may wait to share a call, which is not at all if any is durable or urgent.
 func (c *Client) restLeft(p *placement, items []*item) time.Duration {
-	if slices.ContainsFunc(items, func(it *item) bool { return it.durable() || it.consistency == UrgentHint }) {
+	if slices.ContainsFunc(items, func(it *item) bool { return it.consistency != Hint && it.consistency != Async }) {
 		return 0
 	}
 	var left time.Duration

@@ -19,7 +19,7 @@ const (
 	minRemovalTTL = time.Minute
 )
 
-// item is one entry on its way to its nodes.
+// item is some entries of one partition, on their way to its nodes.
 type item struct {
 	encoded     []byte
 	on          partition
@@ -52,7 +52,7 @@ func (it *item) lacksNodes() bool { return it.confirmed+it.pending < it.needed }
 
 func (it *item) durable() bool { return it.consistency == Quorum || it.consistency == Strict }
 
-func (it *item) hint() bool { return it.consistency == Hint || it.consistency == UrgentHint }
+func (it *item) hint() bool { return !it.durable() && it.consistency != Async }
 
 // delivery is one call, with all the items that a round has for one node.
 type delivery struct {
@@ -69,8 +69,13 @@ func (c *Client) Put(ctx context.Context, entries ...Entry) error {
 	for len(entries) > 0 {
 		var items []*item
 		for size := 0; len(entries) > 0 && size < maxPutBytes; entries = entries[1:] {
-			it := c.newItem(p, entries[0])
-			items, size = append(items, it), size+len(it.encoded)
+			e := c.encodeEntry(entries[0])
+			last := len(items) - 1
+			if last < 0 || !items[last].takes(e, entries[0].Consistency) {
+				items, last = append(items, c.newItem(p, e.key, entries[0].Consistency)), last+1
+			}
+			items[last].add(putRequest{sets: []encodedSet{e}})
+			size += len(e.key) + len(e.entries)
 		}
 		if err := c.put(ctx, p, items); err != nil {
 			return err
@@ -79,25 +84,35 @@ func (c *Client) Put(ctx context.Context, entries ...Entry) error {
 	return nil
 }
 
-func (c *Client) newItem(p *placement, entry Entry) *item {
+func (c *Client) encodeEntry(entry Entry) encodedSet {
 	if entry.Removed && entry.TTL == 0 {
 		entry.TTL = max(c.placer.catalog.State().Grace, minRemovalTTL)
 	}
-	e := encodedSet{key: entry.Key.encode(), entries: appendEntries(make([]byte, 0, len(entry.Member)+len(entry.Value)+32), entry)}
-	s := partitionOf(e.key)
-	it := &item{on: s, consistency: entry.Consistency, untried: c.candidates(p, e.key)}
-	req := putRequest{sets: []encodedSet{e}}
-	if entry.Consistency == Strict {
-		it.untried, req.rosters = putLast(p.owners(s), c.unhealthy), []claim{{s, p.roster(s)}}
+	return encodedSet{key: entry.Key.encode(), entries: appendEntries(make([]byte, 0, len(entry.Member)+len(entry.Value)+32), entry)}
+}
+
+func (it *item) add(part putRequest) { it.encoded = message.Append(it.encoded, part.fields) }
+
+// takes reports whether an entry goes the same way as the item's others.
+func (it *item) takes(e encodedSet, consistency Consistency) bool {
+	bothTagged := it.owners != nil && kindOf(e.key).tagged()
+	return bothTagged && it.on == partitionOf(e.key) && it.consistency == consistency
+}
+
+func (c *Client) newItem(p *placement, key []byte, consistency Consistency) *item {
+	it := &item{on: partitionOf(key), consistency: consistency, untried: c.candidates(p, key), encoded: make([]byte, 0, 5*usualEntryBytes)}
+	if consistency == Strict {
+		it.untried = putLast(p.owners(it.on), c.unhealthy)
+		it.add(putRequest{rosters: []claim{{it.on, p.roster(it.on)}}})
 	}
-	it.encoded = req.encode(len(e.key) + len(e.entries) + 8)
-	if entry.Consistency != Async {
+	if consistency == OneCopy {
+		it.needed = 1
+	} else if consistency != Async {
 		it.needed, it.minZones = p.quorum(), p.minZones
 	}
-	if entry.Key.Kind.tagged() {
-		it.owners = p.owners(s)
+	if kindOf(key).tagged() {
+		it.owners = p.owners(it.on)
 	}
-	c.reachPassedOver(p, s, it.untried[:min(len(it.untried), p.replicas)], it.encoded)
 	return it
 }
 
@@ -126,7 +141,11 @@ func (c *Client) reachPassedOver(p *placement, s partition, chosen []cluster.Nod
 // awaited node looks unhealthy. It gives a healthy node timeouts.IndexSlow, because readers will ask that node and
 // not its fallback.
 func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
-	defer c.postpone(p, slices.Clone(items))
+	replicated := slices.DeleteFunc(slices.Clone(items), func(it *item) bool { return it.consistency == OneCopy })
+	for _, it := range replicated {
+		c.reachPassedOver(p, it.on, it.untried[:min(len(it.untried), p.replicas)], it.encoded)
+	}
+	defer c.postpone(p, replicated)
 	rest := c.restLeft(p, items)
 	tries := rpc.NewTries[*delivery](len(items)*len(p.ranking(0)), rest+c.puts.HedgeAfter(), timeouts.IndexCall, errSlow)
 	defer tries.Stop()

@@ -123,6 +123,8 @@ const (
 	Hint
 	// UrgentHint is Hint, but leaves at once.
 	UrgentHint
+	// OneCopy is UrgentHint, but only for the node that readers ask first. It is for an entry that will soon be written again.
+	OneCopy
 	// Strict is Quorum, but no fallback replica stands in for an owner. So no read from a quorum can miss the entry.
 	Strict
 	// Async leaves it only in the writer's memory.

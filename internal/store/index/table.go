@@ -13,6 +13,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/support/wire"
 )
 
 const (
@@ -63,8 +64,8 @@ func (t *table) add(sets []encodedSet, sync bool) error {
 	batch := t.db.NewBatch()
 	defer batch.Close()
 	for _, e := range sets {
-		if _, err := decodeEntries(make([]Entry, 0, 4), e.entries); err != nil {
-			return err // It would fail every compaction that met it.
+		if !isSound(e.entries) {
+			return wire.ErrMalformed // It would fail every compaction that met it.
 		}
 		_ = batch.Merge(e.key, e.entries, nil) // Only an indexed batch can fail to grow.
 	}
