@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/batch"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // MaxReaders bounds the calls that wait for one shard (I7).
@@ -107,14 +108,15 @@ func (p *TermPoll) ask(count int) {
 }
 
 // Confirms waits until the terms bear out a claim, or it is clear that they will not do so soon. If those
-// that were asked are late, it asks the rest.
+// that were asked are late, it asks the rest. Those get longer: when all are late the cluster is busy, and to give up is to
+// do the whole read again.
 func (p *TermPoll) Confirms(ctx context.Context, cl proto.LeaderClaim) bool {
 	timing, began := &p.shard.Pool.termTiming, time.Now()
 	confirmed := p.await(ctx, cl, p.rest+timing.HedgeAfter())
 	if !confirmed && !cl.OutdatedBy(p.heard) && ctx.Err() == nil {
 		p.shard.firstFollower.CompareAndSwap(p.first, p.first+1)
 		p.ask(len(p.spare))
-		confirmed = p.await(ctx, cl, p.rest+timing.HedgeAfter())
+		confirmed = p.await(ctx, cl, p.rest+timeouts.Failover)
 	}
 	if p.rest == 0 {
 		timing.Observe(time.Since(began))
