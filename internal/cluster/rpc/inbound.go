@@ -88,6 +88,7 @@ func (in *inbound) start(call frame) bool {
 		reply := in.server.run(ctx, call.method, call.body)
 		reply.id, reply.worked, reply.lag = call.id, uptime()-began, in.lag()
 		_ = in.link.send(in.link.dead, reply) // On a dead link, the caller has its answer already.
+		in.server.recycle(call.method, reply.body)
 		cancel()
 		in.mu.Lock()
 		defer in.mu.Unlock()

@@ -52,6 +52,23 @@ func TestConcurrentCallsShareOneConnectionAndGetTheirOwnReplies(t *testing.T) {
 	}
 }
 
+func TestARecycledReplyIsNeverAnotherCalls(t *testing.T) {
+	client, server, port := pair(t)
+	server.HandleRecycling("copy", func(_ context.Context, req []byte) ([]byte, error) {
+		return append(rpc.ReplyBuffer(len(req)), req...), nil
+	})
+	var calls sync.WaitGroup
+	for i := range 200 {
+		calls.Go(func() {
+			req := bytes.Repeat([]byte{byte(i)}, 16<<10)
+			if reply, err := client.Call(t.Context(), port.Addr, "copy", req); !bytes.Equal(reply, req) {
+				t.Errorf("call %d got another reply, %v", i, err)
+			}
+		})
+	}
+	calls.Wait()
+}
+
 func TestRepliesThatWaitTogetherAreWrittenTogether(t *testing.T) {
 	client, server, port := pair(t)
 	const n = 200

@@ -67,15 +67,46 @@ func (s *Server) HandleInline(m Method, h Handler) {
 	s.handlers.Store(m, &handler{serve: h, inline: true, calls: callsServed.WithLabelValues(string(m))})
 }
 
+// HandleRecycling is Handle for a handler that keeps no part of its replies. The memory of a large one is used again once it has
+// been sent, so the handler should begin it with ReplyBuffer.
+func (s *Server) HandleRecycling(m Method, h Handler) {
+	s.handlers.Store(m, &handler{serve: h, recycles: true, calls: callsServed.WithLabelValues(string(m))})
+}
+
+// minRecycledBytes is the least reply that is worth a trip through the pool.
+const minRecycledBytes = 8 << 10
+
+var replyBuffers sync.Pool
+
+// ReplyBuffer returns an empty buffer with room for so many bytes.
+func ReplyBuffer(bytes int) []byte {
+	if bytes >= minRecycledBytes {
+		if used, _ := replyBuffers.Get().(*[]byte); used != nil && cap(*used) >= bytes {
+			return *used
+		}
+	}
+	return make([]byte, 0, bytes)
+}
+
+// recycle is given a reply that has been copied to its link.
+func (s *Server) recycle(m Method, reply []byte) {
+	if cap(reply) < minRecycledBytes {
+		return
+	}
+	if h, ok := s.handlers.Load(m); ok && h.(*handler).recycles {
+		replyBuffers.Put(new(reply[:0]))
+	}
+}
+
 func (s *Server) isInline(m Method) bool {
 	h, ok := s.handlers.Load(m)
 	return ok && h.(*handler).inline
 }
 
 type handler struct {
-	serve  Handler
-	inline bool
-	calls  prometheus.Counter
+	serve            Handler
+	inline, recycles bool
+	calls            prometheus.Counter
 }
 
 func (h *handler) guarded(ctx context.Context, req []byte) (reply []byte, err error) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/stack"
@@ -47,8 +48,8 @@ func (r *replica) readOwned(key refstore.Key, e *refstore.Entry) (ok bool) {
 }
 
 const (
-	// answerBytes is about the length of an answer, beside its value and its attachment.
-	answerBytes = 24
+	// answerBytes is about the length of an answer, beside its value and its attachment. headerBytes has room for a claim.
+	answerBytes, headerBytes = 24, 160
 	// A read asks for no more attachments once it has maxAttachedBytes (I7).
 	maxAttachedBytes = 512 << 10
 )
@@ -69,11 +70,13 @@ func (r *replica) serveRead(ctx context.Context, in []byte, out *proto.Response)
 	if r.attacher != nil && slices.ContainsFunc(queries, func(q refstore.Query) bool { return q.Attach != "" }) {
 		r.attach(ctx, queries, reply)
 	}
-	size := 2 * answerBytes // for the header
+	size := headerBytes
 	for _, a := range reply {
 		size += answerBytes + len(a.Entry.Value) + len(a.Attachment)
 	}
-	*out = slices.Grow(*out, size)
+	if size > cap(*out) {
+		*out = rpc.ReplyBuffer(size)
+	}
 	out.SetBody(reply.Fields)
 	return nil
 }

@@ -73,7 +73,7 @@ func NewServer(calls *rpc.Server, pool *conn.Pool, labeler refstore.Labeler, hol
 		proto.MethodInquire:     (*replica).serveInquire,
 		proto.MethodClaim:       (*replica).serveClaim,
 	} {
-		calls.Handle(m.Name, func(ctx context.Context, req []byte) ([]byte, error) { return s.serve(ctx, m, h, req) })
+		calls.HandleRecycling(m.Name, func(ctx context.Context, req []byte) ([]byte, error) { return s.serve(ctx, m, h, req) })
 	}
 	calls.HandleInline(proto.MethodTerms, s.serveTerms)
 	return s
