@@ -41,7 +41,9 @@ func (n *node) startRefs(context.Context) error {
 	n.refs.ServeRelays(n.server)
 	server := replica.NewServer(n.server, n.refs.Pool, owners.Labels, refdb.Holdings)
 	server.Recoveries, server.Attacher = n.catalog, n.attachLastPush
-	server.Consumers = []refstore.Consumer{{Name: objectdb.Indexer, Take: n.indexRoots}, {Name: webhook.Consumer, Take: n.enqueueEvents}}
+	server.Consumers = []refstore.Consumer{
+		{Name: objectdb.Indexer, Take: n.indexRoots, Scatters: true}, {Name: webhook.Consumer, Take: n.enqueueEvents},
+	}
 	n.background(func(ctx context.Context) {
 		var serving sync.WaitGroup
 		defer serving.Wait()

@@ -19,6 +19,8 @@ type Consumer struct {
 	Name string
 	// Take is called for one batch of a shard at a time, and for several shards at once.
 	Take func(context.Context, Batch) error
+	// Scatters says that a batch costs a call to nearly every node. A large cluster offers fewer of those, unless someone waits.
+	Scatters bool
 }
 
 // Batch is the next part of one shard's feed.

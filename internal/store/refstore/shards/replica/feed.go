@@ -22,6 +22,8 @@ import (
 const (
 	// feedInterval is how often a consumer is fed unasked, and its cursor saved.
 	feedInterval = time.Second
+	// A consumer that scatters waits another feedInterval for every nodesPerInterval nodes, up to maxFeedInterval.
+	nodesPerInterval, maxFeedInterval = 48, 10 * time.Second
 	// A cursor that has passed nothing of interest is saved only once it has gone idleRevisions further.
 	idleRevisions = LogWindow
 )
@@ -95,7 +97,11 @@ type feeder struct {
 
 // runFeed is safe if an old leader is doing the same. The consumer then gets some changes twice.
 func (r *replica) runFeed(termCtx context.Context, feed *feed) {
-	f, ticks := &feeder{replica: r, feed: feed}, time.Tick(feedInterval)
+	interval := feedInterval
+	if feed.Scatters {
+		interval = min(interval*time.Duration(1+len(r.pool.Catalog.State().Nodes)/nodesPerInterval), maxFeedInterval)
+	}
+	f, ticks := &feeder{replica: r, feed: feed}, time.Tick(interval)
 	for termCtx.Err() == nil && r.leads() {
 		var err error
 		select {
