@@ -9,11 +9,13 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/batch"
+	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -29,11 +31,24 @@ const (
 )
 
 const (
-	// Rounds are restPerShard apart for each shard, so that an aggregator makes 2,500 calls a second to them at most.
-	restPerShard = 400 * time.Microsecond
+	// Rounds are restPerShard apart for each shard, so that an aggregator calls the shards about 1,000 times a second at most.
+	restPerShard, maxRoundRest = time.Millisecond, 150 * time.Millisecond
 	// maxAggregates bounds the ranges that a node aggregates (I7).
 	maxAggregates = 256
 )
+
+// minAggregatedLinks is the number of gateways times shards from which aggregators are worth their round trip.
+var minAggregatedLinks = limit.Of(144, 27)
+
+// aggregators returns the working gateways, or nil in a small cluster. Callers share them.
+func (c *Client) aggregators() []cluster.Node {
+	return c.gateways.Of(c.Catalog.State(), func(state *cluster.State) []cluster.Node {
+		if gateways := state.Working(cluster.RoleGateway); len(gateways)*len(state.Shards) >= minAggregatedLinks {
+			return gateways
+		}
+		return nil
+	})
+}
 
 // aggregate is what an aggregator keeps for one range.
 type aggregate struct {
@@ -72,7 +87,7 @@ func encodeRange(r refstore.Range) []byte { return message.Encode((&rangeRequest
 
 // askAggregator reports whether the aggregator of a topic has answered. A small cluster has none.
 func (c *Client) askAggregator(ctx context.Context, topic uint64, m rpc.Method, request message.Fields) (*proto.Page, bool) {
-	gateways := c.relayingGateways(c.Catalog.State())
+	gateways := c.aggregators()
 	for i := range uint64(min(len(gateways), relaysTried)) {
 		if addr := gateways[(topic+i)%uint64(len(gateways))].Addr; c.Calls.Alive(addr) {
 			ctx, cancel := context.WithTimeout(ctx, timeouts.ShardDown)
@@ -87,14 +102,14 @@ func (c *Client) askAggregator(ctx context.Context, topic uint64, m rpc.Method, 
 }
 
 func (c *Client) askAboutRange(ctx context.Context, m rpc.Method, req rangeRequest) (*proto.Page, bool) {
-	if c.relayingGateways(c.Catalog.State()) == nil {
+	if c.aggregators() == nil {
 		return nil, false
 	}
 	return c.askAggregator(ctx, xxhash.Sum64(encodeRange(req.Range)), m, req.fields)
 }
 
 func (c *Client) roundRest() time.Duration {
-	return time.Duration(len(c.Catalog.State().Shards)) * restPerShard
+	return min(time.Duration(len(c.Catalog.State().Shards))*restPerShard, maxRoundRest)
 }
 
 // aboutRange makes a handler of calls about a range.

@@ -134,3 +134,24 @@ func TestReadsOfAHotKeyBackOffFromASlowLeader(t *testing.T) {
 		t.Errorf("%d calls in the time of %d trips", made, trips)
 	}
 }
+
+func TestAListingOfOneSlotAsksOneShard(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 3, 3, 1)
+	f := r.NewFixture()
+	want, oneSlot := f.Set(f.Key("x\x00a"), "a"), f.Range()
+	oneSlot.Prefix = f.Key("x\x00").Name
+	var scans atomic.Int32
+	r.MeddleWith(func(ctx context.Context, m rpc.Method, send shardtest.Sender) ([]byte, error) {
+		if m == proto.MethodScan.Name {
+			scans.Add(1)
+		}
+		return send(ctx)
+	})
+	for range 10 {
+		f.Same(f.List(oneSlot), []refstore.Entry{want}, 0)
+	}
+	if scans.Load() != 10 {
+		t.Errorf("ten listings made %d calls", scans.Load())
+	}
+}

@@ -36,7 +36,7 @@ func (c *Client) gather(ctx context.Context, r refstore.Range, ask func(*shard, 
 	}
 	deadline := time.Now().Add(limit)
 	for try := 1; ; try++ {
-		results, complete, err := c.gatherOnce(ctx, r, deadline, ask)
+		results, complete, err := c.gatherOnce(ctx, r, c.shardsToAsk(r, try), deadline, ask)
 		if complete {
 			return results, nil
 		}
@@ -53,13 +53,21 @@ func (c *Client) gather(ctx context.Context, r refstore.Range, ask func(*shard, 
 	}
 }
 
-func (c *Client) gatherOnce(
-	ctx context.Context, r refstore.Range, deadline time.Time, ask func(*shard, chan<- partialResult),
-) (results []partialResult, complete bool, err error) {
-	waiting := map[*shard]bool{}
-	for id := range c.Catalog.State().Shards {
-		waiting[c.shard(id)] = true
+// shardsToAsk are all of them, except at the first try for a range that lies in one slot.
+func (c *Client) shardsToAsk(r refstore.Range, try int) map[*shard]bool {
+	if slot, confined := r.Slot(); confined && try == 1 {
+		return map[*shard]bool{c.shardOf(slot): true}
 	}
+	all := map[*shard]bool{}
+	for id := range c.Catalog.State().Shards {
+		all[c.shard(id)] = true
+	}
+	return all
+}
+
+func (c *Client) gatherOnce(
+	ctx context.Context, r refstore.Range, waiting map[*shard]bool, deadline time.Time, ask func(*shard, chan<- partialResult),
+) (results []partialResult, complete bool, err error) {
 	answers := make(chan partialResult, len(waiting))
 	for s := range waiting {
 		ask(s, answers)

@@ -15,7 +15,7 @@ import (
 
 // List implements refstore.Store.
 func (c *Client) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
-	if !r.Cached || !cacheable(r) {
+	if _, confined := r.Slot(); confined || !cacheable(r) {
 		return c.listShards(ctx, r)
 	}
 	return func(yield func(refstore.Entry, error) bool) {
@@ -39,7 +39,7 @@ func (c *Client) listShards(ctx context.Context, r refstore.Range) iter.Seq2[ref
 		defer cancel()
 		req := firstPage(r)
 		results, err := c.gather(ctx, r, func(s *shard, answers chan<- partialResult) {
-			if r.Cached && cacheable(r) {
+			if cacheable(r) {
 				s.listCache(r).request(answers)
 			} else {
 				go s.askForPart(ctx, proto.MethodScan, req.Encode(), answers)

@@ -28,9 +28,10 @@ type listWaiter chan<- partialResult
 
 func (listWaiter) Weight() int { return 1 }
 
-// cacheable reports whether a range is one first page, which is all that a listCache can hold.
+// cacheable reports whether a range is to be cached, and is one first page, which is all that a listCache can hold.
 func cacheable(r refstore.Range) bool {
-	return r.After == "" && r.Except == nil && r.Limit > 0 && r.Limit <= proto.MaxPageEntries
+	isFirst, isOnePage := r.After == "" && r.Except == nil, r.Limit > 0 && r.Limit <= proto.MaxPageEntries
+	return r.Cached && isFirst && isOnePage
 }
 
 func (s *shard) listCache(r refstore.Range) *listCache {

@@ -28,16 +28,6 @@ var minRelayedGateways = limit.Of(48, 9)
 // relaysTried is how many relays, or aggregators, a gateway considers before it asks the shards itself.
 const relaysTried = 2
 
-// relayingGateways returns the working gateways, or nil if they are too few to need relays. Callers share them.
-func (c *Client) relayingGateways(state *cluster.State) []cluster.Node {
-	return c.gateways.Of(state, func(state *cluster.State) []cluster.Node {
-		if gateways := state.Working(cluster.RoleGateway); len(gateways) >= minRelayedGateways {
-			return gateways
-		}
-		return nil
-	})
-}
-
 // relays are those of one shard, in one State, in the order that this gateway prefers them.
 type relays struct {
 	state *cluster.State
@@ -50,7 +40,7 @@ func (s *shard) currentRelays() *relays {
 		return r
 	}
 	r := &relays{state: state}
-	if gateways := slices.Clone(s.client.relayingGateways(state)); gateways != nil {
+	if gateways := state.Working(cluster.RoleGateway); len(gateways) >= minRelayedGateways {
 		count := int(math.Ceil(math.Sqrt(float64(len(gateways)))))
 		member := func(n cluster.Node) bool { return slices.Contains(state.Shards[s.ID].Members, n.ID) }
 		r.nodes = cluster.Rendezvous(slices.DeleteFunc(gateways, member), uint64(s.ID), count)

@@ -244,8 +244,8 @@ func TestAGatewayAsksNoShardWhileItsAggregatorAnswersAndAllOfThemOtherwise(t *te
 
 func TestAnAggregatorsCheckpointDoesNotOutlastAMigration(t *testing.T) {
 	t.Parallel()
-	r := shardtest.Start(t, replica.NewServer, 2, 1, 1)
-	addGateways(r, r.Groups[2].Nodes[0].Addr)
+	r := shardtest.Start(t, replica.NewServer, 3, 1, 1)
+	addGateways(r, r.Groups[3].Nodes[0].Addr)
 	f := r.NewFixture()
 	_, before, err := f.Store.Changes(t.Context(), f.Range(), nil)
 	if err != nil {
