@@ -25,7 +25,7 @@ type costs map[string]int
 // What an agent's commands may cost on 12 nodes, through a gateway that stores nothing and has no other client to share
 // a call with. Lower a figure when a change saves something, and raise one only on purpose.
 var (
-	pushCalls  = costs{"index.get": 2, indexWrites: 2, "refs.read": 2, "refs.terms": 2, "push.apply": 1, "refs.swap": 1}
+	pushCalls  = costs{"index.get": 2, indexWrites: 1, "refs.read": 2, "refs.terms": 2, "push.apply": 1, "refs.swap": 1}
 	fetchCalls = costs{indexWrites: 2, "refs.read": 3, "refs.terms": 3}
 	// unitMemory is for a push and its five fetches. All the nodes' figures include the upkeep that any write wakes, and run
 	// from 5,000 to 12,000 allocations by how busy the machine is. So they show only a gross rise, and the gateway's a small one.

@@ -10,14 +10,11 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/batch"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-const (
-	// A request that has waited longWait for a refresh is waiting for a shard that is in trouble.
-	longWait = 25 * time.Millisecond
-	// namesPerRead bounds what one request adds to a batch that others wait for.
-	namesPerRead = 1024
-)
+// namesPerRead bounds what one request adds to a batch that others wait for.
+const namesPerRead = 1024
 
 // FetchListing is what a fetcher is shown.
 type FetchListing struct {
@@ -114,17 +111,29 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	return answer, err
 }
 
+// waitLong calls long, if that is set, once the refresh seems to be waiting for a shard that is in trouble.
 func waitLong(ctx context.Context, f *refresh, long func(context.Context) error) (refreshed, error) {
-	select {
-	case <-f.Done():
-	case <-time.After(longWait):
-		if long != nil {
-			if err := long(ctx); err != nil {
-				return refreshed{}, err
-			}
+	if long != nil && !endsWithin(f.Done(), timeouts.Stall) {
+		if err := long(ctx); err != nil {
+			return refreshed{}, err
 		}
 	}
 	return f.Wait(ctx)
+}
+
+// endsWithin waits a while for some work. As a rule that has overlapped other work, and has ended already.
+func endsWithin(done <-chan struct{}, limit time.Duration) bool {
+	select {
+	case <-done:
+		return true
+	default:
+	}
+	select {
+	case <-done:
+		return true
+	case <-time.After(limit):
+		return false
+	}
 }
 
 // readNamed reads refs that a fetch asks for exactly. If it asks for one name, likely is the ref that this most often means.

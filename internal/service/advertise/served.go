@@ -83,12 +83,8 @@ func inBackground(remember func(context.Context) error) <-chan struct{} {
 
 // awaitNote waits a little for a write, if there is one, that the client's next push may need through another gateway.
 func awaitNote(done <-chan struct{}) {
-	if done == nil {
-		return
-	}
-	select {
-	case <-done:
-	case <-time.After(index.MaxHintRest + timeouts.Optional):
+	if done != nil {
+		endsWithin(done, index.MaxHintRest+timeouts.Optional)
 	}
 }
 
