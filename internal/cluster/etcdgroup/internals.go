@@ -5,8 +5,9 @@ package etcdgroup
 // assumption that the compiler cannot check.
 //
 //	internals.go            unexported fields
+//	internals_node.go       Raft's node, without its goroutine
 //	internals_raft.go       Raft's messages, elections and terms
-//	internals_sideload.go     sideloads in entries and messages
+//	internals_sideload.go   sideloads in entries and messages
 //	internals_store.go      reads that bypass etcd's request path
 //	internals_digest.go     summing up a database in one sequential read
 //	internals_log.go        reading and editing a stopped member's log
@@ -61,6 +62,12 @@ func field[S, T any](names ...string) func(*S) *T {
 		panic(fmt.Sprintf("etcdgroup: in this etcd the type of the field %v is %v, not %v", names, at, want))
 	}
 	return func(s *S) *T { return (*T)(reflect.ValueOf(s).Elem().FieldByIndex(path).Addr().UnsafePointer()) }
+}
+
+// hiddenField is field for a pointer to a type that etcd does not export. It panics in an etcd that differs.
+func hiddenField[T any](of any, name string) *T {
+	found := reflect.ValueOf(of).Elem().FieldByName(name)
+	return reflect.NewAt(found.Type(), found.Addr().UnsafePointer()).Interface().(*T)
 }
 
 // lastEntry returns the end of the log, which etcd adds to after its fsync and before its acknowledgement.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"reflect"
 	"sync"
 	"sync/atomic"
 
@@ -63,15 +62,9 @@ func (s *checkedStore) adopt(database backend.Backend) error {
 		return s.Restore(database)
 	}
 	checked.restored.Store(true)
-	*databaseOf(s.WatchableKV) = checked
+	*hiddenField[backend.Backend](s.WatchableKV, "b") = checked
 	s.database.Store(checked)
 	return nil
-}
-
-// databaseOf is a field of a type that etcd does not export. It panics in an etcd that differs.
-func databaseOf(store mvcc.WatchableKV) *backend.Backend {
-	found := reflect.ValueOf(store).Elem().FieldByName("b")
-	return reflect.NewAt(found.Type(), found.Addr().UnsafePointer()).Interface().(*backend.Backend)
 }
 
 // Restore implements mvcc.KV. The database has been inspected, so a damaged row is one that has been replaced, or
