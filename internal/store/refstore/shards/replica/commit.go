@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// minCommitGap keeps quick commits from overlapping. Raft syncs one entry at a time, so overlap pays only when the
-	// network is what is slow.
-	minCommitGap = 2 * time.Millisecond
+	// An entry costs two fsyncs on each member and eight packets, however few swaps it has. So swaps wait for the entry
+	// before theirs to commit, or for minCommitGap, and a shard that slows down gets cheaper. See journal/group-commit.md.
+	minCommitGap = 20 * time.Millisecond
 	// commitBytes closes a log entry. One more swap of the greatest size still fits etcd's limit.
 	commitBytes = 256 << 10
 	// An entry's sideloads may be sideloadedPerCommitByte times that.
