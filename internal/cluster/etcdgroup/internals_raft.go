@@ -3,6 +3,7 @@ package etcdgroup
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
@@ -38,7 +39,7 @@ func (e *engine) interceptMessages(creds *rpc.Credentials, mark watermark, inter
 		}
 	}
 	out := &sender{Transporter: transport, guard: guard, mark: mark, applied: server.AppliedIndex, held: map[uint64]*raftpb.Message{}}
-	out.keeper, out.dozer = e.keeper, e.dozer
+	out.keeper, out.dozer, out.appended = e.keeper, e.dozer, map[uint64]time.Time{}
 	*slot = out
 	return out
 }
