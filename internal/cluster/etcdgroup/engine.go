@@ -33,6 +33,9 @@ const (
 	// catchUpEntries is how far a member may fall behind before it needs a whole copy. They are
 	// all in memory, and one entry of a busy shard holds hundreds of swaps.
 	catchUpEntries = 5000
+	// etcd lets no one read or apply while it syncs its database, which by default is ten times a second. The log is what
+	// makes a write durable, so the database is synced only after so long, or so many changes. But see syncDatabase.
+	databaseSyncEvery, databaseSyncChanges = time.Second, 2000
 )
 
 // engine is one run of etcd, from a rejoin to its stop. Other packages see it as a Server.
@@ -161,6 +164,8 @@ func (m *Member) engineConfig(how startOptions) (config.ServerConfig, error) {
 		SnapshotCatchUpEntries: catchUpEntries,
 		MaxSnapFiles:           2,
 		MaxWALFiles:            2,
+		BackendBatchInterval:   databaseSyncEvery,
+		BackendBatchLimit:      databaseSyncChanges,
 		BackendFreelistType:    bolt.FreelistMapType,
 		QuotaBackendBytes:      QuotaBytes,
 		MaxRequestBytes:        maxRequestBytes,
@@ -180,6 +185,21 @@ func (e *engine) stop() {
 	e.inUse.Lock()
 	e.HardStop()
 	e.keeper.await(0)
+}
+
+// syncDatabase returns once the database on disk has all that is committed now. A rejoin reads the membership there, so
+// this comes before a member serves, and with each change of members.
+func (e *engine) syncDatabase() {
+	release, ok := e.public.KeepOpen()
+	if !ok {
+		return
+	}
+	defer release()
+	select {
+	case <-e.ApplyWait(e.CommittedIndex()):
+		e.KV().Commit()
+	case <-e.StoppingNotify():
+	}
 }
 
 func (e *engine) leads() bool { return e.Leader() == e.MemberID() }

@@ -20,6 +20,8 @@ import (
 type lockedNode struct {
 	// ready holds the one Ready that is out, until etcd takes it.
 	ready chan raft.Ready
+	// reconfigured is started as each change of members is applied.
+	reconfigured func()
 
 	mu                 sync.Mutex
 	raw                *raft.RawNode
@@ -31,10 +33,10 @@ type lockedNode struct {
 }
 
 // lockNode stops the library's node, and takes over from it.
-func lockNode(node raft.Node) *lockedNode {
+func lockNode(node raft.Node, reconfigured func()) *lockedNode {
 	node.Stop()
 	raw := *hiddenField[*raft.RawNode](node, "rn")
-	return &lockedNode{ready: make(chan raft.Ready, 1), raw: raw, config: raw.Status().Config}
+	return &lockedNode{ready: make(chan raft.Ready, 1), reconfigured: reconfigured, raw: raw, config: raw.Status().Config}
 }
 
 // do makes one change, and hands etcd whatever comes of it.
@@ -125,6 +127,7 @@ func (n *lockedNode) ApplyConfChange(change raftpb.ConfChangeI) (state *raftpb.C
 		state = n.raw.ApplyConfChange(change)
 		n.config = n.raw.Status().Config
 	})
+	go n.reconfigured()
 	return state
 }
 

@@ -21,7 +21,7 @@ var storageOf = raftField[storage.Storage]("storage")
 
 // interceptLog must be called before interceptElections.
 func (e *engine) interceptLog(store Sideloads, interrupt func(error)) {
-	node := lockNode(*raftNodeOf(e.EtcdServer))
+	node := lockNode(*raftNodeOf(e.EtcdServer), e.syncDatabase)
 	e.keeper = &keeper{store: store, halt: func(why error) {
 		node.Stop() // Or a leader would count its own log.
 		interrupt(why)

@@ -120,6 +120,7 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 			m.setPhase(CatchingUp, err)
 			pause = min(pause+catchUpPause, maxRejoinPause)
 		default:
+			e.syncDatabase()
 			_ = os.Remove(unprovenMark(m.dir)) // A mark that stays costs only a copy.
 			removeNote(m.dir)
 			e.public.recoveryEpoch = e.membership().RecoveryEpoch
