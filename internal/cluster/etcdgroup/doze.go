@@ -2,10 +2,15 @@ package etcdgroup
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // A group that has nothing to do dozes: its members' clocks run slowly, so it sends few heartbeats. Any other message wakes
@@ -13,7 +18,7 @@ import (
 // A leader that dies meanwhile is replaced later than usual, unless a request comes. Raft is correct at any speed of its clocks.
 const (
 	followerDozesAfterTicks, leaderDozesAfterTicks = 10, 30
-	// A member that dozes counts one tick in dozeFactor.
+	// The ticks of a member that dozes are dozeFactor times as long.
 	dozeFactor = 6
 )
 
@@ -24,6 +29,10 @@ type dozer struct {
 	leader func() uint64
 	// idleTicks counts those since it was last woken.
 	idleTicks atomic.Int64
+
+	mu sync.Mutex
+	// woken, unless it is nil, is closed when a doze ends.
+	woken chan struct{}
 }
 
 func (d *dozer) dozes() bool {
@@ -36,27 +45,57 @@ func (d *dozer) dozes() bool {
 	return d.idleTicks.Load() > followerDozesAfterTicks
 }
 
-// pace is how many ticks the member now takes for one.
-func (d *dozer) pace() int {
-	if d.dozes() {
-		return dozeFactor
+// beat is wait.Beat, but with one period for all the loops of a member that dozes.
+func (d *dozer) beat(ctx context.Context, period time.Duration) bool {
+	if woken := d.endOfDoze(); woken != nil {
+		select {
+		case <-time.After(wait.UntilBeat(dozeFactor * timeouts.Tick)):
+			return true
+		case <-woken:
+		case <-ctx.Done():
+		}
 	}
-	return 1
+	return wait.Beat(ctx, period)
 }
 
-func (d *dozer) wake() { d.idleTicks.Store(0) }
+// endOfDoze returns nil if the member is awake.
+func (d *dozer) endOfDoze() <-chan struct{} {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.dozes() {
+		return nil
+	}
+	if d.woken == nil {
+		d.woken = make(chan struct{})
+	}
+	return d.woken
+}
+
+func (d *dozer) wake() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.idleTicks.Store(0)
+	if d.woken != nil {
+		close(d.woken)
+		d.woken = nil
+	}
+}
+
+// keepTime is the member's clock. Like a Ticker, it drops the ticks that are not taken.
+func (d *dozer) keepTime(ctx context.Context, ticks chan<- time.Time) {
+	for d.beat(ctx, timeouts.Tick) {
+		d.idleTicks.Add(1)
+		select {
+		case ticks <- time.Now():
+		default:
+		}
+	}
+}
 
 // notice is told of every message, in and out. A heartbeat with a context is part of a read.
 func (d *dozer) notice(m *raftpb.Message) {
 	if beat := m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgHeartbeatResp; !beat || len(m.Context) > 0 {
 		d.wake()
-	}
-}
-
-// Tick implements raft.Node.
-func (d *dozer) Tick() {
-	if d.idleTicks.Add(1)%int64(d.pace()) == 0 {
-		d.Node.Tick()
 	}
 }
 

@@ -2,6 +2,8 @@ package etcdgroup
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -9,43 +11,41 @@ import (
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-type countedTicks struct {
-	raft.Node
-	ticks int
-}
-
-func (c *countedTicks) Tick() { c.ticks++ }
-
 func TestAnIdleGroupSendsFewHeartbeatsAndNoFollowerMissesThem(t *testing.T) {
-	var beats, silence countedTicks
-	known := uint64(1)
-	leader := &dozer{Node: &beats, self: 1, leader: func() uint64 { return 1 }}
-	follower := &dozer{Node: &silence, self: 2, leader: func() uint64 { return known }}
-	beatsIn := func(ticks int) int {
-		beats.ticks = 0
-		for range ticks {
-			before := beats.ticks
-			leader.Tick()
-			follower.Tick()
-			if silence.ticks >= timeouts.ElectionTicks/2 {
-				t.Fatal("the follower has nearly given up on its leader")
-			}
-			if beats.ticks > before {
-				silence.ticks = 0
+	synctest.Test(t, func(t *testing.T) {
+		known := func() uint64 { return 1 }
+		leader, follower := &dozer{self: 1, leader: known}, &dozer{self: 2, leader: known}
+		beats, silence := make(chan time.Time, 1), make(chan time.Time, timeouts.ElectionTicks)
+		go leader.keepTime(t.Context(), beats)
+		go follower.keepTime(t.Context(), silence)
+		ticksFor := func(heartbeats int) int {
+			began := time.Now()
+			for range heartbeats {
+				<-beats
+				synctest.Wait()
+				if len(silence) >= timeouts.ElectionTicks/2 {
+					t.Fatal("the follower has nearly given up on its leader")
+				}
+				for len(silence) > 0 {
+					<-silence
+				}
 				follower.notice(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum()})
 				leader.notice(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum()})
 			}
+			return int(time.Since(began) / timeouts.Tick)
 		}
-		return beats.ticks
-	}
-	for _, work := range []*raftpb.Message{{Type: raftpb.MsgApp.Enum()}, {Type: raftpb.MsgHeartbeat.Enum(), Context: []byte("read")}} {
-		leader.notice(work)
-		follower.notice(work)
-		if busy, idle := beatsIn(leaderDozesAfterTicks), beatsIn(10*dozeFactor); busy != leaderDozesAfterTicks || idle != 10 {
-			t.Errorf("after %v there were %d heartbeats, and then %d", work.GetType(), busy, idle)
+		ticksFor(1)
+		for _, work := range []*raftpb.Message{{Type: raftpb.MsgApp.Enum()}, {Type: raftpb.MsgHeartbeat.Enum(), Context: []byte("read")}} {
+			leader.notice(work)
+			follower.notice(work)
+			busy, _, idle := ticksFor(leaderDozesAfterTicks), ticksFor(2), ticksFor(10)
+			if busy != leaderDozesAfterTicks || idle != 10*dozeFactor {
+				t.Errorf("after %v the first heartbeats took %d ticks, and the last %d", work.GetType(), busy, idle)
+			}
 		}
-	}
-	if known = raft.None; follower.dozes() {
-		t.Error("a member dozes with no leader")
-	}
+		leaderless := &dozer{self: 2, leader: func() uint64 { return raft.None }}
+		if leaderless.idleTicks.Store(2 * leaderDozesAfterTicks); leaderless.dozes() {
+			t.Error("a member dozes with no leader")
+		}
+	})
 }

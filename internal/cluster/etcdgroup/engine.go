@@ -48,6 +48,8 @@ type engine struct {
 	store  *checkedStore
 	keeper *keeper
 	dozer  *dozer
+	// stopClock ends the ticks.
+	stopClock func()
 	// lineage does not change during a run, since a recovery stops its survivor and removes every other member.
 	lineage Lineage
 	reached *reachedFile
@@ -184,6 +186,7 @@ func (e *engine) stop() {
 	e.stopping.Store(true)
 	e.inUse.Lock()
 	e.HardStop()
+	e.stopClock()
 	e.keeper.await(0)
 }
 

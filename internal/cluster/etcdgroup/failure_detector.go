@@ -35,13 +35,13 @@ const (
 
 // detectLeaderFailure runs for as long as the engine does.
 func (m *Member) detectLeaderFailure(ctx context.Context, e *engine) {
-	for quiet := 0; wait.Beat(ctx, timeouts.LeaderCheck); {
+	for quiet := 0; e.dozer.beat(ctx, timeouts.LeaderCheck); {
 		leader := e.Lead()
 		quiet++
 		if e.sender.answered.Swap(false) || leader == raft.None || e.leads() {
 			quiet = 0
 		}
-		if quiet >= quietChecks*e.dozer.pace() {
+		if quiet >= quietChecks {
 			quiet = 0
 			if m.isGone(ctx, e, leader) {
 				suspicions.Inc()

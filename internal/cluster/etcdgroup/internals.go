@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"net/http"
 	"reflect"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -34,6 +35,7 @@ var (
 	raftNodeOf  = raftField[raft.Node]("Node")
 	raftLogOf   = raftField[*raft.MemoryStorage]("raftStorage")
 	transportOf = raftField[rafthttp.Transporter]("transport")
+	tickerOf    = raftField[*time.Ticker]("ticker")
 	streamsOf   = field[rafthttp.Transport, http.RoundTripper]("streamRt")
 )
 

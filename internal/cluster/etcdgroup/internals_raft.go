@@ -68,6 +68,13 @@ func (e *engine) interceptElections(mark watermark) {
 	e.dozer = &dozer{Node: *slot, self: uint64(e.MemberID()), leader: e.Lead}
 	e.raft = &loneVoterGuard{Node: e.dozer, caughtUp: func() bool { return e.lastEntry().compare(mark.Log) >= 0 }}
 	*slot = e.raft
+
+	ticker, ticks := tickerOf(e.EtcdServer), make(chan time.Time, 1)
+	(*ticker).Stop()
+	*ticker = &time.Ticker{C: ticks}
+	var running context.Context
+	running, e.stopClock = context.WithCancel(context.Background())
+	go e.dozer.keepTime(running, ticks)
 }
 
 // Process implements rafthttp.Raft.

@@ -138,7 +138,7 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 // is full or the group has dropped it.
 func (m *Member) maintainMembership(ctx context.Context, e *engine) {
 	led := time.Now()
-	for wait.Beat(ctx, maintainEvery) {
+	for e.dozer.beat(ctx, maintainEvery) {
 		if err := checkRoom(m.host.dir); err != nil {
 			m.interrupt(err)
 		}

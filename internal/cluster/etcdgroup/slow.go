@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"coppice.dev/coppice/internal/support/timeouts"
-	"coppice.dev/coppice/internal/support/wait"
 )
 
 // Raft replaces a leader that is silent, but keeps one that is only slow, and every write of the group then
@@ -31,7 +30,7 @@ const (
 func (m *Member) replaceSlowLeaders(ctx context.Context, e *engine) {
 	var committed uint64
 	var committedAt time.Time
-	for wait.Beat(ctx, judgeChecks*timeouts.LeaderCheck) {
+	for e.dozer.beat(ctx, judgeChecks*timeouts.LeaderCheck) {
 		if index := e.CommittedIndex(); index != committed {
 			committed, committedAt = index, time.Now()
 		}

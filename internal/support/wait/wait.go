@@ -27,6 +27,9 @@ var phase = rand.N(time.Hour)
 
 // Beat is For until the next multiple of a period. Loops that poll use it, so that they wake the process together: to
 // be woken costs an idle node far more than what it then does.
-func Beat(ctx context.Context, period time.Duration) bool {
-	return For(ctx, period-(time.Duration(time.Now().UnixNano())+phase)%period)
+func Beat(ctx context.Context, period time.Duration) bool { return For(ctx, UntilBeat(period)) }
+
+// UntilBeat is how long Beat would wait.
+func UntilBeat(period time.Duration) time.Duration {
+	return period - (time.Duration(time.Now().UnixNano())+phase)%period
 }
