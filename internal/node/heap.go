@@ -23,6 +23,9 @@ const (
 	wantedRoomRatio = 20
 	neededRoomRatio = 4
 	usualHeapBytes  = 1280 << 20
+	// In a virtual machine, the first touch of a byte can cost as much as scanning touchCostRatio. So room that is only
+	// wanted is bought no faster than collections cost, or a rise in load would itself overload the node.
+	touchCostRatio = 2
 
 	minRoomBytes = 64 << 20
 	maxRoomBytes = 1536 << 20
@@ -37,16 +40,18 @@ func tuneCollector(cacheBytes int64) {
 	memory := cmp.Or(memoryBytes(), math.MaxInt64)
 	useHugePages(min(cacheBytes+usualHeapBytes+maxRoomBytes, memoryBytes()/100*maxRoomPercent))
 	debug.SetMemoryLimit(memory / 100 * maxHeapPercent)
+	var room int64
 	afterEachCollection(func() {
 		roots := runtimeBytes("/gc/scan/stack:bytes") + runtimeBytes("/gc/scan/globals:bytes")
 		live := roots + runtimeBytes("/gc/heap/live:bytes")
 		scanned := min(roots+runtimeBytes("/gc/scan/heap:bytes"), live) // It counts what has been allocated since.
-		debug.SetGCPercent(int(100 * heapRoom(live, scanned, cacheBytes, memory) / live))
+		room = heapRoom(room, live, scanned, cacheBytes, memory)
+		debug.SetGCPercent(int(100 * room / live))
 	})
 }
 
-func heapRoom(live, scanned, caches, memory int64) int64 {
-	wanted := min(wantedRoomRatio*scanned, usualHeapBytes+caches-live)
+func heapRoom(last, live, scanned, caches, memory int64) int64 {
+	wanted := min(wantedRoomRatio*scanned, usualHeapBytes+caches-live, last+scanned/touchCostRatio)
 	needed := max(neededRoomRatio*scanned, live/4)
 	room := min(max(wanted, needed), maxRoomBytes, memory/100*maxRoomPercent)
 	return max(room, minRoomBytes)
