@@ -57,13 +57,17 @@ func (d *Disk) editIndex(change func(*indexEdit)) error {
 }
 
 func (edit *indexEdit) set(e entry) {
-	key := indexKey(e.Name)
-	if _, closer, err := edit.db.Get(key); err == nil {
+	if _, closer, err := edit.db.Get(indexKey(e.Name)); err == nil {
 		closer.Close()
-	} else {
-		edit.fingerprint += fingerprintOf(e.Name)
+		edit.fingerprint -= fingerprintOf(e.Name)
 	}
-	_ = edit.batch.Set(key, e.encode(), nil)
+	edit.add(e)
+}
+
+// add is set for a name that has no entry.
+func (edit *indexEdit) add(e entry) {
+	edit.fingerprint += fingerprintOf(e.Name)
+	_ = edit.batch.Set(indexKey(e.Name), e.encode(), nil)
 }
 
 // remove takes the name of an entry that exists.

@@ -50,6 +50,8 @@ func (d *Disk) indexUnlisted(ctx context.Context) error {
 
 // relist has the index name a sound record, unless it has a sound copy of that pack.
 func (d *Disk) relist(r segments.Record) error {
+	d.lockToPut(r.Name)
+	defer d.putting.Unlock(r.Name)
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	switch c, err := d.stat(r.Name); {

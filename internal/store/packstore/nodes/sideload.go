@@ -108,6 +108,7 @@ func (d *Disk) Keep(sideloads []etcdgroup.Sideload) error {
 		d.lockToPut(r.Name)
 		defer d.putting.Unlock(r.Name)
 		if held, ok := d.find(r.Name); !ok {
+			r.New = true
 			absent = append(absent, r)
 			_ = d.roomForSmall(r.Size) // It has the disk measured in time.
 		} else if held.Damaged {

@@ -111,7 +111,9 @@ func (d *Disk) replace(name packstore.Name, size int64, checksummed []byte) erro
 func (d *Disk) indexRecords(records []segments.Record, end segments.Place) error {
 	return d.editIndex(func(edit *indexEdit) {
 		for _, r := range records {
-			if !r.Moved {
+			if r.New {
+				edit.add(entryOf(r))
+			} else if !r.Moved {
 				edit.set(entryOf(r))
 			}
 		}

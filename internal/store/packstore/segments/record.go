@@ -26,8 +26,8 @@ type Record struct {
 	Name        packstore.Name
 	Size        int64
 	Checksummed []byte
-	// Moved is for the Index alone, and is not stored: it says that the Log had this pack already.
-	Moved bool
+	// These are for the Index alone, and are not stored. Moved says that the Log had this pack already, and New that the Index has not.
+	Moved, New bool
 	// At is where Checksummed begins. Append sets it.
 	At Place
 }
