@@ -16,6 +16,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 ## Pushes
 
 - [one-round](one-round.md): A push in one call and one round of replication.
+- [group-commit](group-commit.md): What a log entry costs a shard that is not busy enough to batch.
 - [three-trips](three-trips.md): Committing a push in three round trips.
 - [homes](homes.md): Branch owners: building a push where its branch's packs are.
 - [pushed-pack-memory](pushed-pack-memory.md): Checking any pack in bounded memory.

@@ -25,8 +25,9 @@ const (
 type Batcher[T interface{ Weight() int }] struct {
 	// MaxInFlight is the number of batches that may be in flight.
 	MaxInFlight int
-	// MinGap, if set, is the least time between batches that overlap.
+	// MinGap, if set, is the least time between batches that overlap, until Plenty of items wait.
 	MinGap time.Duration
+	Plenty int
 	// MaxWaiting bounds the items that wait, and a batch takes no more once it has MaxWeight (I7).
 	MaxWaiting, MaxWeight int
 	// Start begins the work of a batch, and must not block. The work ends by calling done.
@@ -66,8 +67,9 @@ func (b *Batcher[T]) AddUnhurried(item T, rest time.Duration) bool {
 	if sooner {
 		b.rest = rest
 	}
+	plenty := len(b.waiting) == b.Plenty
 	b.mu.Unlock()
-	if sooner {
+	if sooner || plenty {
 		b.dispatch()
 	}
 	return room
@@ -101,7 +103,10 @@ func (b *Batcher[T]) take() []T {
 	now := time.Now()
 	pause := b.rest
 	if b.running > 0 {
-		pause = max(pause, min(cmp.Or(b.usual/2, maxBatchGap), maxBatchGap), b.MinGap)
+		pause = max(pause, min(cmp.Or(b.usual/2, maxBatchGap), maxBatchGap))
+	}
+	if b.running > 0 && len(b.waiting) < b.Plenty {
+		pause = max(pause, b.MinGap)
 	}
 	if early := pause - now.Sub(b.began); early > 0 {
 		b.setAlarm(early)

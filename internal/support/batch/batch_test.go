@@ -66,3 +66,29 @@ func TestNoItemWaitsAWholeTripForTheBatchBeforeIt(t *testing.T) {
 		})
 	}
 }
+
+func TestFewItemsWaitForTheBatchInFlightAndPlentyDoNot(t *testing.T) {
+	const minGap = 20 * time.Millisecond
+	for _, c := range []struct {
+		items      int
+		trip, wait time.Duration
+	}{{2, minGap / 2, minGap / 2}, {2, time.Second, minGap}, {3, time.Second, maxBatchGap}} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			b := Batcher[numbered]{MaxInFlight: PipelineDepth, MinGap: minGap, Plenty: 3, MaxWaiting: 8, MaxWeight: 8}
+			batches := make(chan []numbered, 8)
+			b.Start = InBackground(func(batch []numbered) {
+				batches <- batch
+				time.Sleep(c.trip)
+			})
+			for i := range 1 + c.items {
+				b.Add(numbered(i))
+			}
+			<-batches
+			if second := <-batches; len(second) != c.items || time.Since(start) != c.wait {
+				t.Errorf("with %+v, %d items left after %v", c, len(second), time.Since(start))
+			}
+			time.Sleep(2 * c.trip)
+		})
+	}
+}

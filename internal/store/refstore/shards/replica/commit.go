@@ -19,8 +19,9 @@ import (
 
 const (
 	// An entry costs two fsyncs on each member and eight packets, however few swaps it has. So swaps wait for the entry
-	// before theirs to commit, or for minCommitGap, and a shard that slows down gets cheaper. See journal/group-commit.md.
-	minCommitGap = 20 * time.Millisecond
+	// before theirs to commit, and a shard that slows down gets cheaper. They do not wait longer than minCommitGap,
+	// nor once there are plentyOfSwaps. See journal/group-commit.md.
+	minCommitGap, plentyOfSwaps = 20 * time.Millisecond, 8
 	// commitBytes closes a log entry. One more swap of the greatest size still fits etcd's limit.
 	commitBytes = 256 << 10
 	// An entry's sideloads may be sideloadedPerCommitByte times that.

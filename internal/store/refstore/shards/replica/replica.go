@@ -85,7 +85,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 	r.fullBytes.Store(etcdgroup.QuotaBytes / 4 * 3)
 	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))
 	r.commits = batch.Batcher[*plan]{
-		MaxInFlight: batch.PipelineDepth, MinGap: minCommitGap,
+		MaxInFlight: batch.PipelineDepth, MinGap: minCommitGap, Plenty: plentyOfSwaps,
 		MaxWaiting: maxShardWriters, MaxWeight: commitBytes, Start: batch.InBackground(r.commit),
 	}
 	return r
