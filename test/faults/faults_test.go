@@ -50,7 +50,7 @@ func TestEveryFault(t *testing.T) {
 		name            string
 		nodes, replicas int
 		// usualLimits is for a few, since tiny limits leave the paths for small inputs less trodden.
-		usualLimits, oneZone, trustDisks, bucket, liar, allStories, fleet bool
+		usualLimits, oneZone, ownHosts, trustDisks, bucket, liar, allStories, fleet bool
 
 		logRate      float64
 		only         []string
@@ -62,6 +62,7 @@ func TestEveryFault(t *testing.T) {
 		{name: "usual-limits", nodes: 3, replicas: 3, usualLimits: true},
 		{name: "nine", nodes: 9, replicas: 3},
 		{name: "twenty-four", nodes: 24, replicas: 3, logRate: 20, usualLimits: true},
+		{name: "six-machines", nodes: 6, replicas: 3, ownHosts: true, usualLimits: true},
 		{name: "five-replicas", nodes: 5, replicas: 5},
 		{name: "trust-disks", nodes: 3, replicas: 3, trustDisks: true},
 		{name: "bucket", nodes: 3, replicas: 3, bucket: true},
@@ -86,7 +87,7 @@ func TestEveryFault(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			played = true
 			config := faults.Config{
-				Cluster: rig.Config{Nodes: c.nodes, Replicas: c.replicas, OneZone: c.oneZone, Disks: os.Geteuid() == 0},
+				Cluster: rig.Config{Nodes: c.nodes, Replicas: c.replicas, OneZone: c.oneZone, OwnHosts: c.ownHosts, Disks: os.Geteuid() == 0},
 				Load:    faults.UsualLoad, TrustDisks: c.trustDisks,
 				Faults: c.only, ReplaceAfter: cmp.Or(c.replaceAfter, 30*time.Second),
 				Seed: seed, Grace: 2 * time.Second, Timeout: 30 * time.Second,

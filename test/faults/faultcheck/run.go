@@ -50,6 +50,7 @@ func runCommand() *cobra.Command {
 	flags.IntVar(&c.Cluster.Replicas, "replicas", 3, "3 or 5, which is also the number of zones")
 	flags.BoolVar(&c.Cluster.Disks, "disks", os.Geteuid() == 0, "give each node its own file system, which needs root")
 	flags.BoolVar(&c.Cluster.OneZone, "one-zone", false, "found the cluster in one zone, then add the others and lose the first")
+	flags.BoolVar(&c.Cluster.OwnHosts, "own-hosts", false, "give each node an address of its own, so that from six on each leads a shard")
 	flags.BoolVar(&c.TrustDisks, "trust-disks", false, "turn that setting on, and roll no disk back")
 	flags.BoolVar(&c.Fleet, "fleet", false, "add a checked queue and a webhook")
 	flags.BoolVar(&c.Load.AllStories, "all-stories", false, "tell the extra stories too")

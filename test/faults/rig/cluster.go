@@ -33,6 +33,8 @@ type Config struct {
 	Nodes, Replicas int
 	// OneZone puts them all in the first zone instead.
 	OneZone bool
+	// OwnHosts has each node advertise a loopback address of its own, so that the cluster takes it for a machine.
+	OwnHosts bool
 	// Disks gives each node a file system that can fill, stall and lose power. It needs root.
 	Disks bool
 	// Flags and Env are given to every node.
@@ -96,6 +98,14 @@ func (c *Cluster) address(node, which int) string {
 	return fmt.Sprintf("127.0.0.1:%d", c.Port+node*portsPerNode+which)
 }
 
+// proxyAddress is the address that a node advertises.
+func (c *Cluster) proxyAddress(node int) string {
+	if !c.OwnHosts {
+		return c.address(node, 1)
+	}
+	return fmt.Sprintf("127.0.0.%d:%d", 1+node, c.Port+node*portsPerNode+1)
+}
+
 // SSH returns the SSH address of the node at a URL.
 func SSH(url string) string {
 	address := netip.MustParseAddrPort(strings.TrimPrefix(url, "http://"))
@@ -114,14 +124,14 @@ func (c *Cluster) Add(zone string) (*Node, error) {
 	n := &Node{Name: fmt.Sprint("n", i+1), Zone: zone, URL: "http://" + c.address(i, 0), env: c.Env}
 	n.Log = filepath.Join(c.Dir, n.Name+".log")
 	n.Disk = &Disk{root: filepath.Join(c.Dir, n.Name)}
-	n.advertised, n.behind = c.address(i, 1), c.address(i, 2)
+	n.advertised, n.behind = c.proxyAddress(i), c.address(i, 2)
 	n.command = append([]string{
 		c.Binary, "node", "--name", n.Name, "--zone", n.Zone, "--dir", n.Disk.Dir(),
 		"--http", c.address(i, 0), "--advertise", n.advertised, "--listen", n.behind, "--ssh", SSH(n.URL),
 		"--expect", fmt.Sprint(c.Config.Nodes),
 	}, c.Flags...)
 	for founder := range c.Replicas {
-		n.peers = append(n.peers, c.address(founder, 1))
+		n.peers = append(n.peers, c.proxyAddress(founder))
 	}
 	if i >= c.Config.Nodes {
 		c.Introduce(n)

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net"
 	"os"
@@ -21,8 +22,7 @@ type socketTable struct {
 // owner finds the node that dialled a connection, whose traffic is encrypted and whose address is the
 // same as every other node's. The kernel knows its socket, and which process has that open.
 func (c *Cluster) owner(l *link, asked time.Time) *Node {
-	ends := fmt.Sprintf("0100007F:%04X 0100007F:%04X",
-		l.near.RemoteAddr().(*net.TCPAddr).Port, l.near.LocalAddr().(*net.TCPAddr).Port)
+	ends := spell(l.near.RemoteAddr()) + " " + spell(l.near.LocalAddr())
 	c.socketTable.mu.Lock()
 	defer c.socketTable.mu.Unlock()
 	// An earlier table may know another connection with the same ports, and any may have missed a row.
@@ -31,6 +31,12 @@ func (c *Cluster) owner(l *link, asked time.Time) *Node {
 		c.socketTable.owners = connections(c.sockets())
 	}
 	return c.socketTable.owners[ends]
+}
+
+// spell writes one end of a connection as /proc/net/tcp does.
+func spell(end net.Addr) string {
+	address := end.(*net.TCPAddr)
+	return fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(address.IP.To4()), address.Port)
 }
 
 // sockets returns the owner of every socket that a node has open, by its inode.
