@@ -37,6 +37,7 @@ type Client struct {
 
 	layout  atomic.Pointer[layout]
 	loads   sync.Map // cluster.NodeID to *load
+	errands sync.Map // errandKey to *batch.Batcher[errand]
 	keepers cluster.Memo[map[cluster.ShardID][]cluster.Node]
 	// moved has the nodes on which packs were found that had left those of their Location.
 	moved *otter.Cache[packstore.Name, []cluster.NodeID]

@@ -40,6 +40,9 @@ const (
 	methodVerify rpc.Method = "packs.verify" // packstore.Location
 	methodShed   rpc.Method = "packs.shed"   // shedRequest; a ticket
 	methodUsage  rpc.Method = "packs.usage"  // nothing; cluster.DiskUsage
+
+	methodCopyAll   rpc.Method = "packs.copy_all"   // []packstore.Location; whether each was done
+	methodVerifyAll rpc.Method = "packs.verify_all" // the same
 )
 
 type copyRequest struct {

@@ -61,6 +61,8 @@ func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
 		}
 		return struct{}{}, err
 	})
+	rpc.HandleJSON(calls, methodCopyAll, s.copyAll)
+	rpc.HandleJSON(calls, methodVerifyAll, s.verifyAll)
 	rpc.HandleJSON(calls, methodShed, s.shed)
 	rpc.HandleJSON(calls, methodUsage, func(context.Context, struct{}) (cluster.DiskUsage, error) { return disk.Usage() })
 	rpc.HandleJSON(calls, methodVerify, func(ctx context.Context, at packstore.Location) (struct{}, error) {

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -403,4 +405,50 @@ func TestAWipedNodeFetchesEachPackOnceFromPeersThatAreBusy(t *testing.T) {
 		repairing.Wait()
 		return repair == nil && len(got) == len(packs) && sent.Load() < small+twoChunks+small/2
 	})
+}
+
+// ownCalls counts the calls that this process's nodes have served about a single pack.
+func ownCalls(t *testing.T) (calls int) {
+	families, err := prometheus.DefaultGatherer.Gather()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, family := range families {
+		for _, m := range family.GetMetric() {
+			single := []string{"packs.copy", "packs.verify", "packs.read"}
+			if family.GetName() == "coppice_rpc_calls_total" && slices.Contains(single, m.GetLabel()[0].GetValue()) {
+				calls += int(m.GetCounter().GetValue())
+			}
+		}
+	}
+	return calls
+}
+
+func TestSmallPacksShareTheCallsThatCopyAndVerifyThem(t *testing.T) {
+	c := nodestest.Start(t, "abc", 3)
+	packs, target := make([]packstore.Location, 200), c.Nodes[0].ID
+	var calls sync.WaitGroup
+	for i := range packs {
+		calls.Go(func() { packs[i] = putEverywhere(t, c, storetest.Random(100)) })
+	}
+	calls.Wait()
+	c.Packs.Delete(t.Context(), packs[0])
+	for _, at := range packs {
+		c.Packs.DeleteOn(t.Context(), target, at.Name)
+	}
+	before := ownCalls(t)
+	for i, at := range packs {
+		calls.Go(func() {
+			for _, err := range []error{c.Packs.CopyTo(t.Context(), target, at), c.Packs.Verify(t.Context(), target, at)} {
+				if i == 0 && !errors.Is(err, packstore.ErrGone) || i > 0 && err != nil {
+					t.Errorf("pack %d: %v", i, err)
+				}
+			}
+		})
+	}
+	calls.Wait()
+	// They are about four. On a busy machine a source may seem down, and a few calls' packs then go one by one.
+	if got := ownCalls(t) - before; got > 5*len(packs)/2 {
+		t.Errorf("%d packs took %d calls of their own", len(packs), got)
+	}
 }

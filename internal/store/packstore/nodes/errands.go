@@ -1,0 +1,111 @@
+package nodes
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/batch"
+)
+
+// Repair and fsck ask about hundreds of packs at once, and most are a few KiB. So those of up to maxErrandBytes share
+// calls. A shared call says only which packs it has dealt with, and each of the others then gets a call of its own.
+const (
+	maxErrandBytes = chunkBytes / 4
+	// One call is about errandsPerCall packs at most, and about errandBytesPerCall.
+	errandsPerCall, errandBytesPerCall = 256, 2 * chunkBytes
+	// A node may have errandCalls of each method in flight, which begin at least errandGap apart.
+	errandCalls, errandGap = 8, 10 * time.Millisecond
+)
+
+var errLeftOut = errors.New("the pack needs a call of its own")
+
+// errand is one pack's part in a shared call.
+type errand struct {
+	at      packstore.Location
+	outcome chan error
+}
+
+func (e errand) Weight() int { return max(int(e.at.Size), errandBytesPerCall/errandsPerCall) }
+
+type errandKey struct {
+	addr   string
+	method rpc.Method
+}
+
+// askWithOthers gives errLeftOut unless a shared call has dealt with a pack, or has failed.
+func (c *Client) askWithOthers(ctx context.Context, id cluster.NodeID, m rpc.Method, at packstore.Location) error {
+	node, err := c.node(id)
+	if err != nil {
+		return err
+	}
+	e := errand{at, make(chan error, 1)}
+	if at.Size > maxErrandBytes || !c.errandsFor(errandKey{node.Addr, m}).Add(e) {
+		return errLeftOut
+	}
+	select {
+	case err := <-e.outcome:
+		return blame(node, err)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *Client) errandsFor(key errandKey) *batch.Batcher[errand] {
+	b, ok := c.errands.Load(key)
+	if !ok {
+		b, _ = c.errands.LoadOrStore(key, &batch.Batcher[errand]{
+			MaxInFlight: errandCalls, MinGap: errandGap, MaxWaiting: errandCalls * errandsPerCall, MaxWeight: errandBytesPerCall,
+			Start: batch.InBackground(func(errands []errand) { c.runErrands(key, errands) }),
+		})
+	}
+	return b.(*batch.Batcher[errand])
+}
+
+func (c *Client) runErrands(key errandKey, errands []errand) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	packs := make([]packstore.Location, len(errands))
+	for i, e := range errands {
+		packs[i] = e.at
+	}
+	done, err := rpc.CallJSON[[]bool](ctx, c.calls, key.addr, key.method, packs)
+	for i, e := range errands {
+		switch {
+		case ctx.Err() == nil && err != nil:
+			e.outcome <- err
+		case i < len(done) && done[i]:
+			e.outcome <- nil
+		default: // On a slow link, one pack may come in time though so many did not.
+			e.outcome <- errLeftOut
+		}
+	}
+}
+
+func (s server) verifyAll(ctx context.Context, packs []packstore.Location) ([]bool, error) {
+	return doEach(packs, func(at packstore.Location) error { return s.verify(ctx, at) }), nil
+}
+
+func (s server) copyAll(ctx context.Context, packs []packstore.Location) ([]bool, error) {
+	if s.leaving() {
+		return nil, nil
+	}
+	s.peers.Gather(ctx, packs, func(packstore.Name) {})
+	readNothing := func(context.Context, packstore.Location, int64) ([]byte, error) { return nil, errLeftOut }
+	return doEach(packs, func(at packstore.Location) error { return s.copy(ctx, at, readNothing) }), nil
+}
+
+// doEach works on packs side by side, so that they share their waits for the disk.
+func doEach(packs []packstore.Location, do func(packstore.Location) error) []bool {
+	done := make([]bool, min(len(packs), errandsPerCall))
+	var working sync.WaitGroup
+	for i := range done {
+		working.Go(func() { done[i] = do(packs[i]) == nil })
+	}
+	working.Wait()
+	return done
+}
