@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -19,6 +21,8 @@ import (
 const (
 	// maxRuns bounds how often a backup begins again, and maxReads how often it reads one ref (I7).
 	maxRuns, maxReads = 4, 16
+	// The listing waits for the copying once it is refsListedAhead of that.
+	refsListedAhead = 512
 )
 
 // refsPerPage is the mean. Names decide where pages end, so a page whose refs have not changed is stored once.
@@ -115,30 +119,70 @@ func (b *run) measure(ctx context.Context) {
 	}
 }
 
+// saveRefs copies some refs while it lists the next.
 func (b *run) saveRefs(ctx context.Context) error {
-	for listing := (transfer.Listing{Repo: b.subject.Repo}); ; {
-		refs, err := call(ctx, b.Job, transfer.ReadRefs, listing)
-		if err != nil {
-			return err
+	var listing errgroup.Group
+	defer listing.Wait() //nolint:errcheck // It is stopped only after another failure.
+	listed := make(chan []transfer.Ref)
+	needed, stop := context.WithCancel(ctx)
+	defer stop()
+	listing.Go(func() error {
+		defer close(listed)
+		return b.listRefs(needed, listed)
+	})
+	for refs := range listed {
+		for refs := range slices.Chunk(refs, transfer.MaxItems) {
+			if err := b.saveListed(ctx, refs); err != nil {
+				return err
+			}
 		}
-		b.private = holdings{}
-		if len(refs) == 0 {
-			b.endPage(ctx)
-			return nil
+	}
+	b.private = nil
+	b.endPage(ctx)
+	return listing.Wait()
+}
+
+// listRefs sends all that it has listed whenever that is wanted.
+func (b *run) listRefs(ctx context.Context, listed chan<- []transfer.Ref) error {
+	var refs []transfer.Ref
+	for listing, more := (transfer.Listing{Repo: b.subject.Repo}), true; more; {
+		page, err := call(ctx, b.Job, transfer.ReadRefs, listing)
+		refs, more = append(refs, page...), len(page) > 0
+		if err != nil || len(refs) == 0 {
+			return err
 		}
 		listing.After = refs[len(refs)-1].Line.Ref
-		if err := b.recall(listing.After); err != nil {
-			return err
+		select {
+		case listed <- refs:
+		default:
+			if more && len(refs) < refsListedAhead {
+				continue
+			}
+			select {
+			case listed <- refs:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
-		saved, err := b.saveLatest(ctx, refs)
-		if err != nil {
-			return err
-		}
-		for _, name := range slices.Sorted(maps.Keys(saved)) {
-			b.add(ctx, saved[name])
-		}
-		b.Refs.Add(int64(len(refs)))
+		refs = nil
 	}
+	return nil
+}
+
+func (b *run) saveListed(ctx context.Context, refs []transfer.Ref) error {
+	b.private = holdings{}
+	if err := b.recall(refs[len(refs)-1].Line.Ref); err != nil {
+		return err
+	}
+	saved, err := b.saveLatest(ctx, refs)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(saved)) {
+		b.add(ctx, saved[name])
+	}
+	b.Refs.Add(int64(len(refs)))
+	return nil
 }
 
 // saveLatest saves each of some refs as it is given, or as it has been since. It leaves out any that has been deleted.

@@ -1,20 +1,28 @@
 package backup
 
 import (
+	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"maps"
 	"os"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/storetest"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -289,4 +297,40 @@ func TestABackupBeginsAgainIfALineThatItHasSavedIsMended(t *testing.T) {
 	})
 	w.backup(store)
 	w.restore(store).wantTips(w.tips())
+}
+
+// farPacks takes a second over each read.
+type farPacks struct{ packstore.Store }
+
+func (s farPacks) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	time.Sleep(time.Second)
+	return s.Store.ReadBlocks(ctx, at, first, count)
+}
+
+// unhooked is a world whose steps may overlap.
+type unhooked struct{ transfer.Service }
+
+func (u *unhooked) Open(ctx context.Context, _, path string, in any) (io.ReadCloser, error) {
+	var answer bytes.Buffer
+	return io.NopCloser(&answer), u.Serve(ctx, strings.TrimPrefix(path, "/backup/"), in.(io.Reader), &answer)
+}
+
+func TestLinesOfSomeMegabytesAreReadSideBySide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		trips := func(lines int) time.Duration {
+			for range lines {
+				tip := w.client.Commit(pushtest.Files{"large": string(storetest.Random(1100 << 10))})
+				w.Push(full(newName("")), tip, w.client.Pack(tip))
+			}
+			job, began := w.job(folder(t.TempDir()), "demo"), time.Now()
+			far := objectdb.NewStore(w.Store.RefDB, farPacks{w.Packs}, w.Index, 1<<20)
+			job.Cluster = &unhooked{transfer.Service{Store: far, Catalog: w.catalog}}
+			must(job.Backup(t.Context()))
+			return time.Since(began) / time.Second
+		}
+		if one, eight := trips(1), trips(7); eight > 3*one {
+			t.Errorf("one line took %d trips, and eight took %d", one, eight)
+		}
+	})
 }

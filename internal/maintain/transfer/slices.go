@@ -1,7 +1,7 @@
 package transfer
 
 import (
-	"bytes"
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/ahead"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // A slice is what an interruption can cost, and is restored as one pack. So a long line has about slicesPerLine, which
@@ -25,12 +26,13 @@ const (
 	maxSliceBytes = 1 << 30
 	// entryBytes is what an entry counts as beyond its own size. It bounds the entries of a slice, and so its memory.
 	entryBytes = 256
+	// readAheadBytes of a slice may be ready before its turn comes.
+	readAheadBytes = 1 << 20
 )
 
 var (
 	minSliceBytes = limit.Of[int64](16<<20, 4<<10)
-	// heldBytes is the size up to which slices are held in memory, so that many can be read or written side by side.
-	heldBytes  = limit.Of[int64](1<<20, 2<<10)
+	// heldAtOnce bounds the slices that are read or written side by side.
 	heldAtOnce = ahead.Window{Items: 128, Bytes: 32 << 20}
 )
 
@@ -40,9 +42,9 @@ type slicing struct {
 	repo cluster.RepoID
 	// line is nil if it has gone.
 	line *line.Line
-	// held is the slice, and outcome its Outcome, if it was small enough to be read ahead.
-	held    bytes.Buffer
-	outcome *Outcome
+	// data is the slice. outcome is set by the time that it ends.
+	data    io.Reader
+	outcome Outcome
 }
 
 // size is at least that of the slice.
@@ -62,20 +64,29 @@ func (s *Service) readSlices(ctx context.Context, in *Reader, out *Writer) error
 	if err != nil {
 		return err
 	}
-	hold := func(ctx context.Context, g slicing) (*slicing, error) {
-		if g.size() <= heldBytes {
-			g.outcome = new(s.answer(ctx, &g, &g.held))
-		}
+	var reading panics.WaitGroup
+	defer reading.Wait()
+	begin := func(ctx context.Context, g slicing) (*slicing, error) {
+		data, pipe := io.Pipe()
+		g.data = data
+		reading.Go(func() {
+			stop := context.AfterFunc(ctx, func() { pipe.CloseWithError(ctx.Err()) })
+			defer stop()
+			pipe.CloseWithError(panics.Guard(func() error {
+				held := bufio.NewWriterSize(pipe, int(min(g.size(), readAheadBytes)))
+				g.outcome = s.answer(ctx, &g, held)
+				return held.Flush()
+			}))
+		})
 		return &g, nil
 	}
-	for g, err := range ahead.Load(ctx, heldAtOnce, slicings, func(g slicing) int64 { return min(g.size(), heldBytes) }, hold) {
+	for g, err := range ahead.Load(ctx, heldAtOnce, slicings, func(g slicing) int64 { return g.size() }, begin) {
+		if err == nil {
+			_, err = io.Copy(out, g.data)
+		}
 		if err != nil {
 			return err
 		}
-		if g.outcome == nil {
-			g.outcome = new(s.answer(ctx, g, out))
-		}
-		_, _ = g.held.WriteTo(out)
 		out.EndChunks()
 		out.Message(g.outcome)
 		if g.outcome.Failure != "" {

@@ -90,7 +90,7 @@ func (s *Service) writeLines(ctx context.Context, in *Reader, out *Writer) error
 		size := item.size()
 		if err := item.check(); err != nil {
 			return err
-		} else if size > heldBytes {
+		} else if size > heldAtOnce.Bytes/4 {
 			return s.writeItem(ctx, repo, item, in)
 		}
 		if err := room.Acquire(ctx, size); err != nil {
