@@ -229,7 +229,7 @@ func (w *Worker) dropHiddenEntries(ctx context.Context, r *refdb.Record) error {
 			err = batch.Add(ctx, removal(objectdb.RootEntry(r.Key.Repo, root.ID, r.Line.Name, now), now))
 		}
 		if err != nil {
-			return err
+			return cmp.Or(err, batch.Flush(ctx))
 		}
 	}
 	return batch.Flush(ctx)

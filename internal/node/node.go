@@ -32,6 +32,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/packstore/s3"
 	"coppice.dev/coppice/internal/store/refstore/shards"
+	"coppice.dev/coppice/internal/store/refstore/shards/replica"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -62,6 +63,7 @@ type node struct {
 	catalog *catalog.Agent
 
 	refs        *shards.Client
+	shardServer atomic.Pointer[replica.Server]
 	disk        atomic.Pointer[nodes.Disk]
 	sideloads   *sideloads
 	packNodes   *nodes.Client

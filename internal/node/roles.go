@@ -44,6 +44,7 @@ func (n *node) startRefs(context.Context) error {
 	server.Consumers = []refstore.Consumer{
 		{Name: objectdb.Indexer, Take: n.indexRoots, Scatters: true}, {Name: webhook.Consumer, Take: n.enqueueEvents},
 	}
+	n.shardServer.Store(server)
 	n.background(func(ctx context.Context) {
 		var serving sync.WaitGroup
 		defer serving.Wait()
@@ -98,6 +99,9 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 	if worker := n.worker.Load(); worker != nil {
 		report.LostPacks, report.BytesToMove = worker.LostPacks(), worker.BytesToMove()
 		report.Forfeits = worker.Forfeits()
+	}
+	if server := n.shardServer.Load(); server != nil {
+		report.Reindexing = server.Rescans(objectdb.Indexer)
 	}
 	report.Failing = background.Failing()
 	return report

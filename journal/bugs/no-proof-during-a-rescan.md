@@ -1,4 +1,4 @@
-# Open: while the indexer rescans, a request for what does not exist is told to try again
+# While the indexer rescanned, a request for what does not exist was told to try again
 
 **How it showed.** In `make faults SEED=1 ONLY=three`, a push of a tag failed during a rolling restart, with "part of the cluster cannot be reached".
 
@@ -7,7 +7,7 @@ under a grace period of 2 s. The search did not find it, and to refuse the push 
 gaps in the index, so that proof waited for a rescan, which each new gap begins again. No miss was proved from about 60 s into the run until about 535 s.
 A waiter gives up once the cursor has stood still for 4 s, and the cursor moves once for each page of 1,024 records.
 
-**Fix, in part.** The indexer works on 128 lines at once, and not 16. Each line waits for its reads and for synced writes, which with tiny limits have three entries.
+**The first fix.** The indexer works on 128 lines at once, and not 16. Each line waits for its reads and for synced writes, which with tiny limits have three entries.
 
 | | 16 lines | 128 lines |
 |---|---|---|
@@ -16,8 +16,13 @@ A waiter gives up once the cursor has stood still for 4 s, and the cursor moves 
 
 With the usual limits and 16 lines, 2,100 of those refs took 1 s, against 15 s with tiny ones.
 
-**What is left.** A page with one very long line can still outlast its waiters. Pages that are sized by time would end that, but requests
-would then wait for a whole rescan, however long. `status` should also say that a rescan is under way, so that a rolling restart waits for it.
+**The rest.** A page with one very long line still outlasted its waiters, since that line made its writes in turn, each with an fsync.
 
-**Test.** `TestAPageOfLinesInABucketIsIndexedBeforeItsWaitersGiveUp` in `internal/repo/objectdb`, and
-`TestTheWaitForAConsumerOutlastsASlowPageOfARescan`, which is expected to fail.
+- The writes of a batch now overlap, whichever lines they come from.
+- A waiter stays while the consumer is at work on a batch, and leaves only if the consumer refuses one. So a request may wait for a whole rescan,
+  but then gets its answer. Pages that are sized by time would have had the same effect, with more code.
+- `status` says from how many shards the index is being rebuilt. It still says healthy, which means that a minority may go: that is so,
+  and a rescan of millions of refs should not hold up an operator.
+
+**Test.** `TestTheWaitForAConsumerOutlastsASlowPageOfARescan`, `TestTheWritesOfABatchOverlapAndItsFlushAwaitsThemAll` and
+`TestAPageOfLinesInABucketIsIndexedBeforeItsWaitersGiveUp`.

@@ -51,6 +51,8 @@ type Status struct {
 	// Bucket is set if the cluster has one. LostPacks have no sound copy left.
 	Bucket    *BucketStatus `json:"bucket,omitempty"`
 	LostPacks int           `json:"lost_packs"`
+	// Reindexing counts the shards from which the index is being derived again.
+	Reindexing int `json:"reindexing_shards,omitempty"`
 	// Forfeits are the latest of the undo that was given up for want of room.
 	Forfeits []cluster.Forfeit `json:"forfeits,omitempty"`
 	// Unconfirmed is set if the node could not confirm the caller's token, and so has left out all but states and advice.

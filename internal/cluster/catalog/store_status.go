@@ -19,6 +19,8 @@ type StoreReport struct {
 	LostPacks int `json:",omitempty"`
 	// BytesToMove is what those shards would move to even out the disks.
 	BytesToMove int64 `json:",omitempty"`
+	// Reindexing counts the shards that it leads, and from which the index is being derived again.
+	Reindexing int `json:",omitempty"`
 	// Forfeits is the undo that the node has given up, as the cluster's maintenance owner.
 	Forfeits []cluster.Forfeit `json:",omitempty"`
 	// Failing is the background work that keeps failing there.
@@ -41,6 +43,7 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 			continue
 		}
 		s.LostPacks += pong.Store.LostPacks
+		s.Reindexing += pong.Store.Reindexing
 		s.Forfeits = append(s.Forfeits, pong.Store.Forfeits...)
 		s.Nodes[i].Failing = pong.Store.Failing
 		if problem := pong.Store.BucketProblem; problem != "" {
@@ -57,6 +60,10 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 	if s.LostPacks > 0 {
 		s.note(Degraded, "%d packs are lost, and pushes that rest on them are refused. `coppice fsck REPO` looks again "+
 			"and names the refs, and `coppice mend REPO PATH` rebuilds the packs from a clone.", s.LostPacks)
+	}
+	if s.Reindexing > 0 {
+		s.note(Healthy, "The index of commits is being rebuilt from %d of the shards. Nothing is at risk, but until that ends "+
+			"a request for a commit that is not found must wait.", s.Reindexing)
 	}
 	s.adviseOnForfeits(state.Grace)
 	s.adviseOnFailingWork()

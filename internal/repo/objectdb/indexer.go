@@ -22,8 +22,8 @@ import (
 const (
 	// Indexer names the consumer of the shards' feed that derives the index's entries for roots. IndexRoots is its Take.
 	Indexer = "indexer"
-	// linesIndexedAtOnce bounds the packs that one shard's indexer has open. Those who wait for it give up on a batch that takes
-	// seconds, and one of a rescan has a thousand lines, which may be in a bucket.
+	// linesIndexedAtOnce bounds the packs that one shard's indexer has open. A batch of a rescan has a thousand lines,
+	// which may be in a bucket.
 	linesIndexedAtOnce = 128
 
 	// A hint lasts for hintTTL, so none has to be removed if its push fails. It is stamped hintAge in the past, so that the
@@ -63,10 +63,11 @@ func (s *Store) IndexRoots(ctx context.Context, b refstore.Batch) error {
 		return err
 	}
 	entries := index.Batch{Store: s.Index}
+	write := func(e index.Entry) error { return entries.Add(ctx, e) }
 	lines, indexing := panics.WithContext(ctx)
 	lines.SetLimit(linesIndexedAtOnce)
 	for _, g := range grown {
-		lines.Go(func() error { return s.indexGrowth(indexing, &entries, g) })
+		lines.Go(func() error { return s.indexGrowth(indexing, write, g) })
 	}
 	return cmp.Or(lines.Wait(), entries.Flush(ctx))
 }
@@ -110,7 +111,7 @@ func mayHaveRegained(l, earlier *line.Line) bool {
 
 // indexGrowth passes over a pack that is lost, which is read when its line is mended. One that has only been compacted away
 // is told from that by the line's present record.
-func (s *Store) indexGrowth(ctx context.Context, entries *index.Batch, g growth) error {
+func (s *Store) indexGrowth(ctx context.Context, write func(index.Entry) error, g growth) error {
 	repo, err := s.RefDB.Repo(g.Key.Repo)
 	if repo == nil || g.Ref() == repo.Trunk {
 		return err
@@ -118,7 +119,7 @@ func (s *Store) indexGrowth(ctx context.Context, entries *index.Batch, g growth)
 	add := func(root pack.Root) error {
 		entry := RootEntry(repo.ID, root.ID, g.Line.Name, g.Time)
 		entry.Consistency = index.Strict
-		return entries.Add(ctx, entry)
+		return write(entry)
 	}
 	if g.justTip {
 		return add(pack.Root{ID: g.Tip})

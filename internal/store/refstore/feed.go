@@ -36,7 +36,7 @@ type Batch struct {
 // Feed is what any node may ask about a Consumer.
 type Feed interface {
 	// AwaitConsumer returns once a consumer has taken every swap that was acknowledged before the call, or a whole rescan in
-	// its place. If any shard is silent, or its cursor stands still for some seconds, it fails with ErrUnavailable.
+	// its place. If any shard is silent, or the consumer refuses its batches for some seconds, it fails with ErrUnavailable.
 	AwaitConsumer(ctx context.Context, name string) error
 
 	// Rescan has a consumer offered every entry again, as if it had missed them all. It does not wait for that.

@@ -37,7 +37,7 @@ func (c *Client) awaitEveryShard(consumer string) error {
 	return err
 }
 
-// await waits for a consumer to take what the shard has now, for as long as its cursor advances.
+// await waits for a consumer to take what the shard has now, for as long as it is at work or its cursor advances.
 func (s *shard) await(ctx context.Context, consumer string) (*proto.Page, error) {
 	req := proto.FeedRequest{Consumer: consumer}
 	var cursor []byte
@@ -46,7 +46,7 @@ func (s *shard) await(ctx context.Context, consumer string) (*proto.Page, error)
 		if err != nil || !page.Behind {
 			return page, err
 		}
-		if cursor != nil && !bytes.Equal(page.Next, cursor) {
+		if moved := cursor != nil && !bytes.Equal(page.Next, cursor); moved || len(page.Next) == 0 {
 			advanced = time.Now()
 		}
 		req.AsOf, cursor = page.Rev, page.Next

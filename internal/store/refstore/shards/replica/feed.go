@@ -67,6 +67,8 @@ type feed struct {
 	refstore.Consumer
 	wake     chan struct{}
 	progress atomic.Pointer[progress]
+	// working is set while the consumer has a batch, unless it refused the last.
+	working atomic.Bool
 }
 
 // progress is a cursor that may not have been saved yet. outdated is closed when there is another.
@@ -91,8 +93,8 @@ type feeder struct {
 	// at is zero until the saved cursor has been read. savedRev is that one's rev, and written the revision that saved it.
 	at                cursor
 	savedRev, written int64
-	// unsaved says that the consumer has taken something since.
-	unsaved bool
+	// unsaved says that the consumer has taken something since, and refused that it did not take the last batch.
+	unsaved, refused bool
 }
 
 // runFeed is safe if an old leader is doing the same. The consumer then gets some changes twice.
@@ -181,7 +183,8 @@ func (r *replica) feedOf(in []byte) (*feed, proto.FeedRequest, error) {
 }
 
 // serveAwaitFeed waits a while for a consumer, and answers with the slots that it has whole. If it has not got so far, as on a
-// member that does not lead, the page is Behind: Rev is then what was waited for, and Next stands for the cursor.
+// member that does not lead, the page is Behind: Rev is then what was waited for, and Next stands for the cursor,
+// unless the consumer is at work. A batch may take long, as one line may have a million commits.
 func (r *replica) serveAwaitFeed(ctx context.Context, in []byte, out *proto.Response) error {
 	feed, req, err := r.feedOf(in)
 	if err != nil {
@@ -211,6 +214,8 @@ func (r *replica) serveAwaitFeed(ctx context.Context, in []byte, out *proto.Resp
 			reply = proto.Page{Rev: p.rev, Slots: p.whole}
 		case req.Rev == 0 && p.rev >= now.Rev && p.rescan == "":
 			reply = proto.Page{Rev: p.rev, Slots: now.Slots.And(p.whole)}
+		case ctx.Err() != nil && feed.working.Load():
+			reply = proto.Page{Rev: now.Rev, Behind: true}
 		case ctx.Err() != nil:
 			reply = proto.Page{Rev: now.Rev, Behind: true, Next: fmt.Append(nil, p.rev, p.rescan)}
 		default:
@@ -238,4 +243,14 @@ func (r *replica) serveRescan(_ context.Context, in []byte, out *proto.Response)
 		out.SetBody((&proto.Page{Rev: rev, Slots: v.table.Owned}).Fields)
 		return nil
 	})
+}
+
+// Rescans counts the shards that this node leads, and in which a consumer is being offered every entry again.
+func (s *Server) Rescans(consumer string) (shards int) {
+	for _, hosted := range s.replicas.Range {
+		if r := hosted.(*replica); r.leads() && r.feeds[consumer].progress.Load().rescan != "" {
+			shards++
+		}
+	}
+	return shards
 }

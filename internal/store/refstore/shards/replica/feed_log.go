@@ -45,7 +45,11 @@ func (f *feeder) pass(ctx context.Context) error {
 // offer advances the cursor if the consumer takes a batch.
 func (f *feeder) offer(ctx context.Context, b refstore.Batch, next cursor) error {
 	if len(b.Changes)+len(b.Missed)+len(b.Rescanned) > 0 {
-		if err := panics.Guard(func() error { return f.feed.Take(ctx, b) }); err != nil {
+		f.feed.working.Store(!f.refused)
+		err := panics.Guard(func() error { return f.feed.Take(ctx, b) })
+		f.feed.working.Store(false)
+		f.refused = err != nil
+		if err != nil {
 			return errors.New(err.Error()) // It may be another shard's, and must not pass for this one's.
 		}
 		f.unsaved = true

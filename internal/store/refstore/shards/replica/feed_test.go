@@ -16,7 +16,6 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/storetest"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // followed is a rig whose shards feed a follower.
@@ -172,7 +171,6 @@ func TestTheWaitForAConsumerLastsWhileItAdvancesAndIgnoresLaterSwaps(t *testing.
 }
 
 func TestTheWaitForAConsumerOutlastsASlowPageOfARescan(t *testing.T) {
-	knownbug.Expect(t, "no-proof-during-a-rescan", "has yet to catch up")
 	t.Parallel()
 	const entries = 100
 	f := newRig(t, 1, 1, 1, refstore.Consumer{Name: "slow", Take: func(ctx context.Context, b refstore.Batch) error {
