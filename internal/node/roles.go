@@ -130,7 +130,7 @@ func (n *node) startPacks(context.Context) error {
 			disk.Close()
 		}
 	}
-	n.sideloads.open(n.disk.Load())
+	n.sideloads.open(n.disk.Load(), n.wiped)
 	n.onStop(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()

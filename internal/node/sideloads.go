@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
@@ -14,14 +15,15 @@ type sideloads struct {
 	// opened is closed once disk is set, or is known to be nil for good, and abandoned as the node stops.
 	opened, abandoned chan struct{}
 	disk              *nodes.Disk
+	wiped             bool
 }
 
 func newSideloads() *sideloads {
 	return &sideloads{opened: make(chan struct{}), abandoned: make(chan struct{})}
 }
 
-func (a *sideloads) open(disk *nodes.Disk) {
-	a.disk = disk
+func (a *sideloads) open(disk *nodes.Disk, wiped bool) {
+	a.disk, a.wiped = disk, wiped
 	close(a.opened)
 }
 
@@ -56,5 +58,9 @@ func (a *sideloads) Load(name string) ([]byte, error) {
 	if disk == nil {
 		return nil, err
 	}
-	return disk.Load(name)
+	data, err := disk.Load(name)
+	if data == nil && a.wiped {
+		return nil, cmp.Or(err, etcdgroup.ErrSideloadLost)
+	}
+	return data, err
 }

@@ -82,6 +82,23 @@ func (m *Member) SendNoEntryAfter(last uint64) {
 	c.Transporter = cutLog{c.Transporter, last}
 }
 
+// TellOfNoCommit has a running member keep the others from learning what is committed, until it stops.
+func (m *Member) TellOfNoCommit() {
+	c := m.engine.Load().sender
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Transporter = noCommits{c.Transporter}
+}
+
+type noCommits struct{ rafthttp.Transporter }
+
+func (c noCommits) Send(messages []*raftpb.Message) {
+	for _, m := range messages {
+		m.Commit = nil
+	}
+	c.Transporter.Send(messages)
+}
+
 type cutLog struct {
 	rafthttp.Transporter
 	last uint64

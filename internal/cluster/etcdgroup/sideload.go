@@ -24,7 +24,7 @@ import (
 //   - A member syncs its log and the sideloads side by side, and acknowledges the entry only after both.
 //   - A leader sends an entry without its sideloads only once it is committed.
 //   - A member that starts cuts its log before the first uncommitted entry whose sideloads it lacks. If it had acknowledged
-//     that entry, it is no worse than a member with an old disk (I8).
+//     that entry, it is no worse than a member with an old disk (I8). But no setting trusts a store that has lost some.
 //
 // So a sideload may be deleted only after a write that was proposed once its entry had been applied.
 
@@ -38,9 +38,12 @@ type Sideload struct {
 type Sideloads interface {
 	// Keep returns once they are durable. It may be given one that it has already.
 	Keep([]Sideload) error
-	// Load returns nil for one that is absent or damaged. It fails if it cannot tell.
+	// Load returns nil for one that it never kept, or has deleted. It fails if it cannot tell.
 	Load(name string) ([]byte, error)
 }
+
+// ErrSideloadLost is what Load gives for one that it lacks, and may have kept before it was emptied or damaged.
+var ErrSideloadLost = errors.New("a sideload may have been lost")
 
 // maxUnawaited bounds the writes that no entry has come to wait for, as when their messages were rejected (I7).
 const maxUnawaited = 64
@@ -178,6 +181,10 @@ func (m *Member) settleDoubt(p *Progress) error {
 	for _, name := range namesIn(entry) {
 		if whole && entry.GetIndex() > p.Applied {
 			data, err := m.host.Sideloads.Load(name)
+			if errors.Is(err, ErrSideloadLost) {
+				known, _ := readNote(m.dir)
+				err = writeNote(m.dir, latest(p.Membership, known))
+			}
 			if err != nil {
 				return err
 			}

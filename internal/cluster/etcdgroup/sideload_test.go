@@ -3,6 +3,7 @@ package etcdgroup_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -121,5 +122,30 @@ func TestAMemberThatLagsGetsTheSideloadsOfCommittedEntries(t *testing.T) {
 	transport.MendPeer(follower)
 	if checkSideloaded(t, g, "x") {
 		grouptest.Await(t, "the third copy", func() bool { return g.Copies("x", blob) == 3 })
+	}
+}
+
+func TestATrustedMemberThatHasLostItsSideloadsWaitsForTheOthers(t *testing.T) {
+	s := begin(t, 3)
+	s.TrustDisks()
+	s.Stop(0)
+	leader := s.Leader()
+	follower := 3 - leader
+	s.AwaitServing(follower)
+	s.Nodes[leader].Member.TellOfNoCommit()
+	s.must(putWith(s.Nodes[leader], "x", time.Minute))
+	s.stop(follower, leader)
+	s.Nodes[follower].Sideloads.Lose()
+	s.launch(0, follower)
+	grouptest.Await(t, "it to wait for the absent member", func() bool {
+		if s.Nodes[follower].Member.Server() != nil {
+			t.Fatalf("the group has resumed, and has the write: %t", checkSideloaded(t, s.Group, "x"))
+		}
+		return strings.Contains(s.reports(follower)[s.Nodes[follower].Addr].Problem, "waiting to hear from "+s.Nodes[leader].Addr) &&
+			s.reports(0)[s.Nodes[0].Addr].Phase == etcdgroup.CatchingUp
+	})
+	s.Launch(leader)
+	if !checkSideloaded(t, s.Group, "x") {
+		t.Error("an acknowledged write is lost")
 	}
 }

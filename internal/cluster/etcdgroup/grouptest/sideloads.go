@@ -12,6 +12,7 @@ type Sideloads struct {
 	sync.Map
 	// BeforeKeep, if set, can delay or fail each write.
 	BeforeKeep atomic.Pointer[func() error]
+	lost       atomic.Bool
 }
 
 // Keep implements etcdgroup.Sideloads.
@@ -31,7 +32,16 @@ func (s *Sideloads) Keep(sideloads []etcdgroup.Sideload) error {
 func (s *Sideloads) Load(name string) ([]byte, error) {
 	kept, _ := s.Map.Load(name)
 	data, _ := kept.([]byte)
+	if data == nil && s.lost.Load() {
+		return nil, etcdgroup.ErrSideloadLost
+	}
 	return data, nil
+}
+
+// Lose empties the store.
+func (s *Sideloads) Lose() {
+	s.lost.Store(true)
+	s.Clear()
 }
 
 // Copies counts the nodes that have a sideload.

@@ -126,12 +126,17 @@ func (d *Disk) Keep(sideloads []etcdgroup.Sideload) error {
 // Load implements etcdgroup.Sideloads.
 func (d *Disk) Load(name string) ([]byte, error) {
 	held, ok := d.find(sideloadedName(name))
-	if !ok {
+	if !ok && d.indexLost.Load() {
+		return nil, etcdgroup.ErrSideloadLost
+	} else if !ok {
 		return nil, nil
 	}
 	checksummed, err := d.read(nil, held, 0, chunkBlocks)
-	if errors.Is(err, packstore.ErrGone) || errors.Is(err, packstore.ErrDamaged) {
+	switch {
+	case errors.Is(err, packstore.ErrGone):
 		return nil, nil
+	case errors.Is(err, packstore.ErrDamaged):
+		return nil, etcdgroup.ErrSideloadLost
 	}
 	return checksummed, err
 }

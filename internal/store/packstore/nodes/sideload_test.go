@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/store/packstore/storetest"
@@ -75,9 +76,10 @@ func TestADiskKeepsASideloadedPackOnceAndForGood(t *testing.T) {
 	at, data := sideload(t.Context(), c, 1)
 	key := at.Name.Key()
 	pack := etcdgroup.Sideload{Name: string(key[:]), Data: data}
-	if kept, err := n.Disk.Load(pack.Name); kept != nil || err != nil {
-		t.Errorf("before the swap the disk had %d bytes, %v", len(kept), err)
-	}
+	rpctest.Eventually(t, "the new disk has looked through its segments, and knows that it lacks the pack", func() bool {
+		kept, err := n.Disk.Load(pack.Name)
+		return kept == nil && err == nil
+	})
 	for range 2 {
 		if err := n.Disk.Keep([]etcdgroup.Sideload{pack, pack}); err != nil {
 			t.Fatal(err)

@@ -425,7 +425,7 @@ func ownCalls(t *testing.T) (calls int) {
 }
 
 func TestSmallPacksShareTheCallsThatCopyAndVerifyThem(t *testing.T) {
-	c := nodestest.Start(t, "abc", 3)
+	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
 	packs, target := make([]packstore.Location, 200), c.Nodes[0].ID
 	var calls sync.WaitGroup
 	for i := range packs {
