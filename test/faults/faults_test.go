@@ -76,6 +76,7 @@ func TestEveryFault(t *testing.T) {
 		{name: "wear", nodes: 6, replicas: 3, light: true, only: []string{
 			"flipped-rows", "flipped-rows", "flipped-rows", "short-packs", "short-packs", "flap", "wipe-beside-slow",
 		}},
+		{name: "cramped", nodes: 3, replicas: 3, light: true, only: []string{"cramp"}},
 		{name: "rot", nodes: 3, replicas: 3, light: true, only: []string{"rot"}},
 		{name: "fleet", nodes: 6, replicas: 3, fleet: true, light: true, only: []string{
 			"kill", "pause", "stutter", "isolate", "lost-replies", "cut-and-wipe", "amnesia", "blackout", "resize-crash",

@@ -22,6 +22,7 @@ var wear = []fault{
 	harm{name: "flipped-rows", destroys: true, begin: (*run).flipRows}.alone(),
 	harm{name: "short-packs", destroys: true, begin: (*run).shortenPacks}.alone(),
 	{name: "rot", play: (*run).rot},
+	{name: "cramp", play: (*run).cramp},
 	{name: "flap", play: (*run).flap},
 	{name: "wipe-beside-slow", play: (*run).wipeBesideSlow},
 }

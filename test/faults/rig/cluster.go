@@ -209,6 +209,8 @@ type Status struct {
 	Advice []string
 	Nodes  []NodeStatus
 	Groups []Group
+	// Forfeits name those whose garbage has gone early.
+	Forfeits []struct{}
 }
 
 // Group is the catalog group or a shard.
