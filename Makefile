@@ -9,17 +9,32 @@ PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc 2>/dev/null || getconf _NPROCESSO
 SEED           ?= 1
 ONLY           ?= twenty-four nine five-replicas bucket three usual-limits trust-disks disasters-six disasters wear rot stories fleet outages lying-bucket one-zone
 
-.PHONY: build test lint format long faults promises differential fuzz programs help
+.PHONY: build test test-units test-model lint format long faults promises differential fuzz programs help
 
 build: ## Build bin/coppice.
 	go build -o bin/coppice ./cmd/coppice
 
-# End-to-end tests run a binary that Go's test cache does not know about, hence -count=1. Most packages run
-# whole clusters, many at once, so a package gets eight cores; with fewer, their elections starve.
+# End-to-end tests run a binary that Go's test cache does not know about, hence -count=1.
+RACE_TEST := GORACE=atexit_sleep_ms=0 go test -race -count=1 -timeout=60m
+# Most packages run many clusters at once, so each gets eight cores; with fewer, their elections starve.
+# The SERIAL ones are long but use one core, so they run beside the others, in two halves. The LONGEST start first.
+SERIAL  := $(addprefix internal/,maintain server/gateway service/fetch service/push service/mergequeue)
+LONGEST := $(addprefix test/,operations faults scenarios attacks differential)
+
 test: lint programs ## Lint, then run every test with the race detector.
-	go build -race ./... && go test -race -count=1 -timeout=60m -p $(PACKAGES_AT_ONCE) -skip=TheCostOfAPush $$(go list ./... | grep -v /test/model)
-	go test -count=1 ./test/model # Its searches share no memory, and the race detector would only slow them.
+	go list -race -export -test ./... >/dev/null # This compiles on every core.
+	$(MAKE) -j4 test-serial-run test-serial-skip test-units test-model
+	$(RACE_TEST) -p $(PACKAGES_AT_ONCE) -skip=TheCostOfAPush $$(go list $(LONGEST:%=./%) ./test/... | grep -v /test/model)
 	go test -count=1 -run=TheCostOfAPush ./test/scenarios # Alone, since a starved command outlasts caches, and makes more calls.
+
+test-serial-%:
+	$(RACE_TEST) -$*='[a-m]$$' $(SERIAL:%=./%)
+
+test-units:
+	$(RACE_TEST) -p $(PACKAGES_AT_ONCE) $$(go list ./... | grep -v -e /coppice/test/ $(SERIAL:%=-e '/%$$'))
+
+test-model:
+	go test -count=1 ./test/model # Its searches share no memory, and the race detector would only slow them.
 
 lint: $(LINTER) ## Check formatting, vet, the linters and import layering.
 	$(LINTER) fmt --diff

@@ -118,7 +118,7 @@ func (c *Cluster) GitURL(node int, user, repo string) string {
 
 // Env is what the command line needs to administer the cluster through its first node.
 func (c *Cluster) Env() []string {
-	env := []string{"COPPICE_URL=" + c.Nodes[0].URL, "COPPICE_TOKEN=" + c.Token}
+	env := []string{QuickExit, "COPPICE_URL=" + c.Nodes[0].URL, "COPPICE_TOKEN=" + c.Token}
 	if c.scratch != "" {
 		env = append(env, "COPPICE_SECRET_FILE="+filepath.Join(c.Dir(), "secret"))
 	}

@@ -17,6 +17,9 @@ type process struct {
 	done chan struct{}
 }
 
+// QuickExit is for a command's environment. The race detector would otherwise sleep for a second as it ends.
+const QuickExit = "GORACE=atexit_sleep_ms=0"
+
 // spawn starts a command whose output and race reports go to the scratch folder.
 func spawn(scratch, name string, command []string, env ...string) (*process, error) {
 	log, err := os.OpenFile(filepath.Join(scratch, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
@@ -27,7 +30,7 @@ func spawn(scratch, name string, command []string, env ...string) (*process, err
 	cmd := exec.Command(command[0], command[1:]...)
 	// A node that is given a bucket and no keys must not look for a cloud's.
 	cmd.Env = []string{"AWS_ACCESS_KEY_ID=key", "AWS_SECRET_ACCESS_KEY=secret", "AWS_EC2_METADATA_DISABLED=true"}
-	cmd.Env = append(append(cmd.Env, os.Environ()...), "GORACE=log_path="+filepath.Join(scratch, "race"))
+	cmd.Env = append(append(cmd.Env, os.Environ()...), QuickExit+" log_path="+filepath.Join(scratch, "race"))
 	cmd.Env = append(cmd.Env, env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

@@ -59,7 +59,7 @@ func TestScripts(t *testing.T) {
 		Setup: func(env *testscript.Env) error {
 			w := &world{t: env.T().(scriptT).T, cluster: shared, repo: fmt.Sprint("repo", repos.Add(1))}
 			env.Values[worldKey{}] = w
-			env.Vars = append(env.Vars, gitEnv...)
+			env.Vars = append(append(env.Vars, gitEnv...), devcluster.QuickExit)
 			// With no keys, the S3 client would ask the machine's metadata service for some.
 			env.Vars = append(env.Vars, "AWS_EC2_METADATA_DISABLED=true",
 				"AWS_ACCESS_KEY_ID="+seaweed.AccessKey, "AWS_SECRET_ACCESS_KEY="+seaweed.SecretKey)
