@@ -55,10 +55,7 @@ type walk struct {
 
 // addCommits lists what the new tip has and the old one lacks, parents first. A new ref is compared with trunk, and a tag lists none.
 func (p *push) addCommits(ctx context.Context, r *objectdb.Reader) error {
-	tip, err := browse.Commit(ctx, r, p.Ref) // Most refs have not moved since, and a name costs no lookup in the index.
-	if tip.ID != p.After || err != nil {
-		tip, err = browse.Commit(ctx, r, p.After.String())
-	}
+	tip, err := browse.Commit(ctx, r, p.After.String())
 	if err != nil {
 		return err
 	}

@@ -114,9 +114,9 @@ type page struct {
 }
 
 // read returns the page that follows a chunk's name, or the first. It stops short of the name end.
-func (o outbox) read(ctx context.Context, after, end string, chunks int) (p page, _ error) {
+func (o outbox) read(ctx context.Context, after, end string) (p page, _ error) {
 	keys := o.chunks()
-	keys.After, keys.Limit = after, min(chunks, refstore.MaxSteps-1)
+	keys.After, keys.Limit = after, refstore.MaxSteps-1
 	for chunk, err := range o.db.Notes(ctx, keys) {
 		if err != nil {
 			return p, err
@@ -152,7 +152,7 @@ func (p page) keeping(events []event) (steps []refstore.Step) {
 // delete removes the head last, since it is by that that an outbox is found.
 func (o outbox) delete(ctx context.Context) error {
 	for {
-		p, err := o.read(ctx, "", o.chunkKey(math.MaxInt, "").Name, refstore.MaxSteps)
+		p, err := o.read(ctx, "", o.chunkKey(math.MaxInt, "").Name)
 		if err != nil {
 			return err
 		}

@@ -54,8 +54,6 @@ type sender struct {
 	// head is the version that was last seen, and excess how many bytes the last pass found beyond the room.
 	head   refstore.Version
 	excess int
-	// chunks is how many the last page had. A shard would send eight pages of full ones, if it were asked for as many as may fit.
-	chunks int
 	// account is the record as this pass found it, or last wrote it.
 	account *refdb.Record
 
@@ -198,8 +196,7 @@ var errRival = errors.New("another node is sending from the same outbox")
 func (s *sender) read(ctx context.Context, after, end string) (page, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	p, err := s.box.read(ctx, after, end, 2*s.chunks+2)
-	s.chunks = len(p.chunks)
+	p, err := s.box.read(ctx, after, end)
 	if err != nil || after == "" {
 		return p, err
 	}
