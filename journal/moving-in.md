@@ -22,6 +22,14 @@ work. The waiver therefore also needs the last pusher's token to have the mirror
 
 **Costs.** A listing has no pushers, so each start reads the record and the log of every ref that only this side has. Each round lists both sides in full.
 
+| One run each, on three nodes, at a load of over 100 | Time |
+|---|---|
+| Redis, 567 branches and tags: the first copy | 57 s, of which 17 were Git's fetch |
+| The same, with nothing to do | 0.3 s |
+| Then an import of its 10,883 `refs/pull/*` | 196 s, with 150 s of the client's CPU, which was not traced |
+| 20,001 branches: the first copy; nothing to do; one force-push | 18 s; 0.6 s; 2.3 s |
+| A start beside 20,000 refs that were not the mirror's | 15 s; 19 s with only two connections kept alive |
+
 ## Which refs an import brings
 
 Every ref by default would publish a clone's stash, and the secrets that `git filter-branch` leaves under `refs/original/`. So the default is the

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -45,6 +46,8 @@ The mirror keeps no state, so it resumes from any machine. With --once it fails 
 	flags.BoolVar(&m.once, "once", false, "catch up, and stop")
 	flags.BoolVar(&m.config.DryRun, "dry-run", false, "say how far behind REPO is, and change nothing")
 	flags.DurationVar(&m.every, "every", 5*time.Second, "the pause between two looks at both sides")
+	// Nothing goes out by default, since that changes another server. Give --push while CI or reviews still run there. See
+	// journal/moving-in.md.
 	flags.StringSliceVar(&m.push, "push", nil, "push the refs that match these `globs` to the other server, when they move here")
 	flags.StringVar(&m.config.Dir, "cache", "", "a `folder` in which to keep objects between runs (default a temporary one)")
 	flags.StringVar(&m.config.User, "as", "",
@@ -84,6 +87,7 @@ func (m *mirroring) run() (err error) {
 	if m.config.Client, err = dial(); err != nil {
 		return err
 	}
+	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = mirror.ReadsAtOnce // Otherwise most reads would take a new connection.
 	if m.config.Dir == "" {
 		if m.config.Dir, err = os.MkdirTemp("", "coppice-mirror-"); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -23,10 +24,10 @@ type refusal protocol.Result
 
 func (r refusal) Error() string { return fmt.Sprintf("[remote rejected] %s (%s)", r.Ref, r.Reason) }
 
-// lasts goes by the words, which are all that Git's protocol has. The server says "try again" whenever that may help.
-func (r refusal) lasts() bool {
-	return !strings.Contains(r.Reason, "try again") && !strings.HasPrefix(r.Reason, "outcome unknown")
-}
+// passingReason matches the reasons that another try may not meet. Words are all that Git's protocol has.
+var passingReason = regexp.MustCompile(`(try|command) again|^outcome unknown|^the (server|upload|request) `)
+
+func (r refusal) lasts() bool { return !passingReason.MatchString(r.Reason) }
 
 // pushPatiently tries again after a failure, as a repeated push is harmless.
 func (im *importer) pushPatiently(ctx context.Context, u update) error {

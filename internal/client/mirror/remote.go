@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -76,28 +75,38 @@ func parseRemote(typed string) (r remote, err error) {
 // user is the name under which the remote's refs are pushed here. It tells them from those of any other server.
 func (r remote) user() string { return fmt.Sprintf("mirror-%.4x", sha256.Sum256([]byte(r.place))) }
 
-// env gives Git the URL's login by a helper, in place of the user's own helpers, which would store it.
+// env gives Git the URL's login by a helper, which takes the place of the user's own if they could store a secret.
 func (r remote) env() []string {
 	const helper = `!f() { printf 'username=%s\npassword=%s\n' "$COPPICE_MIRROR_USER" "$COPPICE_MIRROR_PASSWORD"; }; f`
 	settings := []string{"http.lowSpeedLimit", "1", "http.lowSpeedTime", "600"}
 	if r.login == nil {
 		return importer.Settings(settings...)
 	}
-	password, hasPassword := r.login.Password()
+	password, _ := r.login.Password()
 	key := "credential." + r.origin
-	if hasPassword {
+	if len(r.secrets()) > 0 {
 		settings = append(settings, key+".helper", "")
 	}
-	// A name alone is for the user's helpers, or else is a token itself.
 	settings = append(settings, key+".username", r.login.Username(), key+".helper", helper)
 	return append(importer.Settings(settings...), "COPPICE_MIRROR_USER="+r.login.Username(), "COPPICE_MIRROR_PASSWORD="+password)
 }
 
+// secrets include a long user name, since some servers take a token there.
+func (r remote) secrets() (secrets []string) {
+	const minTokenBytes = 20
+	if name := r.login.Username(); len(name) >= minTokenBytes && !strings.Contains(name, "@") {
+		secrets = append(secrets, name)
+	}
+	if password, _ := r.login.Password(); password != "" {
+		secrets = append(secrets, password)
+	}
+	return secrets
+}
+
 // redact is for what Git or the server says.
 func (r remote) redact(text string) string {
-	password, _ := r.login.Password()
-	if secret := cmp.Or(password, r.login.Username()); secret != "" {
-		return strings.ReplaceAll(text, secret, "[secret]")
+	for _, secret := range r.secrets() {
+		text = strings.ReplaceAll(text, secret, "[secret]")
 	}
 	return text
 }

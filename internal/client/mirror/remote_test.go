@@ -28,3 +28,13 @@ func TestAURLWhoseSecretCannotBeToldApartIsRefusedUnseen(t *testing.T) {
 		}
 	}
 }
+
+func TestATokenIsRedactedInEitherPartOfALogin(t *testing.T) {
+	const token = "ghp_0123456789abcdefghij"
+	for _, login := range []string{"me:" + token, token, token + ":x-oauth-basic"} {
+		r, _ := parseRemote("https://" + login + "@example.com/app")
+		if got := r.redact("no such name: " + token); got != "no such name: [secret]" {
+			t.Errorf("with %s, the user is told %q", login, got)
+		}
+	}
+}

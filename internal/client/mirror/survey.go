@@ -14,7 +14,8 @@ import (
 	"coppice.dev/coppice/internal/server/api"
 )
 
-const readsAtOnce = 16
+// ReadsAtOnce bounds the calls that a round has under way to the cluster's API.
+const ReadsAtOnce = 16
 
 // difference is a ref that is not the same on both sides.
 type difference struct {
@@ -45,7 +46,7 @@ func (r *round) survey(ctx context.Context) ([]*difference, error) {
 	slices.SortFunc(found, func(a, b *difference) int { return strings.Compare(a.ref, b.ref) })
 
 	reads, reading := errgroup.WithContext(ctx)
-	reads.SetLimit(readsAtOnce)
+	reads.SetLimit(ReadsAtOnce)
 	for _, d := range found {
 		reads.Go(func() error { return r.readRecords(reading, d) })
 	}
