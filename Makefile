@@ -80,6 +80,7 @@ programs:
 	scripts/need spin spin
 	scripts/need curl curl
 	scripts/need jq jq
+	scripts/need git-lfs git-lfs
 	scripts/need openssh-client ssh-keygen
 	echo '#include <git2.h>' | cc -E - >/dev/null 2>&1 || scripts/need libgit2-dev
 	scripts/need jgit-cli jgit

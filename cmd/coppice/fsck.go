@@ -63,7 +63,11 @@ func followCheck(cmd *cobra.Command, repo string) (report fsck.Report, err error
 }
 
 func checked(r fsck.Report) string {
-	return fmt.Sprintf("%d refs, %d objects, %d packs of %.1f MiB", r.Refs, r.Objects, r.Packs, float64(r.Bytes)/(1<<20))
+	var files string
+	if r.LFSFiles > 0 {
+		files = fmt.Sprintf(" %d files in Git LFS,", r.LFSFiles)
+	}
+	return fmt.Sprintf("%d refs, %d objects,%s %d packs of %.1f MiB", r.Refs, r.Objects, files, r.Packs, float64(r.Bytes)/(1<<20))
 }
 
 func showReport(w io.Writer, r fsck.Report) {

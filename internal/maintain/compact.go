@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/lfsdb"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -51,7 +52,8 @@ func (w *Worker) rewriteQueues() [5]*rewriteQueue {
 
 // lasting reports whether a record has a line that is not about to be reclaimed.
 func lasting(r *refdb.Record) bool {
-	return r.Exists() || r.Kind == refdb.FormerLine && r.Line.Shared() && !r.Retiring
+	mayLend := r.Kind == refdb.FormerLine && r.Line.Shared() && !r.Retiring
+	return r.Exists() || r.Kind == refdb.LFSFile || mayLend
 }
 
 func (q *rewriteQueue) wants(r *refdb.Record) bool {
@@ -109,6 +111,9 @@ func (w *Worker) refer(from *rewriteQueue, r *refdb.Record) {
 }
 
 func (w *Worker) rewrite(ctx context.Context, r *refdb.Record, task rewriteTask) (*refdb.Record, error) {
+	if r.Kind == refdb.LFSFile {
+		return lfsdb.Rewrite(ctx, w.ObjectDB, r.Line.Name, task.run[0], task.run[0].Location, task.to)
+	}
 	if task.compress {
 		return w.compress(ctx, r, task.run[0], task.to)
 	}
@@ -194,7 +199,7 @@ func (w *Worker) agedTask(r *refdb.Record) rewriteTask {
 	if l.Hidden > 0 || l.LargeCompaction() != nil {
 		return rewriteTask{} // which would overtake this
 	}
-	if !r.Exists() && clock.Since(r.Time) < 2*grace {
+	if r.Kind == refdb.FormerLine && clock.Since(r.Time) < 2*grace {
 		return rewriteTask{} // It may be about to be cut, and the packs that this replaced would outlast that.
 	}
 	for i, k := range l.LargeTier() {

@@ -28,7 +28,7 @@ func (w *Worker) uncachedReader(repo *cluster.Repo) *objectdb.Reader {
 // dropEntries removes the index entries that lead to lines which have been reclaimed.
 func (w *Worker) dropEntries(ctx context.Context, removed []*refdb.Record) error {
 	batch, now := index.Batch{Store: w.ObjectDB.Index}, clock.Now()
-	lines := slices.DeleteFunc(slices.Clone(removed), func(r *refdb.Record) bool { return r.Line == nil || r.Kind == refdb.Archive })
+	lines := slices.DeleteFunc(slices.Clone(removed), func(r *refdb.Record) bool { return !r.Exists() && r.Kind != refdb.FormerLine })
 	each(ctx, "index", lines, func(ctx context.Context, r *refdb.Record) (err error) {
 		if r.Line.Shared() {
 			err = errors.Join(batch.Add(ctx, removal(refdb.SharedEntry(r), now)),

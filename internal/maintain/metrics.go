@@ -48,7 +48,7 @@ var (
 // totals sums the passes of one scan.
 type totals struct {
 	scanned, packs, shortPacks, lostPacks, untidy int
-	bytes                                         [refdb.Archive + 1]int64
+	bytes                                         [refdb.LFSFile + 1]int64
 }
 
 func (t *totals) add(scan *shardScan) {
@@ -74,7 +74,7 @@ func (s *shardOwner) publish(t totals) {
 	s.gauge("packs_lost", t.lostPacks)
 	s.lost.Store(s.shard, t.lostPacks)
 	s.gauge("lines_untidy", t.untidy)
-	for _, kind := range [...]refdb.Kind{refdb.Live, refdb.FormerLine, refdb.ReplacedPacks, refdb.Archive} {
+	for _, kind := range [...]refdb.Kind{refdb.Live, refdb.FormerLine, refdb.ReplacedPacks, refdb.Archive, refdb.LFSFile} {
 		namedBytes.WithLabelValues(s.label(), kind.String()).Set(float64(t.bytes[kind]))
 	}
 }

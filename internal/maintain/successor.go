@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/lfsdb"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -111,6 +112,10 @@ func (w *Worker) remake(ctx context.Context, p linePack) error {
 		return err
 	}
 	if named, err := w.isNamed(ctx, p); !named { // Another task has made it again since the caller looked.
+		return err
+	}
+	if refdb.IsLFSName(p.line.Ref) {
+		_, err := lfsdb.Rewrite(ctx, w.ObjectDB, p.line, p.pack, replaced[p.pack.Name][0], w.ObjectDB.Packs)
 		return err
 	}
 	sources, err := w.openSound(ctx, replaced[p.pack.Name], replaced)

@@ -48,6 +48,8 @@ func (n *node) startGateway(ctx context.Context) error {
 		Lister:          n.lister.Load(),
 		Pusher:          pusher,
 		RefDB:           n.refDB,
+		ObjectDB:        n.objectDB,
+		PublicURL:       n.cfg.PublicURL,
 		ShardDown:       n.refs.Down,
 		PolicyWatermark: n.refs.PolicyWatermark,
 		Touch:           n.refs.Touch,

@@ -23,7 +23,8 @@ var waysIn = map[string][]string{
 		"mergequeue.addWithin", "mergequeue.pushWithin", // A queue is serial, so its changes get less than their requests have.
 		"webhook.payload", // No caller has asked for it, but what was pushed may be costly to describe.
 	},
-	`\.authenticate$`: {"gateway.Serve", "gateway.serveHTTP", "gateway.exchange"},
+	`\.authenticate$`:    {"gateway.Serve", "gateway.serveHTTP", "gateway.exchange", "gateway.authenticateLFS"},
+	`\.authenticateLFS$`: {"gateway.serveLFS"},
 }
 
 func TestEveryWayInLeadsThroughTheWrapper(t *testing.T) {

@@ -48,6 +48,8 @@ type run struct {
 	// page is the refs that are saved, and not yet in the manifest.
 	page  []savedRef
 	names refdb.Clashes
+	// unpaged is the same for files in Git LFS, by their ids.
+	unpaged map[string]savedFile
 
 	checkpoints checkpoints
 }
@@ -57,6 +59,7 @@ func (j *Job) Backup(ctx context.Context) (_ Summary, err error) {
 	for range maxRuns {
 		b := &run{
 			Job: j, writer: newWriter(ctx, j.Store), used: map[string]int64{}, shared: holdings{}, closed: map[line.ID]transfer.Line{},
+			unpaged: map[string]savedFile{},
 		}
 		if err = b.do(ctx); !errors.Is(err, errBeginAgain) {
 			return b.manifest.Summary, err
@@ -89,7 +92,9 @@ func (b *run) do(ctx context.Context) (err error) {
 	defer cancel()
 	measuring.Go(func() { b.measure(ctx) })
 
-	for _, stage := range []func(context.Context) error{b.saveNotes, b.saveRefs, b.saveLog, b.saveLandings, b.saveSettings, b.commit} {
+	for _, stage := range []func(context.Context) error{
+		b.saveNotes, b.saveRefs, b.saveLog, b.saveLandings, b.saveLFS, b.saveSettings, b.commit,
+	} {
 		if err := stage(ctx); err != nil {
 			if b.Copied.Load() > b.checkpoints.copied {
 				_ = b.checkpoint(context.WithoutCancel(ctx)) // Without it, the next run only copies more.
@@ -255,9 +260,13 @@ func (b *run) add(ctx context.Context, ref savedRef) {
 	b.page = append(b.page, ref)
 	b.manifest.Refs++
 	b.manifest.Bytes += sizeOf(ref.Slices)
-	if crc32.ChecksumIEEE([]byte(ref.Line.Ref))%refsPerPage == 0 || len(b.page) == 4*int(refsPerPage) {
+	if endsPage(ref.Line.Ref, len(b.page)) {
 		b.endPage(ctx)
 	}
+}
+
+func endsPage(name string, entries int) bool {
+	return crc32.ChecksumIEEE([]byte(name))%refsPerPage == 0 || entries == 4*int(refsPerPage)
 }
 
 func (b *run) endPage(ctx context.Context) {

@@ -93,9 +93,18 @@ func (b *run) checkpoint(ctx context.Context) (err error) {
 	for _, l := range lines {
 		useSlices(used, l.Slices)
 	}
-	own := []string{b.writer.put(encodePage(refs)), b.writer.put(encodePage(lines))}
-	m.Parts = map[string][]string{partRefs: append(slices.Clip(m.Parts[partRefs]), own[0]), partLines: own[1:], partLog: m.Parts[partLog]}
-	used[own[0]], used[own[1]] = 0, 0
+	files := slices.Collect(maps.Values(b.unpaged))
+	for _, f := range files {
+		useSpans(used, f.Spans)
+	}
+	own := []string{b.writer.put(encodePage(refs)), b.writer.put(encodePage(lines)), b.writer.put(encodePage(files))}
+	m.Parts = map[string][]string{
+		partRefs: append(slices.Clip(m.Parts[partRefs]), own[0]), partLines: {own[1]}, partLog: m.Parts[partLog],
+		partLFS: append(slices.Clip(m.Parts[partLFS]), own[2]),
+	}
+	for _, name := range own {
+		used[name] = 0
+	}
 	if m.Table, err = b.table(used); err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ type earlier struct {
 	// pages holds the files of the latest backup's parts, by their digests.
 	pages map[string]file
 	log   map[string]logPiece
+	lfs   map[string]savedFile
 }
 
 // cursor goes through the refs of one backup, in step with the new one.
@@ -78,7 +79,10 @@ func (b *run) openEarlier(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	b.earlier = earlier{ids: slices.Concat(backups, checkpoints), checkpoints: checkpoints, pages: map[string]file{}, log: map[string]logPiece{}}
+	b.earlier = earlier{
+		ids: slices.Concat(backups, checkpoints), checkpoints: checkpoints,
+		pages: map[string]file{}, log: map[string]logPiece{}, lfs: map[string]savedFile{},
+	}
 	if len(backups) > 0 {
 		err = b.tolerate(b.takeFrom(ctx, backupsDir, backups[len(backups)-1], lasting))
 	}
@@ -132,6 +136,14 @@ func (b *run) takeFrom(ctx context.Context, dir, id string, lasting map[string]i
 		}
 		if piece.ID != "" && b.reusable(piece.Spans, true) {
 			b.earlier.log[piece.ID] = piece
+		}
+	}
+	for f, err := range entries[savedFile](ctx, s, partLFS) {
+		if err != nil {
+			return err
+		}
+		if b.reusable(f.Spans, f.Size < smallBytes) {
+			b.earlier.lfs[f.OID] = f
 		}
 	}
 	return checkPresent(s.files, lasting)

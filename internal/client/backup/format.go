@@ -38,10 +38,11 @@ const (
 	partLog         = "log"         // logPiece
 	partLandings    = "landings"    // transfer.Landing
 	partNotes       = "notes"       // transfer.Note
+	partLFS         = "lfs"         // savedFile, in order of id
 	partCredentials = "credentials" // JSON
 )
 
-var knownParts = []string{partRefs, partLines, partLog, partLandings, partNotes, partCredentials}
+var knownParts = []string{partRefs, partLines, partLog, partLandings, partNotes, partLFS, partCredentials}
 
 // Summary describes a backup.
 type Summary struct {
@@ -50,9 +51,10 @@ type Summary struct {
 	Repo  string    `json:"repo"`
 	Began time.Time `json:"began"`
 	Refs  int64     `json:"refs"`
-	// Bytes is the size of the history.
+	// Bytes is the size of the history, and of the files in Git LFS.
 	Bytes       int64 `json:"bytes"`
 	Credentials int   `json:"credentials"`
+	LFSFiles    int64 `json:"lfs_files,omitempty"`
 }
 
 type manifest struct {

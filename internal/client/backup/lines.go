@@ -143,12 +143,7 @@ func (b *run) copySlices(ctx context.Context, into holdings, wants []transfer.Wa
 	request := message(transfer.For[[]transfer.Want]{Repo: b.subject.Repo, Body: wants})
 	return b.send(ctx, transfer.ReadSlices, request, func(answer *transfer.Reader) error {
 		for _, want := range wants {
-			var outcome transfer.Outcome
-			err := answer.Chunks(b.writer)
-			spans := b.writer.endRun()
-			if err == nil {
-				err = answer.Message(&outcome)
-			}
+			spans, outcome, err := b.receive(answer)
 			if err == nil && !outcome.Gone {
 				err = b.note(ctx, into.of(want.Line), want.Line, outcome, spans)
 			}
@@ -161,13 +156,25 @@ func (b *run) copySlices(ctx context.Context, into holdings, wants []transfer.Wa
 	})
 }
 
+// receive stores a run of chunks, and reads the outcome that follows it. It fails if that is a failure.
+func (b *run) receive(answer *transfer.Reader) (spans []span, outcome transfer.Outcome, err error) {
+	err = answer.Chunks(b.writer)
+	spans = b.writer.endRun()
+	if err == nil {
+		err = answer.Message(&outcome)
+	}
+	if outcome.Failure != "" {
+		err = errors.New(outcome.Failure)
+	}
+	if outcome.Lasting {
+		err = backoff.Permanent(err)
+	}
+	return spans, outcome, err
+}
+
 // note takes in what became of a want whose line is still there.
 func (b *run) note(ctx context.Context, h *holding, l transfer.Line, outcome transfer.Outcome, spans []span) error {
 	switch {
-	case outcome.Lasting:
-		return backoff.Permanent(errors.New(outcome.Failure))
-	case outcome.Failure != "":
-		return errors.New(outcome.Failure)
 	case outcome.Differs && h.checked:
 		return backoff.Permanent(fmt.Errorf("%w: the history of %s was changed", errBeginAgain, l.Ref))
 	case outcome.Differs:

@@ -53,7 +53,7 @@ func (j *Job) Restore(ctx context.Context, id string) (_ Summary, err error) {
 		return Summary{}, err
 	}
 	for _, stage := range []func(context.Context) error{
-		r.restoreLines, r.restoreRefs, r.restoreLog, r.restoreLandings, r.restoreNotes, r.restoreCredentials,
+		r.restoreLines, r.restoreRefs, r.restoreLog, r.restoreLandings, r.restoreNotes, r.restoreLFS, r.restoreCredentials,
 	} {
 		if err := stage(ctx); err != nil {
 			return Summary{}, err
@@ -120,22 +120,26 @@ func (r *restore) restoreRefs(ctx context.Context) error {
 	})
 }
 
-// sendAll has records written, in a few batches at a time.
 func (r *restore) sendAll(ctx context.Context, records iter.Seq2[savedRef, error]) error {
+	return inBatches(ctx, records, func(record savedRef) int64 { return sizeOf(record.Slices) }, r.sendBatch)
+}
+
+// inBatches has records sent, in a few batches at a time.
+func inBatches[T any](ctx context.Context, records iter.Seq2[T, error], bytes func(T) int64, send func(context.Context, []T) error) error {
 	sending, ctx := errgroup.WithContext(ctx)
 	sending.SetLimit(batchesAtOnce)
-	var batch []savedRef
+	var batch []T
 	var size int64
 	flush := func() {
 		full := batch
-		sending.Go(func() error { return r.sendBatch(ctx, full) })
+		sending.Go(func() error { return send(ctx, full) })
 		batch, size = nil, 0
 	}
 	for record, err := range records {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return cmp.Or(sending.Wait(), err)
 		}
-		batch, size = append(batch, record), size+sizeOf(record.Slices)
+		batch, size = append(batch, record), size+bytes(record)
 		if len(batch) == batchItems || size >= batchBytes {
 			flush()
 		}
@@ -203,6 +207,11 @@ func (r *restore) upload(ctx context.Context, records []savedRef, shown *tally) 
 		}
 		request.Body = append(request.Body, item)
 	}
+	return r.sendSpans(ctx, transfer.WriteLines, request, spans, shown)
+}
+
+// sendSpans makes one call, whose request is followed by the bytes of some spans.
+func (r *restore) sendSpans(ctx context.Context, step string, request any, spans []span, shown *tally) error {
 	body, pipe := io.Pipe()
 	var reading errgroup.Group
 	reading.Go(func() error {
@@ -210,7 +219,7 @@ func (r *restore) upload(ctx context.Context, records []savedRef, shown *tally) 
 		pipe.CloseWithError(err)
 		return err
 	})
-	err := r.send(ctx, transfer.WriteLines, io.MultiReader(message(request), body), func(answer *transfer.Reader) error {
+	err := r.send(ctx, step, io.MultiReader(message(request), body), func(answer *transfer.Reader) error {
 		return answer.Message(&struct{}{})
 	})
 	body.Close()

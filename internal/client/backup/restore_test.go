@@ -165,7 +165,7 @@ func TestAPartFromALaterReleaseIsKeptButNotRestored(t *testing.T) {
 	ctx, w, store := t.Context(), sample(t), folder(t.TempDir())
 	w.backup(store)
 	s := must(openWhole(ctx, store, ""))
-	s.Parts["lfs"], s.Parts[partLog] = s.Parts[partLog], nil
+	s.Parts["wiki"], s.Parts[partLog] = s.Parts[partLog], nil
 	check(s.write(ctx, store, backupsDir))
 	if _, err := w.job(store, "copy").Restore(ctx, ""); err == nil || !strings.Contains(err.Error(), "upgrade") {
 		t.Errorf("restoring: %v", err)

@@ -150,6 +150,8 @@ type Identity struct {
 	// Subject is who the issuer of a signed token says that its holder is.
 	Subject string
 	Grant
+	// ForAdmin is set if the proof is a pass, and an administrator's.
+	ForAdmin bool
 	// Created is when the credential's record was made. Expires, if set, is when the proof runs out.
 	Created, Expires time.Time
 

@@ -147,7 +147,7 @@ func (m *Meter) Account(who auth.Identity) *Account {
 	if who.Access == auth.Read && quota.BytesPerDay == 0 {
 		quota.BytesPerDay, limited = ReaderBytesPerDay, true
 	}
-	if !limited || who.Access == auth.Admin {
+	if exempt := who.Access == auth.Admin || who.ForAdmin; !limited || exempt {
 		return nil
 	}
 	return &Account{&m.own, who.ID, quota}

@@ -163,7 +163,7 @@ func (k *check) run(ctx context.Context) error {
 			after = tip.Ref
 		}
 		if len(page) < size {
-			return k.checkArchives(ctx, &refs)
+			return cmp.Or(k.checkArchives(ctx, &refs), k.checkLFSFiles(ctx))
 		}
 	}
 }
@@ -193,7 +193,7 @@ func (k *check) checkArchives(ctx context.Context, group *panics.Group) error {
 	})
 	for _, r := range archives {
 		group.Go(func() error {
-			err := panics.Guard(func() error { return k.checkArchive(ctx, r) })
+			err := panics.Guard(func() error { return k.checkPacksOf(ctx, r) })
 			if err != nil && !errors.Is(err, errReclaimed) && ctx.Err() == nil {
 				k.tally.fail(r.Ref(), fmt.Errorf("the ref log: %w", err))
 			}
@@ -203,7 +203,8 @@ func (k *check) checkArchives(ctx context.Context, group *panics.Group) error {
 	return cmp.Or(err, group.Wait(), ctx.Err())
 }
 
-func (k *check) checkArchive(ctx context.Context, r *refdb.Record) error {
+// checkPacksOf checks the copies of a line whose packs hold no Git objects.
+func (k *check) checkPacksOf(ctx context.Context, r *refdb.Record) error {
 	checked := &verification{packs: map[packstore.Name]bool{}}
 	return k.onLine(ctx, r, func(_ *objectdb.Reader, open *objectdb.Line) error { return k.checkCopies(ctx, open.Line, checked) })
 }

@@ -17,6 +17,8 @@ type Report struct {
 	Refs    int64 `json:"refs"`
 	Objects int64 `json:"objects"`
 	Packs   int64 `json:"packs"`
+	// LFSFiles count among the packs too.
+	LFSFiles int64 `json:"lfs_files"`
 	// Bytes counts each pack once. ShortPacks are readable, but have fewer sound copies than they should.
 	Bytes      int64 `json:"bytes"`
 	ShortPacks int64 `json:"short_packs"`
@@ -36,7 +38,7 @@ type Finding struct {
 
 // tally is a Report in the making.
 type tally struct {
-	refs, objects, packs, bytes, shortPacks, lostPacks, failures atomic.Int64
+	refs, objects, packs, lfsFiles, bytes, shortPacks, lostPacks, failures atomic.Int64
 
 	mu             sync.Mutex
 	failed, warned []Finding
@@ -64,7 +66,7 @@ func (t *tally) report(done bool) Report {
 	defer t.mu.Unlock()
 	return Report{
 		Done: done, OK: done && len(t.failed) == 0,
-		Refs: t.refs.Load(), Objects: t.objects.Load(), Packs: t.packs.Load(),
+		Refs: t.refs.Load(), Objects: t.objects.Load(), Packs: t.packs.Load(), LFSFiles: t.lfsFiles.Load(),
 		Bytes: t.bytes.Load(), ShortPacks: t.shortPacks.Load(), LostPacks: t.lostPacks.Load(),
 		Failures: append([]Finding{}, t.failed...), Warnings: append([]Finding{}, t.warned...),
 	}

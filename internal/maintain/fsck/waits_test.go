@@ -282,8 +282,8 @@ func TestEveryRefIsCheckedOnceWhereverAPageEnds(t *testing.T) {
 		}
 		before := c.Refs.Counts().Lists
 		report := run(t, c)
-		const archiveLists = 1
-		if lists := c.Refs.Counts().Lists - before - archiveLists; !report.OK || report.Refs != int64(refs) || lists != pages {
+		const otherLists = 2 // of the archives, and of the files in Git LFS
+		if lists := c.Refs.Counts().Lists - before - otherLists; !report.OK || report.Refs != int64(refs) || lists != pages {
 			t.Errorf("%d refs took %d pages, and the report is %+v", refs, lists, report)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -30,15 +31,19 @@ func (s *Service) readNotes(ctx context.Context, after For[Note]) (notes []Note,
 	return notes, nil
 }
 
-func (s *Service) writeNotes(ctx context.Context, asked For[[]Note]) (none struct{}, _ error) {
-	stillRestoring := func(ctx context.Context, watermark int64) (int64, error) {
+// whileRestoring permits writes for as long as a repository is being restored.
+func (s *Service) whileRestoring(repo cluster.RepoID) refdb.Permit {
+	return func(ctx context.Context, watermark int64) (int64, error) {
 		state, err := s.Catalog.Reach(ctx, watermark)
 		if err != nil {
 			return 0, err
 		}
-		_, err = s.restoring(ctx, asked.Repo)
+		_, err = s.restoring(ctx, repo)
 		return state.Revision, err
 	}
+}
+
+func (s *Service) writeNotes(ctx context.Context, asked For[[]Note]) (none struct{}, _ error) {
 	var writing panics.Group
 	writing.SetLimit(heldAtOnce.Items)
 	for _, note := range asked.Body {
@@ -48,7 +53,7 @@ func (s *Service) writeNotes(ctx context.Context, asked For[[]Note]) (none struc
 			if isNote := err == nil && r.Kind == refdb.Note; !isNote || !slices.Contains(refstore.NoteKinds, note.Kind) {
 				return refusef("the backup has a record, %.100q, that this cluster cannot read", note.Name)
 			}
-			if _, err = s.Store.RefDB.SwapNotes(ctx, stillRestoring, refstore.Step{Key: key, Put: note.Value}); checks.IsConflict(err) {
+			if _, err = s.Store.RefDB.SwapNotes(ctx, s.whileRestoring(asked.Repo), refstore.Step{Key: key, Put: note.Value}); checks.IsConflict(err) {
 				return nil // An earlier try wrote it.
 			}
 			return err

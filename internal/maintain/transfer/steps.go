@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 )
@@ -18,6 +19,7 @@ var (
 	ReadLog      = Step[LogListing, LogPage]{"read-log"}
 	ReadLandings = Step[Listing, []Landing]{"read-landings"}
 	ReadNotes    = Step[For[Note], []Note]{"read-notes"}
+	ListLFS      = Step[Listing, []lfs.Pointer]{"list-lfs"}
 )
 
 // The steps of a restore.
@@ -27,6 +29,7 @@ var (
 	WriteLog         = Step[For[[]byte], struct{}]{"write-log"}
 	WriteLandings    = Step[For[[]Landing], struct{}]{"write-landings"}
 	WriteNotes       = Step[For[[]Note], struct{}]{"write-notes"}
+	HasLFS           = Step[For[[]lfs.Pointer], []bool]{"has-lfs"}
 	WriteCredentials = Step[For[[][]byte], []string]{"write-credentials"}
 	Finish           = Step[Restore, struct{}]{"finish"}
 )
@@ -37,6 +40,9 @@ const (
 	ReadSlices = "read-slices"
 	// WriteLines takes a For[[]Item], and then the bytes of all their slices. It answers with an empty message.
 	WriteLines = "write-lines"
+	// ReadLFS and WriteLFS are the same for files in Git LFS. Each takes a For[[]lfs.Pointer].
+	ReadLFS  = "read-lfs"
+	WriteLFS = "write-lfs"
 )
 
 // MaxItems bounds the refs or lines of one call (I7).

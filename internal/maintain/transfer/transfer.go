@@ -56,6 +56,10 @@ func (s *Service) Serve(ctx context.Context, step string, request io.Reader, ans
 		return serve(ctx, in, out, s.readLandings)
 	case ReadNotes.Name:
 		return serve(ctx, in, out, s.readNotes)
+	case ListLFS.Name:
+		return serve(ctx, in, out, s.listLFS)
+	case ReadLFS:
+		return s.readLFS(ctx, in, out)
 	case Begin.Name:
 		return serve(ctx, in, out, s.begin)
 	case Progress.Name:
@@ -68,6 +72,10 @@ func (s *Service) Serve(ctx context.Context, step string, request io.Reader, ans
 		return serve(ctx, in, out, s.writeLandings)
 	case WriteNotes.Name:
 		return serve(ctx, in, out, s.writeNotes)
+	case HasLFS.Name:
+		return serve(ctx, in, out, s.hasLFS)
+	case WriteLFS:
+		return s.writeLFS(ctx, in, out)
 	case WriteCredentials.Name:
 		return serve(ctx, in, out, s.writeCredentials)
 	case Finish.Name:

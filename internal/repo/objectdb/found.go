@@ -28,6 +28,9 @@ func (s *Store) unmark(ctx context.Context, name line.Name, k line.Pack) (*refdb
 	if !named {
 		return nil, refdb.ErrOutdated
 	}
+	if r.Kind == refdb.LFSFile { // Nothing rests on it.
+		return s.RefDB.MarkFound(ctx, r, k)
+	}
 	if err := s.checkUndoneMend(ctx, r); err != nil {
 		return nil, err
 	}

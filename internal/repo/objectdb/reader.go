@@ -37,6 +37,8 @@ type Store struct {
 	Index index.Store
 	// RequestCompaction, if set, tells a worker that a line has packs to compact. It must not block.
 	RequestCompaction func(cluster.RepoID, line.Name)
+	// ConfirmPack, if not nil, is for packs that arrive at the pace of a client.
+	ConfirmPack refdb.Confirm
 	// Encoded and shunned are nil until TakeShortcuts. Shunned has the names of the layers of snapshots that have lately failed.
 	Encoded *encoded.Cache
 	shunned *sync.Map

@@ -296,7 +296,7 @@ func (db *DB) Line(ctx context.Context, repo cluster.RepoID, name line.Name) (*R
 func (db *DB) Lines(ctx context.Context, repo cluster.RepoID, names []line.Name) ([]*Record, []error) {
 	keys := make([]refstore.Key, 0, 2*len(names))
 	for _, name := range names {
-		keys = append(keys, refKey(repo, name.Ref), pinKey(repo, name.Ref, name.ID))
+		keys = append(keys, homeKey(repo, name), pinKey(repo, name.Ref, name.ID))
 	}
 	pairs, failures := db.read(ctx, keys...)
 	records, errs := make([]*Record, len(names)), make([]error, len(names))

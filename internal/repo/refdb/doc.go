@@ -42,5 +42,6 @@
 //	rewrite.go   changing a line's packs, for compaction and repair
 //	mend.go      keeping writers off the positions that mending is to rebuild
 //	retire.go    the steps by which a worker removes a record
+//	lfs.go       the records of files in Git LFS
 //	archive.go   the records of the ref log's archives
 package refdb

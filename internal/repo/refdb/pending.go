@@ -54,7 +54,9 @@ type PendingPack struct {
 	renewal   *time.Timer // nil once renewals have stopped
 	lease     *Record
 	leaseKind Kind
-	closed    bool
+	// confirm is set by AtClientsPace.
+	confirm Confirm
+	closed  bool
 	// release removes a lease, in the background.
 	release func(*Record)
 }

@@ -60,8 +60,10 @@ const (
 	Landing
 	// Note holds a Body of another package's: see notes.go.
 	Note
-	// SpoolLease is a pin like a WriteLease, for a pack that will never be published: see spool.go.
+	// SpoolLease is a pin like a WriteLease, but nothing waits for it: see spool.go and lfs.go.
 	SpoolLease
+	// LFSFile is a file in Git LFS: see lfs.go.
+	LFSFile
 )
 
 // IsLease reports whether a pin lasts only while it is renewed. It has a pack's name, and not its place.
@@ -70,7 +72,7 @@ func (k Kind) IsLease() bool { return k == WriteLease || k == SpoolLease }
 func (k Kind) String() string {
 	return [...]string{
 		"absent", "live", "marker", "former", "replaced", "lease", "aborted", "log_tail", "archive", "sealed", "unsealed", "landing", "note",
-		"spool",
+		"spool", "lfs",
 	}[k]
 }
 
@@ -248,7 +250,7 @@ func (r *Record) Encode() []byte {
 			line.EncodeLocation(&w, r.Successor.Location)
 			w.Fixed(r.Successor.Line[:])
 		}
-	case Archive:
+	case Archive, LFSFile:
 		r.Line.Encode(&w)
 		w.Fixed(r.LogTail)
 	case LogTail:
@@ -282,7 +284,7 @@ func (r *Record) decodeHead(in *wire.Reader) error {
 			r.Key.Name, v, format)
 	}
 	r.Kind = Kind(in.Byte())
-	if r.Kind > SpoolLease {
+	if r.Kind > LFSFile {
 		return fmt.Errorf("the record of %q: %w", r.Key.Name, wire.ErrMalformed)
 	}
 	in.Fixed(r.Tip[:])
@@ -335,7 +337,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 			r.Successor = &Successor{Location: line.DecodeLocation(in, e.Key.Repo, e.Key.Slot())}
 			in.Fixed(r.Successor.Line[:])
 		}
-	case Archive:
+	case Archive, LFSFile:
 		r.Line = line.Decode(in, e.Key.Repo, e.Key.Slot(), r.Ref())
 		r.LogTail = bytes.Clone(in.Rest())
 	case LogTail:

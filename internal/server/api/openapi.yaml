@@ -415,6 +415,21 @@ paths:
           description: The ref has left the line, or had no need to. `more` is false.
           content: { application/json: { schema: { type: object, properties: { more: { type: boolean } } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/lfs/{oid}:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { name: oid, in: path, required: true, schema: { type: string } }
+    delete:
+      operationId: deleteLFSFile
+      summary: Delete a file in Git LFS, by its SHA-256 (admin)
+      responses:
+        "200":
+          description: The file has been deleted.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/Error" }
+
   /api/v1/repos/{repo}/lost/log:
     parameters: [{ $ref: "#/components/parameters/repo" }]
     delete:
@@ -831,6 +846,7 @@ components:
         refs: { type: integer }
         objects: { type: integer }
         packs: { type: integer }
+        lfs_files: { type: integer }
         bytes: { type: integer }
         short_packs: { type: integer, description: "Readable, but with fewer sound copies than they should have" }
         lost_packs: { type: integer, description: "With no sound copy, and to be mended from a clone" }

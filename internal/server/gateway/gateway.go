@@ -19,6 +19,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/server/activity"
 	"coppice.dev/coppice/internal/service/advertise"
@@ -63,6 +64,9 @@ type Config struct {
 	Fetcher *fetch.Fetcher
 	Quotas  *quota.Meter
 	RefDB   *refdb.DB
+	// ObjectDB has the files of Git LFS. PublicURL is where a client that came over SSH is sent for them.
+	ObjectDB  *objectdb.Store
+	PublicURL string
 	// ShardDown, if not nil, reports whether no member of a shard has answered for a while.
 	ShardDown func(cluster.ShardID) bool
 	// PolicyWatermark, if not nil, is the oldest revision of the catalog that the shards are known to accept.

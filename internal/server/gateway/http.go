@@ -29,7 +29,7 @@ func (g *Gateway) Handler(rest http.Handler) http.Handler {
 			g.serveHTTP(w, r, route)
 		} else if strings.HasPrefix(r.URL.Path, fetch.DownloadPath) {
 			g.serveLink(w, r)
-		} else {
+		} else if !g.serveLFS(w, r) {
 			rest.ServeHTTP(w, r)
 		}
 	})
@@ -176,9 +176,13 @@ func (route route) kind() route {
 
 // refuseHTTP answers with a status, and with text that Git shows if the request was a GET.
 func refuseHTTP(w http.ResponseWriter, call *Call, problem *Problem) {
-	header, text := w.Header(), call.quote(problem.Message)+"\n"
+	writeRefusal(w, call, problem, "text/plain; charset=utf-8", call.quote(problem.Message)+"\n")
+}
+
+func writeRefusal(w http.ResponseWriter, call *Call, problem *Problem, contentType, text string) {
+	header := w.Header()
 	header.Set("Content-Length", strconv.Itoa(len(text)))
-	header.Set("Content-Type", "text/plain; charset=utf-8")
+	header.Set("Content-Type", contentType)
 	header.Set("X-Request-Id", call.ID)
 	switch problem.Status {
 	case http.StatusUnauthorized:

@@ -57,7 +57,12 @@ func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, back
 	}()
 	var exit struct{ Status uint32 }
 	unread := false
-	if !isService(c.service) {
+	if c.service == serviceLFS {
+		if err := c.serveLFS(ctx); err != nil {
+			_, _ = io.WriteString(channel.Stderr(), err.Error()+"\n")
+			exit.Status = 1
+		}
+	} else if !isService(c.service) {
 		_, _ = io.WriteString(channel.Stderr(), "Your key works, but Coppice serves only git push and git fetch.\n")
 		exit.Status = 1
 	} else {

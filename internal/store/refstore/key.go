@@ -36,10 +36,12 @@ const (
 	// KindOutbox keys hold the events that wait for a webhook, and KindWebhook keys the rest of each outbox.
 	KindOutbox  Kind = 'x'
 	KindWebhook Kind = 'y'
+	// KindLFS keys are named by a file in Git LFS, and hold its record.
+	KindLFS Kind = 'l'
 )
 
 // Kinds lists every kind of key, with the pins last.
-var Kinds = []Kind{KindRef, KindMarker, KindSeal, KindLanding, KindStatus, KindQueued, KindOutcome, KindOutbox, KindWebhook, KindPin}
+var Kinds = []Kind{KindRef, KindMarker, KindSeal, KindLanding, KindStatus, KindQueued, KindOutcome, KindOutbox, KindWebhook, KindLFS, KindPin}
 
 // NoteKinds lists the kinds whose values name no pack and no line, so that a backup can copy them as they are.
 var NoteKinds = []Kind{KindQueued, KindOutcome, KindStatus}

@@ -33,13 +33,14 @@ func New(t testing.TB, c *pushtest.Cluster) *Gateway {
 	registry := catalog.NewMemory(*c.State())
 	quotas := quota.NewMeter(registry)
 	g := &Gateway{Cluster: c, Client: pushtest.NewClient(), t: t, Gateway: gateway.New(gateway.Config{
-		Catalog: registry,
-		Quotas:  quotas,
-		Lister:  advertise.New(c.Store, registry, func(cluster.ShardID) bool { return false }),
-		Pusher:  c.Pusher,
-		RefDB:   c.Store.RefDB,
-		Lander:  mergequeue.New(mergequeue.Config{Store: c.Store, Pusher: c.Pusher, Catalog: registry, Quotas: quotas}),
-		Fetcher: fetch.New(c.Store, fetch.Config{}),
+		Catalog:  registry,
+		Quotas:   quotas,
+		Lister:   advertise.New(c.Store, registry, func(cluster.ShardID) bool { return false }),
+		Pusher:   c.Pusher,
+		ObjectDB: c.Store,
+		RefDB:    c.Store.RefDB,
+		Lander:   mergequeue.New(mergequeue.Config{Store: c.Store, Pusher: c.Pusher, Catalog: registry, Quotas: quotas}),
+		Fetcher:  fetch.New(c.Store, fetch.Config{}),
 	})}
 	g.First = g.Client.Commit(pushtest.Files{"README": "hello"})
 	c.Push(pushtest.Trunk, g.First, g.Client.Pack(g.First))

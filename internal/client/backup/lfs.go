@@ -1,0 +1,115 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"coppice.dev/coppice/internal/git/lfs"
+	"coppice.dev/coppice/internal/maintain/transfer"
+)
+
+// savedFile is a file in Git LFS.
+type savedFile struct {
+	lfs.Pointer
+	Spans []span `cbor:"spans"`
+}
+
+// saveLFS comes after the refs are saved. A client sends its files before it pushes, so the backup has all that those refs point to.
+func (b *run) saveLFS(ctx context.Context) error {
+	var page []savedFile
+	endPage := func() {
+		for _, f := range page {
+			useSpans(b.used, f.Spans)
+			delete(b.unpaged, f.OID)
+		}
+		addPage(ctx, b, partLFS, page)
+		page = nil
+	}
+	for listing := (transfer.Listing{Repo: b.subject.Repo}); ; {
+		files, err := call(ctx, b.Job, transfer.ListLFS, listing)
+		if err != nil || len(files) == 0 {
+			endPage()
+			return err
+		}
+		for _, file := range files {
+			if saved, has := b.earlier.lfs[file.OID]; has {
+				b.unpaged[file.OID] = saved
+				b.Bytes.Add(file.Size)
+			}
+		}
+		if err := retry(ctx, func() error { return b.copyFiles(ctx, files) }); err != nil {
+			return err
+		}
+		for _, file := range files {
+			if saved, has := b.unpaged[file.OID]; has {
+				page = append(page, saved)
+				b.manifest.LFSFiles++
+				b.manifest.Bytes += file.Size
+			}
+			if endsPage(file.OID, len(page)) {
+				endPage()
+			}
+			listing.After = file.OID
+		}
+	}
+}
+
+// copyFiles copies those of some files that the store lacks, in one call, but for any that have been deleted.
+func (b *run) copyFiles(ctx context.Context, files []lfs.Pointer) error {
+	request := transfer.For[[]lfs.Pointer]{Repo: b.subject.Repo}
+	for _, file := range files {
+		if _, has := b.unpaged[file.OID]; !has {
+			request.Body = append(request.Body, file)
+		}
+	}
+	if len(request.Body) == 0 {
+		return nil
+	}
+	return b.send(ctx, transfer.ReadLFS, message(request), func(answer *transfer.Reader) error {
+		for _, file := range request.Body {
+			spans, outcome, err := b.receive(answer)
+			if err != nil {
+				return err
+			} else if outcome.Gone {
+				continue
+			}
+			b.unpaged[file.OID] = savedFile{file, spans}
+			b.Bytes.Add(file.Size)
+			b.Copied.Add(file.Size)
+			if err := b.checkpointIfDue(ctx); err != nil {
+				return backoff.Permanent(err)
+			}
+		}
+		return nil
+	})
+}
+
+func (r *restore) restoreLFS(ctx context.Context) error {
+	return inBatches(ctx, entries[savedFile](ctx, r.from, partLFS), func(f savedFile) int64 { return f.Size }, r.sendFiles)
+}
+
+// sendFiles sends those of some files that the cluster lacks.
+func (r *restore) sendFiles(ctx context.Context, batch []savedFile) error {
+	all, shown := transfer.For[[]lfs.Pointer]{Repo: r.target.Repo}, tally{job: r.Job}
+	for _, f := range batch {
+		all.Body = append(all.Body, f.Pointer)
+	}
+	return retry(ctx, func() error {
+		has, err := callOnce(ctx, r.Job, transfer.HasLFS, all)
+		if err != nil {
+			return err
+		}
+		shown.add(-shown.bytes)
+		lacking := transfer.For[[]lfs.Pointer]{Repo: r.target.Repo}
+		var spans []span
+		for i, f := range batch {
+			if has[i] {
+				shown.add(f.Size)
+			} else {
+				lacking.Body, spans = append(lacking.Body, f.Pointer), append(spans, f.Spans...)
+			}
+		}
+		return r.sendSpans(ctx, transfer.WriteLFS, lacking, spans, &shown)
+	})
+}

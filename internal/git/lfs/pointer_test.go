@@ -1,0 +1,26 @@
+package lfs
+
+import (
+	"testing"
+
+	"coppice.dev/coppice/internal/git/gittest"
+)
+
+func TestAPointerIsThatOfTheStockClient(t *testing.T) {
+	repo, want := gittest.New(t), PointerTo([]byte("content"))
+	repo.Write("file", []byte("content"))
+	stock := repo.Pipe(nil, "lfs", "pointer", "--file=file")
+	if got, ok := ParsePointer(stock); !ok || got != want || got.Blob() != string(stock) {
+		t.Errorf("%q is read as %v, %v", stock, got, ok)
+	}
+}
+
+func FuzzParsePointer(f *testing.F) {
+	f.Add([]byte(PointerTo(nil).Blob()))
+	f.Fuzz(func(t *testing.T, blob []byte) {
+		p, ok := ParsePointer(blob)
+		if again, _ := ParsePointer([]byte(p.Blob())); ok && (again != p || !p.Valid()) {
+			t.Errorf("%q is read as %v, and then as %v", blob, p, again)
+		}
+	})
+}

@@ -1,0 +1,150 @@
+package refdb
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/lfs"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// An LFSFile record has a private line of one pack, whose bytes are those of the file. So workers repair, move and
+// reclaim it as they do any line. The empty file has no pack.
+
+// lfsPrefix begins the name of such a record, and so of its line and its pins. No ref can have it.
+const lfsPrefix = "~lfs/"
+
+func lfsKey(repo cluster.RepoID, oid string) refstore.Key {
+	return refstore.Key{Kind: refstore.KindLFS, Repo: repo, Name: lfsPrefix + oid}
+}
+
+// homeKey is the key of the record that has a line, unless a pin does.
+func homeKey(repo cluster.RepoID, name line.Name) refstore.Key {
+	key := refKey(repo, name.Ref)
+	if IsLFSName(name.Ref) {
+		key.Kind = refstore.KindLFS
+	}
+	return key
+}
+
+// LFSName stands for a ref's name wherever a file's line or pack needs one.
+func LFSName(oid string) string { return lfsPrefix + oid }
+
+// IsLFSName reports whether a line's Ref is an LFSName.
+func IsLFSName(ref string) bool { return strings.HasPrefix(ref, lfsPrefix) }
+
+// Pointer is for an LFSFile.
+func (r *Record) Pointer() lfs.Pointer {
+	return lfs.Pointer{OID: strings.TrimPrefix(r.Key.Name, lfsPrefix), Size: line.Size(r.Line.Packs)}
+}
+
+// IsSoundFile reports whether the record is of a file that is not known to be lost.
+func (r *Record) IsSoundFile() bool { return r.Kind == LFSFile && r.Line.FirstLost() == nil }
+
+// ReadLFSFiles returns the record of each file, which may be Absent.
+func (db *DB) ReadLFSFiles(ctx context.Context, repo cluster.RepoID, files ...lfs.Pointer) ([]*Record, error) {
+	keys := make([]refstore.Key, len(files))
+	for i, file := range files {
+		keys[i] = lfsKey(repo, file.OID)
+	}
+	return db.ReadNotes(ctx, keys...)
+}
+
+// LFSFiles returns the first few of a repository's files whose ids sort after one.
+func (db *DB) LFSFiles(ctx context.Context, repo cluster.RepoID, after string, limit int) (page []*Record, _ error) {
+	for r, err := range db.Page(ctx, repo, refstore.KindLFS, LFSName(after), limit) {
+		if err != nil {
+			return nil, err
+		}
+		page = append(page, r)
+	}
+	return page, nil
+}
+
+// Confirm fails unless a committed pack is still durable, by this node's catalog.
+type Confirm = func(context.Context, packstore.Location) error
+
+// AtClientsPace is for a pack that may take hours to arrive. Health, drains and restarts would wait that long for its
+// WriteLease, so it takes a SpoolLease, which they ignore. They may then overlook its copies. So before the pack is
+// published those are confirmed, and the swap relies on the epoch of that, as if the pack had been written then.
+func (p *PendingPack) AtClientsPace(confirm Confirm) *PendingPack {
+	if confirm != nil {
+		p.leaseKind, p.confirm = SpoolLease, confirm
+	}
+	return p
+}
+
+// guardConfirmed is the guard of a pack that may be AtClientsPace.
+func (db *DB) guardConfirmed(ctx context.Context, p *PendingPack, txn *refstore.Txn) error {
+	p.guard(txn)
+	if leased := p != nil && txn.Relies.Packs == 0; !leased || p.confirm == nil {
+		return nil
+	}
+	if db.catalog.State().Epoch < db.watermark.Load().Packs { // A shard has heard of that epoch before this node.
+		wait.For(ctx, RenewEvery/4)
+	}
+	txn.Relies.Packs = max(db.catalog.State().Epoch, 1)
+	return p.confirm(ctx, p.at)
+}
+
+// PutLFSFile makes a committed pack the bytes of a file, unless the repository has a sound one already. The pack is then an orphan.
+func (db *DB) PutLFSFile(ctx context.Context, repo cluster.RepoID, oid string, pending *PendingPack, permit Permit) error {
+	current := &Record{Key: lfsKey(repo, oid)}
+	next := Record{Key: current.Key, Kind: LFSFile, Time: clock.Now(), Line: line.New(LFSName(oid))}
+	if pending != nil {
+		next.Line = next.Line.Append(pending.at, 1)
+		next.Line.Born = pending.at.Name.Epoch
+	}
+	for range maxAttempts {
+		revision, err := permit(ctx, db.watermark.Load().Policy)
+		if err != nil || current.IsSoundFile() {
+			return err
+		}
+		next.Version = current.Version
+		// As for a ref, the line's pin keeps a late duplicate of this transaction from bringing back a deleted file.
+		steps := []refstore.Step{next.put(), {Key: pinKey(repo, next.Ref(), next.Line.ID)}}
+		txn := refstore.Txn{Relies: refstore.Fence{Policy: revision}, Steps: append(steps, pinsOfFile(current)...)}
+		if err := db.guardConfirmed(ctx, pending, &txn); err != nil {
+			return err
+		}
+		_, found, err := db.swap(ctx, txn)
+		if _, fenced := errors.AsType[*refstore.FencedError](err); !fenced && !retryable(err) {
+			return err
+		}
+		if found != nil {
+			current = found[0]
+			pending.observe(found)
+		}
+	}
+	return ErrOutdated
+}
+
+// DeleteLFSFile removes a file, and reports whether it found one.
+func (db *DB) DeleteLFSFile(ctx context.Context, repo cluster.RepoID, oid string, permit Permit) (existed bool, _ error) {
+	for range maxAttempts {
+		records, errs := db.read(ctx, lfsKey(repo, oid))
+		if errs[0] != nil || records[0].Kind == Absent {
+			return existed, errs[0]
+		}
+		existed = true
+		if _, err := db.SwapNotes(ctx, permit, append(pinsOfFile(records[0]), records[0].remove())...); !retryable(err) {
+			return true, err
+		}
+	}
+	return true, refstore.ErrBusy
+}
+
+// pinsOfFile returns the steps that pin the line and the pack of a file that is being replaced or deleted.
+func pinsOfFile(r *Record) []refstore.Step {
+	if r.Kind == Absent {
+		return nil
+	}
+	ended := Record{Key: pinKey(r.Key.Repo, r.Ref(), r.Line.ID), Kind: AbortedLine, Time: clock.Now(), Born: r.Line.Born}
+	return []refstore.Step{ended.put(), replacedPin(r.Key.Repo, r.Ref(), r.Line.Packs).put()}
+}

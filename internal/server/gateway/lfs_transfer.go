@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"strconv"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/quota"
+	"coppice.dev/coppice/internal/git/lfs"
+	"coppice.dev/coppice/internal/repo/lfsdb"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+)
+
+const lfsWriteBytes = 256 << 10
+
+var errLFSFileSize = Problemf(http.StatusRequestEntityTooLarge, "a file in Git LFS may have %d GiB", lfsdb.MaxFileBytes>>30)
+
+// uploadCost is what a file and its record take of a quota.
+func uploadCost(file lfs.Pointer) int64 { return file.Size + refUpdateBytes }
+
+// lfsUpload never answers 422. The stock client takes that for advice about content types, and pushes without the file.
+func (g *Gateway) lfsUpload(w http.ResponseWriter, r *http.Request, c *Call) error {
+	size, err := strconv.ParseInt(r.URL.Query().Get("size"), 10, 64)
+	ctx, file := r.Context(), lfs.Pointer{OID: r.PathValue("oid"), Size: size}
+	switch {
+	case err != nil, !file.Valid():
+		return Problemf(http.StatusBadRequest, "the address lacks the file's size; use the one that the batch API gives")
+	case size > lfsdb.MaxFileBytes:
+		return errLFSFileSize
+	}
+	control := withoutWriteDeadline(w)
+	if err := c.ticket.upload(ctx); err != nil {
+		return err
+	}
+	if err := c.Quota.Check(quota.Bytes, uploadCost(file)); err != nil {
+		return err
+	}
+	c.Quota.Overdraw(quota.Bytes, refUpdateBytes)
+	body := &pacedReader{allowance: allowance{limit: httpStallLimit, setDeadline: control.SetReadDeadline}, r: r.Body}
+	err = lfsdb.Put(ctx, g.ObjectDB, c.Repo.ID, file, &byteQuota{account: c.Quota, upload: body}, g.Permit(c))
+	_ = control.SetWriteDeadline(time.Now().Add(httpStallLimit))
+	return explainLFS(err)
+}
+
+// withoutWriteDeadline is for a transfer, which may last long, and sets a deadline for each read or write.
+func withoutWriteDeadline(w http.ResponseWriter) *http.ResponseController {
+	control := http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Time{}) // It fails only if the transfer will.
+	return control
+}
+
+func (g *Gateway) lfsDownload(w http.ResponseWriter, r *http.Request, c *Call) error {
+	ctx, control := r.Context(), withoutWriteDeadline(w)
+	if err := c.ticket.download(ctx); err != nil {
+		return err
+	}
+	record, err := lfsdb.Find(ctx, g.ObjectDB, c.Repo.ID, r.PathValue("oid"))
+	if err != nil {
+		return explainLFS(err)
+	}
+	file, header := record.Pointer(), w.Header()
+	from, to, status := rangeOf(r.Header.Get("Range"), file.Size)
+	switch status {
+	case http.StatusRequestedRangeNotSatisfiable:
+		header.Set("Content-Range", fmt.Sprint("bytes */", file.Size))
+	case http.StatusPartialContent:
+		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", from, to-1, file.Size))
+	}
+	header.Set("Content-Length", fmt.Sprint(to-from))
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "private")
+	header.Set("Accept-Ranges", "bytes")
+	header.Set("Etag", strconv.Quote(file.OID))
+	if r.Method == http.MethodHead || from == to {
+		_ = control.SetWriteDeadline(time.Now().Add(httpStallLimit))
+		w.WriteHeader(status)
+		return nil
+	}
+	begin := sync.OnceFunc(func() { w.WriteHeader(status) }) // Until then, a failure can still be told.
+	out := bufio.NewWriterSize(&pacedWriter{
+		allowance: allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
+		write: func(p []byte) (int, error) {
+			begin()
+			return sendNow(w, p)
+		},
+	}, int(min(to-from, lfsWriteBytes)))
+	if err := lfsdb.Copy(ctx, g.ObjectDB, out, record, from, to); err != nil {
+		return explainLFS(err)
+	}
+	return out.Flush()
+}
+
+var oneRange = regexp.MustCompile(`^bytes=(?:(\d{1,18})-(\d{0,18})|-(\d{1,18}))$`)
+
+// rangeOf returns the bytes of a file that a Range header asks for, and the status to send them with. It ignores all but
+// one well-formed range, as HTTP allows, since each of many would begin to read ahead.
+func rangeOf(header string, size int64) (from, to int64, status int) {
+	match := oneRange.FindStringSubmatch(header)
+	if match == nil {
+		return 0, size, http.StatusOK
+	}
+	number := func(digits string) int64 {
+		n, _ := strconv.ParseInt(cmp.Or(digits, fmt.Sprint(size)), 10, 64) // They have matched.
+		return n
+	}
+	from, to = number(match[1]), min(number(match[2])+1, size)
+	if suffix := match[3]; suffix != "" {
+		from = max(size-number(suffix), 0)
+	}
+	if from >= to {
+		return 0, 0, http.StatusRequestedRangeNotSatisfiable
+	}
+	return from, to, http.StatusPartialContent
+}
+
+// explainLFS words the errors that mean something else for a file than for history.
+func explainLFS(err error) error {
+	switch {
+	case errors.Is(err, lfsdb.ErrNoFile):
+		return errNoLFSFile
+	case errors.Is(err, lfsdb.ErrMismatch):
+		return Problemf(http.StatusBadRequest, "%v, and nothing was stored; check your copy with `git lfs fsck`", err)
+	case errors.Is(err, refdb.ErrOutdated):
+		return Problemf(http.StatusServiceUnavailable, "the upload was held up for too long, and nothing was stored; try again")
+	case errors.Is(err, line.ErrLost):
+		return Problemf(http.StatusInternalServerError, "the server has no copy of this file; ask its operator to run `coppice fsck`, "+
+			"and then whoever has the file to run `git lfs push --all`")
+	}
+	return err
+}
