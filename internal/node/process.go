@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"syscall"
 
+	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/stack"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
@@ -32,10 +33,11 @@ func Version() string {
 	return cmp.Or(version, nextRelease+"-dev"+commit)
 }
 
-// SetUpProcess sets what is global: the timeouts, the log, and the collector unless the environment has.
+// SetUpProcess sets what is global: the timeouts and the log, and the threads and the collector unless the environment has.
 func SetUpProcess(cfg *Config) {
 	timeouts.SetRoundTrip(cfg.RoundTrip)
 	stack.Reuse()
+	cores.Oversubscribe()
 
 	options := &slog.HandlerOptions{Level: cfg.LogLevel}
 	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)

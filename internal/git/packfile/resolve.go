@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -65,7 +65,7 @@ type resolver struct {
 }
 
 func (r *resolver) resolveInPack(ctx context.Context) error {
-	workers := min(r.inflated/workerBytes, maxWorkers, int64(runtime.GOMAXPROCS(0)))
+	workers := min(r.inflated/workerBytes, maxWorkers, int64(cores.Count))
 	return eachRecord(ctx, 1, r.entries, r.workers(workers), func(ctx context.Context, n number) error {
 		if r.index.at(n).deltaBytes > 0 {
 			return nil

@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +24,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
 )
@@ -91,7 +91,7 @@ type check struct {
 }
 
 func (c *Checker) begin(repo *cluster.Repo) *check {
-	packs, cores := newFresh(c.store.Packs), (runtime.GOMAXPROCS(0)+1)/2
+	packs, cores := newFresh(c.store.Packs), (cores.Count+1)/2
 	return &check{
 		Checker: c, repo: repo, packs: packs, proofs: newProofs(),
 		objects: objectdb.NewStore(c.store.RefDB, packs, c.store.Index, objectCacheBytes),

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
@@ -135,7 +135,7 @@ type admission struct {
 }
 
 func newAdmission(catalog cluster.Source) *admission {
-	permits := min(max(permitsPerCore*runtime.GOMAXPROCS(0), minNodePermits), maxNodePermits)
+	permits := min(max(permitsPerCore*cores.Count, minNodePermits), maxNodePermits)
 	node := admit.NewWideningQueues[struct{}]("node", permits, widePermits, maxWaiting).
 		WideWhile(func() bool { return len(catalog.State().Shards) >= manyShards })
 	return &admission{

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/repo/encoded"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/space"
 )
@@ -63,7 +63,7 @@ func newEncoder(store *objectdb.Store, scratchDir string) *encoder {
 	n := &encoder{
 		cache:           store.Encoded,
 		scratchDir:      scratchDir,
-		prefetchPermits: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), minPrefetchers))),
+		prefetchPermits: semaphore.NewWeighted(int64(max(cores.Count, minPrefetchers))),
 		prefetchStore:   store.Aside(prefetchCacheBytes),
 	}
 	for i := range n.locks {

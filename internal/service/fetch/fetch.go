@@ -27,7 +27,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"runtime"
 	"strings"
 	"time"
 
@@ -44,6 +43,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/cores"
 )
 
 // CapabilityV2 is the line with which version 2 offers the fetch command. It leaves out ref-in-want:
@@ -113,7 +113,7 @@ func New(store *objectdb.Store, config Config) *Fetcher {
 	return &Fetcher{
 		store: store, toll: index.NewToll(store.Index), encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
 		closing:  config.Closing,
-		cores:    make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		cores:    make(chan struct{}, max(1, cores.Count/2)),
 		planners: admit.NewCappedQueue("large_plan", admit.Bulk, maxLargePlanners, maxLargePlanners-1, maxWaiting),
 		searches: admit.NewCappedQueue("search", admit.Begun, maxLongScans, maxLongScans-1, maxWaiting),
 		named:    recent[tipKey, string]{ttl: namedTTL, size: maxNamed},

@@ -9,7 +9,6 @@ package forward
 import (
 	"context"
 	"errors"
-	"runtime"
 
 	"golang.org/x/sync/semaphore"
 
@@ -19,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -110,7 +110,7 @@ func (f *Forwarder) Serve(m rpc.Method, limits budget.Limits, work rpc.Handler) 
 	if f == nil {
 		return
 	}
-	permits := semaphore.NewWeighted(int64(forwardedPerCore * runtime.GOMAXPROCS(0)))
+	permits := semaphore.NewWeighted(int64(forwardedPerCore * cores.Count))
 	f.Server.Handle(m, func(ctx context.Context, request []byte) ([]byte, error) {
 		if !permits.TryAcquire(1) {
 			return nil, ErrDeclined

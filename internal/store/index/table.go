@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/wire"
 )
 
@@ -45,7 +45,7 @@ type table struct {
 type versionedDigest struct{ version, digest uint64 }
 
 func newTable(db *pebble.DB) *table {
-	return &table{db: db, bulk: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)), cache: otter.Must(&otter.Options[string, cachedSet]{
+	return &table{db: db, bulk: make(chan struct{}, max(cores.Count/4, 1)), cache: otter.Must(&otter.Options[string, cachedSet]{
 		MaximumWeight: cacheBytes,
 		Weigher: func(key string, set cachedSet) uint32 {
 			return uint32(len(key) + cap(set.merged) + cap(set.unmerged) + setOverheadBytes)

@@ -3,12 +3,12 @@ package budget
 import (
 	"context"
 	"hash/maphash"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/cores"
 )
 
 // Long work is scheduled cooperatively. After its first slice a request queues for each further one, and
@@ -29,7 +29,7 @@ const (
 )
 
 // node is what the requests of this process share.
-var node = newResources(runtime.GOMAXPROCS(0))
+var node = newResources(cores.Count)
 
 type resources struct {
 	cores, credentialCores   *admit.Queues[string]

@@ -1,0 +1,30 @@
+// Package cores says how many cores the process has, and gives Go's scheduler more threads than that.
+package cores
+
+import (
+	"os"
+	"runtime"
+)
+
+// Count is the number of cores, within any limit that the container or the operator has set.
+var Count = runtime.GOMAXPROCS(0)
+
+// maxSpareThreads is about how many of a node's threads are ever in an fsync at once.
+const maxSpareThreads = 4
+
+// Oversubscribe lets more goroutines run at once than there are cores. A thread keeps its place in Go's scheduler for the
+// first milliseconds of an fsync, and whenever the kernel runs something else. On four cores, that left goroutines
+// waiting while a fifth of the machine idled. See journal/wake-ups.md.
+func Oversubscribe() {
+	if threads := threadsFor(Count, runtime.NumCPU(), os.Getenv("GOMAXPROCS")); threads != Count {
+		runtime.GOMAXPROCS(threads)
+	}
+}
+
+// threadsFor adds none under a container's quota, since a process that outruns that is stopped for a while.
+func threadsFor(cores, ofMachine int, chosen string) int {
+	if chosen != "" || cores < ofMachine {
+		return cores
+	}
+	return cores + min(cores, maxSpareThreads)
+}
