@@ -71,6 +71,7 @@ func (l *Log) write(records []Record) error {
 			return fmt.Errorf("beginning a segment: %w", err)
 		}
 	}
+	from := l.end
 	for i := range records {
 		r := &records[i]
 		r.At = Place{l.end.Segment, l.end.Offset + headerBytes}
@@ -81,6 +82,9 @@ func (l *Log) write(records []Record) error {
 	}
 	if err := l.out.Flush(); err != nil {
 		return err
+	}
+	for _, old := range l.cached.add(run{from, l.end.Offset - from.Offset, l.began}) {
+		go l.uncache(old)
 	}
 	return syncData(l.file)
 }

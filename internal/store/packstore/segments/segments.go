@@ -52,6 +52,7 @@ type Log struct {
 	file    *os.File // nil until the segment has a record
 	out     *bufio.Writer
 	end     Place
+	cached  cached
 	began   time.Time // the last write
 }
 

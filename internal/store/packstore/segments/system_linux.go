@@ -13,3 +13,8 @@ const errCorrupt = unix.EUCLEAN
 func syncData(f *os.File) error {
 	return os.NewSyscallError("fdatasync", unix.Fdatasync(int(f.Fd())))
 }
+
+// dropPages is only advice, so its failure is no error.
+func dropPages(f *os.File, offset, bytes int64) {
+	_ = unix.Fadvise(int(f.Fd()), offset, bytes, unix.FADV_DONTNEED)
+}

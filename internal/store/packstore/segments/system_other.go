@@ -10,3 +10,5 @@ import (
 const errCorrupt = syscall.EIO
 
 func syncData(f *os.File) error { return f.Sync() }
+
+func dropPages(*os.File, int64, int64) {}
