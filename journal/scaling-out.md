@@ -91,3 +91,9 @@ A move swaps one member for another in the plan, and the newcomer finds the grou
 stays. So a second node, merely added to a cluster of one, left the root group stuck for good, with its data sound on the first. This
 was found by accident, in a test that wanted a cheap cluster. A group of one now moves in two steps: the plan has both nodes until both
 vote, and then the newcomer alone. A list of outgoing members in the catalog would also have done, but every client of a shard would have had to read it.
+
+## Third round: a shard on each of 216 machines
+
+**The question.** A push is now one call and one round, and each machine leads a shard. That has run on 24 machines at most. Do pushes into one repository
+reach 80% of linear from 9 machines, on 216 machines of two cores? And if a zone is cut off and then dies under load, is every acknowledged push there
+afterwards, with no wrong answer meanwhile? One machine cannot say: 48 idle nodes already take six of its cores.
