@@ -189,6 +189,23 @@ func TestABacklogOfSmallMovesHoldsUpNoLargeOne(t *testing.T) {
 	})
 }
 
+func TestManySmallMovesWaitForTheBucketTogether(t *testing.T) {
+	t.Parallel()
+	inTieredWorld(t, func(w tieredWorld) {
+		const small = 30
+		w.bucket.slowUploads.Store(true)
+		for i := range small {
+			w.grow(fmt.Sprint("refs/heads/small", i), 1)
+		}
+		time.Sleep(3 * ages)
+		for i := range small {
+			if !w.Record(fmt.Sprint("refs/heads/small", i)).Line.Packs[0].InBucket() {
+				t.Fatalf("branch %d waits behind the others", i)
+			}
+		}
+	})
+}
+
 func TestALineStaysShortWhileTheBucketRefuses(t *testing.T) {
 	t.Parallel()
 	for _, workers := range []bool{true, false} {

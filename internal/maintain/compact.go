@@ -16,8 +16,10 @@ import (
 const (
 	smallCompactors = 4
 	largeCompactors = 2
-	coldRewriters   = 2
 	bulkRewriters   = 2
+	// A cold line's time goes in waiting for the bucket's marker, for up to two seconds in a large cluster. So those
+	// rewrites are bounded by their rate, and many share each renewal.
+	coldRewriters, coldPerSecond = 32, 20
 )
 
 // A line has bulk if it has bulkBytes or more on the nodes.
@@ -86,6 +88,9 @@ func (w *Worker) tend(ctx context.Context, q *rewriteQueue, key lineKey) (again 
 	task := q.due(r)
 	if task.snapshot {
 		w.tendSnapshot(ctx, r)
+		return false
+	}
+	if q == w.cold && w.coldPace.Wait(ctx) != nil {
 		return false
 	}
 	r, err = w.rewrite(ctx, r, task)

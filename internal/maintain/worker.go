@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -69,6 +71,7 @@ type Worker struct {
 	Config
 	// Lines wait in a queue for each kind of rewrite, so that slow ones never hold up quick ones.
 	small, large, cold, bulk, snapshots *rewriteQueue
+	coldPace                            *rate.Limiter
 	// resting holds the lines whose snapshots have just been renewed.
 	resting keylock.Locks[lineKey]
 	// repairers and movers are the sets of those at work here.
@@ -93,6 +96,7 @@ func New(config Config) *Worker {
 	w.small = newRewriteQueue("small", smallCompactors, w.smallTask)
 	w.large = newRewriteQueue("large", largeCompactors, w.largeTask)
 	w.cold = newRewriteQueue("cold", coldRewriters, w.coldTask)
+	w.coldPace = rate.NewLimiter(coldPerSecond, coldPerSecond)
 	w.bulk = newRewriteQueue("bulk", bulkRewriters, w.bulkTask)
 	w.snapshots = newRewriteQueue("snapshot", snapshotters, w.snapshotTask)
 	return w

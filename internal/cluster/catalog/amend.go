@@ -17,10 +17,10 @@ import (
 const (
 	methodAmend rpc.Method = "catalog.amend"
 
-	// amendSpacing is the least time between two such changes. A join has every node work out its placements again, so
-	// joins wait for joinSpacingPerNode instead.
-	amendSpacing                       = 100 * time.Millisecond
-	joinSpacingPerNode, maxJoinSpacing = 10 * time.Millisecond, time.Second
+	// amendSpacing is the least time between two such changes. Joins and uploads can go on for long, so they also wait
+	// spacingPerNode. The leader then answers about 100 polls a second for them, and from 100 nodes on, one for each node.
+	amendSpacing               = 100 * time.Millisecond
+	spacingPerNode, maxSpacing = 10 * time.Millisecond, time.Second
 	// maxAmendments bounds those that wait, and amendmentsPerChange those in one change (I7).
 	maxAmendments, amendmentsPerChange = 1 << 14, 1 << 10
 )
@@ -33,6 +33,18 @@ type amendment struct {
 	Attest *cluster.Attestation `json:",omitempty"`
 	// RenewBucket raises the serial number of the bucket at this address.
 	RenewBucket string `json:",omitempty"`
+}
+
+// spacing is how long after the last change an amendment may wait to share the next.
+func (a amendment) spacing(nodes int) time.Duration {
+	bySize := min(time.Duration(nodes)*spacingPerNode, maxSpacing)
+	switch {
+	case a.Enrol != nil:
+		return bySize
+	case a.Attest != nil:
+		return amendSpacing
+	}
+	return max(bySize, amendSpacing)
 }
 
 // amended is the revision of the change that had an amendment, unless that was refused.
@@ -117,11 +129,8 @@ func (a *Agent) serveAmend(ctx context.Context, wanted amendment) (amended, erro
 	if _, _, err := a.leader.store(ctx); err != nil {
 		return amended{}, err
 	}
-	w, spacing := &waitingAmendment{amendment: wanted, made: make(chan error, 1)}, amendSpacing
-	if wanted.Enrol != nil {
-		spacing = min(time.Duration(len(a.State().Nodes))*joinSpacingPerNode, maxJoinSpacing)
-	}
-	if !a.amendments.AddUnhurried(w, spacing) {
+	w := &waitingAmendment{amendment: wanted, made: make(chan error, 1)}
+	if !a.amendments.AddUnhurried(w, wanted.spacing(len(a.State().Nodes))) {
 		return amended{}, ErrUnavailable
 	}
 	select {

@@ -54,6 +54,14 @@ func TestJoinsRenewalsAndAttestationsThatWaitTogetherTakeOneChange(t *testing.T)
 	}
 }
 
+func TestUploadsCostTheLeaderAHundredPollsASecondOrOneForEachNode(t *testing.T) {
+	for _, nodes := range []int{3, 24, 216, 1000} {
+		if polls := float64(nodes) / (amendment{RenewBucket: "s3://packs"}).spacing(nodes).Seconds(); int(polls) > max(100, nodes) {
+			t.Errorf("%d nodes poll %.0f times a second", nodes, polls)
+		}
+	}
+}
+
 func TestTheSerialNumberOfABucketThatHasMovedIsNotRaised(t *testing.T) {
 	c := NewMemory(cluster.State{Settings: cluster.Settings{Bucket: "s3://new"}})
 	if _, err := c.RaiseBucketSerial(t.Context(), "s3://old"); !errors.Is(err, errNotAmended) || c.State().BucketSerial != 0 {

@@ -51,7 +51,7 @@ func (f *follower) call(ctx context.Context, c leaderCall, reply any) error {
 	if c.Idle {
 		timeout, patience = timeout+pollPeriod, patience+pollPeriod
 	} else if c.Method == methodAmend {
-		timeout, patience = timeout+maxJoinSpacing, patience+maxJoinSpacing
+		timeout, patience = timeout+maxSpacing, patience+maxSpacing
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
