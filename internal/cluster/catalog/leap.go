@@ -39,7 +39,7 @@ const (
 
 // finishRecoveries makes the first writes of a recovered catalog group, whenever this node leads one.
 func (a *Agent) finishRecoveries(ctx context.Context) {
-	for wait.For(ctx, timeouts.Probe/4) {
+	for wait.Beat(ctx, timeouts.Probe/4) {
 		s, _, err := a.leader.rawStore()
 		if err != nil || !s.recovering(ctx) {
 			continue

@@ -48,7 +48,7 @@ func (h *Host) callers(g Group) []string {
 
 // callWhileLeaderless keeps this member known to the nodes that it takes for its peers, until ctx ends.
 func (m *Member) callWhileLeaderless(ctx context.Context) {
-	for wait.For(ctx, timeouts.Probe/2) {
+	for wait.Beat(ctx, timeouts.Probe/2) {
 		if m.hasLeader() {
 			continue
 		}

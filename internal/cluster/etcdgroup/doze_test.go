@@ -49,3 +49,9 @@ func TestAnIdleGroupSendsFewHeartbeatsAndNoFollowerMissesThem(t *testing.T) {
 		}
 	})
 }
+
+func TestEtcdsNeedlessLoopsAreSlowedDown(t *testing.T) {
+	if !loopsFound {
+		t.Error("this etcd has other names for their periods")
+	}
+}
