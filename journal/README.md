@@ -126,6 +126,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 ## Measuring speed
 
 - [performance-runs](performance-runs.md): Every run that the performance page has reported.
+- [performance-at-abdc2abd](performance-at-abdc2abd.md): The fuller tables that the performance page had then.
 - [baseline](baseline.md): The first working commit, beside stock Git.
 - [monorepo-baseline](monorepo-baseline.md): What agents cost in a monorepo, at the start.
 - [load-generator](load-generator.md): A load generator that is cheap, and still honest.
