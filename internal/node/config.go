@@ -104,7 +104,7 @@ func (c *Config) SharedFlags(flags *pflag.FlagSet) {
 	// another service to run and trust, and makes no push faster: in one run p99 rose from 12.5 to 30 ms, and CPU from 9.7
 	// to 13.4 ms a push. Turn it on when history, times the replicas, outgrows the disks. See journal/bucket-or-nodes.md.
 	flags.StringVar(&c.Bucket, "bucket", "", "when founding, keep merged and aged packs at this `address`: "+
-		"s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME]; keys come from the usual AWS variables and files")
+		"s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME][&style=host]; keys come from the usual AWS variables and files")
 	// With bucket-links, clones take old history from the bucket and not through a gateway. That gain was not measured.
 	// It is off because clients may be unable to reach the bucket, which must also keep a second copy of that history for
 	// a day or two. Turn it on if they can, and clones fill the gateways' links. See journal/pack-links.md.

@@ -16,12 +16,11 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
-	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -40,8 +39,11 @@ const (
 	dialTimeout    = 2 * time.Second
 	answerTimeout  = 10 * time.Second
 	requestTimeout = time.Minute
-	maxBackoff     = 500 * time.Millisecond
 	maxConnections = 256
+
+	// minKeyLife is how long temporary keys must still last to sign a link, which ends with them. Git follows a link only after
+	// it has read the rest of a clone.
+	minKeyLife = 15 * time.Minute
 )
 
 // Address says where a bucket is.
@@ -49,11 +51,13 @@ type Address struct {
 	Bucket, Prefix string
 	// Endpoint is empty for Amazon's own service, and Region if the environment gives it.
 	Endpoint, Region string
+	// ByHost puts the bucket's name before the endpoint's host, and not in the path.
+	ByHost bool
 }
 
-// ParseAddress reads s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME].
+// ParseAddress reads s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME][&style=host].
 func ParseAddress(s string) (Address, error) {
-	const form = "write s3://BUCKET[/PREFIX][?endpoint=http://HOST:PORT][&region=NAME]"
+	const form = "write s3://BUCKET[/PREFIX][?endpoint=http://HOST:PORT][&region=NAME][&style=host]"
 	u, err := url.Parse(s)
 	if err != nil || u.Scheme != "s3" || u.Host == "" {
 		return Address{}, errors.New("not the address of a bucket; " + form)
@@ -67,9 +71,12 @@ func ParseAddress(s string) (Address, error) {
 	if err != nil {
 		return Address{}, errors.New("a bucket's options cannot be read; " + form)
 	}
-	a := Address{u.Host, strings.Trim(u.Path, "/"), query.Get("endpoint"), query.Get("region")}
+	a := Address{u.Host, strings.Trim(u.Path, "/"), query.Get("endpoint"), query.Get("region"), query.Get("style") == "host"}
+	if !slices.Contains([]string{"", "host", "path"}, query.Get("style")) {
+		return Address{}, errors.New("a bucket's style is host or path")
+	}
 	for option := range query {
-		if option != "endpoint" && option != "region" {
+		if !slices.Contains([]string{"endpoint", "region", "style"}, option) {
 			return Address{}, fmt.Errorf("a bucket has no option %q; %s", option, form)
 		}
 	}
@@ -115,10 +122,8 @@ func Open(ctx context.Context, a Address) (*Store, error) {
 		if a.Endpoint != "" {
 			o.BaseEndpoint = &a.Endpoint
 		}
-		o.UsePathStyle = o.BaseEndpoint != nil
-		o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
-			r.Backoff, r.RateLimiter = retry.NewExponentialJitterBackoff(maxBackoff), ratelimit.None
-		})
+		o.UsePathStyle = o.BaseEndpoint != nil && !a.ByHost
+		o.Retryer = newRetryer()
 	})
 	return &Store{client: client, bucket: a.Bucket, prefix: path.Join(a.Prefix, format) + "/", suffix: packSuffix}, nil
 }
@@ -177,6 +182,13 @@ func errorCode(err error) string {
 
 // presign returns a URL from which anyone can download an object, for a while.
 func (s *Store) presign(ctx context.Context, name packstore.Name, ttl time.Duration) (string, error) {
+	keys, err := s.client.Options().Credentials.Retrieve(ctx)
+	if left := time.Until(keys.Expires); err == nil && keys.CanExpire {
+		if left < min(ttl, minKeyLife) {
+			return "", errors.New("the bucket's keys are about to expire")
+		}
+		ttl = min(ttl, left)
+	}
 	signed, err := s3.NewPresignClient(s.client).PresignGetObject(ctx,
 		&s3.GetObjectInput{Bucket: &s.bucket, Key: s.key(name)}, s3.WithPresignExpires(ttl))
 	if err != nil {

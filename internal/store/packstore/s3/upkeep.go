@@ -87,8 +87,8 @@ func (s *Store) deleteKeys(ctx context.Context, keys []*string) error {
 // AbortStale ends the unfinished uploads that stale picks by name, and returns their number. A writer
 // whose upload is ended fails to commit, so a wrong choice loses nothing.
 func (s *Store) AbortStale(ctx context.Context, stale func(packstore.Name) bool) (aborted int, _ error) {
-	pages := s3.NewListMultipartUploadsPaginator(s.client,
-		&s3.ListMultipartUploadsInput{Bucket: &s.bucket, Prefix: &s.prefix})
+	// It gives no prefix, which MinIO would take for one object's whole name.
+	pages := s3.NewListMultipartUploadsPaginator(s.client, &s3.ListMultipartUploadsInput{Bucket: &s.bucket})
 	for pages.HasMorePages() {
 		var page *s3.ListMultipartUploadsOutput
 		if err := s.request(ctx, "list", func(ctx context.Context) (err error) {
