@@ -62,8 +62,14 @@ func TestEveryMetricThatIsNamedExists(t *testing.T) {
 	if len(missing) > 0 {
 		t.Errorf("no node has %v", missing)
 	}
-	for sample := range strings.Lines(scrape(t, c)) {
-		if !strings.HasPrefix(sample, "#") && !strings.HasPrefix(sample, "coppice_") {
+	metrics, allowed := scrape(t, c), regexp.MustCompile(`^(#|coppice_|go_|process_)`)
+	for _, name := range []string{"go_goroutines ", "process_cpu_seconds_total "} {
+		if !strings.Contains(metrics, "\n"+name) || !strings.Contains(metrics, "\ncoppice_"+name) {
+			t.Errorf("%slacks one of its two names", name)
+		}
+	}
+	for sample := range strings.Lines(metrics) {
+		if !allowed.MatchString(sample) {
 			t.Fatalf("a metric's name does not start with coppice_: %s", sample)
 		}
 	}

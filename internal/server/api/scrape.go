@@ -12,12 +12,16 @@ const metricPrefix = "coppice_"
 
 var metricsPage = promhttp.HandlerFor(prometheus.GathererFunc(gather), promhttp.HandlerOpts{})
 
-// gather puts the metrics of Go and of the embedded etcd under our prefix too. Under their own names
-// they would set off the alerts of any real etcd that the same Prometheus watches.
+// gather puts every metric under our prefix. Those of the embedded etcd would otherwise set off the alerts of any real etcd
+// that the same Prometheus watches. Go's keep their usual names as well, for stock dashboards.
 func gather() ([]*dto.MetricFamily, error) {
 	families, err := prometheus.DefaultGatherer.Gather()
 	for _, family := range families {
-		if name := family.GetName(); !strings.HasPrefix(name, metricPrefix) {
+		name := family.GetName()
+		if strings.HasPrefix(name, "go_") || strings.HasPrefix(name, "process_") {
+			families = append(families, &dto.MetricFamily{Name: &name, Help: family.Help, Type: family.Type, Metric: family.Metric})
+		}
+		if !strings.HasPrefix(name, metricPrefix) {
 			family.Name = new(metricPrefix + name)
 		}
 	}
