@@ -75,12 +75,14 @@ help: ## List these targets.
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINTER_VERSION)
 
-# Spin checks the model in test/model, Chromium shows the console in test/console, and the rest are clients in test/clients.
+# Spin checks the model in test/model, Chromium shows the console in test/console, and the rest are for test/clients and test/proxies.
 programs:
 	scripts/need spin spin
 	scripts/need curl curl
 	scripts/need jq jq
 	scripts/need git-lfs git-lfs
+	scripts/need nginx-light nginx /usr/sbin/nginx
+	scripts/need haproxy haproxy /usr/sbin/haproxy
 	scripts/need openssh-client ssh-keygen
 	echo '#include <git2.h>' | cc -E - >/dev/null 2>&1 || scripts/need libgit2-dev
 	scripts/need jgit-cli jgit

@@ -13,7 +13,7 @@ builds:
 
 archives:
   - formats: [tar.gz]
-    files: [LICENSE, README.md, docs/*, deploy/coppice.service, deploy/coppice.yaml, deploy/monitoring/*]
+    files: [LICENSE, README.md, docs/*, deploy/coppice.service, deploy/coppice.yaml, deploy/nginx.conf, deploy/haproxy.cfg, deploy/monitoring/*]
 
 checksum:
   name_template: checksums.txt

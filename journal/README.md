@@ -24,6 +24,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [uploads](uploads.md): How a stale clone uploads only its change.
 - [import](import.md): Importing millions of branches.
 - [moving-in](moving-in.md): How a mirror knows its refs, and how a first push names trunk.
+- [proxies](proxies.md): Whose word to take for a client and a path, and what nginx may send again.
 
 ## The merge queue
 

@@ -67,6 +67,7 @@ func (n *node) route(w http.ResponseWriter, r *http.Request) {
 	case handler == nil:
 		n.refuseWhileStarting(w)
 	default:
+		gateway.AssumeOrigin(r, n.cfg.PublicURL)
 		(*handler).ServeHTTP(w, r)
 	}
 }

@@ -2,6 +2,10 @@ package console
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strconv"
 	"strings"
 	"testing"
@@ -32,6 +36,17 @@ func has(selector, text string) action {
 	return until(`[...document.querySelectorAll(` + strconv.Quote(selector) + `)].some((e) => e.textContent.includes(` + strconv.Quote(text) + `))`)
 }
 
+// underAPath returns the URL of a proxy that serves a node under a path.
+func underAPath(t *testing.T, node string) string {
+	proxy := httptest.NewServer(http.StripPrefix("/git", &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(&url.URL{Scheme: "http", Host: strings.TrimPrefix(node, "http://")})
+		r.SetXForwarded()
+		r.Out.Header.Set("X-Forwarded-Prefix", "/git")
+	}}))
+	t.Cleanup(proxy.Close)
+	return proxy.URL + "/git"
+}
+
 func TestADeveloperReadsARepository(t *testing.T) {
 	c, git := devcluster.Start(t, "--nodes=1", "--replicas=1"), gittest.New(t)
 	coppice := func(args ...string) string {
@@ -56,14 +71,15 @@ func TestADeveloperReadsARepository(t *testing.T) {
 	change := git.Run("rev-parse", "HEAD")
 	git.Run("push", c.GitURL(0, "ann", devcluster.Repo), "main", branch)
 
-	home := c.Nodes[0].URL + "/coppice/demo"
-	play(t, c.Nodes[0].URL, []step{
+	root := underAPath(t, c.Nodes[0].URL)
+	home := root + "/coppice/demo"
+	play(t, root+"/", []step{
 		{"a shared address asks for a token, and then shows its line", []action{
 			chromedp.Navigate(home + "/blob/main/src/main.go#L4"),
 			chromedp.SendKeys("#token", coppice("token", "create", "--repo", devcluster.Repo, "--read")+"\n"),
 			has(":target", `println("héllo")`), shows("clone", "git clone "+home+".git"),
 		}},
-		{"the first page leads to the files", []action{chromedp.Navigate(c.Nodes[0].URL), follow("demo"), has("#view a", "README.md")}},
+		{"the first page leads to the files", []action{chromedp.Navigate(root + "/"), follow("demo"), has("#view a", "README.md")}},
 		{"names and contents stay text", []action{follow(markup), has("#L1", markup+"‹U+202E›‹U+200B›‹U+E0041›")}},
 		{"a file may have a path of Git's", []action{follow("Files"), follow("info/"), follow("refs"), has("#L1", "not Git's")}},
 		{"odd names have addresses", []action{

@@ -185,6 +185,9 @@ func (c *Cluster) logFiles() (paths []string) {
 	return paths
 }
 
+// SpareAddress returns one of a few addresses that are reserved for the test, and that no node will take.
+func (c *Cluster) SpareAddress(i int) string { return fmt.Sprint("127.0.0.1:", c.port+blockPorts-1-i) }
+
 // AddNode starts one more node, as an operator would on a new machine, with any extra flags. It does
 // not wait for it.
 func (c *Cluster) AddNode(flags ...string) (*Node, error) {

@@ -6,11 +6,15 @@ package console
 import (
 	"bytes"
 	"embed"
+	"html"
 	"io/fs"
 	"net/http"
+	"net/url"
 	"regexp"
 	"strings"
 	"time"
+
+	"coppice.dev/coppice/internal/server/gateway"
 )
 
 //go:embed static
@@ -30,7 +34,11 @@ func Handler(rest http.Handler) http.Handler {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; form-action 'none'; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Referrer-Policy", "no-referrer")
-		content, _ := files.ReadFile(name) // It exists.
+		content, _ := files.ReadFile(name)                         // It exists.
+		if root, err := url.Parse(gateway.Origin(r)); err == nil { // A proxy may serve the pages under a path.
+			content = bytes.ReplaceAll(content, []byte(`"/static/`), []byte(`"`+html.EscapeString(root.EscapedPath())+"/static/"))
+		}
+		w.Header().Set("Vary", "X-Forwarded-Prefix")
 		http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(content))
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/netip"
 	"strings"
 	"time"
 	"unicode"
@@ -38,6 +37,8 @@ type Call struct {
 	op    string
 	from  string
 	start time.Time
+	// forwardedFor is whom a proxy at from says that it speaks for.
+	forwardedFor string
 	// link is set if the caller presented a link to a pack. It is whose link that is, or zero if it is everyone's.
 	link *auth.Issue
 
@@ -62,19 +63,6 @@ func (g *Gateway) begin(c *Call, op, from string) *Call {
 	*c = Call{ID: hex.EncodeToString(id[:]), Caller: advertise.Caller{Address: host}, op: op, from: from, start: time.Now()}
 	c.ticket.gateway, c.ticket.call = g, c
 	return c
-}
-
-// noteForwarded takes the client's address from the nearest proxy, if there is one. A client can forge that,
-// so it only selects index entries, and is never logged.
-func (c *Call) noteForwarded(header http.Header) {
-	values := header["X-Forwarded-For"]
-	if len(values) == 0 {
-		return
-	}
-	hops := values[len(values)-1]
-	if addr, err := netip.ParseAddr(strings.TrimSpace(hops[strings.LastIndexByte(hops, ',')+1:])); err == nil {
-		c.Address = addr.WithZone("").String()
-	}
 }
 
 // finish records how the call ended, and returns what to tell the caller if that was badly.
@@ -125,7 +113,10 @@ func (c *Call) refusalLog() pacedLog {
 
 // Actor names the caller in the audit log.
 func (c *Call) Actor() audit.Actor {
-	return audit.Actor{Name: c.Who.Name, Credential: auth.ShortID(c.Who.ID), Subject: c.Who.Subject, From: c.from, Request: c.ID}
+	return audit.Actor{
+		Name: c.Who.Name, Credential: auth.ShortID(c.Who.ID), Subject: c.Who.Subject,
+		From: c.from, ForwardedFor: c.forwardedFor, Request: c.ID,
+	}
 }
 
 // maxLoggedErrorBytes bounds an error in the log, since it may quote the client (I7).
@@ -138,6 +129,9 @@ func (c *Call) log(ctx context.Context, level slog.Level, outcome string, err er
 		return
 	}
 	attrs := []any{"request", c.ID, "op", c.op, "from", c.from, "credential", c.Who.Name, "took", time.Since(c.start)}
+	if c.forwardedFor != "" {
+		attrs = append(attrs, "forwarded_for", c.forwardedFor)
+	}
 	if c.Repo != nil {
 		attrs = append(attrs, "repo", c.Repo.Name)
 	}

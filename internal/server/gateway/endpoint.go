@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
@@ -79,7 +80,8 @@ func (g *Gateway) serveLink(w http.ResponseWriter, r *http.Request) {
 		if repo := g.Catalog.State().RepoByID(id); repo.Is(cluster.Deleted) || repo.Is(cluster.Purging) {
 			return Problemf(http.StatusForbidden, "this link's repository has been deleted")
 		}
-		c.Who.ID = cmp.Or(holder.ID, c.Address) // A link that is everyone's counts for its user's address.
+		host, _, _ := net.SplitHostPort(c.from)
+		c.Who.ID = cmp.Or(holder.ID, host) // A link that is everyone's counts for its user's address.
 		return nil
 	})
 }
@@ -87,6 +89,7 @@ func (g *Gateway) serveLink(w http.ResponseWriter, r *http.Request) {
 func (g *Gateway) serveEndpoint(w http.ResponseWriter, r *http.Request, e Endpoint, c *Call, identify func() error) {
 	defer c.end()
 	c.proof = e.Proof
+	c.noteForwarded(r.Header["X-Forwarded-For"]...)
 	w.Header().Set("X-Request-Id", c.ID)
 	answer := &vettedAnswer{ResponseWriter: w, call: c}
 	problem := g.wrap(r.Context(), c, identify, func(ctx context.Context) error {

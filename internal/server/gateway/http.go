@@ -84,7 +84,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	x := g.newExchange(ctx, op, r.RemoteAddr)
 	defer x.close()
 	call := x.Call
-	call.noteForwarded(r.Header)
+	call.noteForwarded(r.Header["X-Forwarded-For"]...)
 	call.bodyBytes = min(max(r.ContentLength, 0), freeBufferedBytes)
 	control, header := http.NewResponseController(w), w.Header()
 	x.encoded = strings.HasSuffix(r.Header.Get("Content-Encoding"), "gzip")
@@ -193,12 +193,4 @@ func writeRefusal(w http.ResponseWriter, call *Call, problem *Problem, contentTy
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(httpStallLimit))
 	w.WriteHeader(problem.Status)
 	_, _ = io.WriteString(w, text)
-}
-
-// Origin returns the scheme and host that a client used.
-func Origin(r *http.Request) string {
-	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
-		return "https://" + r.Host
-	}
-	return "http://" + r.Host
 }

@@ -128,10 +128,12 @@ func (s *SSHServer) serveConnection(seat *lobby.Seat) {
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	_ = raw.SetDeadline(time.Now().Add(loginTimeout)) // It fails only if the handshake will.
-	backlog := &backlog{Conn: raw, shares: &s.unread}
+	proxy := &proxied{Conn: raw}
+	backlog := &backlog{proxied: proxy, shares: &s.unread}
 	conn, channels, requests, err := ssh.NewServerConn(backlog, s.configure(ctx))
 	if err != nil {
-		slog.Log(ctx, strangerLog.level(slog.LevelInfo), "an SSH client was refused", "from", raw.RemoteAddr().String(), "err", err)
+		slog.Log(ctx, strangerLog.level(slog.LevelInfo), "an SSH client was refused",
+			"from", raw.RemoteAddr().String(), "forwarded_for", proxy.client, "err", err)
 		return
 	}
 	_ = raw.SetDeadline(time.Time{})

@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"io"
-	"net"
 	"slices"
 	"sync"
 
@@ -26,7 +25,7 @@ var errBacklog = errors.New("the key has sent too much that has yet to be read")
 // backlog is an SSH connection that counts what is unread. The count includes the framing of packets, and what a session
 // has left unread, until all the sessions that were open when those bytes came have ended.
 type backlog struct {
-	net.Conn
+	*proxied
 	shares *admit.Shares
 
 	mu sync.Mutex
@@ -38,7 +37,7 @@ type backlog struct {
 }
 
 func (b *backlog) Read(p []byte) (int, error) {
-	n, err := b.Conn.Read(p)
+	n, err := b.proxied.Read(p)
 	if !b.add(n) {
 		return 0, errBacklog
 	}

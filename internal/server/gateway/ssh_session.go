@@ -20,10 +20,10 @@ const sshStallLimit = 10 * time.Minute
 // session is one Git command over SSH. Each of its messages is an exchange, as it would be over HTTP.
 type session struct {
 	*Gateway
-	who  auth.Identity
-	from string
-	in   *bufio.Reader
-	out  io.Writer
+	who                auth.Identity
+	from, forwardedFor string
+	in                 *bufio.Reader
+	out                io.Writer
 
 	service, repo string
 	version       int
@@ -41,9 +41,9 @@ func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, back
 	defer closeChannel(channel, requests, hangUp)
 	c := &session{
 		Gateway: s.gateway, who: identityOf(conn),
-		from: conn.RemoteAddr().String(),
-		in:   bufio.NewReader(&pacedReader{allowance: sshAllowance(hangUp), r: reader}),
-		out:  &pacedWriter{allowance: sshAllowance(hangUp), write: channel.Write},
+		from: conn.RemoteAddr().String(), forwardedFor: backlog.client,
+		in:  bufio.NewReader(&pacedReader{allowance: sshAllowance(hangUp), r: reader}),
+		out: &pacedWriter{allowance: sshAllowance(hangUp), write: channel.Write},
 	}
 	silent := time.AfterFunc(headerTimeout, hangUp)
 	c.awaitCommand(requests)
@@ -161,6 +161,7 @@ func (c *session) more() bool {
 func (c *session) exchange(ctx context.Context, op string, serve func(context.Context, *exchange) error) bool {
 	x := c.newExchange(ctx, op, c.from)
 	defer x.close()
+	x.noteForwarded(c.forwardedFor)
 	x.Who, x.in, x.out.client = c.who, c.in, c.out
 	_, access := route{service: c.service}.op()
 	problem := c.serveExchange(ctx, x, func() error {

@@ -14,6 +14,8 @@ type Actor struct {
 	Name, Credential, Subject string
 	// From is the caller's address, and Request the id that they were given.
 	From, Request string
+	// ForwardedFor is set if From says that it is a proxy.
+	ForwardedFor string
 }
 
 type key struct{}
@@ -33,6 +35,9 @@ func Record(ctx context.Context, action, kind, name string, err error, details .
 		line.Add("by", actor.Name, "credential", actor.Credential, "from", actor.From, "request", actor.Request)
 	} else {
 		line.Add("by", "(the cluster)")
+	}
+	if actor.ForwardedFor != "" {
+		line.Add("forwarded_for", actor.ForwardedFor)
 	}
 	if actor.Subject != "" {
 		line.Add("subject", actor.Subject)

@@ -5,20 +5,21 @@
 //
 // The parts of an address stay escaped, since a file's name need not be UTF-8.
 
-import { api, call } from "./api.js";
+import { api, call, root } from "./api.js";
 import { diff, listing, visible } from "./code.js";
 import { bytes, element, table } from "./draw.js";
 
-const [, owner, name, view, ...rest] = location.pathname.replace(/\/$/, "").split("/");
-const home = `/${owner}/${name?.replace(/\.git$/, "")}`;
-const ours = `repos/${encodeURIComponent(home.slice(1))}`;
+const [, owner, name, view, ...rest] = location.pathname.slice(root.length).replace(/\/$/, "").split("/");
+const slug = `/${owner}/${name?.replace(/\.git$/, "")}`;
+const home = root + slug;
+const ours = `repos/${encodeURIComponent(slug.slice(1))}`;
 const query = new URLSearchParams(location.search);
 const page = parseInt(query.get("page")) || 1;
 
 export const isRepoPage = Boolean(name);
 export const isLive = view === "queue";
 
-const gitHub = (path, accept) => call(`v3/repos${home}${path}${path.includes("?") ? "&" : "?"}page=${page}`, accept);
+const gitHub = (path, accept) => call(`v3/repos${slug}${path}${path.includes("?") ? "&" : "?"}page=${page}`, accept);
 const decode = (binary) => new TextDecoder().decode(Uint8Array.from(binary, (c) => c.charCodeAt(0)));
 const plain = (escaped) => decode(unescape(escaped));
 const parameter = (escaped) => escaped.replace(/[+&;]/g, encodeURIComponent);
@@ -87,7 +88,7 @@ async function commit() {
 }
 
 async function compare() {
-  const { body } = await call(`v3/repos${home}/compare/${rest.join("/")}`);
+  const { body } = await call(`v3/repos${slug}/compare/${rest.join("/")}`);
   const isCut = body.files.length === 300 || body.commits.length < body.ahead_by;
   return [
     bar(title(plain(rest.join("/"))), link(new URL(body.permalink_url).pathname, "Permalink")),

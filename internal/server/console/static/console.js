@@ -1,4 +1,4 @@
-import { api } from "./api.js";
+import { api, root } from "./api.js";
 import { isLive, isRepoPage, showRepo } from "./browse.js";
 import { CHART_POINTS, bytes, chart, element, levels, number, table } from "./draw.js";
 
@@ -123,7 +123,7 @@ async function start() {
   }
   const { repos } = await api("repos"); // In an outage this fails, and the status is shown all the same.
   if (repos.length === 0) return;
-  show("repos", ...repos.map(({ name }) => element("a", { href: name.includes("/") ? `/${name}` : `/coppice/${name}` }, name)));
+  show("repos", ...repos.map(({ name }) => element("a", { href: `${root}/${name.includes("/") ? "" : "coppice/"}${name}` }, name)));
   show("repo", ...repos.map((repo) => element("option", {}, repo.name)));
   chosen = { repo: repos[0].name, ref: repos[0].trunk };
   $("repo").onchange = $("search").oninput = () => attempt(showRefs);

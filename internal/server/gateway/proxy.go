@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+
+	"github.com/pires/go-proxyproto"
+	"golang.org/x/net/http/httpguts"
+)
+
+// What a proxy says of a request, a client can say too. So it decides nothing but hints, and the addresses in that
+// client's own answer. The log has it beside the address of the connection, never in its place.
+
+// maxHops is how many of the nearest addresses in X-Forwarded-For are kept.
+const maxHops = 4
+
+// noteForwarded takes the client's address, and those of any proxies before the nearest.
+func (c *Call) noteForwarded(lists ...string) {
+	var hops []string
+	for hop := range strings.SplitSeq(strings.Join(lists, ","), ",") {
+		hop = strings.TrimSpace(hop)
+		if hop == "" {
+			continue
+		}
+		if host, _, err := net.SplitHostPort(hop); err == nil {
+			hop = host
+		}
+		if addr, err := netip.ParseAddr(hop); err == nil {
+			c.Address = addr.WithZone("").Unmap().String()
+			hops = append(hops[max(len(hops)+1-maxHops, 0):], c.Address)
+		}
+	}
+	c.forwardedFor = strings.Join(hops, ",")
+}
+
+// Origin returns the URL at which a client reached the root of this server, with no slash at its end.
+func Origin(r *http.Request) string {
+	first := func(header string) string {
+		value, _, _ := strings.Cut(r.Header.Get(header), ",")
+		return strings.TrimSpace(value)
+	}
+	origin := url.URL{Scheme: "http", Host: r.Host}
+	if r.TLS != nil || first("X-Forwarded-Proto") == "https" {
+		origin.Scheme = "https"
+	}
+	if host := first("X-Forwarded-Host"); httpguts.ValidHostHeader(host) {
+		origin.Host = cmp.Or(host, r.Host)
+	}
+	origin.Path = strings.Trim(first("X-Forwarded-Prefix"), "/")
+	return origin.String()
+}
+
+// AssumeOrigin lets a public URL that has a path, and so can only be a proxy's, stand for that proxy's headers.
+func AssumeOrigin(r *http.Request, publicURL string) {
+	scheme, rest, _ := strings.Cut(publicURL, "://")
+	if host, path, _ := strings.Cut(rest, "/"); path != "" {
+		r.Header.Set("X-Forwarded-Proto", scheme)
+		r.Header.Set("X-Forwarded-Host", host)
+		r.Header.Set("X-Forwarded-Prefix", path)
+	}
+}
+
+// proxied is a connection that may begin with a header of the PROXY protocol. That is looked for only at the first read,
+// since an SSH client may wait for the server to speak.
+type proxied struct {
+	net.Conn
+	in     *bufio.Reader
+	client string
+}
+
+func (p *proxied) Read(into []byte) (int, error) {
+	if p.in == nil {
+		const longestLine = 256
+		p.in = bufio.NewReaderSize(p.Conn, longestLine)
+		header, err := proxyproto.Read(p.in)
+		if err != nil && !errors.Is(err, proxyproto.ErrNoProxyProtocol) {
+			return 0, err
+		}
+		if header != nil && header.SourceAddr != nil {
+			p.client = header.SourceAddr.String()
+		}
+	}
+	return p.in.Read(into)
+}
