@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -23,6 +24,7 @@ import (
 // What may be wrong with a node that should hold a pack.
 var (
 	errSilent  = errors.New("does not answer")
+	errNone    = errors.New("has none")
 	errDamaged = errors.New("has a damaged one")
 )
 
@@ -55,15 +57,23 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 	// A pack is as well kept as the worst of its extents.
 	sound, zones := math.MaxInt, math.MaxInt
 	var faults []string
+	var mu sync.Mutex
+	var parts panics.Group
+	parts.SetLimit(partsAtOnce)
 	for part := range at.Parts {
-		copies, wrong, err := k.verifyWhereItIs(ctx, name, part)
-		if err != nil {
-			return err
-		}
-		if copies < sound {
-			sound, faults = copies, wrong
-		}
 		zones = min(zones, state.Zones(part.Nodes))
+		parts.Go(func() error {
+			copies, wrong, err := k.verifyWhereItIs(ctx, name, part)
+			mu.Lock()
+			defer mu.Unlock()
+			if copies < sound {
+				sound, faults = copies, wrong
+			}
+			return err
+		})
+	}
+	if err := parts.Wait(); err != nil {
+		return err
 	}
 	// With no sound copy it is in the bucket, or the good blocks of damaged ones may still add up to a whole.
 	var outcome error
@@ -97,10 +107,16 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 	return nil
 }
 
-// verifyWhereItIs is verify for a part that the mover may have taken elsewhere since its record was read.
+// verifyWhereItIs is verify for a part that the mover may have taken elsewhere since its record was read, or that may be on its
+// way to a node that lags. Once one has been awaited in vain the report has a warning anyway, and no other is.
 func (k *check) verifyWhereItIs(ctx context.Context, name line.Name, part packstore.Location) (sound int, faults []string, _ error) {
-	for {
-		if sound, faults = k.verifyOnceArrived(ctx, part); len(faults) == 0 || !nodes.Movable(part) {
+	const pause = 100 * time.Millisecond
+	isMissing := func(fault string) bool { return strings.HasSuffix(fault, errNone.Error()) }
+	for began := time.Now(); ; {
+		sound, faults = k.verify(ctx, part)
+		patient := k.tally.shortPacks.Load() == 0 && time.Since(began) < k.MaxLag
+		mayCome := patient && sound > 0 && slices.ContainsFunc(faults, isMissing)
+		if mayHaveMoved := len(faults) > 0 && nodes.Movable(part); !mayHaveMoved && !mayCome {
 			return sound, faults, nil
 		}
 		r, err := k.line(ctx, name)
@@ -112,32 +128,15 @@ func (k *check) verifyWhereItIs(ctx context.Context, name line.Name, part packst
 			now, _ = r.Line.Part(part.Name)
 		}
 		switch {
-		case now.Equal(part):
-			return sound, faults, nil
 		case now.Name != part.Name:
 			return 0, nil, fmt.Errorf("pack %s has left its line: %w", part.Name, packstore.ErrGone)
-		}
-		part = now
-	}
-}
-
-// verifyOnceArrived is verify, but gives a missing copy time to reach a node that lags behind its shard. Once one has been
-// awaited in vain the report has a warning anyway, and no other is.
-func (k *check) verifyOnceArrived(ctx context.Context, at packstore.Location) (sound int, faults []string) {
-	const pause = 100 * time.Millisecond
-	isMissing := func(fault string) bool { return strings.HasSuffix(fault, errNone.Error()) }
-	for began := time.Now(); ; {
-		sound, faults = k.verify(ctx, at)
-		if mayCome := sound > 0 && slices.ContainsFunc(faults, isMissing); !mayCome || k.tally.shortPacks.Load() > 0 {
-			return sound, faults
-		}
-		if time.Since(began) >= k.MaxLag || !wait.For(ctx, pause) {
-			return sound, faults
+		case !now.Equal(part):
+			part = now
+		case !mayCome || !wait.For(ctx, pause):
+			return sound, faults, nil
 		}
 	}
 }
-
-var errNone = errors.New("has none")
 
 // verify has each node that should hold a pack read its copy, says what is wrong with which, and has damaged copies replaced.
 func (k *check) verify(ctx context.Context, at packstore.Location) (sound int, faults []string) {

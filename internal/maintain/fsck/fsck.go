@@ -35,6 +35,8 @@ const (
 	// packsAtOnce leaves pushes half of the connections to a bucket. With no bucket, a large cluster is asked
 	// about packsPerNode for each pack node, up to maxPacksAtOnce.
 	packsAtOnce, packsPerNode, maxPacksAtOnce = 128, 16, 512
+	// The extents of a pack lie on many nodes, so partsAtOnce of them are checked at a time.
+	partsAtOnce = 8
 	// A ref's check is mostly a few waits in a row, which are long on a busy cluster. Only some are for its packs.
 	refsPerPack = 2
 	// waitingStretches may be under way beside those that have a core. Each holds an object or two.

@@ -288,3 +288,41 @@ func TestEveryRefIsCheckedOnceWhereverAPageEnds(t *testing.T) {
 		}
 	}
 }
+
+// lagging has every copy but the third node's, which arrives at some time.
+type lagging struct{ arrives time.Time }
+
+func (l lagging) Verify(_ context.Context, id cluster.NodeID, _ packstore.Location) error {
+	if id == 3 && time.Now().Before(l.arrives) {
+		return packstore.ErrGone
+	}
+	return nil
+}
+
+func TestAMissingCopyIsAwaitedUnlessItHasMovedAndCountsOnlyIfItComes(t *testing.T) {
+	for name, want := range map[string]struct {
+		third       cluster.NodeID
+		lag, waited time.Duration
+		sound       int
+	}{
+		"late": {3, time.Second, time.Second, 3}, "lost": {3, time.Hour, time.Minute, 2}, "moved": {4, time.Hour, 0, 3},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, client := pushtest.NewCluster(t), pushtest.NewClient()
+			tip := client.Commit(pushtest.Files{"file": "text"})
+			c.Push(topic, tip, client.Pack(tip))
+			l := c.Record(topic).Line
+			move := refdb.Relocation{Pack: l.Packs[0], To: []cluster.NodeID{1, 2, want.third}}
+			if _, err := c.Store.RefDB.Relocate(t.Context(), l.Name, move); err != nil {
+				t.Fatal(err)
+			}
+			at, began := l.Packs[0].Location, time.Now()
+			checker := New(c.Store, lagging{began.Add(want.lag)}, c)
+			checker.MaxLag, at.Nodes = time.Minute, []cluster.NodeID{1, 2, 3}
+			sound, faults, err := checker.begin(c.Repo).verifyWhereItIs(t.Context(), l.Name, at)
+			if waited := time.Since(began); sound != want.sound || waited != want.waited {
+				t.Errorf("%s: after %v it found %d copies, %q and %v", name, waited, sound, faults, err)
+			}
+		})
+	}
+}

@@ -29,10 +29,13 @@ const readBackBlocks = 32
 // ReadBack reads all of a pack from storage itself, which checks it, and passes the blocks to visit.
 func ReadBack(ctx context.Context, store Store, at Location, visit func(blocks [][]byte)) error {
 	store = Uncached(store)
-	var start int64
+	start, probed := int64(0), int64(readBackBlocks-1)
 	for _, x := range at.Extents { // An extent that is gone shows at once, however far in it is.
-		if _, err := store.ReadBlocks(ctx, at, start/BlockBytes, 1); err != nil {
-			return err
+		if block := start / BlockBytes; block > probed {
+			if _, err := store.ReadBlocks(ctx, at, block, 1); err != nil {
+				return err
+			}
+			probed = block
 		}
 		start += x.Size
 	}
