@@ -151,7 +151,7 @@ func (w *world) check() fsck.Report {
 
 func (w *world) lose(packs ...line.Pack) {
 	for _, k := range packs {
-		w.Packs.Delete(w.t.Context(), k.Location)
+		w.Packs.Delete(w.t.Context(), slices.Collect(k.Parts)...)
 	}
 	if report := w.check(); report.OK || report.LostPacks == 0 {
 		w.t.Fatalf("fsck says %+v", report)

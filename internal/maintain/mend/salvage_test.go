@@ -8,6 +8,8 @@ import (
 	"iter"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -20,7 +22,10 @@ import (
 	"coppice.dev/coppice/internal/maintain/mend"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore/storetest"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/limit"
 )
 
 // These tests are of refs that get new lines, while their old ones keep their gaps.
@@ -353,5 +358,28 @@ func TestAWriteOffHidesNothingOnceThePackIsBack(t *testing.T) {
 		if r, _ := w.Store.RefDB.Line(ctx, w.Repo.ID, old.Name); err != nil || r.Retiring || r.Line.FirstLost() != nil {
 			t.Errorf("the write-off gave %v, and left %+v", err, r.Line)
 		}
+	})
+}
+
+func TestASalvageMayUploadMoreThanAGatewayKeepsOnItsDisk(t *testing.T) {
+	t.Parallel()
+	if !limit.Of(false, true) {
+		again := exec.Command(os.Args[0], "-test.run="+t.Name())
+		again.Env = append(os.Environ(), limit.TinyVariable+"=1")
+		if out, err := again.CombinedOutput(); err != nil {
+			t.Fatalf("with tiny limits: %v\n%s", err, out)
+		}
+		return
+	}
+	forSeeds(t, 1, nil, func(w *world, _ uint64) {
+		tip := w.client.Commit(pushtest.Files{"large": string(storetest.Random(3 << 20))})
+		w.push(topic, tip)
+		old := w.Record(topic).Line
+		w.lose(old.Packs...)
+		mender := mend.New(w.Gateway(w.Refs, w.Packs).Store, w.t.TempDir())
+		if err := mender.Salvage(w.t.Context(), w.Repo, old.Name, bytes.NewReader(w.client.Pack(tip))); err != nil {
+			w.t.Fatal(err)
+		}
+		w.expectSound()
 	})
 }

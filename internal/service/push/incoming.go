@@ -58,7 +58,11 @@ func (p *push) readPack(ctx context.Context, own *line.Line) error {
 	limits.Meter = metered
 	if p.Pack == nil {
 		limits.Overflow = func() packfile.Overflow {
-			return p.store.RefDB.NewSpool(ctx, p.store.Packs, p.Repo.ID, p.Commands[0].Ref)
+			ref := p.Repo.Trunk // A salvage has no command.
+			if len(p.Commands) > 0 {
+				ref = p.Commands[0].Ref
+			}
+			return p.store.RefDB.NewSpool(ctx, p.store.Packs, p.Repo.ID, ref)
 		}
 	}
 	received, err := packfile.Receive(metered, limits, p.pusher.config.ScratchDir)
