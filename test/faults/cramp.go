@@ -8,8 +8,8 @@ import (
 const (
 	// readGrace is how long the guide says that garbage stays, however full the disks are.
 	readGrace = 2 * time.Minute
-	// crampedBytes are left free on each disk: its reserve of a tenth, and room for some minutes of a light load.
-	crampedBytes = 16<<30/10 + 250<<20
+	// crampedBytes are left free before each fault: a disk's reserve of a tenth, and room for a minute of a light load.
+	crampedBytes = 16<<30/10 + 96<<20
 )
 
 // cramp gives the cluster the usual grace period and disks that cannot hold so much garbage. Machines fail until it has
@@ -19,18 +19,14 @@ func (r *run) cramp() error {
 		_, err := r.cluster.Coppice(r.ctx, r.cluster.Nodes[0], "settings", "set", "grace", grace.String())
 		return err
 	}
-	free, err := fill(r.cluster.Nodes, crampedBytes)
-	if err := errors.Join(err, setGrace(time.Hour)); err != nil {
+	if err := setGrace(time.Hour); err != nil {
 		return err
 	}
 	harms := []harm{isolate, {name: "pause", begin: (*run).pause}, {name: "power-loss", begin: (*run).losePower}}
 	var forfeited time.Time
 	for began := time.Now(); forfeited.IsZero() || time.Since(forfeited) < readGrace; {
-		if err := r.harmMinority(harms[r.random.IntN(len(harms))]); err != nil {
-			return errors.Join(err, free())
-		}
-		if err := r.recover(); err != nil {
-			return errors.Join(err, free())
+		if err := r.harmCramped(harms[r.random.IntN(len(harms))]); err != nil {
+			return err
 		}
 		status, _ := r.cluster.Status(r.ctx, r.cluster.Nodes[0]) // the next may do
 		switch {
@@ -42,5 +38,16 @@ func (r *run) cramp() error {
 			return errors.New("the run proves nothing, since no garbage went early")
 		}
 	}
-	return errors.Join(free(), setGrace(r.Grace), r.mend())
+	return errors.Join(setGrace(r.Grace), r.mend())
+}
+
+func (r *run) harmCramped(h harm) error {
+	free, err := fill(r.cluster.Nodes, crampedBytes)
+	if err != nil {
+		return err
+	}
+	if err = r.harmMinority(h); err == nil {
+		err = r.recover()
+	}
+	return errors.Join(err, free())
 }
