@@ -92,8 +92,14 @@ func (s signer) link(b grant) string {
 	return DownloadPath + linkEncoding.EncodeToString(append(s.sign(w), w...)) + ".pack"
 }
 
-// check is the inverse of link, for one that has not expired.
-func (s signer) check(path string) (b grant, ok bool) {
+// check is parse, for a link that has not expired.
+func (s signer) check(path string) (grant, bool) {
+	b, ok := s.parse(path)
+	return b, ok && !clock.Now().After(b.expires)
+}
+
+// parse is the inverse of link.
+func (s signer) parse(path string) (b grant, ok bool) {
 	signed, err := linkEncoding.DecodeString(strings.TrimSuffix(strings.TrimPrefix(path, DownloadPath), ".pack"))
 	if s == nil || err != nil || len(signed) < sha256.Size {
 		return grant{}, false
@@ -113,7 +119,7 @@ func (s signer) check(path string) (b grant, ok bool) {
 	for range in.Len() {
 		b.packs = append(b.packs, line.DecodeLocation(in, repo, slot))
 	}
-	return b, in.Done() == nil && !clock.Now().After(b.expires)
+	return b, in.Done() == nil
 }
 
 // findExtents fills in what a link leaves out. A pack only ever goes from its line to a pin, so they are read in that order.

@@ -161,7 +161,7 @@ func (f *Fetcher) mirrorLink(ctx context.Context, s *session, b bulk) string {
 
 // Dropped reports whether a mirror's copy should go, since its line is gone or hides some of it.
 func (f *Fetcher) Dropped(ctx context.Context, source string) bool {
-	granted, ok := f.signer().check(source)
+	granted, ok := f.signer().parse(source)
 	if !ok {
 		return true // It can be made again.
 	}

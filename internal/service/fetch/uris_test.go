@@ -343,3 +343,26 @@ func TestAMirrorsCopyDoesNotGoWithAnotherLineThatHasTheSameBytes(t *testing.T) {
 }
 
 func linkKey() []byte { return []byte("a key") }
+
+// sourceMirror keeps the source of the last download that it was asked for.
+type sourceMirror struct{ source string }
+
+func (m *sourceMirror) Link(
+	_ context.Context, _ cluster.RepoID, _ []byte, source string, _ time.Duration, _ func(context.Context) (io.Reader, error),
+) string {
+	m.source = source
+	return ""
+}
+
+func TestAMirrorKeepsItsCopyOfLiveHistoryThoughTheSourceOpensNothing(t *testing.T) {
+	w, mirror := linkedWorld(t), new(sourceMirror)
+	w.SetGrace(time.Hour)
+	w.fetcher = fetch.New(w.Store, fetch.Config{Mirror: mirror, LinkKey: func() []byte { return []byte("key") }})
+	w.askForLink()
+	if w.fetcher.Dropped(t.Context(), mirror.source) {
+		t.Errorf("the copy of %q is to be deleted", mirror.source)
+	}
+	if w.download(mirror.source, "").Code == http.StatusOK {
+		t.Error("the source serves as a link")
+	}
+}
