@@ -36,7 +36,7 @@ func (in *inbound) serve() error {
 			return err
 		}
 		switch f.kind {
-		case frameCall, frameAsync:
+		case frameCall, frameAsync, frameRider:
 			if err := in.answer(f); err != nil {
 				return err
 			}
@@ -56,8 +56,8 @@ func (in *inbound) answer(call frame) error {
 	switch {
 	case in.caller.superseded.Load():
 		reply = refusal(ErrSuperseded)
-	case in.server.isInline(call.method):
-		reply = in.server.run(in.link.dead, call.method, call.body)
+	case in.server.isInline(call.method, call.body):
+		reply = in.server.answer(in.link.dead, call)
 	case in.start(call):
 		return nil
 	default:
@@ -65,6 +65,10 @@ func (in *inbound) answer(call frame) error {
 		reply = refusal(errBusy)
 	}
 	reply.id, reply.lag = call.id, in.lag()
+	if call.kind == frameRider {
+		in.link.hold(reply)
+		return nil
+	}
 	return in.link.send(in.link.dead, reply)
 }
 

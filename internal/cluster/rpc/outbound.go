@@ -188,10 +188,11 @@ func (out *outbound) call(ctx context.Context, m Method, req []byte) ([]byte, er
 	}
 	var reply []byte
 	ended := make(chan error, 1)
-	call := frame{kind: frameCall, method: m, body: req, id: out.expect(func(body []byte, err error) {
+	out.takeRiders()
+	call := frame{kind: frameCall, method: m, body: req, id: out.expect(awaited{sent: uptime(), done: func(body []byte, err error) {
 		reply = body
 		ended <- err
-	})}
+	}})}
 	if deadline, ok := ctx.Deadline(); ok {
 		call.timeout = max(time.Until(deadline), 1)
 	}
@@ -211,11 +212,11 @@ func (out *outbound) call(ctx context.Context, m Method, req []byte) ([]byte, er
 
 // expect numbers a call, and starts the clock on the peer's silence. If the link is alive after
 // that, then done is sure to be called, unless the call is forgotten.
-func (out *outbound) expect(done func([]byte, error)) uint64 {
+func (out *outbound) expect(call awaited) uint64 {
 	out.mu.Lock()
 	defer out.mu.Unlock()
 	out.lastID++
-	out.waiting[out.lastID] = awaited{done, uptime()}
+	out.waiting[out.lastID] = call
 	out.used = time.Now()
 	if out.silentSince.IsZero() {
 		out.silentSince = out.used

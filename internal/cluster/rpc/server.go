@@ -64,7 +64,12 @@ func (s *Server) Handle(m Method, h Handler) {
 // HandleInline is Handle for a handler that takes microseconds and never blocks. It runs on the
 // goroutine that reads the connection, which saves waking another.
 func (s *Server) HandleInline(m Method, h Handler) {
-	s.handlers.Store(m, &handler{serve: h, inline: true, calls: callsServed.WithLabelValues(string(m))})
+	s.HandleSomeInline(m, func([]byte) bool { return true }, h)
+}
+
+// HandleSomeInline is HandleInline for the requests that are quick, and Handle for the others.
+func (s *Server) HandleSomeInline(m Method, quick func(req []byte) bool, h Handler) {
+	s.handlers.Store(m, &handler{serve: h, inline: quick, calls: callsServed.WithLabelValues(string(m))})
 }
 
 // HandleRecycling is Handle for a handler that keeps no part of its replies. The memory of a large one is used again once it has
@@ -98,15 +103,16 @@ func (s *Server) recycle(m Method, reply []byte) {
 	}
 }
 
-func (s *Server) isInline(m Method) bool {
+func (s *Server) isInline(m Method, req []byte) bool {
 	h, ok := s.handlers.Load(m)
-	return ok && h.(*handler).inline
+	return ok && h.(*handler).inline != nil && h.(*handler).inline(req)
 }
 
 type handler struct {
-	serve            Handler
-	inline, recycles bool
-	calls            prometheus.Counter
+	serve    Handler
+	inline   func(req []byte) bool
+	recycles bool
+	calls    prometheus.Counter
 }
 
 func (h *handler) guarded(ctx context.Context, req []byte) (reply []byte, err error) {
@@ -232,6 +238,11 @@ func (s *Server) giveAway(l *link) {
 
 // run answers a call, whether it came over the network or from this node.
 func (s *Server) run(ctx context.Context, m Method, req []byte) frame {
+	return s.answer(ctx, frame{kind: frameCall, method: m, body: req})
+}
+
+func (s *Server) answer(ctx context.Context, call frame) frame {
+	m, req := call.method, call.body
 	h, ok := s.handlers.Load(m)
 	if !ok {
 		return refusal(fmt.Errorf("nothing there serves %s", m))
@@ -243,7 +254,11 @@ func (s *Server) run(ctx context.Context, m Method, req []byte) frame {
 		return refusal(errClosed)
 	}
 	defer s.running.Done()
-	h.(*handler).calls.Inc()
+	if call.kind == frameRider {
+		ridersServed.Inc()
+	} else {
+		h.(*handler).calls.Inc()
+	}
 	reply, err := h.(*handler).guarded(ctx, req)
 	if errors.Is(err, panics.ErrPanic) {
 		return frame{kind: framePanicked, body: []byte(err.Error())}

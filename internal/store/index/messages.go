@@ -55,11 +55,13 @@ func (r *claim) fields(c *message.Codec) {
 
 func (r *putRequest) fields(c *message.Codec) {
 	message.Bool(c, 1, &r.resync)
-	message.Bool(c, 2, &r.sync)
+	r.syncField(c)
 	message.List(c, 3, &r.sets, (*encodedSet).fields)
 	message.Bool(c, 4, &r.whole)
 	message.List(c, 5, &r.rosters, (*claim).fields)
 }
+
+func (r *putRequest) syncField(c *message.Codec) { message.Bool(c, 2, &r.sync) }
 
 // encode leaves room for so many bytes of entries.
 func (r putRequest) encode(bytes int) []byte {

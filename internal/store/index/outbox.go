@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
 const (
@@ -29,7 +30,7 @@ const MaxHintRest = 150 * time.Millisecond
 
 // hintRest is for the Hints of fetches, which would otherwise be most of a cluster's calls. As in Nagle's algorithm, one
 // leaves at once only if its node has not been called for this long. Otherwise it waits out that rest, or rides with
-// a push's call. The rest grows with the square of the nodes, as their links do.
+// any other call. The rest grows with the square of the nodes, as their links do.
 func (p *placement) hintRest() time.Duration {
 	const perNode, perLink = 2 * time.Millisecond, 180 * time.Microsecond
 	nodes := len(p.nodes)
@@ -100,7 +101,7 @@ func (p *placement) postponement() time.Duration {
 }
 
 // sendWithin leaves entries for the next call to a node, and makes that call itself if none has left after a delay.
-// If done is set, it gets the outcome of that call.
+// If done is set it gets the outcome, and the entries ride with a call of any kind.
 func (c *Client) sendWithin(delay time.Duration, node cluster.Node, entries []byte, done func(error)) {
 	box := c.outbox(node.ID)
 	box.mu.Lock()
@@ -110,6 +111,9 @@ func (c *Client) sendWithin(delay time.Duration, node cluster.Node, entries []by
 	} else if at.Before(box.dueAt) {
 		box.due.Reset(delay)
 		box.dueAt = at
+	}
+	if done != nil && len(box.riders) == 0 {
+		c.calls.BeforeNextCall(node.Addr, func(start rpc.Starter) { c.sendBy(start, node, nil, false, func([]byte, error) {}) })
 	}
 	if done != nil {
 		box.riders = append(box.riders, done)
@@ -124,6 +128,10 @@ func (c *Client) sendWithin(delay time.Duration, node cluster.Node, entries []by
 
 // send starts a call with some entries and all that were postponed, if there are any.
 func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func([]byte, error)) {
+	c.sendBy(c.calls.Start, node, entries, sync, done)
+}
+
+func (c *Client) sendBy(start rpc.Starter, node cluster.Node, entries []byte, sync bool, done func([]byte, error)) {
 	box := c.outbox(node.ID)
 	postponed, riders := box.takePostponed()
 	if len(postponed)+len(entries) == 0 {
@@ -153,7 +161,7 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func([]
 		sent(nil, errBacklog)
 		return
 	}
-	c.calls.Start(node.Addr, methodPut, req, sent)
+	start(node.Addr, methodPut, req, sent)
 }
 
 // Flush sends what was postponed, and waits for the answers or the end of ctx. A node calls it before

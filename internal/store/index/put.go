@@ -237,7 +237,7 @@ func (c *Client) deliver(d *delivery, within time.Duration, results chan<- *deli
 		d.err = err
 		results <- d
 	}
-	if within > 0 {
+	if within > 0 && d.node.ID != c.self {
 		c.sendWithin(within, d.node, entries, func(err error) { done(nil, err) })
 	} else {
 		c.send(d.node, entries, sync, done)

@@ -34,6 +34,7 @@ const (
 //	drained  It has also moved the misplaced entries that it held to their owners, and so may leave.
 type Server struct {
 	table *table
+	inbox inbox
 	peers *Client
 	// synced marks the partitions that this node owns and has synced.
 	synced   [partitions]atomic.Bool
@@ -64,13 +65,15 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client, newcomer bool) *Serv
 	if !newcomer && !s.hasTrustedDisk() {
 		s.suspectSelf()
 	}
-	calls.Handle(methodPut, s.put)
+	s.inbox.filling = make(chan struct{}, 1)
+	calls.HandleSomeInline(methodPut, suitsInbox, s.put)
 	calls.Handle(methodGet, s.get)
 	calls.Handle(methodDigests, s.digests)
 	calls.Handle(methodSummary, s.summary)
 	calls.Handle(methodPage, s.page)
 	s.tasks.Go(func() { s.runAntiEntropy(ctx, usualPacing()) })
 	s.tasks.Go(func() { s.runExpiry(ctx) })
+	s.tasks.Go(func() { s.runInbox(ctx) })
 	s.tasks.Go(func() {
 		for wait.Beat(ctx, syncEvery) {
 			unsynced := s.table.unsynced.Swap(false)
@@ -97,6 +100,14 @@ func (s *Server) put(_ context.Context, body []byte) ([]byte, error) {
 	if req.resync {
 		s.missed.Store(true)
 	}
+	if suitsInbox(body) {
+		return nil, s.inbox.add(req.sets, len(body))
+	}
+	return s.take(req)
+}
+
+// take stores some entries, and returns the reply to their call.
+func (s *Server) take(req putRequest) ([]byte, error) {
 	err := s.store(req)
 	// The placement is read last, so that an entry which arrives as its partition leaves is moved to its owners.
 	p := s.peers.placer.current()
@@ -140,6 +151,7 @@ func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
 		}
 		if i == 0 { // The other keys are on the same partition.
 			on, p := partitionOf(key), s.peers.placer.current()
+			s.emptyInboxFor(on)
 			isTheirOwner := p.owns(s.peers.self, on) && p.roster(on) == req.roster
 			reply.synced = isTheirOwner && s.synced[on].Load() && !s.missed.Load()
 		}
@@ -157,6 +169,7 @@ func (s *Server) digests(_ context.Context, body []byte) (_ []byte, err error) {
 	if message.Decode(body, asked.fields) != nil || !asked.valid() {
 		return nil, message.ErrMalformed
 	}
+	s.emptyInboxFor(asked...)
 	// It says where it is suspect first, since it opens a gap before it clears itself.
 	reply := digestReply{suspect: slices.DeleteFunc(slices.Clone(asked), func(i partition) bool { return !s.isSuspect(i) })}
 	// The roster comes before the digests too. Any write that those miss is then judged by this roster, or a later one.
