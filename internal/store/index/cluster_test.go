@@ -137,6 +137,39 @@ func TestEveryNodeFindsAnEntryThatHasOneCopy(t *testing.T) {
 	}
 }
 
+func TestAReadOfBusyOwnersAsksNoOtherNode(t *testing.T) {
+	t.Parallel()
+	var calls atomic.Int64
+	c := nodestest.Start(t, nodestest.Config{Zones: "abcabc", Replicas: 3})
+	for _, n := range c.Nodes {
+		n.Server.Handle("index.get", func(ctx context.Context, _ []byte) ([]byte, error) {
+			calls.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+	}
+	// A node that a busy machine holds up seems dead, and others are then asked.
+	rpctest.Eventually(t, "a late read makes three calls", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*timeouts.MaxHedge)
+		defer cancel()
+		calls.Store(0)
+		client(c).Get(ctx, key(0), 1)
+		return calls.Load() == 3
+	})
+}
+
+func TestAHintIsReadAsSoonAsItIsAcknowledged(t *testing.T) {
+	c := start(t, "a", 1)
+	store, set := client(c), index.Key{Kind: index.KindPushed}
+	for i := range 100 {
+		member, began := fmt.Sprint(i), time.Now()
+		put(t, store, index.Entry{Key: set, Member: member, Stamp: origin.Add(time.Duration(i)), Consistency: index.UrgentHint})
+		if time.Since(began) < timeouts.Optional { // No one waits longer for a hint.
+			requireSet(t, store, index.FromQuorum, set, member)
+		}
+	}
+}
+
 func TestUnhurriedEntriesShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
 	t.Parallel()
 	const puts = 50

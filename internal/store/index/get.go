@@ -86,7 +86,9 @@ func (c *Client) get(ctx context.Context, p *placement, keys []Key, limit int, u
 		case err != nil:
 			return nil, err
 		case overdue:
-			poll.hedges++
+			if c.mayHedge(&poll, quorum, len(unasked)) {
+				poll.hedges++
+			}
 		default:
 			poll.note(a)
 		}
@@ -195,6 +197,14 @@ func (p *poll) note(a answer) {
 	if reply.synced {
 		p.synced++
 	}
+}
+
+// mayHedge reports whether an overdue read should ask another node. Fallback replicas have nothing to add while the owners are only
+// busy, and every late read would ask them all.
+func (c *Client) mayHedge(p *poll, quorum, unasked int) bool {
+	ownerLeft := quorum+p.hedges < c.placer.current().replicas
+	awaitsTheDead := slices.ContainsFunc(p.unheard[:len(p.unheard)-unasked], c.down)
+	return ownerLeft || awaitsTheDead || time.Since(p.began) >= timeouts.IndexSlow
 }
 
 func (c *Client) enough(p *poll, quorum int) bool {
