@@ -145,3 +145,16 @@ If the cut healed before anyone took over, that call waited out its 4 s. With he
 
 Something like it can still happen between lanes. A scan or a large read whose own connection stalls, while the quick one to the same leader
 works, is not sent again, and fails after 4 s. No test covers that.
+
+## Busy leaders
+
+When the whole target overloaded 126 machines of two cores, their members saw 677 new leaders in 11 s. One was for a silent leader and none for a slow one, so nearly all came of Raft's own timer, and of
+handing the lead back. The median peer's replies then took 10 to 85 ms, and a slow peer's up to 390.
+
+| Option | |
+|---|---|
+| A longer timer for good | Not built. That timer also ends split votes, and replaces a leader that answers calls but whose log hangs. |
+| Slower ticks | Not built. A busy leader would send fewer heartbeats than a follower that is not busy expects. |
+| **Count only some ticks towards an election, while replies queue** | Kept. The detector waits longer too, or it would depose the same leaders at 400 ms. |
+
+The price is that a leader which does die on full machines is replaced after up to 0.9 s, and not 0.4.

@@ -106,7 +106,7 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 		return nil, fmt.Errorf("reading the database: %w", err)
 	}
 	e.public = &Server{e: e}
-	e.interceptLog(m.host.Sideloads, m.interrupt)
+	e.interceptLog(lockNode(*raftNodeOf(server), e.syncDatabase, m.patience), m.host.Sideloads, m.interrupt)
 	e.interceptElections(how.mark)
 	e.sender = e.interceptMessages(m.host.creds, how.mark, m.interrupt)
 	e.sender.distrusted = &m.distrusted

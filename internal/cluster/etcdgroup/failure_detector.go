@@ -33,6 +33,14 @@ const (
 	voteChecks = 5
 )
 
+// On full machines every leader is silent now and then, and its successor would be no quicker. So each queueingPerPatience
+// that replies queue for stretches both this detector and Raft's timer by their usual length. See journal/failover.md.
+const queueingPerPatience, maxPatience = 10 * time.Millisecond, 4
+
+func (m *Member) patience() int {
+	return min(1+int(m.host.client.Queueing()/queueingPerPatience), maxPatience)
+}
+
 // detectLeaderFailure runs for as long as the engine does.
 func (m *Member) detectLeaderFailure(ctx context.Context, e *engine) {
 	for quiet := 0; e.dozer.beat(ctx, timeouts.LeaderCheck); {
@@ -41,7 +49,7 @@ func (m *Member) detectLeaderFailure(ctx context.Context, e *engine) {
 		if e.sender.answered.Swap(false) || leader == raft.None || e.leads() {
 			quiet = 0
 		}
-		if quiet >= quietChecks {
+		if quiet >= (quietChecks+answerChecks)*m.patience()-answerChecks {
 			quiet = 0
 			if m.isGone(ctx, e, leader) {
 				suspicions.Inc()

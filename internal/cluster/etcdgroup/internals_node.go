@@ -22,21 +22,31 @@ type lockedNode struct {
 	ready chan raft.Ready
 	// reconfigured is started as each change of members is applied.
 	reconfigured func()
+	// patience is how many ticks count as one towards replacing a leader.
+	patience func() int
 
 	mu                 sync.Mutex
 	raw                *raft.RawNode
 	advancing, stopped bool
+	// ticks counts them all, and electionTicks is Raft's own count of those towards an election, or a leader's check of its quorum.
+	ticks         int
+	electionTicks *int
 	// config is Raft's, which changes only in ApplyConfChange and with a snapshot.
 	config tracker.Config
 	// led, unless it is nil, is closed when there is a leader or the node stops.
 	led chan struct{}
 }
 
+var electionTicksOf = field[raft.RawNode, int]("raft", "electionElapsed")
+
 // lockNode stops the library's node, and takes over from it.
-func lockNode(node raft.Node, reconfigured func()) *lockedNode {
+func lockNode(node raft.Node, reconfigured func(), patience func() int) *lockedNode {
 	node.Stop()
 	raw := *hiddenField[*raft.RawNode](node, "rn")
-	return &lockedNode{ready: make(chan raft.Ready, 1), reconfigured: reconfigured, raw: raw, config: raw.Status().Config}
+	return &lockedNode{
+		ready: make(chan raft.Ready, 1), reconfigured: reconfigured, patience: patience,
+		raw: raw, electionTicks: electionTicksOf(raw), config: raw.Status().Config,
+	}
 }
 
 // do makes one change, and hands etcd whatever comes of it.
@@ -158,7 +168,18 @@ func (n *lockedNode) Advance() {
 	})
 }
 
-func (n *lockedNode) Tick() { _ = n.do(n.raw.Tick) }
+// Tick slows neither heartbeats, nor elections and hand-overs that are under way.
+func (n *lockedNode) Tick() {
+	patience := n.patience()
+	_ = n.do(func() {
+		status := n.raw.BasicStatus()
+		settled := status.Lead != raft.None && status.LeadTransferee == raft.None
+		if n.ticks++; settled && n.ticks%patience != 0 {
+			*n.electionTicks--
+		}
+		n.raw.Tick()
+	})
+}
 
 func (n *lockedNode) Stop() { _ = n.do(func() { n.stopped, n.advancing = true, true }) }
 

@@ -20,8 +20,7 @@ const nameField, dataField protowire.Number = 20000, 20001
 var storageOf = raftField[storage.Storage]("storage")
 
 // interceptLog must be called before interceptElections.
-func (e *engine) interceptLog(store Sideloads, interrupt func(error)) {
-	node := lockNode(*raftNodeOf(e.EtcdServer), e.syncDatabase)
+func (e *engine) interceptLog(node raft.Node, store Sideloads, interrupt func(error)) {
 	e.keeper = &keeper{store: store, halt: func(why error) {
 		node.Stop() // Or a leader would count its own log.
 		interrupt(why)

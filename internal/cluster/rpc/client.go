@@ -47,6 +47,7 @@ type Client struct {
 	// roundBegan is when the health round that is open did, and usualLag is the last median of the peers' lags.
 	roundBegan atomic.Int64
 	usualLag   atomic.Pointer[lag]
+	queueing   queueing
 	// own is the judgement of this node.
 	own record
 }

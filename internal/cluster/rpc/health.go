@@ -150,6 +150,7 @@ func (c *Client) endRound(now time.Duration) {
 	compared := len(lags) >= 2
 	if compared {
 		c.usualLag.Store(new(medianOf(lags)))
+		c.queueing.add(c.UsualLag(), now)
 	}
 	usual := c.usualLag.Load()
 	if usual == nil {

@@ -1,0 +1,56 @@
+package etcdgroup
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"coppice.dev/coppice/internal/support/timeouts"
+)
+
+// newFollower returns the second of three members, which has yet to hear from the first.
+func newFollower(t *testing.T, patience int) (_ *lockedNode, heartbeat *raftpb.Message) {
+	one, log := uint64(1), raft.NewMemoryStorage()
+	founded := &raftpb.SnapshotMetadata{Index: &one, Term: &one, ConfState: &raftpb.ConfState{Voters: []uint64{1, 2, 3}}}
+	if err := log.ApplySnapshot(&raftpb.Snapshot{Metadata: founded}); err != nil {
+		t.Fatal(err)
+	}
+	config := &raft.Config{ID: 2, ElectionTick: timeouts.ElectionTicks, HeartbeatTick: 1, Storage: log, MaxInflightMsgs: 1, PreVote: true}
+	node := lockNode(raft.RestartNode(config), func() {}, func() int { return patience })
+	return node, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &one, To: &config.ID, Term: &one}
+}
+
+func TestABusyFollowerWaitsLongerForItsLeaderButNotForEver(t *testing.T) {
+	for _, patience := range []int{1, maxPatience} {
+		node, heartbeat := newFollower(t, patience)
+		_ = node.Step(t.Context(), heartbeat)
+		ticks, least := 0, patience*timeouts.ElectionTicks
+		for ; node.Status().Lead != raft.None && ticks <= 2*least; ticks++ {
+			node.Tick()
+		}
+		if ticks < least || ticks > 2*least {
+			t.Errorf("with a patience of %d it stood after %d ticks", patience, ticks)
+		}
+	}
+}
+
+func TestAProposalWaitsUntilThereIsALeaderOrNoHope(t *testing.T) {
+	for _, want := range []error{nil, raft.ErrStopped, context.Canceled} {
+		synctest.Test(t, func(t *testing.T) {
+			node, heartbeat := newFollower(t, 1)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			outcome := make(chan error)
+			go func() { outcome <- node.Propose(ctx, []byte("x")) }()
+			synctest.Wait()
+			map[error]func(){nil: func() { _ = node.Step(ctx, heartbeat) }, raft.ErrStopped: node.Stop, context.Canceled: cancel}[want]()
+			if err := <-outcome; !errors.Is(err, want) {
+				t.Errorf("it ended with %v, and not %v", err, want)
+			}
+		})
+	}
+}
