@@ -10,11 +10,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"coppice.dev/coppice/internal/client/importer"
+	"coppice.dev/coppice/internal/client/lfscopy"
 	"coppice.dev/coppice/internal/server/api"
 )
 
@@ -23,7 +23,8 @@ func importCommand() *cobra.Command {
 		Use:   "import REPO PATH",
 		Short: "Bring in a local Git repository, with all its branches and tags",
 		Long: `Bring in a local Git repository, using the git on this machine: its branches, tags and notes, and the
-proposed changes of its old server, such as refs/pull/*.
+proposed changes of its old server, such as refs/pull/*. Its files in Git LFS come too, so first run
+` + "`git lfs fetch --all`" + ` there.
 
 REPO is created if need be. If its trunk has no commits and PATH has no branch of that name, the branch
 that HEAD names in PATH becomes trunk. No branch or tag is forced or deleted. Run the command again to resume
@@ -43,6 +44,8 @@ type imported struct {
 	Trunk   string  `json:"trunk"`
 	Refs    int     `json:"refs"`
 	Seconds float64 `json:"seconds"`
+	// LFSFiles counts the source's files in Git LFS that the server now has.
+	LFSFiles int `json:"lfs_files,omitempty"`
 	// Left is what the source has that was not brought.
 	Left importer.Left `json:"left_behind,omitzero"`
 }
@@ -78,18 +81,25 @@ func runImport(cmd *cobra.Command, name, path string, allRefs bool) (imported, e
 	var progress importer.Progress
 	tell, stop := showBar(cmd.ErrOrStderr(), func(bool) string { return importBar(&progress, int64(len(source.Refs))) })
 	progress.Tell = tell
-	err = importer.Import(ctx, source, target, &progress)
+	files, missing, err := lfscopy.Import(ctx, source, target, &progress) // first, so that no ref points to a file that has yet to come
+	if err == nil {
+		err = importer.Import(ctx, source, target, &progress)
+	}
+	left.LFSFiles = missing
 	stop(err == nil)
 	if ctx.Err() != nil {
 		return imported{}, errors.New("the import was interrupted; run the same command to resume it")
 	}
 	if errors.Is(err, importer.ErrRefsDiffer) {
+		showLeft(cmd.ErrOrStderr(), "This import has left behind", importer.Left{LFSFiles: missing})
 		return imported{}, fmt.Errorf("%w. Every other ref has been imported", err)
 	}
 	if err != nil {
 		return imported{}, fmt.Errorf("%w\nWhat was imported is kept; run the same command to resume", err)
 	}
-	return imported{URL: target.URL, Trunk: repo.Trunk, Refs: len(source.Refs), Seconds: time.Since(start).Seconds(), Left: left}, nil
+	return imported{
+		URL: target.URL, Trunk: repo.Trunk, Refs: len(source.Refs), LFSFiles: files, Seconds: time.Since(start).Seconds(), Left: left,
+	}, nil
 }
 
 func importBar(p *importer.Progress, allRefs int64) string {
@@ -100,14 +110,16 @@ func importBar(p *importer.Progress, allRefs int64) string {
 
 func showImport(w io.Writer, done imported) {
 	fmt.Fprintf(w, "Imported %d refs into %s in %.1fs. Its trunk is %s.\n", done.Refs, done.URL, done.Seconds, done.Trunk)
+	if done.LFSFiles > 0 {
+		fmt.Fprintf(w, "It has the source's %s in Git LFS.\n", english.Plural(done.LFSFiles, "file", ""))
+	}
 	showLeft(w, "Keep the source, since this import has left behind", done.Left)
 }
 
 func showLeft(w io.Writer, heading string, left importer.Left) {
 	var lines []string
-	if left.LFSFiles > 0 {
-		lines = append(lines, fmt.Sprintf("%s in Git LFS (%s): only pointers are imported, so clones must set lfs.url to the old server",
-			english.Plural(left.LFSFiles, "file", ""), humanize.IBytes(left.LFSBytes)))
+	if len(left.LFSFiles) > 0 {
+		lines = append(lines, lfscopy.Describe(left.LFSFiles), "  The source has only their pointers. Run `git lfs fetch --all` there, and import again.")
 	}
 	for _, kind := range slices.Sorted(maps.Keys(left.Refs)) {
 		lines = append(lines, fmt.Sprintf("%s in %s", english.Plural(left.Refs[kind], "ref", ""), kind))

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"coppice.dev/coppice/internal/client/importer"
+	"coppice.dev/coppice/internal/client/lfscopy"
 	"coppice.dev/coppice/internal/client/mirror"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/server/api"
@@ -52,6 +53,9 @@ The mirror keeps no state, so it resumes from any machine. With --once it fails 
 	flags.StringVar(&m.config.Dir, "cache", "", "a `folder` in which to keep objects between runs (default a temporary one)")
 	flags.StringVar(&m.config.User, "as", "",
 		"the user `name` that marks the mirror's refs: \"import\" takes over an import's (default made from URL)")
+	// This is off because clones would then lack their large files. Give it if those stay on a server of their own, which a
+	// .lfsconfig names. See journal/lfs.md.
+	flags.BoolVar(&m.config.SkipLFS, "skip-lfs", false, "copy only the pointers of Git LFS, and not its files")
 	flags.BoolVar(&m.asJSON, "json", false, "print each report as a line of JSON")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		m.config.Repo, m.config.URL = args[0], args[1]
@@ -162,6 +166,9 @@ func (m *mirroring) show(opened *mirror.Mirror, r mirrorReport) {
 	showSome(w, "in  ", r.In, describeUpdate)
 	showSome(w, "out ", r.Out, describeUpdate)
 	showSome(w, "held", r.Held, func(h mirror.Held) string { return h.Ref + ": " + h.Reason })
+	if len(r.MissingLFS) > 0 {
+		fmt.Fprintln(w, "The side that has their pointers lacks", lfscopy.Describe(r.MissingLFS))
+	}
 	state := "is in step with " + opened.Source()
 	if r.Error != "" {
 		fmt.Fprintln(w, r.Error)

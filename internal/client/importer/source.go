@@ -149,6 +149,10 @@ func namesARepository(variable string) bool {
 
 // revList walks what tips reach and stops do not. Any of them that the repository lacks is ignored.
 func (s *Source) revList(ctx context.Context, tips, stops []object.ID, flags ...string) ([]string, error) {
+	return s.Git(ctx, nil, revisions(tips, stops), append([]string{"rev-list", "--ignore-missing", "--stdin"}, flags...)...)
+}
+
+func revisions(tips, stops []object.ID) string {
 	var input strings.Builder
 	for _, id := range tips {
 		fmt.Fprintln(&input, id)
@@ -156,7 +160,7 @@ func (s *Source) revList(ctx context.Context, tips, stops []object.ID, flags ...
 	for _, id := range stops {
 		fmt.Fprintf(&input, "^%s\n", id)
 	}
-	return s.Git(ctx, nil, input.String(), append([]string{"rev-list", "--ignore-missing", "--stdin"}, flags...)...)
+	return input.String()
 }
 
 func (s *Source) commits(ctx context.Context, tips, stops []object.ID, flags ...string) ([]object.ID, error) {

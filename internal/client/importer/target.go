@@ -95,8 +95,9 @@ func (t Target) common(ctx context.Context, source *Source, tip object.ID) ([]ob
 	return parseIDs(source.Git(ctx, t.Env(), "", "fetch", "--negotiate-only", "--negotiation-tip="+tip.String(), t.URL))
 }
 
-// Env returns the variables with which Git can talk to the server.
-func (t Target) Env() []string {
+// Env returns the variables with which Git can talk to the server, and has any more settings.
+func (t Target) Env(more ...string) []string {
 	// Git cannot negotiate without the last two, and the user may have set others.
-	return Settings("http.extraHeader", "Authorization: "+t.authorization(), "protocol.version", "2", "fetch.negotiationAlgorithm", "default")
+	return Settings(append(more,
+		"http.extraHeader", "Authorization: "+t.authorization(), "protocol.version", "2", "fetch.negotiationAlgorithm", "default")...)
 }

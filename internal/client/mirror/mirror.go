@@ -14,6 +14,7 @@ import (
 
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/server/api"
 )
 
@@ -28,6 +29,8 @@ type Config struct {
 	Push []cluster.Pattern
 	// Dir takes a copy of the objects.
 	Dir string
+	// SkipLFS copies only the pointers of Git LFS.
+	SkipLFS bool
 	// DryRun changes neither side.
 	DryRun bool
 }
@@ -50,6 +53,8 @@ type Report struct {
 	Out []api.Update `json:"out"`
 	// Held are the refs that were left to differ.
 	Held []Held `json:"held"`
+	// MissingLFS are the files in Git LFS that the updates point to, and that their own side lacks.
+	MissingLFS []lfs.Pointer `json:"missing_lfs_files,omitempty"`
 	// Behind counts the refs that have yet to get a change, in either direction.
 	Behind int `json:"refs_behind"`
 }

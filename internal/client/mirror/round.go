@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"coppice.dev/coppice/internal/client/importer"
+	"coppice.dev/coppice/internal/client/lfscopy"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/server/api"
@@ -119,6 +120,9 @@ func isDeletion(u protocol.Update) bool { return u.New.IsZero() }
 // bringIn deletes last, so that a renamed branch is never without a name. Only x must go before x/y can come, and the reverse.
 func (r *round) bringIn(ctx context.Context, updates []protocol.Update) error {
 	moves := slices.DeleteFunc(slices.Clone(updates), isDeletion)
+	if err := r.copyLFS(ctx, lfscopy.Relay.In, moves, r.here); err != nil {
+		return err
+	}
 	folders := map[string]bool{}
 	for _, u := range moves {
 		for _, folder := range foldersOf(u.Ref) {
@@ -179,6 +183,9 @@ func (r *round) followRenamedTrunk(ctx context.Context, deletions []protocol.Upd
 }
 
 func (r *round) pushOut(ctx context.Context, updates []protocol.Update) error {
+	if err := r.copyLFS(ctx, lfscopy.Relay.Out, updates, r.there); err != nil {
+		return err
+	}
 	rejected, err := r.remote.push(ctx, r.cache.Source, updates)
 	if err == nil {
 		r.report.Out = r.note(r.report.Out, updates, rejected)

@@ -1,0 +1,165 @@
+package lfscopy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"coppice.dev/coppice/internal/client/importer"
+	"coppice.dev/coppice/internal/git/lfs"
+)
+
+// loadBytes bounds what a Relay has on this machine at once, unless one file is larger.
+const loadBytes = 1 << 30
+
+// Relay copies files between Coppice and another server. Each direction returns the files that its sender lacks.
+type Relay struct {
+	Here importer.Target
+	// URL is the other server's, and Env has the variables with which Git can talk to it.
+	URL string
+	Env []string
+	// Dir takes the files on their way.
+	Dir      string
+	Progress *importer.Progress
+}
+
+// In brings those of some files that Coppice lacks.
+func (r Relay) In(ctx context.Context, files []lfs.Pointer) (missing []lfs.Pointer, _ error) {
+	var lacking []lfs.Pointer
+	for some := range slices.Chunk(files, filesPerBatch) {
+		wanted, err := askToUpload(ctx, r.Here, some)
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range wanted {
+			lacking = append(lacking, o.Pointer)
+		}
+	}
+	return r.inLoads(ctx, lacking, func(l load) ([]lfs.Pointer, error) {
+		if _, err := l.fetch(ctx, r.Env, "there"); err != nil {
+			return nil, err
+		}
+		return upload(ctx, l.store, r.Here, l.files, r.Progress)
+	})
+}
+
+// Out sends some files to the other server.
+func (r Relay) Out(ctx context.Context, files []lfs.Pointer) (missing []lfs.Pointer, _ error) {
+	return r.inLoads(ctx, files, func(l load) ([]lfs.Pointer, error) {
+		// The user's own lfs.url would be sent the token.
+		missing, err := l.fetch(ctx, r.Here.Env("lfs.url", apiOf(r.Here)), "here")
+		var ids []string
+		for _, file := range l.files {
+			if !l.store.lacks(file) {
+				ids = append(ids, file.OID)
+			}
+		}
+		if err == nil && ids != nil {
+			_, err = l.Git(ctx, r.Env, "", append([]string{"lfs", "push", "--object-id", "there"}, ids...)...)
+		}
+		return missing, err
+	})
+}
+
+// load is some files, and a temporary repository for them, which has the remotes "here" and "there".
+type load struct {
+	*importer.Source
+	store store
+	files []lfs.Pointer
+}
+
+func (r Relay) inLoads(ctx context.Context, files []lfs.Pointer, carry func(load) ([]lfs.Pointer, error)) (missing []lfs.Pointer, _ error) {
+	for len(files) > 0 {
+		count, room := 1, loadBytes-files[0].Size
+		for ; count < min(len(files), filesPerBatch) && files[count].Size <= room; count++ {
+			room -= files[count].Size
+		}
+		lacked, err := r.withLoad(ctx, files[:count], carry)
+		if err != nil {
+			return nil, err
+		}
+		missing, files = append(missing, lacked...), files[count:]
+	}
+	return missing, nil
+}
+
+func (r Relay) withLoad(ctx context.Context, files []lfs.Pointer, carry func(load) ([]lfs.Pointer, error)) ([]lfs.Pointer, error) {
+	if exec.CommandContext(ctx, "git", "lfs", "version").Run() != nil {
+		return nil, cmp.Or(ctx.Err(), errors.New("git-lfs is not installed on this machine"))
+	}
+	dir, err := os.MkdirTemp(r.Dir, "coppice-lfs-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	repo, err := importer.Create(ctx, dir)
+	settings := map[string]string{"remote.here.url": r.Here.URL, "remote.there.url": r.URL, "lfs.storage": "lfs", "lfs.locksverify": "false"}
+	for key, value := range settings {
+		if err == nil {
+			_, err = repo.Git(ctx, nil, "", "config", key, value)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return carry(load{repo, store(filepath.Join(dir, "lfs")), files})
+}
+
+// saidToBeMissing matches git-lfs's complaint that a server, or a folder, has no such file.
+var saidToBeMissing = regexp.MustCompile(`\[([0-9a-f]{64})\].*\[(?:404|410|422)\]|missing object "?([0-9a-f]{64})`)
+
+// fetch gets the files, and returns those that the remote lacks. No other failure passes for that.
+func (l load) fetch(ctx context.Context, env []string, remote string) (missing []lfs.Pointer, _ error) {
+	// Git-lfs fetches by commit, so it is given one that has just these files.
+	var commit strings.Builder
+	commit.WriteString("commit refs/heads/load\ncommitter coppice <> 0 +0000\ndata 0\n")
+	for i, file := range l.files {
+		fmt.Fprintf(&commit, "M 100644 inline %d\ndata %d\n%s", i, len(file.Blob()), file.Blob())
+	}
+	if _, err := l.Git(ctx, nil, commit.String(), "fast-import", "--quiet"); err != nil {
+		return nil, err
+	}
+	_, failure := l.Git(ctx, env, "", "lfs", "fetch", "--all", remote, "refs/heads/load")
+	failure = cmp.Or(failure, errors.New("git lfs fetch left out a file"))
+	lacked := map[string]bool{}
+	for _, match := range saidToBeMissing.FindAllStringSubmatch(failure.Error(), -1) {
+		lacked[match[1]+match[2]] = true
+	}
+	for _, file := range l.files {
+		switch {
+		case !l.store.lacks(file):
+		case lacked[file.OID]:
+			missing = append(missing, file)
+		default:
+			return nil, failure
+		}
+	}
+	return missing, nil
+}
+
+// Describe names some files for people, on lines that are indented.
+func Describe(files []lfs.Pointer) string {
+	const maxNamed = 20
+	var bytes uint64
+	var ids strings.Builder
+	for i, file := range files {
+		bytes += uint64(file.Size)
+		if i < maxNamed {
+			ids.WriteString("\n    " + file.OID)
+		}
+	}
+	if more := len(files) - maxNamed; more > 0 {
+		fmt.Fprintf(&ids, "\n    and %d more, which --json lists", more)
+	}
+	return fmt.Sprintf("%s in Git LFS (%s):%s", english.Plural(len(files), "file", ""), humanize.IBytes(bytes), &ids)
+}

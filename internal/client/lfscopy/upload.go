@@ -1,0 +1,171 @@
+// Package lfscopy copies the files of Git LFS for an import or a mirror. It sends files to Coppice itself (upload.go), so an
+// import needs no git-lfs. Only the stock git-lfs talks to another server (relay.go), so the user's keys, helpers and proxies work.
+//
+// It keeps no state: the receiver says which files it lacks.
+package lfscopy
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/client/importer"
+	"coppice.dev/coppice/internal/git/lfs"
+)
+
+const (
+	filesPerBatch = 500
+	uploadsAtOnce = 16
+	// maxTries has a request repeated for about half a minute, which outlasts an election.
+	maxTries = 9
+)
+
+// store is the folder in which git-lfs keeps a repository's files.
+type store string
+
+// storeOf returns that of a local repository.
+func storeOf(ctx context.Context, repo *importer.Source) (store, error) {
+	gitDir, err := repo.Git(ctx, nil, "", "rev-parse", "--path-format=absolute", "--git-common-dir")
+	if err != nil {
+		return "", err
+	}
+	set, err := repo.Git(ctx, nil, "", "config", "--default=", "lfs.storage")
+	dir := append(set, "lfs")[0]
+	if !filepath.IsAbs(dir) {
+		dir = filepath.Join(gitDir[0], dir)
+	}
+	return store(dir), err
+}
+
+func (s store) path(file lfs.Pointer) string {
+	return filepath.Join(string(s), "objects", file.OID[:2], file.OID[2:4], file.OID)
+}
+
+// lacks leaves any other failure for whoever opens the file.
+func (s store) lacks(file lfs.Pointer) bool {
+	info, err := os.Stat(s.path(file))
+	return errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() != file.Size
+}
+
+// Import sends the files that the history of a source points to. It returns how many of them the target then has, and the others.
+func Import(ctx context.Context, source *importer.Source, to importer.Target, progress *importer.Progress) (int, []lfs.Pointer, error) {
+	files, err := source.AllPointers(ctx)
+	if err != nil || len(files) == 0 {
+		return 0, nil, err
+	}
+	from, err := storeOf(ctx, source)
+	if err != nil {
+		return 0, nil, err
+	}
+	missing, err := upload(ctx, from, to, files, progress)
+	return len(files) - len(missing), missing, err
+}
+
+// upload sends those of some files that a repository lacks, and returns those that the store lacks too.
+func upload(
+	ctx context.Context, from store, to importer.Target, files []lfs.Pointer, progress *importer.Progress,
+) (missing []lfs.Pointer, _ error) {
+	for some := range slices.Chunk(files, filesPerBatch) {
+		wanted, err := askToUpload(ctx, to, some)
+		uploads, ctx := errgroup.WithContext(ctx)
+		uploads.SetLimit(uploadsAtOnce)
+		for _, o := range wanted {
+			if from.lacks(o.Pointer) {
+				missing = append(missing, o.Pointer)
+				continue
+			}
+			uploads.Go(func() error {
+				if err := from.send(ctx, o); err != nil {
+					return fmt.Errorf("the file %s in Git LFS: %w", o.OID, err)
+				}
+				progress.Bytes.Add(o.Size)
+				return nil
+			})
+		}
+		if err := cmp.Or(err, uploads.Wait()); err != nil {
+			return nil, err
+		}
+	}
+	return missing, nil
+}
+
+// askToUpload returns what a repository says of each file that it lacks.
+func askToUpload(ctx context.Context, to importer.Target, files []lfs.Pointer) ([]lfs.Object, error) {
+	asked := lfs.Batch{Operation: lfs.Upload}
+	for _, file := range files {
+		asked.Objects = append(asked.Objects, lfs.Object{Pointer: file})
+	}
+	body, _ := json.Marshal(asked) // Plain data cannot fail.
+	api := lfs.Action{Href: apiOf(to) + "/objects/batch", Header: map[string]string{"Authorization": "Bearer " + to.Token, "Content-Type": lfs.MediaType}}
+	text, err := call(ctx, http.MethodPost, api, bytes.NewReader(body), int64(len(body)))
+	var answer lfs.Batch
+	if err == nil {
+		err = json.Unmarshal(text, &answer)
+	}
+	return slices.DeleteFunc(answer.Objects, func(o lfs.Object) bool {
+		isStored := o.Actions == nil && o.Error == nil
+		return isStored || !o.Valid()
+	}), err
+}
+
+func apiOf(t importer.Target) string { return t.URL + "/info/lfs" }
+
+func (s store) send(ctx context.Context, o lfs.Object) error {
+	if o.Error != nil {
+		return errors.New(o.Error.Message)
+	}
+	content, err := os.Open(s.path(o.Pointer))
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	_, err = call(ctx, http.MethodPut, o.Actions[lfs.Upload], content, o.Size)
+	return err
+}
+
+var client = func() *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost = uploadsAtOnce
+	return &http.Client{Transport: transport}
+}()
+
+// call repeats a request until it succeeds or is refused, and returns the answer.
+func call(ctx context.Context, method string, action lfs.Action, body io.ReaderAt, size int64) ([]byte, error) {
+	return backoff.Retry(ctx, func() ([]byte, error) {
+		request, err := http.NewRequestWithContext(ctx, method, action.Href, io.NewSectionReader(body, 0, size))
+		if err != nil {
+			return nil, backoff.Permanent(err)
+		}
+		request.ContentLength = size
+		for name, value := range action.Header {
+			request.Header.Set(name, value)
+		}
+		response, err := client.Do(request)
+		if err != nil {
+			return nil, err
+		}
+		defer response.Body.Close()
+		if response.StatusCode == http.StatusOK {
+			return io.ReadAll(response.Body)
+		}
+		var refusal lfs.Error
+		_ = json.NewDecoder(response.Body).Decode(&refusal) // The status will do.
+		err = fmt.Errorf("the server answered %s: %s", response.Status, refusal.Message)
+		if response.StatusCode < http.StatusInternalServerError {
+			err = backoff.Permanent(err)
+		}
+		return nil, err
+	}, backoff.WithMaxTries(maxTries), backoff.WithMaxElapsedTime(0))
+}
