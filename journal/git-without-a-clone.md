@@ -27,6 +27,17 @@ GitHub's clients go from a commit to a tree to a blob, each by id alone. Coppice
 
 So the API finds objects by the fetch's own search, and sees what a fetch would.
 
+## Short ids
+
+| Option | Why, or why not |
+|---|---|
+| Search trunk alone | It misses an agent's commits, and now and then gives trunk's in place of one. |
+| A second entry in the index for each commit | It costs every push. |
+| Ask every partition | 4,096 seeks on each replica, and a proof for each. |
+| **Place a commit's entry by its first two bytes** | One lookup lists the ids that begin alike. Earlier formats need a migration step. |
+
+To know that an id is not ambiguous is to prove a miss. So each short id waits for the indexer, and fails while a shard is down.
+
 ## Commits
 
 The server builds the thin pack that Git would send, and pushes it. That inflates and hashes a few objects twice, but there is no second set of rules or checks.
@@ -45,8 +56,16 @@ so a link is the same route with a MAC over its path and query.
 
 ## Cost
 
-The aims are under 1 ms of CPU for a warm read among 500,000 files, and a commit at no more than a push. **Neither has been measured at that size:** three runs of
-`scripts/bench no-clone --commits 1000` on a quiet machine were cut off at 75 s, with no figure.
+The aims are under 1 ms of CPU for a warm read among 500,000 files, and a commit at no more than a push. These are three runs at `812536a1` on 32 quiet cores, in
+`coppice bench history --commits 1000`. The clients were curl and stock Git, and each figure is all the CPU of three nodes, their idle work included.
 
-One run with 30,000 files, on a machine with seven times more work than cores, gave 2.2 ms for a read, 6.9 for a commit and 11.5 for the same push. Those are the CPU of all three nodes,
-with a new connection for each request. In a profile there, finding and reading the file was a fifth of the gateway's CPU, or 0.2 ms. The rest was HTTP, the read of the ref and the runtime.
+| | ms of CPU |
+|---|---|
+| A read of one of 500 files, in turn on one connection | 0.59, 0.60, 0.56 |
+| The same, with a new connection each | 0.80, 0.73, 0.79 |
+| The same, sixteen at once | 0.32, 0.28, 0.35 |
+| A commit of one file, 100 in turn | 7.7, 7.7, 6.6 |
+| A push of one file in the same folder, after those | 11.2, 18.3, 18.0 |
+
+Answers were counted and not compared, and one parallel run counted 3,999 of 4,000 in curl's interleaved output. An earlier measurement of a read gave 1.18 ms.
+`scripts/bench no-clone`, which goes through a proxy and checks each answer, was not run again. A read's profile is flat: most is HTTP, the read of the ref and the runtime.
