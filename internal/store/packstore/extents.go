@@ -17,6 +17,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // These bound the size at which an extent ends.
@@ -31,6 +32,8 @@ const (
 	extentsPerLine = 32
 	// A merge copies an extent that is under one part in crumbsPerExtent of that, to join it with its neighbours.
 	crumbsPerExtent = 8
+	// extentsReadAtOnce bounds the calls of one read.
+	extentsReadAtOnce = 16
 )
 
 // Parts yields what is stored of a pack: its extents, or else itself.
@@ -70,24 +73,34 @@ func ReadExtents(ctx context.Context, store Store, at Location, first int64, cou
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, 0, end-start)
+	data := make([]byte, end-start)
+	var reads panics.Group
+	reads.SetLimit(extentsReadAtOnce)
 	for _, x := range at.Extents {
-		from, to := max(start, 0), min(end, x.Size)
+		if from, to := max(start, 0), min(end, x.Size); from < to {
+			into := data[from-start : to-start]
+			reads.Go(func() error { return readRange(ctx, store, x, from, into) })
+		}
 		start, end = start-x.Size, end-x.Size
-		if from >= to {
-			continue
-		}
-		blocks, err := store.ReadBlocks(ctx, x, from/BlockBytes, int((to-1)/BlockBytes-from/BlockBytes+1))
-		if failure, is := errors.AsType[*NoCopyError](err); is {
-			return nil, &NoCopyError{Name: at.Name, Cause: failure.Cause}
-		} else if err != nil {
-			return nil, err
-		}
-		for _, block := range blocks {
-			block = block[from%BlockBytes:]
-			block = block[:min(int64(len(block)), to-from)]
-			data, from = append(data, block...), from+int64(len(block))
-		}
+	}
+	err = reads.Wait()
+	if failure, is := errors.AsType[*NoCopyError](err); is {
+		return nil, &NoCopyError{Name: at.Name, Cause: failure.Cause}
+	} else if err != nil {
+		return nil, err
 	}
 	return Split(data), nil
+}
+
+func readRange(ctx context.Context, store Store, at Location, from int64, into []byte) error {
+	first, last := from/BlockBytes, (from+int64(len(into))-1)/BlockBytes
+	blocks, err := store.ReadBlocks(ctx, at, first, int(last-first+1))
+	if err != nil {
+		return err
+	}
+	for _, block := range blocks {
+		n := copy(into, block[from%BlockBytes:])
+		into, from = into[n:], from+int64(n)
+	}
+	return nil
 }
