@@ -54,7 +54,7 @@ func (r *run) keepFlipping(victims []*rig.Node) (stop func() error) {
 
 // rot damages the running members of one zone, and leaves them to find that out. Once each has had the time to read all
 // its rows, healthy must mean that another zone can be wiped. The first restarts in that moment, and so meets any damage
-// that is left, which would stop its group.
+// that is left. Its group would then need a recovery, and not just the `coppice resume` that a restart beside an empty voter does.
 func (r *run) rot() error {
 	zones := r.zones()
 	err := r.span(record.Fault{Name: "rot"}, zones[0], func() error {
@@ -73,7 +73,13 @@ func (r *run) rot() error {
 		return err
 	}
 	err = r.span(record.Fault{Name: fmt.Sprint("wipe of ", zones[1])}, r.cluster.Nodes, func() error {
-		return errors.Join(r.wipe(zones[1]), r.crash(zones[0]...), starter(slices.Concat(zones[:2]...))(), r.awaitHealth())
+		if err := errors.Join(r.wipe(zones[1]), r.crash(zones[0]...), starter(slices.Concat(zones[:2]...))()); err != nil {
+			return err
+		}
+		if err := r.resumeAsAdvised(zones[2][0]); err != nil {
+			return err
+		}
+		return r.awaitHealth()
 	})
 	if err != nil {
 		return err
