@@ -1,14 +1,20 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -31,6 +37,7 @@ const slotsPerCensus = 256
 type repairer struct {
 	*shardOwner
 	progress progress
+	reports  rate.Sometimes
 	// check is the last redundancy check that it has seen begin.
 	check int64
 
@@ -39,7 +46,7 @@ type repairer struct {
 }
 
 func newRepairer(w *Worker, shard cluster.ShardID) *repairer {
-	return &repairer{shardOwner: newShardOwner(w, shard)}
+	return &repairer{shardOwner: newShardOwner(w, shard), reports: rate.Sometimes{Interval: 5 * time.Second}}
 }
 
 // request has the next pass look at some slots.
@@ -141,6 +148,17 @@ type repairLot struct {
 	doubtful cluster.SlotSet
 }
 
+var obstacles = map[refstore.Need]error{
+	refstore.Needed:    errors.New("it is short of copies, and the nodes that could have them do not answer"),
+	refstore.Unsettled: errors.New("it is still being written"),
+}
+
+// doubt keeps the redundancy check waiting for a pack, and now and then says why.
+func (lot *repairLot) doubt(ctx context.Context, name packstore.Name, why error) {
+	lot.doubtful.Add(name.Slot)
+	lot.reports.Do(func() { slog.InfoContext(ctx, "the redundancy check waits for a pack", "pack", name, "reason", why) })
+}
+
 func (lot *repairLot) examine(ctx context.Context, page []refstore.Holding) {
 	lot.lookUp(ctx, lot.copyCheck, page)
 	for _, h := range page {
@@ -150,7 +168,7 @@ func (lot *repairLot) examine(ctx context.Context, page []refstore.Holding) {
 			fix.line = lineKey{h.Name.Repo, refdb.LineOf(h)}
 			lot.fixes = append(lot.fixes, fix)
 		} else if fix.awaited {
-			lot.doubtful.Add(h.Name.Slot)
+			lot.doubt(ctx, h.Name, obstacles[h.Need])
 		}
 	}
 	if len(lot.fixes) >= maxFindings {
@@ -166,7 +184,7 @@ func (lot *repairLot) repair(ctx context.Context) {
 			failed.Add(fix.pack.Name.Slot)
 		}
 		if stillShort := fix.failure != nil || lot.isShort(fix.sound); fix.awaited && stillShort {
-			lot.doubtful.Add(fix.pack.Name.Slot)
+			lot.doubt(ctx, fix.pack.Name, cmp.Or(fix.failure, obstacles[refstore.Needed]))
 		}
 	}
 	if repaired > 0 {
