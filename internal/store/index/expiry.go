@@ -14,7 +14,7 @@ import (
 
 const (
 	// A node looks for expired sets every expireEvery, or as seldom as it takes to look at only checkedPerSecond sets.
-	expireEvery      = minRemovalTTL / 2
+	expireEvery      = 5 * time.Minute
 	checkedPerSecond = 10_000
 )
 
