@@ -27,3 +27,13 @@ change has every node work out its placements again. An upload still cannot end 
 |---|---|---|
 | 3 | 5 | 20 |
 | 9 | 4 | 25 |
+
+## Ten changes a second were still too many
+
+Every node polls each change, and with two moves waiting on each worker, each move cost the leader two calls at any size. That would be 4,000 a second among 216 nodes.
+Renewals are now spaced as joins are, and a worker keeps up to 32 moves waiting, begun at 20 a second. One run each, on a crowded machine:
+
+| Nodes | Moves a second, before | Now | Calls at the leader for a move, before | Now |
+|---|---|---|---|---|
+| 3 | 30 | 60 | 2.8 | 1.4 |
+| 18 | 148 | 359 | 2.5 | 0.6 |

@@ -53,7 +53,8 @@ type controller struct {
 	storage Storage
 	since   time.Time
 	// answered is when each node that does not poll last answered a ping.
-	answered map[cluster.NodeID]time.Time
+	answered  map[cluster.NodeID]time.Time
+	misplaced cluster.Memo[[]etcdgroup.Group]
 }
 
 // Control runs the controller whenever this node leads the catalog group, until ctx ends.
@@ -219,11 +220,10 @@ func (c *controller) moveMembers(ctx context.Context) error {
 
 // dueMoves returns the moves that can begin now: in groups that allow them, and to nodes that answer.
 func (c *controller) dueMoves(ctx context.Context, state *cluster.State) []move {
-	l := newLayout(state)
-	groups := slices.DeleteFunc(groupsOf(state), func(g etcdgroup.Group) bool {
-		_, wanted := l.nextMove(g)
-		return !wanted
-	})
+	groups := c.misplaced.Of(state, misplacedGroups)
+	if len(groups) == 0 {
+		return nil
+	}
 	polled := make([]etcdgroup.Reports, len(groups))
 	forEach(groups, func(i int, g etcdgroup.Group) { polled[i] = c.memberReports(ctx, g) })
 

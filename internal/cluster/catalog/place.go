@@ -222,6 +222,15 @@ func (l *layout) nextMove(g etcdgroup.Group) (chosen move, ok bool) {
 	return chosen, urgency > 0
 }
 
+// misplacedGroups returns those that a move would help. It weighs every node for every member.
+func misplacedGroups(s *cluster.State) []etcdgroup.Group {
+	l := newLayout(s)
+	return slices.DeleteFunc(groupsOf(s), func(g etcdgroup.Group) bool {
+		_, wanted := l.nextMove(g)
+		return !wanted
+	})
+}
+
 // nextMoves returns the next move of each of some groups, if it is allowed. Each is chosen as if those before it had been made.
 func (l *layout) nextMoves(groups []etcdgroup.Group, allowed func(move) bool) (moves []move) {
 	for _, g := range groups {

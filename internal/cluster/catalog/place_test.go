@@ -148,8 +148,6 @@ func BenchmarkSteerAThousandNodes(b *testing.B) {
 	}
 	converge(b, s)
 	for b.Loop() {
-		for _, g := range groupsOf(s) {
-			newLayout(s).nextMove(g)
-		}
+		misplacedGroups(s)
 	}
 }
