@@ -48,6 +48,8 @@ type Client struct {
 	roundBegan atomic.Int64
 	usualLag   atomic.Pointer[lag]
 	queueing   queueing
+	// slack is added to the wait before a ping, and to the wait for its answer.
+	slack atomic.Int64
 	// own is the judgement of this node.
 	own record
 }

@@ -140,6 +140,7 @@ func (p *peer) observe(l lag) {
 func (c *Client) endRound(now time.Duration) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
+	c.adjustSlack()
 	var lags []lag
 	for _, p := range c.peers {
 		if l, recent := p.health.closeRound(now); recent {

@@ -248,3 +248,29 @@ func TestAQueueForCoresCountsOnlyIfItIsOnePeersOwn(t *testing.T) {
 		t.Errorf("with one peer's cores taken, though it answers pings at once, %v are slow", slow)
 	}
 }
+
+func TestANodeThatWaitsForManyPeersGivesUpOnEachLater(t *testing.T) {
+	for awaited, want := range map[int]time.Duration{2: 150 * ms, 10: 150 * ms, 50: 550 * ms, 500: 950 * ms} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPanel()
+			for i := range awaited {
+				out := &outbound{
+					peer: p.peer(fmt.Sprint(i)), deadlines: quickClass.deadlines(), ready: make(chan struct{}),
+					link: &link{dead: t.Context(), wake: make(chan struct{}, 1)}, used: time.Now(), silentSince: time.Now(),
+				}
+				close(out.ready)
+				out.mu.Lock()
+				out.watchdog, out.peer.connections[quickClass] = time.AfterFunc(out.pingAfter, out.watch), out
+				out.mu.Unlock()
+			}
+			p.rounds(1)
+			began := time.Now()
+			for p.Alive("0") {
+				time.Sleep(ms)
+			}
+			if took := time.Since(began); took != want {
+				t.Errorf("one of %d silent peers was down after %v", awaited, took)
+			}
+		})
+	}
+}

@@ -1,6 +1,27 @@
 package rpc
 
-import "time"
+import (
+	"time"
+
+	"coppice.dev/coppice/internal/support/timeouts"
+)
+
+// pingGapPerLink keeps a node to 200 pings a second, until it waits for about a hundred peers.
+const pingGapPerLink = 5 * time.Millisecond
+
+// adjustSlack has a node that waits for many peers at once ping each later, and wait longer for the answer. That node is in a large
+// and busy cluster, where pings would outnumber calls, and each peer that is wrongly given up makes more work. c.mu is held.
+func (c *Client) adjustSlack() {
+	var gap time.Duration
+	for _, p := range c.peers {
+		if !p.down.Load() && p.idleFor() == 0 {
+			gap += pingGapPerLink
+		}
+	}
+	c.slack.Store(int64(min(max(gap-timeouts.Ping, 0), timeouts.Failover)))
+}
+
+func (out *outbound) slack() time.Duration { return time.Duration(out.peer.client.slack.Load()) }
 
 // watch runs on a timer: often while an answer is expected, and otherwise to close an idle link.
 func (out *outbound) watch() {
@@ -15,9 +36,9 @@ func (out *outbound) watch() {
 		return
 	}
 	// A link is dropped only for an unanswered ping, so a pause of our own is not blamed on the peer.
-	switch silence := time.Since(out.silentSince); {
-	case silence < out.pingAfter:
-		out.watchdog.Reset(out.pingAfter - silence)
+	switch silence, due := time.Since(out.silentSince), out.pingAfter+out.slack(); {
+	case silence < due:
+		out.watchdog.Reset(due - silence)
 		return
 	case !out.pinged:
 		out.pinged, out.silentSince = true, time.Now().Add(-out.pingAfter)
@@ -32,6 +53,7 @@ func (out *outbound) watch() {
 // ping asks for a sign of life, if the link is up.
 func (out *outbound) ping() {
 	if out.connected() {
+		pings.Inc()
 		out.link.offer(frame{kind: framePing, sent: uptime()})
 	}
 }
@@ -45,7 +67,7 @@ func (out *outbound) suspect(patience time.Duration) bool {
 	defer out.mu.Unlock()
 	// A peer is not blamed before it has been pinged, unless it has yet to shake hands.
 	asked := out.pinged || !out.dialed()
-	return asked && !out.silentSince.IsZero() && time.Since(out.silentSince) >= max(out.suspectAfter, patience)
+	return asked && !out.silentSince.IsZero() && time.Since(out.silentSince) >= max(out.suspectAfter+out.slack(), patience)
 }
 
 func (out *outbound) dialed() bool {

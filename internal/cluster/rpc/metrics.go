@@ -21,6 +21,10 @@ var (
 		Name: "coppice_rpc_calls_total",
 		Help: "Calls that this node has served, its own included.",
 	}, []string{"method"})
+	pings = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_rpc_pings_total",
+		Help: "Pings that this node has sent to peers that were silent or slow.",
+	})
 	failedHandshakes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_rpc_failed_handshakes_total",
 		Help: "Connections to this node that did not prove knowledge of the cluster secret.",

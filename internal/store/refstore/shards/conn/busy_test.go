@@ -22,10 +22,11 @@ type busyLeader struct {
 }
 
 func (*busyLeader) State() *cluster.State {
-	return &cluster.State{
-		Nodes:  map[cluster.NodeID]cluster.Node{1: {Addr: "leader"}, 2: {Addr: "follower"}},
-		Shards: map[cluster.ShardID]cluster.Shard{1: {Members: []cluster.NodeID{1, 2}}},
+	shards := map[cluster.ShardID]cluster.Shard{}
+	for id := range cluster.ShardID(100) {
+		shards[id+1] = cluster.Shard{Members: []cluster.NodeID{1, 2}}
 	}
+	return &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{1: {Addr: "leader"}, 2: {Addr: "follower"}}, Shards: shards}
 }
 
 func (b *busyLeader) Alive(string) bool { return !b.silent.Load() }
@@ -77,5 +78,23 @@ func TestALoneSlowCallStartsASearchOnlyIfTheLeaderAnswersNoPing(t *testing.T) {
 			t.Error("no one looked for a silent leader's successor")
 		}
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestANodeWhoseCallsAreAllLateSearchesFewShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := new(busyLeader)
+		pool := conn.NewPool(b, b)
+		for id := range b.State().Shards {
+			conn.SetLeader(pool.Shard(id), "leader")
+		}
+		b.lag.Store(int64(time.Second))
+		for id := range b.State().Shards {
+			go pool.Shard(id).Call(t.Context(), proto.MethodPing, nil, proto.Ignored)
+		}
+		time.Sleep(time.Minute)
+		if asked := b.followerCalls.Load(); asked == 0 || asked > 40 {
+			t.Errorf("followers were called %d times", asked)
+		}
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
@@ -30,11 +32,12 @@ type Pool struct {
 	termCalls         sync.Map // a node's address to the batcher of calls for its terms
 	termTiming        rpc.Timing
 	touches           touches
+	doubts            *rate.Limiter
 }
 
 // NewPool returns a pool for the shards that the catalog lists.
 func NewPool(calls Caller, catalog cluster.Source) *Pool {
-	return &Pool{Calls: calls, Catalog: catalog}
+	return &Pool{Calls: calls, Catalog: catalog, doubts: rate.NewLimiter(doubtsPerSecond, doubtsPerSecond)}
 }
 
 // Shard returns the connection to a shard.

@@ -16,8 +16,9 @@ import (
 
 const (
 	// searchGap spaces the searches of one shard, and leaderGap those made while a follower answers.
-	searchGap = 20 * time.Millisecond
-	leaderGap = 250 * time.Millisecond
+	searchGap       = 20 * time.Millisecond
+	leaderGap       = 250 * time.Millisecond
+	doubtsPerSecond = 10
 	// outageTimeout is how long a call waits for a shard whose searches have all failed for longer than
 	// proto.Timeout. It is a circuit breaker: a request may ask a shard several times, and holds a permit meanwhile.
 	outageTimeout = 250 * time.Millisecond
@@ -101,10 +102,11 @@ func (s *Shard) UntilReplaced(ctx context.Context, addr string, m proto.Method) 
 //
 // A search costs each member more than the call did, and in a large cluster no two calls share one. So a member that
 // answers pings gets until timeouts.Failover, or every gateway would heap searches on whichever shard is busiest.
+// If many such members are late at once, the cluster is merely full, so a node doubts only doubtsPerSecond of them.
 func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 	for began := time.Now(); ctx.Err() == nil; {
-		patience := timeouts.Stall
-		if s.Pool.Calls.Alive(addr) {
+		alive, patience := s.Pool.Calls.Alive(addr), timeouts.Stall
+		if alive {
 			patience = timeouts.Failover
 		}
 		s.mu.Lock()
@@ -114,7 +116,11 @@ func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 			return true
 		}
 		unchecked := min(time.Since(s.searched), time.Since(began)+timeouts.Stall)
-		if known := unchecked < patience || s.ledWithin(timeouts.Stall) == s.target; known && s.target != "" {
+		needless := unchecked < patience || s.ledWithin(timeouts.Stall) == s.target
+		if rationed := alive && s.search == nil; rationed && !needless {
+			needless = !s.Pool.doubts.Allow()
+		}
+		if needless && s.target != "" {
 			s.mu.Unlock()
 			wait.For(ctx, timeouts.Stall/4)
 			continue
