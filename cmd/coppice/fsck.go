@@ -31,7 +31,7 @@ warning, since workers repair it. Progress goes to standard error.`,
 	}, showReport)
 	cmd.PostRunE = func(_ *cobra.Command, args []string) error {
 		if !report.OK && report.LostPacks > 0 {
-			return fmt.Errorf("%s has lost packs; rebuild them from a clone with `coppice mend %[1]s PATH`", args[0])
+			return fmt.Errorf("%s has lost packs; put them back from a backup or a clone with `coppice mend %[1]s PATH`", args[0])
 		}
 		if !report.OK {
 			return fmt.Errorf("%s failed the check; `coppice status` shows whether nodes are down", args[0])

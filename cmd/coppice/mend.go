@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"coppice.dev/coppice/internal/client/backup"
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -24,31 +26,72 @@ import (
 
 func mendCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "mend REPO PATH",
-		Short: "Rebuild lost packs from a local clone",
-		Long: `Rebuild lost packs from a local clone, using the git on this machine.
+		Use:   "mend REPO SOURCE",
+		Short: "Put back lost packs, from a backup or a clone",
+		Long: `Put back lost packs. SOURCE is the folder or the bucket of some backups, or else a clone on this machine.
 
-Only the commits that were lost are sent. No ref moves, so the clone need not be up to date, and need not
-have the branches that merely rest on them. If no one clone has all that was lost, run this with each.
-No clone has the ref log, so any part of that which no node has is given up.
-It ends by checking the repository as ` + "`coppice fsck`" + ` does, and fails unless that passes.`,
+Only what was lost is sent, and no ref moves, so SOURCE need not be up to date. If no one source has all
+that was lost, run this with each, and with the backup first: it is much the quicker, and also has the
+files in Git LFS and the ref log. Any part of the log that is still lost is given up.
+It ends by checking the repository as ` + "`coppice fsck`" + ` does, and fails unless that passes.
+Run it again to resume after an interruption.`,
 		Args: cobra.ExactArgs(2),
 	}
-	return printing(cmd, func(args []string) (fsck.Report, error) { return runMend(cmd, args[0], args[1]) }, showReport)
+	id := cmd.Flags().String("backup", "", "the `id` or number of an older backup")
+	return printing(cmd, func(args []string) (fsck.Report, error) { return runMend(cmd, args[0], args[1], *id) }, showReport)
 }
 
-func runMend(cmd *cobra.Command, repo, path string) (report fsck.Report, _ error) {
+// mender mends what it can of all that is known to be lost, and says of how many things.
+type mender func() (mended int, failure error)
+
+// errUnusable marks the failure of a source as a whole, as opposed to its lack of something.
+var errUnusable = errors.New("mending from the backup has stopped")
+
+func openMender(cmd *cobra.Command, client *api.Client, repo, where, id string) (mender, error) {
+	if id == "" && !backup.IsStore(where) {
+		source, err := importer.Open(cmd.Context(), where)
+		if err != nil {
+			return nil, fmt.Errorf("there is no backup in %s, and %w", where, err)
+		}
+		return func() (int, error) { return mendLost(cmd, client, repo, source) }, nil
+	}
+	store, err := backup.OpenStore(cmd.Context(), where)
+	return func() (int, error) {
+		job := &backup.Job{Cluster: client, Repo: repo, Store: store}
+		stop := showProgress(cmd.ErrOrStderr(), job)
+		done, err := job.Mend(cmd.Context(), id)
+		stop(err == nil && done.Patches > 0)
+		if err != nil {
+			return 0, fmt.Errorf("%w, and what it did is kept: %w", errUnusable, err)
+		}
+		if done.Patches > 0 { // Other nodes may still have copies of the damaged records.
+			wait.For(cmd.Context(), refdb.CopyTTL)
+		}
+		if more := done.Unmet - len(done.Lacking); more > 0 {
+			done.Lacking = append(done.Lacking, fmt.Sprintf("and it lacks %d more", more))
+		}
+		if done.Unmet > 0 {
+			err = errors.New(strings.Join(done.Lacking, "\n"))
+		}
+		return done.Patches, err
+	}, err
+}
+
+func runMend(cmd *cobra.Command, repo, where, id string) (report fsck.Report, _ error) {
 	client, err := dial()
 	if err != nil {
 		return report, err
 	}
-	source, err := importer.Open(cmd.Context(), path)
+	mend, err := openMender(cmd, client, repo, where, id)
 	if err != nil {
 		return report, err
 	}
 	// A check cannot see past a lost pack to the lines that borrow it, so the two take turns.
 	for checked := false; ; checked = true {
-		mended, err := mendLost(cmd, client, repo, source)
+		mended, err := mend()
+		if errors.Is(err, errUnusable) { // It may yet give back the ref log.
+			return report, err
+		}
 		givenUp, refusal := giveUpLog(cmd, client, repo)
 		stuck, failure := checked && mended+givenUp == 0, errors.Join(err, refusal)
 		// Since the last check, another mend may have ended, or a lost pack may have come back.
@@ -61,7 +104,7 @@ func runMend(cmd *cobra.Command, repo, path string) (report fsck.Report, _ error
 			return report, client.Do(cmd.Context(), http.MethodDelete, repoPath(repo, "/lost"), nil, &struct{}{})
 		} else if stuck {
 			showReport(cmd.ErrOrStderr(), report)
-			return report, errors.Join(failure, fmt.Errorf("%s is still damaged; try another clone, or give up what "+
+			return report, errors.Join(failure, fmt.Errorf("%s is still damaged; try a clone that has what is missing, or give up what "+
 				"is lost by deleting those refs or force-pushing them", repo))
 		}
 	}

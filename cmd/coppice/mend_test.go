@@ -113,7 +113,7 @@ func TestAMendThatAnotherHasOutrunPasses(t *testing.T) {
 		cmd := &cobra.Command{}
 		cmd.SetContext(t.Context())
 		cmd.SetErr(io.Discard)
-		_, err := runMend(cmd, "repo", clone.Dir)
+		_, err := runMend(cmd, "repo", clone.Dir, "")
 		node.Close()
 		if (err == nil) != outrun || (writeOffs.Load() == 1) != outrun {
 			t.Errorf("outrun is %v, and after %d write-offs the mend gave %v", outrun, writeOffs.Load(), err)

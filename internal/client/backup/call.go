@@ -15,7 +15,7 @@ import (
 	"coppice.dev/coppice/internal/server/api"
 )
 
-// Job is one backup or restore.
+// Job is one backup, restore or mend.
 type Job struct {
 	// Cluster is any one node. An *api.Client is one.
 	Cluster interface {

@@ -25,11 +25,13 @@ type holding struct {
 
 type holdings map[line.ID]*holding
 
-func (h *holding) last() (slice transfer.Slice) {
-	if len(h.slices) > 0 {
-		slice = h.slices[len(h.slices)-1].Slice
+func (h *holding) last() transfer.Slice { return endOf(h.slices) }
+
+func endOf(saved []savedSlice) (last transfer.Slice) {
+	if len(saved) > 0 {
+		last = saved[len(saved)-1].Slice
 	}
-	return slice
+	return last
 }
 
 func (h *holding) betterThan(other *holding) bool {

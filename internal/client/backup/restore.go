@@ -211,15 +211,15 @@ func (r *restore) upload(ctx context.Context, records []savedRef, shown *tally) 
 }
 
 // sendSpans makes one call, whose request is followed by the bytes of some spans.
-func (r *restore) sendSpans(ctx context.Context, step string, request any, spans []span, shown *tally) error {
+func (j *Job) sendSpans(ctx context.Context, step string, request any, spans []span, shown *tally) error {
 	body, pipe := io.Pipe()
 	var reading errgroup.Group
 	reading.Go(func() error {
-		err := copySpans(ctx, r.Store, io.MultiWriter(pipe, shown), spans)
+		err := copySpans(ctx, j.Store, io.MultiWriter(pipe, shown), spans)
 		pipe.CloseWithError(err)
 		return err
 	})
-	err := r.send(ctx, step, io.MultiReader(message(request), body), func(answer *transfer.Reader) error {
+	err := j.send(ctx, step, io.MultiReader(message(request), body), func(answer *transfer.Reader) error {
 		return answer.Message(&struct{}{})
 	})
 	body.Close()

@@ -29,6 +29,13 @@ type Store interface {
 
 const whole = -1
 
+// IsStore reports whether a path or an address is that of some backups, and so not of a clone.
+func IsStore(where string) bool {
+	ids, _ := listManifests(context.Background(), folder(where), backupsDir)
+	partial, _ := listManifests(context.Background(), folder(where), partialDir)
+	return len(ids)+len(partial) > 0 || strings.HasPrefix(where, "s3:")
+}
+
 // OpenStore takes a folder's path, or a bucket's address.
 func OpenStore(ctx context.Context, where string) (Store, error) {
 	if strings.HasPrefix(where, "s3:") {

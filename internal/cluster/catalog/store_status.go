@@ -59,7 +59,7 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 	}
 	if s.LostPacks > 0 {
 		s.note(Degraded, "%d packs are lost, and pushes that rest on them are refused. `coppice fsck REPO` looks again "+
-			"and names the refs, and `coppice mend REPO PATH` rebuilds the packs from a clone.", s.LostPacks)
+			"and names the refs, and `coppice mend REPO PATH` puts them back from a backup or a clone.", s.LostPacks)
 	}
 	if s.Reindexing > 0 {
 		s.note(Healthy, "The index of commits is being rebuilt from %d of the shards. Nothing is at risk, but until that ends "+

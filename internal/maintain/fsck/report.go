@@ -22,7 +22,7 @@ type Report struct {
 	// Bytes counts each pack once. ShortPacks are readable, but have fewer sound copies than they should.
 	Bytes      int64 `json:"bytes"`
 	ShortPacks int64 `json:"short_packs"`
-	// LostPacks have no sound copy, and must be mended from a clone.
+	// LostPacks have no sound copy, and must be mended from a backup or a clone.
 	LostPacks int64 `json:"lost_packs"`
 
 	// Failures are history that is wrong or cannot be read. Warnings are what repair will see to.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/repo/lfsdb"
 	"coppice.dev/coppice/internal/repo/line"
@@ -109,11 +110,7 @@ func (s *Service) writeLFS(ctx context.Context, in *Reader, out *Writer) (err er
 		return err
 	}
 	put := func(file lfs.Pointer, content io.Reader) error {
-		err := lfsdb.Put(ctx, s.Store, asked.Repo, file, content, s.whileRestoring(asked.Repo))
-		if errors.Is(err, lfsdb.ErrMismatch) {
-			return refusef("the backup's copy of %s in Git LFS is damaged: %v", file.OID, err)
-		}
-		return err
+		return s.putFile(ctx, asked.Repo, file, content, s.whileRestoring(asked.Repo))
 	}
 	var writing panics.Group
 	writing.SetLimit(min(heldAtOnce.Items, int(heldAtOnce.Bytes/heldFileBytes)))
@@ -136,4 +133,12 @@ func (s *Service) writeLFS(ctx context.Context, in *Reader, out *Writer) (err er
 	}
 	out.Message(struct{}{})
 	return out.Flush()
+}
+
+func (s *Service) putFile(ctx context.Context, repo cluster.RepoID, file lfs.Pointer, content io.Reader, permit refdb.Permit) error {
+	err := lfsdb.Put(ctx, s.Store, repo, file, content, permit)
+	if errors.Is(err, lfsdb.ErrMismatch) {
+		return refusef("the backup's copy of %s in Git LFS is damaged: %v", file.OID, err)
+	}
+	return err
 }

@@ -34,6 +34,9 @@ var (
 	Finish           = Step[Restore, struct{}]{"finish"}
 )
 
+// ListLosses is the step with which a mend begins.
+var ListLosses = Step[LossListing, LossPage]{"list-losses"}
+
 // The steps that stream.
 const (
 	// ReadSlices takes a For[[]Want]. It answers each Want with the chunks of at most one slice, and then an Outcome.
@@ -43,6 +46,8 @@ const (
 	// ReadLFS and WriteLFS are the same for files in Git LFS. Each takes a For[[]lfs.Pointer].
 	ReadLFS  = "read-lfs"
 	WriteLFS = "write-lfs"
+	// WritePatches is WriteLines for a mend, and takes a For[[]Patch].
+	WritePatches = "write-patches"
 )
 
 // MaxItems bounds the refs or lines of one call (I7).

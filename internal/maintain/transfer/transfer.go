@@ -1,4 +1,4 @@
-// Package transfer is the cluster's half of backup and restore. The other half, package backup, runs beside the user
+// Package transfer is the cluster's half of backup, restore and mending from a backup. The other half, package backup, runs beside the user
 // and drives it, one step to a call. A node remembers nothing between steps, so any step may be repeated, on any node.
 //
 // History travels as slices. A slice is a pack of some positions of a line, however the cluster's own packs divide
@@ -78,6 +78,10 @@ func (s *Service) Serve(ctx context.Context, step string, request io.Reader, ans
 		return s.writeLFS(ctx, in, out)
 	case WriteCredentials.Name:
 		return serve(ctx, in, out, s.writeCredentials)
+	case ListLosses.Name:
+		return serve(ctx, in, out, s.listLosses)
+	case WritePatches:
+		return s.writePatches(ctx, in, out)
 	case Finish.Name:
 		return serve(ctx, in, out, s.finish)
 	}

@@ -75,23 +75,37 @@ func (s *Service) progress(ctx context.Context, asked For[[]Item]) ([]Restored, 
 }
 
 func (s *Service) writeLines(ctx context.Context, in *Reader, out *Writer) error {
-	var asked For[[]Item]
+	return writeAll(ctx, in, out, s.restoring, s.writeItem)
+}
+
+// parcel is an entry of a request whose bytes follow it.
+type parcel interface {
+	size() int64
+	check() error
+}
+
+// writeAll does a step that takes parcels. It writes the small ones side by side, and each of the others as it arrives.
+func writeAll[T parcel](
+	ctx context.Context, in *Reader, out *Writer,
+	find func(context.Context, cluster.RepoID) (*cluster.Repo, error), write func(context.Context, *cluster.Repo, T, io.Reader) error,
+) error {
+	var asked For[[]T]
 	if err := in.Message(&asked); err != nil {
 		return err
 	}
-	repo, err := s.restoring(ctx, asked.Repo)
+	repo, err := find(ctx, asked.Repo)
 	if err != nil {
 		return err
 	}
 	writing, ctx := panics.WithContext(ctx)
 	writing.SetLimit(heldAtOnce.Items)
 	room := semaphore.NewWeighted(heldAtOnce.Bytes)
-	take := func(item Item) error {
+	take := func(item T) error {
 		size := item.size()
 		if err := item.check(); err != nil {
 			return err
 		} else if size > heldAtOnce.Bytes/4 {
-			return s.writeItem(ctx, repo, item, in)
+			return write(ctx, repo, item, io.LimitReader(in, size))
 		}
 		if err := room.Acquire(ctx, size); err != nil {
 			return err
@@ -104,7 +118,7 @@ func (s *Service) writeLines(ctx context.Context, in *Reader, out *Writer) error
 			defer room.Release(size)
 			ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 			defer cancel()
-			return s.writeItem(ctx, repo, item, bytes.NewReader(held))
+			return write(ctx, repo, item, bytes.NewReader(held))
 		})
 		return nil
 	}
@@ -133,17 +147,28 @@ func (s *Service) writeItem(ctx context.Context, repo *cluster.Repo, item Item, 
 
 var errSpoilt = errors.New("a slice does not match its checksum")
 
-func (s *Service) writePack(ctx context.Context, repo *cluster.Repo, item Item, slice Slice, data io.Reader) error {
-	name, sum := item.Ref.Line.Name(), NewSum()
-	pending := s.Store.RefDB.NewPendingPack(ctx, s.Store.Packs, repo.ID, name.Ref).Spread(slice.Size * slicesPerLine)
-	defer pending.Close()
+func (s *Service) newPack(ctx context.Context, repo cluster.RepoID, name line.Name, slice Slice) *refdb.PendingPack {
+	return s.Store.RefDB.NewPendingPack(ctx, s.Store.Packs, repo, name.Ref).Spread(slice.Size * slicesPerLine)
+}
+
+// receive makes a slice durable, if it has its checksum.
+func receive(pending *refdb.PendingPack, slice Slice, data io.Reader) error {
+	sum := NewSum()
 	if _, err := io.CopyN(io.MultiWriter(pending, sum), data, slice.Size); err != nil {
 		return err
 	}
 	if sum.Sum32() != slice.Sum {
 		return errSpoilt
 	}
-	if _, err := pending.Commit(); err != nil {
+	_, err := pending.Commit()
+	return err
+}
+
+func (s *Service) writePack(ctx context.Context, repo *cluster.Repo, item Item, slice Slice, data io.Reader) error {
+	name := item.Ref.Line.Name()
+	pending := s.newPack(ctx, repo.ID, name, slice)
+	defer pending.Close()
+	if err := receive(pending, slice, data); err != nil {
 		return err
 	}
 	if slice.After == 0 {
@@ -153,8 +178,13 @@ func (s *Service) writePack(ctx context.Context, repo *cluster.Repo, item Item, 
 	if err != nil {
 		return err
 	}
-	if run := r.Line.Overflow(); run != nil { // Workers would not keep up (I7).
-		if _, err := s.Store.Compact(ctx, name, run, s.Store.Packs); !errors.Is(err, refdb.ErrOutdated) {
+	return s.keepShort(ctx, r.Line)
+}
+
+// keepShort compacts a line that is near its limit of packs, since workers would not keep up (I7).
+func (s *Service) keepShort(ctx context.Context, l *line.Line) error {
+	if run := l.Overflow(); run != nil {
+		if _, err := s.Store.Compact(ctx, l.Name, run, s.Store.Packs); !errors.Is(err, refdb.ErrOutdated) {
 			return err
 		}
 	}

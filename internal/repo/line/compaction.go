@@ -81,12 +81,22 @@ func (l *Line) Overflow() []Pack {
 	if len(l.Packs) < overflowPacks {
 		return nil
 	}
-	for _, part := range [][]Pack{l.Newest(true).SmallTier(), l.Newest(true).Packs, l.Newest(false).SmallTier()} {
+	for _, part := range [][]Pack{l.Newest(true).SmallTier(), l.Newest(true).Packs, l.Newest(false).SmallTier(), l.beforeAGap()} {
 		if len(part) >= growth {
 			return noBudget.choose(part)
 		}
 	}
 	return noBudget.choose(l.LargeTier())
+}
+
+// beforeAGap returns the longest run of sound packs on the nodes that leads up to a lost one. Each Refill lengthens such a run.
+func (l *Line) beforeAGap() (longest []Pack) {
+	for i, k := range l.Packs {
+		if run := (&Line{Packs: l.Packs[:i]}).Newest(true).Packs; k.Lost && len(run) > len(longest) {
+			longest = run
+		}
+	}
+	return longest
 }
 
 // Size is the number of bytes in some packs.

@@ -186,7 +186,7 @@ func (l *Line) Append(at packstore.Location, positions int) *Line {
 // It reports false if the line no longer has that run.
 func (l *Line) Replace(run []Pack, with packstore.Location) (*Line, bool) {
 	i := l.PackAt(run[0].Last)
-	same := func(a, b Pack) bool { return a.Name == b.Name }
+	same := func(a, b Pack) bool { return a.Name == b.Name && a.After == b.After }
 	if i+len(run) > len(l.Packs) || !slices.EqualFunc(l.Packs[i:i+len(run)], run, same) {
 		return nil, false
 	}

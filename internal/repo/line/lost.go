@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"coppice.dev/coppice/internal/store/packstore"
 )
 
 // ErrLost means that some history is in a pack of which no sound copy is left.
@@ -30,6 +32,30 @@ func (l *Line) FirstLost() []Pack {
 		end++
 	}
 	return l.Packs[first:end]
+}
+
+// Refill returns the line with a new pack for the positions after after, up to last, and the lost packs that it no longer
+// names. It reports false unless they are all lost, and a pack begins at the first.
+//
+// If they end within a lost pack, that stays for the rest of its positions, since it may come back. It then holds more
+// than its line says, and is cut to size before its mark comes off.
+func (l *Line) Refill(with packstore.Location, after, last Position) (_ *Line, replaced []Pack, ok bool) {
+	first, end := l.PackAt(after+1), l.PackAt(last)+1
+	isSound := func(k Pack) bool { return !k.Lost }
+	if fits := after < last && last <= l.Len(); !fits || l.Packs[first].After != after {
+		return nil, nil, false
+	}
+	next, packs := *l, []Pack{{Location: with, After: after, Last: last}}
+	replaced = l.Packs[first:end]
+	if slices.ContainsFunc(replaced, isSound) {
+		return nil, nil, false
+	}
+	if rest := l.Packs[end-1]; rest.Last > last {
+		rest.After = last
+		packs, replaced = append(packs, rest), replaced[:len(replaced)-1]
+	}
+	next.Packs = slices.Concat(l.Packs[:first], packs, l.Packs[end:])
+	return &next, replaced, true
 }
 
 // Awaited returns the parts that should have their copies. It leaves out a lost pack that is hidden, and all that follow,

@@ -31,6 +31,9 @@ func (s *Store) unmark(ctx context.Context, name line.Name, k line.Pack) (*refdb
 	if r.Kind == refdb.LFSFile { // Nothing rests on it.
 		return s.RefDB.MarkFound(ctx, r, k)
 	}
+	if cut, err := s.cutToSize(ctx, name, k); cut != nil || err != nil {
+		return cut, err
+	}
 	if err := s.checkUndoneMend(ctx, r); err != nil {
 		return nil, err
 	}

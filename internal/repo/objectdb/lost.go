@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"sort"
+	"strings"
 
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
@@ -38,7 +41,7 @@ func (s *Store) NoteReadBack(ctx context.Context, name line.Name, k line.Pack, o
 	if err := s.RefDB.MarkLost(ctx, name, k); err != nil {
 		return false, err
 	}
-	slog.ErrorContext(ctx, "a pack is lost; `coppice mend` rebuilds it from a clone", "ref", name.Ref, "error", outcome)
+	slog.ErrorContext(ctx, "a pack is lost; `coppice mend` takes it from a backup or a clone", "ref", name.Ref, "error", outcome)
 	return lost, nil
 }
 
@@ -120,3 +123,23 @@ func (s Scope) Dated(bases []line.Base) (dated []line.Base) {
 
 // skips reports whether a search passes over one of the line's packs.
 func (l *Line) skips(index int) bool { return l.reader.SkipLost && l.Packs[index].Lost }
+
+// overhangs reports whether a pack has come back with positions that its line has refilled meanwhile.
+func overhangs(p *pack.Reader, k line.Pack) bool {
+	after, _ := p.Positions()
+	return after < k.After
+}
+
+// cutToSize replaces a pack that overhangs with the part that its line lacks. It returns nil for any other.
+func (s *Store) cutToSize(ctx context.Context, name line.Name, k line.Pack) (*refdb.Record, error) {
+	if k.After == 0 || !strings.HasPrefix(name.Ref, "refs/") { // The other lines hold no history.
+		return nil, nil
+	}
+	p, err := pack.Open(ctx, packstore.Uncached(s.Packs), k.Location)
+	if err != nil || !overhangs(p, k) {
+		return nil, err
+	}
+	return s.Rewrite(ctx, refdb.Rewrite{Line: name, Run: []line.Pack{k}}, s.Packs, func(out io.Writer) error {
+		return pack.WriteSlice(ctx, out, []*pack.Reader{p}, k.After, k.Last)
+	})
+}

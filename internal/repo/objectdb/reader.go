@@ -195,8 +195,12 @@ func (l *Line) Pack(ctx context.Context, index int) (p *pack.Reader, err error) 
 	if l.packs[index] == nil {
 		l.packs[index], err = pack.Open(ctx, l.reader.packs, l.Packs[index].Location)
 	}
-	if err != nil && l.Packs[index].Lost {
-		return nil, l.Intact(l.Packs[index].Last)
+	switch k := l.Packs[index]; {
+	case !k.Lost:
+	case err != nil:
+		return nil, l.Intact(k.Last)
+	case overhangs(l.packs[index], k): // A newer record may have it cut to size.
+		return nil, fmt.Errorf("%w: %w", l.Intact(k.Last), packstore.ErrGone)
 	}
 	return l.packs[index], err
 }

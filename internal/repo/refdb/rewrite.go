@@ -74,6 +74,27 @@ func (db *DB) Rewrite(ctx context.Context, rewrite Rewrite, pending *PendingPack
 	})
 }
 
+// Refill puts a committed pending pack in place of the lost positions after after, up to last.
+func (db *DB) Refill(ctx context.Context, name line.Name, pending *PendingPack, after, last line.Position) (*Record, error) {
+	repo := pending.at.Name.Repo
+	return db.amendLine(ctx, repo, name, pending, func(r *Record) (*refstore.Txn, error) {
+		if slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool { return k.Name == pending.at.Name }) {
+			return nil, nil
+		}
+		next, replaced, ok := r.Line.Refill(pending.at, after, last)
+		if !ok {
+			return nil, ErrOutdated
+		}
+		txn := &refstore.Txn{}
+		if len(replaced) > 0 {
+			txn.Steps = append(txn.Steps, replacedPin(repo, name.Ref, replaced).put())
+		}
+		r.Line = next
+		pending.guard(txn)
+		return txn, nil
+	})
+}
+
 // whereNow returns some extents, with those that a line has too on the nodes that it lists. They may have been moved
 // since they were shared. They cannot have been deleted, as the line still has the packs that they came from (I5).
 func whereNow(extents []packstore.Location, l *line.Line) []packstore.Location {
@@ -158,7 +179,7 @@ func (db *DB) MarkFound(ctx context.Context, checked *Record, k line.Pack) (*Rec
 }
 
 func setLost(r *Record, k line.Pack, lost bool, relies refstore.Fence) (*refstore.Txn, error) {
-	i := slices.IndexFunc(r.Line.Packs, func(now line.Pack) bool { return now.Equal(k.Location) })
+	i := slices.IndexFunc(r.Line.Packs, func(now line.Pack) bool { return now.Equal(k.Location) && now.After == k.After })
 	switch {
 	case i < 0:
 		return nil, ErrOutdated

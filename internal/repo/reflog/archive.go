@@ -147,6 +147,28 @@ func Drop(ctx context.Context, db *refdb.DB, from *refdb.Record, index int) (upT
 	return endOf(dropped), db.SwapArchive(ctx, refdb.Archiving{From: from, To: &to})
 }
 
+// Refill writes a lost pack of a slot's archive again, from the rows that it held. It does nothing if there is no such pack.
+func Refill(ctx context.Context, store *objectdb.Store, repo cluster.RepoID, slot cluster.Slot, rows []byte, is func(line.Pack) bool) error {
+	from, err := store.RefDB.Archive(ctx, repo, slot)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(from.Line.Packs, is)
+	if i < 0 || !from.Line.Packs[i].Lost {
+		return nil
+	}
+	pending := store.RefDB.NewPendingPack(ctx, store.Packs, repo, from.Ref())
+	defer pending.Close()
+	if err := writePack(pending, rows); err != nil {
+		return err
+	}
+	if _, err := pending.Commit(); err != nil {
+		return err
+	}
+	_, err = store.RefDB.Refill(ctx, from.Line.Name, pending, from.Line.Packs[i].After, from.Line.Packs[i].Last)
+	return err
+}
+
 // addArchive reads a ref's log tails from its archive, latest first, for as long as they may matter.
 func (s *selection) addArchive(ctx context.Context, store *objectdb.Store, archive *refdb.Record, ref string) error {
 	if err := s.addRows(archive.LogTail, ref); err != nil {

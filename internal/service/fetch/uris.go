@@ -56,7 +56,7 @@ func (f *Fetcher) offerBulk(ctx context.Context, s *session) (string, error) {
 		return "", nil
 	}
 	packs := stablePacks(spans[0].Line.Packs, spans[0].Last)
-	if len(packs) == 0 {
+	if len(packs) == 0 || spans[0].Line.Intact(spans[0].Last) != nil {
 		return "", nil
 	}
 	b := newBulk(spans[0].Line.Name, packs)

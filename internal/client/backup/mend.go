@@ -1,0 +1,207 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/maintain/transfer"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// lossesAtOnce is how many losses are held, and sought in one pass through the backup (I7).
+var lossesAtOnce = limit.Of(100_000, 4)
+
+// Mended is what Job.Mend did.
+type Mended struct {
+	// Patches counts the lines, files and pieces of the ref log to which it gave something back.
+	Patches int
+	// Lacking says what is lost and not in the backup, for the first maxLacking of Unmet such things.
+	Lacking []string
+	Unmet   int
+}
+
+const maxLacking = 100
+
+// mending is one run of Job.Mend.
+type mending struct {
+	*Job
+	from    *snapshot
+	subject transfer.Description
+	// sought holds the losses in hand, by the id of their line, file or piece.
+	sought map[string]*patch
+	done   Mended
+}
+
+// patch is a loss, and all that the backup has of its line, file or piece. Once it is fitted, spans has the bytes to send.
+type patch struct {
+	transfer.Patch
+	saved []savedSlice
+	spans []span
+}
+
+// Mend gives the repository whatever it is known to have lost, as far as the backup with an id, or else the latest, has it.
+// No ref moves. It is safe to interrupt and to repeat.
+func (j *Job) Mend(ctx context.Context, id string) (_ Mended, err error) {
+	m := &mending{Job: j, sought: map[string]*patch{}}
+	ids, err := choose(ctx, j.Store, id)
+	if err != nil {
+		return m.done, err
+	}
+	if m.from, err = open(ctx, j.Store, backupsDir, ids[len(ids)-1]); err != nil {
+		return m.done, err
+	}
+	if m.subject, err = firstCall(ctx, j, transfer.Describe, transfer.Subject{Name: j.Repo}); err != nil {
+		return m.done, err
+	}
+	for _, kind := range []refstore.Kind{refstore.KindRef, refstore.KindPin, refstore.KindLFS} {
+		for listing, more := (transfer.LossListing{Repo: m.subject.Repo, Kind: kind}), true; more; {
+			page, err := call(ctx, j, transfer.ListLosses, listing)
+			for _, loss := range page.Losses {
+				m.sought[idOf(loss)] = &patch{Patch: transfer.Patch{Loss: loss}}
+			}
+			if err == nil && len(m.sought) >= lossesAtOnce {
+				err = m.mendSought(ctx)
+			}
+			if err != nil {
+				return m.done, err
+			}
+			listing.After, more = page.Next, page.Next != ""
+		}
+	}
+	err = m.mendSought(ctx)
+	return m.done, err
+}
+
+func idOf(loss transfer.Loss) string {
+	if loss.Gaps != nil {
+		return loss.Line.ID.String()
+	}
+	return loss.File.OID + loss.Piece
+}
+
+func (m *mending) mendSought(ctx context.Context) error {
+	if len(m.sought) == 0 {
+		return nil
+	}
+	if err := m.seek(ctx); err != nil {
+		return err
+	}
+	defer clear(m.sought)
+	fitted := func(yield func(*patch, error) bool) {
+		for _, id := range slices.Sorted(maps.Keys(m.sought)) {
+			if p := m.sought[id]; m.fit(p) && !yield(p, nil) {
+				return
+			}
+		}
+	}
+	return inBatches(ctx, fitted, func(p *patch) int64 { return p.Size }, m.sendPatches)
+}
+
+// seek goes once through the backup.
+func (m *mending) seek(ctx context.Context) error {
+	offer := func(id string, saved []savedSlice, spans []span) {
+		// A line may have been saved while it was private, and again as a base.
+		if p := m.sought[id]; p != nil && endOf(saved).Last >= endOf(p.saved).Last {
+			p.saved, p.spans = saved, spans
+		}
+	}
+	err := visit(entries[savedLine](ctx, m.from, partLines), func(l savedLine) { offer(l.ID.String(), l.Slices, nil) })
+	if err == nil {
+		err = visit(entries[savedRef](ctx, m.from, partRefs), func(r savedRef) { offer(r.Line.ID.String(), r.Slices, nil) })
+	}
+	if err == nil {
+		err = visit(entries[savedFile](ctx, m.from, partLFS), func(f savedFile) { offer(f.OID, nil, f.Spans) })
+	}
+	if err == nil {
+		err = visit(entries[logPiece](ctx, m.from, partLog), func(p logPiece) { offer(p.ID, nil, p.Spans) })
+	}
+	return err
+}
+
+func visit[T any](all iter.Seq2[T, error], see func(T)) error {
+	for entry, err := range all {
+		if err != nil {
+			return err
+		}
+		see(entry)
+	}
+	return nil
+}
+
+// fit chooses what to send for a loss, and notes what the backup lacks. It reports whether there is anything to send.
+func (m *mending) fit(p *patch) bool {
+	switch end := endOf(p.saved); {
+	case p.Gaps != nil:
+		p.chooseSlices()
+		for _, gap := range p.Gaps {
+			if gap.Last > end.Last {
+				m.lacks(describeGap(p.Loss, gap, end))
+			}
+		}
+	case p.spans != nil:
+	case p.Piece != "":
+		m.lacks("a part of the ref log")
+	default:
+		m.lacks(fmt.Sprintf("the file %s in Git LFS", p.File.OID))
+	}
+	for _, s := range p.spans {
+		p.Size += s.Size
+	}
+	if p.Size > 0 {
+		m.done.Patches++
+		m.TotalRefs.Add(1)
+		m.TotalBytes.Add(p.Size)
+	}
+	return p.Size > 0
+}
+
+func (p *patch) chooseSlices() {
+	var follows object.ID
+	for _, slice := range p.saved {
+		if slices.ContainsFunc(p.Gaps, func(gap transfer.Gap) bool { return gap.After < slice.Last && slice.After < gap.Last }) {
+			p.Slices, p.spans = append(p.Slices, transfer.LinkedSlice{Slice: slice.Slice, Follows: follows}), append(p.spans, slice.Spans...)
+		}
+		follows = slice.Root
+	}
+}
+
+// describeGap says what a gap has beyond the last slice that was saved of its line.
+func describeGap(loss transfer.Loss, gap transfer.Gap, end transfer.Slice) string {
+	of, has := loss.Line.Ref, "none of that history"
+	if loss.Former {
+		of = "an earlier history of " + of
+	}
+	if end.Last > 0 {
+		has = fmt.Sprintf("that history up to position %d, which is %s", end.Last, end.Root)
+	}
+	return fmt.Sprintf("the commits at positions %d to %d of %s; it has %s", max(gap.After, end.Last)+1, gap.Last, of, has)
+}
+
+func (m *mending) lacks(what string) {
+	name := "backup " + m.from.ID
+	if m.from.Origin != m.subject.Origin && m.from.ID != m.subject.RestoredFrom {
+		name += fmt.Sprintf(", which is of another repository, %s,", m.from.Repo)
+	}
+	m.done.Unmet++
+	if len(m.done.Lacking) < maxLacking {
+		m.done.Lacking = append(m.done.Lacking, name+" lacks "+what)
+	}
+}
+
+func (m *mending) sendPatches(ctx context.Context, batch []*patch) error {
+	request, shown := transfer.For[[]transfer.Patch]{Repo: m.subject.Repo}, tally{job: m.Job}
+	var spans []span
+	for _, p := range batch {
+		request.Body, spans = append(request.Body, p.Patch), append(spans, p.spans...)
+	}
+	defer m.Refs.Add(int64(len(batch)))
+	return retry(ctx, func() error {
+		shown.add(-shown.bytes)
+		return m.sendSpans(ctx, transfer.WritePatches, request, spans, &shown)
+	})
+}
