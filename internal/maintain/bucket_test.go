@@ -52,7 +52,9 @@ func (d noDisks) DeleteOn(ctx context.Context, _ cluster.NodeID, names ...packst
 	return err
 }
 
-func (noDisks) Spares([]cluster.NodeID) []cluster.NodeID { return nil }
+func (noDisks) Spares(context.Context, packstore.Location, []cluster.NodeID) []cluster.NodeID {
+	return nil
+}
 
 // badBucket is packs in memory that can be made slow to list and delete, or made to refuse everything.
 type badBucket struct {

@@ -183,7 +183,7 @@ func (w *Worker) copyToSpares(ctx context.Context, fix *repair) {
 		return
 	}
 	failure := errors.New("no pack node can take another copy")
-	for _, id := range w.Disks.Spares(staying) {
+	for _, id := range w.Disks.Spares(ctx, fix.pack.Location, staying) {
 		with := append(slices.Clip(staying), id)
 		helps := len(staying) < state.Replicas || state.Zones(with) > state.Zones(staying)
 		if w.enough(staying) || !helps || slices.Contains(fix.departing, id) {

@@ -138,7 +138,9 @@ func (s metered) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 // oneSpare offers the fourth node, even at a moment when a busy machine makes it seem slow.
 type oneSpare struct{ Disks }
 
-func (oneSpare) Spares([]cluster.NodeID) []cluster.NodeID { return []cluster.NodeID{4} }
+func (oneSpare) Spares(context.Context, packstore.Location, []cluster.NodeID) []cluster.NodeID {
+	return []cluster.NodeID{4}
+}
 
 func TestDrainingALineTakesTwoSwapsHoweverManyItsPacks(t *testing.T) {
 	f := newFarm(t, "abc")

@@ -1,8 +1,11 @@
 package packstore
 
 import (
+	"cmp"
 	"context"
 	"io"
+
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // Splicer is a writer that may store what it is given as extents. A later Write or Commit reports its failures.
@@ -53,9 +56,18 @@ type ExtentWriter struct {
 	// unclaimed has the extents that were written, until the pack is committed.
 	unclaimed []Location
 
+	// committing has the outcome of the commit of the extent that ended last. The next is written meanwhile.
+	committing chan committed
+
 	open      Writer
 	openBytes int64
 	err       error
+}
+
+type committed struct {
+	index int
+	at    Location
+	err   error
 }
 
 // NewExtentWriter begins a pack for a line of about lineBytes. All that it stores is of the family of name.
@@ -85,11 +97,30 @@ func (w *ExtentWriter) endExtent() {
 	if w.err != nil || w.openBytes == 0 {
 		return
 	}
-	var extent Location
-	if extent, w.err = w.open.Commit(); w.err == nil {
-		w.add(extent)
-		w.name, w.unclaimed = w.name.Next(), append(w.unclaimed, extent)
-		w.open, w.openBytes = w.store.Create(w.ctx, w.name), 0
+	w.awaitCommit()
+	if w.err != nil {
+		return
+	}
+	ended, outcome, done := w.open, committed{index: len(w.extents)}, make(chan committed, 1)
+	go func() {
+		defer func() { done <- outcome }()
+		defer panics.Catch(&outcome.err)
+		outcome.at, outcome.err = ended.Commit()
+		ended.Abort() // in case that failed
+	}()
+	w.add(Location{Size: w.openBytes})
+	w.name, w.committing = w.name.Next(), done
+	w.open, w.openBytes = w.store.Create(w.ctx, w.name), 0
+}
+
+func (w *ExtentWriter) awaitCommit() {
+	if w.committing == nil {
+		return
+	}
+	outcome := <-w.committing
+	w.committing, w.err = nil, cmp.Or(w.err, outcome.err)
+	if outcome.err == nil {
+		w.extents[outcome.index], w.unclaimed = outcome.at, append(w.unclaimed, outcome.at)
 	}
 }
 
@@ -122,6 +153,7 @@ func (w *ExtentWriter) Commit() (Location, error) {
 		return w.open.Commit()
 	}
 	w.endExtent()
+	w.awaitCommit()
 	if w.err != nil {
 		return Location{}, w.err
 	}
@@ -142,6 +174,7 @@ func (w *ExtentWriter) whole() bool { return w.extents == nil && w.err == nil }
 // Abort implements Writer. No one else has heard of the extents that it wrote, so it deletes them.
 func (w *ExtentWriter) Abort() {
 	w.open.Abort()
+	w.awaitCommit()
 	if len(w.unclaimed) > 0 {
 		_ = w.store.Delete(context.WithoutCancel(w.ctx), w.unclaimed...) // Any that stay are orphans.
 		w.unclaimed, w.err = nil, context.Canceled

@@ -2,9 +2,12 @@ package packstore_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/store/packstore"
 )
@@ -53,4 +56,53 @@ func TestAPackThatIsGivenUpDeletesOnlyItsOwnExtents(t *testing.T) {
 	if left := store.Names(); len(left) != 1 || left[0] != shared.Name {
 		t.Errorf("the store has %v", left)
 	}
+}
+
+// slowStore takes a second to write each pack, and another to commit it. The commit of the pack called failing fails.
+type slowStore struct {
+	packstore.Store
+	failing packstore.Name
+}
+
+type slowWriter struct {
+	packstore.Writer
+	fails bool
+}
+
+func (s slowStore) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	return slowWriter{s.Store.Create(ctx, name), name == s.failing}
+}
+
+func (w slowWriter) Write(p []byte) (int, error) {
+	time.Sleep(time.Second)
+	return w.Writer.Write(p)
+}
+
+func (w slowWriter) Commit() (packstore.Location, error) {
+	time.Sleep(time.Second)
+	if w.fails {
+		return packstore.Location{}, packstore.ErrFull
+	}
+	return w.Writer.Commit()
+}
+
+func TestAnExtentIsCommittedWhileTheNextIsWrittenAndAnyFailureCounts(t *testing.T) {
+	const extents = 3
+	synctest.Test(t, func(t *testing.T) {
+		name := packstore.NewName(1, 2, 3)
+		for i, failing := 0, name; i <= extents; i, failing = i+1, failing.Next() {
+			store, began := packstore.NewMemory(), time.Now()
+			w := packstore.NewExtentWriter(t.Context(), slowStore{store, failing}, name, 0)
+			w.Write(make([]byte, extents*packstore.MinExtentBytes))
+			_, err := w.Commit()
+			w.Abort()
+			left, took := len(store.Names()), time.Since(began)
+			if i < extents && (!errors.Is(err, packstore.ErrFull) || left > 0) {
+				t.Errorf("extent %d failed, which gave %v and left %d", i, err, left)
+			}
+			if i == extents && (left != extents || took != (extents+1)*time.Second) {
+				t.Errorf("%d extents were stored in %v (%v)", left, took, err)
+			}
+		}
+	})
 }

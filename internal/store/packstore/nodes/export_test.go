@@ -92,3 +92,26 @@ func (l *Link) send(bytes int64) {
 	defer l.mu.Unlock()
 	l.inFlight -= bytes
 }
+
+// HoldSecondChunk has a node take or give a pack's second chunk only after its third.
+func HoldSecondChunk(calls *rpc.Server, node *Client) {
+	s := node.own
+	for method, serve := range map[rpc.Method]func(request) ([]byte, error){methodRead: s.read, methodAppend: s.append} {
+		overtaken, overtake := context.WithCancel(context.Background())
+		calls.Handle(method, func(ctx context.Context, body []byte) ([]byte, error) {
+			return decoded(func(req request) ([]byte, error) {
+				switch req.first {
+				case chunkBlocks:
+					select {
+					case <-overtaken.Done():
+					case <-ctx.Done():
+						return nil, ctx.Err()
+					}
+				case 2 * chunkBlocks:
+					defer overtake()
+				}
+				return serve(req)
+			})(ctx, body)
+		})
+	}
+}

@@ -2,11 +2,13 @@ package nodes
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/store/packstore"
 )
 
 // layout is where one node's packs go, worked out once for each State.
@@ -149,10 +151,13 @@ func (c *Client) extend(l *layout, holders []cluster.Node, size int) []cluster.N
 	return holders
 }
 
-// Spares returns healthy nodes that could take another copy of a pack which the given nodes hold.
+// Spares returns healthy nodes that could take another copy of a pack, beside some of its holders.
 // Each is the best one to add after those before it.
-func (c *Client) Spares(holders []cluster.NodeID) []cluster.NodeID {
+func (c *Client) Spares(ctx context.Context, at packstore.Location, holders []cluster.NodeID) []cluster.NodeID {
 	l := *c.currentLayout()
+	if Movable(at) {
+		l = *c.forLarge(ctx, &l)
+	}
 	l.self = nil // A worker's own node is no better a place than any other.
 	var held []cluster.Node
 	for _, id := range holders {

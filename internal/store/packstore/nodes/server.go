@@ -1,6 +1,7 @@
 package nodes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/keylock"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // maxListCopies bounds one page of a listing, and the names in one call.
@@ -228,14 +230,22 @@ func (s server) copyLarge(ctx context.Context, at packstore.Location, read chunk
 	}
 	u := upload{name: at.Name, id: rand.Uint64()}
 	defer s.disk.abort(u)
-	for first := int64(0); first < at.Blocks(); first += chunkBlocks {
+	chunks, ctx := panics.WithContext(ctx)
+	chunks.SetLimit(chunksInFlight)
+	copyChunk := func(first int64) error {
 		checksummed, err := read(ctx, at, first)
 		if err != nil {
 			return err
 		}
-		if err := s.disk.append(u, first, checksummed); err != nil {
-			return err
-		}
+		return s.disk.append(u, first, checksummed)
+	}
+	err := copyChunk(0) // which begins the upload
+	for first := int64(chunkBlocks); first < at.Blocks() && err == nil; first += chunkBlocks {
+		chunks.Go(func() error { return copyChunk(first) })
+		err = ctx.Err()
+	}
+	if err := cmp.Or(chunks.Wait(), err); err != nil {
+		return err
 	}
 	return s.disk.finish(u, at.Size)
 }

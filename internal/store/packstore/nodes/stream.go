@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// windowChunks is how far a node may lag behind the writer. It bounds the writer's memory (I7).
-	windowChunks = 4
+	// A node may lag behind the writer by chunksInFlight, and windowChunks that wait. That bounds the writer's memory (I7).
+	chunksInFlight, windowChunks = 4, 4
 	// A node that holds the writer up for maxLag is left behind, if the others are enough.
 	maxLag           = time.Second
 	streamHedgeAfter = 3 * time.Second
@@ -67,25 +67,44 @@ func (c *Client) newStream(ctx context.Context, name packstore.Name) *stream {
 	return s
 }
 
+// pump sends a node its chunks, several at a time. The first goes alone, since it begins the upload.
 func (s *stream) pump(ctx context.Context, f *feed) error {
-	for {
-		req := request{name: s.upload.name, upload: s.upload.id}.encode() // An append of nothing keeps the upload alive.
-		select {
-		case chunk, more := <-f.chunks:
-			if !more {
-				_, err := s.client.call(ctx, f.node, methodFinish,
-					request{name: s.upload.name, upload: s.upload.id, size: s.size}.encode())
-				return err
-			}
-			req = chunk
-		case <-time.After(keepAliveEvery):
-		case <-ctx.Done():
-			return blame(f.node, errSlow)
-		}
-		if _, err := s.client.call(ctx, f.node, methodAppend, req); err != nil {
-			return err
-		}
+	appends, running := panics.WithContext(ctx)
+	appends.SetLimit(chunksInFlight)
+	if _, err := s.client.call(ctx, f.node, methodAppend, s.next(running, f)); err != nil {
+		return err
 	}
+	for req := s.next(running, f); req != nil; req = s.next(running, f) {
+		appends.Go(func() error { return s.append(running, f.node, req) })
+	}
+	if err := appends.Wait(); err != nil {
+		return err
+	}
+	if ctx.Err() != nil {
+		return blame(f.node, errSlow)
+	}
+	_, err := s.client.call(ctx, f.node, methodFinish, request{name: s.upload.name, upload: s.upload.id, size: s.size}.encode())
+	return err
+}
+
+// next returns a feed's next append, or nil if the feed or ctx has ended.
+func (s *stream) next(ctx context.Context, f *feed) []byte {
+	select {
+	case chunk := <-f.chunks:
+		return chunk
+	case <-time.After(keepAliveEvery):
+		return request{name: s.upload.name, upload: s.upload.id}.encode() // An append of nothing keeps the upload alive.
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// append allows for the chunks that are ahead of this one on a slow link.
+func (s *stream) append(ctx context.Context, node cluster.Node, req []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, chunksInFlight*callTimeout)
+	defer cancel()
+	_, err := s.client.calls.Call(ctx, node.Addr, methodAppend, req)
+	return s.client.learn(node, err)
 }
 
 // send hands a chunk to every node that is still keeping up.

@@ -215,7 +215,7 @@ func TestSparesAreHealthyAndInTheMissingZone(t *testing.T) {
 	c := start(t, "aabcc", 3)
 	c.Nodes[3].Stop()
 	c.Packs.Stat(t.Context(), 4, packstore.Name{})
-	if got := c.Packs.Spares([]cluster.NodeID{1, 3}); !slices.Equal(got, []cluster.NodeID{5, 2}) {
+	if got := c.Packs.Spares(t.Context(), packstore.Location{}, []cluster.NodeID{1, 3}); !slices.Equal(got, []cluster.NodeID{5, 2}) {
 		t.Errorf("got %v", got)
 	}
 }

@@ -35,6 +35,8 @@ func (d *Disk) uploadPath(u upload) string {
 }
 
 // append adds checksummed blocks to an upload, which block 0 begins. With no blocks it keeps it alive.
+// The other blocks may come in any order. None that was acknowledged can be missing at the end, since an upload that has
+// expired, or has met a restart, is gone as a whole.
 func (d *Disk) append(u upload, first int64, checksummed []byte) error {
 	if err := d.roomForLarge(int64(len(checksummed))); err != nil {
 		return err
@@ -42,7 +44,7 @@ func (d *Disk) append(u upload, first int64, checksummed []byte) error {
 	if len(checksummed) == 0 {
 		return os.Chtimes(d.uploadPath(u), time.Time{}, time.Now())
 	}
-	flags := os.O_WRONLY | os.O_APPEND
+	flags := os.O_WRONLY
 	if first == 0 {
 		flags |= os.O_CREATE
 	}
@@ -50,9 +52,7 @@ func (d *Disk) append(u upload, first int64, checksummed []byte) error {
 	if err != nil {
 		return err
 	}
-	if err = expectSize(f, first*packstore.ChecksummedBlockBytes); err == nil {
-		_, err = f.Write(checksummed)
-	}
+	_, err = f.WriteAt(checksummed, first*packstore.ChecksummedBlockBytes)
 	if err == nil && (first+chunkBlocks)%syncEveryBlocks == 0 {
 		err = f.Sync()
 	}

@@ -234,6 +234,18 @@ func TestAnUploadThatHasExpiredCannotCommit(t *testing.T) {
 	}
 }
 
+func TestTheChunksOfAWriteOrACopyDoNotWaitForEachOther(t *testing.T) {
+	c := start(t, "aa", 1)
+	for _, n := range c.Nodes {
+		nodes.HoldSecondChunk(n.Server, n.Packs)
+	}
+	at := storetest.Put(t, c.Packs, storetest.Random(large))
+	err := c.Packs.CopyTo(t.Context(), 3-at.Nodes[0], at)
+	if held := holders(t, at, c.Nodes...); len(held) != 2 {
+		t.Errorf("the pack is sound on %v (%v)", held, err)
+	}
+}
+
 func TestANewerFormatIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	os.WriteFile(filepath.Join(dir, "FORMAT"), []byte(nodes.FormatLine(3)), 0o600)
@@ -327,7 +339,7 @@ func TestAPackAndItsRepairReachASecondZoneWhoseNodesAreAllSlow(t *testing.T) {
 				}
 			}
 			rpctest.Eventually(t, "the first spare is in another zone", func() bool {
-				spares := c.Packs.Spares([]cluster.NodeID{1, 2, 3})
+				spares := c.Packs.Spares(t.Context(), packstore.Location{}, []cluster.NodeID{1, 2, 3})
 				return len(spares) > 0 && spares[0] > 12
 			})
 		})
