@@ -73,7 +73,7 @@ func TestADeveloperReadsARepository(t *testing.T) {
 
 	root := underAPath(t, c.Nodes[0].URL)
 	home := root + "/coppice/demo"
-	play(t, root+"/", []step{
+	play(t, root, []step{
 		{"a shared address asks for a token, and then shows its line", []action{
 			chromedp.Navigate(home + "/blob/main/src/main.go#L4"),
 			chromedp.SendKeys("#token", coppice("token", "create", "--repo", devcluster.Repo, "--read")+"\n"),
