@@ -27,9 +27,9 @@ type costs map[string]int
 var (
 	pushCalls  = costs{"index.get": 2, indexWrites: 1, "refs.read": 2, "refs.terms": 2, "push.apply": 1, "refs.swap": 1}
 	fetchCalls = costs{indexWrites: 2, "refs.read": 3, "refs.terms": 3}
-	// unitMemory is for a push and its five fetches. All the nodes' figures include the upkeep that any write wakes, and run
-	// from 5,000 to 12,000 allocations by how busy the machine is. So they show only a gross rise, and the gateway's a small one.
-	unitMemory = costs{allocations: 16000, allocatedKB: 2500, gatewayAllocations: 4500}
+	// unitMemory is for a push and its five fetches. They take about 4,500, 850 and 1,800, and two starved cores have made that
+	// 6,500, 1,250 and 3,000.
+	unitMemory = costs{allocations: 8000, allocatedKB: 1500, gatewayAllocations: 4500}
 )
 
 const indexWrites, allocations, allocatedKB = "awaited writes to the index", "allocations", "KB allocated"
