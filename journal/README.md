@@ -93,6 +93,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [reclaiming](reclaiming.md): Finding garbage without looking at everything.
 - [making-room](making-room.md): Whose garbage goes first when the disks fill.
 - [counting-copies](counting-copies.md): Counting a pack's copies, by node and by zone.
+- [slow-upkeep](slow-upkeep.md): Why drains, checks and backups missed their limits.
 - [census](census.md): Recovery that does not read every record.
 - [repair-loop](repair-loop.md): Why repair has a loop of its own.
 - [mending](mending.md): Mending a lost pack from a clone.

@@ -251,3 +251,123 @@ but **three configurations were too slow to recover**.
 | `nine` | 3c79dbf | not judged | | **`recovery`:** after 30 s, one slot of 1,024 had yet to be shown sound |
 | `five-replicas` | 3c79dbf | not judged | | **`recovery`:** a wiped node was not ready in 30 s. It failed that rule again at b275aee |
 | `bucket` | 3c79dbf | not judged | | **`progress`:** a branch with `--ttl 1s` had not expired in 30 s. At b275aee it failed **`recovery`** |
+
+## The runs before and during the redesigns
+
+Each of these is `make faults SEED=1 ONLY=...` on 8 cores of its own. Three ran at a time on one disk, and one that was reading back shared its cores with the next.
+**`twenty-four` has not passed on such a machine,** since it [recovers too slowly](bugs/slow-recovery-on-full-cores.md), so `make faults` fails.
+No run lost a push or gave a wrong answer, as far as it was judged. Each run lacks the fixes that came after its commit.
+[The journal](fault-runs.md#the-runs-on-a-disk-of-their-own) has those that led up to these, many of which failed.
+
+These runs are later than the redesigns of listings and of the index. Other work kept the rest of the machine full.
+
+| Configuration | Commit | Result |
+|---|---|---|
+| `stories` | c40f55aa | passed |
+| `wear` | e50b6249 | passed |
+| `three` | 78f2b516 | **`recovery`:** a drain of 74,000 packs took over 90 s. **`gentle`** 6 times, in a resize. **`backup`:** a restore did not end in time |
+| `nine` | b42019b5 | **`repair`, `recovery` and `backup`,** each on its time limit, and **`gentle`** 5 times |
+| `twenty-four` | 4ba60833 | **`recovery`,** once its load had filled the cores. It was stopped before it read back |
+
+The rest are from before them.
+
+| Configuration | Commit | Pushes acknowledged | Faults | Result |
+|---|---|---|---|---|
+| `nine` | 7a52c9b | 117,166 | 49 | passed. The slowest recovery took 15 s of 30 |
+| `trust-disks` | 7a52c9b | 117,590 | 49 | passed. The slowest recovery took 22 s of 30 |
+| `usual-limits` | 3f2cdf7 | 70,437 | 49 | passed |
+| `lying-bucket` | 3f2cdf7 | 12,570 | 8 | passed |
+| `outages` | 3f2cdf7 | 6,538 | 3 | passed |
+| `one-zone` | 3f2cdf7 | 4,220 | 6 | passed |
+| `three` | 7a52c9b | 156,491 | 49 | passed, with little margin: one recovery took 27 s of 30, and one repair 88 s of 90 |
+| `bucket` | e784c1e | 168,894 | 53 | No violation in its faults, or in reading back every ref. **It was judged before it had ended,** while it asked for ids that do not exist. One repair took 82 s of 90. It last passed in full at 39388b1 |
+| `five-replicas` | 4335614, with the changes of ea82343 and 6102d27 | 155,590 | 51 | passed. The slowest recovery took 21 s of 30, and the slowest repair 49 s of 90 |
+| `twenty-four` | f54a895 | 87,700 | 31 | **`gentle`** 3 times: in the rolling restart, pushes ended as "unknown". **`saved`:** after `cut-and-wipe`, `fsck` gave up on a shard whose leader was behind. It named no lost pack. The whole test suite shared the disk, and the host ran short of memory. No recovery took over 17 s. It was stopped before it read back, and the record until then has no other violation. It did not reach [the join that it last failed](bugs/slow-recovery-on-full-cores.md) |
+
+On three separate machines, an hour of `faultcheck load --rate 2000` at 0a9c835 found no violation in 4,419,030 pushes and 54 faults. It **missed that rate**, at 1,221 a
+second. It was seven parts, each on a new cluster with one shard, so it says nothing of ageing ([details](fault-runs.md#on-separate-machines)).
+
+## Disasters and wear
+
+These runs play [`recover` and `mend` under load](../docs/fault-rules.md#disasters), and disks that go bad. Those at 7a52c9b and 3f2cdf7 had four or eight cores, and the rest shared 16 with other tests, at a load
+average of 150 to 350. **No recovery lost more than it said that it might, and no answer was wrong.** `disasters-six` has passed three times, after four failures that each led to a change.
+
+| Run | Commit | Pushes acknowledged | Faults | Result |
+|---|---|---|---|---|
+| `disasters`, seed 1 | 4c42289 | 12,669 | 4 | **`mended`:** a clone had every commit, but `mend` found no order for an earlier history of a trunk that had been forced. Two branches had to be pushed again. **`recovery`:** 90 s later a node was still rebuilding. `recover-wiped` was not reached |
+| `disasters`, seed 1 | 75cbb48 | 4,942 | 5 | passed, after changes to [`mend`](bugs/cut-line-cannot-be-mended.md) and to [the rebuild](bugs/rebuild-sleeps-through-a-mend.md) |
+| `disasters`, seed 1 | 2479942 | 3,785 | 5 | passed. Its folders were in memory |
+| `disasters-six`, seed 1 | 73f5804 | 8,012 | 7 | **`mended`:** after six recoveries, 205 lines lost packs, and `mend` had not ended in 9 minutes. It scans the repository twice for each shared line. The run was stopped while it read back, and `recover-wiped` was not reached |
+| `disasters-six`, seed 1 | 535a787, with the changes of fe214cc and f967dd6 | not judged | | **`mended`:** `mend` ended in 436 s of 540, but [refused two refs](bugs/mend-guesses-copies.md). It was stopped there |
+| `disasters-six`, seed 1 | 3d751d6, with an early form of 074d722 | not judged | 7 | **`mended`:** `mend` had not ended in 270 s, which is the limit from here on. It [scanned three times for each shared line](bugs/mend-scans-for-each-line.md). **`recovery`** followed, and it was stopped while it read back. Its folders were in memory |
+| `disasters-six`, seed 1 | 5ba60e0, with the changes of 074d722 | 16,048 | 7 | **`recovery`:** `mend` took 101 s, but 90 s later four nodes were [still waiting for the packs of old lines](bugs/salvage-leaves-cluster-degraded.md). `recover-wiped` was not reached. Its folders were in memory |
+| `disasters-six`, seed 1 | ece44ac, with the changes of 2479942 | 18,081 | 9 | passed. The longest rescue took 108 s. Of the writes to ready nodes 6,976 [failed or ended as "unknown"](unanswered-writes.md), as many must in a disaster, and 1% waited over 43 s. Its folders were in memory |
+| `recover-wiped` on six nodes, seed 1, in memory | 581fa1a | not judged | 1 | a [study of the writes that fail](unanswered-writes.md), in which each node got an eighth of a core. It was stopped after 8 minutes, when **`mend` had not ended** |
+| `wear`, seed 1 | 73f5804 | 15,381 | 7 | passed, though some 350 landings ended as "unknown", most of them after a wait of a minute. [Those waits outlasted `flap`](unanswered-writes.md). That build had three bugs that would show so: [queues that raced](bugs/queues-race-for-good.md), [batches that never won](bugs/large-batch-never-wins.md), and [plain pushes that starved the queue](bugs/plain-pushes-starve-the-queue.md). None is proved to be the cause |
+| `wear` without `flap`, seed 2 | 4c42289 | 2,725 | 5 | passed. The longest wait was 7 s |
+| `recover-wiped` on six nodes, seed 2 | 4c42289 | 3,222 | 2 | passed |
+| `recover-behind` and `recover-wiped` on nine nodes, seed 3 | d4139a6 | 36,303 | 4 | It was stopped before it read back, with no violation until then. After the fourth recovery, **one `mend` took about 8 minutes** |
+| every disaster on three nodes, seed 1 | 369e455 | 7,234 | 5 | passed |
+| disasters on six nodes, seed 1 | 369e455 | 27,207 | 3 | `mend` [could not mend a line that had been cut](bugs/cut-line-cannot-be-mended.md), which is fixed. The checker then wrongly asked for a trunk that a recovery had undone, and the run was stopped |
+| `flipped-rows`, then `wipe-beside-slow` | 369e455 | not judged | 2 | **`recovery`:** one member of the catalog group was wiped, and a second then found a flipped bit that no one had read, though `status` had said healthy. With two bad disks of three the group stopped, as it must. `flipped-rows` now ends with a restart, as `flipped-bits` does, and [`rot`](fault-checker.md#damage-that-no-one-has-read) has none |
+| `rot`, seed 1, in memory, ending with two wipes and no restart | 5c13322 | 17,919 | 3 | passed, but so did a build that never reads its rows again |
+| `rot`, seed 1, in memory | 4ed5797 | 16,135 | 2 | passed |
+| `stories`, seed 1, in memory | 4ed5797 | 17,455 | 10 | No violation in its faults. It was stopped after reading back for over four minutes, which the judge counts as **`saved`**, for the mirror that was under way |
+| all stories on three nodes, under `pause,kill,lost-replies`, in memory | 4ed5797 | 1,921 | 3 | passed |
+| `disasters`, seed 1 | 7a52c9b | 3,581 | 5 | passed |
+| `disasters-six`, seed 1 | 7a52c9b | 8,429 | 9 | passed |
+| `rot`, seed 1 | 7a52c9b | 18,629 | 2 | passed |
+| `disasters`, seed 1 | 3f2cdf7 | 3,485 | 5 | passed |
+| `disasters-six`, seed 1 | 3f2cdf7 | 9,184 | 9 | passed |
+| `rot`, seed 1 | 3f2cdf7 | 19,215 | 2 | passed |
+| `wear`, seed 1 | 3f2cdf7 | 10,640 | 7 | passed |
+
+## Later bugs that it found
+
+Those of the latest runs have [entries of their own](bugs/slow-recovery-on-full-cores.md). The ones below were failures to recover in time too, and none lost data.
+[Their entry](repair-loop.md) has the evidence.
+The first three were found by sampling and by reading, and the failures that led to them were not reproduced.
+
+| Bug | Change |
+|---|---|
+| Repair, the redundancy check and the expiry of refs and pins ran in turn, so each waited for the others. | Repair and the check have a loop of their own. |
+| The roots of a refused push were looked up one at a time, which used up that task's 10 s. | They are looked up sixteen at a time. |
+| A wiped node counted copies of new pushes as progress, so its timeout never ran out. | Those packs are copied, and not counted. |
+| A node that was stopping waited for searches for ids that do not exist, in five removals of six. | Those searches are told to try again when the drain ends. |
+| After a bit flipped in a Pebble block of 1.6 MB, Pebble took 28 s to report the damage (`bucket`, at b275aee). | The large set in the index that made such blocks is split (8a94b78). |
+| A table of Pebble's that an earlier cut had split stayed corrupt for good (`bucket`, at b275aee). | Each half is cut out. |
+| After five nodes joined five on 8 cores, all were still rebuilding at 30 s, and two groups were still moving members (`five-replicas`, at b275aee). | The index hands over many partitions at once (6e01566), and the catalog group no longer moves for the sake of load (9d6ae74). |
+
+The journal has [the nine before those](fault-checker.md#what-a-whole-deck-found-once-limits-were-tiny), which lost nothing, and
+[the first 29](fault-runs.md#bugs-that-it-found), each with the command that shows it. All of those are fixed. **One of them lost acknowledged pushes:** removing a node
+counted a pack's copies and not their zones, and the remaining zone was then wiped. Two lost entries of the ref log, and one of those was never reproduced.
+
+## Old builds that the checker failed
+
+A build whose members read their rows again only after five hours was tried by hand, once. `rot` reported `recovery`.
+
+The faults of slips, clocks and buckets were played against commit 644e086, which had the defects that they are meant to find.
+Each was one short run, with `policy config` translated to that commit's flags.
+
+| Fault | What the checker reported of 644e086 |
+|---|---|
+| `former-member` | two leaders: 43 acknowledgements by the minority, and 326 histories that are not `linearizable` |
+| `wrong-node`, `no-peers` | `healthy`: a dead node was shown as ready |
+| `wrong-flags`, then `wrong-cluster` | `healthy`, `listed`, and 56 histories that are not `linearizable` |
+| `wrong-flags`, with a bucket | `saved`: packs went to the mistyped prefix |
+| `bucket-drop` | `saved` |
+| `one-zone` | `progress`: nothing worked once the first zone had gone |
+| `wrong-clock` | 167 histories that are not `linearizable`, and 112 logs with holes |
+| `forbid`, `supervisor` | `forbidden`, 36 times, and `removed` |
+| several of those runs | `dropped` |
+
+The stories and the revocation were played against commit bd82da2, which passed without them. A run of 90 s with tiny limits,
+of `forbid,pause,mute,forbid,deaf,kill,amnesia,unreachable`, reported `closed` 34 times, `claimed` 34, `landed` 29, `revoked` 8 and `view` 2.
+With `--all-stories`, 22 s of `pause,kill,lost-replies` reported `globbed` 8 times, `pruned` 13, `reported` 13 and `forbidden` 11.
+
+`recover-behind` on six nodes was played against bd82da2 too, and stopped in its second recovery, which `mend` could not put right. It reported `closed` 6 times, `mended` 8,
+`linearizable` once, for two names that clash, and `saved` 3 times: a repository had gone, and two pushes from after the recovery could not be fetched.
+`flipped-rows` and `short-packs` found nothing in one short run of that commit.
+
+`listed` also fails for a cluster whose grace period is shorter than the checker was told. No build has been seen to fail
+`settings`, `two-down`, `wrong-zone`, or the bucket's other lies.

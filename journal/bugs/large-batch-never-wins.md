@@ -1,6 +1,6 @@
 # A batch that took longer to build than trunk stood still lost every race
 
-**How it showed.** It was found in looking for why some 350 landings got no answer in [`wear`](../../docs/faults.md#disasters-and-wear), where
+**How it showed.** It was found in looking for why some 350 landings got no answer in [`wear`](../fault-runs.md#disasters-and-wear), where
 a fifth of the changes to trunk are plain pushes. In a test, a batch of 16 lost 30 races in a row, though a batch of two would have won.
 
 **Cause.** A batch that lost was built again whole, until its changes had waited for their minute. By then the next batch was full too.
