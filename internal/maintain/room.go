@@ -83,11 +83,15 @@ func (m *roomMaker) makeRoom(ctx context.Context) (time.Duration, error) {
 	request.Verdict, request.Retired = m.verdicts()
 	lots := m.collectAll(ctx, state, request)
 	chosen := chooseForfeits(m.Disks.Usage(ctx, request.Tight), lots, clock.Now().Add(-state.ReadGrace()))
-	if len(chosen) > 0 || request.Within == 0 {
+	chose := len(chosen) > 0
+	if chose || request.Within == 0 {
 		m.askToRetire()
 	}
 	m.forfeit(state, chosen)
 	took := time.Since(began)
+	if refusing := request.Within == 0; refusing && chose {
+		return max(took, time.Second), nil
+	}
 	return max(makeRoomEvery-took, took-makeRoomEvery), nil // A long scan earns a long rest.
 }
 

@@ -242,3 +242,21 @@ func TestPinsThatFallDueTogetherAreRemovedAFewAtATime(t *testing.T) {
 		}
 	})
 }
+
+func TestGarbageKeepsGoingWhileABurstTakesAllTheRoomThatIsMade(t *testing.T) {
+	inTightWorld(t, func(t *testing.T, w *tightWorld) {
+		for range 30 {
+			w.pushNoise("heavy", "refs/heads/noise")
+			time.Sleep(lotSpan)
+		}
+		time.Sleep(soon)
+		before := w.stored()
+		for range 2 * makeRoomEvery / time.Second {
+			w.capacity.Store(w.stored() - 2<<20)
+			time.Sleep(time.Second)
+		}
+		if left := w.stored(); left > before*3/4 {
+			t.Errorf("writes are being refused, and %d bytes are left of %d", left, before)
+		}
+	})
+}
