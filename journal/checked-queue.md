@@ -40,6 +40,17 @@ and in a repository of a few thousand small files. The rate is bounded by what i
 
 In real time the nodes used 0.56 cores together, which is 100 ms for each change. That was not profiled. The likely cause is that each round reads everything again.
 
+## Under faults
+
+These are `faultcheck run --fleet --tiny --rate 10`, with folders in memory, on a busy machine. The configuration `fleet` itself has yet to be run.
+
+| Nodes; faults | Result |
+|---|---|
+| 3; 7 | Passed. 685 changes landed, and 84 were dropped. |
+| 6; 9 | `checked` and `delivered` held for 2,112 changes. **`repair` did not:** fsck kept waiting for copies, before bb1f063f. |
+| 6; 9 | **`checked` failed, by a fault of the checker.** Every change had ended, but its CI tried for ever to report on a candidate that had been given up and reclaimed. |
+| 6; 4 of those | Passed, once that CI stopped with the last change. 415 landed, and 38 were dropped. |
+
 ## What is stored
 
 | Option | Why not |

@@ -79,7 +79,7 @@ func (load Load) Run(ctx context.Context) (result Result, _ error) {
 	var ci sync.WaitGroup
 	ci.Go(func() {
 		for wait.For(testing, r.Check/50) {
-			r.poll(ctx, &ci)
+			r.poll(ctx, testing, &ci)
 		}
 	})
 	all.Go(func() error {
@@ -180,8 +180,9 @@ func (r *run) fetch(ctx context.Context) error {
 	})
 }
 
-// poll starts a run for each candidate that is new.
-func (r *run) poll(ctx context.Context, runs *sync.WaitGroup) {
+// poll starts a run for each candidate that is new. A run tries to report for as long as any change waits, and no longer,
+// since a candidate that has been given up may have been reclaimed.
+func (r *run) poll(ctx, needed context.Context, runs *sync.WaitGroup) {
 	_ = r.fetch(ctx) // It fails only once ctx has ended, and so does all that follows.
 	refs, _ := r.git(ctx, "", "for-each-ref", "--format=%(objectname):broken %(objectname) %(refname)")
 	found, _ := r.git(ctx, refs, "cat-file", "--batch-check=%(rest)")
@@ -197,7 +198,7 @@ func (r *run) poll(ctx context.Context, runs *sync.WaitGroup) {
 			r.passed[commit] = false
 			runs.Go(func() {
 				wait.For(ctx, r.Check)
-				_ = r.report(ctx, commit, passes)
+				_ = r.report(needed, commit, passes)
 			})
 		}
 	}
