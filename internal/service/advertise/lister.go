@@ -5,7 +5,7 @@
 // refs, encoded, and brings them up to date by their changes (refresh.go). When they outgrow their limit, a crowd
 // under a prefix that the policy names is unlisted (unlist.go). Any other is reported (crowd.go), and stopped (brim.go).
 //
-// A push is shown trunk, the listed refs if they are few, and a guess at the others that it may name (push.go, small.go,
+// A push is shown trunk if it may move that, the listed refs if they are few, and a guess at the others that it may name (push.go, small.go,
 // large.go). The guess is the caller's hints (hints.go), which are among their notes in the index (notes.go). A push is also shown
 // some trunk commits that the caller may have, so that it uploads little (haves.go, served.go). Where it is not shown every ref,
 // a canary gives away a push that would prune (canary.go). One does so for a glob that looks like a pull, too (upstream.go).
