@@ -56,7 +56,7 @@ func TestTheCostOfAPushAndItsFetchesDoesNotRise(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	a := &agent{racers: newRacers(t, c), cluster: c, gateway: front.URL}
+	a := &agent{racers: newRacers(t, c), cluster: c, gateway: front.URL, token: c.Token}
 	a.race(object.ID{}, "agents/a", "agents/b", "agents/c", "agents/d") // The repository is now large.
 
 	a.expectCalls("a first push", withHint(pushCalls), a.begin, a.push)
@@ -67,6 +67,15 @@ func TestTheCostOfAPushAndItsFetchesDoesNotRise(t *testing.T) {
 	a.expectCalls("a fetch from the URL of one branch", costs{"refs.read": 2, "refs.terms": 2}, pushTwice,
 		func() { a.fetch("/branch/"+a.branch+"/~", c.Token) })
 	a.expectMemory()
+
+	confined, err := c.Coppice("token", "create", "--repo", devcluster.Repo, "--write", "--refs", "agents/*")
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.token = strings.TrimSpace(confined)
+	withoutTrunk := maps.Clone(pushCalls)
+	withoutTrunk["refs.read"], withoutTrunk["refs.terms"] = 1, 1
+	a.expectCalls("a push by a confined token", withoutTrunk, func() { a.begin(); a.push() }, a.push)
 }
 
 // withHint adds what a push costs more if its branch is new.
@@ -79,12 +88,12 @@ func withHint(calls costs) costs {
 // agent works on one branch at a time, under a new user name for each.
 type agent struct {
 	*racers
-	cluster       *devcluster.Cluster
-	gateway       string
-	serial        int
-	user, branch  string
-	previous, tip object.ID
-	checkout      synth.Work
+	cluster        *devcluster.Cluster
+	gateway, token string
+	serial         int
+	user, branch   string
+	previous, tip  object.ID
+	checkout       synth.Work
 }
 
 func (a *agent) begin() {
@@ -104,7 +113,7 @@ func (a *agent) push() {
 	var pack synth.Pack
 	a.serial++
 	a.previous, a.checkout = a.checkout.Head(), a.corpus.Commit(a.checkout, synth.Change{Seed: uint64(a.serial)}, &pack)
-	s := a.connect("", a.user, a.cluster.Token)
+	s := a.connect("", a.user, a.token)
 	defer s.Close()
 	_, _, err := s.Advertisement()
 	if err == nil {
