@@ -117,6 +117,7 @@ type shard struct {
 
 	// Reads with attachments are apart, so that no push waits for one.
 	reads, attached batch.Batcher[*readPart]
+	unhurried       leakyBucket
 	// While the shard has relays, reads of hot keys go by relayed. The two are apart because a relay's
 	// own trip must never queue behind one that waits for another relay.
 	relays  atomic.Pointer[relays]

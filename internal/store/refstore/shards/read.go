@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -131,7 +132,7 @@ func (p *readPart) enqueue() {
 	s, state := p.call.client.shard(p.shard), p.call.client.Catalog.State()
 	reads, rest := &s.reads, time.Duration(0)
 	if p.queries[0].Unhurried {
-		rest = conn.Rest(len(state.Nodes))
+		rest = s.unhurried.restOf(conn.Rest(len(state.Nodes)))
 	}
 	switch {
 	case p.call.direct:
@@ -148,6 +149,28 @@ func (p *readPart) enqueue() {
 	if !reads.AddUnhurried(p, rest) {
 		p.fail(errTooManyReaders)
 	}
+}
+
+// quietReads is how many unhurried reads may follow each other at once, as one fetch's do.
+const quietReads = 4
+
+// leakyBucket tells a stream of reads, which can share calls, from a few that would only wait for each other.
+type leakyBucket struct {
+	mu      sync.Mutex
+	emptyAt time.Time
+}
+
+// restOf counts a read, and returns its rest: the usual one, or none if reads are few.
+func (b *leakyBucket) restOf(usual time.Duration) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	level := max(b.emptyAt.Sub(now), 0)
+	b.emptyAt = now.Add(min(level+usual, 2*quietReads*usual))
+	if level < quietReads*usual {
+		return 0
+	}
+	return usual
 }
 
 // hotRest is the least time between a node's reads of hot keys, which all go to one leader from every node. It is at most a
