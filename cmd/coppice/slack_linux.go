@@ -2,10 +2,11 @@ package main
 
 import (
 	"os"
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"coppice.dev/coppice/internal/support/cores"
 )
 
 // A node that is half busy spends much of its CPU on waking threads. Go's scheduler causes that with two tiny
@@ -15,8 +16,8 @@ import (
 const (
 	timerSlack        = time.Millisecond
 	defaultTimerSlack = 50 * time.Microsecond
-	// The monitor is what frees a core from a thread that waits for an fsync, so with few cores it must stay prompt.
-	minCoresForSlack = 4
+	// The monitor is what replaces a thread that waits for an fsync, so with few threads it must stay prompt.
+	minThreadsForSlack = 4
 )
 
 // init runs a node's program again with more timer slack, unless the operator has chosen some. A thread can
@@ -24,7 +25,7 @@ const (
 // on the main thread: an exec from any other would drop the signal that a parent asked to have sent at its death.
 func init() {
 	isNode := len(os.Args) > 1 && os.Args[1] == "node"
-	if !isNode || runtime.GOMAXPROCS(0) < minCoresForSlack || ownTimerSlack() != defaultTimerSlack {
+	if !isNode || cores.Threads < minThreadsForSlack || ownTimerSlack() != defaultTimerSlack {
 		return
 	}
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) // The next line checks.

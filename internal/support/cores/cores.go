@@ -9,6 +9,9 @@ import (
 // Count is the number of cores, within any limit that the container or the operator has set.
 var Count = runtime.GOMAXPROCS(0)
 
+// Threads is how many goroutines may run at once, after Oversubscribe.
+var Threads = threadsFor(Count, runtime.NumCPU(), os.Getenv("GOMAXPROCS"))
+
 // maxSpareThreads is about how many of a node's threads are ever in an fsync at once.
 const maxSpareThreads = 4
 
@@ -16,8 +19,8 @@ const maxSpareThreads = 4
 // first milliseconds of an fsync, and whenever the kernel runs something else. On four cores, that left goroutines
 // waiting while a fifth of the machine idled. See journal/wake-ups.md.
 func Oversubscribe() {
-	if threads := threadsFor(Count, runtime.NumCPU(), os.Getenv("GOMAXPROCS")); threads != Count {
-		runtime.GOMAXPROCS(threads)
+	if Threads != Count {
+		runtime.GOMAXPROCS(Threads)
 	}
 }
 
