@@ -21,6 +21,9 @@ Raft's goroutine and its `Status` were 2% of that profile, and every read queued
 
 **A wrong first form** had every swap wait. At saturation on three nodes that took the peak from 4,446, 5,364 and 5,712 pushes a second to 3,777, 4,270 and 4,549. So eight swaps now leave without waiting.
 
+**Dropping heartbeats was taken back.** One that followed an append within 25 ms was not sent. But a leader that is mistaken about a follower's log sends it the same append for ever,
+and only a heartbeat makes that follower rejoin. `TestAnAcknowledgementFromALostDiskArrivesAfterTheAdmission` found it.
+
 ## Not built
 
 | Idea | Its share of the profile of 24 machines | Why not |

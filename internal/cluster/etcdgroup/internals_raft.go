@@ -39,7 +39,7 @@ func (e *engine) interceptMessages(creds *rpc.Credentials, mark watermark, inter
 		}
 	}
 	out := &sender{Transporter: transport, guard: guard, mark: mark, applied: server.AppliedIndex, held: map[uint64]*raftpb.Message{}}
-	out.keeper, out.dozer, out.appended = e.keeper, e.dozer, map[uint64]time.Time{}
+	out.keeper, out.dozer = e.keeper, e.dozer
 	*slot = out
 	return out
 }

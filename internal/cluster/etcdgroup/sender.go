@@ -19,8 +19,7 @@ const noticeDelay = 25 * time.Millisecond
 //
 // The last of those halves Raft's traffic. As soon as an entry is committed the leader sends each follower
 // an empty append to say so, and each answers. No write waits for that notice, and the next append says the
-// same. So the sender holds a notice back for a moment, and drops it if another append comes. It also drops a
-// heartbeat that closely follows an append.
+// same. So the sender holds a notice back for a moment, and drops it if another append comes.
 // Raft is correct however its messages are delayed or lost.
 type sender struct {
 	rafthttp.Transporter
@@ -42,8 +41,6 @@ type sender struct {
 	// held has the notice that waits for each follower. timer is running if any does.
 	held  map[uint64]*raftpb.Message
 	timer *time.Timer
-	// appended is when each follower was last sent entries.
-	appended map[uint64]time.Time
 }
 
 // Send implements rafthttp.Transporter.
@@ -73,12 +70,9 @@ func (c *sender) Send(messages []*raftpb.Message) {
 			c.answered.Store(true)
 		case m.GetType() == raftpb.MsgHeartbeatResp:
 			c.answered.Store(true)
-		case isPlainHeartbeat(m) && time.Since(c.appended[m.GetTo()]) < noticeDelay:
-			continue
 		case m.GetType() != raftpb.MsgApp:
 		case len(m.Entries) > 0:
 			delete(c.held, m.GetTo())
-			c.appended[m.GetTo()] = time.Now()
 		default:
 			c.held[m.GetTo()] = m
 			if c.timer == nil {
@@ -91,11 +85,6 @@ func (c *sender) Send(messages []*raftpb.Message) {
 	if len(c.held) == 0 && c.timer != nil && c.timer.Stop() {
 		c.timer = nil
 	}
-}
-
-// isPlainHeartbeat is false for one with a context, which is part of a read.
-func isPlainHeartbeat(m *raftpb.Message) bool {
-	return m.GetType() == raftpb.MsgHeartbeat && len(m.Context) == 0
 }
 
 // SendSnapshot implements rafthttp.Transporter. A member may be distrusted for what no inspection would find in a copy.

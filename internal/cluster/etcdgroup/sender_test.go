@@ -22,14 +22,10 @@ func (r recorder) Send(messages []*raftpb.Message) {
 	}
 }
 
-func TestANoticeOfCommitOrAHeartbeatGoesOnlyIfNoAppendSaysTheSame(t *testing.T) {
+func TestANoticeOfCommitGoesOnlyIfNoAppendSaysTheSame(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := recorder{sent: make(chan string, 8)}
 		c := &sender{keeper: new(keeper), dozer: new(dozer), Transporter: r, held: map[uint64]*raftpb.Message{}}
-		c.appended = map[uint64]time.Time{}
-		beat := func(commit uint64, read ...byte) {
-			c.Send([]*raftpb.Message{{Type: raftpb.MsgHeartbeat.Enum(), To: new(uint64(2)), Commit: &commit, Context: read}})
-		}
 		send := func(to, commit uint64, entries int) {
 			c.Send([]*raftpb.Message{{Type: raftpb.MsgApp.Enum(), To: &to, Commit: &commit, Entries: make([]*raftpb.Entry, entries)}})
 		}
@@ -47,11 +43,8 @@ func TestANoticeOfCommitOrAHeartbeatGoesOnlyIfNoAppendSaysTheSame(t *testing.T) 
 		send(3, 7, 0)
 		send(3, 8, 0)
 		send(2, 8, 1)
-		beat(1)
-		beat(2, 'r')
-		expect("to 2: 1 entries, commit 8", "to 2: 0 entries, commit 2")
+		expect("to 2: 1 entries, commit 8")
 		time.Sleep(2 * noticeDelay)
-		beat(3)
-		expect("to 3: 0 entries, commit 8", "to 2: 0 entries, commit 3")
+		expect("to 3: 0 entries, commit 8")
 	})
 }
