@@ -129,6 +129,9 @@ func (at *queue) next() *waiter {
 	if at.others.len > 0 && at.passedOver < fetchShare {
 		return at.others.pop()
 	}
+	if at.others.len == 0 { // Pushes that gave up soon would go on leaving their permits to fetches.
+		at.others.overloadedUntil = time.Time{}
+	}
 	at.passedOver = 0
 	return at.fetches.pop()
 }
