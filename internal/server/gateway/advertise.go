@@ -32,9 +32,6 @@ var (
 func (g *Gateway) advertise(ctx context.Context, x *exchange, service string, version int) (err error) {
 	w := protocol.NewWriter(&x.out)
 	if service == serviceFetch && version == 2 {
-		if g.admission.node.ShedsFetches(struct{}{}, x.Who.ID) {
-			return admit.ErrOverloaded
-		}
 		protocol.WriteCapabilities(w, fetchCapabilitiesV2)
 		return w.Send()
 	}

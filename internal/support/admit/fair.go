@@ -50,14 +50,6 @@ func (t *fairQueue) lenOf(credential string) int {
 	return 0
 }
 
-// usersOf counts a credential's users who wait at its first stage.
-func (t *fairQueue) usersOf(credential string) int {
-	if f := t.root.byName[credential]; f != nil {
-		return f.first().order.Len()
-	}
-	return 0
-}
-
 func (t *fairQueue) has(who Caller) bool {
 	credential := t.root.byName[who.Credential]
 	if credential == nil {

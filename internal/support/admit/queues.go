@@ -30,8 +30,6 @@ const (
 
 	// While pushes and fetches both wait, one permit in fetchShare goes to a new fetch.
 	fetchShare = 8
-	// So many users' fetches are enough to take any permits that come free.
-	crowdOfUsers = 16
 
 	// Queues widen only while a permit is held for less than quickHold, on average over about holdSamples of them. If
 	// permits are held for longer, the bottleneck is some shard or disk, and more callers would only add to its
@@ -178,20 +176,6 @@ func (l *Queues[K]) Enter(ctx context.Context, key K, who Caller, stage Stage) (
 	}
 	began := time.Now()
 	return func() { l.leave(key, who, from, time.Since(began)) }, nil
-}
-
-// ShedsFetches reports whether a new fetch of a credential's would most likely wait in vain: some have lately been
-// refused, and a crowd of its users is waiting. A caller can then refuse one before it has cost anything more.
-func (l *Queues[K]) ShedsFetches(key K, credential string) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	at := l.queues[key]
-	if at == nil || at.fetches.usersOf(credential) < crowdOfUsers || time.Now().After(at.fetches.overloadedUntil) {
-		return false
-	}
-	at.fetches.overloadedUntil = time.Now().Add(overloadMemory)
-	l.metrics.refused.Inc()
-	return true
 }
 
 func (l *Queues[K]) hasRoom(at *queue) bool {
