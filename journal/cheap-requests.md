@@ -79,6 +79,7 @@ The rest of SSH's cost is its handshake, which `ControlMaster` spares.
 
 Three took 0.24 of a core, of which 60% was the scheduler and its monitor going to sleep and waking. A trace showed 200 timers a second in each from our own polling
 loops, all out of step. With `wait.Beat` they fire together, and three nodes took 0.15 (one run each, on a busy machine). The rest was Raft's ticks and heartbeats, and timers inside etcd and Pebble.
+Dozing took that to 0.11. A dozing member still woke 90 times a second to skip a tick or a check, and now sleeps instead: 3,100 context switches a second became 1,900. With two of etcd's loops slowed too, three nodes take 0.05.
 
 ## Racers and overload
 
@@ -107,6 +108,23 @@ credential's fetches while its pushes are refused, without letting one user shut
 
 Git does not say what it will push until it has the advertisement. So a node favours the callers who have lately landed a change through it. In these short runs most landers
 were still new to most nodes, so only a test shows that gain.
+
+### A second look
+
+Three nodes shared four quiet cores, with data in memory, 5,000 users and 400 landings a minute, for 6 s after 5. The host was crowded in the last run of the second row.
+
+| | Peak | At twice that | Landings missed | At five times | Landings missed |
+|---|---|---|---|---|---|
+| Before | 1,456, 1,938, 1,863 | 82%, 80%, 74% | 50%, 34%, 41% | 72%, 24%, 55% | 34%, 66%, 56% |
+| With both changes | 1,915, 1,892, 1,276 | 85%, 80%, 64% | 14%, 13%, 36% | 62%, 51%, 58% | 35%, 57%, 60% |
+
+- **Kept: pushes stop giving up early once a permit is left over for a fetch.** By itself, on a busy machine, it took the fetches of trunk from 2.1 for each push that succeeded to 0.9.
+- **Taken back: refusing a fetch at its first request,** and not its second. Goodput was no better. The commit is "Refuse a fetch at its first request, if it would wait in vain".
+
+By arithmetic a refusal costs about 0.17 ms, mostly in its connection, and a push 2.1. Four refusals for each push of the peak therefore take a third of the cores, and no order of service reaches 80%.
+
+Racers matter less where there are cores to spare. On 18 cores at 960 pushes a second, the bystanders' p99 went from 19.7, 19.2, 20.8 and 19.4 ms to 25.6, 26.9, 28.2 and 23.6. Two more runs were disturbed even when quiet.
+With the racers in a generator of their own it was 24.6, 18.4, 21.6 and 42.5.
 
 ## The wrapper
 

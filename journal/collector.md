@@ -28,3 +28,9 @@ room held to 256 MiB. We kept the room, since the node stays within the bound an
 
 **Still to do.** On 24 machines with 3 million branches, a node allocated 150 MB a second, and marked for 500 to 700 ms every 8 s. That is a likely
 cause of its p99. etcd's index was 68% of its live objects. Frames of calls were 14% of what it allocated, etcd's traces 6%, and the copy that Raft's `Status` makes for each batch of reads 4%.
+
+## Growing slowly
+
+When the load on 24 machines doubled, the scanned bytes rose, and the room twenty times as much. A node touched 0.3 to 1 GiB for the first time within 15 s. The kernel's clearing of new pages,
+for the heap and the page cache, was a tenth of its CPU, and the collector under 1%. Wanted room now grows by half of the scanned bytes at each collection, which costs about what that collection did.
+On six local nodes at 300 pushes a second, the largest had 360 MiB after 18 s, against 589. It was not timed alone.

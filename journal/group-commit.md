@@ -30,4 +30,3 @@ and only a heartbeat makes that follower rejoin. `TestAnAcknowledgementFromALost
 |---|---|---|
 | Raft's messages over our own calls | 2.7%, of which system calls and TLS are half | Group commit halves the rest. |
 | The pack in the log's own write | 1.1% for its fsync | [Two owners of one log](one-round.md). |
-| Keeping few segments in the page cache | 3.9%, nearly all the first touch of a page | That ends once a machine's memory has been used, and every later read of a recent pack would go to the disk. |

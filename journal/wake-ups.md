@@ -89,3 +89,22 @@ The later commit also has the rewritten push, reads and fetch. In the first roun
 
 **A push at saturation is no cheaper.** Threads seldom sleep there, and the collector is about 1%. What is left is spread thin: system calls 19%, checking
 the pack 13%, allocating 9%, the scheduler 3%, and many smaller parts. At 500 pushes a second the median push waits up to 1.4 ms longer than it did.
+
+## More threads than cores
+
+On 24 machines at the whole target, Go's scheduler was never idle, though a node had only 1.8 of its 4 cores and the machine left 0.7 unused. A thread keeps its place in the scheduler for the first
+2 ms of an fsync, and while the tunnel runs on its core. These are one run each of `d74412dd`, on the same machines.
+
+| `GOMAXPROCS` | Half the target: p50; p99, ms | The whole | Server's cores: half; whole |
+|---|---|---|---|
+| 4 | 56; 209 | 477; 2,207, and 105 missed | 30.4; 41.1 |
+| **8** | 47; 155 | 311; 1,998 | 33.8; 44.7 |
+
+So a node now has up to four spare threads, and pays a tenth more CPU for shorter waits. Telling the scheduler of each fsync would be exact, but etcd's log has no hook for that.
+
+With spare threads, nodes of two cores can have timer slack too. Six of them, each pinned to two cores of a quiet machine, took 300 pushes a second with five fetches each, in turn:
+
+| | CPU for a push and its fetches, ms | Push p99, ms |
+|---|---|---|
+| Without slack | 16.4, 16.1, 16.1 | 13.3, 15.2, 13.1 |
+| **With it** | 12.4, 11.7, 12.0 | 12.7, 11.7, 14.6 |

@@ -376,3 +376,22 @@ func TestAQueueThatIsToldToStayWideDoesSoOnBusyCores(t *testing.T) {
 		}
 	})
 }
+
+func TestNoPushIsRefusedEarlyOnceAPermitWasLeftOverForAFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queues := NewQueues[int]("test", 1, 8)
+		work := func(stage Stage, hold time.Duration) error {
+			leave, err := queues.Enter(t.Context(), 0, Caller{}, stage)
+			if err == nil {
+				time.AfterFunc(hold, leave)
+			}
+			return err
+		}
+		if first, second := work(New, newTimeout+overloadTimeout), work(New, 0); first != nil || second == nil {
+			t.Fatalf("the first two pushes got %v and %v", first, second)
+		}
+		if err := errors.Join(work(NewFetch, 2*overloadTimeout), work(New, 0)); err != nil {
+			t.Error(err)
+		}
+	})
+}
