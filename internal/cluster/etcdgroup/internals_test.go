@@ -267,3 +267,17 @@ func TestAStoppedMemberIsAskedForItsVersion(t *testing.T) {
 		s.Stop(0)
 	}
 }
+
+func TestAMemberThatServesHasItsMembersOnDisk(t *testing.T) {
+	s := begin(t, 3)
+	s.AwaitServing(0)
+	afterPowerCut := filepath.Join(t.TempDir(), "copy")
+	syncing := s.etcd(0).Backend().BatchTx()
+	syncing.Lock()
+	err := os.CopyFS(afterPowerCut, os.DirFS(s.dir(0)))
+	syncing.Unlock()
+	s.must(err)
+	if found, err := etcdgroup.Inspect(afterPowerCut); err != nil || len(found.Members) != 3 {
+		t.Errorf("its files say %+v, %v", found, err)
+	}
+}
