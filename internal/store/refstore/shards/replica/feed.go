@@ -24,6 +24,9 @@ const (
 	feedInterval = time.Second
 	// A consumer that scatters waits another feedInterval for every nodesPerInterval nodes, up to maxFeedInterval.
 	nodesPerInterval, maxFeedInterval = 48, 10 * time.Second
+	// For each of those, its rescan rests rescanRests times as long as a page took. Every shard rescans at once, and flat out
+	// they would take all the cores of the cluster (journal/full-size.md).
+	rescanRests = 3
 	// A cursor that has passed nothing of interest is saved only once it has gone idleRevisions further.
 	idleRevisions = LogWindow
 )
@@ -95,15 +98,22 @@ type feeder struct {
 	savedRev, written int64
 	// unsaved says that the consumer has taken something since, and refused that it did not take the last batch.
 	unsaved, refused bool
+	// rested is when a rescan may go on.
+	rested time.Time
+}
+
+// scatter is how many times a consumer's batch goes to nodesPerInterval nodes.
+func (f *feeder) scatter() int {
+	if !f.feed.Scatters {
+		return 0
+	}
+	return len(f.pool.Catalog.State().Nodes) / nodesPerInterval
 }
 
 // runFeed is safe if an old leader is doing the same. The consumer then gets some changes twice.
 func (r *replica) runFeed(termCtx context.Context, feed *feed) {
-	interval := feedInterval
-	if feed.Scatters {
-		interval = min(interval*time.Duration(1+len(r.pool.Catalog.State().Nodes)/nodesPerInterval), maxFeedInterval)
-	}
-	f, ticks := &feeder{replica: r, feed: feed}, time.Tick(interval)
+	f := &feeder{replica: r, feed: feed}
+	ticks := time.Tick(min(feedInterval*time.Duration(1+f.scatter()), maxFeedInterval))
 	for termCtx.Err() == nil && r.leads() {
 		var err error
 		select {

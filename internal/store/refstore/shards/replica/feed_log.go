@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
@@ -12,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // pass offers the consumer the log as far as it now goes, and then one page of any rescan.
@@ -27,8 +29,11 @@ func (f *feeder) pass(ctx context.Context) error {
 	for err == nil && f.at.rev < end {
 		err = f.offerLog(ctx)
 	}
-	if err == nil && f.at.rescan != "" {
+	if isDue := f.at.rescan != "" && !time.Now().Before(f.rested); isDue && err == nil {
+		began := time.Now()
 		err = f.offerRescan(ctx)
+		rest := time.Since(began) * time.Duration(rescanRests*f.scatter())
+		f.rested = time.Now().Add(min(rest, timeouts.ShardCall/2)) // Its waiters give up after a ShardCall.
 	}
 	if errors.Is(err, etcdgroup.ErrCompacted) {
 		next := cursor{rev: end}
@@ -37,7 +42,7 @@ func (f *feeder) pass(ctx context.Context) error {
 		err = nil
 	}
 	if err == nil && f.at.rescan != "" {
-		f.feed.wakeUp()
+		time.AfterFunc(time.Until(f.rested), f.feed.wakeUp)
 	}
 	return err
 }

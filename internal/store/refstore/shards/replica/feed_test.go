@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -180,5 +181,32 @@ func TestTheWaitForAConsumerOutlastsASlowPageOfARescan(t *testing.T) {
 	f.Fill("b", entries)
 	if err := cmp.Or(f.Store.Rescan(t.Context(), "slow"), f.Store.AwaitConsumer(t.Context(), "slow")); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestARescanInALargeClusterRestsBetweenPagesThoughSomeoneWaits(t *testing.T) {
+	t.Parallel()
+	const page = 100 * time.Millisecond
+	offered := make(chan time.Time, 100)
+	r := newRig(t, 1, 1, 1, refstore.Consumer{Name: "wide", Scatters: true, Take: func(ctx context.Context, b refstore.Batch) error {
+		if len(b.Rescanned) > 0 {
+			offered <- time.Now()
+			wait.For(ctx, page)
+		}
+		return nil
+	}})
+	f := r.NewFixture()
+	f.Fill("b", proto.PageEntries+1)
+	large := *r.State()
+	large.Nodes = maps.Clone(large.Nodes)
+	for id := range cluster.NodeID(nodesPerInterval) {
+		large.Nodes[1000+id] = cluster.Node{ID: 1000 + id}
+	}
+	r.Current.Store(&large)
+	if err := cmp.Or(f.Store.Rescan(t.Context(), "wide"), f.Store.AwaitConsumer(t.Context(), "wide")); err != nil {
+		t.Fatal(err)
+	}
+	if first, second := <-offered, <-offered; second.Sub(first) < (1+rescanRests)*page {
+		t.Errorf("pages that take %v were offered %v apart", page, second.Sub(first))
 	}
 }
