@@ -73,4 +73,5 @@ Merges replaced 876 MiB there, and shared 786 of them. On six nodes, a push of 1
 - The bucket keeps whole packs, so merges there still copy. Each upload waits for the bucket marker, and extents would multiply those.
 - A pack is lost with any one of its extents, and `mend` rebuilds all of it. More sets of three dead disks now hit trunk.
 - A push holds its commits and trees back on its gateway's disk, however many they are. Only its spool overflows to the nodes.
-- Extents are committed one after another. What that adds to the time of a large push was not measured.
+
+[A run at 632 GB](full-size.md) has since tried them.

@@ -10,3 +10,80 @@ With half of 600 GB on trunk, 3 million branches that have commits of their own,
 - Does the whole target run for ten minutes with no miss, and a push p99 within 1.25 times that of an empty history?
 - Does each node stay under 4 GiB, and are the disks within 20% of each other?
 - How long do the repair of a lost machine, a blobless clone and a depth-1 clone take?
+
+**It holds the data, and it held the load for nine minutes. In the tenth it missed 5,991 pushes.** [The figures](../docs/performance.md#at-full-size) are
+from one run, of `89f826be` with the first change below. The other changes came afterwards, and have not run at this size.
+
+## Building the repository
+
+A ref takes one push at a time, and one link of these machines' tunnel carried about 35 MB/s. So 300 GB would take trunk over four hours.
+Instead 24 branches took random files of about 1 MiB side by side, and trunk merged them. Each commit replaces the last file, so the checkout stays small.
+Each of six generators ran commands like these:
+
+    coppice bench populate URL... --gigabytes 50 --streams 4 --from N
+    coppice bench populate URL... --gigabytes 50 --streams 6 --from M --place branches
+    coppice bench populate URL... --branches 500000 --commits --from K
+
+That took 18 minutes, at up to 950 MB/s beside 4,100 branches a second. Merges replaced 681 GB and shared 676 GB. The mover made 3,527 moves.
+
+The shape differs from a real trunk's in two ways. It has 25 bases and only 7 GB in its own line, so every branch has 26 bases, which is harder.
+But it has only 924,000 objects, so its indexes fit the caches, and no line passed 16 GB, which is easier. **One line of 300 GB has still only been simulated.**
+
+| A stream of large pushes, MB/s | |
+|---|---|
+| One chunk at a time, and each extent committed before the next began; 30 to 48 streams, gateways of two cores | 10 to 16 |
+| Six chunks at a time, and a commit beside the next extent's write; 36 streams, the same gateways | about 17 |
+| The same, through gateways of eight cores | about 25 |
+
+Before that change, 41 of 49 pushes were waiting for a pack node. We expected three times the rate, and got less: the tunnel's window was the next limit.
+So four chunks were kept. The two halves of the change were not timed apart.
+
+## Every machine a gateway
+
+The first load went to an empty repository through all 126 machines, at `a4bc44d0`. It filled them: 0.7 of a core for the node, 0.8 for the tunnel, and 0.4 stolen.
+The p50 was 2.6 s, 9% missed, and members counted 677 changes of leader in 11 s. With 12 gateways of eight cores in front, and a build a few minutes newer, the same machines were half idle.
+
+## The ten minutes
+
+| Pushes | Missed | p50, ms | p99, ms | Median of each second's p99 |
+|---|---|---|---|---|
+| An empty repository in the same full cluster, 25 s | 0 | 78 | 195 | 197 |
+| The large one, its first 555 s | 0 of 1,666,526 | | | 211 |
+| All 600 s | 5,991 of 1,801,840 | 85 | 2,438 | |
+
+The generator keeps no histogram for part of a run, so the middle row has no true p99. It would be higher than the median, as a tenth of the seconds passed 333 ms.
+
+**What ended it.** Every node had been restarted at once 23 minutes earlier, which opens gaps in [the index](../docs/design/index.md). Two rescans followed, but a gap was
+still open. The metrics then show a wait for the feed, which is how a request asks for proof that a commit is absent, and a third rescan. All 126 shards ran it flat out:
+97,000 reads of packs a second, and 2.7 times the usual calls to write the index. The cores filled, leaders were deposed, and gateways refused work until the load ended 50 s later.
+We read every node's metrics in those same seconds, which may be what first slowed a push.
+
+A rescan now rests between pages, for three times as long as a page took for each 48 nodes, and 2 s at most. Smaller clusters are as they were, since their
+requests wait for it. **That this is enough has not been shown.**
+
+**What size costs a push,** from 10 s of each run:
+
+| For each push and its fetches | Empty | Large |
+|---|---|---|
+| CPU of the nodes, ms | 29.4 | 31.7 |
+| Checking the pack, ms | 1.7 | 16 |
+| Calls to read packs | 1.7 | 6.3 |
+| Calls to read records, and for terms | 8.9 | 12.0 |
+| Advertisement, KB | about 1 | 6.1 |
+
+- The extra reads of records keep 25 bases fresh. A rehearsal had shown that they were read in series, and they are now read side by side.
+- Trunk's record is no burden on a fetch. A read names the version that it knows, and a node decodes each version once.
+- The extra reads of packs seem to come with time, and not with size. Most that we sampled were of trunk's newest packs, and some nodes made four times as many as the rest.
+  A full cache that admits by frequency turns away new blocks for ones that were hot and are now dead. In a simulation, 6,000 such packs took 7,000 to 8,200 reads.
+  The cache adapts, and by the ninth minute the worst nodes that we looked at made half as many. A cache by recency would cure it, at some risk from scans, and was not built.
+
+## Losing a machine
+
+A machine with 15.5 GiB was destroyed after the load, and removed at once by `coppice node remove`. It was dead after 9 s, and the cluster was healthy after 64 s.
+That build copied one chunk at a time, to the few nodes near each worker. Repair now copies four, to the emptiest of a sample.
+
+## What is left
+
+- Nothing closes a gap in the index that opens after the cluster's owner has looked, until a request needs that.
+- A pack's age is counted in epochs, and a node's start advances the epoch. After 126 restarts, workers compressed 2.7 GB that was only minutes old.
+- The shard scan still reads every record. It was running throughout, and the nine minutes show no harm from it.
