@@ -19,6 +19,9 @@ Counts are for a push.
 **Group commit saves a tenth of a push's CPU, and costs a busy shard half a round trip.** The other three are within the noise there. They stay for what they cost full machines:
 Raft's goroutine and its `Status` were 2% of that profile, and every read queued for it twice. A sync of the database took 5 to 23 ms, ten times a second for each shard, and no one could read meanwhile.
 
+On 24 machines at the whole target, at `a61bbe8b`, an entry had two swaps and took 15 ms, and a push's whole swap took 32. Slow entries have more swaps, so not all of that difference is the wait.
+A gap of 10 ms was not tried. By arithmetic it would save about 4 ms of a median push's 114, for a third more entries on machines that are full.
+
 **A wrong first form** had every swap wait. At saturation on three nodes that took the peak from 4,446, 5,364 and 5,712 pushes a second to 3,777, 4,270 and 4,549. So eight swaps now leave without waiting.
 
 **Dropping heartbeats was taken back.** One that followed an append within 25 ms was not sent. But a leader that is mistaken about a follower's log sends it the same append for ever,

@@ -79,4 +79,4 @@ goes at an eighth. Survivors are appended among new packs, and so may be copied 
 ## Reusing the page cache
 
 On 24 virtual machines that give free pages back to their hosts, writing segments was 3.9% of the CPU, and syncing them 1.2%. So pages go once they are 256 MiB and 20 s behind the end, in steps of 2 MiB.
-The price is a read of the disk for an older pack that no cache has. This was not timed alone. Dropping only followers' copies would spare leaders that read, but copies share pages, and others read any replica.
+The price is a read of the disk for an older pack that no cache has. In the next profile the writes were 1.3%, with other changes too. Dropping only followers' copies would spare leaders that read, but copies share pages, and others read any replica.
