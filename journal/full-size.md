@@ -32,7 +32,7 @@ But it has only 924,000 objects, so its indexes fit the caches, and no line pass
 | A stream of large pushes, MB/s | |
 |---|---|
 | One chunk at a time, and each extent committed before the next began; 30 to 48 streams, gateways of two cores | 10 to 16 |
-| Six chunks at a time, and a commit beside the next extent's write; 36 streams, the same gateways | about 17 |
+| Six chunks at a time, and a commit beside the next extent's write; 36 streams in all, the same gateways | about 17 |
 | The same, through gateways of eight cores | about 25 |
 
 Before that change, 41 of 49 pushes were waiting for a pack node. We expected three times the rate, and got less: the tunnel's window was the next limit.

@@ -53,7 +53,7 @@ Go's first 12,000 commits along trunk (113,000 objects, 35 MiB) were tried only 
 
 **A push's trips were mostly not the push's.** With the snapshot it still took 0.77 s. Its own lookups were three trips: the packs' tables of
 commits must all be asked, and now are at once. The rest was the advertisement, which read its samples of trunk one after another.
-Those are now read at once. At `38ab2890` the push took 0.38, 0.40 and 0.44 s on a crowded machine. With the bucket 500 ms away it took 3.5 s, so it makes six trips at most.
+Those are now read at once. At `a4bc44d0` the push took 0.38, 0.40 and 0.44 s on a crowded machine. With the bucket 500 ms away it took 3.5 s, so it makes six trips at most.
 
 **A filter for each large pack would not help a cold search.** It is itself a block to read in each pack, as the id table is. The snapshot
 knows each object's position, so a lookup of anything at the tip searches one pack. Any other searches all the cold ones at once.
