@@ -12,6 +12,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [pack-index](pack-index.md): A pack index that is searched where it lies.
 - [ref-log](ref-log.md): Logging an update with the swap that makes it.
 - [log-archive](log-archive.md): Why the ref log's archive is kept in packs.
+- [lfs](lfs.md): A large file as a line of one pack, and a lease that nothing waits for.
 
 ## Pushes
 
