@@ -60,7 +60,7 @@ faults-%:
 promises: build ## Check the promises from outside, on three nodes and on six, from SEED. See test/promises.
 	$(PYTHON) test/promises/check --selftest
 	$(PYTHON) test/promises/check --binary bin/coppice --seed $(SEED)
-	$(PYTHON) test/promises/check --binary bin/coppice --seed $$(($(SEED) + 1)) --nodes 6 --tiny
+	$(PYTHON) test/promises/check --binary bin/coppice --seed $$(($(SEED) + 1)) --nodes 6 --machines --tiny
 
 differential: ## Play long random games from SEED against Coppice and stock Git. See docs/faults.md.
 	COPPICE_DIFFERENTIAL_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='Games/$(if $(filter file,$(origin ONLY)),,$(ONLY))' ./test/differential

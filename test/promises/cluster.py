@@ -34,9 +34,9 @@ def caller(connection, pids, owners):
     """Which node made a connection. The kernel names the socket at its other end, and /proc says who has that.
 
     One search fills `owners` for all the connections that are waiting."""
-    local = socket.inet_aton("127.0.0.1") + bytes(12)
+    hosts, ports = zip(connection.getpeername(), connection.getsockname())
     query = struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, 0xFFFFFFFF) + struct.pack(
-        ">HH", connection.getpeername()[1], connection.getsockname()[1]) + local * 2 + bytes(4) + b"\xff" * 8
+        ">HH", *ports) + b"".join(socket.inet_aton(host) + bytes(12) for host in hosts) + bytes(4) + b"\xff" * 8
     with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, 4) as kernel:
         kernel.send(struct.pack("=IHHII", 16 + len(query), 20, 1, 0, 0) + query)
         name = "socket:[%d]" % struct.unpack_from("=I", kernel.recv(4096), 84)
@@ -52,7 +52,7 @@ def caller(connection, pids, owners):
     return owners[name]
 
 
-def proxy(board, me, listen, target):
+def proxy(board, host, me, listen, target):
     """Stands at a node's advertised address. It runs as a process of its own."""
     (links, pids), searching, owners = switchboard(board), threading.Lock(), {}
     here = os.path.dirname(board), f"the proxy of n{me}"
@@ -84,7 +84,7 @@ def proxy(board, me, listen, target):
             pump(near, far, inward, inward)
             back.join()
 
-    server = socket.create_server(("127.0.0.1", listen), backlog=512)
+    server = socket.create_server((host, listen), backlog=512)
     while True:
         threading.Thread(target=serve, args=(server.accept()[0], time.monotonic()), daemon=True).start()
 
@@ -97,9 +97,9 @@ def wait_for(holds, seconds):
 
 
 class Node:
-    def __init__(self, number, zone, roles, folder, ports):
+    def __init__(self, number, zone, roles, folder, ports, host):
         self.number, self.zone, self.roles, self.name = number, zone, roles, f"n{number}"
-        self.dir, self.port, self.address = f"{folder}/n{number}", ports + number, f"127.0.0.1:{ports + 100 + number}"
+        self.dir, self.port, self.address = f"{folder}/n{number}", ports + number, f"{host}:{ports + 100 + number}"
         self.process, self.busy, self.avoid = None, 0, False
 
 
@@ -128,8 +128,9 @@ class Cluster:
             process.wait()
 
     def add(self, zone, roles="gateway,refs,packs,worker"):
-        node, ports = Node(len(self.everyone), zone, roles, self.folder, self.options.ports), self.options.ports
-        arguments = f"{self.folder}/board", node.number, ports + 100 + node.number, ports + 50 + node.number
+        host = f"127.0.0.{1 + len(self.everyone) * self.options.machines}"  # Nodes that advertise one host count as one machine.
+        node, ports = Node(len(self.everyone), zone, roles, self.folder, self.options.ports, host), self.options.ports
+        arguments = f"{self.folder}/board", host, node.number, ports + 100 + node.number, ports + 50 + node.number
         self.proxies.append(subprocess.Popen([sys.executable, "-B", __file__, *map(str, arguments)]))
         self.everyone.append(node)
         self.nodes = self.nodes + [node]
@@ -342,6 +343,22 @@ class Cluster:
                 time.sleep(self.random.uniform(0.2, 1.5))
             time.sleep(self.random.uniform(0, 0.5))
 
+    def fault_deposed(self):
+        """Leaders are frozen and cut off until they have been replaced. They wake to requests that have waited, still cut off, or crash."""
+        for _ in range(3):
+            leaders = [g.get("leader") for g in self.groups() if g["name"] != "catalog"]
+            victims = self.zone(self.random.choice([n for n in self.nodes if n.name in leaders] or self.nodes).zone)
+            with self.cut(victims):
+                with self.frozen(victims):
+                    time.sleep(self.random.uniform(2, 5))
+                    self.probe(victims)
+                    time.sleep(0.3)
+                time.sleep(self.random.uniform(0.1, 1.5))
+            if self.random.random() < 0.5:
+                self.kill(*victims)
+                self.start(*victims)
+            self.heal("a leader was deposed")
+
     def fault_empty_disk(self, old=False):
         victims = self.minority()
         if old:
@@ -458,4 +475,4 @@ class Cluster:
 FAULTS = [name[6:].replace("_", "-") for name in vars(Cluster) if name.startswith("fault_")]
 
 if __name__ == "__main__":
-    proxy(sys.argv[1], *map(int, sys.argv[2:]))
+    proxy(*sys.argv[1:3], *map(int, sys.argv[3:]))

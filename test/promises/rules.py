@@ -22,7 +22,7 @@ def rule(function):
 
 def show(line, *more):
     """A line of the record, without its bulk."""
-    brief = {k: v for k, v in line.items() if k not in ("n", "refs", "entries", "history", "extra", "has", "edits") and v not in (None, "", [])}
+    brief = {k: v for k, v in line.items() if k not in ("n", "refs", "entries", "history", "extra", "has", "edits", "there", "held") and v not in (None, "", [])}
     return " ".join([*more, f"#{line['n']}", json.dumps(brief)[:700]])
 
 
@@ -458,21 +458,21 @@ def checked(h):
             yield earlier and show(sight.line, "went back, or was lost:")
 
 
-def by_commit(lines):
+def by(key, lines):
     grouped = collections.defaultdict(list)
     for line in lines:
-        grouped[line["commit"]].append(line)
+        grouped[line[key]].append(line)
     return grouped
 
 
 @rule
 def queued(h):
     """An acknowledged change lands once and whole, or is dropped for a reason that is true. A refused, withdrawn or dropped one never lands."""
-    fates, withdrawals, landings = by_commit(h.of["fate"]), by_commit(h.of["withdrawal"]), collections.defaultdict(list)
+    fates, withdrawals, landings = by("commit", h.of["fate"]), by("commit", h.of["withdrawal"]), collections.defaultdict(list)
     failed = {v["commit"] for v in h.possible(h.of["verdict"]) if v["state"] == "failure"}
     for commit, subject, *paths in (c for trunk in h.of["checked trunk"] for c in trunk["history"][1:]):
         landings[subject].append((commit, paths))
-    for commit, offers in by_commit(h.of["offer"]).items():
+    for commit, offers in by("commit", h.of["offer"]).items():
         found, possible = landings.pop(offers[0]["subject"], []), h.possible(offers)
         acked = min([o["t1"] for o in offers if o["result"] == "ok"] + [math.inf])
         last_offer = max([o["t1"] if o["result"] == "ok" else math.inf for o in possible] + [0])  # One with no answer may arrive at any time.
@@ -493,7 +493,7 @@ def queued(h):
 def announced(h):
     """A webhook is told that a change was queued before it is told how that ended, and is told each of the checked branch's moves in order."""
     taken = firsts([d for d in h.of["delivery"] if d["hook"] == "queue" and d["taken"]])
-    told = by_commit(d["change"] | {"action": d["action"]} for d in taken if d["event"] == "queue")
+    told = by("commit", [d["change"] | {"action": d["action"]} for d in taken if d["event"] == "queue"])
     for fate in (f for f in h.of["fate"] if f["final"] and f["state"] != "waiting"):
         actions = [change["action"] for change in told[fate["commit"]]]
         due = ["queued", "dropped"] * (len(actions) // 2 - 1) + ["queued", fate["state"]] if fate["state"] != "unheard of" else []
@@ -513,6 +513,64 @@ def cloneless(h):
         true = h.descends(made["new"], made["commit"]) if made["old"] == made["new"] else made["new"] == made["commit"] and made["old"] in (made["parent"], ZERO)
         yield None if true and made["commit"] == made["expected"] else show(made)
     yield from (show(line) if line["got"] != line["expected"] else None for line in h.of["content"])
+
+
+@rule
+def short_id(h):
+    """A short id leads to the commit that a ref reaches, however new or old, and one that no commit has leads to none."""
+    return (show(line) if line["got"] != line["expected"] else None for line in h.of["short id"])
+
+
+@rule
+def headed(h):
+    """Once a repository's first push is acknowledged, a clone through any node checks that out, unless the pusher was warned."""
+    return (show(line) if line["got"] != line["expected"] else None for line in h.of["head"] if not line["warned"])
+
+
+@rule
+def optioned(h):
+    """A delivery has the push options of the request that made its update, and no others. A landing has none that no change came with."""
+    landing = {option for land in h.possible(h.of["land"]) for option in land.get("options", ())}
+    for d in (d for d in h.of["delivery"] if (d["repo"], d["event"]) == ("r", "push")):
+        sent = [w.get("options", []) for w in h.possible(h.writes[d["ref"]]) if w["new"] == d["new"] and w["old"] in (d["old"], ZERO)]
+        expired = "/ttl/" in d["ref"] and d["new"] == ZERO
+        true = set(d["push_options"]) <= landing if d["ref"] == MAIN else d["push_options"] in sent + [[]] * expired
+        yield None if true else show(d, f"{sent} were sent:")
+
+
+@rule
+def lfs(h):
+    """A file that was acknowledged or seen downloads whole through any node, and from a later backup, until it is deleted, and then never.
+
+    One that was cut off or had a wrong byte is not stored. None is called lost, and after the last crash no download fails."""
+    uploads, erasures, downloads = by("file", h.of["upload"]), by("file", h.possible(h.of["erasure"])), by("file", h.of["download"])
+    for file, tries in uploads.items():
+        sent = h.possible(u for u in tries if u["manner"] not in ("half", "wrong"))
+        sights = [u for u in tries if u["result"] in ("ok", "had")] + [d for d in downloads[file] if d["got"] == "whole"]
+        last_sent = max([u["t1"] if u["result"] == "ok" else math.inf for u in sent] + [0])
+        for sight in sights:
+            erased = any(e["result"] == "ok" and last_sent < e["t0"] and e["t1"] < sight["t0"] for e in erasures[file])
+            yield show(sight, "was deleted:") if erased else None if any(u["t0"] <= sight["t1"] for u in sent) else show(sight, "was never sent whole:")
+        for d in (d for d in downloads[file] if d["got"] != "whole"):
+            due = any(s["t1"] < d["t0"] for s in sights) and not any(e["t0"] < d["t1"] for e in erasures[file])
+            wrong = {"other bytes": True, "absent": due, "failed": d.get("final") or "no copy of this file" in d["msg"]}
+            yield show(d) if wrong[d["got"]] else None
+
+
+@rule
+def mirrored(h):
+    """After a round of the mirror, each ref is as the old server has it, or is named as held. The last round holds only refs with work of ours.
+
+    An acknowledged push here is never undone, whatever the old server does with that name."""
+    ours = {write["ref"]: write for write in h.possible(h.of["ours"])}
+    for line in h.of["round"]:
+        yield from [show(line, "did not finish:")] * (line["final"] and not line["done"])
+        for ref in {*line["refs"], *line["there"], *ours}:
+            here, there, write = line["refs"].get(ref), line["there"].get(ref), ours.get(ref)
+            if write and (here == write["new"] or write["result"] == "ok" and write["t1"] < line["t0"]):
+                yield None if here == write["new"] else show(line, f"{ref} is at {here}, though #{write['n']} moved it here:")
+            elif line["done"] and (line["final"] or ref not in line["held"]):
+                yield None if here == there else show(line, f"{ref} is at {here}, and there at {there}:")
 
 
 @rule
@@ -568,6 +626,11 @@ def dropped(h):
     return (show(line) if line["given"] else None for line in h.of["dropped"])
 
 
+def transfers(h):
+    """Those of Git LFS. One from a restored copy is left out, since it has the times of its backup."""
+    return h.of["upload"] + [d for d in h.of["download"] if not d.get("copy")]
+
+
 def during(h, fault, *ops):
     return [line for op in ops for line in h.of[op] if fault["t0"] < line["t0"] and line["t1"] < fault["t1"]]
 
@@ -615,7 +678,7 @@ def ordinary(h):
     jolts = [(t - 0.1, t + settle) for t in jolts]
     for look in h.of["status"]:
         looks[look["node"]].append(look)
-    for line in h.of["errand"] + h.of["write"] + h.of["land"] + h.of["fetch"] + h.of["error"]:
+    for line in h.of["errand"] + h.of["write"] + h.of["land"] + h.of["fetch"] + h.of["error"] + transfers(h):
         seen = looks[line["node"]]
         first, last = bisect.bisect(seen, line["t0"], key=lambda l: l["t1"]) - 1, bisect.bisect(seen, line["t1"], key=lambda l: l["t0"])
         if first < 0 or last == len(seen) or line.get("banned") or line["msg"] == "KILLED" or overlaps(jolts, line["t0"], line["t1"]):
@@ -623,7 +686,7 @@ def ordinary(h):
         leaders = seen[first]["leaders"]
         if leaders and all(leaders.values()) and all(l["ready"] and l["leaders"] == leaders for l in seen[first:last + 1]):
             failed = not line["ok"] if line["op"] == "errand" else line.get("result") == "unknown" or line.get("status", 0) >= 500 or FAILED.search(line["msg"] or "")
-            yield show(line) if failed else None
+            yield show(line) if failed or line.get("got") == "failed" else None
 
 
 @rule
@@ -644,7 +707,7 @@ def waits(h):
 @rule
 def answered(h):
     """A node that is not frozen answers every request within a minute, even if it is cut off."""
-    for line in h.of["write"] + h.of["land"] + h.of["fetch"] + h.of["error"]:
+    for line in h.of["write"] + h.of["land"] + h.of["fetch"] + h.of["error"] + transfers(h):
         hung = line.get("msg") == "TIMEOUT" and not any(
             line["node"] in f["nodes"] and min(f["t1"], line["t1"]) - max(f["t0"], line["t0"]) > 5 for f in h.of["frozen"])
         yield show(line) if hung else None

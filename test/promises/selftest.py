@@ -16,7 +16,7 @@ def sound():
     event = lambda ref, old, new: line("event", 0, watcher="w", ref=ref, old=old, new=new)
     updates = [(X, ZERO, "a"), (X, "a", "b"), (X, "b", "c"), (X, "c", ZERO), (LEAF, ZERO, "l"), (OWN, ZERO, "o"), (OWN, "o", "p"), (MAIN, ZERO, "t1")]
     told = lambda hook, id, **facts: line("delivery", 9, hook=hook, id=id, repo=rules.HOOKS[hook][0], signed=True, taken=True, by=["w", "u"]) | facts
-    pushed = lambda hook, ref, old, new: told(hook, new, event="push", ref=ref, old=old, new=new, head=new, forced=False)
+    pushed = lambda hook, ref, old, new: told(hook, new, event="push", ref=ref, old=old, new=new, head=new, forced=False, push_options=["ci.c"] * (new == "c"))
     fate = lambda commit, state, **more: line("fate", 99, commit=commit, state=state, final=True, reason=None, landed_as=None) | more
     verdict = lambda commit, state: line("verdict", 4, by="ci", commit=commit, state=state, result="ok")
     return {
@@ -29,10 +29,14 @@ def sound():
         "good": fate("good", "landed", landed_as="q1"), "bad": fate("bad", "dropped", reason="failed", candidate="q2"),
         "left": fate("left", "dropped", reason="withdrawn"), "tip": line("checked tip", 6, new="q1"), "q": line("checked trunk", 99, history=CHECKED),
         "made": line("made", 10, expected="c", commit="c", parent="b", old="b", new="c"), "content": line("content", 12, got="blob", expected="blob"),
-        "settings": line("settings", 0, grace=10, settle=5, ttl=4, faults=[]),
+        "short id": line("short id", 12, got="c", expected="c"), "upload": line("upload", 2, file="f", manner="whole", result="ok"),
+        **{name: line("download", t0, file="f", got=got) for name, t0, got in (("not yet", 0, "absent"), ("download", 4, "whole"), ("erased", 8, "absent"))},
+        "erasure": line("erasure", 6, file="f", result="ok"), "ours": line("ours", 0, ref=OWN, new="o", result="ok"),
+        "round": line("round", 2, done=True, final=True, refs={X: "a", OWN: "o"}, there={X: "a", OWN: "r"}, held={OWN: "made here"}),
+        "head": line("head", 2, got="a", expected="a", warned=False), "settings": line("settings", 0, grace=10, settle=5, ttl=4, faults=[]),
         **{oid: line("commit", 0, id=oid, parents=list(parents)) for oid, *parents in ("a", "ba", "cb", "ra", "l", "o", "po")},
         "create": write(0, X, ZERO, "a"), "unsure": write(2, X, "a", "b", "unknown"), "read a": line("read", 4, refs={X: "a"}),
-        "read b": line("read", 6, refs={X: "b"}), "stale": write(8, X, "a", "r", "stale"), "advance": write(10, X, "b", "c"),
+        "read b": line("read", 6, refs={X: "b"}), "stale": write(8, X, "a", "r", "stale"), "advance": write(10, X, "b", "c", options=["ci.c"]),
         "list": line("read", 12, refs={X: "c", MAIN: "t1"}, covers=["refs/"]), "delete": write(14, X, "c", ZERO, named=ZERO, named_old="c"),
         "leaf": write(16, LEAF, ZERO, "l"), "read leaf": line("read", 18, refs={LEAF: "l"}),
         "own": write(0, OWN, ZERO, "o", how="lease"), "more": write(2, OWN, "o", "p", how="restore", since=1, status=200, named="p", named_old="o"),
@@ -150,6 +154,28 @@ DOCTORED = [  # The rule, what is wrong, the line, and what changes in it. None 
     ("cloneless", "a commit passes for a repeat, and the ref lacks it", "made", {"new": "b"}),
     ("cloneless", "a committed file is not found", "content", {"got": None}),
     ("linearizable", "a commit with no answer lands on another parent", "unsure", {"how": "commit", "old": ZERO, "parent": "r"}),
+    ("short-id", "a commit is not found", "short id", {"got": None}),
+    ("short-id", "a commit is found that no one sent", "short id", {"expected": None}),
+    ("headed", "a clone has nothing to check out", "head", {"got": ""}),
+    ("optioned", "an option is left out", "told c", {"push_options": []}),
+    ("optioned", "a deletion has the option of the push before it", f"told {ZERO}", {"push_options": ["ci.c"]}),
+    ("optioned", "a landing has a stranger's option", "told t1", {"push_options": ["ci.c"]}),
+    ("lfs", "an acknowledged file is absent", "download", {"got": "absent"}),
+    ("lfs", "a file has other bytes", "download", {"got": "other bytes"}),
+    ("lfs", "a file is called lost", "download", {"got": "failed", "msg": "the server has no copy of this file"}),
+    ("lfs", "a download fails in the end", "download", {"got": "failed", "final": True}),
+    ("lfs", "a refused file is stored", "upload", {"result": "refused"}),
+    ("lfs", "a wrong byte is taken", "upload", {"manner": "wrong"}),
+    ("lfs", "a client is spared a file that was never sent", "upload", {"result": "had"}),
+    ("lfs", "a deleted file comes back", "erased", {"got": "whole"}),
+    ("lfs", "a refused deletion takes effect", "erasure", {"result": "refused"}),
+    ("ordinary", "a download fails", "download", {"got": "failed", "t0": 41, "t1": 42}),
+    ("mirrored", "work of ours is overwritten", "round", {"refs": {X: "a", OWN: "r"}}),
+    ("mirrored", "a ref that was made here is deleted", "round", {"refs": {X: "a"}, "there": {X: "a"}}),
+    ("mirrored", "a ref is behind, and not named", "round", {"there": {X: "b"}, "final": False}),
+    ("mirrored", "a deletion is not followed", "round", {"there": {}}),
+    ("mirrored", "a ref is held for good", "round", {"there": {X: "b"}, "held": {X: "no reason"}}),
+    ("mirrored", "the last round fails", "round", {"done": False}),
     ("clash", "a branch and a folder share a name", "leaf", {"t0": 9, "t1": 10}),
     *[(name, "a write succeeds", name, {"result": "ok"}) for name in ("revoked", "forbidden")],
     ("restore", "a restore is refused in time", "more", {"status": 404, "named": None}),
