@@ -14,7 +14,7 @@ const (
 
 // cramp gives the cluster the usual grace period and disks that cannot hold so much garbage. Machines fail until it has
 // begun to give garbage up early, and then for as long again as any must stay.
-func (r *run) cramp() error {
+func (r *run) cramp() (err error) {
 	setGrace := func(grace time.Duration) error {
 		_, err := r.cluster.Coppice(r.ctx, r.cluster.Nodes[0], "settings", "set", "grace", grace.String())
 		return err
@@ -22,6 +22,7 @@ func (r *run) cramp() error {
 	if err := setGrace(time.Hour); err != nil {
 		return err
 	}
+	defer func() { err = errors.Join(err, setGrace(r.Grace)) }()
 	harms := []harm{isolate, {name: "pause", begin: (*run).pause}, {name: "power-loss", begin: (*run).losePower}}
 	var forfeited time.Time
 	for began := time.Now(); forfeited.IsZero() || time.Since(forfeited) < readGrace; {
@@ -38,7 +39,7 @@ func (r *run) cramp() error {
 			return errors.New("the run proves nothing, since no garbage went early")
 		}
 	}
-	return errors.Join(setGrace(r.Grace), r.mend())
+	return r.mend()
 }
 
 func (r *run) harmCramped(h harm) error {
