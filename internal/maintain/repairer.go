@@ -22,7 +22,7 @@ import (
 // minRepairPause is the pause between passes that are getting somewhere, and how often an idle repairer looks for work.
 const minRepairPause = 200 * time.Millisecond
 
-// slotsPerCensus are struck off the redundancy check together.
+// slotsPerCensus are struck off the redundancy check together. A shard that has more is asked about them side by side.
 const slotsPerCensus = 256
 
 // repairer keeps one shard's packs on enough nodes, and gives the redundancy check its word on them.
@@ -40,6 +40,8 @@ type repairer struct {
 	reports  rate.Sometimes
 	// check is the last redundancy check that it has seen begin.
 	check int64
+	// copying lets one lot at a time make its repairs.
+	copying sync.Mutex
 
 	mu        sync.Mutex
 	requested cluster.SlotSet
@@ -112,29 +114,40 @@ type passOutcome struct {
 
 // pass takes the census of the slots that are due, strikes off those that are in order, and repairs the others.
 // What it cannot repair is left to a later scan, unless the redundancy check is waiting for it.
-func (r *repairer) pass(ctx context.Context) (outcome passOutcome, _ error) {
+func (r *repairer) pass(ctx context.Context) (outcome passOutcome, failure error) {
 	r.progress.reset()
-	inv := &inventory{heard: map[cluster.NodeID]bool{}, epoch: r.Refs.Epoch()}
-	for slots := range slices.Chunk(r.due(r.Catalog.State()), slotsPerCensus) {
-		var q refstore.CensusQuery
-		for _, slot := range slots {
-			q.Slots.Add(slot)
-		}
-		lot := &repairLot{repairer: r, copyCheck: newCopyCheck(inv, r.Catalog.State())}
-		covered, err := r.Refs.Census(ctx, r.shard, q, func(page []refstore.Holding) error {
-			lot.examine(ctx, page)
-			outcome.scanned += len(page)
-			return ctx.Err()
-		})
-		lot.repair(ctx)
-		outcome.scanned += scannedPerNode * (1 + len(inv.heard))
-		outcome.advanced = outcome.advanced || lot.repaired > 0
-		if err != nil {
-			return outcome, err
-		}
-		maps.DeleteFunc(covered, func(slot cluster.Slot, _ refstore.Fence) bool { return lot.doubtful.Has(slot) })
-		outcome.advanced = r.attest(ctx, lot.state.Redundancy, covered) || outcome.advanced
+	lots := slices.Collect(slices.Chunk(r.due(r.Catalog.State()), slotsPerCensus))
+	var mu sync.Mutex
+	inParallel(ctx, len(lots), lots, func(slots []cluster.Slot) {
+		part, err := r.passOver(ctx, slots)
+		mu.Lock()
+		defer mu.Unlock()
+		outcome = passOutcome{outcome.scanned + part.scanned, outcome.advanced || part.advanced}
+		failure = cmp.Or(failure, err)
+	})
+	return outcome, cmp.Or(failure, ctx.Err())
+}
+
+func (r *repairer) passOver(ctx context.Context, slots []cluster.Slot) (outcome passOutcome, _ error) {
+	var q refstore.CensusQuery
+	for _, slot := range slots {
+		q.Slots.Add(slot)
 	}
+	inv := &inventory{heard: map[cluster.NodeID]bool{}, epoch: r.Refs.Epoch()}
+	lot := &repairLot{repairer: r, copyCheck: newCopyCheck(inv, r.Catalog.State())}
+	covered, err := r.Refs.Census(ctx, r.shard, q, func(page []refstore.Holding) error {
+		lot.examine(ctx, page)
+		outcome.scanned += len(page)
+		return ctx.Err()
+	})
+	lot.repair(ctx)
+	outcome.scanned += scannedPerNode * (1 + len(inv.heard))
+	outcome.advanced = lot.repaired > 0
+	if err != nil {
+		return outcome, err
+	}
+	maps.DeleteFunc(covered, func(slot cluster.Slot, _ refstore.Fence) bool { return lot.doubtful.Has(slot) })
+	outcome.advanced = r.attest(ctx, lot.state.Redundancy, covered) || outcome.advanced
 	return outcome, nil
 }
 
@@ -177,7 +190,12 @@ func (lot *repairLot) examine(ctx context.Context, page []refstore.Holding) {
 }
 
 func (lot *repairLot) repair(ctx context.Context) {
+	if len(lot.fixes) == 0 {
+		return
+	}
+	lot.copying.Lock()
 	repaired := lot.repairAll(ctx, lot.fixes)
+	lot.copying.Unlock()
 	var failed cluster.SlotSet
 	for _, fix := range lot.fixes {
 		if fix.failure != nil {
