@@ -44,8 +44,12 @@ func (w *Worker) dropEntries(ctx context.Context, removed []*refdb.Record) error
 	return batch.Flush(ctx)
 }
 
+// refillEvery is how often the cluster's owner looks for gaps in the index. Nodes open them some time after they start.
+const refillEvery = 10 * time.Second
+
 // refillIndex begins to derive a lost index again before a request has to wait for that.
 func (w *Worker) refillIndex(ctx context.Context) {
-	for wait.For(ctx, electionEvery) && w.ObjectDB.ReindexIfLost(ctx) != nil {
+	for pause := electionEvery; wait.For(ctx, pause); pause = refillEvery {
+		note(ctx, "refill_index", w.ObjectDB.ReindexIfLost(ctx))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -185,9 +186,9 @@ func (s *Store) Reindex() ([]index.Gap, error) {
 	return closed.([]index.Gap), err
 }
 
-// ReindexIfLost calls Reindex if one partition has an open gap. All then may, as after a restart of every node.
+// ReindexIfLost calls Reindex if a random partition has an open gap. All then may, as after a restart of every node.
 func (s *Store) ReindexIfLost(ctx context.Context) error {
-	_, gaps, err := index.GetWithGaps(ctx, s.Index, rootKey(0, object.ID{}))
+	_, gaps, err := index.GetWithGaps(ctx, s.Index, rootKey(0, object.ID{byte(rand.N(256)), byte(rand.N(256))}))
 	if err == nil && len(gaps.Open) > 0 {
 		_, err = s.Reindex()
 	}
