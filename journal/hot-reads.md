@@ -33,7 +33,7 @@ A *unit* is a push and five fetches. "Quiet" is three alternating runs of `scrip
 | Riders and the inbox (`7820e385`): calls for a unit | 20.7, 20.6, 20.9 | 19.8, 20.0, 19.7 | quiet |
 | The same: CPU for a unit, ms | 16.5, 15.6, 15.6 | 15.4, 15.2, 15.3 | |
 | The same: fetch p50, ms | 40, 40, 39 | 29, 27, 28 | |
-| The aggregator (`67414479`): calls for a plain fetch, at 150 a second on 12 shards | 46 | 25 | busy, one run |
+| The aggregator (`67414479`): calls for a plain fetch, at 150 a second on 12 shards | 46 | 26 | busy, one run |
 | The same: calls to shards for a small repository's push, at 60 a second | 29 | 25 | |
 | A lone fetch's reads do not rest: p50 of a fetch of trunk on an idle cluster, ms | 24 | 5 | busy, one run |
 
@@ -51,6 +51,16 @@ landing, each names an old version, and is sent trunk's whole record. We read th
 **The aggregator** calls each shard about 40 times a second on 24 shards, and 7 times on 256, for each kind of question. A gateway's checkpoint is a place in the aggregator's log,
 since one of 256 shards is 36 KB. So a gateway scans again when its aggregator changes or takes over 1.5 s. It costs a trip and a rest: a small repository's push went from 10 ms to 12 or 16 on 12 idle shards.
 Owners and changes are still two calls. No run had over 12 shards.
+
+## On 24 machines
+
+One run each at the whole target, on different machines. "After" also has changes to Raft, the runtime and the search for leaders.
+
+| | `d74412dd` | After |
+|---|---|---|
+| For a unit: writes to the index; reads; terms; ReadIndex | 3.8; 4.8; 2.3; 0.75 | 2.7; 3.7; 1.9; 0.01 |
+| Mean of a push's advertisement; of a listing, ms | 334; 385 | 40; 80 |
+| The server's cores, against an aim of 33 | 43.2 | 39.8 |
 
 ## Hints stay
 
