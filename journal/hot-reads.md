@@ -77,6 +77,19 @@ A fetch through one gateway must be known to the next push through any other, an
 
 On 126 machines there are 16,000 links, so hardly anything is shared, and a fetch's hint costs its two calls.
 
+## Fleets and tags
+
+`WAYS='http minted tags' scripts/bench ways` on 12 quiet nodes, at 500 pushes a second for 8 s, in turn with `2f65cbc`. Nothing missed.
+
+| | CPU for a unit at `2f65cbc`, ms | At `4a09b430` | Push p99 at `2f65cbc`, ms | At `4a09b430` |
+|---|---|---|---|---|
+| One token | 24.6, 22.3, 22.4 | 15.9, 15.6, 15.5 | 43, 40, 39 | 15, 15, 15 |
+| Confined and read tokens, minted | | 16.5, 17.7, 15.9 | | 16, 24, 16 |
+| 2,000 tags, and another every 3 s | 22.0, 24.4, 25.8 | 17.8, 19.0, 18.0 | 1,383, 45, 64 | 43, 36, 41 |
+
+A unit costs 0.70 of what it did, where the aim is half. Tags are the worst, and we found nothing to cut but their bytes. The generator inflates and parses
+each listing on the same cores, and we have not separated its part of that p99.
+
 ## What is left
 
 The profile is flat. At the whole target a listing takes 4% of the CPU at the gateway and 4% at the leader, and Pebble 6%.
