@@ -98,7 +98,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [slow-upkeep](slow-upkeep.md): Why drains, checks and backups missed their limits.
 - [census](census.md): Recovery that does not read every record.
 - [repair-loop](repair-loop.md): Why repair has a loop of its own.
-- [mending](mending.md): Mending a lost pack from a clone.
+- [mending](mending.md): Mending a lost pack from a backup or a clone, and why positions are no longer renumbered.
 - [fsck-waits](fsck-waits.md): What made `fsck` slow.
 - [backups](backups.md): Backups that need no pause, and keep no garbage from being reclaimed.
 

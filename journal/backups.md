@@ -57,3 +57,16 @@ of 32 cores with a load of 60 to 160. They show the order of magnitude, and no m
 Push p99 alone and beside a first backup was 49 and 49 ms, 76 and 143, and 120 and 231. With 30,000 branches it was 31 and 76, 93 and 45, and 44 and 34.
 So these aims are not shown: p99 within 1.25 times, half the speed of the disk, and a restore of 3 million branches in 15 minutes.
 All need a quiet machine. The client holds one entry for each shared line and each file, and none for a private line.
+
+### On a quiet machine
+
+Three runs of each, in turn, with 300,000 branches of one commit on three nodes, 32 cores and ext4. The copies were not checked with `fsck`.
+
+| Seconds | First backup | Repeat | Restore | Client's most memory, MiB |
+|---|---|---|---|---|
+| As it is | 12.6, 12.9, 13.6 | 3.5, 3.6, 4.4 | 17.2, 19.8, 20.7 | 155 |
+| With each restored pack sideloaded in its swap, and the bundles' buffers reused | 11.1, 11.5, 16.8 | 3.6, 3.7, 4.6 | 17.5, 18.3, 21.7 | 168 |
+
+We had guessed from the busy machine that the restore was the worst gap. It is not, and the second row is within the noise, so it was not kept.
+These runs were to give push p99 and bulk too, and did not. `SECONDS_EACH` was given a unit, and the script hid the error.
+The 40 s allowed for 2 GiB ended before any figure, most likely in the import. So those two aims are still not shown.

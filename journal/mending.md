@@ -1,4 +1,41 @@
-# Mending a lost pack from a clone
+# Mending a lost pack
+
+## Positions are no longer renumbered
+
+**Problem.** Mending in place, described below, could give a gap's commits other positions. That broke the model's first rule, so
+caches, borrowers, backups and recoveries each needed an exception, and every push a watermark. About 30 entries in `bugs/` come of it.
+Its last commit is 1c57d179, which also has the tests that those entries name.
+
+`scripts/mending` loses the oldest of five packs of a trunk of 50,000 commits, on which 20,000 branches rest. These are one run each,
+on three nodes with `GOMAXPROCS=2` and a machine with a load of 130, so trust the CPU. It includes the nodes' start and two checks.
+
+| Way | Nodes' CPU, s | Command's | Time, s | Largest node, MiB |
+|---|---|---|---|---|
+| From a backup, at the old positions | 30 | 0.2 | 8.9 | 751 |
+| From a clone, in place | 37 | 0.5 | 12.7 | 738 |
+| From a clone, by new lines | 117 | 11 | 33.5 | 1,031 |
+
+**Chosen: the first and the last.** New lines cost three times as much for the whole command, and about twelve times if the first row
+is taken for the cost of the checks. Both ways grow alike: in place also read every borrower, and since compaction is tiered, what
+follows trunk's oldest pack is at most about five times that pack. By extrapolation, 3 million branches take an hour, and trunk about
+as long as its import. That is bearable for someone who kept no backup.
+
+- A salvage of trunk is one push. It cannot resume, its memory grows with all that follows the gap, and it was not tried beyond the size above.
+- Most refs merely rest on the loss. They are sent an empty pack, with no Git process, and are listed in pages, with no check between those.
+- Trunk waits for no lender. Otherwise each branch on a line that trunk has left would copy the same history.
+- We thought of still filling a gap in place where its history is linear, and so has one order. One merge in the pack defeats that, and it keeps 400 lines.
+
+**A backup that ends within a lost pack** fills the start of it. To wait for the whole pack would make the newest large pack, which is
+merged often, never fit. The pack keeps its name for the rest, and is cut to size if it returns. To forget it would be simpler, and could lose commits.
+A pack that has lost one extent is sent again whole, since nothing would prove that the others line up with the backup's bytes.
+A pack of the ref log comes back only if the backup has that very pack, and not if it has been merged since.
+
+**What earlier mends left.** A root that rested on a second lost pack was never checked against the new order. To mark its surviving packs
+as lost would lose data, and to rewrite them cannot reach a pack that returns later. So the migration widens such a line's bases, and its
+roots go by those (`Line.Bound`). The counts of mends are no longer read. They told one thing more: that a recovery had undone a mend whose lost
+packs had then returned. A fetch was already wrong there, and `fsck` reports what such a branch lacks.
+
+## The first design: in place, from a clone
 
 **Problem.** With a pack of trunk lost, the guide said to push again under a new name. That push borrowed the lost pack, and
 was acknowledged. Nothing could put the objects back.

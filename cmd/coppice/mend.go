@@ -1,16 +1,15 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +17,7 @@ import (
 
 	"coppice.dev/coppice/internal/client/backup"
 	"coppice.dev/coppice/internal/client/importer"
+	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/server/api"
@@ -110,97 +110,51 @@ func runMend(cmd *cobra.Command, repo, where, id string) (report fsck.Report, _ 
 	}
 }
 
-// mendsAtOnce is how many lines of one rank are mended at a time.
-const mendsAtOnce = 8
+const (
+	// salvagesAtOnce is how many refs of one rank are salvaged at a time.
+	salvagesAtOnce = 16
+	// maxFailuresTold bounds the refs whose failures are reported (I7).
+	maxFailuresTold = 100
+)
 
-// mendLost mends what it can of the lines that are known to have lost packs, and returns how many those were.
-func mendLost(cmd *cobra.Command, client *api.Client, repo string, source *importer.Source) (mended int, failure error) {
-	r := &mendRound{cmd: cmd, client: client, repo: repo, source: source}
-	var todo []api.LostLine
-	tried, stale := map[string]bool{}, true
-	for stale || len(todo) > 0 {
-		peers := todo // those of the lowest rank
-		if end := slices.IndexFunc(todo, func(l api.LostLine) bool { return l.Rank != todo[0].Rank }); end >= 0 {
-			peers = todo[:end]
+// mendLost salvages what it can of the refs that are known to rest on lost packs, and returns how many those were.
+func mendLost(cmd *cobra.Command, client *api.Client, repo string, source *importer.Source) (mended int, _ error) {
+	var mu sync.Mutex
+	var failures []error
+	salvageOne := func(l api.LostLine) {
+		err := salvage(cmd.Context(), client, repoPath(repo, "/salvage/"+l.Line+"/"+(&url.URL{Path: l.Ref}).EscapedPath()), source)
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil {
+			mended++
+			fmt.Fprintf(cmd.ErrOrStderr(), "mended the history of %s\n", l.Ref)
+		} else if len(failures) < maxFailuresTold {
+			failures = append(failures, fmt.Errorf("%s: %w", l.Ref, err))
 		}
-		switch alone := slices.IndexFunc(peers, func(l api.LostLine) bool { return l.Borrowed && !l.Salvage }); {
-		case alone >= 0:
-			// This may be the first to find that some other line has lost a pack, and it decides what becomes of its borrowers.
-			r.mend(peers[alone])
-			tried[peers[alone].Line], stale = true, true
-		case stale:
-			var lost api.Lost
-			if err := client.Do(cmd.Context(), http.MethodGet, repoPath(repo, "/lost"), nil, &lost); err != nil {
-				return r.mended, errors.Join(r.failure, err)
-			}
-			todo, stale = lost.Lines, false
-		default:
-			var mends errgroup.Group
-			mends.SetLimit(mendsAtOnce)
-			for _, l := range peers {
-				tried[l.Line] = true
-				mends.Go(func() error {
-					r.mend(l)
-					return nil
-				})
-			}
-			_ = mends.Wait()
-		}
-		todo = slices.DeleteFunc(todo, func(l api.LostLine) bool { return tried[l.Line] })
 	}
-	if r.mended > 0 { // Other nodes may still have copies of the damaged records.
+	for after, more := "", true; more; {
+		var lost api.Lost
+		if err := client.Do(cmd.Context(), http.MethodGet, repoPath(repo, "/lost?after="+url.QueryEscape(after)), nil, &lost); err != nil {
+			failures = append(failures, err)
+		}
+		inTurn(lost.Lines, salvageOne)
+		after, more = lost.Next, lost.Next != ""
+	}
+	if mended > 0 { // Other nodes may still have copies of the damaged records.
 		wait.For(cmd.Context(), refdb.CopyTTL)
 	}
-	return r.mended, r.failure
+	return mended, errors.Join(failures...)
 }
 
-// mendRound is one try at each line.
-type mendRound struct {
-	cmd    *cobra.Command
-	client *api.Client
-	repo   string
-	source *importer.Source
-
-	mu      sync.Mutex
-	mended  int
-	failure error
-	// postponed is why a former line that refs borrow may yet be mended in place. They are not salvaged until it has been tried.
-	postponed atomic.Pointer[api.Error]
-}
-
-// mend mends a line in place or, if the server cannot do that, salvages its ref.
-func (r *mendRound) mend(l api.LostLine) {
-	send := func(how string) error {
-		path := repoPath(r.repo, how+l.Line+"/"+(&url.URL{Path: l.Ref}).EscapedPath())
-		return mendLine(r.cmd.Context(), r.client, path, r.source)
-	}
-	var err error
-	if !l.Salvage {
-		err = send("/lost/")
-	}
-	refusal, refused := errors.AsType[*api.Error](err)
-	switch {
-	case refused && (refusal.Status == http.StatusConflict || refusal.Status == http.StatusServiceUnavailable):
-		if l.Former && l.Borrowed {
-			r.postponed.Store(refusal)
+// inTurn takes the first line alone, since that may be trunk's, and then those of each rank side by side.
+func inTurn(lines []api.LostLine, salvage func(api.LostLine)) {
+	var peers errgroup.Group
+	peers.SetLimit(salvagesAtOnce)
+	for i, l := range lines {
+		peers.Go(func() error { salvage(l); return nil })
+		if endsRank := i+1 == len(lines) || lines[i+1].Rank != l.Rank; endsRank || i == 0 {
+			_ = peers.Wait()
 		}
-	case l.Former, !refused && !l.Salvage:
-	case r.postponed.Load() != nil:
-		err = r.postponed.Load()
-	default:
-		err = send("/salvage/")
-	}
-
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	switch {
-	case err == nil:
-		r.mended++
-		fmt.Fprintf(r.cmd.ErrOrStderr(), "mended the history of %s\n", l.Ref)
-	case l.Former: // It matters only if a ref borrows it, and cannot be salvaged.
-		fmt.Fprintf(r.cmd.ErrOrStderr(), "an earlier history of %s: %v\n", l.Ref, err)
-	default:
-		r.failure = errors.Join(r.failure, fmt.Errorf("%s: %w", l.Ref, err))
 	}
 }
 
@@ -220,31 +174,39 @@ func giveUpLog(cmd *cobra.Command, client *api.Client, repo string) (int, error)
 	return len(given.UpTo), nil
 }
 
-// maxMendTries is how often a line is tried while packs keep being moved or lost under it.
-const maxMendTries = 4
+// maxSalvageTries is how often a ref is tried while packs keep being moved or lost under it.
+const maxSalvageTries = 4
 
-// mendLine does not leave an overtaken mend for the next round, since the lines that follow may rest on this one.
-func mendLine(ctx context.Context, client *api.Client, path string, source *importer.Source) error {
+// salvage does not leave an overtaken try for the next round, since the refs that follow may rest on this one.
+func salvage(ctx context.Context, client *api.Client, path string, source *importer.Source) error {
 	for try := 1; ; try++ {
-		err := mendGaps(ctx, client, path, source)
-		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Status != http.StatusConflict || try == maxMendTries {
+		if err := salvageOnce(ctx, client, path, source); !hasStatus(err, http.StatusConflict) || try == maxSalvageTries {
 			return err
 		}
 	}
 }
 
-func mendGaps(ctx context.Context, client *api.Client, path string, source *importer.Source) error {
-	for done := (api.Mended{More: true}); done.More; {
-		var wanted api.Wanted
-		if err := client.Do(ctx, http.MethodGet, path, nil, &wanted); err != nil {
-			return err
-		}
-		err := source.Pack(ctx, wanted.Wants, wanted.Extras, wanted.Haves, func(pack io.Reader) error {
-			return client.Do(ctx, http.MethodPut, path, pack, &done)
-		})
-		if err != nil {
-			return err
-		}
+// salvageOnce sends only the lost commits, unless the server turns out to need its extras too.
+func salvageOnce(ctx context.Context, client *api.Client, path string, source *importer.Source) (err error) {
+	var wanted api.Wanted
+	if err := client.Do(ctx, http.MethodGet, path, nil, &wanted); err != nil {
+		return err
 	}
-	return nil
+	send := func(pack io.Reader) error { return client.Do(ctx, http.MethodPut, path, pack, &api.Mended{}) }
+	if len(wanted.Wants) > 0 {
+		err = source.Pack(ctx, wanted.Wants, nil, wanted.Haves, send)
+	} else { // Most refs merely rest on the loss, and to run Git for each would take longest.
+		var empty bytes.Buffer
+		_ = packfile.NewWriter(&empty, 0).Close() // A Buffer does not fail.
+		err = send(&empty)
+	}
+	if hasStatus(err, http.StatusUnprocessableEntity) {
+		err = source.Pack(ctx, wanted.Wants, wanted.Extras, wanted.Haves, send)
+	}
+	return err
+}
+
+func hasStatus(err error, status int) bool {
+	answer, answered := errors.AsType[*api.Error](err)
+	return answered && answer.Status == status
 }

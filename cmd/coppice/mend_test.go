@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -10,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,7 +35,7 @@ func TestAMendThatIsOvertakenIsTriedAgainAtOnceAndNotForEver(t *testing.T) {
 			}
 			_, _ = io.WriteString(w, `{"more": false}`)
 		}))
-		err := mendLine(t.Context(), &api.Client{URL: node.URL}, "/line", source)
+		err := salvage(t.Context(), &api.Client{URL: node.URL}, "/line", source)
 		node.Close()
 		if (err == nil) != mended {
 			t.Errorf("with %d conflicts, upload %d ended in %v", conflicts, uploads.Load(), err)
@@ -45,48 +43,23 @@ func TestAMendThatIsOvertakenIsTriedAgainAtOnceAndNotForEver(t *testing.T) {
 	}
 }
 
-// Trunk's loss is found only by the mend of develop. Neither of the other two ends until both have begun.
-func TestBorrowedLinesAreMendedFirstAndAloneAndTheRestTogether(t *testing.T) {
-	clone := gittest.New(t)
-	clone.Run("commit", "--allow-empty", "--message", "first")
-	source, err := importer.Open(t.Context(), clone.Dir)
-	if err != nil {
-		t.Fatal(err)
-	}
+// Neither of the leaves ends until both have begun.
+func TestLendersAreSalvagedFirstAndPeersTogether(t *testing.T) {
 	var mu sync.Mutex
 	var order []string
-	lost, together := []api.LostLine{{Line: "leaf1"}, {Line: "develop", Borrowed: true}, {Line: "leaf2"}}, make(chan struct{})
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, _ = io.Copy(io.Discard, r.Body)
-		_, name, _ := strings.Cut(r.URL.Path, "/lost/")
-		name = strings.TrimRight(name, "12/")
+	var leaves sync.WaitGroup
+	leaves.Add(2)
+	inTurn([]api.LostLine{{Ref: "trunk", Rank: 2}, {Ref: "develop", Rank: 2}, {Ref: "leaf"}, {Ref: "leaf"}}, func(l api.LostLine) {
+		if l.Ref == "leaf" {
+			leaves.Done()
+			leaves.Wait()
+		}
 		mu.Lock()
-		answer, _ := json.Marshal(api.Lost{Lines: lost})
-		if r.Method == http.MethodPut {
-			order, answer = append(order, name), []byte(`{"more": false}`)
-			if name == "develop" {
-				lost = append(lost, api.LostLine{Line: "trunk", Borrowed: true})
-			} else if len(order) == 4 {
-				close(together)
-			}
-		}
-		mu.Unlock()
-		if r.Method == http.MethodPut && name == "leaf" {
-			select {
-			case <-together:
-			case <-time.After(time.Minute):
-				t.Error("a line that none borrows was mended alone")
-			}
-		}
-		_, _ = w.Write(answer)
-	}))
-	defer node.Close()
-	cmd := &cobra.Command{}
-	cmd.SetContext(t.Context())
-	cmd.SetErr(io.Discard)
-	mended, err := mendLost(cmd, &api.Client{URL: node.URL}, "repo", source)
-	if want := []string{"develop", "trunk", "leaf", "leaf"}; mended != len(want) || err != nil || !slices.Equal(order, want) {
-		t.Errorf("%d lines were mended, in the order %v, and the error is %v", mended, order, err)
+		defer mu.Unlock()
+		order = append(order, l.Ref)
+	})
+	if want := []string{"trunk", "develop", "leaf", "leaf"}; !slices.Equal(order, want) {
+		t.Errorf("the order was %v", order)
 	}
 }
 

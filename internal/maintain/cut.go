@@ -163,31 +163,13 @@ func (w *Worker) hide(ctx context.Context, r *refdb.Record, u lineUses) (*refdb.
 	return w.ObjectDB.RefDB.Hide(ctx, r, needs, u.grace)
 }
 
-// hideBesideLoss is hide for a position in a lost pack, whose needs are unknown.
-//
-// If refs reach all up to there, they have whatever that needs, and can tell a mend what it held. Otherwise it may take
-// the dropped history to mend the pack. So only what follows the lost packs is hidden, and an error keeps that from being cut.
+// hideBesideLoss is hide for a position in a lost pack, whose needs are unknown. Whoever borrows it has all of those too.
 func (w *Worker) hideBesideLoss(ctx context.Context, r *refdb.Record, after line.Position, u lineUses) (*refdb.Record, error) {
-	l := r.Line
 	var needs line.Frontier
-	if u.reached[l.ID] >= after {
-		for _, base := range l.Bases {
-			needs = needs.With(base.ID, min(base.Position, u.kept[base.ID]))
-		}
-		return w.ObjectDB.RefDB.Hide(ctx, r, needs.With(l.ID, after), u.grace)
+	for _, base := range r.Line.Bases {
+		needs = needs.With(base.ID, min(base.Position, u.kept[base.ID]))
 	}
-	for i := l.PackAt(after); i < len(l.Packs) && l.Packs[i].Lost; i++ {
-		after = l.Packs[i].Last
-	}
-	if after < l.Visible() {
-		for _, base := range l.Bases {
-			needs = needs.With(base.ID, base.Position)
-		}
-		if _, err := w.ObjectDB.RefDB.Hide(ctx, r, needs.With(l.ID, after), u.grace); err != nil {
-			return nil, err
-		}
-	}
-	return nil, l.Intact(after)
+	return w.ObjectDB.RefDB.Hide(ctx, r, needs.With(r.Line.ID, after), u.grace)
 }
 
 func (w *Worker) open(r *refdb.Record) (*objectdb.Line, error) {

@@ -191,7 +191,7 @@ func TestWhatIsForcedOffTrunkGoesInTwoGracePeriodsForTheCostOfOnePack(t *testing
 	})
 }
 
-// loseUntilMended loses a pack of a ref's line, and returns a function that mends that line from a clone of some tips.
+// loseUntilMended loses a pack of a ref's line, and returns a function that salvages topic from a clone of some tips.
 func (w *world) loseUntilMended(ref string, index int) (mendFrom func(tips ...object.ID)) {
 	l := w.Record(ref).Line
 	w.Packs.Delete(w.t.Context(), l.Packs[index].Location)
@@ -199,7 +199,8 @@ func (w *world) loseUntilMended(ref string, index int) (mendFrom func(tips ...ob
 	return func(tips ...object.ID) {
 		w.t.Helper()
 		clone := bytes.NewReader(w.client.PackOf(w.client.Reachable(tips...)...))
-		if _, err := mend.New(w.Gateway(w.Refs, w.Packs).Store, w.t.TempDir()).Mend(w.t.Context(), w.Repo, l.Name, clone); err != nil {
+		name := w.Record("refs/heads/topic").Line.Name
+		if err := mend.New(w.Gateway(w.Refs, w.Packs).Store, w.t.TempDir()).Salvage(w.t.Context(), w.Repo, name, clone); err != nil {
 			w.t.Fatal(err)
 		}
 	}
@@ -223,18 +224,13 @@ func TestDroppedHistoryIsHiddenThoughTheCutFallsInALostPack(t *testing.T) {
 			w.expectNoLeak(secret, blob)
 
 			time.Sleep(ages)
-			if surplus { // The branch cannot be rebuilt until the whole pack is back.
-				mendFrom(merge)
-			} else {
-				mendFrom(side)
-			}
+			mendFrom(side)
 			time.Sleep(ages)
 			w.expectOnlyReachableStored()
 		})
 	}
 }
 
-// A line goes on naming all that it borrowed for as long as the mend of its lost pack may need that.
 func TestALostPackKeepsNoDroppedBaseWithinReach(t *testing.T) {
 	const leaked, develop = "refs/heads/leaked", "refs/heads/develop"
 	inWorld(t, func(t *testing.T, w *world) {
@@ -262,7 +258,7 @@ func TestALostPackKeepsNoDroppedBaseWithinReach(t *testing.T) {
 		w.expectNoLeak(secret, blob)
 
 		time.Sleep(ages)
-		mendFrom(merge)
+		mendFrom(side)
 		time.Sleep(ages)
 		w.expectOnlyReachableStored()
 	})

@@ -13,7 +13,7 @@ lines.
 
 **Cost.** None.
 
-**Test.** `TestWhatABranchCoversByWayOfCopiesStaysCovered` and `TestNoGuessOfMendingMisleadsAFetch` in
-`internal/maintain/mend/order_test.go`.
+**Test.** `TestWhatABranchCoversByWayOfCopiesStaysCovered` and `TestNoFetchIsIncompleteWhileOnlySomeRefsAreMended` in
+`internal/maintain/mend/fetch_test.go`.
 
 **Found by** the review of bd82da2.

@@ -15,6 +15,6 @@ of trunk's own.
 the parents of roots that rest on mended positions.
 
 **Test.** `TestABranchThatTheCloneLackedMisleadsNoFetch`, `TestTrunkIsNotMendedInAnOrderThatItsOwnCommitsMayNotFit` and
-`TestNoGuessOfMendingMisleadsAFetch` in `internal/maintain/mend/order_test.go`.
+`TestNoFetchIsIncompleteWhileOnlySomeRefsAreMended` in `internal/maintain/mend/fetch_test.go`.
 
 **Found by** the review of bd82da2.

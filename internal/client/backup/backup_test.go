@@ -284,21 +284,6 @@ func TestALineSavedInManySlicesIsRestoredInFewPacks(t *testing.T) {
 	}
 }
 
-func TestABackupBeginsAgainIfALineThatItHasSavedIsMended(t *testing.T) {
-	w, store := newWorld(t), folder(t.TempDir())
-	w.grow("main", "main", 1)
-	w.grow("topic", "main", 1)
-	w.at(transfer.ReadSlices, 1, func() error {
-		check(w.Store.RefDB.InterruptMends(t.Context(), []*refdb.Record{w.Record(full("main"))}))
-		w.grow("main", "main", 1)
-		w.grow("topic", "main", 1)
-		w.reclaim()
-		return nil
-	})
-	w.backup(store)
-	w.restore(store).wantTips(w.tips())
-}
-
 // farPacks takes a second over each read.
 type farPacks struct{ packstore.Store }
 

@@ -129,7 +129,7 @@ func (b *run) tidy(ctx context.Context, names ...string) { _ = b.Store.Delete(ct
 // unfinished returns the holdings in order of ref, each with no more of its line than identifies it.
 func (all holdings) unfinished() (lines []savedLine) {
 	for id, h := range all {
-		lines = append(lines, savedLine{transfer.Line{Ref: h.ref, ID: id, Mends: h.mends}, h.slices})
+		lines = append(lines, savedLine{transfer.Line{Ref: h.ref, ID: id}, h.slices})
 	}
 	slices.SortFunc(lines, byName)
 	return lines

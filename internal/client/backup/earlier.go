@@ -173,7 +173,7 @@ func (b *run) recall(upTo string) error {
 	return nil
 }
 
-// offer keeps the usable ones of some earlier slices, unless others of that line are better.
+// offer keeps the usable ones of some earlier slices, unless others of that line go further.
 func (b *run) offer(to holdings, l transfer.Line, saved []savedSlice) {
 	tidy := sizeOf(saved) < smallBytes
 	if i := slices.IndexFunc(saved, func(s savedSlice) bool { return !b.reusable(s.Spans, tidy) }); i >= 0 {
@@ -186,8 +186,8 @@ func (b *run) offer(to holdings, l transfer.Line, saved []savedSlice) {
 	if len(saved)-large >= maxSmallSlices {
 		saved = saved[:large]
 	}
-	offered, had := &holding{ref: l.Ref, mends: l.Mends, slices: saved}, to[l.ID]
-	if had == nil || offered.betterThan(had) {
+	offered, had := &holding{ref: l.Ref, slices: saved}, to[l.ID]
+	if had == nil || offered.last().Last > had.last().Last {
 		to[l.ID] = offered
 	}
 }

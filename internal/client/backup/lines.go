@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +16,6 @@ import (
 // holding is the slices that the store has of one line.
 type holding struct {
 	ref    string
-	mends  uint32
 	slices []savedSlice
 	// checked is set once the last of them is known to be the cluster's.
 	checked bool
@@ -34,15 +32,11 @@ func endOf(saved []savedSlice) (last transfer.Slice) {
 	return last
 }
 
-func (h *holding) betterThan(other *holding) bool {
-	return cmp.Or(cmp.Compare(h.mends, other.mends), cmp.Compare(h.last().Last, other.last().Last)) > 0
-}
-
-// of returns the holding of a line, less any slices that it has lost since, to a cut or to a mend.
+// of returns the holding of a line, less any slices that it has lost since to a cut.
 func (all holdings) of(l transfer.Line) *holding {
 	h := all[l.ID]
-	if h == nil || h.mends != l.Mends {
-		h = &holding{ref: l.Ref, mends: l.Mends}
+	if h == nil {
+		h = &holding{ref: l.Ref}
 		all[l.ID] = h
 	}
 	for h.last().Last > l.Length {
@@ -72,7 +66,7 @@ func (b *run) lendsAll(bases []transfer.Base) bool {
 func (b *run) saveBases(ctx context.Context, bases []transfer.Base) error {
 	lacking := map[line.ID]transfer.Base{}
 	for _, base := range bases {
-		if due := !b.lends(base) || base.Mends > b.closed[base.ID].Mends; due && base.Position > lacking[base.ID].Position {
+		if !b.lends(base) && base.Position > lacking[base.ID].Position {
 			lacking[base.ID] = base
 		}
 	}
@@ -97,11 +91,8 @@ func (b *run) saveShared(ctx context.Context, lines []transfer.Line) error {
 		return err
 	}
 	for _, l := range lines {
-		if saved, ok := b.closed[l.ID]; ok && saved.Mends != l.Mends {
-			return fmt.Errorf("%w: %s was mended", errBeginAgain, l.Ref) // Refs that are saved go by the old order.
-		}
 		if h := b.private[l.ID]; h != nil && b.shared[l.ID] == nil {
-			b.shared[l.ID] = &holding{ref: h.ref, mends: h.mends, slices: slices.Clip(h.slices)}
+			b.shared[l.ID] = &holding{ref: h.ref, slices: slices.Clip(h.slices)}
 		}
 	}
 	lines = slices.DeleteFunc(lines, func(l transfer.Line) bool { return b.lends(l.AsBase()) })

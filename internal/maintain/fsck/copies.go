@@ -13,7 +13,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/line"
-	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
@@ -86,9 +85,6 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 		return fmt.Errorf("pack %s is lost, and cannot be read: %s", at.Name, outcome.Error())
 	case errors.Is(err, refdb.ErrOutdated), errors.Is(err, refdb.ErrNoLine):
 		return fmt.Errorf("pack %s has moved: %w", at.Name, packstore.ErrGone)
-	case errors.Is(err, objectdb.ErrReordered):
-		k.tally.lostPacks.Add(1)
-		return fmt.Errorf("pack %s has come back, and still counts as lost: %w; fetch that ref, delete it and push it again", at.Name, err)
 	case err != nil:
 		return fmt.Errorf("pack %s cannot be read: %w", at.Name, err)
 	}

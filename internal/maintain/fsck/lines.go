@@ -246,9 +246,6 @@ func (k *check) verifyRoot(ctx context.Context, reader *objectdb.Reader, root ob
 		return fmt.Errorf("what %s needs does not fit its line", root.ID)
 	}
 	scope, err := closedScope(ctx, root.Line, root.Needs, closed)
-	if err == nil {
-		err = root.CheckOrder(ctx)
-	}
 	if err != nil {
 		return err
 	}

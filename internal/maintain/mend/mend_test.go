@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -17,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/maintain/mend"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
 
@@ -161,37 +161,49 @@ func (w *world) lose(packs ...line.Pack) {
 // mend does as the command does, with a clone that has everything.
 func (w *world) mend() error { return w.mendFrom(nil) }
 
+// salvageFrom does to one ref as the command does, with a clone of some commits, or of everything if that is nil.
+func (w *world) salvageFrom(mender *mend.Mender, name line.Name, tips []object.ID) error {
+	ctx, clone := w.t.Context(), w.client.Reachable(tips...)
+	lacks := func(id object.ID) bool { return tips != nil && !slices.Contains(clone, id) }
+	wanted, err := mender.Wanted(ctx, w.Repo, name)
+	if err != nil {
+		return err
+	}
+	had := w.client.Reachable(slices.DeleteFunc(wanted.Haves, lacks)...)
+	for _, extras := range [][]object.ID{nil, wanted.Extras} {
+		ids := w.client.Reachable(slices.DeleteFunc(slices.Concat(wanted.Wants, extras), lacks)...)
+		sent := w.client.PackOf(slices.DeleteFunc(ids, func(id object.ID) bool { return slices.Contains(had, id) })...)
+		if err = mender.Salvage(ctx, w.Repo, name, bytes.NewReader(sent)); !errors.Is(err, mend.ErrCannot) {
+			break
+		}
+	}
+	return err
+}
+
+func (w *world) mender() *mend.Mender {
+	return mend.New(w.Gateway(w.Refs, w.Packs).Store, w.t.TempDir())
+}
+
+// damaged returns every page of the damaged refs.
+func (w *world) damaged(mender *mend.Mender) (all []*refdb.Record) {
+	for after, more := "", true; more; {
+		refs, next, err := mender.Damaged(w.t.Context(), w.Repo, after)
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		all, after, more = append(all, refs...), next, next != ""
+	}
+	return all
+}
+
 // mendFrom is mend with a clone of some commits, unless that is nil.
 func (w *world) mendFrom(tips []object.ID) error {
-	ctx, mender := w.t.Context(), mend.New(w.Gateway(w.Refs, w.Packs).Store, w.t.TempDir())
-	clone := w.client.Reachable(tips...)
-	lacks := func(id object.ID) bool { return tips != nil && !slices.Contains(clone, id) }
-	upload := func(wanted mend.Wanted) io.Reader {
-		had := w.client.Reachable(slices.DeleteFunc(wanted.Haves, lacks)...)
-		ids := w.client.Reachable(slices.DeleteFunc(append(wanted.Wants, wanted.Extras...), lacks)...)
-		return bytes.NewReader(w.client.PackOf(slices.DeleteFunc(ids, func(id object.ID) bool { return slices.Contains(had, id) })...))
-	}
-	mendLine := func(d mend.Damage) error {
-		if !d.ToSalvage {
-			wanted, err := mender.Wanted(ctx, w.Repo, d.Line.Name)
-			if err == nil {
-				_, err = mender.Mend(ctx, w.Repo, d.Line.Name, upload(wanted))
-			}
-			if !d.Exists() || !errors.Is(err, mend.ErrCannot) {
-				return err
-			}
-		}
-		wanted, err := mender.WantedToSalvage(ctx, w.Repo, d.Line.Name)
-		if err != nil {
-			return err
-		}
-		return mender.Salvage(ctx, w.Repo, d.Line.Name, upload(wanted))
-	}
+	ctx, mender := w.t.Context(), w.mender()
 	defer w.Store.RefDB.AwaitCopies(ctx)
 	for !w.check().OK {
-		lines, failure := mender.Damaged(ctx, w.Repo)
-		if !slices.ContainsFunc(lines, func(d mend.Damage) bool {
-			err := mendLine(d)
+		var failure error
+		if !slices.ContainsFunc(w.damaged(mender), func(d *refdb.Record) bool {
+			err := w.salvageFrom(mender, d.Line.Name, tips)
 			if err != nil && !errors.Is(err, mend.ErrCannot) {
 				w.t.Errorf("%s: %v", d.Ref(), err)
 			} else if err != nil {
@@ -203,21 +215,6 @@ func (w *world) mendFrom(tips []object.ID) error {
 		}
 	}
 	return nil
-}
-
-// expectMendedInPlace is expectMended, where no ref should need a salvage.
-func (w *world) expectMendedInPlace() {
-	w.t.Helper()
-	before := map[string]line.ID{}
-	for ref := range w.tips {
-		before[ref] = w.Record(ref).Line.ID
-	}
-	w.expectMended()
-	for ref, id := range before {
-		if w.Record(ref).Line.ID != id {
-			w.t.Errorf("%s was salvaged", ref)
-		}
-	}
 }
 
 // expectMended mends from a clone that has everything.
@@ -272,13 +269,13 @@ func (w *world) expectSound() {
 	}
 }
 
-func TestRandomLossesAreMendedAndTrunkIsNeverSalvaged(t *testing.T) {
+func TestRandomLossesAreMended(t *testing.T) {
 	t.Parallel()
 	count := uint64(30)
 	if os.Getenv("COPPICE_LONG") != "" {
 		count = 3000
 	}
-	seeds := []uint64{189, 351} // Few histories have a loan that comes too late, and these do.
+	seeds := []uint64{189, 351} // Few histories have a root that uses a lost blob of a commit which it does not reach.
 	for seed := range count {
 		seeds = append(seeds, seed)
 	}
@@ -302,15 +299,7 @@ func TestRandomLossesAreMendedAndTrunkIsNeverSalvaged(t *testing.T) {
 					}
 				}
 				w.lose(lost...)
-				before := w.Record(trunk).Line.ID
-				if seed%3 == 0 && seed%10 != 0 { // Only trunk has lost packs.
-					w.expectMendedInPlace()
-				} else {
-					w.expectMended()
-				}
-				if w.Record(trunk).Line.ID != before {
-					t.Error("trunk was salvaged, and so was every branch")
-				}
+				w.expectMended()
 				w.Cluster = w.Gateway(w.Refs, w.Packs)
 				w.grow(random, 5)
 				w.expectSound()
@@ -361,7 +350,7 @@ func TestAnIncompleteCloneChangesNothing(t *testing.T) {
 		l := w.Record(trunk).Line
 		w.lose(l.Packs...)
 		justTheCommit := bytes.NewReader(w.client.PackOf(w.tips[trunk]))
-		_, err := mend.New(w.Store, t.TempDir()).Mend(t.Context(), w.Repo, l.Name, justTheCommit)
+		err := mend.New(w.Store, t.TempDir()).Salvage(t.Context(), w.Repo, l.Name, justTheCommit)
 		if !errors.Is(err, mend.ErrCannot) || w.Record(trunk).Line.FirstLost() == nil {
 			t.Errorf("got %v", err)
 		}
@@ -388,7 +377,7 @@ func TestACommitThatATagBorrowsStaysOnItsLine(t *testing.T) {
 			w.push(develop, w.commit(w.tips[develop], w.tips[trunk]))
 		}
 		w.lose(w.Record(develop).Line.Packs...)
-		w.expectMendedInPlace()
+		w.expectMended()
 	})
 }
 
@@ -409,7 +398,7 @@ func TestAMendedCommitNeedsNoLaterCopyOfItsParent(t *testing.T) {
 			w.pushOnto(release, w.commit(w.tips[release], w.tips[develop]), w.tips[release], w.tips[develop])
 		}
 		w.lose(w.Record(release).Line.Packs[0])
-		w.expectMendedInPlace()
+		w.expectMended()
 	})
 }
 
@@ -435,28 +424,7 @@ func TestATrunkThatWasOnceForcedIsMended(t *testing.T) {
 		w.push(trunk, w.commit(w.tips[trunk], side))
 		w.pushOnto(topic, w.client.Commit(pushtest.Files{"wide/file7": "changed"}, side), side)
 		w.lose(w.Record(trunk).Line.Packs[kept:]...)
-		w.expectMendedInPlace()
-	})
-}
-
-func TestOnlyALineThatNoneBorrowsMayBeMendedBesideOthers(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t)
-		for _, ref := range []string{develop, release} {
-			w.push(ref, w.commit(w.tips[trunk]))
-			w.share(ref)
-		}
-		w.pushOnto(topic, w.commit(w.tips[develop]), w.tips[develop])
-		w.lose(slices.Concat(w.Record(develop).Line.Packs, w.Record(release).Line.Packs)...)
-		lines, err := mend.New(w.Store, t.TempDir()).Damaged(t.Context(), w.Repo)
-		borrowed := map[string]bool{}
-		for _, l := range lines {
-			borrowed[l.Ref()] = l.Borrowed
-		}
-		if err != nil || !maps.Equal(borrowed, map[string]bool{develop: true, release: false}) {
-			t.Errorf("the damaged lines, and whether each is borrowed: %v, %v", borrowed, err)
-		}
+		w.expectMended()
 	})
 }
 

@@ -39,60 +39,8 @@ func TestABranchThatARecoveryHasSeveredStopsNoMend(t *testing.T) {
 		}
 		w.Push(topic, object.ID{}, nil)
 		delete(w.tips, topic)
-		w.expectMendedInPlace()
+		w.expectMended()
 	})
-}
-
-// A branch is made at p while trunk is in its mended order. A recovery then undoes the mend, and the packs come back.
-//
-//	pushed   a y p r m
-//	mended   a p r y m
-func TestNoPushRestsOnTheOrderOfAMendThatARecoveryHasUndone(t *testing.T) {
-	t.Parallel()
-	scene := func(w *world, marked, interrupted bool) {
-		ctx, a := w.t.Context(), w.tips[trunk]
-		p, y := w.commit(a), w.commit(a)
-		w.push(trunk, y)
-		w.push(trunk, w.commit(w.commit(p), y))
-		earlier := w.Record(trunk)
-		name, run := earlier.Line.Name, earlier.Line.Packs[1:]
-		for _, k := range run {
-			if err := w.Store.RefDB.MarkLost(ctx, name, k); err != nil {
-				w.t.Fatal(err)
-			}
-		}
-		if marked {
-			earlier = w.Record(trunk)
-		}
-		clone := w.client.PackOf(w.client.Reachable(w.tips[trunk])...)
-		mendTrunk := func() {
-			if _, err := mend.New(w.Store, w.t.TempDir()).Mend(ctx, w.Repo, name, bytes.NewReader(clone)); err != nil {
-				w.t.Fatal(err)
-			}
-		}
-		mendTrunk()
-		w.pushOnto(topic, w.commit(p), p)
-		w.share(topic)
-		w.setBack(earlier)
-		if interrupted { // To find the branch's own pack raises trunk's count of mends.
-			l := w.Record(topic).Line
-			if err := w.Store.RefDB.MarkLost(ctx, l.Name, l.Packs[0]); err != nil {
-				w.t.Fatal(err)
-			}
-			_, _ = w.Store.NoteReadBack(ctx, l.Name, w.Record(topic).Line.Packs[0], nil)
-		}
-
-		if w.check(); w.Record(trunk).Line.FirstLost() != nil {
-			mendTrunk()
-		}
-		if interrupted {
-			w.check()
-		}
-		w.push(topic, w.commit(w.tips[topic]))
-		w.Check(w.client, topic)
-	}
-	eitherWay(t, "the packs are still marked as lost", func(w *world, marked bool) { scene(w, marked, false) })
-	eitherWay(t, "the branch's pack is found first", func(w *world, interrupted bool) { scene(w, true, interrupted) })
 }
 
 // Develop borrows topic as far as y. A recovery makes topic private again, so its mend takes no notice of develop.
@@ -117,7 +65,7 @@ func TestNoPushRestsOnASeveredLineWhoseBaseHasSinceBeenMended(t *testing.T) {
 
 		w.lose(kept.Line.Packs...)
 		clone := bytes.NewReader(w.client.PackOf(w.client.Reachable(kept.Tip)...))
-		if _, err := mend.New(w.Store, t.TempDir()).Mend(t.Context(), w.Repo, kept.Line.Name, clone); err != nil {
+		if err := mend.New(w.Store, t.TempDir()).Salvage(t.Context(), w.Repo, kept.Line.Name, clone); err != nil {
 			t.Fatal(err)
 		}
 		w.pushOnto(beside, w.commit(kept.Tip), kept.Tip)

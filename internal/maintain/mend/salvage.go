@@ -12,12 +12,11 @@ import (
 	"coppice.dev/coppice/internal/service/push"
 )
 
-// What has survived does not always say what a gap held. A line may have copied commits that its bases have too, and one
-// that has been cut has no tip. A ref that rests on such a gap is salvaged: it gets a new line for the tip that it has.
-// Its old line keeps the gap, so the refs that borrow that line are salvaged in their turn.
+// Wanted says what a clone is to send.
+type Wanted = push.Wanted
 
-// WantedToSalvage returns what to send to salvage the ref that has a line, which is nothing if there is no need.
-func (m *Mender) WantedToSalvage(ctx context.Context, repo *cluster.Repo, name line.Name) (o Wanted, _ error) {
+// Wanted returns what to send to salvage the ref that has a line, which is nothing if there is no need.
+func (m *Mender) Wanted(ctx context.Context, repo *cluster.Repo, name line.Name) (o Wanted, _ error) {
 	r, err := m.wrecked(ctx, repo, name)
 	if r == nil || err != nil {
 		return o, err
@@ -43,6 +42,7 @@ func (m *Mender) Salvage(ctx context.Context, repo *cluster.Repo, name line.Name
 
 // wrecked returns a line's record, or nil unless it is that of a ref which rests on a lost pack. It fails if another
 // ref lends it that pack, or else each of that ref's borrowers would store its own copy of the same history.
+// For the same reason trunk waits for no one.
 func (m *Mender) wrecked(ctx context.Context, repo *cluster.Repo, name line.Name) (*refdb.Record, error) {
 	r, err := m.store.RefDB.Line(ctx, repo.ID, name)
 	if errors.Is(err, refdb.ErrNoLine) || err == nil && !r.Exists() {
@@ -50,7 +50,11 @@ func (m *Mender) wrecked(ctx context.Context, repo *cluster.Repo, name line.Name
 	} else if err != nil {
 		return nil, err
 	}
-	lenders, errs := m.store.RefDB.Lines(ctx, repo.ID, baseNames(r.Line))
+	var names []line.Name
+	for _, base := range r.Line.Bases {
+		names = append(names, base.Name)
+	}
+	lenders, errs := m.store.RefDB.Lines(ctx, repo.ID, names)
 	reader, damaged := m.store.NewReader(repo), r.Line.FirstLost() != nil
 	for i, base := range r.Line.Bases {
 		if errors.Is(errs[i], refdb.ErrNoLine) || errs[i] == nil && lenders[i].Line.Len() < base.Position {
@@ -66,7 +70,7 @@ func (m *Mender) wrecked(ctx context.Context, repo *cluster.Repo, name line.Name
 		case err != nil:
 			return nil, err
 		case sound[0].Last == base.Position:
-		case lenders[i].Exists() && !isSevered(ctx, lender):
+		case r.Ref() != repo.Trunk && lenders[i].Exists() && !isSevered(ctx, lender):
 			return nil, cannot("it rests on %s, which must be mended first", base.Ref)
 		default:
 			damaged = true

@@ -53,7 +53,7 @@ func (w *world) expectUsable(seed uint64) {
 	}
 }
 
-// No line is mended in place, and the clone lacks each ref's tip unless that was lost.
+// The clone lacks each ref's tip unless that was lost.
 func TestASalvageNeedsOnlyWhatWasLost(t *testing.T) {
 	t.Parallel()
 	forSeeds(t, 20, []uint64{382}, func(w *world, seed uint64) {
@@ -74,13 +74,12 @@ func TestASalvageNeedsOnlyWhatWasLost(t *testing.T) {
 
 		mender := mend.New(w.Gateway(w.Refs, w.Packs).Store, w.t.TempDir())
 		for !w.check().OK {
-			lines, err := mender.Damaged(ctx, w.Repo)
-			first := slices.IndexFunc(lines, func(d mend.Damage) bool { return d.Exists() })
-			if first < 0 {
-				w.t.Fatalf("no ref is left to salvage (%v), and fsck says %+v", err, w.check().Failures)
+			refs := w.damaged(mender)
+			if len(refs) == 0 {
+				w.t.Fatalf("no ref is left to salvage, and fsck says %+v", w.check().Failures)
 			}
-			name := lines[first].Line.Name
-			wanted, err := mender.WantedToSalvage(ctx, w.Repo, name)
+			name := refs[0].Line.Name
+			wanted, err := mender.Wanted(ctx, w.Repo, name)
 			if err == nil {
 				had := w.client.Reachable(wanted.Haves...)
 				wants := append(wanted.Wants, wanted.Extras[1:]...) // The first is the tip.
@@ -196,14 +195,7 @@ func TestATagOfATreeIsSalvaged(t *testing.T) {
 // salvage sends what the server asks for, from a clone that has everything.
 func (w *world) salvage(ref string) {
 	w.t.Helper()
-	ctx, mender, name := w.t.Context(), mend.New(w.Gateway(w.Refs, w.Packs).Store, w.t.TempDir()), w.Record(ref).Line.Name
-	wanted, err := mender.WantedToSalvage(ctx, w.Repo, name)
-	if err == nil {
-		had, ids := w.client.Reachable(wanted.Haves...), w.client.Reachable(append(wanted.Wants, wanted.Extras...)...)
-		ids = slices.DeleteFunc(ids, func(id object.ID) bool { return slices.Contains(had, id) })
-		err = mender.Salvage(ctx, w.Repo, name, bytes.NewReader(w.client.PackOf(ids...)))
-	}
-	if err != nil {
+	if err := w.salvageFrom(w.mender(), w.Record(ref).Line.Name, nil); err != nil {
 		w.t.Fatal(err)
 	}
 }
@@ -224,7 +216,7 @@ func (s scanCounting) List(ctx context.Context, r refstore.Range) iter.Seq2[refs
 func TestManyDamagedLinesTakeNoMoreScansThanOne(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		w, ctx := newWorld(t), t.Context()
+		w := newWorld(t)
 		lost := w.Record(trunk).Line.Packs
 		for i := range 10 {
 			lender := fmt.Sprint("refs/heads/lender", i)
@@ -237,22 +229,11 @@ func TestManyDamagedLinesTakeNoMoreScansThanOne(t *testing.T) {
 
 		var scans atomic.Int64
 		mender := mend.New(w.Gateway(scanCounting{w.Refs, &scans}, w.Packs).Store, t.TempDir())
-		clone, name := w.client.PackOf(w.client.Reachable(slices.Collect(maps.Values(w.tips))...)...), w.Record(trunk).Line.Name
-		_, err := mender.Wanted(ctx, w.Repo, name)
-		if err == nil {
-			_, err = mender.Mend(ctx, w.Repo, name, bytes.NewReader(clone))
+		var err error
+		for _, d := range w.damaged(mender) {
+			err = errors.Join(err, w.salvageFrom(mender, d.Line.Name, nil))
 		}
 		if err != nil || scans.Load() != 1 {
-			t.Fatalf("after %d scans, the mend of trunk gave %v", scans.Load(), err)
-		}
-		lines, err := mender.Damaged(ctx, w.Repo)
-		for _, d := range lines {
-			if !d.ToSalvage {
-				t.Errorf("%s is to be mended in place", d.Ref())
-			}
-			err = errors.Join(err, mender.Salvage(ctx, w.Repo, d.Line.Name, bytes.NewReader(clone)))
-		}
-		if err != nil || scans.Load() != 3 {
 			t.Fatalf("after %d scans, the salvages gave %v", scans.Load(), err)
 		}
 		w.expectFsckToPass()

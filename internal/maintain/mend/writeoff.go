@@ -21,23 +21,26 @@ const writeOffsAtOnce = 16
 //
 // It passes over a gap that a ref rests on, or a pin from which a ref may yet be restored, since the pack may come back.
 func (m *Mender) WriteOff(ctx context.Context, repo *cluster.Repo) error {
+	var swaps panics.Group
+	swaps.SetLimit(writeOffsAtOnce)
 	var former []*refdb.Record
 	kept, grace := map[line.ID]line.Position{}, m.store.RefDB.Grace()
 	for r, err := range m.store.RefDB.Scan(ctx, repo.ID) {
 		switch {
 		case err != nil:
-			return err
+			return errors.Join(err, swaps.Wait())
 		case r.Exists(), r.Kind == refdb.FormerLine && r.Discarded && clock.Since(r.Time) < grace:
 			for _, base := range r.Line.Bases {
 				kept[base.ID] = max(kept[base.ID], base.Position)
 			}
 		case r.Kind != refdb.FormerLine, r.Discarded && !r.Line.Shared(): // The second is about to be deleted.
-		case r.Line.Intact(r.Line.Visible()) != nil && len(former) < maxDamaged:
+		case r.Line.Intact(r.Line.Visible()) == nil:
+		case r.Line.Shared():
 			former = append(former, r)
+		default:
+			swaps.Go(func() error { return m.hideGaps(ctx, repo, r, grace) })
 		}
 	}
-	var swaps panics.Group
-	swaps.SetLimit(writeOffsAtOnce)
 	for _, r := range former {
 		if r.Line.Intact(kept[r.Line.ID]) == nil {
 			swaps.Go(func() error { return m.hideGaps(ctx, repo, r, grace) })

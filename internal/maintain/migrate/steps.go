@@ -41,6 +41,7 @@ var Steps = Plan{
 	{Format: 3, Name: "drop the cache of checkouts", Folder: dropCheckouts},
 	{Format: 3, Name: "place the index's commits by their first digits", Folder: placeRootsByPrefix},
 	{Format: 3, Name: "keep what the merge queue has landed", Cluster: keepLandings},
+	{Format: 3, Name: "settle what mends in place left in doubt", Cluster: settleDoubts},
 }
 
 // dropCheckouts frees the disk that gateways used before trunk had a snapshot.

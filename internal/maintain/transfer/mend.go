@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/lfsdb"
 	"coppice.dev/coppice/internal/repo/line"
-	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
@@ -221,9 +219,6 @@ func (s *Service) compareRoots(ctx context.Context, repo *cluster.Repo, l *line.
 	}
 	reader := s.Store.NewReader(repo)
 	open := reader.Open(l)
-	if scope, _ := open.Closure(ctx); slices.ContainsFunc(scope, func(span objectdb.Span) bool { return span.Line.Mended > 0 }) {
-		return refusef("it has been mended from a clone, perhaps in another order, and so needs a clone again")
-	}
 	for _, k := range l.Packs {
 		first, last := max(k.After+1, slice.After), min(k.Last, slice.Last)
 		if k.Lost || first > last {

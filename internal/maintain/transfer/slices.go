@@ -123,7 +123,7 @@ func (s *Service) locate(ctx context.Context, asked For[[]Want]) ([]slicing, err
 
 // answer writes the slice that is wanted, if there is one.
 func (s *Service) answer(ctx context.Context, g *slicing, out io.Writer) Outcome {
-	asDescribed := g.line != nil && g.line.Mends == g.Line.Mends && g.line.Len() >= max(g.Line.Length, g.After)
+	asDescribed := g.line != nil && g.line.Len() >= max(g.Line.Length, g.After)
 	if !asDescribed {
 		return Outcome{Gone: true}
 	}

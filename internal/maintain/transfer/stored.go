@@ -32,14 +32,13 @@ type Owner struct {
 
 // Line is a prefix of a line, and the bases that make it closed.
 type Line struct {
-	Ref    string        `cbor:"ref"`
-	ID     line.ID       `cbor:"id"`
-	Length line.Position `cbor:"length"`
-	Rank   line.Rank     `cbor:"rank,omitempty"`
-	Bases  []Base        `cbor:"bases,omitempty"`
-	Cold   line.Position `cbor:"cold,omitempty"`
-	Mends  uint32        `cbor:"mends,omitempty"`
-	Mended line.Position `cbor:"mended,omitempty"`
+	Ref     string        `cbor:"ref"`
+	ID      line.ID       `cbor:"id"`
+	Length  line.Position `cbor:"length"`
+	Rank    line.Rank     `cbor:"rank,omitempty"`
+	Bases   []Base        `cbor:"bases,omitempty"`
+	Cold    line.Position `cbor:"cold,omitempty"`
+	Doubted line.Position `cbor:"doubted,omitempty"`
 }
 
 // Base is a line.Base.
@@ -49,7 +48,6 @@ type Base struct {
 	Position line.Position `cbor:"position"`
 	Covered  line.Position `cbor:"covered"`
 	Rank     line.Rank     `cbor:"rank"`
-	Mends    uint32        `cbor:"mends,omitempty"`
 }
 
 // Slice describes a pack that holds the positions of a line after After, up to Last.
@@ -77,7 +75,7 @@ func (l Line) Shared() bool { return l.Rank != line.Private && l.Length > 0 }
 
 // AsBase is the base of a line that reaches all of this one.
 func (l Line) AsBase() Base {
-	return Base{Ref: l.Ref, ID: l.ID, Position: l.Length, Covered: l.Length, Rank: l.Rank, Mends: l.Mends}
+	return Base{Ref: l.Ref, ID: l.ID, Position: l.Length, Covered: l.Length, Rank: l.Rank}
 }
 
 func refOf(r *refdb.Record) Ref {
@@ -100,11 +98,11 @@ func (r Ref) record(l *line.Line) refdb.Record {
 // lineOf leaves out what is hidden.
 func lineOf(l *line.Line) Line {
 	saved := Line{
-		Ref: l.Ref, ID: l.ID, Length: l.Visible(), Rank: l.Rank, Cold: min(l.Cold, l.Visible()), Mends: l.Mends, Mended: l.Mended,
+		Ref: l.Ref, ID: l.ID, Length: l.Visible(), Rank: l.Rank, Cold: min(l.Cold, l.Visible()), Doubted: l.Doubted,
 	}
 	for _, b := range l.Bases {
 		if b.Position > 0 {
-			saved.Bases = append(saved.Bases, Base{b.Ref, b.ID, b.Position, b.Covered, b.Rank, b.Mends})
+			saved.Bases = append(saved.Bases, Base{b.Ref, b.ID, b.Position, b.Covered, b.Rank})
 		}
 	}
 	return saved
@@ -112,10 +110,10 @@ func lineOf(l *line.Line) Line {
 
 // withoutPacks undoes lineOf, but for the packs.
 func (l Line) withoutPacks() *line.Line {
-	empty := &line.Line{Name: l.Name(), Rank: l.Rank, Cold: l.Cold, Mends: l.Mends, Mended: l.Mended}
+	empty := &line.Line{Name: l.Name(), Rank: l.Rank, Cold: l.Cold, Doubted: l.Doubted}
 	for _, b := range l.Bases {
 		empty.Bases = append(empty.Bases, line.Base{
-			Name: line.Name{Ref: b.Ref, ID: b.ID}, Rank: b.Rank, Position: b.Position, Covered: b.Covered, Mends: b.Mends,
+			Name: line.Name{Ref: b.Ref, ID: b.ID}, Rank: b.Rank, Position: b.Position, Covered: b.Covered,
 		})
 	}
 	return empty

@@ -6,8 +6,7 @@
 // A [Line] is an append-only log of history, parents first. Each [Position] holds one commit or tag, called
 // its root, and the trees and blobs which that root adds to the line. A [Pack] stores a run of positions.
 // As a rule a fast-forward appends to the ref's line, and any other update starts a new one. So a line's [ID] and a
-// position name the same root for ever, however the packs are compacted. Only the mending of a lost pack may
-// change that, and Line.Mends then tells.
+// position name the same root for ever, however the packs are compacted, lost or put back.
 //
 //	a --- b --- c --- m    main
 //	 \               /

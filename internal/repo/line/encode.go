@@ -6,6 +6,10 @@ import (
 	"coppice.dev/coppice/internal/support/wire"
 )
 
+// Before format 3, a line and each of its bases had a count of mends, of countBits. Those are now written as zero and not
+// read, so that an upgrade need not rewrite every record.
+const countBits = 32
+
 // Encode writes the line in its stored form. What the key of its record says is left out: the ref,
 // and the repository and slot of each pack.
 func (l *Line) Encode(w *wire.Writer) {
@@ -14,8 +18,8 @@ func (l *Line) Encode(w *wire.Writer) {
 	w.Uint(uint64(l.Rank))
 	w.Uint(uint64(l.Cold))
 	w.Uint(uint64(l.Hidden))
-	w.Uint(uint64(l.Mends))
-	w.Uint(uint64(l.Mended))
+	w.Uint(uint64(l.Doubted) << countBits)
+	w.Uint(uint64(l.Renumbered))
 	w.Len(len(l.Bases))
 	for _, b := range l.Bases {
 		w.Text(b.Ref)
@@ -23,7 +27,7 @@ func (l *Line) Encode(w *wire.Writer) {
 		w.Uint(uint64(b.Rank))
 		w.Uint(uint64(b.Position))
 		w.Uint(uint64(b.Position - b.Covered))
-		w.Uint(uint64(b.Mends))
+		w.Uint(0)
 	}
 	w.Len(len(l.Packs))
 	for _, k := range l.Packs {
@@ -40,14 +44,14 @@ func Decode(r *wire.Reader, repo cluster.RepoID, slot cluster.Slot, ref string) 
 	l.Born = cluster.Epoch(r.Uint())
 	l.Rank = Rank(r.Uint())
 	l.Cold, l.Hidden = Position(r.Uint()), Position(r.Uint())
-	l.Mends, l.Mended = uint32(r.Uint()), Position(r.Uint())
+	l.Doubted, l.Renumbered = Position(r.Uint()>>countBits), Position(r.Uint())
 	l.Bases = make([]Base, r.Len())
 	for i := range l.Bases {
 		b := &l.Bases[i]
 		b.Ref = r.Text()
 		r.Fixed(b.ID[:])
 		b.Rank, b.Position = Rank(r.Uint()), Position(r.Uint())
-		b.Covered, b.Mends = b.Position-Position(r.Uint()), uint32(r.Uint())
+		b.Covered, _ = b.Position-Position(r.Uint()), r.Uint()
 	}
 	l.Packs = make([]Pack, r.Len())
 	var after Position

@@ -45,8 +45,6 @@ type Base struct {
 	// Covered is how much of the base the borrower's tip is known to reach. The rest may hold side
 	// branches that it does not, and is called surplus.
 	Covered Position
-	// Mends is the count of that line when the borrower last looked at it. An older copy of the line will not do.
-	Mends uint32
 }
 
 // Pack holds the positions of a line after After, up to Last.
@@ -72,11 +70,10 @@ type Line struct {
 	Cold Position
 	// Hidden counts the last positions, which no ref reaches any more and which are on their way out.
 	Hidden Position
-	// Mends rises when lost packs are mended or found again, and to stop a mend. Mending may put roots in another
-	// order, so what was learned of positions under one count may be untrue under the next.
-	Mends uint32
-	// Mended is the last position that has ever been mended.
-	Mended Position
+	// Renumbered is the last position that a mend before format 3 may have given to another root. Only the migration reads it.
+	Renumbered Position
+	// Doubted, if not zero, is the first position whose root may go by the order from before such a mend. See Bound.
+	Doubted Position
 	// Snapshot is kept only of trunk's line. Encode leaves it to the record.
 	Snapshot Snapshot
 }
@@ -191,15 +188,26 @@ func (l *Line) Replace(run []Pack, with packstore.Location) (*Line, bool) {
 		return nil, false
 	}
 	next := *l
-	if slices.ContainsFunc(l.Packs[i:i+len(run)], func(k Pack) bool { return k.Lost }) {
-		next.Mends++
-	}
 	compacted := Pack{Location: with, After: run[0].After, Last: run[len(run)-1].Last}
 	next.Packs = slices.Concat(l.Packs[:i], []Pack{compacted}, l.Packs[i+len(run):])
 	return &next, true
 }
 
-// Lends reports whether this copy of a base's line is new enough to have the base's positions, in the borrower's order, and a rank.
-func (l *Line) Lends(base Base) bool {
-	return l.Shared() && l.Len() >= base.Position && l.Mends >= base.Mends
+// Lends reports whether this copy of a base's line is new enough to have the base's positions, and a rank.
+func (l *Line) Lends(base Base) bool { return l.Shared() && l.Len() >= base.Position }
+
+// Bound returns what a root needs and covers, given what its pack says. That is the same, unless the root is Doubted. It then
+// goes by the line's bases, which the migration has made safe in either order.
+func (l *Line) Bound(at Position, needs, covers Frontier) (_, _ Frontier) {
+	if l.Doubted == 0 || at < l.Doubted {
+		return needs, covers
+	}
+	var sure Frontier
+	if covers.At(l.ID) == at {
+		sure = sure.With(l.ID, at)
+	}
+	for _, b := range l.Bases {
+		needs, sure = needs.With(b.ID, b.Position), sure.With(b.ID, min(covers.At(b.ID), b.Covered))
+	}
+	return needs, sure
 }

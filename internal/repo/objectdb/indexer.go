@@ -82,7 +82,7 @@ func growthIn(b refstore.Batch) (grown []growth, _ error) {
 			return err
 		}
 		g := growth{Record: r}
-		if was := indexed[r.LineKey()]; was != nil && !mayHaveRegained(r.Line, was.Line) {
+		if was := indexed[r.LineKey()]; was != nil && was.Line.FirstLost() == nil { // or it may have regained roots
 			pushed := was.Exists() && r.Exists()
 			g.after, g.justTip = was.Line.Len(), pushed && r.Line.Len() == was.Line.Len()+1
 		}
@@ -103,11 +103,6 @@ func growthIn(b refstore.Batch) (grown []growth, _ error) {
 		}
 	}
 	return grown, nil
-}
-
-// mayHaveRegained reports whether a line may have roots that could not be read in an earlier state of it.
-func mayHaveRegained(l, earlier *line.Line) bool {
-	return l.Mends != earlier.Mends || earlier.FirstLost() != nil
 }
 
 // indexGrowth passes over a pack that is lost, which is read when its line is mended. One that has only been compacted away

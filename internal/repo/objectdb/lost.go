@@ -17,15 +17,9 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// errMended stops a Reader that has met copies of a line from before and after a mend, which may disagree about
-// positions.
-var errMended = fmt.Errorf("%w: its line has been mended", packstore.ErrGone)
-
 // NoteReadBack takes the outcome of reading all of a pack, and has its record say whether it is lost. It
 // returns any outcome that shows neither. A pack is deleted only after its line has let it go (I5), so one
 // that had no copy, and that its line names afterwards, was not merely reclaimed.
-//
-// A pack that has come back stays marked, and the error is ErrReordered, if it no longer fits its bases.
 func (s *Store) NoteReadBack(ctx context.Context, name line.Name, k line.Pack, outcome error) (lost bool, _ error) {
 	lost = packstore.NoCopy(outcome)
 	if outcome != nil && !lost {
@@ -102,23 +96,12 @@ func (s Scope) Sound(ctx context.Context) (sound Scope, failure error) {
 }
 
 // missing is the error for something that the scope was sure to hold. While it has a pack that is marked as lost, that
-// is no damage: a mend may have moved the object beyond what the pack's roots are said to need (order.go).
+// is no further damage.
 func (s Scope) missing(what string) error {
 	if err := s.Intact(); err != nil {
 		return fmt.Errorf("%s is missing: %w", what, err)
 	}
 	return fmt.Errorf("%w: %s is missing", pack.ErrDamaged, what)
-}
-
-// Dated returns some bases, each with the count of mends that its line has in the scope.
-func (s Scope) Dated(bases []line.Base) (dated []line.Base) {
-	for _, base := range bases {
-		if i := slices.IndexFunc(s, func(span Span) bool { return span.Line.ID == base.ID }); i >= 0 {
-			base.Mends = s[i].Line.Mends
-		}
-		dated = append(dated, base)
-	}
-	return dated
 }
 
 // skips reports whether a search passes over one of the line's packs.
@@ -130,14 +113,17 @@ func overhangs(p *pack.Reader, k line.Pack) bool {
 	return after < k.After
 }
 
-// cutToSize replaces a pack that overhangs with the part that its line lacks. It returns nil for any other.
-func (s *Store) cutToSize(ctx context.Context, name line.Name, k line.Pack) (*refdb.Record, error) {
+// unmark takes the mark off a lost pack that can be read again, and returns the new record. One that overhangs is replaced
+// with the part that its line lacks.
+func (s *Store) unmark(ctx context.Context, name line.Name, k line.Pack) (*refdb.Record, error) {
 	if k.After == 0 || !strings.HasPrefix(name.Ref, "refs/") { // The other lines hold no history.
-		return nil, nil
+		return s.RefDB.MarkFound(ctx, name, k)
 	}
 	p, err := pack.Open(ctx, packstore.Uncached(s.Packs), k.Location)
-	if err != nil || !overhangs(p, k) {
+	if err != nil {
 		return nil, err
+	} else if !overhangs(p, k) {
+		return s.RefDB.MarkFound(ctx, name, k)
 	}
 	return s.Rewrite(ctx, refdb.Rewrite{Line: name, Run: []line.Pack{k}}, s.Packs, func(out io.Writer) error {
 		return pack.WriteSlice(ctx, out, []*pack.Reader{p}, k.After, k.Last)

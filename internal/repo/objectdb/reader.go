@@ -81,8 +81,6 @@ type Reader struct {
 	lines   map[line.ID]*Line
 	// opened has every copy of a line that has been opened, since a plan may rest on several. It only grows.
 	opened []*line.Line
-	// failure fails every read until a Restart.
-	failure error
 }
 
 // NewReader returns a Reader of a repository.
@@ -107,9 +105,6 @@ type Line struct {
 // Open returns an open line that holds all that l does. One request may meet copies of a record of several ages.
 func (r *Reader) Open(l *line.Line) *Line {
 	open := r.lines[l.ID]
-	if open != nil && open.Mends != l.Mends {
-		r.failure = errMended
-	}
 	if open == nil || open.Len() < l.Len() || open.Rank < l.Rank || open.Len() == l.Len() && borrowsMore(l, open.Line) {
 		open = &Line{Line: l, reader: r, packs: make([]*pack.Reader, len(l.Packs))}
 		r.lines[l.ID], r.opened = open, append(r.opened, l)
@@ -189,9 +184,6 @@ func (r *Reader) readBase(ctx context.Context, base line.Base) (*line.Line, erro
 
 // Pack opens one of the line's packs.
 func (l *Line) Pack(ctx context.Context, index int) (p *pack.Reader, err error) {
-	if l.reader.failure != nil {
-		return nil, l.reader.failure
-	}
 	if l.packs[index] == nil {
 		l.packs[index], err = pack.Open(ctx, l.reader.packs, l.Packs[index].Location)
 	}
@@ -256,7 +248,12 @@ func (l *Line) Root(ctx context.Context, at line.Position) (Root, error) {
 		return Root{}, err
 	}
 	root, err := p.Root(ctx, at)
-	return Root{root, l}, err
+	return l.rootOf(root), err
+}
+
+func (l *Line) rootOf(stored pack.Root) Root {
+	stored.Needs, stored.Covers = l.Bound(stored.Position, stored.Needs, stored.Covers)
+	return Root{stored, l}
 }
 
 // Repo is the repository that the line belongs to.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sort"
 
 	"coppice.dev/coppice/internal/repo/line"
@@ -49,38 +48,4 @@ func (l *Line) lacks(ctx context.Context, f line.Frontier) bool {
 	}
 	_, err := l.Within(ctx, f)
 	return errors.Is(err, refdb.ErrNoLine)
-}
-
-// A recovery may also undo a mend. A line that went by the mended order then has a higher count of mends for its base
-// than the base itself has, and may name other positions than it meant.
-
-// RestsOnUndoneMend reports whether the line is such a one. Its roots must then be copied, and not borrowed.
-func (l *Line) RestsOnUndoneMend(ctx context.Context) (bool, error) {
-	for _, base := range l.Bases {
-		if base.Mends == 0 || base.Position == 0 || !l.reader.RefDB.Ended(l.Line) {
-			continue
-		}
-		open, err := l.reader.OpenBase(ctx, base)
-		if err != nil && !errors.Is(err, refdb.ErrNoLine) {
-			return false, err
-		}
-		if err == nil && open.Mends < base.Mends {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// checkUndoneMend fails with ErrReordered if such a line borrows a record's line. To take the mark
-// off any of its lost packs would raise the count, and so hide that.
-func (s *Store) checkUndoneMend(ctx context.Context, r *refdb.Record) error {
-	if !s.RefDB.Ended(r.Line) {
-		return nil
-	}
-	return s.EachBorrower(ctx, r, 0, func(_ context.Context, borrower *refdb.Record) error {
-		if base, _ := borrower.Line.Base(r.Line.ID); base.Mends > r.Line.Mends {
-			return fmt.Errorf("%s: %w, which a recovery has undone", borrower.Ref(), ErrReordered)
-		}
-		return nil
-	})
 }

@@ -40,7 +40,7 @@ func (r *Reader) Restart() {
 		r.RefDB.Forget(r.Repo.ID, l.Name)
 	}
 	clear(r.lines)
-	r.opened, r.failure = nil, nil
+	r.opened = nil
 }
 
 // LeaseIfSlow keeps the packs of the lines that are open from being deleted, for a request that can no longer plan

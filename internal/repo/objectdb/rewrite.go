@@ -42,7 +42,7 @@ func (s *Store) Rewrite(
 	if err != nil {
 		return nil, err
 	}
-	r, err := s.Publish(ctx, rewrite, pending)
+	r, err := s.publish(ctx, rewrite, pending)
 	if err != nil {
 		return nil, err
 	}
@@ -72,13 +72,11 @@ func (s *Store) newSuccessor(ctx context.Context, rewrite refdb.Rewrite, to pack
 	return pending.Spread(line.Size(r.Line.Packs), rewrite.Run...), nil
 }
 
-// Publish is the last step of Rewrite, for a pack that is committed.
-func (s *Store) Publish(ctx context.Context, rewrite refdb.Rewrite, pending *refdb.PendingPack) (*refdb.Record, error) {
+// publish is the last step of Rewrite, for a pack that is committed.
+func (s *Store) publish(ctx context.Context, rewrite refdb.Rewrite, pending *refdb.PendingPack) (*refdb.Record, error) {
 	for try := 1; ; try++ {
 		record, err := s.RefDB.Rewrite(ctx, rewrite, pending)
-		// The fence of another mend asks no more than that this one look at its bases again.
-		fenced := rewrite.Mending != nil && errors.Is(err, refdb.ErrOutdated)
-		if try == rewriteTries || !fenced && !errors.Is(err, refstore.ErrBusy) {
+		if try == rewriteTries || !errors.Is(err, refstore.ErrBusy) {
 			return record, err
 		}
 	}

@@ -61,9 +61,6 @@ func (l *Line) Within(ctx context.Context, f line.Frontier) (Scope, error) {
 		}
 		scope = append(scope, Span{Line: open, Last: base.Position})
 	}
-	if l.reader.failure != nil {
-		return nil, l.reader.failure
-	}
 	return scope, nil
 }
 
@@ -79,8 +76,8 @@ func (s Scope) Beyond(f line.Frontier) Scope {
 // FindRoot looks for a commit or tag.
 func (s Scope) FindRoot(ctx context.Context, id object.ID) (root Root, found bool, err error) {
 	found, err = s.search(ctx, sought{id: id, isRoot: true}, func(l *Line, p *pack.Reader) (at line.Position, ok bool, err error) {
-		root.Root, ok, err = p.FindRoot(ctx, id)
-		root.Line = l
+		stored, ok, err := p.FindRoot(ctx, id)
+		root = l.rootOf(stored)
 		return root.Position, ok, err
 	})
 	return root, found, err
@@ -90,13 +87,13 @@ func (s Scope) FindRoot(ctx context.Context, id object.ID) (root Root, found boo
 // several such copies, if the commit landed on branches that have since been merged.
 func (s Span) FindLanded(ctx context.Context, id object.ID, tip Root) (root Root, found bool, err error) {
 	found, err = s.search(ctx, sought{id: id, isRoot: true}, func(l *Line, p *pack.Reader) (at line.Position, ok bool, err error) {
-		root.Root, ok, err = p.FindLanded(ctx, id, func(made pack.Root) (bool, error) {
+		stored, ok, err := p.FindLanded(ctx, id, func(made pack.Root) (bool, error) {
 			if made.Position <= s.After || made.Position > s.Last {
 				return false, nil
 			}
-			return tip.Reaches(ctx, Root{Root: made, Line: l})
+			return tip.Reaches(ctx, l.rootOf(made))
 		})
-		root.Line = l
+		root = l.rootOf(stored)
 		return root.Position, ok, err
 	})
 	return root, found, err

@@ -103,9 +103,9 @@ func (s Span) isWorthAsking(index int) bool {
 	return isCostly && len(l.Snapshot.Layers) > 0 && s.has(index-1)
 }
 
-// packOf returns the index of the pack that has an item of the line's snapshot, if that is known. A mend may have moved it.
+// packOf returns the index of the pack that has an item of the line's snapshot, if that is known.
 func (l *Line) packOf(item snapshot.Item) (index int, known bool) {
-	return l.PackAt(item.BaseAt), item.BaseAt > l.Mended && l.opened.of == l.Line
+	return l.PackAt(item.BaseAt), item.BaseAt > 0 && l.opened.of == l.Line
 }
 
 // byPack returns, for each of the line's packs, those of some sorted ids that it may have.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -314,6 +315,16 @@ func (db *DB) Lines(ctx context.Context, repo cluster.RepoID, names []line.Name)
 	return records, errs
 }
 
+// RemainingLines returns the current records of those of some lines that still exist.
+func (db *DB) RemainingLines(ctx context.Context, repo cluster.RepoID, names []line.Name) ([]*Record, error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	records, errs := db.Lines(ctx, repo, names)
+	errs = slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, ErrNoLine) })
+	return slices.DeleteFunc(records, func(r *Record) bool { return r == nil }), errors.Join(errs...)
+}
+
 func (r *Record) has(name line.Name) bool { return r.Line != nil && r.Line.ID == name.ID }
 
 func (r *Record) shared() bool { return r.Line != nil && r.Line.Shared() }
@@ -351,9 +362,15 @@ var recordsPerPage = limit.Of(1024, 7)
 
 // Scan yields every ref of a repository, and then every pin. The caller may take its time over each.
 func (db *DB) Scan(ctx context.Context, repo cluster.RepoID) iter.Seq2[*Record, error] {
+	return db.ScanAfter(ctx, repo, "")
+}
+
+// ScanAfter is Scan, less the refs up to a name.
+func (db *DB) ScanAfter(ctx context.Context, repo cluster.RepoID, after string) iter.Seq2[*Record, error] {
 	return func(yield func(*Record, error) bool) {
-		for _, kind := range [...]refstore.Kind{refstore.KindRef, refstore.KindPin} {
-			for r, more := (refstore.Range{Kind: kind, Repo: repo, Limit: recordsPerPage}), true; more; {
+		for _, r := range [...]refstore.Range{{Kind: refstore.KindRef, After: after}, {Kind: refstore.KindPin}} {
+			r.Repo, r.Limit = repo, recordsPerPage
+			for more := true; more; {
 				var page []refstore.Entry
 				for e, err := range db.store.List(ctx, r) {
 					if err != nil {

@@ -16,7 +16,6 @@
 //
 //	Packs   its pending pack was begun, and so has not been taken for an orphan
 //	Lines   each new base was open to borrowers
-//	Mends   each base was intact, and had not been mended since the writer read it
 //	Names   each directory of a new ref had its marker
 //	Tags    the tag seal let the tag change
 //
@@ -40,7 +39,6 @@
 //	recovery.go  what may no longer be believed once a shard has been recovered
 //	restore.go   writing the records of a backup
 //	rewrite.go   changing a line's packs, for compaction and repair
-//	mend.go      keeping writers off the positions that mending is to rebuild
 //	retire.go    the steps by which a worker removes a record
 //	lfs.go       the records of files in Git LFS
 //	archive.go   the records of the ref log's archives

@@ -29,12 +29,6 @@ func (db *DB) void(r *Record) bool { return r.Seen < db.Recovered() }
 // update of its ref begins a new one.
 func (db *DB) Ended(l *line.Line) bool { return l.Born < max(db.Recovered(), 1) }
 
-// MayShare reports whether a private line may be opened to borrowers. A recovery may have undone an earlier Share, and a
-// new one makes the borrowers from then whole again. But mending takes no notice of those while the line is private.
-func (db *DB) MayShare(l *line.Line) bool {
-	return !db.Ended(l) || l.Mends == 0 && l.FirstLost() == nil
-}
-
 // checkUnmarked looks for a ref below a name that is about to be taken, if the name's marker may have been lost.
 func (db *DB) checkUnmarked(ctx context.Context, marker *Record) error {
 	if state := db.catalog.State(); state.MarkersRestored < state.Recovered {

@@ -22,7 +22,7 @@ func (db *DB) RestoreRef(ctx context.Context, repo cluster.RepoID, r Record, pen
 	r.Key, r.Kind = refKey(repo, r.Line.Ref), Live
 	if pending == nil { // No pack holds its id, so it can have a new one, and go on.
 		r.Line = new(*r.Line)
-		r.Line.ID, r.Line.Born = line.NewID(), db.epoch()
+		r.Line.ID, r.Line.Born, r.Line.Doubted = line.NewID(), db.epoch(), 0
 	}
 	return db.restore(ctx, &r, pending)
 }

@@ -35,6 +35,15 @@ func (db *DB) AskToLeave(ctx context.Context, repo cluster.RepoID, name line.Nam
 	return err
 }
 
+// Doubt is for the migration to format 3. It gives a line wider bases, by which its roots go from a position on. The line
+// ends, so that those never widen again.
+func (db *DB) Doubt(ctx context.Context, r *Record, from line.Position, bases []line.Base) (*Record, error) {
+	next := *r
+	next.Line = new(*r.Line)
+	next.Line.Doubted, next.Line.Bases, next.Line.Born = from, bases, 0
+	return db.replace(ctx, next)
+}
+
 // Hide is MarkRetiring for all of a FormerLine but needs, which is those of one of its roots, or nothing.
 // No writer that sees the mark borrows what it hides, and none takes it off. The ref can no longer be
 // restored, so the pin loses its tip. The last step is Cut, or Remove if nothing is left.

@@ -22,12 +22,10 @@ type Rewrite struct {
 	Cold bool
 	// TrimAfter, if not zero, is where the line has been cut, and where the new pack ends.
 	TrimAfter line.Position
-	// Mending, if not nil, says that Run is lost, and that the new pack was made without it. Otherwise the new pack
-	// is marked as lost if any of Run is.
-	Mending *Mending
 }
 
 // Rewrite puts a committed pending pack in place of a run of a line's packs, which go into a ReplacedPacks pin.
+// The new pack is marked as lost if any of those is.
 // It moves no tip, and goes through however busy the ref is. Whatever the error, the pending pack may have
 // been published, so only a shard scan may delete it.
 func (db *DB) Rewrite(ctx context.Context, rewrite Rewrite, pending *PendingPack) (*Record, error) {
@@ -42,8 +40,7 @@ func (db *DB) Rewrite(ctx context.Context, rewrite Rewrite, pending *PendingPack
 		}
 		replaced := r.Line.Packs[r.Line.PackAt(run[0].Last):][:len(run)]
 		next.Packs[next.PackAt(run[0].Last)].Extents = whereNow(pending.at.Extents, r.Line)
-		marked := slices.ContainsFunc(replaced, func(k line.Pack) bool { return k.Lost })
-		next.Packs[next.PackAt(run[0].Last)].Lost = marked && rewrite.Mending == nil
+		next.Packs[next.PackAt(run[0].Last)].Lost = slices.ContainsFunc(replaced, func(k line.Pack) bool { return k.Lost })
 		if rewrite.TrimAfter != 0 {
 			if r.Retiring || r.Line.Visible() != rewrite.TrimAfter {
 				return nil, ErrOutdated
@@ -51,20 +48,10 @@ func (db *DB) Rewrite(ctx context.Context, rewrite Rewrite, pending *PendingPack
 			next = next.Trim()
 		}
 		pin := replacedPin(repo, name.Ref, replaced)
-		if pending.at.InBucket() && rewrite.Mending == nil {
+		if pending.at.InBucket() {
 			pin.Successor = &Successor{pending.at, name.ID}
 		}
 		txn := &refstore.Txn{Steps: []refstore.Step{pin.put()}}
-		if rewrite.Mending != nil {
-			if r.Line.Mends != rewrite.Mending.Mends {
-				return nil, ErrOutdated
-			}
-			txn.Relies.Mends = rewrite.Mending.Fenced
-			if err := db.relyOnOrder(ctx, repo, rewrite.Mending.Bases, db.epoch(), txn); err != nil {
-				return nil, err
-			}
-			next.Mended = max(next.Mended, run[len(run)-1].Last)
-		}
 		r.Line = next
 		if rewrite.Cold {
 			next.Cold = max(next.Cold, run[len(run)-1].Last)
@@ -160,25 +147,17 @@ func (db *DB) Relocate(ctx context.Context, name line.Name, relocations ...Reloc
 // or its copies have moved.
 func (db *DB) MarkLost(ctx context.Context, name line.Name, k line.Pack) error {
 	_, err := db.amendLine(ctx, k.Name.Repo, name, nil, func(r *Record) (*refstore.Txn, error) {
-		return setLost(r, k, true, refstore.Fence{})
+		return setLost(r, k, true)
 	})
 	return err
 }
 
-// MarkFound is the opposite of MarkLost, for a caller that has read the line's record and then checked what rests on
-// the pack. It fails too if a mend has begun since that read, or the line's earlier packs have been replaced.
-func (db *DB) MarkFound(ctx context.Context, checked *Record, k line.Pack) (*Record, error) {
-	earlier := checked.Line.Packs[:checked.Line.PackAt(k.Last)]
-	sameName := func(a, b line.Pack) bool { return a.Name == b.Name }
-	return db.amendLine(ctx, k.Name.Repo, checked.Line.Name, nil, func(r *Record) (*refstore.Txn, error) {
-		if len(r.Line.Packs) < len(earlier) || !slices.EqualFunc(r.Line.Packs[:len(earlier)], earlier, sameName) {
-			return nil, ErrOutdated
-		}
-		return setLost(r, k, false, refstore.Fence{Mends: checked.Seen})
-	})
+// MarkFound is the opposite of MarkLost.
+func (db *DB) MarkFound(ctx context.Context, name line.Name, k line.Pack) (*Record, error) {
+	return db.amendLine(ctx, k.Name.Repo, name, nil, func(r *Record) (*refstore.Txn, error) { return setLost(r, k, false) })
 }
 
-func setLost(r *Record, k line.Pack, lost bool, relies refstore.Fence) (*refstore.Txn, error) {
+func setLost(r *Record, k line.Pack, lost bool) (*refstore.Txn, error) {
 	i := slices.IndexFunc(r.Line.Packs, func(now line.Pack) bool { return now.Equal(k.Location) && now.After == k.After })
 	switch {
 	case i < 0:
@@ -188,7 +167,7 @@ func setLost(r *Record, k line.Pack, lost bool, relies refstore.Fence) (*refstor
 	}
 	r.Line, _ = r.Line.Replace(r.Line.Packs[i:i+1], r.Line.Packs[i].Location)
 	r.Line.Packs[i].Lost = lost
-	return &refstore.Txn{Relies: relies}, nil
+	return &refstore.Txn{}, nil
 }
 
 // AwaitCopies waits until every node that can reach a shared line's shard goes by what is now written there.

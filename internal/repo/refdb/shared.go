@@ -21,7 +21,7 @@ import (
 
 const (
 	// CopyTTL is how long a copy of a shared line's record is used before it is read again. An old copy is
-	// wrong about no position, unless that was mended; it may name packs that have since been compacted or cut away.
+	// wrong about no position, though it may name packs that have since been compacted or cut away.
 	CopyTTL = time.Second
 	// copyTimeout is how long anyone waits for another ref's shard when a copy would do.
 	copyTimeout = 50 * time.Millisecond
@@ -237,22 +237,16 @@ func (db *DB) Share(ctx context.Context, repo cluster.RepoID, name line.Name) (*
 		if r.shared() {
 			return nil, nil
 		}
-		if !db.MayShare(r.Line) {
-			return nil, ErrOutdated
-		}
 		r.Line = r.Line.Share()
 		return &refstore.Txn{}, nil
 	})
 	return r, asUnavailable(err)
 }
 
-// borrow returns an epoch in which a base was open to borrowers. All of a ref's line is, even what
-// the copy at hand is too old to have, unless the line has ended.
+// borrow returns an epoch in which a base was open to borrowers.
 func (db *DB) borrow(ctx context.Context, repo cluster.RepoID, base line.Base) (cluster.Epoch, error) {
 	watermark := db.watermark.Load().Lines
-	open := func(r *Record) bool {
-		return r.Exists() && !db.Ended(r.Line) || r.shared() && r.Line.Visible() >= base.Position
-	}
+	open := func(r *Record) bool { return r.shared() && r.Line.Visible() >= base.Position }
 	r, err := db.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.Seen >= watermark && open(r) })
 	if err != nil {
 		return 0, err

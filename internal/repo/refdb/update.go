@@ -243,9 +243,6 @@ func (db *DB) buildLine(ctx context.Context, u Update, current *Record, txn *ref
 		if err := current.Line.Intact(current.Line.Len()); err != nil {
 			return nil, err
 		}
-		if current.Line.Mends != built.Mends {
-			return nil, ErrOutdated
-		}
 		if current.Line.Shared() && current.Line.Rank != built.Rank && !slices.Equal(current.Line.Bases, built.Bases) {
 			return nil, ErrOutdated // it became shared, and may not be free to take these bases
 		}
@@ -270,9 +267,6 @@ func (db *DB) buildLine(ctx context.Context, u Update, current *Record, txn *ref
 			return nil, asUnavailable(err)
 		}
 		txn.Relies.Lines = oldest(txn.Relies.Lines, seen)
-	}
-	if err := db.relyOnOrder(ctx, current.Key.Repo, built.Bases, db.watermark.Load().Mends, txn); err != nil {
-		return nil, err
 	}
 	if u.PendingPack == nil {
 		return &built, nil

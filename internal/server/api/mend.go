@@ -16,23 +16,22 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// Lost is the lines that have lost packs, in the order in which they must be mended.
+// Lost is some refs that rest on lost packs, in the order in which to salvage them. Next is the `after` of the next page, if any.
 type Lost struct {
 	Lines []LostLine `json:"lines"`
+	Next  string     `json:"next,omitempty"`
 }
 
 // LostLine is a line that has lost packs, or borrows some.
 type LostLine struct {
 	Ref  string `json:"ref"`
 	Line string `json:"line"`
-	// Former is set if the ref has left the line, which only its borrowers may still need.
-	Former bool `json:"former"`
-	// Rank is zero for a private line. No line rests on another of the same rank, so those may be mended at once.
+	// Rank is zero for a private line. No line rests on another of the same rank, so those may be salvaged at once.
 	Rank line.Rank `json:"rank"`
-	// Borrowed lines are to be mended in place one at a time.
+	// Programs that could also mend in place go by these three. Salvage is always true, and the others false.
+	Salvage  bool `json:"salvage"`
+	Former   bool `json:"former"`
 	Borrowed bool `json:"borrowed"`
-	// Salvage says that the line is not to be mended in place.
-	Salvage bool `json:"salvage"`
 }
 
 // Wanted says what to send to mend a line: all that Wants reach, less what Haves do. Extras are
@@ -43,7 +42,7 @@ type Wanted struct {
 	Haves  []string `json:"haves"`
 }
 
-// Mended says whether a line has more to mend.
+// Mended answers a salvage. More is always false.
 type Mended struct {
 	More bool `json:"more"`
 }
@@ -85,13 +84,10 @@ func untimed[T any](answer func(context.Context, request) (T, error)) handler {
 }
 
 func (s *server) listLost(ctx context.Context, r request) (Lost, error) {
-	records, err := s.Mender.Damaged(ctx, r.Repo)
-	lost := Lost{Lines: []LostLine{}}
+	records, next, err := s.Mender.Damaged(ctx, r.Repo, r.http.URL.Query().Get("after"))
+	lost := Lost{Lines: []LostLine{}, Next: next}
 	for _, record := range records {
-		lost.Lines = append(lost.Lines, LostLine{
-			Ref: record.Ref(), Line: record.Line.ID.String(), Former: !record.Exists(),
-			Rank: record.Line.Rank, Borrowed: record.Borrowed, Salvage: record.ToSalvage,
-		})
+		lost.Lines = append(lost.Lines, LostLine{Ref: record.Ref(), Line: record.Line.ID.String(), Rank: record.Line.Rank, Salvage: true})
 	}
 	return lost, err
 }
@@ -105,14 +101,7 @@ func lineInPath(r request) line.Name {
 }
 
 func (s *server) readWanted(ctx context.Context, r request) (Wanted, error) {
-	return spellWanted(s.Mender.Wanted(ctx, r.Repo, lineInPath(r)))
-}
-
-func (s *server) readWantedToSalvage(ctx context.Context, r request) (Wanted, error) {
-	return spellWanted(s.Mender.WantedToSalvage(ctx, r.Repo, lineInPath(r)))
-}
-
-func spellWanted(wanted mend.Wanted, err error) (Wanted, error) {
+	wanted, err := s.Mender.Wanted(ctx, r.Repo, lineInPath(r))
 	spell := func(ids []object.ID) []string {
 		texts := make([]string, len(ids))
 		for i, id := range ids {
@@ -121,11 +110,6 @@ func spellWanted(wanted mend.Wanted, err error) (Wanted, error) {
 		return texts
 	}
 	return Wanted{spell(wanted.Wants), spell(wanted.Extras), spell(wanted.Haves)}, err
-}
-
-func (s *server) mendLine(ctx context.Context, r request) (Mended, error) {
-	more, err := s.Mender.Mend(ctx, r.Repo, lineInPath(r), r.http.Body)
-	return Mended{more}, err
 }
 
 func (s *server) salvageRef(ctx context.Context, r request) (Mended, error) {

@@ -330,15 +330,17 @@ paths:
     parameters: [{ $ref: "#/components/parameters/repo" }]
     get:
       operationId: listLost
-      summary: List the lines that are known to have lost packs, in the order in which to mend them (admin)
+      summary: List the refs that are known to rest on lost packs, in the order in which to salvage them (admin)
+      parameters: [{ name: after, in: query, description: The `next` of the page before., schema: { type: string } }]
       responses:
         "200":
-          description: The lines. A `former` one has been left by its ref. `salvage` says not to mend it in place.
+          description: Their lines. `salvage` is always true, and `former` and `borrowed` are false.
           content:
             application/json:
               schema:
                 type: object
                 properties:
+                  next: { type: string }
                   lines:
                     type: array
                     items:
@@ -364,7 +366,7 @@ paths:
       - { $ref: "#/components/parameters/ref" }
     get:
       operationId: readWanted
-      summary: Learn what to send to mend the first run of lost packs of a line (admin)
+      summary: The same as `readWantedToSalvage` (admin)
       responses:
         "200":
           description: Send all that `wants` reach, less what `haves` do. `extras` are more wants, which may be left out.
@@ -379,11 +381,11 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     put:
       operationId: mendLine
-      summary: Rebuild that run from a Git pack that is not thin (admin)
+      summary: The same as `salvageRef` (admin)
       requestBody: { content: { application/octet-stream: { schema: { type: string } } } }
       responses:
         "200":
-          description: Whether the line has another such run.
+          description: As for `salvageRef`.
           content: { application/json: { schema: { type: object, properties: { more: { type: boolean } } } } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/salvage/{line}/refs/{ref}:
@@ -393,7 +395,7 @@ paths:
       - { $ref: "#/components/parameters/ref" }
     get:
       operationId: readWantedToSalvage
-      summary: Learn what to send to salvage a ref whose lost packs cannot be rebuilt in place (admin)
+      summary: Learn what to send to salvage a ref that rests on lost packs (admin)
       responses:
         "200":
           description: As for `readWanted`.
@@ -849,7 +851,7 @@ components:
         lfs_files: { type: integer }
         bytes: { type: integer }
         short_packs: { type: integer, description: "Readable, but with fewer sound copies than they should have" }
-        lost_packs: { type: integer, description: "With no sound copy, and to be mended from a clone" }
+        lost_packs: { type: integer, description: "With no sound copy, and to be mended from a backup or a clone" }
         failures: { $ref: "#/components/schemas/Findings" }
         warnings: { $ref: "#/components/schemas/Findings" }
     Findings:

@@ -87,9 +87,6 @@ func (a *ancestry) addParents(ctx context.Context, root objectdb.Root) error {
 		return err
 	}
 	for _, parent := range parents {
-		if parent.Covers, err = parent.SureCovers(ctx); err != nil {
-			return err
-		}
 		a.add(parent)
 	}
 	return nil

@@ -46,26 +46,9 @@ func (g *gap) need(ctx context.Context, l *objectdb.Line, needs line.Frontier) e
 		}
 		known.Last = max(known.Last, span.Last)
 	}
-	if err := g.needDoubted(ctx, l, scope); err != nil {
-		return err
-	}
 	for _, m := range needs {
 		if span, _ := g.prefix(m.Line); span.Last < m.Position {
 			return fmt.Errorf("%w: the record of %s does not lead to position %d of line %s", errShortPlan, l.Ref, m.Position, m.Line)
-		}
-	}
-	return nil
-}
-
-// needDoubted adds all that has been mended of the line's bases, if what the line needs of them is in doubt.
-func (g *gap) needDoubted(ctx context.Context, l *objectdb.Line, scope objectdb.Scope) error {
-	for _, span := range scope.Doubted(l.Bases) {
-		root, err := span.Line.Root(ctx, span.Last)
-		if err == nil {
-			err = g.need(ctx, root.Line, root.Needs)
-		}
-		if err != nil {
-			return err
 		}
 	}
 	return nil

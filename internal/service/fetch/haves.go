@@ -55,13 +55,9 @@ func (s *session) offer(ctx context.Context, ids []object.ID) ([]object.ID, erro
 	return s.lookFurther(ctx, unknown, common)
 }
 
-func (s *session) addHave(ctx context.Context, root objectdb.Root) (err error) {
-	if root.Covers, err = root.SureCovers(ctx); err != nil {
-		return err
-	}
+func (s *session) addHave(root objectdb.Root) {
 	s.haves = append(s.haves, root)
 	s.gap.cover(root.Covers)
-	return nil
 }
 
 // matchHave looks on every line that has a gap, as several may hold the commit, and past what is
@@ -89,7 +85,7 @@ func (s *session) matchHave(ctx context.Context, id object.ID) error {
 		span.Last = max(span.Last, span.Line.Visible())
 		root, found, err := objectdb.Scope{span}.FindRoot(ctx, id)
 		if found {
-			err = s.addHave(ctx, root)
+			s.addHave(root)
 		}
 		if err != nil && !objectdb.NoCopy(err) {
 			return err
@@ -147,9 +143,7 @@ func (s *session) lookFurther(ctx context.Context, unknown, common []object.ID) 
 				return false, err
 			}
 		}
-		if err := s.addHave(ctx, root); err != nil {
-			return false, err
-		}
+		s.addHave(root)
 		common = append(common, root.ID)
 		return true, nil
 	})

@@ -88,7 +88,7 @@ func (s *session) refNotes(ctx context.Context) []index.Entry {
 // noteFiles notes the commit of each tree and blob of a span. A last note, which is believed for half as
 // long as those are kept, tells the next fetch how far that has been done.
 func (s *session) noteFiles(ctx context.Context, span objectdb.Span) error {
-	done := index.Entry{Key: s.noteKey("files %s %d", span.Line.ID, span.Line.Mends), Stamp: clock.Now(), Consistency: index.Async}
+	done := index.Entry{Key: s.noteKey("files %s", span.Line.ID), Stamp: clock.Now(), Consistency: index.Async}
 	earlier, err := s.reader.Index.Get(ctx, done.Key, 1)
 	if err != nil {
 		return err

@@ -245,9 +245,6 @@ func (s *search) on(ctx context.Context, record *refdb.Record) error {
 		if !s.pastGivenUp {
 			s.note(lost)
 		}
-		for i, span := range scope { // It may go on borrowing dropped history, only for the sake of its mend.
-			scope[i].Last = min(span.Last, span.Line.Visible())
-		}
 		scope, err = scope.Sound(ctx)
 	}
 	for i := 0; i < len(scope) && err == nil; i++ {

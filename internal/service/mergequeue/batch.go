@@ -21,8 +21,6 @@ const maxMadeBytes = 64 << 20
 type batch struct {
 	objects
 	patches *patchCache
-	// recovered is the last recovery that the node knew of before it read the branch.
-	recovered cluster.Epoch
 	// ref is the branch, or a candidate for it, and start is its tip. That is empty for a new trunk.
 	ref   string
 	start objectdb.Root
@@ -146,7 +144,7 @@ func whileAnyWaits(tickets []*ticket) (context.Context, func()) {
 func (l *Lander) openBatch(ctx context.Context, reader *objectdb.Reader, ref string) (*batch, error) {
 	b := &batch{
 		objects: objects{reader: reader, made: map[object.ID][]byte{}},
-		ref:     ref, patches: l.patches, recovered: reader.RefDB.Recovered(),
+		ref:     ref, patches: l.patches,
 		landed: map[object.ID][]object.ID{}, became: map[object.ID]object.ID{},
 	}
 	record, err := reader.RefDB.Read(ctx, reader.Repo.ID, ref)

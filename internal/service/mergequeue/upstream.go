@@ -7,7 +7,6 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
@@ -29,18 +28,16 @@ const (
 )
 
 type patchCache struct {
-	// Lines only grow, and their ids are never reused, so only a mend puts a block out of date.
+	// A line and a position name one commit for ever, so no block goes out of date.
 	blocks *otter.Cache[blockKey, *[blockPositions]atomic.Pointer[patch]]
 	// recent carries patches over from the batch that made their commits, when the trees were at hand.
 	recent *otter.Cache[object.ID, *patch]
 }
 
-// blockKey is where a block begins, and its line's count of mends. A recovery may set that count back.
+// blockKey is where a block begins.
 type blockKey struct {
-	line      refdb.LineKey
-	first     line.Position
-	mends     uint32
-	recovered cluster.Epoch
+	line  refdb.LineKey
+	first line.Position
 }
 
 func newPatchCache() *patchCache {
@@ -111,7 +108,7 @@ func (b *batch) patchAt(ctx context.Context, on *objectdb.Line, at line.Position
 func (b *batch) eachStoredPatch(ctx context.Context, span objectdb.Span, visit func(*patch) error) error {
 	on := refdb.LineKey{Repo: span.Line.Repo().ID, ID: span.Line.ID}
 	for at := span.After + 1; at <= span.Last; {
-		key := blockKey{on, at - at%blockPositions, span.Line.Mends, b.recovered}
+		key := blockKey{on, at - at%blockPositions}
 		block, ok := b.patches.blocks.GetIfPresent(key)
 		if !ok {
 			block, _ = b.patches.blocks.SetIfAbsent(key, new([blockPositions]atomic.Pointer[patch]))

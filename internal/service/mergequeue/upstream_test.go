@@ -9,10 +9,8 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/maintain/mend"
-	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // Trunk took a patch in p, and reverted it in r. A change that forks at y makes the same patch again.
@@ -37,7 +35,7 @@ func TestARevertedPatchIsLeftOutThoughMendingHasMovedIt(t *testing.T) {
 			fresh := s.Gateway(s.Refs, s.Packs).Store
 			fsck.New(fresh, nil, s).Check(ctx, s.Repo, func(fsck.Report) {})
 			clone := bytes.NewReader(s.git.PackOf(s.git.Reachable(m)...))
-			if _, err := mend.New(fresh, t.TempDir()).Mend(ctx, s.Repo, lost.Name, clone); err != nil {
+			if err := mend.New(fresh, t.TempDir()).Salvage(ctx, s.Repo, lost.Name, clone); err != nil {
 				t.Fatal(err)
 			}
 			if restarted {
@@ -50,48 +48,11 @@ func TestARevertedPatchIsLeftOutThoughMendingHasMovedIt(t *testing.T) {
 	}
 }
 
-// As above, but a recovery undoes the mend and the packs are found, so the line has the same count of mends again.
-//
-//	pushed   a y p r m
-//	mended   a p r y m
-func TestARevertedPatchIsLeftOutThoughARecoveryHasUndoneAMend(t *testing.T) {
-	s, ctx := newSite(t, files{"a": "0"}), t.Context()
-	rules := s.Repo.Rules
-	s.Repo.Rules = nil
-	r := s.git.Commit(files{"a": "0"}, s.git.Commit(files{"a": "1"}, s.first))
-	y := s.git.Commit(files{"y": "1"}, s.first)
-	m := s.git.Commit(files{"y": "1"}, r, y)
-	s.Push(pushtest.Trunk, y, s.git.Pack(y, s.first))
-	lost := s.Push(pushtest.Trunk, m, s.git.Pack(m, y)).Line
-	s.Repo.Rules = rules
-	markLost := func(k line.Pack) {
-		if err := s.Store.RefDB.MarkLost(ctx, lost.Name, k); err != nil {
-			t.Fatal(err)
-		}
-	}
-	markLost(lost.Packs[1])
-	earlier := s.Record(pushtest.Trunk)
-	markLost(lost.Packs[2])
-	clone := bytes.NewReader(s.git.PackOf(s.git.Reachable(m)...))
-	if _, err := mend.New(s.Store, t.TempDir()).Mend(ctx, s.Repo, lost.Name, clone); err != nil {
-		t.Fatal(err)
-	}
-	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
-	s.Recover(refstore.Entry{Key: earlier.Key, Value: earlier.Encode()})
-	if _, err := s.Store.NoteReadBack(ctx, lost.Name, earlier.Line.Packs[1], nil); err != nil {
-		t.Fatal(err)
-	}
-
-	s.land(s.git.Commit(files{"c": "1"}, s.git.Commit(files{"a": "1"}, y)), Rebase)
-	s.want(5, files{"a": "0", "c": "1", "y": "1"})
-}
-
 func TestWhatHasLandedIsRememberedThoughItsPackIsMended(t *testing.T) {
 	for _, c := range []struct {
-		style    Style
-		commits  int
-		salvaged bool
-	}{{Rebase, 4, false}, {Squash, 3, false}, {Rebase, 4, true}, {Squash, 3, true}} {
+		style   Style
+		commits int
+	}{{Rebase, 4}, {Squash, 3}} {
 		style, commits := c.style, c.commits
 		s, ctx := newSite(t, files{"a": "0"}), t.Context()
 		s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
@@ -102,13 +63,7 @@ func TestWhatHasLandedIsRememberedThoughItsPackIsMended(t *testing.T) {
 		s.Packs.Delete(ctx, lost.Packs[2].Location)
 		fresh := s.Gateway(s.Refs, s.Packs)
 		fsck.New(fresh.Store, nil, s).Check(ctx, s.Repo, func(fsck.Report) {})
-		var err error
-		if mender := mend.New(fresh.Store, t.TempDir()); c.salvaged {
-			err = mender.Salvage(ctx, s.Repo, lost.Name, bytes.NewReader(clone))
-		} else {
-			_, err = mender.Mend(ctx, s.Repo, lost.Name, bytes.NewReader(clone))
-		}
-		if err != nil {
+		if err := mend.New(fresh.Store, t.TempDir()).Salvage(ctx, s.Repo, lost.Name, bytes.NewReader(clone)); err != nil {
 			t.Fatal(err)
 		}
 		s.lander = New(Config{Store: fresh.Store, Pusher: fresh.Pusher})

@@ -98,12 +98,9 @@ func (pl *plan) borrowCopy(ctx context.Context, n *node) (bool, error) {
 // borrow gives the line the bases that a root of another needs, sharing that line if need be. It reports
 // false if the root should be copied instead.
 func (pl *plan) borrow(ctx context.Context, n *node) (bool, error) {
-	if undone, err := n.on.RestsOnUndoneMend(ctx); undone || err != nil {
-		return false, err
-	}
 	from := n.on.Line
 	if !from.Shared() {
-		if !pl.reader.RefDB.MayShare(from) || pl.affordsCopy(from, n.Position) {
+		if pl.affordsCopy(from, n.Position) {
 			return false, nil
 		}
 		if next, err := pl.borrowing(ctx, from.Share(), n); next == nil {

@@ -95,7 +95,6 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 		return err
 	}
 	b.Line, b.Peeled, b.Forced, b.Positions = new(*pl.line), pl.peeled, pl.forced, len(pl.roots)
-	b.Line.Bases = restsOn.Dated(pl.line.Bases)
 	for _, root := range pl.roots {
 		b.roots = append(b.roots, root.ID)
 	}

@@ -124,4 +124,12 @@ func TestOneCredentialLeavesRoomForOthersPacks(t *testing.T) {
 	if err := try("greedy", bytes.NewReader(pack.Bytes())); err != nil {
 		t.Errorf("once its first push had ended, it got %v", err)
 	}
+
+	limits := packfile.DefaultLimits
+	limits.Stored = true
+	c.Pusher = push.New(c.Store, push.Config{Limits: limits, ScratchDir: t.TempDir()})
+	c.Pusher.ShareIndexes(1)
+	if err := try("mender", bytes.NewReader(pack.Bytes())); err != nil {
+		t.Errorf("a pack that gives back what was lost got %v", err)
+	}
 }

@@ -114,11 +114,7 @@ func (s *stored) add(ctx context.Context, l *line.Line) error {
 		return err
 	}
 	for _, span := range closure {
-		// What is borrowed is there to build on, even if hidden. But a line that has lost a pack may go on borrowing
-		// dropped history, only for the sake of its mend.
-		if l != s.own && l.FirstLost() != nil {
-			span.Last = 0
-		}
+		// What is borrowed is there to build on, even if hidden.
 		whole := objectdb.Span{Line: span.Line, Last: max(s.unsevered(ctx, span.Line).Visible(), span.Last)}
 		s.note(span.Line.Intact(whole.Last))
 		s.damaged = s.damaged || span.Line.FirstLost() != nil

@@ -192,8 +192,6 @@ type Fence struct {
 	Clock cluster.Epoch
 	// Tags concerns the epoch in which the seal on a repository's tags was last seen to let one change.
 	Tags cluster.Epoch
-	// Mends concerns the epoch in which each base was last seen to be intact, and in the order that the writer knew.
-	Mends cluster.Epoch
 	// Policy is no epoch, but the revision of the catalog whose rules and credentials allowed the write.
 	Policy int64
 }
@@ -202,8 +200,7 @@ type Fence struct {
 func (watermark Fence) Admits(relies Fence) bool {
 	return admits(watermark.Packs, relies.Packs) && admits(watermark.Lines, relies.Lines) &&
 		admits(watermark.Names, relies.Names) && admits(watermark.Clock, relies.Clock) &&
-		admits(watermark.Tags, relies.Tags) && admits(watermark.Mends, relies.Mends) &&
-		admits(watermark.Policy, relies.Policy)
+		admits(watermark.Tags, relies.Tags) && admits(watermark.Policy, relies.Policy)
 }
 
 func admits[T cluster.Epoch | int64](watermark, relied T) bool {

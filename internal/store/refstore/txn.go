@@ -55,14 +55,14 @@ func (t Txn) Size() int {
 func (watermark Fence) Max(other Fence) Fence {
 	return Fence{
 		max(watermark.Packs, other.Packs), max(watermark.Lines, other.Lines), max(watermark.Names, other.Names),
-		max(watermark.Clock, other.Clock), max(watermark.Tags, other.Tags), max(watermark.Mends, other.Mends),
+		max(watermark.Clock, other.Clock), max(watermark.Tags, other.Tags),
 		max(watermark.Policy, other.Policy),
 	}
 }
 
 // Highest returns the highest of the epochs.
 func (watermark Fence) Highest() cluster.Epoch {
-	return max(watermark.Packs, watermark.Lines, watermark.Names, watermark.Clock, watermark.Tags, watermark.Mends)
+	return max(watermark.Packs, watermark.Lines, watermark.Names, watermark.Clock, watermark.Tags)
 }
 
 // Compare orders keys by kind, repository and name.

@@ -230,8 +230,8 @@ func malformedSwaps(f Fixture) {
 }
 
 func watermarksFence(f Fixture) {
-	watermark := refstore.Fence{Packs: 5, Lines: 6, Names: 7, Clock: 3, Tags: 4, Mends: 2, Policy: 20}
-	for _, raise := range []refstore.Fence{{Packs: 5, Lines: 2, Mends: 2, Policy: 20}, {Lines: 6, Names: 7, Clock: 3, Tags: 4}} {
+	watermark := refstore.Fence{Packs: 5, Lines: 6, Names: 7, Clock: 3, Tags: 4, Policy: 20}
+	for _, raise := range []refstore.Fence{{Packs: 5, Lines: 2, Policy: 20}, {Lines: 6, Names: 7, Clock: 3, Tags: 4}} {
 		if err := f.Store.Raise(f.Context(), raise); err != nil {
 			f.Fatal(err)
 		}
@@ -240,13 +240,13 @@ func watermarksFence(f Fixture) {
 		f.Errorf("the epoch is %d, below a watermark", epoch)
 	}
 	cases := []refstore.Fence{
-		{Packs: 4}, {Lines: 5}, {Packs: 9, Names: 6}, {Clock: 2}, {Tags: 3}, {Mends: 1}, {Policy: 19}, {}, watermark,
+		{Packs: 4}, {Lines: 5}, {Packs: 9, Names: 6}, {Clock: 2}, {Tags: 3}, {Policy: 19}, {}, watermark,
 	}
 	for i, relies := range slices.Repeat(cases, 4) {
 		step := refstore.Step{Key: f.Key(fmt.Sprint(i)), Put: []byte("x")}
 		_, err := f.Store.Swap(f.Context(), refstore.Txn{Relies: relies, Steps: []refstore.Step{step}})
 		fenced, refused := errors.AsType[*refstore.FencedError](err)
-		if want := i%len(cases) < 7; refused != want || refused && (fenced.Watermark != watermark || f.Get(step.Key).Value != nil) {
+		if want := i%len(cases) < 6; refused != want || refused && (fenced.Watermark != watermark || f.Get(step.Key).Value != nil) {
 			f.Errorf("relying on %+v: %v", relies, err)
 		}
 	}

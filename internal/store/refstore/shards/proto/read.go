@@ -13,7 +13,6 @@ func fenceFields(f *refstore.Fence, c *message.Codec) {
 	message.Int(c, 4, &f.Clock)
 	message.Int(c, 5, &f.Policy)
 	message.Int(c, 6, &f.Tags)
-	message.Int(c, 7, &f.Mends)
 }
 
 func keyFields(k *refstore.Key, c *message.Codec) {

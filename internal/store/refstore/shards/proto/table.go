@@ -60,15 +60,15 @@ func writeFence(w *wire.Writer, f refstore.Fence) {
 	w.Uint(uint64(f.Names))
 	w.Uint(uint64(f.Clock))
 	w.Uint(uint64(f.Tags))
-	w.Uint(uint64(f.Mends))
+	w.Uint(0) // Format 2 had one more.
 	w.Int(f.Policy)
 }
 
 func readFence(r *wire.Reader) refstore.Fence {
 	epoch := func() cluster.Epoch { return cluster.Epoch(r.Uint()) }
-	return refstore.Fence{
-		Packs: epoch(), Lines: epoch(), Names: epoch(), Clock: epoch(), Tags: epoch(), Mends: epoch(), Policy: r.Int(),
-	}
+	f := refstore.Fence{Packs: epoch(), Lines: epoch(), Names: epoch(), Clock: epoch(), Tags: epoch()}
+	_, f.Policy = epoch(), r.Int()
+	return f
 }
 
 // Fields is a row as it is sent. The functions above are for a row as it is stored.

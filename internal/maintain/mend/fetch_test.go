@@ -24,7 +24,7 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 )
 
-// These tests are of what other roots need and cover of a line, once it has been mended in another order.
+// These tests are of what fetches get while some refs are mended and others are not.
 
 // expectClosedFetch fetches a ref for a client that has another. It reports false if that needs a lost pack.
 func (w *world) expectClosedFetch(gateway *pushtest.Cluster, want, have string) (served bool) {
@@ -108,158 +108,8 @@ func TestWhatABranchCoversByWayOfCopiesStaysCovered(t *testing.T) {
 		w.push(develop, w.commit(w.commit(a), d2))
 
 		w.lose(w.Record(develop).Line.Packs...)
-		w.expectMendedInPlace()
-		w.expectClosedFetch(w.Cluster, develop, staging)
-	})
-}
-
-// Topic has lost its first pack, and trunk is mended from a clone that lacks topic. Its second commit survives, and
-// like the branch on top of it is said to cover trunk up to 3.
-//
-//	pushed   a b c y x m     topic begins at x
-//	mended   a y b c x m
-//
-// Or else topic begins at c, and what it needs is untrue too.
-func TestABranchThatTheCloneLackedMisleadsNoFetch(t *testing.T) {
-	t.Parallel()
-	const child = "refs/heads/child"
-	for _, end := range []string{"mended", "found", "rewritten", "unmarked"} {
-		for _, at := range []string{"a", "c", "x"} {
-			t.Run(end+"/"+at, func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
-					w := newWorld(t)
-					a := w.tips[trunk]
-					c := w.commit(w.commit(a))
-					x := w.commit(c)
-					w.push(trunk, c)
-					w.push(trunk, w.commit(w.commit(a), x))
-					fork := map[string]object.ID{"a": a, "c": c, "x": x}[at]
-					w.pushOnto(topic, w.commit(fork), fork)
-					w.push(topic, w.commit(w.tips[topic]))
-					w.share(topic)
-					w.pushOnto(child, w.commit(w.tips[topic]), w.tips[topic])
-					expectFetches := func() {
-						for _, ref := range []string{topic, child} {
-							if !w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), trunk, ref) {
-								t.Errorf("whoever has %s cannot fetch trunk", ref)
-							}
-							w.expectClosedClones(w.Gateway(w.Refs, w.Packs), ref)
-						}
-					}
-
-					bringBack := w.loseForNow(w.Record(topic).Line.Packs[0])
-					w.lose(w.Record(trunk).Line.Packs[1:]...)
-					if err := w.mendThrough(w.Gateway(w.Refs, w.Packs), trunk, w.tips[trunk]); err != nil {
-						t.Fatal(err)
-					}
-					expectFetches()
-
-					switch end {
-					case "mended":
-						w.expectMended()
-						expectFetches()
-					case "found", "rewritten":
-						bringBack()
-						if l := w.Record(topic).Line; end == "found" {
-							w.check()
-						} else if _, err := w.Store.Compact(t.Context(), l.Name, l.Packs[:1], w.Packs); err != nil {
-							t.Fatal(err)
-						}
-						if !w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), child, "") {
-							t.Error("the branch cannot be fetched, though its pack is back")
-						}
-						expectFetches()
-					case "unmarked": // Fsck must not need the mark to tell.
-						bringBack()
-						r := w.Record(topic)
-						if _, err := w.Store.RefDB.MarkFound(t.Context(), r, r.Line.Packs[0]); err != nil {
-							t.Fatal(err)
-						}
-					}
-					if report := w.check(); report.OK != (at == "a" || end == "mended") {
-						t.Fatalf("fsck says %+v", report)
-					}
-
-					if end == "unmarked" {
-						return
-					}
-
-					if end != "rewritten" {
-						w.expectMended()
-						expectFetches()
-					}
-
-					// To delete the branches and push them again does as well.
-					w.Cluster = w.Gateway(w.Refs, w.Packs)
-					for _, ref := range []string{topic, child} {
-						w.Push(ref, object.ID{}, nil)
-						w.pushOnto(ref, w.tips[ref], fork)
-					}
-					w.expectFsckToPass()
-					w.expectSound()
-					expectFetches()
-				})
-			})
-		}
-	}
-}
-
-// Topic begins at y, and its surviving commit uses a blob of b, which it needs and does not reach.
-//
-//	pushed   a b y m z n
-//	mended   a z y b m n
-func TestABranchStaysInDoubtIfABlobThatItUsesHasMoved(t *testing.T) {
-	t.Parallel()
-	eitherWay(t, "found", func(w *world, found bool) {
-		a, lent := w.tips[trunk], pushtest.Files{"lent": "text"}
-		b, y := w.client.Commit(lent, a), w.commit(a)
-		w.push(trunk, b)
-		w.push(trunk, w.commit(y, b))
-		w.push(trunk, w.commit(w.commit(a), w.tips[trunk]))
-		w.pushOnto(topic, w.commit(y), y)
-		w.pushOnto(topic, w.client.Commit(lent, w.tips[topic]), w.tips[topic], b)
-
-		bringBack := w.loseForNow(w.Record(topic).Line.Packs[0])
-		w.lose(w.Record(trunk).Line.Packs[1:]...)
-		if err := w.mendThrough(w.Gateway(w.Refs, w.Packs), trunk, w.tips[trunk]); err != nil {
-			w.t.Fatal(err)
-		}
-		if found {
-			bringBack()
-		}
-		if w.check().OK {
-			w.t.Error("the branch passes for sound")
-		}
-		if err := w.mendThrough(w.Gateway(w.Refs, w.Packs), topic, w.tips[topic]); !errors.Is(err, mend.ErrCannot) {
-			w.t.Errorf("mending the branch in place gave %v", err)
-		}
-		if served := w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), topic, ""); served != found {
-			w.t.Errorf("whether the branch is served: %v", served)
-		}
-		w.expectClosedClones(w.Gateway(w.Refs, w.Packs), topic)
 		w.expectMended()
-	})
-}
-
-// Trunk has two gaps. The side commit s2 survives, and only the lost s1 tells why it covers position 3.
-//
-//	pushed   a (b c x y m) n (s1 o) s2 p     s1 is a child of c
-func TestTrunkIsNotMendedInAnOrderThatItsOwnCommitsMayNotFit(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t)
-		p := w.pull()
-		old := w.commit(w.tips[trunk])
-		w.push(trunk, old)
-		s1 := w.commit(p.c)
-		w.push(trunk, w.commit(old, s1))
-		w.push(trunk, w.commit(w.tips[trunk], w.commit(s1)))
-
-		w.lose(append(slices.Clone(p.packs), w.Record(trunk).Line.Packs[4])...)
-		if err := w.mendThrough(w.Gateway(w.Refs, w.Packs), trunk, old); !errors.Is(err, mend.ErrCannot) {
-			t.Errorf("an old clone gave %v", err)
-		}
-		w.expectMendedInPlace()
+		w.expectClosedFetch(w.Cluster, develop, staging)
 	})
 }
 
@@ -308,8 +158,7 @@ func TestALineThatHadCopiesIsAlwaysMendedWithNoIndex(t *testing.T) {
 	})
 }
 
-// Where several lines have lost packs, a mend may choose an order that some do not fit. It may never leave a fetch incomplete.
-func TestNoGuessOfMendingMisleadsAFetch(t *testing.T) {
+func TestNoFetchIsIncompleteWhileOnlySomeRefsAreMended(t *testing.T) {
 	t.Parallel()
 	count := uint64(20)
 	if os.Getenv("COPPICE_LONG") != "" {
@@ -346,7 +195,7 @@ func TestNoGuessOfMendingMisleadsAFetch(t *testing.T) {
 				}
 
 				if seed%4 > 1 { // One ref is mended from a clone of it alone, and the others' packs may come back.
-					err := w.mendThrough(w.Gateway(w.Refs, w.Packs), damaged[0], w.tips[damaged[0]])
+					err := w.salvageFrom(w.mender(), w.Record(damaged[0]).Line.Name, []object.ID{w.tips[damaged[0]]})
 					if err != nil && !errors.Is(err, mend.ErrCannot) {
 						t.Fatal(err)
 					}

@@ -1,0 +1,4 @@
+package mend
+
+// The tests' listings take several pages.
+func init() { maxDamaged = 3 }
