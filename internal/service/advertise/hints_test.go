@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // deadIndex takes no write, and answers no read.
@@ -35,6 +36,45 @@ func TestNoRequestFailsForAHint(t *testing.T) {
 			t.Error(err)
 		}
 		w.wantPush(v, alice, "main", "mine/0", "others/1", "others/2") // from the gateway's copy
+	})
+}
+
+// heldRefs answers for owners only once a cut has ended.
+type heldRefs struct {
+	refstore.Store
+	until time.Time
+}
+
+func (h heldRefs) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
+	time.Sleep(time.Until(h.until))
+	return h.Store.Labelled(ctx, q)
+}
+
+// cutOffIndex gives up on its quorum until then.
+type cutOffIndex struct {
+	index.Store
+	until time.Time
+}
+
+func (c cutOffIndex) GetTagged(ctx context.Context, width index.Width, limit int, keys ...index.Key) ([]index.Entry, error) {
+	if time.Now().Before(c.until) {
+		time.Sleep(trip)
+		return nil, index.ErrIncomplete
+	}
+	return c.Store.GetTagged(ctx, width, limit, keys...)
+}
+
+func TestAListingThatOutlastsACutHasItsHints(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		alice := w.user("alice")
+		w.wantFetch(w.gateway(), alice, byName("others/1"), "others/1")
+		healed := time.Now().Add(10 * trip)
+		v := New(w.Gateway(heldRefs{shardedStore{w.Refs, w}, healed}, w.Packs).Store, w, w.isDown)
+		v.index = cutOffIndex{w.Index, healed}
+		w.wantFetch(v, alice, []string{branches}, "main", "others/1")
+
+		v.index = cutOffIndex{w.Index, healed.Add(time.Hour)}
+		w.wantTrips(1, "a listing while only the index is away", func() { w.wantFetch(v, alice, []string{branches}, "main", "others/1") })
 	})
 }
 

@@ -52,6 +52,8 @@ const (
 type notes struct {
 	sets [noteSets][]index.Entry
 	hot  bool
+	// partial says that no quorum of the index answered.
+	partial bool
 }
 
 // notebook is a gateway's copy of one caller's notes. The copy serves to skip a write that would change nothing, and to predict
@@ -102,14 +104,14 @@ func (b *notebook) cached(ttl time.Duration) notes {
 	if now.Sub(used) >= ttl {
 		return notes{}
 	}
-	return notes{b.sets, now.Before(b.hotUntil)}
+	return notes{sets: b.sets, hot: now.Before(b.hotUntil)}
 }
 
 // read returns up to limit members of each of a caller's sets. It makes do with whatever the index can tell.
 func (v *Lister) read(ctx context.Context, b *notebook, width index.Width, limit int) notes {
 	b.mu.Lock()
 	now := clock.Now()
-	known := notes{b.sets, now.Before(b.hotUntil)}
+	known := notes{sets: b.sets, hot: now.Before(b.hotUntil)}
 	due := !known.hot || now.Sub(b.readAt) >= hotInterval
 	if known.hot && due {
 		b.readAt = now // The others carry on with the copy meanwhile.
@@ -120,6 +122,7 @@ func (v *Lister) read(ctx context.Context, b *notebook, width index.Width, limit
 	}
 	stored, err := v.index.GetTagged(ctx, width, limit, b.keys[:]...)
 	if err != nil && len(stored) == 0 {
+		known.partial = true
 		return known
 	}
 	var sets [noteSets][]index.Entry
@@ -132,7 +135,7 @@ func (v *Lister) read(ctx context.Context, b *notebook, width index.Width, limit
 	defer b.mu.Unlock()
 	b.sets, b.readAt = sets, now
 	b.apply(b.pending)
-	return notes{b.sets, now.Before(b.hotUntil)}
+	return notes{sets: b.sets, hot: now.Before(b.hotUntil), partial: err != nil}
 }
 
 // apply makes some writes to the copy, as the index would.

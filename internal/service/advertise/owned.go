@@ -78,6 +78,12 @@ func (v *Lister) unlistedTips(ctx context.Context, c Caller, s *repoState, prefi
 	reading := batch.Go(func() ([]refdb.Tip, error) { return v.owned(ctx, c, &s.unlisted) })
 	b := v.notebookOf(c)
 	known := v.read(ctx, b, index.FromAll, maxNotes)
+	if known.partial && !endsWithin(reading.Done(), 0) {
+		// The shards are late too, so this node may have been cut off. Once they answer, so will the index.
+		if _, err := reading.Wait(ctx); err == nil {
+			known = v.read(ctx, b, index.FromAll, maxNotes)
+		}
+	}
 	refs := slices.DeleteFunc(known.fetched(), func(ref string) bool { return !s.unlisted.Contains(ref) })
 	slices.Sort(refs)
 	fetched, err := v.neededTips(ctx, s.ID, slices.Compact(refs))
