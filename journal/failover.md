@@ -158,3 +158,12 @@ handing the lead back. The median peer's replies then took 10 to 85 ms, and a sl
 | **Count only some ticks towards an election, while replies queue** | Kept. The detector waits longer too, or it would depose the same leaders at 400 ms. |
 
 The price is that a leader which does die on full machines is replaced after up to 0.9 s, and not 0.4.
+
+## With a shard on each machine
+
+`scripts/bench leaders` ran three times at `2e77160f`, on 20 quiet cores. [The page](../docs/performance.md#the-push) has the waits. In one run two landers, one during the freeze and one during the slow disk,
+were advertised no commit that they had, so Git would have sent all of history. The cause was not found.
+
+On a busy machine, one run each: at 2 pushes a second, so that most groups dozed, the longest waits were 350, 441 and 73 ms. With a disk that stalled for only 30 ms at a time, the longest was 381.
+
+**Leaders still change on full machines.** With the longer patience, 216 of them saw 19 to 35 new leaders a second. In full clusters of nine, many were replaced as slow, which patience does not cover.

@@ -22,7 +22,7 @@ Raft's goroutine and its `Status` were 2% of that profile, and every read queued
 On 24 machines at the whole target, at `a61bbe8b`, an entry had two swaps and took 15 ms, and a push's whole swap took 32. Slow entries have more swaps, so not all of that difference is the wait.
 A gap of 10 ms was not tried. By arithmetic it would save about 4 ms of a median push's 114, for a third more entries on machines that are full.
 
-**A wrong first form** had every swap wait. At saturation on three nodes that took the peak from 4,446, 5,364 and 5,712 pushes a second to 3,777, 4,270 and 4,549. So eight swaps now leave without waiting.
+**A wrong first form** had every swap wait. At saturation on three nodes that took the peak from 4,446, 5,364 and 5,712 pushes a second to 3,777, 4,270 and 4,549. So eight swaps now leave without waiting, which gave 3,613, 5,460 and 5,721 on another machine.
 
 **Dropping heartbeats was taken back.** One that followed an append within 25 ms was not sent. But a leader that is mistaken about a follower's log sends it the same append for ever,
 and only a heartbeat makes that follower rejoin. `TestAnAcknowledgementFromALostDiskArrivesAfterTheAdmission` found it.
