@@ -97,3 +97,29 @@ vote, and then the newcomer alone. A list of outgoing members in the catalog wou
 **The question.** A push is now one call and one round, and each machine leads a shard. That has run on 24 machines at most. Do pushes into one repository
 reach 80% of linear from 9 machines, on 216 machines of two cores? And if a zone is cut off and then dies under load, is every acknowledged push there
 afterwards, with no wrong answer meanwhile? One machine cannot say: 48 idle nodes already take six of its cores.
+
+### What grew with the cluster
+
+We first counted on 48 nodes of one machine, each with its own address, and read every loop over nodes or shards. An idle node's calls were flat, at about 15 a second.
+
+| What grew | Change | What it gained by itself |
+|---|---|---|
+| Every gateway read each new pack of trunk from its three holders, 5 to 10 times a second | Cells of √*n* gateways share those reads | 7 reads for 49, in a test |
+| A call slower than 100 ms began a search, of three reads. In a large cluster no two calls share one | None until 400 ms, while the leader answers pings | 1 search for 20, in a test |
+| Slots migrated between one pair of shards at a time | Up to 32 pairs | From 100 shards to 200 in at most 8 steps, and not over 100. From 12 to 30, 5.5 s for 6.7 |
+| Each dead peer was dialled ten times a second | 100 a second for all | Not measured. With 16 dead, dials still took 1.5% of a core |
+| Each move to the bucket made two calls at the catalog's leader | [Renewals are spaced](sharing-catalog-changes.md#ten-changes-a-second-were-still-too-many) | 359 moves a second for 148, on 18 nodes |
+| Readiness asked every shard; each worker ranked every node for every shard; the controller planned each second | 16 shards; only the members; once for each catalog | Half the workers' pings; 70 ms a second at 1,000 nodes |
+
+**That was not enough, and one machine could not have shown it.** With those changes, 126 machines of two cores collapsed under the whole target. In 11 s they made 99,000 searches,
+which were three quarters of all plain reads. A third of the pushes were not forwarded to their leaders, and as many packs were not sideloaded. We take it that busy peers
+were judged down. By arithmetic there were also as many pings as calls. All of these cost little on a few links, which calls keep warm and where they share a search. So a node now
+doubts ten living leaders a second at most, and the more peers it waits for, the later it pings each.
+
+Left as they are:
+
+- **256 shards.** Past 256 machines some lead none. A branch's owner is its leader, so it always has the record. One shard for each of 1,000 machines would have one slot or two,
+  and a full listing would ask four times as many.
+- **4,096 partitions of the index.** Among 1,000 nodes the fullest has about twice the mean. To change that moves every entry.
+- **The quotas' tally,** which takes a call a second from each gateway, and only if a quota is set.
+- **The mesh.** Among 48 nodes it was under 2 MiB of a heap of 47.
