@@ -17,8 +17,8 @@ import (
 // busyLeader is a shard of two members, whose leader takes lag to answer.
 type busyLeader struct {
 	conn.Caller
-	lag, followerCalls atomic.Int64
-	silent             atomic.Bool
+	lag, followerCalls, looks atomic.Int64
+	silent                    atomic.Bool
 }
 
 func (*busyLeader) State() *cluster.State {
@@ -29,7 +29,10 @@ func (*busyLeader) State() *cluster.State {
 	return &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{1: {Addr: "leader"}, 2: {Addr: "follower"}}, Shards: shards}
 }
 
-func (b *busyLeader) Alive(string) bool { return !b.silent.Load() }
+func (b *busyLeader) Alive(string) bool {
+	b.looks.Add(1)
+	return !b.silent.Load()
+}
 
 func (b *busyLeader) Call(_ context.Context, addr string, _ rpc.Method, _ []byte) ([]byte, error) {
 	if addr == "leader" {
@@ -95,6 +98,9 @@ func TestANodeWhoseCallsAreAllLateSearchesFewShards(t *testing.T) {
 		time.Sleep(time.Minute)
 		if asked := b.followerCalls.Load(); asked == 0 || asked > 40 {
 			t.Errorf("followers were called %d times", asked)
+		}
+		if each := b.looks.Load() / int64(len(b.State().Shards)); each > 15 {
+			t.Errorf("each call woke %d times while it waited", each)
 		}
 	})
 }

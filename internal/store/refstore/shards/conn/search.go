@@ -105,9 +105,9 @@ func (s *Shard) UntilReplaced(ctx context.Context, addr string, m proto.Method) 
 // If many such members are late at once, the cluster is merely full, so a node doubts only doubtsPerSecond of them.
 func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 	for began := time.Now(); ctx.Err() == nil; {
-		alive, patience := s.Pool.Calls.Alive(addr), timeouts.Stall
+		alive, patience, pause := s.Pool.Calls.Alive(addr), timeouts.Stall, timeouts.Stall/4
 		if alive {
-			patience = timeouts.Failover
+			patience, pause = timeouts.Failover, min(pause+time.Since(began)/2, timeouts.Failover/2)
 		}
 		s.mu.Lock()
 		other := s.target != addr && s.target != ""
@@ -122,7 +122,7 @@ func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 		}
 		if needless && s.target != "" {
 			s.mu.Unlock()
-			wait.For(ctx, timeouts.Stall/4)
+			wait.For(ctx, pause)
 			continue
 		}
 		search := s.startSearch()
