@@ -576,7 +576,7 @@ A machine is full when its cores are about 75% busy, and the machines differ in 
 
 for M machines, on each of G generators.
 
-![Pushes a second against machines](../docs/scaling.svg)
+![Pushes a second against machines](scaling.svg)
 
 | Machines | Pushes/s at saturation | Of linear from 9 | Coppice's CPU per push | Missed |
 |---|---|---|---|---|

@@ -122,4 +122,50 @@ Left as they are:
   and a full listing would ask four times as many.
 - **4,096 partitions of the index.** Among 1,000 nodes the fullest has about twice the mean. To change that moves every entry.
 - **The quotas' tally,** which takes a call a second from each gateway, and only if a quota is set.
-- **The mesh.** Among 48 nodes it was under 2 MiB of a heap of 47.
+- **The mesh.** Among 48 nodes its buffers were about 4 MiB of a heap of 47.
+
+### The run
+
+**It reached 64% of linear and 15,375 pushes a second, against aims of 80% and 30,000. The zone's loss broke no promise that the generator checks.**
+
+These were 216 machines of two cores in three zones, at `3919b055`, with `--grace 30s --cache-memory 1024` and 500 idle branches for each. The cluster was founded in about 6 s.
+Each of 24 generators of eight cores sent to every node:
+
+    coppice bench URL... --clients 288 --users 3600 --fetches 0 --trunk 0 --queue 16.7 --warmup 15s --duration 20s
+
+Machines differ from day to day, so the baseline is the same machines, afterwards, as 24 clusters of nine. Each had one generator and `--queue 400`. Each column is one run.
+
+| | 24 clusters of 9 | One of 216 | The same, half the clients |
+|---|---|---|---|
+| Pushes a second | 23,957; 873 to 1,112 each | 15,375 | 12,975 |
+| Push p50 and p99, ms | 226; 901 | 287; 1,998 | 166; 976 |
+| Missed, after the warm-up | 0 of 479,240 | 1 of 308,169 | 0 of 260,126 |
+| CPU for a push, ms: Coppice; the rest, mostly the tunnel; taken by the host | 7.5; 5.8; 1.6 | 10.4; 10.1; 2.9 | 11.9; 11.5; 2.7 |
+| Calls; pings, for a push | 9.5; 0.5 | 11.6; 1.3 | 13.3; 1.3 |
+| Of those calls: writes of the index; relayed reads of trunk | 1.6; 0 | 2.7; 0.7 | 4.2; 0.9 |
+| Swaps in a log entry | 2.7 | 1.8 | 1.5 |
+| Largest node: GiB; open files | 0.9; 212 | 0.9; 1,191 | 1.0; 858 |
+
+- **No one place is the limit.** The median machine was full. Trunk's leader served 925 reads a second, and was no busier than that. No node served 200 reads of packs a second.
+- **Three fifths of the extra CPU is outside Coppice,** and follows packets: half as many TCP segments again, for a fifth more calls. We take it that among nine machines calls
+  share packets and acknowledgements, and among 216 they do not. The largest rise inside was 0.6 ms in writing segments. That may be the first touch of pages, as this run came first.
+- **The cures for the collapse held.** There were 0.15 searches for a push, and not three, and 3% of packs were not sideloaded. But this load waits for its answers, and that one did not.
+- **Leaders still change on full machines:** members saw 19 changes a second, and 35 among the small clusters. Each node judged about 60 peers slow in 40 s, and took nearly all of that back.
+- **412 pushes missed in the warm-up.** The timeouts that we looked at were all at one gateway. Four pushes of the next warm-up were shown no commit that their clone had. We do not know why.
+- **It is fewer than the 20,220 of `7a44405` on 213 machines,** and nine took 1,700 then. We did not run an old build on these machines, so we cannot say how much of that is theirs. That comes first.
+
+A push still makes two reads of hints, a read of its branch with a call for terms, and nearly three writes of the index, each to a peer of its own. To reach 80%, those must go to fewer peers.
+One way is a few large gateways in front, which [held the whole target](full-size.md) where 126 small ones had collapsed.
+
+**The zone.** The same cluster took 3,000 pushes a second with a fetch each, for a minute, with `--audit --keep 0.5`. At 20 s, 72 machines were cut off from the others, while clients
+still sent them a third of the load. At 35 s they were killed, and their folders deleted.
+
+| | |
+|---|---|
+| Wrong answers | 0 |
+| Branches that were as acknowledged afterwards, each fetched whole, or absent if deleted | 45,636 of 45,636 |
+| Pushes missed through the lost zone; through the others | 19,540; 0, of 165,803 in all |
+| The p99 of a second, ms: before; in the 5 s after the cut; once the zone was dead | about 100; 400 to 1,100; 120 to 330 |
+| The longest push that succeeded | 4.6 s |
+
+`fsck` then checked only 3,000 refs in the 25 s that we gave it. We did not restart or replace the zone.
