@@ -34,6 +34,12 @@ on a busy host. A start then took 11 to 26 s, and the catalog's lead changed eve
 We profiled that load on 12 nodes, at two thirds of its rate. The nodes took 2.9 cores after one minute and 3.4 after five, and the checker and its Git 1.5 more. Each action cost
 about 75 calls between nodes. Maintenance took about 2%, and no task stood out. So what is left is the cost of ordinary requests, and not that of recovery.
 
+At 577b5bb6, on a host whose other cores were full, the load of `twenty-four` took 90% of its 8 cores. Its nodes served 13,000 calls a second, of which 7,600
+were reads of shards and their terms. The run failed after seven minutes, in `majority`. Each slow call also polls for a new leader, which takes about 5% of a full node.
+
+The configurations with tiny limits have another cost. An extent there is 4 KiB, so one block of 64 KiB takes up to 16 reads, where production takes two or three.
+Their nodes serve 5,000 to 15,000 reads of packs a second. A full load no longer fits on 8 cores beside even a light one: `one-zone` failed so, and passed alone.
+
 **What was left before the census.**
 
 - A wiped node is ready only once it has every pack, and the checker's cluster gains about 50 packs and 2 MB a second. In `five-replicas`, two nodes that were wiped at once
