@@ -17,6 +17,11 @@ func (r *Repo) HasStandIn() bool {
 	return r.TrunkUnsettled && r.Trunk != DefaultTrunk && !hasOwnRule
 }
 
+// MeantAsTrunk reports whether a branch is trunk, or is the default one, for which another only stands in.
+func (r *Repo) MeantAsTrunk(branch string) bool {
+	return branch == r.Trunk || branch == DefaultTrunk && r.HasStandIn()
+}
+
 // TrunkAmong returns the one of some pushed branches that is to be trunk, or "". The caller must know that DefaultTrunk, if it is
 // trunk now, is among them or does not exist.
 func (r *Repo) TrunkAmong(pushed []string) string {
@@ -36,7 +41,7 @@ func (r *Repo) TrunkAmong(pushed []string) string {
 	return ""
 }
 
-// TakeTrunk edits a draft, so that a branch from TrunkAmong is trunk.
+// TakeTrunk edits a draft, so that a branch from TrunkAmong is trunk. DefaultTrunk keeps its rule, since it may merely come second.
 func (r *Repo) TakeTrunk(branch string) error {
 	if branch != r.Trunk {
 		if err := r.RetireTrunk(); err != nil {
@@ -49,6 +54,6 @@ func (r *Repo) TakeTrunk(branch string) error {
 		return nil
 	}
 	rule.Refs, rule.NoForce, rule.NoDelete = Pattern(branch), rule.NoForce || trunks.NoForce, rule.NoDelete || trunks.NoDelete
-	r.Rules = slices.DeleteFunc(append([]Rule{rule}, r.Rules...), func(old Rule) bool { return old.Refs == DefaultTrunk && !old.Gates() })
+	r.Rules = append([]Rule{rule}, r.Rules...)
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
@@ -16,8 +17,13 @@ import (
 func (g *Gateway) settleTrunk(ctx context.Context, c *Call, results []push.Result) string {
 	var pushed []string
 	for _, r := range results {
-		movedBranch := r.Err == nil && !r.New.IsZero() && strings.HasPrefix(r.Ref, "refs/heads/")
-		if movedBranch && mayChoose(c, c.Repo, r.Ref) {
+		if r.Err != nil {
+			continue
+		}
+		movedBranch := !r.New.IsZero() && strings.HasPrefix(r.Ref, "refs/heads/")
+		if target, landing := mergequeue.Target(r.Ref); landing && c.Repo.MeantAsTrunk(target) {
+			pushed = append(pushed, target)
+		} else if movedBranch && mayChoose(c, c.Repo, r.Ref) {
 			pushed = append(pushed, r.Ref)
 		}
 	}
@@ -43,7 +49,7 @@ func (g *Gateway) settleTrunk(ctx context.Context, c *Call, results []push.Resul
 
 // mayChoose lets only a credential that may push to every ref make another branch trunk.
 func mayChoose(c *Call, repo *cluster.Repo, branch string) bool {
-	return len(c.Who.Refs) == 0 || branch == repo.Trunk
+	return len(c.Who.Refs) == 0 || repo.MeantAsTrunk(branch)
 }
 
 // takeTrunk makes a branch trunk, unless another has got there first. The catalog decides between rivals.

@@ -151,7 +151,7 @@ func (l *Lander) openBatch(ctx context.Context, reader *objectdb.Reader, ref str
 	switch {
 	case err != nil:
 		return nil, err
-	case !record.Exists() && ref == reader.Repo.Trunk:
+	case !record.Exists() && reader.Repo.MeantAsTrunk(ref):
 		return b, nil
 	case !record.Exists():
 		return nil, &push.Refusal{Reason: push.BadName, Message: fmt.Sprintf("there is no %s to land on", ref)}
