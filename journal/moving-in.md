@@ -18,7 +18,11 @@ has expired, the ref is held as one that was made here.
 
 **Trunk.** A mirror that gave trunk `--allow-force` would leave it so after the move, and one that lifted the rule for a moment could die meanwhile.
 So `-o mirror` waives it for one push of an administrator's. Any writer can take the mirror's user name, and could so have it force away others'
-work. The waiver therefore also needs the last pusher's token to have the mirror's name.
+work. The waiver therefore also needs the last update to have been such a push, which its record's options show, or to be by a token of the same name.
+The name alone was tried first: a token that was renewed under another left trunk held for good.
+
+**After an import.** Its refs were at first only fast-forwarded, so a branch that the old server deleted stayed, under the words "in step". To take over every
+import would delete the local branches of a working clone. So an import's user name has the hash of its source, which for a `clone --mirror` is its origin.
 
 **Costs.** A listing has no pushers, so each start reads the record and the log of every ref that only this side has. Each round lists both sides in full.
 

@@ -15,6 +15,7 @@ import (
 
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/client/lfscopy"
+	"coppice.dev/coppice/internal/client/mirror"
 	"coppice.dev/coppice/internal/server/api"
 )
 
@@ -78,6 +79,7 @@ func runImport(cmd *cobra.Command, name, path string, allRefs bool) (imported, e
 		return imported{}, err
 	}
 	target := importer.TargetOf(client, repo)
+	target.User = mirror.ImportUser(ctx, source)
 	var progress importer.Progress
 	tell, stop := showBar(cmd.ErrOrStderr(), func(bool) string { return importBar(&progress, int64(len(source.Refs))) })
 	progress.Tell = tell

@@ -28,7 +28,7 @@ type Target struct {
 	Mirrors bool
 }
 
-// User is the name under which an import pushes.
+// User begins the name under which an import pushes.
 const User = "import"
 
 func (t Target) authorization() string {

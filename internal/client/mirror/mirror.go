@@ -74,13 +74,15 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 	if m.remote, err = parseRemote(m.URL); err != nil {
 		return nil, err
 	}
-	m.User = cmp.Or(m.User, m.remote.user())
+	m.User = cmp.Or(m.User, m.remote.user(defaultUser))
 	if !userName.MatchString(m.User) {
 		return nil, errors.New("a mirror's name is up to 40 letters, digits, dots, dashes and underscores")
 	}
 	m.cache, err = openCache(ctx, m.Dir)
 	return m, err
 }
+
+const defaultUser = "mirror"
 
 var userName = regexp.MustCompile(`^[\w.-]{1,40}$`)
 

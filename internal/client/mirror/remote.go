@@ -72,8 +72,28 @@ func parseRemote(typed string) (r remote, err error) {
 	return r, nil
 }
 
-// user is the name under which the remote's refs are pushed here. It tells them from those of any other server.
-func (r remote) user() string { return fmt.Sprintf("mirror-%.4x", sha256.Sum256([]byte(r.place))) }
+// user is the name under which a command pushes the remote's refs here. It tells them from those of any other server.
+func (r remote) user(command string) string {
+	return fmt.Sprintf("%s-%.4x", command, sha256.Sum256([]byte(r.place)))
+}
+
+// ImportUser returns the name under which to import a folder, so that a mirror of the same repository follows those refs.
+// A `git clone --mirror` stands for its origin. Any other clone may have branches of its own, and stands for itself.
+func ImportUser(ctx context.Context, source *importer.Source) string {
+	ask := func(args ...string) string {
+		lines, _ := source.Git(ctx, nil, "", args...) // Git fails if a setting is absent.
+		return strings.Join(lines, "")
+	}
+	place := ask("rev-parse", "--absolute-git-dir")
+	if ask("config", "--bool", "remote.origin.mirror") == "true" && ask("config", "remote.origin.fetch") == "+refs/*:refs/*" {
+		place = ask("config", "remote.origin.url")
+	}
+	r, err := parseRemote(place)
+	if err != nil {
+		return importer.User
+	}
+	return r.user(importer.User)
+}
 
 // env gives Git the URL's login by a helper, which takes the place of the user's own if they could store a secret.
 func (r remote) env() []string {

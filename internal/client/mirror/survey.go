@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -63,7 +64,7 @@ func (r *round) readRecords(ctx context.Context, d *difference) error {
 		if err := r.Client.Do(ctx, http.MethodGet, api.RefPath(r.Repo, "", d.ref), nil, &record); err != nil && !api.IsNotFound(err) {
 			return err
 		}
-		d.moving, d.mirrored = record.ID != d.here, isBy(record.Pusher, r.User) || record.ID.IsZero()
+		d.moving, d.mirrored = record.ID != d.here, r.isOwn(record.Pusher) || record.ID.IsZero()
 	}
 	if isPlain := d.mirrored || !d.existsHere && !d.chosen || !r.exists; isPlain {
 		return nil
@@ -76,7 +77,7 @@ func (r *round) readRecords(ctx context.Context, d *difference) error {
 	d.moving = d.moving || len(log.Entries) > 0 && log.Entries[0].New != d.here
 	for _, e := range log.Entries {
 		switch {
-		case isBy(e.Pusher, r.User), isBy(e.Pusher, importer.User) && d.existsThere:
+		case r.isOwn(e.Pusher), byAnImport.MatchString(e.Pusher) && d.existsThere:
 			d.followed = true
 			return nil // That settled all that is older.
 		case e.Old.IsZero():
@@ -88,8 +89,16 @@ func (r *round) readRecords(ctx context.Context, d *difference) error {
 	return nil
 }
 
-// isBy takes a pusher as a record has it: the name of a token, which may change, and then that of a user.
-func isBy(pusher, user string) bool { return strings.HasSuffix(pusher, ":"+user) }
+var byAnImport = regexp.MustCompile(":" + importer.User + `(-[0-9a-f]{8})?$`)
+
+// isOwn takes a pusher as a record has it: the name of a token, which may change, and then that of a user.
+func (m *Mirror) isOwn(pusher string) bool {
+	if m.User == importer.User && byAnImport.MatchString(pusher) {
+		return true
+	}
+	users := []string{m.User, m.remote.user(defaultUser), m.remote.user(importer.User)}
+	return slices.ContainsFunc(users, func(user string) bool { return strings.HasSuffix(pusher, ":"+user) })
+}
 
 // compareHistories fetches what the differences need, and finds out which tips descend from which.
 func (r *round) compareHistories(ctx context.Context, found []*difference) error {

@@ -246,6 +246,9 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	req.CreateOnly = slices.Contains(ch.options.own, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options.own, optionLenient) && c.Who.Access == auth.Admin
 	req.Mirrors = slices.Contains(ch.options.own, optionMirror) && req.Admin
+	if req.Mirrors {
+		req.Options = cmp.Or(req.Options, push.MirrorMark)
+	}
 	if !ch.exact {
 		req.Sight = g.Lister.SightOf(&c.Caller)
 	}

@@ -175,10 +175,16 @@ func (p *push) permitAgain(ctx context.Context, u *update, forced bool, watermar
 	return repo, state.Revision, p.permit(repo, u)
 }
 
-// forbidsForce goes by the token that last moved trunk, since any writer can push under a mirror's user name.
+// MirrorMark is the Options of a request that Mirrors. No other can have it, since it has no dot.
+const MirrorMark = "mirror"
+
+// forbidsForce goes by the mark or the token of trunk's last update, since any writer can push under a mirror's user name.
 func (p *push) forbidsForce(rule cluster.Rule, u *update) bool {
-	mirrorsTrunk := p.Mirrors && u.Ref == p.Repo.Trunk && strings.HasPrefix(u.current.Pusher, author(p.Pusher, ""))
-	return rule.NoForce && !mirrorsTrunk
+	if !p.Mirrors || u.Ref != p.Repo.Trunk {
+		return rule.NoForce
+	}
+	isOwnTip := u.current.Options == MirrorMark || strings.HasPrefix(u.current.Pusher, author(p.Pusher, ""))
+	return rule.NoForce && !isOwnTip
 }
 
 func (p *push) refuseForce(rule cluster.Rule) error {

@@ -39,7 +39,7 @@ type Request struct {
 	CreateOnly bool
 	// Lenient accepts the malformed objects of old histories, so long as Git can read them.
 	Lenient bool
-	// Mirrors lets trunk be forced away from a tip that Pusher put there, whatever its rule says.
+	// Mirrors lets trunk be forced away from a tip that Pusher or another such request put there, whatever its rule says.
 	Mirrors bool
 	// Restore is as in a refdb.Update.
 	Restore bool
