@@ -51,3 +51,28 @@ a thousand times too large. So each gateway decides alone and reports once a sec
 adds a second's worth at once, so in a simulation a lone gateway admitted 950 of the 1,000 that it should have. It now holds two seconds.
 
 Quotas go by the pattern of a credential's name, and not in its record. One rule covers 40,000 tokens, and changing it cannot race with a revocation.
+
+## A fetch's memory and limits, as built
+
+Only a few large plans are made at a time on a node. A fetch gives up its place among those before it waits for its
+client, and moves a large plan or a large rebuilt object to a temporary file. So a slow client costs little memory and
+delays no one. It also gives up that place before it waits for a memory permit, since others take the two in the
+opposite order. The ids that a copy remembers go to temporary files, as a few sorted runs, whenever they fill their room. So
+no number of branches or objects is too many for a mirror. Every walk keeps its own stack instead of recursing, and draws on the request's
+[budget](../docs/design/admission.md#budgets).
+
+| Quantity | Value |
+|---|---|
+| Start of an answer that is buffered | 64 KiB |
+| A push is bundled | for 30 s, if it is under 124 KiB |
+| Listed records and bundles are kept | 4 s at most, and never over a quarter of the grace period |
+| A listing's wait to share a call | 20 ms for a read and 60 ms for a write; less with under 24 nodes |
+| Old objects picked before the client's own commit is compared | 256 KiB |
+| Entries past which a partial clone's pack is not thin | a million |
+| Objects after which a walk forgets ids | 262,144 |
+| A walk gives way to whole lines past | 3 million exceptions, or 524,288 branches and spans |
+| A snapshot is kept | from 4 MiB of trunk; renewed every 5 to 60 s, in 6 layers at most |
+| It leaves out | a blob of over 16 MiB, or one that is stored whole in over 1 MiB |
+| Lines opened for trees and blobs, from each place | 32,768 with a filter, and 128 without |
+| Large plans made at a time | 3, and 2 for one credential |
+| Moved to a temporary file | a plan of over 4,096 pieces; a rebuilt object of over 1 MiB; remembered ids, 4 million at a time |

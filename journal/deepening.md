@@ -19,3 +19,16 @@ An edge is left out if the wants reach it without passing the old boundary, and 
 condition, a new branch that forked at the edge brought all of history.
 
 The walk that finds what lies between stops after 65,536 commits. Past that an edge can hide history, as it does in Git 2.39.
+
+## Boundaries, as built
+
+`--deepen` counts from each commit of the client's boundary that some ref reaches, and puts no edge between the wants and the old boundary.
+If the commit's own branch is gone, its line is shared, and there are too many refs to scan, the gateway assumes that one does.
+
+Version 0 is told its new boundary in one round, and is sent its pack in a later one. With `--deepen`, `--unshallow` or
+`--shallow-exclude`, the boundary depends on the refs, and can move in between. The client would not notice, and its
+history would be broken. So the gateway refuses the pack if the boundary has moved. Over HTTP the rounds are separate
+requests, so the first leaves a hash of its boundary in the index, which each later round checks. A client may pause for
+any time, so that note never expires if its boundary could break a clone. No note is needed if the wants reach all of the
+client's boundary, as in a clone of one branch.
+[`told.go`](../internal/service/fetch/told.go) has the details.

@@ -44,3 +44,17 @@ Racers on one gateway take turns, so that only one stores a pack. The first vers
 the turn, and its own test caught a loser that read just before the winner's swap and took the turn just after it.
 Taking the turn first would fix that, but under a storm a loser would nearly always be holding it. A push now reads
 again only if some turn in its slot ended meanwhile.
+
+## The kinds of pin, as built
+
+| A pin keeps | Its kind in `refdb` | It is written when |
+|---|---|---|
+| A whole line | `FormerLine` | The ref is deleted, or leaves the line by a force-push. |
+| Replaced packs | `ReplacedPacks` | Compaction puts one pack in place of several. |
+| A pending pack | `WriteLease` | The pack is taking long to write, and must not be taken for an orphan. |
+| No packs | `AbortedLine` | The creation of a ref has lost a race. The pin takes a key that the creation needs to be absent, so a delayed copy of that swap cannot apply later. |
+| Entries of the ref log | `LogTail` | The entries leave the ref's record. |
+
+A deleted ref leaves a pin and no tombstone. A delayed duplicate of the swap that created the ref cannot bring it back,
+because that swap requires the line's pin to be absent. The pin stays until [the fence](../docs/design/maintenance.md#the-fence) would
+refuse the duplicate anyway.

@@ -52,3 +52,15 @@ a side branch, and then no later commit recovers. A depth-first walk gives a com
 positions just before its own, so the test becomes "its parents cover all that came before the walk entered
 it". That is exact for `git pull` merges, whose *second* parent is the old tip
 (`TestAPullMergeCoversTheWholeLine`).
+
+## The limits, as built
+
+| Quantity | Value |
+|---|---|
+| Most that a push copies from private lines, for all its refs together | 1 MiB |
+| Most positions copied from one private line | 256 |
+| Bases of a private line; of a shared line, before a push prefers to copy | 24; 7 |
+| Packs of a line | 64 at most |
+| Updates that a record remembers, to resolve lost replies | 8 |
+| Entries in a log tail | 16, of about 25 bytes each |
+| Entries that an archive carries in its record | 2 KiB |

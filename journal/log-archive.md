@@ -37,3 +37,14 @@ the same index. What went is the second kind of quorum, the reply that named mis
 
 The archive's packs stay on the nodes, and do not move to a bucket. A read that cannot reach a pack fails. A pack that has
 lost every copy cannot be mended, and is reported as lost until it expires.
+
+## The archive, as built
+
+An *archive* is one record for all of a repository's refs in a slot, and is a small log-structured merge tree. It
+carries some entries itself, and names packs that hold the rest, sorted by ref. Those packs are repaired, drained and
+checked like any others, and each is dropped whole once it is past the retention. If such a pack cannot be written, the
+pins wait. If one is lost, `coppice mend` takes it from a backup, or else drops it once every node that it lists has denied having it or is being removed.
+
+A reader looks in the order in which entries travel, so it misses none, and it fails rather than return too few. Each
+entry belongs to one *incarnation* of its ref, from a creation to a deletion. Incarnations are shown in the order in
+which they ended.

@@ -19,3 +19,15 @@ without a CDN they also [name their holder](bugs/link-outlives-token.md).
 reading goes on; the result is shared as a hint.
 
 A stock clone of Git's history with `fetch.uriProtocols=http` got 120,132,699 bytes from the link and 49,058 inline.
+
+## Links and their permits, as built
+
+A client that asks for `packfile-uris` may be given a link to the old part of a clone, and is then sent only the rest.
+That part is a prefix of a line with no bases, so it is self-contained, and a CDN can cache it. The rest includes the
+tags of both parts. It also repeats each linked `.gitattributes` that its trees name, since a client that checks objects
+reads those before it downloads the link. A link names its line, and is refused once that line hides any of it. No CDN or
+bucket is allowed to serve it unasked for over two grace periods.
+
+A node has 64 permits for downloads, which are shared by credential. Two credentials could keep them all, and so could one reader of a CDN's link,
+which names none. A download therefore goes on without one if it must. It then reads one block at a time, in turns by credential and address.
+One credential may have 16 of those at each address, and a CDN's link 16 on each connection.

@@ -151,3 +151,29 @@ Stock Git fetched from one node and from Git's own server, with a depth-1 clone 
 The walk compared a commit only with its parents, and never tried a delta for an entry that is stored whole. Both are mended.
 The last two rows are not: history from its start goes as it is stored, with each file's first version whole, while Git
 makes deltas against the client's checkout. To do the same would mean comparing the trees of every old commit.
+
+## Filters and walks, as built
+
+- **Blobs** are omitted only from shared lines, because a search by id looks in all of those. The line must also last: it is
+  the present line of trunk or of a ref that can be neither forced nor deleted, or the part of one that trunk borrows. Any other blobs are
+  sent whatever the filter says. On a line that lasts, `blob:none` is simply the ranges of structure.
+- **Trees,** with `tree:0`, are omitted from every line, with their blobs. The gateway first writes to the index which commit has
+  each root tree, so that a later request for that tree can be led to its line.
+- **The refs** that a fetch with a filter wants are written to the index too, under its credential and its user name.
+  A partial clone asks only for what those reach. So the object is found even if the repository has too many shared
+  lines to search, or if the shared line has gone and a private one has a copy.
+- **The trees and blobs** of each shared line but trunk's are written to the index once, each with its commit. So those
+  are found though the clone has changed both its names.
+
+In a partial clone, Git lazily fetches every delta base that a thin pack names by id and that the client lacks, even one
+that is in the same pack. So for such a client the gateway rewrites those deltas' headers to name their delta bases by
+offset. A pack with too many entries for that is not made thin. Gitoxide needs offsets in every pack, and is known by its agent.
+
+An entry is copied if the client will have its delta base, or if the entry is whole and the client will have no later
+version of it. Any other is encoded again, and the result is cached on the gateway's disk. Every reader that follows a
+long chain of deltas leaves its result in the same cache, and stops at whatever it finds there.
+
+A walk's memory does not grow with the distance. At intervals the walk forgets the ids in the positions that it sent
+whole, and keeps one bit for each such position. If it needs one of those ids again, it looks the id up in the pack
+index. It remembers only the exceptions, such as what the client's checkout already had. If even those are too many, a
+plain fetch is sent whole lines.
