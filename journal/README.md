@@ -26,6 +26,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [import](import.md): Importing millions of branches.
 - [moving-in](moving-in.md): How a mirror knows its refs, and how a first push names trunk.
 - [proxies](proxies.md): Whose word to take for a client and a path, and what nginx may send again.
+- [operating-details](operating-details.md): Rare cases of quotas, configuration and repair.
 
 ## The merge queue
 
