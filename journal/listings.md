@@ -79,3 +79,9 @@ Directory markers used to share keys with refs, so a scan passed over them, and 
 periods. Bounding a name's depth alone would not have helped: a token can create and delete without end. With keys of
 their own, a listing of 5 refs after 15 deletions scans 5 keys where it scanned 85 (`TestListingsScanNoMarkers`).
 A creation compares one more key, in the same transaction.
+
+## What a push is shown, as built
+
+A *push* is shown fewer refs, since every push waits for its listing. It is shown trunk if it may move that, the last 16 refs that you pushed (128 within five minutes), the last 16 that you fetched by name,
+and after a plain `git fetch` all your own. It is shown the listed refs too while the repository has at most 1,000 refs. After that it is shown up to 1,000 of
+them, on up to 48 nodes, unless you have lately pushed only to unlisted refs or [agents' prefixes](../docs/users.md#which-prefixes-are-unlisted), or have neither pushed nor cloned. Nothing is ever overwritten unseen.

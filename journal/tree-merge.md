@@ -64,3 +64,28 @@ Now that is done while the batch has them, and a batch remembered the few that i
 of an attribute pattern such as `a**/b` match slashes, against its manual, and we follow the manual. Patches to files over
 8 MiB, or to files with a NUL that an attribute calls text, are the same only if the files are. A folder that only one side
 changed keeps any old modes that it has.
+
+## Where the queue differs from Git, as built
+
+**What lands** is the tree that `git rebase`, `git merge` or `git merge --squash` would make with Git's default settings.
+Edits follow renames, a rebase leaves out a patch that the branch has already taken, and the branch's `.gitattributes`
+can forbid merging a file. There is one difference: commits that the queue has landed never land again. Pushing them
+again changes nothing, and a change built on them adds only its own commits, as `git rebase --onto` would. That holds even
+if the branch has reverted them and you have merged it since, which leaves them in your own checkout. But whatever you
+keep or drop in resolving a conflict is your own edit, and lands. Of a squashed change, only its last commit counts as landed.
+The copies that the queue makes have a committer's date in UTC, and a header `coppice-landed` that names your commits. Versions of Git now and then align repeated lines differently, and
+Coppice does as 2.39 does.
+
+**What is refused** is whatever Git calls a conflict, with the paths and the reason. So are a few changes that Git would
+merge. Pull, and push again, if:
+
+- a file was renamed on one side and changed on the other, and several files are equally like it;
+- one side renamed a file that the other changed, and the other also made an empty or identical file under the new name;
+- one side made a file in a folder, and the other moved away all that was there;
+- a file needs a merge driver (`merge=union` included) or is over 8 MiB, and both sides changed it;
+- the change has several merge bases that conflict with each other, or over 16;
+- the merge takes more than about a second of work.
+
+If you have merged the branch into commits that had landed, the queue may be unable to tell which edits are your own. That happens
+if the two moved the same files in different ways, or if you made again an edit that a merge then brought back. Cherry-pick your new
+commits onto the branch's tip.

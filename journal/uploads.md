@@ -60,3 +60,12 @@ at most, and 5.0 kB under a shared name. Stock Git was sent 236 MB and 302 MB, a
 clone, protocol version 0, and a fetch of one commit by its id.
 
 A commit that is stored only on another's topic branch is not known to have been resent, since a push does not search for the commits that it is sent.
+
+## What a clone sends again, as built
+
+| If | A full clone sends again | A shallow clone sends again |
+|---|---|---|
+| the user name is the clone's own | nothing | nothing |
+| many share the name, and you push from the address that cloned, within a week and 24 clones there | nothing | nothing |
+| many share the name, otherwise | up to a quarter as many commits as it is behind | its whole tree |
+| it was cloned under another name, from another branch alone, or with no name and another token | up to about twice as many | its whole tree |
