@@ -21,6 +21,9 @@ var maxDamaged = limit.Of(10_000, 5)
 // has had to leave out private lines, a call with next as after goes on with those.
 //
 // A ref is left out if its lost packs are all in its severed part.
+//
+// A salvage leaves the gap on the old line. So this also stops any slow push that has not seen the loss, which could otherwise
+// borrow the gap after the mend's last check.
 func (m *Mender) Damaged(ctx context.Context, repo *cluster.Repo, after string) (refs []*refdb.Record, next string, _ error) {
 	lenders, private := soundPrefixes{}, 0
 	for r, err := range m.store.RefDB.ScanAfter(ctx, repo.ID, after) {
@@ -48,6 +51,11 @@ func (m *Mender) Damaged(ctx context.Context, repo *cluster.Repo, after string) 
 		}
 		if private == maxDamaged && next == "" {
 			next = r.Ref()
+		}
+	}
+	if len(refs) > 0 && after == "" {
+		if err := m.store.RefDB.FenceBorrowers(ctx); err != nil {
+			return nil, "", err
 		}
 	}
 	turn := func(r *refdb.Record) line.Rank {

@@ -70,7 +70,7 @@ func (w *world) loseForNow(packs ...line.Pack) (bringBack func()) {
 	}
 }
 
-func TestAPushThatIsPausedWhileTrunkIsMendedIsMendedInItsTurn(t *testing.T) {
+func TestAPushThatIsPausedWhileTrunkIsMendedRestsOnNothingLost(t *testing.T) {
 	t.Parallel()
 	// Each scene returns the push that is to be paused.
 	for name, scene := range map[string]func(*world, pulled) (ref string, tip object.ID, pack []byte){
@@ -103,7 +103,8 @@ func TestAPushThatIsPausedWhileTrunkIsMendedIsMendedInItsTurn(t *testing.T) {
 				})
 				paused.Push(ref, tip, pack)
 				w.tips[ref] = tip
-				w.expectMended()
+				w.expectFsckToPass()
+				w.expectSound()
 			})
 		})
 	}

@@ -17,7 +17,7 @@ import (
 const writeOffsAtOnce = 16
 
 // WriteOff hides the gaps that salvages have left, so that the cluster is healthy without waiting for their lines to be
-// reclaimed. It deletes nothing, and no worker cuts what a slow push turns out to have borrowed. The next mend salvages that ref.
+// reclaimed. It deletes nothing, and no worker cuts what a ref has borrowed.
 //
 // It passes over a gap that a ref rests on, or a pin from which a ref may yet be restored, since the pack may come back.
 func (m *Mender) WriteOff(ctx context.Context, repo *cluster.Repo) error {

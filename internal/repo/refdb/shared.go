@@ -254,5 +254,18 @@ func (db *DB) borrow(ctx context.Context, repo cluster.RepoID, base line.Base) (
 	if !open(r) {
 		return 0, ErrNoLine
 	}
+	if r.Line.Intact(base.Position) != nil { // Built again, the change is refused, or rests on a line that a mend has made.
+		return 0, ErrOutdated
+	}
 	return r.Seen, nil
+}
+
+// FenceBorrowers returns once no update can borrow more of a line unless its writer has read that line since the call
+// began. It needs the catalog group and every shard.
+func (db *DB) FenceBorrowers(ctx context.Context) error {
+	epoch, err := db.catalog.NextEpoch(ctx)
+	if err != nil {
+		return err
+	}
+	return db.store.Raise(ctx, refstore.Fence{Lines: epoch})
 }
