@@ -23,6 +23,8 @@ as long as its import. That is bearable for someone who kept no backup.
 - A salvage of trunk is one push. It cannot resume, its memory grows with all that follows the gap, and it was not tried beyond the size above.
 - Most refs merely rest on the loss. They are sent an empty pack, with no Git process, and are listed in pages, with no check between those.
 - Trunk waits for no lender. Otherwise each branch on a line that trunk has left would copy the same history.
+- With no fence at all, a push that was paused across a salvage borrowed the gap, and was acknowledged. So a mend raises the watermark of lines
+  before it salvages. Unlike retirement it renews no copies first, so until a shared line is next copied, a new borrower needs that line's shard.
 - We thought of still filling a gap in place where its history is linear, and so has one order. One merge in the pack defeats that, and it keeps 400 lines.
 
 **A backup that ends within a lost pack** fills the start of it. To wait for the whole pack would make the newest large pack, which is

@@ -73,6 +73,9 @@ func openMender(cmd *cobra.Command, client *api.Client, repo, where, id string) 
 		if done.Unmet > 0 {
 			err = errors.New(strings.Join(done.Lacking, "\n"))
 		}
+		if err != nil && done.Foreign {
+			err = fmt.Errorf("%w: %w", errUnusable, err)
+		}
 		return done.Patches, err
 	}, err
 }

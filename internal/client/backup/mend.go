@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/limit"
@@ -23,6 +22,8 @@ type Mended struct {
 	// Lacking says what is lost and not in the backup, for the first maxLacking of Unmet such things.
 	Lacking []string
 	Unmet   int
+	// Foreign says that the backup is of another repository.
+	Foreign bool
 }
 
 const maxLacking = 100
@@ -58,6 +59,7 @@ func (j *Job) Mend(ctx context.Context, id string) (_ Mended, err error) {
 	if m.subject, err = firstCall(ctx, j, transfer.Describe, transfer.Subject{Name: j.Repo}); err != nil {
 		return m.done, err
 	}
+	m.done.Foreign = m.from.Origin != m.subject.Origin && m.from.ID != m.subject.RestoredFrom
 	for _, kind := range []refstore.Kind{refstore.KindRef, refstore.KindPin, refstore.KindLFS} {
 		for listing, more := (transfer.LossListing{Repo: m.subject.Repo, Kind: kind}), true; more; {
 			page, err := call(ctx, j, transfer.ListLosses, listing)
@@ -160,13 +162,27 @@ func (m *mending) fit(p *patch) bool {
 	return p.Size > 0
 }
 
+// chooseSlices takes those that meet a gap. Before them goes the last one that the cluster can compare with what it has
+// kept, so that another history is refused before any of it is written.
 func (p *patch) chooseSlices() {
-	var follows object.ID
-	for _, slice := range p.saved {
+	var chosen []int
+	witness := -1
+	for i, slice := range p.saved {
 		if slices.ContainsFunc(p.Gaps, func(gap transfer.Gap) bool { return gap.After < slice.Last && slice.After < gap.Last }) {
-			p.Slices, p.spans = append(p.Slices, transfer.LinkedSlice{Slice: slice.Slice, Follows: follows}), append(p.spans, slice.Spans...)
+			chosen = append(chosen, i)
 		}
-		follows = slice.Root
+		for _, gap := range p.Gaps {
+			if known := min(gap.Last+1, p.Length); slice.After < known && known <= slice.Last {
+				witness = i
+			}
+		}
+	}
+	if len(chosen) > 0 && witness > chosen[0] {
+		chosen = slices.Insert(chosen, 0, witness)
+	}
+	for _, i := range chosen {
+		p.Slices = append(p.Slices, transfer.LinkedSlice{Slice: p.saved[i].Slice, Follows: endOf(p.saved[:i]).Root})
+		p.spans = append(p.spans, p.saved[i].Spans...)
 	}
 }
 
@@ -184,7 +200,7 @@ func describeGap(loss transfer.Loss, gap transfer.Gap, end transfer.Slice) strin
 
 func (m *mending) lacks(what string) {
 	name := "backup " + m.from.ID
-	if m.from.Origin != m.subject.Origin && m.from.ID != m.subject.RestoredFrom {
+	if m.done.Foreign {
 		name += fmt.Sprintf(", which is of another repository, %s,", m.from.Repo)
 	}
 	m.done.Unmet++

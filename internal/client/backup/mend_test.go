@@ -7,13 +7,14 @@ import (
 	"strings"
 	"testing"
 
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // fsck runs on a node with nothing cached.
@@ -159,21 +160,78 @@ func TestASliceOfAnotherHistoryIsRefused(t *testing.T) {
 	}
 	l := w.Record(full("main")).Line
 	w.lose(l.Name, l.Packs[1])
-	if done := w.mend(store); done.Patches > 0 || !strings.Contains(fmt.Sprint(done.Lacking), "of another repository") {
+	if done := w.mend(store); done.Patches > 0 || !done.Foreign || !strings.Contains(fmt.Sprint(done.Lacking), "of another repository") {
 		t.Errorf("got %+v", done)
 	}
 
-	// As if the two lines had one id.
-	m := &mending{Job: w.job(store, w.Repo.Name), from: must(openWhole(t.Context(), store, "")), subject: transfer.Description{Repo: w.Repo.ID}}
-	for saved, err := range entries[savedLine](t.Context(), m.from, partLines) {
-		p := &patch{saved: must(saved, err).Slices}
-		p.Loss = transfer.Loss{Line: l.Name, Gaps: []transfer.Gap{{After: 1, Last: 2}}}
-		m.fit(p)
-		if err := m.sendPatches(t.Context(), []*patch{p}); !transfer.IsRefusal(err) || p.Slices[0].Follows == (object.ID{}) {
-			t.Errorf("got %v", err)
-		}
+	if err := w.mendAsOneLine(store); !transfer.IsRefusal(err) {
+		t.Errorf("got %v", err)
 	}
 	if w.Record(full("main")).Line.FirstLost() == nil {
 		t.Error("the gap was filled")
+	}
+}
+
+// After a restore from snapshots of its disks, a cluster gives out again positions that a later backup has. Here that
+// backup has a slice for each commit, and only the first is the cluster's.
+func TestABackupOfAnUndoneFutureFillsNoGap(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ saved, lost, surviving int }{
+		"AsLong":             {3, 3, 0},
+		"Longer":             {4, 3, 0},
+		"BeforeASoundPack":   {4, 3, 1},
+		"EndingWithinTheGap": {2, 3, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if c.saved < c.lost {
+				knownbug.Expect(t, "backup-of-an-undone-future", "the gap was filled")
+			}
+			w, future, store := newWorld(t), newWorld(t), folder(t.TempDir())
+			w.grow("main", "main", 1)
+			future.client = w.client
+			future.Push(full("main"), w.tip("main"), w.client.Pack(w.tip("main")))
+			future.backup(store)
+			for range c.saved - 1 {
+				future.grow("main", "main", 1)
+				future.backup(store)
+			}
+			w.grow("main", "main", c.lost+c.surviving-1)
+			l := w.Record(full("main")).Line
+			w.lose(l.Name, l.Packs[:c.lost]...)
+
+			err := w.mendAsOneLine(store)
+			if gap := w.Record(full("main")).Line.FirstLost(); len(gap) != c.lost {
+				t.Errorf("the gap was filled, but for %d packs", len(gap))
+			} else if !transfer.IsRefusal(err) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+// mendAsOneLine mends the only loss from a backup's only shared line, as if the two had one id.
+func (w *world) mendAsOneLine(store Store) error {
+	ctx, job := w.t.Context(), w.job(store, w.Repo.Name)
+	m := &mending{Job: job, from: must(openWhole(ctx, store, "")), subject: transfer.Description{Repo: w.Repo.ID}}
+	p := &patch{}
+	p.Loss = must(call(ctx, job, transfer.ListLosses, transfer.LossListing{Repo: w.Repo.ID, Kind: refstore.KindRef})).Losses[0]
+	check(visit(entries[savedLine](ctx, m.from, partLines), func(l savedLine) { p.saved = l.Slices }))
+	m.fit(p)
+	return m.sendPatches(ctx, []*patch{p})
+}
+
+func TestABranchIsMendedThoughItsTipHasMovedOnToABase(t *testing.T) {
+	t.Parallel()
+	w, store := newWorld(t), folder(t.TempDir())
+	w.grow("main", "main", 1)
+	w.grow("topic", "main", 1)
+	w.share("topic")
+	w.grow("main", "topic", 1)
+	w.Push(full("topic"), w.tip("main"), nil)
+	w.backup(store)
+	l := w.Record(full("topic")).Line
+	w.lose(l.Name, l.Packs...)
+	if done, report := w.mend(store), w.fsck(); done.Patches != 1 || !report.OK {
+		t.Errorf("%+v, and then %+v", done, report.Failures)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/lfs"
@@ -23,7 +24,8 @@ import (
 
 // Loss is a record that has lost packs: a line, a file in Git LFS, or one pack of the ref log.
 type Loss struct {
-	Line line.Name
+	Line   line.Name
+	Length line.Position
 	// Gaps are the line's runs of lost packs. Former says that its ref has left it.
 	Gaps   []Gap
 	Former bool
@@ -92,7 +94,7 @@ func lossesOf(r *refdb.Record) (losses []Loss) {
 		}
 		return losses
 	default:
-		return []Loss{{Line: r.Line.Name, Gaps: gapsOf(r.Line), Former: !r.Exists()}}
+		return []Loss{{Line: r.Line.Name, Length: r.Line.Len(), Gaps: gapsOf(r.Line), Former: !r.Exists()}}
 	}
 }
 
@@ -184,6 +186,9 @@ func (s *Service) patchLine(ctx context.Context, repo *cluster.Repo, name line.N
 	if err := s.compareRoots(ctx, repo, r.Line, slice, saved); err != nil {
 		return err
 	}
+	if err := compareTip(ctx, r, slice.Slice, saved); err != nil {
+		return err
+	}
 	fill := func(after, last line.Position) error {
 		pending := whole
 		if after != slice.After || last != slice.Last { // The whole slice then goes as an orphan.
@@ -236,9 +241,30 @@ func (s *Service) compareRoots(ctx context.Context, repo *cluster.Repo, l *line.
 			if err != nil {
 				return err
 			} else if sent.ID != kept.ID {
-				return refusef("the backup has another history: %s at position %d, where the cluster has %s", sent.ID, at, kept.ID)
+				return anotherHistory(at, sent.ID, kept.ID)
 			}
 		}
 	}
 	return nil
+}
+
+// compareTip refuses a slice that ends the line with another root than its tip. A line that has borrowed more since its
+// last root may have its tip on a base.
+func compareTip(ctx context.Context, r *refdb.Record, slice Slice, saved *pack.Reader) error {
+	end := r.Line.Len()
+	if hasEnd := slice.After < end && end <= slice.Last; !hasEnd || r.Tip.IsZero() {
+		return nil
+	}
+	sent, err := saved.Root(ctx, end)
+	if err != nil || sent.ID == r.Tip {
+		return err
+	}
+	if slices.ContainsFunc(r.Line.Bases, func(b line.Base) bool { return b.Position > sent.Needs.At(b.ID) }) {
+		return nil
+	}
+	return anotherHistory(end, sent.ID, r.Tip)
+}
+
+func anotherHistory(at line.Position, sent, kept object.ID) error {
+	return refusef("the backup has another history: %s at position %d, where the cluster has %s; choose another with --backup", sent, at, kept)
 }
