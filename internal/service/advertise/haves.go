@@ -42,9 +42,8 @@ func (v *Lister) haves(ctx context.Context, s *repoState, seen *pushNotes, liste
 		return v.loadSamples(ctx, s, old, density)
 	}
 	samples := kept.get(ctx, samplesTTL, load)
-	if samples.line != trunk.Line.ID && samples.line != (line.ID{}) {
-		kept.expire()
-		samples = kept.get(ctx, samplesTTL, load)
+	if samples.line != trunk.Line.ID { // Without them a client may upload all its history, which takes longer than any wait.
+		samples = kept.await(ctx, load)
 	}
 
 	var served []object.ID

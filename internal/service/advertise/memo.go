@@ -18,6 +18,8 @@ type memo[T any] struct {
 	asOf time.Time
 	// loading is closed when the load under way ends, or has kept its callers long enough.
 	loading chan struct{}
+	// loaded is closed only when it ends.
+	loaded chan struct{}
 	// generation tells a load whether its result has been overtaken.
 	generation int
 }
@@ -27,9 +29,8 @@ type memo[T any] struct {
 func (m *memo[T]) get(ctx context.Context, ttl time.Duration, load func(context.Context, T) (T, error)) T {
 	m.mu.Lock()
 	value, age := m.value, time.Since(m.asOf)
-	if age >= ttl && m.loading == nil {
-		m.loading = make(chan struct{})
-		go m.reload(m.loading, m.generation, value, load)
+	if age >= ttl {
+		m.startLoad(load)
 	}
 	loading := m.loading
 	m.mu.Unlock()
@@ -43,7 +44,29 @@ func (m *memo[T]) get(ctx context.Context, ttl time.Duration, load func(context.
 	return m.cached()
 }
 
-func (m *memo[T]) reload(loading chan struct{}, generation int, old T, load func(context.Context, T) (T, error)) {
+// await returns the value once the load under way, or else a new one, has ended.
+func (m *memo[T]) await(ctx context.Context, load func(context.Context, T) (T, error)) T {
+	m.mu.Lock()
+	m.startLoad(load)
+	loaded := m.loaded
+	m.mu.Unlock()
+	select {
+	case <-loaded:
+	case <-ctx.Done():
+	}
+	return m.cached()
+}
+
+// startLoad needs mu, and does nothing if a load is under way.
+func (m *memo[T]) startLoad(load func(context.Context, T) (T, error)) {
+	if m.loading == nil {
+		m.loading, m.loaded = make(chan struct{}), make(chan struct{})
+		go m.reload(m.loading, m.loaded, m.generation, m.value, load)
+	}
+}
+
+func (m *memo[T]) reload(loading, loaded chan struct{}, generation int, old T, load func(context.Context, T) (T, error)) {
+	defer close(loaded)
 	release := sync.OnceFunc(func() { close(loading) })
 	defer release()
 	defer time.AfterFunc(timeouts.Listing, release).Stop()
@@ -76,13 +99,5 @@ func (m *memo[T]) set(value T) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.value, m.asOf, m.loading = value, time.Now(), nil
-	m.generation++
-}
-
-// expire makes the next get wait for a new load.
-func (m *memo[T]) expire() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.asOf, m.loading = time.Time{}, nil
 	m.generation++
 }
