@@ -68,5 +68,19 @@ Three runs of each, in turn, with 300,000 branches of one commit on three nodes,
 | With each restored pack sideloaded in its swap, and the bundles' buffers reused | 11.1, 11.5, 16.8 | 3.6, 3.7, 4.6 | 17.5, 18.3, 21.7 | 168 |
 
 We had guessed from the busy machine that the restore was the worst gap. It is not, and the second row is within the noise, so it was not kept.
-These runs were to give push p99 and bulk too, and did not. `SECONDS_EACH` was given a unit, and the script hid the error.
-The 40 s allowed for 2 GiB ended before any figure, most likely in the import. So those two aims are still not shown.
+
+Push p99 was taken at 9fbd6306, with 100,000 branches and 1,000 pushes a second, for 8 s a time. Two of four rounds miss the aim of 1.25 times.
+The median rose by under 1 ms. A third run's figures were lost behind the warnings of `fsck`, which passed with 68 packs short of a copy.
+
+| Push p99, ms | Run 1 | Run 2 |
+|---|---|---|
+| Alone | 24.8, 18.4 | 21.2, 21.6 |
+| Beside a first backup | 36.2, 40.0 | 20.8, 23.2 |
+
+The restores that followed took 8 s and 357 MiB, and counted 836 and 936 MiB as copied for 680. We did not find out why.
+
+| 1 GiB of trunk, seconds | |
+|---|---|
+| `dd` with a sync | 0.49, 0.51, 0.55 |
+| Backup | 1.5, 1.6, 1.6 |
+| Restore, which writes three replicas to that disk | 1.9, 1.9, 1.9 |
