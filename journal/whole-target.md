@@ -134,7 +134,31 @@ advertisement waits for trunk's shard, and every fetch does so twice. Its leader
 
 After every node of the last cluster had been killed, it was healthy in 23 s. That took 184 s at `2f65cbc`.
 
-## With no wait for trunk's shard
+## With paced reads and group commit
 
 **The question.** With a shard on each machine, where do the server's 39 cores and the tunnel's 30 go? One machine hides the cost of packets and of wake-ups.
 Then: what does each cut gain there, is the p99 level over 15 minutes, and what do users see when a leader is killed, frozen or slowed?
+
+**Short runs improved fivefold, and the long run is still overloaded.** Each cell is one run: a push's p50 and p99 in ms. Runs lasted 20 s on 100,000 branches, unless the row says otherwise.
+
+| Set | Build | Half the target | The whole | Server's cores at the whole |
+|---|---|---|---|---|
+| G | `d74412dd` | 103; 391 | 776; 9,066, and 569 missed | 43.2 |
+| H | `d74412dd` | 56; 209 | 477; 2,207, and 105 missed | 41.1 |
+| H | the same with `GOMAXPROCS=8` | 47; 155 | 311; 1,998 | 44.7 |
+| I | the floor | 34; 80 | 49; 126 | |
+| I | `a61bbe8b`: those threads, [paced reads](hot-reads.md), group commit, pages reused | 47; 150 | 117; 436 | 39.8 |
+| I | the same, for 50 s more | | 114; 458 | 39.2 |
+| J | the floor | 32; 67 | 57; 146 | |
+| J | `a60a1365`, 3 million branches; 25 s at half, then 15 minutes | 37; 133 | 302; 2,830, and 387 missed | 46.8 |
+
+The changes of set I were not timed alone on these machines, and I and H are different machines.
+
+- **A wrong plan.** We meant to remove the wait for trunk's shard. For a token that may move trunk, [no form of that is safe](hot-reads.md).
+- **A first touch of memory costs 1 to 4.6 s a GB there,** since the machines give freed pages back to their hosts. That was a tenth of the server's CPU on set H.
+- **The long run is not level.** At one generator, the mean of each second's p99 was 0.9 s in the first two minutes, 2.1 s in the fifth, and 2.4 to 3.7 s from the ninth.
+  In the eighth minute, against set I, the collector took 11% of the CPU and not 2 or 3%, the nodes allocated 5.0 GB a second and not 3.3, and they made 9,300 reads
+  of each other's packs a second and not 2,400. Reclaim and compaction had begun, and the index took 9,900 writes and not 7,200. Those are the next things to cut.
+- **A leader's faults, probably met.** After the long run, 85 s at half the target were to meet a freeze of 6 s, a disk of 20 operations a second for 8 s, and a kill, all of the node
+  that had led trunk's shard 30 minutes before. Through the other 23 nodes nothing missed, the p99 was 228 ms, and the longest push took 798 ms.
+  We did not confirm that the faults were applied, or that the node still led, so this must be run again.
