@@ -76,3 +76,7 @@ buffer under TLS, which has one of its own. Without it the two ends hold 114 KiB
 **Load.** Our first try failed as the one above had: 500 pushes a second at cold nodes, on ten cores of which idling took four. Most
 errors were the generator's own dials and writes timing out. With twenty cores, a gentle start and the generator given priority,
 300 a second went through with none missed. We changed these together, and did not separate them.
+
+## Finer points, as built
+
+The controller replaces first the members that are dead, then those that are leaving, and then any whose replacement spreads zones or load better.

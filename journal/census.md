@@ -47,3 +47,7 @@ run `three`. It now gathers up to 50,000 repairs. With no load it drains 2,000 l
 
 **What is left.** A start is still linear in the node's own data: it checks its database and its list of packs, and etcd builds its index on one core. A returning disk is never
 believed unchecked, so that stays. The shard scan still reads every record to find orphans and idle lines, but health does not wait for it.
+
+## Finer points, as built
+
+An empty node lists nothing to workers until its first try has ended, since they would copy the same packs more slowly.

@@ -46,3 +46,7 @@ then has come, and tokens with less to live than the error are refused. No test 
 in the stores' contract, and the comparison in `clock`.
 
 A node that wakes can still answer *reads* for a revoked token, until any reply from a shard or the root group has reached it.
+
+## Finer points, as built
+
+A node that has heard no other clock ages nothing and updates no ref, unless it is the whole cluster.

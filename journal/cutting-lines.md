@@ -70,3 +70,13 @@ use a file that only a ref deleted or forced earlier in the same push had held, 
 - Each force-push of trunk adds a base. From the eighth, a line under 64 MiB is copied instead. After 64 bases a line of
   any size is, so a force-push then copies all that trunk has gained since the last base.
 - Many annotated tags of one blob each store it.
+
+## Finer points, as built
+
+If pushes keep a worker from finishing a rebuild, it marks the record, and the next push does the rebuild first. A line lists its bases' bases, so one scan is enough
+for a stack of any depth.
+
+A slow writer may borrow a position just as it is being hidden. The next scan sees that, and shows the position again.
+
+A node's cache of objects could also give out dropped history, as the delta base of a pushed thin delta. So a cached
+object serves that purpose only for a quarter of a grace period after a push last found it on a line.

@@ -26,3 +26,9 @@ would close that, at the price of a write to the root group for every pack.
 
 **A hung bucket.** A circuit breaker would free the slots too, but must call a slow bucket either down or up, and a slow
 one fills the slots just as well. So a request that has waited 100 ms moves to a lane of its own instead.
+
+## Finer points, as built
+
+While the bucket is out of order, the
+packs that come after a line's last one in the bucket are compacted on the nodes. A search that finds one of the
+bucket's packs uncached opens the rest at once, and a search that finds the bucket down does not go on to other lines.

@@ -33,3 +33,13 @@ and no check for repeated changes. The last went unnoticed at first, since racin
 when a change is in both the buffer and the database. The test now arranges that moment.
 
 Not covered: that etcd adds an entry to its in-memory log only after the fsync. The tests show only that it is there once committed.
+
+## Finer points, as built
+
+| Damage is met | What happens |
+|---|---|
+| By a read | The read goes to another member. This one stops serving, votes for as long as the others need it, and is then copied afresh. |
+| At a start, which reads the whole database | The member waits to be copied afresh. |
+| In a copy from the leader | The copy is refused, and the leader restarts to inspect its own disk. |
+
+An only voter serves the rows that are sound, unless a key is damaged or a row is missing: some ref would then look absent.

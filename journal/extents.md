@@ -75,3 +75,11 @@ Merges replaced 876 MiB there, and shared 786 of them. On six nodes, a push of 1
 - A push holds its commits and trees back on its gateway's disk, however many they are. Only its spool overflows to the nodes.
 
 [A run at 632 GB](full-size.md) has since tried them.
+
+## Finer points, as built
+
+A record that cannot be read stops the deletion of extents in its slot.
+
+A merge still copies whole packs, very small extents, and whatever goes to the bucket.
+
+A slow reader whose nodes have all shed a pack asks the others.

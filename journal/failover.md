@@ -167,3 +167,10 @@ were advertised no commit that they had, so Git would have sent all of history. 
 On a busy machine, one run each: at 2 pushes a second, so that most groups dozed, the longest waits were 350, 441 and 73 ms. With a disk that stalled for only 30 ms at a time, the longest was 381.
 
 **Leaders still change on full machines.** With the longer patience, 216 of them saw 19 to 35 new leaders a second. In full clusters of nine, many were replaced as slow, which patience does not cover.
+
+## Finer points, as built
+
+A swap stays with the old member while that answers at
+all, and is otherwise reported as unknown, for the push to resolve.
+
+A leader that is not the member whose turn it is hands over once that member is well, so that each node leads its share.

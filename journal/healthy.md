@@ -70,3 +70,15 @@ the 48 MiB at which members step out. Package `space` now has all of these stop 
   reads to a client that calls it directly, by the tokens that it last knew.
 - A redundancy check costs a survey of every shard, and each change of nodes begins another. Its time in a large cluster was not measured.
 - A node that lost its disk and was started without `peers` was a ready cluster of one, until [it learnt to stand back](bugs/empty-nodes-found-second-cluster.md).
+
+## Finer points, as built
+
+Each gateway pings two storage nodes a second, in turn, so among 24 a cut link shows within 12 s.
+
+A node is *ready* once it has caught up, and for as long as these all hold:
+
+- It reaches some shard's leader, and some peer can call it back. The first time, every ready peer in its groups must be able to.
+- If it is a gateway, it reaches some pack node.
+- Its disk takes synced writes.
+- It is not cut off from the catalog group while its peers follow a newer catalog.
+- Its cluster has a repository, or is called by no other. So a wiped node that founds a cluster by mistake gets no clients.

@@ -94,3 +94,8 @@ each listing on the same cores, and we have not separated its part of that p99.
 
 The profile is flat. At the whole target a listing takes 4% of the CPU at the gateway and 4% at the leader, and Pebble 6%.
 Each bundle is still allocated once at the gateway. With 2,000 listed tags a listing is 223 KB before compression, of which 80 KB are ids that cannot shrink.
+
+## Finer points, as built
+
+A fetch's hint is a *rider*: it leaves in the packet of the next call to its node, and makes a call of its own only if none comes within 150 ms.
+The copies that no one waits for go with the next write.

@@ -65,3 +65,9 @@ went through again at 190 s: two minutes of readers' grace, and one for the fenc
 - At the target the disks are always tight. Pins are then scanned every 10 s, and retirement scans every record at its full rate,
   where it rested for a quarter of an hour.
 - A fetch of an already dropped commit has no lease for its first 30 s, and can fail if the commit is forfeited just then.
+
+## Finer points, as built
+
+A forfeited shared line gets retirement rounds at once. If only pins borrow it, they go too.
+These are never forfeited: history of trunk or
+of a protected ref, a deleted repository's refs, packs whose successor in the bucket is not yet trusted, and what a reader needs.

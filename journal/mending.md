@@ -70,3 +70,15 @@ closure and every claim of covering. It corrected two wrong guesses:
   Its refs are then salvaged, which is the first row of the table above, as a last resort.
 - Mending a shared line reads the roots of every line that borrows from the gap, twice, and scans every record for them. [Few lines wait for that](bugs/mend-scans-for-each-line.md).
 - A gap must fit in one upload, and so must all that follows it in a clone of a ref that is salvaged. The limits are 16 GiB and 4 million objects.
+
+## Finer points, as built
+
+A node that is dead or has left counts as having no copy. One that the worker's catalog is too old to know counts
+as silent. A request that needs nothing of the pack goes on: a fetch's search for a have passes over it, and an update
+of a ref whose tip is lost counts as a force-push.
+
+If the backup ends within a lost pack, the pack stays in the record for its other positions, since it may yet come back.
+
+A root is *sound* if it
+needs no lost pack, and only such a root is borrowed. The old line goes into a pin with its gap, and is reclaimed as usual.
+Meanwhile searches prefer sound copies. A pin that rests on the gap is salvaged only if its ref is restored.

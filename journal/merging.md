@@ -40,3 +40,8 @@ size, and the cheapest run keeps swallowing the newest of them. Taking the run t
 A rewrite names the packs that it replaces, and not their positions. Positions would let a large merge survive small
 ones inside it. But a rewrite whose reply was lost could then be applied twice, the second time after its pack had been
 merged away and deleted.
+
+## Finer points, as built
+
+Compaction yields for a moment while requests are waiting for the cores, unless its queue
+is falling behind.

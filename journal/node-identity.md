@@ -55,3 +55,8 @@ peer's own port in place of its proxy's, then waited for ever, and `/readyz` sai
 node in particular: it says where to ask. So a node that is no founder believes such aliases, if no exact address answers and most of its
 list are aliases. One is not enough, as a dead peer's address may lead into another cluster. Founders stay strict, since their list
 becomes the root group's membership. A list of two or four that includes the node itself is refused only if no cluster is found there.
+
+## Finer points, as built
+
+A node with an empty folder makes and answers no call until its peers' certificates have told it which cluster it is in.
+If every founder is in that state, the one with the lowest address names a new cluster.

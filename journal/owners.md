@@ -74,3 +74,12 @@ the owner tables took 0.3% of the nodes' CPU.
 ## What went
 
 The canaries of refs and their cuts, compression on the fly, surveys and the index's notes of folders, the views' logical clock, the wait that grew with slow reads, and the index's wide quorums.
+
+## Finer points, as built
+
+A request waits briefly for its hint if the caller may push that ref, since the next push may come through another gateway.
+If a caller's own ref turns out to have no hint, one *mark* hints them all, and their pushes then ask the owner tables.
+
+A caller is *hot* while over 160 of its requests a second leave hints. Each gateway then reads and writes those four times a second.
+
+Past a name's 256 refs, the credential that has the most loses its oldest.

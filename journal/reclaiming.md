@@ -65,3 +65,14 @@ stand-ins until two zones have confirmed it, so with two zones unwell a pack cou
 When that one's node was removed, repair saw more than enough copies and dropped it. Then the zone was wiped. We infer those steps from
 the logs, where every node that listed the lost packs was in one zone. We had thought of zones as the writer's business alone.
 Now a node that is going stays listed until the others are in enough zones, repair spreads any pack that is not, and `coppice fsck` reports it (`d32e85a`).
+
+## Finer points, as built
+
+If a pin is overdue, the retirement loop hides its line meanwhile, so that no fetch by id finds it.
+
+Most loops run once a *tick*: a quarter of the grace period, within 1 to 30 s. Retirement runs four times in a grace period, the bucket's scan once, and the
+look for room every 10 s. The pack and clock watermarks trail the epoch by the grace period, within 5 to 60 s.
+
+A
+shard scan asks the nodes that had the shard's packs last time, and a few others in turn, which can have only orphans.
+So its calls follow the data, and not the size of the cluster.

@@ -32,3 +32,19 @@ them. Waiting for that inside the move would have stopped all balancing while an
 The same question restarts a move that a recovery has dropped, which a late freeze would otherwise leave with no owner.
 
 What is left is a disk put back from a copy older than a whole move. No shard has those slots, and they come back empty.
+
+## Finer points, as built
+
+A recovery begins an epoch.
+
+| What is from before that epoch | What becomes of it | Or else |
+|---|---|---|
+| A copy of a record | It is void. | A push could borrow commits that are gone. |
+| A copy of the tags | It is refreshed, though the seal is the same. | A seal whose breaking was undone would hide a tag on another shard. |
+| A line | It has *ended*. The next update of its ref begins a new line, and a borrower checks the old one's length. | A lost position would come to name another commit. |
+| The notes of which trunk commits a caller was served | They are not advertised. | Git would leave out the very commits that were lost. |
+| The markers | The controller makes the missing ones again. Until then, each creation asks every shard for refs below its name. | `x` could be created beside `x/y`. |
+| An `x` that is back beside `x/y`, or the reverse | A listing that would have both is refused. The controller renames one into `refs/recovered/`, and if it cannot, `status` gives the command that deletes one. | No one could clone. |
+
+A recovery may also make a shared line private again, which severs its borrowers. If the line is shared once more, perhaps at a
+lower rank, they are whole again.

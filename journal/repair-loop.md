@@ -70,3 +70,12 @@ a set is now kept while its partition has a write under way. The smaller set has
 lines are reclaimed while trunk is idle, trunk's copy is gone until trunk next changes.
 
 On bedbb9b, `bucket` failed a third rule: after 25 minutes of load, `fsck` took over 90 s on 8 full cores. We have not looked into that.
+
+## Finer points, as built
+
+- A departing node stays listed until other nodes, in enough zones, have been listed and then found to have the pack. It
+  stays a member of the cluster, even if it is dead, until nothing lists it.
+- A node that knows that it is leaving takes no pack from another node, since that one may not have heard.
+- A node that lacks its copy and cannot take it, because its disk is full or its file system is damaged, departs too.
+- Repair deletes no copy. The mover deletes the large ones that are left over.
+- `fsck` does not wait for repair. It has a node fetch again, at once, a copy that it finds damaged.

@@ -169,3 +169,14 @@ still sent them a third of the load. At 35 s they were killed, and their folders
 | The longest push that succeeded | 4.6 s |
 
 `fsck` then checked only 3,000 refs in the 25 s that we gave it. We did not restart or replace the zone.
+
+## Finer points, as built
+
+| Every node wants | What bounds the load on the few |
+|---|---|
+| Trunk's tip, and the listed refs | Relays make one read for many gateways. |
+| Each new pack of trunk | From 48 gateways on, they form cells of √*n*, in which one reads each block for the others. |
+| Changes of the catalog | Joins and renewals are made ten times a second among ten nodes, and once a second from 100 on. |
+| A slow shard's successor | While the leader answers pings, a node searches only after 400 ms, and ten times a second over all shards. |
+| Signs of life | Pings are spaced by the number of peers that a node waits for, or for a slow peer by the number of nodes. All dead peers share 100 dials a second. |
+| Quota levels | Nothing: one node takes a report a second from each gateway that is counting. |

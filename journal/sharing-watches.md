@@ -30,3 +30,16 @@ run with no watcher cost more still. On fresh clusters it went from 3.4 to 5.3 m
 (a load average of 50 on 32 cores), and p99 was worse. Hence the profiles; p99 was measured later, with [the ref log's](ref-log.md#measured).
 
 Sharing at the shard's leader was considered, and not built. It would leave a call and a barrier for each watcher's poll.
+
+## Finer points, as built
+
+A cursor is a place in each shard's log, and is refused once that shard has been recovered.
+The restore of a backup gives places out again too. So each run of a member puts a random number in the log with its first
+swaps, and a cursor is refused unless it has the number that the log has at its place.
+Where a slot has arrived in a shard's log, the stream first waits for the earlier changes from the slot's previous
+shard, which keeps each ref's updates in order. That needs a first cursor which no move of a slot straddles. So a new
+watch asks every shard for its place twice, and again until the two rounds show every slot at rest. It also waits
+until its node has heard of every shard that a slot has been at.
+
+A node's watchers of one repository share one poll of each shard, through a *watch multiplexer*. A watcher that falls
+behind polls for itself. From 12 shards on, only a few relays poll the shards, and any other node fills all its multiplexers by one call to a relay.

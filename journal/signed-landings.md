@@ -22,3 +22,10 @@ grows. It flags the repositories that have any, and only those still look up a c
 
 **What is not in a header.** A commit that a rebase keeps as it is may stand for a merge after it that had no edit. Only its pack says so. If that is
 lost, the merge has nothing to land again.
+
+## Finer points, as built
+
+Commits from before there was a key have their lists in the ref store.
+
+If a queue stalls or falls silent, the gateway offers its change to the next. It goes on listening to the first, which may still land the change,
+so a refusal is final only once both have answered. Slowness alone moves no change, since two queues for one branch only race.

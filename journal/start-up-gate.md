@@ -65,3 +65,11 @@ A disk is discarded in one place only: just after a quorum has committed without
 disks, on three and on five replicas. Seeds 2 to 5 lost no acknowledged push.
 
 Not covered: a virtual machine resumed with old *memory*, which passes no gate.
+
+## Finer points, as built
+
+An old disk also brings back an old membership and an old catalog, so the rule goes by the latest of each that is reported.
+A group that was growing also waits for the nodes that were to join it, and a member that leaves keeps a note of who stayed.
+
+If every voter's disk is old, no node
+can tell: that is how a backup is restored.

@@ -89,3 +89,13 @@ merge. Pull, and push again, if:
 If you have merged the branch into commits that had landed, the queue may be unable to tell which edits are your own. That happens
 if the two moved the same files in different ways, or if you made again an edit that a merge then brought back. Cherry-pick your new
 commits onto the branch's tip.
+
+## Finer points, as built
+
+Like Git's, a rebase leaves out each commit whose patch the branch has taken since the two forked.
+The two forked at the change's latest landed ancestor, or at the queue's copy of it, so an
+author may land an edit, undo it, and land it again.
+
+The queue repeats each merge, with that merge's own bases,
+and the side with more of the branch wins each conflict. What Git brought back is then no part of the change, and what the author
+chose in a conflict is. The change is refused if neither side can win, or if a merge brought back an edit that a new commit also made.
