@@ -61,3 +61,49 @@ After them it gives only its metrics, and an administrator the states and advice
 
 A node asks the catalog group before it calls a token or a repository unknown, and before it lists credentials, quotas or settings. While it
 cannot, it answers those with 503. `coppice repo list` then shows what the node last heard.
+
+## After a recovery
+
+`status` gives its own advice in the last three cases.
+
+| If afterwards | Then |
+|---|---|
+| `git ls-remote URL 'refs/recovered/*'` shows refs | A deleted `x` came back beside `x/y`, or the reverse, and was renamed. Hand these to their owners, and delete them. |
+| `status` says that a repository cannot be cloned | Neither of such a pair could be renamed. Delete one, by the command that it gives. |
+| `status` says that a replaced node has another history | Stop that node, move away the folders that `status` names, and start it. |
+| `status` says that a shard lacks some slots | Its disk is older than their arrival. Recover it from a later disk, with its present members stopped. Failing that, run `coppice recover SHARD --give-up-slots --accept-loss`, and push those slots' branches again. |
+
+`coppice mend` gives up no part of the ref log that a silent node may have: start that node, or remove it.
+
+## Distant nodes
+
+| `round-trip` | 20 ms | 80 ms | 300 ms |
+|---|---|---|---|
+| A silent node counts as down after | 0.15 s | 0.39 s | 1.27 s |
+| Raft's election timeout | 0.3 s | 0.66 s | 1.98 s |
+| A request gives up on a shard after | 4 s | 6.04 s | 13.52 s |
+
+## The bucket
+
+Each branch takes an upload of its own. Each worker makes 20 a second at most.
+Branches with a MiB or more to move do not wait for smaller ones. If those fall idle faster than they can move, they stay on the nodes, with all
+their copies, so leave room for them. `coppice_maintenance_queued_lines{queue="cold"}` counts those that wait, up to 16,384 on each worker.
+
+The first clone of a day has a gateway put a copy under `downloads/`, which is deleted within two days, or with its history if that is dropped. Until it is
+  there, for a copy over 78 GiB, if `grace` is under 30 s, and in the last 15 minutes of temporary keys, gateways serve the links.
+
+Workers compare the bucket's listing with the records once a grace period, and read all of it back in 168 grace periods,
+  which is a week.
+
+## Connections and databases
+
+A client gets HTTP/1.1 unless it offers only HTTP/2, of which a node keeps
+at most 128 connections.
+
+Shards look after their own databases. They keep at least three minutes of history, which is how long a consumer
+of ref events may be away, and followers take turns to defragment.
+
+## Slow machines
+
+A slow machine keeps its data and its votes, and is replaced as a leader in about half a second. It is trusted again 4 to 32 s after it
+recovers. Only the slowest two machines, or the slowest tenth, are worked around.
