@@ -61,3 +61,8 @@ was hiding a bug: Git deepens only boundaries that a ref reaches, and deepening 
 
 With `-histories 300`, seeds 20, 77 and 93 of that test fail, as they did before, because the twin that uses Git's own server
 fails with "error in object: unshallow".
+
+## Finer points, as built
+
+`git fetch origin COMMIT` works for any commit that a ref reaches, listed or not, though you may have to name a branch if over 4,096 once had it.
+To fetch a tree or a file of an unlisted branch by id, give `--filter` and a URL that lists the branch.

@@ -53,3 +53,14 @@ The choice follows the push, so that a refused push chooses nothing and an outag
 
 Stored deltas name their bases by id, and gitoxide looks for such a base only on its disk. Offsets for every client would take a clone from
 copying ranges to visiting each entry. So only a client whose agent says `git/oxide` gets them, by the code that partial clones already use.
+
+## Finer points, as built
+
+Rules bind the mirror too, except that with an administrator's token it follows a rename or a force-push of trunk. Webhooks then see the option `mirror`.
+If the old server lists no branch at all, nothing is deleted.
+
+The mirror knows its refs by a user name that it makes from the URL, and which `coppice ref log` shows. If the old server's address changes, give that name as `--as NAME`.
+It also follows what was imported from that URL's folder, or from a `git clone --mirror` of it. `--as import` takes over the refs of any other import.
+
+A token that is limited to some refs cannot choose trunk.
+An import that changes trunk adds the old trunk's restrictions to the new one's rule.

@@ -83,3 +83,10 @@ If a caller's own ref turns out to have no hint, one *mark* hints them all, and 
 A caller is *hot* while over 160 of its requests a second leave hints. Each gateway then reads and writes those four times a second.
 
 Past a name's 256 refs, the credential that has the most loses its oldest.
+
+These are the rarer cases that a user may meet. A push is also shown up to 128 refs that its caller pushed within five minutes, and after a plain `git fetch` all
+their own. It is shown trunk only if it may move that. `git push origin :` passes over a ref that it is not shown. `--tags` and `--follow-tags` call each such tag new,
+and leave an existing one alone. `git ls-remote --tags` lists unlisted tags. A remote's last refspec misses unlisted refs if it is a glob that begins with a branch's name.
+
+Once one user name has branches at 200 different commits, a fast-forward of its own work lands unshown, even under `--force-with-lease=NAME:`.
+Use `-o create-only` to claim a name.
