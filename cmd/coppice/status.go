@@ -23,7 +23,7 @@ The node at COPPICE_URL asks all the others, so this needs no quorum. But a node
 its cluster can only say what it is waiting for.
 
 A group is healthy, degraded (it works, but is short of a member), down (it will resume by itself)
-or stuck (it waits for members to return, or for ` + "`coppice recover`" + `).
+or stuck (it waits for members to return, or for ` + "`coppice resume` or `coppice recover`" + `).
 
 The cluster is healthy once it has been shown that a minority of its nodes, or of its zones, may go
 now. After a node has gone it is repairing, until every pack has been checked or copied.
