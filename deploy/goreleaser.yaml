@@ -13,7 +13,8 @@ builds:
 
 archives:
   - formats: [tar.gz]
-    files: [LICENSE, README.md, docs/*, deploy/coppice.service, deploy/coppice.yaml, deploy/nginx.conf, deploy/haproxy.cfg, deploy/monitoring/*]
+    # The manual links to the journal and the code, so those come too. test/docs checks that every link leads somewhere.
+    files: [CHANGELOG.md, CONTRIBUTING.md, LICENSE, Makefile, README.md, cmd, deploy, docs, go.mod, go.sum, internal, journal, scripts, test]
 
 checksum:
   name_template: checksums.txt
