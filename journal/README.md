@@ -3,6 +3,24 @@
 Each entry records one decision: the problem, the options that were tried, their numbers, and the wrong guesses. An entry describes the code
 as it was then, and uses the words of its time, which [the table at the end](#old-words) translates. For the code as it is, read [the design](../docs/design.md).
 
+## Start here
+
+These decisions shape the rest. The sections below have every entry by subject.
+
+| Why does Coppice | Read |
+|---|---|
+| keep a log of history for each ref, and let it borrow from others? | [lines-and-ranks](lines-and-ranks.md) |
+| delete by a fence, and not by a timeout? | [holds-and-floors](holds-and-floors.md) |
+| embed etcd, and not use PostgreSQL or a log of its own? | [other-engines](other-engines.md), [raft-over-pebble](raft-over-pebble.md) |
+| put packs on its own nodes before a bucket? | [bucket-or-nodes](bucket-or-nodes.md) |
+| send a pack inside Raft's messages? | [one-round](one-round.md) |
+| have the reader, and not the leader, confirm a term? | [one-trip-reads](one-trip-reads.md) |
+| leave some refs out of a listing? | [listings](listings.md), then [owners](owners.md) |
+| wait for an operator after some power cuts? | [start-up-gate](start-up-gate.md), then [waiting-for-an-operator](waiting-for-an-operator.md) |
+| test each queued change twice? | [checked-queue](checked-queue.md) |
+| give up some undo when disks fill? | [making-room](making-room.md) |
+| not get faster in proportion to its machines? | [whole-target](whole-target.md), [scaling-out](scaling-out.md) |
+
 ## The data model
 
 - [lines-and-ranks](lines-and-ranks.md): Why a line may repeat objects of its bases, and how ranks keep bases acyclic.
@@ -12,21 +30,15 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [pack-index](pack-index.md): A pack index that is searched where it lies.
 - [ref-log](ref-log.md): Logging an update with the swap that makes it.
 - [log-archive](log-archive.md): Why the ref log's archive is kept in packs.
-- [lfs](lfs.md): A large file as a line of one pack, and a lease that nothing waits for.
 
 ## Pushes
 
 - [one-round](one-round.md): A push in one call and one round of replication.
 - [group-commit](group-commit.md): What a log entry costs a shard that is not busy enough to batch.
-- [three-trips](three-trips.md): Committing a push in three round trips.
 - [homes](homes.md): Branch owners: building a push where its branch's packs are.
 - [pushed-pack-memory](pushed-pack-memory.md): Checking any pack in bounded memory.
 - [inflate](inflate.md): Why Coppice has an inflater of its own.
 - [uploads](uploads.md): How a stale clone uploads only its change.
-- [import](import.md): Importing millions of branches.
-- [moving-in](moving-in.md): How a mirror knows its refs, and how a first push names trunk.
-- [proxies](proxies.md): Whose word to take for a client and a path, and what nginx may send again.
-- [operating-details](operating-details.md): Rare cases of quotas, configuration and repair.
 
 ## The merge queue
 
@@ -35,17 +47,14 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [text-merge](text-merge.md): Merging text exactly as Git does.
 - [wide-folders](wide-folders.md): Landing in a folder of 50,000 entries.
 - [checked-queue](checked-queue.md): Each change alone, then a chain of batches; what a durable queue stores.
-- [webhooks](webhooks.md): Where events wait, and what to do about a receiver that fails.
 - [queue-budgets](queue-budgets.md): A budget for each change, so that one cannot hold up the rest.
 
 ## Listings
 
-- [views](views.md): What a large repository lists to each caller.
 - [listings](listings.md): Listing everything but the crowd.
 - [url-forms](url-forms.md): A URL for one branch, and names with owners.
 - [owners](owners.md): Owners in place of views.
 - [named-prefixes](named-prefixes.md): No token chooses what is hidden.
-- [full-views](full-views.md): What full views and fetches of nothing cost.
 
 ## Fetches
 
@@ -56,7 +65,6 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [feed](feed.md): Each shard's changes with durable cursors, and an index whose miss is proof.
 - [fetching-by-id](fetching-by-id.md): Serving what was listed, and finding a commit by its id.
 - [dropping-repeats](dropping-repeats.md): Sending each object once, without a set of every object.
-- [shallow-checkouts](shallow-checkouts.md): Serving shallow clones from a cache.
 - [snapshot](snapshot.md): Reading trunk's tip cold, from a stored snapshot.
 - [long-reads](long-reads.md): Reading ahead, and a herd of clones.
 - [partial-and-shallow-pulls](partial-and-shallow-pulls.md): Cheap pulls in partial and shallow clones.
@@ -67,7 +75,6 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 ## The ref store and etcd
 
 - [shard-layout](shard-layout.md): What a shard stores, and how it is read.
-- [read-barrier](read-barrier.md): Linearizable reads that do not wait for an fsync.
 - [one-trip-reads](one-trip-reads.md): A linearizable read in one round trip.
 - [sharing-watches](sharing-watches.md): How a node's watchers share one reading of the log.
 - [start-up-gate](start-up-gate.md): The rejoin protocol: why a member catches up before it votes.
@@ -90,7 +97,6 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 ## Maintenance
 
 - [extents](extents.md): A trunk that is larger than any disk.
-- [full-size](full-size.md): Does it hold 600 GB?
 - [merging](merging.md): Which packs to compact.
 - [cold-history](cold-history.md): Compressing cold history by resemblance.
 - [reclaiming](reclaiming.md): Finding garbage without looking at everything.
@@ -101,12 +107,9 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [repair-loop](repair-loop.md): Why repair has a loop of its own.
 - [mending](mending.md): Mending a lost pack from a backup or a clone, and why positions are no longer renumbered.
 - [fsck-waits](fsck-waits.md): What made `fsck` slow.
-- [backups](backups.md): Backups that need no pause, and keep no garbage from being reclaimed.
 
 ## The cluster
 
-- [upgrades](upgrades.md): Migrating old data, keeping releases apart, and finishing a rolling upgrade.
-- [reading-settings](reading-settings.md): Settings and secrets as templates and editors deliver them.
 - [sharing-catalog-changes](sharing-catalog-changes.md): Joins, uploads and checks share one change of the catalog.
 - [catalog-at-scale](catalog-at-scale.md): One catalog for a thousand nodes.
 - [calls-between-nodes](calls-between-nodes.md): Why calls between nodes do not use gRPC.
@@ -114,11 +117,27 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [who-calls-whom](who-calls-whom.md): A full mesh of connections, and not relays.
 - [timeouts](timeouts.md): Deriving timeouts from one round trip that operators can set.
 - [node-identity](node-identity.md): Proving which node answers at an address.
-- [secret-rotation](secret-rotation.md): Replacing the cluster's secret, and keeping the keys that must outlast it.
-- [minted-tokens](minted-tokens.md): Signed tokens that cost the catalog nothing, and the cache of issuers' keys.
 - [cluster-time](cluster-time.md): Outvoting a wrong clock, and fencing a sleeping node.
 - [healthy](healthy.md): What "healthy" and "ready" mean.
 - [slow-machines](slow-machines.md): One judgement of a peer's health, for machines that are slow and not dead.
+
+## Features around Git
+
+- [import](import.md): Importing millions of branches.
+- [moving-in](moving-in.md): How a mirror knows its refs, and how a first push names trunk.
+- [lfs](lfs.md): A large file as a line of one pack, and a lease that nothing waits for.
+- [git-without-a-clone](git-without-a-clone.md): Diffs, blobs by id, commits and links in the API.
+- [webhooks](webhooks.md): Where events wait, and what to do about a receiver that fails.
+- [minted-tokens](minted-tokens.md): Signed tokens that cost the catalog nothing, and the cache of issuers' keys.
+
+## Operating it
+
+- [upgrades](upgrades.md): Migrating old data, keeping releases apart, and finishing a rolling upgrade.
+- [backups](backups.md): Backups that need no pause, and keep no garbage from being reclaimed.
+- [reading-settings](reading-settings.md): Settings and secrets as templates and editors deliver them.
+- [secret-rotation](secret-rotation.md): Replacing the cluster's secret, and keeping the keys that must outlast it.
+- [proxies](proxies.md): Whose word to take for a client and a path, and what nginx may send again.
+- [operating-details](operating-details.md): Rare cases of quotas, configuration and repair.
 
 ## Overload and attacks
 
@@ -138,6 +157,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [counting-trips](counting-trips.md): Counting round trips on one machine.
 - [one-machine](one-machine.md): Where a push's CPU goes on one machine.
 - [whole-target](whole-target.md): The whole target on 24 small machines, and two feedback loops that only they showed.
+- [full-size](full-size.md): Does it hold 600 GB?
 - [cheap-requests](cheap-requests.md): What a request costs outside storage, by HTTP, HTTPS and SSH, and what idle nodes cost.
 - [wake-ups](wake-ups.md): Why a half-busy cluster spends more CPU on each push.
 - [collector](collector.md): How much room the garbage collector gets.
@@ -151,7 +171,14 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [unanswered-writes](unanswered-writes.md): What the fault checker counts as a write with no answer.
 - [differential-test](differential-test.md): Comparing with Git's own server.
 - [trying-the-deployment](trying-the-deployment.md): Running what is in `deploy/` by hand.
-- [git-without-a-clone](git-without-a-clone.md): Diffs, blobs by id, commits and links in the API.
+
+## Designs that were replaced
+
+- [views](views.md): What a large repository lists to each caller. See [owners](owners.md).
+- [full-views](full-views.md): What full views and fetches of nothing cost. See [owners](owners.md).
+- [three-trips](three-trips.md): Committing a push in three round trips. See [one-round](one-round.md).
+- [read-barrier](read-barrier.md): Linearizable reads that do not wait for an fsync. See [one-trip-reads](one-trip-reads.md).
+- [shallow-checkouts](shallow-checkouts.md): Serving shallow clones from a cache. See [snapshot](snapshot.md).
 
 ## Bugs
 
@@ -167,8 +194,10 @@ Those that are still open are under [Known issues](../docs/known-issues.md).
 | shelf; stand-in; arrears, debt; stray | partition; fallback replica; hinted handoff; misplaced entry |
 | current, whole, settled (of the index); catching up by digests | synced, ready, drained; anti-entropy |
 | hold; floor; marker; trail; draft; life | pin; watermark; directory marker; log tail; pending pack; incarnation |
-| home, guest, crew | branch owner, forwarded request, affinity group |
-| steward, duty, roll call | maintenance owner, and its election |
+| home, guest, crew | shard's leader, forwarded request, affinity group |
+| steward, duty, roll call | coordinator (in the code, maintenance owner), and its election |
+| view | a caller's own refs, and hints |
+| branch owner; a copy of a record; the queue's copy | shard's leader; cached record; rewritten commit |
 | root group | catalog group |
 | landing queue | merge queue |
 | guess, peek; screen; prove; patience; settle a swap | local read; precheck; connectivity check; timeout; resolve |

@@ -46,7 +46,7 @@ The two logs were never joined. These runs used real processes. In the second ro
 | B returns before D. | Every group stopped. Once the old side was stopped and the cluster recovered, it had the real group's push and repository, in 3 runs of 3. |
 | D returns first, and has a push that B lacks. | No leader counts D, so it set its data aside and followed the old catalog before B could stop anything. The recovery lost the push, in the one run. |
 | D returns first, or with B, and the old catalog has had more changes. | D had taken the old catalog's copy, which was the latest, so the recovery of the real side chose it. A repository of the real cluster was gone, in 3 runs of 4. |
-| **No old group.** The whole cluster is [restored from a backup](../../docs/operators/backups.md#restore-from-disk-snapshots), and takes a push. Later one node is put back from a snapshot, which was taken between the backup and the restore, after a replacement. | That one disk stopped every group of a healthy cluster, in 2 runs of 2. Without the change it sets its data aside and joins, in 2 runs of 2. |
+| **No old group.** The whole cluster is [restored from a backup](../../docs/operators/backups.md#disk-snapshots), and takes a push. Later one node is put back from a snapshot, which was taken between the backup and the restore, after a replacement. | That one disk stopped every group of a healthy cluster, in 2 runs of 2. Without the change it sets its data aside and joins, in 2 runs of 2. |
 
 The last run breaks the promise that any one disk may come back old, and it uses no `trust-disks`. There too the leader's history is a backup and
 what followed, and its voter names a member that it never had. To have D stop the old group as well would be worse: after any restore, a machine that had joined
