@@ -195,7 +195,7 @@ Those that are still open are under [Known issues](../docs/known-issues.md).
 | current, whole, settled (of the index); catching up by digests | synced, ready, drained; anti-entropy |
 | hold; floor; marker; trail; draft; life | pin; watermark; directory marker; log tail; pending pack; incarnation |
 | home, guest, crew | shard's leader, forwarded request, affinity group |
-| steward, duty, roll call | coordinator (in the code, maintenance owner), and its election |
+| steward, duty, roll call | maintenance owner, and its election |
 | view | a caller's own refs, and hints |
 | branch owner; a copy of a record; the queue's copy | shard's leader; cached record; rewritten commit |
 | root group | catalog group |

@@ -45,3 +45,8 @@ The four groups, in order; put `SERVER='bench stock'` in front for stock Git:
 - The disk grew by about 150 KB a push over these short runs, where three copies of the mean pack are 85 KB.
 
 To measure a later version against this one, build it elsewhere and set `COPPICE` to that binary.
+
+## Stock Git's advertisement
+
+An earlier trial of Git 2.39.5 alone gave an advertisement of 32 KB with 400 branches, 8.5 MB with 100,000, and 255 MB with 3 million.
+With those hidden by `receive.hideRefs` it was 3 KB, but a push still cost 4.6 s of CPU.

@@ -107,3 +107,9 @@ of ref events may be away, and followers take turns to defragment.
 
 A slow machine keeps its data and its votes, and is replaced as a leader in about half a second. It is trusted again 4 to 32 s after it
 recovers. Only the slowest two machines, or the slowest tenth, are worked around.
+
+## Stalls
+
+At the default `round-trip`, a leader's disk that stalls for 300 ms causes an election, and so does a process that stalls for 160 ms.
+
+A `round-trip` below the default changes nothing.

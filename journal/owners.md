@@ -90,3 +90,6 @@ and leave an existing one alone. `git ls-remote --tags` lists unlisted tags. A r
 
 Once one user name has branches at 200 different commits, a fast-forward of its own work lands unshown, even under `--force-with-lease=NAME:`.
 Use `-o create-only` to claim a name.
+
+A shard that is only slow is waited for. Once it has been down for 1.25 s, its hinted refs and trunk are shown with the id `ffff…f`.
+Left out, they would pass for absent, and `git push origin :` would succeed without them.
