@@ -22,44 +22,44 @@ func newSideloads() *sideloads {
 	return &sideloads{opened: make(chan struct{}), abandoned: make(chan struct{})}
 }
 
-func (a *sideloads) open(disk *nodes.Disk, wiped bool) {
-	a.disk, a.wiped = disk, wiped
-	close(a.opened)
+func (s *sideloads) open(disk *nodes.Disk, wiped bool) {
+	s.disk, s.wiped = disk, wiped
+	close(s.opened)
 }
 
-func (a *sideloads) abandon() {
+func (s *sideloads) abandon() {
 	select {
-	case <-a.opened:
+	case <-s.opened:
 	default:
-		close(a.abandoned)
+		close(s.abandoned)
 	}
 }
 
-func (a *sideloads) await() (*nodes.Disk, error) {
+func (s *sideloads) await() (*nodes.Disk, error) {
 	select {
-	case <-a.opened:
-		return a.disk, nil
-	case <-a.abandoned:
+	case <-s.opened:
+		return s.disk, nil
+	case <-s.abandoned:
 		return nil, errNoPackStore
 	}
 }
 
 // Keep implements etcdgroup.Sideloads.
-func (a *sideloads) Keep(packs []etcdgroup.Sideload) error {
-	if disk, _ := a.await(); disk != nil {
+func (s *sideloads) Keep(packs []etcdgroup.Sideload) error {
+	if disk, _ := s.await(); disk != nil {
 		return disk.Keep(packs)
 	}
 	return errNoPackStore
 }
 
 // Load implements etcdgroup.Sideloads.
-func (a *sideloads) Load(name string) ([]byte, error) {
-	disk, err := a.await()
+func (s *sideloads) Load(name string) ([]byte, error) {
+	disk, err := s.await()
 	if disk == nil {
 		return nil, err
 	}
 	data, err := disk.Load(name)
-	if data == nil && a.wiped {
+	if data == nil && s.wiped {
 		return nil, cmp.Or(err, etcdgroup.ErrSideloadLost)
 	}
 	return data, err

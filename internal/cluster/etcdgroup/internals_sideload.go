@@ -58,8 +58,8 @@ func withSideloads(ctx context.Context, sideloads []Sideload) context.Context {
 func (n namingNode) Propose(ctx context.Context, data []byte) error {
 	sideloads, _ := ctx.Value(sideloadsKey{}).([]Sideload)
 	var names []byte
-	for _, a := range sideloads {
-		names = protowire.AppendString(protowire.AppendTag(names, nameField, protowire.BytesType), a.Name)
+	for _, blob := range sideloads {
+		names = protowire.AppendString(protowire.AppendTag(names, nameField, protowire.BytesType), blob.Name)
 	}
 	if names != nil {
 		data = append(names, data...)
@@ -127,9 +127,9 @@ func (k *keeper) enclose(m *raftpb.Message, made enclosures) {
 
 func enclosing(entry *raftpb.Entry, sideloads []Sideload) *raftpb.Entry {
 	parts := make([][]byte, 0, 2*len(sideloads)+1)
-	for _, a := range sideloads {
+	for _, blob := range sideloads {
 		head := protowire.AppendTag(make([]byte, 0, 8), dataField, protowire.BytesType)
-		parts = append(parts, protowire.AppendVarint(head, uint64(len(a.Data))), a.Data)
+		parts = append(parts, protowire.AppendVarint(head, uint64(len(blob.Data))), blob.Data)
 	}
 	return &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entry.Type, Data: bytes.Join(append(parts, entry.Data), nil)}
 }

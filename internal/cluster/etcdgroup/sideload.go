@@ -119,15 +119,15 @@ func (s *Server) TxnWith(ctx context.Context, txn *pb.TxnRequest, sideloads []Si
 		return s.Txn(ctx, txn)
 	}
 	k := s.e.keeper
-	for i, a := range sideloads {
-		k.proposed.Store(a.Name, &sideloads[i].Data)
+	for i, blob := range sideloads {
+		k.proposed.Store(blob.Name, &sideloads[i].Data)
 	}
 	kept := k.keep(sideloads)
 	reply, err := s.Txn(withSideloads(ctx, sideloads), txn)
 	forget := func() {
 		<-kept
-		for i, a := range sideloads {
-			k.proposed.CompareAndDelete(a.Name, &sideloads[i].Data)
+		for i, blob := range sideloads {
+			k.proposed.CompareAndDelete(blob.Name, &sideloads[i].Data)
 		}
 	}
 	if err == nil {

@@ -200,9 +200,9 @@ func (p *PendingPack) Sideload() error {
 	return nil
 }
 
-// detach stores the pack that a shard has refused as the sideload of a transaction. That then does without, unless the pack has
+// storeInstead stores the pack that a shard has refused as the sideload of a transaction. That then does without, unless the pack has
 // had to go to other nodes than it names.
-func (p *PendingPack) detach(txn *refstore.Txn) {
+func (p *PendingPack) storeInstead(txn *refstore.Txn) {
 	if p.sideloaded == nil {
 		return
 	}

@@ -20,7 +20,7 @@ type outcome int
 const (
 	unknown outcome = iota
 	applied
-	lost
+	notApplied
 )
 
 // outcome tells, from the records that an update's keys now have, what became of a transaction whose
@@ -32,7 +32,7 @@ func (u Update) outcome(op Op, found []*Record) outcome {
 		case slices.Contains(r.Ops, op), !u.Tip.IsZero() && r.has(u.Line.Name) && !u.From.has(u.Line.Name):
 			return applied
 		case u.From.Exists() && slices.Contains(r.Ops, u.From.Ops[0]):
-			result = lost // every update since From is listed, and this is not among them
+			result = notApplied // every update since From is listed, and this is not among them
 		}
 	}
 	return result
@@ -58,7 +58,7 @@ func (db *DB) outcome(ctx context.Context, u Update, op Op, found []*Record, sin
 	if was, err := db.hasListed(ctx, lists, op, since); was {
 		return applied
 	} else if err == nil {
-		return lost
+		return notApplied
 	}
 	pin, errs := db.read(ctx, former)
 	if errs[0] != nil {
@@ -81,10 +81,10 @@ func (db *DB) hasListed(ctx context.Context, key refstore.Key, op Op, since refs
 	return false, err
 }
 
-// commit sends an update's transaction until its outcome is known. Sending it again is safe, as it can
+// swapUntilKnown sends an update's transaction until its outcome is known. Sending it again is safe, as it can
 // apply only once. If its keys were not as expected it returns their records, with a nil error if
 // they show that an earlier send was applied.
-func (db *DB) commit(ctx context.Context, txn refstore.Txn, u Update, op Op) (refstore.Version, []*Record, error) {
+func (db *DB) swapUntilKnown(ctx context.Context, txn refstore.Txn, u Update, op Op) (refstore.Version, []*Record, error) {
 	since, err := db.store.Earlier(ctx, u.From.Key)
 	if err != nil {
 		return 0, nil, err
@@ -107,14 +107,14 @@ func (db *DB) commit(ctx context.Context, txn refstore.Txn, u Update, op Op) (re
 			break
 		}
 		if errors.Is(err, refstore.ErrNoSideload) {
-			u.PendingPack.detach(&txn)
+			u.PendingPack.storeInstead(&txn)
 		}
 		wait.For(ctx, rest)
 	}
 	switch db.outcome(ctx, u, op, found, since) {
 	case applied:
 		return 0, found, nil
-	case lost:
+	case notApplied:
 		if outdates(found, txn) {
 			return 0, found, err
 		}
@@ -148,16 +148,16 @@ func outdates(found []*Record, txn refstore.Txn) bool {
 // earlier send then apply, so it takes the key that the creation needs to be absent: its line's pin.
 // That pin stays until the watermark has passed the creation's epoch. Being let through by that watermark
 // also proves that the line has not come and gone.
-func (db *DB) abort(ctx context.Context, txn refstore.Txn, u Update, rival *Record) bool {
-	key, epoch := pinKey(rival.Key.Repo, rival.Key.Name, u.Line.ID), txn.Relies.Packs
+func (db *DB) abort(ctx context.Context, txn refstore.Txn, u Update, winner *Record) bool {
+	key, epoch := pinKey(winner.Key.Repo, winner.Key.Name, u.Line.ID), txn.Relies.Packs
 	pin := Record{Key: key, Kind: AbortedLine, Time: clock.Now(), Born: epoch}
-	for attempt := 0; epoch != 0 && attempt < maxAttempts && !rival.has(u.Line.Name); attempt++ {
-		steps := []refstore.Step{{Key: rival.Key, Expect: rival.Version}, pin.put()}
+	for attempt := 0; epoch != 0 && attempt < maxAttempts && !winner.has(u.Line.Name); attempt++ {
+		steps := []refstore.Step{{Key: winner.Key, Expect: winner.Version}, pin.put()}
 		_, found, err := db.swap(ctx, refstore.Txn{Relies: refstore.Fence{Packs: epoch}, Steps: steps})
 		if found == nil || found[1].Kind != Absent {
 			return err == nil
 		}
-		rival = found[0]
+		winner = found[0]
 	}
 	return false
 }

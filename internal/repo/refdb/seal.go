@@ -100,13 +100,13 @@ type brokenSeal struct {
 	at   time.Time
 }
 
-// commitWithNotice is commit, but for a tag it sees to the seal.
-func (db *DB) commitWithNotice(ctx context.Context, txn refstore.Txn, u Update, op Op) (_ refstore.Version, _ []*Record, err error) {
+// swapPastSeal is swapUntilKnown, but for a tag it sees to the seal.
+func (db *DB) swapPastSeal(ctx context.Context, txn refstore.Txn, u Update, op Op) (_ refstore.Version, _ []*Record, err error) {
 	var notice *Record
 	if txn.Relies.Tags, notice, err = db.unseal(ctx, u.From.Key, noticeAttempts); err != nil {
 		return 0, nil, err
 	}
-	version, found, err := db.commit(ctx, txn, u, op)
+	version, found, err := db.swapUntilKnown(ctx, txn, u, op)
 	if notice != nil && !errors.Is(err, refstore.ErrUnknown) {
 		db.closeNotice(ctx, notice)
 	}

@@ -14,10 +14,8 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-const (
-	// maxAttempts bounds the transactions that one change may send.
-	maxAttempts = 32
-)
+// maxAttempts bounds the transactions that one change may send.
+const maxAttempts = 32
 
 var (
 	// ErrMoved means that someone else updated the ref first, and nothing was written.
@@ -89,7 +87,7 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 		}
 		u.Ticket.guard(&txn)
 		began := clock.Now()
-		version, found, err := db.commitWithNotice(ctx, txn, u, op)
+		version, found, err := db.swapPastSeal(ctx, txn, u, op)
 		var fenced *refstore.FencedError
 		switch {
 		case err == nil && found != nil:
@@ -113,20 +111,12 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 			}
 		case u.Ticket.isVoidIn(found):
 			return nil, ErrOutdated
-		case found != nil:
-			if current = found[0]; !sameUpdates(current, u.From) || overtakes(found, u.Also) {
-				return nil, ErrMoved
-			}
-			if u.Twin != "" && found[1].Exists() {
-				if err := u.MeetTwin(ctx); err != nil {
-					return nil, err
-				}
-				u.Twin, found = "", slices.Delete(found, 1, 2)
-			}
-			if err := refuseNamesakes(current.Key, found); err != nil {
+		case found != nil: // a conflict
+			current = found[0]
+			if err := u.meet(ctx, found); err != nil {
 				return nil, err
 			}
-			if i := slices.IndexFunc(found, func(r *Record) bool { return r.Key == marker.Key }); i >= 0 {
+			if i := indexOf(found, marker.Key); i >= 0 {
 				marker = found[i]
 			}
 			u.PendingPack.observe(found)
@@ -135,6 +125,26 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 		}
 	}
 	return nil, refstore.ErrBusy
+}
+
+// meet looks at the records that a swap conflicted with, the ref's own first. It fails unless the update may be tried again.
+func (u *Update) meet(ctx context.Context, found []*Record) error {
+	own := found[0]
+	if !sameUpdates(own, u.From) || overtakes(found, u.Also) {
+		return ErrMoved
+	}
+	if twin := indexOf(found, refKey(own.Key.Repo, u.Twin)); twin >= 0 && found[twin].Exists() {
+		if err := u.MeetTwin(ctx); err != nil {
+			return err
+		}
+		u.Twin = "" // The next try lets it exist.
+		found = slices.Concat(found[:twin], found[twin+1:])
+	}
+	return refuseNamesakes(own.Key, found)
+}
+
+func indexOf(records []*Record, key refstore.Key) int {
+	return slices.IndexFunc(records, func(r *Record) bool { return r.Key == key })
 }
 
 // sameUpdates reports whether nothing but maintenance separates two states of a ref.
@@ -166,11 +176,12 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 	}
 	txn.Steps = append(txn.Steps, u.Also...)
 
-	if current.Exists() && (u.Tip.IsZero() || u.Line.ID != current.Line.ID) {
+	if current.Exists() && u.leaves(current.Line) {
 		former := *current
 		former.Key, former.Version, former.Seen = pinKey(repo, ref, current.Line.ID), refstore.Absent, seen
 		former.Kind, former.Time, former.Ops, former.LogTail = FormerLine, now, ops, nil
-		former.Discarded, former.Retiring = u.Tip.IsZero() || u.Forced && u.Tip != current.Tip, false
+		forcedAway := u.Forced && u.Tip != current.Tip
+		former.Discarded, former.Retiring = u.Tip.IsZero() || forcedAway, false
 		former.ByRestore, former.Options = former.Discarded && u.Restore, u.Options
 		txn.Steps, written = append(txn.Steps, former.put()), append(written, &former)
 	}
@@ -216,6 +227,9 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 	}
 	return txn, written, err
 }
+
+// leaves reports whether an update takes its ref off a line, which then needs a pin.
+func (u *Update) leaves(l *line.Line) bool { return u.Tip.IsZero() || u.Line.ID != l.ID }
 
 // stamp returns the time for records that will be aged, and notes in txn what that relies on.
 func (db *DB) stamp(ctx context.Context, txn *refstore.Txn) (now time.Time, err error) {

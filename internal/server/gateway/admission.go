@@ -69,20 +69,20 @@ var maxBufferedBytes = limit.Of[int64](1<<20, 4<<10)
 // InTurn runs the work of a call to the API with one of the API's permits. An administrator is never kept waiting, since
 // they may be coming to end an overload.
 func (c *Call) InTurn(ctx context.Context, work func() error) error {
-	defer c.ticket.end()
+	defer c.permits.end()
 	if c.Who.Access != auth.Admin {
-		if err := enter(ctx, &c.ticket, c.ticket.gateway.admission.api, struct{}{}, admit.Begun); err != nil {
+		if err := enter(ctx, &c.permits, c.permits.gateway.admission.api, struct{}{}, admit.Begun); err != nil {
 			return err
 		}
-		c.ticket.working.Store(true)
-		c.ticket.short.Store(true) // If it turns out to be long, it makes way.
+		c.permits.working.Store(true)
+		c.permits.short.Store(true) // If it turns out to be long, it makes way.
 	}
 	return work()
 }
 
 // Hold sets how much memory the call keeps while it waits for its client. It fails if its credential has too much of that.
 func (c *Call) Hold(bytes int64) error {
-	c.end()
+	c.releaseMemory()
 	c.heldBytes, c.holdsSpare = bytes+openRequestBytes, false
 	within := c.countHeld(+1)
 	if !within && c.Who.Subject != "" {
@@ -91,14 +91,14 @@ func (c *Call) Hold(bytes int64) error {
 		within = c.countHeld(+1)
 	}
 	if !within {
-		c.end()
+		c.releaseMemory()
 		return admit.ErrOverloaded
 	}
 	return nil
 }
 
 func (c *Call) countHeld(sign int64) (within bool) {
-	a, bytes := c.ticket.gateway.admission, sign*c.heldBytes
+	a, bytes := c.permits.gateway.admission, sign*c.heldBytes
 	if !c.holdsSpare {
 		return a.open.Add(c.Who.ID, bytes)
 	}
@@ -106,8 +106,8 @@ func (c *Call) countHeld(sign int64) (within bool) {
 	return a.spareOpen.Add(c.Who.ID, bytes) && within
 }
 
-// end gives back the memory that the call holds.
-func (c *Call) end() {
+// releaseMemory gives back the memory that the call holds.
+func (c *Call) releaseMemory() {
 	if c.heldBytes > 0 {
 		c.countHeld(-1)
 		c.heldBytes = 0
@@ -135,8 +135,8 @@ type admission struct {
 }
 
 func newAdmission(catalog cluster.Source) *admission {
-	permits := min(max(permitsPerCore*cores.Count, minNodePermits), maxNodePermits)
-	node := admit.NewWideningQueues[struct{}]("node", permits, widePermits, maxWaiting).
+	nodePermits := min(max(permitsPerCore*cores.Count, minNodePermits), maxNodePermits)
+	node := admit.NewWideningQueues[struct{}]("node", nodePermits, widePermits, maxWaiting).
 		WideWhile(func() bool { return len(catalog.State().Shards) >= manyShards })
 	return &admission{
 		refs:          admit.NewQueues[refstore.Key]("ref", refPermits, maxRefWaiting),
@@ -160,13 +160,13 @@ func newAdmission(catalog cluster.Source) *admission {
 	}
 }
 
-// ticket is the permits that one request holds. The usual request takes up to three, always in this order:
+// permits are the places that one request holds in the queues. The usual request takes up to three, always in this order:
 //
 //	ref -> shard -> node
 //
 // The node's permits are for short work. So a request that turns out to be long, or that waits for the bucket, gives
 // back all that it has and joins the queue for such requests instead: see becomeLong and awaitBucket.
-type ticket struct {
+type permits struct {
 	gateway *Gateway
 	call    *Call
 	// pushes is set, before any permit is taken, for a push and for its advertisement.
@@ -181,153 +181,153 @@ type ticket struct {
 	leaves []func()
 }
 
-func enter[K comparable](ctx context.Context, t *ticket, queues *admit.Queues[K], key K, stage admit.Stage) error {
-	leave, err := queues.Enter(ctx, key, t.call.caller(), stage)
+func enter[K comparable](ctx context.Context, p *permits, queues *admit.Queues[K], key K, stage admit.Stage) error {
+	leave, err := queues.Enter(ctx, key, p.call.caller(), stage)
 	if err == nil {
-		t.onEnd(leave)
+		p.onEnd(leave)
 	}
 	return err
 }
 
-func (t *ticket) onEnd(leave func()) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.leaves = append(t.leaves, leave)
+func (p *permits) onEnd(leave func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.leaves = append(p.leaves, leave)
 }
 
 // pushStage is the stage of a push's advertisement. A landing is the last work to be shed, but Git does not say what it
 // will push until it has the advertisement. So that of a caller who has lately landed a change counts as begun.
-func (t *ticket) pushStage() admit.Stage {
-	if _, lands := t.gateway.admission.landers.GetIfPresent(t.call.caller()); lands {
+func (p *permits) pushStage() admit.Stage {
+	if _, lands := p.gateway.admission.landers.GetIfPresent(p.call.caller()); lands {
 		return admit.Begun
 	}
 	return admit.New
 }
 
 // enterNode takes one of the node's permits.
-func (t *ticket) enterNode(ctx context.Context, stage admit.Stage) error {
-	err := enter(ctx, t, t.gateway.admission.node, struct{}{}, stage)
-	t.working.Store(err == nil)
-	t.short.Store(err == nil)
+func (p *permits) enterNode(ctx context.Context, stage admit.Stage) error {
+	err := enter(ctx, p, p.gateway.admission.node, struct{}{}, stage)
+	p.working.Store(err == nil)
+	p.short.Store(err == nil)
 	return err
 }
 
 // enterShard is enterNode for a request that needs a ref's shard, or that of any ref if ref is empty.
-func (t *ticket) enterShard(ctx context.Context, ref string, stage admit.Stage) error {
-	if state := t.gateway.Catalog.State(); len(state.Shards) > 1 {
+func (p *permits) enterShard(ctx context.Context, ref string, stage admit.Stage) error {
+	if state := p.gateway.Catalog.State(); len(state.Shards) > 1 {
 		shard := anyShard
 		if ref != "" {
-			shard = state.Owners[t.key(ref).Slot()]
+			shard = state.Owners[p.key(ref).Slot()]
 		}
-		if err := enter(ctx, t, t.gateway.admission.shards, shard, stage); err != nil {
+		if err := enter(ctx, p, p.gateway.admission.shards, shard, stage); err != nil {
 			return err
 		}
 	}
-	return t.enterNode(ctx, stage)
+	return p.enterNode(ctx, stage)
 }
 
 // enterRefs is enterNode for a push. One of several refs, which are in order, passes only the queue of the hottest, since it
 // would otherwise keep one ref's permit while it waited for another's. A client can make any ref look the hottest, so the
 // push is then a guest of each of the others.
-func (t *ticket) enterRefs(ctx context.Context, refs []string) error {
+func (p *permits) enterRefs(ctx context.Context, refs []string) error {
 	keys := make([]refstore.Key, len(refs))
 	for i, ref := range refs {
-		keys[i] = t.key(ref)
+		keys[i] = p.key(ref)
 	}
 	hottest := keys[0]
 	if len(keys) > 1 {
 		var leave func()
-		hottest, leave = t.gateway.admission.heat.Join(keys)
-		t.onEnd(leave)
+		hottest, leave = p.gateway.admission.heat.Join(keys)
+		p.onEnd(leave)
 	}
-	if err := enter(ctx, t, t.gateway.admission.refs, hottest, admit.Begun); err != nil {
+	if err := enter(ctx, p, p.gateway.admission.refs, hottest, admit.Begun); err != nil {
 		return err
 	}
 	for _, key := range keys {
 		if key == hottest {
 			continue
 		}
-		if err := enter(ctx, t, t.gateway.admission.guests, key, admit.Begun); err != nil {
+		if err := enter(ctx, p, p.gateway.admission.guests, key, admit.Begun); err != nil {
 			return err
 		}
 	}
-	owners := &t.gateway.Catalog.State().Owners
+	owners := &p.gateway.Catalog.State().Owners
 	if !slices.ContainsFunc(keys, func(key refstore.Key) bool { return owners[key.Slot()] != owners[hottest.Slot()] }) {
-		return t.enterShard(ctx, hottest.Name, admit.Begun)
+		return p.enterShard(ctx, hottest.Name, admit.Begun)
 	}
-	return t.enterSpanning(ctx)
+	return p.enterSpanning(ctx)
 }
 
 // enterSpanning is enterNode for a push that needs several shards.
-func (t *ticket) enterSpanning(ctx context.Context) error {
-	if err := enter(ctx, t, t.gateway.admission.spanning, struct{}{}, admit.Begun); err != nil {
+func (p *permits) enterSpanning(ctx context.Context) error {
+	if err := enter(ctx, p, p.gateway.admission.spanning, struct{}{}, admit.Begun); err != nil {
 		return err
 	}
-	return t.enterNode(ctx, admit.Begun)
+	return p.enterNode(ctx, admit.Begun)
 }
 
-func (t *ticket) key(ref string) refstore.Key {
-	return refstore.Key{Kind: refstore.KindRef, Repo: t.call.Repo.ID, Name: ref}
+func (p *permits) key(ref string) refstore.Key {
+	return refstore.Key{Kind: refstore.KindRef, Repo: p.call.Repo.ID, Name: ref}
 }
 
 // upload admits a push that goes at the pace of its client.
-func (t *ticket) upload(ctx context.Context) error {
-	if err := enter(ctx, t, t.gateway.admission.callerUploads, t.call.caller(), admit.Bulk); err != nil {
+func (p *permits) upload(ctx context.Context) error {
+	if err := enter(ctx, p, p.gateway.admission.callerUploads, p.call.caller(), admit.Bulk); err != nil {
 		return err
 	}
-	return enter(ctx, t, t.gateway.admission.uploads, struct{}{}, admit.Bulk)
+	return enter(ctx, p, p.gateway.admission.uploads, struct{}{}, admit.Bulk)
 }
 
 // download admits a fetch that goes at the pace of its client, and gives up any permit that it had.
-func (t *ticket) download(ctx context.Context) error {
-	t.end()
-	return enter(ctx, t, t.gateway.admission.downloads, struct{}{}, admit.Download)
+func (p *permits) download(ctx context.Context) error {
+	p.end()
+	return enter(ctx, p, p.gateway.admission.downloads, struct{}{}, admit.Download)
 }
 
 // becomeLong moves a request that has turned out to be long to the queue for such requests, if it was admitted as a
 // short one. Pushes have their own, so that none waits behind a clone.
-func (t *ticket) becomeLong(ctx context.Context) error {
-	if !t.short.Swap(false) {
+func (p *permits) becomeLong(ctx context.Context) error {
+	if !p.short.Swap(false) {
 		return nil
 	}
-	if !t.pushes {
-		return t.download(ctx)
+	if !p.pushes {
+		return p.download(ctx)
 	}
-	t.end()
-	return enter(ctx, t, t.gateway.admission.longPushes, struct{}{}, admit.Bulk)
+	p.end()
+	return enter(ctx, p, p.gateway.admission.longPushes, struct{}{}, admit.Bulk)
 }
 
 // awaitBucket moves a request that the bucket keeps waiting to the bucket's queue, if it has one of the node's
 // permits. So a bucket that hangs delays only those who need it.
-func (t *ticket) awaitBucket(ctx context.Context) error {
-	if !t.stepAside() {
+func (p *permits) awaitBucket(ctx context.Context) error {
+	if !p.stepAside() {
 		return nil
 	}
-	return enter(ctx, t, t.gateway.admission.bucket, struct{}{}, admit.Begun)
+	return enter(ctx, p, p.gateway.admission.bucket, struct{}{}, admit.Begun)
 }
 
 // stepAside gives back the permits of a request that has one of the node's, and reports whether it had.
-func (t *ticket) stepAside() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	working := t.working.Load()
+func (p *permits) stepAside() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	working := p.working.Load()
 	if working {
-		t.leaveAll()
+		p.leaveAll()
 	}
 	return working
 }
 
-func (t *ticket) end() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.short.Store(false)
-	t.leaveAll()
+func (p *permits) end() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.short.Store(false)
+	p.leaveAll()
 }
 
-func (t *ticket) leaveAll() {
-	t.working.Store(false)
-	for _, leave := range t.leaves {
+func (p *permits) leaveAll() {
+	p.working.Store(false)
+	for _, leave := range p.leaves {
 		leave()
 	}
-	t.leaves = t.leaves[:0]
+	p.leaves = p.leaves[:0]
 }

@@ -57,11 +57,11 @@ func send(w *protocol.Writer, err error) error {
 
 func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Writer) (err error) {
 	g.contention.beforeAdvertising(ctx, x.Call)
-	x.ticket.pushes = true
+	x.permits.pushes = true
 	if x.Scope == "" {
-		err = x.ticket.enterNode(ctx, x.ticket.pushStage())
+		err = x.permits.enterNode(ctx, x.permits.pushStage())
 	} else {
-		err = x.ticket.enterShard(ctx, "", x.ticket.pushStage())
+		err = x.permits.enterShard(ctx, "", x.permits.pushStage())
 	}
 	if err != nil {
 		return err
@@ -132,14 +132,14 @@ const maxNotedPrefixes = 64
 func (g *Gateway) forFetch(ctx context.Context, x *exchange, prefixes []string) (advertise.FetchListing, error) {
 	named := advertise.NamedRef(prefixes)
 	g.contention.beforeListing(ctx, x.Call, named)
-	if err := x.ticket.enterShard(ctx, named, admit.NewFetch); err != nil {
+	if err := x.permits.enterShard(ctx, named, admit.NewFetch); err != nil {
 		return advertise.FetchListing{}, err
 	}
 	before := g.Catalog.State()
 	listing, err := byCurrentPolicy(ctx, g, x.Call, func() (advertise.FetchListing, error) {
 		return g.Lister.ForFetch(ctx, x.Caller, prefixes, advertise.FetchHooks{
-			Long: x.ticket.becomeLong,
-			Idle: func() { x.ticket.stepAside() },
+			Long: x.permits.becomeLong,
+			Idle: func() { x.permits.stepAside() },
 			ReadNamed: func(ctx context.Context, likely string, refs []string) ([]refdb.Tip, error) {
 				return g.Fetcher.ReadNamed(ctx, x.Repo, likely, refs)
 			},

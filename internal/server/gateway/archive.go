@@ -25,7 +25,7 @@ func (g *Gateway) uploadArchive(ctx context.Context, x *exchange) error {
 		err = g.endRequest(x)
 	}
 	if err == nil {
-		err = cmp.Or(x.ticket.download(ctx), g.Vouch(ctx, x.Call))
+		err = cmp.Or(x.permits.download(ctx), g.Vouch(ctx, x.Call))
 	}
 	if err != nil {
 		return cutShort(err)

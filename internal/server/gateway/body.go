@@ -82,7 +82,7 @@ func (x *exchange) admitStream(ctx context.Context) (err error) {
 	if x.op == opPush || x.op == opAdvertisePush {
 		key.pushes, stage = true, admit.Bulk
 	}
-	x.leaveStream, err = x.ticket.gateway.admission.streams.Enter(ctx, key, x.caller(), stage)
+	x.leaveStream, err = x.permits.gateway.admission.streams.Enter(ctx, key, x.caller(), stage)
 	return err
 }
 

@@ -47,7 +47,7 @@ type Call struct {
 	limits    *budget.Limits
 	bodyBytes int64
 
-	ticket             ticket
+	permits            permits
 	heldBytes          int64
 	holdsSpare         bool
 	admitted, mustTell bool
@@ -61,7 +61,7 @@ func (g *Gateway) begin(c *Call, op, from string) *Call {
 	binary.BigEndian.PutUint64(id[:], rand.Uint64())
 	host, _, _ := net.SplitHostPort(from) // Without it, a push may only upload more.
 	*c = Call{ID: hex.EncodeToString(id[:]), Caller: advertise.Caller{Address: host}, op: op, from: from, start: time.Now()}
-	c.ticket.gateway, c.ticket.call = g, c
+	c.permits.gateway, c.permits.call = g, c
 	return c
 }
 
@@ -209,7 +209,7 @@ func (c *Call) Recheck() error {
 
 // stands is Recheck, except that expiry does not count.
 func (c *Call) stands() error {
-	return unauthorized(c.ticket.gateway.tokens.Confirm(context.Background(), c.Who)) // A call to an issuer has its own timeout.
+	return unauthorized(c.permits.gateway.tokens.Confirm(context.Background(), c.Who)) // A call to an issuer has its own timeout.
 }
 
 var errBehind = Problemf(http.StatusServiceUnavailable,
@@ -318,8 +318,8 @@ func (g *Gateway) enforcedState(ctx context.Context) (*cluster.State, error) {
 	return g.Catalog.Reach(ctx, g.PolicyWatermark())
 }
 
-// locate is Authorize for the path of a Git URL.
-func (g *Gateway) locate(ctx context.Context, c *Call, path string, access auth.Access) error {
+// authorizeURL is Authorize for the path of a Git URL.
+func (g *Gateway) authorizeURL(ctx context.Context, c *Call, path string, access auth.Access) error {
 	url, err := cluster.ParseRepoURL(path)
 	if err != nil {
 		return Problemf(http.StatusNotFound, "%v", err)

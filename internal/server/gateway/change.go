@@ -58,8 +58,8 @@ func (g *Gateway) Restore(ctx context.Context, c *Call, update protocol.Update, 
 }
 
 func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update, error) {
-	defer c.ticket.end()
-	update, result := ch.updates[0], g.update(ctx, &c.ticket, ch)[0]
+	defer c.permits.end()
+	update, result := ch.updates[0], g.update(ctx, &c.permits, ch)[0]
 	if reasonOf(result.Err) == push.Policy && g.TryCatchUp(ctx) && g.Catalog.State().Repos[c.Repo.Name] != c.Repo {
 		return update, errBehind // A rule refuses without asking a shard, and this one may have been lifted.
 	}
@@ -73,18 +73,18 @@ func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update
 }
 
 // update applies the updates that the caller may make, and returns a result for every one, in order.
-func (g *Gateway) update(ctx context.Context, t *ticket, ch change) []push.Result {
-	t.pushes = true
-	c, results := t.call, make([]push.Result, len(ch.updates))
+func (g *Gateway) update(ctx context.Context, p *permits, ch change) []push.Result {
+	p.pushes = true
+	c, results := p.call, make([]push.Result, len(ch.updates))
 	prunes := slices.ContainsFunc(ch.updates, func(u protocol.Update) bool { return u.New.IsZero() && advertise.IsCanary(u.Ref) })
 	for i, u := range ch.updates {
-		results[i] = push.Result{Ref: u.Ref, Err: ch.permit(c, u)}
+		results[i] = push.Result{Ref: u.Ref, Err: ch.check(c, u)}
 		if prunes && u.New.IsZero() {
 			results[i].Err = errPrunesUnseen
 		}
 	}
 	permitted := unrefused(results)
-	err := panics.Guard(func() error { return g.updatePermitted(ctx, t, ch, results) })
+	err := panics.Guard(func() error { return g.updateAllowed(ctx, p, ch, results) })
 	for _, i := range permitted {
 		if err != nil {
 			results[i].Err = err
@@ -92,7 +92,7 @@ func (g *Gateway) update(ctx context.Context, t *ticket, ch change) []push.Resul
 		if results[i].Err == nil && results[i].Old == results[i].New { // With no swap, it was only a read.
 			results[i].Err = g.Confirm(ctx, c)
 		}
-		results[i].Err = explain(ctx, results[i].Err)
+		results[i].Err = withCause(ctx, results[i].Err)
 		if g.Activity != nil {
 			g.Activity.Note(c.Repo.Name, results[i].Ref, results[i].Err == nil)
 		}
@@ -100,22 +100,23 @@ func (g *Gateway) update(ctx context.Context, t *ticket, ch change) []push.Resul
 	return results
 }
 
-// updatePermitted fills in the results that hold no refusal yet. An error stands for all of them.
-func (g *Gateway) updatePermitted(ctx context.Context, t *ticket, ch change, results []push.Result) error {
+// updateAllowed fills in the results that hold no refusal yet. An error stands for all of them. It charges the
+// quota, waits for permits, and hands the change to the merge queue or to package push.
+func (g *Gateway) updateAllowed(ctx context.Context, p *permits, ch change, results []push.Result) error {
 	open := unrefused(results)
 	if len(open) == 0 {
 		return nil
 	}
-	account := g.Quotas.Account(t.call.Who)
+	account := g.Quotas.Account(p.call.Who)
 	if err := ch.charge(account, int64(len(open))); err != nil {
 		return err
 	}
-	g.Lander.GiveWay(ctx, t.call.Repo, ch.updates) // It waits before it takes any of the node's permits.
-	if err := ch.admit(ctx, t, results); err != nil {
+	g.Lander.GiveWay(ctx, p.call.Repo, ch.updates) // It waits before it takes any of the node's permits.
+	if err := ch.admit(ctx, p, results); err != nil {
 		return err
 	}
-	if t.call.Who.Access != auth.Admin {
-		g.Pusher.RefuseReserved(ctx, t.call.Repo, results)
+	if p.call.Who.Access != auth.Admin {
+		g.Pusher.RefuseReserved(ctx, p.call.Repo, results)
 	}
 	if open = unrefused(results); len(open) == 0 {
 		return nil
@@ -126,9 +127,9 @@ func (g *Gateway) updatePermitted(ctx context.Context, t *ticket, ch change, res
 		ch.updates[k] = all[i]
 	}
 	if _, landing := mergequeue.Target(ch.updates[0].Ref); landing {
-		results[0] = g.land(ctx, t, ch)
+		results[0] = g.land(ctx, p, ch)
 		if results[0].Err == nil {
-			g.admission.landers.Set(t.call.caller(), struct{}{})
+			g.admission.landers.Set(p.call.caller(), struct{}{})
 		}
 		return nil
 	}
@@ -136,7 +137,7 @@ func (g *Gateway) updatePermitted(ctx context.Context, t *ticket, ch change, res
 	if err != nil {
 		return err
 	}
-	applied := g.apply(ctx, t.call, ch)
+	applied := g.pushAndHint(ctx, p.call, ch)
 	settle(applied)
 	for k, result := range applied {
 		results[open[k]] = result
@@ -154,7 +155,8 @@ func unrefused(results []push.Result) (indexes []int) {
 	return indexes
 }
 
-func (ch *change) permit(c *Call, u protocol.Update) error {
+// check refuses what the credential, the URL or the shape of the push rules out. The repository's rules are up to package push.
+func (ch *change) check(c *Call, u protocol.Update) error {
 	target, landing := mergequeue.Target(u.Ref)
 	if landing {
 		u.Ref = push.QueuePrefix + strings.TrimPrefix(target, "refs/heads/") // It has two spellings.
@@ -178,17 +180,18 @@ func (ch *change) permit(c *Call, u protocol.Update) error {
 	return nil
 }
 
-func (ch *change) admit(ctx context.Context, t *ticket, results []push.Result) error {
+// admit waits for the permits that the change needs (admission.go).
+func (ch *change) admit(ctx context.Context, p *permits, results []push.Result) error {
 	if ch.upload != nil {
-		return t.upload(ctx)
+		return p.upload(ctx)
 	}
-	t.gateway.awaitDownShards(ctx, t.call, results)
+	p.gateway.awaitDownShards(ctx, p.call, results)
 	var refs []string
 	for _, i := range unrefused(results) {
 		refs = append(refs, results[i].Ref)
 	}
 	slices.Sort(refs) // so that neither their order nor a repeat decides which is the hottest
-	return t.enterRefs(ctx, slices.Compact(refs))
+	return p.enterRefs(ctx, slices.Compact(refs))
 }
 
 // awaitDownShards has a push that needs live shards and dead ones wait for the dead first, on the share of one of
@@ -198,13 +201,13 @@ func (g *Gateway) awaitDownShards(ctx context.Context, c *Call, results []push.R
 	if len(open) < 2 || g.ShardDown == nil {
 		return
 	}
-	t, owners := ticket{gateway: g, call: c}, &g.Catalog.State().Owners
-	defer t.end()
+	p, owners := permits{gateway: g, call: c}, &g.Catalog.State().Owners
+	defer p.end()
 	isDown := map[cluster.ShardID]bool{}
 	var down []int
 	var refs []string
 	for _, i := range open {
-		shard := owners[t.key(results[i].Ref).Slot()]
+		shard := owners[p.key(results[i].Ref).Slot()]
 		if _, known := isDown[shard]; !known {
 			isDown[shard] = g.ShardDown(shard)
 		}
@@ -215,7 +218,7 @@ func (g *Gateway) awaitDownShards(ctx context.Context, c *Call, results []push.R
 	if len(down) == 0 || len(down) == len(open) {
 		return
 	}
-	if err := t.enterShard(ctx, refs[0], admit.Begun); err != nil {
+	if err := p.enterShard(ctx, refs[0], admit.Begun); err != nil {
 		for _, i := range down {
 			results[i].Err = err
 		}
@@ -239,8 +242,8 @@ func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 	}
 }
 
-// apply hands updates to package push, and hints their refs.
-func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
+// pushAndHint hands updates to package push, and hints their refs.
+func (g *Gateway) pushAndHint(ctx context.Context, c *Call, ch change) []push.Result {
 	req := g.pushRequest(c, ch)
 	req.Owner, req.Restore, req.Deleted = owners.Caller(c.Who), ch.restore, ch.deleted
 	req.CreateOnly = slices.Contains(ch.options.own, optionCreateOnly)
@@ -257,7 +260,7 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 		req.MayCreate = func(ctx context.Context, ref string) error { return g.Lister.MayCreate(ctx, c.Caller, ref) }
 	}
 	var hinted bool
-	if len(ch.updates) == 1 {
+	if len(ch.updates) == 1 { // The hint shares its calls with the push's own entries.
 		req.PutIndex = func(ctx context.Context, entries ...index.Entry) error {
 			hinted = true
 			return g.Lister.HintWith(ctx, c.Caller, ch.updates[0], entries)
@@ -323,13 +326,13 @@ func (g *Gateway) hintRefused(ctx context.Context, c *Call, results []push.Resul
 }
 
 // land hands a change to the merge queue, and gives up its permits while it waits there.
-func (g *Gateway) land(ctx context.Context, t *ticket, ch change) push.Result {
-	c := t.call
+func (g *Gateway) land(ctx context.Context, p *permits, ch change) push.Result {
+	c := p.call
 	style, err := mergequeue.StyleOf(ch.options.own)
 	if err != nil {
 		return push.Result{Ref: ch.updates[0].Ref, Err: err}
 	}
-	result := g.Lander.Land(ctx, g.pushRequest(c, ch), style, t.end)
+	result := g.Lander.Land(ctx, g.pushRequest(c, ch), style, p.end)
 	// The caller does not own a commit that the queue made, so that must not count as served to them.
 	landed := result.Err == nil && result.Old != result.New && result.Queued == ""
 	if landed && result.New == ch.updates[0].New {

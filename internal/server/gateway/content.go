@@ -33,7 +33,7 @@ func (g *Gateway) NoteContent(ctx context.Context, c *Call, reader *objectdb.Rea
 // fetchBy returns the part of a fetch that says who makes it.
 func (g *Gateway) fetchBy(c *Call) fetch.Request {
 	return fetch.Request{
-		ID: c.ID, Repo: c.Repo, Caller: c.caller(), Credential: c.Who.Issue(), Quota: c.Quota, Long: c.ticket.becomeLong,
+		ID: c.ID, Repo: c.Repo, Caller: c.caller(), Credential: c.Who.Issue(), Quota: c.Quota, Long: c.permits.becomeLong,
 		Listed: func(ctx context.Context) iter.Seq2[refdb.Tip, error] { return g.Lister.Listed(ctx, c.Caller) },
 	}
 }
@@ -41,8 +41,8 @@ func (g *Gateway) fetchBy(c *Call) fetch.Request {
 // Download sends an answer of any length, with the permit of a clone, to a client that must keep up. It reports whether
 // any of that has left.
 func (c *Call) Download(ctx context.Context, w http.ResponseWriter, write func(io.Writer) error) (begun bool, _ error) {
-	defer c.ticket.end()
-	if err := c.ticket.download(ctx); err != nil {
+	defer c.permits.end()
+	if err := c.permits.download(ctx); err != nil {
 		return false, err
 	}
 	pace := allowance{limit: readStallLimit, setDeadline: http.NewResponseController(w).SetWriteDeadline}
@@ -63,7 +63,7 @@ func (g *Gateway) Push(ctx context.Context, c *Call, update protocol.Update, pac
 	if int64(len(pack)) > maxBufferedBytes {
 		ch.pack, ch.upload = nil, bytes.NewReader(pack)
 	}
-	c.ticket.end() // A hot ref must not hold up the API.
+	c.permits.end() // A hot ref must not hold up the API.
 	moved, err := g.swap(ctx, c, ch)
 	if c.Repo.MeantAsTrunk(update.Ref) && update.Ref != c.Repo.Trunk {
 		g.settleTrunk(ctx, c, []push.Result{{Ref: moved.Ref, New: moved.New, Err: err}})

@@ -87,9 +87,9 @@ func (g *Gateway) serveLink(w http.ResponseWriter, r *http.Request) {
 }
 
 func (g *Gateway) serveEndpoint(w http.ResponseWriter, r *http.Request, e Endpoint, c *Call, identify func() error) {
-	defer c.end()
+	defer c.releaseMemory()
 	c.proof = e.Proof
-	c.noteForwarded(r.Header["X-Forwarded-For"]...)
+	c.noteProxy(r.Header["X-Forwarded-For"]...)
 	w.Header().Set("X-Request-Id", c.ID)
 	answer := &vettedAnswer{ResponseWriter: w, call: c}
 	problem := g.wrap(r.Context(), c, identify, func(ctx context.Context) error {

@@ -21,17 +21,17 @@ import (
 const (
 	methodFetch rpc.Method = "fetch.answer"
 
-	// forwardedFetchRate is about the most fetches of one branch that all gateways together send to its owner
+	// forwardedFetchRate is about the most fetches of one branch that all gateways together send to its shard's leader
 	// in a second. They serve the others themselves, from their caches.
 	forwardedFetchRate, forwardedFetchBurst = 1000, 2000
 )
 
-// maxForwardedHaves bounds a fetch that goes to an owner, and outputBytes its answer.
+// maxForwardedHaves bounds a fetch that goes to a leader, and outputBytes its answer.
 var maxForwardedHaves = limit.Of(256, 8)
 
-// forwardTo returns the address of a ref's owner, or "" if this node is to do without it.
+// forwardTo returns the address of the leader of a ref's shard, or "" if this node is to do without it.
 func (g *Gateway) forwardTo(repo *cluster.Repo, ref string) string {
-	addr := g.Forwarder.OwnerOf(repo, ref)
+	addr := g.Forwarder.LeaderOf(repo, ref)
 	slot := refstore.Key{Repo: repo.ID, Name: ref}.Slot()
 	// A request from here stands for one from every node.
 	if addr == "" || !g.forwarding.Allow(int(slot), len(g.Forwarder.Catalog.State().Nodes)) {
@@ -46,7 +46,7 @@ func (g *Gateway) mayHaveMissedRevocation(revision int64) bool {
 	return g.PolicyWatermark != nil && revision < g.PolicyWatermark()
 }
 
-// fetchRequest asks an owner to answer a fetch command, which is in Git's own protocol.
+// fetchRequest asks a leader to answer a fetch command, which is in Git's own protocol.
 type fetchRequest struct {
 	branch  forward.Branch
 	notice  string
@@ -69,14 +69,14 @@ func (r *fetchRequest) fields(c *message.Codec) {
 	message.Text(c, 8, &r.urlBranch)
 }
 
-// fetchAtOwner has a plain fetch of one branch answered by the branch's owner, and reports whether it was.
-func (g *Gateway) fetchAtOwner(ctx context.Context, x *exchange, req fetch.Request) bool {
+// fetchAtLeader has a plain fetch of one branch answered by the leader of its shard, and reports whether it was.
+func (g *Gateway) fetchAtLeader(ctx context.Context, x *exchange, req fetch.Request) bool {
 	args := req.Args
 	if len(args.Wants) != 1 || args.Deepens() || len(args.Haves) == 0 || len(args.Haves)+len(args.Shallows) > maxForwardedHaves {
 		return false
 	}
 	if args.Filter != "" && x.Quota != nil {
-		return false // The owner would not charge for its notes.
+		return false // The leader would not charge for its notes.
 	}
 	ref := g.Fetcher.RefOf(ctx, x.Repo, args.Wants[0])
 	if ref == "" {

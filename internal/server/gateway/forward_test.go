@@ -28,14 +28,14 @@ import (
 
 const topic = "refs/heads/topic"
 
-// pair is a gateway that serves stock Git, and the owner of its every branch.
+// pair is a gateway that serves stock Git, and the leader of its every branch.
 type pair struct {
 	*gatewaytest.Gateway
 	t   *testing.T
 	url string
 	// touched counts the gateway's own reads of topic's packs, and of its record but for the listing's.
 	touched atomic.Int64
-	// replica is what the owner's own copy of the shard says of topic, and watermark is its watermark of policy.
+	// replica is what the leader's own copy of the shard says of topic, and watermark is its watermark of policy.
 	replica   atomic.Pointer[refstore.Entry]
 	watermark atomic.Int64
 	stopOwner func()
@@ -150,7 +150,7 @@ func (p *pair) push() {
 	p.Cluster.Push(topic, p.tip, p.Client.Pack(p.tip, old))
 }
 
-// fetch has a clone fetch topic, and reports whether the owner did all the work.
+// fetch has a clone fetch topic, and reports whether the leader did all the work.
 func (p *pair) fetch(clone *gittest.Repo) bool {
 	p.t.Helper()
 	before := p.touched.Load()
@@ -161,8 +161,8 @@ func (p *pair) fetch(clone *gittest.Repo) bool {
 	return p.touched.Load() == before
 }
 
-// fetchAtOwner pushes and fetches until the owner has done all the work. On a busy machine it may be too slow for that.
-func (p *pair) fetchAtOwner(clone *gittest.Repo, pushes int) {
+// fetchAtLeader pushes and fetches until the leader has done all the work. On a busy machine it may be too slow for that.
+func (p *pair) fetchAtLeader(clone *gittest.Repo, pushes int) {
 	p.t.Helper()
 	for range 30 {
 		for range pushes {
@@ -184,10 +184,10 @@ func (p *pair) clone() *gittest.Repo {
 func TestAnOwnerServesTheFetchOfABranch(t *testing.T) {
 	p := newPair(t)
 	clone := p.clone()
-	p.fetchAtOwner(clone, 1) // from the bundle
-	p.fetchAtOwner(clone, 2) // The bundle does not fit.
+	p.fetchAtLeader(clone, 1) // from the bundle
+	p.fetchAtLeader(clone, 2) // The bundle does not fit.
 	p.scatter.Store(true)
-	p.fetchAtOwner(clone, 1)
+	p.fetchAtLeader(clone, 1)
 
 	p.stopOwner()
 	p.push()
@@ -200,19 +200,19 @@ func TestAnOwnerDoesNotListFromItsOwnReplica(t *testing.T) {
 	p.push()
 	behind := p.Cluster.Refs.Read(t.Context(), refstore.Query{Key: p.Cluster.Record(topic).Key})[0].Entry
 	p.replica.Store(&behind)
-	p.fetchAtOwner(clone, 1)
+	p.fetchAtLeader(clone, 1)
 }
 
 func TestAnOwnerAnswersNoFetchForAGatewayThatMayHaveMissedARevocation(t *testing.T) {
 	p := newPair(t)
 	clone := p.clone()
-	p.fetchAtOwner(clone, 2)
+	p.fetchAtLeader(clone, 2)
 	p.watermark.Store(p.Catalog.State().Revision + 1)
 	p.push()
 	before := p.touched.Load()
 	clone.Run("fetch", "--no-tags", p.url, p.tip.String()) // which needs no listing of the branch
 	if p.touched.Load() == before {
-		t.Error("the owner answered for it")
+		t.Error("the leader answered for it")
 	}
 }
 

@@ -85,7 +85,7 @@ type Gateway struct {
 	tokens     *auth.Checker
 	admission  *admission
 	contention *contention
-	// forwarding limits the rate of fetches that go to a branch's owner.
+	// forwarding limits the rate of fetches that go to the leader of a branch's shard.
 	forwarding *admit.Pacer
 }
 
@@ -144,7 +144,8 @@ func (g *Gateway) serveExchange(ctx context.Context, x *exchange, identify func(
 		x.proof = InTouch // It does without any shard that is down.
 	case opPush:
 		x.MustTell()
-		if x.limits = &budget.Push; x.encoded { // It would earn a thousand times what it had sent.
+		x.limits = &budget.Push
+		if x.encoded { // It would earn a thousand times what it had sent.
 			x.limits = new(budget.Push)
 			x.limits.WorkRatio, x.limits.WrittenRatio = 0, 0
 		}
@@ -158,7 +159,7 @@ func (g *Gateway) serveExchange(ctx context.Context, x *exchange, identify func(
 
 // releaseShared gives back the permits and memory that other requests may be waiting for.
 func (x *exchange) releaseShared() {
-	x.ticket.end()
+	x.permits.end()
 	if x.releaseInput != nil {
 		x.releaseInput()
 		x.in, x.releaseInput = nil, nil
@@ -168,7 +169,7 @@ func (x *exchange) releaseShared() {
 func (x *exchange) close() {
 	x.releaseShared()
 	x.out.release()
-	x.end()
+	x.releaseMemory()
 	if x.leaveStream != nil {
 		x.leaveStream()
 	}

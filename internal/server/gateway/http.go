@@ -84,7 +84,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	x := g.newExchange(ctx, op, r.RemoteAddr)
 	defer x.close()
 	call := x.Call
-	call.noteForwarded(r.Header["X-Forwarded-For"]...)
+	call.noteProxy(r.Header["X-Forwarded-For"]...)
 	call.bodyBytes = min(max(r.ContentLength, 0), freeBufferedBytes)
 	control, header := http.NewResponseController(w), w.Header()
 	x.encoded = strings.HasSuffix(r.Header.Get("Content-Encoding"), "gzip")
@@ -92,7 +92,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	problem := g.serveExchange(ctx, x, func() error {
 		err := g.authenticate(call, r)
 		if err == nil {
-			err = g.locate(ctx, call, route.repo, access)
+			err = g.authorizeURL(ctx, call, route.repo, access)
 		}
 		return cmp.Or(err, route.checkService())
 	}, func(ctx context.Context) error {

@@ -68,7 +68,7 @@ func (g *Gateway) serveLFS(w http.ResponseWriter, r *http.Request) bool {
 		if err := g.authenticateLFS(c, r); err != nil {
 			return err
 		}
-		return g.locate(r.Context(), c, repo, e.Access)
+		return g.authorizeURL(r.Context(), c, repo, e.Access)
 	})
 	return true
 }
@@ -103,7 +103,7 @@ func (g *Gateway) lfsAction(c *Call, origin, header string, op lfs.Operation) (l
 // serveLFS answers git-lfs-authenticate REPO OPERATION, or returns why not.
 func (c *session) serveLFS(ctx context.Context) error {
 	call := c.begin(new(Call), opLFS, c.from)
-	defer call.end()
+	defer call.releaseMemory()
 	call.Who = c.who
 	repo, word, _ := strings.Cut(c.repo, " ")
 	op := lfs.Operation(word)
@@ -115,7 +115,7 @@ func (c *session) serveLFS(ctx context.Context) error {
 		if lfsAccess[op] == 0 {
 			return errLFSOperation
 		}
-		return c.locate(ctx, call, strings.TrimSuffix(repo, "'"), lfsAccess[op])
+		return c.authorizeURL(ctx, call, strings.TrimSuffix(repo, "'"), lfsAccess[op])
 	}, func(ctx context.Context) (err error) {
 		if action, err = c.lfsAction(call, c.PublicURL, "Authorization", op); err != nil {
 			return err

@@ -36,7 +36,7 @@ func (g *Gateway) lfsUpload(w http.ResponseWriter, r *http.Request, c *Call) err
 		return errLFSFileSize
 	}
 	control := withoutWriteDeadline(w)
-	if err := c.ticket.upload(ctx); err != nil {
+	if err := c.permits.upload(ctx); err != nil {
 		return err
 	}
 	if err := c.Quota.Check(quota.Bytes, uploadCost(file)); err != nil {
@@ -58,7 +58,7 @@ func withoutWriteDeadline(w http.ResponseWriter) *http.ResponseController {
 
 func (g *Gateway) lfsDownload(w http.ResponseWriter, r *http.Request, c *Call) error {
 	ctx, control := r.Context(), withoutWriteDeadline(w)
-	if err := c.ticket.download(ctx); err != nil {
+	if err := c.permits.download(ctx); err != nil {
 		return err
 	}
 	record, err := lfsdb.Find(ctx, g.ObjectDB, c.Repo.ID, r.PathValue("oid"))

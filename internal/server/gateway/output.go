@@ -72,14 +72,14 @@ func (o *output) put(p []byte) {
 // flush sends what is held, for a client that must see it before the answer is complete.
 func (o *output) flush() error {
 	if o.err == nil {
-		o.err = o.call.ticket.becomeLong(o.ctx)
+		o.err = o.call.permits.becomeLong(o.ctx)
 	}
 	return o.send()
 }
 
 // sendEarly is flush for the start of an answer, whose client is kept alive while the rest waits in a queue.
 func (o *output) sendEarly() error {
-	o.call.ticket.stepAside()
+	o.call.permits.stepAside()
 	return o.send()
 }
 

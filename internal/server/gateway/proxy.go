@@ -20,8 +20,8 @@ import (
 // maxHops is how many of the nearest addresses in X-Forwarded-For are kept.
 const maxHops = 4
 
-// noteForwarded takes the client's address, and those of any proxies before the nearest.
-func (c *Call) noteForwarded(lists ...string) {
+// noteProxy takes the client's address, and those of any proxies before the nearest.
+func (c *Call) noteProxy(lists ...string) {
 	var hops []string
 	for hop := range strings.SplitSeq(strings.Join(lists, ","), ",") {
 		hop = strings.TrimSpace(hop)

@@ -25,7 +25,8 @@ const (
 	resentAdvice                = "Git sent %d objects that were already here. To avoid that, run: git config push.negotiate true\n"
 )
 
-// receivePack serves a push, after its advertisement.
+// receivePack serves a push, after its advertisement. It reads the commands, hands them on as a change (change.go), and
+// reports what became of each ref.
 func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 	req, err := protocol.ReadPushRequest(x.metered(ctx, memoryPerNameByte).packets())
 	if err != nil {
@@ -54,9 +55,9 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 	}
 	var resent, resentBytes int64
 	ch.resent = func(objects, bytes int64) { resent, resentBytes = objects, bytes }
-	results := g.updateShown(ctx, &x.ticket, ch)
+	results := g.updateFromGit(ctx, &x.permits, ch)
 	alive.stop()
-	x.ticket.end() // A push with no pack has a short request's permits, though its body may go on.
+	x.permits.end() // A push with no pack has a short request's permits, though its body may go on.
 	x.finishReading()
 	x.releaseShared()
 	if resent >= manyResent || resentBytes >= manyResentBytes {

@@ -161,14 +161,14 @@ func (c *session) more() bool {
 func (c *session) exchange(ctx context.Context, op string, serve func(context.Context, *exchange) error) bool {
 	x := c.newExchange(ctx, op, c.from)
 	defer x.close()
-	x.noteForwarded(c.forwardedFor)
+	x.noteProxy(c.forwardedFor)
 	x.Who, x.in, x.out.client = c.who, c.in, c.out
 	_, access := route{service: c.service}.op()
 	problem := c.serveExchange(ctx, x, func() error {
 		if err := x.Recheck(); err != nil {
 			return err
 		}
-		return c.locate(ctx, x.Call, c.repo, access)
+		return c.authorizeURL(ctx, x.Call, c.repo, access)
 	}, func(ctx context.Context) error {
 		if err := x.admitStream(ctx); err != nil {
 			return err

@@ -14,21 +14,21 @@ import (
 // tagsReadAtOnce bounds one read of tags (I7).
 const tagsReadAtOnce = 1024
 
-// updateShown is update for a push by Git. With --follow-tags or --tags, Git asks to create each tag that it was not shown.
+// updateFromGit is update for a push by Git. With --follow-tags or --tags, Git asks to create each tag that it was not shown.
 // It would not have sent those that are there already, so they must get no part of the push refused. The same goes for trunk,
 // under --all, if the caller may not move that.
-func (g *Gateway) updateShown(ctx context.Context, t *ticket, ch change) []push.Result {
-	all, there := ch.updates, g.tagsInTheWay(ctx, t.call, ch)
+func (g *Gateway) updateFromGit(ctx context.Context, p *permits, ch change) []push.Result {
+	all, there := ch.updates, g.tagsInTheWay(ctx, p.call, ch)
 	if len(there) == 0 {
-		results := g.update(ctx, t, ch)
-		if _, spent := errors.AsType[*quota.Exceeded](results[0].Err); spent && g.isLoneTagThere(ctx, t, ch) {
-			results[0] = alreadyMade(all[0], g.Confirm(ctx, t.call))
+		results := g.update(ctx, p, ch)
+		if _, spent := errors.AsType[*quota.Exceeded](results[0].Err); spent && g.isLoneTagThere(ctx, p, ch) {
+			results[0] = alreadyMade(all[0], g.Confirm(ctx, p.call))
 		}
 		return results
 	}
-	confirmed := g.Confirm(ctx, t.call)
+	confirmed := g.Confirm(ctx, p.call)
 	ch.updates = slices.DeleteFunc(slices.Clone(all), func(u protocol.Update) bool { return there[u] })
-	rest, results := g.update(ctx, t, ch), make([]push.Result, len(all))
+	rest, results := g.update(ctx, p, ch), make([]push.Result, len(all))
 	for i, u := range all {
 		if there[u] {
 			results[i] = alreadyMade(u, confirmed)
@@ -44,14 +44,14 @@ func alreadyMade(u protocol.Update, err error) push.Result {
 }
 
 // isLoneTagThere reads the one tag of a push after its refusal. To do that first would add a trip to each creation of a tag.
-func (g *Gateway) isLoneTagThere(ctx context.Context, t *ticket, ch change) bool {
+func (g *Gateway) isLoneTagThere(ctx context.Context, p *permits, ch change) bool {
 	isLoneTag := len(ch.updates) == 1 && createsTag(ch.updates[0])
 	if !isLoneTag || slices.Contains(ch.options.own, optionCreateOnly) {
 		return false
 	}
-	t.end() // The read must not wait for permits while the push holds others.
+	p.end() // The read must not wait for permits while the push holds others.
 	there := map[protocol.Update]bool{}
-	return g.noteTagsThere(ctx, t.call, ch.updates, there) == nil && len(there) > 0
+	return g.noteTagsThere(ctx, p.call, ch.updates, there) == nil && len(there) > 0
 }
 
 // tagsInTheWay returns the creations of tags that are as asked already. It reads none unless something would be refused,
@@ -62,7 +62,7 @@ func (g *Gateway) tagsInTheWay(ctx context.Context, c *Call, ch change) map[prot
 		return !unshownTrunk && (!createsTag(u) || c.Hides(u.Ref))
 	})
 	refused := func(u protocol.Update) bool {
-		return ch.permit(c, u) != nil || push.MayPush(c.Repo, u.Ref, c.Who.Name) != nil
+		return ch.check(c, u) != nil || push.MayPush(c.Repo, u.Ref, c.Who.Name) != nil
 	}
 	if len(tags) == 0 || slices.Contains(ch.options.own, optionCreateOnly) {
 		return nil
@@ -92,9 +92,9 @@ func createsTag(u protocol.Update) bool {
 
 // noteTagsThere reads some tags, with permits of its own.
 func (g *Gateway) noteTagsThere(ctx context.Context, c *Call, tags []protocol.Update, there map[protocol.Update]bool) error {
-	t := ticket{gateway: g, call: c}
-	defer t.end()
-	if err := t.enterSpanning(ctx); err != nil {
+	p := permits{gateway: g, call: c}
+	defer p.end()
+	if err := p.enterSpanning(ctx); err != nil {
 		return err
 	}
 	refs := make([]string, len(tags))

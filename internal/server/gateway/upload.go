@@ -64,11 +64,11 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 		if err := g.Vouch(ctx, x.Call); err != nil { // Caches may have all that it asks for.
 			return err
 		}
-		if err := x.ticket.enterNode(ctx, admit.Begun); err != nil {
+		if err := x.permits.enterNode(ctx, admit.Begun); err != nil {
 			return err
 		}
 		req := g.fetchRequest(ctx, x, args)
-		if g.Fetcher.ServeBundle(ctx, &x.out, req) || g.fetchAtOwner(ctx, x, req) {
+		if g.Fetcher.ServeBundle(ctx, &x.out, req) || g.fetchAtLeader(ctx, x, req) {
 			return nil
 		}
 		served, err := g.Fetcher.ServeV2(ctx, &x.out, req)
@@ -97,9 +97,9 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 		return err
 	}
 	if x.buffered {
-		err = x.ticket.enterNode(ctx, admit.Begun)
+		err = x.permits.enterNode(ctx, admit.Begun)
 	} else {
-		err = x.ticket.download(ctx)
+		err = x.permits.download(ctx)
 	}
 	if err != nil {
 		return err

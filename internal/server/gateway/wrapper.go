@@ -39,7 +39,7 @@ const (
 //   - and records the outcome, which for a panic is "unknown".
 //
 // It returns what to tell the caller if that went badly. Each transport's writer calls vet before any part of an answer
-// leaves, and the transport calls end once all of it has.
+// leaves, and the transport calls releaseMemory once all of it has.
 func (g *Gateway) wrap(ctx context.Context, c *Call, identify func() error, work func(context.Context) error) *Problem {
 	err := panics.Guard(func() error {
 		if err := identify(); err != nil {
@@ -53,7 +53,7 @@ func (g *Gateway) wrap(ctx context.Context, c *Call, identify func() error, work
 		}
 		return nil
 	})
-	c.ticket.end()
+	c.permits.end()
 	c.MustTell()
 	return c.finish(ctx, err)
 }
@@ -72,21 +72,21 @@ func (g *Gateway) admit(ctx context.Context, c *Call) error {
 
 // run gives work its budget. Whenever that has it wait, the request is long.
 func (g *Gateway) run(ctx context.Context, c *Call, work func(context.Context) error) error {
-	watched, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, c.ticket.awaitBucket))
+	watched, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, c.permits.awaitBucket))
 	defer cancel(nil)
 	watch := time.AfterFunc(recheckInterval, func() { c.watch(watched, cancel) })
 	defer watch.Stop()
 	if c.limits == nil {
-		return explain(watched, work(watched))
+		return withCause(watched, work(watched))
 	}
 	if c.Who.Access == auth.Admin {
 		c.limits = &budget.Admin
 	}
 	metered, spent := budget.Start(watched, budget.Request{
-		Caller: c.caller(), IsSubject: c.Who.Subject != "", Limits: *c.limits, BeforeWait: c.ticket.becomeLong,
+		Caller: c.caller(), IsSubject: c.Who.Subject != "", Limits: *c.limits, BeforeWait: c.permits.becomeLong,
 	})
 	defer spent.End()
-	return explain(metered, work(metered))
+	return withCause(metered, work(metered))
 }
 
 // watch ends a request's work, on every node, once its credential is revoked. It also looks for a client that has left,
@@ -115,14 +115,14 @@ func (c *Call) revoked() error {
 	if c.link != nil {
 		issue = *c.link
 	}
-	if issue.ID != "" && issue.Revoked(c.ticket.gateway.Catalog) {
+	if issue.ID != "" && issue.Revoked(c.permits.gateway.Catalog) {
 		return errRevoked
 	}
 	return nil
 }
 
-// explain returns why a request was cancelled, if that is what ended its work.
-func explain(ctx context.Context, err error) error {
+// withCause returns why a request was cancelled, if that is what ended its work.
+func withCause(ctx context.Context, err error) error {
 	if errors.Is(err, context.Canceled) && !errors.Is(err, refstore.ErrUnknown) {
 		return cmp.Or(context.Cause(ctx), err)
 	}
@@ -169,5 +169,5 @@ func (c *Call) vet(ctx context.Context) error {
 	case c.proof == NoProof:
 		return c.revoked()
 	}
-	return c.ticket.gateway.Confirm(ctx, c)
+	return c.permits.gateway.Confirm(ctx, c)
 }

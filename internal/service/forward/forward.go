@@ -1,9 +1,9 @@
 // Package forward is request affinity: it sends the work on a branch to where the branch is stored. A gateway that a
 // load balancer chose has neither the branch's record nor its packs, and would ask for them one call after another.
-// The branch's owner is the leader of its shard, which has both on its own disk. This package finds the owner, and
+// The leader of the branch's shard has both on its own disk. This package finds the leader, and
 // bounds both the wait for it and the work that it takes on.
 //
-// An owner only ever saves time. If it declines, or does not answer, the gateway that asked does the work itself.
+// A leader only ever saves time. If it declines, or does not answer, the gateway that asked does the work itself.
 package forward
 
 import (
@@ -27,9 +27,9 @@ const (
 	forwardedPerCore = 32
 )
 
-// ErrDeclined is all that an owner says of work that it did not do. The gateway, which knows what its
+// ErrDeclined is all that a leader says of work that it did not do. The gateway, which knows what its
 // caller was shown, finds the reason for itself.
-var ErrDeclined = rpc.NewError("forward.declined", "the branch's owner did not take this request")
+var ErrDeclined = rpc.NewError("forward.declined", "the shard's leader did not take this request")
 
 // Leaders is what a node knows of who leads the shard of each slot. *shards.Client is one.
 type Leaders interface {
@@ -40,7 +40,7 @@ type Leaders interface {
 	UntilReplaced(ctx context.Context, slot cluster.Slot, addr string) (context.Context, context.CancelFunc)
 }
 
-// Forwarder sends one node's requests to the owners of branches, and serves those that are sent to it. A nil
+// Forwarder sends one node's requests to the leaders of branches, and serves those that are sent to it. A nil
 // Forwarder does neither.
 type Forwarder struct {
 	Catalog cluster.Source
@@ -54,13 +54,13 @@ type Forwarder struct {
 	others cluster.Memo[map[string]bool]
 }
 
-// OwnerOf returns the address of a ref's owner, or "" if this node had better do the work.
-func (f *Forwarder) OwnerOf(repo *cluster.Repo, ref string) string {
-	// Every gateway keeps a shared line at hand, and a hot one would swamp its owner.
+// LeaderOf returns the address of the leader of a ref's shard, or "" if this node had better do the work.
+func (f *Forwarder) LeaderOf(repo *cluster.Repo, ref string) string {
+	// Every gateway keeps a shared line at hand, and a hot one would swamp its leader.
 	if f == nil || ref == repo.Trunk || f.RefDB.KnownShared(repo.ID, ref) {
 		return ""
 	}
-	// Where every gateway has every pack on its own disk, the trip to an owner costs what it saves.
+	// Where every gateway has every pack on its own disk, the trip to a leader costs what it saves.
 	state := f.Catalog.State()
 	if len(state.Nodes) <= state.Replicas {
 		return ""
@@ -80,7 +80,7 @@ func (f *Forwarder) otherGateways(state *cluster.State) map[string]bool {
 	return others
 }
 
-// Entrust calls a branch's owner for work that is costly to call off. It waits for as long as it would for a swap.
+// Entrust calls a leader for work that is costly to call off. It waits for as long as it would for a swap.
 func (f *Forwarder) Entrust(ctx context.Context, addr string, b Branch, m rpc.Method, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.ShardCall)
 	defer cancel()
@@ -89,17 +89,17 @@ func (f *Forwarder) Entrust(ctx context.Context, addr string, b Branch, m rpc.Me
 	return f.Client.Call(ctx, addr, m, request)
 }
 
-// Undone reports whether the error of a call shows that the owner has done nothing, and never will.
+// Undone reports whether the error of a call shows that the leader has done nothing, and never will.
 func Undone(err error) bool { return errors.Is(err, rpc.ErrNotSent) || errors.Is(err, ErrDeclined) }
 
-// Doubt has this node check who owns a branch.
+// Doubt has this node check who leads a branch's shard.
 func (f *Forwarder) Doubt(b Branch) { f.Leaders.Doubt(b.slot()) }
 
-// Ask calls an owner, and does not wait long for it.
+// Ask calls a leader, and does not wait long for it.
 func (f *Forwarder) Ask(ctx context.Context, addr string, m rpc.Method, request []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Owner)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Forward)
 	defer cancel()
-	ctx, stop := rpc.WhileHealthy(ctx, f.Client.Healthy, addr, timeouts.SilentOwner)
+	ctx, stop := rpc.WhileHealthy(ctx, f.Client.Healthy, addr, timeouts.ForwardToSilent)
 	defer stop()
 	return f.Client.Call(ctx, addr, m, request)
 }
@@ -126,7 +126,7 @@ func (f *Forwarder) Serve(m rpc.Method, limits budget.Limits, work rpc.Handler) 
 	})
 }
 
-// Branch is what a request to an owner is about.
+// Branch is what a request to a leader is about.
 type Branch struct {
 	repoName string
 	repoID   cluster.RepoID

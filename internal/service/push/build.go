@@ -26,20 +26,20 @@ type build struct {
 	roots []object.ID
 	// kept is those of its objects that the next push is likely to need.
 	kept map[object.ID]objectdb.Object
-	// indexed waits for the writes to the index, and is nil until those have begun.
-	indexed func()
+	// awaitIndex waits for the writes to the index, and is nil until those have begun.
+	awaitIndex func()
 }
 
 func (b *build) close() {
-	if b.indexed != nil {
-		b.indexed() // So the next request can find the commits even if their shard is then down.
+	if b.awaitIndex != nil {
+		b.awaitIndex() // So the next request can find the commits even if their shard is then down.
 	}
 	if b.PendingPack != nil {
 		b.PendingPack.Close()
 	}
 }
 
-// build fills in b. It writes no ref's record.
+// build decodes the push's pack, if no other ref has yet, and fills in b. It writes no ref's record.
 func (p *push) build(ctx context.Context, reader *objectdb.Reader, u *update, b *build) error {
 	if u.current == nil {
 		u.current = p.readLocally(u.Ref, u.Old)
@@ -53,10 +53,10 @@ func (p *push) build(ctx context.Context, reader *objectdb.Reader, u *update, b 
 	if u.New.IsZero() {
 		return nil
 	}
-	if u.current.Retiring && !p.salvaging && p.helpRebuild(ctx, u.current) {
+	if awaitsRebuild := u.current.Retiring && !p.salvaging; awaitsRebuild && p.helpRebuild(ctx, u.current) {
 		return refdb.ErrMoved
 	}
-	return p.unlessMoved(ctx, u, p.buildHere(ctx, reader, u, b))
+	return p.unlessMoved(ctx, u, p.planAndWrite(ctx, reader, u, b))
 }
 
 // readLocally returns this node's copy of a private line's record, if that has the given tip. The copy
@@ -68,13 +68,20 @@ func (p *push) readLocally(ref string, tip object.ID) *refdb.Record {
 	return nil
 }
 
-// buildable reports whether a record, which may be nil, has a tip and needs no more thought.
+// buildable reports whether a record, which may be nil, has a tip, and is that of a new ref or of an ordinary private line.
 func buildable(r *refdb.Record, tip object.ID) bool {
-	return r != nil && r.Tip == tip && (r.Kind == refdb.Absent || r.Exists() && !r.Line.Shared() && !r.Retiring)
+	if r == nil || r.Tip != tip {
+		return false
+	}
+	if !r.Exists() {
+		return r.Kind == refdb.Absent
+	}
+	return !r.Line.Shared() && !r.Retiring
 }
 
-// buildHere plans a change on the ref's current record, and stores its pack.
-func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update, b *build) error {
+// planAndWrite plans a change on the ref's current record, and writes its pack. A large pack is then durable. A small one is
+// left for the swap to carry, as a sideload.
+func (p *push) planAndWrite(ctx context.Context, reader *objectdb.Reader, u *update, b *build) error {
 	watch := startWatch()
 	s, err := p.openStored(ctx, reader, u.current.Line)
 	if err != nil {
@@ -118,7 +125,7 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 	if err := p.chargeQuota(out.Size()); err != nil {
 		return err
 	}
-	b.indexed = p.startIndexing(ctx, u, b)
+	b.awaitIndex = p.startIndexing(ctx, u, b)
 	if err := b.PendingPack.Sideload(); err != nil {
 		return err
 	}

@@ -32,8 +32,8 @@ func (p *push) requireChecks(ctx context.Context, repo *cluster.Repo, u *update)
 		verdict.Name, u.New, advice)
 }
 
-// permitQueueRef refuses all but the merge queue its own refs. Anything else that is there may be deleted.
-func (p *push) permitQueueRef(u *update) error {
+// checkQueueRef refuses all but the merge queue its own refs. Anything else that is there may be deleted.
+func (p *push) checkQueueRef(u *update) error {
 	if leftover := u.New.IsZero() && !cluster.MadeByQueue(u.Ref); p.ByQueue || leftover {
 		return nil
 	}

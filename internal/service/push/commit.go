@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/owners"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/panics"
@@ -22,38 +23,14 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 			return err
 		}
 	}
-	if b.indexed == nil {
-		b.indexed = p.startIndexing(ctx, u, b)
+	if b.awaitIndex == nil {
+		b.awaitIndex = p.startIndexing(ctx, u, b)
 	}
-	if u.claimed != nil {
-		u.claimed()
+	if u.awaitClaim != nil {
+		u.awaitClaim()
 	}
 
-	rules := p.Repo // as they are just before the swap, since a client can hold a push open
-	change := b.Update
-	change.From, change.Tip, change.Pusher = u.current, u.New, u.current.Pusher
-	change.Owners, change.Restore, change.Also = u.current.Owners, p.Restore, p.Also
-	if u.New != u.current.Tip { // A Rebuild is no update to log.
-		change.Pusher, change.Options = p.author(), p.Options
-		change.Owners = owners.After(cmp.Or(p.Deleted, u.current), p.Owner, change.Pusher)
-		var via []reflog.Entry
-		for _, step := range p.Steps {
-			via = append(via, reflog.Entry{New: step.Tip, Pusher: author(step.Pusher, step.User)})
-		}
-		change.Log = func(now time.Time) (carried, pinned []byte) { return reflog.Of(rules, change, via...)(now) }
-	}
-	if p.Recheck != nil {
-		change.Permit = func(ctx context.Context, watermark int64) (revision int64, err error) {
-			rules, revision, err = p.permitAgain(ctx, u, b.Forced, watermark)
-			return revision, err
-		}
-	}
-	if p.forwarded != nil {
-		p.forwarded.bind(&change)
-	}
-	change.Namesakes = func() ([]string, error) { return p.namesakes(rules, u.Ref) }
-	change.Rival = rivalOf(u.Ref)
-	p.guardTwin(&change, u)
+	change := p.describe(u, b)
 	if u.current.Exists() && (b.Line == nil || b.Line.ID != u.current.Line.ID) {
 		p.incoming.leave(u.current.Line.Name)
 	}
@@ -70,6 +47,36 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 		p.store.Tidy(ctx, record)
 	}
 	return nil
+}
+
+// describe returns a built update as refdb takes it, with the checks that are to be made just before each try of the swap.
+func (p *push) describe(u *update, b *build) refdb.Update {
+	rules := p.Repo // Permit brings them up to date, since a client can hold a push open.
+	change := b.Update
+	change.From, change.Tip, change.Pusher = u.current, u.New, u.current.Pusher
+	change.Owners, change.Restore, change.Also = u.current.Owners, p.Restore, p.Also
+	if u.New != u.current.Tip { // A Rebuild is no update to log.
+		change.Pusher, change.Options = p.author(), p.Options
+		change.Owners = owners.After(cmp.Or(p.Deleted, u.current), p.Owner, change.Pusher)
+		var via []reflog.Entry
+		for _, step := range p.Steps {
+			via = append(via, reflog.Entry{New: step.Tip, Pusher: author(step.Pusher, step.User)})
+		}
+		change.Log = func(now time.Time) (carried, pinned []byte) { return reflog.Of(rules, change, via...)(now) }
+	}
+	if p.Recheck != nil {
+		change.Permit = func(ctx context.Context, watermark int64) (revision int64, err error) {
+			rules, revision, err = p.recheckRules(ctx, u, b.Forced, watermark)
+			return revision, err
+		}
+	}
+	if p.forwarded != nil {
+		p.forwarded.bind(&change)
+	}
+	change.Namesakes = func() ([]string, error) { return p.namesakes(rules, u.Ref) }
+	change.Rival = rivalOf(u.Ref)
+	p.guardTwin(&change, u)
+	return change
 }
 
 // mayCreate must be given a context that ends after the swap.

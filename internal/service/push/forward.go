@@ -22,7 +22,7 @@ import (
 const methodApply rpc.Method = "push.apply"
 
 // leaderFor returns the address of the node that should make an update, or "" if this one should. A push
-// that has nothing to build, or more to it than a forwarded can tell, stays here.
+// that has nothing to build, or more to it than the message can carry, stays here.
 func (p *push) leaderFor(u *update) string {
 	special := p.Lenient || p.Restore
 	queued := p.Landed != nil || p.ByQueue
@@ -30,7 +30,7 @@ func (p *push) leaderFor(u *update) string {
 	if ordinary := !special && !queued; !ordinary || !builds {
 		return ""
 	}
-	return p.pusher.config.Forwarder.OwnerOf(p.Repo, u.Ref)
+	return p.pusher.config.Forwarder.LeaderOf(p.Repo, u.Ref)
 }
 
 // forward has a leader make an update. It returns errAgain if that has not applied it, and never will.
@@ -38,12 +38,12 @@ func (p *push) forward(ctx context.Context, leader string, u *update) error {
 	watch := startWatch()
 	ctx, ended := context.WithCancel(ctx)
 	defer ended()
-	req, err := p.delegate(ctx, u)
+	req, err := p.prepareToForward(ctx, u)
 	if err != nil {
 		return err
 	}
-	hinted := p.putIndex(ctx)
-	defer hinted()
+	awaitIndex := p.putIndex(ctx) // The caller's own entries. The leader writes those of the commits.
+	defer awaitIndex()
 
 	encoded := message.Append(make([]byte, 0, len(p.Pack)+len(u.Ref)+512), req.fields)
 	answer, err := p.pusher.config.Forwarder.Entrust(ctx, leader, req.branch, methodApply, encoded)
@@ -68,7 +68,7 @@ func (p *push) forward(ctx context.Context, leader string, u *update) error {
 	}
 	p.unneeded.Store(reply.unneeded)
 	p.unneededBytes.Store(reply.unneededBytes)
-	watch.lap(stageOwner)
+	watch.lap(stageLeader)
 	return nil
 }
 
@@ -80,8 +80,8 @@ func guessStored(pack []byte, err error) int64 {
 	return int64(len(pack))
 }
 
-// delegate makes the checks that only the caller's gateway can.
-func (p *push) delegate(ctx context.Context, u *update) (req forwarded, err error) {
+// prepareToForward makes the checks that only the caller's gateway can, and returns the message for the leader.
+func (p *push) prepareToForward(ctx context.Context, u *update) (req forwarded, err error) {
 	req = forwarded{
 		branch: forward.BranchOf(p.Repo, u.Ref), old: u.Old, new: u.New, pack: p.Pack,
 		pusher: p.Pusher, user: p.User, owner: p.Owner, options: p.Options, fromGit: p.Sight != nil,
@@ -97,7 +97,7 @@ func (p *push) delegate(ctx context.Context, u *update) (req forwarded, err erro
 	}
 	rules := p.Repo
 	if p.Recheck != nil {
-		if rules, req.revision, err = p.permitAgain(ctx, u, false, 0); err != nil {
+		if rules, req.revision, err = p.recheckRules(ctx, u, false, 0); err != nil {
 			return req, errAgain // The precheck may find that there is nothing to do.
 		}
 	}
@@ -130,7 +130,7 @@ func (s *Pusher) serveApply(ctx context.Context, encoded []byte) ([]byte, error)
 	})
 	p.forwarded = &req
 	defer p.close()
-	if err := p.permit(repo, u); err != nil {
+	if err := p.checkRules(repo, u); err != nil {
 		return nil, err
 	}
 	if u.current = p.readLocally(u.Ref, u.Old); u.current == nil {
@@ -142,7 +142,7 @@ func (s *Pusher) serveApply(ctx context.Context, encoded []byte) ([]byte, error)
 	p.claimEarly(ctx, u)
 	err = p.buildAndCommit(ctx, p.store.NewReader(repo), u)
 	reply.applied, reply.unknown = err == nil, errors.Is(err, refstore.ErrUnknown)
-	reply.deposed = s.config.Forwarder.OwnerOf(repo, u.Ref) != ""
+	reply.deposed = s.config.Forwarder.LeaderOf(repo, u.Ref) != ""
 	reply.unneeded, reply.unneededBytes = p.unneeded.Load(), p.unneededBytes.Load()
 	return message.Encode(reply.fields), nil
 }

@@ -21,11 +21,11 @@ var (
 	stageCheck    = stageSeconds.WithLabelValues("check")
 	stageStore    = stageSeconds.WithLabelValues("store")
 	stageSwap     = stageSeconds.WithLabelValues("swap")
-	stageOwner    = stageSeconds.WithLabelValues("owner")
+	stageLeader   = stageSeconds.WithLabelValues("owner")
 
 	builtAway = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_push_built_away_total",
-		Help: "Pushes that their branch's owner did not apply, being down, busy or unable to, so that the gateway did.",
+		Help: "Pushes that their shard's leader did not apply, being down, busy or unable to, so that the gateway did.",
 	})
 
 	resentObjects = promauto.NewCounter(prometheus.CounterOpts{
@@ -51,7 +51,7 @@ func (w *stopwatch) lap(stage prometheus.Observer) {
 	w.since = now
 }
 
-func count(err error) {
+func countOutcome(err error) {
 	switch refusal, refused := errors.AsType[*Refusal](err); {
 	case err == nil:
 		outcomeOK.Inc()

@@ -30,22 +30,26 @@ const largeRecordBytes = 16 << 10
 
 // precheck finishes the updates that need no build.
 //
-// The usual push is not stale and has no rival, and its swap will show that (I3). So it reads nothing
+// The usual push is not stale and races with no other, and its swap will show that (I3). So it reads nothing
 // here, and is built on whatever copy of its record is at hand. A copy that disagrees with the push decides
 // nothing: only a linearizable read refuses a push or calls it done.
 func (p *push) precheck(ctx context.Context, updates []*update) {
-	if !p.alone() {
+	if !p.isSmallAndSingle() {
 		p.readAndCompare(ctx, updates)
 		return
 	}
 	u := updates[0]
 	key := refstore.Key{Repo: p.Repo.ID, Name: u.Ref}
+	var locked bool
 	if p.likelyToPass(u) {
-		p.tryLock(key)
+		_, locked = p.tryLock(key)
 	}
-	if p.locked == nil {
+	if !locked {
 		p.precheckAndLock(ctx, key, u)
-	} else if u.leader = p.leaderFor(u); u.leader == "" {
+		return
+	}
+	u.leader = p.leaderFor(u)
+	if u.leader == "" {
 		p.claimEarly(ctx, u)
 	}
 }
@@ -53,18 +57,20 @@ func (p *push) precheck(ctx context.Context, updates []*update) {
 // claimEarly begins to claim a new ref's directories, beside its build.
 func (p *push) claimEarly(ctx context.Context, u *update) {
 	if u.Old.IsZero() {
-		u.claimed = p.store.RefDB.ClaimEarly(ctx, p.Repo.ID, u.Ref)
+		u.awaitClaim = p.store.RefDB.ClaimEarly(ctx, p.Repo.ID, u.Ref)
 	}
 }
 
 // likelyToPass reports whether an update would pass its precheck, if the ref is where its pusher saw it.
 // Clients that contend for a shared line are seldom right about that, and must lose before they cost anything.
 func (p *push) likelyToPass(u *update) bool {
-	if p.needsOwner(u) {
+	needsRead := p.needsOwner(u) || u.Old == u.New
+	mustNotExist := p.CreateOnly && !u.Old.IsZero()
+	if needsRead || mustNotExist {
 		return false
 	}
-	return u.Old != u.New && (!p.CreateOnly || u.Old.IsZero()) && p.permit(p.Repo, u) == nil &&
-		u.Ref != p.Repo.Trunk && !p.store.RefDB.KnownShared(p.Repo.ID, u.Ref)
+	contended := u.Ref == p.Repo.Trunk || p.store.RefDB.KnownShared(p.Repo.ID, u.Ref)
+	return !contended && p.checkRules(p.Repo, u) == nil
 }
 
 // readAndCompare reads the record of each ref, and finishes the updates that need no more than that.
@@ -72,7 +78,7 @@ func (p *push) readAndCompare(ctx context.Context, updates []*update) {
 	watch := startWatch()
 	defer watch.lap(stagePrecheck)
 	for _, u := range updates {
-		if err := p.permit(p.Repo, u); err != nil {
+		if err := p.checkRules(p.Repo, u); err != nil {
 			u.finish(err)
 		}
 	}
@@ -131,8 +137,8 @@ func (p *push) isStrict(ctx context.Context) bool {
 	return p.strict
 }
 
-// permit applies the rules that do not depend on the ref's state.
-func (p *push) permit(repo *cluster.Repo, u *update) error {
+// checkRules applies the rules that do not depend on the ref's state.
+func (p *push) checkRules(repo *cluster.Repo, u *update) error {
 	if err := protocol.CheckRefName(u.Ref); err != nil {
 		return refuse(BadName, "%v", err)
 	}
@@ -140,7 +146,7 @@ func (p *push) permit(repo *cluster.Repo, u *update) error {
 	case strings.HasPrefix(u.Ref, QueuePrefix):
 		return refuse(BadName, "%s is the landing queue, and holds no refs", QueuePrefix)
 	case cluster.KeptForQueue(u.Ref):
-		return p.permitQueueRef(u)
+		return p.checkQueueRef(u)
 	case p.Landed != nil, p.ByQueue:
 		return nil // the queue has asked MayPush about each change
 	case rule.QueueOnly && !u.New.IsZero():
@@ -152,9 +158,9 @@ func (p *push) permit(repo *cluster.Repo, u *update) error {
 	return MayPush(repo, u.Ref, p.Pusher)
 }
 
-// permitAgain is the last word on a built change. It goes by the catalog as it is now, and returns the repository
+// recheckRules is the last word on a built change. It goes by the catalog as it is now, and returns the repository
 // there and that catalog's revision, which the shard refuses if the rules have been changed since.
-func (p *push) permitAgain(ctx context.Context, u *update, forced bool, watermark int64) (_ *cluster.Repo, revision int64, _ error) {
+func (p *push) recheckRules(ctx context.Context, u *update, forced bool, watermark int64) (_ *cluster.Repo, revision int64, _ error) {
 	state, err := p.Recheck(ctx, watermark)
 	if err != nil {
 		return nil, 0, err
@@ -172,7 +178,7 @@ func (p *push) permitAgain(ctx context.Context, u *update, forced bool, watermar
 	if rule := repo.RuleFor(u.Ref); forced && p.forbidsForce(rule, u) {
 		return nil, 0, p.refuseForce(rule)
 	}
-	return repo, state.Revision, p.permit(repo, u)
+	return repo, state.Revision, p.checkRules(repo, u)
 }
 
 // MirrorMark is the Options of a request that Mirrors. No other can have it, since it has no dot.
@@ -209,14 +215,14 @@ func (p *push) refuseByRule(rule cluster.Rule, what, flag string) error {
 // request harmless.
 func (p *push) compare(ctx context.Context, u *update) {
 	switch exists := u.current.Exists(); {
-	case p.CreateOnly && exists && (u.current.Tip != u.New || u.current.Pusher != p.author()):
+	case p.CreateOnly && p.isTaken(u):
 		u.finish(refuse(Exists, "the ref already exists, and -o create-only was given"))
 	case u.current.Tip == u.New:
 		u.finish(nil)
 	case p.needsOwner(u) && !owners.Has(u.current, p.Owner):
 		u.finish(p.refuseStranger(u))
 	case u.current.Tip == u.Old:
-		if err := p.requireChecks(ctx, p.Repo, u); err != nil { // This spares the build. permitAgain has the last word.
+		if err := p.requireChecks(ctx, p.Repo, u); err != nil { // This spares the build. recheckRules has the last word.
 			u.finish(err)
 		}
 	case !exists:
@@ -231,6 +237,12 @@ func (p *push) compare(ctx context.Context, u *update) {
 		u.finish(ErrOwnUnlisted)
 	}
 	// What is left is either up to date, or a push to an unshown branch that the build may let pass: see admitUnshown.
+}
+
+// isTaken reports whether a ref exists, other than by an earlier try of this very update.
+func (p *push) isTaken(u *update) bool {
+	isReplay := u.current.Tip == u.New && u.current.Pusher == p.author()
+	return u.current.Exists() && !isReplay
 }
 
 // needsOwner reports whether only an owner of the ref may make an update. With --prune, Git deletes whatever it is shown

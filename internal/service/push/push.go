@@ -25,7 +25,23 @@
 //
 // The rest can wait for a second reading. many.go orders a push of several refs. bulk.go and prefetch.go speed up
 // a push of many objects. extract.go checks a change for the merge queue, and rebuild.go gives a ref a new line.
-// So does salvage.go, for a ref that rests on lost packs. clash.go parts x from x/y after a recovery.
+// So does salvage.go, for a ref that rests on lost packs. reserved.go and twin.go keep Git from taking one ref for another.
+//
+// # From the socket to the disk
+//
+// This package is the middle of a small push's way. In all, that is:
+//
+//	support/express                 server.go    accepts the connection, and parses the request
+//	server/gateway                  http.go      routes it; wrapper.go learns who is calling
+//	                                receive.go   reads the commands, and at the end writes the report
+//	                                change.go    checks the credential's rights, and waits for permits
+//	service/push                    push.go      prechecks, builds and commits each ref
+//	repo/refdb                      update.go    makes one transaction of the new record, with the pack as its sideload
+//	store/refstore/shards           swap.go      sends that to the leader of the ref's shard
+//	store/refstore/shards/replica   swap.go      checks it there; commit.go puts many swaps in one entry of the log
+//	cluster/etcdgroup               sideload.go  has each member sync the entry and its packs side by side
+//	store/packstore/nodes           sideload.go  gives the packs to the node's disk
+//	store/packstore/segments        append.go    appends them to a file, and syncs that
 package push
 
 import (
@@ -94,7 +110,7 @@ type push struct {
 	incoming *incoming
 	holders  holders
 	awaited  objectdb.Awaited
-	// forwarded is set at a leader that does the push for a gateway.
+	// forwarded is set at a shard's leader that does the push for a gateway.
 	forwarded *forwarded
 	// salvaging is set for a Salvage, and for a push with no pack once it has met a lost one.
 	salvaging bool
@@ -122,8 +138,8 @@ func (s *Pusher) begin(req Request) *push {
 	return &push{Request: req, store: s.store, pusher: s, incoming: &incoming{}}
 }
 
-// alone reports whether the push is the usual kind: one ref, and at most a pack that is all in memory.
-func (p *push) alone() bool { return len(p.Commands) == 1 && p.Upload == nil }
+// isSmallAndSingle reports whether the push is the usual kind: one ref, and at most a pack that is all in memory.
+func (p *push) isSmallAndSingle() bool { return len(p.Commands) == 1 && p.Upload == nil }
 
 // update is one ref's part of a push.
 type update struct {
@@ -133,8 +149,8 @@ type update struct {
 	current *refdb.Record
 	// leader, if set, is the address of the node that is to make the first attempt.
 	leader string
-	// claimed, if not nil, waits for the ref's directories to be claimed.
-	claimed func()
+	// awaitClaim, if not nil, waits for the ref's directories to be claimed.
+	awaitClaim func()
 	// finished is set once err is final.
 	finished bool
 	err      error
@@ -167,7 +183,7 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 	results := make([]Result, len(updates))
 	for i, u := range updates {
 		results[i] = Result{Ref: u.Ref, Old: u.Old, New: u.New, Err: refuseInvalid(u.err)}
-		count(results[i].Err)
+		countOutcome(results[i].Err)
 	}
 	if !slices.ContainsFunc(results, func(r Result) bool { return r.Err != nil }) {
 		p.reportResent()
@@ -185,11 +201,11 @@ func (p *push) newReader() *objectdb.Reader {
 // apply builds and commits one update. If the ref or what the change rests on moves meanwhile, it starts again
 // from fresh records, which is also how a loser learns that it is stale.
 func (p *push) apply(ctx context.Context, u *update) {
-	defer func() { u.finish(u.err) }()
+	defer func() { u.finish(u.err) }() // A panic sets the error and no more.
 	defer panics.Catch(&u.err)
 	if err := budget.Work(ctx, swapWorkBytes); err != nil {
 		u.finish(err)
-	} else if u.current == nil && !p.alone() {
+	} else if u.current == nil && !p.isSmallAndSingle() {
 		p.readAndCompare(ctx, []*update{u})
 	}
 	for attempt := 1; !u.finished; attempt++ {
@@ -200,7 +216,7 @@ func (p *push) apply(ctx context.Context, u *update) {
 			reader.Restart() // This node's copies of the records that the build read are out of date.
 		case errors.Is(err, refdb.ErrMoved), errors.Is(err, errAgain):
 			// Nothing was written, and another attempt may do better.
-		case errors.Is(err, line.ErrLost) && p.alone() && p.Pack == nil && !p.salvaging:
+		case errors.Is(err, line.ErrLost) && p.isSmallAndSingle() && p.Pack == nil && !p.salvaging:
 			// A restore takes its tip from a pin, which may rest on a gap that salvages have left behind.
 			p.salvaging = true
 		default:

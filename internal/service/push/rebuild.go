@@ -19,7 +19,7 @@ func (s *Pusher) Rebuild(ctx context.Context, repo *cluster.Repo, r *refdb.Recor
 	u := &update{Update: protocol.Update{Ref: r.Ref(), Old: r.Tip, New: r.Tip}, current: r}
 	var b build
 	defer b.close()
-	if err := p.buildHere(ctx, p.store.NewReader(p.Repo), u, &b); err != nil {
+	if err := p.planAndWrite(ctx, p.store.NewReader(p.Repo), u, &b); err != nil {
 		return err
 	}
 	return p.commit(ctx, u, &b)

@@ -85,10 +85,10 @@ var (
 
 // Work that is handed to another node.
 var (
-	// A gateway waits for a branch's owner for Owner, or for SilentOwner if that node is slow or down.
+	// A gateway waits for work that it has forwarded for Forward, or for ForwardToSilent if the other node is slow or down.
 	// Then it does the work itself.
-	Owner       time.Duration
-	SilentOwner time.Duration
+	Forward         time.Duration
+	ForwardToSilent time.Duration
 	// Queue and SilentQueue are the same for the node that runs a merge queue. But it must be silent for all of
 	// SilentQueue, since a second queue would race with it.
 	Queue       time.Duration
@@ -143,8 +143,8 @@ func SetRoundTrip(roundTrip time.Duration) {
 	ShardCall = 4000*ms + 34*extra
 	Resolve = 5000*ms + 38*extra
 
-	Owner = 400*ms + 8*extra
-	SilentOwner = 100*ms + 3*extra
+	Forward = 400*ms + 8*extra
+	ForwardToSilent = 100*ms + 3*extra
 	Queue = 2000*ms + 20*extra
 	SilentQueue = 900*ms + 8*extra
 	Optional = 250*ms + 3*extra

@@ -26,10 +26,10 @@ func TestTimeoutsStayInOrderAtEveryRoundTrip(t *testing.T) {
 			"a search outlasts a member's wait for a quorum":          {Quorum + 3*trip, Search, ShardCall},
 			"a distant member has time to answer":                     {trip, LeaderGrace, Liveness, Partial},
 			"a swap of two trips is no stall":                         {2 * trip, Stall, Failover, Quorum},
-			"an owner has time for a push of four trips":              {4 * trip, Owner, ShardCall},
-			"a silent owner is given up sooner":                       {trip, SilentOwner, Owner},
+			"an owner has time for a push of four trips":              {4 * trip, Forward, ShardCall},
+			"a silent owner is given up sooner":                       {trip, ForwardToSilent, Forward},
 			"a queue outlasts an election":                            {Silence, SilentQueue, Quorum, Queue},
-			"optional work has time for two trips":                    {2 * trip, Optional, Owner},
+			"optional work has time for two trips":                    {2 * trip, Optional, Forward},
 			"the index does without the down, then the slow":          {trip, IndexDown, MaxHedge, IndexSlow, IndexCall},
 		} {
 			for i := 1; i < len(rising); i++ {

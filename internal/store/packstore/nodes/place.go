@@ -25,7 +25,7 @@ type layout struct {
 	byShard map[cluster.ShardID]*layout
 }
 
-// forSmall keeps a small pack with its record, on the members of its shard. Those are the branch owners that
+// forSmall keeps a small pack with its record, on the members of its shard. Those are the nodes that
 // will read it, and they talk to each other all the time, so that their messages share packets.
 func (l *layout) forSmall(slot cluster.Slot) *layout {
 	return cmp.Or(l.byShard[l.state.Owners[slot]], l)

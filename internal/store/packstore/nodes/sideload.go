@@ -103,8 +103,8 @@ func (d *Disk) Keep(sideloads []etcdgroup.Sideload) error {
 	byName := func(a, b etcdgroup.Sideload) int { return cmp.Compare(a.Name, b.Name) }
 	sideloads = slices.SortedFunc(slices.Values(sideloads), byName) // So no two calls wait for each other's locks.
 	var absent []segments.Record
-	for _, a := range slices.CompactFunc(sideloads, func(a, b etcdgroup.Sideload) bool { return a.Name == b.Name }) {
-		r := segments.Record{Name: sideloadedName(a.Name), Size: packstore.ContentSize(int64(len(a.Data))), Checksummed: a.Data}
+	for _, blob := range slices.CompactFunc(sideloads, func(a, b etcdgroup.Sideload) bool { return a.Name == b.Name }) {
+		r := segments.Record{Name: sideloadedName(blob.Name), Size: packstore.ContentSize(int64(len(blob.Data))), Checksummed: blob.Data}
 		d.lockToPut(r.Name)
 		defer d.putting.Unlock(r.Name)
 		if held, ok := d.find(r.Name); !ok {

@@ -76,9 +76,9 @@ func (s *Store) Sequential() packstore.Store { return s.Store }
 func (s *Store) Uncached() packstore.Store { return s.Store }
 
 func (s *Store) ask(ctx context.Context, addr string, r request) ([][]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Owner)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Forward)
 	defer cancel()
-	ctx, stop := rpc.WhileHealthy(ctx, s.Calls.Alive, addr, timeouts.SilentOwner)
+	ctx, stop := rpc.WhileHealthy(ctx, s.Calls.Alive, addr, timeouts.ForwardToSilent)
 	defer stop()
 	checksummed, err := s.Calls.Call(ctx, addr, methodRead, message.Encode(r.fields))
 	if err != nil {

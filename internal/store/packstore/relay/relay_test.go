@@ -42,7 +42,7 @@ func block(n byte) []byte { return bytes.Repeat([]byte{n}, packstore.BlockBytes)
 
 func TestTheHoldersOfTrunkServeEachBlockOnceToACell(t *testing.T) {
 	const gateways, cells = 49, 7
-	timeouts.Owner, timeouts.SilentOwner, timeouts.Silence = time.Minute, time.Minute, time.Minute
+	timeouts.Forward, timeouts.ForwardToSilent, timeouts.Silence = time.Minute, time.Minute, time.Minute
 	repo := &cluster.Repo{ID: 1, Name: "demo", Trunk: "refs/heads/main"}
 	h := &holders{state: cluster.State{Nodes: map[cluster.NodeID]cluster.Node{}, Repos: map[string]*cluster.Repo{"demo": repo}}}
 	var caches []packstore.Store

@@ -41,7 +41,7 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 		case proto.Moved:
 			c.redirect(slot, reply.Peer)
 		case proto.Busy:
-			// Most crowds vanish with one write, as when everyone wants to make the same marker.
+			// Most queues clear with one write, as when everyone wants to make the same marker.
 			rest, outOfTime = busyRest+rand.N(busyRest*time.Duration(try)), refstore.ErrBusy
 		default:
 			return reply.Version, reply.Err(s.ID)

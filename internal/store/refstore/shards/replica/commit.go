@@ -34,9 +34,9 @@ const (
 	answerGrace = 50 * time.Millisecond
 )
 
-// plan is a swap on its way to the log.
-type plan struct {
-	// txn checks that the keys are as the plan saw them, and writes.
+// proposal is a swap that has passed its checks, and is on its way to the log.
+type proposal struct {
+	// txn checks that the keys are as those checks saw them, and writes.
 	txn        *pb.TxnRequest
 	sideload   refstore.Sideload
 	bytes      int
@@ -48,21 +48,21 @@ type plan struct {
 	err   error
 }
 
-func (p *plan) Weight() int { return p.bytes }
+func (p *proposal) Weight() int { return p.bytes }
 
 // commit makes one log entry of many swaps, each of which succeeds or fails alone. etcd decides all
 // their conditions before it writes, which is sound because no two share a key.
-func (r *replica) commit(plans []*plan) {
-	plans, sideloads, conditions := r.sideload(plans)
-	if len(plans) == 0 {
+func (r *replica) commit(proposals []*proposal) {
+	proposals, sideloads, conditions := r.checkSideloads(proposals)
+	if len(proposals) == 0 {
 		return
 	}
-	tableRev, ops := plans[0].tableRev, make([]*pb.RequestOp, 0, 1+len(plans))
+	tableRev, ops := proposals[0].tableRev, make([]*pb.RequestOp, 0, 1+len(proposals))
 	if signature := r.signature.Load(); signature != nil {
 		ops = append(ops, signature)
 	}
 	first := len(ops)
-	for _, p := range plans {
+	for _, p := range proposals {
 		tableRev = min(tableRev, p.tableRev)
 		ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: p.txn}})
 	}
@@ -72,8 +72,8 @@ func (r *replica) commit(plans []*plan) {
 		r.signature.Store(nil)
 	}
 	commitSeconds.Observe(time.Since(began).Seconds())
-	commitSwaps.Observe(float64(len(plans)))
-	for i, p := range plans {
+	commitSwaps.Observe(float64(len(proposals)))
+	for i, p := range proposals {
 		switch {
 		case errors.Is(err, proto.ErrNotNow):
 			p.err = err
@@ -90,11 +90,11 @@ func (r *replica) commit(plans []*plan) {
 	}
 }
 
-// sideload refuses the plans whose sideloads the log would not bring to a quorum of their nodes. It returns the other plans,
+// checkSideloads refuses the proposals whose sideloads the log would not bring to a quorum of their nodes. It returns the other proposals,
 // their sideloads, and the conditions on which that is so.
-func (r *replica) sideload(plans []*plan) (rest []*plan, sideloads []etcdgroup.Sideload, conditions []*pb.Compare) {
-	if !slices.ContainsFunc(plans, func(p *plan) bool { return p.sideload.Data != nil }) {
-		return plans, nil, nil
+func (r *replica) checkSideloads(proposals []*proposal) (rest []*proposal, sideloads []etcdgroup.Sideload, conditions []*pb.Compare) {
+	if !slices.ContainsFunc(proposals, func(p *proposal) bool { return p.sideload.Data != nil }) {
+		return proposals, nil, nil
 	}
 	var sameMembers *pb.Compare
 	var members []string
@@ -103,11 +103,14 @@ func (r *replica) sideload(plans []*plan) (rest []*plan, sideloads []etcdgroup.S
 	}
 	state := r.pool.Catalog.State()
 	isStranger := func(id cluster.NodeID) bool { return !slices.Contains(members, state.Nodes[id].Addr) }
-	for _, p := range plans {
-		switch a := p.sideload; {
-		case a.Data == nil:
-		case len(members) > 0 && len(a.Nodes) == len(members) && !slices.ContainsFunc(a.Nodes, isStranger):
-			sideloads = append(sideloads, etcdgroup.Sideload{Name: a.Name, Data: a.Data})
+	areTheMembers := func(nodes []cluster.NodeID) bool {
+		return len(nodes) == len(members) && !slices.ContainsFunc(nodes, isStranger)
+	}
+	for _, p := range proposals {
+		switch {
+		case p.sideload.Data == nil:
+		case len(members) > 0 && areTheMembers(p.sideload.Nodes):
+			sideloads = append(sideloads, etcdgroup.Sideload{Name: p.sideload.Name, Data: p.sideload.Data})
 		default:
 			p.reply.Verdict = proto.NoSideload
 			close(p.done)

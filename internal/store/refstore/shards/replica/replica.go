@@ -54,7 +54,7 @@ type replica struct {
 	labels    *labelTable
 	census    derivedTable
 	writers   keyLocks
-	commits   batch.Batcher[*plan]
+	commits   batch.Batcher[*proposal]
 	// full is set once the database has more than fullBytes in use.
 	full      atomic.Bool
 	fullBytes atomic.Int64
@@ -84,7 +84,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 	}
 	r.fullBytes.Store(etcdgroup.QuotaBytes / 4 * 3)
 	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))
-	r.commits = batch.Batcher[*plan]{
+	r.commits = batch.Batcher[*proposal]{
 		MaxInFlight: batch.PipelineDepth, MinGap: minCommitGap, Plenty: plentyOfSwaps,
 		MaxWaiting: maxShardWriters, MaxWeight: commitBytes, Start: batch.InBackground(r.commit),
 	}

@@ -33,28 +33,28 @@ func (r *replica) serveSwap(ctx context.Context, in []byte, out *proto.Response)
 // refuses one only after a barrier, because the copy may be stale. So a winner needs no barrier, and
 // a loser no write.
 func (r *replica) swap(ctx context.Context, req refstore.Txn) (proto.SwapReply, error) {
-	for fresh := false; ; {
-		reply, err := r.trySwap(ctx, req, fresh)
+	for pastBarrier := false; ; {
+		reply, err := r.trySwap(ctx, req, pastBarrier)
 		switch {
 		case err != nil:
 			return reply, err
 		case reply.Verdict == proto.Overtaken:
 			swaps[proto.Overtaken].Inc()
-		case fresh || reply.Verdict == proto.Applied || reply.Verdict == proto.Unknown || reply.Verdict == proto.Busy:
+		case pastBarrier, reply.Verdict == proto.Applied, reply.Verdict == proto.Unknown, reply.Verdict == proto.Busy:
 			return reply, nil
-		default:
+		default: // a refusal
 			if err := r.barrier(ctx); err != nil {
 				return reply, err
 			}
-			fresh = true
+			pastBarrier = true
 		}
 	}
 }
 
 // trySwap locks the transaction's keys, and proposes it if it still looks right.
-func (r *replica) trySwap(ctx context.Context, req refstore.Txn, doomed bool) (proto.SwapReply, error) {
+func (r *replica) trySwap(ctx context.Context, req refstore.Txn, refusedOnce bool) (proto.SwapReply, error) {
 	// A swap that has been found wanting once most likely is again, and need not queue to be told.
-	if doomed {
+	if refusedOnce {
 		if p, refusal, err := r.plan(req); p == nil {
 			return refusal, err
 		}
@@ -73,7 +73,7 @@ func (r *replica) trySwap(ctx context.Context, req refstore.Txn, doomed bool) (p
 	if p == nil {
 		return refusal, err
 	}
-	if !r.commits.Add(p) {
+	if !r.commits.Add(p) { // The batch goes to commit, in commit.go.
 		return proto.SwapReply{Verdict: proto.Busy}, nil
 	}
 	// The keys stay locked until the batch ends, whatever becomes of the caller.
@@ -81,8 +81,8 @@ func (r *replica) trySwap(ctx context.Context, req refstore.Txn, doomed bool) (p
 	return p.reply, p.err
 }
 
-// plan returns the write that carries out a swap, or else the reason to refuse it.
-func (r *replica) plan(req refstore.Txn) (p *plan, refusal proto.SwapReply, err error) {
+// plan returns the proposal that carries out a swap, or else the reason to refuse it.
+func (r *replica) plan(req refstore.Txn) (p *proposal, refusal proto.SwapReply, err error) {
 	err = r.withSnapshot(brief, 0, func(v snapshot) (err error) {
 		p, refusal, err = v.plan(req)
 		return err
@@ -93,28 +93,28 @@ func (r *replica) plan(req refstore.Txn) (p *plan, refusal proto.SwapReply, err 
 	return p, refusal, err
 }
 
-func (v snapshot) plan(req refstore.Txn) (*plan, proto.SwapReply, error) {
+func (v snapshot) plan(req refstore.Txn) (*proposal, proto.SwapReply, error) {
 	slot := v.table.Slots[req.Slot()]
 	if slot.State != proto.Owned {
 		return nil, proto.SwapReply{Verdict: proto.Moved, Peer: slot.Peer}, nil
 	}
-	txn, current, lost := new(pb.TxnRequest), make([]refstore.Entry, len(req.Steps)), false
+	txn, current, conflicts := new(pb.TxnRequest), make([]refstore.Entry, len(req.Steps)), false
 	for i, step := range req.Steps {
 		e, rev, err := v.entry(step.Key)
 		if err != nil {
 			return nil, proto.SwapReply{}, err
 		}
-		current[i], lost = e, lost || e.Version != step.Expect
+		current[i], conflicts = e, conflicts || e.Version != step.Expect
 		txn.Compare = append(txn.Compare, unchanged(proto.EncodeKey(step.Key), rev))
 	}
 	switch {
-	case lost:
+	case conflicts:
 		return nil, proto.SwapReply{Verdict: proto.Conflict, Current: current}, nil
 	case !slot.Watermark.Admits(req.Relies):
 		return nil, proto.SwapReply{Verdict: proto.Fenced, Watermark: slot.Watermark}, nil
 	}
 	txn.Success = writes(req, slot.Generation)
-	p := &plan{txn: txn, tableRev: v.table.Rev, generation: slot.Generation, done: make(chan struct{})}
+	p := &proposal{txn: txn, tableRev: v.table.Rev, generation: slot.Generation, done: make(chan struct{})}
 	p.sideload = req.Sideload
 	p.bytes = 2*req.Size() + stepBytes*len(req.Steps) + len(req.Sideload.Data)/sideloadedPerCommitByte
 	return p, proto.SwapReply{}, nil
