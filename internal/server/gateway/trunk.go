@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -29,7 +30,7 @@ func (g *Gateway) settleTrunk(ctx context.Context, c *Call, results []push.Resul
 	}
 	branch := c.Repo.TrunkAmong(pushed)
 	if branch == "" {
-		return ""
+		return adviceOnLosingStandIn(c.Repo, results)
 	}
 	err := g.takeTrunk(ctx, c, branch)
 	name, repo := strings.TrimPrefix(branch, "refs/heads/"), g.Catalog.State().RepoByID(c.Repo.ID)
@@ -45,6 +46,15 @@ func (g *Gateway) settleTrunk(ctx context.Context, c *Call, results []push.Resul
 		return fmt.Sprintf("Clones may have nothing to check out yet. If %s is to be trunk:\n  coppice repo rename-trunk %s %[1]s\n", name, repo.Name)
 	}
 	return ""
+}
+
+// adviceOnLosingStandIn is for one who has deleted it. HEAD is then unborn, as it was before the first push.
+func adviceOnLosingStandIn(repo *cluster.Repo, results []push.Result) string {
+	deletesTrunk := func(r push.Result) bool { return r.Err == nil && r.Ref == repo.Trunk && r.New.IsZero() }
+	if !repo.HasStandIn() || !slices.ContainsFunc(results, deletesTrunk) {
+		return ""
+	}
+	return fmt.Sprintf("Clones now have nothing to check out. Push main or master, or choose a trunk:\n  coppice repo rename-trunk %s BRANCH\n", repo.Name)
 }
 
 // mayChoose lets only a credential that may push to every ref make another branch trunk.
