@@ -34,6 +34,8 @@ type Repo struct {
 	UnsignedLandings bool `json:"unsigned_landings,omitempty"`
 	// RestoredFrom is the id of the backup from which the repository was made, or is being made.
 	RestoredFrom string `json:"restored_from,omitempty"`
+	// Backups are the ids of its latest backups. Disks that are put back to an earlier state forget those made since.
+	Backups []string `json:"backups,omitempty"`
 	// Hidden is nil while the repository is served.
 	Hidden *Hidden `json:"hidden,omitempty"`
 }

@@ -279,7 +279,7 @@ func (b *run) endPage(ctx context.Context) {
 
 // saveSettings comes last, and so also shows that the repository was not deleted under the listing.
 func (b *run) saveSettings(ctx context.Context) error {
-	now, err := call(ctx, b.Job, transfer.Describe, transfer.Subject{Repo: b.subject.Repo, Credentials: b.Credentials})
+	now, err := call(ctx, b.Job, transfer.Describe, transfer.Subject{Repo: b.subject.Repo, Credentials: b.Credentials, Saved: b.manifest.ID})
 	if err != nil {
 		return err
 	}

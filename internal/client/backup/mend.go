@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/maintain/transfer"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/limit"
 )
@@ -137,9 +138,12 @@ func visit[T any](all iter.Seq2[T, error], see func(T)) error {
 
 // fit chooses what to send for a loss, and notes what the backup lacks. It reports whether there is anything to send.
 func (m *mending) fit(p *patch) bool {
+	doubted := !slices.Contains(m.subject.Backups, m.from.ID)
 	switch end := endOf(p.saved); {
+	case doubted && p.endsUnseen():
+		m.lacks(fmt.Sprintf("proof that its commits are those of %s, and the cluster does not remember making it", p.Line.Ref))
 	case p.Gaps != nil:
-		p.chooseSlices()
+		p.chooseSlices(doubted)
 		for _, gap := range p.Gaps {
 			if gap.Last > end.Last {
 				m.lacks(describeGap(p.Loss, gap, end))
@@ -162,9 +166,21 @@ func (m *mending) fit(p *patch) bool {
 	return p.Size > 0
 }
 
+// endsUnseen reports whether the saved slices enter a gap, and do not reach a root or a tip that the cluster has kept after it.
+func (p *patch) endsUnseen() bool {
+	end := endOf(p.saved).Last
+	return slices.ContainsFunc(p.Gaps, func(gap transfer.Gap) bool {
+		nothingFollows := p.Former && gap.Last == p.Length
+		return gap.After < end && (nothingFollows || end < p.witnessOf(gap))
+	})
+}
+
+// witnessOf returns the first position whose root the cluster may know, from a gap's end on.
+func (p *patch) witnessOf(gap transfer.Gap) line.Position { return min(gap.Last+1, p.Length) }
+
 // chooseSlices takes those that meet a gap. Before them goes the last one that the cluster can compare with what it has
 // kept, so that another history is refused before any of it is written.
-func (p *patch) chooseSlices() {
+func (p *patch) chooseSlices(doubted bool) {
 	var chosen []int
 	witness := -1
 	for i, slice := range p.saved {
@@ -172,7 +188,7 @@ func (p *patch) chooseSlices() {
 			chosen = append(chosen, i)
 		}
 		for _, gap := range p.Gaps {
-			if known := min(gap.Last+1, p.Length); slice.After < known && known <= slice.Last {
+			if known := p.witnessOf(gap); slice.After < known && known <= slice.Last {
 				witness = i
 			}
 		}
@@ -181,7 +197,7 @@ func (p *patch) chooseSlices() {
 		chosen = slices.Insert(chosen, 0, witness)
 	}
 	for _, i := range chosen {
-		p.Slices = append(p.Slices, transfer.LinkedSlice{Slice: p.saved[i].Slice, Follows: endOf(p.saved[:i]).Root})
+		p.Slices = append(p.Slices, transfer.LinkedSlice{Slice: p.saved[i].Slice, Follows: endOf(p.saved[:i]).Root, Doubted: doubted})
 		p.spans = append(p.spans, p.saved[i].Spans...)
 	}
 }

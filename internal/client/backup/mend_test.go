@@ -14,7 +14,6 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // fsck runs on a node with nothing cached.
@@ -164,7 +163,7 @@ func TestASliceOfAnotherHistoryIsRefused(t *testing.T) {
 		t.Errorf("got %+v", done)
 	}
 
-	if err := w.mendAsOneLine(store); !transfer.IsRefusal(err) {
+	if _, err := w.mendAsOneLine(store); !transfer.IsRefusal(err) {
 		t.Errorf("got %v", err)
 	}
 	if w.Record(full("main")).Line.FirstLost() == nil {
@@ -183,9 +182,6 @@ func TestABackupOfAnUndoneFutureFillsNoGap(t *testing.T) {
 		"EndingWithinTheGap": {2, 3, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.saved < c.lost {
-				knownbug.Expect(t, "backup-of-an-undone-future", "the gap was filled")
-			}
 			w, future, store := newWorld(t), newWorld(t), folder(t.TempDir())
 			w.grow("main", "main", 1)
 			future.client = w.client
@@ -199,25 +195,27 @@ func TestABackupOfAnUndoneFutureFillsNoGap(t *testing.T) {
 			l := w.Record(full("main")).Line
 			w.lose(l.Name, l.Packs[:c.lost]...)
 
-			err := w.mendAsOneLine(store)
+			done, err := w.mendAsOneLine(store)
 			if gap := w.Record(full("main")).Line.FirstLost(); len(gap) != c.lost {
 				t.Errorf("the gap was filled, but for %d packs", len(gap))
-			} else if !transfer.IsRefusal(err) {
-				t.Errorf("got %v", err)
+			} else if !transfer.IsRefusal(err) && done.Unmet == 0 {
+				t.Errorf("got %+v and %v", done, err)
 			}
 		})
 	}
 }
 
 // mendAsOneLine mends the only loss from a backup's only shared line, as if the two had one id.
-func (w *world) mendAsOneLine(store Store) error {
+func (w *world) mendAsOneLine(store Store) (Mended, error) {
 	ctx, job := w.t.Context(), w.job(store, w.Repo.Name)
 	m := &mending{Job: job, from: must(openWhole(ctx, store, "")), subject: transfer.Description{Repo: w.Repo.ID}}
 	p := &patch{}
 	p.Loss = must(call(ctx, job, transfer.ListLosses, transfer.LossListing{Repo: w.Repo.ID, Kind: refstore.KindRef})).Losses[0]
 	check(visit(entries[savedLine](ctx, m.from, partLines), func(l savedLine) { p.saved = l.Slices }))
-	m.fit(p)
-	return m.sendPatches(ctx, []*patch{p})
+	if !m.fit(p) {
+		return m.done, nil
+	}
+	return m.done, m.sendPatches(ctx, []*patch{p})
 }
 
 func TestABranchIsMendedThoughItsTipHasMovedOnToABase(t *testing.T) {

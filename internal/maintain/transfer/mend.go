@@ -64,6 +64,8 @@ type Patch struct {
 type LinkedSlice struct {
 	Slice
 	Follows object.ID
+	// Doubted says that the repository does not remember the backup, which may have other commits at the same positions.
+	Doubted bool
 }
 
 func (s *Service) listLosses(ctx context.Context, asked LossListing) (page LossPage, _ error) {
@@ -186,7 +188,7 @@ func (s *Service) patchLine(ctx context.Context, repo *cluster.Repo, name line.N
 	if err := s.compareRoots(ctx, repo, r.Line, slice, saved); err != nil {
 		return err
 	}
-	if err := compareTip(ctx, r, slice.Slice, saved); err != nil {
+	if err := compareTip(ctx, r, slice, saved); err != nil {
 		return err
 	}
 	fill := func(after, last line.Position) error {
@@ -250,7 +252,7 @@ func (s *Service) compareRoots(ctx context.Context, repo *cluster.Repo, l *line.
 
 // compareTip refuses a slice that ends the line with another root than its tip. A line that has borrowed more since its
 // last root may have its tip on a base.
-func compareTip(ctx context.Context, r *refdb.Record, slice Slice, saved *pack.Reader) error {
+func compareTip(ctx context.Context, r *refdb.Record, slice LinkedSlice, saved *pack.Reader) error {
 	end := r.Line.Len()
 	if hasEnd := slice.After < end && end <= slice.Last; !hasEnd || r.Tip.IsZero() {
 		return nil
@@ -259,7 +261,8 @@ func compareTip(ctx context.Context, r *refdb.Record, slice Slice, saved *pack.R
 	if err != nil || sent.ID == r.Tip {
 		return err
 	}
-	if slices.ContainsFunc(r.Line.Bases, func(b line.Base) bool { return b.Position > sent.Needs.At(b.ID) }) {
+	borrowedSince := slices.ContainsFunc(r.Line.Bases, func(b line.Base) bool { return b.Position > sent.Needs.At(b.ID) })
+	if onlyTipCanTell := slice.Doubted && r.Line.Packs[len(r.Line.Packs)-1].Lost; borrowedSince && !onlyTipCanTell {
 		return nil
 	}
 	return anotherHistory(end, sent.ID, r.Tip)

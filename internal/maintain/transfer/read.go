@@ -9,12 +9,14 @@ import (
 	"maps"
 	"slices"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // recordsPerPage is how many records one step lists.
@@ -34,19 +36,37 @@ func (s *Service) describe(ctx context.Context, asked Subject) (Description, err
 		}
 		asked.Repo = named.ID
 	}
+	if asked.Saved != "" {
+		_ = s.remember(ctx, asked.Repo, asked.Saved) // A full disk must not fail a backup. A mend then only doubts it.
+	}
 	repo, err := s.served(ctx, asked.Repo)
 	if err != nil {
 		return Description{}, err
 	}
 	described := Description{
 		Repo: repo.ID, Name: repo.Name, Trunk: repo.Trunk, Now: clock.Now().UnixMicro(),
-		Origin: fmt.Sprint(state.ID, "/", repo.ID), RestoredFrom: repo.RestoredFrom,
+		Origin: fmt.Sprint(state.ID, "/", repo.ID), RestoredFrom: repo.RestoredFrom, Backups: repo.Backups,
 	}
 	if asked.Credentials {
 		described.Credentials = s.readCredentials(repo.ID)
 	}
 	described.Settings, err = json.Marshal(repo)
 	return described, err
+}
+
+// maxBackups and maxBackupIDBytes bound cluster.Repo.Backups (I7).
+const maxBackups, maxBackupIDBytes = 32, 32
+
+func (s *Service) remember(ctx context.Context, id cluster.RepoID, backup string) error {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
+	defer cancel()
+	return s.Catalog.Update(ctx, func(state *cluster.State) error {
+		repo := state.RepoByID(id)
+		if isNew := repo.Served() && !slices.Contains(repo.Backups, backup); isNew && len(backup) <= maxBackupIDBytes {
+			repo.Backups = append([]string{backup}, repo.Backups[:min(len(repo.Backups), maxBackups-1)]...)
+		}
+		return nil
+	})
 }
 
 // records returns the refs that a Listing asks for, as they are now (I4).

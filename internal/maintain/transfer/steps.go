@@ -64,6 +64,8 @@ type Subject struct {
 	Name        string
 	Repo        cluster.RepoID
 	Credentials bool
+	// Saved is the id of a backup that has copied all of its history, which the repository is to remember.
+	Saved string
 }
 
 // Description is what the catalog has of a repository.
@@ -74,6 +76,8 @@ type Description struct {
 	Origin string
 	// RestoredFrom is the id of a backup, or empty.
 	RestoredFrom string
+	// Backups are those that are known to have the repository's own history.
+	Backups []string
 	// Now is the cluster's time, in microseconds.
 	Now int64
 	// Settings is the cluster.Repo, and each of Credentials an auth.Credential, as JSON.
