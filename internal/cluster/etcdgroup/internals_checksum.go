@@ -36,7 +36,7 @@ func interceptDatabase(server *etcdserver.EtcdServer) (*checkedStore, error) {
 	committing.Unlock()
 	store := &checkedStore{WatchableKV: server.KV(), damaged: make(signal, 1)}
 	*storeOf(server) = store
-	return store, store.adopt(server.Backend())
+	return store, store.Restore(server.Backend())
 }
 
 // checkedStore wraps each database that etcd gives its store: the member's own, and then any copy from a leader.
@@ -48,34 +48,17 @@ type checkedStore struct {
 	damaged signal
 }
 
-// adopt is Restore for the database that etcd has just opened. Most of a start goes to building the store's index, so this
-// keeps the one that is there, unless a compaction must be made or resumed.
-func (s *checkedStore) adopt(database backend.Backend) error {
-	checked := &checkedBackend{Backend: database, damaged: s.damaged}
-	tx := checked.ReadTx()
-	tx.RLock()
-	begun, _ := mvcc.UnsafeReadScheduledCompact(tx)
-	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
-	err := tx.UnsafeForEach(schema.Key, func(place, row []byte) error { checked.scanned(place, row); return nil })
-	tx.RUnlock()
-	if compacts := begun > finished || checked.scannedDamage; compacts || err != nil {
-		return s.Restore(database)
-	}
-	checked.restored.Store(true)
-	*hiddenField[backend.Backend](s.WatchableKV, "b") = checked
-	s.database.Store(checked)
-	return nil
-}
-
 // Restore implements mvcc.KV. The database has been inspected, so a damaged row is one that has been replaced, or
 // else an only voter's. This member drops its history, rather than keep that for a reader to meet.
 func (s *checkedStore) Restore(database backend.Backend) error {
 	checked := &checkedBackend{Backend: database, damaged: s.damaged}
+	if err := checked.scan(); err != nil {
+		return err
+	}
 	s.database.Store(nil)
 	defer s.database.Store(checked)
-	err := s.WatchableKV.Restore(checked)
-	checked.restored.Store(true)
-	if err != nil || !checked.scannedDamage {
+	checked.restoring.Store(indexOf(s.WatchableKV))
+	if err := s.WatchableKV.Restore(checked); err != nil || !checked.scannedDamage {
 		return err
 	}
 	if _, err := s.Compact(traceutil.TODO(), s.Rev()); !errors.Is(err, ErrCompacted) {
@@ -87,8 +70,11 @@ func (s *checkedStore) Restore(database backend.Backend) error {
 type checkedBackend struct {
 	backend.Backend
 	damaged signal
-	// restored is set after the scan by which the store builds its index, and scannedDamage by that scan.
-	restored      atomic.Bool
+	index   indexAdapter
+	// restoring is where the store keeps its index, until a restore has been given this one.
+	restoring atomic.Pointer[storeIndex]
+	// lastPlace and scannedDamage are what scan found.
+	lastPlace     []byte
 	scannedDamage bool
 
 	// The lock of the BatchTx guards these. tally is stored whenever it has changed.
@@ -96,9 +82,21 @@ type checkedBackend struct {
 	changed bool
 }
 
-func (b *checkedBackend) scanned(place, row []byte) {
-	b.tally.add(place)
-	b.scannedDamage = b.scannedDamage || !isSound(place, row)
+// scan builds the index and the tally.
+func (b *checkedBackend) scan() error {
+	tx := b.Backend.ReadTx()
+	tx.RLock()
+	defer tx.RUnlock()
+	return tx.UnsafeForEach(schema.Key, func(place, row []byte) error {
+		var c Change
+		if err := c.parse(place, row); err != nil {
+			return err
+		}
+		b.index.add(c.Key, keyState{c.Revision, c.Number, c.Deleted, c.created, c.version})
+		b.tally.add(place)
+		b.lastPlace, b.scannedDamage = append(b.lastPlace[:0], place...), b.scannedDamage || !isSound(place, row)
+		return nil
+	})
 }
 
 func (b *checkedBackend) fail() error {
@@ -140,13 +138,15 @@ func (tx checkedReadTx) UnsafeRange(bucket backend.Bucket, start, end []byte, li
 	if isChanges(bucket) && end == nil {
 		return tx.of.lookUp(tx.ReadTx, start)
 	}
-	keys, values = tx.ReadTx.UnsafeRange(bucket, storedKey(start), end, limit)
-	if isChanges(bucket) && !tx.of.restored.Load() {
-		for i, place := range keys {
-			tx.of.scanned(place, values[i])
+	if index := tx.of.restoring.Load(); index != nil && isChanges(bucket) {
+		// A restore is about to fill an index of etcd's own. It is shown one empty change, from which to take its revision.
+		*index = &tx.of.index
+		tx.of.restoring.Store(nil)
+		if tx.of.lastPlace != nil {
+			return [][]byte{tx.of.lastPlace}, [][]byte{nil}
 		}
 	}
-	return keys, values
+	return tx.ReadTx.UnsafeRange(bucket, storedKey(start), end, limit)
 }
 
 type checkedBatchTx struct {
@@ -155,10 +155,14 @@ type checkedBatchTx struct {
 }
 
 func (tx checkedBatchTx) UnsafeRange(bucket backend.Bucket, start, end []byte, limit int64) (keys, values [][]byte) {
-	if isChanges(bucket) && end == nil {
+	switch {
+	case !isChanges(bucket):
+		return tx.BatchTx.UnsafeRange(bucket, start, end, limit)
+	case end == nil:
 		return tx.of.lookUp(tx.BatchTx, start)
 	}
-	return tx.BatchTx.UnsafeRange(bucket, start, end, limit) // A compaction reads only the places.
+	places := tx.of.index.nextDropped(int(limit)) // This is a compaction, which needs no more than the places.
+	return places, make([][]byte, len(places))
 }
 
 func (tx checkedBatchTx) UnsafeSeqPut(bucket backend.Bucket, place, value []byte) {

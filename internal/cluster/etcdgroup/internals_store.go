@@ -62,6 +62,8 @@ type Change struct {
 	Revision, Number int64
 	Key, Value       []byte
 	Deleted          bool
+	// created is the revision that created the key, and version counts its writes since.
+	created, version int64
 }
 
 // Changes visits, in order, the changes after revision since and up to until, and stops at visit's first error.
@@ -117,9 +119,9 @@ func (c *Change) follows(previous Change) bool {
 	return c.Revision == previous.Revision+1 && c.Number == 0 || c.Revision == previous.Revision && c.Number == previous.Number+1
 }
 
-// parse picks two fields out of an mvccpb.KeyValue without copying, since most changes are of no interest to the reader.
+// parse reads an mvccpb.KeyValue without copying, since most changes are of no interest to the reader.
 func (c *Change) parse(place, stored []byte) error {
-	const keyField, valueField = 1, 5
+	const keyField, createdField, versionField, valueField = 1, 2, 4, 5
 	at := mvcc.BytesToRev(place)
 	*c = Change{Revision: at.Main, Number: at.Sub, Deleted: mvcc.IsTombstone(place)}
 	for len(stored) > 0 {
@@ -134,6 +136,14 @@ func (c *Change) parse(place, stored []byte) error {
 				c.Key = content
 			case valueField:
 				c.Value = content
+			}
+		} else if kind == protowire.VarintType {
+			number, _ := protowire.ConsumeVarint(stored[protowire.SizeTag(field):])
+			switch field {
+			case createdField:
+				c.created = int64(number)
+			case versionField:
+				c.version = int64(number)
 			}
 		}
 		stored = stored[n:]

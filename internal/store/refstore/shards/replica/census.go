@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/rowset"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -65,13 +66,13 @@ func (r *replica) serveCensus(ctx context.Context, in []byte, out *proto.Respons
 }
 
 // censusPage ends between two packs. So a pack that passes from one entry to another is seen in one of them.
-func censusPage(rows *rowSet, req *proto.CensusRequest) (chosen [][]byte, next []byte) {
+func censusPage(rows *rowset.Set, req *proto.CensusRequest) (chosen [][]byte, next []byte) {
 	var last packstore.Name
 	var nodes []cluster.NodeID
 	size, seen := 0, 0
 	for slot := range req.Slots.All {
 		first := packstore.Name{Slot: slot}.Key()
-		for row := range rows.from([]byte(max(string(first[:]), string(req.Start))), first[:2]) {
+		for row := range rows.From([]byte(max(string(first[:]), string(req.Start))), first[:2]) {
 			h, _ := proto.DecodeHolding(row, nodes[:0]) // This member encoded it.
 			if full := size >= censusPageBytes || seen >= censusPageRows; full && h.Name != last {
 				return chosen, bytes.Clone(row[:packstore.NameBytes])

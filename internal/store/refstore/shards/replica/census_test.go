@@ -8,6 +8,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/rowset"
 )
 
 var wholeCensus = refstore.CensusQuery{Slots: cluster.AllSlots()}
@@ -38,13 +39,13 @@ func TestTheCensusCatchesUpWithABacklogAndWithALogThatIsGone(t *testing.T) {
 }
 
 func TestThePagesOfACensusAreBoundedAndEndBetweenPacks(t *testing.T) {
-	var rows rowSet
+	var rows rowset.Set
 	const packs, owners = 500, 7
 	for i := range packs {
 		h := refstore.Holding{Location: packstore.Location{Name: packstore.NewName(1, cluster.Slot(i%3), 1)}}
 		for owner := range byte(owners) {
 			h.Owner = bytes.Repeat([]byte{owner}, 1000)
-			rows.add(proto.EncodeHolding(h))
+			rows.Add(proto.EncodeHolding(h))
 		}
 	}
 	seen := 0

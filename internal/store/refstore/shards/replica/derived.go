@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/rowset"
 )
 
 // A derivedTable takes in derivedKeys under one snapshot, and reads no further in the log while maxOutdatedBytes wait for that (I7).
@@ -34,7 +35,7 @@ type derivedTable struct {
 	rowsOf func(refstore.Entry) [][]byte
 
 	mu   sync.Mutex
-	rows rowSet
+	rows rowset.Set
 	// rev is zero if the scan is yet to begin.
 	rev       int64
 	unscanned []byte
@@ -54,7 +55,7 @@ func (k outdatedKey) bytes() int { return len(k.now.Key.Name) + len(k.now.Value)
 func (t *derivedTable) drop() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.rows, t.rev, t.outdated = rowSet{}, 0, nil
+	t.rows, t.rev, t.outdated = rowset.Set{}, 0, nil
 }
 
 // withDerived calls see with the latest snapshot, while a table is complete and agrees with that snapshot.
@@ -73,7 +74,7 @@ func (r *replica) stepDerived(t *derivedTable, see func(snapshot) error) (seen b
 	defer t.mu.Unlock()
 	err := r.withSnapshot(lengthy, 0, func(v snapshot) error {
 		if t.rev == 0 || v.rev < t.rev {
-			t.rows, t.rev, t.unscanned = rowSet{}, v.rev, t.span.Start
+			t.rows, t.rev, t.unscanned = rowset.Set{}, v.rev, t.span.Start
 			t.outdated, t.outdatedBytes = map[refstore.Key]outdatedKey{}, 0
 		}
 		backlog := len(t.outdated)
@@ -176,9 +177,9 @@ func (t *derivedTable) replace(before, after refstore.Entry) {
 		old, fresh = nil, fresh[len(old):]
 	}
 	for _, row := range old {
-		t.rows.remove(row)
+		t.rows.Remove(row)
 	}
 	for _, row := range fresh {
-		t.rows.add(row)
+		t.rows.Add(row)
 	}
 }

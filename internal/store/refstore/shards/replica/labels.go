@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"iter"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -10,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/rowset"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -63,7 +65,7 @@ func (t *labelTable) find(q proto.LabelQuery, owned *proto.SlotSet) []refstore.L
 // some group may have more.
 func (t *labelTable) latestOfEachGroup(q proto.LabelQuery, depth int, counts func(refstore.Key) bool) (found []refstore.Labelled, more bool) {
 	take := func(group []byte, most int) (taken int) {
-		for row := range t.rows.from(group, group) {
+		for row := range t.rows.From(group, group) {
 			if ref := proto.DecodeRow(row); counts(ref.Key) {
 				found, taken = append(found, ref), taken+1
 			}
@@ -77,7 +79,7 @@ func (t *labelTable) latestOfEachGroup(q proto.LabelQuery, depth int, counts fun
 	own := proto.EncodeRow(refstore.Key{Repo: q.Repo}, refstore.Label{Name: q.Name, Group: q.Group})[:proto.RowGroupEnd]
 	take(own, min(depth+q.Reserved, q.Depth))
 	groups := 0
-	for group := range t.rows.distinct(own[:proto.RowNameEnd], proto.RowGroupEnd) {
+	for group := range distinct(&t.rows, own[:proto.RowNameEnd], proto.RowGroupEnd) {
 		if !bytes.Equal(group, own) && take(group, depth) > 0 {
 			groups++
 		}
@@ -123,7 +125,7 @@ func (r *replica) serveLabelDigest(ctx context.Context, in []byte, out *proto.Re
 	repo := proto.EncodeRow(refstore.Key{Repo: q.Repo}, refstore.Label{})[:proto.RowRepoEnd]
 	return r.withLabels(ctx, func(v snapshot) error {
 		p := &proto.Page{Rev: v.rev, Slots: v.table.Owned}
-		for row := range r.labels.rows.from(repo, repo) {
+		for row := range r.labels.rows.From(repo, repo) {
 			if p.Slots.Has(proto.DecodeRow(row).Key.Slot()) {
 				p.Digest += xxhash.Sum64(row)
 			}
@@ -131,4 +133,17 @@ func (r *replica) serveLabelDigest(ctx context.Context, in []byte, out *proto.Re
 		out.SetPage(p)
 		return nil
 	})
+}
+
+// distinct yields once each the first so many bytes of the rows that begin with a prefix. It seeks from one to the next.
+func distinct(rows *rowset.Set, prefix []byte, length int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for start, more := prefix, true; more; {
+			more = false
+			for row := range rows.From(start, prefix) {
+				start, more = []byte(refstore.Below(string(row[:length])).End), yield(row[:length])
+				break
+			}
+		}
+	}
 }

@@ -4,43 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"reflect"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/storetest"
+	"coppice.dev/coppice/internal/support/rowset"
 )
-
-func TestARowSetIsASortedSet(t *testing.T) {
-	var set rowSet
-	model, random := map[string]bool{}, rand.New(rand.NewPCG(1, 2))
-	for step := range 20_000 {
-		n := random.IntN(1000)
-		row := fmt.Sprint(n, strings.Repeat("x", n%7*n%11*n%13*40))
-		if random.IntN(20_000) > step { // It fills, and then empties.
-			set.add([]byte(row))
-			model[row] = true
-		} else {
-			set.remove([]byte(row))
-			delete(model, row)
-		}
-		if step%200 != 0 {
-			continue
-		}
-		want := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(other string) bool { return other < row })
-		got := slices.Collect(set.from([]byte(row), nil))
-		if !slices.EqualFunc(got, want, func(a []byte, b string) bool { return string(a) == b }) {
-			t.Fatalf("at step %d there are %d rows from %d on, and not %d", step, len(got), n, len(want))
-		}
-	}
-}
 
 func TestLabelsOutlastARestartOfEveryMember(t *testing.T) {
 	t.Parallel()
@@ -89,7 +64,7 @@ func TestATableOfLabelsIsRightWhateverHappensAsItIsBuilt(t *testing.T) {
 	// This second replica of the member has no background work, so the test takes each step.
 	slow := &replica{etcd: member.etcd, open: true, labels: newLabelTable(storetest.Labeler)}
 	rows := func(of *replica) (all []byte) {
-		if err := of.withLabels(t.Context(), func(snapshot) error { all = bytes.Join(of.labels.rows.pages, nil); return nil }); err != nil {
+		if err := of.withLabels(t.Context(), func(snapshot) error { all = bytes.Join(slices.Collect(of.labels.rows.From(nil, nil)), nil); return nil }); err != nil {
 			t.Fatal(err)
 		}
 		return all
@@ -143,7 +118,7 @@ func TestAQueryChoosesAsAScanWouldAndCostsNoMoreWithMoreRefs(t *testing.T) {
 			key := refstore.Key{Repo: 1, Name: fmt.Sprint("refs/", i)}
 			q.Group = uint32(i * i % groups)
 			row := proto.EncodeRow(key, refstore.Label{Name: 1, Group: q.Group, Time: uint64(i % 1000)})
-			table.rows.add(row)
+			table.rows.Add(row)
 			refs = append(refs, proto.DecodeRow(row))
 		}
 		var got []refstore.Labelled
@@ -157,15 +132,15 @@ func TestAQueryChoosesAsAScanWouldAndCostsNoMoreWithMoreRefs(t *testing.T) {
 func BenchmarkRowsOfThreeMillionRefs(b *testing.B) {
 	const refs, users = 3_000_000, 45_000
 	for b.Loop() {
-		var set rowSet
+		var set rowset.Set
 		for i := range uint64(refs) {
 			key := refstore.Key{Repo: 1, Name: fmt.Sprintf("refs/heads/agents/task-%010d", i)}
-			set.add(proto.EncodeRow(key, refstore.Label{Name: rand.Uint64N(users), Time: i}))
+			set.Add(proto.EncodeRow(key, refstore.Label{Name: rand.Uint64N(users), Time: i}))
 		}
 		var stats runtime.MemStats
 		runtime.GC()
 		runtime.ReadMemStats(&stats)
 		b.ReportMetric(float64(stats.HeapAlloc)/refs, "bytes/ref")
-		b.ReportMetric(float64(len(set.pages)), "pointers")
+		runtime.KeepAlive(set)
 	}
 }

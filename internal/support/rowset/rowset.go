@@ -1,4 +1,5 @@
-package replica
+// Package rowset keeps millions of short byte strings in order, at little cost to the garbage collector.
+package rowset
 
 import (
 	"bytes"
@@ -6,16 +7,14 @@ import (
 	"iter"
 	"slices"
 	"sort"
-
-	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// rowPageBytes is the size past which a page of a rowSet is split.
-const rowPageBytes = 4 << 10
+// pageBytes is the size past which a page of a Set is split.
+const pageBytes = 4 << 10
 
-// rowSet is an ordered set of byte strings: a B-tree of two levels. Its pages hold rows end to end, each after its
+// Set is an ordered set of byte strings: a B-tree of two levels. Its pages hold rows end to end, each after its
 // length, so the garbage collector has one pointer to follow for each page, and none for each of millions of rows.
-type rowSet struct {
+type Set struct {
 	// pages are in order, and none is empty.
 	pages [][]byte
 }
@@ -28,7 +27,7 @@ func rowAt(page []byte, at int) (row []byte, next int) {
 }
 
 // seek returns the place of a row, or the place that it would take. The set must not be empty.
-func (s *rowSet) seek(row []byte) (page, at int, found bool) {
+func (s *Set) seek(row []byte) (page, at int, found bool) {
 	page = sort.Search(len(s.pages)-1, func(i int) bool {
 		first, _ := rowAt(s.pages[i+1], 0)
 		return bytes.Compare(first, row) > 0
@@ -43,10 +42,11 @@ func (s *rowSet) seek(row []byte) (page, at int, found bool) {
 	return page, at, false
 }
 
-func (s *rowSet) add(row []byte) {
-	framed := append(binary.AppendUvarint(nil, uint64(len(row))), row...)
+// Add puts a copy of a row in the set.
+func (s *Set) Add(row []byte) {
+	framed := append(binary.AppendUvarint(make([]byte, 0, 128), uint64(len(row))), row...)
 	if len(s.pages) == 0 {
-		s.pages = [][]byte{framed}
+		s.pages = [][]byte{bytes.Clone(framed)}
 		return
 	}
 	i, at, found := s.seek(row)
@@ -55,7 +55,7 @@ func (s *rowSet) add(row []byte) {
 	}
 	page := slices.Insert(s.pages[i], at, framed...)
 	s.pages[i] = page
-	if len(page) <= rowPageBytes {
+	if len(page) <= pageBytes {
 		return
 	}
 	_, middle := rowAt(page, 0)
@@ -65,7 +65,8 @@ func (s *rowSet) add(row []byte) {
 	s.pages = slices.Replace(s.pages, i, i+1, bytes.Clone(page[:middle]), bytes.Clone(page[middle:]))
 }
 
-func (s *rowSet) remove(row []byte) {
+// Remove takes a row out, if it is there.
+func (s *Set) Remove(row []byte) {
 	if len(s.pages) == 0 {
 		return
 	}
@@ -84,8 +85,8 @@ func (s *rowSet) remove(row []byte) {
 	}
 }
 
-// from yields in order the rows that begin with a prefix, and are not before start. They last until the set is changed.
-func (s *rowSet) from(start, prefix []byte) iter.Seq[[]byte] {
+// From yields in order the rows that begin with a prefix, and are not before start. They last until the set is changed.
+func (s *Set) From(start, prefix []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		if len(s.pages) == 0 {
 			return
@@ -100,19 +101,6 @@ func (s *rowSet) from(start, prefix []byte) iter.Seq[[]byte] {
 				}
 			}
 			at = 0
-		}
-	}
-}
-
-// distinct yields once each the first so many bytes of the rows that begin with a prefix. It seeks from one to the next.
-func (s *rowSet) distinct(prefix []byte, length int) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for start, more := prefix, true; more; {
-			more = false
-			for row := range s.from(start, prefix) {
-				start, more = []byte(refstore.Below(string(row[:length])).End), yield(row[:length])
-				break
-			}
 		}
 	}
 }

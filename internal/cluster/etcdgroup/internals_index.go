@@ -1,0 +1,156 @@
+package etcdgroup
+
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+)
+
+// The index of keys.
+//
+// etcd's store reaches its index through an interface that no other package can name or implement, since three methods take
+// unexported types. But a call through an interface picks its method by number, so a value of any interface with the same
+// methods will do in its place. This assumes that those three serve only a restore and etcd's tests, that Keep serves only
+// hashes which nothing here asks for, and that a compaction deletes the rows that it reads unless it is told to keep them.
+type storeIndex interface {
+	Get(key []byte, revision int64) (modified, created mvcc.Revision, version int64, err error)
+	Range(key, end []byte, revision int64, limit int, countAll bool) (keys [][]byte, modified, created []mvcc.Revision, versions []int64, count int)
+	Revisions(key, end []byte, revision int64, limit int, countAll bool) (modified []mvcc.Revision, count int)
+	CountRevisions(key, end []byte, revision int64) int
+	Put(key []byte, at mvcc.Revision)
+	Tombstone(key []byte, at mvcc.Revision) error
+	Compact(revision int64) (keep map[mvcc.Revision]struct{})
+	uncalled
+}
+
+type uncalled interface {
+	Keep(revision int64) map[mvcc.Revision]struct{}
+	Equal()
+	Insert()
+	KeyIndex()
+}
+
+// indexOf returns the field in which a store keeps its index. It panics in an etcd whose interface differs.
+func indexOf(store mvcc.KV) *storeIndex {
+	field := reflect.ValueOf(store).Elem().FieldByName("kvindex")
+	if theirs, ours := methodsOf(field.Type()), methodsOf(reflect.TypeFor[storeIndex]()); !slices.Equal(theirs, ours) {
+		panic(fmt.Sprintf("etcdgroup: in this etcd the index has the methods %q, not %q", theirs, ours))
+	}
+	return (*storeIndex)(field.Addr().UnsafePointer())
+}
+
+func methodsOf(index reflect.Type) (methods []string) {
+	for method := range index.Methods() {
+		if !slices.Contains([]string{"Equal", "Insert", "KeyIndex"}, method.Name) {
+			method.Name += method.Type.String()
+		}
+		methods = append(methods, method.Name)
+	}
+	return methods
+}
+
+// indexAdapter makes a storeIndex of a keyIndex.
+type indexAdapter struct {
+	keyIndex
+	uncalled
+	// dropped has, in order, the changes that the compaction under way is yet to delete from the database.
+	dropped []keyState
+}
+
+func (s keyState) at() mvcc.Revision { return mvcc.Revision{Main: s.revision, Sub: s.number} }
+
+func (x *indexAdapter) Get(key []byte, revision int64) (modified, created mvcc.Revision, version int64, err error) {
+	s, found := x.find(key, revision)
+	if !found {
+		return modified, created, 0, mvcc.ErrRevisionNotFound
+	}
+	return s.at(), mvcc.Revision{Main: s.created}, s.version, nil
+}
+
+func (x *indexAdapter) Range(key, end []byte, revision int64, limit int, countAll bool) (
+	keys [][]byte, modified, created []mvcc.Revision, versions []int64, count int,
+) {
+	count = x.visit(key, end, revision, limit, countAll, func(name []byte, s keyState) {
+		if end == nil {
+			keys = append(keys, key)
+		} else {
+			keys = append(keys, keyOf(name))
+		}
+		modified, created, versions = append(modified, s.at()), append(created, mvcc.Revision{Main: s.created}), append(versions, s.version)
+	})
+	return keys, modified, created, versions, count
+}
+
+func (x *indexAdapter) Revisions(key, end []byte, revision int64, limit int, countAll bool) (modified []mvcc.Revision, count int) {
+	count = x.visit(key, end, revision, limit, countAll, func(_ []byte, s keyState) { modified = append(modified, s.at()) })
+	return modified, count
+}
+
+func (x *indexAdapter) CountRevisions(key, end []byte, revision int64) int {
+	return x.visit(key, end, revision, 0, true, func([]byte, keyState) {})
+}
+
+// visit follows etcd's rules for a range: a nil end asks for one key, whose name is left out, and a limit of zero is none.
+func (x *indexAdapter) visit(key, end []byte, revision int64, limit int, countAll bool, see func(name []byte, s keyState)) (count int) {
+	if end == nil {
+		s, found := x.find(key, revision)
+		if !found {
+			return 0
+		}
+		see(nil, s)
+		return 1
+	}
+	for name, s := range x.walk(key, end, revision) {
+		if limit <= 0 || count < limit {
+			see(name, s)
+		} else if !countAll {
+			break
+		}
+		count++
+	}
+	return count
+}
+
+func (x *indexAdapter) Put(key []byte, at mvcc.Revision) {
+	before, found := x.find(key, at.Main)
+	if !found {
+		before = keyState{created: at.Main}
+	}
+	x.add(key, keyState{revision: at.Main, number: at.Sub, created: before.created, version: before.version + 1})
+}
+
+func (x *indexAdapter) Tombstone(key []byte, at mvcc.Revision) error {
+	if _, found := x.find(key, at.Main); !found {
+		return mvcc.ErrRevisionNotFound
+	}
+	x.add(key, keyState{revision: at.Main, number: at.Sub, deleted: true})
+	return nil
+}
+
+// Compact names nothing to keep, since the compaction is shown only nextDropped. etcd would read every row of the database.
+func (x *indexAdapter) Compact(revision int64) map[mvcc.Revision]struct{} {
+	x.dropped = x.compact(revision)
+	slices.SortFunc(x.dropped, func(a, b keyState) int {
+		return cmp.Or(cmp.Compare(a.revision, b.revision), cmp.Compare(a.number, b.number))
+	})
+	return nil
+}
+
+// nextDropped returns the places of some more changes to delete.
+func (x *indexAdapter) nextDropped(limit int) (places [][]byte) {
+	const deletionMark = 't'
+	for _, s := range x.dropped[:min(limit, len(x.dropped))] {
+		place := mvcc.RevToBytes(s.at(), mvcc.NewRevBytes())
+		if s.deleted {
+			place = append(place, deletionMark)
+		}
+		places = append(places, place)
+	}
+	if x.dropped = x.dropped[len(places):]; len(x.dropped) == 0 {
+		x.dropped = nil
+	}
+	return places
+}

@@ -1,0 +1,123 @@
+package etcdgroup
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.uber.org/zap"
+)
+
+// exercise does a fixed series of random things to a store, and returns every answer, and its rows after each compaction.
+func exercise(t *testing.T, wrap func(mvcc.WatchableKV) mvcc.KV) (lines []string) {
+	config := backend.DefaultBackendConfig(zap.NewNop())
+	config.Path, config.UnsafeNoFsync = filepath.Join(t.TempDir(), "db"), true
+	database := backend.New(config)
+	defer database.Close()
+	store := wrap(mvcc.New(zap.NewNop(), database, &lease.FakeLessor{}, mvcc.StoreConfig{CompactionBatchLimit: 7, CompactionSleepInterval: time.Nanosecond}))
+	defer store.Close()
+	note := func(answer ...any) { lines = append(lines, fmt.Sprintln(answer...)) }
+	note(store.Restore(database))
+
+	random, compacted := rand.New(rand.NewPCG(1, 2)), int64(1)
+	key := func() (key []byte) { // Short ones are hot, and are prefixes of the others.
+		for range 1 + random.IntN(1+random.IntN(5)) {
+			key = append(key, []string{"\x00", "\x01", "\xff", strings.Repeat("a", 70)}[random.IntN(4)]...)
+		}
+		return key
+	}
+	for range 20_000 {
+		revision := compacted + random.Int64N(store.Rev()-compacted+1)
+		switch n := random.IntN(1000); {
+		case n < 2:
+			store.Commit()
+			note(store.Restore(database), store.Rev())
+		case n < 4:
+			compacted = []int64{revision, store.Rev()}[n%2]
+			done, err := store.Compact(traceutil.TODO(), compacted)
+			<-done
+			store.Commit()
+			tx := database.ConcurrentReadTx()
+			places, _ := tx.UnsafeRange(schema.Key, []byte{0}, []byte{0xff}, 0)
+			note(err, places)
+			tx.RUnlock()
+		case n < 500:
+			tx := store.Write(traceutil.TODO())
+			for range random.IntN(3) {
+				note(tx.Put(key(), key(), lease.NoLease))
+			}
+			if n < 10 {
+				note(tx.DeleteRange(key(), key()))
+			} else if n < 200 {
+				note(tx.DeleteRange(key(), nil))
+			}
+			tx.End()
+		default:
+			found, err := store.Range(t.Context(), key(), [][]byte{nil, {}, key()}[n%3], mvcc.RangeOptions{
+				Rev: revision, Limit: random.Int64N(8), CountOnly: n%7 == 0, FastKeysOnly: n%2 == 0, WithTotalCount: n%5 == 0,
+			})
+			note(err, found.Count)
+			for _, kv := range found.KVs {
+				note(string(kv.Key), string(kv.Value), kv.ModRevision, kv.CreateRevision, kv.Version)
+			}
+		}
+	}
+	return lines
+}
+
+func TestTheIndexAnswersAndCompactsAsEtcdsOwnDoes(t *testing.T) {
+	t.Parallel()
+	want := exercise(t, func(plain mvcc.WatchableKV) mvcc.KV { return plain })
+	got := exercise(t, func(plain mvcc.WatchableKV) mvcc.KV { return &checkedStore{WatchableKV: plain} })
+	for i := range want {
+		if got[i] != want[i] {
+			t.Fatalf("answer %d is %q, and etcd's is %q", i, got[i], want[i])
+		}
+	}
+}
+
+func TestADeletedKeyStaysAbsentWhileItIsCompacted(t *testing.T) {
+	const last = 5000
+	var index keyIndex
+	for revision := int64(1); revision <= last; revision++ {
+		index.add([]byte("key"), keyState{revision: revision, deleted: revision == last})
+	}
+	var compacting sync.WaitGroup
+	defer compacting.Wait()
+	compacting.Go(func() { index.compact(last + 1) })
+	for remains := true; remains; _, remains = index.find([]byte("key"), last-1) {
+		if s, found := index.find([]byte("key"), last+1); found {
+			t.Fatalf("it has its value of revision %d again", s.revision)
+		}
+	}
+}
+
+func BenchmarkKeyIndex(b *testing.B) {
+	const keys = 3_000_000
+	var index keyIndex
+	key := func(i int) []byte { return fmt.Appendf(nil, "refs/heads/agents/%08x/task", uint32(i*2654435761)) }
+	began := time.Now()
+	for i := range keys {
+		index.add(key(i), keyState{revision: int64(i + 1), created: int64(i + 1), version: 1})
+	}
+	filling := time.Since(began)
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	for b.Loop() {
+		index.find(key(rand.IntN(keys)), keys)
+	}
+	b.ReportMetric(float64(filling)/keys, "ns/add")
+	b.ReportMetric(float64(memory.HeapAlloc)/keys, "bytes/key")
+	b.ReportMetric(float64(memory.HeapObjects)/keys, "objects/key")
+}

@@ -1,0 +1,166 @@
+package etcdgroup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"slices"
+	"sync"
+
+	"coppice.dev/coppice/internal/support/rowset"
+)
+
+// keyIndex says which change in a member's database holds a key's value at a revision. It stands in for etcd's own index
+// (internals_index.go), which has five objects for each key, and so was most of the garbage collector's work.
+//
+// It has one row for each change, in the order of their keys, and newest first:
+//
+//	key, escaped | 0 0 | ^revision | ^number | revision that created the key | version
+//
+// So the first row at or after "key | ^revision" is the state of that key then. A deletion lacks the last two parts.
+type keyIndex struct {
+	mu   sync.RWMutex
+	rows rowset.Set
+}
+
+const (
+	// usualRowBytes lets most rows be made on the stack.
+	usualRowBytes = 128
+	// A walk passes over maxPassedRows of no interest, and then seeks. A hot key has thousands.
+	maxPassedRows = 16
+	// A compaction holds the lock for compactedRows at a time.
+	compactedRows = 256
+)
+
+// Each zero in a key is escaped, so that the key's end sorts before whatever could continue it.
+var escapedZero, endOfKey = []byte{0, 0xff}, []byte{0, 0}
+
+// keyState is what a change left of a key, but for its value.
+type keyState struct {
+	revision, number int64
+	deleted          bool
+	created, version int64
+}
+
+// appendName appends the part of a row that its key decides.
+func appendName(row, key []byte) []byte {
+	for {
+		before, after, found := bytes.Cut(key, escapedZero[:1])
+		if row = append(row, before...); !found {
+			return append(row, endOfKey...)
+		}
+		row, key = append(row, escapedZero...), after
+	}
+}
+
+func keyOf(name []byte) []byte {
+	return bytes.ReplaceAll(name[:len(name)-len(endOfKey)], escapedZero, escapedZero[:1])
+}
+
+func appendRevision(name []byte, revision int64) []byte {
+	return binary.BigEndian.AppendUint64(name, ^uint64(revision))
+}
+
+func parseRow(row []byte) (name []byte, s keyState) {
+	at := bytes.Index(row, endOfKey) + len(endOfKey)
+	s.revision, s.number = int64(^binary.BigEndian.Uint64(row[at:])), int64(^binary.BigEndian.Uint32(row[at+8:]))
+	rest := row[at+12:]
+	created, n := binary.Varint(rest)
+	version, _ := binary.Varint(rest[n:])
+	s.deleted, s.created, s.version = len(rest) == 0, created, version
+	return row[:at], s
+}
+
+func (x *keyIndex) add(key []byte, s keyState) {
+	row := appendRevision(appendName(make([]byte, 0, usualRowBytes), key), s.revision)
+	row = binary.BigEndian.AppendUint32(row, ^uint32(s.number))
+	if !s.deleted {
+		row = binary.AppendVarint(binary.AppendVarint(row, s.created), s.version)
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.rows.Add(row)
+}
+
+// find returns the state of a key at a revision, if the key was there.
+func (x *keyIndex) find(key []byte, revision int64) (keyState, bool) {
+	name := appendName(make([]byte, 0, usualRowBytes), key)
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	for row := range x.rows.From(appendRevision(name, revision), name) {
+		_, s := parseRow(row)
+		return s, !s.deleted
+	}
+	return keyState{}, false
+}
+
+// walk yields the names and states of the keys that there were at a revision, from first up to end. An empty end is no bound.
+func (x *keyIndex) walk(first, end []byte, revision int64) iter.Seq2[[]byte, keyState] {
+	return func(yield func([]byte, keyState) bool) {
+		next, bound := appendName(nil, first), appendName(nil, end)
+		x.mu.RLock()
+		defer x.mu.RUnlock()
+		for next != nil {
+			var settled []byte
+			rows, passed := x.rows.From(next, nil), 0
+			next = nil
+			for row := range rows {
+				name, s := parseRow(row)
+				wanted := revision
+				if bytes.Equal(name, settled) {
+					wanted = 0
+				}
+				if len(end) > 0 && bytes.Compare(name, bound) >= 0 {
+					return
+				}
+				if s.revision <= wanted {
+					settled, passed = name, 0
+					if !s.deleted && !yield(name, s) {
+						return
+					}
+				} else if passed++; passed > maxPassedRows {
+					next = appendRevision(bytes.Clone(name), wanted)
+					break
+				}
+			}
+		}
+	}
+}
+
+// compact drops the changes that no read at a revision or later can see, and returns them. It keeps the deletions of that
+// revision itself, since a member that starts takes its revision from its last change.
+func (x *keyIndex) compact(revision int64) (dropped []keyState) {
+	// A key's oldest row goes first, or a read between two removals could find a value that a deletion had hidden.
+	for _, row := range slices.Backward(x.unseen(revision)) {
+		x.mu.Lock()
+		x.rows.Remove(row)
+		x.mu.Unlock()
+		_, s := parseRow(row)
+		dropped = append(dropped, s)
+	}
+	return dropped
+}
+
+func (x *keyIndex) unseen(revision int64) (found [][]byte) {
+	var settled []byte
+	for next := []byte{}; next != nil; {
+		x.mu.RLock()
+		rows, left := x.rows.From(next, nil), compactedRows
+		next = nil
+		for row := range rows {
+			if left--; left < 0 {
+				next = bytes.Clone(row)
+				break
+			}
+			name, s := parseRow(row)
+			if longGone := s.deleted && s.revision < revision; longGone || bytes.Equal(name, settled) {
+				found = append(found, bytes.Clone(row))
+			}
+			if s.revision <= revision {
+				settled = append(settled[:0], name...)
+			}
+		}
+		x.mu.RUnlock()
+	}
+	return found
+}
