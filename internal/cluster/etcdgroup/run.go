@@ -3,6 +3,7 @@ package etcdgroup
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -16,9 +17,11 @@ import (
 
 const (
 	catchUpPause = 10 * time.Millisecond
-	// scrubEvery is how often a serving member compares its data with another's again.
-	scrubEvery    = 5 * time.Minute
-	maintainEvery = 250 * time.Millisecond
+	// A serving member compares its data with another's again after minScrubPause. That reads every key, so it also
+	// rests for scrubRestRatio times as long as the last comparison took, up to maxScrubPause.
+	minScrubPause, maxScrubPause = 5 * time.Minute, time.Hour
+	scrubRestRatio               = 5000
+	maintainEvery                = 250 * time.Millisecond
 	// withdrawPause lets the requests that hold the server finish before it stops.
 	withdrawPause = 150 * time.Millisecond
 )
@@ -107,7 +110,9 @@ func (m *Member) forgetDisk() {
 // serve starts answering once the member has caught up and its data is sound, and keeps checking it.
 func (m *Member) serve(ctx context.Context, e *engine) {
 	for pause := time.Duration(0); wait.For(ctx, pause); {
+		began := time.Now()
 		err := m.verify(ctx, e)
+		took := time.Since(began)
 		switch {
 		case errors.Is(err, errDiffers):
 			m.Distrust(err)
@@ -115,7 +120,10 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 		case m.serving.Load() == e && errors.Is(err, errUndecided):
 			m.interrupt(err)
 			return
+		case m.serving.Load() == e && err != nil:
+			pause = scrubPause(0)
 		case m.serving.Load() == e:
+			pause = scrubPause(took)
 		case err != nil:
 			m.setPhase(CatchingUp, err)
 			pause = min(pause+catchUpPause, maxRejoinPause)
@@ -129,9 +137,15 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 			notServing.Dec()
 			m.notify()
 			m.log.Info("caught up, and serving")
-			pause = scrubEvery
+			pause = scrubPause(took)
 		}
 	}
+}
+
+// scrubPause is partly random, or members that started together would all read their keys at once.
+func scrubPause(took time.Duration) time.Duration {
+	mean := min(max(scrubRestRatio*took, minScrubPause), maxScrubPause)
+	return mean/2 + rand.N(mean)
 }
 
 // maintainMembership does a leader's work on the membership, and has the member rejoin if its disk
