@@ -17,7 +17,7 @@ One node of four cores on a crowded machine, with three forced collections at ea
 
 ## It does not set the tail at the target's size
 
-`scripts/bench collector` runs three clusters side by side, each of three nodes of four threads, at an eighth of the target's load for 15 s. The third collects just before the
+`scripts/bench collector`, as of `b605db86`, ran three clusters side by side, each of three nodes of four threads, at an eighth of the target's load for 15 s. The third collects just before the
 load, and then not below 6 GiB. Six runs on 32 cores; the first, third and fifth lack the [smaller changes](one-round.md#smaller-changes).
 
 | Branches on each node | Push p99, ms | CPU for a push and its fetches, ms |
