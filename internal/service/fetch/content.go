@@ -24,6 +24,8 @@ const (
 	// all but one.
 	freeLines    = 128
 	maxLongScans = 3
+	// A request that is after a commit scans only the latest fewSharedLines, since each has many packs.
+	fewSharedLines = 8
 )
 
 // maxScannedKeys is how many refs one request scans (I7).
@@ -37,12 +39,18 @@ func (s *search) onSharedLines(ctx context.Context) error {
 	if err := s.tolerate(ctx, err); err != nil {
 		return err
 	}
-	return s.scan(ctx, names[:min(len(names), s.maxScanned())])
+	most := s.maxScanned()
+	if s.isAfterACommit() && s.failure == nil { // The index has answered, and would have named its line.
+		most = fewSharedLines
+	}
+	return s.scan(ctx, names[:min(len(names), most)])
 }
 
-// maxScanned is small for a request with no filter. What that lacks is nearly always a commit, and mistyped.
+// isAfterACommit reports whether the search is for wants with no filter. What those lack is nearly always a commit, and mistyped.
+func (s *search) isAfterACommit() bool { return s.content && s.Args.Filter == "" }
+
 func (s *search) maxScanned() int {
-	if s.content && s.Args.Filter == "" {
+	if s.isAfterACommit() {
 		return min(freeLines, maxScannedKeys)
 	}
 	return maxScannedKeys

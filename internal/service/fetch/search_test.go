@@ -264,8 +264,25 @@ func TestAClosingNodeEndsALongSearchOfTheSharedLines(t *testing.T) {
 	w.fetcher = fetch.New(w.Gateway(w.Refs, w.Packs).Store, fetch.Config{Closing: closing})
 	close(closing)
 	before := w.Packs.Counts().Reads
-	_, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{{1}}, Done: true})
+	_, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{{1}}, Filter: "blob:none", Done: true})
 	if reads := w.Packs.Counts().Reads - before; !strings.Contains(fmt.Sprint(err), "is stopping") || reads > freeLines+8 {
+		t.Errorf("after %d reads the client was told: %v", reads, err)
+	}
+}
+
+func TestACommitThatDoesNotExistCostsASearchOfFewSharedLines(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	for i := range 140 {
+		w.commit(fmt.Sprint(agents, i), pushtest.Files{"file": fmt.Sprint(i)}, base)
+		w.share(fmt.Sprint(agents, i))
+	}
+	absent := &protocol.FetchRequest{Wants: []object.ID{{1}}, Done: true}
+	_, _ = w.ask(absent) // The indexer catches up.
+	w.fetcher = fetch.New(w.Gateway(w.Refs, w.Packs).Store, fetch.Config{})
+	before := w.Packs.Counts().Reads
+	_, err := w.ask(absent)
+	if reads := w.Packs.Counts().Reads - before; !strings.Contains(fmt.Sprint(err), "not our ref") || reads > 16 {
 		t.Errorf("after %d reads the client was told: %v", reads, err)
 	}
 }

@@ -4,7 +4,7 @@ package push
 var (
 	MaxChainBytes, FirstClassBytes             = &maxChainBytes, &firstClassBytes
 	MaxCopyBytes, MuchCopyBytes, HugeLineBytes = &maxCopyBytes, &muchCopyBytes, &hugeLineBytes
-	MaxScannedPins                             = &maxScannedPins
+	MaxScannedPins, MaxListedSearched          = &maxScannedPins, &maxListedSearched
 )
 
 // ShareIndexes sets how much memory the indexes of one credential's packs may take.

@@ -3,27 +3,34 @@ package push
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // refWorkBytes is what it costs to open a ref's packs.
 const refWorkBytes = 24 * budget.StepBytes
 
 // refsPerRead bounds one read of the ref store.
-var refsPerRead = limit.Of(256, 2)
+var refsPerRead = limit.Of(32, 2)
+
+// searchesAtOnce is how many reads' refs are searched side by side, and maxHolders how many holders a push remembers.
+const searchesAtOnce, maxHolders = 32, 256
 
 // maxListedSearched bounds a search that the URL did not ask for (I7). A push is shown only 1,000 listed refs, so this
 // allows for those that others create meanwhile.
-const maxListedSearched = 4096
+var maxListedSearched int64 = 4096
 
 // A shallow client, or one with bitmaps, leaves out whatever is in the tree of any tip that it was shown.
 // A *holder* is a ref whose history has such an object.
@@ -32,12 +39,14 @@ const maxListedSearched = 4096
 type holders struct {
 	mu   sync.Mutex
 	refs []string
+	// exhausted is set once the listed refs have lacked something. The push then fails whatever else they hold.
+	exhausted atomic.Bool
 }
 
 func (h *holders) note(ref string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.refs) < refsPerRead && !slices.Contains(h.refs, ref) {
+	if len(h.refs) < maxHolders && !slices.Contains(h.refs, ref) {
 		h.refs = append(h.refs, ref)
 	}
 }
@@ -50,90 +59,140 @@ func (h *holders) found() []string {
 
 // addScopeHolder searches all the refs below the push's Scope.
 func (s *stored) addScopeHolder(ctx context.Context, id object.ID) {
-	s.note(s.addHolder(ctx, id, s.reader.RefDB.List(ctx, refstore.Range{Repo: s.push.Repo.ID, Prefix: s.push.Scope})))
+	_, err := s.addHolder(ctx, id, s.reader.RefDB.List(ctx, refstore.Range{Repo: s.push.Repo.ID, Prefix: s.push.Scope}))
+	s.note(err)
 }
 
 // addListedHolder searches the listed refs that this push does not create. The caller may have been shown them, and they
 // have since become too many to show. No failure counts, since a client that pushes again is not shown them.
 func (s *stored) addListedHolder(ctx context.Context, id object.ID) {
-	created := map[string]bool{}
-	for _, command := range s.push.Commands {
-		created[command.Ref] = command.Old.IsZero()
-	}
 	failure := s.failure
-	_ = s.addHolder(ctx, id, func(yield func(refdb.Tip, error) bool) {
-		left := maxListedSearched
-		for tip, err := range s.push.Lister.ListedRefs(ctx, s.push.Repo) {
-			if left == 0 || cmp.Or(err, budget.Work(ctx, budget.StepBytes)) != nil {
-				return
-			}
-			if created[tip.Ref] {
-				continue
-			}
-			if !yield(tip, nil) {
-				return
-			}
-			left--
-		}
-	})
+	if added, _ := s.addHolder(ctx, id, s.push.onceShown(ctx)); !added {
+		s.push.holders.exhausted.Store(true)
+	}
 	s.failure = failure
 }
 
-// addHolder takes in the line of one of some refs that holds an object, if one does.
-func (s *stored) addHolder(ctx context.Context, id object.ID, tips iter.Seq2[refdb.Tip, error]) error {
-	searched := map[line.ID]line.Position{}
-	for _, span := range s.scope {
-		searched[span.Line.ID] = span.Last
-	}
-	if found := s.push.holders.found(); len(found) > 0 {
-		if added, err := s.addHolderAmong(ctx, found, id, searched); added || err != nil {
-			return err
+// onceShown yields the listed refs that the push does not create, or none if they are too many to have been shown to it.
+func (p *push) onceShown(ctx context.Context) iter.Seq2[refdb.Tip, error] {
+	return func(yield func(refdb.Tip, error) bool) {
+		if p.holders.exhausted.Load() {
+			return
 		}
-	}
-	var refs []string
-	for tip, err := range tips {
-		if err != nil {
-			return err
+		created := map[string]bool{}
+		for _, command := range p.Commands {
+			created[command.Ref] = command.Old.IsZero()
 		}
-		if refs = append(refs, tip.Ref); len(refs) < refsPerRead {
-			continue
-		}
-		if added, err := s.addHolderAmong(ctx, refs, id, searched); added || err != nil {
-			return err
-		}
-		refs = refs[:0]
-	}
-	_, err := s.addHolderAmong(ctx, refs, id, searched)
-	return err
-}
-
-func (s *stored) addHolderAmong(
-	ctx context.Context, refs []string, id object.ID, searched map[line.ID]line.Position,
-) (added bool, _ error) {
-	if err := budget.Work(ctx, len(refs)*refWorkBytes); err != nil {
-		return false, err
-	}
-	reader := s.reader.NewReader(s.push.Repo) // The lines that it opens are not kept.
-	records, errs := reader.RefDB.ReadAll(ctx, s.push.Repo.ID, refs)
-	for i, record := range records {
-		s.note(errs[i])
-		if errs[i] != nil || !record.Exists() {
-			continue
-		}
-		closure, err := reader.Open(record.Line).Closure(ctx)
-		s.note(err)
-		for j, span := range closure {
-			closure[j].After = searched[span.Line.ID]
-			if span.Line.Shared() {
-				searched[span.Line.ID] = max(span.Last, closure[j].After)
+		var tips []refdb.Tip
+		for tip, err := range p.Lister.ListedRefs(ctx, p.Repo) {
+			if err != nil || budget.Work(ctx, budget.StepBytes) != nil {
+				break
+			}
+			if !created[tip.Ref] {
+				tips = append(tips, tip)
+			}
+			if int64(len(tips)) > maxListedSearched {
+				return
 			}
 		}
-		_, found, err := closure.FindEntry(ctx, id)
-		s.note(err)
-		if found {
-			s.push.holders.note(refs[i])
-			return true, s.add(ctx, record.Line)
+		for _, tip := range tips {
+			if !yield(tip, nil) {
+				return
+			}
 		}
 	}
-	return false, nil
+}
+
+// addHolder takes in the line of one of some refs that holds an object, if one does.
+func (s *stored) addHolder(ctx context.Context, id object.ID, tips iter.Seq2[refdb.Tip, error]) (added bool, _ error) {
+	search := &holderSearch{stored: s, id: id, searched: map[line.ID]line.Position{}}
+	for _, span := range s.scope {
+		search.searched[span.Line.ID] = span.Last
+	}
+	err := search.among(ctx, s.push.holders.found())
+	if err == nil {
+		err = search.amongAll(ctx, tips)
+	}
+	holder := search.holder.Load()
+	if holder == nil {
+		return false, err
+	}
+	s.push.holders.note(holder.Ref())
+	return true, s.add(ctx, holder.Line)
+}
+
+// errHeld ends a holderSearch that has succeeded.
+var errHeld = errors.New("a holder was found")
+
+// holderSearch looks for one object on many refs, side by side.
+type holderSearch struct {
+	stored *stored
+	id     object.ID
+	holder atomic.Pointer[refdb.Record]
+
+	// mu guards stored's failure, and searched, which is how much of each shared line some goroutine has taken on.
+	mu       sync.Mutex
+	searched map[line.ID]line.Position
+}
+
+func (h *holderSearch) amongAll(ctx context.Context, tips iter.Seq2[refdb.Tip, error]) error {
+	searches, ctx := panics.WithContext(ctx)
+	searches.SetLimit(searchesAtOnce)
+	begin := func(refs []string) { searches.Go(func() error { return h.among(ctx, refs) }) }
+	var refs []string
+	for tip, err := range tips {
+		if err != nil || ctx.Err() != nil {
+			return cmp.Or(searches.Wait(), err, ctx.Err())
+		}
+		if refs = append(refs, tip.Ref); len(refs) == refsPerRead {
+			begin(refs)
+			refs = nil
+		}
+	}
+	begin(refs)
+	return searches.Wait()
+}
+
+func (h *holderSearch) among(ctx context.Context, refs []string) error {
+	if err := budget.Work(ctx, len(refs)*refWorkBytes); err != nil || len(refs) == 0 {
+		return err
+	}
+	repo := h.stored.push.Repo
+	reader := h.stored.reader.NewReader(repo) // The lines that it opens are not kept.
+	records, errs := reader.RefDB.ReadAll(ctx, repo.ID, refs)
+	for i, record := range records {
+		found, err := false, errs[i]
+		if err == nil && record.Exists() {
+			found, err = h.on(ctx, reader.Open(record.Line))
+		}
+		switch {
+		case found:
+			h.holder.Store(record)
+			return errHeld
+		case ctx.Err() != nil:
+			return ctx.Err()
+		}
+		h.mu.Lock()
+		h.stored.note(err)
+		h.mu.Unlock()
+	}
+	return nil
+}
+
+// on searches a line, and as much of its bases as is new.
+func (h *holderSearch) on(ctx context.Context, l *objectdb.Line) (found bool, _ error) {
+	closure, err := l.Closure(ctx)
+	if err != nil {
+		return false, err
+	}
+	h.mu.Lock()
+	for i, span := range closure {
+		closure[i].After = h.searched[span.Line.ID]
+		if span.Line.Shared() {
+			h.searched[span.Line.ID] = max(span.Last, closure[i].After)
+		}
+	}
+	h.mu.Unlock()
+	_, found, err = closure.FindEntry(ctx, h.id)
+	return found, err
 }

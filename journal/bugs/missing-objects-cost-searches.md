@@ -1,0 +1,13 @@
+# Requests for what does not exist took a minute, and most reads of packs
+
+**How it showed.** In `trust-disks`, pushes hung for 60 s during a resize and a rolling restart, which broke `gentle`. We first suspected the resize.
+But such pushes came throughout the run, and each built on a commit that had been reclaimed. Later in that run the cores were full, and `fsck` missed its limit.
+
+**Causes.** A push that lacked an object searched up to 4,096 listed refs, one after another, and did so again for each delta that waited for it.
+And a fetch of a commit that does not exist searched 128 shared lines, in case the id was a file's. In `nine` that was about 85% of the blocks that missed the caches,
+and two thirds of 6,500 reads of packs a second. CPU profiles hid this, since the reads run on other goroutines and nodes. A profile of allocations showed it.
+
+**Fix.** A push searches the listed refs side by side, in vain at most once, and not at all if they are too many to have been shown to it.
+A fetch with no filter searches the 8 latest shared lines, unless the index has failed it. With a filter, as every partial clone gives, it still searches them all.
+
+**Tests.** `TestWhatAPushThatLacksObjectsCosts` and `TestACommitThatDoesNotExistCostsASearchOfFewSharedLines`.
