@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -318,4 +319,27 @@ func TestLinesOfSomeMegabytesAreReadSideBySide(t *testing.T) {
 			t.Errorf("one line took %d trips, and eight took %d", one, eight)
 		}
 	})
+}
+
+// smallWrites counts the packs that may take the last room of a disk.
+type smallWrites struct {
+	packstore.Store
+	count atomic.Int64
+}
+
+func (s *smallWrites) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	if !packstore.IsLargeWrite(ctx) {
+		s.count.Add(1)
+	}
+	return s.Store.Create(ctx, name)
+}
+
+func TestARestoreIsOneLargeWrite(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	w.backup(store)
+	job, packs := w.job(store, "copy"), &smallWrites{Store: w.Packs}
+	job.Cluster = &unhooked{transfer.Service{Store: objectdb.NewStore(w.Store.RefDB, packs, w.Index, 1<<20), Catalog: w.catalog}}
+	if restored := must(job.Restore(t.Context(), "")); restored.Bytes == 0 || packs.count.Load() > 0 {
+		t.Errorf("a restore of %d bytes made %d small writes", restored.Bytes, packs.count.Load())
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/admit"
 )
 
@@ -38,6 +39,9 @@ type Service struct {
 // Serve does one step. If it fails, its answer is cut short.
 func (s *Service) Serve(ctx context.Context, step string, request io.Reader, answer io.Writer) error {
 	admit.Yield(ctx)
+	if step != WritePatches { // A mend may take the last room, but a restore must leave that to pushes.
+		ctx = packstore.AsLargeWrite(ctx)
+	}
 	in, out := NewReader(request), NewWriter(answer)
 	switch step {
 	case Describe.Name:

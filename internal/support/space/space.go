@@ -2,7 +2,7 @@
 // full, so everything else must stop sooner, and the larger a write can grow, the sooner:
 //
 //	free space
-//	    |   large packs, pushes that are being checked, and caches stop   Reserve + 32 MiB
+//	    |   large packs, restores, pushes being checked, and caches stop  Reserve + 32 MiB
 //	    |   small packs stop, and the node calls itself full              Reserve
 //	    v   members step out of their groups                              48 MiB
 package space

@@ -22,7 +22,7 @@ const (
 )
 
 const (
-	methodPut    rpc.Method = "packs.put"    // request: size, checksummed
+	methodPut    rpc.Method = "packs.put"    // request: size, ofLarge, checksummed
 	methodRoom   rpc.Method = "packs.room"   // fails if the node is full
 	methodAppend rpc.Method = "packs.append" // request: upload, first, checksummed
 	methodFinish rpc.Method = "packs.finish" // request: upload, size
@@ -75,6 +75,8 @@ type request struct {
 	first       int64
 	count       uint64
 	checksummed []byte
+	// ofLarge says that a small pack is part of a large write.
+	ofLarge bool
 }
 
 // blocksField is the number of the blocks in a request and in a readReply. They are large, so their
@@ -87,6 +89,7 @@ func (r *request) fields(c *message.Codec) {
 	message.Int(c, 3, &r.size)
 	message.Int(c, 4, &r.first)
 	message.Int(c, 5, &r.count)
+	message.Bool(c, 6, &r.ofLarge)
 	message.Bytes(c, blocksField, &r.checksummed)
 }
 

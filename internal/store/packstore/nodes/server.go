@@ -94,6 +94,9 @@ func (s server) put(req request) ([]byte, error) {
 	if s.leaving() {
 		return nil, errLeaving
 	}
+	if req.ofLarge && s.disk.roomForLarge(req.size) != nil {
+		return nil, packstore.ErrFull
+	}
 	return nil, s.disk.put(req.name, req.size, req.checksummed)
 }
 

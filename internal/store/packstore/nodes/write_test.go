@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -206,6 +207,26 @@ func TestFullDisksSaySoAndStillReadAndDelete(t *testing.T) {
 	if err := c.Packs.Delete(t.Context(), at); err != nil || len(holders(t, at, c.Nodes[0])) > 0 {
 		t.Errorf("the pack was not deleted: %v", err)
 	}
+}
+
+func TestTheSmallPacksOfALargeWriteLeaveTheLastRoomToOthers(t *testing.T) {
+	dir := t.TempDir()
+	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=95m", "tmpfs", dir).CombinedOutput(); err != nil {
+		t.Skipf("cannot mount a small disk: %v: %s", err, out)
+	}
+	t.Cleanup(func() { _ = exec.Command("umount", "--lazy", dir).Run() })
+	t.Setenv("GOTMPDIR", dir)
+	t.Run("just above the reserve", func(t *testing.T) {
+		c := start(t, "a", 1)
+		w := c.Packs.Create(packstore.AsLargeWrite(t.Context()), packstore.NewName(1, 7, 1))
+		_, _ = w.Write(storetest.Random(small)) // Commit has its error.
+		if _, err := w.Commit(); !errors.Is(err, packstore.ErrFull) {
+			t.Errorf("a part of a large write gave %v", err)
+		}
+		if err := tryPut(t, c.Packs, small); err != nil {
+			t.Errorf("a small write gave %v", err)
+		}
+	})
 }
 
 func TestWritesUnderWayCountAgainstTheFreeSpace(t *testing.T) {
