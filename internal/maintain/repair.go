@@ -20,7 +20,7 @@ const (
 	// A pack is large from largeRepairBytes. The rest say how many are repaired at a time, in one shard.
 	largeRepairBytes                          = 256 << 10
 	largeRepairLines, largeRepairPacksPerLine = 8, 8
-	smallRepairLines, smallRepairPacksPerLine = 256, 4
+	smallRepairLines, smallRepairPacksPerLine = 512, 16
 )
 
 // repair is a pack that is short of copies or of zones, or that lists a node which is going.

@@ -4,8 +4,9 @@
 
 **Cause.** A pack's check is two round trips, which are long on full cores. Only 128 packs were checked at once, for the sake of a bucket's connections.
 
-**Fix.** With no bucket, 16 packs are checked at once for each pack node, from 128 up to 512, and twice as many refs.
+**Fix.** With no bucket, 512 packs are checked at once, and twice as many refs. At first that was 16 for each pack node. But three and nine nodes then
+checked only 260 refs a second, with a twentieth of their CPU.
 
-**Cost.** On over eight pack nodes, a check makes its calls faster, so pushes have more to compete with while it lasts.
+**Cost.** A check makes its calls faster, so pushes have more to compete with while it lasts.
 
-**Test.** `TestALargeClusterIsAskedForMorePacksAtOnceButABucketIsNot` in `internal/maintain/fsck`.
+**Test.** `TestNodesAreAskedForMorePacksAtOnceThanABucketIs` in `internal/maintain/fsck`.

@@ -32,9 +32,8 @@ import (
 const (
 	objectCacheBytes = 128 << 20
 	progressEvery    = time.Second
-	// packsAtOnce leaves pushes half of the connections to a bucket. With no bucket, a large cluster is asked
-	// about packsPerNode for each pack node, up to maxPacksAtOnce.
-	packsAtOnce, packsPerNode, maxPacksAtOnce = 128, 16, 512
+	// packsAtOnce leaves pushes half of the connections to a bucket. With no bucket there are maxPacksAtOnce, which share calls.
+	packsAtOnce, maxPacksAtOnce = 128, 512
 	// The extents of a pack lie on many nodes, so partsAtOnce of them are checked at a time.
 	partsAtOnce = 8
 	// A ref's check is mostly a few waits in a row, which are long on a busy cluster. Only some are for its packs.
@@ -107,7 +106,7 @@ func readersFor(state *cluster.State) int {
 	if state.Bucket != "" {
 		return packsAtOnce
 	}
-	return min(max(packsPerNode*len(state.PackNodes()), packsAtOnce), maxPacksAtOnce)
+	return maxPacksAtOnce
 }
 
 // Check returns what it found in a repository. Meanwhile it calls progress about once a second.

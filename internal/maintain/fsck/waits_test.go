@@ -69,7 +69,7 @@ func (w withPackNodes) State() *cluster.State {
 	return state
 }
 
-func TestALargeClusterIsAskedForMorePacksAtOnceButABucketIsNot(t *testing.T) {
+func TestNodesAreAskedForMorePacksAtOnceThanABucketIs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const branches = 3 * packsAtOnce
 		c, client := pushtest.NewCluster(t), pushtest.NewClient()
@@ -77,7 +77,7 @@ func TestALargeClusterIsAskedForMorePacksAtOnceButABucketIsNot(t *testing.T) {
 			tip := client.Commit(pushtest.Files{"file": fmt.Sprint(i)})
 			c.Push(fmt.Sprint("refs/heads/topic", i), tip, client.Pack(tip))
 		}
-		for catalog, want := range map[withPackNodes]time.Duration{{c, 3, ""}: 3, {c, 24, ""}: 1, {c, 24, "s3://b"}: 3} {
+		for catalog, want := range map[withPackNodes]time.Duration{{c, 3, ""}: 1, {c, 24, ""}: 1, {c, 24, "s3://b"}: 3} {
 			began := time.Now()
 			report := New(c.Gateway(c.Refs, farBucket{c.Packs}).Store, nil, catalog).Check(t.Context(), c.Repo, func(Report) {})
 			if trips := time.Since(began) / trip; !report.OK || trips != want {

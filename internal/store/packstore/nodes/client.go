@@ -41,6 +41,8 @@ type Client struct {
 	keepers cluster.Memo[map[cluster.ShardID][]cluster.Node]
 	// moved has the nodes on which packs were found that had left those of their Location.
 	moved *otter.Cache[packstore.Name, []cluster.NodeID]
+	// measured has how full nodes lately were, since a drain places thousands of extents at once.
+	measured *otter.Cache[cluster.NodeID, cluster.DiskUsage]
 
 	puts, smallReads, largeReads rpc.Timing
 }
@@ -63,7 +65,10 @@ func (l *load) full() bool {
 // NewClient returns the Client of the node self.
 func NewClient(calls *rpc.Client, catalog cluster.Source, self cluster.NodeID) *Client {
 	moved := otter.Must(&otter.Options[packstore.Name, []cluster.NodeID]{MaximumSize: maxMovedPacks})
-	return &Client{calls: calls, catalog: catalog, self: self, moved: moved}
+	measured := otter.Must(&otter.Options[cluster.NodeID, cluster.DiskUsage]{
+		ExpiryCalculator: otter.ExpiryWriting[cluster.NodeID, cluster.DiskUsage](sampleTTL),
+	})
+	return &Client{calls: calls, catalog: catalog, self: self, moved: moved, measured: measured}
 }
 
 func (c *Client) load(id cluster.NodeID) *load {

@@ -156,7 +156,7 @@ func (c *Client) extend(l *layout, holders []cluster.Node, size int) []cluster.N
 func (c *Client) Spares(ctx context.Context, at packstore.Location, holders []cluster.NodeID) []cluster.NodeID {
 	l := *c.currentLayout()
 	if Movable(at) {
-		l = *c.forLarge(ctx, &l)
+		l = *c.forLarge(ctx, &l, c.recentUsage)
 	}
 	l.self = nil // A worker's own node is no better a place than any other.
 	var held []cluster.Node

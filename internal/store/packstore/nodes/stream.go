@@ -48,7 +48,7 @@ type feed struct {
 }
 
 func (c *Client) newStream(ctx context.Context, name packstore.Name) *stream {
-	s := &stream{client: c, layout: c.forLarge(ctx, c.currentLayout()), upload: upload{name: name, id: rand.Uint64()}}
+	s := &stream{client: c, layout: c.forLarge(ctx, c.currentLayout(), c.measure), upload: upload{name: name, id: rand.Uint64()}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.detach = context.AfterFunc(ctx, s.cancel)
 	for _, node := range c.extend(s.layout, nil, s.layout.state.Replicas) {

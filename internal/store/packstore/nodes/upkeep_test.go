@@ -408,15 +408,16 @@ func TestAWipedNodeFetchesEachPackOnceFromPeersThatAreBusy(t *testing.T) {
 }
 
 // ownCalls counts the calls that this process's nodes have served about a single pack.
-func ownCalls(t *testing.T) (calls int) {
+func ownCalls(t *testing.T) int { return served(t, "packs.copy", "packs.verify", "packs.read") }
+
+func served(t *testing.T, methods ...string) (calls int) {
 	families, err := prometheus.DefaultGatherer.Gather()
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, family := range families {
 		for _, m := range family.GetMetric() {
-			single := []string{"packs.copy", "packs.verify", "packs.read"}
-			if family.GetName() == "coppice_rpc_calls_total" && slices.Contains(single, m.GetLabel()[0].GetValue()) {
+			if family.GetName() == "coppice_rpc_calls_total" && slices.Contains(methods, m.GetLabel()[0].GetValue()) {
 				calls += int(m.GetCounter().GetValue())
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -19,15 +20,24 @@ const (
 	// keeps the writers of a large cluster from all choosing the same nodes. They wait sampleTimeout for it.
 	sampledPerReplica = 5
 	sampleTimeout     = 100 * time.Millisecond
+	// sampleTTL is how long a node's answer serves further samples.
+	sampleTTL = 100 * time.Millisecond
 	// askedAtOnce bounds the calls of one askEach.
 	askedAtOnce = 64
 )
 
 // Usage returns how full some nodes are. It leaves out those that do not answer.
 func (c *Client) Usage(ctx context.Context, ids []cluster.NodeID) map[cluster.NodeID]cluster.DiskUsage {
-	return askEach(ctx, c, ids, func(ctx context.Context, n cluster.Node) (cluster.DiskUsage, error) {
-		return rpc.CallJSON[cluster.DiskUsage](ctx, c.calls, n.Addr, methodUsage, struct{}{})
-	})
+	return askEach(ctx, c, ids, c.measure)
+}
+
+func (c *Client) measure(ctx context.Context, n cluster.Node) (cluster.DiskUsage, error) {
+	return rpc.CallJSON[cluster.DiskUsage](ctx, c.calls, n.Addr, methodUsage, struct{}{})
+}
+
+func (c *Client) recentUsage(ctx context.Context, n cluster.Node) (cluster.DiskUsage, error) {
+	measure := func(ctx context.Context, _ cluster.NodeID) (cluster.DiskUsage, error) { return c.measure(ctx, n) }
+	return c.measured.Get(ctx, n.ID, otter.LoaderFunc[cluster.NodeID, cluster.DiskUsage](measure))
 }
 
 // askEach returns the answers of those of some nodes that give one.
@@ -59,7 +69,7 @@ func askEach[T any](
 }
 
 // forLarge puts the emptiest nodes first. Zones still come before that, as next sees to.
-func (c *Client) forLarge(ctx context.Context, l *layout) *layout {
+func (c *Client) forLarge(ctx context.Context, l *layout, measure func(context.Context, cluster.Node) (cluster.DiskUsage, error)) *layout {
 	all := l.state.PackNodes()
 	if len(all) <= l.state.Replicas {
 		return l
@@ -67,7 +77,8 @@ func (c *Client) forLarge(ctx context.Context, l *layout) *layout {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout+c.smallReads.HedgeAfter())
 	defer cancel()
 	sample := cluster.Rendezvous(all, rand.Uint64(), sampledPerReplica*l.state.Replicas)
-	usage := c.Usage(ctx, ids(slices.DeleteFunc(slices.Clone(sample), func(n cluster.Node) bool { return !c.willing(n) })))
+	willing := slices.DeleteFunc(slices.Clone(sample), func(n cluster.Node) bool { return !c.willing(n) })
+	usage := askEach(ctx, c, ids(willing), measure)
 	sample = slices.DeleteFunc(sample, func(n cluster.Node) bool { _, answered := usage[n.ID]; return !answered })
 	slices.SortFunc(sample, func(a, b cluster.Node) int { return cmp.Compare(usage[a.ID].Fill(), usage[b.ID].Fill()) })
 	large := *l

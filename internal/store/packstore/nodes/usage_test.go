@@ -43,3 +43,17 @@ func TestALargePackGoesToTheEmptiestNodeOfEachZoneAndNotToItsWriter(t *testing.T
 		t.Errorf("two packs went to %v", holders)
 	}
 }
+
+func TestTheRepairsOfADrainShareTheirMeasurements(t *testing.T) {
+	const repairs, nodes = 200, 6
+	bePatient(t)
+	c := nodestest.Start(t, nodestest.Config{Zones: "abcabc", Replicas: 3})
+	at := writeMovable(t, c)
+	before := served(t, "packs.usage")
+	for range repairs {
+		c.Packs.Spares(t.Context(), at, at.Nodes[:2])
+	}
+	if calls := served(t, "packs.usage") - before; calls > repairs*nodes/2 {
+		t.Errorf("%d repairs made %d calls", repairs, calls)
+	}
+}
