@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/recent"
 )
 
 // freshBytes is how much of what it has read a check keeps, and maxFreshPackBytes the largest pack that it keeps as it
@@ -28,10 +29,8 @@ type fresh struct {
 
 // freshBlocks is shared by a fresh and its sequential view.
 type freshBlocks struct {
-	mu sync.Mutex
-	// When young holds half of freshBytes it takes the place of old. A block that is used becomes young.
-	young, old map[blockKey][]byte
-	youngBytes int64
+	mu     sync.Mutex
+	blocks recent.Map[blockKey, []byte]
 }
 
 type blockKey struct {
@@ -40,7 +39,7 @@ type blockKey struct {
 }
 
 func newFresh(store packstore.Store) *fresh {
-	return &fresh{store, &freshBlocks{young: map[blockKey][]byte{}}}
+	return &fresh{store, new(freshBlocks)}
 }
 
 // Sequential implements packstore.Caching.
@@ -87,11 +86,10 @@ func (f *freshBlocks) kept(pack packstore.Name, first int64, count int) (blocks 
 	defer f.mu.Unlock()
 	for i := range int64(count) {
 		key := blockKey{pack, first + i}
-		block, ok := f.young[key]
-		if !ok {
-			if block, ok = f.old[key]; !ok {
-				return nil
-			}
+		block, found := f.blocks.Get(key)
+		if found == recent.Absent {
+			return nil
+		} else if found == recent.Old {
 			f.add(key, bytes.Clone(block)) // or it would keep all that was read with it
 		}
 		blocks = append(blocks, block)
@@ -108,9 +106,5 @@ func (f *freshBlocks) keep(pack packstore.Name, first int64, blocks [][]byte) {
 }
 
 func (f *freshBlocks) add(key blockKey, block []byte) {
-	if f.youngBytes > freshBytes/2 {
-		f.young, f.old, f.youngBytes = map[blockKey][]byte{}, f.young, 0
-	}
-	f.young[key] = block
-	f.youngBytes += int64(len(block)) + blockOverheadBytes
+	f.blocks.Put(key, block, int64(len(block))+blockOverheadBytes, recent.Bounds{Bytes: freshBytes / 2})
 }

@@ -6,6 +6,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/support/recent"
 )
 
 // A check keeps up to maxProofs, at about 200 bytes each, and none with over maxProofLinks.
@@ -28,9 +29,8 @@ type link struct {
 type proofs struct {
 	seed maphash.Seed
 
-	mu sync.RWMutex
-	// When young holds half of maxProofs it takes the place of old.
-	young, old map[proofKey]proof
+	mu    sync.RWMutex
+	known recent.Map[proofKey, proof]
 }
 
 // proofKey is what the pack index says of an entry, and a hash of its bytes under a seed that no pusher knows.
@@ -40,7 +40,7 @@ type proofKey struct {
 	stored uint64
 }
 
-func newProofs() *proofs { return &proofs{seed: maphash.MakeSeed(), young: map[proofKey]proof{}} }
+func newProofs() *proofs { return &proofs{seed: maphash.MakeSeed()} }
 
 func (p *proofs) keyOf(e objectdb.Entry, stored []byte) proofKey {
 	return proofKey{link{e.ID, e.Type}, e.Size, maphash.Bytes(p.seed, stored)}
@@ -49,10 +49,8 @@ func (p *proofs) keyOf(e objectdb.Entry, stored []byte) proofKey {
 func (p *proofs) get(key proofKey) (proven proof, known bool) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	if proven, known = p.young[key]; !known {
-		proven, known = p.old[key]
-	}
-	return proven, known
+	proven, found := p.known.Get(key)
+	return proven, found != recent.Absent
 }
 
 func (p *proofs) add(key proofKey, proven proof) {
@@ -61,8 +59,5 @@ func (p *proofs) add(key proofKey, proven proof) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.young) == maxProofs/2 {
-		p.young, p.old = map[proofKey]proof{}, p.young
-	}
-	p.young[key] = proven
+	p.known.Put(key, proven, 0, recent.Bounds{Entries: maxProofs / 2})
 }

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/recent"
 )
 
 // A generation of copies ends when it has maxNewCopies or maxGenerationBytes, or has lasted for generationTTL (I7).
@@ -16,31 +17,25 @@ const (
 	generationTTL      = time.Minute
 )
 
-// copies is a two-generation cache of the notebooks that were used lately. What counts is that a copy lasts from an
-// advertisement to its push, which a cache that favours frequent keys would not ensure.
+// copies has the notebooks that were used lately. What counts is that a copy lasts from an advertisement to its push.
 type copies struct {
-	mu       sync.Mutex
-	new, old map[index.Key]*notebook
-	rotated  time.Time
-	// newBytes is the size of the copies in new.
-	newBytes atomic.Int64
+	mu    sync.Mutex
+	books recent.Map[index.Key, *notebook]
+	// grownBytes is how much the copies have grown by since the cache was last told.
+	grownBytes atomic.Int64
 }
 
 func (c *copies) of(key index.Key) *notebook {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.new) == maxNewCopies || c.newBytes.Load() > maxGenerationBytes || time.Since(c.rotated) > generationTTL {
-		c.new, c.old, c.rotated = make(map[index.Key]*notebook, len(c.new)), c.new, time.Now()
-		c.newBytes.Store(0)
+	b, _ := c.books.Get(key)
+	if b == nil {
+		b = newNotebook(key, &c.grownBytes)
 	}
-	if b := c.new[key]; b != nil {
+	most := recent.Bounds{Entries: maxNewCopies, Bytes: maxGenerationBytes, Age: generationTTL}
+	if isNew := c.books.Put(key, b, c.grownBytes.Swap(0), most); !isNew {
 		return b
 	}
-	b := c.old[key]
-	if b == nil {
-		b = newNotebook(key, &c.newBytes)
-	}
-	c.new[key] = b
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.countedBytes = 0

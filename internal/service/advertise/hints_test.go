@@ -174,7 +174,7 @@ func TestCopiesOfNotesAreBoundedInBytes(t *testing.T) {
 		for user := range maxNewCopies {
 			v.Hint(w.t.Context(), w.user(fmt.Sprint(user)), refs...)
 		}
-		if bytes := (len(v.copies.new) + len(v.copies.old)) * len(strings.Join(refs, "")); bytes > 2*maxGenerationBytes {
+		if bytes := len(slices.Collect(v.copies.books.Values)) * len(strings.Join(refs, "")); bytes > 2*maxGenerationBytes {
 			t.Errorf("the copies have %d MiB of names", bytes>>20)
 		}
 	})

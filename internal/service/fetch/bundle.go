@@ -165,20 +165,20 @@ func (f *Fetcher) keepBundle(repo *cluster.Repo, ref string, encoded []byte, asO
 		return
 	}
 	if b := (&bundle{encoded: encoded}); message.Decode(encoded, b.fields) == nil {
-		f.bundles.putAsOf(refKey{repo.ID, ref}, b, asOf)
+		f.bundles.put(refKey{repo.ID, ref}, b, b.bytes(), asOf)
 	}
 }
 
 // bundled returns the tip of a ref's bundle if this node has one that will last until the next fetch, or else zero.
 func (f *Fetcher) bundled(repo *cluster.Repo, ref string) object.ID {
-	if b := f.bundles.getWithin(refKey{repo.ID, ref}, f.maxListedAge()/4); b != nil {
+	if b := f.bundles.get(refKey{repo.ID, ref}, f.maxListedAge()/4); b != nil {
 		return b.tip
 	}
 	return object.ID{}
 }
 
 func (f *Fetcher) bundle(repo *cluster.Repo, ref string) *bundle {
-	return f.bundles.getWithin(refKey{repo.ID, ref}, f.maxListedAge())
+	return f.bundles.get(refKey{repo.ID, ref}, f.maxListedAge())
 }
 
 // ServeBundle answers a fetch command of version 2 from a bundle, if this node has one that fits, and reports
@@ -188,7 +188,7 @@ func (f *Fetcher) ServeBundle(ctx context.Context, w io.Writer, request Request)
 	if len(args.Wants) != 1 {
 		return false
 	}
-	b := f.bundle(request.Repo, f.named.get(tipKey{request.Repo.ID, args.Wants[0]}))
+	b := f.bundle(request.Repo, f.namedRef(request.Repo, args.Wants[0]))
 	if b == nil || !b.fits(args) || needsOffsets(args) {
 		return false
 	}

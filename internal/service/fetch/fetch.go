@@ -44,6 +44,7 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/cores"
+	"coppice.dev/coppice/internal/support/recent"
 )
 
 // CapabilityV2 is the line with which version 2 offers the fetch command. It leaves out ref-in-want:
@@ -93,9 +94,9 @@ type Fetcher struct {
 	cores    chan struct{}
 	planners *admit.CappedQueue
 	searches *admit.CappedQueue
-	named    recent[tipKey, string]
-	records  recent[tipKey, *refdb.Record]
-	bundles  recent[refKey, *bundle]
+	named    datedCache[tipKey, string]
+	records  datedCache[tipKey, *refdb.Record]
+	bundles  datedCache[refKey, *bundle]
 
 	linkKey    func() []byte
 	packOrigin string
@@ -116,9 +117,9 @@ func New(store *objectdb.Store, config Config) *Fetcher {
 		cores:    make(chan struct{}, max(1, cores.Count/2)),
 		planners: admit.NewCappedQueue("large_plan", admit.Bulk, maxLargePlanners, maxLargePlanners-1, maxWaiting),
 		searches: admit.NewCappedQueue("search", admit.Begun, maxLongScans, maxLongScans-1, maxWaiting),
-		named:    recent[tipKey, string]{ttl: namedTTL, size: maxNamed},
-		records:  recent[tipKey, *refdb.Record]{ttl: listedTTL, size: maxListedRecords},
-		bundles:  recent[refKey, *bundle]{ttl: listedTTL, size: maxBundledBytes, weigh: (*bundle).bytes},
+		named:    datedCache[tipKey, string]{most: recent.Bounds{Age: namedTTL, Entries: maxNamed}},
+		records:  datedCache[tipKey, *refdb.Record]{most: recent.Bounds{Age: listedTTL, Entries: maxListedRecords}},
+		bundles:  datedCache[refKey, *bundle]{most: recent.Bounds{Age: listedTTL, Bytes: maxBundledBytes}},
 		linkKey:  config.LinkKey, packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: admit.NewQueues[struct{}]("pack_url", maxDownloads, 0),

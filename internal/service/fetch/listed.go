@@ -32,7 +32,7 @@ type tipKey struct {
 
 // NoteListed remembers a ref that a client asked to be shown by name.
 func (f *Fetcher) NoteListed(repo *cluster.Repo, tip refdb.Tip) {
-	f.named.put(tipKey{repo.ID, tip.ID}, tip.Ref)
+	f.named.put(tipKey{repo.ID, tip.ID}, tip.Ref, 0, time.Now())
 }
 
 // ReadNamed returns the current tip of each of a few refs, for a listing, and remembers their records. The same call
@@ -48,7 +48,7 @@ func (f *Fetcher) ReadNamed(ctx context.Context, repo *cluster.Repo, likely stri
 		}
 		tips[i] = refdb.Tip{Ref: refs[i], ID: record.Tip, Peeled: record.Peeled}
 		if record.Exists() && refs[i] != repo.Trunk { // Package refdb keeps a copy of that.
-			f.records.putAsOf(tipKey{repo.ID, record.Tip}, record, began)
+			f.records.put(tipKey{repo.ID, record.Tip}, record, 0, began)
 		}
 	}
 	return tips, nil
@@ -59,7 +59,12 @@ func (f *Fetcher) maxListedAge() time.Duration { return min(2*listedTTL, f.store
 
 // listedRecord returns a record that has just been read for a listing, and has an id as its tip, or nil.
 func (f *Fetcher) listedRecord(repo *cluster.Repo, id object.ID) *refdb.Record {
-	return f.records.getWithin(tipKey{repo.ID, id}, f.maxListedAge())
+	return f.records.get(tipKey{repo.ID, id}, f.maxListedAge())
+}
+
+// namedRef returns the ref that this node has lately listed with an id as its tip, or "".
+func (f *Fetcher) namedRef(repo *cluster.Repo, id object.ID) string {
+	return f.named.get(tipKey{repo.ID, id}, 2*namedTTL)
 }
 
 // forgetRecords is for a fetch that found a pack gone.
@@ -72,7 +77,7 @@ func (f *Fetcher) forgetRecords(repo *cluster.Repo, wants []object.ID) {
 // RefOf returns the ref that a wanted commit is likely to be on, or "". If another node listed it, that takes a
 // lookup in the index, which the search for the commit then need not repeat.
 func (f *Fetcher) RefOf(ctx context.Context, repo *cluster.Repo, id object.ID) string {
-	if ref := f.named.get(tipKey{repo.ID, id}); ref != "" {
+	if ref := f.namedRef(repo, id); ref != "" {
 		return ref
 	}
 	reader := f.store.NewReader(repo)

@@ -117,7 +117,7 @@ func (s *search) onNamedRefs(ctx context.Context) error {
 			if err := s.tolerate(ctx, s.found(s.wantTip(record))); err != nil {
 				return err
 			}
-		} else if ref := s.fetcher.named.get(tipKey{s.Repo.ID, id}); ref != "" && ref != s.Repo.Trunk {
+		} else if ref := s.fetcher.namedRef(s.Repo, id); ref != "" && ref != s.Repo.Trunk {
 			refs = append(refs, ref)
 		}
 	}

@@ -3,6 +3,8 @@ package admit
 import (
 	"sync"
 	"time"
+
+	"coppice.dev/coppice/internal/support/recent"
 )
 
 const (
@@ -16,14 +18,13 @@ const (
 // Retries tells callers who are going round a loop from those who are getting work done. The zero
 // Retries is ready for use.
 type Retries struct {
-	mu       sync.Mutex
-	new, old map[Caller]attempts
-	rotated  time.Time
+	mu      sync.Mutex
+	callers recent.Map[Caller, attempts]
 }
 
 type attempts struct {
-	fruitless  int
-	productive time.Time
+	fruitless        int
+	last, productive time.Time
 }
 
 // Begin counts an attempt, which is fruitless until it has Achieved something.
@@ -53,16 +54,10 @@ func (r *Retries) Fruitless(who Caller) int {
 }
 
 func (r *Retries) find(who Caller) attempts {
-	if age := time.Since(r.rotated); age > generationSpan || len(r.new) == maxGenerationCalls {
-		r.new, r.old, r.rotated = map[Caller]attempts{}, r.new, time.Now()
-		if age > 2*generationSpan {
-			r.old = nil
-		}
-	}
-	if a, ok := r.new[who]; ok {
+	if a, _ := r.callers.Get(who); time.Since(a.last) <= 2*generationSpan {
 		return a
 	}
-	return r.old[who]
+	return attempts{}
 }
 
 func (r *Retries) update(who Caller, edit func(*attempts)) {
@@ -70,5 +65,6 @@ func (r *Retries) update(who Caller, edit func(*attempts)) {
 	defer r.mu.Unlock()
 	a := r.find(who)
 	edit(&a)
-	r.new[who] = a
+	a.last = time.Now()
+	r.callers.Put(who, a, 0, recent.Bounds{Entries: maxGenerationCalls, Age: generationSpan})
 }

@@ -56,7 +56,7 @@ func readAll(t *testing.T, f storetest.Fixture, of []refstore.Entry) (entries []
 func (c *readCache) cachedSince(rev int64) (keys int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, known := range c.young {
+	for known := range c.entries.Values {
 		if known.since <= rev {
 			keys++
 		}

@@ -5,6 +5,7 @@ import (
 
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/recent"
 )
 
 const (
@@ -21,9 +22,8 @@ const (
 type readCache struct {
 	mu sync.Mutex
 	// rev is how far it has followed the log.
-	rev        int64
-	young, old map[refstore.Key]cachedEntry
-	youngBytes int
+	rev     int64
+	entries recent.Map[refstore.Key, cachedEntry]
 }
 
 // cachedEntry is the state of a key from since, up to the revision of the read cache.
@@ -46,15 +46,14 @@ func (r *replica) updateReadCache(v snapshot) {
 	if followed {
 		_, err := r.readLog(v, c.rev, func(changed change) error {
 			key, _ := proto.DecodeKey(changed.key)
-			delete(c.young, key)
-			delete(c.old, key)
+			c.entries.Delete(key)
 			return nil
 		})
 		followed = err == nil
 	}
 	c.rev = v.rev
 	if !followed {
-		c.young, c.old, c.youngBytes = nil, nil, 0
+		c.entries = recent.Map[refstore.Key, cachedEntry]{}
 	}
 }
 
@@ -77,19 +76,13 @@ func (c *readCache) entry(v snapshot, key refstore.Key) (refstore.Entry, error) 
 func (c *readCache) find(key refstore.Key) (cachedEntry, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	known, ok := c.young[key]
-	if !ok {
-		if known, ok = c.old[key]; ok {
-			c.keep(key, known)
-		}
+	known, found := c.entries.Get(key)
+	if found == recent.Old {
+		c.keep(key, known)
 	}
-	return known, ok
+	return known, found != recent.Absent
 }
 
 func (c *readCache) keep(key refstore.Key, state cachedEntry) {
-	if c.young == nil || c.youngBytes >= readCacheBytes {
-		c.young, c.old, c.youngBytes = map[refstore.Key]cachedEntry{}, c.young, 0
-	}
-	c.young[key] = state
-	c.youngBytes += len(key.Name) + len(state.value) + cachedEntryBytes
+	c.entries.Put(key, state, int64(len(key.Name)+len(state.value)+cachedEntryBytes), recent.Bounds{Bytes: readCacheBytes})
 }
