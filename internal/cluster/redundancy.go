@@ -1,9 +1,5 @@
 package cluster
 
-import (
-	"math/bits"
-)
-
 // RedundancyCheck is the proof, finished or under way, that every pack is placed as the present topology
 // requires. A pack has enough copies in enough zones when it is written (I2), but only by the nodes
 // that its writer knew. So a change of topology that asks for more, or takes a node away, begins a new check, in three steps:
@@ -82,41 +78,4 @@ type RebuildProgress struct {
 	SlotsDone int64 `json:"slots_done"`
 	Slots     int64 `json:"slots"`
 	Fetched   int64 `json:"fetched_packs"`
-}
-
-// SlotSet is a set of slots.
-type SlotSet [Slots / 64]uint64
-
-// AllSlots returns the set of every slot.
-func AllSlots() (all SlotSet) {
-	for i := range all {
-		all[i] = ^uint64(0)
-	}
-	return all
-}
-
-// All yields the slots of the set, in order.
-func (s *SlotSet) All(yield func(Slot) bool) {
-	for slot := range Slot(Slots) {
-		if s.Has(slot) && !yield(slot) {
-			return
-		}
-	}
-}
-
-// Add puts a slot in the set.
-func (s *SlotSet) Add(slot Slot) { s[slot/64] |= 1 << (slot % 64) }
-
-// Remove takes a slot out of the set.
-func (s *SlotSet) Remove(slot Slot) { s[slot/64] &^= 1 << (slot % 64) }
-
-// Has reports whether a slot is in the set.
-func (s *SlotSet) Has(slot Slot) bool { return s[slot/64]&(1<<(slot%64)) != 0 }
-
-// Len counts the slots in the set.
-func (s *SlotSet) Len() (count int) {
-	for _, word := range s {
-		count += bits.OnesCount64(word)
-	}
-	return count
 }

@@ -14,7 +14,7 @@ type checkpoint map[cluster.ShardID]shardCheckpoint
 type shardCheckpoint struct {
 	rev           int64
 	recoveryEpoch uint64
-	slots         proto.SlotSet
+	slots         cluster.SlotSet
 }
 
 // Changes implements refstore.Store. An aggregator's checkpoint is good only with that aggregator.
@@ -54,7 +54,7 @@ func (c *Client) changesAtShards(ctx context.Context, r refstore.Range, from che
 	var changes []refstore.Entry
 	now := make(checkpoint, len(results))
 	for _, part := range results {
-		if part.slots == (proto.SlotSet{}) {
+		if part.slots == (cluster.SlotSet{}) {
 			continue
 		}
 		if from != nil && (!part.page.Delta || part.slots != part.page.Slots) {

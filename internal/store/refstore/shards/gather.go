@@ -23,7 +23,7 @@ type partialResult struct {
 	page  *proto.Page
 	err   error
 	// slots are those of the page that no other shard's result accounts for.
-	slots proto.SlotSet
+	slots cluster.SlotSet
 }
 
 // gather is scatter-gather: it asks every shard, until their answers account for every slot of a range. ask must
@@ -97,7 +97,7 @@ func (c *Client) gatherOnce(
 }
 
 // slotsOutside returns the slots that can hold no key of a range, whose shards need not be up.
-func slotsOutside(r refstore.Range) (outside proto.SlotSet) {
+func slotsOutside(r refstore.Range) (outside cluster.SlotSet) {
 	if only, confined := r.Slot(); confined {
 		for slot := range cluster.Slot(cluster.Slots) {
 			if slot != only {

@@ -90,7 +90,7 @@ func (c *Client) ScanShard(
 	}
 	slots, keys := moment.Table.Owned, proto.SpanOfKind(kind)
 	if len(only) > 0 {
-		slots = proto.SlotSet{}
+		slots = cluster.SlotSet{}
 		for _, slot := range only {
 			if moment.Table.Owned.Has(slot) {
 				slots.Add(slot)
@@ -140,7 +140,7 @@ func (s *scan) advance(ctx context.Context) (bool, error) {
 				return true, nil
 			}
 		}
-		if !s.page.More() || s.slots == (proto.SlotSet{}) {
+		if !s.page.More() || s.slots == (cluster.SlotSet{}) {
 			return false, nil
 		}
 		s.req.Start, s.req.Rev, s.req.Slots = s.page.Next, s.page.Rev, s.slots

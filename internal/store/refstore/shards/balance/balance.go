@@ -74,7 +74,7 @@ func awaitStable(ctx context.Context, pool *conn.Pool) (all map[cluster.ShardID]
 			return nil, waited, err
 		}
 		all = map[cluster.ShardID]*proto.Table{}
-		var covered proto.SlotSet
+		var covered cluster.SlotSet
 		claims, receiving := 0, false
 		for i, r := range reports {
 			covered.AddAll(&r.Table.Owned)

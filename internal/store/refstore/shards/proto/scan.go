@@ -3,6 +3,7 @@ package proto
 import (
 	"slices"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -25,7 +26,7 @@ type ScanRequest struct {
 	Since         int64
 	RecoveryEpoch uint64
 	// Slots are those wanted. If there are none, they are all that the shard owns.
-	Slots     SlotSet
+	Slots     cluster.SlotSet
 	HeadBytes int
 	Limit     int
 	// CopyEnd is where the copy of a caller of MethodRefresh ends, if before the span does.
@@ -38,7 +39,7 @@ func (s *ScanRequest) fields(c *message.Codec) {
 	message.Int(c, 3, &s.Rev)
 	message.Int(c, 4, &s.Since)
 	message.Int(c, 5, &s.RecoveryEpoch)
-	message.Fixed(c, 6, s.Slots[:])
+	slotsField(c, 6, &s.Slots)
 	message.Int(c, 7, &s.HeadBytes)
 	message.Int(c, 8, &s.Limit)
 	message.List(c, 9, (*[]refstore.Interval)(&s.Except), intervalFields)
@@ -107,7 +108,7 @@ func DecodeScanRequest(body []byte) (*ScanRequest, error) {
 type Page struct {
 	Rev           int64
 	RecoveryEpoch uint64
-	Slots         SlotSet
+	Slots         cluster.SlotSet
 	Entries       []refstore.Entry
 	// Next is the key at which the scan goes on, if it does.
 	Next []byte
@@ -125,7 +126,7 @@ type Page struct {
 func (p *Page) Fields(c *message.Codec) {
 	message.Int(c, 1, &p.Rev)
 	message.Int(c, 2, &p.RecoveryEpoch)
-	message.Fixed(c, 3, p.Slots[:])
+	slotsField(c, 3, &p.Slots)
 	message.List(c, 4, &p.Entries, entryFields)
 	message.Bytes(c, 5, &p.Next)
 	message.Bool(c, 6, &p.Delta)

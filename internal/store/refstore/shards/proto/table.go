@@ -1,9 +1,6 @@
 package proto
 
 import (
-	"bytes"
-	"math/bits"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -97,7 +94,7 @@ type Table struct {
 
 	// Rev is the revision that wrote it, and the rest is derived from Slots.
 	Rev     int64
-	Owned   SlotSet
+	Owned   cluster.SlotSet
 	Highest refstore.Fence
 	// StableSince is a revision since which no slot has come or gone.
 	StableSince int64
@@ -137,8 +134,8 @@ func DecodeTable(b []byte) (*Table, error) {
 }
 
 // With returns the slots that have the given state.
-func (t *Table) With(want SlotState) SlotSet {
-	var set SlotSet
+func (t *Table) With(want SlotState) cluster.SlotSet {
+	var set cluster.SlotSet
 	for slot, s := range &t.Slots {
 		if s.State == want {
 			set.Add(cluster.Slot(slot))
@@ -147,45 +144,15 @@ func (t *Table) With(want SlotState) SlotSet {
 	return set
 }
 
-// SlotSet is a set of slots.
-type SlotSet [cluster.Slots / 8]byte
-
-// Add puts a slot in the set.
-func (s *SlotSet) Add(slot cluster.Slot) { s[slot/8] |= 1 << (slot % 8) }
-
-// Has reports whether a slot is in the set.
-func (s *SlotSet) Has(slot cluster.Slot) bool { return s[slot/8]&(1<<(slot%8)) != 0 }
-
-// Fields is the message's schema.
-func (s *SlotSet) Fields(c *message.Codec) { message.Fixed(c, 1, s[:]) }
-
-// Len is the number of slots in the set.
-func (s *SlotSet) Len() int {
-	n := 0
-	for _, b := range s {
-		n += bits.OnesCount8(b)
-	}
-	return n
+// SlotSetFields is the schema of a message that is a set of slots.
+func SlotSetFields(s *cluster.SlotSet) message.Fields {
+	return func(c *message.Codec) { slotsField(c, 1, s) }
 }
 
-// AddAll adds other to the set, and returns the slots that were new to it.
-func (s *SlotSet) AddAll(other *SlotSet) SlotSet {
-	var added SlotSet
-	for i := range s {
-		added[i] = other[i] &^ s[i]
-		s[i] |= other[i]
+func slotsField(c *message.Codec, n message.Number, s *cluster.SlotSet) {
+	encoded := s.Bits()
+	message.Fixed(c, n, encoded[:])
+	if decoded := encoded.Set(); decoded != *s { // Others may be reading a set that is only encoded.
+		*s = decoded
 	}
-	return added
 }
-
-// Remove takes a slot out of the set.
-func (s *SlotSet) Remove(slot cluster.Slot) { s[slot/8] &^= 1 << (slot % 8) }
-
-// Without returns the slots of the set that another lacks.
-func (s *SlotSet) Without(other SlotSet) SlotSet { return other.AddAll(s) }
-
-// And returns the slots that are in both sets.
-func (s *SlotSet) And(other SlotSet) SlotSet { return s.Without(s.Without(other)) }
-
-// AllSlots returns the set of every slot.
-func AllSlots() SlotSet { return SlotSet(bytes.Repeat([]byte{0xff}, cluster.Slots/8)) }

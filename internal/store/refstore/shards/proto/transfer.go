@@ -36,8 +36,8 @@ func DecodeTransfer(body []byte) (t Transfer, err error) {
 }
 
 // Set returns the slots of the transfer.
-func (t Transfer) Set() SlotSet {
-	var set SlotSet
+func (t Transfer) Set() cluster.SlotSet {
+	var set cluster.SlotSet
 	for slot := range t.Slots {
 		set.Add(slot)
 	}

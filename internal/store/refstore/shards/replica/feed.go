@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -37,23 +38,25 @@ type cursor struct {
 	rev int64
 	// whole are the slots of which it has missed no change here, or has had a rescan since. That stays on record for a
 	// slot that has left, whose next owner will ask.
-	whole proto.SlotSet
+	whole cluster.SlotSet
 	// rescan is the key with which a rescan of the other slots goes on, or empty.
 	rescan string
 }
 
 // missAll makes the cursor begin a rescan of every slot.
-func (c *cursor) missAll() { c.whole, c.rescan = proto.SlotSet{}, string(proto.AllEntries.Start) }
+func (c *cursor) missAll() { c.whole, c.rescan = cluster.SlotSet{}, string(proto.AllEntries.Start) }
 
 // cursor returns a consumer's saved cursor, and the revision that saved it.
 func (v snapshot) cursor(consumer string) (c cursor, written int64, _ error) {
 	stored, written, err := v.control(proto.CursorKey(consumer))
 	if written == 0 || err != nil {
-		return cursor{rev: 1, whole: proto.AllSlots()}, 0, err
+		return cursor{rev: 1, whole: cluster.AllSlots()}, 0, err
 	}
 	in := wire.NewReader(stored)
 	c.rev, c.rescan = in.Int(), in.Text()
-	in.Fixed(c.whole[:])
+	var whole cluster.SlotBits
+	in.Fixed(whole[:])
+	c.whole = whole.Set()
 	return c, written, in.Done()
 }
 
@@ -61,7 +64,8 @@ func (c cursor) put(consumer string) *pb.RequestOp {
 	var w wire.Writer
 	w.Int(c.rev)
 	w.Text(c.rescan)
-	w.Fixed(c.whole[:])
+	whole := c.whole.Bits()
+	w.Fixed(whole[:])
 	return put(proto.CursorKey(consumer), proto.AddChecksum(proto.CursorKey(consumer), w))
 }
 

@@ -148,7 +148,7 @@ func (f *feeder) takeOver(ctx context.Context, h *handover, c *cursor) error {
 }
 
 // awaitSource returns the slots that the consumer had whole at a migration's source, once it has passed their last change there.
-func (f *feeder) awaitSource(ctx context.Context, m *migration) (whole proto.SlotSet, _ error) {
+func (f *feeder) awaitSource(ctx context.Context, m *migration) (whole cluster.SlotSet, _ error) {
 	if m == nil {
 		return whole, nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -47,7 +48,7 @@ func (r *replica) withLabels(ctx context.Context, see func(snapshot) error) erro
 
 // find returns the keys and labels of the refs that a query chooses, in the slots that the shard owns. A name may have
 // millions in thousands of groups, so it looks no deeper into each than it takes to fill the answer (I7).
-func (t *labelTable) find(q proto.LabelQuery, owned *proto.SlotSet) []refstore.Labelled {
+func (t *labelTable) find(q proto.LabelQuery, owned *cluster.SlotSet) []refstore.Labelled {
 	counts := func(key refstore.Key) bool { return q.Within.Contains(key.Name) && owned.Has(key.Slot()) }
 	for depth := 1; ; depth = min(4*depth, q.Depth) {
 		found, more := t.latestOfEachGroup(q, depth, counts)

@@ -104,7 +104,7 @@ func TestACheckFindsALabelThatIsMissingOrLeftOver(t *testing.T) {
 }
 
 func TestAQueryChoosesAsAScanWouldAndCostsNoMoreWithMoreRefs(t *testing.T) {
-	var all proto.SlotSet
+	var all cluster.SlotSet
 	for slot := range cluster.Slot(cluster.Slots) {
 		all.Add(slot)
 	}

@@ -76,9 +76,9 @@ func (r *replica) releaseFrozen(ctx context.Context) (failure error) {
 }
 
 func (r *replica) release(ctx context.Context, t proto.Transfer) error {
-	var safe proto.SlotSet
-	err := r.pool.Shard(t.To).Call(ctx, proto.MethodRelease, t.Encode(), safe.Fields)
-	if err != nil || safe == (proto.SlotSet{}) {
+	var safe cluster.SlotSet
+	err := r.pool.Shard(t.To).Call(ctx, proto.MethodRelease, t.Encode(), proto.SlotSetFields(&safe))
+	if err != nil || safe == (cluster.SlotSet{}) {
 		return err
 	}
 	defer r.wakeTasks()
@@ -100,7 +100,7 @@ func (r *replica) serveRelease(ctx context.Context, in []byte, out *proto.Respon
 	if err != nil {
 		return err
 	}
-	var taken proto.SlotSet
+	var taken cluster.SlotSet
 	err = r.withFreshSnapshot(ctx, brief, func(v snapshot) error {
 		for slot, generation := range t.Slots {
 			if v.table.Slots[slot].Generation > generation {
@@ -114,9 +114,9 @@ func (r *replica) serveRelease(ctx context.Context, in []byte, out *proto.Respon
 		err = r.receive(ctx, t)
 	}
 	if err != nil || !r.awaitEveryMember(ctx) {
-		taken = proto.SlotSet{}
+		taken = cluster.SlotSet{}
 	}
-	out.SetBody(taken.Fields)
+	out.SetBody(proto.SlotSetFields(&taken))
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
@@ -16,7 +17,7 @@ import (
 // still have a next.
 func (v snapshot) scan(req *proto.ScanRequest) (*proto.Page, error) {
 	p := &proto.Page{Rev: v.rev, RecoveryEpoch: v.table.RecoveryEpoch, Slots: req.Slots}
-	if p.Slots == (proto.SlotSet{}) {
+	if p.Slots == (cluster.SlotSet{}) {
 		p.Slots = v.table.Owned
 	}
 	// Values come cheaper with their keys, unless most of the keys are not wanted.
@@ -115,7 +116,7 @@ func (r *replica) serveRefresh(_ context.Context, in []byte, out *proto.Response
 			out.SetPage(p)
 			return nil
 		}
-		req.Slots = proto.SlotSet{}
+		req.Slots = cluster.SlotSet{}
 		p, err := v.scan(req)
 		if err == nil {
 			out.SetPage(p)

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -70,7 +71,7 @@ func (r *replica) awaitTasks(ctx context.Context) {
 		}
 		err := r.withSnapshot(brief, 0, func(v snapshot) error {
 			migrationRev, err := v.modified(proto.MigrationKey)
-			found = migrationRev != 0 || v.table.With(proto.Stale) != proto.SlotSet{} || v.table.With(proto.Frozen) != proto.SlotSet{}
+			found = migrationRev != 0 || v.table.With(proto.Stale) != cluster.SlotSet{} || v.table.With(proto.Frozen) != cluster.SlotSet{}
 			return err
 		})
 		found = found || err != nil
@@ -91,7 +92,7 @@ func (r *replica) purge(ctx context.Context) error {
 		return err
 	}
 	slots := first.With(proto.Stale)
-	if slots == (proto.SlotSet{}) {
+	if slots == (cluster.SlotSet{}) {
 		return nil
 	}
 	// Watermarks may rise meanwhile, but a slot that starts to arrive again ends the purge.
@@ -131,7 +132,7 @@ func (r *replica) purge(ctx context.Context) error {
 
 // deleteSlots deletes every entry of some slots, which nobody is writing to. It passes the deletions to write, a
 // few at a time.
-func (r *replica) deleteSlots(ctx context.Context, slots *proto.SlotSet, write func([]*pb.RequestOp) error) error {
+func (r *replica) deleteSlots(ctx context.Context, slots *cluster.SlotSet, write func([]*pb.RequestOp) error) error {
 	return r.walkKeys(ctx, func(keys []*mvccpb.KeyValue) error {
 		var ops []*pb.RequestOp
 		for _, found := range keys {
