@@ -42,6 +42,8 @@ each node records that in its folder, and only then does the format rise. Dead n
 
 At first any failed swap ended the step, which was then run again. With 3 million branches and a build that loses one reply in ten, it never ended. A batch is now sent again.
 
+In the end no step of format 3 rewrites records. The rewriter is now [part of the test build](../test/devcluster/testdata/newer_migrate.go) that plays a later release, where a step that needs it can take it from.
+
 ## Numbers
 
 One run each, on four cores of a machine whose load was over 60, with the folder in memory. One shard held all 3 million branches (992 MB). `fsck` passed afterwards.

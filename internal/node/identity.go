@@ -289,9 +289,5 @@ func writeIdentity(path string, own identity) error {
 	if err != nil {
 		return err
 	}
-	fresh := path + ".new"
-	if err := os.WriteFile(fresh, bytes.Repeat(identityLine(body), identityCopies), 0o600); err != nil {
-		return err
-	}
-	return durable.Replace(path, fresh)
+	return durable.WriteFile(path, bytes.Repeat(identityLine(body), identityCopies))
 }

@@ -24,9 +24,13 @@ var newerRPC string
 //go:embed testdata/newer_node.go
 var newerNode string
 
+//go:embed testdata/newer_migrate.go
+var newerMigrate string
+
 func makeNewer(root string, files overlay) (err error) {
 	files[filepath.Join(root, "internal", "cluster", "rpc", "newer.go")] = newerRPC
 	files[filepath.Join(root, "internal", "node", "newer.go")] = newerNode
+	files[filepath.Join(root, "internal", "maintain", "migrate", "newer.go")] = newerMigrate
 	const values = "store/refstore/shards/proto/format.go"
 	// These are field 1000, a number, and field 1001, bytes.
 	const unknown = `"\xc0\x3e\x07\xca\x3e\x03new"...`

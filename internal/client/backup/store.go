@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"coppice.dev/coppice/internal/store/packstore/s3"
+	"coppice.dev/coppice/internal/support/durable"
 )
 
 // Store is a folder or a bucket. A name is a folder of it, a slash and a file's name.
@@ -73,7 +74,7 @@ func (f folder) Put(_ context.Context, name string, data []byte) error {
 	if err := cmp.Or(err, temporary.Sync(), temporary.Close()); err != nil {
 		return err
 	}
-	return cmp.Or(os.Rename(temporary.Name(), f.path(name)), syncDir(dir))
+	return cmp.Or(os.Rename(temporary.Name(), f.path(name)), durable.Sync(dir))
 }
 
 // makeDir is os.MkdirAll, made durable.
@@ -81,15 +82,7 @@ func makeDir(dir string) error {
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return cmp.Or(makeDir(filepath.Dir(dir)), os.MkdirAll(dir, 0o700), syncDir(filepath.Dir(dir)))
-}
-
-func syncDir(dir string) error {
-	open, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(open.Sync(), open.Close())
+	return cmp.Or(makeDir(filepath.Dir(dir)), os.MkdirAll(dir, 0o700), durable.Sync(filepath.Dir(dir)))
 }
 
 func (f folder) Get(ctx context.Context, name string, offset, size int64) ([]byte, error) {
@@ -132,7 +125,7 @@ func (f folder) Delete(_ context.Context, names ...string) error {
 		dirs[filepath.Dir(f.path(name))] = true
 	}
 	for dir := range dirs { // or a crash could bring back a manifest without its files
-		if err := unlessAbsent(syncDir(dir)); err != nil {
+		if err := unlessAbsent(durable.Sync(dir)); err != nil {
 			return err
 		}
 	}

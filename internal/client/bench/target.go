@@ -14,6 +14,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/server/api"
+	"coppice.dev/coppice/internal/support/durable"
 )
 
 // Target is a repository to drive, and the processes that serve it.
@@ -48,10 +49,7 @@ func (m Manifest) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return durable.WriteFile(path, text)
 }
 
 // AddURL adds an address of the repository. A password in it becomes the token.

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"coppice.dev/coppice/internal/support/durable"
 )
 
 const (
@@ -76,7 +78,7 @@ func loadSecret(dir string) (string, error) {
 	text, err := os.ReadFile(secretPath(dir))
 	if errors.Is(err, fs.ErrNotExist) {
 		text = []byte(rand.Text() + rand.Text() + "\n")
-		err = writePrivate(secretPath(dir), text)
+		err = durable.WriteFile(secretPath(dir), text)
 	}
 	return strings.TrimSpace(string(text)), err
 }
@@ -109,18 +111,5 @@ func writeJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return writePrivate(path, append(text, '\n'))
-}
-
-// writePrivate replaces a file in one step, with one that only its owner can read.
-func writePrivate(path string, text []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(text)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return os.Rename(file.Name(), path)
+	return durable.WriteFile(path, append(text, '\n'))
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/support/durable"
 )
 
 // cacheSlackBytes is how much the changes in a cache may outweigh its first line before it is rewritten.
@@ -91,12 +92,7 @@ func (c *cache) rewrite(whole change) error {
 		return err
 	}
 	c.file, c.room = file, written+cacheSlackBytes
-	dir, err := os.Open(filepath.Dir(c.path))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
+	return durable.Sync(filepath.Dir(c.path))
 }
 
 func (c *cache) close() {

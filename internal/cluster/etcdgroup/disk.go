@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"coppice.dev/coppice/internal/support/durable"
 )
 
 // minFreeBytes is the room below which a member steps out. etcd ends the process if a write fails.
@@ -116,11 +118,7 @@ func markUnproven(dir string) error {
 // syncFolders makes the path from the node's folder to a member's durable. etcd does the rest.
 func syncFolders(dir string) error {
 	for range 3 {
-		folder, err := os.Open(dir)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(folder.Sync(), folder.Close()); err != nil {
+		if err := durable.Sync(dir); err != nil {
 			return err
 		}
 		dir = filepath.Dir(dir)

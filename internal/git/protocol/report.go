@@ -4,9 +4,8 @@ import "strings"
 
 // Git shows these reasons as its own "[rejected]", with its usual advice.
 const (
-	ReasonFetchFirst     = "fetch first"
-	ReasonNonFastForward = "non-fast forward"
-	ReasonStaleInfo      = "stale info"
+	ReasonFetchFirst = "fetch first"
+	ReasonStaleInfo  = "stale info"
 )
 
 // Report is the server's answer to a push.

@@ -10,7 +10,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/store/index"
-	"coppice.dev/coppice/internal/store/packstore/s3"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -20,7 +19,6 @@ type Stores struct {
 	Refs     refstore.Store
 	Index    *index.Client
 	ObjectDB *objectdb.Store
-	Bucket   *s3.Bucket
 }
 
 // Cluster runs the cluster steps that are still to be done on the way to a format, and then records that the cluster is in it.

@@ -91,8 +91,5 @@ func editFile(path string, edit func(string) string) error {
 	} else if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".new", []byte(edit(string(text))), 0o600); err != nil {
-		return err
-	}
-	return durable.Replace(path, path+".new")
+	return durable.WriteFile(path, []byte(edit(string(text))))
 }

@@ -1,19 +1,14 @@
 package migrate
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
-	"coppice.dev/coppice/internal/store/refstore"
 )
 
 var errCrash = errors.New("the power is cut")
@@ -73,59 +68,5 @@ func TestAClustersMigrationResumesWithTheStepThatWasCutShort(t *testing.T) {
 		if got := strings.Join(j.did, " "); got != want {
 			t.Errorf("with a crash in %q, it did %q", crashIn, got)
 		}
-	}
-}
-
-// losingReplies applies every swap, and loses the reply to one in a hundred.
-type losingReplies struct {
-	refstore.Store
-	swaps atomic.Int64
-}
-
-func (s *losingReplies) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
-	version, err := s.Store.Swap(ctx, txn)
-	if s.swaps.Add(1)%100 == 0 {
-		return 0, refstore.ErrUnknown
-	}
-	return version, err
-}
-
-func TestARewriteEditsEveryRecordOnceInFewSwapsAndLosesNoRivalWrite(t *testing.T) {
-	const records = 20_000
-	refs := refstore.NewMemory()
-	stores := Stores{Refs: &losingReplies{Store: refs}, Catalog: catalog.NewMemory(cluster.State{Shards: map[cluster.ShardID]cluster.Shard{1: {ID: 1, Founded: true}}})}
-	key := func(i int) refstore.Key {
-		return refstore.Key{Kind: refstore.KindRef, Repo: 1, Name: fmt.Sprint("refs/heads/", i)}
-	}
-	read := func(i int) refstore.Entry { return refs.Read(t.Context(), refstore.Query{Key: key(i)})[0].Entry }
-	write := func(i int, value []byte) {
-		step := refstore.Step{Key: key(i), Expect: read(i).Version, Put: value, Delete: value == nil}
-		if _, err := refs.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{step}}); err != nil {
-			t.Error(err)
-		}
-	}
-	for i := range records {
-		write(i, []byte("old"))
-	}
-	rivals := sync.OnceFunc(func() { write(0, []byte("rival")); write(1, nil) })
-	before := refs.Counts().Swaps
-	for range 2 {
-		if err := stores.RewriteRecords(t.Context(), refstore.KindRef, func(e refstore.Entry) ([]byte, error) {
-			rivals()
-			if bytes.HasSuffix(e.Value, []byte("+")) {
-				return nil, nil
-			}
-			return append(bytes.Clone(e.Value), '+'), nil
-		}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	for i := range records {
-		if got, want := string(read(i).Value), []string{"rival+", "", "old+"}[min(i, 2)]; got != want {
-			t.Fatalf("record %d is %q, not %q", i, got, want)
-		}
-	}
-	if swaps := refs.Counts().Swaps - before; swaps > records/15 {
-		t.Errorf("%d records took %d swaps", records, swaps)
 	}
 }

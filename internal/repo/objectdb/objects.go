@@ -180,21 +180,6 @@ func (e Entry) On(ctx context.Context, r *Reader) (Entry, error) {
 	return Entry{e.Entry, l, p}, err
 }
 
-// Reopen is On for many entries, which it changes in place.
-func Reopen(ctx context.Context, r *Reader, entries []Entry) (err error) {
-	var from, to Entry
-	for i, e := range entries {
-		if e.Pack != from.Pack {
-			if to, err = e.On(ctx, r); err != nil {
-				return err
-			}
-			from = e
-		}
-		entries[i].Line, entries[i].Pack = to.Line, to.Pack
-	}
-	return nil
-}
-
 // Object returns the content of an object that the caller knows the scope to hold. It does not show
 // that it does: the answer may come from the cache, or from a snapshot.
 func (s Scope) Object(ctx context.Context, id object.ID) (Object, error) {

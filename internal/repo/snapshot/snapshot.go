@@ -48,9 +48,6 @@ type Item struct {
 	layer int
 }
 
-// IsLeftOut reports whether the item is a large blob, whose entry is empty. It must be read from its line.
-func (i Item) IsLeftOut() bool { return i.Offset == i.End }
-
 // Bytes returns the item's entry, which the caller must not change.
 func (i Item) Bytes(ctx context.Context) ([]byte, error) { return i.Pack.Bytes(ctx, i.Offset, i.End) }
 

@@ -75,7 +75,7 @@ func (c *Call) finish(ctx context.Context, err error) *Problem {
 	problem := problemFrom(err)
 	observe(c.op, problem.Status, time.Since(c.start))
 	switch {
-	case problem == errNoToken, problem == errOverloaded, reasonOf(err) == push.Stale, problem.Status == statusClientGone:
+	case problem == errNoToken, problem == errOverloaded, push.ReasonOf(err) == push.Stale, problem.Status == statusClientGone:
 		// Stock Git opens every command without a token, and logging an overload or a race would add to it.
 		c.log(ctx, slog.LevelDebug, "refused", err)
 	case problem.Status < http.StatusInternalServerError:

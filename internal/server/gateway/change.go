@@ -60,13 +60,13 @@ func (g *Gateway) Restore(ctx context.Context, c *Call, update protocol.Update, 
 func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update, error) {
 	defer c.permits.end()
 	update, result := ch.updates[0], g.update(ctx, &c.permits, ch)[0]
-	if reasonOf(result.Err) == push.Policy && g.TryCatchUp(ctx) && g.Catalog.State().Repos[c.Repo.Name] != c.Repo {
+	if push.ReasonOf(result.Err) == push.Policy && g.TryCatchUp(ctx) && g.Catalog.State().Repos[c.Repo.Name] != c.Repo {
 		return update, errBehind // A rule refuses without asking a shard, and this one may have been lifted.
 	}
 	if branch, landing := mergequeue.Target(update.Ref); landing {
 		update.Ref = cmp.Or(result.Queued, branch)
 	}
-	if reasonOf(result.Err) == push.Stale {
+	if push.ReasonOf(result.Err) == push.Stale {
 		return update, Problemf(http.StatusConflict, "%s is not where you expected; read it again", update.Ref)
 	}
 	return protocol.Update{Ref: update.Ref, Old: result.Old, New: result.New}, result.Err
@@ -310,7 +310,7 @@ func (g *Gateway) hintRefused(ctx context.Context, c *Call, results []push.Resul
 	for _, result := range results {
 		if errors.Is(result.Err, push.ErrTwinUnlisted) {
 			refs = append(refs, refdb.Twin(result.Ref))
-		} else if reasonOf(result.Err) == push.Unlisted {
+		} else if push.ReasonOf(result.Err) == push.Unlisted {
 			refs, own = append(refs, result.Ref), own || errors.Is(result.Err, push.ErrOwnUnlisted)
 		}
 	}
@@ -319,7 +319,7 @@ func (g *Gateway) hintRefused(ctx context.Context, c *Call, results []push.Resul
 	}
 	err := g.Lister.HintRefused(ctx, c.Caller, refs, own)
 	for i, result := range results {
-		if err != nil && reasonOf(result.Err) == push.Unlisted {
+		if err != nil && push.ReasonOf(result.Err) == push.Unlisted {
 			results[i].Err = err // Another try would not help.
 		}
 	}

@@ -57,7 +57,7 @@ func (r *contention) afterAdvertising(c *Call) { r.retries.Begin(c.caller()) }
 
 // afterPush holds back a loser's answer. A winner on trunk still counts as contending, or it would win for ever.
 func (r *contention) afterPush(ctx context.Context, c *Call, result push.Result) {
-	if reasonOf(result.Err) == push.Stale {
+	if push.ReasonOf(result.Err) == push.Stale {
 		r.pace(ctx, c, result.Ref)
 		r.retries.Forgive(c.caller())
 	} else if result.Ref != c.Repo.Trunk {

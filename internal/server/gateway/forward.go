@@ -128,15 +128,15 @@ func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]by
 		return g.Lister.Tags(ctx, advertise.Caller{Repo: repo, Scope: asked.urlScope, Branch: asked.urlBranch})
 	}
 	// Only the gateway that asked knows who the caller is, and so which refs they own.
-	needsView := false
+	needsListing := false
 	req.Listed = func(context.Context) iter.Seq2[refdb.Tip, error] {
-		needsView = true
+		needsListing = true
 		return func(yield func(refdb.Tip, error) bool) { yield(refdb.Tip{}, forward.ErrDeclined) }
 	}
 	req.Long = func(context.Context) error { return forward.ErrDeclined }
 	var answer shortAnswer
 	served, err := g.Fetcher.ServeV2(ctx, &answer, req)
-	if needsView || !served.Trunk.IsZero() || g.mayHaveMissedRevocation(asked.revision) {
+	if needsListing || !served.Trunk.IsZero() || g.mayHaveMissedRevocation(asked.revision) {
 		return nil, forward.ErrDeclined
 	}
 	return message.Encode(answer.fields), err

@@ -93,7 +93,7 @@ func (g *Gateway) report(
 			worst = result.Err
 		}
 		report.Results[i].Reason = x.quote(problem.Message)
-		switch reasonOf(result.Err) {
+		switch push.ReasonOf(result.Err) {
 		case push.Stale:
 			report.Results[i].Reason = problem.Message // Git knows these words, and adds its own advice.
 		case push.Unlisted:
@@ -151,13 +151,6 @@ func tellQueued(band *protocol.Sideband, repo *cluster.Repo, result push.Result)
 	}
 	const format = "Queued for %s, to land once its checks pass. To follow it:\n  coppice queue wait %s %s%s\n"
 	_ = band.Progress(fmt.Sprintf(format, branch, repo.Name, result.New, flag)) // Close reports a failure.
-}
-
-func reasonOf(err error) push.Reason {
-	if refusal, refused := errors.AsType[*push.Refusal](err); refused {
-		return refusal.Reason
-	}
-	return ""
 }
 
 // tellOnSideband reports a push that could not be read. Git always asks for a sideband, and shows

@@ -18,10 +18,9 @@ import (
 )
 
 // A crowd stays listed unless the policy names its prefix, and at the ceiling it would make everyone's listings fail.
-// So past the *brim*, which is short of
-// that, a credential may add none if it has more than the limit, or more than the listing still has room for. Each of
-// several that try can thus take only half of the room that the others have left. Beyond that room there is a little
-// *spare* room, of which each may take only a small part, so that it lasts for hundreds of credentials.
+// So past the *brim*, which is short of that, a credential may add none if it has more than the limit, or more than the
+// listing still has room for. Each of several that try can thus take only half of the room that the others have left. Beyond
+// that room there is a little *spare* room, of which each may take only a small part, so that it lasts for hundreds of credentials.
 //
 // While a shard is down there is no listing, and no crowd can be unlisted. A node then takes a census of the other
 // shards, and a credential may add only as many refs as the limit.

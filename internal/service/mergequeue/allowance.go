@@ -141,7 +141,7 @@ func (l *Lander) try(ctx context.Context, c *change) error {
 			b.close()
 			err = result.Err
 		}
-		if reasonOf(err) != "" { // The queue knows how to try again after a mere failure.
+		if push.ReasonOf(err) != "" { // The queue knows how to try again after a mere failure.
 			return err
 		}
 	}

@@ -135,7 +135,7 @@ func (t *tending) onTip(ctx context.Context, e *entry) (*batch, error) {
 
 // dropIfRefused returns any error that is not the change's own fault.
 func (e *entry) dropIfRefused(err error) error {
-	switch reasonOf(err) {
+	switch push.ReasonOf(err) {
 	case "", push.Busy:
 		return err
 	case push.Conflict:

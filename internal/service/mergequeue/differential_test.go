@@ -316,7 +316,7 @@ func compareLandings(t *testing.T, stock *gittest.Repo, seed uint64) (outcomes [
 		switch {
 		case err == nil && got == want:
 			outcomes = append(outcomes, sameTree)
-		case reasonOf(err) != push.Conflict:
+		case push.ReasonOf(err) != push.Conflict:
 			t.Errorf("seed %d, style %d: landing gave %s, %v; Git gave %s", seed, style, got, err, cmp.Or(want, "a conflict"))
 		case want == "":
 			outcomes = append(outcomes, bothRefuse)

@@ -233,7 +233,7 @@ func (l *Lander) check(ctx context.Context, req push.Request, c *change) (err er
 // send offers a change to the queues, and once more if it turns out to be large.
 func (l *Lander) send(ctx context.Context, c *change) push.Result {
 	result, mayLand := l.offerInTurn(ctx, c)
-	if reasonOf(result.Err) == reasonLarge {
+	if push.ReasonOf(result.Err) == reasonLarge {
 		// The request pays for what the queue spent, and so waits for a permit and has its credential checked.
 		result.Err = budget.Work(ctx, usualAllowance.workBytes)
 		if result.Err == nil {

@@ -178,7 +178,7 @@ func TestCommitsThatHaveLandedDoNotCountTowardsTheLengthOfAChange(t *testing.T) 
 		full = s.git.CommitTree(tree, full)
 	}
 	tip := s.git.Commit(files{"a": "3"}, full)
-	if err := s.try(tip, Squash).Err; reasonOf(err) != push.Policy || !strings.HasSuffix(err.Error(), "this is 1001") {
+	if err := s.try(tip, Squash).Err; push.ReasonOf(err) != push.Policy || !strings.HasSuffix(err.Error(), "this is 1001") {
 		t.Errorf("a change that is one too long ended in %v", err)
 	}
 	s.land(full, Squash)
@@ -391,7 +391,7 @@ func TestAChangeWhoseBaseIsForcedAwayWhileItWaitsIsToldSo(t *testing.T) {
 	if err == nil {
 		_, _, err = b.add(t.Context(), &change{ref: pushtest.Trunk, tip: tip, commits: []object.ID{tip}, pack: thin.Bytes()})
 	}
-	if reasonOf(err) != push.Conflict || !strings.Contains(err.Error(), "force-push") {
+	if push.ReasonOf(err) != push.Conflict || !strings.Contains(err.Error(), "force-push") {
 		t.Errorf("the change ended in %v", err)
 	}
 }
@@ -617,7 +617,7 @@ func TestAChangeThatNamesATipLandsOnNoOther(t *testing.T) {
 	}{{c, s.first, push.Stale}, {b, s.first, ""}, {c, b, ""}} {
 		req := s.request(step.tip)
 		req.Commands[0].Old = step.onto
-		if err := s.lander.Land(t.Context(), req, Rebase, func() {}).Err; !isVerdict(err) || reasonOf(err) != step.want {
+		if err := s.lander.Land(t.Context(), req, Rebase, func() {}).Err; !isVerdict(err) || push.ReasonOf(err) != step.want {
 			t.Errorf("%+v ended in %v", step, err)
 		}
 	}

@@ -100,7 +100,7 @@ func (r *landReply) fields(c *message.Codec) {
 }
 
 func encodeResult(result push.Result) []byte {
-	reply := landReply{old: result.Old, new: result.New, reason: reasonOf(result.Err)}
+	reply := landReply{old: result.Old, new: result.New, reason: push.ReasonOf(result.Err)}
 	switch {
 	case result.Err == nil:
 		reply.outcome = outcomeLanded

@@ -8,13 +8,14 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
 func TestAResultThatThisNodeCannotReadIsUnknown(t *testing.T) {
 	newer := landReply{outcome: outcomeFailed + 1, reason: "postponed"}
 	for _, body := range [][]byte{nil, {0xff}, message.Encode(newer.fields)} {
-		if err := decodeResult(body).Err; !errors.Is(err, refstore.ErrUnknown) || reasonOf(err) != "" {
+		if err := decodeResult(body).Err; !errors.Is(err, refstore.ErrUnknown) || push.ReasonOf(err) != "" {
 			t.Errorf("%q gave %v", body, err)
 		}
 	}

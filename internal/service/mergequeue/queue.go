@@ -77,7 +77,7 @@ type ticket struct {
 // enqueue waits for a change to land through this node's queue.
 func (l *Lander) enqueue(ctx context.Context, c *change) push.Result {
 	if !c.large && !l.suspects(c) {
-		if result := l.await(ctx, c, false); reasonOf(result.Err) != reasonTryFirst {
+		if result := l.await(ctx, c, false); push.ReasonOf(result.Err) != reasonTryFirst {
 			return result
 		}
 	}
@@ -235,7 +235,7 @@ func (l *Lander) landAll(tickets []*ticket) {
 		}
 
 		// If the push was refused or keeps failing, one change may be to blame. Each then goes alone.
-		suspect := err != nil && !lostRace(err) && !inDoubt(err) && (reasonOf(err) != "" || batch[0].failures > 0)
+		suspect := err != nil && !lostRace(err) && !inDoubt(err) && (push.ReasonOf(err) != "" || batch[0].failures > 0)
 		var again []*ticket
 		for _, t := range batch {
 			switch {
@@ -248,7 +248,7 @@ func (l *Lander) landAll(tickets []*ticket) {
 			}
 		}
 		switch {
-		case reasonOf(err) == push.Stale && time.Now().After(nextTurn):
+		case push.ReasonOf(err) == push.Stale && time.Now().After(nextTurn):
 			l.takeTurn(turn, batch[0].change)
 			size, nextTurn = sizer{most: len(tickets), all: true}, time.Now().Add(maxTurn+turnAfter)
 		case lostRace(err):
@@ -274,7 +274,7 @@ func (t *ticket) conclude(batchErr error) bool {
 		t.inDoubt = true
 	case lostRace(err) && !errors.Is(err, errNotOnto):
 		return false
-	case reasonOf(err) == "" && t.failures < maxFailures:
+	case push.ReasonOf(err) == "" && t.failures < maxFailures:
 		t.failures++
 		return false
 	}
@@ -285,18 +285,12 @@ func (t *ticket) conclude(batchErr error) bool {
 }
 
 // isVerdict reports whether a try ended in a landing or a refusal, and not in a failure.
-func isVerdict(err error) bool { return err == nil || reasonOf(err) != "" }
+func isVerdict(err error) bool { return err == nil || push.ReasonOf(err) != "" }
 
-func lostRace(err error) bool { return reasonOf(err) == push.Stale || reasonOf(err) == push.Busy }
+func lostRace(err error) bool {
+	return push.ReasonOf(err) == push.Stale || push.ReasonOf(err) == push.Busy
+}
 
 func inDoubt(err error) bool {
 	return errors.Is(err, refstore.ErrUnknown) || errors.Is(err, panics.ErrPanic)
-}
-
-// reasonOf is empty unless err is a refusal.
-func reasonOf(err error) push.Reason {
-	if refusal, refused := errors.AsType[*push.Refusal](err); refused {
-		return refusal.Reason
-	}
-	return ""
 }

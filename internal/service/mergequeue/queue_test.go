@@ -248,7 +248,7 @@ func TestAMergeThatMakesAHarmfulFileFailsAlone(t *testing.T) {
 	joined := s.git.Commit(files{".gitmodules": strings.Replace(start, "[other]\n", "", 1)}, s.first)
 	harmful := s.git.Commit(files{".gitmodules": start + "\turl = -u./payload\n"}, s.first)
 	results := s.together(s.request(joined), s.request(harmful), s.request(s.git.Commit(files{"b": "1"}, s.first)))
-	if results[0].Err != nil || reasonOf(results[1].Err) != push.BadPack || results[2].Err != nil {
+	if results[0].Err != nil || push.ReasonOf(results[1].Err) != push.BadPack || results[2].Err != nil {
 		t.Errorf("got %+v", results)
 	}
 }
@@ -335,7 +335,7 @@ func TestAConflictIsNotInDoubtBecauseTheRestOfItsBatchWas(t *testing.T) {
 		refs.first.Store(true)
 		results := s.togetherThrough(refs,
 			s.request(s.git.Commit(files{"b": "1"}, s.first)), s.request(s.git.Commit(files{"ahead": "2"}, s.first)))
-		if results[0].Err != nil || reasonOf(results[1].Err) != push.Conflict {
+		if results[0].Err != nil || push.ReasonOf(results[1].Err) != push.Conflict {
 			t.Errorf("the changes ended in %v and %v", results[0].Err, results[1].Err)
 		}
 	})

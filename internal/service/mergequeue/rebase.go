@@ -9,6 +9,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/service/push"
@@ -21,7 +22,7 @@ const (
 	maxPathBytes      = 512
 )
 
-var errNotOnto = &push.Refusal{Reason: push.Stale, Message: "stale info"}
+var errNotOnto = &push.Refusal{Reason: push.Stale, Message: protocol.ReasonStaleInfo}
 
 // landing is one change being added to a batch.
 type landing struct {

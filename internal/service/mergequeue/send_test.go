@@ -63,7 +63,7 @@ func TestASlowQueueIsHeardBeforeAConflictIsReported(t *testing.T) {
 		time.Sleep(timeouts.Queue + time.Second)
 		return encodeResult(push.Result{Err: &push.Refusal{Reason: push.Conflict, Message: "conflict in a"}}), nil
 	})
-	if reasonOf(err) != push.Conflict {
+	if push.ReasonOf(err) != push.Conflict {
 		t.Errorf("got %v", err)
 	}
 }
@@ -188,7 +188,7 @@ func TestAQueueThatFellSilentIsHeardBeforeAConflictIsReported(t *testing.T) {
 			first.Thaw()
 			return conflict, nil
 		})
-		return reasonOf(s.try(s.git.Commit(files{"b": "1"}, s.first), Rebase).Err) == push.Conflict && passedOver.Load()
+		return push.ReasonOf(s.try(s.git.Commit(files{"b": "1"}, s.first), Rebase).Err) == push.Conflict && passedOver.Load()
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -42,14 +43,22 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return r.Message }
 
+// ReasonOf is empty unless err is a Refusal.
+func ReasonOf(err error) Reason {
+	if refusal, refused := errors.AsType[*Refusal](err); refused {
+		return refusal.Reason
+	}
+	return ""
+}
+
 func refuse(reason Reason, format string, args ...any) error {
 	return &Refusal{reason, fmt.Sprintf(format, args...)}
 }
 
 // Git knows these two messages, and shows its usual advice for them.
 var (
-	errFetchFirst = &Refusal{Stale, "fetch first"}
-	errStaleInfo  = &Refusal{Stale, "stale info"}
+	errFetchFirst = &Refusal{Stale, protocol.ReasonFetchFirst}
+	errStaleInfo  = &Refusal{Stale, protocol.ReasonStaleInfo}
 )
 
 var errBusy = &Refusal{Busy, "too many pushes are waiting for this ref; try again shortly"}

@@ -116,8 +116,8 @@ func (b *Batcher[T]) take() []T {
 		b.alarm.Stop()
 	}
 	n := 0
-	for Weight := 0; n < len(b.waiting) && Weight < b.MaxWeight; n++ {
-		Weight += b.waiting[n].Weight()
+	for weight := 0; n < len(b.waiting) && weight < b.MaxWeight; n++ {
+		weight += b.waiting[n].Weight()
 	}
 	batch := b.waiting[:n:n]
 	b.waiting, b.began = b.waiting[n:], now

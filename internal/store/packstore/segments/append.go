@@ -1,11 +1,11 @@
 package segments
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"time"
 
+	"coppice.dev/coppice/internal/support/durable"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
@@ -94,11 +94,7 @@ func (l *Log) beginSegment() (err error) {
 		return err
 	}
 	l.out.Reset(l.file)
-	dir, err := os.Open(l.dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.Sync(l.dir)
 }
 
 func (l *Log) finishSegment() {

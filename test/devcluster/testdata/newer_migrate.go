@@ -1,3 +1,5 @@
+// This file joins package migrate in the build that devcluster.NewerBinary makes. No released step rewrites records.
+
 package migrate
 
 import (
