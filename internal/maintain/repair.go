@@ -89,7 +89,8 @@ func (c *copyCheck) diagnose(at packstore.Location) (fix repair, short, feasible
 		}
 	}
 	staying, heard := fix.staying(), len(fix.sound)+len(fix.lacking)
-	if at.Name.Epoch >= c.inventory.epoch && heard == len(at.Nodes) && heard >= c.state.Replicas {
+	allHaveAnswered := heard == len(at.Nodes) && heard >= c.state.Replicas
+	if at.Name.Epoch >= c.inventory.epoch && allHaveAnswered {
 		return fix, false, false // Its copies may have arrived since they were listed.
 	}
 	narrow := c.state.Zones(staying) < c.minZones

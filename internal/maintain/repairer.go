@@ -70,7 +70,7 @@ func (r *repairer) run(ctx context.Context) {
 			note(ctx, "repair_pass", err)
 		}
 		pause = min(2*pause, eager.rest(outcome.scanned, r.shards()))
-		if outcome.advanced || outcome.scanned == 0 && err == nil {
+		if hadNothingToDo := outcome.scanned == 0 && err == nil; outcome.advanced || hadNothingToDo {
 			pause = minRepairPause
 		}
 		if r.rest(ctx, pause, before) {

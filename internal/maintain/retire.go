@@ -192,13 +192,14 @@ func (u *uses) add(r *refdb.Record) {
 	if r.Kind == refdb.DirMarker {
 		u.markers.add(r.Key)
 	}
+	isRetirable := shared || r.Kind == refdb.DirMarker
 	switch {
 	case r.Exists():
 		for name := r.Ref(); strings.Contains(name, "/"); {
 			name = name[:strings.LastIndexByte(name, '/')]
 			u.directories[directoryHash(r.Key.Repo, name)] = true
 		}
-	case (shared || r.Kind == refdb.DirMarker) && age >= pace.grace:
+	case isRetirable && age >= pace.grace:
 		u.idle = append(u.idle, r)
 	case r.Kind == refdb.FormerLine && age >= pace.grace+pace.tick() && !r.Retiring:
 		u.idle = append(u.idle, r) // its pin should have expired by now, so it is hidden meanwhile

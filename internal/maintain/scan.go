@@ -166,7 +166,7 @@ func (scan *shardScan) checkLost(l *line.Line) {
 				found, missing = false, missing || scan.shouldHaveSeen(part)
 			}
 		}
-		if !k.InBucket() && (k.Lost && found || !k.Lost && missing) {
+		if isMismarked := k.Lost && found || !k.Lost && missing; !k.InBucket() && isMismarked {
 			scan.suspects.add(linePack{l.Name, k})
 		}
 	}

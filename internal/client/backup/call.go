@@ -44,7 +44,8 @@ func retry(ctx context.Context, work func() error) error {
 	pauses.InitialInterval, pauses.MaxInterval = 50*time.Millisecond, 2*time.Second
 	_, err := backoff.Retry(ctx, func() (none struct{}, err error) {
 		err = work()
-		if answer, ok := errors.AsType[*api.Error](err); ok && isFinal(answer.Status) || transfer.IsRefusal(err) {
+		answer, ok := errors.AsType[*api.Error](err)
+		if answeredFinally := ok && isFinal(answer.Status); answeredFinally || transfer.IsRefusal(err) {
 			err = backoff.Permanent(err)
 		}
 		return none, err

@@ -64,16 +64,19 @@ func Defaults() Config {
 func (c *Config) check() error {
 	needsKey := slices.ContainsFunc(c.URLs, func(u *url.URL) bool { return u.Scheme == "ssh" })
 	needsHTTP := c.Fleet != "" || max(c.Scatter, c.Starts, c.Pulls, float64(c.GitClients)) > 0
+	tooShort := c.Duration < time.Second || c.Warmup < 0
+	wholeSeconds := c.Duration%time.Second == 0 && c.Warmup%time.Second == 0
+	usesSSH := needsKey || c.SSH
 	switch {
 	case needsKey && c.Key == nil:
 		return errors.New("a URL of SSH needs --ssh-key")
-	case needsHTTP && (needsKey || c.SSH):
+	case needsHTTP && usesSSH:
 		return errors.New("fleets, scattered fetches, sandboxes and stock git processes need HTTP")
 	case !slices.Contains([]string{"", fleetStored, fleetMinted}, c.Fleet):
 		return errors.New("a fleet's tokens must be stored or minted")
 	case len(c.URLs) == 0:
 		return errors.New("there is no repository to push to")
-	case c.Duration < time.Second || c.Warmup < 0 || c.Duration%time.Second != 0 || c.Warmup%time.Second != 0:
+	case tooShort || !wholeSeconds:
 		return errors.New("the duration and the warm-up must be whole seconds")
 	case c.Users < max(1, c.Clients):
 		return errors.New("there must be at least one user, and one for each client")

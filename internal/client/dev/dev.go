@@ -161,7 +161,8 @@ func (m *manifest) furnish(ctx context.Context, settings map[string]string) erro
 		}
 	}
 	err := client.Do(ctx, http.MethodPost, "/repos", api.Repo{Name: demoRepo}, &api.Repo{})
-	if refusal, ok := errors.AsType[*api.Error](err); err == nil || ok && refusal.Status == http.StatusConflict {
+	refusal, ok := errors.AsType[*api.Error](err)
+	if existsAlready := ok && refusal.Status == http.StatusConflict; err == nil || existsAlready {
 		return nil
 	}
 	return fmt.Errorf("creating the repository %s: %w", demoRepo, err)

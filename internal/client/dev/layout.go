@@ -60,6 +60,7 @@ func loadLayout(o Options) (layout, error) {
 			l.Replicas = 1
 		}
 	}
+	changesReplicas := last.Replicas != 0 && l.Replicas != last.Replicas
 	switch {
 	case !slices.Contains([]int{1, 3, 5}, l.Replicas):
 		return l, errors.New("--replicas must be 1, 3 or 5")
@@ -67,7 +68,7 @@ func loadLayout(o Options) (layout, error) {
 		return l, fmt.Errorf("--nodes must be from %d, the number of replicas, to %d", l.Replicas, maxNodes)
 	case l.Port < 1 || l.Port+999 > 65535:
 		return l, errors.New("--port must be from 1 to 64536")
-	case l.Nodes < last.Nodes || last.Replicas != 0 && l.Replicas != last.Replicas:
+	case l.Nodes < last.Nodes || changesReplicas:
 		return l, fmt.Errorf("the cluster in %s has %d nodes and %d replicas; it can gain nodes, and for anything "+
 			"else use another --dir", o.Dir, last.Nodes, last.Replicas)
 	}

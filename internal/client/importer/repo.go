@@ -41,7 +41,7 @@ func ReadyRepo(ctx context.Context, client *api.Client, name string, source *Sou
 	}
 	// A trunk that is right already is set again, since an earlier run may have saved it and failed to enforce it.
 	hasTrunk := slices.ContainsFunc(source.Refs, func(ref Ref) bool { return ref.Name == repo.Trunk })
-	if source.Head == "" || hasTrunk && source.Head != repo.Trunk {
+	if hasOtherHead := hasTrunk && source.Head != repo.Trunk; source.Head == "" || hasOtherHead {
 		return repo, nil
 	}
 	if source.Head != repo.Trunk {
@@ -51,7 +51,8 @@ func ReadyRepo(ctx context.Context, client *api.Client, name string, source *Sou
 	}
 	err = client.Do(ctx, http.MethodPut, api.RepoPath(name, ""), asked, &repo)
 	refusal, refused := errors.AsType[*api.Error](err)
-	if refused && refusal.Status < http.StatusInternalServerError && refusal.Status != http.StatusUnprocessableEntity {
+	isClientError := refused && refusal.Status < http.StatusInternalServerError
+	if isClientError && refusal.Status != http.StatusUnprocessableEntity {
 		return repo, nil // the token is not an administrator's
 	}
 	return repo, err

@@ -36,12 +36,13 @@ const (
 
 // decide is the mirror's rule. A ref belongs to the side that last moved it, and work is never taken from either side unseen.
 func decide(f facts) verdict {
+	isAheadHere := f.hereIsLater || !f.existsThere
 	switch {
 	case f.mirrored && f.moving:
 		return overtaken
 	case f.mirrored:
 		return bringIn
-	case f.chosen && (f.hereIsLater || !f.existsThere):
+	case f.chosen && isAheadHere:
 		return pushOut
 	case !f.existsHere:
 		return bringIn

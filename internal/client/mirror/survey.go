@@ -105,7 +105,7 @@ func (r *round) compareHistories(ctx context.Context, found []*difference) error
 	here, there := map[string]object.ID{}, map[string]object.ID{}
 	for _, d := range found {
 		there[d.ref] = d.there
-		if d.existsThere || d.chosen && !d.mirrored {
+		if mayBePushedOut := d.chosen && !d.mirrored; d.existsThere || mayBePushedOut {
 			here[d.ref] = d.here
 		}
 		if d.existsThere { // An empty cache is filled from here, which spares the other server.

@@ -104,7 +104,7 @@ type proposal struct {
 
 // isRival reports whether a row takes the name or the ID of a credential that the proposal adds.
 func (p proposal) isRival(r row) bool {
-	if p.Adds == "" || r.Value == nil || !strings.HasPrefix(r.Key, credentialPrefix) {
+	if putsCredential := r.Value != nil && strings.HasPrefix(r.Key, credentialPrefix); p.Adds == "" || !putsCredential {
 		return false
 	}
 	var other auth.Credential
@@ -291,7 +291,8 @@ func (c *Catalog) Revoke(ctx context.Context, credential *auth.Credential) error
 	}
 	return c.serially(ctx, func(*cluster.State) ([]row, error) {
 		for _, other := range c.Credentials() {
-			if other.ID != credential.ID && other.Kind == auth.KindToken && other.Access == auth.Admin && other.Expires.IsZero() {
+			isLastingAdminToken := other.Kind == auth.KindToken && other.Access == auth.Admin && other.Expires.IsZero()
+			if other.ID != credential.ID && isLastingAdminToken {
 				return []row{{Key: credentialPrefix + credential.ID}}, nil
 			}
 		}

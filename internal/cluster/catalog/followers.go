@@ -108,7 +108,8 @@ func (f *followers) await(ctx context.Context, state *cluster.State, revision in
 	w := &delivery{revision: revision, missing: map[string]bool{}, done: make(chan struct{})}
 	f.mu.Lock()
 	for _, node := range state.Nodes {
-		if l := f.known[node.Addr]; !node.Dead && !l.lost && l.revision < revision {
+		l := f.known[node.Addr]
+		if isAwaited := !l.lost && l.revision < revision; !node.Dead && isAwaited {
 			w.missing[node.Addr] = true
 		}
 	}

@@ -161,7 +161,7 @@ func batches(rows []row) (all [][]row) {
 	first, size := 0, 0
 	for i, r := range rows {
 		size += r.size()
-		if i > first && (size > batchBytes || i-first == batchRows) {
+		if isFull := size > batchBytes || i-first == batchRows; i > first && isFull {
 			all = append(all, rows[first:i])
 			first, size = i, r.size()
 		}

@@ -66,7 +66,8 @@ func (a *Agent) Reserve(ctx context.Context, name string, while time.Duration) e
 
 func reservedForAnother(s *cluster.State, node cluster.Node) error {
 	other, ok := s.Nodes[s.Reserved.Node]
-	if left := -clock.Since(s.Reserved.Until); ok && other.ID != node.ID && left > 0 {
+	left := -clock.Since(s.Reserved.Until)
+	if isAnothers := ok && other.ID != node.ID; isAnothers && left > 0 {
 		return refusef("do not stop %s now: %s is reserved to be stopped, until it has started again or %v has passed",
 			node.Name, other.Name, left.Round(time.Second))
 	}
@@ -133,7 +134,7 @@ func (s *Status) packObjections(state *cluster.State, node cluster.Node) (reason
 		if n.ID == node.ID || status.State != "ready" {
 			absent, names = append(absent, n), append(names, n.Name)
 		}
-		if n.ID != node.ID && status.serves() && !status.full() {
+		if isOtherServing := n.ID != node.ID && status.serves(); isOtherServing && !status.full() {
 			writable = append(writable, n)
 		}
 	}

@@ -86,7 +86,7 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 	}
 	term := status.GetTerm()
 	keep := !a.Doubtful && a.MemberID == member.ID && a.RecoveryEpoch == current.RecoveryEpoch && slices.Equal(a.Members, current.Members)
-	if progress.Match > 0 && (!keep || a.Last.Term != term || a.Last.Index < progress.Match) {
+	if remembersAll := keep && a.Last.Term == term && a.Last.Index >= progress.Match; progress.Match > 0 && !remembersAll {
 		return admission{}, m.forgetProgress(ctx, e, member)
 	}
 	mark := watermark{term, entryID{term, status.GetCommit()}}
@@ -194,8 +194,9 @@ func (m *Member) reconcile(ctx context.Context, e *engine) error {
 	})
 	for _, member := range members {
 		wanted := plan.has(member.Addr)
+		awaitsVote := wanted && member.Learner
 		switch {
-		case wanted && member.Learner && m.canVote(ctx, e, member) && e.adopt(ctx, plan):
+		case awaitsVote && m.canVote(ctx, e, member) && e.adopt(ctx, plan):
 			m.log.Info("giving a new member its vote", "member", member.Addr)
 			return changeMembers(ctx, e, e.PromoteMember, member.ID)
 		case !wanted && member.Addr != m.host.addr && (member.Learner || complete && e.canSpare(member)) && e.adopt(ctx, plan):

@@ -102,7 +102,8 @@ func (m *Member) Leader() cluster.NodeID {
 	}
 	members := e.members()
 	for _, peer := range m.plan().Peers {
-		if member, ok := members.at(peer.Addr); ok && member.ID == lead && peer.ID != 0 {
+		member, ok := members.at(peer.Addr)
+		if isLeader := ok && member.ID == lead; isLeader && peer.ID != 0 {
 			m.leader.Store(&knownLeader{lead, peer.ID})
 			return peer.ID
 		}

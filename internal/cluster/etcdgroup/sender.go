@@ -54,7 +54,8 @@ func (c *sender) Send(messages []*raftpb.Message) {
 		if kind := m.GetType(); kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp {
 			c.term.Store(max(c.term.Load(), m.GetTerm()))
 		}
-		if m.GetTo() == c.leaving.Load() && (m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat) {
+		carriesCommit := m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat
+		if m.GetTo() == c.leaving.Load() && carriesCommit {
 			m.Commit = new(min(m.GetCommit(), c.applied()))
 		}
 		if m.GetType() == raftpb.MsgApp {

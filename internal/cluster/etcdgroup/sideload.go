@@ -153,7 +153,7 @@ func (tx ReadTx) SameMembers() (*pb.Compare, error) {
 func (s *Server) InStep() (addrs []string) {
 	for id, progress := range s.e.raft.Status().Progress {
 		addr, known := s.AddrOf(id)
-		if !known || progress.IsLearner || progress.State != tracker.StateReplicate {
+		if isVoterInStep := !progress.IsLearner && progress.State == tracker.StateReplicate; !known || !isVoterInStep {
 			return nil
 		}
 		addrs = append(addrs, addr)

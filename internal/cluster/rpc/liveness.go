@@ -89,7 +89,7 @@ func (out *outbound) idleFor() time.Duration {
 	busy := !out.failed()
 	out.mu.Lock()
 	defer out.mu.Unlock()
-	if busy && (len(out.waiting) > 0 || !out.silentSince.IsZero()) {
+	if awaitsReplies := len(out.waiting) > 0 || !out.silentSince.IsZero(); busy && awaitsReplies {
 		return 0
 	}
 	return time.Since(out.used)

@@ -204,7 +204,8 @@ func (s *Server) serveConn(conn net.Conn) {
 // turnAway hangs up on a node of another cluster. This node may have joined that very cluster since the handshake.
 func (s *Server) turnAway(l *link, caller Identity) {
 	l.close(errClosed)
-	if own := s.creds.cluster(); own != "" && caller.Cluster != "" && caller.Cluster != own {
+	own := s.creds.cluster()
+	if bothHaveJoined := own != "" && caller.Cluster != ""; bothHaveJoined && caller.Cluster != own {
 		s.stranger.Store(&visit{caller, time.Now()})
 		misdirected.Inc()
 		s.warning.Do(func() {

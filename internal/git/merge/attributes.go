@@ -258,7 +258,7 @@ func compileSet(members string) string {
 		members = `\` + members
 	}
 	return opening + setPiece.ReplaceAllStringFunc(members, func(piece string) string {
-		if piece == "-" || piece == `\-` || strings.HasPrefix(piece, "[:") {
+		if isDash := piece == "-" || piece == `\-`; isDash || strings.HasPrefix(piece, "[:") {
 			return piece
 		}
 		return regexp.QuoteMeta(strings.TrimPrefix(piece, `\`))

@@ -178,7 +178,8 @@ func (m *treeMerge) folder(ctx context.Context, path string, ids [3]object.ID) (
 		}
 		return err
 	})
-	if gainedFile && !ids[sideBase].IsZero() && (ids[sideOurs].IsZero() || ids[sideTheirs].IsZero()) {
+	isRemovedByOne := ids[sideOurs].IsZero() || ids[sideTheirs].IsZero()
+	if gainedFile && !ids[sideBase].IsZero() && isRemovedByOne {
 		m.removals = append(m.removals, removal{path, [3]entry{{id: ids[0]}, {id: ids[1]}, {id: ids[2]}}})
 	}
 	if err != nil || len(merged) == 0 {
@@ -190,20 +191,22 @@ func (m *treeMerge) folder(ctx context.Context, path string, ids [3]object.ID) (
 // file merges a file's mode and content. After a conflict it returns one of the sides.
 func (m *treeMerge) file(ctx context.Context, path string, sides [3]entry) (entry, error) {
 	if renamed, ok := m.renamed[path]; ok {
-		if sides[sideOurs].exists() && sides[sideTheirs].exists() && !renamed.byBoth {
+		if isOnBothSides := sides[sideOurs].exists() && sides[sideTheirs].exists(); isOnBothSides && !renamed.byBoth {
 			m.conflict(path, whyTaken)
 		}
 		sides = renamed.sides
 	}
 	base, ours, theirs := sides[sideBase], sides[sideOurs], sides[sideTheirs]
-	if base != ours && base != theirs && base.exists() && !(ours.exists() && theirs.exists()) {
+	changedByBoth := base != ours && base != theirs
+	if changedByBoth && base.exists() && !(ours.exists() && theirs.exists()) {
 		m.removals = append(m.removals, removal{path, sides})
 	}
 	if e, ok := trivial(sides); ok {
 		return e, nil
 	}
 	mode, ok := trivial([3]object.Mode{base.mode, ours.mode, theirs.mode})
-	if !ok || !ours.regular() || !theirs.regular() { // Links and submodules are not merged.
+	areFiles := ours.regular() && theirs.regular()
+	if !ok || !areFiles { // Links and submodules are not merged.
 		m.disagree(path, "")
 		return ours, nil
 	}

@@ -98,10 +98,11 @@ func CheckTree(data []byte) error {
 
 // fault completes the sentence "the entry ...", or is empty if the entry is harmless.
 func (e *TreeEntry) fault() string {
+	isFalseSubmodule := e.Mode.Type() == TypeCommit && e.Mode.kind() != ModeSubmodule
 	switch {
 	case e.ID.IsZero():
 		return "has the null id"
-	case e.Mode > 0o177777 || e.Mode.Type() == TypeCommit && e.Mode.kind() != ModeSubmodule:
+	case e.Mode > 0o177777 || isFalseSubmodule:
 		return "has an unknown mode"
 	case len(e.Name) > maxNameBytes:
 		return "has too long a name"
@@ -161,7 +162,7 @@ func setsNoEncoding(line []byte) bool {
 	words := bytes.FieldsFunc(line, func(c rune) bool { return c == ' ' || c == '\t' || c == '\r' })
 	for i, word := range words {
 		// No blank need follow a pattern that is quoted.
-		if i > 0 && string(word) == attribute || bytes.HasSuffix(word, []byte(`"`+attribute)) {
+		if isOwnWord := i > 0 && string(word) == attribute; isOwnWord || bytes.HasSuffix(word, []byte(`"`+attribute)) {
 			return words[0][0] != '#'
 		}
 	}

@@ -96,10 +96,12 @@ func (p *configParser) value() (string, bool) {
 	var quoted bool
 	kept := 0 // the length of value without its unquoted trailing space
 	for {
-		switch c := p.next(); {
+		c := p.next()
+		startsComment := c == '#' || c == ';'
+		switch {
 		case c == '\n':
 			return string(value[:kept]), !quoted
-		case !quoted && (c == '#' || c == ';'):
+		case !quoted && startsComment:
 			p.skipLine()
 			return string(value[:kept]), true
 		case !quoted && isSpace(c):

@@ -28,9 +28,10 @@ func CheckGitmodules(blob []byte) error {
 		if name == "" || slices.Contains(strings.FieldsFunc(name, isSeparator), "..") {
 			return fmt.Errorf(".gitmodules has the unsafe submodule name %.100q", name)
 		}
-		if key == "url" && !isSafeURL(value) ||
-			key == "path" && (strings.HasPrefix(value, "-") || strings.HasSuffix(value, "\r")) ||
-			key == "update" && strings.HasPrefix(value, "!") {
+		unsafeURL := key == "url" && !isSafeURL(value)
+		unsafePath := key == "path" && (strings.HasPrefix(value, "-") || strings.HasSuffix(value, "\r"))
+		runsCommand := key == "update" && strings.HasPrefix(value, "!")
+		if unsafeURL || unsafePath || runsCommand {
 			return fmt.Errorf(".gitmodules gives submodule %.100q the unsafe %s %.100q", name, key, value)
 		}
 	}
@@ -95,7 +96,8 @@ func isWellFormed(address string) bool {
 		return false
 	}
 	host, path := parts[1], parts[2]
-	if end := strings.LastIndexAny(host, ":]"); end >= 0 && host[end] == ':' && end+1 < len(host) {
+	end := strings.LastIndexAny(host, ":]")
+	if hasColon := end >= 0 && host[end] == ':'; hasColon && end+1 < len(host) {
 		if port, err := strconv.ParseUint(host[end+1:], 10, 16); err != nil || port == 0 {
 			return false
 		}

@@ -35,7 +35,10 @@ func isPlain(name []byte) bool {
 		return false
 	}
 	// 0xe2 and 0xef start the characters that HFS+ ignores.
-	if c := name[0]; c == '.' || c == '~' || c|0x20 == 'g' || c == 0xe2 || c == 0xef {
+	c := name[0]
+	mayBeSpecial := c == '.' || c == '~' || c|0x20 == 'g'
+	mayBeIgnored := c == 0xe2 || c == 0xef
+	if mayBeSpecial || mayBeIgnored {
 		return false
 	}
 	for _, c := range name {
@@ -65,7 +68,7 @@ func trimForNTFS(name []byte) []byte {
 // after those a prefix of the name's hash and a number.
 func spellsOnNTFS(name []byte, special, hashed string) bool {
 	stem, number, found := bytes.Cut(name, []byte("~"))
-	if !found || len(name) != 8 || len(stem) > len(hashed) {
+	if isShortName := found && len(name) == 8 && len(stem) <= len(hashed); !isShortName {
 		return equalFold(name, special)
 	}
 	if number[0] == '0' || len(bytes.TrimLeft(number, "0123456789")) > 0 {

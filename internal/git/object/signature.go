@@ -23,7 +23,7 @@ func ParseSignature(line []byte) Signature {
 // checkSignature requires "Name <address> seconds +hhmm", exactly as "git fsck" does.
 func checkSignature(line []byte) error {
 	open := bytes.IndexAny(line, "<>")
-	if open < 1 || line[open] != '<' || line[open-1] != ' ' {
+	if opensAddress := open >= 1 && line[open] == '<' && line[open-1] == ' '; !opensAddress {
 		return errors.New("does not start with a name, a space and an <address>")
 	}
 	rest := line[open+1:]
@@ -37,7 +37,8 @@ func checkSignature(line []byte) error {
 	if !spaced || err != nil || seconds[0] == '0' && len(seconds) > 1 {
 		return errors.New("has a malformed date")
 	}
-	if len(zone) != 5 || zone[0] != '+' && zone[0] != '-' || len(bytes.Trim(zone[1:], "0123456789")) > 0 {
+	isSigned := len(zone) == 5 && (zone[0] == '+' || zone[0] == '-')
+	if !isSigned || len(bytes.Trim(zone[1:], "0123456789")) > 0 {
 		return errors.New("has a malformed time zone")
 	}
 	return nil

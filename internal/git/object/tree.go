@@ -73,7 +73,7 @@ func NextEntry(tree []byte) (e TreeEntry, rest []byte, err error) {
 		e.Mode = e.Mode<<3 | Mode(tree[digits]-'0')
 	}
 	nameEnd := size - IDBytes - 1
-	if digits == 0 || tree[digits] != ' ' || digits+1 == nameEnd {
+	if hasMode := digits != 0 && tree[digits] == ' '; !hasMode || digits+1 == nameEnd {
 		return TreeEntry{}, nil, errMalformedTree
 	}
 	e.Name = tree[digits+1 : nameEnd : nameEnd]

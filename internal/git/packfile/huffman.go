@@ -94,7 +94,7 @@ func (h *huffman) build(lengths []byte, alphabet []symbol, width int) bool {
 		starts[length], symbols = symbols, symbols+h.counts[length]
 		unused = 2*unused - int(h.counts[length])
 	}
-	if unused != 0 && (symbols > 1 || symbols != h.counts[1]) {
+	if isLoneCode := symbols <= 1 && symbols == h.counts[1]; unused != 0 && !isLoneCode {
 		return false
 	}
 	for i, length := range lengths {
@@ -162,8 +162,9 @@ func (r *bitReader) readLengths(lengths []byte, table []symbol) bool {
 		s := table[r.buffer&uint64(len(table)-1)]
 		r.buffer, r.count = r.buffer>>s.allBits(), r.count-s.allBits()
 		length, times := byte(s.value()), 1
+		repeatsNothing := length == repeatLast && i == 0
 		switch {
-		case s == 0 || length == repeatLast && i == 0:
+		case s == 0 || repeatsNothing:
 			return false
 		case length == repeatLast:
 			length, times = lengths[i-1], 3+r.take(2)

@@ -86,8 +86,8 @@ func inflate(from bitReader, size int64, data []byte, visit func(chunk []byte) e
 func (z *inflater) readStream() error {
 	const deflateMethod, maxWindowLog, presetDictionary = 8, 7, 0x20
 	method, flags := z.take(8), z.take(8)
-	if (method<<8|flags)%31 != 0 || method&0x0f != deflateMethod || method>>4 > maxWindowLog ||
-		flags&presetDictionary != 0 {
+	isDeflate := method&0x0f == deflateMethod && method>>4 <= maxWindowLog
+	if soundFlags := (method<<8|flags)%31 == 0 && flags&presetDictionary == 0; !isDeflate || !soundFlags {
 		return errBadStream
 	}
 	for last := false; !last; {

@@ -76,7 +76,8 @@ func (s *scanner) readOpening() error {
 		return errTruncated
 	}
 	// Git reads a version 3 that is the same as 2.
-	if v := binary.BigEndian.Uint32(opening[4:]); string(opening[:4]) != signature || v != version && v != 3 {
+	v := binary.BigEndian.Uint32(opening[4:])
+	if knownVersion := v == version || v == 3; string(opening[:4]) != signature || !knownVersion {
 		return invalid("what was sent is not a Git pack")
 	}
 	s.entries = number(binary.BigEndian.Uint32(opening[8:]))

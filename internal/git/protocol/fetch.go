@@ -71,7 +71,8 @@ func (f *FetchRequest) addArgument(line []byte) (err error) {
 	case "shallow":
 		return appendID(&f.Shallows, value)
 	case "deepen":
-		if f.Depth, err = strconv.Atoi(string(value)); err != nil || f.Depth <= 0 || f.Depth > InfiniteDepth {
+		f.Depth, err = strconv.Atoi(string(value))
+		if inRange := f.Depth > 0 && f.Depth <= InfiniteDepth; err != nil || !inRange {
 			return malformed("%.20q is not a depth", value)
 		}
 	case "deepen-since":

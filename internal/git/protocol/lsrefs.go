@@ -52,10 +52,11 @@ func (l *LsRefsRequest) Write(w *Writer, capabilities Capabilities) {
 
 // WriteRef writes as much of ref as the request asked for. A Flush ends the listing.
 func (l *LsRefsRequest) WriteRef(w *Writer, ref Ref) {
+	showsUnborn := l.Unborn && l.Symrefs
 	switch {
 	case !ref.ID.IsZero():
 		w.open().id(ref.ID)
-	case l.Unborn && l.Symrefs && ref.Target != "":
+	case showsUnborn && ref.Target != "":
 		w.open().text("unborn")
 	default:
 		return

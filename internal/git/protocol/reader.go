@@ -65,12 +65,13 @@ func (r *Reader) Packet() (Kind, []byte, error) {
 	var length [2]byte
 	_, err := hex.Decode(length[:], digits)
 	size := int(length[0])<<8 | int(length[1])
+	inRange := size >= lengthBytes && size <= MaxPacketBytes
 	switch {
 	case err == nil && size == 0:
 		return Flush, nil, nil
 	case err == nil && size == 1:
 		return Delim, nil, nil
-	case err != nil || size < lengthBytes || size > MaxPacketBytes:
+	case err != nil || !inRange:
 		return 0, nil, malformed("%q is not the length of a packet", digits)
 	}
 	r.buf = slices.Grow(r.buf[:0], size)

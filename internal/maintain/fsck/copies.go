@@ -91,7 +91,7 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 	k.tally.packs.Add(1)
 	k.tally.bytes.Add(at.Size)
 	minZones := k.minZones.Of(state, (*cluster.State).MinZones)
-	if at.InBucket() || sound >= state.Replicas && zones >= minZones {
+	if isRedundant := sound >= state.Replicas && zones >= minZones; at.InBucket() || isRedundant {
 		return nil
 	}
 	if zones < minZones {

@@ -41,7 +41,7 @@ func (w walker) verifyEntry(ctx context.Context, e objectdb.Entry) error {
 	} else if !found || indexed != e.Entry {
 		return errors.New("the index does not lead to it")
 	}
-	if e.Type == object.TypeBlob && e.Depth == 0 && e.Size > maxHeldBlobBytes {
+	if isWholeBlob := e.Type == object.TypeBlob && e.Depth == 0; isWholeBlob && e.Size > maxHeldBlobBytes {
 		return hashStream(ctx, e)
 	}
 	stored, err := e.Pack.Bytes(ctx, e.Offset, e.End)
@@ -133,7 +133,8 @@ func commitLinks(parents []object.ID, tree object.ID) (links []link) {
 
 // follow finds all that an entry links to.
 func (w walker) follow(ctx context.Context, e objectdb.Entry, links []link) error {
-	if e.Type == object.TypeCommit && e.ID == w.root.ID && !slices.Equal(links, commitLinks(w.root.Parents, w.root.Tree)) {
+	isRoot := e.Type == object.TypeCommit && e.ID == w.root.ID
+	if isRoot && !slices.Equal(links, commitLinks(w.root.Parents, w.root.Tree)) {
 		return errors.New("the index is wrong about its tree or its parents")
 	}
 	for _, to := range links {
@@ -146,7 +147,7 @@ func (w walker) follow(ctx context.Context, e objectdb.Entry, links []link) erro
 
 func (w walker) find(ctx context.Context, id object.ID, t object.Type) error {
 	e, found, err := w.scope.FindEntry(ctx, id)
-	if err == nil && (!found || e.Type != t) {
+	if isThere := found && e.Type == t; err == nil && !isThere {
 		err = fmt.Errorf("it needs %s %s, which is missing", t, id)
 	}
 	return err

@@ -57,10 +57,12 @@ func (m *Mender) isGone(ctx context.Context, at packstore.Location, state *clust
 		if !member {
 			continue
 		}
-		switch err := disks.Verify(ctx, id, at); {
+		err := disks.Verify(ctx, id, at)
+		knownAbsent := errors.Is(err, packstore.ErrGone) || errors.Is(err, packstore.ErrDamaged)
+		switch {
 		case err == nil:
 			return false, nil
-		case !errors.Is(err, packstore.ErrGone) && !errors.Is(err, packstore.ErrDamaged) && !node.Leaving:
+		case !knownAbsent && !node.Leaving:
 			return false, cannot("%s does not answer, and may have a lost part of the ref log; start that node, or "+
 				"run `coppice node remove %[1]s`", node.Name)
 		}

@@ -71,7 +71,7 @@ func (l *Line) Awaited() []Pack {
 // avoided too. It is good for choosing a compaction that can be done, and for nothing else.
 func (l *Line) Newest(avoidBucket bool) *Line {
 	for i, k := range slices.Backward(l.Packs) {
-		if k.Lost || avoidBucket && k.InBucket() {
+		if isAvoided := avoidBucket && k.InBucket(); k.Lost || isAvoided {
 			newest := *l
 			newest.Packs = l.Packs[i+1:]
 			return &newest

@@ -212,7 +212,8 @@ func (c *chain) apply(ctx context.Context) ([]byte, error) {
 		made := rest[count-1]
 		data, err = applyBatch(ctx, data, rest[:count])
 		rest = rest[count:]
-		if err == nil && len(rest) > 0 && made.Type == object.TypeTree { // a walk comes back to these
+		isInnerTree := len(rest) > 0 && made.Type == object.TypeTree
+		if err == nil && isInnerTree { // a walk comes back to these
 			c.reader.Cache(made.ID, made.objectOf(data))
 		}
 	}

@@ -44,7 +44,7 @@ func (b *blocks) block(ctx context.Context, number int64) ([]byte, error) {
 func (b *blocks) Release() { clear(b.recent.kept[:]) }
 
 func (b *blocks) check(from, to int64) error {
-	if from < 0 || to < from || to > b.at.Size {
+	if isWithin := from >= 0 && to >= from && to <= b.at.Size; !isWithin {
 		return fmt.Errorf("%w: %s has no bytes %d to %d", ErrDamaged, b.at.Name, from, to)
 	}
 	return nil

@@ -58,7 +58,7 @@ func (db *DB) guardNamesakes(ctx context.Context, u Update, txn *refstore.Txn) e
 // refuseNamesakes returns a *NamesakeError if some records show any ref but one.
 func refuseNamesakes(own refstore.Key, records []*Record) error {
 	for _, r := range records {
-		if r.Key.Kind == refstore.KindRef && r.Key != own && r.Exists() {
+		if isOtherRef := r.Key.Kind == refstore.KindRef && r.Key != own; isOtherRef && r.Exists() {
 			return &NamesakeError{With: r.Key.Name}
 		}
 	}

@@ -257,7 +257,8 @@ func (db *DB) buildLine(ctx context.Context, u Update, current *Record, txn *ref
 		if err := current.Line.Intact(current.Line.Len()); err != nil {
 			return nil, err
 		}
-		if current.Line.Shared() && current.Line.Rank != built.Rank && !slices.Equal(current.Line.Bases, built.Bases) {
+		becameShared := current.Line.Shared() && current.Line.Rank != built.Rank
+		if becameShared && !slices.Equal(current.Line.Bases, built.Bases) {
 			return nil, ErrOutdated // it became shared, and may not be free to take these bases
 		}
 		built.Rank, built.Packs, built.Cold = max(built.Rank, current.Line.Rank), current.Line.Packs, current.Line.Cold

@@ -88,7 +88,8 @@ func flush(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, r *re
 	rows, packs := r.LogTail, r.Line.Packs
 	for len(packs) > 0 {
 		last, size := packs[len(packs)-1], int64(len(rows))
-		if last.Size > mergeRatio*size || last.Size+size > maxMergedBytes || !samePeriod(repo, endOf(last), r.Time) {
+		tooLarge := last.Size > mergeRatio*size || last.Size+size > maxMergedBytes
+		if tooLarge || !samePeriod(repo, endOf(last), r.Time) {
 			break
 		}
 		older, err := ReadRows(ctx, store.Packs, last.Location)

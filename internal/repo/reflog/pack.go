@@ -127,7 +127,7 @@ func ReadRows(ctx context.Context, packs packstore.Store, at packstore.Location)
 
 // readRange returns a copy of the bytes of a pack from start up to end.
 func readRange(ctx context.Context, packs packstore.Store, at packstore.Location, start, end int64) ([]byte, error) {
-	if start < 0 || start >= end || end > at.Size {
+	if isWithin := start >= 0 && start < end && end <= at.Size; !isWithin {
 		return nil, fmt.Errorf("log pack %s: %w", at.Name, wire.ErrMalformed)
 	}
 	if err := budget.Work(ctx, end-start); err != nil {

@@ -81,7 +81,7 @@ func (s *selection) latest() (selected []Entry) {
 				e.Time = next.Add(-time.Microsecond)
 			}
 			next = e.Time
-			if e.Time.After(s.after) && e.Time.Before(s.before) && len(selected) < s.limit {
+			if isInPeriod := e.Time.After(s.after) && e.Time.Before(s.before); isInPeriod && len(selected) < s.limit {
 				selected = append(selected, e)
 			}
 		}

@@ -89,7 +89,7 @@ func (r *reading) log(ctx context.Context) (any, error) {
 			if err == nil {
 				passes, err = filter.passes(ctx, r.request, commit)
 			}
-			if (passes || err != nil) && !yield(commit, err) {
+			if isReported := passes || err != nil; isReported && !yield(commit, err) {
 				return
 			}
 		}

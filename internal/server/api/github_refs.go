@@ -107,7 +107,8 @@ func (r *reading) refOrRefs(ctx context.Context) (any, error) {
 func listTips[T any](ctx context.Context, r *reading, p *page, prefix string, present func(refdb.Tip) (T, bool)) ([]T, error) {
 	return takePage(p, func(yield func(T, error) bool) {
 		for tip, err := range r.objects.RefDB.List(ctx, refstore.Range{Repo: r.Repo.ID, Prefix: prefix}) {
-			if shown, counts := present(tip); (counts || err != nil) && !yield(shown, err) {
+			shown, counts := present(tip)
+			if isReported := counts || err != nil; isReported && !yield(shown, err) {
 				return
 			}
 		}

@@ -28,7 +28,8 @@ func (s *server) setQuota(ctx context.Context, r request) (asked cluster.Quota, 
 		return asked, err
 	}
 	asked.Credentials = cluster.Pattern(r.http.PathValue("credentials"))
-	if asked.PushesPerSecond < 0 || asked.BytesPerDay < 0 || asked.RefsPerDay < 0 || len(asked.Credentials) > maxNameBytes {
+	isNegative := asked.PushesPerSecond < 0 || asked.BytesPerDay < 0 || asked.RefsPerDay < 0
+	if isNegative || len(asked.Credentials) > maxNameBytes {
 		return asked, invalid("no limit may be negative, and a pattern has at most %d bytes", maxNameBytes)
 	}
 	return asked, s.Catalog.Update(ctx, func(state *cluster.State) error {

@@ -255,7 +255,7 @@ func commonPushers(a, b []cluster.Pattern) (common []cluster.Pattern, some bool)
 	}
 	both := slices.Concat(a, b)
 	for _, pushers := range both {
-		if covers(a, pushers) && covers(b, pushers) && !slices.Contains(common, pushers) {
+		if inBoth := covers(a, pushers) && covers(b, pushers); inBoth && !slices.Contains(common, pushers) {
 			common = append(common, pushers)
 		}
 	}

@@ -37,7 +37,8 @@ func (s *server) restoreRef(ctx context.Context, r request) (Update, error) {
 		return Update{}, err
 	}
 	pins, err := s.discarded(ctx, r, asked.Ref)
-	if err == nil && len(pins) > 0 && pins[0].ByRestore { // That restore may have been made since the ref was read.
+	wasRestored := len(pins) > 0 && pins[0].ByRestore
+	if err == nil && wasRestored { // That restore may have been made since the ref was read.
 		current, err = s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, asked.Ref)
 	}
 	if err != nil {
@@ -157,7 +158,8 @@ func (s *server) reaches(
 	if err == nil && reaches {
 		reaches, err = tip.Reaches(ctx, old)
 	}
-	if errors.Is(err, line.ErrLost) || packstore.NoCopy(err) && !errors.Is(err, packstore.ErrGone) {
+	isUnreadable := packstore.NoCopy(err) && !errors.Is(err, packstore.ErrGone)
+	if errors.Is(err, line.ErrLost) || isUnreadable {
 		return false, nil
 	}
 	return reaches, err

@@ -37,12 +37,13 @@ func (s *server) changeSetting(ctx context.Context, r request) (catalog.Setting,
 		}
 	}
 	setting, err := s.Catalog.Set(ctx, name, asked.Value)
+	needsFence := name == "bucket" || name == "grace"
 	switch {
 	case errors.Is(err, catalog.ErrNotFound):
 		err = notFound("there is no setting %.100q; `coppice settings` lists them", name)
 	case errors.Is(err, catalog.ErrInvalid):
 		err = invalid("%.300v", err)
-	case err == nil && (name == "bucket" || name == "grace"):
+	case err == nil && needsFence:
 		// From here on, no record can come to name a pack that went to the old bucket, or expire by the old grace period.
 		err = s.enforce(ctx)
 	}

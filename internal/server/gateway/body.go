@@ -35,7 +35,7 @@ func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, co
 	x.in = body
 	size := r.ContentLength
 	charge := max(0, size-freeBufferedBytes)
-	if size >= 0 && size <= maxBufferedBytes && g.admission.buffers.TryAcquire(charge) {
+	if isSmall := size >= 0 && size <= maxBufferedBytes; isSmall && g.admission.buffers.TryAcquire(charge) {
 		buf := bodyBuffers.Get().(*bytes.Buffer)
 		x.in, x.buffered = buf, true
 		x.releaseInput = func() {

@@ -285,7 +285,8 @@ func unauthorized(err error) error {
 // Authorize gives the call its repository, if its credential allows that access.
 func (g *Gateway) Authorize(ctx context.Context, c *Call, name string, access auth.Access) error {
 	// Any other credential is for a repository that is older than itself.
-	if g.Catalog.State().RepoNamed(name) == nil && c.Who.Access == auth.Admin && g.Catalog.CatchUp(ctx) != nil {
+	mayBeNew := g.Catalog.State().RepoNamed(name) == nil && c.Who.Access == auth.Admin
+	if mayBeNew && g.Catalog.CatchUp(ctx) != nil {
 		return errMayBeNew("repository")
 	}
 	state, err := g.enforcedState(ctx)

@@ -72,7 +72,8 @@ func (r *fetchRequest) fields(c *message.Codec) {
 // fetchAtLeader has a plain fetch of one branch answered by the leader of its shard, and reports whether it was.
 func (g *Gateway) fetchAtLeader(ctx context.Context, x *exchange, req fetch.Request) bool {
 	args := req.Args
-	if len(args.Wants) != 1 || args.Deepens() || len(args.Haves) == 0 || len(args.Haves)+len(args.Shallows) > maxForwardedHaves {
+	isPlainPull := len(args.Wants) == 1 && !args.Deepens() && len(args.Haves) != 0
+	if !isPlainPull || len(args.Haves)+len(args.Shallows) > maxForwardedHaves {
 		return false
 	}
 	if args.Filter != "" && x.Quota != nil {

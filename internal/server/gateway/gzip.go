@@ -64,7 +64,7 @@ func acceptsGzip(r *http.Request) bool {
 
 // compress makes the answer a gzip stream, if the client accepts one and nothing has been written.
 func (o *output) compress() {
-	if o.header != nil && len(o.held) == 0 && !o.begun {
+	if isUntouched := len(o.held) == 0 && !o.begun; o.header != nil && isUntouched {
 		o.header.Set("Content-Encoding", "gzip")
 		o.gzip = new(gzipStream)
 		o.put(gzipHeader)

@@ -80,6 +80,7 @@ func problemFrom(err error) *Problem {
 	if _, ok := errors.AsType[*protocol.RemoteError](err); ok {
 		return Problemf(http.StatusBadRequest, "the request reports an error of the client's own")
 	}
+	isOutage := errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, index.ErrUnavailable)
 	switch {
 	case errors.Is(err, catalog.ErrRevoked):
 		return errRevoked
@@ -98,7 +99,7 @@ func problemFrom(err error) *Problem {
 	case errors.Is(err, advertise.ErrTooMany):
 		return Problemf(http.StatusConflict, "%v: an administrator must unlist some with `coppice policy config REPO "+
 			"--unlist PREFIX`; until then, fetch by name with --no-tags, or add /~ to the URL", advertise.ErrTooMany)
-	case errors.Is(err, advertise.ErrIncomplete) && (errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, index.ErrUnavailable)):
+	case errors.Is(err, advertise.ErrIncomplete) && isOutage:
 		return Problemf(http.StatusServiceUnavailable, "part of the cluster cannot be reached, so %v; "+
 			"try again shortly, or fetch by name with --no-tags", advertise.ErrIncomplete)
 	case errors.Is(err, context.Canceled):

@@ -114,7 +114,7 @@ func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.
 	req.Tags = func(ctx context.Context) ([]refdb.Tip, error) { return g.Lister.Tags(ctx, x.Caller) }
 	// A clone is told even if no one seems to be watching.
 	clone := len(args.Haves) == 0 && args.Filter == "" && len(args.Wants) > 0
-	if (clone || !args.NoProgress) && !x.Selects() {
+	if wantsNotice := clone || !args.NoProgress; wantsNotice && !x.Selects() {
 		req.Notice = unlistedNotice(&x.Repo.Listing)
 	}
 	return req
@@ -127,7 +127,7 @@ func (g *Gateway) fetched(x *exchange, served fetch.Served, err error) error {
 	if refusal, refused := errors.AsType[*fetch.Refusal](err); refused {
 		return Problemf(http.StatusBadRequest, "%v", refusal)
 	}
-	if err == nil && served.Sent && !served.Trunk.IsZero() {
+	if sentTrunk := served.Sent && !served.Trunk.IsZero(); err == nil && sentTrunk {
 		g.Lister.Served(x.Caller, served.Trunk, served.TrunkLine, served.Fresh)
 	}
 	return err

@@ -41,7 +41,8 @@ func parseQuery(prefixes []string, scope string) (q query) {
 	mayBeUpstream := strings.HasPrefix(last, branches) && !strings.HasSuffix(last, "/")
 	repeated := times[last] > 1
 	for _, prefix := range prefixes {
-		if name, ok := lastForm(prefix); ok && times[prefix] > 0 && times[tags+name] > 0 {
+		name, ok := lastForm(prefix)
+		if hasBothForms := times[prefix] > 0 && times[tags+name] > 0; ok && hasBothForms {
 			for _, form := range forms {
 				times[form[0]+name+form[1]]--
 			}
@@ -53,7 +54,7 @@ func parseQuery(prefixes []string, scope string) (q query) {
 		}
 	}
 	// An upstream is one of all the branches, or repeats a name.
-	if mayBeUpstream && times[last] == 1 && (repeated || times[branches] > 0) {
+	if isAskedAgain := repeated || times[branches] > 0; mayBeUpstream && times[last] == 1 && isAskedAgain {
 		q.upstream, times[last] = last, 0
 	}
 	for _, prefix := range prefixes {
@@ -139,7 +140,7 @@ func (q *query) likelyRef() string {
 	if !strings.HasPrefix(ref, allRefs) {
 		ref = branches + ref
 	}
-	if protocol.CheckRefName(ref) != nil || q.upstream != "" && q.upstream != ref {
+	if hasOtherUpstream := q.upstream != "" && q.upstream != ref; protocol.CheckRefName(ref) != nil || hasOtherUpstream {
 		return ""
 	}
 	return ref

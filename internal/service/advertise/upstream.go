@@ -37,7 +37,8 @@ func (v *Lister) belowUpstream(
 	default:
 		err = ErrTooMany
 	}
-	if errors.Is(err, context.Canceled) || errors.Is(err, ErrIncomplete) || errors.Is(err, ErrTooMany) {
+	isCutShort := errors.Is(err, context.Canceled) || errors.Is(err, ErrIncomplete) || errors.Is(err, ErrTooMany)
+	if isCutShort {
 		return append(tips, refdb.Tip{Ref: prefix + "-" + canaryName, ID: CanaryID}), ctx.Err()
 	}
 	return tips, err

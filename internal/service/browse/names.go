@@ -31,12 +31,14 @@ func Ref(ctx context.Context, r *objectdb.Reader, refs ...string) (*refdb.Record
 // meanings returns the refs that a name may stand for, in order. No one can take over a name such as main or tags/v1 by
 // making a ref of another kind.
 func meanings(trunk, name string) []string {
-	switch kind, _, qualified := strings.Cut(name, "/"); {
+	kind, _, qualified := strings.Cut(name, "/")
+	isBranchOrTag := kind == "heads" || kind == "tags"
+	switch {
 	case name == "" || name == "HEAD":
 		return []string{trunk}
 	case qualified && kind == "refs":
 		return []string{name}
-	case qualified && (kind == "heads" || kind == "tags"):
+	case qualified && isBranchOrTag:
 		return []string{"refs/" + name, "refs/heads/" + name, "refs/tags/" + name}
 	}
 	return []string{"refs/heads/" + name, "refs/tags/" + name, "refs/" + name}

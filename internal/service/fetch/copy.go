@@ -271,7 +271,7 @@ func (c *copier) addEntry(ctx context.Context, e objectdb.Entry, remember bool) 
 	}
 	excluded := c.filter.excludes(e.Type, e.Size)
 	omitted := c.filter.omits(e, c.kept) || excluded && c.rootsOnly[e.Line.ID]
-	if omitted && !c.wanted.has(e.ID) || c.remembered.has(e.ID) {
+	if isLeftOut := omitted && !c.wanted.has(e.ID); isLeftOut || c.remembered.has(e.ID) {
 		return nil
 	}
 	if !excluded { // else the indexed lines may hold it and not have sent it

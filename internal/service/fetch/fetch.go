@@ -228,7 +228,7 @@ func (f *Fetcher) open(ctx context.Context, request Request, reader *objectdb.Re
 	if err := s.resolveWants(ctx); err != nil {
 		return nil, err
 	}
-	if len(s.wants) > 0 && (s.Args.Deepens() || len(s.Args.Shallows) > 0) {
+	if isShallow := s.Args.Deepens() || len(s.Args.Shallows) > 0; len(s.wants) > 0 && isShallow {
 		s.boundary, err = s.findBoundary(ctx)
 	}
 	return s, err
@@ -272,7 +272,8 @@ func (s *session) served() Served {
 	served := Served{Sent: true, Fresh: len(s.haves) == 0 || s.Args.Deepens()}
 	var newest line.Position
 	for _, w := range s.wants {
-		if at := w.needs.At(w.line.ID); w.line.Ref == s.Repo.Trunk && !w.content && at >= newest {
+		at := w.needs.At(w.line.ID)
+		if isTrunkCommit := w.line.Ref == s.Repo.Trunk && !w.content; isTrunkCommit && at >= newest {
 			served.Trunk, served.TrunkLine, newest = w.id, w.line.ID, at
 		}
 	}

@@ -53,7 +53,7 @@ func parseCombined(specs string) (all filter, err error) {
 		if err != nil {
 			return filter{}, err
 		}
-		if f.blobs && (!all.blobs || f.blobBytes < all.blobBytes) {
+		if isStricter := !all.blobs || f.blobBytes < all.blobBytes; f.blobs && isStricter {
 			all.blobs, all.blobBytes = true, f.blobBytes
 		}
 		all.trees = all.trees || f.trees
@@ -102,7 +102,7 @@ type lasting struct {
 func (s *session) lasting(ctx context.Context) *lasting {
 	// Git asks for a missing tree with blob:none, whatever the clone's own filter is.
 	fillsIn := len(s.Args.Haves) == 0 && !slices.ContainsFunc(s.wants, func(w want) bool { return !w.content })
-	if !s.filter.blobs || s.filter.trees || fillsIn {
+	if omitsOnlyBlobs := s.filter.blobs && !s.filter.trees; !omitsOnlyBlobs || fillsIn {
 		return nil
 	}
 	lookUp := func(l *objectdb.Line) line.Position { return s.lastsUpTo(ctx, l) }
@@ -111,7 +111,8 @@ func (s *session) lasting(ctx context.Context) *lasting {
 
 // lastsUpTo goes by this node's recent copies of the records. If one cannot be had, more is sent.
 func (s *session) lastsUpTo(ctx context.Context, l *objectdb.Line) line.Position {
-	if rule := s.Repo.RuleFor(l.Ref); l.Ref == s.Repo.Trunk || rule.NoDelete && rule.NoForce {
+	rule := s.Repo.RuleFor(l.Ref)
+	if isAppendOnly := rule.NoDelete && rule.NoForce; l.Ref == s.Repo.Trunk || isAppendOnly {
 		if record, err := s.reader.RefDB.Base(ctx, s.Repo.ID, line.Base{Name: l.Name}); err == nil && record.Exists() {
 			return math.MaxUint32
 		}

@@ -41,7 +41,8 @@ func (g *gap) need(ctx context.Context, l *objectdb.Line, needs line.Frontier) e
 			continue
 		}
 		known := &g.needed[i]
-		if span.Line.Len() > known.Line.Len() || span.Line.Len() == known.Line.Len() && span.Line.Shared() {
+		sharedSince := span.Line.Len() == known.Line.Len() && span.Line.Shared()
+		if span.Line.Len() > known.Line.Len() || sharedSince {
 			known.Line = span.Line
 		}
 		known.Last = max(known.Last, span.Last)

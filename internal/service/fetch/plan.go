@@ -57,7 +57,8 @@ func (p *plan) copyRun(from *pack.Reader, x pack.Run) {
 	}
 	p.objects += int64(x.Count)
 	p.copiedBytes += x.End - x.Offset
-	if n := len(p.pieces); n > 0 && p.pieces[n-1].pack == from && p.pieces[n-1].to == x.Offset {
+	n := len(p.pieces)
+	if continuesLast := n > 0 && p.pieces[n-1].pack == from && p.pieces[n-1].to == x.Offset; continuesLast {
 		p.pieces[n-1].to = x.End
 		return
 	}

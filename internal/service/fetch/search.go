@@ -331,7 +331,8 @@ func entriesAmong(
 		scope := objectdb.Scope{span}
 		if count <= fewIDs {
 			for _, id := range ids() {
-				if e, found, err := scope.FindEntry(ctx, id); (found || err != nil) && !yield(e, err) {
+				e, found, err := scope.FindEntry(ctx, id)
+				if isReported := found || err != nil; isReported && !yield(e, err) {
 					return
 				}
 			}

@@ -54,10 +54,11 @@ func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
 		b.before.add(id)
 	}
 	args := s.Args
+	deepensOtherwise := args.DeepenSince != 0 || len(args.DeepenNot) > 0
 	switch {
 	case !args.Deepens():
 		return b, nil
-	case args.Depth > 0 && (args.DeepenSince != 0 || len(args.DeepenNot) > 0):
+	case args.Depth > 0 && deepensOtherwise:
 		return nil, refuse("a depth cannot be combined with --shallow-since or --shallow-exclude")
 	case args.Depth == protocol.InfiniteDepth:
 		var err error

@@ -60,7 +60,8 @@ func (p *plan) spillIfLarge(ctx context.Context, usage *usage, dir string) error
 	if len(p.pieces) <= maxKeptPieces {
 		return nil
 	}
-	if p.spill == nil && len(p.pieces) <= maxUnspilledPieces && space.Check(dir, int64(spilledPieceBytes*len(p.pieces))) != nil {
+	mayStayInMemory := p.spill == nil && len(p.pieces) <= maxUnspilledPieces
+	if mayStayInMemory && space.Check(dir, int64(spilledPieceBytes*len(p.pieces))) != nil {
 		more := len(p.pieces) - p.unspilled
 		p.unspilled = len(p.pieces)
 		return usage.keep(ctx, keptPieceBytes*more)

@@ -51,7 +51,7 @@ func (s *session) tagsOf(ctx context.Context, tags []refdb.Tip, sent func(object
 		if err != nil {
 			return nil, err
 		}
-		if record.Exists() && !record.Peeled.IsZero() && sent(record.Peeled) {
+		if isAnnotated := record.Exists() && !record.Peeled.IsZero(); isAnnotated && sent(record.Peeled) {
 			wants = append(wants, s.wantTip(record))
 		}
 	}

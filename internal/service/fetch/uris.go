@@ -46,13 +46,16 @@ type checksum = [sha1.Size]byte
 func (f *Fetcher) offerBulk(ctx context.Context, s *session) (string, error) {
 	origin := cmp.Or(f.packOrigin, s.Origin)
 	scheme, _, _ := strings.Cut(origin, ":")
-	if origin == "" || !slices.Contains(s.Args.URIProtocols, scheme) ||
-		s.needsWalk() || s.boundary != nil || s.filter != (filter{}) || f.signer() == nil {
+	takesLinks := origin != "" && slices.Contains(s.Args.URIProtocols, scheme)
+	if !takesLinks {
+		return "", nil
+	}
+	if isWhole := !s.needsWalk() && s.boundary == nil && s.filter == (filter{}); !isWhole || f.signer() == nil {
 		return "", nil
 	}
 	// Only a prefix of a line with no bases is self-contained. Such lines come first.
 	spans := s.gap.spans()
-	if len(spans) == 0 || spans[0].After > 0 || len(spans[0].Line.Bases) > 0 {
+	if startsAtRoot := len(spans) > 0 && spans[0].After == 0 && len(spans[0].Line.Bases) == 0; !startsAtRoot {
 		return "", nil
 	}
 	packs := stablePacks(spans[0].Line.Packs, spans[0].Last)

@@ -185,7 +185,8 @@ func (w *walker) findLacked(ctx context.Context, roots []objectdb.Root) (lacked 
 		} else if !lacks {
 			continue
 		}
-		if n := len(lacked); n > 0 && lacked[n-1].Line == root.Line && lacked[n-1].After == root.Position {
+		n := len(lacked)
+		if continuesLast := n > 0 && lacked[n-1].Line == root.Line && lacked[n-1].After == root.Position; continuesLast {
 			lacked[n-1].After--
 		} else {
 			lacked = append(lacked, positionOf(root))

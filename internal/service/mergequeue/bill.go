@@ -18,7 +18,7 @@ type billItem struct {
 }
 
 func (b *bill) add(t *ticket, madeBytes int) {
-	if t.result.Err != nil || madeBytes == 0 && t.result.Old == t.result.New {
+	if changedNothing := madeBytes == 0 && t.result.Old == t.result.New; t.result.Err != nil || changedNothing {
 		return
 	}
 	b.sentBytes += int64(len(t.pack))

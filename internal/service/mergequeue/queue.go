@@ -164,7 +164,7 @@ func (qs *queues) next(key refstore.Key) []*ticket {
 	defer qs.mu.Unlock()
 	q := qs.byRef[key]
 	from, most := &q.usual, maxBatchChanges
-	if len(q.usual) == 0 || q.largeIsNext && len(q.large) > 0 {
+	if isTurnOfLarge := q.largeIsNext && len(q.large) > 0; len(q.usual) == 0 || isTurnOfLarge {
 		from, most = &q.large, 1
 	}
 	q.largeIsNext = from == &q.usual

@@ -58,7 +58,7 @@ func (ch *checker) checkEntry(ctx context.Context, tree object.ID, e object.Tree
 		if err != nil {
 			return err
 		}
-		if len(target) == 0 || len(target) > maxPathBytes || bytes.IndexByte(target, 0) == 0 {
+		if fits := len(target) != 0 && len(target) <= maxPathBytes; !fits || bytes.IndexByte(target, 0) == 0 {
 			fault = refuse(BadPack, "the link %.100q has a target that is empty or too long to be checked out", e.Name)
 		} else if e.IsGitattributes() { // A checkout reads the target as if it were the file.
 			fault = malformed(object.TypeBlob, e.ID, object.CheckSpecialFile(e, target))

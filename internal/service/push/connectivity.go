@@ -126,10 +126,11 @@ func (ch *checker) object(ctx context.Context, id object.ID, t object.Type, prev
 	}
 	f, err := ch.held(ctx, within, id)
 	ch.reused = ch.reused || f.exists() && f.pending == 0
+	areTrees := f.t == object.TypeTree && t == object.TypeTree
 	switch {
 	case err != nil:
 		return err
-	case f.t == object.TypeTree && t == object.TypeTree && ch.strict:
+	case areTrees && ch.strict:
 		return ch.graft(ctx, id, previous, at)
 	case f.exists():
 		return expectType(id, f.t, t)

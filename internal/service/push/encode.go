@@ -380,7 +380,8 @@ func (en *encoder) keep(a *addition, depth uint8) {
 		return
 	}
 	// The next push builds on the last version, which must not be crowded out by those before it.
-	if len(a.previous) > 0 && (a.size > objectdb.MaxCachedObjectBytes || en.keptBytes+a.size > maxKeptBytes) {
+	hasRoom := a.size <= objectdb.MaxCachedObjectBytes && en.keptBytes+a.size <= maxKeptBytes
+	if len(a.previous) > 0 && !hasRoom {
 		en.keptBytes -= int64(len(en.kept[a.previous[0]].Data))
 		delete(en.kept, a.previous[0])
 	}

@@ -318,7 +318,9 @@ func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (objectdb
 		return o, nil
 	}
 	e, found, err := t.stored.entryAtHand(ctx, id)
-	if !found && err == nil && t.discovered && (r == allLines || t.restarted) {
+	isMissing := !found && err == nil
+	mayLookFurther := t.discovered && (r == allLines || t.restarted)
+	if isMissing && mayLookFurther {
 		e, found, err = t.stored.findEntry(ctx, id)
 	}
 	if err != nil {

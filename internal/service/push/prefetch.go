@@ -77,7 +77,8 @@ func (pl *plan) parentTrees(root *node) (trees []object.ID) {
 func (pf *prefetcher) object(ctx context.Context, id object.ID, previous []object.ID, depth int) {
 	e, sent := pf.push.incoming.find(id)
 	wanted := !slices.Contains(previous, e.Base)
-	if !sent || len(previous) == 0 || slices.Contains(previous, id) || !wanted && e.Type != object.TypeTree {
+	isOfNoUse := !wanted && e.Type != object.TypeTree
+	if !sent || len(previous) == 0 || slices.Contains(previous, id) || isOfNoUse {
 		return
 	}
 	pf.bytes += e.Size

@@ -211,12 +211,13 @@ func (p *push) apply(ctx context.Context, u *update) {
 	for attempt := 1; !u.finished; attempt++ {
 		reader := p.newReader()
 		err := p.buildAndCommit(ctx, reader, u)
+		bringsNoPack := p.isSmallAndSingle() && p.Pack == nil
 		switch {
 		case errors.Is(err, packstore.ErrGone), errors.Is(err, refdb.ErrOutdated):
 			reader.Restart() // This node's copies of the records that the build read are out of date.
 		case errors.Is(err, refdb.ErrMoved), errors.Is(err, errAgain):
 			// Nothing was written, and another attempt may do better.
-		case errors.Is(err, line.ErrLost) && p.isSmallAndSingle() && p.Pack == nil && !p.salvaging:
+		case errors.Is(err, line.ErrLost) && bringsNoPack && !p.salvaging:
 			// A restore takes its tip from a pin, which may rest on a gap that salvages have left behind.
 			p.salvaging = true
 		default:

@@ -129,7 +129,8 @@ func shadowed(repo *cluster.Repo, ref string) (string, bool) {
 // else may make such a ref where a rule would protect that branch, whether or not the branch exists. Nor is
 // refs/tags/X in the slot of the branch tags/X. There it is the branch that is refused, unless it is being imported.
 func (p *push) namesakes(repo *cluster.Repo, ref string) ([]string, error) {
-	if name, ok := strings.CutPrefix(ref, headsPrefix); ok && namesAnotherRef(name) && protected(repo, ref) && !p.Lenient {
+	name, ok := strings.CutPrefix(ref, headsPrefix)
+	if isAmbiguous := ok && namesAnotherRef(name); isAmbiguous && protected(repo, ref) && !p.Lenient {
 		return nil, refuse(Policy, "this branch would be protected, but Git would take its name for refs/%s; choose another name", name)
 	}
 	others := standIns(repo, ref)

@@ -212,7 +212,7 @@ func (s *stored) formerLines(ctx context.Context, ref string) (pins []*refdb.Rec
 		if err != nil || left < 0 {
 			return pins, false
 		}
-		if pin.Kind == refdb.FormerLine && !pin.Tip.IsZero() && pin.Line.Intact(pin.Line.Len()) == nil {
+		if hasTip := pin.Kind == refdb.FormerLine && !pin.Tip.IsZero(); hasTip && pin.Line.Intact(pin.Line.Len()) == nil {
 			pins = append(pins, pin)
 		}
 	}
@@ -336,7 +336,7 @@ func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, b
 // atTrunksTip returns an object from the snapshot of trunk's present line. Trunk reaches all that is there.
 func (s *stored) atTrunksTip(ctx context.Context, id object.ID) (objectdb.Object, bool) {
 	i := slices.IndexFunc(s.scope, func(span objectdb.Span) bool { return span.Line.ID == s.trunkLine })
-	if i < 0 || s.damaged || s.failure != nil {
+	if isSound := !s.damaged && s.failure == nil; i < 0 || !isSound {
 		return objectdb.Object{}, false
 	}
 	return s.scope[i:i+1].FromSnapshot(ctx, id)

@@ -210,12 +210,13 @@ func (c *Client) mayHedge(p *poll, quorum, unasked int) bool {
 func (c *Client) enough(p *poll, quorum int) bool {
 	awaited := func(n cluster.Node) bool { return slices.Contains(p.unheard, n) && !c.unhealthy(n) }
 	alive := func(n cluster.Node) bool { return !c.down(n) }
+	awaitsQuorum := p.answered < quorum && time.Since(p.began) < timeouts.IndexDown
 	switch {
 	case len(p.unheard) == 0:
 		return true
 	case p.synced >= quorum:
 		return !slices.ContainsFunc(p.wanted, awaited) || time.Since(p.began) >= timeouts.IndexSlow
-	case p.answered == 0 || p.answered < quorum && time.Since(p.began) < timeouts.IndexDown:
+	case p.answered == 0 || awaitsQuorum:
 		return false
 	}
 	return time.Since(p.began) >= timeouts.IndexSlow || !slices.ContainsFunc(p.unheard, alive)

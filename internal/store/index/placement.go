@@ -31,7 +31,7 @@ type placement struct {
 func newPlacement(state *cluster.State) *placement {
 	p := &placement{nodes: state.PackNodes(), replicas: state.Replicas, minZones: state.MinZones()}
 	for _, n := range state.Nodes {
-		if n.Roles.Has(cluster.RolePacks) && n.Leaving && !n.Dead {
+		if isDraining := n.Leaving && !n.Dead; n.Roles.Has(cluster.RolePacks) && isDraining {
 			p.leaving = append(p.leaving, n)
 		}
 	}

@@ -136,7 +136,8 @@ func (c *Client) eachPage(ctx context.Context, node cluster.Node, req pageReques
 			return err
 		}
 		var p page
-		if decodeSets(reply, p.fields, &p.sets) != nil || int(p.further) > len(req.then) || p.more && len(p.sets) == 0 {
+		isStuck := p.more && len(p.sets) == 0
+		if decodeSets(reply, p.fields, &p.sets) != nil || int(p.further) > len(req.then) || isStuck {
 			return message.ErrMalformed
 		}
 		more = req.advance(p)

@@ -11,7 +11,7 @@ func (at Location) Blocks() int64 { return (at.Size + BlockBytes - 1) / BlockByt
 
 // Span returns the bytes of the pack that some blocks hold, and fails if it has no such blocks.
 func (at Location) Span(first int64, count int) (start, end int64, err error) {
-	if first < 0 || count < 0 || first > at.Blocks()-int64(count) {
+	if isWithin := first >= 0 && count >= 0 && first <= at.Blocks()-int64(count); !isWithin {
 		return 0, 0, fmt.Errorf("pack %s has %d blocks, and not %d from %d", at.Name, at.Blocks(), count, first)
 	}
 	return min(first*BlockBytes, at.Size), min((first+int64(count))*BlockBytes, at.Size), nil

@@ -263,7 +263,8 @@ func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, timeout tim
 	// One credential may fill half of the queue, and half of that is kept for its users who have no one in it.
 	waiting := at.waitList(stage)
 	own := waiting.lenOf(who.Credential)
-	if waiting.len >= 2*l.maxWaiting || own >= l.maxWaiting || own >= l.maxWaiting/2 && waiting.has(who) {
+	overShare := own >= l.maxWaiting || own >= l.maxWaiting/2 && waiting.has(who)
+	if waiting.len >= 2*l.maxWaiting || overShare {
 		waiting.overloadedUntil = time.Now().Add(overloadMemory)
 		l.metrics.refused.Inc()
 		return nil, 0, 0, ErrOverloaded

@@ -68,7 +68,8 @@ func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 	if err := s.beginFetch(); err != nil {
 		return got, err
 	}
-	if got, err = s.list(f); err != nil || got.Tip.IsZero() || slices.Contains(f.Haves, got.Tip) {
+	got, err = s.list(f)
+	if nothingToFetch := got.Tip.IsZero() || slices.Contains(f.Haves, got.Tip); err != nil || nothingToFetch {
 		return got, err
 	}
 	request := protocol.FetchRequest{
@@ -88,7 +89,8 @@ func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 		}
 		return s.negotiate(message, &got)
 	}
-	if err = round(); err == nil && got.Pack == nil && !request.Done {
+	err = round()
+	if negotiating := got.Pack == nil && !request.Done; err == nil && negotiating {
 		request.Done = true
 		err = round()
 	}
@@ -119,7 +121,8 @@ func (s *Session) Poll(upstream string) (refs int, err error) {
 		return 0, err
 	}
 	reply, err := s.listRefs("refs/heads/", upstream, "refs/tags/")
-	if err == nil && (!bytes.HasSuffix(reply, []byte("\n0000")) || !bytes.Contains(reply, []byte(" "+upstream+"\n"))) {
+	isWhole := bytes.HasSuffix(reply, []byte("\n0000")) && bytes.Contains(reply, []byte(" "+upstream+"\n"))
+	if err == nil && !isWhole {
 		err = fmt.Errorf("the listing is cut short, or lacks %s: it ends %q", upstream, reply[max(0, len(reply)-200):])
 	}
 	return bytes.Count(reply, []byte("\n")), err

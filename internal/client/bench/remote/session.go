@@ -142,12 +142,13 @@ func (s *Session) request(service string, body ...[]byte) ([]byte, error) {
 	if s.urls[s.at].Scheme == "ssh" {
 		return s.converse(service, body)
 	}
-	if others := len(s.urls) - 1; s.scattered && body != nil && others > 0 {
+	others := len(s.urls) - 1
+	if movesOn := s.scattered && body != nil; movesOn && others > 0 {
 		s.hangUp()
 		s.at = (s.at + 1 + rand.N(others)) % len(s.urls)
 	}
 	status, reply, err := s.exchange(service, body)
-	if err == nil && status == http.StatusUnauthorized && s.authorization == "" {
+	if asksForToken := status == http.StatusUnauthorized && s.authorization == ""; err == nil && asksForToken {
 		s.authorization = base64.StdEncoding.EncodeToString([]byte(s.caller.User + ":" + s.caller.Token))
 		status, reply, err = s.exchange(service, body)
 	}

@@ -158,7 +158,7 @@ func (b *Bucket) check(ctx context.Context) {
 	if b.store != store || ctx.Err() != nil {
 		return
 	}
-	if err != nil && (b.problem == nil || errors.Is(b.problem, errUnchecked)) {
+	if isNews := b.problem == nil || errors.Is(b.problem, errUnchecked); err != nil && isNews {
 		slog.Warn("this node will not write to the bucket or delete from it", "error", err)
 	}
 	b.problem = err

@@ -80,7 +80,8 @@ func ParseAddress(s string) (Address, error) {
 			return Address{}, fmt.Errorf("a bucket has no option %q; %s", option, form)
 		}
 	}
-	if a.Endpoint != "" && !strings.HasPrefix(a.Endpoint, "http://") && !strings.HasPrefix(a.Endpoint, "https://") {
+	hasScheme := strings.HasPrefix(a.Endpoint, "http://") || strings.HasPrefix(a.Endpoint, "https://")
+	if a.Endpoint != "" && !hasScheme {
 		return Address{}, errors.New("a bucket's endpoint must begin with http:// or https://")
 	}
 	return a, nil

@@ -80,7 +80,7 @@ func awaitStable(ctx context.Context, pool *conn.Pool) (all map[cluster.ShardID]
 			covered.AddAll(&r.Table.Owned)
 			all[ids[i]], claims, receiving = r.Table, claims+r.Table.Owned.Len(), receiving || r.Receiving
 		}
-		if !receiving && claims == cluster.Slots && covered.Len() == cluster.Slots {
+		if eachHasOneOwner := claims == cluster.Slots && covered.Len() == cluster.Slots; !receiving && eachHasOneOwner {
 			return all, waited, nil
 		}
 		// The reports are of different moments, so one round proves nothing.

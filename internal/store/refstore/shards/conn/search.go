@@ -50,7 +50,7 @@ func (s *Shard) Locate(ctx context.Context) (string, error) {
 			s.mu.Unlock()
 			return addr, nil
 		}
-		if broken == nil && !s.failing.IsZero() && time.Since(s.failing) > timeouts.ShardCall {
+		if isOutage := !s.failing.IsZero() && time.Since(s.failing) > timeouts.ShardCall; broken == nil && isOutage {
 			broken = time.After(outageTimeout)
 		}
 		s.wanted = time.Now()

@@ -89,7 +89,7 @@ func (s *Shard) Call(ctx context.Context, m proto.Method, body []byte, reply mes
 			return err
 		}
 		err = s.Try(ctx, addr, m, body, reply)
-		if err == nil || !Undone(err) && !errors.Is(err, rpc.ErrNoReply) {
+		if mayResend := Undone(err) || errors.Is(err, rpc.ErrNoReply); err == nil || !mayResend {
 			return err
 		}
 	}
@@ -107,10 +107,11 @@ func (s *Shard) Try(ctx context.Context, addr string, m proto.Method, body []byt
 		send = s.SendAndConfirm
 	}
 	leads, err := send(attempt, addr, m, body, reply)
+	isUnanswered := Undone(err) || errors.Is(err, rpc.ErrNoReply)
 	switch {
 	case err == nil && !leads:
 		s.SeekLeader()
-	case ctx.Err() == nil && (Undone(err) || errors.Is(err, rpc.ErrNoReply)):
+	case ctx.Err() == nil && isUnanswered:
 		s.drop(addr, err)
 	}
 	return err

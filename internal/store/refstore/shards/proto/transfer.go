@@ -48,7 +48,7 @@ func (t Transfer) Set() cluster.SlotSet {
 func (t Transfer) Possible(source *Table) bool {
 	for slot, generation := range t.Slots {
 		s := source.Slots[slot]
-		if s.Generation != generation || s.State != Owned && (s.State != Frozen || s.Peer != t.To) {
+		if mayGive := s.State == Owned || s.State == Frozen && s.Peer == t.To; s.Generation != generation || !mayGive {
 			return false
 		}
 	}

@@ -29,7 +29,8 @@ func (r *replica) receive(ctx context.Context, t proto.Transfer) error {
 		}
 		for slot, generation := range t.Slots {
 			s := e.slots[slot]
-			if s.State == proto.Owned || s.Generation > generation || s.State == proto.Frozen && s.Generation == generation {
+			isHandingOver := s.State == proto.Frozen && s.Generation == generation
+			if s.State == proto.Owned || s.Generation > generation || isHandingOver {
 				return proto.ErrSlotsGone
 			}
 			e.slots[slot] = proto.SlotRow{State: proto.Arriving, Generation: generation, Peer: t.From}

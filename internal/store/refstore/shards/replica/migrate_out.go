@@ -84,7 +84,8 @@ func (r *replica) release(ctx context.Context, t proto.Transfer) error {
 	defer r.wakeTasks()
 	_, err = r.editTable(ctx, func(_ snapshot, e *tableEdit) error {
 		for slot, generation := range t.Slots {
-			if s := &e.slots[slot]; safe.Has(slot) && s.State == proto.Frozen && s.Generation == generation {
+			s := &e.slots[slot]
+			if isFrozenForIt := s.State == proto.Frozen && s.Generation == generation; safe.Has(slot) && isFrozenForIt {
 				s.State = proto.Stale
 			}
 		}

@@ -30,7 +30,8 @@ func (r *replica) recoveryEpoch() uint64 { return r.etcd.RecoveryEpoch() }
 // recovering reports whether the shard's table is from before a recovery, and so cannot be believed.
 func (r *replica) recovering() bool {
 	recoveryEpoch := r.recoveryEpoch()
-	if known := r.table.Load(); recoveryEpoch == 0 || known != nil && known.RecoveryEpoch >= recoveryEpoch {
+	known := r.table.Load()
+	if isFinished := known != nil && known.RecoveryEpoch >= recoveryEpoch; recoveryEpoch == 0 || isFinished {
 		return false
 	}
 	current := false

@@ -89,13 +89,14 @@ func (h *history) note(now time.Time, rev, used int64) {
 // due returns the revision to compact to now, or zero. It keeps pinned, unless that is too old.
 func (h *history) due(now time.Time, pinned int64) int64 {
 	rested, grown := now.Sub(h.compacted.at), h.used > h.leastUsed/3*4
-	if rested < minCompactInterval || rested < maxCompactInterval && !grown {
+	if isDue := rested >= maxCompactInterval || grown; rested < minCompactInterval || !isDue {
 		return 0
 	}
 	var rev int64
 	for i, s := range h.samples {
 		age := now.Sub(s.at)
-		if age >= proto.History && (s.rev <= pinned || i == 0 && age > maxHistory-minCompactInterval) {
+		pinHasLapsed := i == 0 && age > maxHistory-minCompactInterval
+		if age >= proto.History && (s.rev <= pinned || pinHasLapsed) {
 			rev = s.rev
 		}
 	}
