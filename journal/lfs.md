@@ -43,5 +43,6 @@ A failure to fetch them holds the refs back, so `--skip-lfs` exists for a reposi
 | With both changes below | 1 GiB | 823 | 355 | 1,306 | 776 | 82, 304 |
 
 So uploads have not been shown to reach half the disk's speed. SHA-256 is 31% of their CPU, on the goroutine that also copies, and a pack node syncs after each 4 MiB.
-Commit 37b7e39e hashes beside the copying, and bd946627 begins write-back in place of those syncs. Their gain is within the noise here, so both are left out until a quiet machine has timed them.
+Commit 37b7e39e hashes beside the copying, and bd946627 begins write-back in place of those syncs. Their gain is within the noise here, and both are left out.
+On a quiet machine, in turn, 2 GiB went up at 315, 684 and 683 MiB/s without the first, and at 615, 598 and 637 with it. The disk took 303 in the first run, and then 1,673 to 1,913.
 The stock client pushed and cloned 100 to 330 files of 10 KiB a second.
