@@ -20,8 +20,8 @@ const blockOverheadBytes = 256
 func windowBytes() int64 { return freshBytes * 3 / 8 }
 
 // fresh is a Store that keeps the blocks last used: those just read back, for the verifications that follow at
-// once, and those of trunk, which every verification searches. The gateway's cache will not do: once full, it turns away
-// what has been read only once.
+// once, and those of trunk, which every verification searches. In the gateway's cache, they would push out
+// what requests need.
 type fresh struct {
 	packstore.Store
 	*freshBlocks

@@ -43,12 +43,12 @@ type objectKey struct {
 
 // Cached returns an object if it is at hand. That says nothing of which lines hold it.
 func (r *Reader) Cached(id object.ID) (Object, bool) {
-	return r.objects.get(objectKey{r.Repo.ID, id})
+	return r.objects.Get(objectKey{r.Repo.ID, id})
 }
 
 // Cache keeps an object that has been checked and stored, for the next push to build on.
 func (r *Reader) Cache(id object.ID, o Object) {
-	r.objects.put(objectKey{r.Repo.ID, id}, o)
+	r.objects.offer(objectKey{r.Repo.ID, id}, o)
 }
 
 // Entry is a stored entry, and where it was found.

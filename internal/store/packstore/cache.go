@@ -6,16 +6,15 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/maypok86/otter/v2"
-
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/support/lru"
 )
 
 const (
 	// sequentialBlocks is the most blocks that a read may ask for and still count as a lookup.
 	sequentialBlocks = 8
-	// freshBytes is the size of the largest pack that is cached as it is written.
-	freshBytes = 256 << 10
+	// freshBytes is the size of the largest pack that is cached as it is written. That of a force-push has its whole branch.
+	freshBytes = 1 << 20
 	// blockOverheadBytes is about what it takes to remember a block.
 	blockOverheadBytes = 160
 )
@@ -37,12 +36,14 @@ type Cache struct {
 	self  cluster.NodeID
 	// hot holds what lookups read. What long reads pass through goes to passing, where others who
 	// read the same can share it, and where it displaces nothing that is hot.
-	hot, passing *otter.Cache[blockID, []byte]
+	hot, passing *blockCache
 	disk         *ring
 
 	mu       sync.Mutex
 	inFlight map[blockID]*sharedRead
 }
+
+type blockCache = lru.Cache[blockID, []byte]
 
 type blockID struct {
 	name Name
@@ -65,11 +66,8 @@ func NewCache(store Store, config CacheConfig) (*Cache, error) {
 	}, nil
 }
 
-func newBlockCache(size int64) *otter.Cache[blockID, []byte] {
-	return otter.Must(&otter.Options[blockID, []byte]{
-		MaximumWeight: uint64(max(size, 1)),
-		Weigher:       func(_ blockID, block []byte) uint32 { return uint32(cap(block) + blockOverheadBytes) },
-	})
+func newBlockCache(size int64) *blockCache {
+	return lru.New[blockID](size, func(block []byte) int64 { return int64(cap(block) + blockOverheadBytes) })
 }
 
 // Close gives the Cache's disk space back.
@@ -84,9 +82,7 @@ func (c *Cache) ReadBlocks(ctx context.Context, at Location, first int64, count 
 }
 
 // read keeps the blocks that it has to load in tier.
-func (c *Cache) read(
-	ctx context.Context, at Location, first int64, count int, tier *otter.Cache[blockID, []byte],
-) ([][]byte, error) {
+func (c *Cache) read(ctx context.Context, at Location, first int64, count int, tier *blockCache) ([][]byte, error) {
 	if _, _, err := at.Span(first, count); err != nil {
 		return nil, err
 	}
@@ -106,17 +102,17 @@ func (c *Cache) read(
 	return blocks, nil
 }
 
-func (c *Cache) inMemory(id blockID, tier *otter.Cache[blockID, []byte]) []byte {
-	if block, ok := tier.GetIfPresent(id); ok {
+func (c *Cache) inMemory(id blockID, tier *blockCache) []byte {
+	if block, ok := tier.Get(id); ok {
 		return block
 	}
 	if tier == c.passing {
-		entry, _ := c.hot.GetEntryQuietly(id)
-		return entry.Value
+		block, _ := c.hot.Peek(id)
+		return block
 	}
-	block, ok := c.passing.GetIfPresent(id)
+	block, ok := c.passing.Get(id)
 	if ok {
-		c.hot.Set(id, block)
+		c.hot.Put(id, block)
 	}
 	return block
 }
@@ -126,8 +122,8 @@ func (c *Cache) Delete(ctx context.Context, packs ...Location) error {
 	for _, at := range packs {
 		for n := range at.Blocks() {
 			id := blockID{at.Name, n}
-			c.hot.Invalidate(id)
-			c.passing.Invalidate(id)
+			c.hot.Remove(id)
+			c.passing.Remove(id)
 			c.disk.forget(id)
 		}
 	}
@@ -178,7 +174,7 @@ func (w *cachingWriter) keep(name Name) {
 		return
 	}
 	for n, block := range Split(w.fresh.Bytes()) {
-		w.cache.hot.Set(blockID{name, int64(n)}, bytes.Clone(block))
+		w.cache.hot.Put(blockID{name, int64(n)}, bytes.Clone(block))
 	}
 	w.fresh.Reset()
 	freshBuffers.Put(w.fresh)

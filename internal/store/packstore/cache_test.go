@@ -94,6 +94,20 @@ func TestAFreshPackIsReadFromMemoryUnlessTheReaderInsists(t *testing.T) {
 	}
 }
 
+func TestNewPacksDisplaceThoseThatWereOnceHot(t *testing.T) {
+	store, data := packstore.NewMemory(), storetest.Random(300_000)
+	cache := newCache(t, store, 4<<20, 0)
+	for uses := 30; uses > 0; uses-- {
+		at := storetest.Put(t, cache, data)
+		for n := range int64(uses) * at.Blocks() {
+			cache.ReadBlocks(t.Context(), at, n%at.Blocks(), 1)
+		}
+	}
+	if reads := store.Counts().Reads; reads != 0 {
+		t.Errorf("packs that had just been written took %d reads", reads)
+	}
+}
+
 func TestALongReadLeavesTheHotBlocksAlone(t *testing.T) {
 	store, data := packstore.NewMemory(), storetest.Random(4*packstore.BlockBytes)
 	hot, long := storetest.Put(t, store, data), storetest.Put(t, store, storetest.Random(16<<20))

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/maypok86/otter/v2"
-
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/stack"
 )
@@ -21,9 +19,7 @@ type sharedRead struct {
 }
 
 // fill completes blocks, which begin at block number first.
-func (c *Cache) fill(
-	ctx context.Context, at Location, first int64, blocks [][]byte, tier *otter.Cache[blockID, []byte],
-) error {
+func (c *Cache) fill(ctx context.Context, at Location, first int64, blocks [][]byte, tier *blockCache) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -44,9 +40,7 @@ func (c *Cache) fill(
 }
 
 // join finds a sharedRead for each missing block, and begins one for each run of them that has none.
-func (c *Cache) join(
-	at Location, first int64, blocks [][]byte, tier *otter.Cache[blockID, []byte],
-) (reads, begun []*sharedRead) {
+func (c *Cache) join(at Location, first int64, blocks [][]byte, tier *blockCache) (reads, begun []*sharedRead) {
 	reads = make([]*sharedRead, len(blocks))
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -73,7 +67,7 @@ func (c *Cache) join(
 	return reads, begun
 }
 
-func (c *Cache) run(ctx context.Context, r *sharedRead, at Location, tier *otter.Cache[blockID, []byte]) {
+func (c *Cache) run(ctx context.Context, r *sharedRead, at Location, tier *blockCache) {
 	r.err = panics.Guard(func() (err error) {
 		r.blocks, err = c.load(ctx, at, r.first, int(r.end-r.first))
 		return err
@@ -82,7 +76,7 @@ func (c *Cache) run(ctx context.Context, r *sharedRead, at Location, tier *otter
 		if len(r.blocks) > 1 {
 			block = bytes.Clone(block) // Or one cached block would keep all its neighbours in memory.
 		}
-		tier.Set(blockID{at.Name, r.first + int64(i)}, block)
+		tier.Put(blockID{at.Name, r.first + int64(i)}, block)
 	}
 	c.mu.Lock()
 	for n := r.first; n < r.end; n++ {
