@@ -51,6 +51,8 @@ type Disk struct {
 	// garbage is the bytes of small packs that were deleted since space was last reclaimed.
 	garbage atomic.Int64
 	full    atomic.Bool
+	// appended is the bytes of small packs that were stored since reclaiming was last considered.
+	appended atomic.Int64
 	// unmeasured is the bytes of small packs that were written since one of them had the disk measured.
 	unmeasured atomic.Int64
 	// unwritten is the bytes of small packs that are on their way to the disk.

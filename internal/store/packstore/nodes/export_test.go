@@ -22,7 +22,7 @@ func (d *Disk) Reclaim(ctx context.Context) error {
 	if d.full.Load() {
 		u.FreeBytes = 0
 	}
-	return d.reclaim(ctx, u)
+	return d.reclaim(ctx, u, sparseAt(u, false))
 }
 
 func (d *Disk) Salvage(ctx context.Context) error { return d.salvage(ctx) }

@@ -22,6 +22,8 @@ const (
 	// A segment goes once no more of it is live than this, which copies at most half of what it frees.
 	// A node tries harder as it fills.
 	sparsePercent, sparseWhenFullPercent = 33, 87
+	// While a node takes over busyBytes in each reclaimEvery and has room to spare, it waits for more of a segment to die.
+	sparseWhenBusyPercent, busyBytes, spareRoomFill = 10, 10 << 20, 0.2
 	// maxMovingPacks bounds the index entries that a round holds at once (I7).
 	maxMovingPacks = 1 << 18
 	// moveBytes are moved to an fsync, which pushes share.
@@ -37,8 +39,11 @@ func worthARound(u cluster.DiskUsage) bool {
 }
 
 // sparseAt is the percentage of live bytes up to which a segment goes.
-func sparseAt(u cluster.DiskUsage) int64 {
+func sparseAt(u cluster.DiskUsage, busy bool) int64 {
 	fill := u.Fill()
+	if busy && fill < spareRoomFill {
+		return sparseWhenBusyPercent
+	}
 	return min(max(int64(100*fill*fill), sparsePercent), sparseWhenFullPercent)
 }
 
@@ -55,17 +60,21 @@ func (d *Disk) discard(c Copy) {
 // keepReclaimed gives back the space of deleted small packs. Its first round is for those that were
 // deleted before the node started.
 func (d *Disk) keepReclaimed(ctx context.Context) {
-	for due := true; ; {
+	for due, putOff := true, false; ; {
 		background.Note(ctx, "find_unlisted_small_packs", d.salvage(ctx))
 		if !wait.For(ctx, reclaimEvery) {
 			return
 		}
 		u, _ := d.Usage() // A disk that cannot be measured will fail its writes too.
+		livePercent := sparseAt(u, d.appended.Swap(0) > busyBytes)
+		if putOff && livePercent >= sparsePercent {
+			due = true
+		}
 		if !due && !worthARound(u) {
 			continue
 		}
-		err := d.reclaim(ctx, u)
-		due = err != nil
+		err := d.reclaim(ctx, u, livePercent)
+		due, putOff = err != nil, livePercent < sparsePercent
 		background.Note(ctx, "reclaim_segments", err)
 	}
 }
@@ -78,13 +87,12 @@ type tally struct {
 
 // reclaim removes the segments that are mostly garbage, having moved what is left in them. So packs
 // that die together are never copied.
-func (d *Disk) reclaim(ctx context.Context, u cluster.DiskUsage) error {
+func (d *Disk) reclaim(ctx context.Context, u cluster.DiskUsage, livePercent int64) error {
 	defer d.garbage.Add(-u.DeletedBytes)
 	sparse, err := d.tallySegments(ctx)
 	if err != nil {
 		return err
 	}
-	livePercent := sparseAt(u)
 	sparse = slices.DeleteFunc(sparse, func(t tally) bool { return t.liveBytes > t.Bytes*livePercent/100 })
 	slices.SortFunc(sparse, func(a, b tally) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
 	for len(sparse) > 0 {

@@ -91,6 +91,7 @@ func (d *Disk) appendRecords(packs []segments.Record) error {
 	}
 	for _, r := range packs {
 		d.account(1, r.Size)
+		d.appended.Add(r.Size)
 	}
 	return nil
 }
