@@ -24,6 +24,8 @@ type build struct {
 	refdb.Update
 	// roots are the commits and tags that PendingPack adds to the line.
 	roots []object.ID
+	// arrivals are those that the ref's last line did not have. The index leads to the others already, through that line's pin.
+	arrivals []object.ID
 	// kept is those of its objects that the next push is likely to need.
 	kept map[object.ID]objectdb.Object
 	// awaitIndex waits for the writes to the index, and is nil until those have begun.
@@ -104,6 +106,9 @@ func (p *push) planAndWrite(ctx context.Context, reader *objectdb.Reader, u *upd
 	b.Line, b.Peeled, b.Forced, b.Positions = new(*pl.line), pl.peeled, pl.forced, len(pl.roots)
 	for _, root := range pl.roots {
 		b.roots = append(b.roots, root.ID)
+		if !root.isOn(u.current.Line) {
+			b.arrivals = append(b.arrivals, root.ID)
+		}
 	}
 	if len(b.roots) == 0 {
 		return nil
@@ -132,6 +137,9 @@ func (p *push) planAndWrite(ctx context.Context, reader *objectdb.Reader, u *upd
 	watch.lap(stageStore)
 	return nil
 }
+
+// isOn reports whether a root was found on a line, which may be nil.
+func (n *node) isOn(l *line.Line) bool { return n.on != nil && l != nil && n.on.ID == l.ID }
 
 // cacheKept leaves the new objects for the next push to build on.
 func (p *push) cacheKept(b *build) {

@@ -90,14 +90,14 @@ func (p *push) mayCreate(ctx context.Context, u *update) error {
 	return nil
 }
 
-// startIndexing begins to write hints of where a build's roots are, and returns the function that waits for them. They go
+// startIndexing begins to write hints of where a build's new roots are, and returns the function that waits for them. They go
 // beside the swap. If they fail, a search by id waits for the indexer.
 func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait func()) {
-	if len(b.roots) == 0 || u.Ref == p.Repo.Trunk {
+	if len(b.arrivals) == 0 || u.Ref == p.Repo.Trunk {
 		return func() {}
 	}
-	entries := make([]index.Entry, len(b.roots))
-	for i, id := range b.roots {
+	entries := make([]index.Entry, len(b.arrivals))
+	for i, id := range b.arrivals {
 		entries[i] = objectdb.RootHint(p.Repo.ID, id, b.Line.Name)
 	}
 	return p.putIndex(ctx, entries...)

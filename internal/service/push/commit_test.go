@@ -184,3 +184,23 @@ func TestAPushThatCanWriteNoHintLandsAndItsCommitCanBeLocated(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAmendHintsOnlyItsNewCommitAndTheOthersCanStillBeLocated(t *testing.T) {
+	c, git, first := start(t)
+	kept := edits(git, first, "src/a", 2)
+	old, amended := edits(git, kept, "src/b", 1), edits(git, kept, "src/c", 1)
+	c.Push(topic, old, git.Pack(old, first))
+	amend, hints := c.Request(topic, old, amended, git.Pack(amended, old)), 0
+	amend.PutIndex = func(ctx context.Context, entries ...index.Entry) error {
+		hints += len(entries)
+		return c.Index.Put(ctx, entries...)
+	}
+	if err := c.Pusher.Push(t.Context(), amend)[0].Err; err != nil || hints != 1 {
+		t.Errorf("it wrote %d hints: %v", hints, err)
+	}
+	for _, id := range []object.ID{kept, amended} {
+		if _, found, err := c.Store.NewReader(c.Repo).Discover(t.Context(), id); !found {
+			t.Errorf("%s was not found: %v", id, err)
+		}
+	}
+}
