@@ -29,6 +29,7 @@ func (w *Worker) uncachedReader(repo *cluster.Repo) *objectdb.Reader {
 func (w *Worker) dropEntries(ctx context.Context, removed []*refdb.Record) error {
 	batch, now := index.Batch{Store: w.ObjectDB.Index}, clock.Now()
 	lines := slices.DeleteFunc(slices.Clone(removed), func(r *refdb.Record) bool { return !r.Exists() && r.Kind != refdb.FormerLine })
+	consistency := removalConsistency(lines)
 	each(ctx, "index", lines, func(ctx context.Context, r *refdb.Record) (err error) {
 		if r.Line.Shared() {
 			err = errors.Join(batch.Add(ctx, removal(refdb.SharedEntry(r), now)),
@@ -36,12 +37,27 @@ func (w *Worker) dropEntries(ctx context.Context, removed []*refdb.Record) error
 		}
 		for i := 0; i < len(r.Line.Packs) && err == nil; i++ {
 			err = w.ObjectDB.EachRoot(ctx, r.Line.Packs[i].Location, 0, func(root pack.Root) error {
-				return batch.Add(ctx, removal(objectdb.RootEntry(r.Key.Repo, root.ID, r.Line.Name, now), now))
+				entry := removal(objectdb.RootEntry(r.Key.Repo, root.ID, r.Line.Name, now), now)
+				entry.Consistency = consistency
+				return batch.Add(ctx, entry)
 			})
 		}
 		return err
 	})
 	return batch.Flush(ctx)
+}
+
+// removalConsistency lets a few removals ride with other calls, since an entry that is left only costs space. A worker waits for
+// many, so that it does not outrun the nodes.
+func removalConsistency(lines []*refdb.Record) index.Consistency {
+	roots := 0
+	for _, r := range lines {
+		roots += int(r.Line.Len())
+	}
+	if roots > index.EntriesPerPut {
+		return index.Quorum
+	}
+	return index.Async
 }
 
 // refillEvery is how often the cluster's owner looks for gaps in the index. Nodes open them some time after they start.

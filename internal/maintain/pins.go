@@ -22,8 +22,8 @@ import (
 // removalsPerBatch is how many transactions share the calls that delete their packs and index entries.
 var removalsPerBatch = limit.Of(256, 2)
 
-// removeEvery is the longest pause between batches.
-const removeEvery = 100 * time.Millisecond
+// A batch has at least minRemovalsPerBatch, if so many are due. The pause after it is at most removeEvery for each.
+const minRemovalsPerBatch, removeEvery = 4, 100 * time.Millisecond
 
 // leasesTake is how long readers are given to lease their packs, once the grace period has been made shorter.
 const leasesTake = 3 * time.Second
@@ -100,9 +100,9 @@ func groupBySlot(records []*refdb.Record) (groups [][]*refdb.Record) {
 // disks with pushes, so they are spread over the time given, and give way to requests unless they are behind.
 func (s *shardOwner) reclaimBetweenScans(ctx context.Context, grace time.Duration, groups [][]*refdb.Record, within time.Duration) int {
 	var begun, removed atomic.Int64
-	size := min(len(groups)/max(1, int(within/removeEvery))+1, removalsPerBatch)
+	size := min(max(len(groups)/max(1, int(within/removeEvery))+1, minRemovalsPerBatch), removalsPerBatch)
 	batches, began := slices.Collect(slices.Chunk(groups, size)), time.Now()
-	step := min(removeEvery, within/time.Duration(max(1, len(batches))))
+	step := min(time.Duration(size)*removeEvery, within/time.Duration(max(1, len(batches))))
 	inParallel(ctx, max(2, sideBySide/size), batches, func(batch [][]*refdb.Record) {
 		if early := time.Duration(begun.Add(1)-1)*step - time.Since(began); early > 0 {
 			wait.For(ctx, early)
