@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -28,20 +29,41 @@ func rankWorkers(workers []cluster.Node, seed uint64) []cluster.Node {
 	return cluster.Rendezvous(workers, seed, candidates)
 }
 
-// ownerCandidates is rankWorkers with a shard's members first. They have its small packs, which are read when
-// pins expire. If all of them are workers, no other is needed: without them there is no shard to look after.
-func ownerCandidates(state *cluster.State, workers []cluster.Node, shard cluster.ShardID) []cluster.Node {
-	var ranked []cluster.Node
-	for _, id := range state.Shards[shard].Members {
-		if isWorker(state.Nodes[id]) {
-			ranked = append(ranked, state.Nodes[id])
+// workerSet is the workers of one State.
+type workerSet struct {
+	workers []cluster.Node
+	state   *cluster.State
+	leaders map[cluster.ShardID]string
+}
+
+func workerSetOf(state *cluster.State) workerSet {
+	return workerSet{workersOf(state), state, catalog.PreferredLeaders(state)}
+}
+
+// ownerCandidates returns those who stand to be a shard's maintenance owner.
+func (s workerSet) ownerCandidates(shard cluster.ShardID) []cluster.Node {
+	return s.nearest(shard, uint64(shard))
+}
+
+// nearest is rankWorkers with a shard's members first, since they have its small packs on their disks. Its preferred leader, which
+// has them cached, is first of all. If all the members are workers, no other is needed: without them there is no shard to look after.
+func (s workerSet) nearest(shard cluster.ShardID, seed uint64) []cluster.Node {
+	var ranked, followers []cluster.Node
+	members := s.state.Shards[shard].Members
+	for _, id := range members {
+		switch n := s.state.Nodes[id]; {
+		case !isWorker(n):
+		case n.Addr != "" && n.Addr == s.leaders[shard]:
+			ranked = append(ranked, n)
+		default:
+			followers = append(followers, n)
 		}
 	}
-	ranked = rankWorkers(ranked, uint64(shard))
-	if len(ranked) > 0 && len(ranked) == len(state.Shards[shard].Members) {
+	ranked = append(ranked, rankWorkers(followers, seed)...)
+	if len(ranked) > 0 && len(ranked) == len(members) {
 		return ranked
 	}
-	for _, n := range rankWorkers(workers, uint64(shard)) {
+	for _, n := range rankWorkers(s.workers, seed) {
 		if len(ranked) < candidates && !slices.Contains(ranked, n) {
 			ranked = append(ranked, n)
 		}
@@ -95,9 +117,9 @@ func (w *Worker) ownedNow(ctx context.Context) map[cluster.ShardID]bool {
 		}
 		return answers[n.ID]
 	}
-	workers := workersOf(state)
+	workers := w.workerSet.Of(state, workerSetOf)
 	for _, shard := range append(shardsOf(state), wholeCluster) {
-		ranked := ownerCandidates(state, workers, shard)
+		ranked := workers.ownerCandidates(shard)
 		place := slices.IndexFunc(ranked, func(n cluster.Node) bool { return n.ID == w.Self })
 		if place >= 0 && !slices.ContainsFunc(ranked[:place], atWork) {
 			mine[shard] = true

@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -16,14 +17,30 @@ func TestAShardsOwnWorkersAreFirstInLineToBeItsMaintenanceOwner(t *testing.T) {
 		state.Nodes[id] = cluster.Node{ID: id, Roles: cluster.RoleWorker}
 	}
 	var queue []cluster.NodeID
-	for _, n := range ownerCandidates(state, workersOf(state), 1) {
+	for _, n := range workerSetOf(state).ownerCandidates(1) {
 		queue = append(queue, n.ID)
 	}
 	if len(queue) != candidates || min(queue[0], queue[1]) != 40 || max(queue[0], queue[1]) != 50 || slices.Contains(queue, 3) {
 		t.Errorf("the line is %v", queue)
 	}
 	state.Shards[1].Members[0] = 60
-	if line := ownerCandidates(state, workersOf(state), 1); len(line) != 3 {
+	if line := workerSetOf(state).ownerCandidates(1); len(line) != 3 {
 		t.Errorf("all the members are workers, and the line is %v", line)
+	}
+}
+
+func TestAShardsPreferredLeaderLooksAfterItAndCompactsItsLines(t *testing.T) {
+	state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{}, Shards: map[cluster.ShardID]cluster.Shard{}}
+	for id := cluster.NodeID(1); id <= 12; id++ {
+		state.Nodes[id] = cluster.Node{ID: id, Addr: fmt.Sprint("host", id), Roles: cluster.RoleWorker}
+		state.Shards[cluster.ShardID(id)] = cluster.Shard{Members: []cluster.NodeID{id, id%12 + 1, (id+1)%12 + 1}}
+	}
+	workers := workerSetOf(state)
+	for shard := range state.Shards {
+		for _, ranked := range [][]cluster.Node{workers.ownerCandidates(shard), workers.nearest(shard, 777)} {
+			if len(ranked) != 3 || ranked[0].Addr != workers.leaders[shard] {
+				t.Errorf("%s leads shard %d, whose workers are %v", workers.leaders[shard], shard, ranked)
+			}
+		}
 	}
 }

@@ -24,7 +24,6 @@ type shardOwner struct {
 	// expiredBy is the grace period of the last expiry of pins.
 	expiredBy time.Duration
 	round     round
-	workerSet cluster.Memo[workerSet]
 	// movables is what the last scan left for the mover.
 	movables atomic.Pointer[movables]
 }

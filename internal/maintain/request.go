@@ -2,8 +2,6 @@ package maintain
 
 import (
 	"context"
-	"hash/crc32"
-	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -49,28 +47,11 @@ func (r *CompactionRequester) Run(ctx context.Context) {
 	})
 }
 
-// workerSet is the workers that a request can go to, in one State.
-type workerSet struct {
-	workers []cluster.Node
-	state   *cluster.State
-}
-
-func workerSetOf(state *cluster.State) workerSet {
-	return workerSet{workersOf(state), state}
-}
-
 // requestCompaction reports whether a worker took the line. A line always goes to the same one, so that two seldom
-// make the same compaction. That is a member of its shard if possible, which has its packs.
+// make the same compaction.
 func (s workerSet) requestCompaction(ctx context.Context, calls *rpc.Client, request compactionRequest) bool {
 	req, key := message.Encode(request.fields), request.lineKey
-	workers := rankWorkers(s.workers, uint64(key.slot()))
-	if members := s.state.Shards[s.state.Owners[key.slot()]].Members; len(members) > 0 {
-		member := members[crc32.ChecksumIEEE(key.ID[:])%uint32(len(members))]
-		if i := slices.IndexFunc(s.workers, func(n cluster.Node) bool { return n.ID == member }); i >= 0 {
-			workers = slices.Insert(workers, 0, s.workers[i])
-		}
-	}
-	for _, worker := range workers {
+	for _, worker := range s.nearest(s.state.Owners[key.slot()], uint64(key.slot())) {
 		if calls.Alive(worker.Addr) {
 			if _, err := calls.Call(ctx, worker.Addr, methodCompact, req); err == nil {
 				return true

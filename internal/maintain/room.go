@@ -110,11 +110,11 @@ func (m *roomMaker) forfeit(state *cluster.State, chosen forfeits) {
 // collectAll leaves out the shards that fail, whose garbage cannot go anyway.
 func (m *roomMaker) collectAll(ctx context.Context, state *cluster.State, request collectRequest) (all []lot) {
 	var mu sync.Mutex
-	workers := workersOf(state)
+	workers := m.workerSet.Of(state, workerSetOf)
 	each(ctx, "collect", shardsOf(state), func(ctx context.Context, shard cluster.ShardID) error {
 		ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 		defer cancel()
-		ranked := ownerCandidates(state, workers, shard)
+		ranked := workers.ownerCandidates(shard)
 		owner := slices.IndexFunc(ranked, func(n cluster.Node) bool { return m.isAtWork(ctx, n) })
 		if owner < 0 {
 			return errors.New("none of a shard's workers answers")

@@ -87,6 +87,7 @@ type Worker struct {
 	rebuilding *queue
 	pusher     *push.Pusher
 	minZones   cluster.Memo[int]
+	workerSet  cluster.Memo[workerSet]
 }
 
 // New returns a Worker that does nothing until Run.

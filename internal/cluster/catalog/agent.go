@@ -198,7 +198,7 @@ func (a *Agent) plan(state *cluster.State, g etcdgroup.Group) etcdgroup.Plan {
 	switch {
 	case g != etcdgroup.Catalog:
 		shard := state.Shards[g]
-		plan.MayFound, plan.Leader = !shard.Founded, a.leaders.Of(state, preferredLeaders)[g]
+		plan.MayFound, plan.Leader = !shard.Founded, a.leaders.Of(state, PreferredLeaders)[g]
 		for _, id := range shard.Members {
 			plan.Peers = append(plan.Peers, etcdgroup.Peer{ID: id, Addr: state.Nodes[id].Addr})
 		}

@@ -23,7 +23,7 @@ func TestEachMachineOfALargeClusterLeadsOneShard(t *testing.T) {
 			}
 		}
 		newLayout(s).addShards()
-		leaders := slices.Compact(slices.Sorted(maps.Values(preferredLeaders(s))))
+		leaders := slices.Compact(slices.Sorted(maps.Values(PreferredLeaders(s))))
 		if len(s.Shards) != test.shards || len(leaders) != test.leaders {
 			t.Errorf("%+v: there are %d shards, and %d nodes are to lead", test, len(s.Shards), len(leaders))
 		}

@@ -137,9 +137,9 @@ func shardsFor(nodes []cluster.Node) int {
 	return min(shards, maxShards)
 }
 
-// preferredLeaders gives each shard the address of the member that leads the fewest of those before it. A shard that shares
+// PreferredLeaders gives each shard the address of the member that leads the fewest of those before it. A shard that shares
 // no member with another has none.
-func preferredLeaders(s *cluster.State) map[cluster.ShardID]string {
+func PreferredLeaders(s *cluster.State) map[cluster.ShardID]string {
 	leaders, led, held := map[cluster.ShardID]string{}, map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
 	for _, shard := range s.Shards {
 		for _, member := range shard.Members {

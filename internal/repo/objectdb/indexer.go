@@ -150,9 +150,9 @@ func isUnreadable(err error) bool {
 	return errors.Is(err, packstore.ErrGone) || packstore.NoCopy(err) || errors.Is(err, pack.ErrDamaged)
 }
 
-// EachRoot visits a pack's roots after some position, and leaves nothing in the cache.
+// EachRoot visits a pack's roots after some position.
 func (s *Store) EachRoot(ctx context.Context, at packstore.Location, after line.Position, visit func(pack.Root) error) error {
-	p, err := pack.Open(ctx, packstore.Uncached(s.Packs), at)
+	p, err := pack.Open(ctx, s.inPassing(at), at)
 	if err != nil {
 		return err
 	}

@@ -87,15 +87,23 @@ func (s *Store) Compact(
 	ctx context.Context, name line.Name, run []line.Pack, to packstore.Store,
 ) (*refdb.Record, error) {
 	return s.Rewrite(ctx, refdb.Rewrite{Line: name, Run: run}, to, func(out io.Writer) (err error) {
-		from := packstore.Uncached(s.Packs) // no one will read these packs again
 		packs := make([]*pack.Reader, len(run))
 		for i, k := range run {
-			if packs[i], err = pack.Open(ctx, from, k.Location); err != nil {
+			if packs[i], err = pack.Open(ctx, s.inPassing(k.Location), k.Location); err != nil {
 				return err
 			}
 		}
 		return pack.Merge(ctx, out, packs)
 	})
+}
+
+// inPassing returns the view through which background work reads a pack once, and displaces nothing that requests need.
+// The leader of a shard has most of its small packs cached.
+func (s *Store) inPassing(at packstore.Location) packstore.Store {
+	if at.InBucket() || at.Size > packstore.FreshBytes {
+		return packstore.Uncached(s.Packs)
+	}
+	return packstore.Sequential(s.Packs)
 }
 
 // Tidy keeps the line of a record that was just written short. As a rule it tells a worker and

@@ -13,8 +13,8 @@ import (
 const (
 	// sequentialBlocks is the most blocks that a read may ask for and still count as a lookup.
 	sequentialBlocks = 8
-	// freshBytes is the size of the largest pack that is cached as it is written. That of a force-push has its whole branch.
-	freshBytes = 1 << 20
+	// FreshBytes is the size of the largest pack that is cached as it is written. That of a force-push has its whole branch.
+	FreshBytes = 1 << 20
 	// blockOverheadBytes is about what it takes to remember a block.
 	blockOverheadBytes = 160
 )
@@ -145,7 +145,7 @@ type cachingWriter struct {
 
 func (w *cachingWriter) Write(p []byte) (int, error) {
 	n, err := w.Writer.Write(p)
-	if w.fresh != nil && w.fresh.Len()+n <= freshBytes {
+	if w.fresh != nil && w.fresh.Len()+n <= FreshBytes {
 		w.fresh.Write(p[:n])
 	} else {
 		w.fresh = nil
@@ -185,7 +185,7 @@ func (w *cachingWriter) keep(name Name) {
 func (c *Cache) worthDisk(at Location) bool {
 	for part := range at.Parts {
 		if !slices.Contains(part.Nodes, c.self) {
-			return at.InBucket() || at.Size > freshBytes
+			return at.InBucket() || at.Size > FreshBytes
 		}
 	}
 	return false
