@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/pires/go-proxyproto"
@@ -57,13 +58,24 @@ func Origin(r *http.Request) string {
 }
 
 // AssumeOrigin lets a public URL that has a path, and so can only be a proxy's, stand for that proxy's headers.
+// A client that came directly may be unable to reach the proxy, and so is not sent there.
 func AssumeOrigin(r *http.Request, publicURL string) {
 	scheme, rest, _ := strings.Cut(publicURL, "://")
-	if host, path, _ := strings.Cut(rest, "/"); path != "" {
+	if host, path, _ := strings.Cut(rest, "/"); path != "" && isProxied(r, host) {
 		r.Header.Set("X-Forwarded-Proto", scheme)
 		r.Header.Set("X-Forwarded-Host", host)
 		r.Header.Set("X-Forwarded-Prefix", path)
 	}
+}
+
+// isProxied reports whether a request bears any sign of a proxy. With no settings, nginx gives none but HTTP/1.0.
+func isProxied(r *http.Request, publicHost string) bool {
+	for name := range r.Header {
+		if strings.HasPrefix(name, "X-Forwarded-") || slices.Contains([]string{"Forwarded", "Via", "X-Real-Ip"}, name) {
+			return true
+		}
+	}
+	return strings.EqualFold(r.Host, publicHost) || r.Proto == "HTTP/1.0"
 }
 
 // proxied is a connection that may begin with a header of the PROXY protocol. That is looked for only at the first read,
