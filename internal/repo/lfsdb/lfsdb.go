@@ -65,7 +65,7 @@ func Find(ctx context.Context, s *objectdb.Store, repo cluster.RepoID, oid strin
 }
 
 // Copy writes a range of a file. Every pack that a file ever has holds the same bytes. So a slow reader needs no lease:
-// if its pack has gone, it goes on in the one that the record names by then.
+// if its pack has gone, it goes on in the one that the record names by then. A file with no copy is marked as lost.
 func Copy(ctx context.Context, s *objectdb.Store, w io.Writer, r *refdb.Record, from, to int64) error {
 	for from < to {
 		at := r.Line.Packs[0].Location
@@ -78,6 +78,7 @@ func Copy(ctx context.Context, s *objectdb.Store, w io.Writer, r *refdb.Record, 
 			return err
 		}
 		if unmoved := r.Line.Packs[0].Equal(at); unmoved && packstore.NoCopy(failure) {
+			_, _ = s.NoteReadBack(ctx, r.Line.Name, r.Line.Packs[0], failure) // If this fails, the next reader marks it.
 			return fmt.Errorf("%w: %s", line.ErrLost, failure.Error())
 		} else if unmoved {
 			return fmt.Errorf("%w: %s", packstore.ErrUnavailable, failure.Error())

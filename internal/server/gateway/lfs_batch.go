@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/repo/lfsdb"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 )
 
@@ -96,6 +97,8 @@ func isTransferDue(op lfs.Operation, file lfs.Pointer, r *refdb.Record) (bool, e
 		return false, Problemf(http.StatusUnprocessableEntity, "the file with this id has %d bytes, and not %d", r.Pointer().Size, file.Size)
 	case !stored && op == lfs.Download:
 		return false, errNoLFSFile
+	case !r.IsSoundFile() && op == lfs.Download: // The stock client would try the transfer again and again.
+		return false, explainLFS(line.ErrLost)
 	case file.Size > lfsdb.MaxFileBytes:
 		return false, errLFSFileSize
 	}

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/internal/git/lfs"
+	"coppice.dev/coppice/internal/repo/lfsdb"
 	"coppice.dev/coppice/internal/server/gateway/gatewaytest"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
@@ -68,6 +70,38 @@ func TestAnLFSDownloadTakesARange(t *testing.T) {
 			if status, got := s.do("", s.writer, path, nil, "Range", "bytes="+test.ranges); status != test.status || got != test.want {
 				t.Errorf("%s gives %d, with %d bytes", test.ranges, status, len(got))
 			}
+		}
+	})
+}
+
+// The stock client tries a failed transfer again for most of a minute, and gives up at once only if the batch refuses it.
+func TestOnceADownloadFindsAFileLostABatchRefusesItAndAsksForIt(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		const content = "the only copy"
+		path, _ := s.upload(content, 0, content)
+		batch := func(op lfs.Operation) string {
+			request, _ := json.Marshal(lfs.Batch{Operation: op, Objects: []lfs.Object{{Pointer: lfs.PointerTo([]byte(content))}}})
+			_, answer := s.do("", s.writer, "/demo.git/info/lfs/objects/batch", bytes.NewReader(request))
+			return answer
+		}
+		file, err := lfsdb.Find(t.Context(), s.ObjectDB, s.Cluster.Repo.ID, lfs.PointerTo([]byte(content)).OID)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.ObjectDB.Packs.Delete(t.Context(), file.Line.Packs[0].Location)
+
+		_, got := s.do("", s.writer, path, nil)
+		for _, answer := range []string{got, batch(lfs.Download)} {
+			if !strings.Contains(answer, "no copy of this file") {
+				t.Errorf("a download is told %s", answer)
+			}
+		}
+		if answer := batch(lfs.Upload); !strings.Contains(answer, `"href"`) {
+			t.Errorf("whoever has the file is told %s", answer)
+		}
+		s.upload(content, 0, content)
+		if _, got := s.do("", s.writer, path, nil); got != content {
+			t.Errorf("the file was sent again, and gives %s", got)
 		}
 	})
 }
