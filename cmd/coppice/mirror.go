@@ -102,6 +102,7 @@ func (m *mirroring) run() (err error) {
 	if err != nil {
 		return err
 	}
+	defer opened.Close()
 	if !m.once && !m.config.DryRun {
 		m.follow(opened)
 		return nil

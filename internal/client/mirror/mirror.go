@@ -82,6 +82,9 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 	return m, err
 }
 
+// Close leaves the cache to the next mirror.
+func (m *Mirror) Close() { m.cache.close() }
+
 const defaultUser = "mirror"
 
 var userName = regexp.MustCompile(`^[\w.-]{1,40}$`)
