@@ -30,6 +30,9 @@ func SetLargePlanItems(t *testing.T, items int) {
 // SetResendAllowance sets how many bytes a walk sends before it finds out whether the client has them.
 func SetResendAllowance(t *testing.T, bytes int64) { setLimit(t, &resendAllowanceBytes, bytes) }
 
+// SetHeldBytes sets how much of an answer is held back.
+func SetHeldBytes(t *testing.T, bytes int) { setLimit(t, &heldBytes, bytes) }
+
 func setLimit[T any](t *testing.T, limit *T, value T) {
 	usual := *limit
 	*limit = value

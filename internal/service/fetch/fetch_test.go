@@ -421,6 +421,33 @@ func TestFetchFailsLoudlyOnceItHasBegun(t *testing.T) {
 	}
 }
 
+// Its acknowledgments are too long to hold back. Once they have left, Git can be told of a failure only in a band.
+func TestALongRoundOfVersion0IsPlannedBeforeItIsAnswered(t *testing.T) {
+	fetch.SetHeldBytes(t, 0)
+	w := newWorld(t, 0)
+	var round bytes.Buffer
+	haves, tip := protocol.NewWriter(&round), w.edit(trunk, "README", 0)
+	for i := range 700 {
+		tip = w.author.Commit(pushtest.Files{"count": fmt.Sprint(i)}, tip)
+		haves.IDLine("have", tip)
+	}
+	haves.Line("done")
+	must(0, haves.Send())
+	w.push(trunk, tip)
+	w.commit(topic, pushtest.Files{"mine": "1"}, tip)
+	w.edit(topic, "mine", 2)
+	must(0, w.Packs.Delete(t.Context(), w.Record(topic).Line.Packs[0].Location))
+	w.reconnect(w.Packs, w.Index)
+
+	var out bytes.Buffer
+	args := &protocol.FetchRequest{Wants: w.listed(trunk, topic), Capabilities: protocol.Capabilities{"multi_ack_detailed", "side-band-64k"}}
+	_, failure := w.fetcher.ServeV0(t.Context(), &out, protocol.NewReader(&round), w.request(args), true)
+	_, first, err := protocol.NewReader(&out).Line()
+	if told, _ := errors.AsType[protocol.RemoteError](err); !strings.Contains(string(told), "tried again") {
+		t.Errorf("the fetch ended with %v, and the client was first told %q, %v", failure, first, err)
+	}
+}
+
 // slow takes a second over every read.
 type slow struct{ packstore.Store }
 

@@ -89,13 +89,16 @@ func (n *negotiation) round(ctx context.Context, s *session) error {
 	if err := n.checkBoundary(ctx, s); err != nil {
 		return err
 	}
-	n.writeBoundary(s)
-	n.acknowledge(s.Args, found, common, ready, last)
-	if !last {
-		n.common = common
-		return nil
+	reply := func() {
+		n.writeBoundary(s)
+		n.acknowledge(s.Args, found, common, ready, last)
 	}
-	return n.sendPack(ctx, s, s.Args.Capabilities.Framing(), func() {})
+	if last { // After this reply the client reads only bands, so it waits for the plan, which may fail.
+		return n.sendPack(ctx, s, s.Args.Capabilities.Framing(), reply)
+	}
+	reply()
+	n.common = common
+	return nil
 }
 
 // acknowledge answers a round in whichever of the three dialects the client chose. The pack follows the last.
