@@ -32,6 +32,8 @@ type roomMaker struct {
 	*Worker
 	// retire asks for an early retirement.
 	retire chan struct{}
+	// choseLast is whether the last turn chose any garbage.
+	choseLast bool
 
 	mu sync.Mutex
 	// given is the whole verdict, and retired the part of it that has been through an early retirement. Their maps
@@ -89,7 +91,9 @@ func (m *roomMaker) makeRoom(ctx context.Context) (time.Duration, error) {
 	}
 	m.forfeit(state, chosen)
 	took := time.Since(began)
-	if refusing := request.Within == 0; refusing && chose {
+	gaining := chose || m.choseLast // A burst may at once take the room that this turn has made.
+	m.choseLast = chose
+	if refusing := request.Within == 0; refusing && gaining {
 		return max(took, time.Second), nil
 	}
 	return max(makeRoomEvery-took, took-makeRoomEvery), nil // A long scan earns a long rest.

@@ -249,13 +249,13 @@ func TestGarbageKeepsGoingWhileABurstTakesAllTheRoomThatIsMade(t *testing.T) {
 			w.pushNoise("heavy", "refs/heads/noise")
 			time.Sleep(lotSpan)
 		}
-		time.Sleep(soon)
+		time.Sleep(soon + time.Second/2) // The burst then never writes at the very moment of a turn.
 		before := w.stored()
 		for range 2 * makeRoomEvery / time.Second {
 			w.capacity.Store(w.stored() - 2<<20)
 			time.Sleep(time.Second)
 		}
-		if left := w.stored(); left > before*3/4 {
+		if left := w.stored(); left > before/5 {
 			t.Errorf("writes are being refused, and %d bytes are left of %d", left, before)
 		}
 	})
