@@ -1,5 +1,5 @@
 """A cluster of node processes, the proxies between them, and the faults that are played on it."""
-import contextlib, http.client, json, mmap, os, random, shutil, signal, socket, struct, subprocess, sys, threading, time
+import contextlib, glob, http.client, json, mmap, os, random, shutil, signal, socket, struct, subprocess, sys, threading, time
 
 GRACE, PATIENCE, MAX_NODES = 10, 120, 48  # seconds; seconds in which a cluster must heal; names that a run can use up
 SETTLE = 5  # seconds after a node or a link fails or returns in which ordinary requests may still fail
@@ -371,6 +371,20 @@ class Cluster:
 
     def fault_old_disk(self):
         self.fault_empty_disk(old=True)
+
+    def fault_rot(self):
+        """Bits flip among a minority's packs as they run, and their caches go. Then `fsck` reads every copy, as a daily scrub would."""
+        with self.frozen(victims := self.minority()):
+            for node in victims:
+                shutil.rmtree(f"{node.dir}/cache", ignore_errors=True)
+                for path in glob.glob(f"{node.dir}/packs/**", recursive=True):
+                    with quiet(OSError, ValueError), open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+                        for _ in range(min(1 + len(data) // 50_000, 200)):
+                            data[random.randrange(len(data))] ^= 1 << random.randrange(8)
+        self.hold("rot", victims)
+        for repo in "r", "m":
+            report = self.call(self.nodes[0], "POST", f"repos/{repo}/fsck", timeout=PATIENCE)[1]
+            self.record.add("healed", after=f"fsck of {repo}", ok=not report.get("failures"), status=report)
 
     def fault_amnesia(self):
         """Two zones take writes. One then forgets them and the other freezes, as the third, which never had them, returns."""

@@ -522,6 +522,12 @@ def short_id(h):
 
 
 @rule
+def obeyed(h):
+    """Once an administrator's change is acknowledged, every node answers as that change requires, or fails."""
+    return (show(line) if line["got"] != line["expected"] else None for line in h.of["effect"] if line["got"] != "failed")
+
+
+@rule
 def headed(h):
     """Once a repository's first push is acknowledged, a clone through any node checks that out, unless the pusher was warned."""
     return (show(line) if line["got"] != line["expected"] else None for line in h.of["head"] if not line["warned"])
