@@ -382,7 +382,7 @@ class Cluster:
                         for _ in range(min(1 + len(data) // 50_000, 200)):
                             data[random.randrange(len(data))] ^= 1 << random.randrange(8)
         self.hold("rot", victims)
-        for repo in "r", "m":
+        for repo in [repo["name"] for repo in self.insist("GET", "repos")[1]["repos"]]:
             report = self.call(self.nodes[0], "POST", f"repos/{repo}/fsck", timeout=PATIENCE)[1]
             self.record.add("healed", after=f"fsck of {repo}", ok=not report.get("failures"), status=report)
 

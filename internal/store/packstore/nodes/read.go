@@ -45,13 +45,16 @@ func (c *Client) readListed(
 	sources, req := c.sources(at, int(first/chunkBlocks)), request{name: at.Name, size: at.Size, first: first, count: uint64(count)}.encode()
 	var failures []error
 	// hope is whether some node that failed may yet turn out to have the blocks.
-	hope := false
+	hope, damaged := false, 0
 	start := func(i int, answers chan<- answer) { c.startRead(sources[i], req, count, answers) }
 	accept := func(a answer) bool {
 		checked, err := a.check(at, first, count)
 		if err != nil {
 			readFailovers.Inc()
 			failures, hope = append(failures, err), hope || a.mayHave(err)
+			if errors.Is(err, packstore.ErrDamaged) {
+				damaged++
+			}
 			return false
 		}
 		checksummed, blocks = a.checksummed, checked
@@ -65,8 +68,25 @@ func (c *Client) readListed(
 		return checksummed, blocks, err
 	case hope:
 		return nil, nil, readFailure(at, failures)
+	case damaged > 1 && count > 1:
+		return c.readHalves(ctx, timing, at, first, count)
 	}
 	return nil, nil, &packstore.NoCopyError{Name: at.Name, Cause: readFailure(at, failures)}
+}
+
+// readHalves is for copies that are all damaged, and perhaps in different blocks.
+func (c *Client) readHalves(
+	ctx context.Context, timing *rpc.Timing, at packstore.Location, first int64, count int,
+) (checksummed []byte, blocks [][]byte, _ error) {
+	head, headBlocks, err := c.readListed(ctx, timing, at, first, count/2)
+	if err != nil {
+		return nil, nil, err
+	}
+	tail, tailBlocks, err := c.readListed(ctx, timing, at, first+int64(count/2), count-count/2)
+	if err != nil {
+		return nil, nil, err
+	}
+	return slices.Concat(head, tail), slices.Concat(headBlocks, tailBlocks), nil
 }
 
 // mayHave reports whether a node whose answer failed has neither said that it has no sound copy, nor been

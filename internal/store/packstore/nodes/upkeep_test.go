@@ -74,6 +74,19 @@ func TestFlippedBitsAreFoundReadAroundAndRepaired(t *testing.T) {
 	}
 }
 
+func TestCopiesThatAreDamagedInDifferentBlocksMendEachOther(t *testing.T) {
+	c, data := start(t, "ab", 2), storetest.Random(3*packstore.BlockBytes)
+	at := putEverywhere(t, c, data)
+	for i, n := range c.Nodes {
+		flip(t, n, data[(i+1)*packstore.BlockBytes:][:30])
+	}
+	n := c.Nodes[1]
+	storetest.Expect(t, n.Packs, at, data)
+	if err := errors.Join(n.Disk.Scrub(t.Context()), n.Packs.CopyTo(t.Context(), n.ID, at), n.Packs.Verify(t.Context(), n.ID, at)); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestACorruptTableIsCutOutSoThatTheNodeGoesOn(t *testing.T) {
 	c, data := start(t, "abc", 3), storetest.Random(100)
 	at, n := putEverywhere(t, c, data), c.Nodes[0]
