@@ -284,8 +284,9 @@ func unauthorized(err error) error {
 
 // Authorize gives the call its repository, if its credential allows that access.
 func (g *Gateway) Authorize(ctx context.Context, c *Call, name string, access auth.Access) error {
-	// Any other credential is for a repository that is older than itself.
-	mayBeNew := g.Catalog.State().RepoNamed(name) == nil && c.Who.Access == auth.Admin
+	// This node may have missed a creation, a rename or an undeletion.
+	known := g.Catalog.State().RepoNamed(name)
+	mayBeNew := known == nil || !c.Who.Allows(known.ID, auth.Read)
 	if mayBeNew && g.Catalog.CatchUp(ctx) != nil {
 		return errMayBeNew("repository")
 	}
