@@ -180,3 +180,11 @@ still sent them a third of the load. At 35 s they were killed, and their folders
 | A slow shard's successor | While the leader answers pings, a node searches only after 400 ms, and ten times a second over all shards. |
 | Signs of life | Pings are spaced by the number of peers that a node waits for, or for a slow peer by the number of nodes. All dead peers share 100 dials a second. |
 | Quota levels | Nothing: one node takes a report a second from each gateway that is counting. |
+
+## Fourth round: did a push get dearer?
+
+**The question.** Nine machines of two cores took 1,700 pushes a second at `7a44405`, and 1,000 at `3919b055` on another day. Is that the code or the machines?
+One machine cannot say, since the tunnel's cost for each packet is half of the bill. We run `7a44405`, `2f65cbc` and `b605db86` in turn on the same nine, three times each.
+
+**The second question.** Which packets does a push have among many machines that it lacks among nine, and which of them can go? Most are sent only when machines are full,
+and links are too many to share packets. We count them on 72 machines, with each change alone.
