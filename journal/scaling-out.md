@@ -170,6 +170,46 @@ still sent them a third of the load. At 35 s they were killed, and their folders
 
 `fsck` then checked only 3,000 refs in the 25 s that we gave it. We did not restart or replace the zone.
 
+## Fourth round: count the packets
+
+### Had a push got dearer?
+
+Nine machines of two cores took 1,700 pushes a second at `7a44405`, and 1,000 at `3919b055` on another day. One machine could not say whether that was the code, since the tunnel is half of the bill.
+We suspected thinner batches, spare threads and sideloads. **It was the machines.** Three builds ran in turn on the same nine, each with its own generator, 288 clients and the load above, for 16 s after 9:
+
+| | Pushes a second | p99, ms | Coppice's CPU for a push, ms | Packets |
+|---|---|---|---|---|
+| `7a44405` | 1,128, 1,130, 1,160 | 675, 477, 496 | 6.3 to 6.6 | 31 to 32 |
+| `2f65cbc` | 805, 762, 819 | 746, 769, 754 | 9.2 to 10.5 | 38 to 39 |
+| `b605db86` | 1,165, 1,260, 1,168 | **966, 703, 731** | 6.3 to 7.2 | 27 to 30 |
+
+A first run, of `7a44405` on untouched memory, gave 1,009. The tail at saturation is longer than it was. Every machine now leads a shard, and a commit took 240 ms on the slowest, against 18 on the median one.
+
+### Which packets can a large cluster do without?
+
+Most of the extra ones are sent only when machines are full, so we counted on 72 of them. Each row is one run, counted at the servers for 12 s, for a push.
+
+| | Pushes a second | CPU, with the tunnel's, ms | Packets | What it removed |
+|---|---|---|---|---|
+| Eight clusters of nine, first and last | 8,520; 8,450 | 12.6; 12.7 | 28; 28 | |
+| One cluster, twice | 6,160; 6,440 | 16.7; 15.9 | 43; 41 | |
+| Later pings, and one doubt a second | 6,530 | 15.8 | 40 | Pings: 0.8 to 0.35 |
+| Leaders collect the terms of every read | 6,740 | 15.4 | 40 | Calls for terms: 1.2 to 0.6 |
+| The indexer runs half as often | 6,120 | 16.6 | 42 | Writes of the index: 2.4 to 2.2 |
+| Log entries 60 ms apart | 6,480 | 16.0 | 41 | Appends: 1.1 to 0.9 |
+| Slow leaders are kept | 6,380 | 16.3 | 42 | |
+
+Four machines' counts were lost for the last three rows and the last baseline, whose rates are scaled up from 68. **Each trial removed what it aimed at, and none moved the rate by more than two runs differ.**
+A trial that sent a push's entry of the index lazily was wrong, and made more calls.
+
+- **A packet costs 0.27 ms, at both ends together:** 0.18 in the tunnel, and 0.09 in Coppice. That is the slope between nine machines and 72, where bytes hardly differ. So packets are three fifths of a push even on nine.
+- **A call on a quiet link is three packets, and on a busy one about two.** TCP acknowledges a reply by itself unless another call follows within 40 ms. Among 216 machines a link has three calls a second.
+- `TCP_QUICKACK`, cleared after each read and write, took a model of such a link from 3.2 packets a call to 3.0, and one of Raft's streams from 2.0 to 1.6. That is about 5% of CPU here for a system call a message, and was not built.
+
+### Again on 216
+
+**The question.** Pings, doubts and the indexer's calls were a larger share among 216 machines than among 72. With those cut, how near to linear is that cluster, and does it still lose a zone without a wrong answer?
+
 ## Finer points, as built
 
 | Every node wants | What bounds the load on the few |
@@ -180,11 +220,3 @@ still sent them a third of the load. At 35 s they were killed, and their folders
 | A slow shard's successor | While the leader answers pings, a node searches only after 400 ms, and ten times a second over all shards. |
 | Signs of life | Pings are spaced by the number of peers that a node waits for, or for a slow peer by the number of nodes. All dead peers share 100 dials a second. |
 | Quota levels | Nothing: one node takes a report a second from each gateway that is counting. |
-
-## Fourth round: did a push get dearer?
-
-**The question.** Nine machines of two cores took 1,700 pushes a second at `7a44405`, and 1,000 at `3919b055` on another day. Is that the code or the machines?
-One machine cannot say, since the tunnel's cost for each packet is half of the bill. We run `7a44405`, `2f65cbc` and `b605db86` in turn on the same nine, three times each.
-
-**The second question.** Which packets does a push have among many machines that it lacks among nine, and which of them can go? Most are sent only when machines are full,
-and links are too many to share packets. We count them on 72 machines, with each change alone.
