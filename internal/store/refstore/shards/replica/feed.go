@@ -23,11 +23,11 @@ import (
 const (
 	// feedInterval is how often a consumer is fed unasked, and its cursor saved.
 	feedInterval = time.Second
-	// A consumer that scatters waits another feedInterval for every nodesPerInterval nodes, up to maxFeedInterval.
-	nodesPerInterval, maxFeedInterval = 48, 10 * time.Second
-	// For each of those, its rescan rests rescanRests times as long as a page took. Every shard rescans at once, and flat out
-	// they would take all the cores of the cluster (journal/full-size.md).
-	rescanRests = 3
+	// A consumer that scatters takes scatterRests for every nodesPerScatter nodes. Between batches each is a feedInterval,
+	// so that its calls do not grow with the cluster. In a rescan each is as long as a page took: every shard rescans at once,
+	// and flat out they would take all the cores of the cluster (journal/full-size.md).
+	nodesPerScatter, scatterRests = 48, 3
+	maxFeedInterval               = 15 * time.Second
 	// A cursor that has passed nothing of interest is saved only once it has gone idleRevisions further.
 	idleRevisions = LogWindow
 )
@@ -106,24 +106,25 @@ type feeder struct {
 	rested time.Time
 }
 
-// scatter is how many times a consumer's batch goes to nodesPerInterval nodes.
-func (f *feeder) scatter() int {
+// rests is how many the consumer takes in a cluster of the present size.
+func (f *feeder) rests() int {
 	if !f.feed.Scatters {
 		return 0
 	}
-	return len(f.pool.Catalog.State().Nodes) / nodesPerInterval
+	return len(f.pool.Catalog.State().Nodes) / nodesPerScatter * scatterRests
 }
 
 // runFeed is safe if an old leader is doing the same. The consumer then gets some changes twice.
 func (r *replica) runFeed(termCtx context.Context, feed *feed) {
 	f := &feeder{replica: r, feed: feed}
-	ticks := time.Tick(min(feedInterval*time.Duration(1+f.scatter()), maxFeedInterval))
+	ticks := time.NewTicker(feedInterval)
 	for termCtx.Err() == nil && r.leads() {
 		var err error
 		select {
 		case <-feed.wake:
 			err = f.pass(termCtx)
-		case <-ticks:
+		case <-ticks.C:
+			ticks.Reset(min(feedInterval*time.Duration(1+f.rests()), maxFeedInterval))
 			err = errors.Join(f.pass(termCtx), f.save())
 		case <-termCtx.Done():
 		}

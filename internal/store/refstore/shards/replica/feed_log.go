@@ -32,7 +32,7 @@ func (f *feeder) pass(ctx context.Context) error {
 	if isDue := f.at.rescan != "" && !time.Now().Before(f.rested); isDue && err == nil {
 		began := time.Now()
 		err = f.offerRescan(ctx)
-		rest := time.Since(began) * time.Duration(rescanRests*f.scatter())
+		rest := time.Since(began) * time.Duration(f.rests())
 		f.rested = time.Now().Add(min(rest, timeouts.ShardCall/2)) // Its waiters give up after a ShardCall.
 	}
 	if errors.Is(err, etcdgroup.ErrCompacted) {

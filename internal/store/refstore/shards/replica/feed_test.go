@@ -184,6 +184,37 @@ func TestTheWaitForAConsumerOutlastsASlowPageOfARescan(t *testing.T) {
 	}
 }
 
+func (r *rig) addManyNodes() {
+	large := *r.State()
+	large.Nodes = maps.Clone(large.Nodes)
+	for id := range cluster.NodeID(nodesPerScatter) {
+		large.Nodes[1000+id] = cluster.Node{ID: 1000 + id}
+	}
+	r.Current.Store(&large)
+}
+
+func TestAConsumerThatScattersIsFedLessOftenOnceTheClusterHasGrown(t *testing.T) {
+	t.Parallel()
+	offered := make(chan time.Time, 100)
+	r := newRig(t, 1, 1, 1, refstore.Consumer{Name: "wide", Scatters: true, Take: func(_ context.Context, b refstore.Batch) error {
+		if len(b.Changes) > 0 {
+			offered <- time.Now()
+		}
+		return nil
+	}})
+	f := r.NewFixture()
+	change := func(value string) time.Time {
+		f.Set(f.Key("b"), value)
+		return <-offered
+	}
+	change("small")
+	r.addManyNodes()
+	grown := change("grown")
+	if gap := change("later").Sub(grown); gap < scatterRests*feedInterval {
+		t.Errorf("batches were offered %v apart", gap)
+	}
+}
+
 func TestARescanInALargeClusterRestsBetweenPagesThoughSomeoneWaits(t *testing.T) {
 	t.Parallel()
 	const page = 100 * time.Millisecond
@@ -197,16 +228,11 @@ func TestARescanInALargeClusterRestsBetweenPagesThoughSomeoneWaits(t *testing.T)
 	}})
 	f := r.NewFixture()
 	f.Fill("b", proto.PageEntries+1)
-	large := *r.State()
-	large.Nodes = maps.Clone(large.Nodes)
-	for id := range cluster.NodeID(nodesPerInterval) {
-		large.Nodes[1000+id] = cluster.Node{ID: 1000 + id}
-	}
-	r.Current.Store(&large)
+	r.addManyNodes()
 	if err := cmp.Or(f.Store.Rescan(t.Context(), "wide"), f.Store.AwaitConsumer(t.Context(), "wide")); err != nil {
 		t.Fatal(err)
 	}
-	if first, second := <-offered, <-offered; second.Sub(first) < (1+rescanRests)*page {
+	if first, second := <-offered, <-offered; second.Sub(first) < (1+scatterRests)*page {
 		t.Errorf("pages that take %v were offered %v apart", page, second.Sub(first))
 	}
 }
