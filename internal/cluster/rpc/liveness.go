@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"coppice.dev/coppice/internal/support/trial"
 	"time"
 
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -15,7 +16,7 @@ func (c *Client) adjustSlack() {
 	var gap time.Duration
 	for _, p := range c.peers {
 		if !p.down.Load() && p.idleFor() == 0 {
-			gap += pingGapPerLink
+			gap += trial.Or("p", 3*pingGapPerLink, pingGapPerLink)
 		}
 	}
 	c.slack.Store(int64(min(max(gap-timeouts.Ping, 0), timeouts.Failover)))
@@ -42,6 +43,7 @@ func (out *outbound) watch() {
 		return
 	case !out.pinged:
 		out.pinged, out.silentSince = true, time.Now().Add(-out.pingAfter)
+		trial.Add("ping_wait", 1)
 		out.ping()
 	case silence >= out.dropAfter:
 		out.link.close(errSilent)

@@ -2,6 +2,7 @@ package shards
 
 import (
 	"context"
+	"coppice.dev/coppice/internal/support/trial"
 	"errors"
 	"fmt"
 	"slices"
@@ -263,6 +264,9 @@ func combine(parts []*readPart) (queries []refstore.Query, places []int) {
 }
 
 func (s *shard) ask(ctx context.Context, queries []refstore.Query) ([]refstore.Result, error) {
+	if trial.On("t") && s.Local() == nil && !slices.ContainsFunc(queries, isHot) {
+		return s.askBy(ctx, proto.MethodSharedRead, queries)
+	}
 	return s.askBy(ctx, proto.MethodRead, queries)
 }
 
