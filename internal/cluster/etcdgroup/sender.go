@@ -1,7 +1,6 @@
 package etcdgroup
 
 import (
-	"coppice.dev/coppice/internal/support/trial"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,11 +77,10 @@ func (c *sender) Send(messages []*raftpb.Message) {
 		default:
 			c.held[m.GetTo()] = m
 			if c.timer == nil {
-				c.timer = time.AfterFunc(trial.Or("c", 2*noticeDelay, noticeDelay), c.release)
+				c.timer = time.AfterFunc(noticeDelay, c.release)
 			}
 			continue
 		}
-		trial.Add(m.GetType().String(), 1)
 		c.Transporter.Send(messages[i : i+1])
 	}
 	if len(c.held) == 0 && c.timer != nil && c.timer.Stop() {
@@ -104,7 +102,6 @@ func (c *sender) release() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range c.held {
-		trial.Add("notice", 1)
 		c.Transporter.Send([]*raftpb.Message{m})
 	}
 	clear(c.held)

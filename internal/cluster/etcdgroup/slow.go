@@ -2,7 +2,6 @@ package etcdgroup
 
 import (
 	"context"
-	"coppice.dev/coppice/internal/support/trial"
 	"slices"
 	"time"
 
@@ -43,7 +42,7 @@ func (m *Member) replaceSlowLeaders(ctx context.Context, e *engine) {
 		for _, member := range voters {
 			m.host.client.Probe(member.Addr)
 		}
-		if !trial.On("s") && m.majorityFindsSlow(ctx, e, voters, leader) && e.Lead() == leader {
+		if m.majorityFindsSlow(ctx, e, voters, leader) && e.Lead() == leader {
 			m.log.Warn("the leader is slow, and is being replaced; check that node's disk, load and network")
 			slowLeaders.Inc()
 			e.sender.guard.ignored.Store(leader)

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"cmp"
-	"coppice.dev/coppice/internal/support/trial"
 	"log/slog"
 	"math/bits"
 	"slices"
@@ -93,7 +92,7 @@ func (c *Client) UsualLag() time.Duration {
 // Probe pings a peer that has not just answered, for a caller that needs it judged and has nothing to ask it.
 func (c *Client) Probe(addr string) {
 	if !c.isSelf(addr) {
-		c.peer(addr).probe(trial.Or("q", 6*probeEvery, probeEvery))
+		c.peer(addr).probe(probeEvery)
 	}
 }
 

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"coppice.dev/coppice/internal/support/trial"
 	"fmt"
 	"sync"
 	"time"
@@ -54,8 +53,6 @@ func (in *inbound) serve() error {
 // answer replies to a call at once, or starts work on it.
 func (in *inbound) answer(call frame) error {
 	var reply frame
-	trial.Add("n:"+string(call.method), 1)
-	trial.Add("b:"+string(call.method), len(call.body))
 	switch {
 	case in.caller.superseded.Load():
 		reply = refusal(ErrSuperseded)
@@ -68,7 +65,6 @@ func (in *inbound) answer(call frame) error {
 		reply = refusal(errBusy)
 	}
 	reply.id, reply.lag = call.id, in.lag()
-	trial.Add("b:"+string(call.method), len(reply.body))
 	if call.kind == frameRider {
 		in.link.hold(reply)
 		return nil
@@ -95,7 +91,6 @@ func (in *inbound) start(call frame) bool {
 		began := uptime()
 		reply := in.server.run(ctx, call.method, call.body)
 		reply.id, reply.worked, reply.lag = call.id, uptime()-began, in.lag()
-		trial.Add("b:"+string(call.method), len(reply.body))
 		_ = in.link.send(in.link.dead, reply) // On a dead link, the caller has its answer already.
 		in.server.recycle(call.method, reply.body)
 		cancel()

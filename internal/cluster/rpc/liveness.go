@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"coppice.dev/coppice/internal/support/trial"
 	"time"
 
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -16,7 +15,7 @@ func (c *Client) adjustSlack() {
 	var gap time.Duration
 	for _, p := range c.peers {
 		if !p.down.Load() && p.idleFor() == 0 {
-			gap += trial.Or("p", 3*pingGapPerLink, pingGapPerLink)
+			gap += pingGapPerLink
 		}
 	}
 	c.slack.Store(int64(min(max(gap-timeouts.Ping, 0), timeouts.Failover)))
@@ -43,7 +42,6 @@ func (out *outbound) watch() {
 		return
 	case !out.pinged:
 		out.pinged, out.silentSince = true, time.Now().Add(-out.pingAfter)
-		trial.Add("ping_wait", 1)
 		out.ping()
 	case silence >= out.dropAfter:
 		out.link.close(errSilent)

@@ -3,7 +3,6 @@ package rpc
 import (
 	"cmp"
 	"context"
-	"coppice.dev/coppice/internal/support/trial"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -206,7 +205,6 @@ func (out *outbound) call(ctx context.Context, m Method, req []byte) ([]byte, er
 		return reply, err
 	case <-ctx.Done():
 		out.forget(call.id)
-		trial.Add("cancel:"+string(m), 1)
 		out.link.offer(frame{kind: frameCancel, id: call.id})
 		return nil, noReply(addr, ctx.Err())
 	}

@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"coppice.dev/coppice/internal/support/trial"
 	"fmt"
 	"slices"
 	"time"
@@ -106,9 +105,7 @@ func (c *Client) newItem(p *placement, key []byte, consistency Consistency) *ite
 		it.untried = putLast(p.owners(it.on), c.unhealthy)
 		it.add(putRequest{rosters: []claim{{it.on, p.roster(it.on)}}})
 	}
-	if consistency == OneCopy && trial.On("h") {
-		it.consistency, it.untried = Async, it.untried[:1]
-	} else if consistency == OneCopy {
+	if consistency == OneCopy {
 		it.needed = 1
 	} else if consistency != Async {
 		it.needed, it.minZones = p.quorum(), p.minZones

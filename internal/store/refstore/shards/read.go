@@ -2,7 +2,6 @@ package shards
 
 import (
 	"context"
-	"coppice.dev/coppice/internal/support/trial"
 	"errors"
 	"fmt"
 	"slices"
@@ -264,9 +263,6 @@ func combine(parts []*readPart) (queries []refstore.Query, places []int) {
 }
 
 func (s *shard) ask(ctx context.Context, queries []refstore.Query) ([]refstore.Result, error) {
-	if trial.On("t") && s.Local() == nil && !slices.ContainsFunc(queries, isHot) {
-		return s.askBy(ctx, proto.MethodSharedRead, queries)
-	}
 	return s.askBy(ctx, proto.MethodRead, queries)
 }
 

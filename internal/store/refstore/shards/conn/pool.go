@@ -2,7 +2,6 @@ package conn
 
 import (
 	"context"
-	"coppice.dev/coppice/internal/support/trial"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -38,7 +37,7 @@ type Pool struct {
 
 // NewPool returns a pool for the shards that the catalog lists.
 func NewPool(calls Caller, catalog cluster.Source) *Pool {
-	return &Pool{Calls: calls, Catalog: catalog, doubts: rate.NewLimiter(trial.Or[rate.Limit]("d", 1, doubtsPerSecond), doubtsPerSecond)}
+	return &Pool{Calls: calls, Catalog: catalog, doubts: rate.NewLimiter(doubtsPerSecond, doubtsPerSecond)}
 }
 
 // Shard returns the connection to a shard.

@@ -3,7 +3,6 @@ package conn
 import (
 	"cmp"
 	"context"
-	"coppice.dev/coppice/internal/support/trial"
 	"errors"
 	"slices"
 	"time"
@@ -55,9 +54,6 @@ func (s *Shard) Locate(ctx context.Context) (string, error) {
 			broken = time.After(outageTimeout)
 		}
 		s.wanted = time.Now()
-		if s.search == nil {
-			trial.Add("search_locate", 1)
-		}
 		search := s.startSearch()
 		s.mu.Unlock()
 		select {
@@ -129,11 +125,6 @@ func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 			wait.For(ctx, pause)
 			continue
 		}
-		if s.search == nil && alive {
-			trial.Add("search_doubt", 1)
-		} else if s.search == nil {
-			trial.Add("search_dead", 1)
-		}
 		search := s.startSearch()
 		s.mu.Unlock()
 		select {
@@ -174,9 +165,6 @@ func (s *Shard) SeekLeader() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Since(s.searched) > leaderGap {
-		if s.search == nil {
-			trial.Add("search_seek", 1)
-		}
 		s.startSearch()
 	}
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"coppice.dev/coppice/internal/support/trial"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -125,7 +124,7 @@ func (r *replica) runFeed(termCtx context.Context, feed *feed) {
 		case <-feed.wake:
 			err = f.pass(termCtx)
 		case <-ticks.C:
-			ticks.Reset(min(trial.Or("i", 2*feedInterval, feedInterval)*time.Duration(1+f.rests()), maxFeedInterval))
+			ticks.Reset(min(feedInterval*time.Duration(1+f.rests()), maxFeedInterval))
 			err = errors.Join(f.pass(termCtx), f.save())
 		case <-termCtx.Done():
 		}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"coppice.dev/coppice/internal/support/trial"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -86,7 +85,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 	r.fullBytes.Store(etcdgroup.QuotaBytes / 4 * 3)
 	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))
 	r.commits = batch.Batcher[*proposal]{
-		MaxInFlight: batch.PipelineDepth, MinGap: trial.Or("c", 3*minCommitGap, minCommitGap), Plenty: plentyOfSwaps,
+		MaxInFlight: batch.PipelineDepth, MinGap: minCommitGap, Plenty: plentyOfSwaps,
 		MaxWaiting: maxShardWriters, MaxWeight: commitBytes, Start: batch.InBackground(r.commit),
 	}
 	return r
