@@ -7,7 +7,10 @@ But such pushes came throughout the run, and each built on a commit that had bee
 And a fetch of a commit that does not exist searched 128 shared lines, in case the id was a file's. In `nine` that was about 85% of the blocks that missed the caches,
 and two thirds of 6,500 reads of packs a second. CPU profiles hid this, since the reads run on other goroutines and nodes. A profile of allocations showed it.
 
-**Fix.** A push searches the listed refs side by side, in vain at most once, and not at all if they are too many to have been shown to it.
-A fetch with no filter searches the 8 latest shared lines, unless the index has failed it. With a filter, as every partial clone gives, it still searches them all.
+**Fix.** A push searches the listed refs side by side, in vain at most once, and not at all if they are too many to have been shown to it, or if a parent is missing.
+A fetch with no filter searches the shared lines only if the index has failed it, and its listing only if that has at most 128 refs. With a filter, as every partial clone gives, it still searches them all.
+We first kept the 8 latest shared lines and the first 128 listed refs, which still made half of the misses.
 
-**Tests.** `TestWhatAPushThatLacksObjectsCosts` and `TestACommitThatDoesNotExistCostsASearchOfFewSharedLines`.
+**Cost.** Among over 128 listed refs, a tree or file that trunk lacks is found by id only with `--filter`. Before, that depended on the branch's name.
+
+**Tests.** `TestWhatAPushThatLacksObjectsCosts` and `TestACommitThatDoesNotExistCostsNoSearchOfTheSharedLines`.

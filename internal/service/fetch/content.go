@@ -24,8 +24,6 @@ const (
 	// all but one.
 	freeLines    = 128
 	maxLongScans = 3
-	// A request that is after a commit scans only the latest fewSharedLines, since each has many packs.
-	fewSharedLines = 8
 )
 
 // maxScannedKeys is how many refs one request scans (I7).
@@ -35,15 +33,14 @@ var errClosing = fmt.Errorf("%w: this node is stopping, and cannot search so man
 
 // onSharedLines reads each line's own record, as the copy in its index entry may be too old to hold the id.
 func (s *search) onSharedLines(ctx context.Context) error {
+	if s.isAfterACommit() && s.failure == nil { // The index has answered, and would have named its line.
+		return nil
+	}
 	names, err := s.reader.RefDB.SharedNames(ctx, s.Repo.ID)
 	if err := s.tolerate(ctx, err); err != nil {
 		return err
 	}
-	most := s.maxScanned()
-	if s.isAfterACommit() && s.failure == nil { // The index has answered, and would have named its line.
-		most = fewSharedLines
-	}
-	return s.scan(ctx, names[:min(len(names), most)])
+	return s.scan(ctx, names[:min(len(names), s.maxScanned())])
 }
 
 // isAfterACommit reports whether the search is for wants with no filter. What those lack is nearly always a commit, and mistyped.
@@ -57,11 +54,12 @@ func (s *search) maxScanned() int {
 }
 
 func (s *search) onListedLines(ctx context.Context) error {
-	names, err := firstRefs(s.listing(ctx), s.maxScanned())
-	if err := s.tolerate(ctx, err); err != nil {
+	names, err := firstRefs(s.listing(ctx), s.maxScanned()+1)
+	tooMany := s.isAfterACommit() && len(names) > s.maxScanned()
+	if err := s.tolerate(ctx, err); err != nil || tooMany {
 		return err
 	}
-	return s.scan(ctx, names)
+	return s.scan(ctx, names[:min(len(names), s.maxScanned())])
 }
 
 // onAllOfFewRefs makes up for lost notes, in a repository that has no more refs than one request scans.

@@ -270,7 +270,7 @@ func TestAClosingNodeEndsALongSearchOfTheSharedLines(t *testing.T) {
 	}
 }
 
-func TestACommitThatDoesNotExistCostsASearchOfFewSharedLines(t *testing.T) {
+func TestACommitThatDoesNotExistCostsNoSearchOfTheSharedLines(t *testing.T) {
 	w := newWorld(t, 0)
 	base := w.edit(trunk, "README", 0)
 	for i := range 140 {
@@ -282,7 +282,7 @@ func TestACommitThatDoesNotExistCostsASearchOfFewSharedLines(t *testing.T) {
 	w.fetcher = fetch.New(w.Gateway(w.Refs, w.Packs).Store, fetch.Config{})
 	before := w.Packs.Counts().Reads
 	_, err := w.ask(absent)
-	if reads := w.Packs.Counts().Reads - before; !strings.Contains(fmt.Sprint(err), "not our ref") || reads > 16 {
+	if reads := w.Packs.Counts().Reads - before; !strings.Contains(fmt.Sprint(err), "not our ref") || reads > 4 {
 		t.Errorf("after %d reads the client was told: %v", reads, err)
 	}
 }

@@ -39,8 +39,8 @@ var maxListedSearched int64 = 4096
 type holders struct {
 	mu   sync.Mutex
 	refs []string
-	// exhausted is set once the listed refs have lacked something. The push then fails whatever else they hold.
-	exhausted atomic.Bool
+	// hopeless is set once a parent is missing, or the listed refs have lacked something. No holder can then save the push.
+	hopeless atomic.Bool
 }
 
 func (h *holders) note(ref string) {
@@ -68,7 +68,7 @@ func (s *stored) addScopeHolder(ctx context.Context, id object.ID) {
 func (s *stored) addListedHolder(ctx context.Context, id object.ID) {
 	failure := s.failure
 	if added, _ := s.addHolder(ctx, id, s.push.onceShown(ctx)); !added {
-		s.push.holders.exhausted.Store(true)
+		s.push.holders.hopeless.Store(true)
 	}
 	s.failure = failure
 }
@@ -76,7 +76,7 @@ func (s *stored) addListedHolder(ctx context.Context, id object.ID) {
 // onceShown yields the listed refs that the push does not create, or none if they are too many to have been shown to it.
 func (p *push) onceShown(ctx context.Context) iter.Seq2[refdb.Tip, error] {
 	return func(yield func(refdb.Tip, error) bool) {
-		if p.holders.exhausted.Load() {
+		if p.holders.hopeless.Load() {
 			return
 		}
 		created := map[string]bool{}

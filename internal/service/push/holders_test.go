@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,19 +24,27 @@ func (e everyRef) ListedRefs(ctx context.Context, repo *cluster.Repo) iter.Seq2[
 	return e.List(ctx, refstore.Range{Repo: repo.ID})
 }
 
-// farPacks takes a millisecond over each read.
-type farPacks struct{ packstore.Store }
+// farPacks counts its reads, and takes a millisecond over each.
+type farPacks struct {
+	packstore.Store
+	reads atomic.Int64
+}
 
-func (f farPacks) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+func (f *farPacks) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	f.reads.Add(1)
 	time.Sleep(time.Millisecond)
 	return f.Store.ReadBlocks(ctx, at, first, count)
 }
 
 func TestWhatAPushThatLacksObjectsCosts(t *testing.T) {
 	const refs = 256
-	for name, want := range map[string]struct{ mayHaveBeenShown, reads int64 }{
-		"the listed refs are searched once, side by side": {2 * refs, refs + 32},
-		"too many to have been shown are not searched":    {refs - 1, 32},
+	for name, want := range map[string]struct {
+		mayHaveBeenShown, reads int64
+		lacksParent             bool
+	}{
+		"the listed refs are searched once, side by side": {2 * refs, refs + 32, false},
+		"too many to have been shown are not searched":    {refs - 1, 32, false},
+		"none makes up for a missing parent":              {2 * refs, 32, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			shrink(t, push.MaxListedSearched, want.mayHaveBeenShown)
@@ -48,10 +57,15 @@ func TestWhatAPushThatLacksObjectsCosts(t *testing.T) {
 				one, two := git.Commit(Files{"unsent": "1"}, first), git.Commit(Files{"unsent": "2"}, first)
 				request := c.Request("refs/heads/one", object.ID{}, one, git.PackOf(one, two))
 				request.Commands = append(request.Commands, c.Request("refs/heads/two", object.ID{}, two, nil).Commands...)
+				if want.lacksParent {
+					parent := git.Commit(Files{"unsent": Text(1)}, first)
+					child := git.Commit(Files{"unsent": Text(2)}, parent)
+					request = c.Request("refs/heads/one", object.ID{}, child, git.Pack(child, parent))
+				}
 				request.Lister = everyRef{c.Store.RefDB}
-				before, began := c.Packs.Counts().Reads, time.Now()
-				err := c.Gateway(c.Refs, farPacks{c.Packs}).Pusher.Push(t.Context(), request)[0].Err
-				reads, trips := int64(c.Packs.Counts().Reads-before), time.Since(began).Milliseconds()
+				far, began := &farPacks{Store: c.Packs}, time.Now()
+				err := c.Gateway(c.Refs, far).Pusher.Push(t.Context(), request)[0].Err
+				reads, trips := far.reads.Load(), time.Since(began).Milliseconds()
 				if err == nil || reads > want.reads || trips > refs/4 {
 					t.Errorf("after %d reads in %d round trips: %v", reads, trips, err)
 				}

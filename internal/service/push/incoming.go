@@ -355,7 +355,7 @@ func (t *thinBases) discoverParents(ctx context.Context, r reach) bool {
 	t.discovered = true
 	for _, id := range parents {
 		if t.stored != nil {
-			_, _, _ = t.stored.findRoot(ctx, id)
+			_ = t.stored.addParent(ctx, id)
 		}
 	}
 	return true

@@ -181,7 +181,7 @@ func (s *stored) widen(ctx context.Context) bool {
 // refs just before. If there are too many pins to read, it also reads those of the refs that the caller is still shown.
 // No failure counts, since a client that pushes again is not shown those tips. It reports false if it did so before.
 func (s *stored) addFormerLines(ctx context.Context) bool {
-	if s.hasFormerLines || s.isStranded(ctx) {
+	if inVain := s.push.holders.hopeless.Load() || s.isStranded(ctx); inVain || s.hasFormerLines {
 		return false
 	}
 	s.hasFormerLines = true
@@ -227,10 +227,17 @@ func (s *stored) addParents(ctx context.Context) bool {
 	}
 	s.hasParents = true
 	for _, id := range s.push.incoming.parents(ctx) {
-		_, _, err := s.findRoot(ctx, id)
-		s.note(err)
+		s.note(s.addParent(ctx, id))
 	}
 	return true
+}
+
+func (s *stored) addParent(ctx context.Context, id object.ID) error {
+	_, found, err := s.findRoot(ctx, id)
+	if !found && err == nil {
+		s.push.holders.hopeless.Store(true)
+	}
+	return err
 }
 
 // rootIn is FindRoot for some of the lines at hand. It prefers a copy that rests on no lost pack, since a line that a
