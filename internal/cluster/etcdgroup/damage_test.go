@@ -323,7 +323,7 @@ func TestAMemberWhoseAppliedIndexHasFlippedSkipsNoWrite(t *testing.T) {
 	s.check(2)
 }
 
-// Each member decides a condition from its own disk.
+// Each member decides a condition for itself. That reads no row, so it is the next read that meets the damage.
 func TestAFollowerThatMeetsADamagedRevisionIsCopiedAfresh(t *testing.T) {
 	s := begin(t, 3)
 	s.outgrowAPage()
@@ -338,7 +338,15 @@ func TestAFollowerThatMeetsADamagedRevisionIsCopiedAfresh(t *testing.T) {
 	txn := putting(string(key(s.acked)), string(value(s.acked)))
 	txn.Compare = []*pb.Compare{{Key: key(0), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}}
 	s.apply(txn)
+	s.awaitApplied(victim)
+	server := s.Nodes[victim].Member.Server()
+	if found, err = server.Range(t.Context(), &pb.RangeRequest{Key: key(s.acked), Serializable: true}); len(found.GetKvs()) != 1 {
+		t.Fatalf("it has not made the write that the others made: %v", err)
+	}
 	s.acked++
+	if found, err = server.Range(t.Context(), &pb.RangeRequest{Key: key(0), Serializable: true}); !errors.Is(err, etcdgroup.ErrCorrupt) {
+		t.Fatalf("the damaged row is read as %v, %v", found, err)
+	}
 	s.awaitCopy(victim)
 }
 

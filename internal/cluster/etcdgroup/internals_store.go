@@ -36,7 +36,32 @@ type RangeOptions = mvcc.RangeOptions
 type ReadTx struct{ txn mvcc.TxnRead }
 
 // Read opens a transaction, which the caller must End. See KeepOpen.
-func (s *Server) Read(mode ReadMode) ReadTx { return ReadTx{s.e.KV().Read(mode, traceutil.TODO())} }
+func (s *Server) Read(mode ReadMode) ReadTx { return ReadTx{s.e.store.WatchableKV.Read(mode, untraced)} }
+
+// untraced takes no notes, so all may share it.
+var untraced = traceutil.TODO()
+
+func init() { *hiddenField[bool](untraced, "stepDisabled") = true }
+
+// Write implements mvcc.KV.
+func (s *checkedStore) Write(*traceutil.Trace) mvcc.TxnWrite { return s.WatchableKV.Write(untraced) }
+
+// Read implements mvcc.KV. It assumes that etcd reads briefly only to decide a write's conditions.
+func (s *checkedStore) Read(mode ReadMode, _ *traceutil.Trace) mvcc.TxnRead {
+	tx := s.WatchableKV.Read(mode, untraced)
+	if mode == Brief {
+		return withoutValues{tx}
+	}
+	return tx
+}
+
+// withoutValues reads the index alone. etcd would fetch and copy a key's value to compare its revision.
+type withoutValues struct{ mvcc.TxnRead }
+
+func (tx withoutValues) Range(ctx context.Context, key, end []byte, options RangeOptions) (*mvcc.RangeResult, error) {
+	options.FastKeysOnly = true
+	return tx.TxnRead.Range(ctx, key, end, options)
+}
 
 // End closes the transaction.
 func (tx ReadTx) End() { tx.txn.End() }
