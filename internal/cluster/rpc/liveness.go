@@ -60,14 +60,14 @@ func (out *outbound) ping() {
 
 // suspect reports whether the peer has been silent for longer than a live one is, and for at least patience.
 func (out *outbound) suspect(patience time.Duration) bool {
-	if out.failed() {
-		return false // The peer remembers that.
-	}
 	out.mu.Lock()
 	defer out.mu.Unlock()
+	if out.silentSince.IsZero() || out.failed() { // The peer remembers a failure.
+		return false
+	}
 	// A peer is not blamed before it has been pinged, unless it has yet to shake hands.
 	asked := out.pinged || !out.dialed()
-	return asked && !out.silentSince.IsZero() && time.Since(out.silentSince) >= max(out.suspectAfter+out.slack(), patience)
+	return asked && time.Since(out.silentSince) >= max(out.suspectAfter+out.slack(), patience)
 }
 
 func (out *outbound) dialed() bool {

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -105,7 +107,12 @@ func (w *response) writeHead(out *bytes.Buffer) {
 	line := strconv.AppendInt(append(out.AvailableBuffer(), "HTTP/1.1 "...), int64(w.status), 10)
 	line = append(append(line, ' '), http.StatusText(w.status)...)
 	line = time.Now().UTC().AppendFormat(append(line, "\r\nDate: "...), http.TimeFormat)
-	out.Write(append(line, "\r\n"...))
-	_ = w.header.Write(out) // A Buffer cannot fail.
-	out.WriteString("\r\n")
+	for name, values := range w.header { // Its own Write would sort them.
+		for _, value := range values {
+			if httpguts.ValidHeaderFieldValue(value) {
+				line = append(append(append(append(line, "\r\n"...), name...), ": "...), value...)
+			}
+		}
+	}
+	out.Write(append(line, "\r\n\r\n"...))
 }
