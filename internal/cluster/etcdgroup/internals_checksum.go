@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/apply"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -26,6 +28,7 @@ import (
 var (
 	storeOf   = field[etcdserver.EtcdServer, mvcc.WatchableKV]("kv")
 	indexerOf = field[etcdserver.EtcdServer, cindex.ConsistentIndexer]("beHooks", "indexer")
+	applierOf = field[etcdserver.EtcdServer, apply.UberApplier]("uberApply")
 )
 
 // interceptDatabase must be called before the server starts.
@@ -36,6 +39,7 @@ func interceptDatabase(server *etcdserver.EtcdServer) (*checkedStore, error) {
 	committing.Unlock()
 	store := &checkedStore{WatchableKV: server.KV(), damaged: make(signal, 1)}
 	*storeOf(server) = store
+	*applierOf(server) = server.NewUberApplier() // The first has the store unwrapped.
 	return store, store.Restore(server.Backend())
 }
 
@@ -87,7 +91,7 @@ func (b *checkedBackend) scan() error {
 	tx := b.Backend.ReadTx()
 	tx.RLock()
 	defer tx.RUnlock()
-	return tx.UnsafeForEach(schema.Key, func(place, row []byte) error {
+	err := tx.UnsafeForEach(schema.Key, func(place, row []byte) error {
 		var c Change
 		if err := c.parse(place, row); err != nil {
 			return err
@@ -97,6 +101,8 @@ func (b *checkedBackend) scan() error {
 		b.lastPlace, b.scannedDamage = append(b.lastPlace[:0], place...), b.scannedDamage || !isSound(place, row)
 		return nil
 	})
+	b.index.keys.Store(int64(b.index.CountRevisions(nil, []byte{}, math.MaxInt64)))
+	return err
 }
 
 func (b *checkedBackend) fail() error {
@@ -113,7 +119,7 @@ func (b *checkedBackend) ConcurrentReadTx() backend.ReadTx {
 func (b *checkedBackend) BatchTx() backend.BatchTx { return checkedBatchTx{b.Backend.BatchTx(), b} }
 
 // lookUp returns the change at a place, or else a stand-in for it, since etcd can take no error here. A stand-in has no
-// key, by which readers know it. It has the right revision, so the member decides conditions on that as the others do.
+// key, by which readers know it.
 func (b *checkedBackend) lookUp(tx backend.UnsafeReader, place []byte) (places, changes [][]byte) {
 	places, rows := tx.UnsafeRange(schema.Key, place, nil, 0)
 	if len(rows) == 1 && isSound(place, rows[0]) {

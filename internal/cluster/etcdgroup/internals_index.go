@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
@@ -56,6 +57,8 @@ func methodsOf(index reflect.Type) (methods []string) {
 type indexAdapter struct {
 	keyIndex
 	uncalled
+	// keys counts those that there are now.
+	keys atomic.Int64
 	// dropped has, in order, the changes that the compaction under way is yet to delete from the database.
 	dropped []keyState
 }
@@ -103,14 +106,15 @@ func (x *indexAdapter) visit(key, end []byte, revision int64, limit int, countAl
 		see(nil, s)
 		return 1
 	}
-	for name, s := range x.walk(key, end, revision) {
+	x.walk(key, end, revision, func(name []byte, s keyState) bool {
 		if limit <= 0 || count < limit {
 			see(name, s)
 		} else if !countAll {
-			break
+			return false
 		}
 		count++
-	}
+		return true
+	})
 	return count
 }
 
@@ -118,6 +122,7 @@ func (x *indexAdapter) Put(key []byte, at mvcc.Revision) {
 	before, found := x.find(key, at.Main)
 	if !found {
 		before = keyState{created: at.Main}
+		x.keys.Add(1)
 	}
 	x.add(key, keyState{revision: at.Main, number: at.Sub, created: before.created, version: before.version + 1})
 }
@@ -127,6 +132,7 @@ func (x *indexAdapter) Tombstone(key []byte, at mvcc.Revision) error {
 		return mvcc.ErrRevisionNotFound
 	}
 	x.add(key, keyState{revision: at.Main, number: at.Sub, deleted: true})
+	x.keys.Add(-1)
 	return nil
 }
 

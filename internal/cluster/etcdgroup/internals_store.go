@@ -36,7 +36,9 @@ type RangeOptions = mvcc.RangeOptions
 type ReadTx struct{ txn mvcc.TxnRead }
 
 // Read opens a transaction, which the caller must End. See KeepOpen.
-func (s *Server) Read(mode ReadMode) ReadTx { return ReadTx{s.e.store.WatchableKV.Read(mode, untraced)} }
+func (s *Server) Read(mode ReadMode) ReadTx {
+	return ReadTx{s.e.store.WatchableKV.Read(mode, untraced)}
+}
 
 // untraced takes no notes, so all may share it.
 var untraced = traceutil.TODO()
@@ -79,6 +81,14 @@ func (tx ReadTx) Range(start, end []byte, options RangeOptions) ([]*mvccpb.KeyVa
 		return nil, ErrCorrupt
 	}
 	return found.KVs, nil
+}
+
+// Keys returns how many this member has now, or zero while its database is being replaced.
+func (s *Server) Keys() int {
+	if database := s.e.store.database.Load(); database != nil {
+		return int(database.index.keys.Load())
+	}
+	return 0
 }
 
 // Change is one write in a group's history. Its bytes are etcd's, and last only as long as the visit.

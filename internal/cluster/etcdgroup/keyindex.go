@@ -3,7 +3,6 @@ package etcdgroup
 import (
 	"bytes"
 	"encoding/binary"
-	"iter"
 	"slices"
 	"sync"
 
@@ -95,33 +94,31 @@ func (x *keyIndex) find(key []byte, revision int64) (keyState, bool) {
 }
 
 // walk yields the names and states of the keys that there were at a revision, from first up to end. An empty end is no bound.
-func (x *keyIndex) walk(first, end []byte, revision int64) iter.Seq2[[]byte, keyState] {
-	return func(yield func([]byte, keyState) bool) {
-		next, bound := appendName(nil, first), appendName(nil, end)
-		x.mu.RLock()
-		defer x.mu.RUnlock()
-		for next != nil {
-			var settled []byte
-			rows, passed := x.rows.From(next, nil), 0
-			next = nil
-			for row := range rows {
-				name, s := parseRow(row)
-				wanted := revision
-				if bytes.Equal(name, settled) {
-					wanted = 0
-				}
-				if len(end) > 0 && bytes.Compare(name, bound) >= 0 {
+func (x *keyIndex) walk(first, end []byte, revision int64, yield func(name []byte, s keyState) bool) {
+	next, bound := appendName(nil, first), appendName(nil, end)
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	for next != nil {
+		var settled []byte
+		rows, passed := x.rows.From(next, nil), 0
+		next = nil
+		for row := range rows {
+			name, s := parseRow(row)
+			wanted := revision
+			if bytes.Equal(name, settled) {
+				wanted = 0
+			}
+			if len(end) > 0 && bytes.Compare(name, bound) >= 0 {
+				return
+			}
+			if s.revision <= wanted {
+				settled, passed = name, 0
+				if !s.deleted && !yield(name, s) {
 					return
 				}
-				if s.revision <= wanted {
-					settled, passed = name, 0
-					if !s.deleted && !yield(name, s) {
-						return
-					}
-				} else if passed++; passed > maxPassedRows {
-					next = appendRevision(bytes.Clone(name), wanted)
-					break
-				}
+			} else if passed++; passed > maxPassedRows {
+				next = appendRevision(bytes.Clone(name), wanted)
+				break
 			}
 		}
 	}

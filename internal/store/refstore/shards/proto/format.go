@@ -19,7 +19,7 @@ var (
 	ErrCorrupt = errors.New("a stored value fails its checksum")
 )
 
-// The keys that a shard keeps for itself.
+// The keys that a shard keeps for itself. They all come before those of entries.
 var (
 	// TableKey holds the table.
 	TableKey = []byte("c/table")

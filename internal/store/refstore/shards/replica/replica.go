@@ -64,7 +64,6 @@ type replica struct {
 	// scanning admits one page of a long scan at a time.
 	scanning chan struct{}
 	pins     pins
-	keyCount keyCount
 	// wake tells the tasks that there may be work.
 	wake chan struct{}
 	// feeds are by their consumers' names.
