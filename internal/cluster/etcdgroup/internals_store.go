@@ -61,7 +61,7 @@ func (s *checkedStore) Read(mode ReadMode, _ *traceutil.Trace) mvcc.TxnRead {
 type withoutValues struct{ mvcc.TxnRead }
 
 func (tx withoutValues) Range(ctx context.Context, key, end []byte, options RangeOptions) (*mvcc.RangeResult, error) {
-	options.FastKeysOnly = true
+	options.FastKeysOnly = string(key) != planKey // A log that format 0 left may compare that value.
 	return tx.TxnRead.Range(ctx, key, end, options)
 }
 

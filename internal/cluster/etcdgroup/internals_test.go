@@ -281,3 +281,16 @@ func TestAMemberThatServesHasItsMembersOnDisk(t *testing.T) {
 		t.Errorf("its files say %+v, %v", found, err)
 	}
 }
+
+// A log of format 0 has such conditions, and each member must decide them as those did that applied them before the upgrade.
+func TestAConditionSeesThePlansValue(t *testing.T) {
+	t.Parallel()
+	s := begin(t, 1)
+	const plan = "\x00plan"
+	s.apply(putting(plan, "9"))
+	txn := putting("key", "value")
+	txn.Compare = []*pb.Compare{{Key: []byte(plan), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte("9")}}}
+	if reply, err := s.etcd(0).Txn(t.Context(), txn); !reply.GetSucceeded() {
+		t.Errorf("the condition failed: %v", err)
+	}
+}
