@@ -284,7 +284,6 @@ func TestAMemberThatServesHasItsMembersOnDisk(t *testing.T) {
 
 // A log of format 0 has such conditions, and each member must decide them as those did that applied them before the upgrade.
 func TestAConditionSeesThePlansValue(t *testing.T) {
-	t.Parallel()
 	s := begin(t, 1)
 	const plan = "\x00plan"
 	s.apply(putting(plan, "9"))
