@@ -45,6 +45,9 @@ func (r Rule) Tests() []Check {
 // Patience is how long a candidate waits for its checks.
 func (r Rule) Patience() time.Duration { return cmp.Or(r.CheckTimeout, DefaultCheckTimeout) }
 
+// QueuePrefix is where changes are pushed for the merge queue. No ref can exist there.
+const QueuePrefix = "refs/for/"
+
 // Only the merge queue writes refs in these namespaces, and no rule governs them. Each ref is PREFIX/BRANCH/ID.
 const (
 	// CandidatePrefix has the commits that wait to be tested.

@@ -19,10 +19,12 @@
 //  3. refdb: the records (record.go), and the one swap that changes a ref (update.go).
 //  4. objectdb: finding and reading objects, starting from a record (reader.go, scope.go).
 //
-// Then follow a push, from the top of internal/service/push/push.go. The other two packages can wait:
+// Then follow a push, from the top of internal/service/push/push.go. The other packages can wait:
 //
 //   - reflog: who updated each ref, and when.
-//   - checkout: a gateway's disk cache for shallow clones.
+//   - owners and namesake: whose a ref is, and which refs Git may take for it.
+//   - snapshot and encoded: trunk's files, and a gateway's disk cache, which both speed up shallow clones.
+//   - checks and lfsdb: commit statuses and queued changes, and the files of Git LFS.
 //
 // Comments cite the invariants I1 to I8, which docs/design.md lists. docs/glossary.md defines the terms, and
 // docs/design/data-model.md works through the example above.

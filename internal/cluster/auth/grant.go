@@ -119,7 +119,7 @@ func (g Grant) MayChange(repo cluster.RepoID, ref string) bool {
 }
 
 func (g Grant) matchesEitherName(ref string) bool {
-	if branch, queued := strings.CutPrefix(ref, "refs/for/"); queued && g.matches("refs/heads/"+branch) {
+	if branch, queued := strings.CutPrefix(ref, cluster.QueuePrefix); queued && g.matches("refs/heads/"+branch) {
 		return true
 	}
 	return g.matches(ref)

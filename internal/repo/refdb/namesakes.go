@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -18,18 +17,18 @@ func (e *NamesakeError) Error() string { return fmt.Sprintf("%s exists", e.With)
 // guardNamesakes has a creation require that its namesakes are absent. The refs that one short name may mean share a
 // slot, so of two that are made at once, one fails. A namesake in another slot can only be read.
 //
-// To read a Rival is not enough, so its name is also claimed as a directory. Its own creation must then take the name back
+// To read a contested one is not enough, so its name is also claimed as a directory. Its own creation must then take the name back
 // through the fence, and read its namesakes again. By then this creation has applied, or never will.
-func (db *DB) guardNamesakes(ctx context.Context, u Update, txn *refstore.Txn) error {
+func (db *DB) guardNamesakes(ctx context.Context, u Update, txn *refstore.Txn) (err error) {
 	if u.Namesakes == nil {
 		return nil
 	}
-	refs, err := u.Namesakes()
-	if err != nil {
-		return err
+	verdict := u.Namesakes()
+	if verdict.Refusal != nil {
+		return verdict.Refusal
 	}
 	var elsewhere []refstore.Key
-	for _, ref := range refs {
+	for _, ref := range verdict.MustBeAbsent {
 		if key := refKey(u.From.Key.Repo, ref); key.Slot() != u.From.Key.Slot() {
 			elsewhere = append(elsewhere, key)
 		} else if ref != u.Twin { // That has a step already, and comes back here if it exists.
@@ -49,8 +48,8 @@ func (db *DB) guardNamesakes(ctx context.Context, u Update, txn *refstore.Txn) e
 	if err := refuseNamesakes(u.From.Key, records); err != nil {
 		return err
 	}
-	if rival := refKey(u.From.Key.Repo, u.Rival); slices.Contains(elsewhere, rival) {
-		txn.Relies.Names, err = db.placeMarker(ctx, markerKey(rival.Repo, rival.Name), u.From.Key.Name)
+	if contested := refKey(u.From.Key.Repo, verdict.Contested); slices.Contains(elsewhere, contested) {
+		txn.Relies.Names, err = db.placeMarker(ctx, markerKey(contested.Repo, contested.Name), u.From.Key.Name)
 	}
 	return asUnavailable(err)
 }
@@ -63,19 +62,4 @@ func refuseNamesakes(own refstore.Key, records []*Record) error {
 		}
 	}
 	return nil
-}
-
-// Twin returns the tag with a branch's name, or the branch with a tag's, or else "". The two share a slot, unless they are named HEAD.
-func Twin(ref string) string {
-	const heads, tags = "refs/heads/", "refs/tags/"
-	if ref == heads+"HEAD" || ref == tags+"HEAD" {
-		return ""
-	}
-	if name, ok := strings.CutPrefix(ref, heads); ok {
-		return tags + name
-	}
-	if name, ok := strings.CutPrefix(ref, tags); ok {
-		return heads + name
-	}
-	return ""
 }

@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/namesake"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -49,10 +50,8 @@ type Update struct {
 	// Permit, if not nil, is asked before each transaction. It checks the update against a catalog that is at least
 	// as new as watermark, and returns that catalog's revision.
 	Permit func(ctx context.Context, watermark int64) (revision int64, _ error)
-	// Namesakes, if not nil, is asked after Permit if the ref is to be created. It returns refs that must not exist.
-	Namesakes func() ([]string, error)
-	// Rival, if it is one of those in another slot, is one that may be created meanwhile.
-	Rival string
+	// Namesakes, if not nil, is asked after Permit if the ref is to be created.
+	Namesakes func() namesake.Verdict
 	// Twin, if set, is a ref in the same slot that the sender may have meant instead. If it exists, the update goes
 	// ahead only if MeetTwin returns nil.
 	Twin     string

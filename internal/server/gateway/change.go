@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/namesake"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
@@ -159,7 +160,7 @@ func unrefused(results []push.Result) (indexes []int) {
 func (ch *change) check(c *Call, u protocol.Update) error {
 	target, landing := mergequeue.Target(u.Ref)
 	if landing {
-		u.Ref = push.QueuePrefix + strings.TrimPrefix(target, "refs/heads/") // It has two spellings.
+		u.Ref = cluster.QueuePrefix + strings.TrimPrefix(target, "refs/heads/") // It has two spellings.
 	}
 	if err := ch.options.check(landing); err != nil {
 		return err
@@ -309,7 +310,7 @@ func (g *Gateway) hintRefused(ctx context.Context, c *Call, results []push.Resul
 	var own bool
 	for _, result := range results {
 		if errors.Is(result.Err, push.ErrTwinUnlisted) {
-			refs = append(refs, refdb.Twin(result.Ref))
+			refs = append(refs, namesake.Twin(result.Ref))
 		} else if push.ReasonOf(result.Err) == push.Unlisted {
 			refs, own = append(refs, result.Ref), own || errors.Is(result.Err, push.ErrOwnUnlisted)
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/namesake"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/batch"
@@ -178,7 +179,7 @@ func (l *listing) findSmallPart() (part smallPart) {
 	}
 	if part.prefix != allRefs {
 		for _, tip := range part.tips {
-			if twin := l.tip(refdb.Twin(tip.Ref)); exists(twin) {
+			if twin := l.tip(namesake.Twin(tip.Ref)); exists(twin) {
 				part.tips = append(part.tips, twin)
 			}
 		}

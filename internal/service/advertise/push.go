@@ -10,6 +10,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/namesake"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
 )
@@ -84,7 +85,7 @@ func (v *Lister) show(ctx context.Context, s *repoState, seen *pushNotes) (shown
 func (s *repoState) mayChangeListed(c Caller) bool {
 	return len(c.Who.Refs) == 0 || slices.ContainsFunc(c.Who.Refs, func(p cluster.Pattern) bool {
 		switch start, _, glob := strings.Cut(string(p), "*"); {
-		case strings.HasPrefix(start, "refs/for/"):
+		case strings.HasPrefix(start, cluster.QueuePrefix):
 			return false
 		case !glob:
 			return start != s.Trunk && !s.unlisted.Contains(start)
@@ -99,7 +100,7 @@ func (s *repoState) mayChangeListed(c Caller) bool {
 func withTwins(refs []string) []string {
 	both := append(make([]string, 0, 2*len(refs)+1), refs...) // with room for trunk
 	for _, ref := range refs {
-		if twin := refdb.Twin(ref); twin != "" {
+		if twin := namesake.Twin(ref); twin != "" {
 			both = append(both, twin)
 		}
 	}

@@ -115,7 +115,7 @@ func StyleOf(options []string) (Style, error) {
 
 // Target returns the branch that a push to ref is to land on, and whether it is such a push.
 func Target(ref string) (string, bool) {
-	name, ok := strings.CutPrefix(ref, push.QueuePrefix)
+	name, ok := strings.CutPrefix(ref, cluster.QueuePrefix)
 	return "refs/heads/" + strings.TrimPrefix(name, "refs/heads/"), ok
 }
 

@@ -17,7 +17,7 @@ func (p *push) requireChecks(ctx context.Context, repo *cluster.Repo, u *update)
 	if len(rule.Checks) == 0 || u.New.IsZero() {
 		return nil
 	}
-	required, advice := rule.Checks, "git push origin HEAD:"+QueuePrefix+strings.TrimPrefix(u.Ref, headsPrefix)
+	required, advice := rule.Checks, "git push origin HEAD:"+cluster.QueuePrefix+strings.TrimPrefix(u.Ref, headsPrefix)
 	exists := !u.Old.IsZero() || u.current != nil && u.current.Exists() // A push that is forwarded has read no record.
 	if p.ByQueue {
 		required = rule.Tests()
@@ -38,5 +38,5 @@ func (p *push) checkQueueRef(u *update) error {
 		return nil
 	}
 	return refuse(Policy, "only the server writes %s* and %s*; to queue a change, push it to %sBRANCH",
-		cluster.CandidatePrefix, cluster.EnqueuedPrefix, QueuePrefix)
+		cluster.CandidatePrefix, cluster.EnqueuedPrefix, cluster.QueuePrefix)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"coppice.dev/coppice/internal/repo/namesake"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -73,8 +74,7 @@ func (p *push) describe(u *update, b *build) refdb.Update {
 	if p.forwarded != nil {
 		p.forwarded.bind(&change)
 	}
-	change.Namesakes = func() ([]string, error) { return p.namesakes(rules, u.Ref) }
-	change.Rival = rivalOf(u.Ref)
+	change.Namesakes = func() namesake.Verdict { return p.decideCreation(rules, u.Ref) }
 	p.guardTwin(&change, u)
 	return change
 }

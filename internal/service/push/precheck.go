@@ -17,8 +17,6 @@ import (
 const (
 	headsPrefix = "refs/heads/"
 	tagsPrefix  = "refs/tags/"
-	// QueuePrefix is the namespace of the merge queue, in which no ref can exist.
-	QueuePrefix = "refs/for/"
 )
 
 // precheckBatchRefs is how many records are read at a time. A push keeps about keptRecordsBytes of them for its builds,
@@ -143,15 +141,15 @@ func (p *push) checkRules(repo *cluster.Repo, u *update) error {
 		return refuse(BadName, "%v", err)
 	}
 	switch rule := repo.RuleFor(u.Ref); {
-	case strings.HasPrefix(u.Ref, QueuePrefix):
-		return refuse(BadName, "%s is the landing queue, and holds no refs", QueuePrefix)
+	case strings.HasPrefix(u.Ref, cluster.QueuePrefix):
+		return refuse(BadName, "%s is the landing queue, and holds no refs", cluster.QueuePrefix)
 	case cluster.KeptForQueue(u.Ref):
 		return p.checkQueueRef(u)
 	case p.Landed != nil, p.ByQueue:
 		return nil // the queue has asked MayPush about each change
 	case rule.QueueOnly && !u.New.IsZero():
 		return refuse(Policy, "this branch moves only through the landing queue: git push origin HEAD:%s%s",
-			QueuePrefix, strings.TrimPrefix(u.Ref, headsPrefix))
+			cluster.QueuePrefix, strings.TrimPrefix(u.Ref, headsPrefix))
 	case rule.NoDelete && u.New.IsZero():
 		return p.refuseByRule(rule, "deleting this ref", "--allow-delete")
 	}

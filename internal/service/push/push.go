@@ -25,7 +25,7 @@
 //
 // The rest can wait for a second reading. many.go orders a push of several refs. bulk.go and prefetch.go speed up
 // a push of many objects. extract.go checks a change for the merge queue, and rebuild.go gives a ref a new line.
-// So does salvage.go, for a ref that rests on lost packs. reserved.go and twin.go keep Git from taking one ref for another.
+// So does salvage.go, for a ref that rests on lost packs. namesakes.go and twin.go keep Git from taking one ref for another.
 //
 // # From the socket to the disk
 //

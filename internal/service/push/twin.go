@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/namesake"
 	"coppice.dev/coppice/internal/repo/refdb"
 )
 
@@ -20,7 +21,7 @@ const maxNamedRefs = 16
 // stops if that has both a branch and a tag. It sends only the result. So an update that discards a tip is refused if its
 // ref has a twin that may not have been shown with it. So is a new branch, which is what Git makes of "HEAD:v1.0" if it does not see the tag.
 func (p *push) guardTwin(change *refdb.Update, u *update) {
-	twin := refdb.Twin(u.Ref)
+	twin := namesake.Twin(u.Ref)
 	isTag := strings.HasPrefix(u.Ref, tagsPrefix)
 	doubtful := u.New.IsZero() || change.Forced || isTag
 	if !u.current.Exists() {
@@ -43,7 +44,7 @@ func (p *push) guardTwin(change *refdb.Update, u *update) {
 			return refuse(Policy, "a branch and a tag both have this name, and Git may have been shown only this one; "+
 				"push to the URL %s, which shows both", cluster.BranchPath(p.Repo.Name, u.Ref))
 		}
-		if refused, _ := change.Namesakes(); slices.Contains(refused, twin) {
+		if slices.Contains(change.Namesakes().MustBeAbsent, twin) {
 			return &refdb.NamesakeError{With: twin}
 		}
 		if p.names(twin) || p.Sight.Shows(ctx, twin) {
