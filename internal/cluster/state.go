@@ -1,6 +1,6 @@
 // Package cluster is the cluster's metadata as plain values: the nodes, the shards and their hash slots, the
-// repositories, and the epoch. It does no I/O. It owns the placement rules that every node must compute alike from
-// those values: rendezvous hashing over zones (spread.go) and the owners of refs (affinity.go).
+// repositories, and the epoch. It does no I/O. It owns the placement rule that every node must compute alike from
+// those values: rendezvous hashing over zones (spread.go).
 //
 // The catalog group holds the original, and package catalog gives each node a copy, so that a push never waits for
 // that group. A State is immutable, and may be out of date.

@@ -25,7 +25,7 @@
 //
 // # Files
 //
-//	record.go    the kinds of record, and their stored form
+//	record.go    the kinds of record, whose stored form is in encode.go
 //	db.go        reading and listing
 //	update.go    creating, moving and deleting a ref
 //	resolve.go   finding out what became of a swap whose reply was lost

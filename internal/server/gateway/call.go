@@ -5,26 +5,20 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"strings"
 	"time"
-	"unicode"
 
 	"golang.org/x/time/rate"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
-	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/audit"
 	"coppice.dev/coppice/internal/support/budget"
-	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // Call is one request, whichever way it came in.
@@ -147,185 +141,3 @@ func (c *Call) quote(message string) string { return message + " (request " + c.
 
 // caller is who waits in the queues. An issuer's tokens are told apart by their subjects, which their holders cannot invent.
 func (c *Call) caller() admit.Caller { return admit.Caller{Credential: c.Who.ID, User: c.Who.Person()} }
-
-// maxUserBytes bounds the part of a user name that counts.
-const maxUserBytes = 128
-
-var errNoToken = Problemf(http.StatusUnauthorized,
-	"a token is needed: give it as the password, with any user name, or as a bearer token")
-
-var crossOrigin http.CrossOriginProtection
-
-// authenticate learns who makes an HTTP request.
-func (g *Gateway) authenticate(c *Call, r *http.Request) (err error) {
-	user, token, basic := r.BasicAuth()
-	if scheme, value, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") || strings.EqualFold(scheme, "token") {
-		token = value
-	} else if token == "" || token == "x-oauth-basic" {
-		user, token = "", user // as in https://TOKEN@host, or with the password that GitHub's clients then give
-	}
-	if token == "" {
-		return errNoToken
-	}
-	if basic && crossOrigin.Check(r) != nil {
-		return Problemf(http.StatusForbidden, "another site's page may not use a password that the browser remembers")
-	}
-	c.Who, err = g.tokens.Check(r.Context(), userName(user), token)
-	if errors.Is(err, auth.ErrUnrecognised) { // Git forgets a token that is refused, and this one may be new.
-		if g.Catalog.CatchUp(r.Context()) != nil {
-			return errMayBeNew("token")
-		}
-		c.Who, err = g.tokens.Check(r.Context(), userName(user), token)
-	}
-	c.Who.Subject = userName(c.Who.Subject)
-	return unauthorized(err)
-}
-
-func errMayBeNew(what string) error {
-	return Problemf(http.StatusServiceUnavailable, "this node does not know that %s, and cannot reach the catalog group "+
-		"to ask whether it is new; nothing was changed, so check it, or try again shortly", what)
-}
-
-// userName makes what a client gave fit to be kept in a ref's log, and shown on a terminal.
-func userName(given string) string {
-	if given = auth.Redact(given); given == auth.Redacted {
-		return ""
-	}
-	return strings.Map(func(r rune) rune {
-		if unicode.IsControl(r) {
-			return '?'
-		}
-		return r
-	}, given[:min(len(given), maxUserBytes)])
-}
-
-// Recheck fails once the call's credential has expired or been revoked, or its issuer has withdrawn the key that signed it.
-func (c *Call) Recheck() error {
-	if c.Who.Expired() {
-		return unauthorized(auth.ErrExpired)
-	}
-	return c.stands()
-}
-
-// stands is Recheck, except that expiry does not count.
-func (c *Call) stands() error {
-	return unauthorized(c.permits.gateway.tokens.Confirm(context.Background(), c.Who)) // A call to an issuer has its own timeout.
-}
-
-var errBehind = Problemf(http.StatusServiceUnavailable,
-	"this node has yet to hear of a change of policy, and nothing was changed; try again shortly")
-
-// recheckAt is stands by a catalog that has reached a revision, which it returns.
-func (g *Gateway) recheckAt(ctx context.Context, c *Call, revision int64) (*cluster.State, error) {
-	state, err := g.Catalog.Reach(ctx, revision)
-	if err != nil {
-		return nil, errBehind
-	}
-	return state, c.stands() // Credentials are never older than a state that was read before them.
-}
-
-// Permit is for a call's writes that are no push. They fail once its credential is revoked, or its repository deleted.
-func (g *Gateway) Permit(c *Call) refdb.Permit {
-	return g.pushRequest(c, change{}).Permit
-}
-
-// Renew follows a read from a shard, whose reply tells of every policy that was acknowledged before the call began.
-// It gives the call its repository as that is now, and reports whether it has changed.
-func (g *Gateway) Renew(ctx context.Context, c *Call) (changed bool, _ error) {
-	if err := g.Confirm(ctx, c); err != nil {
-		return false, err
-	}
-	switch repo := g.Catalog.State().Repos[c.Repo.Name]; {
-	case repo == c.Repo:
-		return false, nil
-	case repo == nil || repo.ID != c.Repo.ID:
-		return false, errBehind
-	default:
-		c.Repo = repo
-		return true, nil
-	}
-}
-
-// byCurrentPolicy works out an answer that rests on a shard and on the repository's policy. It does that again if the
-// policy turns out to have changed.
-func byCurrentPolicy[T any](ctx context.Context, g *Gateway, c *Call, read func() (T, error)) (T, error) {
-	answer, err := read()
-	if changed, refusal := g.Renew(ctx, c); changed {
-		return read()
-	} else if refusal != nil {
-		return answer, refusal
-	}
-	return answer, err
-}
-
-// TryCatchUp is the catalog's CatchUp for an answer that must not wait long for the catalog group. It reports whether
-// it succeeded.
-func (g *Gateway) TryCatchUp(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogCall)
-	defer cancel()
-	return g.Catalog.CatchUp(ctx) == nil
-}
-
-var errRevoked = Problemf(http.StatusUnauthorized, "%v; ask an administrator for a new one", auth.ErrUnrecognised)
-
-func unauthorized(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, auth.ErrIssuerAway):
-		return Problemf(http.StatusServiceUnavailable, "%v", err)
-	case errors.Is(err, auth.ErrExpired):
-		return Problemf(http.StatusUnauthorized, "%v; get a new one", err)
-	case errors.Is(err, auth.ErrUnrecognised):
-		return Problemf(http.StatusUnauthorized, "%v; ask an administrator for a new one", err)
-	}
-	return Problemf(http.StatusUnauthorized, "%v", err)
-}
-
-// Authorize gives the call its repository, if its credential allows that access.
-func (g *Gateway) Authorize(ctx context.Context, c *Call, name string, access auth.Access) error {
-	// This node may have missed a creation, a rename or an undeletion.
-	known := g.Catalog.State().RepoNamed(name)
-	mayBeNew := known == nil || !c.Who.Allows(known.ID, auth.Read)
-	if mayBeNew && g.Catalog.CatchUp(ctx) != nil {
-		return errMayBeNew("repository")
-	}
-	state, err := g.enforcedState(ctx)
-	if err != nil {
-		return errBehind
-	}
-	repo := state.RepoNamed(name)
-	switch {
-	case repo == nil && c.Who.Access == auth.Admin:
-		return Problemf(http.StatusNotFound, "there is no such repository; `coppice repo create NAME` makes one")
-	case repo == nil || !c.Who.Allows(repo.ID, auth.Read):
-		// One answer for both, so that a token does not reveal which other repositories exist.
-		return Problemf(http.StatusNotFound, "there is no such repository, or the credential is for another one")
-	case !c.Who.Allows(repo.ID, access):
-		return Problemf(http.StatusForbidden, "this needs %v access to %s, and the credential has only %v access",
-			access, repo.Name, c.Who.Access)
-	}
-	c.Repo, c.Quota = repo, g.Quotas.Account(c.Who)
-	return nil
-}
-
-// enforcedState returns a catalog that is as new as the shards require. They often hear of a change a moment before
-// this node does, so it waits briefly.
-func (g *Gateway) enforcedState(ctx context.Context) (*cluster.State, error) {
-	if state := g.Catalog.State(); g.PolicyWatermark == nil || state.Revision >= g.PolicyWatermark() {
-		return state, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
-	defer cancel()
-	return g.Catalog.Reach(ctx, g.PolicyWatermark())
-}
-
-// authorizeURL is Authorize for the path of a Git URL.
-func (g *Gateway) authorizeURL(ctx context.Context, c *Call, path string, access auth.Access) error {
-	url, err := cluster.ParseRepoURL(path)
-	if err != nil {
-		return Problemf(http.StatusNotFound, "%v", err)
-	}
-	c.Scope, c.Branch = url.Prefix, url.Branch
-	return g.Authorize(ctx, c, url.Repo, access)
-}

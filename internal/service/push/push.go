@@ -32,7 +32,7 @@
 // This package is the middle of a small push's way. In all, that is:
 //
 //	support/express                 server.go    accepts the connection, and parses the request
-//	server/gateway                  http.go      routes it; wrapper.go learns who is calling
+//	server/gateway                  http.go      routes it; access.go learns who is calling, within wrapper.go
 //	                                receive.go   reads the commands, and at the end writes the report
 //	                                change.go    checks the credential's rights, and waits for permits
 //	service/push                    push.go      prechecks, builds and commits each ref

@@ -1,0 +1,48 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+)
+
+// NewMemory returns a Catalog that is its own origin, for tests.
+func NewMemory(state cluster.State) *Catalog {
+	m, secrets := newReplica(), auth.Secrets{rand.Text()}
+	state.SealedKeys = secrets.NewKeys()
+	for _, repo := range state.Repos {
+		state.LastRepo = max(state.LastRepo, repo.ID)
+	}
+	whole := change{head: head{Epoch: max(state.Epoch, 1)}, Whole: true, Rows: stateRows(&state)}
+	if _, err := m.apply(head{}, whole); err != nil {
+		panic(err)
+	}
+	return &Catalog{replica: m, origin: &memoryOrigin{replica: m}, secrets: secrets}
+}
+
+type memoryOrigin struct {
+	mu      sync.Mutex
+	replica *replica
+}
+
+func (*memoryOrigin) sync(context.Context) error { return nil }
+
+func (r *memoryOrigin) commit(_ context.Context, p proposal) (change, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p.By != nil && p.By.Revoked(r.replica) {
+		return change{}, ErrRevoked
+	}
+	at := r.replica.position()
+	if p.Adds != "" && at.Revision != p.Base { // There is no log to show that no rival has come.
+		return change{}, errConflict
+	}
+	next, err := at.next(p)
+	if err == nil {
+		_, err = r.replica.apply(at, next)
+	}
+	return next, err
+}

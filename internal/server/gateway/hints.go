@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/namesake"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// hintResults tells the lister what a push did, so that the caller's next advertisement has its refs. If hinted is set,
+// those that moved have their hints already.
+func (g *Gateway) hintResults(ctx context.Context, c *Call, results []push.Result, hinted bool) {
+	var updated []protocol.Update
+	for _, result := range results {
+		if result.Err == nil && result.Old != result.New {
+			updated = append(updated, protocol.Update{Ref: result.Ref, Old: result.Old, New: result.New})
+		}
+	}
+	if unmoved := refsWhere(results, wasAsAsked); len(unmoved) > 0 {
+		g.Lister.HintUnmoved(ctx, c.Caller, unmoved)
+	}
+	if !hinted {
+		g.Lister.Hint(ctx, c.Caller, refsWhere(results, mayHaveMoved)...)
+	}
+	g.hintRefused(ctx, c, results)
+	g.Lister.NotePushed(ctx, c.Caller, updated)
+}
+
+// refsWhere returns the refs of some results of a push, other than deletions.
+func refsWhere(results []push.Result, holds func(push.Result) bool) (refs []string) {
+	for _, result := range results {
+		if !result.New.IsZero() && holds(result) {
+			refs = append(refs, result.Ref)
+		}
+	}
+	return refs
+}
+
+func wasAsAsked(r push.Result) bool { return r.Err == nil && r.Old == r.New }
+
+func mayHaveMoved(r push.Result) bool {
+	if r.Err != nil {
+		return errors.Is(r.Err, refstore.ErrUnknown)
+	}
+	return r.Old != r.New
+}
+
+// hintRefused hints the refs that a push was refused for not having been shown, so that the same command can be run again.
+func (g *Gateway) hintRefused(ctx context.Context, c *Call, results []push.Result) {
+	var refs []string
+	var own bool
+	for _, result := range results {
+		if errors.Is(result.Err, push.ErrTwinUnlisted) {
+			refs = append(refs, namesake.Twin(result.Ref))
+		} else if push.ReasonOf(result.Err) == push.Unlisted {
+			refs, own = append(refs, result.Ref), own || errors.Is(result.Err, push.ErrOwnUnlisted)
+		}
+	}
+	if len(refs) == 0 {
+		return
+	}
+	err := g.Lister.HintRefused(ctx, c.Caller, refs, own)
+	for i, result := range results {
+		if err != nil && push.ReasonOf(result.Err) == push.Unlisted {
+			results[i].Err = err // Another try would not help.
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package mergequeue
+
+import (
+	"slices"
+
+	"coppice.dev/coppice/internal/service/push"
+)
+
+// Style is the form in which a change lands.
+type Style byte
+
+// The styles.
+const (
+	// Rebase lands a copy of each commit, unless the change already sits on the tip.
+	Rebase Style = iota
+	// Merge lands the commits as they are, signatures included, under a merge commit.
+	Merge
+	// Squash lands one commit.
+	Squash
+)
+
+// The push options that choose a style.
+const (
+	OptionMerge  = "merge"
+	OptionSquash = "squash"
+)
+
+// StyleOf returns the style that a push's options ask for.
+func StyleOf(options []string) (Style, error) {
+	switch merge, squash := slices.Contains(options, OptionMerge), slices.Contains(options, OptionSquash); {
+	case merge && squash:
+		return 0, &push.Refusal{Reason: push.Policy, Message: "give -o merge or -o squash, and not both"}
+	case merge:
+		return Merge, nil
+	case squash:
+		return Squash, nil
+	}
+	return Rebase, nil
+}
