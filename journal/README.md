@@ -134,6 +134,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 
 - [upgrades](upgrades.md): Migrating old data, keeping releases apart, and finishing a rolling upgrade.
 - [backups](backups.md): Backups that need no pause, and keep no garbage from being reclaimed.
+- [off-by-default](off-by-default.md): The switches that are off for a reason other than speed.
 - [reading-settings](reading-settings.md): Settings and secrets as templates and editors deliver them.
 - [secret-rotation](secret-rotation.md): Replacing the cluster's secret, and keeping the keys that must outlast it.
 - [proxies](proxies.md): Whose word to take for a client and a path, and what nginx may send again.
@@ -198,6 +199,8 @@ Those that are still open are under [Known issues](../docs/known-issues.md).
 | steward, duty, roll call | maintenance owner, and its election |
 | view | a caller's own refs, and hints |
 | branch owner; a copy of a record; the queue's copy | shard's leader; cached record; rewritten commit |
+| ticket (in admission; in the merge queue) | a request's permits; a waiting change |
+| rival, stand-in; to shadow, to swallow (of refs' names) | namesake; to be taken for |
 | root group | catalog group |
 | landing queue | merge queue |
 | guess, peek; screen; prove; patience; settle a swap | local read; precheck; connectivity check; timeout; resolve |

@@ -28,6 +28,8 @@ Run again, the command adds a newer backup, and copies only what DEST lacks. Tha
 one that was interrupted. See also ` + "`coppice restore` and `coppice backups`.",
 		Args: cobra.ExactArgs(2),
 	}
+	// With this, clients can keep their tokens after a restore. It is off because whoever reads the backup would learn who has
+	// access. Give it if the backup is to replace a lost cluster. See journal/off-by-default.md.
 	credentials := cmd.Flags().Bool("credentials", false, "also save the tokens, keys and trusts that name the repository")
 	return printing(cmd, func(args []string) (copied, error) {
 		return runJob(cmd, args, *credentials, func(job *backup.Job) (backup.Summary, error) { return job.Backup(cmd.Context()) })
@@ -49,6 +51,8 @@ To put back one branch after a force-push or a deletion, see ` + "`coppice ref r
 		Args: cobra.ExactArgs(2),
 	}
 	id := cmd.Flags().String("backup", "", "the `id` or number of an older backup")
+	// This saves giving out new tokens. It is off because it undoes each revocation since the backup. Give it if you can
+	// revoke those again. See journal/off-by-default.md.
 	credentials := cmd.Flags().Bool("credentials", false, "also restore the saved credentials, even any that were revoked since")
 	return printing(cmd, func(args []string) (copied, error) {
 		return runJob(cmd, args, *credentials, func(job *backup.Job) (backup.Summary, error) { return job.Restore(cmd.Context(), *id) })

@@ -47,14 +47,14 @@ The mirror keeps no state, so it resumes from any machine. With --once it fails 
 	flags.BoolVar(&m.once, "once", false, "catch up, and stop")
 	flags.BoolVar(&m.config.DryRun, "dry-run", false, "say how far behind REPO is, and change nothing")
 	flags.DurationVar(&m.every, "every", 5*time.Second, "the pause between two looks at both sides")
-	// Nothing goes out by default, since that changes another server. Give --push while CI or reviews still run there. See
-	// journal/moving-in.md.
+	// With this, work can move here before the other server is given up. Nothing goes out by default, since that changes
+	// another server. Give --push while CI or reviews still run there. See journal/moving-in.md.
 	flags.StringSliceVar(&m.push, "push", nil, "push the refs that match these `globs` to the other server, when they move here")
 	flags.StringVar(&m.config.Dir, "cache", "", "a `folder` in which to keep objects between runs (default a temporary one)")
 	flags.StringVar(&m.config.User, "as", "",
 		"the user `name` that marks the mirror's refs: \"import\" takes over an import's (default made from URL)")
-	// This is off because clones would then lack their large files. Give it if those stay on a server of their own, which a
-	// .lfsconfig names. See journal/lfs.md.
+	// This saves copying and storing the large files. It is off because clones would then lack them. Give it if those stay on
+	// a server of their own, which a .lfsconfig names. See journal/lfs.md.
 	flags.BoolVar(&m.config.SkipLFS, "skip-lfs", false, "copy only the pointers of Git LFS, and not its files")
 	flags.BoolVar(&m.asJSON, "json", false, "print each report as a line of JSON")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {

@@ -41,6 +41,8 @@ A recovered shard serves once it has heard from the catalog group and every othe
 is older than the arrival of some slots, it also waits for --give-up-slots, and ` + "`coppice status`" + ` says so.`,
 	}
 	accepted := cmd.Flags().Bool("accept-loss", false, "go ahead, though acknowledged changes may be lost")
+	// This ends a shard's wait for slots that its disk lacks. It is off because their refs are then lost for good. Give it
+	// once no later disk is left to recover from. See journal/off-by-default.md.
 	giveUp := cmd.Flags().Bool("give-up-slots", false, "let one recovered shard serve without the refs of its lost slots")
 	keep := cmd.Flags().String("keep", "", "if earlier recoveries have left two histories, keep the one on this `node`")
 	cmd.Flags().StringVar(keep, "catalog-of", "", "the same as --keep `node`")

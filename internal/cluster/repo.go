@@ -86,7 +86,10 @@ func (r *Repo) HasBeenTrunk(ref string) bool {
 // Turn on those two, or Pushers, for refs that others rely on, such as releases. Turn on QueueOnly for a branch that so
 // many change at once that plain pushes compete with the queue (journal/bugs/plain-pushes-starve-the-queue.md). Set TTL
 // to be rid of branches that agents leave behind (journal/bugs/expiry-waits-for-the-shard-scan.md). No gain was
-// measured for any, and no journal entry covers the choice of the first three.
+// measured for any. See journal/off-by-default.md.
+//
+// Checks keep changes that fail their tests off a branch. There are none at first, since nothing lands until some CI system
+// reports, and each landing then waits for it. Require them once CI tests refs/queue/. See journal/checked-queue.md.
 type Rule struct {
 	Refs     Pattern `json:"refs"`
 	NoForce  bool    `json:"no_force,omitempty"`

@@ -24,7 +24,8 @@ type Webhook struct {
 	Prefixes []string `json:"prefixes,omitempty"`
 	// Origin is where the receiver reaches this cluster. The addresses in a delivery begin with it.
 	Origin string `json:"origin"`
-	// Off is set by a restore, so that a copy of a repository tells the original's receivers nothing.
+	// Off is set by a restore, so that a copy of a repository tells the original's receivers nothing. Switch it on
+	// once the copy has taken the original's place. See journal/off-by-default.md.
 	Off bool `json:"off,omitempty"`
 }
 

@@ -74,9 +74,9 @@ func (c *Config) Flags(flags *pflag.FlagSet) {
 	flags.Var((*addressList)(&c.Peers), "peers",
 		"the advertised `addresses` of a new cluster's 1, 3 or 5 founders, or of other nodes in the cluster to join; "+
 			"an empty node that lists only itself founds a new cluster (default: this node alone)")
-	// With expect, a new cluster's shards start where they will stay. What that saves was not measured, and no journal
-	// entry covers it. It is off because the cluster serves nothing until so many nodes are there. Set it when you found
-	// a cluster of many more nodes than its founders.
+	// With expect, a new cluster's shards start where they will stay. What that saves was not measured. It is off because
+	// the cluster serves nothing until so many nodes are there. Set it when you found a cluster of many more nodes than its
+	// founders. See journal/off-by-default.md.
 	flags.IntVar(&c.Expect, "expect", 0, "when founding, wait for this `many` nodes before placing the shards")
 	flags.StringVar(&c.SecretFile, "secret-file", "",
 		"the `file` that holds the cluster's secret; or set COPPICE_SECRET")
@@ -130,7 +130,7 @@ func (c *Config) SharedFlags(flags *pflag.FlagSet) {
 	flags.TextVar(&c.LogLevel, "log-level", slog.LevelInfo,
 		"the lowest `level` to log: debug, info, warn or error")
 	// JSON is easier for a program to parse, and is off because text is easier for a person to read. Turn it on for a
-	// collector of logs. Nothing was measured, and no journal entry covers it.
+	// collector of logs. See journal/off-by-default.md.
 	flags.BoolVar(&c.LogJSON, "log-json", false, "log in JSON")
 }
 
