@@ -113,8 +113,9 @@ func (f *follower) withLeader(ctx context.Context, try func(leader string) error
 		}
 		if leader != "" {
 			err := try(leader)
-			if err == nil || errors.Is(err, errConflict) || errors.Is(err, ErrRevoked) ||
-				errors.Is(err, errOtherCluster) || errors.Is(err, errNewerFormat) {
+			refused := errors.Is(err, errConflict) || errors.Is(err, ErrRevoked)
+			cannotFollow := errors.Is(err, errOtherCluster) || errors.Is(err, errNewerFormat)
+			if isFinal := refused || cannotFollow; err == nil || isFinal {
 				return err
 			}
 			f.mu.Lock()
@@ -213,8 +214,12 @@ func (f *follower) fetch(ctx context.Context, leader string, wait bool) error {
 			return errOtherHistory
 		}
 		applied, err := f.apply(from, got.Change)
-		if err != nil || !got.More && (applied || !got.Change.Whole && f.replica.position().Revision >= got.Change.Revision) {
+		if err != nil {
 			return err
+		}
+		hadItAlready := !got.Change.Whole && f.replica.position().Revision >= got.Change.Revision
+		if hasIt := applied || hadItAlready; hasIt && !got.More {
+			return nil
 		}
 	}
 }

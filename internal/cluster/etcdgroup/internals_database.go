@@ -159,8 +159,9 @@ func (c *contents) readMember(key, row []byte) error {
 		return err
 	}
 	again, err := json.Marshal(member)
-	if err != nil || !bytes.Equal(again, row) || !bytes.Equal(key, schema.BackendMemberKey(member.ID)) ||
-		!slices.Equal(member.PeerURLs, []string{peerURL(member.Name)}) {
+	isAsWritten := err == nil && bytes.Equal(again, row)
+	isConsistent := bytes.Equal(key, schema.BackendMemberKey(member.ID)) && slices.Equal(member.PeerURLs, []string{peerURL(member.Name)})
+	if !isAsWritten || !isConsistent {
 		return fmt.Errorf("the row of a member is damaged: %q", row)
 	}
 	c.memberKeys.add(key)

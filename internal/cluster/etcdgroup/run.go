@@ -200,6 +200,9 @@ func (m *Member) isLeftBehind(ctx context.Context, e *engine) bool {
 	reports := Poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr))
 	leader := reports.Leader()
 	member, _ := reports[leader].Members.at(m.host.addr)
-	return leader != "" && member.ID != uint64(e.MemberID()) || !reports.watermark().reaches(e.sender.mark) ||
-		leader == "" && reports.unappliedRemoval(m.host.addr).Index > e.public.CommitIndex()
+	isRemoved := member.ID != uint64(e.MemberID())
+	if leader == "" {
+		isRemoved = reports.unappliedRemoval(m.host.addr).Index > e.public.CommitIndex()
+	}
+	return isRemoved || !reports.watermark().reaches(e.sender.mark)
 }

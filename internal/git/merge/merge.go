@@ -198,7 +198,8 @@ func (m *treeMerge) file(ctx context.Context, path string, sides [3]entry) (entr
 	}
 	base, ours, theirs := sides[sideBase], sides[sideOurs], sides[sideTheirs]
 	changedByBoth := base != ours && base != theirs
-	if changedByBoth && base.exists() && !(ours.exists() && theirs.exists()) {
+	keptByBoth := ours.exists() && theirs.exists()
+	if isRemoved := base.exists() && !keptByBoth; changedByBoth && isRemoved {
 		m.removals = append(m.removals, removal{path, sides})
 	}
 	if e, ok := trivial(sides); ok {

@@ -219,8 +219,10 @@ func (p *pairing) pairBest(ctx context.Context, sources, targets []*candidate, t
 		}
 		ties := func(rival *likeness) bool { return rival != l && rival.rank == l.rank && free(rival) }
 		found[l.source.path] = l.target.path
-		if slices.ContainsFunc(of[l.source], ties) || slices.ContainsFunc(of[l.target], ties) || l.target.doubtful ||
-			asGood > keptSources || len(sources)*len(targets) > maxPairs || l.rank >= 2*unknownScore {
+		isTied := slices.ContainsFunc(of[l.source], ties) || slices.ContainsFunc(of[l.target], ties)
+		isGuess := l.target.doubtful || l.rank >= 2*unknownScore
+		pastGitsLimits := asGood > keptSources || len(sources)*len(targets) > maxPairs
+		if isTied || isGuess || pastGitsLimits {
 			found[l.source.path] = ambiguous
 		}
 		taken[l.source], taken[l.target] = true, true

@@ -34,7 +34,8 @@ func checkSignature(line []byte) error {
 	date, spaced := bytes.CutPrefix(rest[end+1:], []byte(" "))
 	seconds, zone, _ := bytes.Cut(date, []byte(" "))
 	_, err := strconv.ParseUint(string(seconds), 10, 63)
-	if !spaced || err != nil || seconds[0] == '0' && len(seconds) > 1 {
+	parsed, zeroPadded := spaced && err == nil, len(seconds) > 1 && seconds[0] == '0'
+	if !parsed || zeroPadded {
 		return errors.New("has a malformed date")
 	}
 	isSigned := len(zone) == 5 && (zone[0] == '+' || zone[0] == '-')

@@ -241,8 +241,9 @@ func (k *check) verifyStretch(ctx context.Context, r *refdb.Record, after, last,
 
 // verifyRoot verifies one position, given what the one before it needs, and a part of that which is known to be closed.
 func (k *check) verifyRoot(ctx context.Context, reader *objectdb.Reader, root objectdb.Root, before, closed line.Frontier) error {
-	if root.Needs.At(root.Line.ID) != root.Position || !within(before, root.Needs) ||
-		root.Position <= root.Line.Visible() && !within(root.Needs, root.Line.Needs()) {
+	followsOn := root.Needs.At(root.Line.ID) == root.Position && within(before, root.Needs)
+	exceedsLine := root.Position <= root.Line.Visible() && !within(root.Needs, root.Line.Needs())
+	if !followsOn || exceedsLine {
 		return fmt.Errorf("what %s needs does not fit its line", root.ID)
 	}
 	scope, err := closedScope(ctx, root.Line, root.Needs, closed)

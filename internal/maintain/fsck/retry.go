@@ -28,9 +28,10 @@ var errReclaimed = errors.New("the line has been reclaimed")
 func (k *check) retrying(ctx context.Context, step func() error) error {
 	for began := time.Now(); ; {
 		err := step()
-		outage := errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, refstore.ErrBusy) ||
-			errors.Is(err, packstore.ErrUnavailable) && !errors.Is(err, packstore.ErrDamaged) && !packstore.NoCopy(err)
-		if !outage || k.exhausted.Load() {
+		isLoss := errors.Is(err, packstore.ErrDamaged) || packstore.NoCopy(err)
+		refsAreOut := errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, refstore.ErrBusy)
+		packsAreOut := errors.Is(err, packstore.ErrUnavailable) && !isLoss
+		if outage := refsAreOut || packsAreOut; !outage || k.exhausted.Load() {
 			return err
 		}
 		if time.Since(began) > outageTimeout {

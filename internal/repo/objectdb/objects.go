@@ -128,7 +128,9 @@ func (e Entry) needed(ctx context.Context) (Scope, error) {
 	var whole Scope
 	if e.Position <= e.Line.Visible() {
 		var err error
-		if whole, err = e.Line.Closure(ctx); err == nil && whole.Intact() == nil || err != nil && !errors.Is(err, refdb.ErrNoLine) {
+		whole, err = e.Line.Closure(ctx)
+		isIntact := err == nil && whole.Intact() == nil
+		if failed := err != nil && !errors.Is(err, refdb.ErrNoLine); isIntact || failed {
 			return whole, err
 		}
 	}

@@ -105,7 +105,7 @@ type Line struct {
 // Open returns an open line that holds all that l does. One request may meet copies of a record of several ages.
 func (r *Reader) Open(l *line.Line) *Line {
 	open := r.lines[l.ID]
-	if open == nil || open.Len() < l.Len() || open.Rank < l.Rank || open.Len() == l.Len() && borrowsMore(l, open.Line) {
+	if open == nil || open.isOutdatedBy(l) {
 		open = &Line{Line: l, reader: r, packs: make([]*pack.Reader, len(l.Packs))}
 		r.lines[l.ID], r.opened = open, append(r.opened, l)
 	}
@@ -119,6 +119,13 @@ func borrowsMore(l, other *line.Line) bool {
 		known, _ := other.Base(base.ID)
 		return known.Position < base.Position
 	})
+}
+
+func (l *Line) isOutdatedBy(other *line.Line) bool {
+	if l.Len() < other.Len() || l.Rank < other.Rank {
+		return true
+	}
+	return l.Len() == other.Len() && borrowsMore(other, l.Line)
 }
 
 // OpenPending opens a line that no record has yet, such as one with the bases that a push is giving it.

@@ -136,8 +136,10 @@ func (f *Fetcher) makeBundle(ctx context.Context, repo *cluster.Repo, record *re
 		return nil, err
 	}
 	spans := s.gap.spans()
-	if len(spans) != 1 || spans[0].Line.ID != record.Line.ID ||
-		int(spans[0].Last-spans[0].After) > maxBundleCommits || roughBytes(spans[0]) > 2*maxBundleBytes {
+	if len(spans) != 1 || spans[0].Line.ID != record.Line.ID {
+		return nil, nil
+	}
+	if int(spans[0].Last-spans[0].After) > maxBundleCommits || roughBytes(spans[0]) > 2*maxBundleBytes {
 		return nil, nil
 	}
 	if err := eachRoot(ctx, spans[0], func(root objectdb.Root) { b.commits = append(b.commits, root.ID) }); err != nil {
@@ -216,6 +218,10 @@ func (b *bundle) fits(args *protocol.FetchRequest) bool {
 	has := func(id object.ID) bool { return slices.Contains(args.Haves, id) }
 	lacks := func(id object.ID) bool { return !has(id) }
 	whole := args.Filter == "" && len(args.Shallows) == 0 && !args.Deepens()
-	return args.Wants[0] == b.tip && whole && args.ThinPack && (args.Done || !args.WaitForDone) && len(args.Haves) <= maxHaves &&
-		!slices.ContainsFunc(b.prerequisites, lacks) && !slices.ContainsFunc(b.commits, has)
+	wantsIt := args.Wants[0] == b.tip && whole
+	takesItNow := args.ThinPack && (args.Done || !args.WaitForDone)
+	if !wantsIt || !takesItNow || len(args.Haves) > maxHaves {
+		return false
+	}
+	return !slices.ContainsFunc(b.prerequisites, lacks) && !slices.ContainsFunc(b.commits, has)
 }

@@ -181,8 +181,10 @@ func (c *copier) addSpan(ctx context.Context, span objectdb.Span, rest int64) er
 	remember := count <= smallSpanEntries || count <= lookupCost*rest && roomy
 	// A blob that is wanted from so long a line is left to addFilteredWants.
 	noBlobs := c.filter == filter{blobs: true} && span.Last <= c.kept.upTo(span.Line) && count > smallSpanEntries
-	asItLies := c.objects == 0 && c.numbers == nil && (c.filter == filter{} || noBlobs) &&
-		(c.whole || c.thin && len(span.Line.Bases) == 0)
+	isFirst := c.objects == 0 && c.numbers == nil
+	takesSections := c.filter == filter{} || noBlobs
+	hasAllBases := c.whole || c.thin && len(span.Line.Bases) == 0
+	asItLies := isFirst && takesSections && hasAllBases
 	if asItLies && rest == 0 {
 		remember = false
 	}

@@ -42,6 +42,13 @@ func (e *encoding) key() encoded.Key {
 	return encoded.Key{Repo: e.scope[0].Line.Repo().ID, ID: e.id, Base: e.base}
 }
 
+func (e *encoding) isLarge(stored objectdb.Entry) bool {
+	if e.isCopied(stored) {
+		return stored.End-stored.Offset > maxCachedEntryBytes
+	}
+	return stored.Size > smallObjectBytes
+}
+
 // isCopied reports whether the stored entry is the one to send, since it is whole and no delta will be tried.
 func (e *encoding) isCopied(stored objectdb.Entry) bool {
 	return stored.Depth == 0 && (e.base.IsZero() || stored.Size > objectdb.MaxCachedObjectBytes)
@@ -159,8 +166,7 @@ func (n *encoder) entry(ctx context.Context, e *encoding, buffer []byte) ([]byte
 		return entry, objectdb.Entry{}, nil
 	}
 	stored, err := e.scope.Entry(ctx, e.id)
-	if err != nil || e.isCopied(stored) && stored.End-stored.Offset > maxCachedEntryBytes ||
-		!e.isCopied(stored) && stored.Size > smallObjectBytes {
+	if err != nil || e.isLarge(stored) {
 		return nil, stored, err
 	}
 	select {

@@ -235,7 +235,8 @@ func (l *Lander) landAll(tickets []*ticket) {
 		}
 
 		// If the push was refused or keeps failing, one change may be to blame. Each then goes alone.
-		suspect := err != nil && !lostRace(err) && !inDoubt(err) && (push.ReasonOf(err) != "" || batch[0].failures > 0)
+		hasFailed := err != nil && !lostRace(err) && !inDoubt(err)
+		suspect := hasFailed && (push.ReasonOf(err) != "" || batch[0].failures > 0)
 		var again []*ticket
 		for _, t := range batch {
 			switch {

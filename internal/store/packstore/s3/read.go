@@ -53,7 +53,8 @@ func (s *Store) get(ctx context.Context, key *string, offset int64, data []byte)
 			if n == 0 {
 				barren++
 			}
-			if err == nil || !answered || resumes == maxResumes || barren == maxBarrenResumes {
+			brokeOff, givesUp := err != nil && answered, resumes == maxResumes || barren == maxBarrenResumes
+			if !brokeOff || givesUp {
 				return err
 			}
 			offset, data = offset+int64(n), data[n:]
