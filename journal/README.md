@@ -199,7 +199,8 @@ Those that are still open are under [Known issues](../docs/known-issues.md).
 | steward, duty, roll call | maintenance owner, and its election |
 | view | a caller's own refs, and hints |
 | branch owner; a copy of a record; the queue's copy | shard's leader; cached record; rewritten commit |
-| ticket (in admission; in the merge queue) | a request's permits; a waiting change |
+| ticket (in admission; in the merge queue) | a request's permits; waiter |
+| census (of listed refs) | headcount |
 | rival, stand-in; to shadow, to swallow (of refs' names) | namesake; to be taken for |
 | root group | catalog group |
 | landing queue | merge queue |

@@ -40,7 +40,8 @@ func benchPopulateCommand() *cobra.Command {
 		if err := aim(urls); err != nil {
 			return err
 		}
-		if assets.From = p.From; assets.Gigabytes != 0 {
+		assets.From = p.From
+		if assets.Gigabytes != 0 {
 			if err := bench.AddAssets(cmd.Context(), c, assets); err != nil || p.Branches+p.Tags == 0 {
 				return err
 			}

@@ -181,7 +181,8 @@ func readManifest(ctx context.Context, store Store, name string) (m manifest, _ 
 		return m, err
 	}
 	var stored envelope
-	if err = json.Unmarshal(data, &stored); stored.Format > format {
+	err = json.Unmarshal(data, &stored)
+	if stored.Format > format {
 		return m, fmt.Errorf("%s has format %d and this program reads up to %d: upgrade it", name, stored.Format, format)
 	}
 	again, _ := json.Marshal(stored)

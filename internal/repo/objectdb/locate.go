@@ -53,7 +53,8 @@ func (a *Awaited) outcome() (map[index.Gap]bool, error) {
 func (a *Awaited) note(closed []index.Gap, failure error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.failure = failure; failure != nil {
+	a.failure = failure
+	if failure != nil {
 		return
 	}
 	gaps := map[index.Gap]bool{}
@@ -87,7 +88,8 @@ func (r *Reader) Locate(ctx context.Context, s Search) error {
 		}
 		unsettled := r.settle(ctx, heard)
 		heard, err = r.lookUp(ctx, s) // Even so, the shards that did answer may have caught up.
-		if heard.failure = cmp.Or(unsettled, heard.failure); unsettled != nil || time.Since(began) > timeouts.IndexCall {
+		heard.failure = cmp.Or(unsettled, heard.failure)
+		if unsettled != nil || time.Since(began) > timeouts.IndexCall {
 			break
 		}
 	}

@@ -74,7 +74,8 @@ func (g *Gateway) serveLink(w http.ResponseWriter, r *http.Request) {
 	c.limits = &budget.Fetch
 	g.serveEndpoint(w, r, e, c, func() error {
 		holder, id, ok := g.Fetcher.LinkHolder(r.URL.Path)
-		if c.link = &holder; !ok || c.revoked() != nil {
+		c.link = &holder
+		if !ok || c.revoked() != nil {
 			return errBadLink
 		}
 		if repo := g.Catalog.State().RepoByID(id); repo.Is(cluster.Deleted) || repo.Is(cluster.Purging) {

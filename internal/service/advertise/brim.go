@@ -22,7 +22,7 @@ import (
 // listing still has room for. Each of several that try can thus take only half of the room that the others have left. Beyond
 // that room there is a little *spare* room, of which each may take only a small part, so that it lasts for hundreds of credentials.
 //
-// While a shard is down there is no listing, and no crowd can be unlisted. A node then takes a census of the other
+// While a shard is down there is no listing, and no crowd can be unlisted. A node then takes a headcount of the other
 // shards, and a credential may add only as many refs as the limit.
 
 // The leeway for uncounted refs is one in leewayParts of the ceiling, and is shared among at least minCounters nodes.
@@ -98,7 +98,7 @@ func (c *creations) end(credential string) {
 func (v *Lister) checkRoom(ctx context.Context, s *repoState, c Caller) error {
 	leeway := s.ceiling / leewayParts / max(len(v.catalog.State().Nodes), minCounters)
 	due := s.unchecked.Add(1) >= int64(leeway) || !s.hasSeenRoom()
-	if !due && s.checkCensus(c.Who.Name) == nil {
+	if !due && s.checkHeadcount(c.Who.Name) == nil {
 		return nil
 	}
 	refs := s.ceiling + 1
@@ -110,9 +110,9 @@ func (v *Lister) checkRoom(ctx context.Context, s *repoState, c Caller) error {
 		refs = listed.refs
 	case !errors.Is(err, ErrTooMany):
 		if due {
-			v.takeCensus(ctx, s)
+			v.takeHeadcount(ctx, s)
 		}
-		return s.checkCensus(c.Who.Name)
+		return s.checkHeadcount(c.Who.Name)
 	}
 	if refs <= s.brim() {
 		s.unchecked.Store(0)
@@ -128,11 +128,11 @@ func (v *Lister) checkRoom(ctx context.Context, s *repoState, c Caller) error {
 	return err
 }
 
-// hasSeenRoom reports whether this node last saw the listing short of its brim, or has a census to go by. Otherwise each
+// hasSeenRoom reports whether this node last saw the listing short of its brim, or has a headcount to go by. Otherwise each
 // start of a node would have a leeway of its own.
 func (s *repoState) hasSeenRoom() bool {
 	counted := s.listedAt.Load() != 0 || int64(len(s.lastSmall())) > 0
-	return s.census.Load() != nil || counted && int(s.listedRefs.Load()) <= s.brim()
+	return s.headcount.Load() != nil || counted && int(s.listedRefs.Load()) <= s.brim()
 }
 
 // checkShare fails unless a credential that has some of the listed refs may add another.
@@ -149,8 +149,8 @@ func (s *repoState) checkShare(listed, own int) error {
 	}
 }
 
-// A census counts the listed refs that have been pushed since the last whole listing, on the shards that answer.
-type census struct {
+// A headcount counts the listed refs that have been pushed since the last whole listing, on the shards that answer.
+type headcount struct {
 	// refs includes those of that listing, and byPusher does not.
 	refs     int
 	byPusher map[string]int
@@ -165,26 +165,26 @@ func (s *repoState) policyMark() []byte {
 }
 
 // noteListed is told of each whole listing, and when its refresh began. Past the limit it leaves the length in the index
-// whenever that has changed much, for the census of a node that has no listing as recent.
+// whenever that has changed much, for the headcount of a node that has no listing as recent.
 func (v *Lister) noteListed(s *repoState, refs int, began time.Time) {
 	before, step := int(s.listedRefs.Load()), s.Listing.CrowdRefs()
 	v.setListedRefs(s, int64(refs))
 	s.listedAt.Store(began.UnixMilli())
-	s.census.Store(nil)
+	s.headcount.Store(nil)
 	if max(before, refs) > s.Listing.Limit && before/step != refs/step {
 		note := index.Entry{Key: s.lengthKey(), Value: strconv.AppendInt(s.policyMark(), int64(refs), 10), Stamp: began}
 		inBackground(func(ctx context.Context) error { return v.index.Put(ctx, note) })
 	}
 }
 
-// takeCensus waits for one that is shared with other callers. The next whole listing discards it.
-func (v *Lister) takeCensus(ctx context.Context, s *repoState) {
+// takeHeadcount waits for one that is shared with other callers. The next whole listing discards it.
+func (v *Lister) takeHeadcount(ctx context.Context, s *repoState) {
 	done := s.counting.DoChan("", func() (any, error) {
-		taken := &census{byPusher: map[string]int{}}
+		taken := &headcount{byPusher: map[string]int{}}
 		if err := panics.Guard(func() error { return v.count(s, taken) }); err != nil {
-			slog.Debug("a census makes do with the refs that it has read", "err", err)
+			slog.Debug("a headcount makes do with the refs that it has read", "err", err)
 		}
-		s.census.Store(taken)
+		s.headcount.Store(taken)
 		s.unchecked.Store(0)
 		return taken, nil
 	})
@@ -194,7 +194,7 @@ func (v *Lister) takeCensus(ctx context.Context, s *repoState) {
 	}
 }
 
-func (v *Lister) count(s *repoState, into *census) error {
+func (v *Lister) count(s *repoState, into *headcount) error {
 	ctx, cancel := detached(readTimeout)
 	defer cancel()
 	listed, since := s.listedRange(allRefs), time.UnixMilli(s.listedAt.Load())
@@ -220,9 +220,9 @@ func (v *Lister) count(s *repoState, into *census) error {
 	return nil
 }
 
-// checkCensus fails if there is a census, and by that a credential may add no more.
-func (s *repoState) checkCensus(credential string) error {
-	taken := s.census.Load()
+// checkHeadcount fails if there is a headcount, and by that a credential may add no more.
+func (s *repoState) checkHeadcount(credential string) error {
+	taken := s.headcount.Load()
 	if taken == nil {
 		return nil
 	}

@@ -350,7 +350,7 @@ func TestANodeThatStartsDuringAnOutageKnowsOfTheRefsOnTheLostShard(t *testing.T)
 	})
 }
 
-func TestACensusForgetsTheRefsThatHaveSinceBeenUnlisted(t *testing.T) {
+func TestAHeadcountForgetsTheRefsThatHaveSinceBeenUnlisted(t *testing.T) {
 	inSmallWorld(t, func(w *world) {
 		w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + "people/") })
 		w.push(nil, series{"admin", "people/%[1]d", 900})

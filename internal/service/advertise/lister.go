@@ -114,10 +114,10 @@ type repoState struct {
 	// unchecked is how many listed refs this node has been asked to create since it last saw that there was room.
 	unchecked atomic.Int64
 	creations creations
-	// listedAt is when the last refresh that succeeded began, in milliseconds. A census is of the refs pushed since.
-	listedAt atomic.Int64
-	census   atomic.Pointer[census]
-	counting singleflight.Group
+	// listedAt is when the last refresh that succeeded began, in milliseconds. A headcount is of the refs pushed since.
+	listedAt  atomic.Int64
+	headcount atomic.Pointer[headcount]
+	counting  singleflight.Group
 
 	large memo[bool]
 	// small is every ref, if the repository has been small. It gives the names of refs that cannot be read, and never a tip.

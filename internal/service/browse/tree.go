@@ -86,7 +86,8 @@ func (t Tree) walk(ctx context.Context, top File, visit func(File) error) error 
 	var descend func(folder File, heldBytes int) error
 	descend = func(folder File, heldBytes int) error {
 		data, err := t.entries(ctx, folder)
-		if heldBytes += len(data) + len(folder.Path) + budget.StepBytes; err == nil {
+		heldBytes += len(data) + len(folder.Path) + budget.StepBytes
+		if err == nil {
 			err = above.fit(ctx, int64(heldBytes))
 		}
 		for len(data) > 0 && err == nil {

@@ -71,7 +71,7 @@ func (l *Lander) admitAnew(ctx context.Context, q *checks.Queue, c *change, earl
 		return result, err
 	}
 	var bill bill // Later candidates are not the sender's choice, and so are free.
-	bill.add(&ticket{change: c, result: result}, b.madeBytes)
+	bill.add(&waiter{change: c, result: result}, b.madeBytes)
 	err = l.publish(ctx, b, queued.Candidate, &bill)
 	if l.config.Quotas != nil {
 		bill.charge(l.config.Quotas)

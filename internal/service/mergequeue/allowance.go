@@ -110,14 +110,14 @@ func (l *Lander) pushWithin(ctx context.Context, req push.Request, madeBytes int
 	return err
 }
 
-// addTicket adds a change to a batch in the queue, unless it should have been tried outside first.
-func (l *Lander) addTicket(b *batch, t *ticket) push.Result {
-	if !t.tried && l.suspects(t.change) {
+// addWaiter adds a change to a batch in the queue, unless it should have been tried outside first.
+func (l *Lander) addWaiter(b *batch, w *waiter) push.Result {
+	if !w.tried && l.suspects(w.change) {
 		return push.Result{Err: errTryFirst}
 	}
-	result, costly := b.addWithin(t.ctx, t.change, t.allowance())
+	result, costly := b.addWithin(w.ctx, w.change, w.allowance())
 	if costly && result.Err != nil {
-		l.wasteful.Set(t.caller.Credential, time.Now())
+		l.wasteful.Set(w.caller.Credential, time.Now())
 	}
 	return result
 }

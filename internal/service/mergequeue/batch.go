@@ -45,30 +45,30 @@ func (b *batch) isFull() bool { return b.madeBytes >= maxMadeBytes || b.bringsCo
 
 var errRevoked = &push.Refusal{Reason: push.Policy, Message: "your token or key was revoked while the change waited"}
 
-// landBatch stacks changes on the branch as it is now, and pushes the result. It returns how many tickets
+// landBatch stacks changes on the branch as it is now, and pushes the result. It returns how many waiters
 // it took, which is at least one. Each of those has a result, which stands unless there is an error.
-func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
-	ctx, stop := whileAnyWaits(tickets)
+func (l *Lander) landBatch(waiters []*waiter) (taken int, err error) {
+	ctx, stop := whileAnyWaits(waiters)
 	defer stop()
-	repo, ref := tickets[0].repo, tickets[0].ref
+	repo, ref := waiters[0].repo, waiters[0].ref
 	reader := l.config.Store.NewReader(repo)
 	b, err := l.openBatch(ctx, reader, ref)
 	if err != nil {
 		reader.RestartIfGone(err)
-		return len(tickets), err
+		return len(waiters), err
 	}
 	defer b.close()
 	var failures error
 	var bill bill
 	// A swap is one event, with one set of push options.
-	joins := func(t *ticket) bool { return !b.isFull() && t.options == tickets[0].options }
-	for ; taken < len(tickets) && joins(tickets[taken]); taken++ {
-		t, before := tickets[taken], b.madeBytes
-		t.result = l.addTicket(b, t)
-		bill.add(t, b.madeBytes-before)
-		failures = errors.Join(failures, t.result.Err)
+	joins := func(w *waiter) bool { return !b.isFull() && w.options == waiters[0].options }
+	for ; taken < len(waiters) && joins(waiters[taken]); taken++ {
+		w, before := waiters[taken], b.madeBytes
+		w.result = l.addWaiter(b, w)
+		bill.add(w, b.madeBytes-before)
+		failures = errors.Join(failures, w.result.Err)
 	}
-	reader.RestartIfGone(failures) // Each ticket has its own error, and the queue will try it again.
+	reader.RestartIfGone(failures) // Each waiter has its own error, and the queue will try it again.
 	if len(b.steps) == 0 {
 		return taken, nil
 	}
@@ -81,14 +81,14 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 	req := push.Request{
 		Repo: repo, Pusher: last.Pusher, User: last.User, Steps: b.steps[:len(b.steps)-1], Landed: b.landed,
 		Commands: []protocol.Update{{Ref: ref, Old: b.start.ID, New: b.tip}},
-		Pack:     pack, Known: b.wideTrees(), Quota: &bill, Options: tickets[0].options,
+		Pack:     pack, Known: b.wideTrees(), Quota: &bill, Options: waiters[0].options,
 	}
 	if l.config.Policy != nil {
 		req.Recheck = func(ctx context.Context, watermark int64) (*cluster.State, error) {
-			return l.recheck(ctx, watermark, tickets[:taken])
+			return l.recheck(ctx, watermark, waiters[:taken])
 		}
 	}
-	if err = l.pushWithin(ctx, req, b.madeBytes, tickets[0].allowance()); err == nil {
+	if err = l.pushWithin(ctx, req, b.madeBytes, waiters[0].allowance()); err == nil {
 		swaps.Inc()
 	}
 	if l.config.Quotas != nil { // A batch that has failed may have left its pack behind.
@@ -98,37 +98,37 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 }
 
 // recheck refuses a batch if the sender of any change in it may no longer push. Its changes then go one by one.
-func (l *Lander) recheck(ctx context.Context, watermark int64, tickets []*ticket) (*cluster.State, error) {
-	for _, t := range tickets {
-		watermark = max(watermark, t.revision)
+func (l *Lander) recheck(ctx context.Context, watermark int64, waiters []*waiter) (*cluster.State, error) {
+	for _, w := range waiters {
+		watermark = max(watermark, w.revision)
 	}
 	state, err := l.config.Policy.Reach(ctx, watermark)
 	if err != nil {
 		return nil, fmt.Errorf("%w: this node has yet to hear of a change of policy", refstore.ErrUnavailable)
 	}
-	for _, t := range tickets {
-		repo := state.Repos[t.repo.Name]
-		if t.result.Err != nil || repo == nil { // The push refuses a repository that is gone.
+	for _, w := range waiters {
+		repo := state.Repos[w.repo.Name]
+		if w.result.Err != nil || repo == nil { // The push refuses a repository that is gone.
 			continue
 		}
-		if t.issue().Revoked(l.config.Policy) {
+		if w.issue().Revoked(l.config.Policy) {
 			return nil, errRevoked
 		}
-		if err := push.MayPush(repo, t.ref, t.pusher); err != nil {
+		if err := push.MayPush(repo, w.ref, w.pusher); err != nil {
 			return nil, err
 		}
 	}
 	return state, nil
 }
 
-// whileAnyWaits returns a context that is done once all the tickets' are. It has no one's budget.
-func whileAnyWaits(tickets []*ticket) (context.Context, func()) {
+// whileAnyWaits returns a context that is done once all the waiters' are. It has no one's budget.
+func whileAnyWaits(waiters []*waiter) (context.Context, func()) {
 	ctx, cancel := context.WithTimeout(context.Background(), landWithin)
 	var left atomic.Int64
-	stops := make([]func() bool, len(tickets))
-	for i, t := range tickets {
-		stops[i] = context.AfterFunc(t.ctx, func() {
-			if left.Add(1) == int64(len(tickets)) {
+	stops := make([]func() bool, len(waiters))
+	for i, w := range waiters {
+		stops[i] = context.AfterFunc(w.ctx, func() {
+			if left.Add(1) == int64(len(waiters)) {
 				cancel()
 			}
 		})

@@ -17,14 +17,14 @@ type billItem struct {
 	madeBytes int64
 }
 
-func (b *bill) add(t *ticket, madeBytes int) {
-	if changedNothing := madeBytes == 0 && t.result.Old == t.result.New; t.result.Err != nil || changedNothing {
+func (b *bill) add(w *waiter, madeBytes int) {
+	if changedNothing := madeBytes == 0 && w.result.Old == w.result.New; w.result.Err != nil || changedNothing {
 		return
 	}
-	b.sentBytes += int64(len(t.pack))
+	b.sentBytes += int64(len(w.pack))
 	b.madeBytes += int64(madeBytes)
-	if t.limited && madeBytes > 0 {
-		b.items = append(b.items, billItem{t.change, int64(madeBytes)})
+	if w.limited && madeBytes > 0 {
+		b.items = append(b.items, billItem{w.change, int64(madeBytes)})
 	}
 }
 

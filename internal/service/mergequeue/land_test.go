@@ -632,7 +632,7 @@ func (s *site) landTogether(changes ...*change) {
 		if err := s.lander.check(s.t.Context(), s.request(c.tip), c); err != nil {
 			s.t.Fatal(err)
 		}
-		if _, err := s.lander.queues.join(c.key(), &ticket{change: c, ctx: s.t.Context(), done: make(chan struct{})}); err != nil {
+		if _, err := s.lander.queues.join(c.key(), &waiter{change: c, ctx: s.t.Context(), done: make(chan struct{})}); err != nil {
 			s.t.Fatal(err)
 		}
 	}

@@ -42,8 +42,8 @@ type queues struct {
 // load is what some changes take of the queues.
 type load struct{ changes, bytes int }
 
-func (l load) with(t *ticket, sign int) load {
-	return load{l.changes + sign, l.bytes + sign*len(t.pack)}
+func (l load) with(w *waiter, sign int) load {
+	return load{l.changes + sign, l.bytes + sign*len(w.pack)}
 }
 
 // within reports whether a load is at most a fraction of the limits.
@@ -52,15 +52,15 @@ func (l load) within(numerator, denominator int) bool {
 }
 
 type queue struct {
-	usual, large []*ticket
+	usual, large []*waiter
 	// largeIsNext is set after a usual batch.
 	largeIsNext bool
 	// moved is when it began, or last ended a try that did not fail.
 	moved time.Time
 }
 
-// ticket is a change's place in a queue.
-type ticket struct {
+// waiter is a change's place in a queue.
+type waiter struct {
 	*change
 	// ctx is done when its sender stops waiting, which ends the work on it.
 	ctx    context.Context
@@ -87,11 +87,11 @@ func (l *Lander) enqueue(ctx context.Context, c *change) push.Result {
 	return l.await(ctx, c, true)
 }
 
-// await joins the queue, and returns the ticket's result.
+// await joins the queue, and returns the waiter's result.
 func (l *Lander) await(ctx context.Context, c *change, tried bool) push.Result {
-	t := &ticket{change: c, ctx: ctx, tried: tried, done: make(chan struct{})}
+	w := &waiter{change: c, ctx: ctx, tried: tried, done: make(chan struct{})}
 	key := c.key()
-	first, err := l.queues.join(key, t)
+	first, err := l.queues.join(key, w)
 	if err != nil {
 		return push.Result{Err: err}
 	}
@@ -99,17 +99,17 @@ func (l *Lander) await(ctx context.Context, c *change, tried bool) push.Result {
 		go l.drain(key)
 	}
 	select {
-	case <-t.done:
-		return t.result
+	case <-w.done:
+		return w.result
 	case <-ctx.Done():
 		return push.Result{Err: refstore.ErrUnknown}
 	}
 }
 
-func (qs *queues) join(key refstore.Key, t *ticket) (first bool, err error) {
+func (qs *queues) join(key refstore.Key, w *waiter) (first bool, err error) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
-	all, own := qs.with(t, +1), qs.byCredential[t.caller.Credential]
+	all, own := qs.with(w, +1), qs.byCredential[w.caller.Credential]
 	if reserved := all.within(3, 2) && own.within(1, reserveShare); !all.within(1, 1) && !reserved {
 		return false, errQueueFull
 	}
@@ -118,21 +118,21 @@ func (qs *queues) join(key refstore.Key, t *ticket) (first bool, err error) {
 		q, first = &queue{moved: time.Now()}, true
 		qs.byRef[key] = q
 	}
-	if t.large {
-		q.large = append(q.large, t)
+	if w.large {
+		q.large = append(q.large, w)
 	} else {
-		q.usual = append(q.usual, t)
+		q.usual = append(q.usual, w)
 	}
-	qs.count(t, +1)
+	qs.count(w, +1)
 	return first, nil
 }
 
-// leave gives a ticket's result to its sender.
-func (qs *queues) leave(t *ticket) {
+// leave gives a waiter's result to its sender.
+func (qs *queues) leave(w *waiter) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
-	qs.count(t, -1)
-	close(t.done)
+	qs.count(w, -1)
+	close(w.done)
 }
 
 func (qs *queues) noteMoving(key refstore.Key) {
@@ -148,18 +148,18 @@ func (qs *queues) hasStalled(key refstore.Key) bool {
 	return q != nil && time.Since(q.moved) > stalledAfter
 }
 
-func (qs *queues) count(t *ticket, sign int) {
-	qs.load = qs.with(t, sign)
-	if own := qs.byCredential[t.caller.Credential].with(t, sign); own.changes > 0 {
-		qs.byCredential[t.caller.Credential] = own
+func (qs *queues) count(w *waiter, sign int) {
+	qs.load = qs.with(w, sign)
+	if own := qs.byCredential[w.caller.Credential].with(w, sign); own.changes > 0 {
+		qs.byCredential[w.caller.Credential] = own
 	} else {
-		delete(qs.byCredential, t.caller.Credential)
+		delete(qs.byCredential, w.caller.Credential)
 	}
 	queued.Add(float64(sign))
 }
 
 // next takes the next batch. When there is none, the queue ends.
-func (qs *queues) next(key refstore.Key) []*ticket {
+func (qs *queues) next(key refstore.Key) []*waiter {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	q := qs.byRef[key]
@@ -186,7 +186,7 @@ func (l *Lander) drain(key refstore.Key) {
 	}
 }
 
-// sizer chooses how many tickets a try takes. A batch that takes longer to build than the branch stands still would lose for
+// sizer chooses how many waiters a try takes. A batch that takes longer to build than the branch stands still would lose for
 // ever, so each loss halves it. But if a single change loses too, size may not be the cause, and small batches only make more
 // races to win. So it then tries all that are left again, for up to half of the time.
 type sizer struct {
@@ -213,74 +213,74 @@ func (s *sizer) lost(size int) {
 	s.all = size == 1 && time.Until(s.restUntil) <= 0
 }
 
-// landAll answers each ticket. It builds the batch again as long as plain pushes move the branch first, and
+// landAll answers each waiter. It builds the batch again as long as plain pushes move the branch first, and
 // a few times after a failure. That also resolves a swap whose outcome was unknown: either it landed, and
 // its changes are recognised, or the next swap rules it out.
-func (l *Lander) landAll(tickets []*ticket) {
+func (l *Lander) landAll(waiters []*waiter) {
 	turn, endTurn := context.WithCancel(context.Background())
 	defer endTurn()
-	size, nextTurn := sizer{most: len(tickets), all: true}, time.Now().Add(turnAfter)
-	for len(tickets) > 0 {
-		taken := size.next(len(tickets))
-		for _, t := range tickets {
-			t.result = push.Result{}
+	size, nextTurn := sizer{most: len(waiters), all: true}, time.Now().Add(turnAfter)
+	for len(waiters) > 0 {
+		taken := size.next(len(waiters))
+		for _, w := range waiters {
+			w.result = push.Result{}
 		}
 		err := panics.Guard(func() (err error) {
-			taken, err = l.landBatch(tickets[:taken])
+			taken, err = l.landBatch(waiters[:taken])
 			return err
 		})
-		batch, rest := tickets[:taken], tickets[taken:]
-		if slices.ContainsFunc(batch, func(t *ticket) bool { return isVerdict(cmp.Or(err, t.result.Err)) }) {
+		batch, rest := waiters[:taken], waiters[taken:]
+		if slices.ContainsFunc(batch, func(w *waiter) bool { return isVerdict(cmp.Or(err, w.result.Err)) }) {
 			l.queues.noteMoving(batch[0].key())
 		}
 
 		// If the push was refused or keeps failing, one change may be to blame. Each then goes alone.
 		hasFailed := err != nil && !lostRace(err) && !inDoubt(err)
 		suspect := hasFailed && (push.ReasonOf(err) != "" || batch[0].failures > 0)
-		var again []*ticket
-		for _, t := range batch {
+		var again []*waiter
+		for _, w := range batch {
 			switch {
 			case suspect && len(batch) > 1:
-				l.landAll([]*ticket{t})
-			case t.conclude(err):
-				l.queues.leave(t)
+				l.landAll([]*waiter{w})
+			case w.conclude(err):
+				l.queues.leave(w)
 			default:
-				again = append(again, t)
+				again = append(again, w)
 			}
 		}
 		switch {
 		case push.ReasonOf(err) == push.Stale && time.Now().After(nextTurn):
 			l.takeTurn(turn, batch[0].change)
-			size, nextTurn = sizer{most: len(tickets), all: true}, time.Now().Add(maxTurn+turnAfter)
+			size, nextTurn = sizer{most: len(waiters), all: true}, time.Now().Add(maxTurn+turnAfter)
 		case lostRace(err):
 			size.lost(len(batch))
 		case len(again) > 0:
 			time.Sleep(time.Duration(again[0].failures) * 10 * time.Millisecond)
 		}
-		tickets = append(again, rest...)
+		waiters = append(again, rest...)
 	}
 }
 
-// conclude reports whether a ticket's result is final, given what became of its batch.
-func (t *ticket) conclude(batchErr error) bool {
+// conclude reports whether a waiter's result is final, given what became of its batch.
+func (w *waiter) conclude(batchErr error) bool {
 	// A conflict may have been with a change that did not land after all. A cost is the change's own.
-	if batchErr != nil && !errors.Is(t.result.Err, t.allowance().spent) {
-		inSwap := t.result.Err == nil
-		t.result, t.inDoubt = push.Result{Err: batchErr}, t.inDoubt || inSwap && inDoubt(batchErr)
+	if batchErr != nil && !errors.Is(w.result.Err, w.allowance().spent) {
+		inSwap := w.result.Err == nil
+		w.result, w.inDoubt = push.Result{Err: batchErr}, w.inDoubt || inSwap && inDoubt(batchErr)
 	}
-	switch err := t.result.Err; {
+	switch err := w.result.Err; {
 	case err == nil:
 		return true
-	case t.ctx.Err() != nil:
-		t.inDoubt = true
+	case w.ctx.Err() != nil:
+		w.inDoubt = true
 	case lostRace(err) && !errors.Is(err, errNotOnto):
 		return false
-	case push.ReasonOf(err) == "" && t.failures < maxFailures:
-		t.failures++
+	case push.ReasonOf(err) == "" && w.failures < maxFailures:
+		w.failures++
 		return false
 	}
-	if t.inDoubt {
-		t.result.Err = fmt.Errorf("%w: %s", refstore.ErrUnknown, t.result.Err.Error())
+	if w.inDoubt {
+		w.result.Err = fmt.Errorf("%w: %s", refstore.ErrUnknown, w.result.Err.Error())
 	}
 	return true
 }

@@ -257,7 +257,7 @@ func TestOneCredentialCannotFillTheQueuesForOthers(t *testing.T) {
 	qs := &New(Config{}).queues
 	join := func(credential string) error {
 		c := &change{caller: admit.Caller{Credential: credential}, pack: make([]byte, 1)}
-		_, err := qs.join(refstore.Key{Name: credential}, &ticket{change: c})
+		_, err := qs.join(refstore.Key{Name: credential}, &waiter{change: c})
 		return err
 	}
 	for join("hog") == nil {

@@ -44,7 +44,8 @@ func (c *conn) serve(ctx context.Context, s *Server) error {
 		s.ConnState(c.Conn, http.StateIdle)
 		c.idle.Store(true)
 		_ = c.SetReadDeadline(time.Now().Add(s.IdleTimeout))
-		if _, err = c.in.Peek(1); !c.idle.Swap(false) {
+		_, err = c.in.Peek(1)
+		if !c.idle.Swap(false) {
 			return net.ErrClosed
 		}
 	}

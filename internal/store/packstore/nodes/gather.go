@@ -123,7 +123,8 @@ func (g *gathering) askSources(ctx context.Context, bySource map[cluster.NodeID]
 	for len(bySource) > 0 && ctx.Err() == nil {
 		for source, left := range bySource {
 			n := fitInOneCall(left)
-			if bySource[source] = left[n:]; n == len(left) {
+			bySource[source] = left[n:]
+			if n == len(left) {
 				delete(bySource, source)
 			}
 			calls.Go(func() error {
