@@ -107,6 +107,7 @@ func ErrTakenFor(protected string) error {
 	if tag, ok := strings.CutPrefix(protected, tags); ok {
 		what = "tag " + tag
 	}
+	//nolint:staticcheck // Git is a name.
 	return fmt.Errorf("Git would take this ref for the protected %s, so only an administrator may change it; choose another name", what)
 }
 
