@@ -120,7 +120,7 @@ func WhileHealthy(
 ) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	watch := time.AfterFunc(grace, func() {
-		for healthy(addr) && wait.For(ctx, healthPoll) {
+		for healthy(addr) && wait.Beat(ctx, healthPoll) {
 		}
 		cancel()
 	})

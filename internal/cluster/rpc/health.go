@@ -46,8 +46,8 @@ const (
 	// Where there are over twice as many outliers, the slow ones must also lag standOutFactor times as much as
 	// the next, over about smoothedRounds. Otherwise every busy machine would be avoided in its turn.
 	standOutFactor, smoothedRounds = 2, 24
-	// probeEvery is how often a peer is pinged for want of calls. It must be often enough to meet a few
-	// lost packets in a probation. But every node pings a slow one, so they wait probeGapPerPeer for each that they know.
+	// probeEvery is how often a slow peer is pinged for want of calls. It must be often enough to meet a few
+	// lost packets in a probation. But every node pings it, so they wait probeGapPerPeer for each that they know.
 	probeEvery, probeGapPerPeer = 25 * time.Millisecond, time.Millisecond
 )
 
@@ -89,10 +89,10 @@ func (c *Client) UsualLag() time.Duration {
 	return 0
 }
 
-// Probe pings a peer that has not just answered, for a caller that needs it judged and has nothing to ask it.
+// Probe pings a peer that has not answered for a round, for a caller that needs it judged and has nothing to ask it.
 func (c *Client) Probe(addr string) {
 	if !c.isSelf(addr) {
-		c.peer(addr).probe(probeEvery)
+		c.peer(addr).probe(healthRound)
 	}
 }
 

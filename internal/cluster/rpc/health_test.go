@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const ms = time.Millisecond
@@ -268,9 +270,22 @@ func TestANodeThatWaitsForManyPeersGivesUpOnEachLater(t *testing.T) {
 			for p.Alive("0") {
 				time.Sleep(ms)
 			}
-			if took := time.Since(began); took != want {
+			if took := time.Since(began); took < want || took > want+timeouts.LeaderCheck { // Its ping waits for a beat.
 				t.Errorf("one of %d silent peers was down after %v", awaited, took)
 			}
 		})
+	}
+}
+
+func TestPeersArePingedLaterWhileRepliesQueue(t *testing.T) {
+	p := newPanel()
+	p.now = uptime() + time.Hour // so that no pause of the test makes the rounds old
+	p.rounds(1, ms, ms)
+	if slack := time.Duration(p.slack.Load()); slack != 0 {
+		t.Errorf("with prompt replies the slack is %v", slack)
+	}
+	p.rounds(3*queueingRounds, 50*ms, 50*ms)
+	if slack := time.Duration(p.slack.Load()); slack < 150*ms {
+		t.Errorf("with replies that take 50 ms the slack is %v", slack)
 	}
 }

@@ -4,13 +4,17 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // pingGapPerLink keeps a node to 200 pings a second, until it waits for about a hundred peers.
 const pingGapPerLink = 5 * time.Millisecond
 
-// adjustSlack has a node that waits for many peers at once ping each later, and wait longer for the answer. That node is in a large
-// and busy cluster, where pings would outnumber calls, and each peer that is wrongly given up makes more work. c.mu is held.
+// SlackPerQueueing allows for replies that queue several times as long as the median peer's.
+const SlackPerQueueing = 4
+
+// adjustSlack has a node ping later, and wait longer for the answer, while it waits for many peers at once or their replies queue.
+// That node is in a busy cluster, where pings would outnumber calls, and each peer that is wrongly given up makes more work. c.mu is held.
 func (c *Client) adjustSlack() {
 	var gap time.Duration
 	for _, p := range c.peers {
@@ -18,7 +22,7 @@ func (c *Client) adjustSlack() {
 			gap += pingGapPerLink
 		}
 	}
-	c.slack.Store(int64(min(max(gap-timeouts.Ping, 0), timeouts.Failover)))
+	c.slack.Store(int64(min(max(gap-timeouts.Ping, SlackPerQueueing*c.Queueing()), timeouts.Failover)))
 }
 
 func (out *outbound) slack() time.Duration { return time.Duration(out.peer.client.slack.Load()) }
@@ -38,7 +42,7 @@ func (out *outbound) watch() {
 	// A link is dropped only for an unanswered ping, so a pause of our own is not blamed on the peer.
 	switch silence, due := time.Since(out.silentSince), out.pingAfter+out.slack(); {
 	case silence < due:
-		out.watchdog.Reset(due - silence)
+		out.watchAfter(due - silence)
 		return
 	case !out.pinged:
 		out.pinged, out.silentSince = true, time.Now().Add(-out.pingAfter)
@@ -47,7 +51,12 @@ func (out *outbound) watch() {
 		out.link.close(errSilent)
 		return
 	}
-	out.watchdog.Reset(out.pingAfter)
+	out.watchAfter(out.pingAfter)
+}
+
+// watchAfter rounds up to a beat, so that the links of a node do not each wake it.
+func (out *outbound) watchAfter(d time.Duration) {
+	out.watchdog.Reset(wait.UntilBeatAfter(d, timeouts.LeaderCheck))
 }
 
 // ping asks for a sign of life, if the link is up.

@@ -16,6 +16,8 @@ const (
 	lossMemory = 15.0 / 16
 	// A link that has sent little is taken to have sent so many more, and its first loss is forgiven.
 	presumedPackets = 100
+	// Among many nodes few calls share a round, so each would pay for a system call.
+	losslessRounds = 5
 )
 
 // lossMeter follows the packets that one end of a link sends.
@@ -28,9 +30,13 @@ type lossMeter struct {
 	sent, lost           float64
 }
 
-// lossLag returns what this end's lost packets count for. It asks TCP at most once a round.
+// lossLag returns what this end's lost packets count for. It asks TCP once a round at most, and less often while none are lost.
 func (l *link) lossLag() time.Duration {
-	if claim(&l.loss.readAt, healthRound) {
+	every := healthRound
+	if l.loss.lag.Load() == 0 {
+		every *= losslessRounds
+	}
+	if claim(&l.loss.readAt, every) {
 		if sent, lost, ok := packetCounts(l.socket.Conn); ok {
 			l.loss.update(sent, lost)
 		}

@@ -223,7 +223,7 @@ func (out *outbound) expect(call awaited) uint64 {
 	}
 	if !out.watching {
 		out.watching = true
-		out.watchdog.Reset(out.pingAfter)
+		out.watchAfter(out.pingAfter + out.slack())
 	}
 	return out.lastID
 }

@@ -30,6 +30,9 @@ var phase = rand.N(time.Hour)
 func Beat(ctx context.Context, period time.Duration) bool { return For(ctx, UntilBeat(period)) }
 
 // UntilBeat is how long Beat would wait.
-func UntilBeat(period time.Duration) time.Duration {
-	return period - (time.Duration(time.Now().UnixNano())+phase)%period
+func UntilBeat(period time.Duration) time.Duration { return UntilBeatAfter(0, period) }
+
+// UntilBeatAfter is how long it is until the first beat after d has passed.
+func UntilBeatAfter(d, period time.Duration) time.Duration {
+	return d + period - (time.Duration(time.Now().UnixNano())+phase+d)%period
 }
