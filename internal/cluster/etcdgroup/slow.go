@@ -26,6 +26,12 @@ const (
 	probeFor = time.Second
 )
 
+// worthAnElection reports whether a group would gain by replacing a slow leader. While most peers' replies queue, a leader
+// lags because it has the most to do, and so would its successor.
+func worthAnElection(sinceCommit, queueing time.Duration) bool {
+	return sinceCommit <= probeFor && queueing < queueingPerPatience
+}
+
 // replaceSlowLeaders runs for as long as the engine does.
 func (m *Member) replaceSlowLeaders(ctx context.Context, e *engine) {
 	var committed uint64
@@ -35,7 +41,8 @@ func (m *Member) replaceSlowLeaders(ctx context.Context, e *engine) {
 			committed, committedAt = index, time.Now()
 		}
 		leader := e.Lead()
-		if leader == raft.None || e.leads() || time.Since(committedAt) > probeFor {
+		follows := leader != raft.None && !e.leads()
+		if !follows || !worthAnElection(time.Since(committedAt), m.host.client.Queueing()) {
 			continue
 		}
 		voters := e.members().Voters()
