@@ -46,7 +46,7 @@ func (c *Client) changesAtShards(ctx context.Context, r refstore.Range, from che
 	results, err := c.gather(ctx, r, func(s *shard, answers chan<- partialResult) {
 		req, last := all, from[s.ID]
 		req.Since, req.RecoveryEpoch, req.Slots = last.rev, last.recoveryEpoch, last.slots
-		go s.askForPart(ctx, proto.MethodChanges, req.Encode(), answers)
+		s.askForPart(ctx, proto.MethodChanges, req.Encode(), answers)
 	})
 	if err != nil {
 		return nil, nil, err

@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/stack"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -134,7 +135,7 @@ func (c *Client) askEach(ctx context.Context, ask func(context.Context, *shard) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return c.gather(ctx, refstore.Range{}, func(s *shard, answers chan<- partialResult) {
-		go s.answerPart(answers, func() (*proto.Page, error) { return ask(ctx, s) })
+		s.answerPart(answers, func() (*proto.Page, error) { return ask(ctx, s) })
 	})
 }
 
@@ -142,9 +143,12 @@ func (s *shard) askForPart(ctx context.Context, m proto.Method, body []byte, ans
 	s.answerPart(answers, func() (*proto.Page, error) { return s.Page(ctx, m, body) })
 }
 
+// answerPart asks in the background.
 func (s *shard) answerPart(answers chan<- partialResult, ask func() (*proto.Page, error)) {
-	answer := partialResult{shard: s}
-	defer func() { answers <- answer }()
-	defer panics.Catch(&answer.err)
-	answer.page, answer.err = ask()
+	stack.Go(func() {
+		answer := partialResult{shard: s}
+		defer func() { answers <- answer }()
+		defer panics.Catch(&answer.err)
+		answer.page, answer.err = ask()
+	})
 }

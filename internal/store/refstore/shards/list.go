@@ -42,7 +42,7 @@ func (c *Client) listShards(ctx context.Context, r refstore.Range) iter.Seq2[ref
 			if cacheable(r) {
 				s.listCache(r).request(answers)
 			} else {
-				go s.askForPart(ctx, proto.MethodScan, req.Encode(), answers)
+				s.askForPart(ctx, proto.MethodScan, req.Encode(), answers)
 			}
 		})
 		scans := make(scanHeap, len(results))

@@ -151,6 +151,23 @@ func TestABusyGatewayLeavesTheTermsOfItsFetchesToTheLeader(t *testing.T) {
 	}
 }
 
+func TestWhileRepliesQueueAGatewayAsksForNoTerms(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 1, 1, 3)
+	f, client := r.NewFixture(), r.NewClient()
+	calls := countCalls(client)
+	r.Queueing.Store(int64(10 * time.Millisecond))
+	for round := range 10 {
+		want := f.Set(f.Key("x"), fmt.Sprint(round))
+		if got := client.Read(t.Context(), refstore.Query{Key: want.Key})[0]; got.Err != nil || got.Version != want.Version {
+			t.Fatalf("read %+v after writing %+v", got, want)
+		}
+	}
+	if asked := calls.of(proto.MethodTerms); asked > 0 {
+		t.Errorf("it asked for terms %d times", asked)
+	}
+}
+
 // callCounter counts the calls of one client, by method.
 type callCounter struct {
 	conn.Caller
@@ -172,6 +189,11 @@ func (c *callCounter) add(m rpc.Method, calls int) int {
 }
 
 func (c *callCounter) of(m rpc.Method) int { return c.add(m, 0) }
+
+func (c *callCounter) Start(addr string, m rpc.Method, req []byte, done func([]byte, error)) {
+	c.add(m, 1)
+	c.Caller.Start(addr, m, req, done)
+}
 
 func (c *callCounter) Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
 	c.add(m, 1)

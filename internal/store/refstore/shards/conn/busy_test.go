@@ -29,6 +29,8 @@ func (*busyLeader) State() *cluster.State {
 	return &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{1: {Addr: "leader"}, 2: {Addr: "follower"}}, Shards: shards}
 }
 
+func (*busyLeader) Queueing() time.Duration { return 0 }
+
 func (b *busyLeader) Alive(string) bool {
 	b.looks.Add(1)
 	return !b.silent.Load()
@@ -96,7 +98,7 @@ func TestANodeWhoseCallsAreAllLateSearchesFewShards(t *testing.T) {
 			go pool.Shard(id).Call(t.Context(), proto.MethodPing, nil, proto.Ignored)
 		}
 		time.Sleep(time.Minute)
-		if asked := b.followerCalls.Load(); asked == 0 || asked > 40 {
+		if asked := b.followerCalls.Load(); asked == 0 || asked > 12 {
 			t.Errorf("followers were called %d times", asked)
 		}
 		if each := b.looks.Load() / int64(len(b.State().Shards)); each > 15 {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -19,6 +20,7 @@ type Caller interface {
 	Start(addr string, m rpc.Method, req []byte, done func(reply []byte, err error))
 	Alive(addr string) bool
 	Healthy(addr string) bool
+	Queueing() time.Duration
 }
 
 // Pool holds one node's connection to each shard, and what the shards' replies have taught the node.
@@ -37,7 +39,7 @@ type Pool struct {
 
 // NewPool returns a pool for the shards that the catalog lists.
 func NewPool(calls Caller, catalog cluster.Source) *Pool {
-	return &Pool{Calls: calls, Catalog: catalog, doubts: rate.NewLimiter(doubtsPerSecond, doubtsPerSecond)}
+	return &Pool{Calls: calls, Catalog: catalog, doubts: rate.NewLimiter(doubtsPerSecond, doubtsAtOnce)}
 }
 
 // Shard returns the connection to a shard.

@@ -16,9 +16,9 @@ import (
 
 const (
 	// searchGap spaces the searches of one shard, and leaderGap those made while a follower answers.
-	searchGap       = 20 * time.Millisecond
-	leaderGap       = 250 * time.Millisecond
-	doubtsPerSecond = 10
+	searchGap                     = 20 * time.Millisecond
+	leaderGap                     = 250 * time.Millisecond
+	doubtsPerSecond, doubtsAtOnce = 1, 10
 	// outageTimeout is how long a call waits for a shard whose searches have all failed for longer than
 	// proto.Timeout. It is a circuit breaker: a request may ask a shard several times, and holds a permit meanwhile.
 	outageTimeout = 250 * time.Millisecond
@@ -81,7 +81,7 @@ func (s *Shard) Leader() string {
 // UntilReplaced returns a context for a call to the member at addr. It ends once another is found to have taken over.
 func (s *Shard) UntilReplaced(ctx context.Context, addr string, m proto.Method) (context.Context, context.CancelFunc) {
 	ctx, abandon := context.WithCancel(ctx)
-	stalled := time.AfterFunc(m.Poll+timeouts.Stall, func() {
+	stalled := time.AfterFunc(m.Poll+timeouts.Stall+rpc.SlackPerQueueing*s.Pool.Calls.Queueing(), func() {
 		if !s.awaitTakeover(ctx, addr) {
 			return
 		}

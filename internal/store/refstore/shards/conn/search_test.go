@@ -43,6 +43,8 @@ func (m *loneMember) CallBulk(ctx context.Context, addr string, method rpc.Metho
 	return m.Call(ctx, addr, method, req)
 }
 
+func (*loneMember) Queueing() time.Duration { return 0 }
+
 func (m *loneMember) Healthy(string) bool { return !m.down.Load() }
 
 // The clock is simulated, so an outage's length is exact however slow the machine is.
@@ -132,8 +134,9 @@ type silent struct {
 	calls atomic.Int64
 }
 
-func (*silent) Healthy(string) bool { return false }
-func (*silent) Alive(string) bool   { return false }
+func (*silent) Healthy(string) bool     { return false }
+func (*silent) Queueing() time.Duration { return 0 }
+func (*silent) Alive(string) bool       { return false }
 
 func (s *silent) Call(ctx context.Context, _ string, _ rpc.Method, _ []byte) ([]byte, error) {
 	s.calls.Add(1)

@@ -103,7 +103,7 @@ func (s *Shard) Try(ctx context.Context, addr string, m proto.Method, body []byt
 	attempt, stop := s.UntilReplaced(ctx, addr, m)
 	defer stop()
 	send := s.Send
-	if m.Linearizable && !m.LeaderConfirms {
+	if m.Linearizable && !s.leavesTermsToLeader(m) {
 		send = s.SendAndConfirm
 	}
 	leads, err := send(attempt, addr, m, body, reply)
@@ -115,6 +115,12 @@ func (s *Shard) Try(ctx context.Context, addr string, m proto.Method, body []byt
 		s.drop(addr, err)
 	}
 	return err
+}
+
+// leavesTermsToLeader reports whether a call is to take a second trip, which the leader's callers all share, in place of a call for
+// terms of its own. While replies queue, it is calls that cost time, and not trips. A member of the shard has a term for nothing.
+func (s *Shard) leavesTermsToLeader(m proto.Method) bool {
+	return m.LeaderConfirms || s.Local() == nil && s.Pool.Calls.Queueing() >= crowdedQueueing
 }
 
 var errDeposed = fmt.Errorf("%w: it no longer leads", proto.ErrNotNow)

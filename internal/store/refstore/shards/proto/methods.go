@@ -12,7 +12,7 @@ const MethodTerms rpc.Method = "refs.terms"
 // Method is a kind of call to a shard. Its own messages are the bodies of a request and a reply.
 type Method struct {
 	Name rpc.Method
-	// Bulk replies may be large, and must not delay small ones.
+	// Bulk replies may be large or late. They must not delay small ones, nor have the member pinged as often.
 	Bulk bool
 	// Linearizable calls see every write that was acknowledged before they began.
 	Linearizable bool
@@ -52,7 +52,7 @@ var (
 	// MethodWatch is a long poll of the shard's log.
 	MethodWatch = Method{Name: "refs.watch", Bulk: true, Poll: WatchPoll}
 	// MethodAwaitFeed waits for a consumer of the shard's feed.
-	MethodAwaitFeed = Method{Name: "refs.await_feed", Linearizable: true, Poll: WatchPoll}
+	MethodAwaitFeed = Method{Name: "refs.await_feed", Bulk: true, Linearizable: true, Poll: WatchPoll}
 	// MethodRescan has a consumer offered all the shard's entries again.
 	MethodRescan = Method{Name: "refs.rescan"}
 	// MethodRaise lifts the watermarks of the shard's slots.

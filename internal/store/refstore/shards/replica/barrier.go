@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
@@ -66,8 +67,11 @@ func (r *replica) catchUp(ctx context.Context) (proto.LeaderClaim, error) {
 	return cl, err
 }
 
-// barrier returns once this member has applied every write that was acknowledged before the call.
-func (r *replica) barrier(ctx context.Context) error { return r.sharedBarrier(ctx, 0) }
+// barrier returns once this member has applied every write that was acknowledged before the call. The longer
+// replies queue, the more callers share its call for terms.
+func (r *replica) barrier(ctx context.Context) error {
+	return r.sharedBarrier(ctx, min(2*r.pool.Calls.Queueing(), conn.Rest(len(r.pool.Catalog.State().Nodes))))
+}
 
 // sharedBarrier is barrier for a caller who can wait out a rest since the last call for terms.
 func (r *replica) sharedBarrier(ctx context.Context, rest time.Duration) error {

@@ -122,6 +122,8 @@ func (p *partition) Start(addr string, _ rpc.Method, _ []byte, done func([]byte,
 func (p *partition) Alive(addr string) bool   { return addr != p.addr(p.successor) }
 func (p *partition) Healthy(addr string) bool { return p.Alive(addr) }
 
+func (*partition) Queueing() time.Duration { return 0 }
+
 // stallApplying keeps a member from applying entries, while it goes on voting and logging them.
 func (p *partition) stallApplying(i int) (resume func()) {
 	tx := p.replica(1, i).etcd.InternalsForTest().Backend().BatchTx()

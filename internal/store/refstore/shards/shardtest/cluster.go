@@ -29,8 +29,10 @@ type Cluster struct {
 	running           sync.WaitGroup
 
 	// Cut holds the addresses of the nodes that calls get to neither in nor out.
-	Cut    sync.Map
-	meddle atomic.Pointer[Meddler]
+	Cut sync.Map
+	// Queueing is what every node is told of how long replies queue.
+	Queueing atomic.Int64
+	meddle   atomic.Pointer[Meddler]
 }
 
 // Host is a *replica.Server. This package does not import that one, so that its tests can import this.
