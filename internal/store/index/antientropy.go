@@ -119,17 +119,14 @@ func (s *Server) runAntiEntropy(ctx context.Context, restAfter pacing) {
 			}
 		}
 		late := s.late.Load()
-		misplaced := s.misplaced.Swap(false) || p != last
-		backOff := (len(left) > 0 || misplaced) && s.Drained()
+		misplaced := s.takeMisplaced(p, p != last || routine)
+		backOff := (len(left) > 0 || len(misplaced) > 0) && s.Drained()
 		s.syncWith(ctx, p, left)
 		s.markSynced(ctx, p, left)
 		if len(left) == 0 {
 			s.filled.Store(p)
 		}
-		var unmoved []partition
-		if misplaced {
-			unmoved = s.moveMisplaced(ctx, p)
-		}
+		unmoved := s.moveMisplaced(ctx, p, misplaced)
 		if moving = moving.after(late, unmoved); len(moving.left) == 0 {
 			swept = p
 			s.lateMoved.Store(moving.late)

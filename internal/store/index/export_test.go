@@ -36,6 +36,14 @@ func DelayReads(calls *rpc.Server, s *Server, by time.Duration) {
 	})
 }
 
+// CountReads counts the calls that read a node's sets.
+func CountReads(calls *rpc.Server, s *Server, count *atomic.Int64) {
+	calls.Handle(methodGet, func(ctx context.Context, body []byte) ([]byte, error) {
+		count.Add(1)
+		return s.get(ctx, body)
+	})
+}
+
 // Ranking returns the nodes that should keep a set, and after them its fallback replicas.
 func Ranking(c *Client, key Key) []cluster.Node {
 	return c.placer.current().ranking(partitionOf(key.encode()))

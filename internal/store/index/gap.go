@@ -4,22 +4,24 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // A gap is a note, in a partition, that entries may have been lost from it. The partition's nodes open one (suspects.go).
 // Whoever has asked for all the entries to be written again then closes it. A closed gap stays, so that a reader can tell
 // that one was opened and closed while it waited.
 
-const (
-	// maxGaps is how many a partition remembers. Whatever closes the later ones makes up for the earlier ones too.
-	maxGaps = 8
-	// gapReadsAtOnce bounds the calls that CloseGaps has under way.
-	gapReadsAtOnce = 64
-)
+// maxGaps is how many a partition remembers. Whatever closes the later ones makes up for the earlier ones too.
+const maxGaps = 8
 
 // Gap names one possible loss. Its partitions are closed one by one, but after the same refill.
 type Gap string
@@ -64,20 +66,54 @@ func GetWithGaps(ctx context.Context, store Store, key Key) (set []Entry, gaps G
 	return set, gaps, err
 }
 
-// CloseGaps closes the open gaps of all the partitions that answer, and returns them. If there are any it first calls
-// refill, which must see to it that every entry is written again.
-func CloseGaps(ctx context.Context, store Store, refill func(context.Context) error) (closed []Gap, _ error) {
-	noted := make([][]Entry, partitions)
-	var reads errgroup.Group
-	reads.SetLimit(gapReadsAtOnce)
+// AllGaps implements Store. It needs no quorum, since a gap that it misses only stays open.
+func (c *Client) AllGaps(ctx context.Context) ([]Entry, error) {
+	p, keys, owned := c.placer.current(), make([]Key, partitions), map[cluster.Node][][]byte{}
 	for on := range partition(partitions) {
-		reads.Go(func() (err error) {
-			noted[on], err = store.Get(ctx, gapKey(on), maxGaps)
+		keys[on] = gapKey(on)
+		for _, owner := range p.owners(on) {
+			owned[owner] = append(owned[owner], keys[on].encode())
+		}
+	}
+	all := poll{limit: maxGaps, heard: make([][][]byte, partitions)}
+	var mu sync.Mutex
+	var calls errgroup.Group
+	for owner, asked := range owned {
+		calls.Go(func() error {
+			sets, err := c.gapsAt(ctx, owner, asked)
+			mu.Lock()
+			defer mu.Unlock()
+			for i, set := range sets {
+				on := partitionOf(asked[i])
+				all.heard[on] = append(all.heard[on], set)
+			}
+			all.answered++
 			return err
 		})
 	}
-	unread := reads.Wait()
-	entries := slices.DeleteFunc(slices.Concat(noted...), isClosing)
+	err := calls.Wait()
+	return all.members(keys, 0), err
+}
+
+func (c *Client) gapsAt(ctx context.Context, node cluster.Node, keys [][]byte) ([][]byte, error) {
+	if c.down(node) {
+		return nil, ErrUnavailable
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.IndexCall)
+	defer cancel()
+	encoded, err := c.calls.Call(ctx, node.Addr, methodGet, message.Encode((&getRequest{keys: keys, limit: maxGaps}).fields))
+	reply, err := answer{reply: encoded, err: err}.decode(len(keys))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return reply.sets, nil
+}
+
+// CloseGaps closes the open gaps of all the partitions that answer, and returns them. If there are any it first calls
+// refill, which must see to it that every entry is written again.
+func CloseGaps(ctx context.Context, store Store, refill func(context.Context) error) (closed []Gap, _ error) {
+	noted, unread := store.AllGaps(ctx)
+	entries := slices.DeleteFunc(noted, isClosing)
 	if len(entries) == 0 {
 		return nil, unread
 	}

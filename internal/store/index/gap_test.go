@@ -84,6 +84,18 @@ func TestANodeThatStartsWithoutTheThirdOpensAGapUnlessItsDiskIsTrusted(t *testin
 	expectGap(t, c, "with an empty one", true)
 }
 
+func TestToLookForGapsTakesOneCallToEachNode(t *testing.T) {
+	a := startIndex(t, "abc")
+	var reads atomic.Int64
+	for _, n := range a.Nodes {
+		index.CountReads(n.Server, a.server(n), &reads)
+	}
+	_, err := index.CloseGaps(t.Context(), client(a.Cluster), func(context.Context) error { return nil })
+	if calls := reads.Load(); calls > 3 || calls < 3 && err == nil {
+		t.Errorf("it took %d calls, and ended in %v", calls, err)
+	}
+}
+
 func TestAGapStaysOpenIfNoRefillWasAskedFor(t *testing.T) {
 	store := index.NewMemory()
 	store.Lose()

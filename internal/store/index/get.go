@@ -178,14 +178,19 @@ type cursor struct {
 	rest    *wire.Reader
 }
 
-func (p *poll) note(a answer) {
-	p.unheard = slices.DeleteFunc(p.unheard, func(n cluster.Node) bool { return n.ID == a.from })
-	var reply getReply
+// decode fails unless the answer has so many sound sets.
+func (a answer) decode(sets int) (reply getReply, _ error) {
 	err := cmp.Or(a.err, message.Decode(a.reply, reply.fields))
 	malformed := func(encoded []byte) bool { return !isSound(encoded) }
-	if err == nil && (len(reply.sets) != len(p.heard) || slices.ContainsFunc(reply.sets, malformed)) {
+	if err == nil && (len(reply.sets) != sets || slices.ContainsFunc(reply.sets, malformed)) {
 		err = message.ErrMalformed
 	}
+	return reply, err
+}
+
+func (p *poll) note(a answer) {
+	p.unheard = slices.DeleteFunc(p.unheard, func(n cluster.Node) bool { return n.ID == a.from })
+	reply, err := a.decode(len(p.heard))
 	if err != nil {
 		p.failure = err
 		return

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// A node holds maxInboxBytes of entries that it has yet to store (I7), for inboxDelay.
+	// A node holds maxInboxBytes of entries that it has yet to store (I7), for up to inboxDelay.
 	maxInboxBytes = 4 << 20
-	inboxDelay    = 20 * time.Millisecond
+	inboxDelay    = 100 * time.Millisecond
 )
 
 var errInboxFull = errors.New("the node is too far behind in storing hints")
@@ -70,7 +70,7 @@ func (s *Server) runInbox(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
 		case <-s.inbox.filling:
-			wait.For(ctx, inboxDelay)
+			wait.Beat(ctx, inboxDelay)
 		case <-ctx.Done():
 		}
 		s.emptyInbox()

@@ -46,6 +46,16 @@ func (m *Memory) Lose() *Memory {
 	return m
 }
 
+// AllGaps implements Store.
+func (m *Memory) AllGaps(context.Context) (all []Entry, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for on := range partition(partitions) {
+		all = append(all, m.sets[gapKey(on)]...)
+	}
+	return all, nil
+}
+
 // Put implements Store.
 func (m *Memory) Put(_ context.Context, entries ...Entry) error {
 	m.mu.Lock()

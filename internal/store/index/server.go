@@ -46,8 +46,8 @@ type Server struct {
 	filled, drained atomic.Pointer[placement]
 	// missed is set when this node is known to lack some entries, and damaged if it once had them.
 	missed, damaged atomic.Bool
-	// misplaced is set when this node may hold entries that belong elsewhere.
-	misplaced atomic.Bool
+	// misplaced marks the partitions of others on which this node has taken entries.
+	misplaced [partitions]atomic.Bool
 	// late counts the durable puts of misplaced entries during a redundancy check, and lateMoved those since moved.
 	// Their writers may not have known of the change of topology, and so have put them all in one zone.
 	late, lateMoved atomic.Int64
@@ -111,11 +111,15 @@ func (s *Server) take(req putRequest) ([]byte, error) {
 	err := s.store(req)
 	// The placement is read last, so that an entry which arrives as its partition leaves is moved to its owners.
 	p := s.peers.placer.current()
-	if slices.ContainsFunc(req.sets, func(e encodedSet) bool { return !p.owns(s.peers.self, partitionOf(e.key)) }) {
-		s.misplaced.Store(true)
-		if req.sync && !s.peers.placer.catalog.State().Redundancy.Done() {
-			s.late.Add(1)
+	misplaced := false
+	for _, e := range req.sets {
+		if on := partitionOf(e.key); !p.owns(s.peers.self, on) {
+			s.misplaced[on].Store(true)
+			misplaced = true
 		}
+	}
+	if mayBeLate := req.sync && !s.peers.placer.catalog.State().Redundancy.Done(); misplaced && mayBeLate {
+		s.late.Add(1)
 	}
 	var disputed partitionList
 	for _, claimed := range req.rosters {

@@ -155,4 +155,7 @@ type Store interface {
 	// GetTagged is Get for sets that share a hash tag. The members of each set follow the last's. They come
 	// with ErrIncomplete if no quorum of synced owners answered.
 	GetTagged(ctx context.Context, width Width, limit int, keys ...Key) ([]Entry, error)
+
+	// AllGaps returns the sets of KindGap, for one call to each node. If some node is silent, they come with an error.
+	AllGaps(ctx context.Context) ([]Entry, error)
 }

@@ -148,14 +148,26 @@ func (c *Client) eachPage(ctx context.Context, node cluster.Node, req pageReques
 	return nil
 }
 
+// takeMisplaced returns the partitions of others that have been marked since the last call, or else all that this node holds anything of.
+func (s *Server) takeMisplaced(p *placement, all bool) (held []partition) {
+	for on := range partition(partitions) {
+		if s.misplaced[on].Load() {
+			s.misplaced[on].Store(false)
+			held = append(held, on)
+		}
+	}
+	if all {
+		var err error
+		if held, err = s.table.occupied(); err != nil {
+			held = allPartitions()
+		}
+	}
+	return slices.DeleteFunc(held, func(on partition) bool { return p.owns(s.peers.self, on) })
+}
+
 // moveMisplaced gives the owners of other partitions what this node has on them, and then forgets it. It returns the
 // partitions that it may have failed to move, and leaves them to the next round.
-func (s *Server) moveMisplaced(ctx context.Context, p *placement) []partition {
-	occupied, err := s.table.occupied()
-	if err != nil {
-		occupied = allPartitions()
-	}
-	others := slices.DeleteFunc(occupied, func(i partition) bool { return p.owns(s.peers.self, i) })
+func (s *Server) moveMisplaced(ctx context.Context, p *placement, others []partition) []partition {
 	movable := slices.DeleteFunc(slices.Clone(others), func(i partition) bool {
 		return len(p.nodes) == 0 || slices.ContainsFunc(p.owners(i), s.peers.down)
 	})
@@ -168,8 +180,8 @@ func (s *Server) moveMisplaced(ctx context.Context, p *placement) []partition {
 		return err
 	})
 	unmoved := slices.DeleteFunc(others, func(i partition) bool { return moved[i].Load() })
-	if len(unmoved) > 0 {
-		s.misplaced.Store(true)
+	for _, on := range unmoved {
+		s.misplaced[on].Store(true)
 	}
 	return unmoved
 }
