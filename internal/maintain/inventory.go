@@ -14,7 +14,7 @@ const (
 	// maxInventoryPacks bounds a scan's memory, at about 150 bytes a pack. A shard that has more
 	// is scanned a few slots at a time.
 	maxInventoryPacks = 400_000
-	slotsPerListing   = 32
+	slotsPerListing   = 128
 	listingPage       = 4096
 	// bucketListings is how many slots of the bucket are listed at a time.
 	bucketListings = 4

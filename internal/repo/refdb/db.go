@@ -13,6 +13,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/index"
@@ -36,7 +37,8 @@ type DB struct {
 	catalog cluster.Catalog
 
 	// copies holds recent records of shared lines and of trunks.
-	copies *otter.Cache[refstore.Key, *recent]
+	copies    *otter.Cache[refstore.Key, *recent]
+	copyReads rpc.Timing
 	// markers holds the epoch in which each marker was last seen to stand.
 	markers *otter.Cache[refstore.Key, cluster.Epoch]
 	// brokenSeals holds, for each repository whose tags this node has lately moved, when it saw that they could be.

@@ -23,8 +23,9 @@ const (
 	// CopyTTL is how long a copy of a shared line's record is used before it is read again. An old copy is
 	// wrong about no position, though it may name packs that have since been compacted or cut away.
 	CopyTTL = time.Second
-	// copyTimeout is how long anyone waits for another ref's shard when a copy would do.
-	copyTimeout = 50 * time.Millisecond
+	// minCopyTimeout is how long anyone waits for another ref's shard when a copy would do, unless such reads are usually slower.
+	// The copies in the index cost far more to read than a record does.
+	minCopyTimeout = 50 * time.Millisecond
 )
 
 // MaxSharedLines is how many of a repository's shared lines SharedLines returns.
@@ -105,9 +106,11 @@ func (db *DB) recent(
 			db.remember(spare) // others carry on with it while this caller checks
 		}
 	}
-	brief, cancel := context.WithTimeout(ctx, copyTimeout)
+	began := time.Now()
+	brief, cancel := context.WithTimeout(ctx, max(minCopyTimeout, db.copyReads.HedgeAfter()))
 	r, err := read(brief)
 	cancel()
+	db.copyReads.Observe(time.Since(began))
 	if err != nil && !errors.Is(err, ErrNoLine) {
 		if r = db.bestCopy(ctx, repo, spare, usable); r != nil {
 			err = nil
