@@ -2,6 +2,7 @@ package etcdgroup
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/acks"
 )
 
 // Raft's messages.
@@ -32,7 +34,7 @@ func (e *engine) interceptMessages(creds *rpc.Credentials, mark watermark, inter
 	transport.RemoveAllPeers()
 	transport.Raft = &copyGuard{Raft: guard, e: e}
 	transport.Snapshotter = snap.New(e.Cfg.Logger, arrivals(e.Cfg.DataDir))
-	*streamsOf(transport) = guardedDialer{*streamsOf(transport), creds}
+	*streamsOf(transport) = guardedDialer{delayingAcks(*streamsOf(transport)), creds}
 	for _, member := range server.Cluster().Members() {
 		if member.ID != server.MemberID() {
 			transport.AddPeer(member.ID, member.PeerURLs)
@@ -42,6 +44,19 @@ func (e *engine) interceptMessages(creds *rpc.Credentials, mark watermark, inter
 	out.keeper, out.dozer = e.keeper, e.dozer
 	*slot = out
 	return out
+}
+
+// delayingAcks is for streams, whose messages go one way, and would each be acknowledged in a packet of its own.
+func delayingAcks(streams http.RoundTripper) http.RoundTripper {
+	delaying := streams.(*http.Transport).Clone()
+	delaying.DialContext = func(_ context.Context, network, addr string) (net.Conn, error) {
+		conn, err := delaying.Dial(network, addr) //nolint:staticcheck // It is the one that etcd has set.
+		if err != nil {
+			return nil, err
+		}
+		return acks.Stream{Conn: conn, Socket: *hiddenField[net.Conn](conn, "Conn")}, nil
+	}
+	return delaying
 }
 
 // guardedDialer dials the streams of a member whose guard is posted. A stream ends if its process is superseded.

@@ -57,7 +57,7 @@ func (c *conn) answer(r *http.Request, s *Server) bool {
 	now := time.Now()
 	clear(c.answerHeader)
 	w := &response{
-		conn: c.Conn, header: c.answerHeader, deadline: now.Add(s.WriteTimeout), last: r.Close, closing: &s.closing,
+		conn: c.Conn, header: c.answerHeader, asked: now, deadline: now.Add(s.WriteTimeout), last: r.Close, closing: &s.closing,
 		body: body{conn: c, left: r.ContentLength, deadline: now.Add(s.ReadTimeout)},
 	}
 	r.Body = &w.body

@@ -12,17 +12,19 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"coppice.dev/coppice/internal/support/acks"
 )
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // response is an http.ResponseWriter that sends each write at once, with its head or framing, in one system call.
 type response struct {
-	conn     net.Conn
-	body     body
-	header   http.Header
-	deadline time.Time
-	closing  *atomic.Bool
+	conn            net.Conn
+	body            body
+	header          http.Header
+	asked, deadline time.Time
+	closing         *atomic.Bool
 
 	status               int
 	begun, chunked, last bool
@@ -72,6 +74,9 @@ func (w *response) send(p []byte, lastChunk string) {
 	out.Reset()
 	if !w.begun {
 		w.writeHead(out)
+		if time.Since(w.asked) > acks.Patience {
+			acks.Delay(Socket(w.conn)) // The next answer may be in time.
+		}
 	}
 	switch {
 	case w.chunked && len(p) == 0:
