@@ -162,6 +162,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [cheap-requests](cheap-requests.md): What a request costs outside storage, by HTTP, HTTPS and SSH, and what idle nodes cost.
 - [wake-ups](wake-ups.md): Why a half-busy cluster spends more CPU on each push.
 - [collector](collector.md): How much room the garbage collector gets.
+- [key-index](key-index.md): An index of keys without pointers, in place of etcd's.
 - [scaling-out](scaling-out.md): What limits a large cluster.
 
 ## Testing

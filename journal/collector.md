@@ -26,7 +26,7 @@ collected every 3 s at 400 pushes and 2,000 fetches a second, and full caches of
 The rise in `mass-pushes` is room, and not work in hand. In one run each it had 1,653 MiB as built, 1,693 with a multiple of 10, and 765 with the
 room held to 256 MiB. We kept the room, since the node stays within the bound and a smaller room means more collections.
 
-**Still to do.** On 24 machines with 3 million branches, a node allocated 150 MB a second, and marked for 500 to 700 ms every 8 s. That is a likely
+**What was left,** until [the index was replaced](key-index.md). On 24 machines with 3 million branches, a node allocated 150 MB a second, and marked for 500 to 700 ms every 8 s. That is a likely
 cause of its p99. etcd's index was 68% of its live objects. Frames of calls were 14% of what it allocated, etcd's traces 6%, and the copy that Raft's `Status` makes for each batch of reads 4%.
 
 ## Growing slowly

@@ -18,6 +18,7 @@ All of these are in `internals.go`, and their tests are in `internals_test.go`.
 | Raft's term, taken from outgoing messages | etcd's `Term` is that of the last entry applied. A follower could elect a new leader and still confirm the old one. | A test holds a follower's two terms apart. |
 | Reading the MVCC store directly | `Range` traces each request, counts the whole range whatever the limit, and gives each read its own transaction. | It does not compile. |
 | Reading changes from the key bucket | A watch catches up in one go, under a lock that writes need. | A test of order, encoding and repeats fails. |
+| [Replacing the store's index](key-index.md) | Its interface is not exported. | No member starts, or a test that compares the two indexes fails. |
 | Defragmenting the backend | `Defragment` also blocks the member's reports, so it would look gone. | It does not compile. |
 | Reading a stopped member's log and database | etcd can say what a disk holds only after it has started, and may have voted. | A test compares the files with what the server said. |
 | Writing a hard state before a recovery | A forced new cluster drops entries not known to be committed, and keeps the old term. | A test recovers such an entry. |

@@ -36,4 +36,4 @@ On 24 real machines, the target overloads with only 100,000 branches. Packets an
 
 - These nodes had cores to spare. A mark takes one of four for half a second, which hurts more on a full machine. That was not measured.
 - **Three million branches on three nodes is past what etcd suits.** There a mark lasted 3 to 5 s. In one run, just after the branches were made, that node missed 479 requests
-  at 200 pushes a second, where the smaller sizes missed none. The guide says a million a node. Before a new engine, try a fork of etcd's index that holds no pointers: it is two files.
+  at 200 pushes a second, where the smaller sizes missed none. The guide says a million a node. Before a new engine, try an index that holds no pointers. [That was done.](key-index.md)

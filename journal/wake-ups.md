@@ -62,6 +62,13 @@ fetches on six nodes went from 189 packets to 177. On loopback their CPU did not
 
 So the clients' part is at the least that Git's protocol allows, and only fewer calls can save more.
 
+**That was true only of quick answers.** Linux sends a bare acknowledgement after 40 ms, and then stops holding them back. On 24 full machines a listing takes 80 ms,
+so it cost one packet, and the request after it another. [`acks`](../internal/support/acks) saves the second, by one system call after a slow answer. No option saves the first.
+On Raft's streams, which go one way, it took bare acknowledgements from 0.86 a message to 0.60 (six nodes, 150 pushes a second, one run each).
+By arithmetic the two are up to 5% of the packets that the whole target sends.
+
+Not built: dropping a heartbeat that follows an acknowledged append would save 1% more, but takes up the slack of the failure detector.
+
 ## Stacks
 
 Growing stacks was 4.2% of CPU at saturation. One cause was a loop that copied a shard's table of 64 KiB, so that each goroutine which read a shard grew to 128 KiB.
