@@ -100,6 +100,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [merging](merging.md): Which packs to compact.
 - [cold-history](cold-history.md): Compressing cold history by resemblance.
 - [reclaiming](reclaiming.md): Finding garbage without looking at everything.
+- [ageing](ageing.md): Why the tenth minute of a load cost more than the first.
 - [making-room](making-room.md): Whose garbage goes first when the disks fill.
 - [counting-copies](counting-copies.md): Counting a pack's copies, by node and by zone.
 - [slow-upkeep](slow-upkeep.md): Why drains, checks and backups missed their limits.

@@ -75,7 +75,7 @@ requests wait for it. **That this is enough has not been shown.**
 - Trunk's record is no burden on a fetch. A read names the version that it knows, and a node decodes each version once.
 - The extra reads of packs seem to come with time, and not with size. Most that we sampled were of trunk's newest packs, and some nodes made four times as many as the rest.
   A full cache that admits by frequency turns away new blocks for ones that were hot and are now dead. In a simulation, 6,000 such packs took 7,000 to 8,200 reads.
-  The cache adapts, and by the ninth minute the worst nodes that we looked at made half as many. A cache by recency would cure it, at some risk from scans, and was not built.
+  The cache adapts, and by the ninth minute the worst nodes that we looked at made half as many. A cache by recency [was built later](ageing.md).
 
 ## Losing a machine
 

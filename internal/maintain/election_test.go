@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/line"
 )
 
 func TestAShardsOwnWorkersAreFirstInLineToBeItsMaintenanceOwner(t *testing.T) {
@@ -29,18 +30,21 @@ func TestAShardsOwnWorkersAreFirstInLineToBeItsMaintenanceOwner(t *testing.T) {
 	}
 }
 
-func TestAShardsPreferredLeaderLooksAfterItAndCompactsItsLines(t *testing.T) {
+func TestAShardsPreferredLeaderLooksAfterItAndCompactsItsLinesButForTrunk(t *testing.T) {
 	state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{}, Shards: map[cluster.ShardID]cluster.Shard{}}
 	for id := cluster.NodeID(1); id <= 12; id++ {
 		state.Nodes[id] = cluster.Node{ID: id, Addr: fmt.Sprint("host", id), Roles: cluster.RoleWorker}
 		state.Shards[cluster.ShardID(id)] = cluster.Shard{Members: []cluster.NodeID{id, id%12 + 1, (id+1)%12 + 1}}
 	}
+	state.Repos = map[string]*cluster.Repo{"demo": {ID: 1, Trunk: "refs/heads/main"}}
 	workers := workerSetOf(state)
 	for shard := range state.Shards {
-		for _, ranked := range [][]cluster.Node{workers.ownerCandidates(shard), workers.nearest(shard, 777)} {
-			if len(ranked) != 3 || ranked[0].Addr != workers.leaders[shard] {
-				t.Errorf("%s leads shard %d, whose workers are %v", workers.leaders[shard], shard, ranked)
-			}
+		copy(state.Owners[:], slices.Repeat([]cluster.ShardID{shard}, cluster.Slots))
+		leads := func(ranked []cluster.Node) bool { return ranked[0].Addr == workers.leaders[shard] }
+		compacts := func(ref string) bool { return leads(workers.compactors(lineKey{1, line.Name{Ref: ref}})) }
+		got := [...]bool{leads(workers.ownerCandidates(shard)), compacts("refs/heads/topic"), compacts("refs/heads/main")}
+		if got != [...]bool{true, true, false} {
+			t.Errorf("the leader of shard %d looks after it, compacts a topic, and compacts trunk: %v", shard, got)
 		}
 	}
 }

@@ -309,3 +309,12 @@ func TestAReaderLeasesItsPacksBeforeAShorterGracePeriodIsActedOn(t *testing.T) {
 		}
 	})
 }
+
+func TestAWorkerWaitsForTheIndexOnlyWhenItRemovesManyEntries(t *testing.T) {
+	half := &refdb.Record{Line: line.New("refs/heads/topic").Append(packstore.Location{}, index.EntriesPerPut/2)}
+	for lines, want := range map[int]index.Consistency{2: index.Async, 4: index.Quorum} {
+		if got := removalConsistency(slices.Repeat([]*refdb.Record{half}, lines)); got != want {
+			t.Errorf("the entries of %d lines are removed at consistency %d, and not %d", lines, got, want)
+		}
+	}
+}

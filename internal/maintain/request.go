@@ -47,11 +47,21 @@ func (r *CompactionRequester) Run(ctx context.Context) {
 	})
 }
 
-// requestCompaction reports whether a worker took the line. A line always goes to the same one, so that two seldom
-// make the same compaction.
+// compactors ranks the workers for a line, always in the same way, so that two seldom make the same compaction. Trunk's
+// rewrites are long, so the leader of its shard, for which every request waits, comes last.
+func (s workerSet) compactors(key lineKey) []cluster.Node {
+	shard, repo := s.state.Owners[key.slot()], s.state.RepoByID(key.repo)
+	ranked, isTrunk := s.nearest(shard, uint64(key.slot())), repo != nil && repo.Trunk == key.Ref
+	if leaderIsFirst := len(ranked) > 0 && ranked[0].Addr == s.leaders[shard]; isTrunk && leaderIsFirst {
+		return append(ranked[1:], ranked[0])
+	}
+	return ranked
+}
+
+// requestCompaction reports whether a worker took the line.
 func (s workerSet) requestCompaction(ctx context.Context, calls *rpc.Client, request compactionRequest) bool {
-	req, key := message.Encode(request.fields), request.lineKey
-	for _, worker := range s.nearest(s.state.Owners[key.slot()], uint64(key.slot())) {
+	req := message.Encode(request.fields)
+	for _, worker := range s.compactors(request.lineKey) {
 		if calls.Alive(worker.Addr) {
 			if _, err := calls.Call(ctx, worker.Addr, methodCompact, req); err == nil {
 				return true
