@@ -97,11 +97,20 @@ func TestAFreshPackIsReadFromMemoryUnlessTheReaderInsists(t *testing.T) {
 func TestNewPacksDisplaceThoseThatWereOnceHot(t *testing.T) {
 	store, data := packstore.NewMemory(), storetest.Random(300_000)
 	cache := newCache(t, store, 4<<20, 0)
-	for uses := 30; uses > 0; uses-- {
-		at := storetest.Put(t, cache, data)
-		for n := range int64(uses) * at.Blocks() {
+	read := func(at packstore.Location, times int64) {
+		for n := range times * at.Blocks() {
 			cache.ReadBlocks(t.Context(), at, n%at.Blocks(), 1)
 		}
+	}
+	for range 10 {
+		read(storetest.Put(t, cache, data), 300)
+	}
+	for range 10 {
+		at := storetest.Put(t, cache, data)
+		for range 3 {
+			storetest.Put(t, cache, data)
+		}
+		read(at, 1)
 	}
 	if reads := store.Counts().Reads; reads != 0 {
 		t.Errorf("packs that had just been written took %d reads", reads)
