@@ -50,25 +50,22 @@ func (s Repairer) Repair(ctx context.Context, repo *cluster.Repo) (left []cluste
 	for again := true; again; { // A pass pairs a ref with only one of its directories.
 		again, left, failure = false, nil, nil
 		var names refdb.Clashes
-		for r, err := range s.Store.RefDB.Scan(ctx, repo.ID) {
+		for tip, err := range s.Store.RefDB.ScanTips(ctx, repo.ID) {
 			if err != nil {
 				return nil, err
 			}
-			if r.Key.Kind != refstore.KindRef {
-				break
-			}
-			directory := names.Add(r.Ref())
+			directory := names.Add(tip.Ref)
 			if directory == "" {
 				continue
 			}
-			parted, err := s.part(ctx, repo, directory, r.Ref())
+			parted, err := s.part(ctx, repo, directory, tip.Ref)
 			switch {
 			case ctx.Err() != nil:
 				return nil, ctx.Err()
 			case isPassing(err):
 				failure = err
 			case err != nil:
-				left = append(left, cluster.Clash{Repo: repo.Name, Ref: r.Ref(), Tip: r.Tip.String(), With: directory, Why: fmt.Sprintf("%.200v", err)})
+				left = append(left, cluster.Clash{Repo: repo.Name, Ref: tip.Ref, Tip: tip.ID.String(), With: directory, Why: fmt.Sprintf("%.200v", err)})
 			}
 			again = again || parted
 		}

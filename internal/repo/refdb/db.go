@@ -240,8 +240,12 @@ func DecodeTip(e refstore.Entry) (Tip, error) {
 // List yields the refs of a range in name order. It sets the range's Kind and HeadBytes itself.
 func (db *DB) List(ctx context.Context, r refstore.Range) iter.Seq2[Tip, error] {
 	r.Kind, r.HeadBytes = refstore.KindRef, HeadBytes
+	return tipsOf(db.store.List(ctx, r))
+}
+
+func tipsOf(entries iter.Seq2[refstore.Entry, error]) iter.Seq2[Tip, error] {
 	return func(yield func(Tip, error) bool) {
-		for e, err := range db.store.List(ctx, r) {
+		for e, err := range entries {
 			var tip Tip
 			if err == nil {
 				tip, err = DecodeTip(e)
@@ -372,22 +376,42 @@ func (db *DB) ScanAfter(ctx context.Context, repo cluster.RepoID, after string) 
 	return func(yield func(*Record, error) bool) {
 		for _, r := range [...]refstore.Range{{Kind: refstore.KindRef, After: after}, {Kind: refstore.KindPin}} {
 			r.Repo, r.Limit = repo, recordsPerPage
-			for more := true; more; {
-				var page []refstore.Entry
-				for e, err := range db.store.List(ctx, r) {
-					if err != nil {
-						yield(nil, err)
-						return
-					}
-					page, r.After = append(page, e), e.Key.Name
+			for e, err := range db.inPages(ctx, r) {
+				var record *Record
+				if err == nil {
+					record, err = Decode(e)
 				}
-				for _, e := range page {
-					if record, err := Decode(e); !yield(record, err) || err != nil {
-						return
-					}
+				if !yield(record, err) || err != nil {
+					return
 				}
-				more = len(page) == r.Limit
 			}
+		}
+	}
+}
+
+// ScanTips is Scan for just the refs' tips, which are far smaller.
+func (db *DB) ScanTips(ctx context.Context, repo cluster.RepoID) iter.Seq2[Tip, error] {
+	return tipsOf(db.inPages(ctx, refstore.Range{Kind: refstore.KindRef, Repo: repo, HeadBytes: HeadBytes, Limit: 16 * recordsPerPage}))
+}
+
+// inPages lists all of a range, by its Limit at a time. It holds no revision of a shard while it yields.
+func (db *DB) inPages(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
+	return func(yield func(refstore.Entry, error) bool) {
+		for r, more := r, true; more; {
+			var page []refstore.Entry
+			for e, err := range db.store.List(ctx, r) {
+				if err != nil {
+					yield(e, err)
+					return
+				}
+				page, r.After = append(page, e), e.Key.Name
+			}
+			for _, e := range page {
+				if !yield(e, nil) {
+					return
+				}
+			}
+			more = len(page) == r.Limit
 		}
 	}
 }

@@ -41,11 +41,11 @@ func (db *DB) checkUnmarked(ctx context.Context, marker *Record) error {
 // recovery has brought back a ref of the same name, for the time when that has been deleted.
 func (db *DB) RestoreMarkers(ctx context.Context, repo cluster.RepoID) error {
 	var done []refstore.Key // The refs of a directory come together, so these are the last ref's.
-	for r, err := range db.Scan(ctx, repo) {
-		if err != nil || r.Key.Kind != refstore.KindRef {
+	for tip, err := range db.ScanTips(ctx, repo) {
+		if err != nil {
 			return err
 		}
-		keys := slices.Collect(directories(repo, r.Ref()))
+		keys := slices.Collect(directories(repo, tip.Ref))
 		for _, key := range keys {
 			if slices.Contains(done, key) {
 				continue
