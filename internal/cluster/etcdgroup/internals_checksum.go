@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 
@@ -101,7 +100,6 @@ func (b *checkedBackend) scan() error {
 		b.lastPlace, b.scannedDamage = append(b.lastPlace[:0], place...), b.scannedDamage || !isSound(place, row)
 		return nil
 	})
-	b.index.keys.Store(int64(b.index.CountRevisions(nil, []byte{}, math.MaxInt64)))
 	return err
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"sync/atomic"
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
@@ -57,8 +56,6 @@ func methodsOf(index reflect.Type) (methods []string) {
 type indexAdapter struct {
 	keyIndex
 	uncalled
-	// keys counts those that there are now.
-	keys atomic.Int64
 	// dropped has, in order, the changes that the compaction under way is yet to delete from the database.
 	dropped []keyState
 }
@@ -122,7 +119,6 @@ func (x *indexAdapter) Put(key []byte, at mvcc.Revision) {
 	before, found := x.find(key, at.Main)
 	if !found {
 		before = keyState{created: at.Main}
-		x.keys.Add(1)
 	}
 	x.add(key, keyState{revision: at.Main, number: at.Sub, created: before.created, version: before.version + 1})
 }
@@ -132,7 +128,6 @@ func (x *indexAdapter) Tombstone(key []byte, at mvcc.Revision) error {
 		return mvcc.ErrRevisionNotFound
 	}
 	x.add(key, keyState{revision: at.Main, number: at.Sub, deleted: true})
-	x.keys.Add(-1)
 	return nil
 }
 

@@ -37,12 +37,6 @@ func exercise(t *testing.T, wrap func(mvcc.WatchableKV) mvcc.KV) (lines []string
 		return key
 	}
 	for range 20_000 {
-		if ours, ok := store.(*checkedStore); ok {
-			index := &ours.database.Load().index
-			if there := index.CountRevisions(nil, []byte{}, store.Rev()); index.keys.Load() != int64(there) {
-				t.Fatalf("it counts %d keys, and has %d", index.keys.Load(), there)
-			}
-		}
 		revision := compacted + random.Int64N(store.Rev()-compacted+1)
 		switch n := random.IntN(1000); {
 		case n < 2:

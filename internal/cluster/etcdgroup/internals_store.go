@@ -83,14 +83,6 @@ func (tx ReadTx) Range(start, end []byte, options RangeOptions) ([]*mvccpb.KeyVa
 	return found.KVs, nil
 }
 
-// Keys returns how many this member has now, or zero while its database is being replaced.
-func (s *Server) Keys() int {
-	if database := s.e.store.database.Load(); database != nil {
-		return int(database.index.keys.Load())
-	}
-	return 0
-}
-
 // Change is one write in a group's history. Its bytes are etcd's, and last only as long as the visit.
 type Change struct {
 	// Number counts from zero within the revision.

@@ -67,7 +67,7 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 		if err := x.permits.enterNode(ctx, admit.Begun); err != nil {
 			return err
 		}
-		req := g.fetchRequest(ctx, x, args)
+		req := g.fetchRequest(x, args)
 		if g.Fetcher.ServeBundle(ctx, &x.out, req) || g.fetchAtLeader(ctx, x, req) {
 			return nil
 		}
@@ -104,11 +104,11 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 	if err != nil {
 		return err
 	}
-	served, err := g.Fetcher.ServeV0(ctx, &x.out, in, g.fetchRequest(ctx, x, args), x.stateless)
+	served, err := g.Fetcher.ServeV0(ctx, &x.out, in, g.fetchRequest(x, args), x.stateless)
 	return g.fetched(x, served, err)
 }
 
-func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.FetchRequest) fetch.Request {
+func (g *Gateway) fetchRequest(x *exchange, args *protocol.FetchRequest) fetch.Request {
 	req := g.fetchBy(x.Call)
 	req.Args, req.Origin, req.Flush = args, x.origin, x.out.sendEarly
 	req.Tags = func(ctx context.Context) ([]refdb.Tip, error) { return g.Lister.Tags(ctx, x.Caller) }

@@ -14,7 +14,6 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/balance"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
-	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/shards/watch"
 	"coppice.dev/coppice/internal/support/batch"
 )
@@ -136,10 +135,4 @@ func newShard(c *Client, id cluster.ShardID) *shard {
 // Balance takes one step toward spreading the slots evenly over the active shards. See balance.Step.
 func (c *Client) Balance(ctx context.Context, active []cluster.ShardID) ([cluster.Slots]cluster.ShardID, bool, error) {
 	return balance.Step(ctx, c.Pool, active)
-}
-
-// Stats asks a shard about itself.
-func (c *Client) Stats(ctx context.Context, id cluster.ShardID) (stats proto.Stats, err error) {
-	err = c.shard(id).Call(ctx, proto.MethodStats, nil, stats.Fields)
-	return stats, err
 }

@@ -61,8 +61,6 @@ var (
 	MethodReport = Method{Name: "refs.report"}
 	// MethodTouch asks for nothing but the watermarks that come with every reply.
 	MethodTouch = Method{Name: "refs.touch"}
-	// MethodStats describes the shard.
-	MethodStats = Method{Name: "refs.stats", Poll: time.Second}
 	// MethodReceive has a destination start a migration.
 	MethodReceive = Method{Name: "refs.receive"}
 	// MethodFollow reads a source's swaps since a migration's copy.

@@ -118,3 +118,7 @@ func (r *replica) attach(ctx context.Context, queries proto.ReadRequest, reply p
 		}
 	}
 }
+
+func (r *replica) serveTouch(ctx context.Context, _ []byte, _ *proto.Response) error {
+	return r.withFreshSnapshot(ctx, brief, func(snapshot) error { return nil })
+}

@@ -65,7 +65,6 @@ func NewServer(calls *rpc.Server, pool *conn.Pool, labeler refstore.Labeler, hol
 		proto.MethodRaise:       (*replica).serveRaise,
 		proto.MethodReport:      (*replica).serveReport,
 		proto.MethodTouch:       (*replica).serveTouch,
-		proto.MethodStats:       (*replica).serveStats,
 		proto.MethodReceive:     (*replica).serveReceive,
 		proto.MethodFollow:      (*replica).serveFollow,
 		proto.MethodFreeze:      (*replica).serveFreeze,

@@ -7,6 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
@@ -143,13 +148,27 @@ func (r *Cluster) Balance(active ...cluster.ShardID) {
 // AwaitPurge waits until the shards hold no key twice.
 func (r *Cluster) AwaitPurge(keys int) {
 	r.T.Helper()
-	client := r.NewClient()
 	grouptest.Await(r.T, "old copies to be purged", func() bool {
 		held := 0
-		for id := range r.Groups {
-			stats, _ := client.Stats(r.T.Context(), id)
-			held += stats.Keys
+		for _, group := range r.Groups {
+			held += r.countEntries(group)
 		}
 		return held == keys
 	})
+}
+
+// countEntries asks the first member that has a quorum.
+func (r *Cluster) countEntries(group *grouptest.Group) int {
+	all := &pb.RangeRequest{Key: proto.AllEntries.Start, RangeEnd: proto.AllEntries.End, CountOnly: true}
+	for _, node := range group.Nodes {
+		if server := node.Member.Server(); server != nil {
+			ctx, cancel := context.WithTimeout(r.T.Context(), time.Second)
+			reply, err := server.Range(ctx, all)
+			cancel()
+			if err == nil {
+				return int(reply.Count)
+			}
+		}
+	}
+	return 0
 }
