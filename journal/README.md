@@ -173,6 +173,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [ordinary-requests](ordinary-requests.md): Judging requests that fail, on a machine where any one may.
 - [unanswered-writes](unanswered-writes.md): What the fault checker counts as a write with no answer.
 - [differential-test](differential-test.md): Comparing with Git's own server.
+- [written-once](written-once.md): Looking for dead and repeated code, and finding little.
 - [trying-the-deployment](trying-the-deployment.md): Running what is in `deploy/` by hand.
 
 ## Designs that were replaced
