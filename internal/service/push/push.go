@@ -15,7 +15,7 @@
 //
 // A build is, in order:
 //
-//	incoming.go      check the pack, and resolve its deltas against stored objects (stored.go)
+//	incoming.go      check the pack, and resolve its thin deltas (thin.go) against what is stored (stored.go)
 //	graph.go         find which of the pushed commits are new, and whether this is a fast-forward
 //	plan.go          choose the line, and give each new commit its position, needs and covers
 //	borrow.go        decide between borrowing a stored commit and copying it

@@ -1,0 +1,144 @@
+package push
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+)
+
+// thinBases finds the stored objects that a thin pack's deltas refer to.
+type thinBases struct {
+	push   *push
+	reader *objectdb.Reader
+	own    *line.Line
+	// began is the time by which cached bases are judged, so that one which was given out can be read again.
+	began time.Time
+
+	mu sync.Mutex
+	// stored is opened at the first base that is not cached.
+	stored     *stored
+	discovered bool
+	// restarted is set once the lines at hand have been dropped, so that nothing is near any more.
+	restarted bool
+}
+
+// reach is how far to look for a base. One that is not near may yet come out of the pack itself.
+type reach int
+
+const (
+	linesAtHand reach = iota
+	parentsLines
+	allLines
+)
+
+func (t *thinBases) within(r reach) packfile.BaseFunc {
+	return func(ctx context.Context, id object.ID) (object.Type, []byte, error) {
+		if o, ok := t.cached(id); ok {
+			return o.Type, o.Data, nil
+		}
+		o, err := t.read(ctx, id, r)
+		if errors.Is(err, packfile.ErrNoBase) && t.discoverParents(ctx, r) {
+			o, err = t.read(ctx, id, r)
+		}
+		return o.Type, o.Data, err
+	}
+}
+
+// cached returns a base that has lately been vouched for. The cache also has objects that no ref reaches any more, which a
+// delta would give out.
+func (t *thinBases) cached(id object.ID) (objectdb.Object, bool) {
+	o, ok := t.reader.Cached(id)
+	return o, ok && t.began.Sub(o.Vouched) < t.reader.RefDB.Grace()/4
+}
+
+func (t *thinBases) vouchFor(id object.ID, o objectdb.Object) {
+	o.Vouched = time.Now()
+	t.reader.Cache(id, o)
+}
+
+func (t *thinBases) read(ctx context.Context, id object.ID, r reach) (o objectdb.Object, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	const maxLookUps = 2
+	err = t.reader.Replan(maxLookUps, func() (err error) {
+		o, err = t.lookUp(ctx, id, r)
+		return err
+	}, t.dropLines)
+	return o, err
+}
+
+// dropLines lets the next lookup start from fresh records.
+func (t *thinBases) dropLines() (again bool) {
+	t.stored, t.own, t.discovered, t.restarted = nil, nil, false, true
+	return true
+}
+
+func (t *thinBases) open(ctx context.Context) (err error) {
+	if t.stored == nil {
+		if t.stored, err = t.push.openStored(ctx, t.reader, t.own); err != nil {
+			t.stored = nil
+			return err
+		}
+		t.stored.hasParents = true // That is left to discoverParents, which may read the pack.
+	}
+	return nil
+}
+
+func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (objectdb.Object, error) {
+	if err := t.open(ctx); err != nil {
+		return objectdb.Object{}, err
+	}
+	if o, ok := t.stored.atTrunksTip(ctx, id); ok {
+		t.vouchFor(id, o)
+		return o, nil
+	}
+	e, found, err := t.stored.entryAtHand(ctx, id)
+	isMissing := !found && err == nil
+	mayLookFurther := t.discovered && (r == allLines || t.restarted)
+	if isMissing && mayLookFurther {
+		e, found, err = t.stored.findEntry(ctx, id)
+	}
+	if err != nil {
+		return objectdb.Object{}, err
+	}
+	if !found {
+		return objectdb.Object{}, fmt.Errorf("%w: %s", packfile.ErrNoBase, id)
+	}
+	o, err := t.stored.read(ctx, e)
+	if err == nil {
+		t.vouchFor(id, o)
+	}
+	return o, err
+}
+
+// discovering marks the context in which discoverParents reads the pack's commits. One of those may rest on a base
+// that is missing too, and must then fail instead of starting the same search again.
+type discovering struct{}
+
+// discoverParents opens the lines of the commits that the pack builds on, as a base that is on
+// neither trunk nor the ref's own line comes from one of those. It reports whether it did so now.
+func (t *thinBases) discoverParents(ctx context.Context, r reach) bool {
+	t.mu.Lock()
+	done := t.discovered || r < parentsLines && !t.restarted
+	t.mu.Unlock()
+	if done || ctx.Value(discovering{}) != nil {
+		return false
+	}
+	parents := t.push.incoming.parents(context.WithValue(ctx, discovering{}, true))
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.discovered = true
+	for _, id := range parents {
+		if t.stored != nil {
+			_ = t.stored.addParent(ctx, id)
+		}
+	}
+	return true
+}
