@@ -90,7 +90,7 @@ func (b *checkedBackend) scan() error {
 	tx := b.Backend.ReadTx()
 	tx.RLock()
 	defer tx.RUnlock()
-	err := tx.UnsafeForEach(schema.Key, func(place, row []byte) error {
+	return tx.UnsafeForEach(schema.Key, func(place, row []byte) error {
 		var c Change
 		if err := c.parse(place, row); err != nil {
 			return err
@@ -100,7 +100,6 @@ func (b *checkedBackend) scan() error {
 		b.lastPlace, b.scannedDamage = append(b.lastPlace[:0], place...), b.scannedDamage || !isSound(place, row)
 		return nil
 	})
-	return err
 }
 
 func (b *checkedBackend) fail() error {
