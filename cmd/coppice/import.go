@@ -76,7 +76,8 @@ func runImport(cmd *cobra.Command, name, path string, allRefs bool) (imported, e
 	// The refs of a damaged repository are "already there", so pushing them would mend nothing.
 	_, err = mendLost(cmd, client, name, source)
 	refusal, refused := errors.AsType[*api.Error](err)
-	if forbidden := refused && refusal.Status == http.StatusForbidden; err != nil && !forbidden {
+	forbidden := refused && refusal.Status == http.StatusForbidden
+	if err != nil && !forbidden {
 		return imported{}, err
 	}
 	target := importer.TargetOf(client, repo)

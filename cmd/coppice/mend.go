@@ -155,7 +155,8 @@ func inTurn(lines []api.LostLine, salvage func(api.LostLine)) {
 	peers.SetLimit(salvagesAtOnce)
 	for i, l := range lines {
 		peers.Go(func() error { salvage(l); return nil })
-		if endsRank := i+1 == len(lines) || lines[i+1].Rank != l.Rank; endsRank || i == 0 {
+		endsRank := i+1 == len(lines) || lines[i+1].Rank != l.Rank
+		if endsRank || i == 0 {
 			_ = peers.Wait()
 		}
 	}

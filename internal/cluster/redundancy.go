@@ -51,7 +51,8 @@ func (c *RedundancyCheck) StrikeOff(word Attestation) {
 func (s *State) UnsettlesPacksOf(earlier *State) bool {
 	for id, was := range earlier.Nodes {
 		is, stays := s.Nodes[id]
-		if drained := was.Leaving && !stays; !drained && is.place() != was.place() {
+		drained := was.Leaving && !stays
+		if !drained && is.place() != was.place() {
 			return true
 		}
 	}

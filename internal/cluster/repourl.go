@@ -113,7 +113,8 @@ func cutAtTilde(path string) (before, after string, found bool) {
 	before, follows := strings.CutSuffix(before, "/")
 	after, precedes := strings.CutPrefix(after, "/")
 	begins, ends := follows || before == "", precedes || after == ""
-	if isPart := begins && ends; found && isPart {
+	isPart := begins && ends
+	if found && isPart {
 		return before, after, true
 	}
 	return path, "", false

@@ -31,7 +31,8 @@ func (r *Repo) TrunkAmong(pushed []string) string {
 	// A rule that says who may push to trunk, or how, is not to be got round by making another branch trunk.
 	isUnclaimed := r.Trunk == DefaultTrunk && !r.RuleFor(DefaultTrunk).Gates()
 	for _, usual := range usualTrunks {
-		if mayBe := usual == r.Trunk || isUnclaimed || r.HasStandIn(); mayBe && slices.Contains(pushed, usual) {
+		mayBe := usual == r.Trunk || isUnclaimed || r.HasStandIn()
+		if mayBe && slices.Contains(pushed, usual) {
 			return usual
 		}
 	}

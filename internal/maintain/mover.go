@@ -73,7 +73,8 @@ func (m *mover) run(ctx context.Context) {
 	for wait.For(ctx, moverPause) {
 		latest, state := m.scanned.Load(), m.Catalog.State()
 		changed := state.LastNode != before.LastNode || state.Redundancy.Done() != before.Redundancy.Done()
-		if due := moved > 0 || latest != found || changed; due && latest != nil {
+		due := moved > 0 || latest != found || changed
+		if due && latest != nil {
 			moved = m.pass(ctx, latest)
 		}
 		found, before = latest, state

@@ -17,7 +17,8 @@ func (w *Worker) deleteOrphans(ctx context.Context, inv *inventory, watermarks m
 	byNode := map[cluster.NodeID][]packstore.Name{}
 	var inBucket []packstore.Location
 	for name, s := range inv.packs {
-		if kept := s.named || inv.leased[name.Family()]; kept || name.Epoch >= watermarks[name.Slot].Packs {
+		kept := s.named || inv.leased[name.Family()]
+		if kept || name.Epoch >= watermarks[name.Slot].Packs {
 			continue
 		}
 		orphans.Inc()

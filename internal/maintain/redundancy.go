@@ -39,7 +39,8 @@ func (c *copyCheck) isShort(sound []cluster.NodeID) bool {
 func (r *repairer) attest(ctx context.Context, check cluster.RedundancyCheck, inOrder map[cluster.Slot]refstore.Fence) bool {
 	word := cluster.Attestation{Since: check.Since}
 	for slot, watermark := range inOrder {
-		if fenced := check.Fence != 0 && watermark.Packs >= check.Fence; fenced && check.Pending.Has(slot) {
+		fenced := check.Fence != 0 && watermark.Packs >= check.Fence
+		if fenced && check.Pending.Has(slot) {
 			word.Slots.Add(slot)
 		}
 	}

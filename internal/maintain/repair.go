@@ -187,7 +187,8 @@ func (w *Worker) copyToSpares(ctx context.Context, fix *repair) {
 	for _, id := range w.Disks.Spares(ctx, fix.pack.Location, staying) {
 		with := append(slices.Clip(staying), id)
 		helps := len(staying) < state.Replicas || state.Zones(with) > state.Zones(staying)
-		if w.enough(staying) || !helps || slices.Contains(fix.departing, id) {
+		isWanted := !w.enough(staying) && helps
+		if !isWanted || slices.Contains(fix.departing, id) {
 			continue
 		}
 		if failure = w.Disks.CopyTo(ctx, id, fix.pack.Location); failure == nil {

@@ -70,7 +70,8 @@ func (r *repairer) run(ctx context.Context) {
 			note(ctx, "repair_pass", err)
 		}
 		pause = min(2*pause, eager.rest(outcome.scanned, r.shards()))
-		if hadNothingToDo := outcome.scanned == 0 && err == nil; outcome.advanced || hadNothingToDo {
+		hadNothingToDo := outcome.scanned == 0 && err == nil
+		if outcome.advanced || hadNothingToDo {
 			pause = minRepairPause
 		}
 		if r.rest(ctx, pause, before) {
@@ -85,7 +86,8 @@ func (r *repairer) rest(ctx context.Context, pause time.Duration, before *cluste
 	for ; pause > 0 && wait.For(ctx, minRepairPause); pause -= minRepairPause {
 		now := r.Catalog.State()
 		checkMoved := now.Redundancy.Since != before.Redundancy.Since || now.Redundancy.Fence != before.Redundancy.Fence
-		if checkMoved || now.Owners != before.Owners || now.LastNode != before.LastNode {
+		hasResized := now.Owners != before.Owners || now.LastNode != before.LastNode
+		if checkMoved || hasResized {
 			return true
 		}
 	}
@@ -201,7 +203,8 @@ func (lot *repairLot) repair(ctx context.Context) {
 		if fix.failure != nil {
 			failed.Add(fix.pack.Name.Slot)
 		}
-		if stillShort := fix.failure != nil || lot.isShort(fix.sound); fix.awaited && stillShort {
+		stillShort := fix.failure != nil || lot.isShort(fix.sound)
+		if fix.awaited && stillShort {
 			lot.doubt(ctx, fix.pack.Name, cmp.Or(fix.failure, obstacles[refstore.Needed]))
 		}
 	}

@@ -124,7 +124,8 @@ func (p *rebuildPass) run(ctx context.Context) error {
 	covered, err := censusOfAll(ctx, p.Refs, p.Catalog.State(), q, func(page []refstore.Holding) error { return p.compare(ctx, page) })
 	p.fetch(ctx)
 	for slot := range covered.All {
-		if p.fenced && ctx.Err() == nil && !p.doubtful.Has(slot) {
+		isProof := p.fenced && ctx.Err() == nil
+		if isProof && !p.doubtful.Has(slot) {
 			p.done.Add(slot)
 		}
 	}
@@ -208,7 +209,8 @@ func (p *rebuildPass) fetch(ctx context.Context) {
 		mu.Lock()
 		defer mu.Unlock()
 		p.doubt(at.Name, fmt.Errorf("pack %s: %w", at.Name, err))
-		if mayBeReclaimed := errors.Is(err, packstore.ErrGone) && !p.failed[at.Name]; mayBeReclaimed && len(p.failed) < maxFindings {
+		mayBeReclaimed := errors.Is(err, packstore.ErrGone) && !p.failed[at.Name]
+		if mayBeReclaimed && len(p.failed) < maxFindings {
 			p.failed[at.Name], p.overtaken = true, true
 		}
 	})

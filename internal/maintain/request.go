@@ -52,7 +52,8 @@ func (r *CompactionRequester) Run(ctx context.Context) {
 func (s workerSet) compactors(key lineKey) []cluster.Node {
 	shard, repo := s.state.Owners[key.slot()], s.state.RepoByID(key.repo)
 	ranked, isTrunk := s.nearest(shard, uint64(key.slot())), repo != nil && repo.Trunk == key.Ref
-	if leaderIsFirst := len(ranked) > 0 && ranked[0].Addr == s.leaders[shard]; isTrunk && leaderIsFirst {
+	leaderIsFirst := len(ranked) > 0 && ranked[0].Addr == s.leaders[shard]
+	if isTrunk && leaderIsFirst {
 		return append(ranked[1:], ranked[0])
 	}
 	return ranked

@@ -166,7 +166,8 @@ func (scan *shardScan) checkLost(l *line.Line) {
 				found, missing = false, missing || scan.shouldHaveSeen(part)
 			}
 		}
-		if isMismarked := k.Lost && found || !k.Lost && missing; !k.InBucket() && isMismarked {
+		isMismarked := k.Lost && found || !k.Lost && missing
+		if !k.InBucket() && isMismarked {
 			scan.suspects.add(linePack{l.Name, k})
 		}
 	}

@@ -54,7 +54,8 @@ func (n *node) checkFolder(context.Context) (err error) {
 		return badKey("dir", "%w", err)
 	}
 	own := n.identity
-	if isAnothers := own.Name != n.cfg.Name || own.Addr != n.cfg.Advertise; own.Name != "" && isAnothers {
+	isAnothers := own.Name != n.cfg.Name || own.Addr != n.cfg.Advertise
+	if own.Name != "" && isAnothers {
 		return badKey("dir", "%s belongs to node %s at %s, and has not been touched: a node keeps its name and "+
 			"address for life, so set name and advertise to those, or give %s another folder",
 			n.cfg.Dir, own.Name, own.Addr, n.cfg.Name)

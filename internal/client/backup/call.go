@@ -45,7 +45,8 @@ func retry(ctx context.Context, work func() error) error {
 	_, err := backoff.Retry(ctx, func() (none struct{}, err error) {
 		err = work()
 		answer, ok := errors.AsType[*api.Error](err)
-		if answeredFinally := ok && isFinal(answer.Status); answeredFinally || transfer.IsRefusal(err) {
+		answeredFinally := ok && isFinal(answer.Status)
+		if answeredFinally || transfer.IsRefusal(err) {
 			err = backoff.Permanent(err)
 		}
 		return none, err

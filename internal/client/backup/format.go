@@ -186,7 +186,8 @@ func readManifest(ctx context.Context, store Store, name string) (m manifest, _ 
 		return m, fmt.Errorf("%s has format %d and this program reads up to %d: upgrade it", name, stored.Format, format)
 	}
 	again, _ := json.Marshal(stored)
-	if sound := stored.Format > 0 && digest(stored.Manifest) == stored.SHA256; err != nil || !sound || !bytes.Equal(again, data) {
+	sound := stored.Format > 0 && digest(stored.Manifest) == stored.SHA256
+	if err != nil || !sound || !bytes.Equal(again, data) {
 		return m, errMismatch(name)
 	}
 	return m, json.Unmarshal(stored.Manifest, &m)

@@ -160,14 +160,16 @@ func (m *mirror) extend(tip object.ID) error {
 	var fresh []object.ID
 	for {
 		position, known := m.positions[tip]
-		if buildsOnKnown := known && len(fresh) > 0; buildsOnKnown && position != len(m.commits)-1 {
+		buildsOnKnown := known && len(fresh) > 0
+		if buildsOnKnown && position != len(m.commits)-1 {
 			return fmt.Errorf("trunk forked at %s", tip)
 		}
 		if known {
 			break
 		}
 		parsed, err := object.ParseCommit(m.objects[tip].Data)
-		if isFirstFetch := len(m.commits) == 0 && len(fresh) > 0; err != nil && isFirstFetch {
+		isFirstFetch := len(m.commits) == 0 && len(fresh) > 0
+		if err != nil && isFirstFetch {
 			break // the boundary of the shallow clone
 		} else if err != nil {
 			return fmt.Errorf("commit %s is missing", tip)

@@ -162,7 +162,8 @@ func (m *manifest) furnish(ctx context.Context, settings map[string]string) erro
 	}
 	err := client.Do(ctx, http.MethodPost, "/repos", api.Repo{Name: demoRepo}, &api.Repo{})
 	refusal, ok := errors.AsType[*api.Error](err)
-	if existsAlready := ok && refusal.Status == http.StatusConflict; err == nil || existsAlready {
+	existsAlready := ok && refusal.Status == http.StatusConflict
+	if err == nil || existsAlready {
 		return nil
 	}
 	return fmt.Errorf("creating the repository %s: %w", demoRepo, err)

@@ -92,7 +92,8 @@ func (h *History) claim(tip object.ID, b *batch) (commits int, bases []object.ID
 		seen[id] = true
 		if other, taken := h.broughtBy[id]; taken {
 			bases = append(bases, id)
-			if isEarlier := other != nil && other != b; isEarlier && b != nil {
+			isEarlier := other != nil && other != b
+			if isEarlier && b != nil {
 				b.after[other] = true
 			}
 			continue

@@ -41,7 +41,8 @@ func ReadyRepo(ctx context.Context, client *api.Client, name string, source *Sou
 	}
 	// A trunk that is right already is set again, since an earlier run may have saved it and failed to enforce it.
 	hasTrunk := slices.ContainsFunc(source.Refs, func(ref Ref) bool { return ref.Name == repo.Trunk })
-	if hasOtherHead := hasTrunk && source.Head != repo.Trunk; source.Head == "" || hasOtherHead {
+	hasOtherHead := hasTrunk && source.Head != repo.Trunk
+	if source.Head == "" || hasOtherHead {
 		return repo, nil
 	}
 	if source.Head != repo.Trunk {

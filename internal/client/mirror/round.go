@@ -71,7 +71,8 @@ func (r *round) list(ctx context.Context) error {
 	if r.there, r.head, err = r.remote.list(ctx, r.cache.Source); err != nil {
 		return err
 	}
-	if isNew := !r.ready && r.here[repo.Trunk].IsZero(); isNew && !r.DryRun {
+	isNew := !r.ready && r.here[repo.Trunk].IsZero()
+	if isNew && !r.DryRun {
 		if repo, err = importer.ReadyRepo(ctx, r.Client, r.Repo, &importer.Source{Head: r.head}); err != nil {
 			return err
 		}

@@ -40,7 +40,8 @@ func (r *round) survey(ctx context.Context) ([]*difference, error) {
 		}
 	}
 	for ref := range r.here {
-		if onlyHere := r.there[ref].IsZero() && isMirrored(ref); onlyHere && !r.ignored[ref] {
+		onlyHere := r.there[ref].IsZero() && isMirrored(ref)
+		if onlyHere && !r.ignored[ref] {
 			note(ref)
 		}
 	}
@@ -105,7 +106,8 @@ func (r *round) compareHistories(ctx context.Context, found []*difference) error
 	here, there := map[string]object.ID{}, map[string]object.ID{}
 	for _, d := range found {
 		there[d.ref] = d.there
-		if mayBePushedOut := d.chosen && !d.mirrored; d.existsThere || mayBePushedOut {
+		mayBePushedOut := d.chosen && !d.mirrored
+		if d.existsThere || mayBePushedOut {
 			here[d.ref] = d.here
 		}
 		if d.existsThere { // An empty cache is filled from here, which spares the other server.
@@ -124,7 +126,8 @@ func (r *round) compareHistories(ctx context.Context, found []*difference) error
 	}
 	defer history.Close()
 	for _, d := range found {
-		if isOnBothSides := d.existsHere && d.existsThere; isOnBothSides && isBranch(d.ref) && !d.mirrored {
+		isOnBothSides := d.existsHere && d.existsThere
+		if isOnBothSides && isBranch(d.ref) && !d.mirrored {
 			d.hereIsLater = d.hereIsLater || history.Reaches(ctx, d.here, d.there)
 			d.thereDescends = history.Reaches(ctx, d.there, d.here)
 		}

@@ -38,7 +38,8 @@ func advise(state *cluster.State, status Status) (advice []string) {
 	}
 	layout := newLayout(state)
 	for _, node := range sortedNodes(state) {
-		if !isFit(node) && layout.load[node.ID] > 0 && len(layout.fit) < state.Replicas {
+		isStranded := !isFit(node) && layout.load[node.ID] > 0
+		if isStranded && len(layout.fit) < state.Replicas {
 			advice = append(advice,
 				fmt.Sprintf("No node can take the place of %s. Add one with the refs role.", node.Name))
 		}

@@ -182,7 +182,8 @@ func (a *Agent) host(ctx context.Context, groups func(*cluster.State) []etcdgrou
 // by that alone. Any other node first makes sure that the address is not another's.
 func (a *Agent) belongs(state *cluster.State, g etcdgroup.Group) bool {
 	self := a.cfg.Self
-	if !slices.Contains(a.plan(state, g).Addrs(), self.Addr) || state.ID == "" && !a.cfg.Founding {
+	awaitsFounders := state.ID == "" && !a.cfg.Founding
+	if !slices.Contains(a.plan(state, g).Addrs(), self.Addr) || awaitsFounders {
 		return false
 	}
 	for _, node := range state.Nodes {

@@ -104,7 +104,8 @@ type proposal struct {
 
 // isRival reports whether a row takes the name or the ID of a credential that the proposal adds.
 func (p proposal) isRival(r row) bool {
-	if putsCredential := r.Value != nil && strings.HasPrefix(r.Key, credentialPrefix); p.Adds == "" || !putsCredential {
+	putsCredential := r.Value != nil && strings.HasPrefix(r.Key, credentialPrefix)
+	if p.Adds == "" || !putsCredential {
 		return false
 	}
 	var other auth.Credential

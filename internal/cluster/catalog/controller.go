@@ -259,7 +259,8 @@ func (c *controller) balance(ctx context.Context) {
 	var checked time.Time
 	for wait.For(ctx, controlEvery) {
 		active := foundedShards(c.State())
-		if founding := len(active) < len(c.State().Shards) && len(balanced) == 0; founding || len(active) == 0 {
+		founding := len(active) < len(c.State().Shards) && len(balanced) == 0
+		if founding || len(active) == 0 {
 			continue // The first shards are still being founded.
 		}
 		for again := !slices.Equal(active, balanced) || time.Since(checked) > balanceEvery; again; {

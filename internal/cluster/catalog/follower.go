@@ -115,7 +115,8 @@ func (f *follower) withLeader(ctx context.Context, try func(leader string) error
 			err := try(leader)
 			refused := errors.Is(err, errConflict) || errors.Is(err, ErrRevoked)
 			cannotFollow := errors.Is(err, errOtherCluster) || errors.Is(err, errNewerFormat)
-			if isFinal := refused || cannotFollow; err == nil || isFinal {
+			isFinal := refused || cannotFollow
+			if err == nil || isFinal {
 				return err
 			}
 			f.mu.Lock()
@@ -218,7 +219,8 @@ func (f *follower) fetch(ctx context.Context, leader string, wait bool) error {
 			return err
 		}
 		hadItAlready := !got.Change.Whole && f.replica.position().Revision >= got.Change.Revision
-		if hasIt := applied || hadItAlready; hasIt && !got.More {
+		hasIt := applied || hadItAlready
+		if hasIt && !got.More {
 			return nil
 		}
 	}

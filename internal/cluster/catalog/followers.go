@@ -109,7 +109,8 @@ func (f *followers) await(ctx context.Context, state *cluster.State, revision in
 	f.mu.Lock()
 	for _, node := range state.Nodes {
 		l := f.known[node.Addr]
-		if isAwaited := !l.lost && l.revision < revision; !node.Dead && isAwaited {
+		isAwaited := !l.lost && l.revision < revision
+		if !node.Dead && isAwaited {
 			w.missing[node.Addr] = true
 		}
 	}

@@ -141,7 +141,8 @@ func (s *Status) checkZones(state *cluster.State) {
 			voters = append(voters, node)
 		}
 		// A group that is short of voters, as after a recovery, is degraded already.
-		if group.Leader != "" && len(voters) >= state.Replicas && !zonesOf(voters).keepQuorum(minority) {
+		isWhole := group.Leader != "" && len(voters) >= state.Replicas
+		if isWhole && !zonesOf(voters).keepQuorum(minority) {
 			crowded = append(crowded, group.Name)
 		}
 	}

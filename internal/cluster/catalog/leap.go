@@ -161,7 +161,8 @@ func batches(rows []row) (all [][]row) {
 	first, size := 0, 0
 	for i, r := range rows {
 		size += r.size()
-		if isFull := size > batchBytes || i-first == batchRows; i > first && isFull {
+		isFull := size > batchBytes || i-first == batchRows
+		if i > first && isFull {
 			all = append(all, rows[first:i])
 			first, size = i, r.size()
 		}

@@ -24,7 +24,8 @@ func (a *Agent) Remove(ctx context.Context, name string) error {
 		}
 		for _, role := range []cluster.Roles{cluster.RoleRefs, cluster.RolePacks} {
 			left := slices.DeleteFunc(s.Working(role), func(n cluster.Node) bool { return n.ID == node.ID || !answering[n.ID] })
-			if doesTheWork := !node.Leaving && node.Roles.Has(role); doesTheWork && len(left) < needed {
+			doesTheWork := !node.Leaving && node.Roles.Has(role)
+			if doesTheWork && len(left) < needed {
 				return refusef("without %s, only %d of the nodes that answer would have the %s role, and everything is "+
 					"kept on %d; add a node first", name, len(left), role, s.Replicas)
 			}

@@ -116,7 +116,8 @@ func (l *layout) choose() (members []cluster.Node) {
 
 func (l *layout) wantsShard() bool {
 	s := l.state
-	if len(l.fit) < s.Replicas || len(s.Shards) == 0 && len(s.Nodes) < s.Expect {
+	awaitsExpected := len(s.Shards) == 0 && len(s.Nodes) < s.Expect
+	if len(l.fit) < s.Replicas || awaitsExpected {
 		return false
 	}
 	return len(s.Shards) < shardsFor(l.fit)

@@ -79,7 +79,8 @@ func (f *follower) waysTo(leader string) []string {
 	nodes := slices.Collect(maps.Values(f.replica.State().Nodes))
 	for _, i := range rand.Perm(len(nodes)) {
 		addr := nodes[i].Addr
-		if isThird := addr != leader && addr != f.addr; isThird && f.client.Alive(addr) {
+		isThird := addr != leader && addr != f.addr
+		if isThird && f.client.Alive(addr) {
 			relays = append(relays, addr)
 		}
 		if len(relays) == maxRelays {

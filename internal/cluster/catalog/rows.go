@@ -83,7 +83,8 @@ type change struct {
 
 // next returns the change that a proposal makes at this head.
 func (h head) next(p proposal) (change, error) {
-	if isCurrent := h.Edited <= p.Base && h.Revision >= p.Base; p.Edits && !isCurrent {
+	isCurrent := h.Edited <= p.Base && h.Revision >= p.Base
+	if p.Edits && !isCurrent {
 		return change{}, errConflict
 	}
 	h.Format, h.Stamp = format, p.Stamp

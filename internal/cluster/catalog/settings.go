@@ -117,7 +117,8 @@ func (c *Catalog) Set(ctx context.Context, name, value string) (Setting, error) 
 		}
 		return err
 	})
-	if turnsTrustOff := name == trustDisks && value == "false"; err == nil && turnsTrustOff && c.agent != nil {
+	turnsTrustOff := name == trustDisks && value == "false"
+	if err == nil && turnsTrustOff && c.agent != nil {
 		if names := c.agent.trustingNodes(ctx); len(names) > 0 {
 			err = refusef("the change is saved, but %s may not have it, and would still trust an old disk; restore no node "+
 				"until this command succeeds, which it will once every node is back or has been removed", list(names, "and"))

@@ -67,7 +67,8 @@ func (a *Agent) Reserve(ctx context.Context, name string, while time.Duration) e
 func reservedForAnother(s *cluster.State, node cluster.Node) error {
 	other, ok := s.Nodes[s.Reserved.Node]
 	left := -clock.Since(s.Reserved.Until)
-	if isAnothers := ok && other.ID != node.ID; isAnothers && left > 0 {
+	isAnothers := ok && other.ID != node.ID
+	if isAnothers && left > 0 {
 		return refusef("do not stop %s now: %s is reserved to be stopped, until it has started again or %v has passed",
 			node.Name, other.Name, left.Round(time.Second))
 	}
@@ -134,7 +135,8 @@ func (s *Status) packObjections(state *cluster.State, node cluster.Node) (reason
 		if n.ID == node.ID || status.State != "ready" {
 			absent, names = append(absent, n), append(names, n.Name)
 		}
-		if isOtherServing := n.ID != node.ID && status.serves(); isOtherServing && !status.full() {
+		isOtherServing := n.ID != node.ID && status.serves()
+		if isOtherServing && !status.full() {
 			writable = append(writable, n)
 		}
 	}

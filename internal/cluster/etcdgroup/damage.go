@@ -155,7 +155,8 @@ func (m *Member) reportDamagedCopies(ctx context.Context, e *engine) {
 		select {
 		case sender := <-e.refusedCopies:
 			addr, known := e.public.AddrOf(sender)
-			if known && !slices.Contains(told, sender) && m.askToReinspect(ctx, addr) == nil {
+			isUntold := known && !slices.Contains(told, sender)
+			if isUntold && m.askToReinspect(ctx, addr) == nil {
 				told = append(told, sender)
 			}
 		case <-ctx.Done():

@@ -17,7 +17,8 @@ const asideDir = "aside"
 // clear empties the member's folder. Its data is deleted only if the leader has said that the group has
 // all of it. Otherwise it is set aside: it is damaged, or from before a recovery, or of another history.
 func (m *Member) clear(own Report, redundant bool) error {
-	if hasNothing := own.empty() && !own.Damaged; redundant || hasNothing {
+	hasNothing := own.empty() && !own.Damaged
+	if redundant || hasNothing {
 		return discard(m.dir)
 	}
 	// Damaged files name no member ID, so only the latest of those are kept.

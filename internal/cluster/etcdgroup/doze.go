@@ -94,7 +94,8 @@ func (d *dozer) keepTime(ctx context.Context, ticks chan<- time.Time) {
 
 // notice is told of every message, in and out. A heartbeat with a context is part of a read.
 func (d *dozer) notice(m *raftpb.Message) {
-	if beat := m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgHeartbeatResp; !beat || len(m.Context) > 0 {
+	beat := m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgHeartbeatResp
+	if !beat || len(m.Context) > 0 {
 		d.wake()
 	}
 }

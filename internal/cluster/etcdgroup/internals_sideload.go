@@ -108,7 +108,8 @@ func (k *keeper) enclose(m *raftpb.Message, made enclosures) {
 	for i, entry := range m.Entries {
 		// A committed entry can do without them. But a member that lags would then miss every one, for as long as it lags.
 		needed := entry.GetIndex() > m.GetCommit()
-		if wanted := needed || enclosedBytes < maxCatchUpBytes; !wanted || !hasSideloads(entry) {
+		wanted := needed || enclosedBytes < maxCatchUpBytes
+		if !wanted || !hasSideloads(entry) {
 			continue
 		}
 		if made[entry] == nil {

@@ -150,7 +150,8 @@ func (x *keyIndex) unseen(revision int64) (found [][]byte) {
 				break
 			}
 			name, s := parseRow(row)
-			if longGone := s.deleted && s.revision < revision; longGone || bytes.Equal(name, settled) {
+			longGone := s.deleted && s.revision < revision
+			if longGone || bytes.Equal(name, settled) {
 				found = append(found, bytes.Clone(row))
 			}
 			if s.revision <= revision {

@@ -86,7 +86,8 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 	}
 	term := status.GetTerm()
 	keep := !a.Doubtful && a.MemberID == member.ID && a.RecoveryEpoch == current.RecoveryEpoch && slices.Equal(a.Members, current.Members)
-	if remembersAll := keep && a.Last.Term == term && a.Last.Index >= progress.Match; progress.Match > 0 && !remembersAll {
+	remembersAll := keep && a.Last.Term == term && a.Last.Index >= progress.Match
+	if progress.Match > 0 && !remembersAll {
 		return admission{}, m.forgetProgress(ctx, e, member)
 	}
 	mark := watermark{term, entryID{term, status.GetCommit()}}
@@ -213,7 +214,8 @@ func (m *Member) reconcile(ctx context.Context, e *engine) error {
 
 // votesDamaged reports whether a voter still runs though it is damaged, while this member serves.
 func (m *Member) votesDamaged(ctx context.Context, member MemberInfo) bool {
-	if member.Learner || member.Addr == m.host.addr || m.Server() == nil {
+	isOtherVoter := !member.Learner && member.Addr != m.host.addr
+	if !isOtherVoter || m.Server() == nil {
 		return false
 	}
 	report := Poll(ctx, m.host.client, m.group, []string{member.Addr})[member.Addr]

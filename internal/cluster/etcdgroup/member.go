@@ -103,7 +103,8 @@ func (m *Member) Leader() cluster.NodeID {
 	members := e.members()
 	for _, peer := range m.plan().Peers {
 		member, ok := members.at(peer.Addr)
-		if isLeader := ok && member.ID == lead; isLeader && peer.ID != 0 {
+		isLeader := ok && member.ID == lead
+		if isLeader && peer.ID != 0 {
 			m.leader.Store(&knownLeader{lead, peer.ID})
 			return peer.ID
 		}

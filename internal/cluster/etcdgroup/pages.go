@@ -54,7 +54,8 @@ func (w *pageWalk) visit(page uint64) (children []uint64, err error) {
 		return nil, err
 	}
 	kind, count, further := order.Uint16(header[8:]), int(order.Uint16(header[10:])), uint64(order.Uint32(header[12:]))
-	if isTreePage := kind == branchPage || kind == leafPage; order.Uint64(header) != page || !isTreePage {
+	isTreePage := kind == branchPage || kind == leafPage
+	if order.Uint64(header) != page || !isTreePage {
 		return nil, fmt.Errorf("its header is %x", header)
 	}
 	for taken := page; taken <= page+further; taken++ {

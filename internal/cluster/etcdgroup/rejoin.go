@@ -99,7 +99,8 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	case Start:
 		how.mark = verdict.Mark
 	}
-	if leaderless := verdict.Step == Start || verdict.Step == StartOnTrust; leaderless && err == nil {
+	leaderless := verdict.Step == Start || verdict.Step == StartOnTrust
+	if leaderless && err == nil {
 		err = m.noteRestart(ctx, reports)
 	}
 	if removal := reports.unappliedRemoval(m.host.addr); err == nil && removal.Index > 0 {

@@ -97,7 +97,8 @@ func (s Reports) obstacle(excused []string) error {
 // group has moved on: "B and C are intact, and A is empty" is also what a recovery from A leaves, once A has been retired.
 func (s Reports) hasForgotten(addr string) bool {
 	voter, votes := s.Members().Voters().at(addr)
-	if remembers := s.ownsLog(voter) || len(s[addr].Members) > 0; remembers || !votes {
+	remembers := s.ownsLog(voter) || len(s[addr].Members) > 0
+	if remembers || !votes {
 		return false
 	}
 	// A node with damaged files still has its plan, which shows a move, and their lineage, which shows a recovery.

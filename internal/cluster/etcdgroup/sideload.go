@@ -153,7 +153,8 @@ func (tx ReadTx) SameMembers() (*pb.Compare, error) {
 func (s *Server) InStep() (addrs []string) {
 	for id, progress := range s.e.raft.Status().Progress {
 		addr, known := s.AddrOf(id)
-		if isVoterInStep := !progress.IsLearner && progress.State == tracker.StateReplicate; !known || !isVoterInStep {
+		isVoterInStep := !progress.IsLearner && progress.State == tracker.StateReplicate
+		if !known || !isVoterInStep {
 			return nil
 		}
 		addrs = append(addrs, addr)

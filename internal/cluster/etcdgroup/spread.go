@@ -32,7 +32,8 @@ func (m *Member) preferredLeader(ctx context.Context, e *engine) (MemberInfo, bo
 	}
 	addr := m.plan().Leader
 	preferred, isMember := e.members().at(addr)
-	if another := isMember && addr != m.host.addr; !another || !m.host.client.Healthy(addr) {
+	another := isMember && addr != m.host.addr
+	if !another || !m.host.client.Healthy(addr) {
 		return MemberInfo{}, false
 	}
 	report := Poll(ctx, m.host.client, m.group, []string{addr})[addr]

@@ -147,7 +147,8 @@ func (m *Meter) Account(who auth.Identity) *Account {
 	if who.Access == auth.Read && quota.BytesPerDay == 0 {
 		quota.BytesPerDay, limited = ReaderBytesPerDay, true
 	}
-	if exempt := who.Access == auth.Admin || who.ForAdmin; !limited || exempt {
+	exempt := who.Access == auth.Admin || who.ForAdmin
+	if !limited || exempt {
 		return nil
 	}
 	return &Account{&m.own, who.ID, quota}

@@ -98,7 +98,8 @@ func (out *outbound) idleFor() time.Duration {
 	busy := !out.failed()
 	out.mu.Lock()
 	defer out.mu.Unlock()
-	if awaitsReplies := len(out.waiting) > 0 || !out.silentSince.IsZero(); busy && awaitsReplies {
+	awaitsReplies := len(out.waiting) > 0 || !out.silentSince.IsZero()
+	if busy && awaitsReplies {
 		return 0
 	}
 	return time.Since(out.used)

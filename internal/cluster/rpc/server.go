@@ -205,7 +205,8 @@ func (s *Server) serveConn(conn net.Conn) {
 func (s *Server) turnAway(l *link, caller Identity) {
 	l.close(errClosed)
 	own := s.creds.cluster()
-	if bothHaveJoined := own != "" && caller.Cluster != ""; bothHaveJoined && caller.Cluster != own {
+	bothHaveJoined := own != "" && caller.Cluster != ""
+	if bothHaveJoined && caller.Cluster != own {
 		s.stranger.Store(&visit{caller, time.Now()})
 		misdirected.Inc()
 		s.warning.Do(func() {

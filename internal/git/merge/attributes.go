@@ -258,7 +258,8 @@ func compileSet(members string) string {
 		members = `\` + members
 	}
 	return opening + setPiece.ReplaceAllStringFunc(members, func(piece string) string {
-		if isDash := piece == "-" || piece == `\-`; isDash || strings.HasPrefix(piece, "[:") {
+		isDash := piece == "-" || piece == `\-`
+		if isDash || strings.HasPrefix(piece, "[:") {
 			return piece
 		}
 		return regexp.QuoteMeta(strings.TrimPrefix(piece, `\`))

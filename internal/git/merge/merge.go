@@ -191,7 +191,8 @@ func (m *treeMerge) folder(ctx context.Context, path string, ids [3]object.ID) (
 // file merges a file's mode and content. After a conflict it returns one of the sides.
 func (m *treeMerge) file(ctx context.Context, path string, sides [3]entry) (entry, error) {
 	if renamed, ok := m.renamed[path]; ok {
-		if isOnBothSides := sides[sideOurs].exists() && sides[sideTheirs].exists(); isOnBothSides && !renamed.byBoth {
+		isOnBothSides := sides[sideOurs].exists() && sides[sideTheirs].exists()
+		if isOnBothSides && !renamed.byBoth {
 			m.conflict(path, whyTaken)
 		}
 		sides = renamed.sides
@@ -199,7 +200,8 @@ func (m *treeMerge) file(ctx context.Context, path string, sides [3]entry) (entr
 	base, ours, theirs := sides[sideBase], sides[sideOurs], sides[sideTheirs]
 	changedByBoth := base != ours && base != theirs
 	keptByBoth := ours.exists() && theirs.exists()
-	if isRemoved := base.exists() && !keptByBoth; changedByBoth && isRemoved {
+	isRemoved := base.exists() && !keptByBoth
+	if changedByBoth && isRemoved {
 		m.removals = append(m.removals, removal{path, sides})
 	}
 	if e, ok := trivial(sides); ok {

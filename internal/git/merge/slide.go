@@ -76,7 +76,8 @@ func (d *differ) slide(t, other text) {
 				canFace = canFace || facing.len() > 0
 			}
 		}
-		if isFree := !canFace && r.end > firstEnd; isFree && d.texts != nil {
+		isFree := !canFace && r.end > firstEnd
+		if isFree && d.texts != nil {
 			d.slideToBestSplit(r, facing, r.end-firstEnd)
 		}
 		for canFace && facing.len() == 0 {

@@ -189,7 +189,8 @@ func changes(ctx context.Context, objects Objects, from, to object.ID) iter.Seq2
 func folders(path string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for end := range len(path) {
-			if startsName := end == 0 || path[end-1] == '/'; startsName && !yield(path[:end]) {
+			startsName := end == 0 || path[end-1] == '/'
+			if startsName && !yield(path[:end]) {
 				return
 			}
 		}

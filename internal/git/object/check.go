@@ -162,7 +162,8 @@ func setsNoEncoding(line []byte) bool {
 	words := bytes.FieldsFunc(line, func(c rune) bool { return c == ' ' || c == '\t' || c == '\r' })
 	for i, word := range words {
 		// No blank need follow a pattern that is quoted.
-		if isOwnWord := i > 0 && string(word) == attribute; isOwnWord || bytes.HasSuffix(word, []byte(`"`+attribute)) {
+		isOwnWord := i > 0 && string(word) == attribute
+		if isOwnWord || bytes.HasSuffix(word, []byte(`"`+attribute)) {
 			return words[0][0] != '#'
 		}
 	}

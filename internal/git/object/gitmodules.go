@@ -97,7 +97,8 @@ func isWellFormed(address string) bool {
 	}
 	host, path := parts[1], parts[2]
 	end := strings.LastIndexAny(host, ":]")
-	if hasColon := end >= 0 && host[end] == ':'; hasColon && end+1 < len(host) {
+	hasColon := end >= 0 && host[end] == ':'
+	if hasColon && end+1 < len(host) {
 		if port, err := strconv.ParseUint(host[end+1:], 10, 16); err != nil || port == 0 {
 			return false
 		}

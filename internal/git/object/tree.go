@@ -73,7 +73,8 @@ func NextEntry(tree []byte) (e TreeEntry, rest []byte, err error) {
 		e.Mode = e.Mode<<3 | Mode(tree[digits]-'0')
 	}
 	nameEnd := size - IDBytes - 1
-	if hasMode := digits != 0 && tree[digits] == ' '; !hasMode || digits+1 == nameEnd {
+	hasMode := digits != 0 && tree[digits] == ' '
+	if !hasMode || digits+1 == nameEnd {
 		return TreeEntry{}, nil, errMalformedTree
 	}
 	e.Name = tree[digits+1 : nameEnd : nameEnd]

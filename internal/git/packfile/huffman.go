@@ -94,7 +94,8 @@ func (h *huffman) build(lengths []byte, alphabet []symbol, width int) bool {
 		starts[length], symbols = symbols, symbols+h.counts[length]
 		unused = 2*unused - int(h.counts[length])
 	}
-	if isLoneCode := symbols <= 1 && symbols == h.counts[1]; unused != 0 && !isLoneCode {
+	isLoneCode := symbols <= 1 && symbols == h.counts[1]
+	if unused != 0 && !isLoneCode {
 		return false
 	}
 	for i, length := range lengths {

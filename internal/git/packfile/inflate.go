@@ -87,7 +87,8 @@ func (z *inflater) readStream() error {
 	const deflateMethod, maxWindowLog, presetDictionary = 8, 7, 0x20
 	method, flags := z.take(8), z.take(8)
 	isDeflate := method&0x0f == deflateMethod && method>>4 <= maxWindowLog
-	if soundFlags := (method<<8|flags)%31 == 0 && flags&presetDictionary == 0; !isDeflate || !soundFlags {
+	soundFlags := (method<<8|flags)%31 == 0 && flags&presetDictionary == 0
+	if !isDeflate || !soundFlags {
 		return errBadStream
 	}
 	for last := false; !last; {

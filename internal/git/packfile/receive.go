@@ -77,7 +77,8 @@ func (s *scanner) readOpening() error {
 	}
 	// Git reads a version 3 that is the same as 2.
 	v := binary.BigEndian.Uint32(opening[4:])
-	if knownVersion := v == version || v == 3; string(opening[:4]) != signature || !knownVersion {
+	knownVersion := v == version || v == 3
+	if string(opening[:4]) != signature || !knownVersion {
 		return invalid("what was sent is not a Git pack")
 	}
 	s.entries = number(binary.BigEndian.Uint32(opening[8:]))

@@ -126,7 +126,9 @@ func (p *Received) Find(id object.ID) (Entry, bool) {
 func (p *Received) All() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		for n := number(1); n <= p.entries; n++ {
-			if r := p.index.at(n); r.typ != 0 && *p.index.cell(r.id) == n && !yield(p.entry(n)) {
+			r := p.index.at(n)
+			isFirstCopy := r.typ != 0 && *p.index.cell(r.id) == n
+			if isFirstCopy && !yield(p.entry(n)) {
 				return
 			}
 		}

@@ -72,7 +72,8 @@ func (f *FetchRequest) addArgument(line []byte) (err error) {
 		return appendID(&f.Shallows, value)
 	case "deepen":
 		f.Depth, err = strconv.Atoi(string(value))
-		if inRange := f.Depth > 0 && f.Depth <= InfiniteDepth; err != nil || !inRange {
+		inRange := f.Depth > 0 && f.Depth <= InfiniteDepth
+		if err != nil || !inRange {
 			return malformed("%.20q is not a depth", value)
 		}
 	case "deepen-since":

@@ -91,7 +91,8 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 	k.tally.packs.Add(1)
 	k.tally.bytes.Add(at.Size)
 	minZones := k.minZones.Of(state, (*cluster.State).MinZones)
-	if isRedundant := sound >= state.Replicas && zones >= minZones; at.InBucket() || isRedundant {
+	isRedundant := sound >= state.Replicas && zones >= minZones
+	if at.InBucket() || isRedundant {
 		return nil
 	}
 	if zones < minZones {
@@ -112,7 +113,8 @@ func (k *check) verifyWhereItIs(ctx context.Context, name line.Name, part packst
 		sound, faults = k.verify(ctx, part)
 		patient := k.tally.shortPacks.Load() == 0 && time.Since(began) < k.MaxLag
 		mayCome := patient && sound > 0 && slices.ContainsFunc(faults, isMissing)
-		if mayHaveMoved := len(faults) > 0 && nodes.Movable(part); !mayHaveMoved && !mayCome {
+		mayHaveMoved := len(faults) > 0 && nodes.Movable(part)
+		if !mayHaveMoved && !mayCome {
 			return sound, faults, nil
 		}
 		r, err := k.line(ctx, name)

@@ -195,7 +195,8 @@ func (k *check) checkArchives(ctx context.Context, group *panics.Group) error {
 	for _, r := range archives {
 		group.Go(func() error {
 			err := panics.Guard(func() error { return k.checkPacksOf(ctx, r) })
-			if isFault := err != nil && !errors.Is(err, errReclaimed); isFault && ctx.Err() == nil {
+			isFault := err != nil && !errors.Is(err, errReclaimed)
+			if isFault && ctx.Err() == nil {
 				k.tally.fail(r.Ref(), fmt.Errorf("the ref log: %w", err))
 			}
 			return nil
@@ -238,7 +239,8 @@ func (k *check) checkRef(ctx context.Context, ref string) {
 		err = k.verifyRef(ctx, r)
 	}
 	k.tally.refs.Add(1)
-	if isFault := err != nil && !errors.Is(err, errReclaimed); isFault && ctx.Err() == nil {
+	isFault := err != nil && !errors.Is(err, errReclaimed)
+	if isFault && ctx.Err() == nil {
 		k.tally.fail(ref, err)
 	}
 }

@@ -41,7 +41,8 @@ func (k *check) checkLFSFile(ctx context.Context, r *refdb.Record) {
 	}
 	k.tally.lfsFiles.Add(1)
 	deleted := errors.Is(err, errReclaimed) || errors.Is(err, lfsdb.ErrNoFile)
-	if failed := err != nil && !deleted; failed && ctx.Err() == nil {
+	failed := err != nil && !deleted
+	if failed && ctx.Err() == nil {
 		k.tally.fail(r.Ref(), fmt.Errorf("%w; if this file is lost, mend it from a backup, send it again with `git lfs push --all`, "+
 			"or give it up with `coppice lfs delete %s %s`", err, k.repo.Name, r.Pointer().OID))
 	}

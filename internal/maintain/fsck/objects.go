@@ -41,7 +41,8 @@ func (w walker) verifyEntry(ctx context.Context, e objectdb.Entry) error {
 	} else if !found || indexed != e.Entry {
 		return errors.New("the index does not lead to it")
 	}
-	if isWholeBlob := e.Type == object.TypeBlob && e.Depth == 0; isWholeBlob && e.Size > maxHeldBlobBytes {
+	isWholeBlob := e.Type == object.TypeBlob && e.Depth == 0
+	if isWholeBlob && e.Size > maxHeldBlobBytes {
 		return hashStream(ctx, e)
 	}
 	stored, err := e.Pack.Bytes(ctx, e.Offset, e.End)
@@ -147,7 +148,8 @@ func (w walker) follow(ctx context.Context, e objectdb.Entry, links []link) erro
 
 func (w walker) find(ctx context.Context, id object.ID, t object.Type) error {
 	e, found, err := w.scope.FindEntry(ctx, id)
-	if isThere := found && e.Type == t; err == nil && !isThere {
+	isThere := found && e.Type == t
+	if err == nil && !isThere {
 		err = fmt.Errorf("it needs %s %s, which is missing", t, id)
 	}
 	return err

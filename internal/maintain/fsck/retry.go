@@ -31,7 +31,8 @@ func (k *check) retrying(ctx context.Context, step func() error) error {
 		isLoss := errors.Is(err, packstore.ErrDamaged) || packstore.NoCopy(err)
 		refsAreOut := errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, refstore.ErrBusy)
 		packsAreOut := errors.Is(err, packstore.ErrUnavailable) && !isLoss
-		if outage := refsAreOut || packsAreOut; !outage || k.exhausted.Load() {
+		outage := refsAreOut || packsAreOut
+		if !outage || k.exhausted.Load() {
 			return err
 		}
 		if time.Since(began) > outageTimeout {

@@ -30,7 +30,8 @@ func (m *Mender) Damaged(ctx context.Context, repo *cluster.Repo, after string) 
 		if err != nil {
 			return nil, "", err
 		}
-		if isFull := next != "" && after != ""; isFull || r.Key.Kind != refstore.KindRef { // The rest are pins.
+		isFull := next != "" && after != ""
+		if isFull || r.Key.Kind != refstore.KindRef { // The rest are pins.
 			break
 		}
 		isDue := next == ""

@@ -94,7 +94,8 @@ func (s settling) settle(ctx context.Context, r *refdb.Record) (*line.Line, erro
 		isDoubted := lender.Doubted > 0 && lender.Doubted <= base.Position
 		unchecked, exposed = unchecked || isUnsound || isDoubted, exposed || isDoubted || s.renumbered(lender, l) > 0
 	}
-	if inDoubt := unchecked && exposed; !inDoubt || l.Doubted > 0 {
+	inDoubt := unchecked && exposed
+	if !inDoubt || l.Doubted > 0 {
 		return l, nil
 	}
 	reader := s.store.NewReader(s.repo)
@@ -129,7 +130,8 @@ func (s settling) widen(ctx context.Context, reader *objectdb.Reader, l *line.Li
 	}
 	for _, base := range l.Bases {
 		lender := s.lenders[base.ID]
-		if isSevered := lender == nil || lender.Len() < base.Position; isSevered || base.Position == 0 {
+		isSevered := lender == nil || lender.Len() < base.Position
+		if isSevered || base.Position == 0 {
 			continue
 		}
 		last := max(base.Position, s.renumbered(lender, l))

@@ -123,7 +123,8 @@ func (p Patch) check() error {
 		}
 		rest -= slice.Size
 	}
-	if isTooLarge := p.Piece != "" && p.Size > maxMessageBytes; p.Size <= 0 || isTooLarge {
+	isTooLarge := p.Piece != "" && p.Size > maxMessageBytes
+	if p.Size <= 0 || isTooLarge {
 		return refusef("a patch cannot have %d bytes", p.Size)
 	}
 	return nil
@@ -254,7 +255,8 @@ func (s *Service) compareRoots(ctx context.Context, repo *cluster.Repo, l *line.
 // last root may have its tip on a base.
 func compareTip(ctx context.Context, r *refdb.Record, slice LinkedSlice, saved *pack.Reader) error {
 	end := r.Line.Len()
-	if hasEnd := slice.After < end && end <= slice.Last; !hasEnd || r.Tip.IsZero() {
+	hasEnd := slice.After < end && end <= slice.Last
+	if !hasEnd || r.Tip.IsZero() {
 		return nil
 	}
 	sent, err := saved.Root(ctx, end)
@@ -262,7 +264,8 @@ func compareTip(ctx context.Context, r *refdb.Record, slice LinkedSlice, saved *
 		return err
 	}
 	borrowedSince := slices.ContainsFunc(r.Line.Bases, func(b line.Base) bool { return b.Position > sent.Needs.At(b.ID) })
-	if onlyTipCanTell := slice.Doubted && r.Line.Packs[len(r.Line.Packs)-1].Lost; borrowedSince && !onlyTipCanTell {
+	onlyTipCanTell := slice.Doubted && r.Line.Packs[len(r.Line.Packs)-1].Lost
+	if borrowedSince && !onlyTipCanTell {
 		return nil
 	}
 	return anotherHistory(end, sent.ID, r.Tip)

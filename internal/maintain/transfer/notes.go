@@ -50,7 +50,8 @@ func (s *Service) writeNotes(ctx context.Context, asked For[[]Note]) (none struc
 		writing.Go(func() error {
 			key := refstore.Key{Kind: note.Kind, Repo: asked.Repo, Name: string(note.Name)}
 			r, err := refdb.Decode(refstore.Entry{Key: key, Version: 1, Value: note.Value})
-			if isNote := err == nil && r.Kind == refdb.Note; !isNote || !slices.Contains(refstore.NoteKinds, note.Kind) {
+			isNote := err == nil && r.Kind == refdb.Note
+			if !isNote || !slices.Contains(refstore.NoteKinds, note.Kind) {
 				return refusef("the backup has a record, %.100q, that this cluster cannot read", note.Name)
 			}
 			if _, err = s.Store.RefDB.SwapNotes(ctx, s.whileRestoring(asked.Repo), refstore.Step{Key: key, Put: note.Value}); checks.IsConflict(err) {

@@ -62,7 +62,8 @@ func (s *Service) remember(ctx context.Context, id cluster.RepoID, backup string
 	defer cancel()
 	return s.Catalog.Update(ctx, func(state *cluster.State) error {
 		repo := state.RepoByID(id)
-		if isNew := repo.Served() && !slices.Contains(repo.Backups, backup); isNew && len(backup) <= maxBackupIDBytes {
+		isNew := repo.Served() && !slices.Contains(repo.Backups, backup)
+		if isNew && len(backup) <= maxBackupIDBytes {
 			repo.Backups = append([]string{backup}, repo.Backups[:min(len(repo.Backups), maxBackups-1)]...)
 		}
 		return nil

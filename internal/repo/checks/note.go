@@ -67,7 +67,8 @@ func Retry(ctx context.Context, attempt func() error) (err error) {
 		err = attempt()
 		unknown := errors.Is(err, refstore.ErrUnknown)
 		inDoubt = inDoubt || unknown
-		if again := unknown || IsConflict(err); !again || ctx.Err() != nil {
+		again := unknown || IsConflict(err)
+		if !again || ctx.Err() != nil {
 			break
 		}
 	}

@@ -151,7 +151,8 @@ func (l *Line) Borrow(from *Line, needs, covers Frontier) (*Line, bool) {
 	// If from rests on l, then l has been given a lower rank, whatever this copy of it says.
 	_, restsOnThis := from.Base(l.ID)
 	ranksTooHigh := l.Shared() && from.Rank >= l.Rank
-	if mayCycle := restsOnThis || ranksTooHigh; mayCycle || !from.Shared() {
+	mayCycle := restsOnThis || ranksTooHigh
+	if mayCycle || !from.Shared() {
 		return nil, false
 	}
 	next := *l

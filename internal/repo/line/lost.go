@@ -42,7 +42,8 @@ func (l *Line) FirstLost() []Pack {
 func (l *Line) Refill(with packstore.Location, after, last Position) (_ *Line, replaced []Pack, ok bool) {
 	first, end := l.PackAt(after+1), l.PackAt(last)+1
 	isSound := func(k Pack) bool { return !k.Lost }
-	if fits := after < last && last <= l.Len(); !fits || l.Packs[first].After != after {
+	fits := after < last && last <= l.Len()
+	if !fits || l.Packs[first].After != after {
 		return nil, nil, false
 	}
 	next, packs := *l, []Pack{{Location: with, After: after, Last: last}}
@@ -71,7 +72,8 @@ func (l *Line) Awaited() []Pack {
 // avoided too. It is good for choosing a compaction that can be done, and for nothing else.
 func (l *Line) Newest(avoidBucket bool) *Line {
 	for i, k := range slices.Backward(l.Packs) {
-		if isAvoided := avoidBucket && k.InBucket(); k.Lost || isAvoided {
+		isAvoided := avoidBucket && k.InBucket()
+		if k.Lost || isAvoided {
 			newest := *l
 			newest.Packs = l.Packs[i+1:]
 			return &newest

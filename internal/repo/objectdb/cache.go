@@ -21,7 +21,8 @@ func isWideTree(t object.Type, size int64) bool {
 
 func (c *objectCache) offer(key objectKey, o Object) {
 	size := int64(len(o.Data))
-	if fitsAsTree := o.Type == object.TypeTree && size <= c.maxTreeBytes; fitsAsTree || size <= MaxCachedObjectBytes {
+	fitsAsTree := o.Type == object.TypeTree && size <= c.maxTreeBytes
+	if fitsAsTree || size <= MaxCachedObjectBytes {
 		c.Put(key, o)
 	}
 }

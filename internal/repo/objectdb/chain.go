@@ -38,7 +38,8 @@ func (e Entry) Object(ctx context.Context) (Object, error) {
 	o, deltas, err := e.rebuild(ctx)
 	r := e.Line.reader
 	worthKeeping := deltas >= max(longChainDeltas, len(o.Data)/stepBytes) && e.Line.Shared()
-	if err == nil && r.Encoded != nil && worthKeeping {
+	mayKeep := r.Encoded != nil && worthKeeping
+	if err == nil && mayKeep {
 		r.Encoded.Put(encoded.Key{Repo: r.Repo.ID, ID: e.ID}, packfile.AppendCompact(nil, o.Type, o.Data))
 	}
 	return o, err
@@ -230,7 +231,8 @@ func (c *chain) base(ctx context.Context) (data []byte, err error) {
 		if data, base, err = e.Inflate(ctx); !base.IsZero() {
 			return nil, e.damaged(errors.New("the index is wrong about whether it is a delta"))
 		}
-		if err == nil && len(c.deltas) > 0 && isWideTree(e.Type, e.Size) { // Its other versions rest on it too.
+		isSharedBase := len(c.deltas) > 0 && isWideTree(e.Type, e.Size)
+		if err == nil && isSharedBase { // Its other versions rest on it too.
 			c.reader.Cache(e.ID, e.objectOf(data))
 		}
 	default:

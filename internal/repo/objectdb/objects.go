@@ -105,7 +105,8 @@ func (e Entry) FindBase(ctx context.Context, id object.ID) (Entry, error) {
 func (e Entry) findOwnBase(ctx context.Context, id object.ID) (Entry, Scope, error) {
 	base, found, err := Scope{{Line: e.Line, Last: e.Position}}.findBase(ctx, e, id)
 	isEarlier := base.Position < e.Position || base.Offset < e.Offset
-	if err != nil || found && isEarlier {
+	isUsable := found && isEarlier
+	if err != nil || isUsable {
 		return base, nil, err
 	}
 	scope, err := e.needed(ctx)
@@ -130,7 +131,8 @@ func (e Entry) needed(ctx context.Context) (Scope, error) {
 		var err error
 		whole, err = e.Line.Closure(ctx)
 		isIntact := err == nil && whole.Intact() == nil
-		if failed := err != nil && !errors.Is(err, refdb.ErrNoLine); isIntact || failed {
+		failed := err != nil && !errors.Is(err, refdb.ErrNoLine)
+		if isIntact || failed {
 			return whole, err
 		}
 	}

@@ -122,7 +122,8 @@ func inParts(entries []Entry) (parts [][]Entry) {
 	var bytes int64
 	for i, e := range entries {
 		bytes += e.Size
-		if isFull := i+1-first == partObjects || bytes >= partBytes; isFull || i == len(entries)-1 {
+		isFull := i+1-first == partObjects || bytes >= partBytes
+		if isFull || i == len(entries)-1 {
 			parts, first, bytes = append(parts, entries[first:i+1]), i+1, 0
 		}
 	}

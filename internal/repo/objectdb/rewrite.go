@@ -115,7 +115,8 @@ func (s *Store) Tidy(ctx context.Context, r *refdb.Record) {
 	}
 	isUntidy := r.Line.SmallCompaction() != nil || r.Line.LargeCompaction() != nil
 	mayNeedSnapshot := r.Line.Shared() && r.Line.IsLong()
-	if s.RequestCompaction != nil && (isUntidy || mayNeedSnapshot) {
+	hasWork := isUntidy || mayNeedSnapshot
+	if s.RequestCompaction != nil && hasWork {
 		s.RequestCompaction(r.Key.Repo, r.Line.Name)
 	}
 	run := r.Line.Overflow()

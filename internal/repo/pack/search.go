@@ -156,7 +156,8 @@ func (r *Reader) search(
 	lowPrefix, highPrefix := uint64(0), uint64(math.MaxUint64)
 	for step := 0; low < high; step++ {
 		probe := low + (high-low)/2
-		if isBracketed := prefix < highPrefix && prefix >= lowPrefix; step < interpolations && isBracketed {
+		isBracketed := prefix < highPrefix && prefix >= lowPrefix
+		if step < interpolations && isBracketed {
 			hi, lo := bits.Mul64(prefix-lowPrefix, uint64(high-low))
 			share, _ := bits.Div64(hi, lo, highPrefix-lowPrefix)
 			probe = low + uint32(share)

@@ -147,7 +147,8 @@ func (db *DB) readKeys(ctx context.Context, keys []refstore.Key, unhurried bool,
 	for i, key := range keys {
 		queries[i], records[i] = db.query(key, 0)
 		queries[i].Unhurried = unhurried
-		if asked := with != nil && with.Ref == key.Name; asked && !queries[i].Hot {
+		asked := with != nil && with.Ref == key.Name
+		if asked && !queries[i].Hot {
 			queries[i].Attach = with.Request
 		}
 	}

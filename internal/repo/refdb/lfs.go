@@ -83,7 +83,8 @@ func (p *PendingPack) AtClientsPace(confirm Confirm) *PendingPack {
 // guardConfirmed is the guard of a pack that may be AtClientsPace.
 func (db *DB) guardConfirmed(ctx context.Context, p *PendingPack, txn *refstore.Txn) error {
 	p.guard(txn)
-	if leased := p != nil && txn.Relies.Packs == 0; !leased || p.confirm == nil {
+	leased := p != nil && txn.Relies.Packs == 0
+	if !leased || p.confirm == nil {
 		return nil
 	}
 	if db.catalog.State().Epoch < db.watermark.Load().Packs { // A shard has heard of that epoch before this node.

@@ -57,7 +57,8 @@ func (db *DB) guardNamesakes(ctx context.Context, u Update, txn *refstore.Txn) (
 // refuseNamesakes returns a *NamesakeError if some records show any ref but one.
 func refuseNamesakes(own refstore.Key, records []*Record) error {
 	for _, r := range records {
-		if isOtherRef := r.Key.Kind == refstore.KindRef && r.Key != own; isOtherRef && r.Exists() {
+		isOtherRef := r.Key.Kind == refstore.KindRef && r.Key != own
+		if isOtherRef && r.Exists() {
 			return &NamesakeError{With: r.Key.Name}
 		}
 	}

@@ -120,7 +120,8 @@ func (db *DB) unseal(ctx context.Context, ref refstore.Key, attempts int) (clust
 		return 0, nil, nil
 	}
 	known, ok := db.brokenSeals.GetIfPresent(ref.Repo)
-	if stands := ok && known.seen >= db.watermark.Load().Tags; stands && time.Since(known.at) < brokenSealTTL {
+	stands := ok && known.seen >= db.watermark.Load().Tags
+	if stands && time.Since(known.at) < brokenSealTTL {
 		return known.seen, nil, nil
 	}
 	for attempt := range maxAttempts {
@@ -150,7 +151,8 @@ func (db *DB) unseal(ctx context.Context, ref refstore.Key, attempts int) (clust
 // openedFor returns a seal with one more notice. It is broken instead if that would push out one that is open.
 func (r *Record) openedFor(tag string, mustBreak bool) Record {
 	next := Record{Key: r.Key, Version: r.Version, Kind: Unsealed, Time: clock.Now(), Noticed: r.Noticed + 1}
-	if hasRoom := r.Kind != Unsealed && r.Noticed-r.Closed() < maxNotices; hasRoom && !mustBreak {
+	hasRoom := r.Kind != Unsealed && r.Noticed-r.Closed() < maxNotices
+	if hasRoom && !mustBreak {
 		kept := r.Notices[max(len(r.Notices)+1-maxNotices, 0):]
 		next.Kind, next.Notices = Sealed, append(slices.Clone(kept), Notice{newOp(), tag, true})
 	}

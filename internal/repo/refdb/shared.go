@@ -128,7 +128,8 @@ func (db *DB) recent(
 func (db *DB) bestCopy(ctx context.Context, repo cluster.RepoID, best *Record, usable func(*Record) bool) *Record {
 	indexed, _ := db.SharedLines(ctx, repo) // without the index there is still best, or the shard
 	for _, r := range indexed {
-		if mayServe := !db.void(r) && usable(r); mayServe && (best == nil || r.Version > best.Version) {
+		mayServe := !db.void(r) && usable(r)
+		if mayServe && (best == nil || r.Version > best.Version) {
 			best = r
 		}
 	}

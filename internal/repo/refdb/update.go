@@ -105,7 +105,8 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 				return nil, err
 			}
 		case errors.As(err, &fenced):
-			if dated := u.PendingPack != nil || u.Ticket != nil; dated && !fenced.Watermark.Admits(refstore.Fence{Packs: txn.Relies.Packs}) {
+			dated := u.PendingPack != nil || u.Ticket != nil
+			if dated && !fenced.Watermark.Admits(refstore.Fence{Packs: txn.Relies.Packs}) {
 				return nil, ErrOutdated
 			}
 		case u.Ticket.isVoidIn(found):

@@ -73,7 +73,8 @@ func archiveRows(
 		to.Time = latest
 	}
 	change.From, change.To = from, &to
-	if len(to.LogTail) > maxInlineBytes || len(from.LogTail) > 0 && !samePeriod(repo, from.Time, to.Time) {
+	spansPeriods := len(from.LogTail) > 0 && !samePeriod(repo, from.Time, to.Time)
+	if len(to.LogTail) > maxInlineBytes || spansPeriods {
 		change.PendingPack = store.RefDB.NewPendingPack(ctx, store.Packs, repo.ID, from.Ref())
 		defer change.PendingPack.Close()
 		if err := flush(ctx, store, repo, &to, change.PendingPack); err != nil {

@@ -110,7 +110,8 @@ func readIndex(ctx context.Context, packs packstore.Store, at packstore.Location
 		b := block{in.Text(), in.Text(), time.UnixMicro(in.Int()), time.UnixMicro(in.Int()), start, start + int64(in.Uint())}
 		blocks, start = append(blocks, b), b.end
 	}
-	if in.Done() != nil || len(blocks) == 0 || start != at.Size {
+	coversPack := len(blocks) != 0 && start == at.Size
+	if in.Done() != nil || !coversPack {
 		return nil, fmt.Errorf("the index of log pack %s: %w", at.Name, wire.ErrMalformed)
 	}
 	return blocks, nil

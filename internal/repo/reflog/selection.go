@@ -81,7 +81,8 @@ func (s *selection) latest() (selected []Entry) {
 				e.Time = next.Add(-time.Microsecond)
 			}
 			next = e.Time
-			if isInPeriod := e.Time.After(s.after) && e.Time.Before(s.before); isInPeriod && len(selected) < s.limit {
+			isInPeriod := e.Time.After(s.after) && e.Time.Before(s.before)
+			if isInPeriod && len(selected) < s.limit {
 				selected = append(selected, e)
 			}
 		}

@@ -204,7 +204,8 @@ func (s *server) revokeCredential(kind auth.Kind) func(context.Context, request)
 		id := auth.RecordID(s.Catalog, r.http.PathValue("id"))
 		var found []*auth.Credential
 		for _, c := range s.Catalog.Credentials() {
-			if isNamed := auth.ShortID(c.ID) == id || c.Name == id; c.Kind == kind && isNamed {
+			isNamed := auth.ShortID(c.ID) == id || c.Name == id
+			if c.Kind == kind && isNamed {
 				found = append(found, c)
 			}
 		}

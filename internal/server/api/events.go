@@ -124,7 +124,8 @@ func (s *server) relay(r request, changes <-chan watched, out *eventWriter) erro
 		} else if beat || !out.begun && out.cursor != "" {
 			out.write(eventCursor, struct{}{})
 		}
-		if out.begun && len(changes) == 0 && out.control.Flush() != nil {
+		hasCaughtUp := out.begun && len(changes) == 0
+		if hasCaughtUp && out.control.Flush() != nil {
 			return nil
 		}
 	}

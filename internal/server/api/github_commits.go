@@ -89,7 +89,8 @@ func (r *reading) log(ctx context.Context) (any, error) {
 			if err == nil {
 				passes, err = filter.passes(ctx, r.request, commit)
 			}
-			if isReported := passes || err != nil; isReported && !yield(commit, err) {
+			isReported := passes || err != nil
+			if isReported && !yield(commit, err) {
 				return
 			}
 		}
@@ -176,7 +177,8 @@ func (r *reading) compare(ctx context.Context) (any, error) {
 		Base: shown[0], MergeBase: shown[1], Commits: shown[2:], AheadBy: ahead, BehindBy: relation.Behind, TotalCommits: ahead,
 		Status: comparisonStatuses[[2]bool{ahead > 0, relation.Behind > 0}],
 	}
-	if isFirstPage := r.listed == nil || r.listed.number == 1; isFirstPage && err == nil {
+	isFirstPage := r.listed == nil || r.listed.number == 1
+	if isFirstPage && err == nil {
 		answer.Files, err = c.files(ctx, c.Files[:min(len(c.Files), diffPageFiles)])
 	}
 	return answer, err

@@ -108,7 +108,8 @@ func listTips[T any](ctx context.Context, r *reading, p *page, prefix string, pr
 	return takePage(p, func(yield func(T, error) bool) {
 		for tip, err := range r.objects.RefDB.List(ctx, refstore.Range{Repo: r.Repo.ID, Prefix: prefix}) {
 			shown, counts := present(tip)
-			if isReported := counts || err != nil; isReported && !yield(shown, err) {
+			isReported := counts || err != nil
+			if isReported && !yield(shown, err) {
 				return
 			}
 		}

@@ -141,7 +141,8 @@ func (s *server) findChange(ctx context.Context, r request) (*checks.Queue, *che
 		return nil, nil, err
 	}
 	c, err := q.Find(ctx, commit)
-	if absent := c == nil || c.Stage == checks.Arriving; absent && err == nil {
+	absent := c == nil || c.Stage == checks.Arriving
+	if absent && err == nil {
 		err = notFound("%s has not lately been in the queue of %s", commit, q.Branch)
 	}
 	return q, c, err

@@ -72,7 +72,8 @@ func (r request) ref() string { return "refs/" + r.http.PathValue("ref") }
 
 func (r request) limit() (int, error) {
 	limit, err := strconv.Atoi(cmp.Or(r.query("limit"), strconv.Itoa(defaultPageItems)))
-	if inRange := limit >= 1 && limit <= maxPageItems; err != nil || !inRange {
+	inRange := limit >= 1 && limit <= maxPageItems
+	if err != nil || !inRange {
 		return 0, invalid("limit must be between 1 and %d", maxPageItems)
 	}
 	return limit, nil

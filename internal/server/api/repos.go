@@ -161,7 +161,8 @@ func (s *server) readyTrunk(ctx context.Context, r request, branch string) (copi
 // branch gets trunk's rule before the last look at it, so that no push can slip in between.
 func (s *server) checkNewTrunk(ctx context.Context, r request, branch string, copied *refdb.Record) error {
 	rule := r.Repo.RuleFor(r.Repo.Trunk)
-	if stays := branch == "" || branch == r.Repo.Trunk; stays || len(rule.Checks) == 0 {
+	stays := branch == "" || branch == r.Repo.Trunk
+	if stays || len(rule.Checks) == 0 {
 		return nil
 	}
 	look := func() error {
@@ -171,7 +172,8 @@ func (s *server) checkNewTrunk(ctx context.Context, r request, branch string, co
 			return err
 		}
 		verdict, err := checks.VerdictOn(ctx, s.ObjectDB.RefDB, r.Repo.ID, tips[1].ID, rule.Checks)
-		if passed := verdict.State == checks.Success && len(rule.Approvals()) == 0; passed || err != nil {
+		passed := verdict.State == checks.Success && len(rule.Approvals()) == 0
+		if passed || err != nil {
 			return err
 		}
 		return conflict("%s cannot become trunk, since it is at a commit that has not been through trunk's checks", branch)
@@ -198,7 +200,8 @@ func (s *server) checkNewTrunk(ctx context.Context, r request, branch string, co
 func (s *server) followTrunk(ctx context.Context, r request, copied *refdb.Record) error {
 	r.Repo = cmp.Or(s.Catalog.State().RepoByID(r.Repo.ID), r.Repo)
 	former, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, copied.Ref())
-	if moved := err == nil && former.Tip != copied.Tip; moved && former.Exists() {
+	moved := err == nil && former.Tip != copied.Tip
+	if moved && former.Exists() {
 		_, err = s.swap(ctx, r, Update{r.Repo.Trunk, copied.Tip, former.Tip})
 	}
 	if err != nil {
@@ -218,7 +221,8 @@ func renameTrunk(repo *cluster.Repo, trunk string) error {
 	}
 	repo.TrunkUnsettled = false
 	old := repo.RuleFor(repo.Trunk)
-	if passesOn := old.Refs == cluster.Pattern(repo.Trunk) || len(old.Checks) > 0; passesOn && trunk != repo.Trunk {
+	passesOn := old.Refs == cluster.Pattern(repo.Trunk) || len(old.Checks) > 0
+	if passesOn && trunk != repo.Trunk {
 		policy := policyOf(repo)
 		if !old.Gates() {
 			policy.Rules = slices.DeleteFunc(policy.Rules, func(rule Rule) bool { return rule.Refs == old.Refs })
@@ -255,7 +259,8 @@ func commonPushers(a, b []cluster.Pattern) (common []cluster.Pattern, some bool)
 	}
 	both := slices.Concat(a, b)
 	for _, pushers := range both {
-		if inBoth := covers(a, pushers) && covers(b, pushers); inBoth && !slices.Contains(common, pushers) {
+		inBoth := covers(a, pushers) && covers(b, pushers)
+		if inBoth && !slices.Contains(common, pushers) {
 			common = append(common, pushers)
 		}
 	}

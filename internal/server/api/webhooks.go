@@ -109,7 +109,8 @@ func settleWebhook(hook *cluster.Webhook) error {
 	hook.Origin = strings.TrimSuffix(hook.Origin, "/")
 	for _, address := range []string{hook.URL, hook.Origin} {
 		parsed, err := url.Parse(address)
-		if isWeb := err == nil && slices.Contains([]string{"http", "https"}, parsed.Scheme); !isWeb || parsed.Hostname() == "" {
+		isWeb := err == nil && slices.Contains([]string{"http", "https"}, parsed.Scheme)
+		if !isWeb || parsed.Hostname() == "" {
 			return invalid("%.100q is not an address that begins with http:// or https://", address)
 		}
 	}

@@ -51,7 +51,8 @@ func fileFor(r *http.Request) string {
 			return path[1:]
 		}
 	}
-	if isRepos := wantsPage(r) && repoPage.MatchString(path); isRepos || path == "/" {
+	isRepos := wantsPage(r) && repoPage.MatchString(path)
+	if isRepos || path == "/" {
 		return "static/index.html"
 	}
 	return ""

@@ -35,7 +35,8 @@ func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, co
 	x.in = body
 	size := r.ContentLength
 	charge := max(0, size-freeBufferedBytes)
-	if isSmall := size >= 0 && size <= maxBufferedBytes; isSmall && g.admission.buffers.TryAcquire(charge) {
+	isSmall := size >= 0 && size <= maxBufferedBytes
+	if isSmall && g.admission.buffers.TryAcquire(charge) {
 		buf := bodyBuffers.Get().(*bytes.Buffer)
 		x.in, x.buffered = buf, true
 		x.releaseInput = func() {
@@ -134,7 +135,8 @@ func (l *meteredInput) Read(p []byte) (int, error) {
 // sends them and only then prepares the pack. It may take as long over that as it could have taken to send them.
 func (x *exchange) awaitPack(ctx context.Context) error {
 	in, ok := x.in.(*bufio.Reader)
-	if arrived := !ok || in.Buffered() > 0; arrived || x.streamed == nil {
+	arrived := !ok || in.Buffered() > 0
+	if arrived || x.streamed == nil {
 		return nil
 	}
 	x.streamed.spent -= min(timeEarnedBy(x.streamed.bytes), maxPackDelay)

@@ -64,7 +64,8 @@ func acceptsGzip(r *http.Request) bool {
 
 // compress makes the answer a gzip stream, if the client accepts one and nothing has been written.
 func (o *output) compress() {
-	if isUntouched := len(o.held) == 0 && !o.begun; o.header != nil && isUntouched {
+	isUntouched := len(o.held) == 0 && !o.begun
+	if o.header != nil && isUntouched {
 		o.header.Set("Content-Encoding", "gzip")
 		o.gzip = new(gzipStream)
 		o.put(gzipHeader)

@@ -52,7 +52,8 @@ func (g *Gateway) checkSignedURL(c *Call, r *http.Request) error {
 	query := r.URL.Query()
 	signed, err := base64.RawURLEncoding.DecodeString(query.Get(signatureParameter))
 	query.Del(signatureParameter)
-	if wellFormed := err == nil && len(signed) > sha256.Size; !wellFormed || g.Catalog.Keys().Links == nil {
+	wellFormed := err == nil && len(signed) > sha256.Size
+	if !wellFormed || g.Catalog.Keys().Links == nil {
 		return errBadLink
 	}
 	if !hmac.Equal(signed[:sha256.Size], g.urlMAC(signed[sha256.Size:], r.URL.Path, query)) {

@@ -86,7 +86,8 @@ func (ch *change) chargeRefs(account *quota.Account) (settle func(applied []push
 // created counts the refs that a change did create.
 func created(results []push.Result) (count int64) {
 	for _, result := range results {
-		if isCreation := result.Old.IsZero() && !result.New.IsZero(); result.Err == nil && isCreation {
+		isCreation := result.Old.IsZero() && !result.New.IsZero()
+		if result.Err == nil && isCreation {
 			count++
 		}
 	}

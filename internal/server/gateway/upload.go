@@ -114,7 +114,8 @@ func (g *Gateway) fetchRequest(x *exchange, args *protocol.FetchRequest) fetch.R
 	req.Tags = func(ctx context.Context) ([]refdb.Tip, error) { return g.Lister.Tags(ctx, x.Caller) }
 	// A clone is told even if no one seems to be watching.
 	clone := len(args.Haves) == 0 && args.Filter == "" && len(args.Wants) > 0
-	if wantsNotice := clone || !args.NoProgress; wantsNotice && !x.Selects() {
+	wantsNotice := clone || !args.NoProgress
+	if wantsNotice && !x.Selects() {
 		req.Notice = unlistedNotice(&x.Repo.Listing)
 	}
 	return req
@@ -127,7 +128,8 @@ func (g *Gateway) fetched(x *exchange, served fetch.Served, err error) error {
 	if refusal, refused := errors.AsType[*fetch.Refusal](err); refused {
 		return Problemf(http.StatusBadRequest, "%v", refusal)
 	}
-	if sentTrunk := served.Sent && !served.Trunk.IsZero(); err == nil && sentTrunk {
+	sentTrunk := served.Sent && !served.Trunk.IsZero()
+	if err == nil && sentTrunk {
 		g.Lister.Served(x.Caller, served.Trunk, served.TrunkLine, served.Fresh)
 	}
 	return err

@@ -122,7 +122,9 @@ func (v *Lister) checkRoom(ctx context.Context, s *repoState, c Caller) error {
 		return nil
 	}
 	err = s.checkShare(refs, s.reviews.refsBy(c.Who.Name))
-	if spare := s.spareRoom(refs); err != nil && spare > 0 && s.reviews.addRefBy(c.Who.Name, spare/spareParts) {
+	spare := s.spareRoom(refs)
+	mayUseSpare := err != nil && spare > 0
+	if mayUseSpare && s.reviews.addRefBy(c.Who.Name, spare/spareParts) {
 		return nil
 	}
 	return err

@@ -96,7 +96,8 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 			return hasAnyPrefix(tip.Ref, q.wide) && !s.unlisted.Contains(tip.Ref)
 		})
 	}
-	if allRead := len(named) > 0 && len(q.complete) == 0; allRead && hooks.Idle != nil {
+	allRead := len(named) > 0 && len(q.complete) == 0
+	if allRead && hooks.Idle != nil {
 		hooks.Idle()
 	}
 	v.hintFetched(c, named, guess)

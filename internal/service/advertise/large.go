@@ -219,7 +219,8 @@ func (v *Lister) awaitSmallPart(ctx context.Context, s *repoState, f *refresh) (
 		listed.small.once.Do(func() { listed.small.part = listed.findSmallPart() })
 		part = listed.small.part
 	}
-	if answered := err == nil || errors.Is(err, ErrTooMany); answered && part.prefix == "" {
+	answered := err == nil || errors.Is(err, ErrTooMany)
+	if answered && part.prefix == "" {
 		s.noSmallPart.Store(new(time.Now()))
 	}
 	return part

@@ -42,7 +42,8 @@ func parseQuery(prefixes []string, scope string) (q query) {
 	repeated := times[last] > 1
 	for _, prefix := range prefixes {
 		name, ok := lastForm(prefix)
-		if hasBothForms := times[prefix] > 0 && times[tags+name] > 0; ok && hasBothForms {
+		hasBothForms := times[prefix] > 0 && times[tags+name] > 0
+		if ok && hasBothForms {
 			for _, form := range forms {
 				times[form[0]+name+form[1]]--
 			}
@@ -54,7 +55,8 @@ func parseQuery(prefixes []string, scope string) (q query) {
 		}
 	}
 	// An upstream is one of all the branches, or repeats a name.
-	if isAskedAgain := repeated || times[branches] > 0; mayBeUpstream && times[last] == 1 && isAskedAgain {
+	isAskedAgain := repeated || times[branches] > 0
+	if mayBeUpstream && times[last] == 1 && isAskedAgain {
 		q.upstream, times[last] = last, 0
 	}
 	for _, prefix := range prefixes {
@@ -140,7 +142,8 @@ func (q *query) likelyRef() string {
 	if !strings.HasPrefix(ref, allRefs) {
 		ref = branches + ref
 	}
-	if hasOtherUpstream := q.upstream != "" && q.upstream != ref; protocol.CheckRefName(ref) != nil || hasOtherUpstream {
+	hasOtherUpstream := q.upstream != "" && q.upstream != ref
+	if protocol.CheckRefName(ref) != nil || hasOtherUpstream {
 		return ""
 	}
 	return ref

@@ -63,7 +63,8 @@ func (v *Lister) outgrown(ctx context.Context, s *repoState, l *listing, err err
 	if err == nil {
 		refs = l.refs
 	}
-	if refreshFailed := err != nil && !errors.Is(err, ErrTooMany); refs <= s.Listing.Limit || refreshFailed {
+	refreshFailed := err != nil && !errors.Is(err, ErrTooMany)
+	if refs <= s.Listing.Limit || refreshFailed {
 		return false
 	}
 	if done := v.startReview(s, refs); done != nil {
@@ -84,7 +85,8 @@ func (v *Lister) startReview(s *repoState, refs int) <-chan struct{} {
 	defer r.mu.Unlock()
 	grown := r.refs == 0 || refs >= r.refs+s.Listing.CrowdRefs()
 	changed := refs != r.refs || refs > s.ceiling
-	if isDue := grown || changed && time.Now().After(r.rested); r.running == nil && isDue {
+	isDue := grown || changed && time.Now().After(r.rested)
+	if r.running == nil && isDue {
 		r.running, r.urgent, r.refs = make(chan struct{}), grown, refs
 		go v.runReview(s)
 	}

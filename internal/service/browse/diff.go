@@ -63,7 +63,8 @@ func (d *Diff) Text(ctx context.Context) (string, error) {
 				return "", err
 			}
 			text.WriteString(lines.Text(part))
-			if isLeftOut := lines.TooLarge && !lines.Binary; isLeftOut || text.Len() > maxDiffBytes {
+			isLeftOut := lines.TooLarge && !lines.Binary
+			if isLeftOut || text.Len() > maxDiffBytes {
 				return "", ErrDiffTooLarge
 			}
 		}

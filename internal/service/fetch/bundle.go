@@ -112,7 +112,8 @@ func (f *Fetcher) makeBundle(ctx context.Context, repo *cluster.Repo, record *re
 		return nil, nil
 	}
 	tip, err := own.Line.Root(ctx, own.Last)
-	if err != nil || tip.ID != record.Tip || len(tip.Parents) == 0 {
+	isLastPush := tip.ID == record.Tip && len(tip.Parents) != 0
+	if err != nil || !isLastPush {
 		return nil, err
 	}
 	b := &bundle{tip: tip.ID, prerequisites: tip.Parents}

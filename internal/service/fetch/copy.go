@@ -105,7 +105,8 @@ func (s *session) copyGap(ctx context.Context, remembered *idSet) (*plan, error)
 			return nil, err
 		}
 	}
-	if hasHistory := len(s.haves) > 0 && !c.whole; hasHistory && s.filter == (filter{}) {
+	hasHistory := len(s.haves) > 0 && !c.whole
+	if hasHistory && s.filter == (filter{}) {
 		if err := c.addReused(ctx, s, spans); err != nil {
 			return nil, err
 		}
@@ -273,7 +274,8 @@ func (c *copier) addEntry(ctx context.Context, e objectdb.Entry, remember bool) 
 	}
 	excluded := c.filter.excludes(e.Type, e.Size)
 	omitted := c.filter.omits(e, c.kept) || excluded && c.rootsOnly[e.Line.ID]
-	if isLeftOut := omitted && !c.wanted.has(e.ID); isLeftOut || c.remembered.has(e.ID) {
+	isLeftOut := omitted && !c.wanted.has(e.ID)
+	if isLeftOut || c.remembered.has(e.ID) {
 		return nil
 	}
 	if !excluded { // else the indexed lines may hold it and not have sent it
@@ -314,11 +316,13 @@ func (c *copier) baseOf(ctx context.Context, e objectdb.Entry, remember bool) (o
 	// A delta has the type of its base, so only a limit on size can part an entry that passes from it.
 	filtered := c.filter.concerns(e.Type)
 	anyBaseWillDo := !filtered && (c.whole || c.thin && !remember)
-	if e.Depth == 0 || anyBaseWillDo && c.numbers == nil {
+	needsNoLookup := anyBaseWillDo && c.numbers == nil
+	if e.Depth == 0 || needsNoLookup {
 		return object.ID{}, true, nil
 	}
 	id, err := e.Base(ctx)
-	if hasBase := !filtered && (c.whole || c.thin) || c.remembered.has(id); hasBase || err != nil {
+	hasBase := !filtered && (c.whole || c.thin) || c.remembered.has(id)
+	if hasBase || err != nil {
 		return id, true, err
 	}
 	base, err := e.FindBase(ctx, id)

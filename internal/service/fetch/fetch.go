@@ -228,7 +228,8 @@ func (f *Fetcher) open(ctx context.Context, request Request, reader *objectdb.Re
 	if err := s.resolveWants(ctx); err != nil {
 		return nil, err
 	}
-	if isShallow := s.Args.Deepens() || len(s.Args.Shallows) > 0; len(s.wants) > 0 && isShallow {
+	isShallow := s.Args.Deepens() || len(s.Args.Shallows) > 0
+	if len(s.wants) > 0 && isShallow {
 		s.boundary, err = s.findBoundary(ctx)
 	}
 	return s, err
@@ -273,7 +274,8 @@ func (s *session) served() Served {
 	var newest line.Position
 	for _, w := range s.wants {
 		at := w.needs.At(w.line.ID)
-		if isTrunkCommit := w.line.Ref == s.Repo.Trunk && !w.content; isTrunkCommit && at >= newest {
+		isTrunkCommit := w.line.Ref == s.Repo.Trunk && !w.content
+		if isTrunkCommit && at >= newest {
 			served.Trunk, served.TrunkLine, newest = w.id, w.line.ID, at
 		}
 	}

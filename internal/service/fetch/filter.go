@@ -53,7 +53,8 @@ func parseCombined(specs string) (all filter, err error) {
 		if err != nil {
 			return filter{}, err
 		}
-		if isStricter := !all.blobs || f.blobBytes < all.blobBytes; f.blobs && isStricter {
+		isStricter := !all.blobs || f.blobBytes < all.blobBytes
+		if f.blobs && isStricter {
 			all.blobs, all.blobBytes = true, f.blobBytes
 		}
 		all.trees = all.trees || f.trees
@@ -102,7 +103,8 @@ type lasting struct {
 func (s *session) lasting(ctx context.Context) *lasting {
 	// Git asks for a missing tree with blob:none, whatever the clone's own filter is.
 	fillsIn := len(s.Args.Haves) == 0 && !slices.ContainsFunc(s.wants, func(w want) bool { return !w.content })
-	if omitsOnlyBlobs := s.filter.blobs && !s.filter.trees; !omitsOnlyBlobs || fillsIn {
+	omitsOnlyBlobs := s.filter.blobs && !s.filter.trees
+	if !omitsOnlyBlobs || fillsIn {
 		return nil
 	}
 	lookUp := func(l *objectdb.Line) line.Position { return s.lastsUpTo(ctx, l) }
@@ -112,7 +114,8 @@ func (s *session) lasting(ctx context.Context) *lasting {
 // lastsUpTo goes by this node's recent copies of the records. If one cannot be had, more is sent.
 func (s *session) lastsUpTo(ctx context.Context, l *objectdb.Line) line.Position {
 	rule := s.Repo.RuleFor(l.Ref)
-	if isAppendOnly := rule.NoDelete && rule.NoForce; l.Ref == s.Repo.Trunk || isAppendOnly {
+	isAppendOnly := rule.NoDelete && rule.NoForce
+	if l.Ref == s.Repo.Trunk || isAppendOnly {
 		if record, err := s.reader.RefDB.Base(ctx, s.Repo.ID, line.Base{Name: l.Name}); err == nil && record.Exists() {
 			return math.MaxUint32
 		}

@@ -118,7 +118,8 @@ func (p *picker) recallFromOthers(ctx context.Context, own *objectdb.Line, id ob
 		if err != nil {
 			return err
 		}
-		if found && sent.has(e.Position) && !p.filter.omits(e, p.kept) {
+		wasSent := found && sent.has(e.Position)
+		if wasSent && !p.filter.omits(e, p.kept) {
 			p.fates[id], p.memory.recalled = placed, append(p.memory.recalled, id)
 		}
 	}

@@ -123,7 +123,8 @@ func (p *picker) pickWanted(ctx context.Context, scope objectdb.Scope, id object
 		return err
 	}
 	tag, err := object.ParseTag(o.Data)
-	if namesContent := tag.Type == object.TypeTree || tag.Type == object.TypeBlob; err != nil || !namesContent {
+	namesContent := tag.Type == object.TypeTree || tag.Type == object.TypeBlob
+	if err != nil || !namesContent {
 		return err // Any other target is a root, and is walked to.
 	}
 	return p.pickWanted(ctx, scope, tag.Target) // It is no tag, so this ends there.

@@ -122,7 +122,8 @@ type sender struct {
 func countNear(pieces []piece) (count int) {
 	for count = 1; count < len(pieces) && pieces[0].pack != nil; count++ {
 		gap := pieces[count].from - pieces[count-1].to
-		if isNear := gap >= 0 && gap <= maxGapBytes; !isNear || pieces[count].pack != pieces[0].pack {
+		isNear := gap >= 0 && gap <= maxGapBytes
+		if !isNear || pieces[count].pack != pieces[0].pack {
 			break
 		}
 	}

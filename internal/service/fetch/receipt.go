@@ -35,7 +35,8 @@ func newReceipt(wants []want) receipt {
 func (c *copier) checkWants(ctx context.Context, wants []want) error {
 	beyond := func(m line.Mark) bool { return m.Position > c.unseenPrefix(m.Line) }
 	for _, w := range wants {
-		if w.content || !c.receipt.awaited.has(w.id) || !slices.ContainsFunc(w.needs, beyond) {
+		isAwaited := !w.content && c.receipt.awaited.has(w.id)
+		if !isAwaited || !slices.ContainsFunc(w.needs, beyond) {
 			continue
 		}
 		scope, err := w.scope(ctx)

@@ -56,7 +56,8 @@ func (c *copier) addReusedBy(ctx context.Context, p *picker, root objectdb.Root)
 	}
 	budget.Earn(ctx, earnedPerEntry*len(p.picks))
 	for _, e := range p.picks {
-		if isPlanned := c.gap.holds(e.Line.ID, e.Position) || c.remembered.has(e.ID); isPlanned || !p.isPicked(e.ID) {
+		isPlanned := c.gap.holds(e.Line.ID, e.Position) || c.remembered.has(e.ID)
+		if isPlanned || !p.isPicked(e.ID) {
 			continue // The picker takes back what was copied from another path.
 		}
 		base, err := c.baseForReused(ctx, e)

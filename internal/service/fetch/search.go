@@ -332,7 +332,8 @@ func entriesAmong(
 		if count <= fewIDs {
 			for _, id := range ids() {
 				e, found, err := scope.FindEntry(ctx, id)
-				if isReported := found || err != nil; isReported && !yield(e, err) {
+				isReported := found || err != nil
+				if isReported && !yield(e, err) {
 					return
 				}
 			}

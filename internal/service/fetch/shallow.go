@@ -215,7 +215,8 @@ func (s *session) shallowRoots(
 	if err == nil && len(search.missing) > maxIndexMisses {
 		err = search.run(ctx, search.onLatestTrunk, search.onListedLines)
 	}
-	if err == nil && len(search.missing) > 0 && search.failure != nil {
+	isInDoubt := len(search.missing) > 0 && search.failure != nil
+	if err == nil && isInDoubt {
 		err = search.unanswered()
 	}
 	return roots, err

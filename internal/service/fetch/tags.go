@@ -51,7 +51,8 @@ func (s *session) tagsOf(ctx context.Context, tags []refdb.Tip, sent func(object
 		if err != nil {
 			return nil, err
 		}
-		if isAnnotated := record.Exists() && !record.Peeled.IsZero(); isAnnotated && sent(record.Peeled) {
+		isAnnotated := record.Exists() && !record.Peeled.IsZero()
+		if isAnnotated && sent(record.Peeled) {
 			wants = append(wants, s.wantTip(record))
 		}
 	}

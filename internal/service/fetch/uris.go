@@ -50,7 +50,8 @@ func (f *Fetcher) offerBulk(ctx context.Context, s *session) (string, error) {
 	if !takesLinks {
 		return "", nil
 	}
-	if isWhole := !s.needsWalk() && s.boundary == nil && s.filter == (filter{}); !isWhole || f.signer() == nil {
+	isWhole := !s.needsWalk() && s.boundary == nil && s.filter == (filter{})
+	if !isWhole || f.signer() == nil {
 		return "", nil
 	}
 	// Only a prefix of a line with no bases is self-contained. Such lines come first.

@@ -80,7 +80,8 @@ func (n *negotiation) round(ctx context.Context, s *session) error {
 		return refuse("the negotiation has gone on too long; fetch fewer refs at a time")
 	}
 	ready := false
-	if isNegotiating := len(common) > 0 && !s.Args.Done; isNegotiating && s.Args.Capabilities.Has("multi_ack_detailed") {
+	isNegotiating := len(common) > 0 && !s.Args.Done
+	if isNegotiating && s.Args.Capabilities.Has("multi_ack_detailed") {
 		if ready, err = s.ready(ctx); err != nil {
 			return err
 		}

@@ -31,7 +31,8 @@ func (f *Fetcher) ServeV2(ctx context.Context, w io.Writer, request Request) (Se
 // acknowledge reports whether the pack follows.
 func (x *exchange) acknowledge(ctx context.Context, s *session) (ready bool, err error) {
 	common, err := s.offer(ctx, s.Args.Haves)
-	if needsAcks := len(s.Args.Haves) != 0 || s.Args.WaitForDone; err != nil || s.Args.Done || !needsAcks {
+	needsAcks := len(s.Args.Haves) != 0 || s.Args.WaitForDone
+	if err != nil || s.Args.Done || !needsAcks {
 		return true, err
 	}
 	if !s.Args.WaitForDone {

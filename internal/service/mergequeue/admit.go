@@ -88,7 +88,8 @@ func checkRoom(ctx context.Context, q *checks.Queue, c *change) error {
 	sample, err := q.Sample(ctx, c.tip)
 	all := checks.Parts * len(sample)
 	own := checks.Parts * len(slices.DeleteFunc(sample, func(other *checks.Change) bool { return other.Credential.ID != c.caller.Credential }))
-	if reserved := all < 2*crowdedChanges && own < crowdedChanges/reserveShare; all >= crowdedChanges && !reserved {
+	reserved := all < 2*crowdedChanges && own < crowdedChanges/reserveShare
+	if all >= crowdedChanges && !reserved {
 		return errQueueFull
 	}
 	return err

@@ -18,7 +18,8 @@ type billItem struct {
 }
 
 func (b *bill) add(w *waiter, madeBytes int) {
-	if changedNothing := madeBytes == 0 && w.result.Old == w.result.New; w.result.Err != nil || changedNothing {
+	changedNothing := madeBytes == 0 && w.result.Old == w.result.New
+	if w.result.Err != nil || changedNothing {
 		return
 	}
 	b.sentBytes += int64(len(w.pack))

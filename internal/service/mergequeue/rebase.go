@@ -236,7 +236,8 @@ func (l *landing) apply(ctx context.Context, pushed commit, onto object.ID) (tre
 func (l *landing) commitAll(ctx context.Context, picks []pick) error {
 	for _, p := range picks {
 		first := p.pushed[0]
-		if needsCopy := p.standsIn || l.mustCopy; first.firstParent() == l.tip && !needsCopy {
+		needsCopy := p.standsIn || l.mustCopy
+		if first.firstParent() == l.tip && !needsCopy {
 			l.keep(first)
 			l.becomeTip(p.pushed)
 		} else if err := l.advance(ctx, first.headersWith(p.tree, l.tip), first.message, p.pushed...); err != nil {

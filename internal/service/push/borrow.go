@@ -185,7 +185,8 @@ func (pl *plan) maxBases(from *line.Line, upTo line.Position) int {
 // mayCarry reports whether the line may take a base that has surplus, which it may if another ref reaches
 // all of the base. A worker rebuilds the line if that stops being so. Trunk is too large to rebuild.
 func (pl *plan) mayCarry(ctx context.Context, base line.Base) bool {
-	if isOwn := pl.own != nil && pl.own.ID == base.ID; pl.trunk || isOwn {
+	isOwn := pl.own != nil && pl.own.ID == base.ID
+	if pl.trunk || isOwn {
 		return false
 	}
 	trunk, err := pl.reader.RefDB.Trunk(ctx, pl.push.Repo)

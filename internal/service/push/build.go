@@ -55,7 +55,8 @@ func (p *push) build(ctx context.Context, reader *objectdb.Reader, u *update, b 
 	if u.New.IsZero() {
 		return nil
 	}
-	if awaitsRebuild := u.current.Retiring && !p.salvaging; awaitsRebuild && p.helpRebuild(ctx, u.current) {
+	awaitsRebuild := u.current.Retiring && !p.salvaging
+	if awaitsRebuild && p.helpRebuild(ctx, u.current) {
 		return refdb.ErrMoved
 	}
 	return p.unlessMoved(ctx, u, p.planAndWrite(ctx, reader, u, b))

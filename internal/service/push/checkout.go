@@ -58,7 +58,8 @@ func (ch *checker) checkEntry(ctx context.Context, tree object.ID, e object.Tree
 		if err != nil {
 			return err
 		}
-		if fits := len(target) != 0 && len(target) <= maxPathBytes; !fits || bytes.IndexByte(target, 0) == 0 {
+		fits := len(target) != 0 && len(target) <= maxPathBytes
+		if !fits || bytes.IndexByte(target, 0) == 0 {
 			fault = refuse(BadPack, "the link %.100q has a target that is empty or too long to be checked out", e.Name)
 		} else if e.IsGitattributes() { // A checkout reads the target as if it were the file.
 			fault = malformed(object.TypeBlob, e.ID, object.CheckSpecialFile(e, target))
@@ -86,7 +87,8 @@ func (ch *checker) graft(ctx context.Context, id object.ID, previous []object.ID
 	return ch.compare(ctx, id, previous, nil, func(e object.TreeEntry, olds []object.TreeEntry) error {
 		ch.checkouts.entries++
 		err := ch.addPaths(ctx, shape{1, at.below(e.Name).pathBytes})
-		if err != nil || e.Mode.Type() != object.TypeTree || !ch.strict {
+		isChecked := e.Mode.Type() == object.TypeTree && ch.strict
+		if err != nil || !isChecked {
 			return err
 		}
 		return ch.graft(ctx, e.ID, idsOf(olds), at.below(e.Name))

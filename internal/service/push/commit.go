@@ -32,7 +32,7 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	}
 
 	change := p.describe(u, b)
-	if u.current.Exists() && (b.Line == nil || b.Line.ID != u.current.Line.ID) {
+	if leavesLine := u.current.Exists() && (b.Line == nil || b.Line.ID != u.current.Line.ID); leavesLine {
 		p.incoming.leave(u.current.Line.Name)
 	}
 	record, err := p.store.RefDB.Update(ctx, change)

@@ -12,7 +12,8 @@ import (
 // atTrunksTip returns an object from the snapshot of trunk's present line. Trunk reaches all that is there.
 func (s *stored) atTrunksTip(ctx context.Context, id object.ID) (objectdb.Object, bool) {
 	i := slices.IndexFunc(s.scope, func(span objectdb.Span) bool { return span.Line.ID == s.trunkLine })
-	if isSound := !s.damaged && s.failure == nil; i < 0 || !isSound {
+	isSound := !s.damaged && s.failure == nil
+	if i < 0 || !isSound {
 		return objectdb.Object{}, false
 	}
 	return s.scope[i:i+1].FromSnapshot(ctx, id)

@@ -227,14 +227,17 @@ func (en *encoder) depthAsIs(ctx context.Context, a *addition, waiting int) (uin
 	if a.base.IsZero() {
 		return 0, true, nil
 	}
-	if f := en.known[a.base]; f.pending > 0 && waiting < int(pack.MaxDepth) && a != en.added[0] {
+	f := en.known[a.base]
+	mayGoFirst := f.pending > 0 && waiting < int(pack.MaxDepth)
+	if mayGoFirst && a != en.added[0] {
 		if err := en.write(ctx, en.added[f.pending-1], waiting+1); err != nil {
 			return 0, false, err
 		}
 	}
 	// A base that was sent and has not been met belongs to a later commit, or was resent.
 	_, sent := en.push.incoming.find(a.base)
-	if sent && !en.known[a.base].exists() && !slices.Contains(a.previous, a.base) {
+	isUnwritten := sent && !en.known[a.base].exists()
+	if isUnwritten && !slices.Contains(a.previous, a.base) {
 		return 0, false, nil
 	}
 	return en.depthOver(ctx, a, a.base)

@@ -27,7 +27,8 @@ func (p *push) leaderFor(u *update) string {
 	special := p.Lenient || p.Restore
 	queued := p.Landed != nil || p.ByQueue
 	builds := p.Pack != nil && !u.New.IsZero()
-	if ordinary := !special && !queued; !ordinary || !builds {
+	ordinary := !special && !queued
+	if !ordinary || !builds {
 		return ""
 	}
 	return p.pusher.config.Forwarder.LeaderOf(p.Repo, u.Ref)

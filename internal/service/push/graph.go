@@ -141,7 +141,8 @@ func (g *graph) load(ctx context.Context, id object.ID) (n *node, sent bool, err
 	if err == nil || errors.Is(err, line.ErrLost) { // a ref may point straight at a tree or a blob
 		var e objectdb.Entry
 		e, found, err = g.findEntry(ctx, id)
-		if isContent := e.Type == object.TypeTree || e.Type == object.TypeBlob; found && isContent {
+		isContent := e.Type == object.TypeTree || e.Type == object.TypeBlob
+		if found && isContent {
 			return &node{Root: pack.Root{ID: id, Type: e.Type}}, false, nil
 		}
 	}

@@ -167,7 +167,8 @@ func (in *incoming) hold(ctx context.Context, e packfile.Entry) ([]byte, error) 
 // of one or of another tag.
 func (in *incoming) brings(ctx context.Context, id object.ID) bool {
 	e, ok := in.find(id)
-	if ok && e.Type == object.TypeTag && in.placeOf(id) == nil {
+	isTag := ok && e.Type == object.TypeTag
+	if isTag && in.placeOf(id) == nil {
 		// What is wrong with a tag is reported when the push comes to use it.
 		data, _ := in.hold(ctx, e)
 		tag, _ := object.ParseTag(data)

@@ -180,7 +180,8 @@ func (s *stored) widen(ctx context.Context) bool {
 // refs just before. If there are too many pins to read, it also reads those of the refs that the caller is still shown.
 // No failure counts, since a client that pushes again is not shown those tips. It reports false if it did so before.
 func (s *stored) addFormerLines(ctx context.Context) bool {
-	if inVain := s.push.holders.hopeless.Load() || s.isStranded(ctx); inVain || s.hasFormerLines {
+	inVain := s.push.holders.hopeless.Load() || s.isStranded(ctx)
+	if inVain || s.hasFormerLines {
 		return false
 	}
 	s.hasFormerLines = true
@@ -211,7 +212,8 @@ func (s *stored) formerLines(ctx context.Context, ref string) (pins []*refdb.Rec
 		if err != nil || left < 0 {
 			return pins, false
 		}
-		if hasTip := pin.Kind == refdb.FormerLine && !pin.Tip.IsZero(); hasTip && pin.Line.Intact(pin.Line.Len()) == nil {
+		hasTip := pin.Kind == refdb.FormerLine && !pin.Tip.IsZero()
+		if hasTip && pin.Line.Intact(pin.Line.Len()) == nil {
 			pins = append(pins, pin)
 		}
 	}

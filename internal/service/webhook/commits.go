@@ -156,7 +156,8 @@ func (w *walk) addFiles(ctx context.Context, c *commit, root objectdb.Root) erro
 			break
 		}
 		had, has := !file.Old.ID.IsZero(), !file.New.ID.IsZero()
-		if kept := had && has; kept && file.Old.Path == file.New.Path {
+		kept := had && has
+		if kept && file.Old.Path == file.New.Path {
 			c.Modified = append(c.Modified, file.New.Path)
 			continue
 		}

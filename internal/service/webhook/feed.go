@@ -39,7 +39,8 @@ func Enqueue(ctx context.Context, db *refdb.DB, state *cluster.State, b refstore
 		}
 		for _, hook := range repo.Webhooks {
 			for _, e := range events {
-				if isForAll := e.name == eventGap && !hook.Off; isForAll || hook.Wants(e.name, e.ref) {
+				isForAll := e.name == eventGap && !hook.Off
+				if isForAll || hook.Wants(e.name, e.ref) {
 					box := outboxFor(db, repo.ID, hook.ID, e)
 					due[box] = append(due[box], e)
 				}

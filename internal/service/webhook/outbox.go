@@ -122,7 +122,8 @@ func (o outbox) read(ctx context.Context, after, end string) (p page, _ error) {
 			return p, err
 		}
 		p.isLast = chunk.Key.Name >= end
-		if isFull := p.bytes > 0 && p.bytes+len(chunk.Body) > pageBytes; isFull || p.isLast {
+		isFull := p.bytes > 0 && p.bytes+len(chunk.Body) > pageBytes
+		if isFull || p.isLast {
 			return p, nil
 		}
 		events, err := decodeEvents(chunk.Body)

@@ -102,7 +102,8 @@ func payload(ctx context.Context, r *objectdb.Reader, origin string, e event, pa
 	ctx, spending := budget.Start(ctx, budget.Request{Caller: admit.Caller{Credential: Consumer}, Limits: budget.Push})
 	defer spending.End()
 	if err := p.addCommits(ctx, r); err != nil {
-		if mayPass := !errors.Is(err, browse.ErrNotFound) && !errors.Is(err, budget.ErrSpent); mayPass && patient {
+		mayPass := !errors.Is(err, browse.ErrNotFound) && !errors.Is(err, budget.ErrSpent)
+		if mayPass && patient {
 			return nil, fmt.Errorf("reading its commits: %w", err)
 		}
 		p.Truncated = true

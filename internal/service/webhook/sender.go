@@ -248,7 +248,8 @@ func (s *sender) sendPage(ctx context.Context, repo *cluster.Repo, hook *cluster
 	var refs []string
 	byRef := map[string][]int{}
 	for i, e := range events {
-		if isDue := !held[e.ref] && time.Now().After(s.resting[e.ref].until); isDue && byRef[e.ref] == nil {
+		isDue := !held[e.ref] && time.Now().After(s.resting[e.ref].until)
+		if isDue && byRef[e.ref] == nil {
 			refs = append(refs, e.ref)
 		}
 		byRef[e.ref] = append(byRef[e.ref], i)

@@ -31,7 +31,8 @@ type placement struct {
 func newPlacement(state *cluster.State) *placement {
 	p := &placement{nodes: state.PackNodes(), replicas: state.Replicas, minZones: state.MinZones()}
 	for _, n := range state.Nodes {
-		if isDraining := n.Leaving && !n.Dead; n.Roles.Has(cluster.RolePacks) && isDraining {
+		isDraining := n.Leaving && !n.Dead
+		if n.Roles.Has(cluster.RolePacks) && isDraining {
 			p.leaving = append(p.leaving, n)
 		}
 	}

@@ -42,7 +42,8 @@ func (m *Memory) set(key Key) (ids []Entry) {
 		return slices.Clone(m.sets[key])
 	}
 	for root, set := range m.sets {
-		if isOwn := root.Kind == KindRoot && root.Repo == key.Repo; isOwn && strings.HasPrefix(root.Name, key.Name) {
+		isOwn := root.Kind == KindRoot && root.Repo == key.Repo
+		if isOwn && strings.HasPrefix(root.Name, key.Name) {
 			ids = append(ids, listed(root.Name, set)...)
 		}
 	}

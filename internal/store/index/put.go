@@ -265,7 +265,8 @@ func plan(items []*item, width int) []*delivery {
 func (d *delivery) count() {
 	for _, it := range d.items {
 		it.pending--
-		if astray := it.consistency == Strict && slices.Contains(d.disputed, it.on); d.err == nil && !astray {
+		astray := it.consistency == Strict && slices.Contains(d.disputed, it.on)
+		if d.err == nil && !astray {
 			it.confirm(d.node)
 		}
 	}

@@ -118,7 +118,8 @@ func (s *Server) take(req putRequest) ([]byte, error) {
 			misplaced = true
 		}
 	}
-	if mayBeLate := req.sync && !s.peers.placer.catalog.State().Redundancy.Done(); misplaced && mayBeLate {
+	mayBeLate := req.sync && !s.peers.placer.catalog.State().Redundancy.Done()
+	if misplaced && mayBeLate {
 		s.late.Add(1)
 	}
 	var disputed partitionList
@@ -208,7 +209,8 @@ func (s *Server) readPage(req pageRequest, bytes int) (p page, _ error) {
 	known := listedIn(req.except)
 	for after := req.after; ; p.further++ {
 		err := s.table.scan(after, func(e encodedSet) bool {
-			if otherKind := req.only != 0 && kindOf(e.key) != req.only; otherKind || known(e) {
+			otherKind := req.only != 0 && kindOf(e.key) != req.only
+			if otherKind || known(e) {
 				return true
 			}
 			p.sets = append(p.sets, encodedSet{slices.Clone(e.key), slices.Clone(e.entries)})

@@ -82,14 +82,16 @@ func bounded(kind Kind, set iter.Seq[Entry]) iter.Seq[Entry] {
 		var members, bytes, removals int
 		for e := range set {
 			var fits bool
-			if e.Removed && (kind.hintsRefs() || kind == KindRoot) {
+			countsRemovals := kind.hintsRefs() || kind == KindRoot
+			if e.Removed && countsRemovals {
 				removals++
 				fits = removals <= maxRemovals
 			} else {
 				members, bytes = members+1, bytes+len(e.Member)+len(e.Value)
 				fits = members <= kind.maxMembers() && bytes <= MaxSetBytes
 			}
-			if isMissed := kind == KindRoot && e.TTL == 0 && !e.Removed; isMissed && !fits {
+			isMissed := kind == KindRoot && e.TTL == 0 && !e.Removed
+			if isMissed && !fits {
 				yield(Entry{Key: e.Key, Member: Overflowed, Stamp: time.Unix(0, 0)})
 				return
 			}

@@ -156,7 +156,8 @@ func (t *table) get(key []byte) (cachedSet, error) {
 		return cachedSet{}, err
 	}
 	merged, err := recode(stored, merge)
-	if isWorthCaching := len(merged) > 0 || kindOf(key).tagged(); err == nil && isWorthCaching {
+	isWorthCaching := len(merged) > 0 || kindOf(key).tagged()
+	if err == nil && isWorthCaching {
 		t.cache.Set(string(key), cachedSet{merged: merged})
 	}
 	return cachedSet{merged: merged}, err

@@ -89,7 +89,8 @@ func (s *Server) differing(ctx context.Context, p *placement, peer cluster.Node,
 	}
 	var said digestReply
 	err = message.Decode(reply, said.fields)
-	if wellFormed := len(said.digests) == len(shared) && said.suspect.valid(); err != nil || !wellFormed {
+	wellFormed := len(said.digests) == len(shared) && said.suspect.valid()
+	if err != nil || !wellFormed {
 		return nil, message.ErrMalformed
 	}
 	if said.roster != p.roster(shared...) {

@@ -24,7 +24,8 @@ func (c *conn) readHead(r *http.Request, takes func(*http.Request) bool) error {
 	head, _, whole := bytes.Cut(arrived, []byte(end))
 	clear(c.header)
 	r.Header = c.header
-	if plain := whole && parse(r, string(head), c.values[:]); !plain || !takes(r) {
+	plain := whole && parse(r, string(head), c.values[:])
+	if !plain || !takes(r) {
 		return errNotPlain
 	}
 	_, err := c.in.Discard(len(head) + len(end))

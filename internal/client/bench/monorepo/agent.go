@@ -180,7 +180,8 @@ func (a *agent) checkCommits(ctx context.Context, clone repository, revisions st
 	if !onlyTip {
 		want, err = a.server.stage.count(ctx, revisions)
 	}
-	if wrongCount := got < want || onlyTip && got > want; err == nil && wrongCount {
+	wrongCount := got < want || onlyTip && got > want
+	if err == nil && wrongCount {
 		err = fmt.Errorf("the clone has %d commits of %s, not %d", got, revisions, want)
 	}
 	return err

@@ -221,7 +221,8 @@ func (a *agent) checkLanded(ctx context.Context, base, folder string, count int)
 	a.server.tip = tip // for the next case to build on
 	diff, err := a.server.stage.output(ctx, nil, "diff-tree", "-r", "--name-status", base, tip)
 	added, changed := strings.Count(diff, "A\t"+folder+"/landed-"), strings.Count(diff, "\t")
-	if err == nil && (added != count || changed != count) {
+	allWereAdded := added == count && changed == count
+	if err == nil && !allWereAdded {
 		err = fmt.Errorf("%d landings added %d files, and changed %d in all", count, added, changed)
 	}
 	return err

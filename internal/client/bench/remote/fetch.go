@@ -69,7 +69,8 @@ func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 		return got, err
 	}
 	got, err = s.list(f)
-	if nothingToFetch := got.Tip.IsZero() || slices.Contains(f.Haves, got.Tip); err != nil || nothingToFetch {
+	nothingToFetch := got.Tip.IsZero() || slices.Contains(f.Haves, got.Tip)
+	if err != nil || nothingToFetch {
 		return got, err
 	}
 	request := protocol.FetchRequest{
@@ -90,7 +91,8 @@ func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 		return s.negotiate(message, &got)
 	}
 	err = round()
-	if negotiating := got.Pack == nil && !request.Done; err == nil && negotiating {
+	negotiating := got.Pack == nil && !request.Done
+	if err == nil && negotiating {
 		request.Done = true
 		err = round()
 	}

@@ -143,12 +143,14 @@ func (s *Session) request(service string, body ...[]byte) ([]byte, error) {
 		return s.converse(service, body)
 	}
 	others := len(s.urls) - 1
-	if movesOn := s.scattered && body != nil; movesOn && others > 0 {
+	movesOn := s.scattered && body != nil
+	if movesOn && others > 0 {
 		s.hangUp()
 		s.at = (s.at + 1 + rand.N(others)) % len(s.urls)
 	}
 	status, reply, err := s.exchange(service, body)
-	if asksForToken := status == http.StatusUnauthorized && s.authorization == ""; err == nil && asksForToken {
+	asksForToken := status == http.StatusUnauthorized && s.authorization == ""
+	if err == nil && asksForToken {
 		s.authorization = base64.StdEncoding.EncodeToString([]byte(s.caller.User + ":" + s.caller.Token))
 		status, reply, err = s.exchange(service, body)
 	}

@@ -94,7 +94,8 @@ func (d *Disk) audit() error {
 	for slot := range cluster.Slot(cluster.Slots) {
 		err := d.walk(indexKey(packstore.Name{Slot: slot}), indexKey(packstore.Name{Slot: slot + 1}), a.check)
 		// A corrupt table is left to containCorruption, and the fingerprint shows that it hid something.
-		if failedOtherwise := err != nil && !isDamage(err); a.failure != nil || failedOtherwise {
+		failedOtherwise := err != nil && !isDamage(err)
+		if a.failure != nil || failedOtherwise {
 			return cmp.Or(a.failure, err)
 		}
 	}

@@ -176,7 +176,8 @@ func (d *Disk) moveOut(ctx context.Context, entries []entry) (emptied bool, _ er
 		case !errors.Is(err, packstore.ErrGone):
 			return false, err
 		}
-		if len(moving) > 0 && (bytes >= moveBytes || i == len(entries)-1) {
+		isDue := bytes >= moveBytes || i == len(entries)-1
+		if len(moving) > 0 && isDue {
 			if err := cmp.Or(ctx.Err(), d.move(moving, from)); err != nil {
 				return false, err
 			}

@@ -79,7 +79,9 @@ func decoded(serve func(request) ([]byte, error)) rpc.Handler {
 		if err := message.Decode(body, req.fields); err != nil {
 			return nil, err
 		}
-		if req.size < 0 || req.size > maxPackBytes || req.first < 0 || req.first > math.MaxUint32 {
+		validSize := req.size >= 0 && req.size <= maxPackBytes
+		validStart := req.first >= 0 && req.first <= math.MaxUint32
+		if !validSize || !validStart {
 			return nil, message.ErrMalformed
 		}
 		return serve(req)
@@ -108,7 +110,8 @@ func (s server) room(context.Context, []byte) ([]byte, error) {
 }
 
 func (s server) append(req request) ([]byte, error) {
-	if req.first == 0 && len(req.checksummed) > 0 && s.leaving() {
+	beginsPack := req.first == 0 && len(req.checksummed) > 0
+	if beginsPack && s.leaving() {
 		return nil, errLeaving
 	}
 	return nil, s.disk.append(upload{name: req.name, id: req.upload}, req.first, req.checksummed)

@@ -93,7 +93,8 @@ func (c *Client) askRoom(n cluster.Node) {
 		return
 	}
 	last := load.askedAt.Load()
-	if due := last == nil || time.Since(*last) > askRoomEvery; due && load.askedAt.CompareAndSwap(last, new(time.Now())) {
+	due := last == nil || time.Since(*last) > askRoomEvery
+	if due && load.askedAt.CompareAndSwap(last, new(time.Now())) {
 		c.calls.Start(n.Addr, methodRoom, nil, func(_ []byte, err error) { _ = c.learn(n, err) })
 	}
 }

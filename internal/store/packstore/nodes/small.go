@@ -71,7 +71,8 @@ func (d *Disk) find(name packstore.Name) (held Copy, ok bool) {
 func (d *Disk) appendSmall(packs ...segments.Record) error {
 	var bytes int64
 	for _, r := range packs {
-		if r.Size < 0 || r.Size > chunkBytes || int64(len(r.Checksummed)) != packstore.ChecksummedSize(r.Size) {
+		isSmall := r.Size >= 0 && r.Size <= chunkBytes
+		if !isSmall || int64(len(r.Checksummed)) != packstore.ChecksummedSize(r.Size) {
 			return fmt.Errorf("%s is not a small pack of %d bytes", r.Name, r.Size)
 		}
 		bytes += r.Size

@@ -158,7 +158,8 @@ func (b *Bucket) check(ctx context.Context) {
 	if b.store != store || ctx.Err() != nil {
 		return
 	}
-	if isNews := b.problem == nil || errors.Is(b.problem, errUnchecked); err != nil && isNews {
+	isNews := b.problem == nil || errors.Is(b.problem, errUnchecked)
+	if err != nil && isNews {
 		slog.Warn("this node will not write to the bucket or delete from it", "error", err)
 	}
 	b.problem = err

@@ -65,7 +65,8 @@ func (r *Record) read(in io.Reader) error {
 func (l *Log) Replay(ctx context.Context, from, to Place, found func(Record) error) error {
 	all, err := l.list()
 	for _, s := range all {
-		if isWithin := s.Number >= from.Segment && s.Number < to.Segment; err != nil || !isWithin {
+		isWithin := s.Number >= from.Segment && s.Number < to.Segment
+		if err != nil || !isWithin {
 			continue
 		}
 		if s.Number > from.Segment {

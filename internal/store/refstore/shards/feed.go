@@ -46,7 +46,8 @@ func (s *shard) await(ctx context.Context, consumer string) (*proto.Page, error)
 		if err != nil || !page.Behind {
 			return page, err
 		}
-		if moved := cursor != nil && !bytes.Equal(page.Next, cursor); moved || len(page.Next) == 0 {
+		moved := cursor != nil && !bytes.Equal(page.Next, cursor)
+		if moved || len(page.Next) == 0 {
 			advanced = time.Now()
 		}
 		req.AsOf, cursor = page.Rev, page.Next

@@ -80,7 +80,8 @@ func awaitStable(ctx context.Context, pool *conn.Pool) (all map[cluster.ShardID]
 			covered.AddAll(&r.Table.Owned)
 			all[ids[i]], claims, receiving = r.Table, claims+r.Table.Owned.Len(), receiving || r.Receiving
 		}
-		if eachHasOneOwner := claims == cluster.Slots && covered.Len() == cluster.Slots; !receiving && eachHasOneOwner {
+		eachHasOneOwner := claims == cluster.Slots && covered.Len() == cluster.Slots
+		if !receiving && eachHasOneOwner {
 			return all, waited, nil
 		}
 		// The reports are of different moments, so one round proves nothing.

@@ -50,7 +50,8 @@ func (s *Shard) Locate(ctx context.Context) (string, error) {
 			s.mu.Unlock()
 			return addr, nil
 		}
-		if isOutage := !s.failing.IsZero() && time.Since(s.failing) > timeouts.ShardCall; broken == nil && isOutage {
+		isOutage := !s.failing.IsZero() && time.Since(s.failing) > timeouts.ShardCall
+		if broken == nil && isOutage {
 			broken = time.After(outageTimeout)
 		}
 		s.wanted = time.Now()
@@ -117,7 +118,8 @@ func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 		}
 		unchecked := min(time.Since(s.searched), time.Since(began)+timeouts.Stall)
 		needless := unchecked < patience || s.ledWithin(timeouts.Stall) == s.target
-		if rationed := alive && s.search == nil; rationed && !needless {
+		rationed := alive && s.search == nil
+		if rationed && !needless {
 			needless = !s.Pool.doubts.Allow()
 		}
 		if needless && s.target != "" {

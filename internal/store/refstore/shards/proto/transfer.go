@@ -48,7 +48,8 @@ func (t Transfer) Set() cluster.SlotSet {
 func (t Transfer) Possible(source *Table) bool {
 	for slot, generation := range t.Slots {
 		s := source.Slots[slot]
-		if mayGive := s.State == Owned || s.State == Frozen && s.Peer == t.To; s.Generation != generation || !mayGive {
+		mayGive := s.State == Owned || s.State == Frozen && s.Peer == t.To
+		if s.Generation != generation || !mayGive {
 			return false
 		}
 	}

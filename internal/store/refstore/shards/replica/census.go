@@ -74,7 +74,8 @@ func censusPage(rows *rowset.Set, req *proto.CensusRequest) (chosen [][]byte, ne
 		first := packstore.Name{Slot: slot}.Key()
 		for row := range rows.From([]byte(max(string(first[:]), string(req.Start))), first[:2]) {
 			h, _ := proto.DecodeHolding(row, nodes[:0]) // This member encoded it.
-			if full := size >= censusPageBytes || seen >= censusPageRows; full && h.Name != last {
+			full := size >= censusPageBytes || seen >= censusPageRows
+			if full && h.Name != last {
 				return chosen, bytes.Clone(row[:packstore.NameBytes])
 			}
 			last, nodes, seen = h.Name, h.Nodes, seen+1

@@ -63,7 +63,8 @@ func (r *replica) changesSince(v snapshot, req *proto.ScanRequest, l *rangeLog, 
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if overlaps := l.from <= req.Since && req.Since <= l.to+LogWindow; !overlaps || l.from == 0 {
+	overlaps := l.from <= req.Since && req.Since <= l.to+LogWindow
+	if !overlaps || l.from == 0 {
 		if v.rev-req.Since > revisions {
 			return nil, false
 		}

@@ -86,7 +86,8 @@ func (r *replica) stepDerived(t *derivedTable, see func(snapshot) error) (seen b
 			t.rev = 0
 			return nil
 		}
-		if behind := t.rev < v.rev || len(t.outdated) > 0; behind || err != nil {
+		behind := t.rev < v.rev || len(t.outdated) > 0
+		if behind || err != nil {
 			return err
 		}
 		if err := t.scan(v); err != nil || !bytes.Equal(t.unscanned, t.span.End) {

@@ -29,7 +29,8 @@ func (f *feeder) pass(ctx context.Context) error {
 	for err == nil && f.at.rev < end {
 		err = f.offerLog(ctx)
 	}
-	if isDue := f.at.rescan != "" && !time.Now().Before(f.rested); isDue && err == nil {
+	isDue := f.at.rescan != "" && !time.Now().Before(f.rested)
+	if isDue && err == nil {
 		began := time.Now()
 		err = f.offerRescan(ctx)
 		rest := time.Since(began) * time.Duration(f.rests())

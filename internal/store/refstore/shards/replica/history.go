@@ -20,7 +20,8 @@ func (r *replica) serveHistory(_ context.Context, in []byte, out *proto.Response
 	}
 	return r.withSnapshot(lengthy, 0, func(v snapshot) error {
 		since, slot := req.Since.Rev, req.Key.Slot()
-		if sameLog := req.Since.RecoveryEpoch == v.table.RecoveryEpoch && since <= v.rev; !sameLog || since == 0 {
+		sameLog := req.Since.RecoveryEpoch == v.table.RecoveryEpoch && since <= v.rev
+		if !sameLog || since == 0 {
 			return proto.ErrCompacted
 		}
 		then, err := r.tableAt(v.at(since))

@@ -56,7 +56,8 @@ func (t *labelTable) find(q proto.LabelQuery, owned *cluster.SlotSet) []refstore
 		for _, ref := range found {
 			distinct[ref.Key.Name] = true
 		}
-		if filled := len(distinct) >= q.Limit || depth == q.Depth; filled || !more {
+		filled := len(distinct) >= q.Limit || depth == q.Depth
+		if filled || !more {
 			return q.Choose(found)
 		}
 	}

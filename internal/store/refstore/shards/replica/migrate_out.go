@@ -85,7 +85,8 @@ func (r *replica) release(ctx context.Context, t proto.Transfer) error {
 	_, err = r.editTable(ctx, func(_ snapshot, e *tableEdit) error {
 		for slot, generation := range t.Slots {
 			s := &e.slots[slot]
-			if isFrozenForIt := s.State == proto.Frozen && s.Generation == generation; safe.Has(slot) && isFrozenForIt {
+			isFrozenForIt := s.State == proto.Frozen && s.Generation == generation
+			if safe.Has(slot) && isFrozenForIt {
 				s.State = proto.Stale
 			}
 		}

@@ -31,7 +31,8 @@ func (r *replica) recoveryEpoch() uint64 { return r.etcd.RecoveryEpoch() }
 func (r *replica) recovering() bool {
 	recoveryEpoch := r.recoveryEpoch()
 	known := r.table.Load()
-	if isFinished := known != nil && known.RecoveryEpoch >= recoveryEpoch; recoveryEpoch == 0 || isFinished {
+	isFinished := known != nil && known.RecoveryEpoch >= recoveryEpoch
+	if recoveryEpoch == 0 || isFinished {
 		return false
 	}
 	current := false

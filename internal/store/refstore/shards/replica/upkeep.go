@@ -89,7 +89,8 @@ func (h *history) note(now time.Time, rev, used int64) {
 // due returns the revision to compact to now, or zero. It keeps pinned, unless that is too old.
 func (h *history) due(now time.Time, pinned int64) int64 {
 	rested, grown := now.Sub(h.compacted.at), h.used > h.leastUsed/3*4
-	if isDue := rested >= maxCompactInterval || grown; rested < minCompactInterval || !isDue {
+	isDue := rested >= maxCompactInterval || grown
+	if rested < minCompactInterval || !isDue {
 		return 0
 	}
 	var rev int64

@@ -123,7 +123,8 @@ func (f *mux) poll(ctx context.Context, r refstore.Range, from place) *proto.Wat
 	defer timeout.Stop()
 	for {
 		replies, grown := f.latest()
-		if grown == nil || len(replies) > 0 && reply.Next < replies[0].from {
+		hasFallenBehind := len(replies) > 0 && reply.Next < replies[0].from
+		if grown == nil || hasFallenBehind {
 			return nil
 		}
 		for _, shared := range replies {

@@ -208,7 +208,8 @@ func (w *watch) run(ctx context.Context, resumed bool, yield func(refstore.Chang
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if resumed && first && !yield(opening) {
+		opens := resumed && first
+		if opens && !yield(opening) {
 			return nil
 		}
 		if more, err := w.deliver(yield); !more {
