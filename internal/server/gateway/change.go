@@ -164,7 +164,7 @@ func (ch *change) check(c *Call, u protocol.Update) error {
 	}
 	switch {
 	case landing && len(ch.updates) > 1:
-		return Problemf(http.StatusUnprocessableEntity, "a change for the landing queue must be pushed on its own")
+		return Problemf(http.StatusUnprocessableEntity, "a change for the merge queue must be pushed on its own")
 	case ch.atomic && len(ch.updates) > 1:
 		return Problemf(http.StatusUnprocessableEntity,
 			"several refs cannot be updated atomically, so nothing was changed; push without --atomic")

@@ -56,7 +56,7 @@ func (o options) check(landing bool) error {
 	}
 	known, what := []string{optionCreateOnly, optionLenient, optionMirror}, "a push to a ref"
 	if landing {
-		known, what = []string{mergequeue.OptionMerge, mergequeue.OptionSquash}, "a push to the landing queue"
+		known, what = []string{mergequeue.OptionMerge, mergequeue.OptionSquash}, "a push to the merge queue"
 	}
 	for _, option := range o.own {
 		if !slices.Contains(known, option) {

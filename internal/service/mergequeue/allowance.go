@@ -46,7 +46,7 @@ const (
 var (
 	errLarge     = &push.Refusal{Reason: reasonLarge, Message: "this change must be sent again as a large one"}
 	errTryFirst  = &push.Refusal{Reason: reasonTryFirst, Message: "this change must be tried outside the queue"}
-	errTooCostly = &push.Refusal{Reason: push.BadPack, Message: "merging this change costs more than the landing queue " +
+	errTooCostly = &push.Refusal{Reason: push.BadPack, Message: "merging this change costs more than the merge queue " +
 		"allows; rebase it yourself and push again, or land it in parts"}
 )
 

@@ -172,7 +172,7 @@ func (l *Lander) check(ctx context.Context, req push.Request, c *change) (err er
 		return &push.Refusal{Reason: push.BadName, Message: err.Error()}
 	}
 	if c.tip.IsZero() {
-		return &push.Refusal{Reason: push.BadName, Message: "the landing queue holds no refs to delete"}
+		return &push.Refusal{Reason: push.BadName, Message: "the merge queue holds no refs to delete"}
 	}
 	if err := push.MayPush(c.repo, c.ref, c.pusher); err != nil {
 		return err
@@ -187,7 +187,7 @@ func (l *Lander) check(ctx context.Context, req push.Request, c *change) (err er
 	req.Commands = []protocol.Update{{Ref: c.ref, New: c.tip}}
 	if c.commits, c.pack, err = l.config.Pusher.Extract(ctx, req); err == nil && len(c.commits) > maxSentCommits {
 		err = &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf(
-			"the landing queue takes up to %d commits at a time, and this is %d; if most have landed, rebase the rest onto %s",
+			"the merge queue takes up to %d commits at a time, and this is %d; if most have landed, rebase the rest onto %s",
 			maxCommits, len(c.commits), c.ref)}
 	}
 	if len(c.commits) == 0 {

@@ -29,7 +29,7 @@ const (
 	stalledAfter = 10 * time.Second
 )
 
-var errQueueFull = &push.Refusal{Reason: push.Busy, Message: "the landing queue is full; try again shortly"}
+var errQueueFull = &push.Refusal{Reason: push.Busy, Message: "the merge queue is full; try again shortly"}
 
 // queues holds the branches for which changes wait on this node. Each has a goroutine while it does.
 type queues struct {

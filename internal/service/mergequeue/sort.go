@@ -73,7 +73,7 @@ func (l *landing) sort(ctx context.Context, c *change) (*onBranch, error) {
 	}
 	if len(l.todo) > maxCommits {
 		return nil, &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf(
-			"the landing queue takes up to %d commits at a time, and this is %d", maxCommits, len(l.todo))}
+			"the merge queue takes up to %d commits at a time, and this is %d", maxCommits, len(l.todo))}
 	}
 	// Newest first, so that a base is usually met before those that it stands in for.
 	for _, pushed := range l.todo {

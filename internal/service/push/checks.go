@@ -22,7 +22,7 @@ func (p *push) requireChecks(ctx context.Context, repo *cluster.Repo, u *update)
 	if p.ByQueue {
 		required = rule.Tests()
 	} else if len(rule.Approvals()) > 0 && exists {
-		return refuse(Policy, "this branch needs each commit to be approved, so it moves only through the landing queue: %s", advice)
+		return refuse(Policy, "this branch needs each commit to be approved, so it moves only through the merge queue: %s", advice)
 	}
 	verdict, err := checks.VerdictOn(ctx, p.store.RefDB, repo.ID, u.New, required)
 	if err != nil || verdict.State == checks.Success {

@@ -99,7 +99,7 @@ func (e *entries) Close() error             { return nil }
 
 func (e *entries) Write(p []byte) (int, error) {
 	if len(e.data)+len(p) > maxExtractBytes {
-		return 0, refuse(BadPack, "the landing queue takes changes of up to %d MiB; land this one in parts",
+		return 0, refuse(BadPack, "the merge queue takes changes of up to %d MiB; land this one in parts",
 			maxExtractBytes>>20)
 	}
 	const copies = 3 // here, as a pack, and in the message to the queue

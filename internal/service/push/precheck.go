@@ -142,13 +142,13 @@ func (p *push) checkRules(repo *cluster.Repo, u *update) error {
 	}
 	switch rule := repo.RuleFor(u.Ref); {
 	case strings.HasPrefix(u.Ref, cluster.QueuePrefix):
-		return refuse(BadName, "%s is the landing queue, and holds no refs", cluster.QueuePrefix)
+		return refuse(BadName, "%s is the merge queue, and holds no refs", cluster.QueuePrefix)
 	case cluster.KeptForQueue(u.Ref):
 		return p.checkQueueRef(u)
 	case p.Landed != nil, p.ByQueue:
 		return nil // the queue has asked MayPush about each change
 	case rule.QueueOnly && !u.New.IsZero():
-		return refuse(Policy, "this branch moves only through the landing queue: git push origin HEAD:%s%s",
+		return refuse(Policy, "this branch moves only through the merge queue: git push origin HEAD:%s%s",
 			cluster.QueuePrefix, strings.TrimPrefix(u.Ref, headsPrefix))
 	case rule.NoDelete && u.New.IsZero():
 		return p.refuseByRule(rule, "deleting this ref", "--allow-delete")
