@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"coppice.dev/coppice/internal/client/backup"
@@ -59,7 +60,7 @@ To put back one branch after a force-push or a deletion, see ` + "`coppice ref r
 	}, func(w io.Writer, done copied) {
 		fmt.Fprintf(w, "Restored %s from backup %s, of %s at %s: %s\n", cmd.Flags().Arg(0), done.ID, done.Repo, timeOr(done.Began, ""), done)
 		if done.Credentials > 0 && !*credentials {
-			fmt.Fprintf(w, "Its %d credentials were left out, since --credentials was not given.\n", done.Credentials)
+			fmt.Fprintln(w, "Its credentials were left out, since --credentials was not given.")
 		}
 	})
 }
@@ -72,10 +73,14 @@ type copied struct {
 }
 
 func (c copied) String() string {
-	return fmt.Sprintf("%d refs, %s. Copied %s in %.1fs.", c.Refs, inBytes(c.Bytes), inBytes(c.Copied), c.Seconds)
+	return fmt.Sprintf("%s, %s. Copied %s in %.1fs.", counted(c.Refs, "ref"), inBytes(c.Bytes), inBytes(c.Copied), c.Seconds)
 }
 
 func inBytes(n int64) string { return humanize.IBytes(uint64(n)) }
+
+func counted[N int | int64](n N, noun string) string {
+	return fmt.Sprint(n, " ", english.PluralWord(int(n), noun, ""))
+}
 
 func runJob(cmd *cobra.Command, args []string, credentials bool, work func(*backup.Job) (backup.Summary, error)) (copied, error) {
 	began := time.Now()
@@ -167,6 +172,6 @@ func backupsPruneCommand() *cobra.Command {
 		}
 		return backup.Prune(cmd.Context(), store, *keep)
 	}, func(w io.Writer, done backup.Pruned) {
-		fmt.Fprintf(w, "Removed %d backups and kept %d. Freed %s.\n", len(done.Removed), len(done.Kept), inBytes(done.Bytes))
+		fmt.Fprintf(w, "Removed %s and kept %d. Freed %s.\n", counted(len(done.Removed), "backup"), len(done.Kept), inBytes(done.Bytes))
 	})
 }

@@ -65,9 +65,10 @@ func followCheck(cmd *cobra.Command, repo string) (report fsck.Report, err error
 func checked(r fsck.Report) string {
 	var files string
 	if r.LFSFiles > 0 {
-		files = fmt.Sprintf(" %d files in Git LFS,", r.LFSFiles)
+		files = fmt.Sprintf(" %s in Git LFS,", counted(r.LFSFiles, "file"))
 	}
-	return fmt.Sprintf("%d refs, %d objects,%s %d packs of %.1f MiB", r.Refs, r.Objects, files, r.Packs, float64(r.Bytes)/(1<<20))
+	return fmt.Sprintf("%s, %s,%s %s of %.1f MiB",
+		counted(r.Refs, "ref"), counted(r.Objects, "object"), files, counted(r.Packs, "pack"), float64(r.Bytes)/(1<<20))
 }
 
 func showReport(w io.Writer, r fsck.Report) {

@@ -113,7 +113,7 @@ func importBar(p *importer.Progress, allRefs int64) string {
 }
 
 func showImport(w io.Writer, done imported) {
-	fmt.Fprintf(w, "Imported %d refs into %s in %.1fs. Its trunk is %s.\n", done.Refs, done.URL, done.Seconds, done.Trunk)
+	fmt.Fprintf(w, "Imported %s into %s in %.1fs. Its trunk is %s.\n", counted(done.Refs, "ref"), done.URL, done.Seconds, done.Trunk)
 	if done.LFSFiles > 0 {
 		fmt.Fprintf(w, "It has the source's %s in Git LFS.\n", english.Plural(done.LFSFiles, "file", ""))
 	}

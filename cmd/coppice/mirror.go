@@ -137,8 +137,8 @@ func (m *mirroring) round(opened *mirror.Mirror, inStep time.Time) mirrorReport 
 	var progress importer.Progress
 	report := mirrorReport{Time: time.Now(), InStep: inStep}
 	tell, stop := showBar(m.cmd.ErrOrStderr(), func(bool) string {
-		return fmt.Sprintf("catching up for %v: %s sent, %d refs",
-			time.Since(report.Time).Round(time.Second), inBytes(progress.Bytes.Load()), progress.Refs.Load())
+		return fmt.Sprintf("catching up for %v: %s sent, %s",
+			time.Since(report.Time).Round(time.Second), inBytes(progress.Bytes.Load()), counted(progress.Refs.Load(), "ref"))
 	})
 	defer stop(false)
 	progress.Tell = tell
