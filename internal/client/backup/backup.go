@@ -106,7 +106,7 @@ func (b *run) do(ctx context.Context) (err error) {
 	return nil
 }
 
-// measure finds the totals, which are only for show.
+// measure raises the totals from those of the latest backup. They are only for show.
 func (b *run) measure(ctx context.Context) {
 	var refs, bytes int64
 	shared := map[line.ID]int64{}
@@ -119,8 +119,8 @@ func (b *run) measure(ctx context.Context) {
 		for id, size := range m.Shared {
 			bytes, shared[id] = bytes+size-shared[id], size
 		}
-		b.TotalRefs.Store(refs)
-		b.TotalBytes.Store(bytes)
+		b.TotalRefs.Store(max(refs, b.TotalRefs.Load()))
+		b.TotalBytes.Store(max(bytes, b.TotalBytes.Load()))
 	}
 }
 

@@ -343,3 +343,15 @@ func TestARestoreIsOneLargeWrite(t *testing.T) {
 		t.Errorf("a restore of %d bytes made %d small writes", restored.Bytes, packs.count.Load())
 	}
 }
+
+func TestARepeatKnowsItsTotalsBeforeItHasMeasured(t *testing.T) {
+	w, store := newWorld(t), folder(t.TempDir())
+	w.grow("main", "main", 1)
+	first := must(w.job(store, "demo").Backup(t.Context()))
+	w.at(transfer.Measure.Name, 0, func() error { return errCut })
+	job := w.job(store, "demo")
+	must(job.Backup(t.Context()))
+	if refs, bytes := job.TotalRefs.Load(), job.TotalBytes.Load(); refs != first.Refs || bytes != first.Bytes {
+		t.Errorf("it expected %d refs and %d bytes, after a backup of %d and %d", refs, bytes, first.Refs, first.Bytes)
+	}
+}

@@ -108,6 +108,10 @@ func (b *run) takeFrom(ctx context.Context, dir, id string, lasting map[string]i
 	if err != nil {
 		return err
 	}
+	if dir == backupsDir {
+		b.TotalRefs.Store(s.Refs)
+		b.TotalBytes.Store(s.Bytes)
+	}
 	for name, f := range s.files {
 		if lasting[name] == f.Size {
 			f.Used = max(f.Used, b.writer.files[name].Used)
