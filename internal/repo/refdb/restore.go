@@ -47,12 +47,15 @@ func (db *DB) restore(ctx context.Context, r *Record, pending *PendingPack) erro
 		txn, began := refstore.Txn{Relies: relies, Steps: []refstore.Step{r.put()}}, clock.Now()
 		pending.guard(&txn)
 		r.Seen = db.epoch()
-		if r.Version, _, err = db.swap(ctx, txn); err == nil {
+		var found []*Record
+		if r.Version, found, err = db.swap(ctx, txn); err == nil {
 			db.publish(ctx, began, r)
 		}
-		if _, fenced := errors.AsType[*refstore.FencedError](err); !fenced {
+		leaseChanged := found != nil && found[0].Version == refstore.Absent
+		if _, fenced := errors.AsType[*refstore.FencedError](err); !fenced && !leaseChanged {
 			return err
 		}
+		pending.observe(found)
 	}
 	return ErrOutdated
 }
