@@ -14,4 +14,7 @@ base. The slice that has the end of the line, or the first root after the last g
 older backup useless. So a repository remembers the ids of its last 32 backups, and forgets the later ones when its folders are put back.
 A backup that it does not remember fills only a gap whose end can be compared.
 
-**Test.** `TestABackupOfAnUndoneFutureFillsNoGap` in `internal/client/backup`.
+**Third fix.** A repeat backup made the same mistake. Where the cluster had lost the pack with the last saved root, it took that root on trust,
+and so finished with other commits in place of the tip's. It now does so only for a backup that the repository remembers, and otherwise fails.
+
+**Tests.** `TestABackupOfAnUndoneFutureFillsNoGap` and `TestABackupOfAnUndoneFutureStandsInForNoLostPack` in `internal/client/backup`.

@@ -214,7 +214,8 @@ func TestAStoreHoldsTheBackupsOfOneRepository(t *testing.T) {
 	w.backup(store)
 }
 
-func TestARepeatNoticesThatEveryDiskWasPutBack(t *testing.T) {
+// putBack returns a world and its backup, which has another commit at the second position of topic.
+func putBack(t *testing.T) (*world, Store) {
 	w, store := newWorld(t), folder(t.TempDir())
 	w.grow("topic", "topic", 1)
 	old := w.Record(full("topic"))
@@ -222,9 +223,26 @@ func TestARepeatNoticesThatEveryDiskWasPutBack(t *testing.T) {
 	w.backup(store)
 	step := refstore.Step{Key: old.Key, Expect: w.Record(full("topic")).Version, Put: old.Encode()}
 	must(w.Refs.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{step}}))
+	check(w.catalog.Update(t.Context(), func(s *cluster.State) error { s.Repos["demo"].Backups = nil; return nil }))
 	w.grow("topic", "topic", 1)
+	return w, store
+}
+
+func TestARepeatNoticesThatEveryDiskWasPutBack(t *testing.T) {
+	w, store := putBack(t)
 	w.backup(store)
 	w.restore(store).wantTips(w.tips())
+}
+
+func TestABackupOfAnUndoneFutureStandsInForNoLostPack(t *testing.T) {
+	w, store := putBack(t)
+	l := w.Record(full("topic")).Line
+	check(w.Store.RefDB.MarkLost(t.Context(), l.Name, l.Packs[1]))
+	for range 2 {
+		if _, err := w.job(store, "demo").Backup(t.Context()); err == nil || !strings.Contains(err.Error(), l.Ref) {
+			t.Errorf("a backup with another commit in place of the tip: %v", err)
+		}
+	}
 }
 
 func TestALostPackFailsABackupUnlessItWasSavedBefore(t *testing.T) {
@@ -354,4 +372,28 @@ func TestARepeatKnowsItsTotalsBeforeItHasMeasured(t *testing.T) {
 	if refs, bytes := job.TotalRefs.Load(), job.TotalBytes.Load(); refs != first.Refs || bytes != first.Bytes {
 		t.Errorf("it expected %d refs and %d bytes, after a backup of %d and %d", refs, bytes, first.Refs, first.Bytes)
 	}
+}
+
+// lateAnswers answers for a directory's marker while the first renewal of a lease awaits its own answer.
+type lateAnswers struct{ *refstore.Memory }
+
+func (s lateAnswers) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	quarters := map[refstore.Kind]time.Duration{refstore.KindPin: 2, refstore.KindMarker: 11}
+	defer time.Sleep(quarters[txn.Steps[0].Key.Kind] * refdb.RenewEvery / 4)
+	return s.Memory.Swap(ctx, txn)
+}
+
+func TestARestoreSendsNothingAgainBecauseALeaseWasRenewed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, store := newWorld(t), folder(t.TempDir())
+		w.grow("x/y", "x/y", 1)
+		w.backup(store)
+		job, slow := w.job(store, "copy"), refdb.New(lateAnswers{w.Refs}, w.Index, w.catalog)
+		job.Cluster = &unhooked{transfer.Service{Store: objectdb.NewStore(slow, w.Packs, w.Index, 1<<20), Catalog: w.catalog}}
+		if restored := must(job.Restore(t.Context(), "")); job.Copied.Load() != restored.Bytes {
+			t.Errorf("a restore of %d bytes sent %d", restored.Bytes, job.Copied.Load())
+		}
+		time.Sleep(time.Minute) // for the release of the lease
+		w.checked("copy").wantTips(w.tips())
+	})
 }

@@ -38,6 +38,7 @@ type cursor struct {
 	stop func()
 	// waiting has been read, and is beyond the refs that were asked for.
 	waiting *savedRef
+	doubted bool
 }
 
 // checkSuccession refuses a store unless its latest backup is of this repository, or is the one from which it was
@@ -125,14 +126,14 @@ func (b *run) takeFrom(ctx context.Context, dir, id string, lasting map[string]i
 			}
 		}
 	}
-	refs := &cursor{}
+	refs := &cursor{doubted: b.subject.Doubts(id)}
 	refs.next, refs.stop = iter.Pull2(entries[savedRef](ctx, s, partRefs))
 	b.earlier.cursors = append(b.earlier.cursors, refs)
 	for l, err := range entries[savedLine](ctx, s, partLines) {
 		if err != nil {
 			return err
 		}
-		b.offer(b.shared, l.Line, l.Slices)
+		b.offer(b.shared, l.Line, l.Slices, refs.doubted)
 	}
 	for piece, err := range entries[logPiece](ctx, s, partLog) {
 		if err != nil {
@@ -170,7 +171,7 @@ func (b *run) recall(upTo string) error {
 			if c.waiting.Line.Ref > upTo {
 				break
 			}
-			b.offer(b.private, c.waiting.Line, c.waiting.Slices)
+			b.offer(b.private, c.waiting.Line, c.waiting.Slices, c.doubted)
 			c.waiting = nil
 		}
 	}
@@ -178,7 +179,7 @@ func (b *run) recall(upTo string) error {
 }
 
 // offer keeps the usable ones of some earlier slices, unless others of that line go further.
-func (b *run) offer(to holdings, l transfer.Line, saved []savedSlice) {
+func (b *run) offer(to holdings, l transfer.Line, saved []savedSlice, doubted bool) {
 	tidy := sizeOf(saved) < smallBytes
 	if i := slices.IndexFunc(saved, func(s savedSlice) bool { return !b.reusable(s.Spans, tidy) }); i >= 0 {
 		saved = saved[:i]
@@ -190,7 +191,7 @@ func (b *run) offer(to holdings, l transfer.Line, saved []savedSlice) {
 	if len(saved)-large >= maxSmallSlices {
 		saved = saved[:large]
 	}
-	offered, had := &holding{ref: l.Ref, slices: saved}, to[l.ID]
+	offered, had := &holding{ref: l.Ref, slices: saved, doubted: doubted}, to[l.ID]
 	if had == nil || offered.last().Last > had.last().Last {
 		to[l.ID] = offered
 	}

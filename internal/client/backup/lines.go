@@ -19,11 +19,15 @@ type holding struct {
 	slices []savedSlice
 	// checked is set once the last of them is known to be the cluster's.
 	checked bool
+	// doubted is set if they come from a checkpoint, or a backup that the repository does not remember.
+	doubted bool
 }
 
 type holdings map[line.ID]*holding
 
 func (h *holding) last() transfer.Slice { return endOf(h.slices) }
+
+func (h *holding) needsProof() bool { return h.doubted && !h.checked }
 
 func endOf(saved []savedSlice) (last transfer.Slice) {
 	if len(saved) > 0 {
@@ -92,7 +96,7 @@ func (b *run) saveShared(ctx context.Context, lines []transfer.Line) error {
 	}
 	for _, l := range lines {
 		if h := b.private[l.ID]; h != nil && b.shared[l.ID] == nil {
-			b.shared[l.ID] = &holding{ref: h.ref, slices: slices.Clip(h.slices)}
+			b.shared[l.ID] = &holding{ref: h.ref, slices: slices.Clip(h.slices), doubted: h.needsProof()}
 		}
 	}
 	lines = slices.DeleteFunc(lines, func(l transfer.Line) bool { return b.lends(l.AsBase()) })
@@ -116,8 +120,8 @@ func (b *run) copyLines(ctx context.Context, into holdings, lines []transfer.Lin
 			wants = nil
 			for _, l := range lines {
 				if !gone[l.ID] && !into.have(l) {
-					last := into.of(l).last()
-					wants = append(wants, transfer.Want{Line: l, After: last.Last, Root: last.Root})
+					h := into.of(l)
+					wants = append(wants, transfer.Want{Line: l, After: h.last().Last, Root: h.last().Root, Doubted: h.needsProof()})
 				}
 			}
 			return b.copySlices(ctx, into, wants, gone)

@@ -60,7 +60,7 @@ func (j *Job) Mend(ctx context.Context, id string) (_ Mended, err error) {
 	if m.subject, err = firstCall(ctx, j, transfer.Describe, transfer.Subject{Name: j.Repo}); err != nil {
 		return m.done, err
 	}
-	m.done.Foreign = m.from.Origin != m.subject.Origin && m.from.ID != m.subject.RestoredFrom
+	m.done.Foreign = m.from.Origin != m.subject.Origin && m.subject.Doubts(m.from.ID)
 	for _, kind := range []refstore.Kind{refstore.KindRef, refstore.KindPin, refstore.KindLFS} {
 		for listing, more := (transfer.LossListing{Repo: m.subject.Repo, Kind: kind}), true; more; {
 			page, err := call(ctx, j, transfer.ListLosses, listing)
@@ -138,10 +138,10 @@ func visit[T any](all iter.Seq2[T, error], see func(T)) error {
 
 // fit chooses what to send for a loss, and notes what the backup lacks. It reports whether there is anything to send.
 func (m *mending) fit(p *patch) bool {
-	doubted := !slices.Contains(m.subject.Backups, m.from.ID)
+	doubted := m.subject.Doubts(m.from.ID)
 	switch end := endOf(p.saved); {
 	case doubted && p.endsUnseen():
-		m.lacks(fmt.Sprintf("proof that its commits are those of %s, and the cluster does not remember making it", p.Line.Ref))
+		m.lacks(fmt.Sprintf("proof that its commits are those of %s, and the cluster does not remember it: try another with --backup", p.Line.Ref))
 	case p.Gaps != nil:
 		p.chooseSlices(doubted)
 		for _, gap := range p.Gaps {

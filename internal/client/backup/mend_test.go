@@ -233,3 +233,14 @@ func TestABranchIsMendedThoughItsTipHasMovedOnToABase(t *testing.T) {
 		t.Errorf("%+v, and then %+v", done, report.Failures)
 	}
 }
+
+func TestARestoredRepositoryTakesTheEarlierBackupsForItsOwn(t *testing.T) {
+	t.Parallel()
+	w, earlier, later := newWorld(t), folder(t.TempDir()), folder(t.TempDir())
+	w.grow("main", "main", 1)
+	w.backup(earlier)
+	w.backup(later)
+	if done := w.restore(later).mend(earlier); done.Foreign {
+		t.Errorf("got %+v", done)
+	}
+}

@@ -140,8 +140,10 @@ func (s *Service) answer(ctx context.Context, g *slicing, out io.Writer) Outcome
 
 // differs compares the last root that the caller has with the line's, unless the cluster has lost that.
 func (s *Service) differs(ctx context.Context, g *slicing) (bool, error) {
-	if g.After == 0 || g.line.Packs[g.line.PackAt(g.After)].Lost {
+	if g.After == 0 {
 		return false, nil
+	} else if g.line.Packs[g.line.PackAt(g.After)].Lost {
+		return g.Doubted, nil
 	}
 	p, err := pack.Open(ctx, packstore.Uncached(s.Store.Packs), g.line.Packs[g.line.PackAt(g.After)].Location)
 	if err != nil {

@@ -1,6 +1,8 @@
 package transfer
 
 import (
+	"slices"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/git/object"
@@ -85,6 +87,11 @@ type Description struct {
 	Credentials [][]byte
 }
 
+// Doubts reports whether a backup may have other commits than the repository has at the same positions.
+func (d Description) Doubts(backup string) bool {
+	return backup != d.RestoredFrom && !slices.Contains(d.Backups, backup)
+}
+
 // Listing asks for the next records after a name, of which there are none at the end, or for the refs of Names that exist.
 type Listing struct {
 	Repo  cluster.RepoID
@@ -106,6 +113,8 @@ type Want struct {
 	Line  Line
 	After line.Position
 	Root  object.ID
+	// Doubted has Root count as another if the cluster has lost its own.
+	Doubted bool
 }
 
 // Outcome ends the answer to a Want. Unless it has a Slice, any chunks before it count for nothing. If it says nothing at
