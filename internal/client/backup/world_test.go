@@ -48,6 +48,9 @@ func must[T any](value T, err error) T {
 
 func check(err error) { must(0, err) }
 
+// The compressor makes a channel when it is first used, which must not be within one test's bubble.
+var _ = encodePage([]int{0})
+
 // errCut is a failure that is not retried.
 var errCut = &api.Error{Status: http.StatusTeapot, Message: "cut off"}
 
