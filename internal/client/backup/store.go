@@ -17,7 +17,7 @@ import (
 
 // Store is a folder or a bucket. A name is a folder of it, a slash and a file's name.
 type Store interface {
-	// Put returns once a file is durable. No reader sees part of it.
+	// Put returns once a file is durable, and does not keep data. No reader sees part of the file.
 	Put(ctx context.Context, name string, data []byte) error
 	// Get returns a range of a file, or as much of it as there is. A negative size means the whole file. A missing file is
 	// fs.ErrNotExist.

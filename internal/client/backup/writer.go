@@ -12,9 +12,12 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-const uploadsAtOnce = 8
+const uploadsAtOnce = 16
 
 var bundleBytes = limit.Of(8<<20, 8<<10)
+
+// spareBundles saves a quarter of the time of a bulk backup (journal/backups.md).
+var spareBundles = sync.Pool{New: func() any { return new(make([]byte, 0, bundleBytes)) }}
 
 // writer packs bytes into bundles, and stores files in the background. It is for one goroutine.
 type writer struct {
@@ -44,7 +47,7 @@ func newWriter(ctx context.Context, store Store) *writer {
 func (w *writer) Write(data []byte) (int, error) {
 	for rest := data; len(rest) > 0; {
 		if w.bundle == nil {
-			w.name, w.bundle = newName(dataDir), make([]byte, 0, bundleBytes)
+			w.name, w.bundle = newName(dataDir), *spareBundles.Get().(*[]byte)
 		}
 		n := min(len(rest), bundleBytes-len(w.bundle))
 		w.bundle, rest = append(w.bundle, rest[:n]...), rest[n:]
@@ -78,9 +81,9 @@ func checksum(data []byte) uint32 {
 }
 
 func (w *writer) closeBundle() {
-	if w.bundle != nil {
+	if bundle := w.bundle; bundle != nil {
 		w.endSpan()
-		w.upload(w.name, w.bundle)
+		w.upload(w.name, bundle, func() { spareBundles.Put(new(bundle[:0])) })
 		w.bundle, w.start = nil, 0
 	}
 }
@@ -88,12 +91,13 @@ func (w *writer) closeBundle() {
 // put begins to store a file, and returns its name.
 func (w *writer) put(data []byte) string {
 	name := newName(dataDir)
-	w.upload(name, data)
+	w.upload(name, data, func() {})
 	return name
 }
 
-func (w *writer) upload(name string, data []byte) {
+func (w *writer) upload(name string, data []byte, release func()) {
 	w.uploads.Go(func() error {
+		defer release()
 		stored, err := file{Name: name, Size: int64(len(data)), SHA256: digest(data)}, w.store.Put(w.ctx, name, data)
 		stored.Used = stored.Size
 		w.mu.Lock()
