@@ -77,10 +77,51 @@ The median rose by under 1 ms. A third run's figures were lost behind the warnin
 | Alone | 24.8, 18.4 | 21.2, 21.6 |
 | Beside a first backup | 36.2, 40.0 | 20.8, 23.2 |
 
-The restores that followed took 8 s and 357 MiB, and counted 836 and 936 MiB as copied for 680. We did not find out why.
+The restores that followed took 8 s and 357 MiB, and counted 836 and 936 MiB as copied for 680. A busy machine showed the same, with 366 for 325.
+There a swap had met a renewal of its own pack's lease, which failed the whole batch, and the batch was sent again. Such a swap is now repeated.
 
 | 1 GiB of trunk, seconds | |
 |---|---|
 | `dd` with a sync | 0.49, 0.51, 0.55 |
 | Backup | 1.5, 1.6, 1.6 |
 | Restore, which writes three replicas to that disk | 1.9, 1.9, 1.9 |
+
+### 3 million branches
+
+This is one run of `ROUNDS=0 UNCHECKED=1 scripts/bench backup` on the quiet machine, at b605db86 with minor changes. Making the branches and
+the first backup took under 13 minutes together, so the backup meets the aim of 15, though its own time was not captured. A repeat took
+38.5 s in 144 MiB. The restore was not reached.
+
+### Faster bulk
+
+Each row of 909d8888 was timed twice in each of three runs, on 1 GiB. The first run's host was busy. Every row also has ce53b511, in which the node
+writes each slice straight to the answer, and not through a pipe. We had guessed that the pipe was the limit, but the first row is no better than the 1.5 to 1.6 s above.
+
+| Seconds | Run 1 | Run 2 | Run 3 | Client's most memory, MiB |
+|---|---|---|---|---|
+| No pipe, and nothing else | 2.5, 2.4 | 1.8, 1.6 | 1.4, 1.4 | 168 |
+| Hashing each bundle beside storing it | 2.4, 2.5 | 1.6, 1.3 | 1.5, 1.2 | 148 |
+| Storing 16 bundles at once, and not 8 | 2.4, 2.1 | 1.6, 1.2 | 1.5, 1.3 | 159 |
+| Reusing the bundles' buffers | 1.9, 1.9 | 1.3, 1.1 | 1.3, 1.1 | 122 |
+| **The last two together** | 2.0, 1.7 | 1.3, 1.0 | 1.1, 1.1 | 127 |
+| The first row, into memory | 1.9 | 1.3 | 1.4 | 143 |
+| `dd` with a sync | 0.70 | 0.52 | 0.48 | |
+
+So the limit was the client's one goroutine that fills fresh bundles, and not the disk or the hash. The bold row was kept. It goes at 35 to 52% of the disk's speed,
+and 42% at the median, so the aim of half is still missed. The pipe was kept too, and the bold row was not timed with it. Next would be slices side by side,
+for which the client must learn where each ends before it has read the one before.
+
+### A backup that gives way
+
+909d8888 also has a gentle backup, which reads 4 slices at once and not 128, and lists 256 refs at a time and not 4,096. That is the most that a backup which
+narrows beside requests could gain by those means. The load was 1,000 pushes a second for 6 s, into 100,000 branches. Each run was cut short, and the first two had a busy host.
+
+| Push p99, ms | Run 1 | Run 2 | Run 3 | The backup's seconds |
+|---|---|---|---|---|
+| Alone | | | 18.2 | |
+| Beside a usual backup | 32.8 | | | 5.5 |
+| Beside a gentle one | 27.4 | 55.0 | 37.7 | 9.3 to 11.3 |
+| Beside a usual one into memory | 169.4 | | 19.7 | 4.5 to 7.1 |
+
+The gentle backup takes twice as long and still doubles p99, so it was not kept. The last figure suggests that pushes wait for the disk, which the benchmark's
+backup shares with all three nodes, as a real one would not. But that is one figure, and run 1 is against it. Time a backup to another disk before building anything more.

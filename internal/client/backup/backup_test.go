@@ -378,8 +378,8 @@ func TestARepeatKnowsItsTotalsBeforeItHasMeasured(t *testing.T) {
 type lateAnswers struct{ *refstore.Memory }
 
 func (s lateAnswers) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
-	quarters := map[refstore.Kind]time.Duration{refstore.KindPin: 2, refstore.KindMarker: 11}
-	defer time.Sleep(quarters[txn.Steps[0].Key.Kind] * refdb.RenewEvery / 4)
+	delays := map[refstore.Kind]time.Duration{refstore.KindPin: refdb.RenewEvery / 2, refstore.KindMarker: refdb.RenewEvery * 11 / 4}
+	defer time.Sleep(delays[txn.Steps[0].Key.Kind])
 	return s.Memory.Swap(ctx, txn)
 }
 
