@@ -12,7 +12,8 @@ The guess was that the replaced designs had left thousands of dead or repeated l
 | Metrics that no page, alert or test names | 53 of 103. Nearly all were released under some name, and operators can see them all, so they stay. |
 | Remains of views, of renumbering and of ranked recovery | Only what the migrations read. Canaries and crowds are in use. |
 
-**Choice.** All that was found is deleted or written once. That saved about as many lines as it took to name conditions and to split files.
+**Choice.** All that was found is deleted or written once. That saved about 230 lines. To name conditions, split files and explain them took about 630.
+Lines with three or more conditions fell from 7.4 to 4.8 in 1,000 lines of code, where 2f65cbc had 9.4.
 The growth is features, and bounds on them. To shrink the product by thousands of lines, one of those has to go.
 
 **Left as it is.** `cenkalti/backoff` would replace the loops that double a pause with more lines than they have. A pure function now decides
