@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/limit"
@@ -54,9 +55,16 @@ func (c *Client) aggregators() []cluster.Node {
 type aggregate struct {
 	listings batch.Shared[*proto.Page]
 	rounds   batch.Shared[changeLog]
+	prefixes batch.Batcher[*prefixCall]
 	// The rest belongs to the round under way. The log has every change up to reached.
 	log     changeLog
 	reached checkpoint
+}
+
+func (c *Client) newAggregate() *aggregate {
+	return &aggregate{prefixes: batch.Batcher[*prefixCall]{
+		MaxInFlight: 1, MaxWaiting: conn.MaxReaders, MaxWeight: readKeys, Start: batch.InBackground(c.listPrefixes),
+	}}
 }
 
 // changeLog is the latest changes to a range, from all the shards. Its entries are only ever appended to.
@@ -75,18 +83,26 @@ type logPlace struct {
 type rangeRequest struct {
 	refstore.Range
 	since logPlace
+	// below is a prefix within the range.
+	below string
 }
 
 func (r *rangeRequest) fields(c *message.Codec) {
 	message.Nested(c, 1, &r.Range, proto.RangeFields)
 	message.Int(c, 2, &r.since.id)
 	message.Int(c, 3, &r.since.changes)
+	message.Text(c, 4, &r.below)
 }
 
 func encodeRange(r refstore.Range) []byte { return message.Encode((&rangeRequest{Range: r}).fields) }
 
-// askAggregator reports whether the aggregator of a topic has answered. A small cluster has none.
 func (c *Client) askAggregator(ctx context.Context, topic uint64, m rpc.Method, request message.Fields) (*proto.Page, bool) {
+	page := new(proto.Page)
+	return page, c.callAggregator(ctx, topic, m, request, page.Fields)
+}
+
+// callAggregator reports whether the aggregator of a topic has answered. A small cluster has none.
+func (c *Client) callAggregator(ctx context.Context, topic uint64, m rpc.Method, request, reply message.Fields) bool {
 	gateways := c.aggregators()
 	for i := range uint64(min(len(gateways), relaysTried)) {
 		if addr := gateways[(topic+i)%uint64(len(gateways))].Addr; c.Calls.Alive(addr) {
@@ -94,11 +110,10 @@ func (c *Client) askAggregator(ctx context.Context, topic uint64, m rpc.Method, 
 			defer cancel()
 			ctx, stop := rpc.WhileHealthy(ctx, c.Calls.Alive, addr, timeouts.Failover)
 			defer stop()
-			page := new(proto.Page)
-			return page, c.callRelay(ctx, c.Calls.CallBulk, addr, m, message.Encode(request), page.Fields) == nil
+			return c.callRelay(ctx, c.Calls.CallBulk, addr, m, message.Encode(request), reply) == nil
 		}
 	}
-	return nil, false
+	return false
 }
 
 func (c *Client) askAboutRange(ctx context.Context, m rpc.Method, req rangeRequest) (*proto.Page, bool) {
@@ -119,7 +134,7 @@ func (c *Client) aboutRange(answer func(context.Context, *aggregate, rangeReques
 		if err := message.Decode(slices.Clone(body), req.fields); err != nil { // A round may outlast this call.
 			return nil, err
 		}
-		a, _ := c.aggregates.SetIfAbsent(string(encodeRange(req.Range)), new(aggregate))
+		a, _ := c.aggregates.SetIfAbsent(string(encodeRange(req.Range)), c.newAggregate())
 		page, err := answer(ctx, a, req)
 		if err != nil {
 			return nil, err
@@ -160,16 +175,18 @@ func (c *Client) allListed(ctx context.Context, a *aggregate, req rangeRequest) 
 	if !cacheable(req.Range) {
 		return nil, message.ErrMalformed
 	}
-	return a.listings.NextAfter(c.roundRest(), func() (*proto.Page, error) {
-		page := new(proto.Page)
-		for e, err := range c.listShards(context.Background(), req.Range) {
-			if err != nil {
-				return nil, err
-			}
-			page.Entries = append(page.Entries, e)
+	return a.listings.NextAfter(c.roundRest(), func() (*proto.Page, error) { return c.listWhole(req.Range) }).Wait(ctx)
+}
+
+func (c *Client) listWhole(r refstore.Range) (*proto.Page, error) {
+	page := new(proto.Page)
+	for e, err := range c.listShards(context.Background(), r) {
+		if err != nil {
+			return nil, err
 		}
-		return page, nil
-	}).Wait(ctx)
+		page.Entries = append(page.Entries, e)
+	}
+	return page, nil
 }
 
 func (c *Client) serveAllLabelled(ctx context.Context, body []byte) ([]byte, error) {

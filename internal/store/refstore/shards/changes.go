@@ -22,7 +22,7 @@ func (c *Client) Changes(
 	ctx context.Context, r refstore.Range, since refstore.Checkpoint,
 ) ([]refstore.Entry, refstore.Checkpoint, error) {
 	place, aggregated := since.(logPlace)
-	switch page, answered := c.askAboutRange(ctx, methodAllChanges, rangeRequest{r, place}); {
+	switch page, answered := c.askAboutRange(ctx, methodAllChanges, rangeRequest{Range: r, since: place}); {
 	case answered && (page.Delta || since == nil):
 		return page.Entries, logPlace{page.Digest, page.Rev}, nil
 	case answered || aggregated:

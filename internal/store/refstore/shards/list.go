@@ -15,11 +15,17 @@ import (
 
 // List implements refstore.Store.
 func (c *Client) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
-	if _, confined := r.Slot(); confined || !cacheable(r) {
+	m, req := methodAllListed, rangeRequest{Range: r}
+	switch _, confined := r.Slot(); {
+	case confined:
+		return c.listShards(ctx, r)
+	case isPrefix(r) && c.Crowded():
+		m, req.below, req.Prefix = methodAllBelow, r.Prefix, ""
+	case !cacheable(r):
 		return c.listShards(ctx, r)
 	}
 	return func(yield func(refstore.Entry, error) bool) {
-		page, answered := c.askAboutRange(ctx, methodAllListed, rangeRequest{Range: r})
+		page, answered := c.askAboutRange(ctx, m, req)
 		if !answered {
 			c.listShards(ctx, r)(yield)
 			return

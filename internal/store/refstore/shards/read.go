@@ -69,6 +69,9 @@ func (p *readPart) Weight() int { return len(p.queries) }
 
 // Read implements refstore.Store.
 func (c *Client) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	if results, answered := c.readAtAggregator(ctx, queries); answered {
+		return results
+	}
 	return c.read(ctx, queries, false)
 }
 
@@ -135,6 +138,8 @@ func (p *readPart) enqueue() {
 		rest = s.unhurried.restOf(conn.Rest(len(state.Nodes)))
 	}
 	switch {
+	case p.call.direct && len(p.call.queries) > len(p.queries): // An aggregator's reads are of many shards.
+		rest = max(s.client.roundRest(), s.client.Calls.Queueing())
 	case p.call.direct:
 		rest = conn.Rest(len(s.currentRelays().nodes))
 	case slices.ContainsFunc(p.queries, isHot) && len(s.currentRelays().nodes) > 0:

@@ -127,6 +127,7 @@ func (c *Client) ServeRelays(calls *rpc.Server) {
 	calls.Handle(methodRelay, c.serveRelay)
 	calls.Handle(methodAllChanges, c.aboutRange(c.allChanges))
 	calls.Handle(methodAllListed, c.aboutRange(c.allListed))
+	calls.Handle(methodAllBelow, c.aboutRange(c.allBelow))
 	calls.Handle(methodAllLabelled, c.serveAllLabelled)
 	c.RelayWatches(calls)
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -190,6 +191,11 @@ func (c *callCounter) add(m rpc.Method, calls int) int {
 
 func (c *callCounter) of(m rpc.Method) int { return c.add(m, 0) }
 
+func (c *callCounter) CallBulk(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
+	c.add(m, 1)
+	return c.Caller.CallBulk(ctx, addr, m, req)
+}
+
 func (c *callCounter) Start(addr string, m rpc.Method, req []byte, done func([]byte, error)) {
 	c.add(m, 1)
 	c.Caller.Start(addr, m, req, done)
@@ -226,6 +232,41 @@ func TestShardsKeepTheContractThroughAnAggregator(t *testing.T) {
 	r := shardtest.Start(t, replica.NewServer, 4, 3, 1)
 	addGateways(r, r.Groups[4].Nodes[0].Addr)
 	storetest.Run(t, r.NewClient(), r.IDs()...)
+}
+
+func TestInACrowdedClusterAnAggregatorListsPrefixesAndMakesWideReads(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 7, 6, 1)
+	addGateways(r, r.Groups[7].Nodes[0].Addr)
+	f := r.NewFixture()
+	all := slices.Concat(f.Fill("a", 100), f.Fill("b", proto.PageEntries+1), f.Fill("c", 3))
+	r.Queueing.Store(int64(10 * time.Millisecond))
+	calls := countCalls(f.Store.(*shards.Client))
+	list := func(prefixes ...string) {
+		var lists sync.WaitGroup
+		for _, prefix := range prefixes {
+			below := f.Range()
+			below.Prefix = f.Key(prefix).Name
+			want := slices.DeleteFunc(slices.Clone(all), func(e refstore.Entry) bool { return !strings.HasPrefix(e.Key.Name, below.Prefix) })
+			lists.Go(func() { f.Same(f.List(below), want, 0) })
+		}
+		lists.Wait()
+	}
+	const rounds = 10
+	for range rounds {
+		list("c", "a", "a", "a0", "absent", "z")
+		queries := make([]refstore.Query, 100)
+		for i := range queries {
+			queries[i].Key = all[i].Key
+		}
+		for i, got := range f.Store.Read(t.Context(), queries...) {
+			f.Same([]refstore.Entry{got.Entry}, all[i:i+1], 0)
+		}
+	}
+	if asked := calls.of(proto.MethodScan.Name) + calls.of(proto.MethodRead.Name); asked >= 3*rounds {
+		t.Errorf("the gateway made %d calls to shards", asked)
+	}
+	list("a", "b", "c") // The second is too long for the aggregator.
 }
 
 func TestAGatewayAsksNoShardWhileItsAggregatorAnswersAndAllOfThemOtherwise(t *testing.T) {

@@ -53,6 +53,12 @@ func (p *Pool) Shard(id cluster.ShardID) *Shard {
 	return s.(*Shard)
 }
 
+// crowdedQueueing is how long replies queue when the cluster is short of cores.
+const crowdedQueueing = 2 * time.Millisecond
+
+// Crowded reports whether the cluster is short of cores. It is then calls that cost time, and not trips.
+func (p *Pool) Crowded() bool { return p.Calls.Queueing() >= crowdedQueueing }
+
 // Epoch is the highest epoch that this node has heard of, from the catalog or from any shard.
 func (p *Pool) Epoch() cluster.Epoch {
 	return max(p.Catalog.State().Epoch, cluster.Epoch(p.watermark.Load()))

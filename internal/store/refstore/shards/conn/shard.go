@@ -118,9 +118,9 @@ func (s *Shard) Try(ctx context.Context, addr string, m proto.Method, body []byt
 }
 
 // leavesTermsToLeader reports whether a call is to take a second trip, which the leader's callers all share, in place of a call for
-// terms of its own. While replies queue, it is calls that cost time, and not trips. A member of the shard has a term for nothing.
+// terms of its own. A member of the shard has a term for nothing.
 func (s *Shard) leavesTermsToLeader(m proto.Method) bool {
-	return m.LeaderConfirms || s.Local() == nil && s.Pool.Calls.Queueing() >= crowdedQueueing
+	return m.LeaderConfirms || s.Local() == nil && s.Pool.Crowded()
 }
 
 var errDeposed = fmt.Errorf("%w: it no longer leads", proto.ErrNotNow)

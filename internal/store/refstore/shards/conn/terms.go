@@ -19,9 +19,6 @@ const MaxReaders = 1 << 15
 // leave every node with the other.
 const pollsPerFollower = 128
 
-// crowdedQueueing is how long replies queue when the cluster is short of cores.
-const crowdedQueueing = 2 * time.Millisecond
-
 // Rest is the least time between one node's unhurried calls to another, if so many nodes send them. Together they send it about
 // 1,250 a second at most.
 func Rest(senders int) time.Duration {
