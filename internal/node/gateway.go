@@ -59,7 +59,7 @@ func (n *node) startGateway(ctx context.Context) error {
 		Activity:        activity.New(n.catalog, n.client, n.server),
 	})
 	checker := fsck.New(n.objectDB, n.packNodes, n.catalog)
-	checker.Replace, checker.MaxLag = n.packNodes.CopyTo, 10*time.Second
+	checker.Replace, checker.ReadSmall, checker.MaxLag = n.packNodes.CopyTo, n.packNodes.ReadSmall, 10*time.Second
 	handler := api.New(api.Config{
 		Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gw, Checker: checker,
 		Mender: mend.New(n.objectDB, n.path(scratchDir)), Disks: n.packNodes, Bucket: n.bucket.Load(),

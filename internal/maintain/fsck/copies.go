@@ -77,7 +77,7 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 	// With no sound copy it is in the bucket, or the good blocks of damaged ones may still add up to a whole.
 	var outcome error
 	if sound == 0 || at.Size <= maxFreshPackBytes {
-		outcome = k.packs.readBack(ctx, at)
+		outcome = k.readBack(ctx, at, len(faults) == 0)
 	}
 	switch lost, err := k.store.NoteReadBack(ctx, name, pack, outcome); {
 	case lost:
@@ -102,6 +102,17 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 	k.tally.shortPacks.Add(1)
 	k.tally.warn(ref, strings.Join(append([]string{summary}, faults...), "; "))
 	return nil
+}
+
+// readBack shares a call only if every copy has just been found sound, since a shared call is not hedged.
+func (k *check) readBack(ctx context.Context, at packstore.Location, allSound bool) error {
+	if allSound && k.ReadSmall != nil {
+		if blocks := k.ReadSmall(ctx, at); blocks != nil {
+			k.packs.keep(at.Name, 0, blocks)
+			return nil
+		}
+	}
+	return k.packs.readBack(ctx, at)
 }
 
 // verifyWhereItIs is verify for a part that the mover may have taken elsewhere since its record was read, or that may be on its

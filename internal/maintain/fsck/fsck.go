@@ -59,6 +59,8 @@ type Checker struct {
 	// Replace, if set, is called to give a node a sound copy of a pack, in place of a damaged one. The check reports
 	// the damage all the same. It leaves a missing copy to repair, which finds that unaided.
 	Replace func(ctx context.Context, id cluster.NodeID, at packstore.Location) error
+	// ReadSmall, if set, is tried before a pack is read back by itself.
+	ReadSmall func(context.Context, packstore.Location) [][]byte
 
 	store   *objectdb.Store
 	disks   Disks

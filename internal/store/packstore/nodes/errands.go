@@ -27,7 +27,12 @@ var errLeftOut = errors.New("the pack needs a call of its own")
 // errand is one pack's part in a shared call.
 type errand struct {
 	at      packstore.Location
-	outcome chan error
+	outcome chan errandOutcome
+}
+
+type errandOutcome struct {
+	checksummed []byte
+	err         error
 }
 
 func (e errand) Weight() int { return max(int(e.at.Size), errandBytesPerCall/errandsPerCall) }
@@ -38,21 +43,30 @@ type errandKey struct {
 }
 
 // askWithOthers gives errLeftOut unless a shared call has dealt with a pack, or has failed.
-func (c *Client) askWithOthers(ctx context.Context, id cluster.NodeID, m rpc.Method, at packstore.Location) error {
+func (c *Client) askWithOthers(ctx context.Context, id cluster.NodeID, m rpc.Method, at packstore.Location) answer {
 	node, err := c.node(id)
 	if err != nil {
-		return err
+		return answer{err: err}
 	}
-	e := errand{at, make(chan error, 1)}
-	if at.Size > maxErrandBytes || !c.errandsFor(errandKey{node.Addr, m}).Add(e) {
-		return errLeftOut
+	e := errand{at, make(chan errandOutcome, 1)}
+	if at.Size > maxErrandBytes || !c.errandsFor(errandKey{node.Addr, m}).AddUnhurried(e, c.calls.Queueing()) {
+		return answer{err: errLeftOut}
 	}
 	select {
-	case err := <-e.outcome:
-		return blame(node, err)
+	case outcome := <-e.outcome:
+		return answer{node, outcome.checksummed, blame(node, outcome.err)}
 	case <-ctx.Done():
-		return ctx.Err()
+		return answer{err: ctx.Err()}
 	}
+}
+
+// ReadSmall returns all the blocks of a small pack from one of its disks, or nil if that takes more than a shared call.
+func (c *Client) ReadSmall(ctx context.Context, at packstore.Location) [][]byte {
+	if at.Extents != nil || len(at.Nodes) == 0 {
+		return nil
+	}
+	blocks, _ := c.askWithOthers(ctx, c.sources(at, 0)[0], methodGather, at).check(at, 0, int(at.Blocks())) // ReadBlocks can say why not.
+	return blocks
 }
 
 func (c *Client) errandsFor(key errandKey) *batch.Batcher[errand] {
@@ -73,15 +87,24 @@ func (c *Client) runErrands(key errandKey, errands []errand) {
 	for i, e := range errands {
 		packs[i] = e.at
 	}
-	done, err := rpc.CallJSON[[]bool](ctx, c.calls, key.addr, key.method, packs)
+	var done []bool
+	var read gatherReply
+	var err error
+	if key.method == methodGather {
+		read, err = c.askToGather(ctx, key.addr, packs[:fitInOneCall(packs)])
+	} else {
+		done, err = rpc.CallJSON[[]bool](ctx, c.calls, key.addr, key.method, packs)
+	}
 	for i, e := range errands {
 		switch {
 		case ctx.Err() == nil && err != nil:
-			e.outcome <- err
+			e.outcome <- errandOutcome{err: err}
 		case i < len(done) && done[i]:
-			e.outcome <- nil
+			e.outcome <- errandOutcome{}
+		case i < len(read):
+			e.outcome <- errandOutcome{checksummed: read[i].checksummed}
 		default: // On a slow link, one pack may come in time though so many did not.
-			e.outcome <- errLeftOut
+			e.outcome <- errandOutcome{err: errLeftOut}
 		}
 	}
 }

@@ -162,20 +162,14 @@ func (g *gathering) fetch(ctx context.Context, id cluster.NodeID, packs []packst
 	if err != nil || len(packs) == 0 || !calls.Alive(source.Addr) {
 		return nil
 	}
-	var wanted copyList
 	var bytes int64
 	for _, at := range packs {
-		wanted, bytes = append(wanted, Copy{Name: at.Name, Size: at.Size}), bytes+at.Size
+		bytes += at.Size
 	}
-	body, err := g.window.fetch(bytes, func() ([]byte, error) {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		ctx, stop := rpc.WhileHealthy(ctx, calls.Alive, source.Addr, timeouts.Probe) // Others have the packs too.
-		defer stop()
-		return calls.CallBulk(ctx, source.Addr, methodGather, message.Encode(wanted.fields))
-	})
-	var reply gatherReply
-	if err != nil || message.Decode(body, reply.fields) != nil || len(reply) != len(packs) {
+	g.window.enter(bytes)
+	reply, err := g.peers.askToGather(ctx, source.Addr, packs)
+	g.window.leave(bytes, int64(reply.bytes()))
+	if err != nil {
 		return nil
 	}
 	for i, at := range packs {
@@ -184,6 +178,25 @@ func (g *gathering) fetch(ctx context.Context, id cluster.NodeID, packs []packst
 		}
 	}
 	return sound
+}
+
+func (c *Client) askToGather(ctx context.Context, addr string, packs []packstore.Location) (reply gatherReply, _ error) {
+	var wanted copyList
+	for _, at := range packs {
+		wanted = append(wanted, Copy{Name: at.Name, Size: at.Size})
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	ctx, stop := rpc.WhileHealthy(ctx, c.calls.Alive, addr, timeouts.Probe) // Others have the packs too.
+	defer stop()
+	body, err := c.calls.CallBulk(ctx, addr, methodGather, message.Encode(wanted.fields))
+	if err != nil {
+		return nil, err
+	}
+	if message.Decode(body, reply.fields) != nil || len(reply) != len(packs) {
+		return nil, message.ErrMalformed
+	}
+	return reply, nil
 }
 
 // gatherReply has all of each pack that was asked for, or nothing of one that cannot be read.

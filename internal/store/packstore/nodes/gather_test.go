@@ -51,6 +51,27 @@ func TestGatherAsksEveryNodeOfASmallPack(t *testing.T) {
 	})
 }
 
+func TestReadsThatShareCallsEachGetTheirOwnPackOrNothing(t *testing.T) {
+	c := start(t, "abc", 3)
+	var reads sync.WaitGroup
+	begin := make(chan struct{})
+	for i := range 20 {
+		want := storetest.Random(100 + i)
+		at := putEverywhere(t, c, want)
+		if i == 7 {
+			want, at.Name.Epoch = nil, at.Name.Epoch+1 // There is no such pack.
+		}
+		reads.Go(func() {
+			<-begin
+			if got := slices.Concat(c.Packs.ReadSmall(t.Context(), at)...); !slices.Equal(got, want) {
+				t.Errorf("pack %d came as %d bytes, and not as its %d", i, len(got), len(want))
+			}
+		})
+	}
+	close(begin)
+	reads.Wait()
+}
+
 // A second record of a pack would be counted twice, and could spoil the fingerprint of the index.
 func TestAPackThatIsGatheredAndRepairedAtOnceIsStoredOnce(t *testing.T) {
 	c := start(t, "abc", 3)

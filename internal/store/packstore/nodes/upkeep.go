@@ -58,7 +58,7 @@ func (c *Client) DeleteOn(ctx context.Context, id cluster.NodeID, names ...packs
 
 // Verify has a node read all of its copy. A bad one gives packstore.ErrGone or packstore.ErrDamaged.
 func (c *Client) Verify(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
-	if err := c.askWithOthers(ctx, id, methodVerifyAll, at); !errors.Is(err, errLeftOut) {
+	if err := c.askWithOthers(ctx, id, methodVerifyAll, at).err; !errors.Is(err, errLeftOut) {
 		return err
 	}
 	return c.ask(ctx, id, methodVerify, at, at.Size)
@@ -68,7 +68,7 @@ func (c *Client) Verify(ctx context.Context, id cluster.NodeID, at packstore.Loc
 // fetches it from at.Nodes, if it needs to. It gives packstore.ErrGone only if every one of those says so, and
 // packstore.ErrDamaged only if the node has a damaged copy that it cannot replace.
 func (c *Client) CopyTo(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
-	if err := c.askWithOthers(ctx, id, methodCopyAll, at); !errors.Is(err, errLeftOut) {
+	if err := c.askWithOthers(ctx, id, methodCopyAll, at).err; !errors.Is(err, errLeftOut) {
 		return err
 	}
 	return c.ask(ctx, id, methodCopy, copyRequest{at, id == c.self}, at.Size)
