@@ -103,6 +103,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [ageing](ageing.md): Why the tenth minute of a load cost more than the first.
 - [making-room](making-room.md): Whose garbage goes first when the disks fill.
 - [counting-copies](counting-copies.md): Counting a pack's copies, by node and by zone.
+- [many-nodes-few-cores](many-nodes-few-cores.md): The calls that a cluster saves when its cores are full.
 - [slow-upkeep](slow-upkeep.md): Why drains, checks and backups missed their limits.
 - [census](census.md): Recovery that does not read every record.
 - [repair-loop](repair-loop.md): Why repair has a loop of its own.

@@ -11,17 +11,26 @@ So we counted calls, by sampling the stack of each. Many were made only because 
 | For terms | 3,500 | 460 | While replies queue, the leader asks for all its readers, and rests between calls. A gateway's reads seldom shared one. |
 | Pings | 1,700 to 2,700 | 40 to 300 | They wait longer while replies queue. Followers probe their voters once a round. |
 | Lists of packs | 190 to 390 | 60 to 120 | A call covers 128 slots, and not 32. |
-| Reads of every shared line's copy | 50 to 90 | | The wait for a base's shard follows how long such reads take. |
 | After a lost majority, by each gateway that meets a gap | 8,192 in all | 24 | One call reads all of a node's gaps. |
-| Scans of a prefix | 1,200 | SCANS | While replies queue, the aggregator puts many prefixes into one scan. |
-| Reads | 2,100 | READS | So it does with reads of most shards, such as a push's hints. |
+| Scans of a prefix | 1,200 | 280, and 130 to the aggregator | While replies queue, the aggregator puts many prefixes into one scan. |
+| Reads | 2,100 | 1,100, and 140 | So it does with reads of most shards, such as a push's hints. |
 
 The rows were counted apart, but not timed apart. Without the last two, the run reached `majority` after 179 s, where it had taken 406, and survived it.
-That build also had etcd's new index of keys, new caches, and no scan for a mistyped commit.
+That build also had etcd's new index of keys, new caches, and no scan for a mistyped commit. The last two took the nodes from about 5.5 cores to 4.2, though in a younger cluster.
 
-Followers also keep a slow leader while most replies queue. It lagged because it led, and so did its successor.
+These made an overloaded cluster worse, and were found in its profiles and logs. None was timed afterwards.
 
-**The price.** On full cores a read takes a second trip, and a wide one a third. A frozen peer is given up as much as 0.5 s later.
+| What happened | Change |
+|---|---|
+| Each late advertisement asked whether the shard of every one of its refs was down, 20 times a second. That took 9% of the nodes' time. | It asks once for each shard. |
+| Every call outlasted the longest delay of a hedge, so 980 reads of packs made 1,690 calls. | A hedge waits for twice the median at least. |
+| A base that took 50 ms to read was looked for among the copies of all shared lines. | The wait follows how long such reads take, up to 250 ms. |
+| A starting node's fence took 2.5 s of the 3 that its steps shared. One that misses that begins again, and no slot counts as done. | Each step has its own timeout. |
+| Followers replaced a leader that lagged because it led. | They keep it while most replies queue. |
+| `fsck` made a call for each small pack. | Those reads share calls. |
+
+**The price.** On full cores a read takes a second trip, and a wide one a third. A frozen peer is given up as much as 0.5 s later,
+and a leader with a slow disk stays.
 
 ## What did not help
 

@@ -82,15 +82,16 @@ func (b *ReplicaRebuild) Run(ctx context.Context) error {
 // fence stops the writers that counted a copy which the disk may have lost, and that have yet to swap. Their
 // packs would escape the census, and be published with fewer copies than a quorum (I2). They write again.
 //
-// It gives up soon on a group that is down, since the copying need not wait for it.
+// Each call gives up soon on a group that is down, since the copying need not wait for it. They share no timeout, which
+// on full cores they would miss every time.
 func (b *ReplicaRebuild) fence(ctx context.Context) error {
 	if b.fenced {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogCall)
-	defer cancel()
 	if b.epoch == 0 {
-		epoch, err := b.Catalog.AdvanceEpoch(ctx)
+		brief, cancel := context.WithTimeout(ctx, timeouts.CatalogCall)
+		epoch, err := b.Catalog.AdvanceEpoch(brief)
+		cancel()
 		if err != nil {
 			return err
 		}

@@ -186,6 +186,17 @@ func TestHedgesAreFewAtAnySpeed(t *testing.T) {
 	}
 }
 
+func TestCallsThatAreAllLateAreNotAllHedged(t *testing.T) {
+	var allLate, someLate Timing
+	for i := range 300 {
+		allLate.Observe(400 * ms)
+		someLate.Observe([]time.Duration{ms, ms, 400 * ms}[i%3])
+	}
+	if all, some := allLate.HedgeAfter(), someLate.HedgeAfter(); all < 400*ms || some > timeouts.MaxHedge {
+		t.Errorf("hedges leave after %v if all calls take 400 ms, and after %v if a third do", all, some)
+	}
+}
+
 func TestHedgeTriesTheNextWhenOneFailsOrIsOverdue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var timing Timing

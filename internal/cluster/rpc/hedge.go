@@ -19,6 +19,8 @@ const (
 	// The estimate falls by one step for a quicker call and rises by 19 for a slower, so it rests where
 	// one call in 20 is slower. A step is this part of it.
 	estimateSteps, stepsUp = 512, 19
+	// The median moves by one step either way.
+	medianSteps = 32
 )
 
 // Timing follows how long one kind of call takes. The zero Timing is ready for use.
@@ -26,7 +28,7 @@ type Timing struct {
 	// Patience, if set, is the delay of every hedge. It is for calls that are sent so many at a time that all are late.
 	Patience time.Duration
 
-	p95 atomic.Int64
+	p95, median atomic.Int64
 }
 
 func (t *Timing) estimate() time.Duration {
@@ -46,12 +48,22 @@ func (t *Timing) Observe(took time.Duration) {
 		p95 = max(p95-step, time.Millisecond)
 	}
 	t.p95.Store(int64(p95)) // If two race, one is lost, which does no harm.
+
+	median := max(time.Duration(t.median.Load()), timeouts.MinHedge/2)
+	if took > median {
+		median = min(median+median/medianSteps, timeouts.Probe/2)
+	} else {
+		median -= median / medianSteps
+	}
+	t.median.Store(int64(median))
 }
 
 // HedgeAfter returns how long to wait for an answer before trying elsewhere too. Below the least delay there
-// is little to gain, and a collection or a timer's tick would set hedges off.
+// is little to gain, and a collection or a timer's tick would set hedges off. The greatest delay gives way to twice the median,
+// since in an overloaded cluster every call would outlast it, and be made again.
 func (t *Timing) HedgeAfter() time.Duration {
-	return cmp.Or(t.Patience, min(max(t.estimate()*3/2, timeouts.MinHedge), timeouts.MaxHedge))
+	usual := min(max(t.estimate()*3/2, timeouts.MinHedge), timeouts.MaxHedge)
+	return cmp.Or(t.Patience, max(usual, 2*time.Duration(t.median.Load())))
 }
 
 // Tries is the waiting side of one hedged request, and starts no goroutine. Its user sends each try, has the

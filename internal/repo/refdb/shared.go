@@ -107,7 +107,7 @@ func (db *DB) recent(
 		}
 	}
 	began := time.Now()
-	brief, cancel := context.WithTimeout(ctx, max(minCopyTimeout, db.copyReads.HedgeAfter()))
+	brief, cancel := context.WithTimeout(ctx, min(max(minCopyTimeout, db.copyReads.HedgeAfter()), timeouts.Optional))
 	r, err := read(brief)
 	cancel()
 	db.copyReads.Observe(time.Since(began))

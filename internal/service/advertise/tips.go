@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -73,16 +74,21 @@ func (v *Lister) tips(ctx context.Context, repo cluster.RepoID, refs []string) (
 
 // anyDown returns a function that reports whether the shard of one of some refs is down.
 func (v *Lister) anyDown(repo cluster.RepoID, refs []string) func() bool {
-	return func() bool {
-		return slices.ContainsFunc(refs, func(ref string) bool { return v.isDown(shardOf(v.catalog.State(), repo, ref)) })
-	}
+	shards := sync.OnceValue(func() (shards []cluster.ShardID) {
+		for _, ref := range refs {
+			shards = append(shards, shardOf(v.catalog.State(), repo, ref))
+		}
+		slices.Sort(shards)
+		return slices.Compact(shards)
+	})
+	return func() bool { return slices.ContainsFunc(shards(), v.isDown) }
 }
 
 // whileUp returns a context that ends, once timeouts.Listing has passed, if something stays down.
 func whileUp(ctx context.Context, down func() bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	watch := panics.AfterFunc(timeouts.Listing, func() {
-		for inARow := 0; inARow < downProbes && wait.For(ctx, probeInterval); {
+		for inARow := 0; inARow < downProbes && wait.Beat(ctx, probeInterval); {
 			inARow++
 			if !down() {
 				inARow = 0
