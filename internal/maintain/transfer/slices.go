@@ -42,9 +42,6 @@ type slicing struct {
 	repo cluster.RepoID
 	// line is nil if it has gone.
 	line *line.Line
-	// data is the slice. outcome is set by the time that it ends.
-	data    io.Reader
-	outcome Outcome
 }
 
 // size is at least that of the slice.
@@ -66,34 +63,54 @@ func (s *Service) readSlices(ctx context.Context, in *Reader, out *Writer) error
 	}
 	var reading panics.WaitGroup
 	defer reading.Wait()
-	begin := func(ctx context.Context, g slicing) (*slicing, error) {
-		data, pipe := io.Pipe()
-		g.data = data
+	// Each slice is begun early, and writes the answer itself when its turn comes.
+	begin := func(ctx context.Context, g slicing) (finish func() (Outcome, error), _ error) {
+		turn, done := make(chan struct{}), make(chan error, 1)
+		var outcome Outcome
 		reading.Go(func() {
-			stop := context.AfterFunc(ctx, func() { pipe.CloseWithError(ctx.Err()) })
-			defer stop()
-			pipe.CloseWithError(panics.Guard(func() error {
-				held := bufio.NewWriterSize(pipe, int(min(g.size(), readAheadBytes)))
-				g.outcome = s.answer(ctx, &g, held)
+			done <- panics.Guard(func() error {
+				held := bufio.NewWriterSize(inTurn{ctx, turn, out}, int(min(g.size(), readAheadBytes)))
+				outcome = s.answer(ctx, &g, held)
 				return held.Flush()
-			}))
+			})
 		})
-		return &g, nil
+		return func() (Outcome, error) {
+			close(turn)
+			err := <-done
+			return outcome, err
+		}, nil
 	}
-	for g, err := range ahead.Load(ctx, heldAtOnce, slicings, func(g slicing) int64 { return g.size() }, begin) {
-		if err == nil {
-			_, err = io.Copy(out, g.data)
+	for finish, err := range ahead.Load(ctx, heldAtOnce, slicings, func(g slicing) int64 { return g.size() }, begin) {
+		if err != nil {
+			return err
 		}
+		outcome, err := finish()
 		if err != nil {
 			return err
 		}
 		out.EndChunks()
-		out.Message(g.outcome)
-		if g.outcome.Failure != "" {
+		out.Message(outcome)
+		if outcome.Failure != "" {
 			break
 		}
 	}
 	return out.Flush()
+}
+
+// inTurn holds back its writes until turn is closed.
+type inTurn struct {
+	ctx  context.Context
+	turn <-chan struct{}
+	out  io.Writer
+}
+
+func (w inTurn) Write(data []byte) (int, error) {
+	select {
+	case <-w.turn:
+		return w.out.Write(data)
+	case <-w.ctx.Done():
+		return 0, w.ctx.Err()
+	}
 }
 
 // locate reads the record of each line that is wanted.
