@@ -108,7 +108,8 @@ writes each slice straight to the answer, and not through a pipe. We had guessed
 | `dd` with a sync | 0.70 | 0.52 | 0.48 | |
 
 So the limit was the client's one goroutine that fills fresh bundles, and not the disk or the hash. The bold row was kept. It goes at 35 to 52% of the disk's speed,
-and 42% at the median, so the aim of half is still missed. The pipe was kept too, and the bold row was not timed with it. Next would be slices side by side,
+and 42% at the median, so the aim of half is still missed. The pipe stays out, since that row was not timed with it. The trial kept its spare bundles in a channel, where the code has a `sync.Pool`.
+Next would be slices side by side,
 for which the client must learn where each ends before it has read the one before.
 
 ### A backup that gives way
