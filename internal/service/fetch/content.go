@@ -54,17 +54,22 @@ func (s *search) maxScanned() int {
 }
 
 func (s *search) onListedLines(ctx context.Context) error {
-	names, err := firstRefs(s.listing(ctx), s.maxScanned()+1)
-	tooMany := s.isAfterACommit() && len(names) > s.maxScanned()
-	if err := s.tolerate(ctx, err); err != nil || tooMany {
+	if s.isAfterACommit() && s.tipsSeen > s.maxScanned() {
+		return nil
+	}
+	names, err := firstRefs(s.listing(ctx), s.maxScanned())
+	if err := s.tolerate(ctx, err); err != nil {
 		return err
 	}
-	return s.scan(ctx, names[:min(len(names), s.maxScanned())])
+	return s.scan(ctx, names)
 }
 
 // onAllOfFewRefs makes up for lost notes, in a repository that has no more refs than one request scans.
 func (s *search) onAllOfFewRefs(ctx context.Context) error {
 	tooMany := s.maxScanned() + 1
+	if s.tipsSeen >= tooMany {
+		return nil
+	}
 	names, err := firstRefs(s.reader.RefDB.List(ctx, refstore.Range{Repo: s.Repo.ID, Limit: tooMany}), tooMany)
 	if err == nil {
 		err = s.usage.work(ctx, len(names)/cheapPerStep)

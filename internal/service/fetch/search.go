@@ -42,6 +42,8 @@ type search struct {
 	failure error
 	// searched holds how much of each line has been tried.
 	searched map[line.ID]line.Position
+	// tipsSeen is how many listed refs it has looked at.
+	tipsSeen int
 	// scanned holds the lines that it has read on the off chance.
 	scanned map[line.Name]bool
 	// releasePermit is set while the search has one of the node's permits for long scans.
@@ -132,6 +134,7 @@ func (s *search) amongTips(ctx context.Context) error {
 		if err := s.tolerate(ctx, err); err != nil {
 			return err
 		}
+		s.tipsSeen++
 		if unnamed.has(tip.ID) {
 			refs = append(refs, tip.Ref)
 			delete(unnamed, tip.ID)
