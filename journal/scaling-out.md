@@ -187,7 +187,7 @@ A first run, of `7a44405` on untouched memory, gave 1,009. The tail at saturatio
 
 ### Which packets can a large cluster do without?
 
-Most of the extra ones are sent only when machines are full, so we counted on 72 of them. Each row is one run, counted at the servers for 12 s, for a push.
+Most of the extra ones are sent only when machines are full, so we counted on 72 of them, with `b605db86` and the switches of `98727a58`. Each row is one run, counted at the servers for 12 s, for a push.
 
 | | Pushes a second | CPU, with the tunnel's, ms | Packets | What it removed |
 |---|---|---|---|---|
