@@ -111,18 +111,15 @@ func TestARepeatedListingCarriesOnlyTheChanges(t *testing.T) {
 	}
 }
 
-func TestReadsOfAHotKeyBackOffFromASlowLeader(t *testing.T) {
-	t.Parallel()
+// callsPerTrip has a crowd read through a client whose shard is slow, and returns how many calls that made in the time of one.
+func callsPerTrip(client *shards.Client, read func()) float64 {
 	const trip, readers = 150 * time.Millisecond, 100
-	r := shardtest.Start(t, replica.NewServer, 1, 1, 1)
-	f, client := r.NewFixture(), r.NewClient()
-	hot := refstore.Query{Key: f.Set(f.Key("trunk"), "tip").Key, Hot: true}
 	var calls atomic.Int64
 	client.Calls = heldReplies{client.Calls, func([]byte) { calls.Add(1); time.Sleep(trip) }}
 	crowd := func() {
 		var reading sync.WaitGroup
 		for range readers {
-			reading.Go(func() { client.Read(t.Context(), hot) })
+			reading.Go(read)
 			time.Sleep(5 * time.Millisecond)
 		}
 		reading.Wait()
@@ -130,8 +127,31 @@ func TestReadsOfAHotKeyBackOffFromASlowLeader(t *testing.T) {
 	crowd()
 	before, began := calls.Load(), time.Now()
 	crowd()
-	if made, trips := calls.Load()-before, int64(time.Since(began)/trip)+1; made > 5*trips {
-		t.Errorf("%d calls in the time of %d trips", made, trips)
+	return float64(calls.Load()-before) / float64(time.Since(began)/trip+1)
+}
+
+func TestReadsOfAHotKeyBackOffFromASlowLeader(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 1, 1, 1)
+	f, client := r.NewFixture(), r.NewClient()
+	hot := refstore.Query{Key: f.Set(f.Key("trunk"), "tip").Key, Hot: true}
+	if calls := callsPerTrip(client, func() { client.Read(t.Context(), hot) }); calls > 5 {
+		t.Errorf("%.1f calls in the time of a trip", calls)
+	}
+}
+
+func TestARelayBacksOffFromASlowLeaderWhateverComesWithTheHotKey(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 1, 1, 1)
+	f, relay := r.NewFixture(), r.NewClient()
+	request := proto.EncodeQueries([]refstore.Query{{Key: f.Set(f.Key("trunk"), "tip").Key, Hot: true}, {Key: f.Key("twin")}})
+	calls := callsPerTrip(relay, func() {
+		if _, err := shards.ServeRelay(relay, t.Context(), request); err != nil {
+			t.Error(err)
+		}
+	})
+	if calls > 2.5 {
+		t.Errorf("%.1f calls in the time of a trip", calls)
 	}
 }
 

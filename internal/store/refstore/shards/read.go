@@ -141,7 +141,7 @@ func (p *readPart) enqueue() {
 	case p.call.direct && len(p.call.queries) > len(p.queries): // An aggregator's reads are of many shards.
 		rest = max(s.client.roundRest(), s.client.Calls.Queueing())
 	case p.call.direct:
-		rest = conn.Rest(len(s.currentRelays().nodes))
+		rest = relayRest(len(s.currentRelays().nodes), reads.Usual())
 	case slices.ContainsFunc(p.queries, isHot) && len(s.currentRelays().nodes) > 0:
 		reads = &s.relayed
 	case slices.ContainsFunc(p.queries, func(q refstore.Query) bool { return q.Attach != "" }):
@@ -182,6 +182,12 @@ func (b *leakyBucket) restOf(usual time.Duration) time.Duration {
 // trip, so that a push's read of trunk ends no later than its two other reads. A leader that falls behind is called less often.
 func hotRest(nodes int, trip time.Duration) time.Duration {
 	return max(min(trip, conn.Rest(nodes)), min(trip/3, maxHotRest))
+}
+
+// relayRest is the least time between a relay's reads. Nearly every push in the cluster waits for them, so the slower the leader
+// answers, the less of its time they take. See journal/scaling-out.md.
+func relayRest(relays int, trip time.Duration) time.Duration {
+	return max(conn.Rest(relays), min(trip, maxHotRest))
 }
 
 func isHot(q refstore.Query) bool { return q.Hot }
