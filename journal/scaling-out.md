@@ -152,7 +152,7 @@ Machines differ from day to day, so the baseline is the same machines, afterward
 - **The cures for the collapse held.** There were 0.15 searches for a push, and not three, and 3% of packs were not sideloaded. But this load waits for its answers, and that one did not.
 - **Leaders still change on full machines:** members saw 19 changes a second, and 35 among the small clusters. Each node judged about 60 peers slow in 40 s, and took nearly all of that back.
 - **412 pushes missed in the warm-up.** The timeouts that we looked at were all at one gateway. Four pushes of the next warm-up were shown no commit that their clone had. We do not know why.
-- **It is fewer than the 20,220 of `7a44405` on 213 machines,** and nine took 1,700 then. We did not run an old build on these machines, so we cannot say how much of that is theirs. That comes first.
+- **It is fewer than the 20,220 of `7a44405` on 213 machines,** and nine took 1,700 then. The fourth round found that this was the machines.
 
 A push still makes two reads of hints, a read of its branch with a call for terms, and nearly three writes of the index, each to a peer of its own. To reach 80%, those must go to fewer peers.
 One way is a few large gateways in front, which [held the whole target](full-size.md) where 126 small ones had collapsed.
@@ -204,11 +204,51 @@ A trial that sent a push's entry of the index lazily was wrong, and made more ca
 
 - **A packet costs 0.27 ms, at both ends together:** 0.18 in the tunnel, and 0.09 in Coppice. That is the slope between nine machines and 72, where bytes hardly differ. So packets are three fifths of a push even on nine.
 - **A call on a quiet link is three packets, and on a busy one about two.** TCP acknowledges a reply by itself unless another call follows within 40 ms. Among 216 machines a link has three calls a second.
-- `TCP_QUICKACK`, cleared after each read and write, took a model of such a link from 3.2 packets a call to 3.0, and one of Raft's streams from 2.0 to 1.6. That is about 5% of CPU here for a system call a message, and was not built.
+- `TCP_QUICKACK`, cleared after each read and write, took a model of such a link from 3.2 packets a call to 3.0, and one of Raft's streams from 2.0 to 1.6. That is about 5% of CPU here for a system call a message.
 
 ### Again on 216
 
 **The question.** Pings, doubts and the indexer's calls were a larger share among 216 machines than among 72. With those cut, how near to linear is that cluster, and does it still lose a zone without a wrong answer?
+
+**It took 21,100 pushes a second, which is 66% of linear. Both aims are still missed, so we did not try 1,000 machines.** Most of the rise from 15,375 came with twice the clients:
+32 a machine had filled neither size. At 32 the share of linear fell, from 64% to 62%, as nine machines gained more than 216.
+
+The build was `4c68f13b`. It pings later, doubts one leader a second, leaves terms to leaders while replies queue, and feeds the indexer every 13 s, not 5. The load was the third round's, from generators of six cores.
+Each row is one run. On 216 the run with 64 clients followed that with 32 in the same cluster.
+
+| Clients a machine | | Pushes a second | Missed | p50; p99, ms | Mean advertisement; rest of a push, ms | Packets | CPU, ms: Coppice; the tunnel and the rest; the host's; idle |
+|---|---|---|---|---|---|---|---|
+| 32 | 24 clusters of 9 | 26,533 | 0 | 205; 776 | 95; 112 | 26 | 6.6; 5.3; 1.3; 2.8 |
+| | One of 216 | 15,975 | 1 | 323; 1,089 | 268; 88 | 44 | 9.0; 9.0; 1.4; 9.3 |
+| | The same, and relays back off | 16,456 | 0 | 308; 1,227 | 221; 104 | 42 | 8.8; 8.7; 1.6; 7.0 |
+| 64 | 24 clusters of 9 | 31,790 | 0 | 354; 1,179 | 161; 191 | 23 | 5.7; 4.6; 1.4; 1.7 |
+| | One of 216 | 18,553 | 24 | 543; 2,163 | 494; 159 | 41 | 8.1; 8.2; 1.7; 7.3 |
+| | **The same, and relays back off** | 21,123 | 10 of 423,500 | 482; 2,142 | 324; 205 | 39 | 7.5; 7.6; 2.1; 3.7 |
+
+Generators began up to 4 s apart, which flatters the large cluster. For 12 s of the last row its servers counted 20,662 a second, and 64%. Its misses were timeouts and shards that did not answer.
+
+**Trunk's leader was the limit after all.** Advertisements were slow on every node, while a third of the cores idled. That leader was one of the slower machines, and served 900 reads a second however late it answered.
+Reads of hot keys back off, but not if another key comes with them, which we take to be the case for a fetch of trunk. We had seen that gap on 72 machines, and wrongly judged it too small to matter.
+A relay now waits as long as its last trips took, up to 100 ms. The leader then served 250 reads a second. The price, where 48 or more gateways are far apart, is half a trip for a busy relay's readers.
+
+**Where the rest goes,** for the 7.5 ms by which a push is dearer than among nine:
+
+- **4.8 ms is work, of which 15 more packets explain 4.1.** There are only 1.1 more calls. But hardly any stay on their node, share a packet or carry an acknowledgement, and a log entry has 2.2 swaps, not 3.5.
+  Four of a push's calls go to the index, each to a node of its own. If a partition lived on one shard's nodes, the second copies could share busy links, for a trip more. That was not tried.
+- **2.0 ms is idle cores.** A read of trunk is three hops and three rests. And clients spread their pushes evenly, so the slowest machines hold them up: a commit took 1.4 s on one, and 46 ms on the median one.
+- **0.7 ms is taken by the host.**
+
+Tokens that cannot move trunk do not read it. We meant to measure that with `--fleet minted`, but every generator mints at its first URL, and one node had not served 86,400 users in the minute that we allowed.
+
+**The zone** was lost as before, from the last row's cluster: cut off at 22 s, and wiped at 36.
+
+| | |
+|---|---|
+| Wrong answers | 0 |
+| Branches that were as acknowledged afterwards | 75,694 of 75,694 |
+| Pushes missed through the lost zone; through the others | 19,797; 0, of 164,892 in all |
+| The p99 of a second, ms: before; in the 5 s after the cut; once the zone was dead | about 90; 550 to 1,100; 80 to 190 |
+| The longest push that succeeded | 4.5 s |
 
 ## Finer points, as built
 
