@@ -25,7 +25,7 @@ Reads rose from 0.75 for each push to 4.06, much as they had on the machines. **
 
 ## What each change gains
 
-Only the first was run alone, by replaying that trace. The others are told apart by their callers or their counters, in runs that had them all.
+Only the first was measured alone, by replaying that trace in a model of the cache. The others are told apart by their callers or their counters, in runs that had them all.
 
 | Change | For each push, once aged | Before | After |
 |---|---|---|---|
@@ -52,7 +52,20 @@ Together, on a quiet machine of 32 cores: six nodes on six loopback addresses, s
 
 The gain in CPU is within the noise there. That machine hides the cost of packets, of disks and of memory's first touch.
 
+On the 24 machines, one run each, on different hosts. The later build, `0404b28a`, has other changes too, and its counts are from 18 nodes.
+
+| The whole target on 3 million branches | Before, in the eighth minute | After, in the fifth |
+|---|---|---|
+| Calls for a push: to read packs; to write the index; to delete packs | 3.1; 3.3; 0.15 | 0.97; 2.2; 0.04 |
+| KB copied between segments, for a push | 63 | 16 |
+| Mean time to check a push, ms | 9.9 | 1.8 |
+
+In that run trunk's preferred leader still made its 8 compressions and 34 snapshots, and was often judged slow. The run had four bursts of over a second, which we have not tied to those.
+
 ## The price
+
+We timed the caches' change alone, in a monorepo of 40,000 files with a cache of 16 MiB, three runs each on a noisy host. A sparse start took 10 or 11 ms of CPU, against 9, and a warm
+depth-1 clone 120 to 140, against 110 to 120. No other case was clearly dearer. At saturation on three nodes, with the usual cache, a push took 2.9 to 3.4 ms, against 3.1 to 3.6.
 
 - One long walk of trees can now push the other objects out of the cache. Pushes then inflate their bases again. Long reads of blocks still have their own part.
 - A busy node's segments may be ten times its live bytes, and not three. That holds only while its free room is over four times those bytes, and it catches up once quiet.
@@ -69,6 +82,9 @@ The gain in CPU is within the noise there. That machine hides the cost of packet
 | 32; 4 | 44 | 18.8 | 3.8 |
 
 What compactions save, lookups and the larger skip list mostly spend. The best row would save 0.3% of a node's CPU.
+
+**Writing over old segments** would spare each fsync a change of the file's length. Those fsyncs are 2.4% of the CPU, and the writes 1.5%. It was not built: a replay would
+take the old records for new ones, and the audit goes by each file's length.
 
 **An amend that keeps its line's packs** would nearly halve the bytes stored, and was not built. A pack's notes name their line, and two records would name one pack, so it could
 be deleted only by fence and scan. The copy is also a compaction, without which each push would search more packs.
