@@ -26,6 +26,7 @@ These made an overloaded cluster worse, and were found in its profiles and logs.
 | Every call outlasted the longest delay of a hedge, so 980 reads of packs made 1,690 calls. | A hedge waits for twice the median at least. |
 | A base that took 50 ms to read was looked for among the copies of all shared lines. | The wait follows how long such reads take, up to 250 ms. |
 | A starting node's fence took 2.5 s of the 3 that its steps shared. One that misses that begins again, and no slot counts as done. | Each step has its own timeout. |
+| During a partition, the checker's proxy can take seconds over each new connection. Handshakes were given up at 3 s, so a wiped node took 14 s to join. | A handshake has 15 s, though its calls wait only 3. |
 | Followers replaced a leader that lagged because it led. | They keep it while most replies queue. |
 | `fsck` made a call for each small pack. | Those reads share calls. |
 

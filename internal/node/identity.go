@@ -34,7 +34,7 @@ const (
 
 	minIdentifyPause, maxIdentifyPause = 10 * time.Millisecond, 500 * time.Millisecond
 	// maxPatienceProbes is the longest that a node waits for its peers to say who they are, in timeouts.Probe.
-	maxPatienceProbes = 3
+	maxPatienceProbes = 15
 )
 
 // identity says whose a folder is. The cluster is recorded before anything else is stored there, and
@@ -147,7 +147,7 @@ func (n *node) awaitCluster(ctx context.Context) (identity, error) {
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(pause+minIdentifyPause, maxIdentifyPause) {
 		poll := n.askPeers(ctx, patience)
 		if poll.timedOut { // If every handshake is slow, the same wait would fail for ever.
-			patience = min(2*patience, maxPatienceProbes*timeouts.Probe)
+			patience = min(4*patience, maxPatienceProbes*timeouts.Probe)
 		}
 		found, err := chooseCluster(n.cfg, poll.credible(n.cfg))
 		if err == nil {
@@ -232,6 +232,9 @@ func (n *node) askPeers(ctx context.Context, patience time.Duration) (poll peerP
 			switch {
 			case err == nil:
 				poll.answers = append(poll.answers, answer)
+				if answer.Cluster != "" { // A peer that is gone is not worth all of a long patience.
+					time.AfterFunc(timeouts.Probe, cancel)
+				}
 			case errors.Is(err, rpc.ErrMisdirected):
 				poll.aliases = append(poll.aliases, answer)
 				poll.failures = append(poll.failures, fmt.Sprintf("the node at %s advertises %s", addr, answer.Addr))

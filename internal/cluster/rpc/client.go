@@ -32,6 +32,8 @@ type Client struct {
 	local  *Server
 	// localInFlight is the cost of the asynchronous calls that this node is running for itself.
 	localInFlight atomic.Int64
+	// handshakeTimeout is the constant of that name, except in tests.
+	handshakeTimeout time.Duration
 	// repeating has a token for each handshake with a stalled peer.
 	repeating chan struct{}
 	redials   *rate.Limiter
@@ -58,7 +60,7 @@ type Client struct {
 // that serves nothing passes "" and nil.
 func NewClient(creds *Credentials, self string, local *Server) *Client {
 	c := &Client{creds: creds, config: linkConfig(creds), self: self, local: local, peers: map[string]*peer{}}
-	c.repeating = make(chan struct{}, maxRepeatedHandshakes)
+	c.handshakeTimeout, c.repeating = handshakeTimeout, make(chan struct{}, maxRepeatedHandshakes)
 	c.redials = rate.NewLimiter(redialsPerSecond, redialBurst)
 	c.open, c.shut = context.WithCancel(context.Background())
 	c.superseded, c.supersede = context.WithCancel(context.Background())

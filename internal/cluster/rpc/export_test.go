@@ -1,6 +1,10 @@
 package rpc
 
-import dto "github.com/prometheus/client_model/go"
+import (
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+)
 
 const MaxPeers = maxPeers
 
@@ -10,3 +14,6 @@ func Connections() int {
 	connections.Write(&m)
 	return int(m.GetGauge().GetValue())
 }
+
+// SetHandshakeTimeout must come before the first call.
+func (c *Client) SetHandshakeTimeout(d time.Duration) { c.handshakeTimeout = d }

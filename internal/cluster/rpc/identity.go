@@ -96,7 +96,7 @@ func isMisconfigured(err error) bool {
 func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
 	config := c.config.Clone()
 	config.ServerName = identifyName
-	l, err := shakeHands(ctx, addr, config)
+	l, err := c.shakeHands(ctx, addr, config)
 	if refused, ok := errors.AsType[releaseError](err); ok {
 		return refused.peer, err
 	}

@@ -12,6 +12,8 @@ import (
 
 const (
 	dialTimeout = 3 * time.Second
+	// A handshake outlasts the calls that wait for it. If all are slow, as on full cores, none would end if each were begun again.
+	handshakeTimeout = 15 * time.Second
 	// maxRepeatedHandshakes is how many handshakes a node begins at once with peers whose last one timed out.
 	maxRepeatedHandshakes = 16
 )
@@ -126,16 +128,16 @@ func (p *peer) shakeHandsInTurn() (*link, error) {
 			return nil, errStalled
 		}
 	}
-	l, err := shakeHands(client.open, p.addr, client.config)
+	l, err := client.shakeHands(client.open, p.addr, client.config)
 	p.stalled.Store(errors.Is(err, errStalled))
 	return l, err
 }
 
-func shakeHands(ctx context.Context, addr string, config *tls.Config) (*link, error) {
-	deadline := time.Now().Add(dialTimeout)
+func (c *Client) shakeHands(ctx context.Context, addr string, config *tls.Config) (*link, error) {
+	deadline := time.Now().Add(c.handshakeTimeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
@@ -176,15 +178,24 @@ func (out *outbound) receive() error {
 	}
 }
 
-func (out *outbound) call(ctx context.Context, m Method, req []byte) ([]byte, error) {
-	addr := out.peer.addr
+func (out *outbound) awaitLink(ctx context.Context) error {
+	if out.dialed() {
+		return out.dialErr
+	}
 	select {
 	case <-out.ready:
+		return out.dialErr
+	case <-time.After(dialTimeout):
+		return errStalled
 	case <-ctx.Done():
-		return nil, notSent(addr, ctx.Err())
+		return ctx.Err()
 	}
-	if out.dialErr != nil {
-		return nil, notSent(addr, out.dialErr)
+}
+
+func (out *outbound) call(ctx context.Context, m Method, req []byte) ([]byte, error) {
+	addr := out.peer.addr
+	if err := out.awaitLink(ctx); err != nil {
+		return nil, notSent(addr, err)
 	}
 	var reply []byte
 	ended := make(chan error, 1)

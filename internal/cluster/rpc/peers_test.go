@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"strings"
@@ -59,9 +60,22 @@ func TestPeersThatAreDownShareABudgetOfRedials(t *testing.T) {
 }
 
 // A frozen server stands for cores that cannot finish so many handshakes in time.
+func TestAHandshakeOutlastsTheCallThatWaitsForIt(t *testing.T) {
+	client, _, port := pair(t)
+	port.Freeze()
+	if _, err := client.Call(t.Context(), port.Addr, "echo", nil); !errors.Is(err, rpc.ErrNotSent) {
+		t.Fatalf("a call to a frozen peer ended in %v", err)
+	}
+	port.Thaw()
+	if _, err := client.Call(t.Context(), port.Addr, "echo", nil); err != nil || port.Accepted.Load() != 1 {
+		t.Errorf("the next ended in %v, after %d dials", err, port.Accepted.Load())
+	}
+}
+
 func TestHandshakesThatHaveTimedOutAreNotAllBegunAgainAtOnce(t *testing.T) {
 	const peers = 200
 	client, _, port := pair(t)
+	client.SetHandshakeTimeout(2 * time.Second)
 	callAll := func() (answers, dials int64) {
 		var calls sync.WaitGroup
 		var answered atomic.Int64

@@ -170,7 +170,7 @@ func (s *Server) enter() bool {
 }
 
 func (s *Server) serveConn(conn net.Conn) {
-	ctx, cancel := context.WithTimeout(s.open, dialTimeout)
+	ctx, cancel := context.WithTimeout(s.open, handshakeTimeout)
 	l, err := newLink(ctx, conn, tls.Server, s.config)
 	cancel()
 	s.handshakes.Leave(conn)
