@@ -76,6 +76,9 @@ func (k *check) verifyBases(ctx context.Context, r *refdb.Record) error {
 		if err != nil && (k.verifyPrefix(ctx, base) || k.verifyUnsevered(ctx, base)) {
 			continue
 		}
+		if i := k.firstUndone(ctx, r, err); i >= 0 {
+			base, err = r.Line.Bases[i], refdb.ErrNoLine
+		}
 		if errors.Is(err, refdb.ErrNoLine) || errors.Is(err, errReclaimed) {
 			now, failure := k.line(ctx, r.Line.Name)
 			if errors.Is(failure, refdb.ErrNoLine) || failure == nil && now.Line.Needs().At(base.ID) < base.Position {
@@ -88,6 +91,18 @@ func (k *check) verifyBases(ctx context.Context, r *refdb.Record) error {
 		}
 	}
 	return nil
+}
+
+// firstUndone returns which base of a line that has failed is gone or too short, or -1. That is the failure to report,
+// since no mend of a lost pack can then save the ref.
+func (k *check) firstUndone(ctx context.Context, r *refdb.Record, failure error) int {
+	if failure == nil {
+		return -1
+	}
+	return slices.IndexFunc(r.Line.Bases, func(base line.Base) bool {
+		lender, err := k.line(ctx, base.Name)
+		return errors.Is(err, refdb.ErrNoLine) || err == nil && lender.Line.Len() < base.Position
+	})
 }
 
 func (k *check) verifyBase(ctx context.Context, base line.Base) error {

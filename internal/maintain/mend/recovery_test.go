@@ -3,6 +3,7 @@ package mend_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -77,4 +78,25 @@ func TestNoPushRestsOnASeveredLineWhoseBaseHasSinceBeenMended(t *testing.T) {
 		w.pushOnto(develop, severed, y)
 		w.expectSound()
 	})
+}
+
+func TestFsckCallsEveryBranchSeveredThatIsThoughItsBaseHasALostPack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.push(trunk, w.commit(w.tips[trunk]))
+	kept := w.Record(trunk)
+	w.push(topic, w.commit(kept.Tip))
+	w.share(topic)
+	w.push(trunk, w.commit(kept.Tip))
+	w.pushOnto(develop, w.commit(w.tips[topic], w.tips[trunk]), w.tips[topic], w.tips[trunk])
+	w.setBack(kept)
+	w.lose(w.Record(topic).Line.Packs...)
+
+	failures := w.check().Failures
+	for _, failure := range failures {
+		if failure.Ref == develop && strings.Contains(failure.Message, "too short") {
+			return
+		}
+	}
+	t.Errorf("fsck says: %v", failures)
 }

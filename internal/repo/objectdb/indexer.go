@@ -112,8 +112,12 @@ func (s *Store) indexGrowth(ctx context.Context, write func(index.Entry) error, 
 	if repo == nil || g.Ref() == repo.Trunk {
 		return err
 	}
+	stamp := g.Time
+	if g.Line.Born < s.RefDB.Recovered() { // The recovery may have brought it back after its entries were removed.
+		stamp = clock.Now()
+	}
 	add := func(root pack.Root) error {
-		entry := RootEntry(repo.ID, root.ID, g.Line.Name, g.Time)
+		entry := RootEntry(repo.ID, root.ID, g.Line.Name, stamp)
 		entry.Consistency = index.Strict
 		return write(entry)
 	}
@@ -137,12 +141,18 @@ func (s *Store) indexGrowth(ctx context.Context, write func(index.Entry) error, 
 			return nil
 		}
 		now, err := s.RefDB.Line(ctx, repo.ID, g.Line.Name)
-		if errors.Is(err, refdb.ErrNoLine) {
+		switch {
+		case errors.Is(err, refdb.ErrNoLine):
 			return nil
-		} else if err != nil || now.Version == g.Version {
+		case err != nil:
 			return err
+		case now.Version != g.Version:
+			g.Record = now
+		case g.Tip.IsZero():
+			return nil
+		default: // Whoever was listed the tip must hear that it is lost, and not that it does not exist.
+			return add(pack.Root{ID: g.Tip})
 		}
-		g.Record = now
 	}
 }
 

@@ -187,3 +187,25 @@ func TestALineThatOthersHaveCrowdedOutOfTheIndexIsNotTakenForAbsent(t *testing.T
 		s.expect(s.Cluster, id, failure == nil, failure)
 	}
 }
+
+func TestALineThatARecoveryBringsBackIsIndexedAgain(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		s := newSite(t)
+		s.expect(s.Cluster, s.push(topic), true, nil)
+		r := s.Record(topic)
+		removal := objectdb.RootEntry(s.Repo.ID, r.Tip, r.Line.Name, time.Now())
+		removal.Removed = true
+		reclaim := refstore.Txn{Steps: []refstore.Step{{Key: r.Key, Expect: r.Version, Delete: true}}}
+		if _, err := s.Refs.Swap(t.Context(), reclaim); errors.Join(err, s.Index.Put(t.Context(), removal)) != nil {
+			t.Fatal("the line was not reclaimed")
+		}
+		s.expect(s.Cluster, r.Tip, false, nil)
+		if lost {
+			s.Packs.Delete(t.Context(), r.Locations()...)
+		}
+		s.Recover(refstore.Entry{Key: r.Key, Value: r.Encode()})
+		if _, found, err := s.Gateway(s.Refs, s.Packs).Store.NewReader(s.Repo).LocateRoot(t.Context(), r.Tip); !found && err == nil {
+			t.Errorf("its tip is taken for absent; its pack is lost: %t", lost)
+		}
+	}
+}
