@@ -23,6 +23,8 @@ const (
 	wantedRoomRatio = 20
 	neededRoomRatio = 4
 	usualHeapBytes  = 1280 << 20
+	// A node that is given large caches has memory to spare, so its usual heap is at least heapPerCacheByte times those.
+	heapPerCacheByte = 3
 	// In a virtual machine, the first touch of a byte can cost as much as scanning touchCostRatio. So room that is only
 	// wanted is bought no faster than collections cost, or a rise in load would itself overload the node.
 	touchCostRatio = 2
@@ -51,7 +53,8 @@ func tuneCollector(cacheBytes int64) {
 }
 
 func heapRoom(last, live, scanned, caches, memory int64) int64 {
-	wanted := min(wantedRoomRatio*scanned, usualHeapBytes+caches-live, last+scanned/touchCostRatio)
+	usual := max(usualHeapBytes+caches, heapPerCacheByte*caches)
+	wanted := min(wantedRoomRatio*scanned, usual-live, last+scanned/touchCostRatio)
 	needed := max(neededRoomRatio*scanned, live/4)
 	room := min(max(wanted, needed), maxRoomBytes, memory/100*maxRoomPercent)
 	return max(room, minRoomBytes)

@@ -15,7 +15,7 @@ func TestTheCollectorsRoomFollowsScannedBytesWithinTheMachinesMemory(t *testing.
 		{"whose load has just risen", 300, 300, 60, 256, 16 << 10, 330},
 		{"that has just loaded many refs", 64, 500, 200, 256, 16 << 10, 800},
 		{"with large pushes in hand, under 2 GiB", 1536, 1400, 60, 256, 128 << 10, 350},
-		{"with large, full caches", 1536, 1200, 70, 1024, 16 << 10, 1104},
+		{"with large, full caches", 1536, 1200, 70, 1024, 16 << 10, 1400},
 		{"with millions of refs, under 4 GiB", 1536, 1800, 500, 1024, 32 << 10, 1536},
 		{"with many refs on a small machine", 1536, 1200, 500, 256, 4000, 1000},
 	} {
