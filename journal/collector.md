@@ -34,3 +34,9 @@ cause of its p99. etcd's index was 68% of its live objects. Frames of calls were
 When the load on 24 machines doubled, the scanned bytes rose, and the room twenty times as much. A node touched 0.3 to 1 GiB for the first time within 15 s. The kernel's clearing of new pages,
 for the heap and the page cache, was a tenth of its CPU, and the collector under 1%. Wanted room now grows by half of the scanned bytes at each collection, which costs about what that collection did.
 On six local nodes at 300 pushes a second, the largest had 360 MiB after 18 s, against 589. It was not timed alone.
+
+## Large caches
+
+With [the new index](key-index.md), marking was 3.4% of the CPU on 24 machines, in the fifth minute. With 1 GiB of caches the limit on the heap left 1 GiB of room, on machines of 16.
+The usual heap is now at least three times the caches, which allows 1.5 GiB of room there, and changes nothing at the default size. By arithmetic that saves 1% of the CPU. It was not timed.
+The cache of objects is probably most of what is left to mark, at two heap objects an entry.

@@ -27,6 +27,14 @@ A gap of 10 ms was not tried. By arithmetic it would save about 4 ms of a median
 **Dropping heartbeats was taken back.** One that followed an append within 25 ms was not sent. But a leader that is mistaken about a follower's log sends it the same append for ever,
 and only a heartbeat makes that follower rejoin. `TestAnAcknowledgementFromALostDiskArrivesAfterTheAdmission` found it.
 
+**Spacing entries out on full machines was taken back.** Swaps waited up to 20 ms while replies queued, even if the entry before had committed. By arithmetic that saves 30% of the entries of 24 machines.
+Six nodes on ten quiet cores showed no gain beyond the noise, at 950 pushes a second with their fetches. The host was short of CPU in the last pair. The commit is "Space a shard's log entries out while the machines are full".
+
+| | Swaps in an entry | CPU, ms | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Without | 1.7, 1.5, 1.8 | 9.52, 9.24, 8.90 | 26, 20, 29 | 173, 65, 81 |
+| With | 1.6, 1.8, 2.8 | 9.11, 9.00, 8.62 | 18, 26, 53 | 55, 97, 171 |
+
 ## Not built
 
 | Idea | Its share of the profile of 24 machines | Why not |

@@ -25,7 +25,7 @@ const (
 type Batcher[T interface{ Weight() int }] struct {
 	// MaxInFlight is the number of batches that may be in flight.
 	MaxInFlight int
-	// MinGap, if set, is the least time between batches that overlap. Plenty of items wait neither for that nor for a rest.
+	// MinGap, if set, is the least time between batches that overlap, until Plenty of items wait.
 	MinGap time.Duration
 	Plenty int
 	// MaxWaiting bounds the items that wait, and a batch takes no more once it has MaxWeight (I7).
@@ -102,13 +102,11 @@ func (b *Batcher[T]) take() []T {
 	}
 	now := time.Now()
 	pause := b.rest
-	if b.Plenty > 0 && len(b.waiting) >= b.Plenty {
-		pause = 0
-	} else if b.running > 0 {
-		pause = max(pause, b.MinGap)
-	}
 	if b.running > 0 {
 		pause = max(pause, min(cmp.Or(b.usual/2, maxBatchGap), maxBatchGap))
+	}
+	if b.running > 0 && len(b.waiting) < b.Plenty {
+		pause = max(pause, b.MinGap)
 	}
 	if early := pause - now.Sub(b.began); early > 0 {
 		b.setAlarm(early)

@@ -92,20 +92,3 @@ func TestFewItemsWaitForTheBatchInFlightAndPlentyDoNot(t *testing.T) {
 		})
 	}
 }
-
-func TestPlentyOfItemsDoNotRest(t *testing.T) {
-	for items, wait := range map[int]time.Duration{2: time.Second, 3: 0} {
-		synctest.Test(t, func(t *testing.T) {
-			start, batches := time.Now(), make(chan []numbered)
-			b := Batcher[numbered]{MaxInFlight: PipelineDepth, Plenty: 3, MaxWaiting: 8, MaxWeight: 8}
-			b.Start = InBackground(func(batch []numbered) { batches <- batch })
-			for i := range 1 + items {
-				b.AddUnhurried(numbered(i), time.Second)
-			}
-			<-batches
-			if second := <-batches; len(second) != items || time.Since(start) != wait {
-				t.Errorf("%d items of %d left after %v", len(second), items, time.Since(start))
-			}
-		})
-	}
-}

@@ -22,8 +22,6 @@ const (
 	// before theirs to commit, and a shard that slows down gets cheaper. They do not wait longer than minCommitGap,
 	// nor once there are plentyOfSwaps. See journal/group-commit.md.
 	minCommitGap, plentyOfSwaps = 20 * time.Millisecond, 8
-	// On full machines they wait even if that entry has committed, for gapPerQueueing times as long as replies queue.
-	gapPerQueueing = 4
 	// commitBytes closes a log entry. One more swap of the greatest size still fits etcd's limit.
 	commitBytes = 256 << 10
 	// An entry's sideloads may be sideloadedPerCommitByte times that.
