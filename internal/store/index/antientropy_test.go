@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
@@ -268,4 +269,12 @@ func TestANodeIsDrainedThoughTheOwnersOfItsMisplacedEntriesAreNeverAllUpAtOnce(t
 		awaitSets(t, held+1, fallback)
 		return a.server(fallback).Drained()
 	})
+}
+
+func TestAnEmptyPageThatPromisesMoreIsMalformed(t *testing.T) {
+	a := startIndex(t, "abc")
+	err := index.ReadStuckPages(t.Context(), client(a.Cluster), a.Nodes[0].Server, cluster.Node{Addr: a.Nodes[0].Addr})
+	if !errors.Is(err, message.ErrMalformed) {
+		t.Errorf("got %v", err)
+	}
 }

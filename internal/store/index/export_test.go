@@ -114,3 +114,9 @@ func AsksForSync(body []byte) bool {
 	var req putRequest
 	return decodeSets(body, req.fields, &req.sets) != nil || req.sync
 }
+
+// ReadStuckPages has a client read the pages of a node that promises more of them, and sends no set.
+func ReadStuckPages(ctx context.Context, c *Client, calls *rpc.Server, node cluster.Node) error {
+	calls.Handle(methodPage, func(context.Context, []byte) ([]byte, error) { return message.Encode((&page{more: true}).fields), nil })
+	return c.eachPage(ctx, node, firstPage([]partition{0}), func([]encodedSet) error { return nil })
+}

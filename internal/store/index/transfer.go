@@ -137,8 +137,9 @@ func (c *Client) eachPage(ctx context.Context, node cluster.Node, req pageReques
 			return err
 		}
 		var p page
+		err = decodeSets(reply, p.fields, &p.sets)
 		isStuck := p.more && len(p.sets) == 0
-		if decodeSets(reply, p.fields, &p.sets) != nil || int(p.further) > len(req.then) || isStuck {
+		if err != nil || int(p.further) > len(req.then) || isStuck {
 			return message.ErrMalformed
 		}
 		more = req.advance(p)
