@@ -1,6 +1,7 @@
 package push_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -11,6 +12,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
@@ -72,4 +74,29 @@ func TestWhatAPushThatLacksObjectsCosts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A client with bitmaps sends a commit as the delta that it has stored, if the base is in a history that it was shown.
+func TestAParentThatIsSentAsAThinDeltaIsNotTakenForMissing(t *testing.T) {
+	c, git, first := start(t)
+	shown := git.Commit(Files{"file": "shown"}, first)
+	c.Push("refs/heads/other", shown, git.Pack(shown, first))
+	tree := git.Tree(Files{"file": "shown"})
+	parent := git.CommitTree(tree, first)
+	child := git.CommitTree(tree, parent)
+
+	var pack bytes.Buffer
+	whole := append([]object.ID{child}, git.Reachable(tree)...)
+	w := packfile.NewWriter(&pack, uint32(1+len(whole)))
+	w.Write(packfile.AppendDelta(nil, shown, packfile.Diff(git.Object(shown).Data, git.Object(parent).Data)))
+	for _, id := range whole {
+		w.Write(packfile.AppendWhole(nil, git.Object(id).Type, git.Object(id).Data))
+	}
+	w.Close()
+	request := c.Request(topic, object.ID{}, child, pack.Bytes())
+	request.Lister = everyRef{c.Store.RefDB}
+	if err := c.Gateway(c.Refs, c.Packs).Pusher.Push(t.Context(), request)[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	c.Check(git, topic)
 }

@@ -228,17 +228,13 @@ func (s *stored) addParents(ctx context.Context) bool {
 	}
 	s.hasParents = true
 	for _, id := range s.push.incoming.parents(ctx) {
-		s.note(s.addParent(ctx, id))
+		_, found, err := s.findRoot(ctx, id)
+		s.note(err)
+		if !found && err == nil {
+			s.push.holders.hopeless.Store(true)
+		}
 	}
 	return true
-}
-
-func (s *stored) addParent(ctx context.Context, id object.ID) error {
-	_, found, err := s.findRoot(ctx, id)
-	if !found && err == nil {
-		s.push.holders.hopeless.Store(true)
-	}
-	return err
 }
 
 // rootIn is FindRoot for some of the lines at hand. It prefers a copy that rests on no lost pack, since a line that a

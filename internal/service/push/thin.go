@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,7 +45,7 @@ func (t *thinBases) within(r reach) packfile.BaseFunc {
 			return o.Type, o.Data, nil
 		}
 		o, err := t.read(ctx, id, r)
-		if errors.Is(err, packfile.ErrNoBase) && t.discoverParents(ctx, r) {
+		if errors.Is(err, packfile.ErrNoBase) && t.discoverParents(ctx, id, r) {
 			o, err = t.read(ctx, id, r)
 		}
 		return o.Type, o.Data, err
@@ -124,7 +125,7 @@ type discovering struct{}
 
 // discoverParents opens the lines of the commits that the pack builds on, as a base that is on
 // neither trunk nor the ref's own line comes from one of those. It reports whether it did so now.
-func (t *thinBases) discoverParents(ctx context.Context, r reach) bool {
+func (t *thinBases) discoverParents(ctx context.Context, base object.ID, r reach) bool {
 	t.mu.Lock()
 	done := t.discovered || r < parentsLines && !t.restarted
 	t.mu.Unlock()
@@ -135,10 +136,19 @@ func (t *thinBases) discoverParents(ctx context.Context, r reach) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.discovered = true
-	for _, id := range parents {
-		if t.stored != nil {
-			_ = t.stored.addParent(ctx, id)
-		}
+	// Commits come first in a pack. So if its first missing base is a commit, a parent may be among the deltas that wait.
+	missing := slices.DeleteFunc(parents, func(id object.ID) bool { return t.mayHaveRoot(ctx, id) })
+	if len(missing) > 0 && !t.mayHaveRoot(ctx, base) {
+		t.push.holders.hopeless.Store(true)
 	}
 	return true
+}
+
+// mayHaveRoot takes in a line that holds a commit. It reports false only if none does.
+func (t *thinBases) mayHaveRoot(ctx context.Context, id object.ID) bool {
+	if t.stored == nil {
+		return true
+	}
+	_, found, err := t.stored.findRoot(ctx, id)
+	return found || err != nil
 }
