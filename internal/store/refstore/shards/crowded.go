@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
@@ -28,6 +29,12 @@ var errLongListing = errors.New("the listing is too long to share a scan")
 func (c *Client) readAtAggregator(ctx context.Context, queries []refstore.Query) ([]refstore.Result, bool) {
 	if !c.suitsAggregator(queries) {
 		return nil, false
+	}
+	// An aggregator answers for all the shards or for none. If one is down, there must be time left to ask the others.
+	if deadline, ok := ctx.Deadline(); ok {
+		half, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+		ctx = half
 	}
 	var reply proto.ReadReply
 	request := proto.ReadRequest(queries)

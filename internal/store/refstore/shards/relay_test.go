@@ -269,6 +269,27 @@ func TestInACrowdedClusterAnAggregatorListsPrefixesAndMakesWideReads(t *testing.
 	list("a", "b", "c") // The second is too long for the aggregator.
 }
 
+func TestAShardThatIsDownFailsOnlyItsOwnPartOfAWideRead(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 7, 6, 1)
+	addGateways(r, r.Groups[7].Nodes[0].Addr)
+	f := r.NewFixture()
+	var queries []refstore.Query
+	for _, e := range f.Fill("a", 100) {
+		queries = append(queries, refstore.Query{Key: e.Key})
+	}
+	r.Queueing.Store(int64(10 * time.Millisecond))
+	r.Cut.Store(r.Groups[1].Nodes[0].Addr, true)
+	defer r.Cut.Clear()
+	brief, cancel := context.WithTimeout(t.Context(), timeouts.ShardDown)
+	defer cancel()
+	for _, got := range f.Store.Read(brief, queries...) {
+		if shard := r.State().Owners[got.Key.Slot()]; (got.Err != nil) != (shard == 1) {
+			t.Fatalf("a key of shard %d was read with the error %v", shard, got.Err)
+		}
+	}
+}
+
 func TestAGatewayAsksNoShardWhileItsAggregatorAnswersAndAllOfThemOtherwise(t *testing.T) {
 	t.Parallel()
 	const rounds = 10
