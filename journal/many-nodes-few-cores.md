@@ -27,11 +27,16 @@ These made an overloaded cluster worse, and were found in its profiles and logs.
 | A base that took 50 ms to read was looked for among the copies of all shared lines. | The wait follows how long such reads take, up to 250 ms. |
 | A starting node's fence took 2.5 s of the 3 that its steps shared. One that misses that begins again, and no slot counts as done. | Each step has its own timeout. |
 | During a partition, the checker's proxy can take seconds over each new connection. Handshakes were given up at 3 s, so a wiped node took 14 s to join. | A handshake has 15 s, though its calls wait only 3. |
-| Followers replaced a leader that lagged because it led. | They keep it while most replies queue. |
+| Followers replaced a leader that lagged because it led. | They keep it while most replies queue, unless its disk is slow. |
 | `fsck` made a call for each small pack. | Those reads share calls. |
 
-**The price.** On full cores a read takes a second trip, and a wide one a third. A frozen peer is given up as much as 0.5 s later,
-and a leader with a slow disk stays.
+**The price.** On full cores a read takes a second trip, and a wide one a third. A frozen peer is given up as much as 0.5 s later.
+
+At first a leader with a slow disk stayed too. The lag that it reports cannot tell it from a busy one: overloaded machines with no fault reported up to 555 ms.
+So followers ask it whether three syncs in a row took over 100 ms. That was not timed.
+
+Queueing was also measured from the least that the median had ever been. One round in which only near peers answered then made zones 20 ms apart look crowded for good.
+It is now measured from each peer's own best. A route that gets longer still counts as queueing, for as long as the node remembers that peer.
 
 ## What did not help
 

@@ -27,9 +27,23 @@ const (
 )
 
 // worthAnElection reports whether a group would gain by replacing a slow leader. While most peers' replies queue, a leader
-// lags because it has the most to do, and so would its successor.
-func worthAnElection(sinceCommit, queueing time.Duration) bool {
-	return sinceCommit <= probeFor && queueing < queueingPerPatience
+// lags because it has the most to do, and so would its successor. It is then replaced only for its disk.
+func (m *Member) worthAnElection(ctx context.Context, e *engine, leader uint64) bool {
+	if m.host.client.Queueing() < queueingPerPatience {
+		return true
+	}
+	addr, _ := e.public.AddrOf(leader)
+	if !m.host.client.Slow(addr) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
+	defer cancel()
+	slowDisk, _ := ask[bool](ctx, m.host.client, addr, m.group, methodSlowDisk, struct{}{}) // Silence is for the failure detector.
+	return slowDisk
+}
+
+func (m *Member) hasSlowDisk(context.Context, struct{}) (bool, error) {
+	return m.host.server.SlowDisk(), nil
 }
 
 // replaceSlowLeaders runs for as long as the engine does.
@@ -42,7 +56,8 @@ func (m *Member) replaceSlowLeaders(ctx context.Context, e *engine) {
 		}
 		leader := e.Lead()
 		follows := leader != raft.None && !e.leads()
-		if !follows || !worthAnElection(time.Since(committedAt), m.host.client.Queueing()) {
+		mayJudge := follows && time.Since(committedAt) <= probeFor
+		if !mayJudge || !m.worthAnElection(ctx, e, leader) {
 			continue
 		}
 		voters := e.members().Voters()

@@ -2,6 +2,7 @@ package etcdgroup_test
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,6 +61,29 @@ func TestASlowLeaderIsReplacedAndIsNotHandedTheLeadAgain(t *testing.T) {
 	}
 	g.Stop(spare)
 	(&story{Group: g, t: t}).write(3)
+}
+
+func TestWhileRepliesQueueALeaderIsReplacedForItsDisk(t *testing.T) {
+	g := grouptest.Start(t, 3)
+	onEveryNode := func(holds func(*grouptest.Node) bool) func() bool {
+		return func() bool {
+			for _, n := range g.Nodes {
+				for _, peer := range g.Nodes {
+					n.Client.Probe(peer.Addr)
+				}
+			}
+			return !slices.ContainsFunc(g.Nodes, func(n *grouptest.Node) bool { return !holds(n) })
+		}
+	}
+	commitUntil(t, g, "prompt replies", onEveryNode(func(n *grouptest.Node) bool {
+		return n.Client.UsualLag() > 0 && n.Client.UsualLag() < 10*time.Millisecond
+	}))
+	g.Lag.Store(int64(40 * time.Millisecond))
+	defer g.Lag.Store(0)
+	commitUntil(t, g, "replies to queue", onEveryNode(func(n *grouptest.Node) bool { return n.Client.Queueing() > 15*time.Millisecond }))
+	slow := g.Leader()
+	hangDisk(t, g.Nodes[slow])
+	commitUntil(t, g, "another leader", onEveryNode(func(*grouptest.Node) bool { return g.Leader() != slow }))
 }
 
 func TestALeaderStaysUnlessAHealthyMajorityFindsItSlow(t *testing.T) {

@@ -141,17 +141,17 @@ func (c *Client) endRound(now time.Duration) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	c.adjustSlack()
-	var lags []lag
+	var lags, excesses []lag
 	for _, p := range c.peers {
-		if l, recent := p.health.closeRound(now); recent {
-			lags = append(lags, l)
+		if l, least, recent := p.health.closeRound(now); recent {
+			lags, excesses = append(lags, l), append(excesses, lag{waited: l.waited - least})
 		}
 	}
 	// With nothing to compare, no node becomes an outlier. One that is can still recover, by the last median.
 	compared := len(lags) >= 2
 	if compared {
 		c.usualLag.Store(new(medianOf(lags)))
-		c.queueing.add(c.UsualLag(), now)
+		c.queueing.add(medianOf(excesses).waited, now)
 	}
 	usual := c.usualLag.Load()
 	if usual == nil {
@@ -202,6 +202,8 @@ type record struct {
 	// last is the mean of the last round with any replies, which ended at measured.
 	last     lag
 	measured time.Duration
+	// least is the shortest wait of any round, which is put down to distance.
+	least time.Duration
 	// smoothed follows the total lag over about ofRounds, and ranks the outliers.
 	smoothed time.Duration
 	// waitedLate has a bit for each of the last rounds, the newest lowest. reportedLate counts rounds in a row.
@@ -219,15 +221,18 @@ func (r *record) add(l lag) {
 	r.sum = lag{r.sum.waited + l.waited, r.sum.reported + l.reported}
 }
 
-// closeRound returns the node's lag, and whether that is recent enough to compare others with.
-func (r *record) closeRound(now time.Duration) (_ lag, recent bool) {
+// closeRound returns the node's lag, its least wait, and whether the lag is recent enough to compare others with.
+func (r *record) closeRound(now time.Duration) (_ lag, least time.Duration, recent bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.replies > 0 {
-		r.last, r.measured = lag{r.sum.waited / r.replies, r.sum.reported / r.replies}, now
-		r.replies, r.sum = 0, lag{}
+		r.last = lag{r.sum.waited / r.replies, r.sum.reported / r.replies}
+		if r.measured == 0 || r.last.waited < r.least {
+			r.least = r.last.waited
+		}
+		r.replies, r.sum, r.measured = 0, lag{}, now
 	}
-	return r.last, r.measured > 0 && now-r.measured < comparedRounds*healthRound
+	return r.last, r.least, r.measured > 0 && now-r.measured < comparedRounds*healthRound
 }
 
 // judge weighs the round that ended at now, if the node answered in it. It returns the node's smoothed lag,
@@ -297,6 +302,17 @@ func (r *record) setSlow(slow bool, addr string, usual lag) {
 type machineLag struct {
 	// syncBegan is when the sync under way did, or zero.
 	syncBegan, lastSync, coreWait atomic.Int64
+	// slowSyncs counts those in a row that took over slowSync.
+	slowSyncs atomic.Int64
+}
+
+const slowSync = 100 * time.Millisecond
+
+// SlowDisk reports whether this node's last few syncs were all slow, or one has taken as long as they would.
+func (s *Server) SlowDisk() bool {
+	began := time.Duration(s.machine.syncBegan.Load())
+	hangs := began != 0 && uptime()-began > reportedRounds*slowSync
+	return hangs || s.machine.slowSyncs.Load() >= reportedRounds
 }
 
 func (m *machineLag) lag() time.Duration {
@@ -312,7 +328,13 @@ func (s *Server) TimeDisk(write func()) {
 	began := uptime()
 	s.machine.syncBegan.Store(int64(began))
 	write()
-	s.machine.lastSync.Store(int64(uptime() - began))
+	took := uptime() - began
+	if took > slowSync {
+		s.machine.slowSyncs.Add(1)
+	} else {
+		s.machine.slowSyncs.Store(0)
+	}
+	s.machine.lastSync.Store(int64(took))
 	s.machine.syncBegan.Store(0)
 }
 

@@ -300,3 +300,15 @@ func TestPeersArePingedLaterWhileRepliesQueue(t *testing.T) {
 		t.Errorf("with replies that take 50 ms the slack is %v", slack)
 	}
 }
+
+func TestADiskIsSlowOnlyAfterSomeSlowSyncsInARow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s Server
+		for i, took := range []time.Duration{time.Second, time.Second, ms, 150 * ms, 150 * ms, 150 * ms, ms} {
+			s.TimeDisk(func() { time.Sleep(took) })
+			if slow := s.SlowDisk(); slow != (i == 5) {
+				t.Errorf("after sync %d it is slow: %v", i, slow)
+			}
+		}
+	})
+}

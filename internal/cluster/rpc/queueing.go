@@ -11,23 +11,20 @@ const (
 	queueingMemory              = 2 * time.Second
 )
 
-// Queueing is how much later than at its best the median peer's replies have lately been. Neither distance nor a few
+// Queueing is how much later than at their own best most peers' replies have lately been. Neither distance nor a few
 // slow peers raise it. A lack of cores does, here or on most nodes.
 func (c *Client) Queueing() time.Duration { return c.queueing.at(uptime()) }
 
 type queueing struct {
-	mu                    sync.Mutex
-	least, mean, measured time.Duration
+	mu             sync.Mutex
+	mean, measured time.Duration
 }
 
-func (q *queueing) add(usualLag, now time.Duration) {
+func (q *queueing) add(late, now time.Duration) {
 	mean := q.at(now)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.measured == 0 || usualLag < q.least {
-		q.least = usualLag
-	}
-	q.mean, q.measured = mean+(min(usualLag-q.least, maxQueueing)-mean)/queueingRounds, now
+	q.mean, q.measured = mean+(min(late, maxQueueing)-mean)/queueingRounds, now
 }
 
 func (q *queueing) at(now time.Duration) time.Duration {

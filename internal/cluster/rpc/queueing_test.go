@@ -18,14 +18,26 @@ func TestOnlyALastingRiseInLagIsQueueing(t *testing.T) {
 		"full machines": {append(rounds(ms), rounds(30*ms)...), true},
 		"a recovery":    {slices.Concat(rounds(ms), rounds(30*ms), rounds(ms)), false},
 	} {
-		var q queueing
-		var now time.Duration
+		p := newPanel()
 		for _, lag := range c.lags {
-			now += healthRound
-			q.add(lag, now)
+			p.rounds(1, lag, lag)
 		}
+		q, now := &p.queueing, p.now
 		if later := q.at(now + 2*queueingMemory); q.at(now) >= 10*ms != c.queues || later > 0 {
 			t.Errorf("after %s the queueing is %v, and later %v", name, q.at(now), later)
 		}
+	}
+}
+
+func TestFarPeersAreNoQueueingThoughNearOnesWereHeardFirst(t *testing.T) {
+	p := newPanel()
+	p.rounds(1, ms, 20*ms)
+	p.rounds(3*queueingRounds, ms, 20*ms, 20*ms, 20*ms, 20*ms)
+	if got := p.queueing.at(p.now); got > 0 {
+		t.Errorf("every peer is as prompt as ever, and the queueing is %v", got)
+	}
+	p.rounds(3*queueingRounds, 16*ms, 35*ms, 35*ms, 35*ms, 35*ms)
+	if got := p.queueing.at(p.now); got < 10*ms || got > 15*ms {
+		t.Errorf("every peer is 15 ms late, and the queueing is %v", got)
 	}
 }

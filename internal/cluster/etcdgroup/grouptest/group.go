@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +38,8 @@ type Node struct {
 type Group struct {
 	ID    etcdgroup.Group
 	Nodes []*Node
+	// Lag is how long every reply is held up, as if it queued.
+	Lag atomic.Int64
 
 	t    testing.TB
 	mu   sync.Mutex
@@ -92,7 +95,7 @@ func (g *Group) launch(n *Node, listener net.Listener) {
 	n.Host.Sideloads = &n.Sideloads
 	n.Host.Follow(func(etcdgroup.Group) etcdgroup.Plan { return g.Plan() })
 	n.Member = n.Host.Run(g.ID)
-	n.serving.Go(func() { _ = n.RPC.Serve(listener) }) // It ends when the node is stopped.
+	n.serving.Go(func() { _ = n.RPC.Serve(laggingListener{listener, &g.Lag}) }) // It ends when the node is stopped.
 }
 
 // Plan returns who should be in the group.
