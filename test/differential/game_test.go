@@ -104,7 +104,7 @@ func (g *game) playGit(s step) bool {
 	})
 	g.tally.add("git " + command)
 	if at := slices.Index(s.args, plainURL); at > 0 && command == "push" && g.coppice.listsAll.Load() &&
-		mentions(results.coppice.stderr, "NOT_ALL_REFS_ARE_SHOWN", "run the same command again") {
+		mentions(results.coppice.stderr, "NOT_ALL_REFS_ARE_SHOWN", "run the same command again", "not among its owners") {
 		g.tally.add("pushes that were refused for unlisted refs, and repeated with the URL that lists them")
 		results.coppice = g.coppice.git(s.clone, began, slices.Concat(s.args[:at-1], s.args[at+1:])...)
 	}
