@@ -38,8 +38,8 @@ The host was short of CPU in the first pair.
 - **A compaction** read every row of the database, and synced it after each thousand, while no write could be applied. One node paused 1,019 times in ten minutes, for 5.6 ms each, to delete 110,000 rows.
   The index knows which rows are dead, so a compaction is now shown only those. It was not timed alone.
 - **The members' digests** were 3.7% of that profile. **A wrong guess:** we took that for a steady cost. Members that start together compared their data together every five minutes, and the
-  profile had caught the burst. The mean was about 0.2%. The pause is now random, and 5,000 times as long as the last comparison took, between five minutes and an hour.
-  So damage to a row that no one reads may lie unseen for longer. A running sum would cost nothing, but would not read the disk, which is the point. A member that returns is compared as before.
+  profile had caught the burst. The mean was about 0.2%. The pause is now random, and five minutes at most. One that was 5,000 times as long as the last comparison was taken back: it saved only
+  that 0.2%, and after a start of 0.7 s even a small shard's damage could lie unseen for 90 minutes. A running sum would cost nothing, but would not read the disk, which is the point.
 - **The count of a shard's keys** in `status` was a scan behind a cache. The index now counts them.
 - **The shard scan** was 1.5% and the tables of labels and copies 0.9%. Both are paced, and stay.
 

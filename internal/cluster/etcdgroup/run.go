@@ -17,11 +17,9 @@ import (
 
 const (
 	catchUpPause = 10 * time.Millisecond
-	// A serving member compares its data with another's again after minScrubPause. That reads every key, so it also
-	// rests for scrubRestRatio times as long as the last comparison took, up to maxScrubPause.
-	minScrubPause, maxScrubPause = 5 * time.Minute, time.Hour
-	scrubRestRatio               = 5000
-	maintainEvery                = 250 * time.Millisecond
+	// A serving member compares its data with another's again within maxScrubPause.
+	maxScrubPause = 5 * time.Minute
+	maintainEvery = 250 * time.Millisecond
 	// withdrawPause lets the requests that hold the server finish before it stops.
 	withdrawPause = 150 * time.Millisecond
 )
@@ -110,9 +108,7 @@ func (m *Member) forgetDisk() {
 // serve starts answering once the member has caught up and its data is sound, and keeps checking it.
 func (m *Member) serve(ctx context.Context, e *engine) {
 	for pause := time.Duration(0); wait.For(ctx, pause); {
-		began := time.Now()
 		err := m.verify(ctx, e)
-		took := time.Since(began)
 		switch {
 		case errors.Is(err, errDiffers):
 			m.Distrust(err)
@@ -120,10 +116,8 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 		case m.serving.Load() == e && errors.Is(err, errUndecided):
 			m.interrupt(err)
 			return
-		case m.serving.Load() == e && err != nil:
-			pause = scrubPause(0)
 		case m.serving.Load() == e:
-			pause = scrubPause(took)
+			pause = scrubPause()
 		case err != nil:
 			m.setPhase(CatchingUp, err)
 			pause = min(pause+catchUpPause, maxRejoinPause)
@@ -137,16 +131,13 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 			notServing.Dec()
 			m.notify()
 			m.log.Info("caught up, and serving")
-			pause = scrubPause(took)
+			pause = scrubPause()
 		}
 	}
 }
 
 // scrubPause is partly random, or members that started together would all read their keys at once.
-func scrubPause(took time.Duration) time.Duration {
-	mean := min(max(scrubRestRatio*took, minScrubPause), maxScrubPause)
-	return mean/2 + rand.N(mean)
-}
+func scrubPause() time.Duration { return maxScrubPause - rand.N(maxScrubPause/2) }
 
 // maintainMembership does a leader's work on the membership, and has the member rejoin if its disk
 // is full or the group has dropped it.
