@@ -383,8 +383,8 @@ class Cluster:
                             data[random.randrange(len(data))] ^= 1 << random.randrange(8)
         self.hold("rot", victims)
         for repo in [repo["name"] for repo in self.insist("GET", "repos")[1]["repos"]]:
-            report = self.call(self.nodes[0], "POST", f"repos/{repo}/fsck", timeout=PATIENCE)[1]
-            self.record.add("healed", after=f"fsck of {repo}", ok=not report.get("failures"), status=report)
+            code, report = self.call(self.nodes[0], "POST", f"repos/{repo}/fsck", timeout=PATIENCE)  # It may have been deleted since.
+            self.record.add("healed", after=f"fsck of {repo}", ok=report.get("ok", code == 404), status=report)
 
     def fault_amnesia(self):
         """Two zones take writes. One then forgets them and the other freezes, as the third, which never had them, returns."""
