@@ -37,6 +37,24 @@ about 75 calls between nodes. Maintenance took about 2%, and no task stood out. 
 At 577b5bb6, on a host whose other cores were full, the load of `twenty-four` took 90% of its 8 cores. Its nodes served 13,000 calls a second, of which 7,600
 were reads of shards and their terms. The run failed after seven minutes, in `majority`. Each slow call also polls for a new leader, which takes about 5% of a full node.
 
+**Since [the calls were halved](../many-nodes-few-cores.md).** These runs had 8 cores of a host whose other 24 were overloaded. Only the last was `make faults` itself.
+
+| Build | Got as far as | What failed |
+|---|---|---|
+| About 6e10f738 | `former-member`, after 10 minutes | A wiped node was ready after 33 s, since each new connection took seconds. Nothing else was violated. Handshakes now have longer. |
+| About 17e6ae92 | `forbid`, after 14 minutes, where it was stopped | No wait ran out. But 96 pushes got no answer during `resize`, most of them while `fsck` ran. Replies then took 0.2 to 0.7 s, and one leader's syncs over 1 s. |
+| 2f76263a | `wrong-node`, after 10 minutes. Other work also filled the disk for the first 8 | `progress` and `gentle`. Nothing was lost, and no answer was wrong. |
+
+In that last run the checker would not send pushes, since each node had its limit of 364 actions under way. But only about 150 requests in all were at the nodes. The rest waited
+inside the checker. We suspect the lock of its graph of objects, which it takes for every link of every pack.
+
+What is left, in the order to try it:
+
+- That backlog in the checker. Its proxy also reads every node's sockets for each new connection during a partition.
+- Each migration of slots has every gateway scan its whole listing again. A join makes eight in turn, and those scans then took about a sixth of the nodes' time.
+- Writes to the index are now the most common call, at about 1,500 a second.
+- No run has reached `resize-crash` since. With two fifths of the load, a young cluster passed it and eight other large faults in time.
+
 The configurations with tiny limits have another cost. An extent there is 4 KiB, so one block of 64 KiB takes up to 16 reads, where production takes two or three.
 Their nodes serve 5,000 to 15,000 reads of packs a second. A full load no longer fits on 8 cores beside even a light one: `one-zone` failed so, and passed alone.
 
