@@ -82,6 +82,12 @@ requests wait for it. **That this is enough has not been shown.**
 A machine with 15.5 GiB was destroyed after the load, and removed at once by `coppice node remove`. It was dead after 9 s, and the cluster was healthy after 64 s.
 That build copied one chunk at a time, to the few nodes near each worker. Repair now copies four, to the emptiest of a sample.
 
+## The second run
+
+The question is the same. Rests between a rescan's pages, gaps that are closed in the background, caches by recency and the new index of etcd's keys have not run
+at this size, and one machine cannot show what 126 shards that rescan at once do to their cores. The disks still set the size, so the cluster is the first run's.
+Every node is again restarted at once before the load, and a rescan must again run under it.
+
 ## What is left
 
 - Nothing closes a gap in the index that opens after the cluster's owner has looked, until a request needs that.
