@@ -28,6 +28,8 @@ const (
 	// and flat out they would take all the cores of the cluster (journal/full-size.md).
 	nodesPerScatter, scatterRests = 48, 3
 	maxFeedInterval               = 15 * time.Second
+	// Such a rescan takes a page in scatterPageParts, with the whole page's rest after each. A whole page at once holds up pushes.
+	scatterPageParts = 4
 	// A cursor that has passed nothing of interest is saved only once it has gone idleRevisions further.
 	idleRevisions = LogWindow
 )
@@ -112,6 +114,14 @@ func (f *feeder) rests() int {
 		return 0
 	}
 	return len(f.pool.Catalog.State().Nodes) / nodesPerScatter * scatterRests
+}
+
+// pageEntries is how many a rescan offers at a time.
+func (f *feeder) pageEntries() int {
+	if f.rests() > 0 {
+		return proto.PageEntries / scatterPageParts
+	}
+	return proto.PageEntries
 }
 
 // runFeed is safe if an old leader is doing the same. The consumer then gets some changes twice.

@@ -33,7 +33,7 @@ func (f *feeder) pass(ctx context.Context) error {
 	if isDue && err == nil {
 		began := time.Now()
 		err = f.offerRescan(ctx)
-		rest := time.Since(began) * time.Duration(f.rests())
+		rest := time.Since(began) * time.Duration(f.rests()*scatterPageParts)
 		f.rested = time.Now().Add(min(rest, timeouts.ShardCall/2)) // Its waiters give up after a ShardCall.
 	}
 	if errors.Is(err, etcdgroup.ErrCompacted) {
@@ -178,7 +178,7 @@ func (f *feeder) offerRescan(ctx context.Context) error {
 	err = f.withSnapshot(lengthy, f.at.rev, func(v snapshot) (err error) {
 		if missed := v.table.Owned.Without(f.at.whole); missed.Len() > 0 {
 			rest := proto.Span{Start: []byte(f.at.rescan), End: proto.AllEntries.End}
-			page, err = v.scan(&proto.ScanRequest{Span: rest, Slots: missed, Limit: proto.PageEntries})
+			page, err = v.scan(&proto.ScanRequest{Span: rest, Slots: missed, Limit: f.pageEntries()})
 		}
 		return err
 	})

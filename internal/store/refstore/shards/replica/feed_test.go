@@ -227,12 +227,15 @@ func TestARescanInALargeClusterRestsBetweenPagesThoughSomeoneWaits(t *testing.T)
 		return nil
 	}})
 	f := r.NewFixture()
-	f.Fill("b", proto.PageEntries+1)
+	f.Fill("b", proto.PageEntries/scatterPageParts+1)
 	r.addManyNodes()
 	if err := cmp.Or(f.Store.Rescan(t.Context(), "wide"), f.Store.AwaitConsumer(t.Context(), "wide")); err != nil {
 		t.Fatal(err)
 	}
-	if first, second := <-offered, <-offered; second.Sub(first) < (1+scatterRests)*page {
+	if len(offered) < 2 {
+		t.Fatalf("more than one part in %d of a page was offered at once", scatterPageParts)
+	}
+	if first, second := <-offered, <-offered; second.Sub(first) < (1+scatterRests*scatterPageParts)*page {
 		t.Errorf("pages that take %v were offered %v apart", page, second.Sub(first))
 	}
 }
