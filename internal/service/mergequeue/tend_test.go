@@ -26,7 +26,7 @@ import (
 // checkedSite is a site whose trunk requires the check "ci". It is its own catalog.
 type checkedSite struct {
 	*site
-	revoked bool
+	revoked, expired bool
 }
 
 func newCheckedSite(t *testing.T, more ...cluster.Check) *checkedSite {
@@ -45,7 +45,11 @@ func (s *checkedSite) through(refs refstore.Store) *Lander {
 func (s *checkedSite) Reach(context.Context, int64) (*cluster.State, error) { return s.State(), nil }
 func (s *checkedSite) Sync(context.Context) error                           { return nil }
 func (s *checkedSite) Credential(string) *auth.Credential {
-	return (&laggard{revoked: s.revoked}).Credential("")
+	c := (&laggard{revoked: s.revoked}).Credential("")
+	if s.expired {
+		c.Expires = c.Created
+	}
+	return c
 }
 
 func (s *checkedSite) offer(l *Lander, tip object.ID, style Style) push.Result {
@@ -319,6 +323,7 @@ func TestWaitingChangesObeyThePolicyAsItIsNow(t *testing.T) {
 		"no checks":     {func(_ *checkedSite, r *cluster.Rule) { r.Checks = nil }, checks.Landed, ""},
 		"other pushers": {func(_ *checkedSite, r *cluster.Rule) { r.Pushers = []cluster.Pattern{"x"} }, checks.Dropped, checks.Refused},
 		"a revocation":  {func(s *checkedSite, _ *cluster.Rule) { s.revoked = s.test() == 1 }, checks.Dropped, checks.Refused},
+		"an expiry":     {func(s *checkedSite, _ *cluster.Rule) { s.test(); s.expired = true }, checks.Landed, ""},
 		"a restore without its credential": {func(s *checkedSite, _ *cluster.Rule) {
 			s.revoked, s.Repo.RestoredFrom = s.test() == 1, "backup"
 		}, checks.Landed, ""},
