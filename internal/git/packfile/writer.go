@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"hash"
 	"io"
-	"sync"
 
 	"coppice.dev/coppice/internal/git/object"
 )
@@ -15,8 +14,6 @@ const (
 	version   = 2
 	// openingBytes covers the signature, the version and the number of entries.
 	openingBytes = 12
-	// A Writer hashes LongWriteBytes or more on a second core, while it sends them.
-	LongWriteBytes = 512 << 10
 )
 
 // AppendWhole appends an entry that holds an object.
@@ -55,17 +52,10 @@ func NewWriter(w io.Writer, count uint32) *Writer {
 
 // Write adds bytes of entries, cut anywhere.
 func (w *Writer) Write(p []byte) (n int, err error) {
-	if w.err != nil {
-		return 0, w.err
+	if w.err == nil {
+		n, w.err = w.w.Write(p)
+		_, _ = w.checksum.Write(p[:n])
 	}
-	if len(p) < LongWriteBytes {
-		_, _ = w.checksum.Write(p)
-	} else {
-		var hashing sync.WaitGroup
-		hashing.Go(func() { _, _ = w.checksum.Write(p) })
-		defer hashing.Wait()
-	}
-	n, w.err = w.w.Write(p)
 	return n, w.err
 }
 

@@ -1,8 +1,6 @@
 package fetch
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"io"
 	"math"
@@ -138,12 +136,8 @@ func (s *sender) writeCopied(ctx context.Context, runs []piece) error {
 	if s.sequential {
 		from = from.Sequential()
 	}
-	start, end := runs[0].from, runs[len(runs)-1].to
-	if s.offsets == nil && end-start > 32*packfile.LongWriteBytes {
-		out := bufio.NewWriterSize(s.out, packfile.LongWriteBytes)
-		return cmp.Or(from.Copy(ctx, &sieve{out, runs, start}, start, end), out.Flush())
-	} else if s.offsets == nil {
-		return from.Copy(ctx, &sieve{s.out, runs, start}, start, end)
+	if s.offsets == nil {
+		return from.Copy(ctx, &sieve{s.out, runs, runs[0].from}, runs[0].from, runs[len(runs)-1].to)
 	}
 	for _, run := range runs {
 		run.pack = from
