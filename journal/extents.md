@@ -72,6 +72,8 @@ Merges replaced 876 MiB there, and shared 786 of them. On six nodes, a push of 1
 
 - The bucket keeps whole packs, so merges there still copy. Each upload waits for the bucket marker, and extents would multiply those.
 - A pack is lost with any one of its extents, and `mend` rebuilds all of it. More sets of three dead disks now hit trunk.
+  Its other extents are still repaired, and in a trial they outlasted a wipe of each node in turn. But `mend` does not read them. With one extent of seven lost,
+  a backup of the first four positions left the last three lost, and it took a clone to finish.
 - A push holds its commits and trees back on its gateway's disk, however many they are. Only its spool overflows to the nodes.
 
 [A run at 632 GB](full-size.md) has since tried them.

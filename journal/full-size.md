@@ -11,8 +11,8 @@ With half of 600 GB on trunk, 3 million branches that have commits of their own,
 - Does each node stay under 4 GiB, and are the disks within 20% of each other?
 - How long do the repair of a lost machine, a blobless clone and a depth-1 clone take?
 
-**It holds the data, and it held the load for nine minutes. In the tenth it missed 5,991 pushes.** [The figures](../docs/performance.md#at-full-size) are
-from one run, of `89f826be` with the first change below. The other changes came afterwards, and have not run at this size.
+**It holds the data and the load, but misses the aim for the p99.** There have been two runs. The first, of `89f826be` with the first change below, held the load for
+nine minutes and missed 5,991 pushes in the tenth. [The second](#the-second-run) missed 7, and has [the present figures](../docs/performance.md#at-full-size).
 
 ## Building the repository
 
@@ -59,7 +59,7 @@ still open. The metrics then show a wait for the feed, which is how a request as
 We read every node's metrics in those same seconds, which may be what first slowed a push.
 
 A rescan now rests between pages, for three times as long as a page took for each 48 nodes, and 2 s at most. Smaller clusters are as they were, since their
-requests wait for it. **That this is enough has not been shown.**
+requests wait for it. It was not enough, as the second run shows.
 
 **What size costs a push,** from 10 s of each run:
 
@@ -88,8 +88,46 @@ The question is the same. Rests between a rescan's pages, gaps that are closed i
 at this size, and one machine cannot show what 126 shards that rescan at once do to their cores. The disks still set the size, so the cluster is the first run's.
 Every node is again restarted at once before the load, and a rescan must again run under it.
 
+It ran `6f6c2ce5`, and took 244 core-hours. Filling took 12 minutes, for 640 GB and 3,119,684 branches. Trunk reached 304 GB, a little under half.
+All nodes were then killed and started again. The cluster was healthy about 22 s after the kill, and its own rescans had ended some 30 s later, with no load.
+No gap asked for another. So in the seventh minute a spare gateway, built with a signal handler for this, made the call that closing a gap makes.
+
+| Pushes | Seconds | Missed | p50, ms | p99, ms | Median of each second's p99 |
+|---|---|---|---|---|---|
+| An empty repository, before the filling; five generators of six | 60 | 0 | 48 | 118 | 113 |
+| The same repository, last of all | 60 | 0 | 44 | 102 | 99 |
+| The large one, with a rescan of 60 s | 600 | 7 of 1,797,698 | 56 | 305 | 146 before the rescan, 225 during it, 120 after |
+| The large one, with a rescan in quarter pages throughout | 180 | 0 of 539,644 | 55 | 149 | |
+
+The host of the sixth generator stole a third of its time. It missed 8 pushes, with a p99 of 4.4 s, and was replaced after the first row.
+
+**Rests ended the collapse, but not the tail.** A tenth of the rescan's seconds had a p99 over 1.4 s. All seven misses came in its first ten seconds, when a gateway could not
+read a branch for its advertisement. We had expected the rests to make it seven times as slow, but they stop at 2 s, and it read packs as fast as the overloaded first run had.
+A page of 1,024 lines is also a long burst for two cores. So a rescan in a large cluster now takes a quarter of a page at a time, with the whole page's rest after each.
+
+| Each second, in the whole cluster | No rescan | Whole pages | Quarters |
+|---|---|---|---|
+| Cores that nodes used | 72 | 91 | 82 |
+| Calls to read packs | 2,900 | 96,000 | 28,000 |
+| Calls to write the index | 9,900 | 34,000 | 28,000 |
+| Changes of leader that members saw | 0.0 | 6.8 | 0.5 |
+| The rescan took, s | | 60 | about 200 |
+
+The calls to the index fell little, since a quarter of a page still reaches nearly every node. The smaller page and the longer rest were not tried apart.
+
+To try that change, all nodes were killed again, and the load began as soon as the cluster was healthy. So this rescan was the cluster's own. About a minute before the end, the pool
+reported one machine as lost, and we could not learn why. No push missed. The machine was removed after the load, and the cluster was healthy 46 s later.
+A fetch of an id that does not exist was then refused in 1.7 s. No other node had passed 2.0 GiB.
+
+Two more things went wrong, outside the timed runs.
+
+- While the cluster filled, two of one shard's three machines ran out of CPU, and for a minute it refused some pushes of 500 refs. That ended all six makers of branches, which were started again.
+- In the first seconds of the warm-up for the ten minutes, 48 new branches were advertised no commit that their clone had, so Git would have uploaded all history. The gateways were cold. We did not trace it.
+
 ## What is left
 
-- Nothing closes a gap in the index that opens after the cluster's owner has looked, until a request needs that.
+- Ten minutes have not run with quarter pages. With no rescan at all, a median second's p99 was still 1.2 to 1.5 times an empty history's.
+- In a large cluster, a request for a commit that is not found now waits three times as long for a rescan.
+- `bench populate` gives up its branches at the first refusal.
 - A pack's age is counted in epochs, and a node's start advances the epoch. After 126 restarts, workers compressed 2.7 GB that was only minutes old.
 - The shard scan still reads every record. It was running throughout, and the nine minutes show no harm from it.

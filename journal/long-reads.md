@@ -15,6 +15,17 @@ A full clone read 1 MiB at a time, so a bucket 25 ms away gave it 33 MB/s at bes
 
 That is 41 to 49% of the link, against an aim of half, and includes the trips that a cold gateway needs to plan.
 
+That link is the loopback, at about 8 Gbit/s. With it capped at 1 Gbit/s by `tc`, a clone of 420 MB got 87 to 89% of a plain download's rate, in three runs on a busy machine.
+
+A profile showed the sender hashing and writing in series, and a quarter of the gateway's CPU filling its disk cache. We guessed that one of these was the limit, and neither is.
+These ran later, in turn, on a quiet machine whose link carried 930 to 1,140 MB/s. What the limit is was not found.
+
+| 671 MB from the bucket | Runs | Time | Gateway's CPU |
+|---|---|---|---|
+| As it is, which was 37 to 44% of the link | 6 | 1.58 to 1.68 s | 2.8 to 3.0 s |
+| With `--cache-disk 0` | 3 | 1.55 to 1.71 s | 2.0 to 2.1 s |
+| Hashing each 512 KiB on a second core while it is sent (`967cc6ab`, since removed) | 6 | 1.46 to 1.65 s | 2.8 to 3.2 s |
+
 To prefetch into the block cache would hold no memory of its own. It was not built, because that cache may turn away a block which has
 never been used. So a stream owns its runs, from a pool of 192 MiB, and loses any that it leaves for five seconds. Backups had a fixed window
 of their own, which this replaced.
