@@ -39,8 +39,8 @@ var maxListedSearched int64 = 4096
 type holders struct {
 	mu   sync.Mutex
 	refs []string
-	// hopeless is set once a parent is missing, or the listed refs have lacked something. No holder can then save the push.
-	hopeless atomic.Bool
+	// unheld has the ids that no holder is sought for: missing parents, and what the listed refs have lacked.
+	unheld sync.Map
 }
 
 func (h *holders) note(ref string) {
@@ -57,6 +57,12 @@ func (h *holders) found() []string {
 	return slices.Clip(h.refs)
 }
 
+// isWorthSeeking reports whether a long search for an object could save the update.
+func (s *stored) isWorthSeeking(id object.ID) bool {
+	_, unheld := s.push.holders.unheld.Load(id)
+	return !unheld && !s.hopeless
+}
+
 // addScopeHolder searches all the refs below the push's Scope.
 func (s *stored) addScopeHolder(ctx context.Context, id object.ID) {
 	_, err := s.addHolder(ctx, id, s.reader.RefDB.List(ctx, refstore.Range{Repo: s.push.Repo.ID, Prefix: s.push.Scope}))
@@ -68,7 +74,8 @@ func (s *stored) addScopeHolder(ctx context.Context, id object.ID) {
 func (s *stored) addListedHolder(ctx context.Context, id object.ID) {
 	failure := s.failure
 	if added, _ := s.addHolder(ctx, id, s.push.onceShown(ctx)); !added {
-		s.push.holders.hopeless.Store(true)
+		s.hopeless = true
+		s.push.holders.unheld.Store(id, true)
 	}
 	s.failure = failure
 }
@@ -76,9 +83,6 @@ func (s *stored) addListedHolder(ctx context.Context, id object.ID) {
 // onceShown yields the listed refs that the push does not create, or none if they are too many to have been shown to it.
 func (p *push) onceShown(ctx context.Context) iter.Seq2[refdb.Tip, error] {
 	return func(yield func(refdb.Tip, error) bool) {
-		if p.holders.hopeless.Load() {
-			return
-		}
 		created := map[string]bool{}
 		for _, command := range p.Commands {
 			created[command.Ref] = command.Old.IsZero()

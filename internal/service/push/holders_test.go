@@ -41,12 +41,13 @@ func (f *farPacks) ReadBlocks(ctx context.Context, at packstore.Location, first 
 func TestWhatAPushThatLacksObjectsCosts(t *testing.T) {
 	const refs = 256
 	for name, want := range map[string]struct {
-		mayHaveBeenShown, reads int64
-		lacksParent             bool
+		mayHaveBeenShown, reads, trips  int64
+		lacksParent, lackDifferentTrees bool
 	}{
-		"the listed refs are searched once, side by side": {2 * refs, refs + 32, false},
-		"too many to have been shown are not searched":    {refs - 1, 32, false},
-		"none makes up for a missing parent":              {2 * refs, 32, true},
+		"the listed refs are searched once, side by side": {2 * refs, refs + 32, refs / 4, false, false},
+		"or once for each ref that lacks its own":         {2 * refs, 2*refs + 32, refs / 2, false, true},
+		"too many to have been shown are not searched":    {refs - 1, 32, refs / 4, false, false},
+		"none makes up for a missing parent":              {2 * refs, 32, refs / 4, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			shrink(t, push.MaxListedSearched, want.mayHaveBeenShown)
@@ -56,7 +57,10 @@ func TestWhatAPushThatLacksObjectsCosts(t *testing.T) {
 					tip := git.Commit(Files{"file": fmt.Sprint(i)}, first)
 					c.Push(fmt.Sprint("refs/heads/other/", i), tip, git.Pack(tip, first))
 				}
-				one, two := git.Commit(Files{"unsent": "1"}, first), git.Commit(Files{"unsent": "2"}, first)
+				one, two := git.Commit(Files{"unsent": "1"}, first), git.Commit(Files{"unsent": "1"}, first)
+				if want.lackDifferentTrees {
+					two = git.Commit(Files{"unsent": "2"}, first)
+				}
 				request := c.Request("refs/heads/one", object.ID{}, one, git.PackOf(one, two))
 				request.Commands = append(request.Commands, c.Request("refs/heads/two", object.ID{}, two, nil).Commands...)
 				if want.lacksParent {
@@ -68,7 +72,7 @@ func TestWhatAPushThatLacksObjectsCosts(t *testing.T) {
 				far, began := &farPacks{Store: c.Packs}, time.Now()
 				err := c.Gateway(c.Refs, far).Pusher.Push(t.Context(), request)[0].Err
 				reads, trips := far.reads.Load(), time.Since(began).Milliseconds()
-				if err == nil || reads > want.reads || trips > refs/4 {
+				if err == nil || reads > want.reads || trips > want.trips {
 					t.Errorf("after %d reads in %d round trips: %v", reads, trips, err)
 				}
 			})
@@ -99,4 +103,48 @@ func TestAParentThatIsSentAsAThinDeltaIsNotTakenForMissing(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.Check(git, topic)
+}
+
+func TestABrokenRefEndsNoSearchForASoundOneOfItsPush(t *testing.T) {
+	for name, is := range map[string]struct{ lacksParent, thin bool }{
+		"one lacks a file, and the other leaves one out":      {},
+		"one lacks a parent, and the other leaves a file out": {lacksParent: true},
+		"one lacks a parent, and the other has a thin delta":  {lacksParent: true, thin: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, git, first := start(t)
+			shown := git.Commit(Files{"file": Text(1)}, first)
+			c.Push("refs/heads/other", shown, git.Pack(shown, first))
+			parent, text := first, Text(1)
+			if is.lacksParent {
+				parent = git.Commit(Files{"unsent": "1"}, first)
+			}
+			if is.thin {
+				text += "more\n"
+			}
+			brokenTree, soundTree := git.Tree(Files{"unsent": "2"}), git.Tree(Files{"copy": text})
+			broken, sound := git.CommitTree(brokenTree, parent), git.CommitTree(soundTree, first)
+
+			var entries [][]byte
+			for _, id := range []object.ID{broken, sound, brokenTree, soundTree} {
+				entries = append(entries, packfile.AppendWhole(nil, git.Object(id).Type, git.Object(id).Data))
+			}
+			if base := []byte(Text(1)); is.thin {
+				id, _ := object.Hash(object.TypeBlob, base)
+				entries = append(entries, packfile.AppendDelta(nil, id, packfile.Diff(base, []byte(text))))
+			}
+			var pack bytes.Buffer
+			w := packfile.NewWriter(&pack, uint32(len(entries)))
+			w.Write(bytes.Join(entries, nil))
+			w.Close()
+			request := c.Request("refs/heads/broken", object.ID{}, broken, pack.Bytes())
+			request.Commands = append(request.Commands, c.Request(topic, object.ID{}, sound, nil).Commands...)
+			request.Lister = everyRef{c.Store.RefDB}
+			results := c.Gateway(c.Refs, c.Packs).Pusher.Push(t.Context(), request)
+			if results[0].Err == nil || results[1].Err != nil {
+				t.Fatalf("the broken ref got %v, and the sound one %v", results[0].Err, results[1].Err)
+			}
+			c.Check(git, topic)
+		})
+	}
 }

@@ -33,6 +33,8 @@ type stored struct {
 
 	// These say which further lines have been taken in.
 	hasParents, widened, hasFormerLines bool
+	// hopeless is set once the ref, or the pack, that these lines serve is known to lack something. Other refs may be sound.
+	hopeless bool
 	// fixed keeps findEntry to the lines at hand.
 	fixed bool
 	// failure is why some line could not be opened. It matters only if something is missing.
@@ -180,8 +182,7 @@ func (s *stored) widen(ctx context.Context) bool {
 // refs just before. If there are too many pins to read, it also reads those of the refs that the caller is still shown.
 // No failure counts, since a client that pushes again is not shown those tips. It reports false if it did so before.
 func (s *stored) addFormerLines(ctx context.Context) bool {
-	inVain := s.push.holders.hopeless.Load() || s.isStranded(ctx)
-	if inVain || s.hasFormerLines {
+	if s.hasFormerLines || s.isStranded(ctx) {
 		return false
 	}
 	s.hasFormerLines = true
@@ -231,7 +232,7 @@ func (s *stored) addParents(ctx context.Context) bool {
 		_, found, err := s.findRoot(ctx, id)
 		s.note(err)
 		if !found && err == nil {
-			s.push.holders.hopeless.Store(true)
+			s.push.holders.unheld.Store(id, true)
 		}
 	}
 	return true
@@ -324,10 +325,11 @@ func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, b
 		s.addScopeHolder(ctx, id)
 		e, found, err = s.entryAtHand(ctx, id)
 	}
-	if !found && err == nil && s.addFormerLines(ctx) {
+	looksOn := func() bool { return !found && err == nil && s.isWorthSeeking(id) }
+	if looksOn() && s.addFormerLines(ctx) {
 		e, found, err = s.entryAtHand(ctx, id)
 	}
-	if !found && err == nil && s.push.Lister != nil {
+	if looksOn() && s.push.Lister != nil {
 		s.addListedHolder(ctx, id)
 		e, found, err = s.entryAtHand(ctx, id)
 	}

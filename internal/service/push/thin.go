@@ -138,8 +138,9 @@ func (t *thinBases) discoverParents(ctx context.Context, base object.ID, r reach
 	t.discovered = true
 	// Commits come first in a pack. So if its first missing base is a commit, a parent may be among the deltas that wait.
 	missing := slices.DeleteFunc(parents, func(id object.ID) bool { return t.mayHaveRoot(ctx, id) })
-	if len(missing) > 0 && !t.mayHaveRoot(ctx, base) {
-		t.push.holders.hopeless.Store(true)
+	failsEveryRef := len(missing) > 0 && len(t.push.Commands) == 1
+	if failsEveryRef && !t.mayHaveRoot(ctx, base) {
+		t.stored.hopeless = true
 	}
 	return true
 }
