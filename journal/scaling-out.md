@@ -227,6 +227,10 @@ Each row is one run. On 216 the run with 64 clients followed that with 32 in the
 
 Generators began up to 4 s apart, which flatters the large cluster. For 12 s of the last row its servers counted 20,662 a second, and 64%. Its misses were timeouts and shards that did not answer.
 
+Three of the last row's pushes were not shown their own branch. We put that down to a late index, from reading the code and with no trace of them.
+A push is answered once its hint has had 250 ms to reach a quorum, and a read makes do with one node after 2 s. The p99 of a push was 2.1 s.
+A silent shard is not the cause, since its hinted refs are shown as unread. Hints are promised only while the index answers in time, and such a push overwrites nothing.
+
 **Trunk's leader was the limit after all.** Advertisements were slow on every node, while a third of the cores idled. That leader was one of the slower machines, and served 900 reads a second however late it answered.
 Reads of hot keys back off, but not if another key comes with them, which we take to be the case for a fetch of trunk. We had seen that gap on 72 machines, and wrongly judged it too small to matter.
 A relay now waits as long as its last trips took, up to 100 ms. The leader then served 250 reads a second. The price, where 48 or more gateways are far apart, is half a trip for a busy relay's readers.
