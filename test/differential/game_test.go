@@ -29,6 +29,8 @@ type game struct {
 	reached, dropped set
 	// landed are the commits that the queue has taken.
 	landed set
+
+	ownership ownership
 }
 
 // pair is one thing on each side.
@@ -65,6 +67,7 @@ func (g *game) play(line string) bool {
 		g.skew = time.Duration(s.number(0)) * time.Second
 	case "unlist":
 		g.coppice.listsAll.Store(true)
+		g.ownership.unlist(g.stock, s.args[0])
 		if _, err := g.cluster.Coppice("policy", "config", g.repo, "--unlist", s.args[0]); err != nil {
 			g.failf("%v", err)
 		}
@@ -74,6 +77,14 @@ func (g *game) play(line string) bool {
 		g.failf("no such step")
 	}
 	return true
+}
+
+func (g *game) runGit(on *side, s step, now time.Time) result {
+	r := on.runGit(s, now)
+	if on == g.stock && s.command() == "push" {
+		g.ownership.noteMoves(on, s.clone)
+	}
+	return r
 }
 
 func (g *game) playGit(s step) bool {
@@ -93,18 +104,21 @@ func (g *game) playGit(s step) bool {
 		if s.rival != nil {
 			outcome := map[*side]*result{g.coppice: &rivals.coppice, g.stock: &rivals.stock}[on]
 			done := make(chan result, 1)
-			rival := func() { done <- on.runGit(*s.rival, began) }
+			rival := func() { done <- g.runGit(on, *s.rival, began) }
 			on.rival.Store(&rival)
 			defer func() {
 				on.runRival() // The command may have needed no pack.
 				*outcome = <-done
 			}()
 		}
-		return on.runGit(s, began.Add(g.skew))
+		return g.runGit(on, s, began.Add(g.skew))
 	})
 	g.tally.add("git " + command)
+	if !g.ownership.explains(s.clone, results.coppice.stderr) {
+		g.failf("a push was wrongly refused as a stranger's: %v", results.coppice)
+	}
 	if at := slices.Index(s.args, plainURL); at > 0 && command == "push" && g.coppice.listsAll.Load() &&
-		mentions(results.coppice.stderr, "NOT_ALL_REFS_ARE_SHOWN", "run the same command again", "not among its owners") {
+		mentions(results.coppice.stderr, "NOT_ALL_REFS_ARE_SHOWN", "run the same command again", notAnOwner) {
 		g.tally.add("pushes that were refused for unlisted refs, and repeated with the URL that lists them")
 		results.coppice = g.coppice.git(s.clone, began, slices.Concat(s.args[:at-1], s.args[at+1:])...)
 	}

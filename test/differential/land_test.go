@@ -51,6 +51,7 @@ func (g *game) land(clone, style, branch string, done ...string) bool {
 	}
 	g.ask(g.stock, referee, "fetch", "--no-tags", g.coppice.url(referee), "+"+ref+":refs/landed")
 	g.ask(g.stock, referee, "push", "../"+stockRepo, "refs/landed:"+ref)
+	g.ownership.noteMoves(g.stock, "")
 	g.compareServers()
 
 	list := func(args ...string) set {
