@@ -1,9 +1,53 @@
 # Every fault run, and the bugs that they found
 
-These results were on [the fault checker's page](../docs/faults.md), which now gives only the latest. Past the first three sections the text is unaltered, so
+These results were on [the fault checker's page](../docs/faults.md), which now gives only the latest. Past the first five sections the text is unaltered, so
 "latest" and "open" are as of 3c79dbf, and the words are [the old ones](README.md#old-words).
 
 ## Results
+
+### The runs from b605db86 to 8c957874
+
+All had 8 cores of a host whose load was between 150 and 450. A star marks a commit before its rebase.
+
+| Configuration | Build | Result |
+|---|---|---|
+| `nine` | b605db86 | Void after 6 minutes, as its binary lacked the tests' clock. Its cores were 92% busy, and it showed [the cost of absent objects](bugs/missing-objects-cost-searches.md) |
+| `nine` | the first half of that fix | Stopped after 16 minutes. Drains had taken 48, 64, 57 and 88 s of 90, and an `fsck` 70 s |
+| `nine` | 7802f15f | Stopped after 13 minutes. The first drain took 38 s, and the second had not ended after 95 s. We kept no logs, and do not know why |
+| resizes alone, at half the load | 804abacc* | Stopped after 9 minutes. Twenty removals each took under 30 s |
+| `nine` | 8c957874 | `recovery` in `former-member`, at 698 s. A wiped node took 23 s to get its 24,154 packs, and 7 s later the redundancy check had shown 450 slots. Nothing else was wrong in 74,200 pushes |
+| `cramped` | 804abacc* | Passed, [though a tenth of its pushes were refused](bugs/burst-outruns-early-expiry.md) |
+| `disasters-six` | 90cec892* | We had reported no miss, but its log ends in `recovery`: [the check of names](slow-upkeep.md) took over 90 s |
+| `disasters-six` | 558591b4 | [`listed` and `mended`](bugs/recovered-line-stays-unindexed.md) |
+| `disasters-six` | e98954dd*, 8c957874 | Both got past that, and failed in the fault `mend`: the command was still at work after 270 s. Both shared their cores with other runs. It took 124 s at 90cec892*, also on shared cores, so this may be a regression |
+| `disasters`; `rot` | 2f76263a; 8c957874 | Passed |
+| `twenty-four` | 2f76263a | `progress` at 622 s, and `gentle` 540 times, in 43,554 pushes. Those were requests that the checker did not send, as about 8,000 were waiting inside it. Other runs swamped its disk |
+| `six-machines` | 2f76263a | `gentle` 1,227 times, the first of them also a request that was not sent, and `recovery` at 863 s, in 78,971 pushes |
+| differential | 558591b4 | Only `tiny-3`'s random games ended. One failed, since the test did not know that a push deletes no stranger's unlisted ref. Its transcript now passes |
+| differential | 2f76263a | `recent-3` passed, and so did `tiny-6` but for [game 1201](bugs/deepen-boundary-differs.md). The rest was stopped or not begun. In `recent-6/1500`, stock Git's server "did not send all necessary objects" to a blobless clone, which the test does not excuse |
+
+### An hour on six nodes
+
+This was `faultcheck run --nodes 6 --seed 4 --duration 1h --grace 5s --timeout 90s --rate 15` at 804abacc*, with usual limits and two shards, beside other runs.
+Few of its faults were restarts, and none changed the membership, so that three nodes lived for 57 minutes or more. It found no violation in 49,421 pushes and 152 faults.
+To make garbage, `coppice bench --rate 30` pushed to a further repository through all nodes, sick ones too. It missed 11,919 of 107,684 pushes, and got no wrong answer.
+
+| Minutes | Disk of a node, MiB | Its packs, MiB | Resident memory of those three, MiB | Their goroutines |
+|---|---|---|---|---|
+| 0-9 | 233 | 71 | 488 | 516 |
+| 10-19 | 512 | 193 | 850 | 556 |
+| 20-29 | 592 | 243 | 997 | 638 |
+| 30-39 | 433 | 189 | 1,097 | 559 |
+| 40-49 | 530 | 238 | 1,200 | 598 |
+| 50-59 | 607 | 285 | 1,199 | 598 |
+
+These are means of a sample each minute.
+
+**Disks** cannot be level under this load, which leaves its branches behind. The generator also abandons branches when it misses, so in minute 25 we gave its refs a `--ttl` of 5 minutes, and the disks halved.
+In minutes 24, 42 and 59, `fsck` found 559, 370 and 466 MiB of live packs, and the nodes held 659, 606 and 525 MiB for each copy. That includes the restored repositories, which come and go.
+
+**Memory** still rose by 5 to 10 MiB a minute, and the last row is flat only because it has a restart. The live heap was about 170 MiB in minutes 24 and 42 alike.
+What grew was the collector's target, which [rises slowly to a bound](collector.md) that these nodes had not reached. A longer run must show that it stops there.
 
 ### The runs on a disk of their own
 

@@ -13,7 +13,7 @@ We then guessed that the garbage was such as cannot go, or that the fault asked 
 So a restore took that margin, and then every byte that early expiry freed, faster than any push could.
 
 **Fix.** All the packs of a restore count as one large write. It waits for about a minute, then fails, and goes on when it is run again.
-`makeRoom` also takes no rest after the turn that removes garbage. The two changes were not tried apart.
+`makeRoom` now also takes no rest after the turn that removes garbage. The run below did not have that change.
 
 **What remains.** `cramped` passed, with 56 faults, and no disk called itself full. But a restore that does not fit still shares its room with large pushes, and with repairs of large packs.
 With tiny limits many pushes count as large, and 2,234 were refused for space, beside 23,864 that were acknowledged.
