@@ -48,6 +48,9 @@ were reads of shards and their terms. The run failed after seven minutes, in `ma
 In that last run the checker would not send pushes, since each node had its limit of 364 actions under way. But only about 150 requests in all were at the nodes. The rest waited
 inside the checker. We suspect the lock of its graph of objects, which it takes for every link of every pack.
 
+`six-machines` failed likewise at 2f76263a, after 14 minutes, while reads and pushes took 0.1 to 0.2 s. Its nodes also failed 89 pushes during `resize`, most as overloaded.
+With a checker whose readers take no lock, it played 32 faults in 12 minutes without either, though on a quieter host.
+
 What is left, in the order to try it:
 
 - That backlog in the checker. Its proxy also reads every node's sockets for each new connection during a partition.
