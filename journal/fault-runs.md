@@ -415,3 +415,15 @@ With `--all-stories`, 22 s of `pause,kill,lost-replies` reported `globbed` 8 tim
 
 `listed` also fails for a cluster whose grace period is shorter than the checker was told. No build has been seen to fail
 `settings`, `two-down`, `wrong-zone`, or the bucket's other lies.
+
+## The check from outside
+
+Each is five minutes of [`test/promises/check`](../test/promises/README.md), on 8 cores that other work shared, with the nodes' folders in memory.
+Six nodes had `--machines --tiny`. No seed was run twice. Seeds 601 to 604 had each found a bug; `bugs/` has their entries.
+
+| Seed | Nodes | Commit | Writes acknowledged | Faults | Result |
+|---|---|---|---|---|---|
+| 701 | 3 | 8c957874 | 6,619 | 17 | every rule held |
+| 702 | 6 | 0da9d037 | 5,682 | 13 | every rule held |
+| 704 | 3 | 4503de76 | 9,627 | 16 | every rule held |
+| 703 | 6 | 9af62283 | 6,535 | 14 | every rule held |
