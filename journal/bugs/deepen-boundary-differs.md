@@ -5,6 +5,6 @@ Both twins succeed, have the same refs and pass `git fsck`. But their two shallo
 Stock Git's twin is shallow at both a merge and that merge's child. Coppice's went past both, and stopped two commits sooner on another path.
 
 **The cause is not known,** nor which is right. The test already excuses stock Git for counting `--deepen` from the nearest shallow commit alone, and this may be a form of that.
-We have not replayed the transcript to its end.
+The transcript fails in the same way when it is replayed, and against b605db86 too.
 
 **Test.** `make differential SEED=1 ONLY=tiny-6/1201`, though a seed may drift.
