@@ -24,7 +24,7 @@ All had 8 cores of a host whose load was between 150 and 450. A star marks a com
 | `twenty-four` | 2f76263a | `progress` at 622 s, and `gentle` 540 times, in 43,554 pushes. Those were requests that the checker did not send, as about 8,000 were waiting inside it. Other runs swamped its disk |
 | `six-machines` | 2f76263a | `gentle` 1,227 times, the first of them also a request that was not sent, and `recovery` at 863 s, in 78,971 pushes |
 | differential | 558591b4 | Only `tiny-3`'s random games ended. One failed, since the test did not know that a push deletes no stranger's unlisted ref. Its transcript now passes |
-| differential | 2f76263a | `recent-3` passed, and so did `tiny-6` but for [game 1201](bugs/deepen-boundary-differs.md). The listing games of `usual-3` passed, and [two of `usual-6` failed](bugs/pushers-branch-not-listed.md). The rest was stopped or not begun. In `recent-6/1500`, stock Git's server "did not send all necessary objects" to a blobless clone, which the test does not excuse |
+| differential | 2f76263a | `recent-3` passed, and so did `tiny-6` but for [game 1201](bugs/deepen-boundary-differs.md). The listing games of `usual-3` passed, and [two of `usual-6` failed](bugs/named-branch-listed-once.md). The rest was stopped or not begun. In `recent-6/1500`, stock Git's server "did not send all necessary objects" to a blobless clone, which the test does not excuse |
 
 ### An hour on six nodes
 
