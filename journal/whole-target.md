@@ -162,3 +162,8 @@ The changes of set I were not timed alone on these machines, and I and H are dif
 - **A leader's faults, probably met.** After the long run, 85 s at half the target were to meet a freeze of 6 s, a disk of 20 operations a second for 8 s, and a kill, all of the node
   that had led trunk's shard 30 minutes before. Through the other 23 nodes nothing missed, the p99 was 228 ms, and the longest push took 798 ms.
   We did not confirm that the faults were applied, or that the node still led, so this must be run again.
+
+## With less to mark, and less that ages
+
+**The question.** The index of keys has no pointers now, and an old cluster reads few more packs than a new one. On one machine those are counts. Is the p99 now level
+on 24 machines, and does a leader's fault cost under a second? If four cores each still miss the aim, how many meet it?
