@@ -167,3 +167,4 @@ The changes of set I were not timed alone on these machines, and I and H are dif
 
 **The question.** The index of keys has no pointers now, and an old cluster reads few more packs than a new one. On one machine those are counts. Is the p99 now level
 on 24 machines, and does a leader's fault cost under a second? If four cores each still miss the aim, how many meet it?
+A node makes 50,000 context switches a second there, and its threads compete with the tunnel. Would a gentler scheduling policy help?
