@@ -168,3 +168,13 @@ The changes of set I were not timed alone on these machines, and I and H are dif
 **The question.** The index of keys has no pointers now, and an old cluster reads few more packs than a new one. On one machine those are counts. Is the p99 now level
 on 24 machines, and does a leader's fault cost under a second? If four cores each still miss the aim, how many meet it?
 A node makes 50,000 context switches a second there, and its threads compete with the tunnel. Would a gentler scheduling policy help?
+
+**Scheduling policy gains nothing.** On one cluster at the whole target, every node's threads changed policy each 10 s. These are the medians of each second's p99 at one generator.
+The server took 38 to 39.5 cores and the machines made 1.2 million switches a second, whatever the policy.
+
+| Policy | p99, ms |
+|---|---|
+| The usual | 290, 299, 238, 423 |
+| `SCHED_BATCH` | 543, 554, 357, 231 |
+| Nice 10 | 445, 739, 379, 458 |
+| Both | 296, 436, 449 |
