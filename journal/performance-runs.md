@@ -680,3 +680,16 @@ four cores, whose network is a tunnel on those same cores. [The journal](whole-t
 
 We know of no size that meets the aim on this network, where an empty request has a p99 of 73 ms under that load. **With 2,000 listed tags, a third of the pushes missed**,
 since every default fetch is then sent 223 kB. In a monorepo, 30 sparse starts and 60 pulls a second took 7 more cores, and raised the push p99 from 147 to 182 ms.
+
+## The push at 2e77160f
+
+These ran three times on one quiet machine of 32 cores, for 8 or 10 s after 5, and no answer was wrong. The two builds did not run in turn, and a first run meets untouched memory.
+
+| `scripts/bench` | | `2f65cbc` | `2e77160f` | Aim |
+|---|---|---|---|---|
+| `latency --users 3000` | p99 at 3,000 a second, ms | 61, 39, 43 | 25, 24, 24 | |
+| `peak --users 3000` | Pushes a second | 4,039, 4,695, 5,112 | 3,613, 5,460, 5,721 | |
+| | p99, ms | 108, 96, 91 | 124, 73, 74 | |
+| | CPU per push, ms | 4.02, 3.65, 3.39 | **3.66, 3.12, 2.99** | 2.0 |
+| with `--fetches 10 --no-tags` | CPU per fetch, ms | 0.73, 0.76, 0.80 | **0.59, 0.55, 0.55**, at `abdc2abd` | 0.45 |
+| `latency --rate 500 --users 2000 --fetches 5`, 12 nodes | CPU for a push and its fetches, ms | 22.6, 22.1, 23.4 | **17.1, 16.3, 16.5**, at `abdc2abd` | half |
