@@ -169,6 +169,32 @@ The changes of set I were not timed alone on these machines, and I and H are dif
 on 24 machines, and does a leader's fault cost under a second? If four cores each still miss the aim, how many meet it?
 A node makes 50,000 context switches a second there, and its threads compete with the tunnel. Would a gentler scheduling policy help?
 
+**Four cores now miss nothing, at ten times the floor's p99. Six cores match the floor, in a short run.** Each cell is one run: a push's p50 and p99 in ms.
+Coppice had 3 million branches, and `2f65cbc` had 100,000. Runs at half, and those of the floor and `2f65cbc`, lasted 15 to 25 s.
+
+| Set | Cores | Build | Half the target | The whole | Its length | Server's cores |
+|---|---|---|---|---|---|---|
+| K | 4 | `0404b28a` | 40; 144 | 100; 467 | 5 minutes | about 39 |
+| K | 4 | the same, with `--fleet minted` | | 90; 769 | 25 s | |
+| L | 4 | the floor | 24; 56 | 44; 106 | | 27.4 |
+| L | 4 | `2f65cbc` | 95; 423 | 784; 4.4% missed | | |
+| L | 4 | `2e52b92f` | 35; 88 | 108; 1,046 | 15 minutes | 40.7 |
+| L | 4 | `bdf27ffb`, the trial below, after a restart | | 85; 427 | 150 s | |
+| M | 6 | the floor | 23; 65 | 36; 97 | | |
+| M | 6 | `2e52b92f` | 26; 50 | 38; 91 | 90 s | |
+| N | 8 | the floor | 19; 38 | 28; 83 | | |
+| N | 8 | `2e52b92f` | 25; 52 | 37; 103 | 90 s | |
+
+- **Where the CPU goes.** On set K, system calls took 20% of the server's and allocation 9%, with no hot spot. On set L the tunnel took 29.5 cores, and the hosts 3.8.
+- **Not quite level.** At one generator, the mean of each second's p99 was 639, 612, 729, 950 and 852 ms in each three minutes.
+- **The tail comes from a few groups.** In one look, commits took 25 to 145 ms on six machines that lost a fifth of a core each to their hosts, and mostly 6 to 18 elsewhere.
+  Members set out to replace a slow leader about 500 times, nearly all on a few machines. Each success put two leaders on one that was already full.
+- **A lead, not kept.** `bdf27ffb` keeps a slow leader once replies queue for 2 ms, and not 10. Switched each 20 s, that gave 276, 309 and 296 ms, against 493, 281, 531 and 474.
+  But only two members set out to replace a leader meanwhile, so it may be chance. It has had no fault runs.
+- **A leader's faults.** The node with five times the others' reads, which we took for trunk's leader, led the same shard before each. Nothing missed through the others.
+  At one generator the longest push took 310 ms around a freeze of 6 s and 194 ms around a kill, but **3.6 s** with a disk of 20 operations a second.
+- All 24 nodes were killed, and each was ready 7 to 10 s after it started. We did not time their health.
+
 **Scheduling policy gains nothing.** On one cluster at the whole target, every node's threads changed policy each 10 s. These are the medians of each second's p99 at one generator.
 The server took 38 to 39.5 cores and the machines made 1.2 million switches a second, whatever the policy.
 
