@@ -427,4 +427,4 @@ Six nodes had `--machines --tiny`. No seed was run twice. Seeds 601 to 604 had e
 | 702 | 6 | 0da9d037 | 5,682 | 13 | every rule held |
 | 704 | 3 | 4503de76 | 9,627 | 16 | every rule held |
 | 703 | 6 | 9af62283 | 6,535 | 14 | every rule held |
-| 705 | 3 | 13e669da | 11,206 | 18 | **no pass:** every rule held, but one read of a ref by the API got status 200 with no tip in its body, which was not recorded. The cause is not known |
+| 705 | 3 | 13e669da | 11,206 | 18 | **no pass:** every rule held, but one read of a ref by the API got status 200 with no tip in its body, which was not recorded. [The likely cause](bugs/success-with-no-body.md) is fixed |

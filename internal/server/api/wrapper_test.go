@@ -75,6 +75,19 @@ func TestAnAnswerThatIsBrokenOffCannotPassForAWholeOne(t *testing.T) {
 	}
 }
 
+func TestATokenThatIsRevokedBetweenAStatusAndItsBodyIsRefused(t *testing.T) {
+	n := start(t, nil)
+	answer := n.try(route{pattern: "GET /", access: auth.Read}, func(w http.ResponseWriter, r request) error {
+		w.WriteHeader(http.StatusOK)
+		n.Catalog.DeleteCredential(t.Context(), r.Who.ID)
+		fmt.Fprint(w, "read since")
+		return nil
+	})
+	if answer.Code != http.StatusUnauthorized || strings.Contains(answer.Body.String(), "read since") {
+		t.Errorf("it is told %d %s", answer.Code, answer.Body)
+	}
+}
+
 type fixedStatus struct {
 	Cluster
 	status catalog.Status

@@ -98,6 +98,9 @@ func (g *Gateway) serveEndpoint(w http.ResponseWriter, r *http.Request, e Endpoi
 		r := r.WithContext(ctx)
 		r.Body = vettedBody{r.Body, answer}
 		err := e.Serve(answer, r, c)
+		if onlyStatus := !answer.begun && answer.status != 0; onlyStatus && err == nil {
+			answer.mayGoOn()
+		}
 		return cmp.Or(answer.err, err)
 	})
 	switch {
@@ -140,26 +143,31 @@ func (b vettedBody) Read(p []byte) (int, error) {
 // vettedAnswer confirms the caller's credential before each part of an answer leaves.
 type vettedAnswer struct {
 	http.ResponseWriter
-	ctx   context.Context
-	call  *Call
-	begun bool
-	err   error
+	ctx  context.Context
+	call *Call
+	// status waits for the body, so that a refusal between the two does not leave as a success.
+	status int
+	begun  bool
+	err    error
 }
 
+// mayGoOn begins the answer, if it has not begun and the caller may be told.
 func (a *vettedAnswer) mayGoOn() bool {
 	if a.err == nil {
 		a.err = a.call.vet(a.ctx)
 	}
-	a.begun = a.begun || a.err == nil
-	return a.err == nil
+	if a.err != nil {
+		return false
+	}
+	if !a.begun && a.status != 0 {
+		a.call.status = a.status
+		a.ResponseWriter.WriteHeader(a.status)
+	}
+	a.begun = true
+	return true
 }
 
-func (a *vettedAnswer) WriteHeader(status int) {
-	if a.mayGoOn() {
-		a.call.status = status
-		a.ResponseWriter.WriteHeader(status)
-	}
-}
+func (a *vettedAnswer) WriteHeader(status int) { a.status = cmp.Or(a.status, status) }
 
 func (a *vettedAnswer) Write(p []byte) (int, error) {
 	if !a.mayGoOn() {

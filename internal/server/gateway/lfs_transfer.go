@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
-	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/quota"
@@ -84,13 +83,10 @@ func (g *Gateway) lfsDownload(w http.ResponseWriter, r *http.Request, c *Call) e
 		w.WriteHeader(status)
 		return nil
 	}
-	begin := sync.OnceFunc(func() { w.WriteHeader(status) }) // Until then, a failure can still be told.
+	w.WriteHeader(status)
 	out := bufio.NewWriterSize(&pacedWriter{
 		allowance: allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
-		write: func(p []byte) (int, error) {
-			begin()
-			return sendNow(w, p)
-		},
+		write:     func(p []byte) (int, error) { return sendNow(w, p) },
 	}, int(min(to-from, lfsWriteBytes)))
 	if err := lfsdb.Copy(ctx, g.ObjectDB, out, record, from, to); err != nil {
 		return explainLFS(err)
