@@ -46,6 +46,7 @@ func SetUpProcess(cfg *Config) {
 	}
 	slog.SetDefault(slog.New(handler))
 
+	shareMemory()
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		tuneCollector(cfg.CacheMemoryMiB << 20)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"coppice.dev/coppice/internal/support/express"
 	"coppice.dev/coppice/internal/support/lobby"
 )
 
@@ -39,7 +40,7 @@ func (c *http2Connections) admit(hello *tls.ClientHelloInfo) (unchanged *tls.Con
 	if len(c.open) >= maxHTTP2Connections && !c.evictStranger() {
 		return nil, errors.New("there are too many connections of HTTP/2")
 	}
-	c.open[hello.Conn] = lobby.SeatOf(hello.Context())
+	c.open[express.Socket(hello.Conn)] = lobby.SeatOf(hello.Context())
 	return unchanged, nil
 }
 

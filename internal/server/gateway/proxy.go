@@ -42,19 +42,21 @@ func (c *Call) noteProxy(lists ...string) {
 
 // Origin returns the URL at which a client reached the root of this server, with no slash at its end.
 func Origin(r *http.Request) string {
-	first := func(header string) string {
-		value, _, _ := strings.Cut(r.Header.Get(header), ",")
-		return strings.TrimSpace(value)
-	}
 	origin := url.URL{Scheme: "http", Host: r.Host}
-	if r.TLS != nil || first("X-Forwarded-Proto") == "https" {
+	if r.TLS != nil || firstValue(r, "X-Forwarded-Proto") == "https" {
 		origin.Scheme = "https"
 	}
-	if host := first("X-Forwarded-Host"); httpguts.ValidHostHeader(host) {
+	if host := firstValue(r, "X-Forwarded-Host"); httpguts.ValidHostHeader(host) {
 		origin.Host = cmp.Or(host, r.Host)
 	}
-	origin.Path = strings.Trim(first("X-Forwarded-Prefix"), "/")
+	origin.Path = strings.Trim(firstValue(r, "X-Forwarded-Prefix"), "/")
 	return origin.String()
+}
+
+// firstValue returns what the proxy that is nearest to the client put in a header.
+func firstValue(r *http.Request, header string) string {
+	value, _, _ := strings.Cut(r.Header.Get(header), ",")
+	return strings.TrimSpace(value)
 }
 
 // AssumeOrigin lets a public URL that has a path, and so can only be a proxy's, stand for that proxy's headers.

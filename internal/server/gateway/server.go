@@ -19,7 +19,7 @@ import (
 const (
 	// headerTimeout is how long a stranger may hold a connection without saying who they are.
 	headerTimeout = 10 * time.Second
-	// maxStrangers bounds the memory of such connections.
+	// maxStrangers bounds the stacks and buffers of such connections. The lobby weighs what they send.
 	maxStrangers = 8192
 	// idleTimeout spans a client's pause between the advertisement and its push.
 	idleTimeout    = 2 * time.Minute
@@ -36,6 +36,9 @@ const (
 // clients has the connections of HTTP and SSH. The other half of the process's descriptors is for its stores and its peers.
 var clients = lobby.New(lobby.Descriptors()/2, maxStrangers)
 
+// AllowStrangers sets how much memory all requests may take before they have shown a credential.
+func AllowStrangers(bytes int64) { clients.Allow(bytes) }
+
 // connOf returns nil for a request that did not come by HTTP.
 func connOf(ctx context.Context) net.Conn {
 	if seat := lobby.SeatOf(ctx); seat != nil {
@@ -47,7 +50,7 @@ func connOf(ctx context.Context) net.Conn {
 // NewServer returns a server that no slow client can tie up. A request that may rightly last
 // longer replaces its limits on reading and writing with ones on stalling, once it knows its caller.
 func NewServer(handler http.Handler) *express.Server {
-	return &express.Server{Takes: isGit, Server: &http.Server{
+	return &express.Server{Takes: isGit, Wrap: meter, Server: &http.Server{
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			switch conn = express.Socket(conn); state {
 			case http.StateIdle:
@@ -61,7 +64,7 @@ func NewServer(handler http.Handler) *express.Server {
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return lobby.WithSeat(ctx, clients.Enter(express.Socket(conn)))
 		},
-		Handler:           reportPanics(handler),
+		Handler:           reportPanics(boundHeads(handler)),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       httpStallLimit,
 		WriteTimeout:      httpStallLimit,
@@ -77,6 +80,8 @@ func NewServer(handler http.Handler) *express.Server {
 		},
 	}}
 }
+
+func meter(ctx context.Context, _ net.Conn) net.Conn { return lobby.SeatOf(ctx).Metered() }
 
 func isGit(r *http.Request) bool {
 	_, ok := routeOf(r)

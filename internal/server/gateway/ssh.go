@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -128,12 +129,12 @@ func (s *SSHServer) serveConnection(seat *lobby.Seat) {
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	_ = raw.SetDeadline(time.Now().Add(loginTimeout)) // It fails only if the handshake will.
-	proxy := &proxied{Conn: raw}
+	proxy := &proxied{Conn: seat.Metered()}
 	backlog := &backlog{proxied: proxy, shares: &s.unread}
 	conn, channels, requests, err := ssh.NewServerConn(backlog, s.configure(ctx))
 	if err != nil {
 		slog.Log(ctx, strangerLog.level(slog.LevelInfo), "an SSH client was refused",
-			"from", raw.RemoteAddr().String(), "forwarded_for", proxy.client, "err", err)
+			"from", raw.RemoteAddr().String(), "forwarded_for", proxy.client, "err", fmt.Sprintf("%.1000v", err))
 		return
 	}
 	_ = raw.SetDeadline(time.Time{})

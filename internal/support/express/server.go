@@ -36,6 +36,8 @@ type Server struct {
 	//   - each write leaves at once, and every answer has a body;
 	//   - a deadline applies from the next read or write, and not to one under way.
 	Takes func(*http.Request) bool
+	// Wrap, if not nil, comes between a socket and all that reads it. Its result must have the method NetConn.
+	Wrap func(context.Context, net.Conn) net.Conn
 
 	closing atomic.Bool
 	mu      sync.Mutex
@@ -58,6 +60,9 @@ func (s *Server) accept(rest *leftovers, config *tls.Config) {
 			continue
 		}
 		ctx := s.ConnContext(context.Background(), socket)
+		if s.Wrap != nil {
+			socket = s.Wrap(ctx, socket)
+		}
 		if config != nil {
 			socket = tls.Server(socket, config)
 		}

@@ -27,6 +27,8 @@ type holder struct {
 	index int
 	first *Seat
 	seats int
+	// weight is that of its seats.
+	weight int64
 }
 
 // holders is a heap, with whoever has the most seats on top.

@@ -3,13 +3,15 @@
 //
 // To refuse new connections when all seats are taken would let anyone keep the others out. So a newcomer always gets a
 // seat, and whoever has the most seats loses one. Until a connection has shown a credential it is a stranger's, and counts
-// for its address. From then on it counts for the credential, and no stranger can displace it.
+// for its address. From then on it counts for the credential, and no stranger can displace it. The lobby also bounds the memory
+// of requests that have yet to show a credential (weight.go).
 package lobby
 
 import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -33,6 +35,8 @@ type Lobby struct {
 	mu               sync.Mutex
 	seats            map[net.Conn]*Seat
 	strangers, known holders
+	// weight is that of all the seats.
+	weight, allowance int64
 }
 
 // New returns a lobby with so many seats, of which strangers may have maxStrangers. Credentials may have three
@@ -40,7 +44,7 @@ type Lobby struct {
 func New(size, maxStrangers int) *Lobby {
 	return &Lobby{
 		size: size, maxStrangers: maxStrangers, maxKnown: size * 3 / 4, seats: map[net.Conn]*Seat{},
-		grace: min(maxGrace, gracePerSeat*time.Duration(size)),
+		grace: min(maxGrace, gracePerSeat*time.Duration(size)), allowance: defaultAllowanceBytes,
 	}
 }
 
@@ -54,6 +58,11 @@ type Seat struct {
 	holder     *holder
 	prev, next *Seat
 	idle       bool
+
+	metered metered
+	weight  int64
+	// admitted is set while what the connection sends is counted elsewhere.
+	admitted atomic.Bool
 }
 
 // Enter seats a connection that has no seat, and may close a stranger's to make room. The loop that accepts must call it, since it can
@@ -75,6 +84,7 @@ func (l *Lobby) Enter(conn net.Conn) *Seat {
 		l.evict(oldest, "stranger")
 	}
 	s := &Seat{Conn: conn, lobby: l, arrived: time.Now()}
+	s.metered = metered{conn, s}
 	l.seats[conn] = s
 	l.strangers.add(name{network: networkOf(conn)}, s)
 	return s
@@ -86,6 +96,7 @@ func (l *Lobby) Leave(conn net.Conn) {
 	defer l.mu.Unlock()
 	if s := l.seats[conn]; s != nil {
 		l.vacate(s)
+		s.admitted.Store(true)
 	}
 }
 
@@ -93,7 +104,13 @@ func (l *Lobby) Leave(conn net.Conn) {
 func (l *Lobby) Rest(conn net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if s := l.seats[conn]; s != nil && s.isKnown() {
+	s := l.seats[conn]
+	if s == nil {
+		return
+	}
+	s.admitted.Store(false)
+	s.weigh(min(s.weight, readAheadWeightBytes))
+	if s.isKnown() {
 		s.idle = true
 		s.holder.moveToBack(s)
 		s.holder.first = s
@@ -114,13 +131,16 @@ func (s *Seat) Claim(credential string) bool {
 		return false
 	case s.isKnown():
 		s.idle = false
+		s.weigh(0)
 		s.holder.moveToBack(s)
 	case l.known.seats < l.maxKnown || l.makeRoomFor(who):
+		s.weigh(0)
 		s.holder.remove(s)
 		l.known.add(who, s)
 	default:
 		return false
 	}
+	s.admitted.Store(true)
 	return true
 }
 
@@ -156,6 +176,7 @@ func (l *Lobby) evict(s *Seat, kind string) {
 }
 
 func (l *Lobby) vacate(s *Seat) {
+	s.weigh(0)
 	s.holder.remove(s)
 	delete(l.seats, s.Conn)
 }

@@ -7,5 +7,5 @@ import (
 
 var evicted = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "coppice_connections_evicted_total",
-	Help: "Connections that were closed to make room for others: a stranger's, or a credential's idle or busy one.",
+	Help: "Connections that were closed to make room for others: a stranger's, a credential's idle or busy one, or one heavy with unfinished input.",
 }, []string{"kind"})
