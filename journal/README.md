@@ -127,6 +127,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 
 - [import](import.md): Importing millions of branches.
 - [moving-in](moving-in.md): How a mirror knows its refs, and how a first push names trunk.
+- [mirror-agreements](mirror-agreements.md): How a mirror tells which side has moved a ref.
 - [lfs](lfs.md): A large file as a line of one pack, and a lease that nothing waits for.
 - [git-without-a-clone](git-without-a-clone.md): Diffs, blobs by id, commits and links in the API.
 - [webhooks](webhooks.md): Where events wait, and what to do about a receiver that fails.

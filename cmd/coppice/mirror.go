@@ -38,7 +38,7 @@ REPO is created if need be, with that server's default branch as trunk. It follo
 and tags, through force-pushes and deletions. A ref that was made here is never touched. One that has
 been pushed to here is held, and named, until the other server has that work too.
 
-The mirror keeps no state, so it resumes from any machine. With --once it fails if any ref is left behind.`,
+The mirror keeps its state in the cluster, so it resumes from any machine. With --once it fails if any ref is left behind.`,
 		Example: `  coppice mirror app https://me:TOKEN@github.com/acme/app.git
   coppice mirror app git@github.com:acme/app.git --push 'main,agents/*'`,
 		Args: cobra.ExactArgs(2),

@@ -11,10 +11,16 @@ type facts struct {
 	followed bool
 	// chosen says that the ref is to be pushed out.
 	chosen bool
-	// hereIsLater says that the tip here descends from the one there, or that someone here has replaced or deleted that very tip.
-	hereIsLater bool
-	// thereDescends says that the tip there descends from the one here.
-	thereDescends bool
+	// stillHere and stillThere say that a side is at the agreed tip, so that only the other has moved.
+	stillHere, stillThere bool
+	// hereDescends says that the tip here descends from the one there, and thereDescends the reverse.
+	hereDescends, thereDescends bool
+	// rewound says that one side has gone back from the agreed tip, and that the other has built on it.
+	rewound bool
+	// replacedHere says that there is no agreement, and that by the ref's log someone here has replaced the tip that is there.
+	replacedHere bool
+	// symbolic says that the ref is another's alias there. It mayBeSymbolic if the server does not tell, and it has another's tip.
+	symbolic, mayBeSymbolic bool
 }
 
 // A verdict is what becomes of a ref. Those of a ref that is held say why, to the user.
@@ -29,28 +35,77 @@ const (
 	movedHere    verdict = "it was pushed to here, and the other server does not have that"
 	deletedThere verdict = "the other server has deleted it, but it was pushed to here"
 	// These hold a ref that is behind.
-	diverged  verdict = "it was pushed to here and has moved there too; merge the two, and push the result to the other server"
-	overtaken verdict = "it has just been deleted here, or moved by another mirror"
-	namesake  verdict = "it was made here, and the other server has another of this name; rename one"
+	diverged    verdict = "it was pushed to here and has moved there too; merge the two, and push the result to the other server"
+	overtaken   verdict = "it has just been deleted here, or moved by another mirror"
+	namesake    verdict = "it was made here, and the other server has another of this name; rename one"
+	forcedThere verdict = "it was made here, and the other server has forced it; push the tip that you want to both"
+	contested   verdict = "one side has dropped commits that the other still has; push the tip that you want to both"
+	alias       verdict = "it is a symbolic ref on the other server, where a push would change its target; change it there"
+	maybeAlias  verdict = "it has another ref's tip on the other server, which does not say whether it is a symbolic ref; change it there"
 )
 
 // decide is the mirror's rule. A ref belongs to the side that last moved it, and work is never taken from either side unseen.
 func decide(f facts) verdict {
-	isAheadHere := f.hereIsLater || !f.existsThere
+	v := byWhoMoved(f)
+	switch {
+	case v != pushOut:
+		return v
+	case f.symbolic:
+		return alias
+	case f.mayBeSymbolic && !f.hereDescends:
+		return maybeAlias
+	}
+	return pushOut
+}
+
+func byWhoMoved(f facts) verdict {
 	switch {
 	case f.mirrored && f.moving:
 		return overtaken
 	case f.mirrored:
 		return bringIn
-	case f.chosen && isAheadHere:
+	case f.stillThere && f.chosen:
 		return pushOut
 	case !f.existsHere:
 		return bringIn
+	case f.stillThere:
+		return movedHere
+	case f.stillHere:
+		return afterAMoveThere(f)
+	}
+	return byAncestry(f)
+}
+
+// afterAMoveThere is for a ref whose work the other server has had. Even so, that server may only add to one that was made here.
+func afterAMoveThere(f facts) verdict {
+	switch {
+	case f.followed:
+		return bringIn
+	case !f.existsThere:
+		return ignore
+	case !f.chosen:
+		return namesake
+	case f.thereDescends:
+		return bringIn
+	}
+	return forcedThere
+}
+
+// byAncestry is for a ref that is here, and that both sides may have moved. It forces and deletes nothing.
+func byAncestry(f facts) verdict {
+	isAheadHere := f.hereDescends || !f.existsThere
+	switch {
+	case f.rewound:
+		return contested
+	case f.chosen && isAheadHere:
+		return pushOut
 	case !f.existsThere && f.followed:
 		return deletedThere
 	case !f.existsThere:
 		return ignore
-	case f.hereIsLater:
+	case f.chosen && f.replacedHere:
+		return contested
+	case f.hereDescends || f.replacedHere:
 		return movedHere
 	case !f.followed && !f.chosen:
 		return namesake

@@ -1,8 +1,9 @@
 // Package mirror keeps a repository in step with another Git server. It is a client, built on package importer, and works in
 // rounds: list both sides, survey the refs that differ (survey.go), decide on each (decide.go), and make the updates (round.go).
 //
-// It keeps no state. It pushes under a user name of its own, and a ref's record says who moved it last. So the swap that moves a
-// ref also marks it as the mirror's, and any other push takes that mark away. Every update, on either side, is a compare-and-swap.
+// All its state is in the cluster. It pushes under a user name of its own, and a ref's record says who moved it last. So the swap that
+// moves a ref also marks it as the mirror's, and any other push takes that mark away. For a ref without the mark, its agreement says
+// which side has moved (agreements.go). Every update, on either side, is a compare-and-swap.
 package mirror
 
 import (
@@ -15,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/lfs"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/server/api"
 )
 
@@ -42,8 +44,8 @@ type Mirror struct {
 	cache  cache
 	// ready is set once the repository has been created, if need be. It is not created again.
 	ready bool
-	// ignored has the refs that were found to be made here, so that their records are read only once.
-	ignored map[string]bool
+	// ignored has the tips of the refs that were found to be made here, so that their records are read only once.
+	ignored map[string]object.ID
 }
 
 // Report is what a round did or, in a dry run, would have done.
@@ -67,7 +69,7 @@ type Held struct {
 
 // Open checks a Config, and asks neither side anything.
 func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
-	m := &Mirror{Config: config, ignored: map[string]bool{}}
+	m := &Mirror{Config: config, ignored: map[string]object.ID{}}
 	if strings.ContainsAny(m.Repo, ":@") {
 		return nil, errors.New("the repository's name comes first, and then the URL")
 	}

@@ -1,15 +1,16 @@
 package mirror
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
 	"net/url"
+	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -131,58 +132,86 @@ func (r remote) redact(text string) string {
 	return text
 }
 
-// list returns the server's branches and tags, and the branch that its HEAD names.
-func (r remote) list(ctx context.Context, git *importer.Source) (refs map[string]object.ID, head string, _ error) {
+// links are what a server says of its symbolic refs.
+type links struct {
+	// head is its default branch.
+	head    string
+	aliases map[string]bool
+	// namesAliases is false before version 2 of the protocol, which tells only of HEAD.
+	namesAliases bool
+}
+
+// list returns the server's branches and tags.
+func (r remote) list(ctx context.Context, git cache) (refs map[string]object.ID, l links, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
-	lines, err := git.Git(ctx, r.env(), "", "ls-remote", "--symref", r.url, "HEAD", "refs/heads/*", "refs/tags/*")
+	trace, err := filepath.Abs(filepath.Join(git.folder.Name(), "listing-trace"))
 	if err != nil {
-		return nil, "", err
+		return nil, l, err
 	}
+	if err := os.WriteFile(trace, nil, 0o600); err != nil {
+		return nil, l, err
+	}
+	defer os.Remove(trace)
+	env := append(r.env(), "GIT_TRACE2_EVENT="+trace)
+	lines, err := git.Git(ctx, env, "", "ls-remote", "--symref", r.url, "HEAD", "refs/heads/*", "refs/tags/*")
+	if err != nil {
+		return nil, l, err
+	}
+	events, err := os.ReadFile(trace)
+	if err != nil {
+		return nil, l, err
+	}
+	l = links{aliases: map[string]bool{}, namesAliases: bytes.Contains(events, []byte(`"key":"negotiated-version","value":"2"`))}
 	var tips []string
 	for _, line := range lines {
-		if link, isLink := strings.CutPrefix(line, "ref: "); !isLink {
+		link, isLink := strings.CutPrefix(line, "ref: ")
+		switch target, name, _ := strings.Cut(link, "\t"); {
+		case !isLink:
 			tips = append(tips, line)
-		} else if branch, isHead := strings.CutSuffix(link, "\tHEAD"); isHead {
-			head = branch
+		case name == "HEAD":
+			l.head = target
+		default:
+			l.aliases[name] = true
 		}
 	}
 	if refs, err = importer.ParseListing(tips); err != nil {
-		return nil, "", fmt.Errorf("%s does not use SHA-1, as a repository in Coppice must: %w", r.url, err)
+		return nil, l, fmt.Errorf("%s does not use SHA-1, as a repository in Coppice must: %w", r.url, err)
 	}
 	maps.DeleteFunc(refs, func(ref string, _ object.ID) bool { return !isMirrored(ref) || strings.HasSuffix(ref, "^{}") })
 	for ref, id := range refs {
 		if id.IsZero() {
-			return nil, "", fmt.Errorf("%s has a damaged ref, %s; repair or delete it", r.url, ref)
+			return nil, l, fmt.Errorf("%s has a damaged ref, %s; repair or delete it", r.url, ref)
 		}
 	}
-	return refs, head, nil
+	return refs, l, nil
 }
 
 func isBranch(ref string) bool { return strings.HasPrefix(ref, "refs/heads/") }
 
 func isMirrored(ref string) bool { return isBranch(ref) || strings.HasPrefix(ref, "refs/tags/") }
 
-// push makes each update only if its ref is still where it was listed.
+// push makes each update only if its ref is still where it was listed. One counts as made only if the server says so.
 func (r remote) push(ctx context.Context, git *importer.Source, updates []protocol.Update) (importer.Rejections, error) {
 	rejected := importer.Rejections{}
-	for some := range slices.Chunk(updates, maxPushedRefs) {
-		args := []string{"push", "--porcelain", "--no-verify", "--no-follow-tags", "--no-recurse-submodules", r.url}
-		for _, u := range some {
-			args = append(args, "--force-with-lease="+u.Ref+":"+idOrNothing(u.Old), idOrNothing(u.New)+":"+u.Ref)
+	args := []string{"push", "--porcelain", "--no-verify", "--no-follow-tags", "--no-recurse-submodules", r.url}
+	for _, u := range updates {
+		args = append(args, "--force-with-lease="+u.Ref+":"+idOrNothing(u.Old), idOrNothing(u.New)+":"+u.Ref)
+		rejected[u.Ref] = "the other server did not say whether it took the push"
+	}
+	lines, err := git.Git(ctx, r.env(), "", args...)
+	for _, line := range lines {
+		fields := strings.SplitN(line, "\t", 3)
+		if len(fields) < 3 {
+			continue
 		}
-		lines, err := git.Git(ctx, r.env(), "", args...)
-		for _, line := range lines {
-			if fields := strings.SplitN(line, "\t", 3); len(fields) == 3 && fields[0] == "!" {
-				_, ref, _ := strings.Cut(fields[1], ":")
-				rejected[ref], err = "the other server says: "+r.redact(fields[2]), nil
-			}
-		}
-		if err != nil {
-			return nil, err
+		if _, ref, _ := strings.Cut(fields[1], ":"); fields[0] == "!" {
+			rejected[ref], err = "the other server says: "+r.redact(fields[2]), nil
+		} else if strings.Contains(" +-*=", fields[0]) {
+			delete(rejected, ref)
 		}
 	}
-	return rejected, nil
+	return rejected, err
 }
 
 func idOrNothing(id object.ID) string {

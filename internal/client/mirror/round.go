@@ -23,10 +23,10 @@ type round struct {
 	// target is the repository here. Only in a dry run may it not exist.
 	target importer.Target
 	exists bool
-	// here and there are the listings, and head is the other server's default branch.
-	here, there map[string]object.ID
-	head        string
-	report      Report
+	// here and there are the listings, and agreed has the agreements as they were before those.
+	here, there, agreed map[string]object.ID
+	links
+	report Report
 }
 
 func (r *round) run(ctx context.Context) error {
@@ -51,6 +51,9 @@ func (r *round) run(ctx context.Context) error {
 		r.progress.Tell(fmt.Sprintf("%s behind %s", english.Plural(len(in), "ref is", "refs are"), r.remote.url))
 	}
 	defer func() { r.report.Behind -= len(r.report.In) + len(r.report.Out) }()
+	if err := r.agree(ctx, r.foundEqual()); err != nil {
+		return err
+	}
 	if err := r.bringIn(ctx, in); err != nil {
 		return err
 	}
@@ -61,6 +64,9 @@ func (r *round) run(ctx context.Context) error {
 func (r *round) list(ctx context.Context) error {
 	repo, found, err := importer.FindRepo(ctx, r.Client, r.Repo)
 	if found {
+		if err := r.readAgreements(ctx); err != nil {
+			return err
+		}
 		r.here, err = importer.TargetOf(r.Client, repo).List(ctx, r.cache.Source)
 	} else if err == nil && r.ready {
 		err = fmt.Errorf("the repository %s has been deleted or renamed", r.Repo)
@@ -68,7 +74,7 @@ func (r *round) list(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if r.there, r.head, err = r.remote.list(ctx, r.cache.Source); err != nil {
+	if r.there, r.links, err = r.remote.list(ctx, r.cache); err != nil {
 		return err
 	}
 	isNew := !r.ready && r.here[repo.Trunk].IsZero()
@@ -80,7 +86,11 @@ func (r *round) list(ctx context.Context) error {
 	}
 	r.target, r.exists, r.ready = importer.TargetOf(r.Client, repo), found, found
 	r.target.User, r.target.Mirrors = r.User, true
-	maps.DeleteFunc(r.ignored, func(ref string, _ bool) bool { return r.here[ref].IsZero() || !r.there[ref].IsZero() })
+	maps.DeleteFunc(r.ignored, func(ref string, tip object.ID) bool {
+		isOnlyHere := !r.here[ref].IsZero() && r.there[ref].IsZero()
+		hasNewWork := r.chooses(ref) && r.here[ref] != tip
+		return !isOnlyHere || hasNewWork
+	})
 	return nil
 }
 
@@ -93,10 +103,10 @@ func (r *round) sort(found []*difference) (in, out []protocol.Update) {
 		case pushOut:
 			out = append(out, protocol.Update{Ref: d.ref, Old: d.there, New: d.here})
 		case ignore:
-			r.ignored[d.ref] = true
+			r.ignored[d.ref] = d.here
 		case movedHere, deletedThere:
 			r.report.Held = append(r.report.Held, Held{d.ref, string(verdict)})
-		case diverged, namesake, overtaken:
+		default:
 			r.report.Held = append(r.report.Held, Held{d.ref, string(verdict)})
 			r.report.Behind++
 		}
@@ -145,7 +155,7 @@ func (r *round) bringIn(ctx context.Context, updates []protocol.Update) error {
 		return err
 	}
 	known := maps.Clone(r.here)
-	maps.DeleteFunc(known, func(ref string, _ object.ID) bool { return r.ignored[ref] })
+	maps.DeleteFunc(known, func(ref string, _ object.ID) bool { return !r.ignored[ref].IsZero() })
 	if err := r.send(ctx, moves, known); err != nil {
 		return err
 	}
@@ -162,10 +172,12 @@ func foldersOf(ref string) (folders []string) {
 
 func (r *round) send(ctx context.Context, updates []protocol.Update, known map[string]object.ID) error {
 	rejected, err := importer.Send(ctx, r.cache.Source, r.target, updates, known, r.progress)
-	if err == nil {
-		r.report.In = r.note(r.report.In, updates, rejected)
+	if err != nil {
+		return err
 	}
-	return err
+	made := r.note(nil, updates, rejected)
+	r.report.In = append(r.report.In, made...)
+	return r.agree(ctx, made)
 }
 
 // followRenamedTrunk makes the other server's default branch trunk, if it has deleted the present one. Failing that, trunk's
@@ -187,9 +199,16 @@ func (r *round) pushOut(ctx context.Context, updates []protocol.Update) error {
 	if err := r.copyLFS(ctx, lfscopy.Relay.Out, updates, r.there); err != nil {
 		return err
 	}
-	rejected, err := r.remote.push(ctx, r.cache.Source, updates)
-	if err == nil {
-		r.report.Out = r.note(r.report.Out, updates, rejected)
+	for some := range slices.Chunk(updates, maxPushedRefs) {
+		rejected, err := r.remote.push(ctx, r.cache.Source, some)
+		if err != nil {
+			return err
+		}
+		made := r.note(nil, some, rejected)
+		r.report.Out = append(r.report.Out, made...)
+		if err := r.agree(ctx, made); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }

@@ -20,8 +20,8 @@ const ReadsAtOnce = 16
 
 // difference is a ref that is not the same on both sides.
 type difference struct {
-	ref         string
-	here, there object.ID
+	ref                 string
+	here, there, agreed object.ID
 	facts
 }
 
@@ -29,9 +29,10 @@ type difference struct {
 func (r *round) survey(ctx context.Context) ([]*difference, error) {
 	var found []*difference
 	note := func(ref string) {
-		d := &difference{ref: ref, here: r.here[ref], there: r.there[ref]}
+		d := &difference{ref: ref, here: r.here[ref], there: r.there[ref], agreed: r.agreed[ref]}
 		d.existsHere, d.existsThere = !d.here.IsZero(), !d.there.IsZero()
-		d.chosen = slices.ContainsFunc(r.Push, func(p cluster.Pattern) bool { return p.Match(ref) })
+		d.stillHere, d.stillThere = d.existsHere && d.here == d.agreed, d.existsThere && d.there == d.agreed
+		d.chosen, d.symbolic = r.chooses(ref), r.aliases[ref]
 		found = append(found, d)
 	}
 	for ref, id := range r.there {
@@ -41,7 +42,7 @@ func (r *round) survey(ctx context.Context) ([]*difference, error) {
 	}
 	for ref := range r.here {
 		onlyHere := r.there[ref].IsZero() && isMirrored(ref)
-		if onlyHere && !r.ignored[ref] {
+		if onlyHere && r.ignored[ref].IsZero() {
 			note(ref)
 		}
 	}
@@ -55,37 +56,66 @@ func (r *round) survey(ctx context.Context) ([]*difference, error) {
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
+	if !r.namesAliases {
+		r.suspectAliases(found)
+	}
 	return found, r.compareHistories(ctx, found)
 }
 
-// readRecords learns from the cluster who has moved a ref.
-func (r *round) readRecords(ctx context.Context, d *difference) error {
-	if d.existsHere {
-		var record api.Ref
-		if err := r.Client.Do(ctx, http.MethodGet, api.RefPath(r.Repo, "", d.ref), nil, &record); err != nil && !api.IsNotFound(err) {
-			return err
-		}
-		d.moving, d.mirrored = record.ID != d.here, r.isOwn(record.Pusher) || record.ID.IsZero()
+func (m *Mirror) chooses(ref string) bool {
+	return slices.ContainsFunc(m.Push, func(p cluster.Pattern) bool { return p.Match(ref) })
+}
+
+// suspectAliases marks each branch that shares its tip there with a branch which is not to change likewise, and so for tags.
+func (r *round) suspectAliases(found []*difference) {
+	type twins struct {
+		areBranches bool
+		tip         object.ID
 	}
-	if isPlain := d.mirrored || !d.existsHere && !d.chosen || !r.exists; isPlain {
+	type move struct {
+		twins
+		to object.ID
+	}
+	moveOf := func(d *difference) move { return move{twins{isBranch(d.ref), d.there}, d.here} }
+	sharing, moving := map[twins]int{}, map[move]int{}
+	for ref, tip := range r.there {
+		sharing[twins{isBranch(ref), tip}]++
+	}
+	for _, d := range found {
+		if byWhoMoved(d.facts) == pushOut {
+			moving[moveOf(d)]++
+		}
+	}
+	for _, d := range found {
+		m := moveOf(d)
+		d.mayBeSymbolic = sharing[m.twins] > max(moving[m], 1)
+	}
+}
+
+// readRecords learns from the cluster who made a ref, and who moved it last.
+func (r *round) readRecords(ctx context.Context, d *difference) error {
+	if !d.existsHere {
+		return nil
+	}
+	var record api.Ref
+	if err := r.Client.Do(ctx, http.MethodGet, api.RefPath(r.Repo, "", d.ref), nil, &record); err != nil && !api.IsNotFound(err) {
+		return err
+	}
+	d.moving, d.mirrored = record.ID != d.here, r.isOwn(record.Pusher) || record.ID.IsZero()
+	isShared := d.ref == r.target.Trunk || byAnImport.MatchString(record.Creator)
+	d.followed = r.isOwn(record.Creator) || isShared && d.existsThere
+	if isUndecided := !d.mirrored && d.existsThere && d.agreed.IsZero(); !isUndecided {
 		return nil
 	}
 	var log api.Log
 	if err := r.Client.Do(ctx, http.MethodGet, api.RefPath(r.Repo, "/log", d.ref)+"?limit=1000", nil, &log); err != nil {
 		return err
 	}
-	d.followed = d.ref == r.target.Trunk && d.existsThere // Its log may be too long to show that.
-	d.moving = d.moving || len(log.Entries) > 0 && log.Entries[0].New != d.here
 	for _, e := range log.Entries {
-		switch {
-		case r.isOwn(e.Pusher), byAnImport.MatchString(e.Pusher) && d.existsThere:
-			d.followed = true
-			return nil // That settled all that is older.
-		case e.Old.IsZero():
-			return nil
-		case e.Old == d.there && !d.moving:
-			d.hereIsLater = true
+		if r.isOwn(e.Pusher) {
+			break // That settled all that is older.
 		}
+		d.replacedHere = d.replacedHere || e.Old == d.there
 	}
 	return nil
 }
@@ -128,8 +158,14 @@ func (r *round) compareHistories(ctx context.Context, found []*difference) error
 	for _, d := range found {
 		isOnBothSides := d.existsHere && d.existsThere
 		if isOnBothSides && isBranch(d.ref) && !d.mirrored {
-			d.hereIsLater = d.hereIsLater || history.Reaches(ctx, d.here, d.there)
-			d.thereDescends = history.Reaches(ctx, d.there, d.here)
+			straddle := func(later, earlier object.ID) bool {
+				return !d.agreed.IsZero() && history.Reaches(ctx, later, d.agreed) && history.Reaches(ctx, d.agreed, earlier)
+			}
+			if d.hereDescends = history.Reaches(ctx, d.here, d.there); d.hereDescends {
+				d.rewound = straddle(d.here, d.there)
+			} else if d.thereDescends = history.Reaches(ctx, d.there, d.here); d.thereDescends {
+				d.rewound = straddle(d.there, d.here)
+			}
 		}
 	}
 	return ctx.Err()

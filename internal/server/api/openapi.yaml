@@ -205,6 +205,31 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Log" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/agreements/{server}/refs:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { name: server, in: path, required: true, schema: { type: string } }
+      - { $ref: "#/components/parameters/limit" }
+      - { name: after, in: query, schema: { type: string } }
+    get:
+      operationId: listAgreements
+      summary: For `coppice mirror`, the last tip that each ref had both here and on another server
+      description: Administrators share their agreements. Any other credential has its own, by its name.
+      responses:
+        "200": { $ref: "#/components/responses/Refs" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/agreements/{server}/refs/{ref}:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { name: server, in: path, required: true, schema: { type: string } }
+      - { $ref: "#/components/parameters/ref" }
+    put:
+      operationId: swapAgreement
+      summary: Change such an agreement by compare-and-swap; a new id of zeros removes it (write)
+      requestBody: { $ref: "#/components/requestBodies/Swap" }
+      responses:
+        "200": { $ref: "#/components/responses/Update" }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/line/refs/{ref}:
     parameters:
       - { $ref: "#/components/parameters/repo" }
@@ -1072,6 +1097,7 @@ components:
         peeled: { $ref: "#/components/schemas/ID" }
         pusher: { type: string }
         time: { $ref: "#/components/schemas/Time" }
+        creator: { type: string }
     Refs:
       type: object
       required: [refs]

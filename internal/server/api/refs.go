@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -20,7 +21,7 @@ const (
 	maxPageItems     = 1000
 )
 
-// Ref is a ref and its tip. A listing leaves out who moved it last, and when.
+// Ref is a ref and its tip. A listing leaves out who made it, who moved it last, and when.
 type Ref struct {
 	Ref string    `json:"ref"`
 	ID  object.ID `json:"id"`
@@ -28,6 +29,8 @@ type Ref struct {
 	Peeled object.ID `json:"peeled,omitzero"`
 	Pusher string    `json:"pusher,omitempty"`
 	Time   time.Time `json:"time,omitzero"`
+	// Creator has the form of a Pusher.
+	Creator string `json:"creator,omitempty"`
 }
 
 // Refs is a page of refs in name order.
@@ -136,7 +139,11 @@ func (s *server) readRef(ctx context.Context, r request) (Ref, error) {
 	if err != nil {
 		return Ref{}, err
 	}
-	return Ref{r.ref(), record.Tip, record.Peeled, record.Pusher, record.Time.UTC()}, nil
+	ref := Ref{Ref: r.ref(), ID: record.Tip, Peeled: record.Peeled, Pusher: record.Pusher, Time: record.Time.UTC()}
+	if list := owners.Of(record); len(list) > 0 {
+		ref.Creator = list[0].Credential + ":" + list[0].Person
+	}
+	return ref, nil
 }
 
 func (s *server) moveRef(ctx context.Context, r request) (Update, error) {

@@ -64,6 +64,8 @@ func (s *server) routes() []route {
 		{"GET /api/v1/repos/{repo}/log/refs/{ref...}", auth.Read, document(s.readLog)},
 		{"GET /api/v1/repos/{repo}/line/refs/{ref...}", auth.Read, document(s.readLine)},
 		{"GET /api/v1/repos/{repo}/explain/refs/{ref...}", auth.Read, document(s.explainRef)},
+		{"GET /api/v1/repos/{repo}/agreements/{server}/refs", auth.Read, document(s.listAgreements)},
+		{"PUT /api/v1/repos/{repo}/agreements/{server}/refs/{ref...}", auth.Write, document(s.swapAgreement)},
 		{commitRoute, auth.Write, document(s.createCommit)},
 		{"POST /api/v1/repos/{repo}/restore", auth.Write, document(s.restoreRef)},
 		{"GET /api/v1/repos/{repo}/queue", auth.Read, document(s.listChanges)},
