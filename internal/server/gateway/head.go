@@ -12,18 +12,7 @@ const (
 	maxOriginPartBytes = 300
 )
 
-// boundHeads refuses a head that would take far more memory than its size.
-func boundHeads(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := checkHead(r); err != nil {
-			w.Header().Set("Connection", "close")
-			http.Error(w, err.Error(), http.StatusRequestHeaderFieldsTooLarge)
-			return
-		}
-		handler.ServeHTTP(w, r)
-	})
-}
-
+// checkHead refuses a head that would take far more memory than its size.
 func checkHead(r *http.Request) error {
 	fields := 0
 	for _, values := range r.Header {

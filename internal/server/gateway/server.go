@@ -64,7 +64,7 @@ func NewServer(handler http.Handler) *express.Server {
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return lobby.WithSeat(ctx, clients.Enter(express.Socket(conn)))
 		},
-		Handler:           reportPanics(boundHeads(handler)),
+		Handler:           reportPanics(handler),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       httpStallLimit,
 		WriteTimeout:      httpStallLimit,
@@ -102,8 +102,14 @@ func Listen(addr string) (net.Listener, error) {
 }
 
 // reportPanics logs a panic that nothing else has caught, which net/http would log among its complaints about clients.
+// Every request passes it, so it also checks the head.
 func reportPanics(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := checkHead(r); err != nil {
+			w.Header().Set("Connection", "close")
+			http.Error(w, err.Error(), http.StatusRequestHeaderFieldsTooLarge)
+			return
+		}
 		err := panics.Guard(func() error {
 			handler.ServeHTTP(w, r)
 			return nil
