@@ -35,24 +35,28 @@ func forEachRelease(t *testing.T, test func(*oldSite)) {
 	for _, release := range releases {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
-			s := &oldSite{site: &site{t: t}, release: release}
-			var err error
-			s.oldProgram, err = devcluster.ReleaseBinary(release)
-			s.must(err)
-			s.newProgram, err = devcluster.Binary()
-			s.must(err)
-			s.engine = &slowEngine{released: make(chan struct{}), objects: map[string][]byte{}}
-			close(s.engine.released)
-			server := httptest.NewServer(s.engine)
-			t.Cleanup(server.Close)
-			s.Cluster = devcluster.StartProgram(t, s.oldProgram, "--drain=0s", "--bucket=s3://packs?endpoint="+server.URL)
-			s.add("--roles=gateway")
-			for _, write := range storedParts {
-				s.checks = append(s.checks, write(s))
-			}
-			test(s)
+			test(startRelease(t, release, storedParts))
 		})
 	}
+}
+
+func startRelease(t *testing.T, release string, parts []func(*oldSite) func()) *oldSite {
+	s := &oldSite{site: &site{t: t}, release: release}
+	var err error
+	s.oldProgram, err = devcluster.ReleaseBinary(release)
+	s.must(err)
+	s.newProgram, err = devcluster.Binary()
+	s.must(err)
+	s.engine = &slowEngine{released: make(chan struct{}), objects: map[string][]byte{}}
+	close(s.engine.released)
+	server := httptest.NewServer(s.engine)
+	t.Cleanup(server.Close)
+	s.Cluster = devcluster.StartProgram(t, s.oldProgram, "--drain=0s", "--bucket=s3://packs?endpoint="+server.URL)
+	s.add("--roles=gateway")
+	for _, write := range parts {
+		s.checks = append(s.checks, write(s))
+	}
+	return s
 }
 
 // switchTo makes a program the one that nodes and commands are run with from now on.

@@ -1,0 +1,168 @@
+package operations
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/test/devcluster"
+)
+
+// lastRelease is the commit whose nodes must run beside this one's.
+const lastRelease = "065f5527"
+
+// laterParts are as storedParts, for what the releases before format 3 could not store.
+var laterParts = []func(*oldSite) (check func()){waitingChanges, waitingEvents, filesInLFS}
+
+func TestTheLastReleaseIsReplacedNodeByNodeAndNoPushFails(t *testing.T) {
+	t.Parallel()
+	s := startRelease(t, lastRelease, slices.Concat(laterParts, storedParts, []func(*oldSite) func(){backups}))
+	author, reader := s.clone("author"), gittest.New(t)
+	roll := func(program string, nodes ...*devcluster.Node) {
+		for _, n := range nodes {
+			n.Command[0] = program
+			s.sendTo(s.others(n)...) // These nodes run with no drain, which would give a balancer no warning.
+			s.awaitProgress()
+			s.drainAndRestart(n)
+			for i := range s.Nodes {
+				tip := change(author, "rolling")
+				author.Run("push", s.GitURL(i, "author", demo), "HEAD:refs/heads/pushed")
+				author.Run("push", s.GitURL(i, "author", demo), "HEAD:refs/for/landed")
+				reader.Run("fetch", s.GitURL((i+1)%len(s.Nodes), "reader", demo), "pushed:pushed", "landed:landed")
+				s.requireSame("what was pushed and landed", reader.Run("rev-parse", "pushed", "landed"), tip+"\n"+tip)
+			}
+		}
+	}
+	author.Run("push", "origin", "HEAD:refs/heads/landed")
+	s.sendTo(s.Nodes...)
+	stop := s.startWriters()
+	roll(s.newProgram, s.Nodes[:2]...)
+	roll(s.oldProgram, s.Nodes[0])
+	roll(s.newProgram, s.others(s.Nodes[1])...)
+	s.switchTo(s.newProgram)
+	s.coppice("upgrade", "finish")
+	stop()
+	s.requireNoFailure()
+	s.checkEveryPart()
+
+	s.must(s.Nodes[0].Stop())
+	s.switchTo(s.oldProgram)
+	s.requireUntouchedRefusal(s.Nodes[0], fmt.Sprint("is in format ", cluster.NewestFormat))
+}
+
+// newRepo returns a clone of a new repository with one commit.
+func (s *oldSite) newRepo(name string) *gittest.Repo {
+	s.coppice("repo", "create", name)
+	author := gittest.New(s.t)
+	author.Run("remote", "add", "origin", s.GitURL(0, "author", name))
+	change(author, "README")
+	author.Run("push", "origin", "HEAD:refs/heads/main")
+	return author
+}
+
+func waitingChanges(s *oldSite) func() {
+	const repo = "checked"
+	author := s.newRepo(repo)
+	s.coppice("policy", "set", repo, "main", "--require-check", "tests")
+	token := s.coppice("token", "create", "--repo", repo, "--write", "--name", "waiting")
+	tip := change(author, "file")
+	author.Run("push", strings.Replace(s.GitURL(0, "author", repo), s.Token, token, 1), "HEAD:refs/for/main")
+	candidates := func() string { return author.Run("ls-remote", "origin", "refs/queue/*") }
+	s.await("a candidate", func() bool { return candidates() != "" })
+	candidate := strings.Fields(candidates())[0]
+	return func() {
+		s.coppice("check", "set", repo, candidate, "tests", "pass")
+		s.coppice("queue", "wait", repo, tip)
+		s.requireSame("trunk", author.Run("ls-remote", "origin", "refs/heads/main"), candidate+"\trefs/heads/main")
+	}
+}
+
+// One receiver is down until the upgrade is finished, so its event waits through all of that.
+func waitingEvents(s *oldSite) func() {
+	const repo, secret = "hooked", "a secret of the receiver's"
+	var up atomic.Bool
+	var heard sync.Map
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mac := hmac.New(sha256.New, []byte(secret))
+		body, _ := io.ReadAll(io.TeeReader(r.Body, mac))
+		var event struct{ After string }
+		if !up.Load() || json.Unmarshal(body, &event) != nil {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else if r.Header.Get("X-Hub-Signature-256") == fmt.Sprintf("sha256=%x", mac.Sum(nil)) {
+			heard.Store(event.After, true)
+		}
+	}))
+	s.t.Cleanup(receiver.Close)
+	author := s.newRepo(repo)
+	s.coppice("webhook", "add", repo, receiver.URL, "--secret", secret)
+	push := func() string {
+		tip := change(author, "file")
+		author.Run("push", "origin", "HEAD:refs/heads/main")
+		return tip
+	}
+	before := push()
+	return func() {
+		up.Store(true)
+		for _, tip := range []string{before, push()} {
+			s.await("the signed event of "+tip, func() bool {
+				_, ok := heard.Load(tip)
+				return ok
+			})
+		}
+	}
+}
+
+func filesInLFS(s *oldSite) func() {
+	const repo = "large"
+	author, content := s.newRepo(repo), strings.Repeat(rand.Text(), 1000)
+	author.Run("lfs", "install", "--local")
+	author.Run("lfs", "track", "*.bin")
+	author.Write("file.bin", []byte(content))
+	author.Commit()
+	author.Run("push", "origin", "HEAD:refs/heads/main")
+	return func() {
+		reader := gittest.New(s.t)
+		reader.Run("lfs", "install", "--local")
+		reader.Run("remote", "add", "origin", s.GitURL(3, "reader", repo))
+		reader.Run("pull", "origin", "main")
+		got, err := os.ReadFile(filepath.Join(reader.Dir, "file.bin"))
+		s.must(err)
+		s.requireSame("the file in LFS", string(got), content)
+	}
+}
+
+// The earlier release's backup restores, and so does one that is added to it. This comes last, since it adds repositories.
+func backups(s *oldSite) func() {
+	const repo = demo
+	author, place := s.clone("author"), s.t.TempDir()
+	s.coppice("backup", repo, place)
+	restore := func(as string) {
+		s.coppice("restore", as, place)
+		s.coppice("fsck", as)
+		reader := gittest.New(s.t)
+		reader.Run("pull", s.GitURL(0, "reader", as), "main")
+		s.requireSame("the trunk of "+as, reader.Run("rev-parse", "HEAD"), author.Run("rev-parse", "HEAD"))
+	}
+	return func() {
+		restore("first-copy")
+		author.Run("pull", "--ff-only", "origin", "main")
+		change(author, "file")
+		author.Run("push", "origin", "HEAD:refs/heads/main")
+		s.coppice("backup", repo, place)
+		restore("second-copy")
+	}
+}
