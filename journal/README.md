@@ -120,6 +120,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [timeouts](timeouts.md): Deriving timeouts from one round trip that operators can set.
 - [node-identity](node-identity.md): Proving which node answers at an address.
 - [cluster-time](cluster-time.md): Outvoting a wrong clock, and fencing a sleeping node.
+- [counting-zones](counting-zones.md): Why a dead zone still counts, and keeps its members.
 - [healthy](healthy.md): What "healthy" and "ready" mean.
 - [slow-machines](slow-machines.md): One judgement of a peer's health, for machines that are slow and not dead.
 

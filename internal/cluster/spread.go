@@ -13,9 +13,15 @@ func (n Node) Works(role Roles) bool { return n.Roles&role != 0 && !n.Leaving &&
 
 // Working returns the nodes that take new work in a role, in order of id.
 func (s *State) Working(role Roles) []Node {
+	return slices.DeleteFunc(s.Staying(role), func(n Node) bool { return n.Dead })
+}
+
+// Staying returns the nodes of a role that no operator has removed, in order of id. Every rule on zones counts these, dead or
+// not. A node that seems dead may only be cut off, and a minority that left it out would take itself for a majority.
+func (s *State) Staying(role Roles) []Node {
 	var nodes []Node
 	for _, n := range s.Nodes {
-		if n.Works(role) {
+		if n.Roles&role != 0 && !n.Leaving {
 			nodes = append(nodes, n)
 		}
 	}
@@ -26,7 +32,7 @@ func (s *State) Working(role Roles) []Node {
 // MinZones is how many zones a pack must be in, to outlast any minority of them (I2).
 func (s *State) MinZones() int {
 	zones := map[string]bool{}
-	for _, n := range s.PackNodes() {
+	for _, n := range s.Staying(RolePacks) {
 		zones[n.Zone] = true
 	}
 	return min(s.Replicas/2+1, (len(zones)+1)/2)

@@ -43,6 +43,7 @@ func TestADeadNodeIsReplaced(t *testing.T) {
 	s := open(t, "--nodes=4", "--grace=2s", "--replace-after=2s")
 	stop := s.startWriters()
 	dead := s.Nodes[1]
+	s.add("--zone=z2") // The other spare would give its own zone a quorum.
 	s.sendTo(s.others(dead)...)
 	s.must(dead.Kill())
 	s.awaitStatus("its replacement", func(status catalog.Status) bool {

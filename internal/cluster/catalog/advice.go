@@ -36,13 +36,27 @@ func advise(state *cluster.State, status Status) (advice []string) {
 				"The disk of %s is nearly full, so it takes no new packs. Add space or pack nodes.", node.Name))
 		}
 	}
+	return append(advice, adviseOnStranded(state)...)
+}
+
+// adviseOnStranded says why members stay on nodes that are dead or leaving.
+func adviseOnStranded(state *cluster.State) (advice []string) {
 	layout := newLayout(state)
+	var kept []string
 	for _, node := range sortedNodes(state) {
-		isStranded := !isFit(node) && layout.load[node.ID] > 0
-		if isStranded && len(layout.fit) < state.Replicas {
+		switch {
+		case isFit(node) || layout.load[node.ID] == 0:
+		case len(layout.fit) < state.Replicas:
 			advice = append(advice,
 				fmt.Sprintf("No node can take the place of %s. Add one with the refs role.", node.Name))
+		case layout.keptForItsZone(node):
+			kept = append(kept, node.Name)
 		}
+	}
+	if len(kept) > 0 {
+		advice = append(advice, fmt.Sprintf("The members on %s are not replaced, since that would give a minority of the zones "+
+			"a quorum. Bring each node back, or add one with the refs role in its zone. If the zone is gone for good, run "+
+			"`coppice node remove` for each of its nodes.", list(kept, "and")))
 	}
 	return advice
 }

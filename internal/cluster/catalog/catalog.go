@@ -10,7 +10,7 @@
 //	leader.go, store.go         how the leader commits changes and hands them out
 //	amend.go                    the edits that many nodes want at once, which share a change
 //	agent.go, enrol.go          joining the cluster, and running this node's members of groups
-//	controller.go, place.go     the leader's reconciliation loop: it places shards and replaces dead nodes
+//	controller.go, place.go     the leader's reconciliation loop: it places shards and replaces dead nodes, as zones.go allows
 //	recover.go, survey.go       restarting a stuck group, from the latest copy; leap.go and names.go follow a recovery
 //	status.go, health.go        what `coppice status` says; reach.go decides whether this node is ready
 package catalog
@@ -54,6 +54,7 @@ var (
 	ErrRevoked = rpc.NewError("catalog.revoked", "the credential has been revoked")
 
 	errConflict = rpc.NewError("catalog.conflict", "the catalog changed meanwhile")
+	errDeposed  = errors.New("this node no longer leads the catalog group")
 )
 
 // Refusal is why an operator's request would do harm, in words meant for the operator.
@@ -100,6 +101,8 @@ type proposal struct {
 	Adds string `json:",omitempty"`
 	// Advance raises the epoch. No one waits for that to spread.
 	Advance bool `json:",omitempty"`
+	// term, unless it is zero, is the Raft term in which the proposer must still lead. Such a proposal never leaves its node.
+	term uint64
 }
 
 // isRival reports whether a row takes the name or the ID of a credential that the proposal adds.
@@ -118,6 +121,13 @@ type authorKey struct{}
 // checks that as it commits, so it holds however long the request or its node is held up.
 func OnBehalfOf(ctx context.Context, credential auth.Issue) context.Context {
 	return context.WithValue(ctx, authorKey{}, &credential)
+}
+
+type termKey struct{}
+
+// asLeaderOf returns a context whose changes fail once this node has ceased to lead the catalog group in a term.
+func asLeaderOf(ctx context.Context, term uint64) context.Context {
+	return context.WithValue(ctx, termKey{}, term)
 }
 
 // Sync makes this node's copy reflect every change that returned before the call.
@@ -183,8 +193,13 @@ func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
 		p.Base = c.State().Revision
 	}
 	entries := c.auditEntries(p.Rows)
-	made, err := c.origin.commit(ctx, p)
-	if !errors.Is(err, errConflict) && !errors.Is(err, ErrRevoked) {
+	commit := c.origin.commit
+	if p.term, _ = ctx.Value(termKey{}).(uint64); p.term != 0 {
+		commit = c.agent.leader.commit
+	}
+	made, err := commit(ctx, p)
+	refused := errors.Is(err, errConflict) || errors.Is(err, ErrRevoked) || errors.Is(err, errDeposed)
+	if !refused {
 		for _, entry := range entries {
 			entry.record(ctx, err)
 		}

@@ -45,9 +45,8 @@ type Storage struct {
 	RepairNames func(context.Context, *cluster.Repo) ([]cluster.Clash, error)
 }
 
-// controller keeps the cluster in shape during one term as leader of the catalog group. It only edits
-// the State, by conditional write, and each group acts on that safely; so it does no harm if a
-// deposed leader's controller runs on for a while.
+// controller keeps the cluster in shape during one term as leader of the catalog group. A leader that is cut off
+// finds everyone else silent, and is the last to know that it has been deposed. So each change is fenced by the term.
 type controller struct {
 	*Agent
 	storage Storage
@@ -65,10 +64,10 @@ func (a *Agent) Control(ctx context.Context, storage Storage) {
 			wait.For(ctx, controlEvery)
 			continue
 		}
-		changed := member.Changed()
-		term, end := context.WithCancel(ctx)
+		changed, led := member.Changed(), member.LeadingTerm()
+		term, end := context.WithCancel(asLeaderOf(ctx, led))
 		var running sync.WaitGroup
-		if member.Leads() {
+		if led != 0 {
 			a.leader.followers.reset()
 			c := &controller{Agent: a, storage: storage, since: time.Now(), answered: map[cluster.NodeID]time.Time{}}
 			for _, job := range []func(context.Context){c.announceLeader, c.steer, c.balance, c.fenceChecks, c.repairNames, c.compact, c.migrate} {
@@ -207,9 +206,10 @@ func (c *controller) moveMembers(ctx context.Context) error {
 		return nil
 	}
 	return c.Update(ctx, func(s *cluster.State) error {
+		latest := newLayout(s)
 		for _, m := range moves {
 			unchanged := slices.Equal(membersOf(s, m.group), membersOf(state, m.group)) && s.Nodes[m.to.ID] == m.to
-			if unchanged {
+			if unchanged && latest.keepsSpread(m) {
 				slog.Info("moving a member", "group", etcdgroup.Name(m.group), "from", m.from.Name, "to", m.to.Name)
 				m.apply(s)
 			}

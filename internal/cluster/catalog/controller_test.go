@@ -2,11 +2,13 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 )
 
@@ -82,4 +84,55 @@ func TestNoMemberIsMovedToANodeThatDoesNotAnswer(t *testing.T) {
 			t.Errorf("shard %d would move to it", m.group)
 		}
 	}
+}
+
+// awaitController runs the nodes' controllers, and returns the first to act, with the context of its term.
+func awaitController(t *testing.T, nodes []*testNode) (leader *testNode, term context.Context) {
+	grouptest.Await(t, "a migration to be due", func() bool {
+		return nodes[0].Update(t.Context(), func(s *cluster.State) error { s.Version = cluster.Version{Target: cluster.NewestFormat}; return nil }) == nil
+	})
+	var first sync.Once
+	var running sync.WaitGroup
+	acted := make(chan struct{})
+	for _, n := range nodes {
+		storage := Storage{Migrate: func(ctx context.Context, _ int) error {
+			first.Do(func() { leader, term = n, ctx; close(acted) })
+			return nil
+		}}
+		running.Go(func() { n.Control(t.Context(), storage) })
+	}
+	t.Cleanup(running.Wait)
+	<-acted
+	return leader, term
+}
+
+func TestADeposedControllerChangesNothing(t *testing.T) {
+	nodes := startCluster(t, 3)
+	deposed, term := awaitController(t, nodes)
+	member := deposed.cfg.Host.Member(etcdgroup.Catalog)
+	grouptest.Await(t, "another leader", func() bool {
+		member.StepDown(t.Context())
+		return !member.Leads()
+	})
+	unaware := context.WithoutCancel(term)
+	var err error
+	grouptest.Await(t, "an answer", func() bool {
+		err = deposed.Update(unaware, func(s *cluster.State) error { s.Expect = 99; return nil })
+		return !errors.Is(err, ErrUnavailable)
+	})
+	grouptest.Await(t, "the latest copy", func() bool { return deposed.Sync(t.Context()) == nil })
+	if err == nil || deposed.State().Expect == 99 {
+		t.Errorf("its change was made, and gave %v", err)
+	}
+}
+
+func TestAControllerStopsWithoutHearingOfASuccessor(t *testing.T) {
+	nodes := startCluster(t, 3)
+	leader, term := awaitController(t, nodes)
+	each(nodes, func(n *testNode) {
+		if n != leader {
+			n.stop()
+		}
+	})
+	grouptest.Await(t, "its term to end", func() bool { return term.Err() != nil })
 }

@@ -22,7 +22,7 @@ func (s *Status) judge(state *cluster.State) {
 		s.Health = worse(s.Health, Down)
 		return
 	}
-	s.checkNodes()
+	s.checkNodes(state)
 	s.checkLinks()
 	s.checkSlots(state)
 	s.checkNames(state)
@@ -38,14 +38,14 @@ func (s *Status) note(health Health, format string, args ...any) {
 	s.Advice = append(s.Advice, fmt.Sprintf(format, args...))
 }
 
-func (s *Status) checkNodes() {
+func (s *Status) checkNodes(state *cluster.State) {
 	for _, node := range s.Nodes {
 		switch {
 		case node.Problem != "":
 			s.note(Degraded, "%s is not ready: %s.", node.Name, node.Problem)
 		case !node.serves() || node.full():
 			s.Health = worse(s.Health, Degraded)
-		case node.State == "rebuilding":
+		case node.State == "rebuilding", state.Nodes[node.ID].Dead: // One that has just returned is given nothing yet.
 			s.Health = worse(s.Health, Repairing)
 		}
 	}
@@ -82,6 +82,10 @@ func (s *Status) checkPacks(state *cluster.State) {
 		s.note(Degraded, "Each pack should be on %d nodes, and only %d take packs. Add a node with the packs role.",
 			state.Replicas, count)
 	}
+	if zones := len(zonesOf(state.PackNodes())); zones < state.MinZones() {
+		s.note(Degraded, "No push can be saved: a pack must be in %d zones, and the living pack nodes are in %d. Bring back a zone, "+
+			"add a node in another, or run `coppice node remove` for each node that is gone for good.", state.MinZones(), zones)
+	}
 	if s.Repair == nil {
 		return
 	}
@@ -97,38 +101,9 @@ func (s *Status) checkPacks(state *cluster.State) {
 	}
 }
 
-// zoneSizes counts the nodes of each zone.
-type zoneSizes map[string]int
-
-func zonesOf(nodes []cluster.Node) zoneSizes {
-	zones := zoneSizes{}
-	for _, node := range nodes {
-		zones[node.Zone]++
-	}
-	return zones
-}
-
-// keepQuorum reports whether a majority of the nodes is left after the loss of any so many zones.
-func (z zoneSizes) keepQuorum(lost int) bool {
-	var all, left int
-	for i, size := range slices.Sorted(maps.Values(z)) {
-		all += size
-		if i < len(z)-lost {
-			left += size
-		}
-	}
-	return left > all/2
-}
-
-// storingNodes returns the nodes that the promise about zones rests on.
-func storingNodes(state *cluster.State) []cluster.Node {
-	return state.Working(cluster.RoleRefs | cluster.RolePacks)
-}
-
 // checkZones requires the packs, and each group's actual voters, to outlast a minority of the zones.
 func (s *Status) checkZones(state *cluster.State) {
-	zones := len(zonesOf(storingNodes(state)))
-	minority := min(state.Replicas/2, (zones-1)/2)
+	zones, minority := len(zonesOf(storingNodes(state))), minorityOfZones(state)
 	if state.MinZones() <= minority {
 		s.note(Degraded, "Packs would not outlast the loss of a minority of the %d zones. "+
 			"Give each zone a node with the packs role.", zones)
@@ -146,10 +121,13 @@ func (s *Status) checkZones(state *cluster.State) {
 			crowded = append(crowded, group.Name)
 		}
 	}
-	switch {
+	switch l := newLayout(state); {
 	case len(crowded) == 0:
-	case zonesOf(newLayout(state).choose()).keepQuorum(minority):
+	case zonesOf(l.choose()).keepQuorum(minority):
 		s.note(Repairing, "The members of %s are being spread over the zones.", list(crowded, "and"))
+	case l.spread == minority:
+		s.note(Degraded, "The members of %s would not outlast the loss of a minority of the %d zones. "+
+			"They will be spread once the dead nodes are back, or others have joined their zones.", list(crowded, "and"), zones)
 	default:
 		s.note(Degraded, "The members of %s cannot be spread so as to outlast the loss of a minority of the %d zones. "+
 			"Add nodes with the refs role to the smaller zones.", list(crowded, "and"), zones)

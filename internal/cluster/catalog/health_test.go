@@ -87,6 +87,25 @@ func TestZonesThatCannotHoldWhatIsPromisedAreNamed(t *testing.T) {
 	}
 }
 
+func TestAClusterIsNotHealthyWhileANodeThatAnswersIsMarkedDead(t *testing.T) {
+	s := zoned(3, "abcabc")
+	editNode(s, 6, func(n *cluster.Node) { n.Dead = true })
+	converge(t, s)
+	if status := found(s); status.Health != Repairing {
+		t.Errorf("it is %s: %q", status.Health, status.Advice)
+	}
+}
+
+func TestStatusSaysHowToSavePushesWithOneZoneLeft(t *testing.T) {
+	s := zoned(3, "abcaa")
+	editNode(s, 2, func(n *cluster.Node) { n.Dead = true })
+	editNode(s, 3, func(n *cluster.Node) { n.Dead = true })
+	advice := strings.Join(found(s, "n2", "n3").Advice, " ")
+	if !strings.Contains(advice, "No push can be saved") || !strings.Contains(advice, "coppice node remove") {
+		t.Errorf("the advice is %q", advice)
+	}
+}
+
 func TestANodeMayBeStoppedOnlyAsPartOfAMinority(t *testing.T) {
 	for _, c := range []struct {
 		replicas           int

@@ -86,13 +86,20 @@ func (l *leader) write(ctx context.Context, p proposal) (change, error) {
 	l.committing.Lock()
 	defer l.committing.Unlock()
 	for {
-		s, _, err := l.store(ctx)
+		s, member, err := l.store(ctx)
+		if err != nil && p.term != 0 {
+			err = errDeposed
+		}
 		if err != nil {
 			return change{}, err
 		}
 		at, version, err := s.head(ctx, true)
 		if err != nil {
 			return change{}, err
+		}
+		// A quorum has just confirmed the head. So a successor's first change, if there is one, comes later and fails this write.
+		if p.term != 0 && member.LeadingTerm() != p.term {
+			return change{}, errDeposed
 		}
 		// An earlier try may have been applied, and its reply lost.
 		var made change

@@ -25,6 +25,8 @@ type layout struct {
 	// load counts each node's members: a shard's as two and the catalog group's as one, so that the catalog
 	// group breaks ties but takes no machine from the shards.
 	load map[cluster.NodeID]int
+	// spread is how many zones each group must outlast. It does not depend on which nodes are fit.
+	spread int
 }
 
 func weight(g etcdgroup.Group) int {
@@ -39,7 +41,7 @@ func isFit(node cluster.Node) bool {
 }
 
 func newLayout(s *cluster.State) *layout {
-	l := &layout{state: s, load: map[cluster.NodeID]int{}}
+	l := &layout{state: s, load: map[cluster.NodeID]int{}, spread: attainableSpread(s)}
 	l.fit = slices.DeleteFunc(sortedNodes(s), func(node cluster.Node) bool { return !isFit(node) })
 	for _, g := range groupsOf(s) {
 		for _, node := range membersOf(s, g) {
@@ -120,7 +122,7 @@ func (l *layout) wantsShard() bool {
 	if len(l.fit) < s.Replicas || awaitsExpected {
 		return false
 	}
-	return len(s.Shards) < shardsFor(l.fit)
+	return len(s.Shards) < shardsFor(l.fit) && l.isSpread(l.choose())
 }
 
 // shardsFor gives each machine of a large cluster a shard to lead, since a leader does half as much again as its followers.
@@ -198,7 +200,7 @@ type move struct {
 	from, to cluster.Node
 }
 
-// nextMove returns the most pressing move for a group, if one would help. A dead member goes first,
+// nextMove returns the most pressing move for a group, if one would help and keep its spread. A dead member goes first,
 // then one that may not stay, then one whose replacement spreads the zones or the load better.
 func (l *layout) nextMove(g etcdgroup.Group) (chosen move, ok bool) {
 	members, urgency := membersOf(l.state, g), 0
@@ -216,8 +218,9 @@ func (l *layout) nextMove(g etcdgroup.Group) (chosen move, ok bool) {
 		if !found || to.ID == from.ID {
 			continue
 		}
-		if u := l.urgency(move{g, from, to}, rest); u > urgency {
-			chosen, urgency = move{g, from, to}, u
+		next := move{g, from, to}
+		if u := l.urgency(next, rest); u > urgency && l.keepsSpread(next) {
+			chosen, urgency = next, u
 		}
 	}
 	return chosen, urgency > 0

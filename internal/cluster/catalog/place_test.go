@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -116,10 +117,104 @@ func checkPlacement(t *rapid.T, s *cluster.State) {
 		case len(distinct) != s.Replicas:
 			t.Fatalf("%s is on %v", etcdgroup.Name(g), members)
 		case len(fit) < s.Replicas:
-		case slices.ContainsFunc(members, func(n cluster.Node) bool { return n.Dead }):
+		case slices.ContainsFunc(members, func(n cluster.Node) bool { return n.Dead && hasSafeSuccessor(s, members, n) }):
 			t.Fatalf("%s keeps a dead member, with a spare at hand: %v", etcdgroup.Name(g), members)
 		case zones(members) < min(zones(fit), s.Replicas):
 			t.Fatalf("%s is in %d zones of %d", etcdgroup.Name(g), zones(members), zones(fit))
+		}
+	}
+}
+
+// outlasts counts the zones, up to a minority of all, whose loss would leave a majority of some members. It takes the largest first.
+func outlasts(s *cluster.State, members []cluster.Node) (lost int) {
+	minority, left := (cluster.CountZones(sortedNodes(s))-1)/2, slices.Clone(members)
+	for ; lost < minority; lost++ {
+		largest := slices.MaxFunc(left, func(a, b cluster.Node) int { return sharesZone(a, left) - sharesZone(b, left) })
+		left = slices.DeleteFunc(left, func(n cluster.Node) bool { return n.Zone == largest.Zone })
+		if len(left) <= len(members)/2 {
+			break
+		}
+	}
+	return lost
+}
+
+// couldOutlast is outlasts for a group whose members the zones give in turn, whether they are dead or not.
+func couldOutlast(s *cluster.State) int {
+	return outlasts(s, cluster.Rendezvous(sortedNodes(s), 0, s.Replicas))
+}
+
+func hasSafeSuccessor(s *cluster.State, members []cluster.Node, dead cluster.Node) bool {
+	return slices.ContainsFunc(s.Working(cluster.RoleRefs), func(spare cluster.Node) bool {
+		if slices.Contains(members, spare) {
+			return false
+		}
+		return spare.Zone == dead.Zone || outlasts(s, succeed(slices.Clone(members), dead, spare)) == couldOutlast(s)
+	})
+}
+
+func TestNoMarkOrSilenceGivesAMinorityOfZonesAQuorumOrAPack(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := emptyState()
+		s.Replicas = rapid.SampledFrom([]int{3, 5}).Draw(t, "replicas")
+		zones := rapid.IntRange(3, 6).Draw(t, "zones")
+		for i := range max(zones, s.Replicas) {
+			addNode(s, i%zones)
+		}
+		converge(t, s)
+		minority := min(s.Replicas/2, (zones-1)/2)
+		for range rapid.IntRange(1, 40).Draw(t, "events") {
+			id := cluster.NodeID(rapid.IntRange(1, len(s.Nodes)).Draw(t, "node"))
+			if rapid.Bool().Draw(t, "joins") {
+				addNode(s, rapid.IntRange(0, zones-1).Draw(t, "zone"))
+				newLayout(s).only(func(other cluster.NodeID) bool { return other != id }).addShards()
+			} else {
+				editNode(s, id, func(n *cluster.Node) { n.Dead = !n.Dead })
+			}
+			converge(t, s)
+			for _, g := range groupsOf(s) {
+				if members := membersOf(s, g); outlasts(s, members) < minority {
+					t.Fatalf("%d of %d zones can stop %s: %v", minority, zones, etcdgroup.Name(g), members)
+				}
+			}
+			if s.MinZones() <= minority {
+				t.Fatalf("a pack needs only %d of %d zones", s.MinZones(), zones)
+			}
+		}
+	})
+}
+
+func TestALostZoneKeepsItsMembersUntilItsNodesAreRemoved(t *testing.T) {
+	s := zoned(3, "abcabc")
+	zoneC := func(edit func(*cluster.Node)) {
+		editNode(s, 3, edit)
+		editNode(s, 6, edit)
+	}
+	zoneC(func(n *cluster.Node) { n.Dead = true })
+	if moves := converge(t, s); moves > 0 {
+		t.Errorf("%d members were moved", moves)
+	}
+	if advice := fmt.Sprint(advise(s, Status{})); !strings.Contains(advice, "n3 and n6 are not replaced") || !strings.Contains(advice, "node remove") {
+		t.Errorf("the advice is %s", advice)
+	}
+	zoneC(func(n *cluster.Node) { n.Leaving = true })
+	converge(t, s)
+	if load := newLayout(s).load; load[3]+load[6] > 0 {
+		t.Errorf("after their removal the load is %v", load)
+	}
+}
+
+func TestGroupsThatWereCrowdedAreSpreadWhenTheirZoneReturns(t *testing.T) {
+	s := zoned(3, "abcab")
+	s.CatalogMembers[2], s.Shards[1] = "n4", cluster.Shard{ID: 1, Members: []cluster.NodeID{1, 2, 5}}
+	editNode(s, 3, func(n *cluster.Node) { n.Dead = true })
+	if advice := fmt.Sprint(found(s, "n3").Advice); !strings.Contains(advice, "catalog and shard-1 would not outlast") {
+		t.Errorf("the advice is %s", advice)
+	}
+	editNode(s, 3, func(n *cluster.Node) { n.Dead = false })
+	converge(t, s)
+	for _, g := range groupsOf(s) {
+		if members := membersOf(s, g); outlasts(s, members) != 1 {
+			t.Errorf("%s stays on %v", etcdgroup.Name(g), members)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"golang.org/x/time/rate"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -118,10 +119,20 @@ func (m *Member) Leads() bool {
 	return e != nil && e.leads()
 }
 
+// LeadingTerm returns the Raft term in which this member serves and believes that it leads, or zero.
+func (m *Member) LeadingTerm() uint64 {
+	if e := m.serving.Load(); e != nil {
+		if status := e.raft.Status(); status.RaftState == raft.StateLeader {
+			return status.GetTerm()
+		}
+	}
+	return 0
+}
+
 // RivalsLeader reports whether the member cannot join the leader, since their histories are rivals.
 func (m *Member) RivalsLeader() bool { return m.rivalsLeader.Load() }
 
-// Changed returns a channel that is closed when there is a new leader, or Server changes.
+// Changed returns a channel that is closed when there is a new leader or no longer any, or Server changes.
 func (m *Member) Changed() <-chan struct{} {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -45,7 +45,7 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	var running sync.WaitGroup
 	for _, task := range []func(context.Context, *engine){
 		m.serve, m.maintainMembership, m.detectLeaderFailure, m.replaceSlowLeaders, m.yieldToPreferred,
-		m.yieldToRecovery, m.leaveDamagedDisk, m.reportDamagedCopies,
+		m.yieldToRecovery, m.leaveDamagedDisk, m.reportDamagedCopies, m.noticeLostLeader,
 	} {
 		running.Go(func() { task(tasks, e) })
 	}
@@ -73,6 +73,18 @@ func (m *Member) watch(ctx context.Context, e *engine) error {
 			return errors.New("it was removed from the group")
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+	}
+}
+
+// noticeLostLeader tells those who wait on Changed that there is no leader any more. etcd tells only of a new one, and a
+// leader that is cut off never hears of its successor.
+func (m *Member) noticeLostLeader(ctx context.Context, e *engine) {
+	var told <-chan struct{} // etcd makes another for each leader.
+	for e.dozer.beat(ctx, maintainEvery) {
+		if next := e.LeaderChangedNotify(); e.Lead() == 0 && next != told {
+			told = next
+			m.notify()
 		}
 	}
 }

@@ -41,7 +41,8 @@ func newPlacement(state *cluster.State) *placement {
 }
 
 func (p *placement) equal(other *placement) bool {
-	return p.replicas == other.replicas && slices.Equal(p.nodes, other.nodes) && slices.Equal(p.leaving, other.leaving)
+	sameQuorums := p.replicas == other.replicas && p.minZones == other.minZones
+	return sameQuorums && slices.Equal(p.nodes, other.nodes) && slices.Equal(p.leaving, other.leaving)
 }
 
 // ranking returns a partition's owners, and after them its fallback replicas.
