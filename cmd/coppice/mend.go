@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -32,7 +33,7 @@ func mendCommand() *cobra.Command {
 
 Only what was lost is sent, and no ref moves, so SOURCE need not be up to date. If no one source has all
 that was lost, run this with each, and with the backup first: it is much the quicker, and also has the
-files in Git LFS and the ref log. Any part of the log that is still lost is given up.
+files in Git LFS and the ref log. Any lost part of the log that SOURCE is found to lack is given up.
 It ends by checking the repository as ` + "`coppice fsck`" + ` does, and fails unless that passes.
 Run it again to resume after an interruption.`,
 		Args: cobra.ExactArgs(2),
@@ -41,7 +42,8 @@ Run it again to resume after an interruption.`,
 	return printing(cmd, func(args []string) (fsck.Report, error) { return runMend(cmd, args[0], args[1], *id) }, showReport)
 }
 
-// mender mends what it can of all that is known to be lost, and says of how many things.
+// mender mends what it can of all that is known to be lost, gives up the part of the ref log that its source
+// has been found to lack, and says how many things it dealt with.
 type mender func() (mended int, failure error)
 
 // errUnusable marks the failure of a source as a whole, as opposed to its lack of something.
@@ -53,7 +55,11 @@ func openMender(cmd *cobra.Command, client *api.Client, repo, where, id string) 
 		if err != nil {
 			return nil, fmt.Errorf("there is no backup in %s, and %w", where, err)
 		}
-		return func() (int, error) { return mendLost(cmd, client, repo, source) }, nil
+		return func() (int, error) {
+			mended, err := mendLost(cmd, client, repo, source)
+			givenUp, refusal := giveUpLog(cmd, client, repo, http.MethodDelete, nil) // No clone has any of the log.
+			return mended + givenUp, errors.Join(err, refusal)
+		}, nil
 	}
 	store, err := backup.OpenStore(cmd.Context(), where)
 	return func() (int, error) {
@@ -76,7 +82,12 @@ func openMender(cmd *cobra.Command, client *api.Client, repo, where, id string) 
 		if err != nil && done.Foreign {
 			err = fmt.Errorf("%w: %w", errUnusable, err)
 		}
-		return done.Patches, err
+		mended := done.Patches
+		for packs := range slices.Chunk(done.Exhausted, logPacksPerCall) {
+			givenUp, refusal := giveUpLog(cmd, client, repo, http.MethodPost, api.LogPacks{Packs: packs})
+			mended, err = mended+givenUp, errors.Join(err, refusal)
+		}
+		return mended, err
 	}, err
 }
 
@@ -92,11 +103,10 @@ func runMend(cmd *cobra.Command, repo, where, id string) (report fsck.Report, _ 
 	// A check cannot see past a lost pack to the lines that borrow it, so the two take turns.
 	for checked := false; ; checked = true {
 		mended, err := mend()
-		if errors.Is(err, errUnusable) { // It may yet give back the ref log.
+		if errors.Is(err, errUnusable) {
 			return report, err
 		}
-		givenUp, refusal := giveUpLog(cmd, client, repo)
-		stuck, failure := checked && mended+givenUp == 0, errors.Join(err, refusal)
+		stuck, failure := checked && mended == 0, err
 		// Since the last check, another mend may have ended, or a lost pack may have come back.
 		if !stuck || report.LostPacks > 0 {
 			if report, err = followCheck(cmd, repo); err != nil {
@@ -118,6 +128,8 @@ const (
 	salvagesAtOnce = 16
 	// maxFailuresTold bounds the refs whose failures are reported (I7).
 	maxFailuresTold = 100
+	// logPacksPerCall keeps a list of packs well within the size of a request.
+	logPacksPerCall = 512
 )
 
 // mendLost salvages what it can of the refs that are known to rest on lost packs, and returns how many those were.
@@ -162,10 +174,10 @@ func inTurn(lines []api.LostLine, salvage func(api.LostLine)) {
 	}
 }
 
-// giveUpLog gives up the lost packs of the ref log, and returns how many those were.
-func giveUpLog(cmd *cobra.Command, client *api.Client, repo string) (int, error) {
+// giveUpLog gives up lost packs of the ref log, all or some, and returns how many those were.
+func giveUpLog(cmd *cobra.Command, client *api.Client, repo, method string, which any) (int, error) {
 	var given api.GivenUp
-	if err := client.Do(cmd.Context(), http.MethodDelete, repoPath(repo, "/lost/log"), nil, &given); err != nil {
+	if err := client.Do(cmd.Context(), method, repoPath(repo, "/lost/log"), which, &given); err != nil {
 		return 0, err
 	}
 	for _, upTo := range given.UpTo {

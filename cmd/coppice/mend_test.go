@@ -14,6 +14,7 @@ import (
 
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/server/api"
 )
 
@@ -91,5 +92,30 @@ func TestAMendThatAnotherHasOutrunPasses(t *testing.T) {
 		if (err == nil) != outrun || (writeOffs.Load() == 1) != outrun {
 			t.Errorf("outrun is %v, and after %d write-offs the mend gave %v", outrun, writeOffs.Load(), err)
 		}
+	}
+}
+
+// The node lists no loss, so whatever it has marked by the end of the round was never sought.
+func TestAMendFromABackupGivesUpNothingThatItHasNotSought(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/lost/log") {
+			t.Errorf("it sent %s %s", r.Method, r.URL.Path)
+		}
+		if !strings.Contains(r.URL.Path, "/backup/") {
+			_, _ = io.WriteString(w, `{"done": true, "ok": true}`)
+			return
+		}
+		answer := transfer.NewWriter(w)
+		answer.Message(struct{}{})
+		_ = answer.Flush()
+	}))
+	defer node.Close()
+	t.Setenv("COPPICE_URL", node.URL)
+	t.Setenv("COPPICE_TOKEN", "token")
+	cmd := &cobra.Command{}
+	cmd.SetContext(t.Context())
+	cmd.SetErr(io.Discard)
+	if _, err := runMend(cmd, "repo", "../../internal/client/backup/testdata/format-1", ""); err != nil {
+		t.Error(err)
 	}
 }

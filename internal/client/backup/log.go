@@ -70,30 +70,41 @@ func (e logEnds) of(ref string) time.Time {
 
 // restoreLog sends all of it again if it is resumed, which readers of the log allow for.
 func (r *restore) restoreLog(ctx context.Context) error {
+	return r.from.readLog(ctx, r.logEnds, nil, func(rows []byte) error {
+		_, err := call(ctx, r.Job, transfer.WriteLog, transfer.For[[]byte]{Repo: r.target.Repo, Body: rows})
+		return err
+	})
+}
+
+// readLog hands over the rows of the log in batches, but for those of some pieces.
+func (s *snapshot) readLog(ctx context.Context, ends logEnds, except map[string]bool, take func(rows []byte) error) error {
 	var batch []span
 	var size int64
-	send := func() error {
+	flush := func() error {
 		var saved bytes.Buffer
-		if err := copySpans(ctx, r.Store, &saved, batch); err != nil {
+		if err := copySpans(ctx, s.store, &saved, batch); err != nil {
 			return err
 		}
 		batch, size = nil, 0
-		rows, err := reflog.Until(saved.Bytes(), r.logEnds.of)
-		if err == nil && len(rows) > 0 {
-			_, err = call(ctx, r.Job, transfer.WriteLog, transfer.For[[]byte]{Repo: r.target.Repo, Body: rows})
+		rows, err := reflog.Until(saved.Bytes(), ends.of)
+		if err != nil || len(rows) == 0 {
+			return err
 		}
-		return err
+		return take(rows)
 	}
-	for piece, err := range entries[logPiece](ctx, r.from, partLog) {
+	for piece, err := range entries[logPiece](ctx, s, partLog) {
+		if except[piece.ID] {
+			continue
+		}
 		for _, s := range piece.Spans {
 			batch, size = append(batch, s), size+s.Size
 		}
 		if err == nil && size >= int64(logBatchBytes) {
-			err = send()
+			err = flush()
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return send()
+	return flush()
 }

@@ -23,6 +23,8 @@ type Mended struct {
 	// Lacking says what is lost and not in the backup, for the first maxLacking of Unmet such things.
 	Lacking []string
 	Unmet   int
+	// Exhausted names the lost packs of the ref log of which the cluster now has all that the backup does.
+	Exhausted []string
 	// Foreign says that the backup is of another repository.
 	Foreign bool
 }
@@ -95,6 +97,14 @@ func (m *mending) mendSought(ctx context.Context) error {
 		return err
 	}
 	defer clear(m.sought)
+	var unmatched []transfer.Loss
+	for id, p := range m.sought {
+		isUnmatched := p.Piece != "" && p.spans == nil
+		if isUnmatched && !m.subject.Doubts(m.from.ID) { // A doubted backup's rows may tell of updates that were undone.
+			unmatched = append(unmatched, p.Loss)
+			delete(m.sought, id)
+		}
+	}
 	fitted := func(yield func(*patch, error) bool) {
 		for _, id := range slices.Sorted(maps.Keys(m.sought)) {
 			if p := m.sought[id]; m.fit(p) && !yield(p, nil) {
@@ -102,7 +112,10 @@ func (m *mending) mendSought(ctx context.Context) error {
 			}
 		}
 	}
-	return inBatches(ctx, fitted, func(p *patch) int64 { return p.Size }, m.sendPatches)
+	if err := inBatches(ctx, fitted, func(p *patch) int64 { return p.Size }, m.sendPatches); err != nil || len(unmatched) == 0 {
+		return err
+	}
+	return m.mendLog(ctx, unmatched)
 }
 
 // seek goes once through the backup.
@@ -151,7 +164,8 @@ func (m *mending) fit(p *patch) bool {
 		}
 	case p.spans != nil:
 	case p.Piece != "":
-		m.lacks("a part of the ref log")
+		m.lacks("proof that its ref log is the repository's, since the cluster does not remember it: " +
+			"try another with --backup, or mend from a clone to give up the lost part of the log")
 	default:
 		m.lacks(fmt.Sprintf("the file %s in Git LFS", p.File.OID))
 	}

@@ -22,10 +22,10 @@ import (
 // maxDropTries is how often a pack is taken out of an archive that workers keep changing.
 const maxDropTries = 8
 
-// GiveUpLog drops the lost packs of a repository's ref log, and returns for each a time up to which it
+// GiveUpLog drops those lost packs of a repository's ref log that are chosen, and returns for each a time up to which it
 // held some refs' entries. It leaves any pack that a silent member of the cluster may have, and then fails.
 func (m *Mender) GiveUpLog(
-	ctx context.Context, repo *cluster.Repo, state *cluster.State, disks fsck.Disks,
+	ctx context.Context, repo *cluster.Repo, state *cluster.State, disks fsck.Disks, chosen func(packstore.Name) bool,
 ) (missing []time.Time, refusal error) {
 	var lost []line.Pack
 	for r, err := range m.store.RefDB.Archives(ctx, repo.ID) {
@@ -33,7 +33,7 @@ func (m *Mender) GiveUpLog(
 			return nil, err
 		}
 		if r.Kind == refdb.Archive {
-			lost = append(lost, slices.DeleteFunc(slices.Clone(r.Line.Packs), func(k line.Pack) bool { return !k.Lost })...)
+			lost = append(lost, slices.DeleteFunc(slices.Clone(r.Line.Packs), func(k line.Pack) bool { return !k.Lost || !chosen(k.Name) })...)
 		}
 	}
 	for _, k := range lost {

@@ -52,12 +52,13 @@ func (w *world) archiveInPacks() (archive *refdb.Record) {
 func TestALostPackOfTheLogIsGivenUpOnlyIfNoMemberMayHaveIt(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		answer                  error
-		leaving, found, givenUp bool
+		answer                            error
+		leaving, found, givenUp, unsought bool
 	}{
 		"ItsNodesHaveNone":      {answer: packstore.ErrGone, givenUp: true},
 		"ANodeIsSilent":         {answer: packstore.ErrUnavailable},
 		"ThatNodeIsToBeRemoved": {answer: packstore.ErrUnavailable, leaving: true, givenUp: true},
+		"ItWasNotSought":        {answer: packstore.ErrGone, unsought: true},
 		"ACopyIsBack":           {found: true},
 		"DamagedCopiesAddUp":    {answer: packstore.ErrDamaged, found: true},
 	} {
@@ -79,10 +80,11 @@ func TestALostPackOfTheLogIsGivenUpOnlyIfNoMemberMayHaveIt(t *testing.T) {
 				}
 				state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{node.ID: node}}
 
-				missing, err := mend.New(w.Store, "").GiveUpLog(t.Context(), w.Repo, state, answering{c.answer})
-				if refused := !c.givenUp && !c.found; errors.Is(err, mend.ErrCannot) != refused || (len(missing) == 1) != c.givenUp {
+				chosen := func(name packstore.Name) bool { return (name == archive.Packs[1].Name) != c.unsought }
+				missing, err := mend.New(w.Store, "").GiveUpLog(t.Context(), w.Repo, state, answering{c.answer}, chosen)
+				if refused := !c.givenUp && !c.found && !c.unsought; errors.Is(err, mend.ErrCannot) != refused || (len(missing) == 1) != c.givenUp {
 					t.Fatalf("it gave up %v, with the error %v", missing, err)
-				} else if refused {
+				} else if refused || c.unsought {
 					return
 				}
 				left, err := readLog()

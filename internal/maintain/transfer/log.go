@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -62,14 +63,22 @@ func (s *Service) readLog(ctx context.Context, asked LogListing) (page LogPage, 
 func pieceID(at packstore.Location) string { return string(at.Name.Nonce[:]) }
 
 func (s *Service) writeLog(ctx context.Context, asked For[[]byte]) (none struct{}, _ error) {
+	return none, s.addRows(ctx, asked, s.restoring)
+}
+
+func (s *Service) mendLog(ctx context.Context, asked For[[]byte]) (none struct{}, _ error) {
+	return none, s.addRows(ctx, asked, s.served)
+}
+
+func (s *Service) addRows(ctx context.Context, asked For[[]byte], find func(context.Context, cluster.RepoID) (*cluster.Repo, error)) error {
 	revision := s.Catalog.State().Revision // first, so that the repository is no older
-	repo, err := s.restoring(ctx, asked.Repo)
+	repo, err := find(ctx, asked.Repo)
 	if err != nil {
-		return none, err
+		return err
 	}
 	slots, err := reflog.BySlot(repo.ID, asked.Body)
 	if err != nil {
-		return none, refusef("the rows of the ref log cannot be read: %v", err)
+		return refusef("the rows of the ref log cannot be read: %v", err)
 	}
 	var writing panics.Group
 	writing.SetLimit(heldAtOnce.Items / 8) // Each may merge a few MiB.
@@ -78,5 +87,5 @@ func (s *Service) writeLog(ctx context.Context, asked For[[]byte]) (none struct{
 			return reflog.Restore(ctx, s.Store, repo, revision, slot, rows)
 		})
 	}
-	return none, writing.Wait()
+	return writing.Wait()
 }

@@ -32,9 +32,11 @@ type Loss struct {
 
 	File lfs.Pointer
 
-	// Piece is the id of a LogPiece, whose archive is in Slot.
-	Piece string
-	Slot  cluster.Slot
+	// Piece is the id of a LogPiece, whose archive is in Slot. Pack is its name, and Beside are the ids of all that archive's pieces.
+	Piece  string
+	Slot   cluster.Slot
+	Pack   string
+	Beside []string
 }
 
 // Gap is the positions after After, up to Last.
@@ -89,9 +91,13 @@ func lossesOf(r *refdb.Record) (losses []Loss) {
 	case refdb.LFSFile:
 		return []Loss{{File: r.Pointer()}}
 	case refdb.Archive:
+		var pieces []string
 		for _, k := range r.Line.Packs {
+			pieces = append(pieces, pieceID(k.Location))
+		}
+		for i, k := range r.Line.Packs {
 			if k.Lost {
-				losses = append(losses, Loss{Piece: pieceID(k.Location), Slot: k.Name.Slot})
+				losses = append(losses, Loss{Piece: pieces[i], Slot: k.Name.Slot, Pack: k.Name.String(), Beside: pieces})
 			}
 		}
 		return losses

@@ -36,8 +36,11 @@ var (
 	Finish           = Step[Restore, struct{}]{"finish"}
 )
 
-// ListLosses is the step with which a mend begins.
-var ListLosses = Step[LossListing, LossPage]{"list-losses"}
+// The steps of a mend. MendLog is WriteLog for a repository that is served.
+var (
+	ListLosses = Step[LossListing, LossPage]{"list-losses"}
+	MendLog    = Step[For[[]byte], struct{}]{"mend-log"}
+)
 
 // The steps that stream.
 const (

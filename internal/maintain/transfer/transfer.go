@@ -39,7 +39,7 @@ type Service struct {
 // Serve does one step. If it fails, its answer is cut short.
 func (s *Service) Serve(ctx context.Context, step string, request io.Reader, answer io.Writer) error {
 	admit.Yield(ctx)
-	if step != WritePatches { // A mend may take the last room, but a restore must leave that to pushes.
+	if step != WritePatches && step != MendLog.Name { // A mend may take the last room, but a restore must leave that to pushes.
 		ctx = packstore.AsLargeWrite(ctx)
 	}
 	in, out := NewReader(request), NewWriter(answer)
@@ -84,6 +84,8 @@ func (s *Service) Serve(ctx context.Context, step string, request io.Reader, ans
 		return serve(ctx, in, out, s.writeCredentials)
 	case ListLosses.Name:
 		return serve(ctx, in, out, s.listLosses)
+	case MendLog.Name:
+		return serve(ctx, in, out, s.mendLog)
 	case WritePatches:
 		return s.writePatches(ctx, in, out)
 	case Finish.Name:

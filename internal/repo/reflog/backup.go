@@ -18,10 +18,13 @@ import (
 // Rows returns the rows that a pin itself carries. An archive has more in its packs: see ReadRows.
 func Rows(pin *refdb.Record) []byte {
 	if pin.Kind == refdb.LogTail {
-		return row{pin.Ref(), pin.LogTail}.appendTo(nil)
+		return Row(pin.Ref(), pin.LogTail)
 	}
 	return pin.LogTail
 }
+
+// Row returns a ref's log tail as a row.
+func Row(ref string, logTail []byte) []byte { return row{ref, logTail}.appendTo(nil) }
 
 // Continues returns the time of a log tail's first entry, if earlier entries of the same incarnation are elsewhere.
 func Continues(encoded []byte) (from time.Time, ok bool) {

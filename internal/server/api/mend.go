@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -45,6 +46,11 @@ type Wanted struct {
 // Mended answers a salvage. More is always false.
 type Mended struct {
 	More bool `json:"more"`
+}
+
+// LogPacks names lost packs of the ref log, which are to be given up.
+type LogPacks struct {
+	Packs []string `json:"packs"`
 }
 
 // GivenUp is the packs of the ref log that were given up.
@@ -121,7 +127,19 @@ func (s *server) writeOff(ctx context.Context, r request) (struct{}, error) {
 }
 
 func (s *server) giveUpLog(ctx context.Context, r request) (GivenUp, error) {
-	missing, err := s.Mender.GiveUpLog(ctx, r.Repo, s.Catalog.State(), s.Disks)
+	return s.giveUpChosen(ctx, r, func(packstore.Name) bool { return true })
+}
+
+func (s *server) giveUpLogPacks(ctx context.Context, r request) (GivenUp, error) {
+	var named LogPacks
+	if err := r.decode(&named); err != nil {
+		return GivenUp{}, err
+	}
+	return s.giveUpChosen(ctx, r, func(name packstore.Name) bool { return slices.Contains(named.Packs, name.String()) })
+}
+
+func (s *server) giveUpChosen(ctx context.Context, r request, chosen func(packstore.Name) bool) (GivenUp, error) {
+	missing, err := s.Mender.GiveUpLog(ctx, r.Repo, s.Catalog.State(), s.Disks, chosen)
 	given := GivenUp{UpTo: append([]time.Time{}, missing...)}
 	if err != nil && len(missing) > 0 { // The caller must still hear of those.
 		given.Refusal, err = err.Error(), nil

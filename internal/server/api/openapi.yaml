@@ -473,6 +473,22 @@ paths:
                   up_to: { type: array, items: { type: string, format: date-time } }
                   refusal: { type: string }
         default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: giveUpLogPacks
+      summary: The same, but only for the packs that are named, as `coppice mend` does once it has sought them in a backup (admin)
+      requestBody:
+        content: { application/json: { schema: { type: object, properties: { packs: { type: array, items: { type: string } } } } } }
+      responses:
+        "200":
+          description: As for `giveUpLog`.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  up_to: { type: array, items: { type: string, format: date-time } }
+                  refusal: { type: string }
+        default: { $ref: "#/components/responses/Error" }
 
   /api/v1/tokens:
     get:

@@ -80,6 +80,7 @@ func (s *server) routes() []route {
 		{"PUT /api/v1/repos/{repo}/salvage/{line}/refs/{ref...}", auth.Admin, untimed(s.salvageRef)},
 		{"DELETE /api/v1/repos/{repo}/lost", auth.Admin, untimed(s.writeOff)},
 		{"DELETE /api/v1/repos/{repo}/lost/log", auth.Admin, untimed(s.giveUpLog)},
+		{"POST /api/v1/repos/{repo}/lost/log", auth.Admin, untimed(s.giveUpLogPacks)},
 		{"DELETE /api/v1/repos/{repo}/lfs/{oid}", auth.Admin, document(s.deleteLFSFile)},
 		{"POST /api/v1/backup/{step}", auth.Admin, s.transferStep},
 
