@@ -11,6 +11,9 @@ import (
 // DefaultCheckTimeout is how long a candidate waits for its checks, unless its branch's rule says otherwise.
 const DefaultCheckTimeout = time.Hour
 
+// ChangeLifetime is how long a change may wait in a queue.
+const ChangeLifetime = 7 * 24 * time.Hour
+
 // A Check is a commit status that must be a success before a branch moves to that commit.
 type Check struct {
 	// Name is the status's context. As on GitHub, case does not matter.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/maintain"
@@ -37,13 +38,16 @@ func (n *node) startGateway(ctx context.Context) error {
 	quotas := quota.NewMeter(n.catalog)
 	quotas.Serve(n.server)
 	n.background(func(ctx context.Context) { quotas.Run(ctx, n.client) })
+	tokens := auth.NewChecker(n.catalog.Catalog)
 	n.lander = mergequeue.New(mergequeue.Config{
 		Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: quotas, Client: n.client, Server: n.server,
+		ConfirmSigner: tokens.ConfirmSigner,
 	})
 	n.lister.Store(advertise.New(n.objectDB, n.catalog, n.refs.Down))
 	n.fetcher.Store(n.newFetcher())
 	gw := gateway.New(gateway.Config{
 		Quotas:          quotas,
+		Tokens:          tokens,
 		Catalog:         n.catalog.Catalog,
 		Lister:          n.lister.Load(),
 		Pusher:          pusher,

@@ -57,7 +57,7 @@ func TestTokenWorksUntilItExpiresOrIsRevoked(t *testing.T) {
 		t.Errorf("expired: %v", err)
 	}
 	delete(keys, record.ID)
-	if err := NewChecker(keys).Confirm(t.Context(), who); !errors.Is(err, ErrUnrecognised) {
+	if err := NewChecker(keys).Confirm(t.Context(), who.Issue()); !errors.Is(err, ErrUnrecognised) {
 		t.Errorf("revoked: %v", err)
 	}
 }

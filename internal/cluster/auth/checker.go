@@ -69,22 +69,14 @@ func (c *Checker) Check(ctx context.Context, user, token string) (Identity, erro
 		err = ErrExpired
 	}
 	if err == nil {
-		err = c.Confirm(ctx, who)
+		err = c.Confirm(ctx, who.Issue())
 	}
 	if err != nil {
 		return Identity{}, err
 	}
 	who.User = user
+	who.Refresh(c.cluster)
 	return who, nil
-}
-
-// Confirm is for a request that is under way. It fails once the caller has been revoked, or their issuer has withdrawn
-// the key that signed their token. Expiry does not count, or a five-minute token could never finish a long push.
-func (c *Checker) Confirm(ctx context.Context, who Identity) error {
-	if who.Issue().Revoked(c.cluster) {
-		return ErrUnrecognised
-	}
-	return c.confirmSigner(ctx, who.signer)
 }
 
 // isSigned knows a JSON Web Token by its three parts.

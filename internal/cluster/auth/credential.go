@@ -45,6 +45,8 @@ type Credential struct {
 	Trust *Trust `json:"trust,omitempty"`
 	// FillsRefs means that Refs name claims in braces, which each token fills in.
 	FillsRefs bool `json:"fills_refs,omitempty"`
+	// Allowance is the one that a revocation counts against.
+	Allowance *Allowance `json:"allowance,omitempty"`
 }
 
 // Keyring is a node's copy of the cluster's credentials. Its methods make no network call.
@@ -99,30 +101,6 @@ func (c *Credential) SameTerms(other *Credential) bool {
 	return terms(*c) == terms(*other)
 }
 
-// Issue names one record of a credential. A key or a trust that is revoked and added again, perhaps with fewer
-// rights, has the same ID but is another issue.
-type Issue struct {
-	ID string
-	// Created is the record's, in nanoseconds.
-	Created int64
-	// Minted, if set, is the ID of a token that descends from the record.
-	Minted string
-}
-
-// Issue names this very record.
-func (c *Credential) Issue() Issue { return Issue{ID: c.ID, Created: c.Created.UnixNano()} }
-
-// Revoked reports whether the record is gone, or the minted token or one of its ancestors has been revoked.
-func (i Issue) Revoked(ring Keyring) bool {
-	for id := i.Minted; strings.Contains(id, "."); id = id[:strings.LastIndexByte(id, '.')] {
-		if ring.Credential(id) != nil {
-			return true
-		}
-	}
-	c := ring.Credential(i.ID)
-	return c == nil || c.Created.UnixNano() != i.Created
-}
-
 // digest is the ID of the credential that these bytes prove. Secrets are long and random, so a fast
 // hash is enough, and a lookup by hash leaks nothing through its timing. The kind is hashed too, or
 // a public key would pass for a token.
@@ -150,5 +128,5 @@ func (c *Credential) identify(user string) (Identity, error) {
 	case c.Expired():
 		return Identity{}, ErrExpired
 	}
-	return Identity{ID: c.ID, Name: c.Name, User: user, Grant: c.Grant, Created: c.Created, Expires: c.Expires}, nil
+	return Identity{ID: c.ID, Name: c.Name, User: user, Grant: c.Grant, Created: c.Created, Expires: c.Expires, opensAll: true}, nil
 }

@@ -5,6 +5,7 @@
 //	grant.go                        what a credential allows, and who a caller is
 //	credential.go, key.go           the stored records of tokens and SSH keys
 //	checker.go                      from a token of any kind to an Identity
+//	issue.go                        the reference to a credential that links and changes keep, and how it is resolved
 //	mint.go                         signed tokens that other tokens make, and their revocation
 //	trust.go, claims.go, issuer.go  the tokens of OpenID Connect issuers
 //	secret.go                       what follows from the cluster's secret, and what outlasts it
@@ -155,7 +156,9 @@ type Identity struct {
 	// Created is when the credential's record was made. Expires, if set, is when the proof runs out.
 	Created, Expires time.Time
 
-	signer signer
+	signer Signer
+	// opensAll says that the proof is good for every repository of its record. A minted token, a pass or a link is not.
+	opensAll bool
 }
 
 func (who Identity) noLaterThanExpiry(t time.Time) time.Time {
@@ -167,9 +170,6 @@ func (who Identity) noLaterThanExpiry(t time.Time) time.Time {
 
 // Root is the ID of the stored credential that the caller's rights come from. Owners, quotas and shares go by it.
 func (who Identity) Root() string { return who.ID }
-
-// Issue names the record that gave the caller these rights.
-func (who Identity) Issue() Issue { return Issue{who.ID, who.Created.UnixNano(), who.Minted} }
 
 // Person is the best name that there is for the holder of the credential: a verified one, if there is one.
 func (who Identity) Person() string { return cmp.Or(who.Subject, who.User) }

@@ -46,12 +46,6 @@ var (
 	errBadSignature = errors.New("the token's signature could not be verified with its issuer's keys")
 )
 
-// signer names the published key that signed a token. It is zero if the token rests on none.
-type signer struct {
-	Issuer     string `json:"iss"`
-	Thumbprint string `json:"jkt"`
-}
-
 type signingKey struct {
 	jose.JSONWebKey
 	thumbprint string
@@ -118,9 +112,9 @@ func (c *Checker) issuer(url string) *issuer {
 	return found
 }
 
-// confirmSigner fails once a key has been withdrawn.
-func (c *Checker) confirmSigner(ctx context.Context, s signer) error {
-	if s == (signer{}) {
+// ConfirmSigner is the issuer's part of Confirm. It fails once a key has been withdrawn.
+func (c *Checker) ConfirmSigner(ctx context.Context, s Signer) error {
+	if s == (Signer{}) {
 		return nil
 	}
 	_, err := c.issuer(s.Issuer).find(ctx, func(key signingKey) bool { return key.thumbprint == s.Thumbprint })

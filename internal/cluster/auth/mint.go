@@ -20,7 +20,7 @@ import (
 // A minted token is a JSON Web Token that the cluster signs, and does not store. It carries its own grant, and names
 // its root: the stored credential that it descends from. Its holder counts as the root for rules, quotas and shares.
 //
-// Its ID is its line of descent, ROOT.CHILD.GRANDCHILD. Revoking it stores a record under that ID until it expires, and
+// Its ID is its line of descent, ROOT.CHILD.GRANDCHILD. Revoking it stores a record under that ID, and
 // a check looks up each prefix, so a token dies with any of its ancestors. Each part after the root holds the token's
 // expiry, a nonce and a MAC, so the ID is all that a revocation needs.
 
@@ -47,7 +47,7 @@ type mintedClaims struct {
 	Grant
 	Root        string `json:"root"`
 	RootCreated int64  `json:"root_created"`
-	Signer      signer `json:"signer,omitzero"`
+	Signer      Signer `json:"signer,omitzero"`
 }
 
 // Mint returns a token that allows no more than its parent does, and lasts no longer. A ttl of zero asks for the default.
@@ -108,7 +108,7 @@ func verifyMinted(c Cluster, token string) (Identity, error) {
 		return Identity{}, ErrUnrecognised
 	}
 	who.Minted, who.Label, who.Grant, who.Expires = minted.ID, minted.Label, minted.Grant, time.Unix(minted.Expires, 0).UTC()
-	who.Subject, who.signer = minted.Subject, minted.Signer
+	who.Subject, who.signer, who.opensAll = minted.Subject, minted.Signer, false
 	return who, nil
 }
 
@@ -139,6 +139,31 @@ func (who Identity) lineage() string {
 // MayRevoke reports whether a minted token is the caller's own or its descendant, or the caller is an administrator.
 func (who Identity) MayRevoke(mintedID string) bool {
 	return who.Access == Admin || strings.HasPrefix(mintedID+".", who.lineage()+".")
+}
+
+// Allowance is what revocations count against. Each generation of a family has its own, so no token can spend what an
+// ancestor needs in order to revoke it. One for each token would bound nothing, since a token can mint any number.
+type Allowance struct {
+	// Family is the first part of its tokens' IDs. It names a stored credential, or one subject of a trust.
+	Family string `json:"family"`
+	// Generation counts the mintings from there.
+	Generation int `json:"generation"`
+}
+
+// Allowance is the caller's own.
+func (who Identity) Allowance() Allowance { return allowanceOf(who.lineage()) }
+
+// ChargedTo returns a revocation's Allowance. One that names none may have been made by the revoked token itself.
+func (c *Credential) ChargedTo() Allowance {
+	if c.Allowance == nil {
+		return allowanceOf(c.ID)
+	}
+	return *c.Allowance
+}
+
+func allowanceOf(lineage string) Allowance {
+	family, _, _ := strings.Cut(lineage, ".")
+	return Allowance{family, strings.Count(lineage, ".")}
 }
 
 func mintedID(key []byte, lineage string, expires int64, nonce []byte) string {

@@ -15,7 +15,7 @@ import (
 // It is signed, and not stored. It has a key of its own, so it is no token, and opens nothing else.
 type pass struct {
 	Who    Identity
-	Signer signer `json:",omitzero"`
+	Signer Signer `json:",omitzero"`
 }
 
 func passKey(keys Keys) []byte { return append([]byte("pass "), keys.Links...) }
@@ -46,7 +46,7 @@ func (c *Checker) CheckPass(ctx context.Context, text string) (Identity, error) 
 	if p.Who.Expired() {
 		return Identity{}, ErrExpired
 	}
-	if err := c.Confirm(ctx, p.Who); err != nil {
+	if err := c.Confirm(ctx, p.Who.Issue()); err != nil {
 		return Identity{}, err
 	}
 	return p.Who, nil

@@ -163,7 +163,7 @@ func (c *Checker) verifyBy(ctx context.Context, record *Credential, signed *jose
 	return who, err
 }
 
-func (c *Checker) findSigner(ctx context.Context, trust *Trust, signed *jose.JSONWebSignature) (signer, error) {
+func (c *Checker) findSigner(ctx context.Context, trust *Trust, signed *jose.JSONWebSignature) (Signer, error) {
 	named := signed.Signatures[0].Header.KeyID
 	verifies := func(key signingKey) bool {
 		if named != "" && named != key.KeyID {
@@ -177,9 +177,9 @@ func (c *Checker) findSigner(ctx context.Context, trust *Trust, signed *jose.JSO
 		if err == nil {
 			_, err = keys.find(verifies)
 		}
-		return signer{}, err
+		return Signer{}, err
 	}
 	issuer := c.issuer(canonicalIssuer(trust.Issuer))
 	key, err := issuer.find(ctx, verifies)
-	return signer{issuer.url, key.thumbprint}, err
+	return Signer{issuer.url, key.thumbprint}, err
 }

@@ -26,9 +26,18 @@ func NewMemory(state cluster.State) *Catalog {
 type memoryOrigin struct {
 	mu      sync.Mutex
 	replica *replica
+	cutOff  func() bool
 }
 
-func (*memoryOrigin) sync(context.Context) error { return nil }
+// CutOff keeps a Catalog from NewMemory from catching up, whenever cut says so.
+func (c *Catalog) CutOff(cut func() bool) { c.origin.(*memoryOrigin).cutOff = cut }
+
+func (r *memoryOrigin) sync(context.Context) error {
+	if r.cutOff != nil && r.cutOff() {
+		return ErrUnavailable
+	}
+	return nil
+}
 
 func (r *memoryOrigin) commit(_ context.Context, p proposal) (change, error) {
 	r.mu.Lock()

@@ -4,46 +4,62 @@ import (
 	"context"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 )
 
 const (
-	// maxRevocations bounds the records that the holders of one credential can add to the catalog (I7).
+	// maxRevocations bounds those of one allowance whose tokens have yet to expire (I7).
 	maxRevocations = 10_000
-	// revocationSlack is how long a revocation outlasts its token, in case cluster time steps back.
-	revocationSlack = time.Hour
-	maxSweptRows    = 64
+	// maxKeptRevocations bounds all that a stored credential has made, with those of expired tokens and of all its
+	// subjects. Each generation below it has half of what the one above has, down to maxRevocations (I7).
+	maxKeptRevocations = 320_000
+	// revocationLife is how long a revocation outlasts its token, whose changes may still wait. The extra day is for a
+	// push that outlasted the token, and for cluster time that steps back.
+	revocationLife = cluster.ChangeLifetime + 24*time.Hour
+	maxSweptRows   = 64
 )
 
-// RevokeMinted stores the revocation of a minted token, and removes some whose tokens have expired. Unless it is made by an
-// administrator, it fails with a Refusal if the token's root has too many.
-func (c *Catalog) RevokeMinted(ctx context.Context, revocation auth.Credential, byAdmin bool) error {
+// RevokeMinted stores the revocation of a minted token, and removes some that nothing needs any longer. Unless it is made
+// by an administrator, it fails with a Refusal if the caller's allowance is spent.
+func (c *Catalog) RevokeMinted(ctx context.Context, revocation auth.Credential, by auth.Identity) error {
 	if c.Credential(revocation.ID) != nil {
 		return nil
 	}
-	kept, swept := c.revocations(auth.ShortID(revocation.ID))
-	if kept >= maxRevocations && !byAdmin {
+	allowance := by.Allowance()
+	live, kept, swept := c.revocations(allowance)
+	switch {
+	case by.Access == auth.Admin:
+	case live >= maxRevocations:
 		return refusef("%d tokens that this credential minted are revoked and have yet to expire; "+
-			"ask an administrator to revoke this one, and mint shorter ones", kept)
+			"ask an administrator to revoke this one, and mint shorter ones", live)
+	case kept >= max(maxKeptRevocations>>allowance.Generation, maxRevocations):
+		return refusef("%d tokens that this credential minted were revoked lately; "+
+			"ask an administrator to revoke this one, and let those that did no harm expire", kept)
 	}
+	revocation.Allowance = &allowance
 	_, err := c.propose(ctx, proposal{Rows: append(swept, credentialRow(revocation))})
 	return err
 }
 
-// revocations counts those of one root that are needed, and returns rows that delete some of any root that are not.
-func (m *replica) revocations(root string) (kept int, swept []row) {
+// revocations counts what the two bounds of an allowance go by, and returns rows that delete some spent ones of any.
+func (m *replica) revocations(of auth.Allowance) (live, kept int, swept []row) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	spent := clock.Now().Add(-revocationSlack)
+	now := clock.Now()
 	for id, c := range m.credentials {
-		switch {
-		case c.Kind != auth.KindRevocation:
-		case c.Expires.Before(spent):
+		if c.Kind != auth.KindRevocation {
+			continue
+		}
+		switch charged := c.ChargedTo(); {
+		case now.Sub(c.Expires) > revocationLife:
 			swept = append(swept, row{Key: credentialPrefix + id})
-		case auth.ShortID(id) == root:
+		case charged == of && c.Expires.After(now):
+			live, kept = live+1, kept+1
+		case charged.Generation == of.Generation && auth.ShortID(charged.Family) == auth.ShortID(of.Family):
 			kept++
 		}
 	}
-	return kept, swept[:min(len(swept), maxSweptRows)]
+	return live, kept, swept[:min(len(swept), maxSweptRows)]
 }

@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/repo/checks"
 )
 
 // readCredentials returns the records that name a repository. An administrator's names none: it is the cluster's.
@@ -44,4 +45,17 @@ func (s *Service) writeCredentials(ctx context.Context, asked For[[][]byte]) (wa
 		}
 	}
 	return warnings, nil
+}
+
+// rebindChanges has a restore's waiting changes end with the credentials that the cluster now has for them. It comes before
+// the repository is served, since a credential that is revoked before then would pass for one that the backup did not bring.
+func (s *Service) rebindChanges(ctx context.Context, id cluster.RepoID) error {
+	if err := s.Catalog.Sync(ctx); err != nil {
+		return err
+	}
+	repo := s.Catalog.State().RepoByID(id)
+	if !repo.Is(cluster.Restoring) {
+		return nil
+	}
+	return checks.RebindAll(ctx, s.Store.RefDB, s.whileRestoring(id), repo, s.Catalog)
 }

@@ -57,6 +57,9 @@ func (s *Service) begin(ctx context.Context, plan Plan) (Restore, error) {
 
 // finish serves the repository, and stops any write of the restore that is still on its way.
 func (s *Service) finish(ctx context.Context, restore Restore) (none struct{}, _ error) {
+	if err := s.rebindChanges(ctx, restore.Repo); err != nil {
+		return none, err
+	}
 	err := s.Catalog.Update(ctx, func(state *cluster.State) error {
 		switch repo := state.RepoByID(restore.Repo); {
 		case repo.Served(): // This is a repeat.

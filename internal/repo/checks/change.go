@@ -118,24 +118,6 @@ func (c *Change) Drop(reason Reason, format string, args ...any) {
 	c.Reason, c.Message = reason, fmt.Sprintf("%.2000s", fmt.Sprintf(format, args...))
 }
 
-// Revoked reports whether the change's credential has been. A backup need not bring that along, so whoever restores one
-// vouches for its changes.
-func (c *Change) Revoked(repo *cluster.Repo, ring auth.Keyring) bool {
-	return c.RestoredFrom == repo.RestoredFrom && c.Credential.Revoked(ring)
-}
-
-// MayWithdraw reports whether a caller pushed the change, or minted the token that did, or is an administrator.
-func (c *Change) MayWithdraw(who auth.Identity) bool {
-	if who.Access == auth.Admin {
-		return true
-	}
-	if c.Credential.Minted != "" {
-		return who.MayRevoke(c.Credential.Minted)
-	}
-	samePerson := who.Subject == "" || who.Person() == c.User
-	return who.Issue() == c.Credential && samePerson
-}
-
 func decodeChange(r *refdb.Record) (*Change, error) {
 	c := &Change{}
 	err := decode(r, c)

@@ -7,15 +7,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // Lifetime is how long a status or an outcome is kept, and how long a change may wait.
-const Lifetime = 7 * 24 * time.Hour
+const Lifetime = cluster.ChangeLifetime
 
 // maxAttempts bounds how often one write begins again, while others get there first.
 const maxAttempts = 32

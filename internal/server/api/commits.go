@@ -217,7 +217,7 @@ func findQueued(ctx context.Context, r request, objects *objectdb.Reader, ref st
 	}
 	changes, err := (&checks.Queue{DB: objects.RefDB, Repo: r.Repo.ID, Branch: branch}).Read(ctx)
 	for _, c := range changes {
-		isOwn := c.Stage == checks.Waiting && c.Credential == r.Who.Issue()
+		isOwn := c.Stage == checks.Waiting && c.Credential.Is(r.Who.Issue())
 		if !isOwn || c.Tree != made.Tree {
 			continue
 		}

@@ -83,7 +83,13 @@ func (s *server) present(c *auth.Credential) Credential {
 	return shown
 }
 
-func (s *server) whoami(_ context.Context, r request) (Credential, error) {
+// whoami answers an administrator even in an outage, for the console's sake. Any other grant names repositories and refs.
+func (s *server) whoami(ctx context.Context, r request) (Credential, error) {
+	if r.Who.Access != auth.Admin {
+		if err := cmp.Or(s.Gateway.Vouch(ctx, r.Call), s.Gateway.Confirm(ctx, r.Call)); err != nil {
+			return Credential{}, err
+		}
+	}
 	return s.presentCaller(r.Who), nil
 }
 

@@ -1,11 +1,14 @@
 package api
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 func TestPagesOfCredentialsMissNoneThoughSomeAreRevoked(t *testing.T) {
@@ -68,4 +71,26 @@ func TestAnyTokenThatWorksCanBeRevokedByItself(t *testing.T) {
 		n.want(200, n.admin, "DELETE", "/tokens/"+id, nil, nil)
 		n.want(401, token, "GET", "/whoami", nil, nil)
 	}
+}
+
+func TestANodeThatIsCutOffTellsNoTokenItsRepositories(t *testing.T) {
+	n := start(t, nil)
+	reader := n.Token(auth.Read)
+	n.Touch = func(context.Context) error { return refstore.ErrUnavailable }
+	n.Catalog.CutOff(func() bool { return true })
+	n.want(503, reader, "GET", "/whoami", nil, nil)
+	n.want(200, n.admin, "GET", "/whoami", nil, nil)
+}
+
+func TestATokenThatRevokesWithoutPauseIsStillRevokedByItsParent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		parent := auth.Identity{ID: auth.NewSecret()}
+		task, spent := auth.Identity{ID: parent.ID, Minted: auth.ShortID(parent.ID) + ".task"}, 0
+		for mayRevokeNow(task) {
+			spent++
+		}
+		if spent != revocationBurst || !mayRevokeNow(parent) {
+			t.Errorf("the task revoked %d tokens, and that may have stopped its parent", spent)
+		}
+	})
 }

@@ -15,10 +15,10 @@ import (
 	"coppice.dev/coppice/internal/server/gateway"
 )
 
-// A revocation is a write to the catalog and to every shard, so a node paces those of each credential (I7).
+// A revocation is a write to the catalog and to every shard, so a node paces those of each allowance (I7).
 const revocationsPerSecond, revocationBurst = 10, 200
 
-var revocationPaces = otter.Must(&otter.Options[string, *rate.Limiter]{MaximumSize: 4096})
+var revocationPaces = otter.Must(&otter.Options[auth.Allowance, *rate.Limiter]{MaximumSize: 4096})
 
 // createToken stores a token for an administrator, and mints one for anyone else.
 func (s *server) createToken(ctx context.Context, r request) (Credential, error) {
@@ -82,13 +82,13 @@ func (s *server) revokeToken(ctx context.Context, r request) (Credential, error)
 	if !isMinted {
 		return s.revokeCredential(auth.KindToken)(ctx, r)
 	}
-	if err := s.Catalog.RevokeMinted(ctx, revocation, byAdmin); err != nil {
+	if err := s.Catalog.RevokeMinted(ctx, revocation, r.Who); err != nil {
 		return Credential{}, refusalAsConflict(err)
 	}
 	return Credential{ID: id, Expires: revocation.Expires}, s.enforce(ctx)
 }
 
 func mayRevokeNow(who auth.Identity) bool {
-	pace, _ := revocationPaces.SetIfAbsent(who.Root(), rate.NewLimiter(revocationsPerSecond, revocationBurst))
+	pace, _ := revocationPaces.SetIfAbsent(who.Allowance(), rate.NewLimiter(revocationsPerSecond, revocationBurst))
 	return pace.Allow()
 }

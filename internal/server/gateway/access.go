@@ -22,7 +22,7 @@ var errNoToken = Problemf(http.StatusUnauthorized,
 var crossOrigin http.CrossOriginProtection
 
 // authenticate learns who makes an HTTP request.
-func (g *Gateway) authenticate(c *Call, r *http.Request) (err error) {
+func (g *Gateway) authenticate(c *Call, r *http.Request) error {
 	user, token, basic := r.BasicAuth()
 	if scheme, value, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") || strings.EqualFold(scheme, "token") {
 		token = value
@@ -32,17 +32,32 @@ func (g *Gateway) authenticate(c *Call, r *http.Request) (err error) {
 	if token == "" {
 		return errNoToken
 	}
-	if basic && crossOrigin.Check(r) != nil {
+	if basic && isFromAnotherSite(r) {
 		return Problemf(http.StatusForbidden, "another site's page may not use a password that the browser remembers")
 	}
-	c.Who, err = g.tokens.Check(r.Context(), userName(user), token)
-	if errors.Is(err, auth.ErrUnrecognised) { // Git forgets a token that is refused, and this one may be new.
-		if g.Catalog.CatchUp(r.Context()) != nil {
+	return g.recognise(r.Context(), func() (err error) {
+		c.Who, err = g.Tokens.Check(r.Context(), userName(user), token)
+		c.Who.Subject = userName(c.Who.Subject)
+		return err
+	})
+}
+
+// isFromAnotherSite judges every request as the library judges a POST. A page cannot read the answer to its GET, but can
+// tell by its success which repositories, refs and files exist.
+func isFromAnotherSite(r *http.Request) bool {
+	return crossOrigin.Check(&http.Request{Method: http.MethodPost, Host: r.Host, URL: r.URL, Header: r.Header}) != nil
+}
+
+// recognise checks what a caller has presented, and catches up before it calls that unknown. Git forgets a token that is
+// refused, and this one may be new.
+func (g *Gateway) recognise(ctx context.Context, check func() error) error {
+	err := check()
+	if errors.Is(err, auth.ErrUnrecognised) {
+		if g.Catalog.CatchUp(ctx) != nil {
 			return errMayBeNew("token")
 		}
-		c.Who, err = g.tokens.Check(r.Context(), userName(user), token)
+		err = check()
 	}
-	c.Who.Subject = userName(c.Who.Subject)
 	return unauthorized(err)
 }
 
@@ -74,7 +89,19 @@ func (c *Call) Recheck() error {
 
 // stands is Recheck, except that expiry does not count.
 func (c *Call) stands() error {
-	return unauthorized(c.permits.gateway.tokens.Confirm(context.Background(), c.Who)) // A call to an issuer has its own timeout.
+	return unauthorized(c.resolve(context.Background())) // A call to an issuer has its own timeout.
+}
+
+// resolve judges the credential of the caller, or of their link, by this node's copy of the catalog.
+func (c *Call) resolve(ctx context.Context) error {
+	issue := c.Who.Issue()
+	if c.link != nil {
+		issue = *c.link
+	}
+	if issue.ID == "" {
+		return nil
+	}
+	return c.permits.gateway.Tokens.Confirm(ctx, issue)
 }
 
 var errBehind = Problemf(http.StatusServiceUnavailable,
@@ -149,7 +176,7 @@ func unauthorized(err error) error {
 
 // Authorize gives the call its repository, if its credential allows that access.
 func (g *Gateway) Authorize(ctx context.Context, c *Call, name string, access auth.Access) error {
-	// This node may have missed a creation, a rename or an undeletion.
+	// This node may have missed a creation, a rename, an undeletion or a restore.
 	known := g.Catalog.State().RepoNamed(name)
 	mayBeNew := known == nil || !c.Who.Allows(known.ID, auth.Read)
 	if mayBeNew && g.Catalog.CatchUp(ctx) != nil {
@@ -158,6 +185,9 @@ func (g *Gateway) Authorize(ctx context.Context, c *Call, name string, access au
 	state, err := g.enforcedState(ctx)
 	if err != nil {
 		return errBehind
+	}
+	if mayBeNew {
+		c.Who.Refresh(g.Catalog)
 	}
 	repo := state.RepoNamed(name)
 	switch {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -45,6 +46,8 @@ type Call struct {
 	heldBytes          int64
 	holdsSpare         bool
 	admitted, mustTell bool
+	// vouchedFor is how long after start its answer may flow, before the node must show again that it is in touch.
+	vouchedFor atomic.Int64
 	// status is that of an answer that the work wrote for itself, if any.
 	status int
 }

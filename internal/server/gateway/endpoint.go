@@ -75,8 +75,11 @@ func (g *Gateway) serveLink(w http.ResponseWriter, r *http.Request) {
 	g.serveEndpoint(w, r, e, c, func() error {
 		holder, id, ok := g.Fetcher.LinkHolder(r.URL.Path)
 		c.link = &holder
-		if !ok || c.revoked() != nil {
+		if !ok {
 			return errBadLink
+		}
+		if err := g.checkHolder(r.Context(), c); err != nil {
+			return err
 		}
 		if repo := g.Catalog.State().RepoByID(id); repo.Is(cluster.Deleted) || repo.Is(cluster.Purging) {
 			return Problemf(http.StatusForbidden, "this link's repository has been deleted")
@@ -154,7 +157,7 @@ type vettedAnswer struct {
 // mayGoOn begins the answer, if it has not begun and the caller may be told.
 func (a *vettedAnswer) mayGoOn() bool {
 	if a.err == nil {
-		a.err = a.call.vet(a.ctx)
+		a.err = a.call.vetPart(a.ctx)
 	}
 	if a.err != nil {
 		return false

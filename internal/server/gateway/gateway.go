@@ -64,6 +64,8 @@ type Config struct {
 	Fetcher *fetch.Fetcher
 	Quotas  *quota.Meter
 	RefDB   *refdb.DB
+	// Tokens, if not nil, is a checker that the gateway shares with the rest of its node.
+	Tokens *auth.Checker
 	// ObjectDB has the files of Git LFS. PublicURL is where a client that came over SSH is sent for them.
 	ObjectDB  *objectdb.Store
 	PublicURL string
@@ -82,7 +84,6 @@ type Config struct {
 // Gateway serves Git clients. It holds nothing durable, and is safe for concurrent use.
 type Gateway struct {
 	Config
-	tokens     *auth.Checker
 	admission  *admission
 	contention *contention
 	// forwarding limits the rate of fetches that go to the leader of a branch's shard.
@@ -91,8 +92,11 @@ type Gateway struct {
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
+	if config.Tokens == nil {
+		config.Tokens = auth.NewChecker(config.Catalog)
+	}
 	g := &Gateway{
-		Config: config, tokens: auth.NewChecker(config.Catalog), admission: newAdmission(config.Catalog),
+		Config: config, admission: newAdmission(config.Catalog),
 		contention: &contention{pacer: admit.NewPacer(cluster.Slots, contentionInterval, contentionBurst, maxContentionDelay)},
 		forwarding: admit.NewPacer(cluster.Slots, time.Second/forwardedFetchRate, forwardedFetchBurst, 0),
 	}
@@ -153,7 +157,10 @@ func (g *Gateway) serveExchange(ctx context.Context, x *exchange, identify func(
 	return g.wrap(ctx, x.Call, identify, func(ctx context.Context) error {
 		x.out.ctx = ctx
 		err := panics.Guard(func() error { return work(ctx) })
-		return cmp.Or(x.out.vet(), err)
+		if err != nil {
+			return cmp.Or(x.out.vet(x.vet), err)
+		}
+		return x.out.vet(x.vetPart)
 	})
 }
 

@@ -74,14 +74,13 @@ func (g *Gateway) serveLFS(w http.ResponseWriter, r *http.Request) bool {
 }
 
 // authenticateLFS takes a pass, or else a token.
-func (g *Gateway) authenticateLFS(c *Call, r *http.Request) (err error) {
+func (g *Gateway) authenticateLFS(c *Call, r *http.Request) error {
 	for _, header := range [...]string{passHeader, "Authorization"} {
 		if pass, has := strings.CutPrefix(r.Header.Get(header), passScheme); has {
-			c.Who, err = g.tokens.CheckPass(r.Context(), pass)
-			if errors.Is(err, auth.ErrUnrecognised) && g.TryCatchUp(r.Context()) { // Its credential may be new.
-				c.Who, err = g.tokens.CheckPass(r.Context(), pass)
-			}
-			return unauthorized(err)
+			return g.recognise(r.Context(), func() (err error) {
+				c.Who, err = g.Tokens.CheckPass(r.Context(), pass)
+				return err
+			})
 		}
 	}
 	return g.authenticate(c, r)

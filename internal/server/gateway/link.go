@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -34,6 +36,7 @@ func (g *Gateway) SignURL(c *Call, path string, query url.Values) string {
 	claims.Text(issue.Minted)
 	claims.Uint(uint64(c.Repo.ID))
 	claims.Int(expires.Unix())
+	issue.Signer.EncodeLast(&claims)
 	query.Set(signatureParameter, base64.RawURLEncoding.EncodeToString(append(g.urlMAC(claims, path, query), claims...)))
 	return query.Encode()
 }
@@ -63,8 +66,24 @@ func (g *Gateway) checkSignedURL(c *Call, r *http.Request) error {
 	c.link = &auth.Issue{ID: claims.Text(), Created: claims.Int(), Minted: claims.Text()}
 	c.Who.Grant = auth.Grant{Access: auth.Read, Repos: []cluster.RepoID{cluster.RepoID(claims.Uint())}}
 	c.Who.ID, c.Who.Expires = c.link.ID, time.Unix(claims.Int(), 0)
-	if c.Who.Expired() || c.revoked() != nil {
+	c.link.Signer = auth.DecodeSigner(claims)
+	if c.Who.Expired() {
 		return errBadLink
 	}
-	return nil
+	return g.checkHolder(r.Context(), c)
+}
+
+// checkHolder resolves the credential of a link whose signature is sound.
+func (g *Gateway) checkHolder(ctx context.Context, c *Call) error {
+	err := g.recognise(ctx, func() error { return c.resolve(ctx) })
+	if isUnauthorized(err) {
+		return errBadLink
+	}
+	return err
+}
+
+// isUnauthorized tells a verdict on a credential from a failure to reach one.
+func isUnauthorized(err error) bool {
+	problem, ok := errors.AsType[*Problem](err)
+	return ok && problem.Status == http.StatusUnauthorized
 }

@@ -85,7 +85,7 @@ func (o *output) sendEarly() error {
 
 // send is flush for a few bytes, which cannot keep a request waiting for its client.
 func (o *output) send() error {
-	if o.vet() == nil && o.err == nil && len(o.held) > 0 {
+	if o.err == nil && o.vet(o.call.vetPart) == nil && len(o.held) > 0 {
 		o.noteSent()
 		_, o.err = o.client.Write(o.held)
 		budget.Earn(o.ctx, len(o.held))
@@ -104,11 +104,11 @@ func (o *output) noteSent() {
 }
 
 // vet drops what is held, and fails the answer, if the client may no longer have it.
-func (o *output) vet() error {
+func (o *output) vet(check func(context.Context) error) error {
 	if len(o.held) == 0 {
 		return nil
 	}
-	err := o.call.vet(o.ctx)
+	err := check(o.ctx)
 	if err != nil {
 		o.held, o.err = o.held[:0], err
 	}

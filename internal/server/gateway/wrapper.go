@@ -38,7 +38,7 @@ const (
 //   - runs work on a budget, until the client leaves or the credential is revoked;
 //   - and records the outcome, which for a panic is "unknown".
 //
-// It returns what to tell the caller if that went badly. Each transport's writer calls vet before any part of an answer
+// It returns what to tell the caller if that went badly. Each transport's writer calls vetPart before any part of an answer
 // leaves, and the transport calls releaseMemory once all of it has.
 func (g *Gateway) wrap(ctx context.Context, c *Call, identify func() error, work func(context.Context) error) *Problem {
 	err := panics.Guard(func() error {
@@ -109,14 +109,10 @@ func (c *Call) abandoned(ctx context.Context) error {
 	return c.revoked()
 }
 
-// revoked goes by this node's copy of the credentials. Expiry does not count, or a short token could never finish a clone.
+// revoked is stands, but passes a credential that cannot be judged just now.
 func (c *Call) revoked() error {
-	issue := c.Who.Issue()
-	if c.link != nil {
-		issue = *c.link
-	}
-	if issue.ID != "" && issue.Revoked(c.permits.gateway.Catalog) {
-		return errRevoked
+	if err := c.stands(); isUnauthorized(err) {
+		return err
 	}
 	return nil
 }
@@ -140,10 +136,7 @@ func (g *Gateway) Vouch(ctx context.Context, c *Call) error {
 	if err := g.Touch(ctx); err == nil || c.Repo != nil {
 		return err
 	}
-	if !g.TryCatchUp(ctx) {
-		return errCutOff
-	}
-	return nil
+	return c.vouchByCatalog(ctx)
 }
 
 // Confirm comes after a read, and before its answer. The shard's reply that brought a tip has also told of every
@@ -154,7 +147,7 @@ func (g *Gateway) Confirm(ctx context.Context, c *Call) error {
 			return errBehind
 		}
 	}
-	return c.revoked()
+	return c.stands()
 }
 
 // MustTell lets an answer leave unconfirmed. That is for a change: the stores refuse it to a revoked credential, and the
@@ -167,7 +160,7 @@ func (c *Call) vet(ctx context.Context) error {
 	case c.mustTell:
 		return nil
 	case c.proof == NoProof:
-		return c.revoked()
+		return c.stands()
 	}
 	return c.permits.gateway.Confirm(ctx, c)
 }

@@ -89,6 +89,7 @@ func (s signer) link(b grant) string {
 		at.Extents = at.Extents[:0] // They would make it too long, so findExtents fills them in.
 		line.EncodeLocation(&w, at)
 	}
+	b.holder.Signer.EncodeLast(&w)
 	return DownloadPath + linkEncoding.EncodeToString(append(s.sign(w), w...)) + ".pack"
 }
 
@@ -119,6 +120,7 @@ func (s signer) parse(path string) (b grant, ok bool) {
 	for range in.Len() {
 		b.packs = append(b.packs, line.DecodeLocation(in, repo, slot))
 	}
+	b.holder.Signer = auth.DecodeSigner(in)
 	return b, in.Done() == nil
 }
 

@@ -366,3 +366,14 @@ func TestAMirrorKeepsItsCopyOfLiveHistoryThoughTheSourceOpensNothing(t *testing.
 		t.Error("the source serves as a link")
 	}
 }
+
+func TestALinkNamesTheKeyThatItsHolderRestsOn(t *testing.T) {
+	w := linkedWorld(t)
+	for _, signer := range []auth.Signer{{}, {Issuer: "https://issuer.invalid", Thumbprint: "key"}} {
+		want := auth.Issue{ID: "ci", Created: 1, Signer: signer}
+		_, link, _ := w.askForLinkAs(want)
+		if got, _, ok := w.fetcher.LinkHolder(strings.TrimPrefix(link, "https://git.example.com")); !ok || got != want {
+			t.Errorf("the link's holder is %+v, and not %+v", got, want)
+		}
+	}
+}

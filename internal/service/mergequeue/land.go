@@ -92,6 +92,8 @@ type Config struct {
 	Catalog cluster.Source
 	// Policy, if not nil, has the last word on each change, just before the swap that lands it.
 	Policy Policy
+	// ConfirmSigner, if not nil, is an auth.Checker's.
+	ConfirmSigner func(context.Context, auth.Signer) error
 	// Quotas, if not nil, is charged for what the queue stores beyond what it was sent.
 	Quotas *quota.Meter
 	// Client and Server connect the gateways. Without them, every change queues on this node.
@@ -150,6 +152,7 @@ func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checke
 	c.onto = req.Commands[0].Old
 	c.caller, c.issued, c.limited = budget.CallerOf(ctx), req.Credential.Created, req.Quota != nil
 	c.minted, c.options = req.Credential.Minted, req.Options
+	c.signer, c.expires = req.Credential.Signer, req.Credential.Expires
 	result := push.Result{Err: l.check(ctx, req, c)}
 	checked()
 	if result.Err == nil {
@@ -234,6 +237,9 @@ type change struct {
 	issued, revision int64
 	// minted is the ID of the minted token that sent it, if one did.
 	minted string
+	// signer and expires are as in an auth.Issue.
+	signer  auth.Signer
+	expires int64
 	// commits are those that the branch lacked, parents first, and pack is what they add to it.
 	commits []object.ID
 	pack    []byte
@@ -253,7 +259,7 @@ func (c *change) isStranger(pushed commit) bool {
 }
 
 func (c *change) issue() auth.Issue {
-	return auth.Issue{ID: c.caller.Credential, Created: c.issued, Minted: c.minted}
+	return auth.Issue{ID: c.caller.Credential, Created: c.issued, Minted: c.minted, Signer: c.signer, Expires: c.expires}
 }
 
 func (c *change) key() refstore.Key { return refstore.Key{Repo: c.repo.ID, Name: c.ref} }

@@ -31,6 +31,9 @@ func (c *change) fields(m *message.Codec) {
 	message.Text(m, 16, &c.minted)
 	message.Fixed(m, 17, c.onto[:])
 	message.Text(m, 18, &c.options)
+	message.Text(m, 19, &c.signer.Issuer)
+	message.Text(m, 20, &c.signer.Thumbprint)
+	message.Int(m, 21, &c.expires)
 }
 
 func (c *change) encode() []byte {

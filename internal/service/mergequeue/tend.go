@@ -103,11 +103,7 @@ func (t *tending) read(ctx context.Context) ([]*checks.Change, error) {
 	if t.repo = t.state.RepoByID(t.queue.Repo); !t.repo.Served() {
 		return nil, errClosed
 	}
-	// A credential that this node lacks may only be new.
-	if slices.ContainsFunc(changes, func(c *checks.Change) bool { return c.Revoked(t.repo, t.config.Policy) }) {
-		err = t.config.Policy.Sync(ctx)
-	}
-	return changes, err
+	return changes, t.bindCredentials(ctx, changes)
 }
 
 func (t *tending) permit(_ context.Context, watermark int64) (int64, error) {
@@ -133,11 +129,12 @@ func (t *tending) judge(ctx context.Context, changes []*checks.Change) (entries 
 	if err := errors.Join(t.readVerdicts(ctx, entries), t.findGone(ctx, entries)); err != nil {
 		return nil, err
 	}
+	revoked := t.resolveCredentials(ctx, entries)
 	entries = slices.DeleteFunc(entries, func(e *entry) bool {
 		switch refusal := push.MayPush(t.repo, e.Branch, e.Pusher); {
 		case refusal != nil:
 			e.Drop(checks.Refused, "%v", refusal)
-		case e.Revoked(t.repo, t.config.Policy):
+		case revoked[e]:
 			e.Drop(checks.Refused, "%v", errRevoked)
 		case e.approved.State.Failed():
 			e.Drop(checks.Rejected, "%s", describe(e.approved))

@@ -1,0 +1,46 @@
+package mergequeue
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/repo/checks"
+)
+
+// bindCredentials sees to it that this node's catalog can judge the credentials of some changes.
+func (t *tending) bindCredentials(ctx context.Context, changes []*checks.Change) error {
+	// A restore does this too, but a credential may be added after it.
+	if rebound := checks.Rebind(changes, t.repo, t.config.Policy); len(rebound) > 0 {
+		if err := t.queue.Save(ctx, rebound...); err != nil {
+			return err
+		}
+	}
+	// A credential that this node lacks may only be new.
+	if slices.ContainsFunc(changes, func(c *checks.Change) bool { return c.Revoked(t.repo, t.config.Policy) }) {
+		return t.config.Policy.Sync(ctx)
+	}
+	return nil
+}
+
+// resolveCredentials finds the entries whose credentials are revoked, or whose keys are withdrawn. If an issuer does not
+// answer, its tokens' changes wait as they would for an approval.
+func (t *tending) resolveCredentials(ctx context.Context, entries []*entry) map[*entry]bool {
+	revoked, answers := map[*entry]bool{}, map[auth.Signer]error{}
+	for _, e := range entries {
+		signer := e.Credential.Lasting().Signer
+		if _, asked := answers[signer]; !asked && t.config.ConfirmSigner != nil {
+			answers[signer] = t.config.ConfirmSigner(ctx, signer)
+		}
+		switch err := answers[signer]; {
+		case e.Revoked(t.repo, t.config.Policy):
+			revoked[e] = true
+		case !errors.Is(err, auth.ErrIssuerAway):
+			revoked[e] = err != nil
+		case !e.approved.State.Failed():
+			e.approved.State = checks.Pending
+		}
+	}
+	return revoked
+}

@@ -1,0 +1,51 @@
+package mergequeue
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/repo/checks"
+)
+
+func TestAChangeEndsWithItsKeyOnlyWhileItsTokenLasts(t *testing.T) {
+	withdrawn := errors.New("the key is withdrawn")
+	for name, c := range map[string]struct {
+		answer error
+		left   time.Duration
+		stage  checks.Stage
+		reason checks.Reason
+	}{
+		"a sound key":                   {nil, time.Hour, checks.Landed, ""},
+		"a withdrawn key":               {withdrawn, time.Hour, checks.Dropped, checks.Refused},
+		"a key retired after its token": {withdrawn, -time.Hour, checks.Landed, ""},
+		"an issuer that is away":        {auth.ErrIssuerAway, time.Hour, checks.Waiting, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, signer := newCheckedSite(t), auth.Signer{Issuer: "https://issuer.invalid", Thumbprint: "key"}
+			tip := s.git.Commit(files{"b": "b"}, s.first)
+			req := s.request(tip)
+			req.Recheck, req.Credential.Signer, req.Credential.Expires = s.Reach, signer, time.Now().Add(c.left).Unix()
+			s.must(s.lander.Land(t.Context(), req, Rebase, func() {}).Err)
+			s.test()
+			s.lander.config.ConfirmSigner = func(_ context.Context, asked auth.Signer) error {
+				return map[auth.Signer]error{signer: c.answer}[asked]
+			}
+			s.settle()
+			s.wantEnd(tip, c.stage, c.reason)
+		})
+	}
+}
+
+func TestAChangeThatWasRestoredEarlierEndsWithItsCredential(t *testing.T) {
+	s := newCheckedSite(t)
+	tip := s.propose(files{"b": "b"})
+	s.Repo.RestoredFrom = "backup"
+	s.settle()
+	s.test()
+	s.revoked = true
+	s.settle()
+	s.wantEnd(tip, checks.Dropped, checks.Refused)
+}
