@@ -165,7 +165,7 @@ func editingPolicy(cmd *cobra.Command, edit func(*api.Policy, []string) error) *
 			// What it would remove may be gone because an earlier run saved its change, and failed to enforce it.
 			return policy, errors.Join(err, enforcePolicy(cmd, path))
 		}
-		return call[api.Policy](cmd, http.MethodPut, path, policy)
+		return call[api.Policy](cmd, http.MethodPut, path+"?"+api.DropChecks+"=true", policy)
 	}, showPolicy)
 }
 

@@ -44,6 +44,16 @@ func (h Webhook) Shown() Webhook {
 	return h
 }
 
+// Logged is the webhook with no secret, and only the scheme and host of its URL. Receivers keep tokens in every other part.
+func (h Webhook) Logged() Webhook {
+	parsed, err := url.Parse(h.URL)
+	h.URL, h.Secret = "", ""
+	if err == nil {
+		h.URL = parsed.Scheme + "://" + parsed.Host
+	}
+	return h
+}
+
 // Webhook returns the one that has an id, or nil.
 func (r *Repo) Webhook(id string) *Webhook {
 	if i := slices.IndexFunc(r.Webhooks, func(h Webhook) bool { return h.ID == id }); i >= 0 {

@@ -38,16 +38,14 @@ func (n *node) startGateway(ctx context.Context) error {
 	quotas := quota.NewMeter(n.catalog)
 	quotas.Serve(n.server)
 	n.background(func(ctx context.Context) { quotas.Run(ctx, n.client) })
-	tokens := auth.NewChecker(n.catalog.Catalog)
 	n.lander = mergequeue.New(mergequeue.Config{
 		Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: quotas, Client: n.client, Server: n.server,
-		ConfirmSigner: tokens.ConfirmSigner,
 	})
 	n.lister.Store(advertise.New(n.objectDB, n.catalog, n.refs.Down))
 	n.fetcher.Store(n.newFetcher())
 	gw := gateway.New(gateway.Config{
 		Quotas:          quotas,
-		Tokens:          tokens,
+		Tokens:          n.checker(),
 		Catalog:         n.catalog.Catalog,
 		Lister:          n.lister.Load(),
 		Pusher:          pusher,
@@ -125,4 +123,12 @@ func (n *node) attachLastPush(ctx context.Context, e refstore.Entry, held string
 		return fetcher.AttachLastPush(ctx, e, held)
 	}
 	return nil
+}
+
+// checker is shared by the gateway and the worker, so that both go by the same reading of an issuer's keys.
+func (n *node) checker() *auth.Checker {
+	if n.tokens.Load() == nil {
+		n.tokens.CompareAndSwap(nil, auth.NewChecker(n.catalog.Catalog))
+	}
+	return n.tokens.Load()
 }

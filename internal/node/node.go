@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
@@ -76,6 +77,7 @@ type node struct {
 	worker      atomic.Pointer[maintain.Worker]
 	lister      atomic.Pointer[advertise.Lister]
 	fetcher     atomic.Pointer[fetch.Fetcher]
+	tokens      atomic.Pointer[auth.Checker]
 	lander      *mergequeue.Lander
 	// reposOpened is closed once objectDB is set.
 	reposOpened chan struct{}

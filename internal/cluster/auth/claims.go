@@ -116,6 +116,11 @@ func checkTemplate(pattern cluster.Pattern) error {
 	return nil
 }
 
+// WithAnyClaims returns a pattern as some token might fill it in.
+func WithAnyClaims(template cluster.Pattern) cluster.Pattern {
+	return cluster.Pattern(placeholder.ReplaceAllLiteralString(string(template), "CLAIM"))
+}
+
 // fill puts claims in place of their names in braces.
 func (c claims) fill(templates []cluster.Pattern) (patterns []cluster.Pattern, err error) {
 	for _, template := range templates {

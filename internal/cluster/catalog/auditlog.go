@@ -28,17 +28,19 @@ func (m *replica) auditEntries(rows []row) (entries []auditEntry) {
 			continue // Such a row is never proposed.
 		}
 		var entry auditEntry
+		var differsUnseen bool
 		switch kind, name, _ := strings.Cut(r.Key, "/"); kind + "/" {
 		case credentialPrefix:
 			entry = m.auditCredential(name, r.Value)
 		case repoPrefix:
 			entry = auditEntry{"repository", name, auditedRepo(before.Repos[name]), auditedRepo(after.Repos[name])}
+			differsUnseen = !bytes.Equal(encode(before.Repos[name]), encode(after.Repos[name])) // perhaps only in a secret
 		case nodePrefix:
 			entry = auditNode(name, before, r.Value)
 		case settingsKey + "/":
 			entry = auditEntry{"settings", "cluster", chosenSettings(before), chosenSettings(after)}
 		}
-		if entry.kind != "" && !bytes.Equal(entry.before, entry.after) {
+		if differsUnseen || !bytes.Equal(entry.before, entry.after) {
 			entries = append(entries, entry)
 		}
 	}
@@ -53,7 +55,7 @@ func auditedRepo(repo *cluster.Repo) json.RawMessage {
 	shown := *repo
 	shown.LandingKey, shown.Webhooks = "", nil
 	for _, hook := range repo.Webhooks {
-		shown.Webhooks = append(shown.Webhooks, hook.Shown())
+		shown.Webhooks = append(shown.Webhooks, hook.Logged())
 	}
 	return encode(shown)
 }

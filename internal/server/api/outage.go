@@ -35,6 +35,7 @@ func (s *server) status(ctx context.Context, r request) (catalog.Status, error) 
 		return status.Essentials(), nil
 	}
 	status.Advice = append(status.Advice, s.adviseOnCrowds(ctx, status.Crowded)...)
+	status.Advice = append(status.Advice, adviseOnRules(s.Catalog.State())...)
 	return status, nil
 }
 

@@ -117,14 +117,31 @@ func (p *Policy) validate() error {
 	if err := checkListing(&p.Listing); err != nil {
 		return err
 	}
-	var patterns []cluster.Pattern
 	for _, rule := range p.Rules {
 		if err := rule.validateChecks(); err != nil {
 			return err
 		}
-		patterns = append(patterns, rule.Refs)
 	}
-	return checkPatterns(patterns)
+	return nil
+}
+
+// DropChecks is the parameter that lets a replacement remove a policy's last check. A program that does not know of checks
+// leaves them all out of the policy that it sends back.
+const DropChecks = "drop_checks"
+
+func (p Policy) hasChecks() bool {
+	return slices.ContainsFunc(p.Rules, func(rule Rule) bool { return len(rule.Checks) > 0 })
+}
+
+// checkNewPatterns judges only the patterns that are new, or a bad one that is stored would block every change.
+func (p *Policy) checkNewPatterns(old Policy) error {
+	for _, rule := range p.Rules {
+		isNew := !slices.ContainsFunc(old.Rules, func(stored Rule) bool { return stored.Refs == rule.Refs })
+		if err := checkPattern(rule.Refs); err != nil && isNew {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkListing also puts the unlisted prefixes in order.
@@ -152,16 +169,6 @@ func checkListing(l *cluster.Listing) error {
 	return nil
 }
 
-// checkPatterns refuses a pattern that could match no ref, since its author meant something else.
-func checkPatterns(patterns []cluster.Pattern) error {
-	for _, pattern := range patterns {
-		if pattern != "*" && !cluster.Pattern("refs/*").Match(string(pattern)) {
-			return invalid("%.100q matches no ref: write patterns in full, such as refs/heads/agents/*", pattern)
-		}
-	}
-	return nil
-}
-
 // readPolicy can do without the catalog group, since every shard knows how recent a copy must be.
 func (s *server) readPolicy(ctx context.Context, r request) (Policy, error) {
 	if !s.Gateway.TryCatchUp(ctx) {
@@ -183,8 +190,14 @@ func (s *server) replacePolicy(ctx context.Context, r request) (stored Policy, e
 	}
 	var changed bool
 	err = s.editRepo(ctx, r, func(_ *cluster.State, repo *cluster.Repo) error {
+		if err := asked.checkNewPatterns(policyOf(repo)); err != nil {
+			return err
+		}
 		if changed = asked.Version != "" && asked.Version != policyOf(repo).Version; changed {
 			return conflict("the policy has changed since it was read; read it again")
+		}
+		if losesChecks := policyOf(repo).hasChecks() && !asked.hasChecks(); losesChecks && r.query(DropChecks) != "true" {
+			return invalid("this would remove every required check; use the newest coppice program, or add ?%s=true if that is meant", DropChecks)
 		}
 		asked.applyTo(repo)
 		stored = policyOf(repo)

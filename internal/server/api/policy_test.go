@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -42,4 +43,36 @@ func TestARepeatEnforcesAPolicyThatWasOnlySaved(t *testing.T) {
 	if got, want := shards.revision.Load(), n.Catalog.State().Revision; got != want {
 		t.Errorf("the shards enforce revision %d of %d", got, want)
 	}
+}
+
+func TestEveryPatternThatIsTakenCanMatchARef(t *testing.T) {
+	n := start(t, nil)
+	err := n.Catalog.UpdateRepo(t.Context(), "demo", func(repo *cluster.Repo) error {
+		repo.Rules = []cluster.Rule{{Refs: "refs/heads/stored/", NoForce: true}}
+		return nil
+	})
+	if advice := adviseOnRules(n.Catalog.State()); err != nil || len(advice) != 1 {
+		t.Errorf("of a stored rule that matches nothing, status says %q (%v)", advice, err)
+	}
+	for pattern, status := range map[cluster.Pattern]int{
+		"refs/heads/release/[0-9]*": 400, "refs/heads/v?.x": 400, "refs/heads/stable/": 400, "refs/heads/ a": 400,
+		"*": 200, "refs/*": 200, "refs/heads/v*.x": 200,
+	} {
+		var policy Policy
+		n.want(200, n.admin, "GET", "/repos/demo/policy", nil, &policy)
+		policy.RuleFor(pattern).NoDelete = true
+		n.want(status, n.admin, "PUT", "/repos/demo/policy", policy, nil)
+		n.want(status, n.admin, "POST", "/tokens", Permission{Access: auth.Write, Repo: "demo", Refs: []cluster.Pattern{pattern}}, nil)
+	}
+}
+
+func TestAPolicyLosesItsLastCheckOnlyOnPurpose(t *testing.T) {
+	n := start(t, nil)
+	var policy Policy
+	n.want(200, n.admin, "GET", "/repos/demo/policy", nil, &policy)
+	policy.RuleFor(cluster.DefaultTrunk).Require(cluster.Check{Name: "review"})
+	n.want(200, n.admin, "PUT", "/repos/demo/policy", policy, &policy)
+	policy.RuleFor(cluster.DefaultTrunk).Checks = nil
+	n.want(400, n.admin, "PUT", "/repos/demo/policy", policy, nil)
+	n.want(200, n.admin, "PUT", "/repos/demo/policy?drop_checks=true", policy, nil)
 }

@@ -210,8 +210,8 @@ func (s *server) followTrunk(ctx context.Context, r request, copied *refdb.Recor
 	return nil
 }
 
-// renameTrunk adds what trunk's own rule forbids to the rule that governs the new trunk. The old rule goes, unless it
-// says who may push or how.
+// renameTrunk adds what trunk's rule forbids to the rule that governs the new trunk. The old rule goes, unless it
+// governs other refs too, or says who may push or how.
 func renameTrunk(repo *cluster.Repo, trunk string) error {
 	if err := protocol.CheckRefName(trunk); err != nil || !cluster.Pattern("refs/heads/*").Match(trunk) {
 		return invalid("trunk must be the full name of a branch, such as refs/heads/main")
@@ -221,10 +221,10 @@ func renameTrunk(repo *cluster.Repo, trunk string) error {
 	}
 	repo.TrunkUnsettled = false
 	old := repo.RuleFor(repo.Trunk)
-	passesOn := old.Refs == cluster.Pattern(repo.Trunk) || len(old.Checks) > 0
-	if passesOn && trunk != repo.Trunk {
+	isOwn := old.Refs == cluster.Pattern(repo.Trunk)
+	if (isOwn || old.Protects()) && trunk != repo.Trunk {
 		policy := policyOf(repo)
-		if !old.Gates() {
+		if isOwn && !old.Gates() {
 			policy.Rules = slices.DeleteFunc(policy.Rules, func(rule Rule) bool { return rule.Refs == old.Refs })
 		}
 		rule := policy.RuleFor(cluster.Pattern(trunk))

@@ -75,3 +75,18 @@ func TestANewTrunkTakesOnlyThePushersThatBothRulesAllow(t *testing.T) {
 		t.Errorf("its pushers are %v", got)
 	}
 }
+
+func TestARenamedTrunkKeepsTheRuleOfAWiderPattern(t *testing.T) {
+	for _, rule := range []cluster.Rule{{NoForce: true}, {NoDelete: true}, {QueueOnly: true}, {Pushers: []cluster.Pattern{"releaser"}}} {
+		rule.Refs = "refs/heads/release/*"
+		repo := &cluster.Repo{Trunk: "refs/heads/release/1", Rules: []cluster.Rule{rule}}
+		err := renameTrunk(repo, cluster.DefaultTrunk)
+		for _, ref := range []string{cluster.DefaultTrunk, "refs/heads/release/2"} {
+			got := repo.RuleFor(ref)
+			got.Refs = rule.Refs
+			if err != nil || !reflect.DeepEqual(got, rule) {
+				t.Errorf("%s has %+v, and not %+v (%v)", ref, got, rule, err)
+			}
+		}
+	}
+}

@@ -107,11 +107,11 @@ func (s *server) passEarlierEvents(ctx context.Context) error {
 // settleWebhook checks a webhook, and fills in its defaults.
 func settleWebhook(hook *cluster.Webhook) error {
 	hook.Origin = strings.TrimSuffix(hook.Origin, "/")
-	for _, address := range []string{hook.URL, hook.Origin} {
+	for name, address := range map[string]string{"URL": hook.URL, "origin": hook.Origin} {
 		parsed, err := url.Parse(address)
 		isWeb := err == nil && slices.Contains([]string{"http", "https"}, parsed.Scheme)
 		if !isWeb || parsed.Hostname() == "" {
-			return invalid("%.100q is not an address that begins with http:// or https://", address)
+			return invalid("the %s is not an address that begins with http:// or https://", name) // It may hold a token, and this is logged.
 		}
 	}
 	if hook.Secret == "" {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/tls"
 	"errors"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -37,17 +38,18 @@ func (c *http2Connections) admit(hello *tls.ClientHelloInfo) (unchanged *tls.Con
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.open) >= maxHTTP2Connections && !c.evictStranger() {
+	if len(c.open) >= maxHTTP2Connections && !c.makeRoom() {
 		return nil, errors.New("there are too many connections of HTTP/2")
 	}
 	c.open[express.Socket(hello.Conn)] = lobby.SeatOf(hello.Context())
 	return unchanged, nil
 }
 
-// evictStranger frees the place of any connection that has shown no credential, and reports whether there was one.
-func (c *http2Connections) evictStranger() bool {
+// makeRoom frees a place by the lobby's rule, and reports whether it could.
+func (c *http2Connections) makeRoom() bool {
+	lost := clients.Displace(slices.Collect(maps.Values(c.open)))
 	for conn, seat := range c.open {
-		if seat.EvictStranger() {
+		if seat == lost {
 			delete(c.open, conn)
 			return true
 		}

@@ -157,16 +157,6 @@ func (l *Lobby) makeRoomFor(who name) bool {
 	return true
 }
 
-// EvictStranger closes the connection unless it has shown a credential, and reports whether it is now closed.
-func (s *Seat) EvictStranger() bool {
-	s.lobby.mu.Lock()
-	defer s.lobby.mu.Unlock()
-	if s.holder != nil && !s.isKnown() {
-		s.lobby.evict(s, "stranger")
-	}
-	return s.holder == nil
-}
-
 func (s *Seat) isKnown() bool { return s.holder.among == &s.lobby.known }
 
 func (l *Lobby) evict(s *Seat, kind string) {

@@ -1,0 +1,48 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/git/protocol"
+)
+
+// checkPattern refuses a pattern that could match no ref, since its author meant something else.
+func checkPattern(pattern cluster.Pattern) error {
+	isName := func(star string) bool {
+		return protocol.CheckRefName(strings.ReplaceAll(string(pattern), "*", star)) == nil
+	}
+	if pattern == "*" || slices.ContainsFunc([]string{"x", "x/x"}, isName) {
+		return nil
+	}
+	return invalid("%.100q matches no ref: write patterns in full, with * as the only wildcard, such as refs/heads/agents/*", pattern)
+}
+
+// checkPatterns is checkPattern for those of a credential, which may name claims.
+func checkPatterns(patterns []cluster.Pattern) error {
+	for _, pattern := range patterns {
+		if err := checkPattern(auth.WithAnyClaims(pattern)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+const maxIdleRulesShown = 10
+
+// adviseOnRules names rules that were stored before their patterns were checked, and govern nothing.
+func adviseOnRules(state *cluster.State) (advice []string) {
+	for _, repo := range state.Repos {
+		for _, rule := range repo.Rules {
+			if repo.Served() && checkPattern(rule.Refs) != nil {
+				advice = append(advice, fmt.Sprintf("In %s, the rule for %.100q protects no ref. Set it again with * as its only "+
+					"wildcard, and remove this one with `coppice policy unset`.", repo.Name, rule.Refs))
+			}
+		}
+	}
+	slices.Sort(advice)
+	return advice[:min(len(advice), maxIdleRulesShown)]
+}
