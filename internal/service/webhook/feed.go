@@ -30,7 +30,8 @@ const (
 func Enqueue(ctx context.Context, db *refdb.DB, state *cluster.State, b refstore.Batch) error {
 	due := map[outbox][]event{}
 	for _, repo := range state.Repos {
-		if len(repo.Webhooks) == 0 || !repo.Served() {
+		// A repository that is only deleted may be brought back, so its events wait in the outbox.
+		if len(repo.Webhooks) == 0 || repo.Is(cluster.Purging) || repo.Is(cluster.Restoring) {
 			continue
 		}
 		events, err := eventsOf(repo.ID, b)
