@@ -72,7 +72,7 @@ func (n *node) enqueueEvents(ctx context.Context, batch refstore.Batch) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	state, err := n.catalog.Reach(ctx, n.refs.PolicyWatermark())
+	state, err := n.catalog.Reach(ctx, max(batch.Policy, n.refs.PolicyWatermark()))
 	if err != nil {
 		return err
 	}

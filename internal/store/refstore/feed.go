@@ -31,6 +31,9 @@ type Batch struct {
 	Missed []cluster.Slot
 	// Rescanned are some entries as the changes so far have left them. Later changes do not wait for the rescan to end.
 	Rescanned []Entry
+	// Policy is at least the shard's policy watermark at the last of the changes. A consumer that goes by the catalog
+	// needs that revision of it.
+	Policy int64
 }
 
 // Feed is what any node may ask about a Consumer.

@@ -70,6 +70,7 @@ func (f *feeder) offerLog(ctx context.Context) error {
 	var h *handover
 	next, size, rescanKey := f.at, 0, proto.RescanKey(f.feed.Name)
 	err := f.withSnapshot(lengthy, 0, func(v snapshot) (err error) {
+		batch.Policy = v.table.Highest.Policy
 		next.rev, err = f.readLog(v, f.at.rev, func(c change) (err error) {
 			switch full := size >= proto.PageBytes || h != nil; {
 			case full && c.number == 0:
@@ -174,8 +175,9 @@ func (f *feeder) offerRescan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	page := new(proto.Page)
+	page, policy := new(proto.Page), int64(0)
 	err = f.withSnapshot(lengthy, f.at.rev, func(v snapshot) (err error) {
+		policy = v.table.Highest.Policy
 		if missed := v.table.Owned.Without(f.at.whole); missed.Len() > 0 {
 			rest := proto.Span{Start: []byte(f.at.rescan), End: proto.AllEntries.End}
 			page, err = v.scan(&proto.ScanRequest{Span: rest, Slots: missed, Limit: f.pageEntries()})
@@ -186,7 +188,7 @@ func (f *feeder) offerRescan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	batch, next := refstore.Batch{Rescanned: page.Entries}, f.at
+	batch, next := refstore.Batch{Rescanned: page.Entries, Policy: policy}, f.at
 	for slot := range cluster.Slot(cluster.Slots) {
 		if f.at.rescan == string(proto.AllEntries.Start) && page.Slots.Has(slot) {
 			batch.Missed = append(batch.Missed, slot)

@@ -239,3 +239,23 @@ func TestARescanInALargeClusterRestsBetweenPagesThoughSomeoneWaits(t *testing.T)
 		t.Errorf("pages that take %v were offered %v apart", page, second.Sub(first))
 	}
 }
+
+func TestABatchCarriesItsShardsPolicyWatermark(t *testing.T) {
+	t.Parallel()
+	var policy atomic.Int64
+	r := newRig(t, 1, 1, 1, refstore.Consumer{Name: "policy", Take: func(_ context.Context, b refstore.Batch) error {
+		if len(b.Changes) > 0 {
+			policy.Store(cmp.Or(b.Policy, -1))
+		}
+		return nil
+	}})
+	f := r.NewFixture()
+	if err := f.Store.Raise(t.Context(), refstore.Fence{Policy: 7}); err != nil {
+		t.Fatal(err)
+	}
+	f.Set(f.Key("b"), "1")
+	grouptest.Await(t, "the change to be offered", func() bool { return policy.Load() != 0 })
+	if got := policy.Load(); got != 7 {
+		t.Errorf("the batch has the watermark %d", got)
+	}
+}
