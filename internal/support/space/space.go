@@ -10,6 +10,7 @@ package space
 import (
 	"errors"
 	"io"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 )
@@ -28,10 +29,14 @@ var ErrFull = errors.New("too little of the disk is free")
 // Disk is a file system at one moment.
 type Disk struct{ Bytes, FreeBytes int64 }
 
-// Measure returns the Disk that holds a folder.
+// Measure returns the Disk that holds a folder. For one that has been lost it measures the nearest above, since the
+// files that were open there go on taking room.
 func Measure(dir string) (Disk, error) {
 	var fs syscall.Statfs_t
 	err := syscall.Statfs(dir, &fs)
+	if above := filepath.Dir(dir); errors.Is(err, syscall.ENOENT) && dir != "" && above != dir {
+		return Measure(above)
+	}
 	return Disk{int64(fs.Blocks * uint64(fs.Bsize)), int64(fs.Bavail * uint64(fs.Bsize))}, err
 }
 
