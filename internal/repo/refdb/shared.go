@@ -31,19 +31,23 @@ const (
 // MaxSharedLines is how many of a repository's shared lines SharedLines returns.
 var MaxSharedLines = limit.Of(256, 3)
 
-// recent is a copy of a record, and when it was last checked.
+// recent is a copy of a record.
 type recent struct {
-	record  *Record
-	checked time.Time
+	record *Record
+	// checked is when a read of it last ended, well or not. Confirmed is when its shard last gave it, if ever.
+	checked, confirmed time.Time
 }
 
-func (db *DB) remember(r *Record) {
+// remember keeps a record that its shard has just given or taken.
+func (db *DB) remember(r *Record) { db.keep(r, time.Now()) }
+
+func (db *DB) keep(r *Record, confirmed time.Time) {
 	now := time.Now()
 	db.copies.Compute(r.Key, func(old *recent, found bool) (*recent, otter.ComputeOp) {
 		if db.void(r) || found && !db.void(old.record) && r.Version != refstore.Absent && r.Version < old.record.Version {
 			return old, otter.CancelOp
 		}
-		return &recent{r, now}, otter.WriteOp
+		return &recent{r, now, confirmed}, otter.WriteOp
 	})
 }
 
@@ -91,19 +95,18 @@ func (db *DB) recentLine(
 }
 
 // recent returns a usable record under one of the keys: a cached copy if it is young, the truth if
-// its shard is quick, and otherwise any copy, cached or from the index. With none, it waits for the truth.
+// its shard is quick, and otherwise the bestCopy. With none, it waits for the truth.
 func (db *DB) recent(
 	ctx context.Context, repo cluster.RepoID, keys []refstore.Key,
 	usable func(*Record) bool, read func(context.Context) (*Record, error),
 ) (*Record, error) {
-	var spare *Record
+	var spare recent
 	for _, key := range keys {
 		if c, ok := db.copies.GetIfPresent(key); ok && !db.void(c.record) && usable(c.record) {
-			spare = c.record
 			if time.Since(c.checked) < CopyTTL {
-				return spare, nil
+				return c.record, nil
 			}
-			db.remember(spare) // others carry on with it while this caller checks
+			spare = *c
 		}
 	}
 	began := time.Now()
@@ -112,11 +115,11 @@ func (db *DB) recent(
 	cancel()
 	db.copyReads.Observe(time.Since(began))
 	if err != nil && !errors.Is(err, ErrNoLine) {
-		if r = db.bestCopy(ctx, repo, spare, usable); r != nil {
-			err = nil
-		} else {
-			r, err = read(ctx)
+		if best := db.bestCopy(ctx, repo, spare, usable); best.record != nil {
+			db.keep(best.record, best.confirmed)
+			return best.record, nil
 		}
+		r, err = read(ctx)
 	}
 	if err == nil {
 		db.remember(r)
@@ -124,14 +127,21 @@ func (db *DB) recent(
 	return r, err
 }
 
-// bestCopy returns the latest usable record among best and the copies in the index, or nil.
-func (db *DB) bestCopy(ctx context.Context, repo cluster.RepoID, best *Record, usable func(*Record) bool) *Record {
+// bestCopy returns the latest usable record among a cached one and the copies in the index, if any. Workers renew those
+// when they hide history or delete packs. No one renews a cached copy, so by itself it serves only for the readers' grace.
+func (db *DB) bestCopy(ctx context.Context, repo cluster.RepoID, cached recent, usable func(*Record) bool) (best recent) {
+	if time.Since(cached.confirmed) < db.catalog.State().ReadGrace() {
+		best = cached
+	}
 	indexed, _ := db.SharedLines(ctx, repo) // without the index there is still best, or the shard
 	for _, r := range indexed {
 		mayServe := !db.void(r) && usable(r)
-		if mayServe && (best == nil || r.Version > best.Version) {
-			best = r
+		if mayServe && (best.record == nil || r.Version > best.record.Version) {
+			best = recent{record: r}
 		}
+	}
+	if best.record != nil && cached.record != nil && cached.record.Version > best.record.Version {
+		return cached
 	}
 	return best
 }
