@@ -152,9 +152,16 @@ func (w *Worker) hide(ctx context.Context, r *refdb.Record, u lineUses) (*refdb.
 		if err != nil {
 			return nil, err
 		}
-		root, err := open.Root(ctx, after)
-		if errors.Is(err, line.ErrLost) && after <= r.Line.Visible() {
-			return w.hideBesideLoss(ctx, r, after, u)
+		// To hide more is due by a certain time, so it must not wait for a pack. To ease a mark may.
+		narrows, patience := after <= r.Line.Visible(), callTimeout
+		if narrows {
+			patience = min(max(u.grace/4, time.Second), callTimeout/2)
+		}
+		brief, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		root, err := open.Root(brief, after)
+		if err != nil && narrows {
+			return w.hideUnread(ctx, r, after, u)
 		} else if err != nil {
 			return nil, err
 		}
@@ -163,8 +170,8 @@ func (w *Worker) hide(ctx context.Context, r *refdb.Record, u lineUses) (*refdb.
 	return w.ObjectDB.RefDB.Hide(ctx, r, needs, u.grace)
 }
 
-// hideBesideLoss is hide for a position in a lost pack, whose needs are unknown. Whoever borrows it has all of those too.
-func (w *Worker) hideBesideLoss(ctx context.Context, r *refdb.Record, after line.Position, u lineUses) (*refdb.Record, error) {
+// hideUnread is hide for a position whose needs cannot be read. Whoever borrows it has all of those too.
+func (w *Worker) hideUnread(ctx context.Context, r *refdb.Record, after line.Position, u lineUses) (*refdb.Record, error) {
 	var needs line.Frontier
 	for _, base := range r.Line.Bases {
 		needs = needs.With(base.ID, min(base.Position, u.kept[base.ID]))
