@@ -27,6 +27,9 @@ type collectRequest struct {
 	Tight []cluster.NodeID
 	// Retired is the part of Verdict that has been through an early retirement.
 	Verdict, Retired verdict
+	// Borrowed says how much of each shared line refs need, which is all of one that it leaves out. If it is nil they are
+	// taken to need none, and the lots are only an upper bound.
+	Borrowed lenders
 	// Within is the time over which to spread the removals.
 	Within time.Duration
 }
@@ -47,7 +50,7 @@ func (w *Worker) collect(ctx context.Context, request collectRequest) ([]lot, er
 		if expiring := clock.Since(pin.Time) >= state.Grace; !forfeitable || stuck || expiring {
 			return nil
 		}
-		freed := freedOn(request.Tight, pin)
+		freed := freedOn(request.Tight, pin, request.Borrowed.livePacks(pin))
 		shared := pin.Line != nil && pin.Line.Shared()
 		switch {
 		case len(freed) == 0 && len(pin.Locations()) > 0: // There is room for it. One with no packs may keep a shared line.
@@ -73,13 +76,14 @@ func (w *Worker) collect(ctx context.Context, request collectRequest) ([]lot, er
 	return left.largest(), nil
 }
 
-// freedOn returns how much the removal of a pin is sure to free on each of some nodes that has a part of it.
-func freedOn(nodes []cluster.NodeID, pin *refdb.Record) map[cluster.NodeID]int64 {
+// freedOn returns how much the removal of a pin is sure to free on each of some nodes that has a part of it. Its first
+// few packs may be live.
+func freedOn(nodes []cluster.NodeID, pin *refdb.Record, live int) map[cluster.NodeID]int64 {
 	freed := map[cluster.NodeID]int64{}
-	for _, at := range pin.Locations() {
+	for i, at := range pin.Locations() {
 		for part := range at.Parts {
-			if pin.Kind == refdb.ReplacedPacks && at.Extents != nil {
-				part.Size = 0 // The line may share it.
+			if lineMayShare := pin.Kind == refdb.ReplacedPacks && at.Extents != nil; lineMayShare || i < live {
+				part.Size = 0
 			}
 			for _, id := range part.Nodes {
 				if slices.Contains(nodes, id) {

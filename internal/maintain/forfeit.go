@@ -63,16 +63,29 @@ func (f forfeits) extend(a account, upTo time.Time) {
 	}
 }
 
-// lenders holds the forfeited shared lines of which pins keep more than refs do, each with the position that refs need.
-// Those pins may be too light ever to be chosen, so they go with it.
+// lenders holds some shared lines, each with the position that refs need.
 type lenders map[string]line.Position
 
 func lenderKey(repo cluster.RepoID, id line.ID) string { return fmt.Sprintf("%d/%x", repo, id[:]) }
 
+// livePacks returns how many of a pin's packs hold something that refs need.
+func (l lenders) livePacks(pin *refdb.Record) int {
+	if l == nil || pin.Line == nil || !pin.Line.Shared() {
+		return 0
+	}
+	needed, known := l[lenderKey(pin.Key.Repo, pin.Line.ID)]
+	if i := slices.IndexFunc(pin.Line.Packs, func(k line.Pack) bool { return k.After >= needed }); known && i >= 0 {
+		return i
+	}
+	return len(pin.Line.Packs)
+}
+
 // A verdict is all that has been given up.
 type verdict struct {
 	Forfeited forfeits
-	Lenders   lenders
+	// Lenders are the forfeited lines of which pins keep more than refs do. Those pins may be too light ever to be
+	// chosen, so they go with it.
+	Lenders lenders
 }
 
 func (v verdict) takes(a account, pin *refdb.Record) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -83,8 +84,11 @@ func (m *roomMaker) makeRoom(ctx context.Context) (time.Duration, error) {
 	// What serves no undo goes unweighed, as no pin says which of its extents the line still has.
 	m.forfeit(state, forfeits{noUndo: clock.Now().Add(-state.ReadGrace())})
 	request.Verdict, request.Retired = m.verdicts()
-	lots := m.collectAll(ctx, state, request)
-	chosen := chooseForfeits(m.Disks.Usage(ctx, request.Tight), lots, clock.Now().Add(-state.ReadGrace()))
+	chosen := m.choose(ctx, state, request)
+	if len(chosen) > 0 { // That was by an upper bound, which takes no scan of the refs.
+		request.Borrowed = m.borrowed(ctx)
+		chosen = m.choose(ctx, state, request)
+	}
 	chose := len(chosen) > 0
 	if chose || request.Within == 0 {
 		m.askToRetire()
@@ -97,6 +101,31 @@ func (m *roomMaker) makeRoom(ctx context.Context) (time.Duration, error) {
 		return max(took, time.Second), nil
 	}
 	return max(makeRoomEvery-took, took-makeRoomEvery), nil // A long scan earns a long rest.
+}
+
+func (m *roomMaker) choose(ctx context.Context, state *cluster.State, request collectRequest) forfeits {
+	lots := m.collectAll(ctx, state, request)
+	return chooseForfeits(m.Disks.Usage(ctx, request.Tight), lots, clock.Now().Add(-state.ReadGrace()))
+}
+
+// borrowed finds how much refs need of the shared lines that have lost their own. While a shard is down it finds none,
+// and none could be retired.
+func (m *roomMaker) borrowed(ctx context.Context) lenders {
+	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
+	defer cancel()
+	found := lenders{}
+	u, err := (&retirement{Worker: m.Worker}).scan(ctx)
+	if err != nil {
+		note(ctx, "collect", err)
+		return found
+	}
+	for _, key := range u.shared {
+		lines := u.lines[key.repo]
+		if needed := max(lines.reached[key.ID], lines.carried[key.ID]); needed < math.MaxUint32 && len(found) < maxFindings {
+			found[lenderKey(key.repo, key.ID)] = needed
+		}
+	}
+	return found
 }
 
 // forfeit takes over some choices, and adds the earlier ones that the grace period has not overtaken.
