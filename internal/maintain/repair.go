@@ -230,11 +230,17 @@ func (w *Worker) relocate(ctx context.Context, fixes []*repair, nodes func(*repa
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	r, err := w.ObjectDB.RefDB.Relocate(ctx, fixes[0].line.Name, moves...)
+	// A pack only ever goes from its line to a pin, so they are tried in that order.
+	isLeft := func(move refdb.Relocation) bool { return err != nil || !move.Done(r.Line) }
+	inPin, failure := make([]bool, len(moves)), err
+	if wasRead := err == nil || errors.Is(err, refdb.ErrNoLine); wasRead && slices.ContainsFunc(moves, isLeft) {
+		inPin, failure = w.ObjectDB.RefDB.RelocateStandIns(ctx, fixes[0].line.Name, moves...)
+	}
 	for i, fix := range moving {
-		if err == nil && moves[i].Done(r.Line) {
+		if inPin[i] || !isLeft(moves[i]) {
 			fix.pack.Nodes = moves[i].To
 		} else {
-			fix.failure = errors.Join(fix.failure, cmp.Or(err, refdb.ErrOutdated))
+			fix.failure = errors.Join(fix.failure, cmp.Or(failure, refdb.ErrOutdated))
 		}
 	}
 }
@@ -246,7 +252,11 @@ func (w *Worker) explain(ctx context.Context, fix *repair) error {
 	r, err := w.ObjectDB.RefDB.Line(ctx, fix.line.repo, fix.line.Name)
 	same := func(k line.Pack) bool { return k.Name == fix.pack.Name }
 	if errors.Is(err, refdb.ErrNoLine) || err == nil && !slices.ContainsFunc(r.Line.Parts(), same) {
-		return refdb.ErrOutdated
+		pins, err := w.ObjectDB.RefDB.StandIns(ctx, fix.line.repo, fix.line.Name)
+		needs := func(pin *refdb.Record) bool { return slices.ContainsFunc(pin.Needed(), same) }
+		if err == nil && !slices.ContainsFunc(pins, needs) {
+			return refdb.ErrOutdated
+		}
 	}
 	return fmt.Errorf("pack %s of %s: %w", fix.pack.Name, fix.line.Ref, fix.failure)
 }

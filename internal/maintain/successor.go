@@ -92,19 +92,15 @@ func (w *Worker) replacedPacks(ctx context.Context, repo cluster.RepoID, name li
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	replaced := predecessors{}
-	for r, err := range w.ObjectDB.RefDB.Pins(ctx, repo, name.Ref) {
-		if err != nil {
-			return nil, err
-		}
-		if r.Successor != nil && r.Successor.Line == name.ID {
-			replaced[r.Successor.Name] = r.Packs
-		}
+	pins, err := w.ObjectDB.RefDB.StandIns(ctx, repo, name)
+	for _, r := range pins {
+		replaced[r.Successor.Name] = r.Packs
 	}
-	return replaced, nil
+	return replaced, err
 }
 
 // remake puts a new pack on the nodes in the place of one that the bucket has lost, if pins still keep what that was
-// made from. It does not swap those packs back in unread. Their copies may be gone, since no one repairs them, and
+// made from. It does not swap those packs back in unread. Their copies may be gone, and
 // the lost pack may yet return, as in a move of the bucket.
 func (w *Worker) remake(ctx context.Context, p linePack) error {
 	replaced, err := w.replacedPacks(ctx, p.pack.Name.Repo, p.line)

@@ -8,6 +8,28 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
+// standInOwner begins the Owner of a stand-in's holding, where that of a line's own pack has the kind of its key.
+const standInOwner = 0xff
+
+// Needed returns the parts that should have all their copies for a record's sake: those that its line awaits, or the
+// stand-ins on the nodes from which its Successor could be made again.
+func (r *Record) Needed() (parts []line.Pack) {
+	if r.Line != nil {
+		return r.Line.Awaited()
+	}
+	if r.Successor == nil {
+		return nil
+	}
+	for _, at := range r.Packs {
+		for part := range at.Parts {
+			if !part.InBucket() {
+				parts = append(parts, line.Pack{Location: part})
+			}
+		}
+	}
+	return parts
+}
+
 // Holdings is the refstore.Holder. It leaves out the packs that only slow readers need, and those in the bucket.
 func Holdings(e refstore.Entry) (holdings []refstore.Holding) {
 	r, err := Decode(e)
@@ -19,6 +41,12 @@ func Holdings(e refstore.Entry) (holdings []refstore.Holding) {
 		return unsettled(packstore.Name{Repo: e.Key.Repo, Slot: e.Key.Slot()})
 	case r.Kind == WriteLease:
 		return unsettled(r.Packs[0].Name)
+	case r.Successor != nil:
+		owner := slices.Concat([]byte{standInOwner}, r.Successor.Line[:], []byte(r.Ref()))
+		for _, k := range r.Needed() {
+			holdings = append(holdings, refstore.Holding{Location: k.Location, Owner: owner})
+		}
+		return holdings
 	case r.Line == nil:
 		return nil
 	}
