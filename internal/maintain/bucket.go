@@ -80,7 +80,7 @@ func (b *bucketOwner) scanBucket(ctx context.Context) (time.Duration, error) {
 	for slots := b.slots(b.Catalog.State()); len(slots) > 0; {
 		scan, err := b.scanSlots(ctx, nil, slots, func(scan *shardScan, r *refdb.Record) {
 			for _, k := range r.Line.Packs {
-				if !k.InBucket() || !lasting(r) {
+				if mayChange := k.Lost || markable(r); !k.InBucket() || !mayChange {
 					continue
 				}
 				bytes += k.Size + scrubRequestBytes

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -68,6 +67,8 @@ func (w *Worker) scanAgainst(
 	scan.watermarks, err = w.Refs.ScanShard(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
 		if r := scan.examine(e); r != nil && r.Line != nil {
 			examineLine(scan, r)
+		} else if r != nil {
+			scan.checkCopies(r)
 		}
 		if scan.records%recordsPerYield == 0 {
 			admit.Yield(ctx)
@@ -121,9 +122,9 @@ func (scan *shardScan) examine(e refstore.Entry) *refdb.Record {
 	return r
 }
 
-// checkCopies notes the nodes of a line, and whether it needs repair.
+// checkCopies notes the nodes of a record's packs, and whether those need repair.
 func (scan *shardScan) checkCopies(r *refdb.Record) {
-	for _, k := range r.Line.Awaited() {
+	for _, k := range r.Needed() {
 		if k.InBucket() {
 			continue
 		}
@@ -143,9 +144,7 @@ func (scan *shardScan) checkCopies(r *refdb.Record) {
 func (s *shardOwner) examineLine(scan *shardScan, r *refdb.Record) {
 	key := lineKey{r.Key.Repo, r.Line.Name}
 	scan.checkCopies(r)
-	if lasting(r) {
-		scan.checkLost(r.Line)
-	}
+	scan.checkLost(r)
 	if r.Line.Shared() {
 		scan.shared.add(key)
 	}
@@ -154,10 +153,12 @@ func (s *shardOwner) examineLine(scan *shardScan, r *refdb.Record) {
 	}
 }
 
-// checkLost counts a line's lost packs, and suspects those with a part of which no pack node has a sound copy.
-func (scan *shardScan) checkLost(l *line.Line) {
+// checkLost suspects the packs of a line whose marks disagree with the pack nodes. It counts only the lost packs of lasting
+// lines, so that to give up a ref ends the alarm.
+func (scan *shardScan) checkLost(r *refdb.Record) {
+	l := r.Line
 	for _, k := range l.Packs {
-		if k.Lost {
+		if k.Lost && lasting(r) {
 			scan.lostPacks++
 		}
 		found, missing := true, false
@@ -166,12 +167,16 @@ func (scan *shardScan) checkLost(l *line.Line) {
 				found, missing = false, missing || scan.shouldHaveSeen(part)
 			}
 		}
-		isMismarked := k.Lost && found || !k.Lost && missing
+		isMismarked := k.Lost && found || !k.Lost && missing && markable(r)
 		if !k.InBucket() && isMismarked {
 			scan.suspects.add(linePack{l.Name, k})
 		}
 	}
 }
+
+// markable reports whether a scan may mark a record's packs as lost. Those of the ref log are left to fsck, since a mend
+// gives up the marked ones for good. A mark comes off in any record.
+func markable(r *refdb.Record) bool { return r.Kind != refdb.Archive }
 
 // shouldHaveSeen reports whether a part is older than the inventory, and all its nodes that may answer did.
 func (scan *shardScan) shouldHaveSeen(part packstore.Location) bool {
