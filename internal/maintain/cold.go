@@ -132,7 +132,7 @@ func (c *compressor) write(ctx context.Context, e objectdb.Entry) error {
 	var better []byte
 	diffable := (e.Type == object.TypeTree || e.Type == object.TypeBlob) && e.Size <= maxColdObjectBytes
 	if tooDeep := as.depth > pack.MaxDepth; tooDeep || diffable && e.Position > c.line.Cold {
-		o, err := e.Object(ctx)
+		o, err := e.Glance(ctx)
 		if err != nil {
 			return err
 		}
@@ -207,7 +207,7 @@ func (c *compressor) delta(ctx context.Context, baseID object.ID, o objectdb.Obj
 	if err != nil || e.Type != o.Type || e.Size > maxColdObjectBytes {
 		return nil, err
 	}
-	base, err := objectdb.Entry{Entry: e, Line: c.line, Pack: c.from}.Object(ctx)
+	base, err := objectdb.Entry{Entry: e, Line: c.line, Pack: c.from}.Glance(ctx)
 	if err != nil {
 		return nil, err
 	}

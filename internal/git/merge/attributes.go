@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"context"
 	"regexp"
 	"slices"
@@ -29,6 +30,10 @@ const (
 	// compileRatio is the work of turning a byte of a pattern into a matcher.
 	compileRatio = 256
 	blanks       = " \t\r\n"
+
+	// The memory of a rule and of each of its words, and that of a matcher and of each byte of its pattern.
+	ruleBytes, wordBytes       = 80, 16
+	matcherBytes, matcherRatio = 2 << 10, 256
 )
 
 // Attributes reads the .gitattributes files of a tree, as gitattributes(5) describes them. It
@@ -45,14 +50,30 @@ type folderRules struct {
 	path  string
 	tree  []byte
 	rules []*rule
+	// memory has all of these, for as long as the folder is open.
+	memory scratch
 }
 
 // A rule is one line of a .gitattributes file.
 type rule struct {
 	pattern     string
 	assignments []string
-	// matcher is compiled at the first use.
+	// matcher is compiled at the first use, unless the pattern is literal.
 	matcher *regexp.Regexp
+}
+
+// matches takes a path from the rule's own folder.
+func (r *rule) matches(path string) bool {
+	if r.matcher != nil {
+		return r.matcher.MatchString(bytesAsRunes(path))
+	}
+	above, found := strings.CutSuffix(path, strings.TrimPrefix(r.pattern, "/"))
+	isDeeper := strings.HasSuffix(above, "/") && matchesAtAnyDepth(r.pattern)
+	return found && (above == "" || isDeeper)
+}
+
+func matchesAtAnyDepth(pattern string) bool {
+	return !strings.Contains(strings.TrimSuffix(pattern, "/"), "/")
 }
 
 // NewAttributes returns the attributes of a tree.
@@ -80,11 +101,14 @@ func (a *Attributes) get(ctx context.Context, path, name string) (string, error)
 				below = strings.TrimSuffix(below, "/")
 			}
 			work := len(r.pattern) * len(path)
-			if r.matcher == nil {
+			if r.matcher == nil && strings.ContainsAny(r.pattern, `*?[\`) {
+				if err := folder.memory.Keep(ctx, matcherBytes+matcherRatio*len(r.pattern)); err != nil {
+					return unspecified, err
+				}
 				work += len(r.pattern) * compileRatio
 				r.matcher = compilePattern(r.pattern)
 			}
-			if r.matcher.MatchString(bytesAsRunes(below)) {
+			if r.matches(below) {
 				work += pathBytes * a.assign(states, r.assignments)
 			}
 			if err := a.objects.Work(ctx, work); err != nil {
@@ -125,16 +149,25 @@ func (a *Attributes) enter(ctx context.Context, path string) error {
 	depth := 0
 	for folder := range folders(path) {
 		if depth == len(a.above) || a.above[depth].path != folder {
+			a.leave(ctx, depth)
 			opened, err := a.open(ctx, parent, folder)
 			if err != nil {
 				return err
 			}
-			a.above = append(a.above[:depth], opened)
+			a.above = append(a.above, opened)
 		}
 		parent, depth = a.above[depth], depth+1
 	}
-	a.above = a.above[:depth]
+	a.leave(ctx, depth)
 	return a.objects.Work(ctx, depth*len(path))
+}
+
+// leave closes all but the outermost folders.
+func (a *Attributes) leave(ctx context.Context, outermost int) {
+	for _, folder := range a.above[outermost:] {
+		folder.memory.end(ctx)
+	}
+	a.above = slices.Delete(a.above, outermost, len(a.above))
 }
 
 // open reads the rules of a folder, given those of the folder above it, if there is one.
@@ -146,13 +179,17 @@ func (a *Attributes) open(ctx context.Context, parent *folderRules, folder strin
 		}
 		id = lookUp(parent.tree, baseName(strings.TrimSuffix(folder, "/")), object.TypeTree).id
 	}
-	trees, err := readTrees(ctx, a.objects, folder, [3]object.ID{id})
-	f := &folderRules{path: folder, tree: trees[0]}
+	f := &folderRules{path: folder, memory: scratch{Objects: a.objects}}
+	trees, err := readTrees(ctx, &f.memory, folder, [3]object.ID{id})
+	f.tree = trees[0]
 	if file := lookUp(f.tree, ".gitattributes", object.TypeBlob); file.regular() {
 		var text []byte
-		text, err = a.objects.Read(ctx, file.id)
+		text, err = f.memory.Read(ctx, file.id)
 		if err == nil {
 			err = a.objects.Work(ctx, 16*len(text))
+		}
+		if err == nil {
+			err = f.memory.Keep(ctx, parsedBytes(text))
 		}
 		if err == nil {
 			f.rules = a.parse(string(text), parent == nil)
@@ -175,6 +212,15 @@ func lookUp(tree []byte, name string, t object.Type) entry {
 }
 
 var validAssignment = regexp.MustCompile(`^[-!]?[\w.][-\w.]*(=|$)`)
+
+// parsedBytes is the most memory that the rules of a file can take, before any is compiled.
+func parsedBytes(text []byte) int {
+	sum := len(text) + ruleBytes*(bytes.Count(text, []byte("\n"))+1)
+	for _, blank := range []byte(blanks) {
+		sum += wordBytes * bytes.Count(text, []byte{blank})
+	}
+	return sum
+}
 
 // parse returns the rules of a file. Only the top folder's may define macros.
 func (a *Attributes) parse(text string, top bool) (rules []*rule) {
@@ -218,7 +264,7 @@ var (
 func compilePattern(pattern string) *regexp.Regexp {
 	var expression strings.Builder
 	expression.WriteString(`(?s)^`)
-	if !strings.Contains(strings.TrimSuffix(pattern, "/"), "/") {
+	if matchesAtAnyDepth(pattern) {
 		expression.WriteString(`(.*/)?`)
 	}
 	pieces := patternPiece.FindAllString(bytesAsRunes(strings.TrimPrefix(pattern, "/")), -1)

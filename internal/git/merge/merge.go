@@ -10,8 +10,9 @@
 //	text.go        merge one file's lines, with the diffs of histogram.go and myers.go
 //	patch.go       tell whether two commits make the same change, as a rebase must
 //	compare.go     list the files of "git diff", whose lines unified.go prints
+//	memory.go      count what all of these keep
 //
-// The package does no I/O but through Objects, and reports all its work there.
+// The package does no I/O but through Objects, and reports all its work and memory there.
 package merge
 
 import (
@@ -26,11 +27,15 @@ import (
 type Objects interface {
 	// Size returns the length of a blob, without reading it.
 	Size(ctx context.Context, id object.ID) (int64, error)
+	// Read counts the length of its result as Keep does.
 	Read(ctx context.Context, id object.ID) ([]byte, error)
 	// Write makes an object. Previous is the version that it replaces, which may be zero.
 	Write(ctx context.Context, t object.Type, data []byte, previous Version) (object.ID, error)
 	// Work is told of all work other than reading and writing, as the bytes that could be hashed meanwhile.
 	Work(ctx context.Context, bytes int) error
+	// Keep is told of memory before it is taken. That counts until the merge ends, unless it is released.
+	Keep(ctx context.Context, bytes int) error
+	Release(ctx context.Context, bytes int)
 }
 
 // Version is an object and its content.
@@ -71,6 +76,9 @@ func TreesFavouringOurs(ctx context.Context, objects Objects, base, ours, theirs
 }
 
 func (m *treeMerge) run(ctx context.Context, checkedOut object.ID) (object.ID, []Conflict, error) {
+	memory := &scratch{Objects: m.objects}
+	defer memory.end(ctx)
+	m.objects = memory
 	m.attributes = NewAttributes(m.objects, checkedOut)
 	tree, err := m.folder(ctx, "", m.roots)
 	if err == nil && len(m.removals) > 0 {
@@ -153,12 +161,18 @@ func (m *treeMerge) folder(ctx context.Context, path string, ids [3]object.ID) (
 	if err != nil {
 		return object.ID{}, err
 	}
-	merged := make([]byte, 0, len(trees[sideOurs])+max(0, len(trees[sideTheirs])-len(trees[sideBase])))
+	memory := scratch{Objects: m.objects}
+	defer memory.end(ctx)
+	mergedBytes := len(trees[sideOurs]) + max(0, len(trees[sideTheirs])-len(trees[sideBase]))
+	if err := memory.Keep(ctx, mergedBytes); err != nil {
+		return object.ID{}, err
+	}
+	merged := make([]byte, 0, mergedBytes)
 	// A file and a folder of one name are merged apart, and conflict only if both remain.
 	files := map[string]bool{}
 	gainedFile := false
 	err = align(trees, &merged, func(name string, sides [3]entry) (err error) {
-		if err := m.objects.Work(ctx, pathBytes+len(path)); err != nil {
+		if err := notePath(ctx, m.objects, path, name); err != nil {
 			return err
 		}
 		var e entry
@@ -185,6 +199,7 @@ func (m *treeMerge) folder(ctx context.Context, path string, ids [3]object.ID) (
 	if err != nil || len(merged) == 0 {
 		return object.ID{}, err
 	}
+	memory.end(ctx) // Write counts it anew.
 	return m.objects.Write(ctx, object.TypeTree, merged, Version{ids[sideOurs], trees[sideOurs]})
 }
 
@@ -237,14 +252,19 @@ func (m *treeMerge) text(ctx context.Context, path string, ids [3]object.ID) (ob
 		m.disagree(path, ".gitattributes names a merge driver, which only you can run")
 		return ours, nil
 	}
+	memory := &scratch{Objects: m.objects}
+	defer memory.end(ctx)
 	var texts [3][]byte
 	for side, id := range ids {
-		text, ok, err := readBlob(ctx, m.objects, id)
+		text, ok, err := readBlob(ctx, memory, id)
 		texts[side] = text
 		if !ok {
 			m.disagree(path, "too large to merge here")
 			return ours, err
 		}
+	}
+	if err := memory.Keep(ctx, comparisonBytes(texts[:]...)); err != nil {
+		return ours, err
 	}
 	merged, steps, ok := mergeLines(texts[sideBase], texts[sideOurs], texts[sideTheirs], m.favourOurs)
 	if err := m.objects.Work(ctx, steps); err != nil || !ok {

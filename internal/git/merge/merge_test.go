@@ -26,6 +26,10 @@ func newMemory() *memory { return &memory{objects: map[object.ID][]byte{}} }
 
 func (m *memory) Work(context.Context, int) error { return nil }
 
+func (m *memory) Keep(context.Context, int) error { return nil }
+
+func (m *memory) Release(context.Context, int) {}
+
 func (m *memory) Size(_ context.Context, id object.ID) (int64, error) {
 	return int64(len(m.objects[id])), nil
 }

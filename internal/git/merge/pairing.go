@@ -156,6 +156,9 @@ func (p *pairing) pairSimilar(ctx context.Context, tails bool) (renames, error) 
 			case len(namesakes) == 1 && len(namedSources[baseName(s.path)]) == 1 && !t.doubtful && score != unknownScore:
 				found[s.path], taken[t] = t.path, true
 			default:
+				if err := p.objects.Keep(ctx, likenessBytes); err != nil {
+					return found, err
+				}
 				guesses[s.path] = append(guesses[s.path], t.path)
 			}
 		}
@@ -198,6 +201,9 @@ func (p *pairing) pairBest(ctx context.Context, sources, targets []*candidate, t
 				return err
 			}
 			if score >= renameScore {
+				if err := p.objects.Keep(ctx, likenessBytes); err != nil {
+					return err
+				}
 				l := new(newLikeness(s, t, score))
 				all, of[s], of[t] = append(all, l), append(of[s], l), append(of[t], l)
 			}

@@ -27,7 +27,9 @@ type PatchID [sha256.Size]byte
 // have the same footprint. It reads no file, and only the first few folders of a large change.
 func Footprint(ctx context.Context, objects Objects, from, to object.ID) (uint64, error) {
 	hash, paths := xxhash.New(), 0
-	for c, err := range changes(ctx, objects, from, to) {
+	memory := &scratch{Objects: objects}
+	defer memory.end(ctx)
+	for c, err := range changes(ctx, memory, from, to) {
 		if err != nil {
 			return 0, err
 		}
@@ -44,7 +46,10 @@ func Footprint(ctx context.Context, objects Objects, from, to object.ID) (uint64
 // may be zero, have a say in which files are binary.
 func Patch(ctx context.Context, objects Objects, from, to, checkedOut object.ID) (PatchID, error) {
 	hash, attributes := sha256.New(), NewAttributes(objects, checkedOut)
-	for c, err := range changes(ctx, objects, from, to) {
+	defer attributes.leave(ctx, 0)
+	memory := &scratch{Objects: objects}
+	defer memory.end(ctx)
+	for c, err := range changes(ctx, memory, from, to) {
 		if err == nil {
 			c.writeHeader(hash)
 			err = c.writeBody(ctx, hash, attributes)
@@ -65,12 +70,14 @@ func (c change) writeHeader(w io.Writer) {
 
 // writeBody writes the hunks of a text, and the ids of anything else.
 func (c change) writeBody(ctx context.Context, w io.Writer, attributes *Attributes) error {
+	memory := &scratch{Objects: attributes.objects}
+	defer memory.end(ctx)
 	var texts [2][]byte
 	for i, e := range []entry{c.old, c.new} {
 		var isText bool
 		var err error
 		if e.mode != object.ModeSubmodule {
-			texts[i], isText, err = readBlob(ctx, attributes.objects, e.id)
+			texts[i], isText, err = readBlob(ctx, memory, e.id)
 		}
 		if isText {
 			var isBinary bool
@@ -81,6 +88,9 @@ func (c change) writeBody(ctx context.Context, w io.Writer, attributes *Attribut
 			fmt.Fprint(w, c.old.id, c.new.id)
 			return err
 		}
+	}
+	if err := memory.Keep(ctx, comparisonBytes(texts[:]...)); err != nil {
+		return err
 	}
 	var d dictionary
 	before, after := d.split(texts[0]), d.split(texts[1])

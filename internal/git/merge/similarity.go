@@ -21,6 +21,8 @@ const (
 	// The work of looking at a pair, and of sketching each byte.
 	pairBytes   = 64
 	sketchRatio = 4
+	// The memory of a bucket in a sketch, and while the sketch is made.
+	bucketBytes, sketchingBytes = 12, 64
 )
 
 // A sketch is how many bytes a file has in each bucket of chunks. The similarity of two files is the bytes
@@ -92,7 +94,13 @@ func (p *pairing) read(ctx context.Context, c *candidate) error {
 	if c.sketch.buckets != nil {
 		return nil
 	}
-	data, err := p.objects.Read(ctx, c.id)
+	memory := scratch{Objects: p.objects}
+	defer memory.end(ctx)
+	data, err := memory.Read(ctx, c.id)
+	mostBuckets := min(len(data)/chunkBytes+bytes.Count(data, []byte("\n"))+1, chunkBuckets)
+	if err == nil {
+		err = memory.Keep(ctx, len(data)+sketchingBytes*mostBuckets)
+	}
 	if err == nil && bytes.Contains(data, []byte("\r\n")) { // Text is compared without carriage returns.
 		var isBinary bool
 		if isBinary, err = p.attributes.binary(ctx, c.path, data); !isBinary {
@@ -120,6 +128,10 @@ func (p *pairing) read(ctx context.Context, c *candidate) error {
 		}
 		buckets[number] = b
 	}
+	if err := p.objects.Keep(ctx, bucketBytes*len(buckets)); err != nil {
+		return err
+	}
+	c.sketch.buckets = make([]bucket, 0, len(buckets))
 	for _, number := range slices.Sorted(maps.Keys(buckets)) {
 		c.sketch.buckets = append(c.sketch.buckets, buckets[number])
 	}

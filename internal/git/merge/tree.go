@@ -10,7 +10,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 )
 
-// pathBytes is the work of handling one path at which trees differ, besides the length of the path.
+// pathBytes is the work and the memory of handling one path at which trees differ, besides the length of the path.
 const pathBytes = 256
 
 // entry is what one tree has at a name. The zero entry is nothing.
@@ -168,7 +168,7 @@ func changes(ctx context.Context, objects Objects, from, to object.ID) iter.Seq2
 				return err
 			}
 			return align(trees, nil, func(name string, sides [3]entry) error {
-				switch err := objects.Work(ctx, pathBytes+len(path)); {
+				switch err := notePath(ctx, objects, path, name); {
 				case err != nil || sides[0] == sides[1]:
 					return err
 				case strings.HasSuffix(name, "/"):

@@ -26,12 +26,14 @@ func Unify(ctx context.Context, objects Objects, attributes *Attributes, d Diffe
 	if d.Old.ID == d.New.ID {
 		return u, nil
 	}
+	memory := &scratch{Objects: objects}
+	defer memory.end(ctx)
 	var texts [2][]byte
 	for i, f := range []File{d.Old, d.New} {
 		fits := true
 		if f.Mode == object.ModeSubmodule {
 			texts[i] = fmt.Appendf(nil, "Subproject commit %s\n", f.ID)
-		} else if texts[i], fits, err = readBlob(ctx, objects, f.ID); err != nil {
+		} else if texts[i], fits, err = readBlob(ctx, memory, f.ID); err != nil {
 			return u, err
 		}
 		if !fits || bytes.Count(texts[i], []byte("\n")) > MaxLines {
@@ -43,6 +45,9 @@ func Unify(ctx context.Context, objects Objects, attributes *Attributes, d Diffe
 		if u.Binary, err = attributes.binary(ctx, f.Path, texts[i]); u.Binary || err != nil {
 			return u, err
 		}
+	}
+	if err := memory.Keep(ctx, comparisonBytes(texts[:]...)); err != nil {
+		return u, err
 	}
 	var p printer
 	p.before, p.after = p.split(texts[0]), p.split(texts[1])

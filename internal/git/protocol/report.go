@@ -38,6 +38,9 @@ func (r *Report) Write(w *Writer, asked Capabilities) {
 		w.Line("unpack ", oneLine(r.UnpackError))
 	}
 	for _, result := range r.Results {
+		if len(w.buf) > reportPieceBytes {
+			_ = w.Send() // The last Send reports a failure.
+		}
 		if result.Reason != "" {
 			w.Line("ng ", result.Ref, " ", oneLine(result.Reason))
 			continue
@@ -51,6 +54,9 @@ func (r *Report) Write(w *Writer, asked Capabilities) {
 	}
 	w.Flush()
 }
+
+// A report of over reportPieceBytes is sent in pieces, so that it is never all in memory.
+const reportPieceBytes = 32 << 10
 
 func oneLine(message string) string { return strings.ReplaceAll(clip(message), "\n", " ") }
 

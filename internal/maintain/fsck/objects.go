@@ -71,7 +71,7 @@ func (w walker) prove(ctx context.Context, e objectdb.Entry) (proof, error) {
 	from, err := w.findBase(ctx, e, baseID)
 	var base objectdb.Object
 	if err == nil && !baseID.IsZero() {
-		if base, err = from.Object(ctx); err == nil {
+		if base, err = from.Glance(ctx); err == nil {
 			data, err = packfile.ApplyDelta(base.Data, data)
 		}
 	}

@@ -33,8 +33,17 @@ const (
 // pays, since few will ask again.
 var longChainDeltas = limit.Of(4, 2)
 
-// Object returns the content of the entry, following its deltas as far as the caches lack them.
+// Object returns the content of the entry, which counts as kept until the request ends.
 func (e Entry) Object(ctx context.Context) (Object, error) {
+	if err := budget.Keep(ctx, e.Size); err != nil {
+		return Object{}, err
+	}
+	return e.Glance(ctx)
+}
+
+// Glance is Object for a caller who has counted the entry's size already, or has bounded it and soon lets go of the
+// content. It follows the entry's deltas as far as the caches lack them.
+func (e Entry) Glance(ctx context.Context) (Object, error) {
 	o, deltas, err := e.rebuild(ctx)
 	r := e.Line.reader
 	worthKeeping := deltas >= max(longChainDeltas, len(o.Data)/stepBytes) && e.Line.Shared()

@@ -185,16 +185,28 @@ func (e Entry) On(ctx context.Context, r *Reader) (Entry, error) {
 }
 
 // Object returns the content of an object that the caller knows the scope to hold. It does not show
-// that it does: the answer may come from the cache, or from a snapshot.
+// that it does: the answer may come from the cache, or from a snapshot. The content counts as kept until the request ends.
 func (s Scope) Object(ctx context.Context, id object.ID) (Object, error) {
+	return s.ObjectWithin(ctx, id, budget.Keep)
+}
+
+// ObjectWithin is Object for a caller who counts the content in another way, such as a budget.Room. Charge comes before
+// anything is inflated, so a request that must wait for memory has none of it yet.
+func (s Scope) ObjectWithin(ctx context.Context, id object.ID, charge func(context.Context, int64) error) (Object, error) {
 	if o, ok := s.atHand(ctx, id); ok {
+		if err := charge(ctx, int64(len(o.Data))); err != nil {
+			return Object{}, err
+		}
 		return o, budget.Work(ctx, len(o.Data)/copiesPerInflation+budget.StepBytes)
 	}
 	e, err := s.Entry(ctx, id)
+	if err == nil {
+		err = charge(ctx, e.Size)
+	}
 	if err != nil {
 		return Object{}, err
 	}
-	return e.Object(ctx)
+	return e.Glance(ctx)
 }
 
 func (s Scope) atHand(ctx context.Context, id object.ID) (Object, bool) {
@@ -230,7 +242,7 @@ func (s Scope) Load(ctx context.Context, id object.ID) ([]byte, error) {
 // Load is Object for a caller who works on the content for a while, and then releases its length from the budget.
 func (e Entry) Load(ctx context.Context) ([]byte, error) {
 	return budget.Load(ctx, e.Size, func() ([]byte, error) {
-		o, err := e.Object(ctx)
+		o, err := e.Glance(ctx)
 		return o.Data, err
 	})
 }

@@ -31,7 +31,10 @@ type repoCommit struct {
 func (r request) presentCommits(ctx context.Context, commits ...objectdb.Root) (shown []repoCommit, err error) {
 	shown = make([]repoCommit, len(commits))
 	for i, commit := range commits {
-		shown[i] = repoCommit{pointer: r.pointToCommits("/commits/", commit.ID)[0], Parents: r.pointToCommits("/commits/", commit.Parents...)}
+		shown[i].pointer = r.pointToCommit("/commits/", commit.ID)
+		if shown[i].Parents, err = r.pointToParents(ctx, "/commits/", commit); err != nil {
+			break
+		}
 		if shown[i].Commit, err = r.readCommitText(ctx, commit); err != nil {
 			break
 		}

@@ -113,11 +113,12 @@ func (s snapshot) folder(ctx context.Context, folder browse.File) (any, error) {
 	p := s.paged(maxFolderItems, maxFolderItems)
 	p.size = maxFolderItems
 	files, more, err := s.List(ctx, folder, false, p.start(), p.size)
-	shown := s.present(folder, 0)
-	p.more, shown.Entries = more, make([]content, len(files))
-	for i, f := range files {
-		shown.Entries[i] = s.present(f.File, f.Size)
+	if err != nil {
+		return nil, err
 	}
+	shown := s.present(folder, 0)
+	p.more = more
+	shown.Entries, err = presentAll(ctx, files, func(f browse.Listed) content { return s.present(f.File, f.Size) })
 	if s.media() == "object" {
 		return shown, err
 	}

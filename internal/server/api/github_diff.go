@@ -76,7 +76,7 @@ func (c commitDiff) files(ctx context.Context, differences []merge.Difference) (
 		if len(lines.Hunks) <= min(maxPatchBytes, roomBytes) {
 			f.Patch, roomBytes = strings.TrimSuffix(lines.Hunks, "\n"), roomBytes-len(lines.Hunks)
 		}
-		if err := cmp.Or(err, budget.Keep(ctx, len(f.Patch))); err != nil {
+		if err := cmp.Or(err, budget.Keep(ctx, budget.EncodedBytes(f))); err != nil {
 			return nil, err
 		}
 		shown[i] = f

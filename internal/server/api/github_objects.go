@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/browse"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 // maxTreeItems is where GitHub truncates a tree.
@@ -112,17 +113,19 @@ func (r *reading) tree(ctx context.Context) (any, error) {
 		id, folder.Path = folder.ID, ""
 	}
 	files, more, err := tree.List(ctx, folder, r.http.URL.Query().Has("recursive"), 0, maxTreeItems)
-	shown := gitTree{pointer{SHA: id, URL: r.objectURL(object.TypeTree, id)}, make([]gitTreeEntry, len(files)), more}
-	for i, f := range files {
+	if err != nil {
+		return nil, err
+	}
+	entries, err := presentAll(ctx, files, func(f browse.Listed) gitTreeEntry {
 		e := gitTreeEntry{Path: f.Path, Mode: fmt.Sprintf("%06o", f.Mode), pointer: r.pointTo(f.Mode.Type(), f.ID)}
 		if f.Mode == object.ModeSubmodule {
 			e.URL = ""
 		} else if f.Mode != object.ModeTree {
-			e.Size = &files[i].Size
+			e.Size = new(f.Size)
 		}
-		shown.Entries[i] = e
-	}
-	return shown, err
+		return e
+	})
+	return gitTree{pointer{SHA: id, URL: r.objectURL(object.TypeTree, id)}, entries, more}, err
 }
 
 var errNoTree = unprocessable("Invalid object requested. SHA must identify a commit or a tree.")
@@ -182,8 +185,16 @@ func (r request) readCommitText(ctx context.Context, commit objectdb.Root) (comm
 	if err != nil {
 		return commitText{}, err
 	}
+	copies := 1
+	encoding, unknown := htmlindex.Get(fmt.Sprintf("%.100s", object.Field(data, "encoding ")))
+	if unknown == nil {
+		copies = 6 // A byte may be decoded as three, which are then copied.
+	}
+	if err := budget.Keep(ctx, copies*len(data)); err != nil {
+		return commitText{}, err
+	}
 	c, err := object.ParseCommit(data)
-	if encoding, unknown := htmlindex.Get(string(object.Field(data, "encoding "))); unknown == nil {
+	if unknown == nil {
 		for _, text := range []*[]byte{&c.Author, &c.Committer, &c.Message} {
 			*text, _ = encoding.NewDecoder().Bytes(*text) // It replaces what it cannot read.
 		}
@@ -224,15 +235,19 @@ func (r *reading) commitObject(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	text, err := r.readCommitText(ctx, commit)
-	return gitCommit{commit.ID, r.htmlURL("/commit/" + commit.ID.String()), text, r.pointToCommits("/git/commits/", commit.Parents...)}, err
+	if err != nil {
+		return nil, err
+	}
+	parents, err := r.pointToParents(ctx, "/git/commits/", commit)
+	return gitCommit{commit.ID, r.htmlURL("/commit/" + commit.ID.String()), text, parents}, err
 }
 
-func (r request) pointToCommits(route string, ids ...object.ID) []pointer {
-	pointers := make([]pointer, len(ids))
-	for i, id := range ids {
-		pointers[i] = pointer{SHA: id, URL: r.apiURL(route + id.String()), HTMLURL: r.htmlURL("/commit/" + id.String())}
-	}
-	return pointers
+func (r request) pointToCommit(route string, id object.ID) pointer {
+	return pointer{SHA: id, URL: r.apiURL(route + id.String()), HTMLURL: r.htmlURL("/commit/" + id.String())}
+}
+
+func (r request) pointToParents(ctx context.Context, route string, commit objectdb.Root) ([]pointer, error) {
+	return presentAll(ctx, commit.Parents, func(id object.ID) pointer { return r.pointToCommit(route, id) })
 }
 
 type gitTag struct {

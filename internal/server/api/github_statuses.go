@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"net/url"
@@ -101,7 +100,11 @@ func (r request) statusesOf(stored ...checks.Status) []Status {
 // createStatus takes an id and no name of a ref, which may have moved since the commit was tested.
 func (s *server) createStatus(ctx context.Context, w http.ResponseWriter, r request) error {
 	var asked NewStatus
-	if err := json.NewDecoder(r.http.Body).Decode(&asked); err != nil { // GitHub ignores other fields, and clients send some.
+	decoder, err := r.decoder()
+	if err != nil {
+		return err
+	}
+	if err := decoder.Decode(&asked); err != nil { // GitHub ignores other fields, and clients send some.
 		return invalid("Problems parsing JSON")
 	}
 	asked.Context = cmp.Or(asked.Context, "default")

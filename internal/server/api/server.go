@@ -3,13 +3,8 @@
 package api
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
-	"io"
-	"log/slog"
-	"maps"
 	"mime"
 	"net/http"
 	"time"
@@ -148,111 +143,6 @@ func (s *server) admitAfresh(r request) error {
 func (s *server) catchUp(ctx context.Context) error {
 	if s.Catalog.CatchUp(ctx) != nil {
 		return gateway.Problemf(http.StatusServiceUnavailable, "%v", catalog.ErrUnavailable)
-	}
-	return nil
-}
-
-// document makes a handler of a function that returns one JSON document.
-func document[T any](answer func(context.Context, request) (T, error)) handler {
-	return buffered(func(ctx context.Context, w http.ResponseWriter, r request) error {
-		body, err := answer(ctx, r)
-		if err == nil {
-			send(w, http.StatusOK, body)
-		}
-		return err
-	})
-}
-
-// plain makes a handler of one that knows nothing of callers, and has them take turns at it.
-func plain(h http.Handler) handler {
-	return buffered(func(_ context.Context, w http.ResponseWriter, r request) error {
-		h.ServeHTTP(w, r.http)
-		return nil
-	})
-}
-
-// buffered makes a handler of work that takes one of the API's permits. It reads the request before that, and sends
-// the answer afterwards, so that a slow client has only memory, out of its credential's share.
-func buffered(work func(context.Context, http.ResponseWriter, request) error) handler {
-	return func(w http.ResponseWriter, r request) error {
-		control := http.NewResponseController(w)
-		_ = control.SetWriteDeadline(time.Time{}) // The answer sets its own.
-		if err := r.readBody(); err != nil {
-			return err
-		}
-		if !r.route.reads() {
-			r.MustTell()
-		}
-		ctx, cancel := context.WithTimeout(r.http.Context(), callTimeout)
-		defer cancel()
-		answer := heldAnswer{header: http.Header{}, status: http.StatusOK}
-		if err := r.InTurn(ctx, func() error { return work(ctx, &answer, r) }); err != nil {
-			return err
-		}
-		if err := r.Hold(r.http.ContentLength + int64(answer.Len())); err != nil && r.route.reads() {
-			return err
-		}
-		_ = control.SetWriteDeadline(time.Now().Add(callTimeout))
-		maps.Copy(w.Header(), answer.header)
-		w.WriteHeader(answer.status)
-		_, _ = answer.WriteTo(w) // A client that has gone needs no answer.
-		return nil
-	}
-}
-
-// heldAnswer is an http.ResponseWriter that never waits.
-type heldAnswer struct {
-	bytes.Buffer
-	header http.Header
-	status int
-}
-
-func (a *heldAnswer) Header() http.Header    { return a.header }
-func (a *heldAnswer) WriteHeader(status int) { a.status = status }
-
-// readBody puts the request's body in memory, and fails if the caller has been revoked meanwhile.
-func (r request) readBody() error {
-	size := min(r.http.ContentLength, r.route.bodyBytes())
-	if size == 0 {
-		return nil
-	} else if size < 0 {
-		size = usualBodyBytes
-	}
-	if err := r.Hold(size); err != nil {
-		return err
-	}
-	in := http.MaxBytesReader(nil, r.http.Body, r.route.bodyBytes())
-	body, err := io.ReadAll(io.LimitReader(in, size+1))
-	if err == nil && int64(len(body)) > size {
-		if err := r.Hold(r.route.bodyBytes()); err != nil {
-			return err
-		}
-		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), in))
-	}
-	if err != nil {
-		return invalid("the body cannot be read: %.200v", err)
-	}
-	r.http.Body, r.http.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-	return r.Recheck()
-}
-
-func send(w http.ResponseWriter, status int, body any) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(callTimeout))
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(status)
-	encoder := json.NewEncoder(w)
-	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(body); err != nil {
-		slog.Debug("an answer was not delivered", "err", err)
-	}
-}
-
-// decode reads the request's body. It refuses unknown fields: a misspelt limit must not be ignored.
-func (r request) decode(into any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, r.http.Body, r.route.bodyBytes()))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil {
-		return invalid("the body cannot be read: %.200v", err)
 	}
 	return nil
 }

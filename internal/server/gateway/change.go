@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -41,6 +42,9 @@ type change struct {
 	quota    push.Quota
 	received func()
 	resent   func(objects, bytes int64)
+
+	// outside is made once, for all the refs that it refuses.
+	outside error
 }
 
 // Swap updates a ref between objects that the repository has, as a push would and by the same rules.
@@ -173,9 +177,22 @@ func (ch *change) check(c *Call, u protocol.Update) error {
 	case !landing && c.Hides(u.Ref):
 		return Problemf(http.StatusForbidden, "this URL is for trunk and %s alone; push any other ref to /%s.git", c.Branch, c.Repo.Name)
 	case !c.Who.MayChange(c.Repo.ID, u.Ref):
-		return Problemf(http.StatusForbidden, "your token or key may change only the refs that match %v", c.Who.Refs)
+		if ch.outside == nil {
+			ch.outside = refuseOutside(c)
+		}
+		return ch.outside
 	}
 	return nil
+}
+
+// refuseOutside is the refusal of a ref that the credential may not change. It is short, since a report repeats it for each.
+func refuseOutside(c *Call) error {
+	const maxQuotedBytes = 200
+	patterns := fmt.Sprint(c.Who.Refs)
+	if len(patterns) > maxQuotedBytes {
+		patterns = "its patterns, which `coppice whoami` lists"
+	}
+	return Problemf(http.StatusForbidden, "your token or key may change only the refs that match %s", patterns)
 }
 
 // admit waits for the permits that the change needs (admission.go).

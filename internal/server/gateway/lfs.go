@@ -131,19 +131,24 @@ var errLFSOperation = Problemf(http.StatusBadRequest, "the operation must be dow
 
 // declineLocks gives the answer after which the stock client stops asking, and says nothing. Told that there are no
 // locks, it would advise at each push to turn locking on.
-func declineLocks(w http.ResponseWriter, _ *http.Request, _ *Call) error {
-	return answerLFS(w, http.StatusNotFound, lfs.Error{Message: "Coppice does not lock files"})
+func declineLocks(w http.ResponseWriter, r *http.Request, _ *Call) error {
+	return answerLFS(r.Context(), w, http.StatusNotFound, lfs.Error{Message: "Coppice does not lock files"})
 }
 
 func refuseMethod(_ http.ResponseWriter, r *http.Request, _ *Call) error {
 	return Problemf(http.StatusMethodNotAllowed, "Git LFS has no use for %.16s here", r.Method)
 }
 
-func answerLFS(w http.ResponseWriter, status int, answer any) error {
+func answerLFS(ctx context.Context, w http.ResponseWriter, status int, answer any) error {
+	text, err := budget.Marshal(ctx, answer)
+	if err != nil {
+		return err
+	}
 	w.Header().Set("Content-Type", lfs.MediaType)
 	w.Header().Set("Cache-Control", "no-store")
 	w.WriteHeader(status)
-	return json.NewEncoder(w).Encode(answer)
+	_, err = w.Write(text)
+	return err
 }
 
 func refuseLFS(w http.ResponseWriter, c *Call, problem *Problem) {

@@ -2,8 +2,8 @@ package gateway
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 
 	"coppice.dev/coppice/internal/cluster/quota"
@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/repo/lfsdb"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 const (
@@ -63,15 +64,20 @@ func (g *Gateway) lfsBatch(w http.ResponseWriter, r *http.Request, c *Call) erro
 		}
 		answer.Objects[i] = o
 	}
-	return answerLFS(w, http.StatusOK, answer)
+	return answerLFS(ctx, w, http.StatusOK, answer)
 }
 
 func readBatch(w http.ResponseWriter, r *http.Request, c *Call) (_ lfs.Operation, files []lfs.Pointer, err error) {
 	if err := c.Hold(maxBatchBytes); err != nil {
 		return "", nil, err
 	}
+	text, unread := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBatchBytes))
+	decoder, err := budget.Decoder(r.Context(), text)
+	if err != nil {
+		return "", nil, err
+	}
 	var batch lfs.Batch
-	switch err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBatchBytes)).Decode(&batch); {
+	switch err := cmp.Or(unread, decoder.Decode(&batch)); {
 	case r.ContentLength > maxBatchBytes, len(batch.Objects) > maxBatchFiles:
 		return "", nil, Problemf(http.StatusRequestEntityTooLarge, "a batch may have %d files", maxBatchFiles)
 	case err != nil:

@@ -78,6 +78,7 @@ func (g *Gateway) report(
 ) (worst error) {
 	report := protocol.Report{Results: make([]protocol.Result, len(results))}
 	var unlisted int
+	quoted := map[string]string{} // Many refs may be refused for one reason.
 	for i, result := range results {
 		report.Results[i].Ref = result.Ref
 		if result.Err == nil && result.Queued != "" {
@@ -92,7 +93,10 @@ func (g *Gateway) report(
 		if worst == nil || problem.Status > problemFrom(worst).Status {
 			worst = result.Err
 		}
-		report.Results[i].Reason = x.quote(problem.Message)
+		if quoted[problem.Message] == "" {
+			quoted[problem.Message] = x.quote(problem.Message)
+		}
+		report.Results[i].Reason = quoted[problem.Message]
 		switch push.ReasonOf(result.Err) {
 		case push.Stale:
 			report.Results[i].Reason = problem.Message // Git knows these words, and adds its own advice.

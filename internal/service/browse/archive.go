@@ -29,6 +29,10 @@ const (
 	archivedFileBytes = 8 << 10
 	// maxLinkBytes is the longest target that a symbolic link can have on Linux.
 	maxLinkBytes = 4096
+	// maxPrefixBytes is the length of the longest path there.
+	maxPrefixBytes = 4096
+	// A zip ends with a directory, for which it keeps zippedFileBytes and the name of each member.
+	zippedFileBytes = 256
 )
 
 // Format is a kind of archive, as "git archive --format" names it.
@@ -64,6 +68,9 @@ type Archive struct {
 
 // Write leaves the archive unfinished if it fails, so that no reader takes that for a whole one.
 func (a Archive) Write(ctx context.Context, w io.Writer, r *objectdb.Reader, commit objectdb.Root) error {
+	if len(a.Prefix) > maxPrefixBytes {
+		return refuse("a prefix can have at most %d bytes", maxPrefixBytes)
+	}
 	tree, err := TreeOf(ctx, commit)
 	if err != nil {
 		return err
@@ -80,7 +87,7 @@ func (a Archive) Write(ctx context.Context, w io.Writer, r *objectdb.Reader, com
 		}
 		x.only = append(x.only, f.Path)
 	}
-	add, finish := startArchive(w, a.Format, commit)
+	add, finish := startArchive(ctx, w, a.Format, commit)
 	if strings.HasSuffix(a.Prefix, "/") {
 		if err := add(member{a.Prefix, archivedModes[object.ModeTree], 0, bytes.NewReader(nil)}); err != nil {
 			return err
@@ -104,7 +111,7 @@ type exporter struct {
 	Tree
 	attributes *merge.Attributes
 	only       []string
-	memory     room
+	memory     budget.Room
 	files      int
 }
 
@@ -146,7 +153,7 @@ func (x *exporter) export(ctx context.Context, f File) (member, error) {
 		m.content, err = blob.open(ctx, &x.memory)
 	default:
 		var data []byte
-		if err = x.memory.fit(ctx, 3*blob.Size); err == nil {
+		if err = x.memory.Fit(ctx, 3*blob.Size); err == nil {
 			data, err = blob.load(ctx, &x.memory)
 		}
 		data = convert(data)
@@ -156,17 +163,20 @@ func (x *exporter) export(ctx context.Context, f File) (member, error) {
 }
 
 // startArchive records the commit's id where Git does, and gives every file its date.
-func startArchive(w io.Writer, format Format, commit objectdb.Root) (add func(member) error, finish func() error) {
+func startArchive(ctx context.Context, w io.Writer, format Format, commit objectdb.Root) (add func(member) error, finish func() error) {
 	date, buffer := time.Unix(commit.Time, 0).UTC(), make([]byte, 32<<10)
 	switch format {
 	case Tarball:
 		compressed := gzip.NewWriter(w)
-		add, finishTar := startArchive(compressed, Tar, commit)
+		add, finishTar := startArchive(ctx, compressed, Tar, commit)
 		return add, func() error { return cmp.Or(finishTar(), compressed.Close()) }
 	case Zip:
 		out := zip.NewWriter(w)
 		_ = out.SetComment(commit.ID.String()) // It is not too long.
 		return func(m member) error {
+			if err := budget.Keep(ctx, zippedFileBytes+len(m.name)); err != nil {
+				return err
+			}
 			header := &zip.FileHeader{Name: m.name, Modified: date, Method: zip.Deflate}
 			header.SetMode(m.mode &^ 0o022)
 			file, err := out.CreateHeader(header)

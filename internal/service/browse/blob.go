@@ -55,22 +55,22 @@ func (b Blob) header(ctx context.Context) (_ packfile.Header, length int, _ erro
 }
 
 // Bytes returns the content, which counts as kept.
-func (b Blob) Bytes(ctx context.Context) ([]byte, error) { return b.load(ctx, new(room)) }
+func (b Blob) Bytes(ctx context.Context) ([]byte, error) { return b.load(ctx, new(budget.Room)) }
 
-func (b Blob) load(ctx context.Context, memory *room) ([]byte, error) {
-	if err := memory.fit(ctx, b.Size); err != nil {
+func (b Blob) load(ctx context.Context, memory *budget.Room) ([]byte, error) {
+	if err := memory.Fit(ctx, b.Size); err != nil {
 		return nil, err
 	}
-	o, err := b.entry.Object(ctx)
+	o, err := b.entry.Glance(ctx)
 	return o.Data, err
 }
 
 // Open returns a reader of the content, however large that is, and whether Git would call it binary.
 func (b Blob) Open(ctx context.Context) (_ io.Reader, binary bool, _ error) {
-	return b.sniff(ctx, new(room))
+	return b.sniff(ctx, new(budget.Room))
 }
 
-func (b Blob) sniff(ctx context.Context, memory *room) (_ io.Reader, binary bool, _ error) {
+func (b Blob) sniff(ctx context.Context, memory *budget.Room) (_ io.Reader, binary bool, _ error) {
 	opened, err := b.open(ctx, memory)
 	if err != nil {
 		return nil, false, err
@@ -80,7 +80,7 @@ func (b Blob) sniff(ctx context.Context, memory *room) (_ io.Reader, binary bool
 	return in, slices.Contains(start, 0), err
 }
 
-func (b Blob) open(ctx context.Context, memory *room) (io.Reader, error) {
+func (b Blob) open(ctx context.Context, memory *budget.Room) (io.Reader, error) {
 	if b.entry.Depth > 0 || b.Size <= pieceBytes {
 		data, err := b.load(ctx, memory)
 		return metered{ctx, bytes.NewReader(data)}, err

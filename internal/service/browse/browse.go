@@ -35,13 +35,11 @@ func refuse(format string, args ...any) error { return Refusal(fmt.Sprintf(forma
 // objects is a scope as package merge reads it.
 type objects struct {
 	objectdb.Scope
-	// The reader holds on to every object of the type kept, and to a few at a time of any other.
-	kept    object.Type
-	passing *room
+	memory *budget.Room
 }
 
 func (t Tree) attributes() *merge.Attributes {
-	return merge.NewAttributes(objects{t.Scope, object.TypeBlob, new(room)}, t.ID)
+	return merge.NewAttributes(objects{t.Scope, new(budget.Room)}, t.ID)
 }
 
 func (o objects) Size(ctx context.Context, id object.ID) (int64, error) {
@@ -50,13 +48,8 @@ func (o objects) Size(ctx context.Context, id object.ID) (int64, error) {
 }
 
 func (o objects) Read(ctx context.Context, id object.ID) ([]byte, error) {
-	found, err := o.Object(ctx, id)
-	if err != nil {
-		return nil, err
-	} else if found.Type == o.kept {
-		return found.Data, budget.Keep(ctx, len(found.Data))
-	}
-	return found.Data, o.passing.fit(ctx, 2*int64(len(found.Data)))
+	found, err := o.ObjectWithin(ctx, id, o.memory.Take)
+	return found.Data, err
 }
 
 func (objects) Write(context.Context, object.Type, []byte, merge.Version) (object.ID, error) {
@@ -65,14 +58,6 @@ func (objects) Write(context.Context, object.Type, []byte, merge.Version) (objec
 
 func (objects) Work(ctx context.Context, bytes int) error { return budget.Work(ctx, bytes) }
 
-// room is memory that is used again and again while the client is waited for. The budget keeps the most that it has held.
-type room struct{ keptBytes int64 }
+func (o objects) Keep(ctx context.Context, bytes int) error { return o.memory.Take(ctx, int64(bytes)) }
 
-func (r *room) fit(ctx context.Context, bytes int64) error {
-	if bytes <= r.keptBytes {
-		return nil
-	}
-	more := bytes - r.keptBytes
-	r.keptBytes = bytes
-	return budget.Keep(ctx, more)
-}
+func (o objects) Release(_ context.Context, bytes int) { o.memory.Give(int64(bytes)) }

@@ -8,6 +8,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 const (
@@ -31,7 +32,7 @@ type Diff struct {
 
 // Compare is "git diff -M".
 func Compare(ctx context.Context, from, to Tree) (*Diff, error) {
-	d := &Diff{objects: objects{slices.Concat(to.Scope, from.Scope), object.TypeTree, new(room)}, attributes: to.attributes()}
+	d := &Diff{objects: objects{slices.Concat(to.Scope, from.Scope), new(budget.Room)}, attributes: to.attributes()}
 	files, whole, err := merge.Compare(ctx, d.objects, d.attributes, from.ID, to.ID, maxComparedPaths)
 	d.Files, d.whole = files[:min(len(files), maxDiffFiles)], whole && len(files) <= maxDiffFiles
 	return d, err
@@ -48,7 +49,7 @@ func (d *Diff) Text(ctx context.Context) (string, error) {
 		return "", ErrDiffTooLarge
 	}
 	var text strings.Builder
-	var memory room
+	var memory budget.Room
 	for _, file := range d.Files {
 		parts := []merge.Difference{file}
 		if absent := (File{Path: file.New.Path}); file.ChangesType() {
@@ -68,7 +69,7 @@ func (d *Diff) Text(ctx context.Context) (string, error) {
 				return "", ErrDiffTooLarge
 			}
 		}
-		if err := memory.fit(ctx, int64(text.Len())); err != nil {
+		if err := memory.Fit(ctx, int64(text.Cap())); err != nil {
 			return "", err
 		}
 	}
@@ -85,7 +86,7 @@ func (d *Diff) isBinary(ctx context.Context, file merge.Difference) (bool, error
 		if err != nil {
 			return false, err
 		}
-		if _, binary, err := blob.sniff(ctx, d.objects.passing); binary || err != nil {
+		if _, binary, err := blob.sniff(ctx, d.objects.memory); binary || err != nil {
 			return binary, err
 		}
 	}

@@ -112,9 +112,9 @@ func (e *editor) folder(ctx context.Context, path string, id object.ID, edits []
 		name, _, _ := strings.Cut(edit.Path[len(path):], "/")
 		byName[name] = append(byName[name], edit)
 	}
-	old, err := e.Tree.entries(ctx, File{Mode: object.ModeTree, ID: id})
+	old, err := e.Tree.entries(ctx, File{Mode: object.ModeTree, ID: id}, new(budget.Room))
 	if err == nil {
-		err = budget.Keep(ctx, 2*len(old)+fileBytes*len(edits))
+		err = budget.Keep(ctx, len(old)+fileBytes*len(edits))
 	}
 	if err != nil {
 		return id, err

@@ -12,7 +12,6 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/support/budget"
 )
 
 // Ref returns the record of the first of some refs that exists. Their names need not be valid.
@@ -132,8 +131,5 @@ func parent(ctx context.Context, root objectdb.Root, number int) (objectdb.Root,
 // Text returns the content of a commit or a tag, which counts as kept.
 func Text(ctx context.Context, root objectdb.Root) ([]byte, error) {
 	o, err := objectdb.Scope{{Line: root.Line, After: root.Position - 1, Last: root.Position}}.Object(ctx, root.ID)
-	if err != nil {
-		return nil, err
-	}
-	return o.Data, budget.Keep(ctx, len(o.Data))
+	return o.Data, err
 }

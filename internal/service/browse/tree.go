@@ -56,7 +56,11 @@ func splitPath(path string) []string {
 
 // child returns the zero File if folder is none, or lacks the name.
 func (t Tree) child(ctx context.Context, folder File, name string) (File, error) {
-	data, err := t.entries(ctx, folder)
+	if !hasEntries(folder) {
+		return File{}, nil
+	}
+	data, err := t.Scope.Load(ctx, folder.ID)
+	defer budget.Release(ctx, len(data))
 	for len(data) > 0 && err == nil {
 		var e object.TreeEntry
 		e, data, err = object.NextEntry(data)
@@ -67,12 +71,14 @@ func (t Tree) child(ctx context.Context, folder File, name string) (File, error)
 	return File{}, err
 }
 
-// entries returns the content of a folder's tree, and nothing for any other file.
-func (t Tree) entries(ctx context.Context, folder File) ([]byte, error) {
-	if folder.Mode != object.ModeTree || folder.ID.IsZero() {
+func hasEntries(f File) bool { return f.Mode == object.ModeTree && !f.ID.IsZero() }
+
+// entries returns the content of a folder's tree, which it takes from memory, and nothing for any other file.
+func (t Tree) entries(ctx context.Context, folder File, memory *budget.Room) ([]byte, error) {
+	if !hasEntries(folder) {
 		return nil, nil
 	}
-	tree, err := t.Scope.Object(ctx, folder.ID)
+	tree, err := t.Scope.ObjectWithin(ctx, folder.ID, memory.Take)
 	return tree.Data, err
 }
 
@@ -82,14 +88,15 @@ func fileIn(folder File, e object.TreeEntry) File {
 
 // walk visits what is below a folder, in Git's order. As with fs.WalkDir, visit may return fs.SkipDir.
 func (t Tree) walk(ctx context.Context, top File, visit func(File) error) error {
-	var above room
-	var descend func(folder File, heldBytes int) error
-	descend = func(folder File, heldBytes int) error {
-		data, err := t.entries(ctx, folder)
-		heldBytes += len(data) + len(folder.Path) + budget.StepBytes
-		if err == nil {
-			err = above.fit(ctx, int64(heldBytes))
+	var above budget.Room
+	var descend func(folder File) error
+	descend = func(folder File) error {
+		levelBytes := int64(len(folder.Path) + budget.StepBytes)
+		if err := above.Take(ctx, levelBytes); err != nil {
+			return err
 		}
+		data, err := t.entries(ctx, folder, &above)
+		defer above.Give(levelBytes + int64(len(data)))
 		for len(data) > 0 && err == nil {
 			var e object.TreeEntry
 			if e, data, err = object.NextEntry(data); err != nil {
@@ -102,12 +109,12 @@ func (t Tree) walk(ctx context.Context, top File, visit func(File) error) error 
 			if errors.Is(err, fs.SkipDir) {
 				err = nil
 			} else if err == nil && f.Mode == object.ModeTree {
-				err = descend(f, heldBytes)
+				err = descend(f)
 			}
 		}
 		return err
 	}
-	return descend(top, 0)
+	return descend(top)
 }
 
 // Listed is a file, and its size if it is a blob.

@@ -120,7 +120,7 @@ func warm(ctx context.Context, scope objectdb.Scope, ids []object.ID) {
 	entries, _ := scope.FindEntries(ctx, ids) // The walk meets a failure again.
 	objectdb.Warm(ctx, maps.Values(entries), func(e objectdb.Entry) (err error) {
 		if e.Type == object.TypeTree && e.Size <= maxTreeBytes {
-			_, err = e.Object(ctx)
+			_, err = e.Glance(ctx)
 		} else {
 			_, err = e.Header(ctx)
 		}

@@ -209,11 +209,11 @@ func (e *encoding) delta(ctx context.Context, stored objectdb.Entry) ([]byte, er
 	if err != nil || base.Size > objectdb.MaxCachedObjectBytes {
 		return nil, err
 	}
-	old, err := base.Object(ctx)
+	old, err := base.Glance(ctx)
 	if err != nil {
 		return nil, err
 	}
-	o, err := stored.Object(ctx)
+	o, err := stored.Glance(ctx)
 	if err != nil {
 		return nil, err
 	}

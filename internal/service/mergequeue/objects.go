@@ -89,6 +89,10 @@ func (o *objects) receive(ctx context.Context, thin []byte) error {
 
 func (o *objects) Work(ctx context.Context, bytes int) error { return budget.Work(ctx, bytes) }
 
+func (o *objects) Keep(ctx context.Context, bytes int) error { return budget.Hold(ctx, bytes) }
+
+func (o *objects) Release(ctx context.Context, bytes int) { budget.Release(ctx, bytes) }
+
 func (o *objects) Size(ctx context.Context, id object.ID) (int64, error) {
 	if err := budget.Work(ctx, budget.StepBytes); err != nil {
 		return 0, err
@@ -106,11 +110,10 @@ func (o *objects) Size(ctx context.Context, id object.ID) (int64, error) {
 	return e.Size, err
 }
 
-// Read holds what it has to inflate until the change's budget ends, since a merge keeps the trees above the one in
-// hand.
+// Read holds its result until that is released, or the change's budget ends.
 func (o *objects) Read(ctx context.Context, id object.ID) (data []byte, err error) {
 	if made, ok := o.made[id]; ok {
-		data = made
+		data, err = made, budget.Hold(ctx, len(made))
 	} else if p, e, ok := o.received(id); ok {
 		return budget.Load(ctx, p.ContentBytes(e), func() ([]byte, error) { return p.Content(ctx, e) })
 	} else {
@@ -124,9 +127,11 @@ func (o *objects) Read(ctx context.Context, id object.ID) (data []byte, err erro
 	return data, budget.Work(ctx, budget.StepBytes+len(data)) // Whoever reads an object goes through it.
 }
 
-// readStored may hold what it inflates, as Read does.
+// readStored may hold its result, as Read does.
 func (o *objects) readStored(ctx context.Context, id object.ID, hold bool) (objectdb.Object, error) {
-	if cached, ok := o.reader.Cached(id); ok {
+	if cached, ok := o.reader.Cached(id); ok && hold {
+		return cached, budget.Hold(ctx, len(cached.Data))
+	} else if ok {
 		return cached, nil
 	}
 	e, err := o.entry(ctx, id)
@@ -136,7 +141,7 @@ func (o *objects) readStored(ctx context.Context, id object.ID, hold bool) (obje
 	if err != nil {
 		return objectdb.Object{}, err
 	}
-	return e.Object(ctx)
+	return e.Glance(ctx)
 }
 
 var errRewritten = &push.Refusal{Reason: push.Conflict,

@@ -47,7 +47,7 @@ func (t *thinBases) resolveMany(ctx context.Context, sent *packfile.Received) er
 		var o objectdb.Object
 		e, err := e.On(ctx, store.NewReader(t.push.Repo))
 		if err == nil {
-			o, err = e.Object(ctx)
+			o, err = e.Glance(ctx)
 		}
 		return o.Type, o.Data, err
 	})
@@ -74,7 +74,7 @@ func (t *thinBases) cacheFew(ctx context.Context, ids []object.ID) {
 				if e, found, err = stored.entryAtHand(ctx, id); !found || e.Size > maxFewBaseBytes {
 					return err
 				}
-				o, err = e.Object(ctx)
+				o, err = e.Glance(ctx)
 			}
 			if err == nil {
 				t.vouchFor(id, o)

@@ -25,7 +25,7 @@ func (s *stored) read(ctx context.Context, e objectdb.Entry) (objectdb.Object, e
 		return objectdb.Object{}, refuse(BadPack, "object %s is over %d MiB, too large to be the base of a delta; "+
 			"push with --no-thin", e.ID, limit>>20)
 	}
-	return e.Object(ctx)
+	return e.Glance(ctx)
 }
 
 // content returns any object that the push sent or builds on, for a caller who soon lets go of it.
