@@ -190,7 +190,7 @@ func refuseOutside(c *Call) error {
 	const maxQuotedBytes = 200
 	patterns := fmt.Sprint(c.Who.Refs)
 	if len(patterns) > maxQuotedBytes {
-		patterns = "its patterns, which `coppice whoami` lists"
+		patterns = "its patterns, which GET /api/v1/whoami lists"
 	}
 	return Problemf(http.StatusForbidden, "your token or key may change only the refs that match %s", patterns)
 }
