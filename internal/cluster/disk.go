@@ -13,8 +13,10 @@ type DiskUsage struct {
 	// DiskBytes is the size of the file system, and FreeBytes what is left of it.
 	DiskBytes int64 `json:"disk_bytes"`
 	FreeBytes int64 `json:"free_bytes"`
-	// DeletedBytes are of small packs that have gone since the segments were last cleaned, and so are not free yet.
+	// DeletedBytes are of small packs that have gone, and whose room a cleaning of the segments has yet to free.
 	DeletedBytes int64 `json:"deleted_bytes"`
+	// TemporaryBytes are neither live data nor garbage, but writes under way, scratch files and caches.
+	TemporaryBytes int64 `json:"temporary_bytes"`
 	// Full nodes take no new packs.
 	Full bool `json:"full"`
 }

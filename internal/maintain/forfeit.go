@@ -105,12 +105,14 @@ type lot struct {
 	Bytes int64
 }
 
-// shortfall is how much of its garbage a node must give up.
+// shortfall is how much of its garbage a node must give up. What is temporary counts as room, since a write may yet fail,
+// and a forfeit is for good.
 func shortfall(disk cluster.DiskUsage, garbage int64) int64 {
-	if disk.StaysFullWithout(garbage + disk.DeletedBytes) {
+	returning := disk.DeletedBytes + disk.TemporaryBytes
+	if disk.StaysFullWithout(garbage + returning) {
 		return 0
 	}
-	room := disk.Room() + disk.DeletedBytes
+	room := disk.Room() + returning
 	headroom := min((room+garbage)/headroomShare, maxHeadroomBytes)
 	return max(0, min(headroom-room, garbage-trifleBytes))
 }

@@ -94,3 +94,11 @@ func TestWhoseGarbageAPinIs(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatIsTemporaryCountsAsRoom(t *testing.T) {
+	disk := diskWithRoom(0)
+	disk.TemporaryBytes = 15 << 30
+	if short := shortfall(disk, 30<<30); short != 0 {
+		t.Errorf("%d bytes must go, though garbage has just two thirds of what live data leaves", short)
+	}
+}

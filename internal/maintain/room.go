@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -84,11 +83,7 @@ func (m *roomMaker) makeRoom(ctx context.Context) (time.Duration, error) {
 	// What serves no undo goes unweighed, as no pin says which of its extents the line still has.
 	m.forfeit(state, forfeits{noUndo: clock.Now().Add(-state.ReadGrace())})
 	request.Verdict, request.Retired = m.verdicts()
-	chosen := m.choose(ctx, state, request)
-	if len(chosen) > 0 { // That was by an upper bound, which takes no scan of the refs.
-		request.Borrowed = m.borrowed(ctx)
-		chosen = m.choose(ctx, state, request)
-	}
+	chosen, err := m.choose(ctx, state, request)
 	chose := len(chosen) > 0
 	if chose || request.Within == 0 {
 		m.askToRetire()
@@ -98,34 +93,30 @@ func (m *roomMaker) makeRoom(ctx context.Context) (time.Duration, error) {
 	gaining := chose || m.choseLast // A burst may at once take the room that this turn has made.
 	m.choseLast = chose
 	if refusing := request.Within == 0; refusing && gaining {
-		return max(took, time.Second), nil
+		return max(took, time.Second), err
 	}
-	return max(makeRoomEvery-took, took-makeRoomEvery), nil // A long scan earns a long rest.
+	return max(makeRoomEvery-took, took-makeRoomEvery), err // A long scan earns a long rest.
 }
 
-func (m *roomMaker) choose(ctx context.Context, state *cluster.State, request collectRequest) forfeits {
+// choose first goes by an upper bound, which takes no scan of the refs. It chooses nothing if that scan then fails.
+func (m *roomMaker) choose(ctx context.Context, state *cluster.State, request collectRequest) (forfeits, error) {
 	lots := m.collectAll(ctx, state, request)
-	return chooseForfeits(m.Disks.Usage(ctx, request.Tight), lots, clock.Now().Add(-state.ReadGrace()))
-}
-
-// borrowed finds how much refs need of the shared lines that have lost their own. While a shard is down it finds none,
-// and none could be retired.
-func (m *roomMaker) borrowed(ctx context.Context) lenders {
-	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
-	defer cancel()
-	found := lenders{}
-	u, err := (&retirement{Worker: m.Worker}).scan(ctx)
+	before := m.Disks.Usage(ctx, request.Tight)
+	if len(chooseForfeits(before, lots, clock.Now().Add(-state.ReadGrace()))) == 0 {
+		return forfeits{}, nil
+	}
+	live, err := m.findLiveData(ctx)
 	if err != nil {
-		note(ctx, "collect", err)
-		return found
+		return forfeits{}, err
 	}
-	for _, key := range u.shared {
-		lines := u.lines[key.repo]
-		if needed := max(lines.reached[key.ID], lines.carried[key.ID]); needed < math.MaxUint32 && len(found) < maxFindings {
-			found[lenderKey(key.repo, key.ID)] = needed
-		}
+	request.Borrowed = live.borrowed
+	lots = m.collectAll(ctx, state, request)
+	disks := m.Disks.Usage(ctx, request.Tight)
+	for id, disk := range disks {
+		disk.TemporaryBytes += max(0, disk.PackBytes-live.named[id])
+		disks[id] = disk
 	}
-	return found
+	return chooseForfeits(disks, lots, clock.Now().Add(-state.ReadGrace())), nil
 }
 
 // forfeit takes over some choices, and adds the earlier ones that the grace period has not overtaken.

@@ -260,3 +260,19 @@ func TestGarbageKeepsGoingWhileABurstTakesAllTheRoomThatIsMade(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteThatFailsCostsNoOneTheirUndo(t *testing.T) {
+	inTightWorld(t, func(t *testing.T, w *tightWorld) {
+		const ref = "refs/heads/precious"
+		tip := w.growLarge(ref, w.root)
+		w.remove(ref)
+		upload := w.Store.Packs.Create(t.Context(), packstore.NewName(1, 7, w.Refs.Epoch()))
+		_, _ = upload.Write(make([]byte, 2*w.stored())) // Commit has its error.
+		if _, err := upload.Commit(); err != nil {
+			t.Fatal(err)
+		}
+		if w.fillAndWait(); !w.canRestore(tip) {
+			t.Error("undo was given up for a pack that no record names")
+		}
+	})
+}

@@ -4,7 +4,6 @@ package encoded
 
 import (
 	"hash/crc32"
-	"os"
 	"slices"
 	"sync"
 
@@ -35,11 +34,11 @@ type Key struct {
 // Cache is a ring in a nameless file. Nothing in it is trusted: an entry that has been overwritten or damaged fails its
 // checksum, and is a miss. It is safe for concurrent use.
 type Cache struct {
-	room  space.Guard
+	dir   string
 	bytes int64
 
 	mu     sync.Mutex
-	file   *os.File // nil until the first entry
+	file   *space.CacheFile // nil until the first entry
 	places map[Key]place
 	// order has the keys of places, oldest first.
 	order []Key
@@ -55,7 +54,7 @@ type place struct {
 
 // New returns a Cache that keeps up to so many bytes on the disk of dir.
 func New(dir string, bytes int64) *Cache {
-	return &Cache{room: space.Guard{Dir: dir}, bytes: bytes, places: map[Key]place{}}
+	return &Cache{dir: dir, bytes: bytes, places: map[Key]place{}}
 }
 
 // Has reports whether an entry is likely to be there.
@@ -90,7 +89,7 @@ func (c *Cache) Get(key Key, buffer []byte, maxBytes int64) ([]byte, bool) {
 
 // Put keeps an entry, if it can.
 func (c *Cache) Put(key Key, entry []byte) {
-	if int64(len(entry)) > min(c.bytes, MaxEntryBytes) || c.room.Take(len(entry)) != nil {
+	if int64(len(entry)) > min(c.bytes, MaxEntryBytes) || !c.fits(len(entry)) {
 		return
 	}
 	if start, claimed := c.claim(key, int64(len(entry)), crc32.Checksum(entry, castagnoli)); claimed {
@@ -98,14 +97,28 @@ func (c *Cache) Put(key Key, entry []byte) {
 	}
 }
 
+// fits reports whether there is a file, and its disk can spare so many bytes.
+func (c *Cache) fits(bytes int) bool {
+	c.mu.Lock()
+	if c.file == nil {
+		c.file, _ = space.NewCacheFile(c.dir, c.forgetAll)
+	}
+	file := c.file
+	c.mu.Unlock()
+	return file != nil && file.Fits(bytes)
+}
+
+func (c *Cache) forgetAll() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.places, c.order = map[Key]place{}, nil
+}
+
 // claim gives a new entry the place of the oldest ones.
 func (c *Cache) claim(key Key, length int64, checksum uint32) (start int64, claimed bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.file == nil {
-		c.file, _ = space.NamelessFile(c.room.Dir)
-	}
-	if _, has := c.places[key]; has || c.file == nil {
+	if _, has := c.places[key]; has {
 		return 0, false
 	}
 	start = c.written

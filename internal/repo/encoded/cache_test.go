@@ -44,7 +44,9 @@ func TestDamageAndAnUnusableFolderAreMisses(t *testing.T) {
 		c := New(dir, DefaultBytes)
 		key, entry := numbered(100)
 		c.Put(key, entry)
-		damage(c.file)
+		if dir != blocked {
+			damage(c.file.File)
+		}
 		if got, found := c.Get(key, nil, MaxEntryBytes); found {
 			t.Errorf("got %v", got)
 		}

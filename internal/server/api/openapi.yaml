@@ -956,6 +956,7 @@ components:
                   disk_bytes: { type: integer }
                   free_bytes: { type: integer }
                   deleted_bytes: { type: integer, description: Of small packs whose space is not free yet }
+                  temporary_bytes: { type: integer, description: "Of uploads, scratch files and caches" }
                   full: { type: boolean }
         groups:
           type: array

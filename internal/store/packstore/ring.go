@@ -2,7 +2,6 @@ package packstore
 
 import (
 	"fmt"
-	"os"
 	"sync"
 
 	"coppice.dev/coppice/internal/support/space"
@@ -11,9 +10,8 @@ import (
 // ring is the disk tier of a Cache: a file of cells, reused oldest first. Nothing in it is trusted
 // or synced. A cell that was overwritten, torn or never written fails its checksum, and is a miss.
 type ring struct {
-	file  *os.File // nil if there is no disk tier
+	file  *space.CacheFile // nil if there is no disk tier
 	cells int
-	room  space.Guard
 
 	mu     sync.Mutex
 	where  map[blockID]cell
@@ -24,19 +22,15 @@ type ring struct {
 type cell struct{ index, size int32 }
 
 func newRing(dir string, size int64) (*ring, error) {
-	r := &ring{cells: int(size / ChecksummedBlockBytes), room: space.Guard{Dir: dir}, where: map[blockID]cell{}}
+	r := &ring{cells: int(size / ChecksummedBlockBytes), where: map[blockID]cell{}}
 	if r.cells == 0 {
 		return r, nil
 	}
-	err := os.MkdirAll(dir, 0o700)
-	if err == nil {
-		r.file, err = os.CreateTemp(dir, "blocks")
-	}
-	if err != nil {
+	var err error
+	if r.file, err = space.NewCacheFile(dir, r.forgetAll); err != nil {
 		return nil, fmt.Errorf("making the block cache: %w", err)
 	}
-	// With no name, the file goes when the process does, however that happens.
-	return r, os.Remove(r.file.Name())
+	return r, nil
 }
 
 func (r *ring) close() error {
@@ -65,14 +59,11 @@ func (r *ring) get(id blockID) []byte {
 }
 
 func (r *ring) put(name Name, first int64, blocks [][]byte) {
-	if r.file == nil {
+	if r.file == nil || !r.file.Fits(len(blocks)*ChecksummedBlockBytes) {
 		return
 	}
 	var checksummed []byte
 	for i, block := range blocks {
-		if r.room.Take(len(block)) != nil {
-			return
-		}
 		id := blockID{name, first + int64(i)}
 		checksummed = AppendChecksummed(checksummed[:0], name, id.n, block)
 		if _, err := r.file.WriteAt(checksummed, r.claim(id, len(block))); err != nil {
@@ -100,4 +91,10 @@ func (r *ring) forget(id blockID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.where, id)
+}
+
+func (r *ring) forgetAll() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.where, r.owners, r.next = map[blockID]cell{}, nil, 0
 }

@@ -2,7 +2,9 @@
 // full, so everything else must stop sooner, and the larger a write can grow, the sooner:
 //
 //	free space
-//	    |   large packs, restores, pushes being checked, and caches stop  Reserve + 32 MiB
+//	    |   caches stop growing                                           2 Reserve + 32 MiB
+//	    |   caches are emptied                                            1.5 Reserve + 32 MiB
+//	    |   large packs, restores, and pushes being checked stop          Reserve + 32 MiB
 //	    |   small packs stop, and the node calls itself full              Reserve
 //	    v   members step out of their groups                              48 MiB
 package space
@@ -29,26 +31,39 @@ var ErrFull = errors.New("too little of the disk is free")
 // Disk is a file system at one moment.
 type Disk struct{ Bytes, FreeBytes int64 }
 
-// Measure returns the Disk that holds a folder. For one that has been lost it measures the nearest above, since the
-// files that were open there go on taking room.
+// Measure returns the Disk that holds a folder.
 func Measure(dir string) (Disk, error) {
 	var fs syscall.Statfs_t
-	err := syscall.Statfs(dir, &fs)
-	if above := filepath.Dir(dir); errors.Is(err, syscall.ENOENT) && dir != "" && above != dir {
-		return Measure(above)
-	}
+	err := atNearest(dir, func(dir string) error { return syscall.Statfs(dir, &fs) })
 	return Disk{int64(fs.Blocks * uint64(fs.Bsize)), int64(fs.Bavail * uint64(fs.Bsize))}, err
+}
+
+// atNearest examines a folder. For one that has been lost it takes the nearest above, since the files that were open
+// there go on taking room.
+func atNearest(dir string, examine func(string) error) error {
+	err := examine(dir)
+	if above := filepath.Dir(dir); errors.Is(err, syscall.ENOENT) && dir != "" && above != dir {
+		return atNearest(above, examine)
+	}
+	return err
 }
 
 // Reserve is the room that is kept from packs, since ref records need it, and so does deleting.
 func (d Disk) Reserve() int64 { return min(max(d.Bytes/10, minReserveBytes), maxReserveBytes) }
 
+// Full reports whether even small packs must stop.
+func (d Disk) Full() bool { return d.FreeBytes < d.Reserve() }
+
 // Room is how much more large writes may take.
 func (d Disk) Room() int64 { return d.FreeBytes - d.Reserve() - marginBytes }
 
-// Check returns ErrFull unless a folder has room for so many bytes of a large write. A disk that cannot be
-// measured passes, and is left to fail the write.
+// Check returns ErrFull unless a folder has room for so many bytes of a large write, once caches have made way. A disk
+// that cannot be measured passes, and is left to fail the write.
 func Check(dir string, bytes int64) error {
+	if d, err := Measure(dir); err != nil || !d.crowdedBy(bytes) {
+		return nil //nolint:nilerr // The write will say what is wrong.
+	}
+	emptyCaches(dir)
 	if d, err := Measure(dir); err == nil && d.Room() < bytes {
 		return ErrFull
 	}

@@ -50,7 +50,9 @@ type Disk struct {
 	bytes    atomic.Int64
 	// garbage is the bytes of small packs that were deleted since space was last reclaimed.
 	garbage atomic.Int64
-	full    atomic.Bool
+	// passedOver is the dead bytes of the segments that the last round left, by the percentage of each that was live.
+	passedOver [sparseWhenFullPercent + 1]atomic.Int64
+	full       atomic.Bool
 	// appended is the bytes of small packs that were stored since reclaiming was last considered.
 	appended atomic.Int64
 	// unmeasured is the bytes of small packs that were written since one of them had the disk measured.

@@ -22,7 +22,7 @@ func (d *Disk) Reclaim(ctx context.Context) error {
 	if d.full.Load() {
 		u.FreeBytes = 0
 	}
-	return d.reclaim(ctx, u, sparseAt(u, false))
+	return d.reclaim(ctx, sparseAt(u, false))
 }
 
 func (d *Disk) Salvage(ctx context.Context) error { return d.salvage(ctx) }
@@ -115,3 +115,5 @@ func HoldSecondChunk(calls *rpc.Server, node *Client) {
 		})
 	}
 }
+
+func (d *Disk) ReclaimIfDue(ctx context.Context) error { return d.reclaimIfDue(ctx, false) }

@@ -57,26 +57,36 @@ func (d *Disk) discard(c Copy) {
 	}
 }
 
+func (d *Disk) passedOverUpTo(livePercent int64) (bytes int64) {
+	for percent := range livePercent + 1 {
+		bytes += d.passedOver[percent].Load()
+	}
+	return bytes
+}
+
 // keepReclaimed gives back the space of deleted small packs. Its first round is for those that were
 // deleted before the node started.
 func (d *Disk) keepReclaimed(ctx context.Context) {
-	for due, putOff := true, false; ; {
+	for due := true; ; {
 		background.Note(ctx, "find_unlisted_small_packs", d.salvage(ctx))
 		if !wait.For(ctx, reclaimEvery) {
 			return
 		}
-		u, _ := d.Usage() // A disk that cannot be measured will fail its writes too.
-		livePercent := sparseAt(u, d.appended.Swap(0) > busyBytes)
-		if putOff && livePercent >= sparsePercent {
-			due = true
-		}
-		if !due && !worthARound(u) {
-			continue
-		}
-		err := d.reclaim(ctx, u, livePercent)
-		due, putOff = err != nil, livePercent < sparsePercent
+		err := d.reclaimIfDue(ctx, due)
+		due = err != nil
 		background.Note(ctx, "reclaim_segments", err)
 	}
+}
+
+// reclaimIfDue does a round if enough has been deleted, or the node would now take what the last round passed over.
+func (d *Disk) reclaimIfDue(ctx context.Context, due bool) error {
+	u, _ := d.Usage() // A disk that cannot be measured will fail its writes too.
+	livePercent := sparseAt(u, d.appended.Swap(0) > busyBytes)
+	u.DeletedBytes = d.garbage.Load()
+	if triesHarder := d.passedOverUpTo(livePercent) >= minReclaimBytes; due || triesHarder || worthARound(u) {
+		return d.reclaim(ctx, livePercent)
+	}
+	return nil
 }
 
 // tally is what the index names in one segment.
@@ -85,15 +95,24 @@ type tally struct {
 	packs, liveBytes int64
 }
 
+// livePercent is rounded up.
+func (t tally) livePercent() int64 { return (100*t.liveBytes + t.Bytes - 1) / max(t.Bytes, 1) }
+
 // reclaim removes the segments that are mostly garbage, having moved what is left in them. So packs
 // that die together are never copied.
-func (d *Disk) reclaim(ctx context.Context, u cluster.DiskUsage, livePercent int64) error {
-	defer d.garbage.Add(-u.DeletedBytes)
+func (d *Disk) reclaim(ctx context.Context, livePercent int64) error {
+	defer d.garbage.Add(-d.garbage.Load())
 	sparse, err := d.tallySegments(ctx)
 	if err != nil {
 		return err
 	}
-	sparse = slices.DeleteFunc(sparse, func(t tally) bool { return t.liveBytes > t.Bytes*livePercent/100 })
+	var passedOver [len(d.passedOver)]int64
+	for _, t := range sparse {
+		if percent := t.livePercent(); percent > livePercent && percent <= sparseWhenFullPercent {
+			passedOver[percent] += t.Bytes - t.liveBytes
+		}
+	}
+	sparse = slices.DeleteFunc(sparse, func(t tally) bool { return t.livePercent() > livePercent })
 	slices.SortFunc(sparse, func(a, b tally) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
 	for len(sparse) > 0 {
 		n, packs := 0, int64(0)
@@ -104,6 +123,9 @@ func (d *Disk) reclaim(ctx context.Context, u cluster.DiskUsage, livePercent int
 			return err
 		}
 		sparse = sparse[n:]
+	}
+	for percent, bytes := range passedOver {
+		d.passedOver[percent].Store(bytes)
 	}
 	return nil
 }

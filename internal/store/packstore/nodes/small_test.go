@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/store/packstore/storetest"
+	"coppice.dev/coppice/internal/support/space/spacetest"
 )
 
 func segmentBytes(n *nodestest.Node) (size int64) {
@@ -316,4 +317,29 @@ func TestAPackIsFoundAgainIfTheIndexForgetsThatItMoved(t *testing.T) {
 	n.Stop()
 	n.Start()
 	rpctest.Eventually(t, "the pack is back", func() bool { return len(holders(t, at, n)) == 1 })
+}
+
+func TestDeadBytesThatARoundPassedOverGoOnceTheDiskFills(t *testing.T) {
+	dir := spacetest.SmallDisk(t, 400)
+	t.Setenv("GOTMPDIR", dir)
+	t.Run("with no more deletions", func(t *testing.T) {
+		c, data := start(t, "a", 1), storetest.Random(200<<10)
+		n := c.Nodes[0]
+		n.Disk.StopTasks()
+		for range 20 {
+			storetest.Put(t, c.Packs, data)
+			c.Packs.Delete(t.Context(), storetest.Put(t, c.Packs, data))
+		}
+		before, dead := segmentBytes(n), int64(20*len(data))
+		if err := n.Disk.ReclaimIfDue(t.Context()); err != nil || segmentBytes(n) != before {
+			t.Fatalf("with room, %d bytes became %d: %v", before, segmentBytes(n), err)
+		}
+		if u, _ := n.Disk.Usage(); u.DeletedBytes < dead {
+			t.Errorf("%d bytes are dead, and %d are counted", dead, u.DeletedBytes)
+		}
+		spacetest.LeaveRoom(t, dir, 0)
+		if err := n.Disk.ReclaimIfDue(t.Context()); err != nil || segmentBytes(n) > before-dead {
+			t.Errorf("with no room, %d bytes became %d: %v", before, segmentBytes(n), err)
+		}
+	})
 }

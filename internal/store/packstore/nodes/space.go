@@ -2,6 +2,7 @@ package nodes
 
 import (
 	"log/slog"
+	"os"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -17,14 +18,27 @@ const (
 
 // Usage measures the Disk.
 func (d *Disk) Usage() (cluster.DiskUsage, error) {
+	temporary := d.temporaryBytes() // before and after, so that none which comes or goes meanwhile passes for live data
 	disk, err := space.Measure(d.dir)
 	if err != nil {
 		return cluster.DiskUsage{}, err
 	}
 	return cluster.DiskUsage{
-		Packs: d.packs.Load(), PackBytes: d.bytes.Load(), DeletedBytes: d.garbage.Load(),
-		DiskBytes: disk.Bytes, FreeBytes: disk.FreeBytes, Full: disk.FreeBytes < disk.Reserve(),
+		Packs: d.packs.Load(), PackBytes: d.bytes.Load(),
+		DeletedBytes: d.garbage.Load() + d.passedOverUpTo(sparseWhenFullPercent), TemporaryBytes: max(temporary, d.temporaryBytes()),
+		DiskBytes: disk.Bytes, FreeBytes: disk.FreeBytes, Full: disk.Full(),
 	}, nil
+}
+
+func (d *Disk) temporaryBytes() int64 {
+	bytes := space.NamelessBytes(d.dir)
+	uploads, _ := os.ReadDir(d.path(uploadsDir)) // expireUploads reports a failure.
+	for _, upload := range uploads {
+		if info, err := upload.Info(); err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
 }
 
 // roomForSmall and roomForLarge return packstore.ErrFull unless so many bytes of a pack may be written.
@@ -57,17 +71,18 @@ func (d *Disk) roomForLarge(bytes int64) error {
 }
 
 func (d *Disk) checkSpace() {
-	u, err := d.Usage()
+	_ = space.Check(d.dir, 0) // Caches make way for small packs too, and for other programs.
+	u, err := space.Measure(d.dir)
 	if err != nil {
 		return // A disk that cannot be measured will fail its writes too.
 	}
 	freeBytes.Set(float64(u.FreeBytes))
-	switch was := d.full.Swap(u.Full); {
-	case u.Full && !was:
+	switch was := d.full.Swap(u.Full()); {
+	case u.Full() && !was:
 		diskFull.Set(1)
 		slog.Error("the disk is nearly full, so this node takes no new packs; add space or pack nodes",
 			"dir", d.dir, "free_bytes", u.FreeBytes)
-	case was && !u.Full:
+	case was && !u.Full():
 		diskFull.Set(0)
 		slog.Info("the disk has room again, and this node takes new packs", "dir", d.dir)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/store/packstore/storetest"
+	"coppice.dev/coppice/internal/support/space/spacetest"
 )
 
 const (
@@ -210,11 +210,7 @@ func TestFullDisksSaySoAndStillReadAndDelete(t *testing.T) {
 }
 
 func TestTheSmallPacksOfALargeWriteLeaveTheLastRoomToOthers(t *testing.T) {
-	dir := t.TempDir()
-	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=95m", "tmpfs", dir).CombinedOutput(); err != nil {
-		t.Skipf("cannot mount a small disk: %v: %s", err, out)
-	}
-	t.Cleanup(func() { _ = exec.Command("umount", "--lazy", dir).Run() })
+	dir := spacetest.SmallDisk(t, 95)
 	t.Setenv("GOTMPDIR", dir)
 	t.Run("just above the reserve", func(t *testing.T) {
 		c := start(t, "a", 1)

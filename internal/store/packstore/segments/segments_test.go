@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"os"
-	"os/exec"
 	"slices"
 	"sync"
 	"testing"
 
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/storetest"
+	"coppice.dev/coppice/internal/support/space/spacetest"
 )
 
 func record(data []byte) Record {
@@ -194,11 +194,7 @@ func FuzzReplay(f *testing.F) {
 }
 
 func TestASmallDiskHasSegmentsThatItCanCopyWhenFull(t *testing.T) {
-	dir := t.TempDir()
-	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", dir).CombinedOutput(); err != nil {
-		t.Skipf("cannot mount a small disk: %v: %s", err, out)
-	}
-	t.Cleanup(func() { _ = exec.Command("umount", "--lazy", dir).Run() })
+	dir := spacetest.SmallDisk(t, 400)
 	l := open(t, dir, ignore)
 	const spareBytes = 16 << 20 // between a full disk and one whose members step out of their groups
 	for range 20 {

@@ -1,0 +1,41 @@
+package space
+
+import "os"
+
+// CacheFile is a nameless file that only borrows its room. It takes no writes on a disk that is getting full, and Check
+// empties it before anything else is refused.
+type CacheFile struct {
+	*os.File
+	dir     string
+	emptied func()
+}
+
+// NewCacheFile calls emptied whenever the file has lost its contents.
+func NewCacheFile(dir string, emptied func()) (*CacheFile, error) {
+	c := &CacheFile{dir: dir, emptied: emptied}
+	file, err := newNameless(dir, c)
+	if err != nil {
+		return nil, err
+	}
+	c.File = file
+	return c, nil
+}
+
+// Fits reports whether so many more bytes may be written.
+func (c *CacheFile) Fits(bytes int) bool {
+	d, err := Measure(c.dir)
+	return err == nil && d.Room()-int64(bytes) >= d.Reserve()
+}
+
+// crowdedBy reports whether caches must make way for a write. That is well after they have stopped growing, or they
+// would fill and be emptied by turns.
+func (d Disk) crowdedBy(bytes int64) bool { return d.Room()-d.Reserve()/2 < bytes }
+
+// emptyCaches empties those on the disk of a folder.
+func emptyCaches(dir string) {
+	eachNameless(dir, func(f namelessFile, _ int64) {
+		if c := f.cache.Value(); c != nil && f.file.Value().Truncate(0) == nil {
+			c.emptied()
+		}
+	})
+}
