@@ -157,27 +157,33 @@ func (c *Catalog) Update(ctx context.Context, edit func(*cluster.State) error) e
 }
 
 // serially commits the rows that decide works out from the latest copy, unless another change that was made in this way
-// has come between. Then it asks again.
+// has come between. Then it asks again, with its time renewed, since a conflict shows that the group is at work.
 func (c *Catalog) serially(ctx context.Context, decide func(base *cluster.State) ([]row, error)) error {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
-	defer cancel()
+	deadline := time.Now().Add(timeouts.CatalogChange)
 	c.editing.Lock()
 	defer c.editing.Unlock()
 	for pause := minConflictPause; ; pause = min(2*pause, maxConflictPause) {
-		if err := c.origin.sync(ctx); err != nil {
-			return err
-		}
-		base := c.State()
-		rows, err := decide(base)
-		if err != nil || len(rows) == 0 {
-			return err
-		}
-		_, err = c.propose(ctx, proposal{Base: base.Revision, Rows: rows, Edits: true})
-		if !errors.Is(err, errConflict) {
+		if err := c.tryChange(ctx, deadline, decide); !errors.Is(err, errConflict) {
 			return err
 		}
 		wait.For(ctx, mathrand.N(pause))
+		deadline = time.Now().Add(timeouts.CatalogChange)
 	}
+}
+
+func (c *Catalog) tryChange(ctx context.Context, deadline time.Time, decide func(base *cluster.State) ([]row, error)) error {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if err := c.origin.sync(ctx); err != nil {
+		return err
+	}
+	base := c.State()
+	rows, err := decide(base)
+	if err != nil || len(rows) == 0 {
+		return err
+	}
+	_, err = c.propose(ctx, proposal{Base: base.Revision, Rows: rows, Edits: true})
+	return err
 }
 
 func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
