@@ -56,7 +56,7 @@ func (e *engine) holds(a applicant) bool {
 // ErrNoSurvivor means that no reachable member has any of a group's data.
 var ErrNoSurvivor = errors.New("no reachable member has the group's data; restore it from a backup")
 
-// ErrNotStuck means that a group is running, or has all that it needs to resume.
+// ErrNotStuck means that a group is running.
 var ErrNotStuck = rpc.NewError("group.not_stuck", "the group is not stuck, so there is nothing to recover")
 
 // Recover restarts a stuck group from the most up-to-date member that can be reached, and returns that member's address.
@@ -67,7 +67,10 @@ func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string, k
 }
 
 func recoverAt(ctx context.Context, client *rpc.Client, g Group, addrs []string, keep string, now time.Time) (string, error) {
-	reports := Examine(ctx, client, g, addrs)
+	reports, err := settle(ctx, func() Reports { return Examine(ctx, client, g, addrs) })
+	if err != nil {
+		return "", err
+	}
 	survivor, lineage, err := reports.PlanRecovery(keep, epochAt(now))
 	if err == nil {
 		_, err = ask[struct{}](ctx, client, survivor, g, methodRefound, newHistory{lineage, reports.reached()})

@@ -17,9 +17,9 @@ var ErrNotResumable = errors.New("the members within reach may lack acknowledged
 // no member can know: that the disks within reach are as the group last left them. Unlike a recovery it changes neither the
 // lineage nor the membership. It does nothing to a group that is not stuck, and refuses members that Predate recoveredIn.
 func Resume(ctx context.Context, client *rpc.Client, g Group, addrs []string, recoveredIn uint64) (without []string, err error) {
-	reports := Examine(ctx, client, g, addrs)
-	if !reports.Stuck() {
-		return nil, nil
+	reports, err := settle(ctx, func() Reports { return Examine(ctx, client, g, addrs) })
+	if err != nil || !reports.Stuck() {
+		return nil, err
 	}
 	if !reports.Resumable() || reports.Predate(recoveredIn) {
 		return nil, ErrNotResumable

@@ -125,7 +125,7 @@ func (s *server) resumeGroup(ctx context.Context, r request) (Resumed, error) {
 	switch {
 	case errors.Is(err, catalog.ErrNotFound):
 		return Resumed{}, noSuchGroup(group)
-	case errors.Is(err, etcdgroup.ErrNotResumable):
+	case errors.Is(err, etcdgroup.ErrNotResumable), errors.Is(err, etcdgroup.ErrUnsettled):
 		return Resumed{}, conflict("%v", err)
 	case errors.Is(err, catalog.ErrRevoked):
 		return Resumed{}, err
@@ -158,7 +158,7 @@ func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error)
 	switch {
 	case errors.Is(err, catalog.ErrNotFound):
 		return Recovered{}, noSuchGroup(group)
-	case errors.Is(err, etcdgroup.ErrNotStuck), errors.Is(err, etcdgroup.ErrNoSurvivor), disputed, refused:
+	case errors.Is(err, etcdgroup.ErrNotStuck), errors.Is(err, etcdgroup.ErrUnsettled), errors.Is(err, etcdgroup.ErrNoSurvivor), disputed, refused:
 		return Recovered{}, conflict("%v", err)
 	}
 	audit.Record(ctx, "recover", "group", group, err, "survivor", survivor)
