@@ -90,7 +90,7 @@ func repoTrunkCommand() *cobra.Command {
 		Long: `Give trunk a new name, or make another branch trunk.
 
 BRANCH is created at trunk's tip if it does not exist. It takes over trunk's rule, and is what a clone
-checks out. The old name stays as an ordinary branch, so that clones go on working until you delete it.`,
+checks out. The old name stays as a branch that does not expire, so that clones go on working until you delete it.`,
 		Args: cobra.ExactArgs(2),
 	}
 	return printing(cmd, func(args []string) (api.Repo, error) {

@@ -21,6 +21,8 @@ type Repo struct {
 	TrunkUnsettled bool `json:"trunk_unsettled,omitempty"`
 	// FormerTrunks are the refs that were trunk before it.
 	FormerTrunks []string `json:"former_trunks,omitempty"`
+	// TrunkCopy is set from when a rename of trunk creates a branch until that rename is done.
+	TrunkCopy *TrunkCopy `json:"trunk_copy,omitempty"`
 	// Listing says which refs a fetch is shown.
 	Listing Listing `json:"listing"`
 	// Rules are tried in order; the first whose pattern matches a ref governs it.
@@ -57,6 +59,14 @@ func NewRepo(name string) Repo {
 		LandingKey:   rand.Text(),
 		Rules:        []Rule{{Refs: DefaultTrunk, NoForce: true, NoDelete: true}},
 	}
+}
+
+// TrunkCopy says that a branch was created at trunk's tip, to take trunk's place. So a rename that is run again knows the
+// branch for its own, and brings it up to date.
+type TrunkCopy struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+	Tip  string `json:"tip"`
 }
 
 // maxFormerTrunks bounds FormerTrunks (I7).

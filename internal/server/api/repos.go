@@ -4,16 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/http"
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
-	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/checks"
-	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/server/gateway"
 )
 
 // Repo is a repository.
@@ -67,12 +62,15 @@ func (s *server) createRepo(ctx context.Context, r request) (Repo, error) {
 	return Repo{repo.Name, repo.Trunk}, err
 }
 
-// editRepo changes the request's repository, unless that has been deleted meanwhile.
+// editRepo changes the request's repository, unless that has been deleted or renamed meanwhile.
 func (s *server) editRepo(ctx context.Context, r request, edit func(*cluster.State, *cluster.Repo) error) error {
 	return s.Catalog.Update(ctx, func(state *cluster.State) error {
 		repo := state.RepoByID(r.Repo.ID)
 		if !repo.Served() {
 			return notFound("the repository has just been deleted")
+		}
+		if err := r.KeepsName(state); err != nil {
+			return err
 		}
 		return edit(state, repo)
 	})
@@ -85,6 +83,9 @@ func (s *server) changeRepo(ctx context.Context, r request) (changed Repo, _ err
 		return Repo{}, err
 	}
 	asked.Name = cluster.StoredRepoName(asked.Name)
+	if _, err := s.Gateway.Renew(ctx, r.Call); err != nil {
+		return Repo{}, err
+	}
 	// A trial comes first, so that a request which is refused creates no branch.
 	if err := asked.applyTo(s.Catalog.State(), new(*r.Repo)); err != nil {
 		return Repo{}, err
@@ -102,6 +103,9 @@ func (s *server) changeRepo(ctx context.Context, r request) (changed Repo, _ err
 		}
 		if err := asked.applyTo(state, repo); err != nil {
 			return err
+		}
+		if asked.Trunk != "" {
+			repo.TrunkCopy = copied // An earlier rename's note ends here.
 		}
 		state.Serve(repo, cmp.Or(asked.Name, repo.Name))
 		changed = Repo{repo.Name, repo.Trunk}
@@ -138,131 +142,4 @@ func (asked Repo) applyTo(state *cluster.State, repo *cluster.Repo) error {
 		}
 	}
 	return renameTrunk(repo, asked.Trunk)
-}
-
-// readyTrunk readies a branch to become trunk. If it had to create the branch, it returns trunk's record as it copied it.
-func (s *server) readyTrunk(ctx context.Context, r request, branch string) (copied *refdb.Record, err error) {
-	if branch == "" || branch == r.Repo.Trunk {
-		return nil, nil
-	}
-	records, errs := s.ObjectDB.RefDB.ReadAll(ctx, r.Repo.ID, []string{r.Repo.Trunk, branch})
-	switch err = cmp.Or(errs...); {
-	case err != nil:
-	case records[1].Exists():
-		_, err = s.ObjectDB.RefDB.Share(ctx, r.Repo.ID, records[1].Line.Name)
-	case records[0].Exists():
-		copied = records[0]
-		_, err = s.swap(ctx, r, Update{Ref: branch, New: copied.Tip})
-	}
-	return copied, err
-}
-
-// checkNewTrunk keeps a change of name from moving a trunk that requires checks to a commit that has not passed them. The
-// branch gets trunk's rule before the last look at it, so that no push can slip in between.
-func (s *server) checkNewTrunk(ctx context.Context, r request, branch string, copied *refdb.Record) error {
-	rule := r.Repo.RuleFor(r.Repo.Trunk)
-	stays := branch == "" || branch == r.Repo.Trunk
-	if stays || len(rule.Checks) == 0 {
-		return nil
-	}
-	look := func() error {
-		tips := s.ObjectDB.RefDB.Tips(ctx, r.Repo.ID, []string{r.Repo.Trunk, branch})
-		wasTrunks := tips[1].ID == tips[0].ID || copied != nil && tips[1].ID == copied.Tip
-		if err := cmp.Or(tips[0].Err, tips[1].Err); err != nil || wasTrunks {
-			return err
-		}
-		verdict, err := checks.VerdictOn(ctx, s.ObjectDB.RefDB, r.Repo.ID, tips[1].ID, rule.Checks)
-		passed := verdict.State == checks.Success && len(rule.Approvals()) == 0
-		if passed || err != nil {
-			return err
-		}
-		return conflict("%s cannot become trunk, since it is at a commit that has not been through trunk's checks", branch)
-	}
-	if err := look(); err != nil {
-		return err
-	}
-	err := s.editRepo(ctx, r, func(_ *cluster.State, repo *cluster.Repo) error {
-		renamed := *repo
-		err := renameTrunk(&renamed, branch)
-		repo.Rules = renamed.Rules
-		return err
-	})
-	if err == nil {
-		err = s.enforce(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	return look()
-}
-
-// followTrunk gives the new trunk whatever landed on the old one since it was copied.
-func (s *server) followTrunk(ctx context.Context, r request, copied *refdb.Record) error {
-	r.Repo = cmp.Or(s.Catalog.State().RepoByID(r.Repo.ID), r.Repo)
-	former, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, copied.Ref())
-	moved := err == nil && former.Tip != copied.Tip
-	if moved && former.Exists() {
-		_, err = s.swap(ctx, r, Update{r.Repo.Trunk, copied.Tip, former.Tip})
-	}
-	if err != nil {
-		return unfinished("%s is now trunk, but may lack the last commits of %s; merge that into it: %v", r.Repo.Trunk, copied.Ref(), err)
-	}
-	return nil
-}
-
-// renameTrunk adds what trunk's rule forbids to the rule that governs the new trunk. The old rule goes, unless it
-// governs other refs too, or says who may push or how.
-func renameTrunk(repo *cluster.Repo, trunk string) error {
-	if err := protocol.CheckRefName(trunk); err != nil || !cluster.Pattern("refs/heads/*").Match(trunk) {
-		return invalid("trunk must be the full name of a branch, such as refs/heads/main")
-	}
-	if repo.HasStandIn() {
-		repo.Trunk = cluster.DefaultTrunk // A branch that only stood in has left trunk's rule there.
-	}
-	repo.TrunkUnsettled = false
-	old := repo.RuleFor(repo.Trunk)
-	isOwn := old.Refs == cluster.Pattern(repo.Trunk)
-	if (isOwn || old.Protects()) && trunk != repo.Trunk {
-		policy := policyOf(repo)
-		if isOwn && !old.Gates() {
-			policy.Rules = slices.DeleteFunc(policy.Rules, func(rule Rule) bool { return rule.Refs == old.Refs })
-		}
-		rule := policy.RuleFor(cluster.Pattern(trunk))
-		rule.NoForce = rule.NoForce || old.NoForce
-		rule.NoDelete = rule.NoDelete || old.NoDelete
-		rule.QueueOnly = rule.QueueOnly || old.QueueOnly
-		rule.CheckTimeout = cmp.Or(Duration(old.CheckTimeout), rule.CheckTimeout)
-		for _, check := range old.Checks {
-			check.Reporters = append([]cluster.Pattern{}, check.Reporters...) // Trunk's hold, even if it has none.
-			rule.Require(check)
-		}
-		pushers, some := commonPushers(rule.Pushers, old.Pushers)
-		if !some {
-			return gateway.Problemf(http.StatusUnprocessableEntity, "%s cannot become trunk, since only %v may push to it and only %v "+
-				"to trunk; change one of those rules with `coppice policy set`", trunk, rule.Pushers, old.Pushers)
-		}
-		rule.Pushers = pushers
-		if len(policy.Rules) > maxRules {
-			return errTooManyRules
-		}
-		policy.applyTo(repo)
-	}
-	repo.Trunk = trunk
-	return nil
-}
-
-// commonPushers returns the patterns of each list that the other covers. It reports whether those allow anyone, as an
-// empty list would allow all.
-func commonPushers(a, b []cluster.Pattern) (common []cluster.Pattern, some bool) {
-	covers := func(list []cluster.Pattern, pushers cluster.Pattern) bool {
-		return len(list) == 0 || slices.ContainsFunc(list, func(p cluster.Pattern) bool { return p.Match(string(pushers)) })
-	}
-	both := slices.Concat(a, b)
-	for _, pushers := range both {
-		inBoth := covers(a, pushers) && covers(b, pushers)
-		if inBoth && !slices.Contains(common, pushers) {
-			common = append(common, pushers)
-		}
-	}
-	return common, len(common) > 0 || len(both) == 0
 }

@@ -2,11 +2,15 @@ package api
 
 import (
 	"context"
+	"net/http/httptest"
 	"reflect"
 	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -87,6 +91,77 @@ func TestARenamedTrunkKeepsTheRuleOfAWiderPattern(t *testing.T) {
 			if err != nil || !reflect.DeepEqual(got, rule) {
 				t.Errorf("%s has %+v, and not %+v (%v)", ref, got, rule, err)
 			}
+		}
+	}
+}
+
+func TestARenameExposesTheFormerTrunkToNoTimeToLive(t *testing.T) {
+	n := start(t, nil)
+	n.want(200, n.admin, "POST", "/repos", Repo{Name: "app"}, nil)
+	n.Catalog.UpdateRepo(t.Context(), "app", func(r *cluster.Repo) error {
+		r.Rules = append(r.Rules, cluster.Rule{Refs: "refs/heads/*", NoForce: true, TTL: day})
+		return nil
+	})
+	n.want(200, n.admin, "PUT", "/repos/app", Repo{Trunk: "refs/heads/next"}, nil)
+	repo := n.Catalog.State().Repos["app"]
+	if got, want := repo.RuleFor(pushtest.Trunk), (cluster.Rule{Refs: pushtest.Trunk, NoForce: true}); !reflect.DeepEqual(got, want) {
+		t.Errorf("the former trunk has %+v", got)
+	}
+	if got := repo.RuleFor("refs/heads/topic"); got.TTL != day {
+		t.Errorf("other branches have %+v", got)
+	}
+}
+
+func TestARenameOfTrunkThatIsRunAgainTakesWhatLandedMeanwhile(t *testing.T) {
+	const next = "refs/heads/next"
+	for _, queueOnly := range []bool{false, true} {
+		n := start(t, nil)
+		tipOfNext := func() object.ID {
+			return n.Cluster.Store.RefDB.Tips(t.Context(), n.Cluster.Repo.ID, []string{next})[0].ID
+		}
+		var mended atomic.Bool
+		n.Catalog.CutOff(func() bool { return !mended.Load() && !tipOfNext().IsZero() })
+		if n.call(n.admin, "PUT", "/repos/demo", Repo{Trunk: next}, nil) == 200 || tipOfNext() != n.First {
+			t.Fatal("the first try did not stop halfway")
+		}
+		mended.Store(true)
+		second := n.Client.Commit(pushtest.Files{"a": "b"}, n.First)
+		n.Cluster.Push(pushtest.Trunk, second, n.Client.Pack(second, n.First))
+		n.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error {
+			r.Rules = []cluster.Rule{{Refs: pushtest.Trunk, NoForce: true, QueueOnly: queueOnly}}
+			return nil
+		})
+
+		n.want(200, n.admin, "PUT", "/repos/demo", Repo{Trunk: next}, nil)
+		if got := tipOfNext(); got != second {
+			t.Errorf("queueOnly=%v: the new trunk is at %s, and the old one at %s", queueOnly, got, second)
+		}
+	}
+}
+
+// A node that was paused binds the name by its old catalog, and hears of the rename while the call is under way.
+func TestACallDoesNothingWithARepositoryThatHasLostItsName(t *testing.T) {
+	for name, work := range map[string]func(context.Context, *server, request) error{
+		"GET": func(context.Context, *server, request) error { return nil },
+		"DELETE": func(ctx context.Context, s *server, r request) error {
+			return s.editRepo(ctx, r, func(*cluster.State, *cluster.Repo) error { return nil })
+		},
+		"PUT": func(ctx context.Context, s *server, r request) error {
+			_, err := s.Gateway.Permit(r.Call)(ctx, 0)
+			return err
+		},
+	} {
+		n := start(t, nil)
+		s := &server{Config: Config{Catalog: n.Catalog, Gateway: n.Gateway.Gateway}}
+		asked, answer := httptest.NewRequest(name, "/", nil), httptest.NewRecorder()
+		asked.Header.Set("Authorization", "Bearer "+n.admin)
+		asked.SetPathValue("repo", "demo")
+		s.serve(route{name + " /{repo}", auth.Admin, document(func(ctx context.Context, r request) (bool, error) {
+			n.Catalog.Update(ctx, func(state *cluster.State) error { state.Serve(state.Repos["demo"], "kept"); return nil })
+			return true, work(ctx, s, r)
+		})}, answer, asked)
+		if answer.Code == 200 {
+			t.Errorf("%s: a call about demo succeeded on kept", name)
 		}
 	}
 }

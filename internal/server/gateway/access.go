@@ -116,9 +116,20 @@ func (g *Gateway) recheckAt(ctx context.Context, c *Call, revision int64) (*clus
 	return state, c.stands() // Credentials are never older than a state that was read before them.
 }
 
-// Permit is for a call's writes that are no push. They fail once its credential is revoked, or its repository deleted.
+// Permit is for a call's writes that are no push. They fail once its credential is revoked, or its repository deleted or renamed.
 func (g *Gateway) Permit(c *Call) refdb.Permit {
 	return g.pushRequest(c, change{}).Permit
+}
+
+// KeepsName fails unless the name by which the call found its repository leads there in a later catalog too.
+func (c *Call) KeepsName(state *cluster.State) error {
+	if c.Repo == nil {
+		return nil
+	}
+	if repo := state.Repos[c.Repo.Name]; repo == nil || repo.ID != c.Repo.ID {
+		return errBehind
+	}
+	return nil
 }
 
 // Renew follows a read from a shard, whose reply tells of every policy that was acknowledged before the call began.
@@ -127,15 +138,12 @@ func (g *Gateway) Renew(ctx context.Context, c *Call) (changed bool, _ error) {
 	if err := g.Confirm(ctx, c); err != nil {
 		return false, err
 	}
-	switch repo := g.Catalog.State().Repos[c.Repo.Name]; {
-	case repo == c.Repo:
-		return false, nil
-	case repo == nil || repo.ID != c.Repo.ID:
-		return false, errBehind
-	default:
-		c.Repo = repo
-		return true, nil
+	state := g.Catalog.State()
+	if err := c.KeepsName(state); err != nil || state.Repos[c.Repo.Name] == c.Repo {
+		return false, err
 	}
+	c.Repo = state.Repos[c.Repo.Name]
+	return true, nil
 }
 
 // byCurrentPolicy works out an answer that rests on a shard and on the repository's policy. It does that again if the

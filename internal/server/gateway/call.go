@@ -46,6 +46,7 @@ type Call struct {
 	heldBytes          int64
 	holdsSpare         bool
 	admitted, mustTell bool
+	nameConfirmed      atomic.Bool
 	// vouchedFor is how long after start its answer may flow, before the node must show again that it is in touch.
 	vouchedFor atomic.Int64
 	// status is that of an answer that the work wrote for itself, if any.

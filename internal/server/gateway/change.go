@@ -35,13 +35,14 @@ type change struct {
 	// exact says that a zero old id means "create", whatever the caller was shown.
 	exact bool
 	// The rest are as in a push.Request.
-	restore  bool
-	deleted  *refdb.Record
-	pack     []byte
-	upload   io.Reader
-	quota    push.Quota
-	received func()
-	resent   func(objects, bytes int64)
+	followsTrunk bool
+	restore      bool
+	deleted      *refdb.Record
+	pack         []byte
+	upload       io.Reader
+	quota        push.Quota
+	received     func()
+	resent       func(objects, bytes int64)
 
 	// outside is made once, for all the refs that it refuses.
 	outside error
@@ -57,6 +58,12 @@ func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (pr
 // Restore is a Swap that puts back an earlier tip. The pin of what it discards says so. Deleted is as in a push.Request.
 func (g *Gateway) Restore(ctx context.Context, c *Call, update protocol.Update, deleted *refdb.Record) (protocol.Update, error) {
 	return g.swap(ctx, c, change{updates: []protocol.Update{update}, exact: true, restore: true, deleted: deleted})
+}
+
+// FollowTrunk is a Swap that gives a new trunk the tip of the former one.
+func (g *Gateway) FollowTrunk(ctx context.Context, c *Call, update protocol.Update) error {
+	_, err := g.swap(ctx, c, change{updates: []protocol.Update{update}, exact: true, followsTrunk: true})
+	return err
 }
 
 func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update, error) {
@@ -261,6 +268,7 @@ func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 func (g *Gateway) pushAndHint(ctx context.Context, c *Call, ch change) []push.Result {
 	req := g.pushRequest(c, ch)
 	req.Owner, req.Restore, req.Deleted = owners.Caller(c.Who), ch.restore, ch.deleted
+	req.FollowsTrunk = ch.followsTrunk
 	req.CreateOnly = slices.Contains(ch.options.own, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options.own, optionLenient) && c.Who.Access == auth.Admin
 	req.Mirrors = slices.Contains(ch.options.own, optionMirror) && req.Admin

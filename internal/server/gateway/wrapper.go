@@ -154,7 +154,8 @@ func (g *Gateway) Confirm(ctx context.Context, c *Call) error {
 // caller must hear of whatever was done.
 func (c *Call) MustTell() { c.mustTell = true }
 
-// vet fails if the caller may no longer be told what has been read for them.
+// vet fails if the caller may no longer be told what has been read for them. Until the answer has begun, it also fails if
+// that is of a repository which has lost its name.
 func (c *Call) vet(ctx context.Context) error {
 	switch {
 	case c.mustTell:
@@ -162,5 +163,11 @@ func (c *Call) vet(ctx context.Context) error {
 	case c.proof == NoProof:
 		return c.stands()
 	}
-	return c.permits.gateway.Confirm(ctx, c)
+	g := c.permits.gateway
+	if err := g.Confirm(ctx, c); err != nil || c.nameConfirmed.Load() {
+		return err
+	}
+	err := c.KeepsName(g.Catalog.State())
+	c.nameConfirmed.Store(err == nil)
+	return err
 }

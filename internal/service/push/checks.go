@@ -14,7 +14,7 @@ import (
 // An approval of the tip says nothing of the commits behind it. Only the queue knows which of those are new, and asks about each.
 func (p *push) requireChecks(ctx context.Context, repo *cluster.Repo, u *update) error {
 	rule := repo.RuleFor(u.Ref)
-	if len(rule.Checks) == 0 || u.New.IsZero() {
+	if len(rule.Checks) == 0 || u.New.IsZero() || p.FollowsTrunk {
 		return nil
 	}
 	required, advice := rule.Checks, "git push origin HEAD:"+cluster.QueuePrefix+strings.TrimPrefix(u.Ref, headsPrefix)

@@ -147,6 +147,8 @@ func (p *push) checkRules(repo *cluster.Repo, u *update) error {
 		return p.checkQueueRef(u)
 	case p.Landed != nil, p.ByQueue:
 		return nil // the queue has asked MayPush about each change
+	case p.FollowsTrunk:
+		return nil
 	case rule.QueueOnly && !u.New.IsZero():
 		return refuse(Policy, "this branch moves only through the merge queue: git push origin HEAD:%s%s",
 			cluster.QueuePrefix, strings.TrimPrefix(u.Ref, headsPrefix))

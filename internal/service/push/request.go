@@ -41,6 +41,8 @@ type Request struct {
 	Lenient bool
 	// Mirrors lets trunk be forced away from a tip that Pusher or another such request put there, whatever its rule says.
 	Mirrors bool
+	// FollowsTrunk says that the new tip is the former trunk's, and so has passed whatever gates trunk.
+	FollowsTrunk bool
 	// Restore is as in a refdb.Update.
 	Restore bool
 	// Deleted, if not nil, is the pin of the deletion that a restore undoes. The ref gets its owners back.
@@ -88,7 +90,7 @@ func (r Request) Permit(ctx context.Context, watermark int64) (revision int64, _
 	if err != nil {
 		return 0, err
 	}
-	if !state.RepoByID(r.Repo.ID).Served() {
+	if repo := state.RepoByID(r.Repo.ID); !repo.Served() || repo.Name != r.Repo.Name {
 		return 0, refuse(Policy, "the repository no longer exists")
 	}
 	return state.Revision, nil
