@@ -30,8 +30,7 @@ type Repo struct {
 	// LogRetention is how long a ref's log keeps each update. Zero keeps no log.
 	LogRetention time.Duration `json:"log_retention,omitempty"`
 	Webhooks     []Webhook     `json:"webhooks,omitempty"`
-	// LandingKey signs the merge queue's commits. It is secret, and never changes, or a change could land twice.
-	LandingKey string `json:"landing_key,omitempty"`
+	LandingKey   LandingKey    `json:"landing_key,omitzero"`
 	// UnsignedLandings says that the queue made commits before there was a LandingKey.
 	UnsignedLandings bool `json:"unsigned_landings,omitempty"`
 	// RestoredFrom is the id of the backup from which the repository was made, or is being made.
@@ -56,7 +55,7 @@ func NewRepo(name string) Repo {
 		Trunk:        DefaultTrunk,
 		Listing:      Listing{Limit: DefaultListingLimit},
 		LogRetention: DefaultLogRetention,
-		LandingKey:   rand.Text(),
+		LandingKey:   LandingKey{Salt: rand.Text()},
 		Rules:        []Rule{{Refs: DefaultTrunk, NoForce: true, NoDelete: true}},
 	}
 }

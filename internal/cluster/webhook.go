@@ -18,7 +18,9 @@ type Webhook struct {
 	ID  string `json:"id"`
 	URL string `json:"url"`
 	// Secret signs each delivery.
-	Secret string   `json:"secret,omitempty"`
+	Secret string `json:"secret,omitempty"`
+	// Sealed holds the secret and the URL in the catalog, from format 4. URL then has only the scheme and host.
+	Sealed []byte   `json:"sealed,omitempty"`
 	Events []string `json:"events,omitempty"`
 	// Prefixes are those of the refs that it is told of. A queue's events go by its branch.
 	Prefixes []string `json:"prefixes,omitempty"`
@@ -40,14 +42,14 @@ func (h Webhook) Shown() Webhook {
 	if parsed, err := url.Parse(h.URL); err == nil {
 		h.URL = parsed.Redacted()
 	}
-	h.Secret = ""
+	h.Secret, h.Sealed = "", nil
 	return h
 }
 
 // Logged is the webhook with no secret, and only the scheme and host of its URL. Receivers keep tokens in every other part.
 func (h Webhook) Logged() Webhook {
 	parsed, err := url.Parse(h.URL)
-	h.URL, h.Secret = "", ""
+	h.URL, h.Secret, h.Sealed = "", "", nil
 	if err == nil {
 		h.URL = parsed.Scheme + "://" + parsed.Host
 	}

@@ -168,6 +168,7 @@ func (n *node) openRepositories(context.Context) error {
 	}
 	n.refDB = refdb.New(n.refs, n.index, n.catalog)
 	n.objectDB = objectdb.NewStore(n.refDB, n.packs, n.index, n.cfg.CacheMemoryMiB<<20/3)
+	n.objectDB.Keys = n.catalog.Keys
 	n.objectDB.TakeShortcuts(encoded.New(scratch, n.cfg.CheckoutDiskMiB<<20))
 	n.objectDB.ConfirmPack = n.packNodes.Confirm
 	close(n.reposOpened)

@@ -1,20 +1,12 @@
 package operations
 
 import (
-	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -65,7 +57,7 @@ func TestTheLastReleaseIsReplacedNodeByNodeAndNoPushFails(t *testing.T) {
 }
 
 // newRepo returns a clone of a new repository with one commit.
-func (s *oldSite) newRepo(name string) *gittest.Repo {
+func (s *site) newRepo(name string) *gittest.Repo {
 	s.coppice("repo", "create", name)
 	author := gittest.New(s.t)
 	author.Run("remote", "add", "origin", s.GitURL(0, "author", name))
@@ -93,22 +85,10 @@ func waitingChanges(s *oldSite) func() {
 
 // One receiver is down until the upgrade is finished, so its event waits through all of that.
 func waitingEvents(s *oldSite) func() {
-	const repo, secret = "hooked", "a secret of the receiver's"
-	var up atomic.Bool
-	var heard sync.Map
-	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		mac := hmac.New(sha256.New, []byte(secret))
-		body, _ := io.ReadAll(io.TeeReader(r.Body, mac))
-		var event struct{ After string }
-		if !up.Load() || json.Unmarshal(body, &event) != nil {
-			w.WriteHeader(http.StatusServiceUnavailable)
-		} else if r.Header.Get("X-Hub-Signature-256") == fmt.Sprintf("sha256=%x", mac.Sum(nil)) {
-			heard.Store(event.After, true)
-		}
-	}))
-	s.t.Cleanup(receiver.Close)
+	const repo = "hooked"
+	receiver := s.newReceiver()
 	author := s.newRepo(repo)
-	s.coppice("webhook", "add", repo, receiver.URL, "--secret", secret)
+	s.coppice("webhook", "add", repo, receiver.URL, "--secret", receiverSecret)
 	push := func() string {
 		tip := change(author, "file")
 		author.Run("push", "origin", "HEAD:refs/heads/main")
@@ -116,13 +96,8 @@ func waitingEvents(s *oldSite) func() {
 	}
 	before := push()
 	return func() {
-		up.Store(true)
-		for _, tip := range []string{before, push()} {
-			s.await("the signed event of "+tip, func() bool {
-				_, ok := heard.Load(tip)
-				return ok
-			})
-		}
+		receiver.up.Store(true)
+		receiver.await(before, push())
 	}
 }
 

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"encoding/json"
 	"errors"
 	"net"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/server/api"
 	"coppice.dev/coppice/test/devcluster"
@@ -112,4 +114,56 @@ func TestASecretThatIsReplacedOutrightOpensNothing(t *testing.T) {
 	replaceWith(nextSecret)
 	s.requireToken("the first token that was revoked", auth.FirstToken(nextSecret), false)
 	s.requireToken("the token of a secret that was given by mistake", operator.Token, false)
+}
+
+func TestTheCatalogHoldsNoSecretAndAFreshOneLosesNoEventOrLanding(t *testing.T) {
+	const repo = "sealed"
+	s := open(t, "--nodes=1", "--replicas=1")
+	n, receiver, author, place := s.Nodes[0], s.newReceiver(), s.newRepo(repo), t.TempDir()
+	var hook cluster.Webhook
+	s.must(json.Unmarshal([]byte(s.coppice("webhook", "add", "--json", repo, receiver.URL, "--secret", receiverSecret)), &hook))
+	s.coppice("backup", repo, place)
+
+	// A change lands as a copy, and is reverted. Only the copy's signature now shows that it has landed.
+	pushed := change(author, "once")
+	author.Run("reset", "--hard", "HEAD~")
+	change(author, "other")
+	author.Run("push", "origin", "HEAD:refs/heads/main")
+	author.Run("push", "origin", pushed+":refs/for/main")
+	author.Run("pull", "--ff-only", "origin", "main")
+	author.Run("revert", "--no-edit", "HEAD")
+	author.Run("push", "origin", "HEAD:refs/heads/main")
+	tip := author.Run("rev-parse", "HEAD")
+
+	s.must(n.Kill())
+	stored, err := os.ReadFile(filepath.Join(n.Dir, "catalog"))
+	s.must(err)
+	for _, secret := range []string{receiverSecret, receiverToken, `"landing_key":"`} {
+		if strings.Contains(string(stored), secret) {
+			t.Errorf("the catalog holds %s", secret)
+		}
+	}
+	s.must(os.WriteFile(filepath.Join(s.Dir(), "secret"), []byte(nextSecret), 0o600))
+	s.Token = auth.FirstToken(nextSecret)
+	s.restart(n)
+	author.Run("remote", "set-url", "origin", s.GitURL(0, "author", repo))
+	author.Run("push", "origin", pushed+":refs/for/main")
+	if now := author.Run("ls-remote", "origin", "refs/heads/main"); !strings.HasPrefix(now, tip) {
+		t.Errorf("the change has landed again: %s", now)
+	}
+
+	s.awaitAdvice("coppice webhook set " + repo + " " + hook.ID)
+	receiver.up.Store(true)
+	s.coppice("webhook", "set", repo, hook.ID, "--to", receiver.URL, "--secret", receiverSecret)
+	receiver.await(tip)
+
+	s.coppice("restore", "copy", place)
+	s.coppice("webhook", "set", "copy", hook.ID, "--on")
+	tip = change(author, "more")
+	author.Run("push", s.GitURL(0, "author", "copy"), "HEAD:refs/heads/main") // The copy's signature is checked anew.
+	receiver.await(tip)
+	author.Run("push", s.GitURL(0, "author", "copy"), pushed+":refs/for/main")
+	if now := author.Run("ls-remote", s.GitURL(0, "author", "copy"), "refs/heads/main"); !strings.HasPrefix(now, tip) {
+		t.Errorf("the change has landed again after a restore: %s", now)
+	}
 }

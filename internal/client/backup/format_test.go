@@ -21,7 +21,7 @@ var addSample = flag.String("add-sample", "", "write a backup by this program to
 // inventory describes all that a restore must bring back.
 func (w *world) inventory() string {
 	ctx, text := w.t.Context(), &strings.Builder{}
-	fmt.Fprintln(text, w.Repo.Trunk, w.Repo.FormerTrunks, w.Repo.LandingKey, w.Repo.UnsignedLandings, w.Repo.RuleFor(full("release")).NoForce)
+	fmt.Fprintln(text, w.Repo.Trunk, w.Repo.FormerTrunks, w.Repo.LandingKey.Salt, w.Repo.UnsignedLandings, w.Repo.RuleFor(full("release")).NoForce)
 	for r, err := range w.Store.RefDB.Records(ctx, refstore.Range{Repo: w.Repo.ID}) {
 		fmt.Fprintln(text, must(r, err).Ref(), r.Tip, r.Peeled, r.Time.UnixMilli(), r.Pusher, r.Owners)
 	}

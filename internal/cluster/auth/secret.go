@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
@@ -33,6 +34,16 @@ type Keys struct {
 	SSHHost []byte
 	// Links signs links to packs, and Tokens signs minted tokens.
 	Links, Tokens []byte
+	// landings is the seed of the Signer, and webhooks seals their secrets.
+	landings, webhooks []byte
+}
+
+// Signer returns the key that signs the merge queue's commits, or nil if the keys are not open.
+func (k Keys) Signer() ed25519.PrivateKey {
+	if k.landings == nil {
+		return nil
+	}
+	return ed25519.NewKeyFromSeed(k.landings)
 }
 
 // FirstToken returns the first administrator's token. It follows from the secret, so it needs no safe place of its
@@ -101,9 +112,11 @@ func (s Secrets) Keys(sealed [][]byte) Keys {
 	}
 	signing := string(seeds[keyBytes:])
 	return Keys{
-		SSHHost: seeds[:keyBytes],
-		Links:   derive(signing, "coppice pack links", keyBytes),
-		Tokens:  derive(signing, "coppice minted tokens", keyBytes),
+		SSHHost:  seeds[:keyBytes],
+		Links:    derive(signing, "coppice pack links", keyBytes),
+		Tokens:   derive(signing, "coppice minted tokens", keyBytes),
+		landings: derive(signing, "coppice landings", ed25519.SeedSize),
+		webhooks: derive(signing, "coppice webhooks", keyBytes),
 	}
 }
 

@@ -53,7 +53,7 @@ func auditedRepo(repo *cluster.Repo) json.RawMessage {
 		return nil
 	}
 	shown := *repo
-	shown.LandingKey, shown.Webhooks = "", nil
+	shown.LandingKey, shown.Webhooks = cluster.LandingKey{}, nil
 	for _, hook := range repo.Webhooks {
 		shown.Webhooks = append(shown.Webhooks, hook.Logged())
 	}

@@ -10,7 +10,7 @@ import (
 func TestTheAuditLogDoesNotShowARepositorysKey(t *testing.T) {
 	repo := cluster.NewRepo("demo")
 	entries := NewMemory(cluster.State{}).auditEntries([]row{{Key: repoPrefix + repo.Name, Value: encode(repo)}})
-	if len(entries) != 1 || !strings.Contains(string(entries[0].after), repo.Trunk) || strings.Contains(string(entries[0].after), repo.LandingKey) {
+	if len(entries) != 1 || !strings.Contains(string(entries[0].after), repo.Trunk) || strings.Contains(string(entries[0].after), repo.LandingKey.Salt) {
 		t.Errorf("the log has %s", entries)
 	}
 }

@@ -153,7 +153,14 @@ func (c *Catalog) Reach(ctx context.Context, revision int64) (*cluster.State, er
 // someone else got in first. The epoch and the revision are not edit's to change. A change of
 // topology begins a new cluster.RedundancyCheck.
 func (c *Catalog) Update(ctx context.Context, edit func(*cluster.State) error) error {
-	return c.serially(ctx, func(base *cluster.State) ([]row, error) { return editRows(base, edit) })
+	return c.serially(ctx, func(base *cluster.State) ([]row, error) {
+		return editRows(base, func(draft *cluster.State) error {
+			if err := edit(draft); err != nil {
+				return err
+			}
+			return c.sealRepos(draft)
+		})
+	})
 }
 
 // serially commits the rows that decide works out from the latest copy, unless another change that was made in this way
@@ -251,6 +258,9 @@ func (c *Catalog) CreateRepo(ctx context.Context, repo cluster.Repo) (*cluster.R
 	err := c.Update(ctx, func(s *cluster.State) error {
 		if s.Repos[repo.Name] != nil {
 			return fmt.Errorf("repository %s %w", repo.Name, ErrExists)
+		}
+		if err := c.giveSigner(s, &repo); err != nil {
+			return err
 		}
 		s.LastRepo++
 		repo.ID = s.LastRepo

@@ -2,6 +2,9 @@ package catalog
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -22,6 +25,42 @@ func (c *Catalog) Secrets() auth.Secrets { return c.secrets }
 
 // Keys implements auth.Cluster.
 func (c *Catalog) Keys() auth.Keys { return c.secrets.Keys(c.State().SealedKeys) }
+
+// sealRepos ends every edit, so that none can store a webhook's secret in the clear. It also has the repositories trust
+// new keys in the very change that makes those.
+func (c *Catalog) sealRepos(draft *cluster.State) (err error) {
+	if !draft.Version.Writes(cluster.Format4) {
+		return nil
+	}
+	keys := c.secrets.Keys(draft.SealedKeys)
+	signer := keys.Signer()
+	for _, repo := range draft.Repos {
+		if len(repo.LandingKey.Signers) > 0 {
+			repo.LandingKey.Trust(signer)
+		}
+		for i, hook := range repo.Webhooks {
+			if repo.Webhooks[i], err = keys.SealWebhook(hook); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// giveSigner has a new repository's landings signed with the cluster's key. One that is restored keeps its way of signing.
+func (c *Catalog) giveSigner(draft *cluster.State, repo *cluster.Repo) error {
+	switch mayHaveSigners := draft.Version.Writes(cluster.Format4); {
+	case !mayHaveSigners && len(repo.LandingKey.Signers) > 0:
+		return refusef("that repository was created in format 4; run `coppice upgrade finish` here first")
+	case mayHaveSigners && repo.RestoredFrom == "":
+		signer := c.secrets.Keys(draft.SealedKeys).Signer()
+		if signer == nil {
+			return ErrUnavailable // This node has a fresh secret, and has yet to join.
+		}
+		repo.LandingKey.Trust(signer)
+	}
+	return nil
+}
 
 // sealKeys sees to it that each of this node's secrets opens the cluster's keys.
 func (a *Agent) sealKeys(ctx context.Context) error {
@@ -100,5 +139,18 @@ func (s *Status) noteRotation(pongs []*pong) {
 	if len(holders) > 0 {
 		s.note(Healthy, "The old secret is still accepted by %s. Once every node has the new one, restart each without "+
 			"old-secret-file.", list(holders, "and"))
+	}
+}
+
+// noteSealedAway names the webhooks that a fresh secret has stopped.
+func (s *Status) noteSealedAway(state *cluster.State, keys auth.Keys) {
+	for _, name := range slices.Sorted(maps.Keys(state.Repos)) {
+		repo := state.Repos[name]
+		for _, hook := range repo.Webhooks {
+			if _, err := keys.OpenWebhook(hook); errors.Is(err, auth.ErrSealedAway) && repo.Served() {
+				s.note(Healthy, "The webhook to %s lost its URL and secret with the cluster's former secret, and its events wait. "+
+					"Run `coppice webhook set %s %s --to URL --secret SECRET`.", hook.URL, name, hook.ID)
+			}
+		}
 	}
 }

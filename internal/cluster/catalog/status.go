@@ -171,6 +171,7 @@ func (a *Agent) status(ctx context.Context, known *replica) Status {
 	status.addStores(state, nodes, pongs)
 	status.judgeBalance(state, pongs)
 	status.noteRotation(pongs)
+	status.noteSealedAway(state, a.secrets.Keys(state.SealedKeys))
 	status.noteUpgrade(state.Version, nodes, pongs)
 	return status
 }

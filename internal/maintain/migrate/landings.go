@@ -46,7 +46,7 @@ func keepLandings(ctx context.Context, stores Stores) error {
 	}
 	return stores.Catalog.Update(ctx, func(s *cluster.State) error {
 		for _, repo := range s.Repos {
-			repo.LandingKey = cmp.Or(repo.LandingKey, rand.Text())
+			repo.LandingKey.Salt = cmp.Or(repo.LandingKey.Salt, rand.Text())
 			repo.UnsignedLandings = repo.UnsignedLandings || unsigned[repo.ID]
 		}
 		return nil

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -50,8 +51,21 @@ func (s *Service) describe(ctx context.Context, asked Subject) (Description, err
 	if asked.Credentials {
 		described.Credentials = s.readCredentials(repo.ID)
 	}
-	described.Settings, err = json.Marshal(repo)
+	described.Settings, err = s.settingsOf(*repo)
 	return described, err
+}
+
+// settingsOf opens a repository's webhooks, since a backup must restore under any secret.
+func (s *Service) settingsOf(repo cluster.Repo) ([]byte, error) {
+	repo.Webhooks = slices.Clone(repo.Webhooks)
+	for i, hook := range repo.Webhooks {
+		if opened, err := s.Store.Keys().OpenWebhook(hook); err == nil {
+			repo.Webhooks[i] = opened
+		} else if !errors.Is(err, auth.ErrSealedAway) {
+			return nil, err
+		}
+	}
+	return json.Marshal(repo)
 }
 
 // maxBackups and maxBackupIDBytes bound cluster.Repo.Backups (I7).

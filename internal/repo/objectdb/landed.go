@@ -3,8 +3,7 @@ package objectdb
 import (
 	"bytes"
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
+	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -19,29 +18,21 @@ import (
 //	coppice-landed SIGNATURE ID...
 //
 // So the list comes back with the commit from any clone. Whoever could forge one could have another's change pass for landed.
-// The signature is therefore an HMAC of all the rest of the commit, under the repository's LandingKey.
+// The signature therefore covers all the rest of the commit: see cluster.LandingKey.
 const LandedHeader = "coppice-landed"
 
-const signatureBytes = 16
-
 // SignLanded joins a commit's headers, which end in a newline, to its message, and has it stand for some pushed commits.
-func SignLanded(repo *cluster.Repo, headers []byte, message string, pushed []object.ID) []byte {
+func (r *Reader) SignLanded(headers []byte, message string, pushed []object.ID) ([]byte, error) {
 	if len(pushed) == 0 {
-		return fmt.Appendf(headers, "\n%s", message)
+		return fmt.Appendf(headers, "\n%s", message), nil
 	}
 	var after []byte
 	for _, id := range pushed {
 		after = fmt.Appendf(after, " %s", id)
 	}
 	before, after := append(headers, LandedHeader+" "...), fmt.Appendf(after, "\n\n%s", message)
-	return slices.Concat(before, signature(repo, before, after), after)
-}
-
-func signature(repo *cluster.Repo, before, after []byte) []byte {
-	mac := hmac.New(sha256.New, []byte(repo.LandingKey))
-	mac.Write(before)
-	mac.Write(after)
-	return hex.AppendEncode(nil, mac.Sum(nil)[:signatureBytes])
+	signature, err := r.Repo.LandingKey.Sign(func() ed25519.PrivateKey { return r.Store.Keys().Signer() }, before, after)
+	return slices.Concat(before, hex.AppendEncode(nil, signature), after), err
 }
 
 // SignedLanded returns the pushed commits that a commit stands for, if this repository's merge queue signed it. A header that
@@ -52,7 +43,9 @@ func SignedLanded(repo *cluster.Repo, commit []byte) (pushed []object.ID) {
 	header, _, _ := bytes.Cut(rest, []byte("\n"))
 	signed, ids, _ := bytes.Cut(header, []byte(" "))
 	at := len(headers) - len(rest)
-	if !found || !hmac.Equal(signed, signature(repo, commit[:at], commit[at+len(signed):])) {
+	signature, _ := hex.AppendDecode(nil, signed)
+	isWellFormed := found && hex.EncodeToString(signature) == string(signed)
+	if !isWellFormed || !repo.LandingKey.Signed(signature, commit[:at], commit[at+len(signed):]) {
 		return nil
 	}
 	for text := range bytes.FieldsSeq(ids) {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/encoded"
 	"coppice.dev/coppice/internal/repo/line"
@@ -35,6 +36,8 @@ type Store struct {
 	RefDB *refdb.DB
 	Packs packstore.Store
 	Index index.Store
+	// Keys returns the cluster's keys, with which a repository's landings are signed and its webhooks opened.
+	Keys func() auth.Keys
 	// RequestCompaction, if set, tells a worker that a line has packs to compact. It must not block.
 	RequestCompaction func(cluster.RepoID, line.Name)
 	// ConfirmPack, if not nil, is for packs that arrive at the pace of a client.
@@ -51,7 +54,8 @@ type Store struct {
 
 // NewStore returns a Store that keeps up to cacheBytes of inflated objects.
 func NewStore(refs *refdb.DB, packs packstore.Store, idx index.Store, cacheBytes int64) *Store {
-	return &Store{RefDB: refs, Packs: packs, Index: idx, objects: newObjectCache(cacheBytes)}
+	noKeys := func() auth.Keys { return auth.Keys{} }
+	return &Store{RefDB: refs, Packs: packs, Index: idx, Keys: noKeys, objects: newObjectCache(cacheBytes)}
 }
 
 // TakeShortcuts lets a new Store's readers end their chains of deltas in a cache, or in trunk's snapshot. Otherwise they read

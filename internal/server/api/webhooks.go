@@ -60,6 +60,7 @@ func (s *server) listWebhooks(ctx context.Context, r request) (Webhooks, error) 
 		if err != nil {
 			return all, err
 		}
+		hook, _ = s.Catalog.Keys().OpenWebhook(hook) // One that cannot be opened shows its host, and its failures say why.
 		all.Webhooks = append(all.Webhooks, Webhook{hook.Shown(), report})
 	}
 	return all, nil
@@ -71,6 +72,7 @@ func (s *server) addWebhook(ctx context.Context, r request) (hook cluster.Webhoo
 		return hook, err
 	}
 	hook.ID, hook.Off, hook.Origin = strings.ToLower(rand.Text()[:10]), false, cmp.Or(hook.Origin, gateway.Origin(r.http))
+	hook.Sealed = nil
 	if err := settleWebhook(&hook); err != nil {
 		return hook, err
 	}
@@ -79,6 +81,7 @@ func (s *server) addWebhook(ctx context.Context, r request) (hook cluster.Webhoo
 	}
 	err := s.editRepo(ctx, r, func(_ *cluster.State, repo *cluster.Repo) error {
 		same := slices.IndexFunc(repo.Webhooks, func(h cluster.Webhook) bool {
+			h, _ = s.Catalog.Keys().OpenWebhook(h) // What is left of a URL may match too.
 			return h.URL == hook.URL && slices.Equal(slices.Concat(h.Events, h.Prefixes), slices.Concat(hook.Events, hook.Prefixes))
 		})
 		repo.Webhooks = slices.Clone(repo.Webhooks)
@@ -157,6 +160,11 @@ func (s *server) changeWebhook(ctx context.Context, r request) (cluster.Webhook,
 		return cluster.Webhook{}, err
 	}
 	return s.editWebhook(ctx, r, func(_ *cluster.Repo, hook *cluster.Webhook) error {
+		opened, err := s.Catalog.Keys().OpenWebhook(*hook)
+		if replacesBoth := asked.URL != "" && asked.Secret != ""; err != nil && !replacesBoth {
+			return conflict("%v", err)
+		}
+		*hook = opened
 		if asked.On && hook.Off { // It came from another cluster, perhaps.
 			hook.Off, hook.Origin = false, gateway.Origin(r.http)
 		}
@@ -168,6 +176,7 @@ func (s *server) changeWebhook(ctx context.Context, r request) (cluster.Webhook,
 
 func (s *server) removeWebhook(ctx context.Context, r request) (cluster.Webhook, error) {
 	return s.editWebhook(ctx, r, func(repo *cluster.Repo, hook *cluster.Webhook) error {
+		*hook, _ = s.Catalog.Keys().OpenWebhook(*hook) // only for the answer
 		repo.Webhooks = slices.DeleteFunc(slices.Clone(repo.Webhooks), func(h cluster.Webhook) bool { return h.ID == hook.ID })
 		return nil
 	})

@@ -123,9 +123,6 @@ func (g *Gateway) Permit(c *Call) refdb.Permit {
 
 // KeepsName fails unless the name by which the call found its repository leads there in a later catalog too.
 func (c *Call) KeepsName(state *cluster.State) error {
-	if c.Repo == nil {
-		return nil
-	}
 	if repo := state.Repos[c.Repo.Name]; repo == nil || repo.ID != c.Repo.ID {
 		return errBehind
 	}

@@ -164,7 +164,8 @@ func (c *Call) vet(ctx context.Context) error {
 		return c.stands()
 	}
 	g := c.permits.gateway
-	if err := g.Confirm(ctx, c); err != nil || c.nameConfirmed.Load() {
+	trustsName := c.Repo == nil || c.nameConfirmed.Load()
+	if err := g.Confirm(ctx, c); err != nil || trustsName {
 		return err
 	}
 	err := c.KeepsName(g.Catalog.State())

@@ -15,7 +15,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
-	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
@@ -571,9 +570,14 @@ func TestOnlyThisRepositorysQueueCanSayThatAChangeHasLanded(t *testing.T) {
 		}},
 	} {
 		s := newSite(t, files{"a": "0"})
-		victim, signer := s.git.Commit(files{"b": "1"}, s.first), cluster.Repo{LandingKey: cmp.Or(c.key, s.Repo.LandingKey)}
+		victim, signer := s.git.Commit(files{"b": "1"}, s.first), *s.Repo
+		signer.LandingKey.Salt = cmp.Or(c.key, signer.LandingKey.Salt)
 		first := s.log()[0]
-		claim := string(objectdb.SignLanded(&signer, first.headersWith(first.Tree, s.first), "claim\n", []object.ID{victim}))
+		signed, err := s.Store.NewReader(&signer).SignLanded(first.headersWith(first.Tree, s.first), "claim\n", []object.ID{victim})
+		if err != nil {
+			t.Fatal(err)
+		}
+		claim := string(signed)
 		if c.tamper != nil {
 			claim = c.tamper(claim, victim)
 		}

@@ -146,8 +146,11 @@ func (l *landing) keep(commits ...commit) {
 }
 
 // advance makes a commit, which some pushed commits become, and moves the tip to it.
-func (l *landing) advance(ctx context.Context, headers []byte, message string, pushed ...commit) (err error) {
-	data := objectdb.SignLanded(l.reader.Repo, headers, message, l.standsFor(object.ID{}, pushed...))
+func (l *landing) advance(ctx context.Context, headers []byte, message string, pushed ...commit) error {
+	data, err := l.reader.SignLanded(headers, message, l.standsFor(object.ID{}, pushed...))
+	if err != nil {
+		return err
+	}
 	l.tip, err = l.Write(ctx, object.TypeCommit, data, merge.Version{})
 	l.commits = append(l.commits, l.tip)
 	l.becomeTip(pushed)

@@ -24,7 +24,7 @@ const methodApply rpc.Method = "push.apply"
 // leaderFor returns the address of the node that should make an update, or "" if this one should. A push
 // that has nothing to build, or more to it than the message can carry, stays here.
 func (p *push) leaderFor(u *update) string {
-	special := p.Lenient || p.Restore
+	special := p.Lenient || p.Restore || p.FollowsTrunk
 	queued := p.Landed != nil || p.ByQueue
 	builds := p.Pack != nil && !u.New.IsZero()
 	ordinary := !special && !queued

@@ -300,10 +300,7 @@ func (s *sender) attempt(ctx context.Context, repo *cluster.Repo, hook *cluster.
 	if e.name != eventGap && !slices.Contains(hook.Events, e.name) { // It was wanted once.
 		return true
 	}
-	body, err := payload(ctx, s.Store.NewReader(repo), hook.Origin, e, s.mayWait(e))
-	if err == nil {
-		err = post(ctx, hook, e, body)
-	}
+	err := s.deliver(ctx, repo, *hook, e)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -324,6 +321,18 @@ func (s *sender) attempt(ctx context.Context, repo *cluster.Repo, hook *cluster.
 	delete(s.resting, e.ref)
 	s.failures = 0
 	return true
+}
+
+func (s *sender) deliver(ctx context.Context, repo *cluster.Repo, sealed cluster.Webhook, e event) error {
+	hook, err := s.Store.Keys().OpenWebhook(sealed)
+	if err != nil {
+		return err
+	}
+	body, err := payload(ctx, s.Store.NewReader(repo), hook.Origin, e, s.mayWait(e))
+	if err != nil {
+		return err
+	}
+	return post(ctx, &hook, e, body)
 }
 
 func failureOf(e event, err error, dropped bool) Failure {

@@ -44,8 +44,10 @@ type Cluster struct {
 func NewCluster(t testing.TB) *Cluster {
 	c := &Cluster{
 		Refs: refstore.NewMemory(), Packs: packstore.NewMemory(), Index: index.NewMemory(),
-		Repo: &cluster.Repo{ID: 1, Name: "demo", Trunk: Trunk, LandingKey: rand.Text(), Listing: cluster.NewRepo("").Listing},
-		t:    t, grace: new(time.Duration), recovered: new(cluster.Epoch),
+		Repo: &cluster.Repo{
+			ID: 1, Name: "demo", Trunk: Trunk, LandingKey: cluster.LandingKey{Salt: rand.Text()}, Listing: cluster.NewRepo("").Listing,
+		},
+		t: t, grace: new(time.Duration), recovered: new(cluster.Epoch),
 	}
 	c.Refs.Labeler, c.Refs.Holder = owners.Labels, refdb.Holdings
 	c = c.Gateway(c.Refs, c.Packs)
