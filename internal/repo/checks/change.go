@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -53,7 +54,9 @@ type Change struct {
 	Subject string `json:"subject"`
 	// Commits are those that the branch lacked, parents first. No other may land as part of this change.
 	Commits []object.ID `json:"commits,omitempty"`
-	// Bytes is the size of what those add.
+	// After is the line of the last Discard that the head had when the change came.
+	After line.ID `json:"after,omitzero"`
+	// Bytes is the size of what its commits add.
 	Bytes int `json:"bytes"`
 	// Style is a mergequeue.Style. Onto, unless it is zero, is the only tip on which the change may land.
 	Style byte      `json:"style,omitempty"`

@@ -43,11 +43,6 @@ type Queue struct {
 	version refstore.Version
 }
 
-type head struct {
-	// Landed are the refs of the candidates that the last swap landed.
-	Landed []string `json:"landed,omitempty"`
-}
-
 func (q *Queue) key(kind refstore.Kind, suffix string) refstore.Key {
 	return refstore.Key{Kind: kind, Repo: q.Repo, Name: q.Branch + "\x00" + suffix}
 }
@@ -197,7 +192,8 @@ func (q *Queue) steps(ctx context.Context, changes []*Change) (steps []refstore.
 	return steps, err
 }
 
-// Landing returns the steps that must join the swap which lands some changes. The queue must be open, and have none Unsettled.
+// Landing returns the steps that must join the swap which lands some changes. The queue must be open, and have none Unsettled
+// and no discards.
 func (q *Queue) Landing(changes []*Change) (steps []refstore.Step) {
 	var landed []string
 	for _, c := range changes {
@@ -206,14 +202,11 @@ func (q *Queue) Landing(changes []*Change) (steps []refstore.Step) {
 			steps = append(steps, refstore.Step{Key: q.key(refstore.KindQueued, byCommit+c.Commit.String()), Expect: c.version})
 		}
 	}
-	return append(steps, put(q.headKey(), q.version, head{slices.Compact(landed)}))
+	return append(steps, put(q.headKey(), q.version, head{Landed: slices.Compact(landed)}))
 }
 
 // Open gives the queue a head. Absence can recur, so no landing may rely on that.
-func (q *Queue) Open(ctx context.Context) (err error) {
-	q.version, err = q.DB.SwapNotes(ctx, q.Permit, put(q.headKey(), refstore.Absent, head{}))
-	return err
-}
+func (q *Queue) Open(ctx context.Context) error { return q.writeHead(ctx) }
 
 // Close removes the head of a queue that has nothing left.
 func (q *Queue) Close(ctx context.Context) error {

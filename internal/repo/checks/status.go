@@ -87,10 +87,12 @@ func MayReport(repo *cluster.Repo, who auth.Identity, name string) error {
 	return nil
 }
 
-// Report stores a status, and returns it with its ID and Time.
+// Report stores a status, and returns it with its ID and Time. Once it has succeeded, no queue lands anything by a pass that
+// the status takes back.
 func Report(ctx context.Context, db *refdb.DB, repo *cluster.Repo, s Status, permit refdb.Permit) (Status, error) {
 	s.ID, s.Time = rand.Int64N(1<<53), clock.Now().UTC() // JavaScript can hold no larger integer.
-	return s, Retry(ctx, func() error {
+	var retracts bool
+	err := Retry(ctx, func() error {
 		records, err := db.ReadNotes(ctx, statusKey(repo.ID, s.Commit, s.Name))
 		if err != nil {
 			return err
@@ -104,10 +106,23 @@ func Report(ctx context.Context, db *refdb.DB, repo *cluster.Repo, s Status, per
 				return cmp.Or(err, ErrTooManyNames)
 			}
 		}
+		retracts = s.State != Success && mayHavePassed(earlier)
 		all := append([]Status{s}, earlier[:min(len(earlier), statusesKept-1)]...)
 		_, err = db.SwapNotes(ctx, permit, put(records[0].Key, records[0].Version, all))
 		return err
 	})
+	if err != nil || !retracts {
+		return s, err
+	}
+	if err := interruptAll(ctx, db, repo, s.Name); err != nil {
+		return s, fmt.Errorf("%w: the status is stored, but a queue may not have heard of it: %s", refstore.ErrUnknown, err.Error())
+	}
+	return s, nil
+}
+
+// mayHavePassed looks past the latest of a commit's statuses, whose report may have failed before it reached the queues.
+func mayHavePassed(kept []Status) bool {
+	return len(kept) == statusesKept || slices.ContainsFunc(kept, func(s Status) bool { return s.State == Success })
 }
 
 // Statuses returns a commit's statuses of each name, the latest first.

@@ -58,7 +58,7 @@ func (l *Lander) admitAnew(ctx context.Context, q *checks.Queue, c *change, earl
 			"the queue of a branch with checks takes up to %d commits at a time, and this is %d", maxCheckedCommits, len(b.todo))}
 	}
 	queued := c.record(b.todo)
-	queued.Candidate, queued.Became = b.candidate(c.ref), b.tip
+	queued.Candidate, queued.Became, queued.After = b.candidate(c.ref), b.tip, q.LastDiscard()
 	if earlier != nil && earlier.Stage == checks.Arriving {
 		queued.Replace(earlier)
 	} else if err := q.Admit(ctx, queued); err != nil {

@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -142,19 +143,33 @@ func whileAnyWaits(waiters []*waiter) (context.Context, func()) {
 }
 
 func (l *Lander) openBatch(ctx context.Context, reader *objectdb.Reader, ref string) (*batch, error) {
-	b := &batch{
+	record, err := reader.RefDB.Read(ctx, reader.Repo.ID, ref)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkTarget(reader.Repo, record); err != nil {
+		return nil, err
+	}
+	return l.openBatchAt(ctx, reader, record)
+}
+
+// checkTarget refuses a branch that does not exist, unless it is a trunk that has yet to get its first commit.
+func checkTarget(repo *cluster.Repo, branch *refdb.Record) error {
+	if branch.Exists() || repo.MeantAsTrunk(branch.Ref()) {
+		return nil
+	}
+	return &push.Refusal{Reason: push.BadName, Message: fmt.Sprintf("there is no %s to land on", branch.Ref())}
+}
+
+// openBatchAt also takes the pin of a former line, to search it.
+func (l *Lander) openBatchAt(ctx context.Context, reader *objectdb.Reader, record *refdb.Record) (b *batch, err error) {
+	b = &batch{
 		objects: objects{reader: reader, made: map[object.ID][]byte{}},
-		ref:     ref, patches: l.patches,
+		ref:     record.Ref(), patches: l.patches,
 		landed: map[object.ID][]object.ID{}, became: map[object.ID]object.ID{},
 	}
-	record, err := reader.RefDB.Read(ctx, reader.Repo.ID, ref)
-	switch {
-	case err != nil:
-		return nil, err
-	case !record.Exists() && reader.Repo.MeantAsTrunk(ref):
+	if record.Tip.IsZero() {
 		return b, nil
-	case !record.Exists():
-		return nil, &push.Refusal{Reason: push.BadName, Message: fmt.Sprintf("there is no %s to land on", ref)}
 	}
 	if b.start, err = reader.TipRoot(ctx, record); err != nil {
 		return nil, err

@@ -56,11 +56,11 @@ func (t *tending) round(ctx context.Context) error {
 		t.acted = true
 		return t.queue.Open(ctx)
 	}
-	entries, err := t.judge(ctx, changes)
+	branch, err := t.viewBranch(ctx, t.repo, t.queue.Branch)
 	if err != nil {
 		return err
 	}
-	branch, err := t.queue.DB.Read(ctx, t.repo.ID, t.queue.Branch)
+	entries, err := t.judge(ctx, branch, changes)
 	if err != nil {
 		return err
 	}
@@ -114,11 +114,16 @@ func (t *tending) permit(_ context.Context, watermark int64) (int64, error) {
 }
 
 // judge ends the changes that may wait no longer, and returns the others with what has been reported of them.
-func (t *tending) judge(ctx context.Context, changes []*checks.Change) (entries []*entry, _ error) {
+func (t *tending) judge(ctx context.Context, branch *branchView, changes []*checks.Change) (entries []*entry, _ error) {
 	var ended []*checks.Change
 	for _, c := range changes {
+		if c.Stage == checks.Waiting {
+			if err := branch.dropIfUndoes(ctx, c, t.queue.DiscardsSince(c)); err != nil {
+				return nil, err
+			}
+		}
 		switch {
-		case c.Unsettled():
+		case c.Unsettled(), c.Stage == checks.Dropped:
 			ended = append(ended, c)
 		case c.Stage == checks.Waiting:
 			entries = append(entries, &entry{Change: c})
@@ -146,7 +151,10 @@ func (t *tending) judge(ctx context.Context, changes []*checks.Change) (entries 
 		ended = append(ended, e.Change)
 		return true
 	})
-	return entries, t.save(ctx, ended)
+	if err := t.save(ctx, ended); err != nil {
+		return nil, err
+	}
+	return entries, t.queue.ForgetDiscards(ctx)
 }
 
 // readVerdicts goes by the rule as it is now, whatever it was when each change came.

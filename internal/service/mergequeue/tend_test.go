@@ -416,6 +416,141 @@ func TestAChangeThatIsWithdrawnJustBeforeItsSwapDoesNotLand(t *testing.T) {
 	}
 }
 
+// tendBeside does one round on another node, which is held up just before its first try at moving the branch.
+func (s *checkedSite) tendBeside(meanwhile func()) {
+	s.t.Helper()
+	held := false
+	paused := s.through(meddled{s.Refs, func(txn refstore.Txn, apply func() (refstore.Version, error)) (refstore.Version, error) {
+		if txn.Steps[0].Key.Name == pushtest.Trunk && !held {
+			held = true
+			meanwhile()
+		}
+		return apply()
+	}})
+	if paused.tend(s.t.Context(), s.Repo.ID, pushtest.Trunk); !held {
+		s.t.Fatal("the round had nothing to land")
+	}
+}
+
+func TestAChangeWhosePassIsTakenBackJustBeforeItsSwapDoesNotLand(t *testing.T) {
+	for _, refs := range []cluster.Pattern{pushtest.Trunk, "refs/heads/*"} {
+		for _, name := range []string{"ci", "review"} {
+			for _, state := range []checks.State{checks.Failure, checks.Pending} {
+				s := newCheckedSite(t, cluster.Check{Name: "review", Approval: true})
+				s.Repo.Rules[0].Refs = refs
+				tip := s.propose(files{"b": "b"})
+				s.settle()
+				s.test()
+				s.report(tip, "review", checks.Success)
+				s.tendBeside(func() { s.report(tip, name, state) })
+				if s.settle(); s.Record(pushtest.Trunk).Tip != s.first {
+					t.Errorf("under a rule for %s, a change has landed whose %s is %s", refs, name, state)
+				}
+			}
+		}
+	}
+}
+
+func TestAReportThatMissesAQueueIsUnknownAndItsRepeatStopsTheLanding(t *testing.T) {
+	s := newCheckedSite(t)
+	tip := s.propose(files{"b": "b"})
+	s.settle()
+	s.test()
+	cutOff := s.through(meddled{s.Refs, func(txn refstore.Txn, apply func() (refstore.Version, error)) (refstore.Version, error) {
+		if txn.Steps[0].Key.Kind == refstore.KindQueued {
+			return 0, refstore.ErrUnavailable
+		}
+		return apply()
+	}})
+	s.tendBeside(func() {
+		failure := checks.Status{Commit: tip, Name: "ci", State: checks.Failure, Admin: true}
+		if _, err := checks.Report(t.Context(), cutOff.config.Store.RefDB, s.Repo, failure, nil); !errors.Is(err, refstore.ErrUnknown) {
+			t.Errorf("the report ends in %v", err)
+		}
+		s.report(tip, "ci", checks.Failure)
+	})
+	s.drain()
+	s.wantEnd(tip, checks.Dropped, checks.Failed)
+}
+
+// force moves trunk by a plain push, to a commit that it passes first.
+func (s *checkedSite) force(tip object.ID) {
+	s.report(tip, "ci", checks.Success)
+	s.Push(pushtest.Trunk, tip, s.git.Pack(tip))
+}
+
+func TestAChangeBringsBackNothingThatCameAndWentWhileItWaited(t *testing.T) {
+	for name, comeAndGo := range map[string]func(s *checkedSite, secret object.ID){
+		"by the queue": func(s *checkedSite, secret object.ID) {
+			s.report(s.enqueue(secret, Rebase), "ci", checks.Success)
+			s.settle()
+			s.force(s.first)
+		},
+		"as a copy": func(s *checkedSite, secret object.ID) {
+			s.report(s.change(s.enqueue(secret, Squash)).Candidate.Commit, "ci", checks.Success)
+			s.settle()
+			s.force(s.first)
+		},
+		"before the first round": func(s *checkedSite, secret object.ID) {
+			s.force(secret)
+			s.force(s.first)
+		},
+		"just before the swap": func(s *checkedSite, secret object.ID) {
+			s.settle()
+			s.test()
+			s.tendBeside(func() { s.force(secret); s.force(s.first) })
+		},
+		"with its branch": func(s *checkedSite, secret object.ID) {
+			s.force(secret)
+			s.Push(pushtest.Trunk, object.ID{}, nil)
+			s.force(s.first)
+		},
+		"once the rule has gone": func(s *checkedSite, secret object.ID) {
+			s.settle()
+			s.Repo.Rules = nil
+			s.force(secret)
+			s.force(s.first)
+		},
+		"and was reclaimed": func(s *checkedSite, secret object.ID) {
+			s.force(secret)
+			left := s.Record(pushtest.Trunk).Line.Name
+			s.force(s.first)
+			pin, err := s.Store.RefDB.Line(s.t.Context(), s.Repo.ID, left)
+			s.must(err)
+			_, err = s.Store.RefDB.Hide(s.t.Context(), pin, s.Record(pushtest.Trunk).Line.Needs(), s.State().Grace)
+			s.must(err)
+		},
+		"before many other force-pushes": func(s *checkedSite, secret object.ID) {
+			s.force(secret)
+			for i := range 70 {
+				s.force(s.git.Commit(files{"c": fmt.Sprint(i)}, s.first))
+			}
+			s.force(s.first)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newCheckedSite(t)
+			secret := s.git.Commit(files{"secret": "x"}, s.first)
+			onTop := s.enqueue(s.git.Commit(files{"b": "b"}, secret), Rebase)
+			comeAndGo(s, secret)
+			s.drain()
+			s.wantEnd(onTop, checks.Dropped, checks.Conflict)
+			s.want(1, files{"a": "a"})
+		})
+	}
+}
+
+func TestAForcePushDropsNoChangeThatIsApartFromItOrCameAfterIt(t *testing.T) {
+	s := newCheckedSite(t)
+	s.propose(files{"b": "b"})
+	early := s.git.Commit(files{"c": "c"}, s.first)
+	s.force(early)
+	s.force(s.first)
+	s.enqueue(early, Rebase)
+	s.drain()
+	s.want(3, files{"a": "a", "b": "b", "c": "c"})
+}
+
 // Two nodes tend one queue at once. Their swaps fail or lose their replies, as if they crashed there, while authors withdraw.
 func TestRivalNodesThatKeepFailingLoseNoChangeAndLandNoneTwice(t *testing.T) {
 	s := newCheckedSite(t)

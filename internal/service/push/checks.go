@@ -2,10 +2,12 @@ package push
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/repo/refdb"
 )
 
 // requireChecks refuses to move a branch to a commit that has not passed the checks which its rule requires. Every way of
@@ -30,6 +32,28 @@ func (p *push) requireChecks(ctx context.Context, repo *cluster.Repo, u *update)
 	}
 	return refuse(Policy, "this branch requires the check %q, which %s has not passed; to have it tested and landed: %s",
 		verdict.Name, u.New, advice)
+}
+
+// tellQueue has a swap that takes commits off a branch say so to the branch's queue, whose changes may have those commits.
+//
+// A branch that requires no checks has a queue only just after a change of its rule. So a first attempt supposes that it has none.
+func (p *push) tellQueue(ctx context.Context, change *refdb.Update, u *update) error {
+	discards := u.current.Exists() && (change.Forced || u.New.IsZero())
+	if !discards || !strings.HasPrefix(u.Ref, headsPrefix) {
+		return nil
+	}
+	q := checks.Queue{DB: p.store.RefDB, Repo: p.Repo.ID, Branch: u.Ref}
+	step, checked := q.StaysClosed(), len(p.Repo.RuleFor(u.Ref).Checks) > 0
+	if checked || u.retried {
+		if err := q.ReadHead(ctx); err != nil {
+			return err
+		}
+	}
+	if checked || q.IsOpen() {
+		step = q.Discarding(u.current.Line.ID)
+	}
+	change.Also = append(slices.Clip(change.Also), step)
+	return nil
 }
 
 // checkQueueRef refuses all but the merge queue its own refs. Anything else that is there may be deleted.

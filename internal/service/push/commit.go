@@ -32,6 +32,9 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	}
 
 	change := p.describe(u, b)
+	if err := p.tellQueue(ctx, &change, u); err != nil {
+		return err
+	}
 	if leavesLine := u.current.Exists() && (b.Line == nil || b.Line.ID != u.current.Line.ID); leavesLine {
 		p.incoming.leave(u.current.Line.Name)
 	}

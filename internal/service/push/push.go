@@ -151,6 +151,8 @@ type update struct {
 	leader string
 	// awaitClaim, if not nil, waits for the ref's directories to be claimed.
 	awaitClaim func()
+	// retried is set once an attempt has come to nothing.
+	retried bool
 	// finished is set once err is final.
 	finished bool
 	err      error
@@ -224,7 +226,7 @@ func (p *push) apply(ctx context.Context, u *update) {
 			u.finish(err)
 			return
 		}
-		u.leader = ""
+		u.leader, u.retried = "", true
 		p.readAndCompare(ctx, []*update{u})
 		if !u.finished && attempt == maxAttempts {
 			u.finish(err)
