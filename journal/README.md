@@ -151,6 +151,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [connections](connections.md): A newcomer displaces whoever has the most connections.
 - [budgets](budgets.md): One budget for each request.
 - [kept-memory](kept-memory.md): Bounding the memory that a request keeps while it waits.
+- [one-allowance](one-allowance.md): Charging memory by default, against one share of the node's.
 
 ## Measuring speed
 

@@ -46,7 +46,7 @@ func SetUpProcess(cfg *Config) {
 	}
 	slog.SetDefault(slog.New(handler))
 
-	shareMemory()
+	shareMemory(cfg.CacheMemoryMiB << 20)
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		tuneCollector(cfg.CacheMemoryMiB << 20)
 	}

@@ -21,21 +21,25 @@ var waysIn = map[string][]string{
 		"gateway.run", "forward.Serve",
 		"fetch.AttachLastPush",                          // The gateway that reads has wrapped the request.
 		"mergequeue.addWithin", "mergequeue.pushWithin", // A queue is serial, so its changes get less than their requests have.
-		"webhook.payload", // No caller has asked for it, but what was pushed may be costly to describe.
+		"webhook.startBudget", // No caller has asked for it, but what was pushed may be costly to describe.
 	},
 	`\.authenticate$`:    {"gateway.Serve", "gateway.serveHTTP", "gateway.exchange", "gateway.authenticateLFS"},
 	`\.authenticateLFS$`: {"gateway.serveLFS"},
 }
 
 func TestEveryWayInLeadsThroughTheWrapper(t *testing.T) {
-	code := requestCode(t)
-	for callee, allowed := range waysIn {
+	forbidCalls(t, requestCode(t), waysIn, "add a route to the API's table, or use gateway.Serve")
+}
+
+// forbidCalls takes patterns of callees, each with the functions that may call them.
+func forbidCalls(t *testing.T, code []function, callers map[string][]string, advice string) {
+	for callee, allowed := range callers {
 		pattern := regexp.MustCompile(callee)
 		for _, f := range code {
 			for node := range ast.Preorder(f.FuncDecl) {
 				call, ok := node.(*ast.CallExpr)
 				if ok && pattern.MatchString(types.ExprString(call.Fun)) && !slices.Contains(allowed, f.name) {
-					t.Errorf("%s calls %s; add a route to the API's table, or use gateway.Serve", f.name, types.ExprString(call.Fun))
+					t.Errorf("%s calls %s; %s", f.name, types.ExprString(call.Fun), advice)
 				}
 			}
 		}

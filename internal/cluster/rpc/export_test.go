@@ -17,3 +17,6 @@ func Connections() int {
 
 // SetHandshakeTimeout must come before the first call.
 func (c *Client) SetHandshakeTimeout(d time.Duration) { c.handshakeTimeout = d }
+
+// AllowHandshakes sets how much memory the connections that have yet to prove who they are may take.
+func (s *Server) AllowHandshakes(bytes int64) { s.handshakes.Allow(bytes) }

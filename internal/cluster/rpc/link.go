@@ -40,19 +40,20 @@ type link struct {
 	room  chan struct{} // if senders are waiting: closed when the queue is taken
 }
 
-// newLink shakes hands over conn, as tls.Client or tls.Server.
+// newLink shakes hands over conn, as tls.Client or tls.Server. Until that is done, it goes through metered, which wraps conn or is conn.
 func newLink(
-	ctx context.Context, conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
+	ctx context.Context, conn, metered net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
 ) (*link, error) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAlivePeriod(keepAliveAfter) // If it fails, the default stays.
 	}
-	s := &socket{Conn: conn}
+	s := &socket{Conn: metered}
 	l := &link{socket: s, tls: side(s, config), wake: make(chan struct{}, 1)}
 	if err := l.tls.HandshakeContext(ctx); err != nil {
 		conn.Close()
 		return nil, err
 	}
+	s.Conn = conn
 	l.in = bufio.NewReader(l.tls)
 	l.dead, l.kill = context.WithCancelCause(context.Background())
 	if l.tls.ConnectionState().NegotiatedProtocol == protocol {

@@ -141,7 +141,7 @@ func (c *Client) shakeHands(ctx context.Context, addr string, config *tls.Config
 	if err != nil {
 		return nil, err
 	}
-	l, err := newLink(ctx, conn, tls.Client, config)
+	l, err := newLink(ctx, conn, conn, tls.Client, config)
 	if err != nil && !time.Now().Before(deadline) { // The peer's timeout may be what ended it.
 		return nil, errStalled
 	}

@@ -362,3 +362,13 @@ func TestACallThatCanBeDoneWithoutLeavesAFrozenPeerAndWaitsForASlowOne(t *testin
 		t.Errorf("a call to a frozen peer gave %v", err)
 	}
 }
+
+func TestAHandshakeIsWeighedAndWhatFollowsIsNot(t *testing.T) {
+	for allowance, want := range map[int64]error{1000: rpc.ErrNotSent, 1 << 20: nil} {
+		client, server, port := pair(t)
+		server.AllowHandshakes(allowance)
+		if _, err := client.Call(t.Context(), port.Addr, "echo", make([]byte, 200_000)); !errors.Is(err, want) {
+			t.Errorf("with %d bytes for handshakes, a call ended in %v", allowance, err)
+		}
+	}
+}

@@ -137,8 +137,7 @@ func (s *Server) Serve(l net.Listener) error {
 		conn, err := l.Accept()
 		switch {
 		case err == nil:
-			s.handshakes.Enter(conn)
-			go s.serveConn(conn)
+			go s.serveConn(s.handshakes.Enter(conn))
 		case s.open.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -169,9 +168,10 @@ func (s *Server) enter() bool {
 	return true
 }
 
-func (s *Server) serveConn(conn net.Conn) {
+func (s *Server) serveConn(seat *lobby.Seat) {
+	conn := seat.Conn
 	ctx, cancel := context.WithTimeout(s.open, handshakeTimeout)
-	l, err := newLink(ctx, conn, tls.Server, s.config)
+	l, err := newLink(ctx, conn, seat.Metered(), tls.Server, s.config)
 	cancel()
 	s.handshakes.Leave(conn)
 	if err != nil {

@@ -34,6 +34,8 @@ type Meter interface {
 	Work(bytes int64) error
 	// Keep is told of memory that the pack takes as it arrives, and has until it is closed.
 	Keep(bytes int64) error
+	// Count is Keep for the pack's buffer and its cache, which have bounds of their own.
+	Count(bytes int64) error
 }
 
 func (l *Limits) work(bytes int64) error {

@@ -45,6 +45,8 @@ type scanner struct {
 	*Received
 	in     *bufio.Reader
 	hasher object.Hasher
+	// resultBytes is what the deltas so far will make, and countedBytes what the Meter's Count has been told of.
+	resultBytes, countedBytes int64
 }
 
 func (s *scanner) position() int64 { return s.spool.size() - int64(s.in.Buffered()) }
@@ -166,6 +168,7 @@ func (s *scanner) readDelta(n number, h Header) error {
 			return err
 		}
 		opened = true
+		s.resultBytes += min(r.size, freeCacheBytes)
 		s.largest = max(s.largest, baseSize, r.size, h.Size)
 		if err := s.limits.checkDelta(baseSize, r.size); err != nil {
 			return err
@@ -210,7 +213,10 @@ func (s *scanner) readStream(n number, h Header, visit func(chunk []byte) error)
 		if err := s.limits.work(int64(len(chunk))); err != nil {
 			return err
 		}
-		return visit(chunk)
+		if err := visit(chunk); err != nil {
+			return err
+		}
+		return s.count(0)
 	}
 	share, largest := int64(maxCacheBytes/2), smallObjectBytes
 	switch h.Type {
@@ -223,9 +229,23 @@ func (s *scanner) readStream(n number, h Header, visit func(chunk []byte) error)
 	if h.Size > largest || !s.cache.hasRoom(h.Size, share) {
 		return inflateFrom(s.in, h.Size, nil, charged)
 	}
+	if err := s.count(h.Size); err != nil {
+		return err
+	}
 	data := make([]byte, h.Size)
 	s.cache.put(n, data)
 	return inflateFrom(s.in, h.Size, data, charged)
+}
+
+// count tells the Meter of the spool's memory and the cache's, with so many more bytes in that and the results that it will take.
+func (s *scanner) count(moreBytes int64) error {
+	cached := s.cache.used + moreBytes
+	unpaid := int64(len(*s.spool.tail)) + max(cached, min(cached+s.resultBytes, freeCacheBytes)) - s.countedBytes
+	if s.limits.Meter == nil || unpaid < readBytes {
+		return nil
+	}
+	s.countedBytes += unpaid
+	return s.limits.Meter.Count(unpaid)
 }
 
 func (s *scanner) charge(inflatedBytes int64) error {

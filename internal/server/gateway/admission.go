@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/limit"
 )
@@ -80,9 +81,12 @@ func (c *Call) InTurn(ctx context.Context, work func() error) error {
 	return work()
 }
 
-// Hold sets how much memory the call keeps while it waits for its client. It fails if its credential has too much of that.
+// Hold sets how much memory the call keeps while it waits for its client. It fails if its credential or the node has too much.
 func (c *Call) Hold(bytes int64) error {
 	c.releaseMemory()
+	if !budget.Memory.Take(c.Who.ID, bytes+openRequestBytes, budget.SizeOf(bytes)) {
+		return admit.ErrOverloaded
+	}
 	c.heldBytes, c.holdsSpare = bytes+openRequestBytes, false
 	within := c.countHeld(+1)
 	if !within && c.Who.Subject != "" {
@@ -110,6 +114,7 @@ func (c *Call) countHeld(sign int64) (within bool) {
 func (c *Call) releaseMemory() {
 	if c.heldBytes > 0 {
 		c.countHeld(-1)
+		budget.Memory.Give(c.Who.ID, c.heldBytes)
 		c.heldBytes = 0
 	}
 }

@@ -54,6 +54,9 @@ func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, co
 		if err := x.admitStream(ctx); err != nil {
 			return err
 		}
+		if err := budget.Count(ctx, uploadReadBytes); err != nil {
+			return err
+		}
 		body.queuedFor(time.Since(began))
 	}
 	if !x.buffered {

@@ -6,15 +6,20 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 func TestFewUnfinishedRequestsAreReadFarAndAnotherCredentialsStillIs(t *testing.T) {
@@ -113,5 +118,57 @@ func TestOneCredentialHasABoundedNumberOfShortRequestsOpen(t *testing.T) {
 		if got := status(s.writer); got != http.StatusOK {
 			t.Errorf("once they had ended, it got %d", got)
 		}
+	})
+}
+
+func TestTheOpenRequestsOfAllCredentialsHaveOneBound(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		const fit, bodyBytes = 10, 64 << 10
+		budget.Memory.Allow(budget.Memory.Bytes() + fit*bodyBytes)
+		defer budget.Memory.Allow(0)
+		var refused atomic.Int64
+		for range 3 * fit {
+			s.writer = s.Token(auth.Write)
+			conn := s.open(uploadPack, fmt.Sprint("Content-Length: ", bodyBytes))
+			defer conn.Close()
+			go func() {
+				if n, _ := conn.Read(make([]byte, 4096)); n > 0 {
+					refused.Add(1)
+				}
+			}()
+			synctest.Wait()
+		}
+		if open := 3*fit - refused.Load(); open == 0 || open > fit {
+			t.Errorf("%d requests are open, and %d fit", open, fit)
+		}
+	})
+}
+
+func TestANodeThatIsShortOfMemoryEndsOnlyTheReadsOfItsHeaviestCredential(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		var calls sync.WaitGroup
+		call := func(token, method string, heldBytes int64, want int) {
+			asked, answer := httptest.NewRequest(method, "/", nil), httptest.NewRecorder()
+			asked.SetBasicAuth("", token)
+			s.Serve(answer, asked, gateway.Endpoint{
+				Op: "api", Access: auth.Read,
+				Serve: func(_ http.ResponseWriter, r *http.Request, c *gateway.Call) error {
+					c.Hold(heldBytes)
+					wait.For(r.Context(), time.Second)
+					return r.Context().Err()
+				},
+				Refuse: func(w http.ResponseWriter, _ *gateway.Call, problem *gateway.Problem) { w.WriteHeader(problem.Status) },
+			})
+			if answer.Code != want {
+				t.Errorf("a %s with %d bytes got %d, want %d", method, heldBytes, answer.Code, want)
+			}
+		}
+		calls.Go(func() { call(s.writer, http.MethodGet, 0, http.StatusServiceUnavailable) })
+		calls.Go(func() { call(s.writer, http.MethodPost, 400<<20, http.StatusOK) })
+		calls.Go(func() { call(s.Token(auth.Read), http.MethodGet, 1<<20, http.StatusOK) })
+		synctest.Wait()
+		budget.Memory.SetScarce(true)
+		defer budget.Memory.SetScarce(false)
+		calls.Wait()
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 // Package ssh keeps what a session is sent until the session reads it. Its window allows 2 MiB for each session, and
@@ -18,6 +19,8 @@ const (
 	maxUnreadBytes = 512 << 20
 	// A connection with no more than freeUnreadBytes is spared, so that the key's short requests go on.
 	freeUnreadBytes = 128 << 10
+	// Package ssh may keep packetRatio times a packet: in a new exchange of keys, it makes a string of each comma.
+	packetRatio = 18
 )
 
 var errBacklog = errors.New("the key has sent too much that has yet to be read")
@@ -34,11 +37,14 @@ type backlog struct {
 	bytes int64
 	// sessions are those that are open, oldest first.
 	sessions []*backlogReader
+	// longestRead is about the length of the longest packet, since package ssh asks for the rest of one at once.
+	// countedBytes is what the connection has of the node's memory.
+	longestRead, countedBytes int64
 }
 
 func (b *backlog) Read(p []byte) (int, error) {
 	n, err := b.proxied.Read(p)
-	if !b.add(n) {
+	if !b.add(n) || !b.count(len(p)) {
 		return 0, errBacklog
 	}
 	return n, err
@@ -57,12 +63,39 @@ func (b *backlog) add(bytes int) (allowed bool) {
 	return b.shares.Add(b.key, int64(bytes)) || b.bytes <= freeUnreadBytes
 }
 
-// restart is for a connection that has no session, and so keeps nothing.
+// count reports whether the node has the memory for what the connection may keep after a read.
+func (b *backlog) count(readBytes int) (allowed bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.key == "" {
+		return true
+	}
+	b.longestRead = max(b.longestRead, int64(readBytes))
+	return b.recount()
+}
+
+func (b *backlog) recount() (allowed bool) {
+	bytes := max(b.bytes, 0) + packetRatio*b.longestRead
+	if bytes <= b.countedBytes {
+		budget.Memory.Give(b.key, b.countedBytes-bytes)
+	} else if !budget.Memory.Take(b.key, bytes-b.countedBytes, budget.SizeOf(bytes)) {
+		return false
+	}
+	b.countedBytes = bytes
+	return true
+}
+
+// restart is for a connection that has no session, and so nothing unread. One that has closed has no key either.
 func (b *backlog) restart(key string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.shares.Add(b.key, -b.bytes)
-	b.key, b.bytes = key, 0
+	b.bytes = 0
+	if key == "" {
+		b.longestRead = 0
+	}
+	b.recount()
+	b.key = key
 }
 
 // backlogReader takes what a session reads off its connection's backlog.

@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 // sshSite serves SSH, and lets each key have so much unread. It returns the function that connects with a new key.
@@ -131,5 +132,22 @@ func TestAPersonHasTimeToCheckTheHostKey(t *testing.T) {
 				t.Errorf("after %v, asked for a key: %v", pause, asked)
 			}
 		})
+	}
+}
+
+// Packets are encrypted, so any may be a new offer of algorithms, which swells.
+func TestALongSSHPacketCountsForWhatItMayBecome(t *testing.T) {
+	connect := sshSite(t, maxUnreadBytes)
+	for size, want := range map[int]bool{1000: true, 250_000: false} {
+		client := connect()
+		if _, _, err := client.OpenChannel("session", nil); err != nil {
+			t.Fatal(err)
+		}
+		budget.Memory.Allow(budget.Memory.Bytes() + 1<<20)
+		_, _, err := client.SendRequest("ping", true, make([]byte, size))
+		budget.Memory.Allow(0)
+		if (err == nil) != want {
+			t.Errorf("with 1 MiB free, a packet of %d bytes ends in %v", size, err)
+		}
 	}
 }

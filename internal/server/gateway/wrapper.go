@@ -74,7 +74,8 @@ func (g *Gateway) admit(ctx context.Context, c *Call) error {
 func (g *Gateway) run(ctx context.Context, c *Call, work func(context.Context) error) error {
 	watched, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, c.permits.awaitBucket))
 	defer cancel(nil)
-	watch := time.AfterFunc(recheckInterval, func() { c.watch(watched, cancel) })
+	onlyReads := c.limits == &budget.Fetch && c.op != opLFSUpload
+	watch := time.AfterFunc(recheckInterval, func() { c.watch(watched, cancel, onlyReads) })
 	defer watch.Stop()
 	if c.limits == nil {
 		return withCause(watched, work(watched))
@@ -90,13 +91,15 @@ func (g *Gateway) run(ctx context.Context, c *Call, work func(context.Context) e
 }
 
 // watch ends a request's work, on every node, once its credential is revoked. It also looks for a client that has left,
-// which the transport may not notice.
-func (c *Call) watch(ctx context.Context, cancel context.CancelCauseFunc) {
+// which the transport may not notice, and sheds a read if the node is nearly out of memory.
+func (c *Call) watch(ctx context.Context, cancel context.CancelCauseFunc, onlyReads bool) {
 	defer cancel(panics.ErrPanic) // Otherwise the loop ends only once ctx has.
 	defer panics.Catch(nil)
 	for ok := true; ok; ok = wait.For(ctx, recheckInterval) {
 		if err := c.abandoned(ctx); err != nil {
 			cancel(err)
+		} else if onlyReads && budget.Memory.Sheds(c.Who.ID) {
+			cancel(errOverloaded)
 		}
 	}
 }

@@ -33,6 +33,8 @@ const (
 	maxPrefixBytes = 4096
 	// A zip ends with a directory, for which it keeps zippedFileBytes and the name of each member.
 	zippedFileBytes = 256
+	// writerBytes is the memory of a compressor and its buffers.
+	writerBytes = 1 << 20
 )
 
 // Format is a kind of archive, as "git archive --format" names it.
@@ -86,6 +88,9 @@ func (a Archive) Write(ctx context.Context, w io.Writer, r *objectdb.Reader, com
 			return err
 		}
 		x.only = append(x.only, f.Path)
+	}
+	if err := budget.Count(ctx, writerBytes); err != nil {
+		return err
 	}
 	add, finish := startArchive(ctx, w, a.Format, commit)
 	if strings.HasSuffix(a.Prefix, "/") {

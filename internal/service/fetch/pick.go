@@ -118,11 +118,12 @@ func (p *picker) pickWanted(ctx context.Context, scope objectdb.Scope, id object
 		}
 		return p.pickPending(ctx, scope)
 	}
-	o, err := e.Object(ctx)
+	data, err := e.Load(ctx)
 	if err != nil {
 		return err
 	}
-	tag, err := object.ParseTag(o.Data)
+	tag, err := object.ParseTag(data)
+	budget.Release(ctx, len(data))
 	namesContent := tag.Type == object.TypeTree || tag.Type == object.TypeBlob
 	if err != nil || !namesContent {
 		return err // Any other target is a root, and is walked to.

@@ -42,7 +42,9 @@ type objects struct {
 // payer charges the decoding of any of the packs to the change that was received last.
 type payer struct{ ctx context.Context }
 
-func (p *payer) Work(bytes int64) error { return budget.Work(p.ctx, bytes) }
+func (p *payer) Work(bytes int64) error  { return budget.Work(p.ctx, bytes) }
+func (p *payer) Count(bytes int64) error { return budget.Count(p.ctx, bytes) }
+
 func (p *payer) Keep(bytes int64) error { return budget.Hold(p.ctx, bytes) }
 
 // savepoint returns a function that discards whatever has been received or made since.

@@ -127,6 +127,8 @@ func (m *meteredPack) Read(p []byte) (int, error) {
 
 func (m *meteredPack) Work(bytes int64) error { return budget.Work(m.ctx, bytes) }
 
+func (m *meteredPack) Count(bytes int64) error { return budget.Count(m.ctx, bytes) }
+
 func (m *meteredPack) Keep(bytes int64) error {
 	if err := budget.Keep(m.ctx, bytes); err != nil || m.push.pusher.config.Limits.Stored {
 		return err

@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -66,6 +67,21 @@ type push struct {
 	envelope
 }
 
+// postEvent makes a body and posts it. The body takes no memory permit, since a slow receiver would keep that from other webhooks.
+func postEvent(ctx context.Context, r *objectdb.Reader, hook *cluster.Webhook, e event, patient bool) error {
+	ctx, spending := startBudget(ctx)
+	defer spending.End()
+	body, err := payload(ctx, r, hook.Origin, e, patient)
+	if err != nil {
+		return err
+	}
+	return post(ctx, hook, e, body)
+}
+
+func startBudget(ctx context.Context) (context.Context, *budget.Budget) {
+	return budget.Start(ctx, budget.Request{Caller: admit.Caller{Credential: Consumer}, Limits: budget.Push})
+}
+
 // payload returns the body of an event's delivery. Unless it is patient, it leaves out any commits that it cannot read.
 func payload(ctx context.Context, r *objectdb.Reader, origin string, e event, patient bool) ([]byte, error) {
 	fullName := r.Repo.FullName()
@@ -94,19 +110,27 @@ func payload(ctx context.Context, r *objectdb.Reader, origin string, e event, pa
 	if p.Created {
 		p.Compare = page + "/commit/" + e.new.String()
 	}
-	if p.Deleted {
-		return json.Marshal(p)
+	if !p.Deleted {
+		if err := p.describe(ctx, r, patient); err != nil {
+			return nil, err
+		}
 	}
+	line, err := budget.MarshalWithin(ctx, p, budget.Count)
+	return bytes.TrimSuffix(line, []byte("\n")), err
+}
+
+// describe adds a push's commits, on a budget of their own.
+func (p *push) describe(ctx context.Context, r *objectdb.Reader, patient bool) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	ctx, spending := budget.Start(ctx, budget.Request{Caller: admit.Caller{Credential: Consumer}, Limits: budget.Push})
+	ctx, spending := startBudget(ctx)
 	defer spending.End()
 	if err := p.addCommits(ctx, r); err != nil {
 		mayPass := !errors.Is(err, browse.ErrNotFound) && !errors.Is(err, budget.ErrSpent)
 		if mayPass && patient {
-			return nil, fmt.Errorf("reading its commits: %w", err)
+			return fmt.Errorf("reading its commits: %w", err)
 		}
 		p.Truncated = true
 	}
-	return json.Marshal(p)
+	return nil
 }

@@ -328,11 +328,7 @@ func (s *sender) deliver(ctx context.Context, repo *cluster.Repo, sealed cluster
 	if err != nil {
 		return err
 	}
-	body, err := payload(ctx, s.Store.NewReader(repo), hook.Origin, e, s.mayWait(e))
-	if err != nil {
-		return err
-	}
-	return post(ctx, &hook, e, body)
+	return postEvent(ctx, s.Store.NewReader(repo), &hook, e, s.mayWait(e))
 }
 
 func failureOf(e event, err error, dropped bool) Failure {

@@ -80,9 +80,9 @@ type Budget struct {
 	ended    atomic.Bool
 
 	// working guards the lease of a core.
-	working    sync.Mutex
-	leaveCore  func()
-	held, kept account
+	working             sync.Mutex
+	leaveCore           func()
+	held, kept, counted account
 	// passing lets the request's goroutines do one large While at a time.
 	passing sync.Mutex
 }
@@ -106,8 +106,9 @@ func (b *Budget) End() {
 	b.working.Lock()
 	b.endSlice()
 	b.working.Unlock()
-	b.held.give(math.MaxInt64)
-	b.kept.give(math.MaxInt64)
+	b.give(&b.held, math.MaxInt64)
+	b.give(&b.kept, math.MaxInt64)
+	b.give(&b.counted, math.MaxInt64)
 }
 
 // CallerOf returns whose budget a context has, for another node to start one of its own with.
@@ -170,7 +171,7 @@ func Hold[N int | int64](ctx context.Context, bytes N) error {
 // Release undoes a Hold.
 func Release[N int | int64](ctx context.Context, bytes N) {
 	if b := from(ctx); b != nil {
-		b.held.give(int64(bytes))
+		b.give(&b.held, int64(bytes))
 	}
 }
 
@@ -181,6 +182,15 @@ func Keep[N int | int64](ctx context.Context, bytes N) error {
 		return err
 	}
 	return b.take(ctx, &b.kept, int64(bytes))
+}
+
+// Count is Keep for memory that has a bound of its own, such as a transfer's buffer. It needs no permit, only room on the node.
+func Count[N int | int64](ctx context.Context, bytes N) error {
+	b := from(ctx)
+	if err := ctx.Err(); err != nil || b == nil {
+		return err
+	}
+	return b.take(ctx, &b.counted, int64(bytes))
 }
 
 // DiskPerMemory is how many bytes of a temporary file count as one of memory.

@@ -219,3 +219,34 @@ func TestLoadPaysForAPassOverWhatItReturns(t *testing.T) {
 		}
 	}
 }
+
+func TestAllRequestsTogetherStayWithinTheNodesAllowance(t *testing.T) {
+	const allowanceBytes = 1280 << 20
+	Memory.Allow(allowanceBytes)
+	defer Memory.Allow(0)
+	for _, c := range []struct{ credentials, requests, bytes int }{{1, 3000, freeKeptBytes}, {3000, 3000, freeKeptBytes}, {5, 5, hugeBytes}} {
+		onNode(t, func(t *testing.T) {
+			var sum atomic.Int64
+			var all sync.WaitGroup
+			for i := range c.requests {
+				all.Go(func() {
+					ctx, b := start(t.Context(), fmt.Sprint(i%c.credentials), Push)
+					defer b.End()
+					if err := []func(context.Context, int) error{Hold[int], Keep[int], Count[int]}[i%3](ctx, c.bytes); err != nil {
+						t.Errorf("%v: a request did not get its turn: %v", c, err)
+					}
+					sum.Add(int64(c.bytes))
+					time.Sleep(time.Second / 10)
+				})
+			}
+			synctest.Wait()
+			if sum.Load() > allowanceBytes {
+				t.Errorf("%v: they have %d MiB", c, sum.Load()>>20)
+			}
+			all.Wait()
+			if left := Memory.Bytes(); left != 0 {
+				t.Errorf("%v: %d bytes are still counted", c, left)
+			}
+		})
+	}
+}

@@ -19,8 +19,13 @@ const (
 
 // Marshal returns a value as a line of JSON, which counts as kept.
 func Marshal(ctx context.Context, value any) ([]byte, error) {
+	return MarshalWithin(ctx, value, Keep)
+}
+
+// MarshalWithin is Marshal for a caller who counts the result in another way.
+func MarshalWithin(ctx context.Context, value any, charge func(context.Context, int64) error) ([]byte, error) {
 	length := EncodedBytes(value)
-	if err := Keep(ctx, length); err != nil {
+	if err := charge(ctx, length); err != nil {
 		return nil, err
 	}
 	var text bytes.Buffer

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // Memory is shared out in size classes, each with a fixed number of permits. A request that has more than a little
@@ -30,6 +32,21 @@ const (
 	largeKeptPermits = 64
 	hugeKeptPermits  = 4
 )
+
+// Memory counts all that the requests of this process have, however they came by it. Permits decide whose turn it is, but each
+// stands for a range of sizes, and small requests need none. So it is this that keeps the sum within the node's memory.
+var Memory admit.Pool
+
+// Requests that wait for Memory may have some already, and so may be waiting for each other. Then the first to time out frees the rest.
+const drawTimeout, drawInterval = 20 * time.Second, 50 * time.Millisecond
+
+// SizeOf returns the size of a request that has so much memory.
+func SizeOf(bytes int64) admit.Size {
+	if bytes > freeBytes {
+		return admit.Large
+	}
+	return admit.Small
+}
 
 // memoryClass has the permits of which a request needs one while it has more than overBytes.
 type memoryClass struct {
@@ -112,15 +129,36 @@ func (b *Budget) take(ctx context.Context, a *account, bytes int64) error {
 		}
 		a.leaves = append(a.leaves, leave)
 	}
+	if err := b.draw(ctx, bytes, SizeOf(a.bytes+bytes)); err != nil {
+		return err
+	}
 	a.bytes += bytes
 	return nil
 }
 
+// draw waits until the node has so many more bytes for the request's credential.
+func (b *Budget) draw(ctx context.Context, bytes int64, size admit.Size) error {
+	for waited := time.Duration(0); !Memory.Take(b.Caller.Credential, bytes, size); waited += drawInterval {
+		if waited >= drawTimeout {
+			return admit.ErrOverloaded
+		}
+		if err := b.beforeWait(ctx); err != nil {
+			return err
+		}
+		if !wait.For(ctx, drawInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
 // give returns up to so many bytes.
-func (a *account) give(bytes int64) {
+func (b *Budget) give(a *account, bytes int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.bytes -= min(bytes, a.bytes)
+	bytes = min(bytes, a.bytes)
+	a.bytes -= bytes
+	Memory.Give(b.Caller.Credential, bytes)
 	a.releasePermits()
 }
 
