@@ -81,3 +81,9 @@ func (s *State) Serve(repo *Repo, name string) {
 	repo.Name, repo.Hidden = name, nil
 	s.Repos[name] = repo
 }
+
+// Reveal is Serve for a repository that is hidden.
+func (s *State) Reveal(repo *Repo, name string, now time.Time) {
+	s.Serve(repo, name)
+	repo.Revealed = now
+}

@@ -37,6 +37,10 @@ type Repo struct {
 	RestoredFrom string `json:"restored_from,omitempty"`
 	// Backups are the ids of its latest backups. Disks that are put back to an earlier state forget those made since.
 	Backups []string `json:"backups,omitempty"`
+	// Checkpoints has the last one of each backup that another may build on: the latest in each place, and any that are unfinished.
+	Checkpoints Checkpoints `json:"checkpoints,omitempty"`
+	// Revealed is when it last ceased to be hidden. No time to live counts from before then.
+	Revealed time.Time `json:"revealed,omitzero"`
 	// Hidden is nil while the repository is served.
 	Hidden *Hidden `json:"hidden,omitempty"`
 }

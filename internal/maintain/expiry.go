@@ -42,13 +42,14 @@ func (s *shardOwner) expireRefs(ctx context.Context) (time.Duration, error) {
 	return pace.rest(refs, s.shards()), err
 }
 
-// expired reports whether a ref has outlived its rule's time to live.
+// expired reports whether a ref has outlived its rule's time to live. That begins afresh when a hidden repository is served,
+// since no push could save the ref before.
 func expired(repo *cluster.Repo, r *refdb.Record) bool {
-	if !r.Exists() || r.Ref() == repo.Trunk {
+	if !repo.Served() || !r.Exists() || r.Ref() == repo.Trunk {
 		return false
 	}
-	rule := repo.RuleFor(r.Ref())
-	return rule.TTL > 0 && !rule.NoDelete && clock.Since(r.Time) >= rule.TTL
+	rule, idle := repo.RuleFor(r.Ref()), min(clock.Since(r.Time), clock.Since(repo.Revealed))
+	return rule.TTL > 0 && !rule.NoDelete && idle >= rule.TTL
 }
 
 // expire deletes a ref as a push would, so that it loses to any push since the record was read.

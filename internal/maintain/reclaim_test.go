@@ -154,6 +154,27 @@ func TestBranchesExpireUnlessTheyArePushedTo(t *testing.T) {
 	})
 }
 
+func TestATimeToLiveDoesNotRunWhileARepositoryIsHidden(t *testing.T) {
+	for _, phase := range []cluster.Phase{cluster.Restoring, cluster.Deleted} {
+		inWorld(t, func(t *testing.T, w *world) {
+			const ref, ttl = "refs/heads/topic", time.Minute
+			w.grow(ref, 1)
+			r, repo := w.Record(ref), &cluster.Repo{Rules: []cluster.Rule{{Refs: ref, TTL: ttl}}}
+			state := &cluster.State{Repos: map[string]*cluster.Repo{}}
+			state.Hide(repo, cluster.Hidden{Phase: phase})
+			time.Sleep(2 * ttl)
+			hidden := expired(repo, r)
+			state.Reveal(repo, "demo", time.Now())
+			time.Sleep(ttl / 2)
+			served := expired(repo, r)
+			time.Sleep(ttl)
+			if hidden || served || !expired(repo, r) {
+				t.Errorf("expired while %s: %v, soon after: %v, and in the end: %v", phase, hidden, served, expired(repo, r))
+			}
+		})
+	}
+}
+
 func TestALogIsArchivedInPacksThatNeedNoIndexEntriesAndGoWithItsRetention(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		const ref, moves = "refs/heads/topic", 150

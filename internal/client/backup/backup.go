@@ -31,6 +31,9 @@ var refsPerPage = limit.Of[uint32](2048, 3)
 // errBeginAgain ends a run whose refs can no longer be relied on. The next keeps its slices.
 var errBeginAgain = errors.New("the backup had to begin again too often")
 
+// errUndone ends a run whose slices cannot be relied on either.
+var errUndone = fmt.Errorf("%w: the cluster has gone back to an earlier state", errBeginAgain)
+
 // run is one attempt at a backup.
 type run struct {
 	*Job
@@ -79,13 +82,26 @@ func (b *run) do(ctx context.Context) (err error) {
 			c.stop()
 		}
 	}()
+	b.manifest = manifest{
+		Summary: Summary{Repo: b.subject.Name, Began: time.UnixMicro(b.subject.Now).UTC()},
+		Origin:  b.subject.Origin, Settings: b.subject.Settings, Parts: map[string][]string{},
+	}
+	b.checkpoints.copied = b.Copied.Load()
+	defer func() {
+		if err != nil {
+			b.leave(context.WithoutCancel(ctx), err)
+		}
+	}()
+	if err := b.claim(ctx); err != nil {
+		return err
+	}
 	if err := b.openEarlier(ctx); err != nil {
 		return err
 	}
-	b.manifest = manifest{
-		Summary: Summary{ID: nextID(b.earlier.ids), Repo: b.subject.Name, Began: time.UnixMicro(b.subject.Now).UTC()},
-		Origin:  b.subject.Origin, Settings: b.subject.Settings, Parts: map[string][]string{},
-	}
+	return b.save(ctx)
+}
+
+func (b *run) save(ctx context.Context) error {
 	var measuring sync.WaitGroup
 	defer measuring.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -96,10 +112,6 @@ func (b *run) do(ctx context.Context) (err error) {
 		b.saveNotes, b.saveRefs, b.saveLog, b.saveLandings, b.saveLFS, b.saveSettings, b.commit,
 	} {
 		if err := stage(ctx); err != nil {
-			if b.Copied.Load() > b.checkpoints.copied {
-				_ = b.checkpoint(context.WithoutCancel(ctx)) // Without it, the next run only copies more.
-			}
-			_ = b.writer.uploads.Wait()
 			return err
 		}
 	}
@@ -279,7 +291,12 @@ func (b *run) endPage(ctx context.Context) {
 
 // saveSettings comes last, and so also shows that the repository was not deleted under the listing.
 func (b *run) saveSettings(ctx context.Context) error {
-	now, err := call(ctx, b.Job, transfer.Describe, transfer.Subject{Repo: b.subject.Repo, Credentials: b.Credentials, Saved: b.manifest.ID})
+	var now transfer.Description
+	asked := transfer.Subject{Credentials: b.Credentials, Saved: b.manifest.ID, Superseded: b.earlier.backups}
+	err := retry(ctx, func() (err error) {
+		now, err = b.describe(ctx, asked)
+		return err
+	})
 	if err != nil {
 		return err
 	}

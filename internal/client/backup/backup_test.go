@@ -196,7 +196,12 @@ func TestAStoreHoldsTheBackupsOfOneRepository(t *testing.T) {
 		}
 	}
 	namesake := newWorld(t)
-	namesake.at("read-refs", 0, func() error { w.backup(store); return nil })
+	namesake.at("read-refs", 0, func() error {
+		wantRefused("a repository beside a namesake's first backup", w)
+		check(store.Delete(t.Context(), slices.Collect(maps.Keys(must(store.List(t.Context(), partialDir))))...))
+		w.backup(store)
+		return nil
+	})
 	wantRefused("a namesake that found the store empty", namesake)
 	wantRefused("a namesake in another cluster", newWorld(t))
 
@@ -223,7 +228,7 @@ func putBack(t *testing.T) (*world, Store) {
 	w.backup(store)
 	step := refstore.Step{Key: old.Key, Expect: w.Record(full("topic")).Version, Put: old.Encode()}
 	must(w.Refs.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{step}}))
-	check(w.catalog.Update(t.Context(), func(s *cluster.State) error { s.Repos["demo"].Backups = nil; return nil }))
+	w.forgetBackups()
 	w.grow("topic", "topic", 1)
 	return w, store
 }

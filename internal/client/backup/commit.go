@@ -4,13 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // A checkpoint is due once checkpointBytes have been copied, unless it would take over a checkpointShare-th of the time.
@@ -24,6 +29,10 @@ type checkpoints struct {
 	notBefore time.Time
 	// own are the files that nothing else needs.
 	own []string
+	// empty says that it is only the run's claim, and vouched that the repository remembers it.
+	empty, vouched bool
+	// remembered is the last number that the repository is known to have taken.
+	remembered int
 }
 
 func useSpans(used map[string]int64, spans []span) {
@@ -79,9 +88,53 @@ func (b *run) checkpointIfDue(ctx context.Context) error {
 	return b.checkpoint(ctx)
 }
 
+// describe asks the repository to remember all that the run has read so far, under the next number.
+func (b *run) describe(ctx context.Context, asked transfer.Subject) (transfer.Description, error) {
+	b.manifest.Checkpoint++
+	asked.Repo, asked.Since = b.subject.Repo, b.checkpoints.remembered
+	asked.Checkpoint = cluster.Checkpoint{Backup: b.manifest.ID, Number: b.manifest.Checkpoint}
+	now, err := callOnce(ctx, b.Job, transfer.Describe, asked)
+	if err != nil {
+		return now, err
+	}
+	if now.Checkpoints.Of(b.manifest.ID) < asked.Since {
+		return now, backoff.Permanent(errUndone)
+	}
+	b.checkpoints.remembered = now.Checkpoints.Of(b.manifest.ID)
+	return now, nil
+}
+
+func (b *run) announce(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*timeouts.CatalogChange)
+	defer cancel()
+	_, err := b.describe(ctx, transfer.Subject{})
+	return err
+}
+
+// leave ends a run that has failed. Should it fail too, the next run only copies more.
+func (b *run) leave(ctx context.Context, failure error) {
+	if b.Copied.Load() > b.checkpoints.copied && !errors.Is(failure, errUndone) {
+		_ = b.checkpoint(ctx)
+	}
+	_ = b.writer.uploads.Wait()
+	if b.checkpoints.empty {
+		b.tidy(ctx, append([]string{manifestPath(partialDir, b.manifest.ID)}, b.checkpoints.own...)...)
+	}
+}
+
 // checkpoint records every slice that the run has. A later run reads the refs again, and takes only the slices.
 func (b *run) checkpoint(ctx context.Context) (err error) {
-	began, m, used := time.Now(), b.manifest, maps.Clone(b.used)
+	began := time.Now()
+	defer func() { b.checkpoints.notBefore = began.Add(checkpointShare * time.Since(began)) }()
+	if err := b.announce(ctx); errors.Is(err, errUndone) {
+		return err
+	}
+	vouched := b.checkpoints.remembered == b.manifest.Checkpoint
+	if b.checkpoints.vouched && !vouched { // The last one is of more use.
+		return nil
+	}
+	b.checkpoints.vouched = vouched
+	m, used := b.manifest, maps.Clone(b.used)
 	refs := slices.Clone(b.page)
 	for _, l := range b.private.unfinished() {
 		refs = append(refs, savedRef{transfer.Ref{Line: l.Line}, l.Slices})
@@ -108,9 +161,7 @@ func (b *run) checkpoint(ctx context.Context) (err error) {
 	if m.Table, err = b.table(used); err != nil {
 		return err
 	}
-	err = b.replaceCheckpoint(ctx, &m, append(own, m.Table.Name))
-	b.checkpoints.notBefore = began.Add(checkpointShare * time.Since(began))
-	return err
+	return b.replaceCheckpoint(ctx, &m, append(own, m.Table.Name))
 }
 
 func (b *run) replaceCheckpoint(ctx context.Context, m *manifest, own []string) error {
@@ -118,7 +169,7 @@ func (b *run) replaceCheckpoint(ctx context.Context, m *manifest, own []string) 
 		return err
 	}
 	old := b.checkpoints.own
-	b.checkpoints.own, b.checkpoints.copied = own, b.Copied.Load()
+	b.checkpoints.own, b.checkpoints.copied, b.checkpoints.empty = own, b.Copied.Load(), len(m.Parts) == 0
 	b.tidy(ctx, old...)
 	return nil
 }
@@ -167,8 +218,9 @@ func (b *run) commit(ctx context.Context) (err error) {
 	if err := b.manifest.write(ctx, b.Store, backupsDir); err != nil {
 		return err
 	}
-	if err := b.checkUnpruned(ctx); err != nil { // Another backup may have tidied the checkpoint away.
-		return cmp.Or(b.Store.Delete(ctx, manifestPath(backupsDir, b.manifest.ID)), err)
+	// Another backup may have tidied the checkpoint away. The manifest stays in any case, since a prune may have counted it.
+	if err := b.checkUnpruned(ctx); err != nil {
+		return err
 	}
 	for _, id := range append(b.earlier.checkpoints, b.manifest.ID) {
 		b.tidy(ctx, manifestPath(partialDir, id))

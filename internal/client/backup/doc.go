@@ -8,7 +8,7 @@
 // # The stored form
 //
 //	backups/ID.json     a manifest. Writing it is the commit point of a backup
-//	partial/ID.json     a checkpoint: the manifest of an unfinished backup, from which the next takes what it can
+//	partial/ID.json     a checkpoint: the manifest of an unfinished backup, from which the next takes what it can. Its first is empty
 //	condemned/NAME      the files that a prune is about to delete
 //	data/NAME           immutable files, which backups share
 //

@@ -23,9 +23,10 @@ var smallBytes = limit.Of[int64](1<<20, 1<<10)
 
 // earlier is what a backup can take over from the latest one, and from any that were interrupted.
 type earlier struct {
-	// ids are those of all the store's backups and checkpoints.
-	ids, checkpoints []string
-	cursors          []*cursor
+	// backups and checkpoints are the ids that the store had when the run began. It has opened some of them.
+	backups, checkpoints []string
+	opened               int
+	cursors              []*cursor
 	// pages holds the files of the latest backup's parts, by their digests.
 	pages map[string]file
 	log   map[string]logPiece
@@ -38,57 +39,20 @@ type cursor struct {
 	stop func()
 	// waiting has been read, and is beyond the refs that were asked for.
 	waiting *savedRef
-	doubted bool
-}
-
-// checkSuccession refuses a store unless its latest backup is of this repository, or is the one from which it was
-// restored. A name proves nothing. Restores take the latest backup and prunes keep it, so a stranger's would displace the real ones.
-func (b *run) checkSuccession(ctx context.Context) error {
-	ids, err := listManifests(ctx, b.Store, backupsDir)
-	if err != nil {
-		return err
-	}
-	for _, id := range slices.Backward(ids) {
-		switch m, err := readManifest(ctx, b.Store, manifestPath(backupsDir, id)); {
-		case id == b.subject.RestoredFrom:
-			return nil
-		case isDamage(err): // The one before it will tell.
-		case err != nil, m.Origin == b.subject.Origin:
-			return err
-		default:
-			return fmt.Errorf("the latest backup there, %s, is of another repository, which was called %s, "+
-				"and this one was not restored from it; back up to a new place", id, m.Repo)
-		}
-	}
-	return nil
 }
 
 // openEarlier finds what the store has already.
 func (b *run) openEarlier(ctx context.Context) error {
-	if err := b.checkSuccession(ctx); err != nil {
-		return err
-	}
-	backups, err := listManifests(ctx, b.Store, backupsDir)
-	if err != nil {
-		return err
-	}
-	checkpoints, err := listManifests(ctx, b.Store, partialDir)
-	if err != nil {
-		return err
-	}
 	lasting, err := listLasting(ctx, b.Store)
 	if err != nil {
 		return err
 	}
-	b.earlier = earlier{
-		ids: slices.Concat(backups, checkpoints), checkpoints: checkpoints,
-		pages: map[string]file{}, log: map[string]logPiece{}, lfs: map[string]savedFile{},
-	}
-	if len(backups) > 0 {
+	b.earlier.pages, b.earlier.log, b.earlier.lfs = map[string]file{}, map[string]logPiece{}, map[string]savedFile{}
+	if backups := b.earlier.backups; len(backups) > 0 {
 		err = b.tolerate(b.takeFrom(ctx, backupsDir, backups[len(backups)-1], lasting))
 	}
-	for _, id := range checkpoints[max(0, len(checkpoints)-maxCheckpoints):] {
-		if err == nil {
+	for _, id := range slices.Backward(b.earlier.checkpoints) {
+		if err == nil && b.earlier.opened <= maxCheckpoints {
 			err = b.tolerate(b.takeFrom(ctx, partialDir, id, lasting))
 		}
 	}
@@ -106,9 +70,10 @@ func (b *run) tolerate(err error) error {
 
 func (b *run) takeFrom(ctx context.Context, dir, id string, lasting map[string]int64) error {
 	s, err := open(ctx, b.Store, dir, id)
-	if err != nil {
+	if err != nil || len(s.Parts) == 0 {
 		return err
 	}
+	b.earlier.opened++
 	if dir == backupsDir {
 		b.TotalRefs.Store(s.Refs)
 		b.TotalBytes.Store(s.Bytes)
@@ -126,14 +91,8 @@ func (b *run) takeFrom(ctx context.Context, dir, id string, lasting map[string]i
 			}
 		}
 	}
-	refs := &cursor{doubted: b.subject.Doubts(id)}
-	refs.next, refs.stop = iter.Pull2(entries[savedRef](ctx, s, partRefs))
-	b.earlier.cursors = append(b.earlier.cursors, refs)
-	for l, err := range entries[savedLine](ctx, s, partLines) {
-		if err != nil {
-			return err
-		}
-		b.offer(b.shared, l.Line, l.Slices, refs.doubted)
+	if err := b.takeSlices(ctx, s); err != nil {
+		return err
 	}
 	for piece, err := range entries[logPiece](ctx, s, partLog) {
 		if err != nil {
@@ -154,6 +113,18 @@ func (b *run) takeFrom(ctx context.Context, dir, id string, lasting map[string]i
 	return checkPresent(s.files, lasting)
 }
 
+// takeSlices takes none that the repository does not vouch for. Disks that were put back give out the same positions again,
+// and even the same commit may then need other lines.
+func (b *run) takeSlices(ctx context.Context, s *snapshot) error {
+	if s.Checkpoint == 0 || !s.rememberedBy(b.subject) {
+		return nil
+	}
+	refs := &cursor{}
+	refs.next, refs.stop = iter.Pull2(entries[savedRef](ctx, s, partRefs))
+	b.earlier.cursors = append(b.earlier.cursors, refs)
+	return visit(entries[savedLine](ctx, s, partLines), func(l savedLine) { b.offer(b.shared, l.Line, l.Slices) })
+}
+
 // recall offers the earlier slices of the refs up to a name.
 func (b *run) recall(upTo string) error {
 	for _, c := range b.earlier.cursors {
@@ -171,7 +142,7 @@ func (b *run) recall(upTo string) error {
 			if c.waiting.Line.Ref > upTo {
 				break
 			}
-			b.offer(b.private, c.waiting.Line, c.waiting.Slices, c.doubted)
+			b.offer(b.private, c.waiting.Line, c.waiting.Slices)
 			c.waiting = nil
 		}
 	}
@@ -179,7 +150,7 @@ func (b *run) recall(upTo string) error {
 }
 
 // offer keeps the usable ones of some earlier slices, unless others of that line go further.
-func (b *run) offer(to holdings, l transfer.Line, saved []savedSlice, doubted bool) {
+func (b *run) offer(to holdings, l transfer.Line, saved []savedSlice) {
 	tidy := sizeOf(saved) < smallBytes
 	if i := slices.IndexFunc(saved, func(s savedSlice) bool { return !b.reusable(s.Spans, tidy) }); i >= 0 {
 		saved = saved[:i]
@@ -191,7 +162,7 @@ func (b *run) offer(to holdings, l transfer.Line, saved []savedSlice, doubted bo
 	if len(saved)-large >= maxSmallSlices {
 		saved = saved[:large]
 	}
-	offered, had := &holding{ref: l.Ref, slices: saved, doubted: doubted}, to[l.ID]
+	offered, had := &holding{ref: l.Ref, slices: saved}, to[l.ID]
 	if had == nil || offered.last().Last > had.last().Last {
 		to[l.ID] = offered
 	}

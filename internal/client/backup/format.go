@@ -46,7 +46,7 @@ var knownParts = []string{partRefs, partLines, partLog, partLandings, partNotes,
 
 // Summary describes a backup.
 type Summary struct {
-	// ID sorts after that of every backup which its store had when this one began.
+	// ID begins with a number, which is above that of every backup in its store that had read anything when this one began.
 	ID    string    `json:"id"`
 	Repo  string    `json:"repo"`
 	Began time.Time `json:"began"`
@@ -64,6 +64,14 @@ type manifest struct {
 	Parts    map[string][]string `json:"parts"`
 	// Table is a page of all the other files.
 	Table file `json:"table"`
+	// Checkpoint is the number under which the repository was asked to remember it. It is zero if release 065f5527 wrote it, which
+	// may have kept slices of a future that was undone.
+	Checkpoint int `json:"checkpoint,omitempty"`
+}
+
+// rememberedBy reports whether a repository vouches that nothing has been undone of what was read for the manifest.
+func (m *manifest) rememberedBy(repo transfer.Description) bool {
+	return !repo.Doubts(m.ID) || m.Checkpoint > 0 && repo.Checkpoints.Of(m.ID) >= m.Checkpoint
 }
 
 // envelope is a manifest as it is stored.
@@ -155,11 +163,17 @@ func listManifests(ctx context.Context, store Store, dir string) (ids []string, 
 	return ids, err
 }
 
+// numberOf takes an id that has matched manifestName.
+func numberOf(id string) (number int) {
+	_, _ = fmt.Sscanf(id, "%d", &number)
+	return number
+}
+
 // nextID returns an id that sorts after some others.
 func nextID(others []string) string {
 	var last int
 	if len(others) > 0 {
-		_, _ = fmt.Sscanf(slices.Max(others), "%d", &last) // It has matched manifestName.
+		last = numberOf(slices.Max(others))
 	}
 	return fmt.Sprintf("%06d-%.8s", last+1, newName(""))
 }

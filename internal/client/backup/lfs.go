@@ -110,6 +110,6 @@ func (r *restore) sendFiles(ctx context.Context, batch []savedFile) error {
 				lacking.Body, spans = append(lacking.Body, f.Pointer), append(spans, f.Spans...)
 			}
 		}
-		return r.sendSpans(ctx, transfer.WriteLFS, lacking, spans, &shown)
+		return r.sendSpans(ctx, transfer.WriteLFS, lacking, &struct{}{}, spans, &shown)
 	})
 }

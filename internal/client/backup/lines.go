@@ -19,15 +19,11 @@ type holding struct {
 	slices []savedSlice
 	// checked is set once the last of them is known to be the cluster's.
 	checked bool
-	// doubted is set if they come from a checkpoint, or a backup that the repository does not remember.
-	doubted bool
 }
 
 type holdings map[line.ID]*holding
 
 func (h *holding) last() transfer.Slice { return endOf(h.slices) }
-
-func (h *holding) needsProof() bool { return h.doubted && !h.checked }
 
 func endOf(saved []savedSlice) (last transfer.Slice) {
 	if len(saved) > 0 {
@@ -96,7 +92,7 @@ func (b *run) saveShared(ctx context.Context, lines []transfer.Line) error {
 	}
 	for _, l := range lines {
 		if h := b.private[l.ID]; h != nil && b.shared[l.ID] == nil {
-			b.shared[l.ID] = &holding{ref: h.ref, slices: slices.Clip(h.slices), doubted: h.needsProof()}
+			b.shared[l.ID] = &holding{ref: h.ref, slices: slices.Clip(h.slices)}
 		}
 	}
 	lines = slices.DeleteFunc(lines, func(l transfer.Line) bool { return b.lends(l.AsBase()) })
@@ -121,7 +117,7 @@ func (b *run) copyLines(ctx context.Context, into holdings, lines []transfer.Lin
 			for _, l := range lines {
 				if !gone[l.ID] && !into.have(l) {
 					h := into.of(l)
-					wants = append(wants, transfer.Want{Line: l, After: h.last().Last, Root: h.last().Root, Doubted: h.needsProof()})
+					wants = append(wants, transfer.Want{Line: l, After: h.last().Last, Root: h.last().Root})
 				}
 			}
 			return b.copySlices(ctx, into, wants, gone)
@@ -173,7 +169,7 @@ func (b *run) receive(answer *transfer.Reader) (spans []span, outcome transfer.O
 func (b *run) note(ctx context.Context, h *holding, l transfer.Line, outcome transfer.Outcome, spans []span) error {
 	switch {
 	case outcome.Differs && h.checked:
-		return backoff.Permanent(fmt.Errorf("%w: the history of %s was changed", errBeginAgain, l.Ref))
+		return backoff.Permanent(fmt.Errorf("%w, and the history of %s was changed", errUndone, l.Ref))
 	case outcome.Differs:
 		h.slices = nil
 		return nil

@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -19,9 +21,36 @@ type Listed struct {
 	Problems []string `json:"problems,omitempty"`
 }
 
+// listBackups returns the ids of the finished backups, oldest first. Those of one number are in the order in which they began.
+// A damaged one may be the latest of them, and so comes last.
+func listBackups(ctx context.Context, store Store) ([]string, error) {
+	ids, err := listManifests(ctx, store, backupsDir)
+	sharing, began := map[int]int{}, map[string]int64{}
+	for _, id := range ids {
+		sharing[numberOf(id)]++
+	}
+	for _, id := range ids {
+		if sharing[numberOf(id)] == 1 {
+			continue
+		}
+		switch m, err := readManifest(ctx, store, manifestPath(backupsDir, id)); {
+		case isDamage(err):
+			began[id] = math.MaxInt64
+		case err != nil:
+			return nil, err
+		default:
+			began[id] = m.Began.UnixMicro()
+		}
+	}
+	slices.SortStableFunc(ids, func(a, b string) int {
+		return cmp.Or(cmp.Compare(numberOf(a), numberOf(b)), cmp.Compare(began[a], began[b]))
+	})
+	return ids, err
+}
+
 // List returns the finished backups, oldest first. It reads only their manifests.
 func List(ctx context.Context, store Store) ([]Listed, error) {
-	ids, err := listManifests(ctx, store, backupsDir)
+	ids, err := listBackups(ctx, store)
 	listed := make([]Listed, len(ids))
 	for i, id := range ids {
 		m, err := readManifest(ctx, store, manifestPath(backupsDir, id))
@@ -44,7 +73,7 @@ func (l *Listed) note(err error) error {
 
 // choose returns the ids of all the finished backups, or of the one that was asked for, by its id or its number.
 func choose(ctx context.Context, store Store, asked string) ([]string, error) {
-	ids, err := listManifests(ctx, store, backupsDir)
+	ids, err := listBackups(ctx, store)
 	if err == nil && len(ids) == 0 {
 		err = errNone
 	}
@@ -94,6 +123,15 @@ func (j *Job) verify(ctx context.Context, listed *Listed, verdicts map[string]er
 		return err
 	}
 	listed.Summary = s.Summary
+	damage, err := j.findDamage(ctx, s, verdicts)
+	for _, found := range damage {
+		_ = listed.note(found)
+	}
+	return err
+}
+
+// findDamage reads those of a backup's files on which there is no verdict yet.
+func (j *Job) findDamage(ctx context.Context, s *snapshot, verdicts map[string]error) (damage []error, _ error) {
 	names := slices.Sorted(maps.Keys(s.files))
 	var due []file
 	for _, name := range names {
@@ -108,13 +146,15 @@ func (j *Job) verify(ctx context.Context, listed *Listed, verdicts map[string]er
 	}
 	for f, err := range ahead.Load(ctx, readAhead, due, func(f file) int64 { return f.Size }, check) {
 		if err != nil && !isDamage(err) {
-			return err
+			return nil, err
 		}
 		verdicts[f.Name] = err
 		j.Bytes.Add(f.Size)
 	}
 	for _, name := range names {
-		_ = listed.note(verdicts[name]) // It is damage, or nothing.
+		if verdicts[name] != nil {
+			damage = append(damage, verdicts[name])
+		}
 	}
-	return nil
+	return damage, nil
 }

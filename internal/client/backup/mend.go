@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync"
 
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/line"
@@ -38,7 +39,10 @@ type mending struct {
 	subject transfer.Description
 	// sought holds the losses in hand, by the id of their line, file or piece.
 	sought map[string]*patch
-	done   Mended
+
+	// mu guards done while patches are being sent.
+	mu   sync.Mutex
+	done Mended
 }
 
 // patch is a loss, and all that the backup has of its line, file or piece. Once it is fitted, spans has the bytes to send.
@@ -100,7 +104,7 @@ func (m *mending) mendSought(ctx context.Context) error {
 	var unmatched []transfer.Loss
 	for id, p := range m.sought {
 		isUnmatched := p.Piece != "" && p.spans == nil
-		if isUnmatched && !m.subject.Doubts(m.from.ID) { // A doubted backup's rows may tell of updates that were undone.
+		if isUnmatched && m.from.rememberedBy(m.subject) { // A doubted backup's rows may tell of updates that were undone.
 			unmatched = append(unmatched, p.Loss)
 			delete(m.sought, id)
 		}
@@ -151,12 +155,14 @@ func visit[T any](all iter.Seq2[T, error], see func(T)) error {
 
 // fit chooses what to send for a loss, and notes what the backup lacks. It reports whether there is anything to send.
 func (m *mending) fit(p *patch) bool {
-	doubted := m.subject.Doubts(m.from.ID)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	doubted := !m.from.rememberedBy(m.subject)
 	switch end := endOf(p.saved); {
 	case doubted && p.endsUnseen():
 		m.lacks(fmt.Sprintf("proof that its commits are those of %s, and the cluster does not remember it: try another with --backup", p.Line.Ref))
 	case p.Gaps != nil:
-		p.chooseSlices(doubted)
+		p.chooseSlices(doubted, m.from.Checkpoint == 0)
 		for _, gap := range p.Gaps {
 			if gap.Last > end.Last {
 				m.lacks(describeGap(p.Loss, gap, end))
@@ -194,7 +200,7 @@ func (p *patch) witnessOf(gap transfer.Gap) line.Position { return min(gap.Last+
 
 // chooseSlices takes those that meet a gap. Before them goes the last one that the cluster can compare with what it has
 // kept, so that another history is refused before any of it is written.
-func (p *patch) chooseSlices(doubted bool) {
+func (p *patch) chooseSlices(doubted, unproven bool) {
 	var chosen []int
 	witness := -1
 	for i, slice := range p.saved {
@@ -211,7 +217,9 @@ func (p *patch) chooseSlices(doubted bool) {
 		chosen = slices.Insert(chosen, 0, witness)
 	}
 	for _, i := range chosen {
-		p.Slices = append(p.Slices, transfer.LinkedSlice{Slice: p.saved[i].Slice, Follows: endOf(p.saved[:i]).Root, Doubted: doubted})
+		p.Slices = append(p.Slices, transfer.LinkedSlice{
+			Slice: p.saved[i].Slice, Follows: endOf(p.saved[:i]).Root, Doubted: doubted, Unproven: unproven,
+		})
 		p.spans = append(p.spans, p.saved[i].Spans...)
 	}
 }
@@ -246,8 +254,18 @@ func (m *mending) sendPatches(ctx context.Context, batch []*patch) error {
 		request.Body, spans = append(request.Body, p.Patch), append(spans, p.spans...)
 	}
 	defer m.Refs.Add(int64(len(batch)))
-	return retry(ctx, func() error {
+	var patched transfer.Patched
+	err := retry(ctx, func() error {
 		shown.add(-shown.bytes)
-		return m.sendSpans(ctx, transfer.WritePatches, request, spans, &shown)
+		return m.sendSpans(ctx, transfer.WritePatches, request, &patched, spans, &shown)
 	})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, unfit := range patched.Unfit {
+		m.lacks(fmt.Sprintf("usable commits for %s, since %s; restore it under another name, and mend from a clone of that", unfit.Ref, unfit.Reason))
+		if !unfit.Partly {
+			m.done.Patches--
+		}
+	}
+	return err
 }

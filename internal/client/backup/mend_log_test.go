@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/maintain/mend"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -98,7 +97,7 @@ func TestADoubtedBackupNeitherAddsToTheLogNorHasItGivenUp(t *testing.T) {
 	t.Parallel()
 	w, store := sample(t), folder(t.TempDir())
 	w.backup(store)
-	check(w.catalog.UpdateRepo(t.Context(), "demo", func(repo *cluster.Repo) error { repo.Backups = nil; return nil }))
+	w.forgetBackups()
 	w.grow("busy", "busy", 120)
 	w.reclaim()
 	w.loseLog(always)

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -26,7 +25,7 @@ type Pruned struct {
 }
 
 // Prune removes all but the last few backups, and the files that only they needed. It refuses if one of those to be kept
-// lacks a file.
+// lacks a file, or has damage that an older one may be free of.
 func Prune(ctx context.Context, store Store, keep int) (Pruned, error) {
 	if keep < 1 {
 		return Pruned{}, errors.New("at least one backup must be kept")
@@ -35,20 +34,13 @@ func Prune(ctx context.Context, store Store, keep int) (Pruned, error) {
 	if err != nil {
 		return Pruned{}, err
 	}
-	first := max(0, len(ids)-keep)
-	done := Pruned{Kept: ids[first:], Removed: ids[:first]}
 	garbage, err := store.List(ctx, dataDir)
 	if err != nil {
 		return Pruned{}, err
 	}
-	for _, id := range done.Kept {
-		s, err := open(ctx, store, backupsDir, id)
-		if err == nil {
-			err = checkPresent(s.files, garbage)
-		}
-		if err != nil {
-			return Pruned{}, fmt.Errorf("nothing was removed, because of %s: %w", id, err)
-		}
+	done, err := divide(ctx, store, ids, keep, garbage)
+	if err != nil {
+		return Pruned{}, err
 	}
 	for _, id := range done.Removed {
 		if err := store.Delete(ctx, manifestPath(backupsDir, id)); err != nil {

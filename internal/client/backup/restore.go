@@ -207,11 +207,11 @@ func (r *restore) upload(ctx context.Context, records []savedRef, shown *tally) 
 		}
 		request.Body = append(request.Body, item)
 	}
-	return r.sendSpans(ctx, transfer.WriteLines, request, spans, shown)
+	return r.sendSpans(ctx, transfer.WriteLines, request, &struct{}{}, spans, shown)
 }
 
 // sendSpans makes one call, whose request is followed by the bytes of some spans.
-func (j *Job) sendSpans(ctx context.Context, step string, request any, spans []span, shown *tally) error {
+func (j *Job) sendSpans(ctx context.Context, step string, request, reply any, spans []span, shown *tally) error {
 	body, pipe := io.Pipe()
 	var reading errgroup.Group
 	reading.Go(func() error {
@@ -220,7 +220,7 @@ func (j *Job) sendSpans(ctx context.Context, step string, request any, spans []s
 		return err
 	})
 	err := j.send(ctx, step, io.MultiReader(message(request), body), func(answer *transfer.Reader) error {
-		return answer.Message(&struct{}{})
+		return answer.Message(reply)
 	})
 	body.Close()
 	if unread := reading.Wait(); unread != nil && !errors.Is(unread, io.ErrClosedPipe) {

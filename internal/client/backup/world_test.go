@@ -55,8 +55,9 @@ var _ = encodePage([]int{0})
 var errCut = &api.Error{Status: http.StatusTeapot, Message: "cut off"}
 
 func newWorld(t *testing.T) *world {
+	newest := cluster.Version{Format: cluster.NewestFormat}
 	w := &world{
-		Cluster: pushtest.NewCluster(t), t: t, catalog: catalog.NewMemory(cluster.State{ID: newName("")}),
+		Cluster: pushtest.NewCluster(t), t: t, catalog: catalog.NewMemory(cluster.State{ID: newName(""), Version: newest}),
 		client: pushtest.NewClient(), steps: map[string]int{},
 	}
 	repo := cluster.NewRepo("demo")

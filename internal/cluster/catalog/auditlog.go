@@ -34,7 +34,7 @@ func (m *replica) auditEntries(rows []row) (entries []auditEntry) {
 			entry = m.auditCredential(name, r.Value)
 		case repoPrefix:
 			entry = auditEntry{"repository", name, auditedRepo(before.Repos[name]), auditedRepo(after.Repos[name])}
-			differsUnseen = !bytes.Equal(encode(before.Repos[name]), encode(after.Repos[name])) // perhaps only in a secret
+			differsUnseen = !bytes.Equal(chosenOf(before.Repos[name]), chosenOf(after.Repos[name])) // perhaps only in a secret
 		case nodePrefix:
 			entry = auditNode(name, before, r.Value)
 		case settingsKey + "/":
@@ -47,13 +47,23 @@ func (m *replica) auditEntries(rows []row) (entries []auditEntry) {
 	return entries
 }
 
-// auditedRepo leaves out the repository's secrets.
+// chosenOf leaves out the progress of a repository's backups, which is no one's decision.
+func chosenOf(repo *cluster.Repo) json.RawMessage {
+	if repo == nil {
+		return nil
+	}
+	chosen := *repo
+	chosen.Checkpoints = nil
+	return encode(chosen)
+}
+
+// auditedRepo leaves out the repository's secrets too.
 func auditedRepo(repo *cluster.Repo) json.RawMessage {
 	if repo == nil {
 		return nil
 	}
 	shown := *repo
-	shown.LandingKey, shown.Webhooks = cluster.LandingKey{}, nil
+	shown.LandingKey, shown.Webhooks, shown.Checkpoints = cluster.LandingKey{}, nil, nil
 	for _, hook := range repo.Webhooks {
 		shown.Webhooks = append(shown.Webhooks, hook.Logged())
 	}

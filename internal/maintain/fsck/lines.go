@@ -228,29 +228,40 @@ func (k *check) extend(ctx context.Context, p *verification, r *refdb.Record, bo
 func (k *check) verifyStretch(ctx context.Context, r *refdb.Record, after, last, borrowed line.Position) error {
 	return k.onLine(ctx, r, func(reader *objectdb.Reader, open *objectdb.Line) error {
 		last = min(last, max(open.Visible(), borrowed), open.Len())
-		// closed is before, once this stretch has found that it is closed.
-		var before, closed line.Frontier
-		if after > 0 && after < last {
-			root, err := open.Root(ctx, after)
-			if err != nil {
-				return err
-			}
-			before = root.Needs
+		return k.verifyPositions(ctx, reader, open, &after, last, nil)
+	})
+}
+
+// verifyPositions moves after on towards last, for as long as each root passes, and passes any further check.
+func (k *check) verifyPositions(
+	ctx context.Context, reader *objectdb.Reader, open *objectdb.Line, after *line.Position, last line.Position,
+	further func(context.Context, objectdb.Root) error,
+) error {
+	// closed is before, once this stretch has found that it is closed.
+	var before, closed line.Frontier
+	if *after > 0 && *after < last {
+		root, err := open.Root(ctx, *after)
+		if err != nil {
+			return err
 		}
-		_, _ = open.Closure(ctx) // Its bases are read before it takes a core. A root that needs one meets any error again.
-		return k.onCore(ctx, func(ctx context.Context) error {
-			for ; after < last; after++ {
-				root, err := open.Root(ctx, after+1)
-				if err == nil {
-					err = k.verifyRoot(ctx, reader, root, before, closed)
-				}
-				if err != nil {
-					return fmt.Errorf("position %d: %w", after+1, err)
-				}
-				before, closed = root.Needs, root.Needs
+		before = root.Needs
+	}
+	_, _ = open.Closure(ctx) // Its bases are read before it takes a core. A root that needs one meets any error again.
+	return k.onCore(ctx, func(ctx context.Context) error {
+		for ; *after < last; *after++ {
+			root, err := open.Root(ctx, *after+1)
+			if err == nil {
+				err = k.verifyRoot(ctx, reader, root, before, closed)
 			}
-			return nil
-		})
+			if err == nil && further != nil {
+				err = further(ctx, root)
+			}
+			if err != nil {
+				return fmt.Errorf("position %d: %w", *after+1, err)
+			}
+			before, closed = root.Needs, root.Needs
+		}
+		return nil
 	})
 }
 

@@ -24,15 +24,18 @@ const (
 // errReclaimed means that a line was deleted and reclaimed during the check, and so needs no verification.
 var errReclaimed = errors.New("the line has been reclaimed")
 
+func isOutage(err error) bool {
+	isLoss := errors.Is(err, packstore.ErrDamaged) || packstore.NoCopy(err)
+	refsAreOut := errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, refstore.ErrBusy)
+	packsAreOut := errors.Is(err, packstore.ErrUnavailable) && !isLoss
+	return refsAreOut || packsAreOut
+}
+
 // retrying repeats a step while it fails for want of a shard or a node.
 func (k *check) retrying(ctx context.Context, step func() error) error {
 	for began := time.Now(); ; {
 		err := step()
-		isLoss := errors.Is(err, packstore.ErrDamaged) || packstore.NoCopy(err)
-		refsAreOut := errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, refstore.ErrBusy)
-		packsAreOut := errors.Is(err, packstore.ErrUnavailable) && !isLoss
-		outage := refsAreOut || packsAreOut
-		if !outage || k.exhausted.Load() {
+		if !isOutage(err) || k.exhausted.Load() {
 			return err
 		}
 		if time.Since(began) > outageTimeout {

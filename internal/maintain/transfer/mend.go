@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/repo/lfsdb"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
@@ -68,6 +70,17 @@ type LinkedSlice struct {
 	Follows object.ID
 	// Doubted says that the repository does not remember the backup, which may have other commits at the same positions.
 	Doubted bool
+	// Unproven says that the backup may have taken the slice from one that was doubted. Either kind is verified before it is used.
+	Unproven bool
+}
+
+// Patched answers WritePatches.
+type Patched struct{ Unfit []Unfit }
+
+// Unfit says why some slices for a ref's history were left out. Partly is set if others were used.
+type Unfit struct {
+	Ref, Reason string
+	Partly      bool
 }
 
 func (s *Service) listLosses(ctx context.Context, asked LossListing) (page LossPage, _ error) {
@@ -137,21 +150,43 @@ func (p Patch) check() error {
 }
 
 func (s *Service) writePatches(ctx context.Context, in *Reader, out *Writer) error {
-	return writeAll(ctx, in, out, s.served, func(ctx context.Context, repo *cluster.Repo, p Patch, data io.Reader) error {
+	var mu sync.Mutex
+	var done Patched
+	return writeAll(ctx, in, out, &done, s.served, func(ctx context.Context, repo *cluster.Repo, p Patch, data io.Reader) error {
 		switch {
 		case p.File.Valid():
 			return s.patchFile(ctx, repo.ID, p.File, data)
 		case p.Piece != "":
 			return s.patchLog(ctx, repo.ID, p.Loss, data)
 		}
-		for _, slice := range p.Slices {
-			// A line that has been reclaimed meanwhile needs nothing.
-			if err := s.patchLine(ctx, repo, p.Line, slice, data); err != nil && !errors.Is(err, refdb.ErrNoLine) {
-				return fmt.Errorf("mending the history of %s: %w", p.Line.Ref, err)
-			}
+		unfit, err := s.patchSlices(ctx, repo, p, data)
+		if unfit.Reason != "" {
+			mu.Lock()
+			defer mu.Unlock()
+			done.Unfit = append(done.Unfit, unfit)
 		}
-		return nil
+		return err
 	})
+}
+
+// patchSlices reports the earliest slice that did not fit. One that is sent twice goes by its second try.
+func (s *Service) patchSlices(ctx context.Context, repo *cluster.Repo, p Patch, data io.Reader) (Unfit, error) {
+	unfit, earliest := Unfit{Ref: p.Line.Ref}, line.Position(0)
+	for _, slice := range p.Slices {
+		if slice.After <= earliest {
+			unfit.Reason = ""
+		}
+		filled, err := s.patchLine(ctx, repo, p.Line, slice, data)
+		unfit.Partly = unfit.Partly || filled
+		switch {
+		case err == nil, errors.Is(err, refdb.ErrNoLine): // A line that has been reclaimed meanwhile needs nothing.
+		case !errors.Is(err, fsck.ErrUnfit):
+			return unfit, fmt.Errorf("mending the history of %s: %w", p.Line.Ref, err)
+		case unfit.Reason == "":
+			unfit.Reason, earliest = err.Error(), slice.After
+		}
+	}
+	return unfit, nil
 }
 
 // patchFile passes over a file that has been sent again, or deleted, since it was listed.
@@ -178,25 +213,25 @@ func (s *Service) patchLog(ctx context.Context, repo cluster.RepoID, loss Loss, 
 }
 
 // patchLine stores a slice, and fills from it the start of each gap that begins within it.
-func (s *Service) patchLine(ctx context.Context, repo *cluster.Repo, name line.Name, slice LinkedSlice, data io.Reader) error {
+func (s *Service) patchLine(ctx context.Context, repo *cluster.Repo, name line.Name, slice LinkedSlice, data io.Reader) (some bool, _ error) {
 	whole := s.newPack(ctx, repo.ID, name, slice.Slice)
 	defer whole.Close()
 	if err := receive(whole, slice.Slice, data); err != nil {
-		return err
+		return false, err
 	}
 	saved, err := pack.Open(ctx, packstore.Uncached(s.Store.Packs), whole.Location())
 	if err != nil {
-		return err
+		return false, err
 	}
 	r, err := s.Store.RefDB.Line(ctx, repo.ID, name)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if err := s.compareRoots(ctx, repo, r.Line, slice, saved); err != nil {
-		return err
+		return false, err
 	}
 	if err := compareTip(ctx, r, slice, saved); err != nil {
-		return err
+		return false, err
 	}
 	fill := func(after, last line.Position) error {
 		pending := whole
@@ -210,20 +245,36 @@ func (s *Service) patchLine(ctx context.Context, repo *cluster.Repo, name line.N
 				return err
 			}
 		}
+		if slice.Doubted || slice.Unproven {
+			if err := s.try(ctx, repo, r.Line, pending.Location(), after, last); err != nil {
+				return err
+			}
+		}
 		filled, err := s.Store.RefDB.Refill(ctx, name, pending, after, last)
 		if err != nil {
 			return err
 		}
+		r, some = filled, true
 		return s.keepShort(ctx, filled.Line)
 	}
 	for _, gap := range gapsOf(r.Line) {
 		if slice.After <= gap.After && gap.After < slice.Last {
 			if err := fill(gap.After, min(gap.Last, slice.Last)); err != nil {
-				return err
+				return some, err
 			}
 		}
 	}
-	return nil
+	return some, nil
+}
+
+// try verifies a pack as if it filled some lost positions. The same commits may have had other needs and covers in a future
+// that was undone, and once they are in the line no mend can take them out.
+func (s *Service) try(ctx context.Context, repo *cluster.Repo, l *line.Line, with packstore.Location, after, last line.Position) error {
+	trial, _, ok := l.Refill(with, after, last)
+	if !ok {
+		return refdb.ErrOutdated
+	}
+	return fsck.New(s.Store, nil, s.Catalog).Try(ctx, repo, trial, after, last)
 }
 
 // compareRoots refuses a slice unless it agrees with the line at each end of each pack that has survived beside it.

@@ -37,8 +37,8 @@ func (s *Service) describe(ctx context.Context, asked Subject) (Description, err
 		}
 		asked.Repo = named.ID
 	}
-	if asked.Saved != "" {
-		_ = s.remember(ctx, asked.Repo, asked.Saved) // A full disk must not fail a backup. A mend then only doubts it.
+	if asked.Saved != "" || asked.Checkpoint.Number > 0 {
+		_ = s.remember(ctx, asked) // A full disk must not fail a backup. It is then only doubted.
 	}
 	repo, err := s.served(ctx, asked.Repo)
 	if err != nil {
@@ -46,7 +46,7 @@ func (s *Service) describe(ctx context.Context, asked Subject) (Description, err
 	}
 	described := Description{
 		Repo: repo.ID, Name: repo.Name, Trunk: repo.Trunk, Now: clock.Now().UnixMicro(),
-		Origin: fmt.Sprint(state.ID, "/", repo.ID), RestoredFrom: repo.RestoredFrom, Backups: repo.Backups,
+		Origin: fmt.Sprint(state.ID, "/", repo.ID), RestoredFrom: repo.RestoredFrom, Backups: repo.Backups, Checkpoints: repo.Checkpoints,
 	}
 	if asked.Credentials {
 		described.Credentials = s.readCredentials(repo.ID)
@@ -71,14 +71,20 @@ func (s *Service) settingsOf(repo cluster.Repo) ([]byte, error) {
 // maxBackups and maxBackupIDBytes bound cluster.Repo.Backups (I7).
 const maxBackups, maxBackupIDBytes = 32, 32
 
-func (s *Service) remember(ctx context.Context, id cluster.RepoID, backup string) error {
+func (s *Service) remember(ctx context.Context, asked Subject) error {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
 	defer cancel()
 	return s.Catalog.Update(ctx, func(state *cluster.State) error {
-		repo := state.RepoByID(id)
-		isNew := repo.Served() && !slices.Contains(repo.Backups, backup)
-		if isNew && len(backup) <= maxBackupIDBytes {
-			repo.Backups = append([]string{backup}, repo.Backups[:min(len(repo.Backups), maxBackups-1)]...)
+		repo := state.RepoByID(asked.Repo)
+		unbroken := repo.Served() && repo.Checkpoints.Of(asked.Checkpoint.Backup) >= asked.Since
+		if !unbroken || max(len(asked.Saved), len(asked.Checkpoint.Backup)) > maxBackupIDBytes {
+			return nil
+		}
+		if asked.Checkpoint.Number > 0 && state.Version.Writes(cluster.Format4) { // An older node would drop them.
+			repo.Checkpoints = repo.Checkpoints.With(asked.Checkpoint, asked.Superseded)
+		}
+		if asked.Saved != "" && !slices.Contains(repo.Backups, asked.Saved) {
+			repo.Backups = append([]string{asked.Saved}, repo.Backups[:min(len(repo.Backups), maxBackups-1)]...)
 		}
 		return nil
 	})

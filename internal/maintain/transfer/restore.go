@@ -35,7 +35,7 @@ func (s *Service) begin(ctx context.Context, plan Plan) (Restore, error) {
 		return nil
 	})
 	if err == nil && !resumed {
-		settings.Name, settings.RestoredFrom = plan.Name, plan.Backup
+		settings.Name, settings.RestoredFrom, settings.Checkpoints = plan.Name, plan.Backup, nil
 		settings.Hidden = &cluster.Hidden{Phase: cluster.Restoring, Name: plan.Name, Since: clock.Now()}
 		for i := range settings.Webhooks {
 			settings.Webhooks[i].Off = true
@@ -70,7 +70,7 @@ func (s *Service) finish(ctx context.Context, restore Restore) (none struct{}, _
 		case state.Recovered != restore.Recovered:
 			return refusef("a shard was recovered meanwhile, and may have lost some refs; run the same command again")
 		default:
-			state.Serve(repo, repo.Hidden.Name)
+			state.Reveal(repo, repo.Hidden.Name, clock.Now())
 		}
 		return nil
 	})

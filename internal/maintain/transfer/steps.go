@@ -51,7 +51,7 @@ const (
 	// ReadLFS and WriteLFS are the same for files in Git LFS. Each takes a For[[]lfs.Pointer].
 	ReadLFS  = "read-lfs"
 	WriteLFS = "write-lfs"
-	// WritePatches is WriteLines for a mend, and takes a For[[]Patch].
+	// WritePatches is WriteLines for a mend. It takes a For[[]Patch], and answers with a Patched.
 	WritePatches = "write-patches"
 )
 
@@ -71,6 +71,11 @@ type Subject struct {
 	Credentials bool
 	// Saved is the id of a backup that has copied all of its history, which the repository is to remember.
 	Saved string
+	// Checkpoint is one that it is to remember, in place of those of the Superseded backups. It remembers neither that nor Saved
+	// if it has forgotten the same backup's checkpoint with the number Since.
+	Checkpoint cluster.Checkpoint
+	Since      int
+	Superseded []string
 }
 
 // Description is what the catalog has of a repository.
@@ -81,8 +86,9 @@ type Description struct {
 	Origin string
 	// RestoredFrom is the id of a backup, or empty.
 	RestoredFrom string
-	// Backups are those that are known to have the repository's own history.
-	Backups []string
+	// Backups and Checkpoints are those that are known to have the repository's own history.
+	Backups     []string
+	Checkpoints cluster.Checkpoints
 	// Now is the cluster's time, in microseconds.
 	Now int64
 	// Settings is the cluster.Repo, and each of Credentials an auth.Credential, as JSON.
@@ -116,7 +122,7 @@ type Want struct {
 	Line  Line
 	After line.Position
 	Root  object.ID
-	// Doubted has Root count as another if the cluster has lost its own.
+	// Doubted has Root count as another if the cluster has lost its own. Only the program of release 065f5527 builds on such slices.
 	Doubted bool
 }
 

@@ -75,7 +75,7 @@ func (s *Service) progress(ctx context.Context, asked For[[]Item]) ([]Restored, 
 }
 
 func (s *Service) writeLines(ctx context.Context, in *Reader, out *Writer) error {
-	return writeAll(ctx, in, out, s.restoring, s.writeItem)
+	return writeAll(ctx, in, out, struct{}{}, s.restoring, s.writeItem)
 }
 
 // parcel is an entry of a request whose bytes follow it.
@@ -86,7 +86,7 @@ type parcel interface {
 
 // writeAll does a step that takes parcels. It writes the small ones side by side, and each of the others as it arrives.
 func writeAll[T parcel](
-	ctx context.Context, in *Reader, out *Writer,
+	ctx context.Context, in *Reader, out *Writer, answer any,
 	find func(context.Context, cluster.RepoID) (*cluster.Repo, error), write func(context.Context, *cluster.Repo, T, io.Reader) error,
 ) error {
 	var asked For[[]T]
@@ -128,7 +128,7 @@ func writeAll[T parcel](
 	if err := cmp.Or(writing.Wait(), err); err != nil {
 		return err
 	}
-	out.Message(struct{}{})
+	out.Message(answer)
 	return out.Flush()
 }
 

@@ -66,7 +66,7 @@ func (s *server) undeleteRepo(ctx context.Context, r request) (back Repo, _ erro
 		if state.RepoNamed(name) != nil {
 			return conflict("another repository is now named %s; rename that one first", name)
 		}
-		state.Serve(repo, name)
+		state.Reveal(repo, name, clock.Now())
 		back = Repo{name, repo.Trunk}
 		return nil
 	})

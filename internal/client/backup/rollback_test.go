@@ -1,0 +1,134 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/maintain/transfer"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+func (w *world) forgetBackups() {
+	check(w.catalog.UpdateRepo(w.t.Context(), "demo", func(repo *cluster.Repo) error {
+		repo.Backups, repo.Checkpoints = nil, nil
+		return nil
+	}))
+}
+
+// withFuture returns a world in which topic has merged another branch. Relive undoes both pushes, as a snapshot of the disks
+// would, and makes them again. Topic then has the same commits at the same positions, and borrows another line.
+func withFuture(t *testing.T) (_ *world, relive func()) {
+	w := newWorld(t)
+	w.grow("topic", "topic", 1)
+	old := w.Record(full("topic"))
+	side := w.client.Commit(pushtest.Files{"side": "1"})
+	merge := w.client.Commit(pushtest.Files{"merged": "1"}, old.Tip, side)
+	live := func() {
+		w.Push(full("side"), side, w.client.Pack(side))
+		w.share("side")
+		w.Push(full("topic"), merge, w.client.Pack(merge, old.Tip, side))
+	}
+	live()
+	return w, func() {
+		for _, step := range []refstore.Step{
+			{Key: old.Key, Expect: w.Record(full("topic")).Version, Put: old.Encode()},
+			{Key: w.Record(full("side")).Key, Expect: w.Record(full("side")).Version, Delete: true},
+		} {
+			must(w.Refs.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{step}}))
+		}
+		w.forgetBackups()
+		w.Store = objectdb.NewStore(refdb.New(w.Refs, w.Index, w.catalog), w.Packs, w.Index, 1<<20)
+		w.Pusher = push.New(w.Store, push.Config{ScratchDir: t.TempDir()})
+		live()
+	}
+}
+
+// spoil makes the latest backup one that release 065f5527 might have built on an undone future.
+func (w *world) spoil(store Store) {
+	s := must(openWhole(w.t.Context(), store, ""))
+	s.Checkpoint = 0
+	check(s.write(w.t.Context(), store, backupsDir))
+	check(w.catalog.UpdateRepo(w.t.Context(), "demo", func(repo *cluster.Repo) error { repo.Backups = []string{s.ID}; return nil }))
+}
+
+func TestABackupKeepsNoSliceOfAnUndoneFuture(t *testing.T) {
+	for name, before := range map[string]func(*world, Store, func()){
+		"FromABackup":       func(w *world, store Store, relive func()) { w.backup(store); relive() },
+		"FromASpoiltBackup": func(w *world, store Store, relive func()) { w.backup(store); relive(); w.spoil(store) },
+		"FromItself": func(w *world, _ Store, relive func()) {
+			w.at(transfer.ReadLog.Name, 0, func() error { relive(); return nil })
+		},
+		"FromACheckpoint": func(w *world, store Store, relive func()) {
+			w.at(transfer.ReadLog.Name, 0, func() error { return errCut })
+			if _, err := w.job(store, "demo").Backup(w.t.Context()); !errors.Is(err, errCut) {
+				w.t.Fatal(err)
+			}
+			relive()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, relive := withFuture(t)
+			store := folder(t.TempDir())
+			before(w, store, relive)
+			for range 2 {
+				w.backup(store)
+				w.restore(store).wantTips(w.tips())
+			}
+		})
+	}
+}
+
+func TestAMendPutsNoSliceOfAnUndoneFutureIntoALine(t *testing.T) {
+	for _, spoilt := range []bool{false, true} {
+		w, relive := withFuture(t)
+		store := folder(t.TempDir())
+		w.backup(store)
+		relive()
+		if spoilt {
+			w.spoil(store)
+		}
+		l := w.Record(full("topic")).Line
+		w.lose(l.Name, l.Packs[1])
+		if done := w.mend(store); done.Patches > 0 || !strings.Contains(fmt.Sprint(done.Lacking), l.Ref) {
+			t.Errorf("got %+v", done)
+		}
+		if w.Record(full("topic")).Line.FirstLost() == nil {
+			t.Errorf("the gap was filled, and fsck says %+v", w.fsck().Failures)
+		}
+	}
+}
+
+func TestAForgottenBackupMendsWhatItFits(t *testing.T) {
+	w, store := sample(t), folder(t.TempDir())
+	w.backup(store)
+	w.forgetBackups()
+	for _, branch := range []string{"main", "release", "hotfix", "busy"} {
+		l := w.Record(full(branch)).Line
+		w.lose(l.Name, l.Packs...)
+	}
+	for range 3 { // A borrower can be verified only after its lenders.
+		w.mend(store)
+	}
+	if report := w.fsck(); !report.OK {
+		t.Errorf("fsck says %+v, after %+v", report.Failures, w.mend(store))
+	}
+}
+
+func TestARepeatCopiesNothingAgainAfterManyBackupsElsewhere(t *testing.T) {
+	w, weekly, hourly := newWorld(t), folder(t.TempDir()), folder(t.TempDir())
+	w.grow("main", "main", 1)
+	w.backup(weekly)
+	for range 33 {
+		w.backup(hourly)
+	}
+	if copied := w.backup(weekly); copied > 0 || len(w.catalog.State().Repos["demo"].Checkpoints) != 2 {
+		t.Errorf("it copied %d bytes, and the catalog has %v", copied, w.catalog.State().Repos["demo"].Checkpoints)
+	}
+}
