@@ -210,7 +210,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 	if n.host, err = etcdgroup.NewHost(n.path("groups"), cfg.Advertise, n.creds, n.server, n.client); err != nil {
 		return err
 	}
-	n.host.Sideloads = n.sideloads
+	n.host.Sideloads, n.host.Fail = n.sideloads, n.fail
 	n.onStop(n.host.Close)
 	n.onStop(n.sideloads.abandon)
 	n.catalog, err = catalog.Open(catalog.Config{
@@ -254,7 +254,10 @@ func (n *node) join(ctx context.Context) error {
 	})
 	for {
 		changed := n.catalog.Changed()
-		if self, ok := n.catalog.Self(); ok {
+		self, ok := n.catalog.Self()
+		// The catalog is about to refuse that. Meanwhile its members must not be told that it never had a pack.
+		givesUpPacks := self.Roles.Has(cluster.RolePacks) && !n.cfg.Roles.Has(cluster.RolePacks)
+		if ok && !givesUpPacks {
 			n.self = self.ID
 			return n.assume(identity{Cluster: n.identity.Cluster, Name: self.Name, Addr: self.Addr})
 		}

@@ -35,6 +35,11 @@ func (n *node) noteWiped() error {
 	return nil
 }
 
+func (n *node) noteRebuilt() error {
+	n.sideloads.wiped.Store(false)
+	return os.RemoveAll(n.path(wipedMark))
+}
+
 // catchUp waits for this node's groups, and gets back the packs and index entries that it should have, so that another's
 // disk can go (I8). It waits for those for as long as that is getting somewhere. If not, the node becomes ready and goes
 // on trying, and the cluster's status says so.
@@ -44,7 +49,7 @@ func (n *node) catchUp(running context.Context) error {
 		if err := n.awaitGroups(running); err != nil {
 			return err
 		}
-		return os.RemoveAll(n.path(wipedMark))
+		return n.noteRebuilt()
 	}
 	rebuild := &maintain.ReplicaRebuild{
 		Self: n.self, Wiped: n.wiped, Catalog: n.catalog, Refs: n.refs, RefDB: n.refDB, Disks: n.packNodes,
@@ -131,7 +136,7 @@ func (n *node) tryRebuild(ctx context.Context, rebuild *maintain.ReplicaRebuild)
 		slog.Info("fetched packs that this node lacked", "count", copied)
 	}
 	if err == nil {
-		_ = os.Remove(n.path(wipedMark)) // A mark that stays costs only a slower start.
+		_ = n.noteRebuilt() // A mark that stays costs only a slower start.
 		n.rebuild.Store(nil)
 	}
 	return copied, err

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
@@ -15,7 +16,8 @@ type sideloads struct {
 	// opened is closed once disk is set, or is known to be nil for good, and abandoned as the node stops.
 	opened, abandoned chan struct{}
 	disk              *nodes.Disk
-	wiped             bool
+	// wiped is set for as long as the folder has the wipedMark.
+	wiped atomic.Bool
 }
 
 func newSideloads() *sideloads {
@@ -23,7 +25,8 @@ func newSideloads() *sideloads {
 }
 
 func (s *sideloads) open(disk *nodes.Disk, wiped bool) {
-	s.disk, s.wiped = disk, wiped
+	s.disk = disk
+	s.wiped.Store(wiped)
 	close(s.opened)
 }
 
@@ -52,14 +55,14 @@ func (s *sideloads) Keep(packs []etcdgroup.Sideload) error {
 	return errNoPackStore
 }
 
-// Load implements etcdgroup.Sideloads.
+// Load implements etcdgroup.Sideloads. A node that has joined with no pack store never had one.
 func (s *sideloads) Load(name string) ([]byte, error) {
 	disk, err := s.await()
 	if disk == nil {
 		return nil, err
 	}
 	data, err := disk.Load(name)
-	if data == nil && s.wiped {
+	if data == nil && s.wiped.Load() {
 		return nil, cmp.Or(err, etcdgroup.ErrSideloadLost)
 	}
 	return data, err

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -241,4 +242,34 @@ func TestTheClusterIsNotHealthyUntilANodeWithAnOldDiskHasItsPacks(t *testing.T) 
 	if out := s.coppice("fsck", devcluster.Repo); strings.Contains(out, n.Name) {
 		t.Errorf("the cluster is healthy, and fsck says:\n%s", out)
 	}
+}
+
+func TestAStartThatIsRefusedOrLacksItsPacksLosesNoPush(t *testing.T) {
+	s := open(t, "--nodes=1")
+	n, w := s.Nodes[0], &writer{site: s, branch: "main"}
+	s.writers = append(s.writers, w)
+	pushAndCutPower := func() {
+		s.await("a push", func() bool { return w.step() == nil })
+		s.cutPower(n)
+	}
+
+	pushAndCutPower()
+	if out, err := s.runToExit(n, "--roles=gateway,refs,worker"); err == nil || !strings.Contains(out, "cannot give up that role") {
+		t.Fatalf("the start ended with %v:\n%s", err, out)
+	}
+	s.restart(n)
+	s.checkBranches()
+
+	pushAndCutPower()
+	packs := filepath.Join(n.Dir, "packs")
+	s.must(os.Rename(packs, packs+".unmounted"))
+	s.must(n.Restart())
+	s.awaitStatus("every group to have a leader", func(status catalog.Status) bool {
+		return len(status.Groups) > 1 && !slices.ContainsFunc(status.Groups, func(g catalog.GroupStatus) bool { return g.Leader == "" })
+	})
+	s.cutPower(n)
+	s.must(os.RemoveAll(packs))
+	s.must(os.Rename(packs+".unmounted", packs))
+	s.restart(n)
+	s.checkBranches()
 }

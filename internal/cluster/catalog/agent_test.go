@@ -71,6 +71,7 @@ func (n *testNode) serve(listener net.Listener) {
 	server := rpc.NewServer(creds)
 	client := rpc.NewClient(creds, n.addr, server)
 	host := must(etcdgroup.NewHost(n.dir, n.addr, creds, server, client))
+	host.Fail = func(err error) { panic(err) }
 	n.Agent = must(Open(Config{
 		Self: cluster.Node{Name: n.name, Addr: n.addr, Roles: cluster.RoleRefs}, Peers: n.peers,
 		Cluster: rand.Text(), Founding: true,

@@ -47,11 +47,17 @@ func discard(dir string) error {
 // cleared disk may have been the only one within reach to know: the others could be old disks and former members.
 func rebuildNote(dir string) string { return dir + ".refilling" }
 
+type note struct {
+	Membership
+	// CutFrom is Report.CutFrom.
+	CutFrom entryID `json:",omitzero"`
+}
+
 func writeNote(dir string, known Membership) error { return writeChecked(rebuildNote(dir), known) }
 
-// readNote reports whether there is a note, and returns its membership unless that is damaged.
-func readNote(dir string) (known Membership, exists bool) {
-	known, exists = readChecked[Membership](rebuildNote(dir))
+// readNote reports whether there is a note, and returns it unless it is damaged.
+func readNote(dir string) (known note, exists bool) {
+	known, exists = readChecked[note](rebuildNote(dir))
 	known.Lineage = known.Lineage.at(known.RecoveryEpoch)
 	return known, exists
 }

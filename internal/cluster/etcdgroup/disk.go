@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"syscall"
 
+	bolterrors "go.etcd.io/bbolt/errors"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"coppice.dev/coppice/internal/support/durable"
 )
@@ -31,8 +33,8 @@ type Progress struct {
 	// Removal is the entry that removed a stopped member, if it has applied that.
 	Removal entryID `json:",omitzero"`
 	Membership
-	// doubtful are a stopped member's entries that have sideloads, and that it does not know to be committed.
-	doubtful []*raftpb.Entry
+	Gaps     []gap `json:",omitempty"`
+	doubtful []doubtfulEntry
 }
 
 // Membership is a group's members as of entry Applied, in the history of one recovery epoch.
@@ -55,7 +57,7 @@ func latest(a, b Membership) Membership {
 
 func (p Progress) empty() bool { return p.MemberID == 0 }
 
-// inspect reads all of a stopped member's files. An error means that they cannot be trusted.
+// inspect reads all of a stopped member's files. An error means that they cannot be trusted, unless it is a hindrance.
 func inspect(dir string) (p Progress, err error) {
 	if err := finishCut(dir); err != nil {
 		return Progress{}, err
@@ -90,16 +92,31 @@ func inspect(dir string) (p Progress, err error) {
 	return p, nil
 }
 
+// isHindrance reports whether an error says nothing of what files hold: a lock, or a lack of room, memory, descriptors or permission.
+func isHindrance(err error) bool {
+	return slices.ContainsFunc([]error{
+		bolterrors.ErrTimeout, fileutil.ErrLocked, syscall.ENOLCK, syscall.EAGAIN, syscall.EINTR, syscall.ENOSPC, syscall.EDQUOT,
+		syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE, syscall.EROFS, os.ErrPermission,
+	}, func(hindrance error) bool { return errors.Is(err, hindrance) })
+}
+
 // withoutFaults turns a panic into an error. A database is mapped into memory, and nothing vouches for the structure of
 // its pages, so damage can show as a fault.
 func withoutFaults(read func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%v", cause)
+			err = errorOf(cause)
 		}
 	}()
 	return read()
+}
+
+func errorOf(panicked any) error {
+	if err, ok := panicked.(error); ok {
+		return err
+	}
+	return fmt.Errorf("%v", panicked)
 }
 
 // A disk is marked unproven from each start until the member has been seen to match another. If the

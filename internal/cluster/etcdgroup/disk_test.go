@@ -117,3 +117,21 @@ func TestACopyThatLostItsRenameIsPutInPlace(t *testing.T) {
 	s.launch(1, 2)
 	s.check(0, 1, 2)
 }
+
+func TestADatabaseThatIsLockedIsNotCalledDamaged(t *testing.T) {
+	s := begin(t, 1)
+	s.Stop(0)
+	db, err := bolt.Open(s.database(0), 0o600, nil)
+	s.must(err)
+	s.Launch(0)
+	var report etcdgroup.Report
+	grouptest.Await(t, "the member to try its disk", func() bool {
+		report = s.reports(0)[s.Nodes[0].Addr]
+		return report.Problem != ""
+	})
+	s.must(db.Close())
+	if report.Damaged {
+		t.Fatalf("it reports %+v", report)
+	}
+	s.check(0)
+}

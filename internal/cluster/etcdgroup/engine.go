@@ -1,6 +1,7 @@
 package etcdgroup
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -77,16 +78,18 @@ type startOptions struct {
 	alone   bool
 	mark    watermark
 	lineage Lineage
+	// gaps are those that the member keeps in its log.
+	gaps []gap
 }
 
-func (m *Member) startEngine(how startOptions) (e *engine, err error) {
+func (m *Member) startEngine(ctx context.Context, how startOptions) (e *engine, err error) {
 	// etcd panics over files that it cannot make sense of.
 	defer func() {
 		if cause := recover(); cause != nil {
-			e, err = nil, fmt.Errorf("starting etcd: %v", cause)
+			e, err = nil, fmt.Errorf("starting etcd: %w", errorOf(cause))
 		}
 	}()
-	cfg, err := m.engineConfig(how)
+	cfg, err := m.engineConfig(ctx, how)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +109,7 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 		return nil, fmt.Errorf("reading the database: %w", err)
 	}
 	e.public = &Server{e: e}
-	e.interceptLog(lockNode(*raftNodeOf(server), e.syncDatabase, m.patience), m.host.Sideloads, m.interrupt)
+	e.interceptLog(lockNode(*raftNodeOf(server), e.syncDatabase, m.patience), m.host.Sideloads, how.gaps, m.interrupt)
 	e.interceptElections(how.mark)
 	e.sender = e.interceptMessages(m.host.creds, how.mark, m.interrupt)
 	e.sender.distrusted = &m.distrusted
@@ -136,7 +139,7 @@ func (e *engine) guardPeerHandler(peers http.Handler) http.Handler {
 	})
 }
 
-func (m *Member) engineConfig(how startOptions) (config.ServerConfig, error) {
+func (m *Member) engineConfig(ctx context.Context, how startOptions) (config.ServerConfig, error) {
 	urls := types.URLsMap{}
 	for _, addr := range append(how.addrs, m.host.addr) {
 		var err error
@@ -144,7 +147,8 @@ func (m *Member) engineConfig(how startOptions) (config.ServerConfig, error) {
 			return config.ServerConfig{}, fmt.Errorf("address %q: %w", addr, err)
 		}
 	}
-	logger := zap.New(slogCore{m.log}, zap.WithFatalHook(zapcore.WriteThenPanic))
+	hook := m.newFatalHook(ctx)
+	logger := zap.New(slogCore{m.log}, zap.WithFatalHook(hook), zap.WithPanicHook(hook))
 	return config.ServerConfig{
 		Name:                m.host.addr,
 		DataDir:             m.dir,
@@ -198,9 +202,11 @@ func (e *engine) syncDatabase() {
 		return
 	}
 	defer release()
+	committed := e.CommittedIndex()
 	select {
-	case <-e.ApplyWait(e.CommittedIndex()):
+	case <-e.ApplyWait(committed):
 		e.KV().Commit()
+		e.keeper.forgetGaps(committed)
 	case <-e.StoppingNotify():
 	}
 }

@@ -1,6 +1,7 @@
 package etcdgroup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 	bolt "go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -17,6 +19,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
@@ -124,7 +128,7 @@ func (m *Member) Applied() Membership {
 // PauseBeforeGuard makes an etcd of a member that has yet to rejoin, and calls pause before it posts the guard. It returns
 // the leader that Raft had heard from by then.
 func (m *Member) PauseBeforeGuard(pause func()) (leader uint64, err error) {
-	cfg, err := m.engineConfig(startOptions{})
+	cfg, err := m.engineConfig(context.Background(), startOptions{})
 	if err != nil {
 		return 0, err
 	}
@@ -258,3 +262,20 @@ var Succeeds = succeeds
 
 // Answers is that call.
 func (m *Member) Answers(ctx context.Context, addr string) bool { return m.answers(ctx, addr) }
+
+// AppendUncommitted brings a stopped member's log level with a leader's, and has it end with the write of a key, which names
+// a sideload of the same name.
+func AppendUncommitted(dir, leadersDir, key string) error {
+	write, err := proto.Marshal(&pb.InternalRaftRequest{Header: &pb.RequestHeader{ID: 1}, Put: &pb.PutRequest{Key: []byte(key)}})
+	data := append(protowire.AppendString(protowire.AppendTag(nil, nameField, protowire.BytesType), key), write...)
+	var wanted []*raftpb.Entry
+	return errors.Join(err, editLog(leadersDir, func(_ *wal.WAL, _ *raftpb.HardState, entries []*raftpb.Entry) error {
+		wanted = entries
+		if last := entries[len(entries)-1]; !bytes.Equal(last.Data, data) {
+			wanted = append(entries, &raftpb.Entry{Term: last.Term, Index: new(last.GetIndex() + 1), Data: data})
+		}
+		return nil
+	}), editLog(dir, func(log *wal.WAL, state *raftpb.HardState, _ []*raftpb.Entry) error {
+		return log.Save(state, slices.DeleteFunc(wanted, func(e *raftpb.Entry) bool { return e.GetIndex() <= state.GetCommit() }))
+	}))
+}

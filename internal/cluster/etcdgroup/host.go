@@ -36,6 +36,8 @@ var errNotRunning = errors.New("that member is not running")
 type Host struct {
 	// Sideloads must be set before Run, if any entry may have them.
 	Sideloads Sideloads
+	// Fail ends the process. It must be set before Run.
+	Fail func(error)
 
 	dir    string
 	addr   string
@@ -144,7 +146,8 @@ func (h *Host) report(_ context.Context, g Group) (Report, error) {
 	} else if h.Stores(g) {
 		report.Phase = Inspecting
 	} else {
-		report.Membership, report.Rebuilding = readNote(h.groupDir(g))
+		known, exists := readNote(h.groupDir(g))
+		report.Membership, report.Rebuilding = known.Membership, exists
 	}
 	report.Plan, report.Callers = h.plan(g), h.callers(g)
 	report.Founded = !report.Plan.MayFound

@@ -17,6 +17,7 @@ package etcdgroup
 //	internals_checksum.go   checksums beneath etcd's store
 //	internals_idle.go       loops that serve nothing here
 //	internals_join.go       joining without asking every member
+//	internals_start.go      a start that fails
 
 import (
 	"fmt"

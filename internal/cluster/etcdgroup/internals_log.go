@@ -56,10 +56,12 @@ func (p *Progress) readLog(dir string) error {
 	if state.GetCommit() > p.Last.Index {
 		return errors.New("the log ends before its last commit")
 	}
+	previous := entryID{snapshot.GetTerm(), snapshot.GetIndex()}
 	for _, entry := range entries {
 		if entry.GetIndex() > state.GetCommit() && hasSideloads(entry) {
-			p.doubtful = append(p.doubtful, entry)
+			p.doubtful = append(p.doubtful, doubtfulEntry{entry, previous})
 		}
+		previous = idOf(entry)
 	}
 	return nil
 }

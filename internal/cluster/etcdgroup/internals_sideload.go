@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/server/v3/storage"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -20,8 +21,9 @@ const nameField, dataField protowire.Number = 20000, 20001
 var storageOf = raftField[storage.Storage]("storage")
 
 // interceptLog must be called before interceptElections.
-func (e *engine) interceptLog(node raft.Node, store Sideloads, interrupt func(error)) {
-	e.keeper = &keeper{store: store, halt: func(why error) {
+func (e *engine) interceptLog(node raft.Node, store Sideloads, gaps []gap, interrupt func(error)) {
+	applied, _ := schema.ReadConsistentIndex(e.Backend().ReadTx())
+	e.keeper = &keeper{store: store, applied: applied, gaps: slices.Clone(gaps), halt: func(why error) {
 		node.Stop() // Or a leader would count its own log.
 		interrupt(why)
 	}}
@@ -107,14 +109,14 @@ func (k *keeper) enclose(m *raftpb.Message, made enclosures) {
 	enclosedBytes := 0
 	for i, entry := range m.Entries {
 		// A committed entry can do without them. But a member that lags would then miss every one, for as long as it lags.
-		needed := entry.GetIndex() > m.GetCommit()
+		needed := entry.GetIndex() > max(m.GetCommit(), k.applied)
 		wanted := needed || enclosedBytes < maxCatchUpBytes
 		if !wanted || !hasSideloads(entry) {
 			continue
 		}
 		if made[entry] == nil {
 			sideloads, err := k.find(namesIn(entry))
-			if err != nil && needed {
+			if err != nil && needed && !k.hasGap(entry) {
 				k.fail(err)
 			}
 			if err != nil {
@@ -138,7 +140,12 @@ func enclosing(entry *raftpb.Entry, sideloads []Sideload) *raftpb.Entry {
 // extract takes the sideloads out of a message that has come, and begins to store them.
 func (k *keeper) extract(m *raftpb.Message) {
 	var sideloads []Sideload
+	previous := entryID{m.GetLogTerm(), m.GetIndex()}
 	for _, entry := range m.Entries {
+		if hasSideloads(entry) && entry.GetIndex() > m.GetCommit() { // Its names would not come first, had it brought them.
+			k.addGap(gap{idOf(entry), previous})
+		}
+		previous = idOf(entry)
 		blobs, rest := leading(dataField, entry.Data)
 		if blobs == nil {
 			continue

@@ -235,11 +235,15 @@ func (m *Member) report() Report {
 	}
 	report = Report{
 		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), HasServed: m.hasServed.Load(),
-		Stopping: m.leaving.Load() || m.retiring.Load(), Damaged: m.distrusted.Load(),
+		Stopping: m.leaving.Load() || m.retiring.Load(), Damaged: m.distrusted.Load(), CutFrom: report.CutFrom,
 		Progress: Progress{
 			MemberID: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(), LastChange: e.sender.guard.lastChange(),
 			Membership: latest(e.membership(), report.Membership), // It may have yet to apply what it knew when it rejoined.
 		},
+	}
+	report.Gaps = e.keeper.currentGaps()
+	if e.keeper.failed.Load() { // Its log may end in entries whose sideloads it could not keep.
+		return Report{Phase: Inspecting, HasServed: report.HasServed}
 	}
 	if m.serving.Load() == e {
 		report.Phase, report.Problem, report.Bytes = Serving, "", e.Backend().Size()

@@ -97,7 +97,7 @@ func (s Reports) PlanRecovery(keep string, leastEpoch uint64) (survivor string, 
 		return "", nil, ErrNoSurvivor
 	}
 	// Of equal logs this takes the first, so that two operators at once choose the same.
-	best := slices.MaxFunc(candidates, func(a, b MemberInfo) int { return s[a.Addr].Last.compare(s[b.Addr].Last) })
+	best := slices.MaxFunc(candidates, func(a, b MemberInfo) int { return s[a.Addr].whole().compare(s[b.Addr].whole()) })
 	return best.Addr, s.nextLineage(best.Addr, leastEpoch), nil
 }
 

@@ -1,6 +1,7 @@
 package etcdgroup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,9 +16,10 @@ import (
 
 const (
 	// A rejoin is tried again quickly at first, since most waits are for a neighbour that is starting too.
-	minRejoinPause = 20 * time.Millisecond
-	maxRejoinPause = 500 * time.Millisecond
-	admitTimeout   = 5 * time.Second
+	minRejoinPause  = 20 * time.Millisecond
+	maxRejoinPause  = 500 * time.Millisecond
+	maxInspectPause = 2 * time.Second
+	admitTimeout    = 5 * time.Second
 	// newsProbes times timeouts.Probe is enough for two rounds of calls by the catalog's leader, or by a member.
 	newsProbes = 3
 )
@@ -35,40 +37,62 @@ func (m *Member) rejoin(ctx context.Context) (startOptions, error) {
 	defer m.rivalsLeader.Store(false)
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(max(pause*5/4, minRejoinPause), maxRejoinPause) {
 		if lineage := m.refounding.Swap(nil); lineage != nil {
-			m.setPhase(Entering, nil)
+			if own := m.setPhase(Entering, nil); len(own.Gaps) > 0 {
+				if err := m.cutGap(own, own.Gaps[0]); err != nil {
+					return startOptions{}, err
+				}
+			}
 			return startOptions{alone: true, lineage: *lineage}, beginRecoveryEpoch(m.dir, *lineage)
 		}
 		how, err := m.tryRejoin(ctx)
 		if err == nil || errors.Is(err, errRemoved) {
 			return how, err
 		}
+		if ctx.Err() != nil { // It may not know what its disk holds.
+			break
+		}
 		m.setPhase(Waiting, err)
 	}
 	return startOptions{}, ctx.Err()
 }
 
+// inspectDisk tries until it can tell what the disk holds, or ctx ends.
 func (m *Member) inspectDisk(ctx context.Context) {
+	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(2*pause+restartPause, maxInspectPause) {
+		report, err := m.readDisk()
+		if err == nil {
+			m.mu.Lock()
+			m.whileStopped = report
+			m.mu.Unlock()
+			return
+		}
+		m.setPhase(Inspecting, err)
+	}
+}
+
+// readDisk fails if it cannot tell. Damage is a finding.
+func (m *Member) readDisk() (Report, error) {
 	m.reached.load()
-	progress, err := inspect(m.dir)
-	if !m.cutToSideloads(ctx, &progress) {
-		return
+	progress, damage := inspect(m.dir)
+	if isHindrance(damage) && !m.distrusted.Load() {
+		return Report{}, damage
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if err == nil && m.distrusted.Load() {
-		err = errors.New("its data differs from what was written")
+	if err := m.findGaps(&progress); err != nil {
+		return Report{}, err
 	}
-	if err != nil {
-		m.log.Error("this member's files are damaged; it will be copied afresh", "error", err)
-		damaged.Inc()
-		progress = Progress{}
+	if damage == nil && m.distrusted.Load() {
+		damage = errors.New("its data differs from what was written")
 	}
 	known, rebuilding := readNote(m.dir)
-	progress.Membership = latest(progress.Membership, known)
-	m.whileStopped = Report{Phase: Waiting, Progress: progress, Damaged: err != nil, Rebuilding: rebuilding}
-	if err != nil {
-		m.whileStopped.DamagedIn, _ = readChecked[Lineage](lineageFile(m.dir))
+	report := Report{Phase: Waiting, Progress: progress, Rebuilding: rebuilding, CutFrom: known.CutFrom}
+	if damage != nil {
+		m.log.Error("this member's files are damaged; it will be copied afresh", "error", damage)
+		damaged.Inc()
+		report.Progress, report.Damaged = Progress{}, true
+		report.DamagedIn, _ = readChecked[Lineage](lineageFile(m.dir))
 	}
+	report.Membership = latest(report.Membership, known.Membership)
+	return report, nil
 }
 
 func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
@@ -76,7 +100,7 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 		return startOptions{}, err
 	}
 	reports, verdict := m.decide(ctx)
-	if verdict.Step == Start {
+	if verdict.Step == Start || verdict.Step == Cut {
 		// The first round of reports shows that no leader is left to count what this disk once acknowledged.
 		// So the second, unlike the first, sees every write that did.
 		reports, verdict = m.decide(ctx)
@@ -96,8 +120,12 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 		}
 	case StartOnTrust:
 		err = m.awaitNews(reports)
+	case Cut:
+		m.forgetDisk()
+		err = cmp.Or(m.cutGap(own, verdict.At), errAwaitElection)
+		m.inspectDisk(ctx)
 	case Start:
-		how.mark = verdict.Mark
+		how.mark, how.gaps = verdict.Mark, own.Gaps
 	}
 	leaderless := verdict.Step == Start || verdict.Step == StartOnTrust
 	if leaderless && err == nil {
@@ -145,7 +173,7 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions,
 	own := m.setPhase(Entering, nil)
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
-	request := applicant{Addr: m.host.addr, Progress: own.Progress, Doubtful: own.Rebuilding || isUnproven(m.dir)}
+	request := applicant{Addr: m.host.addr, Progress: own.Progress, Doubtful: own.isPartial() || isUnproven(m.dir)}
 	request.Reached = own.Reached.with(m.reached.get())
 	verdict, err := ask[admission](ctx, m.host.client, leader, m.group, methodAdmit, request)
 	switch {

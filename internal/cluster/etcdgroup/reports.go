@@ -51,6 +51,8 @@ type Report struct {
 	DamagedIn Lineage `json:",omitempty"`
 	// Rebuilding means that it is stopped, with part of a fresh copy at most.
 	Rebuilding bool `json:",omitempty"`
+	// CutFrom is where its log ended before it was cut at a gap.
+	CutFrom entryID `json:",omitzero"`
 	// Problem is what keeps it from serving.
 	Problem string `json:",omitempty"`
 	// Bytes is the size of its database.
@@ -58,6 +60,8 @@ type Report struct {
 }
 
 func (r Report) running() bool { return r.Phase == CatchingUp || r.Phase == Serving }
+
+func (r Report) isPartial() bool { return r.Rebuilding || len(r.Gaps) > 0 }
 
 // Reports is the reports of a group's reachable members, by address.
 type Reports map[string]Report
@@ -214,9 +218,11 @@ func (s Reports) MajorityHasLogs() bool {
 }
 
 // MajorityHasData reports whether a recovery would lose nothing, unless a disk has been rolled back. A damaged member may
-// have its log, but no recovery starts from it.
+// have its log, but no recovery starts from it. And a recovery cuts the log at its first gap.
 func (s Reports) MajorityHasData() bool {
-	sound := slices.DeleteFunc(s.withLogs(), func(member MemberInfo) bool { return s[member.Addr].Damaged })
+	sound := slices.DeleteFunc(s.withLogs(), func(member MemberInfo) bool {
+		return s[member.Addr].Damaged || len(s[member.Addr].Gaps) > 0
+	})
 	return len(sound) >= s.Members().quorum() && !s.overtaken()
 }
 

@@ -18,20 +18,23 @@ const (
 	Wait         Step = "wait"
 	AskLeader    Step = "ask the leader for admission"
 	Found        Step = "found the group"
+	Cut          Step = "cut its log at a gap"
 	Start        Step = "start behind a vote watermark"
 	StartOnTrust Step = "start as in plain Raft"
 )
 
-// Verdict is a Step, with the watermark of a Start or the reason for a Wait.
+// Verdict is a Step, with the watermark of a Start, the gap of a Cut or the reason for a Wait.
 type Verdict struct {
 	Step Step
 	Mark watermark
+	At   gap
 	Why  error
 }
 
 var (
 	errLost          = errors.New("too few members have the group's data")
 	errOtherHistory  = errors.New("the group has been recovered without its leader")
+	errAwaitCut      = errors.New("waiting for a member that has lost packs to drop the end of its log")
 	errAwaitElection = errors.New("waiting for the members that have the group's data to elect a leader")
 )
 
@@ -49,6 +52,8 @@ var (
 //	no majority of logs                                waits for `coppice recover`
 //	a voter that has forgotten the group               waits for a leader, or for `coppice resume`
 //	no usable log of its own                           waits for a leader
+//	a gap of its own that the group can spare          cuts its log there (gaps.go)
+//	such a gap in another's log                        waits for that one to cut it
 //	none of these                                      starts, behind the latest term and the best log
 //
 // A leader admits a member by committing a write without it, which leaves every earlier write on a quorum of the others.
@@ -73,6 +78,11 @@ func (s Reports) Decide(self string, excused []string) Verdict {
 		return waitFor(obstacle)
 	case !s.hasLogAt(self):
 		return waitFor(errAwaitElection)
+	case s.mustCut(self):
+		at, _ := s.cutAt(self, true)
+		return Verdict{Step: Cut, At: at}
+	case slices.ContainsFunc(s.withLogs().addrs(), s.mustCut):
+		return waitFor(errAwaitCut)
 	}
 	return Verdict{Step: Start, Mark: s.watermark()}
 }
@@ -85,7 +95,7 @@ func (s Reports) obstacle(excused []string) error {
 		return rivals
 	case absent != nil:
 		return absent
-	case !s.MajorityHasLogs():
+	case !s.MajorityHasLogs(), slices.ContainsFunc(s.withLogs().addrs(), s.turnsOnTheAbsent):
 		return errLost
 	case len(forgetful) > 0 && s.mayHaveMoved():
 		return fmt.Errorf("the group has no leader, and the data of %s is gone; waiting for `coppice resume`", strings.Join(forgetful, ", "))
@@ -155,7 +165,7 @@ func (s Reports) trusted() bool {
 	return plan.TrustDisks && len(s.withLogs()) >= max(s.Members().quorum(), len(plan.Peers)/2+1)
 }
 
-func (s Reports) isIntact(addr string) bool { return s.hasLogAt(addr) && !s[addr].Rebuilding }
+func (s Reports) isIntact(addr string) bool { return s.hasLogAt(addr) && !s[addr].isPartial() }
 
 // witnesses returns the addresses that must all report before the group resumes. Those are its voters, if they have as
 // many logs as the plan has nodes. If not, as after a recovery, the group may since have grown or moved, and have

@@ -39,7 +39,14 @@ func TestTheRuleOfTheRejoin(t *testing.T) {
 		trusts     = edit(func(r *Report) { r.Plan.TrustDisks = true })
 		laterPlan  = edit(func(r *Report) { r.Plan.Revision++ })
 		founding   = edit(func(r *Report) { r.Plan.MayFound, r.Founded = true, false })
-		all        = []string{"a", "b", "c"}
+		longer     = edit(func(r *Report) { r.Last.Index++ })
+		gapped     = edit(func(r *Report) {
+			previous := r.Last
+			r.Last.Index++
+			r.Gaps = append(r.Gaps, gap{r.Last, previous})
+		})
+		hasCut = edit(func(r *Report) { r.Rebuilding, r.CutFrom = true, entryID{r.Last.Term, r.Last.Index + 1} })
+		all    = []string{"a", "b", "c"}
 	)
 	for name, c := range map[string]struct {
 		changes []change
@@ -71,6 +78,17 @@ func TestTheRuleOfTheRejoin(t *testing.T) {
 		"on trust, two are missing":        {[]change{trusts(all...), empty("b"), absent("c")}, Wait, ""},
 		"on trust, it has half a copy":     {[]change{trusts(all...), halfCopied("a"), absent("c")}, Wait, Start},
 		"only an old disk speaks of trust": {[]change{trusts("a"), laterPlan("b"), absent("c")}, Wait, Start},
+
+		"it alone has an entry, with a gap": {[]change{gapped("a")}, Cut, ""},
+		"another alone has one":             {[]change{gapped("b")}, Wait, ""},
+		"another has its gap's entry whole": {[]change{gapped("a", "c"), longer("b")}, Cut, ""},
+		"a majority have the gap":           {[]change{gapped("a", "b")}, Start, ""},
+		"it has a further gap of its own":   {[]change{gapped("a", "a", "b")}, Cut, ""},
+		"the other with its gap has cut":    {[]change{gapped("a"), hasCut("b")}, Start, ""},
+		"it has a gap, and one is damaged":  {[]change{gapped("a"), damaged("b")}, Start, ""},
+		"it has a gap, and one is absent":   {[]change{gapped("a"), absent("c")}, Wait, ""},
+		"two have a gap, and one is absent": {[]change{gapped("a", "b"), absent("c")}, Wait, Start},
+		"on trust, it has a gap":            {[]change{trusts(all...), gapped("a")}, Cut, ""},
 
 		"it was recovered":                         {[]change{recovered("a", early)}, Start, ""},
 		"it was recovered, and the rest are new":   {[]change{recovered("a", early), empty("b", "c")}, Start, ""},

@@ -34,8 +34,9 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	if err := markUnproven(m.dir); err != nil {
 		return err
 	}
-	e, err := m.startEngine(how)
+	e, err := m.startEngine(ctx, how)
 	if err != nil {
+		m.abandonStart(err)
 		return err
 	}
 	starts.Inc()

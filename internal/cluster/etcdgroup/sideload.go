@@ -1,18 +1,18 @@
 package etcdgroup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"coppice.dev/coppice/internal/support/stack"
-	"coppice.dev/coppice/internal/support/wait"
 )
 
 // An entry may have sideloads: blobs that travel in its messages, and that each member stores outside its log. CockroachDB
@@ -23,8 +23,8 @@ import (
 //
 //   - A member syncs its log and the sideloads side by side, and acknowledges the entry only after both.
 //   - A leader sends an entry without its sideloads only once it is committed.
-//   - A member that starts cuts its log before the first uncommitted entry whose sideloads it lacks. If it had acknowledged
-//     that entry, it is no worse than a member with an old disk (I8). But no setting trusts a store that has lost some.
+//   - A member that starts cuts its log before the first uncommitted entry whose sideloads it never kept. It cannot have
+//     acknowledged that entry. If it may have kept and lost them, see gaps.go.
 //
 // So a sideload may be deleted only after a write that was proposed once its entry had been applied.
 
@@ -54,6 +54,8 @@ const maxCatchUpBytes = 32 << 20
 // keeper stores the sideloads of one engine's entries.
 type keeper struct {
 	store Sideloads
+	// applied is how far the database was at the start. That may be beyond what the log knows to be committed.
+	applied uint64
 	// halt takes the member out of Raft. No message leaves once failed is set.
 	halt   func(error)
 	failed atomic.Bool
@@ -62,6 +64,32 @@ type keeper struct {
 
 	mu      sync.Mutex
 	writing []<-chan struct{}
+	// gaps are those that the member has kept or been sent, until its disk knows that their entries are committed.
+	gaps []gap
+}
+
+func (k *keeper) currentGaps() []gap {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return slices.Clone(k.gaps)
+}
+
+func (k *keeper) hasGap(entry *raftpb.Entry) bool {
+	return slices.ContainsFunc(k.currentGaps(), func(g gap) bool { return g.Entry == idOf(entry) })
+}
+
+func (k *keeper) addGap(g gap) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !slices.Contains(k.gaps, g) {
+		k.gaps = append(k.gaps, g)
+	}
+}
+
+func (k *keeper) forgetGaps(through uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.gaps = slices.DeleteFunc(k.gaps, func(g gap) bool { return g.Entry.Index <= through })
 }
 
 // keep begins to store some sideloads, and closes the channel when they are durable or the member has failed.
@@ -160,47 +188,4 @@ func (s *Server) InStep() (addrs []string) {
 		addrs = append(addrs, addr)
 	}
 	return addrs
-}
-
-// cutToSideloads applies the third rule to a stopped member, and brings its progress up to date. It tries until ctx ends.
-func (m *Member) cutToSideloads(ctx context.Context, p *Progress) (done bool) {
-	for len(p.doubtful) > 0 {
-		if err := withoutFaults(func() error { return m.settleDoubt(p) }); err != nil {
-			m.setPhase(Inspecting, err)
-			if !wait.For(ctx, restartPause) {
-				return false
-			}
-		}
-	}
-	p.doubtful = nil
-	return true
-}
-
-// settleDoubt keeps the first doubtful entry, or else cuts the log there.
-func (m *Member) settleDoubt(p *Progress) error {
-	entry, whole := p.doubtful[0], true
-	for _, name := range namesIn(entry) {
-		if whole && entry.GetIndex() > p.Applied {
-			data, err := m.host.Sideloads.Load(name)
-			if errors.Is(err, ErrSideloadLost) {
-				known, _ := readNote(m.dir)
-				err = writeNote(m.dir, latest(p.Membership, known))
-			}
-			if err != nil {
-				return err
-			}
-			whole = data != nil
-		}
-	}
-	if whole {
-		p.doubtful = p.doubtful[1:]
-		return nil
-	}
-	var cut Progress
-	if err := cmp.Or(truncateLog(m.dir, entry.GetIndex()), cut.readLog(m.dir)); err != nil {
-		return err
-	}
-	m.log.Info("dropped the unconfirmed end of the log, whose packs are not here", "entries", p.Last.Index-cut.Last.Index)
-	p.Last, p.LastChange, p.doubtful = cut.Last, cut.LastChange, nil
-	return nil
 }

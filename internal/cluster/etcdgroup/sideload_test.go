@@ -149,3 +149,37 @@ func TestATrustedMemberThatHasLostItsSideloadsWaitsForTheOthers(t *testing.T) {
 		t.Error("an acknowledged write is lost")
 	}
 }
+
+func TestAWriteOutlivesTheLossOfEveryCopyOfItsSideload(t *testing.T) {
+	s := begin(t, 3)
+	s.Stop(0)
+	leader := s.Leader()
+	s.AwaitServing(3 - leader)
+	s.must(putWith(s.Nodes[leader], "before", time.Minute))
+	s.stop(3-leader, leader)
+	var remounts []func()
+	for _, i := range []int{1, 2} { // They are left as by a power cut, just after they acknowledged the write.
+		s.must(etcdgroup.AppendUncommitted(s.dir(i), s.dir(leader), "x"))
+		s.Nodes[i].Sideloads.Store("x", []byte(blob))
+		remounts = append(remounts, s.Nodes[i].Sideloads.Lose())
+	}
+	s.launch(0, 1, 2)
+	s.check(0, 1, 2)
+	for _, remount := range remounts {
+		remount()
+	}
+	if !checkSideloaded(t, s.Group, "x") {
+		t.Error("an acknowledged write is lost")
+	}
+}
+
+func TestOneLostStoreCommitsNoWriteWithoutItsSideload(t *testing.T) {
+	s := begin(t, 3)
+	leader := s.Leader()
+	s.stop((leader+1)%3, (leader+2)%3, leader)
+	s.must(etcdgroup.AppendUncommitted(s.dir(leader), s.dir(leader), "x"))
+	s.Nodes[leader].Sideloads.Lose()
+	s.launch(0, 1, 2)
+	s.check(0, 1, 2)
+	checkSideloaded(t, s.Group, "x")
+}

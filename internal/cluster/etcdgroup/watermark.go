@@ -16,6 +16,15 @@ func (p entryID) compare(other entryID) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
+func idOf(entry *raftpb.Entry) entryID { return entryID{entry.GetTerm(), entry.GetIndex()} }
+
+func later(a, b entryID) entryID {
+	if a.compare(b) < 0 {
+		return b
+	}
+	return a
+}
+
 // watermark, the vote watermark, makes up for whatever a disk may have forgotten. Raft is safe because a member refuses a
 // leader from before its term, a second vote in a term, and a candidate whose log is behind its own. A
 // rejoin finds a term and a log that the member's cannot have been ahead of in anything that counted, and
@@ -79,10 +88,7 @@ func (w watermark) reaches(other watermark) bool {
 func (s Reports) watermark() (w watermark) {
 	for _, member := range s.withLogs() {
 		report := s[member.Addr]
-		w.Term = max(w.Term, report.Term)
-		if report.Last.compare(w.Log) > 0 {
-			w.Log = report.Last
-		}
+		w.Term, w.Log = max(w.Term, report.Term), later(w.Log, report.Last)
 	}
 	return w
 }

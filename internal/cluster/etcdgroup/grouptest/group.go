@@ -92,7 +92,7 @@ func (g *Group) launch(n *Node, listener net.Listener) {
 	if n.Host, err = etcdgroup.NewHost(n.Dir, n.Addr, creds, n.RPC, n.Client); err != nil {
 		g.t.Fatal(err)
 	}
-	n.Host.Sideloads = &n.Sideloads
+	n.Host.Sideloads, n.Host.Fail = &n.Sideloads, func(err error) { g.t.Error(err) }
 	n.Host.Follow(func(etcdgroup.Group) etcdgroup.Plan { return g.Plan() })
 	n.Member = n.Host.Run(g.ID)
 	n.serving.Go(func() { _ = n.RPC.Serve(laggingListener{listener, &g.Lag}) }) // It ends when the node is stopped.

@@ -1,6 +1,7 @@
 package grouptest
 
 import (
+	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -38,10 +39,16 @@ func (s *Sideloads) Load(name string) ([]byte, error) {
 	return data, nil
 }
 
-// Lose empties the store.
-func (s *Sideloads) Lose() {
+// Lose empties the store, and returns a function that brings back what it had.
+func (s *Sideloads) Lose() (restore func()) {
+	had := maps.Collect(s.Range)
 	s.lost.Store(true)
 	s.Clear()
+	return func() {
+		for name, data := range had {
+			s.Store(name, data)
+		}
+	}
 }
 
 // Copies counts the nodes that have a sideload.

@@ -20,6 +20,12 @@ func (d *Disk) noteIndexLost() error {
 	return cmp.Or(os.WriteFile(d.path(lostFile), nil, 0o600), syncPath(d.dir))
 }
 
+// indexIsComplete is false from the loss of some entries to the end of their salvage.
+func (d *Disk) indexIsComplete() bool {
+	_, err := os.Stat(d.path(lostFile))
+	return errors.Is(err, os.ErrNotExist) && !d.indexLost.Load()
+}
+
 // salvage restores the entries that the index has lost, if any, which is quicker than repair. Some are of
 // packs that were deleted, and workers delete those again.
 func (d *Disk) salvage(ctx context.Context) error {

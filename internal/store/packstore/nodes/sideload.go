@@ -126,17 +126,16 @@ func (d *Disk) Keep(sideloads []etcdgroup.Sideload) error {
 
 // Load implements etcdgroup.Sideloads.
 func (d *Disk) Load(name string) ([]byte, error) {
-	held, ok := d.find(sideloadedName(name))
-	if !ok && d.indexLost.Load() {
-		return nil, etcdgroup.ErrSideloadLost
-	} else if !ok {
-		return nil, nil
+	var checksummed []byte
+	wasComplete := d.indexIsComplete()
+	held, err := d.stat(sideloadedName(name))
+	if err == nil {
+		checksummed, err = d.read(nil, held, 0, chunkBlocks)
 	}
-	checksummed, err := d.read(nil, held, 0, chunkBlocks)
-	switch {
-	case errors.Is(err, packstore.ErrGone):
+	switch isAbsent := errors.Is(err, packstore.ErrGone); {
+	case isAbsent && wasComplete && d.indexIsComplete():
 		return nil, nil
-	case errors.Is(err, packstore.ErrDamaged):
+	case isAbsent || isDamage(err):
 		return nil, etcdgroup.ErrSideloadLost
 	}
 	return checksummed, err

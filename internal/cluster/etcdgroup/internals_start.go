@@ -1,0 +1,60 @@
+package etcdgroup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	bolterrors "go.etcd.io/bbolt/errors"
+	"go.uber.org/zap/zapcore"
+
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// A start that fails.
+//
+// etcd may then leave its database open and locked, and gives no way to close it. The usual cause is a lack of room, when it
+// allocates the end of its log again. This assumes that it tries that once more if its logger returns from Fatal.
+
+const cannotReadLog = "failed to read WAL, cannot be repaired"
+
+// fatalHook is what etcd's logger does in place of ending the process.
+type fatalHook struct {
+	// pause returns false if the member is stopping.
+	pause func(why error) bool
+}
+
+func (m *Member) newFatalHook(ctx context.Context) fatalHook {
+	return fatalHook{func(why error) bool {
+		m.setPhase(Entering, why)
+		return wait.For(ctx, maxRejoinPause)
+	}}
+}
+
+// OnWrite implements zapcore.CheckWriteHook.
+func (h fatalHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
+	err := errors.New(entry.Message)
+	for _, field := range fields {
+		if cause, ok := field.Interface.(error); ok {
+			err = fmt.Errorf("%s: %w", entry.Message, cause)
+		}
+	}
+	mayPass := entry.Message == cannotReadLog && isHindrance(err)
+	if !mayPass || !h.pause(err) {
+		panic(err)
+	}
+}
+
+// abandonStart sees to a database that a failed start has left locked. If its files were to blame, the member takes a fresh copy.
+// If not, they may be the group's best, and only a new process can open them.
+func (m *Member) abandonStart(cause error) {
+	hindered := isHindrance(cause) || checkRoom(m.host.dir) != nil
+	if _, err := inspect(m.dir); !errors.Is(err, bolterrors.ErrTimeout) {
+		return
+	}
+	if hindered {
+		m.host.Fail(fmt.Errorf("the member of %s could not start, and the node must start again: %w", Name(m.group), cause))
+	} else {
+		m.distrusted.Store(true)
+	}
+}
