@@ -35,6 +35,8 @@ type Repo struct {
 	UnsignedLandings bool `json:"unsigned_landings,omitempty"`
 	// RestoredFrom is the id of the backup from which the repository was made, or is being made.
 	RestoredFrom string `json:"restored_from,omitempty"`
+	// CopyOf lists the repositories of this cluster from which it descends by restores, the nearest last.
+	CopyOf []Original `json:"copy_of,omitempty"`
 	// Backups are the ids of its latest backups. Disks that are put back to an earlier state forget those made since.
 	Backups []string `json:"backups,omitempty"`
 	// Checkpoints has the last one of each backup that another may build on: the latest in each place, and any that are unfinished.
@@ -62,6 +64,35 @@ func NewRepo(name string) Repo {
 		LandingKey:   LandingKey{Salt: rand.Text()},
 		Rules:        []Rule{{Refs: DefaultTrunk, NoForce: true, NoDelete: true}},
 	}
+}
+
+// Original is a repository as its restored copy remembers it. The copy's waiting changes still rest on its credentials.
+type Original struct {
+	ID           RepoID `json:"id"`
+	RestoredFrom string `json:"restored_from,omitempty"`
+}
+
+// maxOriginals bounds CopyOf (I7).
+const maxOriginals = 16
+
+// Originals returns the CopyOf for a repository whose settings come from a backup. It is empty unless the cluster
+// still has the one that was saved, if only as deleted.
+func (s *State) Originals(saved Repo) []Original {
+	from := s.RepoByID(saved.ID)
+	if from == nil || from.Is(Purging) || from.LandingKey.Salt != saved.LandingKey.Salt {
+		return nil
+	}
+	all := append(slices.Clip(from.CopyOf), Original{from.ID, from.RestoredFrom})
+	return all[max(len(all)-maxOriginals, 0):]
+}
+
+// Lineage returns the ids of the repository and of those that it is a copy of.
+func (r *Repo) Lineage() []RepoID {
+	ids := []RepoID{r.ID}
+	for _, original := range r.CopyOf {
+		ids = append(ids, original.ID)
+	}
+	return ids
 }
 
 // TrunkCopy says that a branch was created at trunk's tip, to take trunk's place. So a rename that is run again knows the

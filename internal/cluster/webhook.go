@@ -19,7 +19,7 @@ type Webhook struct {
 	URL string `json:"url"`
 	// Secret signs each delivery.
 	Secret string `json:"secret,omitempty"`
-	// Sealed holds the secret and the URL in the catalog, from format 4. URL then has only the scheme and host.
+	// Sealed holds the secret and both addresses in the catalog, from format 4. The rest is then as Logged.
 	Sealed []byte   `json:"sealed,omitempty"`
 	Events []string `json:"events,omitempty"`
 	// Prefixes are those of the refs that it is told of. A queue's events go by its branch.
@@ -46,14 +46,18 @@ func (h Webhook) Shown() Webhook {
 	return h
 }
 
-// Logged is the webhook with no secret, and only the scheme and host of its URL. Receivers keep tokens in every other part.
+// Logged is the webhook with no secret, and only the scheme and host of its addresses. People keep tokens in every other part.
 func (h Webhook) Logged() Webhook {
-	parsed, err := url.Parse(h.URL)
-	h.URL, h.Secret, h.Sealed = "", "", nil
-	if err == nil {
-		h.URL = parsed.Scheme + "://" + parsed.Host
-	}
+	h.URL, h.Origin, h.Secret, h.Sealed = schemeAndHost(h.URL), schemeAndHost(h.Origin), "", nil
 	return h
+}
+
+func schemeAndHost(address string) string {
+	parsed, err := url.Parse(address)
+	if err != nil {
+		return ""
+	}
+	return parsed.Scheme + "://" + parsed.Host
 }
 
 // Webhook returns the one that has an id, or nil.

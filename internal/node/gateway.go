@@ -38,6 +38,7 @@ func (n *node) startGateway(ctx context.Context) error {
 	quotas := quota.NewMeter(n.catalog)
 	quotas.Serve(n.server)
 	n.background(func(ctx context.Context) { quotas.Run(ctx, n.client) })
+	serveSigners(n.server, n.checker().ConfirmSigner)
 	n.lander = mergequeue.New(mergequeue.Config{
 		Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: quotas, Client: n.client, Server: n.server,
 	})

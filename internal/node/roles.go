@@ -182,7 +182,7 @@ func (n *node) startWorker(context.Context) error {
 			Self: n.self, Catalog: n.catalog, Edit: n.catalog.Update, Attest: n.catalog.Attest, Calls: n.client, Refs: n.refs, ObjectDB: n.objectDB,
 			Queues: mergequeue.New(mergequeue.Config{
 				Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog,
-				ConfirmSigner: n.checker().ConfirmSigner,
+				ConfirmSigner: signers{n.client, n.catalog, n.checker().ConfirmSigner}.confirm,
 			}),
 			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir), ForgetRepo: n.catalog.ForgetRepo,
 			Webhooks: &webhook.Service{Store: n.objectDB, Refs: n.refs, Catalog: n.catalog, RoomBytes: webhook.UsualRoomBytes},

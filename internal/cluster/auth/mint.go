@@ -186,3 +186,9 @@ func NewRevocation(keys Keys, id string) (Credential, bool) {
 	record := Credential{ID: id, Kind: KindRevocation, Name: id, Created: clock.Now().UTC(), Expires: time.Unix(int64(expires), 0).UTC()}
 	return record, keys.Tokens != nil && hmac.Equal([]byte(id), []byte(genuine))
 }
+
+// Disown reports whether a token was minted under other keys, which a fresh secret has ended.
+func (k Keys) Disown(mintedID string) bool {
+	_, isOwn := NewRevocation(k, mintedID)
+	return k.Tokens != nil && !isOwn
+}

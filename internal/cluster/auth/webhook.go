@@ -1,8 +1,8 @@
 package auth
 
 import (
+	"encoding/json"
 	"errors"
-	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
 )
@@ -13,7 +13,7 @@ var ErrSealedAway = errors.New("the webhook's URL and secret went with the clust
 
 var errKeysNotOpen = errors.New("this node has yet to open the cluster's keys")
 
-// SealWebhook returns a webhook as the catalog keeps it, with its secret and most of its URL sealed.
+// SealWebhook returns a webhook as the catalog keeps it, with its secret and most of its addresses sealed.
 func (k Keys) SealWebhook(hook cluster.Webhook) (cluster.Webhook, error) {
 	if hook.Sealed != nil {
 		return hook, nil
@@ -22,7 +22,8 @@ func (k Keys) SealWebhook(hook cluster.Webhook) (cluster.Webhook, error) {
 		return hook, errKeysNotOpen
 	}
 	sealed := hook.Logged()
-	sealed.Sealed = sealer(string(k.webhooks)).Seal(nil, nil, []byte(hook.URL+"\n"+hook.Secret), []byte(hook.ID)) // No URL has a newline.
+	text := must(json.Marshal([]string{hook.URL, hook.Origin, hook.Secret}))
+	sealed.Sealed = sealer(string(k.webhooks)).Seal(nil, nil, text, []byte(hook.ID))
 	return sealed, nil
 }
 
@@ -39,6 +40,6 @@ func (k Keys) OpenWebhook(hook cluster.Webhook) (cluster.Webhook, error) {
 	if err != nil {
 		return opened, ErrSealedAway
 	}
-	opened.URL, opened.Secret, _ = strings.Cut(string(text), "\n")
-	return opened, nil
+	err = json.Unmarshal(text, &[]*string{&opened.URL, &opened.Origin, &opened.Secret})
+	return opened, err
 }

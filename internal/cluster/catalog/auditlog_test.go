@@ -19,7 +19,7 @@ func TestEveryChangeOfAWebhookIsLoggedWithNoSecret(t *testing.T) {
 	c, repo := NewMemory(cluster.State{}), cluster.NewRepo("demo")
 	for _, hook := range []cluster.Webhook{
 		{URL: "https://ci.invalid/?token=hush"}, {URL: "https://hush@ci.invalid/"}, {URL: "https://ci.invalid/hush"},
-		{URL: "https://ci.invalid/hush", Secret: "hush"},
+		{URL: "https://ci.invalid/hush", Secret: "hush"}, {URL: "https://ci.invalid/", Origin: "https://ci:hush@git.invalid"},
 	} {
 		repo.Webhooks = []cluster.Webhook{hook}
 		rows := []row{{Key: repoPrefix + repo.Name, Value: encode(repo)}}

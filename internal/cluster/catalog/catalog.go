@@ -255,6 +255,7 @@ func (c *Catalog) CreateRepo(ctx context.Context, repo cluster.Repo) (*cluster.R
 			return nil, err
 		}
 	}
+	saved := repo
 	err := c.Update(ctx, func(s *cluster.State) error {
 		if s.Repos[repo.Name] != nil {
 			return fmt.Errorf("repository %s %w", repo.Name, ErrExists)
@@ -263,7 +264,7 @@ func (c *Catalog) CreateRepo(ctx context.Context, repo cluster.Repo) (*cluster.R
 			return err
 		}
 		s.LastRepo++
-		repo.ID = s.LastRepo
+		repo.ID, repo.CopyOf = s.LastRepo, s.Originals(saved)
 		if repo.Hidden != nil {
 			s.Hide(new(repo), *repo.Hidden)
 		} else {

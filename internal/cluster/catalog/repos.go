@@ -35,14 +35,25 @@ func (c *Catalog) RestoreCredential(ctx context.Context, saved auth.Credential, 
 	return c.AddCredential(ctx, saved)
 }
 
-// ForgetRepo removes a repository that has been purged, and the credentials that open no other.
+// ForgetRepo removes a repository that has been purged, and the credentials that open no other. Those of a repository
+// that has a restored copy stay as long as the copy does.
 func (c *Catalog) ForgetRepo(ctx context.Context, id cluster.RepoID) error {
 	if err := c.Sync(ctx); err != nil {
 		return err
 	}
-	remains := func(other cluster.RepoID) bool { return other != id && c.State().RepoByID(other) != nil }
+	var purged, kept []cluster.RepoID
+	for _, repo := range c.State().Repos {
+		if repo.ID == id {
+			purged = repo.Lineage()
+		} else {
+			kept = append(kept, repo.Lineage()...)
+		}
+	}
+	remains := func(other cluster.RepoID) bool {
+		return slices.Contains(kept, other) || other != id && c.State().RepoByID(other) != nil
+	}
 	for _, credential := range c.Credentials() {
-		if !slices.Contains(credential.Repos, id) {
+		if !slices.ContainsFunc(purged, func(gone cluster.RepoID) bool { return slices.Contains(credential.Repos, gone) }) {
 			continue
 		}
 		err := c.serially(ctx, func(*cluster.State) ([]row, error) {

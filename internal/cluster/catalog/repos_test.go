@@ -35,3 +35,24 @@ func TestARestoreOpensItsRepositoryToNoOneNew(t *testing.T) {
 		}
 	}
 }
+
+// The copy's waiting changes would take the removal of their credential for a revocation.
+func TestARepositorysCredentialsLastAsLongAsItsRestoredCopy(t *testing.T) {
+	c := NewMemory(cluster.State{})
+	original := must(c.CreateRepo(t.Context(), cluster.NewRepo("demo")))
+	saved := *original
+	saved.Name, saved.RestoredFrom = "copy", "backup"
+	restored := must(c.CreateRepo(t.Context(), saved))
+	token := auth.NewToken(auth.NewSecret(), "agent", auth.Grant{Access: auth.Write, Repos: []cluster.RepoID{original.ID}})
+	must(0, c.AddCredential(t.Context(), token))
+	for _, id := range []cluster.RepoID{original.ID, restored.ID} {
+		must(0, c.Update(t.Context(), func(s *cluster.State) error {
+			s.Hide(s.RepoByID(id), cluster.Hidden{Phase: cluster.Purging})
+			return nil
+		}))
+		must(0, c.ForgetRepo(t.Context(), id))
+		if stands := c.Credential(token.ID) != nil; stands != (id == original.ID) {
+			t.Errorf("once repository %d is purged, the token stands: %v", id, stands)
+		}
+	}
+}

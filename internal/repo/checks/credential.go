@@ -2,6 +2,7 @@ package checks
 
 import (
 	"context"
+	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
@@ -9,28 +10,40 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// Revoked reports whether the change's credential has been. A backup need not bring that along, so whoever restores one
-// vouches for the changes that Rebind finds no record for.
-func (c *Change) Revoked(repo *cluster.Repo, ring auth.Keyring) bool {
+// Revoked reports whether the change's credential has been. A backup from another cluster need not bring that along, so
+// whoever restores one vouches for the changes that Rebind finds no record for.
+func (c *Change) Revoked(repo *cluster.Repo, ring auth.Keyring, keys func() auth.Keys) bool {
 	if c.RestoredFrom != repo.RestoredFrom {
 		return c.Credential.MintedRevoked(ring)
 	}
-	return c.Credential.Revoked(ring)
+	return c.Credential.Revoked(ring) || c.Credential.Minted != "" && keys().Disown(c.Credential.Minted)
 }
 
-// Rebind ties each waiting change that came from a backup to this cluster's record of its credential, if there is one,
-// so that the change ends with that record. It returns those that it has changed, for the caller to save.
+// Rebind ties each waiting change that came from a backup to this cluster's record of its credential, so that the change
+// ends with that record. It returns those that it has changed, for the caller to save.
 func Rebind(changes []*Change, repo *cluster.Repo, ring auth.Keyring) (rebound []*Change) {
 	for _, c := range changes {
-		if c.Stage != Waiting || c.RestoredFrom == repo.RestoredFrom {
-			continue
-		}
-		if record := ring.Credential(c.Credential.ID); record != nil {
-			c.Credential.Created, c.RestoredFrom = record.Issue().Created, repo.RestoredFrom
+		if c.Stage == Waiting && c.RestoredFrom != repo.RestoredFrom && c.rebind(repo, ring) {
+			c.RestoredFrom = repo.RestoredFrom
 			rebound = append(rebound, c)
 		}
 	}
 	return rebound
+}
+
+func (c *Change) rebind(repo *cluster.Repo, ring auth.Keyring) bool {
+	record := ring.Credential(c.Credential.ID)
+	wasBoundHere := slices.ContainsFunc(repo.CopyOf, func(o cluster.Original) bool { return o.RestoredFrom == c.RestoredFrom })
+	if record == nil || wasBoundHere && !record.Allows(repo.ID, auth.Read) {
+		return wasBoundHere // If its own record is gone, it was revoked.
+	}
+	if created := record.Issue().Created; created != c.Credential.Created {
+		c.Credential.Created = created
+		if !c.Credential.MintedRevoked(ring) {
+			c.Credential.Minted = "" // The new issue has minted nothing, so the change rests on the record alone.
+		}
+	}
+	return true
 }
 
 // MayWithdraw reports whether a caller pushed the change, or minted the token that did, or is an administrator.

@@ -21,6 +21,14 @@ func checkPattern(pattern cluster.Pattern) error {
 	return invalid("%.100q matches no ref: write patterns in full, with * as the only wildcard, such as refs/heads/agents/*", pattern)
 }
 
+// checkRulePattern is checkPattern for a rule's.
+func checkRulePattern(pattern cluster.Pattern) error {
+	if strings.HasPrefix(string(pattern), cluster.QueuePrefix) || cluster.KeptForQueue(string(pattern)) {
+		return invalid("no rule governs %.100q, which is the merge queue's; set the rule on the branch itself", pattern)
+	}
+	return checkPattern(pattern)
+}
+
 // checkPatterns is checkPattern for those of a credential, which may name claims.
 func checkPatterns(patterns []cluster.Pattern) error {
 	for _, pattern := range patterns {
@@ -37,9 +45,9 @@ const maxIdleRulesShown = 10
 func adviseOnRules(state *cluster.State) (advice []string) {
 	for _, repo := range state.Repos {
 		for _, rule := range repo.Rules {
-			if repo.Served() && checkPattern(rule.Refs) != nil {
-				advice = append(advice, fmt.Sprintf("In %s, the rule for %.100q protects no ref. Set it again with * as its only "+
-					"wildcard, and remove this one with `coppice policy unset`.", repo.Name, rule.Refs))
+			if repo.Served() && checkRulePattern(rule.Refs) != nil {
+				advice = append(advice, fmt.Sprintf("In %s, the rule for %.100q protects no ref. Set it again for the refs themselves, with "+
+					"* as its only wildcard, and remove this one with `coppice policy unset`.", repo.Name, rule.Refs))
 			}
 		}
 	}

@@ -137,7 +137,7 @@ func (p Policy) hasChecks() bool {
 func (p *Policy) checkNewPatterns(old Policy) error {
 	for _, rule := range p.Rules {
 		isNew := !slices.ContainsFunc(old.Rules, func(stored Rule) bool { return stored.Refs == rule.Refs })
-		if err := checkPattern(rule.Refs); err != nil && isNew {
+		if err := checkRulePattern(rule.Refs); err != nil && isNew {
 			return err
 		}
 	}

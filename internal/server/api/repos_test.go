@@ -165,3 +165,20 @@ func TestACallDoesNothingWithARepositoryThatHasLostItsName(t *testing.T) {
 		}
 	}
 }
+
+func TestATrunkThatIsRenamedWithinItsRuleGetsNoRuleOfItsOwn(t *testing.T) {
+	repo := &cluster.Repo{Trunk: "refs/heads/release/1", Rules: []cluster.Rule{{Refs: "refs/heads/release/*", QueueOnly: true}}}
+	if err := renameTrunk(repo, "refs/heads/release/2"); err != nil || len(repo.Rules) != 1 {
+		t.Errorf("the rules are %+v (%v)", repo.Rules, err)
+	}
+}
+
+func TestARuleForTheQueuesNamesIsRefused(t *testing.T) {
+	n := start(t, nil)
+	for _, refs := range []cluster.Pattern{"refs/for/main", "refs/queue/*", "refs/enqueued/*"} {
+		var policy Policy
+		n.want(200, n.admin, "GET", "/repos/demo/policy", nil, &policy)
+		policy.RuleFor(refs).Pushers = []cluster.Pattern{"releaser"}
+		n.want(400, n.admin, "PUT", "/repos/demo/policy", policy, nil)
+	}
+}

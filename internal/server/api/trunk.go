@@ -124,7 +124,8 @@ func renameTrunk(repo *cluster.Repo, trunk string) error {
 	repo.TrunkUnsettled = false
 	old := repo.RuleFor(repo.Trunk)
 	isOwn := old.Refs == cluster.Pattern(repo.Trunk)
-	if (isOwn || old.Protects()) && trunk != repo.Trunk {
+	governsBoth := repo.RuleFor(trunk).Refs == old.Refs
+	if (isOwn || old.Protects()) && !governsBoth {
 		policy := policyOf(repo)
 		if isOwn && !old.Gates() {
 			policy.Rules = slices.DeleteFunc(policy.Rules, func(rule Rule) bool { return rule.Refs == old.Refs })

@@ -87,14 +87,14 @@ func (c *Call) Recheck() error {
 	return c.stands()
 }
 
-// stands is Recheck, except that expiry does not count.
+// stands is Recheck, except that expiry does not count, nor a key's retirement after that.
 func (c *Call) stands() error {
 	return unauthorized(c.resolve(context.Background())) // A call to an issuer has its own timeout.
 }
 
 // resolve judges the credential of the caller, or of their link, by this node's copy of the catalog.
 func (c *Call) resolve(ctx context.Context) error {
-	issue := c.Who.Issue()
+	issue := c.Who.Issue().Lasting()
 	if c.link != nil {
 		issue = *c.link
 	}
@@ -107,11 +107,15 @@ func (c *Call) resolve(ctx context.Context) error {
 var errBehind = Problemf(http.StatusServiceUnavailable,
 	"this node has yet to hear of a change of policy, and nothing was changed; try again shortly")
 
-// recheckAt is stands by a catalog that has reached a revision, which it returns.
+// recheckAt is stands by a catalog that has reached a revision, which it returns. It is for writes, so the key
+// counts even after the token's expiry, which whoever has stolen the key chooses.
 func (g *Gateway) recheckAt(ctx context.Context, c *Call, revision int64) (*cluster.State, error) {
 	state, err := g.Catalog.Reach(ctx, revision)
 	if err != nil {
 		return nil, errBehind
+	}
+	if issue := c.Who.Issue(); issue.HasSigner() {
+		return state, unauthorized(g.Tokens.Confirm(ctx, issue))
 	}
 	return state, c.stands() // Credentials are never older than a state that was read before them.
 }

@@ -46,7 +46,8 @@ type Call struct {
 	heldBytes          int64
 	holdsSpare         bool
 	admitted, mustTell bool
-	nameConfirmed      atomic.Bool
+	// vetted is set once some part of the answer may have left.
+	vetted atomic.Bool
 	// vouchedFor is how long after start its answer may flow, before the node must show again that it is in touch.
 	vouchedFor atomic.Int64
 	// status is that of an answer that the work wrote for itself, if any.

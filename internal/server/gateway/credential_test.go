@@ -118,3 +118,33 @@ func TestAnotherSiteCannotReadWithARememberedPassword(t *testing.T) {
 		}
 	})
 }
+
+func TestADownloadOutlivesAKeyThatIsRetiredAfterItsToken(t *testing.T) {
+	for life, whole := range map[time.Duration]bool{time.Minute: true, time.Hour: false} {
+		onSite(t, func(t *testing.T, s *site) {
+			const seconds = 30 * 60
+			issuer := s.trust()
+			token := issuer.signUntil("job", time.Now().Add(life))
+			s.Call(token)
+			issuer.replaceKey() // The node learns of that two minutes later.
+			if got := s.trickle("/", token, seconds).Body.Len(); (got == seconds) != whole {
+				t.Errorf("with a token for %v, %d bytes came", life, got)
+			}
+		})
+	}
+}
+
+func TestANodeThatIsCutOffAfterItAdmittedACallRefusesItInTime(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		began := time.Now()
+		s.Touch = func(context.Context) error {
+			isCut := time.Since(began) > 0
+			time.Sleep(4 * time.Second)
+			return map[bool]error{true: refstore.ErrUnavailable}[isCut]
+		}
+		s.Catalog.CutOff(func() bool { return true })
+		if status := s.trickle("/", s.writer, 1).Code; status != http.StatusServiceUnavailable || time.Since(began) > 30*time.Second {
+			t.Errorf("got %d, after %v", status, time.Since(began))
+		}
+	})
+}

@@ -58,7 +58,11 @@ func (i *issuer) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func (i *issuer) sign(subject string) string {
-	claims := fmt.Sprintf(`{"iss":%q,"aud":"coppice","sub":%q,"exp":%d}`, issuerURL, subject, time.Now().AddDate(1, 0, 0).Unix())
+	return i.signUntil(subject, time.Now().AddDate(1, 0, 0))
+}
+
+func (i *issuer) signUntil(subject string, expiry time.Time) string {
+	claims := fmt.Sprintf(`{"iss":%q,"aud":"coppice","sub":%q,"exp":%d}`, issuerURL, subject, expiry.Unix())
 	return oidctest.SignIDToken(i.key, "k", oidc.RS256, claims)
 }
 

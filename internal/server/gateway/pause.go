@@ -10,6 +10,8 @@ import (
 const (
 	// maxPause is how long an answer waits for its node to confirm its credential. It outlasts a slow election.
 	maxPause = 30 * time.Second
+	// maxFirstPause is that for an answer that has not begun. Its client loses little by asking another node.
+	maxFirstPause = 10 * time.Second
 	// catchUpSpan is how long the catalog group's word counts, while no shard answers.
 	catchUpSpan = 4 * time.Second
 )
@@ -20,6 +22,10 @@ func (c *Call) vetPart(ctx context.Context) error {
 	if c.mustTell || c.proof == NoProof {
 		return c.vet(ctx)
 	}
+	limit := maxFirstPause
+	if c.vetted.Load() {
+		limit = maxPause
+	}
 	for began := time.Now(); ; {
 		err := c.keepInTouch(ctx)
 		if err == nil {
@@ -28,7 +34,7 @@ func (c *Call) vetPart(ctx context.Context) error {
 		if err == nil {
 			return c.vet(ctx)
 		}
-		isFinal := isUnauthorized(err) || time.Since(began) > maxPause
+		isFinal := isUnauthorized(err) || time.Since(began) > limit
 		if isFinal || !wait.For(ctx, recheckInterval) {
 			return err
 		}

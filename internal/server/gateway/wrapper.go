@@ -167,11 +167,12 @@ func (c *Call) vet(ctx context.Context) error {
 		return c.stands()
 	}
 	g := c.permits.gateway
-	trustsName := c.Repo == nil || c.nameConfirmed.Load()
-	if err := g.Confirm(ctx, c); err != nil || trustsName {
-		return err
+	err := g.Confirm(ctx, c)
+	if isFirstOfRepo := c.Repo != nil && !c.vetted.Load(); err == nil && isFirstOfRepo {
+		err = c.KeepsName(g.Catalog.State())
 	}
-	err := c.KeepsName(g.Catalog.State())
-	c.nameConfirmed.Store(err == nil)
+	if err == nil {
+		c.vetted.Store(true)
+	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/repo/checks"
@@ -17,8 +18,9 @@ func (t *tending) bindCredentials(ctx context.Context, changes []*checks.Change)
 			return err
 		}
 	}
+	keys := sync.OnceValue(t.config.Store.Keys)
 	// A credential that this node lacks may only be new.
-	if slices.ContainsFunc(changes, func(c *checks.Change) bool { return c.Revoked(t.repo, t.config.Policy) }) {
+	if slices.ContainsFunc(changes, func(c *checks.Change) bool { return c.Revoked(t.repo, t.config.Policy, keys) }) {
 		return t.config.Policy.Sync(ctx)
 	}
 	return nil
@@ -28,13 +30,14 @@ func (t *tending) bindCredentials(ctx context.Context, changes []*checks.Change)
 // answer, its tokens' changes wait as they would for an approval.
 func (t *tending) resolveCredentials(ctx context.Context, entries []*entry) map[*entry]bool {
 	revoked, answers := map[*entry]bool{}, map[auth.Signer]error{}
+	keys := sync.OnceValue(t.config.Store.Keys)
 	for _, e := range entries {
 		signer := e.Credential.Lasting().Signer
 		if _, asked := answers[signer]; !asked && t.config.ConfirmSigner != nil {
 			answers[signer] = t.config.ConfirmSigner(ctx, signer)
 		}
 		switch err := answers[signer]; {
-		case e.Revoked(t.repo, t.config.Policy):
+		case e.Revoked(t.repo, t.config.Policy, keys):
 			revoked[e] = true
 		case !errors.Is(err, auth.ErrIssuerAway):
 			revoked[e] = err != nil

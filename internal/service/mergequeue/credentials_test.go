@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/repo/checks"
 )
 
@@ -48,4 +50,23 @@ func TestAChangeThatWasRestoredEarlierEndsWithItsCredential(t *testing.T) {
 	s.revoked = true
 	s.settle()
 	s.wantEnd(tip, checks.Dropped, checks.Refused)
+}
+
+func TestAChangeEndsWithTheKeysThatMintedItsToken(t *testing.T) {
+	parent := auth.NewToken(auth.NewSecret(), "fleet", auth.Grant{Access: auth.Write, Repos: []cluster.RepoID{1}})
+	minter, fresh := catalog.NewMemory(cluster.State{}), catalog.NewMemory(cluster.State{})
+	for present, want := range map[*catalog.Catalog]checks.Stage{minter: checks.Landed, fresh: checks.Dropped} {
+		s := newCheckedSite(t)
+		s.must(minter.PutCredential(t.Context(), parent))
+		_, task, err := auth.Mint(minter, auth.Identity{ID: parent.ID, Created: parent.Created, Grant: parent.Grant}, "", parent.Grant, 0)
+		s.must(err)
+		tip := s.git.Commit(files{"b": "b"}, s.first)
+		req := s.request(tip)
+		req.Recheck, req.Credential.Minted = s.Reach, task.Minted
+		s.must(s.lander.Land(t.Context(), req, Rebase, func() {}).Err)
+		s.test()
+		s.lander.config.Store.Keys = present.Keys
+		s.settle()
+		s.wantEnd(tip, want, map[checks.Stage]checks.Reason{checks.Dropped: checks.Refused}[want])
+	}
 }

@@ -44,7 +44,10 @@ func (s *checkedSite) through(refs refstore.Store) *Lander {
 
 func (s *checkedSite) Reach(context.Context, int64) (*cluster.State, error) { return s.State(), nil }
 func (s *checkedSite) Sync(context.Context) error                           { return nil }
-func (s *checkedSite) Credential(string) *auth.Credential {
+func (s *checkedSite) Credential(id string) *auth.Credential {
+	if strings.Contains(id, ".") {
+		return nil // No minted token is revoked.
+	}
 	c := (&laggard{revoked: s.revoked}).Credential("")
 	if s.expired {
 		c.Expires = c.Created
