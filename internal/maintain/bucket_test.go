@@ -129,6 +129,7 @@ func inTieredWorld(t *testing.T, test func(w tieredWorld)) {
 			t.Fatal(err)
 		}
 		w.Cluster = w.Gateway(w.Refs, cache)
+		w.RunIndexer()
 		creds := rpctest.Credentials(t)
 		server := rpc.NewServer(creds)
 		calls := rpc.NewClient(creds, "self", server)

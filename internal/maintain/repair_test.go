@@ -35,6 +35,7 @@ type farm struct {
 func newFarm(t *testing.T, zones string) *farm {
 	f := &farm{world: emptyWorld(t), nodes: nodestest.Start(t, nodestest.Config{Zones: zones, Replicas: 3})}
 	f.Cluster = f.Gateway(f.Refs, f.nodes.Packs)
+	f.RunIndexer()
 	f.owner = newShardOwner(New(Config{Catalog: f, Edit: f.edit, Attest: f.attest, Refs: f.Refs, ObjectDB: f.Store, Disks: f.nodes.Packs}), 1)
 	f.repairer = newRepairer(f.owner.Worker, 1)
 	f.root = f.commit(trunk)

@@ -1,4 +1,4 @@
-// Package fsck verifies a repository while it is in use. It changes nothing but damaged copies and the marks on
+// Package fsck verifies a repository while it is in use. It changes nothing but damaged copies, the index and the marks on
 // lost packs, and takes nothing from the gateway's cache of objects.
 //
 // Each line is verified once, however many refs rest on it: every entry is inflated and hashed, unless an exact
@@ -91,6 +91,8 @@ type check struct {
 	minZones cluster.Memo[int]
 	// exhausted is set once an outage has outlasted the check's timeout.
 	exhausted atomic.Bool
+	// indexIsOut is set once the check has given up on the index.
+	indexIsOut atomic.Bool
 }
 
 func (c *Checker) begin(repo *cluster.Repo) *check {

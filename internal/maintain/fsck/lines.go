@@ -215,7 +215,11 @@ func (k *check) extend(ctx context.Context, p *verification, r *refdb.Record, bo
 		k.verifying <- struct{}{}
 		stretches.Go(func() error {
 			defer func() { <-k.verifying }()
-			return k.verifyStretch(ctx, r, after, min(after+stretchPositions, end), borrowed)
+			last := min(after+stretchPositions, end)
+			if err := k.verifyStretch(ctx, r, after, last, borrowed); err != nil {
+				return err
+			}
+			return k.checkIndexed(ctx, r, after, last)
 		})
 	}
 	p.upTo, p.err = end, stretches.Wait()

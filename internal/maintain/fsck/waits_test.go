@@ -12,6 +12,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -255,6 +256,9 @@ func TestBranchesDoNotEachWaitForPacksThatTrunkGainedDuringTheCheck(t *testing.T
 	k := New(c.Store, nil, c).begin(c.Repo)
 	trunk := c.Record(pushtest.Trunk).Line
 	k.verificationOf(trunk.ID).sound.Store(uint64(trunk.Len()))
+	if err := c.Refs.AwaitConsumer(t.Context(), objectdb.Indexer); err != nil { // Its reads are not the check's.
+		t.Fatal(err)
+	}
 	before := c.Packs.Counts().Reads
 	for i := range branches {
 		if err := k.verifyRef(t.Context(), c.Record(fmt.Sprint("refs/heads/topic", i))); err != nil {

@@ -2,6 +2,7 @@ package mend_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -9,9 +10,9 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/internal/store/packstore"
 )
 
 // These tests are of what pushes and fetches do while a pack is lost.
@@ -139,7 +140,7 @@ func TestAWantIsFoundPastAPinWhosePackIsGone(t *testing.T) {
 		w.Push(topic, object.ID{}, nil)
 		if elsewhere {
 			w.expectFetch(want)
-		} else if err := w.fetch(protocol.FetchRequest{Done: true, Wants: []object.ID{want}}); !packstore.NoCopy(err) {
+		} else if err := w.fetch(protocol.FetchRequest{Done: true, Wants: []object.ID{want}}); !errors.Is(err, line.ErrLost) {
 			w.t.Errorf("a fetch of what only that pack had gave: %v", err)
 		}
 	})

@@ -15,6 +15,8 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+
+	"coppice.dev/coppice/internal/repo/objectdb"
 )
 
 // Step is one change of what is stored. It has a Folder function or a Cluster function.
@@ -42,7 +44,11 @@ var Steps = Plan{
 	{Format: 3, Name: "place the index's commits by their first digits", Folder: placeRootsByPrefix},
 	{Format: 3, Name: "keep what the merge queue has landed", Cluster: keepLandings},
 	{Format: 3, Name: "settle what mends in place left in doubt", Cluster: settleDoubts},
+	{Format: 4, Name: "index every commit again", Cluster: indexAgain},
 }
+
+// indexAgain makes up for the commits that the indexers of format 3 passed over. No miss is proof until the rescan has ended.
+func indexAgain(ctx context.Context, s Stores) error { return s.Refs.Rescan(ctx, objectdb.Indexer) }
 
 // dropCheckouts frees the disk that gateways used before trunk had a snapshot.
 func dropCheckouts(dir string) error { return os.RemoveAll(filepath.Join(dir, "checkouts")) }

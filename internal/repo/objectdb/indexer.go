@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -45,6 +47,13 @@ func RootHint(repo cluster.RepoID, id object.ID, on line.Name) index.Entry {
 	return hint
 }
 
+// strictEntry is the RootEntry on which the proof of a miss rests.
+func strictEntry(repo cluster.RepoID, id object.ID, on line.Name, stamp time.Time) index.Entry {
+	entry := RootEntry(repo, id, on, stamp)
+	entry.Consistency = index.Strict
+	return entry
+}
+
 func rootKey(repo cluster.RepoID, id object.ID) index.Key {
 	return index.Key{Kind: index.KindRoot, Repo: repo, Name: string(id[:])}
 }
@@ -53,8 +62,6 @@ func rootKey(repo cluster.RepoID, id object.ID) index.Key {
 type growth struct {
 	*refdb.Record
 	after line.Position
-	// justTip says that a push has added one root to the line that its ref had.
-	justTip bool
 }
 
 // IndexRoots returns once the index has, durably, an entry for each root that a batch has added to any line.
@@ -83,8 +90,7 @@ func growthIn(b refstore.Batch) (grown []growth, _ error) {
 		}
 		g := growth{Record: r}
 		if was := indexed[r.LineKey()]; was != nil && was.Line.FirstLost() == nil { // or it may have regained roots
-			pushed := was.Exists() && r.Exists()
-			g.after, g.justTip = was.Line.Len(), pushed && r.Line.Len() == was.Line.Len()+1
+			g.after = was.Line.Len()
 		}
 		if isNew && g.after < r.Line.Len() {
 			grown = append(grown, g)
@@ -97,6 +103,7 @@ func growthIn(b refstore.Batch) (grown []growth, _ error) {
 			return nil, err
 		}
 	}
+	clear(indexed) // A rescan takes nothing for indexed.
 	for _, e := range b.Rescanned {
 		if err := see(e, true); err != nil {
 			return nil, err
@@ -105,8 +112,8 @@ func growthIn(b refstore.Batch) (grown []growth, _ error) {
 	return grown, nil
 }
 
-// indexGrowth passes over a pack that is lost, which is read when its line is mended. One that has only been compacted away
-// is told from that by the line's present record.
+// indexGrowth reads the new roots from their packs, or fails. If a pack cannot be read, the line's present record says
+// whether another has taken its place.
 func (s *Store) indexGrowth(ctx context.Context, write func(index.Entry) error, g growth) error {
 	repo, err := s.RefDB.Repo(g.Key.Repo)
 	if repo == nil || g.Ref() == repo.Trunk {
@@ -116,48 +123,46 @@ func (s *Store) indexGrowth(ctx context.Context, write func(index.Entry) error, 
 	if g.Line.Born < s.RefDB.Recovered() { // The recovery may have brought it back after its entries were removed.
 		stamp = clock.Now()
 	}
-	add := func(root pack.Root) error {
-		entry := RootEntry(repo.ID, root.ID, g.Line.Name, stamp)
-		entry.Consistency = index.Strict
-		return write(entry)
-	}
-	if g.justTip {
-		return add(pack.Root{ID: g.Tip})
-	}
-	for {
-		unreadable := false
-		for _, k := range g.Line.Packs {
-			if k.Last <= g.after {
+	add := func(root pack.Root) error { return write(strictEntry(repo.ID, root.ID, g.Line.Name, stamp)) }
+	for g.after < g.Line.Len() {
+		k := g.Line.Packs[g.Line.PackAt(g.after+1)]
+		if failure := s.EachRoot(ctx, k.Location, g.after, add); failure != nil {
+			now, err := s.RefDB.Line(ctx, repo.ID, g.Line.Name)
+			if errors.Is(err, refdb.ErrNoLine) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			g.Record = now
+			i := slices.IndexFunc(now.Line.Packs, func(named line.Pack) bool { return named.Equal(k.Location) && named.After == k.After })
+			if i < 0 {
 				continue
 			}
-			err := s.EachRoot(ctx, k.Location, g.after, add)
-			if isUnreadable(err) || err != nil && k.Lost {
-				unreadable = true
-			} else if err != nil {
+			err = s.passOver(ctx, now.Line.Name, now.Line.Packs[i], failure)
+			if err == nil && !now.Tip.IsZero() { // Whoever was listed the tip must hear that it is lost, and not that it does not exist.
+				err = add(pack.Root{ID: now.Tip})
+			}
+			if err != nil {
 				return fmt.Errorf("indexing %s: %w", g.Ref(), err)
 			}
 		}
-		if !unreadable {
-			return nil
-		}
-		now, err := s.RefDB.Line(ctx, repo.ID, g.Line.Name)
-		switch {
-		case errors.Is(err, refdb.ErrNoLine):
-			return nil
-		case err != nil:
-			return err
-		case now.Version != g.Version:
-			g.Record = now
-		case g.Tip.IsZero():
-			return nil
-		default: // Whoever was listed the tip must hear that it is lost, and not that it does not exist.
-			return add(pack.Root{ID: g.Tip})
-		}
+		g.after = k.Last
 	}
+	return nil
 }
 
-func isUnreadable(err error) bool {
-	return errors.Is(err, packstore.ErrGone) || packstore.NoCopy(err) || errors.Is(err, pack.ErrDamaged)
+// passOver fails unless the indexer may go on without a pack that it could not read. It may once the pack is marked as
+// lost, since the line is indexed again when the mark comes off.
+func (s *Store) passOver(ctx context.Context, name line.Name, k line.Pack, failure error) error {
+	if k.Lost {
+		return nil
+	}
+	if errors.Is(failure, pack.ErrDamaged) { // Its checksums are sound, so no wait would mend it.
+		slog.ErrorContext(ctx, "a pack is malformed, and its commits are not indexed; run `coppice fsck`", "ref", name.Ref, "error", failure)
+		return nil
+	}
+	_, err := s.NoteReadBack(ctx, name, k, failure)
+	return err
 }
 
 // EachRoot visits a pack's roots after some position.

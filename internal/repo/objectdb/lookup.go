@@ -25,7 +25,9 @@ var linesPerRead = limit.Of(256, 2)
 type answer struct {
 	id    object.ID
 	lines []line.Name
-	gaps  index.Gaps
+	// lasting are those of the lines that more than a hint names.
+	lasting []line.Name
+	gaps    index.Gaps
 	// overflowed says that the set has been too full for some lines.
 	overflowed bool
 	err        error
@@ -42,6 +44,9 @@ func (r *Reader) ask(ctx context.Context, id object.ID) answer {
 		var name line.Name
 		name.Ref = e.Member[copy(name.ID[:], e.Member):]
 		a.lines = append(a.lines, name)
+		if e.TTL == 0 {
+			a.lasting = append(a.lasting, name)
+		}
 	}
 	return a
 }

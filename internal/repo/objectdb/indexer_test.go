@@ -1,0 +1,53 @@
+package objectdb_test
+
+import (
+	"context"
+	"testing"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+func entryOf(r *refdb.Record) refstore.Entry {
+	return refstore.Entry{Key: r.Key, Version: r.Version, Value: r.Encode()}
+}
+
+// A restore writes a ref's last tip first, and then appends its packs.
+func TestALineThatGrowsByOneCommitOtherThanItsTipIsIndexed(t *testing.T) {
+	s := newSite(t)
+	s.push(topic)
+	before := s.Record(topic)
+	added := s.git.Commit(pushtest.Files{"more": "1"}, before.Tip)
+	s.pusher.Push(topic, added, s.git.Pack(added, before.Tip))
+	after, store := *s.Record(topic), s.Gateway(s.Refs, s.Packs).Store
+	after.Tip, store.Index = object.ID{9}, index.NewMemory()
+	err := store.IndexRoots(t.Context(), refstore.Batch{Changes: []refstore.Change{{Before: entryOf(before), Entry: entryOf(&after)}}})
+	if lines, _ := store.NewReader(s.Repo).IndexedLines(t.Context(), added); len(lines) != 1 {
+		t.Errorf("the index names the lines %v (%v)", lines, err)
+	}
+}
+
+type unreadablePacks struct {
+	packstore.Store
+	failure error
+}
+
+func (s unreadablePacks) ReadBlocks(context.Context, packstore.Location, int64, int) ([][]byte, error) {
+	return nil, s.failure
+}
+
+func TestTheIndexerPassesOverAPackOnlyOnceItIsMarkedAsLost(t *testing.T) {
+	for failure, lost := range map[error]bool{packstore.ErrGone: false, &packstore.NoCopyError{Cause: packstore.ErrGone}: true} {
+		s := newSite(t)
+		s.push(topic)
+		store := s.Gateway(s.Refs, unreadablePacks{s.Packs, failure}).Store
+		err := store.IndexRoots(t.Context(), refstore.Batch{Rescanned: []refstore.Entry{entryOf(s.Record(topic))}})
+		if marked := s.Record(topic).Line.FirstLost() != nil; marked != lost || (err == nil) != lost {
+			t.Errorf("every holder has answered: %t; the pack is marked: %t, and the batch ended with %v", lost, marked, err)
+		}
+	}
+}
