@@ -7,7 +7,7 @@ nor pinned. So a refused upload, a cache or dead bytes in segments each cost use
 
 ## The options
 
-Only the last was built. The others were rejected by reasoning, and nothing was timed.
+Only the last two were built. The others were rejected by reasoning, and nothing was timed.
 
 | Option | Why not |
 |---|---|
@@ -15,10 +15,11 @@ Only the last was built. The others were rejected by reasoning, and nothing was 
 | Weigh a pending write as its writer's garbage | A heavier account still pays for a write that fails. |
 | List a write's extents in its lease | A new format, and it misses orphans. |
 | Take an inventory of the tight nodes | It lists every pack every 10 s, and extents that arrive after it pass for live. |
-| Sum what records name, in the scan that a choice makes anyway | Chosen. What arrives after the scan counts as room, which is the safe side. |
+| Sum what records name, in the scan that a choice makes anyway | Tried first. Pins that went after that scan passed for live data, in about one run of a test in 30. |
+| Sum it in a second scan, after the pins are weighed | Chosen. What arrives after the scan counts as room, which is the safe side. |
 
 Scratch files and caches have no names, so the process keeps weak pointers to them, and measures the open files.
 
 ## What is left
 
-Garbage that expires between the scan and the measurement can hide as many pending bytes for one turn. Nodes that share a file system take each other's files for live data.
+Nodes that share a file system take each other's files for live data.

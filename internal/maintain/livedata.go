@@ -9,17 +9,25 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// liveData is what only a scan of every record can say of the disks. No undo is forfeited without it.
-type liveData struct {
-	// borrowed is how much refs need of the shared lines that have lost their own.
-	borrowed lenders
-	// named is the bytes of packs that records list on each node. Its other packs are on their way in, or are orphans.
-	named map[cluster.NodeID]int64
+// This file finds what only a scan of every record can say of the disks. No undo is forfeited without it.
+
+// borrowed finds how much refs need of the shared lines that have lost their own.
+func (w *Worker) borrowed(ctx context.Context) (lenders, error) {
+	found := lenders{}
+	u, err := (&retirement{Worker: w}).scan(ctx)
+	for _, key := range u.shared {
+		lines := u.lines[key.repo]
+		if needed := max(lines.reached[key.ID], lines.carried[key.ID]); needed < math.MaxUint32 && len(found) < maxFindings {
+			found[lenderKey(key.repo, key.ID)] = needed
+		}
+	}
+	return found, err
 }
 
-func (w *Worker) findLiveData(ctx context.Context) (liveData, error) {
-	live, counted := liveData{lenders{}, map[cluster.NodeID]int64{}}, map[packstore.Name]bool{}
-	u, err := (&retirement{Worker: w}).scanAnd(ctx, func(r *refdb.Record) {
+// namedBytes sums the packs that records list on each node. Its other packs are on their way in or out, or are orphans.
+func (w *Worker) namedBytes(ctx context.Context, state *cluster.State) (map[cluster.NodeID]int64, error) {
+	named, counted := map[cluster.NodeID]int64{}, map[packstore.Name]bool{}
+	_, err := scanAllShards(ctx, w.Refs, state, func(r *refdb.Record) error {
 		for _, at := range r.Locations() {
 			for part := range at.Parts {
 				if counted[part.Name] {
@@ -29,16 +37,11 @@ func (w *Worker) findLiveData(ctx context.Context) (liveData, error) {
 					counted[part.Name] = true
 				}
 				for _, id := range part.Nodes {
-					live.named[id] += part.Size
+					named[id] += part.Size
 				}
 			}
 		}
+		return nil
 	})
-	for _, key := range u.shared {
-		lines := u.lines[key.repo]
-		if needed := max(lines.reached[key.ID], lines.carried[key.ID]); needed < math.MaxUint32 && len(live.borrowed) < maxFindings {
-			live.borrowed[lenderKey(key.repo, key.ID)] = needed
-		}
-	}
-	return live, err
+	return named, err
 }

@@ -104,12 +104,7 @@ func (t *retirement) actOn(ctx context.Context, u *uses) error {
 	return errors.Join(t.rebuildStranded(ctx, u), t.markUnused(ctx, u))
 }
 
-func (t *retirement) scan(ctx context.Context) (*uses, error) {
-	return t.scanAnd(ctx, func(*refdb.Record) {})
-}
-
-// scanAnd also has every record visited.
-func (t *retirement) scanAnd(ctx context.Context, visit func(*refdb.Record)) (u *uses, err error) {
+func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 	state := t.Catalog.State()
 	u = newUses(state.Grace)
 	u.forfeited = t.forfeited
@@ -118,7 +113,6 @@ func (t *retirement) scanAnd(ctx context.Context, visit func(*refdb.Record)) (u 
 		partial[repo.ID] = repo.Is(cluster.Restoring) || repo.Is(cluster.Purging)
 	}
 	u.watermarks, err = scanAllShards(ctx, t.Refs, state, func(r *refdb.Record) error {
-		visit(r)
 		// A restore writes lenders long before their borrowers, and may have begun since the state was read.
 		if !partial[r.Key.Repo] && r.Key.Repo <= state.LastRepo {
 			u.add(r)

@@ -98,25 +98,29 @@ func (m *roomMaker) makeRoom(ctx context.Context) (time.Duration, error) {
 	return max(makeRoomEvery-took, took-makeRoomEvery), err // A long scan earns a long rest.
 }
 
-// choose first goes by an upper bound, which takes no scan of the refs. It chooses nothing if that scan then fails.
-func (m *roomMaker) choose(ctx context.Context, state *cluster.State, request collectRequest) (forfeits, error) {
-	lots := m.collectAll(ctx, state, request)
-	before := m.Disks.Usage(ctx, request.Tight)
-	if len(chooseForfeits(before, lots, clock.Now().Add(-state.ReadGrace()))) == 0 {
+// choose first goes by an upper bound, which takes no scan of the refs. It chooses nothing if such a scan then fails.
+//
+// It weighs the pins, then all that is named, and then the disks. Garbage goes in that order too, so none that goes
+// meanwhile passes for live data.
+func (m *roomMaker) choose(ctx context.Context, state *cluster.State, request collectRequest) (_ forfeits, err error) {
+	ripe, lots := clock.Now().Add(-state.ReadGrace()), m.collectAll(ctx, state, request)
+	if len(chooseForfeits(m.Disks.Usage(ctx, request.Tight), lots, ripe)) == 0 {
 		return forfeits{}, nil
 	}
-	live, err := m.findLiveData(ctx)
+	if request.Borrowed, err = m.borrowed(ctx); err != nil {
+		return forfeits{}, err
+	}
+	lots = m.collectAll(ctx, state, request)
+	named, err := m.namedBytes(ctx, state)
 	if err != nil {
 		return forfeits{}, err
 	}
-	request.Borrowed = live.borrowed
-	lots = m.collectAll(ctx, state, request)
 	disks := m.Disks.Usage(ctx, request.Tight)
 	for id, disk := range disks {
-		disk.TemporaryBytes += max(0, disk.PackBytes-live.named[id])
+		disk.TemporaryBytes += max(0, disk.PackBytes-named[id])
 		disks[id] = disk
 	}
-	return chooseForfeits(disks, lots, clock.Now().Add(-state.ReadGrace())), nil
+	return chooseForfeits(disks, lots, ripe), nil
 }
 
 // forfeit takes over some choices, and adds the earlier ones that the grace period has not overtaken.

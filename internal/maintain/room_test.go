@@ -28,6 +28,8 @@ type tightWorld struct {
 	Disks
 	capacity atomic.Int64
 	worker   *Worker
+	// beforeCollect, if set, is called as each call to collect arrives.
+	beforeCollect atomic.Pointer[func(collectRequest)]
 }
 
 // soon is long enough to make room, and far short of the grace period.
@@ -46,7 +48,12 @@ func inTightWorld(t *testing.T, test func(t *testing.T, w *tightWorld)) {
 		calls := rpc.NewClient(creds, "self", server)
 		defer calls.Close()
 		w.worker = New(Config{Self: 1, Catalog: w, Calls: calls, Refs: w.Refs, ObjectDB: w.Store, Disks: w})
-		rpc.HandleJSON(server, methodCollect, w.worker.collect)
+		rpc.HandleJSON(server, methodCollect, func(ctx context.Context, request collectRequest) ([]lot, error) {
+			if before := w.beforeCollect.Load(); before != nil {
+				(*before)(request)
+			}
+			return w.worker.collect(ctx, request)
+		})
 		server.Handle(methodPing, func(context.Context, []byte) ([]byte, error) { return nil, nil })
 		var running sync.WaitGroup
 		defer running.Wait()
@@ -273,6 +280,29 @@ func TestAWriteThatFailsCostsNoOneTheirUndo(t *testing.T) {
 		}
 		if w.fillAndWait(); !w.canRestore(tip) {
 			t.Error("undo was given up for a pack that no record names")
+		}
+	})
+}
+
+func TestGarbageThatIsOnItsWayOutDoesNotPassForLiveData(t *testing.T) {
+	inTightWorld(t, func(t *testing.T, w *tightWorld) {
+		const mine, churned = "refs/heads/mine", "refs/heads/churned"
+		tip := w.growLarge(mine, w.root)
+		w.remove(mine)
+		for range 12 {
+			w.pushNoise("heavy", churned)
+		}
+		going := slices.DeleteFunc(w.records(), func(r *refdb.Record) bool { return !r.Discarded || r.Ref() != churned })
+		w.beforeCollect.Store(new(func(request collectRequest) {
+			for ; request.Borrowed != nil && len(going) > 0; going = going[1:] { // Their packs have yet to follow.
+				if err := w.Store.RefDB.Remove(t.Context(), going[0]); err != nil {
+					t.Error(err)
+				}
+			}
+		}))
+		time.Sleep(soon)
+		if w.fillAndWait(); !w.canRestore(tip) {
+			t.Error("undo was given up for packs whose pins had just gone")
 		}
 	})
 }

@@ -18,14 +18,15 @@ const (
 
 // Usage measures the Disk.
 func (d *Disk) Usage() (cluster.DiskUsage, error) {
-	temporary := d.temporaryBytes() // before and after, so that none which comes or goes meanwhile passes for live data
+	// These are counted before the disk is measured, so that nothing which goes meanwhile passes for live data.
+	temporary, packBytes, deleted := d.temporaryBytes(), d.bytes.Load(), d.garbage.Load()+d.passedOverUpTo(sparseWhenFullPercent)
 	disk, err := space.Measure(d.dir)
 	if err != nil {
 		return cluster.DiskUsage{}, err
 	}
 	return cluster.DiskUsage{
-		Packs: d.packs.Load(), PackBytes: d.bytes.Load(),
-		DeletedBytes: d.garbage.Load() + d.passedOverUpTo(sparseWhenFullPercent), TemporaryBytes: max(temporary, d.temporaryBytes()),
+		Packs: d.packs.Load(), PackBytes: packBytes,
+		DeletedBytes: deleted, TemporaryBytes: max(temporary, d.temporaryBytes()),
 		DiskBytes: disk.Bytes, FreeBytes: disk.FreeBytes, Full: disk.Full(),
 	}, nil
 }
