@@ -104,7 +104,7 @@ groups:
       - alert: CoppiceDiskFull
         expr: coppice_pack_disk_full == 1
         labels: { severity: critical }
-        annotations: { summary: "{{ $labels.instance }} takes no new packs." }
+        annotations: { summary: "{{ $labels.instance }} refuses large packs, or all." }
       - alert: CoppiceShardNearQuota
         expr: coppice_shard_used_bytes > 0.5 * coppice_shard_quota_bytes
         for: 15m

@@ -33,6 +33,9 @@ func (u DiskUsage) disk() space.Disk { return space.Disk{Bytes: u.DiskBytes, Fre
 // Room is how much more large packs may take. It is negative once they are refused.
 func (u DiskUsage) Room() int64 { return u.disk().Room() }
 
+// NearlyFull nodes cannot be counted on for large packs.
+func (u DiskUsage) NearlyFull() bool { return u.disk().NearlyFull() }
+
 // StaysFullWithout reports whether the node would take no pack even if so many bytes were freed.
 func (u DiskUsage) StaysFullWithout(bytes int64) bool { return u.FreeBytes+bytes < u.disk().Reserve() }
 

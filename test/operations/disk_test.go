@@ -102,6 +102,11 @@ func TestAPushThatIsLargerThanADiskLeavesItsNodeInItsGroups(t *testing.T) {
 	s.sendTo(small)
 	s.startWriters()()
 	s.requireNoFailure()
+	// It has taken as much of the pack as fits, and that is all that is wrong with the cluster.
+	s.awaitStatus("word of the disk", func(status catalog.Status) bool {
+		return strings.Contains(strings.Join(status.Advice, " "), "The disk of "+small.Name+" is nearly full") && !healthy(status)
+	})
+	s.must(exec.Command("mount", "-o", "remount,size=500m", small.Dir).Run())
 	s.awaitStatus("health", healthy)
 	// Repair may say that the large pack finds no room here, but the node must never have called itself full.
 	if log, _ := os.ReadFile(filepath.Join(s.Dir(), "..", small.Name+".log")); len(log) == 0 ||

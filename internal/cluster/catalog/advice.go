@@ -33,7 +33,7 @@ func advise(state *cluster.State, status Status) (advice []string) {
 		}
 		if node.full() {
 			advice = append(advice, fmt.Sprintf(
-				"The disk of %s is nearly full, so it takes no new packs. Add space or pack nodes.", node.Name))
+				"The disk of %s is nearly full, so it refuses large packs, or all. Add space or pack nodes.", node.Name))
 		}
 	}
 	return append(advice, adviseOnStranded(state)...)

@@ -341,3 +341,16 @@ func TestTheEssentialsNameNoRepositoryRefOrBucket(t *testing.T) {
 		t.Errorf("the essentials are %s", told)
 	}
 }
+
+func TestANodeThatRefusesLargePacksIsNotCountedOn(t *testing.T) {
+	state := zoned(3, "abc")
+	for room, counts := range map[int64]bool{1 << 30: true, 1 << 20: false} {
+		status, disk := found(state), cluster.DiskUsage{DiskBytes: 1 << 40}
+		disk.FreeBytes = room - disk.Room()
+		status.Nodes[2].Disk, status.Health = &disk, Healthy
+		status.checkNodes(state)
+		if got := status.objections(state, state.Nodes[1]); (got == nil) != counts || (status.Health == Healthy) != counts {
+			t.Errorf("with %d bytes of room on n3, the cluster is %v, and the objections to stopping n1 are %q", room, status.Health, got)
+		}
+	}
+}

@@ -222,7 +222,7 @@ func nodeStatus(node cluster.Node, pong *pong) NodeStatus {
 
 func (n NodeStatus) serves() bool { return n.State == "ready" || n.State == "rebuilding" }
 
-func (n NodeStatus) full() bool { return n.Disk != nil && n.Disk.Full }
+func (n NodeStatus) full() bool { return n.Disk != nil && n.Disk.NearlyFull() }
 
 func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgroup.Group, recoveredIn uint64) GroupStatus {
 	plan := a.plan(state, g)

@@ -21,6 +21,8 @@ const (
 	minReserveBytes, maxReserveBytes = 64 << 20, 4 << 30
 	// marginBytes is how much sooner large writes stop, so that one which fails stops no small one.
 	marginBytes = 32 << 20
+	// modestWriteBytes is the least room with which a disk can be counted on.
+	modestWriteBytes = 8 << 20
 	// stepBytes is how much a Guard lets through between measurements.
 	stepBytes = 1 << 20
 )
@@ -53,6 +55,9 @@ func (d Disk) Reserve() int64 { return min(max(d.Bytes/10, minReserveBytes), max
 
 // Full reports whether even small packs must stop.
 func (d Disk) Full() bool { return d.FreeBytes < d.Reserve() }
+
+// NearlyFull reports whether a write of a few MiB may be refused. Large writes leave a disk so, and seldom make it Full.
+func (d Disk) NearlyFull() bool { return d.Room() < modestWriteBytes }
 
 // Room is how much more large writes may take.
 func (d Disk) Room() int64 { return d.FreeBytes - d.Reserve() - marginBytes }

@@ -45,6 +45,6 @@ var (
 	})
 	diskFull = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "coppice_pack_disk_full",
-		Help: "1 while this node's disk is too full to take new packs.",
+		Help: "1 while this node's disk is too full to take large packs.",
 	})
 )

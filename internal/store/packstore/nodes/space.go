@@ -78,13 +78,16 @@ func (d *Disk) checkSpace() {
 		return // A disk that cannot be measured will fail its writes too.
 	}
 	freeBytes.Set(float64(u.FreeBytes))
+	if u.NearlyFull() {
+		diskFull.Set(1)
+	} else {
+		diskFull.Set(0)
+	}
 	switch was := d.full.Swap(u.Full()); {
 	case u.Full() && !was:
-		diskFull.Set(1)
 		slog.Error("the disk is nearly full, so this node takes no new packs; add space or pack nodes",
 			"dir", d.dir, "free_bytes", u.FreeBytes)
 	case was && !u.Full():
-		diskFull.Set(0)
 		slog.Info("the disk has room again, and this node takes new packs", "dir", d.dir)
 	}
 }
