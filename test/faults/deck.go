@@ -57,7 +57,7 @@ func (h harm) alone() fault {
 }
 
 // byNameOnly are the faults that need a cluster of their own, or take long, and so are in no deck unless they are named.
-var byNameOnly = slices.Concat([]fault{{name: "outages", play: (*run).outages}}, disasters, wear)
+var byNameOnly = slices.Concat([]fault{{name: "outages", play: (*run).outages}}, disasters, wear, misleading)
 
 // Names lists the faults that Config.Faults may name.
 func Names() (names []string) {

@@ -76,6 +76,9 @@ func TestEveryFault(t *testing.T) {
 		{name: "wear", nodes: 6, replicas: 3, light: true, only: []string{
 			"flipped-rows", "flipped-rows", "flipped-rows", "short-packs", "short-packs", "flap", "wipe-beside-slow",
 		}},
+		{name: "misleading", nodes: 6, replicas: 3, light: true, replaceAfter: 15 * time.Second, only: []string{
+			"failed-starts", "failed-starts", "long-cut", "long-cut", "long-pause", "zone-returns",
+		}},
 		{name: "cramped", nodes: 3, replicas: 3, light: true, only: []string{"cramp"}},
 		{name: "rot", nodes: 3, replicas: 3, light: true, only: []string{"rot"}},
 		{name: "fleet", nodes: 6, replicas: 3, fleet: true, light: true, only: []string{

@@ -60,10 +60,11 @@ func (r *run) span(f record.Fault, victims []*rig.Node, during func() error) err
 	return err
 }
 
-// harmMinority does one or more harms to the same minority. They last until the majority has shown
+func (r *run) harmMinority(harms ...harm) error { return r.harm(r.minority(), harms...) }
+
+// harm does one or more harms to the same minority. They last until the majority has shown
 // that it works, and then for longer than the grace period.
-func (r *run) harmMinority(harms ...harm) (err error) {
-	victims := r.minority()
+func (r *run) harm(victims []*rig.Node, harms ...harm) (err error) {
 	var names []string
 	var ends []func() error
 	for _, h := range harms {

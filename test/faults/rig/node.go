@@ -98,6 +98,12 @@ func (n *Node) Kill() {
 	}
 }
 
+// Dismiss is Kill for a node that may rightly have stopped by itself.
+func (n *Node) Dismiss() {
+	n.Kill()
+	n.exited = nil
+}
+
 // Terminate sends SIGTERM, and reports whether the node then stopped in time.
 func (n *Node) Terminate(timeout time.Duration) bool {
 	if !n.Running() {
