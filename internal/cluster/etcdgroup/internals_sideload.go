@@ -101,12 +101,11 @@ func hasSideloads(entry *raftpb.Entry) bool {
 type enclosures map[*raftpb.Entry]*raftpb.Entry
 
 // enclose puts its entries' sideloads in an append that is about to leave.
-func (k *keeper) enclose(m *raftpb.Message, made enclosures) {
+func (k *keeper) enclose(m *raftpb.Message, made enclosures) (enclosedBytes int) {
 	if !slices.ContainsFunc(m.Entries, hasSideloads) {
-		return
+		return 0
 	}
 	m.Entries = slices.Clone(m.Entries) // They are the log's own.
-	enclosedBytes := 0
 	for i, entry := range m.Entries {
 		// A committed entry can do without them. But a member that lags would then miss every one, for as long as it lags.
 		needed := entry.GetIndex() > max(m.GetCommit(), k.applied)
@@ -126,6 +125,7 @@ func (k *keeper) enclose(m *raftpb.Message, made enclosures) {
 		}
 		m.Entries[i], enclosedBytes = made[entry], enclosedBytes+len(made[entry].Data)
 	}
+	return enclosedBytes
 }
 
 func enclosing(entry *raftpb.Entry, sideloads []Sideload) *raftpb.Entry {

@@ -41,6 +41,39 @@ type sender struct {
 	// held has the notice that waits for each follower. timer is running if any does.
 	held  map[uint64]*raftpb.Message
 	timer *time.Timer
+	// loaded has the last append with entries that each follower was sent.
+	loaded map[uint64]loadedAppend
+}
+
+// An append is given time to arrive at fastLinkBytes a second before it is sent again, then half as fast, and so on down to slowLinkBytes.
+const fastLinkBytes, slowLinkBytes = 8 << 20, 256 << 10
+
+type loadedAppend struct {
+	term, index uint64
+	linkBytes   int
+	due         time.Time
+}
+
+// load encloses an append's sideloads, and reports false if it repeats one that may still be on its way. Raft sends a probe
+// again at every heartbeat, and knows nothing of their size. The copies would queue ahead of the entries that a quorum needs (I7).
+func (c *sender) load(m *raftpb.Message, made enclosures) bool {
+	if len(m.Entries) == 0 {
+		return true
+	}
+	next := loadedAppend{term: m.GetTerm(), index: m.GetIndex(), linkBytes: fastLinkBytes}
+	if last := c.loaded[m.GetTo()]; last.term == next.term && last.index == next.index {
+		if time.Now().Before(last.due) {
+			return false
+		}
+		next.linkBytes = max(last.linkBytes/2, slowLinkBytes)
+	}
+	bytes := c.keeper.enclose(m, made)
+	next.due = time.Now().Add(time.Duration(bytes) * time.Second / time.Duration(next.linkBytes))
+	if c.loaded == nil {
+		c.loaded = map[uint64]loadedAppend{}
+	}
+	c.loaded[m.GetTo()] = next
+	return true
 }
 
 // Send implements rafthttp.Transporter.
@@ -58,8 +91,8 @@ func (c *sender) Send(messages []*raftpb.Message) {
 		if m.GetTo() == c.leaving.Load() && carriesCommit {
 			m.Commit = new(min(m.GetCommit(), c.applied()))
 		}
-		if m.GetType() == raftpb.MsgApp {
-			c.keeper.enclose(m, enclosed)
+		if m.GetType() == raftpb.MsgApp && !c.load(m, enclosed) {
+			continue
 		}
 		switch {
 		case c.mark.forbids(m), c.keeper.failed.Load():

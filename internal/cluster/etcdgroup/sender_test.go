@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 type recorder struct {
@@ -46,5 +47,29 @@ func TestANoticeOfCommitGoesOnlyIfNoAppendSaysTheSame(t *testing.T) {
 		expect("to 2: 1 entries, commit 8")
 		time.Sleep(2 * noticeDelay)
 		expect("to 3: 0 entries, commit 8")
+	})
+}
+
+func TestAProbeWithSideloadsIsNotRepeatedWhileItMayBeOnItsWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const heartbeats = 100
+		r := recorder{sent: make(chan string, 2*heartbeats)}
+		c := &sender{keeper: new(keeper), dozer: new(dozer), Transporter: r}
+		c.keeper.proposed.Store("pack", new(make([]byte, fastLinkBytes)))
+		entry := &raftpb.Entry{Data: protowire.AppendString(protowire.AppendTag(nil, nameField, protowire.BytesType), "pack")}
+		send := func(index uint64) {
+			c.Send([]*raftpb.Message{{Type: raftpb.MsgApp.Enum(), To: new(uint64(2)), Index: &index, Entries: []*raftpb.Entry{entry}}})
+		}
+		for range heartbeats {
+			send(7)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if len(r.sent) != 4 {
+			t.Errorf("it was sent %d times, and not after 0, 1, 3 and 7 s", len(r.sent))
+		}
+		before := len(r.sent)
+		if send(8); len(r.sent) == before {
+			t.Error("the next append was held back too")
+		}
 	})
 }
