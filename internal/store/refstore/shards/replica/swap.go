@@ -87,7 +87,7 @@ func (r *replica) plan(req refstore.Txn) (p *proposal, refusal proto.SwapReply, 
 		p, refusal, err = v.plan(req)
 		return err
 	})
-	if p != nil && slices.ContainsFunc(req.Steps, createsName) && r.full.Load() {
+	if p != nil && slices.ContainsFunc(req.Steps, addsLastingKey) && r.full.Load() {
 		return nil, proto.SwapReply{Verdict: proto.Full}, nil
 	}
 	return p, refusal, err
@@ -133,8 +133,9 @@ func writes(txn refstore.Txn, generation uint32) []*pb.RequestOp {
 	return ops
 }
 
-// createsName reports whether a step adds a ref or a directory marker. A full shard goes on taking pins, since they
-// expire, and a slow push to an old ref cannot do without its lease.
-func createsName(step refstore.Step) bool {
-	return step.Expect == refstore.Absent && step.Put != nil && (step.Key.Kind == refstore.KindRef || step.Key.Kind == refstore.KindMarker)
+// addsLastingKey reports whether a step adds a key of a kind that clients can pile up. A full shard goes on taking pins, since they
+// expire, and a slow push to an old ref cannot do without its lease. Queues and outboxes have bounds of their own.
+func addsLastingKey(step refstore.Step) bool {
+	creates := step.Expect == refstore.Absent && step.Put != nil
+	return creates && slices.Contains([]refstore.Kind{refstore.KindRef, refstore.KindMarker, refstore.KindLFS, refstore.KindStatus}, step.Key.Kind)
 }

@@ -152,24 +152,31 @@ func (p *pins) oldest(now time.Time) int64 {
 // checkQuota refuses new refs well before etcd would refuse everything, and lifts etcd's alarm if
 // this member has room.
 func (r *replica) checkQuota(ctx context.Context) error {
-	const roomBytes = etcdgroup.QuotaBytes / 10 * 9
-	fullBytes := r.fullBytes.Load()
 	used, file := r.etcd.Size()
-	r.full.Store(used > fullBytes)
+	r.full.Store(used > r.fullBytes.Load())
 	if !r.etcd.OverQuota() {
 		return nil
 	}
 	// No write gets through the alarm, so there is no lock to take and no swap to delay.
-	if file > roomBytes && used <= fullBytes {
+	if rewriteMakesRoom(used, file) {
 		if err := r.rewriteDatabase(); err != nil {
 			return err
 		}
 		_, file = r.etcd.Size()
 	}
-	if file > roomBytes {
+	if !hasRoomToDelete(file) {
 		return nil
 	}
 	return r.etcd.ClearOverQuota(ctx)
+}
+
+// The alarm refuses deletions too, so it must be lifted even for a shard that is still full.
+func hasRoomToDelete(fileBytes int64) bool {
+	return fileBytes <= etcdgroup.QuotaBytes-defragFreeBytes/4
+}
+
+func rewriteMakesRoom(usedBytes, fileBytes int64) bool {
+	return fileBytes > etcdgroup.QuotaBytes/10*9 && fileBytes-usedBytes > defragFreeBytes/2
 }
 
 // defragWatch tells from this member's own clock when the lock to defragment has expired.

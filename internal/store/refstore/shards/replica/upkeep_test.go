@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -108,6 +109,28 @@ func TestAFullShardTakesNoNewKeysButStillChangesAndDeletes(t *testing.T) {
 	f.Set(f.Key("x"), "")
 	r.setFullBytes(leader, math.MaxInt64)
 	f.Set(f.Key("y"), "room again")
+}
+
+func TestAFullShardTakesNoNewFilesOrStatuses(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 1)
+	f := r.NewFixture()
+	r.setFullBytes(r.leader(1), 0)
+	for _, kind := range []refstore.Kind{refstore.KindLFS, refstore.KindStatus} {
+		key := f.Key("new")
+		key.Kind = kind
+		if _, err := f.Store.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{{Key: key, Put: []byte("value")}}}); err == nil {
+			t.Errorf("it took a key of the kind %c", kind)
+		}
+	}
+}
+
+func TestAShardThatIsOverItsQuotaComesToTakeDeletions(t *testing.T) {
+	for percent := range int64(99) {
+		if used := etcdgroup.QuotaBytes / 100 * percent; !rewriteMakesRoom(used, etcdgroup.QuotaBytes) || !hasRoomToDelete(used) {
+			t.Errorf("with %d%% in use, the alarm stays", percent)
+		}
+	}
 }
 
 // slowPacks calls a function before it commits a pack.
