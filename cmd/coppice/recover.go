@@ -86,6 +86,10 @@ is older than the arrival of some slots, it also waits for --give-up-slots, and 
 			}
 		}
 		fmt.Fprintln(w, "Next: see `coppice status`, replace the lost nodes, and run `coppice fsck` on each repository.")
+		status, _ := getStatus(cmd) // The recovery stands without it.
+		for _, advice := range status.AdviceOnZones() {
+			fmt.Fprintln(w, advice)
+		}
 	})
 }
 

@@ -77,13 +77,23 @@ func (s *Status) checkSlots(state *cluster.State) {
 	}
 }
 
+const noPushIsSaved = "No push can be saved"
+
+// AdviceOnZones returns the advice for a cluster that refuses every push for want of zones, if this is one.
+func (s *Status) AdviceOnZones() []string {
+	return slices.DeleteFunc(slices.Clone(s.Advice), func(advice string) bool { return !strings.HasPrefix(advice, noPushIsSaved) })
+}
+
 func (s *Status) checkPacks(state *cluster.State) {
 	if count := len(state.PackNodes()); count < state.Replicas {
 		s.note(Degraded, "Each pack should be on %d nodes, and only %d take packs. Add a node with the packs role.",
 			state.Replicas, count)
 	}
-	if zones := len(zonesOf(state.PackNodes())); zones < state.MinZones() {
-		s.note(Degraded, "No push can be saved: a pack must be in %d zones, and the living pack nodes are in %d. Bring back a zone, "+
+	living := slices.DeleteFunc(state.PackNodes(), func(node cluster.Node) bool {
+		return slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.ID == node.ID && n.State == "unreachable" })
+	})
+	if zones := len(zonesOf(living)); zones < state.MinZones() {
+		s.note(Degraded, noPushIsSaved+": a pack must be in %d zones, and the living pack nodes are in %d. Bring back a zone, "+
 			"add a node in another, or run `coppice node remove` for each node that is gone for good.", state.MinZones(), zones)
 	}
 	if s.Repair == nil {

@@ -106,6 +106,16 @@ func TestStatusSaysHowToSavePushesWithOneZoneLeft(t *testing.T) {
 	}
 }
 
+func TestStatusSaysHowToSavePushesBeforeTheLostZonesAreMarkedDead(t *testing.T) {
+	s := zoned(3, "abcaa")
+	if advice := found(s, "n2", "n3").AdviceOnZones(); len(advice) != 1 || !strings.Contains(advice[0], "coppice node remove") {
+		t.Errorf("with one zone left, the advice is %q", advice)
+	}
+	if advice := found(s, "n2").AdviceOnZones(); len(advice) > 0 {
+		t.Errorf("with two zones left, the advice is %q", advice)
+	}
+}
+
 func TestANodeMayBeStoppedOnlyAsPartOfAMinority(t *testing.T) {
 	for _, c := range []struct {
 		replicas           int
