@@ -197,8 +197,7 @@ func (c *controller) markFounded(ctx context.Context) error {
 	})
 }
 
-// moveMembers replaces at most one member of each group, all in one change. A live member is moved only while the
-// group is whole, and a dead one only while the group has a leader to admit its successor.
+// moveMembers replaces at most one member of each group, all in one change.
 func (c *controller) moveMembers(ctx context.Context) error {
 	state := c.State()
 	moves := c.dueMoves(ctx, state)
@@ -218,7 +217,7 @@ func (c *controller) moveMembers(ctx context.Context) error {
 	})
 }
 
-// dueMoves returns the moves that can begin now: in groups that allow them, and to nodes that answer.
+// dueMoves returns the moves that can begin now: in groups that allow them, and to nodes that answer and have room.
 func (c *controller) dueMoves(ctx context.Context, state *cluster.State) []move {
 	groups := c.misplaced.Of(state, misplacedGroups)
 	if len(groups) == 0 {
@@ -227,13 +226,13 @@ func (c *controller) dueMoves(ctx context.Context, state *cluster.State) []move 
 	polled := make([]etcdgroup.Reports, len(groups))
 	forEach(groups, func(i int, g etcdgroup.Group) { polled[i] = c.memberReports(ctx, g) })
 
-	pinged, silent := map[cluster.NodeID]bool{}, map[cluster.NodeID]bool{}
+	pinged, unable := map[cluster.NodeID]bool{}, map[cluster.NodeID]bool{}
 	allowed := func(m move) bool {
 		reports := polled[slices.Index(groups, m.group)]
-		return !silent[m.to.ID] && reports.Leader() != "" && (m.from.Dead || reports.Matches(c.plan(state, m.group)))
+		return !unable[m.to.ID] && mayBegin(state, m, c.plan(state, m.group), reports)
 	}
 	for {
-		moves := newLayout(state).only(func(id cluster.NodeID) bool { return !silent[id] }).nextMoves(groups, allowed)
+		moves := newLayout(state).only(func(id cluster.NodeID) bool { return !unable[id] }).nextMoves(groups, allowed)
 		var untried []cluster.Node
 		for _, m := range moves {
 			if !pinged[m.to.ID] {
@@ -244,9 +243,23 @@ func (c *controller) dueMoves(ctx context.Context, state *cluster.State) []move 
 			return moves
 		}
 		for i, pong := range c.pingAll(ctx, untried) {
-			silent[untried[i].ID] = pong == nil
+			unable[untried[i].ID] = pong == nil || pong.Full
 		}
 	}
+}
+
+// mayBegin reports whether a group allows a move now. A member that may stay is moved only while the group is whole, one that may
+// not while the others are, and a dead one while there is a leader to admit its successor.
+func mayBegin(state *cluster.State, m move, plan etcdgroup.Plan, reports etcdgroup.Reports) bool {
+	switch leader := reports.Leader(); {
+	case leader == "":
+		return false
+	case m.from.Dead:
+		return !crowdsOnTheWay(state, m, reports[leader].Members.Voters())
+	case !isFit(m.from):
+		return reports.ServesWithout(m.from.Addr, plan) && !crowdsOnTheWay(state, m, reports[leader].Members.Voters())
+	}
+	return reports.Matches(plan)
 }
 
 func foundedShards(s *cluster.State) []cluster.ShardID {

@@ -41,6 +41,8 @@ type pong struct {
 	Flags      Flags `json:",omitempty"`
 	Formats    formats
 	OldSecret  bool `json:",omitempty"`
+	// Full means that it has no room for a member.
+	Full bool `json:",omitempty"`
 }
 
 func (a *Agent) ready() bool { return a.cfg.Ready() && a.Trouble() == "" }
@@ -53,7 +55,7 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags, OldSecret: cfg.Rotating,
 		Stored: a.follower.cache.revision.Load(), TrustsDisks: state.TrustDisks,
 		Rebuilding: cfg.Rebuilding != nil && cfg.Rebuilding(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
-		HandingOn: cfg.HandingOn != nil && cfg.HandingOn(),
+		HandingOn: cfg.HandingOn != nil && cfg.HandingOn(), Full: cfg.Host.IsFull(),
 	}
 	if cfg.FolderFormat != nil {
 		reply.Formats = formats{Folder: cfg.FolderFormat(), Newest: cluster.NewestFormat}

@@ -25,14 +25,25 @@ func zonesOf(nodes []cluster.Node) zoneSizes {
 
 // keepQuorum reports whether a majority of the nodes is left after the loss of any so many zones.
 func (z zoneSizes) keepQuorum(lost int) bool {
-	var all, left int
+	all, left := z.without(lost)
+	return left > all/2
+}
+
+// holdQuorum reports whether some so many zones have a majority of the nodes.
+func (z zoneSizes) holdQuorum(zones int) bool {
+	all, left := z.without(zones)
+	return all-left > all/2
+}
+
+// without counts the nodes, and those outside the largest few zones.
+func (z zoneSizes) without(lost int) (all, left int) {
 	for i, size := range slices.Sorted(maps.Values(z)) {
 		all += size
 		if i < len(z)-lost {
 			left += size
 		}
 	}
-	return left > all/2
+	return all, left
 }
 
 // storingNodes returns the nodes that the promise about zones rests on.
@@ -62,6 +73,30 @@ func (l *layout) isSpread(members []cluster.Node) bool { return zonesOf(members)
 func (l *layout) keepsSpread(m move) bool {
 	rest := slices.DeleteFunc(membersOf(l.state, m.group), func(n cluster.Node) bool { return n.ID == m.from.ID })
 	return sharesZone(m.to, rest) <= sharesZone(m.from, rest) || l.isSpread(append(rest, m.to))
+}
+
+// crowdsOnTheWay reports whether a move must wait for the group's earlier ones to end. No voter is removed until every successor
+// votes, so two moves at once could give one zone four voters of seven.
+func crowdsOnTheWay(state *cluster.State, m move, voters etcdgroup.Members) bool {
+	votes := func(node cluster.Node) bool {
+		return slices.ContainsFunc(voters, func(voter etcdgroup.MemberInfo) bool { return voter.Addr == node.Addr })
+	}
+	if !votes(m.from) {
+		return false // No earlier move can end before this one.
+	}
+	// The successors may get their votes in any order.
+	reachable := [][]cluster.Node{slices.DeleteFunc(sortedNodes(state), func(n cluster.Node) bool { return !votes(n) && n.ID != m.to.ID })}
+	for _, successor := range membersOf(state, m.group) {
+		if votes(successor) || successor.Dead {
+			continue
+		}
+		for _, nodes := range reachable {
+			reachable = append(reachable, append(slices.Clone(nodes), successor))
+		}
+	}
+	return slices.ContainsFunc(reachable, func(nodes []cluster.Node) bool {
+		return len(nodes) > state.Replicas+1 && zonesOf(nodes).holdQuorum(attainableSpread(state))
+	})
 }
 
 // keptForItsZone reports whether a node has a member that another could take over, but only by crowding the group.

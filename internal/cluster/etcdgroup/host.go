@@ -119,6 +119,9 @@ func (h *Host) Stores(g Group) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// IsFull reports whether the disk lacks the room that a member needs.
+func (h *Host) IsFull() bool { return errors.Is(checkRoom(h.dir), errDiskFull) }
+
 // Close stops every member, handing over the groups that it leads.
 func (h *Host) Close() {
 	var stopping sync.WaitGroup

@@ -174,6 +174,16 @@ func (s Reports) Matches(plan Plan) bool {
 	})
 }
 
+// ServesWithout reports whether all the planned members vote and serve, but perhaps for the one at addr.
+func (s Reports) ServesWithout(addr string, plan Plan) bool {
+	voters := s[s.Leader()].Members.Voters()
+	return !slices.ContainsFunc(plan.Addrs(), func(other string) bool {
+		_, votes := voters.at(other)
+		serves := votes && s[other].Phase == Serving
+		return other != addr && !serves
+	})
+}
+
 // Excludes reports whether the group has a leader, and that leader does not count the node at addr as a member.
 func (s Reports) Excludes(addr string) bool {
 	leader := s.Leader()
