@@ -109,11 +109,11 @@ func runMend(cmd *cobra.Command, repo, where, id string) (report fsck.Report, _ 
 		stuck, failure := checked && mended == 0, err
 		// Since the last check, another mend may have ended, or a lost pack may have come back.
 		if !stuck || report.LostPacks > 0 {
-			if report, err = followCheck(cmd, repo); err != nil {
+			if report, err = followCheck(cmd, repo, "?mending=true"); err != nil {
 				return report, err
 			}
 		}
-		if report.OK {
+		if report.OK && (stuck || report.LostFormerPacks == 0) {
 			return report, client.Do(cmd.Context(), http.MethodDelete, repoPath(repo, "/lost"), nil, &struct{}{})
 		} else if stuck {
 			showReport(cmd.ErrOrStderr(), report)

@@ -43,51 +43,73 @@ func (k *check) checkCopies(ctx context.Context, l *line.Line, p *verification) 
 		}
 	}
 	checking.Wait()
+	failure := cmp.Or(errs...)
 	for i, pack := range packs {
 		p.packs[pack.Name] = errs[i] == nil
+		if failure != nil {
+			k.settled.Store(pack.Name, true)
+		}
 	}
-	return cmp.Or(errs...)
+	return failure
 }
 
-// checkPack checks each copy of a pack, and leaves a small one at hand for its verification.
-func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) error {
-	ref, at := name.Ref, pack.Location
-	state := k.catalog.State()
-	// A pack is as well kept as the worst of its extents.
-	sound, zones := math.MaxInt, math.MaxInt
-	var faults []string
+// copies is what was found of a pack, which is as well kept as the worst of its extents.
+type copies struct {
+	sound, zones int
+	faults       []string
+}
+
+// errPackLost is a pack that has been marked so.
+var errPackLost = errors.New("is lost")
+
+// findCopies checks each copy of a pack, and has its record say whether it is lost. It leaves a small one at hand for its verification.
+func (k *check) findCopies(ctx context.Context, name line.Name, pack line.Pack) (copies, error) {
+	at, found := pack.Location, copies{sound: math.MaxInt, zones: math.MaxInt}
 	var mu sync.Mutex
 	var parts panics.Group
 	parts.SetLimit(partsAtOnce)
 	for part := range at.Parts {
-		zones = min(zones, state.Zones(part.Nodes))
+		found.zones = min(found.zones, k.catalog.State().Zones(part.Nodes))
 		parts.Go(func() error {
-			copies, wrong, err := k.verifyWhereItIs(ctx, name, part)
+			sound, faults, err := k.verifyWhereItIs(ctx, name, part)
 			mu.Lock()
 			defer mu.Unlock()
-			if copies < sound {
-				sound, faults = copies, wrong
+			if sound < found.sound {
+				found.sound, found.faults = sound, faults
 			}
 			return err
 		})
 	}
 	if err := parts.Wait(); err != nil {
-		return err
+		return found, err
 	}
 	// With no sound copy it is in the bucket, or the good blocks of damaged ones may still add up to a whole.
 	var outcome error
-	if sound == 0 || at.Size <= maxFreshPackBytes {
-		outcome = k.readBack(ctx, at, len(faults) == 0)
+	if found.sound == 0 || at.Size <= maxFreshPackBytes {
+		outcome = k.readBack(ctx, at, len(found.faults) == 0)
 	}
 	switch lost, err := k.store.NoteReadBack(ctx, name, pack, outcome); {
 	case lost:
-		k.tally.lostPacks.Add(1)
-		return fmt.Errorf("pack %s is lost, and cannot be read: %s", at.Name, outcome.Error())
+		return found, fmt.Errorf("pack %s %w, and cannot be read: %s", at.Name, errPackLost, outcome.Error())
 	case errors.Is(err, refdb.ErrOutdated), errors.Is(err, refdb.ErrNoLine):
-		return fmt.Errorf("pack %s has moved: %w", at.Name, packstore.ErrGone)
+		return found, fmt.Errorf("pack %s has moved: %w", at.Name, packstore.ErrGone)
 	case err != nil:
-		return fmt.Errorf("pack %s cannot be read: %w", at.Name, err)
+		return found, fmt.Errorf("pack %s cannot be read: %w", at.Name, err)
 	}
+	return found, nil
+}
+
+// checkPack counts a pack, and warns if it is short of copies.
+func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) error {
+	ref, at, state := name.Ref, pack.Location, k.catalog.State()
+	found, err := k.findCopies(ctx, name, pack)
+	if errors.Is(err, errPackLost) {
+		k.tally.lostPacks.Add(1)
+	}
+	if err != nil {
+		return err
+	}
+	sound, zones, faults := found.sound, found.zones, found.faults
 	k.tally.packs.Add(1)
 	k.tally.bytes.Add(at.Size)
 	minZones := k.minZones.Of(state, (*cluster.State).MinZones)
@@ -112,7 +134,13 @@ func (k *check) readBack(ctx context.Context, at packstore.Location, allSound bo
 			return nil
 		}
 	}
-	return k.packs.readBack(ctx, at)
+	err := k.packs.readBack(ctx, at)
+	if k.forMend && errors.Is(err, packstore.ErrWithheld) && wait.For(ctx, retryEvery) {
+		if err = k.packs.readBack(ctx, at); errors.Is(err, packstore.ErrWithheld) {
+			return &packstore.NoCopyError{Name: at.Name, Cause: err}
+		}
+	}
+	return err
 }
 
 // verifyWhereItIs is verify for a part that the mover may have taken elsewhere since its record was read, or that may be on its

@@ -81,8 +81,12 @@ type check struct {
 	objects *objectdb.Store
 	proofs  *proofs
 	tally   tally
+	forMend bool
 	// verifications holds a *verification for each shared line, and silent each node that has failed to answer.
 	verifications, silent sync.Map
+	// marked holds a *sync.Once for each line that markLosses has come to. It passes over the packs in settled, which a
+	// verification checked before it failed.
+	marked, settled sync.Map
 	// hashing bounds the cores that the check takes from pushes, verifying the stretches that are under way, and
 	// reading the packs that it reads back.
 	hashing, verifying, reading chan struct{}
@@ -115,13 +119,24 @@ func readersFor(state *cluster.State) int {
 
 // Check returns what it found in a repository. Meanwhile it calls progress about once a second.
 func (c *Checker) Check(ctx context.Context, repo *cluster.Repo, progress func(Report)) Report {
-	k, done := c.begin(repo), make(chan struct{})
+	return c.begin(repo).follow(ctx, progress)
+}
+
+// CheckForMend is Check for someone who is about to replace what is lost. It also marks a pack that the bucket keeps withholding.
+func (c *Checker) CheckForMend(ctx context.Context, repo *cluster.Repo, progress func(Report)) Report {
+	k := c.begin(repo)
+	k.forMend = true
+	return k.follow(ctx, progress)
+}
+
+func (k *check) follow(ctx context.Context, progress func(Report)) Report {
+	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		if err := panics.Guard(func() error { return k.run(ctx) }); err != nil {
 			k.tally.fail("", fmt.Errorf("the check did not finish: %w", err))
 		}
-		if k.tally.lostPacks.Load() > 0 {
+		if k.tally.lostPacks.Load()+k.tally.lostFormerPacks.Load() > 0 {
 			k.objects.RefDB.AwaitCopies(ctx) // From now on, no push that rests on them is acknowledged.
 		}
 	}()
@@ -168,7 +183,7 @@ func (k *check) run(ctx context.Context) error {
 			after = tip.Ref
 		}
 		if len(page) < size {
-			return cmp.Or(k.checkArchives(ctx, &refs), k.checkLFSFiles(ctx))
+			return cmp.Or(k.checkArchives(ctx, &refs), k.checkLFSFiles(ctx), k.checkFormerLines(ctx))
 		}
 	}
 }

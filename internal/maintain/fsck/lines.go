@@ -139,8 +139,32 @@ func (k *check) hasRank(l *line.Line, noted line.Rank) bool {
 	return l.Rank == noted || l.Shared() && l.Rank < noted && k.objects.RefDB.Ended(l)
 }
 
+// markLosses checks the copies of a line and of its bases, once in a check. A verification stops at the first base that fails, and
+// so may have left other losses with no mark.
+func (k *check) markLosses(ctx context.Context, name line.Name) {
+	mark := func(name line.Name) {
+		once, _ := k.marked.LoadOrStore(name, new(sync.Once))
+		once.(*sync.Once).Do(func() {
+			if r, err := k.line(ctx, name); err == nil {
+				for _, pack := range r.Line.Packs[r.Line.PackAt(line.Position(k.verificationOf(name.ID).sound.Load())+1):] {
+					if _, seen := k.settled.Load(pack.Name); !seen {
+						_, _ = k.findCopies(ctx, name, pack) // Whoever needs the pack meets any failure again.
+					}
+				}
+			}
+		})
+	}
+	mark(name)
+	if r, err := k.line(ctx, name); err == nil {
+		for _, base := range r.Line.Bases {
+			mark(base.Name)
+		}
+	}
+}
+
 // verifyPrefix reports whether a base is sound, though a later part of its line is lost, or rests on a lost pack.
 func (k *check) verifyPrefix(ctx context.Context, base line.Base) bool {
+	k.markLosses(ctx, base.Name)
 	r, err := k.line(ctx, base.Name)
 	if err != nil {
 		return false

@@ -24,8 +24,10 @@ type Report struct {
 	ShortPacks int64 `json:"short_packs"`
 	// LostPacks have no sound copy, and must be mended from a backup or a clone.
 	LostPacks int64 `json:"lost_packs"`
+	// LostFormerPacks are lost too, but belong to history that a ref has left.
+	LostFormerPacks int64 `json:"lost_former_packs"`
 
-	// Failures are history that is wrong or cannot be read. Warnings are what repair will see to.
+	// Failures are history that is wrong or cannot be read. Warnings are what repair will see to, or what no ref needs.
 	Failures []Finding `json:"failures"`
 	Warnings []Finding `json:"warnings"`
 }
@@ -38,7 +40,7 @@ type Finding struct {
 
 // tally is a Report in the making.
 type tally struct {
-	refs, objects, packs, lfsFiles, bytes, shortPacks, lostPacks, failures atomic.Int64
+	refs, objects, packs, lfsFiles, bytes, shortPacks, lostPacks, lostFormerPacks, failures atomic.Int64
 
 	mu             sync.Mutex
 	failed, warned []Finding
@@ -67,7 +69,7 @@ func (t *tally) report(done bool) Report {
 	return Report{
 		Done: done, OK: done && len(t.failed) == 0,
 		Refs: t.refs.Load(), Objects: t.objects.Load(), Packs: t.packs.Load(), LFSFiles: t.lfsFiles.Load(),
-		Bytes: t.bytes.Load(), ShortPacks: t.shortPacks.Load(), LostPacks: t.lostPacks.Load(),
+		Bytes: t.bytes.Load(), ShortPacks: t.shortPacks.Load(), LostPacks: t.lostPacks.Load(), LostFormerPacks: t.lostFormerPacks.Load(),
 		Failures: append([]Finding{}, t.failed...), Warnings: append([]Finding{}, t.warned...),
 	}
 }

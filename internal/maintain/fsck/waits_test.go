@@ -286,7 +286,7 @@ func TestEveryRefIsCheckedOnceWhereverAPageEnds(t *testing.T) {
 		}
 		before := c.Refs.Counts().Lists
 		report := run(t, c)
-		const otherLists = 2 // of the archives, and of the files in Git LFS
+		const otherLists = 3 // of the archives, the files in Git LFS, and the pins
 		if lists := c.Refs.Counts().Lists - before - otherLists; !report.OK || report.Refs != int64(refs) || lists != pages {
 			t.Errorf("%d refs took %d pages, and the report is %+v", refs, lists, report)
 		}

@@ -18,6 +18,10 @@ func (s *server) checkRepo(w http.ResponseWriter, r request) error {
 		_ = out.Encode(report)
 		_ = control.Flush()
 	}
-	write(s.Checker.Check(r.http.Context(), r.Repo, write))
+	check := s.Checker.Check
+	if r.http.URL.Query().Get("mending") == "true" {
+		check = s.Checker.CheckForMend
+	}
+	write(check(r.http.Context(), r.Repo, write))
 	return nil
 }

@@ -336,6 +336,8 @@ paths:
     post:
       operationId: checkRepo
       summary: Prove every tip closed and every pack readable (admin)
+      parameters:
+        - { name: mending, in: query, schema: { type: boolean }, description: "Also mark as lost a pack for which the bucket keeps failing, while it serves others" }
       responses:
         "200":
           description: A line of JSON about once a second. The last is `done`, and is the verdict.
@@ -893,6 +895,7 @@ components:
         bytes: { type: integer }
         short_packs: { type: integer, description: "Readable, but with fewer sound copies than they should have" }
         lost_packs: { type: integer, description: "With no sound copy, and to be mended from a backup or a clone" }
+        lost_former_packs: { type: integer, description: "Lost too, but of history that a ref has left" }
         failures: { $ref: "#/components/schemas/Findings" }
         warnings: { $ref: "#/components/schemas/Findings" }
     Findings:

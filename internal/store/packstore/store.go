@@ -54,6 +54,8 @@ var ErrUnavailable = errors.New("pack storage is unavailable")
 var (
 	ErrFull   = errors.New("disks are nearly full; add space or pack nodes")
 	ErrBucket = errors.New("the bucket failed")
+	// ErrWithheld is how some engines answer for an object that has rotted, and also for one whose disks are down.
+	ErrWithheld = errors.New("it gives out other objects; if this one does not come back, `coppice mend` replaces it")
 )
 
 // Location is all that is needed to read a pack.

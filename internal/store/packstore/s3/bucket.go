@@ -213,7 +213,7 @@ func (b *Bucket) ReadBlocks(ctx context.Context, at packstore.Location, first in
 			return nil, fmt.Errorf("%s: %w", at.Name, err)
 		}
 	}
-	return blocks, err
+	return blocks, store.blame(ctx, b.catalog.State().ID, at.Name, err)
 }
 
 // Delete implements packstore.Store.

@@ -1,6 +1,7 @@
 package s3_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/s3"
 )
@@ -99,5 +101,38 @@ func TestStaleUploadsAreFoundOnAnEngineThatListsNoneByPrefix(t *testing.T) {
 	})
 	if aborted, err := store.AbortStale(t.Context(), func(packstore.Name) bool { return true }); aborted != 1 || err != nil {
 		t.Errorf("%d were aborted, %v", aborted, err)
+	}
+}
+
+func TestAPackIsBlamedOnlyWhileTheBucketServesItsMarker(t *testing.T) {
+	breakOff := func(w http.ResponseWriter) { w.Header().Set("Content-Length", "100") }
+	refuse := func(w http.ResponseWriter) { w.WriteHeader(http.StatusInternalServerError) }
+	serve := func(w http.ResponseWriter) { fmt.Fprint(w, "cluster") }
+	for name, c := range map[string]struct {
+		pack, marker   func(http.ResponseWriter)
+		lost, withheld bool
+	}{
+		"one breaks off": {breakOff, serve, true, false}, "all break off": {breakOff, breakOff, false, false},
+		"one is refused": {refuse, serve, false, true}, "all are refused": {refuse, refuse, false, false},
+	} {
+		engine := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Query().Has("list-type"):
+				fmt.Fprintf(w, "<ListBucketResult><Contents><Key>%s0</Key></Contents></ListBucketResult>", r.URL.Query().Get("prefix"))
+			case r.Header.Get("Range") == "bytes=0-6":
+				c.marker(w)
+			default:
+				c.pack(w)
+			}
+		}))
+		t.Cleanup(engine.Close)
+		address := "s3://packs/ours?endpoint=" + engine.URL
+		openWithKeys(t, address, time.Hour)
+		settings := &catalog{state: cluster.State{ID: "cluster"}}
+		settings.state.Bucket = address
+		_, err := s3.NewBucket(settings).ReadBlocks(t.Context(), packstore.Location{Name: packstore.NewName(1, 7, 1), Size: 50}, 0, 1)
+		if err == nil || packstore.NoCopy(err) != c.lost || errors.Is(err, packstore.ErrWithheld) != c.withheld {
+			t.Errorf("if %s: %v", name, err)
+		}
 	}
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"time"
 
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"coppice.dev/coppice/internal/store/packstore"
@@ -45,22 +47,66 @@ func (s *Store) ReadBlocks(
 	return blocks, nil
 }
 
+// An engine that checks its disks never serves wrong bytes. It fails in one of these ways, which may also be an outage.
+var (
+	errBreaksOff = errors.New("every answer breaks off at the same byte")
+	errRefused   = errors.New("the engine reports a fault of its own")
+)
+
 // get fills data from an offset of an object. If the answer is cut short, it asks for the rest.
 func (s *Store) get(ctx context.Context, key *string, offset int64, data []byte) error {
-	return s.request(ctx, "get", func(ctx context.Context) error {
+	var symptom error
+	err := s.request(ctx, "get", func(ctx context.Context) error {
 		for resumes, barren := 0, 0; ; resumes++ {
 			n, answered, err := s.getOnce(ctx, key, offset, data)
 			if n == 0 {
 				barren++
 			}
 			brokeOff, givesUp := err != nil && answered, resumes == maxResumes || barren == maxBarrenResumes
+			offset, data = offset+int64(n), data[n:]
 			if !brokeOff || givesUp {
+				symptom = s.diagnose(ctx, key, offset, err)
 				return err
 			}
-			offset, data = offset+int64(n), data[n:]
 			requests.WithLabelValues("resume").Inc()
 		}
 	})
+	if symptom != nil {
+		return fmt.Errorf("%w, and %w", err, symptom)
+	}
+	return err
+}
+
+// diagnose says whether the failure of a download at an offset may be the object's own.
+func (s *Store) diagnose(ctx context.Context, key *string, offset int64, failure error) error {
+	if answer, answered := errors.AsType[*awshttp.ResponseError](failure); answered {
+		if answer.HTTPStatusCode() >= http.StatusInternalServerError && errorCode(failure) != "SlowDown" {
+			return errRefused
+		}
+	} else if errors.Is(failure, io.ErrUnexpectedEOF) {
+		if _, answered, err := s.getOnce(ctx, key, offset, make([]byte, 1)); answered && errors.Is(err, io.ErrUnexpectedEOF) {
+			return errBreaksOff
+		}
+	}
+	return nil
+}
+
+// blame lays a failed read on the pack, if it has one of those symptoms while the marker can be downloaded.
+func (s *Store) blame(ctx context.Context, clusterID string, name packstore.Name, failure error) error {
+	if !errors.Is(failure, errBreaksOff) && !errors.Is(failure, errRefused) {
+		return failure
+	}
+	m, err := s.readMarker(ctx, clusterID)
+	if err == nil {
+		err = s.get(ctx, s.serialKey(clusterID, m[0]), 0, make([]byte, len(clusterID)))
+	}
+	switch {
+	case err != nil:
+		return failure
+	case errors.Is(failure, errRefused):
+		return fmt.Errorf("%w, but %w", failure, packstore.ErrWithheld)
+	}
+	return &packstore.NoCopyError{Name: name, Cause: fmt.Errorf("%s: %w", failure.Error(), packstore.ErrDamaged)}
 }
 
 // getWhole returns a small object, or as much of it as maxBytes.
