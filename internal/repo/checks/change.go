@@ -1,6 +1,7 @@
 package checks
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -78,6 +79,8 @@ type Change struct {
 	Candidate *Candidate `json:"candidate,omitempty"`
 	Place     int        `json:"place,omitempty"`
 	Became    object.ID  `json:"became,omitzero"`
+	// Run is that of the Candidate.
+	Run *Run `json:"run,omitempty"`
 	// PassedOn is the tip on which it last passed alone. Strikes counts the batches that have failed with it.
 	PassedOn object.ID `json:"passed_on,omitzero"`
 	Strikes  int       `json:"strikes,omitempty"`
@@ -133,9 +136,12 @@ func decodeChange(r *refdb.Record) (*Change, error) {
 // Reports are the statuses that count for a change: the Tests of its candidate, and the Approvals of its commits.
 type Reports struct{ Tests, Approvals Answer }
 
+// Err says why some could not be read.
+func (r Reports) Err() error { return cmp.Or(r.Tests.Err(), r.Approvals.Err()) }
+
 // Reports returns those of each of some changes. A change's other commits are asked about only once its tip is approved,
 // so a long change that no one has looked at costs no more than a short one.
-func (q *Queue) Reports(ctx context.Context, rule cluster.Rule, changes []*Change) ([]Reports, error) {
+func (q *Queue) Reports(ctx context.Context, rule cluster.Rule, changes []*Change) []Reports {
 	tests, approvals := rule.Tests(), rule.Approvals()
 	questions := make([]Question, 2*len(changes))
 	for i, c := range changes {
@@ -147,10 +153,7 @@ func (q *Queue) Reports(ctx context.Context, rule cluster.Rule, changes []*Chang
 		}
 		questions[2*i+1] = Question{[]object.ID{c.Commit}, approvals}
 	}
-	answers, err := Ask(ctx, q.DB, q.Repo, questions...)
-	if err != nil {
-		return nil, err
-	}
+	answers := Ask(ctx, q.DB, q.Repo, questions...)
 	reports, questions := make([]Reports, len(changes)), make([]Question, len(changes))
 	for i, c := range changes {
 		reports[i] = Reports{answers[2*i], answers[2*i+1]}
@@ -158,11 +161,8 @@ func (q *Queue) Reports(ctx context.Context, rule cluster.Rule, changes []*Chang
 			questions[i] = Question{c.Commits[:len(c.Commits)-1], approvals}
 		}
 	}
-	if answers, err = Ask(ctx, q.DB, q.Repo, questions...); err != nil {
-		return nil, err
-	}
-	for i, more := range answers {
+	for i, more := range Ask(ctx, q.DB, q.Repo, questions...) {
 		reports[i].Approvals = append(reports[i].Approvals, more...)
 	}
-	return reports, nil
+	return reports
 }

@@ -41,6 +41,8 @@ type Queue struct {
 
 	head    head
 	version refstore.Version
+	// judged, if not nil, is the branch's record as ReadBranch found it.
+	judged *refdb.Record
 }
 
 func (q *Queue) key(kind refstore.Kind, suffix string) refstore.Key {
@@ -142,58 +144,7 @@ func (q *Queue) Admit(ctx context.Context, c *Change) (err error) {
 // Replace has a change take the place of one that never arrived, and take over its ref.
 func (c *Change) Replace(arriving *Change) { c.Ref, c.version = arriving.Ref, arriving.version }
 
-// Save stores some changes, a few at a time, unless they or the head have been written since they were read.
-func (q *Queue) Save(ctx context.Context, changes ...*Change) error {
-	const stepsPerChange = 3
-	for some := range slices.Chunk(changes, (refstore.MaxSteps-1)/stepsPerChange) {
-		steps, err := q.steps(ctx, some)
-		if err != nil {
-			return err
-		}
-		// A head also keeps the queue running until its last refs have been deleted.
-		writesHead := !q.IsOpen() || slices.ContainsFunc(some, func(c *Change) bool { return c.batched })
-		guard := put(q.headKey(), q.version, q.head)
-		if !writesHead {
-			guard.Put = nil
-		}
-		version, err := q.DB.SwapNotes(ctx, q.Permit, append(steps, guard)...)
-		if err != nil {
-			return err
-		}
-		if writesHead {
-			q.version = version
-		}
-		for _, c := range some {
-			c.version, c.batched = version, c.InBatch()
-		}
-	}
-	return nil
-}
-
-func (q *Queue) steps(ctx context.Context, changes []*Change) (steps []refstore.Step, _ error) {
-	var ended []*Change
-	var outcomes []refstore.Key
-	for _, c := range changes {
-		name := byCommit + c.Commit.String()
-		step := refstore.Step{Key: q.key(refstore.KindQueued, name), Expect: c.version, Delete: true}
-		switch c.Stage {
-		case Waiting:
-			step = put(step.Key, c.version, c)
-		case Landed, Dropped:
-			ended, outcomes = append(ended, c), append(outcomes, q.key(refstore.KindOutcome, name))
-		}
-		steps = append(steps, step)
-	}
-	earlier, err := q.DB.ReadNotes(ctx, outcomes...)
-	for i, r := range earlier {
-		c := ended[i]
-		steps = append(steps, put(r.Key, r.Version, c), put(q.key(refstore.KindOutcome, byAge+c.Cursor()), refstore.Absent, c))
-	}
-	return steps, err
-}
-
-// Landing returns the steps that must join the swap which lands some changes. The queue must be open, and have none Unsettled
-// and no discards.
+// Landing returns the steps that must join the swap which lands some changes. The queue must be open, and have none Unsettled.
 func (q *Queue) Landing(changes []*Change) (steps []refstore.Step) {
 	var landed []string
 	for _, c := range changes {
@@ -202,7 +153,7 @@ func (q *Queue) Landing(changes []*Change) (steps []refstore.Step) {
 			steps = append(steps, refstore.Step{Key: q.key(refstore.KindQueued, byCommit+c.Commit.String()), Expect: c.version})
 		}
 	}
-	return append(steps, put(q.headKey(), q.version, head{Landed: slices.Compact(landed)}))
+	return append(steps, put(q.headKey(), q.version, head{Landed: slices.Compact(landed), Discards: q.head.Discards}))
 }
 
 // Open gives the queue a head. Absence can recur, so no landing may rely on that.

@@ -49,6 +49,11 @@ type Status struct {
 	// Reporter is the name of the credential that sent it, and Admin says that this was an administrator's.
 	Reporter string `json:"reporter"`
 	Admin    bool   `json:"admin,omitempty"`
+
+	// The rest is for a Pending status in an Answer. reopened is when the check began again, if it had ended before.
+	// unread is why its record could not be read.
+	reopened time.Time
+	unread   error
 }
 
 // statusKey names the record of a commit's statuses of one name, the latest first. All of a commit's share a slot.
@@ -151,8 +156,16 @@ func (a Answer) Verdict() Status {
 	return Status{State: Success}
 }
 
+// Err says why some of the statuses could not be read. Those are Pending.
+func (a Answer) Err() (err error) {
+	for _, s := range a {
+		err = cmp.Or(err, s.unread)
+	}
+	return err
+}
+
 // Ask answers each of some questions.
-func Ask(ctx context.Context, db *refdb.DB, repo cluster.RepoID, questions ...Question) ([]Answer, error) {
+func Ask(ctx context.Context, db *refdb.DB, repo cluster.RepoID, questions ...Question) []Answer {
 	type asked struct {
 		question int
 		commit   object.ID
@@ -167,30 +180,31 @@ func Ask(ctx context.Context, db *refdb.DB, repo cluster.RepoID, questions ...Qu
 			}
 		}
 	}
-	records, err := db.ReadNotes(ctx, keys...)
-	if err != nil {
-		return nil, err
-	}
+	records, errs := db.ReadEachNote(ctx, keys...)
 	answers := make([]Answer, len(questions))
 	for i, a := range all {
-		statuses, err := decodeStatuses(records[i])
-		if err != nil {
-			return nil, err
+		counts := Status{Commit: a.commit, Name: a.check.Name, State: Pending, unread: errs[i]}
+		var statuses []Status
+		if counts.unread == nil {
+			statuses, counts.unread = decodeStatuses(records[i])
 		}
-		counts := Status{Commit: a.commit, Name: a.check.Name, State: Pending}
-		if at := slices.IndexFunc(statuses, func(s Status) bool { return s.Admin || a.check.Trusts(s.Reporter) }); at >= 0 {
-			counts = statuses[at]
+		statuses = slices.DeleteFunc(statuses, func(s Status) bool { return !s.Admin && !a.check.Trusts(s.Reporter) })
+		if len(statuses) > 0 && counts.unread == nil {
+			counts = statuses[0]
+		}
+		if ended := slices.IndexFunc(statuses, func(s Status) bool { return s.State != Pending }); ended > 0 {
+			counts.reopened = statuses[ended-1].Time
 		}
 		answers[a.question] = append(answers[a.question], counts)
 	}
-	return answers, nil
+	return answers
 }
 
 // VerdictOn is the Verdict of some checks of one commit.
 func VerdictOn(ctx context.Context, db *refdb.DB, repo cluster.RepoID, commit object.ID, checks []cluster.Check) (Status, error) {
-	answers, err := Ask(ctx, db, repo, Question{[]object.ID{commit}, checks})
-	if err != nil {
+	answer := Ask(ctx, db, repo, Question{[]object.ID{commit}, checks})[0]
+	if err := answer.Err(); err != nil {
 		return Status{}, err
 	}
-	return answers[0].Verdict(), nil
+	return answer.Verdict(), nil
 }

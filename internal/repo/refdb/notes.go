@@ -17,15 +17,21 @@ import (
 type Permit = func(ctx context.Context, watermark int64) (revision int64, _ error)
 
 // ReadNotes returns the record of each key, which may be Absent.
-func (db *DB) ReadNotes(ctx context.Context, keys ...refstore.Key) (notes []*Record, _ error) {
-	for page := range slices.Chunk(keys, keysPerRead) {
-		records, errs := db.read(ctx, page...)
-		if err := cmp.Or(errs...); err != nil {
-			return nil, err
-		}
-		notes = append(notes, records...)
+func (db *DB) ReadNotes(ctx context.Context, keys ...refstore.Key) ([]*Record, error) {
+	notes, errs := db.ReadEachNote(ctx, keys...)
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
 	}
 	return notes, nil
+}
+
+// ReadEachNote is ReadNotes for a caller that can do without some. A key has a record or an error.
+func (db *DB) ReadEachNote(ctx context.Context, keys ...refstore.Key) (notes []*Record, errs []error) {
+	for page := range slices.Chunk(keys, keysPerRead) {
+		records, failures := db.read(ctx, page...)
+		notes, errs = append(notes, records...), append(errs, failures...)
+	}
+	return notes, errs
 }
 
 const keysPerRead = 1024

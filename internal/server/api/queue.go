@@ -65,8 +65,10 @@ func (s *server) queue(r request) (*checks.Queue, error) {
 
 func describeChanges(ctx context.Context, r request, q *checks.Queue, changes ...*checks.Change) ([]Change, error) {
 	described := make([]Change, len(changes))
-	reports, err := q.Reports(ctx, r.Repo.RuleFor(q.Branch), changes)
-	for i, report := range reports {
+	for i, report := range q.Reports(ctx, r.Repo.RuleFor(q.Branch), changes) {
+		if err := report.Err(); err != nil {
+			return described, err
+		}
 		c := changes[i]
 		d := Change{
 			Commit: c.Commit, Branch: c.Branch, Subject: c.Subject, Pusher: c.Pusher + ":" + c.User, Queued: c.Queued,
@@ -83,7 +85,7 @@ func describeChanges(ctx context.Context, r request, q *checks.Queue, changes ..
 		}
 		described[i] = d
 	}
-	return described, err
+	return described, nil
 }
 
 func (s *server) listChanges(ctx context.Context, r request) (page Changes, _ error) {
@@ -186,24 +188,18 @@ func (s *server) readChange(ctx context.Context, r request) (Change, error) {
 // withdrawChange succeeds only if the change can no longer land. So it is safe to repeat.
 func (s *server) withdrawChange(ctx context.Context, r request) (Change, error) {
 	var q *checks.Queue
-	var c *checks.Change
-	err := checks.Retry(ctx, func() (err error) {
+	c, err := s.Gateway.Lander.Withdraw(ctx, r.Repo, r.Who.Name, func() (_ *checks.Queue, c *checks.Change, err error) {
 		q, c, err = s.findChange(ctx, r)
-		switch err = cmp.Or(s.Gateway.Confirm(ctx, r.Call), err); {
-		case err != nil:
-			return err
-		case !c.MayWithdraw(r.Who):
-			return gateway.Problemf(http.StatusForbidden, "only the credential that pushed a change, or an administrator, may withdraw it")
-		case c.Stage == checks.Landed:
-			return conflict("it is too late: the change has landed, as %s", c.Became)
-		case c.Stage == checks.Dropped:
-			return nil
+		if err = cmp.Or(s.Gateway.Confirm(ctx, r.Call), err); err == nil && !c.MayWithdraw(r.Who) {
+			err = gateway.Problemf(http.StatusForbidden, "only the credential that pushed a change, or an administrator, may withdraw it")
 		}
-		c.Drop(checks.Withdrawn, "it was withdrawn by %s", r.Who.Name)
-		return q.Save(ctx, c)
+		return q, c, err
 	})
 	if err != nil {
 		return Change{}, err
+	}
+	if c.Stage == checks.Landed {
+		return Change{}, conflict("it is too late: the change has landed, as %s", c.Became)
 	}
 	described, err := describeChanges(ctx, r, q, c)
 	return described[0], err

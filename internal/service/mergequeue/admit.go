@@ -8,6 +8,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push"
@@ -19,19 +20,31 @@ const maxCheckedCommits = 250
 // Once crowdedChanges wait for one branch, it takes as many again, from credentials that have under one part in reserveShare.
 var crowdedChanges = 4096
 
+// admission is one push on its way into a checked queue.
+type admission struct {
+	*Lander
+	queue *checks.Queue
+	// sent is the ref of the record that it has tried to make Waiting, and superseded that of the outcome which it met before.
+	sent, superseded string
+}
+
 // admit puts a change in its branch's durable queue, with a candidate that tests it alone. It is safe to repeat.
 func (l *Lander) admit(ctx context.Context, req push.Request, c *change) (result push.Result) {
-	q := &checks.Queue{DB: l.config.Store.RefDB, Repo: c.repo.ID, Branch: c.ref, Permit: req.Permit}
+	a := admission{Lander: l, queue: &checks.Queue{DB: l.config.Store.RefDB, Repo: c.repo.ID, Branch: c.ref, Permit: req.Permit}}
 	err := checks.Retry(ctx, func() error {
-		earlier, err := q.Find(ctx, c.tip)
+		earlier, err := a.queue.Find(ctx, c.tip)
 		switch {
 		case err != nil:
+		case a.hasComeAndGone(earlier):
+			result = push.Result{New: c.tip, Queued: a.sent}
 		case earlier == nil || earlier.Stage != checks.Waiting:
-			result, err = l.admitAnew(ctx, q, c, earlier)
+			result, err = a.admitAnew(ctx, c, earlier)
 		case Style(earlier.Style) != c.style || earlier.Onto != c.onto:
 			err = &push.Refusal{Reason: push.Exists, Message: "this commit is in the queue already, with other options; withdraw it first"}
-		default:
+		case earlier.Ref == a.sent:
 			result = push.Result{New: c.tip, Queued: earlier.Ref}
+		default:
+			result = push.Result{Old: c.tip, New: c.tip, Queued: earlier.Ref}
 		}
 		return err
 	})
@@ -39,25 +52,49 @@ func (l *Lander) admit(ctx context.Context, req push.Request, c *change) (result
 	return result
 }
 
+// hasComeAndGone reports whether what the queue now has shows that the push was admitted, and its change has ended since.
+// To admit it again would undo a withdrawal.
+func (a *admission) hasComeAndGone(found *checks.Change) bool {
+	if a.sent == "" || found == nil {
+		return false
+	}
+	switch found.Stage {
+	case checks.Arriving:
+		return found.Ref != a.sent
+	case checks.Waiting:
+		return false
+	default:
+		return found.Ref != a.superseded
+	}
+}
+
 // admitAnew merges a change onto the tip, so that it is refused at once for whatever an unchecked one would be. The record
 // comes before the refs, and says that the change is waiting only once they exist.
-func (l *Lander) admitAnew(ctx context.Context, q *checks.Queue, c *change, earlier *checks.Change) (result push.Result, err error) {
+func (a *admission) admitAnew(ctx context.Context, c *change, earlier *checks.Change) (result push.Result, err error) {
+	q := a.queue
+	if earlier != nil && earlier.Stage != checks.Arriving {
+		a.superseded = earlier.Ref
+	}
 	if err := checkRoom(ctx, q, c); err != nil {
 		return result, err
 	}
 	if earlier != nil && earlier.Reason == checks.TimedOut {
 		c.mustCopy = earlier.Alone() && earlier.Candidate.Commit == c.tip // CI may have seen that commit, and never finished.
 	}
-	b, result := l.mergeAlone(ctx, c)
+	b, result := a.mergeAlone(ctx, c, warmUpAllowance)
 	defer b.close()
-	if result.Err != nil || result.Old == result.New {
+	if result.Err != nil {
 		return result, result.Err
+	}
+	if result.Old == result.New {
+		return result, a.noteLanded(ctx, c.record(b), earlier, result.New)
 	}
 	if len(b.todo) > maxCheckedCommits {
 		return result, &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf(
 			"the queue of a branch with checks takes up to %d commits at a time, and this is %d", maxCheckedCommits, len(b.todo))}
 	}
-	queued := c.record(b.todo)
+	queued := c.record(b)
+	queued.Run = checks.NewRun(c.repo, c.ref)
 	queued.Candidate, queued.Became, queued.After = b.candidate(c.ref), b.tip, q.LastDiscard()
 	if earlier != nil && earlier.Stage == checks.Arriving {
 		queued.Replace(earlier)
@@ -67,20 +104,33 @@ func (l *Lander) admitAnew(ctx context.Context, q *checks.Queue, c *change, earl
 
 	keep := queueRequest(c.repo, protocol.Update{Ref: queued.Ref, New: c.tip}, c.ref)
 	keep.Pack, keep.Pusher, keep.User = c.pack, c.pusher, c.user
-	if err := l.pushWithin(ctx, keep, 0, warmUpAllowance); err != nil {
+	if err := a.pushWithin(ctx, keep, 0, warmUpAllowance); err != nil {
 		return result, err
 	}
 	var bill bill // Later candidates are not the sender's choice, and so are free.
 	bill.add(&waiter{change: c, result: result}, b.madeBytes)
-	err = l.publish(ctx, b, queued.Candidate, &bill)
-	if l.config.Quotas != nil {
-		bill.charge(l.config.Quotas)
+	err = a.publish(ctx, b, queued.Candidate, &bill)
+	if a.config.Quotas != nil {
+		bill.charge(a.config.Quotas)
 	}
 	if err != nil {
 		return result, err
 	}
-	queued.Stage = checks.Waiting
+	queued.Stage, a.sent = checks.Waiting, queued.Ref
 	return push.Result{New: c.tip, Queued: queued.Ref}, q.Admit(ctx, queued)
+}
+
+// noteLanded stores the outcome of a change that adds nothing to its branch, for whoever is about to wait for it.
+func (a *admission) noteLanded(ctx context.Context, c, earlier *checks.Change, as object.ID) error {
+	switch {
+	case earlier == nil:
+	case earlier.Stage == checks.Landed:
+		return nil
+	case earlier.Stage == checks.Arriving:
+		c.Replace(earlier)
+	}
+	c.Land(as)
+	return a.queue.Save(ctx, c)
 }
 
 // checkRoom gives each part of a queue its share of the bounds, so that a push need read only one.
@@ -95,15 +145,15 @@ func checkRoom(ctx context.Context, q *checks.Queue, c *change) error {
 	return err
 }
 
-// record returns the durable form of a change, of which some commits have yet to land.
-func (c *change) record(todo []commit) *checks.Change {
-	subject, _, _ := strings.Cut(todo[len(todo)-1].message, "\n")
+// record returns the durable form of a change that has been merged alone.
+func (c *change) record(b *batch) *checks.Change {
+	subject, _, _ := strings.Cut(b.offered.message, "\n")
 	queued := &checks.Change{
 		Branch: c.ref, Commit: c.tip, Ref: newQueueRef(cluster.EnqueuedPrefix, c.ref), Subject: fmt.Sprintf("%.120s", subject),
 		Bytes: len(c.pack), Style: byte(c.style), Onto: c.onto, Pusher: c.pusher, User: c.user, Credential: c.issue(), Options: c.options,
-		Queued: clock.Now().UTC(), RestoredFrom: c.repo.RestoredFrom, Stage: checks.Arriving, Tree: todo[len(todo)-1].Tree,
+		Queued: clock.Now().UTC(), RestoredFrom: c.repo.RestoredFrom, Stage: checks.Arriving, Tree: b.offered.Tree,
 	}
-	for _, pushed := range todo {
+	for _, pushed := range b.todo {
 		queued.Commits = append(queued.Commits, pushed.id)
 	}
 	return queued

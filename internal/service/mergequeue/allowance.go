@@ -21,9 +21,11 @@ import (
 // Many costly changes would still add up. So once a credential has had one refused, all its changes are
 // tried outside the queue first, for suspicionSpan.
 var (
-	usualAllowance  = allowance{limit.Of[int64](64<<20, 256<<10), time.Second, errLarge}
-	warmUpAllowance = allowance{1 << 30, 20 * time.Second, errTooCostly}
-	largeAllowance  = allowance{384 << 20, 10 * time.Second, errTooCostly}
+	usualAllowance  = allowance{limit.Of[int64](64<<20, 256<<10), time.Second, errLarge, errLarge}
+	warmUpAllowance = allowance{1 << 30, 20 * time.Second, errTooCostly, errOutOfTime}
+	largeAllowance  = allowance{384 << 20, 10 * time.Second, errTooCostly, errOutOfTime}
+	// A change that waits for checks has no client to try it again.
+	waitingAllowance = allowance{warmUpAllowance.workBytes, roundWithin, errTooCostly, errOutOfTime}
 )
 
 // An allowance is what a change may spend on being merged once.
@@ -31,8 +33,9 @@ type allowance struct {
 	workBytes int64
 	// timeout starts when the change first has to wait for a permit. The usual change never does.
 	timeout time.Duration
-	// spent is the answer to a change that needs more.
-	spent error
+	// spent is the answer to a change that needs more work, and late to one that needs more time. Only the first is the
+	// change's own doing, since its node may have been paused or busy.
+	spent, late error
 }
 
 const suspicionSpan = time.Minute
@@ -48,6 +51,8 @@ var (
 	errTryFirst  = &push.Refusal{Reason: reasonTryFirst, Message: "this change must be tried outside the queue"}
 	errTooCostly = &push.Refusal{Reason: push.BadPack, Message: "merging this change costs more than the merge queue " +
 		"allows; rebase it yourself and push again, or land it in parts"}
+	errOutOfTime = &push.Refusal{Reason: push.Busy, Message: "merging this change ran out of time; try again shortly. " +
+		"If that keeps happening, it costs more than the merge queue allows, so rebase it yourself"}
 )
 
 func (c *change) allowance() allowance {
@@ -65,7 +70,7 @@ func (b *batch) addWithin(ctx context.Context, c *change, a allowance) (result p
 	var waited atomic.Bool
 	startTimeout := func(context.Context) error {
 		if !waited.Swap(true) {
-			timer := time.AfterFunc(a.timeout, func() { cancel(budget.ErrSpent) })
+			timer := time.AfterFunc(a.timeout, func() { cancel(a.late) })
 			context.AfterFunc(ctx, func() { timer.Stop() })
 		}
 		return nil
@@ -88,8 +93,10 @@ func (b *batch) addWithin(ctx context.Context, c *change, a allowance) (result p
 	switch {
 	case err == nil:
 		return result, waited.Load()
-	case errors.Is(err, budget.ErrSpent), errors.Is(context.Cause(ctx), budget.ErrSpent):
+	case errors.Is(err, budget.ErrSpent):
 		return push.Result{Err: a.spent}, true
+	case errors.Is(context.Cause(ctx), a.late):
+		return push.Result{Err: a.late}, true
 	}
 	return push.Result{Err: err}, waited.Load()
 }

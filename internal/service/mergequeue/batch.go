@@ -40,6 +40,8 @@ type batch struct {
 	steps []push.Step
 	// todo are the pushed commits that the last change had yet to land.
 	todo []commit
+	// offered is the tip of the last change that was tried, even if it added nothing.
+	offered commit
 }
 
 func (b *batch) isFull() bool { return b.madeBytes >= maxMadeBytes || b.bringsCopy }

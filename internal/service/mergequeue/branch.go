@@ -3,8 +3,10 @@ package mergequeue
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -18,13 +20,62 @@ type branchView struct {
 	lander *Lander
 	reader *objectdb.Reader
 	// opened has an empty batch on each line that has been searched.
-	opened map[line.ID]*batch
+	opened map[line.ID]func() (*batch, error)
+	// covers has what some of the branch's earlier tips cover.
+	covers map[object.ID]line.Frontier
 }
 
 // viewBranch must follow the read of the queue's head.
-func (l *Lander) viewBranch(ctx context.Context, repo *cluster.Repo, branch string) (*branchView, error) {
-	record, err := l.config.Store.RefDB.Read(ctx, repo.ID, branch)
-	return &branchView{Record: record, lander: l, reader: l.config.Store.NewReader(repo), opened: map[line.ID]*batch{}}, err
+func (l *Lander) viewBranch(ctx context.Context, repo *cluster.Repo, q *checks.Queue) (*branchView, error) {
+	record, err := q.ReadBranch(ctx)
+	return &branchView{
+		Record: record, lander: l, reader: l.config.Store.NewReader(repo),
+		opened: map[line.ID]func() (*batch, error){}, covers: map[object.ID]line.Frontier{},
+	}, err
+}
+
+// judge ends a waiting change that the branch has, or can no longer take.
+func (v *branchView) judge(ctx context.Context, q *checks.Queue, c *checks.Change) error {
+	if refusal := checkTarget(v.reader.Repo, v.Record); refusal != nil {
+		c.Drop(checks.Refused, "%v", refusal)
+		return nil
+	}
+	if err := v.landIfThere(ctx, c); err != nil || c.Stage == checks.Landed {
+		return err
+	}
+	return v.dropIfUndoes(ctx, c, q.DiscardsSince(c))
+}
+
+// landIfThere ends a change whose commit the branch has, as itself or as a copy. It searches only what has come since
+// a tip that lacked it.
+func (v *branchView) landIfThere(ctx context.Context, c *checks.Change) (err error) {
+	defer func() { v.reader.RestartIfGone(err) }()
+	lacked := c.PassedOn
+	if c.Alone() {
+		lacked = c.Candidate.Base
+	}
+	if lacked == v.Tip {
+		return nil
+	}
+	now, err := v.now(ctx)
+	if err != nil {
+		return err
+	}
+	if _, known := v.covers[lacked]; !known && !lacked.IsZero() {
+		root, found, err := now.stored.FindRoot(ctx, lacked)
+		if err != nil {
+			return err
+		}
+		v.covers[lacked] = nil
+		if found {
+			v.covers[lacked] = root.Covers
+		}
+	}
+	on, err := now.find(ctx, c.Commit, v.covers[lacked])
+	if on != nil {
+		c.Land(on.id)
+	}
+	return err
 }
 
 // now returns the branch's history, which is empty if there is no such branch.
@@ -36,10 +87,14 @@ func (v *branchView) now(ctx context.Context) (*batch, error) {
 }
 
 // history returns the branch as it is on one of its lines, or was when it left that.
-func (v *branchView) history(ctx context.Context, on line.ID) (b *batch, err error) {
-	if b = v.opened[on]; b != nil {
-		return b, nil
+func (v *branchView) history(ctx context.Context, on line.ID) (*batch, error) {
+	if v.opened[on] == nil {
+		v.opened[on] = sync.OnceValues(func() (*batch, error) { return v.open(ctx, on) })
 	}
+	return v.opened[on]()
+}
+
+func (v *branchView) open(ctx context.Context, on line.ID) (_ *batch, err error) {
 	record := v.Record
 	if !v.Exists() || v.Line.ID != on {
 		if record, err = v.reader.RefDB.Line(ctx, v.reader.Repo.ID, line.Name{Ref: v.Ref(), ID: on}); err != nil {
@@ -49,17 +104,20 @@ func (v *branchView) history(ctx context.Context, on line.ID) (b *batch, err err
 	if record.Tip.IsZero() { // It is being reclaimed.
 		return nil, refdb.ErrNoLine
 	}
-	if b, err = v.lander.openBatchAt(ctx, v.reader, record); err != nil {
-		return nil, err
-	}
-	v.opened[on] = b
-	return b, nil
+	return v.lander.openBatchAt(ctx, v.reader, record)
 }
 
 // dropIfUndoes drops a change that would bring back a commit which one of some discards took off the branch.
 func (v *branchView) dropIfUndoes(ctx context.Context, c *checks.Change, discards []checks.Discard) error {
 	for _, d := range discards {
-		err := v.dropIfBringsBack(ctx, c, d.Line)
+		now, err := v.now(ctx)
+		if err == nil {
+			err = now.stored.Intact() // A branch can be mended, so its losses decide nothing.
+		}
+		if err != nil {
+			return err
+		}
+		err = v.dropIfBringsBack(ctx, c, d.Line, now)
 		neverKnown := d.Many || errors.Is(err, refdb.ErrNoLine) || errors.Is(err, line.ErrLost)
 		switch {
 		case c.Stage == checks.Dropped:
@@ -76,12 +134,8 @@ func (v *branchView) dropIfUndoes(ctx context.Context, c *checks.Change, discard
 	return nil
 }
 
-func (v *branchView) dropIfBringsBack(ctx context.Context, c *checks.Change, left line.ID) error {
+func (v *branchView) dropIfBringsBack(ctx context.Context, c *checks.Change, left line.ID, now *batch) error {
 	before, err := v.history(ctx, left)
-	if err != nil {
-		return err
-	}
-	now, err := v.now(ctx)
 	if err != nil {
 		return err
 	}

@@ -64,9 +64,9 @@ func (l *Lander) publish(ctx context.Context, b *batch, c *checks.Candidate, quo
 //
 // CI tests a commit once, and a failure may have been a flake. So if the result has failed before, it is made again as a copy,
 // or else with a later date.
-func (l *Lander) mergeAlone(ctx context.Context, c *change) (*batch, push.Result) {
+func (l *Lander) mergeAlone(ctx context.Context, c *change, a allowance) (*batch, push.Result) {
 	for {
-		b, result := l.mergeOnce(ctx, c)
+		b, result := l.mergeOnce(ctx, c, a)
 		if result.Err != nil || result.Old == result.New {
 			return b, result
 		}
@@ -83,7 +83,7 @@ func (l *Lander) mergeAlone(ctx context.Context, c *change) (*batch, push.Result
 	}
 }
 
-func (l *Lander) mergeOnce(ctx context.Context, c *change) (b *batch, result push.Result) {
+func (l *Lander) mergeOnce(ctx context.Context, c *change, a allowance) (b *batch, result push.Result) {
 	b = &batch{}
 	reader := l.config.Store.NewReader(c.repo)
 	err := reader.Replan(maxFailures, func() error {
@@ -93,12 +93,15 @@ func (l *Lander) mergeOnce(ctx context.Context, c *change) (b *batch, result pus
 		}
 		b.close()
 		b = opened
-		result, _ = b.addWithin(ctx, c, warmUpAllowance)
+		result, _ = b.addWithin(ctx, c, a)
 		return result.Err
 	}, nil)
 	result.Err = err
 	return b, result
 }
+
+// errNotKept is for a change whose ref is gone, as when it ended while a backup was being made.
+var errNotKept = &push.Refusal{Reason: push.Policy, Message: "the repository no longer has this change's commits; push it again"}
 
 // load reads a waiting change back from its ref, less whatever another ref has.
 func (t *tending) load(ctx context.Context, e *entry, onto string) (c *change, err error) {
@@ -107,6 +110,11 @@ func (t *tending) load(ctx context.Context, e *entry, onto string) (c *change, e
 		pusher: e.Pusher, user: e.User, caller: admit.Caller{Credential: e.Credential.ID, User: e.User},
 	}
 	c.commits, c.pack, err = t.config.Pusher.Extract(ctx, queueRequest(t.repo, protocol.Update{Ref: onto, New: e.Commit}, e.Ref))
+	if push.ReasonOf(err) == push.Incomplete {
+		if kept, unread := t.queue.DB.Read(ctx, t.repo.ID, e.Ref); unread == nil && !kept.Exists() {
+			err = errNotKept
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +130,7 @@ func (t *tending) onTip(ctx context.Context, e *entry) (*batch, error) {
 	if err != nil {
 		return nil, e.dropIfRefused(err)
 	}
-	b, result := t.mergeAlone(ctx, c)
+	b, result := t.mergeAlone(ctx, c, waitingAllowance)
 	if result.Err == nil && result.Old != result.New {
 		return b, nil
 	}
@@ -136,7 +144,7 @@ func (t *tending) onTip(ctx context.Context, e *entry) (*batch, error) {
 // dropIfRefused returns any error that is not the change's own fault.
 func (e *entry) dropIfRefused(err error) error {
 	switch push.ReasonOf(err) {
-	case "", push.Busy:
+	case "", push.Busy, push.Incomplete: // It was whole when it came, so what is missing may only be out of reach.
 		return err
 	case push.Conflict:
 		e.Drop(checks.Conflict, "%v", err)
@@ -159,7 +167,7 @@ func (t *tending) testAlone(ctx context.Context, e *entry) error {
 	if err := t.publish(ctx, b, made, nil); err != nil {
 		return e.dropIfRefused(err)
 	}
-	e.assign(made, 0, b.tip)
+	e.assign(t.repo, made, 0, b.tip)
 	return nil
 }
 
@@ -197,7 +205,7 @@ func (t *tending) extend(ctx context.Context, onto string, entries []*entry) err
 		if e.Alone() {
 			e.PassedOn = e.Candidate.Base
 		}
-		e.assign(made, i, b.steps[i].Tip)
+		e.assign(t.repo, made, i, b.steps[i].Tip)
 	}
 	return failures
 }
@@ -225,7 +233,7 @@ func (t *tending) loadSome(ctx context.Context, entries []*entry, onto string) (
 func (t *tending) stack(ctx context.Context, b *batch, e *loaded) (added bool, _ error) {
 	result := push.Result{Err: e.err}
 	if e.err == nil {
-		result, _ = b.addWithin(ctx, e.change, warmUpAllowance)
+		result, _ = b.addWithin(ctx, e.change, waitingAllowance)
 	}
 	if !isVerdict(result.Err) || result.Old != result.New {
 		return result.Err == nil, result.Err
@@ -241,7 +249,7 @@ func (t *tending) stack(ctx context.Context, b *batch, e *loaded) (added bool, _
 // blame narrows down whose fault it is that a batch was refused, as when two changes make a tree that cannot be checked out.
 func (t *tending) blame(members []*entry, onto string, err error) error {
 	switch {
-	case !isVerdict(err) || lostRace(err):
+	case !isVerdict(err), lostRace(err), push.ReasonOf(err) == push.Incomplete:
 		return err
 	case len(members) == 1 && onto == t.queue.Branch:
 		return members[0].dropIfRefused(err)

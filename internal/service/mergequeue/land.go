@@ -24,6 +24,8 @@
 //	admit.go      store a change
 //	schedule.go   decide what to test, land and drop
 //	tend.go       read a queue, and do as was decided
+//	judge.go      end the changes that may wait no longer
+//	withdraw.go   end one at its author's request
 //	branch.go     find what the branch has, or had, of a change
 //	candidate.go  make the commits that are to be tested
 //	run.go        find a shard's queues, and keep tending them

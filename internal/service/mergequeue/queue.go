@@ -264,7 +264,8 @@ func (l *Lander) landAll(waiters []*waiter) {
 // conclude reports whether a waiter's result is final, given what became of its batch.
 func (w *waiter) conclude(batchErr error) bool {
 	// A conflict may have been with a change that did not land after all. A cost is the change's own.
-	if batchErr != nil && !errors.Is(w.result.Err, w.allowance().spent) {
+	overran := errors.Is(w.result.Err, w.allowance().spent) || errors.Is(w.result.Err, w.allowance().late)
+	if batchErr != nil && !overran {
 		inSwap := w.result.Err == nil
 		w.result, w.inDoubt = push.Result{Err: batchErr}, w.inDoubt || inSwap && inDoubt(batchErr)
 	}
@@ -273,7 +274,8 @@ func (w *waiter) conclude(batchErr error) bool {
 		return true
 	case w.ctx.Err() != nil:
 		w.inDoubt = true
-	case lostRace(err) && !errors.Is(err, errNotOnto):
+	case overran, errors.Is(err, errNotOnto):
+	case lostRace(err):
 		return false
 	case push.ReasonOf(err) == "" && w.failures < maxFailures:
 		w.failures++

@@ -15,6 +15,7 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -200,6 +201,20 @@ func TestACredentialsSecondBombNeverEntersTheQueue(t *testing.T) {
 	}
 	s.lander.queues.changes = 0
 	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+}
+
+func TestAMergeThatRunsOutOfTimeIsToBeTriedAgain(t *testing.T) {
+	shrink(t)
+	s, slow := armed(t)
+	largeAllowance.workBytes, largeAllowance.timeout = 1<<60, 0
+	warmUpAllowance = largeAllowance
+	slow.Recheck = func(context.Context, int64) (*cluster.State, error) { return s.State(), nil }
+	for _, required := range [][]cluster.Check{nil, {{Name: "ci"}}} {
+		s.Repo.Rules[0].Checks = required
+		if err := s.lander.Land(t.Context(), slow, Rebase, func() {}).Err; push.ReasonOf(err) != push.Busy {
+			t.Errorf("with the checks %v it got %v", required, err)
+		}
+	}
 }
 
 func TestAMergeEndsWhenItsSenderLeaves(t *testing.T) {

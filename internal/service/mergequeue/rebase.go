@@ -53,6 +53,7 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 	l := &landing{batch: b, tip: b.tip, mustCopy: c.mustCopy, became: map[object.ID]object.ID{}}
 	done, err := l.sort(ctx, c)
 	if err == nil {
+		b.offered = l.sent[len(l.sent)-1]
 		err = l.findOriginals(ctx)
 	}
 	switch {

@@ -3,6 +3,7 @@ package mergequeue
 import (
 	"slices"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 )
@@ -29,13 +30,16 @@ type entry struct {
 	// tested is the verdict on its candidate, which is a failure if that has timedOut. approved is that on its commits.
 	tested, approved checks.Status
 	timedOut         bool
-	// gone says that its candidate's ref has been deleted.
+	// gone says that its candidate's ref has been deleted, or needs a pack that is lost.
 	gone bool
+	// changed says that its record is out of date. unread says why it cannot be judged.
+	changed bool
+	unread  error
 }
 
 // assign gives a change a new candidate, in which it has a place and became some commit.
-func (e *entry) assign(made *checks.Candidate, place int, became object.ID) {
-	e.Candidate, e.Place, e.Became = made, place, became
+func (e *entry) assign(repo *cluster.Repo, made *checks.Candidate, place int, became object.ID) {
+	e.Candidate, e.Place, e.Became, e.Run = made, place, became, checks.NewRun(repo, e.Branch)
 	e.tested, e.timedOut, e.gone = checks.Status{State: checks.Pending}, false, false
 }
 

@@ -3,12 +3,10 @@ package mergequeue
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/checks"
@@ -29,34 +27,49 @@ type tending struct {
 	// state is the catalog that the whole round goes by. The shard refuses its writes if the rules have changed since.
 	state *cluster.State
 	repo  *cluster.Repo
-	// listed are the queue's refs, as of before its records were read. acted is set once the round has changed anything.
-	listed map[string]object.ID
-	acted  bool
+	// listed are the queue's refs, as of before its records were read. unlisted says why it may have more.
+	listed   map[string]object.ID
+	unlisted error
+	// unread are the changes that sit the round out.
+	unread []*entry
+	// acted is set once the round has changed anything, and landed once it has moved the branch.
+	acted, landed bool
 }
 
 // errClosed ends the rounds of a queue that has nothing left.
 var errClosed = errors.New("the queue is closed")
 
-// tend does one round, and reports whether that changed anything.
-func (l *Lander) tend(ctx context.Context, repo cluster.RepoID, branch string) (acted bool, _ error) {
-	t := &tending{Lander: l, listed: map[string]object.ID{}}
-	t.queue = checks.Queue{DB: l.config.Store.RefDB, Repo: repo, Branch: branch, Permit: t.permit}
-	err := t.round(ctx)
-	return t.acted, err
+// tend lands what it can and then makes candidates, and reports whether that changed anything. A landing ends its round, and
+// is followed by one that lands nothing. So neither landings nor merges can starve the other.
+func (l *Lander) tend(ctx context.Context, repo cluster.RepoID, branch string) (acted bool, err error) {
+	for _, mayLand := range []bool{true, false} {
+		t := &tending{Lander: l, listed: map[string]object.ID{}}
+		t.queue = checks.Queue{DB: l.config.Store.RefDB, Repo: repo, Branch: branch, Permit: t.permit}
+		err = t.round(ctx, mayLand)
+		err = errors.Join(err, t.unlisted)
+		if len(t.unread) > 0 {
+			err = errors.Join(err, t.unread[0].unread)
+		}
+		acted = acted || t.acted
+		if !t.landed {
+			break
+		}
+	}
+	return acted, err
 }
 
-func (t *tending) round(ctx context.Context) error {
+func (t *tending) round(ctx context.Context, mayLand bool) error {
 	changes, err := t.read(ctx)
 	switch {
 	case err != nil:
 		return err
-	case len(changes)+len(t.listed) == 0:
+	case len(changes)+len(t.listed) == 0 && t.unlisted == nil:
 		return errors.Join(errClosed, t.queue.Close(ctx)) // If the head stays, the queue is found again.
 	case !t.queue.IsOpen():
 		t.acted = true
 		return t.queue.Open(ctx)
 	}
-	branch, err := t.viewBranch(ctx, t.repo, t.queue.Branch)
+	branch, err := t.viewBranch(ctx, t.repo, &t.queue)
 	if err != nil {
 		return err
 	}
@@ -65,7 +78,16 @@ func (t *tending) round(ctx context.Context) error {
 		return err
 	}
 	p := schedule(branch.Tip, entries)
-	litter := t.litter(changes, p.chain)
+	if mayLand {
+		if err = t.land(ctx, p.chain[:p.landing]); t.landed {
+			return nil
+		}
+	}
+	return errors.Join(err, t.advance(ctx, branch.Tip, entries, p, t.litter(changes, p.chain)))
+}
+
+// advance does all of a plan but its landing.
+func (t *tending) advance(ctx context.Context, tip object.ID, entries []*entry, p plan, litter []protocol.Update) error {
 	for _, e := range p.failed {
 		e.dropFailed()
 	}
@@ -78,19 +100,17 @@ func (t *tending) round(ctx context.Context) error {
 	var sweeping panics.Group
 	sweeping.Go(func() error { return t.sweep(ctx, litter) })
 	t.acted = t.acted || len(litter) > 0
-	// The landing comes last, since it writes the head. No other failure holds it up.
-	return errors.Join(t.testEachAlone(ctx, p.untested), t.addLinks(ctx, branch.Tip, entries), t.land(ctx, p.chain[:p.landing]), sweeping.Wait())
+	return errors.Join(t.addLinks(ctx, tip, entries), t.testEachAlone(ctx, p.untested), sweeping.Wait())
 }
 
 // read lists the queue's refs, reads its changes, and finds a catalog that knows of all their credentials.
 func (t *tending) read(ctx context.Context) ([]*checks.Change, error) {
 	for _, namespace := range []string{cluster.CandidatePrefix, cluster.EnqueuedPrefix} {
 		folder := queueFolder(namespace, t.queue.Branch)
-		for tip, err := range t.queue.DB.List(ctx, refstore.Range{Repo: t.queue.Repo, Prefix: folder}) {
+		for tip, err := range t.queue.DB.List(ctx, refstore.Range{Repo: t.queue.Repo, Prefix: folder, Partial: true}) {
 			if err != nil {
-				return nil, err
-			}
-			if cluster.MadeByQueue(tip.Ref) && !strings.Contains(tip.Ref[len(folder):], "/") {
+				t.unlisted = err
+			} else if cluster.MadeByQueue(tip.Ref) && !strings.Contains(tip.Ref[len(folder):], "/") {
 				t.listed[tip.Ref] = tip.ID
 			}
 		}
@@ -111,99 +131,6 @@ func (t *tending) permit(_ context.Context, watermark int64) (int64, error) {
 		return 0, refdb.ErrOutdated
 	}
 	return t.state.Revision, nil
-}
-
-// judge ends the changes that may wait no longer, and returns the others with what has been reported of them.
-func (t *tending) judge(ctx context.Context, branch *branchView, changes []*checks.Change) (entries []*entry, _ error) {
-	var ended []*checks.Change
-	for _, c := range changes {
-		if c.Stage == checks.Waiting {
-			if err := branch.dropIfUndoes(ctx, c, t.queue.DiscardsSince(c)); err != nil {
-				return nil, err
-			}
-		}
-		switch {
-		case c.Unsettled(), c.Stage == checks.Dropped:
-			ended = append(ended, c)
-		case c.Stage == checks.Waiting:
-			entries = append(entries, &entry{Change: c})
-		case clock.Since(c.Queued) > 2*landWithin: // Its push has given up.
-			c.Stage, ended = "", append(ended, c)
-		}
-	}
-	if err := errors.Join(t.readVerdicts(ctx, entries), t.findGone(ctx, entries)); err != nil {
-		return nil, err
-	}
-	revoked := t.resolveCredentials(ctx, entries)
-	entries = slices.DeleteFunc(entries, func(e *entry) bool {
-		switch refusal := push.MayPush(t.repo, e.Branch, e.Pusher); {
-		case refusal != nil:
-			e.Drop(checks.Refused, "%v", refusal)
-		case revoked[e]:
-			e.Drop(checks.Refused, "%v", errRevoked)
-		case e.approved.State.Failed():
-			e.Drop(checks.Rejected, "%s", describe(e.approved))
-		case clock.Since(e.Queued) > checks.Lifetime:
-			e.Drop(checks.TimedOut, "it had not landed after %v", checks.Lifetime)
-		default:
-			return false
-		}
-		ended = append(ended, e.Change)
-		return true
-	})
-	if err := t.save(ctx, ended); err != nil {
-		return nil, err
-	}
-	return entries, t.queue.ForgetDiscards(ctx)
-}
-
-// readVerdicts goes by the rule as it is now, whatever it was when each change came.
-func (t *tending) readVerdicts(ctx context.Context, entries []*entry) error {
-	rule := t.repo.RuleFor(t.queue.Branch)
-	reports, err := t.queue.Reports(ctx, rule, changesOf(entries))
-	for i, report := range reports {
-		e := entries[i]
-		e.tested, e.approved = report.Tests.Verdict(), report.Approvals.Verdict()
-		if e.tested.State == checks.Pending && clock.Since(e.Candidate.Made) > rule.Patience() {
-			e.tested.State, e.timedOut = checks.Failure, true
-		}
-	}
-	return err
-}
-
-// findGone notes which candidates have no ref. One that was not listed may have been made since.
-func (t *tending) findGone(ctx context.Context, entries []*entry) error {
-	var unlisted []*entry
-	var refs []string
-	for _, e := range entries {
-		if e.Candidate != nil && t.listed[e.Candidate.Ref].IsZero() {
-			unlisted, refs = append(unlisted, e), append(refs, e.Candidate.Ref)
-		}
-	}
-	for i, tip := range t.queue.DB.Tips(ctx, t.repo.ID, refs) {
-		if tip.Err != nil {
-			return tip.Err
-		}
-		unlisted[i].gone = tip.ID.IsZero()
-	}
-	return nil
-}
-
-// describe tells an author of a status that is a failure.
-func describe(s checks.Status) string {
-	return strings.TrimSpace(fmt.Sprintf("the check %q failed on %s. %s %s", s.Name, s.Commit, printable(s.Description), printable(s.URL)))
-}
-
-func (e *entry) dropFailed() {
-	switch {
-	case e.timedOut:
-		e.Drop(checks.TimedOut, "the check %q timed out on %s", e.tested.Name, e.tested.Commit)
-	case e.PassedOn.IsZero() || e.PassedOn == e.Candidate.Base:
-		e.Drop(checks.Failed, "%s", describe(e.tested))
-	default:
-		e.Drop(checks.FailedTogether, "it passed alone, but fails together with what has landed since (git log %s..%s): %s",
-			e.PassedOn, e.Candidate.Base, describe(e.tested))
-	}
 }
 
 func changesOf(entries []*entry) []*checks.Change {
@@ -273,7 +200,7 @@ func (t *tending) land(ctx context.Context, links []link) error {
 	}
 	err := t.config.Pusher.Push(ctx, req)[0].Err
 	if err == nil {
-		t.acted = true
+		t.acted, t.landed = true, true
 		swaps.Inc()
 	}
 	return err
@@ -300,6 +227,11 @@ func (t *tending) litter(changes []*checks.Change, chain []link) (deletions []pr
 		needed[c.Ref] = c.Stage == checks.Waiting || c.Stage == checks.Arriving
 		if needed[c.Ref] && c.Alone() {
 			needed[c.Candidate.Ref] = true
+		}
+	}
+	for _, e := range t.unread {
+		if e.Candidate != nil {
+			needed[e.Candidate.Ref] = true
 		}
 	}
 	for ref, tip := range t.listed {

@@ -1,0 +1,45 @@
+package mergequeue
+
+import (
+	"context"
+	"errors"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// Withdraw drops the change that find has just read from a queue, and returns it as it has ended, which may be by landing.
+func (l *Lander) Withdraw(
+	ctx context.Context, repo *cluster.Repo, by string, find func() (*checks.Queue, *checks.Change, error),
+) (ended *checks.Change, _ error) {
+	var inDoubt *checks.Change
+	err := checks.Retry(ctx, func() error {
+		q, c, err := find()
+		if err != nil {
+			return err
+		}
+		ended = c
+		if inDoubt != nil && c.Ref != inDoubt.Ref { // It has been pushed again, and this request is not for that push.
+			ended = inDoubt
+		}
+		if ended.Stage != checks.Waiting {
+			return nil
+		}
+		branch, err := l.viewBranch(ctx, repo, q)
+		if err == nil {
+			err = branch.landIfThere(ctx, c)
+		}
+		if err != nil {
+			return err
+		}
+		if c.Stage == checks.Waiting {
+			c.Drop(checks.Withdrawn, "it was withdrawn by %s", by)
+		}
+		if err = q.Save(ctx, c); errors.Is(err, refstore.ErrUnknown) {
+			inDoubt = c
+		}
+		return err
+	})
+	return ended, err
+}

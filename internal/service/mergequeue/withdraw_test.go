@@ -1,0 +1,36 @@
+package mergequeue
+
+import (
+	"testing"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+)
+
+func (s *checkedSite) withdrawThrough(l *Lander, tip object.ID) (*checks.Change, error) {
+	return l.Withdraw(s.t.Context(), s.Repo, "author", func() (*checks.Queue, *checks.Change, error) {
+		q := &checks.Queue{DB: l.config.Store.RefDB, Repo: s.Repo.ID, Branch: pushtest.Trunk}
+		c, err := q.Find(s.t.Context(), tip)
+		return q, c, err
+	})
+}
+
+func TestAChangeThatItsBranchHasIsNotWithdrawn(t *testing.T) {
+	s := newCheckedSite(t)
+	lower := s.propose(files{"b": "b"})
+	s.force(s.git.Commit(files{"c": "c"}, lower))
+	if c, err := s.withdrawThrough(s.lander, lower); err != nil || c.Stage != checks.Landed {
+		t.Errorf("the change is %+v: %v", c, err)
+	}
+}
+
+func TestAWithdrawalThatLosesAReplySparesALaterPush(t *testing.T) {
+	s := newCheckedSite(t)
+	tip := s.propose(files{"b": "b"})
+	gateway := s.losingOneReply(s.isAt(tip, checks.Dropped), func() { s.enqueue(tip, Rebase) })
+	if c, err := s.withdrawThrough(gateway, tip); err != nil || c.Reason != checks.Withdrawn {
+		t.Errorf("the change is %+v: %v", c, err)
+	}
+	s.wantEnd(tip, checks.Waiting, "")
+}
