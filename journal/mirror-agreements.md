@@ -12,13 +12,27 @@ So the mirror [undid the old server's work](bugs/mirror-undoes-old-servers-push.
 The first plan let ancestry decide whenever both sides had moved. That [brings back a commit that one side dropped](bugs/mirror-undoes-rewind-when-old-server-moves.md), so such a ref is held.
 
 **Whose word counts.** A writer who could set trunk's agreement to the old server's newest tip would have the mirror force that server back.
-To accept only the ref's present tip would refuse the mirror's own record whenever a push came just after. So administrators share one set, and any other credential has its own.
+To accept only the ref's present tip would refuse the mirror's own record whenever a push came just after. At first each credential had its own set, and one [missed what was done under another](bugs/mirror-goes-by-a-stale-agreement.md).
+Now all share one note, which names its witnesses. It is *in doubt* for a caller unless that caller or an administrator is among them.
+
+**A difference is not a wish.** The first version forced or deleted whatever had stayed at the agreed tip. That was the wrong guess: a [recovery here](bugs/mirror-spreads-a-recoverys-loss.md)
+and a [restore there](bugs/mirror-forces-a-trunk-that-was-made-here.md) look the same as a force-push.
+
+| Evidence for forcing there | Why, or why not (all reasoned) |
+|---|---|
+| The log alone | It does not say that the change has gone out. |
+| The agreement alone | It is in another shard than its ref, and is written later. |
+| The times of the two records | A push can come between a listing and the agreement's write. |
+| **An agreement that is not in doubt, and the log's entry** | Chosen. With an empty log, a live ref's record stands in for the entry, and a deletion is held. |
+
+The old server gives no such evidence. So a ref that was made or last pushed to here takes only fast-forwards, and a branch that is merged and deleted there is named until someone deletes it here.
 
 **Order.** Agreements are read before the listings. Read after, a rival mirror's newer agreement would make the old server's earlier tip look like a force-push.
 
 **With no agreement** nothing is forced or deleted there, and the log can only hold a ref. That covers format 3, the first round after it, and a restored repository.
 Backups leave agreements out on purpose: one that was newer than its saved ref would force the old server back.
 
-**What is left.** A crash between a push out and its record sends that change again, if the old server takes it back before the next round.
+**What is left.** A restore of the old server is followed for refs that came from it, and that the mirror moved last. With no ref log, a crash just after an inward
+update leaves a stale agreement, which forces the old server if that returns to the very tip and someone pushes here, both before the next round.
 
-**Costs,** by count. Each round reads one page for each 1,000 mirrored refs, and makes one more write for each ref that it moves.
+**Costs,** by count. Each round reads one page for each 1,000 mirrored refs. It makes one more write for each ref that comes in, two for each that goes out, and a dry run of each push out.

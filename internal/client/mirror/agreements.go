@@ -3,33 +3,36 @@ package mirror
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/server/api"
 )
 
 // A ref's agreement is the last tip that it had on both sides, like the base of a merge: a side has moved only if it has left
-// that tip. The cluster keeps it until both sides lack the ref.
+// that tip. The cluster keeps it until both sides lack the ref. It does not show that anyone meant a move: a side may have
+// lost data, or the mirror may have made the move itself.
 
 func (r *round) agreements() string { return "/agreements/" + r.remote.user(defaultUser) }
 
 // readAgreements must come before the listings. Beside a newer agreement, which a rival mirror may make, an old tip would pass for a move.
 func (r *round) readAgreements(ctx context.Context) error {
-	r.agreed = map[string]object.ID{}
+	r.agreed = map[string]api.Agreement{}
 	for after := ""; ; {
-		var page api.Refs
+		var page api.Agreements
 		path := api.RepoPath(r.Repo, r.agreements()+"/refs?limit=1000&after="+url.QueryEscape(after))
-		if err := r.Client.Do(ctx, http.MethodGet, path, nil, &page); api.IsNotFound(err) {
-			return errors.Join(errors.New("the node may run an earlier release than this command; if so, upgrade it first"), err)
+		if err := r.Client.Do(ctx, http.MethodGet, path, nil, &page); errors.Is(err, api.ErrNotTheAPI) {
+			return fmt.Errorf("%s lists no agreements for a mirror; if it runs an earlier release than this command, upgrade it first", r.Client.URL)
 		} else if err != nil {
 			return err
 		}
-		for _, ref := range page.Refs {
-			r.agreed[ref.Ref] = ref.ID
+		r.recovered = page.Recovered
+		for _, agreement := range page.Agreements {
+			r.agreed[agreement.Ref] = agreement
 		}
 		if after = page.Next; after == "" {
 			return nil
@@ -37,10 +40,11 @@ func (r *round) readAgreements(ctx context.Context) error {
 	}
 }
 
-// foundEqual returns the refs that were listed alike by both sides, and not at their agreement.
+// foundEqual returns the refs that were listed alike by both sides, and that have no sure agreement on that tip.
 func (r *round) foundEqual() (equal []api.Update) {
 	for ref, tip := range r.there {
-		if r.here[ref] == tip && r.agreed[ref] != tip {
+		isAgreed := r.agreed[ref].ID == tip && !r.agreed[ref].InDoubt
+		if r.here[ref] == tip && !isAgreed {
 			equal = append(equal, api.Update{Ref: ref, New: tip})
 		}
 	}
@@ -54,22 +58,32 @@ func (r *round) foundEqual() (equal []api.Update) {
 
 // agree records that both sides have had the new tips of some updates.
 func (r *round) agree(ctx context.Context, updates []api.Update) error {
+	_, err := r.swapAgreements(ctx, updates, false)
+	return err
+}
+
+// swapAgreements returns the refs whose agreements it did not change: a rival mirror came first, or they are outside the token's grant.
+func (r *round) swapAgreements(ctx context.Context, updates []api.Update, sending bool) (refused []string, _ error) {
+	var mu sync.Mutex
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(ReadsAtOnce)
 	for _, u := range updates {
 		writes.Go(func() error {
-			swap := api.Swap{Old: r.agreed[u.Ref], New: u.New}
+			swap := api.AgreementSwap{Swap: api.Swap{Old: r.agreed[u.Ref].ID, New: u.New}, Recovered: r.recovered, Sending: sending}
 			err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, r.agreements(), u.Ref), swap, &api.Update{})
-			if status := statusOf(err); status == http.StatusConflict || status == http.StatusForbidden {
-				return nil // A rival mirror came first, or the ref is outside the token's grant.
+			if status := statusOf(err); status != http.StatusConflict && status != http.StatusForbidden {
+				return err
 			}
-			return err
+			mu.Lock()
+			defer mu.Unlock()
+			refused = append(refused, u.Ref)
+			return nil
 		})
 	}
-	if err := writes.Wait(); statusOf(err) != http.StatusPreconditionFailed {
-		return err
+	if err := writes.Wait(); statusOf(err) != http.StatusPreconditionFailed || sending {
+		return refused, err
 	}
-	return nil // The cluster's upgrade is unfinished. Without agreements, nothing is forced or deleted there.
+	return nil, nil // The cluster's upgrade is unfinished. Without agreements, nothing is forced or deleted there.
 }
 
 func statusOf(err error) int {

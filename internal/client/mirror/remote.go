@@ -191,18 +191,21 @@ func isBranch(ref string) bool { return strings.HasPrefix(ref, "refs/heads/") }
 
 func isMirrored(ref string) bool { return isBranch(ref) || strings.HasPrefix(ref, "refs/tags/") }
 
+const unreported = "the other server did not say whether it took the push"
+
 // push makes each update only if its ref is still where it was listed. One counts as made only if the server says so.
-func (r remote) push(ctx context.Context, git *importer.Source, updates []protocol.Update) (importer.Rejections, error) {
+func (r remote) push(ctx context.Context, git *importer.Source, updates []protocol.Update, flags ...string) (importer.Rejections, error) {
 	rejected := importer.Rejections{}
 	args := []string{"push", "--porcelain", "--no-verify", "--no-follow-tags", "--no-recurse-submodules", r.url}
+	args = append(args, flags...)
 	for _, u := range updates {
 		args = append(args, "--force-with-lease="+u.Ref+":"+idOrNothing(u.Old), idOrNothing(u.New)+":"+u.Ref)
-		rejected[u.Ref] = "the other server did not say whether it took the push"
+		rejected[u.Ref] = unreported
 	}
 	lines, err := git.Git(ctx, r.env(), "", args...)
 	for _, line := range lines {
 		fields := strings.SplitN(line, "\t", 3)
-		if len(fields) < 3 {
+		if len(fields) < 3 || strings.HasPrefix(fields[2], "[remote failure]") { // That is Git's word for no report.
 			continue
 		}
 		if _, ref, _ := strings.Cut(fields[1], ":"); fields[0] == "!" {

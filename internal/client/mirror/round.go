@@ -12,6 +12,7 @@ import (
 
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/client/lfscopy"
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/server/api"
@@ -23,8 +24,12 @@ type round struct {
 	// target is the repository here. Only in a dry run may it not exist.
 	target importer.Target
 	exists bool
-	// here and there are the listings, and agreed has the agreements as they were before those.
-	here, there, agreed map[string]object.ID
+	// here and there are the listings. isEmptyThere says that the latter has no branch.
+	here, there  map[string]object.ID
+	isEmptyThere bool
+	// agreed has the agreements as they were before the listings, and recovered is the epoch of the last recovery then.
+	agreed    map[string]api.Agreement
+	recovered cluster.Epoch
 	links
 	report Report
 }
@@ -38,8 +43,7 @@ func (r *round) run(ctx context.Context) error {
 		return err
 	}
 	in, out := r.sort(found)
-	isEmpty := !slices.ContainsFunc(slices.Collect(maps.Keys(r.there)), isBranch)
-	if isEmpty && slices.ContainsFunc(in, isDeletion) {
+	if r.isEmptyThere && slices.ContainsFunc(in, isDeletion) {
 		return fmt.Errorf("%s lists no branch, which is more likely a fault than their deletion, so nothing was changed", r.remote.url)
 	}
 	r.report.Behind += len(in) + len(out)
@@ -77,6 +81,7 @@ func (r *round) list(ctx context.Context) error {
 	if r.there, r.links, err = r.remote.list(ctx, r.cache); err != nil {
 		return err
 	}
+	r.isEmptyThere = !slices.ContainsFunc(slices.Collect(maps.Keys(r.there)), isBranch)
 	isNew := !r.ready && r.here[repo.Trunk].IsZero()
 	if isNew && !r.DryRun {
 		if repo, err = importer.ReadyRepo(ctx, r.Client, r.Repo, &importer.Source{Head: r.head}); err != nil {
@@ -88,8 +93,8 @@ func (r *round) list(ctx context.Context) error {
 	r.target.User, r.target.Mirrors = r.User, true
 	maps.DeleteFunc(r.ignored, func(ref string, tip object.ID) bool {
 		isOnlyHere := !r.here[ref].IsZero() && r.there[ref].IsZero()
-		hasNewWork := r.chooses(ref) && r.here[ref] != tip
-		return !isOnlyHere || hasNewWork
+		isDue := r.chooses(ref) && (r.here[ref] != tip || r.isEmptyThere)
+		return !isOnlyHere || isDue
 	})
 	return nil
 }
@@ -109,6 +114,11 @@ func (r *round) sort(found []*difference) (in, out []protocol.Update) {
 		default:
 			r.report.Held = append(r.report.Held, Held{d.ref, string(verdict)})
 			r.report.Behind++
+		}
+	}
+	for _, ref := range slices.Sorted(maps.Keys(r.ignored)) {
+		if r.chooses(ref) {
+			r.report.Held = append(r.report.Held, Held{ref, string(deletedThere)})
 		}
 	}
 	return in, out
@@ -193,22 +203,4 @@ func (r *round) followRenamedTrunk(ctx context.Context, deletions []protocol.Upd
 		return
 	}
 	r.progress.Tell(r.head + " is now trunk")
-}
-
-func (r *round) pushOut(ctx context.Context, updates []protocol.Update) error {
-	if err := r.copyLFS(ctx, lfscopy.Relay.Out, updates, r.there); err != nil {
-		return err
-	}
-	for some := range slices.Chunk(updates, maxPushedRefs) {
-		rejected, err := r.remote.push(ctx, r.cache.Source, some)
-		if err != nil {
-			return err
-		}
-		made := r.note(nil, some, rejected)
-		r.report.Out = append(r.report.Out, made...)
-		if err := r.agree(ctx, made); err != nil {
-			return err
-		}
-	}
-	return nil
 }

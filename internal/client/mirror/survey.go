@@ -29,10 +29,11 @@ type difference struct {
 func (r *round) survey(ctx context.Context) ([]*difference, error) {
 	var found []*difference
 	note := func(ref string) {
-		d := &difference{ref: ref, here: r.here[ref], there: r.there[ref], agreed: r.agreed[ref]}
+		d := &difference{ref: ref, here: r.here[ref], there: r.there[ref], agreed: r.agreed[ref].ID}
+		d.inDoubt, d.isTrunk = r.agreed[ref].InDoubt, ref == r.target.Trunk
 		d.existsHere, d.existsThere = !d.here.IsZero(), !d.there.IsZero()
 		d.stillHere, d.stillThere = d.existsHere && d.here == d.agreed, d.existsThere && d.there == d.agreed
-		d.chosen, d.symbolic = r.chooses(ref), r.aliases[ref]
+		d.chosen, d.symbolic, d.emptyThere = r.chooses(ref), r.aliases[ref], r.isEmptyThere
 		found = append(found, d)
 	}
 	for ref, id := range r.there {
@@ -66,35 +67,29 @@ func (m *Mirror) chooses(ref string) bool {
 	return slices.ContainsFunc(m.Push, func(p cluster.Pattern) bool { return p.Match(ref) })
 }
 
-// suspectAliases marks each branch that shares its tip there with a branch which is not to change likewise, and so for tags.
+// suspectAliases marks each ref that shares its tip there with a ref which is not to change likewise.
 func (r *round) suspectAliases(found []*difference) {
-	type twins struct {
-		areBranches bool
-		tip         object.ID
-	}
-	type move struct {
-		twins
-		to object.ID
-	}
-	moveOf := func(d *difference) move { return move{twins{isBranch(d.ref), d.there}, d.here} }
-	sharing, moving := map[twins]int{}, map[move]int{}
-	for ref, tip := range r.there {
-		sharing[twins{isBranch(ref), tip}]++
+	type move struct{ from, to object.ID }
+	sharing, moving := map[object.ID]int{}, map[move]int{}
+	for _, tip := range r.there {
+		sharing[tip]++
 	}
 	for _, d := range found {
 		if byWhoMoved(d.facts) == pushOut {
-			moving[moveOf(d)]++
+			moving[move{d.there, d.here}]++
 		}
 	}
 	for _, d := range found {
-		m := moveOf(d)
-		d.mayBeSymbolic = sharing[m.twins] > max(moving[m], 1)
+		d.mayBeSymbolic = sharing[d.there] > max(moving[move{d.there, d.here}], 1)
 	}
 }
 
 // readRecords learns from the cluster who made a ref, and who moved it last.
 func (r *round) readRecords(ctx context.Context, d *difference) error {
 	if !d.existsHere {
+		if d.stillThere && d.chosen {
+			return r.readLog(ctx, d)
+		}
 		return nil
 	}
 	var record api.Ref
@@ -102,23 +97,39 @@ func (r *round) readRecords(ctx context.Context, d *difference) error {
 		return err
 	}
 	d.moving, d.mirrored = record.ID != d.here, r.isOwn(record.Pusher) || record.ID.IsZero()
-	isShared := d.ref == r.target.Trunk || byAnImport.MatchString(record.Creator)
-	d.followed = r.isOwn(record.Creator) || isShared && d.existsThere
-	if isUndecided := !d.mirrored && d.existsThere && d.agreed.IsZero(); !isUndecided {
+	isImported := byAnImport.MatchString(record.Creator)
+	d.followed = r.isOwn(record.Creator) || d.existsThere && (d.isTrunk || isImported)
+	d.madeHere = record.Creator != "" && !r.isOwn(record.Creator) && !isImported
+	isUnmoved := d.mirrored || d.stillHere && !d.inDoubt
+	if isUnmoved || !d.existsThere {
 		return nil
 	}
+	return r.readLog(ctx, d)
+}
+
+// readLog looks for the update that took the ref here off the tip that is there. An entry is written by its update's own swap, so
+// a recovery that loses either loses both.
+func (r *round) readLog(ctx context.Context, d *difference) error {
 	var log api.Log
 	if err := r.Client.Do(ctx, http.MethodGet, api.RefPath(r.Repo, "/log", d.ref)+"?limit=1000", nil, &log); err != nil {
 		return err
 	}
-	for _, e := range log.Entries {
-		if r.isOwn(e.Pusher) {
-			break // That settled all that is older.
+	if len(log.Entries) == 0 { // It is off, or has expired. The ref's record still shows that a person moved it.
+		d.replacedHere = d.existsHere && d.stillThere && !d.inDoubt
+	}
+	for i, e := range log.Entries {
+		if r.isOwn(e.Pusher) || e.Pusher == expiry {
+			d.mirrored = i == 0 && !d.existsHere && e.New.IsZero()
+			d.rewound = d.stillThere && !d.replacedHere && !e.New.IsZero() // The agreement missed a tip that came from there.
+			break                                                          // That settled all that is older.
 		}
 		d.replacedHere = d.replacedHere || e.Old == d.there
 	}
 	return nil
 }
+
+// expiry is the pusher that deletes a ref at the end of its time to live.
+const expiry = "expiry"
 
 var byAnImport = regexp.MustCompile(":" + importer.User + `(-[0-9a-f]{8})?$`)
 
@@ -136,7 +147,7 @@ func (r *round) compareHistories(ctx context.Context, found []*difference) error
 	here, there := map[string]object.ID{}, map[string]object.ID{}
 	for _, d := range found {
 		there[d.ref] = d.there
-		mayBePushedOut := d.chosen && !d.mirrored
+		mayBePushedOut := d.chosen && !d.isTheirs()
 		if d.existsThere || mayBePushedOut {
 			here[d.ref] = d.here
 		}
@@ -157,15 +168,20 @@ func (r *round) compareHistories(ctx context.Context, found []*difference) error
 	defer history.Close()
 	for _, d := range found {
 		isOnBothSides := d.existsHere && d.existsThere
-		if isOnBothSides && isBranch(d.ref) && !d.mirrored {
-			straddle := func(later, earlier object.ID) bool {
-				return !d.agreed.IsZero() && history.Reaches(ctx, later, d.agreed) && history.Reaches(ctx, d.agreed, earlier)
+		if !isOnBothSides || !isBranch(d.ref) || d.isTheirs() {
+			continue
+		}
+		wentBack := func(earlier, later object.ID) bool {
+			if d.agreed.IsZero() || earlier == d.agreed || history.Reaches(ctx, earlier, d.agreed) {
+				return false
 			}
-			if d.hereDescends = history.Reaches(ctx, d.here, d.there); d.hereDescends {
-				d.rewound = straddle(d.here, d.there)
-			} else if d.thereDescends = history.Reaches(ctx, d.there, d.here); d.thereDescends {
-				d.rewound = straddle(d.there, d.here)
-			}
+			mergesBoth := history.Reaches(ctx, later, d.agreed) && !history.Reaches(ctx, d.agreed, earlier)
+			return !mergesBoth
+		}
+		if d.hereDescends = history.Reaches(ctx, d.here, d.there); d.hereDescends {
+			d.rewound = d.rewound || wentBack(d.there, d.here)
+		} else if d.thereDescends = history.Reaches(ctx, d.there, d.here); d.thereDescends {
+			d.rewound = wentBack(d.here, d.there)
 		}
 	}
 	return ctx.Err()

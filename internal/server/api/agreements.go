@@ -2,8 +2,10 @@ package api
 
 import (
 	"context"
+	"encoding/binary"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,33 +20,102 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// An agreement is the last tip that a ref had both here and on a mirrored server. The cluster only keeps it, for package mirror.
+// Agreement is the last tip that a ref had both here and on a mirrored server. The cluster only keeps it, for package mirror.
+type Agreement struct {
+	Ref string    `json:"ref"`
+	ID  object.ID `json:"id"`
+	// InDoubt says that the sides may have had another tip since. A mirror has begun to send one, or the cluster has been
+	// recovered, or neither the caller nor an administrator has vouched for this one.
+	InDoubt bool `json:"in_doubt,omitempty"`
+}
+
+// Agreements is a page of them in name order.
+type Agreements struct {
+	Agreements []Agreement `json:"agreements"`
+	Next       string      `json:"next,omitempty"`
+	// Recovered is the epoch of the cluster's last recovery.
+	Recovered cluster.Epoch `json:"recovered"`
+}
+
+// AgreementSwap changes an agreement whose tip is Old. A zero New removes it.
+type AgreementSwap struct {
+	Swap
+	// Recovered is as it was listed, before the caller saw New on both sides.
+	Recovered cluster.Epoch `json:"recovered"`
+	// Sending puts the agreement in doubt. It is refused if the agreement is in doubt already.
+	Sending bool `json:"sending,omitempty"`
+}
 
 // agreementBytes is what an agreement counts as beside its name.
 const agreementBytes = 256
 
 var serverName = regexp.MustCompile(`^[\w.-]{1,40}$`)
 
-// agreements begins the names of the caller's agreements with the server that the path names. A mirror forces and deletes refs
-// on their word. So administrators share theirs, and any other credential has its own.
+// maxWitnesses bounds the credentials that an agreement names.
+const maxWitnesses = 4
+
+// anyAdministrator is a witness whose word counts for every caller. The names of the others are in quotes.
+const anyAdministrator = "admin"
+
+// storedAgreement is a note's body. All credentials share the note, so that none goes by a tip that another has replaced.
+type storedAgreement struct {
+	Tip       object.ID
+	Recovered cluster.Epoch
+	// Witnesses have seen Tip on both sides. There are none while another tip is being sent.
+	Witnesses []string
+}
+
+// encode gives the tip, the epoch, and a line for each witness.
+func (a storedAgreement) encode() []byte {
+	return append(binary.BigEndian.AppendUint64(a.Tip[:], uint64(a.Recovered)), strings.Join(a.Witnesses, "\n")...)
+}
+
+func agreementIn(body []byte) (a storedAgreement) {
+	const epochBytes = 8
+	if rest := body[copy(a.Tip[:], body):]; len(rest) >= epochBytes {
+		a.Recovered = cluster.Epoch(binary.BigEndian.Uint64(rest))
+		a.Witnesses = strings.FieldsFunc(string(rest[epochBytes:]), func(c rune) bool { return c == '\n' })
+	}
+	return a
+}
+
+func (a storedAgreement) isInDoubt(witness string, recovered cluster.Epoch) bool {
+	isVouchedFor := slices.Contains(a.Witnesses, witness) || slices.Contains(a.Witnesses, anyAdministrator)
+	return !isVouchedFor || a.Recovered != recovered
+}
+
+func (a storedAgreement) after(swap AgreementSwap, witness string) storedAgreement {
+	next := storedAgreement{Tip: swap.New, Recovered: swap.Recovered}
+	if swap.Sending {
+		return next
+	}
+	if a.Tip == next.Tip && a.Recovered == next.Recovered {
+		next.Witnesses = a.Witnesses
+	}
+	if !slices.Contains(next.Witnesses, witness) {
+		next.Witnesses = append(next.Witnesses[:min(len(next.Witnesses), maxWitnesses-1)], witness)
+	}
+	return next
+}
+
+func (r request) witness() string {
+	if r.Who.Access == auth.Admin {
+		return anyAdministrator
+	}
+	return strconv.Quote(r.Who.Name)
+}
+
+// agreements begins the names of the agreements with the server that the path names.
 func (r request) agreements() (prefix string, _ error) {
-	server, keeper := r.http.PathValue("server"), "admin"
+	server := r.http.PathValue("server")
 	if !serverName.MatchString(server) {
 		return "", invalid("a server's name is up to 40 letters, digits, dots, dashes and underscores")
 	}
-	if r.Who.Access != auth.Admin {
-		keeper = strconv.Quote(r.Who.Name)
-	}
-	return server + " " + keeper + " ", nil
+	return server + " ", nil
 }
 
-func agreedTip(note *refdb.Record) (tip object.ID) {
-	copy(tip[:], note.Body)
-	return tip
-}
-
-func (s *server) listAgreements(ctx context.Context, r request) (Refs, error) {
-	page := Refs{Refs: []Ref{}}
+func (s *server) listAgreements(ctx context.Context, r request) (Agreements, error) {
+	page := Agreements{Agreements: []Agreement{}, Recovered: s.ObjectDB.RefDB.Recovered()}
 	limit, err := r.limit()
 	if err != nil {
 		return page, err
@@ -58,17 +129,19 @@ func (s *server) listAgreements(ctx context.Context, r request) (Refs, error) {
 		if err != nil {
 			return page, err
 		}
-		if len(page.Refs) == limit {
-			page.Next = page.Refs[limit-1].Ref
+		if len(page.Agreements) == limit {
+			page.Next = page.Agreements[limit-1].Ref
 			break
 		}
-		page.Refs = append(page.Refs, Ref{Ref: strings.TrimPrefix(note.Key.Name, prefix), ID: agreedTip(note)})
+		stored := agreementIn(note.Body)
+		ref := strings.TrimPrefix(note.Key.Name, prefix)
+		page.Agreements = append(page.Agreements, Agreement{ref, stored.Tip, stored.isInDoubt(r.witness(), page.Recovered)})
 	}
 	return page, nil
 }
 
 func (s *server) swapAgreement(ctx context.Context, r request) (Update, error) {
-	var asked Swap
+	var asked AgreementSwap
 	if err := r.decode(&asked); err != nil {
 		return Update{}, err
 	}
@@ -91,15 +164,23 @@ func (s *server) swapAgreement(ctx context.Context, r request) (Update, error) {
 	}
 	return Update{r.ref(), asked.Old, asked.New}, checks.Retry(ctx, func() error {
 		notes, err := s.ObjectDB.RefDB.ReadNotes(ctx, key)
-		if err != nil || agreedTip(notes[0]) == asked.New {
+		if err != nil {
 			return err
 		}
-		if tip := agreedTip(notes[0]); tip != asked.Old {
-			return conflict("the agreement on %s is at %s", r.ref(), tip)
+		stored := agreementIn(notes[0].Body)
+		switch {
+		case stored.Tip.IsZero() && asked.New.IsZero():
+			return nil
+		case stored.Tip != asked.Old && stored.Tip != asked.New:
+			return conflict("the agreement on %s is at %s", r.ref(), stored.Tip)
+		case stored.Tip != asked.Old:
+			return nil // This repeats a swap, and must not end a doubt that has arisen since.
+		case asked.Sending && stored.isInDoubt(r.witness(), s.ObjectDB.RefDB.Recovered()):
+			return conflict("the agreement on %s is in doubt", r.ref())
 		}
 		step := refstore.Step{Key: key, Expect: notes[0].Version, Delete: asked.New.IsZero()}
 		if !step.Delete {
-			note := refdb.Record{Kind: refdb.Note, Time: clock.Now(), Body: asked.New[:]}
+			note := refdb.Record{Kind: refdb.Note, Time: clock.Now(), Body: stored.after(asked, r.witness()).encode()}
 			step.Put = note.Encode()
 		}
 		_, err = s.ObjectDB.RefDB.SwapNotes(ctx, s.Gateway.Permit(r.Call), step)

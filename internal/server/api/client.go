@@ -20,6 +20,9 @@ type Client struct {
 	Token string
 }
 
+// ErrNotTheAPI ends a call whose answer did not come from the API, as when a node has no such route.
+var ErrNotTheAPI = errors.New("is that the URL of a node, with no path, and https:// if it has a certificate?")
+
 // RepoPath is the path of a repository, or of something below it, as Do takes it.
 func RepoPath(repo, rest string) string { return "/repos/" + url.PathEscape(repo) + rest }
 
@@ -95,6 +98,5 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (io.Read
 	case response.StatusCode == http.StatusServiceUnavailable: // from a node that is starting, or a load balancer
 		return nil, fmt.Errorf("%s is unavailable: %.1000q", c.URL, bytes.TrimSpace(text))
 	}
-	return nil, fmt.Errorf("%s answered %q; is that the URL of a node, with no path, and https:// if it has a certificate?",
-		c.URL, response.Status)
+	return nil, fmt.Errorf("%s answered %q; %w", c.URL, response.Status, ErrNotTheAPI)
 }

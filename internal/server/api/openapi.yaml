@@ -214,9 +214,13 @@ paths:
     get:
       operationId: listAgreements
       summary: For `coppice mirror`, the last tip that each ref had both here and on another server
-      description: Administrators share their agreements. Any other credential has its own, by its name.
+      description: One is in doubt while another tip is being sent, after a recovery, or if neither the caller nor an administrator recorded it.
       responses:
-        "200": { $ref: "#/components/responses/Refs" }
+        "200":
+          description: A page of agreements
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Agreements" }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/agreements/{server}/refs/{ref}:
     parameters:
@@ -226,7 +230,11 @@ paths:
     put:
       operationId: swapAgreement
       summary: Change such an agreement by compare-and-swap; a new id of zeros removes it (write)
-      requestBody: { $ref: "#/components/requestBodies/Swap" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/AgreementSwap" }
       responses:
         "200": { $ref: "#/components/responses/Update" }
         default: { $ref: "#/components/responses/Error" }
@@ -1118,6 +1126,28 @@ components:
         pusher: { type: string }
         time: { $ref: "#/components/schemas/Time" }
         creator: { type: string }
+    Agreement:
+      type: object
+      required: [ref, id]
+      properties:
+        ref: { type: string }
+        id: { $ref: "#/components/schemas/ID" }
+        in_doubt: { type: boolean }
+    Agreements:
+      type: object
+      required: [agreements, recovered]
+      properties:
+        agreements: { type: array, items: { $ref: "#/components/schemas/Agreement" } }
+        next: { type: string }
+        recovered: { type: integer, description: The epoch of the cluster's last recovery }
+    AgreementSwap:
+      type: object
+      required: [new, recovered]
+      properties:
+        old: { $ref: "#/components/schemas/ID" }
+        new: { $ref: "#/components/schemas/ID" }
+        recovered: { type: integer, description: As it was listed }
+        sending: { type: boolean, description: Puts the agreement in doubt }
     Refs:
       type: object
       required: [refs]
