@@ -44,8 +44,8 @@ is older than the arrival of some slots, it also waits for --give-up-slots, and 
 	// This ends a shard's wait for slots that its disk lacks. It is off because their refs are then lost for good. Give it
 	// once no later disk is left to recover from. See journal/off-by-default.md.
 	giveUp := cmd.Flags().Bool("give-up-slots", false, "let one recovered shard serve without the refs of its lost slots")
-	keep := cmd.Flags().String("keep", "", "if earlier recoveries have left two histories, keep the one on this `node`")
-	cmd.Flags().StringVar(keep, "catalog-of", "", "the same as --keep `node`")
+	keep := cmd.Flags().StringSlice("keep", nil, "if earlier recoveries have left two histories, keep the one on this `node`; repeatable")
+	cmd.Flags().StringSliceVar(keep, "catalog-of", nil, "the same as --keep `node`")
 	cmd.Flags().StringVar(&cfg.SecretFile, "secret-file", "", "the `file` that holds the cluster's secret")
 	return printing(cmd, func(names []string) (recovered []api.Recovered, err error) {
 		if *giveUp {
@@ -56,12 +56,15 @@ is older than the arrival of some slots, it also waits for --give-up-slots, and 
 			return nil, err
 		}
 		for _, group := range groups {
-			fmt.Fprintln(cmd.ErrOrStderr(), describeLoss(group, *keep))
+			fmt.Fprintln(cmd.ErrOrStderr(), describeLoss(group, keptIn(group, *keep)))
 		}
 		if !*accepted {
 			return nil, errors.New("nothing was changed; to go ahead, add --accept-loss")
 		}
-		request := api.Recovery{Keep: *keep}
+		if err := requireSides(groups, *keep); err != nil {
+			return nil, err
+		}
+		var request api.Recovery
 		cfg.SecretFile, cfg.Secret = cmp.Or(cfg.SecretFile, os.Getenv("COPPICE_SECRET_FILE")), os.Getenv("COPPICE_SECRET")
 		if cfg.SecretFile != "" || cfg.Secret != "" {
 			if err := cfg.LoadSecret(); err != nil {
@@ -70,27 +73,60 @@ is older than the arrival of some slots, it also waits for --give-up-slots, and 
 			request.Key = auth.RecoveryKey(cfg.Secret)
 		}
 		for _, group := range groups {
-			done, err := call[api.Recovered](cmd, http.MethodPost, "/groups/"+group.Name+"/recover", request)
-			if err != nil {
-				return nil, fmt.Errorf("recovering %s: %w", group.Name, err)
+			request.Keep = keptIn(group, *keep)
+			done, failure := call[api.Recovered](cmd, http.MethodPost, "/groups/"+group.Name+"/recover", request)
+			if failure == nil {
+				recovered = append(recovered, done)
+				continue
 			}
-			recovered = append(recovered, done)
+			err = errors.Join(err, fmt.Errorf("recovering %s: %w", group.Name, failure))
+			if group.Name == "catalog" {
+				break // No shard could serve without it.
+			}
 		}
-		return recovered, nil
+		if err != nil {
+			printRecovered(cmd.ErrOrStderr(), recovered)
+		}
+		return recovered, err
 	}, func(w io.Writer, recovered []api.Recovered) {
-		for _, done := range recovered {
-			if done.SlotsGivenUp > 0 {
-				fmt.Fprintf(w, "%s will serve again, without the refs of %d slots.\n", done.Group, done.SlotsGivenUp)
-			} else {
-				fmt.Fprintf(w, "%s is running again, from the copy on %s.\n", done.Group, done.Survivor)
-			}
-		}
+		printRecovered(w, recovered)
 		fmt.Fprintln(w, "Next: see `coppice status`, replace the lost nodes, and run `coppice fsck` on each repository.")
 		status, _ := getStatus(cmd) // The recovery stands without it.
 		for _, advice := range status.AdviceOnZones() {
 			fmt.Fprintln(w, advice)
 		}
 	})
+}
+
+func printRecovered(w io.Writer, recovered []api.Recovered) {
+	for _, done := range recovered {
+		if done.SlotsGivenUp > 0 {
+			fmt.Fprintf(w, "%s will serve again, without the refs of %d slots.\n", done.Group, done.SlotsGivenUp)
+		} else {
+			fmt.Fprintf(w, "%s is running again, from the copy on %s.\n", done.Group, done.Survivor)
+		}
+	}
+}
+
+// keptIn returns the one of the nodes to keep that speaks for a group.
+func keptIn(group catalog.GroupStatus, keep []string) string {
+	at := slices.IndexFunc(keep, func(node string) bool { return slices.Contains(slices.Concat(group.Rivals...), node) })
+	if at < 0 {
+		return cmp.Or(keep...)
+	}
+	return keep[at]
+}
+
+// requireSides fails unless the nodes to keep choose one history of each group that has two.
+func requireSides(groups []catalog.GroupStatus, keep []string) error {
+	isKept := func(node string) bool { return slices.Contains(keep, node) }
+	for _, group := range groups {
+		if group.Rivals != nil && slices.ContainsFunc(group.Rivals[0], isKept) == slices.ContainsFunc(group.Rivals[1], isKept) {
+			return fmt.Errorf("nothing was changed, since --keep must choose one history of each group, and may be repeated. %s",
+				group.DescribeRivals())
+		}
+	}
+	return nil
 }
 
 func giveUpSlots(cmd *cobra.Command, names []string, accepted bool) ([]api.Recovered, error) {

@@ -16,3 +16,19 @@ func TestAChoiceBetweenCatalogsIsNotSaidToLoseNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryBeginsOnlyOnceEveryGroupsHistoryIsChosen(t *testing.T) {
+	groups := []catalog.GroupStatus{
+		{Name: "catalog", Rivals: [][]string{{"n0"}, {"n1", "n2"}}},
+		{Name: "shard-1", Rivals: [][]string{{"n3"}, {"n4", "n5"}}},
+		{Name: "shard-2"},
+	}
+	for keep, settles := range map[string]bool{"": false, "n0": false, "n0 n1 n3": false, "n0 n3": true, "n1 n2 n5": true} {
+		if err := requireSides(groups, strings.Fields(keep)); (err == nil) != settles {
+			t.Errorf("to keep %q gives %v", keep, err)
+		}
+	}
+	if got := keptIn(groups[1], []string{"n0", "n3"}); got != "n3" {
+		t.Errorf("the shard keeps the history on %s", got)
+	}
+}

@@ -49,6 +49,14 @@ type Tombstone struct{ Name, Addr string }
 type Reservation struct {
 	Node  NodeID
 	Until time.Time
+	// Holder is the ID of the credential that made it.
+	Holder string `json:",omitempty"`
+}
+
+// FormerBucket is the address that the bucket last moved from, and the BucketSerial as of that move.
+type FormerBucket struct {
+	Address string
+	Serial  uint64
 }
 
 // Shard is one etcd group of ref records.
@@ -94,6 +102,7 @@ type State struct {
 	// BucketSerial is at least the serial number of the marker in the bucket, unless the cluster was restored
 	// from older folders. It is zero until the bucket is first used.
 	BucketSerial uint64
+	FormerBucket FormerBucket `json:",omitzero"`
 
 	// CatalogMembers is the addresses of the nodes that should hold the catalog group.
 	CatalogMembers []string `json:"Root"` // the name that it is stored under

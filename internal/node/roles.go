@@ -29,6 +29,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards"
 	"coppice.dev/coppice/internal/store/refstore/shards/replica"
 	"coppice.dev/coppice/internal/support/background"
+	"coppice.dev/coppice/internal/support/durable"
 )
 
 // scratchDir is the folder for files that need not outlive the process.
@@ -163,7 +164,7 @@ func (n *node) diskUsage() *cluster.DiskUsage {
 // openRepositories gives the records and packs their meaning.
 func (n *node) openRepositories(context.Context) error {
 	scratch := n.path(scratchDir)
-	if err := errors.Join(os.RemoveAll(scratch), os.Mkdir(scratch, 0o700)); err != nil {
+	if err := errors.Join(durable.Empty(scratch), os.MkdirAll(scratch, 0o700)); err != nil {
 		return fmt.Errorf("emptying the scratch folder: %w", err)
 	}
 	n.refDB = refdb.New(n.refs, n.index, n.catalog)

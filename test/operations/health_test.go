@@ -110,6 +110,10 @@ func TestOfTwoOrchestratorsOnlyOneMayStopANode(t *testing.T) {
 	}
 	first, next := s.Nodes[i], s.others(s.Nodes[i])[0]
 	s.requireRefusal(first.Name+" is reserved", "node", "can-stop", next.Name)
+	holder := s.Token
+	s.Token = s.coppice("token", "create", "--admin")
+	s.requireRefusal("has reserved it", "node", "can-stop", first.Name, "--reserve=1h")
+	s.Token = holder
 
 	mayStop := func(n *devcluster.Node, reserve string) {
 		s.await(n.Name+"'s turn", func() bool {

@@ -39,6 +39,14 @@ func advise(state *cluster.State, status Status) (advice []string) {
 	return append(advice, adviseOnStranded(state)...)
 }
 
+// adviseOnReplacing is for a machine that has a node's name or address, but not both. A removal ends only if there is a spare.
+func adviseOnReplacing(state *cluster.State, node cluster.Node) string {
+	if requireSpares(state, node, func(cluster.Node) bool { return true }) != nil {
+		return "give it both, and an empty folder"
+	}
+	return fmt.Sprintf("first run `coppice node remove %s`", node.Name)
+}
+
 // adviseOnStranded says why members stay on nodes that are dead or leaving.
 func adviseOnStranded(state *cluster.State) (advice []string) {
 	layout := newLayout(state)
@@ -46,6 +54,9 @@ func adviseOnStranded(state *cluster.State) (advice []string) {
 	for _, node := range sortedNodes(state) {
 		switch {
 		case isFit(node) || layout.load[node.ID] == 0:
+		case len(layout.fit) < state.Replicas && node.Leaving:
+			advice = append(advice, fmt.Sprintf("No node can take the place of %s. Add one with the refs role, "+
+				"or keep it with `coppice node remove --cancel %[1]s`.", node.Name))
 		case len(layout.fit) < state.Replicas:
 			advice = append(advice,
 				fmt.Sprintf("No node can take the place of %s. Add one with the refs role.", node.Name))

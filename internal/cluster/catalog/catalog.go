@@ -25,6 +25,7 @@ import (
 	mathrand "math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -69,6 +70,7 @@ type Catalog struct {
 	*replica
 	origin  origin
 	secrets auth.Secrets
+	rescuer atomic.Pointer[rescuer]
 	// agent is nil if there are no nodes, as in NewMemory.
 	agent *Agent
 	// editing makes this node's updates take turns, which spares them conflicts with each other.

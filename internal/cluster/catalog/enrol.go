@@ -54,7 +54,7 @@ func (e enrolment) apply(s *cluster.State) error {
 		case node.Name == self.Name || node.Addr == self.Addr:
 			return fmt.Errorf("the cluster has a node named %s at %s, and a node keeps both for life: "+
 				"if this is that node, set name and advertise to them; if it is another, give it its own; "+
-				"if it replaces that one, first run `coppice node remove %[1]s`", node.Name, node.Addr)
+				"if it replaces that one, %s", node.Name, node.Addr, adviseOnReplacing(s, node))
 		}
 	}
 	if e.CachedID != 0 && self.ID != e.CachedID {

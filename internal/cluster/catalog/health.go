@@ -52,6 +52,12 @@ func (s *Status) checkNodes(state *cluster.State) {
 	s.noteRebuilds()
 }
 
+func (s *Status) checkGateways(state *cluster.State) {
+	if len(state.Staying(cluster.RoleGateway)) == 0 {
+		s.note(Down, "No node serves Git. Add one with the gateway role.")
+	}
+}
+
 func (s *Status) noteRebuilds() {
 	var names []string
 	var sum cluster.RebuildProgress

@@ -17,23 +17,33 @@ func (a *Agent) Remove(ctx context.Context, name string) error {
 		if !ok {
 			return fmt.Errorf("node %s %w", name, ErrNotFound)
 		}
-		// A node that is down takes nothing away, unless it comes back to find the others leaving too.
-		needed := s.Replicas
-		if !answering[node.ID] {
-			needed = s.Replicas/2 + 1
-		}
-		for _, role := range []cluster.Roles{cluster.RoleRefs, cluster.RolePacks} {
-			left := slices.DeleteFunc(s.Working(role), func(n cluster.Node) bool { return n.ID == node.ID || !answering[n.ID] })
-			doesTheWork := !node.Leaving && node.Roles.Has(role)
-			if doesTheWork && len(left) < needed {
-				return refusef("without %s, only %d of the nodes that answer would have the %s role, and everything is "+
-					"kept on %d; add a node first", name, len(left), role, s.Replicas)
-			}
+		if err := requireSpares(s, node, func(n cluster.Node) bool { return answering[n.ID] }); err != nil && !node.Leaving {
+			return err
 		}
 		node.Leaving = true
 		s.Nodes[node.ID] = node
 		return nil
 	})
+}
+
+// requireSpares returns a Refusal unless enough of the nodes that are up have each of a node's roles.
+func requireSpares(s *cluster.State, node cluster.Node, isUp func(cluster.Node) bool) error {
+	// A node that is down takes nothing away, unless it comes back to find the others leaving too.
+	keepers, servers := s.Replicas, 1
+	if !isUp(node) {
+		keepers, servers = s.Replicas/2+1, 0
+	}
+	for _, need := range []struct {
+		role  cluster.Roles
+		nodes int
+	}{{cluster.RoleRefs, keepers}, {cluster.RolePacks, keepers}, {cluster.RoleGateway, servers}, {cluster.RoleWorker, servers}} {
+		left := slices.DeleteFunc(s.Working(need.role), func(n cluster.Node) bool { return n.ID == node.ID || !isUp(n) })
+		if node.Roles.Has(need.role) && len(left) < need.nodes {
+			return refusef("without %s, only %d of the nodes that answer would have the %s role, and the cluster "+
+				"needs %d; add a node first", node.Name, len(left), need.role, need.nodes)
+		}
+	}
+	return nil
 }
 
 // Keep calls off the removal of a node that has not left yet. What has moved off it stays where it is.

@@ -18,7 +18,7 @@ import (
 // the catalog on any node: the catalog group may be the one that is stuck.
 func (a *Agent) Resume(ctx context.Context, group string, by auth.Issue) (without []string, err error) {
 	latest := a.latestCopy(ctx)
-	if by.Revoked(latest) {
+	if by.Revoked(keyringFunc(func(id string) *auth.Credential { return a.credentialIn(latest, id) })) {
 		return nil, ErrRevoked
 	}
 	state := latest.State()

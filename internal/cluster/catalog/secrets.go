@@ -80,15 +80,44 @@ func (a *Agent) sealKeys(ctx context.Context) error {
 // rescue lets the operator in if the secret has just been replaced outright. A stranger who had the old one may have
 // revoked every token but their own.
 func (a *Agent) rescue(ctx context.Context) error {
-	record := auth.NewRescue(a.secrets[0])
-	return a.serially(ctx, func(s *cluster.State) ([]row, error) {
-		replaced := len(s.SealedKeys) > 0 && a.secrets.Keys(s.SealedKeys).Tokens == nil
-		letsIn := a.Credential(s.FirstToken) != nil || a.Credential(record.ID) != nil
-		if !replaced || letsIn {
+	return a.serially(ctx, func(*cluster.State) ([]row, error) {
+		if !a.needsRescue(a.replica) {
 			return nil, nil
 		}
-		return []row{credentialRow(record)}, nil
+		return []row{credentialRow(*a.rescueRecord())}, nil
 	})
+}
+
+func (c *Catalog) needsRescue(m *replica) bool {
+	s := m.State()
+	replaced := len(s.SealedKeys) > 0 && c.secrets.Keys(s.SealedKeys).Tokens == nil
+	letsIn := m.Credential(s.FirstToken) != nil || m.Credential(c.rescueRecord().ID) != nil
+	return replaced && !letsIn
+}
+
+// rescuer is the record that rescue stores for a secret.
+type rescuer struct {
+	secret string
+	record auth.Credential
+}
+
+// rescueRecord gives the same issue each time, so that a request which it has let in outlasts its storing.
+func (c *Catalog) rescueRecord() *auth.Credential {
+	if known := c.rescuer.Load(); known == nil || known.secret != c.secrets[0] {
+		c.rescuer.CompareAndSwap(known, &rescuer{c.secrets[0], auth.NewRescue(c.secrets[0])})
+	}
+	return &c.rescuer.Load().record
+}
+
+// Credential implements auth.Keyring.
+func (c *Catalog) Credential(id string) *auth.Credential { return c.credentialIn(c.replica, id) }
+
+// credentialIn also finds the record that rescue has yet to store. The catalog group may be waiting for its token to resume it.
+func (c *Catalog) credentialIn(m *replica, id string) *auth.Credential {
+	if rescue := c.rescueRecord(); id == rescue.ID && c.needsRescue(m) {
+		return rescue
+	}
+	return m.Credential(id)
 }
 
 // findFirstToken returns what the State's FirstToken should be. A catalog with no sealed keys has not noted that.

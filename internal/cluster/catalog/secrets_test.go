@@ -40,3 +40,21 @@ func TestARotationBringsBackNoFirstTokenThatWasRevoked(t *testing.T) {
 		}
 	}
 }
+
+// The catalog group may be waiting for a resume, which needs that token.
+func TestAFreshSecretsTokenWorksBeforeTheCatalogGroupDoes(t *testing.T) {
+	c := NewMemory(cluster.State{FirstToken: "revoked"})
+	c.secrets = auth.Secrets{"outright"}
+	who, err := auth.NewChecker(c).Check(t.Context(), "", auth.FirstToken("outright"))
+	if err != nil || who.Access != auth.Admin {
+		t.Fatalf("the token is %+v (%v)", who, err)
+	}
+	must(0, (&Agent{Catalog: c}).sealKeys(t.Context()))
+	if who.Issue().Revoked(c) {
+		t.Error("its requests end once the group is back")
+	}
+	must(0, c.DeleteCredential(t.Context(), who.ID))
+	if !who.Issue().Revoked(c) {
+		t.Error("it cannot be revoked")
+	}
+}

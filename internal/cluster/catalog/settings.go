@@ -111,9 +111,13 @@ func (c *Catalog) Set(ctx context.Context, name, value string) (Setting, error) 
 	}
 	row := settingTable[i]
 	err := c.Update(ctx, func(s *cluster.State) error {
+		bucket := s.Bucket
 		err := row.set(&s.Settings, value)
 		if err == nil {
 			value = row.get(s.Settings)
+		}
+		if s.Bucket != bucket && s.BucketSerial > 0 {
+			s.FormerBucket = cluster.FormerBucket{Address: bucket, Serial: s.BucketSerial}
 		}
 		return err
 	})
@@ -166,8 +170,12 @@ func (f Flags) founding() (settings cluster.Settings, err error) {
 func (f Flags) disagreements(node string, settings cluster.Settings) (sentences []string) {
 	for _, row := range settingTable {
 		if given, actual := f[row.name], row.get(settings); given != "" && given != actual {
+			remedy := fmt.Sprintf("Drop the flag, or run `coppice settings set %s '%s'`.", row.name, given)
+			if row.name == "bucket" && actual != "" {
+				remedy = "Drop the flag." // It may name a bucket that was left, and lacks the later packs.
+			}
 			sentences = append(sentences, fmt.Sprintf("%s was started with --%s=%s, which is ignored: the cluster's "+
-				"setting is %q. Drop the flag, or run `coppice settings set %[2]s '%[3]s'`.", node, row.name, given, actual))
+				"setting is %q. %s", node, row.name, given, actual, remedy))
 		}
 	}
 	return sentences

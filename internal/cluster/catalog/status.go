@@ -168,6 +168,7 @@ func (a *Agent) status(ctx context.Context, known *replica) Status {
 	status.Advice = append(advise(state, status), status.Advice...)
 	status.Crowded = crowdedRepos(state, pongs)
 	status.judge(state)
+	status.checkGateways(state)
 	status.addStores(state, nodes, pongs)
 	status.judgeBalance(state, pongs)
 	status.noteRotation(pongs)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 )
 
@@ -33,17 +34,26 @@ func (a *Agent) CanStop(ctx context.Context, name string) error {
 }
 
 // Reserve is CanStop that, if it succeeds, refuses every other node until this one has started again, or
-// for at most a while.
+// for at most a while. Until then only the same credential may reserve this one again.
 func (a *Agent) Reserve(ctx context.Context, name string, while time.Duration) error {
 	// Asking first keeps a caller that is waiting its turn from writing to the catalog.
 	if err := a.CanStop(ctx, name); err != nil {
 		return err
 	}
 	claim := cluster.Reservation{Until: clock.Now().Add(while)}
+	if author, _ := ctx.Value(authorKey{}).(*auth.Issue); author != nil {
+		claim.Holder = author.ID
+	}
 	err := a.Update(ctx, func(s *cluster.State) error {
 		node, _ := nodeNamed(s, name)
 		if err := reservedForAnother(s, node); err != nil {
 			return err
+		}
+		held, left := s.Reserved, -clock.Since(s.Reserved.Until)
+		isAnothers := held.Node == node.ID && held.Holder != "" && held.Holder != claim.Holder
+		if isAnothers && left > 0 {
+			return refusef("do not stop %s now: another token has reserved it, until it has started again or %v has passed",
+				name, left.Round(time.Second))
 		}
 		claim.Node = node.ID
 		s.Reserved = claim

@@ -13,8 +13,9 @@ package migrate
 
 import (
 	"context"
-	"os"
 	"path/filepath"
+
+	"coppice.dev/coppice/internal/support/durable"
 
 	"coppice.dev/coppice/internal/repo/objectdb"
 )
@@ -51,7 +52,7 @@ var Steps = Plan{
 func indexAgain(ctx context.Context, s Stores) error { return s.Refs.Rescan(ctx, objectdb.Indexer) }
 
 // dropCheckouts frees the disk that gateways used before trunk had a snapshot.
-func dropCheckouts(dir string) error { return os.RemoveAll(filepath.Join(dir, "checkouts")) }
+func dropCheckouts(dir string) error { return durable.Empty(filepath.Join(dir, "checkouts")) }
 
 // between returns the steps that lead from one format to another.
 func (p Plan) between(from, to int) (due Plan) {

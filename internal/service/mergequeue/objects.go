@@ -26,10 +26,11 @@ var minKnownBytes = limit.Of(64<<10, 64)
 // objects is what a branch holds and, in memory on top of that, what some changes brought and what their
 // merges made. It is a merge.Objects, and charges all that it does to the budget in the context.
 type objects struct {
-	reader *objectdb.Reader
-	stored objectdb.Scope
-	packs  []*packfile.Received
-	payer  payer
+	reader     *objectdb.Reader
+	stored     objectdb.Scope
+	packs      []*packfile.Received
+	payer      payer
+	scratchDir string
 
 	made map[object.ID][]byte
 	// order lists the keys of made, and entries is those objects as a pack holds them.
@@ -74,7 +75,7 @@ func (o *objects) receive(ctx context.Context, thin []byte) error {
 	}
 	limits := packfile.DefaultLimits
 	o.payer.ctx, limits.Meter = ctx, &o.payer
-	received, err := packfile.Receive(bytes.NewReader(thin), limits, "")
+	received, err := packfile.Receive(bytes.NewReader(thin), limits, o.scratchDir)
 	if err != nil {
 		return err
 	}

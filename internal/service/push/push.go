@@ -262,3 +262,6 @@ func (p *push) reportResent() {
 func unfinished(updates []*update) []*update {
 	return slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return u.finished })
 }
+
+// ScratchDir is that of the Config.
+func (s *Pusher) ScratchDir() string { return s.config.ScratchDir }

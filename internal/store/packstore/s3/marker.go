@@ -167,8 +167,11 @@ func CheckMove(ctx context.Context, state *cluster.State, address string) error 
 	if err != nil {
 		return err
 	}
-	_, err = store.readMarker(ctx, state.ID)
+	m, err := store.readMarker(ctx, state.ID)
+	isAsItWasLeft := err == nil && address == state.FormerBucket.Address && slices.Max(m) <= state.FormerBucket.Serial
 	switch {
+	case isAsItWasLeft && state.BucketSerial != state.FormerBucket.Serial && canBeCopied(ctx, state):
+		return fmt.Errorf("the cluster has left that address, and nothing has been copied there since; copy %s there first", state.Bucket)
 	case !errors.Is(err, errUnmarked):
 		return err
 	case state.BucketSerial == 0:
@@ -176,4 +179,13 @@ func CheckMove(ctx context.Context, state *cluster.State, address string) error 
 	}
 	return fmt.Errorf("the cluster's packs are at %s, and no copy of its folder %s is at the new address",
 		state.Bucket, state.ID)
+}
+
+// canBeCopied reports whether the cluster's bucket answers. If it is gone, an old copy is the best that there is.
+func canBeCopied(ctx context.Context, state *cluster.State) bool {
+	store, err := openFor(ctx, state, state.Bucket)
+	if err == nil {
+		_, err = store.readMarker(ctx, state.ID)
+	}
+	return err == nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -213,6 +214,16 @@ func aWrongAddressIsNotAnEmptyBucket(t *testing.T, engine *seaweed.Engine, _ *s3
 	}
 	if err := s3.CheckMove(t.Context(), right.State(), right.State().Bucket+"&region=us-east-1"); err != nil {
 		t.Errorf("another spelling of its address: %v", err)
+	}
+	moved := *right.State()
+	moved.FormerBucket = cluster.FormerBucket{Address: moved.Bucket, Serial: math.MaxUint64}
+	moved.Bucket += "&region=us-east-1"
+	if err := s3.CheckMove(t.Context(), &moved, moved.FormerBucket.Address); err == nil {
+		t.Error("the bucket may move back to where nothing has been copied since it left")
+	}
+	moved.FormerBucket.Serial = 0
+	if err := s3.CheckMove(t.Context(), &moved, moved.FormerBucket.Address); err != nil {
+		t.Errorf("a move back to a fresh copy: %v", err)
 	}
 	astray := runBucket(t, wrong)
 	awaitProblem(t, astray, "marker is not there")
