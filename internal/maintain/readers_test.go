@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"regexp"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -140,7 +141,7 @@ func TestALeaseIsJudgedByTheLineOfItsOwnRepository(t *testing.T) {
 		for _, repo := range repos {
 			pin.Key.Repo = repo
 			leased := packstore.Name{Slot: pin.Key.Slot(), Nonce: pin.Packs[0].Name.Nonce}
-			t.Cleanup(w.Store.RefDB.LeaseIfSlow(t.Context(), repo, maps.All(map[packstore.Name]line.ID{leased: pin.Line.ID})))
+			t.Cleanup(w.Store.RefDB.LeaseIfSlow(t.Context(), repo, maps.All(map[packstore.Name]line.Mark{leased: {Line: pin.Line.ID, Position: 1}})))
 		}
 		time.Sleep(2 * grace)
 		leases := w.Store.RefDB.ReadLeases()
@@ -236,6 +237,60 @@ func TestAReaderThatNeverEndsKeepsNoPackForEver(t *testing.T) {
 		})
 		if err := w.fetch(t.Context(), client, protocol.FetchRequest{Wants: []object.ID{w.growLarge(ref, w.root)}}); err == nil {
 			t.Error("the fetch succeeded")
+		}
+	})
+}
+
+// The one pack of a deleted branch has a borrowed commit and a dropped one, and is trimmed under its reader.
+func TestASlowCloneKeepsWhatItBorrowsFromADeletedBranchAndNoMore(t *testing.T) {
+	const lower, upper = "refs/heads/lower", "refs/heads/upper"
+	for _, cloned := range []string{upper, lower} {
+		inWorldWithReaders(t, func(t *testing.T, w *world) {
+			borrowed := w.growLarge(lower, w.root)
+			w.growLarge(lower, borrowed)
+			if _, err := w.Store.Compact(t.Context(), w.Record(lower).Line.Name, w.Record(lower).Line.Packs, w.Packs); err != nil {
+				t.Fatal(err)
+			}
+			w.share(lower)
+			w.commit(upper, borrowed)
+			client := newSlowClient(func() {
+				w.remove(lower)
+				time.Sleep(ages)
+			})
+			if err := w.fetch(t.Context(), client, protocol.FetchRequest{Wants: []object.ID{w.tips[cloned]}}); (err == nil) != (cloned == upper) {
+				t.Errorf("the clone of %s ended with %v", cloned, err)
+			}
+		})
+	}
+}
+
+// heldUpPacks is held up in its first read.
+type heldUpPacks struct {
+	packstore.Store
+	first  *atomic.Bool
+	holdUp func()
+}
+
+func (s heldUpPacks) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if !s.first.Swap(true) {
+		s.holdUp()
+	}
+	return s.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func TestACloneHasItsLeaseWhileItIsPlanned(t *testing.T) {
+	inWorldWithReaders(t, func(t *testing.T, w *world) {
+		args := protocol.FetchRequest{Done: true, Wants: []object.ID{w.growLarge(trunk, w.root)}}
+		large := w.Record(trunk).Line.Packs[1].Location
+		slow := w.Gateway(w.Refs, heldUpPacks{w.Packs, new(atomic.Bool), func() {
+			w.outgrow(trunk)
+			time.Sleep(ages)
+			if _, err := w.Packs.ReadBlocks(t.Context(), large, 0, 1); err != nil {
+				t.Errorf("a pack went while its clone was planned: %v", err)
+			}
+		}})
+		if _, err := fetch.New(slow.Store, fetch.Config{}).ServeV2(t.Context(), io.Discard, fetch.Request{Repo: w.Repo, Args: &args}); err != nil {
+			t.Error(err)
 		}
 	})
 }

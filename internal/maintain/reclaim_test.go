@@ -310,7 +310,7 @@ func TestAReaderLeasesItsPacksBeforeAShorterGracePeriodIsActedOn(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		catalog := shortenedGrace{w, time.Now().Add(time.Minute)}
 		var leased atomic.Bool
-		defer refdb.New(w.Refs, w.Index, catalog).LeaseIfSlow(t.Context(), w.Repo.ID, func(func(packstore.Name, line.ID) bool) {
+		defer refdb.New(w.Refs, w.Index, catalog).LeaseIfSlow(t.Context(), w.Repo.ID, func(func(packstore.Name, line.Mark) bool) {
 			leased.Store(true)
 		})()
 		w.grow("refs/heads/topic", 1)

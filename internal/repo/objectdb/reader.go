@@ -85,6 +85,10 @@ type Reader struct {
 	lines   map[line.ID]*Line
 	// opened has every copy of a line that has been opened, since a plan may rest on several. It only grows.
 	opened []*line.Line
+	// confined is set by Confine.
+	confined []line.Mark
+	// leasing is held to change those two, and by the lease's goroutine to read them.
+	leasing sync.Mutex
 }
 
 // NewReader returns a Reader of a repository.
@@ -111,7 +115,8 @@ func (r *Reader) Open(l *line.Line) *Line {
 	open := r.lines[l.ID]
 	if open == nil || open.isOutdatedBy(l) {
 		open = &Line{Line: l, reader: r, packs: make([]*pack.Reader, len(l.Packs))}
-		r.lines[l.ID], r.opened = open, append(r.opened, l)
+		r.lines[l.ID] = open
+		r.noteOpened(l)
 	}
 	return open
 }

@@ -1,6 +1,7 @@
 package objectdb
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -40,25 +41,53 @@ func (r *Reader) Restart() {
 		r.RefDB.Forget(r.Repo.ID, l.Name)
 	}
 	clear(r.lines)
-	r.opened = nil
+	r.leasing.Lock()
+	defer r.leasing.Unlock()
+	r.opened, r.confined = nil, nil
 }
 
-// LeaseIfSlow keeps the packs of the lines that are open from being deleted, for a request that can no longer plan
-// again.
+func (r *Reader) noteOpened(l *line.Line) {
+	r.leasing.Lock()
+	defer r.leasing.Unlock()
+	r.opened = append(r.opened, l)
+}
+
+// Confine says that the request gives out no more of a scope's lines than the scope has. Its lease then holds though the
+// rest of those lines is dropped.
+func (r *Reader) Confine(s Scope) {
+	confined := make([]line.Mark, len(s))
+	for i, span := range s {
+		confined[i] = line.Mark{Line: span.Line.ID, Position: span.Last}
+	}
+	r.leasing.Lock()
+	defer r.leasing.Unlock()
+	r.confined = confined
+}
+
+// LeaseIfSlow keeps the packs of the lines that are open, or come to be, from being deleted.
 func (r *Reader) LeaseIfSlow(ctx context.Context) (end func()) {
-	opened := r.opened
-	return r.RefDB.LeaseIfSlow(ctx, r.Repo.ID, func(yield func(packstore.Name, line.ID) bool) {
-		for _, l := range opened {
-			for _, layer := range l.Snapshot.Layers {
-				if !yield(layer.Name, l.ID) {
-					return
-				}
-			}
-			for _, k := range l.Packs {
-				if !yield(k.Name, l.ID) {
-					return
-				}
+	return r.RefDB.LeaseIfSlow(ctx, r.Repo.ID, r.leasedPacks)
+}
+
+func (r *Reader) leasedPacks(yield func(packstore.Name, line.Mark) bool) {
+	r.leasing.Lock()
+	opened, confined := r.opened, r.confined
+	r.leasing.Unlock()
+	upTo := make(map[line.ID]line.Position, len(confined))
+	for _, m := range confined {
+		upTo[m.Line] = m.Position
+	}
+	for _, l := range opened {
+		reach := line.Mark{Line: l.ID, Position: cmp.Or(upTo[l.ID], l.Visible())}
+		for _, layer := range l.Snapshot.Layers {
+			if !yield(layer.Name, reach) {
+				return
 			}
 		}
-	})
+		for _, k := range l.Packs {
+			if !yield(k.Name, reach) {
+				return
+			}
+		}
+	}
 }

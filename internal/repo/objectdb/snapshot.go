@@ -84,7 +84,7 @@ func (r *Reader) trunkLine(ctx context.Context) *line.Line {
 func (l *Line) openSnapshotOf(of *line.Line) {
 	r := l.reader
 	l.opened = &openSnapshot{snapshot.NewReader(layerStore{r.packs, r.Store, of.Name}, of.Snapshot.Layers), of}
-	r.opened = append(r.opened, of)
+	r.noteOpened(of)
 }
 
 // snapshotAt is snapshot for an object that is likely to be at some position.

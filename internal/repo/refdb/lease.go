@@ -2,6 +2,7 @@ package refdb
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"iter"
 	"log/slog"
@@ -14,25 +15,22 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
-	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
 // The grace period protects a reader for only so long, and a clone may take hours. So a slow reader takes a read
 // lease on its packs. Workers then put off deleting those that compaction has replaced, and give up none for want of room.
-// Dropped history must go on time, so a lease ends a grace period after its line has lost its ref. It is in the index,
-// since its loss can do no more than fail that reader, loudly.
+// Dropped history must go on time, so a grace period after a line has lost its ref, its leases hold only while no reader
+// reaches past what other refs borrow. A lease is in the index, since its loss can do no more than fail that reader, loudly.
 //
-// Each slot has a set of its leased packs, each with the id of its line. One more set for each repository says whether
-// there are any at all.
+// Each slot has a set of its leased packs, each with the id of its line. The set also has a *reach* for each position up to
+// which someone reads one of those lines. One more set for each repository says whether there are any at all.
 
 // maxLeaseGraces is for how many grace periods one reader can keep space from being reclaimed (I7).
 const maxLeaseGraces = 24
 
 // maxLeaseTTL bounds how long packs stay after their reader has gone.
 const maxLeaseTTL = 10 * time.Minute
-
-var leasesPerPut = limit.Of(1024, 3)
 
 func anyLeaseKey(repo cluster.RepoID) index.Key {
 	return index.Key{Kind: index.KindReadLease, Repo: repo}
@@ -42,8 +40,8 @@ func leaseKey(repo cluster.RepoID, slot cluster.Slot) index.Key {
 	return index.Key{Kind: index.KindReadLease, Repo: repo, Name: string([]byte{byte(slot >> 8), byte(slot)})}
 }
 
-// LeasedPacks yields packs, each with its line.
-type LeasedPacks = iter.Seq2[packstore.Name, line.ID]
+// LeasedPacks yields packs, each with its line and the last position of that which the reader may give out.
+type LeasedPacks = iter.Seq2[packstore.Name, line.Mark]
 
 // LeaseIfSlow has some packs of a repository kept until the caller ends the lease. It does nothing for a quarter of the
 // readers' grace, or until the grace period changes, and then ranges over packs on another goroutine.
@@ -71,20 +69,37 @@ func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs Leased
 	}
 }
 
+// renewLease makes its calls side by side, and goes on past a failure, since a round must not outlast the lease.
 func (db *DB) renewLease(ctx context.Context, repo cluster.RepoID, packs LeasedPacks, ttl time.Duration) error {
-	entries := []index.Entry{{Key: anyLeaseKey(repo), Stamp: clock.Now(), TTL: ttl}}
-	for name, of := range packs {
-		if len(entries) == leasesPerPut {
-			if err := db.index.Put(ctx, entries...); err != nil {
-				return err
-			}
-			entries = nil
-		}
-		entries = append(entries, index.Entry{
-			Key: leaseKey(repo, name.Slot), Member: string(name.Nonce[:]), Value: of[:], Stamp: clock.Now(), TTL: ttl,
-		})
+	entries := index.Batch{Store: db.index}
+	add := func(key index.Key, member string, value []byte) {
+		_ = entries.Add(ctx, index.Entry{Key: key, Member: member, Value: value, Stamp: clock.Now(), TTL: ttl}) // Flush has its error.
 	}
-	return db.index.Put(ctx, entries...)
+	add(anyLeaseKey(repo), "", nil)
+	var last line.Mark
+	for name, reach := range packs {
+		if reach != last {
+			add(leaseKey(repo, name.Slot), reachMember(reach), reach.Line[:])
+			last = reach
+		}
+		add(leaseKey(repo, name.Slot), string(name.Nonce[:]), reach.Line[:])
+	}
+	return entries.Flush(ctx)
+}
+
+// reachMember is longer than the member of a pack.
+func reachMember(reach line.Mark) string {
+	return string(binary.BigEndian.AppendUint32(reach.Line[:], uint32(reach.Position)))
+}
+
+// furthestReach returns how far anyone reads a line, or zero if no lease says.
+func furthestReach(leased map[string]line.ID, id line.ID) (furthest line.Position) {
+	for member, of := range leased {
+		if of == id && len(member) == len(id)+4 {
+			furthest = max(furthest, line.Position(binary.BigEndian.Uint32([]byte(member[len(id):]))))
+		}
+	}
+	return furthest
 }
 
 // ReadLeases is the leases as one pass of a worker sees them. It reads each set and each line once, and is for one
@@ -92,7 +107,7 @@ func (db *DB) renewLease(ctx context.Context, repo cluster.RepoID, packs LeasedP
 type ReadLeases struct {
 	db   *DB
 	sets map[index.Key]map[string]line.ID
-	// dropped says of a line whether it lost its ref over a grace period ago.
+	// dropped says of a line whether someone may be reading history of it that was dropped over a grace period ago.
 	dropped map[LineKey]bool
 	failure error
 }
@@ -118,23 +133,29 @@ func (l *ReadLeases) Keep(ctx context.Context, pin *Record) (bool, error) {
 	}
 	for _, at := range pin.Packs {
 		if id, ok := leased[string(at.Name.Nonce[:])]; ok {
-			kept := !l.isDropped(ctx, repo, line.Name{Ref: pin.Ref(), ID: id})
+			kept := !l.isDropped(ctx, repo, line.Name{Ref: pin.Ref(), ID: id}, leased)
 			return kept, l.failure
 		}
 	}
 	return false, l.failure
 }
 
-func (l *ReadLeases) isDropped(ctx context.Context, repo cluster.RepoID, name line.Name) bool {
+func (l *ReadLeases) isDropped(ctx context.Context, repo cluster.RepoID, name line.Name, leased map[string]line.ID) bool {
 	key := LineKey{repo, name.ID}
 	if _, known := l.dropped[key]; !known && l.failure == nil {
 		r, err := l.db.Line(ctx, repo, name)
 		if err != nil && !errors.Is(err, ErrNoLine) {
 			l.failure = err
 		}
-		l.dropped[key] = err != nil || !r.Exists() && clock.Since(r.Time) >= l.db.Grace()
+		l.dropped[key] = err != nil || !l.mayBeRead(r, furthestReach(leased, name.ID))
 	}
 	return l.dropped[key]
+}
+
+// mayBeRead relies on retirement, which hides in time all of a shared line that nothing borrows.
+func (l *ReadLeases) mayBeRead(r *Record, upTo line.Position) bool {
+	lends := r.Line.Shared() && upTo > 0 && upTo <= r.Line.Visible()
+	return r.Exists() || clock.Since(r.Time) < l.db.Grace() || lends
 }
 
 func (l *ReadLeases) set(ctx context.Context, key index.Key) map[string]line.ID {

@@ -45,9 +45,9 @@ func (b bulk) name() string {
 	return string(hash.Sum(nil))
 }
 
-func (b bulk) packNames(yield func(packstore.Name, line.ID) bool) {
+func (b bulk) packNames(yield func(packstore.Name, line.Mark) bool) {
 	for _, at := range b.packs {
-		if !yield(at.Name, b.line.ID) {
+		if !yield(at.Name, line.Mark{Line: b.line.ID, Position: b.last}) {
 			return
 		}
 	}

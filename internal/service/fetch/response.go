@@ -86,6 +86,8 @@ func (x *exchange) answer(ctx context.Context, write func(*session) error) (err 
 		x.held.reset(nil)
 		heldBuffers.Put(x.held)
 	}()
+	endLease := x.reader.LeaseIfSlow(ctx)
+	defer endLease()
 	err = x.reader.Replan(maxAttempts, func() error { return x.attempt(ctx, write) }, x.dropPlan)
 	if err != nil {
 		countFailure(err)

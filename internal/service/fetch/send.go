@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,8 +41,9 @@ func (x *exchange) sendPack(ctx context.Context, s *session, framing protocol.Fr
 		}
 	}
 	stop()
-	endLease := s.reader.LeaseIfSlow(ctx)
-	defer endLease()
+	if s.sendsOnlyItsGap() {
+		s.reader.Confine(s.gap.needed)
+	}
 	begin()
 	if err := p.write(ctx, &turnTaker{Writer: x.band, cores: x.cores}, x.encoder); err != nil {
 		return err
@@ -52,6 +54,11 @@ func (x *exchange) sendPack(ctx context.Context, s *session, framing protocol.Fr
 	countPack(p.method, p.objects, p.copiedBytes)
 	x.served = s.served()
 	return nil
+}
+
+// sendsOnlyItsGap reports whether nothing is sent for the sake of a shallow client's own commits, or as a lone tree or blob.
+func (s *session) sendsOnlyItsGap() bool {
+	return len(s.Args.Shallows) == 0 && !slices.ContainsFunc(s.wants, func(w want) bool { return w.content })
 }
 
 // A long pack is sent in turns of turnBytes, on half of the cores. So a herd of clones queues for those, and not in the
@@ -114,7 +121,5 @@ func (x *exchange) long(ctx context.Context) error {
 	if x.request.Long == nil {
 		return nil
 	}
-	endLease := x.reader.LeaseIfSlow(ctx)
-	defer endLease()
 	return x.request.Long(ctx)
 }
