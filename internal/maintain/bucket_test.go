@@ -20,6 +20,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -473,6 +474,27 @@ func TestAPackIsMadeAgainThoughTheBucketLosesBothATrimAndACompaction(t *testing.
 		err = worker.readBack(ctx, linePack{l.Name, r.Line.Packs[0]})
 		if report := w.check(); err != nil || !report.OK {
 			w.t.Errorf("making it again gave %v, and fsck says %+v", err, report.Failures)
+		}
+	})
+}
+
+func TestNoCensusWaitsForAnUploadToTheBucket(t *testing.T) {
+	t.Parallel()
+	inTieredWorld(t, func(w tieredWorld) {
+		const ref = "refs/heads/topic"
+		w.bucket.slowUploads.Store(true)
+		w.grow(ref, 1)
+		time.Sleep(ages)
+		leases := slices.DeleteFunc(w.records(), func(r *refdb.Record) bool { return !r.Kind.IsLease() })
+		if len(leases) != 1 {
+			t.Fatalf("the upload has %d leases", len(leases))
+		}
+		if held := refdb.Holdings(refstore.Entry{Key: leases[0].Key, Version: leases[0].Version, Value: leases[0].Encode()}); len(held) > 0 {
+			t.Errorf("the census has %v", held)
+		}
+		time.Sleep(ages)
+		if !w.Record(ref).Line.Packs[0].InBucket() {
+			t.Error("the upload was not published")
 		}
 	})
 }

@@ -62,7 +62,10 @@ func (s *Store) Rewrite(
 func (s *Store) newSuccessor(ctx context.Context, rewrite refdb.Rewrite, to packstore.Store) (*refdb.PendingPack, error) {
 	repo := rewrite.Run[0].Name.Repo
 	pending := s.RefDB.NewPendingPack(ctx, to, repo, rewrite.Line.Ref)
-	if to != s.Packs || line.Size(rewrite.Run) < packstore.MinExtentBytes/2 {
+	if to != s.Packs {
+		return pending.ForBucket(), nil
+	}
+	if line.Size(rewrite.Run) < packstore.MinExtentBytes/2 {
 		return pending, nil
 	}
 	r, err := s.RefDB.Line(ctx, repo, rewrite.Line)

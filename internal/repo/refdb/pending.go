@@ -87,6 +87,12 @@ func (p *PendingPack) Spread(lineBytes int64, replaced ...line.Pack) *PendingPac
 	return p
 }
 
+// ForBucket says that the pack goes to the bucket. No node's loss can affect it, so nothing need wait for its lease.
+func (p *PendingPack) ForBucket() *PendingPack {
+	p.leaseKind = SpoolLease
+	return p
+}
+
 // EndSection implements packstore.Splicer.
 func (p *PendingPack) EndSection() {
 	small := p.writer == nil && int64(len(p.held)) < packstore.MinExtentBytes/2
