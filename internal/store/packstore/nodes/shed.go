@@ -90,12 +90,15 @@ func (s server) shed(_ context.Context, req shedRequest) (ticket uint64, _ error
 func (c *Client) readChunk(
 	ctx context.Context, timing *rpc.Timing, at packstore.Location, first int64, count int,
 ) (checksummed []byte, blocks [][]byte, err error) {
-	if !Movable(at) {
+	known := c.catalog.State().Nodes
+	drained := slices.ContainsFunc(at.Nodes, func(id cluster.NodeID) bool { return !known[id].Works(cluster.RolePacks) })
+	if !drained && !Movable(at) {
 		return c.readListed(ctx, timing, at, first, count)
 	}
 	found, _ := c.moved.GetIfPresent(at.Name)
 	checksummed, blocks, err = c.readListed(ctx, timing, withNodes(at, found), first, count)
-	if !errors.Is(err, packstore.ErrGone) && !packstore.NoCopy(err) {
+	mayHaveMoved := drained || errors.Is(err, packstore.ErrGone) || packstore.NoCopy(err)
+	if err == nil || !mayHaveMoved {
 		return checksummed, blocks, err
 	}
 	if found = c.findMoved(ctx, at); len(found) == 0 {

@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+	"coppice.dev/coppice/internal/store/packstore/storetest"
 )
 
 func writeMovable(t *testing.T, c *nodestest.Cluster) packstore.Location {
@@ -65,4 +66,15 @@ func TestAPausedWorkerCannotShedACopyThatIsCountedOnAgain(t *testing.T) {
 	if err := c.Packs.Verify(t.Context(), 1, at); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestASlowReaderFindsASmallPackWhoseNodeWasDrained(t *testing.T) {
+	c, data := nodestest.Start(t, nodestest.Config{Zones: "a", Replicas: 1}), storetest.Random(100)
+	old := storetest.Put(t, c.Packs, data)
+	c.Add("b")
+	if err := c.Packs.CopyTo(t.Context(), 2, old); err != nil {
+		t.Fatal(err)
+	}
+	c.Update(func(s *cluster.State) { delete(s.Nodes, 1) })
+	storetest.Expect(t, c.Packs, old, data)
 }
