@@ -171,6 +171,7 @@ func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
 		running.Go(func() { w.repeat(ctx, "shard_scan", scan) })
 		running.Go(func() { r.run(ctx) })
 		running.Go(func() { newMover(s).run(ctx) })
+		running.Go(func() { w.repeat(ctx, "recheck", s.recheck) })
 		b := newBucketOwner(s)
 		running.Go(func() { w.repeat(ctx, "expire_pins", b.expireBucketPins) })
 		running.Go(func() { w.repeat(ctx, "shard_scan", b.scanBucket) })

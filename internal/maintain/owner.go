@@ -24,6 +24,8 @@ type shardOwner struct {
 	// expiredBy is the grace period of the last expiry of pins.
 	expiredBy time.Duration
 	round     round
+	// forBucket is what the last scan left for the bucket's owner.
+	forBucket atomic.Pointer[[]*refdb.Record]
 	// movables is what the last scan left for the mover.
 	movables atomic.Pointer[movables]
 }
@@ -51,6 +53,7 @@ func (s *shardOwner) scanShard(ctx context.Context, repairs *repairer) (time.Dur
 	var failure error
 	ids, holders := s.round.next(state), map[cluster.NodeID]bool{}
 	var large movables
+	var forBucket []*refdb.Record
 	for slots := s.slots(state); len(slots) > 0; {
 		scan, err := s.scanSlots(ctx, ids, slots, func(scan *shardScan, r *refdb.Record) {
 			s.examineLine(scan, r)
@@ -61,6 +64,7 @@ func (s *shardOwner) scanShard(ctx context.Context, repairs *repairer) (time.Dur
 		}
 		failure = errors.Join(failure, scan.spareUnreadable())
 		sum.add(scan)
+		forBucket = append(forBucket, scan.forBucket.items...)
 		scan.noteHolders(holders)
 		repairs.request(scan.needRepair)
 		eachAtMost(ctx, readBacksSideBySide, "scrub", scan.suspects.items, s.readBack)
@@ -70,6 +74,7 @@ func (s *shardOwner) scanShard(ctx context.Context, repairs *repairer) (time.Dur
 	first := s.round.holders == nil
 	s.round.holders = holders
 	s.movables.Store(&large)
+	s.forBucket.Store(&forBucket)
 	s.publish(sum)
 	if first { // It has only now learned whom to ask.
 		return pace.tick(), failure

@@ -34,8 +34,10 @@ type shardScan struct {
 	needRepair cluster.SlotSet
 	// suspects may be lost, or may be lost no longer.
 	suspects findings[linePack]
-	untidy   findings[compactionRequest]
-	shared   findings[lineKey]
+	// forBucket are the records that the bucket's owner should look at before its next scan.
+	forBucket findings[*refdb.Record]
+	untidy    findings[compactionRequest]
+	shared    findings[lineKey]
 }
 
 // scanSlots covers as many of the slots as an inventory can hold. It passes examineLine each record that
@@ -65,7 +67,11 @@ func (w *Worker) scanAgainst(
 	}
 	scan.repos = reposByID(scan.state)
 	scan.watermarks, err = w.Refs.ScanShard(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
-		if r := scan.examine(e); r != nil && r.Line != nil {
+		r := scan.examine(e)
+		if r != nil && scan.concernsBucket(r) {
+			scan.forBucket.add(r)
+		}
+		if r != nil && r.Line != nil {
 			examineLine(scan, r)
 		} else if r != nil {
 			scan.checkCopies(r)

@@ -48,3 +48,11 @@ func (db *DB) RelocateStandIns(ctx context.Context, name line.Name, relocations 
 	}
 	return done, err
 }
+
+// DismissStandIns leaves a pin's packs to slow readers alone, if the pin is still as it was read.
+func (db *DB) DismissStandIns(ctx context.Context, pin *Record) error {
+	next := *pin
+	next.Successor = nil
+	_, err := db.replace(ctx, next)
+	return err
+}
