@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -227,11 +228,31 @@ func (w *Worker) dropHiddenEntries(ctx context.Context, r *refdb.Record) error {
 // trim replaces the last pack of a line that has been cut with one that holds nothing hidden.
 func (w *Worker) trim(ctx context.Context, r *refdb.Record, task rewriteTask) (*refdb.Record, error) {
 	rewrite := refdb.Rewrite{Line: r.Line.Name, Run: task.run, TrimAfter: r.Line.Visible()}
-	return w.ObjectDB.Rewrite(ctx, rewrite, task.to, func(out io.Writer) error {
+	trimmed, err := w.ObjectDB.Rewrite(ctx, rewrite, task.to, func(out io.Writer) error {
 		p, err := pack.Open(ctx, packstore.Uncached(w.ObjectDB.Packs), task.run[0].Location)
 		if err != nil {
 			return err
 		}
 		return p.WritePrefix(ctx, out, rewrite.TrimAfter)
 	})
+	if errors.Is(err, packstore.ErrFull) && w.Catalog.State().Version.Writes(cluster.Format4) {
+		return w.punch(ctx, r, task.run[0].Location, err)
+	}
+	return trimmed, err
+}
+
+// punch makes room for a trim that found none. It gives up the extents that hold only what is hidden, which takes no
+// write of a pack. If there are none, it returns the trim's failure.
+func (w *Worker) punch(ctx context.Context, r *refdb.Record, at packstore.Location, failure error) (*refdb.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	p, err := pack.Open(ctx, packstore.Uncached(w.ObjectDB.Packs), at)
+	if err != nil {
+		return nil, err
+	}
+	punched, err := p.PunchAfter(ctx, at, r.Line.Visible())
+	if err != nil || punched.Equal(at) {
+		return nil, cmp.Or(err, failure)
+	}
+	return w.ObjectDB.RefDB.Punch(ctx, r, punched)
 }

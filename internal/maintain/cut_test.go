@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -25,6 +26,8 @@ import (
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/storetest"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 type idSet map[object.ID]bool
@@ -528,5 +531,74 @@ func TestABorrowerInAnotherRepositoryKeepsNoDroppedHistory(t *testing.T) {
 		if r, err := w.Store.RefDB.Line(t.Context(), 0, name); err != nil || r.Line.Visible() != 2 {
 			t.Errorf("the other repository's line became %+v (%v)", r, err)
 		}
+	})
+}
+
+// fullNodes refuse every new pack.
+type fullNodes struct{ packstore.Store }
+
+func (s fullNodes) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	return refusedPack{s.Store.Create(ctx, name)}
+}
+
+type refusedPack struct{ packstore.Writer }
+
+func (refusedPack) Commit() (packstore.Location, error) {
+	return packstore.Location{}, packstore.ErrFull
+}
+
+type inFormat struct {
+	*world
+	format int
+}
+
+func (c inFormat) State() *cluster.State {
+	state := c.world.State()
+	state.Version.Format = c.format
+	return state
+}
+
+func TestFullDisksFreeWhatWasCutFromAPackWithoutWritingAnother(t *testing.T) {
+	const lower, upper = "refs/heads/lower", "refs/heads/upper"
+	synctest.Test(t, func(t *testing.T) {
+		w, ctx := emptyWorld(t), t.Context()
+		w.Cluster = w.Gateway(w.Refs, packsOnNode{w.Packs})
+		w.root = w.commit(trunk)
+		kept := w.client.Commit(pushtest.Files{"kept": string(storetest.Random(100_000))}, w.root)
+		dropped := w.client.Commit(pushtest.Files{"huge": string(storetest.Random(int(3 * packstore.MinExtentBytes)))}, kept)
+		w.Push(lower, dropped, w.client.Pack(dropped, w.root))
+		w.tips[lower] = dropped
+		w.share(lower)
+		w.commit(upper, kept)
+		name := w.Record(lower).Line.Name
+		w.remove(lower)
+		worker := func(format int) *Worker {
+			return New(Config{Catalog: inFormat{w, format}, Refs: w.Refs, ObjectDB: w.Gateway(w.Refs, fullNodes{w.Packs}).Store, Disks: noDisks{packs: w.Packs}})
+		}
+		old, newer := worker(3), worker(cluster.Format4)
+		u, _ := (&retirement{Worker: old}).scan(ctx)
+		r, _ := w.Store.RefDB.Line(ctx, w.Repo.ID, name)
+		r, err := old.hide(ctx, r, u.lines[w.Repo.ID])
+		if err != nil || old.cut(ctx, r) != nil {
+			t.Fatalf("the line was not cut: %v", err)
+		}
+		w.Refs.Raise(ctx, refstore.Fence{Packs: w.Refs.Advance()})
+		for _, by := range []*Worker{old, newer} {
+			before := len(w.Packs.Names())
+			by.tend(ctx, by.large, lineKey{w.Repo.ID, name})
+			pins := slices.DeleteFunc(w.records(), func(r *refdb.Record) bool { return r.Kind != refdb.ReplacedPacks })
+			by.reclaim(ctx, grace, groupBySlot(pins))
+			by.sweep(ctx)
+			if freed := before - len(w.Packs.Names()); (freed >= 2) != (by == newer) {
+				t.Errorf("in format %d, %d extents were freed", by.Catalog.State().Version.Format, freed)
+			}
+			w.Gateway(w.Refs, w.Packs).Check(w.client, upper)
+		}
+		roomy := New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.Store})
+		roomy.tend(ctx, roomy.large, lineKey{w.Repo.ID, name})
+		if r, err := w.Store.RefDB.Line(ctx, w.Repo.ID, name); err != nil || r.Line.Hidden > 0 {
+			t.Errorf("with room, the pack was not trimmed: %v", err)
+		}
+		w.Gateway(w.Refs, w.Packs).Check(w.client, upper)
 	})
 }

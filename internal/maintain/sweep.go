@@ -29,8 +29,9 @@ func (w *Worker) deletePacks(ctx context.Context, packs []packstore.Location) er
 		if at.Extents == nil {
 			whole = append(whole, at)
 			reclaimedBytes.WithLabelValues("pin").Add(float64(at.Size))
+			continue
 		}
-		for _, x := range at.Extents {
+		for x := range at.Parts {
 			w.released.extents.add(x)
 		}
 	}

@@ -6,7 +6,8 @@ import "slices"
 //
 //	Hide   readers stop finding it, and writers stop borrowing it. This can be undone.
 //	Cut    once no writer can still borrow it (I5), the packs that hold nothing else are dropped.
-//	Trim   the one pack that the cut falls in is replaced by a shorter one.
+//	Trim   the one pack that the cut falls in is replaced by a shorter one. If the disks are too full for that, it
+//	       first loses the extents that hold nothing else.
 
 // Visible is the last position that is not hidden.
 func (l *Line) Visible() Position { return l.Len() - l.Hidden }

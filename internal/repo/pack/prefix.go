@@ -56,6 +56,15 @@ func (r *Reader) WritePrefix(ctx context.Context, out io.Writer, last line.Posit
 	return m.out.Flush()
 }
 
+// PunchAfter returns the pack's location without the extents that hold only entries of positions after last.
+func (r *Reader) PunchAfter(ctx context.Context, at packstore.Location, last line.Position) (packstore.Location, error) {
+	x, err := r.Stretch(ctx, r.after, last)
+	if err != nil {
+		return at, err
+	}
+	return at.Punch(x.Blobs.End, r.blobBytes).Punch(x.Structure.End, r.dataBytes), nil
+}
+
 // someIDs writes the rows of an id table whose targets are kept, with the targets that keep gives them.
 func (m *merger) someIDs(
 	ctx context.Context, r *Reader, table int64, count uint32, keep func(target uint32) (uint32, bool),

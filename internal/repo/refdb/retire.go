@@ -8,6 +8,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -68,6 +69,20 @@ func (db *DB) Cut(ctx context.Context, marked *Record) (dropped []line.Pack, err
 		return nil, err
 	}
 	return dropped, nil
+}
+
+// Punch puts a pack with holes in place of the last one of a line that has been cut, if the record is still as it was read.
+func (db *DB) Punch(ctx context.Context, cut *Record, punched packstore.Location) (*Record, error) {
+	return db.amendLine(ctx, cut.Key.Repo, cut.Line.Name, nil, func(r *Record) (*refstore.Txn, error) {
+		if r.Version != cut.Version || r.Retiring {
+			return nil, ErrOutdated
+		}
+		last := len(r.Line.Packs) - 1
+		old := r.Line.Packs[last:]
+		r.Line, _ = r.Line.Replace(old, punched)
+		r.Line.Packs[last].Lost = old[0].Lost
+		return &refstore.Txn{Steps: []refstore.Step{replacedPin(r.Key.Repo, r.Line.Ref, old).put()}}, nil
+	})
 }
 
 // replace swaps the record that was read for r, once.

@@ -42,10 +42,27 @@ func (at Location) Parts(yield func(Location) bool) {
 		yield(at)
 	}
 	for _, x := range at.Extents {
-		if !yield(x) {
+		if !x.isHole() && !yield(x) {
 			return
 		}
 	}
+}
+
+// A hole is an extent that has been given up, since no one will use its bytes. It has no nonce, and reads as zeros.
+func (at Location) isHole() bool { return at.Name.Nonce == Name{}.Nonce }
+
+// Punch returns a pack with a hole for each extent that lies wholly within a range. If that makes any, the pack has a new
+// name, so that no cache gives the zeros to a reader of the old one.
+func (at Location) Punch(from, to int64) Location {
+	punched, end := at, int64(0)
+	punched.Extents = slices.Clone(at.Extents)
+	for i, x := range at.Extents {
+		end += x.Size
+		if within := from <= end-x.Size && end <= to; within && !x.isHole() {
+			punched.Name, punched.Extents[i] = at.Name.Next(), Location{Name: Name{Repo: x.Name.Repo, Slot: x.Name.Slot}, Size: x.Size}
+		}
+	}
+	return punched
 }
 
 // Holders returns the nodes that have any part of a pack.
@@ -77,7 +94,7 @@ func ReadExtents(ctx context.Context, store Store, at Location, first int64, cou
 	var reads panics.Group
 	reads.SetLimit(extentsReadAtOnce)
 	for _, x := range at.Extents {
-		if from, to := max(start, 0), min(end, x.Size); from < to {
+		if from, to := max(start, 0), min(end, x.Size); from < to && !x.isHole() {
 			into := data[from-start : to-start]
 			reads.Go(func() error { return readRange(ctx, store, x, from, into) })
 		}

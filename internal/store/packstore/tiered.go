@@ -14,7 +14,7 @@ type Tiered struct {
 // InBucket reports whether the pack is in the bucket, rather than on pack nodes.
 func (at Location) InBucket() bool {
 	if len(at.Extents) > 0 {
-		at = at.Extents[0]
+		at = at.Extents[len(at.Extents)-1] // which is never a hole
 	}
 	return len(at.Nodes) == 0
 }
