@@ -57,6 +57,9 @@ func New(dir string, bytes int64) *Cache {
 	return &Cache{dir: dir, bytes: bytes, places: map[Key]place{}}
 }
 
+// Dir is the folder for nameless files that the Cache was given.
+func (c *Cache) Dir() string { return c.dir }
+
 // Has reports whether an entry is likely to be there.
 func (c *Cache) Has(key Key) bool {
 	_, found := c.find(key)

@@ -47,9 +47,9 @@ type Store struct {
 	shunned *sync.Map
 
 	// shortening is locked, by its first pack, for each compaction that Tidy has begun.
-	shortening keylock.Locks[packstore.Name]
-	objects    *objectCache
-	reindexing singleflight.Group
+	shortening               keylock.Locks[packstore.Name]
+	objects                  *objectCache
+	reindexing, snapshotting singleflight.Group
 }
 
 // NewStore returns a Store that keeps up to cacheBytes of inflated objects.

@@ -11,19 +11,14 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
-	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/snapshot"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
-	"coppice.dev/coppice/internal/support/wait"
 )
 
 // shunFor is how long a node does without a snapshot after it has failed to read a layer.
 const shunFor = 30 * time.Second
-
-// snapshotTimeout is how long a request that needs a snapshot waits for a worker to make one.
-const snapshotTimeout = 15 * time.Minute
 
 // ErrSnapshot means that a snapshot could not be read. A request that is planned again will do without it.
 var ErrSnapshot = fmt.Errorf("trunk's snapshot cannot be read: %w", packstore.ErrGone)
@@ -130,22 +125,6 @@ func (s Span) byPack(ctx context.Context, ids []object.ID) [][]object.ID {
 		}
 	}
 	return mayHave
-}
-
-// AwaitSnapshot is for a request that is too large without one. It reports whether the scope lacked one, and has one now.
-func (s Scope) AwaitSnapshot(ctx context.Context) bool {
-	i := slices.IndexFunc(s, func(span Span) bool { return span.Line.isLongTrunk() })
-	if i < 0 || s.snapshot(ctx) != nil {
-		return false
-	}
-	l, r := s[i].Line, s[i].Line.reader
-	for began := time.Now(); r.shunned != nil && time.Since(began) < snapshotTimeout && wait.For(ctx, refdb.CopyTTL); {
-		if trunk := r.trunkLine(ctx); trunk != nil && r.mayUse(trunk) {
-			l.openSnapshotOf(trunk)
-			return true
-		}
-	}
-	return false
 }
 
 // mayUse reports whether a line has a snapshot that is worth trying. One must not hide the loss of a pack.

@@ -59,7 +59,9 @@ func (s *session) planWalk(ctx context.Context) (*plan, error) {
 	}
 	if errors.Is(err, errLongWalk) && s.Args.Deepens() {
 		s.usage.release()
-		if s.gap.needed.AwaitSnapshot(ctx) {
+		if gained, failure := s.gap.needed.AwaitSnapshot(ctx); failure != nil {
+			return nil, failure
+		} else if gained {
 			p, err = s.walk(ctx, maxReferences)
 		}
 	}
