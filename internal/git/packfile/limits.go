@@ -24,6 +24,8 @@ type Limits struct {
 	Meter Meter
 	// Overflow, if not nil, may return a place for what follows the first GiB of the pack.
 	Overflow func() Overflow
+	// NoLocalRoom has the Overflow take that first GiB too.
+	NoLocalRoom bool
 	// Stored says that the pack gives back what the server once stored, which many pushes may have brought. It is exempt from
 	// PackBytes, Objects and the budget for indexes. Only an administrator may send one.
 	Stored bool

@@ -22,10 +22,11 @@ var memoryBytes = limit.Of(1<<20, readBytes)
 // A spool keeps and checksums the bytes that are read through it. The newest stay in memory, where the
 // trailer can be told from the entries once the last of those has been read.
 type spool struct {
-	src      io.Reader
-	maxBytes int64
-	dir      string
-	overflow func() Overflow
+	src         io.Reader
+	maxBytes    int64
+	dir         string
+	overflow    func() Overflow
+	noLocalRoom bool
 	// failure is why reading stopped, unless the input just ended. The inflater hides it.
 	failure error
 
@@ -43,7 +44,8 @@ var (
 
 func newSpool(src io.Reader, limits Limits, dir string) spool {
 	return spool{
-		src: src, maxBytes: limits.PackBytes, dir: dir, overflow: limits.Overflow, checksum: sha1.New(), tail: tails.Get().(*[]byte),
+		src: src, maxBytes: limits.PackBytes, dir: dir, overflow: limits.Overflow, noLocalRoom: limits.NoLocalRoom,
+		checksum: sha1.New(), tail: tails.Get().(*[]byte),
 	}
 }
 
@@ -74,7 +76,7 @@ func (s *spool) spill(n int) error {
 		if err != nil {
 			return fmt.Errorf("spooling the pack: %w", err)
 		}
-		s.file = &spoolFile{local: local, newOverflow: s.overflow}
+		s.file = &spoolFile{local: local, newOverflow: s.overflow, noLocalRoom: s.noLocalRoom}
 	}
 	tail := *s.tail
 	if _, err := s.file.Write(tail[:n]); err != nil {

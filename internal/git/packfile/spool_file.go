@@ -19,15 +19,16 @@ type Overflow interface {
 
 // spoolFile is what has left a spool's memory: a file, and then perhaps an Overflow.
 type spoolFile struct {
-	local     *os.File
-	localSize int64
+	local       *os.File
+	localSize   int64
+	noLocalRoom bool
 	// newOverflow may be nil, or return nil.
 	newOverflow func() Overflow
 	overflow    Overflow
 }
 
 func (f *spoolFile) Write(p []byte) (int, error) {
-	if f.localSize >= localBytes && f.newOverflow != nil {
+	if isFull := f.noLocalRoom || f.localSize >= localBytes; isFull && f.newOverflow != nil {
 		f.overflow, f.newOverflow = f.newOverflow(), nil
 	}
 	if f.overflow != nil {

@@ -24,11 +24,14 @@ type spool struct {
 	commit func() (packstore.Location, error)
 }
 
-// NewSpool returns somewhere for the end of a pack that was sent to a ref, or nil if every node would have to hold all of it.
+// SpreadsSpools reports whether there are so many nodes that none need hold all of a spool.
+func (db *DB) SpreadsSpools() bool {
+	state := db.catalog.State()
+	return len(state.PackNodes()) > state.Replicas
+}
+
+// NewSpool returns somewhere for the end of a pack that was sent to a ref.
 func (db *DB) NewSpool(ctx context.Context, packs packstore.Store, repo cluster.RepoID, ref string) packfile.Overflow {
-	if state := db.catalog.State(); len(state.PackNodes()) <= state.Replicas {
-		return nil
-	}
 	ctx = context.WithoutCancel(ctx) // The other refs of the push read it too.
 	p := db.NewPendingPack(ctx, packs, repo, ref).Spread(packstore.MaxExtentBytes)
 	p.leaseKind = SpoolLease

@@ -47,14 +47,20 @@ func (p *push) readPack(ctx context.Context, own *line.Line) error {
 	if p.Pack != nil {
 		sent = bytes.NewReader(p.Pack)
 	} else if p.Upload != nil {
-		sent = space.Reader(p.pusher.config.ScratchDir, p.Upload)
+		sent = p.Upload
 	} else {
 		return nil
 	}
-	limits, metered := p.pusher.config.Limits, &meteredPack{ctx, p, sent}
-	limits.Meter = metered
+	limits := p.pusher.config.Limits
 	if p.Pack == nil {
+		disk, err := space.Measure(p.pusher.config.ScratchDir)
+		if limits.NoLocalRoom = err == nil && disk.NearlyFull(); !limits.NoLocalRoom {
+			sent = space.Reader(p.pusher.config.ScratchDir, sent)
+		}
 		limits.Overflow = func() packfile.Overflow {
+			if !limits.NoLocalRoom && !p.store.RefDB.SpreadsSpools() {
+				return nil
+			}
 			ref := p.Repo.Trunk // A salvage has no command.
 			if len(p.Commands) > 0 {
 				ref = p.Commands[0].Ref
@@ -62,6 +68,8 @@ func (p *push) readPack(ctx context.Context, own *line.Line) error {
 			return p.store.RefDB.NewSpool(ctx, p.store.Packs, p.Repo.ID, ref)
 		}
 	}
+	metered := &meteredPack{ctx, p, sent}
+	limits.Meter = metered
 	received, err := packfile.Receive(metered, limits, p.pusher.config.ScratchDir)
 	if err != nil {
 		return err
