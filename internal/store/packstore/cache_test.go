@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 	"weak"
 
@@ -200,4 +201,27 @@ func TestAPanicInASharedReadFailsThatReadAlone(t *testing.T) {
 	}
 	store.armed.Store(false)
 	storetest.Expect(t, cache, at, data)
+}
+
+// moved is a Store that is slow to say that node 1 no longer has its packs.
+type moved struct{ *packstore.Memory }
+
+func (m moved) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if slices.Contains(at.Nodes, 1) {
+		time.Sleep(time.Millisecond)
+		return nil, &packstore.NoCopyError{Name: at.Name, Cause: packstore.ErrGone}
+	}
+	return m.Memory.ReadBlocks(ctx, at, first, count)
+}
+
+func TestAReaderDoesNotShareTheFailureOfOneThatAskedOtherNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, data := moved{packstore.NewMemory()}, storetest.Random(100)
+		at, cache := storetest.Put(t, store, data), newCache(t, store, 16<<20, 0)
+		stale := at
+		stale.Nodes = append(stale.Nodes, 1)
+		go cache.ReadBlocks(t.Context(), stale, 0, 1)
+		synctest.Wait()
+		storetest.Expect(t, cache, at, data)
+	})
 }

@@ -11,6 +11,8 @@ import (
 // sharedRead is one read of a run of blocks, which any number of callers may be waiting for, as in singleflight.
 // It belongs to none of them, so one who gives up fails no other.
 type sharedRead struct {
+	// at is where the caller who began it knew the pack to be.
+	at         Location
 	first, end int64
 	// done is closed once blocks or err is set.
 	done   chan struct{}
@@ -31,12 +33,24 @@ func (c *Cache) fill(ctx context.Context, at Location, first int64, blocks [][]b
 		if r == nil {
 			continue
 		}
-		if err := r.await(ctx, at); err != nil {
+		if err := r.await(ctx, at); err != nil && r.failedElsewhere(at) {
+			return c.fill(ctx, at, first, blocks, tier)
+		} else if err != nil {
 			return err
 		}
 		blocks[i] = r.blocks[first+int64(i)-r.first]
 	}
 	return nil
+}
+
+// failedElsewhere reports whether the read has failed on other nodes than a caller knows of. That says nothing of those.
+func (r *sharedRead) failedElsewhere(at Location) bool {
+	select {
+	case <-r.done:
+		return r.err != nil && !r.at.Equal(at)
+	default:
+		return false
+	}
 }
 
 // join finds a sharedRead for each missing block, and begins one for each run of them that has none.
@@ -59,7 +73,7 @@ func (c *Cache) join(at Location, first int64, blocks [][]byte, tier *blockCache
 			continue
 		}
 		if len(begun) == 0 || begun[len(begun)-1].end != id.n {
-			begun = append(begun, &sharedRead{first: id.n, done: make(chan struct{})})
+			begun = append(begun, &sharedRead{at: at, first: id.n, done: make(chan struct{})})
 		}
 		reads[i] = begun[len(begun)-1]
 		reads[i].end, c.inFlight[id] = id.n+1, reads[i]
