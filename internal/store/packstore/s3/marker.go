@@ -98,8 +98,10 @@ func (s *Store) deleteSerials(ctx context.Context, clusterID string, serials []u
 func (b *Bucket) verify(ctx context.Context, store *Store) (marker, error) {
 	m, err := store.readMarker(ctx, b.catalog.State().ID)
 	ahead := func() bool { return err == nil && slices.Max(m) > b.catalog.State().BucketSerial }
-	if ahead() {
-		_ = b.catalog.Sync(ctx) // Another node may have just renewed it.
+	if ahead() { // Another node may have just renewed it.
+		if err := b.catalog.Sync(ctx); err != nil {
+			return m, unavailable(fmt.Errorf("its marker cannot be checked while this node's catalog is behind: %s", err.Error()))
+		}
 	}
 	if ahead() {
 		return m, unavailable(errAhead)

@@ -232,3 +232,18 @@ func aWrongAddressIsNotAnEmptyBucket(t *testing.T, engine *seaweed.Engine, _ *s3
 		t.Errorf("reading in the wrong place gave %v", err)
 	}
 }
+
+type cutOffCatalog struct{ *catalog }
+
+func (cutOffCatalog) Sync(context.Context) error { return context.DeadlineExceeded }
+
+func aCutOffNodeDoesNotSuspectARestore(t *testing.T, engine *seaweed.Engine, _ *s3.Store) {
+	live := newCatalog(t, engine)
+	behind := cutOffCatalog{&catalog{state: *live.State()}}
+	if err := s3.NewBucket(live).Renew(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if err := s3.NewBucket(behind).Renew(t.Context()); !errors.Is(err, packstore.ErrBucket) || strings.Contains(err.Error(), "adopt") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -57,6 +57,7 @@ func TestSeaweedFS(t *testing.T) {
 	for name, check := range map[string]func(*testing.T, *seaweed.Engine, *s3.Store){
 		"Contract":                                    func(t *testing.T, _ *seaweed.Engine, s *s3.Store) { storetest.Run(t, s) },
 		"ListingPagesThroughOneSlot":                  listingPagesThroughOneSlot,
+		"ACutOffNodeDoesNotSuspectARestore":           aCutOffNodeDoesNotSuspectARestore,
 		"ARestoredClusterDeletesNothing":              aRestoredClusterDeletesNothing,
 		"ALateRenewalDoesNotHideARestore":             aLateRenewalDoesNotHideARestore,
 		"TheMarkerStaysSmallAndShowsARestoreOfAnyAge": theMarkerStaysSmallAndShowsARestoreOfAnyAge,
