@@ -29,7 +29,8 @@ const (
 func (c *Client) Lacking(packs []packstore.Location) (lacking []packstore.Location, _ error) {
 	sound := make([]bool, len(packs))
 	nameOf := func(i int) packstore.Name { return packs[i].Name }
-	if err := c.own.disk.statAll(len(packs), nameOf, func(i int, held Copy) { sound[i] = !held.Damaged }); err != nil {
+	note := func(i int, held Copy) { sound[i] = !held.Damaged && held.Size == packs[i].Size }
+	if err := c.own.disk.statAll(len(packs), nameOf, note); err != nil {
 		return nil, err
 	}
 	for i, at := range packs {

@@ -343,3 +343,15 @@ func TestDeadBytesThatARoundPassedOverGoOnceTheDiskFills(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyOfTheWrongSizeIsLacking(t *testing.T) {
+	c := start(t, "a", 1)
+	whole := storetest.Put(t, c.Packs, storetest.Random(small))
+	longer := whole
+	longer.Size += packstore.BlockBytes
+	for want, at := range []packstore.Location{whole, longer} {
+		if lacking, err := c.Nodes[0].Packs.Lacking([]packstore.Location{at}); len(lacking) != want {
+			t.Errorf("of a pack of %d bytes, the node lacks %v (%v)", at.Size, lacking, err)
+		}
+	}
+}
