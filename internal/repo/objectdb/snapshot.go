@@ -167,7 +167,9 @@ func (s Scope) FromSnapshot(ctx context.Context, id object.ID) (Object, bool) {
 		return Object{}, false
 	}
 	o := Object{Type: item.Type, Data: data, Line: open.of.ID, Depth: item.Depth, Position: item.BaseAt}
-	if isBorrowed := item.BaseAt == 0; isBorrowed {
+	if isBorrowed := item.BaseAt == 0; isBorrowed && len(open.of.Bases) == 0 {
+		return Object{}, false // It was copied from the snapshot of a line that this one does not borrow.
+	} else if isBorrowed {
 		o.Line = open.of.Bases[len(open.of.Bases)-1].ID
 	}
 	s[0].Line.reader.Cache(id, o)

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore/storetest"
@@ -28,4 +29,22 @@ func TestARequestDoesNotWaitForASnapshotThatNoOneIsMaking(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASnapshotThatWasCopiedFromAnUnrelatedTrunkIsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, ctx := newSite(t), t.Context()
+		for range 2 {
+			tip := s.git.Commit(pushtest.Files{"same": "text", "large": string(storetest.Random(int(line.LargePackBytes)))})
+			s.pusher.Push(pushtest.Trunk, tip, s.git.Pack(tip))
+			if err := s.Store.RenewSnapshot(ctx, s.Repo, s.pusher.Record(pushtest.Trunk), 0, t.TempDir()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		scope, _ := s.Gateway(s.Refs, s.Packs).Store.NewReader(s.Repo).Open(s.Record(pushtest.Trunk).Line).Closure(ctx)
+		id, _ := object.Hash(object.TypeBlob, []byte("text"))
+		if o, err := scope.Object(ctx, id); string(o.Data) != "text" {
+			t.Errorf("got %q (%v)", o.Data, err)
+		}
+	})
 }
