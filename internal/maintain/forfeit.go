@@ -80,6 +80,14 @@ func (l lenders) livePacks(pin *refdb.Record) int {
 	return len(pin.Line.Packs)
 }
 
+// keptBy reports whether a pin borrows more of any of the lines than refs need.
+func (l lenders) keptBy(pin *refdb.Record) bool {
+	return pin.Line != nil && len(l) > 0 && slices.ContainsFunc(pin.Line.Bases, func(base line.Base) bool {
+		needed, listed := l[lenderKey(pin.Key.Repo, base.ID)]
+		return listed && base.Position > needed
+	})
+}
+
 // A verdict is all that has been given up.
 type verdict struct {
 	Forfeited forfeits
@@ -89,11 +97,7 @@ type verdict struct {
 }
 
 func (v verdict) takes(a account, pin *refdb.Record) bool {
-	keepsLender := pin.Line != nil && len(v.Lenders) > 0 && slices.ContainsFunc(pin.Line.Bases, func(base line.Base) bool {
-		needed, forfeited := v.Lenders[lenderKey(pin.Key.Repo, base.ID)]
-		return forfeited && base.Position > needed
-	})
-	return v.Forfeited.cover(a, pin.Time) || keepsLender && v.Forfeited.cover(noUndo, pin.Time)
+	return v.Forfeited.cover(a, pin.Time) || v.Lenders.keptBy(pin) && v.Forfeited.cover(noUndo, pin.Time)
 }
 
 // A lot is what an account's pins of about one age keep on one node.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -39,10 +40,12 @@ type roomMaker struct {
 	// given is the whole verdict, and retired the part of it that has been through an early retirement. Their maps
 	// are replaced, and never changed. A new owner begins without them, and chooses again.
 	given, retired verdict
+	// borrowers have lost pins only because those kept a forfeited line. It is for status alone.
+	borrowers forfeits
 }
 
 func (w *Worker) keepRoom(ctx context.Context) {
-	m := &roomMaker{Worker: w, retire: make(chan struct{}, 1)}
+	m := &roomMaker{Worker: w, retire: make(chan struct{}, 1), borrowers: forfeits{}}
 	w.room.Store(m)
 	defer w.room.CompareAndSwap(m, nil)
 	var running sync.WaitGroup
@@ -185,6 +188,9 @@ func (m *roomMaker) retireEarly(ctx context.Context) (_ time.Duration, err error
 			break
 		}
 	}
+	if len(found) > 0 {
+		err = errors.Join(err, m.noteBorrowers(ctx, found))
+	}
 	if len(found) > 0 || len(t.marked) > 0 {
 		m.askToRetire()
 	}
@@ -192,6 +198,26 @@ func (m *roomMaker) retireEarly(ctx context.Context) (_ time.Duration, err error
 	defer m.mu.Unlock()
 	m.given.Lenders, m.retired = found, given
 	return eager.rest(records, 1), err
+}
+
+// noteBorrowers finds whose pins are about to go with some lenders.
+func (m *roomMaker) noteBorrowers(ctx context.Context, going lenders) error {
+	state := m.Catalog.State()
+	m.mu.Lock()
+	maps.DeleteFunc(m.borrowers, func(_ account, upTo time.Time) bool { return clock.Since(upTo) >= state.Grace })
+	m.mu.Unlock()
+	_, err := scanAllShards(ctx, m.Refs, state, func(pin *refdb.Record) error {
+		if !going.keptBy(pin) {
+			return nil
+		}
+		if a, forfeitable := accountOf(state.RepoByID(pin.Key.Repo), pin); forfeitable {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.borrowers.extend(a, pin.Time)
+		}
+		return nil
+	})
+	return err
 }
 
 func (m *roomMaker) askToRetire() {
@@ -218,8 +244,13 @@ func (w *Worker) Forfeits() (list []cluster.Forfeit) {
 	if m == nil {
 		return nil
 	}
-	given, _ := m.verdicts()
-	for a, upTo := range given.Forfeited {
+	m.mu.Lock()
+	all := maps.Clone(m.borrowers)
+	for a, upTo := range m.given.Forfeited {
+		all.extend(a, upTo)
+	}
+	m.mu.Unlock()
+	for a, upTo := range all {
 		if a != noUndo && clock.Since(upTo) < w.pace().grace {
 			list = append(list, cluster.Forfeit{Credentials: string(a), UpTo: upTo.UTC()})
 		}

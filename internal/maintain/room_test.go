@@ -306,3 +306,25 @@ func TestGarbageThatIsOnItsWayOutDoesNotPassForLiveData(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusNamesWhoeverLosesUndoWithALenderThatIsForfeited(t *testing.T) {
+	inTightWorld(t, func(t *testing.T, w *tightWorld) {
+		const lower, upper = "refs/heads/lower", "refs/heads/upper"
+		base := w.growLarge(lower, w.root)
+		w.share(lower)
+		tip := w.client.Commit(pushtest.Files{"light": "1"}, base)
+		request := w.Request(upper, object.ID{}, tip, w.client.Pack(tip, base))
+		request.Pusher, request.Owner = "ann", refdb.Owner{Credential: "ann", Person: request.User}
+		if err := w.Pusher.Push(t.Context(), request)[0].Err; err != nil {
+			t.Fatal(err)
+		}
+		w.tips[upper] = tip
+		w.remove(lower)
+		w.remove(upper)
+		w.fillAndWait()
+		said := w.worker.Forfeits()
+		if w.canRestore(tip) || !slices.ContainsFunc(said, func(f cluster.Forfeit) bool { return f.Credentials == "ann" }) {
+			t.Errorf("ann's branch can be restored: %t, and status is told %v", w.canRestore(tip), said)
+		}
+	})
+}
