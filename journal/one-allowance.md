@@ -18,7 +18,7 @@ the kinds that were known then. Two things were still wrong.
 1. *Whatever allocates, charges first.* That is objectdb for objects, package merge for what it derives, the pack's scanner, and package budget
    for JSON. To forget a release now refuses one request. A test of the source forbids the calls that go round these.
 2. *Every charge also goes to one pool,* of three eighths of what the caches leave. Strangers have one eighth. A credential may have three times what is free
-   for its large requests, and fifteen times for its small ones. That needs no count of credentials, and refuses the heavy ones first.
+   for what its large requests keep, seven times for what they work on, and fifteen times for its small ones. That needs no count of credentials, and refuses the heavy ones first.
 3. *A backstop watches the live heap.* Past three quarters of what the caches leave, it drops heavy strangers, gives large requests no more, and
    ends the reads of the heaviest credential. It cancels no change.
 4. *One test covers every route that has a budget.* It gives the node 6 MiB, sends what could swell to tens, and requires that the live heap grow by no more than 12.
@@ -37,6 +37,10 @@ the kinds that were known then. Two things were still wrong.
 
 - Pushes were thought to be covered. The new test failed on one [at its first run](bugs/pushed-packs-cache-was-not-counted.md).
 - Once objects counted as kept by default, a fetch kept every tag that it picked, so one of many tags would have had a permit throughout. That was found by reading.
+- Two thresholds, for large and small requests, seemed enough. But a crowd of pushes could fill the pool with their packs, and leave none of them room to check one.
+  `TestACrowdOfPushesLeavesItselfMemoryToFinishIn` showed that. So taking work in stops before finishing it does.
+- LFS batches, diffs of lines and the queue's attributes were expected to end a node together. One such flood took 065f5527 to 2,903 MiB, and a bystander's push did not end in 20 s.
+  With the pool it reached 2,075 MiB, and the push went through at once. That is one run each, on a busy machine.
 - A concurrent collector takes whatever is allocated during a cycle for live, and showed 6.5 MiB for a zip that could keep 5. So the test runs in a process whose collector stops the world.
 
 **What is not in the sum.** The stores, idle connections, HTTP/2's windows (512 MiB at most), short bodies (128 MiB), peers' handshakes (128 MiB), changes that wait in a merge queue, and the three large plans of fetches

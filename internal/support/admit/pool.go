@@ -6,10 +6,11 @@ import "sync"
 type Size int64
 
 // A credential may have so many times what is free. So one alone can have three quarters of a Pool for its large requests,
-// and its small ones go on beside those.
+// and its small ones go on beside those. So does large work that will soon give its memory back, or no request could finish.
 const (
-	Large Size = 3
-	Small Size = 15
+	Large   Size = 3
+	Passing Size = 7
+	Small   Size = 15
 )
 
 // Pool counts the memory of all credentials against one allowance. It shares that out by dynamic thresholds, as a switch does
@@ -39,7 +40,7 @@ func (p *Pool) Take(credential string, bytes int64, size Size) bool {
 	switch {
 	case bytes == 0:
 		return true
-	case p.scarce && size == Large, p.allowance > 0 && held > int64(size)*free:
+	case p.scarce && size != Small, p.allowance > 0 && held > int64(size)*free:
 		return false
 	}
 	p.add(credential, bytes)

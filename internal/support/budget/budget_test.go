@@ -250,3 +250,27 @@ func TestAllRequestsTogetherStayWithinTheNodesAllowance(t *testing.T) {
 		})
 	}
 }
+
+func TestACrowdOfPushesLeavesItselfMemoryToFinishIn(t *testing.T) {
+	Memory.Allow(1280 << 20)
+	defer Memory.Allow(0)
+	onNode(t, func(t *testing.T) {
+		var failed atomic.Int64
+		var all sync.WaitGroup
+		for range 600 {
+			all.Go(func() {
+				ctx, b := start(t.Context(), "fleet", Push)
+				defer b.End()
+				received := Count(ctx, 4<<20)
+				time.Sleep(time.Second)
+				if errors.Join(received, Hold(ctx, 20<<20)) != nil {
+					failed.Add(1)
+				}
+			})
+		}
+		all.Wait()
+		if failed.Load() > 0 {
+			t.Errorf("%d failed", failed.Load())
+		}
+	})
+}

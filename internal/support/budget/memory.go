@@ -31,6 +31,8 @@ const (
 	largeKeptBytes   = 16 << 20
 	largeKeptPermits = 64
 	hugeKeptPermits  = 4
+
+	smallCountedBytes = 512 << 10
 )
 
 // Memory counts all that the requests of this process have, however they came by it. Permits decide whose turn it is, but each
@@ -129,11 +131,22 @@ func (b *Budget) take(ctx context.Context, a *account, bytes int64) error {
 		}
 		a.leaves = append(a.leaves, leave)
 	}
-	if err := b.draw(ctx, bytes, SizeOf(a.bytes+bytes)); err != nil {
+	if err := b.draw(ctx, bytes, b.sizeOf(a, a.bytes+bytes)); err != nil {
 		return err
 	}
 	a.bytes += bytes
 	return nil
+}
+
+// sizeOf is SizeOf for one of a request's accounts. No permit bounds how many requests Count, so they are large sooner.
+func (b *Budget) sizeOf(a *account, bytes int64) admit.Size {
+	switch {
+	case a == &b.held && bytes > freeBytes:
+		return admit.Passing
+	case a == &b.counted && bytes > smallCountedBytes:
+		return admit.Large
+	}
+	return SizeOf(bytes)
 }
 
 // draw waits until the node has so many more bytes for the request's credential.
