@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -27,6 +28,14 @@ func (s *State) Staying(role Roles) []Node {
 	}
 	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
 	return nodes
+}
+
+// ShardsInUse returns the shards, in order of id, but for any that has been added and is yet to be founded. That one has no
+// slots, and may never answer.
+func (s *State) ShardsInUse() []ShardID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Shards)), func(id ShardID) bool {
+		return !s.Shards[id].Founded && !slices.Contains(s.Owners[:], id)
+	})
 }
 
 // MinZones is how many zones a pack must be in, to outlast any minority of them (I2).

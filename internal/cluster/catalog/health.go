@@ -15,7 +15,14 @@ import (
 // nodes, or of zones, may go now. Each check below is one part of that.
 func (s *Status) judge(state *cluster.State) {
 	s.Health = Healthy
+	inUse := map[string]bool{}
+	for _, g := range append(state.ShardsInUse(), etcdgroup.Catalog) {
+		inUse[etcdgroup.Name(g)] = true
+	}
 	for _, group := range s.Groups {
+		if group.Health == Down && !inUse[group.Name] {
+			group.Health = Degraded // Nothing waits for it.
+		}
 		s.Health = worse(s.Health, group.Health)
 	}
 	if len(state.Shards) == 0 {

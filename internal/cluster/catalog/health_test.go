@@ -116,6 +116,16 @@ func TestStatusSaysHowToSavePushesBeforeTheLostZonesAreMarkedDead(t *testing.T) 
 	}
 }
 
+func TestAShardThatIsYetToBeFoundedDoesNotMakeTheClusterDown(t *testing.T) {
+	s := zoned(3, "abc")
+	s.Shards[2] = cluster.Shard{ID: 2, Members: s.Shards[1].Members}
+	status := found(s)
+	status.Groups[2].Health, status.Groups[2].Leader = Down, ""
+	if status.judge(s); status.Health != Degraded {
+		t.Errorf("it is %s", status.Health)
+	}
+}
+
 func TestANodeMayBeStoppedOnlyAsPartOfAMinority(t *testing.T) {
 	for _, c := range []struct {
 		replicas           int

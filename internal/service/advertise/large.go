@@ -188,7 +188,7 @@ func (l *listing) findSmallPart() (part smallPart) {
 }
 
 func (v *Lister) lacksAShard() bool {
-	for shard := range v.catalog.State().Shards {
+	for _, shard := range v.catalog.State().ShardsInUse() {
 		if v.isDown(shard) {
 			return true
 		}

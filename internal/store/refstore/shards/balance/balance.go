@@ -64,7 +64,7 @@ func Step(
 // awaitStable returns every shard's table, once no migration is under way and each slot has one owner.
 func awaitStable(ctx context.Context, pool *conn.Pool) (all map[cluster.ShardID]*proto.Table, waited bool, err error) {
 	for ownerless := time.Duration(0); ; waited = true {
-		ids := slices.Collect(maps.Keys(pool.Catalog.State().Shards))
+		ids := pool.Catalog.State().ShardsInUse()
 		reports := make([]proto.Report, len(ids))
 		group, groupCtx := errgroup.WithContext(ctx)
 		for i, id := range ids {

@@ -130,10 +130,11 @@ func isWhole(holdings map[cluster.ShardID]proto.Holding, state *cluster.State) b
 func (w *watch) markPresent(ctx context.Context, state *cluster.State) (map[cluster.ShardID]proto.Holding, error) {
 	holdings := map[cluster.ShardID]proto.Holding{}
 	w.cursor = cursor{}
-	for id := range state.Shards {
+	shards := state.ShardsInUse()
+	for _, id := range shards {
 		go w.poll(ctx, id, place{}, false)
 	}
-	for range state.Shards {
+	for range shards {
 		select {
 		case p := <-w.polled:
 			if p.err != nil {

@@ -245,3 +245,21 @@ func TestAWatchDoesNotOpenOnANodeThatHasNotHeardOfAShard(t *testing.T) {
 		})
 	}
 }
+
+func TestAShardThatIsYetToBeFoundedStopsNoWatchOrMigration(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 2, 1, 1)
+	state := *r.State()
+	state.Shards, state.LastShard = maps.Clone(state.Shards), 3
+	state.Shards[3] = cluster.Shard{ID: 3}
+	r.Current.Store(&state)
+
+	f := r.NewFixture()
+	changes := startWatcher(t, r.NewClient(), f.Range(), func() {})
+	if t.Failed() {
+		return
+	}
+	r.Balance(1, 2)
+	f.Set(f.Key("x"), "one")
+	grouptest.Await(t, "the change", func() bool { return changes.Load() == 1 })
+}
