@@ -67,6 +67,8 @@ var (
 	MethodFollow = Method{Name: "refs.follow", Bulk: true}
 	// MethodFreeze has a source stop serving the slots of a migration.
 	MethodFreeze = Method{Name: "refs.freeze"}
+	// MethodAskSource has a follower make one of a migration's calls for its leader.
+	MethodAskSource = Method{Name: "refs.ask_source", Bulk: true}
 	// MethodRelease asks a destination which frozen slots the source may purge.
 	MethodRelease = Method{Name: "refs.release", Poll: EveryMemberTimeout}
 	// MethodInquire reads the slot table for a shard that has been recovered.

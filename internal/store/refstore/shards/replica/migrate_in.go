@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
@@ -62,7 +61,7 @@ func (r *replica) advanceMigration(ctx context.Context) (bool, error) {
 	if m == nil || err != nil {
 		return false, err
 	}
-	switch source := r.pool.Shard(m.From); m.Phase {
+	switch source := (migrationSource{r.pool.Shard(m.From), r}); m.Phase {
 	case phaseClear:
 		err = r.clear(ctx, m, source)
 	case phaseCopy:
@@ -87,13 +86,13 @@ func (r *replica) advanceMigration(ctx context.Context) (bool, error) {
 	return true, err
 }
 
-func (r *replica) clear(ctx context.Context, m *migration, source *conn.Shard) error {
+func (r *replica) clear(ctx context.Context, m *migration, source migrationSource) error {
 	slots := m.Set()
 	err := r.deleteSlots(ctx, &slots, func(ops []*pb.RequestOp) error { return r.record(m, ops...) })
 	if err != nil {
 		return err
 	}
-	now, err := source.Report(ctx)
+	now, err := source.report(ctx, proto.MethodReport, nil)
 	if err != nil {
 		return err
 	}
@@ -104,10 +103,10 @@ func (r *replica) clear(ctx context.Context, m *migration, source *conn.Shard) e
 	return r.record(m)
 }
 
-func (r *replica) copyPage(ctx context.Context, m *migration, source *conn.Shard) error {
+func (r *replica) copyPage(ctx context.Context, m *migration, source migrationSource) error {
 	rest := proto.Span{Start: m.Next, End: proto.AllEntries.End}
 	req := proto.ScanRequest{Span: rest, Rev: m.Rev, Slots: m.Set(), Limit: proto.MaxPageEntries}
-	p, err := source.Page(ctx, proto.MethodScan, req.Encode())
+	p, err := source.page(ctx, proto.MethodScan, req.Encode())
 	if err != nil {
 		return err
 	}
@@ -120,9 +119,9 @@ func (r *replica) copyPage(ctx context.Context, m *migration, source *conn.Shard
 }
 
 // follow replays one page of the source's log, and turns to the flip once that was the last and short.
-func (r *replica) follow(ctx context.Context, m *migration, source *conn.Shard) error {
+func (r *replica) follow(ctx context.Context, m *migration, source migrationSource) error {
 	req := proto.ScanRequest{Span: proto.AllEntries, Since: m.Rev, Slots: m.Set()}
-	p, err := source.Page(ctx, proto.MethodFollow, req.Encode())
+	p, err := source.page(ctx, proto.MethodFollow, req.Encode())
 	if err != nil {
 		return err
 	}
@@ -134,9 +133,9 @@ func (r *replica) follow(ctx context.Context, m *migration, source *conn.Shard) 
 	})
 }
 
-func (r *replica) flip(ctx context.Context, m *migration, source *conn.Shard) error {
+func (r *replica) flip(ctx context.Context, m *migration, source migrationSource) error {
 	began := time.Now()
-	last, err := source.AskForReport(ctx, proto.MethodFreeze, m.Transfer.Encode())
+	last, err := source.report(ctx, proto.MethodFreeze, m.Transfer.Encode())
 	for err == nil && m.Rev < last.Rev {
 		err = r.follow(ctx, m, source)
 	}

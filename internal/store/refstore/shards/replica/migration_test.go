@@ -181,7 +181,7 @@ func TestAMigratorThatSleptThroughTheMigrationOverwritesNothing(t *testing.T) {
 		all[i] = f.Set(e.Key, "newer")
 	}
 	// It reads the source as it was, from history.
-	if err := r.leader(2).copyPage(t.Context(), sleeper, r.NewClient().Shard(1)); !errors.Is(err, errOvertaken) {
+	if err := r.leader(2).copyPage(t.Context(), sleeper, migrationSource{r.NewClient().Shard(1), r.leader(2)}); !errors.Is(err, errOvertaken) {
 		t.Errorf("a late copy: %v", err)
 	}
 	f.Same(f.List(f.Range()), all, 0)
@@ -220,4 +220,34 @@ func TestACursorFromBeforeACompactionIsTooOld(t *testing.T) {
 			t.Fatalf("got %+v, %v", c, err)
 		}
 	}
+}
+
+func TestAMigrationEndsThoughItsLeaderLosesTheSourceAfterTheFreeze(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1, 3)
+	f := r.NewFixture()
+	all := f.Fill("b", 20)
+	cut := func() {
+		leader := r.Groups[2].Nodes[r.Groups[2].Leader()]
+		for _, n := range r.Groups[1].Nodes {
+			r.CutLinks.Store([2]string{leader.Addr, n.Addr}, true)
+		}
+	}
+	var frozen atomic.Bool
+	r.MeddleWith(func(ctx context.Context, m rpc.Method, send shardtest.Sender) ([]byte, error) {
+		reply, err := send(ctx)
+		if m == proto.MethodFreeze.Name && err == nil && !frozen.Swap(true) {
+			cut()
+			return nil, rpc.ErrNoReply
+		}
+		return reply, err
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	client := r.NewClient()
+	grouptest.Await(t, "the first migration to end", func() bool {
+		_, _, err := client.Balance(ctx, r.IDs())
+		return err == nil && frozen.Load()
+	})
+	f.Same(f.List(f.Range()), all, 0)
 }

@@ -68,6 +68,7 @@ func NewServer(calls *rpc.Server, pool *conn.Pool, labeler refstore.Labeler, hol
 		proto.MethodReceive:     (*replica).serveReceive,
 		proto.MethodFollow:      (*replica).serveFollow,
 		proto.MethodFreeze:      (*replica).serveFreeze,
+		proto.MethodAskSource:   (*replica).serveAskSource,
 		proto.MethodRelease:     (*replica).serveRelease,
 		proto.MethodInquire:     (*replica).serveInquire,
 		proto.MethodClaim:       (*replica).serveClaim,

@@ -35,6 +35,8 @@ type Cluster struct {
 
 	// Cut holds the addresses of the nodes that calls get to neither in nor out.
 	Cut sync.Map
+	// CutLinks holds the [2]string of a caller's address and a callee's, between which alone no call passes.
+	CutLinks sync.Map
 	// Queueing is what every node is told of how long replies queue.
 	Queueing atomic.Int64
 	meddle   atomic.Pointer[Meddler]

@@ -75,7 +75,8 @@ func (l network) Queueing() time.Duration { return time.Duration(l.cluster.Queue
 func (l network) crosses(addr string) bool {
 	_, to := l.cluster.Cut.Load(addr)
 	_, from := l.cluster.Cut.Load(l.self)
-	return to != from
+	_, link := l.cluster.CutLinks.Load([2]string{l.self, addr})
+	return to != from || link
 }
 
 // pass holds a call up for as long as the cut lasts. As over TCP, it then arrives late: a connection
