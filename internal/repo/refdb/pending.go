@@ -206,15 +206,28 @@ func (p *PendingPack) Sideload() error {
 	return nil
 }
 
-// storeInstead stores the pack that a shard has refused as the sideload of a transaction. That then does without, unless the pack has
-// had to go to other nodes than it names.
+// storeInstead stores the pack that a shard has refused as the sideload of an update's transaction. That then takes a second form,
+// which does without, and names the nodes that the pack went to. Both expect the same versions, so only one can apply.
 func (p *PendingPack) storeInstead(txn *refstore.Txn) {
-	if p.sideloaded == nil {
+	own := txn.Steps[0]
+	next, err := Decode(refstore.Entry{Key: own.Key, Version: refstore.Absent + 1, Value: own.Put})
+	if p.sideloaded == nil || err != nil {
 		return
 	}
-	isUnnamed := func(id cluster.NodeID) bool { return !slices.Contains(txn.Sideload.Nodes, id) }
-	if at, err := p.Commit(); err == nil && !slices.ContainsFunc(at.Nodes, isUnnamed) {
-		txn.Sideload = refstore.Sideload{}
+	if _, err := p.Commit(); err == nil {
+		p.relocateIn(next)
+		own.Put = next.Encode()
+		txn.Steps, txn.Sideload = append([]refstore.Step{own}, txn.Steps[1:]...), refstore.Sideload{}
+	}
+}
+
+// relocateIn has a record that names the pack name the nodes that it is now on.
+func (p *PendingPack) relocateIn(r *Record) {
+	if p == nil || !r.Exists() {
+		return
+	}
+	if named, ok := r.Line.Part(p.at.Name); ok && !slices.Equal(named.Nodes, p.at.Nodes) {
+		r.Line, _ = r.Line.Relocate(named, p.at.Nodes) // It has that part.
 	}
 }
 

@@ -89,9 +89,13 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 		version, found, err := db.swapPastSeal(ctx, txn, u, op)
 		var fenced *refstore.FencedError
 		switch {
-		case err == nil && found != nil:
-			return written[0], nil // applied by a swap whose reply was lost
+		case err == nil && found != nil: // applied by a swap whose reply was lost, in either of its forms
+			if found[0].Exists() && found[0].Ops[0] == op {
+				return found[0], nil
+			}
+			return written[0], nil
 		case err == nil:
+			u.PendingPack.relocateIn(written[0])
 			for _, r := range written {
 				r.Version = version
 			}

@@ -3,8 +3,11 @@ package push_test
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
@@ -120,6 +123,45 @@ func TestASwapThatIsSentAgainToALeaderThatTakesNoPackGoesWithout(t *testing.T) {
 		gateway.Push(topic, tip, git.Pack(tip, first))
 		c.Check(git, topic)
 	})
+}
+
+// withStandIn would sideload a pack to node 1, but stores it on node 2.
+type withStandIn struct{ sideloading }
+
+type standInWriter struct{ packstore.Writer }
+
+func (s withStandIn) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	return standInWriter{s.sideloading.Create(ctx, name)}
+}
+
+func (w standInWriter) Sideload() (packstore.Location, []byte) {
+	at, data := packstore.Sideload(w.Writer)
+	at.Nodes = []cluster.NodeID{1}
+	return at, data
+}
+
+func (w standInWriter) Commit() (packstore.Location, error) {
+	at, err := w.Writer.Commit()
+	at.Nodes = []cluster.NodeID{2}
+	return at, err
+}
+
+func TestASwapThatIsSentAgainNamesTheStandInThatTookItsPack(t *testing.T) {
+	c, git, first := start(t)
+	c.Push(topic, first, git.PackOf())
+	c.Refs.Keep = func(refstore.Sideload) error { return refstore.ErrNoSideload }
+	var lostOne atomic.Bool
+	gateway := c.Gateway(swapsThrough{c.Refs, func(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+		if txn.Sideload.Data != nil && !lostOne.Swap(true) {
+			return 0, refstore.ErrUnknown
+		}
+		return c.Refs.Swap(ctx, txn)
+	}}, withStandIn{sideloading{c.Packs}})
+	tip := edits(git, first, "src/a", 1)
+	gateway.Push(topic, tip, git.Pack(tip, first))
+	if packs := c.Record(topic).Line.Packs; !lostOne.Load() || !slices.Equal(packs[len(packs)-1].Nodes, []cluster.NodeID{2}) {
+		t.Errorf("the record names %+v", packs)
+	}
 }
 
 // The first send may still be in the log of a leader that did take the pack.
