@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"net"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
@@ -20,3 +21,15 @@ func (c *Client) SetHandshakeTimeout(d time.Duration) { c.handshakeTimeout = d }
 
 // AllowHandshakes sets how much memory the connections that have yet to prove who they are may take.
 func (s *Server) AllowHandshakes(bytes int64) { s.handshakes.Allow(bytes) }
+
+// PatientBulkSocket returns the socket of a bulk connection, which is never again dropped for mere silence.
+func (c *Client) PatientBulkSocket(addr string) net.Conn {
+	c.mu.Lock()
+	p := c.peers[addr]
+	c.mu.Unlock()
+	out := p.connection(bulkClass)
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	out.dropAfter = time.Hour
+	return out.link.socket.Conn
+}

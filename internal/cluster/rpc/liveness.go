@@ -47,11 +47,18 @@ func (out *outbound) watch() {
 	case !out.pinged:
 		out.pinged, out.silentSince = true, time.Now().Add(-out.pingAfter)
 		out.ping()
-	case silence >= out.dropAfter:
+	case silence >= out.dropAfter, silence >= out.suspectAfter && out.isForgotten():
 		out.link.close(errSilent)
 		return
 	}
 	out.watchAfter(out.pingAfter)
+}
+
+// isForgotten reports whether a bulk link's packets go nowhere, as when a firewall has forgotten it. It is given long to answer,
+// since it may be slow. But TCP can tell the two apart, and a new connection may work at once.
+func (out *outbound) isForgotten() bool {
+	const hopelessTimeouts = 3
+	return out.class == bulkClass && timeoutsInARow(out.link.socket.Conn) >= hopelessTimeouts
 }
 
 // watchAfter rounds up to a beat, so that the links of a node do not each wake it.

@@ -9,19 +9,35 @@ import (
 
 // packetCounts returns how many packets of data a connection has sent, and how many of those had to be sent again.
 func packetCounts(conn net.Conn) (sent, lost uint32, ok bool) {
+	info := tcpInfo(conn)
+	if info == nil {
+		return 0, 0, false
+	}
+	return info.Data_segs_out, info.Total_retrans - info.Dsack_dups, true // A packet that the receiver got twice was only late.
+}
+
+// timeoutsInARow returns how often a connection has sent its oldest packet again, with no acknowledgement.
+func timeoutsInARow(conn net.Conn) int {
+	if info := tcpInfo(conn); info != nil {
+		return int(info.Retransmits)
+	}
+	return 0
+}
+
+// tcpInfo returns nil for a connection that is closed, or is not TCP.
+func tcpInfo(conn net.Conn) (info *unix.TCPInfo) {
 	socket, isSocket := conn.(syscall.Conn)
 	if !isSocket {
-		return 0, 0, false
+		return nil
 	}
 	raw, err := socket.SyscallConn()
 	if err != nil {
-		return 0, 0, false
+		return nil
 	}
 	_ = raw.Control(func(fd uintptr) { // It fails only if the connection is closed.
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			// A packet that the receiver got twice was only late.
-			sent, lost, ok = info.Data_segs_out, info.Total_retrans-info.Dsack_dups, true
+		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = got
 		}
 	})
-	return sent, lost, ok
+	return info
 }
