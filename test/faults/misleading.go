@@ -24,7 +24,7 @@ var misleading = []fault{
 // failStarts follows power cuts with starts that get nowhere: without the role packs, and without that folder.
 func (r *run) failStarts() error {
 	packs := func(n *rig.Node) string { return filepath.Join(n.Disk.Dir(), "packs") }
-	for _, slip := range []struct {
+	for i, slip := range []struct {
 		name       string
 		make, undo func(*rig.Node) error
 	}{
@@ -46,6 +46,10 @@ func (r *run) failStarts() error {
 			},
 		},
 	} {
+		// The power goes just after a push, before any disk knows that it is committed.
+		if _, err := r.load.NewProbes(r.ctx, fmt.Sprintf("starts%d-%d", r.played, i), lastPushes); err != nil {
+			return r.broke("progress", err)
+		}
 		nodes := r.cluster.Nodes
 		err := r.span(record.Fault{Name: slip.name}, nodes, func() error {
 			err := errors.Join(r.crash(nodes...), each(nodes, slip.make), starter(nodes)())
@@ -62,7 +66,7 @@ func (r *run) failStarts() error {
 	return nil
 }
 
-const failedStartLasts = 10 * time.Second
+const lastPushes, failedStartLasts = 8, 10 * time.Second
 
 // outlastReplacement harms the catalog's leader for longer than ReplaceAfter. It finds the others silent, and no mark may come of that.
 func (r *run) outlastReplacement(begin func([]*rig.Node) (end func() error, err error)) error {
