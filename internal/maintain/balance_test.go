@@ -47,3 +47,21 @@ func TestMovesEvenOutDisksAsFarAsZonesAllow(t *testing.T) {
 		}
 	}
 }
+
+func TestASurplusCopyIsChosenByItsZone(t *testing.T) {
+	for zones, want := range map[string][]cluster.NodeID{
+		"abca": {1, 2, 3}, "aaab": {1, 2, 4}, "aaaba": {1, 2, 4}, "aaaa": {1, 2, 3}, "aaaB": {1, 2, 3, 4}, // B is leaving.
+	} {
+		check := copyCheck{state: &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{}}, minZones: 2}
+		check.state.Replicas = 3
+		var listed []cluster.NodeID
+		for i, zone := range zones {
+			id := cluster.NodeID(i + 1)
+			check.state.Nodes[id] = cluster.Node{ID: id, Zone: string(zone), Roles: cluster.RolePacks, Leaving: zone == 'B'}
+			listed = append(listed, id)
+		}
+		if got := check.neededAmong(listed); !slices.Equal(got, want) {
+			t.Errorf("of copies in the zones %s, those on %v stay, and not those on %v", zones, got, want)
+		}
+	}
+}

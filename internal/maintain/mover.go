@@ -50,8 +50,9 @@ func (found *movables) add(scan *shardScan, r *refdb.Record) {
 		if len(k.Nodes) < replicas || !stock.soundOn(k.Nodes) {
 			continue
 		}
+		needed := scan.neededAmong(k.Nodes)
 		for _, id := range slices.Concat(stock.sound, stock.damaged) {
-			if !slices.Contains(k.Nodes[:replicas], id) { // Departing nodes are listed last.
+			if !slices.Contains(needed, id) {
 				found.leftOver.add(move{part: &linePack{l.Name, k}, from: id})
 			}
 		}
@@ -59,6 +60,21 @@ func (found *movables) add(scan *shardScan, r *refdb.Record) {
 			found.parts.add(linePack{l.Name, k})
 		}
 	}
+}
+
+// neededAmong returns the listed nodes that are to keep a part. Departing nodes are listed last, so the surplus is taken from
+// the end. But a copy that repair has added for the sake of its zone is there too, and stays.
+func (c *copyCheck) neededAmong(listed []cluster.NodeID) []cluster.NodeID {
+	if slices.ContainsFunc(listed, func(id cluster.NodeID) bool { return !c.state.Nodes[id].Works(cluster.RolePacks) }) {
+		return listed // It is for repair to say which of these count.
+	}
+	zones := min(c.minZones, c.state.Zones(listed))
+	for i := len(listed) - 1; i >= 0 && len(listed) > c.state.Replicas; i-- {
+		if rest := slices.Concat(listed[:i], listed[i+1:]); c.state.Zones(rest) >= zones {
+			listed = rest
+		}
+	}
+	return listed
 }
 
 func (s *stock) soundOn(ids []cluster.NodeID) bool {
