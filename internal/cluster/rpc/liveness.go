@@ -57,8 +57,7 @@ func (out *outbound) watch() {
 // isForgotten reports whether a bulk link's packets go nowhere, as when a firewall has forgotten it. It is given long to answer,
 // since it may be slow. But TCP can tell the two apart, and a new connection may work at once.
 func (out *outbound) isForgotten() bool {
-	const hopelessTimeouts = 3
-	return out.class == bulkClass && timeoutsInARow(out.link.socket.Conn) >= hopelessTimeouts
+	return out.class == bulkClass && unacknowledgedFor(out.link.socket.Conn) >= out.suspectAfter
 }
 
 // watchAfter rounds up to a beat, so that the links of a node do not each wake it.

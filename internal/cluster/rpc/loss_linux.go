@@ -3,6 +3,7 @@ package rpc
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,12 +17,17 @@ func packetCounts(conn net.Conn) (sent, lost uint32, ok bool) {
 	return info.Data_segs_out, info.Total_retrans - info.Dsack_dups, true // A packet that the receiver got twice was only late.
 }
 
-// timeoutsInARow returns how often a connection has sent its oldest packet again, with no acknowledgement.
-func timeoutsInARow(conn net.Conn) int {
-	if info := tcpInfo(conn); info != nil {
-		return int(info.Retransmits)
+// unacknowledgedFor returns how long ago a connection last had an acknowledgement, if it is owed one.
+func unacknowledgedFor(conn net.Conn) time.Duration {
+	info := tcpInfo(conn)
+	if info == nil {
+		return 0
 	}
-	return 0
+	droppedHere := info.Notsent_bytes > 0 && info.Snd_wnd > 0
+	if info.Unacked == 0 && !droppedHere {
+		return 0
+	}
+	return time.Duration(info.Last_ack_recv) * time.Millisecond
 }
 
 // tcpInfo returns nil for a connection that is closed, or is not TCP.

@@ -2,8 +2,11 @@
 
 package rpc
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 func packetCounts(net.Conn) (sent, lost uint32, ok bool) { return 0, 0, false }
 
-func timeoutsInARow(net.Conn) int { return 0 }
+func unacknowledgedFor(net.Conn) time.Duration { return 0 }
