@@ -254,6 +254,9 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgro
 	}
 	for _, addr := range addrs {
 		report := reports[addr]
+		if report.Phase == etcdgroup.Hindered {
+			report.Phase = etcdgroup.Inspecting // The API has no other word for it, and its problem says the rest.
+		}
 		status.Members = append(status.Members, MemberStatus{
 			Node: nameAt(state, addr), State: cmp.Or(string(report.Phase), "unreachable"),
 			Voter:   slices.ContainsFunc(reports.Members().Voters(), func(member etcdgroup.MemberInfo) bool { return member.Addr == addr }),

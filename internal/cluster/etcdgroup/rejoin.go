@@ -66,7 +66,7 @@ func (m *Member) inspectDisk(ctx context.Context) {
 			m.mu.Unlock()
 			return
 		}
-		m.setPhase(Inspecting, err)
+		m.setPhase(Hindered, err)
 	}
 }
 

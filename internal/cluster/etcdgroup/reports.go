@@ -21,6 +21,8 @@ type Phase string
 const (
 	// Inspecting members have yet to find out what their disks hold.
 	Inspecting Phase = "inspecting"
+	// Hindered members cannot read their disks for now, and count as absent.
+	Hindered Phase = "hindered"
 	// Waiting members take no part in Raft until it is safe to rejoin.
 	Waiting Phase = "waiting"
 	// Entering members have asked a leader to admit them, or found it safe to start without one, and may start at any time.

@@ -179,7 +179,7 @@ func (s Reports) witnesses() []string {
 }
 
 func (s Reports) isAbsent(addr string) bool {
-	return s[addr].Phase == "" || s[addr].Phase == Inspecting
+	return slices.Contains([]Phase{"", Inspecting, Hindered}, s[addr].Phase)
 }
 
 func (s Reports) absent(addrs []string) error {

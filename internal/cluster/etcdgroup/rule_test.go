@@ -29,6 +29,7 @@ func TestTheRuleOfTheRejoin(t *testing.T) {
 	var (
 		absent     = func(addr string) change { return func(s Reports) { delete(s, addr) } }
 		inspecting = edit(func(r *Report) { *r = Report{Phase: Inspecting} })
+		hindered   = edit(func(r *Report) { *r = Report{Phase: Hindered} })
 		empty      = edit(func(r *Report) { r.Progress = Progress{} })
 		damaged    = edit(func(r *Report) { r.Progress, r.Damaged, r.DamagedIn = Progress{}, true, r.Lineage })
 		cleared    = edit(func(r *Report) { r.Progress, r.Rebuilding = Progress{Membership: r.Membership}, true })
@@ -57,6 +58,7 @@ func TestTheRuleOfTheRejoin(t *testing.T) {
 		"all are intact":                          {nil, Start, ""},
 		"one is absent":                           {[]change{absent("c")}, Wait, Start},
 		"one is reading its disk":                 {[]change{inspecting("c")}, Wait, ""},
+		"one cannot read its disk":                {[]change{hindered("c")}, Wait, Start},
 		"one is empty":                            {[]change{empty("c")}, Wait, Start},
 		"one is damaged":                          {[]change{damaged("c")}, Start, ""},
 		"one was recovered, and is damaged":       {[]change{recovered("c", early), damaged("c")}, Wait, Start},
