@@ -65,6 +65,7 @@ func newWorld(t *testing.T) *world {
 	w.Repo = must(w.catalog.CreateRepo(t.Context(), repo))
 	w.Store = objectdb.NewStore(refdb.New(w.Refs, w.Index, w.catalog), w.Packs, w.Index, 1<<20)
 	w.Pusher = push.New(w.Store, push.Config{ScratchDir: t.TempDir()})
+	w.RunIndexer()
 	return w
 }
 
