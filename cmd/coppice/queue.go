@@ -85,9 +85,13 @@ func queueWaitCommand() *cobra.Command {
 		for answered := (time.Time{}); ; {
 			change, err = call[api.Change](cmd, http.MethodGet, queuePath(cmd, args)+"&wait=5s", nil)
 			refusal, refused := errors.AsType[*api.Error](err)
+			if refused && answered.IsZero() { // The address is right, so an outage is worth waiting out.
+				answered = time.Now()
+			}
 			switch mayPass := !refused || refusal.Status >= http.StatusInternalServerError; {
 			case err == nil && change.State == checks.Waiting:
 				answered = time.Now()
+				_ = cmd.Flag("branch").Value.Set(change.Branch) // Trunk may be renamed. Any string is a valid value.
 			case err == nil, !mayPass, time.Since(answered) > maxOutage, !wait.For(cmd.Context(), time.Second):
 				return change, err
 			}

@@ -55,7 +55,7 @@ func notePath(ctx context.Context, objects Objects, folder, name string) error {
 // comparisonBytes is the memory of comparing some texts by lines: a copy of each, the tables, and the result.
 func comparisonBytes(texts ...[]byte) (sum int) {
 	for _, text := range texts {
-		sum += 3*len(text) + lineBytes*min(bytes.Count(text, []byte("\n")), MaxLines)
+		sum += 3*len(text) + lineBytes*bytes.Count(text, []byte("\n"))
 	}
 	return sum
 }

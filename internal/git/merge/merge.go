@@ -268,7 +268,11 @@ func (m *treeMerge) text(ctx context.Context, path string, ids [3]object.ID) (ob
 	}
 	merged, steps, ok := mergeLines(texts[sideBase], texts[sideOurs], texts[sideTheirs], m.favourOurs)
 	if err := m.objects.Work(ctx, steps); err != nil || !ok {
-		m.disagree(path, "")
+		why := ""
+		if steps > maxSteps {
+			why = "too large to merge here"
+		}
+		m.disagree(path, why)
 		return ours, err
 	}
 	return m.objects.Write(ctx, object.TypeBlob, merged, Version{ours, texts[sideOurs]})

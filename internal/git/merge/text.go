@@ -9,7 +9,7 @@ import (
 const (
 	// MaxBytes bounds the size of each text.
 	MaxBytes = 8 << 20
-	// MaxLines bounds the lines of each text.
+	// MaxLines bounds the lines of each text in a diff that is to be read.
 	MaxLines = 1 << 18
 
 	// maxSteps bounds the lines compared in one merge, to some tenths of a second.
@@ -41,7 +41,7 @@ func mergeLines(base, ours, theirs []byte, favourOurs bool) (merged []byte, step
 }
 
 func mergeable(text []byte) bool {
-	return len(text) <= MaxBytes && bytes.Count(text, []byte("\n")) <= MaxLines && !binary(text)
+	return len(text) <= MaxBytes && !binary(text)
 }
 
 func binary(text []byte) bool { return bytes.IndexByte(text[:min(len(text), SniffBytes)], 0) >= 0 }

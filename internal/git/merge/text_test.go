@@ -145,6 +145,17 @@ func TestAMergeThatWouldTakeTooLongIsAConflict(t *testing.T) {
 	}
 }
 
+func TestEditsOfAFileOfManyShortLinesAreMerged(t *testing.T) {
+	var lines strings.Builder
+	for i := range MaxLines + 1 {
+		fmt.Fprintln(&lines, i)
+	}
+	base := lines.String()
+	if merged, ok := mergeText([]byte(base), []byte("ours\n"+base), []byte(base+"theirs\n")); string(merged) != "ours\n"+base+"theirs\n" {
+		t.Errorf("the merge has %d bytes; clean: %t", len(merged), ok)
+	}
+}
+
 func FuzzText(f *testing.F) {
 	f.Add([]byte("abcde"), []byte("xbcde"), []byte("abcd"))
 	f.Add(bytes.Repeat([]byte("ab"), 99), bytes.Repeat([]byte("abb"), 77), []byte("a"))

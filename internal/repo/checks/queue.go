@@ -22,7 +22,8 @@ import (
 //	KindQueued   c COMMIT            a change that waits
 //	KindOutcome  @ AGE COMMIT        a change that has ended, the latest first
 //	KindOutcome  c COMMIT            the same, to be found by its commit
-const byCommit, byAge = "c", "@"
+//	KindOutcome  d HASH              the date of a commit that was asked for through the API
+const byCommit, byAge, byRequest = "c", "@", "d"
 
 // maxOutcomes bounds those that are kept for one branch (I7).
 const maxOutcomes = 50_000
@@ -224,6 +225,9 @@ func (e *Expiry) Due(r *refdb.Record) bool {
 		if e.outcomes == maxOutcomes {
 			e.oldest = r.Time
 		}
+	}
+	if r.Key.Kind == refstore.KindOutcome && strings.Contains(r.Key.Name, "\x00"+byRequest) {
+		return clock.Since(r.Time) >= dateLifetime
 	}
 	return clock.Since(r.Time) >= Lifetime || r.Time.Before(e.oldest)
 }

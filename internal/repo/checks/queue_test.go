@@ -25,3 +25,12 @@ func TestABranchKeepsOnlyItsLatestOutcomes(t *testing.T) {
 		t.Errorf("%v have expired", got)
 	}
 }
+
+func TestTheDateOfARequestIsKeptForADay(t *testing.T) {
+	key := (&Queue{Branch: "main"}).key(refstore.KindOutcome, byRequest+"00")
+	for age, want := range map[time.Duration]bool{23 * time.Hour: false, 25 * time.Hour: true} {
+		if due := new(Expiry).Due(&refdb.Record{Key: key, Time: time.Now().Add(-age)}); due != want {
+			t.Errorf("after %v, it has expired: %t", age, due)
+		}
+	}
+}

@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/checks"
@@ -26,6 +30,8 @@ const (
 
 	maxCommitBodyBytes = 32 << 20
 	maxCommitFiles     = 10_000
+	// dateBytes is about what it takes to store the date of a request.
+	dateBytes = 128
 )
 
 // NewCommit asks for a commit on Parent, and for Ref to be moved from there to it.
@@ -94,22 +100,28 @@ func (f NewFile) edit() (browse.Edit, error) {
 }
 
 func (c NewCommit) draft(r request) (d browse.Draft, err error) {
-	name := cmp.Or(c.Author.Name, withoutBrackets(cmp.Or(r.Who.Person(), r.Who.Label, r.Who.Name)))
-	date := cmp.Or(c.Author.Date, clock.Now().UTC())
 	switch {
 	case strings.TrimSpace(string(c.Message)) == "":
 		return d, invalid(`give a "message"`)
 	case len(c.Files) == 0 || len(c.Files) > maxCommitFiles:
 		return d, invalid(`give from 1 to %d "files"`, maxCommitFiles)
-	case withoutBrackets(name+c.Author.Email) != name+c.Author.Email || date.Unix() < 0:
-		return d, invalid("an author's name and email cannot hold <, > or a line break, and the date cannot be before 1970")
 	}
-	d.Message, d.Author = string(c.Message), fmt.Sprintf("%s <%s> %d %s", name, c.Author.Email, date.Unix(), date.Format("-0700"))
+	d.Message = string(c.Message)
+	d.Author, err = c.author(r)
 	d.Edits = make([]browse.Edit, len(c.Files))
 	for i := 0; i < len(c.Files) && err == nil; i++ {
 		d.Edits[i], err = c.Files[i].edit()
 	}
 	return d, cmp.Or(checkRefName(c.Ref), err)
+}
+
+func (c NewCommit) author(r request) (string, error) {
+	name := cmp.Or(c.Author.Name, withoutBrackets(cmp.Or(r.Who.Person(), r.Who.Label, r.Who.Name)))
+	date := cmp.Or(c.Author.Date, clock.Now().UTC())
+	if withoutBrackets(name+c.Author.Email) != name+c.Author.Email || date.Unix() < 0 {
+		return "", invalid("an author's name and email cannot hold <, > or a line break, and the date cannot be before 1970")
+	}
+	return fmt.Sprintf("%s <%s> %d %s", name, c.Author.Email, date.Unix(), date.Format("-0700")), nil
 }
 
 var withoutBrackets = strings.NewReplacer("<", "", ">", "", "\n", "").Replace
@@ -121,6 +133,11 @@ func (s *server) createCommit(ctx context.Context, r request) (Committed, error)
 		return Committed{}, err
 	}
 	draft, err := asked.draft(r)
+	if _, queues := mergequeue.Target(asked.Ref); err == nil && queues && asked.Author.Date.IsZero() {
+		if asked.Author.Date, err = s.firstDate(ctx, r, asked, draft); err == nil {
+			draft.Author, err = asked.author(r)
+		}
+	}
 	if err != nil {
 		return Committed{}, err
 	}
@@ -155,6 +172,25 @@ func (s *server) createCommit(ctx context.Context, r request) (Committed, error)
 		made.ID = cmp.Or(earlier.Commit, made.ID)
 	}
 	return Committed{made.ID, Update{moved.Ref, moved.Old, moved.New}}, err
+}
+
+// firstDate returns the date for every try of a request to a queue. A search for an earlier try would miss one that is under way.
+func (s *server) firstDate(ctx context.Context, r request, asked NewCommit, draft browse.Draft) (time.Time, error) {
+	branch, _ := mergequeue.Target(asked.Ref)
+	if !r.Who.MayChange(r.Repo.ID, cluster.QueuePrefix+strings.TrimPrefix(branch, branchPrefix)) {
+		return time.Time{}, nil // The push refuses it.
+	}
+	if err := s.Gateway.Quotas.Account(r.Who).Take(quota.Bytes, dateBytes); err != nil {
+		return time.Time{}, err
+	}
+	request := sha256.New()
+	person, _, _ := strings.Cut(draft.Author, ">")
+	fmt.Fprintf(request, "%q %q %s %x", r.Who.ID, person, asked.Parent, sha256.Sum256([]byte(draft.Message)))
+	for _, e := range draft.Edits {
+		fmt.Fprintf(request, " %q %t %o %s %t %x", e.Path, e.Delete, e.Mode, e.Commit, e.Content == nil, sha256.Sum256(e.Content))
+	}
+	q := checks.Queue{DB: s.ObjectDB.RefDB, Repo: r.Repo.ID, Branch: branch, Permit: s.Gateway.Permit(r.Call)}
+	return q.FirstDate(ctx, request.Sum(nil))
 }
 
 // findParent also returns the tip that the ref must still have, which is zero if it is to be created.
@@ -195,11 +231,10 @@ func findEarlier(ctx context.Context, objects *objectdb.Reader, ref string, made
 	return Committed{id, Update{ref, tip.ID, tip.ID}}, err
 }
 
-// findLanded is findEarlier for a change that was merged or squashed, and returns nil if none was. A request with no
-// options is spared the search, since a rebase leaves out a patch that has landed.
+// findLanded is findEarlier for a change to a queue, whose first date may have been forgotten. It returns nil if none has landed.
 func (c NewCommit) findLanded(ctx context.Context, objects *objectdb.Reader, made browse.Made) (*Committed, error) {
 	branch, queues := mergequeue.Target(c.Ref)
-	if !queues || len(c.Options) == 0 {
+	if !queues {
 		return nil, nil
 	}
 	earlier, err := findEarlier(ctx, objects, branch, made)

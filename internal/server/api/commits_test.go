@@ -216,3 +216,50 @@ func TestARepeatOfACommitThatHasLandedDoesNotUndoItsRevert(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatThatLandedAmongOtherLinesDoesNotUndoItsRevert(t *testing.T) {
+	n := start(t, nil)
+	parent := n.commit(pushtest.Trunk, n.First, writing("list", "1\n2\n3\n")).Commit
+	n.commit(pushtest.Trunk, parent, writing("list", "other\n2\n3\n"))
+	asked := NewCommit{Ref: "refs/for/main", Parent: parent, Message: "m", Files: []NewFile{writing("list", "1\n2\nagent\n")}}
+	var first, again Committed
+	asked.Author.Date = time.Unix(1, 0) // as if its date had since been forgotten
+	n.want(200, n.admin, "POST", commitsPath, asked, &first)
+	reverted := n.commit(pushtest.Trunk, first.New, writing("list", "other\n2\n3\n")).Commit
+	asked.Author.Date = time.Time{}
+	if n.want(200, n.admin, "POST", commitsPath, asked, &again); again != (Committed{first.Commit, Update{pushtest.Trunk, reverted, reverted}}) {
+		t.Errorf("the queue answers %v, and then %v", first, again)
+	}
+}
+
+// A try that is still under way can be found nowhere, and nor can one that was withdrawn.
+func TestEveryTryOfARequestToAQueueMakesTheSameCommit(t *testing.T) {
+	n := start(t, nil)
+	n.require("ci")
+	asked := NewCommit{Ref: "refs/for/main", Parent: n.First, Message: "m", Files: []NewFile{writing("a", "1")}}
+	var first, again Committed
+	n.want(200, n.admin, "POST", commitsPath, asked, &first)
+	n.want(200, n.admin, "DELETE", "/repos/demo/queue/"+first.Commit.String(), nil, nil)
+	time.Sleep(time.Second) // A commit's date has no finer unit.
+	if n.want(200, n.admin, "POST", commitsPath, asked, &again); again.Commit != first.Commit {
+		t.Errorf("one request has made %v and %v", first.Commit, again.Commit)
+	}
+}
+
+func TestTheAPIChoosesTrunkAsAPushDoes(t *testing.T) {
+	n := start(t, nil)
+	wantTrunk := func(repo, branch string, settled bool) {
+		t.Helper()
+		if got := n.Catalog.State().Repos[repo]; got.Trunk != "refs/heads/"+branch || got.TrunkUnsettled == settled {
+			t.Errorf("the trunk of %s is %s, want %s; unsettled: %t", repo, got.Trunk, branch, got.TrunkUnsettled)
+		}
+	}
+	var made Committed
+	for _, branch := range []string{"master", "topic"} {
+		n.want(200, n.admin, "POST", "/repos", Repo{Name: branch}, nil)
+		n.want(200, n.admin, "POST", "/repos/"+branch+"/commits", NewCommit{Ref: "refs/heads/" + branch, Message: "m", Files: []NewFile{writing("a", "1")}}, &made)
+		wantTrunk(branch, branch, branch == "master")
+	}
+	n.want(200, n.admin, "PUT", "/repos/topic/refs/heads/main", Swap{New: made.Commit}, nil)
+	wantTrunk("topic", "main", true)
+}

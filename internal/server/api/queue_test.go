@@ -59,3 +59,14 @@ func TestCommitsMadeByAPIAreQueuedListedAndWithdrawn(t *testing.T) {
 		n.want(400, n.admin, "GET", "/repos/demo/queue"+bad, nil, nil)
 	}
 }
+
+func TestTrunkIsNotRenamedWhileChangesWaitForIt(t *testing.T) {
+	n := start(t, nil)
+	n.require("ci")
+	waiting, renamed := n.commit("refs/for/main", n.First, writing("a", "1")).Commit, Repo{Trunk: "refs/heads/trunk"}
+	if n.want(409, n.admin, "PUT", "/repos/demo", renamed, nil); n.Cluster.Record(renamed.Trunk).Exists() {
+		t.Error("a rename that was refused has made a branch")
+	}
+	n.want(200, n.admin, "DELETE", "/repos/demo/queue/"+waiting.String(), nil, nil)
+	n.want(200, n.admin, "PUT", "/repos/demo", renamed, nil)
+}

@@ -69,3 +69,13 @@ func TestCommitsWhoseIndexEntriesWereNeverWrittenAreStillInTheRepository(t *test
 		})
 	}
 }
+
+func TestARepeatedRestoreDropsNoLaterPushOnceNoPinIsLeft(t *testing.T) {
+	n := start(t, nil)
+	asked := Restore{Ref: topicRef, To: n.First}
+	n.want(200, n.admin, "POST", "/repos/demo/restore", asked, nil)
+	later := n.commit(topicRef, n.First, writing("a", "1")).Commit
+	if n.want(409, n.admin, "POST", "/repos/demo/restore", asked, nil); n.Cluster.Record(topicRef).Tip != later {
+		t.Error("the later push is gone")
+	}
+}

@@ -90,6 +90,9 @@ func (s *server) changeRepo(ctx context.Context, r request) (changed Repo, _ err
 	if err := asked.applyTo(s.Catalog.State(), new(*r.Repo)); err != nil {
 		return Repo{}, err
 	}
+	if err := s.refuseToStrand(ctx, r, asked.Trunk); err != nil {
+		return Repo{}, err
+	}
 	copied, err := s.readyTrunk(ctx, r, asked.Trunk)
 	if err == nil {
 		err = s.checkNewTrunk(ctx, r, asked.Trunk, copied)
@@ -114,10 +117,13 @@ func (s *server) changeRepo(ctx context.Context, r request) (changed Repo, _ err
 	if err == nil {
 		err = s.enforce(ctx)
 	}
-	if err != nil || copied == nil {
+	if err == nil && copied != nil {
+		err = s.followTrunk(ctx, r, copied)
+	}
+	if err != nil {
 		return changed, err
 	}
-	return changed, s.followTrunk(ctx, r, copied)
+	return changed, s.tellOfStranded(ctx, r, asked.Trunk)
 }
 
 // applyTo changes a repository's trunk, and checks that it may have the name.

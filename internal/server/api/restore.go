@@ -109,10 +109,10 @@ func (s *server) tipToRestore(ctx context.Context, r request, current *refdb.Rec
 // refuseRepeat refuses a restore to a given tip that may have been made already, if the ref has since been pushed to.
 func (s *server) refuseRepeat(ctx context.Context, r request, current *refdb.Record, pins []*refdb.Record, to object.ID) (err error) {
 	movesAPush := current.Exists() && !current.ByRestore && current.Tip != to
-	if len(pins) == 0 || !movesAPush {
+	if !movesAPush {
 		return nil
 	}
-	repeat := pins[0].ByRestore
+	repeat := len(pins) > 0 && pins[0].ByRestore
 	if i := slices.IndexFunc(pins, func(pin *refdb.Record) bool { return pin.Tip == to }); i >= 0 {
 		repeat, err = s.hasBack(ctx, r, current, pins[i])
 	} else if !repeat {

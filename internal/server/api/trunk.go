@@ -39,8 +39,35 @@ func (s *server) readyTrunk(ctx context.Context, r request, branch string) (copi
 	if err := s.noteTrunkCopy(ctx, r, copied); err != nil {
 		return nil, err
 	}
-	_, err = s.swap(ctx, r, Update{Ref: branch, New: trunk.Tip})
-	return copied, err
+	return copied, s.Gateway.CopyTrunk(ctx, r.Call, protocol.Update{Ref: branch, New: trunk.Tip})
+}
+
+// countStranded returns how many changes wait for the request's trunk, if another branch is to take its place.
+func (s *server) countStranded(ctx context.Context, r request, branch string) (int, error) {
+	if branch == "" || branch == r.Repo.Trunk {
+		return 0, nil
+	}
+	changes, err := (&checks.Queue{DB: s.ObjectDB.RefDB, Repo: r.Repo.ID, Branch: r.Repo.Trunk}).Read(ctx)
+	return len(slices.DeleteFunc(changes, func(c *checks.Change) bool { return c.Stage != checks.Waiting })), err
+}
+
+// refuseToStrand keeps a trunk for which changes wait, since they would land on the old branch alone.
+func (s *server) refuseToStrand(ctx context.Context, r request, branch string) error {
+	waiting, err := s.countStranded(ctx, r, branch)
+	if waiting == 0 {
+		return err
+	}
+	return conflict("changes wait for %s, and would not reach %s; let them land or withdraw them first: coppice queue list %s",
+		r.Repo.Trunk, branch, r.Repo.Name)
+}
+
+// tellOfStranded is for changes that came in the course of a rename.
+func (s *server) tellOfStranded(ctx context.Context, r request, branch string) error {
+	if waiting, err := s.countStranded(ctx, r, branch); waiting == 0 && err == nil {
+		return nil
+	}
+	return unfinished("%s is now trunk, but changes may have been queued for %s meanwhile; push them again to the new trunk: "+
+		"coppice queue list %s --branch %[2]s", branch, r.Repo.Trunk, r.Repo.Name)
 }
 
 func (s *server) noteTrunkCopy(ctx context.Context, r request, copied *cluster.TrunkCopy) error {

@@ -34,6 +34,8 @@ type change struct {
 
 	// exact says that a zero old id means "create", whatever the caller was shown.
 	exact bool
+	// renames says that it is part of a rename of trunk, which makes its own choice of that.
+	renames bool
 	// The rest are as in a push.Request.
 	followsTrunk bool
 	restore      bool
@@ -66,11 +68,20 @@ func (g *Gateway) FollowTrunk(ctx context.Context, c *Call, update protocol.Upda
 	return err
 }
 
+// CopyTrunk is a Swap that creates the branch to which trunk is being renamed.
+func (g *Gateway) CopyTrunk(ctx context.Context, c *Call, update protocol.Update) error {
+	_, err := g.swap(ctx, c, change{updates: []protocol.Update{update}, exact: true, renames: true})
+	return err
+}
+
 func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update, error) {
 	defer c.permits.end()
 	update, result := ch.updates[0], g.update(ctx, &c.permits, ch)[0]
 	if push.ReasonOf(result.Err) == push.Policy && g.TryCatchUp(ctx) && g.Catalog.State().Repos[c.Repo.Name] != c.Repo {
 		return update, errBehind // A rule refuses without asking a shard, and this one may have been lifted.
+	}
+	if c.Repo.TrunkUnsettled && !ch.renames {
+		g.settleTrunk(ctx, c, []push.Result{result})
 	}
 	if branch, landing := mergequeue.Target(update.Ref); landing {
 		update.Ref = cmp.Or(result.Queued, branch)

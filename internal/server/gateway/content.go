@@ -14,7 +14,6 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/fetch"
-	"coppice.dev/coppice/internal/service/push"
 )
 
 // This file is what the API borrows from a fetch and a push, to read and write a repository's content.
@@ -66,9 +65,5 @@ func (g *Gateway) Push(ctx context.Context, c *Call, update protocol.Update, pac
 		ch.pack, ch.upload = nil, bytes.NewReader(pack)
 	}
 	c.permits.end() // A hot ref must not hold up the API.
-	moved, err := g.swap(ctx, c, ch)
-	if c.Repo.MeantAsTrunk(update.Ref) && update.Ref != c.Repo.Trunk {
-		g.settleTrunk(ctx, c, []push.Result{{Ref: moved.Ref, New: moved.New, Err: err}})
-	}
-	return moved, err
+	return g.swap(ctx, c, ch)
 }

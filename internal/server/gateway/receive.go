@@ -149,12 +149,8 @@ func tellLanded(band *protocol.Sideband, branch string, result push.Result) prot
 // tellQueued says how to follow a change that waits for checks.
 func tellQueued(band *protocol.Sideband, repo *cluster.Repo, result push.Result) {
 	ref, _ := mergequeue.Target(result.Ref)
-	branch, flag := strings.TrimPrefix(ref, "refs/heads/"), ""
-	if ref != repo.Trunk {
-		flag = " --branch " + branch
-	}
-	const format = "Queued for %s, to land once its checks pass. To follow it:\n  coppice queue wait %s %s%s\n"
-	_ = band.Progress(fmt.Sprintf(format, branch, repo.Name, result.New, flag)) // Close reports a failure.
+	const format = "Queued for %s, to land once its checks pass. To follow it:\n  coppice queue wait %s %s --branch %[1]s\n"
+	_ = band.Progress(fmt.Sprintf(format, strings.TrimPrefix(ref, "refs/heads/"), repo.Name, result.New)) // Close reports a failure.
 }
 
 // tellOnSideband reports a push that could not be read. Git always asks for a sideband, and shows

@@ -27,12 +27,12 @@ var maxCrossings = 4096
 // that is the change's own work. Where there are such copies, the base is therefore the change's bare tree: what its
 // merges would have made if its new commits had all been empty.
 func (l *landing) baseTree(ctx context.Context, checkedOut object.ID) (base object.ID, err error) {
-	if !slices.ContainsFunc(l.todo, commit.isMerge) {
+	if !slices.ContainsFunc(l.todo, commit.isMerge) && len(l.twins) == 0 {
 		only, err := l.commit(ctx, l.bases[0])
 		return only.Tree, err
 	}
-	r := &replay{checkedOut: checkedOut, bare: map[object.ID]object.ID{}, merged: map[string]object.ID{}}
-	if r.ancestry, err = l.newAncestry(ctx); err != nil {
+	r, err := l.newReplay(ctx, checkedOut)
+	if err != nil {
 		return base, err
 	}
 	if base, err = r.merge(ctx, l.bases, 0); err != nil {
@@ -42,7 +42,7 @@ func (l *landing) baseTree(ctx context.Context, checkedOut object.ID) (base obje
 		return base, errBasesConflict
 	}
 	for _, pushed := range l.todo {
-		if r.bare[pushed.id], err = r.merge(ctx, pushed.Parents, 0); err != nil {
+		if r.bare[pushed.id], err = r.makeBare(ctx, pushed); err != nil {
 			return base, err
 		}
 	}
@@ -56,6 +56,23 @@ func (l *landing) baseTree(ctx context.Context, checkedOut object.ID) (base obje
 	return bare, r.checkClear(ctx)
 }
 
+// mergesArePlain reports whether each merge commit of the change has just the tree that merging its parents gives.
+func (l *landing) mergesArePlain(ctx context.Context, checkedOut object.ID) (bool, error) {
+	r, err := l.newReplay(ctx, checkedOut)
+	if err != nil {
+		return false, err
+	}
+	for _, pushed := range l.todo {
+		if !pushed.isMerge() {
+			continue
+		}
+		if tree, err := r.merge(ctx, pushed.Parents, 0); err != nil || tree != pushed.Tree {
+			return false, err
+		}
+	}
+	return !r.conflicted, nil
+}
+
 // replay repeats the merges of a change, each with its own merge bases.
 type replay struct {
 	*ancestry
@@ -66,6 +83,23 @@ type replay struct {
 	merged map[string]object.ID
 	// conflicted is set by any conflict, and unclear by one that could not be settled.
 	conflicted, unclear bool
+}
+
+func (l *landing) newReplay(ctx context.Context, checkedOut object.ID) (*replay, error) {
+	a, err := l.newAncestry(ctx)
+	return &replay{ancestry: a, checkedOut: checkedOut, bare: map[object.ID]object.ID{}, merged: map[string]object.ID{}}, err
+}
+
+// makeBare returns the bare tree of a commit, once its parents have theirs. A twin's edit is not new, and so is part of that.
+func (r *replay) makeBare(ctx context.Context, pushed commit) (object.ID, error) {
+	tree, err := r.merge(ctx, pushed.Parents, 0)
+	if err != nil || !r.twins[pushed.id] {
+		return tree, err
+	}
+	if tree, _, err = r.apply(ctx, pushed, tree); push.ReasonOf(err) == push.Conflict {
+		err = errLandedConflict
+	}
+	return tree, err
 }
 
 // merge merges the bare trees of some commits, oldest first.
@@ -135,6 +169,9 @@ func (r *replay) mergeLast(ctx context.Context, sides []object.ID, ours, theirs 
 // metCopies reports whether the queue has copied an ancestor of the change. The branch may have that ancestor as itself
 // too, and then the copy is on the other side of some merge.
 func (r *replay) metCopies(ctx context.Context) (bool, error) {
+	if len(r.twins) > 0 {
+		return true, nil
+	}
 	for id, on := range r.met {
 		if on != nil && on.id != id {
 			return true, nil

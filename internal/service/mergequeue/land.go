@@ -16,6 +16,7 @@
 //	sort.go       find which commits of a change are still to land
 //	rebase.go     make the commits that Git's rebase, merge or squash would
 //	upstream.go   find the patches that the branch has taken already
+//	twins.go      find other branches' copies of what has landed
 //	bases.go      make the tree that a change with merges is compared with
 //	ancestry.go   find merge bases
 //

@@ -670,3 +670,62 @@ func TestAChangeHoldsNoCommitThatItsBranchHasOnAnyLine(t *testing.T) {
 	}
 	s.Check(s.git, c.ref)
 }
+
+// copyTo lands a commit that only the server may have.
+func (s *site) copyTo(branch string, tip object.ID, style Style) object.ID {
+	s.t.Helper()
+	req := s.Request("refs/for/"+branch, object.ID{}, tip, nil)
+	req.Nearby = func(context.Context) []string { return []string{"refs/heads/fix", "refs/heads/one", "refs/heads/two"} }
+	result := s.lander.Land(s.t.Context(), req, style, func() {})
+	if result.Err != nil {
+		s.t.Fatal(result.Err)
+	}
+	return result.New
+}
+
+func TestAnotherBranchsCopyOfALandedCommitDoesNotUndoItsRevert(t *testing.T) {
+	for _, style := range []Style{Rebase, Merge, Squash} {
+		for _, branches := range [][]string{{"one"}, {"one", "two"}} {
+			s := newSite(t, files{"list": "1\n2\n3\n"})
+			fix, want := s.git.Commit(files{"list": "1\n2\nfix\n"}, s.first), files{"list": "other\n2\n3\n"}
+			s.Push("refs/heads/fix", fix, s.git.Pack(fix, s.first))
+			s.land(s.git.Commit(want, s.first), Rebase)
+			s.land(fix, Rebase)
+			s.land(s.git.Commit(files{"list": "1\n2\n3\n"}, fix), Rebase)
+			for _, branch := range branches {
+				own := s.git.Commit(files{branch: "x"}, s.first)
+				s.Push("refs/heads/"+branch, own, s.git.Pack(own, s.first))
+				fix, want[branch] = s.copyTo(branch, fix, Rebase), "x"
+			}
+			if s.copyTo("main", fix, style); s.log()[0].Tree != s.git.Tree(want) {
+				t.Errorf("by way of %v, in style %d, trunk has the wrong files", branches, style)
+			}
+		}
+	}
+}
+
+func TestACopyLandsThoughACommitThatWasLeftOutBesideItHasLanded(t *testing.T) {
+	s := newSite(t, files{"a": "a"})
+	kept, leftOut := s.git.Commit(files{"b": "b"}, s.first), s.git.Commit(files{"c": "c"}, s.first)
+	both, own := s.git.Commit(files{"c": "c"}, kept, leftOut), s.git.Commit(files{"c": "c", "d": "d"}, s.first)
+	s.Push("refs/heads/fix", both, s.git.Pack(both, s.first))
+	s.Push("refs/heads/one", own, s.git.Pack(own, s.first))
+	s.land(leftOut, Rebase)
+	s.copyTo("main", s.copyTo("one", both, Rebase), Rebase)
+	s.want(4, files{"a": "a", "b": "b", "c": "c", "d": "d"})
+}
+
+func TestARebaseThatLeavesOutATakenPatchIsRefusedOnlyIfAMergeDidSomething(t *testing.T) {
+	for _, inMerge := range []files{{"other": "x"}, {"other": "x", "slipped-in": "x"}} {
+		s := newSite(t, files{"a": "a"})
+		topic := s.git.Commit(files{"f": "two"}, s.git.Commit(files{"f": "one"}, s.first))
+		other := s.land(s.git.Commit(files{"other": "x"}, s.first), Rebase)
+		s.land(s.git.Commit(files{"f": "one"}, other), Rebase)
+		err := s.try(s.git.Commit(inMerge, topic, other), Rebase).Err
+		if len(inMerge) == 1 {
+			s.want(4, files{"a": "a", "other": "x", "f": "two"})
+		} else if push.ReasonOf(err) != push.Conflict {
+			t.Errorf("a rebase that would lose a file got %v", err)
+		}
+	}
+}

@@ -2,7 +2,9 @@ package mergequeue
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,6 +37,8 @@ type landing struct {
 	bases []object.ID
 	// originals holds what each of todo stands for, if some queue made it earlier. What it becomes stands for that too.
 	originals map[object.ID][]object.ID
+	// twins are those of todo whose originals have landed.
+	twins map[object.ID]bool
 	// mustCopy is the change's.
 	mustCopy bool
 
@@ -55,6 +59,9 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 	if err == nil {
 		b.offered = l.sent[len(l.sent)-1]
 		err = l.findOriginals(ctx)
+	}
+	if err == nil {
+		err = l.findTwins(ctx)
 	}
 	switch {
 	case err != nil:
@@ -171,6 +178,7 @@ func (l *landing) rebase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	maps.Copy(taken, l.twins)
 	picks, err := l.pickAll(ctx, taken)
 	if err == nil {
 		err = l.commitAll(ctx, picks)
@@ -178,13 +186,25 @@ func (l *landing) rebase(ctx context.Context) error {
 	if err != nil || !slices.ContainsFunc(l.todo, commit.isMerge) {
 		return err
 	}
+	return l.checkNothingLost(ctx)
+}
+
+// checkNothingLost refuses a rebase that lacks something which the change's merge commits did.
+func (l *landing) checkNothingLost(ctx context.Context) error {
 	rebased, err := l.commit(ctx, l.tip)
 	if err != nil {
 		return err
 	}
 	tree, _, err := l.mergeWhole(ctx)
-	if err == nil && tree != rebased.Tree {
-		err = &push.Refusal{Reason: push.Conflict,
+	hasNoBase := errors.Is(err, errBasesConflict) || errors.Is(err, errLandedConflict)
+	switch {
+	case push.ReasonOf(err) == push.Conflict && !hasNoBase:
+		// A whole merge cannot leave out a patch that the branch has taken, as the rebase just did.
+		if plain, failure := l.mergesArePlain(ctx, rebased.Tree); plain || failure != nil {
+			return failure
+		}
+	case err == nil && tree != rebased.Tree:
+		return &push.Refusal{Reason: push.Conflict,
 			Message: "a rebase would lose what this change's merge commits did; push it with -o merge or -o squash"}
 	}
 	return err
