@@ -87,11 +87,16 @@ func (a *Attributes) binary(ctx context.Context, path string, data []byte) (bool
 	return state == unset || state != set && binary(data), err
 }
 
-// get returns the state or the value of one attribute of a file, or of a folder whose path ends in a slash. The innermost
-// folder has the first word, and in each the last line.
+// get returns the state or the value of one attribute of a file, or of a folder whose path ends in a slash.
 func (a *Attributes) get(ctx context.Context, path, name string) (string, error) {
+	states, err := a.all(ctx, path)
+	return states[name], err
+}
+
+// all is get for every attribute. The innermost folder has the first word, and in each the last line.
+func (a *Attributes) all(ctx context.Context, path string) (map[string]string, error) {
 	if err := a.enter(ctx, strings.TrimSuffix(path, "/")); err != nil {
-		return unspecified, err
+		return nil, err
 	}
 	states := map[string]string{}
 	for _, folder := range slices.Backward(a.above) {
@@ -103,7 +108,7 @@ func (a *Attributes) get(ctx context.Context, path, name string) (string, error)
 			work := len(r.pattern) * len(path)
 			if r.matcher == nil && strings.ContainsAny(r.pattern, `*?[\`) {
 				if err := folder.memory.Keep(ctx, matcherBytes+matcherRatio*len(r.pattern)); err != nil {
-					return unspecified, err
+					return nil, err
 				}
 				work += len(r.pattern) * compileRatio
 				r.matcher = compilePattern(r.pattern)
@@ -112,11 +117,11 @@ func (a *Attributes) get(ctx context.Context, path, name string) (string, error)
 				work += pathBytes * a.assign(states, r.assignments)
 			}
 			if err := a.objects.Work(ctx, work); err != nil {
-				return unspecified, err
+				return nil, err
 			}
 		}
 	}
-	return states[name], nil
+	return states, nil
 }
 
 // assign gives a state to each attribute that has none yet, expands the macros that it sets, and returns

@@ -79,7 +79,7 @@ func (t text) restore(picked text, places []int, head, tail int) {
 	}
 }
 
-func commonEnds(a, b []line) (head, tail int) {
+func commonEnds[L comparable](a, b []L) (head, tail int) {
 	shorter := min(len(a), len(b))
 	for head < shorter && a[head] == b[head] {
 		head++

@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"strings"
@@ -12,12 +11,15 @@ import (
 // maxHeadingBytes is how much of a line Git quotes after the position of a hunk.
 const maxHeadingBytes = 80
 
+// maxPatchedLines bounds the lines of two texts that are aligned for a patch. The changes of longer ones are only counted.
+const maxPatchedLines = 1 << 20
+
 // Unified is how a file's content changed, as "git diff" prints it.
 type Unified struct {
 	// Hunks begins with the first "@@".
 	Hunks          string
 	Added, Deleted int
-	// If either of these is set, the rest is empty.
+	// If either of these is set, there are no hunks. Lines are counted all the same in a text of up to MaxBytes.
 	Binary, TooLarge bool
 }
 
@@ -36,7 +38,7 @@ func Unify(ctx context.Context, objects Objects, attributes *Attributes, d Diffe
 		} else if texts[i], fits, err = readBlob(ctx, memory, f.ID); err != nil {
 			return u, err
 		}
-		if !fits || bytes.Count(texts[i], []byte("\n")) > MaxLines {
+		if !fits {
 			return Unified{TooLarge: true}, nil
 		}
 		if !(entry{mode: f.Mode}).regular() {
@@ -46,7 +48,18 @@ func Unify(ctx context.Context, objects Objects, attributes *Attributes, d Diffe
 			return u, err
 		}
 	}
-	if err := memory.Keep(ctx, comparisonBytes(texts[:]...)); err != nil {
+	if u, err = patchOf(ctx, memory, texts); u.TooLarge && err == nil {
+		u.Added, u.Deleted, err = countChanges(ctx, memory, texts[0], texts[1])
+	}
+	return u, err
+}
+
+// patchOf returns the hunks between two texts, unless that would cost too much.
+func patchOf(ctx context.Context, objects Objects, texts [2][]byte) (u Unified, _ error) {
+	if lineCount(texts[0])+lineCount(texts[1]) > maxPatchedLines {
+		return Unified{TooLarge: true}, nil
+	}
+	if err := objects.Keep(ctx, comparisonBytes(texts[:]...)); err != nil {
 		return u, err
 	}
 	var p printer

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"strconv"
+	"time"
 )
 
 // Signature is who made a commit or a tag, and when.
@@ -11,6 +12,12 @@ type Signature struct {
 	Name, Email string
 	// Time is in Unix seconds.
 	Time int64
+}
+
+// SignatureZone returns the time zone of a signature's line, or UTC if that cannot be read.
+func SignatureZone(line []byte) *time.Location {
+	hhmm, _ := strconv.ParseInt(string(line[bytes.LastIndexByte(line, ' ')+1:]), 10, 16)
+	return time.FixedZone("", int(hhmm/100*3600+hhmm%100*60))
 }
 
 // ParseSignature reads what it can of "Name <address> seconds zone".

@@ -118,7 +118,7 @@ func (c NewCommit) draft(r request) (d browse.Draft, err error) {
 func (c NewCommit) author(r request) (string, error) {
 	name := cmp.Or(c.Author.Name, withoutBrackets(cmp.Or(r.Who.Person(), r.Who.Label, r.Who.Name)))
 	date := cmp.Or(c.Author.Date, clock.Now().UTC())
-	if withoutBrackets(name+c.Author.Email) != name+c.Author.Email || date.Unix() < 0 {
+	if withoutBrackets(name+c.Author.Email) != name+c.Author.Email || min(date.Year(), date.UTC().Year()) < 1970 {
 		return "", invalid("an author's name and email cannot hold <, > or a line break, and the date cannot be before 1970")
 	}
 	return fmt.Sprintf("%s <%s> %d %s", name, c.Author.Email, date.Unix(), date.Format("-0700")), nil

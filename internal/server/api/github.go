@@ -36,8 +36,8 @@ func (s *server) gitHubRoutes() []route {
 		// A rule may let a token report that may not push.
 		{"POST " + gitHubRepo + "/statuses/{ref}", auth.Read, buffered(s.createStatus)},
 		{"GET " + gitHubRepo + "/statuses/{ref...}", auth.Read, paged(s.listStatuses)},
-		{"GET " + gitHubRepo + "/commits/{ref}/statuses", auth.Read, paged(s.listStatuses)},
-		{"GET " + gitHubRepo + "/commits/{ref}/status", auth.Read, paged(s.combineStatuses)},
+		{"GET " + gitHubRepo + "/commits/{ref}/statuses", auth.Read, s.orCommit("statuses", paged(s.listStatuses))},
+		{"GET " + gitHubRepo + "/commits/{ref}/status", auth.Read, s.orCommit("status", paged(s.combineStatuses))},
 		get("/contents", (*reading).contents),
 		get("/contents/{path...}", (*reading).contents),
 		get("/readme", (*reading).readme),

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -70,9 +71,31 @@ func (r *reading) commitWithDiff(ctx context.Context) (any, error) {
 	return shown[0], err
 }
 
+// orCommit serves a route that ends in a word after a ref. If there is no such ref, the word may end a branch's name, as in fix/status.
+func (s *server) orCommit(word string, route handler) handler {
+	return func(w http.ResponseWriter, r request) error {
+		missing := route(w, r)
+		if !hasStatus(missing, http.StatusNotFound) {
+			return missing
+		}
+		r.http.SetPathValue("ref", r.http.PathValue("ref")+"/"+word)
+		return s.reads(func(asked *reading, ctx context.Context) (any, error) {
+			if _, err := browse.Commit(ctx, asked.objects, r.http.PathValue("ref")); err != nil {
+				return nil, ifMissing(err, missing)
+			}
+			return asked.commitWithDiff(ctx)
+		})(w, r)
+	}
+}
+
+func hasStatus(err error, status int) bool {
+	problem, ok := errors.AsType[*gateway.Problem](err)
+	return ok && problem.Status == status
+}
+
 func (r *reading) log(ctx context.Context) (any, error) {
 	since, badSince := r.date("since", time.Unix(0, 0))
-	until, badUntil := r.date("until", lastDate)
+	until, badUntil := r.date("until", browse.LastDate)
 	if err := cmp.Or(badSince, badUntil); err != nil {
 		return nil, err
 	}
@@ -123,7 +146,7 @@ type logFilter struct {
 }
 
 func (f logFilter) passes(ctx context.Context, r request, commit objectdb.Root) (bool, error) {
-	if early := min(commit.Time, lastDate.Unix()) <= f.until.Unix(); !early || f.author+f.committer == "" {
+	if early := !browse.Date(commit.Time).After(f.until); !early || f.author+f.committer == "" {
 		return early, nil
 	}
 	text, err := r.readCommitText(ctx, commit)

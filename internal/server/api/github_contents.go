@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"io"
 	"mime"
 	"net/http"
@@ -85,8 +86,6 @@ func (r *reading) contents(ctx context.Context) (any, error) {
 	}
 }
 
-var readmeNames = []string{"README.md", "readme.md", "Readme.md", "README.markdown", "README.rst", "README.adoc", "README.txt", "README"}
-
 func (r *reading) readme(ctx context.Context) (any, error) {
 	s, err := r.snapshot(ctx)
 	if err != nil {
@@ -97,12 +96,10 @@ func (r *reading) readme(ctx context.Context) (any, error) {
 		folders = []string{".github", "", "docs"}
 	}
 	for _, folder := range folders {
-		for _, name := range readmeNames {
-			if f, err := s.Lookup(ctx, folder+"/"+name); ifMissing(err, nil) != nil {
-				return nil, err
-			} else if f.Mode.Type() == object.TypeBlob {
-				return s.file(ctx, f)
-			}
+		if f, err := s.Readme(ctx, folder); err == nil {
+			return s.file(ctx, f)
+		} else if !errors.Is(err, browse.ErrNotFound) {
+			return nil, err
 		}
 	}
 	return nil, browse.ErrNotFound

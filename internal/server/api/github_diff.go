@@ -3,7 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
+	"time"
 
 	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
@@ -103,10 +105,18 @@ func (c commitDiff) present(d merge.Difference) changedFile {
 	return shown
 }
 
-// count totals every file, given some that have been counted already, and where those begin.
+// count totals every file, given some that have been counted already, and where those begin. Where more files differ than
+// are listed, it gives no total if it cannot count them all in time.
 func (c commitDiff) count(ctx context.Context, start int, counted []changedFile) (_ *lineCounts, err error) {
+	if !c.FoundAll {
+		return nil, nil
+	}
 	var sum lineCounts
-	for i, d := range c.Files {
+	began := time.Now()
+	for i, d := range slices.Concat(c.Files, c.Rest) {
+		if i >= len(c.Files) && time.Since(began) > callTimeout/3 {
+			return nil, nil
+		}
 		var lines merge.Unified
 		if k := i - start; k >= 0 && k < len(counted) {
 			lines.Added, lines.Deleted = counted[k].Additions, counted[k].Deletions

@@ -11,12 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/text/encoding/htmlindex"
-
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/browse"
-	"coppice.dev/coppice/internal/support/budget"
 )
 
 // maxTreeItems is where GitHub truncates a tree.
@@ -154,12 +151,8 @@ type signature struct {
 	Date  time.Time `json:"date"`
 }
 
-// lastDate is the last that JSON's form of a time can hold.
-var lastDate = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
-
-func presentSignature(line []byte) signature {
-	s := object.ParseSignature(line)
-	return signature{s.Name, s.Email, time.Unix(min(s.Time, lastDate.Unix()), 0).UTC()}
+func presentSignature(s object.Signature) signature {
+	return signature{s.Name, s.Email, browse.Date(s.Time)}
 }
 
 // verification says only whether there is a signature. Coppice knows no signer's key.
@@ -181,28 +174,11 @@ type commitText struct {
 }
 
 func (r request) readCommitText(ctx context.Context, commit objectdb.Root) (commitText, error) {
-	data, err := browse.Text(ctx, commit)
-	if err != nil {
-		return commitText{}, err
-	}
-	copies := 1
-	encoding, unknown := htmlindex.Get(fmt.Sprintf("%.100s", object.Field(data, "encoding ")))
-	if unknown == nil {
-		copies = 6 // A byte may be decoded as three, which are then copied.
-	}
-	if err := budget.Keep(ctx, copies*len(data)); err != nil {
-		return commitText{}, err
-	}
-	c, err := object.ParseCommit(data)
-	if unknown == nil {
-		for _, text := range []*[]byte{&c.Author, &c.Committer, &c.Message} {
-			*text, _ = encoding.NewDecoder().Bytes(*text) // It replaces what it cannot read.
-		}
-	}
+	d, err := browse.Describe(ctx, commit)
 	return commitText{
-		Author: presentSignature(c.Author), Committer: presentSignature(c.Committer), Message: strings.TrimRight(string(c.Message), "\n"),
-		Tree: pointer{SHA: c.Tree, URL: r.objectURL(object.TypeTree, c.Tree)}, URL: r.objectURL(object.TypeCommit, commit.ID),
-		Verification: verifications[object.Field(data, "gpgsig ") != nil],
+		Author: presentSignature(d.Author), Committer: presentSignature(d.Committer), Message: d.Message(),
+		Tree: pointer{SHA: commit.Tree, URL: r.objectURL(object.TypeTree, commit.Tree)}, URL: r.objectURL(object.TypeCommit, commit.ID),
+		Verification: verifications[d.Signed],
 	}, err
 }
 
@@ -270,7 +246,8 @@ func (r *reading) tagObject(ctx context.Context) (any, error) {
 	}
 	tag, err := object.ParseTag(data)
 	return gitTag{
-		pointer{SHA: root.ID, URL: r.objectURL(root.Type, root.ID)}, tag.Name, presentSignature([]byte(tag.Tagger)), string(tag.Message),
+		pointer{SHA: root.ID, URL: r.objectURL(root.Type, root.ID)}, tag.Name,
+		presentSignature(object.ParseSignature([]byte(tag.Tagger))), string(tag.Message),
 		r.pointTo(tag.Type, tag.Target), verifications[bytes.HasSuffix(tag.Message, []byte(" SIGNATURE-----\n"))],
 	}, err
 }

@@ -97,7 +97,7 @@ func (r request) statusesOf(stored ...checks.Status) []Status {
 	return statuses
 }
 
-// createStatus takes an id and no name of a ref, which may have moved since the commit was tested.
+// createStatus takes an id and no name of a ref, which may have moved since the commit was tested. A tag's id stands for its commit.
 func (s *server) createStatus(ctx context.Context, w http.ResponseWriter, r request) error {
 	var asked NewStatus
 	decoder, err := r.decoder()
@@ -108,14 +108,14 @@ func (s *server) createStatus(ctx context.Context, w http.ResponseWriter, r requ
 		return invalid("Problems parsing JSON")
 	}
 	asked.Context = cmp.Or(asked.Context, "default")
-	commit, err := object.ParseID(r.http.PathValue("ref"))
+	id, err := object.ParseID(r.http.PathValue("ref"))
 	if err != nil {
 		return unprocessable("name the commit by all 40 digits of its id")
 	}
 	if err := asked.validate(); err != nil {
 		return err
 	}
-	_, missing := s.commitNamed(ctx, r, commit.String())
+	commit, missing := s.commitNamed(ctx, r, id.String())
 	if _, err := s.Gateway.Renew(ctx, r.Call); err != nil || missing != nil {
 		return cmp.Or(err, missing)
 	}
@@ -127,7 +127,7 @@ func (s *server) createStatus(ctx context.Context, w http.ResponseWriter, r requ
 		return err
 	}
 	stored, err := checks.Report(ctx, s.ObjectDB.RefDB, r.Repo, checks.Status{
-		Commit: commit, Name: asked.Context, State: asked.State, Description: asked.Description, URL: asked.TargetURL,
+		Commit: commit.ID, Name: asked.Context, State: asked.State, Description: asked.Description, URL: asked.TargetURL,
 		Reporter: r.Who.Name, Admin: r.Who.Access == auth.Admin,
 	}, s.Gateway.Permit(r.Call))
 	if errors.Is(err, checks.ErrTooManyNames) {
@@ -142,8 +142,8 @@ func (s *server) createStatus(ctx context.Context, w http.ResponseWriter, r requ
 // readStatuses returns those of the commit that a request's path names, as checks.Statuses does.
 func (s *server) readStatuses(ctx context.Context, r request) (object.ID, [][]checks.Status, error) {
 	commit, err := s.commitNamed(ctx, r, r.http.PathValue("ref"))
-	if problem, ok := errors.AsType[*gateway.Problem](err); ok && problem.Status == http.StatusUnprocessableEntity {
-		err = notFound("%v", problem)
+	if hasStatus(err, http.StatusUnprocessableEntity) {
+		err = notFound("%v", err)
 	}
 	if err != nil {
 		return object.ID{}, nil, err

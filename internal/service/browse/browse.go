@@ -5,7 +5,8 @@
 //	blob.go     read a file of any size
 //	history.go  list commits, and relate two of them
 //	diff.go     compare two trees, by package merge
-//	archive.go  write a tree as a tar or zip file
+//	describe.go say what a commit says, in UTF-8
+//	archive.go  write a tree as a tar or zip file, with pathspec.go and subst.go
 //	edit.go     make a commit, and the pack that would push it
 //
 // It changes nothing, knows no transport, and draws on the request's budget for all that it reads and keeps (I7).

@@ -24,8 +24,10 @@ var ErrDiffTooLarge = errors.New("the diff has over 3,000 files or 16 MiB, or a 
 
 // A Diff is the files that differ between two trees.
 type Diff struct {
-	Files      []merge.Difference
-	whole      bool
+	// Files are the first that differ, and Rest the others that were found.
+	Files, Rest []merge.Difference
+	// FoundAll says that no file differs besides those.
+	FoundAll   bool
 	objects    objects
 	attributes *merge.Attributes
 }
@@ -34,9 +36,13 @@ type Diff struct {
 func Compare(ctx context.Context, from, to Tree) (*Diff, error) {
 	d := &Diff{objects: objects{slices.Concat(to.Scope, from.Scope), new(budget.Room)}, attributes: to.attributes()}
 	files, whole, err := merge.Compare(ctx, d.objects, d.attributes, from.ID, to.ID, maxComparedPaths)
-	d.Files, d.whole = files[:min(len(files), maxDiffFiles)], whole && len(files) <= maxDiffFiles
+	shown := min(len(files), maxDiffFiles)
+	d.Files, d.Rest, d.FoundAll = files[:shown], files[shown:], whole
 	return d, err
 }
+
+// IsWhole reports whether Files has every file that differs.
+func (d *Diff) IsWhole() bool { return d.FoundAll && len(d.Rest) == 0 }
 
 // Lines compares the two sides of one of the files.
 func (d *Diff) Lines(ctx context.Context, file merge.Difference) (merge.Unified, error) {
@@ -45,7 +51,7 @@ func (d *Diff) Lines(ctx context.Context, file merge.Difference) (merge.Unified,
 
 // Text returns the diff as "git apply" reads it.
 func (d *Diff) Text(ctx context.Context) (string, error) {
-	if !d.whole {
+	if !d.IsWhole() {
 		return "", ErrDiffTooLarge
 	}
 	var text strings.Builder

@@ -27,20 +27,16 @@ func Ref(ctx context.Context, r *objectdb.Reader, refs ...string) (*refdb.Record
 	return nil, ErrNotFound
 }
 
-// meanings returns the refs that a name may stand for, in order. No one can take over a name such as main or tags/v1 by
-// making a ref of another kind.
+// meanings returns the refs that a name may stand for, in Git's order, which has a tag before a branch. Package namesake keeps
+// anyone from taking over a protected branch's name in that way. A full name means only itself.
 func meanings(trunk, name string) []string {
-	kind, _, qualified := strings.Cut(name, "/")
-	isBranchOrTag := kind == "heads" || kind == "tags"
 	switch {
 	case name == "" || name == "HEAD":
 		return []string{trunk}
-	case qualified && kind == "refs":
+	case strings.HasPrefix(name, "refs/"):
 		return []string{name}
-	case qualified && isBranchOrTag:
-		return []string{"refs/" + name, "refs/heads/" + name, "refs/tags/" + name}
 	}
-	return []string{"refs/heads/" + name, "refs/tags/" + name, "refs/" + name}
+	return []string{"refs/" + name, "refs/tags/" + name, "refs/heads/" + name, "refs/remotes/" + name, "refs/remotes/" + name + "/HEAD"}
 }
 
 var ancestryStep = regexp.MustCompile(`[~^][^~^]*`)

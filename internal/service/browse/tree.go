@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
+	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/git/merge"
@@ -161,4 +163,28 @@ func (t Tree) findBlobs(ctx context.Context, ids []object.ID) (map[object.ID]obj
 		return nil, nil
 	}
 	return t.Scope.FindEntries(ctx, ids)
+}
+
+// readmeEndings are in rising order of preference. Any other comes before them.
+var readmeEndings = []string{"", "txt", "adoc", "rst", "markdown", "md"}
+
+// Readme returns the file of a folder that is called README, in any letter case and with any ending.
+func (t Tree) Readme(ctx context.Context, path string) (best File, _ error) {
+	folder, err := t.Lookup(ctx, path)
+	if err != nil {
+		return best, err
+	}
+	bestRank := math.MinInt
+	err = t.walk(ctx, folder, func(f File) error {
+		stem, ending, _ := strings.Cut(strings.ToLower(strings.TrimPrefix(f.Path, folder.Path+"/")), ".")
+		isReadme := stem == "readme" && f.Mode.Type() == object.TypeBlob
+		if rank := slices.Index(readmeEndings, ending); isReadme && rank > bestRank {
+			best, bestRank = f, rank
+		}
+		return fs.SkipDir
+	})
+	if err == nil && best.ID.IsZero() {
+		err = ErrNotFound
+	}
+	return best, err
 }

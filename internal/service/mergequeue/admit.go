@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
@@ -147,7 +146,7 @@ func checkRoom(ctx context.Context, q *checks.Queue, c *change) error {
 
 // record returns the durable form of a change that has been merged alone.
 func (c *change) record(b *batch) *checks.Change {
-	subject, _, _ := strings.Cut(b.offered.message, "\n")
+	subject := b.offered.subject()
 	queued := &checks.Change{
 		Branch: c.ref, Commit: c.tip, Ref: newQueueRef(cluster.EnqueuedPrefix, c.ref), Subject: fmt.Sprintf("%.120s", subject),
 		Bytes: len(c.pack), Style: byte(c.style), Onto: c.onto, Pusher: c.pusher, User: c.user, Credential: c.issue(), Options: c.options,

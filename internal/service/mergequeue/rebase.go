@@ -278,11 +278,15 @@ func (l *landing) squash(ctx context.Context) error {
 	if err != nil || !changed {
 		return err
 	}
-	messages := make([]string, len(l.todo))
-	for i, pushed := range l.todo {
+	squashed, err := l.inOneEncoding(ctx, l.todo)
+	if err != nil {
+		return err
+	}
+	messages := make([]string, len(squashed))
+	for i, pushed := range squashed {
 		messages[i] = strings.TrimRight(pushed.message, "\n") + "\n"
 	}
-	return l.advance(ctx, l.todo[0].headersWith(tree, l.tip), strings.Join(messages, "\n"), l.last())
+	return l.advance(ctx, squashed[0].headersWith(tree, l.tip), strings.Join(messages, "\n"), l.last())
 }
 
 func (l *landing) merge(ctx context.Context, ref string) error {
@@ -290,6 +294,11 @@ func (l *landing) merge(ctx context.Context, ref string) error {
 	tree, _, err := l.mergeWhole(ctx)
 	if err != nil {
 		return err
+	}
+	if !isASCII(ref) { // The message names it.
+		if last, err = l.inUTF8(ctx, last); err != nil {
+			return err
+		}
 	}
 	l.keep(l.todo...)
 	subject, _, _ := strings.Cut(last.message, "\n")

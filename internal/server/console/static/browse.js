@@ -31,8 +31,12 @@ const note = (...parts) => element("p", {}, ...parts);
 const when = (time) => new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
 const pager = (more) => bar(page > 1 ? link(`?page=${page - 1}`, "Previous") : "", more ? link(`?page=${page + 1}`, "Next") : "");
 
+// A link names a branch in full, since a tag of the same name would come first.
+const HEADS = "refs/heads/";
+const short = (ref) => plain(ref).replace(/^refs\/heads\//, "");
+
 function crumbs(ref, path) {
-  return title(link(`${home}/tree/${ref}`, plain(ref)),
+  return title(link(`${home}/tree/${ref}`, short(ref)),
     ...path.flatMap((part, i) => [" / ", link(`${home}/tree/${ref}/${path.slice(0, i + 1).join("/")}`, plain(part))]));
 }
 
@@ -82,7 +86,7 @@ async function commit() {
     element("pre", {}, message.join("\n").trim()),
     note(visible(`${commit.author.name} <${commit.author.email}>, ${when(commit.author.date)}`)),
     note(`Commit ${sha}`, ...parents.flatMap((parent) => [", parent ", commitLink(parent.sha)])),
-    note(`Lines: ${stats.additions} added, ${stats.deletions} deleted`),
+    stats ? note(`Lines: ${stats.additions} added, ${stats.deletions} deleted`) : "",
     ...diff(files), pager(more),
   ];
 }
@@ -104,8 +108,8 @@ async function branches(trunk) {
   const search = element("input", { type: "search", placeholder: "starts with…", "aria-label": "Start of a branch's name", value: prefix });
   search.onchange = () => (location.search = new URLSearchParams({ prefix: search.value }));
   return [bar(title("Branches"), search), table(["Branch", "Tip", ""], refs.map(({ ref, id }) => {
-    const branch = encodeURIComponent(ref.replace("refs/heads/", ""));
-    return [link(`${home}/tree/${branch}`, plain(branch)), commitLink(id), link(`${home}/compare/${trunk}...${branch}`, "Compare")];
+    const branch = encodeURIComponent(ref);
+    return [link(`${home}/tree/${branch}`, short(branch)), commitLink(id), link(`${home}/compare/${trunk}...${branch}`, "Compare")];
   }), "No branch matches."), bar(next ? link(`?${new URLSearchParams({ prefix, after: next })}`, "Next") : "")];
 }
 
@@ -120,7 +124,7 @@ function outcome({ state, checks, landed_as, reason, message }) {
 }
 
 async function queue(trunk) {
-  const branch = plain(rest.join("/") || trunk);
+  const branch = short(rest.join("/") || trunk);
   const part = async (heading, cursor, ended) => {
     const { changes, next } = await api(`${ours}/queue?${new URLSearchParams({ branch, ended, after: query.get(cursor) ?? "" })}`);
     return [bar(title(visible(heading)), next ? link(`?${new URLSearchParams({ [cursor]: next })}`, "Next") : ""),
@@ -136,7 +140,7 @@ const views = { tree: files, blob: files, commits: log, commit, compare, branche
 
 export async function showRepo() {
   const { body: repo } = await gitHub("");
-  const trunk = encodeURIComponent(repo.default_branch);
+  const trunk = encodeURIComponent(HEADS + repo.default_branch);
   const ref = ([files, log].includes(views[view]) && rest[0]) || trunk;
   document.title = `${repo.full_name} ${plain(rest.join("/"))}`;
   document.getElementById("repo-bar").replaceChildren(
