@@ -10,9 +10,11 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -55,6 +57,10 @@ func (s *server) streamEvents(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
+	from, err := r.cursor()
+	if err != nil {
+		return err
+	}
 	leave, err := s.streams.Enter(r.http.Context(), struct{}{}, admit.Caller{Credential: r.Who.ID, User: r.Who.Person()}, admit.New)
 	if err != nil {
 		return gateway.Problemf(http.StatusServiceUnavailable, "this node has too many watchers; try another")
@@ -63,9 +69,33 @@ func (s *server) streamEvents(w http.ResponseWriter, r request) error {
 	ctx, cancel := context.WithCancel(r.http.Context())
 	defer cancel()
 	changes := make(chan watched, maxPendingEvents)
-	panics.Go(func() { s.watch(ctx, r, prefix, changes) })
+	panics.Go(func() { s.watch(ctx, r, prefix, from, changes) })
 
 	return s.relay(r, changes, &eventWriter{w: w, control: http.NewResponseController(w)})
+}
+
+var errBadCursor = invalid("that is not a cursor from this stream")
+
+// withRepo ends a cursor with a dot and its repository's id, since the name may pass to another. Nodes before format 4 cannot read that.
+func (s *server) withRepo(c refstore.Cursor, repo cluster.RepoID) refstore.Cursor {
+	if c == "" || !s.Catalog.State().Version.Writes(cluster.Format4) {
+		return c
+	}
+	return refstore.Cursor(fmt.Sprintf("%s.%d", c, repo))
+}
+
+// cursor returns where a stream is to resume. One that names no repository is taken on trust.
+func (r request) cursor() (refstore.Cursor, error) {
+	places, repo, named := strings.Cut(cmp.Or(r.http.Header.Get("Last-Event-ID"), r.query("cursor")), ".")
+	switch id, err := strconv.ParseUint(repo, 10, 64); {
+	case !named:
+	case err != nil || places == "":
+		return "", errBadCursor
+	case id != uint64(r.Repo.ID):
+		return "", gateway.Problemf(http.StatusGone, "your cursor is from another repository, which may have had this name: "+
+			"watch again without it, then list the refs")
+	}
+	return refstore.Cursor(places), nil
 }
 
 const eventsType = "text/event-stream"
@@ -79,10 +109,9 @@ func endEvents(w http.ResponseWriter, c *gateway.Call, problem *gateway.Problem)
 	return told
 }
 
-func (s *server) watch(ctx context.Context, r request, prefix string, changes chan<- watched) {
+func (s *server) watch(ctx context.Context, r request, prefix string, from refstore.Cursor, changes chan<- watched) {
 	defer close(changes)
 	asked := refstore.Range{Kind: refstore.KindRef, Repo: r.Repo.ID, Prefix: prefix, HeadBytes: refdb.HeadBytes}
-	from := refstore.Cursor(cmp.Or(r.http.Header.Get("Last-Event-ID"), r.query("cursor")))
 	for change, err := range s.Watcher.Watch(ctx, asked, from) {
 		switch {
 		case errors.Is(err, refstore.ErrTooOld):
@@ -90,8 +119,9 @@ func (s *server) watch(ctx context.Context, r request, prefix string, changes ch
 				"updates since your cursor have expired, or were undone by a recovery or a restore: "+
 					"watch again without it, then list the refs")
 		case errors.Is(err, refstore.ErrBadCursor):
-			err = invalid("that is not a cursor from this stream")
+			err = errBadCursor
 		}
+		change.Cursor = s.withRepo(change.Cursor, r.Repo.ID)
 		select {
 		case changes <- watched{change, err}:
 		case <-ctx.Done():

@@ -140,3 +140,23 @@ func TestAStreamEndsOnceItsRepositoryLosesItsName(t *testing.T) {
 		}
 	}
 }
+
+func TestACursorResumesOnlyInItsOwnRepository(t *testing.T) {
+	n := start(t, nil)
+	first, _ := n.watch(n.admin, "")()
+	older, _, _ := strings.Cut(first.Cursor, ".")
+	if _, err := n.watch(n.admin, "cursor="+older)(); err != nil {
+		t.Errorf("a cursor from before format 4 gives %v", err)
+	}
+	n.want(200, n.admin, "PUT", "/repos/demo", Repo{Name: "renamed"}, nil)
+	n.want(200, n.admin, "POST", "/repos", Repo{Name: "demo"}, nil)
+	for repo, want := range map[string]int{"demo": http.StatusGone, "renamed": 0} {
+		stream, err := (&Client{n.url, n.admin}).Open(t.Context(), "GET", "/repos/"+repo+"/events?cursor="+first.Cursor, nil)
+		if err == nil {
+			stream.Close()
+		}
+		if statusOf(err) != want {
+			t.Errorf("in %s it gives %v", repo, err)
+		}
+	}
+}

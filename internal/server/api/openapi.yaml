@@ -335,7 +335,7 @@ paths:
         The id of every event is a cursor, which any node resumes from. A `ref` event holds an Update. A `cursor`
         event holds nothing: the first says that the watch is in place, and the rest are heartbeats. An `end`
         event holds an Error, whose status is 410 if the consumer is too far behind and has missed updates,
-        if a shard has been recovered since its cursor, or if the repository has been deleted or renamed.
+        if a shard has been recovered since its cursor, if the repository has been deleted or renamed, or if its cursor is another's.
       responses:
         "200": { description: The stream, content: { text/event-stream: { schema: { type: string } } } }
         default: { $ref: "#/components/responses/Error" }

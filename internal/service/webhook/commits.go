@@ -1,37 +1,45 @@
 package webhook
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/browse"
+	"coppice.dev/coppice/internal/support/wire"
 )
 
 // These bound one payload (I7).
 const (
-	maxCommits      = 100
-	maxFiles        = 3000
-	maxMessageBytes = 16 << 10
+	maxCommits   = 100
+	maxFiles     = 3000
+	maxTextBytes = 16 << 10
 )
 
-type commit struct {
-	ID     object.ID `json:"id"`
-	TreeID object.ID `json:"tree_id"`
-	// Distinct is false for what another ref has taken from trunk.
-	Distinct  bool      `json:"distinct"`
+// summary is a commit as a merge_group has it.
+type summary struct {
+	ID        object.ID `json:"id"`
+	TreeID    object.ID `json:"tree_id"`
 	Message   string    `json:"message"`
 	Timestamp time.Time `json:"timestamp"`
-	URL       string    `json:"url"`
 	Author    person    `json:"author"`
 	Committer person    `json:"committer"`
-	Added     []string  `json:"added"`
-	Removed   []string  `json:"removed"`
-	Modified  []string  `json:"modified"`
+}
+
+// commit is one as a push has it.
+type commit struct {
+	summary
+	// Distinct is false for what another ref has taken from trunk.
+	Distinct bool     `json:"distinct"`
+	URL      string   `json:"url"`
+	Added    []string `json:"added"`
+	Removed  []string `json:"removed"`
+	Modified []string `json:"modified"`
 }
 
 type person struct {
@@ -39,27 +47,63 @@ type person struct {
 	Email string `json:"email"`
 }
 
-func personOf(line []byte) person {
-	s := object.ParseSignature(line[:min(len(line), maxMessageBytes)])
-	return person{s.Name, s.Email}
+// omissions is part of every payload that has commits.
+type omissions struct {
+	// Truncated says that commits, files or text were left out.
+	Truncated bool `json:"truncated,omitempty"`
+}
+
+// cut shortens a long text, between two characters.
+func (o *omissions) cut(text string) string {
+	if len(text) <= maxTextBytes {
+		return text
+	}
+	end := maxTextBytes
+	for end > maxTextBytes-utf8.UTFMax && !utf8.RuneStart(text[end]) {
+		end--
+	}
+	o.Truncated = true
+	return strings.Clone(text[:end])
+}
+
+func (o *omissions) summarize(ctx context.Context, root objectdb.Root) (summary, error) {
+	d, err := browse.Describe(ctx, root)
+	return summary{
+		ID: root.ID, TreeID: root.Tree, Message: o.cut(d.Message()), Timestamp: browse.Date(root.Time),
+		Author: person{o.cut(d.Author.Name), o.cut(d.Author.Email)}, Committer: person{o.cut(d.Committer.Name), o.cut(d.Committer.Email)},
+	}, err
+}
+
+// borrowedBy returns the detail of a push: how much of other lines its ref then had. Trunk may take the push's own commits
+// before the event is sent, and this tells them from those that came from trunk.
+func borrowedBy(l *line.Line) string {
+	var borrowed line.Frontier
+	for _, base := range l.Bases {
+		borrowed = borrowed.With(base.ID, base.Position)
+	}
+	var w wire.Writer
+	borrowed.Encode(&w)
+	return string(w)
 }
 
 // walk lists the commits of one push.
 type walk struct {
 	*push
-	// base has the commits that are not listed. It and trunk may be zero.
-	base, trunk objectdb.Root
-	seen        map[object.ID]bool
-	files       int
+	// Either of these may be zero.
+	before, trunk objectdb.Root
+	// borrowed is what borrowedBy returned.
+	borrowed string
+	seen     map[object.ID]bool
+	files    int
 }
 
 // addCommits lists what the new tip has and the old one lacks, parents first. A new ref is compared with trunk, and a tag lists none.
-func (p *push) addCommits(ctx context.Context, r *objectdb.Reader) error {
+func (p *push) addCommits(ctx context.Context, r *objectdb.Reader, borrowed string) error {
 	tip, err := browse.Commit(ctx, r, p.After.String())
 	if err != nil {
 		return err
 	}
-	w := walk{push: p, seen: map[object.ID]bool{}}
+	w := walk{push: p, borrowed: borrowed, seen: map[object.ID]bool{}}
 	if p.Ref != r.Repo.Trunk {
 		trunk, err := r.RefDB.Trunk(ctx, r.Repo)
 		if err == nil && trunk.Exists() {
@@ -76,10 +120,8 @@ func (p *push) addCommits(ctx context.Context, r *objectdb.Reader) error {
 	case len(tip.Parents) == 1 && tip.Parents[0] == p.Before:
 		p.Commits = append(p.Commits, p.HeadCommit)
 		return nil
-	case p.Created:
-		w.base = w.trunk
-	default:
-		if w.base, err = browse.Commit(ctx, r, p.Before.String()); err != nil {
+	case !p.Created:
+		if w.before, err = browse.Commit(ctx, r, p.Before.String()); err != nil {
 			return err
 		}
 	}
@@ -94,7 +136,7 @@ func reaches(ctx context.Context, from, ancestor objectdb.Root) (bool, error) {
 }
 
 func (w *walk) list(ctx context.Context, root objectdb.Root) error {
-	if old, err := reaches(ctx, w.base, root); old || err != nil {
+	if old, err := w.isOld(ctx, root); old || err != nil {
 		return err
 	}
 	if len(w.seen) == maxCommits {
@@ -118,18 +160,29 @@ func (w *walk) list(ctx context.Context, root objectdb.Root) error {
 	return err
 }
 
+// cameFromTrunk reports whether trunk had a commit at the time of the push. For an event of release 065f5527, it goes by trunk as it is now.
+func (w *walk) cameFromTrunk(ctx context.Context, root objectdb.Root) (bool, error) {
+	if w.borrowed != "" && !line.DecodeFrontier(wire.NewReader([]byte(w.borrowed))).Includes(root.Mark()) {
+		return false, nil
+	}
+	return reaches(ctx, w.trunk, root)
+}
+
+func (w *walk) isOld(ctx context.Context, root objectdb.Root) (bool, error) {
+	if w.Created {
+		return w.cameFromTrunk(ctx, root)
+	}
+	return reaches(ctx, w.before, root)
+}
+
 func (w *walk) describe(ctx context.Context, root objectdb.Root) (*commit, error) {
-	text, unread := browse.Text(ctx, root)
-	parsed, malformed := object.ParseCommit(text)
-	onTrunk, err := reaches(ctx, w.trunk, root)
-	if err := cmp.Or(unread, malformed, err); err != nil {
+	said, unread := w.summarize(ctx, root)
+	taken, err := w.cameFromTrunk(ctx, root)
+	if err := cmp.Or(unread, err); err != nil {
 		return nil, err
 	}
-	const lastSecond = 253402300799 // JSON has no later year than 9999.
-	message := bytes.TrimRight(parsed.Message[:min(len(parsed.Message), maxMessageBytes)], "\n")
 	c := &commit{
-		ID: root.ID, TreeID: root.Tree, Distinct: !onTrunk, Message: string(message), Timestamp: time.Unix(min(root.Time, lastSecond), 0).UTC(),
-		URL: w.Repository.HTMLURL + "/commit/" + root.ID.String(), Author: personOf(parsed.Author), Committer: personOf(parsed.Committer),
+		summary: said, Distinct: !taken, URL: w.Repository.HTMLURL + "/commit/" + root.ID.String(),
 		Added: []string{}, Removed: []string{}, Modified: []string{},
 	}
 	return c, w.addFiles(ctx, c, root)
@@ -150,6 +203,7 @@ func (w *walk) addFiles(ctx context.Context, c *commit, root objectdb.Root) erro
 	if err != nil {
 		return err
 	}
+	w.Truncated = w.Truncated || !diff.IsWhole()
 	for _, file := range diff.Files {
 		if w.files++; w.files > maxFiles {
 			w.Truncated = true

@@ -29,7 +29,7 @@ type event struct {
 	forced   bool
 	// pusher and options are as in a refdb.Record.
 	pusher, options string
-	// detail is the JSON fields that any event but a push has of its own.
+	// detail is the JSON fields that an event has of its own, or for a push what borrowedBy returned.
 	detail string
 }
 

@@ -98,6 +98,7 @@ func eventsOf(repo cluster.RepoID, b refstore.Batch) (events []event, _ error) {
 func pushEvent(before, after *refdb.Record, pins map[string][]*refdb.Record) event {
 	e := event{name: cluster.EventPush, ref: after.Key.Name, old: before.Tip, new: after.Tip, pusher: after.Pusher, options: after.Options, time: after.Time}
 	if after.Exists() {
+		e.detail = borrowedBy(after.Line)
 		e.forced = slices.ContainsFunc(pins[e.ref], func(pin *refdb.Record) bool { return pin.Discarded && pin.Version == after.Version })
 		return e
 	}

@@ -61,9 +61,8 @@ type push struct {
 	Compare    string    `json:"compare"`
 	Commits    []*commit `json:"commits"`
 	HeadCommit *commit   `json:"head_commit"`
-	// Truncated says that commits or files were left out.
-	Truncated bool `json:"truncated,omitempty"`
-	Pusher    user `json:"pusher"`
+	omissions
+	Pusher user `json:"pusher"`
 	envelope
 }
 
@@ -101,6 +100,9 @@ func payload(ctx context.Context, r *objectdb.Reader, origin string, e event, pa
 	if e.name != cluster.EventPush {
 		all := fields{"repository": common.Repository, "sender": common.Sender, "push_options": common.PushOptions}
 		err := json.Unmarshal([]byte(e.detail), &all)
+		if group, ok := all[cluster.EventMergeGroup].(map[string]any); ok {
+			err = addCandidate(ctx, r, all, group, patient)
+		}
 		return []byte(all.encode()), err
 	}
 	p := push{
@@ -111,7 +113,7 @@ func payload(ctx context.Context, r *objectdb.Reader, origin string, e event, pa
 		p.Compare = page + "/commit/" + e.new.String()
 	}
 	if !p.Deleted {
-		if err := p.describe(ctx, r, patient); err != nil {
+		if err := p.read(ctx, patient, func(ctx context.Context) error { return p.addCommits(ctx, r, e.detail) }); err != nil {
 			return nil, err
 		}
 	}
@@ -119,18 +121,40 @@ func payload(ctx context.Context, r *objectdb.Reader, origin string, e event, pa
 	return bytes.TrimSuffix(line, []byte("\n")), err
 }
 
-// describe adds a push's commits, on a budget of their own.
-func (p *push) describe(ctx context.Context, r *objectdb.Reader, patient bool) error {
+// addCandidate gives a merge_group its head_commit. That has only its id if the candidate is gone.
+func addCandidate(ctx context.Context, r *objectdb.Reader, all, group fields, patient bool) error {
+	id, err := object.ParseID(fmt.Sprint(group["head_sha"]))
+	if err != nil {
+		return err
+	}
+	var left omissions
+	head := summary{ID: id}
+	err = left.read(ctx, patient, func(ctx context.Context) error {
+		root, err := browse.Root(ctx, r, id)
+		if err == nil {
+			head, err = left.summarize(ctx, root)
+		}
+		return err
+	})
+	group["head_commit"] = head
+	if left.Truncated {
+		all["truncated"] = true
+	}
+	return err
+}
+
+// read has some commits added to a payload, on a budget of their own.
+func (o *omissions) read(ctx context.Context, patient bool, add func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	ctx, spending := startBudget(ctx)
 	defer spending.End()
-	if err := p.addCommits(ctx, r); err != nil {
+	if err := add(ctx); err != nil {
 		mayPass := !errors.Is(err, browse.ErrNotFound) && !errors.Is(err, budget.ErrSpent)
 		if mayPass && patient {
 			return fmt.Errorf("reading its commits: %w", err)
 		}
-		p.Truncated = true
+		o.Truncated = true
 	}
 	return nil
 }

@@ -1,0 +1,123 @@
+package webhook
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-github/v93/github"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// history is a repository with one commit on trunk.
+type history struct {
+	*pushtest.Cluster
+	t     *testing.T
+	git   *pushtest.Client
+	first object.ID
+}
+
+func newHistory(t *testing.T) history {
+	h := history{Cluster: pushtest.NewCluster(t), t: t, git: pushtest.NewClient()}
+	h.first = h.git.Commit(pushtest.Files{"a": "1"})
+	h.push(pushtest.Trunk, h.first)
+	return h
+}
+
+func (h history) push(ref string, tip object.ID, haves ...object.ID) event {
+	h.Push(ref, tip, h.git.Pack(tip, haves...))
+	var events []event
+	h.Refs.Consume(refstore.Consumer{Name: Consumer, Take: func(_ context.Context, b refstore.Batch) (err error) {
+		events, err = eventsOf(h.Repo.ID, b)
+		return err
+	}})
+	if err := h.Refs.AwaitConsumer(h.t.Context(), Consumer); err != nil {
+		h.t.Fatal(err)
+	}
+	return events[len(events)-1]
+}
+
+// saying returns a commit on the first, with an author's name and all that follows the committer.
+func (h history) saying(author, rest string) object.ID {
+	tree := h.git.Tree(pushtest.Files{"a": "2"})
+	text := fmt.Appendf(nil, "tree %s\nparent %s\nauthor %s <a> 1 +0000\ncommitter c <c> 2 +0000\n%s", tree, h.first, author, rest)
+	return h.git.Add(object.TypeCommit, text, tree, h.first)
+}
+
+type body struct {
+	github.PushEvent
+	MergeGroup github.MergeGroup `json:"merge_group"`
+	Truncated  bool
+}
+
+func (h history) bodyOf(e event) (b body) {
+	text, err := payload(h.t.Context(), h.Store.NewReader(h.Repo), "", e, true)
+	if err != nil || json.Unmarshal(text, &b) != nil {
+		h.t.Fatal(err, string(text))
+	}
+	return b
+}
+
+func TestAPushIsDescribedWholeOrMarkedAsTruncated(t *testing.T) {
+	h, long, many := newHistory(t), strings.Repeat("日", 6000), pushtest.Files{}
+	for i, c := range []struct {
+		author, rest, want string
+		truncated          bool
+	}{
+		{"Zo\xeb", "encoding ISO-8859-1\n\ncaf\xe9\n", "Zoë: café", false},
+		{"a", "\n" + long[:16383] + "x\n", "a: " + long[:16383] + "x", false},
+		{"a", "\n" + long, "a: " + long[:16383], true},
+		{long, "\nm", long[:16383] + ": m", true},
+	} {
+		b := h.bodyOf(h.push(fmt.Sprint("refs/heads/b", i), h.saying(c.author, c.rest), h.first))
+		if got := b.HeadCommit.Author.GetName() + ": " + b.HeadCommit.GetMessage(); got != c.want || b.Truncated != c.truncated {
+			t.Errorf("commit %d gives %d bytes, %.20q; truncated: %v", i, len(got), got, b.Truncated)
+		}
+	}
+	for _, files := range []int{maxFiles, maxFiles + 1} {
+		for i := range files {
+			many[fmt.Sprint(i/50, "/", i)] = "1"
+		}
+		b := h.bodyOf(h.push(fmt.Sprint("refs/heads/b", files), h.git.Commit(many, h.first), h.first))
+		if len(b.HeadCommit.Added) != maxFiles || b.Truncated != (files > maxFiles) {
+			t.Errorf("of %d files it lists %d; truncated: %v", files, len(b.HeadCommit.Added), b.Truncated)
+		}
+	}
+}
+
+func TestAPushSaysTheSameOnceTrunkHasTakenItsCommits(t *testing.T) {
+	h := newHistory(t)
+	tip := h.git.Commit(pushtest.Files{"c": "1"}, h.git.Commit(pushtest.Files{"b": "1"}, h.first))
+	e := h.push("refs/heads/topic", tip, h.first)
+	early := h.bodyOf(e)
+	h.push(pushtest.Trunk, tip, h.first)
+	if late := h.bodyOf(e); len(early.Commits) != 2 || !early.HeadCommit.GetDistinct() || late.String() != early.String() {
+		t.Errorf("it said %v, and later %v", early, late)
+	}
+	for name, haves := range map[string][]object.ID{"knowing": {tip}, "sending-all-again": nil} {
+		if b := h.bodyOf(h.push("refs/heads/"+name, tip, haves...)); len(b.Commits) > 0 || b.HeadCommit.GetDistinct() {
+			t.Errorf("a branch at trunk's tip says %v", b)
+		}
+	}
+}
+
+func TestAMergeGroupDescribesItsCandidate(t *testing.T) {
+	h := newHistory(t)
+	there := h.saying("Ann", "\nchange\n")
+	h.push("refs/heads/candidate", there, h.first)
+	for id, want := range map[object.ID]string{there: "Ann change false", {1}: "  true"} {
+		change := &checks.Change{Branch: pushtest.Trunk, Candidate: &checks.Candidate{Commit: id}}
+		b := h.bodyOf(queueEvents([]checks.Event{checks.EventCandidate}, change, time.Now())[0])
+		head := b.MergeGroup.GetHeadCommit()
+		if got := fmt.Sprintf("%s %s %v", head.GetAuthor().GetName(), head.GetMessage(), b.Truncated); head == nil || got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
