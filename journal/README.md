@@ -131,6 +131,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [mirror-agreements](mirror-agreements.md): How a mirror tells which side has moved a ref.
 - [lfs](lfs.md): A large file as a line of one pack, and a lease that nothing waits for.
 - [git-without-a-clone](git-without-a-clone.md): Diffs, blobs by id, commits and links in the API.
+- [webhooks-apart](webhooks-apart.md): How a failing ref or outbox is kept from holding up others.
 - [webhooks](webhooks.md): Where events wait, and what to do about a receiver that fails.
 - [minted-tokens](minted-tokens.md): Signed tokens that cost the catalog nothing, and the cache of issuers' keys.
 

@@ -43,7 +43,7 @@ func (n *node) startRefs(context.Context) error {
 	server := replica.NewServer(n.server, n.refs.Pool, owners.Labels, refdb.Holdings)
 	server.Recoveries, server.Attacher = n.catalog, n.attachLastPush
 	server.Consumers = []refstore.Consumer{
-		{Name: objectdb.Indexer, Take: n.indexRoots, Scatters: true}, {Name: webhook.Consumer, Take: n.enqueueEvents},
+		{Name: objectdb.Indexer, Take: n.indexRoots, Scatters: true}, {Name: webhook.Consumer, Take: n.enqueueEvents, NeedsHistory: true},
 	}
 	n.shardServer.Store(server)
 	n.background(func(ctx context.Context) {

@@ -16,17 +16,16 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/support/panics"
 )
 
-const (
-	// Consumer names the consumer of the shards' feed whose Take is Enqueue.
-	Consumer = "webhooks"
+// Consumer names the consumer of the shards' feed whose Take is Enqueue.
+const Consumer = "webhooks"
 
-	appendsAtOnce = 32
-)
+// eventMemoryBytes is what an event takes in a growing list, beside its encoding.
+const eventMemoryBytes = 256
 
-// Enqueue returns once the events of a batch are in the outboxes of the webhooks that want them.
+// Enqueue has the events of a batch put in the outboxes of the webhooks that want them. Each outbox has its own queue in the
+// batch's backlog, so one whose shard is down holds up no other.
 func Enqueue(ctx context.Context, db *refdb.DB, state *cluster.State, b refstore.Batch) error {
 	due := map[outbox][]event{}
 	for _, repo := range state.Repos {
@@ -48,12 +47,16 @@ func Enqueue(ctx context.Context, db *refdb.DB, state *cluster.State, b refstore
 			}
 		}
 	}
-	var appends panics.Group
-	appends.SetLimit(appendsAtOnce)
 	for box, events := range due {
-		appends.Go(func() error { return box.append(ctx, events) })
+		bytes := 0
+		for _, e := range events {
+			bytes += eventMemoryBytes + e.bytes()
+		}
+		if err := b.Backlog.Add(ctx, box, bytes, func(ctx context.Context) error { return box.append(ctx, events) }); err != nil {
+			return err
+		}
 	}
-	return appends.Wait()
+	return nil
 }
 
 // eventsOf returns one repository's events, in the order of their swaps.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -138,7 +139,7 @@ func (o outbox) read(ctx context.Context, after, end string) (p page, _ error) {
 
 // keeping returns the steps that leave only some of a page's events, in one chunk.
 func (p page) keeping(events []event) (steps []refstore.Step) {
-	if len(p.chunks) == 1 && len(events) == len(p.events) {
+	if len(p.chunks) == 1 && slices.Equal(events, p.events) {
 		return nil
 	}
 	for _, chunk := range p.chunks {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -35,7 +34,7 @@ type Service struct {
 		cluster.Source
 		Sync(context.Context) error
 	}
-	// RoomBytes is shared equally by the outboxes of one shard (I7).
+	// RoomBytes is shared by the outboxes of one shard (I7).
 	RoomBytes int
 }
 
@@ -44,7 +43,6 @@ func (s *Service) Run(ctx context.Context, shard cluster.ShardID) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	var senders sync.Map
-	var count atomic.Int64
 	see := func(head refstore.Entry) error {
 		name, isHead := strings.CutSuffix(head.Key.Name, "\x00")
 		if !isHead {
@@ -54,12 +52,10 @@ func (s *Service) Run(ctx context.Context, shard cluster.ShardID) {
 			known.(*sender).see(head.Version)
 			return nil
 		}
-		sender := newSender(s, outbox{s.Store.RefDB, head.Key.Repo, name}, func() int { return s.RoomBytes / int(count.Load()) })
+		sender := newSender(s, outbox{s.Store.RefDB, head.Key.Repo, name}, func() int { return s.roomOf(head.Key, &senders) })
 		senders.Store(head.Key, sender)
-		count.Add(1)
 		running.Go(func() {
 			defer senders.Delete(head.Key)
-			defer count.Add(-1)
 			defer panics.Catch(nil)
 			sender.run(ctx, shard)
 		})
@@ -75,6 +71,17 @@ func (s *Service) Run(ctx context.Context, shard cluster.ShardID) {
 			searched = time.Now()
 		}
 	}
+}
+
+// roomOf returns what the other outboxes of a shard leave for one, and at least an equal share among those that have events.
+func (s *Service) roomOf(head refstore.Key, senders *sync.Map) int {
+	left, sharing := s.RoomBytes, 1
+	for key, other := range senders.Range {
+		if bytes := int(other.(*sender).bytes.Load()); key != head && bytes > 0 {
+			left, sharing = left-bytes, sharing+1
+		}
+	}
+	return max(left, s.RoomBytes/sharing)
 }
 
 func hasWebhooks(state *cluster.State) bool {

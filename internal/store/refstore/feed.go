@@ -8,7 +8,8 @@ import (
 
 // A Consumer follows the feed of every shard: the changes that its swaps make, in the order of its log.
 //
-// Each shard keeps a durable cursor under the consumer's name, which advances only when Take returns nil. So a change is
+// Each shard keeps a durable cursor under the consumer's name, which advances only when Take returns nil, and any work that it
+// left in the Backlog is done. So a change is
 // offered at least once, and first after every earlier change of its key, even if the key's slot has moved between the two.
 // A new leader may offer again what was taken in the last moments. Versions tell those repeats apart.
 //
@@ -21,6 +22,8 @@ type Consumer struct {
 	Take func(context.Context, Batch) error
 	// Scatters says that a batch costs a call to nearly every node. A large cluster offers fewer of those, unless someone waits.
 	Scatters bool
+	// NeedsHistory says that no rescan makes up for missed changes. A shard keeps them for it, for as long as it has room to spare.
+	NeedsHistory bool
 }
 
 // Batch is the next part of one shard's feed.
@@ -34,6 +37,8 @@ type Batch struct {
 	// Policy is at least the shard's policy watermark at the last of the changes. A consumer that goes by the catalog
 	// needs that revision of it.
 	Policy int64
+	// Backlog takes work that may end after Take has returned. It may be nil.
+	Backlog *Backlog
 }
 
 // Feed is what any node may ask about a Consumer.

@@ -32,6 +32,8 @@ const (
 	scatterPageParts = 4
 	// A cursor that has passed nothing of interest is saved only once it has gone idleRevisions further.
 	idleRevisions = LogWindow
+	// History is kept for a consumer until the shard has one part in historyShare of the size at which it is full.
+	historyShare = 3
 )
 
 // cursor is how far a consumer has got in a shard.
@@ -76,7 +78,7 @@ type feed struct {
 	refstore.Consumer
 	wake     chan struct{}
 	progress atomic.Pointer[progress]
-	// working is set while the consumer has a batch, unless it refused the last.
+	// working is set while the consumer has a batch or a backlog, unless that has failed.
 	working atomic.Bool
 }
 
@@ -99,8 +101,12 @@ func newFeeds(consumers []refstore.Consumer) map[string]*feed {
 type feeder struct {
 	*replica
 	feed *feed
-	// at is zero until the saved cursor has been read. savedRev is that one's rev, and written the revision that saved it.
-	at                cursor
+	// at is how far the log has been read, and is zero until the saved cursor has been. settled is how far the consumer's
+	// work is done, and owed has the places between the two.
+	at, settled cursor
+	owed        []owedPlace
+	backlog     *refstore.Backlog
+	// savedRev is the saved cursor's rev, and written the revision that saved it.
 	savedRev, written int64
 	// unsaved says that the consumer has taken something since, and refused that it did not take the last batch.
 	unsaved, refused bool
@@ -126,7 +132,11 @@ func (f *feeder) pageEntries() int {
 
 // runFeed is safe if an old leader is doing the same. The consumer then gets some changes twice.
 func (r *replica) runFeed(termCtx context.Context, feed *feed) {
-	f := &feeder{replica: r, feed: feed}
+	f := &feeder{replica: r, feed: feed, backlog: refstore.NewBacklog()}
+	termCtx, cancel := context.WithCancel(termCtx)
+	defer feed.working.Store(false)
+	defer f.backlog.Wait()
+	defer cancel()
 	ticks := time.NewTicker(feedInterval)
 	for termCtx.Err() == nil && r.leads() {
 		var err error
@@ -136,8 +146,13 @@ func (r *replica) runFeed(termCtx context.Context, feed *feed) {
 		case <-ticks.C:
 			ticks.Reset(min(feedInterval*time.Duration(1+f.rests()), maxFeedInterval))
 			err = errors.Join(f.pass(termCtx), f.save())
+		case <-f.backlog.Changed:
+			f.settle()
+			continue
 		case <-termCtx.Done():
 		}
+		_, _, failure := f.backlog.Progress()
+		err = errors.Join(err, failure)
 		if !errors.Is(r.explain(err), proto.ErrNotNow) {
 			background.NoteOf(termCtx, feed.Name, fmt.Sprint("shard ", r.id), err)
 		}
@@ -151,9 +166,36 @@ func (f *feed) wakeUp() {
 	}
 }
 
-// advance moves the cursor, and tells those who wait for it.
-func (f *feeder) advance(to cursor) {
-	f.at = to
+// An owedPlace is settled once so many of the backlog's jobs are done. took says that the consumer took something on the way there.
+type owedPlace struct {
+	cursor
+	jobs int
+	took bool
+}
+
+// advance moves the place at which the log is read.
+func (f *feeder) advance(to cursor, took bool) {
+	jobs, _, _ := f.backlog.Progress()
+	if last := len(f.owed) - 1; last >= 0 && f.owed[last].jobs == jobs {
+		took, f.owed = took || f.owed[last].took, f.owed[:last]
+	}
+	f.at, f.owed = to, append(f.owed, owedPlace{to, jobs, took})
+	f.settle()
+}
+
+// settle moves the cursor past the work that is done.
+func (f *feeder) settle() {
+	added, done, failure := f.backlog.Progress()
+	for ; len(f.owed) > 0 && f.owed[0].jobs <= done; f.owed = f.owed[1:] {
+		f.unsaved = f.unsaved || f.owed[0].took
+		f.publish(f.owed[0].cursor)
+	}
+	f.feed.working.Store(done < added && failure == nil)
+}
+
+// publish moves the cursor, and tells those who wait for it.
+func (f *feeder) publish(to cursor) {
+	f.settled = to
 	close(f.feed.progress.Swap(&progress{to, make(chan struct{})}).outdated)
 }
 
@@ -161,35 +203,39 @@ func (f *feeder) load(v snapshot) error {
 	saved, written, err := v.cursor(f.feed.Name)
 	if err == nil {
 		f.savedRev, f.written, f.unsaved = saved.rev, written, false
-		f.advance(saved)
+		f.at, f.owed = saved, nil
+		f.publish(saved)
 	}
 	return err
 }
 
 func (f *feeder) save() error {
-	if !f.unsaved && f.at.rev < f.savedRev+idleRevisions {
+	if !f.unsaved && f.settled.rev < f.savedRev+idleRevisions {
 		return nil
 	}
-	written, err := f.write([]*pb.Compare{unchanged(proto.CursorKey(f.feed.Name), f.written)}, f.at.put(f.feed.Name))
+	written, err := f.write([]*pb.Compare{unchanged(proto.CursorKey(f.feed.Name), f.written)}, f.settled.put(f.feed.Name))
 	if errors.Is(err, errOvertaken) {
 		return f.withSnapshot(brief, 0, f.load)
 	}
 	if err == nil {
-		f.savedRev, f.written, f.unsaved = f.at.rev, written, false
+		f.savedRev, f.written, f.unsaved = f.settled.rev, written, false
 	}
 	return err
 }
 
 // spareCursors lowers the revision of a compaction to any saved cursor just before it, whose consumer may only have been idle.
+// While the shard has room to spare, it lowers it to that of any consumer that needs history, however far behind.
 func (r *replica) spareCursors(rev int64) (spared int64, _ error) {
 	spared = rev
+	used, _ := r.etcd.Size()
 	err := r.withSnapshot(brief, 0, func(v snapshot) error {
-		for name := range r.feeds {
+		for name, feed := range r.feeds {
 			saved, _, err := v.cursor(name)
 			if err != nil {
 				return err
 			}
-			if saved.rev >= rev-2*idleRevisions {
+			isAwaited := feed.NeedsHistory && used < r.fullBytes.Load()/historyShare
+			if isAwaited || saved.rev >= rev-2*idleRevisions {
 				spared = min(spared, saved.rev)
 			}
 		}

@@ -27,6 +27,9 @@ func (f *feeder) pass(ctx context.Context) error {
 		return nil
 	})
 	for err == nil && f.at.rev < end {
+		if f.backlog.IsFull() {
+			return nil
+		}
 		err = f.offerLog(ctx)
 	}
 	isDue := f.at.rescan != "" && !time.Now().Before(f.rested)
@@ -39,7 +42,7 @@ func (f *feeder) pass(ctx context.Context) error {
 	if errors.Is(err, etcdgroup.ErrCompacted) {
 		next := cursor{rev: end}
 		next.missAll()
-		f.advance(next)
+		f.advance(next, false)
 		err = nil
 	}
 	if err == nil && f.at.rescan != "" {
@@ -50,7 +53,9 @@ func (f *feeder) pass(ctx context.Context) error {
 
 // offer advances the cursor if the consumer takes a batch.
 func (f *feeder) offer(ctx context.Context, b refstore.Batch, next cursor) error {
-	if len(b.Changes)+len(b.Missed)+len(b.Rescanned) > 0 {
+	hasNews := len(b.Changes)+len(b.Missed)+len(b.Rescanned) > 0
+	if hasNews {
+		b.Backlog = f.backlog
 		f.feed.working.Store(!f.refused)
 		err := panics.Guard(func() error { return f.feed.Take(ctx, b) })
 		f.feed.working.Store(false)
@@ -58,9 +63,8 @@ func (f *feeder) offer(ctx context.Context, b refstore.Batch, next cursor) error
 		if err != nil {
 			return errors.New(err.Error()) // It may be another shard's, and must not pass for this one's.
 		}
-		f.unsaved = true
 	}
-	f.advance(next)
+	f.advance(next, hasNews)
 	return nil
 }
 

@@ -1,0 +1,134 @@
+package webhook
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+)
+
+// oneOutbox has a receiver that is told each event's action, which is also its ref.
+type oneOutbox struct {
+	*Service
+	t   *testing.T
+	box outbox
+}
+
+func newOutbox(t *testing.T, answer func(ctx context.Context, action string) int) oneOutbox {
+	t.Parallel()
+	c := pushtest.NewCluster(t)
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var sent struct{ Action string }
+		body, _ := io.ReadAll(r.Body)
+		json.Unmarshal(body, &sent)
+		w.WriteHeader(answer(r.Context(), sent.Action))
+	}))
+	t.Cleanup(receiver.Close)
+	c.Repo.Webhooks = []cluster.Webhook{{ID: "h", URL: receiver.URL, Events: []string{cluster.EventQueue}}}
+	service := &Service{Store: c.Store, Refs: c.Refs, Catalog: catalog{c}, RoomBytes: UsualRoomBytes}
+	return oneOutbox{service, t, numberedOutbox(c.Store.RefDB, c.Repo.ID, "h", 0)}
+}
+
+func (o oneOutbox) add(prefix string, count int) {
+	var events []event
+	for i := range count {
+		ref := fmt.Sprint(prefix, i)
+		events = append(events, event{name: cluster.EventQueue, ref: ref, detail: fields{"action": ref}.encode()})
+	}
+	if err := o.box.append(o.t.Context(), events); err != nil {
+		o.t.Fatal(err)
+	}
+}
+
+func (o oneOutbox) start() {
+	var running sync.WaitGroup
+	o.t.Cleanup(running.Wait)
+	running.Go(func() { o.Run(o.t.Context(), 0) })
+}
+
+func (o oneOutbox) report() Report {
+	r, _ := ReportOn(o.t.Context(), o.box.db, o.box.repo, "h")
+	return r
+}
+
+func TestASoundRefIsSentHoweverManyOthersFail(t *testing.T) {
+	o := newOutbox(t, func(_ context.Context, action string) int {
+		if action == "sound0" {
+			return http.StatusOK
+		}
+		return http.StatusInternalServerError
+	})
+	o.add("earlier", 300)
+	o.add("sound", 1)
+	o.add("later", 300)
+	o.start()
+	rpctest.Eventually(t, "the sound ref's event is delivered", func() bool { return o.report().Delivered == 1 })
+}
+
+func TestOtherRefsAreSentWhileARequestHangs(t *testing.T) {
+	var tries atomic.Int32
+	answered := make(chan struct{})
+	o := newOutbox(t, func(ctx context.Context, action string) int {
+		if strings.HasPrefix(action, "slow") {
+			tries.Add(1)
+			select {
+			case <-answered:
+			case <-ctx.Done():
+			}
+		}
+		return http.StatusOK
+	})
+	o.add("slow", 1)
+	o.start()
+	rpctest.Eventually(t, "a request hangs", func() bool { return tries.Load() > 0 })
+	o.add("other", 5)
+	rpctest.Eventually(t, "the others are delivered", func() bool { return o.report().Delivered == 5 })
+	close(answered)
+	rpctest.Eventually(t, "the slow one is delivered", func() bool { return o.report().Delivered == 6 })
+	if r := o.report(); tries.Load() != 1 || len(r.Failures)+r.Waiting > 0 {
+		t.Errorf("it was tried %d times, and the report is %+v", tries.Load(), r)
+	}
+}
+
+func TestEachEventOfAFullOutboxWaitsOrIsDroppedBehindAGap(t *testing.T) {
+	o := newOutbox(t, func(context.Context, string) int { return http.StatusBadGateway })
+	const events = 8
+	for i := range events {
+		o.box.append(t.Context(), pageOf("a", fmt.Sprint(i)))
+	}
+	s := newSender(o.Service, o.box, func() int { return 2 * pageBytes })
+	for range 2 {
+		s.pass(t.Context())
+	}
+	first, _ := o.box.read(t.Context(), "", o.box.chunkKey(1, "").Name)
+	if r := o.report(); r.Dropped < events/2 || r.Dropped+r.Waiting != events+1 {
+		t.Errorf("of %d events and a gap, %d were dropped and %d wait", events, r.Dropped, r.Waiting)
+	}
+	if len(first.events) != 1 || first.events[0].name != eventGap {
+		t.Error("the first swap that dropped an event stored no gap")
+	}
+}
+
+func TestAnOutboxMayHaveTheRoomThatOthersLeave(t *testing.T) {
+	for want, others := range map[int][]int64{1200: {0, 0, 0}, 1000: {200, 0}, 400: {900, 200, 0}} {
+		var senders sync.Map
+		for i, bytes := range others {
+			other := new(sender)
+			other.bytes.Store(bytes)
+			senders.Store(i, other)
+		}
+		if got := (&Service{RoomBytes: 1200}).roomOf(outbox{}.headKey(), &senders); got != want {
+			t.Errorf("beside %v it may have %d, want %d", others, got, want)
+		}
+	}
+}
