@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/service/push/pushtest"
@@ -143,10 +144,14 @@ func TestAStreamEndsOnceItsRepositoryLosesItsName(t *testing.T) {
 
 func TestACursorResumesOnlyInItsOwnRepository(t *testing.T) {
 	n := start(t, nil)
-	first, _ := n.watch(n.admin, "")()
-	older, _, _ := strings.Cut(first.Cursor, ".")
-	if _, err := n.watch(n.admin, "cursor="+older)(); err != nil {
-		t.Errorf("a cursor from before format 4 gives %v", err)
+	older, _ := n.watch(n.admin, "")()
+	n.Catalog.Update(t.Context(), func(s *cluster.State) error {
+		s.Version.Format = cluster.Format4
+		return nil
+	})
+	first, err := n.watch(n.admin, "cursor="+older.Cursor)()
+	if err != nil || strings.Contains(older.Cursor, ".") {
+		t.Errorf("the cursor %q, from before format 4, gives %v", older.Cursor, err)
 	}
 	n.want(200, n.admin, "PUT", "/repos/demo", Repo{Name: "renamed"}, nil)
 	n.want(200, n.admin, "POST", "/repos", Repo{Name: "demo"}, nil)
