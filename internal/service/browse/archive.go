@@ -105,7 +105,7 @@ func (a Archive) Write(ctx context.Context, w io.Writer, r *objectdb.Reader, com
 	}
 	a.Date = cmp.Or(a.Date, date).UTC()
 	var finish func() error
-	x.write, finish = a.start(ctx, w, comment)
+	x.write, finish = startArchive(ctx, w, a, comment)
 	if err := x.exportAll(ctx); err != nil {
 		return err
 	}
@@ -249,14 +249,14 @@ func (x *exporter) convert(ctx context.Context, f File, c merge.Conversion, data
 	return data, nil
 }
 
-// start puts any comment where Git records the commit's id.
-func (a Archive) start(ctx context.Context, w io.Writer, comment string) (add func(member) error, finish func() error) {
+// startArchive puts any comment where Git records the commit's id.
+func startArchive(ctx context.Context, w io.Writer, a Archive, comment string) (add func(member) error, finish func() error) {
 	level, buffer := *cmp.Or(a.Level, new(gzip.DefaultCompression)), make([]byte, 32<<10)
 	switch a.Format {
 	case Tarball:
 		compressed, _ := gzip.NewWriterLevel(w, level) // The level is valid.
 		a.Format = Tar
-		add, finishTar := a.start(ctx, compressed, comment)
+		add, finishTar := startArchive(ctx, compressed, a, comment)
 		return add, func() error { return cmp.Or(finishTar(), compressed.Close()) }
 	case Zip:
 		out := zip.NewWriter(w)

@@ -202,29 +202,37 @@ func (s *sender) sendPage(ctx context.Context, repo *cluster.Repo, hook *cluster
 // sendRef sends one ref's events in order, until one fails or saveEvery has passed. It has been given one of some places.
 func (s *sender) sendRef(ctx context.Context, repo *cluster.Repo, hook *cluster.Webhook, events []event, places *semaphore.Weighted) <-chan struct{} {
 	ref, began, done := keyOf(events[0]), time.Now(), make(chan struct{})
-	s.mu.Lock()
-	s.busy[ref] = true
-	s.mu.Unlock()
-	lapse := time.AfterFunc(saveEvery, func() { places.Release(1) })
+	s.setBusy(ref, true)
+	lapse := time.AfterFunc(saveEvery, func() {
+		defer panics.Catch(nil)
+		places.Release(1)
+	})
 	s.running.Go(func() {
 		defer close(done)
-		ended := true
-		_ = panics.Guard(func() error { // After a panic the event is kept.
-			for i := 0; i < len(events) && ended; i++ {
-				if i == 0 || time.Since(began) < saveEvery {
-					ended = s.attempt(ctx, repo, hook, events[i])
-				}
+		defer s.setBusy(ref, false)
+		defer panics.Catch(nil) // The event is then kept.
+		ended := s.attempt(ctx, repo, hook, events[0])
+		for i := 1; i < len(events) && ended; i++ {
+			if time.Since(began) >= saveEvery {
+				break
 			}
-			return nil
-		})
+			ended = s.attempt(ctx, repo, hook, events[i])
+		}
 		if isRationed := !ended && places == s.retries; !isRationed && lapse.Stop() {
 			places.Release(1)
 		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.busy, ref)
 	})
 	return done
+}
+
+func (r *requests) setBusy(ref refKey, busy bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if busy {
+		r.busy[ref] = true
+	} else {
+		delete(r.busy, ref)
+	}
 }
 
 // mayWait reports whether an event should wait for commits that cannot be read now.
