@@ -24,6 +24,8 @@ type session struct {
 	from, forwardedFor string
 	in                 *bufio.Reader
 	out                io.Writer
+	// vigil keeps a read from timing out while the client is alive.
+	vigil vigil
 
 	service, repo string
 	version       int
@@ -39,11 +41,16 @@ func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, back
 	}
 	reader.channel = channel
 	defer closeChannel(channel, requests, hangUp)
+	reading := sshAllowance(hangUp)
 	c := &session{
 		Gateway: s.gateway, who: identityOf(conn),
 		from: conn.RemoteAddr().String(), forwardedFor: backlog.client,
-		in:  bufio.NewReader(&pacedReader{allowance: sshAllowance(hangUp), r: reader}),
+		in:  bufio.NewReader(&pacedReader{allowance: reading, r: reader}),
 		out: &pacedWriter{allowance: sshAllowance(hangUp), write: channel.Write},
+		vigil: vigil{setDeadline: reading.setDeadline, ping: func() error {
+			_, err := channel.SendRequest("keepalive@openssh.com", true, nil) // Even a refusal is an answer.
+			return err
+		}},
 	}
 	silent := time.AfterFunc(headerTimeout, hangUp)
 	c.awaitCommand(requests)
@@ -153,6 +160,10 @@ func (c *session) serve(ctx context.Context) bool {
 // more waits for the client's next message, and reports whether it asks for anything.
 func (c *session) more() bool {
 	const flush = "0000"
+	if c.service == servicePush { // Git now runs its pre-push hook, which uploads the files of Git LFS, perhaps to another node.
+		stop := c.vigil.start()
+		defer stop()
+	}
 	next, err := c.in.Peek(len(flush))
 	return err == nil && string(next) != flush
 }
