@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -35,7 +36,7 @@ mended first, as by ` + "`coppice mend`" + `.`,
 	}
 	// This is off because a clone keeps private work in other refs, and `git filter-branch` what it has removed. Give it for a
 	// server's own repository, to lose nothing. See journal/moving-in.md.
-	allRefs := cmd.Flags().Bool("all-refs", false, "bring every other ref too, even the stash and remote-tracking branches")
+	allRefs := cmd.Flags().Bool("all-refs", false, "bring every other ref too, even remote-tracking branches")
 	return printing(cmd, func(args []string) (imported, error) { return runImport(cmd, args[0], args[1], *allRefs) }, showImport)
 }
 
@@ -58,6 +59,9 @@ func runImport(cmd *cobra.Command, name, path string, allRefs bool) (imported, e
 		return imported{}, err
 	}
 	source, err := importer.Open(ctx, path)
+	if err == nil {
+		err = cmp.Or(importer.CheckName(name), source.CheckWhole(ctx))
+	}
 	if err == nil && allRefs {
 		err = source.IncludeAllRefs(ctx)
 	}
@@ -134,6 +138,6 @@ func showLeft(w io.Writer, heading string, left importer.Left) {
 	if left.Refs["refs/remotes"] > 0 {
 		fmt.Fprintln(w, "To bring all of a remote's branches, import a `git clone --mirror` of it.")
 	} else if len(left.Refs) > 0 {
-		fmt.Fprintln(w, "With --all-refs, an import brings every ref but those of Coppice's own merge queue.")
+		fmt.Fprintln(w, "With --all-refs, an import brings every ref but the stash, and those with the merge queue's names. To bring one of those, make it a branch.")
 	}
 }

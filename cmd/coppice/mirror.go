@@ -91,7 +91,9 @@ func (m *mirroring) run() (err error) {
 	if m.config.Client, err = dial(); err != nil {
 		return err
 	}
-	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = mirror.ReadsAtOnce // Otherwise most reads would take a new connection.
+	transport := http.DefaultTransport.(*http.Transport)
+	importer.BoundSilence(transport)
+	transport.MaxIdleConnsPerHost = mirror.ReadsAtOnce // Otherwise most reads would take a new connection.
 	if m.config.Dir == "" {
 		if m.config.Dir, err = os.MkdirTemp("", "coppice-mirror-"); err != nil {
 			return err
@@ -108,13 +110,16 @@ func (m *mirroring) run() (err error) {
 		return nil
 	}
 	report := m.round(opened, time.Time{})
+	hasNews := len(report.In)+len(report.Out)+len(report.Held)+len(report.MissingLFS) > 0
+	if hasNews || report.Error == "" { // No later round names a missing file again.
+		m.show(opened, report)
+	}
 	switch {
 	case m.cmd.Context().Err() != nil:
 		return errors.New("the mirror was interrupted; run the same command to resume it")
 	case report.Error != "":
 		return errors.New(report.Error)
 	}
-	m.show(opened, report)
 	if report.Behind > 0 && !m.config.DryRun {
 		return errors.New("some refs were held; every other is in step")
 	}
@@ -171,8 +176,10 @@ func (m *mirroring) show(opened *mirror.Mirror, r mirrorReport) {
 		fmt.Fprintln(w, "The side that has their pointers lacks", lfscopy.Describe(r.MissingLFS))
 	}
 	state := "is in step with " + opened.Source()
-	if r.Error != "" {
+	if r.Error != "" && !m.once {
 		fmt.Fprintln(w, r.Error)
+	}
+	if r.Error != "" {
 		state = "may be behind " + opened.Source()
 	} else if r.Behind > 0 {
 		state = fmt.Sprintf("is %s behind %s", english.Plural(r.Behind, "ref", ""), opened.Source())

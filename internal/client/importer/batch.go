@@ -26,6 +26,8 @@ type update struct {
 	borrows, stacked bool
 	// lends says that it brings commits, on which others may rest.
 	lends bool
+	// split has a branch go in steps, however short it is, and whole has its objects go without deltas. Each follows a refusal.
+	split, whole bool
 }
 
 // batch is the refs of one push.
@@ -42,7 +44,8 @@ func newBatch() *batch { return &batch{after: map[*batch]bool{}, sent: make(chan
 func (b *batch) isFull() bool { return len(b.updates) >= maxBatchRefs || b.commits >= maxBatchCommits }
 
 func (im *importer) goesInSteps(u update) bool {
-	isLongBranch := u.commits > maxBatchCommits && strings.HasPrefix(u.Ref, headsPrefix)
+	isLong := u.commits > maxBatchCommits || u.split
+	isLongBranch := isLong && strings.HasPrefix(u.Ref, headsPrefix)
 	return isLongBranch || u.Ref == im.target.Trunk && !u.New.IsZero()
 }
 
@@ -90,7 +93,7 @@ func (im *importer) sendTogether(ctx context.Context, updates []update) error {
 		case im.goesInSteps(u):
 			err = im.pushInSteps(ctx, u)
 		case !applied[u.Ref]:
-			err = im.pushPatiently(ctx, u)
+			err = im.pushAlone(ctx, u)
 		}
 		if refused, ok := errors.AsType[refusal](err); ok && refused.lasts() {
 			im.reject(u.Ref, refused.Reason)
@@ -100,4 +103,16 @@ func (im *importer) sendTogether(ctx context.Context, updates []update) error {
 		im.progress.Refs.Add(1)
 	}
 	return nil
+}
+
+// pushAlone sends a ref in another form if its pack is too large. Only a branch can go in steps.
+func (im *importer) pushAlone(ctx context.Context, u update) error {
+	if err := im.pushPatiently(ctx, u); !isTooLarge(err) {
+		return err
+	}
+	u.split = true
+	if im.goesInSteps(u) {
+		return im.pushInSteps(ctx, u)
+	}
+	return im.pushWhole(ctx, u)
 }

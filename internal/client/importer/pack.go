@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,9 @@ import (
 	"slices"
 	"strings"
 )
+
+// heldPackBytes is how much of a pack must be ready before it is sent.
+const heldPackBytes = 1 << 20
 
 // Pack gives send a pack of all that wants and extras reach, and haves do not. The repository must have the
 // wants. Any other that it lacks is ignored.
@@ -43,7 +47,10 @@ func (s *Source) packRevisions(ctx context.Context, revisions string, send func(
 		out.CloseWithError(err)
 		packed <- err
 	}()
-	err := send(pack)
+	// Git writes nothing while it counts and looks for deltas, and the server ends an upload that is silent for long.
+	begun := bufio.NewReaderSize(pack, heldPackBytes)
+	_, _ = begun.Peek(heldPackBytes) // The next read meets any failure again.
+	err := send(begun)
 	pack.Close()
 	packErr := <-packed
 	if err != nil {

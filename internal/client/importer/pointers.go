@@ -16,7 +16,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 )
 
-const minPointerBytes = 120
+const minPointerBytes = 100
 
 // AllPointers returns the files in Git LFS that the history of the source's refs points to.
 func (s *Source) AllPointers(ctx context.Context) ([]lfs.Pointer, error) {

@@ -29,6 +29,17 @@ var passingReason = regexp.MustCompile(`(try|command) again|^outcome unknown|^th
 
 func (r refusal) lasts() bool { return !passingReason.MatchString(r.Reason) }
 
+// tooLarge matches the refusals of a pack's size: in bytes, in objects, once expanded, or of one delta.
+var tooLarge = regexp.MustCompile(`push fewer commits at a time|a delta involves an object of`)
+
+func isTooLarge(err error) bool { return err != nil && tooLarge.MatchString(err.Error()) }
+
+// pushWhole uses no deltas, so that the pack expands by little.
+func (im *importer) pushWhole(ctx context.Context, u update) error {
+	u.whole = true
+	return im.pushPatiently(ctx, u)
+}
+
 // pushPatiently tries again after a failure, as a repeated push is harmless.
 func (im *importer) pushPatiently(ctx context.Context, u update) error {
 	for try := 1; ; try++ {
@@ -61,7 +72,11 @@ func (im *importer) push(ctx context.Context, updates ...update) (applied map[st
 		return err
 	}
 	if (&protocol.PushRequest{Updates: commands}).HasPack() {
-		err = im.source.packRevisions(ctx, im.revisions(updates), send, "--thin")
+		form := []string{"--thin"}
+		if updates[0].whole {
+			form = []string{"--no-reuse-delta", "--window=0"}
+		}
+		err = im.source.packRevisions(ctx, im.revisions(updates), send, form...)
 	} else {
 		err = send(strings.NewReader(""))
 	}

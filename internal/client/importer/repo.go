@@ -16,6 +16,14 @@ func TargetOf(client *api.Client, repo api.Repo) Target {
 	return Target{URL: strings.TrimSuffix(client.URL, "/") + "/" + repo.Name + ".git", Token: client.Token, Trunk: repo.Trunk, User: User}
 }
 
+// CheckName refuses a URL in the place of a repository's name, and does not repeat it.
+func CheckName(name string) error {
+	if strings.ContainsAny(name, ":@") {
+		return errors.New("the repository's name comes first, and cannot be a URL")
+	}
+	return nil
+}
+
 // FindRepo looks for a repository among those that the client may read.
 func FindRepo(ctx context.Context, client *api.Client, name string) (_ api.Repo, found bool, _ error) {
 	var list api.Repos

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,6 +44,9 @@ type Source struct {
 
 // Open reads the branches, tags, notes and proposed changes of the repository at path.
 func Open(ctx context.Context, path string) (*Source, error) {
+	if _, absent := os.Stat(path); absent != nil && strings.ContainsAny(path, ":@") { // It may hold a secret.
+		return nil, errors.New("the source must be a folder on this machine; if you have a URL, first run `git clone --mirror`")
+	}
 	s := &Source{path: path}
 	facts, err := s.Git(ctx, nil, "", "rev-parse", "--is-shallow-repository", "--show-object-format")
 	switch {
@@ -56,6 +60,17 @@ func Open(ctx context.Context, path string) (*Source, error) {
 	return s, s.readRefs(ctx, sharedKinds...)
 }
 
+// CheckWhole refuses a partial clone, whose pointers of Git LFS may all be elsewhere.
+func (s *Source) CheckWhole(ctx context.Context) error {
+	settings, err := s.Git(ctx, nil, "", "config", "--list")
+	if slices.ContainsFunc(settings, namesAPromisor.MatchString) {
+		return fmt.Errorf("%s is a partial clone; import a clone that was made without --filter", s.path)
+	}
+	return err
+}
+
+var namesAPromisor = regexp.MustCompile(`(?i)^(extensions\.partialclone=|remote\.[^=]+\.(partialclonefilter=|promisor(=(true|yes|on|1))?$))`)
+
 // Create makes a bare repository, unless it is there already. It reads no refs.
 func Create(ctx context.Context, path string) (*Source, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
@@ -66,10 +81,13 @@ func Create(ctx context.Context, path string) (*Source, error) {
 	return s, err
 }
 
-// IncludeAllRefs adds the refs of every other kind, but for the names that the merge queue keeps.
+// IncludeAllRefs adds the refs of every other kind, but for the merge queue's names, and those such as refs/stash that no ref can have here.
 func (s *Source) IncludeAllRefs(ctx context.Context) error {
 	err := s.readRefs(ctx)
-	s.Refs = slices.DeleteFunc(s.Refs, func(ref Ref) bool { return cluster.KeptForQueue(ref.Name) })
+	s.Refs = slices.DeleteFunc(s.Refs, func(ref Ref) bool {
+		isTheQueues := cluster.KeptForQueue(ref.Name) || strings.HasPrefix(ref.Name, cluster.QueuePrefix)
+		return isTheQueues || strings.Count(ref.Name, "/") < 2
+	})
 	return err
 }
 
@@ -93,11 +111,7 @@ func (s *Source) readRefs(ctx context.Context, kinds ...string) error {
 
 // checkRefs fails if a ref is damaged, since Git lists the others as if they were all.
 func (s *Source) checkRefs(ctx context.Context) error {
-	args := []string{"rev-list", "--max-count=0"}
-	for _, kind := range sharedKinds {
-		args = append(args, "--glob="+kind+"*")
-	}
-	if _, err := s.Git(ctx, []string{"GIT_REF_PARANOIA=1"}, "", args...); err != nil {
+	if _, err := s.Git(ctx, []string{"GIT_REF_PARANOIA=1"}, "", "rev-list", "--max-count=0", "--glob=refs/*"); err != nil {
 		return fmt.Errorf("%s has a damaged ref, which was left out; repair or delete it: %w", s.path, err)
 	}
 	return nil
@@ -118,11 +132,16 @@ func Settings(pairs ...string) (env []string) {
 func (s *Source) Git(ctx context.Context, env []string, input string, args ...string) ([]string, error) {
 	var out bytes.Buffer
 	err := s.run(ctx, env, strings.NewReader(input), &out, args...)
-	return strings.FieldsFunc(out.String(), func(c rune) bool { return c == '\n' }), err
+	return linesOf(out.String()), err
+}
+
+func linesOf(text string) []string {
+	return strings.FieldsFunc(text, func(c rune) bool { return c == '\n' })
 }
 
 func (s *Source) command(ctx context.Context, env []string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, "git", append([]string{"-C", s.path}, args...)...)
+	// The path is the user's choice, or ours. To name it by --git-dir would skip Git's check of its owner.
+	cmd := exec.CommandContext(ctx, "git", append([]string{"-c", "safe.bareRepository=all", "-C", s.path}, args...)...)
 	// History goes in as it is stored, and not as replacements or grafts would have it.
 	cmd.Env = append(slices.DeleteFunc(os.Environ(), namesARepository), "GIT_NO_REPLACE_OBJECTS=1", "GIT_GRAFT_FILE=", "GIT_TERMINAL_PROMPT=0")
 	cmd.Env = append(cmd.Env, env...)
@@ -134,9 +153,13 @@ func (s *Source) run(ctx context.Context, env []string, input io.Reader, out io.
 	var complaint bytes.Buffer
 	cmd := s.command(ctx, env, args...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = input, out, &complaint
-	err := cmd.Run()
+	return explain(cmd.Run(), args[0], complaint.String())
+}
+
+// explain puts Git's own words in the place of its exit status.
+func explain(err error, command, complaint string) error {
 	if _, exited := errors.AsType[*exec.ExitError](err); exited {
-		err = fmt.Errorf("git %s: %s", args[0], strings.TrimSpace(complaint.String()))
+		return fmt.Errorf("git %s: %s", command, strings.TrimSpace(complaint))
 	}
 	return err
 }

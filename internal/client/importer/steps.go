@@ -13,7 +13,7 @@ import (
 )
 
 // A long branch goes in steps of first-parent commits. A step is doubled if the last took under
-// half of stepTime, and halved if it took over twice that.
+// half of stepTime, and halved if it took over twice that or was refused for its size.
 const (
 	firstStepCommits = 128
 	maxStepCommits   = 32 << 10
@@ -30,16 +30,23 @@ func (im *importer) pushInSteps(ctx context.Context, u update) error {
 		return err
 	}
 	im.progress.TotalCommits.Add(int64(len(path)))
-	for at, step := 0, firstStepCommits; at < len(path); u.Old = u.New {
+	for at, step := 0, firstStepCommits; at < len(path); {
 		start := time.Now()
 		if step, err = im.fitting(ctx, u, path[at:min(at+step, len(path))]); err != nil {
 			return err
 		}
-		at += step
-		u.New = path[at-1]
-		if err := im.pushPatiently(ctx, u); err != nil {
+		u.New = path[at+step-1]
+		err := im.pushPatiently(ctx, u)
+		if isTooLarge(err) && step > 1 {
+			step /= 2
+			continue
+		} else if isTooLarge(err) {
+			err = im.pushWhole(ctx, u)
+		}
+		if err != nil {
 			return err
 		}
+		at, u.Old = at+step, u.New
 		im.progress.Commits.Add(int64(step))
 		im.progress.Tell(fmt.Sprintf("%s: %d%% (%d of %d commits along it)", u.Ref, 100*at/len(path), at, len(path)))
 		if took := time.Since(start); took < stepTime/2 {

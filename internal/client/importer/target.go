@@ -98,6 +98,6 @@ func (t Target) common(ctx context.Context, source *Source, tip object.ID) ([]ob
 // Env returns the variables with which Git can talk to the server, and has any more settings.
 func (t Target) Env(more ...string) []string {
 	// Git cannot negotiate without the last two, and the user may have set others.
-	return Settings(append(more,
+	return Settings(append(more, "http.lowSpeedLimit", "1", "http.lowSpeedTime", fmt.Sprint(MaxSilence.Seconds()),
 		"http.extraHeader", "Authorization: "+t.authorization(), "protocol.version", "2", "fetch.negotiationAlgorithm", "default")...)
 }

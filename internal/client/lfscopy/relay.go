@@ -33,6 +33,22 @@ type Relay struct {
 	Progress *importer.Progress
 }
 
+// Failure ends a copy that has dealt with all but some files. Those are not known to be missing.
+type Failure struct {
+	Files map[lfs.Pointer]bool
+	// Cause is the first that was met.
+	Cause error
+}
+
+func (f *Failure) Error() string { return f.Cause.Error() }
+
+func (f *Failure) add(cause error, files ...lfs.Pointer) {
+	f.Cause = cmp.Or(f.Cause, cause)
+	for _, file := range files {
+		f.Files[file] = true
+	}
+}
+
 // In brings those of some files that Coppice lacks.
 func (r Relay) In(ctx context.Context, files []lfs.Pointer) (missing []lfs.Pointer, _ error) {
 	var lacking []lfs.Pointer
@@ -49,7 +65,8 @@ func (r Relay) In(ctx context.Context, files []lfs.Pointer) (missing []lfs.Point
 		if _, err := l.fetch(ctx, r.Env, "there"); err != nil {
 			return nil, err
 		}
-		return upload(ctx, l.store, r.Here, l.files, r.Progress)
+		settled := slices.DeleteFunc(slices.Clone(l.files), func(file lfs.Pointer) bool { return l.failure.Files[file] })
+		return upload(ctx, l.store, r.Here, settled, r.Progress)
 	})
 }
 
@@ -76,24 +93,30 @@ type load struct {
 	*importer.Source
 	store store
 	files []lfs.Pointer
+	// failure is that of the whole copy.
+	failure *Failure
 }
 
 func (r Relay) inLoads(ctx context.Context, files []lfs.Pointer, carry func(load) ([]lfs.Pointer, error)) (missing []lfs.Pointer, _ error) {
+	failure := &Failure{Files: map[lfs.Pointer]bool{}}
 	for len(files) > 0 {
 		count, room := 1, loadBytes-files[0].Size
 		for ; count < min(len(files), filesPerBatch) && files[count].Size <= room; count++ {
 			room -= files[count].Size
 		}
-		lacked, err := r.withLoad(ctx, files[:count], carry)
+		lacked, err := r.withLoad(ctx, load{files: files[:count], failure: failure}, carry)
 		if err != nil {
-			return nil, err
+			failure.add(err, files[:count]...)
 		}
 		missing, files = append(missing, lacked...), files[count:]
+	}
+	if failure.Cause != nil {
+		return missing, failure
 	}
 	return missing, nil
 }
 
-func (r Relay) withLoad(ctx context.Context, files []lfs.Pointer, carry func(load) ([]lfs.Pointer, error)) ([]lfs.Pointer, error) {
+func (r Relay) withLoad(ctx context.Context, l load, carry func(load) ([]lfs.Pointer, error)) ([]lfs.Pointer, error) {
 	if exec.CommandContext(ctx, "git", "lfs", "version").Run() != nil {
 		return nil, cmp.Or(ctx.Err(), errors.New("git-lfs is not installed on this machine"))
 	}
@@ -112,7 +135,8 @@ func (r Relay) withLoad(ctx context.Context, files []lfs.Pointer, carry func(loa
 	if err != nil {
 		return nil, err
 	}
-	return carry(load{repo, store(filepath.Join(dir, "lfs")), files})
+	l.Source, l.store = repo, store(filepath.Join(dir, "lfs"))
+	return carry(l)
 }
 
 // saidToBeMissing matches git-lfs's complaint that a server, or a folder, has no such file.
@@ -141,7 +165,7 @@ func (l load) fetch(ctx context.Context, env []string, remote string) (missing [
 		case lacked[file.OID]:
 			missing = append(missing, file)
 		default:
-			return nil, failure
+			l.failure.add(failure, file)
 		}
 	}
 	return missing, nil

@@ -138,6 +138,7 @@ func (s store) send(ctx context.Context, o lfs.Object) error {
 var client = func() *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = uploadsAtOnce
+	importer.BoundSilence(transport)
 	return &http.Client{Transport: transport}
 }()
 

@@ -9,8 +9,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/git/object"
@@ -44,8 +46,9 @@ func openCache(ctx context.Context, dir string) (c cache, err error) {
 	}
 	if err != nil {
 		c.folder.Close()
+		return cache{}, err
 	}
-	return c, err
+	return c, nil
 }
 
 func lockFolder(path string) (*os.File, error) {
@@ -90,7 +93,26 @@ func removeFiles(root, suffix string) error {
 	})
 }
 
+// isInPlace reports whether Git still takes the folder for a repository. Otherwise it would look in the folders above.
+func (c cache) isInPlace() bool {
+	return c.Source != nil && !slices.ContainsFunc([]string{inUse, "HEAD", "objects", "refs"}, func(name string) bool {
+		_, err := os.Stat(filepath.Join(c.folder.Name(), name))
+		return err != nil
+	})
+}
+
+// abandon leaves the cache as a crash would, so that whoever opens it next checks it.
+func (c cache) abandon() {
+	if c.Source != nil {
+		_ = os.WriteFile(filepath.Join(c.folder.Name(), inUse), nil, 0o600) // The folder may be gone.
+		c.folder.Close()
+	}
+}
+
 func (c cache) close() {
+	if c.Source == nil {
+		return
+	}
 	os.Remove(filepath.Join(c.folder.Name(), inUse))
 	c.folder.Close()
 }
@@ -113,10 +135,50 @@ func (c cache) fetch(ctx context.Context, side, url string, env []string, tips m
 	if _, err := c.Git(ctx, importer.Settings("gc.autoDetach", "false"), "", "gc", "--auto", "--quiet"); err != nil {
 		return err
 	}
-	_, err := c.Git(ctx, env, wants.String(),
-		"fetch", "--quiet", "--stdin", "--no-tags", "--no-write-fetch-head", "--no-auto-gc", "--no-recurse-submodules", url)
+	err := c.download(ctx, env, wants.String(), url)
 	if err == nil {
 		_, err = c.Git(ctx, nil, refs.String(), "update-ref", "--stdin")
 	}
 	return err
+}
+
+// download tries again after a silence, and with more patience, since Git is also silent while it checks a huge history.
+func (c cache) download(ctx context.Context, env []string, refspecs string, args ...string) error {
+	args = append([]string{"fetch", "--stdin", "--no-tags", "--no-write-fetch-head", "--no-auto-gc", "--no-recurse-submodules"}, args...)
+	for patience := importer.MaxSilence / 2; ; patience *= 2 {
+		if _, err := c.Talk(ctx, patience, env, refspecs, args...); !errors.Is(err, importer.ErrSilent) || patience > time.Hour {
+			return err
+		}
+	}
+}
+
+// fetchThere is fetch for the other server, which may give only its present tips. If one has moved since the listing, it takes the
+// history of them all. It returns the refs whose listed tips are not in that.
+func (c cache) fetchThere(ctx context.Context, from remote, tips map[string]object.ID) (gone map[string]bool, _ error) {
+	refusal := c.fetch(ctx, "there", from.url, from.env(), tips)
+	if refusal == nil || errors.Is(refusal, importer.ErrSilent) {
+		return nil, refusal
+	}
+	const everyRef = "refs/heads/*:refs/unkept/heads/*\nrefs/tags/*:refs/unkept/tags/*\n"
+	if c.download(ctx, from.env(), everyRef, "--dry-run", from.url) != nil { // A dry run keeps the objects, and makes no refs.
+		return nil, refusal
+	}
+	var asked strings.Builder
+	for _, id := range tips {
+		fmt.Fprintln(&asked, id)
+	}
+	answers, err := c.Git(ctx, nil, asked.String(), "cat-file", "--batch-check=%(objectname)")
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(answers)
+	gone, present := map[string]bool{}, map[string]object.ID{}
+	for ref, id := range tips {
+		if _, came := slices.BinarySearch(answers, id.String()); came || id.IsZero() {
+			present[ref] = id
+		} else {
+			gone[ref] = true
+		}
+	}
+	return gone, c.fetch(ctx, "there", from.url, from.env(), present)
 }

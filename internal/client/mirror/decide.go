@@ -8,6 +8,8 @@ type facts struct {
 	mirrored bool
 	// moving says that the ref has moved here since it was listed, so that its record speaks of another tip.
 	moving bool
+	// unfetched says that the other server no longer gives the tip that it listed.
+	unfetched bool
 	// followed says that the ref takes the other server's fast-forwards, chosen or not: it came from there, or is trunk.
 	followed bool
 	// madeHere says that neither a mirror nor an import created the ref.
@@ -48,6 +50,7 @@ const (
 	// These hold a ref that is behind.
 	diverged    verdict = "it was pushed to here and has moved there too; merge the two, and push the result to the other server"
 	overtaken   verdict = "it has just been deleted here, or moved by another mirror"
+	movingThere verdict = "it has just been forced or deleted on the other server"
 	namesake    verdict = "it was made here, and the other server has another of this name; rename one"
 	forcedThere verdict = "the other server has dropped work that was pushed here; push the tip that you want to both"
 	unproven    verdict = "the other server has work that this one once had, and may have lost; push it here again, or drop it there too"
@@ -73,6 +76,8 @@ func decide(f facts) verdict {
 
 func byWhoMoved(f facts) verdict {
 	switch {
+	case f.unfetched:
+		return movingThere
 	case f.mirrored && f.moving:
 		return overtaken
 	case f.isTheirs():

@@ -10,11 +10,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"regexp"
-	"strings"
+	"time"
 
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/server/api"
@@ -42,6 +44,10 @@ type Mirror struct {
 	Config
 	remote remote
 	cache  cache
+	// failed says that a round has failed since the cache was last checked.
+	failed  bool
+	checked time.Time
+	isAdmin bool
 	// ready is set once the repository has been created, if need be. It is not created again.
 	ready bool
 	// ignored has the tips of the refs that were found to be made here, so that their records are read only once.
@@ -70,8 +76,8 @@ type Held struct {
 // Open checks a Config, and asks neither side anything.
 func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 	m := &Mirror{Config: config, ignored: map[string]object.ID{}}
-	if strings.ContainsAny(m.Repo, ":@") {
-		return nil, errors.New("the repository's name comes first, and then the URL")
+	if err := importer.CheckName(m.Repo); err != nil {
+		return nil, err
 	}
 	if m.remote, err = parseRemote(m.URL); err != nil {
 		return nil, err
@@ -97,8 +103,41 @@ func (m *Mirror) Source() string { return m.remote.url }
 // Round brings the two sides into step once. After a failure, the next goes on from whatever was done.
 func (m *Mirror) Round(ctx context.Context, progress *importer.Progress) (Report, error) {
 	r := &round{Mirror: m, progress: progress, report: Report{In: []api.Update{}, Out: []api.Update{}, Held: []Held{}}}
-	if err := r.run(ctx); err != nil {
+	err := m.readyCache(ctx)
+	if err == nil {
+		err = r.run(ctx)
+	}
+	if err = cmp.Or(err, r.lfsFailure); err != nil {
+		m.failed = true
 		return r.report, errors.New(m.remote.redact(err.Error()))
 	}
 	return r.report, nil
+}
+
+// cacheCheckInterval spaces the checks of a cache, since an outage fails every round.
+const cacheCheckInterval = 5 * time.Minute
+
+// readyCache opens the cache anew if it has gone, or may be why a round failed.
+func (m *Mirror) readyCache(ctx context.Context) (err error) {
+	isSuspect := m.failed && time.Since(m.checked) >= cacheCheckInterval
+	if m.cache.isInPlace() && !isSuspect {
+		return nil
+	}
+	m.cache.abandon()
+	m.cache, err = openCache(ctx, m.Dir)
+	if isSuspect {
+		m.failed, m.checked = false, time.Now()
+	}
+	return err
+}
+
+// checkCredential refuses one whose pushes are recorded under its subject, and so cannot bear the mirror's user name.
+func (m *Mirror) checkCredential(ctx context.Context) error {
+	var own api.Credential
+	err := m.Client.Do(ctx, http.MethodGet, "/whoami", nil, &own)
+	m.isAdmin = own.Access == auth.Admin
+	if own.Subject == "" {
+		return err
+	}
+	return errors.New("a mirror cannot mark its refs with an OpenID token, or one minted from it; use a token from `coppice token create`")
 }

@@ -10,7 +10,8 @@ import (
 )
 
 func (r *round) pushOut(ctx context.Context, updates []protocol.Update) error {
-	if err := r.copyLFS(ctx, lfscopy.Relay.Out, updates, r.there); err != nil {
+	updates, err := r.copyLFS(ctx, lfscopy.Relay.Out, updates, r.there)
+	if err != nil {
 		return err
 	}
 	if r.isEmptyThere { // Once it has some of the refs, it would seem to have deleted the rest.

@@ -202,7 +202,7 @@ func (r remote) push(ctx context.Context, git *importer.Source, updates []protoc
 		args = append(args, "--force-with-lease="+u.Ref+":"+idOrNothing(u.Old), idOrNothing(u.New)+":"+u.Ref)
 		rejected[u.Ref] = unreported
 	}
-	lines, err := git.Git(ctx, r.env(), "", args...)
+	lines, err := git.Talk(ctx, importer.MaxSilence, r.env(), "", args...)
 	for _, line := range lines {
 		fields := strings.SplitN(line, "\t", 3)
 		if len(fields) < 3 || strings.HasPrefix(fields[2], "[remote failure]") { // That is Git's word for no report.

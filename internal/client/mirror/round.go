@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net/http"
 	"path"
 	"slices"
 
@@ -32,9 +31,16 @@ type round struct {
 	recovered cluster.Epoch
 	links
 	report Report
+	// lfsFailure is why some refs wait for their files. It fails the round once the others have moved.
+	lfsFailure error
 }
 
 func (r *round) run(ctx context.Context) error {
+	if !r.ready && !r.DryRun {
+		if err := r.checkCredential(ctx); err != nil {
+			return err
+		}
+	}
 	if err := r.list(ctx); err != nil {
 		return err
 	}
@@ -55,7 +61,7 @@ func (r *round) run(ctx context.Context) error {
 		r.progress.Tell(fmt.Sprintf("%s behind %s", english.Plural(len(in), "ref is", "refs are"), r.remote.url))
 	}
 	defer func() { r.report.Behind -= len(r.report.In) + len(r.report.Out) }()
-	if err := r.agree(ctx, r.foundEqual()); err != nil {
+	if err := r.agreeOnEqual(ctx); err != nil {
 		return err
 	}
 	if err := r.bringIn(ctx, in); err != nil {
@@ -82,7 +88,8 @@ func (r *round) list(ctx context.Context) error {
 		return err
 	}
 	r.isEmptyThere = !slices.ContainsFunc(slices.Collect(maps.Keys(r.there)), isBranch)
-	isNew := !r.ready && r.here[repo.Trunk].IsZero()
+	hasFirstHead := len(r.here) == 0 && r.head != "" && r.head != repo.Trunk
+	isNew := hasFirstHead || !r.ready && r.here[repo.Trunk].IsZero()
 	if isNew && !r.DryRun {
 		if repo, err = importer.ReadyRepo(ctx, r.Client, r.Repo, &importer.Source{Head: r.head}); err != nil {
 			return err
@@ -140,8 +147,8 @@ func isDeletion(u protocol.Update) bool { return u.New.IsZero() }
 
 // bringIn deletes last, so that a renamed branch is never without a name. Only x must go before x/y can come, and the reverse.
 func (r *round) bringIn(ctx context.Context, updates []protocol.Update) error {
-	moves := slices.DeleteFunc(slices.Clone(updates), isDeletion)
-	if err := r.copyLFS(ctx, lfscopy.Relay.In, moves, r.here); err != nil {
+	moves, err := r.copyLFS(ctx, lfscopy.Relay.In, slices.DeleteFunc(slices.Clone(updates), isDeletion), r.here)
+	if err != nil {
 		return err
 	}
 	folders := map[string]bool{}
@@ -156,20 +163,29 @@ func (r *round) bringIn(ctx context.Context, updates []protocol.Update) error {
 		case !isDeletion(u):
 		case folders[u.Ref] || slices.ContainsFunc(foldersOf(u.Ref), func(name string) bool { return !r.there[name].IsZero() }):
 			inTheWay = append(inTheWay, u)
-			delete(r.here, u.Ref)
 		default:
 			deletions = append(deletions, u)
+		}
+	}
+	if r.replacesTrunk(inTheWay) && r.isAdmin {
+		if deletions, err = r.moveTrunkAside(ctx, deletions); err != nil {
+			return err
 		}
 	}
 	if err := r.send(ctx, inTheWay, nil); err != nil {
 		return err
 	}
 	known := maps.Clone(r.here)
+	for _, u := range inTheWay {
+		delete(known, u.Ref)
+	}
 	maps.DeleteFunc(known, func(ref string, _ object.ID) bool { return !r.ignored[ref].IsZero() })
 	if err := r.send(ctx, moves, known); err != nil {
 		return err
 	}
-	r.followRenamedTrunk(ctx, deletions)
+	if r.replacesTrunk(deletions) {
+		r.makeTrunk(ctx, r.head)
+	}
 	return r.send(ctx, deletions, nil)
 }
 
@@ -188,19 +204,4 @@ func (r *round) send(ctx context.Context, updates []protocol.Update, known map[s
 	made := r.note(nil, updates, rejected)
 	r.report.In = append(r.report.In, made...)
 	return r.agree(ctx, made)
-}
-
-// followRenamedTrunk makes the other server's default branch trunk, if it has deleted the present one. Failing that, trunk's
-// rule refuses the deletion.
-func (r *round) followRenamedTrunk(ctx context.Context, deletions []protocol.Update) {
-	isDeleted := slices.ContainsFunc(deletions, func(u protocol.Update) bool { return u.Ref == r.target.Trunk })
-	hasSuccessor := !r.there[r.head].IsZero() && !slices.ContainsFunc(r.report.Held, func(h Held) bool { return h.Ref == r.head })
-	if !isDeleted || !hasSuccessor {
-		return
-	}
-	if err := r.Client.Do(ctx, http.MethodPut, api.RepoPath(r.Repo, ""), api.Repo{Trunk: r.head}, &api.Repo{}); err != nil {
-		r.progress.Tell(fmt.Sprintf("%s could not be made trunk: %v", r.head, err))
-		return
-	}
-	r.progress.Tell(r.head + " is now trunk")
 }

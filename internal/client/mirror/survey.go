@@ -142,6 +142,10 @@ func (m *Mirror) isOwn(pusher string) bool {
 	return slices.ContainsFunc(users, func(user string) bool { return strings.HasSuffix(pusher, ":"+user) })
 }
 
+func (r *round) fetchHere(ctx context.Context, tips map[string]object.ID) error {
+	return r.cache.fetch(ctx, "here", r.target.URL+"/~", r.target.Env(), tips)
+}
+
 // compareHistories fetches what the differences need, and finds out which tips descend from which.
 func (r *round) compareHistories(ctx context.Context, found []*difference) error {
 	here, there := map[string]object.ID{}, map[string]object.ID{}
@@ -155,10 +159,11 @@ func (r *round) compareHistories(ctx context.Context, found []*difference) error
 			here[r.target.Trunk] = r.here[r.target.Trunk]
 		}
 	}
-	if err := r.cache.fetch(ctx, "here", r.target.URL+"/~", r.target.Env(), here); err != nil {
+	if err := r.fetchHere(ctx, here); err != nil {
 		return err
 	}
-	if err := r.cache.fetch(ctx, "there", r.remote.url, r.remote.env(), there); err != nil {
+	gone, err := r.cache.fetchThere(ctx, r.remote, there)
+	if err != nil {
 		return err
 	}
 	history, err := importer.OpenHistory(ctx, r.cache.Source)
@@ -167,6 +172,7 @@ func (r *round) compareHistories(ctx context.Context, found []*difference) error
 	}
 	defer history.Close()
 	for _, d := range found {
+		d.unfetched = gone[d.ref]
 		isOnBothSides := d.existsHere && d.existsThere
 		if !isOnBothSides || !isBranch(d.ref) || d.isTheirs() {
 			continue

@@ -3,6 +3,7 @@
 package lfs
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -32,11 +33,13 @@ func (p Pointer) Blob() string {
 	return fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", p.OID, p.Size)
 }
 
-var pointerBlob = regexp.MustCompile(`\Aversion https?://\S+\r?\n(?:.*\n)*oid sha256:([0-9a-f]{64})\r?\nsize (\d+)\s*\z`)
+// pointerBlob takes all that git-lfs does, which allows empty lines and extensions anywhere before the size.
+var pointerBlob = regexp.MustCompile(
+	`\A(?:ext-.*\n\s*)*version https?://\S+\r?\n(?:.*\n)*oid sha256:([0-9a-f]{64})\r?\n(?:.*\n)*size \+?(\d+)\z`)
 
 // ParsePointer reports whether a blob is a pointer, and to what.
 func ParsePointer(blob []byte) (Pointer, bool) {
-	match := pointerBlob.FindSubmatch(blob)
+	match := pointerBlob.FindSubmatch(bytes.TrimSpace(blob))
 	if match == nil || len(blob) > MaxPointerBytes {
 		return Pointer{}, false
 	}

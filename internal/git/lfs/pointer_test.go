@@ -1,6 +1,7 @@
 package lfs
 
 import (
+	"strings"
 	"testing"
 
 	"coppice.dev/coppice/internal/git/gittest"
@@ -12,6 +13,16 @@ func TestAPointerIsThatOfTheStockClient(t *testing.T) {
 	stock := repo.Pipe(nil, "lfs", "pointer", "--file=file")
 	if got, ok := ParsePointer(stock); !ok || got != want || got.Blob() != string(stock) {
 		t.Errorf("%q is read as %v, %v", stock, got, ok)
+	}
+}
+
+func TestLooselyWrittenPointersAreRead(t *testing.T) {
+	want := PointerTo([]byte("content"))
+	for _, edit := range [][2]string{{"version", "\n version"}, {"\n", "\n\n"}, {"\n", "\r\n"}, {"size ", "size +"}} {
+		blob := strings.ReplaceAll(want.Blob(), edit[0], edit[1])
+		if got, ok := ParsePointer([]byte(blob)); !ok || got != want {
+			t.Errorf("%q is read as %v, %v", blob, got, ok)
+		}
 	}
 }
 

@@ -283,7 +283,7 @@ func (g *Gateway) pushAndHint(ctx context.Context, c *Call, ch change) []push.Re
 	req.CreateOnly = slices.Contains(ch.options.own, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options.own, optionLenient) && c.Who.Access == auth.Admin
 	req.Mirrors = slices.Contains(ch.options.own, optionMirror) && req.Admin
-	if req.Mirrors {
+	if req.Mirrors || req.Lenient { // A mirror takes over from an import.
 		req.Options = cmp.Or(req.Options, push.MirrorMark)
 	}
 	if !ch.exact {

@@ -19,8 +19,8 @@ const (
 	// that checks its objects. Give it only to bring in such a history. There is no gain to measure. See
 	// journal/bugs/accepted-objects-break-clones.md.
 	optionLenient = "lenient"
-	// optionMirror, from an admin, may force trunk away from a tip of such a push, or of a token of the same name. It is off because
-	// trunk's rule is meant to bind administrators too. Only `coppice mirror` needs it. See journal/moving-in.md.
+	// optionMirror, from an admin, may force trunk away from a tip of such a push, a lenient one or a token of the same name. It is
+	// off because trunk's rule is meant to bind administrators too. Only `coppice mirror` needs it. See journal/moving-in.md.
 	optionMirror = "mirror"
 
 	// maxPassedBytes bounds what each ref's record keeps for webhooks (I7).

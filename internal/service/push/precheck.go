@@ -181,7 +181,7 @@ func (p *push) recheckRules(ctx context.Context, u *update, forced bool, waterma
 	return repo, state.Revision, p.checkRules(repo, u)
 }
 
-// MirrorMark is the Options of a request that Mirrors. No other can have it, since it has no dot.
+// MirrorMark is the Options of a request that Mirrors or is Lenient. No other can have it, since it has no dot.
 const MirrorMark = "mirror"
 
 // forbidsForce goes by the mark or the token of trunk's last update, since any writer can push under a mirror's user name.

@@ -88,6 +88,9 @@ func payload(ctx context.Context, r *objectdb.Reader, origin string, e event, pa
 	credential, person, _ := strings.Cut(e.pusher, ":")
 	person = cmp.Or(person, credential) // The queue pushes under no user name.
 	page := origin + "/" + fullName
+	if !strings.Contains(e.options, ".") { // It is the server's own mark, and no option that was given for webhooks.
+		e.options = ""
+	}
 	common := envelope{
 		PushOptions: strings.FieldsFunc(e.options, func(c rune) bool { return c == '\n' }),
 		Sender:      user{Login: person, Name: person, Credential: credential},
