@@ -14,8 +14,8 @@ The wrong guess was a comment in `markDead`: "the clock decides cost here, never
 Only the last was built. The fence is checked by the leader itself, after a quorum has confirmed the head on which its write is conditional.
 A term sent with the proposal would have been ignored by a leader of 065f5527.
 
-A move may crowd a group only as far as it still outlasts a minority of the zones. So five replicas in five zones still replace a lost
-zone's member, and clusters with two zones or none behave as before.
+A move may crowd a group only as far as it still outlasts a minority of the zones. So five replicas in five zones do not replace a lost
+zone's member either, but clusters with two zones or none behave as before.
 
 **The price.** A lost zone of three keeps its members until a node joins there, or an operator removes its nodes. Meanwhile groups of three run on
 two voters, one more restart stops them until `coppice resume`, and no shard is added. After a recovery from one zone, pushes are

@@ -177,3 +177,24 @@ func TestWhenAMoveMayBegin(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovalDoesNotWaitForADeadZone(t *testing.T) {
+	for _, dead := range []bool{false, true} {
+		state, plan := emptyState(), etcdgroup.Plan{}
+		leader := etcdgroup.Report{Phase: etcdgroup.Serving, Leads: true}
+		for i, addr := range []string{"a1", "b1", "c1", "a2"} {
+			id := cluster.NodeID(i + 1)
+			state.Nodes[id] = cluster.Node{
+				ID: id, Addr: addr, Zone: addr[:1], Roles: cluster.RoleRefs, Leaving: addr == "a1", Dead: dead && addr == "c1",
+			}
+			if addr != "a2" {
+				plan.Peers, leader.Members = append(plan.Peers, etcdgroup.Peer{Addr: addr}), append(leader.Members, etcdgroup.MemberInfo{Addr: addr})
+			}
+		}
+		state.Replicas, state.Shards[1] = 3, cluster.Shard{ID: 1, Members: []cluster.NodeID{1, 2, 3}}
+		reports := etcdgroup.Reports{"a1": {Phase: etcdgroup.Serving}, "b1": leader}
+		if got := mayBegin(state, move{1, state.Nodes[1], state.Nodes[4]}, plan, reports); got != dead {
+			t.Errorf("the silent member is dead: %t; the move may begin: %t", dead, got)
+		}
+	}
+}
