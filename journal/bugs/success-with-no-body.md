@@ -8,3 +8,6 @@ That is the likely cause, and not a proven one: the body was not recorded, the c
 **Fix.** The status now waits for the first part of the body, so the caller gets a plain refusal.
 
 **Test.** `TestATokenThatIsRevokedBetweenAStatusAndItsBodyIsRefused` in `internal/server/api`.
+
+**Correction.** The sighting was very likely the checker's own fault. It took the last line of an answer by Python's `splitlines`, which also splits at U+0085.
+With that character in a commit's message, it reads a sound answer as 200 and no tip, with no revocation or fault. It now splits only at newlines. The gap that the fix closed was real.

@@ -168,7 +168,7 @@ class Cluster:
         except (OSError, http.client.HTTPException) as error:
             return 0, {"error": "TIMEOUT" if isinstance(error, TimeoutError) else repr(error)}
         with quiet(ValueError, IndexError):
-            return answer.status, json.loads(text.splitlines()[-1])
+            return answer.status, json.loads(text.split("\n")[-1])
         return answer.status, {"error": text}
 
     def command(self, node, *args):
