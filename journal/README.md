@@ -193,7 +193,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 
 Each file in [bugs/](bugs) is one bug: how it showed, its cause, its fix, what that cost, and the test that shows it.
 It says who found the bug, except in some older entries, where that was a developer, a reader of a fix, or a fault run.
-Those that are still open are under [Known issues](../docs/known-issues.md).
+Those that are still open are under [Known issues](../README.md#known-issues).
 
 ## Old words
 

@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, because it shows a bug that docs/known-issues.md lists.
+// Package knownbug marks a test as expected to fail, because it shows a bug that the README lists.
 package knownbug
 
 import (
@@ -42,7 +42,7 @@ func Expect(t *testing.T, bug, reason string) {
 // judge says how a run of a marked test differs from what was expected.
 func judge(out string, failure error, reason *regexp.Regexp) error {
 	if failure == nil {
-		return errors.New("has passed: remove its mark, and its line in docs/known-issues.md")
+		return errors.New("has passed: remove its mark, and its line in the README")
 	}
 	message := out
 	if command := lastCommand.FindString(out); command != "" {
