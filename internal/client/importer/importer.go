@@ -82,10 +82,16 @@ func Import(ctx context.Context, source *Source, target Target, progress *Progre
 	if done := progress.Refs.Add(int64(len(source.Refs) - len(due))); done > 0 {
 		progress.Tell(fmt.Sprintf("%d of %d refs are already there", done, len(source.Refs)))
 	}
+	held, err := undoing(ctx, source, target, due)
+	if err != nil {
+		return err
+	}
+	due = slices.DeleteFunc(due, func(u protocol.Update) bool { return held[u.Ref] != "" })
 	rejected, err := Send(ctx, source, target, due, there, progress)
 	if err != nil {
 		return err
 	}
+	maps.Copy(rejected, held)
 	return rejected.with(source.checkRefs(ctx))
 }
 

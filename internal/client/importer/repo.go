@@ -13,7 +13,8 @@ import (
 
 // TargetOf returns a repository as the target of an import.
 func TargetOf(client *api.Client, repo api.Repo) Target {
-	return Target{URL: strings.TrimSuffix(client.URL, "/") + "/" + repo.Name + ".git", Token: client.Token, Trunk: repo.Trunk, User: User}
+	url := strings.TrimSuffix(client.URL, "/") + "/" + repo.Name + ".git"
+	return Target{URL: url, Token: client.Token, Trunk: repo.Trunk, User: User, client: client, repo: repo.Name}
 }
 
 // CheckName refuses a URL in the place of a repository's name, and does not repeat it.

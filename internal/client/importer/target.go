@@ -12,6 +12,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/server/api"
 )
 
 // maxRefusalBytes bounds what is shown of an answer that is not Git's.
@@ -26,6 +27,9 @@ type Target struct {
 	User string
 	// Mirrors has refs forced and deleted as the updates say, even unlisted ones.
 	Mirrors bool
+
+	client *api.Client
+	repo   string
 }
 
 // User begins the name under which an import pushes.

@@ -110,14 +110,14 @@ func (r *round) readRecords(ctx context.Context, d *difference) error {
 // readLog looks for the update that took the ref here off the tip that is there. An entry is written by its update's own swap, so
 // a recovery that loses either loses both.
 func (r *round) readLog(ctx context.Context, d *difference) error {
-	var log api.Log
-	if err := r.Client.Do(ctx, http.MethodGet, api.RefPath(r.Repo, "/log", d.ref)+"?limit=1000", nil, &log); err != nil {
+	log, err := r.target.Log(ctx, d.ref)
+	if err != nil {
 		return err
 	}
-	if len(log.Entries) == 0 { // It is off, or has expired. The ref's record still shows that a person moved it.
+	if len(log) == 0 { // It is off, or has expired. The ref's record still shows that a person moved it.
 		d.replacedHere = d.existsHere && d.stillThere && !d.inDoubt
 	}
-	for i, e := range log.Entries {
+	for i, e := range log {
 		if r.isOwn(e.Pusher) || e.Pusher == expiry {
 			d.mirrored = i == 0 && !d.existsHere && e.New.IsZero()
 			d.rewound = d.stillThere && !d.replacedHere && !e.New.IsZero() // The agreement missed a tip that came from there.
