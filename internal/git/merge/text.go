@@ -9,8 +9,6 @@ import (
 const (
 	// MaxBytes bounds the size of each text.
 	MaxBytes = 8 << 20
-	// MaxLines bounds the lines of each text in a diff that is to be read.
-	MaxLines = 1 << 18
 
 	// maxSteps bounds the lines compared in one merge, to some tenths of a second.
 	maxSteps = 1 << 26

@@ -136,10 +136,12 @@ func TestRandomEditsMergeAsGitMergesThem(t *testing.T) {
 	}
 }
 
+const manyLines = 1 << 18
+
 func TestAMergeThatWouldTakeTooLongIsAConflict(t *testing.T) {
 	a := author{rand.New(rand.NewPCG(1, 2)), 2}
 	const head, tail = "head\nfixed\n", "fixed\ntail\n"
-	before, after := strings.Join(a.write(MaxLines/2), ""), strings.Join(a.write(MaxLines/2), "")
+	before, after := strings.Join(a.write(manyLines/2), ""), strings.Join(a.write(manyLines/2), "")
 	if _, ok := mergeText([]byte(head+before+tail), []byte(head+after+tail), []byte("HEAD"+head+before+tail)); ok {
 		t.Error("the bound on steps did not apply")
 	}
@@ -147,7 +149,7 @@ func TestAMergeThatWouldTakeTooLongIsAConflict(t *testing.T) {
 
 func TestEditsOfAFileOfManyShortLinesAreMerged(t *testing.T) {
 	var lines strings.Builder
-	for i := range MaxLines + 1 {
+	for i := range manyLines + 1 {
 		fmt.Fprintln(&lines, i)
 	}
 	base := lines.String()
