@@ -99,6 +99,9 @@ func refLogCommand() *cobra.Command {
 			}
 			fmt.Fprintf(w, "%s\t%s\t%v\t%v\t%s\n", timeOr(e.Time, ""), action, e.Old, e.New, e.Pusher)
 		}
+		if !log.LostBefore.IsZero() {
+			fmt.Fprintf(cmd.ErrOrStderr(), "A part of the log was lost, so updates from before %s may be missing.\n", timeOr(log.LostBefore, ""))
+		}
 	})
 }
 

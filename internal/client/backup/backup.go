@@ -18,12 +18,11 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-const (
-	// maxRuns bounds how often a backup begins again, and maxReads how often it reads one ref (I7).
-	maxRuns, maxReads = 4, 16
-	// The listing waits for the copying once it is refsListedAhead of that.
-	refsListedAhead = 512
-)
+// maxRuns bounds how often a backup begins again, and maxReads how often it reads one ref (I7).
+const maxRuns, maxReads = 4, 16
+
+// The listing waits for the copying once it is refsListedAhead of that.
+var refsListedAhead = 512
 
 // refsPerPage is the mean. Names decide where pages end, so a page whose refs have not changed is stored once.
 var refsPerPage = limit.Of[uint32](2048, 3)

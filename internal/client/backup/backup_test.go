@@ -402,3 +402,57 @@ func TestARestoreSendsNothingAgainBecauseALeaseWasRenewed(t *testing.T) {
 		w.checked("copy").wantTips(w.tips())
 	})
 }
+
+func TestABackupHasOnlyWhatRefsBorrowOfAFormerLine(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		w, store := newWorld(t), folder(t.TempDir())
+		w.grow("main", "main", 2)
+		kept := w.tip("main")
+		w.grow("main", "main", 1)
+		l := w.Record(full("main")).Line
+		w.Push(full("main"), kept, nil)
+		if lost {
+			w.lose(l.Name, l.Packs[2])
+		}
+		w.backup(store)
+		w.lose(l.Name, l.Packs[1]) // A repeat does not need what it has.
+		w.backup(store)
+		restored := w.restore(store)
+		restored.wantTips(w.tips())
+		if has := must(w.Store.RefDB.Line(t.Context(), restored.Repo.ID, l.Name)).Line.Len(); has != 2 {
+			t.Errorf("it has %d positions, of which 2 are needed", has)
+		}
+	}
+}
+
+func TestARepeatCopiesNothingOfAFormerLineThatRefsBorrowByDegrees(t *testing.T) {
+	w, store := newWorld(t), folder(t.TempDir())
+	for _, branch := range []string{"a", "b", "c"} {
+		w.grow("main", "main", 1)
+		w.grow(branch, "main", 1)
+		w.grow("main", "main", 1)
+		w.backup(store)
+	}
+	restored := w.restore(store)
+	job := restored.job(store, restored.Repo.Name)
+	job.Cluster = refByRef{restored}
+	defer func(usual int) { refsListedAhead = usual }(refsListedAhead)
+	refsListedAhead = 1
+	if must(job.Backup(t.Context())); job.Copied.Load() > 0 || restored.steps[transfer.ReadLines.Name] < 3 {
+		t.Errorf("it copied %d bytes, in the steps %v", job.Copied.Load(), restored.steps)
+	}
+	restored.restore(store).wantTips(w.tips())
+}
+
+// refByRef lists one ref at a time.
+type refByRef struct{ *world }
+
+func (c refByRef) Open(ctx context.Context, method, path string, in any) (io.ReadCloser, error) {
+	answer, err := c.world.Open(ctx, method, path, in)
+	if err != nil || !strings.HasSuffix(path, transfer.ReadRefs.Name) {
+		return answer, err
+	}
+	var refs []transfer.Ref
+	check(transfer.NewReader(answer).Message(&refs))
+	return io.NopCloser(message(refs[:min(len(refs), 1)])), nil
+}

@@ -132,6 +132,15 @@ func (e *DamageError) Error() string { return "the backup is damaged: " + e.File
 func errMismatch(name string) error { return &DamageError{name, "does not match its checksum"} }
 func errMissing(name string) error  { return &DamageError{name, "is missing"} }
 
+// unreadError reports a file that the store did not give out. That may be rot, or only an outage.
+type unreadError struct {
+	file  string
+	cause error
+}
+
+func (e *unreadError) Error() string { return e.file + " cannot be read: " + e.cause.Error() }
+func (e *unreadError) Unwrap() error { return e.cause }
+
 func isDamage(err error) bool {
 	_, is := errors.AsType[*DamageError](err)
 	return is
@@ -212,8 +221,10 @@ func get(ctx context.Context, store Store, name string, offset, size int64) ([]b
 	data, err := store.Get(ctx, name, offset, size)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errMissing(name)
+	} else if err != nil {
+		return nil, &unreadError{name, err}
 	}
-	return data, err
+	return data, nil
 }
 
 func (f file) read(ctx context.Context, store Store) ([]byte, error) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,12 @@ import (
 type holding struct {
 	ref    string
 	slices []savedSlice
-	// checked is set once the last of them is known to be the cluster's.
-	checked bool
+	// spare follow those, and go beyond what the line was last known to lend.
+	spare []savedSlice
+	// checked is set while the last of slices is known to be the cluster's, and relied once any has been.
+	checked, relied bool
+	// counted is how many of its bytes the job's progress has.
+	counted int64
 }
 
 type holdings map[line.ID]*holding
@@ -32,7 +37,7 @@ func endOf(saved []savedSlice) (last transfer.Slice) {
 	return last
 }
 
-// of returns the holding of a line, less any slices that it has lost since to a cut.
+// of returns the holding of a line, with the slices that lie within it.
 func (all holdings) of(l transfer.Line) *holding {
 	h := all[l.ID]
 	if h == nil {
@@ -40,9 +45,25 @@ func (all holdings) of(l transfer.Line) *holding {
 		all[l.ID] = h
 	}
 	for h.last().Last > l.Length {
-		h.slices = slices.Clip(h.slices[:len(h.slices)-1])
+		last := len(h.slices) - 1
+		h.slices, h.spare = slices.Clip(h.slices[:last]), slices.Concat(h.slices[last:], h.spare)
+	}
+	for len(h.spare) > 0 && h.spare[0].Last <= l.Length {
+		h.slices, h.spare, h.checked = append(h.slices, h.spare[0]), h.spare[1:], false
 	}
 	return h
+}
+
+// endAround returns the end of the slice that has a position, or zero. The holding may be nil.
+func (h *holding) endAround(at line.Position) line.Position {
+	if h != nil {
+		for _, slice := range slices.Concat(h.slices, h.spare) {
+			if slice.Last >= at {
+				return slice.Last
+			}
+		}
+	}
+	return 0
 }
 
 // have reports whether the store has all of a line.
@@ -64,14 +85,14 @@ func (b *run) lendsAll(bases []transfer.Base) bool {
 // saveBases saves the lines that some bases are on, and their bases in turn, but for any that have gone. Ranks fall
 // at each step, so it ends.
 func (b *run) saveBases(ctx context.Context, bases []transfer.Base) error {
-	lacking := map[line.ID]transfer.Base{}
+	lacking := map[line.ID]transfer.Borrowing{}
 	for _, base := range bases {
 		if !b.lends(base) && base.Position > lacking[base.ID].Position {
-			lacking[base.ID] = base
+			lacking[base.ID] = transfer.Borrowing{Base: base, Saved: cmp.Or(b.shared[base.ID], b.private[base.ID]).endAround(base.Position)}
 		}
 	}
 	for asked := range slices.Chunk(slices.Collect(maps.Values(lacking)), transfer.MaxItems) {
-		lines, err := call(ctx, b.Job, transfer.ReadLines, transfer.For[[]transfer.Base]{Repo: b.subject.Repo, Body: asked})
+		lines, err := call(ctx, b.Job, transfer.ReadLines, transfer.For[[]transfer.Borrowing]{Repo: b.subject.Repo, Body: asked})
 		if err == nil {
 			err = b.saveShared(ctx, lines)
 		}
@@ -168,25 +189,23 @@ func (b *run) receive(answer *transfer.Reader) (spans []span, outcome transfer.O
 // note takes in what became of a want whose line is still there.
 func (b *run) note(ctx context.Context, h *holding, l transfer.Line, outcome transfer.Outcome, spans []span) error {
 	switch {
-	case outcome.Differs && h.checked:
+	case outcome.Differs && h.relied:
 		return backoff.Permanent(fmt.Errorf("%w, and the history of %s was changed", errUndone, l.Ref))
 	case outcome.Differs:
-		h.slices = nil
+		h.slices, h.spare = nil, nil
 		return nil
 	}
-	b.check(h)
 	if outcome.Slice != nil {
-		h.slices = append(h.slices, savedSlice{*outcome.Slice, spans})
-		b.Bytes.Add(outcome.Slice.Size)
+		h.slices, h.spare = append(h.slices, savedSlice{*outcome.Slice, spans}), nil
 		b.Copied.Add(outcome.Slice.Size)
 	}
+	b.check(h)
 	return backoff.Permanent(b.checkpointIfDue(ctx))
 }
 
 // check notes that a holding's slices are the cluster's.
 func (b *run) check(h *holding) {
-	if !h.checked {
-		h.checked = true
-		b.Bytes.Add(sizeOf(h.slices))
-	}
+	size := sizeOf(h.slices)
+	b.Bytes.Add(size - h.counted)
+	h.checked, h.relied, h.counted = true, true, size
 }

@@ -55,20 +55,33 @@ func List(ctx context.Context, store Store) ([]Listed, error) {
 	for i, id := range ids {
 		m, err := readManifest(ctx, store, manifestPath(backupsDir, id))
 		listed[i].Summary, listed[i].ID = m.Summary, id
-		if err := listed[i].note(err); err != nil {
+		if err := listed[i].note(ctx, store, err); err != nil {
 			return nil, err
 		}
 	}
 	return listed, err
 }
 
-// note takes damage as a problem, and returns any other error.
-func (l *Listed) note(err error) error {
-	if damage, is := errors.AsType[*DamageError](err); is {
-		l.Problems = append(l.Problems, damage.File+" "+damage.Problem)
-		return nil
+// note takes the fault of a file as a problem, and returns any other error.
+func (l *Listed) note(ctx context.Context, store Store, err error) error {
+	if !isFault(ctx, store, err) {
+		return err
 	}
-	return err
+	problem := err.Error()
+	if damage, is := errors.AsType[*DamageError](err); is {
+		problem = damage.File + " " + damage.Problem
+	}
+	l.Problems = append(l.Problems, problem)
+	return nil
+}
+
+// isFault reports whether a file is damaged, or cannot be read though its store can be listed.
+func isFault(ctx context.Context, store Store, err error) bool {
+	if _, unread := errors.AsType[*unreadError](err); unread && ctx.Err() == nil {
+		_, err := store.List(ctx, backupsDir)
+		return err == nil
+	}
+	return isDamage(err)
 }
 
 // choose returns the ids of all the finished backups, or of the one that was asked for, by its id or its number.
@@ -112,7 +125,7 @@ func (j *Job) Verify(ctx context.Context, id string) ([]Listed, error) {
 	verified, verdicts := make([]Listed, len(ids)), map[string]error{}
 	for i := 0; i < len(ids) && err == nil; i++ {
 		verified[i].ID = ids[i]
-		err = verified[i].note(j.verify(ctx, &verified[i], verdicts))
+		err = verified[i].note(ctx, j.Store, j.verify(ctx, &verified[i], verdicts))
 	}
 	return verified, err
 }
@@ -125,7 +138,7 @@ func (j *Job) verify(ctx context.Context, listed *Listed, verdicts map[string]er
 	listed.Summary = s.Summary
 	damage, err := j.findDamage(ctx, s, verdicts)
 	for _, found := range damage {
-		_ = listed.note(found)
+		err = cmp.Or(err, listed.note(ctx, j.Store, found))
 	}
 	return err
 }
@@ -145,7 +158,7 @@ func (j *Job) findDamage(ctx context.Context, s *snapshot, verdicts map[string]e
 		return f, err
 	}
 	for f, err := range ahead.Load(ctx, readAhead, due, func(f file) int64 { return f.Size }, check) {
-		if err != nil && !isDamage(err) {
+		if err != nil && !isFault(ctx, j.Store, err) {
 			return nil, err
 		}
 		verdicts[f.Name] = err

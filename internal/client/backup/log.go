@@ -46,18 +46,33 @@ func (b *run) saveLog(ctx context.Context) error {
 }
 
 // logEnds says where each ref's log is to end. The log was read after the refs, and may tell of updates that they lack.
-// So a restore takes the entries from before the backup began, and any others that come before a ref's own log tail.
+// So a restore takes the entries from before the backup began, and any others that come before a saved ref's own log tail.
+// The log of a ref that was not saved goes on to its last deletion.
 type logEnds struct {
 	began time.Time
-	// later holds, by the hash of a ref's name, the start of each log tail that is after began.
+	// later holds each end that is after began, by the hash of its ref's name.
 	later map[uint64]int64
 }
 
 var nameSeed = maphash.MakeSeed()
 
+// findLogEnds goes once through the log. The caller must then note each saved ref.
+func (s *snapshot) findLogEnds(ctx context.Context) (logEnds, error) {
+	e := logEnds{s.Began, map[uint64]int64{}}
+	return e, s.readPieces(ctx, nil, func(rows []byte) error {
+		return reflog.Deletions(rows, func(ref string, at time.Time) {
+			if !at.Before(e.of(ref)) {
+				e.later[maphash.String(nameSeed, ref)] = at.UnixMicro() + 1
+			}
+		})
+	})
+}
+
 func (e logEnds) note(ref transfer.Ref) {
-	if from, continues := reflog.Continues(ref.LogTail); continues && from.After(e.began) {
-		e.later[maphash.String(nameSeed, ref.Line.Ref)] = from.UnixMicro()
+	name := maphash.String(nameSeed, ref.Line.Ref)
+	delete(e.later, name)
+	if from := reflog.Start(ref.LogTail); from.After(e.began) {
+		e.later[name] = from.UnixMicro()
 	}
 }
 
@@ -78,6 +93,17 @@ func (r *restore) restoreLog(ctx context.Context) error {
 
 // readLog hands over the rows of the log in batches, but for those of some pieces.
 func (s *snapshot) readLog(ctx context.Context, ends logEnds, except map[string]bool, take func(rows []byte) error) error {
+	return s.readPieces(ctx, except, func(saved []byte) error {
+		rows, err := reflog.Until(saved, ends.of)
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		return take(rows)
+	})
+}
+
+// readPieces is readLog with nothing cut off.
+func (s *snapshot) readPieces(ctx context.Context, except map[string]bool, take func(rows []byte) error) error {
 	var batch []span
 	var size int64
 	flush := func() error {
@@ -86,11 +112,7 @@ func (s *snapshot) readLog(ctx context.Context, ends logEnds, except map[string]
 			return err
 		}
 		batch, size = nil, 0
-		rows, err := reflog.Until(saved.Bytes(), ends.of)
-		if err != nil || len(rows) == 0 {
-			return err
-		}
-		return take(rows)
+		return take(saved.Bytes())
 	}
 	for piece, err := range entries[logPiece](ctx, s, partLog) {
 		if except[piece.ID] {

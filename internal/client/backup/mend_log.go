@@ -23,7 +23,10 @@ func (m *mending) mendLog(ctx context.Context, lost []transfer.Loss) error {
 	}
 	send := func(rows []byte) error { return m.sendRows(ctx, rows, slots) }
 
-	ends := logEnds{began: m.from.Began, later: map[uint64]int64{}}
+	ends, err := m.from.findLogEnds(ctx)
+	if err != nil {
+		return err
+	}
 	var tails []byte
 	for ref, err := range entries[savedRef](ctx, m.from, partRefs) {
 		if err == nil && len(tails) >= logBatchBytes {

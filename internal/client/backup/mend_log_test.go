@@ -1,14 +1,17 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/maintain/mend"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
@@ -58,12 +61,16 @@ func TestAfterAMendTheLogHasEveryEntryOfTheBackup(t *testing.T) {
 			}
 			work()
 			whole := slices.Concat(w.log("main"), w.log("a"), w.log("b"))
+			had := map[string]int{"main": len(w.log("main")), "a": len(w.log("a")), "b": len(w.log("b"))}
 			w.loseLog(func() bool { return random.IntN(4) > 0 })
 			if done, report := w.mendAndGiveUp(store), w.fsck(); done.Unmet > 0 || !report.OK {
 				t.Errorf("%+v, and then %+v", done, report.Failures)
 			}
 			for _, branch := range branches {
-				left := w.log(branch)
+				left, err := reflog.Read(t.Context(), w.Store, w.Repo, full(branch), time.Now().Add(time.Hour), 1000)
+				if _, shown := errors.AsType[*reflog.GapError](err); !shown && (err != nil || len(left) != had[branch]) {
+					t.Fatalf("the log of %s has %d entries of %d, and its reader is told: %v", branch, len(left), had[branch], err)
+				}
 				for _, e := range saved.log(branch) {
 					if !slices.Contains(left, e) {
 						t.Fatalf("the log of %s lacks %+v", branch, e)

@@ -50,7 +50,7 @@ func (j *Job) Restore(ctx context.Context, id string) (_ Summary, err error) {
 	}
 	plan := transfer.Plan{Name: j.Repo, Backup: r.from.ID, Settings: r.from.Settings}
 	if r.target, err = firstCall(ctx, j, transfer.Begin, plan); err != nil {
-		return Summary{}, err
+		return r.from.Summary, r.unlessFinished(ctx, err)
 	}
 	for _, stage := range []func(context.Context) error{
 		r.restoreLines, r.restoreRefs, r.restoreLog, r.restoreLandings, r.restoreNotes, r.restoreLFS, r.restoreCredentials,
@@ -63,14 +63,16 @@ func (j *Job) Restore(ctx context.Context, id string) (_ Summary, err error) {
 	return r.from.Summary, err
 }
 
-// plan reads the shared lines, and goes once through the refs.
-func (r *restore) plan(ctx context.Context) error {
+// plan reads the shared lines, and goes once through the log and the refs.
+func (r *restore) plan(ctx context.Context) (err error) {
 	if r.Credentials && r.from.Credentials == 0 {
 		r.Warn("the backup has no credentials")
 	}
 	r.TotalRefs.Store(r.from.Refs)
 	r.TotalBytes.Store(r.from.Bytes)
-	r.logEnds = logEnds{r.from.Began, map[uint64]int64{}}
+	if r.logEnds, err = r.from.findLogEnds(ctx); err != nil {
+		return err
+	}
 	for l, err := range entries[savedLine](ctx, r.from, partLines) {
 		if err != nil {
 			return err

@@ -2,9 +2,12 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"maps"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/reflog"
 )
 
 func TestDamageToAnyFileIsNamedAndNothingIsServed(t *testing.T) {
@@ -172,4 +176,97 @@ func TestAPartFromALaterReleaseIsKeptButNotRestored(t *testing.T) {
 	}
 	must(Prune(ctx, store, 1))
 	must(openWhole(ctx, store, ""))
+}
+
+func TestAFinishedRestoreCanBeRunAgainUntilARefMoves(t *testing.T) {
+	w, store := newWorld(t), folder(t.TempDir())
+	w.grow("main", "main", 1)
+	w.grow("topic", "main", 1)
+	w.backup(store)
+	for _, move := range []func(*world){
+		func(w *world) { w.grow("main", "main", 1) }, func(w *world) { w.grow("zoo", "main", 1) }, func(w *world) { w.remove("topic") },
+	} {
+		restored := w.restore(store)
+		if _, err := w.job(store, restored.Repo.Name).Restore(t.Context(), ""); err != nil {
+			t.Errorf("a repeat: %v", err)
+		}
+		move(restored)
+		if _, err := w.job(store, restored.Repo.Name).Restore(t.Context(), ""); err == nil || !strings.Contains(err.Error(), "already exists") {
+			t.Errorf("a repeat after a push: %v", err)
+		}
+	}
+}
+
+func TestARestoredLogEndsAsItsRefDoesThoughThatWasDeletedDuringTheBackup(t *testing.T) {
+	w, store := newWorld(t), folder(t.TempDir())
+	want := map[string][]reflog.Entry{"gone": nil, "again": nil, "late": nil}
+	for branch := range want {
+		w.grow(branch, branch, 1)
+	}
+	w.before = func(step string, n int) error {
+		switch {
+		case step == transfer.ReadRefs.Name && n == 0:
+			for _, branch := range []string{"gone", "again"} {
+				w.grow(branch, branch, 20)
+				w.remove(branch)
+			}
+			w.grow("again", "again", 1)
+			for branch := range want {
+				want[branch] = w.log(branch)
+			}
+		case step == transfer.ReadLog.Name && n == 0:
+			w.grow("gone", "gone", 20)
+			w.remove("late")
+		}
+		return nil
+	}
+	w.backup(store)
+	restored := w.restore(store)
+	for branch, log := range want {
+		if got := restored.log(branch); !slices.Equal(got, log) {
+			t.Errorf("the log of %s has %d entries, and should have %d", branch, len(got), len(log))
+		}
+	}
+}
+
+func TestARestoredLogShowsWhatWasGivenUp(t *testing.T) {
+	ctx, w, store := t.Context(), sample(t), folder(t.TempDir())
+	upTo := must(reflog.Drop(ctx, w.Store.RefDB, must(w.Store.RefDB.Archive(ctx, w.Repo.ID, w.Record(full("busy")).Key.Slot())), 0))
+	w.grow("busy", "busy", 120)
+	w.reclaim() // The note goes into a pack.
+	w.backup(store)
+	for _, w := range []*world{w, w.restore(store)} {
+		_, err := reflog.Read(ctx, w.Store, w.Repo, full("busy"), time.Now().Add(time.Hour), 1000)
+		if gap, shown := errors.AsType[*reflog.GapError](err); !shown || !gap.UpTo.Equal(upTo) {
+			t.Errorf("the reader of %s is told: %v", w.Repo.Name, err)
+		}
+	}
+}
+
+// rotten is a Store that cannot read one file.
+type rotten struct {
+	Store
+	name string
+}
+
+func (s rotten) Get(ctx context.Context, name string, offset, size int64) ([]byte, error) {
+	if name == s.name {
+		return nil, syscall.EIO
+	}
+	return s.Store.Get(ctx, name, offset, size)
+}
+
+func TestAFileThatCannotBeReadIsNamed(t *testing.T) {
+	ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+	w.grow("main", "main", 1)
+	w.backup(store)
+	for name := range must(store.List(ctx, dataDir)) {
+		job := w.job(rotten{store, name}, "copy")
+		if verified, err := job.Verify(ctx, ""); err != nil || !strings.Contains(strings.Join(verified[0].Problems, ""), name) {
+			t.Errorf("verifying without %s: %+v, %v", name, verified, err)
+		}
+		if _, err := job.Restore(ctx, ""); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("restoring without %s: %v", name, err)
+		}
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"coppice.dev/coppice/internal/git/packfile"
 )
 
 // heldPackBytes is how much of a pack must be ready before it is sent.
@@ -35,11 +37,16 @@ func (s *Source) Pack(ctx context.Context, wants, extras, haves []string, send f
 			fmt.Fprintln(&input, "^"+id)
 		}
 	}
-	return s.packRevisions(ctx, input.String(), send)
+	err = s.packRevisions(ctx, input.String(), send)
+	if err != nil && strings.Contains(err.Error(), packfile.LargeDelta) { // The clone stores it so. To make every delta afresh is slow.
+		err = s.packRevisions(ctx, input.String(), send, "--no-reuse-delta")
+	}
+	return err
 }
 
 func (s *Source) packRevisions(ctx context.Context, revisions string, send func(io.Reader) error, flags ...string) error {
-	args := append([]string{"pack-objects", "--revs", "--stdout", "--delta-base-offset", "--quiet"}, flags...)
+	wholeAbove := fmt.Sprint("core.bigFileThreshold=", packfile.DefaultLimits.ObjectBytes)
+	args := append([]string{"-c", wholeAbove, "pack-objects", "--revs", "--stdout", "--delta-base-offset", "--quiet"}, flags...)
 	pack, out := io.Pipe()
 	packed := make(chan error, 1)
 	go func() {

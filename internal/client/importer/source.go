@@ -153,6 +153,9 @@ func (s *Source) run(ctx context.Context, env []string, input io.Reader, out io.
 	var complaint bytes.Buffer
 	cmd := s.command(ctx, env, args...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = input, out, &complaint
+	for args[0] == "-c" {
+		args = args[2:]
+	}
 	return explain(cmd.Run(), args[0], complaint.String())
 }
 

@@ -27,7 +27,7 @@ type Limits struct {
 	// NoLocalRoom has the Overflow take that first GiB too.
 	NoLocalRoom bool
 	// Stored says that the pack gives back what the server once stored, which many pushes may have brought. It is exempt from
-	// PackBytes, Objects and the budget for indexes. Only an administrator may send one.
+	// PackBytes, Objects, InflatedBytes and the budget for indexes. Only an administrator may send one.
 	Stored bool
 }
 
@@ -60,10 +60,13 @@ func (l *Limits) allowance(packBytes int64) int64 { return l.InflatedBytes + l.I
 
 var errBomb = invalid("the pack expands to far more than its own size; push fewer commits at a time")
 
+// LargeDelta begins the refusal of a delta for the size of its base or its result.
+const LargeDelta = "a delta involves an object of"
+
 func (l *Limits) checkDelta(sizes ...int64) error {
 	for _, size := range sizes {
 		if size > l.ObjectBytes {
-			return invalid("a delta involves an object of %d MiB, and the limit is %d MiB; to send large files "+
+			return invalid(LargeDelta+" %d MiB, and the limit is %d MiB; to send large files "+
 				"whole, set core.bigFileThreshold to %[2]dm and run git repack -adf", size>>20, l.ObjectBytes>>20)
 		}
 	}

@@ -18,6 +18,7 @@ func Receive(r io.Reader, limits Limits, scratchDir string) (*Received, error) {
 	limits.ObjectBytes = min(limits.ObjectBytes, math.MaxInt32) // as a record can hold
 	if limits.Stored {
 		limits.PackBytes, limits.Objects = math.MaxInt64, math.MaxInt32
+		limits.InflatedBytes, limits.InflatedRatio = math.MaxInt64/2, 0
 	}
 	p := &Received{limits: limits, spool: newSpool(r, limits, scratchDir), index: index{exempt: limits.Stored}}
 	p.cache.init()

@@ -88,6 +88,11 @@ func TestALostPackOfTheLogIsGivenUpOnlyIfNoMemberMayHaveIt(t *testing.T) {
 					return
 				}
 				left, err := readLog()
+				if gap, shown := errors.AsType[*reflog.GapError](err); shown != c.givenUp || shown && !gap.UpTo.Equal(missing[0]) {
+					t.Fatalf("after %v was given up, the reader is told: %v", missing, err)
+				} else if shown {
+					_, err = reflog.Read(t.Context(), w.Store, w.Repo, topic, time.Now(), 1) // This page stops short of the gap.
+				}
 				if err != nil || (len(left) < len(whole)) != c.givenUp || left[len(left)-1] != whole[len(whole)-1] {
 					t.Fatalf("of %d entries %d are left, which should include the oldest (%v)", len(whole), len(left), err)
 				}

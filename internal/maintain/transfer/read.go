@@ -145,7 +145,7 @@ func (s *Service) measure(ctx context.Context, asked Listing) (Measurement, erro
 }
 
 // readLines returns the lines that some bases are on, as they are now. It leaves out any that no longer has its base.
-func (s *Service) readLines(ctx context.Context, asked For[[]Base]) (lines []Line, _ error) {
+func (s *Service) readLines(ctx context.Context, asked For[[]Borrowing]) (lines []Line, _ error) {
 	repo, err := s.served(ctx, asked.Repo)
 	if err != nil {
 		return nil, err
@@ -161,7 +161,10 @@ func (s *Service) readLines(ctx context.Context, asked For[[]Base]) (lines []Lin
 	for i, base := range asked.Body {
 		var l *line.Line
 		if err = errs[i]; err == nil {
-			l, err = lent(ctx, s.Store.NewReader(repo).Open(records[i].Line), base.Position)
+			open := s.Store.NewReader(repo).Open(records[i].Line)
+			if l, err = lent(ctx, open, base.Position); err == nil && !records[i].Exists() {
+				l, err = borrowedPart(ctx, open, l, base)
+			}
 		}
 		if err == nil {
 			lines = append(lines, lineOf(l))
@@ -185,5 +188,24 @@ func lent(ctx context.Context, l *objectdb.Line, borrowed line.Position) (*line.
 		return sound.Line, nil
 	}
 	root, err := l.Root(ctx, borrowed) // A slow push borrowed it just as it was being hidden.
+	return l.Hide(root.Needs), err
+}
+
+// borrowedPart hides the rest of what a former line lends, which may be a secret that was forced away, or a loss that was given up.
+// It divides no slice that the caller has.
+func borrowedPart(ctx context.Context, open *objectdb.Line, l *line.Line, asked Borrowing) (*line.Line, error) {
+	end := asked.Position
+	if asked.Saved <= l.Visible() {
+		end = max(end, asked.Saved)
+	}
+	if end == l.Visible() || end == 0 {
+		return l, nil
+	}
+	root, err := open.Root(ctx, end)
+	if objectdb.NoCopy(err) { // The caller may have it. All the line's bases are enough.
+		part := *l
+		part.Hidden = l.Len() - end
+		return &part, nil
+	}
 	return l.Hide(root.Needs), err
 }

@@ -17,7 +17,7 @@ var (
 	Describe     = Step[Subject, Description]{"describe"}
 	Measure      = Step[Listing, Measurement]{"measure"}
 	ReadRefs     = Step[Listing, []Ref]{"read-refs"}
-	ReadLines    = Step[For[[]Base], []Line]{"read-lines"}
+	ReadLines    = Step[For[[]Borrowing], []Line]{"read-lines"}
 	ReadLog      = Step[LogListing, LogPage]{"read-log"}
 	ReadLandings = Step[Listing, []Landing]{"read-landings"}
 	ReadNotes    = Step[For[Note], []Note]{"read-notes"}
@@ -115,6 +115,12 @@ type Measurement struct {
 	// Bytes is the size of their private lines, and Shared that of each shared line which they rest on.
 	Bytes  int64
 	Shared map[line.ID]int64
+}
+
+// Borrowing asks for the line that a base is on. Saved, if not zero, is the end of the caller's slice that has the base's position.
+type Borrowing struct {
+	Base
+	Saved line.Position
 }
 
 // Want asks for the next slice of a line, of which the caller has After positions, the last with that Root.

@@ -138,14 +138,15 @@ func Expire(ctx context.Context, db *refdb.DB, repo *cluster.Repo, revision int6
 	return db.SwapArchive(ctx, refdb.Archiving{From: from, To: &to, Policy: revision})
 }
 
-// Drop takes one pack out of an archive, whose entries are then missing from the log. None is later than upTo.
+// Drop takes one pack out of an archive, and notes the gap. None of its entries is later than upTo.
 func Drop(ctx context.Context, db *refdb.DB, from *refdb.Record, index int) (upTo time.Time, _ error) {
 	to, kept, dropped := *from, *from.Line, from.Line.Packs[index]
 	kept.Packs = slices.Delete(slices.Clone(kept.Packs), index, index+1)
 	if index < len(kept.Packs) {
 		kept.Packs[index].After = dropped.After
 	}
-	to.Line = &kept
+	to.Line, to.Time = &kept, later(to.Time, endOf(dropped).Add(-time.Second))
+	to.LogTail = gapRow(endOf(dropped)).appendTo(slices.Clip(to.LogTail))
 	return endOf(dropped), db.SwapArchive(ctx, refdb.Archiving{From: from, To: &to})
 }
 
@@ -186,9 +187,9 @@ func (s *selection) addArchive(ctx context.Context, store *objectdb.Store, archi
 			return err
 		}
 		for _, b := range slices.Backward(blocks) {
-			switch {
-			case ref < b.firstRef || ref > b.lastRef || !s.wants(b.latest):
-			case b.earliest.After(s.horizon()):
+			switch notesGap := b.lastRef == gapName; {
+			case !s.wants(b.latest), !notesGap && (ref < b.firstRef || ref > b.lastRef):
+			case !notesGap && b.earliest.After(s.horizon()):
 				late = append(late, placedBlock{b, k.Location})
 			default:
 				if err := s.addBlock(ctx, store.Packs, placedBlock{b, k.Location}, ref); err != nil {
@@ -226,7 +227,9 @@ func (s *selection) addBlock(ctx context.Context, packs packstore.Store, b place
 func (s *selection) addRows(encoded []byte, ref string) error {
 	rows, err := decodeRows(encoded)
 	for _, r := range slices.Backward(rows) {
-		if r.ref == ref && err == nil {
+		if r.ref == gapName {
+			s.gap = later(s.gap, Start(r.logTail))
+		} else if r.ref == ref && err == nil {
 			_, err = s.add(r.logTail)
 		}
 	}

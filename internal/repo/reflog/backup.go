@@ -26,13 +26,24 @@ func Rows(pin *refdb.Record) []byte {
 // Row returns a ref's log tail as a row.
 func Row(ref string, logTail []byte) []byte { return row{ref, logTail}.appendTo(nil) }
 
-// Continues returns the time of a log tail's first entry, if earlier entries of the same incarnation are elsewhere.
-func Continues(encoded []byte) (from time.Time, ok bool) {
-	t, _ := decodeLogTail(encoded)
-	if len(t.entries) == 0 || t.entries[0].Old.IsZero() {
-		return time.Time{}, false
+// Start returns the time of a log tail's first entry, or zero.
+func Start(encoded []byte) (first time.Time) {
+	if t, _ := decodeLogTail(encoded); len(t.entries) > 0 {
+		first = t.entries[0].Time
 	}
-	return t.entries[0].Time, true
+	return first
+}
+
+// Deletions visits each deletion that some rows tell of.
+func Deletions(encoded []byte, visit func(ref string, at time.Time)) error {
+	rows, err := decodeRows(encoded)
+	for _, r := range rows {
+		t, _ := decodeLogTail(r.logTail) // A reader of that ref will report a bad one.
+		if n := len(t.entries); n > 0 && t.entries[n-1].New.IsZero() {
+			visit(r.ref, t.entries[n-1].Time)
+		}
+	}
+	return err
 }
 
 // Until returns rows, less each ref's entries from its end on.
@@ -45,20 +56,28 @@ func Until(encoded []byte, end func(ref string) time.Time) (to []byte, _ error) 
 		if kept > 0 {
 			r.logTail = logTail{t.born, t.entries[:kept]}.encode()
 		}
-		if kept != 0 {
+		if kept != 0 || r.ref == gapName {
 			to = r.appendTo(to)
 		}
 	}
 	return to, err
 }
 
-// BySlot sorts rows into the slots that their refs have in a repository.
+// BySlot sorts rows into the slots that their refs have in a repository. The refs of a gap may now be in any slot, so each gets the latest.
 func BySlot(repo cluster.RepoID, encoded []byte) (map[cluster.Slot][]byte, error) {
 	rows, err := decodeRows(encoded)
 	slots := map[cluster.Slot][]byte{}
+	var gap time.Time
 	for _, r := range rows {
+		if r.ref == gapName {
+			gap = later(gap, Start(r.logTail))
+			continue
+		}
 		slot := refstore.Key{Repo: repo, Name: r.ref}.Slot()
 		slots[slot] = r.appendTo(slots[slot])
+	}
+	for slot := cluster.Slot(0); slot < cluster.Slots && !gap.IsZero(); slot++ {
+		slots[slot] = gapRow(gap).appendTo(slots[slot])
 	}
 	return slots, err
 }

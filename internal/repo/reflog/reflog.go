@@ -30,7 +30,8 @@ type Entry struct {
 }
 
 // Read returns at most limit of a ref's updates from before a time, latest first. It looks where entries
-// are in the order that they travel, and so misses none that is on its way.
+// are in the order that they travel, and so misses none that is on its way. If they reach back to a part of the log that was given up,
+// it returns those that are left, with a GapError.
 func Read(
 	ctx context.Context, store *objectdb.Store, repo *cluster.Repo, ref string, before time.Time, limit int,
 ) ([]Entry, error) {
@@ -61,5 +62,8 @@ func Read(
 	if err != nil {
 		return nil, err
 	}
-	return found.latest(), nil
+	if found.wants(found.gap) {
+		err = &GapError{found.gap}
+	}
+	return found.latest(), err
 }

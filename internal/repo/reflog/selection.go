@@ -15,6 +15,8 @@ type selection struct {
 	// that the ref is in, if it exists.
 	incarnations map[int64][]Entry
 	present      int64
+	// gap is the end of the latest one that was met.
+	gap time.Time
 }
 
 // add takes in a log tail, and returns its incarnation.

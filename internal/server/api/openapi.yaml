@@ -1296,6 +1296,7 @@ components:
       required: [entries]
       properties:
         entries: { type: array, items: { $ref: "#/components/schemas/LogEntry" } }
+        lost_before: { type: string, format: date-time, description: "A part of the log was given up, so the page may lack updates from before this time" }
     LogEntry:
       type: object
       required: [time, old, new, pusher]

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strconv"
 	"strings"
 	"time"
@@ -56,6 +57,8 @@ type Update struct {
 // Log is a page of a ref's past updates, latest first.
 type Log struct {
 	Entries []LogEntry `json:"entries"`
+	// LostBefore, if set, says that the page may lack updates from before then, since a part of the log was given up.
+	LostBefore time.Time `json:"lost_before,omitzero"`
 }
 
 // LogEntry is a past update.
@@ -184,6 +187,9 @@ func (s *server) readLog(ctx context.Context, r request) (Log, error) {
 		return log, err
 	}
 	entries, err := reflog.Read(ctx, s.ObjectDB, r.Repo, r.ref(), before, limit)
+	if gap, is := errors.AsType[*reflog.GapError](err); is {
+		log.LostBefore, err = gap.UpTo.UTC(), nil
+	}
 	for _, e := range entries {
 		log.Entries = append(log.Entries, LogEntry{e.Time.UTC(), e.Old, e.New, e.Forced, e.Pusher})
 	}

@@ -91,7 +91,8 @@ async function showRef() {
   const id = (hex) => (/^0+$/.test(hex) ? "none" : hex.slice(0, 8));
   show("log", table(["When", "Move", "Who"], log.entries.map((entry) => [
     new Date(entry.time).toLocaleTimeString(), `${id(entry.old)} ${entry.forced ? "⇏" : "→"} ${id(entry.new)}`, entry.pusher,
-  ]), "No moves are on record."));
+  ]), "No moves are on record."),
+  ...(log.lost_before ? [element("p", {}, `A part of the log was lost, so moves from before ${new Date(log.lost_before).toLocaleString()} may be missing.`)] : []));
 }
 
 function describe(line) {

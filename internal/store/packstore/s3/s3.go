@@ -35,7 +35,7 @@ const (
 	packSuffix = ".pack"
 
 	// An attempt fails once the bucket has been silent for answerTimeout, and a request with all its
-	// attempts after requestTimeout.
+	// attempts once it has made no progress for requestTimeout.
 	dialTimeout    = 2 * time.Second
 	answerTimeout  = 10 * time.Second
 	requestTimeout = time.Minute
@@ -124,7 +124,7 @@ func Open(ctx context.Context, a Address) (*Store, error) {
 			o.BaseEndpoint = &a.Endpoint
 		}
 		o.UsePathStyle = o.BaseEndpoint != nil && !a.ByHost
-		o.Retryer = newRetryer()
+		o.Retryer, o.HTTPClient = newRetryer(), watchedClient{o.HTTPClient}
 	})
 	return &Store{client: client, bucket: a.Bucket, prefix: path.Join(a.Prefix, format) + "/", suffix: packSuffix}, nil
 }
@@ -148,7 +148,7 @@ func (s *Store) parseKey(key string) (name packstore.Name, ok bool) {
 // request runs one operation, and sorts out its failure. Only the engine's word that a key does not
 // exist is ErrGone: a missing bucket or a refused key is not.
 func (s *Store) request(ctx context.Context, operation string, run func(context.Context) error) error {
-	bounded, cancel := context.WithTimeout(ctx, requestTimeout)
+	bounded, cancel := whileProgressing(ctx, requestTimeout)
 	defer cancel()
 	requests.WithLabelValues(operation).Inc()
 	err := run(bounded)
@@ -159,6 +159,8 @@ func (s *Store) request(ctx context.Context, operation string, run func(context.
 		return ctx.Err()
 	case errorCode(err) == "NoSuchKey":
 		return packstore.ErrGone
+	case bounded.Err() != nil:
+		err = fmt.Errorf("%s: %w", operation, context.Cause(bounded))
 	}
 	failures.Inc()
 	return unavailable(fmt.Errorf("bucket %s: %s", s.bucket, err.Error()))

@@ -1,0 +1,13 @@
+# A backup to a bucket never ended on a slow link
+
+**Found by** a model testing 065f5527 from outside.
+
+**How it showed.** At 6 Mbit/s, each run failed after a minute with little kept.
+
+**Cause.** Every request had a minute whatever its progress, and 16 uploads shared the link.
+
+**Fix.** A request ends once it has gone a minute without moving 32 KiB.
+
+**Test.** `TestAnUploadGoesOnForAsLongAsItMakesProgress`.
+
+**Cost.** A node's own requests to a slow bucket may also last longer.
