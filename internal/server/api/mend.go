@@ -131,6 +131,9 @@ func (s *server) giveUpLog(ctx context.Context, r request) (GivenUp, error) {
 }
 
 func (s *server) giveUpLogPacks(ctx context.Context, r request) (GivenUp, error) {
+	if err := r.readBody(); err != nil { // An untimed handler is not buffered.
+		return GivenUp{}, err
+	}
 	var named LogPacks
 	if err := r.decode(&named); err != nil {
 		return GivenUp{}, err
