@@ -6,7 +6,7 @@
 
 **Cause.** Every request had a minute whatever its progress, and 16 uploads shared the link.
 
-**Fix.** A request ends once it has gone a minute without moving 32 KiB.
+**Fix.** A request ends once it has gone a minute without moving 32 KiB. That alone was not enough: a first run still failed after 471 s, while it awaited an answer. So a backup also lets Linux hold only 128 KiB unsent, and waits 30 s for an answer.
 
 **Test.** `TestAnUploadGoesOnForAsLongAsItMakesProgress`.
 

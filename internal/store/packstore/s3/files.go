@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -17,9 +18,9 @@ import (
 // Files is an address as a folder of plain files. It is a backup.Store.
 type Files struct{ store *Store }
 
-// OpenFiles is Open for Files.
+// OpenFiles is Open for Files. It is more patient, since its own uploads may fill a slow link.
 func OpenFiles(ctx context.Context, a Address) (Files, error) {
-	store, err := Open(ctx, a)
+	store, err := openWith(ctx, a, requestTimeout/2, func(d *net.Dialer) { d.Timeout, d.Control = answerTimeout, limitUnsent })
 	if err == nil {
 		store.prefix = strings.TrimPrefix(a.Prefix+"/", "/")
 	}

@@ -108,10 +108,14 @@ type badWrite struct {
 // Open makes no request, so that a node can start while its bucket is down. Keys come from wherever
 // the AWS SDK finds them: the environment, shared files, or the machine's role.
 func Open(ctx context.Context, a Address) (*Store, error) {
+	return openWith(ctx, a, answerTimeout, func(d *net.Dialer) { d.Timeout = dialTimeout })
+}
+
+func openWith(ctx context.Context, a Address, patience time.Duration, dialing func(*net.Dialer)) (*Store, error) {
 	transport := awshttp.NewBuildableClient().
-		WithDialerOptions(func(d *net.Dialer) { d.Timeout = dialTimeout }).
+		WithDialerOptions(dialing).
 		WithTransportOptions(func(t *http.Transport) {
-			t.ResponseHeaderTimeout, t.DisableCompression = answerTimeout, true
+			t.ResponseHeaderTimeout, t.DisableCompression = patience, true
 			t.MaxConnsPerHost, t.MaxIdleConnsPerHost, t.MaxIdleConns = maxConnections, maxConnections, maxConnections
 		})
 	settings, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(transport))
