@@ -2,10 +2,7 @@ package node
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"log/slog"
-	"os"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -13,32 +10,8 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-const (
-	// The bounds of rebuildPause.
-	minRebuildPause, usualRebuildPause, maxRebuildPause = 200 * time.Millisecond, 10 * time.Second, 5 * time.Minute
-
-	// wipedMark is a file that is there from before an empty pack store is made until it has been rebuilt.
-	wipedMark = "wiped"
-)
-
-// noteWiped finds out whether the pack store is empty, or was and has not been rebuilt since.
-func (n *node) noteWiped() error {
-	n.empty = !n.hasData("packs")
-	if n.empty {
-		// A new pack store syncs this folder.
-		if err := os.WriteFile(n.path(wipedMark), nil, 0o600); err != nil {
-			return err
-		}
-	}
-	_, err := os.Stat(n.path(wipedMark))
-	n.wiped = !errors.Is(err, fs.ErrNotExist)
-	return nil
-}
-
-func (n *node) noteRebuilt() error {
-	n.sideloads.wiped.Store(false)
-	return os.RemoveAll(n.path(wipedMark))
-}
+// The bounds of rebuildPause.
+const minRebuildPause, usualRebuildPause, maxRebuildPause = 200 * time.Millisecond, 10 * time.Second, 5 * time.Minute
 
 // catchUp waits for this node's groups, and gets back the packs and index entries that it should have, so that another's
 // disk can go (I8). It waits for those for as long as that is getting somewhere. If not, the node becomes ready and goes

@@ -114,11 +114,15 @@ func (n *node) startPacks(context.Context) error {
 	n.index = index.NewClient(n.client, n.catalog, n.self)
 	if n.cfg.Roles.Has(cluster.RolePacks) {
 		if err := n.noteWiped(); err != nil {
-			return fmt.Errorf("making the pack store: %w", err)
+			return fmt.Errorf("checking the pack store: %w", err)
 		}
 		disk, err := nodes.OpenDisk(n.path("packs"), index.Merger)
 		if err != nil {
 			return fmt.Errorf("opening the pack store: %w", err)
+		}
+		if err := n.stampPacks(); err != nil {
+			disk.Close()
+			return fmt.Errorf("stamping the pack store: %w", err)
 		}
 		disk.SetRefilling(n.empty && !n.catalog.Newcomer())
 		n.disk.Store(disk)

@@ -260,16 +260,20 @@ func TestAStartThatIsRefusedOrLacksItsPacksLosesNoPush(t *testing.T) {
 	s.restart(n)
 	s.checkBranches()
 
-	pushAndCutPower()
 	packs := filepath.Join(n.Dir, "packs")
-	s.must(os.Rename(packs, packs+".unmounted"))
-	s.must(n.Restart())
-	s.awaitStatus("every group to have a leader", func(status catalog.Status) bool {
-		return len(status.Groups) > 1 && !slices.ContainsFunc(status.Groups, func(g catalog.GroupStatus) bool { return g.Leader == "" })
-	})
-	s.cutPower(n)
-	s.must(os.RemoveAll(packs))
-	s.must(os.Rename(packs+".unmounted", packs))
-	s.restart(n)
-	s.checkBranches()
+	s.must(os.Mkdir(packs+".beneath", 0o700))
+	for range 2 { // The second start finds the store that the first left beneath the mount point.
+		pushAndCutPower()
+		s.must(os.Rename(packs, packs+".unmounted"))
+		s.must(os.Rename(packs+".beneath", packs))
+		s.must(n.Restart())
+		s.awaitStatus("every group to have a leader", func(status catalog.Status) bool {
+			return len(status.Groups) > 1 && !slices.ContainsFunc(status.Groups, func(g catalog.GroupStatus) bool { return g.Leader == "" })
+		})
+		s.cutPower(n)
+		s.must(os.Rename(packs, packs+".beneath"))
+		s.must(os.Rename(packs+".unmounted", packs))
+		s.restart(n)
+		s.checkBranches()
+	}
 }
