@@ -249,7 +249,7 @@ func (c *controller) dueMoves(ctx context.Context, state *cluster.State) []move 
 }
 
 // mayBegin reports whether a group allows a move now. A member that may stay is moved only while the group is whole, one that may
-// not while the others are or are dead, and a dead one while there is a leader to admit its successor.
+// not while the others can spare it, and a dead one while there is a leader to admit its successor.
 func mayBegin(state *cluster.State, m move, plan etcdgroup.Plan, reports etcdgroup.Reports) bool {
 	switch leader := reports.Leader(); {
 	case leader == "":
@@ -257,12 +257,18 @@ func mayBegin(state *cluster.State, m move, plan etcdgroup.Plan, reports etcdgro
 	case m.from.Dead:
 		return !crowdsOnTheWay(state, m, reports[leader].Members.Voters())
 	case !isFit(m.from):
-		plan.Peers = slices.DeleteFunc(slices.Clone(plan.Peers), func(peer etcdgroup.Peer) bool {
-			return slices.ContainsFunc(membersOf(state, m.group), func(n cluster.Node) bool { return n.Dead && n.Addr == peer.Addr })
-		})
-		return reports.ServesWithout(m.from.Addr, plan) && !crowdsOnTheWay(state, m, reports[leader].Members.Voters())
+		return reports.CanReplace(m.from.Addr, plan, unfitMembers(state, m.group)) && !crowdsOnTheWay(state, m, reports[leader].Members.Voters())
 	}
 	return reports.Matches(plan)
+}
+
+func unfitMembers(state *cluster.State, g etcdgroup.Group) (addrs []string) {
+	for _, node := range membersOf(state, g) {
+		if !isFit(node) {
+			addrs = append(addrs, node.Addr)
+		}
+	}
+	return addrs
 }
 
 func foundedShards(s *cluster.State) []cluster.ShardID {

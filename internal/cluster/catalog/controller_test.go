@@ -138,27 +138,32 @@ func TestAControllerStopsWithoutHearingOfASuccessor(t *testing.T) {
 	grouptest.Await(t, "its term to end", func() bool { return term.Err() != nil })
 }
 
-// A node's zone is the first letter of its name.
+// A node's zone is the first letter of its name. All the nodes in from are dead or leaving, and the first is to move.
 func TestWhenAMoveMayBegin(t *testing.T) {
 	for name, c := range map[string]struct {
 		planned, voters, stopped, from, to string
 		dead, leaving, want                bool
 	}{
-		"a full node leaves":                {"a1 b1 c1", "a1 b1 c1", "a1", "a1", "a2", false, true, true},
-		"a node leaves beside a full one":   {"a1 b1 c1", "a1 b1 c1", "b1", "a1", "a2", false, true, false},
-		"a full node would only shed load":  {"a1 b1 c1", "a1 b1 c1", "a1", "a1", "a2", false, false, false},
-		"a full successor is removed":       {"a2 b1 c1", "a1 b1 c1", "a1 a2", "a2", "a3", false, true, true},
-		"the first of a zone's two is dead": {"a1 a2 b1 b2 c1", "a1 a2 b1 b2 c1", "a1 a2", "a1", "a3", true, false, true},
-		"its successor is still joining":    {"a3 a2 b1 b2 c1", "a1 a2 b1 b2 c1", "a1 a2", "a2", "a4", true, false, false},
-		"it has yet to be removed":          {"a3 a2 b1 b2 c1", "a1 a2 a3 b1 b2 c1", "a1 a2", "a2", "a4", true, false, false},
-		"it has been removed":               {"a3 a2 b1 b2 c1", "a2 a3 b1 b2 c1", "a2", "a2", "a4", true, false, true},
-		"the second is in another zone":     {"a3 a2 b1 b2 c1", "a1 a2 b1 b2 c1", "a1 b1", "b1", "b3", true, false, true},
+		"a full node leaves":                 {"a1 b1 c1", "a1 b1 c1", "a1", "a1", "a2", false, true, true},
+		"a node leaves beside a full one":    {"a1 b1 c1", "a1 b1 c1", "b1", "a1", "a2", false, true, false},
+		"a full node would only shed load":   {"a1 b1 c1", "a1 b1 c1", "a1", "a1", "a2", false, false, false},
+		"two full nodes leave":               {"a1 a2 b1 b2 c1", "a1 a2 b1 b2 c1", "a1 b1", "a1 b1", "a3", false, true, true},
+		"one of two full nodes leaves":       {"a1 a2 b1 b2 c1", "a1 a2 b1 b2 c1", "a1 b1", "a1", "a3", false, true, true},
+		"the second awaits the first's move": {"a3 a2 b1 b2 c1", "a1 a2 b1 b2 c1", "a1 b1", "b1 a1", "b3", false, true, false},
+		"a node leaves with a full one":      {"a1 b1 c1", "a1 b1 c1", "b1", "a1 b1", "a2", false, true, true},
+		"a lone member's successor leaves":   {"c1 a1", "c1", "a1", "c1 a1", "a1", false, true, false},
+		"a full successor is removed":        {"a2 b1 c1", "a1 b1 c1", "a1 a2", "a2", "a3", false, true, true},
+		"the first of a zone's two is dead":  {"a1 a2 b1 b2 c1", "a1 a2 b1 b2 c1", "a1 a2", "a1", "a3", true, false, true},
+		"its successor is still joining":     {"a3 a2 b1 b2 c1", "a1 a2 b1 b2 c1", "a1 a2", "a2", "a4", true, false, false},
+		"it has yet to be removed":           {"a3 a2 b1 b2 c1", "a1 a2 a3 b1 b2 c1", "a1 a2", "a2", "a4", true, false, false},
+		"it has been removed":                {"a3 a2 b1 b2 c1", "a2 a3 b1 b2 c1", "a2", "a2", "a4", true, false, true},
+		"the second is in another zone":      {"a3 a2 b1 b2 c1", "a1 a2 b1 b2 c1", "a1 b1", "b1", "b3", true, false, true},
 	} {
 		state, named := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{}}, map[string]cluster.Node{}
 		reports := etcdgroup.Reports{}
 		for i, addr := range strings.Fields("a1 a2 a3 a4 b1 b2 b3 c1") {
 			node := cluster.Node{ID: cluster.NodeID(i + 1), Name: addr, Addr: addr, Zone: addr[:1], Roles: cluster.RoleRefs}
-			node.Dead, node.Leaving = c.dead && addr == c.from, c.leaving && addr == c.from
+			node.Dead, node.Leaving = c.dead && strings.Contains(c.from, addr), c.leaving && strings.Contains(c.from, addr)
 			state.Nodes[node.ID], named[addr] = node, node
 			if !strings.Contains(c.stopped, addr) {
 				reports[addr] = etcdgroup.Report{Phase: etcdgroup.Serving}
@@ -172,7 +177,7 @@ func TestWhenAMoveMayBegin(t *testing.T) {
 			leader.Members = append(leader.Members, etcdgroup.MemberInfo{Addr: addr})
 		}
 		state.Replicas, state.Shards, reports["c1"] = len(plan.Peers), map[cluster.ShardID]cluster.Shard{1: shard}, leader
-		if got := mayBegin(state, move{1, named[c.from], named[c.to]}, plan, reports); got != c.want {
+		if got := mayBegin(state, move{1, named[strings.Fields(c.from)[0]], named[c.to]}, plan, reports); got != c.want {
 			t.Errorf("%s: the move may begin: %t", name, got)
 		}
 	}

@@ -176,14 +176,21 @@ func (s Reports) Matches(plan Plan) bool {
 	})
 }
 
-// ServesWithout reports whether all the planned members vote and serve, but perhaps for the one at addr.
-func (s Reports) ServesWithout(addr string, plan Plan) bool {
-	voters := s[s.Leader()].Members.Voters()
-	return !slices.ContainsFunc(plan.Addrs(), func(other string) bool {
-		_, votes := voters.at(other)
-		serves := votes && s[other].Phase == Serving
-		return other != addr && !serves
-	})
+// CanReplace reports whether a member that must go can be taken out of the plan now. It waits for the members that stay to vote
+// and, if it serves itself, for them to serve. It never waits for others that are going, since those may be waiting for it.
+func (s Reports) CanReplace(addr string, plan Plan, going []string) bool {
+	voters := s[s.Leader()].Members.Voters().addrs()
+	votes := func(addr string) bool { return slices.Contains(voters, addr) }
+	serves := func(addr string) bool { return votes(addr) && s[addr].Phase == Serving }
+	others := those(plan.Addrs(), func(other string) bool { return other != addr })
+	if len(others) > 0 && !slices.ContainsFunc(others, serves) {
+		return false // The plan would no longer say where the data is.
+	}
+	isReady := votes
+	if serves(addr) {
+		isReady = serves
+	}
+	return !slices.ContainsFunc(others, func(other string) bool { return !isReady(other) && !slices.Contains(going, other) })
 }
 
 // Excludes reports whether the group has a leader, and that leader does not count the node at addr as a member.
