@@ -22,3 +22,7 @@ the packs as lost, as for any committed entry. The reports gain two fields, whic
 - That a store made afresh may have lost packs for the life of the process. Every new cluster's would then, and three full disks could commit a push without its pack. That now ends with the rebuild.
 
 `coppice recover` still cuts its survivor at the first gap, and says that it may lose changes.
+
+**What "lost" takes in.** In `sideload.pml` it is for good, and includes a store that is only not mounted. A node counts as wiped until its rebuild ends, which one
+pack that is lost everywhere puts off until a mend. Meanwhile a plain power cut can commit a push in flight without its pack. The rule also counts a voter
+that has lost its log, which the model leaves out.

@@ -59,7 +59,7 @@ func (m *Member) voteWhileNeeded(ctx context.Context, e *engine) {
 	if known := m.report().Membership; len(known.Members) == 2 {
 		_ = writeNote(m.dir, known) // The other is about to remove it, and the plan may not say where that one is.
 	}
-	for useful := time.Now(); time.Since(useful) < uselessProbes*timeouts.Probe && checkRoom(m.host.dir) == nil; {
+	for useful := time.Now(); time.Since(useful) < uselessProbes*timeouts.Probe && m.host.checkRoom() == nil; {
 		// It may be lent the lead, for the group to forget what a wiped member had. It cannot use that, or be copied.
 		follows := m.handOver(ctx, e) == nil
 		spared, helps := m.weighVote(ctx, e)

@@ -148,12 +148,12 @@ func isUnproven(dir string) bool {
 	return err == nil
 }
 
-func checkRoom(dir string) error {
+func (h *Host) checkRoom() error {
 	var fs syscall.Statfs_t
-	if err := syscall.Statfs(dir, &fs); err != nil {
+	if err := syscall.Statfs(h.dir, &fs); err != nil {
 		return fmt.Errorf("measuring free space: %w", err)
 	}
-	if fs.Bavail*uint64(fs.Bsize) < minFreeBytes {
+	if fs.Bavail*uint64(fs.Bsize) < minFreeBytes+h.withheldBytes.Load() {
 		return errDiskFull
 	}
 	return nil

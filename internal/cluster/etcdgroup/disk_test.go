@@ -135,3 +135,15 @@ func TestADatabaseThatIsLockedIsNotCalledDamaged(t *testing.T) {
 	}
 	s.check(0)
 }
+
+func TestAMemberWhoseDiskIsFullLeavesOnceItIsReplaced(t *testing.T) {
+	s := begin(t, 3)
+	full := s.Nodes[0]
+	full.Host.FillDisk()
+	grouptest.Await(t, "the member to step out", func() bool { return s.reports(1)[full.Addr].Phase == etcdgroup.Waiting })
+	s.check(s.Replace(0))
+	grouptest.Await(t, "the member to leave", func() bool { return full.Host.Member(s.ID) == nil })
+	if full.Host.Stores(s.ID) || s.aside(0) != nil {
+		t.Error("the member that left kept its data")
+	}
+}

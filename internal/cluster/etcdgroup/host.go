@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
@@ -47,6 +48,8 @@ type Host struct {
 	peers  *peerServer
 	server *rpc.Server
 	plan   func(Group) Plan
+	// withheldBytes of the disk do not count as free. Only tests set it.
+	withheldBytes atomic.Uint64
 
 	mu      sync.Mutex
 	members map[Group]*Member
@@ -120,7 +123,7 @@ func (h *Host) Stores(g Group) bool {
 }
 
 // IsFull reports whether the disk lacks the room that a member needs.
-func (h *Host) IsFull() bool { return errors.Is(checkRoom(h.dir), errDiskFull) }
+func (h *Host) IsFull() bool { return errors.Is(h.checkRoom(), errDiskFull) }
 
 // Close stops every member, handing over the groups that it leads.
 func (h *Host) Close() {

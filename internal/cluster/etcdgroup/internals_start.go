@@ -48,7 +48,7 @@ func (h fatalHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) 
 // abandonStart sees to a database that a failed start has left locked. If its files were to blame, the member takes a fresh copy.
 // If not, they may be the group's best, and only a new process can open them.
 func (m *Member) abandonStart(cause error) {
-	hindered := isHindrance(cause) || checkRoom(m.host.dir) != nil
+	hindered := isHindrance(cause) || m.host.checkRoom() != nil
 	if _, err := inspect(m.dir); !errors.Is(err, bolterrors.ErrTimeout) {
 		return
 	}

@@ -96,8 +96,8 @@ func (m *Member) readDisk() (Report, error) {
 }
 
 func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
-	if err := checkRoom(m.host.dir); err != nil {
-		return startOptions{}, err
+	if err := m.host.checkRoom(); err != nil {
+		return startOptions{}, cmp.Or(m.leaveIfRemoved(ctx), err)
 	}
 	reports, verdict := m.decide(ctx)
 	if verdict.Step == Start || verdict.Step == Cut {
@@ -138,6 +138,19 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 		how.lineage = m.setPhase(Entering, nil).Lineage
 	}
 	return how, err
+}
+
+// leaveIfRemoved is as much of a rejoin as needs no room. It returns errRemoved once the member has left.
+func (m *Member) leaveIfRemoved(ctx context.Context) error {
+	if m.plan().has(m.host.addr) {
+		return nil
+	}
+	reports, verdict := m.decide(ctx)
+	if verdict.Step != AskLeader || !reports.Excludes(m.host.addr) {
+		return nil
+	}
+	_, err := m.askAdmission(ctx, reports.Leader())
+	return err
 }
 
 // decide applies the rule to a round of reports, which ends at once if it finds a leader. But a member that has stopped for

@@ -157,7 +157,7 @@ func scrubPause() time.Duration { return maxScrubPause - rand.N(maxScrubPause/2)
 func (m *Member) maintainMembership(ctx context.Context, e *engine) {
 	led := time.Now()
 	for e.dozer.beat(ctx, maintainEvery) {
-		if err := checkRoom(m.host.dir); err != nil {
+		if err := m.host.checkRoom(); err != nil {
 			m.interrupt(err)
 		}
 		switch {
