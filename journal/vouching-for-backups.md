@@ -25,4 +25,4 @@ After a rollback a mend has only doubted backups, so it cannot refuse them. It v
 ## What is left
 
 - A backup does not notice a snapshot that is both taken and put back between two of its checkpoints.
-- A doubted slice is verified against its own line and bases, and not against its borrowers. It could hold the same commits in another order than they rely on.
+- A slice that 065f5527 took from an undone future into a backup that is remembered is not verified against its borrowers. That would cost every mend from an older backup a pass through the refs for each slice.

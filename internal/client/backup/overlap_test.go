@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"testing"
 
@@ -112,5 +113,18 @@ func TestABackupThatIsRottenOrCondemnedDisplacesNoOther(t *testing.T) {
 		if done, err := Prune(t.Context(), store, 1); len(done.Removed) > 0 || isDamage(err) != (how == "rotten") {
 			t.Errorf("with a %s file: %+v, %v", how, done, err)
 		}
+	}
+}
+
+func TestAPruneDoesNotFailAWriteThatIsUnderWay(t *testing.T) {
+	store, name := folder(t.TempDir()), newName(dataDir)
+	newWorld(t).backup(store)
+	rename = func(from, to string) error {
+		rename = os.Rename
+		must(Prune(t.Context(), store, 1))
+		return rename(from, to)
+	}
+	if err := store.Put(t.Context(), name, []byte("new")); err != nil || string(must(store.Get(t.Context(), name, 0, whole))) != "new" {
+		t.Errorf("the write ended in %v", err)
 	}
 }

@@ -132,3 +132,31 @@ func TestARepeatCopiesNothingAgainAfterManyBackupsElsewhere(t *testing.T) {
 		t.Errorf("it copied %d bytes, and the catalog has %v", copied, w.catalog.State().Repos["demo"].Checkpoints)
 	}
 }
+
+func TestAMendKeepsTheOrderThatABorrowerReliesOn(t *testing.T) {
+	for _, ownCommits := range []int{0, 1} {
+		w, store := newWorld(t), folder(t.TempDir())
+		w.grow("main", "main", 1)
+		old := w.Record(full("main"))
+		a, b := w.client.Commit(pushtest.Files{"a": "1"}, old.Tip), w.client.Commit(pushtest.Files{"b": "2"}, old.Tip)
+		both := w.client.Commit(pushtest.Files{"b": "2"}, a, b)
+		w.Push(full("main"), a, w.client.Pack(a))
+		w.Push(full("main"), both, w.client.Pack(both))
+		w.backup(store)
+
+		step := refstore.Step{Key: old.Key, Expect: w.Record(full("main")).Version, Put: old.Encode()}
+		must(w.Refs.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{step}}))
+		w.forgetBackups()
+		w.Store = objectdb.NewStore(refdb.New(w.Refs, w.Index, w.catalog), w.Packs, w.Index, 1<<20)
+		w.Pusher = push.New(w.Store, push.Config{ScratchDir: t.TempDir()})
+		w.Push(full("main"), b, w.client.Pack(b))
+		w.Push(full("topic"), b, nil)
+		w.grow("topic", "topic", ownCommits)
+		w.Push(full("main"), both, w.client.Pack(both))
+		l := w.Record(full("main")).Line
+		w.lose(l.Name, l.Packs...)
+		if done := w.mend(store); done.Patches > 0 || !strings.Contains(fmt.Sprint(done.Lacking), "topic borrows them") {
+			t.Errorf("got %+v, and fsck says %+v", done, w.fsck().Failures)
+		}
+	}
+}

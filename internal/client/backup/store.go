@@ -60,7 +60,22 @@ type folder string
 
 func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
 
-func (f folder) Put(_ context.Context, name string, data []byte) error {
+// maxPuts bounds how often a file is written, if prunes keep taking it for what an interrupted write left (I7).
+const maxPuts = 16
+
+func (f folder) Put(_ context.Context, name string, data []byte) (err error) {
+	for range maxPuts {
+		if err = f.putOnce(name, data); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	return err
+}
+
+// rename is a seam for tests.
+var rename = os.Rename
+
+func (f folder) putOnce(name string, data []byte) error {
 	dir, base := filepath.Split(f.path(name))
 	if err := makeDir(filepath.Clean(dir)); err != nil {
 		return err
@@ -74,7 +89,7 @@ func (f folder) Put(_ context.Context, name string, data []byte) error {
 	if err := cmp.Or(err, temporary.Sync(), temporary.Close()); err != nil {
 		return err
 	}
-	return cmp.Or(os.Rename(temporary.Name(), f.path(name)), durable.Sync(dir))
+	return cmp.Or(rename(temporary.Name(), f.path(name)), durable.Sync(dir))
 }
 
 // makeDir is os.MkdirAll, made durable.

@@ -55,15 +55,19 @@ func (k *check) verifyRef(ctx context.Context, r *refdb.Record) error {
 		if !within(r.Line.Needs(), open.Needs()) {
 			return errReclaimed
 		}
-		scope, err := closedScope(ctx, open, r.Line.Needs(), nil)
-		if err != nil {
-			return err
-		}
-		if _, found, err := scope.FindRoot(ctx, r.Tip); err != nil || found {
-			return err
-		}
-		return fmt.Errorf("the tip %s is not on the ref's line or its bases", r.Tip)
+		return verifyTip(ctx, open, r)
 	})
+}
+
+func verifyTip(ctx context.Context, open *objectdb.Line, r *refdb.Record) error {
+	scope, err := closedScope(ctx, open, r.Line.Needs(), nil)
+	if err != nil {
+		return err
+	}
+	if _, found, err := scope.FindRoot(ctx, r.Tip); err != nil || found {
+		return err
+	}
+	return fmt.Errorf("the tip %s is not on the ref's line or its bases", r.Tip)
 }
 
 // verifyBases verifies a line's bases, and theirs. Ranks fall at each step, so no two wait for each other.

@@ -9,13 +9,15 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
 )
 
 // ErrUnfit means that some positions have not been shown to fit their line, and that no outage is the reason.
 var ErrUnfit = errors.New("they are not shown to fit")
 
-// Try verifies the positions after after, up to last, of a line that no record has yet. It verifies their covers too.
-func (c *Checker) Try(ctx context.Context, repo *cluster.Repo, l *line.Line, after, last line.Position) error {
+// Try verifies the positions after after, up to last, of a line that no record has yet. It verifies their covers too,
+// and if asked, the lines that borrow them.
+func (c *Checker) Try(ctx context.Context, repo *cluster.Repo, l *line.Line, after, last line.Position, borrowers bool) error {
 	k := c.begin(repo)
 	reader := k.objects.NewReader(repo)
 	open := reader.Open(l)
@@ -24,12 +26,50 @@ func (c *Checker) Try(ctx context.Context, repo *cluster.Repo, l *line.Line, aft
 	}
 	err := l.Intact(last)
 	if err == nil {
-		err = k.verifyPositions(ctx, reader, open, &after, last, verifyCovers)
+		err = k.verifyPositions(ctx, reader, open, new(after), last, verifyCovers)
+	}
+	if err == nil && borrowers && l.Shared() {
+		err = k.tryBorrowers(ctx, l, after, last)
 	}
 	if err == nil || isOutage(err) || ctx.Err() != nil {
 		return err
 	}
 	return fmt.Errorf("%w: %s", ErrUnfit, err.Error())
+}
+
+// tryBorrowers verifies each line that may rely on the order of some positions. One that rests on
+// another loss is passed over, since it can still be salvaged.
+func (k *check) tryBorrowers(ctx context.Context, trial *line.Line, after, last line.Position) error {
+	lender := trial.ID
+	for r, err := range k.objects.RefDB.Scan(ctx, k.repo.ID) {
+		if err != nil {
+			return err
+		}
+		hasHistory := r.Exists() || r.Kind == refdb.FormerLine
+		if !hasHistory || r.Line.ID == lender || r.Line.Needs().At(lender) <= after {
+			continue
+		}
+		reader := k.objects.NewReader(k.repo)
+		reader.Open(trial) // It then stands in for the record's line.
+		err := k.tryBorrower(ctx, reader, r, line.Mark{Line: lender, Position: last})
+		if err != nil && !objectdb.NoCopy(err) && !errors.Is(err, refdb.ErrNoLine) {
+			return fmt.Errorf("%s borrows them: %w", r.Ref(), err)
+		}
+	}
+	return nil
+}
+
+func (k *check) tryBorrower(ctx context.Context, reader *objectdb.Reader, r *refdb.Record, end line.Mark) error {
+	open, verified := reader.Open(r.Line), line.Position(0)
+	if open.Visible() > 0 {
+		if first, err := open.Root(ctx, 1); err != nil || first.Covers.Includes(end) { // Then any order will do.
+			return err
+		}
+	}
+	if err := k.verifyPositions(ctx, reader, open, &verified, open.Visible(), verifyCovers); err != nil || !r.Exists() {
+		return err
+	}
+	return verifyTip(ctx, open, r)
 }
 
 // verifyCovers fails unless a root reaches all that it covers and its parents do not.

@@ -246,7 +246,7 @@ func (s *Service) patchLine(ctx context.Context, repo *cluster.Repo, name line.N
 			}
 		}
 		if slice.Doubted || slice.Unproven {
-			if err := s.try(ctx, repo, r.Line, pending.Location(), after, last); err != nil {
+			if err := s.try(ctx, repo, r.Line, pending.Location(), Gap{after, last}, slice.Doubted); err != nil {
 				return err
 			}
 		}
@@ -269,12 +269,12 @@ func (s *Service) patchLine(ctx context.Context, repo *cluster.Repo, name line.N
 
 // try verifies a pack as if it filled some lost positions. The same commits may have had other needs and covers in a future
 // that was undone, and once they are in the line no mend can take them out.
-func (s *Service) try(ctx context.Context, repo *cluster.Repo, l *line.Line, with packstore.Location, after, last line.Position) error {
-	trial, _, ok := l.Refill(with, after, last)
+func (s *Service) try(ctx context.Context, repo *cluster.Repo, l *line.Line, with packstore.Location, gap Gap, doubted bool) error {
+	trial, _, ok := l.Refill(with, gap.After, gap.Last)
 	if !ok {
 		return refdb.ErrOutdated
 	}
-	return fsck.New(s.Store, nil, s.Catalog).Try(ctx, repo, trial, after, last)
+	return fsck.New(s.Store, nil, s.Catalog).Try(ctx, repo, trial, gap.After, gap.Last, doubted)
 }
 
 // compareRoots refuses a slice unless it agrees with the line at each end of each pack that has survived beside it.
