@@ -5,6 +5,7 @@
 **Cause.** Git is silent while its pre-push hook uploads, and the node took that for a stall.
 
 **Fix.** In that one wait the node sends SSH's keep-alives, and goes on while they are answered, for up to six hours.
+The first try still counted that wait against the push, and so hung up at the next read. Only the real case showed that.
 
 **Cost.** A key that may write can keep an idle session for that long.
 

@@ -41,13 +41,13 @@ func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, back
 	}
 	reader.channel = channel
 	defer closeChannel(channel, requests, hangUp)
-	reading := sshAllowance(hangUp)
+	in := &pacedReader{allowance: sshAllowance(hangUp), r: reader}
 	c := &session{
 		Gateway: s.gateway, who: identityOf(conn),
 		from: conn.RemoteAddr().String(), forwardedFor: backlog.client,
-		in:  bufio.NewReader(&pacedReader{allowance: reading, r: reader}),
+		in:  bufio.NewReader(in),
 		out: &pacedWriter{allowance: sshAllowance(hangUp), write: channel.Write},
-		vigil: vigil{setDeadline: reading.setDeadline, ping: func() error {
+		vigil: vigil{allowance: &in.allowance, ping: func() error {
 			_, err := channel.SendRequest("keepalive@openssh.com", true, nil) // Even a refusal is an answer.
 			return err
 		}},

@@ -9,8 +9,8 @@ import (
 
 // A vigil puts off a read's deadline for as long as the client answers SSH's keep-alives, up to the life of a pass for Git LFS.
 type vigil struct {
-	ping        func() error
-	setDeadline func(time.Time) error
+	*allowance
+	ping func() error
 }
 
 // start keeps the vigil until stop is called, which must be before the next read.
@@ -37,6 +37,7 @@ func (v vigil) start() (stop func()) {
 		defer mu.Unlock()
 		timer.Stop()
 		timer = nil
+		v.spent = 0                    // The wait must not count against the push that follows.
 		_ = v.setDeadline(time.Time{}) // One may have been set just as the read ended.
 	}
 }
