@@ -1,12 +1,16 @@
 package etcdgroup_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.uber.org/zap"
 	"golang.org/x/sys/unix"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
@@ -34,5 +38,25 @@ func TestAColdDatabaseIsNotReadAPageAtATime(t *testing.T) {
 	s.must(unix.Getrusage(unix.RUSAGE_THREAD, &after))
 	if waits := after.Majflt - before.Majflt; waits > rows*pagesEach/2 {
 		t.Errorf("it waited for the disk %d times, for %d pages", waits, rows*pagesEach)
+	}
+}
+
+func TestADatabaseInMemoryTakesNoMoreRoomWhenItIsOpenedAgain(t *testing.T) {
+	fd, err := unix.MemfdCreate("db", unix.MFD_CLOEXEC)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(fd)
+	blocksAfterRun := func() int64 {
+		db := backend.NewDefaultBackend(zap.NewNop(), fmt.Sprint("/proc/self/fd/", fd))
+		schema.CreateMetaBucket(db.BatchTx())
+		var stat unix.Stat_t
+		if err := errors.Join(db.Close(), unix.Fstat(fd, &stat)); err != nil {
+			t.Fatal(err)
+		}
+		return stat.Blocks
+	}
+	if first, second := blocksAfterRun(), blocksAfterRun(); second > 2*first {
+		t.Errorf("it took %d blocks, and then %d", first, second)
 	}
 }

@@ -18,6 +18,7 @@ package etcdgroup
 //	internals_idle.go       loops that serve nothing here
 //	internals_join.go       joining without asking every member
 //	internals_start.go      a start that fails
+//	internals_map_linux.go  how a database is mapped
 
 import (
 	"fmt"

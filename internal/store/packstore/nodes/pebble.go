@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 	o := &pebble.Options{
 		FormatMajorVersion:          pebble.FormatValueSeparation,
+		FS:                          unallocatedFS{vfs.Default},
 		Merger:                      merger,
 		Logger:                      pebbleLog{},
 		EventListener:               &pebble.EventListener{DataCorruption: d.noteCorruption},
@@ -37,6 +39,29 @@ func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return o
 }
+
+// unallocatedFS has files take room only as they are written. Pebble would allocate 9 MiB for each log that it begins, and it
+// begins several after a start, which on a full disk would take the room that the node's members need.
+type unallocatedFS struct{ vfs.FS }
+
+func (fs unallocatedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return unallocated(fs.FS.Create(name, category))
+}
+
+func (fs unallocatedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return unallocated(fs.FS.ReuseForWrite(old, name, category))
+}
+
+type unallocatedFile struct{ vfs.File }
+
+func unallocated(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return unallocatedFile{file}, nil
+}
+
+func (unallocatedFile) Preallocate(int64, int64) error { return nil }
 
 type pebbleLog struct{}
 
