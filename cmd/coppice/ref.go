@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -82,9 +83,18 @@ func refLogCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "log REPO REF", Short: "Show who moved a ref, when and from what", Args: cobra.ExactArgs(2)}
 	limit := cmd.Flags().Int("limit", 100, "show at most this many updates")
 	before := cmd.Flags().String("before", "", "show only updates before a `time` such as 2027-01-31T12:00:00Z")
+	var lostBefore time.Time
+	cmd.PostRunE = func(*cobra.Command, []string) error {
+		if lostBefore.IsZero() {
+			return nil
+		}
+		return fmt.Errorf("a part of the log was lost, so updates from before %s may be missing", timeOr(lostBefore, ""))
+	}
 	return printing(cmd, func(args []string) (api.Log, error) {
 		query := url.Values{"limit": {strconv.Itoa(*limit)}, "before": {*before}}
-		return call[api.Log](cmd, http.MethodGet, refPath(args[0], "/log", args[1])+"?"+query.Encode(), nil)
+		log, err := call[api.Log](cmd, http.MethodGet, refPath(args[0], "/log", args[1])+"?"+query.Encode(), nil)
+		lostBefore = log.LostBefore
+		return log, err
 	}, func(w io.Writer, log api.Log) {
 		fmt.Fprintln(w, "TIME\tACTION\tFROM\tTO\tBY")
 		for _, e := range log.Entries {
@@ -98,9 +108,6 @@ func refLogCommand() *cobra.Command {
 				action = "force"
 			}
 			fmt.Fprintf(w, "%s\t%s\t%v\t%v\t%s\n", timeOr(e.Time, ""), action, e.Old, e.New, e.Pusher)
-		}
-		if !log.LostBefore.IsZero() {
-			fmt.Fprintf(cmd.ErrOrStderr(), "A part of the log was lost, so updates from before %s may be missing.\n", timeOr(log.LostBefore, ""))
 		}
 	})
 }

@@ -65,6 +65,7 @@ func inTightWorld(t *testing.T, test func(t *testing.T, w *tightWorld)) {
 		for ref := range w.tips {
 			w.Check(w.client, ref)
 		}
+		w.expectSound()
 	})
 }
 

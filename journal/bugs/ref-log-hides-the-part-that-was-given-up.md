@@ -11,3 +11,5 @@
 **Test.** `TestALostPackOfTheLogIsGivenUpOnlyIfNoMemberMayHaveIt`, `TestARestoredLogShowsWhatWasGivenUp`.
 
 **Cost.** The note is shown for every ref of the slot, and after a restore for every ref, until the retention passes it.
+
+**Second reading.** The command at first only warned. It now prints what is left, and fails. The API still answers 200, with `lost_before`, and that remains open.

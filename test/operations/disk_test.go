@@ -106,7 +106,9 @@ func TestAPushThatIsLargerThanADiskLeavesItsNodeInItsGroups(t *testing.T) {
 	s.awaitStatus("word of the disk", func(status catalog.Status) bool {
 		return strings.Contains(strings.Join(status.Advice, " "), "The disk of "+small.Name+" is nearly full") && !healthy(status)
 	})
-	s.must(exec.Command("mount", "-o", "remount,size=500m", small.Dir).Run())
+	s.coppice("settings", "set", "grace", "10s")
+	_, err = git("push", s.GitURL(0, "me", devcluster.Repo), ":refs/heads/large")
+	s.must(err)
 	s.awaitStatus("health", healthy)
 	// Repair may say that the large pack finds no room here, but the node must never have called itself full.
 	if log, _ := os.ReadFile(filepath.Join(s.Dir(), "..", small.Name+".log")); len(log) == 0 ||

@@ -1,0 +1,14 @@
+# What the fixes since 065f5527 cost
+
+The fixes add a read of each new pack by the indexer, a lock for each charge of memory, and a signature for each landed copy. So `scripts/bench latency` and `peak`
+ran in turn on 065f5527 and on 6853b53c, three times each, with three nodes on one otherwise idle virtual machine of 32 cores. No answer was wrong.
+
+| | 065f5527 | 6853b53c |
+|---|---|---|
+| `peak`: pushes a second | 3,471; 3,169; 3,604 | 3,494; 3,462; 2,605 |
+| `peak`: the server's CPU for a push, in ms | 3.49; 3.28; 3.46 | 3.52; 3.73; 3.21 |
+| `latency`: median, in ms | 769; 20; 247 | 176; 18; 231 |
+| `latency`: pushes that missed | 6,160; 0; 778 | 2,114; 0; 0 |
+
+The medians of `peak` differ by under 2%, and the runs of one commit by far more. That machine barely bears the 3,000 pushes a second of `latency` on either commit,
+so those rows compare nothing. Twelve nodes have not been timed, nor have the later fixes to listings and webhooks.
