@@ -36,6 +36,8 @@ type FetchRequest struct {
 	DeepenRelative bool
 	DeepenSince    int64
 	DeepenNot      []string
+	// SinceEpoch says that DeepenSince was given, and is zero.
+	SinceEpoch bool
 
 	// Filter is such as "blob:none", and empty if absent.
 	Filter string
@@ -50,8 +52,11 @@ type FetchRequest struct {
 
 // Deepens reports whether the request asks for a new shallow boundary.
 func (f *FetchRequest) Deepens() bool {
-	return f.Depth > 0 || f.DeepenSince != 0 || len(f.DeepenNot) > 0
+	return f.Depth > 0 || f.HasSince() || len(f.DeepenNot) > 0
 }
+
+// HasSince reports whether the request gives DeepenSince.
+func (f *FetchRequest) HasSince() bool { return f.DeepenSince != 0 || f.SinceEpoch }
 
 // Fetch reads the arguments of the command "fetch".
 func (c *Command) Fetch() (*FetchRequest, error) {
@@ -80,6 +85,7 @@ func (f *FetchRequest) addArgument(line []byte) (err error) {
 		if f.DeepenSince, err = strconv.ParseInt(string(value), 10, 64); err != nil {
 			return malformed("%.20q is not a time", value)
 		}
+		f.SinceEpoch = f.DeepenSince == 0
 	case "deepen-not":
 		if len(f.DeepenNot) == maxExclusions {
 			return malformed("the fetch excludes too many refs; give --shallow-exclude at most %d", maxExclusions)
@@ -131,7 +137,7 @@ func (f *FetchRequest) Write(w *Writer) {
 	if f.Depth > 0 {
 		w.Line("deepen ", strconv.Itoa(f.Depth))
 	}
-	if f.DeepenSince != 0 {
+	if f.HasSince() {
 		w.Line("deepen-since ", strconv.FormatInt(f.DeepenSince, 10))
 	}
 	for _, name := range f.DeepenNot {

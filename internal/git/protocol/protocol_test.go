@@ -190,3 +190,13 @@ func TestAPrefixThatNoRefCanHaveIsCutShort(t *testing.T) {
 		t.Errorf("%d bytes of it are kept", bytes)
 	}
 }
+
+func TestAFetchSinceTheEpochDeepens(t *testing.T) {
+	sent := &FetchRequest{Wants: someIDs}
+	if err := sent.addArgument([]byte("deepen-since 0")); err != nil {
+		t.Fatal(err)
+	}
+	if f, err := readFetch(decode(encode(t, sent.Write))); err != nil || !f.Deepens() {
+		t.Errorf("it is read as %+v, %v", f, err)
+	}
+}

@@ -54,7 +54,7 @@ func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
 		b.before.add(id)
 	}
 	args := s.Args
-	deepensOtherwise := args.DeepenSince != 0 || len(args.DeepenNot) > 0
+	deepensOtherwise := args.HasSince() || len(args.DeepenNot) > 0
 	switch {
 	case !args.Deepens():
 		return b, nil
