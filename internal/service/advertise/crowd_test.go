@@ -370,3 +370,22 @@ func TestAHeadcountForgetsTheRefsThatHaveSinceBeenUnlisted(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdIsUnlistedAfterItsRepositoryIsRenamed(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		w.wantFetch(v, alice, []string{branches}, "main")
+		state, renamed := *w.state, *w.Repo
+		renamed.Name = "renamed"
+		state.Repos = map[string]*cluster.Repo{renamed.Name: &renamed}
+		w.mu.Lock()
+		w.state, alice.Repo = &state, &renamed
+		w.mu.Unlock()
+		for i := range 30 {
+			w.create(fmt.Sprint(branches, "agents/", i))
+		}
+		w.forFetch(v, alice, branches)
+		time.Sleep(time.Minute)
+		w.wantFetch(v, alice, []string{branches}, "main")
+	})
+}

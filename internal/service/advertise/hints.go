@@ -194,11 +194,7 @@ func (v *Lister) NotePushed(ctx context.Context, c Caller, updates []protocol.Up
 
 // unhint spares the caller's next pushes a call to the shard of a ref that is gone. It waits for nothing.
 func (v *Lister) unhint(ctx context.Context, b *notebook, ref string) {
-	gone := removals(slices.DeleteFunc(slices.Collect(b.cached(generationTTL).hints), func(e index.Entry) bool { return e.Member != ref }))
-	for i := range gone {
-		gone[i].Consistency = index.Async
-	}
-	_ = v.index.Put(ctx, gone...) // The hints would go anyway, after absentTTL.
+	v.discard(ctx, slices.DeleteFunc(slices.Collect(b.cached(generationTTL).hints), func(e index.Entry) bool { return e.Member != ref }))
 }
 
 // saving is a write of notes that has begun. The zero saving has nothing to write.
@@ -225,11 +221,10 @@ func (v *Lister) save(c Caller, b *notebook, entries ...index.Entry) saving {
 	return saving{entries, done}
 }
 
-// saveFetched begins to hint those of some fetched refs that are not known to be hinted.
+// saveFetched begins to hint some fetched refs. One that is hinted already is written too, since the stamps decide which hints count.
 func (v *Lister) saveFetched(c Caller, refs ...string) saving {
-	b, now := v.notebookOf(c), clock.Now()
-	refs = slices.DeleteFunc(refs, func(ref string) bool { return b.has(ownFetched, index.Entry{Member: ref, Stamp: now}, baseHints/2) })
-	return v.save(c, b, b.hints(c, ownFetched, refs, nil, now)...)
+	b := v.notebookOf(c)
+	return v.save(c, b, b.hints(c, ownFetched, refs, nil, clock.Now())...)
 }
 
 // guessFetched begins to hint the ref that a fetch most likely means, so that the write overlaps the read of its tip. That

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
@@ -177,5 +178,54 @@ func TestCopiesOfNotesAreBoundedInBytes(t *testing.T) {
 		if bytes := len(slices.Collect(v.copies.books.Values)) * len(strings.Join(refs, "")); bytes > 2*maxGenerationBytes {
 			t.Errorf("the copies have %d MiB of names", bytes>>20)
 		}
+	})
+}
+
+func TestAPushIsShownItsOwnRefsWhileTheIndexIsAway(t *testing.T) {
+	for _, others := range []int{2, 30} {
+		inWorld(t, others, func(w *world) {
+			w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: branches}) })
+			v, alice := w.gateway(), w.user("alice")
+			w.createAs(alice, "mine", 1)
+			v.index = deadIndex{w.Index}
+			w.wantPush(v, alice, "main", "mine/0")
+		})
+	}
+}
+
+func TestAPushThatOutlastsACutHasItsHints(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		w.wantFetch(w.gateway(), alice, byName("others/1"), "others/1")
+		v.index = cutOffIndex{w.Index, time.Now().Add(trip)}
+		w.wantPush(v, alice, "main", "others/1")
+	})
+}
+
+func TestARefThatIsNamedAgainIsTheLatest(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		for _, i := range []int{1, 2, 3, 4, 5, 6, 7, 8, 1, 9, 10, 11, 12, 13, 14, 15, 16, 17} {
+			name := fmt.Sprint("others/", i)
+			w.wantFetch(v, alice, byName(name), name)
+			time.Sleep(time.Millisecond)
+		}
+		if got, err := w.forFetch(w.gateway(), alice, branches); !slices.Contains(got, "others/1") || slices.Contains(got, "others/2") {
+			t.Errorf("the listing is %v, %v", got, err)
+		}
+	})
+}
+
+func TestNodesAgreeOnANamedRefThatIsMadeAgain(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		const ref = "refs/heads/others/1"
+		v, alice := w.gateway(), w.user("alice")
+		w.wantFetch(v, alice, byName("others/1"), "others/1")
+		w.Push(ref, object.ID{}, nil)
+		time.Sleep(2 * absentTTL)
+		w.wantPush(v, alice, "main")
+		w.create(ref)
+		elsewhere, _ := w.forFetch(w.gateway(), alice, branches)
+		w.wantFetch(v, alice, []string{branches}, elsewhere...)
 	})
 }

@@ -44,7 +44,7 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (
 	if err != nil {
 		return shown{}, err
 	}
-	seen.book.discard(spent(known, dropped, tips))
+	seen.discard(ctx, spent(known, dropped, tips))
 
 	twins, err := v.listedTwins(ctx, s, seen.caller.Scope)
 	if err != nil {

@@ -128,9 +128,9 @@ type repoState struct {
 	samples, denseSamples memo[haveSamples]
 }
 
-// governs reports whether the state was made for a repository's present policy.
+// governs reports whether the state was made for a repository's present name and policy.
 func (s *repoState) governs(repo *cluster.Repo) bool {
-	return s.ID == repo.ID && s.Trunk == repo.Trunk && s.Listing.Equal(&repo.Listing)
+	return s.ID == repo.ID && s.Name == repo.Name && s.Trunk == repo.Trunk && s.Listing.Equal(&repo.Listing)
 }
 
 // stateOf goes by the latest policy, so that a request which began under an earlier one cannot bring that back.

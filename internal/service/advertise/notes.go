@@ -67,7 +67,7 @@ type notebook struct {
 	sets     [noteSets][]index.Entry
 	readAt   time.Time
 	hotUntil time.Time
-	// pending goes out with the next write.
+	// pending has a hot caller's writes that are put off.
 	pending  []index.Entry
 	flushing bool
 	// countedBytes is how much of the copy has been added to generationBytes.
@@ -226,14 +226,17 @@ func (v *Lister) flushSoon(b *notebook) {
 	})
 }
 
-// discard has the caller's next write remove some notes.
-func (b *notebook) discard(entries []index.Entry) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if len(entries) > 0 && !b.flushing {
-		b.pending = removals(entries)
-		b.count()
+// discard removes some notes from the index, and waits for nothing. A removal that this node kept back would make its listings
+// differ from the others'.
+func (v *Lister) discard(ctx context.Context, entries []index.Entry) {
+	gone := removals(entries)
+	if len(gone) == 0 {
+		return
 	}
+	for i := range gone {
+		gone[i].Consistency = index.Async
+	}
+	_ = v.index.Put(ctx, gone...) // The next advertisement tries again.
 }
 
 // removals are stamped just after what they remove, so that they lose to any later use of the ref.

@@ -59,8 +59,13 @@ func (v *Lister) ownedIfUp(ctx context.Context, c Caller, within *refstore.Inter
 	return v.owned(ctx, c, within)
 }
 
-// markedRefs returns the refs that the caller's marks hint.
+// markedRefs returns the refs that the caller's marks hint. Notes that are partial may lack any hint or mark, so they hint
+// all of the caller's own refs.
 func (v *Lister) markedRefs(ctx context.Context, c Caller, s *repoState, n notes) (refs []string) {
+	if n.partial && !n.hot {
+		tips, _ := v.ownedIfUp(ctx, c, everyRef) // as below
+		return refsOf(tips)
+	}
 	add := func(m mark, within *refstore.Intervals) {
 		if !n.hot && n.marked(m, m.ttl) {
 			tips, _ := v.ownedIfUp(ctx, c, within) // No request fails for a hint.

@@ -54,6 +54,11 @@ func (v *Lister) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 				got, err = v.show(ctx, s, seen)
 			}
 		}
+		if err == nil && seen.partial {
+			// This node may have been cut off until the shards answered. If the index is away still, the owners stand in for the hints.
+			seen = &pushNotes{lister: v, caller: c, book: seen.book}
+			got, err = v.show(ctx, s, seen)
+		}
 		if err != nil {
 			return PushListing{}, err
 		}

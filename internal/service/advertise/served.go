@@ -206,6 +206,13 @@ func (r *pushNotes) read(ctx context.Context, limit int) notes {
 	return r.notes
 }
 
+// discard removes some spent hints, unless the caller is hot: each of its requests would send the same removals.
+func (r *pushNotes) discard(ctx context.Context, spent []index.Entry) {
+	if !r.hot {
+		r.lister.discard(ctx, spent)
+	}
+}
+
 // hasCloned reports whether trunk has been cloned under the caller's name, by any credential.
 func (n notes) hasCloned() bool {
 	return slices.ContainsFunc(n.sets[namedServed], func(e index.Entry) bool { return strings.Contains(e.Member, cloneCell) })

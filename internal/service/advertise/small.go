@@ -56,7 +56,7 @@ func (v *Lister) showSmall(ctx context.Context, s *repoState, seen *pushNotes) (
 		return !found
 	}
 	if !partial {
-		seen.book.discard(known.gone(missing))
+		seen.discard(ctx, known.gone(missing))
 		return got, nil
 	}
 	expected := append(hinted, slices.DeleteFunc(refsOf(s.lastSmall()), s.unlisted.Contains)...)
