@@ -25,7 +25,7 @@ func (s *session) deepen(ctx context.Context, b *boundary, wants []objectdb.Root
 	if err != nil {
 		return err
 	}
-	return b.spareHistory(ctx, wants)
+	return b.spareHistory(ctx, wants, live.assumed)
 }
 
 // spareHistory takes out of the new boundary the commits that lie between the wants and the old one. Past a merge, one
@@ -34,9 +34,14 @@ func (s *session) deepen(ctx context.Context, b *boundary, wants []objectdb.Root
 //	a - B - c ------- merge      B and D are the boundary. One step back from D is c, which must not join it.
 //	         \       /
 //	          D --- e
-func (b *boundary) spareHistory(ctx context.Context, level []objectdb.Root) error {
-	ahead, err := b.edgesAhead(ctx)
-	if len(ahead) == 0 || err != nil {
+//
+// It also takes out those that the wants reach, if they lie behind a commit that a ref was only assumed to reach.
+func (b *boundary) spareHistory(ctx context.Context, level, assumed []objectdb.Root) error {
+	doubtful, err := b.edgesAhead(ctx)
+	if err == nil && len(assumed) > 0 {
+		err = b.addEdgesBehind(ctx, assumed, doubtful)
+	}
+	if len(doubtful) == 0 || err != nil {
 		return err
 	}
 	inside := set{}
@@ -57,7 +62,20 @@ func (b *boundary) spareHistory(ctx context.Context, level []objectdb.Root) erro
 		}
 		level = next
 	}
-	b.added = slices.DeleteFunc(b.added, func(root objectdb.Root) bool { return inside.has(root.ID) && ahead.has(root.ID) })
+	b.added = slices.DeleteFunc(b.added, func(root objectdb.Root) bool { return inside.has(root.ID) && doubtful.has(root.ID) })
+	return nil
+}
+
+// addEdgesBehind adds to a set the commits of the new boundary that some others reach.
+func (b *boundary) addEdgesBehind(ctx context.Context, commits []objectdb.Root, edges set) error {
+	history := newAncestry(commits, nil)
+	for _, edge := range b.added {
+		if behind, err := history.reaches(ctx, edge); err != nil {
+			return err
+		} else if behind {
+			edges.add(edge.ID)
+		}
+	}
 	return nil
 }
 
@@ -89,6 +107,8 @@ type liveness struct {
 	wanted, live *ancestry
 	// crowded says that there are too many refs to ask.
 	crowded bool
+	// assumed are the commits that counted as reached only for that reason.
+	assumed []objectdb.Root
 }
 
 func (l *liveness) mayReach(ctx context.Context, root objectdb.Root) (bool, error) {
@@ -112,6 +132,7 @@ func (l *liveness) mayReach(ctx context.Context, root objectdb.Root) (bool, erro
 		}
 	}
 	if l.crowded {
+		l.assumed = append(l.assumed, root)
 		return true, nil
 	}
 	return l.live.reaches(ctx, root)

@@ -390,6 +390,24 @@ func TestDeepeningLeavesTheBoundaryOfADeletedBranch(t *testing.T) {
 	}
 }
 
+func TestDeepeningAmongACrowdCutsNoHistoryBehindADeletedBranch(t *testing.T) {
+	w := newWorld(t, 0)
+	commits := w.longTrunk(3)
+	w.crowd()
+	tip := w.commit(topic, pushtest.Files{"mine": "1"}, commits[3])
+	w.share(topic)
+	c := w.newClone()
+	c.fetchRefs(trunk)
+	c.fetch(protocol.FetchRequest{Wants: []object.ID{tip}, Depth: 1})
+	w.push(topic, object.ID{})
+	c.fetch(protocol.FetchRequest{Wants: commits[3:], Depth: 2, DeepenRelative: true})
+	for i, commit := range commits {
+		if c.shallow[commit] {
+			t.Errorf("trunk now ends at its commit %d", i)
+		}
+	}
+}
+
 // orphanedStack is a branch that was stacked on one that is gone, and a shallow clone of it.
 type orphanedStack struct {
 	ref string
