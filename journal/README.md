@@ -48,6 +48,8 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [wide-folders](wide-folders.md): Landing in a folder of 50,000 entries.
 - [checked-queue](checked-queue.md): Each change alone, then a chain of batches; what a durable queue stores.
 - [queue-budgets](queue-budgets.md): A budget for each change, so that one cannot hold up the rest.
+- [queue-head](queue-head.md): Ordering landings against what forbids them.
+- [queue-rounds](queue-rounds.md): What a round of a checked queue may conclude.
 
 ## Listings
 
@@ -86,6 +88,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [other-engines](other-engines.md): Two other storage engines, and why etcd stays.
 - [raft-over-pebble](raft-over-pebble.md): Whether the collector's marking is a reason to replace etcd.
 - [spreading-leaders](spreading-leaders.md): A shard for each machine.
+- [gaps-in-the-log](gaps-in-the-log.md): Entries whose packs a member may have lost.
 
 ## Pack storage
 
@@ -109,6 +112,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [repair-loop](repair-loop.md): Why repair has a loop of its own.
 - [mending](mending.md): Mending a lost pack from a backup or a clone, and why positions are no longer renumbered.
 - [fsck-waits](fsck-waits.md): What made `fsck` slow.
+- [what-is-live](what-is-live.md): Telling live data from the rest of a disk.
 
 ## The cluster
 
@@ -144,6 +148,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [secret-rotation](secret-rotation.md): Replacing the cluster's secret, and keeping the keys that must outlast it.
 - [proxies](proxies.md): Whose word to take for a client and a path, and what nginx may send again.
 - [operating-details](operating-details.md): Rare cases of quotas, configuration and repair.
+- [vouching-for-backups](vouching-for-backups.md): Which slices a backup may build on.
 
 ## Overload and attacks
 
@@ -170,6 +175,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [collector](collector.md): How much room the garbage collector gets.
 - [key-index](key-index.md): An index of keys without pointers, in place of etcd's.
 - [scaling-out](scaling-out.md): What limits a large cluster.
+- [cost-of-fixes](cost-of-fixes.md): What the fixes since 065f5527 cost.
 
 ## Testing
 

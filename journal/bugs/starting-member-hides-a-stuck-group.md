@@ -10,3 +10,6 @@ reasoned from the code, since the run left no trace.
 **Fix.** Only a leader shows that a group runs. The commands look again until there is one, or the group is stuck. After 15 s they say that they could not tell.
 
 **Test.** `TestAMemberThatIsStartingIsNoSignThatItsGroupRuns`.
+
+**A wrong guess.** The test failed once more with that fix, just after two of three members had stopped. A member that was elected as they went would claim to lead for a moment.
+So a leader now counts only with a running majority, or once it has outlasted the wait: `TestALeaderThatHasJustLostItsMajorityIsNoSignThatItsGroupRuns`.

@@ -3,6 +3,7 @@ package etcdgroup
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -16,15 +17,27 @@ const settleProbes = 15
 var ErrUnsettled = errors.New("the group has no leader, but some members are still starting; nothing was changed, " +
 	"so see `coppice status`, and try again")
 
-// settle looks at a group until it has a leader or is stuck. The members of a stuck group start over now and then, and
-// while one does, no one can tell.
+// settle looks at a group until it runs or is stuck. No one can tell while a member starts over, or while a leader has yet
+// to notice that its majority is gone.
 func settle(ctx context.Context, look func() Reports) (Reports, error) {
 	for began := time.Now(); ; {
-		if reports := look(); reports.Leader() != "" || reports.Stuck() {
+		reports := look()
+		if reports.runs() || reports.Stuck() {
 			return reports, nil
 		}
-		if time.Since(began) > settleProbes*timeouts.Probe || !wait.For(ctx, minRejoinPause) {
+		if time.Since(began) <= settleProbes*timeouts.Probe && wait.For(ctx, minRejoinPause) {
+			continue
+		}
+		if reports.Leader() == "" {
 			return nil, ErrUnsettled
 		}
+		return reports, nil // It would have stepped down by now, so it reaches members that this node does not.
 	}
+}
+
+// runs reports whether the group has a leader, and a running majority.
+func (s Reports) runs() bool {
+	voters := s[s.Leader()].Members.Voters()
+	quorum := voters.quorum()
+	return len(slices.DeleteFunc(voters, func(voter MemberInfo) bool { return !s[voter.Addr].running() })) >= quorum
 }

@@ -23,3 +23,17 @@ func TestAMemberThatIsStartingIsNoSignThatItsGroupRuns(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaderThatHasJustLostItsMajorityIsNoSignThatItsGroupRuns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, lone := time.Now(), Report{Phase: Serving}
+		lone.Members = Members{{ID: 1, Addr: "a"}, {ID: 2, Addr: "b"}, {ID: 3, Addr: "c"}}
+		reports, err := settle(t.Context(), func() Reports {
+			lone.Leads = time.Since(began) < time.Second
+			return Reports{"a": lone}
+		})
+		if err != nil || !reports.Stuck() {
+			t.Errorf("it settled on %v, %v", reports, err)
+		}
+	})
+}
