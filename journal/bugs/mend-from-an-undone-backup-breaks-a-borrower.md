@@ -6,8 +6,8 @@
 
 **Cause.** A doubted slice was verified only against its own line.
 
-**Fix.** It is verified against each borrower too, unless that covers all of it.
+**Fix.** It is verified against each borrower too, unless that covers all of it. A tip must also reach all that its record says it covers.
 
-**Test.** `TestAMendKeepsTheOrderThatABorrowerReliesOn`.
+**Test.** `TestAMendKeepsTheOrderThatABorrowerReliesOn`, `TestAMendPutsNoCommitsInAnOrderThatABorrowerDoesNotHave`.
 
 **Cost.** A pass through the refs for each doubted slice of a shared line. Among millions of refs, a small slice's minute may not be enough, and the mend then fails.

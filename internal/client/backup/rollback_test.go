@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -37,17 +38,22 @@ func withFuture(t *testing.T) (_ *world, relive func()) {
 	}
 	live()
 	return w, func() {
-		for _, step := range []refstore.Step{
-			{Key: old.Key, Expect: w.Record(full("topic")).Version, Put: old.Encode()},
-			{Key: w.Record(full("side")).Key, Expect: w.Record(full("side")).Version, Delete: true},
-		} {
-			must(w.Refs.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{step}}))
-		}
-		w.forgetBackups()
-		w.Store = objectdb.NewStore(refdb.New(w.Refs, w.Index, w.catalog), w.Packs, w.Index, 1<<20)
-		w.Pusher = push.New(w.Store, push.Config{ScratchDir: t.TempDir()})
+		w.rollBack(
+			refstore.Step{Key: old.Key, Expect: w.Record(full("topic")).Version, Put: old.Encode()},
+			refstore.Step{Key: w.Record(full("side")).Key, Expect: w.Record(full("side")).Version, Delete: true},
+		)
 		live()
 	}
+}
+
+// rollBack puts some records back, as a snapshot of the disks from before any backup would.
+func (w *world) rollBack(steps ...refstore.Step) {
+	for _, step := range steps {
+		must(w.Refs.Swap(w.t.Context(), refstore.Txn{Steps: []refstore.Step{step}}))
+	}
+	w.forgetBackups()
+	w.Store = objectdb.NewStore(refdb.New(w.Refs, w.Index, w.catalog), w.Packs, w.Index, 1<<20)
+	w.Pusher = push.New(w.Store, push.Config{ScratchDir: w.t.TempDir()})
 }
 
 // spoil makes the latest backup one that release 065f5527 might have built on an undone future.
@@ -158,5 +164,42 @@ func TestAMendKeepsTheOrderThatABorrowerReliesOn(t *testing.T) {
 		if done := w.mend(store); done.Patches > 0 || !strings.Contains(fmt.Sprint(done.Lacking), "topic borrows them") {
 			t.Errorf("got %+v, and fsck says %+v", done, w.fsck().Failures)
 		}
+	}
+}
+
+// Trunk has b, a and their merge, and then merges c, a child of b. In the undone future it had a before b.
+func TestAMendPutsNoCommitsInAnOrderThatABorrowerDoesNotHave(t *testing.T) {
+	for _, borrower := range []string{"ItsParentMoves", "ItsTipMoves", "WhatItsRootCoversMoves", "WhatItsTipCoversMoves"} {
+		t.Run(borrower, func(t *testing.T) {
+			w, store := newWorld(t), folder(t.TempDir())
+			w.grow("main", "main", 1)
+			old := w.Record(full("main"))
+			a, b := w.client.Commit(pushtest.Files{"a": "1"}, old.Tip), w.client.Commit(pushtest.Files{"b": "2"}, old.Tip)
+			c := w.client.Commit(pushtest.Files{"c": "3"}, b)
+			both := w.client.Commit(pushtest.Files{"both": "4"}, a, b)
+			all := w.client.Commit(pushtest.Files{"all": "5"}, both, c)
+			live := func(first object.ID) {
+				for _, tip := range []object.ID{first, both, all} {
+					w.Push(full("main"), tip, w.client.Pack(tip, w.tip("main")))
+				}
+			}
+			live(a)
+			w.backup(store)
+			w.rollBack(refstore.Step{Key: old.Key, Expect: w.Record(full("main")).Version, Put: old.Encode()})
+			live(b)
+			tip := map[string]object.ID{
+				"ItsParentMoves": w.client.Commit(pushtest.Files{"t": "6"}, b), "ItsTipMoves": b,
+				"WhatItsRootCoversMoves": w.client.Commit(pushtest.Files{"t": "7"}, c), "WhatItsTipCoversMoves": c,
+			}[borrower]
+			w.Push(full("topic"), tip, w.client.Pack(tip, all))
+			l := w.Record(full("main")).Line
+			w.lose(l.Name, l.Packs...)
+			if done := w.mend(store); !strings.Contains(fmt.Sprint(done.Lacking), full("topic")) {
+				t.Errorf("got %+v", done)
+			}
+			if w.Record(full("main")).Line.FirstLost() == nil {
+				t.Errorf("the gap was filled, and fsck says %+v", w.fsck().Failures)
+			}
+		})
 	}
 }

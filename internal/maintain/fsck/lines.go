@@ -55,19 +55,21 @@ func (k *check) verifyRef(ctx context.Context, r *refdb.Record) error {
 		if !within(r.Line.Needs(), open.Needs()) {
 			return errReclaimed
 		}
-		return verifyTip(ctx, open, r)
+		_, err := findTip(ctx, open, r)
+		return err
 	})
 }
 
-func verifyTip(ctx context.Context, open *objectdb.Line, r *refdb.Record) error {
+func findTip(ctx context.Context, open *objectdb.Line, r *refdb.Record) (objectdb.Root, error) {
 	scope, err := closedScope(ctx, open, r.Line.Needs(), nil)
 	if err != nil {
-		return err
+		return objectdb.Root{}, err
 	}
-	if _, found, err := scope.FindRoot(ctx, r.Tip); err != nil || found {
-		return err
+	tip, found, err := scope.FindRoot(ctx, r.Tip)
+	if err == nil && !found {
+		err = fmt.Errorf("the tip %s is not on the ref's line or its bases", r.Tip)
 	}
-	return fmt.Errorf("the tip %s is not on the ref's line or its bases", r.Tip)
+	return tip, err
 }
 
 // verifyBases verifies a line's bases, and theirs. Ranks fall at each step, so no two wait for each other.

@@ -69,7 +69,32 @@ func (k *check) tryBorrower(ctx context.Context, reader *objectdb.Reader, r *ref
 	if err := k.verifyPositions(ctx, reader, open, &verified, open.Visible(), verifyCovers); err != nil || !r.Exists() {
 		return err
 	}
-	return verifyTip(ctx, open, r)
+	tip, err := findTip(ctx, open, r)
+	if err != nil {
+		return err
+	}
+	base, _ := r.Line.Base(end.Line)
+	return verifyCovered(ctx, reader, tip, base)
+}
+
+// verifyCovered fails unless a tip reaches all that its record says it covers of a base.
+func verifyCovered(ctx context.Context, reader *objectdb.Reader, tip objectdb.Root, base line.Base) error {
+	lender, err := reader.OpenBase(ctx, base)
+	if err != nil {
+		return err
+	}
+	for at := tip.Covers.At(base.ID) + 1; at <= base.Covered; at++ {
+		covered, err := lender.Root(ctx, at)
+		if err != nil {
+			return err
+		}
+		if reaches, err := tip.Reaches(ctx, covered); err != nil {
+			return err
+		} else if !reaches {
+			return fmt.Errorf("the tip %s covers %s, and does not reach it", tip.ID, covered.ID)
+		}
+	}
+	return nil
 }
 
 // verifyCovers fails unless a root reaches all that it covers and its parents do not.
