@@ -139,7 +139,11 @@ func (v *branchView) dropIfBringsBack(ctx context.Context, c *checks.Change, lef
 	if err != nil {
 		return err
 	}
-	for _, id := range c.Commits {
+	brought, err := v.broughtBy(ctx, c)
+	if err != nil {
+		return err
+	}
+	for _, id := range brought {
 		if had, err := before.find(ctx, id, nil); err != nil {
 			return err
 		} else if had == nil {
@@ -153,4 +157,27 @@ func (v *branchView) dropIfBringsBack(ctx context.Context, c *checks.Change, lef
 		}
 	}
 	return nil
+}
+
+// broughtBy returns the commits of a change, and those that they stand for.
+func (v *branchView) broughtBy(ctx context.Context, c *checks.Change) (ids []object.ID, _ error) {
+	record, err := v.reader.RefDB.Read(ctx, v.reader.Repo.ID, c.Ref)
+	if err != nil {
+		return nil, err
+	}
+	if !record.Exists() {
+		return nil, refdb.ErrNoLine
+	}
+	kept, err := v.lander.openBatchAt(ctx, v.reader, record)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range c.Commits {
+		root, _, err := kept.stored.FindRoot(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(append(ids, id), root.Landed...)
+	}
+	return ids, nil
 }

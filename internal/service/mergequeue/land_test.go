@@ -676,6 +676,7 @@ func (s *site) copyTo(branch string, tip object.ID, style Style) object.ID {
 	s.t.Helper()
 	req := s.Request("refs/for/"+branch, object.ID{}, tip, nil)
 	req.Nearby = func(context.Context) []string { return []string{"refs/heads/fix", "refs/heads/one", "refs/heads/two"} }
+	req.Recheck = func(context.Context, int64) (*cluster.State, error) { return s.State(), nil }
 	result := s.lander.Land(s.t.Context(), req, style, func() {})
 	if result.Err != nil {
 		s.t.Fatal(result.Err)
@@ -727,5 +728,39 @@ func TestARebaseThatLeavesOutATakenPatchIsRefusedOnlyIfAMergeDidSomething(t *tes
 		} else if push.ReasonOf(err) != push.Conflict {
 			t.Errorf("a rebase that would lose a file got %v", err)
 		}
+	}
+}
+
+func TestAnotherBranchsCopiesOfASquashedChangeDoNotLandInPart(t *testing.T) {
+	for _, reverted := range []bool{false, true} {
+		s := newSite(t, files{"a": "a", "b": "b"})
+		own := s.git.Commit(files{"own": "x"}, s.first)
+		last, want := files{"a": "a", "b": "fix"}, files{"a": "a", "b": "fix", "own": "x"}
+		if reverted {
+			last["a"], want["a"] = "draft", "draft"
+		}
+		fix := s.git.Commit(last, s.git.Commit(files{"a": "draft"}, s.first))
+		s.Push("refs/heads/fix", fix, s.git.Pack(fix, s.first))
+		s.Push("refs/heads/one", own, s.git.Pack(own, s.first))
+		if s.land(fix, Squash); reverted {
+			s.land(s.git.Commit(files{"a": "a", "b": "b"}, fix), Rebase)
+		}
+		if s.copyTo("main", s.copyTo("one", fix, Rebase), Rebase); s.log()[0].Tree != s.git.Tree(want) {
+			t.Errorf("trunk has the wrong files (reverted: %v)", reverted)
+		}
+	}
+}
+
+func TestACopyThatUndoesACommitWhichIsToLandIsNotLeftOut(t *testing.T) {
+	s := newSite(t, files{"a": "a", "b": "b"})
+	own := s.git.Commit(files{"own": "x"}, s.first)
+	fix := s.git.Commit(files{"a": "a", "b": "fix"}, s.git.Commit(files{"a": "draft"}, s.first))
+	s.Push("refs/heads/fix", fix, s.git.Pack(fix, s.first))
+	s.Push("refs/heads/one", own, s.git.Pack(own, s.first))
+	s.land(s.git.Commit(files{"a": "draft", "b": "fix"}, s.first), Rebase) // So the draft leaves no trace on trunk.
+	s.land(fix, Rebase)
+	s.copyTo("main", s.copyTo("one", fix, Rebase), Rebase)
+	if s.log()[0].Tree != s.git.Tree(files{"a": "a", "b": "fix", "own": "x"}) {
+		t.Error("trunk has the wrong files")
 	}
 }

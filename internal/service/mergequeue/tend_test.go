@@ -543,6 +543,21 @@ func TestAChangeBringsBackNothingThatCameAndWentWhileItWaited(t *testing.T) {
 	}
 }
 
+func TestAChangeBringsBackNoForcedOffCommitAsAnotherBranchsCopy(t *testing.T) {
+	s := newCheckedSite(t)
+	secret, own := s.git.Commit(files{"secret": "x"}, s.first), s.git.Commit(files{"own": "x"}, s.first)
+	s.Push("refs/heads/fix", secret, s.git.Pack(secret, s.first))
+	s.Push("refs/heads/one", own, s.git.Pack(own, s.first))
+	s.force(secret)
+	twin := s.copyTo("main", s.copyTo("one", secret, Rebase), Rebase)
+	s.Push("refs/heads/fix", object.ID{}, nil)
+	s.Push("refs/heads/one", object.ID{}, nil)
+	s.force(s.first)
+	s.drain()
+	s.wantEnd(twin, checks.Dropped, checks.Conflict)
+	s.want(1, files{"a": "a"})
+}
+
 func TestAForcePushDropsNoChangeThatIsApartFromItOrCameAfterIt(t *testing.T) {
 	s := newCheckedSite(t)
 	s.propose(files{"b": "b"})

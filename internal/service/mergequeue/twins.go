@@ -2,23 +2,58 @@ package mergequeue
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/service/push"
 )
 
 // findTwins notes the commits of a change that another branch's queue made from a commit which has landed here too.
 // Their edits must not land again. But what lies behind them is that other branch's, and is still to land.
 func (l *landing) findTwins(ctx context.Context) error {
 	l.twins = map[object.ID]bool{}
+	// By first parents, each commit rests on one that has landed. bare has that one's tree, with the edits of the twins between.
+	restsOn, bare := map[object.ID]object.ID{}, map[object.ID]object.ID{}
 	for _, pushed := range l.todo {
+		id, parent := pushed.id, pushed.firstParent()
+		restsOn[id], bare[id] = parent, bare[parent]
+		if on, isNew := restsOn[parent]; isNew {
+			restsOn[id] = on
+		}
 		if isTwin, err := l.isTwin(ctx, pushed); err != nil {
 			return err
-		} else if isTwin {
-			l.twins[pushed.id] = true
+		} else if !isTwin {
+			continue
+		}
+		base, err := l.commit(ctx, restsOn[id])
+		if err != nil {
+			return err
+		}
+		tree, alone, err := l.standsAlone(ctx, pushed, cmp.Or(bare[id], base.Tree))
+		if err != nil && push.ReasonOf(err) != push.Conflict {
+			return err
+		}
+		if alone {
+			l.twins[id], bare[id] = true, tree
 		}
 	}
 	return nil
+}
+
+// standsAlone adds a commit's edit to a tree that lacks the new commits before it, and reports whether it can be taken out again
+// without a trace. If not, it undoes some of their work, which must not land without it.
+func (l *landing) standsAlone(ctx context.Context, pushed commit, bare object.ID) (tree object.ID, alone bool, _ error) {
+	parent, err := l.commit(ctx, pushed.firstParent())
+	if err == nil {
+		tree, _, err = l.apply(ctx, pushed, bare)
+	}
+	if err != nil {
+		return tree, false, err
+	}
+	without, err := l.mergeTrees(ctx, pushed.Tree, tree, parent.Tree)
+	return tree, err == nil && without == bare, err
 }
 
 // isTwin goes by what a commit stands for. It was made from the first of those. The others are what that was made from, which
@@ -26,8 +61,8 @@ func (l *landing) findTwins(ctx context.Context) error {
 func (l *landing) isTwin(ctx context.Context, pushed commit) (bool, error) {
 	for i, original := range l.originals[pushed.id] {
 		on, err := l.find(ctx, original, nil)
-		if err != nil || on != nil && i == 0 {
-			return on != nil, err
+		if err != nil {
+			return false, err
 		}
 		if on == nil {
 			continue
@@ -35,6 +70,10 @@ func (l *landing) isTwin(ctx context.Context, pushed commit) (bool, error) {
 		landed, err := l.commit(ctx, on.id)
 		if err != nil {
 			return false, err
+		}
+		if i == 0 {
+			// A squash names only its last commit, but has every message. A copy of less than all of it is no twin.
+			return strings.HasSuffix(strings.TrimRight(pushed.message, "\n"), strings.TrimRight(landed.message, "\n")), nil
 		}
 		if !bytes.Equal(landed.Author, pushed.Author) || landed.message != pushed.message {
 			continue
