@@ -2,28 +2,112 @@ package backup
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"coppice.dev/coppice/internal/maintain/transfer"
+	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// saveNotes comes before the refs are saved. So each change that was waiting for checks has its commits in the backup,
+// saveNotesAndRefs reads the notes first. So each change that was waiting for checks has its commits in the backup,
 // on its own ref or on its branch, unless it was dropped meanwhile.
-func (b *run) saveNotes(ctx context.Context) error {
-	for _, kind := range refstore.NoteKinds {
-		for after := (transfer.For[transfer.Note]{Repo: b.subject.Repo, Body: transfer.Note{Kind: kind}}); ; {
-			page, err := call(ctx, b.Job, transfer.ReadNotes, after)
-			if err != nil {
+//
+// A queue's head then lacks any force-push that its saved branch has had since. So the heads are held back, and each is
+// told if its branch has left the line that it was on before the notes were read.
+func (b *run) saveNotesAndRefs(ctx context.Context) error {
+	queues := map[string]bool{}
+	err := b.readNotes(ctx, refstore.KindQueued, func(page []transfer.Note) {
+		for _, note := range page {
+			branch, _ := checks.QueueOf(string(note.Name))
+			queues[branch] = true
+		}
+	})
+	if err != nil {
+		return err
+	}
+	branches := slices.Sorted(maps.Keys(queues))
+	before, err := b.linesOf(ctx, branches)
+	if err != nil {
+		return err
+	}
+	heads, err := b.saveNotes(ctx, queues)
+	if err != nil {
+		return err
+	}
+	if err := b.saveRefs(ctx); err != nil {
+		return err
+	}
+	after, err := b.linesOf(ctx, branches)
+	if err != nil {
+		return err
+	}
+	var notes []transfer.Note
+	for _, branch := range branches {
+		head := heads[branch]
+		if before[branch] != after[branch] {
+			if head, err = checks.WithUnknownDiscard(head); err != nil {
 				return err
 			}
-			if len(page) == 0 {
-				break
-			}
-			addPage(ctx, b, partNotes, page)
-			after.Body.Name = page[len(page)-1].Name
+		}
+		if head != nil {
+			notes = append(notes, transfer.Note{Kind: refstore.KindQueued, Name: []byte(checks.HeadName(branch)), Value: head})
 		}
 	}
+	for page := range slices.Chunk(notes, transfer.MaxItems) {
+		addPage(ctx, b, partNotes, page)
+	}
 	return nil
+}
+
+// saveNotes returns the heads of some queues unsaved. It leaves out any other queue, which was empty after the backup began.
+func (b *run) saveNotes(ctx context.Context, queues map[string]bool) (map[string][]byte, error) {
+	heads := map[string][]byte{}
+	for _, kind := range refstore.NoteKinds {
+		err := b.readNotes(ctx, kind, func(page []transfer.Note) {
+			addPage(ctx, b, partNotes, slices.DeleteFunc(page, func(note transfer.Note) bool {
+				if kind != refstore.KindQueued {
+					return false
+				}
+				branch, isHead := checks.QueueOf(string(note.Name))
+				if isHead {
+					heads[branch] = note.Value
+				}
+				return isHead || !queues[branch]
+			}))
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return heads, nil
+}
+
+func (b *run) readNotes(ctx context.Context, kind refstore.Kind, take func(page []transfer.Note)) error {
+	for after := (transfer.For[transfer.Note]{Repo: b.subject.Repo, Body: transfer.Note{Kind: kind}}); ; {
+		page, err := call(ctx, b.Job, transfer.ReadNotes, after)
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		after.Body.Name = page[len(page)-1].Name
+		take(page)
+	}
+}
+
+// linesOf returns the line that each of some refs is on now, if it exists.
+func (b *run) linesOf(ctx context.Context, names []string) (map[string]line.ID, error) {
+	lines := map[string]line.ID{}
+	for names := range slices.Chunk(names, transfer.MaxItems) {
+		refs, err := call(ctx, b.Job, transfer.ReadRefs, transfer.Listing{Repo: b.subject.Repo, Names: names})
+		if err != nil {
+			return nil, err
+		}
+		for _, ref := range refs {
+			lines[ref.Line.Ref] = ref.Line.ID
+		}
+	}
+	return lines, nil
 }
 
 func (r *restore) restoreNotes(ctx context.Context) error {

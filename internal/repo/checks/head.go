@@ -52,6 +52,32 @@ func (q *Queue) Discarding(left line.ID) refstore.Step {
 	return put(q.headKey(), q.version, next)
 }
 
+// QueueOf returns the branch of a record of KindQueued, and whether it is the head.
+func QueueOf(name string) (branch string, isHead bool) {
+	branch, rest, _ := strings.Cut(name, "\x00")
+	return branch, rest == ""
+}
+
+// HeadName returns the name of the head of a branch's queue.
+func HeadName(branch string) string { return (&Queue{Branch: branch}).headKey().Name }
+
+// WithUnknownDiscard returns a stored head, which may be nil, with a discard that no waiting change can be checked against.
+func WithUnknownDiscard(stored []byte) ([]byte, error) {
+	var h head
+	key := refstore.Key{Kind: refstore.KindQueued}
+	if stored != nil {
+		r, err := refdb.Decode(refstore.Entry{Key: key, Version: 1, Value: stored})
+		if err == nil {
+			err = decode(r, &h)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	h.Discards = []Discard{{Line: line.NewID(), Many: true}}
+	return put(key, refstore.Absent, h).Put, nil
+}
+
 // StaysClosed returns a step that fails if the queue is open.
 func (q *Queue) StaysClosed() refstore.Step { return refstore.Step{Key: q.headKey()} }
 
@@ -131,7 +157,7 @@ func mayBeOpen(ctx context.Context, db *refdb.DB, repo cluster.RepoID, refs clus
 		if err != nil {
 			return nil, err
 		}
-		if branch, isHead := strings.CutSuffix(r.Key.Name, "\x00"); isHead && refs.Match(branch) {
+		if branch, isHead := QueueOf(r.Key.Name); isHead && refs.Match(branch) {
 			branches = append(branches, branch)
 		}
 	}

@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"testing"
+
+	"coppice.dev/coppice/internal/maintain/transfer"
+	"coppice.dev/coppice/internal/repo/checks"
+)
+
+func (w *world) queue(branch string) *checks.Queue {
+	return &checks.Queue{DB: w.Store.RefDB, Repo: w.Repo.ID, Branch: full(branch)}
+}
+
+func TestARestoredQueueKnowsOfAForcePushThatCameAfterItWasSaved(t *testing.T) {
+	w, store := newWorld(t), folder(t.TempDir())
+	w.grow("main", "main", 1)
+	clean := w.tip("main")
+	want := map[string]int{"forced": 1, "unopened": 1, "grown": 0, "main": 0}
+	for branch := range want {
+		w.grow(branch, "main", 1)
+		check(w.queue(branch).Admit(t.Context(), &checks.Change{Branch: full(branch), Commit: clean, Stage: checks.Waiting}))
+	}
+	check(w.queue("forced").Open(t.Context()))
+	check(w.queue("grown").Open(t.Context()))
+	w.backup(store)
+	w.at(transfer.ReadNotes.Name, w.steps[transfer.ReadNotes.Name]-1, func() error {
+		w.grow("grown", "grown", 1)
+		w.Push(full("forced"), clean, w.client.PackOf())
+		w.Push(full("unopened"), clean, w.client.PackOf())
+		q := w.queue("forced")
+		check(q.ReadHead(t.Context()))
+		return q.ForgetDiscards(t.Context())
+	})
+	w.backup(store)
+	restored := w.restore(store)
+	for branch, discards := range want {
+		q := restored.queue(branch)
+		if changes := must(q.Read(t.Context())); len(changes) != 1 || len(q.DiscardsSince(changes[0])) != discards {
+			t.Errorf("the queue of %s should have one change, and %d discards since", branch, discards)
+		}
+		if q.IsOpen() == (branch == "main") {
+			t.Errorf("the queue of %s has a head: %v", branch, q.IsOpen())
+		}
+	}
+}
