@@ -114,9 +114,6 @@ func (r *round) readLog(ctx context.Context, d *difference) error {
 	if err != nil {
 		return err
 	}
-	if len(log) == 0 { // It is off, or has expired. The ref's record still shows that a person moved it.
-		d.replacedHere = d.existsHere && d.stillThere && !d.inDoubt
-	}
 	for i, e := range log {
 		if r.isOwn(e.Pusher) || e.Pusher == expiry {
 			d.mirrored = i == 0 && !d.existsHere && e.New.IsZero()
