@@ -38,6 +38,8 @@ const (
 	// Pushes that span shards have a share of their own, since a dead shard would have them take a live one's.
 	spanningSixteenths = 4
 
+	// An upload comes to have up to uploadBytes. If more began than fit, each would get a part, and wait for the others.
+	uploadBytes         = 6 << 20
 	uploadPermits       = 256
 	callerUploadPermits = 64
 	downloadPermits     = 512
@@ -150,7 +152,7 @@ func newAdmission(catalog cluster.Source) *admission {
 		spanning:      admit.NewSubqueues[struct{}]("shards", node, spanningSixteenths),
 		node:          node,
 		callerUploads: admit.NewQueues[admit.Caller]("caller_upload", callerUploadPermits, maxWaiting),
-		uploads:       admit.NewQueues[struct{}]("upload", uploadPermits, maxWaiting).WithSpares(),
+		uploads:       admit.NewQueues[struct{}]("upload", budget.Memory.Fits(uploadBytes, uploadPermits), maxWaiting).WithSpares(),
 		downloads:     admit.NewQueues[struct{}]("download", downloadPermits, maxWaiting).WithSpares(),
 		longPushes:    admit.NewQueues[struct{}]("long_push", longPushPermits, maxWaiting).WithSpares(),
 		bucket:        admit.NewQueues[struct{}]("bucket", bucketPermits, maxWaiting),

@@ -32,6 +32,17 @@ func (p *Pool) Allow(bytes int64) {
 	p.allowance = bytes
 }
 
+// Fits returns how many large requests of some size one credential can have at once, from one up to most.
+func (p *Pool) Fits(bytes int64, most int) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.allowance == 0 {
+		return most
+	}
+	share := p.allowance / int64(Large+1) * int64(Large)
+	return min(max(int(share/bytes), 1), most)
+}
+
 // Take counts some bytes if the credential may have them, and reports whether it may.
 func (p *Pool) Take(credential string, bytes int64, size Size) bool {
 	p.mu.Lock()
