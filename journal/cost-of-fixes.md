@@ -11,4 +11,8 @@ ran in turn on 065f5527 and on 6853b53c, three times each, with three nodes on o
 | `latency`: pushes that missed | 6,160; 0; 778 | 2,114; 0; 0 |
 
 The medians of `peak` differ by under 2%, and the runs of one commit by far more. That machine barely bears the 3,000 pushes a second of `latency` on either commit,
-so those rows compare nothing. Twelve nodes have not been timed, nor have the later fixes to listings and webhooks.
+so those rows compare nothing.
+
+On twelve nodes, a push with its ten fetches took 23.4, 21.6 and 21.8 ms of the servers' CPU at 065f5527, and 21.7, 20.4 and 22.8 at e5ea31e6:
+
+    SERVER='dev --nodes 12' scripts/bench latency --users 2000 --rate 300 --fetches 10 --no-tags --warmup 10s --duration 25s
