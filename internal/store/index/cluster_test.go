@@ -469,10 +469,10 @@ func TestEveryWriterOfAHotSetReadsItsOwnWrite(t *testing.T) {
 			for i := range 100 {
 				entry := index.Entry{Key: hot, Member: fmt.Sprint(w), Value: fmt.Append(nil, i), Stamp: at(i)}
 				err := store.Put(t.Context(), entry)
-				got, _ := store.Get(t.Context(), hot, 8)
+				got, readErr := store.Get(t.Context(), hot, 8)
 				same := func(g index.Entry) bool { return g.Member == entry.Member && g.Stamp.Equal(entry.Stamp) }
 				if !slices.ContainsFunc(got, same) {
-					t.Errorf("writer %d does not see its write %d: %v", w, i, err)
+					t.Errorf("writer %d does not see its write %d: put: %v, get: %v", w, i, err, readErr)
 				}
 			}
 		})
