@@ -15,15 +15,24 @@ past a merge, the new edge falls between them. A clone of 5 commits that was dee
 The first two were reasoned about, and not built. The last asks only primary state, and errs toward sending more. The notes, their writes by pushes and
 shallow fetches, their repair and the refusal "cannot tell" are gone.
 
-An edge is left out if the wants reach it without passing the old boundary, and some of that boundary lies behind it. Without the second
-condition, a new branch that forked at the edge brought all of history.
+## Cutting less than Git, without a third rule
 
-The walk that finds what lies between stops after 65,536 commits. Past that an edge can hide history, as it does in Git 2.39.
+At first an edge was left out if the wants reached it without passing the old boundary, and some of that boundary lay behind it. That rested on a wrong
+guess: that the client has whatever its wants reach in that way. It [drew boundaries that no Git does](bugs/deepen-boundary-differs.md), and
+[its test of each pair of edges hung](bugs/deepen-among-many-refs-hangs.md).
+
+| Option | What it costs |
+|---|---|
+| Go by the haves. | Version 0 is told its boundary before it sends any. |
+| Follow Git 2.39 always. | A plain clone of a history with merges loses commits when it is deepened, which it does not with a recent Git. |
+| Follow 2.54 whenever that alone cuts nothing. | `--deepen` of trunk may then not move a topic, so a loop that waits for a merge base fetches all of trunk. |
+| **The same, but only if the wants reach every end.** | Where both rules cut, or an end is not wanted, a clone is cut as Git 2.39 cuts it. 065f5527 spared some of those. |
+
+The first three were only reasoned about. In the last, the guess only chooses between two of Git's answers, so it does no harm when it is wrong.
 
 ## Boundaries, as built
 
-`--deepen` counts from each commit of the client's boundary that some ref reaches, and puts no edge between the wants and the old boundary.
-If the commit's own branch is gone, its line is shared, and there are too many refs to scan, the gateway assumes that one does.
+If an end's own branch is gone, its line is shared, and there are too many refs to scan, the gateway assumes that some ref reaches it, unless that would cut the wants' history.
 
 Version 0 is told its new boundary in one round, and is sent its pack in a later one. With `--deepen`, `--unshallow` or
 `--shallow-exclude`, the boundary depends on the refs, and can move in between. The client would not notice, and its

@@ -1,10 +1,16 @@
-# Open: a deepened clone's boundary differs from stock Git's
+# A deepened clone's boundary differed from stock Git's
 
-**How it shows.** At 2f76263a, step 1,390 of the game `tiny-6/1201` is `git -c protocol.version=0 fetch --deepen=2 origin`, in a shallow clone with merges whose trunk has been forced.
-Both twins succeed, have the same refs and pass `git fsck`. But their two shallow commits differ, and each has two commits that the other lacks.
-Stock Git's twin is shallow at both a merge and that merge's child. Coppice's went past both, and stopped two commits sooner on another path.
+**Found by** the differential test's game `tiny-6/1201`, and by a model testing 065f5527 from outside.
 
-**The cause is not known,** nor which is right. The test already excuses stock Git for counting `--deepen` from the nearest shallow commit alone, and this may be a form of that.
-The transcript fails in the same way when it is replayed, and against b605db86 too.
+**How it showed.** In the game, each twin had two commits that the other lacked after `--deepen=2`. Git 2.39's was shallow at both a merge and that merge's child, so it had cut its own history.
+From outside, six of 450 random steps gave more commits than Git, once 257 for 74. The smallest was a clone of two branches at depth 1, and `--deepen=1` of a commit between them.
 
-**Test.** `make differential SEED=1 ONLY=tiny-6/1201`, though a seed may drift.
+**Cause.** To spare a clone's history, Coppice left out of Git 2.39's boundary the edges that lay between the wants and the old one. That was a third rule, which no Git has.
+And the client need not have had those commits, so it could be sent all that lay behind them.
+
+**Fix.** The boundary is always that of [one of Git's two rules](../deepening.md#cutting-less-than-git-without-a-third-rule).
+
+**Cost.** Where both of Git's rules cut a clone's history, or the wants do not reach every end, Coppice now cuts as Git 2.39 does. Another `--deepen` brings the commits back.
+
+**Test.** `TestDeepeningACommitBetweenTwoEndsStopsWhereGitDoes`. The comparisons with stock Git used to let Coppice omit any edge that had the old boundary behind it.
+They now work out one boundary from the graph, and accept no other.

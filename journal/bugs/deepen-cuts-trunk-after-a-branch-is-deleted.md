@@ -8,9 +8,9 @@ After `git fetch --deepen=2 origin main`, `main` had 7 of its 20 commits.
 **Cause.** With too many refs to scan, a commit of the boundary on a shared line is assumed to be reached by some ref. The walk from it led
 into trunk, and put an edge there.
 
-**Fix.** An edge behind such a commit is left out if the wants reach it without passing the old boundary. Such commits must still move, or a live
-borrower's boundary never would. Only the history of the wants is spared, and only its first 65,536 commits.
+**Fix.** Such commits stay where they are if the new boundary would have an edge that the wants reach without passing the old one. Otherwise they must still move, or a live
+borrower's boundary never would. Only the history of the wants is spared, since the request does not say what else the client has. At first just that edge was left out, which sent more than Git does.
 
-**Cost.** In that case a fetch walks the wants' history, and may send more than Git's server would.
+**Cost.** In that case a fetch walks the wants' history, and a live borrower's end moves only if it is wanted, as with Git 2.54.
 
 **Test.** `TestDeepeningAmongACrowdCutsNoHistoryBehindADeletedBranch`.

@@ -71,8 +71,8 @@ type side struct {
 	listsAll atomic.Bool
 	// rival runs once, just before the next request that asks for a pack or brings one.
 	rival atomic.Pointer[func()]
-	// excluding is the last request that --shallow-exclude made.
-	excluding atomic.Pointer[[]byte]
+	// deepening is the last request that gave a depth, or a ref to exclude.
+	deepening atomic.Pointer[[]byte]
 }
 
 // newSide puts a proxy before a server. The first part of a request's path is the name of the clone that sent it.
@@ -87,8 +87,8 @@ func newSide(t *testing.T, serve func(s *side, clone string, w http.ResponseWrit
 			return
 		}
 		request := unzipped(body)
-		if bytes.Contains(request, []byte("deepen-not ")) {
-			s.excluding.Store(&request)
+		if bytes.Contains(request, []byte("deepen-not ")) || bytes.Contains(request, []byte("deepen ")) {
+			s.deepening.Store(&request)
 		}
 		if strings.HasSuffix(r.URL.Path, "/git-receive-pack") || bytes.Contains(request, []byte("want ")) {
 			s.runRival()

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"coppice.dev/coppice/internal/git/gittest"
 )
 
 // excuse says why a fetch may have left the twins unlike, where that is Git's own doing. Coppice's twin has
@@ -43,10 +45,15 @@ func (g *game) excuse(s step, owned, before set, r pair[result]) string {
 	case s.has("--depth=1") && len(onlyStock) == 0 && g.followedTagsTo(s.clone, owned, onlyCoppice):
 		g.compareRefs(s, r)
 		return "followed no tag to a commit that only Coppice had sent, and so made it no boundary"
-	case s.has("--deepen") && len(onlyCoppice) == 0 && !slices.ContainsFunc(onlyStock, func(id string) bool { return !g.hides(id, before) }):
-		g.compareRefs(s, r)
-		return "put a new edge in front of the old boundary"
-	case s.has("--deepen") && maps.Equal(shallow.coppice, g.deepened(s, before, shallow.coppice)):
+	case s.has("--deepen"):
+		after, fromWants := g.deepened(s, before, shallow.coppice)
+		if !slices.Equal(shallow.coppice.without(nil), after) || fromWants && deepensFromWants() {
+			return ""
+		}
+		if fromWants {
+			g.compareRefs(s, r)
+			return "cut history with --deepen, where Git 2.54 does not"
+		}
 		if deepensFromWants() {
 			return "counted --deepen from the nearest shallow commit alone"
 		}
@@ -98,10 +105,7 @@ func (g *game) excludedByDate(s step, before set, after pair[set], r pair[result
 // boundaryWithout returns the true boundary after a --shallow-exclude. Each commit that the wants reach, and that is not
 // excluded, is in it if and only if it has a parent that is. No walk here has an end that dates could misplace.
 func (g *game) boundaryWithout(excluded, before set) set {
-	walk := []string{"rev-list", "--parents"}
-	for _, want := range wantLine.FindAllSubmatch(*g.coppice.excluding.Load(), -1) {
-		walk = append(walk, string(want[1]))
-	}
+	walk := append([]string{"rev-list", "--parents"}, g.wants()...)
 	after := set{}
 	maps.Copy(after, before)
 	for line := range strings.Lines(g.ask(g.stock, stockRepo, walk...)) {
@@ -118,39 +122,27 @@ func (g *game) boundaryWithout(excluded, before set) set {
 
 var wantLine = regexp.MustCompile(`want ([0-9a-f]{40})`)
 
-// deepened returns the true boundary after a --deepen, which counts from each shallow commit that a ref reaches.
-// If a rival moved a ref after it was listed, it also counts from the dropped commits that the clone has gone past.
-func (g *game) deepened(s step, before, found set) set {
-	var depth int
+// wants returns those of the last --deepen or --shallow-exclude.
+func (g *game) wants() (ids []string) {
+	for _, want := range wantLine.FindAllSubmatch(*g.coppice.deepening.Load(), -1) {
+		ids = append(ids, string(want[1]))
+	}
+	return ids
+}
+
+// deepened returns the true boundary after a --deepen, and whether that is drawn as Git does from 2.54.
+// If a rival moved a ref after it was listed, the dropped commits that the clone has gone past count as reached.
+func (g *game) deepened(s step, before, found set) (after []string, fromWants bool) {
+	request := gittest.Deepening{Before: before.without(nil)}
 	_, rest, _ := strings.Cut(strings.Join(s.args, " "), "--deepen=")
-	_, _ = fmt.Sscan(rest, &depth) // With none, the boundary is not the twin's.
-	after, seen := maps.Clone(before), set{}
-	level := slices.DeleteFunc(before.without(nil), func(id string) bool {
+	_, _ = fmt.Sscan(rest, &request.Depth) // With none, the boundary is not the twin's.
+	request.Ends = slices.DeleteFunc(before.without(nil), func(id string) bool {
 		wasListed := s.rival != nil && g.dropped[id] && !found[id]
 		return !g.reached[id] && !wasListed
 	})
-	for ; len(level) > 0; depth-- {
-		var next []string
-		for _, id := range level {
-			if seen[id] {
-				continue
-			}
-			seen[id], after[id] = true, true
-			if depth > 0 {
-				delete(after, id)
-				next = append(next, strings.Fields(g.ask(g.stock, stockRepo, "rev-parse", id+"^@"))...)
-			}
-		}
-		level = next
-	}
-	maps.DeleteFunc(after, func(id string, _ bool) bool { return !found[id] && g.hides(id, before) })
-	return after
-}
-
-// hides reports whether a new edge has a commit of the old boundary behind it.
-func (g *game) hides(edge string, before set) bool {
-	behind := strings.Fields(g.ask(g.stock, stockRepo, "rev-list", edge))
-	return !before[edge] && slices.ContainsFunc(behind, func(id string) bool { return before[id] })
+	list := func(args ...[]string) string { return g.ask(g.stock, stockRepo, slices.Concat(args...)...) }
+	request.Wants = strings.Fields(list([]string{"rev-list", "--no-walk"}, g.wants()))
+	return gittest.ParseHistory(list([]string{"rev-list", "--parents"}, g.wants(), request.Ends)).Deepen(request)
 }
 
 // followedTagsTo reports whether each commit is out of the stock twin's reach, and has a tag in Coppice's twin

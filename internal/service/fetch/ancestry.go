@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"slices"
 
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -23,9 +22,9 @@ type ancestry struct {
 	// covered spares most of the walk, but holds only if nothing is cut off.
 	covered map[line.ID]line.Position
 	known   set
-	// pending are known, and their parents not yet. The newest is last.
-	pending []objectdb.Root
-	// rough lets it miss a commit that was copied between lines, or that lies behind a lost pack.
+	// pending are known, and their parents not yet.
+	pending rootHeap
+	// rough lets it miss a commit that was copied between lines, or that lies behind a lost pack or too long a walk.
 	rough bool
 }
 
@@ -54,8 +53,7 @@ func (a *ancestry) add(root objectdb.Root) {
 		}
 	}
 	if a.known.add(root.ID) && !a.cut.has(root.ID) {
-		at, _ := slices.BinarySearchFunc(a.pending, root, compareRoots)
-		a.pending = slices.Insert(a.pending, at, root)
+		a.pending.push(root)
 	}
 }
 
@@ -66,17 +64,29 @@ func (a *ancestry) holds(root objectdb.Root) bool {
 // reaches reports whether the history holds a commit. A commit that was copied to another line may
 // be older there, so each copy that is met is tried too.
 func (a *ancestry) reaches(ctx context.Context, root objectdb.Root) (bool, error) {
-	for !a.holds(root) && len(a.pending) > 0 && len(a.known) < maxWalkedCommits {
-		newest := a.pending[len(a.pending)-1]
-		if compareRoots(newest, root) < 0 {
+	for !a.holds(root) && len(a.pending) > 0 {
+		switch isFull := len(a.known) >= maxWalkedCommits; {
+		case isFull && a.rough:
+			return false, nil
+		case compareRoots(a.pending[0], root) < 0:
 			return a.reachesCopy(ctx, root)
+		case isFull:
+			return false, errTooLarge
 		}
-		a.pending = a.pending[:len(a.pending)-1]
-		if err := a.addParents(ctx, newest); err != nil && !a.passesOver(err) {
+		if err := a.addParents(ctx, a.pending.pop()); err != nil && !a.passesOver(err) {
 			return false, err
 		}
 	}
 	return a.holds(root), nil
+}
+
+func (a *ancestry) reachesAll(ctx context.Context, roots []objectdb.Root) (bool, error) {
+	for _, root := range roots {
+		if reached, err := a.reaches(ctx, root); !reached {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 func (a *ancestry) passesOver(err error) bool { return a.rough && objectdb.NoCopy(err) }
@@ -97,9 +107,9 @@ func (a *ancestry) reachesCopy(ctx context.Context, root objectdb.Root) (bool, e
 	tried := map[line.ID]bool{root.Line.ID: true}
 	sources := a.pending
 	if a.rough {
-		sources = sources[max(len(sources)-maxCopySources, 0):]
+		sources = sources[:min(len(sources), maxCopySources)]
 	}
-	for _, from := range slices.Backward(sources) {
+	for _, from := range sources {
 		if len(from.Needs) == 1 && tried[from.Line.ID] {
 			continue
 		}

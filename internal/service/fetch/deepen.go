@@ -11,92 +11,91 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// maxSparedCommits bounds the walk of spareHistory (I7).
-const maxSparedCommits = 1 << 16
-
-// deepen draws the boundary of --deepen, which counts from each commit of the client's boundary that a ref may reach. Git does
-// not want the branches that it is up to date with, so the wants alone do not say which those are.
-func (s *session) deepen(ctx context.Context, b *boundary, wants []objectdb.Root) error {
-	live := liveness{session: s, wanted: newAncestry(wants, nil), pinned: map[line.ID]bool{}}
-	starts, err := s.shallowRoots(ctx, func(root objectdb.Root) (bool, error) { return live.mayReach(ctx, root) })
-	if err == nil {
-		err = b.drawAtDepth(ctx, starts, s.Args.Depth+1)
-	}
-	if err != nil {
-		return err
-	}
-	return b.spareHistory(ctx, wants, live.assumed)
-}
-
-// spareHistory takes out of the new boundary the commits that lie between the wants and the old one. Past a merge, one
-// commit of a boundary can lie behind another, and an edge between the two would hide history that the client has:
+// deepen draws the boundary of --deepen. Git's server has had two rules for it, and the answer is always that of one.
 //
-//	a - B - c ------- merge      B and D are the boundary. One step back from D is c, which must not join it.
+// The usual rule is that of Git's manual. It counts from each end of the client's history that a ref reaches, wanted or not.
+// But past a merge one end can lie behind another, and that rule then cuts history which the client has:
+//
+//	a - B - c ------- merge      B and D are the ends. One step back from D is c, and an edge there hides B.
 //	         \       /
 //	          D --- e
 //
-// It also takes out those that the wants reach, if they lie behind a commit that a ref was only assumed to reach.
-func (b *boundary) spareHistory(ctx context.Context, level, assumed []objectdb.Root) error {
-	doubtful, err := b.edgesAhead(ctx)
-	if err == nil && len(assumed) > 0 {
-		err = b.addEdgesBehind(ctx, assumed, doubtful)
+// From 2.54 Git counts from the wants instead, and adds the depth of the nearest end. That rule is taken if it cuts nothing
+// where the usual one would, unless it would pass over an end that the wants do not reach.
+func (s *session) deepen(ctx context.Context, before set, wants []objectdb.Root) (*boundary, error) {
+	live := liveness{session: s, wanted: newAncestry(wants, nil), pinned: map[line.ID]bool{}, assumed: set{}}
+	ends, err := s.shallowRoots(ctx, func(root objectdb.Root) (bool, error) { return live.mayReach(ctx, root) })
+	if err != nil {
+		return nil, err
 	}
-	if len(doubtful) == 0 || err != nil {
-		return err
+	// What the wants reach short of the old boundary stands for what the client has, since its haves come later.
+	inside := newAncestry(wants, before)
+	draw := func(from []objectdb.Root, depth int) (b *boundary, cuts bool, err error) {
+		b = &boundary{before: before, usage: s.usage}
+		if err = b.drawAtDepth(ctx, from, depth); err == nil {
+			cuts, err = b.mayCut(ctx, inside)
+		}
+		return b, cuts, err
 	}
-	inside := set{}
-	for len(level) > 0 && len(inside) < maxSparedCommits {
+	usual, cuts, err := draw(ends, s.Args.Depth+1)
+	if cuts && len(live.assumed) > 0 { // A guess must cost no history.
+		ends = slices.DeleteFunc(ends, func(end objectdb.Root) bool { return live.assumed.has(end.ID) })
+		usual, cuts, err = draw(ends, s.Args.Depth+1)
+	}
+	if !cuts {
+		return usual, err
+	}
+	if all, err := live.wanted.reachesAll(ctx, ends); !all {
+		return usual, err
+	}
+	var fromWants *boundary
+	nearest, err := usual.depthOfNearestEnd(ctx, wants)
+	if err == nil {
+		fromWants, cuts, err = draw(wants, nearest+s.Args.Depth)
+	}
+	if cuts && err == nil || errors.Is(err, errTooLarge) {
+		return usual, nil
+	}
+	return fromWants, err
+}
+
+// mayCut reports whether a new edge lies in some history, or whether that is too long to tell.
+func (b *boundary) mayCut(ctx context.Context, history *ancestry) (bool, error) {
+	// The oldest goes first, so that the rest meet little that is left to walk.
+	for _, edge := range slices.SortedFunc(slices.Values(b.added), compareRoots) {
+		if reached, err := history.reaches(ctx, edge); reached || errors.Is(err, errTooLarge) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+// depthOfNearestEnd counts the commits on the shortest way from some others to the old boundary.
+func (b *boundary) depthOfNearestEnd(ctx context.Context, level []objectdb.Root) (depth int, _ error) {
+	seen := set{}
+	isEnd := func(root objectdb.Root) bool { return b.before.has(root.ID) }
+	for depth = 1; len(level) > 0 && !slices.ContainsFunc(level, isEnd); depth++ {
 		var next []objectdb.Root
 		for _, root := range level {
-			if b.before.has(root.ID) || !inside.add(root.ID) {
+			if !seen.add(root.ID) {
 				continue
+			} else if len(seen) > maxWalkedCommits {
+				return 0, errTooLarge
 			}
 			parents, err := root.ParentRoots(ctx)
 			if err == nil {
 				err = b.usage.work(ctx, 1)
 			}
 			if err != nil {
-				return err
+				return 0, err
 			}
 			next = append(next, parents...)
 		}
 		level = next
 	}
-	b.added = slices.DeleteFunc(b.added, func(root objectdb.Root) bool { return inside.has(root.ID) && doubtful.has(root.ID) })
-	return nil
-}
-
-// addEdgesBehind adds to a set the commits of the new boundary that some others reach.
-func (b *boundary) addEdgesBehind(ctx context.Context, commits []objectdb.Root, edges set) error {
-	history := newAncestry(commits, nil)
-	for _, edge := range b.added {
-		if behind, err := history.reaches(ctx, edge); err != nil {
-			return err
-		} else if behind {
-			edges.add(edge.ID)
-		}
-	}
-	return nil
-}
-
-// edgesAhead returns the commits of the new boundary that have one of the old among their ancestors.
-func (b *boundary) edgesAhead(ctx context.Context) (set, error) {
-	ahead, all := set{}, newAncestry(b.added, nil)
-	for _, old := range b.lifted {
-		if behind, err := all.reaches(ctx, old); err != nil {
-			return nil, err
-		} else if !behind {
-			continue
-		}
-		for _, edge := range b.added {
-			if reaches, err := newAncestry([]objectdb.Root{edge}, nil).reaches(ctx, old); err != nil {
-				return nil, err
-			} else if reaches {
-				ahead.add(edge.ID)
-			}
-		}
-	}
-	return ahead, nil
+	return depth, nil
 }
 
 // liveness tells the commits that a ref may reach from those that only a pin keeps.
@@ -108,12 +107,12 @@ type liveness struct {
 	// crowded says that there are too many refs to ask.
 	crowded bool
 	// assumed are the commits that counted as reached only for that reason.
-	assumed []objectdb.Root
+	assumed set
 }
 
 func (l *liveness) mayReach(ctx context.Context, root objectdb.Root) (bool, error) {
-	if reached, err := l.wanted.reaches(ctx, root); reached || err != nil {
-		return reached, err
+	if l.wanted.holds(root) {
+		return true, nil
 	}
 	if _, known := l.pinned[root.Line.ID]; !known {
 		pinned, err := l.isPinned(ctx, root.Line)
@@ -123,8 +122,14 @@ func (l *liveness) mayReach(ctx context.Context, root objectdb.Root) (bool, erro
 		l.pinned[root.Line.ID] = pinned
 	}
 	// A ref reaches all of its own line, and of another's only if that is shared.
-	if pinned := l.pinned[root.Line.ID]; !pinned || !root.Line.Shared() {
-		return !pinned, nil
+	if !l.pinned[root.Line.ID] {
+		return true, nil
+	}
+	if _, isWanted := l.gap.prefix(root.Line.ID); !isWanted && !root.Line.Shared() {
+		return false, nil
+	}
+	if reached, err := l.wanted.reaches(ctx, root); reached || err != nil || !root.Line.Shared() {
+		return reached, err
 	}
 	if l.live == nil && !l.crowded {
 		if err := l.readRefs(ctx); err != nil {
@@ -132,7 +137,7 @@ func (l *liveness) mayReach(ctx context.Context, root objectdb.Root) (bool, erro
 		}
 	}
 	if l.crowded {
-		l.assumed = append(l.assumed, root)
+		l.assumed.add(root.ID)
 		return true, nil
 	}
 	return l.live.reaches(ctx, root)

@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
@@ -31,13 +33,24 @@ func (s *search) locate(misses int) step {
 	return func(ctx context.Context) error { return s.ask(ctx, s.reader.Locate, s.remaining(), misses) }
 }
 
+// onEveryRef finds all the commits that a ref reaches, however many others are missing. It asks the refs or the index,
+// whichever has fewer to try.
+func (s *search) onEveryRef(ctx context.Context) error {
+	tooMany := min(len(s.missing), maxScannedKeys)
+	names, err := firstRefs(s.reader.RefDB.List(ctx, refstore.Range{Repo: s.Repo.ID, Limit: tooMany}), tooMany)
+	if err == nil && len(names) < tooMany {
+		return s.scan(ctx, names)
+	}
+	return s.locate(math.MaxInt)(ctx)
+}
+
 // ask has objectdb look for some ids in batches, until it has missed so many.
 func (s *search) ask(ctx context.Context, how func(context.Context, objectdb.Search) error, ids []object.ID, misses int) error {
 	asked := objectdb.Search{Lacks: s.missing.has, Try: s.onLines}
 	if s.content && s.Args.Filter != "" {
 		asked.Within = s.commitsWith
 	}
-	for size := misses; min(len(ids), misses) > 0 && !s.bucketFailed(); size = batchPacks {
+	for size := min(misses, maxIndexMisses); min(len(ids), misses) > 0 && !s.bucketFailed(); size = batchPacks {
 		asked.IDs, ids = ids[:min(size, len(ids))], ids[min(size, len(ids)):]
 		err := s.usage.work(ctx, len(asked.IDs)*stepsPerCall)
 		if err == nil {

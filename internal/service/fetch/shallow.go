@@ -70,7 +70,7 @@ func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
 		return nil, err
 	}
 	if args.Depth > 0 && args.DeepenRelative {
-		return b, s.deepen(ctx, b, starts)
+		return s.deepen(ctx, b.before, starts)
 	}
 	if args.Depth > 0 {
 		return b, b.drawAtDepth(ctx, starts, args.Depth)
@@ -213,7 +213,7 @@ func (s *session) shallowRoots(
 	defer search.close()
 	err = search.run(ctx, search.onWantedLines, search.onTrunk, search.locate(maxIndexMisses))
 	if err == nil && len(search.missing) > maxIndexMisses {
-		err = search.run(ctx, search.onLatestTrunk, search.onListedLines)
+		err = search.run(ctx, search.onLatestTrunk, search.onEveryRef)
 	}
 	isInDoubt := len(search.missing) > 0 && search.failure != nil
 	if err == nil && isInDoubt {

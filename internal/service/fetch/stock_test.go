@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -59,17 +60,37 @@ func boundaryOf(r *gittest.Repo) []string {
 	return slices.Sorted(strings.FieldsSeq(string(shallow)))
 }
 
-// cutShort reports whether Git's own server has put an edge between its tips and the boundary from before.
-func (tw *twins) cutShort(before []string) bool {
-	tw.server.Write(".git/client-shallow", []byte(strings.Join(before, "\n")))
-	inside := tw.server.Run("--shallow-file", ".git/client-shallow", "rev-list", "--branches")
-	return slices.ContainsFunc(boundaryOf(tw.theirs), func(edge string) bool {
-		if slices.Contains(before, edge) || !strings.Contains(inside, edge) {
-			return false
+// deepenAsRecentGit redoes a --deepen of Git's own twin as Git's server does it from 2.54, where Coppice must follow that.
+func (tw *twins) deepenAsRecentGit(args, before, wants []string) {
+	_, option, deepens := strings.Cut(strings.Join(args, " "), "--deepen=")
+	if !deepens {
+		return
+	}
+	history := gittest.ParseHistory(tw.server.Run("rev-list", "--parents", "--all"))
+	request := gittest.Deepening{Wants: wants, Before: before, Depth: must(strconv.Atoi(strings.Fields(option)[0]))}
+	request.Ends = slices.DeleteFunc(slices.Clone(before), func(id string) bool { return history[id] == nil })
+	if after, fromWants := history.Deepen(request); fromWants {
+		tw.theirs.Pipe(tw.ours.Pipe(nil, "pack-objects", "--all", "--reflog", "--stdout"), "index-pack", "--stdin")
+		tw.theirs.Write(".git/shallow", []byte(strings.Join(after, "\n")))
+		tw.ours.Run("fsck", "--full")
+	}
+}
+
+// wantsOfAll returns what a fetch of every branch asks for: those that have moved, or all if none has.
+func (tw *twins) wantsOfAll() (wants []string) {
+	known := "\n" + tw.theirs.Run("for-each-ref", "--format=%(refname:lstrip=3) %(objectname)", "refs/remotes")
+	var all []string
+	for _, ref := range tw.refs("refs/heads/") {
+		id := tw.tips[ref].String()
+		all = append(all, id)
+		if !strings.Contains(known, "\n"+strings.TrimPrefix(ref, "refs/heads/")+" "+id) {
+			wants = append(wants, id)
 		}
-		behind := tw.server.Run("rev-list", edge)
-		return slices.ContainsFunc(before, func(old string) bool { return strings.Contains(behind, old) })
-	})
+	}
+	if wants == nil {
+		return all
+	}
+	return wants
 }
 
 // state is a client's branches, its boundary, and all that its branches reach.
@@ -83,7 +104,7 @@ func state(r *gittest.Repo) string {
 func (tw *twins) fetch(args ...string) {
 	tw.t.Helper()
 	args = append([]string{"fetch", "--quiet", "--no-auto-maintenance", "--prune"}, args...)
-	before := boundaryOf(tw.theirs)
+	before, wants := boundaryOf(tw.theirs), tw.wantsOfAll()
 	_, theirErr := tw.theirs.Try(nil, args...)
 	_, err := tw.ours.Try(nil, args...)
 	if err == nil && theirErr != nil && strings.Contains(theirErr.Error(), "error in object: unshallow") {
@@ -94,16 +115,7 @@ func (tw *twins) fetch(args ...string) {
 	if (err == nil) != (theirErr == nil) {
 		tw.t.Fatalf("with Coppice: %v\nwith Git: %v", err, theirErr)
 	}
-	if strings.Contains(strings.Join(args, " "), "--deepen") && tw.cutShort(before) {
-		// That is a fault of Git's own server. Coppice may only leave such edges out, and its client then stands for both.
-		if !strings.Contains(state(tw.ours), tw.theirs.Run("for-each-ref", "refs/remotes")) ||
-			slices.ContainsFunc(boundaryOf(tw.ours), func(id string) bool { return !slices.Contains(boundaryOf(tw.theirs), id) }) {
-			tw.t.Fatalf("after git %v\nwith Coppice: %s\nwith Git: %s", args, state(tw.ours), state(tw.theirs))
-		}
-		tw.ours.Run("fsck", "--full")
-		tw.theirs.Pipe(tw.ours.Pipe(nil, "pack-objects", "--all", "--reflog", "--stdout"), "index-pack", "--stdin")
-		tw.theirs.Write(".git/shallow", []byte(strings.Join(boundaryOf(tw.ours), "\n")))
-	}
+	tw.deepenAsRecentGit(args, before, wants)
 	if ours, theirs := state(tw.ours), state(tw.theirs); ours != theirs {
 		tw.t.Fatalf("after git %v\nwith Coppice: %s\nwith Git: %s", args, ours, theirs)
 	}

@@ -128,11 +128,12 @@ func (s *session) boundaryNote(ctx context.Context) (note index.Entry, needed bo
 	if err != nil {
 		return note, false, err
 	}
-	excludes, wanted := len(s.Args.DeepenNot) > 0, newAncestry(tips, nil)
-	for _, root := range s.boundary.lifted {
-		if reached, err := wanted.reaches(ctx, root); !reached || excludes {
-			return note, err == nil, err
-		}
+	excludes := len(s.Args.DeepenNot) > 0
+	if excludes && len(s.boundary.lifted) > 0 {
+		return note, true, nil
+	}
+	if all, err := newAncestry(tips, nil).reachesAll(ctx, s.boundary.lifted); !all {
+		return note, err == nil, err
 	}
 	note.TTL = toldTTL
 	return note, excludes || len(s.boundary.lifted) < len(s.boundary.before), nil

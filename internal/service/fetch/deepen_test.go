@@ -1,0 +1,86 @@
+package fetch_test
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"testing"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+// The wanted commit lies between two ends, where the client has nothing.
+func TestDeepeningACommitBetweenTwoEndsStopsWhereGitDoes(t *testing.T) {
+	w := newWorld(t, 0)
+	commits := w.longTrunk(12)
+	w.push(topic, commits[3], commits[3])
+	c := w.newClone()
+	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk, topic), Depth: 1})
+	c.fetch(protocol.FetchRequest{Wants: commits[11:12], Depth: 1, DeepenRelative: true})
+	if want := (ids{commits[11]: true, commits[2]: true}); !maps.Equal(c.shallow, want) {
+		t.Errorf("the boundary is %v, and not %v", c.shallow, want)
+	}
+}
+
+func TestAmongACrowdTheEndOfADeletedBranchStaysIfItLeadsIntoTheWants(t *testing.T) {
+	w := newWorld(t, 0)
+	commits := w.longTrunk(3)
+	w.crowd()
+	tip := w.commit(topic, pushtest.Files{"mine": "1"}, commits[3])
+	w.share(topic)
+	c := w.newClone()
+	c.fetchRefs(trunk)
+	c.fetch(protocol.FetchRequest{Wants: []object.ID{tip}, Depth: 1})
+	w.push(topic, object.ID{})
+	c.fetch(protocol.FetchRequest{Wants: commits[3:], Depth: 2, DeepenRelative: true})
+	if !maps.Equal(c.shallow, ids{tip: true}) {
+		t.Errorf("the boundary moved to %v", c.shallow)
+	}
+}
+
+// Each commit of trunk is an end, as if it had a tag, and so is the tip of a branch from it.
+func TestDeepeningTakesWorkInProportionToTheEnds(t *testing.T) {
+	const branches, stepsEach = 300, 150
+	w := newWorld(t, 0)
+	var ends []object.ID
+	for i, fork := range w.longTrunk(branches) {
+		tip := fork
+		for version := range 4 {
+			tip = w.author.Commit(pushtest.Files{"mine": fmt.Sprint(version)}, tip)
+		}
+		ends = append(ends, fork, w.push(fmt.Sprint(topic, i), tip, fork))
+	}
+	limits := budget.Fetch
+	limits.WorkBytes = branches * stepsEach * budget.StepBytes
+	ctx, spending := budget.Start(t.Context(), budget.Request{Limits: limits})
+	defer spending.End()
+	args := &protocol.FetchRequest{Wants: ends, Shallows: ends, Depth: 1, DeepenRelative: true, Done: true}
+	if _, err := w.fetcher.ServeV2(ctx, io.Discard, w.request(args)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnUnlistedEndMovesHoweverManyBeforeItAreGone(t *testing.T) {
+	for _, crowded := range []bool{false, true} {
+		w := newWorld(t, 0)
+		end := w.commit(agents+"1", pushtest.Files{"mine": "1"}, w.edit(trunk, "README", 0))
+		if crowded {
+			w.crowd()
+		}
+		var shallows []object.ID
+		for i := range 1000 {
+			shallows = append(shallows, object.ID{1, byte(i), byte(i >> 8)})
+		}
+		shallows = append(shallows, end)
+		for _, args := range []protocol.FetchRequest{{Depth: 1, DeepenRelative: true}, {Depth: protocol.InfiniteDepth}} {
+			args.Wants, args.Shallows, args.Done = w.listed(trunk), shallows, true
+			if r, err := w.ask(&args); err != nil || !slices.Contains(r.sections["shallow-info"], "unshallow "+end.String()) {
+				t.Errorf("with a crowd %v, a depth of %d gave %q, %v", crowded, args.Depth, r.sections, err)
+			}
+		}
+	}
+}
