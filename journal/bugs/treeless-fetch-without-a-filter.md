@@ -17,6 +17,7 @@ Only those commits are compared, by the picker of shallow fetches, which leaves 
 
 At first copies were sent all the same: 4 MB for a copied folder, where 5 KB will do. The price of leaving out either is that a partial clone which has no checkout, drops its filter
 and sets `transfer.fsckObjects` still fails on a folder that one commit both edits and renames or copies.
+Tried with Git 2.39 and 2.56, Git's own server serves the rename, since it sends the folder again. But it fails such a clone at a plain edit of one file among several.
 
 **Cost.** A fetch with haves reads the root of each position in its gap, and the trees that its reverts and renames change. A full clone is sent a reverted file again,
 as it is by Git's own server. The time was not measured.

@@ -1,5 +1,5 @@
 // Package fetch is the server side of git fetch and git clone, Git's upload-pack. It negotiates with the client, and
-// builds a pack out of the entries that pushes stored. It changes no ref, and owns only caches.
+// builds a pack out of the entries that pushes stored. It moves no ref, and owns only caches.
 //
 // Every pack that it sends is closed, holds each object once, and puts delta bases before their deltas (I6).
 //
@@ -191,6 +191,8 @@ type session struct {
 	usage   *usage
 	filter  filter
 	kept    *lasting
+	// cannotShare says that shareForFilter has failed, and is not to be waited for again.
+	cannotShare bool
 	// thin says that deltas may lean on what the client has.
 	thin bool
 	// offsets says that each base in the pack is named by its offset, whether or not the pack is thin.

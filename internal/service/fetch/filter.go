@@ -113,9 +113,7 @@ func (s *session) lasting(ctx context.Context) *lasting {
 
 // lastsUpTo goes by this node's recent copies of the records. If one cannot be had, more is sent.
 func (s *session) lastsUpTo(ctx context.Context, l *objectdb.Line) line.Position {
-	rule := s.Repo.RuleFor(l.Ref)
-	isAppendOnly := rule.NoDelete && rule.NoForce
-	if l.Ref == s.Repo.Trunk || isAppendOnly {
+	if l.Ref == s.Repo.Trunk || s.keepsItsFiles(l.Ref) {
 		if record, err := s.reader.RefDB.Base(ctx, s.Repo.ID, line.Base{Name: l.Name}); err == nil && record.Exists() {
 			return math.MaxUint32
 		}
@@ -126,6 +124,30 @@ func (s *session) lastsUpTo(ctx context.Context, l *objectdb.Line) line.Position
 	}
 	borrowed, _ := trunk.Line.Base(l.ID)
 	return borrowed.Position
+}
+
+// keepsItsFiles reports whether a ref can drop nothing, and is one of few enough for a search to go through.
+func (s *session) keepsItsFiles(ref string) bool {
+	rule := s.Repo.RuleFor(ref)
+	return rule.NoDelete && rule.NoForce && len(s.Args.Wants) < maxScannedKeys
+}
+
+// shareForFilter shares the line of a protected branch, so that the filter applies to it. Sharing costs a line its cheap
+// pushes, so it is left to the first fetch that gains. If it fails, more is sent.
+func (s *session) shareForFilter(ctx context.Context, l *objectdb.Line) *objectdb.Line {
+	gains := s.filter.blobs && !l.Shared() && l.Len() > 0 && strings.HasPrefix(l.Ref, "refs/heads/")
+	if !gains || s.cannotShare || !s.keepsItsFiles(l.Ref) {
+		return l
+	}
+	record, err := s.reader.RefDB.Line(ctx, s.Repo.ID, l.Name)
+	if err == nil && record.Exists() {
+		record, err = s.reader.RefDB.Share(ctx, s.Repo.ID, l.Name)
+	}
+	if err != nil {
+		s.cannotShare = true
+		return l
+	}
+	return s.reader.Open(record.Line)
 }
 
 // upTo returns the last position of a line that lasts.

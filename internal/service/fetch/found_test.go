@@ -125,6 +125,28 @@ func TestDeletingATopicWhoseLineIsSharedBreaksNoBloblessClone(t *testing.T) {
 	}
 }
 
+// No branch borrows from it, and its rule came after its last push.
+func TestAFilterLeavesOutTheFilesOfAProtectedBranchAndTheyCanBeFetchedLater(t *testing.T) {
+	const release = agents + "release"
+	for _, filter := range []string{"blob:none", "tree:0"} {
+		for _, depth := range []int{0, 1} {
+			w := newWorld(t, 0)
+			tip := w.commit(release, pushtest.Files{"dir/mine": "1"}, w.edit(trunk, "README", 0))
+			w.crowd()
+			w.protected = []cluster.Rule{{Refs: release, NoForce: true, NoDelete: true}}
+			c := w.newClone()
+			c.filter = filter
+			for _, id := range c.fetch(protocol.FetchRequest{Wants: w.listed(release), Depth: depth}) {
+				if w.author.Object(id).Type == object.TypeBlob {
+					t.Errorf("with %s and depth %d, the file %s was sent", filter, depth, id)
+				}
+			}
+			w.reconnect(w.Packs, w.Index)
+			c.fill(w.treeOf(tip))
+		}
+	}
+}
+
 // Work goes to a protected ref by mistake, is moved to a topic, and the ref is forced back. Trunk's first file still lasts.
 func TestABloblessCloneIsSentTheFilesThatAProtectedRefHasDropped(t *testing.T) {
 	for _, ref := range []string{trunk, "refs/heads/release"} {

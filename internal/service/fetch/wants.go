@@ -42,6 +42,9 @@ func (w want) root(ctx context.Context) (objectdb.Root, error) {
 }
 
 func (s *session) addWant(ctx context.Context, w want) error {
+	if !w.content {
+		w.line = s.shareForFilter(ctx, w.line)
+	}
 	err := s.gap.need(ctx, w.line, w.needs)
 	if err == nil {
 		s.wants = append(s.wants, w)
