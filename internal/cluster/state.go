@@ -8,6 +8,7 @@ package cluster
 
 import (
 	"context"
+	"iter"
 	"time"
 )
 
@@ -141,6 +142,17 @@ func (s *State) Unheard(id NodeID) bool {
 type Source interface {
 	// State returns the latest copy, without any network call.
 	State() *State
+}
+
+// LiveAddrs yields the addresses of the nodes that are not dead at the time, in an order that varies.
+func LiveAddrs(catalog Source) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, n := range catalog.State().Nodes {
+			if !n.Dead && !yield(n.Addr) {
+				return
+			}
+		}
+	}
 }
 
 // Catalog is a Source that can also advance the epoch.

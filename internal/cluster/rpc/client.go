@@ -64,6 +64,9 @@ func NewClient(creds *Credentials, self string, local *Server) *Client {
 	c.redials = rate.NewLimiter(redialsPerSecond, redialBurst)
 	c.open, c.shut = context.WithCancel(context.Background())
 	c.superseded, c.supersede = context.WithCancel(context.Background())
+	if local != nil {
+		local.Handle(methodRelay, c.serveRelay)
+	}
 	return c
 }
 

@@ -13,7 +13,8 @@
 //
 // A Client has a peer for each address, and a peer has one connection for each class of traffic. A connection is a
 // link, with an outbound at the caller's end and an inbound at the Server's. health.go finds slow peers, liveness.go
-// finds silent ones, and hedge.go hides both from a caller that has several nodes to choose from.
+// finds silent ones, and hedge.go hides both from a caller that has several nodes to choose from. detour.go hides a cut link
+// from one that has not.
 package rpc
 
 import (
@@ -62,8 +63,13 @@ func HandleJSON[Req, Reply any](s *Server, m Method, h func(context.Context, Req
 	})
 }
 
+// Caller is a Client or a Detour.
+type Caller interface {
+	Call(ctx context.Context, addr string, m Method, req []byte) ([]byte, error)
+}
+
 // CallJSON calls a method that was registered with HandleJSON.
-func CallJSON[Reply any](ctx context.Context, c *Client, addr string, m Method, req any) (Reply, error) {
+func CallJSON[Reply any](ctx context.Context, c Caller, addr string, m Method, req any) (Reply, error) {
 	var reply Reply
 	body, err := json.Marshal(asObject(req))
 	if err != nil {

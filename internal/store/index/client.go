@@ -24,6 +24,7 @@ var (
 // Client is the Store of a cluster's pack nodes.
 type Client struct {
 	calls    *rpc.Client
+	detour   rpc.Detour
 	placer   placer
 	self     cluster.NodeID
 	outboxes sync.Map // cluster.NodeID to *outbox
@@ -35,7 +36,8 @@ type Client struct {
 
 // NewClient returns the Client of the node self.
 func NewClient(calls *rpc.Client, catalog cluster.Source, self cluster.NodeID) *Client {
-	return &Client{calls: calls, placer: placer{catalog: catalog}, self: self, slow: calls.Slow}
+	detour := rpc.Detour{Client: calls, Relays: cluster.LiveAddrs(catalog)}
+	return &Client{calls: calls, detour: detour, placer: placer{catalog: catalog}, self: self, slow: calls.Slow}
 }
 
 // candidates returns the nodes for a key in the order that readers and writers both try them: the healthy

@@ -7,6 +7,7 @@ import (
 	"crypto/sha1"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -547,5 +548,27 @@ func TestAHintFailsNoPutAndWaitsForNoDisk(t *testing.T) {
 	put(t, client(c), hint)
 	if err := client(c).Put(t.Context(), hint, tagged(0, index.Quorum)[1]); !errors.Is(err, index.ErrUnavailable) {
 		t.Errorf("beside a hint, a write that no node took ended in %v", err)
+	}
+}
+
+func TestStrictEntriesAreWrittenAndMissesProvedWithAnyLinkCutAndAnyNodeStopped(t *testing.T) {
+	a, random := startIndex(t, "abcabc"), mathrand.New(mathrand.NewPCG(1, 1))
+	for i := range 3 {
+		entry := index.Entry{Key: key(random.Int()), Member: "m", Stamp: origin, Consistency: index.Strict}
+		owners, order := ranked(a.Cluster, entry.Key), random.Perm(3)
+		far, stopped := owners[order[0]], owners[order[1]]
+		stopped.Stop()
+		store := index.NewClient(a.ApartFrom(far), a.Cluster, 0)
+		rpctest.Eventually(t, fmt.Sprint("entry ", i, " is written"), func() bool { return store.Put(t.Context(), entry) == nil })
+		rpctest.Eventually(t, "a quorum answers", func() bool {
+			set, err := store.Get(t.Context(), entry.Key, 9)
+			if err == nil && len(set) != 1 {
+				t.Fatalf("a quorum has %v", set)
+			}
+			return err == nil
+		})
+		far.Open()
+		stopped.Start()
+		a.awaitDrained(stopped)
 	}
 }

@@ -36,6 +36,7 @@ type poll struct {
 	wanted  []cluster.Node
 	began   time.Time
 	hedges  int
+	failed  []cluster.NodeID
 	failure error
 }
 
@@ -94,6 +95,9 @@ func (c *Client) get(ctx context.Context, p *placement, keys []Key, limit int, u
 		}
 	}
 	c.gets.Observe(time.Since(poll.began))
+	if keys[0].Kind.needsQuorum() && poll.synced < quorum {
+		c.askThroughOthers(ctx, &poll, p.owners(partitionOf(asked.keys[0])), req, quorum)
+	}
 	if poll.answered == 0 {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(poll.failure, errNoNodes))
 	}
@@ -102,6 +106,26 @@ func (c *Client) get(ctx context.Context, p *placement, keys []Key, limit int, u
 		return poll.members(keys, quorum), ErrIncomplete
 	}
 	return poll.members(keys, quorum), nil
+}
+
+// askThroughOthers tries to make up a quorum from the owners that seem down, since only the links to them may be.
+func (c *Client) askThroughOthers(ctx context.Context, p *poll, owners []cluster.Node, req []byte, quorum int) {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Failover)
+	defer cancel()
+	answers, awaited := make(chan answer, len(owners)), 0
+	for _, owner := range owners {
+		hasAnswered := !hasNode(p.unheard, owner.ID) && !slices.Contains(p.failed, owner.ID)
+		if !hasAnswered && c.down(owner) {
+			awaited++
+			go func() {
+				reply, err := c.detour.Relay(ctx, owner.Addr, methodGet, req)
+				answers <- answer{owner.ID, reply, err}
+			}()
+		}
+	}
+	for ; awaited > 0 && p.synced < quorum; awaited-- {
+		p.note(<-answers)
+	}
 }
 
 // members returns the live members of each set in turn.
@@ -192,7 +216,7 @@ func (p *poll) note(a answer) {
 	p.unheard = slices.DeleteFunc(p.unheard, func(n cluster.Node) bool { return n.ID == a.from })
 	reply, err := a.decode(len(p.heard))
 	if err != nil {
-		p.failure = err
+		p.failed, p.failure = append(p.failed, a.from), err
 		return
 	}
 	for i, encoded := range reply.sets {

@@ -18,6 +18,8 @@ const (
 	// maxHandoffAge keeps a late entry from outliving the memory of its removal.
 	maxHandoffAge = minRemovalTTL
 	replayEvery   = 50 * time.Millisecond
+	// A node that seems down is tried through others too, or a cut link would have it resync every maxHandoffAge.
+	replaysPerRelay = 40
 )
 
 // handoff holds the entries that a node should have had from this Client, and did not get.
@@ -51,7 +53,7 @@ func (c *Client) replay(node cluster.Node, h *handoff) {
 	ctx, cancel := context.WithTimeout(context.Background(), maxHandoffAge)
 	defer cancel()
 	for req := h.nextCall(); req != nil; req = h.nextCall() {
-		for !c.accepts(ctx, node, req) {
+		for try := 0; !c.accepts(ctx, node, req, try%replaysPerRelay == 0); try++ {
 			if ctx.Err() != nil {
 				h.forgotten.Store(true)
 				break
@@ -61,11 +63,15 @@ func (c *Client) replay(node cluster.Node, h *handoff) {
 	}
 }
 
-func (c *Client) accepts(ctx context.Context, node cluster.Node, req []byte) bool {
+func (c *Client) accepts(ctx context.Context, node cluster.Node, req []byte, mayRelay bool) bool {
+	call := c.calls.Call
 	if c.down(node) {
-		return false
+		if !mayRelay {
+			return false
+		}
+		call = c.detour.Relay
 	}
-	_, err := c.calls.Call(ctx, node.Addr, methodPut, req)
+	_, err := call(ctx, node.Addr, methodPut, req)
 	return err == nil
 }
 

@@ -128,7 +128,11 @@ func (c *Client) sendWithin(delay time.Duration, node cluster.Node, entries []by
 
 // send starts a call with some entries and all that were postponed, if there are any.
 func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func([]byte, error)) {
-	c.sendBy(c.calls.Start, node, entries, sync, done)
+	start := c.calls.Start
+	if sync { // Only one node runs a shard's indexer, and no fallback replica can take its entries.
+		start = c.detour.Start
+	}
+	c.sendBy(start, node, entries, sync, done)
 }
 
 func (c *Client) sendBy(start rpc.Starter, node cluster.Node, entries []byte, sync bool, done func([]byte, error)) {

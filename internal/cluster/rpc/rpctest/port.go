@@ -2,6 +2,7 @@
 package rpctest
 
 import (
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -27,8 +28,8 @@ type Port struct {
 	// Accepted counts connections, and Writes the system calls that answered on them.
 	Accepted, Writes atomic.Int64
 
-	listener atomic.Pointer[listener]
-	frozen   atomic.Bool
+	listener     atomic.Pointer[listener]
+	frozen, shut atomic.Bool
 }
 
 // NewPort holds a free port until the test ends.
@@ -54,7 +55,7 @@ func NewPort(t testing.TB) *Port {
 
 func (p *Port) handOver(c net.Conn) {
 	l := p.listener.Load()
-	if l == nil {
+	if l == nil || p.shut.Load() {
 		c.Close()
 		return
 	}
@@ -77,6 +78,22 @@ func (p *Port) Freeze() { p.frozen.Store(true) }
 
 // Thaw undoes Freeze.
 func (p *Port) Thaw() { p.frozen.Store(false) }
+
+// KeepTo connects some clients, and then cuts the link from any that has yet to connect.
+func (p *Port) KeepTo(t testing.TB, clients ...*rpc.Client) {
+	t.Helper()
+	for _, c := range clients {
+		Eventually(t, "a client is connected", func() bool {
+			_, err := c.Call(t.Context(), p.Addr, "any", nil)
+			_, heard := errors.AsType[*rpc.HandlerError](err)
+			return heard
+		})
+	}
+	p.shut.Store(true)
+}
+
+// Open undoes KeepTo.
+func (p *Port) Open() { p.shut.Store(false) }
 
 func (p *Port) awaitThaw() {
 	for p.frozen.Load() {

@@ -29,7 +29,9 @@ var errLeft = errors.New("has left the cluster")
 
 // Client is the packstore.Store of a cluster's pack nodes.
 type Client struct {
-	calls   *rpc.Client
+	calls *rpc.Client
+	// detour is for upkeep, which only a shard's owner does. A push or a read has other nodes to turn to.
+	detour  rpc.Detour
 	catalog cluster.Source
 	self    cluster.NodeID
 	// own is set by Serve.
@@ -68,7 +70,8 @@ func NewClient(calls *rpc.Client, catalog cluster.Source, self cluster.NodeID) *
 	measured := otter.Must(&otter.Options[cluster.NodeID, cluster.DiskUsage]{
 		ExpiryCalculator: otter.ExpiryWriting[cluster.NodeID, cluster.DiskUsage](sampleTTL),
 	})
-	return &Client{calls: calls, catalog: catalog, self: self, moved: moved, measured: measured}
+	detour := rpc.Detour{Client: calls, Relays: cluster.LiveAddrs(catalog)}
+	return &Client{calls: calls, detour: detour, catalog: catalog, self: self, moved: moved, measured: measured}
 }
 
 func (c *Client) load(id cluster.NodeID) *load {
@@ -91,11 +94,11 @@ func (c *Client) node(id cluster.NodeID) (cluster.Node, error) {
 	}
 }
 
-// call makes a call that should be quick.
+// call makes a call that should be quick, and is safe to repeat.
 func (c *Client) call(ctx context.Context, node cluster.Node, m rpc.Method, req []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	reply, err := c.calls.Call(ctx, node.Addr, m, req)
+	reply, err := c.detour.Call(ctx, node.Addr, m, req)
 	return reply, c.learn(node, err)
 }
 

@@ -93,7 +93,7 @@ func (c *Client) runErrands(key errandKey, errands []errand) {
 	if key.method == methodGather {
 		read, err = c.askToGather(ctx, key.addr, packs[:fitInOneCall(packs)])
 	} else {
-		done, err = rpc.CallJSON[[]bool](ctx, c.calls, key.addr, key.method, packs)
+		done, err = rpc.CallJSON[[]bool](ctx, c.detour, key.addr, key.method, packs)
 	}
 	for i, e := range errands {
 		switch {

@@ -62,7 +62,7 @@ func (c *Client) askToShed(ctx context.Context, id cluster.NodeID, req shedReque
 	if err != nil {
 		return 0, err
 	}
-	ticket, err = rpc.CallJSON[uint64](ctx, c.calls, node.Addr, methodShed, req)
+	ticket, err = rpc.CallJSON[uint64](ctx, c.detour, node.Addr, methodShed, req)
 	return ticket, blame(node, err)
 }
 

@@ -98,6 +98,6 @@ func (c *Client) ask(ctx context.Context, id cluster.NodeID, m rpc.Method, req a
 	if err != nil {
 		return err
 	}
-	_, err = rpc.CallJSON[struct{}](ctx, c.calls, node.Addr, m, req)
+	_, err = rpc.CallJSON[struct{}](ctx, c.detour, node.Addr, m, req)
 	return blame(node, err)
 }

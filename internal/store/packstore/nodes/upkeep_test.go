@@ -466,3 +466,16 @@ func TestSmallPacksShareTheCallsThatCopyAndVerifyThem(t *testing.T) {
 		t.Errorf("%d packs took %d calls of their own", len(packs), got)
 	}
 }
+
+func TestUpkeepReachesANodeThatOnlyOthersCanCall(t *testing.T) {
+	c, ctx := start(t, "abc", 3), t.Context()
+	at, far := putEverywhere(t, c, storetest.Random(small)), c.Nodes[0]
+	worker := nodes.NewClient(c.ApartFrom(far), c, 0)
+	has := func(want int) bool {
+		copies, err := worker.List(ctx, far.ID, []cluster.Slot{at.Name.Slot}, packstore.Name{}, 9)
+		return err == nil && len(copies) == want
+	}
+	rpctest.Eventually(t, "its copy is deleted", func() bool { return worker.DeleteOn(ctx, far.ID, at.Name) == nil && has(0) })
+	rpctest.Eventually(t, "its copy is made again", func() bool { return worker.CopyTo(ctx, far.ID, at) == nil && has(1) })
+	rpctest.Eventually(t, "it is measured", func() bool { return len(worker.Usage(ctx, []cluster.NodeID{far.ID})) == 1 })
+}

@@ -13,6 +13,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
@@ -28,11 +29,18 @@ const (
 
 // Usage returns how full some nodes are. It leaves out those that do not answer.
 func (c *Client) Usage(ctx context.Context, ids []cluster.NodeID) map[cluster.NodeID]cluster.DiskUsage {
-	return askEach(ctx, c, ids, c.measure)
+	return askAll(ctx, c, ids, func(ctx context.Context, n cluster.Node) (cluster.DiskUsage, error) {
+		if c.calls.Alive(n.Addr) {
+			return c.measure(ctx, n)
+		}
+		brief, cancel := context.WithTimeout(ctx, timeouts.Optional) // Others may reach it, but it must not hold up the rest.
+		defer cancel()
+		return c.measure(brief, n)
+	})
 }
 
 func (c *Client) measure(ctx context.Context, n cluster.Node) (cluster.DiskUsage, error) {
-	return rpc.CallJSON[cluster.DiskUsage](ctx, c.calls, n.Addr, methodUsage, struct{}{})
+	return rpc.CallJSON[cluster.DiskUsage](ctx, c.detour, n.Addr, methodUsage, struct{}{})
 }
 
 func (c *Client) recentUsage(ctx context.Context, n cluster.Node) (cluster.DiskUsage, error) {
@@ -40,8 +48,16 @@ func (c *Client) recentUsage(ctx context.Context, n cluster.Node) (cluster.DiskU
 	return c.measured.Get(ctx, n.ID, otter.LoaderFunc[cluster.NodeID, cluster.DiskUsage](measure))
 }
 
-// askEach returns the answers of those of some nodes that give one.
+// askEach is askAll for the nodes that seem to be up.
 func askEach[T any](
+	ctx context.Context, c *Client, ids []cluster.NodeID, ask func(context.Context, cluster.Node) (T, error),
+) map[cluster.NodeID]T {
+	isDown := func(id cluster.NodeID) bool { return !c.calls.Alive(c.catalog.State().Nodes[id].Addr) }
+	return askAll(ctx, c, slices.DeleteFunc(slices.Clone(ids), isDown), ask)
+}
+
+// askAll returns the answers of those of some nodes that give one.
+func askAll[T any](
 	ctx context.Context, c *Client, ids []cluster.NodeID, ask func(context.Context, cluster.Node) (T, error),
 ) map[cluster.NodeID]T {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -52,7 +68,7 @@ func askEach[T any](
 	answers := map[cluster.NodeID]T{}
 	for _, id := range ids {
 		n, err := c.node(id)
-		if err != nil || !c.calls.Alive(n.Addr) {
+		if err != nil {
 			continue
 		}
 		calls.Go(func() error {

@@ -137,3 +137,17 @@ func (n *Node) Wipe() {
 	}
 	n.Start()
 }
+
+// ApartFrom returns the calls of a new gateway, which cannot reach one node until its port is opened. The running nodes can.
+func (c *Cluster) ApartFrom(far *Node) *rpc.Client {
+	var others []*rpc.Client
+	for _, n := range c.Nodes {
+		if n.stop != nil {
+			others = append(others, n.Calls)
+		}
+	}
+	far.KeepTo(c.t, others...)
+	calls := rpc.NewClient(rpctest.Credentials(c.t), "", nil)
+	c.t.Cleanup(calls.Close)
+	return calls
+}

@@ -9,6 +9,8 @@ type FeedRequest struct {
 	Rev int64
 	// AsOf, if set, is the Rev of an earlier answer that was Behind. Later swaps are not waited for.
 	AsOf int64
+	// Forwarded says that a follower has passed the request on, so that no other does.
+	Forwarded bool
 }
 
 // Fields is the message's schema.
@@ -16,6 +18,7 @@ func (q *FeedRequest) Fields(c *message.Codec) {
 	message.Text(c, 1, &q.Consumer)
 	message.Int(c, 2, &q.Rev)
 	message.Int(c, 3, &q.AsOf)
+	message.Bool(c, 4, &q.Forwarded)
 }
 
 // CursorKey holds how far a consumer has got.

@@ -253,13 +253,16 @@ func (r *replica) feedOf(in []byte) (*feed, proto.FeedRequest, error) {
 	return r.feeds[req.Consumer], req, err
 }
 
-// serveAwaitFeed waits a while for a consumer, and answers with the slots that it has whole. If it has not got so far, as on a
-// member that does not lead, the page is Behind: Rev is then what was waited for, and Next stands for the cursor,
+// serveAwaitFeed waits a while for a consumer, and answers with the slots that it has whole. If it has not got so far,
+// the page is Behind: Rev is then what was waited for, and Next stands for the cursor,
 // unless the consumer is at work. A batch may take long, as one line may have a million commits.
 func (r *replica) serveAwaitFeed(ctx context.Context, in []byte, out *proto.Response) error {
 	feed, req, err := r.feedOf(in)
 	if err != nil {
 		return err
+	}
+	if !r.leads() && !req.Forwarded {
+		return r.awaitAtLeader(ctx, req, out)
 	}
 	var now proto.Page
 	err = r.withSnapshot(brief, 0, func(v snapshot) (err error) {
@@ -295,6 +298,30 @@ func (r *replica) serveAwaitFeed(ctx context.Context, in []byte, out *proto.Resp
 			case <-ctx.Done():
 			}
 		}
+	}
+	out.SetBody(reply.Fields)
+	return nil
+}
+
+// awaitAtLeader is for a caller that cannot reach the leader, which alone runs the consumers.
+func (r *replica) awaitAtLeader(ctx context.Context, req proto.FeedRequest, out *proto.Response) error {
+	termCtx := r.termCtx.Load()
+	leader, known := r.pool.Catalog.State().Nodes[r.member.Leader()]
+	if !known || termCtx == nil {
+		return fmt.Errorf("%w: it knows of no leader", proto.ErrNotNow)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stopWatching := context.AfterFunc(*termCtx, cancel)
+	defer stopWatching()
+	req.Forwarded = true
+	var reply proto.Page
+	if _, err := r.pool.Shard(r.id).Send(ctx, leader.Addr, proto.MethodAwaitFeed, message.Encode(req.Fields), reply.Fields); err != nil {
+		if errors.Is(err, proto.ErrCompacted) {
+			return proto.ErrCompacted
+		}
+		// The reason is quoted and not wrapped, for it is not about this member.
+		return fmt.Errorf("%w: its leader did not answer: %s", proto.ErrNotNow, err.Error())
 	}
 	out.SetBody(reply.Fields)
 	return nil

@@ -73,6 +73,16 @@ func TestANewLeaderFeedsFromTheSavedCursor(t *testing.T) {
 	}
 }
 
+func TestAConsumerIsAwaitedByANodeThatCannotCallTheLeader(t *testing.T) {
+	f := newFollowed(t, 1, 1, 3)
+	f.Fill("b", 5)
+	group := f.Groups[1]
+	f.CutLinks.Store([2]string{"", group.Nodes[group.Leader()].Addr}, true)
+	if got := f.await(); got.Changes != 5 {
+		t.Errorf("the follower had %+v", got)
+	}
+}
+
 func TestAFeedKeepsEachKeysOrderWhileSlotsMove(t *testing.T) {
 	f := newFollowed(t, 2, 1, 1)
 	f.follower.Stalled.Store(true)
