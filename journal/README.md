@@ -88,6 +88,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [other-engines](other-engines.md): Two other storage engines, and why etcd stays.
 - [raft-over-pebble](raft-over-pebble.md): Whether the collector's marking is a reason to replace etcd.
 - [spreading-leaders](spreading-leaders.md): A shard for each machine.
+- [detours](detours.md): Calls that must not depend on one link.
 - [gaps-in-the-log](gaps-in-the-log.md): Entries whose packs a member may have lost.
 
 ## Pack storage

@@ -26,7 +26,7 @@ warning, since workers repair it. Progress goes to standard error.`,
 	}
 	var report fsck.Report
 	printing(cmd, func(args []string) (_ fsck.Report, err error) {
-		report, err = followCheck(cmd, args[0], "")
+		report, err = followCheck(cmd, args[0])
 		return report, err
 	}, showReport)
 	cmd.PostRunE = func(_ *cobra.Command, args []string) error {
@@ -41,12 +41,12 @@ warning, since workers repair it. Progress goes to standard error.`,
 	return cmd
 }
 
-func followCheck(cmd *cobra.Command, repo, query string) (report fsck.Report, err error) {
+func followCheck(cmd *cobra.Command, repo string) (report fsck.Report, err error) {
 	client, err := dial()
 	if err != nil {
 		return report, err
 	}
-	body, err := client.Open(cmd.Context(), http.MethodPost, repoPath(repo, "/fsck"+query), nil)
+	body, err := client.Open(cmd.Context(), http.MethodPost, repoPath(repo, "/fsck"), nil)
 	if err != nil {
 		return report, err
 	}

@@ -109,7 +109,7 @@ func runMend(cmd *cobra.Command, repo, where, id string) (report fsck.Report, _ 
 		stuck, failure := checked && mended == 0, err
 		// Since the last check, another mend may have ended, or a lost pack may have come back.
 		if !stuck || report.LostPacks > 0 {
-			if report, err = followCheck(cmd, repo, "?mending=true"); err != nil {
+			if report, err = followCheck(cmd, repo); err != nil {
 				return report, err
 			}
 		}

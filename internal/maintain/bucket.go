@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/repo/line"
@@ -46,11 +47,13 @@ type bucketOwner struct {
 	*shardOwner
 	// The next scrub takes width slices, from slice first.
 	first, width uint32
+	// withheld has the names of the packs that the bucket refused in the last scan.
+	withheld *sync.Map
 }
 
 func newBucketOwner(s *shardOwner) *bucketOwner {
 	b := &bucketOwner{shardOwner: newShardOwner(s.Worker, s.shard), first: rand.Uint32N(scrubSlices), width: scrubSlices}
-	b.inBucket = true
+	b.inBucket, b.withheld = true, new(sync.Map)
 	return b
 }
 
@@ -77,6 +80,14 @@ func (b *bucketOwner) scanBucket(ctx context.Context) (time.Duration, error) {
 	var bytes int64
 	var scrub []linePack
 	var failure error
+	withheld := new(sync.Map)
+	readBack := func(ctx context.Context, p linePack) error {
+		err := b.readBack(ctx, p)
+		if errors.Is(err, packstore.ErrWithheld) {
+			withheld.Store(p.pack.Name, true)
+		}
+		return err
+	}
 	for slots := b.slots(b.Catalog.State()); len(slots) > 0; {
 		scan, err := b.scanSlots(ctx, nil, slots, func(scan *shardScan, r *refdb.Record) {
 			for _, k := range r.Line.Packs {
@@ -84,8 +95,9 @@ func (b *bucketOwner) scanBucket(ctx context.Context) (time.Duration, error) {
 					continue
 				}
 				bytes += k.Size + scrubRequestBytes
-				found := linePack{r.Line.Name, k}
-				if k.Lost || scan.inventory.lacksInBucket(k.Location) {
+				found := linePack{line: r.Line.Name, pack: k}
+				_, found.wasWithheld = b.withheld.Load(k.Name)
+				if failedBefore := k.Lost || found.wasWithheld; failedBefore || scan.inventory.lacksInBucket(k.Location) {
 					scan.suspects.add(found)
 				} else if b.scrubs(k.Name) && len(scrub) < maxFindings {
 					scrub = append(scrub, found)
@@ -97,15 +109,15 @@ func (b *bucketOwner) scanBucket(ctx context.Context) (time.Duration, error) {
 		}
 		failure = errors.Join(failure, scan.spareUnreadable())
 		b.deleteOrphans(ctx, scan.inventory, scan.watermarks)
-		eachAtMost(ctx, readBacksSideBySide, "scrub", scan.suspects.items, b.readBack)
+		eachAtMost(ctx, readBacksSideBySide, "scrub", scan.suspects.items, readBack)
 		scanned, slots = scanned+scan.records+scan.inventory.copies, slots[len(scan.inventory.slots):]
 	}
 
 	width := uint32(min(max(minScrubBytes*scrubSlices/max(bytes, 1), 1), scrubSlices))
 	b.width = min(b.width, width)
 	scrub = slices.DeleteFunc(scrub, func(p linePack) bool { return !b.scrubs(p.pack.Name) })
-	eachAtMost(ctx, readBacksSideBySide, "scrub", scrub, b.readBack)
-	b.first, b.width = (b.first+b.width)%scrubSlices, width
+	eachAtMost(ctx, readBacksSideBySide, "scrub", scrub, readBack)
+	b.first, b.width, b.withheld = (b.first+b.width)%scrubSlices, width, withheld
 	return max(b.pace().grace, minBucketListingEvery, b.pace().rest(scanned, b.shards())), failure
 }
 
@@ -127,6 +139,8 @@ const foundTimeout = 10 * time.Minute
 type linePack struct {
 	line line.Name
 	pack line.Pack
+	// wasWithheld says that the bucket refused it a scan ago. One refusal may be an outage, but a second marks it.
+	wasWithheld bool
 }
 
 // readBack reads a pack back, and has its record say whether it is lost. If the bucket has lost it, it is made again
@@ -138,6 +152,9 @@ func (w *Worker) readBack(ctx context.Context, p linePack) error {
 	}
 	defer w.readingBack.Unlock(p.pack.Name)
 	outcome := packstore.ReadBack(ctx, w.ObjectDB.Packs, p.pack.Location, func([][]byte) {})
+	if p.wasWithheld && errors.Is(outcome, packstore.ErrWithheld) {
+		outcome = &packstore.NoCopyError{Name: p.pack.Name, Cause: outcome}
+	}
 	timeout := callTimeout
 	if outcome == nil && p.pack.Lost {
 		timeout = foundTimeout

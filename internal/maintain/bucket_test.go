@@ -65,6 +65,8 @@ type badBucket struct {
 	unrenewable atomic.Bool
 	// slowUploads take ages.
 	slowUploads atomic.Bool
+	// withholds is how many more reads get an error that is the object's own.
+	withholds atomic.Int64
 }
 
 func (b *badBucket) Create(ctx context.Context, name packstore.Name) packstore.Writer {
@@ -101,6 +103,9 @@ func (b *badBucket) Problem() error {
 func (b *badBucket) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
 	if err := b.Problem(); err != nil {
 		return nil, err
+	}
+	if b.withholds.Add(-1) >= 0 {
+		return nil, packstore.ErrWithheld
 	}
 	return b.Memory.ReadBlocks(ctx, at, first, count)
 }
@@ -164,6 +169,28 @@ func TestASlowBucketDoesNotHoldUpReclaimingOnTheNodes(t *testing.T) {
 		time.Sleep(ages)
 		if left := w.nodes.Names(); len(left) > 0 {
 			t.Errorf("%v are still on the nodes", left)
+		}
+	})
+}
+
+func TestAPackIsMarkedForAsLongAsTheBucketKeepsWithholdingIt(t *testing.T) {
+	t.Parallel()
+	inTieredWorld(t, func(w tieredWorld) {
+		isMarked := func() bool { return w.Record(trunk).Line.FirstLost() != nil }
+		time.Sleep(2 * ages)
+		w.bucket.withholds.Store(1)
+		for range ages / (100 * time.Millisecond) {
+			time.Sleep(100 * time.Millisecond)
+			if isMarked() {
+				w.t.Fatal("one refusal marked the pack")
+			}
+		}
+		for _, reads := range []int64{1 << 60, 0} {
+			w.bucket.withholds.Store(reads)
+			time.Sleep(2 * ages)
+			if isMarked() != (reads > 0) {
+				w.t.Errorf("with %d reads to be refused, the pack is marked: %t", reads, isMarked())
+			}
 		}
 	})
 }
@@ -374,7 +401,7 @@ func TestALostPackIsMadeAgainOnlyOnce(t *testing.T) {
 		l, before := w.Record(topic).Line, len(w.nodes.Names())
 		worker := New(Config{Catalog: w.world, Refs: w.Refs, ObjectDB: w.Store})
 		for range 2 {
-			worker.readBack(w.t.Context(), linePack{l.Name, l.Packs[0]})
+			worker.readBack(w.t.Context(), linePack{line: l.Name, pack: l.Packs[0]})
 		}
 		if made := len(w.nodes.Names()) - before; made != 1 || !l.Packs[0].Lost {
 			w.t.Errorf("%d packs were made in the place of %+v", made, l.Packs[0])
@@ -471,7 +498,7 @@ func TestAPackIsMadeAgainThoughTheBucketLosesBothATrimAndACompaction(t *testing.
 			w.t.Fatal(err)
 		}
 		w.bucket.Delete(ctx, compacted, r.Line.Packs[0].Location)
-		err = worker.readBack(ctx, linePack{l.Name, r.Line.Packs[0]})
+		err = worker.readBack(ctx, linePack{line: l.Name, pack: r.Line.Packs[0]})
 		if report := w.check(); err != nil || !report.OK {
 			w.t.Errorf("making it again gave %v, and fsck says %+v", err, report.Failures)
 		}

@@ -9,7 +9,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// This file finds what only a scan of every record can say of the disks. No undo is forfeited without it.
+// This file finds what only a scan of every record can say of the disks.
 
 // borrowed finds how much refs need of the shared lines that have lost their own.
 func (w *Worker) borrowed(ctx context.Context) (lenders, error) {
@@ -26,22 +26,35 @@ func (w *Worker) borrowed(ctx context.Context) (lenders, error) {
 
 // namedBytes sums the packs that records list on each node. Its other packs are on their way in or out, or are orphans.
 func (w *Worker) namedBytes(ctx context.Context, state *cluster.State) (map[cluster.NodeID]int64, error) {
-	named, counted := map[cluster.NodeID]int64{}, map[packstore.Name]bool{}
+	named := newNamedPacks()
 	_, err := scanAllShards(ctx, w.Refs, state, func(r *refdb.Record) error {
-		for _, at := range r.Locations() {
-			for part := range at.Parts {
-				if counted[part.Name] {
-					continue
-				}
-				if at.Extents != nil { // Only an extent can be in two packs.
-					counted[part.Name] = true
-				}
-				for _, id := range part.Nodes {
-					named[id] += part.Size
-				}
-			}
-		}
+		named.add(r)
 		return nil
 	})
-	return named, err
+	return named.bytes, err
+}
+
+type namedPacks struct {
+	bytes   map[cluster.NodeID]int64
+	counted map[packstore.Name]bool
+}
+
+func newNamedPacks() namedPacks {
+	return namedPacks{map[cluster.NodeID]int64{}, map[packstore.Name]bool{}}
+}
+
+func (n namedPacks) add(r *refdb.Record) {
+	for _, at := range r.Locations() {
+		for part := range at.Parts {
+			if n.counted[part.Name] {
+				continue
+			}
+			if at.Extents != nil { // Only an extent can be in two packs.
+				n.counted[part.Name] = true
+			}
+			for _, id := range part.Nodes {
+				n.bytes[id] += part.Size
+			}
+		}
+	}
 }

@@ -53,11 +53,11 @@ func (found *movables) add(scan *shardScan, r *refdb.Record) {
 		needed := scan.neededAmong(k.Nodes)
 		for _, id := range slices.Concat(stock.sound, stock.damaged) {
 			if !slices.Contains(needed, id) {
-				found.leftOver.add(move{part: &linePack{l.Name, k}, from: id})
+				found.leftOver.add(move{part: &linePack{line: l.Name, pack: k}, from: id})
 			}
 		}
 		if len(k.Nodes) == replicas {
-			found.parts.add(linePack{l.Name, k})
+			found.parts.add(linePack{line: l.Name, pack: k})
 		}
 	}
 }

@@ -19,7 +19,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
@@ -141,7 +140,9 @@ func TestALeaseIsJudgedByTheLineOfItsOwnRepository(t *testing.T) {
 		for _, repo := range repos {
 			pin.Key.Repo = repo
 			leased := packstore.Name{Slot: pin.Key.Slot(), Nonce: pin.Packs[0].Name.Nonce}
-			t.Cleanup(w.Store.RefDB.LeaseIfSlow(t.Context(), repo, maps.All(map[packstore.Name]line.Mark{leased: {Line: pin.Line.ID, Position: 1}})))
+			packs := map[packstore.Name]refdb.Reach{leased: {Line: pin.Line.Name, Position: 1}}
+			_, end := w.Store.RefDB.LeaseIfSlow(t.Context(), repo, maps.All(packs))
+			t.Cleanup(end)
 		}
 		time.Sleep(2 * grace)
 		leases := w.Store.RefDB.ReadLeases()
@@ -262,6 +263,31 @@ func TestASlowCloneKeepsWhatItBorrowsFromADeletedBranchAndNoMore(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAReaderOfDroppedHistoryLosesItsOwnLeaseAndNoOthers(t *testing.T) {
+	const lower, upper = "refs/heads/lower", "refs/heads/upper"
+	inWorldWithReaders(t, func(t *testing.T, w *world) {
+		borrowed := w.growLarge(lower, w.root)
+		dropped := w.growLarge(lower, borrowed)
+		if _, err := w.Store.Compact(t.Context(), w.Record(lower).Line.Name, w.Record(lower).Line.Packs, w.Packs); err != nil {
+			t.Fatal(err)
+		}
+		w.share(lower)
+		untouched := w.commit(upper, borrowed)
+		stranger := newSlowClient(func() {
+			w.remove(lower)
+			time.Sleep(ages)
+		})
+		client := newSlowClient(func() {
+			if err := w.fetch(t.Context(), stranger, protocol.FetchRequest{Wants: []object.ID{dropped}}); err == nil {
+				t.Error("another's lease kept dropped history for its reader")
+			}
+		})
+		if err := w.fetch(t.Context(), client, protocol.FetchRequest{Wants: []object.ID{untouched}}); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // heldUpPacks is held up in its first read.

@@ -46,7 +46,7 @@ func (s *shardOwner) recheck(ctx context.Context) (time.Duration, error) {
 		}
 		for _, k := range r.Line.Packs {
 			if isLostInBucket(k) {
-				err = errors.Join(err, s.readBack(ctx, linePack{r.Line.Name, k}))
+				err = errors.Join(err, s.readBack(ctx, linePack{line: r.Line.Name, pack: k}))
 			}
 		}
 		return err

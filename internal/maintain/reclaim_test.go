@@ -310,9 +310,10 @@ func TestAReaderLeasesItsPacksBeforeAShorterGracePeriodIsActedOn(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		catalog := shortenedGrace{w, time.Now().Add(time.Minute)}
 		var leased atomic.Bool
-		defer refdb.New(w.Refs, w.Index, catalog).LeaseIfSlow(t.Context(), w.Repo.ID, func(func(packstore.Name, line.Mark) bool) {
+		_, end := refdb.New(w.Refs, w.Index, catalog).LeaseIfSlow(t.Context(), w.Repo.ID, func(func(packstore.Name, refdb.Reach) bool) {
 			leased.Store(true)
-		})()
+		})
+		defer end()
 		w.grow("refs/heads/topic", 1)
 		w.remove("refs/heads/topic")
 		w.Refs.Raise(t.Context(), refstore.Fence{Packs: w.Refs.Advance()})

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -21,6 +22,8 @@ const (
 	makeRoomEvery = 10 * time.Second
 	// collectTimeout keeps one shard from holding up the others' next turn for long.
 	collectTimeout = time.Minute
+	// outagePatience is how long a shard must be down before undo is forfeited without it. The heaviest garbage may be there.
+	outagePatience = 2 * time.Minute
 	// maxEarlyRounds bounds one early retirement. A stack of shared lines takes a round for each, and one more.
 	maxEarlyRounds = 4
 	// maxForfeitsShown bounds the accounts that status names (I7).
@@ -35,6 +38,8 @@ type roomMaker struct {
 	retire chan struct{}
 	// choseLast is whether the last turn chose any garbage.
 	choseLast bool
+	// outageBegan is when a turn first could not scan some shard, if every turn since has failed too.
+	outageBegan time.Time
 
 	mu sync.Mutex
 	// given is the whole verdict, and retired the part of it that has been through an early retirement. Their maps
@@ -62,7 +67,8 @@ func (m *roomMaker) verdicts() (given, retired verdict) {
 
 // makeRoom has the shards remove what the last turn chose, and chooses from what they have left.
 func (m *roomMaker) makeRoom(ctx context.Context) (time.Duration, error) {
-	state, began := m.Catalog.State(), time.Now()
+	state, began, outageBegan := m.Catalog.State(), time.Now(), m.outageBegan
+	m.outageBegan = time.Time{}
 	if state.ReadGrace() == state.Grace {
 		return time.Hour, nil // Nothing can go early.
 	}
@@ -87,6 +93,12 @@ func (m *roomMaker) makeRoom(ctx context.Context) (time.Duration, error) {
 	m.forfeit(state, forfeits{noUndo: clock.Now().Add(-state.ReadGrace())})
 	request.Verdict, request.Retired = m.verdicts()
 	chosen, err := m.choose(ctx, state, request)
+	if errors.Is(err, refstore.ErrUnavailable) {
+		m.outageBegan = cmp.Or(outageBegan, began)
+		if began.Sub(m.outageBegan) >= outagePatience {
+			chosen = m.chooseInOutage(ctx, state, request)
+		}
+	}
 	chose := len(chosen) > 0
 	if chose || request.Within == 0 {
 		m.askToRetire()
@@ -118,12 +130,39 @@ func (m *roomMaker) choose(ctx context.Context, state *cluster.State, request co
 	if err != nil {
 		return forfeits{}, err
 	}
-	disks := m.Disks.Usage(ctx, request.Tight)
+	return chooseForfeits(m.measure(ctx, request.Tight, named), lots, ripe), nil
+}
+
+// chooseInOutage is choose without some shards. Their packs count as room, and so does every shared line that has lost its
+// ref, since those may all be garbage. So it takes no more than would have to go whatever they are.
+func (m *roomMaker) chooseInOutage(ctx context.Context, state *cluster.State, request collectRequest) forfeits {
+	request.Borrowed = lenders{}
+	ripe, lots := clock.Now().Add(-state.ReadGrace()), m.collectAll(ctx, state, request)
+	named := newNamedPacks()
+	for _, shard := range shardsOf(state) {
+		_, err := scanShards(ctx, m.Refs, []cluster.ShardID{shard}, func(r *refdb.Record) error {
+			if undecided := r.Kind == refdb.FormerLine && r.Line.Shared(); !undecided {
+				named.add(r)
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, refstore.ErrUnavailable) {
+			return forfeits{}
+		}
+	}
+	return chooseForfeits(m.measure(ctx, request.Tight, named.bytes), lots, ripe)
+}
+
+// measure counts as temporary whatever some nodes' packs take beyond the bytes that are named.
+func (m *roomMaker) measure(
+	ctx context.Context, nodes []cluster.NodeID, named map[cluster.NodeID]int64,
+) map[cluster.NodeID]cluster.DiskUsage {
+	disks := m.Disks.Usage(ctx, nodes)
 	for id, disk := range disks {
 		disk.TemporaryBytes += max(0, disk.PackBytes-named[id])
 		disks[id] = disk
 	}
-	return chooseForfeits(disks, lots, ripe), nil
+	return disks
 }
 
 // forfeit takes over some choices, and adds the earlier ones that the grace period has not overtaken.

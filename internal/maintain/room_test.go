@@ -28,6 +28,8 @@ type tightWorld struct {
 	Disks
 	capacity atomic.Int64
 	worker   *Worker
+	// shardIsDown adds a second shard, which never answers.
+	shardIsDown atomic.Bool
 	// beforeCollect, if set, is called as each call to collect arrives.
 	beforeCollect atomic.Pointer[func(collectRequest)]
 }
@@ -47,7 +49,7 @@ func inTightWorld(t *testing.T, test func(t *testing.T, w *tightWorld)) {
 		defer server.Close()
 		calls := rpc.NewClient(creds, "self", server)
 		defer calls.Close()
-		w.worker = New(Config{Self: 1, Catalog: w, Calls: calls, Refs: w.Refs, ObjectDB: w.Store, Disks: w})
+		w.worker = New(Config{Self: 1, Catalog: w, Calls: calls, Refs: firstShardOnly{w.Refs}, ObjectDB: w.Store, Disks: w})
 		rpc.HandleJSON(server, methodCollect, func(ctx context.Context, request collectRequest) ([]lot, error) {
 			if before := w.beforeCollect.Load(); before != nil {
 				(*before)(request)
@@ -72,7 +74,21 @@ func inTightWorld(t *testing.T, test func(t *testing.T, w *tightWorld)) {
 func (w *tightWorld) State() *cluster.State {
 	state := w.world.State()
 	state.Grace, state.Nodes[1] = time.Hour, cluster.Node{ID: 1, Roles: cluster.RoleWorker | cluster.RolePacks, Addr: "self"}
+	if w.shardIsDown.Load() {
+		state.Owners[0] = 2
+	}
 	return state
+}
+
+type firstShardOnly struct{ refstore.Store }
+
+func (s firstShardOnly) ScanShard(
+	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error, only ...cluster.Slot,
+) (map[cluster.Slot]refstore.Fence, error) {
+	if shard != 1 {
+		return nil, refstore.ErrUnavailable
+	}
+	return s.Store.ScanShard(ctx, shard, kind, visit, only...)
 }
 
 func (w *tightWorld) stored() (bytes int64) {
@@ -160,6 +176,45 @@ func TestUndoStaysWhileThereIsRoomAndThenTheHeaviestLosesItsOldest(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestAFullDiskGetsRoomWhileAShardStaysDownButNotForABriefOutage(t *testing.T) {
+	inTightWorld(t, func(t *testing.T, w *tightWorld) {
+		precious := w.pushNoise("light", "refs/heads/mine")
+		w.remove("refs/heads/mine")
+		for range 8 {
+			time.Sleep(lotSpan)
+			w.pushNoise("heavy", "refs/heads/churned")
+		}
+		time.Sleep(soon)
+		w.shardIsDown.Store(true)
+		w.capacity.Store(w.stored())
+		time.Sleep(time.Minute)
+		if said := w.worker.Forfeits(); said != nil {
+			t.Errorf("a brief outage cost %v", said)
+		}
+		if room := w.fillAndWait(); room < 800<<10 || !w.canRestore(precious) {
+			t.Errorf("%d bytes came back, at the cost of %v", room, w.worker.Forfeits())
+		}
+	})
+}
+
+func TestNoOnePaysForGarbageThatAShardsOutageKeeps(t *testing.T) {
+	inTightWorld(t, func(t *testing.T, w *tightWorld) {
+		for i := range 12 {
+			time.Sleep(lotSpan)
+			w.pushNoise("heavy", "refs/heads/churned")
+			w.share("refs/heads/churned")
+			if i%2 == 0 {
+				w.pushNoise("light", "refs/heads/mine")
+			}
+		}
+		w.shardIsDown.Store(true)
+		w.fillAndWait()
+		if said := w.worker.Forfeits(); said != nil {
+			t.Errorf("the outage cost %v", said)
+		}
+	})
 }
 
 func TestAFullDiskTakesNothingFromAReader(t *testing.T) {

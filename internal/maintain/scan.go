@@ -175,7 +175,7 @@ func (scan *shardScan) checkLost(r *refdb.Record) {
 		}
 		isMismarked := k.Lost && found || !k.Lost && missing && markable(r)
 		if !k.InBucket() && isMismarked {
-			scan.suspects.add(linePack{l.Name, k})
+			scan.suspects.add(linePack{line: l.Name, pack: k})
 		}
 	}
 }

@@ -97,7 +97,7 @@ func TestASlowReaderKeepsTheLayersThatItBeganWith(t *testing.T) {
 		time.Sleep(2 * minSnapshotRest)
 		reader := w.Store.NewReader(w.Repo)
 		layer := reader.Open(w.Record(trunk).Line).Snapshot.Layers[0]
-		endLease := reader.LeaseIfSlow(t.Context())
+		_, endLease := reader.LeaseIfSlow(t.Context())
 		w.grow(trunk, 1)
 		time.Sleep(ages)
 		if _, err := w.Packs.ReadBlocks(t.Context(), layer, 0, 1); err != nil || w.Record(trunk).Line.Snapshot.Layer(layer.Name) >= 0 {

@@ -72,7 +72,7 @@ func (w *Worker) checkSuccessor(ctx context.Context, pin *refdb.Record) error {
 		return err
 	}
 	if i := slices.IndexFunc(r.Line.Packs, func(k line.Pack) bool { return k.Name == successor.Name }); i >= 0 {
-		return errors.Join(errLastCopies, w.readBack(ctx, linePack{name, r.Line.Packs[i]}))
+		return errors.Join(errLastCopies, w.readBack(ctx, linePack{line: name, pack: r.Line.Packs[i]}))
 	}
 	// If it has a successor of its own, the bucket may have lost that too.
 	replaced, err := w.replacedPacks(ctx, pin.Key.Repo, name)

@@ -6,8 +6,8 @@
 
 **Cause.** Only a missing object or wrong bytes counted as a loss, and an engine that checks its disks never serves wrong bytes.
 
-**Fix.** A pack is damaged if even a request for that one byte breaks off, while the marker can be downloaded. An engine may instead answer 5xx for the one object. That may be an outage, so only the check of an operator's `mend` marks such a pack, after two reads.
+**Fix.** A pack is damaged if even a request for that one byte breaks off, while the marker can be downloaded. An engine may instead answer 5xx for the one object. That may be an outage, so at first only an operator's `mend` marked such a pack. [That was too little](push-rests-on-a-pack-that-the-bucket-refuses.md).
 
-**Test.** `TestAPackIsBlamedOnlyWhileTheBucketServesItsMarker`, `TestOnlyAMendTakesAWithheldPackForLost`.
+**Test.** `TestAPackIsBlamedOnlyWhileTheBucketServesItsMarker`.
 
 **Cost.** Up to three small requests after such a failed read. A wrong mark refuses pushes until the pack is read again.

@@ -12,4 +12,7 @@ alarm if there is any room to speak of.
 
 **Cost.** On a full shard, new files and first statuses are refused. A shard whose live records already take over 98% of the quota is still stuck.
 
-**Test.** `TestAFullShardTakesNoNewFilesOrStatuses` and `TestAShardThatIsOverItsQuotaComesToTakeDeletions`.
+**Later.** Each force-push adds a pin, so changes to existing refs could still get there. From fifteen sixteenths of the quota, a shard takes only swaps that delete
+a key. Other pushes to it thus stop 512 MiB sooner. No test fills a real 8 GiB.
+
+**Test.** `TestAShardNearItsQuotaKeepsTheRestForDeletions`, `TestAFullShardTakesNoNewFilesOrStatuses` and `TestAShardThatIsOverItsQuotaComesToTakeDeletions`.

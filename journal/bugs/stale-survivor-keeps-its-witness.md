@@ -19,6 +19,6 @@ The dropping of witnesses at a start, their cancelling in memory, and the first 
 
 **What remains, by reasoning.** Only a partition's present replicas are counted. So an entry could be missed for a moment if the pack nodes change
 while a former replica is absent and another has lost its disk, or if so many change at once that a writer's and a reader's majorities do not meet.
-The push's own hint must be missing too. It ends when the entry has been moved to its new replicas, and was not reproduced.
+The push's own hint must be missing too. It ends when the entry has been moved to its new replicas, and was [later reproduced and fixed](new-replica-vouches-for-what-it-lacks.md).
 
 **Test.** `TestALoneSurvivorThatMissedAnEntryVouchesForNothing` in `internal/store/index`.

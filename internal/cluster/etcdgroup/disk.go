@@ -148,12 +148,15 @@ func isUnproven(dir string) bool {
 	return err == nil
 }
 
-func (h *Host) checkRoom() error {
+func (h *Host) checkRoom() error { return h.checkRoomFor(0) }
+
+// checkRoomFor fails if so many more bytes would leave the members too little.
+func (h *Host) checkRoomFor(bytes uint64) error {
 	var fs syscall.Statfs_t
 	if err := syscall.Statfs(h.dir, &fs); err != nil {
 		return fmt.Errorf("measuring free space: %w", err)
 	}
-	if fs.Bavail*uint64(fs.Bsize) < minFreeBytes+h.withheldBytes.Load() {
+	if fs.Bavail*uint64(fs.Bsize) < bytes+minFreeBytes+h.withheldBytes.Load() {
 		return errDiskFull
 	}
 	return nil

@@ -108,7 +108,7 @@ func (m *Member) startEngine(ctx context.Context, how startOptions) (e *engine, 
 		server.Cleanup()
 		return nil, fmt.Errorf("reading the database: %w", err)
 	}
-	e.public = &Server{e: e}
+	e.public = &Server{e: e, host: m.host}
 	e.interceptLog(lockNode(*raftNodeOf(server), e.syncDatabase, m.patience), m.host.Sideloads, how.gaps, m.interrupt)
 	e.interceptElections(how.mark)
 	e.sender = e.interceptMessages(m.host.creds, how.mark, m.interrupt)

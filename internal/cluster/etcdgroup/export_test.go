@@ -236,6 +236,18 @@ func (m *Member) AddLearner(ctx context.Context, addr string) error {
 // HoldChanges keeps a running member from changing the membership, as if its proposals were lost.
 func (m *Member) HoldChanges() { m.engine.Load().changingMembers <- struct{}{} }
 
+// Reconcile has a leader take a turn at the membership, and returns that before and after.
+func (m *Member) Reconcile(ctx context.Context) (before, after Members) {
+	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
+	defer cancel()
+	e := m.engine.Load()
+	before = e.members()
+	if e.leads() {
+		_ = m.reconcile(ctx, e)
+	}
+	return before, e.members()
+}
+
 // Admit has a leader answer an applicant that has no disk.
 func (m *Member) Admit(ctx context.Context, addr string) error {
 	_, err := m.admit(ctx, applicant{Addr: addr})

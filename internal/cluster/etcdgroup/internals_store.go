@@ -3,6 +3,7 @@ package etcdgroup
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -180,4 +181,11 @@ func (c *Change) parse(place, stored []byte) error {
 
 // Defragment gives the database's free pages back to the disk. The member votes meanwhile, but applies nothing, and
 // every ReadTx waits. etcd's own Defragment would also block Size, and with it the member's reports.
-func (s *Server) Defragment() error { return s.e.Backend().Defrag() }
+func (s *Server) Defragment() error {
+	// It first writes a copy, and meanwhile no member of this node must find the disk full.
+	used, _ := s.Size()
+	if err := s.host.checkRoomFor(uint64(used)); err != nil {
+		return fmt.Errorf("to shrink its database takes %d MiB of room: %w", used>>20, err)
+	}
+	return s.e.Backend().Defrag()
+}

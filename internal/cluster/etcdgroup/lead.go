@@ -181,7 +181,8 @@ func (e *engine) adopt(ctx context.Context, plan Plan) bool {
 }
 
 // reconcile takes one step towards the plan. A newcomer becomes a learner when it asks for admission,
-// and a voter when it serves. Only then is the member that it replaces removed.
+// and a voter when it serves. Only then is the member that it replaces removed. That follows at once, since one zone may
+// have half the voters meanwhile, and etcd cannot make both changes as one.
 func (m *Member) reconcile(ctx context.Context, e *engine) error {
 	plan, members := m.plan(), e.members()
 	if !plan.has(m.host.addr) || m.Server() == nil { // Clients would not come to this leader.
@@ -199,7 +200,10 @@ func (m *Member) reconcile(ctx context.Context, e *engine) error {
 		switch {
 		case awaitsVote && m.canVote(ctx, e, member) && e.adopt(ctx, plan):
 			m.log.Info("giving a new member its vote", "member", member.Addr)
-			return changeMembers(ctx, e, e.PromoteMember, member.ID)
+			if err := changeMembers(ctx, e, e.PromoteMember, member.ID); err != nil || !e.leads() {
+				return err
+			}
+			return m.reconcile(ctx, e)
 		case !wanted && member.Addr != m.host.addr && (member.Learner || complete && e.canSpare(member)) && e.adopt(ctx, plan):
 			m.log.Info("removing a member", "member", member.Addr)
 			return e.remove(ctx, member.ID)

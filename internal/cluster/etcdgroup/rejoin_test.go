@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -274,6 +275,36 @@ func TestAGroupThatLostEveryDiskIsNotFoundedAgain(t *testing.T) {
 	}
 	s.launch(0, 1, 2)
 	s.staysDown(0, 1, 2)
+}
+
+func TestADatabaseIsNotRewrittenWithoutRoomForTheCopy(t *testing.T) {
+	s := begin(t, 1)
+	server := s.Nodes[0].Member.Server()
+	release, _ := server.KeepOpen()
+	defer release()
+	s.must(server.Defragment())
+	s.Nodes[0].Host.FillDisk()
+	if server.Defragment() == nil {
+		t.Error("it took the last of the disk")
+	}
+}
+
+// Two of four voters may share a zone, whose loss would then stop the group.
+func TestAMemberIsRemovedInTheSameTurnAsItsSuccessorGetsItsVote(t *testing.T) {
+	s := begin(t, 3)
+	leader := s.Leader()
+	old, member := (leader+1)%3, s.Nodes[leader].Member
+	aQuietMoment(t, "one turn made both changes", func() bool {
+		newcomer := s.Replace(old)
+		isOld := func(m etcdgroup.MemberInfo) bool { return m.Addr == s.Nodes[old].Addr }
+		var before, after etcdgroup.Members
+		grouptest.Await(t, "the old member to be removed", func() bool {
+			before, after = member.Reconcile(t.Context())
+			return !slices.ContainsFunc(after, isOld)
+		})
+		old = newcomer
+		return len(before) == 4 && len(before.Voters()) == 3
+	})
 }
 
 func TestAMemberIsReplaced(t *testing.T) {

@@ -45,7 +45,8 @@ var (
 //
 // A Server may stop at any time, and the member's next run has a new one.
 type Server struct {
-	e *engine
+	e    *engine
+	host *Host
 	// recoveryEpoch is that of Raft's term as the member began to serve. See appliedTerm for why etcd's will not do.
 	recoveryEpoch uint64
 }

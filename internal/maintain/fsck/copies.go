@@ -86,7 +86,7 @@ func (k *check) findCopies(ctx context.Context, name line.Name, pack line.Pack) 
 	// With no sound copy it is in the bucket, or the good blocks of damaged ones may still add up to a whole.
 	var outcome error
 	if found.sound == 0 || at.Size <= maxFreshPackBytes {
-		outcome = k.readBack(ctx, at, len(found.faults) == 0)
+		outcome = k.readBack(ctx, pack, len(found.faults) == 0)
 	}
 	switch lost, err := k.store.NoteReadBack(ctx, name, pack, outcome); {
 	case lost:
@@ -127,7 +127,8 @@ func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) e
 }
 
 // readBack shares a call only if every copy has just been found sound, since a shared call is not hedged.
-func (k *check) readBack(ctx context.Context, at packstore.Location, allSound bool) error {
+func (k *check) readBack(ctx context.Context, pack line.Pack, allSound bool) error {
+	at := pack.Location
 	if allSound && k.ReadSmall != nil {
 		if blocks := k.ReadSmall(ctx, at); blocks != nil {
 			k.packs.keep(at.Name, 0, blocks)
@@ -135,9 +136,12 @@ func (k *check) readBack(ctx context.Context, at packstore.Location, allSound bo
 		}
 	}
 	err := k.packs.readBack(ctx, at)
-	if k.forMend && errors.Is(err, packstore.ErrWithheld) && wait.For(ctx, retryEvery) {
-		if err = k.packs.readBack(ctx, at); errors.Is(err, packstore.ErrWithheld) {
+	for refused := time.Now(); errors.Is(err, packstore.ErrWithheld); err = k.packs.readBack(ctx, at) {
+		if pack.Lost || time.Since(refused) >= withheldTimeout {
 			return &packstore.NoCopyError{Name: at.Name, Cause: err}
+		}
+		if !wait.For(ctx, time.Second) {
+			return ctx.Err()
 		}
 	}
 	return err

@@ -81,7 +81,6 @@ type check struct {
 	objects *objectdb.Store
 	proofs  *proofs
 	tally   tally
-	forMend bool
 	// verifications holds a *verification for each shared line, and silent each node that has failed to answer.
 	verifications, silent sync.Map
 	// marked holds a *sync.Once for each line that markLosses has come to. It passes over the packs in settled, which a
@@ -120,13 +119,6 @@ func readersFor(state *cluster.State) int {
 // Check returns what it found in a repository. Meanwhile it calls progress about once a second.
 func (c *Checker) Check(ctx context.Context, repo *cluster.Repo, progress func(Report)) Report {
 	return c.begin(repo).follow(ctx, progress)
-}
-
-// CheckForMend is Check for someone who is about to replace what is lost. It also marks a pack that the bucket keeps withholding.
-func (c *Checker) CheckForMend(ctx context.Context, repo *cluster.Repo, progress func(Report)) Report {
-	k := c.begin(repo)
-	k.forMend = true
-	return k.follow(ctx, progress)
 }
 
 func (k *check) follow(ctx context.Context, progress func(Report)) Report {

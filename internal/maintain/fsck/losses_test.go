@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
@@ -55,25 +57,29 @@ func TestABranchIsSoundThoughItsLenderAndThatOnesBaseHaveLostTheirEnds(t *testin
 	}
 }
 
+// withholding refuses one pack until a time.
 type withholding struct {
 	packstore.Store
-	name packstore.Name
+	name  packstore.Name
+	until time.Time
 }
 
 func (s withholding) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
-	if at.Name == s.name {
+	if at.Name == s.name && time.Now().Before(s.until) {
 		return nil, packstore.ErrWithheld
 	}
 	return s.Store.ReadBlocks(ctx, at, first, count)
 }
 
-func TestOnlyAMendTakesAWithheldPackForLost(t *testing.T) {
-	c := sample(t)
-	checker := New(objectdb.NewStore(c.Store.RefDB, withholding{c.Packs, c.Record(topic).Line.Packs[0].Name}, c.Index, 1<<20), nil, c)
-	if report := checker.Check(t.Context(), c.Repo, func(Report) {}); report.OK || c.Record(topic).Line.FirstLost() != nil {
-		t.Errorf("after a check: %+v", report)
-	}
-	if report := checker.CheckForMend(t.Context(), c.Repo, func(Report) {}); report.LostPacks != 1 || c.Record(topic).Line.FirstLost() == nil {
-		t.Errorf("after a mend's check: %+v", report)
+func TestAWithheldPackIsLostOnlyIfItStaysSo(t *testing.T) {
+	for lasts, lost := range map[time.Duration]bool{5 * time.Second: false, time.Hour: true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := sample(t)
+			packs := withholding{c.Packs, c.Record(topic).Line.Packs[0].Name, time.Now().Add(lasts)}
+			report := New(objectdb.NewStore(c.Store.RefDB, packs, c.Index, 1<<20), nil, c).Check(t.Context(), c.Repo, func(Report) {})
+			if marked := c.Record(topic).Line.FirstLost() != nil; marked != lost || report.OK == lost || (report.LostPacks == 1) != lost {
+				t.Errorf("withheld for %v, the pack is marked: %t. %+v", lasts, marked, report)
+			}
+		})
 	}
 }

@@ -18,6 +18,8 @@ const (
 	// outageTimeout outlasts an election, so that a check may be run straight after a fault.
 	outageTimeout = 30 * time.Second
 	retryEvery    = 250 * time.Millisecond
+	// A pack is marked as lost once the bucket has refused it for withheldTimeout, while it gave out its marker.
+	withheldTimeout = 10 * time.Second
 	// maxRestarts is how often a step starts again because a pack was compacted away under it.
 	maxRestarts = 16
 )

@@ -178,9 +178,9 @@ func (s *Service) writeSlice(ctx context.Context, g *slicing, out io.Writer) (*S
 	if err != nil {
 		return nil, err
 	}
-	endLease := s.Store.RefDB.LeaseIfSlow(ctx, g.repo, func(yield func(packstore.Name, line.Mark) bool) {
+	ctx, endLease := s.Store.RefDB.LeaseIfSlow(ctx, g.repo, func(yield func(packstore.Name, refdb.Reach) bool) {
 		for _, k := range g.line.Packs[g.line.PackAt(g.After+1):][:len(packs)] {
-			if !yield(k.Name, line.Mark{Line: g.line.ID, Position: last}) {
+			if !yield(k.Name, refdb.Reach{Line: g.line.Name, Position: last}) {
 				return
 			}
 		}

@@ -2,9 +2,13 @@ package objectdb_test
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
@@ -50,4 +54,31 @@ func TestTheIndexerPassesOverAPackOnlyOnceItIsMarkedAsLost(t *testing.T) {
 			t.Errorf("every holder has answered: %t; the pack is marked: %t, and the batch ended with %v", lost, marked, err)
 		}
 	}
+}
+
+// endlessRescan is a store whose indexer is always at work.
+type endlessRescan struct{ refstore.Store }
+
+func (endlessRescan) AwaitConsumer(ctx context.Context, _ string) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestARequestDoesNotWaitOutALongRescan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute-time.Second)
+		defer cancel()
+		reader := s.Gateway(endlessRescan{s.Refs}, s.Packs).Store.NewReader(s.Repo)
+		for _, absent := range []object.ID{{1}, {2}} {
+			err := reader.Locate(ctx, objectdb.Search{
+				IDs:   []object.ID{absent},
+				Lacks: func(object.ID) bool { return true },
+				Try:   func(context.Context, []*refdb.Record) error { return nil },
+			})
+			if !errors.Is(err, refstore.ErrUnavailable) || ctx.Err() != nil {
+				t.Errorf("the search ended with %v", err)
+			}
+		}
+	})
 }

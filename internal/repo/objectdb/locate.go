@@ -21,6 +21,11 @@ import (
 // quorumPause spaces the lookups that wait for a quorum of the index, which takes a moment after nodes have started.
 const quorumPause = 200 * time.Millisecond
 
+// maxIndexerWait bounds a request's wait for the indexer, since a rescan of a large cluster takes minutes.
+const maxIndexerWait = 30 * time.Second
+
+var errIndexerIsLate = fmt.Errorf("%w: the index of commits is still being written", refstore.ErrUnavailable)
+
 // ErrCrowdedOut means that the index has had to forget some of the lines that hold a commit.
 var ErrCrowdedOut = errors.New("so many branches have held it that it can no longer be found by its id; name one that has it")
 
@@ -135,7 +140,12 @@ func (r *Reader) settle(ctx context.Context, heard lookups) (err error) {
 			return err
 		}
 	}
-	err = r.RefDB.Feed().AwaitConsumer(ctx, Indexer)
+	patience, cancel := context.WithTimeoutCause(ctx, maxIndexerWait, errIndexerIsLate)
+	defer cancel()
+	err = r.RefDB.Feed().AwaitConsumer(patience, Indexer)
+	if err != nil && errors.Is(context.Cause(patience), errIndexerIsLate) {
+		err = errIndexerIsLate
+	}
 	if err == nil || ctx.Err() == nil {
 		r.Awaited.note(slices.Concat(closed, opened), err)
 	}

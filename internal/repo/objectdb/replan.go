@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
@@ -64,12 +65,13 @@ func (r *Reader) Confine(s Scope) {
 	r.confined = confined
 }
 
-// LeaseIfSlow keeps the packs of the lines that are open, or come to be, from being deleted.
-func (r *Reader) LeaseIfSlow(ctx context.Context) (end func()) {
+// LeaseIfSlow keeps the packs of the lines that are open, or come to be, from being deleted. They must be read in the
+// context that it returns.
+func (r *Reader) LeaseIfSlow(ctx context.Context) (reading context.Context, end func()) {
 	return r.RefDB.LeaseIfSlow(ctx, r.Repo.ID, r.leasedPacks)
 }
 
-func (r *Reader) leasedPacks(yield func(packstore.Name, line.Mark) bool) {
+func (r *Reader) leasedPacks(yield func(packstore.Name, refdb.Reach) bool) {
 	r.leasing.Lock()
 	opened, confined := r.opened, r.confined
 	r.leasing.Unlock()
@@ -78,7 +80,7 @@ func (r *Reader) leasedPacks(yield func(packstore.Name, line.Mark) bool) {
 		upTo[m.Line] = m.Position
 	}
 	for _, l := range opened {
-		reach := line.Mark{Line: l.ID, Position: cmp.Or(upTo[l.ID], l.Visible())}
+		reach := refdb.Reach{Line: l.Name, Position: cmp.Or(upTo[l.ID], l.Visible())}
 		for _, layer := range l.Snapshot.Layers {
 			if !yield(layer.Name, reach) {
 				return

@@ -31,7 +31,7 @@ func (b *blocks) block(ctx context.Context, number int64) ([]byte, error) {
 			return r.data, nil
 		}
 	}
-	got, err := b.store.ReadBlocks(ctx, b.at, number, 1)
+	got, err := packstore.Read(ctx, b.store, b.at, number, 1)
 	if err != nil {
 		return nil, err
 	}

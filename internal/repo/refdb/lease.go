@@ -1,6 +1,7 @@
 package refdb
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -20,8 +21,9 @@ import (
 
 // The grace period protects a reader for only so long, and a clone may take hours. So a slow reader takes a read
 // lease on its packs. Workers then put off deleting those that compaction has replaced, and give up none for want of room.
-// Dropped history must go on time, so a grace period after a line has lost its ref, its leases hold only while no reader
-// reaches past what other refs borrow. A lease is in the index, since its loss can do no more than fail that reader, loudly.
+// Dropped history must go on time, so a grace period after a line has lost its ref, its leases hold only for readers who
+// keep within what other refs borrow. Those who do not give up the packs by themselves, if others keep them from being deleted.
+// A lease is in the index, since its loss can do no more than fail that reader, loudly.
 //
 // Each slot has a set of its leased packs, each with the id of its line. The set also has a *reach* for each position up to
 // which someone reads one of those lines. One more set for each repository says whether there are any at all.
@@ -40,17 +42,26 @@ func leaseKey(repo cluster.RepoID, slot cluster.Slot) index.Key {
 	return index.Key{Kind: index.KindReadLease, Repo: repo, Name: string([]byte{byte(slot >> 8), byte(slot)})}
 }
 
-// LeasedPacks yields packs, each with its line and the last position of that which the reader may give out.
-type LeasedPacks = iter.Seq2[packstore.Name, line.Mark]
+// A Reach is a line, and the last position of it that a reader may give out.
+type Reach struct {
+	Line     line.Name
+	Position line.Position
+}
+
+// LeasedPacks yields packs, each with the reach in its line.
+type LeasedPacks = iter.Seq2[packstore.Name, Reach]
 
 // LeaseIfSlow has some packs of a repository kept until the caller ends the lease. It does nothing for a quarter of the
-// readers' grace, or until the grace period changes, and then ranges over packs on another goroutine.
-func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs LeasedPacks) (end func()) {
+// readers' grace, or until the grace period changes, and then ranges over packs on another goroutine. The caller must read
+// them in the context that it returns.
+func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs LeasedPacks) (reading context.Context, end func()) {
 	began, grace := time.Now(), db.Grace()
 	if grace == 0 {
 		// Only tests have none. In a synctest bubble, timers that are due at once can crash the race detector (go.dev/issue/78156).
-		return func() {}
+		return ctx, func() {}
 	}
+	withdrawn := new(packstore.Withdrawn)
+	reading = withdrawn.From(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	timer := panics.AfterFunc(min(grace/4, time.Second), func() {
 		first := cluster.Settings{Grace: grace}.ReadGrace()/4 - time.Since(began)
@@ -61,9 +72,12 @@ func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs Leased
 			if err := db.renewLease(ctx, repo, packs, min(grace, maxLeaseTTL)); err != nil {
 				slog.DebugContext(ctx, "a read lease was not renewed, and will be later", "error", err)
 			}
+			if time.Since(began) >= grace {
+				db.ReadLeases().withdrawLapsed(ctx, repo, packs, withdrawn)
+			}
 		}
 	})
-	return func() {
+	return reading, func() {
 		timer.Stop()
 		cancel()
 	}
@@ -76,30 +90,33 @@ func (db *DB) renewLease(ctx context.Context, repo cluster.RepoID, packs LeasedP
 		_ = entries.Add(ctx, index.Entry{Key: key, Member: member, Value: value, Stamp: clock.Now(), TTL: ttl}) // Flush has its error.
 	}
 	add(anyLeaseKey(repo), "", nil)
-	var last line.Mark
+	var last Reach
 	for name, reach := range packs {
 		if reach != last {
-			add(leaseKey(repo, name.Slot), reachMember(reach), reach.Line[:])
+			add(leaseKey(repo, name.Slot), reachMember(reach), reach.Line.ID[:])
 			last = reach
 		}
-		add(leaseKey(repo, name.Slot), string(name.Nonce[:]), reach.Line[:])
+		add(leaseKey(repo, name.Slot), string(name.Nonce[:]), reach.Line.ID[:])
 	}
 	return entries.Flush(ctx)
 }
 
 // reachMember is longer than the member of a pack.
-func reachMember(reach line.Mark) string {
-	return string(binary.BigEndian.AppendUint32(reach.Line[:], uint32(reach.Position)))
+func reachMember(reach Reach) string {
+	return string(binary.BigEndian.AppendUint32(reach.Line.ID[:], uint32(reach.Position)))
 }
 
-// furthestReach returns how far anyone reads a line, or zero if no lease says.
-func furthestReach(leased map[string]line.ID, id line.ID) (furthest line.Position) {
+// nearestReach returns the least that any reader goes in a line, or zero if no lease says.
+func nearestReach(leased map[string]line.ID, id line.ID) (nearest line.Position) {
 	for member, of := range leased {
-		if of == id && len(member) == len(id)+4 {
-			furthest = max(furthest, line.Position(binary.BigEndian.Uint32([]byte(member[len(id):]))))
+		if of != id || len(member) != len(id)+4 {
+			continue
+		}
+		if reach := line.Position(binary.BigEndian.Uint32([]byte(member[len(id):]))); reach > 0 {
+			nearest = min(cmp.Or(nearest, reach), reach)
 		}
 	}
-	return furthest
+	return nearest
 }
 
 // ReadLeases is the leases as one pass of a worker sees them. It reads each set and each line once, and is for one
@@ -107,7 +124,7 @@ func furthestReach(leased map[string]line.ID, id line.ID) (furthest line.Positio
 type ReadLeases struct {
 	db   *DB
 	sets map[index.Key]map[string]line.ID
-	// dropped says of a line whether someone may be reading history of it that was dropped over a grace period ago.
+	// dropped says of a line whether all its readers may be reading history of it that was dropped over a grace period ago.
 	dropped map[LineKey]bool
 	failure error
 }
@@ -147,9 +164,34 @@ func (l *ReadLeases) isDropped(ctx context.Context, repo cluster.RepoID, name li
 		if err != nil && !errors.Is(err, ErrNoLine) {
 			l.failure = err
 		}
-		l.dropped[key] = err != nil || !l.mayBeRead(r, furthestReach(leased, name.ID))
+		l.dropped[key] = err != nil || !l.mayBeRead(r, nearestReach(leased, name.ID))
 	}
 	return l.dropped[key]
+}
+
+// withdrawLapsed finds those of one reader's packs that only other readers' leases keep.
+func (l *ReadLeases) withdrawLapsed(ctx context.Context, repo cluster.RepoID, packs LeasedPacks, from *packstore.Withdrawn) {
+	var judged Reach
+	var lapsed *Record
+	for name, reach := range packs {
+		if reach != judged {
+			judged, lapsed = reach, l.lapsedAlone(ctx, repo, name.Slot, reach)
+		}
+		if lapsed != nil && !slices.ContainsFunc(lapsed.Locations(), func(at packstore.Location) bool { return at.Name == name }) {
+			from.Add(name)
+		}
+	}
+}
+
+// lapsedAlone returns a line's record, if a reach goes into its dropped history and another reader stops short of that reach.
+func (l *ReadLeases) lapsedAlone(ctx context.Context, repo cluster.RepoID, slot cluster.Slot, reach Reach) *Record {
+	if nearest := nearestReach(l.set(ctx, leaseKey(repo, slot)), reach.Line.ID); nearest == 0 || nearest >= reach.Position {
+		return nil
+	}
+	if r, err := l.db.Line(ctx, repo, reach.Line); err == nil && !l.mayBeRead(r, reach.Position) {
+		return r
+	}
+	return nil
 }
 
 // mayBeRead relies on retirement, which hides in time all of a shared line that nothing borrows.

@@ -18,10 +18,6 @@ func (s *server) checkRepo(w http.ResponseWriter, r request) error {
 		_ = out.Encode(report)
 		_ = control.Flush()
 	}
-	check := s.Checker.Check
-	if r.http.URL.Query().Get("mending") == "true" {
-		check = s.Checker.CheckForMend
-	}
-	write(check(r.http.Context(), r.Repo, write))
+	write(s.Checker.Check(r.http.Context(), r.Repo, write))
 	return nil
 }

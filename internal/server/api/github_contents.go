@@ -236,7 +236,7 @@ func base64Lines(data []byte) string {
 // raw sends a file as plain text or as bytes, and never as anything that a browser would run.
 func (r *reading) raw(blob browse.Blob) download {
 	return func(ctx context.Context, header http.Header, w io.Writer) error {
-		endLease := r.objects.LeaseIfSlow(ctx)
+		ctx, endLease := r.objects.LeaseIfSlow(ctx)
 		defer endLease()
 		in, binary, err := blob.Open(ctx)
 		if err != nil {

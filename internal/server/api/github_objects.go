@@ -63,7 +63,7 @@ func (r *reading) blob(ctx context.Context) (any, error) {
 		return nil, r.raw(blob)
 	}
 	return nil, download(func(ctx context.Context, header http.Header, w io.Writer) error {
-		endLease := r.objects.LeaseIfSlow(ctx)
+		ctx, endLease := r.objects.LeaseIfSlow(ctx)
 		defer endLease()
 		in, _, err := blob.Open(ctx)
 		header.Set("Content-Type", "application/json")

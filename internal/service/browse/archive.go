@@ -87,7 +87,7 @@ func (a Archive) Write(ctx context.Context, w io.Writer, r *objectdb.Reader, com
 	if err != nil {
 		return err
 	}
-	endLease := r.LeaseIfSlow(ctx)
+	ctx, endLease := r.LeaseIfSlow(ctx)
 	defer endLease()
 	x := exporter{Archive: a, Tree: tree, attributes: tree.attributes(), keywords: substituter{reader: r, commit: commit}}
 	if a.IgnoresAttributes {

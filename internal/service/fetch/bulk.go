@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/panics"
 )
@@ -45,9 +46,9 @@ func (b bulk) name() string {
 	return string(hash.Sum(nil))
 }
 
-func (b bulk) packNames(yield func(packstore.Name, line.Mark) bool) {
+func (b bulk) packNames(yield func(packstore.Name, refdb.Reach) bool) {
 	for _, at := range b.packs {
-		if !yield(at.Name, line.Mark{Line: b.line.ID, Position: b.last}) {
+		if !yield(at.Name, refdb.Reach{Line: b.line, Position: b.last}) {
 			return
 		}
 	}

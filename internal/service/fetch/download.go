@@ -212,7 +212,8 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	content.narrow = narrow
-	endLease := f.store.RefDB.LeaseIfSlow(r.Context(), b.packs[0].Name.Repo, b.packNames)
+	var endLease func()
+	content.ctx, endLease = f.store.RefDB.LeaseIfSlow(r.Context(), b.packs[0].Name.Repo, b.packNames)
 	defer endLease()
 	header := w.Header()
 	header.Set("Content-Type", "application/x-git-packed-objects")

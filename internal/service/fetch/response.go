@@ -79,14 +79,14 @@ func (f *Fetcher) newExchange(w io.Writer, request Request) *exchange {
 
 // answer runs write, and tells the client if it fails. If a pack is gone and nothing has left yet,
 // it starts again from fresh records (I5).
-func (x *exchange) answer(ctx context.Context, write func(*session) error) (err error) {
+func (x *exchange) answer(ctx context.Context, write func(context.Context, *session) error) (err error) {
 	x.held = heldBuffers.Get().(*held)
 	x.usage = usage{planners: x.planners, caller: x.request.Caller, long: x.long}
 	defer func() {
 		x.held.reset(nil)
 		heldBuffers.Put(x.held)
 	}()
-	endLease := x.reader.LeaseIfSlow(ctx)
+	ctx, endLease := x.reader.LeaseIfSlow(ctx)
 	defer endLease()
 	err = x.reader.Replan(maxAttempts, func() error { return x.attempt(ctx, write) }, x.dropPlan)
 	if err != nil {
@@ -111,14 +111,14 @@ func (x *exchange) dropPlan() (again bool) {
 	return true
 }
 
-func (x *exchange) attempt(ctx context.Context, write func(*session) error) (err error) {
+func (x *exchange) attempt(ctx context.Context, write func(context.Context, *session) error) (err error) {
 	x.takeBack()
 	if x.session == nil {
 		if x.session, err = x.open(ctx, x.request, x.reader, &x.usage); err != nil {
 			return err
 		}
 	}
-	return write(x.session)
+	return write(ctx, x.session)
 }
 
 func (x *exchange) takeBack() {

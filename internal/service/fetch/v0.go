@@ -20,10 +20,9 @@ func (f *Fetcher) ServeV0(
 	ctx context.Context, w io.Writer, r *protocol.Reader, request Request, stateless bool,
 ) (Served, error) {
 	n := negotiation{exchange: f.newExchange(w, request), stateless: stateless, boundaryDue: request.Args.Deepens()}
-	tellBoundary := func(s *session) error { return n.tellBoundary(ctx, s) }
 	// Over SSH the client waits for its boundary. Over HTTP the body must be read before any answer.
 	if n.boundaryDue && !stateless {
-		if err := n.answer(ctx, tellBoundary); err != nil {
+		if err := n.answer(ctx, n.tellBoundary); err != nil {
 			return Served{}, err
 		}
 		n.boundaryDue = false
@@ -35,11 +34,11 @@ func (f *Fetcher) ServeV0(
 			}
 		}
 		if err := request.Args.ReadHaves(r); errors.Is(err, io.EOF) {
-			return Served{}, n.answer(ctx, tellBoundary)
+			return Served{}, n.answer(ctx, n.tellBoundary)
 		} else if err != nil {
 			return Served{}, err
 		}
-		err := n.answer(ctx, func(s *session) error { return n.round(ctx, s) })
+		err := n.answer(ctx, n.round)
 		if err != nil || stateless || n.served.Sent {
 			return n.served, err
 		}

@@ -12,7 +12,7 @@ import (
 // client of any error that it returns.
 func (f *Fetcher) ServeV2(ctx context.Context, w io.Writer, request Request) (Served, error) {
 	x := f.newExchange(w, request)
-	err := x.answer(ctx, func(s *session) error {
+	err := x.answer(ctx, func(ctx context.Context, s *session) error {
 		if len(s.wants) == 0 && !s.Args.WaitForDone {
 			return nil // as Git does
 		}

@@ -86,7 +86,7 @@ func (r rest) isOver(urgent bool) bool {
 func (s *Server) runAntiEntropy(ctx context.Context, restAfter pacing) {
 	var last, swept *placement
 	var moving sweep
-	var compared time.Time
+	var compared, placed time.Time
 	var missed bool
 	var check int64
 	var resting rest
@@ -106,12 +106,13 @@ func (s *Server) runAntiEntropy(ctx context.Context, restAfter pacing) {
 		}
 		if last != nil && p != last {
 			s.suspectTheDead(last, p)
+			s.inheritFrom(last)
 		}
 		if missed || routine || p != last {
 			s.review(p, left, missed, routine)
 		}
 		if p != last {
-			moving, swept = sweep{}, nil
+			moving, swept, placed = sweep{}, nil, start
 			// What this node holds from before a redundancy check is as late as what it takes during one.
 			if since := s.peers.placer.catalog.State().Redundancy.Since; since != check {
 				check = since
@@ -122,7 +123,7 @@ func (s *Server) runAntiEntropy(ctx context.Context, restAfter pacing) {
 		misplaced := s.takeMisplaced(p, p != last || routine)
 		backOff := (len(left) > 0 || len(misplaced) > 0) && s.Drained()
 		s.syncWith(ctx, p, left)
-		s.markSynced(ctx, p, left)
+		s.markSynced(ctx, p, left, time.Since(placed) < ownerPatience)
 		if len(left) == 0 {
 			s.filled.Store(p)
 		}
@@ -204,9 +205,11 @@ func (s *Server) syncWith(ctx context.Context, p *placement, left unheard) {
 //
 // Every entry is on a quorum, so nodes that make none cannot be hiding one. But a suspect may have been of that quorum (I8),
 // so then all the owners are awaited. One that stays down is given up, since the entries can be derived again.
-func (s *Server) markSynced(ctx context.Context, p *placement, left unheard) {
+// While the placement is fresh, others may just not have heard of it, so no gap is opened for want of them.
+func (s *Server) markSynced(ctx context.Context, p *placement, left unheard, fresh bool) {
 	ready, starting := hasNode(p.nodes, s.peers.self), !s.ready.Load() && !s.hasTrustedDisk()
 	awaited := func(n cluster.Node) bool { return !s.peers.down(n) || time.Since(*s.fetched.Load()) < ownerPatience }
+	isUp := func(n cluster.Node) bool { return !s.peers.down(n) }
 	var heard, lossy []partition
 	for i, nodes := range left {
 		suspected := s.suspects.of(i)
@@ -214,12 +217,14 @@ func (s *Server) markSynced(ctx context.Context, p *placement, left unheard) {
 		if starting || len(suspected) > 0 {
 			absent = slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return !p.owns(n.ID, i) })
 		}
-		if p.couldBeQuorum(nodes) || slices.ContainsFunc(absent, awaited) {
+		needsGap := s.needsGap(p, i, nodes)
+		mayBeSpared := needsGap && fresh && slices.ContainsFunc(nodes, isUp)
+		if p.couldBeQuorum(nodes) || slices.ContainsFunc(absent, awaited) || mayBeSpared {
 			ready = false
 			continue
 		}
 		ready, heard = ready && len(absent) == 0, append(heard, i)
-		if p.mayHaveLost(suspected, absent) {
+		if needsGap {
 			lossy = append(lossy, i)
 		}
 	}
@@ -230,6 +235,7 @@ func (s *Server) markSynced(ctx context.Context, p *placement, left unheard) {
 	}
 	for _, i := range heard {
 		s.suspects.clear(i)
+		s.inheriting[i].Store(false)
 		s.synced[i].Store(true)
 		if len(left[i]) == 0 {
 			delete(left, i)

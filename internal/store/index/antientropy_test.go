@@ -38,6 +38,7 @@ func startIndex(t *testing.T, zones string) *filled {
 		},
 	})
 	a.awaitDrained(a.Nodes...)
+	a.Update(func(state *cluster.State) { state.LastRepo = 1 })
 	// Dozens of clusters start at once on one disk, whose syncs may then outlast a put.
 	rpctest.Eventually(t, "the cluster is filled", func() bool { return client(a.Cluster).Put(t.Context(), many()...) == nil })
 	awaitSets(t, 3*keys, a.Nodes...)

@@ -3,6 +3,8 @@ package index_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -206,5 +208,39 @@ func TestAStrictWriteByAnOldPlacementIsSeenAtOnceOrFails(t *testing.T) {
 		if isProof := err == nil && len(noted.Open) == 0; isProof && len(set) == 0 {
 			t.Fatal("an entry was acknowledged, and a quorum of its owners vouch that there is none")
 		}
+	}
+}
+
+// An entry is on two replicas. A newcomer takes the place of one, and cannot get the entry from either.
+func TestANewReplicaThatMayLackAnEntryVouchesForNothing(t *testing.T) {
+	for _, formerIsWiped := range []bool{false, true} {
+		t.Run(fmt.Sprint("the former replica is wiped: ", formerIsWiped), func(t *testing.T) {
+			a := startIndex(t, "abc")
+			former, other, behind := a.Nodes[0], a.Nodes[1], a.Nodes[2]
+			grown := *a.State()
+			grown.Nodes = maps.Clone(grown.Nodes)
+			grown.Nodes[4] = cluster.Node{ID: 4, Name: "n4", Zone: "a", Roles: cluster.RolePacks}
+			later := index.NewClient(a.Calls, outdatedCatalog{&grown}, 0)
+			entry := index.Entry{Key: key(keys), Member: "m", Stamp: origin, Consistency: index.Strict}
+			for i := keys; !slices.Contains(index.Ranking(later, entry.Key)[:3], grown.Nodes[4]); i++ {
+				entry.Key = key(i)
+			}
+			behind.Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) { return nil, errors.New("cut off") })
+			writer := client(a.Cluster)
+			index.WithholdHandoff(writer, behind.ID)
+			put(t, writer, entry)
+
+			former.Stop()
+			other.Stop()
+			a.Add("a")
+			if formerIsWiped {
+				former.Wipe()
+			} else {
+				other.Wipe()
+			}
+			if got := gaps(t, client(a.Cluster), entry.Key); len(got.Open) == 0 {
+				t.Error("no node that runs has the entry, and no gap is open")
+			}
+		})
 	}
 }

@@ -39,6 +39,8 @@ type Server struct {
 	// synced marks the partitions that this node owns and has synced.
 	synced   [partitions]atomic.Bool
 	suspects suspects
+	// inheriting marks those that it has come to own, and has yet to sync.
+	inheriting [partitions]atomic.Bool
 	// ready is set once it has heard from all their other owners, and fetched is when it last got a page.
 	ready   atomic.Bool
 	fetched atomic.Pointer[time.Time]
@@ -62,7 +64,9 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client, newcomer bool) *Serv
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Server{table: newTable(db), peers: peers, stop: stop}
 	s.fetched.Store(new(time.Now()))
-	if !newcomer && !s.hasTrustedDisk() {
+	if newcomer {
+		s.inheritFrom(new(placement))
+	} else if !s.hasTrustedDisk() {
 		s.suspectSelf()
 	}
 	s.inbox.filling = make(chan struct{}, 1)

@@ -73,6 +73,35 @@ func (s *Server) isSuspect(on partition) bool {
 	return s.damaged.Load() || hasNode(s.suspects.of(on), s.peers.self)
 }
 
+// inheritFrom notes the partitions that this node did not own in an earlier placement. If it owns one now, it has taken the
+// place of a node whose entries it lacks, and so counts itself among the suspects. Others do not count it, since nothing
+// is lost by joins alone.
+func (s *Server) inheritFrom(earlier *placement) {
+	if s.peers.placer.catalog.State().LastRepo == 0 {
+		return // A new cluster has no entries.
+	}
+	for on := range partition(partitions) {
+		if !earlier.owns(s.peers.self, on) {
+			s.inheriting[on].Store(true)
+		}
+	}
+}
+
+// doubts reports whether this node has yet to decide if a partition needs a gap.
+func (s *Server) doubts(on partition) bool {
+	return len(s.suspects.of(on)) > 0 || s.inheriting[on].Load()
+}
+
+// needsGap reports whether some entry may be on none of the nodes that this one has heard. A former owner may have been of
+// the entry's quorum, so all the others count as absent.
+func (s *Server) needsGap(p *placement, on partition, unheard []cluster.Node) bool {
+	suspected := s.suspects.of(on)
+	if s.inheriting[on].Load() && len(suspected)+len(unheard) > 0 {
+		suspected = joined(suspected, []cluster.Node{s.peers.placer.catalog.State().Nodes[s.peers.self]})
+	}
+	return p.mayHaveLost(suspected, unheard)
+}
+
 // suspectTheDead suspects the owners of an earlier placement that have gone without handing on what they had.
 func (s *Server) suspectTheDead(earlier, p *placement) {
 	dead := slices.DeleteFunc(slices.Clone(earlier.nodes), func(n cluster.Node) bool {

@@ -97,7 +97,7 @@ func (s *Server) differing(ctx context.Context, p *placement, peer cluster.Node,
 		return nil, errOutdated
 	}
 	for _, on := range said.suspect {
-		if len(s.suspects.of(on)) > 0 && s.peers.placer.current().owns(peer.ID, on) { // Otherwise the peer decides.
+		if s.doubts(on) && s.peers.placer.current().owns(peer.ID, on) { // Otherwise the peer decides.
 			s.suspects.add(on, peer)
 		}
 	}

@@ -33,7 +33,7 @@ func Stream(ctx context.Context, store Store, at Location, first, end int64) ite
 		defer cancel()
 		read := func(first int64) (r run) {
 			defer panics.Catch(&r.err)
-			r.blocks, r.err = store.ReadBlocks(ctx, at, first, int(min(runBlocks, end-first)))
+			r.blocks, r.err = Read(ctx, store, at, first, int(min(runBlocks, end-first)))
 			return r
 		}
 		ahead, window := map[int64]<-chan run{}, firstWindowRuns

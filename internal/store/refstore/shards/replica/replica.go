@@ -55,9 +55,9 @@ type replica struct {
 	census    derivedTable
 	writers   keyLocks
 	commits   batch.Batcher[*proposal]
-	// full is set once the database has more than fullBytes in use.
-	full      atomic.Bool
-	fullBytes atomic.Int64
+	// full is set once the database has more than fullBytes in use, and brimming once it has more than brimBytes.
+	full, brimming       atomic.Bool
+	fullBytes, brimBytes atomic.Int64
 	// signature is the write to proto.WriterKey that goes with each commit, until one has been applied.
 	signature atomic.Pointer[pb.RequestOp]
 
@@ -82,6 +82,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 		scanning:  make(chan struct{}, 1), wake: make(chan struct{}, 1), feeds: newFeeds(server.Consumers),
 	}
 	r.fullBytes.Store(etcdgroup.QuotaBytes / 4 * 3)
+	r.brimBytes.Store(etcdgroup.QuotaBytes / 16 * 15)
 	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))
 	r.commits = batch.Batcher[*proposal]{
 		MaxInFlight: batch.PipelineDepth, MinGap: minCommitGap, Plenty: plentyOfSwaps,

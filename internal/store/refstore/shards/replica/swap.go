@@ -87,10 +87,17 @@ func (r *replica) plan(req refstore.Txn) (p *proposal, refusal proto.SwapReply, 
 		p, refusal, err = v.plan(req)
 		return err
 	})
-	if p != nil && slices.ContainsFunc(req.Steps, addsLastingKey) && r.full.Load() {
+	if p != nil && r.lacksRoomFor(req) {
 		return nil, proto.SwapReply{Verdict: proto.Full}, nil
 	}
 	return p, refusal, err
+}
+
+func (r *replica) lacksRoomFor(req refstore.Txn) bool {
+	if r.brimming.Load() && !slices.ContainsFunc(req.Steps, func(step refstore.Step) bool { return step.Delete }) {
+		return true
+	}
+	return r.full.Load() && slices.ContainsFunc(req.Steps, addsLastingKey)
 }
 
 func (v snapshot) plan(req refstore.Txn) (*proposal, proto.SwapReply, error) {

@@ -149,11 +149,12 @@ func (p *pins) oldest(now time.Time) int64 {
 	return oldest
 }
 
-// checkQuota refuses new refs well before etcd would refuse everything, and lifts etcd's alarm if
+// checkQuota refuses new refs, and then all but deletions, before etcd would refuse everything. It lifts etcd's alarm if
 // this member has room.
 func (r *replica) checkQuota(ctx context.Context) error {
 	used, file := r.etcd.Size()
 	r.full.Store(used > r.fullBytes.Load())
+	r.brimming.Store(used > r.brimBytes.Load())
 	if !r.etcd.OverQuota() {
 		return nil
 	}

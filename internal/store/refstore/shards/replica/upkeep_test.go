@@ -111,6 +111,24 @@ func TestAFullShardTakesNoNewKeysButStillChangesAndDeletes(t *testing.T) {
 	f.Set(f.Key("y"), "room again")
 }
 
+// Each force-push adds a pin, so changes alone could bring a shard to its quota, at which etcd refuses deletions too.
+func TestAShardNearItsQuotaKeepsTheRestForDeletions(t *testing.T) {
+	t.Parallel()
+	const topic = "refs/heads/topic"
+	r, memory, client := newRig(t, 1, 1, 1), pushtest.NewCluster(t), pushtest.NewClient()
+	gateway, leader := memory.Gateway(r.NewFixture().Store, memory.Packs), r.leader(1)
+	root := client.Commit(pushtest.Files{"file": "root"})
+	gateway.Push(pushtest.Trunk, root, client.Pack(root))
+	tip, rival := client.Commit(pushtest.Files{"file": "tip"}, root), client.Commit(pushtest.Files{"file": "rival"}, root)
+	gateway.Push(topic, tip, client.Pack(tip, root))
+	leader.brimBytes.Store(0)
+	r.setFullBytes(leader, 0)
+	if err := gateway.Try(topic, rival, client.Pack(rival, root)); err == nil || !strings.Contains(err.Error(), "is full") {
+		t.Errorf("a force-push: %v", err)
+	}
+	gateway.Push(topic, object.ID{}, nil)
+}
+
 func TestAFullShardTakesNoNewFilesOrStatuses(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 1)
