@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"maps"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -100,5 +101,28 @@ func TestWhatIsTemporaryCountsAsRoom(t *testing.T) {
 	disk.TemporaryBytes = 15 << 30
 	if short := shortfall(disk, 30<<30); short != 0 {
 		t.Errorf("%d bytes must go, though garbage has just two thirds of what live data leaves", short)
+	}
+}
+
+func TestRandomGarbageIsForfeitedOnlyPastItsShareAndOnlyDownToThat(t *testing.T) {
+	const gib = 1 << 30
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		room, lots := random.Int64N(48*gib), make([]lot, 1+random.IntN(20))
+		for i := range lots {
+			lots[i] = lot{1, []account{noUndo, "a", "b", "c"}[random.IntN(4)], time.Unix(int64(i), 0), gib + random.Int64N(9*gib)}
+		}
+		chosen := chooseForfeits(map[cluster.NodeID]cluster.DiskUsage{1: diskWithRoom(room)}, lots, time.Unix(99, 0))
+		var garbage, freed, largest int64
+		for _, l := range lots {
+			garbage += l.Bytes
+			if chosen.cover(l.Account, l.Made) {
+				freed, largest = freed+l.Bytes, max(largest, l.Bytes)
+			}
+		}
+		wanted := min((room+garbage)/3, 32*gib)
+		if needless := freed > 0 && room+freed-largest >= wanted; needless || room+freed < wanted {
+			t.Errorf("seed %d: with %d bytes of room and %d of garbage, %d were forfeited", seed, room, garbage, freed)
+		}
 	}
 }

@@ -46,6 +46,8 @@ type engine struct {
 	sender *sender
 	peers  http.Handler
 	public *Server
+	// mute is set while the node can call no other voter.
+	mute   atomic.Bool
 	store  *checkedStore
 	keeper *keeper
 	dozer  *dozer

@@ -248,6 +248,12 @@ func (m *Member) Reconcile(ctx context.Context) (before, after Members) {
 	return before, e.members()
 }
 
+// WouldYield reports whether a leader finds the preferred member fit to take its place.
+func (m *Member) WouldYield(ctx context.Context) bool {
+	_, fit := m.preferredLeader(ctx, m.engine.Load())
+	return fit
+}
+
 // Admit has a leader answer an applicant that has no disk.
 func (m *Member) Admit(ctx context.Context, addr string) error {
 	_, err := m.admit(ctx, applicant{Addr: addr})

@@ -272,7 +272,7 @@ func (m *Member) chooseTransferee(ctx context.Context, e *engine) (transferee Me
 	voters := slices.DeleteFunc(e.members().Voters(), func(member MemberInfo) bool { return member.Addr == m.host.addr })
 	slow := m.slowAmong(voters)
 	ideal := func(r Report) bool {
-		return r.Phase == Serving && !r.Stopping &&
+		return r.fitToLead() &&
 			slices.ContainsFunc(voters, func(member MemberInfo) bool { return member.ID == r.MemberID && plan.has(member.Addr) })
 	}
 	best := func(r Report) bool { return ideal(r) && !slices.Contains(slow, r.MemberID) }

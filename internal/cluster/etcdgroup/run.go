@@ -46,7 +46,7 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	var running sync.WaitGroup
 	for _, task := range []func(context.Context, *engine){
 		m.serve, m.maintainMembership, m.detectLeaderFailure, m.replaceSlowLeaders, m.yieldToPreferred,
-		m.yieldToRecovery, m.leaveDamagedDisk, m.reportDamagedCopies, m.noticeLostLeader,
+		m.yieldToRecovery, m.leaveDamagedDisk, m.reportDamagedCopies, m.noticeLostLeader, m.yieldWhileMute,
 	} {
 		running.Go(func() { task(tasks, e) })
 	}

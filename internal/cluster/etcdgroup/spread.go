@@ -37,6 +37,5 @@ func (m *Member) preferredLeader(ctx context.Context, e *engine) (MemberInfo, bo
 		return MemberInfo{}, false
 	}
 	report := Poll(ctx, m.host.client, m.group, []string{addr})[addr]
-	staying := report.Phase == Serving && !report.Stopping
-	return preferred, staying && e.public.InStep() != nil
+	return preferred, report.fitToLead() && e.public.InStep() != nil
 }

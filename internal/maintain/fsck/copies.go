@@ -152,7 +152,11 @@ func (k *check) readBack(ctx context.Context, pack line.Pack, allSound bool) err
 func (k *check) verifyWhereItIs(ctx context.Context, name line.Name, part packstore.Location) (sound int, faults []string, _ error) {
 	const pause = 100 * time.Millisecond
 	isMissing := func(fault string) bool { return strings.HasSuffix(fault, errNone.Error()) }
-	for began := time.Now(); ; {
+	began := time.Now()
+	if part.Name.Epoch < k.epoch { // Packs from before the check share one wait, or it would wait out a whole repair.
+		began = k.began
+	}
+	for {
 		sound, faults = k.verify(ctx, part)
 		patient := k.tally.shortPacks.Load() == 0 && time.Since(began) < k.MaxLag
 		mayCome := patient && sound > 0 && slices.ContainsFunc(faults, isMissing)

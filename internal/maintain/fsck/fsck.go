@@ -81,6 +81,9 @@ type check struct {
 	objects *objectdb.Store
 	proofs  *proofs
 	tally   tally
+	// began is when the check was asked for, and epoch the one that was then current.
+	began time.Time
+	epoch cluster.Epoch
 	// verifications holds a *verification for each shared line, and silent each node that has failed to answer.
 	verifications, silent sync.Map
 	// marked holds a *sync.Once for each line that markLosses has come to. It passes over the packs in settled, which a
@@ -101,7 +104,7 @@ type check struct {
 func (c *Checker) begin(repo *cluster.Repo) *check {
 	packs, cores := newFresh(c.store.Packs), (cores.Count+1)/2
 	return &check{
-		Checker: c, repo: repo, packs: packs, proofs: newProofs(),
+		Checker: c, repo: repo, packs: packs, proofs: newProofs(), began: time.Now(), epoch: c.catalog.State().Epoch,
 		objects: objectdb.NewStore(c.store.RefDB, packs, c.store.Index, objectCacheBytes),
 		hashing: make(chan struct{}, cores), verifying: make(chan struct{}, cores+waitingStretches),
 		reading: make(chan struct{}, readersFor(c.catalog.State())), window: semaphore.NewWeighted(windowBytes()),

@@ -330,3 +330,24 @@ func TestAMissingCopyIsAwaitedUnlessItHasMovedAndCountsOnlyIfItComes(t *testing.
 		})
 	}
 }
+
+// Otherwise a slow repair could keep just ahead of a check, and so pass for none.
+func TestCopiesOfOldPacksShareOneWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, client := pushtest.NewCluster(t), pushtest.NewClient()
+		tip := client.Commit(pushtest.Files{"file": "text"})
+		c.Push(topic, tip, client.Pack(tip))
+		l := c.Record(topic).Line
+		if _, err := c.Store.RefDB.Relocate(t.Context(), l.Name, refdb.Relocation{Pack: l.Packs[0], To: []cluster.NodeID{1, 2, 3}}); err != nil {
+			t.Fatal(err)
+		}
+		c.Refs.Advance()
+		checker := New(c.Store, lagging{time.Now().Add(90 * time.Second)}, c)
+		checker.MaxLag = time.Minute
+		check := checker.begin(c.Repo)
+		time.Sleep(checker.MaxLag)
+		if sound, _, err := check.verifyWhereItIs(t.Context(), l.Name, c.Record(topic).Line.Packs[0].Location); sound != 2 {
+			t.Errorf("it found %d copies (%v)", sound, err)
+		}
+	})
+}
