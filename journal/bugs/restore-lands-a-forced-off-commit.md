@@ -10,4 +10,4 @@
 
 **Test.** `TestARestoredQueueKnowsOfAForcePushThatCameAfterItWasSaved`.
 
-**Cost.** The queues are read twice. The restored queue drops every change of that branch, related or not, and says to push again. It does so too if the branch was created during the backup, or took a new line without force.
+**Cost.** The queues are read twice. The restored queue drops every change of that branch, related or not, and says to push again. At first it did so for any change of line: see `restore-drops-changes-for-no-force-push`.

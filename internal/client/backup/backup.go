@@ -52,6 +52,8 @@ type run struct {
 	names refdb.Clashes
 	// unpaged is the same for files in Git LFS, by their ids.
 	unpaged map[string]savedFile
+	// queued has the line on which each branch that has a queue was saved, or zero if it has not been.
+	queued map[string]line.ID
 
 	checkpoints checkpoints
 }
@@ -267,6 +269,9 @@ func (b *run) add(ctx context.Context, ref savedRef) {
 	if with := b.names.Add(ref.Line.Ref); with != "" {
 		b.Warn(fmt.Sprintf("%s is left out, since it cannot exist beside %s, which was read at another moment", ref.Line.Ref, with))
 		return
+	}
+	if _, hasQueue := b.queued[ref.Line.Ref]; hasQueue {
+		b.queued[ref.Line.Ref] = ref.Line.ID
 	}
 	b.page = append(b.page, ref)
 	b.manifest.Refs++

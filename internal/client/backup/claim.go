@@ -54,7 +54,7 @@ func (b *run) checkPlace(ctx context.Context) error {
 		case isDamage(err):
 		case err != nil:
 			return err
-		case m.Origin != b.subject.Origin:
+		case !m.isOf(b.subject):
 			return fmt.Errorf("a backup of another repository, which was called %s, has begun there; back up to a new place, "+
 				"or delete %s if that backup has been given up", m.Repo, manifestPath(partialDir, id))
 		}
@@ -74,7 +74,7 @@ func (b *run) checkSuccession(ctx context.Context) error {
 		case id == b.subject.RestoredFrom:
 			return nil
 		case isDamage(err): // The one before it will tell.
-		case err != nil, m.Origin == b.subject.Origin:
+		case err != nil, m.isOf(b.subject):
 			return err
 		default:
 			return fmt.Errorf("the latest backup there, %s, is of another repository, which was called %s, "+

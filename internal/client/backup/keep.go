@@ -2,12 +2,9 @@ package backup
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
-
-	"coppice.dev/coppice/internal/cluster"
 )
 
 // divide decides which backups a prune keeps, given a listing of the files that is later than that of the ids.
@@ -61,18 +58,17 @@ func errNotPruned(id string, err error) error {
 }
 
 // heir is what says which earlier backups a backup stands in for.
-type heir struct{ id, origin, restoredFrom string }
-
-func (m *manifest) asHeir() heir {
-	var repo cluster.Repo
-	_ = json.Unmarshal(m.Settings, &repo) // Without them, it stands in for fewer.
-	return heir{m.ID, m.Origin, repo.RestoredFrom}
+type heir struct {
+	id string
+	identity
 }
+
+func (m *manifest) asHeir() heir { return heir{m.ID, m.identity()} }
 
 // isSupersededBy is false for a backup of the same number, since only clocks say which is the later. It is also false for that of
 // another repository, unless that was restored from this one: a copy and its original may have committed at the same moment.
 func (m *manifest) isSupersededBy(h heir) bool {
-	return h.restoredFrom == m.ID || h.origin == m.Origin && numberOf(h.id) > numberOf(m.ID)
+	return h.restoredFrom == m.ID || h.is(m.identity()) && numberOf(h.id) > numberOf(m.ID)
 }
 
 // checkSound reads the files of some backups, but for those whose damage would spoil the older backups too.

@@ -66,7 +66,7 @@ func (j *Job) Mend(ctx context.Context, id string) (_ Mended, err error) {
 	if m.subject, err = firstCall(ctx, j, transfer.Describe, transfer.Subject{Name: j.Repo}); err != nil {
 		return m.done, err
 	}
-	m.done.Foreign = m.from.Origin != m.subject.Origin && m.subject.Doubts(m.from.ID)
+	m.done.Foreign = !m.from.isOf(m.subject) && m.subject.Doubts(m.from.ID)
 	for _, kind := range []refstore.Kind{refstore.KindRef, refstore.KindPin, refstore.KindLFS} {
 		for listing, more := (transfer.LossListing{Repo: m.subject.Repo, Kind: kind}), true; more; {
 			page, err := call(ctx, j, transfer.ListLosses, listing)

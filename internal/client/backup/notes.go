@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -15,7 +16,7 @@ import (
 // on its own ref or on its branch, unless it was dropped meanwhile.
 //
 // A queue's head then lacks any force-push that its saved branch has had since. So the heads are held back, and each is
-// told if its branch has left the line that it was on before the notes were read.
+// told if its branch had one between then and the saving of its ref.
 func (b *run) saveNotesAndRefs(ctx context.Context) error {
 	queues := map[string]bool{}
 	err := b.readNotes(ctx, refstore.KindQueued, func(page []transfer.Note) {
@@ -28,9 +29,17 @@ func (b *run) saveNotesAndRefs(ctx context.Context) error {
 		return err
 	}
 	branches := slices.Sorted(maps.Keys(queues))
+	leftBefore, err := b.formerLines(ctx, branches)
+	if err != nil {
+		return err
+	}
 	before, err := b.linesOf(ctx, branches)
 	if err != nil {
 		return err
+	}
+	b.queued = make(map[string]line.ID, len(branches))
+	for _, branch := range branches {
+		b.queued[branch] = line.ID{}
 	}
 	heads, err := b.saveNotes(ctx, queues)
 	if err != nil {
@@ -39,19 +48,25 @@ func (b *run) saveNotesAndRefs(ctx context.Context) error {
 	if err := b.saveRefs(ctx); err != nil {
 		return err
 	}
-	after, err := b.linesOf(ctx, branches)
+	moved := slices.DeleteFunc(slices.Clone(branches), func(branch string) bool { return before[branch] == b.queued[branch] })
+	leftAfter, err := b.formerLines(ctx, moved)
 	if err != nil {
 		return err
 	}
-	var notes []transfer.Note
-	for _, branch := range branches {
-		head := heads[branch]
-		if before[branch] != after[branch] {
-			if head, err = checks.WithUnknownDiscard(head); err != nil {
+	for _, branch := range moved {
+		forced, known := wasForced(before[branch], leftBefore[branch], leftAfter[branch])
+		if !known {
+			return fmt.Errorf("%w: the cluster cannot say whether %s was force-pushed meanwhile", errBeginAgain, branch)
+		}
+		if forced {
+			if heads[branch], err = checks.WithUnknownDiscard(heads[branch]); err != nil {
 				return err
 			}
 		}
-		if head != nil {
+	}
+	var notes []transfer.Note
+	for _, branch := range branches {
+		if head := heads[branch]; head != nil {
 			notes = append(notes, transfer.Note{Kind: refstore.KindQueued, Name: []byte(checks.HeadName(branch)), Value: head})
 		}
 	}
@@ -59,6 +74,34 @@ func (b *run) saveNotesAndRefs(ctx context.Context) error {
 		addPage(ctx, b, partNotes, page)
 	}
 	return nil
+}
+
+// wasForced is about a branch that was on a line, or on none, and is no longer. A fast-forward may begin a line too, so only the pins can tell.
+func wasForced(from line.ID, before, after transfer.Former) (forced, known bool) {
+	if before == nil || after == nil {
+		return false, false
+	}
+	for id, discarded := range after {
+		if discarded && !before[id] {
+			return true, true
+		}
+	}
+	_, remains := after[from]
+	return false, remains || from == line.ID{}
+}
+
+// formerLines leaves out the refs about which it happened to ask a node of release 065f5527.
+func (b *run) formerLines(ctx context.Context, names []string) (map[string]transfer.Former, error) {
+	const perCall = 64
+	all := map[string]transfer.Former{}
+	for names := range slices.Chunk(names, perCall) {
+		some, err := call(ctx, b.Job, transfer.ReadFormer, transfer.For[[]string]{Repo: b.subject.Repo, Body: names})
+		if err != nil && !transfer.IsUnknownStep(err) {
+			return nil, err
+		}
+		maps.Copy(all, some)
+	}
+	return all, nil
 }
 
 // saveNotes returns the heads of some queues unsaved. It leaves out any other queue, which was empty after the backup began.

@@ -43,3 +43,36 @@ func TestARestoredQueueKnowsOfAForcePushThatCameAfterItWasSaved(t *testing.T) {
 		}
 	}
 }
+
+// A restored line has ended, so its next push begins another.
+func TestARestoredQueueHearsOfNoForcePushThatItsBranchLacks(t *testing.T) {
+	for name, happen := range map[string]func(w *world){
+		"a fast-forward":           func(w *world) { w.grow("release", "release", 1) },
+		"one whose pin has gone":   func(w *world) { w.grow("release", "release", 1); w.reclaim() },
+		"the creation of a branch": func(w *world) { w.grow("again", "main", 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, store := newWorld(t), folder(t.TempDir())
+			w.grow("main", "main", 1)
+			w.grow("release", "main", 1)
+			w.backup(store)
+			w = w.restore(store)
+			w.grow("again", "main", 1)
+			w.remove("again")
+			branches := []string{"release", "again"}
+			for _, branch := range branches {
+				check(w.queue(branch).Admit(t.Context(), &checks.Change{Branch: full(branch), Commit: w.tip("main"), Stage: checks.Waiting}))
+			}
+			w.backup(store)
+			w.at(transfer.ReadNotes.Name, w.steps[transfer.ReadNotes.Name]-1, func() error { happen(w); return nil })
+			w.backup(store)
+			restored := w.restore(store)
+			for _, branch := range branches {
+				q := restored.queue(branch)
+				if changes := must(q.Read(t.Context())); len(changes) != 1 || len(q.DiscardsSince(changes[0])) != 0 {
+					t.Errorf("the queue of %s should have one change, and no discard", branch)
+				}
+			}
+		})
+	}
+}

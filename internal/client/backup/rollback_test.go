@@ -203,3 +203,18 @@ func TestAMendPutsNoCommitsInAnOrderThatABorrowerDoesNotHave(t *testing.T) {
 		})
 	}
 }
+
+// Disks that are put back give out the same numbers again.
+func TestARepositoryThatHasAnothersNumberIsRefusedItsPlace(t *testing.T) {
+	ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+	w.backup(store)
+	check(w.catalog.Update(ctx, func(s *cluster.State) error {
+		delete(s.Repos, "demo")
+		s.LastRepo--
+		return nil
+	}))
+	must(w.catalog.CreateRepo(ctx, cluster.NewRepo("demo")))
+	if _, err := w.job(store, "demo").Backup(ctx); err == nil || !strings.Contains(err.Error(), "another repository") {
+		t.Errorf("the namesake's backup: %v", err)
+	}
+}

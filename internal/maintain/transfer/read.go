@@ -120,6 +120,28 @@ func (s *Service) readRefs(ctx context.Context, asked Listing) ([]Ref, error) {
 	return refs, err
 }
 
+func (s *Service) readFormer(ctx context.Context, asked For[[]string]) (map[string]Former, error) {
+	if _, err := s.served(ctx, asked.Repo); err != nil {
+		return nil, err
+	}
+	if len(asked.Body) > MaxItems {
+		return nil, errTooMany
+	}
+	all := map[string]Former{}
+	for _, ref := range asked.Body {
+		all[ref] = Former{}
+		for pin, err := range s.Store.RefDB.Pins(ctx, asked.Repo, ref) {
+			if err != nil {
+				return nil, err
+			}
+			if pin.Kind == refdb.FormerLine {
+				all[ref][pin.Line.ID] = pin.Discarded
+			}
+		}
+	}
+	return all, nil
+}
+
 func (s *Service) measure(ctx context.Context, asked Listing) (Measurement, error) {
 	records, err := s.records(ctx, asked)
 	if err != nil {

@@ -18,6 +18,7 @@ var (
 	Measure      = Step[Listing, Measurement]{"measure"}
 	ReadRefs     = Step[Listing, []Ref]{"read-refs"}
 	ReadLines    = Step[For[[]Borrowing], []Line]{"read-lines"}
+	ReadFormer   = Step[For[[]string], map[string]Former]{"read-former"}
 	ReadLog      = Step[LogListing, LogPage]{"read-log"}
 	ReadLandings = Step[Listing, []Landing]{"read-landings"}
 	ReadNotes    = Step[For[Note], []Note]{"read-notes"}
@@ -82,7 +83,7 @@ type Subject struct {
 type Description struct {
 	Repo        cluster.RepoID
 	Name, Trunk string
-	// Origin tells the repository from every other, in any cluster and under any name.
+	// Origin is the cluster's id and the repository's, which outlast a change of name.
 	Origin string
 	// RestoredFrom is the id of a backup, or empty.
 	RestoredFrom string
@@ -107,6 +108,9 @@ type Listing struct {
 	After string
 	Names []string
 }
+
+// Former has the lines that a ref has left, as far as their pins remain. It says of each whether a force-push or a deletion was the cause.
+type Former map[line.ID]bool
 
 // Measurement counts the next refs of a Listing, up to Last.
 type Measurement struct {

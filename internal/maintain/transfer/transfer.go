@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -52,6 +53,8 @@ func (s *Service) Serve(ctx context.Context, step string, request io.Reader, ans
 		return serve(ctx, in, out, s.readRefs)
 	case ReadLines.Name:
 		return serve(ctx, in, out, s.readLines)
+	case ReadFormer.Name:
+		return serve(ctx, in, out, s.readFormer)
 	case ReadSlices:
 		return s.readSlices(ctx, in, out)
 	case ReadLog.Name:
@@ -91,7 +94,7 @@ func (s *Service) Serve(ctx context.Context, step string, request io.Reader, ans
 	case Finish.Name:
 		return serve(ctx, in, out, s.finish)
 	}
-	return refusef("this node knows no step %.40q of a backup; use the same release as the cluster", step)
+	return refusef(unknownStep+" %.40q of a backup; use the same release as the cluster", step)
 }
 
 // serve does a step that takes one message and gives one.
@@ -148,3 +151,8 @@ func IsRefusal(err error) bool {
 	_, is := errors.AsType[Refusal](err)
 	return is
 }
+
+const unknownStep = "this node knows no step"
+
+// IsUnknownStep reports whether a node refused a step that is newer than its release. Only the text says so.
+func IsUnknownStep(err error) bool { return strings.Contains(err.Error(), unknownStep) }
