@@ -32,6 +32,8 @@ type Deepening struct {
 // where they lead without passing the old boundary.
 func (h History) Deepen(d Deepening) (after []string, fromWants bool) {
 	inside, depths := h.depths(d.Wants, d.Before), h.depths(d.Wants, nil)
+	// A ref may have dropped what is wanted since it was listed.
+	d.Ends = slices.DeleteFunc(slices.Clone(d.Before), func(id string) bool { return depths[id] == 0 && !slices.Contains(d.Ends, id) })
 	cuts := func(id string) bool { return inside[id] > 0 && !slices.Contains(d.Before, id) }
 	earlier := h.boundaryAt(d.Ends, d.Depth+1, d.Before)
 	if !slices.ContainsFunc(earlier, cuts) || slices.ContainsFunc(d.Ends, func(id string) bool { return depths[id] == 0 }) {

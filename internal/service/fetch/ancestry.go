@@ -24,6 +24,8 @@ type ancestry struct {
 	known   set
 	// pending are known, and their parents not yet.
 	pending rootHeap
+	// sources, unless it is nil, has some of pending that together need all that any of them does.
+	sources []objectdb.Root
 	// rough lets it miss a commit that was copied between lines, or that lies behind a lost pack or too long a walk.
 	rough bool
 }
@@ -73,6 +75,7 @@ func (a *ancestry) reaches(ctx context.Context, root objectdb.Root) (bool, error
 		case isFull:
 			return false, errTooLarge
 		}
+		a.sources = nil
 		if err := a.addParents(ctx, a.pending.pop()); err != nil && !a.passesOver(err) {
 			return false, err
 		}
@@ -102,14 +105,32 @@ func (a *ancestry) addParents(ctx context.Context, root objectdb.Root) error {
 	return nil
 }
 
+func (a *ancestry) copySources() []objectdb.Root {
+	if a.rough {
+		return a.pending[:min(len(a.pending), maxCopySources)]
+	}
+	if a.sources != nil {
+		return a.sources
+	}
+	needed := map[line.ID]line.Position{}
+	for _, root := range a.pending {
+		needsMore := false
+		for _, m := range root.Needs {
+			if m.Position > needed[m.Line] {
+				needed[m.Line], needsMore = m.Position, true
+			}
+		}
+		if needsMore {
+			a.sources = append(a.sources, root)
+		}
+	}
+	return a.sources
+}
+
 // reachesCopy looks for the commit on the lines of what is left to walk.
 func (a *ancestry) reachesCopy(ctx context.Context, root objectdb.Root) (bool, error) {
 	tried := map[line.ID]bool{root.Line.ID: true}
-	sources := a.pending
-	if a.rough {
-		sources = sources[:min(len(sources), maxCopySources)]
-	}
-	for _, from := range sources {
+	for _, from := range a.copySources() {
 		if len(from.Needs) == 1 && tried[from.Line.ID] {
 			continue
 		}
