@@ -127,7 +127,8 @@ func showImport(w io.Writer, done imported) {
 func showLeft(w io.Writer, heading string, left importer.Left) {
 	var lines []string
 	if len(left.LFSFiles) > 0 {
-		lines = append(lines, lfscopy.Describe(left.LFSFiles), "  The source has only their pointers. Run `git lfs fetch --all` there, and import again.")
+		lines = append(lines, lfscopy.Describe(left.LFSFiles, "which --json lists"),
+			"  The source has only their pointers, or damaged copies. Delete such copies, run `git lfs fetch --all` there, and import again.")
 	}
 	for _, kind := range slices.Sorted(maps.Keys(left.Refs)) {
 		lines = append(lines, fmt.Sprintf("%s in %s", english.Plural(left.Refs[kind], "ref", ""), kind))

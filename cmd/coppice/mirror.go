@@ -159,7 +159,7 @@ func (m *mirroring) round(opened *mirror.Mirror, inStep time.Time) mirrorReport 
 func (r mirrorReport) isNewsAfter(shown mirrorReport) bool {
 	holdsTheSame := slices.EqualFunc(r.Held, shown.Held, func(a, b mirror.Held) bool { return a.Ref == b.Ref })
 	isAsBefore := holdsTheSame && r.Behind == shown.Behind && r.Error == shown.Error
-	isQuiet := isAsBefore && len(r.In)+len(r.Out) == 0
+	isQuiet := isAsBefore && len(r.In)+len(r.Out)+len(r.MissingLFS) == 0
 	return !isQuiet || r.Time.Sub(shown.Time) >= quietReports
 }
 
@@ -173,7 +173,7 @@ func (m *mirroring) show(opened *mirror.Mirror, r mirrorReport) {
 	showSome(w, "out ", r.Out, describeUpdate)
 	showSome(w, "held", r.Held, func(h mirror.Held) string { return h.Ref + ": " + h.Reason })
 	if len(r.MissingLFS) > 0 {
-		fmt.Fprintln(w, "The side that has their pointers lacks", lfscopy.Describe(r.MissingLFS))
+		fmt.Fprintln(w, "The side that has their pointers lacks", lfscopy.Describe(r.MissingLFS, "which were named as they were found"))
 	}
 	state := "is in step with " + opened.Source()
 	if r.Error != "" && !m.once {

@@ -34,7 +34,7 @@ func (s *Source) otherRefs(ctx context.Context) (map[string]int, error) {
 		digits, name, _ := strings.Cut(line, " ")
 		id, _ := object.ParseID(digits) // Git has printed it.
 		parts := strings.SplitN(name, "/", 4)
-		if parts[1] == "remotes" {
+		if parts[1] == "remotes" && !brought[Ref{name, id}] {
 			name = "refs/heads/" + parts[len(parts)-1]
 		}
 		if !brought[Ref{name, id}] {

@@ -48,16 +48,24 @@ func Open(ctx context.Context, path string) (*Source, error) {
 		return nil, errors.New("the source must be a folder on this machine; if you have a URL, first run `git clone --mirror`")
 	}
 	s := &Source{path: path}
-	facts, err := s.Git(ctx, nil, "", "rev-parse", "--is-shallow-repository", "--show-object-format")
+	facts, err := s.Git(ctx, nil, "", "rev-parse", "--is-shallow-repository", "--show-object-format", "--git-dir")
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s is not a Git repository: %w", path, err)
+	case facts[2] != "." && !s.hasGitDir(ctx):
+		return nil, fmt.Errorf("%s is not a Git repository, but a folder within one; name the top folder, or check out the submodule", path)
 	case facts[0] == "true":
 		return nil, fmt.Errorf("%s is a shallow clone; run `git fetch --unshallow` there first", path)
 	case facts[1] != "sha1":
 		return nil, fmt.Errorf("%s uses %s, and Coppice keeps only SHA-1 repositories", path, facts[1])
 	}
 	return s, s.readRefs(ctx, sharedKinds...)
+}
+
+// hasGitDir reports whether the folder has a sound .git of its own. Otherwise Git looks in the folders above.
+func (s *Source) hasGitDir(ctx context.Context) bool {
+	_, err := s.Git(ctx, nil, "", "rev-parse", "--resolve-git-dir", ".git")
+	return err == nil
 }
 
 // CheckWhole refuses a partial clone, whose pointers of Git LFS may all be elsewhere.

@@ -62,7 +62,7 @@ func (r Relay) In(ctx context.Context, files []lfs.Pointer) (missing []lfs.Point
 		}
 	}
 	return r.inLoads(ctx, lacking, func(l load) ([]lfs.Pointer, error) {
-		if _, err := l.fetch(ctx, r.Env, "there"); err != nil {
+		if _, err := l.fetch(ctx, "there", r.Env, r.storages()...); err != nil {
 			return nil, err
 		}
 		settled := slices.DeleteFunc(slices.Clone(l.files), func(file lfs.Pointer) bool { return l.failure.Files[file] })
@@ -74,7 +74,7 @@ func (r Relay) In(ctx context.Context, files []lfs.Pointer) (missing []lfs.Point
 func (r Relay) Out(ctx context.Context, files []lfs.Pointer) (missing []lfs.Pointer, _ error) {
 	return r.inLoads(ctx, files, func(l load) ([]lfs.Pointer, error) {
 		// The user's own lfs.url would be sent the token.
-		missing, err := l.fetch(ctx, r.Here.Env("lfs.url", apiOf(r.Here)), "here")
+		missing, err := l.fetch(ctx, "here", r.Here.Env("lfs.url", apiOf(r.Here)), nil)
 		var ids []string
 		for _, file := range l.files {
 			if !l.store.lacks(file) {
@@ -82,10 +82,32 @@ func (r Relay) Out(ctx context.Context, files []lfs.Pointer) (missing []lfs.Poin
 			}
 		}
 		if err == nil && ids != nil {
-			_, err = l.Git(ctx, r.Env, "", append([]string{"lfs", "push", "--object-id", "there"}, ids...)...)
+			err = r.push(ctx, l, ids)
 		}
 		return missing, err
 	})
+}
+
+func (r Relay) push(ctx context.Context, l load, ids []string) error {
+	urls, _ := l.Git(ctx, r.Env, "", "config", "--name-only", "--get-regexp", `^lfs\.(push)?url$`) // Git fails if there are none.
+	if slices.Contains(urls, "lfs.pushurl") && !slices.Contains(urls, "lfs.url") {
+		return errors.New("your Git's lfs.pushurl would send them where clones of the other server do not look; unset it")
+	}
+	for _, flags := range r.storages() {
+		if _, err := l.Git(ctx, r.Env, "", slices.Concat(flags, []string{"lfs", "push", "--object-id", "there"}, ids)...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// storages returns Git's flags for each place where the other server may keep files. Git-lfs applies the user's lfs.storage to
+// a server that is a folder, though the folder's other users may have no such setting.
+func (r Relay) storages() [][]string {
+	if filepath.IsAbs(r.URL) || strings.HasPrefix(r.URL, "file://") {
+		return [][]string{nil, {"-c", "lfs.storage=lfs"}}
+	}
+	return [][]string{nil}
 }
 
 // load is some files, and a temporary repository for them, which has the remotes "here" and "there".
@@ -143,7 +165,7 @@ func (r Relay) withLoad(ctx context.Context, l load, carry func(load) ([]lfs.Poi
 var saidToBeMissing = regexp.MustCompile(`\[([0-9a-f]{64})\].*\[(?:404|410|422)\]|missing object "?([0-9a-f]{64})`)
 
 // fetch gets the files, and returns those that the remote lacks. No other failure passes for that.
-func (l load) fetch(ctx context.Context, env []string, remote string) (missing []lfs.Pointer, _ error) {
+func (l load) fetch(ctx context.Context, remote string, env []string, storages ...[]string) (missing []lfs.Pointer, _ error) {
 	// Git-lfs fetches by commit, so it is given one that has just these files.
 	var commit strings.Builder
 	commit.WriteString("commit refs/heads/load\ncommitter coppice <> 0 +0000\ndata 0\n")
@@ -153,26 +175,40 @@ func (l load) fetch(ctx context.Context, env []string, remote string) (missing [
 	if _, err := l.Git(ctx, nil, commit.String(), "fast-import", "--quiet"); err != nil {
 		return nil, err
 	}
-	_, failure := l.Git(ctx, env, "", "lfs", "fetch", "--all", remote, "refs/heads/load")
-	failure = cmp.Or(failure, errors.New("git lfs fetch left out a file"))
-	lacked := map[string]bool{}
-	for _, match := range saidToBeMissing.FindAllStringSubmatch(failure.Error(), -1) {
-		lacked[match[1]+match[2]] = true
+	failed := map[lfs.Pointer]error{}
+	for _, flags := range storages {
+		if slices.ContainsFunc(l.files, l.store.lacks) {
+			_, failure := l.Git(ctx, env, "", append(flags, "lfs", "fetch", "--all", remote, "refs/heads/load")...)
+			l.noteFailed(failed, cmp.Or(failure, errors.New("git lfs fetch left out a file")))
+		}
 	}
 	for _, file := range l.files {
 		switch {
 		case !l.store.lacks(file):
-		case lacked[file.OID]:
+		case failed[file] == nil:
 			missing = append(missing, file)
 		default:
-			l.failure.add(failure, file)
+			l.failure.add(failed[file], file)
 		}
 	}
 	return missing, nil
 }
 
-// Describe names some files for people, on lines that are indented.
-func Describe(files []lfs.Pointer) string {
+// noteFailed gives a fetch's failure to each file that it does not call missing.
+func (l load) noteFailed(failed map[lfs.Pointer]error, failure error) {
+	lacked := map[string]bool{}
+	for _, match := range saidToBeMissing.FindAllStringSubmatch(failure.Error(), -1) {
+		lacked[match[1]+match[2]] = true
+	}
+	for _, file := range l.files {
+		if !lacked[file.OID] {
+			failed[file] = failure
+		}
+	}
+}
+
+// Describe names some files for people, on lines that are indented. rest says where to find those that it has no room for.
+func Describe(files []lfs.Pointer, rest string) string {
 	const maxNamed = 20
 	var bytes uint64
 	var ids strings.Builder
@@ -183,7 +219,7 @@ func Describe(files []lfs.Pointer) string {
 		}
 	}
 	if more := len(files) - maxNamed; more > 0 {
-		fmt.Fprintf(&ids, "\n    and %d more, which --json lists", more)
+		fmt.Fprintf(&ids, "\n    and %d more, %s", more, rest)
 	}
 	return fmt.Sprintf("%s in Git LFS (%s):%s", english.Plural(len(files), "file", ""), humanize.IBytes(bytes), &ids)
 }

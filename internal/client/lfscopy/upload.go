@@ -8,6 +8,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -59,6 +61,18 @@ func (s store) lacks(file lfs.Pointer) bool {
 	return errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() != file.Size
 }
 
+// isDamaged reports whether the store has other bytes than a file's own.
+func (s store) isDamaged(file lfs.Pointer) bool {
+	content, err := os.Open(s.path(file))
+	if err != nil {
+		return false
+	}
+	defer content.Close()
+	sum := sha256.New()
+	_, err = io.Copy(sum, content)
+	return err == nil && hex.EncodeToString(sum.Sum(nil)) != file.OID
+}
+
 // Import sends the files that the history of a source points to. It returns how many of them the target then has, and the others.
 func Import(ctx context.Context, source *importer.Source, to importer.Target, progress *importer.Progress) (int, []lfs.Pointer, error) {
 	files, err := source.AllPointers(ctx)
@@ -73,7 +87,7 @@ func Import(ctx context.Context, source *importer.Source, to importer.Target, pr
 	return len(files) - len(missing), missing, err
 }
 
-// upload sends those of some files that a repository lacks, and returns those that the store lacks too.
+// upload sends those of some files that a repository lacks, and returns those of which the store has no sound copy either.
 func upload(
 	ctx context.Context, from store, to importer.Target, files []lfs.Pointer, progress *importer.Progress,
 ) (missing []lfs.Pointer, _ error) {
@@ -81,21 +95,30 @@ func upload(
 		wanted, err := askToUpload(ctx, to, some)
 		uploads, ctx := errgroup.WithContext(ctx)
 		uploads.SetLimit(uploadsAtOnce)
-		for _, o := range wanted {
-			if from.lacks(o.Pointer) {
-				missing = append(missing, o.Pointer)
+		isMissing := make([]bool, len(wanted))
+		for i, o := range wanted {
+			if isMissing[i] = from.lacks(o.Pointer); isMissing[i] {
 				continue
 			}
 			uploads.Go(func() error {
-				if err := from.send(ctx, o); err != nil {
+				switch err := from.send(ctx, o); {
+				case err == nil:
+					progress.Bytes.Add(o.Size)
+				case ctx.Err() == nil && from.isDamaged(o.Pointer):
+					isMissing[i] = true
+				default:
 					return fmt.Errorf("the file %s in Git LFS: %w", o.OID, err)
 				}
-				progress.Bytes.Add(o.Size)
 				return nil
 			})
 		}
 		if err := cmp.Or(err, uploads.Wait()); err != nil {
 			return nil, err
+		}
+		for i, o := range wanted {
+			if isMissing[i] {
+				missing = append(missing, o.Pointer)
+			}
 		}
 	}
 	return missing, nil

@@ -17,14 +17,21 @@ import (
 // that tip. The cluster keeps it until both sides lack the ref. It does not show that anyone meant a move: a side may have
 // lost data, or the mirror may have made the move itself.
 
-func (r *round) agreements() string { return "/agreements/" + r.remote.user(defaultUser) }
+func (r *round) agreements(kind string) string { return "/agreements/" + r.remote.user(kind) }
 
 // readAgreements must come before the listings. Beside a newer agreement, which a rival mirror may make, an old tip would pass for a move.
 func (r *round) readAgreements(ctx context.Context) error {
-	r.agreed = map[string]api.Agreement{}
+	r.agreed, r.skipped = map[string]api.Agreement{}, map[string]api.Agreement{}
+	if err := r.readAll(ctx, defaultUser, r.agreed); err != nil {
+		return err
+	}
+	return r.readAll(ctx, skippedLFS, r.skipped)
+}
+
+func (r *round) readAll(ctx context.Context, kind string, into map[string]api.Agreement) error {
 	for after := ""; ; {
 		var page api.Agreements
-		path := api.RepoPath(r.Repo, r.agreements()+"/refs?limit=1000&after="+url.QueryEscape(after))
+		path := api.RepoPath(r.Repo, r.agreements(kind)+"/refs?limit=1000&after="+url.QueryEscape(after))
 		if err := r.Client.Do(ctx, http.MethodGet, path, nil, &page); errors.Is(err, api.ErrNotTheAPI) {
 			return fmt.Errorf("%s lists no agreements for a mirror; if it runs an earlier release than this command, upgrade it first", r.Client.URL)
 		} else if err != nil {
@@ -32,7 +39,7 @@ func (r *round) readAgreements(ctx context.Context) error {
 		}
 		r.recovered = page.Recovered
 		for _, agreement := range page.Agreements {
-			r.agreed[agreement.Ref] = agreement
+			into[agreement.Ref] = agreement
 		}
 		if after = page.Next; after == "" {
 			return nil
@@ -70,8 +77,8 @@ func (r *round) swapAgreements(ctx context.Context, updates []api.Update, sendin
 	for _, u := range updates {
 		writes.Go(func() error {
 			swap := api.AgreementSwap{Swap: api.Swap{Old: r.agreed[u.Ref].ID, New: u.New}, Recovered: r.recovered, Sending: sending}
-			err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, r.agreements(), u.Ref), swap, &api.Update{})
-			if status := statusOf(err); status != http.StatusConflict && status != http.StatusForbidden {
+			err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, r.agreements(defaultUser), u.Ref), swap, &api.Update{})
+			if !isRefusal(err) {
 				return err
 			}
 			mu.Lock()
@@ -84,6 +91,10 @@ func (r *round) swapAgreements(ctx context.Context, updates []api.Update, sendin
 		return refused, err
 	}
 	return nil, nil // The cluster's upgrade is unfinished. Without agreements, nothing is forced or deleted there.
+}
+
+func isRefusal(err error) bool {
+	return statusOf(err) == http.StatusConflict || statusOf(err) == http.StatusForbidden
 }
 
 func statusOf(err error) int {

@@ -52,6 +52,8 @@ type Mirror struct {
 	ready bool
 	// ignored has the tips of the refs that were found to be made here, so that their records are read only once.
 	ignored map[string]object.ID
+	// settled has the settled tips (settled.go) that no agreement shows.
+	settled map[string]object.ID
 }
 
 // Report is what a round did or, in a dry run, would have done.
@@ -75,7 +77,7 @@ type Held struct {
 
 // Open checks a Config, and asks neither side anything.
 func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
-	m := &Mirror{Config: config, ignored: map[string]object.ID{}}
+	m := &Mirror{Config: config, ignored: map[string]object.ID{}, settled: map[string]object.ID{}}
 	if err := importer.CheckName(m.Repo); err != nil {
 		return nil, err
 	}

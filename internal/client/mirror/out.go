@@ -10,7 +10,7 @@ import (
 )
 
 func (r *round) pushOut(ctx context.Context, updates []protocol.Update) error {
-	updates, err := r.copyLFS(ctx, lfscopy.Relay.Out, updates, r.there)
+	updates, err := r.copyLFS(ctx, lfscopy.Relay.Out, updates, append(r.settledOn(r.there), r.there[r.target.Trunk]))
 	if err != nil {
 		return err
 	}

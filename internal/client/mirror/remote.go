@@ -99,7 +99,7 @@ func ImportUser(ctx context.Context, source *importer.Source) string {
 // env gives Git the URL's login by a helper, which takes the place of the user's own if they could store a secret.
 func (r remote) env() []string {
 	const helper = `!f() { printf 'username=%s\npassword=%s\n' "$COPPICE_MIRROR_USER" "$COPPICE_MIRROR_PASSWORD"; }; f`
-	settings := []string{"http.lowSpeedLimit", "1", "http.lowSpeedTime", "600"}
+	settings := []string{"http.lowSpeedLimit", "1", "http.lowSpeedTime", "600", "push.pushOption", ""}
 	if r.login == nil {
 		return importer.Settings(settings...)
 	}

@@ -29,6 +29,8 @@ type round struct {
 	// agreed has the agreements as they were before the listings, and recovered is the epoch of the last recovery then.
 	agreed    map[string]api.Agreement
 	recovered cluster.Epoch
+	// skipped has the notes that rounds with SkipLFS have left.
+	skipped map[string]api.Agreement
 	links
 	report Report
 	// lfsFailure is why some refs wait for their files. It fails the round once the others have moved.
@@ -61,13 +63,19 @@ func (r *round) run(ctx context.Context) error {
 		r.progress.Tell(fmt.Sprintf("%s behind %s", english.Plural(len(in), "ref is", "refs are"), r.remote.url))
 	}
 	defer func() { r.report.Behind -= len(r.report.In) + len(r.report.Out) }()
-	if err := r.agreeOnEqual(ctx); err != nil {
+	if err := r.noteSkipped(ctx, slices.Concat(in, out)); err != nil {
+		return err
+	}
+	if err := r.agreeOnEqual(ctx, found); err != nil {
 		return err
 	}
 	if err := r.bringIn(ctx, in); err != nil {
 		return err
 	}
-	return r.pushOut(ctx, out)
+	if err := r.pushOut(ctx, out); err != nil {
+		return err
+	}
+	return r.clearSkipped(ctx)
 }
 
 // list reads this side first, so that a tip which a rival mirror has brought is never newer than the other side's listing.
@@ -102,6 +110,9 @@ func (r *round) list(ctx context.Context) error {
 		isOnlyHere := !r.here[ref].IsZero() && r.there[ref].IsZero()
 		isDue := r.chooses(ref) && (r.here[ref] != tip || r.isEmptyThere)
 		return !isOnlyHere || isDue
+	})
+	maps.DeleteFunc(r.settled, func(ref string, tip object.ID) bool {
+		return r.here[ref].IsZero() || r.settledByAgreement(ref, tip) == tip
 	})
 	return nil
 }
@@ -147,7 +158,7 @@ func isDeletion(u protocol.Update) bool { return u.New.IsZero() }
 
 // bringIn deletes last, so that a renamed branch is never without a name. Only x must go before x/y can come, and the reverse.
 func (r *round) bringIn(ctx context.Context, updates []protocol.Update) error {
-	moves, err := r.copyLFS(ctx, lfscopy.Relay.In, slices.DeleteFunc(slices.Clone(updates), isDeletion), r.here)
+	moves, err := r.copyLFS(ctx, lfscopy.Relay.In, slices.DeleteFunc(slices.Clone(updates), isDeletion), r.settledOn(r.here))
 	if err != nil {
 		return err
 	}
@@ -203,5 +214,8 @@ func (r *round) send(ctx context.Context, updates []protocol.Update, known map[s
 	}
 	made := r.note(nil, updates, rejected)
 	r.report.In = append(r.report.In, made...)
+	for _, u := range made {
+		r.settled[u.Ref] = u.New
+	}
 	return r.agree(ctx, made)
 }

@@ -92,8 +92,8 @@ func (r *round) readRecords(ctx context.Context, d *difference) error {
 		}
 		return nil
 	}
-	var record api.Ref
-	if err := r.Client.Do(ctx, http.MethodGet, api.RefPath(r.Repo, "", d.ref), nil, &record); err != nil && !api.IsNotFound(err) {
+	record, err := r.readRecord(ctx, d.ref)
+	if err != nil {
 		return err
 	}
 	d.moving, d.mirrored = record.ID != d.here, r.isOwn(record.Pusher) || record.ID.IsZero()
@@ -105,6 +105,14 @@ func (r *round) readRecords(ctx context.Context, d *difference) error {
 		return nil
 	}
 	return r.readLog(ctx, d)
+}
+
+// readRecord returns zero for a ref that is gone.
+func (r *round) readRecord(ctx context.Context, ref string) (record api.Ref, _ error) {
+	if err := r.Client.Do(ctx, http.MethodGet, api.RefPath(r.Repo, "", ref), nil, &record); !api.IsNotFound(err) {
+		return record, err
+	}
+	return record, nil
 }
 
 // readLog looks for the update that took the ref here off the tip that is there. An entry is written by its update's own swap, so
