@@ -106,7 +106,6 @@ func (f *front) aRollingRestartFailsNoPush() {
 	}
 }
 
-// nginx makes no checks of health, so it goes on calling such a node.
 func (f *front) aNodeThatIsSlowToStartFailsNoPush() {
 	n := f.Nodes[2]
 	f.check(n.Stop())

@@ -1,0 +1,94 @@
+package proxies
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// The states of a mock node.
+const (
+	ready   = "ready"
+	unready = "unready"
+	frozen  = "frozen"
+	broken  = "broken"
+)
+
+// mockNode answers a client with its state, as soon as it has one byte of the body.
+func mockNode(state *atomic.Value) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).EnableFullDuplex()
+		_, _ = r.Body.Read(make([]byte, 1))
+		now := state.Load()
+		switch {
+		case now == frozen:
+			<-r.Context().Done()
+		case now == broken:
+			panic(http.ErrAbortHandler)
+		case r.URL.Path == "/dead-shard", r.URL.Path == "/readyz" && now == unready:
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprint(w, now)
+	}
+}
+
+func TestWhichNodeNginxChooses(t *testing.T) {
+	t.Parallel()
+	var states [3]atomic.Value
+	var edits []string
+	for i := range states {
+		states[i].Store(ready)
+		node := httptest.NewServer(mockNode(&states[i]))
+		t.Cleanup(node.Close)
+		edits = append(edits, fmt.Sprint("git", i+1, ":7400"), node.Listener.Addr().String())
+	}
+	f := start(t, "nginx.conf", "", edits...)
+	for _, c := range []struct {
+		name, path, want string
+		states           [3]string
+		unfinished       bool
+	}{
+		{name: "an upload is passed on from its start", states: [3]string{ready, ready, ready}, unfinished: true, want: "200 ready"},
+		{name: "a node that drains or starts gets nothing", states: [3]string{unready, ready, unready}, want: "200 ready"},
+		{name: "a frozen node is passed over", states: [3]string{ready, frozen, ready}, want: "200 ready"},
+		{name: "a right 503 counts against no node", states: [3]string{ready, ready, ready}, path: "dead-shard", want: "503 ready"},
+		{name: "with none ready, one that runs answers", states: [3]string{broken, unready, broken}, want: "200 unready"},
+	} {
+		for i, state := range c.states {
+			states[i].Store(state)
+		}
+		for range states {
+			if got, err := f.post(c.path, c.unfinished); got != c.want {
+				t.Errorf("%s: got %.40q, %v; want %q", c.name, got, err, c.want)
+				break
+			}
+		}
+	}
+}
+
+// post returns the answer's status and body. An unfinished request keeps its own body open.
+func (f *front) post(path string, unfinished bool) (string, error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	var body io.Reader = strings.NewReader("x")
+	if unfinished {
+		rest, end := io.Pipe()
+		context.AfterFunc(ctx, func() { end.Close() })
+		body = io.MultiReader(body, rest)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, f.url+"/"+path, body)
+	f.check(err)
+	answer, err := f.client.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer answer.Body.Close()
+	text, err := io.ReadAll(answer.Body)
+	return fmt.Sprintf("%d %s", answer.StatusCode, text), err
+}
