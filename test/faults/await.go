@@ -82,8 +82,8 @@ func (r *run) awaitReady(n *rig.Node) error {
 }
 
 func ready(n *rig.Node) error {
-	if !workload.Ready(n.URL) {
-		return fmt.Errorf("%s is not ready: %s", n, n.LastWords())
+	if err := workload.CheckReady(n.URL); err != nil {
+		return fmt.Errorf("%s is not ready: %w; its log ends: %s", n, err, n.LastWords())
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func (r *run) leadersSeenBy(n *rig.Node) (leaders []string) {
 	for _, g := range status.Groups {
 		leaders = append(leaders, g.Leader)
 	}
-	if slices.Contains(leaders, "") || !workload.Ready(n.URL) {
+	if slices.Contains(leaders, "") || workload.CheckReady(n.URL) != nil {
 		return nil
 	}
 	return leaders

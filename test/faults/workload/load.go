@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -201,21 +202,24 @@ func (l *Load) pollNodes(ctx context.Context) {
 			if n.polling.CompareAndSwap(false, true) {
 				go func() {
 					defer n.polling.Store(false)
-					n.ready.Store(Ready(n.url))
+					n.ready.Store(CheckReady(n.url) == nil)
 				}()
 			}
 		}
 	}
 }
 
-// Ready reports whether the node at a URL says that it has caught up.
-func Ready(url string) bool {
-	response, err := (&http.Client{Timeout: time.Second}).Head(url + "/readyz")
+// CheckReady returns nil if the node at a URL says that it has caught up, and otherwise what it does say.
+func CheckReady(url string) error {
+	response, err := (&http.Client{Timeout: time.Second}).Get(url + "/readyz")
 	if err != nil {
-		return false
+		return err
 	}
 	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	if reason, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+		return fmt.Errorf("/readyz says %q", reason)
+	}
+	return nil
 }
 
 func (l *Load) nodeAt(url string) *node {
