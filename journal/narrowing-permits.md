@@ -1,0 +1,23 @@
+# Permits that narrow
+
+**The problem.** A fixed number of permits bounds the work under way, but not its time, so [overload passed for dead shards](bugs/overload-passes-for-dead-shards.md).
+
+Each row is one run of that case: six nodes on one core of a very busy host, whose capacity was 78 to 109 pushes a second. The counts are the quiet token's.
+
+| Permits | Failed as if shards were down | Missed in all | Median push |
+|---|---|---|---|
+| 128 | 149 | 182 | 10.8 s |
+| Half a permit fewer for each slow hold, once half are in use | 3 | 53 | 1.0 s |
+| The same again | 0 | 107 | 1.0 s |
+| The same, but narrowing from the number in use | 0 | 1 | 0.7 s |
+
+An earlier trial of 12 fixed permits ended those failures too, but missed eight times as many of the quiet token's requests.
+
+**Why from the number in use.** A trace showed that the harm came in a burst's first seconds. All 128 permits were taken within two, and a hold is
+seen to be slow only when it ends, so holds reached 9 s. Narrowing from what is in flight, as TCP does, kept them under 3 s.
+
+**Why only for lack of cores.** Work that waits for a slow disk or link is no faster with less company, so narrowing would only cut its throughput.
+The node's own scheduler is too weak a sign: with six processes on a core, it called itself busy for under half of the samples. So late replies from most peers count too.
+The mark of 2 ms at which calls are shared was passed even under a light load, so this takes 10 ms, as elections do.
+
+**What narrows with it.** The shards' queues, so that a dead shard still takes only about half. The reserve stays as large as the narrowed queue, so a quiet credential enters at once.
