@@ -15,7 +15,7 @@ So a restore took that margin, and then every byte that early expiry freed, fast
 **Fix.** All the packs of a restore count as one large write. It waits for about a minute, then fails, and goes on when it is run again.
 `makeRoom` now also takes no rest after the turn that removes garbage. The run below did not have that change.
 
-**What remains.** `cramped` passed, with 56 faults, and no disk called itself full. But a restore that does not fit still shares its room with large pushes, and with repairs of large packs.
+**What remained,** until [restores got a margin of their own](restore-leaves-disks-nearly-full.md). `cramped` passed, with 56 faults, and no disk called itself full. But a restore that does not fit still shares its room with large pushes, and with repairs of large packs.
 With tiny limits many pushes count as large, and 2,234 were refused for space, beside 23,864 that were acknowledged.
 Garbage was first seen to go early after 614 s, in the last round that the fault allows for that.
 

@@ -368,7 +368,7 @@ type smallWrites struct {
 }
 
 func (s *smallWrites) Create(ctx context.Context, name packstore.Name) packstore.Writer {
-	if !packstore.IsLargeWrite(ctx) {
+	if !packstore.IsRestore(ctx) {
 		s.count.Add(1)
 	}
 	return s.Store.Create(ctx, name)

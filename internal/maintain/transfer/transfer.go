@@ -41,7 +41,7 @@ type Service struct {
 func (s *Service) Serve(ctx context.Context, step string, request io.Reader, answer io.Writer) error {
 	admit.Yield(ctx)
 	if step != WritePatches && step != MendLog.Name { // A mend may take the last room, but a restore must leave that to pushes.
-		ctx = packstore.AsLargeWrite(ctx)
+		ctx = packstore.AsRestore(ctx)
 	}
 	in, out := NewReader(request), NewWriter(answer)
 	switch step {

@@ -4,7 +4,8 @@
 //	free space
 //	    |   caches stop growing                                           2 Reserve + 32 MiB
 //	    |   caches are emptied                                            1.5 Reserve + 32 MiB
-//	    |   large packs, restores, and pushes being checked stop          Reserve + 32 MiB
+//	    |   restores stop                                                 Reserve + 64 MiB
+//	    |   large packs, and pushes being checked, stop                   Reserve + 32 MiB
 //	    |   small packs stop, and the node calls itself full              Reserve
 //	    v   members step out of their groups                              48 MiB
 package space
@@ -74,6 +75,10 @@ func Check(dir string, bytes int64) error {
 	}
 	return nil
 }
+
+// CheckRestore is Check for a part of a restore. One that does not fit waits, and would take each byte as it is freed. So it must
+// leave room for pushes and repairs.
+func CheckRestore(dir string, bytes int64) error { return Check(dir, bytes+marginBytes) }
 
 // Guard is Check for many small writes. It measures once for each stepBytes, and not before the first.
 type Guard struct {

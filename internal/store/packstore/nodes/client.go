@@ -99,12 +99,12 @@ func (c *Client) call(ctx context.Context, node cluster.Node, m rpc.Method, req 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	reply, err := c.detour.Call(ctx, node.Addr, m, req)
-	return reply, c.learn(node, err)
+	return reply, c.learn(ctx, node, err)
 }
 
 // learn is blame, and remembers a node that is full.
-func (c *Client) learn(node cluster.Node, err error) error {
-	if errors.Is(err, packstore.ErrFull) {
+func (c *Client) learn(ctx context.Context, node cluster.Node, err error) error {
+	if errors.Is(err, packstore.ErrFull) && !packstore.IsRestore(ctx) { // One that refuses a restore may have room for others.
 		c.load(node.ID).noteFull()
 	}
 	return blame(node, err)

@@ -22,9 +22,9 @@ const (
 )
 
 const (
-	methodPut    rpc.Method = "packs.put"    // request: size, ofLarge, checksummed
+	methodPut    rpc.Method = "packs.put"    // request: size, ofRestore, checksummed
 	methodRoom   rpc.Method = "packs.room"   // fails if the node is full
-	methodAppend rpc.Method = "packs.append" // request: upload, first, checksummed
+	methodAppend rpc.Method = "packs.append" // request: upload, first, ofRestore, checksummed
 	methodFinish rpc.Method = "packs.finish" // request: upload, size
 	methodAbort  rpc.Method = "packs.abort"  // request: upload
 	methodRead   rpc.Method = "packs.read"   // request: size, first, count; readReply
@@ -75,8 +75,8 @@ type request struct {
 	first       int64
 	count       uint64
 	checksummed []byte
-	// ofLarge says that a small pack is part of a large write.
-	ofLarge bool
+	// ofRestore says that the pack is part of a restore.
+	ofRestore bool
 }
 
 // blocksField is the number of the blocks in a request and in a readReply. They are large, so their
@@ -89,7 +89,7 @@ func (r *request) fields(c *message.Codec) {
 	message.Int(c, 3, &r.size)
 	message.Int(c, 4, &r.first)
 	message.Int(c, 5, &r.count)
-	message.Bool(c, 6, &r.ofLarge)
+	message.Bool(c, 6, &r.ofRestore)
 	message.Bytes(c, blocksField, &r.checksummed)
 }
 

@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/keylock"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/space"
 )
 
 // maxListCopies bounds one page of a listing, and the names in one call.
@@ -92,11 +93,16 @@ func decoded(serve func(request) ([]byte, error)) rpc.Handler {
 // whose catalog may be old. So whatever it did take was begun before the fence of its drain (I2).
 func (s server) leaving() bool { return s.peers.catalog.State().Nodes[s.peers.self].Leaving }
 
+// crowdsOutPushes reports whether a request is for a restore, and would take the room that those must leave.
+func (s server) crowdsOutPushes(req request) bool {
+	return req.ofRestore && space.CheckRestore(s.disk.dir, int64(len(req.checksummed))) != nil
+}
+
 func (s server) put(req request) ([]byte, error) {
 	if s.leaving() {
 		return nil, errLeaving
 	}
-	if req.ofLarge && s.disk.roomForLarge(req.size) != nil {
+	if s.crowdsOutPushes(req) {
 		return nil, packstore.ErrFull
 	}
 	return nil, s.disk.put(req.name, req.size, req.checksummed)
@@ -113,6 +119,9 @@ func (s server) append(req request) ([]byte, error) {
 	beginsPack := req.first == 0 && len(req.checksummed) > 0
 	if beginsPack && s.leaving() {
 		return nil, errLeaving
+	}
+	if s.crowdsOutPushes(req) {
+		return nil, packstore.ErrFull
 	}
 	return nil, s.disk.append(upload{name: req.name, id: req.upload}, req.first, req.checksummed)
 }

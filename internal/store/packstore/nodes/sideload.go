@@ -2,6 +2,7 @@ package nodes
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -95,7 +96,7 @@ func (c *Client) askRoom(n cluster.Node) {
 	last := load.askedAt.Load()
 	due := last == nil || time.Since(*last) > askRoomEvery
 	if due && load.askedAt.CompareAndSwap(last, new(time.Now())) {
-		c.calls.Start(n.Addr, methodRoom, nil, func(_ []byte, err error) { _ = c.learn(n, err) })
+		c.calls.Start(n.Addr, methodRoom, nil, func(_ []byte, err error) { _ = c.learn(context.Background(), n, err) })
 	}
 }
 

@@ -2,6 +2,7 @@ package nodes
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -49,7 +50,7 @@ type feed struct {
 
 func (c *Client) newStream(ctx context.Context, name packstore.Name) *stream {
 	s := &stream{client: c, layout: c.forLarge(ctx, c.currentLayout(), c.measure), upload: upload{name: name, id: rand.Uint64()}}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	s.detach = context.AfterFunc(ctx, s.cancel)
 	for _, node := range c.extend(s.layout, nil, s.layout.state.Replicas) {
 		ctx, drop := context.WithCancel(s.ctx)
@@ -104,12 +105,12 @@ func (s *stream) append(ctx context.Context, node cluster.Node, req []byte) erro
 	ctx, cancel := context.WithTimeout(ctx, chunksInFlight*callTimeout)
 	defer cancel()
 	_, err := s.client.calls.Call(ctx, node.Addr, methodAppend, req)
-	return s.client.learn(node, err)
+	return s.client.learn(ctx, node, err)
 }
 
 // send hands a chunk to every node that is still keeping up.
 func (s *stream) send(ctx context.Context, chunk []byte) error {
-	req := request{name: s.upload.name, upload: s.upload.id, first: s.blocks}.encodeWithBlocks(chunk)
+	req := request{name: s.upload.name, upload: s.upload.id, first: s.blocks, ofRestore: packstore.IsRestore(s.ctx)}.encodeWithBlocks(chunk)
 	s.blocks += chunkBlocks
 	for _, f := range s.feeds {
 		s.offer(f, req)
@@ -195,8 +196,8 @@ func (s *stream) commit(ctx context.Context, size int64) ([]cluster.NodeID, erro
 func (s *stream) await(node cluster.Node, source func() packstore.Location) error {
 	if i := slices.IndexFunc(s.feeds, func(f *feed) bool { return f.node.ID == node.ID }); i >= 0 {
 		<-s.feeds[i].done
-		if s.feeds[i].err == nil || s.client.unable(node) {
-			return s.feeds[i].err
+		if err := s.feeds[i].err; err == nil || errors.Is(err, packstore.ErrFull) || s.client.unable(node) {
+			return err
 		}
 	}
 	at := source()

@@ -111,19 +111,14 @@ func (w *writer) finish() {
 
 // put writes a small pack with one call to each node.
 func (c *Client) put(ctx context.Context, name packstore.Name, data []byte) ([]cluster.NodeID, error) {
-	ofLarge := packstore.IsLargeWrite(ctx)
-	req := request{name: name, size: int64(len(data)), ofLarge: ofLarge}.encodeWithBlocks(data)
+	req := request{name: name, size: int64(len(data)), ofRestore: packstore.IsRestore(ctx)}.encodeWithBlocks(data)
 	cost := int64(len(req) + putOverheadBytes)
 	r := replication{client: c, layout: c.currentLayout().forSmall(name.Slot), hedgeAfter: c.puts.HedgeAfter(), limit: callTimeout}
 	r.send = func(node cluster.Node, done func(error)) {
 		load := c.load(node.ID)
 		sent := func(_ []byte, err error) {
 			load.backlog.Add(-cost)
-			if ofLarge {
-				done(blame(node, err)) // The node may have room for others.
-				return
-			}
-			done(c.learn(node, err))
+			done(c.learn(ctx, node, err))
 		}
 		if load.backlog.Add(cost) > maxBacklogBytes {
 			sent(nil, errSlow)

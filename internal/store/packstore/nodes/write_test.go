@@ -214,7 +214,7 @@ func TestTheSmallPacksOfALargeWriteLeaveTheLastRoomToOthers(t *testing.T) {
 	t.Setenv("GOTMPDIR", dir)
 	t.Run("just above the reserve", func(t *testing.T) {
 		c := start(t, "a", 1)
-		w := c.Packs.Create(packstore.AsLargeWrite(t.Context()), packstore.NewName(1, 7, 1))
+		w := c.Packs.Create(packstore.AsRestore(t.Context()), packstore.NewName(1, 7, 1))
 		_, _ = w.Write(storetest.Random(small)) // Commit has its error.
 		if _, err := w.Commit(); !errors.Is(err, packstore.ErrFull) {
 			t.Errorf("a part of a large write gave %v", err)
@@ -223,6 +223,31 @@ func TestTheSmallPacksOfALargeWriteLeaveTheLastRoomToOthers(t *testing.T) {
 			t.Errorf("a small write gave %v", err)
 		}
 	})
+}
+
+func TestARestoreThatDoesNotFitLeavesRoomForLargePushes(t *testing.T) {
+	for name, size := range map[string]int{"small packs": 512 << 10, "large packs": 2 << 20} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv("GOTMPDIR", spacetest.SmallDisk(t, 144))
+			t.Run("on a small disk", func(t *testing.T) { pushAfterRestoringAllThatFits(t, size) })
+		})
+	}
+}
+
+func pushAfterRestoringAllThatFits(t *testing.T, size int) {
+	c := start(t, "a", 1)
+	var err error
+	for err == nil {
+		w := c.Packs.Create(packstore.AsRestore(t.Context()), packstore.NewName(1, 7, 1))
+		_, _ = w.Write(storetest.Random(size)) // Commit has its error.
+		_, err = w.Commit()
+	}
+	if usage, _ := c.Nodes[0].Disk.Usage(); !errors.Is(err, packstore.ErrFull) || usage.Packs == 0 || usage.NearlyFull() {
+		t.Errorf("the restore ended with %v, and left %+v", err, usage)
+	}
+	if err := tryPut(t, c.Packs, 4<<20); err != nil {
+		t.Errorf("a large push gave %v", err)
+	}
 }
 
 func TestWritesUnderWayCountAgainstTheFreeSpace(t *testing.T) {
