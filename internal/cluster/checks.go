@@ -35,6 +35,11 @@ func (c Check) Trusts(credential string) bool {
 	return slices.ContainsFunc(c.Reporters, func(p Pattern) bool { return p.Match(credential) })
 }
 
+// Requires reports whether the rule has a check of that name and kind.
+func (r Rule) Requires(check Check) bool {
+	return slices.ContainsFunc(r.Checks, func(c Check) bool { return c.Is(check.Name) && c.Approval == check.Approval })
+}
+
 // Approvals returns the rule's checks that are approvals.
 func (r Rule) Approvals() []Check {
 	return slices.DeleteFunc(slices.Clone(r.Checks), func(c Check) bool { return !c.Approval })

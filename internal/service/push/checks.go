@@ -16,7 +16,10 @@ import (
 // An approval of the tip says nothing of the commits behind it. Only the queue knows which of those are new, and asks about each.
 func (p *push) requireChecks(ctx context.Context, repo *cluster.Repo, u *update) error {
 	rule := repo.RuleFor(u.Ref)
-	if len(rule.Checks) == 0 || u.New.IsZero() || p.FollowsTrunk {
+	if p.FollowsTrunk && repo.TrunkCopy != nil {
+		rule.Checks = slices.DeleteFunc(slices.Clone(rule.Checks), repo.RuleFor(repo.TrunkCopy.From).Requires)
+	}
+	if len(rule.Checks) == 0 || u.New.IsZero() {
 		return nil
 	}
 	required, advice := rule.Checks, "git push origin HEAD:"+cluster.QueuePrefix+strings.TrimPrefix(u.Ref, headsPrefix)

@@ -41,7 +41,7 @@ type Request struct {
 	Lenient bool
 	// Mirrors lets trunk be forced away from a tip that Pusher or another such request put there, whatever its rule says.
 	Mirrors bool
-	// FollowsTrunk says that the new tip is the former trunk's, and so has passed whatever gates trunk.
+	// FollowsTrunk says that the new tip is the former trunk's, and so has passed whatever gates that branch.
 	FollowsTrunk bool
 	// Restore is as in a refdb.Update.
 	Restore bool
