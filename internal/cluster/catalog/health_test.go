@@ -374,3 +374,19 @@ func TestANodeThatRefusesLargePacksIsNotCountedOn(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLastWorkerThatIsUpMayNotBeStopped(t *testing.T) {
+	state := zoned(3, "abc")
+	grow(state, "ab")
+	for _, id := range []cluster.NodeID{1, 2, 3} {
+		editNode(state, id, func(n *cluster.Node) { n.Roles &^= cluster.RoleWorker })
+	}
+	for _, id := range []cluster.NodeID{4, 5} {
+		editNode(state, id, func(n *cluster.Node) { n.Roles = cluster.RoleWorker })
+	}
+	for down, want := range map[string]string{"": "", "n5": "no other worker is ready"} {
+		if got := strings.Join(found(state, down).objections(state, state.Nodes[4]), "; "); got != want {
+			t.Errorf("with %q down, the objections are %q", down, got)
+		}
+	}
+}

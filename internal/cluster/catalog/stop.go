@@ -109,11 +109,11 @@ func (s *Status) objections(state *cluster.State, node cluster.Node) (reasons []
 	if node.Roles.Has(cluster.RolePacks) && !node.Dead {
 		reasons = append(reasons, s.packObjections(state, node)...)
 	}
-	otherGateway := func(n NodeStatus) bool {
-		return n.ID != node.ID && n.serves() && state.Nodes[n.ID].Roles.Has(cluster.RoleGateway)
-	}
-	if node.Roles.Has(cluster.RoleGateway) && !slices.ContainsFunc(s.Nodes, otherGateway) {
-		reasons = append(reasons, "no other gateway is ready")
+	for _, role := range []cluster.Roles{cluster.RoleGateway, cluster.RoleWorker} {
+		standsIn := func(n NodeStatus) bool { return n.ID != node.ID && n.serves() && state.Nodes[n.ID].Roles.Has(role) }
+		if node.Roles.Has(role) && !slices.ContainsFunc(s.Nodes, standsIn) {
+			reasons = append(reasons, fmt.Sprintf("no other %s is ready", role))
+		}
 	}
 	return reasons
 }
