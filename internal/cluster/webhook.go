@@ -46,18 +46,21 @@ func (h Webhook) Shown() Webhook {
 	return h
 }
 
-// Logged is the webhook with no secret, and only the scheme and host of its addresses. People keep tokens in every other part.
+// Logged is the webhook with no secret, and only the scheme and host of its URL. People keep tokens in every other part.
+// Its origin also keeps its path, which every clone's address has.
 func (h Webhook) Logged() Webhook {
-	h.URL, h.Origin, h.Secret, h.Sealed = schemeAndHost(h.URL), schemeAndHost(h.Origin), "", nil
+	receiver, _ := splitAddress(h.URL)
+	host, path := splitAddress(h.Origin)
+	h.URL, h.Origin, h.Secret, h.Sealed = receiver, host+path, "", nil
 	return h
 }
 
-func schemeAndHost(address string) string {
+func splitAddress(address string) (schemeAndHost, path string) {
 	parsed, err := url.Parse(address)
 	if err != nil {
-		return ""
+		return "", ""
 	}
-	return parsed.Scheme + "://" + parsed.Host
+	return parsed.Scheme + "://" + parsed.Host, parsed.EscapedPath()
 }
 
 // Webhook returns the one that has an id, or nil.
