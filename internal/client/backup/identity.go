@@ -11,9 +11,13 @@ import (
 // out the same numbers again. So the rest is what it was made from: a random salt, and any backup.
 type identity struct{ origin, salt, restoredFrom string }
 
-func identify(origin string, settings []byte) identity {
-	var repo cluster.Repo
+func decodeSettings(settings []byte) (repo cluster.Repo) {
 	_ = json.Unmarshal(settings, &repo) // A node wrote them, and a checksum covers them.
+	return repo
+}
+
+func identify(origin string, settings []byte) identity {
+	repo := decodeSettings(settings)
 	return identity{origin, repo.LandingKey.Salt, repo.RestoredFrom}
 }
 

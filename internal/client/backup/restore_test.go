@@ -270,3 +270,54 @@ func TestAFileThatCannotBeReadIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreThatAsksForMoreThanAFinishedOneGaveIsNoRepeat(t *testing.T) {
+	ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+	check(w.catalog.AddCredential(ctx, auth.NewToken("secret", "agent", auth.Grant{Access: auth.Write, Repos: []cluster.RepoID{w.Repo.ID}})))
+	withCredentials := func(repo string) *Job {
+		job := w.job(store, repo)
+		job.Credentials = true
+		return job
+	}
+	must(withCredentials("demo").Backup(ctx))
+	must(w.job(store, "bare").Restore(ctx, ""))
+	if _, err := withCredentials("bare").Restore(ctx, ""); err == nil || !strings.Contains(err.Error(), "agent") {
+		t.Errorf("asking for credentials only the second time: %v", err)
+	}
+	for range 2 {
+		must(withCredentials("whole").Restore(ctx, ""))
+	}
+	check(w.catalog.UpdateRepo(ctx, "whole", func(repo *cluster.Repo) error {
+		repo.Rules = []cluster.Rule{{Refs: "refs/*", TTL: time.Hour}}
+		return nil
+	}))
+	if _, err := withCredentials("whole").Restore(ctx, ""); err == nil || !strings.Contains(err.Error(), "already exists") {
+		t.Errorf("a repeat after a change of rules: %v", err)
+	}
+}
+
+func TestAResumedRestoreBuildsOnNoPackThatHasGone(t *testing.T) {
+	for _, losesHistory := range []bool{true, false} {
+		ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+		w.grow("main", "main", 1)
+		w.grow("topic", "main", 1)
+		w.addFiles(5000)
+		w.backup(store)
+		w.at(transfer.Finish.Name, 0, func() error { return errCut })
+		_, _ = w.job(store, "copy").Restore(ctx, "")
+		hidden := w.catalog.State().LastRepo
+		lost := must(w.Store.RefDB.LFSFiles(ctx, hidden, "", 0))[0]
+		if losesHistory {
+			lost = must(w.Store.RefDB.Read(ctx, hidden, full("topic")))
+		}
+		check(w.Packs.Delete(ctx, lost.Locations()...))
+		if losesHistory {
+			if _, err := w.job(store, "copy").Restore(ctx, ""); err == nil || w.catalog.State().RepoNamed("copy") != nil {
+				t.Errorf("the restore went on: %v", err)
+				continue
+			}
+		}
+		must(w.job(store, "copy").Restore(ctx, ""))
+		w.checked("copy").wantTips(w.tips())
+	}
+}

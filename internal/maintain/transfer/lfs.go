@@ -97,8 +97,12 @@ func (s *Service) copyFile(ctx context.Context, r *refdb.Record, to io.Writer) *
 // hasLFS reports of each file whether it has been restored.
 func (s *Service) hasLFS(ctx context.Context, asked For[[]lfs.Pointer]) (has []bool, _ error) {
 	records, err := s.Store.RefDB.ReadLFSFiles(ctx, asked.Repo, asked.Body...)
-	for _, r := range records {
-		has = append(has, r.IsSoundFile())
+	if err != nil {
+		return nil, err
+	}
+	lost, err := s.findLost(ctx, records)
+	for i, r := range records {
+		has = append(has, r.IsSoundFile() && !lost[i])
 	}
 	return has, err
 }

@@ -1,13 +1,18 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 func errTaken(name string) error {
@@ -53,6 +58,50 @@ func (s *Service) begin(ctx context.Context, plan Plan) (Restore, error) {
 		return Restore{}, errOvertaken
 	}
 	return Restore{Repo: repo.ID, Resumed: resumed, Recovered: state.Recovered}, nil
+}
+
+// findLost reports of each record that an earlier try wrote whether a pack of it has gone since, and marks that pack.
+// It reads one block of each extent, from storage itself. A record may be nil.
+func (s *Service) findLost(ctx context.Context, records []*refdb.Record) ([]bool, error) {
+	lost, packs := make([]bool, len(records)), packstore.Uncached(s.Store.Packs)
+	var mu sync.Mutex
+	probing, ctx := panics.WithContext(ctx)
+	probing.SetLimit(heldAtOnce.Items)
+	for i, r := range records {
+		if r == nil || r.Line == nil {
+			continue
+		}
+		for _, k := range r.Line.Packs {
+			for part := range k.Parts {
+				probing.Go(func() error {
+					if part.Size == 0 {
+						return nil
+					}
+					_, err := packs.ReadBlocks(ctx, part, 0, 1)
+					gone := k.Lost
+					if err != nil {
+						gone, err = s.Store.NoteReadBack(ctx, r.Line.Name, k, err)
+					}
+					mu.Lock()
+					defer mu.Unlock()
+					lost[i] = lost[i] || gone
+					return err
+				})
+			}
+		}
+	}
+	return lost, probing.Wait()
+}
+
+// giveUp ends a restore that has lost some history of a ref, so that the next begins afresh.
+func (s *Service) giveUp(ctx context.Context, id cluster.RepoID, ref string) error {
+	err := s.Catalog.Update(ctx, func(state *cluster.State) error {
+		if repo := state.RepoByID(id); repo.Is(cluster.Restoring) {
+			repo.Hidden.Phase = cluster.Purging
+		}
+		return nil
+	})
+	return cmp.Or(err, refusef("the cluster has lost some of what was restored of %s; run the same command again, to begin afresh", ref))
 }
 
 // finish serves the repository, and stops any write of the restore that is still on its way.

@@ -71,7 +71,11 @@ func (s *Service) progress(ctx context.Context, asked For[[]Item]) ([]Restored, 
 			restored[i] = Restored{true, r.Line.Len()}
 		}
 	}
-	return restored, nil
+	lost, err := s.findLost(ctx, records)
+	if i := slices.Index(lost, true); i >= 0 {
+		return nil, s.giveUp(ctx, asked.Repo, refs[i])
+	}
+	return restored, err
 }
 
 func (s *Service) writeLines(ctx context.Context, in *Reader, out *Writer) error {
