@@ -7,6 +7,6 @@
 **Cause.** A record that was revoked looked like one that the backup had not brought.
 
 **Fix.** If the cluster still has the repository that was saved, its records were here, so a missing one was revoked. In another cluster, or once the original
-is purged, nothing can tell, and whoever restores still vouches for the changes.
+is purged, nothing can tell, and whoever restores still vouches for the changes. Epitaphs have since closed the second gap: see `restore-after-a-purge-lands-a-revoked-change`.
 
 **Test.** `restored-change-revoked.txtar`.

@@ -24,7 +24,7 @@ const (
 	KindKey Kind = "key"
 	// KindTrust is proved by a token that an OpenID Connect issuer signed.
 	KindTrust Kind = "trust"
-	// KindRevocation is proved by nothing. It ends the minted token that has its ID.
+	// KindRevocation is proved by nothing. It ends the minted token that has its ID, or is an Epitaph.
 	KindRevocation Kind = "revocation"
 )
 
@@ -38,6 +38,8 @@ type Credential struct {
 	Grant
 	Created time.Time `json:"created"`
 	Expires time.Time `json:"expires,omitzero"`
+	// Replaced is when a fresh secret last ended the FirstToken that proved this record.
+	Replaced time.Time `json:"replaced,omitzero"`
 
 	// PublicKey is a key's line from authorized_keys.
 	PublicKey string `json:"public_key,omitempty"`

@@ -83,6 +83,13 @@ func (i Issue) MintedRevoked(ring Keyring) bool {
 	return false
 }
 
+// ReplacedSince reports whether a fresh secret has ended the token that proved the record at some time. The record itself
+// stays, for the new secret's FirstToken.
+func (i Issue) ReplacedSince(ring Keyring, then time.Time) bool {
+	c := ring.Credential(i.ID)
+	return c != nil && c.Replaced.After(then)
+}
+
 // Refresh gives a caller the repositories that their record opens now. A restore adds to those, within one issue.
 func (who *Identity) Refresh(ring Keyring) {
 	if !who.opensAll {

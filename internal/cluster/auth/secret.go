@@ -57,9 +57,14 @@ func FirstToken(secret string) string {
 func NewRescue(secret string) Credential {
 	c := NewToken(FirstToken(secret), "", Grant{Access: Admin})
 	c.ID = rescueID(c.ID)
-	c.Name, c.Expires = "rescue-"+ShortID(c.ID), c.Created.Add(rescueTTL)
+	c.Name, c.Expires = rescueName(c.ID), c.Created.Add(rescueTTL)
 	return c
 }
+
+// IsRescue reports whether NewRescue made the record.
+func (c *Credential) IsRescue() bool { return c.Name == rescueName(c.ID) }
+
+func rescueName(id string) string { return "rescue-" + ShortID(id) }
 
 func rescueID(tokenDigest string) string { return digest("rescue", tokenDigest) }
 

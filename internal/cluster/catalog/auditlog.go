@@ -72,6 +72,9 @@ func auditedRepo(repo *cluster.Repo) json.RawMessage {
 
 // auditCredential shortens the ID, as the API does. It is a hash of the secret.
 func (m *replica) auditCredential(id string, value json.RawMessage) (entry auditEntry) {
+	if auth.IsEpitaph(id) { // The deletion beside it has the entry.
+		return entry
+	}
 	describe := func(c *auth.Credential) json.RawMessage {
 		if c == nil {
 			return nil

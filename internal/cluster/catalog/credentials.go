@@ -48,7 +48,7 @@ func (c *Catalog) Revoke(ctx context.Context, credential *auth.Credential) error
 		for _, other := range c.Credentials() {
 			isLastingAdminToken := other.Kind == auth.KindToken && other.Access == auth.Admin && other.Expires.IsZero()
 			if other.ID != credential.ID && isLastingAdminToken {
-				return []row{{Key: credentialPrefix + credential.ID}}, nil
+				return c.revoking(credential.ID), nil
 			}
 		}
 		return nil, refusef("no lasting admin token would be left; create another first")
@@ -57,6 +57,6 @@ func (c *Catalog) Revoke(ctx context.Context, credential *auth.Credential) error
 
 // DeleteCredential revokes a credential. It is no error if there is none.
 func (c *Catalog) DeleteCredential(ctx context.Context, id string) error {
-	_, err := c.propose(ctx, proposal{Rows: []row{{Key: credentialPrefix + id}}})
+	_, err := c.propose(ctx, proposal{Rows: c.revoking(id)})
 	return err
 }

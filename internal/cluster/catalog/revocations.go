@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -19,6 +20,8 @@ const (
 	// push that outlasted the token, and for cluster time that steps back.
 	revocationLife = cluster.ChangeLifetime + 24*time.Hour
 	maxSweptRows   = 64
+	// maxEpitaphs bounds those of stored credentials (I7). The oldest go first.
+	maxEpitaphs = 10_000
 )
 
 // RevokeMinted stores the revocation of a minted token, and removes some that nothing needs any longer. Unless it is made
@@ -62,4 +65,19 @@ func (m *replica) revocations(of auth.Allowance) (live, kept int, swept []row) {
 		}
 	}
 	return live, kept, swept[:min(len(swept), maxSweptRows)]
+}
+
+// revoking returns the rows that delete a stored credential, and leave an epitaph if it could have queued a change.
+func (m *replica) revoking(id string) []row {
+	rows, credential := []row{{Key: credentialPrefix + id}}, m.Credential(id)
+	if credential == nil || credential.Access < auth.Write {
+		return rows
+	}
+	epitaph := credential.Epitaph()
+	others := slices.DeleteFunc(m.Credentials(), func(c *auth.Credential) bool { return !auth.IsEpitaph(c.ID) || c.ID == epitaph.ID })
+	excess := max(len(others)+1-maxEpitaphs, 0)
+	for _, oldest := range others[:min(excess, maxSweptRows)] {
+		rows = append(rows, row{Key: credentialPrefix + oldest.ID})
+	}
+	return append(rows, credentialRow(epitaph))
 }

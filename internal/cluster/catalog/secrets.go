@@ -10,6 +10,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
@@ -78,21 +79,34 @@ func (a *Agent) sealKeys(ctx context.Context) error {
 }
 
 // rescue lets the operator in if the secret has just been replaced outright. A stranger who had the old one may have
-// revoked every token but their own.
+// revoked every token but their own. It also marks the records that the old one's token proved, which ends that token's waiting changes.
 func (a *Agent) rescue(ctx context.Context) error {
-	return a.serially(ctx, func(*cluster.State) ([]row, error) {
-		if !a.needsRescue(a.replica) {
+	return a.serially(ctx, func(s *cluster.State) (rows []row, _ error) {
+		if !a.hasFreshSecret(s) {
 			return nil, nil
 		}
-		return []row{credentialRow(*a.rescueRecord())}, nil
+		for _, c := range a.Credentials() {
+			if c.ID == s.FirstToken || c.IsRescue() {
+				marked := *c
+				marked.Replaced = clock.Now().UTC()
+				rows = append(rows, credentialRow(marked))
+			}
+		}
+		if a.needsRescue(a.replica) {
+			rows = append(rows, credentialRow(*a.rescueRecord()))
+		}
+		return rows, nil
 	})
+}
+
+func (c *Catalog) hasFreshSecret(s *cluster.State) bool {
+	return len(s.SealedKeys) > 0 && c.secrets.Keys(s.SealedKeys).Tokens == nil
 }
 
 func (c *Catalog) needsRescue(m *replica) bool {
 	s := m.State()
-	replaced := len(s.SealedKeys) > 0 && c.secrets.Keys(s.SealedKeys).Tokens == nil
 	letsIn := m.Credential(s.FirstToken) != nil || m.Credential(c.rescueRecord().ID) != nil
-	return replaced && !letsIn
+	return c.hasFreshSecret(s) && !letsIn
 }
 
 // rescuer is the record that rescue stores for a secret.

@@ -5,6 +5,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/clock"
 )
 
 func TestAnOlderCatalogsFirstTokenIsToldFromItsNamesake(t *testing.T) {
@@ -56,5 +57,29 @@ func TestAFreshSecretsTokenWorksBeforeTheCatalogGroupDoes(t *testing.T) {
 	must(0, c.DeleteCredential(t.Context(), who.ID))
 	if !who.Issue().Revoked(c) {
 		t.Error("it cannot be revoked")
+	}
+}
+
+func TestAFreshSecretEndsWhatTheFormerOnesTokenBegan(t *testing.T) {
+	for _, rescued := range []bool{false, true} {
+		first := auth.NewToken("founder", firstTokenName, auth.Grant{Access: auth.Admin})
+		c := NewMemory(cluster.State{FirstToken: first.ID})
+		if !rescued {
+			must(0, c.AddCredential(t.Context(), first))
+		}
+		start := func(held ...string) auth.Issue {
+			c.secrets = held
+			must(0, (&Agent{Catalog: c}).sealKeys(t.Context()))
+			return must(auth.NewChecker(c).Check(t.Context(), "", auth.FirstToken(held[len(held)-1]))).Issue()
+		}
+		issue, began := start("stolen"), clock.Now()
+		start("next", "stolen")
+		if issue.ReplacedSince(c, began) {
+			t.Error("a rotation has ended it")
+		}
+		fresh := start("outright")
+		if !issue.ReplacedSince(c, began) || fresh.ReplacedSince(c, clock.Now()) {
+			t.Errorf("only the former token's work should have ended (as a rescue: %v)", rescued)
+		}
 	}
 }

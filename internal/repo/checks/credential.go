@@ -10,13 +10,18 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// Revoked reports whether the change's credential has been. A backup from another cluster need not bring that along, so
-// whoever restores one vouches for the changes that Rebind finds no record for.
+// Revoked reports whether the change's credential has been. A backup need not bring that along, so whoever restores
+// one vouches for the changes that Rebind finds no record for, unless this cluster knows of a revocation.
 func (c *Change) Revoked(repo *cluster.Repo, ring auth.Keyring, keys func() auth.Keys) bool {
-	if c.RestoredFrom != repo.RestoredFrom {
-		return c.Credential.MintedRevoked(ring)
+	issue := c.Credential
+	if issue.Revoked(ring) {
+		isBound := c.RestoredFrom == repo.RestoredFrom
+		return isBound || issue.MintedRevoked(ring) || issue.HasEpitaph(ring)
 	}
-	return c.Credential.Revoked(ring) || c.Credential.Minted != "" && keys().Disown(c.Credential.Minted)
+	if issue.Minted != "" {
+		return keys().Disown(issue.Minted)
+	}
+	return issue.ReplacedSince(ring, c.Queued)
 }
 
 // Rebind ties each waiting change that came from a backup to this cluster's record of its credential, so that the change
@@ -34,7 +39,9 @@ func Rebind(changes []*Change, repo *cluster.Repo, ring auth.Keyring) (rebound [
 func (c *Change) rebind(repo *cluster.Repo, ring auth.Keyring) bool {
 	record := ring.Credential(c.Credential.ID)
 	wasBoundHere := slices.ContainsFunc(repo.CopyOf, func(o cluster.Original) bool { return o.RestoredFrom == c.RestoredFrom })
-	if record == nil || wasBoundHere && !record.Allows(repo.ID, auth.Read) {
+	// A record that names only other repositories may be purged with them.
+	isOthers := record != nil && len(record.Repos) > 0 && !slices.Contains(record.Repos, repo.ID)
+	if record == nil || isOthers {
 		return wasBoundHere // If its own record is gone, it was revoked.
 	}
 	if created := record.Issue().Created; created != c.Credential.Created {
