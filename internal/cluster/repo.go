@@ -76,10 +76,14 @@ type Original struct {
 const maxOriginals = 16
 
 // Originals returns the CopyOf for a repository whose settings come from a backup. It is empty unless the cluster
-// still has the one that was saved, if only as deleted.
+// still has the one that was saved, if only as deleted. One that has forgotten the backup may have been put back
+// to before a credential was made, and so cannot say that a missing one was revoked.
 func (s *State) Originals(saved Repo) []Original {
 	from := s.RepoByID(saved.ID)
 	if from == nil || from.Is(Purging) || from.LandingKey.Salt != saved.LandingKey.Salt {
+		return nil
+	}
+	if slices.Contains(saved.Backups, saved.RestoredFrom) && !slices.Contains(from.Backups, saved.RestoredFrom) {
 		return nil
 	}
 	all := append(slices.Clip(from.CopyOf), Original{from.ID, from.RestoredFrom})

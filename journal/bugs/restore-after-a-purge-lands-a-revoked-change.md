@@ -7,7 +7,8 @@
 **Cause.** A revocation left no trace, so it had to be guessed from a missing record and `CopyOf`. A purge removes records too, and both copies lacked `CopyOf`.
 
 **Fix.** Revoking a credential that can write leaves an epitaph. A restored change is no longer tied to a record that a purge may take. If it is tied to none, it ends only on an epitaph.
-`CopyOf` still covers revocations by 065f5527, which left none.
+`CopyOf` still covers revocations by 065f5527, which left none. It is no longer written if the original has forgotten the backup: after disks were put back,
+a token that was made since the snapshot passed for a revoked one.
 
 To know the cluster's own backups by their origin would have dropped every change whose token the purge had removed. To have the purge leave the epitaphs would have done the same after
 a purge by 065f5527, or after disks were put back.

@@ -5,8 +5,11 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
 )
 
 func TestARestoredChangeEndsWithARevocationAndNeverWithAPurge(t *testing.T) {
@@ -15,6 +18,7 @@ func TestARestoredChangeEndsWithARevocationAndNeverWithAPurge(t *testing.T) {
 		{"revoke", "add again", "purge", "restore"}:   true,
 		{"restore", "purge", "revoke"}:                true,
 		{"lose CopyOf", "restore", "revoke", "purge"}: true,
+		{"put disks back", "restore"}:                 false,
 		{"purge", "restore"}:                          false,
 		{"restore", "purge"}:                          false,
 		{"lose CopyOf", "restore", "purge"}:           false,
@@ -33,6 +37,12 @@ func TestARestoredChangeEndsWithARevocationAndNeverWithAPurge(t *testing.T) {
 				check(w.catalog.Revoke(ctx, &token))
 			case "add again":
 				check(w.catalog.AddCredential(ctx, auth.NewToken("secret", "agent", auth.Grant{Access: auth.Write, Repos: []cluster.RepoID{99}})))
+			case "put disks back":
+				state := *w.catalog.State()
+				w.catalog = catalog.NewMemory(state) // It has no credentials.
+				w.Store = objectdb.NewStore(refdb.New(w.Refs, w.Index, w.catalog), w.Packs, w.Index, 1<<20)
+				w.forgetBackups()
+				w.RunIndexer()
 			case "purge":
 				check(w.catalog.Update(ctx, func(s *cluster.State) error {
 					s.Hide(s.RepoByID(w.Repo.ID), cluster.Hidden{Phase: cluster.Purging})
