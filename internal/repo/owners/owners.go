@@ -26,8 +26,8 @@ import (
 const (
 	// maxOwners counts the creator.
 	maxOwners = 4
-	// MaxListed is how many refs are listed to one name (I7). The credentials that use the name share those fairly, but
-	// reservedRefs are kept for the caller's own: a thousand SSH keys may all be called git.
+	// A name is listed its latest MaxListed refs (I7). Any credential can use the name, and so push those out. So it is also listed
+	// as many that its credentials share fairly, with reservedRefs kept for the caller's own: a thousand SSH keys may all be called git.
 	MaxListed, reservedRefs = 256, 64
 	// verifiedBit is set in the group of a label whose owner is verified.
 	verifiedBit = 1
@@ -130,26 +130,40 @@ func Labels(e refstore.Entry) (labels []refstore.Label) {
 	return labels
 }
 
-// List returns the current tips of the refs that are listed to a caller as their own, among some names. It asks every shard.
+// List returns the current tips of the refs that are listed to a caller as their own, among some names, latest first. It asks every shard.
 func List(
 	ctx context.Context, db *refdb.DB, repo cluster.RepoID, caller refdb.Owner, within *refstore.Intervals,
 ) (tips []refdb.Tip, _ error) {
 	own := labelOf(caller)
-	found, err := db.Labelled(ctx, refstore.LabelQuery{
-		Repo: repo, Name: own.Name, Within: within, Limit: MaxListed, Group: own.Group, Reserved: reservedRefs,
-	})
+	q := refstore.LabelQuery{Repo: repo, Name: own.Name, Within: within, Limit: MaxListed, Group: own.Group, Reserved: reservedRefs}
+	fair, err := db.Labelled(ctx, q)
+	var latest []refstore.Labelled
+	if err == nil && wereShared(fair) {
+		q.ByTime = true
+		latest, err = db.Labelled(ctx, q)
+	}
+	if err != nil {
+		return nil, err
+	}
+	found, listed := slices.Concat(latest, fair), map[string]bool{}
+	slices.SortStableFunc(found, refstore.LatestFirst)
 	for _, ref := range found {
 		// A user name and a verified subject never match. A record with no list does not say which it has, but its credential does.
 		differs := ref.Label.Group ^ own.Group
-		if differs&verifiedBit != 0 && differs != verifiedBit {
+		isNamesake := differs&verifiedBit != 0 && differs != verifiedBit
+		if isNamesake || listed[ref.Key.Name] {
 			continue
 		}
 		tip, err := refdb.DecodeTip(ref.Entry)
 		if err != nil {
 			return nil, err
 		}
-		tips = append(tips, tip)
+		tips, listed[tip.Ref] = append(tips, tip), true
 	}
-	slices.SortFunc(tips, func(a, b refdb.Tip) int { return strings.Compare(a.Ref, b.Ref) })
-	return slices.Compact(tips), err
+	return tips, nil
+}
+
+// wereShared reports whether several credentials may have had to share the places of an answer. If not, it has the latest refs.
+func wereShared(fair []refstore.Labelled) bool {
+	return len(fair) >= MaxListed && slices.ContainsFunc(fair, func(ref refstore.Labelled) bool { return ref.Label.Group != fair[0].Label.Group })
 }

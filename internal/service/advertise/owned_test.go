@@ -48,14 +48,36 @@ func TestAFetchListsANamesRefsToEveryCredentialAndWritesNothing(t *testing.T) {
 	})
 }
 
+// numbered returns the names in a folder from one number up to another.
+func numbered(folder string, from, to int) (refs []string) {
+	for i := from; i < to; i++ {
+		refs = append(refs, fmt.Sprint(folder, "/", i))
+	}
+	return refs
+}
+
+// besideMain returns main and some other names, in order.
+func besideMain(lists ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(append(slices.Concat(lists...), "main"))))
+}
+
 func TestNoStrangerUnderTheSameNamePushesARefOutOfAListing(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
+		const flood = owners.MaxListed + 10
 		w.createAs(w.holder("git", "alice", auth.Write, ""), "mine", 3)
-		w.createAs(w.holder("git", "stranger", auth.Write, ""), "flood", owners.MaxListed)
-		got, err := w.forFetch(w.gateway(), w.holder("git", "renewed", auth.Read, ""), branches)
-		if countIn("mine", got) != 3 || countIn("flood", got) != owners.MaxListed-3 || slices.Contains(got, "flood/2") {
-			t.Errorf("the listing is %v, %v", got, err)
-		}
+		w.createAs(w.holder("git", "stranger", auth.Write, ""), "flood", flood)
+		want := besideMain(numbered("mine", 0, 3), numbered("flood", flood-owners.MaxListed, flood))
+		w.wantFetch(w.gateway(), w.holder("git", "renewed", auth.Read, ""), []string{branches}, want...)
+	})
+}
+
+func TestANamesLatestRefsAreListedThoughItsTokenWasRenewed(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		renewed := w.holder("ann", "february", auth.Write, "")
+		w.createAs(w.holder("ann", "january", auth.Write, ""), "old", 200)
+		w.createAs(renewed, "new", 200)
+		const fairShare = 96
+		w.wantFetch(w.gateway(), renewed, []string{branches}, besideMain(numbered("new", 0, 200), numbered("old", 200-fairShare, 200))...)
 	})
 }
 

@@ -34,6 +34,8 @@ type LabelQuery struct {
 	// Limit is the most refs to return. The latest Reserved of one Group are sure of a place.
 	Limit, Reserved int
 	Group           uint32
+	// ByTime asks for the latest refs, whatever their groups. A node of an earlier release ignores it.
+	ByTime bool
 	// HeadBytes, if set, cuts each value to that length.
 	HeadBytes int
 }
@@ -44,10 +46,30 @@ type Labelled struct {
 	Label Label
 }
 
-// Choose keeps, in place, the refs that answer the query. Past the limit it drops the oldest of the group that has
-// the most, so that no group can push out a smaller one. Of equal groups the highest gives way. A ref that is in several
-// groups takes one place.
+// LatestFirst orders refs by their labels' times, and breaks every tie.
+func LatestFirst(a, b Labelled) int {
+	return cmp.Or(cmp.Compare(b.Label.Time, a.Label.Time), cmp.Compare(a.Key.Name, b.Key.Name), cmp.Compare(a.Label.Group, b.Label.Group))
+}
+
+// Choose keeps, in place, the refs that answer the query. A ref that is in several groups takes one place.
 func (q LabelQuery) Choose(found []Labelled) []Labelled {
+	if q.ByTime {
+		slices.SortFunc(found, LatestFirst)
+	} else {
+		q.sortFairly(found)
+	}
+	chosen, placed := found[:0], map[string]bool{}
+	for _, ref := range found {
+		if len(placed) < q.Limit || placed[ref.Key.Name] {
+			chosen, placed[ref.Key.Name] = append(chosen, ref), true
+		}
+	}
+	return chosen
+}
+
+// sortFairly puts last the oldest of the group that has the most, so that no group can push out a smaller one. Of equal groups
+// the highest gives way.
+func (q LabelQuery) sortFairly(found []Labelled) {
 	slices.SortFunc(found, func(a, b Labelled) int {
 		return cmp.Or(cmp.Compare(a.Label.Group, b.Label.Group), cmp.Compare(b.Label.Time, a.Label.Time), cmp.Compare(a.Key.Name, b.Key.Name))
 	})
@@ -61,13 +83,5 @@ func (q LabelQuery) Choose(found []Labelled) []Labelled {
 		}
 		rounds[round] = append(rounds[round], ref)
 	}
-	chosen, placed := found[:0], map[string]bool{}
-	for _, round := range rounds {
-		for _, ref := range round {
-			if len(placed) < q.Limit || placed[ref.Key.Name] {
-				chosen, placed[ref.Key.Name] = append(chosen, ref), true
-			}
-		}
-	}
-	return chosen
+	copy(found, slices.Concat(rounds...))
 }

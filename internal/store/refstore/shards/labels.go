@@ -100,7 +100,7 @@ func (c *Client) findLabelled(req proto.LabelRequest) ([][]refstore.Labelled, er
 			}
 		}
 		found[i] = q.Choose(found[i])
-		exhausted := func(part partialResult) bool { return part.exhausted(i, q.Depth, found[i]) }
+		exhausted := func(part partialResult) bool { return part.exhausted(i, q, found[i]) }
 		if q.Depth < q.Limit && slices.ContainsFunc(results, exhausted) {
 			req[i].Depth, settled = q.Limit, false
 		}
@@ -112,18 +112,24 @@ func (c *Client) findLabelled(req proto.LabelRequest) ([][]refstore.Labelled, er
 }
 
 // exhausted reports whether the shard gave as many refs of some group as it was allowed, and none was too old to be chosen.
-func (part partialResult) exhausted(query, depth int, chosen []refstore.Labelled) bool {
+func (part partialResult) exhausted(query int, q proto.LabelQuery, chosen []refstore.Labelled) bool {
+	group := func(ref refstore.Labelled) uint32 {
+		if q.ByTime {
+			return 0 // They share one allowance.
+		}
+		return ref.Label.Group
+	}
 	counts := map[uint32]int{}
 	for _, ref := range chosen {
 		if part.slots.Has(ref.Key.Slot()) {
-			counts[ref.Label.Group]++
+			counts[group(ref)]++
 		}
 	}
 	for _, ref := range part.page.Labelled[query] {
 		if !part.slots.Has(ref.Key.Slot()) { // Its slot has just moved, and another shard has answered for it.
-			counts[ref.Label.Group]++
+			counts[group(ref)]++
 		}
-		if counts[ref.Label.Group] == depth {
+		if counts[group(ref)] >= q.Depth {
 			return true
 		}
 	}
