@@ -45,6 +45,8 @@ var Steps = Plan{
 	{Format: 3, Name: "place the index's commits by their first digits", Folder: placeRootsByPrefix},
 	{Format: 3, Name: "keep what the merge queue has landed", Cluster: keepLandings},
 	{Format: 3, Name: "settle what mends in place left in doubt", Cluster: settleDoubts},
+	{Format: 3, Name: "store the owners whose names have a colon", Cluster: uncutOwners},
+	{Format: 4, Name: "mend the owners whose names were cut at a colon", Cluster: uncutOwners},
 	{Format: 4, Name: "index every commit again", Cluster: indexAgain},
 }
 

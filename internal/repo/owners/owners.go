@@ -56,6 +56,22 @@ func Of(r *refdb.Record) (list []refdb.Owner) {
 	return with(list, fromPusher(r.Pusher))
 }
 
+// Uncut returns a ref's owners with some names of credentials made whole, and whether that changed any. The first release let a
+// name have a colon, at which fromPusher cuts it, and a later push may have stored it so.
+func Uncut(r *refdb.Record, names []string) (list []refdb.Owner, changed bool) {
+	for _, owner := range Of(r) {
+		whole := owner
+		for _, name := range names {
+			person, matches := strings.CutPrefix(owner.Credential+":"+owner.Person, name+":")
+			if isLonger := len(name) > len(whole.Credential); matches && isLonger && !owner.Verified {
+				whole, changed = refdb.Owner{Credential: name, Person: person}, true
+			}
+		}
+		list = with(list, whole)
+	}
+	return list, changed
+}
+
 // Has reports whether a ref is a caller's own.
 func Has(r *refdb.Record, caller refdb.Owner) bool { return find(Of(r), caller) >= 0 }
 

@@ -36,6 +36,14 @@ func (db *DB) AskToLeave(ctx context.Context, repo cluster.RepoID, name line.Nam
 	return err
 }
 
+// SetOwners is for a migration. It changes nothing else, and fails if the record has changed since it was read.
+func (db *DB) SetOwners(ctx context.Context, r *Record, owners []Owner) error {
+	next := *r
+	next.Owners = owners
+	_, err := db.replace(ctx, next)
+	return err
+}
+
 // Doubt is for the migration to format 3. It gives a line wider bases, by which its roots go from a position on. The line
 // ends, so that those never widen again.
 func (db *DB) Doubt(ctx context.Context, r *Record, from line.Position, bases []line.Base) (*Record, error) {
