@@ -1,9 +1,18 @@
-# Open: two listings in a row seem to differ in an unlisted branch
+# Two listings in a row differed in a named branch
 
-**How it shows.** At 2f76263a, two of the eight long listing games of `usual-6` failed: 1300 at step 1,234, and 1301 at step 990. In each, a user's `git fetch --prune` was not listed `agents/1`, and the game expected it.
-The listing games of `usual-3`, `recent-3` and `tiny-6` passed.
+**Found by** the long listing games, at 2f76263a.
 
-**The cause is not known.** In both transcripts the branch had been deleted and then made again by another user, and the first had not pushed it since. So that user was no owner, and had only named it.
-The game expects such a ref only if `git ls-remote` has just shown it. Two nodes may then have differed in a hint, which would break no promise. We have not confirmed that.
+**How it showed.** In games 1300 and 1301 of `usual-6`, a user's `git fetch --prune` was not listed `agents/1`, which `git ls-remote` had just shown.
+That user had only named the branch, and another had deleted it and made it again.
 
-**Test.** `make differential SEED=1 ONLY='usual-6/130[01]'`.
+**Cause.** Those two runs were never traced. But such a ref is listed by its hint alone, and there were three ways to miss that:
+
+- A push removed the hint of a ref that it saw to be absent.
+- A listing took a read that reached no quorum for the whole.
+- A writer's fetch waited only 250 ms for its hint, and a reader's not at all.
+
+**Fix.** The hint of a fetch leaves only by its age. For an unlisted ref it is synced on a quorum and read from one, or the fetch fails. See [the options](../named-refs.md).
+
+**Cost.** A fetch that names an unlisted ref waits for a sync. Where a prefix is unlisted, a clone or plain fetch fails after 4 s if its caller's part of the index has no quorum.
+
+**Test.** `TestAListingHasTheLatestOwnedAndNamedRefsOrFails` and `TestWithoutTheIndexOnlyAFetchThatNeedsAHintFails`.

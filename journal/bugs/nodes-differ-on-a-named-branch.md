@@ -6,8 +6,8 @@
 
 **Cause.** A push's advertisement kept the removals of spent hints for the caller's next write. Meanwhile that node alone applied them to what it read.
 
-**Fix.** Removals go to the index without waiting for another write. Keeping the hints of absent refs was not tried: deleted branches would take the places of live ones.
-So a branch that a push saw to be gone must be named again.
+**Fix.** Removals go to the index without waiting for another write. Only a push's hints are removed. That of a fetch by name leaves by its age,
+so a deleted branch keeps its place among the last 16, and is listed again if it comes back.
 
 **Cost.** An advertisement that finds spent hints makes a write, for which it does not wait.
 

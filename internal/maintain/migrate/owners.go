@@ -55,7 +55,7 @@ func uncut(ctx context.Context, db *refdb.DB, r *refdb.Record, names []string) e
 			return nil
 		}
 		err := db.SetOwners(ctx, r, list)
-		if r.Key.Kind != refstore.KindRef || !errors.Is(err, refstore.ErrConflict) {
+		if _, raced := errors.AsType[*refstore.ConflictError](err); !raced || r.Key.Kind != refstore.KindRef {
 			return err
 		}
 		if r, err = db.Read(ctx, r.Key.Repo, r.Ref()); err != nil {

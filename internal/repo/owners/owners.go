@@ -11,6 +11,7 @@ package owners
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -149,16 +150,28 @@ func Labels(e refstore.Entry) (labels []refstore.Label) {
 // List returns the current tips of the refs that are listed to a caller as their own, among some names, latest first. It asks every shard.
 func List(
 	ctx context.Context, db *refdb.DB, repo cluster.RepoID, caller refdb.Owner, within *refstore.Intervals,
-) (tips []refdb.Tip, _ error) {
+) ([]refdb.Tip, error) {
+	return list(ctx, db, caller, refstore.LabelQuery{Repo: repo, Within: within})
+}
+
+// ListReachable is List without the refs of shards that are slow or down.
+func ListReachable(
+	ctx context.Context, db *refdb.DB, repo cluster.RepoID, caller refdb.Owner, within *refstore.Intervals,
+) ([]refdb.Tip, error) {
+	return list(ctx, db, caller, refstore.LabelQuery{Repo: repo, Within: within, Partial: true})
+}
+
+func list(ctx context.Context, db *refdb.DB, caller refdb.Owner, q refstore.LabelQuery) (tips []refdb.Tip, _ error) {
 	own := labelOf(caller)
-	q := refstore.LabelQuery{Repo: repo, Name: own.Name, Within: within, Limit: MaxListed, Group: own.Group, Reserved: reservedRefs}
+	q.Name, q.Limit, q.Group, q.Reserved = own.Name, MaxListed, own.Group, reservedRefs
+	answered := func(err error) bool { return err == nil || q.Partial && errors.Is(err, refstore.ErrPartial) }
 	fair, err := db.Labelled(ctx, q)
 	var latest []refstore.Labelled
-	if err == nil && wereShared(fair) {
+	if answered(err) && wereShared(fair) {
 		q.ByTime = true
 		latest, err = db.Labelled(ctx, q)
 	}
-	if err != nil {
+	if !answered(err) {
 		return nil, err
 	}
 	found, listed := slices.Concat(latest, fair), map[string]bool{}

@@ -92,6 +92,9 @@ func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update
 	return protocol.Update{Ref: update.Ref, Old: result.Old, New: result.New}, result.Err
 }
 
+// errWasUnread answers an update from the id that stood in for a tip. It shows no rival, so the update is not stale.
+var errWasUnread = Problemf(http.StatusServiceUnavailable, "this ref could not be read when the push began, and nothing was changed; try again")
+
 // update applies the updates that the caller may make, and returns a result for every one, in order.
 func (g *Gateway) update(ctx context.Context, p *permits, ch change) []push.Result {
 	p.pushes = true
@@ -111,6 +114,9 @@ func (g *Gateway) update(ctx context.Context, p *permits, ch change) []push.Resu
 		}
 		if results[i].Err == nil && results[i].Old == results[i].New { // With no swap, it was only a read.
 			results[i].Err = g.Confirm(ctx, c)
+		}
+		if ch.updates[i].Old == advertise.UnreadID && push.ReasonOf(results[i].Err) == push.Stale {
+			results[i].Err = errWasUnread
 		}
 		results[i].Err = withCause(ctx, results[i].Err)
 		if g.Activity != nil {

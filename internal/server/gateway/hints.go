@@ -3,9 +3,11 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/namesake"
+	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -49,23 +51,31 @@ func mayHaveMoved(r push.Result) bool {
 }
 
 // hintRefused hints the refs that a push was refused for not having been shown, so that the same command can be run again.
+// Where that would not help, it says what would.
 func (g *Gateway) hintRefused(ctx context.Context, c *Call, results []push.Result) {
+	var refused []*push.Result
 	var refs []string
 	var own bool
-	for _, result := range results {
+	for i, result := range results {
 		if errors.Is(result.Err, push.ErrTwinUnlisted) {
-			refs = append(refs, namesake.Twin(result.Ref))
+			refused, refs = append(refused, &results[i]), append(refs, namesake.Twin(result.Ref))
 		} else if push.ReasonOf(result.Err) == push.Unlisted {
-			refs, own = append(refs, result.Ref), own || errors.Is(result.Err, push.ErrOwnUnlisted)
+			refused, refs = append(refused, &results[i]), append(refs, result.Ref)
+			own = own || errors.Is(result.Err, push.ErrOwnUnlisted)
 		}
 	}
 	if len(refs) == 0 {
 		return
 	}
-	err := g.Lister.HintRefused(ctx, c.Caller, refs, own)
-	for i, result := range results {
-		if err != nil && push.ReasonOf(result.Err) == push.Unlisted {
-			results[i].Err = err // Another try would not help.
+	hinted := advertise.Hintable(refs)
+	err := g.Lister.HintRefused(ctx, c.Caller, refs[:hinted], own)
+	tooMany := &push.Refusal{Reason: push.Unlisted, Message: fmt.Sprintf(
+		"this push names too many refs that exist but were not listed to you; push to the URL /%s.git/~/PREFIX, which lists all under PREFIX", c.Repo.Name)}
+	for i, result := range refused {
+		if i >= hinted {
+			result.Err = tooMany
+		} else if err != nil {
+			result.Err = err
 		}
 	}
 }

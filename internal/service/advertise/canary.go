@@ -11,7 +11,7 @@ import (
 // With --mirror or --prune, Git deletes each ref that the push is shown and that the clone lacks. If the push was not shown
 // every ref, it spares one that was to go, and yet succeeds. Neither option is on the wire.
 //
-// So the branches, the tags and each unlisted prefix have a *canary* unless they are shown in full: a ref that does not exist,
+// So each namespace and each unlisted prefix has a *canary* unless it is shown in full: a ref that does not exist,
 // and whose id is zero. Only a pruning push asks to delete one, and the gateway then refuses all of that push's deletions.
 // Canaries only make such a push fail aloud. What keeps it from deleting a stranger's ref is the check of owners at the swap.
 
@@ -22,14 +22,15 @@ const canaryName = "NOT_ALL_REFS_ARE_SHOWN"
 func IsCanary(ref string) bool { return strings.Contains(ref, canaryName) }
 
 // canaries returns in name order the canaries of the prefixes that are shown in full neither by the URL nor otherwise.
-func (s *repoState) canaries(c Caller, inFull func(prefix string) bool) (names []string) {
+func (s *repoState) canaries(c Caller, otherNamespaces []string, inFull func(prefix string) bool) (names []string) {
 	add := func(prefix string) {
 		if !c.Lists(prefix) && !inFull(prefix) {
 			names = append(names, prefix+canaryName)
 		}
 	}
-	add(branches)
-	add(tags)
+	for _, namespace := range slices.Concat(usualNamespaces, otherNamespaces) {
+		add(namespace)
+	}
 	for _, u := range s.Listing.Unlisted {
 		add(u.Prefix)
 	}

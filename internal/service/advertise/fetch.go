@@ -44,10 +44,13 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 		return v.branchForFetch(ctx, c, prefixes, hooks)
 	}
 	s, q := v.stateOf(c.Repo), parseQuery(prefixes, c.Scope)
-	if slices.Equal(q.wide, []string{tags}) {
+	listsOwn := s.listsUnlisted(q.wide)
+	if slices.Equal(q.wide, []string{tags}) && s.hidesAny(tags) {
 		switch alone := len(q.names)+len(q.complete) == 0; {
-		case alone && s.hidesAny(tags): // No routine command asks for tags and nothing else.
+		case alone && q.globsTags:
 			q.wide, q.complete = nil, q.wide
+		case alone: // Git asks so for a fetch by id, which is routine.
+			listsOwn = true
 		case s.hidesAll(tags):
 			q.wide = nil
 		}
@@ -58,6 +61,9 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	} else if len(q.wide) > 0 {
 		refresh = v.refresh(s)
 	}
+	if v.isUpstream(ctx, c, s, q.doubtful) {
+		q.upstream, q.complete = q.doubtful, slices.DeleteFunc(q.complete, func(prefix string) bool { return prefix == q.doubtful })
+	}
 	likely := q.likelyRef()
 	guess := v.guessFetched(c, likely)
 	named, err := namedTips(&q, func(refs []string) ([]refdb.Tip, error) { return v.readNamed(ctx, c, hooks, likely, refs) })
@@ -66,6 +72,10 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	}
 	tips := slices.Clone(named)
 
+	_, hasUpstream := search(named, q.upstream)
+	if isAbsent := q.upstream != "" && !hasUpstream; isAbsent && !v.isUpstream(ctx, c, s, q.upstream) {
+		q.complete = append(q.complete, q.upstream)
+	}
 	if q.upstream != "" && !hasAnyPrefix(q.upstream, slices.Concat(q.wide, q.complete)) {
 		more, err := v.belowUpstream(ctx, s, q.upstream, hooks.Long)
 		if err != nil {
@@ -79,12 +89,12 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	if refresh != nil {
 		var own []refdb.Tip
 		var unlisted *batch.Call[[]refdb.Tip]
-		if s.listsUnlisted(q.wide) {
+		if listsOwn {
 			unlisted = batch.Go(func() ([]refdb.Tip, error) { return v.unlistedTips(ctx, c, s, q.wide) })
 		}
 		listed, err := waitLong(ctx, refresh, hooks.Long)
 		if err == nil && unlisted != nil {
-			own, err = unlisted.Wait(ctx)
+			own, err = waitLong(ctx, unlisted, hooks.Long)
 		}
 		if v.outgrown(ctx, s, listed.listing, err) {
 			return v.ForFetch(ctx, c, prefixes, hooks)
@@ -100,7 +110,9 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	if allRead && hooks.Idle != nil {
 		hooks.Idle()
 	}
-	v.hintFetched(c, named, guess)
+	if err := v.hintFetched(ctx, c, named, guess); err != nil {
+		return FetchListing{}, err
+	}
 	answer := FetchListing{Runs: v.merged(ctx, s.ID, interleave(runs, tips), q.complete)}
 	for _, run := range runs {
 		answer.SharedRefs += len(run.Tips)
@@ -112,11 +124,11 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	return answer, err
 }
 
-// waitLong calls long, if that is set, once the refresh seems to be waiting for a shard that is in trouble.
-func waitLong(ctx context.Context, f *refresh, long func(context.Context) error) (refreshed, error) {
+// waitLong calls long, if that is set, once some work seems to be waiting for a store that is in trouble.
+func waitLong[T any](ctx context.Context, f *batch.Call[T], long func(context.Context) error) (none T, _ error) {
 	if long != nil && !endsWithin(f.Done(), timeouts.Stall) {
 		if err := long(ctx); err != nil {
-			return refreshed{}, err
+			return none, err
 		}
 	}
 	return f.Wait(ctx)
@@ -170,9 +182,6 @@ func namedTips(q *query, read func(refs []string) ([]refdb.Tip, error)) ([]refdb
 		for _, tip := range tips {
 			if exists(tip) {
 				continue
-			}
-			if tip.Ref == q.upstream {
-				q.complete = append(q.complete, tip.Ref)
 			}
 			refs = append(refs, fallbacks[tip.Ref]...)
 			delete(fallbacks, tip.Ref)

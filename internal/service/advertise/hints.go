@@ -1,7 +1,9 @@
 package advertise
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -18,7 +20,10 @@ import (
 // caller's hints: the names that they lately pushed, were refused, or fetched by name.
 //
 // A hint can do no harm. It is only a name, and its tip is read from the record. It lets a push delete nothing. If it is lost,
-// a push is refused, and the refusal or a fetch leaves it again. So hints are not synced, and no request fails for one.
+// a push is refused, and the refusal or a fetch leaves it again. So no push fails for a hint, and most are not synced.
+//
+// But an unlisted ref that was fetched by name is listed by its hint alone, and Git prunes what it is not listed. That hint is written
+// to a quorum and read from one, or else the fetch fails.
 
 const (
 	// Of each set the latest baseHints count. So do up to maxPushed that the credential pushed within recentSpan, or hotPushed
@@ -94,10 +99,17 @@ func (n notes) hints(yield func(index.Entry) bool) {
 	}
 }
 
-// gone returns the hints whose refs have been deleted, or were never made.
+// pushed yields the hints of pushes. Those give up their places when their refs go. The hint of a fetch leaves only by its age,
+// since its ref may be made again while a clone still tracks it.
+func (n notes) pushed(yield func(index.Entry) bool) {
+	n.sets[ownFetched], n.sets[namedFetched] = nil, nil
+	n.hints(yield)
+}
+
+// gone returns the hints of pushes whose refs have been deleted, or were never made.
 func (n notes) gone(isAbsent func(ref string) bool) (entries []index.Entry) {
 	now := clock.Earliest()
-	for e := range n.hints {
+	for e := range n.pushed {
 		if now.Sub(e.Stamp) > absentTTL && isAbsent(e.Member) {
 			entries = append(entries, e)
 		}
@@ -146,6 +158,17 @@ func (v *Lister) HintWith(ctx context.Context, c Caller, u protocol.Update, othe
 	return v.write(ctx, b, entries, others...)
 }
 
+// Hintable returns how many of the first of some refs one advertisement is sure to have room for.
+func Hintable(refs []string) int {
+	room := maxHintedBytes
+	for i, ref := range refs {
+		if room -= refLineBytes + len(ref); room < 0 || i == maxPushed {
+			return i
+		}
+	}
+	return len(refs)
+}
+
 // HintRefused hints refs whose push was refused because they were not shown. It reads the caller's hints first and outbids
 // them, so that the next try is not refused too. If some ref was the caller's own, they are shown all their own from now on.
 // It fails only if the caller's quota cannot pay, as no push has.
@@ -188,19 +211,38 @@ func (v *Lister) NotePushed(ctx context.Context, c Caller, updates []protocol.Up
 		}
 	}
 	if len(updates) == 1 && updates[0].New.IsZero() {
-		v.unhint(ctx, v.notebookOf(c), updates[0].Ref)
+		v.unhint(ctx, c, updates[0].Ref)
 	}
 }
 
 // unhint spares the caller's next pushes a call to the shard of a ref that is gone. It waits for nothing.
-func (v *Lister) unhint(ctx context.Context, b *notebook, ref string) {
-	v.discard(ctx, slices.DeleteFunc(slices.Collect(b.cached(generationTTL).hints), func(e index.Entry) bool { return e.Member != ref }))
+func (v *Lister) unhint(ctx context.Context, c Caller, ref string) {
+	hints := slices.Collect(v.notebookOf(c).cached(generationTTL).pushed)
+	v.discard(ctx, c, slices.DeleteFunc(hints, func(e index.Entry) bool { return e.Member != ref }))
 }
 
 // saving is a write of notes that has begun. The zero saving has nothing to write.
 type saving struct {
 	entries []index.Entry
 	done    <-chan struct{}
+	// failure is the index's, once the write is done.
+	failure *error
+}
+
+// wait returns once the write has got as far as its entries ask.
+func (s saving) wait(ctx context.Context) error {
+	if s.done == nil {
+		return nil
+	}
+	select {
+	case <-s.done:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if *s.failure != nil {
+		return fmt.Errorf("%w: noting a fetch by name: %w", index.ErrUnavailable, *s.failure)
+	}
+	return nil
 }
 
 // save begins to write some hints for a fetch, if the caller's quota can pay. A writer's may take all of that, since a lease needs them.
@@ -208,6 +250,7 @@ func (v *Lister) save(c Caller, b *notebook, entries ...index.Entry) saving {
 	if len(entries) == 0 {
 		return saving{}
 	}
+	var failure error
 	done := inBackground(func(ctx context.Context) error {
 		if c.Who.Allows(c.Repo.ID, auth.Write) {
 			if err := v.toll.Pay(ctx, c.Quota, entries...); err != nil {
@@ -216,22 +259,43 @@ func (v *Lister) save(c Caller, b *notebook, entries ...index.Entry) saving {
 		} else if !v.toll.Allows(ctx, c.Quota, entries...) {
 			return nil
 		}
-		return v.write(ctx, b, entries)
+		failure = v.write(ctx, b, entries)
+		return failure
 	})
-	return saving{entries, done}
+	return saving{entries, done, &failure}
 }
+
+// needsHint reports whether only a hint may keep a ref in the caller's listings, and so from being pruned.
+func (v *Lister) needsHint(c Caller, ref string) bool { return !v.SightOf(&c).Lists(ref) }
 
 // saveFetched begins to hint some fetched refs. One that is hinted already is written too, since the stamps decide which hints count.
 func (v *Lister) saveFetched(c Caller, refs ...string) saving {
 	b := v.notebookOf(c)
-	return v.save(c, b, b.hints(c, ownFetched, refs, nil, clock.Now())...)
+	entries := b.hints(c, ownFetched, refs, nil, clock.Now())
+	for i, e := range entries {
+		if v.needsHint(c, e.Member) {
+			entries[i].Consistency = index.Quorum
+		}
+	}
+	return v.save(c, b, entries...)
+}
+
+// awaitFetched waits for the hints of some refs: to the end if a listing needs one, and briefly if only a push may.
+func (v *Lister) awaitFetched(ctx context.Context, c Caller, s saving) error {
+	if slices.ContainsFunc(s.entries, func(e index.Entry) bool { return e.Consistency == index.Quorum }) {
+		return s.wait(ctx)
+	}
+	if slices.ContainsFunc(s.entries, func(e index.Entry) bool { return c.Who.MayChange(c.Repo.ID, e.Member) }) {
+		awaitNote(s.done)
+	}
+	return nil
 }
 
 // guessFetched begins to hint the ref that a fetch most likely means, so that the write overlaps the read of its tip. That
 // is worth a wrong guess only if the fetch will wait for the write, and no quota pays for it.
 func (v *Lister) guessFetched(c Caller, likely string) saving {
-	awaited := likely != "" && c.Who.MayChange(c.Repo.ID, likely)
-	if !awaited || c.Quota.Limits(quota.Notes) {
+	awaited := c.Who.MayChange(c.Repo.ID, likely) || v.needsHint(c, likely)
+	if likely == "" || !awaited || c.Quota.Limits(quota.Notes) {
 		return saving{}
 	}
 	return v.saveFetched(c, likely)
@@ -239,24 +303,25 @@ func (v *Lister) guessFetched(c Caller, likely string) saving {
 
 // hintFetched hints the refs that a fetch has found by name. It takes back a wrong guess, so that names which do not exist
 // take no places.
-func (v *Lister) hintFetched(c Caller, found []refdb.Tip, guess saving) {
+func (v *Lister) hintFetched(ctx context.Context, c Caller, found []refdb.Tip, guess saving) error {
 	refs := refsOf(found[:min(len(found), index.MaxHints)])
-	awaited := slices.ContainsFunc(refs, func(ref string) bool { return c.Who.MayChange(c.Repo.ID, ref) })
+	var right saving
+	var takenBack <-chan struct{}
 	if len(guess.entries) > 0 {
 		if at := slices.Index(refs, guess.entries[0].Member); at >= 0 {
-			refs = slices.Delete(refs, at, at+1)
-			awaitNote(guess.done)
+			refs, right = slices.Delete(refs, at, at+1), guess
 		} else {
-			inBackground(func(ctx context.Context) error {
-				<-guess.done
-				return v.write(ctx, v.notebookOf(c), removals(guess.entries))
-			})
+			takenBack = v.takeBack(c, guess)
 		}
 	}
-	if len(refs) == 0 {
-		return
-	}
-	if rest := v.saveFetched(c, refs...); awaited {
-		awaitNote(rest.done)
-	}
+	rest := v.saveFetched(c, refs...)
+	awaitNote(takenBack)
+	return cmp.Or(v.awaitFetched(ctx, c, right), v.awaitFetched(ctx, c, rest))
+}
+
+func (v *Lister) takeBack(c Caller, guess saving) (done <-chan struct{}) {
+	return inBackground(func(ctx context.Context) error {
+		<-guess.done
+		return v.write(ctx, v.notebookOf(c), removals(guess.entries))
+	})
 }

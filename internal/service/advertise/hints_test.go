@@ -2,6 +2,7 @@ package advertise
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,17 +27,26 @@ func (deadIndex) GetTagged(context.Context, index.Width, int, ...index.Key) ([]i
 	return nil, index.ErrUnavailable
 }
 
-func TestNoRequestFailsForAHint(t *testing.T) {
+func TestWithoutTheIndexOnlyAFetchThatNeedsAHintFails(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")
 		w.createAs(alice, "mine", 1)
+		w.create("refs/tags/v1")
 		v.index = deadIndex{w.Index}
-		w.wantFetch(v, alice, []string{branches}, "main", "mine/0")
-		w.wantFetch(v, alice, byName("others/1"), "others/1")
+		for _, needsHints := range [][]string{{branches}, byName("others/1")} {
+			if got, err := w.forFetch(v, alice, needsHints...); !errors.Is(err, index.ErrUnavailable) {
+				t.Errorf("%v lists %v, %v", needsHints, got, err)
+			}
+		}
+		w.wantFetch(v, alice, byName("main", tags), "main", "refs/tags/v1")
+		w.wantFetch(v, alice, byName("v1"), "refs/tags/v1")
+		if got, err := w.forFetch(v, Caller{Repo: w.Repo, Who: alice.Who, Scope: allRefs}, branches); err != nil || len(got) != 32 {
+			t.Errorf("the URL for all refs lists %v, %v", got, err)
+		}
 		if err := v.HintRefused(w.t.Context(), alice, []string{"refs/heads/others/2"}, false); err != nil {
 			t.Error(err)
 		}
-		w.wantPush(v, alice, "main", "mine/0", "others/1", "others/2") // from the gateway's copy
+		w.wantPush(v, alice, "main", "mine/0", "others/1", "others/2", "refs/tags/v1") // from the gateway's copy
 	})
 }
 
@@ -73,9 +83,6 @@ func TestAListingThatOutlastsACutHasItsHints(t *testing.T) {
 		v := New(w.Gateway(heldRefs{shardedStore{w.Refs, w}, healed}, w.Packs).Store, w, w.isDown)
 		v.index = cutOffIndex{w.Index, healed}
 		w.wantFetch(v, alice, []string{branches}, "main", "others/1")
-
-		v.index = cutOffIndex{w.Index, healed.Add(time.Hour)}
-		w.wantTrips(1, "a listing while only the index is away", func() { w.wantFetch(v, alice, []string{branches}, "main", "others/1") })
 	})
 }
 
@@ -189,6 +196,8 @@ func TestAPushIsShownItsOwnRefsWhileTheIndexIsAway(t *testing.T) {
 			w.createAs(alice, "mine", 1)
 			v.index = deadIndex{w.Index}
 			w.wantPush(v, alice, "main", "mine/0")
+			w.fail("refs/heads/others/1")
+			w.wantPush(v, alice, "main", "mine/0")
 		})
 	}
 }
@@ -225,7 +234,7 @@ func TestNodesAgreeOnANamedRefThatIsMadeAgain(t *testing.T) {
 		time.Sleep(2 * absentTTL)
 		w.wantPush(v, alice, "main")
 		w.create(ref)
-		elsewhere, _ := w.forFetch(w.gateway(), alice, branches)
-		w.wantFetch(v, alice, []string{branches}, elsewhere...)
+		w.wantFetch(w.gateway(), alice, []string{branches}, "main", "others/1")
+		w.wantFetch(v, alice, []string{branches}, "main", "others/1")
 	})
 }

@@ -52,7 +52,11 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (
 	}
 	part := v.awaitSmallPart(ctx, s, refresh)
 	inFull := func(prefix string) bool { return part.covers(prefix) && !s.hidesAny(prefix) }
-	return shown{s.showable(slices.Concat(part.tips, twins, tips), hinted), s.canaries(seen.caller, inFull)}, nil
+	var namespaces []string
+	if s.mayChangeListed(seen.caller) {
+		namespaces = v.otherNamespaces(ctx, s)
+	}
+	return shown{s.showable(slices.Concat(part.tips, twins, tips), hinted), s.canaries(seen.caller, namespaces, inFull)}, nil
 }
 
 // wantsListed guesses whether a push may be to a listed ref other than trunk. An agent's is not: it has lately pushed only to

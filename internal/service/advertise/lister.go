@@ -14,8 +14,8 @@
 //
 //   - No listing costs more with more unlisted refs, unless it asked for them (I7).
 //   - A tip is read for the request that shows it (I4).
-//   - A fetch lists the listed refs, the URL's and the caller's own, or fails.
-//   - No request fails for a hint.
+//   - A fetch lists the listed refs, the URL's, the caller's own and those that they lately named, or fails.
+//   - No push fails for a hint.
 package advertise
 
 import (
@@ -81,7 +81,7 @@ type Lister struct {
 
 	repos  *otter.Cache[cluster.RepoID, *repoState]
 	copies copies
-	// skipped holds each cluster.ShardID or cluster.Slot that failed the last read, so that one listing waits for it and not each.
+	// skipped holds each cluster.ShardID, cluster.Slot or peersOf that failed the last read, so that one listing waits for it and not each.
 	skipped sync.Map
 }
 
@@ -120,6 +120,8 @@ type repoState struct {
 	counting  singleflight.Group
 
 	large memo[bool]
+	// namespaces are the unusual ones of a large repository.
+	namespaces memo[[]string]
 	// small is every ref, if the repository has been small. It gives the names of refs that cannot be read, and never a tip.
 	small atomic.Pointer[[]refdb.Tip]
 	// noSmallPart is when the listing was last seen to have no part that a push could be shown.

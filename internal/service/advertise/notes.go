@@ -3,6 +3,7 @@ package advertise
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,8 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // What is noted of a caller is in five sets of the index. They are placed by the user name, so one call reads or writes
@@ -138,6 +141,22 @@ func (v *Lister) read(ctx context.Context, b *notebook, width index.Width, limit
 	return notes{sets: b.sets, hot: now.Before(b.hotUntil), partial: err != nil}
 }
 
+// errNoQuorum means that a caller's notes could not be read in full.
+var errNoQuorum = fmt.Errorf("%w: no quorum has the caller's hints", index.ErrUnavailable)
+
+// readWhole is read for a listing that Git may prune by. It waits for a quorum as long as for a shard's, and then fails.
+func (v *Lister) readWhole(ctx context.Context, b *notebook) (notes, error) {
+	deadline := time.Now().Add(timeouts.ShardCall)
+	for {
+		if known := v.read(ctx, b, index.FromAll, maxNotes); !known.partial {
+			return known, nil
+		}
+		if time.Now().After(deadline) || !wait.For(ctx, timeouts.IndexDown) {
+			return notes{}, cmp.Or(ctx.Err(), errNoQuorum)
+		}
+	}
+}
+
 // apply makes some writes to the copy, as the index would.
 func (b *notebook) apply(entries []index.Entry) {
 	var cloned [noteSets]bool
@@ -189,7 +208,7 @@ func (b *notebook) has(set int, e index.Entry, latest int) bool {
 	return false
 }
 
-// write saves some notes, in the same calls as some other entries. It fails only for those others.
+// write saves some notes, in the same calls as some other entries. It fails only for those that must reach a quorum.
 func (v *Lister) write(ctx context.Context, b *notebook, entries []index.Entry, others ...index.Entry) error {
 	b.mu.Lock()
 	batch := append(b.pending[max(0, len(b.pending)-maxNotes):], entries...)
@@ -226,13 +245,14 @@ func (v *Lister) flushSoon(b *notebook) {
 	})
 }
 
-// discard removes some notes from the index, and waits for nothing. A removal that this node kept back would make its listings
+// discard removes some hints from the index, and waits for nothing. A removal that this node kept back would make its listings
 // differ from the others'.
-func (v *Lister) discard(ctx context.Context, entries []index.Entry) {
+func (v *Lister) discard(ctx context.Context, c Caller, entries []index.Entry) {
 	gone := removals(entries)
 	if len(gone) == 0 {
 		return
 	}
+	gone = append(v.formerNames(c, entries), gone...)
 	for i := range gone {
 		gone[i].Consistency = index.Async
 	}

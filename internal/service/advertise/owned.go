@@ -59,17 +59,24 @@ func (v *Lister) ownedIfUp(ctx context.Context, c Caller, within *refstore.Inter
 	return v.owned(ctx, c, within)
 }
 
+// reachableOwned names the caller's own refs on the shards that are up. A push to any other would fail.
+func (v *Lister) reachableOwned(ctx context.Context, c Caller, within *refstore.Intervals) []string {
+	tips, err := v.ownedIfUp(ctx, c, within)
+	if err != nil {
+		tips, _ = owners.ListReachable(ctx, v.refDB, c.Repo.ID, owners.Caller(c.Who), within) // No push fails for a hint.
+	}
+	return refsOf(tips)
+}
+
 // markedRefs returns the refs that the caller's marks hint. Notes that are partial may lack any hint or mark, so they hint
 // all of the caller's own refs.
 func (v *Lister) markedRefs(ctx context.Context, c Caller, s *repoState, n notes) (refs []string) {
 	if n.partial && !n.hot {
-		tips, _ := v.ownedIfUp(ctx, c, everyRef) // as below
-		return refsOf(tips)
+		return v.reachableOwned(ctx, c, everyRef)
 	}
 	add := func(m mark, within *refstore.Intervals) {
 		if !n.hot && n.marked(m, m.ttl) {
-			tips, _ := v.ownedIfUp(ctx, c, within) // No request fails for a hint.
-			refs = append(refs, refsOf(tips)...)
+			refs = append(refs, v.reachableOwned(ctx, c, within)...)
 		}
 	}
 	add(afterFetch, &s.unlisted)
@@ -82,12 +89,9 @@ func (v *Lister) markedRefs(ctx context.Context, c Caller, s *repoState, n notes
 func (v *Lister) unlistedTips(ctx context.Context, c Caller, s *repoState, prefixes []string) ([]refdb.Tip, error) {
 	reading := batch.Go(func() ([]refdb.Tip, error) { return v.owned(ctx, c, &s.unlisted) })
 	b := v.notebookOf(c)
-	known := v.read(ctx, b, index.FromAll, maxNotes)
-	if known.partial && !endsWithin(reading.Done(), 0) {
-		// The shards are late too, so this node may have been cut off. Once they answer, so will the index.
-		if _, err := reading.Wait(ctx); err == nil {
-			known = v.read(ctx, b, index.FromAll, maxNotes)
-		}
+	known, err := v.readWhole(ctx, b)
+	if err != nil {
+		return nil, incomplete(err)
 	}
 	refs := slices.DeleteFunc(known.fetched(), func(ref string) bool { return !s.unlisted.Contains(ref) })
 	slices.Sort(refs)

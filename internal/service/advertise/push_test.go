@@ -274,6 +274,11 @@ func TestSharedUserNameIsNoHotSpot(t *testing.T) {
 	})
 }
 
+// withUsual adds to some folders of branches the namespaces, other than theirs, that always have canaries.
+func withUsual(folders ...string) []string {
+	return slices.Concat([]string{"refs/changes/"}, folders, []string{"refs/merge-requests/", "refs/notes/", "refs/pull/", "refs/remotes/", tags})
+}
+
 func (w *world) wantCanaries(v *Lister, c Caller, folders ...string) {
 	w.t.Helper()
 	shown, _ := w.advertised(v, c)
@@ -333,7 +338,7 @@ func TestOnFewShardsAPushIsShownTheSmallPartOfTheListing(t *testing.T) {
 		w.forPush(v, alice)
 		w.fail("refs/heads/new/1")
 		start := time.Now()
-		w.wantCanaries(v, alice, "", "others/", tags)
+		w.wantCanaries(v, alice, withUsual("", "others/")...)
 		if took := time.Since(start); took > 0 {
 			t.Errorf("a push waited %v for a shard that is down", took)
 		}
@@ -344,7 +349,7 @@ func TestOnFewShardsAPushIsShownTheSmallPartOfTheListing(t *testing.T) {
 		}
 		w.create("refs/heads/many/7")
 		w.wantPush(v, alice, "main", "many/7", "new/1", "refs/tags/many/7")
-		w.wantCanaries(v, alice, "", "others/", tags)
+		w.wantCanaries(v, alice, withUsual("", "others/")...)
 	})
 }
 
@@ -360,7 +365,7 @@ func TestPushesStopWaitingForAListingThatLacksASlot(t *testing.T) {
 		w.wantPush(v, alice, "main")
 		for range 30 {
 			start := time.Now()
-			w.wantCanaries(v, alice, "", tags)
+			w.wantCanaries(v, alice, withUsual("")...)
 			if took := time.Since(start); took > timeouts.Listing {
 				t.Fatalf("a push waited %v", took)
 			}
@@ -396,7 +401,7 @@ func TestOnlyPrefixesThatAreNotShownInFullHaveCanaries(t *testing.T) {
 		w.wantCanaries(v, alice)
 
 		w.fail("refs/heads/others/0")
-		w.wantCanaries(v, alice, "", "agents/", tags)
+		w.wantCanaries(v, alice, withUsual("", "agents/")...)
 		w.wantPush(v, alice, "main", "others/0?", "others/1")
 		w.fail("")
 
@@ -407,8 +412,8 @@ func TestOnlyPrefixesThatAreNotShownInFullHaveCanaries(t *testing.T) {
 		for i := range w.Repo.Listing.Limit {
 			w.create(fmt.Sprint("refs/heads/agents/8/", i))
 		}
-		w.wantCanaries(w.gateway(), alice, "", "agents/", tags)
-		w.wantCanaries(w.gateway(), scoped, "", tags)
+		w.wantCanaries(w.gateway(), alice, withUsual("", "agents/")...)
+		w.wantCanaries(w.gateway(), scoped, withUsual("")...)
 		scoped.Scope = allRefs
 		w.wantCanaries(v, scoped)
 	})
@@ -502,4 +507,49 @@ func TestAPushThatCannotMoveTrunkDoesNotAskItsShard(t *testing.T) {
 			t.Error("trunk's shard was asked")
 		}
 	})
+}
+
+func TestEveryNamespaceThatIsNotShownInFullHasACanary(t *testing.T) {
+	for _, others := range []int{2, 30} {
+		inWorld(t, others, func(w *world) {
+			w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: allRefs}) })
+			w.create("refs/notes/commits", "refs/built/1", "refs/built/2", "refs/shipped/1")
+			shown, _ := w.advertised(w.gateway(), w.user("alice"))
+			for _, namespace := range []string{"refs/notes/", "refs/built/", "refs/shipped/"} {
+				if !slices.Contains(shown, namespace+canaryName) {
+					t.Errorf("beside %d refs, %s has no canary in %v", others, namespace, shown)
+				}
+			}
+		})
+	}
+}
+
+func TestARefThatOnlyThisNodeCannotReadIsShownAtItsTip(t *testing.T) {
+	for _, others := range []int{2, 30} {
+		inWorld(t, others, func(w *world) {
+			v, alice := w.gateway(), w.user("alice")
+			v.Hint(w.t.Context(), alice, "refs/heads/others/0", "refs/heads/others/1")
+			w.fail("refs/heads/others/1")
+			w.peersReach.Store(true)
+			for range 3 {
+				w.wantPush(v, alice, "main", "others/0", "others/1")
+			}
+		})
+	}
+}
+
+func TestEveryHintableRefIsShownAfterItsRefusal(t *testing.T) {
+	for _, padding := range []int{1, 240} {
+		inWorld(t, 30, func(w *world) {
+			var refs []string
+			for i := range maxPushed + 1 {
+				refs = append(refs, fmt.Sprint(branches, i, strings.Repeat("x", padding), "/", strings.Repeat("y", padding)))
+			}
+			w.create(refs...)
+			w.gateway().HintRefused(w.t.Context(), w.user("alice"), refs[:Hintable(refs)], false)
+			if shown, _ := w.forPush(w.gateway(), w.user("alice")); len(shown) != 1+Hintable(refs) || len(shown) < maxPushed/2 {
+				t.Errorf("%d refs are shown, and %d are hintable", len(shown), Hintable(refs))
+			}
+		})
+	}
 }

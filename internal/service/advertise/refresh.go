@@ -149,3 +149,8 @@ func (v *Lister) ListedRefs(ctx context.Context, repo *cluster.Repo) iter.Seq2[r
 	listed.Partial = v.lacksAShard()
 	return v.refDB.List(ctx, listed)
 }
+
+// Unlisted returns the prefixes that a repository's latest policy unlists.
+func (v *Lister) Unlisted(repo *cluster.Repo) []cluster.Unlisted {
+	return v.latest(repo).Listing.Unlisted
+}

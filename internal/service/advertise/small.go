@@ -46,7 +46,11 @@ func (v *Lister) showSmall(ctx context.Context, s *repoState, seen *pushNotes) (
 			hidden = append(hidden, tip.Ref)
 		}
 	}
-	got.canaries = s.canaries(c, func(prefix string) bool {
+	unshown := hidden
+	if partial {
+		unshown = append(refsOf(all), refsOf(s.lastSmall())...)
+	}
+	got.canaries = s.canaries(c, namespacesOf(unshown), func(prefix string) bool {
 		at, _ := slices.BinarySearch(hidden, prefix)
 		hides := at < len(hidden) && strings.HasPrefix(hidden[at], prefix)
 		return !partial && !hides
@@ -79,6 +83,7 @@ func (v *Lister) readMissing(ctx context.Context, s *repoState, refs []string, m
 			slow = append(slow, ref)
 		}
 	}
+	v.askPeers(ctx, s.ID, down)
 	tips, err := v.tips(ctx, s.ID, slow)
 	return append(tips, down...), err
 }
@@ -125,9 +130,14 @@ func (v *Lister) allTips(ctx context.Context, s *repoState, partial bool) ([]ref
 	return tips, short
 }
 
+// slowed lengthens the interval of a question to every shard, where those are many.
+func (v *Lister) slowed(ttl time.Duration) time.Duration {
+	return ttl * time.Duration(max(len(v.catalog.State().Shards)/shardsPerTTL, 1))
+}
+
 func (v *Lister) isLarge(ctx context.Context, s *repoState, ttl time.Duration) bool {
 	if s.large.cached() { // To measure it asks every shard, and it will seldom have shrunk.
-		ttl *= time.Duration(max(len(v.catalog.State().Shards)/shardsPerTTL, 1))
+		ttl = v.slowed(ttl)
 	}
 	return s.large.get(ctx, ttl, func(ctx context.Context, wasLarge bool) (bool, error) {
 		_, err := v.allTips(ctx, s, !wasLarge)

@@ -49,7 +49,9 @@ func (v *Lister) tips(ctx context.Context, repo cluster.RepoID, refs []string) (
 		if len(refs) == 0 {
 			break
 		}
-		up, stop := whileUp(ctx, v.anyDown(repo, refs))
+		asked, down := refs, v.anyDown(repo, refs)
+		tryPeers := sync.OnceFunc(func() { v.tryPeers(repo, asked) })
+		up, stop := whileUp(ctx, func() bool { tryPeers(); return down() })
 		answers, again := v.refDB.Tips(up, repo, refs), []string(nil)
 		interrupted := up.Err() != nil
 		stop()
@@ -57,19 +59,66 @@ func (v *Lister) tips(ctx context.Context, repo cluster.RepoID, refs []string) (
 			if tip.Err != nil && ctx.Err() == nil {
 				switch shard := shardOf(state, repo, tip.Ref); {
 				case v.isDown(shard):
-					v.skipUntilBack(shard, repo, tip.Ref, func() bool { return v.isDown(shard) })
+					v.skipUntilBack(shard, v.refDB.Tips, repo, tip.Ref, func() bool { return v.isDown(shard) })
 				case interrupted:
 					again = append(again, tip.Ref)
 					continue
 				case errors.Is(tip.Err, refstore.ErrUnavailable): // as between the two steps of a migration
-					v.skipUntilBack(slotOf(repo, tip.Ref), repo, tip.Ref, func() bool { return true })
+					v.skipUntilBack(slotOf(repo, tip.Ref), v.refDB.Tips, repo, tip.Ref, func() bool { return true })
 				}
 			}
 			tips = append(tips, tip)
 		}
 		refs = again
 	}
+	v.askPeers(ctx, repo, tips)
 	return tips, ctx.Err()
+}
+
+// peersOf is the way to a shard through other gateways, as a key of Lister.skipped.
+type peersOf cluster.ShardID
+
+// tryPeers finds out in the background whether other gateways reach those shards of some refs that seem down. Until they do, no
+// listing waits for them.
+func (v *Lister) tryPeers(repo cluster.RepoID, refs []string) {
+	for _, ref := range refs {
+		if shard := shardOf(v.catalog.State(), repo, ref); v.isDown(shard) {
+			v.skipUntilBack(peersOf(shard), v.refDB.TipsByPeer, repo, ref, func() bool { return v.isDown(shard) })
+		}
+	}
+}
+
+// askPeers replaces the unread tips of shards that only this node cannot reach. Git would blame a rival for each that is left.
+func (v *Lister) askPeers(ctx context.Context, repo cluster.RepoID, tips []refdb.Tip) {
+	places := map[cluster.ShardID][]int{}
+	for i, tip := range tips {
+		if tip.Err != nil {
+			shard := shardOf(v.catalog.State(), repo, tip.Ref)
+			places[shard] = append(places[shard], i)
+		}
+	}
+	var asking panics.WaitGroup
+	for shard, unread := range places {
+		if v.isSkipped(peersOf(shard)) || !v.isDown(shard) {
+			continue
+		}
+		asking.Go(func() {
+			brief, cancel := context.WithTimeout(ctx, timeouts.Optional)
+			defer cancel()
+			var refs []string
+			for _, at := range unread {
+				refs = append(refs, tips[at].Ref)
+			}
+			for i, tip := range v.refDB.TipsByPeer(brief, repo, refs) {
+				if tip.Err == nil {
+					tips[unread[i]] = tip
+				} else if ctx.Err() == nil {
+					v.tryPeers(repo, refs[:1])
+				}
+			}
+		})
+	}
+	asking.Wait()
 }
 
 // anyDown returns a function that reports whether the shard of one of some refs is down.
@@ -128,8 +177,10 @@ func (v *Lister) isSkipped(shardOrSlot any) bool {
 	return skipped
 }
 
+type tipReader func(context.Context, cluster.RepoID, []string) []refdb.Tip
+
 // skipUntilBack has listings do without a shard or a slot, while it is down and gives no answer about ref.
-func (v *Lister) skipUntilBack(shardOrSlot any, repo cluster.RepoID, ref string, down func() bool) {
+func (v *Lister) skipUntilBack(shardOrSlot any, read tipReader, repo cluster.RepoID, ref string, down func() bool) {
 	if _, known := v.skipped.LoadOrStore(shardOrSlot, true); known {
 		return
 	}
@@ -138,7 +189,7 @@ func (v *Lister) skipUntilBack(shardOrSlot any, repo cluster.RepoID, ref string,
 		defer v.skipped.Delete(shardOrSlot)
 		for until := time.Now().Add(maxSkip); time.Now().Before(until) && down(); time.Sleep(probeInterval) {
 			ctx, cancel := detached(readTimeout)
-			err := v.refDB.Tips(ctx, repo, []string{ref})[0].Err
+			err := read(ctx, repo, []string{ref})[0].Err
 			cancel()
 			if !errors.Is(err, refstore.ErrUnavailable) {
 				return

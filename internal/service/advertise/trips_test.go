@@ -88,9 +88,14 @@ func TestAFetchByNameWritesItsHintBesideItsRead(t *testing.T) {
 		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2", "refs/tags/v1")
 
 		stuck := w.distantGateway(trip, timeouts.IndexCall)
-		w.wantTrips(1+int((index.MaxHintRest+timeouts.Optional)/trip), "a fetch beside a stuck index", func() { w.wantFetch(stuck, alice, byName("others/3"), "others/3") })
+		w.wantTrips(1+int((index.MaxHintRest+timeouts.Optional)/trip), "a fetch beside a stuck index", func() { w.wantFetch(stuck, alice, byName("refs/tags/v1"), "refs/tags/v1") })
 		alice.Who.Access = auth.Read
-		w.wantTrips(1, "a reader's", func() { w.wantFetch(stuck, alice, byName("others/4"), "others/4") })
+		w.wantTrips(1, "a reader's", func() { w.wantFetch(stuck, alice, byName("refs/tags/v1"), "refs/tags/v1") })
+
+		// An unlisted ref stays listed only by its hint, so its fetch waits for that.
+		w.wantTrips(1, "a reader's of an unlisted ref", func() { w.wantFetch(v, alice, byName("others/3"), "others/3") })
+		w.wantFetch(stuck, alice, byName("others/4"), "others/4")
+		w.wantFetch(w.gateway(), alice, []string{branches}, "main", "others/1", "others/2", "others/3", "others/4")
 	})
 }
 

@@ -38,6 +38,8 @@ type world struct {
 	asked map[cluster.ShardID]bool
 	// migrating says that some slot has no owner, though every shard is up.
 	migrating atomic.Bool
+	// peersReach says that the shard which seems down is only cut off from the gateways under test.
+	peersReach atomic.Bool
 }
 
 // inWorld runs a test on a repository with one commit and some branches. Past 20 of those, it is too
@@ -164,6 +166,9 @@ type shardedStore struct {
 func (s shardedStore) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
 	results := s.Store.Read(ctx, queries...)
 	for i, query := range queries {
+		if query.ByPeer && s.w.peersReach.Load() {
+			continue
+		}
 		for !s.w.reaches(query.Key) && results[i].Err == nil {
 			if travel(ctx, probeInterval) != nil {
 				results[i] = refstore.Result{Err: refstore.ErrUnavailable}

@@ -84,6 +84,6 @@ func missing(id object.ID, failure error) error {
 	if failure != nil {
 		return failure
 	}
-	return refuse(Incomplete, "missing necessary objects: %s is neither in the push nor in the repository "+
-		"(if your clone is shallow, deepen it)", id)
+	return refuse(Incomplete, "missing necessary objects: %s is neither in the push nor in the repository, as far as it was searched "+
+		"(if it came from another branch, push again; if your clone is shallow, deepen it)", id)
 }

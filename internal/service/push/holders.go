@@ -80,31 +80,44 @@ func (s *stored) addListedHolder(ctx context.Context, id object.ID) {
 	s.failure = failure
 }
 
-// onceShown yields the listed refs that the push does not create, or none if they are too many to have been shown to it.
+// onceShown yields the refs that the push does not create, and may have been shown: the listed ones, and then those of each
+// unlisted prefix, which may have been listed when it began. It passes over any of these sets that is too large to have been shown.
 func (p *push) onceShown(ctx context.Context) iter.Seq2[refdb.Tip, error] {
 	return func(yield func(refdb.Tip, error) bool) {
 		created := map[string]bool{}
 		for _, command := range p.Commands {
 			created[command.Ref] = command.Old.IsZero()
 		}
-		var tips []refdb.Tip
-		for tip, err := range p.Lister.ListedRefs(ctx, p.Repo) {
-			if err != nil || budget.Work(ctx, budget.StepBytes) != nil {
-				break
-			}
-			if !created[tip.Ref] {
-				tips = append(tips, tip)
-			}
-			if int64(len(tips)) > maxListedSearched {
-				return
-			}
+		sets := []iter.Seq2[refdb.Tip, error]{p.Lister.ListedRefs(ctx, p.Repo)}
+		for _, u := range p.Lister.Unlisted(p.Repo) {
+			sets = append(sets, p.store.RefDB.List(ctx, refstore.Range{Repo: p.Repo.ID, Prefix: u.Prefix, Partial: true}))
 		}
-		for _, tip := range tips {
-			if !yield(tip, nil) {
-				return
+		room := int(maxListedSearched)
+		for _, set := range sets {
+			for _, tip := range allIfFew(ctx, set, created, room) {
+				if !yield(tip, nil) {
+					return
+				}
+				room--
 			}
 		}
 	}
+}
+
+// allIfFew returns the refs of a set but for some, or none if they are more than most.
+func allIfFew(ctx context.Context, set iter.Seq2[refdb.Tip, error], except map[string]bool, most int) (tips []refdb.Tip) {
+	for tip, err := range set {
+		if err != nil || budget.Work(ctx, budget.StepBytes) != nil {
+			break
+		}
+		if !except[tip.Ref] {
+			tips = append(tips, tip)
+		}
+		if len(tips) > most {
+			return nil
+		}
+	}
+	return tips
 }
 
 // addHolder takes in the line of one of some refs that holds an object, if one does.

@@ -26,6 +26,35 @@ func (e everyRef) ListedRefs(ctx context.Context, repo *cluster.Repo) iter.Seq2[
 	return e.List(ctx, refstore.Range{Repo: repo.ID})
 }
 
+func (everyRef) Unlisted(*cluster.Repo) []cluster.Unlisted { return nil }
+
+// noRef is the Lister of a repository whose branches have just been unlisted.
+type noRef struct{}
+
+func (noRef) ListedRefs(context.Context, *cluster.Repo) iter.Seq2[refdb.Tip, error] {
+	return func(func(refdb.Tip, error) bool) {}
+}
+
+func (noRef) Unlisted(*cluster.Repo) []cluster.Unlisted {
+	return []cluster.Unlisted{{Prefix: "refs/heads/crowd/"}, {Prefix: "refs/heads/agents/"}}
+}
+
+func TestAPushMayRestOnARefThatWasUnlistedAfterItWasShown(t *testing.T) {
+	shrink(t, push.MaxListedSearched, 2)
+	c, git, first := start(t)
+	for i := range 3 {
+		c.Push(fmt.Sprint("refs/heads/crowd/", i), first, nil)
+	}
+	other := git.Commit(Files{"picked": "1"}, first)
+	c.Push("refs/heads/agents/other", other, git.Pack(other, first))
+	picked := git.Commit(Files{"picked": "1"}, first)
+	request := c.Request("refs/heads/topic", object.ID{}, picked, git.PackOf(picked))
+	request.Lister = noRef{}
+	if err := c.Gateway(c.Refs, c.Packs).Pusher.Push(t.Context(), request)[0].Err; err != nil {
+		t.Error(err)
+	}
+}
+
 // farPacks counts its reads, and takes a millisecond over each.
 type farPacks struct {
 	packstore.Store

@@ -139,4 +139,6 @@ type Result struct {
 // A Lister yields the refs that a repository's policy lists, as far as their shards are up.
 type Lister interface {
 	ListedRefs(context.Context, *cluster.Repo) iter.Seq2[refdb.Tip, error]
+	// Unlisted returns the prefixes that the same policy leaves out.
+	Unlisted(*cluster.Repo) []cluster.Unlisted
 }

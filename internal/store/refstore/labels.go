@@ -36,6 +36,8 @@ type LabelQuery struct {
 	Group           uint32
 	// ByTime asks for the latest refs, whatever their groups. A node of an earlier release ignores it.
 	ByTime bool
+	// Partial is as for a Range: the refs of the shards that answer come with ErrPartial.
+	Partial bool
 	// HeadBytes, if set, cuts each value to that length.
 	HeadBytes int
 }

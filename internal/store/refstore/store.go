@@ -114,6 +114,9 @@ type Query struct {
 	// Unhurried lets a busy node keep the query for a few milliseconds, to share a call. The queries of a
 	// Read must agree on it.
 	Unhurried bool
+	// ByPeer has another gateway make the read, for a node that cannot reach the shard. The queries of a Read must agree on it,
+	// and they fail together.
+	ByPeer bool
 	// Attach, if set, is a request to the Attacher of the node that answers. It is passed on only if the key exists.
 	Attach string
 }

@@ -28,9 +28,11 @@ type Client struct {
 	feedRounds    sync.Map // a consumer's name to *batch.Shared[any]
 	askedForFetch atomic.Pointer[time.Time]
 	relayTiming   rpc.Timing
-	labelCalls    batch.Batcher[*labelCall]
 	gateways      cluster.Memo[[]cluster.Node]
 	aggregates    *otter.Cache[string, *aggregate]
+
+	// A query that can do without a shard shares no trip with those that wait for it.
+	labelCalls, partialLabelCalls batch.Batcher[*labelCall]
 }
 
 var _ interface {
@@ -44,11 +46,15 @@ func NewClient(calls conn.Caller, catalog cluster.Source) *Client {
 	c := &Client{Pool: pool, Watcher: watch.NewWatcher(pool)}
 	c.routes.Store(&routes{state: new(cluster.State)})
 	c.aggregates = otter.Must(&otter.Options[string, *aggregate]{MaximumSize: maxAggregates})
-	c.labelCalls = batch.Batcher[*labelCall]{
+	c.labelCalls, c.partialLabelCalls = c.newLabelBatcher(), c.newLabelBatcher()
+	return c
+}
+
+func (c *Client) newLabelBatcher() batch.Batcher[*labelCall] {
+	return batch.Batcher[*labelCall]{
 		MaxInFlight: labelCallsInFlight, MaxWaiting: maxLabelQueries, MaxWeight: labelQueriesPerCall,
 		Start: batch.InBackground(c.answerLabelCalls),
 	}
-	return c
 }
 
 func (c *Client) shard(id cluster.ShardID) *shard {

@@ -2,6 +2,7 @@ package shards
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -35,6 +36,9 @@ func (*labelCall) Weight() int { return 1 }
 
 // Labelled implements refstore.Store.
 func (c *Client) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
+	if q.Partial {
+		return c.labelledAtShards(ctx, q, 0)
+	}
 	page, answered := c.askAggregator(ctx, uint64(q.Repo), methodAllLabelled, (&proto.LabelQuery{LabelQuery: q}).Fields)
 	if answered && len(page.Labelled) == 1 {
 		return page.Labelled[0], nil
@@ -44,11 +48,15 @@ func (c *Client) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstor
 
 // labelledAtShards waits out a rest since the last trip, unless a whole call's worth of queries is waiting.
 func (c *Client) labelledAtShards(ctx context.Context, q refstore.LabelQuery, rest time.Duration) ([]refstore.Labelled, error) {
-	if c.labelCalls.Backlog()+1 >= labelQueriesPerCall {
+	calls := &c.labelCalls
+	if q.Partial {
+		calls = &c.partialLabelCalls
+	}
+	if calls.Backlog()+1 >= labelQueriesPerCall {
 		rest = 0
 	}
 	call := &labelCall{query: q, done: make(chan struct{})}
-	if !c.labelCalls.AddUnhurried(call, rest) {
+	if !calls.AddUnhurried(call, rest) {
 		return nil, errTooManyReaders
 	}
 	select {
@@ -76,7 +84,7 @@ func (c *Client) answerLabelCalls(calls []*labelCall) {
 	})
 	for _, call := range calls {
 		call.err = err
-		if err == nil {
+		if found != nil {
 			call.found = found[places[call.query]]
 		}
 		close(call.done)
@@ -86,8 +94,13 @@ func (c *Client) answerLabelCalls(calls []*labelCall) {
 // findLabelled asks every shard. It asks once more, to the full depth, if some shard may have held back a ref that belongs
 // in an answer.
 func (c *Client) findLabelled(req proto.LabelRequest) ([][]refstore.Labelled, error) {
-	results, err := c.askAll(context.Background(), proto.MethodLabelled, message.Encode(req.Fields))
-	if err != nil {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	body := message.Encode(req.Fields)
+	results, err := c.gather(ctx, refstore.Range{Partial: req[0].Partial}, func(s *shard, answers chan<- partialResult) {
+		s.askForPart(ctx, proto.MethodLabelled, body, answers)
+	})
+	if err != nil && !errors.Is(err, refstore.ErrPartial) {
 		return nil, err
 	}
 	found, settled := make([][]refstore.Labelled, len(req)), true
@@ -108,7 +121,7 @@ func (c *Client) findLabelled(req proto.LabelRequest) ([][]refstore.Labelled, er
 	if !settled {
 		return c.findLabelled(req)
 	}
-	return found, nil
+	return found, err
 }
 
 // exhausted reports whether the shard gave as many refs of some group as it was allowed, and none was too old to be chosen.

@@ -84,6 +84,33 @@ func (s *shard) askByRelay(ctx context.Context, queries []refstore.Query) ([]ref
 	return s.results(queries, reply)
 }
 
+// peersTried is how many gateways are asked to read for one that cannot.
+const peersTried = 3
+
+// readByPeer uses any gateways that seem alive as relays.
+func (c *Client) readByPeer(ctx context.Context, queries []refstore.Query) []refstore.Result {
+	isSilent := func(n cluster.Node) bool { return !c.Calls.Alive(n.Addr) }
+	peers := slices.DeleteFunc(c.Catalog.State().Working(cluster.RoleGateway), isSilent)
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	ask := func(ctx context.Context, try int) ([]refstore.Result, error) {
+		var reply proto.ReadReply
+		if err := c.callRelay(ctx, c.Calls.Call, peers[try].Addr, methodRelay, proto.EncodeQueries(queries), reply.Fields); err != nil {
+			return nil, err
+		}
+		return c.shardOf(queries[0].Key.Slot()).results(queries, reply)
+	}
+	if len(peers) > 0 {
+		if results, err := rpc.Hedge(ctx, &c.relayTiming, min(len(peers), peersTried), ask); err == nil {
+			return results
+		}
+	}
+	results := make([]refstore.Result, len(queries))
+	for i, q := range queries {
+		results[i].Key, results[i].Err = q.Key, errUnanswered
+	}
+	return results
+}
+
 // callRelay asks another gateway, and learns of the watermarks that the shards have told it.
 func (c *Client) callRelay(
 	ctx context.Context, call func(context.Context, string, rpc.Method, []byte) ([]byte, error),

@@ -343,3 +343,26 @@ func TestAnAggregatorsCheckpointDoesNotOutlastAMigration(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatCannotReachAShardLearnsWhatItCan(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 2, 2, 1)
+	f, client := r.NewFixture(), r.NewClient()
+	refs := f.Fill("b", 40)
+	reachable := slices.DeleteFunc(slices.Clone(refs), func(e refstore.Entry) bool { return r.State().Owners[e.Key.Slot()] == 1 })
+	far := refs[slices.IndexFunc(refs, func(e refstore.Entry) bool { return r.State().Owners[e.Key.Slot()] == 1 })]
+	addGateways(r, r.Groups[2].Nodes[0].Addr)
+	r.CutLinks.Store([2]string{"", r.Groups[1].Nodes[0].Addr}, true)
+
+	if got := client.Read(t.Context(), refstore.Query{Key: far.Key, ByPeer: true})[0]; got.Err != nil || got.Version != far.Version {
+		t.Errorf("through a peer it read %+v, and not %+v", got, far)
+	}
+	q := refstore.LabelQuery{Repo: f.Repo, Name: 1, Within: &refstore.Intervals{refstore.Below("refs/")}, Limit: 99, Partial: true}
+	grouptest.Await(t, "the labels of the other shard", func() bool {
+		found, err := client.Labelled(t.Context(), q)
+		if !errors.Is(err, refstore.ErrPartial) {
+			t.Fatalf("a query that lacks a shard ended in %v", err)
+		}
+		return len(found) > 0 && len(found) == len(reachable)
+	})
+}

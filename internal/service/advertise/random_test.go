@@ -1,0 +1,61 @@
+package advertise
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/owners"
+	"coppice.dev/coppice/internal/store/index"
+)
+
+// One user changes tokens, makes and names branches, and has them deleted and made again, through nodes whose index is late or away.
+func TestAListingHasTheLatestOwnedAndNamedRefsOrFails(t *testing.T) {
+	for seed := range uint64(3) {
+		inWorld(t, 30, func(w *world) {
+			random, gateways := rand.New(rand.NewPCG(seed, 1)), []*Lister{w.gateway(), w.gateway(), w.gateway()}
+			indexes := []index.Store{w.Index, w.Index, distantIndex{w.Index, time.Second}, deadIndex{w.Index}}
+			var owned, named []string // latest last
+			token := 0
+			for step := range 300 {
+				v, other := gateways[random.IntN(len(gateways))], fmt.Sprint("others/", random.IntN(30))
+				ann, exists := w.holder("ann", fmt.Sprint("token-", token), auth.Write, ""), w.Record(branches+other).Exists()
+				v.index = indexes[random.IntN(len(indexes))]
+				_, isAway := v.index.(deadIndex)
+				switch move := random.IntN(20); {
+				case move == 0:
+					token++
+				case move == 1:
+					w.createAs(ann, fmt.Sprint(step), 50)
+					owned = append(owned, numbered(fmt.Sprint(step), 0, 50)...)
+				case move < 4:
+					time.Sleep(2 * absentTTL)
+					w.forPush(v, ann)
+				case !exists:
+					w.create(branches + other)
+				case move < 7:
+					w.Push(branches+other, object.ID{}, nil)
+				case move < 14:
+					if _, err := w.forFetch(v, ann, byName(other)...); err == nil {
+						named = append(slices.DeleteFunc(named, func(ref string) bool { return ref == other }), other)
+					}
+				default:
+					got, err := w.forFetch(v, ann, branches)
+					if err != nil && isAway {
+						continue
+					}
+					for _, ref := range slices.Concat(owned[max(0, len(owned)-owners.MaxListed):], named[max(0, len(named)-baseHints):]) {
+						if w.Record(branches+ref).Exists() && !slices.Contains(got, ref) {
+							w.t.Fatalf("seed %d, step %d: %s is not listed (%v)", seed, step, ref, err)
+						}
+					}
+				}
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+}
