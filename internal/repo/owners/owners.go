@@ -27,7 +27,7 @@ import (
 const (
 	// maxOwners counts the creator.
 	maxOwners = 4
-	// A name is listed its latest MaxListed refs (I7). Any credential can use the name, and so push those out. So it is also listed
+	// MaxListed is how many of its latest refs a name is listed (I7). Any credential can use the name, and so push those out. So it is also listed
 	// as many that its credentials share fairly, with reservedRefs kept for the caller's own: a thousand SSH keys may all be called git.
 	MaxListed, reservedRefs = 256, 64
 	// verifiedBit is set in the group of a label whose owner is verified.
