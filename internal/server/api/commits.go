@@ -23,6 +23,7 @@ import (
 	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/service/browse"
 	"coppice.dev/coppice/internal/service/mergequeue"
+	"coppice.dev/coppice/internal/service/push"
 )
 
 const (
@@ -163,9 +164,10 @@ func (s *server) createCommit(ctx context.Context, r request) (Committed, error)
 		return *queued, s.Gateway.Confirm(ctx, r.Call)
 	}
 	moved, err := s.Gateway.Push(ctx, r.Call, protocol.Update{Ref: asked.Ref, Old: old, New: made.ID}, made.Pack, asked.Options)
-	if problem, ok := errors.AsType[*gateway.Problem](err); ok && problem.Status == http.StatusConflict {
-		earlier, err := findEarlier(ctx, objects, asked.Ref, made)
-		return earlier, cmp.Or(s.Gateway.Confirm(ctx, r.Call), ifMissing(err, problem))
+	problem, isProblem := errors.AsType[*gateway.Problem](err)
+	if hasMoved := isProblem && problem.Status == http.StatusConflict; hasMoved || push.ReasonOf(err) == push.Exists {
+		earlier, unfound := findEarlier(ctx, objects, asked.Ref, made)
+		return earlier, cmp.Or(s.Gateway.Confirm(ctx, r.Call), ifMissing(unfound, err))
 	}
 	if err == nil && moved.Old == moved.New { // The queue has left it out, so made.ID may name nothing.
 		earlier, _ := findEarlier(ctx, objects, moved.Ref, made) // The push has succeeded, whatever this finds.
@@ -175,6 +177,7 @@ func (s *server) createCommit(ctx context.Context, r request) (Committed, error)
 }
 
 // firstDate returns the date for every try of a request to a queue. A search for an earlier try would miss one that is under way.
+// A try may come under a renewed credential, so that is no part of the request.
 func (s *server) firstDate(ctx context.Context, r request, asked NewCommit, draft browse.Draft) (time.Time, error) {
 	branch, _ := mergequeue.Target(asked.Ref)
 	if !r.Who.MayChange(r.Repo.ID, cluster.QueuePrefix+strings.TrimPrefix(branch, branchPrefix)) {
@@ -185,12 +188,40 @@ func (s *server) firstDate(ctx context.Context, r request, asked NewCommit, draf
 	}
 	request := sha256.New()
 	person, _, _ := strings.Cut(draft.Author, ">")
-	fmt.Fprintf(request, "%q %q %s %x", r.Who.ID, person, asked.Parent, sha256.Sum256([]byte(draft.Message)))
+	squashes := slices.Contains(asked.Options, mergequeue.OptionSquash)
+	fmt.Fprintf(request, "%t %q %s %x", squashes, person, asked.Parent, sha256.Sum256([]byte(draft.Message)))
 	for _, e := range draft.Edits {
 		fmt.Fprintf(request, " %q %t %o %s %t %x", e.Path, e.Delete, e.Mode, e.Commit, e.Content == nil, sha256.Sum256(e.Content))
 	}
 	q := checks.Queue{DB: s.ObjectDB.RefDB, Repo: r.Repo.ID, Branch: branch, Permit: s.Gateway.Permit(r.Call)}
-	return q.FirstDate(ctx, request.Sum(nil))
+	date := clock.Now().UTC()
+	if squashes && !asked.Parent.IsZero() {
+		objects := s.ObjectDB.NewReader(r.Repo)
+		err := objects.Replan(maxReadAttempts, func() error {
+			parent, isOn, err := findOnBranch(ctx, objects, asked.Parent, branch)
+			if err == nil && !isOn {
+				date = browse.SquashedDate(parent)
+			}
+			return err
+		}, nil)
+		if err = ifMissing(err, nil); err != nil { // What is missing is explained later.
+			return date, explainRead(err)
+		}
+	}
+	return q.FirstDate(ctx, request.Sum(nil), date)
+}
+
+// findOnBranch returns a commit, and whether a branch has it or the queue's copy of it.
+func findOnBranch(ctx context.Context, objects *objectdb.Reader, id object.ID, branch string) (commit objectdb.Root, isOn bool, _ error) {
+	commit, unread := browse.Root(ctx, objects, id)
+	tip, err := browse.Commit(ctx, objects, branch)
+	if err = cmp.Or(unread, err); err == nil {
+		isOn, err = tip.Reaches(ctx, commit)
+	}
+	if err == nil && !isOn {
+		_, isOn, err = tip.Line.Whole().FindLanded(ctx, id, tip)
+	}
+	return commit, isOn, err
 }
 
 // findParent also returns the tip that the ref must still have, which is zero if it is to be created.

@@ -263,3 +263,45 @@ func TestTheAPIChoosesTrunkAsAPushDoes(t *testing.T) {
 	n.want(200, n.admin, "PUT", "/repos/topic/refs/heads/main", Swap{New: made.Commit}, nil)
 	wantTrunk("topic", "main", true)
 }
+
+func TestARepeatOfACreateOnlyCommitIsToldThatItTookEffect(t *testing.T) {
+	n := start(t, nil)
+	asked := NewCommit{Ref: topicRef, Parent: n.First, Message: "m", Files: []NewFile{writing("a", "mine")}, Options: []string{"create-only"}}
+	var first, again Committed
+	n.want(200, n.admin, "POST", commitsPath, asked, &first)
+	asked.Author.Date = time.Unix(1, 0)
+	if n.want(200, n.admin, "POST", commitsPath, asked, &again); again != (Committed{first.Commit, Update{topicRef, first.New, first.New}}) {
+		t.Errorf("it was told %v, and then %v", first, again)
+	}
+	asked.Files[0] = writing("a", "a rival's")
+	n.want(409, n.admin, "POST", commitsPath, asked, nil)
+}
+
+func TestARepeatThatWasSquashedWithItsParentDoesNotUndoItsRevert(t *testing.T) {
+	n := start(t, nil)
+	parent := n.commit(topicRef, n.First, writing("base", "1")).Commit
+	asked := NewCommit{
+		Ref: "refs/for/main", Parent: parent, Message: "m", Author: signature{Name: "Bot"}, Files: []NewFile{writing("f", "1")}, Options: []string{"squash"},
+	}
+	time.Sleep(time.Second) // A commit's date has no finer unit.
+	var first, again Committed
+	n.want(200, n.Token(auth.Write), "POST", commitsPath, asked, &first)
+	reverted := n.commit(pushtest.Trunk, first.New, NewFile{Path: "f", Delete: true}).Commit
+	asked.Author.Date = time.Unix(1, 0) // as if its date had since been forgotten
+	n.want(200, n.Token(auth.Write), "POST", commitsPath, asked, &again)
+	if again != (Committed{first.Commit, Update{pushtest.Trunk, reverted, reverted}}) {
+		t.Errorf("the queue answers %v, and then %v", first, again)
+	}
+}
+
+func TestARepeatUnderARenewedTokenQueuesNoOtherCommit(t *testing.T) {
+	n := start(t, nil)
+	n.require("ci")
+	asked := NewCommit{Ref: "refs/for/main", Parent: n.First, Message: "m", Author: signature{Name: "Bot"}, Files: []NewFile{writing("a", "1")}}
+	var first, again Committed
+	n.want(200, n.Token(auth.Write), "POST", commitsPath, asked, &first)
+	time.Sleep(time.Second) // A commit's date has no finer unit.
+	if n.want(200, n.admin, "POST", commitsPath, asked, &again); again.Commit != first.Commit {
+		t.Errorf("one request has made %v and %v", first.Commit, again.Commit)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
@@ -264,20 +265,37 @@ func (m Made) Repeats(ctx context.Context, stored objectdb.Root) (object.ID, err
 	}
 	text, unread := Text(ctx, stored)
 	earlier, malformed := object.ParseCommit(text)
-	a, b := object.ParseSignature(earlier.Author), object.ParseSignature(m.Author)
-	a.Time = b.Time
-	if err := cmp.Or(unread, malformed); err != nil || a != b {
+	if err := cmp.Or(unread, malformed); err != nil {
 		return object.ID{}, err
 	}
-	if err := budget.Work(ctx, len(m.Message)); err != nil {
-		return object.ID{}, err
+	for _, author := range m.authorsFor(earlier) {
+		if err := budget.Work(ctx, len(m.Message)); err != nil {
+			return object.ID{}, err
+		}
+		id, err := object.Hash(object.TypeCommit, m.textBy(author))
+		if id == stored.ID || slices.Contains(stored.Landed, id) || err != nil {
+			return id, err
+		}
 	}
-	id, err := object.Hash(object.TypeCommit, m.textBy(string(earlier.Author)))
-	if id != stored.ID && !slices.Contains(stored.Landed, id) {
-		return object.ID{}, err
-	}
-	return id, err
+	return object.ID{}, nil
 }
+
+// authorsFor returns the author lines that this commit may have had, if a stored one came of it.
+func (m Made) authorsFor(stored object.Commit) (authors []string) {
+	a, b := object.ParseSignature(stored.Author), object.ParseSignature(m.Author)
+	if a.Time = b.Time; a == b {
+		authors = append(authors, string(stored.Author))
+	}
+	if mayBeSquash := bytes.HasSuffix(bytes.TrimSpace(stored.Message), bytes.TrimSpace(m.Message)); mayBeSquash {
+		person, _, _ := strings.Cut(string(m.Author), ">")
+		authors = append(authors, string(m.Author), fmt.Sprintf("%s> %d +0000", person, SquashedDate(m.parent).Unix()))
+	}
+	return authors
+}
+
+// SquashedDate is the default date of a commit that is to be squashed with its parent. The squash keeps only the commit's id,
+// so a repeat must be able to work the date out.
+func SquashedDate(parent objectdb.Root) time.Time { return Date(max(parent.Time, 0)) }
 
 // FindEarlier returns what Repeats finds among the recent commits of a history, or fails with ErrNotFound.
 func (m Made) FindEarlier(ctx context.Context, tip objectdb.Root) (object.ID, error) {

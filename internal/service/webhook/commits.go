@@ -8,10 +8,8 @@ import (
 	"unicode/utf8"
 
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/browse"
-	"coppice.dev/coppice/internal/support/wire"
 )
 
 // These bound one payload (I7).
@@ -74,18 +72,6 @@ func (o *omissions) summarize(ctx context.Context, root objectdb.Root) (summary,
 	}, err
 }
 
-// borrowedBy returns the detail of a push: how much of other lines its ref then had. Trunk may take the push's own commits
-// before the event is sent, and this tells them from those that came from trunk.
-func borrowedBy(l *line.Line) string {
-	var borrowed line.Frontier
-	for _, base := range l.Bases {
-		borrowed = borrowed.With(base.ID, base.Position)
-	}
-	var w wire.Writer
-	borrowed.Encode(&w)
-	return string(w)
-}
-
 // walk lists the commits of one push.
 type walk struct {
 	*push
@@ -93,23 +79,22 @@ type walk struct {
 	before, trunk objectdb.Root
 	// borrowed is what borrowedBy returned.
 	borrowed string
-	seen     map[object.ID]bool
-	files    int
+	// trunkThen is trunk's tip at the time of the push, or zero if that is not known.
+	trunkThen func() (objectdb.Root, error)
+	seen      map[object.ID]bool
+	files     int
 }
 
 // addCommits lists what the new tip has and the old one lacks, parents first. A new ref is compared with trunk, and a tag lists none.
-func (p *push) addCommits(ctx context.Context, r *objectdb.Reader, borrowed string) error {
+func (p *push) addCommits(ctx context.Context, r *objectdb.Reader, e event) error {
 	tip, err := browse.Commit(ctx, r, p.After.String())
 	if err != nil {
 		return err
 	}
-	w := walk{push: p, borrowed: borrowed, seen: map[object.ID]bool{}}
+	w := walk{push: p, borrowed: e.detail, seen: map[object.ID]bool{}}
+	addsOne := len(tip.Parents) == 1 && tip.Parents[0] == p.Before
 	if p.Ref != r.Repo.Trunk {
-		trunk, err := r.RefDB.Trunk(ctx, r.Repo)
-		if err == nil && trunk.Exists() {
-			w.trunk, err = browse.Root(ctx, r, trunk.Tip)
-		}
-		if err != nil {
+		if err := w.readTrunk(ctx, r, e.time, addsOne && tip.Line.Ref == p.Ref); err != nil {
 			return err
 		}
 	}
@@ -117,7 +102,7 @@ func (p *push) addCommits(ctx context.Context, r *objectdb.Reader, borrowed stri
 		return err
 	}
 	switch {
-	case len(tip.Parents) == 1 && tip.Parents[0] == p.Before:
+	case addsOne:
 		p.Commits = append(p.Commits, p.HeadCommit)
 		return nil
 	case !p.Created:
@@ -158,14 +143,6 @@ func (w *walk) list(ctx context.Context, root objectdb.Root) error {
 		w.Commits = append(w.Commits, described)
 	}
 	return err
-}
-
-// cameFromTrunk reports whether trunk had a commit at the time of the push. For an event of release 065f5527, it goes by trunk as it is now.
-func (w *walk) cameFromTrunk(ctx context.Context, root objectdb.Root) (bool, error) {
-	if w.borrowed != "" && !line.DecodeFrontier(wire.NewReader([]byte(w.borrowed))).Includes(root.Mark()) {
-		return false, nil
-	}
-	return reaches(ctx, w.trunk, root)
 }
 
 func (w *walk) isOld(ctx context.Context, root objectdb.Root) (bool, error) {

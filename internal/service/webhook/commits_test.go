@@ -10,6 +10,7 @@ import (
 
 	"github.com/google/go-github/v93/github"
 
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push/pushtest"
@@ -105,6 +106,25 @@ func TestAPushSaysTheSameOnceTrunkHasTakenItsCommits(t *testing.T) {
 		if b := h.bodyOf(h.push("refs/heads/"+name, tip, haves...)); len(b.Commits) > 0 || b.HeadCommit.GetDistinct() {
 			t.Errorf("a branch at trunk's tip says %v", b)
 		}
+	}
+}
+
+func TestANewBranchListsNothingThatTrunkHadWhereverItIsStored(t *testing.T) {
+	h := newHistory(t)
+	h.Repo.LogRetention = time.Hour
+	landed := h.git.Commit(pushtest.Files{"b": "1"}, h.first)
+	own := h.git.Commit(pushtest.Files{"c": "1"}, landed)
+	e := h.push("refs/heads/topic", own, h.first) // as through a node whose copy of trunk is stale
+	h.push(pushtest.Trunk, landed, h.first)
+	time.Sleep(2 * time.Millisecond)
+	e.time = clock.Now()
+	time.Sleep(2 * time.Millisecond)
+	for moves, tip := 0, own; moves < 20; moves++ {
+		if b := h.bodyOf(e); len(b.Commits) != 1 || !b.HeadCommit.GetDistinct() {
+			t.Fatalf("after %d moves of trunk it lists %v", moves, b.Commits)
+		}
+		tip = h.git.Commit(pushtest.Files{"d": fmt.Sprint(moves)}, tip)
+		h.push(pushtest.Trunk, tip, landed)
 	}
 }
 

@@ -116,7 +116,7 @@ func payload(ctx context.Context, r *objectdb.Reader, origin string, e event, pa
 		p.Compare = page + "/commit/" + e.new.String()
 	}
 	if !p.Deleted {
-		if err := p.read(ctx, patient, func(ctx context.Context) error { return p.addCommits(ctx, r, e.detail) }); err != nil {
+		if err := p.read(ctx, patient, func(ctx context.Context) error { return p.addCommits(ctx, r, e) }); err != nil {
 			return nil, err
 		}
 	}

@@ -1,0 +1,95 @@
+package webhook
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/service/browse"
+	"coppice.dev/coppice/internal/support/wire"
+)
+
+// trunkPatience is how long another ref's event waits for trunk's shard. It then goes by this node's copy, and is marked as truncated.
+const trunkPatience = 3 * time.Second
+
+// borrowedBy returns the detail of a push: how much of other lines its ref then had. What it borrowed from trunk was
+// trunk's. The rest may have been too, since the push may have gone by a stale copy of trunk.
+func borrowedBy(l *line.Line) string {
+	var borrowed line.Frontier
+	for _, base := range l.Bases {
+		borrowed = borrowed.With(base.ID, base.Position)
+	}
+	var w wire.Writer
+	borrowed.Encode(&w)
+	return string(w)
+}
+
+// readTrunk spares trunk's shard for the commonest push, which adds one commit of its own.
+func (w *walk) readTrunk(ctx context.Context, r *objectdb.Reader, pushed time.Time, isCommonest bool) (err error) {
+	var trunk *refdb.Record
+	if !isCommonest {
+		soon, cancel := context.WithTimeout(ctx, trunkPatience)
+		trunk, err = r.RefDB.Read(soon, r.Repo.ID, r.Repo.Trunk)
+		cancel()
+		w.Truncated = w.Truncated || err != nil
+	}
+	if isCommonest || err != nil {
+		trunk, err = r.RefDB.Trunk(ctx, r.Repo)
+	}
+	if err != nil || !trunk.Exists() {
+		return err
+	}
+	w.trunkThen = sync.OnceValues(func() (then objectdb.Root, _ error) {
+		id, err := tipAt(ctx, r, trunk, pushed)
+		if !id.IsZero() {
+			then, err = browse.Root(ctx, r, id)
+		}
+		if _, isGap := errors.AsType[*reflog.GapError](err); isGap || errors.Is(err, browse.ErrNotFound) {
+			return objectdb.Root{}, nil
+		}
+		return then, err
+	})
+	w.trunk, err = r.TipRoot(ctx, trunk)
+	return err
+}
+
+// tipAt returns where a ref was at some time, or zero if its log does not say.
+func tipAt(ctx context.Context, r *objectdb.Reader, record *refdb.Record, at time.Time) (object.ID, error) {
+	if record.Time.Before(at) {
+		return record.Tip, nil
+	}
+	for _, e := range slices.Backward(reflog.Carried(record)) {
+		if e.Time.Before(at) {
+			return e.New, nil
+		}
+	}
+	log, err := reflog.Read(ctx, r.Store, r.Repo, record.Ref(), at, 1)
+	if err != nil || len(log) == 0 {
+		return object.ID{}, err
+	}
+	return log[0].New, nil
+}
+
+// cameFromTrunk reports whether trunk had a commit at the time of the push. With no ref log it goes by what the ref borrowed, or
+// for an event of release 065f5527 by trunk as it is now.
+func (w *walk) cameFromTrunk(ctx context.Context, root objectdb.Root) (bool, error) {
+	if has, err := reaches(ctx, w.trunk, root); !has || err != nil {
+		return false, err
+	}
+	isBorrowed := w.borrowed != "" && line.DecodeFrontier(wire.NewReader([]byte(w.borrowed))).Includes(root.Mark())
+	if isBorrowed && root.Line.ID == w.trunk.Line.ID {
+		return true, nil
+	}
+	then, err := w.trunkThen()
+	if then.ID.IsZero() || err != nil {
+		return w.borrowed == "", err
+	}
+	return then.Reaches(ctx, root)
+}

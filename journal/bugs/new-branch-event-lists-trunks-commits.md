@@ -1,0 +1,11 @@
+# A new branch's event listed trunk's commits
+
+**How it showed.** A model testing the fixes since 065f5527 from outside found it. Just after a landing through another node, 11 events of 12 listed the landed commit as the branch's own. An earlier fix had raised that from about 1.
+
+**Cause.** That fix took a commit for new unless the branch borrowed trunk's copy of it. But a push may go by a stale record of trunk, and so did the sender.
+
+**Fix.** The sender reads trunk afresh, and asks the ref log where it was at the time of the push. What was borrowed decides only if the log cannot.
+
+**Cost.** A read of trunk for each event but those that add one commit of their own. If trunk's shard is down, each waits 3 s and is `truncated`. With no ref log, an event can still list too much if trunk has moved again.
+
+**Test.** `TestANewBranchListsNothingThatTrunkHadWhereverItIsStored`.
