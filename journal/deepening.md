@@ -29,6 +29,14 @@ guess: that the client has whatever its wants reach in that way. It [drew bounda
 | **The same, but only if the wants reach every end.** | Where both rules cut, or an end is not wanted, a clone is cut as Git 2.39 cuts it. 065f5527 spared some of those. |
 
 The first three were only reasoned about. In the last, the guess only chooses between two of Git's answers, so it does no harm when it is wrong.
+Neither way spares every clone. These are how many of 300 deepenings, of the same random histories, hid something that the clone had:
+
+| The clone | Leaving edges out | Git's two rules |
+|---|---|---|
+| Trunk alone, which stands still | 0 | 0 |
+| Trunk alone, which moves | 18 | 14 |
+| Every branch, deepened together | 27 | 56 |
+| Every branch, deepened by naming trunk | 64 | 77 |
 
 ## Boundaries, as built
 

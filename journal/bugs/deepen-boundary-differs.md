@@ -9,8 +9,9 @@ From outside, six of 450 random steps gave more commits than Git, once 257 for 7
 And the client need not have had those commits, so it could be sent all that lay behind them.
 
 **Fix.** The boundary is always that of [one of Git's two rules](../deepening.md#cutting-less-than-git-without-a-third-rule).
+In random steps on a cluster, 3 of 100 boundaries from 065f5527 were those of neither Git 2.39 nor 2.56. Each lacked one edge. With the fix and another seed, none of 168 was.
 
 **Cost.** Where both of Git's rules cut a clone's history, or the wants do not reach every end, Coppice now cuts as Git 2.39 does. Another `--deepen` brings the commits back.
 
-**Test.** `TestDeepeningACommitBetweenTwoEndsStopsWhereGitDoes`. The comparisons with stock Git used to let Coppice omit any edge that had the old boundary behind it.
+**Test.** `TestDeepeningACommitBetweenTwoEndsStopsWhereGitDoes` and `TestRandomClonesAreDeepenedAsGitWould`. The comparisons with stock Git used to let Coppice omit any edge that had the old boundary behind it.
 They now work out one boundary from the graph, and accept no other.

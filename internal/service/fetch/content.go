@@ -115,7 +115,7 @@ func (s *search) scan(ctx context.Context, names []line.Name) error {
 			}
 		}
 		err := s.run(ctx, s.admitScan,
-			func(ctx context.Context) error { return s.onRefs(ctx, refs) },
+			func(ctx context.Context) error { return s.onWholeRefs(ctx, refs) },
 			func(ctx context.Context) error { return s.onNamedLines(ctx, lines) })
 		if err != nil {
 			return err

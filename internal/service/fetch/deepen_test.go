@@ -3,10 +3,12 @@ package fetch_test
 import (
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 	"testing"
 
+	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push/pushtest"
@@ -64,6 +66,13 @@ func TestDeepeningTakesWorkInProportionToTheEnds(t *testing.T) {
 	}
 }
 
+func goneCommits() (gone []object.ID) {
+	for i := range 1000 {
+		gone = append(gone, object.ID{1, byte(i), byte(i >> 8)})
+	}
+	return gone
+}
+
 func TestAnUnlistedEndMovesHoweverManyBeforeItAreGone(t *testing.T) {
 	for _, crowded := range []bool{false, true} {
 		w := newWorld(t, 0)
@@ -71,16 +80,71 @@ func TestAnUnlistedEndMovesHoweverManyBeforeItAreGone(t *testing.T) {
 		if crowded {
 			w.crowd()
 		}
-		var shallows []object.ID
-		for i := range 1000 {
-			shallows = append(shallows, object.ID{1, byte(i), byte(i >> 8)})
-		}
-		shallows = append(shallows, end)
+		shallows := append(goneCommits(), end)
 		for _, args := range []protocol.FetchRequest{{Depth: 1, DeepenRelative: true}, {Depth: protocol.InfiniteDepth}} {
 			args.Wants, args.Shallows, args.Done = w.listed(trunk), shallows, true
 			if r, err := w.ask(&args); err != nil || !slices.Contains(r.sections["shallow-info"], "unshallow "+end.String()) {
 				t.Errorf("with a crowd %v, a depth of %d gave %q, %v", crowded, args.Depth, r.sections, err)
 			}
 		}
+	}
+}
+
+func TestAnEndMovesThoughItsBranchsTipIsAnEndToo(t *testing.T) {
+	w := newWorld(t, 0)
+	end := w.commit(topic, pushtest.Files{"mine": "1"}, w.edit(trunk, "README", 0))
+	shallows := append(goneCommits(), end, w.edit(topic, "mine", 2))
+	r, err := w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Shallows: shallows, Depth: 1, DeepenRelative: true, Done: true})
+	if err != nil || !slices.Contains(r.sections["shallow-info"], "unshallow "+end.String()) {
+		t.Errorf("the answer was %q, %v", r.sections, err)
+	}
+}
+
+// history is all that the refs reach.
+func (w *world) history() gittest.History {
+	history := gittest.History{}
+	for _, id := range w.newClone().reachable(slices.Collect(maps.Values(w.tips))) {
+		if w.author.Object(id).Type == object.TypeCommit {
+			history[id.String()] = inHex(slices.Values(w.parents(id)))
+		}
+	}
+	return history
+}
+
+func inHex(commits iter.Seq[object.ID]) (sorted []string) {
+	for id := range commits {
+		sorted = append(sorted, id.String())
+	}
+	slices.Sort(sorted)
+	return sorted
+}
+
+func TestRandomClonesAreDeepenedAsGitWould(t *testing.T) {
+	for seed := range *histories / 3 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed)
+			c := w.newClone()
+			for range 30 {
+				w.step()
+				w.step()
+				args := protocol.FetchRequest{Wants: []object.ID{w.someCommit()}, Depth: 1 + w.rand.IntN(3), DeepenRelative: w.rand.IntN(3) == 0}
+				if w.rand.IntN(2) == 0 {
+					args.Wants = w.listed(w.refs("refs/heads/")...)
+				}
+				history := w.history()
+				request := gittest.Deepening{Wants: inHex(slices.Values(args.Wants)), Before: inHex(maps.Keys(c.shallow)), Depth: args.Depth}
+				for _, id := range request.Before {
+					if _, reached := history[id]; reached {
+						request.Ends = append(request.Ends, id)
+					}
+				}
+				want, _ := history.Deepen(request)
+				c.fetch(args)
+				if got := inHex(maps.Keys(c.shallow)); args.DeepenRelative && !slices.Equal(got, want) {
+					t.Fatalf("after %+v the boundary is %v, and not %v", request, got, want)
+				}
+			}
+		})
 	}
 }

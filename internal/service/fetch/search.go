@@ -162,6 +162,19 @@ func (s *search) onRefs(ctx context.Context, refs []string) error {
 	return s.onLines(ctx, moved)
 }
 
+// onWholeRefs searches all that some refs reach.
+func (s *search) onWholeRefs(ctx context.Context, refs []string) error {
+	var records []*refdb.Record
+	for record, err := range s.records(ctx, refs) {
+		if err == nil {
+			records = append(records, record)
+		} else if err := s.tolerate(ctx, err); err != nil {
+			return err
+		}
+	}
+	return s.onLines(ctx, records)
+}
+
 func (s *search) isMissingTip(record *refdb.Record) bool {
 	return record.Exists() && s.missing.has(record.Tip)
 }
@@ -180,7 +193,7 @@ func (s *search) onTrunk(ctx context.Context) error {
 }
 
 func (s *search) onLatestTrunk(ctx context.Context) error {
-	return s.onRefs(ctx, []string{s.Repo.Trunk})
+	return s.onWholeRefs(ctx, []string{s.Repo.Trunk})
 }
 
 // onLines searches the line of each record, until nothing is missing.
