@@ -48,13 +48,14 @@ func (g *Gateway) settleTrunk(ctx context.Context, c *Call, results []push.Resul
 	return ""
 }
 
-// adviceOnLosingStandIn is for one who has deleted it. HEAD is then unborn, as it was before the first push.
+// adviceOnLosingStandIn is for one who has deleted it.
 func adviceOnLosingStandIn(repo *cluster.Repo, results []push.Result) string {
 	deletesTrunk := func(r push.Result) bool { return r.Err == nil && r.Ref == repo.Trunk && r.New.IsZero() }
 	if !repo.HasStandIn() || !slices.ContainsFunc(results, deletesTrunk) {
 		return ""
 	}
-	return fmt.Sprintf("Clones now have nothing to check out. Push main or master, or choose a trunk:\n  coppice repo rename-trunk %s BRANCH\n", repo.Name)
+	return fmt.Sprintf("Clones now check out the first listed branch. Push main or master, or choose a trunk:\n"+
+		"  coppice repo rename-trunk %s BRANCH\n", repo.Name)
 }
 
 // mayChoose lets only a credential that may push to every ref make another branch trunk.
