@@ -82,7 +82,7 @@ func workersOf(state *cluster.State) (workers []cluster.Node) {
 	return workers
 }
 
-// runElections makes this worker a shard's maintenance owner for as long as no candidate ranked before it answers.
+// runElections makes this worker a shard's maintenance owner for as long as it is the first of the fittest candidates.
 // Two may own a shard at once, which only wastes work.
 func (w *Worker) runElections(ctx context.Context) {
 	var running sync.WaitGroup
@@ -110,29 +110,42 @@ func (w *Worker) runElections(ctx context.Context) {
 }
 
 func (w *Worker) ownedNow(ctx context.Context) map[cluster.ShardID]bool {
-	state, mine, answers := w.Catalog.State(), map[cluster.ShardID]bool{}, map[cluster.NodeID]bool{}
-	atWork := func(n cluster.Node) bool {
-		if _, asked := answers[n.ID]; !asked {
-			answers[n.ID] = w.isAtWork(ctx, n)
-		}
-		return answers[n.ID]
-	}
+	state, mine := w.Catalog.State(), map[cluster.ShardID]bool{}
+	answers := map[cluster.NodeID]*fitness{w.Self: w.fitness()}
 	workers := w.workerSet.Of(state, workerSetOf)
 	for _, shard := range append(shardsOf(state), wholeCluster) {
 		ranked := workers.ownerCandidates(shard)
 		place := slices.IndexFunc(ranked, func(n cluster.Node) bool { return n.ID == w.Self })
-		if place >= 0 && !slices.ContainsFunc(ranked[:place], atWork) {
+		if place < 0 {
+			continue
+		}
+		if !state.Version.Writes(cluster.Format4) { // An older node takes over from no one who answers.
+			ranked = ranked[:place+1]
+		}
+		if owner, _ := w.elect(ctx, shard, ranked, answers); owner.ID == w.Self {
 			mine[shard] = true
 		}
 	}
 	return mine
 }
 
-func (w *Worker) isAtWork(ctx context.Context, n cluster.Node) bool {
-	ctx, cancel := context.WithTimeout(ctx, electionEvery)
-	defer cancel()
-	_, err := w.Calls.Call(ctx, n.Addr, methodPing, nil)
-	return err == nil
+// elect returns the first of the fittest candidates, if any answers. It asks only those that are not yet in answers.
+func (w *Worker) elect(
+	ctx context.Context, shard cluster.ShardID, ranked []cluster.Node, answers map[cluster.NodeID]*fitness,
+) (owner cluster.Node, ok bool) {
+	best := silent
+	for _, n := range ranked {
+		if _, asked := answers[n.ID]; !asked {
+			answers[n.ID] = w.askFitness(ctx, n)
+		}
+		if g := answers[n.ID].gradeFor(shard); g < best {
+			owner, best = n, g
+		}
+		if best == fit {
+			break
+		}
+	}
+	return owner, best != silent
 }
 
 // shardsOf returns the shards that own slots.

@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -92,6 +93,9 @@ func (w *Worker) compactionRequested(_ context.Context, req []byte) ([]byte, err
 	var request compactionRequest
 	if err := message.Decode(req, request.fields); err != nil {
 		return nil, err
+	}
+	if w.isTroubled() {
+		return nil, errors.New("this worker cannot work just now")
 	}
 	queues := w.rewriteQueues()
 	queues[request.queue%uint64(len(queues))].add(request.lineKey) // Any queue hands a line on to the right one.

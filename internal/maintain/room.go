@@ -184,14 +184,13 @@ func (m *roomMaker) collectAll(ctx context.Context, state *cluster.State, reques
 	each(ctx, "collect", shardsOf(state), func(ctx context.Context, shard cluster.ShardID) error {
 		ctx, cancel := context.WithTimeout(ctx, collectTimeout)
 		defer cancel()
-		ranked := workers.ownerCandidates(shard)
-		owner := slices.IndexFunc(ranked, func(n cluster.Node) bool { return m.isAtWork(ctx, n) })
-		if owner < 0 {
+		owner, ok := m.elect(ctx, shard, workers.ownerCandidates(shard), map[cluster.NodeID]*fitness{})
+		if !ok {
 			return errors.New("none of a shard's workers answers")
 		}
 		request := request
 		request.Shard = shard
-		lots, err := rpc.CallJSON[[]lot](ctx, m.Calls, ranked[owner].Addr, methodCollect, request)
+		lots, err := rpc.CallJSON[[]lot](ctx, m.Calls, owner.Addr, methodCollect, request)
 		mu.Lock()
 		defer mu.Unlock()
 		all = append(all, lots...)

@@ -62,6 +62,8 @@ type Config struct {
 	Queues *mergequeue.Lander
 	// Webhooks, if not nil, sends their events.
 	Webhooks *webhook.Service
+	// Trouble, if not nil, says why this node is of no use just now, or nothing.
+	Trouble func() string
 	// ScratchDir is for files that have no name.
 	ScratchDir string
 }
@@ -107,7 +109,7 @@ func New(config Config) *Worker {
 func (w *Worker) Run(ctx context.Context, server *rpc.Server) {
 	server.Handle(methodCompact, w.compactionRequested)
 	rpc.HandleJSON(server, methodCollect, w.collect)
-	server.Handle(methodPing, func(context.Context, []byte) ([]byte, error) { return nil, ctx.Err() })
+	w.answerPings(ctx, server)
 	var running sync.WaitGroup
 	for _, q := range w.rewriteQueues() {
 		running.Go(func() { q.serve(ctx, q.width, func(key lineKey) bool { return w.tend(ctx, q, key) }) })

@@ -210,7 +210,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 	if n.host, err = etcdgroup.NewHost(n.path("groups"), cfg.Advertise, n.creds, n.server, n.client); err != nil {
 		return err
 	}
-	n.host.Sideloads, n.host.Fail = n.sideloads, n.fail
+	n.host.Sideloads, n.host.Fail, n.host.DiskFailed = n.sideloads, n.fail, n.diskFailed
 	n.onStop(n.host.Close)
 	n.onStop(n.sideloads.abandon)
 	n.catalog, err = catalog.Open(catalog.Config{

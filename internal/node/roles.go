@@ -189,7 +189,7 @@ func (n *node) startWorker(context.Context) error {
 				Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog,
 				ConfirmSigner: signers{n.client, n.catalog, n.checker().ConfirmSigner}.confirm,
 			}),
-			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir), ForgetRepo: n.catalog.ForgetRepo,
+			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir), ForgetRepo: n.catalog.ForgetRepo, Trouble: n.catalog.Trouble,
 			Webhooks: &webhook.Service{Store: n.objectDB, Refs: n.refs, Catalog: n.catalog, RoomBytes: webhook.UsualRoomBytes},
 		})
 		n.worker.Store(worker)

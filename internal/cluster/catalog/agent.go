@@ -108,7 +108,8 @@ func Open(cfg Config) (*Agent, error) {
 	}
 	f.uncalled = func() bool {
 		_, listed := a.Self() // If not, the address may be that of a lost node, for which this one must not pass.
-		return !listed || a.reach.uncalled.Load()
+		useless := a.reach.uncalled.Load() || a.diskTrouble() != ""
+		return !listed || useless
 	}
 	f.memberWaits = func() bool {
 		member := cfg.Host.Member(etcdgroup.Catalog)

@@ -31,6 +31,7 @@ type testNode struct {
 	peers           []string
 	stop            func()
 	rebuilding      atomic.Bool
+	diskFailed      atomic.Bool
 	// firewalled leaves new connections to the node unanswered. Those that it has go on working.
 	firewalled atomic.Bool
 }
@@ -76,7 +77,7 @@ func (n *testNode) serve(listener net.Listener) {
 		Self: cluster.Node{Name: n.name, Addr: n.addr, Roles: cluster.RoleRefs}, Peers: n.peers,
 		Cluster: rand.Text(), Founding: true,
 		Secrets: auth.Secrets{grouptest.Secret}, Ready: func() bool { return true }, Rebuilding: n.rebuilding.Load,
-		CachePath: filepath.Join(n.dir, "cache"), Host: host, Server: server, Client: client,
+		CachePath: filepath.Join(n.dir, "cache"), Host: host, Server: server, Client: client, DiskFailed: n.diskFailed.Load,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

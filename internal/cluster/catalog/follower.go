@@ -40,7 +40,7 @@ type follower struct {
 	seeds   []string
 	client  *rpc.Client
 	replica *replica
-	// uncalled reports whether peers have failed to call this node.
+	// uncalled reports whether calls to this node are in vain: they fail, or its disk has.
 	uncalled func() bool
 	// memberWaits reports whether this node has a member of the catalog group that has yet to join it.
 	memberWaits func() bool

@@ -30,7 +30,7 @@ type question struct {
 	From head
 	// Wait holds the question until there is a change. Otherwise the answer is linearizable.
 	Wait bool `json:",omitempty"`
-	// Uncalled means that the node knows that its peers cannot call it.
+	// Uncalled means that the node knows that its peers cannot call it, or that its disk has failed.
 	Uncalled bool `json:",omitempty"`
 	// Rest asks for more of a whole copy.
 	Rest *cursor `json:",omitempty"`

@@ -33,7 +33,9 @@ func (c *controller) markDead(ctx context.Context) error {
 		}
 	}
 	for i, pong := range c.pingAll(ctx, suspects) {
-		node, dead := suspects[i], pong == nil
+		// A node that cannot call, or whose disk hangs, still answers. One that is back may not be ready until its mark goes.
+		node := suspects[i]
+		dead := pong == nil || !pong.Ready && !node.Dead
 		if !dead {
 			c.answered[node.ID] = time.Now()
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
@@ -83,4 +84,26 @@ func TestANodeCannotGiveUpItsPacksByRestarting(t *testing.T) {
 	if err := (enrolment{Self: self}).apply(state); err == nil || !strings.Contains(err.Error(), "remove n1") {
 		t.Errorf("it joined with %v", err)
 	}
+}
+
+func TestANodeThatOnlyAnswersPingsIsMarkedDeadUntilItWorks(t *testing.T) {
+	nodes := startCluster(t, 4)
+	n, hung := nodes[0], nodes[3]
+	hung.diskFailed.Store(true)
+	if !hung.follower.uncalled() {
+		t.Error("its polls count as signs of life")
+	}
+	isMarkedAfter := func(replaceAfter time.Duration) bool {
+		must(0, n.Update(t.Context(), func(s *cluster.State) error { s.ReplaceAfter = replaceAfter; return nil }))
+		for _, member := range nodes[:3] {
+			if _, _, err := member.leader.rawStore(); err == nil {
+				_ = (&controller{Agent: member.Agent, answered: map[cluster.NodeID]time.Time{}}).markDead(t.Context())
+			}
+		}
+		node, _ := nodeNamed(n.State(), hung.name)
+		return node.Dead
+	}
+	grouptest.Await(t, "the mark", func() bool { return isMarkedAfter(time.Nanosecond) })
+	hung.diskFailed.Store(false)
+	grouptest.Await(t, "the mark to go", func() bool { return !isMarkedAfter(time.Hour) })
 }

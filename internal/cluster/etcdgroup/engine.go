@@ -46,8 +46,8 @@ type engine struct {
 	sender *sender
 	peers  http.Handler
 	public *Server
-	// mute is set while the node can call no other voter.
-	mute   atomic.Bool
+	// unfit is set while the node could not do a leader's work.
+	unfit  atomic.Bool
 	store  *checkedStore
 	keeper *keeper
 	dozer  *dozer
@@ -213,7 +213,16 @@ func (e *engine) syncDatabase() {
 	}
 }
 
-func (e *engine) leads() bool { return e.Leader() == e.MemberID() }
+func (e *engine) leads() bool { return e.leader() == uint64(e.MemberID()) }
+
+// leader is etcd's Lead, unless a later term's heartbeat has yet to be answered. etcd learns of a new leader
+// in the loop that writes its log, so while the disk hangs it would go on naming the old one.
+func (e *engine) leader() uint64 {
+	if e.sender.guard.heard.Load() > e.sender.term.Load() {
+		return e.raft.Status().Lead
+	}
+	return e.Lead()
+}
 
 func (e *engine) isOnlyVoter() bool { return e.members().hasOnlyVoter(uint64(e.MemberID())) }
 

@@ -39,6 +39,8 @@ type Host struct {
 	Sideloads Sideloads
 	// Fail ends the process. It must be set before Run.
 	Fail func(error)
+	// DiskFailed reports whether the disk has stopped taking writes. It may be replaced before Run.
+	DiskFailed func() bool
 
 	dir    string
 	addr   string
@@ -65,7 +67,8 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	}
 	h := &Host{
 		dir: dir, addr: addr, client: client, server: server, creds: creds, certs: certs,
-		members: map[Group]*Member{}, called: map[Group]map[string]time.Time{},
+		DiskFailed: func() bool { return false },
+		members:    map[Group]*Member{}, called: map[Group]map[string]time.Time{},
 	}
 	h.peers = servePeers(server, addr, h.peerHandler)
 	handle(h, server, methodAdmit, (*Member).admit)

@@ -97,7 +97,7 @@ func (m *Member) Leader() cluster.NodeID {
 	if e == nil {
 		return 0
 	}
-	lead := e.Lead()
+	lead := e.leader()
 	if known := m.leader.Load(); known != nil && known.id == lead {
 		return known.node
 	}
@@ -234,7 +234,7 @@ func (m *Member) report() Report {
 		return report
 	}
 	report = Report{
-		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Mute: e.mute.Load(), HasServed: m.hasServed.Load(),
+		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Unfit: e.unfit.Load(), HasServed: m.hasServed.Load(),
 		Stopping: m.leaving.Load() || m.retiring.Load(), Damaged: m.distrusted.Load(), CutFrom: report.CutFrom,
 		Progress: Progress{
 			MemberID: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(), LastChange: e.sender.guard.lastChange(),

@@ -38,8 +38,8 @@ type Report struct {
 	Leads bool `json:",omitempty"`
 	// Stopping members should not be given the lead, or counted on for their votes.
 	Stopping bool `json:",omitempty"`
-	// Mute members can call no other voter, and should not be given the lead either.
-	Mute bool `json:",omitempty"`
+	// Unfit members have a failed disk or can call no other voter, and should not be given the lead either.
+	Unfit bool `json:",omitempty"`
 	// HasServed means that the member has served from this disk since its node started.
 	HasServed bool `json:",omitempty"`
 	Progress
@@ -65,7 +65,7 @@ type Report struct {
 
 func (r Report) running() bool { return r.Phase == CatchingUp || r.Phase == Serving }
 
-func (r Report) fitToLead() bool { return r.Phase == Serving && !r.Stopping && !r.Mute }
+func (r Report) fitToLead() bool { return r.Phase == Serving && !r.Stopping && !r.Unfit }
 
 func (r Report) isPartial() bool { return r.Rebuilding || len(r.Gaps) > 0 }
 

@@ -46,7 +46,7 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	var running sync.WaitGroup
 	for _, task := range []func(context.Context, *engine){
 		m.serve, m.maintainMembership, m.detectLeaderFailure, m.replaceSlowLeaders, m.yieldToPreferred,
-		m.yieldToRecovery, m.leaveDamagedDisk, m.reportDamagedCopies, m.noticeLostLeader, m.yieldWhileMute,
+		m.yieldToRecovery, m.leaveDamagedDisk, m.reportDamagedCopies, m.noticeLostLeader, m.yieldWhileUnfit,
 	} {
 		running.Go(func() { task(tasks, e) })
 	}
@@ -83,7 +83,8 @@ func (m *Member) watch(ctx context.Context, e *engine) error {
 func (m *Member) noticeLostLeader(ctx context.Context, e *engine) {
 	var told <-chan struct{} // etcd makes another for each leader.
 	for e.dozer.beat(ctx, maintainEvery) {
-		if next := e.LeaderChangedNotify(); e.Lead() == 0 && next != told {
+		lost := e.Lead() == 0 || e.leader() != e.Lead()
+		if next := e.LeaderChangedNotify(); lost && next != told {
 			told = next
 			m.notify()
 		}

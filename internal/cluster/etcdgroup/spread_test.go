@@ -1,7 +1,9 @@
 package etcdgroup_test
 
 import (
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
@@ -29,7 +31,42 @@ func TestALeaderThatCanCallNoOneHandsOverAndIsNotHandedTheLeadAgain(t *testing.T
 	etcdgroup.Poll(t.Context(), mute.Client, s.ID, plan.Addrs())
 	grouptest.Await(t, "another leader, who would not hand over to it", func() bool {
 		leader := s.Leader()
-		return leader != old && s.reports(leader)[mute.Addr].Mute && !s.Nodes[leader].Member.WouldYield(t.Context())
+		return leader != old && s.reports(leader)[mute.Addr].Unfit && !s.Nodes[leader].Member.WouldYield(t.Context())
 	})
 	s.write(1)
+}
+
+func TestAnIdleLeaderWhoseDiskHasFailedHandsOver(t *testing.T) {
+	s := begin(t, 3)
+	old := s.Leader()
+	s.Nodes[old].DiskFailed.Store(true)
+	grouptest.Await(t, "another leader", func() bool { return s.Leader() != old && s.reports(old)[s.Nodes[old].Addr].Unfit })
+	s.write(1)
+}
+
+func TestADeposedLeaderWhoseLogHangsNoLongerClaimsToLead(t *testing.T) {
+	s := begin(t, 3)
+	var old *grouptest.Node
+	var hangs atomic.Bool
+	var changed <-chan struct{}
+	grouptest.Await(t, "the leader's log to hang", func() bool {
+		old = s.Nodes[s.Leader()]
+		changed = old.Member.Changed()
+		old.Sideloads.BeforeKeep.Store(new(func() error {
+			hangs.Store(true)
+			<-t.Context().Done()
+			return nil
+		}))
+		_ = putWith(old, "x", 200*time.Millisecond)
+		old.Sideloads.BeforeKeep.Store(nil)
+		return hangs.Load()
+	})
+	grouptest.Await(t, "it to name its successor, and tell those who wait", func() bool {
+		select {
+		case <-changed:
+			return !old.Member.Leads() && old.Member.Leader() != old.ID
+		default:
+			return false
+		}
+	})
 }

@@ -24,6 +24,8 @@ type staleAckGuard struct {
 	keeper    *keeper
 	// ignored is the ID of a leader that is being replaced for its slowness.
 	ignored atomic.Uint64
+	// heard is a copy of term, for readers that take no lock.
+	heard atomic.Uint64
 
 	mu sync.Mutex
 	// In the latest term, this run has acknowledged up to acked, and the leader has said that it holds claimed.
@@ -71,6 +73,7 @@ func (g *staleAckGuard) noteAnswer(answer *raftpb.Message) {
 func (g *staleAckGuard) advance(term uint64) bool {
 	if term > g.term {
 		g.term, g.acked, g.claimed = term, 0, 0
+		g.heard.Store(term)
 	}
 	return term == g.term
 }

@@ -103,6 +103,8 @@ type Config struct {
 	// Client and Server connect the gateways. Without them, every change queues on this node.
 	Client *rpc.Client
 	Server *rpc.Server
+	// DiskFailed, if not nil, reports whether this node's disk has stopped taking writes.
+	DiskFailed func() bool
 }
 
 // Policy is a node's copy of the rules and credentials. *catalog.Catalog is one.
@@ -211,11 +213,16 @@ func (l *Lander) Shutdown(ctx context.Context) {
 	}
 }
 
+func (l *Lander) diskFailed() bool { return l.config.DiskFailed != nil && l.config.DiskFailed() }
+
 func (l *Lander) serve(ctx context.Context, message []byte) ([]byte, error) {
 	l.serving.Add(1)
 	defer l.serving.Add(-1)
 	if l.stopping.Load() {
 		return encodeResult(push.Result{Err: errors.New("the queue's node is stopping")}), nil
+	}
+	if l.diskFailed() {
+		return encodeResult(push.Result{Err: errors.New("the disk of the queue's node has failed")}), nil
 	}
 	c, err := decodeChange(message, l.config.Catalog.State())
 	if err != nil {

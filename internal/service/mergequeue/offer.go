@@ -133,7 +133,7 @@ func (l *Lander) serveMoving(ctx context.Context, message []byte) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	if l.queues.hasStalled(c.key()) {
+	if l.queues.hasStalled(c.key()) || l.diskFailed() {
 		return nil, errors.New("the queue has stalled")
 	}
 	_, err = l.config.Store.RefDB.Read(ctx, c.repo.ID, c.ref)

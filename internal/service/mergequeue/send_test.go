@@ -231,6 +231,18 @@ func TestAQueueThatIsShuttingDownAnswersWhatItHasAndTakesNoMore(t *testing.T) {
 	})
 }
 
+func TestAChangePassesOverAQueueWhoseDiskHasFailed(t *testing.T) {
+	rpctest.Eventually(t, "a change goes to the next queue", func() bool {
+		s := newSite(t, files{"a": "0"})
+		first, second := s.sendToOthers()
+		config := first.lander.config
+		config.Server, config.DiskFailed = first.server, func() bool { return true }
+		New(config)
+		second.landsAs(object.ID{2}, 0)
+		return s.landsThrough(object.ID{2})
+	})
+}
+
 func TestAChangeLeavesAQueueThatHasStalled(t *testing.T) {
 	rpctest.Eventually(t, "a change leaves", func() bool {
 		s := newSite(t, files{"a": "0"})

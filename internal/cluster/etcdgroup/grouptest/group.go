@@ -31,7 +31,9 @@ type Node struct {
 	Member *etcdgroup.Member
 
 	Sideloads Sideloads
-	serving   sync.WaitGroup
+	// DiskFailed is what the node says of its disk.
+	DiskFailed atomic.Bool
+	serving    sync.WaitGroup
 }
 
 // Group is the nodes of one group.
@@ -93,6 +95,7 @@ func (g *Group) launch(n *Node, listener net.Listener) {
 		g.t.Fatal(err)
 	}
 	n.Host.Sideloads, n.Host.Fail = &n.Sideloads, func(err error) { g.t.Error(err) }
+	n.Host.DiskFailed = n.DiskFailed.Load
 	n.Host.Follow(func(etcdgroup.Group) etcdgroup.Plan { return g.Plan() })
 	n.Member = n.Host.Run(g.ID)
 	n.serving.Go(func() { _ = n.RPC.Serve(laggingListener{listener, &g.Lag}) }) // It ends when the node is stopped.
