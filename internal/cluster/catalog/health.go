@@ -102,12 +102,17 @@ func (s *Status) checkPacks(state *cluster.State) {
 		s.note(Degraded, "Each pack should be on %d nodes, and only %d take packs. Add a node with the packs role.",
 			state.Replicas, count)
 	}
-	living := slices.DeleteFunc(state.PackNodes(), func(node cluster.Node) bool {
-		return slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.ID == node.ID && n.State == "unreachable" })
-	})
+	isUp := func(node cluster.Node) bool {
+		return !slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.ID == node.ID && n.State == "unreachable" })
+	}
+	living := slices.DeleteFunc(state.PackNodes(), func(node cluster.Node) bool { return !isUp(node) })
 	if zones := len(zonesOf(living)); zones < state.MinZones() {
-		s.note(Degraded, noPushIsSaved+": a pack must be in %d zones, and the living pack nodes are in %d. Bring back a zone, "+
-			"add a node in another, or run `coppice node remove` for each node that is gone for good.", state.MinZones(), zones)
+		remedy := "Bring back a zone, add a node in another, or run `coppice node remove` for each node that is gone for good."
+		mustStay := func(node cluster.Node) bool { return !isUp(node) && requireSpares(state, node, isUp) != nil }
+		if slices.ContainsFunc(state.Staying(cluster.RolePacks), mustStay) {
+			remedy = "Too few are left to remove any. Bring nodes back, or add some in other zones, such as empty ones with the lost nodes' settings."
+		}
+		s.note(Degraded, noPushIsSaved+": a pack must be in %d zones, and the living pack nodes are in %d. %s", state.MinZones(), zones, remedy)
 	}
 	if s.Repair == nil {
 		return

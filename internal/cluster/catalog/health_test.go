@@ -106,6 +106,12 @@ func TestStatusSaysHowToSavePushesWithOneZoneLeft(t *testing.T) {
 	}
 }
 
+func TestStatusAdvisesNoRemovalThatWouldBeRefused(t *testing.T) {
+	if advice := found(zoned(3, "abc"), "n2", "n3").AdviceOnZones(); len(advice) != 1 || strings.Contains(advice[0], "coppice node remove") {
+		t.Errorf("with one node left, the advice is %q", advice)
+	}
+}
+
 func TestStatusSaysHowToSavePushesBeforeTheLostZonesAreMarkedDead(t *testing.T) {
 	s := zoned(3, "abcaa")
 	if advice := found(s, "n2", "n3").AdviceOnZones(); len(advice) != 1 || !strings.Contains(advice[0], "coppice node remove") {

@@ -2,6 +2,7 @@ package refdb
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -62,7 +63,9 @@ func (r *spoolRange) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	if len(r.blocks) == 0 {
-		if err := r.readAhead(); err != nil { // Its cause is hidden, since no history is gone or lost.
+		if err := r.readAhead(); errors.Is(err, packstore.ErrFull) {
+			return 0, err
+		} else if err != nil { // Its cause is hidden, since no history is gone or lost.
 			return 0, fmt.Errorf("%w: %s", packstore.ErrUnavailable, err.Error())
 		}
 	}
