@@ -27,6 +27,7 @@ func resumeCommand() *cobra.Command {
 A group that has no leader waits for the data of all its members, since no node can tell that its own
 folder is up to date. By this command you say that the folders of the running nodes are: none is an older
 copy, and the cluster has not since been recovered or moved to other nodes. Then nothing is lost.
+Otherwise acknowledged pushes may be. The command refuses if a running node has seen what they lack.
 
 A majority of each group must answer with their data. With no GROUP, it is every group that is stuck.
 The missing nodes may return at any time, with any disk.`,

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -183,6 +184,45 @@ func TestAClusterThatAnEarlierReleaseRecoveredNeedsNoOperator(t *testing.T) {
 
 	s.switchTo(newProgram)
 	s.restart(s.Nodes...)
+	s.awaitStatus("health", healthy)
+	s.requireTrunk(author, tip, 0, 1, 2)
+}
+
+// One member has missed a push and a new repository, a second comes back with a folder from before them, and the third is dead.
+func TestNoMembersAreResumedThatLackWhatAGatewayHasSeen(t *testing.T) {
+	s := open(t, "--drain=0s")
+	old, behind, dead := s.Nodes[0], s.Nodes[1], s.Nodes[2]
+	gateway := s.add("--roles=gateway")
+	all, saved := slices.Clone(s.Nodes), filepath.Join(t.TempDir(), "saved")
+	s.must(old.Stop())
+	s.must(exec.CommandContext(t.Context(), "cp", "-a", "--sparse=always", old.Dir, saved).Run())
+	s.restart(old)
+	s.awaitStatus("health", healthy)
+	s.must(behind.Stop())
+	s.Nodes = []*devcluster.Node{gateway}
+	author := gittest.New(t)
+	var tip string
+	for i := range 10 { // An entry that a disk has yet to apply counts as a change, though it may be none.
+		tip = s.pushTo(0, author)
+		s.coppice("repo", "create", fmt.Sprint("new-", i))
+	}
+	s.cutPower(old, dead)
+	s.must(os.RemoveAll(old.Dir))
+	s.must(exec.CommandContext(t.Context(), "mv", saved, old.Dir).Run())
+
+	s.each([]*devcluster.Node{old, behind}, (*devcluster.Node).Restart)
+	s.awaitStatus("the pair to read their disks", func(status catalog.Status) bool {
+		return stuck(status) && !slices.ContainsFunc(status.Groups, func(g catalog.GroupStatus) bool {
+			return len(slices.DeleteFunc(g.Members, func(m catalog.MemberStatus) bool { return !m.HasData })) != 2
+		})
+	})
+	for _, group := range []string{"shard-1", "catalog"} {
+		s.requireRefusal("may lack acknowledged changes", "resume", group)
+		s.requireRefusal(group+" may lose acknowledged changes", "recover", group)
+	}
+	s.awaitCommands("recover catalog", "recover shard-1")
+	s.Nodes = all
+	s.restart(dead)
 	s.awaitStatus("health", healthy)
 	s.requireTrunk(author, tip, 0, 1, 2)
 }

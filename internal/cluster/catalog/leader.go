@@ -132,6 +132,16 @@ func (l *leader) write(ctx context.Context, p proposal) (change, error) {
 }
 
 func (l *leader) follow(ctx context.Context, q question) (answer, error) {
+	got, err := l.answer(ctx, q)
+	if s, _, deposed := l.rawStore(); deposed == nil && err == nil {
+		if at, version, _ := s.head(ctx, false); at == got.Change.head {
+			got.Change.Version = version
+		}
+	}
+	return got, err
+}
+
+func (l *leader) answer(ctx context.Context, q question) (answer, error) {
 	s, member, err := l.store(ctx)
 	if err != nil {
 		return answer{}, err

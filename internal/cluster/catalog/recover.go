@@ -26,16 +26,8 @@ func (a *Agent) Resume(ctx context.Context, group string, by auth.Issue) (withou
 	if err != nil {
 		return nil, err
 	}
-	without, err = etcdgroup.Resume(ctx, a.cfg.Client, g, a.plan(state, g).Addrs(), latest.recoveredIn(g))
+	without, err = etcdgroup.Resume(ctx, a.cfg.Client, g, a.plan(state, g).Addrs(), a.latestSighting(ctx, latest, g))
 	return namesAt(state, without), err
-}
-
-// recoveredIn returns the epoch of a group's last recovery. A copy may know of one that no member within reach does.
-func (m *replica) recoveredIn(g etcdgroup.Group) uint64 {
-	if g == etcdgroup.Catalog {
-		return m.position().LeaptIn
-	}
-	return m.State().Shards[g].RecoveryEpoch
 }
 
 // Recover restarts a stuck group from its most up-to-date reachable member, and returns that node's name. Writes that only

@@ -25,6 +25,7 @@ type replica struct {
 
 	mu          sync.RWMutex
 	head        head
+	version     int64
 	credentials map[string]*auth.Credential
 	changed     chan struct{}
 	// advanced is when this node saw the epoch rise.
@@ -125,7 +126,7 @@ func (m *replica) apply(from head, c change) (applied bool, err error) {
 	if c.Epoch != m.head.Epoch {
 		m.advanced = time.Now()
 	}
-	m.head = c.head
+	m.head, m.version = c.head, c.Version
 	m.state.Store(state)
 	close(m.changed)
 	m.changed = make(chan struct{})
@@ -154,11 +155,11 @@ func decodeCredentials(rows []row) (map[string]*auth.Credential, error) {
 // whole returns the change that leads to this replica from nothing.
 func (m *replica) whole() change {
 	m.mu.RLock()
-	at, state, credentials := m.head, m.State(), slices.Collect(maps.Values(m.credentials))
+	at, version, state, credentials := m.head, m.version, m.State(), slices.Collect(maps.Values(m.credentials))
 	m.mu.RUnlock()
 	rows := stateRows(state)
 	for _, credential := range credentials {
 		rows = append(rows, credentialRow(*credential))
 	}
-	return change{head: at, Whole: true, Rows: rows}
+	return change{head: at, Version: version, Whole: true, Rows: rows}
 }

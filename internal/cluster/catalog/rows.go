@@ -79,6 +79,8 @@ type change struct {
 	head
 	Whole bool  `json:",omitempty"`
 	Rows  []row `json:",omitempty"`
+	// Version is that of the head in etcd, if the leader has said. It is only evidence that a member's disk is old.
+	Version int64 `json:",omitempty"`
 }
 
 // next returns the change that a proposal makes at this head.

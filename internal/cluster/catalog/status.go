@@ -149,7 +149,7 @@ func (a *Agent) status(ctx context.Context, known *replica) Status {
 	pinged := make(chan []*pong, 1)
 	go func() { pinged <- a.pingAll(ctx, nodes) }()
 	status.Groups = make([]GroupStatus, len(groups))
-	forEach(groups, func(i int, g etcdgroup.Group) { status.Groups[i] = a.groupStatus(ctx, state, g, known.recoveredIn(g)) })
+	forEach(groups, func(i int, g etcdgroup.Group) { status.Groups[i] = a.groupStatus(ctx, known, state, g) })
 
 	pongs := <-pinged
 	for i, pong := range pongs {
@@ -225,12 +225,13 @@ func (n NodeStatus) serves() bool { return n.State == "ready" || n.State == "reb
 
 func (n NodeStatus) full() bool { return n.Disk != nil && n.Disk.NearlyFull() }
 
-func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgroup.Group, recoveredIn uint64) GroupStatus {
+func (a *Agent) groupStatus(ctx context.Context, known *replica, state *cluster.State, g etcdgroup.Group) GroupStatus {
 	plan := a.plan(state, g)
 	reports := etcdgroup.Examine(ctx, a.cfg.Client, g, plan.Addrs())
 	leader := reports.Leader()
 	status := GroupStatus{Name: etcdgroup.Name(g), Leader: nameAt(state, leader), Bytes: reports[leader].Bytes}
-	status.MajorityHasData = reports.MajorityHasData() && !reports.Predate(recoveredIn)
+	lacking := reports.Stuck() && reports.Lack(ctx, a.cfg.Client, g, a.latestSighting(ctx, known, g))
+	status.MajorityHasData = reports.MajorityHasData() && !lacking
 	switch {
 	case reports.Matches(plan):
 		status.Health = Healthy
@@ -240,7 +241,7 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgro
 		status.Health = Stuck
 		if rivals := reports.Rivals(); rivals != nil {
 			status.Rivals = [][]string{namesAt(state, rivals[0]), namesAt(state, rivals[1])}
-		} else if reports.Resumable() && !reports.Predate(recoveredIn) {
+		} else if reports.Resumable() && !lacking {
 			status.ResumesWithout = namesAt(state, reports.Missing())
 		}
 	default:

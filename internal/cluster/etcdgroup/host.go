@@ -28,6 +28,8 @@ const (
 	methodResume    rpc.Method = "group.resume"
 	methodReach     rpc.Method = "group.reach"
 	methodReinspect rpc.Method = "group.reinspect"
+
+	methodMostRevision rpc.Method = "group.most_revision"
 )
 
 var errNotRunning = errors.New("that member is not running")
@@ -79,6 +81,7 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	handle(h, server, methodResume, (*Member).resume)
 	handle(h, server, methodReach, (*Member).reach)
 	handle(h, server, methodReinspect, (*Member).reinspect)
+	handle(h, server, methodMostRevision, (*Member).mostRevision)
 	return h, nil
 }
 

@@ -109,9 +109,9 @@ func (s Reports) rivalsLeader(addr string) bool {
 	return !own.descendsFrom(leaders) && !leaders.descendsFrom(own)
 }
 
-// Predate reports whether all these members have missed the recovery that began an epoch. If they went on, what they
+// predate reports whether all these members have missed the recovery that began an epoch. If they went on, what they
 // acknowledged would be set aside as soon as a member of that recovery returned.
-func (s Reports) Predate(epoch uint64) bool { return s.membership().RecoveryEpoch < epoch }
+func (s Reports) predate(epoch uint64) bool { return s.membership().RecoveryEpoch < epoch }
 
 // outside returns the addresses of the members from whose histories a given one does not descend.
 func (s Reports) outside(m Membership) (addrs []string) {

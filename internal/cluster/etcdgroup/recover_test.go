@@ -130,7 +130,7 @@ func (c twoRecoveries) choose(s *story) {
 	if rivals, ok := errors.AsType[*etcdgroup.Rivals](err); !ok || len(rivals[0])*len(rivals[1]) != 2 {
 		s.t.Fatalf("a recovery that would have to choose says %v", err)
 	}
-	if _, err := etcdgroup.Resume(s.t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), 0); !errors.Is(err, etcdgroup.ErrNotResumable) {
+	if _, err := etcdgroup.Resume(s.t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), etcdgroup.Sighting{}); !errors.Is(err, etcdgroup.ErrNotResumable) {
 		s.t.Fatalf("to resume two histories gives %v", err)
 	}
 	c.keepSecond(s)

@@ -15,13 +15,13 @@ var ErrNotResumable = errors.New("the members within reach may lack acknowledged
 
 // Resume has a stuck group go on without its Missing members, whose addresses it returns. It is the operator's word for what
 // no member can know: that the disks within reach are as the group last left them. Unlike a recovery it changes neither the
-// lineage nor the membership. It does nothing to a group that is not stuck, and refuses members that Predate recoveredIn.
-func Resume(ctx context.Context, client *rpc.Client, g Group, addrs []string, recoveredIn uint64) (without []string, err error) {
+// lineage nor the membership. It does nothing to a group that is not stuck, and refuses members that Lack what was seen.
+func Resume(ctx context.Context, client *rpc.Client, g Group, addrs []string, seen Sighting) (without []string, err error) {
 	reports, err := settle(ctx, func() Reports { return Examine(ctx, client, g, addrs) })
 	if err != nil || !reports.Stuck() {
 		return nil, err
 	}
-	if !reports.Resumable() || reports.Predate(recoveredIn) {
+	if !reports.Resumable() || reports.Lack(ctx, client, g, seen) {
 		return nil, ErrNotResumable
 	}
 	without = reports.Missing()

@@ -18,7 +18,7 @@ func (s *story) resume(through, without int) {
 		reports := s.reports(through)
 		return reports.Resumable() && slices.Equal(reports.Missing(), want)
 	})
-	got, err := etcdgroup.Resume(s.t.Context(), s.Nodes[through].Client, s.ID, s.Plan().Addrs(), 0)
+	got, err := etcdgroup.Resume(s.t.Context(), s.Nodes[through].Client, s.ID, s.Plan().Addrs(), etcdgroup.Sighting{})
 	if err != nil || !slices.Equal(got, want) {
 		s.t.Fatalf("it resumed without %v, and not %v: %v", got, want, err)
 	}
@@ -60,7 +60,7 @@ func TestAfterAPowerCutAnOperatorResumesWithoutAMinority(t *testing.T) {
 func TestAMinorityCannotBeResumed(t *testing.T) {
 	s := begin(t, 3)
 	resume := func() ([]string, error) {
-		return etcdgroup.Resume(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), 0)
+		return etcdgroup.Resume(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), etcdgroup.Sighting{})
 	}
 	if without, err := resume(); without != nil || err != nil {
 		t.Errorf("a group that runs was resumed without %v: %v", without, err)
