@@ -17,11 +17,11 @@ the kinds that were known then. Two things were still wrong.
 
 1. *Whatever allocates, charges first.* That is objectdb for objects, package merge for what it derives, the pack's scanner, and package budget
    for JSON. To forget a release now refuses one request. A test of the source forbids the calls that go round these.
-2. *Every charge also goes to one pool,* of three eighths of what the caches leave. Strangers have one eighth. A credential may have three times what is free
+2. *Every charge also goes to one pool,* of seven sixteenths of what the caches leave. Strangers have one eighth. A credential may have three times what is free
    for what its large requests keep, seven times for what they work on, and fifteen times for its small ones. That needs no count of credentials, and refuses the heavy ones first.
 3. *A backstop watches the live heap.* Past three quarters of what the caches leave, it drops heavy strangers, gives large requests no more, and
    ends the reads of the heaviest credential. It cancels no change.
-4. *One test covers every route that has a budget.* It gives the node 6 MiB, sends what could swell to tens, and requires that the live heap grow by no more than 12.
+4. *One test covers every route.* It gives the node 6 MiB, sends what could swell to tens, and requires that the live heap grow by no more than 12.
 
 **Options.** Only the chosen ones were built, and their cost in speed was not measured. Each charge takes one more lock.
 
@@ -43,6 +43,17 @@ the kinds that were known then. Two things were still wrong.
   With the pool it reached 2,075 MiB, and the push went through at once. That is one run each, on a busy machine.
 - A concurrent collector takes whatever is allocated during a cycle for live, and showed 6.5 MiB for a zip that could keep 5. So the test runs in a process whose collector stops the world.
 
-**What is not in the sum.** The stores, idle connections, HTTP/2's windows (512 MiB at most), short bodies (128 MiB), peers' handshakes (128 MiB), changes that wait in a merge queue, and the three large plans of fetches
-share the other half with the collector's room. An administrator's routes have no budget. Only the backstop covers these, and it cannot stop one huge allocation.
+**The reserve.** One token's slow clients [kept fifteen sixteenths of the pool](bugs/slow-token-gets-anothers-large-push-refused.md). These options were worked out for a node of 4 GiB, and only the last was built.
+
+| Option | What another's push can work on |
+|---|---|
+| As it was | 80 MiB |
+| Small requests stop at four times what is free | 256 MiB, and 142 beside two such tokens |
+| End the slowest request | Enough, but any token could then end others' slow clones |
+| Reserve 512 MiB for what waits for no client | 448 MiB, beside any number of tokens |
+
+The pool grew from three eighths, since [queued changes and administrators](bugs/some-memory-was-outside-the-allowance.md) came into it.
+
+**What is not in the sum.** The stores, idle connections, HTTP/2's windows (512 MiB at most), short bodies (128 MiB), peers' handshakes (128 MiB), background work, the walks of the three large plans of fetches,
+and the objects that `fsck` is hashing share the rest with the collector's room. Only the backstop covers these, and it cannot stop one huge allocation.
 A node of under 3.5 GiB still gives requests 1,280 MiB, so that the largest can run.

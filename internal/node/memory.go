@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -20,8 +21,8 @@ const (
 	scarceInterval = time.Second
 )
 
-// memoryShares divides what the caches leave of a node's memory. Requests and strangers have half of it between them. The other
-// half is for the stores, the connections' buffers and the collector's room. See journal/one-allowance.md.
+// memoryShares divides what the caches leave of a node's memory. Requests and strangers have 9/16 of it between them. The
+// rest is for the stores, the connections' buffers and the collector's room. See journal/one-allowance.md.
 type memoryShares struct {
 	requestBytes, strangerBytes int64
 	// Memory is scarce while over scarceBytes of it are live.
@@ -32,15 +33,21 @@ func divideMemory(memory, caches int64) memoryShares {
 	caches = min(caches, memory)
 	eighth := (memory - caches) / 8
 	return memoryShares{
-		requestBytes: max(3*eighth, minRequestBytes), strangerBytes: max(eighth, minStrangerBytes), scarceBytes: caches + 6*eighth,
+		requestBytes: max(7*eighth/2, minRequestBytes), strangerBytes: max(eighth, minStrangerBytes), scarceBytes: caches + 6*eighth,
 	}
+}
+
+// allow gives a pool the requests' share. Whatever slow clients keep, there is room to work on the largest push.
+func (s memoryShares) allow(pool *admit.Pool) {
+	pool.Allow(s.requestBytes)
+	pool.Reserve(budget.Push.MemoryBytes)
 }
 
 // shareMemory sets the allowances, and guards the node's memory for as long as the process runs.
 func shareMemory(cacheBytes int64) {
 	memory := memoryBytes()
 	shares := divideMemory(cmp.Or(memory, usualMemoryBytes+cacheBytes), cacheBytes)
-	budget.Memory.Allow(shares.requestBytes)
+	shares.allow(&budget.Memory)
 	gateway.AllowStrangers(shares.strangerBytes)
 	if memory == 0 {
 		return

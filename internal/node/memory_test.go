@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -20,6 +21,24 @@ func TestTheSharesOfMemoryAddUpAndFitTheLargestRequest(t *testing.T) {
 		pool.Allow(s.requestBytes)
 		if !pool.Take("token", 2*budget.Push.MemoryBytes, admit.Large) {
 			t.Errorf("with %d bytes, a request cannot hold and keep what its budget allows", memory)
+		}
+	}
+}
+
+func TestWhateverSlowClientsKeepTheLargestPushHasRoom(t *testing.T) {
+	for _, memory := range []int64{1 << 30, usualMemoryBytes} {
+		for _, greedy := range []int{0, 1, 50} {
+			var pool admit.Pool
+			divideMemory(memory, 192<<20).allow(&pool)
+			for i := range greedy * 8192 {
+				pool.Take(fmt.Sprint(i%greedy), 256<<10, admit.Small)
+			}
+			if !pool.Hold("other", budget.Push.MemoryBytes, admit.Passing) || !pool.Take("third", 64<<10, admit.Small) {
+				t.Errorf("with %d bytes, %d greedy credentials leave no room for a large push and a small one", memory, greedy)
+			}
+			if greedy == 0 && !pool.Take("other", budget.Push.MemoryBytes, admit.Large) {
+				t.Errorf("with %d bytes, a request cannot hold and keep what its budget allows", memory)
+			}
 		}
 	}
 }

@@ -28,6 +28,10 @@ In a listing, a ref counts as its last pusher's, so by reading two tokens can al
 The wrapper could now end any request, and [connections](../connections.md) are pre-empted so. For memory that was worked through and not built. If a waiter may end a request only of a credential
 with two more permits than its own, the five huge permits take five tokens in place of three, and the users of one token gain nothing. If it may end the slowest, any token can end others' slow clones.
 
+Since [one allowance](../one-allowance.md) bounds the sum, permits need not. A request whose turn has not come in a minute now goes on without a permit, if memory is free.
+So to shut another out, greedy callers must really fill the allowance, and not only keep five permits with 17 MiB each. To skip the wait as well was worked through and not built:
+twenty honest requests that grow side by side would each get a part, and none would finish.
+
 **Cost.** Under such an attack a node may keep an eighth more in each pool, and a fifth huge request. A subject has one huge request at a time on a node.
 A listing can reach eleven twelfths of its ceiling, so a node counts it at every 83rd creation and not every hundredth.
 A reader's fetch reads the index when a gateway first meets an entry, and its filtered fetches do not go to a
@@ -36,10 +40,10 @@ branch's owner. One read token that fetches over a thousand different unlisted r
 **Test.** These pass:
 
 - `TestEachCallerWhoHasNoPermitGetsOneSpare` in `internal/support/admit`;
-- `TestTwoGreedyTokensLeaveMemoryForAnother` and the one before it, in `internal/support/budget`;
+- `TestTwoGreedyTokensLeaveMemoryForAnother` and the two beside it, in `internal/support/budget`;
 - `TestTwoOfAnIssuersTokensCannotShutTheOthersOut`, the one after it, and `TestWhatInventedUserNamesStoreIsBoundedThoughNoQuotaIsSet`, in `internal/server/gateway`;
 - `TestTwoCredentialsCannotTakeEveryDownload` and the one after it, in `internal/service/fetch`;
 - `TestCredentialsTogetherLeaveRoomInAListingForAnother` in `internal/service/advertise`.
 
-`TestGreedyCallersLeaveMemoryForAnother` in `internal/support/budget` and `TestAnyNumberOfCredentialsLeaveRoomInAListingForAnother` in
+`TestCallersWhoReallyFillTheAllowanceLeaveAnotherRoomToKeepMuch` in `internal/support/budget` and `TestAnyNumberOfCredentialsLeaveRoomInAListingForAnother` in
 `internal/service/advertise` are expected to fail.

@@ -24,6 +24,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
@@ -151,6 +152,11 @@ func (k *check) run(ctx context.Context) error {
 		defer func() { <-k.running }()
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	// A charge that failed midway would be reported as damage.
+	ctx, err := budget.Prepay(ctx, objectCacheBytes+freshBytes)
+	if err != nil {
+		return fmt.Errorf("this node has no memory for it just now: %w", err)
 	}
 	var refs panics.Group
 	refs.SetLimit(refsPerPack * cap(k.reading))

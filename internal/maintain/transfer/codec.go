@@ -16,6 +16,8 @@ const (
 	// maxMessageBytes bounds one message (I7).
 	maxMessageBytes = 256 << 20
 	bufferBytes     = 256 << 10
+	// memoryPerMessageByte allows for a buffer that doubles as it grows, and for what is decoded from it.
+	memoryPerMessageByte = 4
 )
 
 // Messages are CBOR. Strings go as bytes, so that none need be UTF-8.
@@ -66,10 +68,14 @@ func (w *Writer) EndChunks() { _ = w.out.WriteByte(0) }
 func (w *Writer) Flush() error { return w.out.Flush() }
 
 // Reader reads what a Writer wrote.
-type Reader struct{ *bufio.Reader }
+type Reader struct {
+	*bufio.Reader
+	// charge, if not nil, is told of a message's memory before that is read.
+	charge func(bytes int64) error
+}
 
 // NewReader returns a Reader that buffers.
-func NewReader(in io.Reader) *Reader { return &Reader{bufio.NewReaderSize(in, bufferBytes)} }
+func NewReader(in io.Reader) *Reader { return &Reader{Reader: bufio.NewReaderSize(in, bufferBytes)} }
 
 // Message reads one chunk into a value.
 func (r *Reader) Message(into any) error {
@@ -79,6 +85,11 @@ func (r *Reader) Message(into any) error {
 	}
 	if size > maxMessageBytes {
 		return refusef("a message has %d bytes, and may have %d", size, maxMessageBytes)
+	}
+	if r.charge != nil {
+		if err := r.charge(memoryPerMessageByte * int64(size)); err != nil {
+			return err
+		}
 	}
 	var message bytes.Buffer
 	if err := r.copyTo(&message, size); err != nil {

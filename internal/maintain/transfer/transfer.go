@@ -19,6 +19,7 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 // stepTimeout bounds a step that moves no slices.
@@ -44,6 +45,10 @@ func (s *Service) Serve(ctx context.Context, step string, request io.Reader, ans
 		ctx = packstore.AsRestore(ctx)
 	}
 	in, out := NewReader(request), NewWriter(answer)
+	in.charge = func(bytes int64) error { return budget.Count(ctx, bytes) }
+	if err := in.charge(heldAtOnce.Bytes); err != nil { // That also allows for a page of any listing.
+		return err
+	}
 	switch step {
 	case Describe.Name:
 		return serve(ctx, in, out, s.describe)

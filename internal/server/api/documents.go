@@ -125,7 +125,7 @@ type heldBody struct {
 	text []byte
 }
 
-// send answers with a document. Only refusals and an administrator's repairs are not held, and have no budget.
+// send answers with a document. Only refusals and an administrator's repairs are not held. Those are short, and are not charged.
 func send(w http.ResponseWriter, status int, body any) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(callTimeout))
 	w.Header().Set("Content-Type", "application/json")

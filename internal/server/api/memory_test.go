@@ -3,7 +3,9 @@ package api
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"iter"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -20,8 +22,12 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/maintain/fsck"
+	"coppice.dev/coppice/internal/maintain/mend"
+	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/server/gateway/gatewaytest"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/support/admit"
@@ -78,11 +84,28 @@ func onScale(t *testing.T, test func(*scale)) {
 	synctest.Test(t, func(t *testing.T) {
 		g := gatewaytest.New(t, pushtest.NewCluster(t))
 		cold := g.Cluster.Gateway(g.Cluster.Refs, g.Cluster.Packs).Store
-		routes := New(Config{Catalog: g.Catalog, Gateway: g.Gateway, ObjectDB: cold, Watcher: g.Cluster.Refs})
+		routes := New(Config{
+			Catalog: g.Catalog, Gateway: g.Gateway, ObjectDB: cold, Watcher: g.Cluster.Refs,
+			Cluster: idle{}, Bucket: idle{}, Mender: mend.New(cold, t.TempDir()), Checker: fsck.New(cold, nil, g.Catalog),
+		})
 		defer time.Sleep(time.Hour) // Background work ends.
 		test(&scale{g, t, g.Handler(routes), &peak})
 	})
 }
+
+// idle is a cluster and a bucket that do whatever they are asked, and need no memory for it.
+type idle struct{}
+
+func (idle) Status(context.Context) (_ catalog.Status)                    { return }
+func (idle) Adopt(context.Context) error                                  { return nil }
+func (idle) Remove(context.Context, string) error                         { return nil }
+func (idle) Keep(context.Context, string) error                           { return nil }
+func (idle) CanStop(context.Context, string) error                        { return nil }
+func (idle) Reserve(context.Context, string, time.Duration) error         { return nil }
+func (idle) Admit(context.Context, string) error                          { return nil }
+func (idle) FinishUpgrade(context.Context) (_ cluster.Version, _ error)   { return }
+func (idle) Resume(context.Context, string, auth.Issue) ([]string, error) { return nil, nil }
+func (idle) Recover(context.Context, string, string) (string, error)      { return "", nil }
 
 // sink is a client that keeps nothing.
 type sink struct{ *httptest.ResponseRecorder }
@@ -170,6 +193,7 @@ func (s *scale) pathOf(r route, tip object.ID) (method, path string) {
 	inputs := map[string]string{
 		"{owner}": "coppice", "{repo}": "demo", "{path...}": "README", "{range...}": "main...x", "{name...}": "x", "{ref...}": "heads/x",
 		"{ref}": tip.String(), "{sha}": tip.String(), "{commit}": tip.String(), "{server}": "old", "{id}": "1",
+		"{name}": "demo", "{line}": "1", "{oid}": "1", "{step}": transfer.WriteLog.Name, "{credentials}": "x", "{node}": "x", "{group}": "x", "{profile}": "heap",
 	}
 	method, path, _ = strings.Cut(r.pattern, " ")
 	return method, wildcard.ReplaceAllStringFunc(path, func(name string) string {
@@ -180,14 +204,16 @@ func (s *scale) pathOf(r route, tip object.ID) (method, path string) {
 	})
 }
 
-// budgetedRoutes leaves out the routes that only an administrator can use, which have no budget.
-func budgetedRoutes(reads bool) (routes []route) {
-	for _, r := range new(server).routes() {
-		if r.access != auth.Admin && r.reads() == reads {
-			routes = append(routes, r)
+// routes yields every route that reads, or every other, with a token for it.
+func (s *scale) routes(reads bool) iter.Seq2[route, string] {
+	tokens := map[auth.Access]string{auth.Write: s.Token(auth.Write), auth.Admin: s.Token(auth.Admin)}
+	return func(yield func(route, string) bool) {
+		for _, r := range new(server).routes() {
+			if r.reads() == reads && !yield(r, tokens[max(r.access, auth.Write)]) {
+				return
+			}
 		}
 	}
-	return routes
 }
 
 func packets(write func(*protocol.Writer)) string {
@@ -221,7 +247,7 @@ func TestEveryRouteAndGitCommandChargesForWhatItMakesOfACommit(t *testing.T) {
 				rival := s.Client.Commit(pushtest.Files{"README": "rival"}, s.First)
 				landing := pushOf(s.Client.Pack(rival, s.First), protocol.Update{Ref: "refs/for/x", New: rival})
 				s.Client = nil // Its objects would only slow the collector.
-				for _, r := range budgetedRoutes(true) {
+				for r, token := range s.routes(true) {
 					method, path := s.pathOf(r, tip)
 					s.weigh(token, method, path+"?recursive=1&sha=x&ref=x", "")
 				}
@@ -245,11 +271,13 @@ func TestEveryRouteChargesForWhatItMakesOfABody(t *testing.T) {
 	}
 	onScale(t, func(s *scale) {
 		token := s.Token(auth.Write)
-		for _, r := range budgetedRoutes(false) {
+		longMessage := string(binary.AppendUvarint(nil, 16<<20)) + strings.Repeat("m", 16<<20)
+		for r, token := range s.routes(false) {
 			method, path := s.pathOf(r, s.First)
 			for _, body := range []string{list("files", "{}", 700_000), list("refs", `""`, 700_000), `{"message":"` + strings.Repeat("\xff", 700_000) + `"}`} {
 				s.weigh(token, method, path, body)
 			}
+			s.weigh(token, method, path, longMessage)
 		}
 		s.weigh(token, "POST", "/demo.git/info/lfs/objects/batch", list("objects", "{}", 250_000))
 		usual := `{"ref":"refs/heads/x","message":"m","files":[{"path":"f","text":"t"}]}`

@@ -37,7 +37,8 @@ type Endpoint struct {
 func (g *Gateway) Serve(w http.ResponseWriter, r *http.Request, e Endpoint) {
 	c := g.begin(new(Call), e.Op, r.RemoteAddr)
 	switch {
-	case e.Access == auth.Admin: // An operator's repairs are bounded as background work is.
+	case e.Access == auth.Admin:
+		c.limits = &budget.Operator
 	case r.Method == http.MethodGet, r.Method == http.MethodHead:
 		c.limits = &budget.Fetch
 	default:

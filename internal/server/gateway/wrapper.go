@@ -77,10 +77,7 @@ func (g *Gateway) run(ctx context.Context, c *Call, work func(context.Context) e
 	onlyReads := c.limits == &budget.Fetch && c.op != opLFSUpload
 	watch := time.AfterFunc(recheckInterval, func() { c.watch(watched, cancel, onlyReads) })
 	defer watch.Stop()
-	if c.limits == nil {
-		return withCause(watched, work(watched))
-	}
-	if c.Who.Access == auth.Admin {
+	if c.Who.Access == auth.Admin && c.limits != &budget.Operator {
 		c.limits = &budget.Admin
 	}
 	metered, spent := budget.Start(watched, budget.Request{

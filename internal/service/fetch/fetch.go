@@ -215,7 +215,7 @@ type session struct {
 
 // open resolves a request's wants and its shallow boundary.
 func (f *Fetcher) open(ctx context.Context, request Request, reader *objectdb.Reader, usage *usage) (*session, error) {
-	defer usage.release()
+	defer usage.release(ctx)
 	s := &session{Request: request, fetcher: f, reader: reader, usage: usage, gap: newGap()}
 	s.unindexed.Store = reader.Index
 	s.thin = s.Args.ThinPack && (s.Args.Filter == "" || s.Args.OfsDelta) // see offsets.go
@@ -241,7 +241,7 @@ func (f *Fetcher) open(ctx context.Context, request Request, reader *objectdb.Re
 
 // plan decides what the pack will hold. Unless it fails, the caller must close the plan.
 func (s *session) plan(ctx context.Context) (p *plan, err error) {
-	defer s.usage.release()
+	defer s.usage.release(ctx)
 	s.kept = s.lasting(ctx)
 	p, err = s.choosePieces(ctx)
 	if errors.Is(err, errManyOffsets) {

@@ -41,7 +41,7 @@ type usage struct {
 	items   int
 	// leavePlanners is set while the answer is one of them.
 	leavePlanners func()
-	// owedBytes are kept, and not yet charged to the budget.
+	// owedBytes are kept and counted, but have no permit yet.
 	owedBytes int
 }
 
@@ -91,25 +91,29 @@ func (s *usage) beLarge(ctx context.Context) error {
 	return err
 }
 
-// keep is budget.Keep, but a large planner pays only when it settles. A request with many ids has a permit for kept
+// keep is budget.Keep, but a large planner takes its permit only when it settles. A request with many ids has a permit for kept
 // memory before it waits to be a planner, so no planner may wait for such a permit.
 func (s *usage) keep(ctx context.Context, bytes int) error {
-	if s.leavePlanners != nil {
-		s.owedBytes += bytes
-		return nil
+	if s.leavePlanners == nil {
+		return budget.Keep(ctx, bytes)
 	}
-	return budget.Keep(ctx, bytes)
+	err := budget.Count(ctx, bytes)
+	if err == nil {
+		s.owedBytes += bytes
+	}
+	return err
 }
 
 // settle ends the planning, and then keeps what is owed and some bytes more.
 func (s *usage) settle(ctx context.Context, bytes int) error {
 	bytes += s.owedBytes
-	s.release()
+	s.release(ctx)
 	return budget.Keep(ctx, bytes)
 }
 
 // release lets the next large plan be made.
-func (s *usage) release() {
+func (s *usage) release(ctx context.Context) {
+	budget.Uncount(ctx, s.owedBytes)
 	if s.leavePlanners != nil {
 		s.leavePlanners()
 	}

@@ -58,7 +58,7 @@ func (s *session) planWalk(ctx context.Context) (*plan, error) {
 		p, err = s.walk(ctx, maxReferences)
 	}
 	if errors.Is(err, errLongWalk) && s.Args.Deepens() {
-		s.usage.release()
+		s.usage.release(ctx)
 		if gained, failure := s.gap.needed.AwaitSnapshot(ctx); failure != nil {
 			return nil, failure
 		} else if gained {

@@ -11,6 +11,7 @@ import (
 
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -113,6 +114,9 @@ func (qs *queues) join(key refstore.Key, w *waiter) (first bool, err error) {
 	if reserved := all.within(3, 2) && own.within(1, reserveShare); !all.within(1, 1) && !reserved {
 		return false, errQueueFull
 	}
+	if bytes := int64(len(w.pack)); !budget.Memory.Take(w.caller.Credential, bytes, budget.SizeOf(bytes)) {
+		return false, errQueueFull
+	}
 	q := qs.byRef[key]
 	if q == nil {
 		q, first = &queue{moved: time.Now()}, true
@@ -132,6 +136,7 @@ func (qs *queues) leave(w *waiter) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	qs.count(w, -1)
+	budget.Memory.Give(w.caller.Credential, int64(len(w.pack)))
 	close(w.done)
 }
 

@@ -43,6 +43,8 @@ type Limits struct {
 	WorkBytes, MemoryBytes, WrittenBytes int64
 	// Each byte that the client sends or reads adds WorkRatio to the work, and WrittenRatio to the writing.
 	WorkRatio, WrittenRatio int64
+	// isUrgent has a request take no turns, and lets it have any of its memory from the node's reserve.
+	isUrgent bool
 }
 
 // The budgets. Memory allows for a delta, its base and its result, of the largest size that a push may have.
@@ -51,8 +53,11 @@ var (
 	Push = Limits{WorkBytes: 4 << 30, MemoryBytes: hugeBytes, WrittenBytes: 160 << 20, WorkRatio: 2048, WrittenRatio: 256}
 	// Fetch allows every tree of a huge checkout to be rebuilt before the first byte is sent.
 	Fetch = Limits{WorkBytes: 64 << 30, MemoryBytes: hugeBytes, WorkRatio: 2048}
-	// Admin is for imports and repairs. They queue like any other request, but may go on for as long as they need.
+	// Admin is for imports. They queue like any other request, but may go on for as long as they need.
 	Admin = Limits{WorkBytes: math.MaxInt64, MemoryBytes: hugeBytes, WrittenBytes: math.MaxInt64}
+	// Operator is for the routes that only an administrator can use. Only the node's memory bounds them, since they may be
+	// ending an overload, or mending a history that cannot be sent in parts.
+	Operator = Limits{WorkBytes: math.MaxInt64, MemoryBytes: math.MaxInt64, WrittenBytes: math.MaxInt64, isUrgent: true}
 	// Light is for work that another node will do if this one finds it long. It never waits for a core.
 	Light = Limits{WorkBytes: firstSliceBytes, MemoryBytes: freeBytes, WrittenBytes: firstSliceBytes}
 )
@@ -92,12 +97,22 @@ type key struct{}
 // Start gives a request its budget, in place of any that ctx has. The caller must End it.
 func Start(ctx context.Context, req Request) (context.Context, *Budget) {
 	b := &Budget{Request: req}
+	ctx = context.WithValue(ctx, key{}, b)
+	if req.isUrgent {
+		b.sliceEnd.Store(math.MaxInt64)
+		return ctx, b
+	}
 	b.held.classes, b.kept.classes = node.heldClasses, node.keptClasses
 	b.sliceEnd.Store(firstSliceBytes)
 	if req.Caller.Credential != "" {
 		node.note(req.Caller.Credential)
 	}
-	return context.WithValue(ctx, key{}, b), b
+	return ctx, b
+}
+
+// Prepay counts the memory of work that bounds itself, and returns a context in which that work is charged no more.
+func Prepay(ctx context.Context, bytes int64) (context.Context, error) {
+	return context.WithValue(ctx, key{}, nil), Count(ctx, bytes)
 }
 
 // End gives back all that the request has of the node. Work that outlives it is not charged.
@@ -191,6 +206,13 @@ func Count[N int | int64](ctx context.Context, bytes N) error {
 		return err
 	}
 	return b.take(ctx, &b.counted, int64(bytes))
+}
+
+// Uncount undoes a Count.
+func Uncount[N int | int64](ctx context.Context, bytes N) {
+	if b := from(ctx); b != nil {
+		b.give(&b.counted, int64(bytes))
+	}
 }
 
 // DiskPerMemory is how many bytes of a temporary file count as one of memory.

@@ -200,12 +200,43 @@ func TestGreedyCallersLeaveMemoryForAnother(t *testing.T) {
 		"users of one token": {{Credential: "shared", User: "a"}, {Credential: "shared", User: "b"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "shares-are-per-credential", "another's request got overloaded")
 			if err := keepBeside(t, greedy, 2*largeKeptBytes, hugeKeptPermits); err != nil {
 				t.Errorf("another's request got %v", err)
 			}
 		})
 	}
+}
+
+func TestCallersWhoReallyFillTheAllowanceLeaveAnotherRoomToKeepMuch(t *testing.T) {
+	knownbug.Expect(t, "shares-are-per-credential", "another's request got overloaded")
+	Memory.Allow(1280 << 20)
+	defer Memory.Allow(0)
+	for _, greedy := range []string{"a", "b", "c"} {
+		for Memory.Take(greedy, freeKeptBytes, admit.Small) {
+			defer Memory.Give(greedy, freeKeptBytes)
+		}
+	}
+	if err := keepBeside(t, nil, 2*largeKeptBytes, 0); err != nil {
+		t.Errorf("another's request got %v", err)
+	}
+}
+
+func TestRequestsThatGoOutOfTurnLeaveRoomForThoseWithPermits(t *testing.T) {
+	Memory.Allow(1280 << 20)
+	defer Memory.Allow(0)
+	onNode(t, func(t *testing.T) {
+		var served []context.Context
+		for i := range 100 {
+			ctx, b := Start(t.Context(), Request{Caller: admit.Caller{Credential: "fleet", User: fmt.Sprint(i)}, Limits: Fetch})
+			defer b.End()
+			if Keep(ctx, 2*largeKeptBytes) == nil {
+				served = append(served, ctx)
+			}
+		}
+		if err := Keep(served[0], 256<<20); err != nil || len(served) <= hugeKeptPermits {
+			t.Errorf("%d were served, and the first then got %v", len(served), err)
+		}
+	})
 }
 
 func TestLoadPaysForAPassOverWhatItReturns(t *testing.T) {

@@ -34,6 +34,8 @@ var node = newResources(cores.Count)
 type resources struct {
 	cores, credentialCores   *admit.Queues[string]
 	heldClasses, keptClasses []memoryClass
+	// outOfTurn has as its keys the callers of the requests that keep memory with no permit for it.
+	outOfTurn sync.Map
 
 	start time.Time
 	seed  maphash.Seed

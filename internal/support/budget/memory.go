@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -20,6 +21,9 @@ import (
 // The subjects of a trust cannot invent names, as the users of a token can. So of the permits for kept memory each subject may
 // have a quarter, and their trust three quarters. Two subjects who stall thus leave some for a third, and for other credentials.
 // Two credentials who stall leave the spare permits.
+//
+// More can keep every permit for hours, and with little memory. So a request whose turn to keep memory has not come goes on out of
+// turn, if it is its caller's only such request. It never waits again, so it cannot deadlock with those who have permits.
 const (
 	freeBytes    = 4 << 20
 	largeBytes   = 48 << 20
@@ -105,6 +109,8 @@ type account struct {
 	mu     sync.Mutex
 	bytes  int64
 	leaves []func()
+	// outOfTurn is set while the request goes without a permit that it needs.
+	outOfTurn bool
 }
 
 // take returns when the request may have so many more bytes.
@@ -117,31 +123,45 @@ func (b *Budget) take(ctx context.Context, a *account, bytes int64) error {
 	if a.bytes+bytes > b.MemoryBytes {
 		return spend("memory", fmt.Sprintf("it needs over %d MiB of memory at once", b.MemoryBytes>>20))
 	}
-	defer a.releasePermits()
+	defer b.releasePermits(a)
 	for _, next := range a.classes[len(a.leaves):] {
-		if a.bytes+bytes <= next.overBytes {
+		if a.outOfTurn || a.bytes+bytes <= next.overBytes {
 			break
 		}
 		if err := b.beforeWait(ctx); err != nil {
 			return err
 		}
 		leave, err := next.enter(ctx, b.Request)
-		if err != nil {
+		if err == nil {
+			a.leaves = append(a.leaves, leave)
+		} else if !errors.Is(err, admit.ErrOverloaded) || !b.goOutOfTurn(a) {
 			return err
 		}
-		a.leaves = append(a.leaves, leave)
 	}
-	if err := b.draw(ctx, bytes, b.sizeOf(a, a.bytes+bytes)); err != nil {
+	if err := b.draw(ctx, a, bytes); err != nil {
 		return err
 	}
 	a.bytes += bytes
 	return nil
 }
 
+// goOutOfTurn lets an account do without further permits, and reports whether it may.
+func (b *Budget) goOutOfTurn(a *account) bool {
+	if a == &b.kept {
+		_, hasAnother := node.outOfTurn.LoadOrStore(b.Caller, nil)
+		a.outOfTurn = !hasAnother
+	}
+	return a.outOfTurn
+}
+
+func (b *Budget) mayUseReserve(a *account) bool { return a == &b.held || b.isUrgent }
+
 // sizeOf is SizeOf for one of a request's accounts. No permit bounds how many requests Count, so they are large sooner.
 func (b *Budget) sizeOf(a *account, bytes int64) admit.Size {
 	switch {
-	case a == &b.held && bytes > freeBytes:
+	case a.outOfTurn:
+		return admit.OutOfTurn
+	case b.mayUseReserve(a) && bytes > freeBytes:
 		return admit.Passing
 	case a == &b.counted && bytes > smallCountedBytes:
 		return admit.Large
@@ -150,9 +170,13 @@ func (b *Budget) sizeOf(a *account, bytes int64) admit.Size {
 }
 
 // draw waits until the node has so many more bytes for the request's credential.
-func (b *Budget) draw(ctx context.Context, bytes int64, size admit.Size) error {
-	for waited := time.Duration(0); !Memory.Take(b.Caller.Credential, bytes, size); waited += drawInterval {
-		if waited >= drawTimeout {
+func (b *Budget) draw(ctx context.Context, a *account, bytes int64) error {
+	take, size := Memory.Take, b.sizeOf(a, a.bytes+bytes)
+	if b.mayUseReserve(a) {
+		take = Memory.Hold
+	}
+	for waited := time.Duration(0); !take(b.Caller.Credential, bytes, size); waited += drawInterval {
+		if a.outOfTurn || waited >= drawTimeout {
 			return admit.ErrOverloaded
 		}
 		if err := b.beforeWait(ctx); err != nil {
@@ -171,12 +195,20 @@ func (b *Budget) give(a *account, bytes int64) {
 	defer a.mu.Unlock()
 	bytes = min(bytes, a.bytes)
 	a.bytes -= bytes
-	Memory.Give(b.Caller.Credential, bytes)
-	a.releasePermits()
+	if b.mayUseReserve(a) {
+		Memory.Release(b.Caller.Credential, bytes)
+	} else {
+		Memory.Give(b.Caller.Credential, bytes)
+	}
+	b.releasePermits(a)
 }
 
 // releasePermits returns those that the request no longer needs.
-func (a *account) releasePermits() {
+func (b *Budget) releasePermits(a *account) {
+	if a.outOfTurn && a.bytes <= a.classes[len(a.leaves)].overBytes {
+		a.outOfTurn = false
+		node.outOfTurn.Delete(b.Caller)
+	}
 	for last := len(a.leaves) - 1; last >= 0 && a.bytes <= a.classes[last].overBytes; last-- {
 		a.leaves[last]()
 		a.leaves = a.leaves[:last]
