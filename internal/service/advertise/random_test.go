@@ -10,21 +10,19 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/owners"
-	"coppice.dev/coppice/internal/store/index"
 )
 
 // One user changes tokens, makes and names branches, and has them deleted and made again, through nodes whose index is late or away.
 func TestAListingHasTheLatestOwnedAndNamedRefsOrFails(t *testing.T) {
 	for seed := range uint64(3) {
 		inWorld(t, 30, func(w *world) {
-			random, gateways := rand.New(rand.NewPCG(seed, 1)), []*Lister{w.gateway(), w.gateway(), w.gateway()}
-			indexes := []index.Store{w.Index, w.Index, distantIndex{w.Index, time.Second}, deadIndex{w.Index}}
+			random, gateways := rand.New(rand.NewPCG(seed, 1)), []*Lister{w.gateway(), w.gateway(), w.gateway(), w.gateway()}
+			gateways[0].index, gateways[1].index = distantIndex{w.Index, time.Second}, deadIndex{w.Index}
 			var owned, named []string // latest last
 			token := 0
 			for step := range 300 {
 				v, other := gateways[random.IntN(len(gateways))], fmt.Sprint("others/", random.IntN(30))
 				ann, exists := w.holder("ann", fmt.Sprint("token-", token), auth.Write, ""), w.Record(branches+other).Exists()
-				v.index = indexes[random.IntN(len(indexes))]
 				_, isAway := v.index.(deadIndex)
 				switch move := random.IntN(20); {
 				case move == 0:
