@@ -5,5 +5,6 @@
 - **Cause.** The exporter asked only for `export-ignore` and `eol`.
 - **Fix.** `merge.Conversion` has every attribute that changes a file, and each is applied or fails the archive. The API's archives still ignore these two, as documented.
 - **Test.** `TestRemoteArchivesAreThoseOfStockGit`, with 400 seeded files and attributes.
-- **Cost.** A placeholder such as `%D` now fails the archive. `%h` needs every shard, and may be shorter than Git's, which grows with the count of objects.
+- **Cost.** A placeholder such as `%N` now fails the archive. So at first did `%D` and `%(describe)`, which version files use. They now scan the listed refs or the tags
+  (`TestARemoteArchiveNamesItsCommitAsStockGitDoes`). `%h` needs every shard, and may be shorter than Git's, which grows with the count of objects.
   Text is always filled in as UTF-8. For a commit in another encoding, Git converts the whole file so far to that, where it can.

@@ -123,6 +123,8 @@ func (s site) checkLogs(t *testing.T) {
 			check(github.CommitsListOptions{Path: folder}, "HEAD", "--", folder)
 		}
 	}
+	check(github.CommitsListOptions{Path: "."}, "HEAD", "--", ".")
+	check(github.CommitsListOptions{Path: "./" + files[0]}, "HEAD", "--", files[0])
 	date := s.git.Run("log", "-1", "--format=%ct", "HEAD~2")
 	check(github.CommitsListOptions{Since: time.Unix(must(strconv.ParseInt(date, 10, 64)), 0)}, "--max-age="+date, "HEAD")
 	check(github.CommitsListOptions{Until: time.Unix(must(strconv.ParseInt(date, 10, 64)), 0), Path: files[0]}, "--min-age="+date, "HEAD", "--", files[0])

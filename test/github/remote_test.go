@@ -69,17 +69,82 @@ func TestRemoteArchivesAreThoseOfStockGit(t *testing.T) {
 		same(t, form, list(got), list(git.Pipe(nil, append([]string{"archive", "--remote", stock}, strings.Fields(form)...)...)))
 	}
 
-	git.Write("version", []byte("$Format:%(describe)$"))
+	git.Write("version", []byte("$Format:%(trailers)$"))
 	git.Run("add", "version")
 	commitWithAttributes(git, "version export-subst\ndocs.md working-tree-encoding=unheard-of\n")
 	git.Run("push", url, "main")
 	for form, words := range map[string]string{
-		"main version": "%(describe)", "main docs.md": "unheard-of", "main *.c": "no path", "main ../docs": "outside", "main:docs.md": "no folder", "-9 main": "no level",
-		"--add-file=docs.md main": "add-file",
+		"main version": "%(trailers)", "main docs.md": "unheard-of", "main *.c": "no path", "main ../docs": "outside", "main:docs.md": "no folder", "-9 main": "no level",
+		"--add-file=docs.md main": "add-file", "--mtime=20200101 main docs": "give a time",
 	} {
 		_, err := git.Try(nil, append([]string{"archive", "--remote", url}, strings.Fields(form)...)...)
 		if _, said, _ := strings.Cut(fmt.Sprint(err), "exit status"); !strings.Contains(said, words) {
 			t.Errorf("%s gave %v", form, err)
+		}
+	}
+}
+
+func TestPatternsChooseWhatStockGitsDo(t *testing.T) {
+	recent.Use(t)
+	c, git, random := devcluster.Start(t, "--nodes=1", "--replicas=1"), gittest.New(t), rand.New(rand.NewPCG(3, 4))
+	pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+	pattern := func() string {
+		set := pick("[", "[", "[!", "[^")
+		for range 1 + random.IntN(3) {
+			set += pick("a", "B", "c", "-", "-", "]", "[", "/", ".-_", "c-a", "A-C", `\]`, `\-`, "[:punct:]", "[:upper:]", "[:word:]", "[:", "é")
+		}
+		return pick("x", "x", "x", "X", `\X`, "*", "**/", "x/") + pick(set+"]", set+"]", set+"]", set+"]", set, "?", "É", "") + pick("y", "y", "*y", "?*", "y/", "y/**/")
+	}
+	fill := func(folder string) {
+		for _, name := range []string{"x/y", "xay", "xBy", "xcy/z", "x-y", "x]y", "x[y", "x_y", "x:y", "xéy", "xÉy"} {
+			git.Write(folder+name, nil)
+		}
+	}
+	for i := range 300 {
+		fill(fmt.Sprint("all/", i, "/"))
+		git.Write(fmt.Sprint("all/", i, "/.gitattributes"), []byte(pick(pattern(), pattern(), pattern(), "/"+pattern(), pick("/", "**/", "x/**/"))+" export-ignore\n"))
+	}
+	fill("plain/")
+	git.Commit()
+	url := c.GitURL(0, "u", devcluster.Repo)
+	git.Run("push", url, "main")
+	compare := func(args ...string) {
+		names := func(args ...string) string {
+			out, err := git.Try(nil, append([]string{"archive"}, args...)...)
+			if err != nil {
+				return "refused"
+			}
+			return listTar(out)
+		}
+		same(t, fmt.Sprint(args), names(append([]string{"--remote", url}, args...)...), names(args...))
+	}
+	compare("main")
+	for range 100 {
+		compare("main:plain", pick("", ":(icase)", ":(glob)", ":(glob,icase)")+strings.TrimSuffix(pattern(), "/"))
+	}
+}
+
+func TestARemoteArchiveNamesItsCommitAsStockGitDoes(t *testing.T) {
+	recent.Use(t)
+	c, git := devcluster.Start(t, "--nodes=1", "--replicas=1"), gittest.New(t)
+	files := []string{"", ":tags", ":tags=true,match=*[0-9]*", ":exclude=v2*,abbrev=12", ":abbrev=0"}
+	for i, options := range files {
+		git.Write(fmt.Sprint(i), []byte("$Format:%(describe"+options+")|%d|%D|%(describe)$"))
+	}
+	git.Write(".gitattributes", []byte("* export-subst\n"))
+	git.Commit()
+	for _, step := range []string{
+		"commit --allow-empty -m a", "tag -m one v1", "tag also", "branch side", "commit --allow-empty -m b", "tag light/1", "commit --allow-empty -m c", "tag plain",
+		"switch side", "commit --allow-empty -m d", "tag -m two v2", "tag renamed v2", "switch main", "merge side", "branch twin",
+	} {
+		git.Run(strings.Fields(step)...)
+	}
+	url := c.GitURL(0, "u", devcluster.Repo)
+	git.Run("push", url, "refs/*:refs/*")
+	for _, commit := range strings.Fields(git.Run("rev-list", "main")) {
+		for i, options := range files {
+			file := fmt.Sprint(i)
+			same(t, commit+options, listTar(git.Pipe(nil, "archive", "--remote", url, commit, file)), listTar(git.Pipe(nil, "archive", commit, file)))
 		}
 	}
 }

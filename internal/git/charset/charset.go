@@ -6,14 +6,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/ianaindex"
 	"golang.org/x/text/encoding/japanese"
 	"golang.org/x/text/encoding/korean"
-	"golang.org/x/text/encoding/simplifiedchinese"
 	"golang.org/x/text/encoding/traditionalchinese"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/encoding/unicode/utf32"
@@ -46,15 +44,15 @@ var iconvNames = sync.OnceValue(func() map[string]encoding.Encoding {
 		"utf32le":    utf32.UTF32(utf32.LittleEndian, utf32.IgnoreBOM),
 		"utf32be":    utf32.UTF32(utf32.BigEndian, utf32.IgnoreBOM),
 
-		"sjis": japanese.ShiftJIS, "shiftjis": japanese.ShiftJIS, "cp932": japanese.ShiftJIS, "cp31j": japanese.ShiftJIS,
+		"sjis": japanese.ShiftJIS, "shiftjis": japanese.ShiftJIS, "cp932": cp932, "cp31j": cp932,
 		"eucjp": japanese.EUCJP, "iso2022jp": japanese.ISO2022JP, "euckr": korean.EUCKR, "cp949": korean.EUCKR, "uhc": korean.EUCKR,
-		"gb2312": simplifiedchinese.GBK, "euccn": simplifiedchinese.GBK, "big5": traditionalchinese.Big5,
-		"cp950": traditionalchinese.Big5, "big5hkscs": traditionalchinese.Big5, "tis620": charmap.Windows874,
+		"gb2312": gb2312, "euccn": gb2312, "big5": traditionalchinese.Big5,
+		"cp950": traditionalchinese.Big5, "big5hkscs": hkscs, "tis620": charmap.Windows874,
 	}
 	names["ascii"], _ = ianaindex.IANA.Encoding("US-ASCII") // IANA has that one.
 	for _, e := range charmap.All {
-		if table, ok := e.(*charmap.Charmap); ok {
-			names[spelling.Replace(strings.ToLower(table.String()))] = e
+		if m, ok := e.(*charmap.Charmap); ok {
+			names[spelling.Replace(strings.ToLower(m.String()))] = e
 		}
 	}
 	names["latin1"] = charmap.ISO8859_1 // Git itself adds the spelling latin-1.
@@ -85,11 +83,11 @@ func Decode(commit []byte) []byte {
 		return commit
 	}
 	commit = slices.Concat(before, []byte("\n"), after)
-	e := named(name)
-	if e == nil {
+	t := tableOf(name)
+	if t == nil {
 		return commit
 	}
-	decoded, err := e.NewDecoder().Bytes(commit)
+	decoded, err := t.decode(commit)
 	isValid := err == nil && !bytes.Contains(decoded, []byte("\ufffd"))
 	if !isValid || !bytes.HasPrefix(decoded, []byte("tree ")) { // No commit is really in UTF-16, since its header is ASCII.
 		return commit
@@ -98,19 +96,10 @@ func Decode(commit []byte) []byte {
 }
 
 // Encoder returns what converts UTF-8 to an encoding, or nil if that is unknown. As in Git, text that cannot be converted stays as it is.
-func Encoder(name string) func([]byte) []byte {
-	e := named(name)
-	if e == nil {
-		return nil
+// The function reports false if it cannot tell what iconv would write.
+func Encoder(name string) func([]byte) ([]byte, bool) {
+	if t := tableOf(name); t != nil {
+		return t.encode
 	}
-	return func(text []byte) []byte {
-		if len(text) == 0 || !utf8.Valid(text) {
-			return text
-		}
-		encoded, err := e.NewEncoder().Bytes(text)
-		if err != nil {
-			return text
-		}
-		return encoded
-	}
+	return nil
 }

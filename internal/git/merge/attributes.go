@@ -58,6 +58,8 @@ type folderRules struct {
 type rule struct {
 	pattern     string
 	assignments []string
+	// forFolders says that the pattern ended in a slash.
+	forFolders bool
 	// matcher is compiled at the first use, unless the pattern is literal.
 	matcher *regexp.Regexp
 }
@@ -73,7 +75,7 @@ func (r *rule) matches(path string) bool {
 }
 
 func matchesAtAnyDepth(pattern string) bool {
-	return !strings.Contains(strings.TrimSuffix(pattern, "/"), "/")
+	return !strings.Contains(pattern, "/")
 }
 
 // NewAttributes returns the attributes of a tree.
@@ -101,19 +103,16 @@ func (a *Attributes) all(ctx context.Context, path string) (map[string]string, e
 	states := map[string]string{}
 	for _, folder := range slices.Backward(a.above) {
 		for _, r := range slices.Backward(folder.rules) {
-			below := path[len(folder.path):]
-			if !strings.HasSuffix(r.pattern, "/") {
-				below = strings.TrimSuffix(below, "/")
-			}
+			below, isFolder := strings.CutSuffix(path[len(folder.path):], "/")
 			work := len(r.pattern) * len(path)
 			if r.matcher == nil && strings.ContainsAny(r.pattern, `*?[\`) {
 				if err := folder.memory.Keep(ctx, matcherBytes+matcherRatio*len(r.pattern)); err != nil {
 					return nil, err
 				}
 				work += len(r.pattern) * compileRatio
-				r.matcher = compilePattern(r.pattern)
+				r.matcher = compilePattern(r.pattern, GlobOptions{})
 			}
-			if r.matches(below) {
+			if mayApply := isFolder || !r.forFolders; mayApply && r.matches(below) {
 				work += pathBytes * a.assign(states, r.assignments)
 			}
 			if err := a.objects.Work(ctx, work); err != nil {
@@ -237,7 +236,8 @@ func (a *Attributes) parse(text string, top bool) (rules []*rule) {
 		case pattern == "" || pattern[0] == '!' || len(line) > maxAttributeLineBytes:
 		case slices.ContainsFunc(assignments, func(s string) bool { return !validAssignment.MatchString(s) }):
 		case !isMacro || macro == "":
-			rules = append(rules, &rule{pattern: pattern, assignments: assignments})
+			pattern, forFolders := strings.CutSuffix(pattern, "/")
+			rules = append(rules, &rule{pattern: pattern, forFolders: forFolders, assignments: assignments})
 		case top:
 			a.macros[macro] = assignments
 		}
@@ -256,72 +256,4 @@ func cutPattern(line string) (pattern, rest string) {
 		return "", ""
 	}
 	return line[:end], line[end:]
-}
-
-var (
-	patternPiece   = regexp.MustCompile(`(?s)\*+/?|\[[!^]?\]?(\[:[a-z]+:\]|\\.|[^]\\])*\]|\\.|.`)
-	setPiece       = regexp.MustCompile(`(?s)\[:[a-z]+:\]|\\.|.`)
-	matchesNothing = regexp.MustCompile(`.^`)
-)
-
-// compilePattern returns a matcher of paths from the pattern's own folder. Being a regular expression,
-// it takes linear time however many stars the pattern has. A malformed pattern matches nothing.
-func compilePattern(pattern string) *regexp.Regexp {
-	var expression strings.Builder
-	expression.WriteString(`(?s)^`)
-	if matchesAtAnyDepth(pattern) {
-		expression.WriteString(`(.*/)?`)
-	}
-	pieces := patternPiece.FindAllString(bytesAsRunes(strings.TrimPrefix(pattern, "/")), -1)
-	for i, piece := range pieces {
-		globstar := strings.HasPrefix(piece, "**") && (i == 0 || strings.HasSuffix(pieces[i-1], "/"))
-		switch {
-		case globstar && strings.HasSuffix(piece, "/"):
-			piece = `(.*/)?`
-		case globstar && i == len(pieces)-1:
-			piece = `.*`
-		case piece[0] == '*':
-			piece = `[^/]*` + strings.TrimLeft(piece, "*")
-		case piece == "?":
-			piece = `[^/]`
-		case piece == "[" || piece == `\`:
-			return matchesNothing
-		case piece[0] == '[':
-			piece = compileSet(piece[1 : len(piece)-1])
-		default:
-			piece = regexp.QuoteMeta(strings.TrimPrefix(piece, `\`))
-		}
-		expression.WriteString(piece)
-	}
-	if matcher, err := regexp.Compile(expression.String() + "$"); err == nil {
-		return matcher
-	}
-	return matchesNothing
-}
-
-// compileSet translates what is between a pattern's brackets.
-func compileSet(members string) string {
-	opening, closing := "[", "]"
-	if strings.HasPrefix(members, "!") || strings.HasPrefix(members, "^") {
-		opening, members = "[^/", members[1:]
-	}
-	if strings.HasPrefix(members, "-") {
-		members = `\` + members
-	}
-	return opening + setPiece.ReplaceAllStringFunc(members, func(piece string) string {
-		isDash := piece == "-" || piece == `\-`
-		if isDash || strings.HasPrefix(piece, "[:") {
-			return piece
-		}
-		return regexp.QuoteMeta(strings.TrimPrefix(piece, `\`))
-	}) + closing
-}
-
-// bytesAsRunes makes a character of each byte, since Git matches bytes and package regexp matches UTF-8.
-func bytesAsRunes(s string) string {
-	runes := make([]rune, len(s))
-	for i := range len(s) {
-		runes[i] = rune(s[i])
-	}
-	return string(runes)
 }

@@ -88,16 +88,3 @@ func looksLikeText(data []byte) bool {
 	}
 	return unprintable <= printable/128
 }
-
-// Glob returns a matcher of whole paths. A star stops at a slash, unless it crosses folders.
-func Glob(ctx context.Context, objects Objects, pattern string, crossesFolders bool) (func(path string) bool, error) {
-	if err := objects.Keep(ctx, matcherBytes+matcherRatio*len(pattern)); err != nil {
-		return nil, err
-	}
-	slash := "/"
-	if crossesFolders {
-		slash = "\x00" // No name has that.
-	}
-	matcher := compilePattern("/" + strings.ReplaceAll(pattern, "/", slash))
-	return func(path string) bool { return matcher.MatchString(bytesAsRunes(strings.ReplaceAll(path, "/", slash))) }, nil
-}

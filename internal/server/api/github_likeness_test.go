@@ -29,6 +29,8 @@ func TestANameMeansWhatItDoesToGit(t *testing.T) {
 			}
 		}
 	}
+	git.Run("update-ref", "refs/heads/refs/zz", "HEAD")
+	names = append(names, "refs/zz")
 	git.Run("push", n.gitURL(), "refs/*:refs/*", "^refs/heads/main")
 	ids := strings.Fields(git.Run(append([]string{"rev-parse"}, names...)...))
 	for i, name := range names {

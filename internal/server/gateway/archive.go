@@ -50,6 +50,7 @@ func (g *Gateway) uploadArchive(ctx context.Context, x *exchange) error {
 	w.Line("ACK")
 	w.Flush()
 	band := protocol.NewSideband(&x.out, protocol.Sideband64K)
+	asked.Listed = g.Lister.ListedRefs
 	if asked.verbose {
 		asked.Tell = func(name string) error { return band.Progress(name + "\n") }
 	}
@@ -126,7 +127,9 @@ func (a *archiveRequest) parse(arguments []string) error {
 }
 
 func (a *archiveRequest) setDate(text string) (err error) {
-	if seconds, err := strconv.ParseUint(strings.TrimPrefix(text, "@"), 10, 33); err == nil {
+	const minBareSeconds = 100_000_000 // Git takes a smaller number for part of a date.
+	digits, isMarked := strings.CutPrefix(text, "@")
+	if seconds, err := strconv.ParseUint(digits, 10, 33); err == nil && (isMarked || seconds >= minBareSeconds) {
 		a.Date = time.Unix(int64(seconds), 0)
 		return nil
 	}

@@ -74,6 +74,8 @@ type Archive struct {
 	Date time.Time
 	// FillsKeywords obeys the attributes ident and export-subst, as well as the others. IgnoresAttributes obeys none.
 	FillsKeywords, IgnoresAttributes bool
+	// Listed yields the refs that export-subst may name. FillsKeywords needs it.
+	Listed RefLister
 	// Tell, if not nil, is given the name of each member.
 	Tell func(name string) error
 }
@@ -89,7 +91,7 @@ func (a Archive) Write(ctx context.Context, w io.Writer, r *objectdb.Reader, com
 	}
 	ctx, endLease := r.LeaseIfSlow(ctx)
 	defer endLease()
-	x := exporter{Archive: a, Tree: tree, attributes: tree.attributes(), keywords: substituter{reader: r, commit: commit}}
+	x := exporter{Archive: a, Tree: tree, attributes: tree.attributes(), keywords: substituter{reader: r, commit: commit, listed: a.Listed}}
 	if a.IgnoresAttributes {
 		x.attributes = Tree{}.attributes()
 	}
@@ -241,7 +243,10 @@ func (x *exporter) convert(ctx context.Context, f File, c merge.Conversion, data
 		if encode == nil {
 			return nil, refuse("%.200q has the working-tree-encoding %.100q, which is not known here", f.Path, c.Encoding)
 		}
-		data = encode(data)
+		var isSure bool
+		if data, isSure = encode(data); !isSure {
+			return nil, refuse("%.200q has a character that cannot be written in %.100q here; make this archive in a clone", f.Path, c.Encoding)
+		}
 	}
 	if c.Subst && x.Folder == nil {
 		return x.keywords.apply(ctx, f.Path, data, &x.filled)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -53,11 +54,12 @@ func byTime(a, b objectdb.Root) int { return cmp.Compare(a.Time, b.Time) }
 // Log is "git log --since=SINCE TIP -- PATH", with the time in Unix seconds. Given a path, it yields the commits that changed it,
 // and leaves out any side of a merge that the merge took nothing of it from.
 func Log(ctx context.Context, tip objectdb.Root, path string, since int64) iter.Seq2[objectdb.Root, error] {
-	names := splitPath(path)
+	names := slices.DeleteFunc(splitPath(path), func(name string) bool { return name == "." })
+	takesAll := strings.Trim(path, "/") == ""
 	return newestFirst(ctx, tip, func(commit objectdb.Root, parents []objectdb.Root) (bool, []objectdb.Root, error) {
 		if commit.Time < since {
 			return false, nil, nil
-		} else if len(names) == 0 {
+		} else if takesAll {
 			return true, parents, nil
 		}
 		tree, err := TreeOf(ctx, commit)

@@ -33,7 +33,7 @@ func meanings(trunk, name string) []string {
 	switch {
 	case name == "" || name == "HEAD":
 		return []string{trunk}
-	case strings.HasPrefix(name, "refs/"):
+	case strings.HasPrefix(name, "refs/") && strings.Count(name, "/") > 1:
 		return []string{name}
 	}
 	return []string{"refs/" + name, "refs/tags/" + name, "refs/heads/" + name, "refs/remotes/" + name, "refs/remotes/" + name + "/HEAD"}

@@ -44,7 +44,7 @@ func parsePathspec(ctx context.Context, asked string) (p pathspec, err error) {
 			return p, refuse("the pathspec magic %.100q is not served", word)
 		}
 	}
-	p.text, p.isFolder = p.fold(path.Clean(asked[len(magic):])), strings.HasSuffix(asked[len(magic):], "/")
+	p.text, p.isFolder = path.Clean(asked[len(magic):]), strings.HasSuffix(asked[len(magic):], "/")
 	if first, _, _ := strings.Cut(p.text, "/"); first == "" || first == ".." {
 		return p, refuse("%.200q is outside the repository", asked)
 	} else if p.text == "." {
@@ -53,14 +53,15 @@ func parsePathspec(ctx context.Context, asked string) (p pathspec, err error) {
 	p.stem = p.text
 	if at := strings.IndexAny(p.text, `*?[\`); at >= 0 && !isLiteral {
 		p.stem = p.text[:at]
-		p.glob, err = merge.Glob(ctx, objects{memory: new(budget.Room)}, p.text, crossesFolders)
+		p.glob, err = merge.Glob(ctx, objects{memory: new(budget.Room)}, p.text, merge.GlobOptions{CrossesFolders: crossesFolders, Folded: p.ignoresCase})
 	}
+	p.text, p.stem = p.fold(p.text), p.fold(p.stem)
 	return p, err
 }
 
 func (p pathspec) fold(path string) string {
 	if p.ignoresCase {
-		return strings.ToLower(path)
+		return merge.Fold(path)
 	}
 	return path
 }

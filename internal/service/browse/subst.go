@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"iter"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -26,10 +29,16 @@ var dateLayouts = map[string]string{
 	"I": time.RFC3339, "s": time.DateOnly,
 }
 
-// substituter applies export-subst, with those placeholders of "git log --format" that need only the commit.
+// RefLister yields the refs that a repository lists, in name order.
+type RefLister func(context.Context, *cluster.Repo) iter.Seq2[refdb.Tip, error]
+
+// substituter applies export-subst, with those placeholders of "git log --format" that tell of the commit and its refs.
 type substituter struct {
-	reader *objectdb.Reader
-	commit objectdb.Root
+	listed RefLister
+	// hasDescribed is set by the first %(describe) of an archive. Git fills in no other.
+	hasDescribed bool
+	reader       *objectdb.Reader
+	commit       objectdb.Root
 	// values is made at the first use.
 	values map[string]string
 }
@@ -77,12 +86,27 @@ func (s *substituter) value(ctx context.Context, piece string) (value string, kn
 	if value, known = s.values[piece]; known {
 		return value, true, nil
 	}
+	switch name, options, _ := strings.Cut(strings.TrimSuffix(piece, ")"), ":"); name {
+	case "%(describe":
+		if s.hasDescribed {
+			return piece, true, nil
+		}
+		s.hasDescribed = true
+		return s.nameByTag(ctx, options)
+	case "%d", "%D":
+		refs, err := s.decorate(ctx)
+		s.values["%D"], s.values["%d"] = refs, ""
+		if refs != "" {
+			s.values["%d"] = " (" + refs + ")"
+		}
+		return s.values[piece], true, err
+	}
 	ids, known := map[string][]object.ID{"%h": {s.commit.ID}, "%t": {s.commit.Tree}, "%p": s.commit.Parents}[strings.ToLower(piece)]
 	names := make([]string, len(ids))
 	for i := 0; i < len(ids) && err == nil; i++ {
 		names[i] = ids[i].String()
 		if piece == strings.ToLower(piece) {
-			names[i], err = s.shorten(ctx, ids[i])
+			names[i], err = s.shorten(ctx, ids[i], shortIDDigits)
 		}
 	}
 	if known {
@@ -92,14 +116,14 @@ func (s *substituter) value(ctx context.Context, piece string) (value string, kn
 }
 
 // shorten returns as few digits as tell an id from that of every other commit and tag.
-func (s *substituter) shorten(ctx context.Context, id object.ID) (string, error) {
+func (s *substituter) shorten(ctx context.Context, id object.ID, leastDigits int) (string, error) {
 	short := id.String()[:shortIDDigits]
 	abbreviation, _ := object.ParseAbbreviation(short)
 	others, err := s.reader.Expand(ctx, abbreviation)
 	for slices.ContainsFunc(others, func(other object.ID) bool { return other != id && strings.HasPrefix(other.String(), short) }) {
 		short = id.String()[:len(short)+1]
 	}
-	return short, err
+	return id.String()[:max(len(short), min(leastDigits, 2*object.IDBytes))], err
 }
 
 func (s *substituter) describe(ctx context.Context) error {

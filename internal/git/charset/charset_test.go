@@ -1,0 +1,52 @@
+package charset
+
+import (
+	"bytes"
+	"os/exec"
+	"strings"
+	"testing"
+	"unicode/utf8"
+)
+
+func TestWhatIconvReadsIsWrittenAsItWritesOrRefused(t *testing.T) {
+	if version, _ := exec.Command("iconv", "--version").Output(); !bytes.Contains(bytes.ToUpper(version), []byte("LIBC)")) && !bytes.Contains(version, []byte("GLIBC")) {
+		t.Skip("this needs glibc's iconv")
+	}
+	var all []string
+	for r := '!'; r < 0xfffd; r++ {
+		if utf8.ValidRune(r) {
+			all = append(all, string(r))
+		}
+	}
+	iconv := func(from, to string, lines []string) []string {
+		cmd := exec.Command("iconv", "-c", "-f", from, "-t", to)
+		cmd.Stdin = strings.NewReader(strings.Join(lines, " \n") + " \n")
+		out, _ := cmd.Output() // It fails if it has left anything out.
+		return strings.Split(string(out), " \n")
+	}
+	for name, mayRefuse := range map[string]int{
+		"SHIFT-JIS": 0, "MS_KANJI": 0, "CP932": 0, "EUC-JP": 0, "EUC-KR": 0, "CP949": 0, "GB2312": 0, "GBK": 0, "KOI8-U": 0, "KOI8-R": 0, "MACINTOSH": 0,
+		"ISO-8859-1": 0, "ISO-8859-2": 0, "CP1252": 0, "CP1258": 6, "TIS-620": 0, "ISO-2022-JP": 2, "CP1255": 34, "BIG5": 410, "BIG5-HKSCS": 26, "GB18030": 6420,
+	} {
+		encoded, encode, refused, wrong := iconv("UTF-8", name, all), Encoder(name), 0, ""
+		for i, back := range iconv(name, "UTF-8", encoded)[:len(all)] {
+			if back != all[i] {
+				continue
+			}
+			if got, ok := encode([]byte(back)); !ok {
+				refused++
+			} else if string(got) != encoded[i] {
+				wrong += back
+			}
+		}
+		if wrong != "" || refused > mayRefuse {
+			t.Errorf("%s refuses %d characters, and is wrong for %+.20q", name, refused, wrong)
+		}
+	}
+}
+
+func TestAMessageIsReadAsIconvReadsIt(t *testing.T) {
+	if got := string(Decode([]byte("tree 1\nencoding EUC-JP\n\n9\xa1\xc117"))); got != "tree 1\n\n9\u301c17" {
+		t.Errorf("got %+q", got)
+	}
+}
