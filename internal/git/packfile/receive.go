@@ -70,6 +70,9 @@ func (s *scanner) scan() error {
 	if err == nil && !bytes.Equal(sum, trailer) {
 		return invalid("the pack is corrupt: its checksum is wrong")
 	}
+	if err == nil && s.inflated > s.limits.allowance(s.end+object.IDBytes) {
+		return errBomb // No delta's result has been built yet.
+	}
 	return err
 }
 
@@ -174,7 +177,7 @@ func (s *scanner) readDelta(n number, h Header) error {
 		if err := s.limits.checkDelta(baseSize, r.size); err != nil {
 			return err
 		}
-		return s.charge(r.size) // now, so that a bomb is refused before any of it is built
+		return s.charge(r.size)
 	})
 	if err != nil {
 		return err
@@ -249,9 +252,10 @@ func (s *scanner) count(moreBytes int64) error {
 	return s.limits.Meter.Count(unpaid)
 }
 
+// charge adds to what the pack expands to. Bytes that are yet to come may pay for that, so it refuses only what no pack could.
 func (s *scanner) charge(inflatedBytes int64) error {
 	s.inflated += inflatedBytes
-	if s.inflated > s.limits.allowance(s.position()) {
+	if s.inflated > s.limits.allowance(s.limits.PackBytes) {
 		return errBomb
 	}
 	return nil

@@ -352,3 +352,18 @@ func BenchmarkReceiveFile(b *testing.B) {
 		}
 	}
 }
+
+func TestExpansionIsJudgedByTheWholePackInAnyOrder(t *testing.T) {
+	zeros := make([]byte, maxCopyBytes)
+	entries := [][]byte{whole(zeros), AppendDelta(nil, blobID(zeros), repeat(16)), whole(make([]byte, 1<<20)), whole(noise(64 << 10))}
+	for first := range entries {
+		pack := packOf(slices.Concat(entries[first:], entries[:first])...)
+		for ratio, want := range map[int64]error{40: nil, 25: errBomb} {
+			limits := DefaultLimits
+			limits.InflatedBytes, limits.InflatedRatio = 0, ratio
+			if _, err := receive(t, pack, limits, blobs().base); !errors.Is(err, want) {
+				t.Errorf("with entry %d first and a ratio of %d: got %v, want %v", first, ratio, err, want)
+			}
+		}
+	}
+}
