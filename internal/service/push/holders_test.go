@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
@@ -173,6 +174,32 @@ func TestABrokenRefEndsNoSearchForASoundOneOfItsPush(t *testing.T) {
 			if results[0].Err == nil || results[1].Err != nil {
 				t.Fatalf("the broken ref got %v, and the sound one %v", results[0].Err, results[1].Err)
 			}
+			c.Check(git, topic)
+		})
+	}
+}
+
+// A shallow client that negotiates leaves out whatever is in the tree of a tip that the server has.
+func TestARefMayUseAFileFromTheStoredTipOfAnotherInTheSamePush(t *testing.T) {
+	for _, form := range []string{"whole", "as a delta's base", "through a tag"} {
+		t.Run(form, func(t *testing.T) {
+			c, git, first := start(t)
+			theirs := git.Commit(Files{"picked": Text(1)}, first)
+			c.Push("refs/heads/unshown", theirs, git.Pack(theirs, first))
+			mine := git.Commit(Files{"picked": Text(1)}, first)
+			pack := git.PackOf(mine)
+			switch form {
+			case "as a delta's base":
+				edited := git.Commit(Files{"picked": Text(2)}, theirs)
+				commit, _ := object.ParseCommit(git.Object(edited).Data)
+				mine = git.CommitTree(commit.Tree, first)
+				pack = git.Pack(mine, theirs)
+			case "through a tag":
+				theirs = git.Tag("kept", theirs)
+				pack = git.PackOf(mine, theirs)
+			}
+			cold := c.Gateway(c.Refs, c.Packs)
+			pushAll(t, cold, pack, protocol.Update{Ref: topic, New: mine}, protocol.Update{Ref: "refs/tags/kept", New: theirs})
 			c.Check(git, topic)
 		})
 	}

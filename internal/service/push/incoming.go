@@ -179,13 +179,34 @@ func (in *incoming) brings(ctx context.Context, id object.ID) bool {
 	e, ok := in.find(id)
 	isTag := ok && e.Type == object.TypeTag
 	if isTag && in.placeOf(id) == nil {
-		// What is wrong with a tag is reported when the push comes to use it.
-		data, _ := in.hold(ctx, e)
-		tag, _ := object.ParseTag(data)
-		budget.Release(ctx, len(data))
-		e, ok = in.find(tag.Target)
+		e, ok = in.find(in.tag(ctx, e).Target)
 	}
 	return ok && e.Type != object.TypeBlob && in.placeOf(e.ID) == nil
+}
+
+// tag parses a tag of the pack. What is wrong with it is reported when the push comes to use it.
+func (in *incoming) tag(ctx context.Context, e packfile.Entry) object.Tag {
+	data, _ := in.hold(ctx, e)
+	defer budget.Release(ctx, len(data))
+	tag, _ := object.ParseTag(data)
+	return tag
+}
+
+// parentsOf returns the roots that an object of the pack names: a commit's parents, or a tag's target.
+func (in *incoming) parentsOf(ctx context.Context, e packfile.Entry) []object.ID {
+	switch e.Type {
+	case object.TypeCommit:
+		data, _ := in.hold(ctx, e)
+		defer budget.Release(ctx, len(data))
+		commit, _ := object.ParseCommit(data) // as for a tag
+		return commit.Parents
+	case object.TypeTag:
+		if tag := in.tag(ctx, e); tag.Type == object.TypeCommit || tag.Type == object.TypeTag {
+			return []object.ID{tag.Target}
+		}
+	default:
+	}
+	return nil
 }
 
 // parents returns the commits that the pack builds on and does not hold.
@@ -197,17 +218,33 @@ func (in *incoming) parents(ctx context.Context) (parents []object.ID) {
 		if e.Type != object.TypeCommit {
 			continue
 		}
-		// What is wrong with a commit is reported when the push comes to use it.
-		data, _ := in.hold(ctx, e)
-		commit, _ := object.ParseCommit(data)
-		budget.Release(ctx, len(data))
-		for _, id := range commit.Parents {
+		for _, id := range in.parentsOf(ctx, e) {
 			if _, ok := in.find(id); !ok && len(parents) < maxStoredLines {
 				parents = append(parents, id)
 			}
 		}
 	}
 	return parents
+}
+
+// unsentTips returns the new tips of the push's first refs, if the pack does not hold them. A tag that it holds stands for its target.
+func (p *push) unsentTips(ctx context.Context) (tips []object.ID) {
+	if len(p.Commands) == 1 {
+		return nil // Its plan finds that one.
+	}
+	for _, command := range p.Commands[:min(len(p.Commands), maxStoredLines)] {
+		id := command.New
+		e, sent := p.incoming.find(id)
+		for sent && e.Type == object.TypeTag {
+			id = p.incoming.tag(ctx, e).Target
+			e, sent = p.incoming.find(id)
+		}
+		isUnsent := !sent && !id.IsZero()
+		if isUnsent && !slices.Contains(tips, id) {
+			tips = append(tips, id)
+		}
+	}
+	return tips
 }
 
 func (in *incoming) placeOf(id object.ID) *line.Line {

@@ -32,7 +32,7 @@ type stored struct {
 	trunkLine line.ID
 
 	// These say which further lines have been taken in.
-	hasParents, widened, hasFormerLines bool
+	hasParents, hasTips, widened, hasFormerLines bool
 	// hopeless is set once the ref, or the pack, that these lines serve is known to lack something. Other refs may be sound.
 	hopeless bool
 	// fixed keeps findEntry to the lines at hand.
@@ -238,6 +238,35 @@ func (s *stored) addParents(ctx context.Context) bool {
 	return true
 }
 
+// addTips takes in the lines of the stored commits to which the push moves its refs. A shallow client that has negotiated
+// those leaves out whatever their trees hold. It asks the index, as the negotiation did, and reports false if it did so before.
+func (s *stored) addTips(ctx context.Context) bool {
+	if s.hasTips {
+		return false
+	}
+	s.hasTips = true
+	s.addLinesOf(ctx, s.push.unsentTips(ctx))
+	return true
+}
+
+func (s *stored) addLinesOf(ctx context.Context, tips []object.ID) {
+	lacks := func(id object.ID) bool {
+		_, found, _ := s.scope.FindRoot(ctx, id)
+		return !found
+	}
+	tips = slices.DeleteFunc(tips, func(id object.ID) bool { return !lacks(id) })
+	if len(tips) == 0 || s.isStranded(ctx) {
+		return
+	}
+	s.note(s.reader.TryIndexed(ctx, objectdb.Search{
+		IDs: tips, Lacks: lacks,
+		Try: func(ctx context.Context, records []*refdb.Record) error {
+			s.addAll(ctx, slices.Clone(records))
+			return nil
+		},
+	}))
+}
+
 // rootIn is FindRoot for some of the lines at hand. It prefers a copy that rests on no lost pack, since a line that a
 // salvage has left keeps its gaps.
 func (s *stored) rootIn(ctx context.Context, scope objectdb.Scope, id object.ID) (objectdb.Root, bool, error) {
@@ -308,8 +337,8 @@ func (s *stored) isOwnOrTrunk(id line.ID) bool {
 	return id == s.trunkLine || s.own != nil && id == s.own.ID
 }
 
-// findEntry looks for any object: on the lines at hand, then on those of the pack's parents, then widely, and last on
-// those that refs have left.
+// findEntry looks for any object: on the lines at hand, then on those of the pack's parents, then widely, then on
+// those of the push's other tips, and last on those that refs have left.
 func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, bool, error) {
 	e, found, err := s.entryAtHand(ctx, id)
 	if s.fixed {
@@ -319,6 +348,9 @@ func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, b
 		e, found, err = s.entryAtHand(ctx, id)
 	}
 	if !found && err == nil && s.widen(ctx) {
+		e, found, err = s.entryAtHand(ctx, id)
+	}
+	if !found && err == nil && s.addTips(ctx) {
 		e, found, err = s.entryAtHand(ctx, id)
 	}
 	if !found && err == nil && s.push.Scope != "" {

@@ -87,7 +87,7 @@ func (t *thinBases) open(ctx context.Context) (err error) {
 			t.stored = nil
 			return err
 		}
-		t.stored.hasParents = true // That is left to discoverParents, which may read the pack.
+		t.stored.hasParents, t.stored.hasTips = true, true // Those are left to discoverParents, which may read the pack.
 	}
 	return nil
 }
@@ -132,7 +132,8 @@ func (t *thinBases) discoverParents(ctx context.Context, base object.ID, r reach
 	if done || ctx.Value(discovering{}) != nil {
 		return false
 	}
-	parents := t.push.incoming.parents(context.WithValue(ctx, discovering{}, true))
+	reading := context.WithValue(ctx, discovering{}, true)
+	parents, tips := t.push.incoming.parents(reading), t.push.unsentTips(reading)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.discovered = true
@@ -141,6 +142,9 @@ func (t *thinBases) discoverParents(ctx context.Context, base object.ID, r reach
 	failsEveryRef := len(missing) > 0 && len(t.push.Commands) == 1
 	if failsEveryRef && !t.mayHaveRoot(ctx, base) {
 		t.stored.hopeless = true
+	}
+	if t.stored != nil {
+		t.stored.addLinesOf(ctx, tips)
 	}
 	return true
 }
