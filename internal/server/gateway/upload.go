@@ -121,16 +121,19 @@ func (g *Gateway) fetchRequest(x *exchange, args *protocol.FetchRequest) fetch.R
 	return req
 }
 
-// fetched remembers the trunk commit that the client now owns, before the client hears the last of
+// fetched remembers a commit that the client now owns, before the client hears the last of
 // the answer, so that its next push is small.
 func (g *Gateway) fetched(x *exchange, served fetch.Served, err error) error {
 	x.told = true
 	if refusal, refused := errors.AsType[*fetch.Refusal](err); refused {
 		return Problemf(http.StatusBadRequest, "%v", refusal)
 	}
-	sentTrunk := served.Sent && !served.Trunk.IsZero()
-	if err == nil && sentTrunk {
+	switch {
+	case err != nil || !served.Sent:
+	case !served.Trunk.IsZero():
 		g.Lister.Served(x.Caller, served.Trunk, served.TrunkLine, served.Fresh)
+	case served.Fresh && !served.Other.IsZero():
+		g.Lister.ClonedBranch(x.Caller, served.Other, served.OtherLine)
 	}
 	return err
 }

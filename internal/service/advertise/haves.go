@@ -13,8 +13,8 @@ import (
 )
 
 // A client that owns none of the commits it is shown uploads its whole history, and trunk's tip is
-// seldom one that it owns. So a push advertisement also shows, as ".have" lines, the trunk commits
-// that the caller may have been served, which is exact, and a sample of others, which is close.
+// seldom one that it owns. So a push advertisement also shows, as ".have" lines, the commits
+// that the caller may have been served, which is exact, and a sample of trunk's, which is close.
 const (
 	maxSamples = 104
 	// A push that follows its fetch at once may go by the samples, and sends again what trunk has gained since they were taken.
@@ -22,17 +22,24 @@ const (
 	// denseSampling is how many multiples of each power of two the dense samples have. The usual samples have one.
 	denseSampling = 8
 
-	maxHaves = 1 + 2*servedCells + index.MaxServed + maxServedAtAddress + maxSamples
+	maxServedHaves = 2*servedCells + index.MaxServed + maxServedAtAddress
+	maxHaves       = 1 + maxServedHaves + maxSamples
 )
 
-// haves returns commits that the caller may own. Each is on trunk's line, and so stays stored for as
-// long as trunk is not rewritten, which is what a ".have" line promises.
+// haves returns commits that the caller may own. A ref reaches each, so it stays stored for as
+// long as that ref is not rewritten, which is what a ".have" line promises.
 func (v *Lister) haves(ctx context.Context, s *repoState, seen *pushNotes, listed []refdb.Tip) []object.ID {
+	notes := seen.served(ctx)
+	cloned := branchesOf(notes) // Nearby names the same ones.
+	notes = slices.DeleteFunc(notes, func(n servedNote) bool {
+		isListed := func(tip refdb.Tip) bool { return tip.ID == n.commit }
+		return n.branch != "" && (!slices.Contains(cloned, n.branch) || slices.ContainsFunc(listed, isListed))
+	})
 	up, stop := whileUp(ctx, v.anyDown(s.ID, []string{s.Trunk}))
 	defer stop()
 	trunk, err := v.refDB.Trunk(up, s.Repo)
 	if err != nil || !trunk.Exists() {
-		return nil
+		return v.stillReached(ctx, s, nil, notes)
 	}
 	kept, density := &s.samples, line.Position(1)
 	if seen.shared {
@@ -46,10 +53,8 @@ func (v *Lister) haves(ctx context.Context, s *repoState, seen *pushNotes, liste
 		samples = kept.await(ctx, load)
 	}
 
-	var served []object.ID
-	if !v.refDB.Ended(trunk.Line) { // or else a recovery may have lost them
-		served = seen.servedOn(trunk.Line.ID)
-	}
+	served := v.stillReached(ctx, s, trunk, notes)
+	served = served[:min(len(served), maxServedHaves)]
 	haves := make([]object.ID, 0, min(1+len(served)+len(samples.commits), maxHaves))
 	// The record may be a copy from before the tip that is listed.
 	if !slices.ContainsFunc(listed, func(tip refdb.Tip) bool { return tip.Ref == s.Trunk && tip.ID == trunk.Tip }) {

@@ -81,6 +81,7 @@ type Lister struct {
 
 	repos  *otter.Cache[cluster.RepoID, *repoState]
 	copies copies
+	places *otter.Cache[placeKey, place]
 	// skipped holds each cluster.ShardID, cluster.Slot or peersOf that failed the last read, so that one listing waits for it and not each.
 	skipped sync.Map
 }
@@ -89,7 +90,8 @@ type Lister struct {
 func New(store *objectdb.Store, catalog Catalog, isDown func(cluster.ShardID) bool) *Lister {
 	return &Lister{
 		objectDB: store, refDB: store.RefDB, index: store.Index, catalog: catalog, isDown: isDown, minCeiling: minCeilingRefs,
-		toll: index.NewToll(store.Index),
+		toll:   index.NewToll(store.Index),
+		places: otter.Must(&otter.Options[placeKey, place]{MaximumSize: maxPlaces}),
 		repos: otter.Must(&otter.Options[cluster.RepoID, *repoState]{
 			MaximumWeight: maxCachedRefs,
 			Weigher:       func(_ cluster.RepoID, s *repoState) uint32 { return uint32(repoWeightRefs + s.listedRefs.Load()) },

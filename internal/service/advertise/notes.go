@@ -38,7 +38,7 @@ const (
 	// tombstoneTTL outlasts the repair of a node that missed a removal.
 	tombstoneTTL = time.Minute
 	// maxNotes bounds a read of one set, its copy, and the writes that are put off (I7).
-	maxNotes = 2*maxPushed + 2*servedCells
+	maxNotes = 2*maxPushed + 2*servedCells + branchCells
 
 	// A note is not written again if it was seen in its place within copyTTL, and was written within stampTTL.
 	copyTTL  = time.Second

@@ -12,7 +12,6 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/namesake"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
 )
 
 // UnreadID is the id with which a push is shown a ref that could not be read. Left out, the ref would pass for absent, and
@@ -148,7 +147,8 @@ func (v *Lister) Nearby(ctx context.Context, c Caller) []string {
 		return c.branchRefs()
 	}
 	s := v.stateOf(c.Repo)
-	refs := withTwins(v.allHinted(ctx, c, s, v.read(ctx, v.notebookOf(c), index.FromQuorum, maxNotes)))
+	seen := &pushNotes{lister: v, caller: c, book: v.notebookOf(c)}
+	refs := append(withTwins(v.allHinted(ctx, c, s, seen.read(ctx, maxNotes))), branchesOf(seen.served(ctx))...)
 	var tips []refdb.Tip
 	if v.isLarge(ctx, s, sizeTTL) {
 		refs = append(refs, s.Trunk)

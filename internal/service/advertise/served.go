@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
@@ -21,7 +22,7 @@ import (
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-// A trunk commit that was served is remembered in three sets, and a push is shown all three:
+// A commit that was served is remembered in three sets, and a push is shown all three:
 //
 //	the credential's own set    this credential and user name  no other credential can write to it
 //	the name's set              any credential with this name  for a renewed token, or a clone by a read token
@@ -37,6 +38,10 @@ const (
 	cloneCell   = "clone/"
 	fetchCell   = "fetch/"
 
+	// It has a few more for clones of a ref other than trunk, whose later fetches are not noted.
+	branchCells = 4
+	branchCell  = "branch/"
+
 	// One address may be a host with many sandboxes.
 	cloneCellsAtAddress = 24
 	maxServedAtAddress  = 80
@@ -45,21 +50,37 @@ const (
 	// A name looks shared once it has been served at so many addresses.
 	sharedAddresses = 4
 
-	// The value of a cell is a commit, its line, and a hash of the address to which it went.
+	// The value of a cell is a commit, its line, and a hash of the address to which it went. In a branchCell a ref follows.
 	lineOffset    = object.IDBytes
 	addressOffset = lineOffset + len(line.ID{})
+	refOffset     = addressOffset + crc32.Size
 )
 
 // Served learns that the caller now has a commit on a line of trunk, and whether it began a clone. Only a writer's clone
 // waits for the note: a push may follow at once, and without the note a shallow one uploads its whole tree.
 func (v *Lister) Served(c Caller, commit object.ID, on line.ID, cloned bool) {
-	b, value := v.notebookOf(c), servedValue(c, commit, on)
-	noted := inBackground(func(ctx context.Context) error { return v.serve(ctx, c, b, value, cloned) })
-	if cloned && c.Who.Allows(c.Repo.ID, auth.Write) {
+	kind := fetchCell
+	if cloned {
+		kind = cloneCell
+	}
+	v.noteServed(c, kind, servedValue(c, commit, on))
+}
+
+// ClonedBranch is Served for a commit that began a clone, and was found on the line of another ref than trunk.
+func (v *Lister) ClonedBranch(c Caller, commit object.ID, on line.Name) {
+	if v.catalog.State().Version.Writes(cluster.Format4) { // An older node would not look on that ref for what a push leaves out.
+		v.noteServed(c, branchCell, append(servedValue(c, commit, on.ID), on.Ref...))
+	}
+}
+
+func (v *Lister) noteServed(c Caller, kind string, value []byte) {
+	b := v.notebookOf(c)
+	noted := inBackground(func(ctx context.Context) error { return v.serve(ctx, c, b, value, kind) })
+	if kind != fetchCell && c.Who.Allows(c.Repo.ID, auth.Write) {
 		awaitNote(noted)
 	}
 	if c.Address != "" {
-		inBackground(func(ctx context.Context) error { return v.serveAddress(ctx, c, b, value, cloned) })
+		inBackground(func(ctx context.Context) error { return v.serveAddress(ctx, c, b, value, kind) })
 	}
 }
 
@@ -90,9 +111,9 @@ func awaitNote(done <-chan struct{}) {
 
 // serve notes a commit in the name's set, and in a writer's own. A fleet under one name is served the same tip many times
 // over, and writes it once a second.
-func (v *Lister) serve(ctx context.Context, c Caller, b *notebook, value []byte, cloned bool) error {
+func (v *Lister) serve(ctx context.Context, c Caller, b *notebook, value []byte, kind string) error {
 	var known notes
-	if cloned {
+	if kind != fetchCell {
 		known = v.read(ctx, b, index.FromQuorum, maxNotes)
 	}
 	holder := holderOf(c)
@@ -100,10 +121,10 @@ func (v *Lister) serve(ctx context.Context, c Caller, b *notebook, value []byte,
 	var entries []index.Entry
 	if c.Who.Allows(c.Repo.ID, auth.Write) {
 		own := named
-		own.Key, own.Member = b.keys[ownPushed], chooseCell(known.sets[ownPushed], "", value, cloned, servedCells)
+		own.Key, own.Member = b.keys[ownPushed], chooseCell(known.sets[ownPushed], "", value, kind, servedCells)
 		entries, named.Member = append(entries, own), holder+own.Member
 	} else {
-		named.Member = chooseCell(known.sets[namedServed], holder, value, cloned, servedCells)
+		named.Member = chooseCell(known.sets[namedServed], holder, value, kind, servedCells)
 	}
 	entries = append(entries, named)
 	if b.has(namedServed, named, servedCells) || !v.toll.Allows(ctx, c.Quota, entries...) {
@@ -113,14 +134,14 @@ func (v *Lister) serve(ctx context.Context, c Caller, b *notebook, value []byte,
 }
 
 // serveAddress notes a commit in the name's set at the caller's address. For a fetch that makes no call of its own.
-func (v *Lister) serveAddress(ctx context.Context, c Caller, b *notebook, value []byte, cloned bool) error {
+func (v *Lister) serveAddress(ctx context.Context, c Caller, b *notebook, value []byte, kind string) error {
 	e := index.Entry{Key: b.atAddress(c), Value: value, TTL: addressTTL, Stamp: clock.Now(), Consistency: index.Async}
 	var members []index.Entry
-	if cloned {
+	if kind != fetchCell {
 		members, _ = v.index.GetTagged(ctx, index.FromQuorum, index.MaxServed, e.Key) // Without them, the first cell will do.
 		e.Consistency = index.Hint
 	}
-	e.Member = chooseCell(members, holderOf(c), value, cloned, cloneCellsAtAddress)
+	e.Member = chooseCell(members, holderOf(c), value, kind, cloneCellsAtAddress)
 	if !v.toll.Allows(ctx, c.Quota, e) {
 		return nil
 	}
@@ -141,11 +162,14 @@ func holderOf(c Caller) string {
 
 // chooseCell returns one of a holder's cells. Fetches are many, so they choose without reading the set. A
 // clone takes the cell that already has its commit, or else a free one, or else the oldest.
-func chooseCell(members []index.Entry, holder string, value []byte, cloned bool, cloneCells int) string {
-	if !cloned {
+func chooseCell(members []index.Entry, holder string, value []byte, kind string, cloneCells int) string {
+	if kind == fetchCell {
 		return holder + fetchCell + strconv.Itoa(int(value[0])%servedCells)
 	}
-	prefix := holder + cloneCell
+	if kind == branchCell {
+		cloneCells = branchCells
+	}
+	prefix := holder + kind
 	var used []string
 	for _, e := range members {
 		if !strings.HasPrefix(e.Member, prefix) {
@@ -223,8 +247,8 @@ func looksShared(named []index.Entry) bool {
 	lastCloneCell := cloneCell + strconv.Itoa(servedCells-1)
 	addresses := make(map[string]bool, sharedAddresses)
 	for _, e := range named {
-		if len(e.Value) > addressOffset {
-			addresses[string(e.Value[addressOffset:])] = true
+		if len(e.Value) >= refOffset {
+			addresses[string(e.Value[addressOffset:refOffset])] = true
 		}
 		if len(addresses) == sharedAddresses || strings.HasSuffix(e.Member, lastCloneCell) {
 			return true
@@ -233,16 +257,28 @@ func looksShared(named []index.Entry) bool {
 	return len(named) >= index.MaxServed
 }
 
-// servedOn returns the distinct commits of a line that the sets hold.
-func (r *pushNotes) servedOn(on line.ID) (commits []object.ID) {
+// servedNote is the value of a cell.
+type servedNote struct {
+	commit object.ID
+	line   line.ID
+	// branch is the full name of the ref that was cloned, unless that was trunk.
+	branch string
+}
+
+// served returns what the sets hold, the credential's own first. It leaves out the refs that the caller's URL hides.
+func (r *pushNotes) served(ctx context.Context) (notes []servedNote) {
+	r.read(ctx, maxNotes)
 	r.reading.Wait()
-	for _, set := range [][]index.Entry{r.sets[ownPushed], r.sets[namedServed], r.atAddress} {
+	for _, set := range [][]index.Entry{r.sets[ownPushed], r.atAddress, r.sets[namedServed]} {
 		for _, e := range set {
-			if len(e.Value) > addressOffset && line.ID(e.Value[lineOffset:]) == on {
-				commits = append(commits, object.ID(e.Value))
+			if isRef(e) || len(e.Value) < refOffset {
+				continue
+			}
+			n := servedNote{object.ID(e.Value), line.ID(e.Value[lineOffset:]), string(e.Value[refOffset:])}
+			if n.branch == "" || !r.caller.Hides(n.branch) {
+				notes = append(notes, n)
 			}
 		}
 	}
-	slices.SortFunc(commits, func(a, b object.ID) int { return slices.Compare(a[:], b[:]) })
-	return slices.Compact(commits)
+	return notes
 }

@@ -6,7 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // holder is a caller with a credential of its own.
@@ -126,4 +131,80 @@ func TestAServedCommitIsShownThoughAnOldCopyOfTrunkEndsAtIt(t *testing.T) {
 		w.grow(10)
 		w.wantHave(v, alice, 99, true)
 	})
+}
+
+func TestAServedCommitIsShownForAsLongAsTrunkReachesIt(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		w.grow(199)
+		v, alice := w.gateway(), w.user("alice")
+		served := []int{36, 70, 140, 198}
+		for _, commit := range served {
+			w.serve(v, alice, commit, true)
+		}
+		for _, tip := range []int{190, 120, 60} {
+			w.Push(trunk, w.commits[tip], nil)
+			time.Sleep(refdb.CopyTTL)
+			for _, alice.Scope = range []string{"", allRefs} {
+				for _, commit := range served {
+					w.wantHave(v, alice, commit, commit < tip)
+				}
+			}
+		}
+	})
+}
+
+func TestAServedCommitIsShownAfterARecoveryUnlessItWasLost(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		w.grow(99)
+		r := w.Record(trunk)
+		w.grow(100)
+		alice := w.user("alice")
+		w.serve(w.gateway(), alice, 36, true)
+		w.serve(w.gateway(), alice, 140, true)
+		w.Recover(refstore.Entry{Key: r.Key, Version: r.Version, Value: r.Encode()})
+		w.wantHave(w.gateway(), alice, 36, true)
+		w.wantHave(w.gateway(), alice, 140, false)
+	})
+}
+
+func TestAClonedBranchsCommitIsShownForAsLongAsItOrTrunkReachesIt(t *testing.T) {
+	const dev = branches + "dev"
+	for event, want := range map[string]bool{
+		"moved": true, "amended": true, "merged": true, "forced off": false, "deleted": false, "shard down": false, "format 3": false,
+	} {
+		inWorld(t, 30, func(w *world) {
+			if event != "format 3" {
+				w.state.Version.Format = cluster.Format4
+			}
+			commit := func(ref, text string, parent object.ID) object.ID {
+				tip := w.client.Commit(pushtest.Files{"dev": text}, parent)
+				w.Push(ref, tip, w.client.Pack(tip, parent))
+				return tip
+			}
+			v, alice, cloned := w.gateway(), w.user("alice"), commit(dev, "cloned", w.commits[0])
+			v.ClonedBranch(alice, cloned, w.Record(dev).Line.Name)
+			commit(dev, "later", cloned)
+			w.forPush(v, alice) // The gateway remembers where it found the commit.
+			switch event {
+			case "amended":
+				commit(dev, event, cloned)
+			case "forced off":
+				commit(dev, event, w.commits[0])
+			case "merged":
+				commit(trunk, event, cloned)
+				w.Push(dev, object.ID{}, nil)
+			case "deleted":
+				w.Push(dev, object.ID{}, nil)
+			case "shard down":
+				w.fail(dev)
+			}
+			time.Sleep(refdb.CopyTTL)
+			if _, haves := w.forPush(v, alice); slices.Contains(haves, cloned) != want {
+				t.Errorf("%s: the commit should be shown: %v", event, want)
+			}
+			if want && !slices.Contains(v.Nearby(w.t.Context(), alice), dev) {
+				t.Errorf("%s: a push would not look on the branch for what it left out", event)
+			}
+		})
+	}
 }

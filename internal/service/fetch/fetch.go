@@ -22,6 +22,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,9 +164,12 @@ type Request struct {
 type Served struct {
 	// Sent says that a whole pack went out. The other fields are set only then.
 	Sent bool
-	// Trunk is the newest wanted commit on trunk's line, which is TrunkLine. It is zero if none was.
+	// Trunk is the newest wanted commit on a line of trunk, which is TrunkLine. It is zero if none was.
 	Trunk     object.ID
 	TrunkLine line.ID
+	// Other is the first wanted commit or tag that was found elsewhere, if any was, and OtherLine is where.
+	Other     object.ID
+	OtherLine line.Name
 	// Fresh says that the client had no history, or asked for a new shallow boundary.
 	Fresh bool
 }
@@ -275,13 +279,34 @@ func (s *session) choosePieces(ctx context.Context) (*plan, error) {
 
 func (s *session) served() Served {
 	served := Served{Sent: true, Fresh: len(s.haves) == 0 || s.Args.Deepens()}
-	var newest line.Position
+	var newest line.Base
 	for _, w := range s.wants {
-		at := w.needs.At(w.line.ID)
-		isTrunkCommit := w.line.Ref == s.Repo.Trunk && !w.content
-		if isTrunkCommit && at >= newest {
-			served.Trunk, served.TrunkLine, newest = w.id, w.line.ID, at
+		if w.content {
+			continue
+		}
+		home := w.home()
+		on := home.Name
+		if w.line.Ref == s.Repo.Trunk {
+			on = w.line.Name
+		}
+		isNewest := cmp.Or(cmp.Compare(home.Rank, newest.Rank), cmp.Compare(home.Position, newest.Position)) >= 0
+		switch {
+		case on.Ref == s.Repo.Trunk && isNewest:
+			served.Trunk, served.TrunkLine, newest = w.id, on.ID, home
+		case on.Ref != s.Repo.Trunk && served.Other.IsZero():
+			served.Other, served.OtherLine = w.id, w.line.Name
 		}
 	}
 	return served
+}
+
+// home returns the line and position that store a wanted root. The line on which it was found may only borrow it.
+func (w want) home() line.Base {
+	home := line.Base{Name: w.line.Name, Rank: w.line.Rank, Position: w.needs.At(w.line.ID)}
+	for _, base := range w.line.Bases {
+		if home.Position == 0 {
+			home = line.Base{Name: base.Name, Rank: base.Rank, Position: w.needs.At(base.ID)}
+		}
+	}
+	return home
 }

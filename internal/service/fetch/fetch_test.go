@@ -498,3 +498,14 @@ func FuzzRequestsNeverPanic(f *testing.F) {
 		}))
 	})
 }
+
+func TestPushNegotiationFindsWhatAForcedTrunkStillReaches(t *testing.T) {
+	w := newWorld(t, 0)
+	kept := w.edit(trunk, "README", 0)
+	dropped := w.edit(trunk, "README", 1)
+	w.commit(trunk, pushtest.Files{"README": "amended"}, kept)
+	r := must(w.ask(&protocol.FetchRequest{Haves: []object.ID{dropped, kept}, WaitForDone: true}))
+	if got := r.sections["acknowledgments"]; !slices.Equal(got, []string{"ACK " + kept.String()}) {
+		t.Errorf("the answer was %q", got)
+	}
+}

@@ -7,7 +7,9 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
@@ -137,9 +139,9 @@ func (s *session) lookFurther(ctx context.Context, unknown, common []object.ID) 
 		if err != nil || len(s.Args.Shallows) == 0 && s.gap.covered[root.Line.ID] >= root.Position {
 			return true, err
 		}
-		// A push leaves out what is acknowledged to it, and a pinned line may be reclaimed before that push arrives.
+		// A push leaves out what is acknowledged to it, and what no ref reaches may be reclaimed before that push arrives.
 		if len(s.wants) == 0 {
-			if pinned, err := s.isPinned(ctx, w.line); pinned || err != nil {
+			if reached, err := s.isStillReached(ctx, w.line, root); !reached || err != nil {
 				return false, err
 			}
 		}
@@ -162,6 +164,21 @@ func (s *session) lookFurther(ctx context.Context, unknown, common []object.ID) 
 	err := search.run(ctx, search.onTrunk, ifWorth(indexWorthBytes, inIndex),
 		ifWorth(listingWorthBytes, search.onLatestTrunk), ifWorth(listingWorthBytes, search.amongTips))
 	return common, err
+}
+
+// isStillReached reports whether a ref is known to reach a root that was found through a line. If the line's ref has left
+// it, that ref's next line or trunk's may have borrowed the root.
+func (s *session) isStillReached(ctx context.Context, through *objectdb.Line, root objectdb.Root) (bool, error) {
+	if pinned, err := s.isPinned(ctx, through); !pinned || err != nil {
+		return err == nil, err
+	}
+	covers := func(r *refdb.Record) bool {
+		return r != nil && r.Exists() && r.Line.Covers().At(root.Line.ID) >= root.Position
+	}
+	brief, cancel := context.WithTimeout(ctx, timeouts.Listing) // A push does without trunk's shard.
+	defer cancel()
+	records, _ := s.reader.RefDB.ReadAll(brief, s.Repo.ID, slices.Compact([]string{through.Ref, s.Repo.Trunk}))
+	return slices.ContainsFunc(records, covers) && !root.RestsOnLoss(ctx), nil
 }
 
 // ready reports whether another round of haves is unlikely to pay for itself. Clients offer their
