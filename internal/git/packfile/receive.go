@@ -70,7 +70,7 @@ func (s *scanner) scan() error {
 	if err == nil && !bytes.Equal(sum, trailer) {
 		return invalid("the pack is corrupt: its checksum is wrong")
 	}
-	if err == nil && s.inflated > s.limits.allowance(s.end+object.IDBytes) {
+	if err == nil && s.inflated > s.limits.allowance(s.Size()) {
 		return errBomb // No delta's result has been built yet.
 	}
 	return err
