@@ -13,4 +13,4 @@ borrower's boundary never would. Only the history of the wants is spared, since 
 
 **Cost.** In that case a fetch walks the wants' history, and a live borrower's end moves only if it is wanted, as with Git 2.54.
 
-**Test.** `TestDeepeningAmongACrowdCutsNoHistoryBehindADeletedBranch`.
+**Test.** `TestDeepeningAmongACrowdCutsNoHistoryBehindADeletedBranch`. History that is not wanted can still be cut, so `TestAmongACrowdADeletedBranchCutsNoHistoryThatIsNotWanted` is expected to fail.

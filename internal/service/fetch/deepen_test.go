@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // The wanted commit lies between two ends, where the client has nothing.
@@ -41,6 +42,25 @@ func TestAmongACrowdTheEndOfADeletedBranchStaysIfItLeadsIntoTheWants(t *testing.
 	c.fetch(protocol.FetchRequest{Wants: commits[3:], Depth: 2, DeepenRelative: true})
 	if !maps.Equal(c.shallow, ids{tip: true}) {
 		t.Errorf("the boundary moved to %v", c.shallow)
+	}
+}
+
+func TestAmongACrowdADeletedBranchCutsNoHistoryThatIsNotWanted(t *testing.T) {
+	knownbug.Expect(t, "deepen-cuts-trunk-after-a-branch-is-deleted", "trunk was cut")
+	const pages = "refs/heads/pages"
+	w := newWorld(t, 0)
+	commits := w.longTrunk(3)
+	w.crowd()
+	tip := w.commit(topic, pushtest.Files{"mine": "1"}, commits[3])
+	w.share(topic)
+	w.edit(pages, "index", 0)
+	c := w.newClone()
+	c.fetchRefs(trunk)
+	c.fetch(protocol.FetchRequest{Wants: []object.ID{tip}, Depth: 1})
+	w.push(topic, object.ID{})
+	c.fetch(protocol.FetchRequest{Wants: w.listed(pages), Depth: 2, DeepenRelative: true})
+	if c.shallow[commits[2]] {
+		t.Error("trunk was cut")
 	}
 }
 

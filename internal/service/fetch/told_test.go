@@ -209,6 +209,37 @@ func TestADeepenInVersion0IsRefusedIfItsNoteIsLost(t *testing.T) {
 	}
 }
 
+// losingIndex is an index that has lost its older notes of boundaries.
+type losingIndex struct {
+	index.Store
+	lostUntil atomic.Int64
+}
+
+func (l *losingIndex) Get(ctx context.Context, key index.Key, limit int) ([]index.Entry, error) {
+	entries, err := l.Store.Get(ctx, key, limit)
+	lost := func(e index.Entry) bool {
+		return key.Kind == index.KindBoundary && e.Stamp.UnixNano() < l.lostUntil.Load()
+	}
+	return slices.DeleteFunc(entries, lost), err
+}
+
+func TestADeepenInVersion0WhoseNoteIsLostIsNotTakenForALaterOne(t *testing.T) {
+	knownbug.Expect(t, "lost-note-lets-a-deepen-break-a-clone", "the clone is broken")
+	w := twoBranches(t)
+	notes := &losingIndex{Store: w.Index}
+	w.reconnect(w.Packs, notes)
+	twin := w.cloneInVersion0(nil)
+	client := w.cloneInVersion0(func() {
+		w.push(topic, object.ID{})
+		notes.lostUntil.Store(time.Now().UnixNano())
+		_ = deepenTrunk(twin)
+	})
+	_, _ = client.Try(nil, "fetch", "--quiet", "--deepen=1", "origin", "main")
+	if _, err := client.Try(nil, "log", "--all"); err != nil {
+		t.Errorf("the clone is broken: %v", err)
+	}
+}
+
 const decade = 10 * 365 * 24 * time.Hour
 
 func TestAStalledDeepenInVersion0IsNotTakenForALaterOne(t *testing.T) {
