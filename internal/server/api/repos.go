@@ -93,6 +93,11 @@ func (s *server) changeRepo(ctx context.Context, r request) (changed Repo, _ err
 	if err := s.refuseToStrand(ctx, r, asked.Trunk); err != nil {
 		return Repo{}, err
 	}
+	if slices.ContainsFunc(r.Repo.Webhooks, func(h cluster.Webhook) bool { return wouldLoseTrunk(h, r.Repo.Trunk, asked.Trunk) }) {
+		if err := s.passEarlierEvents(ctx); err != nil {
+			return Repo{}, err
+		}
+	}
 	copied, err := s.readyTrunk(ctx, r, asked.Trunk)
 	if err == nil {
 		err = s.checkNewTrunk(ctx, r, asked.Trunk, copied)
@@ -146,6 +151,9 @@ func (asked Repo) applyTo(state *cluster.State, repo *cluster.Repo) error {
 		if err := repo.RetireTrunk(); err != nil {
 			return conflict("%v", err)
 		}
+	}
+	if err := bringWebhooks(repo, asked.Trunk); err != nil {
+		return err
 	}
 	return renameTrunk(repo, asked.Trunk)
 }

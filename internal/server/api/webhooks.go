@@ -150,10 +150,15 @@ func sortedOr(given, usual []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(given)))
 }
 
+// widens reports whether the receiver would be told of more than it is.
+func (c WebhookChange) widens(hook *cluster.Webhook) bool {
+	return c.On || slices.ContainsFunc(c.Events, func(event string) bool { return hook == nil || !slices.Contains(hook.Events, event) })
+}
+
 func (s *server) changeWebhook(ctx context.Context, r request) (cluster.Webhook, error) {
 	var asked WebhookChange
 	err := r.decode(&asked)
-	if err == nil && asked.On {
+	if err == nil && asked.widens(r.Repo.Webhook(r.http.PathValue("id"))) {
 		err = s.passEarlierEvents(ctx)
 	}
 	if err != nil {
@@ -172,6 +177,27 @@ func (s *server) changeWebhook(ctx context.Context, r request) (cluster.Webhook,
 		hook.Events = sortedOr(asked.Events, hook.Events)
 		return settleWebhook(hook)
 	})
+}
+
+// wouldLoseTrunk reports whether a webhook names trunk, and does not hear of the branch that is to take its place.
+func wouldLoseTrunk(hook cluster.Webhook, trunk, successor string) bool {
+	covers := func(prefix string) bool { return strings.HasPrefix(successor, prefix) }
+	return successor != "" && slices.Contains(hook.Prefixes, trunk) && !slices.ContainsFunc(hook.Prefixes, covers)
+}
+
+// bringWebhooks has those that name trunk hear of its successor too.
+func bringWebhooks(repo *cluster.Repo, successor string) error {
+	repo.Webhooks = slices.Clone(repo.Webhooks)
+	for i, hook := range repo.Webhooks {
+		if !wouldLoseTrunk(hook, repo.Trunk, successor) {
+			continue
+		}
+		if len(hook.Prefixes) >= maxWebhookPrefixes {
+			return conflict("the webhook %s names %s, and has too many prefixes to name %s too", hook.ID, repo.Trunk, successor)
+		}
+		repo.Webhooks[i].Prefixes = sortedOr(append(slices.Clone(hook.Prefixes), successor), nil)
+	}
+	return nil
 }
 
 func (s *server) removeWebhook(ctx context.Context, r request) (cluster.Webhook, error) {

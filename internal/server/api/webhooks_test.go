@@ -1,0 +1,45 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// haltingFeed has consumers that have taken everything, unless it is halted.
+type haltingFeed struct {
+	refstore.Store
+	halted atomic.Bool
+}
+
+func (f *haltingFeed) AwaitConsumer(context.Context, string) error {
+	if f.halted.Load() {
+		return refstore.ErrUnavailable
+	}
+	return nil
+}
+
+func TestAWebhookIsWidenedOnlyPastTheEarlierEvents(t *testing.T) {
+	n := start(t, nil)
+	feed := &haltingFeed{Store: n.Cluster.Refs}
+	n.use(feed)
+	const main, next = "refs/heads/main", "refs/heads/next"
+	hook := cluster.Webhook{URL: "http://127.0.0.1:1/", Secret: "s", Events: []string{cluster.EventPush, cluster.EventQueue}, Prefixes: []string{main}}
+	n.want(200, n.admin, "POST", "/repos/demo/webhooks", hook, &hook)
+	path := "/repos/demo/webhooks/" + hook.ID
+
+	for _, status := range []int{503, 200} {
+		feed.halted.Store(status == 503)
+		n.want(200, n.admin, "PATCH", path, WebhookChange{Events: []string{cluster.EventQueue}}, nil)
+		n.want(status, n.admin, "PATCH", path, WebhookChange{Events: []string{cluster.EventPush}}, nil)
+		n.want(status, n.admin, "PUT", "/repos/demo", Repo{Trunk: next}, nil)
+	}
+	n.want(200, n.admin, "DELETE", path, nil, &hook)
+	if !slices.Equal(hook.Prefixes, []string{main, next}) {
+		t.Errorf("after trunk was renamed, its webhook hears of %v", hook.Prefixes)
+	}
+}
