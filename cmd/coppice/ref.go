@@ -91,7 +91,7 @@ func refLogCommand() *cobra.Command {
 		return fmt.Errorf("a part of the log was lost, so updates from before %s may be missing", timeOr(lostBefore, ""))
 	}
 	return printing(cmd, func(args []string) (api.Log, error) {
-		query := url.Values{"limit": {strconv.Itoa(*limit)}, "before": {*before}}
+		query := url.Values{"limit": {strconv.Itoa(*limit)}, "before": {*before}, "partial": {"true"}}
 		log, err := call[api.Log](cmd, http.MethodGet, refPath(args[0], "/log", args[1])+"?"+query.Encode(), nil)
 		lostBefore = log.LostBefore
 		return log, err

@@ -12,4 +12,4 @@
 
 **Cost.** The note is shown for every ref of the slot, and after a restore for every ref, until the retention passes it.
 
-**Second reading.** The command at first only warned. It now prints what is left, and fails. The API still answers 200, with `lost_before`, and that remains open.
+**Second reading.** The command at first only warned. It now prints what is left, and fails. The API answered 200 too, which a program that knows no `lost_before` takes for whole. It now answers 410 unless asked with `partial=true`. An import holds a fast-forward that the lost part might have forbidden; the mirror already holds what the log does not prove. See `TestAPageThatReachesALostPartOfTheLogFails` and `TestAnImportHoldsWhatALostPartOfTheLogMayForbid`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -32,7 +33,10 @@ func undoing(ctx context.Context, source *Source, target Target, due []protocol.
 		if err != nil {
 			return nil, err
 		}
-		for _, e := range log {
+		if mayLackAnUnsettledUpdate(log, u.Old) {
+			rejected[u.Ref] = "a part of its log is lost, so its new commits may have been forced off here; if you want them, push it with Git"
+		}
+		for _, e := range log.Entries {
 			if byAMove.MatchString(e.Pusher) {
 				break // That settled all that is older.
 			}
@@ -46,9 +50,16 @@ func undoing(ctx context.Context, source *Source, target Target, due []protocol.
 	return rejected, ctx.Err()
 }
 
-// Log returns the latest updates of a ref, latest first.
-func (t Target) Log(ctx context.Context, ref string) ([]api.LogEntry, error) {
+// mayLackAnUnsettledUpdate reports whether a lost part of the log may hold what moved a ref after the last import.
+func mayLackAnUnsettledUpdate(log api.Log, tip object.ID) bool {
+	last := slices.IndexFunc(log.Entries, func(e api.LogEntry) bool { return byAMove.MatchString(e.Pusher) })
+	settled := last >= 0 && (log.Entries[last].New == tip || log.Entries[last].Time.After(log.LostBefore))
+	return !log.LostBefore.IsZero() && !settled
+}
+
+// Log returns what is left of a ref's latest updates. An update that it lacks may still have happened.
+func (t Target) Log(ctx context.Context, ref string) (api.Log, error) {
 	var log api.Log
-	err := t.client.Do(ctx, http.MethodGet, api.RefPath(t.repo, "/log", ref)+"?limit=1000", nil, &log)
-	return log.Entries, err
+	err := t.client.Do(ctx, http.MethodGet, api.RefPath(t.repo, "/log", ref)+"?limit=1000&partial=true", nil, &log)
+	return log, err
 }

@@ -118,8 +118,8 @@ func (r *round) findOwnPushes(ctx context.Context, refs []string) error {
 		return nil
 	}
 	log, err := r.target.Log(ctx, trunk)
-	if i := slices.IndexFunc(log, func(e api.LogEntry) bool { return r.isAMirror(e.Pusher) }); i >= 0 {
-		r.settled[trunk] = log[i].New
+	if i := slices.IndexFunc(log.Entries, func(e api.LogEntry) bool { return r.isAMirror(e.Pusher) }); i >= 0 {
+		r.settled[trunk] = log.Entries[i].New
 	}
 	return err
 }

@@ -122,7 +122,7 @@ func (r *round) readLog(ctx context.Context, d *difference) error {
 	if err != nil {
 		return err
 	}
-	for i, e := range log {
+	for i, e := range log.Entries {
 		if r.isOwn(e.Pusher) || e.Pusher == expiry {
 			d.mirrored = i == 0 && !d.existsHere && e.New.IsZero()
 			d.rewound = d.stillThere && !d.replacedHere && !e.New.IsZero() // The agreement missed a tip that came from there.

@@ -199,6 +199,7 @@ paths:
       - { $ref: "#/components/parameters/ref" }
       - { $ref: "#/components/parameters/limit" }
       - { name: before, in: query, description: Only earlier updates, schema: { $ref: "#/components/schemas/Time" } }
+      - { name: partial, in: query, description: "Take a page that reaches a lost part of the log, which otherwise gets 410", schema: { type: boolean } }
     get:
       operationId: readLog
       summary: Who moved a ref, when and from what, latest first

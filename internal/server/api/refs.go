@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -188,6 +190,9 @@ func (s *server) readLog(ctx context.Context, r request) (Log, error) {
 	}
 	entries, err := reflog.Read(ctx, s.ObjectDB, r.Repo, r.ref(), before, limit)
 	if gap, is := errors.AsType[*reflog.GapError](err); is {
+		if r.query("partial") != "true" {
+			return Log{}, gateway.Problemf(http.StatusGone, "%v; ask with partial=true for what is left", gap)
+		}
 		log.LostBefore, err = gap.UpTo.UTC(), nil
 	}
 	for _, e := range entries {

@@ -83,7 +83,7 @@ async function showRef() {
   const path = asked.ref.split("/").map(encodeURIComponent).join("/");
   const [line, log] = await Promise.all([
     api(`repos/${encodeURIComponent(asked.repo)}/line/${path}`).catch((error) => (error.status === 404 ? null : Promise.reject(error))),
-    api(`repos/${encodeURIComponent(asked.repo)}/log/${path}?limit=50`),
+    api(`repos/${encodeURIComponent(asked.repo)}/log/${path}?limit=50&partial=true`),
   ]);
   if (asked !== chosen) return;
   show("packs-title", `Packs of ${short(asked.ref)}`);
