@@ -46,7 +46,7 @@ and raised that to a million on thinking of generated trees, in which a thousand
 
 ## Quotas
 
-A quota must cost a push no call. Dividing it among the nodes fails behind a balancer that is sticky, and applying it whole on each makes it
+A quota was to cost a push no call, which [proved wrong for a day's limits](bugs/each-node-grants-a-whole-quota.md). Dividing it among the nodes fails behind a balancer that is sticky, and applying it whole on each makes it
 a thousand times too large. So each gateway decides alone and reports once a second. Our first bucket held one second of pushes. A report
 adds a second's worth at once, so in a simulation a lone gateway admitted 950 of the 1,000 that it should have. It now holds two seconds.
 

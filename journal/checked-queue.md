@@ -70,5 +70,5 @@ A round also loads a batch's changes side by side, and makes up to eight links w
 The queue polls, every 50 to 500 ms, and reads all its records and their statuses each time. The feed could wake it, but statuses lie on every shard,
 and a consumer there would look at every plain push.
 
-**Left as it is.** A queue stands still while any shard is down, since its refs and statuses hash to all of them. Only a change's first candidate counts
-towards its sender's quota. A status is read just before the swap and not within it, so a pass that is taken back in that instant still lands.
+**Left as it is.** A queue stands still while any shard is down, since its refs and statuses hash to all of them.
+A status is read just before the swap and not within it, so a pass that is taken back in that instant still lands.

@@ -51,8 +51,9 @@ new names may have to upload more. Past all of it, such a `--deepen` is refused,
 Any `--bytes-per-day` but 0 replaces a reader's 10 GB.
 
 A refused push is told which limit it met and when to try again. A day's allowance comes back evenly over the day. Each node
-decides alone and reports once a second, so a credential can pass a limit by what each node admits in a second, and then waits
-that much longer. The counts are kept in memory: they survive the loss of any node, but not a restart of all nodes at once.
+reports once a second, so a credential can pass its pushes by what each node admits in a second, and then waits that much longer.
+It can pass a day's bytes or refs by about a sixteenth, or by more on a node that cannot reach the one that keeps the tally.
+The counts survive the loss of any node, and a restart of all. A crash may lose their last seconds.
 
 A node that learns from a shard
 that it has missed such a change serves no repository until it has caught up, and nor does a node that has heard from no shard for 5 seconds.

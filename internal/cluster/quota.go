@@ -3,7 +3,7 @@ package cluster
 // Quota limits each credential whose name matches a pattern, over the whole cluster. Zero is no limit.
 //
 // A quota keeps one credential from filling the disks or the shards. That gain was not measured, and a quota costs a
-// push no call. There is none at first, since no one figure suits both an import and an agent, and so only a reader's
+// push up to a few calls. There is none at first, since no one figure suits both an import and an agent, and so only a reader's
 // bytes are limited. Set one for every writer that is not trusted. See "Quotas" in journal/budgets.md.
 type Quota struct {
 	Credentials     Pattern `json:"credentials"`

@@ -26,6 +26,18 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
+// quotasFile has what credentials have spent, on a node that may be the tally.
+const quotasFile = "quotas.json"
+
+func (n *node) startQuotas(context.Context) error {
+	n.quotas = quota.NewMeter(n.catalog)
+	n.quotas.Load(n.path(quotasFile))
+	n.quotas.Serve(n.server)
+	n.background(func(ctx context.Context) { n.quotas.Save(ctx, n.path(quotasFile)) })
+	n.background(func(ctx context.Context) { n.quotas.Run(ctx, n.client) })
+	return nil
+}
+
 // startGateway opens the node to clients. Every node serves the API and its metrics; only a gateway
 // serves Git.
 func (n *node) startGateway(ctx context.Context) error {
@@ -35,18 +47,15 @@ func (n *node) startGateway(ctx context.Context) error {
 
 	forwarder := &forward.Forwarder{Catalog: n.catalog, RefDB: n.refDB, Leaders: n.refs, Client: n.client, Server: n.server, Self: n.self}
 	pusher := push.New(n.objectDB, push.Config{Limits: packfile.DefaultLimits, ScratchDir: n.path(scratchDir), Forwarder: forwarder})
-	quotas := quota.NewMeter(n.catalog)
-	quotas.Serve(n.server)
-	n.background(func(ctx context.Context) { quotas.Run(ctx, n.client) })
 	serveSigners(n.server, n.checker().ConfirmSigner)
 	n.lander = mergequeue.New(mergequeue.Config{
-		Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: quotas, Client: n.client, Server: n.server,
+		Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: n.quotas, Client: n.client, Server: n.server,
 		DiskFailed: n.diskFailed,
 	})
 	n.lister.Store(advertise.New(n.objectDB, n.catalog, n.refs.Down))
 	n.fetcher.Store(n.newFetcher())
 	gw := gateway.New(gateway.Config{
-		Quotas:          quotas,
+		Quotas:          n.quotas,
 		Tokens:          n.checker(),
 		Catalog:         n.catalog.Catalog,
 		Lister:          n.lister.Load(),

@@ -21,6 +21,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/maintain"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -79,6 +80,7 @@ type node struct {
 	fetcher     atomic.Pointer[fetch.Fetcher]
 	tokens      atomic.Pointer[auth.Checker]
 	lander      *mergequeue.Lander
+	quotas      *quota.Meter
 	// reposOpened is closed once objectDB is set.
 	reposOpened chan struct{}
 
@@ -120,7 +122,7 @@ func run(ctx context.Context, cfg *Config) error {
 	defer n.stop()
 	for _, step := range []func(context.Context) error{
 		n.lock, n.checkFolder, n.checkFormat, n.listen, n.connect, n.identify, n.startCatalog, n.startClock, n.startRefs, n.join,
-		n.followFormat, n.openBucket, n.startPacks, n.openRepositories, n.startController, n.startWorker,
+		n.followFormat, n.openBucket, n.startPacks, n.openRepositories, n.startController, n.startQuotas, n.startWorker,
 		n.awaitCatalog, n.startGateway, n.catchUp, n.serve,
 	} {
 		if err := step(running); err != nil {

@@ -194,7 +194,7 @@ func (n *node) startWorker(context.Context) error {
 		worker := maintain.New(maintain.Config{
 			Self: n.self, Catalog: n.catalog, Edit: n.catalog.Update, Attest: n.catalog.Attest, Calls: n.client, Refs: n.refs, ObjectDB: n.objectDB,
 			Queues: mergequeue.New(mergequeue.Config{
-				Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog,
+				Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: n.quotas,
 				ConfirmSigner: signers{n.client, n.catalog, n.checker().ConfirmSigner}.confirm,
 			}),
 			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir), ForgetRepo: n.catalog.ForgetRepo, Trouble: n.catalog.Trouble,

@@ -2,13 +2,13 @@
 // binds, separately, what its fetches add to the index. Though no quota is set, every credential's large copies are
 // limited, and so is what a reader adds to the index.
 //
-// Each limit is a leaky bucket. A gateway decides from its own copy of the bucket, so a push makes no call.
-// Once a second it tells one gateway, the tally, what it has added, and learns the level for the whole
-// cluster. So a credential can pass a limit by what each gateway admits in a second, and must then
-// wait for that excess to drain.
+// Each limit is a leaky bucket. A gateway decides from its own copy of the bucket. Once a second it tells one gateway,
+// the tally, what it has added, and learns the level for the whole cluster. So a credential can pass a limit by what each
+// gateway admits in a second, and must then wait for that excess to drain. But one push can be a whole day's bytes or refs,
+// so the tally itself decides on those, unless the amount is small and the gateway's copy is fresh (ask.go).
 //
-// Nothing is stored. The tally keeps copies of its counts on the gateways that would succeed it, and a gateway that cannot
-// reach the tally enforces the limits alone. Only a restart of the whole cluster empties the buckets.
+// The tally keeps copies of its counts on the gateways that would succeed it, and each of those saves them to its disk
+// (saved.go). A gateway that cannot reach the tally enforces the limits alone.
 package quota
 
 import (
@@ -92,10 +92,10 @@ type buckets struct {
 	// Unreported is the part of each level that the tally has not been told of.
 	Unreported [resources]float64
 	// Reports counts those that a tally has added since it began the count that Origin names. Of two copies with one
-	// origin, the one with more is the later.
+	// origin, the one with more is the later. A gateway has those of the count that it last heard, if that has all it has told.
 	Origin, Reports int64 `json:",omitempty"`
 
-	// changed is when a report or a later copy last came.
+	// changed is when a report or a later copy last came to a tally, or the tally's word to a gateway.
 	drained, changed time.Time
 }
 
@@ -136,7 +136,7 @@ func (t *table) current(id string, quota cluster.Quota) *buckets {
 
 // Account is one request's way to its credential's buckets. A nil Account has no limits.
 type Account struct {
-	table *table
+	meter *Meter
 	id    string
 	quota cluster.Quota
 }
@@ -151,7 +151,7 @@ func (m *Meter) Account(who auth.Identity) *Account {
 	if !limited || exempt {
 		return nil
 	}
-	return &Account{&m.own, who.ID, quota}
+	return &Account{m, who.ID, quota}
 }
 
 // CopyAccount is Account for Copies, which are limited for every caller.
@@ -159,7 +159,7 @@ func (m *Meter) CopyAccount(who auth.Identity) *Account {
 	if limited := m.Account(who); limited != nil {
 		return limited
 	}
-	return &Account{table: &m.own, id: who.ID}
+	return &Account{meter: m, id: who.ID}
 }
 
 // Check returns an *Exceeded unless there is room for an amount now.
@@ -174,9 +174,9 @@ func (a *Account) Overdraw(r Resource, amount int64) {
 	if amount <= 0 || !a.Limits(r) {
 		return
 	}
-	a.table.mu.Lock()
-	defer a.table.mu.Unlock()
-	a.table.current(a.id, a.quota).add(r, amount)
+	a.meter.own.mu.Lock()
+	defer a.meter.own.mu.Unlock()
+	a.meter.own.current(a.id, a.quota).add(r, amount)
 }
 
 // TakeNote counts a note that a fetch cannot do without. It may overdraw, so that no fetch is refused for good.
@@ -209,16 +209,27 @@ func (a *Account) use(r Resource, amount, taken int64) error {
 	if amount == 0 || !a.Limits(r) {
 		return nil
 	}
-	capacity, rate := limitOf(a.quota, r)
-	a.table.mu.Lock()
-	defer a.table.mu.Unlock()
-	b := a.table.current(a.id, a.quota)
-	switch excess := b.Levels[r] + float64(amount) - capacity; {
-	case float64(amount) > capacity:
+	if capacity, _ := limitOf(a.quota, r); float64(amount) > capacity {
 		return &Exceeded{a.quota, r, 0}
-	case amount > 0 && excess > 0:
-		return &Exceeded{a.quota, r, time.Duration(math.Ceil(excess/rate)) * time.Second}
 	}
-	b.add(r, taken)
+	if decided, err := a.askTally(r, amount, taken); decided {
+		return err
+	}
+	a.meter.own.mu.Lock()
+	defer a.meter.own.mu.Unlock()
+	b := a.meter.own.current(a.id, a.quota)
+	err := checkRoom(a.quota, r, b.Levels[r], amount)
+	if err == nil {
+		b.add(r, taken)
+	}
+	return err
+}
+
+// checkRoom returns an *Exceeded unless a bucket at some level has room for an amount.
+func checkRoom(q cluster.Quota, r Resource, level float64, amount int64) error {
+	capacity, rate := limitOf(q, r)
+	if excess := level + float64(amount) - capacity; amount > 0 && excess > 0 {
+		return &Exceeded{q, r, time.Duration(math.Ceil(excess/rate)) * time.Second}
+	}
 	return nil
 }

@@ -1,13 +1,16 @@
 package quota
 
 import (
+	"context"
 	"errors"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
 type fixed cluster.State
@@ -18,8 +21,10 @@ var agent = auth.Identity{ID: "1", Name: "agent-1", Grant: auth.Grant{Access: au
 
 func gateways(count int, quota cluster.Quota) (meters []*Meter) {
 	quota.Credentials = "agent-*"
-	for range count {
-		meters = append(meters, NewMeter(&fixed{Quotas: []cluster.Quota{quota}}))
+	nodes := map[cluster.NodeID]cluster.Node{}
+	for i := range count {
+		nodes[cluster.NodeID(i)] = cluster.Node{}
+		meters = append(meters, NewMeter(&fixed{Nodes: nodes, Quotas: []cluster.Quota{quota}}))
 	}
 	return meters
 }
@@ -119,6 +124,90 @@ func TestWhatAnIdleCredentialHasSpentOutlivesARollingRestart(t *testing.T) {
 		pass(1)
 		if account.Check(Refs, 3) != nil || account.Check(Refs, 4) == nil {
 			t.Errorf("with 21 refs of 24 made, three more get %v, and four %v", account.Check(Refs, 3), account.Check(Refs, 4))
+		}
+	})
+}
+
+// asking has some gateways ask a tally, whose answers end in an error if that is not nil.
+func asking(meters []*Meter, tally *Meter, err error) {
+	ask := func(q question) (verdict, error) {
+		if errors.Is(err, rpc.ErrNotSent) {
+			return verdict{}, err
+		}
+		answer, _ := tally.decide(q)
+		return answer, err
+	}
+	for _, m := range meters {
+		m.ask.Store(&ask)
+	}
+}
+
+func TestMoreGatewaysAdmitBarelyMoreOfADaysLimit(t *testing.T) {
+	const limit = 10_000
+	for _, amount := range []int64{10, 500, limit} {
+		for _, pause := range []time.Duration{0, 5 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				meters, admitted := gateways(20, cluster.Quota{RefsPerDay: limit}), int64(0)
+				asking(meters, meters[0], nil)
+				for _, m := range meters {
+					for m.Account(agent).Take(Refs, amount) == nil {
+						admitted += amount
+					}
+					time.Sleep(pause)
+				}
+				if admitted < limit || admitted > limit*9/8 {
+					t.Errorf("%d refs were admitted, %d at a time", admitted, amount)
+				}
+			})
+		}
+	}
+}
+
+func TestWhatIsGivenBackCanBeTakenOnAGatewayThatSawItTaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meters := gateways(2, cluster.Quota{RefsPerDay: 24})
+		asking(meters, meters[0], nil)
+		meters[0].Account(agent).Take(Refs, 24)
+		during := meters[1].Account(agent).Take(Refs, 24)
+		meters[0].Account(agent).Take(Refs, -24)
+		meters[0].exchange(meters[0].add)
+		time.Sleep(2 * freshFor)
+		if after := meters[1].Account(agent).Take(Refs, 24); during == nil || after != nil {
+			t.Errorf("got %v, and then %v", during, after)
+		}
+	})
+}
+
+func TestAnAmountCountsOnceThoughTheTallyDidNotAnswer(t *testing.T) {
+	for _, failure := range []error{rpc.ErrNotSent, rpc.ErrNoReply} {
+		synctest.Test(t, func(t *testing.T) {
+			meters := gateways(2, cluster.Quota{RefsPerDay: 24})
+			asking(meters[:1], meters[0], nil)
+			asking(meters[1:], meters[0], failure)
+			first, second := meters[1].Account(agent).Take(Refs, 20), meters[1].Account(agent).Take(Refs, 20)
+			meters[1].exchange(meters[0].add)
+			fits, over := meters[0].Account(agent).Check(Refs, 4), meters[0].Account(agent).Check(Refs, 5)
+			if errors.Join(first, fits) != nil || second == nil || over == nil {
+				t.Errorf("%v: got %v and %v, and elsewhere %v and %v", failure, first, second, fits, over)
+			}
+		})
+	}
+}
+
+func TestCountsOutliveARestartOfEveryNodeAndDrainMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meters, path := gateways(2, cluster.Quota{RefsPerDay: 24}), filepath.Join(t.TempDir(), "counts")
+		before, after := meters[0], meters[1]
+		before.Account(agent).Take(Refs, 24)
+		before.exchange(before.add)
+		stopped, stop := context.WithCancel(t.Context())
+		stop()
+		before.Save(stopped, path)
+		time.Sleep(150 * time.Minute)
+		after.Load(path)
+		asking(meters, after, nil)
+		if fits, over := after.Account(agent).Check(Refs, 2), after.Account(agent).Check(Refs, 3); fits != nil || over == nil {
+			t.Errorf("two refs get %v, and three %v", fits, over)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -14,6 +15,7 @@ import (
 const (
 	methodReport rpc.Method = "quota.report"
 	methodCopy   rpc.Method = "quota.copy"
+	methodUse    rpc.Method = "quota.use"
 
 	reportInterval = time.Second
 	// The tally is the first of tallyCandidates gateways that seems to be up.
@@ -31,6 +33,10 @@ type Meter struct {
 	run string
 	// own decides this gateway's pushes, and tally adds up what gateways have reported here.
 	own, tally table
+	// ask calls the tally, once the Meter is Run.
+	ask atomic.Pointer[func(question) (verdict, error)]
+	// silentUntil is when the tally is next worth asking. The lock of own guards it.
+	silentUntil time.Time
 }
 
 // report holds buckets by the ID of their credential.
@@ -42,11 +48,18 @@ func NewMeter(catalog cluster.Source) *Meter { return &Meter{catalog: catalog, r
 // Serve lets this node be the tally.
 func (m *Meter) Serve(server *rpc.Server) {
 	rpc.HandleJSON(server, methodReport, func(_ context.Context, r report) (report, error) { return m.add(r), nil })
+	rpc.HandleJSON(server, methodUse, func(_ context.Context, q question) (verdict, error) { return m.decide(q) })
 	rpc.HandleJSON(server, methodCopy, func(_ context.Context, r report) (string, error) { return m.keep(r), nil })
 }
 
 // Run reports to the tally until ctx ends. It makes no call while nothing is counted here.
 func (m *Meter) Run(ctx context.Context, client *rpc.Client) {
+	ask := func(q question) (verdict, error) {
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		return rpc.CallJSON[verdict](ctx, client, m.tallyAddr(client), methodUse, q)
+	}
+	m.ask.Store(&ask)
 	var copying sync.WaitGroup
 	defer copying.Wait()
 	for rank := range tallyCandidates {
@@ -93,11 +106,30 @@ func (m *Meter) exchange(send func(report) report) {
 	m.own.mu.Lock()
 	defer m.own.mu.Unlock()
 	for id, total := range levels {
-		b := m.own.current(id, total.Quota)
+		m.own.current(id, total.Quota).learn(total)
+	}
+}
+
+// learn has a gateway's buckets follow the tally's.
+func (b *buckets) learn(total buckets) {
+	for r := range resources {
+		b.Levels[r] = max(0, total.Levels[r]+b.Unreported[r])
+	}
+	b.Origin, b.Reports, b.changed = total.Origin, total.Reports, time.Now()
+}
+
+// hear notes at the tally that a gateway has called. If that may know of more than the tally does, the higher level counts.
+// Otherwise it must not, since it may include what has since been given back.
+func (b *buckets) hear(theirs buckets) {
+	if mayKnowMore := theirs.Origin == 0 || theirs.Origin != b.Origin || theirs.Reports > b.Reports; mayKnowMore {
 		for r := range resources {
-			b.Levels[r] = max(0, total.Levels[r]+b.Unreported[r])
+			b.Levels[r] = max(b.Levels[r], theirs.Levels[r]-theirs.Unreported[r])
 		}
 	}
+	if b.Origin == 0 {
+		b.Origin = time.Now().UnixNano()
+	}
+	b.Reports, b.changed = b.Reports+1, time.Now()
 }
 
 // collect returns the buckets that have something to report, and forgets those that have drained.
@@ -110,7 +142,7 @@ func (t *table) collect() report {
 		b.drain()
 		if b.Unreported != none && len(unreported) < maxReported {
 			unreported[id] = *b
-			b.Unreported = none
+			b.Unreported, b.Origin = none, 0
 		} else if b.Unreported == none && b.Levels == none && time.Since(b.changed) > keepDrained {
 			delete(t.buckets, id)
 		}
@@ -125,13 +157,10 @@ func (m *Meter) add(reported report) report {
 	levels := make(report, len(reported))
 	for id, theirs := range reported {
 		b := m.tally.current(id, theirs.Quota)
+		b.hear(theirs)
 		for r := range resources {
-			b.Levels[r] = max(b.Levels[r]+theirs.Unreported[r], theirs.Levels[r])
+			b.Levels[r] = max(0, b.Levels[r]+theirs.Unreported[r])
 		}
-		if b.Origin == 0 {
-			b.Origin = time.Now().UnixNano()
-		}
-		b.Reports, b.changed = b.Reports+1, time.Now()
 		levels[id] = *b
 	}
 	return levels

@@ -106,12 +106,10 @@ func (a *admission) admitAnew(ctx context.Context, c *change, earlier *checks.Ch
 	if err := a.pushWithin(ctx, keep, 0, warmUpAllowance); err != nil {
 		return result, err
 	}
-	var bill bill // Later candidates are not the sender's choice, and so are free.
+	var bill bill
 	bill.add(&waiter{change: c, result: result}, b.madeBytes)
 	err = a.publish(ctx, b, queued.Candidate, &bill)
-	if a.config.Quotas != nil {
-		bill.charge(a.config.Quotas)
-	}
+	bill.charge(a.config.Quotas)
 	if err != nil {
 		return result, err
 	}

@@ -94,9 +94,7 @@ func (l *Lander) landBatch(waiters []*waiter) (taken int, err error) {
 	if err = l.pushWithin(ctx, req, b.madeBytes, waiters[0].allowance()); err == nil {
 		swaps.Inc()
 	}
-	if l.config.Quotas != nil { // A batch that has failed may have left its pack behind.
-		bill.charge(l.config.Quotas)
-	}
+	bill.charge(l.config.Quotas) // A batch that has failed may have left its pack behind.
 	return taken, err
 }
 

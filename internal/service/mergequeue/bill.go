@@ -13,7 +13,7 @@ type bill struct {
 }
 
 type billItem struct {
-	*change
+	payer     auth.Identity
 	madeBytes int64
 }
 
@@ -25,7 +25,16 @@ func (b *bill) add(w *waiter, madeBytes int) {
 	b.sentBytes += int64(len(w.pack))
 	b.madeBytes += int64(madeBytes)
 	if w.limited && madeBytes > 0 {
-		b.items = append(b.items, billItem{w.change, int64(madeBytes)})
+		b.items = append(b.items, billItem{auth.Identity{ID: w.caller.Credential, Name: w.pusher}, int64(madeBytes)})
+	}
+}
+
+// addWaiting is add for a checked change that gets a further candidate.
+func (b *bill) addWaiting(e *entry, madeBytes int) {
+	b.sentBytes += int64(e.Bytes)
+	b.madeBytes += int64(madeBytes)
+	if madeBytes > 0 {
+		b.items = append(b.items, billItem{auth.Identity{ID: e.Credential.ID, Name: e.Pusher}, int64(madeBytes)})
 	}
 }
 
@@ -36,8 +45,10 @@ func (b *bill) MayStore() error { return nil }
 func (b *bill) Stored(bytes int64) { b.storedBytes = bytes }
 
 func (b *bill) charge(quotas *quota.Meter) {
+	if quotas == nil {
+		return
+	}
 	for _, item := range b.items {
-		account := quotas.Account(auth.Identity{ID: item.caller.Credential, Name: item.pusher})
-		account.Overdraw(quota.Bytes, (b.storedBytes-b.sentBytes)*item.madeBytes/b.madeBytes)
+		quotas.Account(item.payer).Overdraw(quota.Bytes, (b.storedBytes-b.sentBytes)*item.madeBytes/b.madeBytes)
 	}
 }

@@ -163,10 +163,13 @@ func (t *tending) testAlone(ctx context.Context, e *entry) error {
 		return err
 	}
 	defer b.close()
+	var bill bill
+	bill.addWaiting(e, b.madeBytes)
 	made := b.candidate(e.Branch)
-	if err := t.publish(ctx, b, made, nil); err != nil {
+	if err := t.publish(ctx, b, made, &bill); err != nil {
 		return e.dropIfRefused(err)
 	}
+	bill.charge(t.config.Quotas)
 	e.assign(t.repo, made, 0, b.tip)
 	return nil
 }
@@ -181,13 +184,16 @@ func (t *tending) extend(ctx context.Context, onto string, entries []*entry) err
 	}
 	defer b.close()
 	var members []*entry
+	var bill bill
 	var failures error // A change that cannot be read must not hold up the rest.
 	for _, e := range t.loadSome(ctx, entries, onto) {
 		if b.isFull() {
 			break
 		}
+		before := b.madeBytes
 		added, err := t.stack(ctx, b, e)
 		if added {
+			bill.addWaiting(e.entry, b.madeBytes-before)
 			members = append(members, e.entry)
 		}
 		failures = errors.Join(failures, err)
@@ -198,9 +204,10 @@ func (t *tending) extend(ctx context.Context, onto string, entries []*entry) err
 	}
 	made := b.candidate(t.queue.Branch)
 	made.Batch = true
-	if err := t.publish(ctx, b, made, nil); err != nil {
+	if err := t.publish(ctx, b, made, &bill); err != nil {
 		return t.blame(members, onto, err)
 	}
+	bill.charge(t.config.Quotas)
 	for i, e := range members {
 		if e.Alone() {
 			e.PassedOn = e.Candidate.Base
