@@ -112,13 +112,22 @@ func chosenSettings(s *cluster.State) json.RawMessage {
 	}{s.Settings, s.Quotas, s.Removed})
 }
 
-func (e auditEntry) record(ctx context.Context, err error) {
+func (e auditEntry) describe() (action string, details []any) {
 	switch {
 	case e.before == nil:
-		audit.Record(ctx, "create", e.kind, e.name, err, "after", e.after)
+		return "create", []any{"after", e.after}
 	case e.after == nil:
-		audit.Record(ctx, "delete", e.kind, e.name, err, "before", e.before)
-	default:
-		audit.Record(ctx, "change", e.kind, e.name, err, "before", e.before, "after", e.after)
+		return "delete", []any{"before", e.before}
 	}
+	return "change", []any{"before", e.before, "after", e.after}
+}
+
+func (e auditEntry) attempt(ctx context.Context) {
+	action, details := e.describe()
+	audit.Attempt(ctx, action, e.kind, e.name, details...)
+}
+
+func (e auditEntry) record(ctx context.Context, err error) {
+	action, details := e.describe()
+	audit.Record(ctx, action, e.kind, e.name, err, details...)
 }

@@ -208,6 +208,9 @@ func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
 		p.Base = c.State().Revision
 	}
 	entries := c.auditEntries(p.Rows)
+	for _, entry := range entries {
+		entry.attempt(ctx)
+	}
 	commit := c.origin.commit
 	if p.term, _ = ctx.Value(termKey{}).(uint64); p.term != 0 {
 		commit = c.agent.leader.commit

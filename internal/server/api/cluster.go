@@ -121,6 +121,7 @@ func (s *server) admitNode(ctx context.Context, r request) (Admitted, error) {
 
 func (s *server) resumeGroup(ctx context.Context, r request) (Resumed, error) {
 	group := r.http.PathValue("group")
+	audit.Attempt(ctx, "resume", "group", group)
 	without, err := s.Cluster.Resume(ctx, group, r.Who.Issue())
 	switch {
 	case errors.Is(err, catalog.ErrNotFound):
@@ -152,6 +153,7 @@ func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error)
 		return Recovered{}, err
 	}
 	group := r.http.PathValue("group")
+	audit.Attempt(ctx, "recover", "group", group)
 	survivor, err := s.Cluster.Recover(ctx, group, cmp.Or(asked.Keep, asked.CatalogOf))
 	_, disputed := errors.AsType[*etcdgroup.Rivals](err)
 	_, refused := errors.AsType[catalog.Refusal](err)
@@ -186,6 +188,7 @@ func (s *server) admitRecovery(r request, asked Recovery) error {
 
 func (s *server) giveUpSlots(ctx context.Context, r request) (Recovered, error) {
 	group := r.http.PathValue("group")
+	audit.Attempt(ctx, "give up slots", "group", group)
 	slots, err := s.Catalog.GiveUpSlots(ctx, group)
 	if refusal, ok := errors.AsType[catalog.Refusal](err); ok {
 		return Recovered{}, conflict("%v", refusal)

@@ -10,6 +10,7 @@ import (
 func (s *server) deleteLFSFile(ctx context.Context, r request) (none struct{}, err error) {
 	file, existed := lfs.Pointer{OID: r.http.PathValue("oid")}, false
 	if file.Valid() {
+		audit.Attempt(ctx, "delete", "lfs_file", file.OID, "repo", r.Repo.Name)
 		existed, err = s.ObjectDB.RefDB.DeleteLFSFile(ctx, r.Repo.ID, file.OID, s.Gateway.Permit(r.Call))
 	}
 	if existed {

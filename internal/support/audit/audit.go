@@ -1,4 +1,4 @@
-// Package audit writes the audit log: one structured line in the node's own log for each change to the
+// Package audit writes the audit log: a structured line in the node's own log before and after each change to the
 // cluster's credentials, policy, repositories, nodes and settings, with who made it.
 package audit
 
@@ -28,7 +28,20 @@ func WithActor(ctx context.Context, actor Actor) context.Context {
 // Record logs that a thing of some kind was changed, whatever the log's level. If the change ended in
 // an error it may still have been made, and the line says so.
 func Record(ctx context.Context, action, kind, name string, err error, details ...any) {
-	line := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
+	outcome := []any{"outcome", "done"}
+	if err != nil {
+		outcome = []any{"outcome", "unknown", "error", err.Error()}
+	}
+	write(ctx, "audit", action, kind, name, append(outcome, details...))
+}
+
+// Attempt comes before a change is made, so that a node which crashes before its Record has still said who asked for what.
+func Attempt(ctx context.Context, action, kind, name string, details ...any) {
+	write(ctx, "audit_attempt", action, kind, name, details)
+}
+
+func write(ctx context.Context, message, action, kind, name string, details []any) {
+	line := slog.NewRecord(time.Now(), slog.LevelInfo, message, 0)
 	line.Add("action", action, "kind", kind, "name", name)
 	actor, known := ctx.Value(key{}).(Actor)
 	if known {
@@ -41,11 +54,6 @@ func Record(ctx context.Context, action, kind, name string, err error, details .
 	}
 	if actor.Subject != "" {
 		line.Add("subject", actor.Subject)
-	}
-	if err != nil {
-		line.Add("outcome", "unknown", "error", err.Error())
-	} else {
-		line.Add("outcome", "done")
 	}
 	line.Add(details...)
 	_ = slog.Default().Handler().Handle(ctx, line) // There is nowhere else to report a log that fails.
