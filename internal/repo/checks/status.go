@@ -56,6 +56,12 @@ type Status struct {
 	unread   error
 }
 
+// StoredBytes is about what a status adds to its shard. That is up to six times its text, which is stored as JSON.
+func (s Status) StoredBytes() int64 {
+	step := put(statusKey(0, s.Commit, s.Name), 0, s)
+	return int64(len(step.Key.Name) + len(step.Put))
+}
+
 // statusKey names the record of a commit's statuses of one name, the latest first. All of a commit's share a slot.
 func statusKey(repo cluster.RepoID, commit object.ID, name string) refstore.Key {
 	return refstore.Key{Kind: refstore.KindStatus, Repo: repo, Name: commit.String() + "\x00" + cluster.CheckKey(name)}

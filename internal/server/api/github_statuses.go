@@ -122,14 +122,14 @@ func (s *server) createStatus(ctx context.Context, w http.ResponseWriter, r requ
 	if err := checks.MayReport(r.Repo, r.Who, asked.Context); err != nil {
 		return gateway.Problemf(http.StatusForbidden, "%v", err)
 	}
-	size := statusBytes + len(asked.Context) + len(asked.Description) + len(asked.TargetURL)
-	if err := s.Gateway.Quotas.Account(r.Who).Take(quota.Bytes, int64(size)); err != nil {
-		return err
-	}
-	stored, err := checks.Report(ctx, s.ObjectDB.RefDB, r.Repo, checks.Status{
+	status := checks.Status{
 		Commit: commit.ID, Name: asked.Context, State: asked.State, Description: asked.Description, URL: asked.TargetURL,
 		Reporter: r.Who.Name, Admin: r.Who.Access == auth.Admin,
-	}, s.Gateway.Permit(r.Call))
+	}
+	if err := s.Gateway.Quotas.Account(r.Who).Take(quota.Bytes, statusBytes+status.StoredBytes()); err != nil {
+		return err
+	}
+	stored, err := checks.Report(ctx, s.ObjectDB.RefDB, r.Repo, status, s.Gateway.Permit(r.Call))
 	if errors.Is(err, checks.ErrTooManyNames) {
 		return unprocessable("%v", err)
 	}

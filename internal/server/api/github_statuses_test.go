@@ -75,3 +75,18 @@ func TestStatusesAreCheckedAndBounded(t *testing.T) {
 		t.Errorf("other names have crowded out a required one: %d", got)
 	}
 }
+
+func TestAStatusIsChargedForWhatItStores(t *testing.T) {
+	n := start(t, nil)
+	if status := n.call(n.admin, "PUT", "/quotas/write", map[string]int{"bytes_per_day": 4000}, nil); status != http.StatusOK {
+		t.Fatalf("the quota got %d", status)
+	}
+	repos := n.gitHub(n.Token(auth.Write)).Repositories
+	for _, letter := range []string{"a", "<"} {
+		_, _, err := repos.CreateStatus(t.Context(), "coppice", "demo", n.First.String(),
+			github.RepoStatus{State: new("success"), Description: new(strings.Repeat(letter, 1000))})
+		if fits := letter == "a"; fits != (err == nil) {
+			t.Errorf("a thousand of %q got %v", letter, err)
+		}
+	}
+}
