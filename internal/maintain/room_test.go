@@ -20,6 +20,7 @@ import (
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // tightWorld has the default grace period, and all its packs on one node's small disk.
@@ -213,6 +214,23 @@ func TestNoOnePaysForGarbageThatAShardsOutageKeeps(t *testing.T) {
 		w.fillAndWait()
 		if said := w.worker.Forfeits(); said != nil {
 			t.Errorf("the outage cost %v", said)
+		}
+	})
+}
+
+func TestAFullDiskGetsRoomThoughAShardThatIsDownMayNameMuchOfIt(t *testing.T) {
+	knownbug.Expect(t, "down-shard-keeps-disks-full", "the disk is still full")
+	inTightWorld(t, func(t *testing.T, w *tightWorld) {
+		for i := range 12 {
+			time.Sleep(lotSpan)
+			w.pushNoise("heavy", "refs/heads/churned")
+			if i%2 == 0 {
+				w.share("refs/heads/churned")
+			}
+		}
+		w.shardIsDown.Store(true)
+		if room := w.fillAndWait(); room < 400<<10 {
+			t.Errorf("the disk is still full: %d bytes came back, though half is garbage that no shard can name", room)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,13 +11,17 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/snapshot"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/space"
 )
 
 const (
 	snapshotters = 2
 	// A snapshot rests for snapshotRests times as long as its renewal took, within minSnapshotRest and maxSnapshotRest.
 	snapshotRests, maxSnapshotRest = 4, time.Minute
+	// One that does not fit has taken the room that pushes need until it fails. So it rests far longer.
+	unfittingRests, maxUnfittingRest = 60, time.Hour
 )
 
 var minSnapshotRest = limit.Of(5*time.Second, 200*time.Millisecond)
@@ -65,17 +70,25 @@ func (w *Worker) tendSnapshot(ctx context.Context, r *refdb.Record) {
 	if _, rested := w.resting.TryLock(key); !rested {
 		return
 	}
+	var err error
 	defer func() {
-		time.AfterFunc(min(max(snapshotRests*time.Since(began), minSnapshotRest), maxSnapshotRest), func() {
+		time.AfterFunc(snapshotRest(time.Since(began), err), func() {
 			w.resting.Unlock(key)
 			w.snapshots.add(key)
 		})
 	}()
-	var err error
 	if layers := r.Line.Snapshot.Layers; w.isTrunk(r) {
 		err = w.ObjectDB.RenewSnapshot(ctx, w.repo(key.repo), r, min(snapshot.Keep(layers), w.soundLayers(r.Line)), w.ScratchDir)
 	} else if len(layers) > 0 {
 		_, err = w.ObjectDB.RefDB.DropLayer(ctx, key.Name, layers[0].Name)
 	}
 	noteOf(ctx, w.snapshots.name, key.Ref, err)
+}
+
+func snapshotRest(took time.Duration, err error) time.Duration {
+	rest := min(snapshotRests*took, maxSnapshotRest)
+	if errors.Is(err, packstore.ErrFull) || errors.Is(err, space.ErrFull) {
+		rest = min(unfittingRests*took, maxUnfittingRest)
+	}
+	return max(rest, minSnapshotRest)
 }

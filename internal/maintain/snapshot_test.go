@@ -2,7 +2,9 @@ package maintain
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
 )
 
 // longWorld has a worker, and a trunk that is long enough for a snapshot.
@@ -106,5 +109,46 @@ func TestASlowReaderKeepsTheLayersThatItBeganWith(t *testing.T) {
 		endLease()
 		time.Sleep(ages)
 		w.expectClean()
+	})
+}
+
+// noRoom takes a second to find that a pack does not fit.
+type noRoom struct {
+	packstore.Store
+	tries atomic.Int64
+}
+
+func (s *noRoom) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	s.tries.Add(1)
+	return unfitting{s.Store.Create(ctx, name)}
+}
+
+type unfitting struct{ packstore.Writer }
+
+func (unfitting) Commit() (packstore.Location, error) {
+	time.Sleep(time.Second)
+	return packstore.Location{}, packstore.ErrFull
+}
+
+func TestASnapshotThatCannotFitSeldomTakesTheRoomAndIsMadeOnceThereIsSome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, bulk := newWorld(t), make([]byte, line.LargePackBytes)
+		rand.Read(bulk)
+		w.change(pushtest.Files{"bulk": string(bulk), "file": "text"}, w.root)
+		full := &noRoom{Store: w.Packs}
+		worker := New(Config{Self: 1, Catalog: w, Refs: w.Refs, ObjectDB: w.Gateway(w.Refs, full).Store})
+		for range 5 {
+			worker.tendSnapshot(t.Context(), w.Record(trunk))
+			time.Sleep(6 * time.Second)
+		}
+		if tries := full.tries.Load(); tries != 1 {
+			t.Errorf("it took the room %d times in half a minute", tries)
+		}
+		time.Sleep(time.Minute)
+		worker.ObjectDB = w.Store
+		worker.tendSnapshot(t.Context(), w.Record(trunk))
+		if !w.inSnapshot("text") {
+			t.Error("the snapshot was not made")
+		}
 	})
 }

@@ -249,6 +249,10 @@ func (n *node) join(ctx context.Context) error {
 				n.fail(err)
 				return
 			}
+			if err := n.checkRelease(ctx); err != nil {
+				n.fail(err)
+				return
+			}
 			slog.Info("waiting for the catalog group", "peers", n.cfg.Peers,
 				"advertise", n.cfg.Advertise, "founder", n.cfg.founder())
 			time.Sleep(joinPause)

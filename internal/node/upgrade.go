@@ -107,16 +107,23 @@ func (n *node) followFormat(ctx context.Context) error {
 	return nil
 }
 
-func (n *node) adoptFormat(ctx context.Context) error {
+// checkRelease fails if the cluster has left this build behind. With an old catalog or none, only other nodes' refusal shows that.
+func (n *node) checkRelease(ctx context.Context) error {
 	state := n.catalog.State()
-	// An old folder has an old catalog too, and only the refusal of other nodes shows that the cluster has moved on.
 	isNewer := func(addr string) bool { return errors.Is(n.client.Misconfiguration(addr), rpc.ErrNewerRelease) }
 	if slices.ContainsFunc(slices.Concat(state.CatalogMembers, n.cfg.Peers), isNewer) {
 		if err := n.refuseRunningRelease(ctx, rpc.ErrNewerRelease); err != nil {
 			return fmt.Errorf("%w; %s", err, runClustersRelease)
 		}
 	}
-	required := state.Version.Required()
+	return nil
+}
+
+func (n *node) adoptFormat(ctx context.Context) error {
+	if err := n.checkRelease(ctx); err != nil {
+		return err
+	}
+	required := n.catalog.State().Version.Required()
 	if required > cluster.NewestFormat {
 		return fmt.Errorf("the cluster has been upgraded to format %d, which this release cannot read; %s", required, runClustersRelease)
 	}

@@ -13,3 +13,4 @@ have to even if they were all garbage. To count them as live would free more, bu
 The heaviest account is the heaviest of those that can be seen.
 
 **Tests.** `TestAFullDiskGetsRoomWhileAShardStaysDownButNotForABriefOutage` and `TestNoOnePaysForGarbageThatAShardsOutageKeeps`.
+`TestAFullDiskGetsRoomThoughAShardThatIsDownMayNameMuchOfIt` shows what remains, and is expected to fail.

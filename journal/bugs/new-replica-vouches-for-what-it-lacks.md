@@ -12,6 +12,7 @@ heard from all of them and none is in doubt. Newcomers do not count each other, 
 
 **Cost.** A join or removal while another node is down or just starting costs one rescan, at the next miss.
 
-**What remains, by reasoning.** Both holders may be wiped, and have synced again, before the newcomer has fetched from either.
+**Later.** Both holders could be wiped, and have synced again, before the newcomer had fetched from either. So a node that suspects itself now counts a newcomer that has yet to sync.
+A restart during a join may thus cost a rescan. A newcomer of 065f5527 does not say that it is one.
 
-**Test.** `TestANewReplicaThatMayLackAnEntryVouchesForNothing`.
+**Test.** `TestANewReplicaThatMayLackAnEntryVouchesForNothing` and `TestAWipedReplicaTakesNoNewcomersWordThatNothingIsLost`.

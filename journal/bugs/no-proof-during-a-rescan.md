@@ -29,3 +29,4 @@ With the usual limits and 16 lines, 2,100 of those refs took 1 s, against 15 s w
 
 **Later.** A model that read 065f5527 noted that a rescan of 640 GB takes minutes, so that wait was a hang. A request now waits 30 s at most, and is then told to
 try again. One whose commit the rescan has reached by then succeeds. The test is `TestARequestDoesNotWaitOutALongRescan`.
+Since such requests fail, `status` now says repairing during a rescan. `can-stop` still does not wait for one. The test is `TestAClusterIsRepairingWhileItsIndexIsRebuilt`.

@@ -14,3 +14,4 @@ leaves two voters, which outlast the loss of neither.
 **Cost.** None.
 
 **Test.** `TestAMemberIsRemovedInTheSameTurnAsItsSuccessorGetsItsVote`.
+`TestAGroupOutlastsTheLossOfAZoneJustAsAMemberMovesWithinIt` holds a group between the two commits, and is expected to fail.

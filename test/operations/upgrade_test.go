@@ -96,6 +96,8 @@ func TestAnUpgradeFinishesUnderLoadAndTheOlderReleaseIsThenRefused(t *testing.T)
 	older := n.Command[0]
 	s.must(n.Stop())
 	rollBack := s.backUp(n)
+	oldIdentity, err := os.ReadFile(filepath.Join(n.Dir, "identity"))
+	s.must(err)
 	s.restart(n)
 
 	stop := s.startWriters()
@@ -117,7 +119,9 @@ func TestAnUpgradeFinishesUnderLoadAndTheOlderReleaseIsThenRefused(t *testing.T)
 	s.requireNoFailure()
 	n.Command[0] = older
 	s.requireUntouchedRefusal(n, fmt.Sprint("is in format ", format+1))
-	for _, folder := range []func(){func() { s.must(os.RemoveAll(n.Dir)) }, rollBack} {
+	empty := func() { s.must(os.RemoveAll(n.Dir)) }
+	knowsOnlyItsCluster := func() { s.must(os.WriteFile(filepath.Join(n.Dir, "identity"), oldIdentity, 0o600)) } // as another old node may tell it
+	for _, folder := range []func(){empty, knowsOnlyItsCluster, rollBack} {
 		folder()
 		if out, err := s.runToExit(n); err == nil || !strings.Contains(out, "run the release that the cluster runs") {
 			t.Fatalf("the older release ended with %v:\n%s", err, out)

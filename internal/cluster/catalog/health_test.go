@@ -396,3 +396,12 @@ func TestTheLastWorkerThatIsUpMayNotBeStopped(t *testing.T) {
 		}
 	}
 }
+
+func TestAClusterIsRepairingWhileItsIndexIsRebuilt(t *testing.T) {
+	s := zoned(3, "abc")
+	status := found(s)
+	status.addStores(s, sortedNodes(s), []*pong{{Store: StoreReport{Reindexing: 1}}, {}, {}})
+	if status.Health != Repairing {
+		t.Errorf("it is %s: %q", status.Health, status.Advice)
+	}
+}

@@ -62,8 +62,8 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 			"and names the refs, and `coppice mend REPO PATH` puts them back from a backup or a clone.", s.LostPacks)
 	}
 	if s.Reindexing > 0 {
-		s.note(Healthy, "The index of commits is being rebuilt from %d of the shards. Nothing is at risk, but until that ends "+
-			"a request for a commit that is not found must wait.", s.Reindexing)
+		s.note(Repairing, "The index of commits is being rebuilt from %d of the shards. Nothing is at risk, but until that ends "+
+			"a request for a commit that is not found must wait, or be sent again.", s.Reindexing)
 	}
 	s.adviseOnForfeits(state.Grace)
 	s.adviseOnFailingWork()

@@ -147,3 +147,20 @@ func TestAMemberWhoseDiskIsFullLeavesOnceItIsReplaced(t *testing.T) {
 		t.Error("the member that left kept its data")
 	}
 }
+
+// etcd makes each file of its log in advance. If that fails, it keeps the error until the file is needed, however much later.
+func TestAMemberThatCouldNotMakeItsNextLogFileStartsAgainAndNotItsProcess(t *testing.T) {
+	s := begin(t, 1)
+	if err := os.Mkdir(filepath.Join(s.Nodes[0].Dir, etcdgroup.Name(s.ID), "member/wal/1.tmp"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	first, filler := s.Nodes[0].Member.Server(), make([]byte, 1<<20)
+	for range 2*etcdgroup.WALSegmentBytes/len(filler) + 1 {
+		s.put([]byte("filler"), filler)
+	}
+	s.write(1)
+	s.check(0)
+	if s.Nodes[0].Member.Server() == first {
+		t.Error("the member met no failure")
+	}
+}

@@ -3,7 +3,10 @@ package etcdgroup
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -39,6 +42,10 @@ type keptLog struct {
 // Save implements storage.Storage.
 func (l keptLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
 	err := l.Storage.Save(state, entries)
+	if err != nil && !errors.Is(err, syscall.EIO) { // etcd would end the process, perhaps for a disk that was full long ago.
+		l.keeper.silence(fmt.Errorf("it cannot write its log: %w", err))
+		err = nil
+	}
 	if len(entries) > 0 {
 		l.keeper.await(0)
 	} else {

@@ -21,6 +21,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // story is a group, and the writes that it has acknowledged.
@@ -304,6 +305,31 @@ func TestAMemberIsRemovedInTheSameTurnAsItsSuccessorGetsItsVote(t *testing.T) {
 		})
 		old = newcomer
 		return len(before) == 4 && len(before.Voters()) == 3
+	})
+}
+
+func TestAGroupOutlastsTheLossOfAZoneJustAsAMemberMovesWithinIt(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "zone-loss-during-a-member-move", "the other two zones are stuck")
+	g := grouptest.Start(t, 3)
+	s, old := &story{Group: g, t: t}, g.Plan().Peers[0]
+	g.Stop(0) // The plan must have both before either change, which holds the group between the two.
+	g.Stop(1)
+	successor := g.Replace(0)
+	plan := g.Plan()
+	plan.Peers = append(slices.Clone(plan.Peers), old)
+	plan.Revision++
+	g.SetPlan(plan)
+	s.launch(0, 1)
+	s.awaitVoters(4)
+	s.write(1)
+	s.catchUp(1, 2)
+	s.stop(0, successor)
+	grouptest.Await(t, "a write, or a verdict", func() bool {
+		if s.reports(1).Stuck() {
+			t.Fatal("the other two zones are stuck")
+		}
+		return putWith(g.Nodes[1], "x", time.Second) == nil || putWith(g.Nodes[2], "x", time.Second) == nil
 	})
 }
 

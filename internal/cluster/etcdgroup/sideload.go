@@ -121,8 +121,13 @@ func (k *keeper) await(moreThan int) {
 }
 
 func (k *keeper) fail(err error) {
+	k.silence(fmt.Errorf("it cannot keep the packs that come with its log: %w", err))
+}
+
+// silence stops Raft, and has no more messages sent, so that nothing counts on what the disk lacks.
+func (k *keeper) silence(why error) {
 	k.failed.Store(true)
-	k.halt(fmt.Errorf("it cannot keep the packs that come with its log: %w", err))
+	k.halt(why)
 }
 
 // find returns the sideloads of an entry that is to be sent.

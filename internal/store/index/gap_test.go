@@ -216,20 +216,8 @@ func TestANewReplicaThatMayLackAnEntryVouchesForNothing(t *testing.T) {
 	for _, formerIsWiped := range []bool{false, true} {
 		t.Run(fmt.Sprint("the former replica is wiped: ", formerIsWiped), func(t *testing.T) {
 			a := startIndex(t, "abc")
-			former, other, behind := a.Nodes[0], a.Nodes[1], a.Nodes[2]
-			grown := *a.State()
-			grown.Nodes = maps.Clone(grown.Nodes)
-			grown.Nodes[4] = cluster.Node{ID: 4, Name: "n4", Zone: "a", Roles: cluster.RolePacks}
-			later := index.NewClient(a.Calls, outdatedCatalog{&grown}, 0)
-			entry := index.Entry{Key: key(keys), Member: "m", Stamp: origin, Consistency: index.Strict}
-			for i := keys; !slices.Contains(index.Ranking(later, entry.Key)[:3], grown.Nodes[4]); i++ {
-				entry.Key = key(i)
-			}
-			behind.Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) { return nil, errors.New("cut off") })
-			writer := client(a.Cluster)
-			index.WithholdHandoff(writer, behind.ID)
-			put(t, writer, entry)
-
+			former, other := a.Nodes[0], a.Nodes[1]
+			entry := a.putOnTheFirstTwo()
 			former.Stop()
 			other.Stop()
 			a.Add("a")
@@ -242,5 +230,40 @@ func TestANewReplicaThatMayLackAnEntryVouchesForNothing(t *testing.T) {
 				t.Error("no node that runs has the entry, and no gap is open")
 			}
 		})
+	}
+}
+
+// putOnTheFirstTwo returns an entry for which a fourth node would take the place of the first.
+func (a *filled) putOnTheFirstTwo() index.Entry {
+	t, behind := a.t, a.Nodes[2]
+	grown := *a.State()
+	grown.Nodes = maps.Clone(grown.Nodes)
+	grown.Nodes[4] = cluster.Node{ID: 4, Name: "n4", Zone: "a", Roles: cluster.RolePacks}
+	later := index.NewClient(a.Calls, outdatedCatalog{&grown}, 0)
+	entry := index.Entry{Key: key(keys), Member: "m", Stamp: origin, Consistency: index.Strict}
+	for i := keys; !slices.Contains(index.Ranking(later, entry.Key)[:3], grown.Nodes[4]); i++ {
+		entry.Key = key(i)
+	}
+	behind.Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) { return nil, errors.New("cut off") })
+	writer := client(a.Cluster)
+	index.WithholdHandoff(writer, behind.ID)
+	put(t, writer, entry)
+	return entry
+}
+
+func TestAWipedReplicaTakesNoNewcomersWordThatNothingIsLost(t *testing.T) {
+	a := startIndex(t, "abc")
+	former, other := a.Nodes[0], a.Nodes[1]
+	entry := a.putOnTheFirstTwo()
+	former.Stop()
+	other.Stop()
+	a.Nodes[2].Freeze() // so that the newcomer decides nothing
+	a.Add("a")
+	a.Nodes[3].Calls.Close()
+	a.Nodes[2].Thaw()
+	former.Wipe()
+	other.Wipe()
+	if got := gaps(t, client(a.Cluster), entry.Key); len(got.Open) == 0 {
+		t.Error("no node has the entry, and no gap is open")
 	}
 }

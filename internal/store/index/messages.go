@@ -108,12 +108,15 @@ type digestReply struct {
 	digests []uint64
 	suspect partitionList
 	roster  uint64
+	// inheriting are those that it has come to own, and has yet to sync.
+	inheriting partitionList
 }
 
 func (r *digestReply) fields(c *message.Codec) {
 	message.List(c, 1, &r.digests, func(d *uint64, c *message.Codec) { message.Int(c, 1, d) })
 	message.Embed(c, 2, r.suspect.fields)
 	message.Int(c, 3, &r.roster)
+	message.Embed(c, 4, r.inheriting.fields)
 }
 
 // pageRequest asks for the sets after a key, on its partition and then on some others.

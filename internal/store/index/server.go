@@ -181,6 +181,7 @@ func (s *Server) digests(_ context.Context, body []byte) (_ []byte, err error) {
 	s.emptyInboxFor(asked...)
 	// It says where it is suspect first, since it opens a gap before it clears itself.
 	reply := digestReply{suspect: slices.DeleteFunc(slices.Clone(asked), func(i partition) bool { return !s.isSuspect(i) })}
+	reply.inheriting = slices.DeleteFunc(slices.Clone(asked), func(i partition) bool { return !s.inheriting[i].Load() })
 	// The roster comes before the digests too. Any write that those miss is then judged by this roster, or a later one.
 	reply.roster = s.peers.placer.current().roster(asked...)
 	reply.digests, err = s.table.digests(asked)

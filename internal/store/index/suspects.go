@@ -74,8 +74,8 @@ func (s *Server) isSuspect(on partition) bool {
 }
 
 // inheritFrom notes the partitions that this node did not own in an earlier placement. If it owns one now, it has taken the
-// place of a node whose entries it lacks, and so counts itself among the suspects. Others do not count it, since nothing
-// is lost by joins alone.
+// place of a node whose entries it lacks, and so counts itself among the suspects. Others count it only if they suspect
+// themselves, since nothing is lost by joins alone.
 func (s *Server) inheritFrom(earlier *placement) {
 	if s.peers.placer.catalog.State().LastRepo == 0 {
 		return // A new cluster has no entries.

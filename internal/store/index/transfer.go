@@ -89,14 +89,16 @@ func (s *Server) differing(ctx context.Context, p *placement, peer cluster.Node,
 	}
 	var said digestReply
 	err = message.Decode(reply, said.fields)
-	wellFormed := len(said.digests) == len(shared) && said.suspect.valid()
+	wellFormed := len(said.digests) == len(shared) && said.suspect.valid() && said.inheriting.valid()
 	if err != nil || !wellFormed {
 		return nil, message.ErrMalformed
 	}
 	if said.roster != p.roster(shared...) {
 		return nil, errOutdated
 	}
-	for _, on := range said.suspect {
+	// A newcomer stands for a former owner, of whose disk nothing is known. That matters only if this node's is in doubt too.
+	inherited := slices.DeleteFunc(said.inheriting, func(on partition) bool { return !s.isSuspect(on) })
+	for _, on := range slices.Concat(said.suspect, inherited) {
 		if s.doubts(on) && s.peers.placer.current().owns(peer.ID, on) { // Otherwise the peer decides.
 			s.suspects.add(on, peer)
 		}

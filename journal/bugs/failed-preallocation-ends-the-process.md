@@ -1,0 +1,13 @@
+# A log file that could not be made in advance ended the process later
+
+**Who found it.** A model that read 065f5527. It was reproduced in a test, by a folder in the file's place.
+
+**How it showed.** The node panicked with "failed to save Raft hard state and entries", 16 MiB of log after the failure.
+
+**Cause.** etcd makes the next file of its log in advance. If the disk is full at that moment, it keeps the error until the file is needed, and then ends the process.
+
+**Fix.** A member that cannot write its log falls silent and rejoins, as one that cannot keep its sideloads does. An I/O error still ends the process.
+
+**Cost.** None.
+
+**Test.** `TestAMemberThatCouldNotMakeItsNextLogFileStartsAgainAndNotItsProcess`.
