@@ -13,6 +13,6 @@ A member bounds its own by its database's, plus one for each entry that it has y
 **What remains.** With no witness [nothing can tell](old-majority-out-of-reach.md), as for a shard after a power cut of every node. Unapplied entries that change nothing hide as many lost ones.
 A member of 065f5527 gives no bound, and `trust-disks` asks no witness.
 
-**Cost.** `status` makes one more call to each node for each stuck shard. The catalog's cache has one more field, which 065f5527 ignores.
+**Cost.** While the catalog group is down, `resume` first gives starting nodes 2 s to be heard, as `recover` does. `status` makes one more call to each node for each stuck shard. The catalog's cache has one more field, which 065f5527 ignores.
 
 **Test.** `TestNoMembersAreResumedThatLackWhatAGatewayHasSeen`.

@@ -17,6 +17,9 @@ import (
 // if the disks within reach are as the group left them. So the caller's credential need only stand in the latest copy of
 // the catalog on any node: the catalog group may be the one that is stuck.
 func (a *Agent) Resume(ctx context.Context, group string, by auth.Issue) (without []string, err error) {
+	if !a.follower.following.Load() {
+		awaitIntroductions(ctx) // One that is just starting may miss a survey, and yet be resumed.
+	}
 	latest := a.latestCopy(ctx)
 	if by.Revoked(keyringFunc(func(id string) *auth.Credential { return a.credentialIn(latest, id) })) {
 		return nil, ErrRevoked

@@ -35,6 +35,22 @@ func TestALineThatGrowsByOneCommitOtherThanItsTipIsIndexed(t *testing.T) {
 	}
 }
 
+func TestTheIndexerFollowsAPackThatHasMovedSinceItsBatch(t *testing.T) {
+	s := newSite(t)
+	s.push(topic)
+	before := s.Record(topic)
+	if _, err := s.Store.Compact(t.Context(), before.Line.Name, before.Line.Packs, s.Packs); err != nil {
+		t.Fatal(err)
+	}
+	s.Packs.Delete(t.Context(), before.Locations()...)
+	store := s.Gateway(s.Refs, s.Packs).Store
+	store.Index = index.NewMemory()
+	err := store.IndexRoots(t.Context(), refstore.Batch{Rescanned: []refstore.Entry{entryOf(before)}})
+	if lines, _ := store.NewReader(s.Repo).IndexedLines(t.Context(), before.Tip); len(lines) != 1 || s.Record(topic).Line.FirstLost() != nil {
+		t.Errorf("the index names the lines %v, or a pack is marked as lost (%v)", lines, err)
+	}
+}
+
 type unreadablePacks struct {
 	packstore.Store
 	failure error
