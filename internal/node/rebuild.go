@@ -48,7 +48,9 @@ func (n *node) catchUp(running context.Context) error {
 	if err != nil {
 		return err
 	}
+	n.front.await(catchingUp + " on its packs")
 	<-waiting.Done()
+	n.front.await(catchingUp + " on its part of the index")
 	n.indexServer.Load().AwaitReady(running, rebuild.Patience()) // The index of commits is slow to rebuild.
 	return running.Err()
 }
