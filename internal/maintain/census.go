@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -34,6 +35,32 @@ func censusOfAll(
 		for slot := range watermarks {
 			covered.Add(slot)
 		}
+	})
+	return covered, failure
+}
+
+// slotsPerLot are paged through one after another by censusInLots.
+const slotsPerLot = 128
+
+// censusInLots is censusOfAll for a caller whom others wait for. On a busy cluster each page queues behind requests, so it
+// has several under way.
+func censusInLots(
+	ctx context.Context, refs refstore.Store, state *cluster.State, q refstore.CensusQuery, visit func([]refstore.Holding) error,
+) (covered cluster.SlotSet, failure error) {
+	lots := slices.Collect(slices.Chunk(slices.Collect(q.Slots.All), slotsPerLot))
+	var mu sync.Mutex
+	inParallel(ctx, len(lots), lots, func(slots []cluster.Slot) {
+		lot := refstore.CensusQuery{Node: q.Node}
+		for _, slot := range slots {
+			lot.Slots.Add(slot)
+		}
+		part, err := censusOfAll(ctx, refs, state, lot, visit)
+		mu.Lock()
+		defer mu.Unlock()
+		for slot := range part.All {
+			covered.Add(slot)
+		}
+		failure = cmp.Or(failure, err)
 	})
 	return covered, failure
 }

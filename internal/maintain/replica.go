@@ -122,7 +122,7 @@ func (p *rebuildPass) run(ctx context.Context) error {
 	for slot := range p.done.All {
 		q.Slots.Remove(slot)
 	}
-	covered, err := censusOfAll(ctx, p.Refs, p.Catalog.State(), q, func(page []refstore.Holding) error { return p.compare(ctx, page) })
+	covered, err := censusInLots(ctx, p.Refs, p.Catalog.State(), q, func(page []refstore.Holding) error { return p.compare(ctx, page) })
 	p.fetch(ctx)
 	for slot := range covered.All {
 		isProof := p.fenced && ctx.Err() == nil

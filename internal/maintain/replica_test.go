@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,17 +56,26 @@ func (f *farm) compactAway(ref string) {
 func TestAReplicaRebuildFetchesWhatReplacedAReclaimedPack(t *testing.T) {
 	f := newFarm(t, "abc")
 	var slots []int
+	var total atomic.Int64
+	topic := f.Record("refs/heads/topic").Key.Slot()
 	err := f.wipe(eventful{f.Refs, func(q refstore.CensusQuery) {
+		total.Add(int64(q.Slots.Len()))
+		if !q.Slots.Has(topic) {
+			return
+		}
 		if slots = append(slots, q.Slots.Len()); len(slots) <= 2 {
 			f.compactAway("refs/heads/topic")
 		}
 	}}).Run(t.Context())
-	if report := f.check(); err != nil || !slices.Equal(slots, []int{cluster.Slots, 1, 1}) || !report.OK || report.ShortPacks > 0 {
+	if total.Load() != cluster.Slots+2 {
+		t.Errorf("the rebuild looked at %d slots in all", total.Load())
+	}
+	if report := f.check(); err != nil || !slices.Equal(slots, []int{slotsPerLot, 1, 1}) || !report.OK || report.ShortPacks > 0 {
 		t.Errorf("after looking at %v slots the rebuild ended in %v, and fsck says %+v", slots, err, report)
 	}
 }
 
-// migrating is a store in which the topic branch's slot is on the move during every census of a whole shard.
+// migrating is a store in which the topic branch's slot is on the move during every census of several slots.
 type migrating struct {
 	*refstore.Memory
 	slot cluster.Slot
@@ -74,7 +84,7 @@ type migrating struct {
 func (s migrating) Census(
 	ctx context.Context, shard cluster.ShardID, q refstore.CensusQuery, visit func([]refstore.Holding) error,
 ) (map[cluster.Slot]refstore.Fence, error) {
-	if q.Slots == cluster.AllSlots() {
+	if q.Slots.Len() > 1 {
 		q.Slots.Remove(s.slot)
 	}
 	return s.Memory.Census(ctx, shard, q, visit)
@@ -192,12 +202,12 @@ func TestAReplicaRebuildIsNotDoneUntilASlowWriteThatBeganBeforeTheWipeIs(t *test
 	for name, deleted := range map[string]bool{"to a ref": false, "to a ref that is then deleted": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f, slots := newFarm(t, "abc"), 0
+			f, slots := newFarm(t, "abc"), new(atomic.Int64)
 			update := f.pendingUpdate()
 			rpctest.Eventually(t, "the pending pack has a pin", func() bool {
 				return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool { return r.Kind == refdb.WriteLease })
 			})
-			rebuild := f.wipe(eventful{f.Refs, func(q refstore.CensusQuery) { slots += q.Slots.Len() }})
+			rebuild := f.wipe(eventful{f.Refs, func(q refstore.CensusQuery) { slots.Add(int64(q.Slots.Len())) }})
 			rpctest.Eventually(t, "only the write is left to wait for", func() bool {
 				err := rebuild.Run(t.Context())
 				if err == nil {
@@ -205,9 +215,9 @@ func TestAReplicaRebuildIsNotDoneUntilASlowWriteThatBeganBeforeTheWipeIs(t *test
 				}
 				return strings.Contains(err.Error(), "may be counting")
 			})
-			slots = 0
-			if err := rebuild.Run(t.Context()); err == nil || slots > 1 {
-				t.Fatalf("after looking at %d more slots the rebuild ended in %v", slots, err)
+			slots.Store(0)
+			if err := rebuild.Run(t.Context()); err == nil || slots.Load() > 1 {
+				t.Fatalf("after looking at %d more slots the rebuild ended in %v", slots.Load(), err)
 			}
 			rpctest.Eventually(t, "the pack is published", func() bool {
 				_, err := f.Store.RefDB.Update(t.Context(), update)
@@ -265,6 +275,32 @@ func TestAScanOfAllShardsDoesNotWaitForEachInTurn(t *testing.T) {
 		}
 		if _, err := scanAllShards(t.Context(), distantShards{}, state, nil); err != nil || time.Since(began) > time.Second {
 			t.Errorf("after %d scans in turn it ended in %v", time.Since(began)/time.Second, err)
+		}
+	})
+}
+
+// crowdedCensus takes a second of a bubble's clock for each lot of slots that it is asked about.
+type crowdedCensus struct{ refstore.Store }
+
+func (crowdedCensus) Census(
+	_ context.Context, _ cluster.ShardID, q refstore.CensusQuery, _ func([]refstore.Holding) error,
+) (map[cluster.Slot]refstore.Fence, error) {
+	time.Sleep(time.Duration(q.Slots.Len()) * time.Second / slotsPerLot)
+	watermarks := map[cluster.Slot]refstore.Fence{}
+	for slot := range q.Slots.All {
+		watermarks[slot] = refstore.Fence{}
+	}
+	return watermarks, nil
+}
+
+func TestAReplicaRebuildDoesNotWaitForEachPageInTurn(t *testing.T) {
+	f := newFarm(t, "abc")
+	pass := &rebuildPass{ReplicaRebuild: f.wipe(f.Refs)}
+	pass.Refs, pass.fenced = crowdedCensus{}, true
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		if err := pass.run(t.Context()); err != nil || pass.done != cluster.AllSlots() || time.Since(began) > time.Second {
+			t.Errorf("after %v it had done %d slots, and ended in %v", time.Since(began), pass.done.Len(), err)
 		}
 	})
 }
