@@ -271,7 +271,7 @@ func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
 		}
 	}
 	// Meanwhile gateways read their shared lines again, in the new epoch.
-	if !wait.For(ctx, t.pace().tick()) {
+	if !wait.For(ctx, t.fenceDelay()) {
 		return ctx.Err()
 	}
 	// A push must be able to borrow trunk even if trunk's shard fails just after this.
@@ -285,6 +285,14 @@ func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
 	defer cancel()
 	t.marked = marked
 	return t.Refs.Raise(ctx, watermark)
+}
+
+// fenceDelay only spares pushes a second attempt. Each line of a stack takes one, and a disk that is filling cannot wait for that.
+func (t *retirement) fenceDelay() time.Duration {
+	if isEarly := t.forfeited != nil; isEarly {
+		return eager.tick()
+	}
+	return t.pace().tick()
 }
 
 // copiesAreStale reports whether the copies of markers are getting old, or a push has raised the watermark past them.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -36,6 +37,8 @@ type roomMaker struct {
 	*Worker
 	// retire asks for an early retirement.
 	retire chan struct{}
+	// turns counts those that have ended.
+	turns atomic.Int64
 	// choseLast is whether the last turn chose any garbage.
 	choseLast bool
 	// outageBegan is when a turn first could not scan some shard, if every turn since has failed too.
@@ -69,6 +72,7 @@ func (m *roomMaker) verdicts() (given, retired verdict) {
 func (m *roomMaker) makeRoom(ctx context.Context) (time.Duration, error) {
 	state, began, outageBegan := m.Catalog.State(), time.Now(), m.outageBegan
 	m.outageBegan = time.Time{}
+	defer m.turns.Add(1)
 	if state.ReadGrace() == state.Grace {
 		return time.Hour, nil // Nothing can go early.
 	}
@@ -82,7 +86,7 @@ func (m *roomMaker) makeRoom(ctx context.Context) (time.Duration, error) {
 			continue
 		}
 		request.Tight = append(request.Tight, id)
-		if disk.Room() <= 0 {
+		if disk.NearlyFull() {
 			request.Within = 0
 		}
 	}
@@ -206,7 +210,7 @@ func (m *roomMaker) retireEarly(ctx context.Context) (_ time.Duration, err error
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
-	wait.For(ctx, 2*makeRoomEvery) // The private lines that borrow from them go first.
+	m.awaitCollection(ctx) // The private lines that borrow from them go first.
 	given, _ := m.verdicts()
 	t, found, records := &retirement{Worker: m.Worker}, lenders{}, 0
 	for range maxEarlyRounds {
@@ -236,6 +240,14 @@ func (m *roomMaker) retireEarly(ctx context.Context) (_ time.Duration, err error
 	defer m.mu.Unlock()
 	m.given.Lenders, m.retired = found, given
 	return eager.rest(records, 1), err
+}
+
+// awaitCollection waits for the turn that is under way, if any, and for the next, which removes what that one chose.
+func (m *roomMaker) awaitCollection(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*makeRoomEvery)
+	defer cancel()
+	for until := m.turns.Load() + 2; m.turns.Load() < until && wait.For(ctx, minRepairPause); {
+	}
 }
 
 // noteBorrowers finds whose pins are about to go with some lenders.

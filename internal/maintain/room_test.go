@@ -265,19 +265,35 @@ func TestAFullDiskTakesNothingFromAReader(t *testing.T) {
 	}
 }
 
+func (w *tightWorld) deleteAStackFromTheBottom() {
+	stack := []string{"refs/heads/bottom", "refs/heads/middle", "refs/heads/top"}
+	w.growLarge(stack[0], w.root)
+	for i, ref := range stack[1:] {
+		w.share(stack[i])
+		w.commit(ref, w.tips[stack[i]])
+	}
+	for _, ref := range stack {
+		w.remove(ref)
+		time.Sleep(time.Minute)
+	}
+}
+
 func TestAFullDiskTakesAStackThatWasDeletedFromTheBottom(t *testing.T) {
 	inTightWorld(t, func(t *testing.T, w *tightWorld) {
-		stack := []string{"refs/heads/bottom", "refs/heads/middle", "refs/heads/top"}
-		w.growLarge(stack[0], w.root)
-		for i, ref := range stack[1:] {
-			w.share(stack[i])
-			w.commit(ref, w.tips[stack[i]])
-		}
-		for _, ref := range stack {
-			w.remove(ref)
-			time.Sleep(time.Minute)
-		}
+		w.deleteAStackFromTheBottom()
 		if room := w.fillAndWait(); room < 1<<20 {
+			t.Errorf("only %d bytes came back", room)
+		}
+	})
+}
+
+func TestAFullDiskIsRidOfARipeStackWithinAMinute(t *testing.T) {
+	inTightWorld(t, func(t *testing.T, w *tightWorld) {
+		w.deleteAStackFromTheBottom()
+		time.Sleep(soon)
+		w.capacity.Store(w.stored())
+		time.Sleep(time.Minute)
+		if room := w.capacity.Load() - w.stored(); room < 1<<20 {
 			t.Errorf("only %d bytes came back", room)
 		}
 	})
