@@ -31,6 +31,8 @@ var (
 	// for at least minRootBytes, since it takes work too.
 	muchCopyBytes = limit.Of[int64](128<<20, 16<<10)
 	minRootBytes  = limit.Of[int64](4<<10, 0)
+	// maxAbsorbedBytes bounds what a plan copies in order to have fewer bases than it may.
+	maxAbsorbedBytes = muchCopyBytes / 2
 )
 
 // errMuchToCopy ends a wary plan.
@@ -99,6 +101,9 @@ func (pl *plan) borrowCopy(ctx context.Context, n *node) (bool, error) {
 // false if the root should be copied instead.
 func (pl *plan) borrow(ctx context.Context, n *node) (bool, error) {
 	from := n.on.Line
+	if pl.absorbs(from, n.Position) {
+		return false, nil
+	}
 	if !from.Shared() {
 		if pl.affordsCopy(from, n.Position) {
 			return false, nil
@@ -122,6 +127,29 @@ func (pl *plan) borrow(ctx context.Context, n *node) (bool, error) {
 	return next != nil, err
 }
 
+// absorbs reports whether a new line, which has had to copy for want of bases, should copy from a small lender too. If it
+// stopped as soon as it could, it would have the most bases that a line may, so each branch that was stacked on it would
+// copy all that it did, and more. As in a size-tiered compaction, a commit is copied again only into a far larger line.
+func (pl *plan) absorbs(from *line.Line, upTo line.Position) bool {
+	hasNoBase := len(pl.line.Bases) == 0 && pl.line.Len() == 0
+	if !pl.crowded || !hasNoBase || !pl.wary {
+		return false
+	}
+	involvesTrunk := pl.trunk || from.Ref == pl.push.Repo.Trunk
+	if involvesTrunk || len(from.Bases) == 0 {
+		return false
+	}
+	if pl.absorbing != from.ID {
+		bytes := from.Bytes(upTo)
+		isSmall := bytes <= 2*pl.rootBytes && pl.rootBytes+max(bytes, int64(upTo)*minRootBytes) <= maxAbsorbedBytes
+		if !isSmall {
+			return false
+		}
+		pl.absorbing = from.ID
+	}
+	return true
+}
+
 // affordsCopy reports whether a prefix of a private line is small enough to copy from, and counts it if so.
 func (pl *plan) affordsCopy(from *line.Line, upTo line.Position) bool {
 	counted := pl.copying.At(from.ID)
@@ -142,7 +170,11 @@ func (pl *plan) affordsCopy(from *line.Line, upTo line.Position) bool {
 // borrowing returns the line with the bases that a root of another needs, or nil if it may not have them.
 func (pl *plan) borrowing(ctx context.Context, from *line.Line, n *node) (*line.Line, error) {
 	next, ok := pl.line.Borrow(from, n.Needs, n.Covers)
-	if !ok || len(next.Bases) > max(pl.maxBases(from, n.Position), len(pl.line.Bases)) {
+	if !ok {
+		return nil, nil
+	}
+	if len(next.Bases) > max(pl.maxBases(from, n.Position), len(pl.line.Bases)) {
+		pl.crowded = true
 		return nil, nil
 	}
 	for _, base := range next.Bases {

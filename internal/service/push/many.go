@@ -1,7 +1,9 @@
 package push
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -29,29 +31,89 @@ func (p *push) applyMany(ctx context.Context, updates []*update) {
 		begun[u.New] = true
 		return first
 	}
-	phases := []struct {
-		selects  func(u *update) bool
-		parallel bool
-	}{
-		{func(u *update) bool { return u.New.IsZero() }, true},
-		{func(u *update) bool { return u.Ref == p.Repo.Trunk }, false},
-		{func(u *update) bool { return strings.HasPrefix(u.Ref, headsPrefix) && p.incoming.brings(ctx, u.New) }, false},
-		{func(u *update) bool { return p.incoming.brings(ctx, u.New) }, false},
-		{firstAtItsTip, true},
-		{func(*update) bool { return true }, true},
-	}
-	for _, phase := range phases {
-		var group panics.Group
-		group.SetLimit(maxParallelRefs)
-		for _, u := range unfinished(updates) {
-			switch {
-			case !phase.selects(u):
-			case phase.parallel:
-				group.Go(func() error { p.apply(ctx, u); return nil })
-			default:
-				p.apply(ctx, u)
-			}
+	p.applyTogether(ctx, updates, func(u *update) bool { return u.New.IsZero() })
+	p.applyTogether(ctx, updates, func(u *update) bool { return u.Ref == p.Repo.Trunk })
+	p.applyInTurn(ctx, updates, headsPrefix)
+	p.applyInTurn(ctx, updates, "")
+	p.applyTogether(ctx, updates, firstAtItsTip)
+	p.applyTogether(ctx, updates, func(*update) bool { return true })
+}
+
+// applyTogether applies some of the unfinished updates side by side.
+func (p *push) applyTogether(ctx context.Context, updates []*update, selects func(*update) bool) {
+	var group panics.Group
+	group.SetLimit(maxParallelRefs)
+	for _, u := range unfinished(updates) {
+		if selects(u) {
+			group.Go(func() error { p.apply(ctx, u); return nil })
 		}
-		_ = group.Wait() // each update has its own error
+	}
+	_ = group.Wait() // each update has its own error
+}
+
+// applyInTurn applies one at a time the refs below a prefix that bring new commits.
+//
+// New refs go deepest first, so that one line stores a history and the others borrow it. Refs that exist go before them, in
+// the client's order, since a line that they go on with may be a base of the deeper one's, and so unable to borrow from it.
+// Once a new ref has failed, the rest go shallowest first. Otherwise each ref above a bad commit would check all the history
+// below it, and spend the budget of the sound ones.
+func (p *push) applyInTurn(ctx context.Context, updates []*update, prefix string) {
+	var created []*update
+	for _, u := range unfinished(updates) {
+		switch {
+		case !strings.HasPrefix(u.Ref, prefix) || !p.incoming.brings(ctx, u.New):
+		case u.Old.IsZero():
+			created = append(created, u)
+		default:
+			p.apply(ctx, u)
+		}
+	}
+	depths := map[object.ID]int{}
+	if len(created) > 1 {
+		for _, u := range created {
+			p.incoming.measure(ctx, u.New, depths)
+		}
+	}
+	slices.SortStableFunc(created, func(a, b *update) int { return cmp.Compare(depths[b.New], depths[a.New]) })
+	failed := false
+	for i := range created {
+		u := created[i]
+		if p.incoming.brings(ctx, u.New) {
+			p.apply(ctx, u)
+		}
+		if u.err != nil && !failed {
+			failed = true
+			slices.SortStableFunc(created[i+1:], func(a, b *update) int { return cmp.Compare(depths[a.New], depths[b.New]) })
+		}
+	}
+}
+
+// measure adds to depths the length of the longest chain of the pack's roots that ends at tip, and at each of its ancestors.
+func (in *incoming) measure(ctx context.Context, tip object.ID, depths map[object.ID]int) {
+	type frame struct {
+		id      object.ID
+		parents []object.ID
+		depth   int
+	}
+	var stack []frame
+	enter := func(id object.ID) (entered bool) {
+		e, sent := in.find(id)
+		if !sent || depths[id] > 0 {
+			return false
+		}
+		parents := in.parentsOf(ctx, e)
+		// Only an order depends on this, so a wide merge is not worth its memory.
+		stack = append(stack, frame{id: id, parents: slices.Clone(parents[:min(len(parents), usualParents)])})
+		return true
+	}
+	enter(tip)
+	for len(stack) > 0 {
+		top := &stack[len(stack)-1]
+		if len(top.parents) == 0 {
+			depths[top.id] = top.depth + 1
+			stack = stack[:len(stack)-1]
+		} else if !enter(top.parents[0]) {
+			top.depth, top.parents = max(top.depth, depths[top.parents[0]]), top.parents[1:]
+		}
 	}
 }

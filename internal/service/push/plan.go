@@ -35,6 +35,10 @@ type plan struct {
 	// wary ends the plan once the roots that it copies, which have rootBytes, pass muchCopyBytes.
 	wary      bool
 	rootBytes int64
+	// crowded is set once the bound on bases has kept the line from borrowing, and absorbing is the last lender that it
+	// has since chosen to copy from.
+	crowded   bool
+	absorbing line.ID
 	// spare lets the line pass its bound on bases.
 	spare bool
 	// copiesFreely exempts what is copied from the limit on bytes written. The line is then trunk's and out of

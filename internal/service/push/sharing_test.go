@@ -683,3 +683,70 @@ func TestAPushMayLeaveOutWhatARefHadUntilAMomentAgo(t *testing.T) {
 		})
 	}
 }
+
+// releases returns commits that each add a file of 20 kB to the one before.
+func releases(git *Client, parent object.ID, count int) (commits []object.ID) {
+	for i := range count {
+		parent = git.Commit(Files{"release": noise(byte(i), 20<<10)}, parent)
+		commits = append(commits, parent)
+	}
+	return commits
+}
+
+func TestRefsAlongOneHistoryDoNotEachStoreIt(t *testing.T) {
+	const count = 150
+	for shape, mostCopies := range map[string]float64{
+		"tags": 1.5, "annotated tags": 1.5, "branches": 1.5, "tags beside it": 1.5, "a refused half": 4, "one push each": 6,
+	} {
+		t.Run(shape, func(t *testing.T) {
+			c, git, first := start(t)
+			commits := releases(git, first, count)
+			if shape == "a refused half" {
+				bad := git.Commit(Files{".git/config": "refused"}, commits[count-1])
+				commits = append(commits, releases(git, bad, count)...)
+			}
+			request := c.Request(topic, zero, first, nil)
+			request.Commands = nil
+			var refs []string
+			var tips []object.ID
+			for i, tip := range commits {
+				ref := fmt.Sprintf("refs/tags/v%03d", i)
+				switch shape {
+				case "annotated tags":
+					tip = git.Tag(ref, tip)
+				case "tags beside it":
+					tip = git.Commit(Files{"version": ref}, tip)
+				case "branches", "one push each":
+					ref = fmt.Sprintf("refs/heads/b%03d", i)
+				}
+				refs, tips = append(refs, ref), append(tips, tip)
+				request.Commands = append(request.Commands, protocol.Update{Ref: ref, New: tip})
+			}
+			if shape == "one push each" {
+				shrink(t, push.MaxCopyBytes, 1<<10)
+				for i, parent := range append([]object.ID{first}, tips[:count-1]...) {
+					c.Push(refs[i], tips[i], git.Pack(tips[i], parent))
+				}
+			} else {
+				request.Pack = git.PackOf(git.Reachable(tips...)...)
+				// This is room to check the history some tens of times, and not once for each ref.
+				limits := budget.Push
+				limits.WorkBytes, limits.WorkRatio = 200<<20, 0
+				ctx, b := budget.Start(t.Context(), budget.Request{Limits: limits})
+				defer b.End()
+				for i, result := range c.Pusher.Push(ctx, request) {
+					if (result.Err == nil) != (i < count) {
+						t.Fatalf("%s: %v", result.Ref, result.Err)
+					}
+				}
+			}
+			copies := float64(storedBytes(c, refs[:count]...)) / (count * 20 << 10)
+			if t.Logf("%.1f copies", copies); copies > mostCopies {
+				t.Errorf("the history is stored %.1f times", copies)
+			}
+			for i := count - 1; i >= 0; i -= 7 {
+				c.Check(git, refs[i])
+			}
+		})
+	}
+}
