@@ -103,7 +103,7 @@ func (g *Gateway) lfsAction(c *Call, origin, header string, op lfs.Operation) (l
 func (c *session) serveLFS(ctx context.Context) error {
 	call := c.begin(new(Call), opLFS, c.from)
 	defer call.releaseMemory()
-	call.Who = c.who
+	call.Who, call.limits = c.who, &budget.Fetch
 	repo, word, _ := strings.Cut(c.repo, " ")
 	op := lfs.Operation(word)
 	var action lfs.Action
