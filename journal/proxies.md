@@ -16,7 +16,7 @@ through `error_page`. That needed the body on nginx's disk, and judged nodes by 
 The lead was to stream large bodies, have a starting node hold them, and have a stopping one drop new connections with a socket filter. We did not build it:
 a node that is slow to start would fail a third of the large pushes, and nodes of the last release would behave as before during an upgrade.
 
-Instead `auth_request` asks the nodes in turn for `/readyz`, and the request goes once to the one that said yes. That is HAProxy's rule, and needs nothing new
+Instead `auth_request` asks the nodes in turn for `/readyz`, and the request goes to the one that said yes. That is HAProxy's rule, and needs nothing new
 from a node. It costs a `HEAD` on a kept connection for each request. With `max_fails`, nginx writes off every node when none is ready, and an operator's
 commands get 502, so `least_conn` steers the checks away from a silent node instead. One that still meets it waits 2 s, or 5 s if it is frozen.
 

@@ -6,8 +6,8 @@
 
 **Cause.** nginx kept each body until it was whole, so as to send it again after a 503.
 
-**Fix.** It chooses a ready node first, and streams the body. See [proxies](../proxies.md).
+**Fix.** It chooses a ready node first, and streams a large body. See [proxies](../proxies.md).
 
-**Cost.** A ready node's 503 now reaches the client, as it does through HAProxy.
+**Cost.** A ready node's 503 to such a request now reaches the client, as it does through HAProxy.
 
 **Test.** `TestWhichNodeNginxChooses`.

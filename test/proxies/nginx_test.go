@@ -17,6 +17,7 @@ const (
 	ready   = "ready"
 	unready = "unready"
 	frozen  = "frozen"
+	cutOff  = "cut off" // and yet to notice
 	broken  = "broken"
 )
 
@@ -31,7 +32,7 @@ func mockNode(state *atomic.Value) http.HandlerFunc {
 			<-r.Context().Done()
 		case now == broken:
 			panic(http.ErrAbortHandler)
-		case r.URL.Path == "/dead-shard", r.URL.Path == "/readyz" && now == unready:
+		case r.URL.Path == "/dead-shard", r.URL.Path == "/readyz" && now == unready, r.URL.Path == "/" && now == cutOff:
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 		fmt.Fprint(w, now)
@@ -57,6 +58,7 @@ func TestWhichNodeNginxChooses(t *testing.T) {
 		{name: "an upload is passed on from its start", states: [3]string{ready, ready, ready}, unfinished: true, want: "200 ready"},
 		{name: "a node that drains or starts gets nothing", states: [3]string{unready, ready, unready}, want: "200 ready"},
 		{name: "a frozen node is passed over", states: [3]string{ready, frozen, ready}, want: "200 ready"},
+		{name: "a small request is sent again after a 503", states: [3]string{cutOff, ready, cutOff}, want: "200 ready"},
 		{name: "a right 503 counts against no node", states: [3]string{ready, ready, ready}, path: "dead-shard", want: "503 ready"},
 		{name: "with none ready, one that runs answers", states: [3]string{broken, unready, broken}, want: "200 unready"},
 	} {
