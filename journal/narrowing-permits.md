@@ -21,3 +21,8 @@ The node's own scheduler is too weak a sign: with six processes on a core, it ca
 The mark of 2 ms at which calls are shared was passed even under a light load, so this takes 10 ms, as elections do.
 
 **What narrows with it.** The shards' queues, so that a dead shard still takes only about half. The reserve stays as large as the narrowed queue, so a quiet credential enters at once.
+
+**What that broke.** In the next fault run of `bucket`, on a very busy host, about 19,000 requests were refused as overloaded, and `recovery` failed on those in a resize. Most of the requests then under way
+were over 3 s old, and many waited for the indexer. A few such fill a narrowed queue, and one slow hold among eight permits in use was enough to narrow it.
+So permits that are older than 1.5 to 3 s now count only against the full number, and narrowing begins only with three eighths of that in use.
+That costs something at the start of a burst: in two more runs of the case, 1 and 0 pushes failed as if shards were down, and 26 and 12 were missed.

@@ -6,3 +6,4 @@
 - **Fix.** [The permits follow how long they are held](../narrowing-permits.md).
 - **Cost.** On overloaded cores, requests are refused as such sooner. Nothing changes while permits are held for under half a second.
 - **Tests.** `TestAdmittedWorkEndsInTimeOnOverloadedCores` and `TestQueuesDoNotNarrowForWorkThatWaitsForSomethingElse`.
+- **What remains.** A push can still fail so, as one did in the last two runs, against 149 before.

@@ -83,6 +83,8 @@ type Queues[K comparable] struct {
 // queue is the semaphore of one key.
 type queue struct {
 	running int
+	// fresh are those of the running that narrowing counts.
+	fresh   fresh
 	reserve reserve
 	spares  spares
 	// New fetches have a wait list of their own, which has been passed over so many times in a row.
@@ -176,7 +178,12 @@ func (l *Queues[K]) Enter(ctx context.Context, key K, who Caller, stage Stage) (
 }
 
 func (l *Queues[K]) hasRoom(at *queue) bool {
-	return at.running < l.width.of(l.permits) || at.running < l.width.of(l.widest) && l.mayWiden(at)
+	return l.isWithin(at, l.permits) || l.isWithin(at, l.widest) && l.mayWiden(at)
+}
+
+func (l *Queues[K]) isWithin(at *queue, permits int) bool {
+	narrowed := l.width.of(permits)
+	return at.running < permits && (narrowed == permits || min(at.fresh.count(), at.running) < narrowed)
 }
 
 // mayWiden reports whether more callers would only overlap their waits. The measures of that lag behind a burst,
@@ -186,11 +193,14 @@ func (l *Queues[K]) mayWiden(at *queue) bool {
 }
 
 // count notes that a caller has taken or returned a permit.
-func (l *Queues[K]) count(at *queue, who Caller, from pool, change int) {
+func (l *Queues[K]) count(at *queue, who Caller, from pool, change int, held time.Duration) {
 	at.spares.add(who, change)
 	switch from {
 	case ordinaryPool:
 		at.running += change
+		if l.width.queueing != nil {
+			at.fresh.add(change, held)
+		}
 		if l.permits >= minWidePermits {
 			at.reserve.add(who, change, l.width.of(l.permits))
 		}
@@ -223,7 +233,7 @@ func (l *Queues[K]) admitNewcomers(at *queue) {
 }
 
 func (l *Queues[K]) admit(at *queue, w *waiter, from pool) {
-	l.count(at, w.who, from, +1)
+	l.count(at, w.who, from, +1, 0)
 	w.from = from
 	close(w.admitted)
 }
@@ -254,7 +264,7 @@ func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, timeout tim
 	}
 	l.admitWaiters(at)
 	if from, open := l.poolFor(at, who); open {
-		l.count(at, who, from, +1)
+		l.count(at, who, from, +1, 0)
 		return nil, 0, from, nil
 	}
 	// One credential may fill half of the queue, and half of that is kept for its users who have no one in it.
@@ -313,9 +323,9 @@ func (l *Queues[K]) leave(key K, who Caller, from pool, took time.Duration) {
 	defer l.mu.Unlock()
 	at := l.queues[key]
 	if !l.isSubqueue {
-		l.width.note(took, at.running, l.permits)
+		l.width.note(took, min(at.fresh.count(), at.running), l.permits)
 	}
-	l.count(at, who, from, -1)
+	l.count(at, who, from, -1, took)
 	l.admitWaiters(at)
 	l.admitNewcomers(at)
 	if at.running+at.reserve.inUse+at.spares.inUse == 0 {

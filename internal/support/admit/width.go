@@ -23,6 +23,8 @@ const (
 	// So they settle where one hold in five is slow.
 	narrowing, regrowth = 1.0 / 2, 1.0 / 8
 	leastShare          = 1.0 / 16
+	// Queues begin to narrow only once firstShare of their permits are in use.
+	firstShare = 3.0 / 8
 	// Other nodes are short of cores if most replies are busyQueueing late, which is more than a network's jitter.
 	busyQueueing = 10 * time.Millisecond
 )
@@ -53,11 +55,12 @@ func (w *width) hasSlack() bool {
 func (w *width) note(hold time.Duration, running, permits int) {
 	w.meanHold.Add((int64(min(hold, longestHold)) - w.meanHold.Load()) / holdSamples)
 	isSlow, share := hold > timeouts.Quorum/2, w.share()
-	if isSettled := !isSlow && share == 1; isSettled || w.queueing == nil {
+	inUse := float64(running) / float64(permits)
+	mayChange := share < 1 || isSlow && inUse >= firstShare
+	if !mayChange || w.queueing == nil {
 		return
 	}
 	// Fewer callers would not hasten work that waits for a disk or a network, or that has hardly any company.
-	inUse := float64(running) / float64(permits)
 	isCrowded := inUse >= leastShare && (coresBusy.Load() || w.queueing() >= busyQueueing)
 	growth := 1.0
 	switch {
@@ -68,4 +71,38 @@ func (w *width) note(hold time.Duration, running, permits int) {
 	}
 	share *= 1 + growth/float64(max(running, w.of(permits)))
 	w.withheld.Store(math.Float64bits(1 - min(max(share, leastShare), 1)))
+}
+
+// fresh counts the permits that were taken in this era or the last, which together last timeouts.Commit. An older one waits
+// for something other than a core, and a few of those must not fill a queue that has narrowed.
+type fresh struct {
+	era    int64
+	counts [2]int
+}
+
+func eraOf(t time.Time) int64 { return t.UnixNano() / int64(timeouts.Commit/2) }
+
+// add notes a permit that is taken, or that is returned after it was held. An error at the edge of an era ages out with that.
+func (f *fresh) add(change int, held time.Duration) {
+	now := f.advance()
+	if age := f.era - eraOf(now.Add(-held)); age < int64(len(f.counts)) {
+		f.counts[age] = max(0, f.counts[age]+change)
+	}
+}
+
+func (f *fresh) count() int {
+	f.advance()
+	return f.counts[0] + f.counts[1]
+}
+
+func (f *fresh) advance() (now time.Time) {
+	now = time.Now()
+	switch era := eraOf(now); era {
+	case f.era:
+	case f.era + 1:
+		*f = fresh{era, [2]int{0, f.counts[0]}}
+	default:
+		*f = fresh{era: era}
+	}
+	return now
 }

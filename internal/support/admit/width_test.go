@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"math"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -63,6 +64,20 @@ func TestAdmittedWorkEndsInTimeOnOverloadedCores(t *testing.T) {
 func TestQueuesDoNotNarrowForWorkThatWaitsForSomethingElse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if refused := crowd(t, narrowingQueues(busyQueueing/2), New, 100, time.Second); refused > 0 {
+			t.Errorf("%d were refused", refused)
+		}
+	})
+}
+
+func TestRequestsThatAreStuckDoNotFillANarrowedQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queues := narrowingQueues(busyQueueing)
+		for i := range 16 {
+			_, _ = queues.Enter(t.Context(), 0, Caller{Credential: strconv.Itoa(i)}, New)
+		}
+		time.Sleep(timeouts.Commit)
+		queues.width.withheld.Store(math.Float64bits(1 - leastShare))
+		if refused := crowd(t, queues, New, 100, 20*time.Millisecond); refused > 0 {
 			t.Errorf("%d were refused", refused)
 		}
 	})
