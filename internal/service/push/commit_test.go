@@ -246,3 +246,30 @@ func TestAnAmendHintsOnlyItsNewCommitAndTheOthersCanStillBeLocated(t *testing.T)
 		}
 	}
 }
+
+func TestALaterRefOfAPushOutlivesThePackOfAnEarlierOne(t *testing.T) {
+	c, git, first := start(t)
+	const earlier, later = "refs/heads/a", "refs/heads/b"
+	second := git.Commit(Files{"a": "1"}, first)
+	c.Push(earlier, second, git.Pack(second, first))
+	tip, compacted := git.Commit(Files{"a": "2"}, second), false
+	slow := c.Gateway(swapsThrough{c.Refs, func(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+		version, err := c.Refs.Swap(ctx, txn)
+		if r := c.Record(earlier); r.Tip == tip && !compacted {
+			compacted = true
+			if _, err := c.Store.Compact(ctx, r.Line.Name, r.Line.Packs, c.Packs); err != nil {
+				t.Error(err)
+			}
+			_ = c.Packs.Delete(ctx, r.Locations()...)
+		}
+		return version, err
+	}}, c.Packs)
+	request := slow.Request(earlier, second, tip, git.Pack(tip, second))
+	request.Commands = append(request.Commands, slow.Request(later, object.ID{}, tip, nil).Commands...)
+	for _, result := range slow.Pusher.Push(t.Context(), request) {
+		if result.Err != nil {
+			t.Fatalf("%s: %v", result.Ref, result.Err)
+		}
+	}
+	c.Check(git, later)
+}

@@ -116,7 +116,11 @@ func (g *graph) load(ctx context.Context, id object.ID) (n *node, sent bool, err
 		return nil, false, err
 	}
 	in := g.push.incoming
-	if placed := in.placeOf(id); placed != nil {
+	placed, err := g.push.presentPlaceOf(ctx, id)
+	if err != nil {
+		return nil, false, err
+	}
+	if placed != nil {
 		if err := g.add(ctx, placed); err != nil {
 			return nil, false, err
 		}

@@ -51,6 +51,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
@@ -116,6 +117,8 @@ type push struct {
 	salvaging bool
 	// locked is the ref whose lock the push has, if it has one.
 	locked *refstore.Key
+	// outdated is set once a build has met an old record, as those in incoming.placed may then be too.
+	outdated atomic.Bool
 	// copiedBytes counts what its refs have set out to copy from private lines.
 	copiedBytes atomic.Int64
 	// unpaidBytes is what has been copied at the cost of the budget, and paying guards its move to PayForCopies.
@@ -217,6 +220,7 @@ func (p *push) apply(ctx context.Context, u *update) {
 		switch {
 		case errors.Is(err, packstore.ErrGone), errors.Is(err, refdb.ErrOutdated):
 			reader.Restart() // This node's copies of the records that the build read are out of date.
+			p.outdated.Store(true)
 		case errors.Is(err, refdb.ErrMoved), errors.Is(err, errAgain):
 			// Nothing was written, and another attempt may do better.
 		case errors.Is(err, line.ErrLost) && bringsNoPack && !p.salvaging:
@@ -232,6 +236,22 @@ func (p *push) apply(ctx context.Context, u *update) {
 			u.finish(err)
 		}
 	}
+}
+
+// presentPlaceOf returns the line on which an earlier ref of the push found or put a root, if that is still of use.
+func (p *push) presentPlaceOf(ctx context.Context, id object.ID) (*line.Line, error) {
+	placed := p.incoming.placeOf(id)
+	if placed == nil || !p.outdated.Load() {
+		return placed, nil
+	}
+	r, err := p.store.RefDB.Line(ctx, p.Repo.ID, placed.Name)
+	if err == nil && r.Exists() {
+		return r.Line, nil
+	}
+	if errors.Is(err, refdb.ErrNoLine) {
+		err = nil
+	}
+	return nil, err
 }
 
 // buildAndCommit is one attempt at an update.
