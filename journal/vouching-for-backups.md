@@ -24,5 +24,6 @@ After a rollback a mend has only doubted backups, so it cannot refuse them. It v
 
 ## What is left
 
+- A borrower whose own pack is lost [cannot say which order it relies on](bugs/mend-breaks-a-branch-on-two-lost-lines.md).
 - A backup does not notice a snapshot that is both taken and put back between two of its checkpoints.
 - A slice that 065f5527 took from an undone future into a backup that is remembered is not verified against its borrowers. That would cost every mend from an older backup a pass through the refs for each slice.

@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,8 +29,11 @@ func (c *Checker) Try(ctx context.Context, repo *cluster.Repo, l *line.Line, aft
 	if err == nil {
 		err = k.verifyPositions(ctx, reader, open, new(after), last, verifyCovers)
 	}
+	if err == nil && borrowers && last == l.Len() {
+		err = k.tryOwnTip(ctx, reader, open)
+	}
 	if err == nil && borrowers && l.Shared() {
-		err = k.tryBorrowers(ctx, l, after, last)
+		err = k.tryBorrowers(ctx, filling{l, after, last})
 	}
 	if err == nil || isOutage(err) || ctx.Err() != nil {
 		return err
@@ -37,44 +41,104 @@ func (c *Checker) Try(ctx context.Context, repo *cluster.Repo, l *line.Line, aft
 	return fmt.Errorf("%w: %s", ErrUnfit, err.Error())
 }
 
-// tryBorrowers verifies each line that may rely on the order of some positions. One that rests on
-// another loss is passed over, since it can still be salvaged.
-func (k *check) tryBorrowers(ctx context.Context, trial *line.Line, after, last line.Position) error {
-	lender := trial.ID
-	for r, err := range k.objects.RefDB.Scan(ctx, k.repo.ID) {
-		if err != nil {
-			return err
-		}
-		hasHistory := r.Exists() || r.Kind == refdb.FormerLine
-		if !hasHistory || r.Line.ID == lender || r.Line.Needs().At(lender) <= after {
-			continue
-		}
-		reader := k.objects.NewReader(k.repo)
-		reader.Open(trial) // It then stands in for the record's line.
-		err := k.tryBorrower(ctx, reader, r, line.Mark{Line: lender, Position: last})
-		if err != nil && !objectdb.NoCopy(err) && !errors.Is(err, refdb.ErrNoLine) {
-			return fmt.Errorf("%s borrows them: %w", r.Ref(), err)
+// filling is the positions after after, up to last, of a line that is on trial.
+type filling struct {
+	*line.Line
+	after, last line.Position
+}
+
+// use is how much a root or a tip needs and covers of a line on trial, and the commits that it names.
+type use struct {
+	needs, covers line.Position
+	names         []object.ID
+}
+
+// try verifies a use of the filling, if need be. One that needs a later gap of the line is left to the trial which fills that.
+//
+// Another line's loss may keep it from telling. A use that names one of the filling's commits then fails, since the other pack may
+// come back with no trial. Any other has its needs from a parent, which is verified in its own right.
+func (f filling) try(ctx context.Context, reader *objectdb.Reader, borrower *line.Line, u use, verify func() error) error {
+	if u.needs <= f.after || f.Intact(u.needs) != nil {
+		return nil
+	}
+	endIsKnown := f.Intact(min(f.last+1, f.Len())) == nil
+	if endIsKnown && u.covers >= f.last { // Then any order will do.
+		return nil
+	}
+	failure := verify()
+	if !objectdb.NoCopy(failure) {
+		return failure
+	}
+	filled := objectdb.Scope{{Line: reader.Open(f.Line), After: f.after, Last: f.last}}
+	for _, id := range u.names {
+		if _, found, err := filled.FindRoot(ctx, id); found || err != nil {
+			return cmp.Or(err, failure)
 		}
 	}
 	return nil
 }
 
-func (k *check) tryBorrower(ctx context.Context, reader *objectdb.Reader, r *refdb.Record, end line.Mark) error {
-	open, verified := reader.Open(r.Line), line.Position(0)
-	if open.Visible() > 0 {
-		if first, err := open.Root(ctx, 1); err != nil || first.Covers.Includes(end) { // Then any order will do.
+// tryBorrowers verifies all that has survived, and may rely on the order of a filling, but for what is severed or reclaimed.
+func (k *check) tryBorrowers(ctx context.Context, f filling) error {
+	for r, err := range k.objects.RefDB.Scan(ctx, k.repo.ID) {
+		if err != nil {
+			return err
+		}
+		hasHistory := r.Exists() || r.Kind == refdb.FormerLine
+		if !hasHistory || r.Line.ID == f.ID || r.Line.Needs().At(f.ID) <= f.after {
+			continue
+		}
+		if err := k.tryBorrower(ctx, r, f); err != nil && !errors.Is(err, refdb.ErrNoLine) {
+			return fmt.Errorf("%s borrows them: %w", r.Line.Ref, err)
+		}
+	}
+	return nil
+}
+
+func (k *check) tryBorrower(ctx context.Context, r *refdb.Record, f filling) error {
+	reader := k.objects.NewReader(k.repo)
+	reader.Open(f.Line) // It then stands in for the record's line.
+	open, endIsLost := reader.Open(r.Line), false
+	for after := range open.Visible() {
+		root, err := open.Root(ctx, after+1)
+		endIsLost = objectdb.NoCopy(err)
+		if err == nil {
+			err = f.try(ctx, reader, r.Line, use{root.Needs.At(f.ID), root.Covers.At(f.ID), root.Parents}, func() error {
+				return k.tryRoot(ctx, reader, root)
+			})
+		}
+		if err != nil && !endIsLost {
 			return err
 		}
 	}
-	if err := k.verifyPositions(ctx, reader, open, &verified, open.Visible(), verifyCovers); err != nil || !r.Exists() {
+	if !r.Exists() || endIsLost {
+		return nil
+	}
+	base, _ := r.Line.Base(f.ID)
+	return f.try(ctx, reader, r.Line, use{base.Position, base.Covered, []object.ID{r.Tip}}, func() error {
+		return tryTip(ctx, reader, open, r, base)
+	})
+}
+
+func (k *check) tryRoot(ctx context.Context, reader *objectdb.Reader, root objectdb.Root) error {
+	return k.verifyPositions(ctx, reader, root.Line, new(root.Position-1), root.Position, verifyCovers)
+}
+
+// tryOwnTip verifies the tip of a line that a trial makes whole. Its bases may have been filled while no one could.
+func (k *check) tryOwnTip(ctx context.Context, reader *objectdb.Reader, open *objectdb.Line) error {
+	r, err := k.objects.RefDB.Line(ctx, k.repo.ID, open.Name)
+	if err != nil || !r.Exists() {
 		return err
 	}
+	return tryTip(ctx, reader, open, r, r.Line.Bases...)
+}
+
+func tryTip(ctx context.Context, reader *objectdb.Reader, open *objectdb.Line, r *refdb.Record, bases ...line.Base) error {
 	tip, err := findTip(ctx, open, r)
-	if err != nil {
-		return err
+	for i := 0; i < len(bases) && err == nil; i++ {
+		err = verifyCovered(ctx, reader, tip, bases[i])
 	}
-	base, _ := r.Line.Base(end.Line)
-	return verifyCovered(ctx, reader, tip, base)
+	return err
 }
 
 // verifyCovered fails unless a tip reaches all that its record says it covers of a base.
