@@ -10,4 +10,4 @@
 
 **Test.** `TestAChangeHasLandedOnceItsBranchHasIt`, `TestAChangeThatAPlainPushBringsJustBeforeItsDropIsNotDropped`, `TestAChangeThatItsBranchHasIsNotWithdrawn`.
 
-**Cost.** One search in each round for each change whose branch has moved since it was tested alone, of what has come since. A withdrawal fails while that cannot be read.
+**Cost.** One search in each round for each change whose branch has moved since it was tested alone, of what has come since. A withdrawal [may fail](withdrawal-needs-the-bucket.md) while that cannot be read.

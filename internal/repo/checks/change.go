@@ -94,6 +94,8 @@ type Change struct {
 	// version is that of its record in the queue, and batched says that this has it in a batch.
 	version refstore.Version
 	batched bool
+	// beneath are the Commits that it had before its last, if it has just landed.
+	beneath []object.ID
 }
 
 // Candidate is a commit that the branch may move to from Base, once it has passed. It has so many Changes.
@@ -113,8 +115,17 @@ func (c *Change) InBatch() bool { return c.Candidate != nil && c.Candidate.Batch
 // Alone reports whether the change has a candidate that tests it alone.
 func (c *Change) Alone() bool { return c.Candidate != nil && !c.Candidate.Batch }
 
+// LackedBy returns a tip of the branch that is known to lack a change which has not landed.
+func (c *Change) LackedBy() object.ID {
+	if c.Alone() {
+		return c.Candidate.Base
+	}
+	return c.PassedOn
+}
+
 // Land ends a change that is on the branch, as of some commit.
 func (c *Change) Land(as object.ID) {
+	c.beneath, c.Reason, c.Message = c.Commits[:max(len(c.Commits), 1)-1], "", ""
 	c.Stage, c.Became, c.Commits, c.Ended = Landed, as, nil, clock.Now().UTC()
 }
 

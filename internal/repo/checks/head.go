@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -23,6 +25,37 @@ type head struct {
 	Discards []Discard `json:"discards,omitempty"`
 	// Interruptions counts the writes that were made only to stop a landing.
 	Interruptions int `json:"interruptions,omitempty"`
+	// Sought lets a change be withdrawn while the branch's packs cannot be read. It is safe to forget.
+	Sought search `json:"sought,omitzero"`
+}
+
+// search says that a tip of the branch had none of the waiting changes that were queued up to some time.
+type search struct {
+	Tip  object.ID `json:"tip"`
+	UpTo time.Time `json:"up_to"`
+}
+
+// WasSought reports whether a round has found that the branch, as ReadBranch saw it, lacks a waiting change.
+func (q *Queue) WasSought(c *Change) bool {
+	return q.head.Sought.Tip == q.judged.Tip && !c.Queued.After(q.head.Sought.UpTo)
+}
+
+// NoteSought is for when that branch is known to lack each of the queue's changes that waits. It writes only what is news.
+func (q *Queue) NoteSought(ctx context.Context, all []*Change) error {
+	done, isNews := search{Tip: q.judged.Tip}, false
+	for _, c := range all { // The oldest come first.
+		if c.Stage == Arriving {
+			break
+		}
+		if c.Stage == Waiting && c.LackedBy() != done.Tip {
+			done.UpTo, isNews = c.Queued, isNews || !q.WasSought(c)
+		}
+	}
+	if !isNews || done == q.head.Sought {
+		return nil
+	}
+	q.head.Sought = done
+	return q.writeHead(ctx)
 }
 
 // A Discard is a force-push or a deletion of a queue's branch.

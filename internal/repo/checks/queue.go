@@ -93,6 +93,26 @@ func (q *Queue) Find(ctx context.Context, commit object.ID) (*Change, error) {
 	return changes[0], nil
 }
 
+// DroppedBeneath returns the dropped changes whose commits are among those of one that has just landed, unless they wait again.
+func (q *Queue) DroppedBeneath(ctx context.Context, upper *Change) (dropped []*Change, _ error) {
+	var keys []refstore.Key
+	for _, commit := range upper.beneath {
+		name := byCommit + commit.String()
+		keys = append(keys, q.key(refstore.KindQueued, name), q.key(refstore.KindOutcome, name))
+	}
+	records, err := q.DB.ReadNotes(ctx, keys...)
+	for pair := range slices.Chunk(records, 2) {
+		c, err := decodeChange(pair[1])
+		if err != nil {
+			return nil, err
+		}
+		if pair[0].Kind == refdb.Absent && c.Stage == Dropped {
+			dropped = append(dropped, c)
+		}
+	}
+	return dropped, err
+}
+
 // take decodes records of one moment, among which the head comes first.
 func (q *Queue) take(records []*refdb.Record) (changes []*Change, _ error) {
 	q.head, q.version = head{}, refstore.Absent

@@ -23,6 +23,8 @@ type branchView struct {
 	opened map[line.ID]func() (*batch, error)
 	// covers has what some of the branch's earlier tips cover.
 	covers map[object.ID]line.Frontier
+	// discarded has the result of discardedCopies for some of the opened.
+	discarded map[*batch][]commit
 }
 
 // viewBranch must follow the read of the queue's head.
@@ -30,7 +32,7 @@ func (l *Lander) viewBranch(ctx context.Context, repo *cluster.Repo, q *checks.Q
 	record, err := q.ReadBranch(ctx)
 	return &branchView{
 		Record: record, lander: l, reader: l.config.Store.NewReader(repo),
-		opened: map[line.ID]func() (*batch, error){}, covers: map[object.ID]line.Frontier{},
+		opened: map[line.ID]func() (*batch, error){}, covers: map[object.ID]line.Frontier{}, discarded: map[*batch][]commit{},
 	}, err
 }
 
@@ -50,10 +52,7 @@ func (v *branchView) judge(ctx context.Context, q *checks.Queue, c *checks.Chang
 // a tip that lacked it.
 func (v *branchView) landIfThere(ctx context.Context, c *checks.Change) (err error) {
 	defer func() { v.reader.RestartIfGone(err) }()
-	lacked := c.PassedOn
-	if c.Alone() {
-		lacked = c.Candidate.Base
-	}
+	lacked := c.LackedBy()
 	if lacked == v.Tip {
 		return nil
 	}
@@ -126,6 +125,10 @@ func (v *branchView) dropIfUndoes(ctx context.Context, c *checks.Change, discard
 			c.Drop(checks.Conflict, "%s was force-pushed or deleted while this change waited, and what that took off can no longer "+
 				"be read; fetch, rebase and push again", c.Branch)
 			return nil
+		case errors.Is(err, errTooManyDiscarded):
+			c.Drop(checks.Conflict, "over %d commits were force-pushed off %s while this change waited; fetch, rebase and push again",
+				maxDiscarded, c.Branch)
+			return nil
 		case err != nil:
 			v.reader.RestartIfGone(err)
 			return err
@@ -139,7 +142,11 @@ func (v *branchView) dropIfBringsBack(ctx context.Context, c *checks.Change, lef
 	if err != nil {
 		return err
 	}
-	brought, err := v.broughtBy(ctx, c)
+	kept, err := v.openKept(ctx, c)
+	if err != nil {
+		return err
+	}
+	brought, err := broughtBy(ctx, c, kept)
 	if err != nil {
 		return err
 	}
@@ -153,14 +160,14 @@ func (v *branchView) dropIfBringsBack(ctx context.Context, c *checks.Change, lef
 			return err
 		} else if has == nil {
 			c.Drop(checks.Conflict, "this change has %s, which was force-pushed off %s while it waited; fetch and rebase", id, c.Branch)
-			break
+			return nil
 		}
 	}
-	return nil
+	return v.dropIfSquashedOff(ctx, c, kept, before, now)
 }
 
-// broughtBy returns the commits of a change, and those that they stand for.
-func (v *branchView) broughtBy(ctx context.Context, c *checks.Change) (ids []object.ID, _ error) {
+// openKept returns the history of the ref that keeps a change.
+func (v *branchView) openKept(ctx context.Context, c *checks.Change) (*batch, error) {
 	record, err := v.reader.RefDB.Read(ctx, v.reader.Repo.ID, c.Ref)
 	if err != nil {
 		return nil, err
@@ -168,10 +175,11 @@ func (v *branchView) broughtBy(ctx context.Context, c *checks.Change) (ids []obj
 	if !record.Exists() {
 		return nil, refdb.ErrNoLine
 	}
-	kept, err := v.lander.openBatchAt(ctx, v.reader, record)
-	if err != nil {
-		return nil, err
-	}
+	return v.lander.openBatchAt(ctx, v.reader, record)
+}
+
+// broughtBy returns the commits of a change, and those that they stand for.
+func broughtBy(ctx context.Context, c *checks.Change, kept *batch) (ids []object.ID, _ error) {
 	for _, id := range c.Commits {
 		root, _, err := kept.stored.FindRoot(ctx, id)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push"
 )
@@ -47,7 +48,14 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 		}
 		return e.Stage != checks.Waiting
 	})
-	if err := t.save(ctx, unsaved); err != nil {
+	carried, err := t.landedBeneath(ctx, branch, unsaved)
+	if err == nil {
+		err = t.save(ctx, append(carried, unsaved...)) // Those come first, since a change that is saved forgets its commits.
+	}
+	if err == nil && len(t.unread) == 0 {
+		err = t.queue.NoteSought(ctx, changes)
+	}
+	if err != nil {
 		return nil, err
 	}
 	mayUndo := func(e *entry) bool { return len(t.queue.DiscardsSince(e.Change)) > 0 }
@@ -55,6 +63,27 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 		return entries, nil
 	}
 	return entries, t.queue.ForgetDiscards(ctx)
+}
+
+// landedBeneath gives a new outcome to each dropped change that has landed as a part of some others.
+func (t *tending) landedBeneath(ctx context.Context, branch *branchView, others []*checks.Change) (landed []*checks.Change, _ error) {
+	seen := map[object.ID]bool{}
+	for _, upper := range others {
+		dropped, err := t.queue.DroppedBeneath(ctx, upper)
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range dropped {
+			// No landing may follow until upper is saved, so this must not wait for a pack.
+			if err := branch.landIfThere(ctx, c); err != nil && Style(upper.Style) != Squash {
+				c.Land(upper.Became)
+			}
+			if c.Stage == checks.Landed && !seen[c.Commit] {
+				seen[c.Commit], landed = true, append(landed, c)
+			}
+		}
+	}
+	return landed, nil
 }
 
 func (t *tending) dropIfForbidden(e *entry, revoked bool) {

@@ -27,10 +27,10 @@ func (l *Lander) Withdraw(
 			return nil
 		}
 		branch, err := l.viewBranch(ctx, repo, q)
-		if err == nil {
-			err = branch.landIfThere(ctx, c)
-		}
 		if err != nil {
+			return err
+		}
+		if err := branch.landIfThere(ctx, c); err != nil && !q.WasSought(c) {
 			return err
 		}
 		if c.Stage == checks.Waiting {

@@ -34,3 +34,33 @@ func TestAWithdrawalThatLosesAReplySparesALaterPush(t *testing.T) {
 	}
 	s.wantEnd(tip, checks.Waiting, "")
 }
+
+func TestADroppedChangeThatLandsBeneathAnotherIsSaidToHaveLanded(t *testing.T) {
+	for style, want := range map[Style]checks.Stage{Rebase: checks.Landed, Merge: checks.Landed, Squash: checks.Dropped} {
+		s := newCheckedSite(t)
+		lower := s.propose(files{"b": "b"})
+		upper := s.enqueue(s.git.Commit(files{"c": "c"}, lower), style)
+		s.withdraw(lower)
+		s.drain()
+		s.wantEnd(upper, checks.Landed, "")
+		if c := s.change(lower); c.Stage != want || want == checks.Landed && (c.Became != lower || c.Reason != "") {
+			t.Errorf("beneath style %d, the change is %s %q, as %v", style, c.Stage, c.Reason, c.Became)
+		}
+	}
+}
+
+func TestAWithdrawalNeedsNoPackOnceARoundHasSearchedTheBranch(t *testing.T) {
+	for _, searched := range []bool{true, false} {
+		s := newCheckedSite(t)
+		tip := s.propose(files{"b": "b"})
+		s.settle()
+		s.force(s.git.Commit(files{"c": "c"}, s.first))
+		if searched {
+			s.settle()
+		}
+		s.must(s.Packs.Delete(t.Context(), s.Record(pushtest.Trunk).Locations()...))
+		if c, err := s.withdrawThrough(s.through(s.Refs), tip); (err == nil) != searched || searched && c.Reason != checks.Withdrawn {
+			t.Errorf("searched: %t; the change is %s: %v", searched, c.Stage, err)
+		}
+	}
+}
