@@ -1,9 +1,28 @@
 # Every fault run, and the bugs that they found
 
-These results were on [the fault checker's page](../docs/faults.md), which now gives only the latest. Past the first five sections the text is unaltered, so
+These results were on [the fault checker's page](../docs/faults.md), which now gives only the latest. Past the first six sections the text is unaltered, so
 "latest" and "open" are as of 3c79dbf, and the words are [the old ones](README.md#old-words).
 
 ## Results
+
+### The runs from 0d894fcc on
+
+The host's load was between 90 and 370, and other work used its disk. `disasters-six`, `fleet` and `misleading` shared their cores, and passed. These had 8 of their own.
+
+| Configuration | Build | Result |
+|---|---|---|
+| `cramped` | just before 0d894fcc | [`recovery`](bugs/restore-leaves-disks-nearly-full.md) at 667 s |
+| `six-machines` | 0d894fcc | Passed for the first time, with 117,580 pushes and 50 faults |
+| `five-replicas` | b58ba15d | `gentle` 356 times. The first was [a bug of the push](bugs/later-ref-rests-on-a-compacted-pack.md). The next came when no shard confirmed a write for 5 s, and nodes reported slow disks; we suspect the host's. [`recovery`](bugs/rebuild-pages-in-turn.md) at 1,110 s. A drain took 78 s of 90, most of it in one pass of repair |
+| `cramped` | 13d3ad9d | [`recovery`](bugs/forfeited-lines-take-minutes-to-go.md) at 503 s |
+| `bucket` | 408c7d1e | [`recovery`](narrowing-permits.md) at 696 s. `saved`, as a mirror clone met a pack that had left the bucket, 48 s in. That is untraced |
+
+**The checker's locks.** In that run of `bucket`, clients waited 125 s in all for the lock of its graph, in 1,300 s. So that caused no failure there. `twenty-four` was not measured.
+Its proxy waited 762 s in all to learn who owns a connection.
+
+**Unbroken pressure on disks.** We tried `cramp` as it first was, with 250 MiB left once and for all. It broke `recovery` twice, before the second of those fixes. After 6 minutes, 218 MiB of room held 89 of live packs,
+about 60 more of groups and index, and 69 of former lines, of which 28 were trunk's and may not go. Live data alone thus outgrows that disk soon after garbage begins to go.
+With the room renewed, garbage barely reaches its mark within the fault's ten minutes. On shared cores, three runs of three ended with no violation, but as proving nothing.
 
 ### The runs from b605db86 to 8c957874
 
