@@ -35,7 +35,7 @@ func (g *game) excuse(s step, owned, before set, r pair[result]) string {
 	onlyCoppice, onlyStock := shallow.coppice.without(shallow.stock), shallow.stock.without(shallow.coppice)
 	isReached := func(id string) bool { return g.reached[id] }
 	switch {
-	case strings.Contains(r.stock.stderr, "did not send all necessary objects") && r.coppice.ok() &&
+	case strings.Contains(r.stock.stderr, "did not send all necessary objects") && (r.coppice.ok() || r.coppice.prunedItsOwnRef()) &&
 		strings.Contains(g.coppice.gitFile(s.clone, "config"), "promisor"):
 		// It takes a partial clone to own every file of the commits that it has.
 		return "withheld a tagged file from a partial clone"
@@ -77,6 +77,18 @@ var nameInTheWay = regexp.MustCompile(`(?m)^error: cannot lock ref '\S+': '\S+' 
 func (r result) served() bool {
 	rejected := r.rejections() > 0 || nameInTheWay.MatchString(r.stderr)
 	return r.ok() || r.code == 1 && rejected && !mentions(nameInTheWay.ReplaceAllString(r.stderr, ""), "fatal:", "error:")
+}
+
+// prunedRef is how "fetch --prune origin x:refs/remotes/origin/x" fails with any server. It deletes the ref, and then updates it.
+var prunedRef = regexp.MustCompile(`(?m)^error: cannot lock ref 'refs/remotes/(\S+)': unable to resolve reference '\S+'$`)
+
+// prunedItsOwnRef reports whether that is all that went wrong in a fetch.
+func (r result) prunedItsOwnRef() bool {
+	found := prunedRef.FindStringSubmatch(r.stderr)
+	if r.code != 1 || found == nil || mentions(strings.Replace(r.stderr, found[0], "", 1), "fatal:", "error:") {
+		return false
+	}
+	return regexp.MustCompile(`\[deleted\] +\(none\) +-> ` + regexp.QuoteMeta(found[1]) + `\n`).MatchString(r.stderr)
 }
 
 // excludedByDate reports whether stock Git, whose walk stops by dates, took an excluded commit for one to send, and
