@@ -57,6 +57,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [url-forms](url-forms.md): A URL for one branch, and names with owners.
 - [owners](owners.md): Owners in place of views.
 - [named-refs](named-refs.md): Why a fetch fails if it cannot tell which refs were named.
+- [same-prefixes](same-prefixes.md): Where two commands send one request, listing too much beats pruning.
 - [named-prefixes](named-prefixes.md): No token chooses what is hidden.
 
 ## Fetches

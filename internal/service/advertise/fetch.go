@@ -46,13 +46,10 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 		return v.branchForFetch(ctx, c, prefixes, hooks)
 	}
 	s, q := v.stateOf(c.Repo), parseQuery(prefixes, c.Scope)
-	listsOwn := s.listsUnlisted(q.wide)
-	if slices.Equal(q.wide, []string{tags}) && s.hidesAny(tags) {
+	if slices.Equal(q.wide, []string{tags}) {
 		switch alone := len(q.names)+len(q.complete) == 0; {
-		case alone && q.globsTags:
+		case alone && s.hidesAny(tags): // A fetch by id asks so too, but one of refs/tags/* may prune by the answer.
 			q.wide, q.complete = nil, q.wide
-		case alone: // Git asks so for a fetch by id, which is routine.
-			listsOwn = true
 		case s.hidesAll(tags):
 			q.wide = nil
 		}
@@ -63,9 +60,6 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	} else if len(q.wide) > 0 {
 		refresh = v.refresh(s)
 	}
-	if v.isUpstream(ctx, c, s, q.doubtful) {
-		q.upstream, q.complete = q.doubtful, slices.DeleteFunc(q.complete, func(prefix string) bool { return prefix == q.doubtful })
-	}
 	likely := q.likelyRef()
 	guess := v.guessFetched(c, likely)
 	named, err := namedTips(&q, func(refs []string) ([]refdb.Tip, error) { return v.readNamed(ctx, c, hooks, likely, refs) })
@@ -74,8 +68,7 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	}
 	tips := slices.Clone(named)
 
-	_, hasUpstream := search(named, q.upstream)
-	if isAbsent := q.upstream != "" && !hasUpstream; isAbsent && !v.isUpstream(ctx, c, s, q.upstream) {
+	if _, found := search(named, q.upstream); q.upstream != "" && !found {
 		q.complete = append(q.complete, q.upstream)
 	}
 	if q.upstream != "" && !hasAnyPrefix(q.upstream, slices.Concat(q.wide, q.complete)) {
@@ -91,7 +84,7 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	if refresh != nil {
 		var own []refdb.Tip
 		var unlisted *batch.Call[[]refdb.Tip]
-		if listsOwn {
+		if s.listsUnlisted(q.wide) {
 			unlisted = batch.Go(func() ([]refdb.Tip, error) { return v.unlistedTips(ctx, c, s, q.wide) })
 		}
 		listed, err := waitLong(ctx, refresh, hooks.Long)

@@ -111,21 +111,16 @@ func TestAGlobInLastPlaceIsShownEveryUnlistedRefOrACanary(t *testing.T) {
 	})
 }
 
-func TestAnUpstreamThatItsCallerHasPushedListsNoStrangersRefs(t *testing.T) {
+func TestAGlobIsCompleteThoughItsCallerHasUsedItsPrefixAsAName(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
-		const mine = "refs/heads/others/1"
-		v, agent, strangers := w.gateway(), w.user("agent"), numbered("others", 10, 20)
-		shallow, full := byName(trunk, mine, tags), []string{branches, mine, tags}
-		v.Hint(w.t.Context(), w.user("shallow"), mine)
-		w.wantFetch(v, w.user("shallow"), shallow, "main", "others/1", "others/1-"+canaryName)
-		w.wantFetch(v, w.user("reviewer"), shallow, besideMain(strangers, []string{"others/1"})...)
+		const prefix = "refs/heads/others/1"
+		v, agent, matches := w.gateway(), w.user("agent"), numbered("others", 10, 20)
+		v.Hint(w.t.Context(), agent, prefix)
+		w.wantFetch(v, agent, byName("others/1"), "others/1")
+		w.wantFetch(v, agent, byName(trunk, prefix, tags), besideMain(matches, []string{"others/1"})...)
 
-		v.Hint(w.t.Context(), agent, mine)
-		w.Push(mine, object.ID{}, nil)
-		v.unhint(w.t.Context(), agent, mine)
-		time.Sleep(time.Hour)
-		w.wantFetch(w.gateway(), agent, full, "main")
-		w.wantFetch(v, w.user("reviewer"), full, besideMain(strangers)...)
+		w.Push(prefix, object.ID{}, nil)
+		w.wantFetch(v, agent, []string{branches, prefix, tags}, besideMain(matches)...)
 	})
 }
 
@@ -181,13 +176,12 @@ func TestUnlistedTagsAreListedWhenAskedFor(t *testing.T) {
 		reader.Who.Access = auth.Read
 		w.wantFetch(v, reader, []string{branches, tags}, "main", "others/0", v1)
 		w.wantFetch(v, reader, byName("main", tags), "main", v1)
-		w.wantFetch(v, reader, []string{tags}, v1) // a fetch by id
-		w.wantFetch(v, reader, []string{tags, head}, head, v1)
+		w.wantFetch(v, reader, []string{tags}, build, v1) // ls-remote --tags, or a fetch of refs/tags/* with --no-tags
+		w.wantFetch(v, reader, []string{tags, head}, head, build, v1)
 		w.wantFetch(v, reader, []string{tags, tags}, build, v1) // a fetch of refs/tags/*
 		w.wantFetch(v, reader, []string{tags, tags, head}, head, build, v1)
 		w.wantFetch(v, reader, []string{"refs/tags/build-", tags}, build, v1)
 		w.wantFetch(v, reader, byName("build-1", tags), build, v1)
-		w.wantFetch(v, reader, []string{tags}, build, v1)
 		reader.Scope = "refs/tags/bu"
 		w.wantFetch(v, reader, []string{branches, tags}, "main", "others/0", build, v1)
 	})

@@ -218,7 +218,7 @@ func (v *Lister) NotePushed(ctx context.Context, c Caller, updates []protocol.Up
 // unhint spares the caller's next pushes a call to the shard of a ref that is gone. It waits for nothing.
 func (v *Lister) unhint(ctx context.Context, c Caller, ref string) {
 	hints := slices.Collect(v.notebookOf(c).cached(generationTTL).pushed)
-	v.discard(ctx, c, slices.DeleteFunc(hints, func(e index.Entry) bool { return e.Member != ref }))
+	v.discard(ctx, slices.DeleteFunc(hints, func(e index.Entry) bool { return e.Member != ref }))
 }
 
 // saving is a write of notes that has begun. The zero saving has nothing to write.

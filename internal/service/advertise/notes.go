@@ -247,12 +247,11 @@ func (v *Lister) flushSoon(b *notebook) {
 
 // discard removes some hints from the index, and waits for nothing. A removal that this node kept back would make its listings
 // differ from the others'.
-func (v *Lister) discard(ctx context.Context, c Caller, entries []index.Entry) {
+func (v *Lister) discard(ctx context.Context, entries []index.Entry) {
 	gone := removals(entries)
 	if len(gone) == 0 {
 		return
 	}
-	gone = append(v.formerNames(c, entries), gone...)
 	for i := range gone {
 		gone[i].Consistency = index.Async
 	}

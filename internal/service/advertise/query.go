@@ -22,14 +22,10 @@ type query struct {
 	names []string
 	// upstream, if set, is where Git puts the current branch's upstream. If it is not a ref, it may be the start of a glob.
 	upstream string
-	// doubtful, if set, is one of the complete prefixes that is in that place too, as it is in a single-branch clone of another branch.
-	doubtful string
 	// wide prefixes are sent by routine commands, and are answered with the listed refs and the caller's own.
 	wide []string
 	// complete prefixes are answered in full.
 	complete []string
-	// globsTags says that the tags are asked for twice, so once by a refspec. Git adds them only once by itself.
-	globsTags bool
 }
 
 // parseQuery takes each prefix for a glob's, unless it is one of the forms of a name, or may be an upstream.
@@ -41,7 +37,6 @@ func parseQuery(prefixes []string, scope string) (q query) {
 	for _, prefix := range prefixes {
 		times[prefix]++
 	}
-	q.globsTags = times[tags] > 1
 	last := lastRefspec(prefixes)
 	mayBeUpstream := strings.HasPrefix(last, branches) && !strings.HasSuffix(last, "/")
 	repeated := times[last] > 1
@@ -61,12 +56,8 @@ func parseQuery(prefixes []string, scope string) (q query) {
 	}
 	// An upstream is one of all the branches, or repeats a name.
 	isAskedAgain := repeated || times[branches] > 0
-	switch {
-	case !mayBeUpstream || times[last] != 1:
-	case isAskedAgain:
+	if mayBeUpstream && times[last] == 1 && isAskedAgain {
 		q.upstream, times[last] = last, 0
-	case len(q.names) > 0:
-		q.doubtful = last
 	}
 	for _, prefix := range prefixes {
 		if times[prefix] > 0 {

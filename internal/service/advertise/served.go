@@ -233,7 +233,7 @@ func (r *pushNotes) read(ctx context.Context, limit int) notes {
 // discard removes some spent hints, unless the caller is hot: each of its requests would send the same removals.
 func (r *pushNotes) discard(ctx context.Context, spent []index.Entry) {
 	if !r.hot {
-		r.lister.discard(ctx, r.caller, spent)
+		r.lister.discard(ctx, spent)
 	}
 }
 

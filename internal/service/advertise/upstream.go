@@ -3,11 +3,9 @@ package advertise
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -22,37 +20,6 @@ const maxBelowUpstream = 128
 
 // CanaryID is the id of the canary in a fetch's listing. No object has it.
 var CanaryID = object.ID([]byte(canaryName))
-
-// formerKey names a set of the unlisted refs that a user name has pushed, and whose hints have been removed. A clone may still
-// have one as its upstream. No advertisement reads their tips.
-func (b *notebook) formerKey() index.Key {
-	key := b.keys[namedPushed]
-	key.Name += " formerly"
-	return key
-}
-
-// formerNames returns the entries that take the place of some hints.
-func (v *Lister) formerNames(c Caller, hints []index.Entry) (entries []index.Entry) {
-	b := v.notebookOf(c)
-	for _, e := range hints {
-		wasPushed := e.Key == b.keys[ownPushed] && slices.Equal(e.Value, asOwner)
-		if wasPushed && v.stateOf(c.Repo).hidesAny(e.Member) {
-			entries = append(entries, index.Entry{Key: b.formerKey(), Member: e.Member, Stamp: e.Stamp, TTL: noteTTL})
-		}
-	}
-	return entries
-}
-
-// isUpstream decides on a last prefix that could as well be a glob's, if that would list unlisted refs. It takes one for an upstream
-// only if the caller has pushed or fetched exactly that name. If the index cannot tell, it stays a glob, and is answered in full.
-func (v *Lister) isUpstream(ctx context.Context, c Caller, s *repoState, prefix string) bool {
-	if prefix == "" || !s.hidesAny(prefix) || c.Lists(prefix) {
-		return false
-	}
-	b := v.notebookOf(c)
-	used, _ := v.index.GetTagged(ctx, index.FromAll, maxNotes, append(b.keys[:namedServed:namedServed], b.formerKey())...)
-	return slices.ContainsFunc(used, func(e index.Entry) bool { return e.Member == prefix })
-}
 
 // belowUpstream returns the refs whose names begin with an upstream's, and a canary if there may be more.
 func (v *Lister) belowUpstream(
