@@ -169,11 +169,12 @@ func (b *run) listRefs(ctx context.Context, listed chan<- []transfer.Ref) error 
 		if err != nil || len(refs) == 0 {
 			return err
 		}
+		isFirst := listing.After == "" // That page is wanted, though its taker may not have asked yet.
 		listing.After = refs[len(refs)-1].Line.Ref
 		select {
 		case listed <- refs:
 		default:
-			if more && len(refs) < refsListedAhead {
+			if mayListOn := more && len(refs) < refsListedAhead; mayListOn && !isFirst {
 				continue
 			}
 			select {
