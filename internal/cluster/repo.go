@@ -76,18 +76,28 @@ type Original struct {
 const maxOriginals = 16
 
 // Originals returns the CopyOf for a repository whose settings come from a backup. It is empty unless the cluster
-// still has the one that was saved, if only as deleted. One that has forgotten the backup may have been put back
-// to before a credential was made, and so cannot say that a missing one was revoked.
+// still has the one that was saved, if only as deleted. One that was put back to before the backup may never have
+// had a credential, and so cannot say that a missing one was revoked.
 func (s *State) Originals(saved Repo) []Original {
 	from := s.RepoByID(saved.ID)
-	if from == nil || from.Is(Purging) || from.LandingKey.Salt != saved.LandingKey.Salt {
-		return nil
-	}
-	if slices.Contains(saved.Backups, saved.RestoredFrom) && !slices.Contains(from.Backups, saved.RestoredFrom) {
+	if from == nil || from.Is(Purging) || from.LandingKey.Salt != saved.LandingKey.Salt || from.wasPutBackBefore(saved) {
 		return nil
 	}
 	all := append(slices.Clip(from.CopyOf), Original{from.ID, from.RestoredFrom})
 	return all[max(len(all)-maxOriginals, 0):]
+}
+
+// MaxBackups bounds Backups (I7).
+const MaxBackups = 32
+
+// wasPutBackBefore reports whether the repository lacks the backup that some settings come from, though later ones cannot have displaced it.
+func (r *Repo) wasPutBackBefore(saved Repo) bool {
+	at := slices.Index(saved.Backups, saved.RestoredFrom)
+	if at < 0 || slices.Contains(r.Backups, saved.RestoredFrom) {
+		return false
+	}
+	endedEarlier := func(id string) bool { return slices.Contains(saved.Backups[at:], id) }
+	return len(r.Backups) < MaxBackups || slices.ContainsFunc(r.Backups, endedEarlier)
 }
 
 // Lineage returns the ids of the repository and of those that it is a copy of.

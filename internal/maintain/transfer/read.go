@@ -68,8 +68,8 @@ func (s *Service) settingsOf(repo cluster.Repo) ([]byte, error) {
 	return json.Marshal(repo)
 }
 
-// maxBackups and maxBackupIDBytes bound cluster.Repo.Backups (I7).
-const maxBackups, maxBackupIDBytes = 32, 32
+// maxBackupIDBytes bounds each of cluster.Repo.Backups (I7).
+const maxBackupIDBytes = 32
 
 func (s *Service) remember(ctx context.Context, asked Subject) error {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
@@ -84,7 +84,7 @@ func (s *Service) remember(ctx context.Context, asked Subject) error {
 			repo.Checkpoints = repo.Checkpoints.With(asked.Checkpoint, asked.Superseded)
 		}
 		if asked.Saved != "" && !slices.Contains(repo.Backups, asked.Saved) {
-			repo.Backups = append([]string{asked.Saved}, repo.Backups[:min(len(repo.Backups), maxBackups-1)]...)
+			repo.Backups = append([]string{asked.Saved}, repo.Backups[:min(len(repo.Backups), cluster.MaxBackups-1)]...)
 		}
 		return nil
 	})
