@@ -5,6 +5,7 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/maintain/transfer"
 )
@@ -85,16 +86,23 @@ func (b *run) copyFiles(ctx context.Context, files []lfs.Pointer) error {
 	})
 }
 
-func (r *restore) restoreLFS(ctx context.Context) error {
-	return inBatches(ctx, entries[savedFile](ctx, r.from, partLFS), func(f savedFile) int64 { return f.Size }, r.sendFiles)
+func (r *restore) restoreLFS(ctx context.Context) error { return r.inFileBatches(ctx, r.sendFiles) }
+
+func (r *restore) inFileBatches(ctx context.Context, send func(context.Context, []savedFile) error) error {
+	return inBatches(ctx, entries[savedFile](ctx, r.from, partLFS), func(f savedFile) int64 { return f.Size }, send)
+}
+
+func pointersOf(repo cluster.RepoID, batch []savedFile) transfer.For[[]lfs.Pointer] {
+	all := transfer.For[[]lfs.Pointer]{Repo: repo}
+	for _, f := range batch {
+		all.Body = append(all.Body, f.Pointer)
+	}
+	return all
 }
 
 // sendFiles sends those of some files that the cluster lacks.
 func (r *restore) sendFiles(ctx context.Context, batch []savedFile) error {
-	all, shown := transfer.For[[]lfs.Pointer]{Repo: r.target.Repo}, tally{job: r.Job}
-	for _, f := range batch {
-		all.Body = append(all.Body, f.Pointer)
-	}
+	all, shown := pointersOf(r.target.Repo, batch), tally{job: r.Job}
 	return retry(ctx, func() error {
 		has, err := callOnce(ctx, r.Job, transfer.HasLFS, all)
 		if err != nil {

@@ -6,6 +6,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"iter"
+	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
@@ -32,8 +34,31 @@ func (r *restore) unlessFinished(ctx context.Context, refusal error) error {
 	} else if !same {
 		return fmt.Errorf("an earlier restore of this backup has finished, and refs have moved since: %w", refusal)
 	}
+	if err := r.checkKept(ctx, repo.Repo); err != nil {
+		return fmt.Errorf("an earlier restore of this backup has finished, but it may no longer be whole (%w): %w", err, refusal)
+	}
 	r.Warn("an earlier restore of this backup had finished, so nothing was changed")
 	return nil
+}
+
+// checkKept fails unless the cluster can still read the packs of every line, ref and file that the backup has.
+func (r *restore) checkKept(ctx context.Context, repo cluster.RepoID) error {
+	checkHistory := func(ctx context.Context, batch []savedRef) error {
+		_, err := call(ctx, r.Job, transfer.Progress, itemsOf(repo, batch))
+		return err
+	}
+	for _, records := range []iter.Seq2[savedRef, error]{r.sharedLines(), entries[savedRef](ctx, r.from, partRefs)} {
+		if err := inBatches(ctx, records, savedRef.size, checkHistory); err != nil {
+			return err
+		}
+	}
+	return r.inFileBatches(ctx, func(ctx context.Context, batch []savedFile) error {
+		has, err := call(ctx, r.Job, transfer.HasLFS, pointersOf(repo, batch))
+		if i := slices.Index(has, false); i >= 0 && err == nil {
+			return fmt.Errorf("it lacks the file %s in Git LFS", batch[i].OID)
+		}
+		return err
+	})
 }
 
 // chosenOf returns those of a repository's settings that people choose, and a restore keeps.

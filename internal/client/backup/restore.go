@@ -12,6 +12,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/support/limit"
@@ -94,19 +95,21 @@ func (r *restore) plan(ctx context.Context) (err error) {
 }
 
 // restoreLines sends lenders before their borrowers, as far as batches that overlap allow.
-func (r *restore) restoreLines(ctx context.Context) error {
+func (r *restore) restoreLines(ctx context.Context) error { return r.sendAll(ctx, r.sharedLines()) }
+
+func (r *restore) sharedLines() iter.Seq2[savedRef, error] {
 	var lines []savedRef
 	for _, l := range r.lines {
 		lines = append(lines, savedRef{transfer.Ref{Line: l.Line}, l.Slices})
 	}
 	slices.SortFunc(lines, func(a, b savedRef) int { return cmp.Compare(a.Line.Rank, b.Line.Rank) })
-	return r.sendAll(ctx, func(yield func(savedRef, error) bool) {
+	return func(yield func(savedRef, error) bool) {
 		for _, l := range lines {
 			if !yield(l, nil) {
 				return
 			}
 		}
-	})
+	}
 }
 
 func (r *restore) restoreRefs(ctx context.Context) error {
@@ -123,8 +126,10 @@ func (r *restore) restoreRefs(ctx context.Context) error {
 }
 
 func (r *restore) sendAll(ctx context.Context, records iter.Seq2[savedRef, error]) error {
-	return inBatches(ctx, records, func(record savedRef) int64 { return sizeOf(record.Slices) }, r.sendBatch)
+	return inBatches(ctx, records, savedRef.size, r.sendBatch)
 }
+
+func (r savedRef) size() int64 { return sizeOf(r.Slices) }
 
 // inBatches has records sent, in a few batches at a time.
 func inBatches[T any](ctx context.Context, records iter.Seq2[T, error], bytes func(T) int64, send func(context.Context, []T) error) error {
@@ -173,18 +178,22 @@ func (r *restore) sendBatch(ctx context.Context, batch []savedRef) error {
 
 func sizeOfAll(records []savedRef) (bytes int64) {
 	for _, record := range records {
-		bytes += sizeOf(record.Slices)
+		bytes += record.size()
 	}
 	return bytes
 }
 
+func itemsOf(repo cluster.RepoID, batch []savedRef) transfer.For[[]transfer.Item] {
+	items := transfer.For[[]transfer.Item]{Repo: repo}
+	for _, record := range batch {
+		items.Body = append(items.Body, transfer.Item{Ref: record.Ref})
+	}
+	return items
+}
+
 // lacking returns the records that the cluster does not have whole, each with the slices that it lacks.
 func (r *restore) lacking(ctx context.Context, batch []savedRef) (lacking []savedRef, _ error) {
-	asked := transfer.For[[]transfer.Item]{Repo: r.target.Repo}
-	for _, record := range batch {
-		asked.Body = append(asked.Body, transfer.Item{Ref: record.Ref})
-	}
-	restored, err := callOnce(ctx, r.Job, transfer.Progress, asked)
+	restored, err := callOnce(ctx, r.Job, transfer.Progress, itemsOf(r.target.Repo, batch))
 	for i, has := range restored {
 		record := batch[i]
 		record.Slices = slices.DeleteFunc(slices.Clone(record.Slices), func(s savedSlice) bool { return s.Last <= has.Length })

@@ -321,3 +321,34 @@ func TestAResumedRestoreBuildsOnNoPackThatHasGone(t *testing.T) {
 		w.checked("copy").wantTips(w.tips())
 	}
 }
+
+func TestARestoreIsNoRepeatOnceWhatTheFirstGaveHasGone(t *testing.T) {
+	for _, gone := range []string{"main", "topic", "a file's pack", "a file"} {
+		ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+		w.grow("main", "main", 1)
+		w.grow("topic", "main", 1)
+		w.addFiles(5000)
+		w.backup(store)
+		for range 2 {
+			must(w.job(store, "copy").Restore(ctx, ""))
+		}
+		id, db := w.catalog.State().LastRepo, w.Store.RefDB
+		switch file := must(db.LFSFiles(ctx, id, "", 0))[0]; gone {
+		case "a file":
+			must(db.DeleteLFSFile(ctx, id, file.Pointer().OID, nil))
+		case "main": // Its history is on a shared line.
+			base := must(db.Read(ctx, id, full(gone))).Line.Bases[0]
+			check(w.Packs.Delete(ctx, must(db.Line(ctx, id, base.Name)).Locations()...))
+		case "a file's pack":
+			check(w.Packs.Delete(ctx, file.Locations()...))
+		default:
+			check(w.Packs.Delete(ctx, must(db.Read(ctx, id, full(gone))).Locations()...))
+		}
+		if _, err := w.job(store, "copy").Restore(ctx, ""); err == nil || !strings.Contains(err.Error(), "no longer be whole") {
+			t.Errorf("without %s, the repeat gave %v", gone, err)
+		}
+		if !w.catalog.State().RepoByID(id).Served() {
+			t.Errorf("without %s, the repeat hid the repository", gone)
+		}
+	}
+}

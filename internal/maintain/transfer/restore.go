@@ -93,8 +93,11 @@ func (s *Service) findLost(ctx context.Context, records []*refdb.Record) ([]bool
 	return lost, probing.Wait()
 }
 
-// giveUp ends a restore that has lost some history of a ref, so that the next begins afresh.
+// giveUp ends an unfinished restore that has lost some history of a ref, so that the next begins afresh.
 func (s *Service) giveUp(ctx context.Context, id cluster.RepoID, ref string) error {
+	if s.Catalog.State().RepoByID(id).Served() {
+		return refusef("the cluster has lost some history of %s; see `coppice fsck` and `coppice mend`", ref)
+	}
 	err := s.Catalog.Update(ctx, func(state *cluster.State) error {
 		if repo := state.RepoByID(id); repo.Is(cluster.Restoring) {
 			repo.Hidden.Phase = cluster.Purging
