@@ -117,7 +117,7 @@ func (v *branchView) dropIfUndoes(ctx context.Context, c *checks.Change, discard
 			return err
 		}
 		err = v.dropIfBringsBack(ctx, c, d.Line, now)
-		neverKnown := d.Many || errors.Is(err, refdb.ErrNoLine) || errors.Is(err, line.ErrLost)
+		neverKnown := d.Many || errors.Is(err, refdb.ErrNoLine) // A lost pack may come back.
 		switch {
 		case c.Stage == checks.Dropped:
 			return nil

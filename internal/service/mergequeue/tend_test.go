@@ -17,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/push/pushtest"
@@ -280,6 +281,36 @@ func TestAChangeBringsBackNothingThatWasForcedOffItsBranch(t *testing.T) {
 	s.drain()
 	s.wantEnd(onTop, checks.Dropped, checks.Conflict)
 	s.want(1, files{"a": "a"})
+}
+
+func TestAPassingLossOfWhatWasForcedOffDecidesNoChange(t *testing.T) {
+	s := newCheckedSite(t)
+	secret := s.propose(files{"secret": "x"})
+	s.drain()
+	onTop, apart := s.enqueue(s.git.Commit(files{"b": "b"}, secret), Rebase), s.propose(files{"d": "d"})
+	s.test()
+	left := s.Record(pushtest.Trunk).Line
+	withheld := left.Packs[len(left.Packs)-1]
+	s.force(s.first)
+	blocks, err := s.Packs.ReadBlocks(t.Context(), withheld.Location, 0, 1)
+	s.must(err)
+	s.must(s.Packs.Delete(t.Context(), withheld.Location))
+	s.must(s.Store.RefDB.MarkLost(t.Context(), left.Name, withheld))
+	if _, err := s.through(s.Refs).tend(t.Context(), s.Repo.ID, pushtest.Trunk); !errors.Is(err, line.ErrLost) {
+		t.Errorf("the round ended in %v", err)
+	}
+	back := s.Packs.Create(t.Context(), withheld.Name)
+	_, err = back.Write(blocks[0])
+	s.must(err)
+	_, err = back.Commit()
+	s.must(err)
+	_, err = s.Store.RefDB.MarkFound(t.Context(), left.Name, withheld)
+	s.must(err)
+	s.lander = s.through(s.Refs)
+	s.drain()
+	s.wantEnd(onTop, checks.Dropped, checks.Conflict)
+	s.wantEnd(apart, checks.Landed, "")
+	s.want(2, files{"a": "a", "d": "d"})
 }
 
 func TestAChangeThatFlakedIsTestedAsANewCommit(t *testing.T) {
