@@ -24,10 +24,12 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/cores"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
@@ -146,6 +148,19 @@ func (k *check) follow(ctx context.Context, progress func(Report)) Report {
 	}
 }
 
+// awaitMemory pays for a whole check, since a charge that failed midway would be reported as damage. Other work may be using
+// the memory, which says nothing of the repository. So the check waits for that as it does for its turn.
+func awaitMemory(ctx context.Context) (context.Context, error) {
+	for {
+		if paid, err := budget.Prepay(ctx, objectCacheBytes+freshBytes); !errors.Is(err, admit.ErrOverloaded) {
+			return paid, err
+		}
+		if !wait.For(ctx, progressEvery) {
+			return ctx, ctx.Err()
+		}
+	}
+}
+
 func (k *check) run(ctx context.Context) error {
 	select {
 	case k.running <- struct{}{}:
@@ -153,8 +168,7 @@ func (k *check) run(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	// A charge that failed midway would be reported as damage.
-	ctx, err := budget.Prepay(ctx, objectCacheBytes+freshBytes)
+	ctx, err := awaitMemory(ctx)
 	if err != nil {
 		return fmt.Errorf("this node has no memory for it just now: %w", err)
 	}

@@ -17,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 // trip is how long a read of the bucket takes, on the fake clock of package synctest.
@@ -348,6 +349,30 @@ func TestCopiesOfOldPacksShareOneWait(t *testing.T) {
 		time.Sleep(checker.MaxLag)
 		if sound, _, err := check.verifyWhereItIs(t.Context(), l.Name, c.Record(topic).Line.Packs[0].Location); sound != 2 {
 			t.Errorf("it found %d copies (%v)", sound, err)
+		}
+	})
+}
+
+func TestACheckWaitsForMemoryThatBackupsHave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, client := pushtest.NewCluster(t), pushtest.NewClient()
+		tip := client.Commit(pushtest.Files{"file": "text"})
+		c.Push("refs/heads/topic", tip, client.Pack(tip))
+		budget.Memory.Allow(1280 << 20)
+		defer budget.Memory.Allow(0)
+		slow, backups := budget.Start(t.Context(), budget.Request{Limits: budget.Operator})
+		if err := budget.Count(slow, 1<<30); err != nil {
+			t.Fatal(err)
+		}
+		defer backups.End()
+		ending := time.AfterFunc(trip, backups.End)
+		ctx, own := budget.Start(t.Context(), budget.Request{Limits: budget.Operator})
+		defer own.End()
+		if report := New(c.Store, nil, c).Check(ctx, c.Repo, func(Report) {}); !report.OK {
+			t.Errorf("the report is %+v", report)
+		}
+		if ending.Stop() {
+			t.Error("the check did not wait")
 		}
 	})
 }
