@@ -8,6 +8,6 @@
 
 Three settings of the user's Git did harm too. A global `lfs.storage` hid the files of a server that is a folder, so both places are now used. `lfs.pushurl` sent files elsewhere, and is refused unless `lfs.url` is set too. `push.pushOption` is no longer sent.
 
-**Cost.** One more listing in each round. History that came by a push or an import is fetched and walked once, which brings back any file that `lfs delete` had removed before then.
+**Cost.** One more listing in each round. History that came by a plain push is fetched and walked once, which brings back any file that `lfs delete` had removed before then.
 
 **Test.** `mirror-assumes-no-files.txtar` and `mirror-under-global-settings.txtar`.

@@ -48,11 +48,11 @@ func Open(ctx context.Context, path string) (*Source, error) {
 		return nil, errors.New("the source must be a folder on this machine; if you have a URL, first run `git clone --mirror`")
 	}
 	s := &Source{path: path}
-	facts, err := s.Git(ctx, nil, "", "rev-parse", "--is-shallow-repository", "--show-object-format", "--git-dir")
+	facts, err := s.Git(ctx, nil, "", "rev-parse", "--is-shallow-repository", "--show-object-format")
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s is not a Git repository: %w", path, err)
-	case facts[2] != "." && !s.hasGitDir(ctx):
+	case !s.isGitDir(ctx, ".") && !s.isGitDir(ctx, ".git"):
 		return nil, fmt.Errorf("%s is not a Git repository, but a folder within one; name the top folder, or check out the submodule", path)
 	case facts[0] == "true":
 		return nil, fmt.Errorf("%s is a shallow clone; run `git fetch --unshallow` there first", path)
@@ -62,9 +62,9 @@ func Open(ctx context.Context, path string) (*Source, error) {
 	return s, s.readRefs(ctx, sharedKinds...)
 }
 
-// hasGitDir reports whether the folder has a sound .git of its own. Otherwise Git looks in the folders above.
-func (s *Source) hasGitDir(ctx context.Context) bool {
-	_, err := s.Git(ctx, nil, "", "rev-parse", "--resolve-git-dir", ".git")
+// isGitDir looks at that one place, where other commands of Git would go on to the folders above.
+func (s *Source) isGitDir(ctx context.Context, place string) bool {
+	_, err := s.Git(ctx, nil, "", "rev-parse", "--resolve-git-dir", place)
 	return err == nil
 }
 

@@ -16,9 +16,9 @@ import (
 	"coppice.dev/coppice/internal/server/api"
 )
 
-// A tip is settled once a mirror has copied or named every file in Git LFS that its history points to. Walks stop at such tips,
+// A tip is settled once a mirror or an import has copied or named every file in Git LFS that its history points to. Walks stop at such tips,
 // since to walk all history again would undo `coppice lfs delete`. That a side has a commit shows nothing: git-lfs sends no file
-// that it takes the server to have. The evidence is an agreement, or a mirror's own push. A round with SkipLFS voids it all,
+// that it takes the server to have. The evidence is an agreement, or a push by either. A round with SkipLFS voids it all,
 // by a note that it leaves beforehand among the agreements of the made-up server skippedLFS.
 
 const skippedLFS = "skipped-lfs"
@@ -90,7 +90,7 @@ func (r *round) settle(ctx context.Context, tips map[string]object.ID) error {
 	return err
 }
 
-// findOwnPushes settles those of some refs that a mirror pushed and made no agreement on, and the last such tip of trunk.
+// findOwnPushes settles those of some refs that a mirror or an import pushed and made no agreement on, and the last such tip of trunk.
 func (r *round) findOwnPushes(ctx context.Context, refs []string) error {
 	if len(r.skipped) > 0 {
 		return nil
@@ -108,7 +108,7 @@ func (r *round) findOwnPushes(ctx context.Context, refs []string) error {
 		return err
 	}
 	for i, record := range records {
-		if r.isAMirror(record.Pusher) {
+		if r.isOwn(record.Pusher) {
 			r.settled[refs[i]] = record.ID
 		}
 	}
@@ -118,15 +118,10 @@ func (r *round) findOwnPushes(ctx context.Context, refs []string) error {
 		return nil
 	}
 	log, err := r.target.Log(ctx, trunk)
-	if i := slices.IndexFunc(log.Entries, func(e api.LogEntry) bool { return r.isAMirror(e.Pusher) }); i >= 0 {
+	if i := slices.IndexFunc(log.Entries, func(e api.LogEntry) bool { return r.isOwn(e.Pusher) }); i >= 0 {
 		r.settled[trunk] = log.Entries[i].New
 	}
 	return err
-}
-
-// isAMirror leaves out imports, which bring only the files that their folders have.
-func (m *Mirror) isAMirror(pusher string) bool {
-	return m.isOwn(pusher) && !byAnImport.MatchString(pusher)
 }
 
 // noteSkipped comes before any change by a round with SkipLFS. The note is on the first of some refs that the token may change.
