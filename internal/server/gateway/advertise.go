@@ -97,7 +97,11 @@ func (g *Gateway) advertiseFetch(ctx context.Context, x *exchange, w *protocol.W
 	if err != nil {
 		return err
 	}
-	capabilities := slices.Concat(fetch.CapabilitiesV0, commonCapabilities, []string{"symref=HEAD:" + x.Repo.Trunk})
+	head := x.Repo.Trunk
+	if listing.Head != nil {
+		head = listing.Head.Ref
+	}
+	capabilities := slices.Concat(fetch.CapabilitiesV0, commonCapabilities, []string{"symref=HEAD:" + head})
 	advertiser := protocol.NewAdvertiser(w, capabilities)
 	if err := g.list(x, w, listing, nil, formV0, advertiser.Ref); err != nil {
 		return err
