@@ -13,6 +13,6 @@ That user had only named the branch, and another had deleted it and made it agai
 
 **Fix.** The hint of a fetch leaves only by its age. For an unlisted ref it is synced on a quorum and read from one, or the fetch fails. See [the options](../named-refs.md).
 
-**Cost.** A fetch that names an unlisted ref waits for a sync. Where a prefix is unlisted, a clone or plain fetch fails after 4 s if its caller's part of the index has no quorum.
+**Cost.** A fetch that names an unlisted ref waits for a sync. Where a prefix is unlisted, a clone or plain fetch waits 4 s if its caller's part of the index has no quorum, and [may then fail](recovered-survivor-serves-no-clone.md).
 
 **Test.** `TestAListingHasTheLatestOwnedAndNamedRefsOrFails` and `TestWithoutTheIndexOnlyAFetchThatNeedsAHintFails`.

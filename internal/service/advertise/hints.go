@@ -3,6 +3,7 @@ package advertise
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,7 +24,7 @@ import (
 // a push is refused, and the refusal or a fetch leaves it again. So no push fails for a hint, and most are not synced.
 //
 // But an unlisted ref that was fetched by name is listed by its hint alone, and Git prunes what it is not listed. That hint is written
-// to a quorum and read from one, or else the fetch fails.
+// to a quorum and read from one, or else the fetch fails. See readWhole for an index that has lost its quorum.
 
 const (
 	// Of each set the latest baseHints count. So do up to maxPushed that the credential pushed within recentSpan, or hotPushed
@@ -283,7 +284,10 @@ func (v *Lister) saveFetched(c Caller, refs ...string) saving {
 // awaitFetched waits for the hints of some refs: to the end if a listing needs one, and briefly if only a push may.
 func (v *Lister) awaitFetched(ctx context.Context, c Caller, s saving) error {
 	if slices.ContainsFunc(s.entries, func(e index.Entry) bool { return e.Consistency == index.Quorum }) {
-		return s.wait(ctx)
+		if err := s.wait(ctx); !errors.Is(err, index.ErrUnavailable) {
+			return err
+		}
+		return v.writeAgain(ctx, c, s.entries)
 	}
 	if slices.ContainsFunc(s.entries, func(e index.Entry) bool { return c.Who.MayChange(c.Repo.ID, e.Member) }) {
 		awaitNote(s.done)

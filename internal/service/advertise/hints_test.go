@@ -27,6 +27,35 @@ func (deadIndex) GetTagged(context.Context, index.Width, int, ...index.Key) ([]i
 	return nil, index.ErrUnavailable
 }
 
+// minorityIndex has lost most of its replicas for good.
+type minorityIndex struct{ index.Store }
+
+func (m minorityIndex) Put(ctx context.Context, entries ...index.Entry) error {
+	return errors.Join(m.Store.Put(ctx, entries...), index.ErrUnavailable)
+}
+
+func (m minorityIndex) GetTagged(ctx context.Context, width index.Width, limit int, keys ...index.Key) ([]index.Entry, error) {
+	entries, err := m.Store.GetTagged(ctx, width, limit, keys...)
+	return entries, errors.Join(err, index.ErrIncomplete)
+}
+
+func TestFetchesGoOnWithWhatIsLeftOfTheIndex(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, other, alice := w.gateway(), w.gateway(), w.user("alice")
+		w.createAs(alice, "mine", 1)
+		w.wantFetch(w.gateway(), alice, byName("others/1"), "others/1")
+		v.index, other.index = minorityIndex{w.Index}, minorityIndex{w.Index}
+		w.wantFetch(v, w.user("newcomer"), []string{branches}, "main")
+		w.wantFetch(v, alice, byName("others/2"), "others/2")
+		w.wantFetch(other, alice, []string{branches}, "main", "mine/0", "others/1", "others/2")
+
+		w.fail(trunk)
+		if got, err := w.forFetch(v, alice, byName("others/3")...); !errors.Is(err, index.ErrUnavailable) {
+			t.Errorf("a node that may be cut off lists %v, %v", got, err)
+		}
+	})
+}
+
 func TestWithoutTheIndexOnlyAFetchThatNeedsAHintFails(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")

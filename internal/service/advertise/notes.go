@@ -3,6 +3,7 @@ package advertise
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -55,8 +56,8 @@ const (
 type notes struct {
 	sets [noteSets][]index.Entry
 	hot  bool
-	// partial says that no quorum of the index answered.
-	partial bool
+	// partial says that no quorum of the index answered, and unanswered that no node of it did.
+	partial, unanswered bool
 }
 
 // notebook is a gateway's copy of one caller's notes. The copy serves to skip a write that would change nothing, and to predict
@@ -125,7 +126,7 @@ func (v *Lister) read(ctx context.Context, b *notebook, width index.Width, limit
 	}
 	stored, err := v.index.GetTagged(ctx, width, limit, b.keys[:]...)
 	if err != nil && len(stored) == 0 {
-		known.partial = true
+		known.partial, known.unanswered = true, !errors.Is(err, index.ErrIncomplete)
 		return known
 	}
 	var sets [noteSets][]index.Entry
@@ -144,17 +145,39 @@ func (v *Lister) read(ctx context.Context, b *notebook, width index.Width, limit
 // errNoQuorum means that a caller's notes could not be read in full.
 var errNoQuorum = fmt.Errorf("%w: no quorum has the caller's hints", index.ErrUnavailable)
 
-// readWhole is read for a listing that Git may prune by. It waits for a quorum as long as for a shard's, and then fails.
-func (v *Lister) readWhole(ctx context.Context, b *notebook) (notes, error) {
-	deadline := time.Now().Add(timeouts.ShardCall)
+// readWhole is read for a listing that Git may prune by, once a shard has answered. It waits for a quorum as long as for a shard's.
+// If trunk's shard runs without the missing replicas, those may be gone for good, as after a recovery. The ones that are left then do.
+func (v *Lister) readWhole(ctx context.Context, c Caller) (notes, error) {
+	b, deadline := v.notebookOf(c), time.Now().Add(timeouts.ShardCall)
 	for {
-		if known := v.read(ctx, b, index.FromAll, maxNotes); !known.partial {
+		known := v.read(ctx, b, index.FromAll, maxNotes)
+		isLate := time.Now().After(deadline)
+		heardTheRest := isLate && !known.unanswered
+		if !known.partial || heardTheRest && v.readsTrunk(ctx, c) {
 			return known, nil
 		}
-		if time.Now().After(deadline) || !wait.For(ctx, timeouts.IndexDown) {
+		if isLate || !wait.For(ctx, timeouts.IndexDown) {
 			return notes{}, cmp.Or(ctx.Err(), errNoQuorum)
 		}
 	}
+}
+
+// readsTrunk reports whether this node reaches a quorum of trunk's shard now, and so is not cut off.
+func (v *Lister) readsTrunk(ctx context.Context, c Caller) bool {
+	_, err := v.neededTips(ctx, c.Repo.ID, []string{c.Repo.Trunk})
+	return err == nil
+}
+
+// writeAgain is for some notes that missed their quorum. It leaves them wherever readWhole will look.
+func (v *Lister) writeAgain(ctx context.Context, c Caller, entries []index.Entry) error {
+	known, err := v.readWhole(ctx, c)
+	if err != nil {
+		return err
+	}
+	if err := v.write(ctx, v.notebookOf(c), entries); !known.partial {
+		return err
+	}
+	return ctx.Err()
 }
 
 // apply makes some writes to the copy, as the index would.

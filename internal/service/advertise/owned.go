@@ -89,9 +89,15 @@ func (v *Lister) markedRefs(ctx context.Context, c Caller, s *repoState, n notes
 func (v *Lister) unlistedTips(ctx context.Context, c Caller, s *repoState, prefixes []string) ([]refdb.Tip, error) {
 	reading := batch.Go(func() ([]refdb.Tip, error) { return v.owned(ctx, c, &s.unlisted) })
 	b := v.notebookOf(c)
-	known, err := v.readWhole(ctx, b)
-	if err != nil {
-		return nil, incomplete(err)
+	known := v.read(ctx, b, index.FromAll, maxNotes)
+	if known.partial { // This node may be cut off until the shards answer.
+		_, err := reading.Wait(ctx)
+		if err == nil {
+			known, err = v.readWhole(ctx, c)
+		}
+		if err != nil {
+			return nil, incomplete(err)
+		}
 	}
 	refs := slices.DeleteFunc(known.fetched(), func(ref string) bool { return !s.unlisted.Contains(ref) })
 	slices.Sort(refs)

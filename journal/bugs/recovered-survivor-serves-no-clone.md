@@ -1,0 +1,14 @@
+# A recovered survivor served no clone
+
+**Found by** a model testing [an earlier fix](named-branch-listed-once.md) from outside. It was never released.
+
+**How it showed.** After `coppice recover` on one node of three, a repository that unlists a prefix could not be cloned or pulled.
+
+**Cause.** Such a fetch needed a quorum of the index for its hints. A recovery leaves the dead nodes among the index's replicas.
+
+**Fix.** Once the shards have answered, a fetch waits 4 s for a quorum. If it can still read trunk, it then uses the replicas that answer.
+Otherwise it fails, since the node may be cut off. A first try asked whether every shard seemed up, and the survivor still served no clone. See [the options](../named-refs.md).
+
+**Cost.** Each such fetch takes 4 s longer until the index has a quorum again. A branch whose hint only the lost replicas had must be named again.
+
+**Test.** `TestFetchesGoOnWithWhatIsLeftOfTheIndex`.
