@@ -154,7 +154,7 @@ func List(
 	return list(ctx, db, caller, refstore.LabelQuery{Repo: repo, Within: within})
 }
 
-// ListReachable is List without the refs of shards that are slow or down.
+// ListReachable is List without the refs of shards that are slow or down. If there are any, the rest come with refstore.ErrPartial.
 func ListReachable(
 	ctx context.Context, db *refdb.DB, repo cluster.RepoID, caller refdb.Owner, within *refstore.Intervals,
 ) ([]refdb.Tip, error) {
@@ -166,6 +166,7 @@ func list(ctx context.Context, db *refdb.DB, caller refdb.Owner, q refstore.Labe
 	q.Name, q.Limit, q.Group, q.Reserved = own.Name, MaxListed, own.Group, reservedRefs
 	answered := func(err error) bool { return err == nil || q.Partial && errors.Is(err, refstore.ErrPartial) }
 	fair, err := db.Labelled(ctx, q)
+	short := err
 	var latest []refstore.Labelled
 	if answered(err) && wereShared(fair) {
 		q.ByTime = true
@@ -189,7 +190,7 @@ func list(ctx context.Context, db *refdb.DB, caller refdb.Owner, q refstore.Labe
 		}
 		tips, listed[tip.Ref] = append(tips, tip), true
 	}
-	return tips, nil
+	return tips, errors.Join(short, err)
 }
 
 // wereShared reports whether several credentials may have had to share the places of an answer. If not, it has the latest refs.

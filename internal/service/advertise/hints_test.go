@@ -231,6 +231,44 @@ func TestAPushIsShownItsOwnRefsWhileTheIndexIsAway(t *testing.T) {
 	}
 }
 
+// cutOffOwners reaches no shard that has an owned ref until some time.
+type cutOffOwners struct {
+	refstore.Store
+	until time.Time
+}
+
+func (c cutOffOwners) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
+	if time.Now().Before(c.until) {
+		return nil, refstore.ErrPartial
+	}
+	return c.Store.Labelled(ctx, q)
+}
+
+func TestAPushIsShownItsOwnRefsThoughLinksReturnOneByOne(t *testing.T) {
+	for _, others := range []int{2, 30} {
+		inWorld(t, others, func(w *world) {
+			w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: branches}) })
+			alice := w.user("alice")
+			w.createAs(alice, "mine", 1)
+			w.gateway().Hint(w.t.Context(), alice, "refs/heads/mine/0")
+			healingIn := func(d time.Duration) *Lister {
+				v := New(w.Gateway(cutOffOwners{shardedStore{w.Refs, w}, time.Now().Add(d)}, w.Packs).Store, w, w.isDown)
+				v.index = cutOffIndex{w.Index, time.Now().Add(d)}
+				return v
+			}
+			w.wantPush(healingIn(3*time.Second), alice, "main", "mine/0")
+
+			v := healingIn(time.Hour)
+			w.wantPush(v, alice, "main")
+			began := time.Now()
+			w.wantPush(v, alice, "main")
+			if time.Since(began) > time.Second {
+				t.Error("every push waits out a lasting outage")
+			}
+		})
+	}
+}
+
 func TestAPushThatOutlastsACutHasItsHints(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")

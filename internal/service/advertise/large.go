@@ -39,7 +39,7 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (
 	}
 
 	hinted, dropped := known.forPush()
-	hinted = fitting(append(hinted, v.markedRefs(ctx, seen.caller, s, known)...))
+	hinted = fitting(append(hinted, v.markedRefs(ctx, s, seen)...))
 	tips, err := finishReading(withTwins(hinted))
 	if err != nil {
 		return shown{}, err

@@ -84,6 +84,8 @@ type Lister struct {
 	places *otter.Cache[placeKey, place]
 	// skipped holds each cluster.ShardID, cluster.Slot or peersOf that failed the last read, so that one listing waits for it and not each.
 	skipped sync.Map
+	// outageSeen is when a push last had to do without both the index and some owner table.
+	outageSeen atomic.Pointer[time.Time]
 }
 
 // New returns a Lister over a cluster's stores. IsDown is the ref store's judgement of a shard.

@@ -59,24 +59,27 @@ func (v *Lister) ownedIfUp(ctx context.Context, c Caller, within *refstore.Inter
 	return v.owned(ctx, c, within)
 }
 
-// reachableOwned names the caller's own refs on the shards that are up. A push to any other would fail.
-func (v *Lister) reachableOwned(ctx context.Context, c Caller, within *refstore.Intervals) []string {
+// reachableOwned names the caller's own refs on the shards that are up, and reports whether that is all of them.
+func (v *Lister) reachableOwned(ctx context.Context, c Caller, within *refstore.Intervals) (refs []string, whole bool) {
 	tips, err := v.ownedIfUp(ctx, c, within)
 	if err != nil {
-		tips, _ = owners.ListReachable(ctx, v.refDB, c.Repo.ID, owners.Caller(c.Who), within) // No push fails for a hint.
+		tips, err = owners.ListReachable(ctx, v.refDB, c.Repo.ID, owners.Caller(c.Who), within) // No push fails for a hint.
 	}
-	return refsOf(tips)
+	return refsOf(tips), err == nil
 }
 
 // markedRefs returns the refs that the caller's marks hint. Notes that are partial may lack any hint or mark, so they hint
 // all of the caller's own refs.
-func (v *Lister) markedRefs(ctx context.Context, c Caller, s *repoState, n notes) (refs []string) {
+func (v *Lister) markedRefs(ctx context.Context, s *repoState, n *pushNotes) (refs []string) {
 	if n.partial && !n.hot {
-		return v.reachableOwned(ctx, c, everyRef)
+		own, whole := v.reachableOwned(ctx, n.caller, everyRef)
+		n.mayLackOwn = !whole
+		return own
 	}
 	add := func(m mark, within *refstore.Intervals) {
 		if !n.hot && n.marked(m, m.ttl) {
-			refs = append(refs, v.reachableOwned(ctx, c, within)...)
+			own, _ := v.reachableOwned(ctx, n.caller, within)
+			refs = append(refs, own...)
 		}
 	}
 	add(afterFetch, &s.unlisted)

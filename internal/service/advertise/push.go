@@ -7,11 +7,15 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/namesake"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // UnreadID is the id with which a push is shown a ref that could not be read. Left out, the ref would pass for absent, and
@@ -49,14 +53,14 @@ func (v *Lister) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 		var err error
 		if got, err = v.show(ctx, s, seen); err == nil && v.reachesNoShard() {
 			// Shards are done without so that pushes to the others can go on. If there are no others, wait as any read does.
+			v.outageSeen.Store(nil)
 			if _, err = v.refDB.Read(ctx, s.ID, s.Trunk); err == nil {
 				got, err = v.show(ctx, s, seen)
 			}
 		}
 		if err == nil && seen.partial {
 			// This node may have been cut off until the shards answered. If the index is away still, the owners stand in for the hints.
-			seen = &pushNotes{lister: v, caller: c, book: seen.book}
-			got, err = v.show(ctx, s, seen)
+			got, seen, err = v.showAgain(ctx, s, c)
 		}
 		if err != nil {
 			return PushListing{}, err
@@ -64,6 +68,29 @@ func (v *Lister) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	}
 	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, got.tips), scope))
 	return PushListing{Refs: withCanaries(refs, got.canaries), Haves: v.haves(ctx, s, seen, got.tips)}, nil
+}
+
+// showAgain repeats an advertisement until the index or every owner table has answered, since links return one by one after a cut.
+// No push may fail for those, so it gives up as a read of a shard would. The pushes that follow in the same outage do not wait.
+func (v *Lister) showAgain(ctx context.Context, s *repoState, c Caller) (shown, *pushNotes, error) {
+	deadline := time.Now().Add(timeouts.ShardCall)
+	for {
+		outage := v.outageSeen.Load()
+		isLast := time.Now().After(deadline) || outage != nil && time.Since(*outage) < timeouts.ShardCall
+		seen := &pushNotes{lister: v, caller: c, book: v.notebookOf(c)}
+		got, err := v.show(ctx, s, seen)
+		switch {
+		case err != nil || !seen.mayLackOwn:
+			return got, seen, err
+		case isLast && v.reachesNoShard() && !v.readsTrunk(ctx, c):
+			return shown{}, nil, refstore.ErrUnavailable
+		case isLast:
+			v.outageSeen.Store(new(time.Now()))
+			return got, seen, nil
+		case !wait.For(ctx, timeouts.IndexDown):
+			return shown{}, nil, ctx.Err()
+		}
+	}
 }
 
 func (v *Lister) reachesNoShard() bool {
@@ -132,8 +159,8 @@ func (s *repoState) showable(tips []refdb.Tip, expected []string) []refdb.Tip {
 }
 
 // allHinted returns in name order every ref that some notes hint, however long ago.
-func (v *Lister) allHinted(ctx context.Context, c Caller, s *repoState, n notes) []string {
-	refs := v.markedRefs(ctx, c, s, n)
+func (v *Lister) allHinted(ctx context.Context, s *repoState, n *pushNotes) []string {
+	refs := v.markedRefs(ctx, s, n)
 	for e := range n.hints {
 		refs = append(refs, e.Member)
 	}
@@ -148,7 +175,8 @@ func (v *Lister) Nearby(ctx context.Context, c Caller) []string {
 	}
 	s := v.stateOf(c.Repo)
 	seen := &pushNotes{lister: v, caller: c, book: v.notebookOf(c)}
-	refs := append(withTwins(v.allHinted(ctx, c, s, seen.read(ctx, maxNotes))), branchesOf(seen.served(ctx))...)
+	seen.read(ctx, maxNotes)
+	refs := append(withTwins(v.allHinted(ctx, s, seen)), branchesOf(seen.served(ctx))...)
 	var tips []refdb.Tip
 	if v.isLarge(ctx, s, sizeTTL) {
 		refs = append(refs, s.Trunk)

@@ -209,6 +209,8 @@ type pushNotes struct {
 	begun, shared bool
 	atAddress     []index.Entry
 	reading       panics.WaitGroup
+	// mayLackOwn says that neither the index nor the owner tables answered in full.
+	mayLackOwn bool
 }
 
 // read reads the notes only once. If the name looks shared it starts a read of the set at the caller's address, which

@@ -37,7 +37,7 @@ func (v *Lister) showSmall(ctx context.Context, s *repoState, seen *pushNotes) (
 	}
 	var got shown
 	var hidden []string
-	hinted := v.allHinted(ctx, c, s, known)
+	hinted := v.allHinted(ctx, s, seen)
 	wanted := withTwins(hinted)
 	for _, tip := range all {
 		if !s.unlisted.Contains(tip.Ref) || contains(wanted, tip.Ref) {
