@@ -26,3 +26,7 @@ The mark of 2 ms at which calls are shared was passed even under a light load, s
 were over 3 s old, and many waited for the indexer. A few such fill a narrowed queue, and one slow hold among eight permits in use was enough to narrow it.
 So permits that are older than 1.5 to 3 s now count only against the full number, and narrowing begins only with three eighths of that in use.
 That costs something at the start of a burst: in two more runs of the case, 1 and 0 pushes failed as if shards were down, and 26 and 12 were missed.
+
+**Why it was taken out.** `three` too had failed under the first form, with 1,962 violations of `gentle`; those printed were refusals as overloaded. No full run had tried the
+second form, and it did not end the bug. A refusal in an ordinary resize is worse than a misleading error under overload, so eb4b7fd5 and b2c61144 are reverted.
+A next try should first stop requests from keeping a permit while they wait for the indexer.

@@ -64,7 +64,6 @@ func (n *node) startGateway(ctx context.Context) error {
 		ObjectDB:        n.objectDB,
 		PublicURL:       n.cfg.PublicURL,
 		ShardDown:       n.refs.Down,
-		Queueing:        n.client.Queueing,
 		PolicyWatermark: n.refs.PolicyWatermark,
 		Touch:           n.refs.Touch,
 		Forwarder:       forwarder,

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
@@ -26,7 +25,7 @@ const (
 	permitsPerCore = 16
 	minNodePermits = 128
 	maxNodePermits = 512
-	// While the cores are not busy there are up to widePermits. While they are overloaded there are fewer than any of these.
+	// While the cores are not busy there are up to widePermits.
 	widePermits = 1024
 	// Among manyShards, requests spend most of their time waiting to share calls. Fewer permits would only make those calls smaller.
 	manyShards = 16
@@ -142,11 +141,10 @@ type admission struct {
 	landers *otter.Cache[admit.Caller, struct{}]
 }
 
-func newAdmission(catalog cluster.Source, queueing func() time.Duration) *admission {
+func newAdmission(catalog cluster.Source) *admission {
 	nodePermits := min(max(permitsPerCore*cores.Count, minNodePermits), maxNodePermits)
 	node := admit.NewWideningQueues[struct{}]("node", nodePermits, widePermits, maxWaiting).
-		WideWhile(func() bool { return len(catalog.State().Shards) >= manyShards }).
-		Narrowing(queueing)
+		WideWhile(func() bool { return len(catalog.State().Shards) >= manyShards })
 	return &admission{
 		refs:          admit.NewQueues[refstore.Key]("ref", refPermits, maxRefWaiting),
 		guests:        admit.NewQueues[refstore.Key]("ref_guest", guestPermits, maxRefWaiting),

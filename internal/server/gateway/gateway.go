@@ -71,8 +71,6 @@ type Config struct {
 	PublicURL string
 	// ShardDown, if not nil, reports whether no member of a shard has answered for a while.
 	ShardDown func(cluster.ShardID) bool
-	// Queueing, if not nil, tells how late most peers' replies are.
-	Queueing func() time.Duration
 	// PolicyWatermark, if not nil, is the oldest revision of the catalog that the shards are known to accept.
 	PolicyWatermark func() int64
 	// Touch, if not nil, fails unless a shard has lately been heard from, and so PolicyWatermark is recent.
@@ -98,7 +96,7 @@ func New(config Config) *Gateway {
 		config.Tokens = auth.NewChecker(config.Catalog)
 	}
 	g := &Gateway{
-		Config: config, admission: newAdmission(config.Catalog, config.Queueing),
+		Config: config, admission: newAdmission(config.Catalog),
 		contention: &contention{pacer: admit.NewPacer(cluster.Slots, contentionInterval, contentionBurst, maxContentionDelay)},
 		forwarding: admit.NewPacer(cluster.Slots, time.Second/forwardedFetchRate, forwardedFetchBurst, 0),
 	}

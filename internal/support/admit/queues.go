@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,6 +30,12 @@ const (
 
 	// While pushes and fetches both wait, one permit in fetchShare goes to a new fetch.
 	fetchShare = 8
+
+	// Queues widen only while a permit is held for less than quickHold, on average over about holdSamples of them. If
+	// permits are held for longer, the bottleneck is some shard or disk, and more callers would only add to its
+	// backlog. No sample counts as more than longestHold, so that the few requests which wait for a dead shard do not
+	// speak for the rest.
+	quickHold, longestHold, holdSamples = 250 * time.Millisecond, time.Second, 256
 )
 
 // ErrOverloaded means that a caller got no permit, and nothing was done.
@@ -58,7 +65,7 @@ const (
 	Download Stage = "download"
 )
 
-// Queues is a set of semaphores, one for each key, such as a ref or a shard. Each has a number of permits and a
+// Queues is a set of semaphores, one for each key, such as a ref or a shard. Each has a fixed number of permits and a
 // bounded queue of waiters. An idle key takes no memory.
 //
 // A caller who finds no free permit meets three rules:
@@ -72,9 +79,11 @@ type Queues[K comparable] struct {
 	spares          int
 	maxWaiting      int
 	metrics         queueMetrics
-	// Subqueues have the width of the queue that they lead into.
-	width      *width
+	// meanHold is the mean time for which a permit is held. Subqueues read that of the queue they lead into.
+	meanHold   *atomic.Int64
 	isSubqueue bool
+	// staysWide, if not nil, says that long holds and busy cores are no reason to narrow.
+	staysWide func() bool
 
 	mu     sync.Mutex
 	queues map[K]*queue
@@ -83,8 +92,6 @@ type Queues[K comparable] struct {
 // queue is the semaphore of one key.
 type queue struct {
 	running int
-	// fresh are those of the running that narrowing counts.
-	fresh   fresh
 	reserve reserve
 	spares  spares
 	// New fetches have a wait list of their own, which has been passed over so many times in a row.
@@ -140,26 +147,20 @@ func NewQueues[K comparable](name string, permits, maxWaiting int) *Queues[K] {
 func NewWideningQueues[K comparable](name string, permits, widest, maxWaiting int) *Queues[K] {
 	return &Queues[K]{
 		permits: permits, widest: widest, maxWaiting: maxWaiting, metrics: metricsFor(name),
-		width: new(width), queues: map[K]*queue{},
+		meanHold: new(atomic.Int64), queues: map[K]*queue{},
 	}
 }
 
 // WideWhile has the queues, and any that are later made to lead into them, stay wide while a condition holds.
 func (l *Queues[K]) WideWhile(holds func() bool) *Queues[K] {
-	l.width.staysWide = holds
-	return l
-}
-
-// Narrowing has the queues give out fewer permits while work is slow for lack of cores, here or on other nodes. See width.go.
-func (l *Queues[K]) Narrowing(queueing func() time.Duration) *Queues[K] {
-	l.width.queueing = queueing
+	l.staysWide = holds
 	return l
 }
 
 // NewSubqueues returns queues that lead into whole, and are each so many sixteenths as wide as it is at the time.
 func NewSubqueues[K comparable](name string, whole *Queues[struct{}], sixteenths int) *Queues[K] {
 	sub := NewWideningQueues[K](name, whole.permits*sixteenths/16, whole.widest*sixteenths/16, whole.maxWaiting)
-	sub.width, sub.isSubqueue = whole.width, true
+	sub.meanHold, sub.staysWide, sub.isSubqueue = whole.meanHold, whole.staysWide, true
 	return sub
 }
 
@@ -178,32 +179,24 @@ func (l *Queues[K]) Enter(ctx context.Context, key K, who Caller, stage Stage) (
 }
 
 func (l *Queues[K]) hasRoom(at *queue) bool {
-	return l.isWithin(at, l.permits) || l.isWithin(at, l.widest) && l.mayWiden(at)
-}
-
-func (l *Queues[K]) isWithin(at *queue, permits int) bool {
-	narrowed := l.width.of(permits)
-	return at.running < permits && (narrowed == permits || min(at.fresh.count(), at.running) < narrowed)
+	return at.running < l.permits || at.running < l.widest && l.mayWiden(at)
 }
 
 // mayWiden reports whether more callers would only overlap their waits. The measures of that lag behind a burst,
 // so a queue does not widen while one user holds as many permits as it has when narrow.
 func (l *Queues[K]) mayWiden(at *queue) bool {
-	return l.width.hasSlack() && at.reserve.users.heldByHog() < l.width.of(l.permits)
+	hasSlack := l.meanHold.Load() < int64(quickHold) && !coresBusy.Load()
+	staysWide := l.staysWide != nil && l.staysWide()
+	return (hasSlack || staysWide) && at.reserve.users.heldByHog() < l.permits
 }
 
 // count notes that a caller has taken or returned a permit.
-func (l *Queues[K]) count(at *queue, who Caller, from pool, change int, held time.Duration) {
+func (l *Queues[K]) count(at *queue, who Caller, from pool, change int) {
 	at.spares.add(who, change)
 	switch from {
 	case ordinaryPool:
 		at.running += change
-		if l.width.queueing != nil {
-			at.fresh.add(change, held)
-		}
-		if l.permits >= minWidePermits {
-			at.reserve.add(who, change, l.width.of(l.permits))
-		}
+		at.reserve.add(who, change, l.permits)
 	case reservePool:
 		at.reserve.inUse += change
 	case sparePool:
@@ -233,7 +226,7 @@ func (l *Queues[K]) admitNewcomers(at *queue) {
 }
 
 func (l *Queues[K]) admit(at *queue, w *waiter, from pool) {
-	l.count(at, w.who, from, +1, 0)
+	l.count(at, w.who, from, +1)
 	w.from = from
 	close(w.admitted)
 }
@@ -264,7 +257,7 @@ func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, timeout tim
 	}
 	l.admitWaiters(at)
 	if from, open := l.poolFor(at, who); open {
-		l.count(at, who, from, +1, 0)
+		l.count(at, who, from, +1)
 		return nil, 0, from, nil
 	}
 	// One credential may fill half of the queue, and half of that is kept for its users who have no one in it.
@@ -294,7 +287,7 @@ func (l *Queues[K]) poolFor(at *queue, who Caller) (_ pool, open bool) {
 	switch {
 	case l.hasRoom(at):
 		return ordinaryPool, true
-	case at.reserve.isOpenTo(who, min(l.permits/permitsPerReservePermit, l.width.of(l.permits))):
+	case at.reserve.isOpenTo(who, l.permits):
 		return reservePool, true
 	}
 	return sparePool, at.spares.areOpenTo(who)
@@ -322,10 +315,10 @@ func (l *Queues[K]) leave(key K, who Caller, from pool, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	at := l.queues[key]
+	l.count(at, who, from, -1)
 	if !l.isSubqueue {
-		l.width.note(took, min(at.fresh.count(), at.running), l.permits)
+		l.meanHold.Add((int64(min(took, longestHold)) - l.meanHold.Load()) / holdSamples)
 	}
-	l.count(at, who, from, -1, took)
 	l.admitWaiters(at)
 	l.admitNewcomers(at)
 	if at.running+at.reserve.inUse+at.spares.inUse == 0 {

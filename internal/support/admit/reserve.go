@@ -55,18 +55,20 @@ func (h *holders[H]) crowdsOut(other H) bool { return h.hogged && h.hog != other
 
 // add notes that a caller has taken or returned one of a queue's own permits.
 func (s *reserve) add(who Caller, change, queuePermits int) {
-	s.credentials.add(who.Credential, change, queuePermits)
-	s.users.add(who, change, queuePermits)
+	if queuePermits >= minWidePermits {
+		s.credentials.add(who.Credential, change, queuePermits)
+		s.users.add(who, change, queuePermits)
+	}
 }
 
 // isOpenTo reports whether a caller who has found the queue full may enter all the same.
-func (s *reserve) isOpenTo(who Caller, reservePermits int) bool {
+func (s *reserve) isOpenTo(who Caller, queuePermits int) bool {
 	open := 0
 	switch {
 	case s.credentials.crowdsOut(who.Credential):
-		open = reservePermits
+		open = queuePermits / permitsPerReservePermit
 	case s.users.crowdsOut(who):
-		open = reservePermits / 2
+		open = queuePermits / permitsPerReservePermit / 2
 	}
 	return s.inUse < open
 }
