@@ -63,8 +63,9 @@ func TestWithoutTheIndexOnlyAFetchThatNeedsAHintFails(t *testing.T) {
 		w.create("refs/tags/v1")
 		v.index = deadIndex{w.Index}
 		for _, needsHints := range [][]string{{branches}, byName("others/1")} {
-			if got, err := w.forFetch(v, alice, needsHints...); !errors.Is(err, index.ErrUnavailable) {
-				t.Errorf("%v lists %v, %v", needsHints, got, err)
+			began := time.Now()
+			if got, err := w.forFetch(v, alice, needsHints...); !errors.Is(err, index.ErrUnavailable) || time.Since(began) > 5*time.Second {
+				t.Errorf("%v lists %v, %v after %v", needsHints, got, err, time.Since(began))
 			}
 		}
 		w.wantFetch(v, alice, byName("main", tags), "main", "refs/tags/v1")
@@ -112,6 +113,14 @@ func TestAListingThatOutlastsACutHasItsHints(t *testing.T) {
 		v := New(w.Gateway(heldRefs{shardedStore{w.Refs, w}, healed}, w.Packs).Store, w, w.isDown)
 		v.index = cutOffIndex{w.Index, healed}
 		w.wantFetch(v, alice, []string{branches}, "main", "others/1")
+
+		v.index = cutOffIndex{w.Index, healed.Add(time.Hour)}
+		for _, prefixes := range [][]string{{branches}, byName("others/2")} {
+			began := time.Now()
+			if got, err := w.forFetch(v, alice, prefixes...); err != nil || time.Since(began) > 5*time.Second {
+				t.Errorf("with no quorum, %v gives %v, %v after %v", prefixes, got, err, time.Since(began))
+			}
+		}
 	})
 }
 
