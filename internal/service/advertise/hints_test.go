@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // deadIndex takes no write, and answers no read.
@@ -52,6 +53,25 @@ func TestFetchesGoOnWithWhatIsLeftOfTheIndex(t *testing.T) {
 		w.fail(trunk)
 		if got, err := w.forFetch(v, alice, byName("others/3")...); !errors.Is(err, index.ErrUnavailable) {
 			t.Errorf("a node that may be cut off lists %v, %v", got, err)
+		}
+	})
+}
+
+// forgetfulIndex has only replicas that missed every hint.
+type forgetfulIndex struct{ index.Store }
+
+func (forgetfulIndex) GetTagged(context.Context, index.Width, int, ...index.Key) ([]index.Entry, error) {
+	return nil, index.ErrIncomplete
+}
+
+func TestAListingIsWholeOrFailsThoughWhatIsLeftOfTheIndexLacksAHint(t *testing.T) {
+	knownbug.Expect(t, "recovered-survivor-serves-no-clone", "the listing lacks a named branch")
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		w.wantFetch(w.gateway(), alice, byName("others/1"), "others/1")
+		v.index = forgetfulIndex{w.Index}
+		if got, err := w.forFetch(v, alice, branches); err == nil && !slices.Contains(got, "others/1") {
+			t.Errorf("the listing lacks a named branch: %v", got)
 		}
 	})
 }
@@ -115,11 +135,11 @@ func TestAListingThatOutlastsACutHasItsHints(t *testing.T) {
 		w.wantFetch(v, alice, []string{branches}, "main", "others/1")
 
 		v.index = cutOffIndex{w.Index, healed.Add(time.Hour)}
-		for _, prefixes := range [][]string{{branches}, byName("others/2")} {
-			began := time.Now()
-			if got, err := w.forFetch(v, alice, prefixes...); err != nil || time.Since(began) > 5*time.Second {
-				t.Errorf("with no quorum, %v gives %v, %v after %v", prefixes, got, err, time.Since(began))
-			}
+		began := time.Now()
+		w.wantFetch(v, alice, []string{branches}, "main", "others/1")
+		w.wantFetch(v, alice, byName("others/2"), "others/2")
+		if took := time.Since(began); took > 5*time.Second {
+			t.Errorf("with no quorum, two fetches took %v", took)
 		}
 	})
 }
