@@ -16,3 +16,16 @@ so those rows compare nothing.
 On twelve nodes, a push with its ten fetches took 23.4, 21.6 and 21.8 ms of the servers' CPU at 065f5527, and 21.7, 20.4 and 22.8 at e5ea31e6:
 
     SERVER='dev --nodes 12' scripts/bench latency --users 2000 --rate 300 --fetches 10 --no-tags --warmup 10s --duration 25s
+
+## At a056d716
+
+The same runs again. None missed a request or had a wrong answer.
+
+| | 065f5527 | a056d716 |
+|---|---|---|
+| `peak`: pushes a second | 3,278; 3,713; 3,742 | 3,399; 2,698; 3,806 |
+| `peak`: the server's CPU for a push, in ms | 3.41; 3.08; 3.10 | 3.31; 3.12; 3.21 |
+| Twelve nodes: CPU for a push with its ten fetches, in ms | 22.6; 20.8; 21.2 | 25.5; 26.4; 25.8 |
+
+**Twelve nodes now take 22% more CPU,** which three hide. The median wait for a push rose from 7.3 to 7.6 ms. We have not traced it. The likeliest cause is that a fetch
+which names an unlisted branch now syncs its hint to a quorum.

@@ -16,6 +16,8 @@ The host's load was between 90 and 370, and other work used its disk. `disasters
 | `five-replicas` | b58ba15d | `gentle` 356 times. The first was [a bug of the push](bugs/later-ref-rests-on-a-compacted-pack.md). The next came when no shard confirmed a write for 5 s, and nodes reported slow disks; we suspect the host's. [`recovery`](bugs/rebuild-pages-in-turn.md) at 1,110 s. A drain took 78 s of 90, most of it in one pass of repair |
 | `cramped` | 13d3ad9d | [`recovery`](bugs/forfeited-lines-take-minutes-to-go.md) at 503 s |
 | `bucket` | 408c7d1e | [`recovery`](narrowing-permits.md) at 696 s. `saved`, as a mirror clone met a pack that had left the bucket, 48 s in. That is untraced |
+| `three` | 2e550fa6 | [`gentle`](narrowing-permits.md) 1,962 times. `backup`, as the last restore's `fsck` ran out of time |
+| `cramped` | 06f44b40 | Passed. On shared cores, f5ca491a broke `recovery`, as disks stayed nearly full for 90 s. That is untraced, and no fix for it came between |
 
 **The checker's locks.** In that run of `bucket`, clients waited 125 s in all for the lock of its graph, in 1,300 s. So that caused no failure there. `twenty-four` was not measured.
 Its proxy waited 762 s in all to learn who owns a connection.
