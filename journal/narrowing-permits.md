@@ -1,6 +1,6 @@
 # Permits that narrow
 
-**The problem.** A fixed number of permits bounds the work under way, but not its time, so [overload passed for dead shards](bugs/overload-passes-for-dead-shards.md).
+**The problem.** A fixed number of permits bounds the work under way, but not its time, so [overload passed for dead shards](../test/bugs/overload-passes-for-dead-shards.sh).
 
 Each row is one run of that case: six nodes on one core of a very busy host, whose capacity was 78 to 109 pushes a second. The counts are the quiet token's.
 
