@@ -24,5 +24,10 @@ cannot be verified was tried: a tag on a lost branch then kept a sound backup fr
 **Cost.** A doubted backup may be refused for two lost lines that one branch merges, though its order is right. It is then restored under another name, for a mend from a clone.
 A trial reads every root of each borrower. That was not timed.
 
-**Left.** A borrower whose own pack is lost cannot say which order it relies on. If that pack comes back by itself, or from a backup that is remembered, nothing has compared
-the two. `TestAMendKeepsTheOrderForABorrowerWhoseOwnPackComesBack` shows that, and is expected to fail. A refusal would keep any doubted backup from mending trunk together with a branch.
+**A fifth way** was closed later. A borrower whose own pack is lost cannot say which order it relies on, and was passed over. If that pack came back by itself,
+or from a backup that is remembered, nothing had compared the two. Now such a borrower fails the trial, unless the slice can have only one order: each of its commits
+is a parent of the next, and it reaches the end of its gap. `TestAMendKeepsTheOrderForABorrowerWhoseOwnPackComesBack` shows it.
+
+To check the pack when it comes back would only name the damage, since by then trunk has the wrong order for good. To refuse always would keep any doubted backup from
+mending trunk together with a branch. The cost is that a doubted backup with merges, or with several slices in the gap, is refused while such a branch is lost.
+A mend from a clone of it is safe, since that gives trunk a new line.

@@ -7,7 +7,6 @@ import (
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // reordered is a world whose trunk has b, a and their merge, and then merges c, a child of b. Its backup is of an
@@ -127,13 +126,20 @@ func TestAMendChecksTheTipOfALineThatItMakesWhole(t *testing.T) {
 }
 
 func TestAMendKeepsTheOrderForABorrowerWhoseOwnPackComesBack(t *testing.T) {
-	knownbug.Expect(t, "mend-breaks-a-branch-on-two-lost-lines", "every gap was filled")
-	w := newReordered(t, false)
-	w.pushTopic(w.b)
-	w.loseAll("main")
-	bringBack := w.loseAll("topic")
-	w.mend(w.store)
-	bringBack()
-	w.fsck()
-	w.wantNoHiddenDamage()
+	for _, inSlices := range []bool{false, true} {
+		for _, endSurvives := range []bool{false, true} {
+			w := newReordered(t, inSlices)
+			w.pushTopic(w.b)
+			if endSurvives {
+				w.pushTopic(w.tip("topic"), w.all)
+			}
+			w.loseAll("main")
+			topic := w.Record(full("topic")).Line
+			bringBack := w.lose(topic.Name, topic.Packs[0])
+			w.mend(w.store)
+			bringBack()
+			w.fsck()
+			w.wantNoHiddenDamage()
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -33,7 +34,10 @@ func (c *Checker) Try(ctx context.Context, repo *cluster.Repo, l *line.Line, aft
 		err = k.tryOwnTip(ctx, reader, open)
 	}
 	if err == nil && borrowers && l.Shared() {
-		err = k.tryBorrowers(ctx, filling{l, after, last})
+		f := filling{Line: l, after: after, last: last}
+		if f.hasOneOrder, err = f.isChain(ctx, open); err == nil {
+			err = k.tryBorrowers(ctx, f)
+		}
 	}
 	if err == nil || isOutage(err) || ctx.Err() != nil {
 		return err
@@ -45,6 +49,29 @@ func (c *Checker) Try(ctx context.Context, repo *cluster.Repo, l *line.Line, aft
 type filling struct {
 	*line.Line
 	after, last line.Position
+	// hasOneOrder says that no history could have put its commits at other positions.
+	hasOneOrder bool
+}
+
+var errOrderUnknown = errors.New("it has lost commits of its own, which may rely on another order")
+
+// endIsKnown reports whether the filling ends at the line's tip, or at a root that has survived.
+func (f filling) endIsKnown() bool { return f.Intact(min(f.last+1, f.Len())) == nil }
+
+// isChain reports whether each root is a parent of the next, up to a known end.
+func (f filling) isChain(ctx context.Context, open *objectdb.Line) (bool, error) {
+	var previous object.ID
+	for at := f.after + 1; at <= f.last; at++ {
+		root, err := open.Root(ctx, at)
+		if err != nil {
+			return false, err
+		}
+		if !previous.IsZero() && !slices.Contains(root.Parents, previous) {
+			return false, nil
+		}
+		previous = root.ID
+	}
+	return f.endIsKnown(), nil
 }
 
 // use is how much a root or a tip needs and covers of a line on trial, and the commits that it names.
@@ -61,8 +88,7 @@ func (f filling) try(ctx context.Context, reader *objectdb.Reader, borrower *lin
 	if u.needs <= f.after || f.Intact(u.needs) != nil {
 		return nil
 	}
-	endIsKnown := f.Intact(min(f.last+1, f.Len())) == nil
-	if endIsKnown && u.covers >= f.last { // Then any order will do.
+	if f.endIsKnown() && u.covers >= f.last { // Then any order will do.
 		return nil
 	}
 	failure := verify()
@@ -78,7 +104,8 @@ func (f filling) try(ctx context.Context, reader *objectdb.Reader, borrower *lin
 	return nil
 }
 
-// tryBorrowers verifies all that has survived, and may rely on the order of a filling, but for what is severed or reclaimed.
+// tryBorrowers verifies all that may rely on the order of a filling, but for what is severed or reclaimed. A lost root cannot
+// be verified, and may come back with no trial. So it fails, unless the filling has only one order.
 func (k *check) tryBorrowers(ctx context.Context, f filling) error {
 	for r, err := range k.objects.RefDB.Scan(ctx, k.repo.ID) {
 		if err != nil {
@@ -101,6 +128,10 @@ func (k *check) tryBorrower(ctx context.Context, r *refdb.Record, f filling) err
 	open, endIsLost := reader.Open(r.Line), false
 	for after := range open.Visible() {
 		root, err := open.Root(ctx, after+1)
+		lossMayRely := endIsLost && root.Needs.At(f.ID) > f.after // Needs only grow along a line.
+		if lossMayRely && !f.hasOneOrder {
+			return errOrderUnknown
+		}
 		endIsLost = objectdb.NoCopy(err)
 		if err == nil {
 			err = f.try(ctx, reader, r.Line, use{root.Needs.At(f.ID), root.Covers.At(f.ID), root.Parents}, func() error {
@@ -110,6 +141,9 @@ func (k *check) tryBorrower(ctx context.Context, r *refdb.Record, f filling) err
 		if err != nil && !endIsLost {
 			return err
 		}
+	}
+	if endIsLost && !f.hasOneOrder {
+		return errOrderUnknown
 	}
 	if !r.Exists() || endIsLost {
 		return nil
