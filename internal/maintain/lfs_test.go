@@ -23,7 +23,7 @@ func newFile(size int) (lfs.Pointer, []byte) {
 }
 
 func (w tieredWorld) putFile(file lfs.Pointer, content io.Reader) error {
-	return lfsdb.Put(w.t.Context(), w.Store, w.Repo.ID, file, content, func(context.Context, int64) (int64, error) { return 0, nil })
+	return lfsdb.Put(w.t.Context(), w.Store, w.Repo.ID, file, content, refdb.StoreAgain, func(context.Context, int64) (int64, error) { return 0, nil })
 }
 
 func (w tieredWorld) file(file lfs.Pointer) *refdb.Record {

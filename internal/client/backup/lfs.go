@@ -8,6 +8,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/maintain/transfer"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // savedFile is a file in Git LFS.
@@ -54,6 +55,11 @@ func (b *run) saveLFS(ctx context.Context) error {
 			listing.After = file.OID
 		}
 	}
+}
+
+// saveLFSDeletions comes after the files, so that the backup has either the file or the note of one that is deleted meanwhile.
+func (b *run) saveLFSDeletions(ctx context.Context) error {
+	return b.readNotes(ctx, refstore.KindDeletedLFS, func(page []transfer.Note) { addPage(ctx, b, partNotes, page) })
 }
 
 // copyFiles copies those of some files that the store lacks, in one call, but for any that have been deleted.

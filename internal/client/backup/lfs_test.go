@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"strings"
 	"testing"
 
@@ -19,7 +20,7 @@ func (w *world) addFiles(sizes ...int) (bytesAdded int64) {
 	for _, size := range sizes {
 		content := make([]byte, size)
 		rand.Read(content)
-		check(lfsdb.Put(w.t.Context(), w.Store, w.Repo.ID, lfs.PointerTo(content), bytes.NewReader(content), anyone))
+		check(lfsdb.Put(w.t.Context(), w.Store, w.Repo.ID, lfs.PointerTo(content), bytes.NewReader(content), refdb.StoreAgain, anyone))
 		bytesAdded += int64(size)
 	}
 	return bytesAdded
@@ -58,5 +59,28 @@ func TestALostLFSFileFailsABackupUntilItIsDeleted(t *testing.T) {
 	})
 	if copied, files := w.backup(store), w.restore(store).files(); copied != 0 || len(files) != 3 {
 		t.Errorf("copied %d bytes again, and restored %d files", copied, len(files))
+	}
+}
+
+func TestAFileThatIsDeletedDuringABackupStaysDeletedUntilItIsMeantToComeBack(t *testing.T) {
+	w, store, file := newWorld(t), folder(t.TempDir()), lfs.PointerTo([]byte("secret"))
+	put := func(w *world, ifDeleted refdb.IfDeleted) error {
+		return lfsdb.Put(t.Context(), w.Store, w.Repo.ID, file, strings.NewReader("secret"), ifDeleted, anyone)
+	}
+	check(put(w, refdb.KeepDeleted))
+	w.at(transfer.ListLFS.Name, 0, func() error { return second(w.Store.RefDB.DeleteLFSFile(t.Context(), w.Repo.ID, file.OID, anyone)) })
+	w.backup(store)
+	for _, w := range []*world{w, w.restore(store)} {
+		if err := put(w, refdb.KeepDeleted); !errors.Is(err, refdb.ErrFileDeleted) || len(w.files()) > 0 {
+			t.Errorf("a copy gave %v, and left %d files", err, len(w.files()))
+		}
+	}
+	check(put(w, refdb.StoreAgain))
+	w.backup(store)
+	restored := w.restore(store)
+	l := restored.files()[0].Line
+	restored.lose(l.Name, l.Packs...)
+	if err := put(restored, refdb.KeepDeleted); err != nil || !restored.files()[0].IsSoundFile() {
+		t.Errorf("a copy does not mend the file that came back: %v", err)
 	}
 }

@@ -51,15 +51,9 @@ func (f *Failure) add(cause error, files ...lfs.Pointer) {
 
 // In brings those of some files that Coppice lacks.
 func (r Relay) In(ctx context.Context, files []lfs.Pointer) (missing []lfs.Pointer, _ error) {
-	var lacking []lfs.Pointer
-	for some := range slices.Chunk(files, filesPerBatch) {
-		wanted, err := askToUpload(ctx, r.Here, some)
-		if err != nil {
-			return nil, err
-		}
-		for _, o := range wanted {
-			lacking = append(lacking, o.Pointer)
-		}
+	lacking, _, err := findLacking(ctx, r.Here, files, r.Progress)
+	if err != nil {
+		return nil, err
 	}
 	return r.inLoads(ctx, lacking, func(l load) ([]lfs.Pointer, error) {
 		if _, err := l.fetch(ctx, "there", r.Env, r.storages()...); err != nil {

@@ -83,9 +83,36 @@ func Import(ctx context.Context, source *importer.Source, to importer.Target, pr
 	if err != nil {
 		return 0, nil, err
 	}
-	missing, err := upload(ctx, from, to, files, progress)
-	return len(files) - len(missing), missing, err
+	lacking, deleted, err := findLacking(ctx, to, files, progress)
+	if err != nil {
+		return 0, nil, err
+	}
+	missing, err := upload(ctx, from, to, lacking, progress)
+	return len(files) - deleted - len(missing), missing, err
 }
+
+// findLacking returns those of some files that a repository lacks. It names and counts instead those that were deleted there.
+func findLacking(
+	ctx context.Context, to importer.Target, files []lfs.Pointer, progress *importer.Progress,
+) (lacking []lfs.Pointer, deleted int, _ error) {
+	for some := range slices.Chunk(files, filesPerBatch) {
+		wanted, err := askToUpload(ctx, to, some)
+		if err != nil {
+			return nil, 0, err
+		}
+		for _, o := range wanted {
+			if isDeleted(o) {
+				deleted++
+				progress.Tell(fmt.Sprintf("the file %s in Git LFS was deleted here, and is left out; `git lfs push --object-id` sends it again", o.OID))
+			} else {
+				lacking = append(lacking, o.Pointer)
+			}
+		}
+	}
+	return lacking, deleted, nil
+}
+
+func isDeleted(o lfs.Object) bool { return o.Error != nil && o.Error.Code == http.StatusGone }
 
 // upload sends those of some files that a repository lacks, and returns those of which the store has no sound copy either.
 func upload(
@@ -131,7 +158,10 @@ func askToUpload(ctx context.Context, to importer.Target, files []lfs.Pointer) (
 		asked.Objects = append(asked.Objects, lfs.Object{Pointer: file})
 	}
 	body, _ := json.Marshal(asked) // Plain data cannot fail.
-	api := lfs.Action{Href: apiOf(to) + "/objects/batch", Header: map[string]string{"Authorization": "Bearer " + to.Token, "Content-Type": lfs.MediaType}}
+	api := lfs.Action{
+		Href:   apiOf(to) + "/objects/batch?" + lfs.KeepDeleted,
+		Header: map[string]string{"Authorization": "Bearer " + to.Token, "Content-Type": lfs.MediaType},
+	}
 	text, err := call(ctx, http.MethodPost, api, bytes.NewReader(body), int64(len(body)))
 	var answer lfs.Batch
 	if err == nil {

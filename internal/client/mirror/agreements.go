@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/server/api"
 )
 
@@ -20,29 +21,29 @@ import (
 func (r *round) agreements(kind string) string { return "/agreements/" + r.remote.user(kind) }
 
 // readAgreements must come before the listings. Beside a newer agreement, which a rival mirror may make, an old tip would pass for a move.
-func (r *round) readAgreements(ctx context.Context) error {
-	r.agreed, r.skipped = map[string]api.Agreement{}, map[string]api.Agreement{}
-	if err := r.readAll(ctx, defaultUser, r.agreed); err != nil {
-		return err
+func (r *round) readAgreements(ctx context.Context) (err error) {
+	if r.agreed, r.recovered, err = r.readAll(ctx, defaultUser); err == nil {
+		r.skipped, err = r.readSkipped(ctx)
 	}
-	return r.readAll(ctx, skippedLFS, r.skipped)
+	return err
 }
 
-func (r *round) readAll(ctx context.Context, kind string, into map[string]api.Agreement) error {
+// readAll also returns the epoch of the last recovery.
+func (r *round) readAll(ctx context.Context, kind string) (map[string]api.Agreement, cluster.Epoch, error) {
+	all := map[string]api.Agreement{}
 	for after := ""; ; {
 		var page api.Agreements
 		path := api.RepoPath(r.Repo, r.agreements(kind)+"/refs?limit=1000&after="+url.QueryEscape(after))
 		if err := r.Client.Do(ctx, http.MethodGet, path, nil, &page); errors.Is(err, api.ErrNotTheAPI) {
-			return fmt.Errorf("%s lists no agreements for a mirror; if it runs an earlier release than this command, upgrade it first", r.Client.URL)
+			return nil, 0, fmt.Errorf("%s lists no agreements for a mirror; if it runs an earlier release than this command, upgrade it first", r.Client.URL)
 		} else if err != nil {
-			return err
+			return nil, 0, err
 		}
-		r.recovered = page.Recovered
 		for _, agreement := range page.Agreements {
-			into[agreement.Ref] = agreement
+			all[agreement.Ref] = agreement
 		}
 		if after = page.Next; after == "" {
-			return nil
+			return all, page.Recovered, nil
 		}
 	}
 }

@@ -1,11 +1,9 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
-	"errors"
 	"maps"
-	"net/http"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,11 +15,8 @@ import (
 )
 
 // A tip is settled once a mirror or an import has copied or named every file in Git LFS that its history points to. Walks stop at such tips,
-// since to walk all history again would undo `coppice lfs delete`. That a side has a commit shows nothing: git-lfs sends no file
-// that it takes the server to have. The evidence is an agreement, or a push by either. A round with SkipLFS voids it all,
-// by a note that it leaves beforehand among the agreements of the made-up server skippedLFS.
-
-const skippedLFS = "skipped-lfs"
+// since all history is too much to walk in each round. That a side has a commit shows nothing: git-lfs sends no file
+// that it takes the server to have. The evidence is an agreement, or a push by either, unless the ref has a note (skipped.go).
 
 // settledOn returns the settled tips of a side that has some refs.
 func (r *round) settledOn(refs map[string]object.ID) []object.ID {
@@ -36,7 +31,7 @@ func (r *round) settledOn(refs map[string]object.ID) []object.ID {
 
 func (r *round) settledByAgreement(ref string, tip object.ID) object.ID {
 	agreed := r.agreed[ref]
-	if counts := agreed.ID == tip || !agreed.InDoubt; counts && len(r.skipped) == 0 {
+	if counts := agreed.ID == tip || !agreed.InDoubt; counts && r.skipped[ref].ID.IsZero() {
 		return agreed.ID
 	}
 	return object.ID{}
@@ -92,9 +87,24 @@ func (r *round) settle(ctx context.Context, tips map[string]object.ID) error {
 
 // findOwnPushes settles those of some refs that a mirror or an import pushed and made no agreement on, and the last such tip of trunk.
 func (r *round) findOwnPushes(ctx context.Context, refs []string) error {
-	if len(r.skipped) > 0 {
-		return nil
+	pushed, err := r.readOwnPushes(ctx, refs)
+	if err != nil || len(pushed) == 0 {
+		return err
 	}
+	// A rival may have noted and pushed a ref since this round began.
+	skipped, err := r.readSkipped(ctx)
+	if err != nil {
+		return err
+	}
+	for ref, tip := range pushed {
+		if skipped[ref].ID.IsZero() {
+			r.settled[ref] = tip
+		}
+	}
+	return nil
+}
+
+func (r *round) readOwnPushes(ctx context.Context, refs []string) (map[string]object.ID, error) {
 	records := make([]api.Ref, len(refs))
 	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(ReadsAtOnce)
@@ -105,58 +115,22 @@ func (r *round) findOwnPushes(ctx context.Context, refs []string) error {
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		return err
+		return nil, err
 	}
+	pushed := map[string]object.ID{}
 	for i, record := range records {
 		if r.isOwn(record.Pusher) {
-			r.settled[refs[i]] = record.ID
+			pushed[refs[i]] = record.ID
 		}
 	}
 	trunk := r.target.Trunk
-	hasStop := !r.settled[trunk].IsZero() || !r.settledByAgreement(trunk, r.here[trunk]).IsZero()
+	hasStop := !cmp.Or(pushed[trunk], r.settled[trunk], r.settledByAgreement(trunk, r.here[trunk])).IsZero()
 	if hasStop || r.here[trunk].IsZero() || r.there[trunk].IsZero() {
-		return nil
+		return pushed, nil
 	}
 	log, err := r.target.Log(ctx, trunk)
 	if i := slices.IndexFunc(log.Entries, func(e api.LogEntry) bool { return r.isOwn(e.Pusher) }); i >= 0 {
-		r.settled[trunk] = log.Entries[i].New
+		pushed[trunk] = log.Entries[i].New
 	}
-	return err
-}
-
-// noteSkipped comes before any change by a round with SkipLFS. The note is on the first of some refs that the token may change.
-func (r *round) noteSkipped(ctx context.Context, updates []protocol.Update) error {
-	if !r.SkipLFS || len(r.skipped) > 0 {
-		return nil
-	}
-	for _, u := range r.foundEqual() {
-		updates = append(updates, protocol.Update{Ref: u.Ref})
-	}
-	var swap api.AgreementSwap
-	rand.Read(swap.New[:])
-	for _, u := range updates {
-		switch err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, r.agreements(skippedLFS), u.Ref), swap, &api.Update{}); statusOf(err) {
-		case http.StatusForbidden:
-		case http.StatusConflict, http.StatusPreconditionFailed: // A rival has left one, or the cluster keeps none yet.
-			return nil
-		default:
-			return err
-		}
-	}
-	return nil
-}
-
-// clearSkipped ends a round that has walked all history.
-func (r *round) clearSkipped(ctx context.Context) (failure error) {
-	if r.SkipLFS || r.lfsFailure != nil {
-		return nil
-	}
-	for ref, note := range r.skipped {
-		swap := api.AgreementSwap{Swap: api.Swap{Old: note.ID}}
-		err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, r.agreements(skippedLFS), ref), swap, &api.Update{})
-		if !isRefusal(err) {
-			failure = errors.Join(failure, err)
-		}
-	}
-	return failure
+	return pushed, err
 }

@@ -3,6 +3,9 @@ package lfs
 // MediaType is that of every message of the API.
 const MediaType = "application/vnd.git-lfs+json"
 
+// KeepDeleted is Coppice's own parameter, in the query of a batch or an upload. A file that was deleted is then refused with 410.
+const KeepDeleted = "keep-deleted"
+
 // Operation is what a client wants to do with some files.
 type Operation string
 

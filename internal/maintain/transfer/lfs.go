@@ -140,7 +140,7 @@ func (s *Service) writeLFS(ctx context.Context, in *Reader, out *Writer) (err er
 }
 
 func (s *Service) putFile(ctx context.Context, repo cluster.RepoID, file lfs.Pointer, content io.Reader, permit refdb.Permit) error {
-	err := lfsdb.Put(ctx, s.Store, repo, file, content, permit)
+	err := lfsdb.Put(ctx, s.Store, repo, file, content, refdb.StoreAgain, permit)
 	if errors.Is(err, lfsdb.ErrMismatch) {
 		return refusef("the backup's copy of %s in Git LFS is damaged: %v", file.OID, err)
 	}

@@ -51,7 +51,12 @@ func (s *Service) writeNotes(ctx context.Context, asked For[[]Note]) (none struc
 			key := refstore.Key{Kind: note.Kind, Repo: asked.Repo, Name: string(note.Name)}
 			r, err := refdb.Decode(refstore.Entry{Key: key, Version: 1, Value: note.Value})
 			isNote := err == nil && r.Kind == refdb.Note
-			if !isNote || !slices.Contains(refstore.NoteKinds, note.Kind) {
+			isDeletion := note.Kind == refstore.KindDeletedLFS
+			if isDeletion && !s.Catalog.State().Version.Writes(cluster.Format4) {
+				return refusef("the backup records deleted files in Git LFS, which needs `coppice upgrade finish` here")
+			}
+			isSaved := isDeletion || slices.Contains(refstore.NoteKinds, note.Kind)
+			if !isNote || !isSaved {
 				return refusef("the backup has a record, %.100q, that this cluster cannot read", note.Name)
 			}
 			if _, err = s.Store.RefDB.SwapNotes(ctx, s.whileRestoring(asked.Repo), refstore.Step{Key: key, Put: note.Value}); checks.IsConflict(err) {

@@ -32,7 +32,10 @@ var (
 )
 
 // Put stores a file, and returns once it is durable. It reads content to its end. It is safe to repeat.
-func Put(ctx context.Context, s *objectdb.Store, repo cluster.RepoID, file lfs.Pointer, content io.Reader, permit refdb.Permit) error {
+func Put(
+	ctx context.Context, s *objectdb.Store, repo cluster.RepoID, file lfs.Pointer, content io.Reader,
+	ifDeleted refdb.IfDeleted, permit refdb.Permit,
+) error {
 	pending := s.RefDB.NewPendingPack(ctx, s.Packs, repo, refdb.LFSName(file.OID))
 	defer pending.Close()
 	pending.Spread(max(file.Size, minSpreadBytes)).AtClientsPace(s.ConfirmPack)
@@ -44,12 +47,12 @@ func Put(ctx context.Context, s *objectdb.Store, repo cluster.RepoID, file lfs.P
 		return ErrMismatch
 	}
 	if file.Size == 0 {
-		return s.RefDB.PutLFSFile(ctx, repo, file.OID, nil, permit)
+		return s.RefDB.PutLFSFile(ctx, repo, file.OID, nil, ifDeleted, permit)
 	}
 	if _, err := pending.Commit(); err != nil {
 		return err
 	}
-	return s.RefDB.PutLFSFile(ctx, repo, file.OID, pending, permit)
+	return s.RefDB.PutLFSFile(ctx, repo, file.OID, pending, ifDeleted, permit)
 }
 
 // Find returns the record of a file.

@@ -1,8 +1,10 @@
 package refdb
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -23,6 +25,24 @@ const lfsPrefix = "~lfs/"
 func lfsKey(repo cluster.RepoID, oid string) refstore.Key {
 	return refstore.Key{Kind: refstore.KindLFS, Repo: repo, Name: lfsPrefix + oid}
 }
+
+// deletionKey is that of a Note which stays once a file has been deleted. Without it, whoever copies another repository's files
+// could not tell a deleted one from one that never came. It means nothing while the file has a record.
+func deletionKey(repo cluster.RepoID, oid string) refstore.Key {
+	return refstore.Key{Kind: refstore.KindDeletedLFS, Repo: repo, Name: lfsPrefix + oid}
+}
+
+// IfDeleted says what to do with a file that was deleted, and is sent again.
+type IfDeleted bool
+
+// The choices.
+const (
+	StoreAgain  IfDeleted = false
+	KeepDeleted IfDeleted = true
+)
+
+// ErrFileDeleted refuses a file under KeepDeleted.
+var ErrFileDeleted = errors.New("the file has been deleted from this repository")
 
 // homeKey is the key of the record that has a line, unless a pin does.
 func homeKey(repo cluster.RepoID, name line.Name) refstore.Key {
@@ -49,11 +69,20 @@ func (r *Record) IsSoundFile() bool { return r.Kind == LFSFile && r.Line.FirstLo
 
 // ReadLFSFiles returns the record of each file, which may be Absent.
 func (db *DB) ReadLFSFiles(ctx context.Context, repo cluster.RepoID, files ...lfs.Pointer) ([]*Record, error) {
+	return db.ReadNotes(ctx, keysOf(lfsKey, repo, files)...)
+}
+
+// ReadLFSDeletions returns a Note for each file that was ever deleted, and an Absent record for the others.
+func (db *DB) ReadLFSDeletions(ctx context.Context, repo cluster.RepoID, files ...lfs.Pointer) ([]*Record, error) {
+	return db.ReadNotes(ctx, keysOf(deletionKey, repo, files)...)
+}
+
+func keysOf(key func(cluster.RepoID, string) refstore.Key, repo cluster.RepoID, files []lfs.Pointer) []refstore.Key {
 	keys := make([]refstore.Key, len(files))
 	for i, file := range files {
-		keys[i] = lfsKey(repo, file.OID)
+		keys[i] = key(repo, file.OID)
 	}
-	return db.ReadNotes(ctx, keys...)
+	return keys
 }
 
 // LFSFiles returns the first few of a repository's files whose ids sort after one.
@@ -95,7 +124,7 @@ func (db *DB) guardConfirmed(ctx context.Context, p *PendingPack, txn *refstore.
 }
 
 // PutLFSFile makes a committed pack the bytes of a file, unless the repository has a sound one already. The pack is then an orphan.
-func (db *DB) PutLFSFile(ctx context.Context, repo cluster.RepoID, oid string, pending *PendingPack, permit Permit) error {
+func (db *DB) PutLFSFile(ctx context.Context, repo cluster.RepoID, oid string, pending *PendingPack, ifDeleted IfDeleted, permit Permit) error {
 	current := &Record{Key: lfsKey(repo, oid)}
 	next := Record{Key: current.Key, Kind: LFSFile, Time: clock.Now(), Line: line.New(LFSName(oid))}
 	if pending != nil {
@@ -110,6 +139,9 @@ func (db *DB) PutLFSFile(ctx context.Context, repo cluster.RepoID, oid string, p
 		next.Version = current.Version
 		// As for a ref, the line's pin keeps a late duplicate of this transaction from bringing back a deleted file.
 		steps := []refstore.Step{next.put(), {Key: pinKey(repo, next.Ref(), next.Line.ID)}}
+		if ifDeleted == KeepDeleted && current.Kind == Absent {
+			steps = append(steps, refstore.Step{Key: deletionKey(repo, oid)})
+		}
 		txn := refstore.Txn{Relies: refstore.Fence{Policy: revision}, Steps: append(steps, pinsOfFile(current)...)}
 		if err := db.guardConfirmed(ctx, pending, &txn); err != nil {
 			return err
@@ -122,6 +154,9 @@ func (db *DB) PutLFSFile(ctx context.Context, repo cluster.RepoID, oid string, p
 			current = found[0]
 			pending.observe(found)
 		}
+		if current.Kind == Absent && slices.ContainsFunc(found, func(r *Record) bool { return r.Kind == Note }) {
+			return ErrFileDeleted
+		}
 	}
 	return ErrOutdated
 }
@@ -129,12 +164,17 @@ func (db *DB) PutLFSFile(ctx context.Context, repo cluster.RepoID, oid string, p
 // DeleteLFSFile removes a file, and reports whether it found one.
 func (db *DB) DeleteLFSFile(ctx context.Context, repo cluster.RepoID, oid string, permit Permit) (existed bool, _ error) {
 	for range maxAttempts {
-		records, errs := db.read(ctx, lfsKey(repo, oid))
-		if errs[0] != nil || records[0].Kind == Absent {
-			return existed, errs[0]
+		records, errs := db.read(ctx, lfsKey(repo, oid), deletionKey(repo, oid))
+		if err := cmp.Or(errs...); err != nil || records[0].Kind == Absent {
+			return existed, err
 		}
 		existed = true
-		if _, err := db.SwapNotes(ctx, permit, append(pinsOfFile(records[0]), records[0].remove())...); !retryable(err) {
+		steps := append(pinsOfFile(records[0]), records[0].remove())
+		if db.catalog.State().Version.Writes(cluster.Format4) {
+			deletion := Record{Key: records[1].Key, Version: records[1].Version, Kind: Note, Time: clock.Now()}
+			steps = append(steps, deletion.put())
+		}
+		if _, err := db.SwapNotes(ctx, permit, steps...); !retryable(err) {
 			return true, err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // A Note is a record that names no pack, and whose Body another package gives meaning. Every note goes with its
-// repository, and those of refstore.NoteKinds are in backups.
+// repository, and those of refstore.NoteKinds and of deleted files are in backups.
 
 // A Permit checks a write against a catalog that is at least as new as watermark, and returns that catalog's revision.
 type Permit = func(ctx context.Context, watermark int64) (revision int64, _ error)

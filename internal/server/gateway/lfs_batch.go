@@ -38,9 +38,13 @@ func (g *Gateway) lfsBatch(w http.ResponseWriter, r *http.Request, c *Call) erro
 	if err != nil {
 		return err
 	}
-	var records []*refdb.Record
+	var records, deletions []*refdb.Record
+	keepDeleted := op == lfs.Upload && ifDeleted(r) == refdb.KeepDeleted
 	if err := c.InTurn(ctx, func() (err error) {
 		records, err = g.RefDB.ReadLFSFiles(ctx, c.Repo.ID, files...)
+		if err == nil && keepDeleted {
+			deletions, err = g.RefDB.ReadLFSDeletions(ctx, c.Repo.ID, files...)
+		}
 		return err
 	}); err != nil {
 		return err
@@ -50,8 +54,14 @@ func (g *Gateway) lfsBatch(w http.ResponseWriter, r *http.Request, c *Call) erro
 		o, action := lfs.Object{Pointer: file}, api
 		action.Href += "/objects/" + file.OID
 		due, err := isTransferDue(op, file, records[i])
+		if keepDeleted && records[i].Kind == refdb.Absent && deletions[i].Kind == refdb.Note {
+			due, err = false, explainLFS(refdb.ErrFileDeleted)
+		}
 		if due && op == lfs.Upload {
 			action.Href += fmt.Sprint("?size=", file.Size)
+			if keepDeleted {
+				action.Href += "&" + lfs.KeepDeleted
+			}
 			if err = c.Quota.Check(quota.Bytes, offeredBytes+uploadCost(file)); err == nil {
 				offeredBytes += uploadCost(file)
 			}

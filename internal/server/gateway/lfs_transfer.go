@@ -43,9 +43,13 @@ func (g *Gateway) lfsUpload(w http.ResponseWriter, r *http.Request, c *Call) err
 	}
 	c.Quota.Overdraw(quota.Bytes, refUpdateBytes)
 	body := &pacedReader{allowance: allowance{limit: httpStallLimit, setDeadline: control.SetReadDeadline}, r: r.Body}
-	err = lfsdb.Put(ctx, g.ObjectDB, c.Repo.ID, file, &byteQuota{account: c.Quota, upload: body}, g.Permit(c))
+	err = lfsdb.Put(ctx, g.ObjectDB, c.Repo.ID, file, &byteQuota{account: c.Quota, upload: body}, ifDeleted(r), g.Permit(c))
 	_ = control.SetWriteDeadline(time.Now().Add(httpStallLimit))
 	return explainLFS(err)
+}
+
+func ifDeleted(r *http.Request) refdb.IfDeleted {
+	return refdb.IfDeleted(r.URL.Query().Has(lfs.KeepDeleted))
 }
 
 // withoutWriteDeadline is for a transfer, which may last long, and sets a deadline for each read or write.
@@ -122,6 +126,8 @@ func explainLFS(err error) error {
 	switch {
 	case errors.Is(err, lfsdb.ErrNoFile):
 		return errNoLFSFile
+	case errors.Is(err, refdb.ErrFileDeleted):
+		return Problemf(http.StatusGone, "%v", err)
 	case errors.Is(err, lfsdb.ErrMismatch):
 		return Problemf(http.StatusBadRequest, "%v, and nothing was stored; check your copy with `git lfs fsck`", err)
 	case errors.Is(err, refdb.ErrOutdated):

@@ -38,12 +38,17 @@ const (
 	KindWebhook Kind = 'y'
 	// KindLFS keys are named by a file in Git LFS, and hold its record.
 	KindLFS Kind = 'l'
+	// KindDeletedLFS keys are named likewise, and say that the file was once deleted.
+	KindDeletedLFS Kind = 'd'
 	// KindAgreement keys are named by a mirrored server, a credential and a ref, and hold the last tip that both servers had.
 	KindAgreement Kind = 'a'
 )
 
 // Kinds lists every kind of key, with the pins last.
-var Kinds = []Kind{KindRef, KindMarker, KindSeal, KindLanding, KindStatus, KindQueued, KindOutcome, KindOutbox, KindWebhook, KindLFS, KindAgreement, KindPin}
+var Kinds = []Kind{
+	KindRef, KindMarker, KindSeal, KindLanding, KindStatus, KindQueued, KindOutcome, KindOutbox, KindWebhook,
+	KindLFS, KindDeletedLFS, KindAgreement, KindPin,
+}
 
 // NoteKinds lists the kinds whose values name no pack and no line, so that a backup can copy them as they are.
 var NoteKinds = []Kind{KindQueued, KindOutcome, KindStatus}

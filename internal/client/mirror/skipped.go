@@ -1,0 +1,104 @@
+package mirror
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/client/lfscopy"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/server/api"
+)
+
+// Before a round with SkipLFS moves a ref or agrees on it, it notes the new tip among the agreements of the made-up server skippedLFS.
+// The note stays until a full round has gone through that ref. Each new tip changes the note, so no round removes one that it has not seen.
+
+const (
+	skippedLFS = "skipped-lfs"
+	// maxNotingTries is how often a round tries to leave its notes while rivals change them.
+	maxNotingTries = 4
+)
+
+func (r *round) readSkipped(ctx context.Context) (map[string]api.Agreement, error) {
+	notes, _, err := r.readAll(ctx, skippedLFS)
+	return notes, err
+}
+
+// noteSkipped comes before any change by a round with SkipLFS.
+func (r *round) noteSkipped(ctx context.Context, updates []protocol.Update) error {
+	if !r.SkipLFS {
+		return nil
+	}
+	for _, u := range r.foundEqual() {
+		updates = append(updates, protocol.Update{Ref: u.Ref, New: u.New})
+	}
+	updates = slices.DeleteFunc(updates, isDeletion)
+	for try := 1; ; try++ {
+		// A ref that the token may not change gets no evidence either. Before format 4 the cluster keeps no notes.
+		err := r.swapSkipped(ctx, updates, http.StatusForbidden)
+		if statusOf(err) == http.StatusPreconditionFailed {
+			return nil
+		} else if statusOf(err) != http.StatusConflict || try == maxNotingTries {
+			return err
+		}
+		if r.skipped, err = r.readSkipped(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// clearSkipped ends a round. It removes the notes of the refs that are gone, and of those whose files both sides now have.
+func (r *round) clearSkipped(ctx context.Context) error {
+	brought := map[string]bool{}
+	for _, u := range r.report.In {
+		brought[u.Ref] = true
+	}
+	var removals, owed []protocol.Update
+	for ref, note := range r.skipped {
+		tip := r.there[ref]
+		isLatest := r.here[ref] == tip || brought[ref] || note.ID == tip
+		isSettled := !r.SkipLFS && r.settled[ref] == tip
+		switch {
+		case !isLatest:
+		case tip.IsZero(), isSettled && !r.chooses(ref):
+			removals = append(removals, protocol.Update{Ref: ref})
+		case isSettled:
+			owed = append(owed, protocol.Update{Ref: ref, New: tip})
+		}
+	}
+	var stops []object.ID
+	if trunk := r.target.Trunk; !r.chooses(trunk) || r.skipped[trunk].ID.IsZero() {
+		stops = append(stops, r.there[trunk])
+	}
+	sent, err := r.copyLFS(ctx, lfscopy.Relay.Out, owed, stops)
+	if err != nil {
+		return err
+	}
+	for _, u := range sent {
+		removals = append(removals, protocol.Update{Ref: u.Ref})
+	}
+	return r.swapSkipped(ctx, removals, http.StatusForbidden, http.StatusConflict)
+}
+
+// swapSkipped gives each ref's note a new tip, or none. It passes over the refusals that have some statuses.
+func (r *round) swapSkipped(ctx context.Context, updates []protocol.Update, harmless ...int) error {
+	writes, ctx := errgroup.WithContext(ctx)
+	writes.SetLimit(ReadsAtOnce)
+	for _, u := range updates {
+		swap := api.AgreementSwap{Swap: api.Swap{Old: r.skipped[u.Ref].ID, New: u.New}}
+		if swap.Old == swap.New {
+			continue
+		}
+		writes.Go(func() error {
+			err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, r.agreements(skippedLFS), u.Ref), swap, &api.Update{})
+			if slices.Contains(harmless, statusOf(err)) {
+				return nil
+			}
+			return err
+		})
+	}
+	return writes.Wait()
+}
