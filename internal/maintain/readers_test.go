@@ -11,18 +11,24 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // slowClient is held up once, when its answer has begun.
@@ -317,6 +323,134 @@ func TestACloneHasItsLeaseWhileItIsPlanned(t *testing.T) {
 		}})
 		if _, err := fetch.New(slow.Store, fetch.Config{}).ServeV2(t.Context(), io.Discard, fetch.Request{Repo: w.Repo, Args: &args}); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+// farIndex is an index whose calls take a while. Writes take put longer for every three grace periods since it began.
+type farIndex struct {
+	index.Store
+	get, put time.Duration
+	began    time.Time
+}
+
+func (s farIndex) Get(ctx context.Context, key index.Key, limit int) ([]index.Entry, error) {
+	wait.For(ctx, s.get)
+	return s.Store.Get(ctx, key, limit)
+}
+
+func (s farIndex) Put(ctx context.Context, entries ...index.Entry) error {
+	err := s.Store.Put(ctx, entries...)
+	wait.For(ctx, s.put*(1+time.Since(s.began)/(3*grace)))
+	return err
+}
+
+func TestALeaseOverManySlotsNeverLapsesThoughTheIndexIsSlow(t *testing.T) {
+	for _, far := range []farIndex{{get: grace / 64}, {put: grace}} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.SetGrace(grace)
+			pin := *w.Record(trunk)
+			pin.Kind, pin.Packs = refdb.ReplacedPacks, pin.Locations()
+			packs := map[packstore.Name]refdb.Reach{pin.Packs[0].Name: {Line: pin.Line.Name, Position: 1}}
+			for slot := range cluster.Slot(128) {
+				packs[packstore.Name{Slot: slot}] = refdb.Reach{Line: line.New(trunk).Name, Position: 1}
+			}
+			far.Store, far.began = w.Index, time.Now()
+			_, end := refdb.New(w.Refs, far, w.Cluster).LeaseIfSlow(t.Context(), w.Repo.ID, maps.All(packs))
+			defer end()
+			time.Sleep(grace)
+			for began := time.Now(); time.Since(began) < 23*grace; time.Sleep(grace / 32) {
+				if kept, err := w.Store.RefDB.ReadLeases().Keep(t.Context(), &pin); !kept {
+					t.Errorf("with reads of %v and writes of %v, the lease lapsed after %v (%v)", far.get, far.put, grace+time.Since(began), err)
+					return
+				}
+			}
+		})
+	}
+}
+
+func TestAPinIsNotJudgedByLeasesThatWereReadBeforeItsReadersHadTheirGrace(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.SetGrace(grace)
+		pin := *w.Record(trunk)
+		pin.Kind, pin.Packs = refdb.ReplacedPacks, pin.Locations()
+		slowPass := w.Store.RefDB.ReadLeases()
+		if kept, err := slowPass.Keep(t.Context(), &pin); kept || err != nil {
+			t.Fatalf("with no reader, kept: %t (%v)", kept, err)
+		}
+		reader := w.Store.NewReader(w.Repo)
+		reader.Open(pin.Line)
+		_, end := reader.LeaseIfSlow(t.Context())
+		defer end()
+		pin.Time = clock.Now()
+		time.Sleep(grace)
+		if kept, err := slowPass.Keep(t.Context(), &pin); !kept {
+			t.Errorf("a leased pin is given up (%v)", err)
+		}
+	})
+}
+
+// churningPacks is so slow that, before each read of trunk, trunk is compacted and the grace period passes.
+type churningPacks struct {
+	packstore.Store
+	w *world
+}
+
+func (s churningPacks) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if l := s.w.Record(trunk).Line; at.Name.Slot == l.Packs[0].Name.Slot {
+		if _, err := s.w.Store.Compact(ctx, l.Name, l.Packs, s.Store); err != nil {
+			return nil, err
+		}
+		time.Sleep(2 * grace)
+	}
+	return s.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func TestASlowPushOutlastsTheCompactionsOfTrunk(t *testing.T) {
+	for _, file := range []string{"new", "file"} { // Trunk has the second, which is sent as a thin delta.
+		inWorldWithReaders(t, func(t *testing.T, w *world) {
+			base := w.grow(trunk, 2)
+			w.grow(trunk, 2)
+			tip := w.client.Commit(pushtest.Files{file: pushtest.Text("mine")}, base)
+			if err := w.Gateway(w.Refs, churningPacks{w.Packs, w}).Try("refs/heads/topic", tip, w.client.Pack(tip, base)); err != nil {
+				t.Errorf("the push of %q: %v", file, err)
+			}
+		})
+	}
+}
+
+// slowRefs answers, but too late for a reader who can do with a copy.
+type slowRefs struct{ refstore.Store }
+
+func (s slowRefs) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	if !wait.For(ctx, time.Second) {
+		return slices.Repeat([]refstore.Result{{Err: ctx.Err()}}, len(queries))
+	}
+	return s.Store.Read(ctx, queries...)
+}
+
+func TestARequestThatACopyKeepsLeadingToNoPackWaitsForTheShard(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		base := w.grow(trunk, 2)
+		w.grow(trunk, 2)
+		wanted, old := w.commit("refs/heads/wanted", base), w.Record(trunk)
+		_, err := w.Store.Compact(t.Context(), old.Line.Name, old.Line.Packs, w.Packs)
+		time.Sleep(time.Second)
+		for _, at := range old.Locations() {
+			err = errors.Join(err, w.Packs.Delete(t.Context(), at))
+		}
+		if err := errors.Join(err, w.Index.Put(t.Context(), refdb.SharedEntry(old))); err != nil {
+			t.Fatal(err)
+		}
+		for _, file := range []string{"new", "file"} {
+			tip := w.client.Commit(pushtest.Files{file: pushtest.Text("mine")}, base)
+			if err := w.Gateway(slowRefs{w.Refs}, w.Packs).Try("refs/heads/"+file, tip, w.client.Pack(tip, base)); err != nil {
+				t.Errorf("the push of %q: %v", file, err)
+			}
+		}
+		request := fetch.Request{Repo: w.Repo, Args: &protocol.FetchRequest{Done: true, Wants: []object.ID{wanted}}}
+		if _, err := fetch.New(w.Gateway(slowRefs{w.Refs}, w.Packs).Store, fetch.Config{}).ServeV2(t.Context(), io.Discard, request); err != nil {
+			t.Errorf("the fetch: %v", err)
 		}
 	})
 }

@@ -167,7 +167,7 @@ func (r *Reader) openBases(ctx context.Context, bases []line.Base, f line.Fronti
 		if open := r.lines[base.ID]; base.Position == 0 || open != nil && open.Lends(base) {
 			continue
 		}
-		if record := r.RefDB.CachedBase(r.Repo.ID, base); record != nil {
+		if record := r.RefDB.CachedBase(ctx, r.Repo.ID, base); record != nil {
 			r.Open(record.Line)
 		} else {
 			unread = append(unread, base)

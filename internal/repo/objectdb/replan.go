@@ -26,6 +26,18 @@ func (r *Reader) Replan(maxAttempts int, attempt func() error, discard func() (a
 	return err
 }
 
+// Persist returns the context for an attempt of a request that has no lease as a rule, once so many of its attempts have found
+// a pack gone. After one it takes a lease, since it may be too slow. After two it doubts the copies of records as well.
+func (r *Reader) Persist(ctx context.Context, gone int) (reading context.Context, end func()) {
+	if gone == 0 {
+		return ctx, func() {}
+	}
+	if gone > 1 {
+		ctx = refdb.Patiently(ctx)
+	}
+	return r.LeaseIfSlow(ctx)
+}
+
 // RestartIfGone calls Restart if err says that a pack is gone, and reports whether it did. It is for a caller
 // whose next attempt comes later, from a loop of its own.
 func (r *Reader) RestartIfGone(err error) bool {

@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -55,31 +56,62 @@ type LeasedPacks = iter.Seq2[packstore.Name, Reach]
 // readers' grace, or until the grace period changes, and then ranges over packs on another goroutine. The caller must read
 // them in the context that it returns.
 func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs LeasedPacks) (reading context.Context, end func()) {
-	began, grace := time.Now(), db.Grace()
+	grace := db.Grace()
 	if grace == 0 {
 		// Only tests have none. In a synctest bubble, timers that are due at once can crash the race detector (go.dev/issue/78156).
 		return ctx, func() {}
 	}
-	withdrawn := new(packstore.Withdrawn)
-	reading = withdrawn.From(ctx)
+	l := &lease{db: db, repo: repo, packs: packs, began: time.Now(), grace: grace}
+	reading = l.withdrawn.From(ctx)
 	ctx, cancel := context.WithCancel(ctx)
-	timer := panics.AfterFunc(min(grace/4, time.Second), func() {
-		first := cluster.Settings{Grace: grace}.ReadGrace()/4 - time.Since(began)
-		for rest := first; cluster.Rest(ctx, db.catalog, grace, rest); rest = min(grace, maxLeaseTTL) / 4 {
-			if grace = db.Grace(); time.Since(began) >= maxLeaseGraces*grace {
-				return
-			}
-			if err := db.renewLease(ctx, repo, packs, min(grace, maxLeaseTTL)); err != nil {
-				slog.DebugContext(ctx, "a read lease was not renewed, and will be later", "error", err)
-			}
-			if time.Since(began) >= grace {
-				db.ReadLeases().withdrawLapsed(ctx, repo, packs, withdrawn)
-			}
-		}
-	})
+	timer := panics.AfterFunc(min(grace/4, time.Second), func() { l.hold(ctx) })
 	return reading, func() {
 		timer.Stop()
 		cancel()
+	}
+}
+
+// lease is that of one reader.
+type lease struct {
+	db    *DB
+	repo  cluster.RepoID
+	packs LeasedPacks
+	began time.Time
+	// grace is the period when it began.
+	grace     time.Duration
+	withdrawn packstore.Withdrawn
+}
+
+// hold renews the lease until ctx ends. A renewal waits for nothing else: neither for the request's turn on a core, nor for the
+// search for lapsed packs, which reads a set for each slot. If renewals are slow, each lasts the longer.
+func (l *lease) hold(ctx context.Context) {
+	ctx, _ = budget.Prepay(ctx, 0) // It fails only if ctx has ended.
+	panics.Go(func() {
+		l.repeat(ctx, func(grace time.Duration) {
+			if time.Since(l.began) >= grace {
+				l.db.ReadLeases().withdrawLapsed(ctx, l.repo, l.packs, &l.withdrawn)
+			}
+		})
+	})
+	var slowest time.Duration
+	l.repeat(ctx, func(grace time.Duration) {
+		began := time.Now()
+		if err := l.db.renewLease(ctx, l.repo, l.packs, min(2*grace+4*slowest, maxLeaseTTL)); err != nil {
+			slog.DebugContext(ctx, "a read lease was not renewed, and will be later", "error", err)
+		}
+		slowest = max(slowest, time.Since(began))
+	})
+}
+
+// repeat gives a task the present grace period, four times in each, for as long as the lease may last.
+func (l *lease) repeat(ctx context.Context, task func(grace time.Duration)) {
+	grace := l.grace
+	first := cluster.Settings{Grace: grace}.ReadGrace()/4 - time.Since(l.began)
+	for rest := first; cluster.Rest(ctx, l.db.catalog, grace, rest); rest = min(grace, maxLeaseTTL) / 4 {
+		if grace = l.db.Grace(); time.Since(l.began) >= maxLeaseGraces*grace {
+			return
+		}
+		task(grace)
 	}
 }
 
@@ -119,19 +151,21 @@ func nearestReach(leased map[string]line.ID, id line.ID) (nearest line.Position)
 	return nearest
 }
 
-// ReadLeases is the leases as one pass of a worker sees them. It reads each set and each line once, and is for one
-// goroutine.
+// ReadLeases is the leases as one pass of a worker sees them. What it has read serves for a quarter of the readers' grace,
+// in which no one who has yet to take a lease can have come to need one. It is for one goroutine.
 type ReadLeases struct {
 	db   *DB
 	sets map[index.Key]map[string]line.ID
 	// dropped says of a line whether all its readers may be reading history of it that was dropped over a grace period ago.
 	dropped map[LineKey]bool
+	// since is when sets and dropped were last empty.
+	since   time.Time
 	failure error
 }
 
 // ReadLeases reads nothing until it is asked.
 func (db *DB) ReadLeases() *ReadLeases {
-	return &ReadLeases{db: db, sets: map[index.Key]map[string]line.ID{}, dropped: map[LineKey]bool{}}
+	return &ReadLeases{db: db, sets: map[index.Key]map[string]line.ID{}, dropped: map[LineKey]bool{}, since: time.Now()}
 }
 
 // Keep reports whether a lease keeps a pin. After a failure it reads nothing more.
@@ -140,6 +174,11 @@ func (l *ReadLeases) Keep(ctx context.Context, pin *Record) (bool, error) {
 	early := pin.Kind == FormerLine && clock.Since(pin.Time) < l.db.Grace()
 	if pin.Kind != ReplacedPacks && !early {
 		return false, nil
+	}
+	if time.Since(l.since) > l.db.catalog.State().ReadGrace()/4 {
+		clear(l.sets)
+		clear(l.dropped)
+		l.since = time.Now()
 	}
 	if len(l.set(ctx, anyLeaseKey(repo))) == 0 {
 		return false, l.failure

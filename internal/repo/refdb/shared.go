@@ -38,6 +38,29 @@ type recent struct {
 	checked, confirmed time.Time
 }
 
+// isYoung reports whether the copy need not be read again. A patient reader goes only by what the shard has said.
+func (c *recent) isYoung(patience time.Duration) bool {
+	if patience > 0 {
+		return time.Since(c.confirmed) < CopyTTL
+	}
+	return time.Since(c.checked) < CopyTTL
+}
+
+type patienceKey struct{}
+
+// Patiently returns a context in which, for a while, a slow shard is waited for though there is a copy. It is for a reader
+// whom copies have led to packs that are gone.
+func Patiently(ctx context.Context) context.Context {
+	return context.WithValue(ctx, patienceKey{}, time.Now().Add(timeouts.ShardCall))
+}
+
+func patienceOf(ctx context.Context) time.Duration {
+	if until, ok := ctx.Value(patienceKey{}).(time.Time); ok {
+		return time.Until(until)
+	}
+	return 0
+}
+
 // remember keeps a record that its shard has just given or taken.
 func (db *DB) remember(r *Record) { db.keep(r, time.Now()) }
 
@@ -75,10 +98,10 @@ func (db *DB) Base(ctx context.Context, repo cluster.RepoID, base line.Base) (*R
 }
 
 // CachedBase returns what Base would, or nil if that would take a call.
-func (db *DB) CachedBase(repo cluster.RepoID, base line.Base) *Record {
+func (db *DB) CachedBase(ctx context.Context, repo cluster.RepoID, base line.Base) *Record {
 	for _, key := range [...]refstore.Key{refKey(repo, base.Ref), pinKey(repo, base.Ref, base.ID)} {
 		c, ok := db.copies.GetIfPresent(key)
-		isYoung := ok && !db.void(c.record) && time.Since(c.checked) < CopyTTL
+		isYoung := ok && !db.void(c.record) && c.isYoung(patienceOf(ctx))
 		if isYoung && c.record.has(base.Name) && c.record.Line.Lends(base) {
 			return c.record
 		}
@@ -101,19 +124,21 @@ func (db *DB) recent(
 	usable func(*Record) bool, read func(context.Context) (*Record, error),
 ) (*Record, error) {
 	var spare recent
+	patience := patienceOf(ctx)
 	for _, key := range keys {
 		if c, ok := db.copies.GetIfPresent(key); ok && !db.void(c.record) && usable(c.record) {
-			if time.Since(c.checked) < CopyTTL {
+			if c.isYoung(patience) {
 				return c.record, nil
 			}
 			spare = *c
 		}
 	}
 	began := time.Now()
-	brief, cancel := context.WithTimeout(ctx, min(max(minCopyTimeout, db.copyReads.HedgeAfter()), timeouts.Optional))
+	usualWait := min(max(minCopyTimeout, db.copyReads.HedgeAfter()), timeouts.Optional)
+	brief, cancel := context.WithTimeout(ctx, max(usualWait, patience))
 	r, err := read(brief)
 	cancel()
-	db.copyReads.Observe(time.Since(began))
+	db.copyReads.Observe(min(time.Since(began), timeouts.Optional))
 	if err != nil && !errors.Is(err, ErrNoLine) {
 		if best := db.bestCopy(ctx, repo, spare, usable); best.record != nil {
 			db.keep(best.record, best.confirmed)

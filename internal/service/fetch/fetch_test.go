@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -395,6 +396,43 @@ func TestFetchPlansAgainWhenItsPacksAreGone(t *testing.T) {
 		}
 	}
 	w.newClone().fetchRefs(topic)
+}
+
+// stalling calls stall before each read.
+type stalling struct {
+	packstore.Store
+	stall func(packstore.Location)
+}
+
+func (s stalling) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	s.stall(at)
+	return s.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func TestFetchPlansAgainThoughItHasSentKeepAlives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0)
+		had := w.edit(trunk, "README", 0)
+		w.commit(topic, pushtest.Files{"mine": "1"}, had)
+		w.edit(topic, "mine", 2)
+		var stalled atomic.Bool
+		first := w.Record(topic).Line.Packs[0].Name
+		w.reconnect(stalling{w.Packs, func(at packstore.Location) {
+			if at.Name == first && !stalled.Swap(true) {
+				time.Sleep(5 * time.Second)
+				for _, k := range w.compact(topic) {
+					must(0, w.Packs.Delete(t.Context(), k.Location))
+				}
+			}
+		}}, w.Index)
+		r, err := w.ask(&protocol.FetchRequest{Wants: w.listed(topic), Done: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if sent := w.newClone().receive(r.pack, false); len(sent) != 9 || !stalled.Load() {
+			t.Errorf("sent %d objects; stalled: %t", len(sent), stalled.Load())
+		}
+	})
 }
 
 // vanishing loses one block of every pack.

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 )
@@ -32,6 +35,8 @@ type exchange struct {
 	// session is nil until the first answer, and again after its records prove outdated.
 	session *session
 	served  Served
+	// gone counts the plans of this answer that have found a pack gone.
+	gone int
 
 	held    *held
 	packets *protocol.Writer
@@ -80,7 +85,7 @@ func (f *Fetcher) newExchange(w io.Writer, request Request) *exchange {
 // answer runs write, and tells the client if it fails. If a pack is gone and nothing has left yet,
 // it starts again from fresh records (I5).
 func (x *exchange) answer(ctx context.Context, write func(context.Context, *session) error) (err error) {
-	x.held = heldBuffers.Get().(*held)
+	x.held, x.gone = heldBuffers.Get().(*held), 0
 	x.usage = usage{planners: x.planners, caller: x.request.Caller, long: x.long}
 	defer func() {
 		x.held.reset(nil)
@@ -102,17 +107,64 @@ func (x *exchange) answer(ctx context.Context, write func(context.Context, *sess
 
 // dropPlan forgets an attempt that found a pack gone. It is too late for another if any of the answer has left.
 func (x *exchange) dropPlan() (again bool) {
+	return x.dropSession() && !x.held.begun
+}
+
+// dropSession forgets records that led to a pack which is gone, and reports whether there is an attempt left.
+func (x *exchange) dropSession() (again bool) {
 	x.forgetRecords(x.request.Repo, x.request.Args.Wants)
 	x.session = nil
-	if x.held.begun {
-		return false
+	x.gone++
+	return x.gone < maxAttempts
+}
+
+// beginAttempt returns the context of the next. The last one doubts the copies of records.
+func (x *exchange) beginAttempt(ctx context.Context) context.Context {
+	if x.gone > 0 {
+		replans.Inc()
 	}
-	replans.Inc()
-	return true
+	if x.gone == maxAttempts-1 {
+		return refdb.Patiently(ctx)
+	}
+	return ctx
+}
+
+// planWhileAnswering is session.plan for an answer that keep-alives may have begun. If a pack is gone, it goes on from
+// fresh records, provided that they bear out what the client may have been told. It returns the session of the plan.
+func (x *exchange) planWhileAnswering(ctx context.Context, told *session) (*session, *plan, error) {
+	s := told
+	p, err := s.plan(ctx)
+	for told.linked.Line == nil && x.reader.RestartIfGone(err) && x.dropSession() {
+		ctx, gone := x.beginAttempt(ctx), err
+		if s, err = x.reopen(ctx, told); err != nil {
+			continue
+		}
+		if told.boundary != nil && told.boundary.digest() != s.boundary.digest() {
+			return nil, nil, gone
+		}
+		p, err = s.plan(ctx)
+	}
+	return s, p, err
+}
+
+// reopen returns a new session that has been offered what an old one found the client to have.
+func (x *exchange) reopen(ctx context.Context, old *session) (*session, error) {
+	s, err := x.open(ctx, x.request, x.reader, &x.usage)
+	ids := make([]object.ID, len(old.haves))
+	for i, root := range old.haves {
+		ids[i] = root.ID
+	}
+	for round := range slices.Chunk(slices.Compact(ids), maxHaves) {
+		if err == nil {
+			_, err = s.offer(ctx, round)
+		}
+	}
+	return s, err
 }
 
 func (x *exchange) attempt(ctx context.Context, write func(context.Context, *session) error) (err error) {
 	x.takeBack()
+	ctx = x.beginAttempt(ctx)
 	if x.session == nil {
 		if x.session, err = x.open(ctx, x.request, x.reader, &x.usage); err != nil {
 			return err

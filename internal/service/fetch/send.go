@@ -17,12 +17,13 @@ const keepAliveEvery = 2 * time.Second
 
 // sendPack ends the answer with what preface writes, and then the pack.
 func (x *exchange) sendPack(ctx context.Context, s *session, framing protocol.Framing, preface func()) error {
+	notice := s.Notice
 	// A failure to write is reported again by the next write of the pack.
 	begin := sync.OnceFunc(func() {
 		preface()
 		_ = x.packets.Send()
 		x.band = protocol.NewSideband(x.held, framing)
-		_ = x.band.Progress(s.Notice)
+		_ = x.band.Progress(notice)
 	})
 	stop := every(keepAliveEvery, func() {
 		begin()
@@ -30,7 +31,7 @@ func (x *exchange) sendPack(ctx context.Context, s *session, framing protocol.Fr
 		_ = x.flush()
 	})
 	defer stop()
-	p, err := s.plan(ctx)
+	s, p, err := x.planWhileAnswering(ctx, s)
 	if err != nil {
 		return err
 	}

@@ -213,9 +213,14 @@ func (p *push) apply(ctx context.Context, u *update) {
 	} else if u.current == nil && !p.isSmallAndSingle() {
 		p.readAndCompare(ctx, []*update{u})
 	}
-	for attempt := 1; !u.finished; attempt++ {
+	for attempt, gone := 1, 0; !u.finished; attempt++ {
 		reader := p.newReader()
-		err := p.buildAndCommit(ctx, reader, u)
+		reading, endLease := reader.Persist(ctx, gone)
+		err := p.buildAndCommit(reading, reader, u)
+		endLease()
+		if errors.Is(err, packstore.ErrGone) {
+			gone++
+		}
 		bringsNoPack := p.isSmallAndSingle() && p.Pack == nil
 		switch {
 		case errors.Is(err, packstore.ErrGone), errors.Is(err, refdb.ErrOutdated):
