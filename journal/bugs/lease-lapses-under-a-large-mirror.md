@@ -1,8 +1,9 @@
 # A large mirror's lease lapsed, and its packs went
 
-- **Found by** reading the code behind a failure of `make faults SEED=1 ONLY=bucket`, whose grace period is 2 s.
+- **Found by** `make faults SEED=1 ONLY=bucket`, whose grace period is 2 s.
 - **How it showed.** With no pushes, a mirror failed with "pack no longer exists". So did a small fetch through a node whose disk stalled for 5 s.
-  The logs do not say which of these causes each met. All three were then shown in simulated time.
+  A run that logged each renewal and deletion showed the first cause twice: a lease of 2 s was renewed 3 to 7 s apart, and its packs went in between.
+  The other two were shown only in simulated time. A first guess, that workers were rebuilding the mirror's branches, was wrong for that run.
 - **Cause.**
   1. Between two renewals the reader looked for lapsed packs, which reads a set for each of 1,024 slots in turn, at the cost of its request's budget.
      That could outlast the lease. It came with [an earlier fix](strangers-clone-ends-a-lease.md).

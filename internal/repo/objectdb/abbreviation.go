@@ -33,7 +33,7 @@ func (r *Reader) Expand(ctx context.Context, short object.Abbreviation) (ids []o
 	}
 	key := index.Key{Kind: index.KindRootPrefix, Repo: r.Repo.ID, Name: string(short.First[:short.Digits/2])}
 	entries, gaps, err := index.GetWithGaps(ctx, r.Index, key)
-	if heard := (lookups{answers: []answer{{gaps: gaps, err: err}}}); heard.inDoubt(s, r.Awaited) {
+	if heard := (lookups{answers: []answer{{topic: topicOf(key), gaps: gaps, err: err}}}); heard.inDoubt(s, r.Awaited) {
 		return nil, cmp.Or(err, index.ErrIncomplete)
 	}
 	for _, e := range entries {

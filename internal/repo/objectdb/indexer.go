@@ -28,6 +28,8 @@ const (
 	// linesIndexedAtOnce bounds the packs that one shard's indexer has open. A batch of a rescan has a thousand lines,
 	// which may be in a bucket.
 	linesIndexedAtOnce = 128
+	// entryBytes is about what an entry takes in memory, beside its member.
+	entryBytes = 192
 
 	// A hint lasts for hintTTL, so none has to be removed if its push fails. It is stamped hintAge in the past, so that the
 	// indexer's entry takes its place whatever the clocks say.
@@ -58,20 +60,29 @@ func rootKey(repo cluster.RepoID, id object.ID) index.Key {
 	return index.Key{Kind: index.KindRoot, Repo: repo, Name: string(id[:])}
 }
 
+func topicOf(key index.Key) refstore.Topic { return refstore.Topic(key.Partition()) }
+
 // growth is the part of a record's line after some position.
 type growth struct {
 	*refdb.Record
 	after line.Position
 }
 
-// IndexRoots returns once the index has, durably, an entry for each root that a batch has added to any line.
+// IndexRoots returns once the index has, durably, an entry for each root that a batch has added to any line. It leaves in the
+// backlog those whose partitions seem to be down, so that they hold up no others.
 func (s *Store) IndexRoots(ctx context.Context, b refstore.Batch) error {
 	grown, err := growthIn(b)
 	if err != nil {
 		return err
 	}
 	entries := index.Batch{Store: s.Index}
-	write := func(e index.Entry) error { return entries.Add(ctx, e) }
+	write := func(e index.Entry) error {
+		if !s.Index.LacksQuorum(e.Key) || b.Backlog.IsFull() {
+			return entries.Add(ctx, e)
+		}
+		put := func(ctx context.Context) error { return s.Index.Put(ctx, e) }
+		return b.Backlog.Add(ctx, topicOf(e.Key), entryBytes+len(e.Member), put)
+	}
 	lines, indexing := panics.WithContext(ctx)
 	lines.SetLimit(linesIndexedAtOnce)
 	for _, g := range grown {

@@ -3,6 +3,7 @@ package objectdb_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,5 +97,43 @@ func TestARequestDoesNotWaitOutALongRescan(t *testing.T) {
 				t.Errorf("the search ended with %v", err)
 			}
 		}
+	})
+}
+
+// holedIndex takes no writes in the partition of one set.
+type holedIndex struct {
+	index.Store
+	hole index.Key
+}
+
+func (s holedIndex) LacksQuorum(key index.Key) bool { return key.Partition() == s.hole.Partition() }
+
+func (s holedIndex) Put(ctx context.Context, entries ...index.Entry) error {
+	if slices.ContainsFunc(entries, func(e index.Entry) bool { return s.LacksQuorum(e.Key) }) {
+		return index.ErrUnavailable
+	}
+	return s.Store.Put(ctx, entries...)
+}
+
+func TestAPartitionThatTakesNoWritesStopsOnlyItsOwnShortIDs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		held, store, backlog := s.push(topic), s.Gateway(s.Refs, s.Packs).Store, refstore.NewBacklog()
+		r := s.Record(topic)
+		store.Index = holedIndex{s.Index, objectdb.RootHint(s.Repo.ID, held, r.Line.Name).Key}
+		if err := store.IndexRoots(t.Context(), refstore.Batch{Rescanned: []refstore.Entry{entryOf(r)}, Backlog: backlog}); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		gateway := s.Gateway(awaited{s.Refs, func() error { return &refstore.OwedError{Topics: backlog.Stuck()} }}, s.Packs)
+		for _, id := range []object.ID{r.Tip, held} {
+			short, _ := object.ParseAbbreviation(id.String()[:9])
+			ids, err := gateway.Store.NewReader(s.Repo).Expand(t.Context(), short)
+			if (err != nil) != (id == held) || err == nil && !slices.Equal(ids, []object.ID{id}) {
+				t.Errorf("in the partition that is down: %t; the short id leads to %v (%v)", id == held, ids, err)
+			}
+		}
+		s.expect(gateway, held, false, index.ErrIncomplete)
+		s.expect(gateway, object.ID{r.Tip[0], r.Tip[1]}, false, nil)
 	})
 }

@@ -45,7 +45,9 @@ type Search struct {
 type Awaited struct {
 	mu sync.Mutex
 	// gaps is nil until a wait has succeeded. It has those that were closed before that, and is never changed in place.
-	gaps    map[index.Gap]bool
+	gaps map[index.Gap]bool
+	// owed has the partitions for which the last wait showed nothing, in order.
+	owed    []refstore.Topic
 	failure error
 }
 
@@ -55,19 +57,32 @@ func (a *Awaited) outcome() (map[index.Gap]bool, error) {
 	return a.gaps, a.failure
 }
 
-func (a *Awaited) note(closed []index.Gap, failure error) {
+func (a *Awaited) owes(topic refstore.Topic) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	_, found := slices.BinarySearch(a.owed, topic)
+	return found
+}
+
+// note returns the failure, unless that concerns only some partitions.
+func (a *Awaited) note(closed []index.Gap, failure error) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var owed []refstore.Topic
+	if partial, ok := errors.AsType[*refstore.OwedError](failure); ok {
+		owed, failure = partial.Topics, nil
+	}
 	a.failure = failure
 	if failure != nil {
-		return
+		return failure
 	}
 	gaps := map[index.Gap]bool{}
 	maps.Copy(gaps, a.gaps)
 	for _, gap := range closed {
 		gaps[gap] = true
 	}
-	a.gaps = gaps
+	a.gaps, a.owed = gaps, owed
+	return nil
 }
 
 // Locate has a search try every line that holds any of its ids as a root, until it lacks none. So if Locate returns nil, no
@@ -88,7 +103,8 @@ func (r *Reader) Locate(ctx context.Context, s Search) error {
 	}
 	trunks, err := r.tryTrunks(ctx, s)
 	for began := time.Now(); err == nil && !s.done() && heard.inDoubt(s, r.Awaited); {
-		if errors.Is(heard.failure, index.ErrIncomplete) {
+		isOwed := slices.ContainsFunc(heard.answers, func(a answer) bool { return r.Awaited.owes(a.topic) })
+		if isOwed || errors.Is(heard.failure, index.ErrIncomplete) {
 			wait.For(ctx, quorumPause)
 		}
 		unsettled := r.settle(ctx, heard)
@@ -147,7 +163,7 @@ func (r *Reader) settle(ctx context.Context, heard lookups) (err error) {
 		err = errIndexerIsLate
 	}
 	if err == nil || ctx.Err() == nil {
-		r.Awaited.note(slices.Concat(closed, opened), err)
+		err = r.Awaited.note(slices.Concat(closed, opened), err)
 	}
 	return err
 }

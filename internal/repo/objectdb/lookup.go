@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
 )
@@ -27,15 +28,18 @@ type answer struct {
 	lines []line.Name
 	// lasting are those of the lines that more than a hint names.
 	lasting []line.Name
-	gaps    index.Gaps
+	// topic stands for its partition, which has gaps.
+	topic refstore.Topic
+	gaps  index.Gaps
 	// overflowed says that the set has been too full for some lines.
 	overflowed bool
 	err        error
 }
 
 func (r *Reader) ask(ctx context.Context, id object.ID) answer {
-	entries, gaps, err := index.GetWithGaps(ctx, r.Index, rootKey(r.Repo.ID, id))
-	a := answer{id: id, gaps: gaps, overflowed: len(entries) == index.MaxMembers, err: err}
+	key := rootKey(r.Repo.ID, id)
+	entries, gaps, err := index.GetWithGaps(ctx, r.Index, key)
+	a := answer{id: id, topic: topicOf(key), gaps: gaps, overflowed: len(entries) == index.MaxMembers, err: err}
 	for _, e := range entries {
 		if e.Member == index.Overflowed {
 			a.overflowed = true
@@ -84,7 +88,7 @@ func (l lookups) inDoubt(s Search, awaited *Awaited) bool {
 	isUnsettled := func(g index.Gap) bool { return !settled[g] }
 	return slices.ContainsFunc(l.answers, func(a answer) bool {
 		whole := settled != nil && !slices.ContainsFunc(slices.Concat(a.gaps.Open, a.gaps.Closed), isUnsettled)
-		final := a.err == nil && whole
+		final := a.err == nil && whole && !awaited.owes(a.topic)
 		return s.Lacks(a.id) && !final
 	})
 }

@@ -71,3 +71,13 @@ func putLast(nodes []cluster.Node, selects func(cluster.Node) bool) []cluster.No
 func (c *Client) unhealthy(node cluster.Node) bool { return c.slow(node.Addr) || c.down(node) }
 
 func (c *Client) down(node cluster.Node) bool { return !c.calls.Alive(node.Addr) }
+
+// LacksQuorum implements Store.
+func (c *Client) LacksQuorum(key Key) bool {
+	p := c.placer.current()
+	owners := p.owners(partitionOf(key.encode()))
+	return slices.ContainsFunc(owners, c.down) && !p.couldBeQuorum(slices.DeleteFunc(slices.Clone(owners), c.down))
+}
+
+// Partition numbers the part of the index that has the set. Sets of one part are on the same nodes.
+func (k Key) Partition() uint16 { return uint16(partitionOf(k.encode())) }

@@ -86,3 +86,6 @@ func (m *Memory) GetTagged(_ context.Context, _ Width, limit int, keys ...Key) (
 	}
 	return entries, nil
 }
+
+// LacksQuorum implements Store.
+func (*Memory) LacksQuorum(Key) bool { return false }

@@ -156,6 +156,9 @@ type Store interface {
 	// with ErrIncomplete if no quorum of synced owners answered.
 	GetTagged(ctx context.Context, width Width, limit int, keys ...Key) ([]Entry, error)
 
+	// LacksQuorum guesses that a Strict write to a set would fail, because so many of its owners seem down.
+	LacksQuorum(key Key) bool
+
 	// AllGaps returns the sets of KindGap, for one call to each node. If some node is silent, they come with an error.
 	AllGaps(ctx context.Context) ([]Entry, error)
 }

@@ -45,6 +45,7 @@ type Batch struct {
 type Feed interface {
 	// AwaitConsumer returns once a consumer has taken every swap that was acknowledged before the call, or a whole rescan in
 	// its place. If any shard is silent, or the consumer refuses its batches for some seconds, it fails with ErrUnavailable.
+	// That may be an *OwedError.
 	AwaitConsumer(ctx context.Context, name string) error
 
 	// Rescan has a consumer offered every entry again, as if it had missed them all. It does not wait for that.

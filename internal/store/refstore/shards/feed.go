@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/message"
@@ -30,16 +31,24 @@ func errBehind(consumer string) error {
 }
 
 func (c *Client) awaitEveryShard(consumer string) error {
-	_, err := c.askEach(context.Background(), func(ctx context.Context, s *shard) (*proto.Page, error) { return s.await(ctx, consumer) })
+	results, err := c.askEach(context.Background(), func(ctx context.Context, s *shard) (*proto.Page, error) { return s.await(ctx, consumer) })
 	if errors.Is(err, errBetweenOwners) {
 		return errBehind(consumer)
 	}
-	return err
+	var owed []refstore.Topic
+	for _, result := range results {
+		owed = append(owed, result.page.Owed...)
+	}
+	if err != nil || owed == nil {
+		return err
+	}
+	slices.Sort(owed)
+	return &refstore.OwedError{Topics: slices.Compact(owed)}
 }
 
 // await waits for a consumer to take what the shard has now, for as long as it is at work or its cursor advances.
 func (s *shard) await(ctx context.Context, consumer string) (*proto.Page, error) {
-	req := proto.FeedRequest{Consumer: consumer}
+	req := proto.FeedRequest{Consumer: consumer, TakesOwed: true}
 	var cursor []byte
 	for advanced := time.Now(); time.Since(advanced) < timeouts.ShardCall; {
 		page, err := s.Page(ctx, proto.MethodAwaitFeed, message.Encode(req.Fields))

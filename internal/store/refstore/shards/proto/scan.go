@@ -120,6 +120,8 @@ type Page struct {
 	Digest   uint64
 	// Census has rows for DecodeHolding.
 	Census [][]byte
+	// Owed has the topics on which a consumer has yet to get as far as Rev.
+	Owed []refstore.Topic
 }
 
 // Fields is the message's schema.
@@ -134,6 +136,7 @@ func (p *Page) Fields(c *message.Codec) {
 	message.List(c, 8, &p.Labelled, labelledFields)
 	message.Int(c, 9, &p.Digest)
 	message.List(c, 15, &p.Census, func(row *[]byte, c *message.Codec) { message.Bytes(c, 1, row) })
+	message.List(c, 16, &p.Owed, func(topic *refstore.Topic, c *message.Codec) { message.Int(c, 1, topic) })
 }
 
 // entryOverheadBytes is room for all of an encoded entry but its name and its value.

@@ -85,7 +85,18 @@ type feed struct {
 // progress is a cursor that may not have been saved yet. outdated is closed when there is another.
 type progress struct {
 	cursor
+	// taken is how far the consumer has got but for the work in backlog.
+	taken    cursor
+	backlog  *refstore.Backlog
 	outdated chan struct{}
+}
+
+// stuckAt returns the topics whose failing work is all that keeps the consumer from a revision, if that is so.
+func (p *progress) stuckAt(rev int64) []refstore.Topic {
+	if p.backlog == nil || p.taken.rev < rev || p.taken.rescan != "" {
+		return nil
+	}
+	return p.backlog.Stuck()
 }
 
 func newFeeds(consumers []refstore.Consumer) map[string]*feed {
@@ -188,15 +199,16 @@ func (f *feeder) settle() {
 	added, done, failure := f.backlog.Progress()
 	for ; len(f.owed) > 0 && f.owed[0].jobs <= done; f.owed = f.owed[1:] {
 		f.unsaved = f.unsaved || f.owed[0].took
-		f.publish(f.owed[0].cursor)
+		f.settled = f.owed[0].cursor
 	}
+	f.publish(f.settled)
 	f.feed.working.Store(done < added && failure == nil)
 }
 
 // publish moves the cursor, and tells those who wait for it.
 func (f *feeder) publish(to cursor) {
 	f.settled = to
-	close(f.feed.progress.Swap(&progress{to, make(chan struct{})}).outdated)
+	close(f.feed.progress.Swap(&progress{to, f.at, f.backlog, make(chan struct{})}).outdated)
 }
 
 func (f *feeder) load(v snapshot) error {
@@ -283,11 +295,14 @@ func (r *replica) serveAwaitFeed(ctx context.Context, in []byte, out *proto.Resp
 	feed.wakeUp()
 	var reply proto.Page
 	for reply.Rev == 0 {
-		switch p := feed.progress.Load(); {
+		p := feed.progress.Load()
+		switch stuck := p.stuckAt(now.Rev); {
 		case req.Rev != 0 && p.rev >= min(req.Rev, now.Rev): // A recovery may have taken back the revision.
 			reply = proto.Page{Rev: p.rev, Slots: p.whole}
 		case req.Rev == 0 && p.rev >= now.Rev && p.rescan == "":
 			reply = proto.Page{Rev: p.rev, Slots: now.Slots.And(p.whole)}
+		case req.TakesOwed && stuck != nil:
+			reply = proto.Page{Rev: p.taken.rev, Slots: now.Slots.And(p.taken.whole), Owed: stuck}
 		case ctx.Err() != nil && feed.working.Load():
 			reply = proto.Page{Rev: now.Rev, Behind: true}
 		case ctx.Err() != nil:
