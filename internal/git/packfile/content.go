@@ -23,6 +23,9 @@ func (p *Received) content(ctx context.Context, n number) (data []byte, err erro
 		}
 		if base := p.index.at(n).base; base != 0 {
 			deltas, n = append(deltas, n), base
+			if p.isLarge(base) {
+				break
+			}
 			continue
 		}
 		if data, err = p.load(ctx, n); err != nil {
@@ -50,7 +53,7 @@ func (p *Received) rebuild(ctx context.Context, n number, base []byte) ([]byte, 
 		return nil, err
 	}
 	collectBefore(p.index.at(n).size)
-	return ApplyDelta(base, delta)
+	return p.applyOn(ctx, p.index.at(n).base, base, delta)
 }
 
 // load reads an object that is not a delta: a whole entry, or a base from outside the pack.

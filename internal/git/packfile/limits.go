@@ -13,9 +13,10 @@ import (
 type Limits struct {
 	PackBytes int64
 	Objects   int
-	// ObjectBytes bounds whatever must be held in memory, which is all but a blob that is sent whole
-	// and is no delta's base.
+	// ObjectBytes bounds whatever must be held in memory, which is all but a blob that is sent whole.
 	ObjectBytes int64
+	// BaseBytes, if it is more, bounds such a blob when it is the base of a delta.
+	BaseBytes int64
 	// Inflating the pack and applying its deltas may yield InflatedBytes, and InflatedRatio more for
 	// each byte of the pack. So a sender pays for the work that it causes.
 	InflatedBytes int64
@@ -52,6 +53,7 @@ var DefaultLimits = Limits{
 	PackBytes:     16 << 30,
 	Objects:       4 << 20,
 	ObjectBytes:   128 << 20,
+	BaseBytes:     512 << 20, // Git's own default
 	InflatedBytes: 512 << 20,
 	InflatedRatio: 256,
 }

@@ -173,6 +173,9 @@ func (s *scanner) readDelta(n number, h Header) error {
 		}
 		opened = true
 		s.resultBytes += min(r.size, freeCacheBytes)
+		if staysOnDisk := baseSize > s.limits.ObjectBytes && baseSize <= s.limits.BaseBytes; staysOnDisk {
+			baseSize = 0
+		}
 		s.largest = max(s.largest, baseSize, r.size, h.Size)
 		if err := s.limits.checkDelta(baseSize, r.size); err != nil {
 			return err

@@ -19,11 +19,12 @@ type Received struct {
 	entries number
 	index   index
 	cache   cache
+	large   largeBase
 
 	// Deltas that name their base by id wait here. Awaited has those ids in the order of the pack.
 	waiting map[object.ID]number
 	awaited []object.ID
-	largest int64 // of the deltas, their bases and their results
+	largest int64 // of the deltas, their results, and their bases that fit in memory
 	base    BaseFunc
 	// known is by size.
 	known map[int][]Known
@@ -109,7 +110,9 @@ func (p *Received) workers(wanted int64) int {
 func (p *Received) ContentBytes(e Entry) int64 {
 	most := e.Size
 	for n := e.number; n != 0 && p.largest > smallObjectBytes && most < p.largest; n = p.index.at(n).base {
-		most = max(most, p.index.at(n).size)
+		if !p.isLarge(n) {
+			most = max(most, p.index.at(n).size)
+		}
 	}
 	return most
 }
@@ -201,5 +204,6 @@ func (p *Received) AtHand(id object.ID) ([]byte, bool) { return p.cache.get(*p.i
 func (p *Received) Close() error {
 	p.index.release()
 	p.cache.release()
+	p.large.close()
 	return p.spool.close()
 }

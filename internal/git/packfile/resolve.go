@@ -103,7 +103,7 @@ func (r *resolver) resolveWhole(ctx context.Context, n number) error {
 	if root.isEmpty() {
 		return nil
 	}
-	if r.index.at(n).size > r.largest { // The deltas have understated their base.
+	if r.index.at(n).size > r.largest && !r.isLarge(n) { // The deltas have understated their base.
 		return errBadDelta
 	}
 	return r.descend(ctx, root)
@@ -126,6 +126,13 @@ func (r *resolver) resolveThin(ctx context.Context, id object.ID) error {
 		return nil
 	}
 	t, data, err := r.base(ctx, id)
+	if large, ok := errors.AsType[*LargeBaseError](err); ok {
+		n, err := r.index.add(record{id: id, typ: object.TypeBlob, size: large.Size})
+		if err != nil {
+			return err
+		}
+		return r.descend(ctx, r.family(n, n))
+	}
 	if errors.Is(err, ErrNoBase) {
 		return nil
 	} else if err != nil {
@@ -185,12 +192,12 @@ func (f *family) pop(x *index) number {
 func (r *resolver) descend(ctx context.Context, root family) (err error) {
 	for stack := append(make([]family, 0, 4), root); len(stack) > 0; {
 		top := &stack[len(stack)-1]
-		if top.data == nil {
+		if top.data == nil && !r.isLarge(top.base) {
 			if top.data, err = r.content(ctx, top.base); err != nil {
 				return err
 			}
 		}
-		next, err := r.apply(top.pop(&r.index), top)
+		next, err := r.apply(ctx, top.pop(&r.index), top)
 		if err != nil {
 			return err
 		}
@@ -211,7 +218,7 @@ func (r *resolver) descend(ctx context.Context, root family) (err error) {
 }
 
 // apply resolves the delta n, of the given family, and returns the family that it heads in turn.
-func (r *resolver) apply(n number, of *family) (next family, err error) {
+func (r *resolver) apply(ctx context.Context, n number, of *family) (next family, err error) {
 	if err := r.limits.work(max(r.index.at(n).size, minStepBytes)); err != nil {
 		return family{}, err
 	}
@@ -222,7 +229,7 @@ func (r *resolver) apply(n number, of *family) (next family, err error) {
 		}
 	}
 	collectBefore(r.index.at(n).size)
-	data, err := ApplyDelta(of.data, delta)
+	data, err := r.applyOn(ctx, of.base, of.data, delta)
 	if err != nil {
 		return family{}, err
 	}

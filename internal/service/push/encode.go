@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -33,10 +34,13 @@ var (
 )
 
 // A sizeClass is 0 for a small object, and one more for each factor of four. No delta rests on an object of a
-// higher class than its own, since whoever reads the delta must first read that object.
+// higher class than its own, since whoever reads the delta must first read that object. One that is too large for memory is above every delta.
 type sizeClass uint8
 
 func classOf(size int64) sizeClass {
+	if size > packfile.DefaultLimits.ObjectBytes {
+		return math.MaxUint8
+	}
 	return sizeClass((bits.Len64(uint64(size/firstClassBytes)) + 1) / 2)
 }
 

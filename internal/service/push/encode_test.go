@@ -203,6 +203,44 @@ func TestNoChainOfALargeFileIsMuchWorkToRead(t *testing.T) {
 	}
 }
 
+func TestAFileIsTakenAsADeltaOnAVersionThatIsTooLargeForMemory(t *testing.T) {
+	shrink(t, &packfile.DefaultLimits.ObjectBytes, 2<<20)
+	var large []byte
+	for i := 0; len(large) <= 2<<20; i++ {
+		large = fmt.Appendln(large, i)
+	}
+	smaller := slices.Concat(large[1<<20:], []byte("new"), large[:1<<19])
+	for _, thin := range []bool{true, false} {
+		c, git, first := start(t)
+		base, file := git.Add(object.TypeBlob, large), git.Add(object.TypeBlob, smaller)
+		oldTree, tree := git.Tree(Files{"file": string(large)}), git.Tree(Files{"file": string(smaller)})
+		old := git.CommitTree(oldTree, first)
+		tip := git.CommitTree(tree, old)
+		entries := [][]byte{wholeEntry(git, old), wholeEntry(git, oldTree), wholeEntry(git, base)}
+		if thin {
+			c.Push(Trunk, old, packOf(entries...))
+			entries = nil
+		}
+		push := func(delta []byte) error {
+			more := [][]byte{wholeEntry(git, tip), wholeEntry(git, tree), packfile.AppendDelta(nil, base, delta)}
+			return c.Try(Trunk, tip, packOf(slices.Concat(entries, more)...))
+		}
+		delta := packfile.Diff(large, smaller)
+		for _, bad := range [][]byte{append(slices.Clip(delta), 1, 'x'), delta[:len(delta)-1], packfile.Diff(append(large, 'x'), smaller)} {
+			if err := push(bad); err == nil || !strings.Contains(err.Error(), "does not fit its base") {
+				t.Errorf("thin: %t; a malformed delta is told %v", thin, err)
+			}
+		}
+		if err := push(delta); err != nil {
+			t.Fatalf("thin: %t; %v", thin, err)
+		}
+		c.Check(git, Trunk)
+		if e := coldEntry(t, c, Trunk, file); e.Depth != 0 {
+			t.Errorf("thin: %t; the file is stored as a delta", thin)
+		}
+	}
+}
+
 // Whoever first pushes a commit decides its stored bytes, which trunk may later copy and every reader must inflate.
 func TestAWastefulEntryIsNotStoredAsItCame(t *testing.T) {
 	const emptyBlocks = 20_000

@@ -115,6 +115,10 @@ func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (objectdb
 	if !found {
 		return objectdb.Object{}, fmt.Errorf("%w: %s", packfile.ErrNoBase, id)
 	}
+	if e.Size > t.push.pusher.config.Limits.ObjectBytes && e.Depth == 0 {
+		e.Pack = e.Pack.Fork().Sequential()
+		return objectdb.Object{}, &packfile.LargeBaseError{Size: e.Size, Copy: e.Copy}
+	}
 	o, err := t.stored.read(ctx, e)
 	if err == nil {
 		t.vouchFor(id, o)

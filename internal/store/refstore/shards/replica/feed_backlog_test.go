@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
