@@ -73,7 +73,7 @@ func (a *Agent) finishRecovery(ctx context.Context, s store) error {
 		latest = a.replica
 	}
 	if err == nil {
-		latest, _, err = a.survey(ctx, latest)
+		latest, _, err = a.survey(ctx, latest, timeouts.Probe)
 	}
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // Resume has a stuck group go on without the members that it waits for, and returns their nodes' names. That loses nothing
@@ -20,7 +21,10 @@ func (a *Agent) Resume(ctx context.Context, group string, by auth.Issue) (withou
 	if !a.follower.following.Load() {
 		awaitIntroductions(ctx) // One that is just starting may miss a survey, and yet be resumed.
 	}
-	latest := a.latestCopy(ctx)
+	latest, silent, err := a.askEveryNode(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if by.Revoked(keyringFunc(func(id string) *auth.Credential { return a.credentialIn(latest, id) })) {
 		return nil, ErrRevoked
 	}
@@ -29,8 +33,22 @@ func (a *Agent) Resume(ctx context.Context, group string, by auth.Issue) (withou
 	if err != nil {
 		return nil, err
 	}
-	without, err = etcdgroup.Resume(ctx, a.cfg.Client, g, a.plan(state, g).Addrs(), a.latestSighting(ctx, latest, g))
+	without, err = etcdgroup.Resume(ctx, a.cfg.Client, g, a.plan(state, g).Addrs(), a.latestSighting(ctx, latest, g), silent...)
 	return namesAt(state, without), err
+}
+
+// askEveryNode is latestCopy for a caller who acts on it. It also returns the addresses of the nodes that may have a later one.
+func (a *Agent) askEveryNode(ctx context.Context) (latest *replica, silent []string, _ error) {
+	if a.follower.following.Load() {
+		return a.replica, nil, nil
+	}
+	latest, heads, err := a.survey(ctx, a.replica, timeouts.LastChance)
+	for _, node := range latest.State().Nodes {
+		if _, answered := heads[node.Addr]; !answered {
+			silent = append(silent, node.Addr)
+		}
+	}
+	return latest, silent, err
 }
 
 // Recover restarts a stuck group from its most up-to-date reachable member, and returns that node's name. Writes that only
@@ -42,7 +60,7 @@ func (a *Agent) Recover(ctx context.Context, group, keep string) (string, error)
 		awaitIntroductions(ctx)
 		var heads map[string]head
 		var err error
-		if latest, heads, err = a.survey(ctx, latest); err == nil && group == etcdgroup.Name(etcdgroup.Catalog) {
+		if latest, heads, err = a.survey(ctx, latest, timeouts.LastChance); err == nil && group == etcdgroup.Name(etcdgroup.Catalog) {
 			latest, err = a.replica, a.chooseCopy(ctx, latest, heads, addrOf(latest.State(), keep))
 		}
 		if err != nil {
@@ -105,7 +123,7 @@ func (a *Agent) chooseCopy(ctx context.Context, latest *replica, heads map[strin
 	}
 	kept, err := a.takeCopy(ctx, keep, heads[keep])
 	if err == nil {
-		kept, _, err = a.survey(ctx, kept)
+		kept, _, err = a.survey(ctx, kept, timeouts.LastChance)
 	}
 	if err != nil {
 		return err

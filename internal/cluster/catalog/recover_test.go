@@ -13,6 +13,8 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 func stop(nodes ...*testNode) { each(nodes, func(n *testNode) { n.stop() }) }
@@ -205,7 +207,9 @@ func TestNoClockLetsACopyThatWasGivenUpWinARecovery(t *testing.T) {
 			survivor.start()
 			gateway.start()
 			survivor.awaitStuck(1)
-			grouptest.Await(t, "the gateway to answer", func() bool { return survivor.introduceTo(t.Context(), []string{gateway.addr})[0].Cluster != "" })
+			grouptest.Await(t, "the gateway to answer", func() bool {
+				return survivor.introduceTo(t.Context(), []string{gateway.addr}, timeouts.Probe)[0].Cluster != ""
+			})
 			for _, choice := range []string{"", nodes[1].name} {
 				_, err := survivor.Recover(t.Context(), "catalog", choice)
 				if _, refused := errors.AsType[Refusal](err); !refused || survivor.State().Repos["survivors"] == nil {
@@ -383,6 +387,44 @@ func TestATokenThatAnyNodeKnowsToBeRevokedResumesNothing(t *testing.T) {
 	}
 }
 
+func TestARevocationThatOnlyASlowNodeKnowsOutlastsARecovery(t *testing.T) {
+	nodes := startCluster(t, 4)
+	survivor, slow := nodes[0], nodes[3]
+	must(0, survivor.PutCredential(t.Context(), token("revoked")))
+	survivor.stop()
+	must(0, slow.DeleteCredential(t.Context(), "revoked"))
+	stop(nodes[1:3]...)
+	rpc.HandleJSON(slow.cfg.Server, methodIntroduce, func(ctx context.Context, addr string) (introduction, error) {
+		time.Sleep(timeouts.Probe * 3 / 2)
+		return slow.meet(ctx, addr)
+	})
+	survivor.start()
+	survivor.awaitStuck(1)
+	must(survivor.Recover(t.Context(), "catalog", ""))
+	if survivor.Credential("revoked") != nil {
+		t.Error("the revoked token is back")
+	}
+}
+
+// The member that knows of the revocation answers for its group, and is silent about its copy.
+func TestNoMemberIsResumedBeforeItHasVouchedForTheToken(t *testing.T) {
+	nodes := startCluster(t, 3)
+	behind, knowing := nodes[0], nodes[1]
+	must(0, behind.PutCredential(t.Context(), token("stolen")))
+	stolen := behind.Credential("stolen").Issue()
+	behind.stop()
+	must(0, knowing.DeleteCredential(t.Context(), "stolen"))
+	stop(nodes[1:]...)
+	knowing.start()
+	rpc.HandleJSON(knowing.cfg.Server, methodIntroduce, func(context.Context, string) (introduction, error) {
+		return introduction{}, errors.New("paused")
+	})
+	behind.start()
+	if _, err := behind.Resume(t.Context(), "catalog", stolen); !errors.Is(err, etcdgroup.ErrUnsettled) {
+		t.Errorf("it ended in %v", err)
+	}
+}
+
 func TestARepositoryWhoseRefsCannotBePartedYetHoldsUpNoOther(t *testing.T) {
 	state := &cluster.State{Recovered: 7, Repos: map[string]*cluster.Repo{}}
 	for id := range cluster.RepoID(20) {
@@ -412,4 +454,25 @@ func TestARepositoryWhoseRefsCannotBePartedYetHoldsUpNoOther(t *testing.T) {
 	expectScans(10)
 	state.Recovered++
 	expectScans(20)
+}
+
+func TestARevocationOutlastsTheLossOfEveryNodeThatKnewOfIt(t *testing.T) {
+	t.Parallel() // The mark would otherwise hold up the other tests.
+	t.Run("marked", recoverWithoutARevocation)
+}
+
+func recoverWithoutARevocation(t *testing.T) {
+	knownbug.Expect(t, "revocation-needs-a-majority", "the revoked token is back")
+	nodes := startCluster(t, 3)
+	survivor := nodes[0]
+	must(0, survivor.PutCredential(t.Context(), token("revoked")))
+	survivor.stop()
+	must(0, nodes[1].DeleteCredential(t.Context(), "revoked"))
+	stop(nodes[1:]...)
+	survivor.start()
+	survivor.awaitStuck(1)
+	must(survivor.Recover(t.Context(), "catalog", ""))
+	if survivor.Credential("revoked") != nil {
+		t.Error("the revoked token is back")
+	}
 }

@@ -21,7 +21,7 @@ func (a *Agent) latestSighting(ctx context.Context, latest *replica, g etcdgroup
 	state := latest.State()
 	seen := make([]etcdgroup.Sighting, len(state.Nodes))
 	forEach(sortedNodes(state), func(i int, node cluster.Node) {
-		ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
+		ctx, cancel := context.WithTimeout(ctx, timeouts.LastChance)
 		defer cancel()
 		seen[i], _ = rpc.CallJSON[etcdgroup.Sighting](ctx, a.cfg.Client, node.Addr, methodSighting, g)
 	})

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -33,6 +34,8 @@ type introduction struct {
 	Head    head
 	// Strangers have introduced themselves, and are not in the node's copy.
 	Strangers []string `json:",omitempty"`
+
+	silent bool
 }
 
 // copyRequest asks for one batch of the rows of a node's copy, which must still be at Head.
@@ -49,16 +52,18 @@ func (a *Agent) meet(_ context.Context, addr string) (introduction, error) {
 	for _, node := range state.Nodes {
 		delete(a.strangers, node.Addr)
 	}
-	return introduction{state.ID, a.position(), slices.Collect(maps.Keys(a.strangers))}, nil
+	return introduction{Cluster: state.ID, Head: a.position(), Strangers: slices.Collect(maps.Keys(a.strangers))}, nil
 }
 
-// introduceTo returns the answer of each node, which is zero if there was none.
-func (a *Agent) introduceTo(ctx context.Context, addrs []string) []introduction {
+// introduceTo returns the answer of each node, which is empty and silent if there was none in time.
+func (a *Agent) introduceTo(ctx context.Context, addrs []string, patience time.Duration) []introduction {
 	answers := make([]introduction, len(addrs))
 	forEach(addrs, func(i int, addr string) {
-		ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		answers[i], _ = rpc.CallJSON[introduction](ctx, a.cfg.Client, addr, methodIntroduce, a.cfg.Self.Addr)
+		got, err := rpc.CallJSON[introduction](ctx, a.cfg.Client, addr, methodIntroduce, a.cfg.Self.Addr)
+		got.silent = err != nil
+		answers[i] = got
 	})
 	return answers
 }
@@ -78,7 +83,7 @@ func (a *Agent) introduceWhileLeaderless(ctx context.Context) {
 // catchUpFrom introduces this node to others, and takes any later copy of its own history. Otherwise a node that missed the
 // catalog group's last changes would refuse every request until the group was back.
 func (a *Agent) catchUpFrom(ctx context.Context, addrs []string) {
-	for i, got := range a.introduceTo(ctx, addrs) {
+	for i, got := range a.introduceTo(ctx, addrs, timeouts.Probe) {
 		own := a.position()
 		sameHistory := got.Cluster == a.State().ID && got.Head.Leaps == own.Leaps
 		if !sameHistory || got.Head.Revision <= own.Revision {
@@ -98,12 +103,13 @@ func (a *Agent) latestCopy(ctx context.Context) *replica {
 	if a.follower.following.Load() {
 		return a.replica
 	}
-	latest, _, _ := a.survey(ctx, a.replica)
+	latest, _, _ := a.survey(ctx, a.replica, timeouts.Probe)
 	return latest
 }
 
-// survey returns the latest copy that descends from best, of those on the nodes that answer, and the head of each node's copy.
-func (a *Agent) survey(ctx context.Context, best *replica) (*replica, map[string]head, error) {
+// survey returns the latest copy that descends from best, of those on the nodes that answer in time, and the head of each
+// such node's copy, which is zero if it has none.
+func (a *Agent) survey(ctx context.Context, best *replica, patience time.Duration) (*replica, map[string]head, error) {
 	asked, heads := map[string]bool{}, map[string]head{}
 	for heardOf := []string{a.cfg.Self.Addr}; ; {
 		for _, node := range best.State().Nodes {
@@ -119,9 +125,9 @@ func (a *Agent) survey(ctx context.Context, best *replica) (*replica, map[string
 			return best, heads, ctx.Err()
 		}
 		holder, latest := "", best.position()
-		for i, got := range a.introduceTo(ctx, addrs) {
+		for i, got := range a.introduceTo(ctx, addrs, patience) {
 			heardOf = append(heardOf, got.Strangers...)
-			if got.Cluster != best.State().ID {
+			if isForeign := got.Cluster != "" && got.Cluster != best.State().ID; got.silent || isForeign {
 				continue
 			}
 			heads[addrs[i]] = got.Head

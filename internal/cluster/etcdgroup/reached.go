@@ -64,7 +64,7 @@ func (s Reports) restartTerm() uint64 {
 // noteRestart comes before a member starts without a leader. It tells the other voters too, since some may be running already.
 func (m *Member) noteRestart(ctx context.Context, reports Reports) error {
 	restart := reaching(reports.restartTerm())
-	ctx, cancel := context.WithTimeout(ctx, lastChanceFactor*timeouts.Probe)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.LastChance)
 	defer cancel()
 	var telling sync.WaitGroup
 	var told atomic.Int64

@@ -10,10 +10,6 @@ import (
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-// A member that does not answer within timeouts.Probe is absent. It gets lastChanceFactor times as long before
-// anyone is told that members are missing for good.
-const lastChanceFactor = 4
-
 // Phase is where a member is in its life.
 type Phase string
 
@@ -82,7 +78,7 @@ func Examine(ctx context.Context, client *rpc.Client, g Group, addrs []string) R
 	if reports := Poll(ctx, client, g, addrs); !reports.Stuck() {
 		return reports
 	}
-	return poll(ctx, client, g, addrs, lastChanceFactor*timeouts.Probe, nil)
+	return poll(ctx, client, g, addrs, timeouts.LastChance, nil)
 }
 
 // FindLeader returns the address of the first member to claim that it leads, or "".

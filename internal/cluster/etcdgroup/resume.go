@@ -3,6 +3,7 @@ package etcdgroup
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,13 +17,18 @@ var ErrNotResumable = errors.New("the members within reach may lack acknowledged
 // Resume has a stuck group go on without its Missing members, whose addresses it returns. It is the operator's word for what
 // no member can know: that the disks within reach are as the group last left them. Unlike a recovery it changes neither the
 // lineage nor the membership. It does nothing to a group that is not stuck, and refuses members that Lack what was seen.
-func Resume(ctx context.Context, client *rpc.Client, g Group, addrs []string, seen Sighting) (without []string, err error) {
+//
+// Nor does it resume a member whose node was silent when the caller asked what each knew, since that may be a reason not to.
+func Resume(ctx context.Context, client *rpc.Client, g Group, addrs []string, seen Sighting, silent ...string) (without []string, err error) {
 	reports, err := settle(ctx, func() Reports { return Examine(ctx, client, g, addrs) })
 	if err != nil || !reports.Stuck() {
 		return nil, err
 	}
 	if !reports.Resumable() || reports.Lack(ctx, client, g, seen) {
 		return nil, ErrNotResumable
+	}
+	if slices.ContainsFunc(silent, reports.hasLogAt) {
+		return nil, ErrUnsettled
 	}
 	without = reports.Missing()
 	asking, ctx := errgroup.WithContext(ctx)

@@ -26,7 +26,7 @@ func (s Reports) Lack(ctx context.Context, client *rpc.Client, g Group, seen Sig
 	if seen.Revision == 0 || seen.RecoveryEpoch != s.membership().RecoveryEpoch {
 		return s.predate(seen.RecoveryEpoch)
 	}
-	ctx, cancel := context.WithTimeout(ctx, lastChanceFactor*timeouts.Probe)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.LastChance)
 	defer cancel()
 	return !slices.ContainsFunc(s.withLogs(), func(voter MemberInfo) bool {
 		most, err := ask[int64](ctx, client, voter.Addr, g, methodMostRevision, struct{}{})

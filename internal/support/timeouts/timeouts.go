@@ -32,6 +32,8 @@ var (
 	MaxHedge time.Duration
 	// Probe is how long a node has to connect and say how it is, before it counts as absent.
 	Probe time.Duration
+	// LastChance is how long it has before anyone is told that it is missing for good, or an operator goes on without it.
+	LastChance time.Duration
 )
 
 // Raft groups.
@@ -120,6 +122,7 @@ func SetRoundTrip(roundTrip time.Duration) {
 	MinHedge = 20*ms + extra
 	MaxHedge = 250*ms + 4*extra
 	Probe = 1000*ms + 4*extra
+	LastChance = 4 * Probe
 
 	Tick = (50*ms + extra).Truncate(ms)
 	Election = ElectionTicks * Tick

@@ -1,0 +1,11 @@
+# A node that never heard of a revocation cannot obey it (open)
+
+**Found by** reading the threat model.
+
+**How it showed.** A cut-off node serves its metrics to a revoked token. A recovery from such a node brings the token back.
+
+**Cause.** No node within reach knows of the revocation.
+
+**Fix.** None. [Each option](../limits-of-credentials.md) shuts sound credentials out during an outage, or after it.
+
+**Test.** `TestACutOffNodeServesARevokedReaderNoMetrics` and `TestARevocationOutlastsTheLossOfEveryNodeThatKnewOfIt`, which are expected to fail.
