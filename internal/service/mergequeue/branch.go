@@ -23,8 +23,8 @@ type branchView struct {
 	opened map[line.ID]func() (*batch, error)
 	// covers has what some of the branch's earlier tips cover.
 	covers map[object.ID]line.Frontier
-	// discarded has the result of discardedCopies for some of the opened.
-	discarded map[*batch][]commit
+	// discarded has the result of discardedCommits for some of the opened.
+	discarded map[*batch][]quotable
 }
 
 // viewBranch must follow the read of the queue's head.
@@ -32,7 +32,7 @@ func (l *Lander) viewBranch(ctx context.Context, repo *cluster.Repo, q *checks.Q
 	record, err := q.ReadBranch(ctx)
 	return &branchView{
 		Record: record, lander: l, reader: l.config.Store.NewReader(repo),
-		opened: map[line.ID]func() (*batch, error){}, covers: map[object.ID]line.Frontier{}, discarded: map[*batch][]commit{},
+		opened: map[line.ID]func() (*batch, error){}, covers: map[object.ID]line.Frontier{}, discarded: map[*batch][]quotable{},
 	}, err
 }
 
@@ -126,8 +126,7 @@ func (v *branchView) dropIfUndoes(ctx context.Context, c *checks.Change, discard
 				"be read; fetch, rebase and push again", c.Branch)
 			return nil
 		case errors.Is(err, errTooManyDiscarded):
-			c.Drop(checks.Conflict, "over %d commits were force-pushed off %s while this change waited; fetch, rebase and push again",
-				maxDiscarded, c.Branch)
+			c.Drop(checks.Conflict, "too much was force-pushed off %s while this change waited; fetch, rebase and push again", c.Branch)
 			return nil
 		case err != nil:
 			v.reader.RestartIfGone(err)
