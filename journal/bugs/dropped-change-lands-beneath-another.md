@@ -16,4 +16,4 @@ also let anyone end another's change, by queuing one of its commits and withdraw
 
 **Cost.** One read for each landed change of several commits.
 
-**Left.** An outcome stays `dropped` if a plain push brings its commit later, or if a node of 065f5527 settles the landing.
+**Left.** A stored outcome stays `dropped` if [a plain push brings its commit later](dropped-change-comes-by-a-push.md), or if a node of 065f5527 settles the landing.

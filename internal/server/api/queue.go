@@ -147,6 +147,9 @@ func (s *server) findChange(ctx context.Context, r request) (*checks.Queue, *che
 	if absent && err == nil {
 		err = notFound("%s has not lately been in the queue of %s", commit, q.Branch)
 	}
+	if err == nil {
+		s.Gateway.Lander.Reconsider(ctx, r.Repo, q, c)
+	}
 	return q, c, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // Withdraw drops the change that find has just read from a queue, and returns it as it has ended, which may be by landing.
@@ -42,4 +43,19 @@ func (l *Lander) Withdraw(
 		return err
 	})
 	return ended, err
+}
+
+// Reconsider makes a change that was dropped one that has landed, if its branch has since got it in some other way. It saves
+// nothing. If the branch cannot be read, the change stays as it ended.
+func (l *Lander) Reconsider(ctx context.Context, repo *cluster.Repo, q *checks.Queue, c *checks.Change) {
+	if c.Stage != checks.Dropped {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.ShardCall)
+	defer cancel()
+	if branch, err := l.viewBranch(ctx, repo, q); err == nil {
+		ended := c.Ended
+		_ = branch.landIfThere(ctx, c)
+		c.Ended = ended
+	}
 }
