@@ -140,6 +140,8 @@ func (p *push) checkRules(repo *cluster.Repo, u *update) error {
 	if err := protocol.CheckRefName(u.Ref); err != nil {
 		return refuse(BadName, "%v", err)
 	}
+	undeletes := p.Deleted != nil && u.New == p.Deleted.Tip
+	moves := !u.New.IsZero() && !undeletes
 	switch rule := repo.RuleFor(u.Ref); {
 	case strings.HasPrefix(u.Ref, cluster.QueuePrefix):
 		return refuse(BadName, "%s is the merge queue, and holds no refs", cluster.QueuePrefix)
@@ -149,7 +151,7 @@ func (p *push) checkRules(repo *cluster.Repo, u *update) error {
 		return nil // the queue has asked MayPush about each change
 	case p.FollowsTrunk:
 		return nil
-	case rule.QueueOnly && !u.New.IsZero():
+	case rule.QueueOnly && moves:
 		return refuse(Policy, "this branch moves only through the merge queue: git push origin HEAD:%s%s",
 			cluster.QueuePrefix, strings.TrimPrefix(u.Ref, headsPrefix))
 	case rule.NoDelete && u.New.IsZero():
