@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 func TestARestoredChangeEndsWithARevocationAndNeverWithAPurge(t *testing.T) {
@@ -44,11 +45,7 @@ func TestARestoredChangeEndsWithARevocationAndNeverWithAPurge(t *testing.T) {
 				w.forgetBackups()
 				w.RunIndexer()
 			case "purge":
-				check(w.catalog.Update(ctx, func(s *cluster.State) error {
-					s.Hide(s.RepoByID(w.Repo.ID), cluster.Hidden{Phase: cluster.Purging})
-					return nil
-				}))
-				check(w.catalog.ForgetRepo(ctx, w.Repo.ID))
+				w.purge()
 			case "lose CopyOf": // Release 065f5527 writes none.
 				w.at(transfer.Finish.Name, 0, func() error {
 					return w.catalog.Update(ctx, func(s *cluster.State) error {
@@ -66,4 +63,61 @@ func TestARestoredChangeEndsWithARevocationAndNeverWithAPurge(t *testing.T) {
 			t.Errorf("after %q, the change counts as revoked: %v", steps, got)
 		}
 	}
+}
+
+func TestARestoreAfterAPurgeKnowsThatAFreshSecretEndedAMintedToken(t *testing.T) {
+	for _, c := range []struct{ freshSecret, elsewhere, recordComesBack bool }{
+		{}, {recordComesBack: true}, {freshSecret: true}, {freshSecret: true, recordComesBack: true}, {freshSecret: true, elsewhere: true},
+	} {
+		ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+		w.grow("main", "main", 1)
+		parent := auth.NewToken("secret", "fleet", auth.Grant{Access: auth.Write, Repos: []cluster.RepoID{w.Repo.ID}})
+		check(w.catalog.AddCredential(ctx, parent))
+		_, task, err := auth.Mint(w.catalog, auth.Identity{ID: parent.ID, Created: parent.Created, Grant: parent.Grant}, "", parent.Grant, 0)
+		check(err)
+		change := &checks.Change{Branch: full("main"), Commit: w.tip("main"), Stage: checks.Waiting, Credential: task.Issue(), Cluster: "another"}
+		if !c.elsewhere {
+			change.Cluster = w.catalog.State().ID
+		}
+		check(w.queue("main").Admit(ctx, change))
+		w.backup(store)
+		w.purge()
+		restored, keys := w.restore(store), w.catalog.Keys
+		if c.freshSecret {
+			keys = catalog.NewMemory(cluster.State{}).Keys
+		}
+		if c.recordComesBack {
+			check(w.catalog.RestoreCredential(ctx, parent, restored.Repo.ID))
+		}
+		changes := must(restored.queue("main").Read(ctx))
+		checks.Rebind(changes, restored.Repo, w.catalog)
+		if got := changes[0].Revoked(restored.Repo, w.catalog, keys); got != (c.freshSecret && !c.elsewhere) {
+			t.Errorf("with %+v, the change counts as revoked: %v", c, got)
+		}
+	}
+}
+
+func TestARestoreAfterAPurgeKnowsOfARevocationThatLeftNoEpitaph(t *testing.T) {
+	knownbug.Expect(t, "restore-after-a-purge-lands-a-revoked-change", "the change may land")
+	ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+	w.grow("main", "main", 1)
+	token := auth.NewToken("secret", "agent", auth.Grant{Access: auth.Write, Repos: []cluster.RepoID{w.Repo.ID}})
+	check(w.catalog.AddCredential(ctx, token))
+	check(w.queue("main").Admit(ctx, &checks.Change{Branch: full("main"), Commit: w.tip("main"), Stage: checks.Waiting, Credential: token.Issue()}))
+	w.backup(store)
+	check(w.catalog.Revoke(ctx, &token))
+	check(w.catalog.DeleteCredential(ctx, token.Epitaph().ID)) // Release 065f5527 leaves none.
+	w.purge()
+	restored := w.restore(store)
+	if !must(restored.queue("main").Read(ctx))[0].Revoked(restored.Repo, w.catalog, w.catalog.Keys) {
+		t.Error("the change may land")
+	}
+}
+
+func (w *world) purge() {
+	check(w.catalog.Update(w.t.Context(), func(s *cluster.State) error {
+		s.Hide(s.RepoByID(w.Repo.ID), cluster.Hidden{Phase: cluster.Purging})
+		return nil
+	}))
+	check(w.catalog.ForgetRepo(w.t.Context(), w.Repo.ID))
 }

@@ -72,6 +72,8 @@ type Change struct {
 	Queued     time.Time  `json:"queued"`
 	// RestoredFrom is the repository's, as it was then.
 	RestoredFrom string `json:"restored_from,omitempty"`
+	// Cluster, if it is known, is the id of the one that vouched for the Credential.
+	Cluster string `json:"cluster,omitempty"`
 
 	Stage Stage `json:"stage"`
 	// Candidate is the latest that was made for the change, or nil if it needs one. The change is number Place in that,

@@ -10,10 +10,24 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
+// Catalog judges the credentials of changes.
+type Catalog interface {
+	auth.Keyring
+	cluster.Source
+}
+
+// wasMintedHere reports whether this cluster's keys decide on the change's token, whatever has become of the record that minted it.
+func (c *Change) wasMintedHere(ring Catalog) bool {
+	return c.Credential.Minted != "" && c.Cluster != "" && c.Cluster == ring.State().ID
+}
+
 // Revoked reports whether the change's credential has been. A backup need not bring that along, so whoever restores
 // one vouches for the changes that Rebind finds no record for, unless this cluster knows of a revocation.
-func (c *Change) Revoked(repo *cluster.Repo, ring auth.Keyring, keys func() auth.Keys) bool {
+func (c *Change) Revoked(repo *cluster.Repo, ring Catalog, keys func() auth.Keys) bool {
 	issue := c.Credential
+	if c.wasMintedHere(ring) && keys().Disown(issue.Minted) {
+		return true
+	}
 	if issue.Revoked(ring) {
 		isBound := c.RestoredFrom == repo.RestoredFrom
 		return isBound || issue.MintedRevoked(ring) || issue.HasEpitaph(ring)
@@ -26,7 +40,7 @@ func (c *Change) Revoked(repo *cluster.Repo, ring auth.Keyring, keys func() auth
 
 // Rebind ties each waiting change that came from a backup to this cluster's record of its credential, so that the change
 // ends with that record. It returns those that it has changed, for the caller to save.
-func Rebind(changes []*Change, repo *cluster.Repo, ring auth.Keyring) (rebound []*Change) {
+func Rebind(changes []*Change, repo *cluster.Repo, ring Catalog) (rebound []*Change) {
 	for _, c := range changes {
 		if c.Stage == Waiting && c.RestoredFrom != repo.RestoredFrom && c.rebind(repo, ring) {
 			c.RestoredFrom = repo.RestoredFrom
@@ -36,7 +50,7 @@ func Rebind(changes []*Change, repo *cluster.Repo, ring auth.Keyring) (rebound [
 	return rebound
 }
 
-func (c *Change) rebind(repo *cluster.Repo, ring auth.Keyring) bool {
+func (c *Change) rebind(repo *cluster.Repo, ring Catalog) bool {
 	record := ring.Credential(c.Credential.ID)
 	wasBoundHere := slices.ContainsFunc(repo.CopyOf, func(o cluster.Original) bool { return o.RestoredFrom == c.RestoredFrom })
 	// A record that names only other repositories may be purged with them.
@@ -46,7 +60,7 @@ func (c *Change) rebind(repo *cluster.Repo, ring auth.Keyring) bool {
 	}
 	if created := record.Issue().Created; created != c.Credential.Created {
 		c.Credential.Created = created
-		if !c.Credential.MintedRevoked(ring) {
+		if !c.Credential.MintedRevoked(ring) && !c.wasMintedHere(ring) {
 			c.Credential.Minted = "" // The new issue has minted nothing, so the change rests on the record alone.
 		}
 	}
@@ -66,7 +80,7 @@ func (c *Change) MayWithdraw(who auth.Identity) bool {
 }
 
 // RebindAll rebinds and saves the changes of a repository that is not served yet, so that no queue of it runs.
-func RebindAll(ctx context.Context, db *refdb.DB, permit refdb.Permit, repo *cluster.Repo, ring auth.Keyring) error {
+func RebindAll(ctx context.Context, db *refdb.DB, permit refdb.Permit, repo *cluster.Repo, ring Catalog) error {
 	// A head decodes as a change with no Stage, which Rebind passes over.
 	changes, err := list(ctx, db, refstore.Range{Kind: refstore.KindQueued, Repo: repo.ID}, decodeChange)
 	if err != nil {

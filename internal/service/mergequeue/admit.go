@@ -93,7 +93,7 @@ func (a *admission) admitAnew(ctx context.Context, c *change, earlier *checks.Ch
 			"the queue of a branch with checks takes up to %d commits at a time, and this is %d", maxCheckedCommits, len(b.todo))}
 	}
 	queued := c.record(b)
-	queued.Run = checks.NewRun(c.repo, c.ref)
+	queued.Run, queued.Cluster = checks.NewRun(c.repo, c.ref), a.config.Catalog.State().ID
 	queued.Candidate, queued.Became, queued.After = b.candidate(c.ref), b.tip, q.LastDiscard()
 	if earlier != nil && earlier.Stage == checks.Arriving {
 		queued.Replace(earlier)

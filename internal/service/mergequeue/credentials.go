@@ -6,21 +6,29 @@ import (
 	"slices"
 	"sync"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/repo/checks"
 )
 
+func (t *tending) catalog() checks.Catalog {
+	return struct {
+		auth.Keyring
+		cluster.Source
+	}{t.config.Policy, t.config.Catalog}
+}
+
 // bindCredentials sees to it that this node's catalog can judge the credentials of some changes.
 func (t *tending) bindCredentials(ctx context.Context, changes []*checks.Change) error {
 	// A restore does this too, but a credential may be added after it.
-	if rebound := checks.Rebind(changes, t.repo, t.config.Policy); len(rebound) > 0 {
+	if rebound := checks.Rebind(changes, t.repo, t.catalog()); len(rebound) > 0 {
 		if err := t.queue.Save(ctx, rebound...); err != nil {
 			return err
 		}
 	}
 	keys := sync.OnceValue(t.config.Store.Keys)
 	// A credential that this node lacks may only be new.
-	if slices.ContainsFunc(changes, func(c *checks.Change) bool { return c.Revoked(t.repo, t.config.Policy, keys) }) {
+	if slices.ContainsFunc(changes, func(c *checks.Change) bool { return c.Revoked(t.repo, t.catalog(), keys) }) {
 		return t.config.Policy.Sync(ctx)
 	}
 	return nil
@@ -37,7 +45,7 @@ func (t *tending) resolveCredentials(ctx context.Context, entries []*entry) map[
 			answers[signer] = t.config.ConfirmSigner(ctx, signer)
 		}
 		switch err := answers[signer]; {
-		case e.Revoked(t.repo, t.config.Policy, keys):
+		case e.Revoked(t.repo, t.catalog(), keys):
 			revoked[e] = true
 		case !errors.Is(err, auth.ErrIssuerAway):
 			revoked[e] = err != nil
