@@ -22,7 +22,7 @@ type Webhook struct {
 	// Sealed holds the secret and both addresses in the catalog, from format 4. The rest is then as Logged.
 	Sealed []byte   `json:"sealed,omitempty"`
 	Events []string `json:"events,omitempty"`
-	// Prefixes are those of the refs that it is told of. A queue's events go by its branch.
+	// Prefixes are those of the refs that it is told of. A queue's events go by its branch, and a merge_group also by its candidate.
 	Prefixes []string `json:"prefixes,omitempty"`
 	// Origin is where the receiver reaches this cluster. The addresses in a delivery begin with it.
 	Origin string `json:"origin"`
@@ -31,9 +31,11 @@ type Webhook struct {
 	Off bool `json:"off,omitempty"`
 }
 
-// Wants reports whether the receiver is to be told of an event of a ref.
-func (h Webhook) Wants(event, ref string) bool {
-	covers := func(prefix string) bool { return strings.HasPrefix(ref, prefix) }
+// Wants reports whether the receiver is to be told of an event that concerns some refs.
+func (h Webhook) Wants(event string, refs ...string) bool {
+	covers := func(prefix string) bool {
+		return slices.ContainsFunc(refs, func(ref string) bool { return strings.HasPrefix(ref, prefix) })
+	}
 	return !h.Off && slices.Contains(h.Events, event) && slices.ContainsFunc(h.Prefixes, covers)
 }
 

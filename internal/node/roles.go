@@ -198,8 +198,11 @@ func (n *node) startWorker(context.Context) error {
 				ConfirmSigner: signers{n.client, n.catalog, n.checker().ConfirmSigner}.confirm,
 			}),
 			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir), ForgetRepo: n.catalog.ForgetRepo, Trouble: n.catalog.Trouble,
-			Webhooks: &webhook.Service{Store: n.objectDB, Refs: n.refs, Catalog: n.catalog, RoomBytes: webhook.UsualRoomBytes},
+			Webhooks: &webhook.Service{
+				Store: n.objectDB, Refs: n.refs, Catalog: n.catalog, RoomBytes: webhook.UsualRoomBytes, Calls: n.client, Self: n.self,
+			},
 		})
+		webhook.ServeRelay(n.server)
 		n.worker.Store(worker)
 		n.background(func(ctx context.Context) {
 			if n.awaitMigration(ctx) == nil {

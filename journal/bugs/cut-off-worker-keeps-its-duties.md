@@ -14,7 +14,7 @@ A node that does not poll the catalog, or whose disk has failed, is marked dead 
 The quotas' tally is chosen by pings too. It needs only memory and incoming calls, so that is right.
 
 **Cost.** Until format 4 an unfit owner goes on beside its successor, since a node of 065f5527 would not take over. Events may then come twice.
-A worker that can call the cluster but not a webhook's receiver still keeps that webhook.
+A worker that can call the cluster but not a webhook's receiver [has another post for it](worker-cannot-reach-a-receiver.md).
 
 **Test.** `TestAWorkerThatAnswersButCannotWorkLosesItsDutiesUnlessAllAreAlike`, `TestAWorkerThatCannotCallAShardLosesIt`,
 `TestANodeThatOnlyAnswersPingsIsMarkedDeadUntilItWorks` and `TestAChangePassesOverAQueueWhoseDiskHasFailed`.

@@ -88,6 +88,13 @@ func (db *DB) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error) {
 		func(ctx context.Context) (*Record, error) { return db.Read(ctx, repo.ID, repo.Trunk) })
 }
 
+// RefreshTrunk brings what Trunk returns up to date, unless its shard is slow or down.
+func (db *DB) RefreshTrunk(ctx context.Context, repo *cluster.Repo) {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Optional)
+	defer cancel()
+	_, _ = db.Read(ctx, repo.ID, repo.Trunk) // A read renews any copy.
+}
+
 // Base returns a recent record of the line that a base is on, without waiting long for its shard.
 func (db *DB) Base(ctx context.Context, repo cluster.RepoID, base line.Base) (*Record, error) {
 	r, err := db.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.Line.Lends(base) })

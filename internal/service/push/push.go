@@ -132,6 +132,8 @@ type push struct {
 	// strict is what Sight.Strict said, once askedStrict is done.
 	strict      bool
 	askedStrict sync.Once
+
+	refreshedTrunk sync.Once
 	// refs are those of the commands, in name order, once sortedRefs is done.
 	refs       []string
 	sortedRefs sync.Once

@@ -3,6 +3,7 @@ package webhook
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/google/go-github/v93/github"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
@@ -128,6 +130,34 @@ func TestANewBranchListsNothingThatTrunkHadWhereverItIsStored(t *testing.T) {
 	}
 }
 
+func TestWithNoRefLogANewBranchListsNothingThatTrunkHad(t *testing.T) {
+	h := newHistory(t)
+	h.Repo.LogRetention, h.Repo.Webhooks = 0, []cluster.Webhook{{ID: "h"}}
+	landed := h.git.Commit(pushtest.Files{"b": "1"}, h.first)
+	own := h.git.Commit(pushtest.Files{"c": "1"}, landed)
+	stale := h
+	stale.Cluster = h.Gateway(h.Refs, h.Packs)
+	stale.Push("refs/heads/earlier", h.first, nil)
+	h.push(pushtest.Trunk, landed, h.first)
+	e := stale.push("refs/heads/topic", own, h.first)
+	h.push(pushtest.Trunk, own, landed)
+	if b := h.bodyOf(e); len(b.Commits) != 1 || !b.HeadCommit.GetDistinct() || b.Truncated {
+		t.Errorf("it lists %d commits; truncated: %v", len(b.Commits), b.Truncated)
+	}
+}
+
+func TestWithNoRefLogANewBranchListsNothingThatTrunkHadBorrowed(t *testing.T) {
+	h := newHistory(t)
+	h.Repo.LogRetention = 0
+	h.push("refs/heads/renamed", h.first, h.first)
+	h.Repo.Trunk, h.Repo.FormerTrunks = "refs/heads/renamed", []string{pushtest.Trunk}
+	e := h.push("refs/heads/topic", h.git.Commit(pushtest.Files{"b": "1"}, h.first), h.first)
+	h.push(h.Repo.Trunk, h.git.Commit(pushtest.Files{"c": "1"}, h.first), h.first)
+	if b := h.bodyOf(e); len(b.Commits) != 1 {
+		t.Errorf("it lists %d commits", len(b.Commits))
+	}
+}
+
 func TestAMergeGroupDescribesItsCandidate(t *testing.T) {
 	h := newHistory(t)
 	there := h.saying("Ann", "\nchange\n")
@@ -138,6 +168,27 @@ func TestAMergeGroupDescribesItsCandidate(t *testing.T) {
 		head := b.MergeGroup.GetHeadCommit()
 		if got := fmt.Sprintf("%s %s %v", head.GetAuthor().GetName(), head.GetMessage(), b.Truncated); head == nil || got != want {
 			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestAMergeGroupIsHeardByThePrefixOfItsBranchOrOfItsCandidate(t *testing.T) {
+	h, hears := newHistory(t), map[string]int{"refs/heads/main": 1, "refs/queue/": 1, "refs/queue/other/": 0}
+	for prefix := range hears {
+		hook := cluster.Webhook{ID: fmt.Sprint(len(prefix)), Events: []string{cluster.EventMergeGroup}, Prefixes: []string{prefix}}
+		h.Repo.Webhooks = append(h.Repo.Webhooks, hook)
+	}
+	h.Refs.Consume(refstore.Consumer{Name: Consumer, Take: func(ctx context.Context, b refstore.Batch) error {
+		return Enqueue(ctx, h.Store.RefDB, h.State(), b)
+	}})
+	q := checks.Queue{DB: h.Store.RefDB, Repo: h.Repo.ID, Branch: pushtest.Trunk}
+	change := &checks.Change{Branch: q.Branch, Stage: checks.Waiting, Candidate: &checks.Candidate{Ref: "refs/queue/main/1"}}
+	if err := errors.Join(q.Admit(t.Context(), change), h.Refs.AwaitConsumer(t.Context(), Consumer)); err != nil {
+		t.Fatal(err)
+	}
+	for _, hook := range h.Repo.Webhooks {
+		if report, err := ReportOn(t.Context(), h.Store.RefDB, h.Repo.ID, hook.ID); err != nil || report.Waiting != hears[hook.Prefixes[0]] {
+			t.Errorf("%d events wait for %v: %v", report.Waiting, hook.Prefixes, err)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 // Package webhook tells other systems of a repository's events, in GitHub's shape: at least once, and in order for each ref.
 //
-//	a shard's feed --feed.go--> an outbox in the ref store --sender.go--> requests.go, payload.go, post.go --> the receiver
+//	a shard's feed --feed.go--> an outbox in the ref store --sender.go--> requests.go, payload.go, relay.go, post.go --> the receiver
 //
 // No push knows of any of this. Each webhook has outboxes of its own (outbox.go), so one that fails delays no other.
 package webhook
@@ -31,6 +31,8 @@ type event struct {
 	pusher, options string
 	// detail is the JSON fields that an event has of its own, or for a push what borrowedBy returned.
 	detail string
+	// candidate is the ref of a merge_group's. It is not stored, and only says who is to hear of the event.
+	candidate string
 }
 
 // delivery writes the id as a UUID.

@@ -40,7 +40,7 @@ func Enqueue(ctx context.Context, db *refdb.DB, state *cluster.State, b refstore
 		for _, hook := range repo.Webhooks {
 			for _, e := range events {
 				isForAll := e.name == eventGap && !hook.Off
-				if isForAll || hook.Wants(e.name, e.ref) {
+				if isForAll || hook.Wants(e.name, e.ref, e.candidate) {
 					box := outboxFor(db, repo.ID, hook.ID, e)
 					due[box] = append(due[box], e)
 				}
@@ -148,7 +148,7 @@ func queueEvents(happened []checks.Event, c *checks.Change, at time.Time) (event
 			group := fields{"head_sha": c.Candidate.Commit, "head_ref": c.Candidate.Ref, "base_sha": c.Candidate.Base, "base_ref": c.Branch}
 			// It has no options, or a pusher could steer a required check.
 			e.name, e.ref, e.options = cluster.EventMergeGroup, c.Branch+" "+c.Candidate.Commit.String(), ""
-			detail = fields{"action": "checks_requested", "merge_group": group}
+			e.candidate, detail = c.Candidate.Ref, fields{"action": "checks_requested", "merge_group": group}
 		}
 		e.detail = detail.encode()
 		events = append(events, e)

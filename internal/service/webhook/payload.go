@@ -67,7 +67,7 @@ type push struct {
 }
 
 // postEvent makes a body and posts it. The body takes no memory permit, since a slow receiver would keep that from other webhooks.
-func postEvent(ctx context.Context, r *objectdb.Reader, hook *cluster.Webhook, e event, patient bool) error {
+func postEvent(ctx context.Context, r *objectdb.Reader, hook *cluster.Webhook, e event, patient bool, post poster) error {
 	ctx, spending := startBudget(ctx)
 	defer spending.End()
 	body, err := payload(ctx, r, hook.Origin, e, patient)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
 const (
@@ -23,8 +24,12 @@ const (
 	maxAnswerBytes = 16 << 10
 )
 
-// errRefused says that the receiver has read an event, and will never take it.
-var errRefused = errors.New("refused")
+var (
+	// errRefused says that the receiver has read an event, and will never take it.
+	errRefused = rpc.NewError("webhook.refused", "refused")
+	// errUnreached may be the fault of the node that posts, and not the receiver's.
+	errUnreached = rpc.NewError("webhook.unreached", "no answer")
+)
 
 var client = &http.Client{
 	Timeout:       answerWithin,
@@ -52,7 +57,7 @@ func post(ctx context.Context, hook *cluster.Webhook, e event, body []byte) erro
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return errors.Unwrap(err) // That leaves out the URL, which may hold a token.
+		return fmt.Errorf("%w: %w", errUnreached, errors.Unwrap(err)) // That leaves out the URL, which may hold a token.
 	}
 	defer response.Body.Close()
 	answer, _ := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes)) // The status decides.

@@ -32,7 +32,7 @@ func TestABodyIsChargedForUntilItsReceiverAnswers(t *testing.T) {
 	}))
 	defer receiver.Close()
 	c, deletion := pushtest.NewCluster(t), event{name: cluster.EventPush, ref: "refs/heads/x"}
-	if err := postEvent(t.Context(), c.Store.NewReader(c.Repo), &cluster.Webhook{URL: receiver.URL}, deletion, true); err != nil {
+	if err := postEvent(t.Context(), c.Store.NewReader(c.Repo), &cluster.Webhook{URL: receiver.URL}, deletion, true, post); err != nil {
 		t.Error(err)
 	}
 }

@@ -281,7 +281,7 @@ func (s *sender) deliver(ctx context.Context, repo *cluster.Repo, sealed cluster
 	if err != nil {
 		return err
 	}
-	return postEvent(ctx, s.Store.NewReader(repo), &hook, e, s.mayWait(e))
+	return postEvent(ctx, s.Store.NewReader(repo), &hook, e, s.mayWait(e), s.postByRoute)
 }
 
 func failureOf(e event, err error, dropped bool) Failure {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/background"
@@ -36,6 +37,9 @@ type Service struct {
 	}
 	// RoomBytes is shared by the outboxes of one shard (I7).
 	RoomBytes int
+	// Calls reaches the workers other than Self.
+	Calls *rpc.Client
+	Self  cluster.NodeID
 }
 
 // Run has a sender serve each outbox of one shard, until ctx ends. If another node does the same, some events are sent twice.

@@ -42,6 +42,8 @@ type sender struct {
 	bytes atomic.Int64
 	// account is the record as this pass found it, or last wrote it.
 	account *refdb.Record
+	// relay is the worker that posts for this one, or nil.
+	relay atomic.Pointer[cluster.Node]
 
 	requests
 }

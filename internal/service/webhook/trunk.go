@@ -89,7 +89,8 @@ func (w *walk) cameFromTrunk(ctx context.Context, root objectdb.Root) (bool, err
 	}
 	then, err := w.trunkThen()
 	if then.ID.IsZero() || err != nil {
-		return w.borrowed == "", err
+		w.Truncated = w.Truncated || isBorrowed // It was some other ref's, and trunk may have taken it only since.
+		return w.borrowed == "" || isBorrowed, err
 	}
 	return then.Reaches(ctx, root)
 }
