@@ -4,6 +4,8 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"testing"
+
+	"coppice.dev/coppice/test/knownbug"
 )
 
 func TestWhatTheCatalogStoresOfALandingKeySignsNothing(t *testing.T) {
@@ -35,5 +37,18 @@ func TestWhatTheCatalogStoresOfALandingKeySignsNothing(t *testing.T) {
 	}
 	if _, err := stored.Sign(func() ed25519.PrivateKey { return strangers }, text); err == nil {
 		t.Error("it made a signature that it would not know again")
+	}
+}
+
+func TestWhatTheCatalogStoresOfAnOlderLandingKeySignsNothing(t *testing.T) {
+	knownbug.Expect(t, "catalog-holds-secrets-in-the-clear", "the catalog alone can sign")
+	key, text := LandingKey{Salt: "salt"}, []byte("commit")
+	encoded, _ := json.Marshal(key)
+	var stolen LandingKey
+	if err := json.Unmarshal(encoded, &stolen); err != nil {
+		t.Fatal(err)
+	}
+	if signature, _ := stolen.Sign(func() ed25519.PrivateKey { return nil }, text); key.Signed(signature, text) {
+		t.Error("the catalog alone can sign")
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/test/devcluster"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // revocationSite has a repository with one commit, which each node has served, and a reader who is about to be revoked.
@@ -239,5 +240,35 @@ func TestAWakingNodeAnswersByTheCatalogAsItIs(t *testing.T) {
 		if !failed && !strings.Contains(answer, q.want) {
 			t.Errorf("the answer lacks %q:\n%s", q.want, answer)
 		}
+	}
+}
+
+func TestACutOffNodeServesARevokedReaderNoMetrics(t *testing.T) {
+	t.Parallel() // The mark would otherwise hold up the other tests.
+	t.Run("marked", scrapeACutOffNode)
+}
+
+func scrapeACutOffNode(t *testing.T) {
+	knownbug.Expect(t, "revocation-needs-a-majority", "a revoked token got the metrics")
+	s := open(t)
+	token := s.coppice("token", "create", "--repo", "demo", "--read", "--name", "reader")
+	scrapes := func(token string) bool {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, s.Nodes[2].URL+"/metrics", nil)
+		request.Header.Set("Authorization", "Bearer "+token)
+		answer, err := http.DefaultClient.Do(request)
+		return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
+	}
+	s.await("a scrape", func() bool { return scrapes(token) })
+	s.must(s.Nodes[2].Stop())
+	s.await("the revocation", func() bool {
+		_, err := s.Coppice("token", "revoke", "reader")
+		return err == nil || strings.Contains(err.Error(), "no token has")
+	})
+	s.cutPower(s.Nodes[:2]...)
+	s.must(s.Nodes[2].Restart())
+	s.awaitReadyz(s.Nodes[2], "not ready")
+	s.await("the operator's scrape", func() bool { return scrapes(s.Token) })
+	if scrapes(token) {
+		t.Error("a revoked token got the metrics")
 	}
 }

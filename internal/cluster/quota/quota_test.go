@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 type fixed cluster.State
@@ -209,5 +210,23 @@ func TestCountsOutliveARestartOfEveryNodeAndDrainMeanwhile(t *testing.T) {
 		if fits, over := after.Account(agent).Check(Refs, 2), after.Account(agent).Check(Refs, 3); fits != nil || over == nil {
 			t.Errorf("two refs get %v, and three %v", fits, over)
 		}
+	})
+}
+
+func TestCountsOutliveACrash(t *testing.T) {
+	knownbug.Expect(t, "quota-lost-with-one-node", "the spent quota has come back")
+	synctest.Test(t, func(t *testing.T) {
+		meters, path := gateways(2, cluster.Quota{RefsPerDay: 24}), filepath.Join(t.TempDir(), "counts")
+		before, after := meters[0], meters[1]
+		go before.Save(t.Context(), path)
+		before.Account(agent).Take(Refs, 24)
+		before.exchange(before.add)
+		synctest.Wait()
+		after.Load(path)
+		asking(meters, after, nil)
+		if after.Account(agent).Check(Refs, 24) == nil {
+			t.Error("the spent quota has come back")
+		}
+		t.Cleanup(synctest.Wait)
 	})
 }

@@ -2,7 +2,9 @@ package api
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -93,4 +95,48 @@ func TestATokenThatRevokesWithoutPauseIsStillRevokedByItsParent(t *testing.T) {
 			t.Errorf("the task revoked %d tokens, and that may have stopped its parent", spent)
 		}
 	})
+}
+
+// heir is a token, and what a test knows of it.
+type heir struct {
+	Credential
+	parent  *heir
+	revoked bool
+}
+
+func (h *heir) stands() bool { return h == nil || !h.revoked && h.parent.stands() }
+
+func TestRandomRevocationsEndExactlyATokenAndItsHeirs(t *testing.T) {
+	doors := []string{"/whoami", "/repos", "/repos/demo/refs", "/repos/demo/policy", "/repos/demo/queue"}
+	for seed := range uint64(3) {
+		n, random := start(t, nil), rand.New(rand.NewPCG(seed, 0))
+		admin := &heir{Credential: Credential{Token: n.admin}}
+		tokens := []*heir{admin}
+		for range 150 {
+			h, want := tokens[random.IntN(len(tokens))], 200
+			if !h.stands() {
+				want = 401
+			}
+			switch luck := random.IntN(8); {
+			case luck < 3:
+				if strings.Count(h.ID, ".") == 3 || luck == 0 {
+					h, want = admin, 200
+				}
+				made := &heir{parent: h}
+				n.want(want, h.Token, "POST", "/tokens", Permission{Access: auth.Read, Repos: []string{"demo"}}, &made.Credential)
+				if h.stands() {
+					tokens = append(tokens, made)
+				}
+			case luck == 3 && h != admin && h.stands():
+				by := h.parent
+				for by != admin && random.IntN(2) == 0 {
+					by = by.parent
+				}
+				n.want(200, by.Token, "DELETE", "/tokens/"+h.ID, nil, nil)
+				h.revoked = true
+			default:
+				n.want(want, h.Token, "GET", doors[random.IntN(len(doors))], nil, nil)
+			}
+		}
+	}
 }

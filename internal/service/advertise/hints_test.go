@@ -334,3 +334,13 @@ func TestNodesAgreeOnANamedRefThatIsMadeAgain(t *testing.T) {
 		w.wantFetch(v, alice, []string{branches}, "main", "others/1")
 	})
 }
+
+func TestNoCredentialAddsToTheListingOfAnothersUser(t *testing.T) {
+	knownbug.Expect(t, "stranger-adds-to-a-listing", "lists .*others/1")
+	inWorld(t, 30, func(w *world) {
+		alice, stranger := w.user("alice"), w.user("alice")
+		stranger.Who.ID, stranger.Who.Name = "another token", "stranger"
+		w.wantFetch(w.gateway(), stranger, byName("others/1"), "others/1")
+		w.wantFetch(w.gateway(), alice, []string{branches}, "main")
+	})
+}

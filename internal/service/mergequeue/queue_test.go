@@ -26,6 +26,7 @@ import (
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // gated holds up the first swap until it is opened.
@@ -423,4 +424,21 @@ func TestABatchDoesNotStaySmallIfThatDoesNotHelp(t *testing.T) {
 		}
 		time.Sleep(time.Minute) // Background work ends.
 	})
+}
+
+func TestAChangeWaitsForFewOfAnotherCredentialsCostlyOnes(t *testing.T) {
+	knownbug.Expect(t, "costly-changes-slow-a-queue", "it waited for 100 costly changes")
+	qs, key := &New(Config{}).queues, refstore.Key{Name: "main"}
+	for _, credential := range append(slices.Repeat([]string{"hog"}, 100), "other") {
+		if _, err := qs.join(key, &waiter{change: &change{caller: admit.Caller{Credential: credential}, large: true}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	ahead := 0
+	for qs.next(key)[0].caller.Credential == "hog" {
+		ahead++
+	}
+	if ahead > 1 {
+		t.Errorf("it waited for %d costly changes", ahead)
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"coppice.dev/coppice/test/knownbug"
 )
 
 type conn struct {
@@ -104,5 +106,19 @@ func TestTheCredentialWithMostSeatsMakesRoomForAnother(t *testing.T) {
 		try("another", false, 1, 2, 5)
 		l.Leave(greedy[0])
 		try("another", true, 1, 2, 5)
+	})
+}
+
+func TestAFloodDisplacesNoSlowClientOfTheSameProxy(t *testing.T) {
+	knownbug.Expect(t, "stranger-displaces-a-client-of-its-proxy", "the honest client was displaced")
+	synctest.Test(t, func(t *testing.T) {
+		l := New(8, 8)
+		honest := dial(l, "192.0.2.1")
+		for range 100 {
+			dial(l, "192.0.2.1")
+		}
+		if !honest.Claim("token") {
+			t.Error("the honest client was displaced")
+		}
 	})
 }
