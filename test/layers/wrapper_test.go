@@ -13,9 +13,10 @@ import (
 var waysIn = map[string][]string{
 	`^http\.HandlerFunc$|\.Handle(Func|Inline)?$`: {
 		"gateway.Handler", "gateway.reportPanics", "api.New",
-		"console.Handler", // It has only static files.
-		"forward.Serve",   // The gateway that asks has wrapped the request.
-		"mergequeue.New",  // So has the gateway that offers a change.
+		"console.Handler",    // It has only static files.
+		"forward.Serve",      // The gateway that asks has wrapped the request.
+		"mergequeue.New",     // So has the gateway that offers a change.
+		"webhook.ServeRelay", // Only a worker asks, and it has made the body on its own budget.
 	},
 	`^budget\.Start$`: {
 		"gateway.run", "forward.Serve",
