@@ -78,7 +78,7 @@ func runImport(cmd *cobra.Command, name, path string, allRefs bool) (imported, e
 		return imported{}, err
 	}
 	// The refs of a damaged repository are "already there", so pushing them would mend nothing.
-	_, err = mendLost(cmd, client, name, source)
+	_, err = mendLost(cmd, client, name, source, presentHistories)
 	refusal, refused := errors.AsType[*api.Error](err)
 	forbidden := refused && refusal.Status == http.StatusForbidden
 	if err != nil && !forbidden {

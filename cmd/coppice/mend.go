@@ -56,9 +56,13 @@ func openMender(cmd *cobra.Command, client *api.Client, repo, where, id string) 
 			return nil, fmt.Errorf("there is no backup in %s, and %w", where, err)
 		}
 		return func() (int, error) {
-			mended, err := mendLost(cmd, client, repo, source)
+			mended, err := mendLost(cmd, client, repo, source, presentHistories)
+			earlier, lacking := mendLost(cmd, client, repo, source, earlierHistories)
+			if lacking != nil {
+				lacking = fmt.Errorf("some refs that were lately deleted or forced cannot be restored:\n%w", lacking)
+			}
 			givenUp, refusal := giveUpLog(cmd, client, repo, http.MethodDelete, nil) // No clone has any of the log.
-			return mended + givenUp, errors.Join(err, refusal)
+			return mended + earlier + givenUp, errors.Join(err, lacking, refusal)
 		}, nil
 	}
 	store, err := backup.OpenStore(cmd.Context(), where)
@@ -114,6 +118,9 @@ func runMend(cmd *cobra.Command, repo, where, id string) (report fsck.Report, _ 
 			}
 		}
 		if report.OK && (stuck || report.LostFormerPacks == 0) {
+			if failure != nil && stuck { // No ref needs what is left.
+				fmt.Fprintln(cmd.ErrOrStderr(), failure)
+			}
 			return report, client.Do(cmd.Context(), http.MethodDelete, repoPath(repo, "/lost"), nil, &struct{}{})
 		} else if stuck {
 			showReport(cmd.ErrOrStderr(), report)
@@ -132,8 +139,16 @@ const (
 	logPacksPerCall = 512
 )
 
-// mendLost salvages what it can of the refs that are known to rest on lost packs, and returns how many those were.
-func mendLost(cmd *cobra.Command, client *api.Client, repo string, source *importer.Source) (mended int, _ error) {
+// histories says which to salvage: the query that lists them, and what to call each.
+type histories struct{ query, name string }
+
+var (
+	presentHistories = histories{"", "the history"}
+	earlierHistories = histories{"restorable=true&", "an earlier history"}
+)
+
+// mendLost salvages what it can of the histories that are known to rest on lost packs, and returns how many those were.
+func mendLost(cmd *cobra.Command, client *api.Client, repo string, source *importer.Source, which histories) (mended int, _ error) {
 	var mu sync.Mutex
 	var failures []error
 	salvageOne := func(l api.LostLine) {
@@ -142,14 +157,14 @@ func mendLost(cmd *cobra.Command, client *api.Client, repo string, source *impor
 		defer mu.Unlock()
 		if err == nil {
 			mended++
-			fmt.Fprintf(cmd.ErrOrStderr(), "mended the history of %s\n", l.Ref)
+			fmt.Fprintf(cmd.ErrOrStderr(), "mended %s of %s\n", which.name, l.Ref)
 		} else if len(failures) < maxFailuresTold {
 			failures = append(failures, fmt.Errorf("%s: %w", l.Ref, err))
 		}
 	}
 	for after, more := "", true; more; {
 		var lost api.Lost
-		if err := client.Do(cmd.Context(), http.MethodGet, repoPath(repo, "/lost?after="+url.QueryEscape(after)), nil, &lost); err != nil {
+		if err := client.Do(cmd.Context(), http.MethodGet, repoPath(repo, "/lost?"+which.query+"after="+url.QueryEscape(after)), nil, &lost); err != nil {
 			failures = append(failures, err)
 		}
 		inTurn(lost.Lines, salvageOne)

@@ -63,11 +63,37 @@ func (m *Mender) Damaged(ctx context.Context, repo *cluster.Repo, after string) 
 		if r.Ref() == repo.Trunk {
 			return 0
 		}
-		return cmp.Or(r.Line.Rank, math.MaxUint32)
+		return lendersFirst(r)
 	}
 	slices.SortStableFunc(refs, func(a, b *refdb.Record) int { return cmp.Compare(turn(a), turn(b)) })
 	return refs, next, nil
 }
+
+// DamagedPins is Damaged for the pins from which a ref may yet be restored. They are to be salvaged after every ref.
+func (m *Mender) DamagedPins(ctx context.Context, repo *cluster.Repo, after string) (pins []*refdb.Record, next string, _ error) {
+	lenders := soundPrefixes{}
+	for r, err := range m.store.RefDB.Page(ctx, repo.ID, refstore.KindPin, after, maxDamaged) {
+		if err != nil {
+			return nil, "", err
+		}
+		next = r.Key.Name
+		if m.store.RefDB.Restorable(r) {
+			pins = append(pins, r)
+		}
+	}
+	var failure error
+	pins = slices.DeleteFunc(pins, func(r *refdb.Record) bool {
+		var damaged bool
+		if failure == nil {
+			damaged, failure = m.isDamaged(ctx, repo, r, lenders)
+		}
+		return !damaged
+	})
+	slices.SortStableFunc(pins, func(a, b *refdb.Record) int { return cmp.Compare(lendersFirst(a), lendersFirst(b)) })
+	return pins, next, failure
+}
+
+func lendersFirst(r *refdb.Record) line.Rank { return cmp.Or(r.Line.Rank, math.MaxUint32) }
 
 // soundPrefixes has, for each line that has been read, the position after which its first gap begins.
 type soundPrefixes map[line.ID]line.Position

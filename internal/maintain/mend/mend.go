@@ -3,6 +3,7 @@
 // A run of lost packs is a gap in a line. A clone has the gap's commits but not their positions, which other roots name.
 // So only a backup can fill it (package transfer). With a clone, each ref that rests on the gap is salvaged: it gets a new
 // line for the tip that it has. Its old line keeps the gap, so the refs that borrow that line are salvaged in their turn.
+// So are the pins from which a ref may yet be restored.
 //
 //	damage.go    finds those refs, lenders first
 //	salvage.go   gives one a new line

@@ -40,15 +40,17 @@ func (m *Mender) Salvage(ctx context.Context, repo *cluster.Repo, name line.Name
 	return err
 }
 
-// wrecked returns a line's record, or nil unless it is that of a ref which rests on a lost pack. It fails if another
+// wrecked returns a line's record, or nil unless it is that of a ref or a restorable pin which rests on a lost pack. It fails if another
 // ref lends it that pack, or else each of that ref's borrowers would store its own copy of the same history.
 // For the same reason trunk waits for no one.
 func (m *Mender) wrecked(ctx context.Context, repo *cluster.Repo, name line.Name) (*refdb.Record, error) {
 	r, err := m.store.RefDB.Line(ctx, repo.ID, name)
-	if errors.Is(err, refdb.ErrNoLine) || err == nil && !r.Exists() {
+	if errors.Is(err, refdb.ErrNoLine) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
+	} else if !r.Exists() && !m.store.RefDB.Restorable(r) {
+		return nil, nil
 	}
 	var names []line.Name
 	for _, base := range r.Line.Bases {

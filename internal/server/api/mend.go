@@ -90,7 +90,11 @@ func untimed[T any](answer func(context.Context, request) (T, error)) handler {
 }
 
 func (s *server) listLost(ctx context.Context, r request) (Lost, error) {
-	records, next, err := s.Mender.Damaged(ctx, r.Repo, r.http.URL.Query().Get("after"))
+	list := s.Mender.Damaged
+	if r.query("restorable") == "true" {
+		list = s.Mender.DamagedPins
+	}
+	records, next, err := list(ctx, r.Repo, r.http.URL.Query().Get("after"))
 	lost := Lost{Lines: []LostLine{}, Next: next}
 	for _, record := range records {
 		lost.Lines = append(lost.Lines, LostLine{Ref: record.Ref(), Line: record.Line.ID.String(), Rank: record.Line.Rank, Salvage: true})

@@ -367,7 +367,9 @@ paths:
     get:
       operationId: listLost
       summary: List the refs that are known to rest on lost packs, in the order in which to salvage them (admin)
-      parameters: [{ name: after, in: query, description: The `next` of the page before., schema: { type: string } }]
+      parameters:
+        - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
+        - { name: restorable, in: query, description: List instead the histories that were lately deleted or forced away., schema: { type: boolean } }
       responses:
         "200":
           description: Their lines. `salvage` is always true, and `former` and `borrowed` are false.

@@ -23,14 +23,23 @@ import (
 //	a clone         which sends what was lost
 //	any other copy  which is stored again as if it had been sent, since its needs and covers name lost positions
 
-// Salvage gives a ref a new line for the tip that it has. The upload is a Git pack with all that Lacking has named.
+// Salvage gives a ref, or a restorable pin, a new line for the tip that it has. The upload is a Git pack with all that Lacking has named.
 // If something is missing, the error is a *Refusal or wraps line.ErrLost.
 func (s *Pusher) Salvage(ctx context.Context, repo *cluster.Repo, r *refdb.Record, upload io.Reader) error {
 	p := s.begin(Request{Repo: repo, Upload: upload, Lenient: true})
 	p.salvaging = true
 	defer p.close()
 	return p.replan(ctx, r, func(reader *objectdb.Reader, r *refdb.Record) error {
-		return p.buildAndCommit(ctx, reader, &update{Update: protocol.Update{Ref: r.Ref(), Old: r.Tip, New: r.Tip}, current: r})
+		u := &update{Update: protocol.Update{Ref: r.Ref(), Old: r.Tip, New: r.Tip}, current: r}
+		if r.Exists() {
+			return p.buildAndCommit(ctx, reader, u)
+		}
+		b := build{Update: refdb.Update{From: r}}
+		defer b.close()
+		if err := p.build(ctx, reader, u, &b); err != nil {
+			return err
+		}
+		return p.store.RefDB.Repin(ctx, b.Update)
 	})
 }
 
@@ -45,10 +54,11 @@ func (p *push) replan(ctx context.Context, r *refdb.Record, attempt func(*object
 			return err
 		}
 		reader.Restart()
-		was := r.Line.ID
-		if r, err = p.store.RefDB.Read(ctx, p.Repo.ID, r.Ref()); err != nil {
+		if r, err = p.store.RefDB.Line(ctx, p.Repo.ID, r.Line.Name); errors.Is(err, refdb.ErrNoLine) {
+			return refdb.ErrMoved
+		} else if err != nil {
 			return err
-		} else if !r.Exists() || r.Line.ID != was {
+		} else if !r.Exists() && !p.store.RefDB.Restorable(r) {
 			return refdb.ErrMoved
 		}
 	}
