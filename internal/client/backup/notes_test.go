@@ -11,6 +11,11 @@ func (w *world) queue(branch string) *checks.Queue {
 	return &checks.Queue{DB: w.Store.RefDB, Repo: w.Repo.ID, Branch: full(branch)}
 }
 
+// betweenNotesAndRefs goes by the steps of the last backup. Its very last reading of notes was for deleted files, and followed the refs.
+func (w *world) betweenNotesAndRefs(happen func() error) {
+	w.at(transfer.ReadNotes.Name, w.steps[transfer.ReadNotes.Name]-2, happen)
+}
+
 func TestARestoredQueueKnowsOfAForcePushThatCameAfterItWasSaved(t *testing.T) {
 	w, store := newWorld(t), folder(t.TempDir())
 	w.grow("main", "main", 1)
@@ -23,7 +28,7 @@ func TestARestoredQueueKnowsOfAForcePushThatCameAfterItWasSaved(t *testing.T) {
 	check(w.queue("forced").Open(t.Context()))
 	check(w.queue("grown").Open(t.Context()))
 	w.backup(store)
-	w.at(transfer.ReadNotes.Name, w.steps[transfer.ReadNotes.Name]-1, func() error {
+	w.betweenNotesAndRefs(func() error {
 		w.grow("grown", "grown", 1)
 		w.Push(full("forced"), clean, w.client.PackOf())
 		w.Push(full("unopened"), clean, w.client.PackOf())
@@ -64,7 +69,7 @@ func TestARestoredQueueHearsOfNoForcePushThatItsBranchLacks(t *testing.T) {
 				check(w.queue(branch).Admit(t.Context(), &checks.Change{Branch: full(branch), Commit: w.tip("main"), Stage: checks.Waiting}))
 			}
 			w.backup(store)
-			w.at(transfer.ReadNotes.Name, w.steps[transfer.ReadNotes.Name]-1, func() error { happen(w); return nil })
+			w.betweenNotesAndRefs(func() error { happen(w); return nil })
 			w.backup(store)
 			restored := w.restore(store)
 			for _, branch := range branches {
