@@ -51,11 +51,8 @@ func (m *Member) leaveDamagedDisk(ctx context.Context, e *engine) {
 // voteWhileNeeded keeps a member in Raft that has stopped serving for damage, while the others have no quorum without it.
 // Its log is sound, and if it left they could admit neither it nor a member that has been wiped.
 func (m *Member) voteWhileNeeded(ctx context.Context, e *engine) {
-	if m.serving.Swap(nil) != nil {
-		notServing.Inc()
-	}
 	m.setPhase(CatchingUp, fmt.Errorf("%w, so it only votes until the others can spare it", errDistrusted))
-	m.notify()
+	m.stopServing()
 	if known := m.report().Membership; len(known.Members) == 2 {
 		_ = writeNote(m.dir, known) // The other is about to remove it, and the plan may not say where that one is.
 	}

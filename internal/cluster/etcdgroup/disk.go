@@ -18,7 +18,7 @@ import (
 	"coppice.dev/coppice/internal/support/durable"
 )
 
-// minFreeBytes is the room below which a member steps out. etcd ends the process if a write fails.
+// minFreeBytes is the room below which a member steps out, while it can still hand over and close its files.
 const minFreeBytes = 3 * walSegmentBytes
 
 var errDiskFull = errors.New("the disk is full")

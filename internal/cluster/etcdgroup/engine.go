@@ -115,6 +115,7 @@ func (m *Member) startEngine(ctx context.Context, how startOptions) (e *engine, 
 	e.interceptElections(how.mark)
 	e.sender = e.interceptMessages(m.host.creds, how.mark, m.interrupt)
 	e.sender.distrusted = &m.distrusted
+	e.interceptWrites()
 	server.Start()
 	e.peers = e.guardPeerHandler(etcdhttp.NewPeerHandler(cfg.Logger, server))
 	return e, nil

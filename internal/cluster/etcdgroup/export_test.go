@@ -300,3 +300,24 @@ func AppendUncommitted(dir, leadersDir, key string) error {
 		return log.Save(state, slices.DeleteFunc(wanted, func(e *raftpb.Entry) bool { return e.GetIndex() <= state.GetCommit() }))
 	}))
 }
+
+// PrepareSnapshot returns what saves a snapshot of all that is applied now, as etcd does after many entries.
+func (s *Server) PrepareSnapshot() (save func() error) {
+	index, members := s.e.AppliedIndex(), &raftpb.ConfState{}
+	term, err := (*raftLogOf(s.e.EtcdServer)).Term(index)
+	for _, member := range s.e.members() {
+		members.Voters = append(members.Voters, member.ID)
+	}
+	s.e.syncDatabase()
+	return func() error {
+		release, ok := s.KeepOpen()
+		if !ok {
+			return errNotRunning
+		}
+		defer release()
+		if err != nil {
+			return err
+		}
+		return (*storageOf(s.e.EtcdServer)).SaveSnap(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: members}})
+	}
+}

@@ -15,6 +15,7 @@ package etcdgroup
 //	internals_database.go   inspecting a stopped member's database
 //	internals_copy.go       receiving a copy of the leader's database
 //	internals_checksum.go   checksums beneath etcd's store
+//	internals_room.go       writes that find the disk full
 //	internals_idle.go       loops that serve nothing here
 //	internals_join.go       joining without asking every member
 //	internals_start.go      a start that fails

@@ -52,6 +52,9 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	}
 	err = m.watch(ctx, e)
 	endTasks()
+	if e.keeper.failed.Load() { // The tasks may be behind a commit that waits for room.
+		m.stopServing()
+	}
 	running.Wait()
 	if errors.Is(err, errDistrusted) {
 		defer m.retiring.Store(false)
@@ -89,6 +92,13 @@ func (m *Member) noticeLostLeader(ctx context.Context, e *engine) {
 			m.notify()
 		}
 	}
+}
+
+func (m *Member) stopServing() {
+	if m.serving.Swap(nil) != nil {
+		notServing.Inc()
+	}
+	m.notify()
 }
 
 // withdraw stops a run. A member that is shutting down serves until it has handed over the lead.

@@ -22,7 +22,7 @@ const (
 func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 	o := &pebble.Options{
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		FS:                          unallocatedFS{vfs.Default},
+		FS:                          pebbleFS{vfs.Default},
 		Merger:                      merger,
 		Logger:                      pebbleLog{},
 		EventListener:               &pebble.EventListener{DataCorruption: d.noteCorruption},
@@ -40,29 +40,6 @@ func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 	return o
 }
 
-// unallocatedFS has files take room only as they are written. Pebble would allocate 9 MiB for each log that it begins, and it
-// begins several after a start, which on a full disk would take the room that the node's members need.
-type unallocatedFS struct{ vfs.FS }
-
-func (fs unallocatedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return unallocated(fs.FS.Create(name, category))
-}
-
-func (fs unallocatedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return unallocated(fs.FS.ReuseForWrite(old, name, category))
-}
-
-type unallocatedFile struct{ vfs.File }
-
-func unallocated(file vfs.File, err error) (vfs.File, error) {
-	if err != nil {
-		return nil, err
-	}
-	return unallocatedFile{file}, nil
-}
-
-func (unallocatedFile) Preallocate(int64, int64) error { return nil }
-
 type pebbleLog struct{}
 
 func (pebbleLog) Infof(format string, args ...any) {
@@ -73,7 +50,7 @@ func (pebbleLog) Errorf(format string, args ...any) {
 	slog.Error("pebble: " + fmt.Sprintf(format, args...))
 }
 
-// Fatalf is called when a write or an fsync fails. Nothing can be promised about the disk after that.
+// Fatalf is called when an fsync fails, or a write that had room. Nothing can be promised about the disk after that.
 func (l pebbleLog) Fatalf(format string, args ...any) {
 	l.Errorf(format, args...)
 	os.Exit(1)

@@ -2,8 +2,11 @@
 package spacetest
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"syscall"
 	"testing"
 
 	"coppice.dev/coppice/internal/support/space"
@@ -28,4 +31,21 @@ func LeaveRoom(t *testing.T, dir string, bytes int64) {
 	if out, err := exec.Command("mount", "-o", fmt.Sprint("remount,size=", disk.Bytes-disk.Room()+bytes), dir).CombinedOutput(); err != nil {
 		t.Skipf("cannot resize a small disk: %v: %s", err, out)
 	}
+}
+
+// Fill takes every free byte of a SmallDisk, as another program might, until free is called or the test ends.
+func Fill(t *testing.T, dir string) (free func()) {
+	file, err := os.CreateTemp(dir, "filler-")
+	for block := make([]byte, 1<<20); err == nil; {
+		_, err = file.Write(block)
+	}
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	free = func() {
+		file.Close()
+		os.Remove(file.Name())
+	}
+	t.Cleanup(free)
+	return free
 }
