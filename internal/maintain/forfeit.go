@@ -109,6 +109,21 @@ type lot struct {
 	Bytes int64
 }
 
+// heaviestOf returns the account that has most undo among some lots.
+func heaviestOf(lots []lot) (heaviest account) {
+	weights := map[account]int64{}
+	for _, l := range lots {
+		if l.Account == noUndo {
+			continue
+		}
+		weights[l.Account] += l.Bytes
+		if weights[l.Account] > weights[heaviest] {
+			heaviest = l.Account
+		}
+	}
+	return heaviest
+}
+
 // shortfall is how much of its garbage a node must give up. What is temporary counts as room, since a write may yet fail,
 // and a forfeit is for good.
 func shortfall(disk cluster.DiskUsage, garbage int64) int64 {

@@ -138,15 +138,19 @@ func (m *roomMaker) choose(ctx context.Context, state *cluster.State, request co
 }
 
 // chooseInOutage is choose without some shards. Their packs count as room, and so does every shared line that has lost its
-// ref, since those may all be garbage. So it takes no more than would have to go whatever they are.
+// ref, since those may all be another's garbage. But the heaviest account is not spared for its own such lines: it must
+// pay whether they are live or not. So no account loses more than it would have to whatever they are.
 func (m *roomMaker) chooseInOutage(ctx context.Context, state *cluster.State, request collectRequest) forfeits {
 	request.Borrowed = lenders{}
 	ripe, lots := clock.Now().Add(-state.ReadGrace()), m.collectAll(ctx, state, request)
-	named := newNamedPacks()
+	named, withItsOwn, heaviest, repos := newNamedPacks(), newNamedPacks(), heaviestOf(lots), reposByID(state)
 	for _, shard := range shardsOf(state) {
 		_, err := scanShards(ctx, m.Refs, []cluster.ShardID{shard}, func(r *refdb.Record) error {
 			if undecided := r.Kind == refdb.FormerLine && r.Line.Shared(); !undecided {
 				named.add(r)
+				withItsOwn.add(r)
+			} else if a, _ := accountOf(repos[r.Key.Repo], r); a == heaviest {
+				withItsOwn.add(r)
 			}
 			return nil
 		})
@@ -154,7 +158,9 @@ func (m *roomMaker) chooseInOutage(ctx context.Context, state *cluster.State, re
 			return forfeits{}
 		}
 	}
-	return chooseForfeits(m.measure(ctx, request.Tight, named.bytes), lots, ripe)
+	chosen := chooseForfeits(m.measure(ctx, request.Tight, named.bytes), lots, ripe)
+	chosen.extend(heaviest, chooseForfeits(m.measure(ctx, request.Tight, withItsOwn.bytes), lots, ripe)[heaviest])
+	return chosen
 }
 
 // measure counts as temporary whatever some nodes' packs take beyond the bytes that are named.

@@ -218,8 +218,26 @@ func TestNoOnePaysForGarbageThatAShardsOutageKeeps(t *testing.T) {
 	})
 }
 
-func TestAFullDiskGetsRoomThoughAShardThatIsDownMayNameMuchOfIt(t *testing.T) {
+func TestAFullDiskGetsRoomThoughNoShardThatAnswersNamesHalfOfIt(t *testing.T) {
 	knownbug.Expect(t, "down-shard-keeps-disks-full", "the disk is still full")
+	inTightWorld(t, func(t *testing.T, w *tightWorld) {
+		for range 6 {
+			time.Sleep(lotSpan)
+			w.pushNoise("heavy", "refs/heads/churned")
+		}
+		unseen := w.Packs.Create(t.Context(), packstore.Name{Repo: 2})
+		_, _ = unseen.Write(make([]byte, w.stored())) // Commit reports a failure.
+		if _, err := unseen.Commit(); err != nil {
+			t.Fatal(err)
+		}
+		w.shardIsDown.Store(true)
+		if room := w.fillAndWait(); room < 400<<10 {
+			t.Errorf("the disk is still full: %d bytes came back, though half is garbage", room)
+		}
+	})
+}
+
+func TestAFullDiskGetsRoomThoughAShardThatIsDownMayNameMuchOfIt(t *testing.T) {
 	inTightWorld(t, func(t *testing.T, w *tightWorld) {
 		for i := range 12 {
 			time.Sleep(lotSpan)

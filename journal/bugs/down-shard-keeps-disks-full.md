@@ -9,8 +9,10 @@
 **Fix.** After two minutes the choice is made without that shard. Its packs, and shared lines that it may borrow, count as room. So no more goes than would
 have to even if they were all garbage. To count them as live would free more, but light users would pay for a heavy one whose garbage is out of reach.
 
-**Cost.** A disk stays full if those packs take a third of the room that known live data leaves, until the grace period frees the rest.
-The heaviest account is the heaviest of those that can be seen.
+The heaviest account's own shared lines do not spare it, since it must pay whether they are live or garbage.
 
-**Tests.** `TestAFullDiskGetsRoomWhileAShardStaysDownButNotForABriefOutage` and `TestNoOnePaysForGarbageThatAShardsOutageKeeps`.
-`TestAFullDiskGetsRoomThoughAShardThatIsDownMayNameMuchOfIt` shows what remains, and is expected to fail.
+**What remains.** A disk stays full if the other packs take a third of the room that known live data leaves, until the grace period frees the rest. Only the absent shard
+can say whose they are. A forfeit is for good and a full disk is not, so we wait. The heaviest account is the heaviest of those that can be seen.
+
+**Tests.** `TestAFullDiskGetsRoomWhileAShardStaysDownButNotForABriefOutage`, `TestNoOnePaysForGarbageThatAShardsOutageKeeps` and
+`TestAFullDiskGetsRoomThoughAShardThatIsDownMayNameMuchOfIt`. `TestAFullDiskGetsRoomThoughNoShardThatAnswersNamesHalfOfIt` shows what remains, and is expected to fail.
