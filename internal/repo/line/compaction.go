@@ -89,6 +89,20 @@ func (l *Line) Overflow() []Pack {
 	return noBudget.choose(l.LargeTier())
 }
 
+// LongestRun returns the most packs in a row that together have at most maxBytes, or nil if no two do.
+func (l *Line) LongestRun(maxBytes int64) (longest []Pack) {
+	first := 0
+	for last := range l.Packs {
+		for Size(l.Packs[first:last+1]) > maxBytes {
+			first++
+		}
+		if run := l.Packs[first : last+1]; len(run) > max(1, len(longest)) {
+			longest = run
+		}
+	}
+	return longest
+}
+
 // beforeAGap returns the longest run of sound packs on the nodes that leads up to a lost one. Each Refill lengthens such a run.
 func (l *Line) beforeAGap() (longest []Pack) {
 	for i, k := range l.Packs {

@@ -28,7 +28,6 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/ahead"
 	"coppice.dev/coppice/internal/support/budget"
-	"coppice.dev/coppice/internal/support/keylock"
 )
 
 // Store is the three stores of a cluster, and a cache of objects. It is safe for concurrent use.
@@ -46,8 +45,8 @@ type Store struct {
 	Encoded *encoded.Cache
 	shunned *sync.Map
 
-	// shortening is locked, by its first pack, for each compaction that Tidy has begun.
-	shortening               keylock.Locks[packstore.Name]
+	// shortening has, by its first pack, each compaction that Shorten has begun.
+	shortening               singleflight.Group
 	objects                  *objectCache
 	reindexing, snapshotting singleflight.Group
 }

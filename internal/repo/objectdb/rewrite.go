@@ -122,29 +122,40 @@ func (s *Store) Tidy(ctx context.Context, r *refdb.Record) {
 	if s.RequestCompaction != nil && hasWork {
 		s.RequestCompaction(r.Key.Repo, r.Line.Name)
 	}
-	run := r.Line.Overflow()
+	_ = s.Shorten(ctx, r.Line)
+}
+
+// Shorten compacts a line that is near its bound, and waits a little for that. It fails only if the disks have no room.
+func (s *Store) Shorten(ctx context.Context, l *line.Line) error {
+	run := l.Overflow()
 	if run == nil {
-		return
+		return nil
 	}
-	done, first := s.shortening.TryLock(run[0].Name)
-	if first {
-		panics.Go(func() {
-			defer s.shortening.Unlock(run[0].Name)
-			s.shorten(context.WithoutCancel(ctx), r.Line.Name, run)
-		})
-	}
+	done := s.shortening.DoChan(run[0].Name.String(), func() (_ any, err error) {
+		defer panics.Catch(&err)
+		return nil, s.shorten(context.WithoutCancel(ctx), l, run)
+	})
 	select {
-	case <-done:
+	case outcome := <-done:
+		if errors.Is(outcome.Err, packstore.ErrFull) {
+			return outcome.Err
+		}
 	case <-time.After(shortenTimeout):
 	case <-ctx.Done():
 	}
+	return nil
 }
 
-func (s *Store) shorten(ctx context.Context, name line.Name, run []line.Pack) {
+func (s *Store) shorten(ctx context.Context, l *line.Line, run []line.Pack) error {
 	ctx, cancel := context.WithTimeout(ctx, shortenWithin)
 	defer cancel()
 	overflows.Inc()
-	if _, err := s.Compact(ctx, name, run, s.Packs); err != nil && !errors.Is(err, refdb.ErrOutdated) {
-		slog.WarnContext(ctx, "a line has too many packs, and compacting them failed", "ref", name.Ref, "error", err)
+	_, err := s.Compact(ctx, l.Name, run, s.Packs)
+	if small := l.Newest(true).LongestRun(packstore.SmallBytes); errors.Is(err, packstore.ErrFull) && small != nil {
+		_, err = s.Compact(ctx, l.Name, small, s.Packs)
 	}
+	if err != nil && !errors.Is(err, refdb.ErrOutdated) {
+		slog.WarnContext(ctx, "a line has too many packs, and compacting them failed", "ref", l.Name.Ref, "error", err)
+	}
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/namesake"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/owners"
@@ -21,6 +22,11 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 		creating, created := context.WithCancel(ctx)
 		defer created()
 		if err := p.mayCreate(creating, u); err != nil {
+			return err
+		}
+	}
+	if b.outgrows(u.current) {
+		if err := p.store.Shorten(ctx, u.current.Line); err != nil {
 			return err
 		}
 	}
@@ -51,6 +57,12 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 		p.store.Tidy(ctx, record)
 	}
 	return nil
+}
+
+// outgrows reports whether a build would take a ref's line past its bound (I7).
+func (b *build) outgrows(r *refdb.Record) bool {
+	lengthens := r.Exists() && b.PendingPack != nil && b.Line.ID == r.Line.ID
+	return lengthens && len(r.Line.Packs) >= line.MaxPacks
 }
 
 // describe returns a built update as refdb takes it, with the checks that are to be made just before each try of the swap.

@@ -19,6 +19,9 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 )
 
+// SmallBytes is the size of the largest small pack. A disk that is nearly full takes only those.
+const SmallBytes = 1 << 20
+
 // BlockBytes is the unit of checksums, reads and caching.
 const BlockBytes = 32 << 10
 

@@ -18,7 +18,7 @@ const (
 	// checksum of those.
 	headerBytes = packstore.NameBytes + 4 + 4
 	// MaxPackBytes is the size of the largest pack that a record holds.
-	MaxPackBytes = 1 << 20
+	MaxPackBytes = packstore.SmallBytes
 )
 
 // Record is one pack in a Log.
