@@ -4,10 +4,13 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // deleteOrphans deletes the packs that a scan found unnamed and below their slot's watermark. No record
@@ -43,4 +46,63 @@ func (w *Worker) deleteOrphans(ctx context.Context, inv *inventory, watermarks m
 		})
 		note(ctx, "delete", err)
 	}
+}
+
+// askToDeleteOrphans picks the disks whose room would grow by a quarter without the packs that no record names.
+func (m *roomMaker) askToDeleteOrphans(disks map[cluster.NodeID]cluster.DiskUsage, named map[cluster.NodeID]int64) {
+	var littered []cluster.NodeID
+	for id, disk := range disks {
+		if disk.PackBytes-named[id] > max(trifleBytes, disk.Room()/4) {
+			littered = append(littered, id)
+		}
+	}
+	if littered == nil {
+		return
+	}
+	select {
+	case m.littered <- littered:
+	default: // A later turn will ask again.
+	}
+}
+
+// deleteOrphansEarly makes good the room that orphans count as. They spare garbage that would otherwise be forfeited, and
+// as a rule they stay for the watermark's lag, and then until a shard scan comes round, which may take hours.
+func (m *roomMaker) deleteOrphansEarly(ctx context.Context) (time.Duration, error) {
+	var ids []cluster.NodeID
+	select {
+	case ids = <-m.littered:
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	if err := m.fenceStalledWriters(ctx); err != nil {
+		return makeRoomEvery, err
+	}
+	state, scanned := m.Catalog.State(), 0
+	for _, shard := range shardsOf(state) {
+		s := newShardOwner(m.Worker, shard)
+		for slots := s.slots(state); len(slots) > 0; {
+			scan, err := s.scanSlots(ctx, ids, slots, func(*shardScan, *refdb.Record) {})
+			if err != nil {
+				return makeRoomEvery, err
+			}
+			_ = scan.spareUnreadable() // The shard's own scan reports those.
+			m.deleteOrphans(ctx, scan.inventory, scan.watermarks)
+			slots, scanned = slots[len(scan.inventory.slots):], scanned+scan.scanned()
+		}
+	}
+	return eager.rest(scanned, 1), nil
+}
+
+// fenceStalledWriters gives the writers of all the packs that have been begun just the time to take their leases.
+func (w *Worker) fenceStalledWriters(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, eager.watermarkLag()+callTimeout)
+	defer cancel()
+	epoch, err := w.Catalog.AdvanceEpoch(ctx)
+	if err != nil {
+		return err
+	}
+	if !wait.For(ctx, eager.watermarkLag()) {
+		return ctx.Err()
+	}
+	return w.Refs.Raise(ctx, refstore.Fence{Packs: epoch})
 }

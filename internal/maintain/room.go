@@ -37,6 +37,8 @@ type roomMaker struct {
 	*Worker
 	// retire asks for an early retirement.
 	retire chan struct{}
+	// littered asks for some nodes' orphans to go early.
+	littered chan []cluster.NodeID
 	// turns counts those that have ended.
 	turns atomic.Int64
 	// choseLast is whether the last turn chose any garbage.
@@ -53,11 +55,12 @@ type roomMaker struct {
 }
 
 func (w *Worker) keepRoom(ctx context.Context) {
-	m := &roomMaker{Worker: w, retire: make(chan struct{}, 1), borrowers: forfeits{}}
+	m := &roomMaker{Worker: w, retire: make(chan struct{}, 1), littered: make(chan []cluster.NodeID), borrowers: forfeits{}}
 	w.room.Store(m)
 	defer w.room.CompareAndSwap(m, nil)
 	var running sync.WaitGroup
 	running.Go(func() { w.repeat(ctx, "retire", m.retireEarly) })
+	running.Go(func() { w.repeat(ctx, "sweep", m.deleteOrphansEarly) })
 	w.repeat(ctx, "make_room", m.makeRoom)
 	running.Wait()
 }
@@ -134,7 +137,9 @@ func (m *roomMaker) choose(ctx context.Context, state *cluster.State, request co
 	if err != nil {
 		return forfeits{}, err
 	}
-	return chooseForfeits(m.measure(ctx, request.Tight, named), lots, ripe), nil
+	disks := m.measure(ctx, request.Tight, named)
+	m.askToDeleteOrphans(disks, named)
+	return chooseForfeits(disks, lots, ripe), nil
 }
 
 // chooseInOutage is choose without some shards. Their packs count as room, and so does every shared line that has lost its

@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/test/knownbug"
 )
@@ -104,6 +106,25 @@ func (w *tightWorld) stored() (bytes int64) {
 
 func (w *tightWorld) Usage(context.Context, []cluster.NodeID) map[cluster.NodeID]cluster.DiskUsage {
 	return map[cluster.NodeID]cluster.DiskUsage{1: diskWithRoom(w.capacity.Load()).With(w.stored())}
+}
+
+func (w *tightWorld) List(
+	ctx context.Context, _ cluster.NodeID, slots []cluster.Slot, after packstore.Name, limit int,
+) (copies []nodes.Copy, _ error) {
+	for _, slot := range slots {
+		inSlot, _ := w.Packs.List(ctx, slot, after, limit)
+		for _, at := range inSlot {
+			copies = append(copies, nodes.Copy{Name: at.Name, Size: at.Size})
+		}
+	}
+	return copies, nil
+}
+
+func (w *tightWorld) DeleteOn(ctx context.Context, _ cluster.NodeID, names ...packstore.Name) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, w.Packs.Delete(ctx, packstore.Location{Name: name}))
+	}
+	return err
 }
 
 // fillAndWait leaves the disk no room, and returns how much it soon has again.
@@ -249,6 +270,35 @@ func TestAFullDiskGetsRoomThoughAShardThatIsDownMayNameMuchOfIt(t *testing.T) {
 		w.shardIsDown.Store(true)
 		if room := w.fillAndWait(); room < 400<<10 {
 			t.Errorf("the disk is still full: %d bytes came back, though half is garbage that no shard can name", room)
+		}
+	})
+}
+
+func TestAFullDiskIsSoonRidOfOrphansAndKeepsTheUndoAndASlowWrite(t *testing.T) {
+	inTightWorld(t, func(t *testing.T, w *tightWorld) {
+		first := w.pushNoise("heavy", "refs/heads/churned")
+		for range 8 {
+			w.pushNoise("heavy", "refs/heads/churned")
+		}
+		time.Sleep(soon)
+		write := func() *refdb.PendingPack {
+			pending := w.Store.RefDB.NewPendingPack(t.Context(), w.Store.Packs, w.Repo.ID, trunk)
+			_, _ = pending.Write(make([]byte, 2<<20)) // Commit reports a failure.
+			if _, err := pending.Commit(); err != nil {
+				t.Fatal(err)
+			}
+			return pending
+		}
+		write().Close()
+		slow := write()
+		defer slow.Close()
+		w.capacity.Store(w.stored())
+		time.Sleep(2 * makeRoomEvery)
+		if room := w.capacity.Load() - w.stored(); room < 2<<20 || !w.canRestore(first) {
+			t.Errorf("%d bytes came back, at the cost of %v", room, w.worker.Forfeits())
+		}
+		if !slices.Contains(w.Packs.Names(), slow.Location().Name) {
+			t.Error("a pack has gone while its writer had a lease")
 		}
 	})
 }
