@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -100,7 +101,7 @@ func (w *Worker) runElections(ctx context.Context) {
 			if owned[shard] == nil {
 				ctx, stop := context.WithCancel(ctx)
 				owned[shard] = stop
-				running.Go(func() { w.runOwnerLoops(ctx, shard) })
+				running.Go(func() { w.runOwnerLoops(background.Duty(ctx), shard) })
 			}
 		}
 		if !wait.For(ctx, electionEvery) {

@@ -119,6 +119,7 @@ func (c *controller) announceLeader(ctx context.Context) {
 }
 
 func (c *controller) steer(ctx context.Context) {
+	ctx = background.Duty(ctx)
 	steps := []func(context.Context) error{
 		c.markDead, c.dropUnfoundable, c.addShards, c.markFounded, c.moveMembers, c.release,
 	}

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -35,7 +36,22 @@ type Failure struct {
 	Last    time.Time `json:"last"`
 	// Error is the last attempt's.
 	Error string `json:"error"`
+
+	// relieved is set once the task is no longer this node's.
+	relieved *atomic.Bool
 }
+
+type dutyKey struct{}
+
+// Duty marks the context of work that is this node's only until that ends, as a leader's is. Its failures are then forgotten,
+// since the success that would end them will be another node's.
+func Duty(ctx context.Context) context.Context {
+	relieved := new(atomic.Bool)
+	context.AfterFunc(ctx, func() { relieved.Store(true) })
+	return context.WithValue(ctx, dutyKey{}, relieved)
+}
+
+func (f Failure) isRelieved() bool { return f.relieved != nil && f.relieved.Load() }
 
 // lasts reports whether the task keeps failing. Some work is never needed again, so no success ends its failures.
 // They stop counting once the task has been quiet for as long as they went on.
@@ -76,10 +92,11 @@ func NoteOf(ctx context.Context, task, subject string, err error) {
 		quietest := slices.MinFunc(slices.Collect(maps.Values(streaks)), func(a, b Failure) int { return a.Last.Compare(b.Last) })
 		delete(streaks, key{quietest.Task, quietest.Subject})
 	}
-	if now.Sub(f.Last) > forgetAfter {
+	if now.Sub(f.Last) > forgetAfter || f.isRelieved() {
 		f = Failure{Task: task, Subject: subject, First: now}
 	}
 	f.Count, f.Last, f.Error = f.Count+1, now, fmt.Sprintf("%.500v", err)
+	f.relieved, _ = ctx.Value(dutyKey{}).(*atomic.Bool)
 	streaks[k] = f
 }
 
@@ -89,7 +106,7 @@ func Failing() (failing []Failure) {
 	defer mu.Unlock()
 	now := time.Now()
 	for _, f := range streaks {
-		if f.lasts(now) {
+		if f.lasts(now) && !f.isRelieved() {
 			failing = append(failing, f)
 		}
 	}

@@ -1,6 +1,7 @@
 package background
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -34,6 +35,27 @@ func TestOnlyWorkThatKeepsFailingIsNamed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheFailuresOfADutyEndWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clear(streaks)
+		for _, failures := range []int{1, 1, 1, minFailures, 1} {
+			term, end := context.WithCancel(t.Context())
+			for range failures {
+				time.Sleep(minDuration)
+				attempt, cancel := context.WithCancel(Duty(term))
+				Note(attempt, "expire", errRefused)
+				cancel()
+			}
+			during := Failing()
+			end()
+			synctest.Wait()
+			if after := Failing(); len(during) != failures/minFailures || len(after) > 0 {
+				t.Errorf("in a term with %d failures %v were failing, and after it %v", failures, during, after)
+			}
+		}
+	})
 }
 
 func TestABurstOfFailuresIsBoundedAndNotNamed(t *testing.T) {

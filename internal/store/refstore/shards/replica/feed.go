@@ -145,6 +145,7 @@ func (f *feeder) pageEntries() int {
 func (r *replica) runFeed(termCtx context.Context, feed *feed) {
 	f := &feeder{replica: r, feed: feed, backlog: refstore.NewBacklog()}
 	termCtx, cancel := context.WithCancel(termCtx)
+	termCtx = background.Duty(termCtx)
 	defer feed.working.Store(false)
 	defer f.backlog.Wait()
 	defer cancel()
