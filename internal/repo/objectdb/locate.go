@@ -85,6 +85,21 @@ func (a *Awaited) note(closed []index.Gap, failure error) error {
 	return nil
 }
 
+type indexerWaitKey struct{}
+
+// OnIndexerWait has Locate call f before it waits for the indexer, so that a request can give up what others need. If f fails,
+// so does the search. It may be called from several goroutines at once.
+func OnIndexerWait(ctx context.Context, f func(context.Context) error) context.Context {
+	return context.WithValue(ctx, indexerWaitKey{}, f)
+}
+
+func beforeIndexerWait(ctx context.Context) error {
+	if f, ok := ctx.Value(indexerWaitKey{}).(func(context.Context) error); ok {
+		return f(ctx)
+	}
+	return nil
+}
+
 // Locate has a search try every line that holds any of its ids as a root, until it lacks none. So if Locate returns nil, no
 // line had what is still lacking when the request began. If a store is silent, it fails instead.
 //
@@ -103,6 +118,9 @@ func (r *Reader) Locate(ctx context.Context, s Search) error {
 	}
 	trunks, err := r.tryTrunks(ctx, s)
 	for began := time.Now(); err == nil && !s.done() && heard.inDoubt(s, r.Awaited); {
+		if err := beforeIndexerWait(ctx); err != nil {
+			return err
+		}
 		isOwed := slices.ContainsFunc(heard.answers, func(a answer) bool { return r.Awaited.owes(a.topic) })
 		if isOwed || errors.Is(heard.failure, index.ErrIncomplete) {
 			wait.For(ctx, quorumPause)

@@ -45,6 +45,7 @@ const (
 	downloadPermits     = 512
 	longPushPermits     = 512
 	bucketPermits       = 512
+	indexerPermits      = 512
 	apiPermits          = 64
 	// One credential may have as many streamed requests open as can upload and download at once. Its pushes and its fetches
 	// count apart, so that no push waits behind a clone.
@@ -129,7 +130,7 @@ type admission struct {
 	shards        *admit.Queues[cluster.ShardID]
 	callerUploads *admit.Queues[admit.Caller]
 
-	spanning, node, uploads, downloads, longPushes, bucket, api *admit.Queues[struct{}]
+	spanning, node, uploads, downloads, longPushes, bucket, indexer, api *admit.Queues[struct{}]
 
 	// heat counts only the pushes of several refs.
 	heat    admit.Heat[refstore.Key]
@@ -156,6 +157,7 @@ func newAdmission(catalog cluster.Source) *admission {
 		downloads:     admit.NewQueues[struct{}]("download", downloadPermits, maxWaiting).WithSpares(),
 		longPushes:    admit.NewQueues[struct{}]("long_push", longPushPermits, maxWaiting).WithSpares(),
 		bucket:        admit.NewQueues[struct{}]("bucket", bucketPermits, maxWaiting),
+		indexer:       admit.NewQueues[struct{}]("indexer", indexerPermits, maxWaiting),
 		api:           admit.NewQueues[struct{}]("api", apiPermits, maxWaiting),
 		streams:       admit.NewQueues[streamKey]("credential_stream", streamPermits, maxWaiting).WithSpares(),
 		buffers:       semaphore.NewWeighted(bufferBudgetBytes),
@@ -171,8 +173,8 @@ func newAdmission(catalog cluster.Source) *admission {
 //
 //	ref -> shard -> node
 //
-// The node's permits are for short work. So a request that turns out to be long, or that waits for the bucket, gives
-// back all that it has and joins the queue for such requests instead: see becomeLong and awaitBucket.
+// The node's permits are for short work. So a request that turns out to be long, or that waits for the bucket or the indexer,
+// gives back all that it has and joins the queue for such requests instead: see becomeLong, awaitBucket and awaitIndexer.
 type permits struct {
 	gateway *Gateway
 	call    *Call
@@ -311,6 +313,14 @@ func (p *permits) awaitBucket(ctx context.Context) error {
 		return nil
 	}
 	return enter(ctx, p, p.gateway.admission.bucket, struct{}{}, admit.Begun)
+}
+
+// awaitIndexer does the same for one that is about to wait for the indexer, which after a restart may be far behind.
+func (p *permits) awaitIndexer(ctx context.Context) error {
+	if !p.stepAside() {
+		return nil
+	}
+	return enter(ctx, p, p.gateway.admission.indexer, struct{}{}, admit.Begun)
 }
 
 // stepAside gives back the permits of a request that has one of the node's, and reports whether it had.

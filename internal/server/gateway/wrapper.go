@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
@@ -72,6 +73,7 @@ func (g *Gateway) admit(ctx context.Context, c *Call) error {
 
 // run gives work its budget. Whenever that has it wait, the request is long.
 func (g *Gateway) run(ctx context.Context, c *Call, work func(context.Context) error) error {
+	ctx = objectdb.OnIndexerWait(ctx, c.permits.awaitIndexer)
 	watched, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, c.permits.awaitBucket))
 	defer cancel(nil)
 	onlyReads := c.limits == &budget.Fetch && c.op != opLFSUpload
