@@ -156,6 +156,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 ## Overload and attacks
 
 - [admission](admission.md): Admission under overload, and when many clients contend for trunk.
+- [stretching-timeouts](stretching-timeouts.md): Why a slow cluster is not taken for a dead one.
 - [request-wrapper](request-wrapper.md): One wrapper for every request, and what it could not take over.
 - [connections](connections.md): A newcomer displaces whoever has the most connections.
 - [budgets](budgets.md): One budget for each request.

@@ -1,6 +1,6 @@
 # Permits that narrow
 
-**The problem.** A fixed number of permits bounds the work under way, but not its time, so [overload passed for dead shards](../test/bugs/overload-passes-for-dead-shards.sh).
+**The problem.** A fixed number of permits bounds the work under way, but not its time, so [overload passed for dead shards](bugs/overload-passes-for-dead-shards.md).
 
 Each row is one run of that case: six nodes on one core of a very busy host, whose capacity was 78 to 109 pushes a second. The counts are the quiet token's.
 
@@ -29,4 +29,4 @@ That costs something at the start of a burst: in two more runs of the case, 1 an
 
 **Why it was taken out.** `three` too had failed under the first form, with 1,962 violations of `gentle`; those printed were refusals as overloaded. No full run had tried the
 second form, and it did not end the bug. A refusal in an ordinary resize is worse than a misleading error under overload, so eb4b7fd5 and b2c61144 are reverted.
-A next try should first stop requests from keeping a permit while they wait for the indexer.
+[Timeouts now stretch](stretching-timeouts.md) instead.

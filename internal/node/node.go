@@ -36,6 +36,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards"
 	"coppice.dev/coppice/internal/store/refstore/shards/replica"
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -182,6 +183,7 @@ func (n *node) connect(ctx context.Context) (err error) {
 	}
 	n.server = rpc.NewServer(n.creds)
 	n.client = rpc.NewClient(n.creds, n.cfg.Advertise, n.server)
+	timeouts.FollowStrain(n.client.Strain)
 	n.onStop(n.client.Close)
 	n.onStop(func() { n.closeDisk() })
 	n.onStop(n.server.Close)

@@ -37,8 +37,13 @@ const (
 // that replies queue for stretches both this detector and Raft's timer by their usual length. See journal/failover.md.
 const queueingPerPatience, maxPatience = 10 * time.Millisecond, 4
 
-func (m *Member) patience() int {
-	return min(1+int(m.host.client.Queueing()/queueingPerPatience), maxPatience)
+// A vote waits for two syncs, so on slow disks each election would be overtaken by the next. Each lagPerPatience does the same.
+const lagPerPatience = 100 * time.Millisecond
+
+func (m *Member) patience() int { return patienceUnder(m.host.client.Strain()) }
+
+func patienceUnder(strain timeouts.Strain) int {
+	return min(1+int(max(strain.Queueing/queueingPerPatience, strain.MachineLag/lagPerPatience)), maxPatience)
 }
 
 // detectLeaderFailure runs for as long as the engine does.

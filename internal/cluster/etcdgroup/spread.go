@@ -27,7 +27,8 @@ func (m *Member) yieldToPreferred(ctx context.Context, e *engine) {
 
 // preferredLeader returns the member that should lead in this one's place, if it is fit to.
 func (m *Member) preferredLeader(ctx context.Context, e *engine) (MemberInfo, bool) {
-	if !e.leads() {
+	// No write is taken during a hand-over, which on slow disks lasts for seconds, and often fails.
+	if !e.leads() || m.host.client.Strain().MachineLag >= lagPerPatience {
 		return MemberInfo{}, false
 	}
 	addr := m.plan().Leader

@@ -113,7 +113,7 @@ func (e *engine) digest(ctx context.Context, revision int64) (digest, error) {
 
 // catchUp waits until the member has applied everything that was committed before the call.
 func (e *engine) catchUp(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
+	ctx, cancel := timeouts.WithStretched(ctx, timeouts.Probe)
 	defer cancel()
 	if e.Lead() == 0 {
 		return errors.New("waiting for a leader")

@@ -50,6 +50,7 @@ type Client struct {
 	roundBegan atomic.Int64
 	usualLag   atomic.Pointer[lag]
 	queueing   queueing
+	machineLag queueing
 	// slack is added to the wait before a ping, and to the wait for its answer.
 	slack atomic.Int64
 	// own is the judgement of this node.

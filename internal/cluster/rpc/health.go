@@ -150,8 +150,10 @@ func (c *Client) endRound(now time.Duration) {
 	// With nothing to compare, no node becomes an outlier. One that is can still recover, by the last median.
 	compared := len(lags) >= 2
 	if compared {
-		c.usualLag.Store(new(medianOf(lags)))
-		c.queueing.add(medianOf(excesses).waited, now)
+		median := medianOf(lags)
+		c.usualLag.Store(&median)
+		c.queueing.add(min(medianOf(excesses).waited, maxQueueing), now)
+		c.machineLag.add(min(median.reported, maxMachineLag), now)
 	}
 	usual := c.usualLag.Load()
 	if usual == nil {

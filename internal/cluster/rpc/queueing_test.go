@@ -41,3 +41,18 @@ func TestFarPeersAreNoQueueingThoughNearOnesWereHeardFirst(t *testing.T) {
 		t.Errorf("every peer is 15 ms late, and the queueing is %v", got)
 	}
 }
+
+func TestSlowDisksAreStrainOnlyIfMostPeersHaveThem(t *testing.T) {
+	p := newPanel()
+	p.now = uptime() + time.Hour // so that no pause of the test makes the rounds old
+	p.reported = map[int]time.Duration{0: time.Minute}
+	p.rounds(3*queueingRounds, ms, ms)
+	if got := p.Strain().MachineLag; got > 0 {
+		t.Errorf("with one slow disk of two, the lag is %v", got)
+	}
+	p.reported[1] = 300 * ms
+	p.rounds(3*queueingRounds, ms, ms)
+	if got := p.Strain().MachineLag; got < 250*ms || got > 300*ms {
+		t.Errorf("with two slow disks, the lag is %v", got)
+	}
+}

@@ -93,7 +93,7 @@ func (db *DB) swapUntilKnown(ctx context.Context, txn refstore.Txn, u Update, op
 	if !errors.Is(err, refstore.ErrUnknown) {
 		return version, found, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Resolve)
+	ctx, cancel := timeouts.WithStretched(ctx, timeouts.Resolve)
 	defer cancel()
 	for rest := time.Millisecond; ctx.Err() == nil; rest = min(2*rest, maxResolveRest) {
 		if version, found, err = db.swap(ctx, txn); err == nil {

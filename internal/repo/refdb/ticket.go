@@ -62,7 +62,7 @@ func (t *Ticket) isVoidIn(found []*Record) bool {
 // Void makes sure that a ticket's update will not be applied from now on, and reports whether it has been. Its error
 // wraps refstore.ErrUnknown.
 func (db *DB) Void(ctx context.Context, t Ticket) (applied bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Resolve)
+	ctx, cancel := timeouts.WithStretched(ctx, timeouts.Resolve)
 	defer cancel()
 	err := db.writePin(ctx, t)
 	if err == nil {

@@ -10,6 +10,7 @@ import (
 
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // A push's advertisement has bounds of its own, since every push waits for it. It is made from every ref
@@ -99,7 +100,7 @@ func (s *repoState) lastSmall() []refdb.Tip {
 // allTips reads every ref of a repository that is thought to be small. Callers share them. If it may be partial it leaves
 // out the refs of slow shards, unless the cluster has no others, and returns the rest with refstore.ErrPartial.
 func (v *Lister) allTips(ctx context.Context, s *repoState, partial bool) ([]refdb.Tip, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := timeouts.WithStretched(ctx, readTimeout)
 	defer cancel()
 	partial = partial && len(v.catalog.State().Shards) > 1
 	most := min(smallRefs, s.Listing.Limit)

@@ -153,7 +153,7 @@ func (v *Lister) neededTips(ctx context.Context, repo cluster.RepoID, refs []str
 	if len(refs) == 0 {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := timeouts.WithStretched(ctx, readTimeout)
 	defer cancel()
 	tips := v.refDB.Tips(ctx, repo, refs)
 	for _, tip := range tips {

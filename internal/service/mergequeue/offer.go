@@ -93,7 +93,7 @@ func (l *Lander) firstVerdict(ctx context.Context, c *change) (_ push.Result, ot
 func (l *Lander) listen(ctx context.Context, node cluster.Node, c *change, transfer time.Duration, ended <-chan *offer) *offer {
 	trusted, stop := rpc.WhileHealthy(ctx, func(string) bool { return l.trusts(node) }, node.Addr, timeouts.Silence+transfer)
 	defer stop()
-	timeout := timeouts.Queue
+	timeout := timeouts.Stretched(timeouts.Queue)
 	if c.large {
 		timeout = landWithin
 	}

@@ -68,7 +68,7 @@ func (c *Client) get(ctx context.Context, p *placement, keys []Key, limit int, u
 	asked.roster = p.roster(partitionOf(asked.keys[0]))
 	req, quorum := message.Encode(asked.fields), p.quorum()
 
-	tries := rpc.NewTries[answer](len(unasked), c.gets.HedgeAfter(), timeouts.IndexCall, errSlow)
+	tries := rpc.NewTries[answer](len(unasked), c.gets.HedgeAfter(), timeouts.Stretched(timeouts.IndexCall), errSlow)
 	defer tries.Stop()
 	answers := tries.Answers
 	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), heard: make([][][]byte, len(keys)), wanted: wanted, began: tries.Began}

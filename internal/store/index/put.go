@@ -147,7 +147,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 	}
 	defer c.postpone(p, replicated)
 	rest := c.restLeft(p, items)
-	tries := rpc.NewTries[*delivery](len(items)*len(p.ranking(0)), rest+c.puts.HedgeAfter(), timeouts.IndexCall, errSlow)
+	tries := rpc.NewTries[*delivery](len(items)*len(p.ranking(0)), rest+c.puts.HedgeAfter(), timeouts.Stretched(timeouts.IndexCall), errSlow)
 	defer tries.Stop()
 	failure := errNoNodes
 	var awaited []*delivery

@@ -9,11 +9,14 @@
 package admit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
@@ -234,15 +237,17 @@ func (l *Queues[K]) admit(at *queue, w *waiter, from pool) {
 func (l *Queues[K]) await(ctx context.Context, key K, stage Stage, w *waiter, timeout time.Duration) error {
 	l.metrics.waiting.Inc()
 	defer l.metrics.waiting.Dec()
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
+	limit := context.WithTimeout
+	if timeout == newTimeout || timeout == begunTimeout { // These outlast a pause, and under strain every pause is longer.
+		limit = timeouts.WithStretched
+	}
+	patience, cancel := limit(ctx, timeout)
+	defer cancel()
 	select {
 	case <-w.admitted:
 		return nil
-	case <-timer.C:
-		return l.giveUp(key, stage, w, ErrOverloaded)
-	case <-ctx.Done():
-		return l.giveUp(key, stage, w, ctx.Err())
+	case <-patience.Done():
+		return l.giveUp(key, stage, w, cmp.Or(ctx.Err(), ErrOverloaded))
 	}
 }
 

@@ -50,7 +50,7 @@ func (c *Client) awaitEveryShard(consumer string) error {
 func (s *shard) await(ctx context.Context, consumer string) (*proto.Page, error) {
 	req := proto.FeedRequest{Consumer: consumer, TakesOwed: true}
 	var cursor []byte
-	for advanced := time.Now(); time.Since(advanced) < timeouts.ShardCall; {
+	for advanced := time.Now(); time.Since(advanced) < timeouts.Stretched(timeouts.ShardCall); {
 		page, err := s.Page(ctx, proto.MethodAwaitFeed, message.Encode(req.Fields))
 		if err != nil || !page.Behind {
 			return page, err

@@ -31,7 +31,7 @@ type partialResult struct {
 // not block, and must send one result. A slot that migrates meanwhile may be in two answers, and then either will
 // do. If it is in none, all the shards are asked again.
 func (c *Client) gather(ctx context.Context, r refstore.Range, ask func(*shard, chan<- partialResult)) ([]partialResult, error) {
-	limit := timeouts.ShardCall
+	limit := timeouts.Stretched(timeouts.ShardCall)
 	if r.Partial {
 		limit = timeouts.Partial
 	}

@@ -44,7 +44,7 @@ var (
 type readCall struct {
 	client   *Client
 	queries  []refstore.Query
-	deadline time.Time
+	began    time.Time
 	answered chan *readPart
 	pending  int
 	// direct is set at a relay, whose own reads must go straight to the shard.
@@ -85,12 +85,12 @@ func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool
 	}
 	call := &readCall{
 		client: c, queries: queries, direct: direct,
-		deadline: time.Now().Add(timeouts.ShardCall), answered: make(chan *readPart, len(queries)),
+		began: time.Now(), answered: make(chan *readPart, len(queries)),
 	}
 	for call.send(all, 0); call.pending > 0; call.pending-- {
 		select {
 		case part := <-call.answered:
-			if again := part.collect(results); len(again) > 0 && time.Now().Before(call.deadline) {
+			if again := part.collect(results); len(again) > 0 && time.Since(call.began) < timeouts.Stretched(timeouts.ShardCall) {
 				call.send(again, part.try+1)
 			}
 		case <-ctx.Done():
@@ -227,14 +227,11 @@ func newReadBatcher(ask asker) batch.Batcher[*readPart] {
 
 // read makes one trip for all the parts.
 func (ask asker) read(parts []*readPart) {
-	deadline := parts[0].call.deadline
-	for _, part := range parts {
-		if part.call.deadline.After(deadline) {
-			deadline = part.call.deadline
-		}
-	}
+	last := slices.MaxFunc(parts, func(a, b *readPart) int { return a.call.began.Compare(b.call.began) })
+	waited := time.Since(last.call.began)
+	patience := func() time.Duration { return last.call.client.shard(last.shard).Patience() - waited }
 	queries, places := combine(parts)
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	ctx, cancel := timeouts.WithLimit(context.Background(), timeouts.ShardCall-waited, patience)
 	defer cancel()
 	results, err := ask(ctx, queries)
 	for _, part := range parts {

@@ -24,12 +24,12 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 	if err := txn.Check(); err != nil {
 		return refstore.Absent, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeouts.ShardCall)
+	slot := txn.Slot()
+	ctx, cancel := timeouts.WithLimit(ctx, timeouts.ShardCall, func() time.Duration { return c.shardOf(slot).Patience() })
 	defer cancel()
 	body := txnBuffers.Get().(*[]byte) // Each call copies it into an envelope.
 	defer txnBuffers.Put(body)
 	*body = proto.AppendTxn((*body)[:0], txn)
-	slot := txn.Slot()
 	for try := 1; ; try++ {
 		s := c.shardOf(slot)
 		reply, err := s.swap(ctx, *body)

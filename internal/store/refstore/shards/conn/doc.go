@@ -6,6 +6,6 @@
 // queue in one place. No answer depends on that choice being right.
 //
 // The package guarantees that the answer to a linearizable call is used only once a majority has confirmed the
-// leader's term (terms.go), and that a call fails within proto.Timeout if the shard has no quorum. It knows nothing
+// leader's term (terms.go), and that a call fails within Shard.Patience if the shard has no quorum. It knows nothing
 // of keys or slots. Clients use it, and so do replicas, which call other shards during a migration.
 package conn

@@ -19,6 +19,7 @@ type Caller interface {
 	CallBulk(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
 	Start(addr string, m rpc.Method, req []byte, done func(reply []byte, err error))
 	Alive(addr string) bool
+	AliveWithin(addr string, patience time.Duration) bool
 	Healthy(addr string) bool
 	Queueing() time.Duration
 }

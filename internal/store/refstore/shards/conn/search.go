@@ -27,18 +27,33 @@ const (
 // Down reports whether a shard has no quorum: most of its members are not alive, or none has been able to answer
 // for a while. It is for a caller that is waiting for the shard, and could do without it.
 func (p *Pool) Down(id cluster.ShardID) bool {
-	state, living := p.Catalog.State(), 0
-	members := state.Shards[id].Members
-	for _, member := range members {
-		if p.Calls.Alive(state.Nodes[member].Addr) {
-			living++
-		}
-	}
 	s := p.Shard(id)
+	lives := s.hasMajority(p.Calls.Alive) || s.Patience() > timeouts.ShardCall
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.wanted = time.Now()
-	return living <= len(members)/2 || !s.failing.IsZero() && time.Since(s.failing) > timeouts.ShardDown
+	return !lives || !s.failing.IsZero() && time.Since(s.failing) > timeouts.Stretched(timeouts.ShardDown)
+}
+
+func (s *Shard) hasMajority(alive func(addr string) bool) bool {
+	state, living := s.Pool.Catalog.State(), 0
+	members := state.Shards[s.ID].Members
+	for _, member := range members {
+		if alive(state.Nodes[member].Addr) {
+			living++
+		}
+	}
+	return living > len(members)/2
+}
+
+// Patience is how long a call waits for the shard. That stretches under strain, unless most of its members are dead or long silent.
+func (s *Shard) Patience() time.Duration {
+	stretched := timeouts.Stretched(timeouts.ShardCall)
+	answers := func(addr string) bool { return s.Pool.Calls.AliveWithin(addr, timeouts.ShardDown) }
+	if stretched > timeouts.ShardCall && s.hasMajority(answers) {
+		return stretched
+	}
+	return timeouts.ShardCall
 }
 
 // Locate returns the address of a member that can answer, and waits for one if none is known.
@@ -50,7 +65,7 @@ func (s *Shard) Locate(ctx context.Context) (string, error) {
 			s.mu.Unlock()
 			return addr, nil
 		}
-		isOutage := !s.failing.IsZero() && time.Since(s.failing) > timeouts.ShardCall
+		isOutage := !s.failing.IsZero() && time.Since(s.failing) > s.Patience()
 		if broken == nil && isOutage {
 			broken = time.After(outageTimeout)
 		}
@@ -246,7 +261,7 @@ func (f finding) kind() string {
 // an election the answers come the moment that it ends. A follower is chosen when this node cannot
 // reach the leader and the follower can. A member that answers pings may be a busy leader, and is waited for.
 func (s *Shard) probe() finding {
-	ctx, cancel := context.WithTimeout(context.Background(), timeouts.Search)
+	ctx, cancel := timeouts.WithStretched(context.Background(), timeouts.Search)
 	defer cancel()
 	state := s.Pool.Catalog.State()
 	var pending []string
@@ -275,7 +290,7 @@ func (s *Shard) probe() finding {
 				// A member that is silent must not keep the others from being asked again.
 				best.err = f.err
 				if limit == nil && errors.Is(f.err, proto.ErrNotNow) {
-					limit = time.After(timeouts.Quorum / 2)
+					limit = time.After(timeouts.Stretched(timeouts.Quorum) / 2)
 				}
 			}
 		case <-limit:

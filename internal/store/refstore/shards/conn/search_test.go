@@ -101,6 +101,8 @@ func (*loneMember) Start(_ string, _ rpc.Method, _ []byte, done func([]byte, err
 
 func (m *loneMember) Alive(addr string) bool { return m.Healthy(addr) }
 
+func (m *loneMember) AliveWithin(addr string, _ time.Duration) bool { return m.Alive(addr) }
+
 // livingMember answers pings, whether or not it has a quorum.
 type livingMember struct{ *loneMember }
 

@@ -58,7 +58,7 @@ func (p *Pool) Touch(ctx context.Context) error {
 
 // askAnyShard needs just one answer, since every shard enforces a change of policy before that is acknowledged.
 func (p *Pool) askAnyShard() error {
-	ctx, cancel := context.WithTimeout(context.Background(), timeouts.ShardCall)
+	ctx, cancel := timeouts.WithStretched(context.Background(), timeouts.ShardCall)
 	defer cancel()
 	began, ids := time.Now(), slices.Collect(maps.Keys(p.Catalog.State().Shards))
 	if len(ids) == 0 {

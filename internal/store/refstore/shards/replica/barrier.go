@@ -47,7 +47,7 @@ func (r *replica) CurrentTerm() proto.MemberTerm {
 // claimLead waits until a leader has applied its commit index, and returns its claim. Any other member
 // makes none.
 func (r *replica) claimLead(ctx context.Context) (proto.LeaderClaim, error) {
-	lead, err := r.etcd.Leadership(ctx, timeouts.Quorum)
+	lead, err := r.etcd.Leadership(ctx, timeouts.Stretched(timeouts.Quorum))
 	if err != nil {
 		return proto.LeaderClaim{}, fmt.Errorf("%w: %w", proto.ErrNotNow, err)
 	}
@@ -94,7 +94,7 @@ func (r *replica) sharedBarrier(ctx context.Context, rest time.Duration) error {
 
 func (r *replica) readIndex(ctx context.Context) error {
 	slowBarriers.Inc()
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Quorum)
+	ctx, cancel := timeouts.WithStretched(ctx, timeouts.Quorum)
 	defer cancel()
 	if r.etcd.ReadIndex(ctx) != nil {
 		return fmt.Errorf("%w: it cannot reach a quorum", proto.ErrNotNow)

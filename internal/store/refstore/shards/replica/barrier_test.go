@@ -322,3 +322,5 @@ func TestSlowFollowersStillConfirmALeader(t *testing.T) {
 type everyoneSlow struct{ conn.Caller }
 
 func (everyoneSlow) Healthy(string) bool { return false }
+
+func (p *partition) AliveWithin(addr string, _ time.Duration) bool { return p.Alive(addr) }

@@ -127,7 +127,7 @@ func (r *replica) propose(txn *pb.TxnRequest, sideloads ...etcdgroup.Sideload) (
 	if termCtx == nil || (*termCtx).Err() != nil || r.etcd.LeaderID() == 0 {
 		return nil, fmt.Errorf("%w: it knows no leader", proto.ErrNotNow)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), timeouts.Commit)
+	ctx, cancel := timeouts.WithStretched(context.Background(), timeouts.Commit)
 	defer cancel()
 	stop := context.AfterFunc(*termCtx, func() {
 		r.awaitInherited(ctx)

@@ -69,6 +69,8 @@ func (l network) Start(addr string, m rpc.Method, req []byte, done func([]byte, 
 func (l network) Alive(addr string) bool   { return !l.crosses(addr) }
 func (l network) Healthy(addr string) bool { return l.Alive(addr) }
 
+func (l network) AliveWithin(addr string, _ time.Duration) bool { return l.Alive(addr) }
+
 func (l network) Queueing() time.Duration { return time.Duration(l.cluster.Queueing.Load()) }
 
 // crosses reports whether a call to addr would have to cross the cut.

@@ -1,0 +1,47 @@
+package conn_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// strainedShard takes 10 s for each call.
+type strainedShard struct{ busyLeader }
+
+func (s *strainedShard) AliveWithin(addr string, _ time.Duration) bool { return s.Alive(addr) }
+
+func (s *strainedShard) Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
+	if !wait.For(ctx, 10*time.Second) {
+		return nil, rpc.ErrNoReply
+	}
+	return s.busyLeader.Call(ctx, addr, m, req)
+}
+
+func TestUnderStrainASlowShardIsAwaitedAndADeadOneIsNot(t *testing.T) {
+	timeouts.FollowStrain(func() timeouts.Strain { return timeouts.Strain{MachineLag: time.Second} })
+	defer timeouts.FollowStrain(nil)
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		shard := new(strainedShard)
+		pool := conn.NewPool(shard, shard)
+		if err := pool.Shard(1).Call(t.Context(), proto.MethodPing, nil, proto.Ignored); err != nil || pool.Down(1) {
+			t.Errorf("a slow shard passed for dead: %v", err)
+		}
+		shard.silent.Store(true)
+		began := time.Now()
+		err := pool.Shard(1).Call(t.Context(), proto.MethodPing, nil, proto.Ignored)
+		if took := time.Since(began); !errors.Is(err, refstore.ErrUnavailable) || took != timeouts.ShardCall || !pool.Down(1) {
+			t.Errorf("a call to a dead shard ended after %v with %v", took, err)
+		}
+	})
+}

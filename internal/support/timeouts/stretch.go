@@ -1,0 +1,84 @@
+package timeouts
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+)
+
+// When most nodes are short of cores, or most disks are slow, every step is slow, and a fixed timeout would call a working shard
+// dead. That wastes work which was nearly done, and tells the client of an outage. So the timeouts that end in such a verdict
+// stretch with the cluster's strain, as TCP's does with the round trip. Admission bounds the work under way, and refuses the rest.
+//
+// A dead node sends no replies, and a few slow ones do not move a median, so neither is strain. See journal/stretching-timeouts.md.
+const (
+	// A timeout stretches by as many times as either measure is over its usual value, up to maxStretch.
+	usualQueueing, usualMachineLag = 10 * time.Millisecond, 50 * time.Millisecond
+	maxStretch                     = 6
+)
+
+// Strain is how slow the median peer has lately been.
+type Strain struct {
+	// Queueing is how late its replies are, and MachineLag how long it says that a sync and a wait for a core take.
+	Queueing, MachineLag time.Duration
+}
+
+var strain atomic.Value // func() Strain
+
+// FollowStrain has this process's timeouts stretch by a measure. With nil, none does.
+func FollowStrain(measure func() Strain) { strain.Store(measure) }
+
+// Stretched returns a timeout as it is under the present strain.
+func Stretched(timeout time.Duration) time.Duration {
+	measure, _ := strain.Load().(func() Strain)
+	if measure == nil {
+		return timeout
+	}
+	now := measure()
+	stretch := max(1, float64(now.Queueing)/float64(usualQueueing), float64(now.MachineLag)/float64(usualMachineLag))
+	return time.Duration(float64(timeout) * min(stretch, maxStretch))
+}
+
+// WithStretched is context.WithTimeout for a timeout that stretches, even if the strain comes after it began.
+func WithStretched(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return WithLimit(ctx, timeout, func() time.Duration { return Stretched(timeout) })
+}
+
+// WithLimit is context.WithTimeout for a timeout that may change. Once the least has passed, it asks what the limit now is.
+func WithLimit(ctx context.Context, least time.Duration, limit func() time.Duration) (context.Context, context.CancelFunc) {
+	ending, cancel := context.WithCancelCause(ctx)
+	began := time.Now()
+	timer := time.AfterFunc(least, func() {
+		for left := limit() - time.Since(began); left > 0 && ending.Err() == nil; left = limit() - time.Since(began) {
+			select {
+			case <-time.After(left):
+			case <-ending.Done():
+			}
+		}
+		cancel(context.DeadlineExceeded)
+	})
+	return limited{ctx, ending}, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// limited has the values of a parent, and ends with another context. It hides that one from its children, which would
+// otherwise say that they were canceled when their time ran out.
+type limited struct {
+	context.Context
+	ending context.Context
+}
+
+func (c limited) Done() <-chan struct{} { return c.ending.Done() }
+
+func (c limited) AfterFunc(f func()) (stop func() bool) { return context.AfterFunc(c.ending, f) }
+
+func (c limited) Err() error {
+	err := c.ending.Err()
+	if err != nil && errors.Is(context.Cause(c.ending), context.DeadlineExceeded) {
+		return context.DeadlineExceeded
+	}
+	return err
+}
