@@ -74,6 +74,8 @@ type Change struct {
 	RestoredFrom string `json:"restored_from,omitempty"`
 	// Cluster, if it is known, is the id of the one that vouched for the Credential.
 	Cluster string `json:"cluster,omitempty"`
+	// Seconders take the change over in turn, if its Credential may no longer land it.
+	Seconders []Seconder `json:"seconders,omitempty"`
 
 	Stage Stage `json:"stage"`
 	// Candidate is the latest that was made for the change, or nil if it needs one. The change is number Place in that,
@@ -128,12 +130,12 @@ func (c *Change) LackedBy() object.ID {
 // Land ends a change that is on the branch, as of some commit.
 func (c *Change) Land(as object.ID) {
 	c.beneath, c.Reason, c.Message = c.Commits[:max(len(c.Commits), 1)-1], "", ""
-	c.Stage, c.Became, c.Commits, c.Ended = Landed, as, nil, clock.Now().UTC()
+	c.Stage, c.Became, c.Commits, c.Seconders, c.Ended = Landed, as, nil, nil, clock.Now().UTC()
 }
 
 // Drop ends a change that has not landed.
 func (c *Change) Drop(reason Reason, format string, args ...any) {
-	c.Stage, c.Became, c.Commits, c.Ended = Dropped, object.ID{}, nil, clock.Now().UTC()
+	c.Stage, c.Became, c.Commits, c.Seconders, c.Ended = Dropped, object.ID{}, nil, nil, clock.Now().UTC()
 	c.Reason, c.Message = reason, fmt.Sprintf("%.2000s", fmt.Sprintf(format, args...))
 }
 

@@ -44,11 +44,21 @@ func (l *Lander) admit(ctx context.Context, req push.Request, c *change) (result
 			result = push.Result{New: c.tip, Queued: earlier.Ref}
 		default:
 			result = push.Result{Old: c.tip, New: c.tip, Queued: earlier.Ref}
+			err = a.second(ctx, c, earlier)
 		}
 		return err
 	})
 	result.Err = err
 	return result
+}
+
+// second has a waiting change outlast its credential, for another that has pushed it too.
+func (a *admission) second(ctx context.Context, c *change, waiting *checks.Change) error {
+	by := checks.Seconder{Pusher: c.pusher, User: c.user, Credential: c.issue(), Options: c.options, RestoredFrom: c.repo.RestoredFrom}
+	if !waiting.Second(by) {
+		return nil
+	}
+	return a.queue.Save(ctx, waiting)
 }
 
 // hasComeAndGone reports whether what the queue now has shows that the push was admitted, and its change has ended since.

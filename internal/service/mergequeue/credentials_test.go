@@ -3,6 +3,7 @@ package mergequeue
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -68,5 +69,23 @@ func TestAChangeEndsWithTheKeysThatMintedItsToken(t *testing.T) {
 		s.lander.config.Store.Keys = present.Keys
 		s.settle()
 		s.wantEnd(tip, want, map[checks.Stage]checks.Reason{checks.Dropped: checks.Refused}[want])
+	}
+}
+
+func TestAChangeThatSeveralHavePushedEndsOnlyWithTheLastOfTheirCredentials(t *testing.T) {
+	const sound = 0 // No record of the site was created at any other time.
+	for last, want := range map[int64]checks.Stage{sound: checks.Landed, 3: checks.Dropped} {
+		s := newCheckedSite(t)
+		tip := s.git.Commit(files{"b": "b"}, s.first)
+		for _, created := range []int64{1, 2, 2, last} {
+			req := s.request(tip)
+			req.Recheck, req.Pusher, req.Credential.Created = s.Reach, fmt.Sprint("token", created), created
+			s.must(s.lander.Land(t.Context(), req, Rebase, func() {}).Err)
+		}
+		s.test()
+		s.drain()
+		if c := s.change(tip); c.Stage != want || c.Pusher != fmt.Sprint("token", last) {
+			t.Errorf("the change is %s, as that of %s", c.Stage, c.Pusher)
+		}
 	}
 }

@@ -40,6 +40,10 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 			t.unread = append(t.unread, e)
 			return true
 		}
+		if t.passOnIfBarred(e, revoked[e]) { // The next round judges its new credential.
+			t.unread, unsaved = append(t.unread, e), append(unsaved, e.Change)
+			return true
+		}
 		if e.Stage == checks.Waiting {
 			t.dropIfForbidden(e, revoked[e])
 		}
@@ -84,6 +88,14 @@ func (t *tending) landedBeneath(ctx context.Context, branch *branchView, others 
 		}
 	}
 	return landed, nil
+}
+
+func (t *tending) passOnIfBarred(e *entry, revoked bool) bool {
+	isBarred := revoked || push.MayPush(t.repo, e.Branch, e.Pusher) != nil
+	if e.Stage != checks.Waiting || !isBarred {
+		return false
+	}
+	return e.PassOn(t.repo, t.state.ID)
 }
 
 func (t *tending) dropIfForbidden(e *entry, revoked bool) {

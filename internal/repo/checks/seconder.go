@@ -1,0 +1,46 @@
+package checks
+
+import (
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+)
+
+// maxSeconders bounds those of one change (I7). Later ones displace none, or they could keep it from landing by their writes.
+const maxSeconders = 8
+
+// A Seconder has pushed a change that was waiting already. The fields are as in a Change.
+type Seconder struct {
+	Pusher       string     `json:"pusher"`
+	User         string     `json:"user"`
+	Credential   auth.Issue `json:"credential"`
+	Options      string     `json:"options,omitempty"`
+	RestoredFrom string     `json:"restored_from,omitempty"`
+}
+
+// Second notes another who wants the change to land, and reports whether that is to be saved.
+func (c *Change) Second(by Seconder) bool {
+	isSame := func(other Seconder) bool {
+		return other.Credential.Is(by.Credential) && other.Credential.Signer == by.Credential.Signer
+	}
+	isKnown := isSame(Seconder{Credential: c.Credential}) || slices.ContainsFunc(c.Seconders, isSame)
+	if isKnown || len(c.Seconders) == maxSeconders {
+		return false
+	}
+	c.Seconders = append(c.Seconders, by)
+	return true
+}
+
+// PassOn gives the change to its next seconder, whose credential has yet to be judged, and reports whether it had one.
+// A restore rebinds no seconder, so those from before it do not count.
+func (c *Change) PassOn(repo *cluster.Repo, clusterID string) bool {
+	i := slices.IndexFunc(c.Seconders, func(s Seconder) bool { return s.RestoredFrom == repo.RestoredFrom })
+	if i < 0 {
+		return false
+	}
+	next := c.Seconders[i]
+	c.Pusher, c.User, c.Credential, c.Options = next.Pusher, next.User, next.Credential, next.Options
+	c.RestoredFrom, c.Cluster, c.Seconders = next.RestoredFrom, clusterID, c.Seconders[i+1:]
+	return true
+}
