@@ -14,14 +14,18 @@ import (
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
-	// maxColdPackBytes bounds the pack that is compressed, as about 150 bytes are held for each entry.
+	// maxColdPackBytes bounds the pack that is compressed, as about coldEntryBytes are held for each entry.
 	maxColdPackBytes = 1 << 30
+	coldEntryBytes   = 150
 	coldCacheBytes   = 64 << 20
+	// A pack's objects are seldom more than usualExpansion times its size.
+	usualExpansion = 32
 	// Entries smaller than minColdEntryBytes have too little to gain.
 	minColdEntryBytes = 128
 
@@ -89,6 +93,12 @@ func (c *compressor) run(ctx context.Context, k line.Pack) error {
 	if err != nil {
 		return err
 	}
+	held := min(coldCacheBytes, usualExpansion*k.Size) + coldEntryBytes*int64(all.Count())
+	held = min(held, budget.Push.MemoryBytes) // A small node could never give more.
+	if err := budget.Hold(ctx, held); err != nil {
+		return err
+	}
+	defer budget.Release(ctx, held)
 	c.written, c.similar, c.rested = make([]written, all.Count()), newResemblance(int(all.Count())), time.Now()
 	for at := k.After + 1; at <= k.Last; at++ {
 		if err := c.writePosition(ctx, at); err != nil {

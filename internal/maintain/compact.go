@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -85,6 +86,8 @@ func (w *Worker) tend(ctx context.Context, q *rewriteQueue, key lineKey) (again 
 	if !q.wants(r) {
 		return false
 	}
+	ctx, spending := budget.StartTask(ctx, "rewrite", budget.Upkeep)
+	defer spending.End()
 	task := q.due(r)
 	if task.snapshot {
 		w.tendSnapshot(ctx, r)

@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -119,7 +120,9 @@ func (w *Worker) rebuild(ctx context.Context, key lineKey) (again bool) {
 	r, err := w.ObjectDB.RefDB.Line(brief, key.repo, key.Name)
 	cancel()
 	if repo := w.repo(key.repo); err == nil && repo != nil && r.Exists() {
+		ctx, spending := budget.StartTask(ctx, "rebuild", budget.Operator) // Dropped history must go on time.
 		err = panics.Guard(func() error { return w.pusher.Rebuild(ctx, repo, r) })
+		spending.End()
 	}
 	if again = errors.Is(err, refdb.ErrMoved); again {
 		brief, cancel := context.WithTimeout(ctx, callTimeout)

@@ -341,7 +341,7 @@ func (s farIndex) Get(ctx context.Context, key index.Key, limit int) ([]index.En
 
 func (s farIndex) Put(ctx context.Context, entries ...index.Entry) error {
 	err := s.Store.Put(ctx, entries...)
-	wait.For(ctx, s.put*(1+time.Since(s.began)/(3*grace)))
+	wait.For(ctx, s.put*time.Duration(1+int(time.Since(s.began)/(3*grace))))
 	return err
 }
 

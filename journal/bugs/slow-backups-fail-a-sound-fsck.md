@@ -12,3 +12,6 @@ To keep room for it would have cut the steps that such a node runs at once from 
 **Test.** `TestACheckWaitsForMemoryThatBackupsHave`.
 
 **Cost.** A check may show no progress until enough backups have ended.
+
+**Later.** The steps still took the reserve, so a large push could be refused beside them. Now only two at a time may, and the others wait, and are repeated for
+twelve minutes. `TestAnAdministratorsSlowTransfersLeaveTheReserveToOthers` shows that. A node of 4 GiB runs 30 steps at once, by calculation.

@@ -95,9 +95,9 @@ type check struct {
 	// hashing bounds the cores that the check takes from pushes, verifying the stretches that are under way, and
 	// reading the packs that it reads back.
 	hashing, verifying, reading chan struct{}
-	// window bounds the bytes that have been read back, and not yet verified.
-	window   *semaphore.Weighted
-	minZones cluster.Memo[int]
+	// window bounds the bytes that have been read back, and not yet verified, and work the large objects in hand.
+	window, work *semaphore.Weighted
+	minZones     cluster.Memo[int]
 	// exhausted is set once an outage has outlasted the check's timeout.
 	exhausted atomic.Bool
 	// indexIsOut is set once the check has given up on the index.
@@ -111,6 +111,7 @@ func (c *Checker) begin(repo *cluster.Repo) *check {
 		objects: objectdb.NewStore(c.store.RefDB, packs, c.store.Index, objectCacheBytes),
 		hashing: make(chan struct{}, cores), verifying: make(chan struct{}, cores+waitingStretches),
 		reading: make(chan struct{}, readersFor(c.catalog.State())), window: semaphore.NewWeighted(windowBytes()),
+		work: semaphore.NewWeighted(maxWorkBytes),
 	}
 }
 
@@ -148,11 +149,11 @@ func (k *check) follow(ctx context.Context, progress func(Report)) Report {
 	}
 }
 
-// awaitMemory pays for a whole check, since a charge that failed midway would be reported as damage. Other work may be using
+// awaitMemory pays in advance, since a charge that failed midway would be reported as damage. Other work may be using
 // the memory, which says nothing of the repository. So the check waits for that as it does for its turn.
-func awaitMemory(ctx context.Context) (context.Context, error) {
+func awaitMemory(ctx context.Context, bytes int64) (context.Context, error) {
 	for {
-		if paid, err := budget.Prepay(ctx, objectCacheBytes+freshBytes); !errors.Is(err, admit.ErrOverloaded) {
+		if paid, err := budget.Prepay(ctx, bytes); !errors.Is(err, admit.ErrOverloaded) {
 			return paid, err
 		}
 		if !wait.For(ctx, progressEvery) {
@@ -168,7 +169,7 @@ func (k *check) run(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	ctx, err := awaitMemory(ctx)
+	ctx, err := awaitMemory(ctx, objectCacheBytes+freshBytes)
 	if err != nil {
 		return fmt.Errorf("this node has no memory for it just now: %w", err)
 	}

@@ -13,11 +13,18 @@ import (
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
 // maxHeldBlobBytes is the size beyond which a whole blob is hashed as it streams.
 const maxHeldBlobBytes = 8 << 20
+
+// smallObjectBytes is the size of the largest object that is verified with no count of its memory.
+const smallObjectBytes = 128 << 10
+
+// maxWorkBytes bounds the memory for all the larger ones that a check has in hand (I7).
+var maxWorkBytes = budget.Push.MemoryBytes
 
 // walker verifies the entries of one position.
 type walker struct {
@@ -45,6 +52,13 @@ func (w walker) verifyEntry(ctx context.Context, e objectdb.Entry) error {
 	if isWholeBlob && e.Size > maxHeldBlobBytes {
 		return hashStream(ctx, e)
 	}
+	if e.Size > smallObjectBytes {
+		release, err := holdOffCore(ctx, workBytes(e))
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
 	stored, err := e.Pack.Bytes(ctx, e.Offset, e.End)
 	if err != nil {
 		return err
@@ -60,6 +74,16 @@ func (w walker) verifyEntry(ctx context.Context, e objectdb.Entry) error {
 		return err
 	}
 	return w.follow(ctx, e, proven.links)
+}
+
+// workBytes is about the memory that it takes to verify an entry. A delta's base may be four times as large, and takes
+// twice that to rebuild.
+func workBytes(e objectdb.Entry) int64 {
+	bytes := 2*(e.End-e.Offset) + e.Size
+	if e.Depth > 0 {
+		bytes += 8 * e.Size
+	}
+	return min(bytes, maxWorkBytes)
 }
 
 // prove rebuilds the content of this very entry, whatever is cached, and fails unless that is its object.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -373,6 +374,38 @@ func TestACheckWaitsForMemoryThatBackupsHave(t *testing.T) {
 		}
 		if ending.Stop() {
 			t.Error("the check did not wait")
+		}
+	})
+}
+
+// gauged notes the most memory that is counted during any read.
+type gauged struct {
+	*packstore.Memory
+	most *atomic.Int64
+}
+
+func (g gauged) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	time.Sleep(trip)
+	if now := budget.Memory.Bytes(); now > g.most.Load() {
+		g.most.Store(now)
+	}
+	return g.Memory.ReadBlocks(ctx, at, first, count)
+}
+
+func TestACheckCountsItsLargeObjectsAndHoldsFewAtOnce(t *testing.T) {
+	defer func(fresh, work int64) { maxFreshPackBytes, maxWorkBytes = fresh, work }(maxFreshPackBytes, maxWorkBytes)
+	maxFreshPackBytes, maxWorkBytes = 1<<10, 5<<20
+	synctest.Test(t, func(t *testing.T) {
+		c, client := pushtest.NewCluster(t), pushtest.NewClient()
+		for i := range 8 {
+			file := make([]byte, 1<<20)
+			rand.Read(file)
+			tip := client.Commit(pushtest.Files{"file": string(file)})
+			c.Push(fmt.Sprint("refs/heads/b", i), tip, client.Pack(tip))
+		}
+		packs := gauged{c.Packs, new(atomic.Int64)}
+		if report := run(t, c.Gateway(c.Refs, packs)); !report.OK || packs.most.Load() < 1<<20 || packs.most.Load() > maxWorkBytes {
+			t.Errorf("%d bytes were counted at once, and the report is %+v", packs.most.Load(), report)
 		}
 	})
 }

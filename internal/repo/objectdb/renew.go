@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/repo/snapshot"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/ahead"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
@@ -35,6 +36,11 @@ var (
 // RenewSnapshot brings the snapshot of a ref's line up to the tip of a record, with one new layer on the first so many of
 // the old ones. The Store must take shortcuts.
 func (s *Store) RenewSnapshot(ctx context.Context, repo *cluster.Repo, r *refdb.Record, kept int, scratchDir string) error {
+	held := renewalCacheBytes + usualRenewal.Bytes
+	if err := budget.Hold(ctx, held); err != nil {
+		return err
+	}
+	defer budget.Release(ctx, held)
 	reader := s.Aside(renewalCacheBytes).NewReader(repo)
 	scope, err := reader.Open(r.Line).Closure(ctx)
 	if err != nil || scope.Intact() != nil {

@@ -85,7 +85,7 @@ type lease struct {
 // hold renews the lease until ctx ends. A renewal waits for nothing else: neither for the request's turn on a core, nor for the
 // search for lapsed packs, which reads a set for each slot. If renewals are slow, each lasts the longer.
 func (l *lease) hold(ctx context.Context) {
-	ctx, _ = budget.Prepay(ctx, 0) // It fails only if ctx has ended.
+	ctx = budget.Exempt(ctx)
 	panics.Go(func() {
 		l.repeat(ctx, func(grace time.Duration) {
 			if time.Since(l.began) >= grace {

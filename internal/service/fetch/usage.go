@@ -20,6 +20,10 @@ const (
 	// leaves a place for the others.
 	maxLargePlanners = 3
 
+	// A large plan takes about itemBytes for each item, and is charged for itemsPerCharge at a time. Past maxChargedItems it
+	// has moved its ids to disk, or forgotten them.
+	itemBytes, itemsPerCharge, maxChargedItems = 48, 32 << 10, 4 << 20
+
 	// maxWaiting is more than the long fetches that a gateway admits.
 	maxWaiting = 4096
 )
@@ -43,6 +47,8 @@ type usage struct {
 	leavePlanners func()
 	// owedBytes are kept and counted, but have no permit yet.
 	owedBytes int
+	// itemsBytes are counted only until the plan is made.
+	itemsBytes int
 }
 
 // work draws some steps from the request's budget.
@@ -73,7 +79,15 @@ func (s *usage) spend(ctx context.Context) error {
 	if s.items < largePlanItems {
 		return nil
 	}
-	return s.beLarge(ctx)
+	err := s.beLarge(ctx)
+	isDue := s.items%itemsPerCharge == 0 && s.items <= maxChargedItems
+	if err != nil || !isDue {
+		return err
+	}
+	if err = budget.Count(ctx, itemsPerCharge*itemBytes); err == nil {
+		s.itemsBytes += itemsPerCharge * itemBytes
+	}
+	return err
 }
 
 // aboutToWait reports whether spend would wait for other plans.
@@ -113,9 +127,9 @@ func (s *usage) settle(ctx context.Context, bytes int) error {
 
 // release lets the next large plan be made.
 func (s *usage) release(ctx context.Context) {
-	budget.Uncount(ctx, s.owedBytes)
+	budget.Uncount(ctx, s.owedBytes+s.itemsBytes)
 	if s.leavePlanners != nil {
 		s.leavePlanners()
 	}
-	s.items, s.leavePlanners, s.owedBytes = 0, nil, 0
+	s.items, s.leavePlanners, s.owedBytes, s.itemsBytes = 0, nil, 0, 0
 }

@@ -19,3 +19,17 @@ func TestALargePlanIsChargedAsItGrows(t *testing.T) {
 		planner.release(ctx)
 	}
 }
+
+func TestALargePlanCountsAsMemoryUntilItIsMade(t *testing.T) {
+	ctx, spending := budget.Start(t.Context(), budget.Request{Limits: budget.Limits{WorkBytes: 1 << 40, MemoryBytes: 4 << 20}})
+	defer spending.End()
+	planner := usage{leavePlanners: func() {}}
+	var err error
+	for items := 0; err == nil && items < 1<<17; items++ {
+		err = planner.spend(ctx)
+	}
+	planner.release(ctx)
+	if after := budget.Count(ctx, 4<<20); !errors.Is(err, budget.ErrSpent) || after != nil {
+		t.Errorf("the plan ended with %v, and what came after it with %v", err, after)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 // Rebuild gives a ref a new line for the tip that it has, as a force-push to that tip would. The new
@@ -26,12 +27,14 @@ func (s *Pusher) Rebuild(ctx context.Context, repo *cluster.Repo, r *refdb.Recor
 }
 
 // helpRebuild does what a worker could not, because pushes kept moving the ref, and reports whether the record
-// has changed. The copy is no part of the push, so it draws on no budget, and its failure fails nothing.
+// has changed. The copy is no part of the push, so it has a budget of its own, and its failure fails nothing.
 func (p *push) helpRebuild(ctx context.Context, r *refdb.Record) bool {
 	apart, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	stop := context.AfterFunc(ctx, cancel)
 	defer stop()
+	apart, spending := budget.StartTask(apart, "rebuild", budget.Operator)
+	defer spending.End()
 	err := p.pusher.Rebuild(apart, p.Repo, r)
 	return err == nil || errors.Is(err, refdb.ErrMoved)
 }

@@ -18,7 +18,7 @@
 // A budget also shares out the node. The usual request ends within its first slice of work and holds little memory,
 // so it never waits. Any other queues for cores (cores.go) and for memory permits (memory.go).
 //
-// A context with no budget, such as that of background work, is bounded only by its being done.
+// A context with no budget is bounded only by its being done.
 package budget
 
 import (
@@ -43,8 +43,10 @@ type Limits struct {
 	WorkBytes, MemoryBytes, WrittenBytes int64
 	// Each byte that the client sends or reads adds WorkRatio to the work, and WrittenRatio to the writing.
 	WorkRatio, WrittenRatio int64
-	// isUrgent has a request take no turns, and lets it have any of its memory from the node's reserve.
+	// isUrgent has a request take no turns, and lets it keep memory of the node's reserve.
 	isUrgent bool
+	// canWait has a task take no turns, and none of its memory from the reserve.
+	canWait bool
 }
 
 // The budgets. Memory allows for a delta, its base and its result, of the largest size that a push may have.
@@ -58,6 +60,8 @@ var (
 	// Operator is for the routes that only an administrator can use. Only the node's memory bounds them, since they may be
 	// ending an overload, or mending a history that cannot be sent in parts.
 	Operator = Limits{WorkBytes: math.MaxInt64, MemoryBytes: math.MaxInt64, WrittenBytes: math.MaxInt64, isUrgent: true}
+	// Upkeep is for background work that can be put off. It paces itself.
+	Upkeep = Limits{WorkBytes: math.MaxInt64, MemoryBytes: math.MaxInt64, WrittenBytes: math.MaxInt64, canWait: true}
 	// Light is for work that another node will do if this one finds it long. It never waits for a core.
 	Light = Limits{WorkBytes: firstSliceBytes, MemoryBytes: freeBytes, WrittenBytes: firstSliceBytes}
 )
@@ -98,7 +102,7 @@ type key struct{}
 func Start(ctx context.Context, req Request) (context.Context, *Budget) {
 	b := &Budget{Request: req}
 	ctx = context.WithValue(ctx, key{}, b)
-	if req.isUrgent {
+	if req.isUrgent || req.canWait {
 		b.sliceEnd.Store(math.MaxInt64)
 		return ctx, b
 	}
@@ -110,9 +114,17 @@ func Start(ctx context.Context, req Request) (context.Context, *Budget) {
 	return ctx, b
 }
 
-// Prepay counts the memory of work that bounds itself, and returns a context in which that work is charged no more.
+// StartTask is Start for the node's own work. The tasks of one kind share memory as the requests of one credential do.
+func StartTask(ctx context.Context, kind string, limits Limits) (context.Context, *Budget) {
+	return Start(ctx, Request{Caller: admit.Caller{Credential: "(" + kind + ")"}, Limits: limits})
+}
+
+// Exempt returns a context in which nothing is charged.
+func Exempt(ctx context.Context) context.Context { return context.WithValue(ctx, key{}, nil) }
+
+// Prepay holds the memory of work that bounds itself, and returns a context in which that work is charged no more.
 func Prepay(ctx context.Context, bytes int64) (context.Context, error) {
-	return context.WithValue(ctx, key{}, nil), Count(ctx, bytes)
+	return Exempt(ctx), Hold(ctx, bytes)
 }
 
 // End gives back all that the request has of the node. Work that outlives it is not charged.

@@ -305,3 +305,30 @@ func TestACrowdOfPushesLeavesItselfMemoryToFinishIn(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAdministratorsSlowTransfersLeaveTheReserveToOthers(t *testing.T) {
+	onNode(t, func(t *testing.T) {
+		Memory.Allow(1280 << 20)
+		Memory.Reserve(hugeBytes)
+		defer Memory.Allow(0)
+		defer Memory.Reserve(0)
+		for _, greedy := range []string{"a", "b", "c"} {
+			for Memory.Take(greedy, freeKeptBytes, admit.Small) {
+				defer Memory.Give(greedy, freeKeptBytes)
+			}
+		}
+		steps := 0
+		for ; ; steps++ {
+			ctx, b := start(t.Context(), "admin", Operator)
+			defer b.End()
+			if Count(ctx, 32<<20) != nil {
+				break
+			}
+		}
+		ctx, b := start(t.Context(), "pusher", Push)
+		defer b.End()
+		if err := Hold(ctx, 3*128<<20); err != nil || steps == 0 {
+			t.Errorf("beside slow clients and %d steps of backups, a push of the largest delta got %v", steps, err)
+		}
+	})
+}

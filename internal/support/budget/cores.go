@@ -36,6 +36,8 @@ type resources struct {
 	heldClasses, keptClasses []memoryClass
 	// outOfTurn has as its keys the callers of the requests that keep memory with no permit for it.
 	outOfTurn sync.Map
+	// buffersInReserve is how many requests Count memory of the reserve.
+	buffersInReserve atomic.Int32
 
 	start time.Time
 	seed  maphash.Seed

@@ -37,6 +37,9 @@ const (
 	hugeKeptPermits  = 4
 
 	smallCountedBytes = 512 << 10
+
+	// A buffer may wait for a slow client, so only maxBuffersInReserve urgent requests have theirs from the reserve.
+	maxBuffersInReserve = 2
 )
 
 // Memory counts all that the requests of this process have, however they came by it. Permits decide whose turn it is, but each
@@ -111,6 +114,8 @@ type account struct {
 	leaves []func()
 	// outOfTurn is set while the request goes without a permit that it needs.
 	outOfTurn bool
+	// inReserve is set while it is one of the node's buffersInReserve.
+	inReserve bool
 }
 
 // take returns when the request may have so many more bytes.
@@ -154,7 +159,15 @@ func (b *Budget) goOutOfTurn(a *account) bool {
 	return a.outOfTurn
 }
 
-func (b *Budget) mayUseReserve(a *account) bool { return a == &b.held || b.isUrgent }
+func (b *Budget) mayUseReserve(a *account) bool {
+	switch a {
+	case &b.held:
+		return !b.canWait
+	case &b.kept:
+		return b.isUrgent
+	}
+	return a.inReserve
+}
 
 // sizeOf is SizeOf for one of a request's accounts. No permit bounds how many requests Count, so they are large sooner.
 func (b *Budget) sizeOf(a *account, bytes int64) admit.Size {
@@ -171,11 +184,7 @@ func (b *Budget) sizeOf(a *account, bytes int64) admit.Size {
 
 // draw waits until the node has so many more bytes for the request's credential.
 func (b *Budget) draw(ctx context.Context, a *account, bytes int64) error {
-	take, size := Memory.Take, b.sizeOf(a, a.bytes+bytes)
-	if b.mayUseReserve(a) {
-		take = Memory.Hold
-	}
-	for waited := time.Duration(0); !take(b.Caller.Credential, bytes, size); waited += drawInterval {
+	for waited := time.Duration(0); !b.tryDraw(a, bytes); waited += drawInterval {
 		if a.outOfTurn || waited >= drawTimeout {
 			return admit.ErrOverloaded
 		}
@@ -189,6 +198,28 @@ func (b *Budget) draw(ctx context.Context, a *account, bytes int64) error {
 	return nil
 }
 
+// tryDraw is draw with no wait.
+func (b *Budget) tryDraw(a *account, bytes int64) bool {
+	size := b.sizeOf(a, a.bytes+bytes)
+	if b.mayUseReserve(a) {
+		return Memory.Hold(b.Caller.Credential, bytes, size)
+	}
+	if b.isUrgent && a.bytes > 0 { // Those under way go before those that would begin.
+		size = admit.Small
+	}
+	if Memory.Take(b.Caller.Credential, bytes, size) {
+		return true
+	}
+	if !b.isUrgent || a.bytes > 0 {
+		return false
+	}
+	a.inReserve = node.buffersInReserve.Add(1) <= maxBuffersInReserve && Memory.Hold(b.Caller.Credential, bytes, admit.Passing)
+	if !a.inReserve {
+		node.buffersInReserve.Add(-1)
+	}
+	return a.inReserve
+}
+
 // give returns up to so many bytes.
 func (b *Budget) give(a *account, bytes int64) {
 	a.mu.Lock()
@@ -199,6 +230,10 @@ func (b *Budget) give(a *account, bytes int64) {
 		Memory.Release(b.Caller.Credential, bytes)
 	} else {
 		Memory.Give(b.Caller.Credential, bytes)
+	}
+	if a.inReserve && a.bytes == 0 {
+		a.inReserve = false
+		node.buffersInReserve.Add(-1)
 	}
 	b.releasePermits(a)
 }
