@@ -10,8 +10,9 @@
 If the first line's pin has gone, or the node is too old to list them, the backup begins again.
 
 To compare the two tips would not do: a commit may land and be forced off between them. To begin again at every change of line would let force-pushes fail a backup.
-One gap is left: a fast-forward off a line that stays lent, then a force-push, and the reclaiming of its pin, all during one backup.
+A backup that outlasts the grace period could still miss a force-push whose pin had gone, if the branch was new, or had left a line that stays lent.
+So it also begins again if the branch is new, or the first line's pin is older than the grace period.
 
-**Test.** `TestARestoredQueueHearsOfNoForcePushThatItsBranchLacks`.
+**Test.** `TestARestoredQueueHearsOfNoForcePushThatItsBranchLacks`, `TestARestoredQueueKnowsOfAForcePushWhosePinHasGone`.
 
 **Cost.** A new step, `read-former`, which scans the pins of each branch that has a queue.

@@ -77,6 +77,7 @@ func (b *run) saveNotesAndRefs(ctx context.Context) error {
 }
 
 // wasForced is about a branch that was on a line, or on none, and is no longer. A fast-forward may begin a line too, so only the pins can tell.
+// Unless the first line's pin remains, a later one may have come and gone.
 func wasForced(from line.ID, before, after transfer.Former) (forced, known bool) {
 	if before == nil || after == nil {
 		return false, false
@@ -87,7 +88,7 @@ func wasForced(from line.ID, before, after transfer.Former) (forced, known bool)
 		}
 	}
 	_, remains := after[from]
-	return false, remains || from == line.ID{}
+	return false, remains
 }
 
 // formerLines leaves out the refs about which it happened to ask a node of release 065f5527.

@@ -2,7 +2,9 @@ package backup
 
 import (
 	"testing"
+	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/checks"
 )
@@ -58,6 +60,7 @@ func TestARestoredQueueHearsOfNoForcePushThatItsBranchLacks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, store := newWorld(t), folder(t.TempDir())
+			check(w.catalog.Update(t.Context(), func(s *cluster.State) error { s.Grace = time.Hour; return nil }))
 			w.grow("main", "main", 1)
 			w.grow("release", "main", 1)
 			w.backup(store)
@@ -79,5 +82,31 @@ func TestARestoredQueueHearsOfNoForcePushThatItsBranchLacks(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The backup outlasts the grace period, which is zero. A shared line's pin stays all the same.
+func TestARestoredQueueKnowsOfAForcePushWhosePinHasGone(t *testing.T) {
+	for _, branch := range []string{"release", "new"} {
+		w, store := newWorld(t), folder(t.TempDir())
+		w.grow("main", "main", 1)
+		w.grow("release", "main", 1)
+		w.backup(store)
+		w, store = w.restore(store), folder(t.TempDir())
+		w.share("release")
+		check(w.queue(branch).Admit(t.Context(), &checks.Change{Branch: full(branch), Commit: w.tip("main"), Stage: checks.Waiting}))
+		check(w.queue(branch).Open(t.Context()))
+		w.backup(store)
+		w.betweenNotesAndRefs(func() error {
+			w.grow(branch, "release", 1)
+			w.Push(full(branch), w.tip("main"), w.client.PackOf())
+			w.reclaim()
+			return nil
+		})
+		w.backup(store)
+		q := w.restore(store).queue(branch)
+		if changes := must(q.Read(t.Context())); len(changes) != 1 || len(q.DiscardsSince(changes[0])) != 1 {
+			t.Errorf("the queue of %s should have one change, and one discard since", branch)
+		}
 	}
 }
