@@ -50,7 +50,8 @@ type Storage struct {
 type controller struct {
 	*Agent
 	storage Storage
-	since   time.Time
+	// met is when it first saw each node. No node has been silent for longer than that.
+	met map[cluster.NodeID]time.Time
 	// answered is when each node that does not poll last answered a ping.
 	answered  map[cluster.NodeID]time.Time
 	misplaced cluster.Memo[[]etcdgroup.Group]
@@ -69,7 +70,7 @@ func (a *Agent) Control(ctx context.Context, storage Storage) {
 		var running sync.WaitGroup
 		if led != 0 {
 			a.leader.followers.reset()
-			c := &controller{Agent: a, storage: storage, since: time.Now(), answered: map[cluster.NodeID]time.Time{}}
+			c := &controller{Agent: a, storage: storage, answered: map[cluster.NodeID]time.Time{}}
 			for _, job := range []func(context.Context){c.announceLeader, c.steer, c.balance, c.fenceChecks, c.repairNames, c.compact, c.migrate} {
 				running.Go(func() { job(term) })
 			}

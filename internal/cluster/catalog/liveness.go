@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -20,7 +21,10 @@ func (c *controller) markDead(ctx context.Context) error {
 	}
 	verdicts := map[cluster.NodeID]bool{}
 	var suspects []cluster.Node
+	met := c.met
+	c.met = make(map[cluster.NodeID]time.Time, len(state.Nodes))
 	for _, node := range state.Nodes {
+		c.met[node.ID] = cmp.Or(met[node.ID], time.Now())
 		timeout := state.ReplaceAfter
 		if node.Leaving {
 			timeout = min(timeout, 2*pollPeriod)
@@ -28,7 +32,7 @@ func (c *controller) markDead(ctx context.Context) error {
 		switch silence := time.Since(heard(node)); {
 		case node.Dead && silence < min(timeout, pollPeriod):
 			suspects = append(suspects, node)
-		case !node.Dead && min(silence, time.Since(c.since)) > timeout:
+		case !node.Dead && min(silence, time.Since(c.met[node.ID])) > timeout:
 			suspects = append(suspects, node)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 )
 
 // condemn marks a node as leaving and dead, in one change with another edit.
@@ -83,6 +84,21 @@ func TestANodeCannotGiveUpItsPacksByRestarting(t *testing.T) {
 	self.Roles = cluster.RoleGateway | cluster.RoleRefs
 	if err := (enrolment{Self: self}).apply(state); err == nil || !strings.Contains(err.Error(), "remove n1") {
 		t.Errorf("it joined with %v", err)
+	}
+}
+
+func TestANodeThatHasJustJoinedIsNotMarkedDead(t *testing.T) {
+	n := startCluster(t, 3)[0]
+	c := &controller{Agent: n.Agent, answered: map[cluster.NodeID]time.Time{}}
+	must(0, c.markDead(t.Context()))
+	must(0, n.Update(t.Context(), func(s *cluster.State) error {
+		s.ReplaceAfter = time.Hour
+		s.Nodes[99] = cluster.Node{ID: 99, Name: "starting", Addr: rpctest.NewPort(t).Addr}
+		return nil
+	}))
+	must(0, c.markDead(t.Context()))
+	if n.State().Nodes[99].Dead {
+		t.Error("it was given up before it had said a word")
 	}
 }
 
