@@ -25,17 +25,25 @@ func (c *Client) Earlier(ctx context.Context, key refstore.Key) (refstore.Checkp
 	return s.LastSeen(), err
 }
 
-// History implements refstore.Store.
+// History implements refstore.Store. It follows the key through one migration.
 func (c *Client) History(ctx context.Context, key refstore.Key, since refstore.Checkpoint) ([]refstore.Entry, error) {
 	seen := since.(*conn.Sighting)
-	req := proto.HistoryRequest{Key: key, Since: seen.Place}
-	page, err := c.shard(seen.Shard).Page(ctx, proto.MethodHistory, message.Encode(req.Fields))
-	if errors.Is(err, proto.ErrCompacted) {
-		return nil, refstore.ErrTooOld
-	} else if err != nil {
-		return nil, err
+	req := proto.HistoryRequest{Key: key, Since: seen.Place, Follows: true}
+	first, err := c.shard(seen.Shard).history(ctx, req)
+	if err != nil || first.Left.Peer == 0 {
+		return first.Entries, err
 	}
-	return page.Entries, nil
+	arrival := proto.SlotRow{State: proto.Arriving, Generation: first.Left.Generation, Peer: seen.Shard}
+	rest, err := c.shard(first.Left.Peer).history(ctx, proto.HistoryRequest{Key: key, Arrival: arrival})
+	return append(first.Entries, rest.Entries...), err
+}
+
+func (s *shard) history(ctx context.Context, req proto.HistoryRequest) (reply proto.HistoryReply, err error) {
+	err = s.Call(ctx, proto.MethodHistory, message.Encode(req.Fields), reply.Fields)
+	if errors.Is(err, proto.ErrCompacted) {
+		err = refstore.ErrTooOld
+	}
+	return reply, err
 }
 
 func (c *Client) shardOf(slot cluster.Slot) *shard { return c.shard(c.currentRoutes().owners[slot]) }

@@ -14,8 +14,10 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
 )
@@ -171,10 +173,21 @@ func TestAKeysHistoryIsWholeOrRefused(t *testing.T) {
 	if !slices.EqualFunc(states, want, func(e refstore.Entry, value string) bool { return string(e.Value) == value }) {
 		t.Errorf("the history is %+v, %v", states, err)
 	}
-	for _, owner := range []cluster.ShardID{2, 1} {
-		r.Balance(owner)
-		if _, err := f.Store.History(t.Context(), key, since); !errors.Is(err, refstore.ErrTooOld) {
-			t.Errorf("after a move to shard %d, the history gave %v", owner, err)
-		}
+	r.Balance(2)
+	f.Set(key, "3")
+	want = append(want, "3")
+	r.AwaitPurge(2)
+	states, err = f.Store.History(t.Context(), key, since)
+	if err != nil || !slices.EqualFunc(states, want, func(e refstore.Entry, value string) bool { return string(e.Value) == value }) {
+		t.Errorf("after a move, the history is %+v, %v", states, err)
+	}
+	older := proto.HistoryRequest{Key: key, Since: since.(*conn.Sighting).Place}
+	_, err = r.NewClient().Shard(1).Page(t.Context(), proto.MethodHistory, message.Encode(older.Fields))
+	if !errors.Is(err, proto.ErrCompacted) {
+		t.Errorf("a node that does not follow moves was answered with %v", err)
+	}
+	r.Balance(1)
+	if _, err := f.Store.History(t.Context(), key, since); !errors.Is(err, refstore.ErrTooOld) {
+		t.Errorf("after a move back, the history gave %v", err)
 	}
 }
