@@ -36,15 +36,16 @@ func (r *round) noteSkipped(ctx context.Context, updates []protocol.Update) erro
 		updates = append(updates, protocol.Update{Ref: u.Ref, New: u.New})
 	}
 	updates = slices.DeleteFunc(updates, isDeletion)
+	notes := r.skipped // Those stay as they were before the listings, for clearSkipped.
 	for try := 1; ; try++ {
 		// A ref that the token may not change gets no evidence either. Before format 4 the cluster keeps no notes.
-		err := r.swapSkipped(ctx, updates, http.StatusForbidden)
+		err := r.swapSkipped(ctx, notes, updates, http.StatusForbidden)
 		if statusOf(err) == http.StatusPreconditionFailed {
 			return nil
 		} else if statusOf(err) != http.StatusConflict || try == maxNotingTries {
 			return err
 		}
-		if r.skipped, err = r.readSkipped(ctx); err != nil {
+		if notes, err = r.readSkipped(ctx); err != nil {
 			return err
 		}
 	}
@@ -80,15 +81,15 @@ func (r *round) clearSkipped(ctx context.Context) error {
 	for _, u := range sent {
 		removals = append(removals, protocol.Update{Ref: u.Ref})
 	}
-	return r.swapSkipped(ctx, removals, http.StatusForbidden, http.StatusConflict)
+	return r.swapSkipped(ctx, r.skipped, removals, http.StatusForbidden, http.StatusConflict)
 }
 
 // swapSkipped gives each ref's note a new tip, or none. It passes over the refusals that have some statuses.
-func (r *round) swapSkipped(ctx context.Context, updates []protocol.Update, harmless ...int) error {
+func (r *round) swapSkipped(ctx context.Context, notes map[string]api.Agreement, updates []protocol.Update, harmless ...int) error {
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(ReadsAtOnce)
 	for _, u := range updates {
-		swap := api.AgreementSwap{Swap: api.Swap{Old: r.skipped[u.Ref].ID, New: u.New}}
+		swap := api.AgreementSwap{Swap: api.Swap{Old: notes[u.Ref].ID, New: u.New}}
 		if swap.Old == swap.New {
 			continue
 		}
