@@ -59,14 +59,9 @@ func (m *Member) voteWhileNeeded(ctx context.Context, e *engine) {
 	for useful := time.Now(); time.Since(useful) < uselessProbes*timeouts.Probe && m.host.checkRoom() == nil; {
 		// It may be lent the lead, for the group to forget what a wiped member had. It cannot use that, or be copied.
 		follows := m.handOver(ctx, e) == nil
-		spared, helps := m.weighVote(ctx, e)
+		spared, helps := m.tryToRetire(ctx, e)
 		if spared {
-			// Another member may be meeting damage just now. It must see that this one is going, or else be seen.
-			m.retiring.Store(true)
-			if spared, _ = m.weighVote(ctx, e); spared {
-				return
-			}
-			m.retiring.Store(false)
+			return
 		}
 		if follows && helps {
 			useful = time.Now()
@@ -85,6 +80,17 @@ func (m *Member) voteWhileNeeded(ctx context.Context, e *engine) {
 	}
 }
 
+// tryToRetire is weighVote, but a member that is spared says from then on that it is stopping.
+func (m *Member) tryToRetire(ctx context.Context, e *engine) (spared, helps bool) {
+	if spared, helps = m.weighVote(ctx, e); spared {
+		// Another member may be about to go just now. It must see that this one is going, or else be seen.
+		m.retiring.Store(true)
+		spared, _ = m.weighVote(ctx, e)
+		m.retiring.Store(spared)
+	}
+	return spared, helps
+}
+
 // weighVote reports whether the voters that are staying are a quorum without this member. If not, its vote helps so long
 // as those that run are a quorum, and one of them serves. Of two that are damaged, the one with the lower ID goes first.
 func (m *Member) weighVote(ctx context.Context, e *engine) (spared, helps bool) {
@@ -98,7 +104,7 @@ func (m *Member) weighVote(ctx context.Context, e *engine) (spared, helps bool) 
 		}
 		running++
 		switch {
-		case report.Stopping:
+		case report.Stopping, voter.ID == self:
 		case report.Damaged && voter.ID > self:
 			stayingLonger++
 		case !report.Damaged && report.Phase == Serving:

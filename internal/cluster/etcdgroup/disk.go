@@ -18,11 +18,6 @@ import (
 	"coppice.dev/coppice/internal/support/durable"
 )
 
-// minFreeBytes is the room below which a member steps out, while it can still hand over and close its files.
-const minFreeBytes = 3 * walSegmentBytes
-
-var errDiskFull = errors.New("the disk is full")
-
 // Progress is how far a member has got. MemberID is zero for a member with no usable disk.
 type Progress struct {
 	MemberID uint64
@@ -148,18 +143,4 @@ func syncFolders(dir string) error {
 func isUnproven(dir string) bool {
 	_, err := os.Stat(unprovenMark(dir))
 	return err == nil
-}
-
-func (h *Host) checkRoom() error { return h.checkRoomFor(0) }
-
-// checkRoomFor fails if so many more bytes would leave the members too little.
-func (h *Host) checkRoomFor(bytes uint64) error {
-	var fs syscall.Statfs_t
-	if err := syscall.Statfs(h.dir, &fs); err != nil {
-		return fmt.Errorf("measuring free space: %w", err)
-	}
-	if fs.Bavail*uint64(fs.Bsize) < bytes+minFreeBytes+h.withheldBytes.Load() {
-		return errDiskFull
-	}
-	return nil
 }

@@ -184,7 +184,7 @@ func (c *Change) parse(place, stored []byte) error {
 func (s *Server) Defragment() error {
 	// It first writes a copy, and meanwhile no member of this node must find the disk full.
 	used, _ := s.Size()
-	if err := s.host.checkRoomFor(uint64(used)); err != nil {
+	if err := s.host.checkFree(minFreeBytes + uint64(used)); err != nil {
 		return fmt.Errorf("to shrink its database takes %d MiB of room: %w", used>>20, err)
 	}
 	return s.e.Backend().Defrag()

@@ -36,7 +36,7 @@ type Member struct {
 	hasServed atomic.Bool // see Report.HasServed
 	// distrusted is set from when the database is found to be wrong until it has been cleared.
 	distrusted atomic.Bool
-	// retiring is set while a member that is distrusted makes sure that the others can spare it, and then until it has stopped.
+	// retiring is set while a member that must go makes sure that the others can spare it, and then until it has stopped.
 	retiring atomic.Bool
 	// refounding asks the next rejoin to start this member as the whole group, in a new history.
 	refounding atomic.Pointer[Lineage]
@@ -48,6 +48,8 @@ type Member struct {
 	trustedSince time.Time
 	// yielded means that the last run ended on word of another history. Only the rejoin reads it.
 	yielded bool
+	// steppedOut means that it ended for want of room.
+	steppedOut bool
 
 	cancel       context.CancelFunc
 	done         chan struct{}
@@ -188,7 +190,7 @@ func (m *Member) live(ctx context.Context) {
 		}
 		if err == nil {
 			err = m.run(ctx, how)
-			m.yielded = errors.Is(err, errOtherHistory)
+			m.yielded, m.steppedOut = errors.Is(err, errOtherHistory), errors.Is(err, errDiskFull)
 		}
 		if ctx.Err() == nil {
 			m.log.Warn("this member stopped, and will rejoin", "reason", err)

@@ -96,7 +96,7 @@ func (m *Member) readDisk() (Report, error) {
 }
 
 func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
-	if err := m.host.checkRoom(); err != nil {
+	if err := m.checkRoomToStart(ctx); err != nil {
 		return startOptions{}, cmp.Or(m.leaveIfRemoved(ctx), err)
 	}
 	reports, verdict := m.decide(ctx)

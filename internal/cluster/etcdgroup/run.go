@@ -31,6 +31,7 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	default:
 	}
 	defer m.forgetDisk()
+	defer m.retiring.Store(false)
 	if err := markUnproven(m.dir); err != nil {
 		return err
 	}
@@ -46,7 +47,7 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	var running sync.WaitGroup
 	for _, task := range []func(context.Context, *engine){
 		m.serve, m.maintainMembership, m.detectLeaderFailure, m.replaceSlowLeaders, m.yieldToPreferred,
-		m.yieldToRecovery, m.leaveDamagedDisk, m.reportDamagedCopies, m.noticeLostLeader, m.yieldWhileUnfit,
+		m.yieldToRecovery, m.leaveDamagedDisk, m.leaveFullDisk, m.reportDamagedCopies, m.noticeLostLeader, m.yieldWhileUnfit,
 	} {
 		running.Go(func() { task(tasks, e) })
 	}
@@ -57,7 +58,6 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	}
 	running.Wait()
 	if errors.Is(err, errDistrusted) {
-		defer m.retiring.Store(false)
 		m.voteWhileNeeded(ctx, e)
 	}
 	m.withdraw(e, ctx.Err() != nil)
@@ -163,14 +163,10 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 // scrubPause is partly random, or members that started together would all read their keys at once.
 func scrubPause() time.Duration { return maxScrubPause - rand.N(maxScrubPause/2) }
 
-// maintainMembership does a leader's work on the membership, and has the member rejoin if its disk
-// is full or the group has dropped it.
+// maintainMembership does a leader's work on the membership, and has the member rejoin if the group has dropped it.
 func (m *Member) maintainMembership(ctx context.Context, e *engine) {
 	led := time.Now()
 	for e.dozer.beat(ctx, maintainEvery) {
-		if err := m.host.checkRoom(); err != nil {
-			m.interrupt(err)
-		}
 		switch {
 		case e.leads():
 			led = time.Now()

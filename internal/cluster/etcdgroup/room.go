@@ -1,0 +1,65 @@
+package etcdgroup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+)
+
+const (
+	// minFreeBytes is the room below which a member steps out, while it can still hand over and close its files.
+	minFreeBytes = 3 * walSegmentBytes
+	// lastFreeBytes is that room for a member that its group cannot spare. It allows for the next file of a log.
+	lastFreeBytes = walSegmentBytes + 4<<20
+)
+
+var errDiskFull = errors.New("the disk is full")
+
+func (h *Host) checkRoom() error { return h.checkFree(minFreeBytes) }
+
+func (h *Host) checkFree(bytes uint64) error {
+	var fs syscall.Statfs_t
+	if err := syscall.Statfs(h.dir, &fs); err != nil {
+		return fmt.Errorf("measuring free space: %w", err)
+	}
+	if fs.Bavail*uint64(fs.Bsize) < bytes+h.withheldBytes.Load() {
+		return errDiskFull
+	}
+	return nil
+}
+
+// leaveFullDisk has the member step out. Disks tend to fill together, and it takes a quorum to read or to delete, so one
+// that is needed stays for as long as it can.
+func (m *Member) leaveFullDisk(ctx context.Context, e *engine) {
+	for e.dozer.beat(ctx, maintainEvery) {
+		full := m.host.checkRoom()
+		if full == nil {
+			continue
+		}
+		leaves := m.host.checkFree(lastFreeBytes) != nil
+		if !leaves {
+			leaves, _ = m.tryToRetire(ctx, e)
+		}
+		if leaves {
+			m.interrupt(full)
+			return
+		}
+	}
+}
+
+// checkRoomToStart fails if leaveFullDisk would at once stop the member again.
+func (m *Member) checkRoomToStart(ctx context.Context) error {
+	var retakenBytes uint64
+	if m.steppedOut {
+		retakenBytes = walSegmentBytes // Its stop freed the next file of its log.
+	}
+	full := m.host.checkFree(minFreeBytes + retakenBytes)
+	if full == nil || m.host.checkFree(lastFreeBytes+retakenBytes) != nil {
+		return full
+	}
+	if reports, _ := m.decide(ctx); reports.Leader() == "" && !reports[m.host.addr].empty() {
+		return nil
+	}
+	return full
+}
