@@ -26,6 +26,18 @@ Its proxy waited 762 s in all to learn who owns a connection.
 about 60 more of groups and index, and 69 of former lines, of which 28 were trunk's and may not go. Live data alone thus outgrows that disk soon after garbage begins to go.
 With the room renewed, garbage barely reaches its mark within the fault's ten minutes. On shared cores, three runs of three ended with no violation, but as proving nothing.
 
+A trace of the first form showed why no change to the system could pass it. These MiB were on one disk at 400 s:
+
+| Live, or never forfeited | Groups and index | Garbage under two minutes old | Older garbage | Orphans | Room |
+|---|---|---|---|---|---|
+| 96 | 63 | 22 | 20 | 15 | 2 |
+
+Garbage may go only once it takes two thirds of what live data leaves, which was at 420 s. The fault lasts two minutes more, in which the first two columns grow by about 50 MiB.
+Only 37 could be freed or were free. The trace also found that [orphans stayed too long](bugs/orphans-keep-a-disk-full.md).
+
+So `cramp` again fills each disk once, to leave 640 MiB, and a client adds 1.5 MiB of garbage a second. Its rules, waits and other load are as they were.
+In its first run garbage went early from 280 s, and every disk was in its last 140 MiB from then on. It passed, on shared cores.
+
 ### The runs from b605db86 to 8c957874
 
 All had 8 cores of a host whose load was between 150 and 450. A star marks a commit before its rebase.

@@ -7,4 +7,4 @@
 - **Fix.** Such a round waits a second, and the first begins once the private lines have gone. Turns hurry as soon as a disk counts as nearly full.
 - **Cost.** While garbage goes early, more pushes that borrow a line must build twice.
 - **Test.** `TestAFullDiskIsRidOfARipeStackWithinAMinute`.
-- **What remains.** The next run of `cramped`, on shared cores, broke `recovery` in the same way at 511 s. That is untraced.
+- **What remains.** The next run of `cramped`, on shared cores, broke `recovery` in the same way at 511 s. [A later trace](../fault-runs.md#the-runs-from-0d894fcc-on) found orphans, and too much live data.

@@ -1,15 +1,20 @@
 package faults
 
 import (
+	"context"
 	"errors"
+	"sync"
 	"time"
 )
 
 const (
 	// readGrace is how long the guide says that garbage stays, however full the disks are.
 	readGrace = 2 * time.Minute
-	// crampedBytes are left free before each fault: a disk's reserve of a tenth, and room for a minute of a light load.
-	crampedBytes = 16<<30/10 + 96<<20
+	// crampedBytes are left free on each disk, once: its reserve of a tenth, and room for about five minutes of writes.
+	crampedBytes = 16<<30/10 + 640<<20
+	// churnBytes more of garbage are made each second. The rest of the load makes far more live data than garbage,
+	// so by itself it fills a disk of any size too soon after garbage may first go.
+	churnBytes = 3 << 19
 )
 
 // cramp gives the cluster the usual grace period and disks that cannot hold so much garbage. Machines fail until it has
@@ -23,10 +28,29 @@ func (r *run) cramp() (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, setGrace(r.Grace)) }()
+	free, err := fill(r.cluster.Nodes, crampedBytes)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(r.harmWhileGarbageGoes(), free()); err != nil {
+		return err
+	}
+	return r.mend()
+}
+
+func (r *run) harmWhileGarbageGoes() error {
+	ctx, stop := context.WithCancel(r.ctx)
+	var churning sync.WaitGroup
+	defer churning.Wait()
+	defer stop()
+	churning.Go(func() { r.stories.Churn(ctx, churnBytes) })
 	harms := []harm{isolate, {name: "pause", begin: (*run).pause}, {name: "power-loss", begin: (*run).losePower}}
 	var forfeited time.Time
 	for began := time.Now(); forfeited.IsZero() || time.Since(forfeited) < readGrace; {
-		if err := r.harmCramped(harms[r.random.IntN(len(harms))]); err != nil {
+		if err := r.harmMinority(harms[r.random.IntN(len(harms))]); err != nil {
+			return err
+		}
+		if err := r.recover(); err != nil {
 			return err
 		}
 		status, _ := r.cluster.Status(r.ctx, r.cluster.Nodes[0]) // the next may do
@@ -39,16 +63,5 @@ func (r *run) cramp() (err error) {
 			return errors.New("the run proves nothing, since no garbage went early")
 		}
 	}
-	return r.mend()
-}
-
-func (r *run) harmCramped(h harm) error {
-	free, err := fill(r.cluster.Nodes, crampedBytes)
-	if err != nil {
-		return err
-	}
-	if err = r.harmMinority(h); err == nil {
-		err = r.recover()
-	}
-	return errors.Join(err, free())
+	return nil
 }

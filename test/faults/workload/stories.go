@@ -59,6 +59,22 @@ func (s Stories) Run(ctx context.Context) {
 	running.Wait()
 }
 
+// Churn pushes a branch of so many bytes each second, and deletes it, until ctx ends.
+func (s Stories) Churn(ctx context.Context, bytes int) {
+	var running sync.WaitGroup
+	s.pace(ctx, &running, 1, func(c client, ctx context.Context) {
+		ref, trunk := c.storyRef(), c.trunk.Load()
+		tip := c.change(trunk, topicFile(), bytes)
+		c.move(ctx, ref, nil, trunk, tip)
+		s.insist(ctx, func(c client) bool {
+			c.send(ctx, write{ref: ref, old: tip})
+			left, ok := c.read(ctx, ref)
+			return ok && left.IsZero()
+		})
+	})
+	running.Wait()
+}
+
 // Finish proves that each story can get to its end in a cluster that is whole, so that none passes by always giving up.
 func (s Stories) Finish(ctx context.Context) {
 	for name, story := range s.stories() {
