@@ -153,9 +153,6 @@ func (r *run) slowDisks(victims []*rig.Node) (func() error, error) {
 // fillDisks leaves a little room or none.
 func (r *run) fillDisks(victims []*rig.Node) (func() error, error) {
 	spareBytes := []uint64{0, 0, 1 << 20, 200 << 20}[r.random.IntN(4)]
-	for _, n := range victims {
-		r.excused[n] = r.excused[n] || spareBytes <= 1<<20
-	}
 	return fill(victims, spareBytes)
 }
 
