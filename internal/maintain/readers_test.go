@@ -29,6 +29,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/wait"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // slowClient is held up once, when its answer has begun.
@@ -453,4 +454,55 @@ func TestARequestThatACopyKeepsLeadingToNoPackWaitsForTheShard(t *testing.T) {
 			t.Errorf("the fetch: %v", err)
 		}
 	})
+}
+
+func TestAPlanKeepsWhatItBorrowsFromABranchThatIsDeletedMeanwhile(t *testing.T) {
+	const lower, upper = "refs/heads/lower", "refs/heads/upper"
+	for _, opened := range [][]string{{upper}, {upper, lower}} {
+		inWorldWithReaders(t, func(t *testing.T, w *world) {
+			borrowed := w.growLarge(lower, w.root)
+			w.growLarge(lower, borrowed)
+			both, err := w.Store.Compact(t.Context(), w.Record(lower).Line.Name, w.Record(lower).Line.Packs, w.Packs)
+			if err != nil {
+				t.Fatal(err)
+			}
+			w.share(lower)
+			w.commit(upper, borrowed)
+			reader := w.Store.NewReader(w.Repo)
+			ctx, end := reader.LeaseIfSlow(t.Context())
+			defer end()
+			for _, ref := range opened {
+				if _, err := reader.Open(w.Record(ref).Line).Closure(ctx); err != nil {
+					t.Fatal(err)
+				}
+			}
+			w.remove(lower)
+			time.Sleep(ages)
+			if _, err := packstore.Read(ctx, w.Packs, both.Line.Packs[0].Location, 0, 1); (err == nil) != (len(opened) == 1) {
+				t.Errorf("the reader of %v is told %v", opened, err)
+			}
+		})
+	}
+}
+
+func TestASlowCloneOutlastsItsBranchsMoveToAnotherLine(t *testing.T) {
+	knownbug.Expect(t, "slow-clone-fails-when-its-branch-changes-line", "pack no longer exists")
+	var err error
+	inWorldWithReaders(t, func(t *testing.T, w *world) {
+		const ref = "refs/heads/topic"
+		base, file := w.growLarge(trunk, w.root), make([]byte, 1<<19)
+		rand.Read(file)
+		tip := w.client.Commit(pushtest.Files{"mine": string(file)}, base)
+		w.Push(ref, tip, w.client.Pack(tip, base))
+		client := newSlowClient(func() {
+			if err := w.Pusher.Rebuild(t.Context(), w.Repo, w.Record(ref)); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(ages)
+		})
+		err = w.fetch(t.Context(), client, protocol.FetchRequest{Wants: []object.ID{tip}})
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }

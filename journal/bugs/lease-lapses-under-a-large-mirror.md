@@ -14,3 +14,10 @@
 - **Cost.** With a grace period of under ten minutes, replaced packs stay for two periods after their reader has gone, where they stayed for one.
 - **Test.** `TestALeaseOverManySlotsNeverLapsesThoughTheIndexIsSlow`, `TestAPinIsNotJudgedByLeasesThatWereReadBeforeItsReadersHadTheirGrace` and
   `TestFetchPlansAgainThoughItHasSentKeepAlives`.
+
+**Later.** In the next such run the lease never lapsed, and one mirror of six failed all the same. It began just as the pushes ended, and a replaced pack went under its lease.
+The likely cause was then shown in `TestAPlanKeepsWhatItBorrowsFromABranchThatIsDeletedMeanwhile`: until its plan was made, a fetch counted as reading the whole of each base.
+So it lost a deleted branch's line once the end of that was hidden. A base now counts only as far as it is borrowed.
+
+**What remains.** A lease ends after 24 grace periods, which is 48 s in those runs. On a crowded machine a mirror of 5,000 branches took 110 s. See also
+[branches that change their lines](slow-clone-fails-when-its-branch-changes-line.md).

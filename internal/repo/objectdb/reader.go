@@ -83,7 +83,7 @@ type Reader struct {
 	packs   packstore.Store
 	lines   map[line.ID]*Line
 	// opened has every copy of a line that has been opened, since a plan may rest on several. It only grows.
-	opened []*line.Line
+	opened []*leasedLine
 	// confined is set by Confine.
 	confined []line.Mark
 	// leasing is held to change those two, and by the lease's goroutine to read them.
@@ -107,16 +107,21 @@ type Line struct {
 	packs  []*pack.Reader
 	// opened is nil until the line's snapshot is first asked for.
 	opened *openSnapshot
+	// leased is nil unless the line is among its Reader's.
+	leased *leasedLine
 }
 
 // Open returns an open line that holds all that l does. One request may meet copies of a record of several ages.
-func (r *Reader) Open(l *line.Line) *Line {
+func (r *Reader) Open(l *line.Line) *Line { return r.openUpTo(l, l.Visible()) }
+
+// openUpTo is Open for a caller who gives out no more than a prefix.
+func (r *Reader) openUpTo(l *line.Line, last line.Position) *Line {
 	open := r.lines[l.ID]
 	if open == nil || open.isOutdatedBy(l) {
-		open = &Line{Line: l, reader: r, packs: make([]*pack.Reader, len(l.Packs))}
+		open = &Line{Line: l, reader: r, packs: make([]*pack.Reader, len(l.Packs)), leased: r.noteOpened(l)}
 		r.lines[l.ID] = open
-		r.noteOpened(l)
 	}
+	open.leased.extend(last)
 	return open
 }
 
@@ -148,13 +153,14 @@ func (r *Reader) OpenPending(l *line.Line) *Line {
 // OpenBase opens the line that a base is on. It may be longer than the base.
 func (r *Reader) OpenBase(ctx context.Context, base line.Base) (*Line, error) {
 	if open := r.lines[base.ID]; open != nil && open.Lends(base) {
+		open.leased.extend(base.Position)
 		return open, nil
 	}
 	l, err := r.readBase(ctx, base)
 	if err != nil {
 		return nil, err
 	}
-	return r.Open(l), nil
+	return r.openUpTo(l, base.Position), nil
 }
 
 // openBases opens those of some bases that a frontier has. It reads their records side by side, since a trunk that has merged
@@ -167,7 +173,7 @@ func (r *Reader) openBases(ctx context.Context, bases []line.Base, f line.Fronti
 			continue
 		}
 		if record := r.RefDB.CachedBase(ctx, r.Repo.ID, base); record != nil {
-			r.Open(record.Line)
+			r.openUpTo(record.Line, base.Position)
 		} else {
 			unread = append(unread, base)
 		}
@@ -180,7 +186,7 @@ func (r *Reader) openBases(ctx context.Context, bases []line.Base, f line.Fronti
 		if err != nil {
 			return err
 		}
-		r.Open(l)
+		r.openUpTo(l, f.At(l.ID))
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -59,10 +60,24 @@ func (r *Reader) Restart() {
 	r.opened, r.confined = nil, nil
 }
 
-func (r *Reader) noteOpened(l *line.Line) {
+// leasedLine is a copy of a line, and how far the request may go in it. Only the Reader's goroutine extends that.
+type leasedLine struct {
+	*line.Line
+	reach atomic.Uint32
+}
+
+func (l *leasedLine) extend(to line.Position) {
+	if uint32(to) > l.reach.Load() {
+		l.reach.Store(uint32(to))
+	}
+}
+
+func (r *Reader) noteOpened(l *line.Line) *leasedLine {
+	leased := &leasedLine{Line: l}
 	r.leasing.Lock()
 	defer r.leasing.Unlock()
-	r.opened = append(r.opened, l)
+	r.opened = append(r.opened, leased)
+	return leased
 }
 
 // Confine says that the request gives out no more of a scope's lines than the scope has. Its lease then holds though the
@@ -92,7 +107,7 @@ func (r *Reader) leasedPacks(yield func(packstore.Name, refdb.Reach) bool) {
 		upTo[m.Line] = m.Position
 	}
 	for _, l := range opened {
-		reach := refdb.Reach{Line: l.Name, Position: cmp.Or(upTo[l.ID], l.Visible())}
+		reach := refdb.Reach{Line: l.Name, Position: cmp.Or(upTo[l.ID], line.Position(l.reach.Load()))}
 		for _, layer := range l.Snapshot.Layers {
 			if !yield(layer.Name, reach) {
 				return
