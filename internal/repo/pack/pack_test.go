@@ -19,6 +19,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/space"
 )
 
 // position is a root's id and then the ids of its other entries. Each entry's data is its id, twice.
@@ -270,4 +271,16 @@ func TestASliceIsThePackThatAWriterWouldMake(t *testing.T) {
 			t.Fatalf("the slice has %d bytes, and differs from the pack of %d", got.Len(), want.Len())
 		}
 	})
+}
+
+func TestTheNotesOfManyRootsWaitOnDisk(t *testing.T) {
+	dir := t.TempDir()
+	w := NewWriter(io.Discard, 0, dir)
+	for range 3 * backlogBytes / object.IDBytes {
+		w.StartRoot(Root{})
+	}
+	waiting := space.NamelessBytes(dir)
+	if err := w.Close(); err != nil || waiting == 0 || space.NamelessBytes(dir) > 0 {
+		t.Errorf("%d bytes waited on disk, and %d are left (%v)", waiting, space.NamelessBytes(dir), err)
+	}
 }

@@ -12,7 +12,7 @@ import (
 	"coppice.dev/coppice/internal/support/wire"
 )
 
-// Writer streams blobs out. It holds the structure back until Close, and keeps the index in memory
+// Writer streams blobs out. It holds the structure and the notes back until Close, and keeps the rest of the index in memory
 // (about 55 bytes an entry). For each position call StartRoot, then StartEntry and Write for each
 // entry, the root's first.
 type Writer struct {
@@ -24,9 +24,12 @@ type Writer struct {
 	blobsHeld, structure      backlog
 	maxHeldBlobBytes          int64
 	positionRows              []byte
-	notes                     wire.Writer
-	rootIDRows                []idRow
-	size                      int64
+	// notes follow olderNotes. failure is why some could not be moved there.
+	notes      wire.Writer
+	olderNotes backlog
+	failure    error
+	rootIDRows []idRow
+	size       int64
 }
 
 type entryIndex struct {
@@ -39,6 +42,7 @@ type entryIndex struct {
 func NewWriter(out io.Writer, after line.Position, scratchDir string) *Writer {
 	return &Writer{
 		out: out, footer: footer{after: after}, blobsHeld: backlog{dir: scratchDir}, structure: backlog{dir: scratchDir},
+		olderNotes: backlog{dir: scratchDir},
 	}
 }
 
@@ -54,8 +58,13 @@ func (w *Writer) HoldBlobs(maxBytes int64) {
 func (w *Writer) StartRoot(root Root) {
 	w.positions++
 	w.positionRows = w.totals().append(w.positionRows)
+	before := len(w.notes)
 	root.encodeNote(&w.notes)
-	w.noteBytes = int64(len(w.notes))
+	w.noteBytes += int64(len(w.notes) - before)
+	if len(w.notes) > backlogBytes {
+		_, err := w.olderNotes.Write(w.notes)
+		w.notes, w.failure = w.notes[:0], cmp.Or(w.failure, err)
+	}
 	w.rootIDRows = append(w.rootIDRows, idRow{prefixOf(root.ID), uint32(w.position())})
 	for _, id := range root.Landed {
 		w.rootIDRows = append(w.rootIDRows, idRow{prefixOf(id), uint32(w.position())})
@@ -103,6 +112,9 @@ func (w *Writer) writeBlob(p []byte) (int, error) {
 // Close writes what has been held back, and the index.
 func (w *Writer) Close() error {
 	defer w.Discard()
+	if w.failure != nil {
+		return w.failure
+	}
 	for _, held := range []*backlog{&w.blobsHeld, &w.structure} {
 		if err := held.moveTo(w.out); err != nil {
 			return err
@@ -122,14 +134,21 @@ func (w *Writer) Close() error {
 			tail = row.append(tail)
 		}
 	}
-	w.size = w.dataBytes
-	for _, section := range [][]byte{w.blobIndex.rows, w.structureIndex.rows, w.positionRows, w.notes, w.append(tail)} {
+	tail = w.append(tail)
+	w.size = w.dataBytes + w.noteBytes + int64(len(tail))
+	for _, section := range [][]byte{w.blobIndex.rows, w.structureIndex.rows, w.positionRows} {
 		if _, err := w.out.Write(section); err != nil {
 			return err
 		}
 		w.size += int64(len(section))
 	}
-	return nil
+	err := w.olderNotes.moveTo(w.out)
+	for _, section := range [][]byte{w.notes, tail} {
+		if err == nil {
+			_, err = w.out.Write(section)
+		}
+	}
+	return err
 }
 
 // Size is the length of the pack, once it is closed.
@@ -139,4 +158,5 @@ func (w *Writer) Size() int64 { return w.size }
 func (w *Writer) Discard() {
 	w.blobsHeld.release()
 	w.structure.release()
+	w.olderNotes.release()
 }

@@ -16,6 +16,9 @@ import (
 // maxHeldBlobBytes is how much scratch space a build that copies may take, to put off beginning its pack (I7).
 const maxHeldBlobBytes = 32 << 20
 
+// maxHints bounds the commits of which one update tells the index (I7). A search for an earlier one waits for the indexer.
+var maxHints = 1 << 14
+
 // errAgain ends a first attempt that cannot go on without a fresh record. It decides nothing about the push.
 var errAgain = errors.New("the push must begin again")
 
@@ -24,7 +27,7 @@ type build struct {
 	refdb.Update
 	// roots are the commits and tags that PendingPack adds to the line.
 	roots []object.ID
-	// arrivals are those that the ref's last line did not have. The index leads to the others already, through that line's pin.
+	// arrivals are those of the last maxHints that the ref's last line did not have. The index leads to what it had through its pin.
 	arrivals []object.ID
 	// kept is those of its objects that the next push is likely to need.
 	kept map[object.ID]objectdb.Object
@@ -105,9 +108,10 @@ func (p *push) planAndWrite(ctx context.Context, reader *objectdb.Reader, u *upd
 		return err
 	}
 	b.Line, b.Peeled, b.Forced, b.Positions = new(*pl.line), pl.peeled, pl.forced, len(pl.roots)
-	for _, root := range pl.roots {
-		b.roots = append(b.roots, root.ID)
-		if !root.isOn(u.current.Line) {
+	b.roots = make([]object.ID, len(pl.roots))
+	for i, root := range pl.roots {
+		b.roots[i] = root.ID
+		if i >= len(pl.roots)-maxHints && !root.isOn(u.current.Line) {
 			b.arrivals = append(b.arrivals, root.ID)
 		}
 	}

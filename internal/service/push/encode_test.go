@@ -404,3 +404,21 @@ func TestASmallObjectIsLittleWorkToReadWhateverItCameAsADeltaOf(t *testing.T) {
 		spending.End()
 	}
 }
+
+func TestALongPushHintsOnlyAtItsLastCommitsAndAllAreFound(t *testing.T) {
+	defer func(usual int) { *push.MaxHints = usual }(*push.MaxHints)
+	*push.MaxHints = 2
+	c, git, first := start(t)
+	early := edits(git, first, "README", 1)
+	tip := edits(git, early, "other", 2)
+	c.Push(topic, tip, git.Pack(tip, first))
+	reader := c.Store.NewReader(c.Repo)
+	for id, want := range map[object.ID]int{early: 0, tip: 1} {
+		if lines, err := reader.IndexedLines(t.Context(), id); len(lines) != want {
+			t.Errorf("a commit has %d hints, and should have %d (%v)", len(lines), want, err)
+		}
+	}
+	if _, found, err := reader.LocateRoot(t.Context(), early); !found {
+		t.Errorf("the first commit is not found (%v)", err)
+	}
+}

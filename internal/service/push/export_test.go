@@ -4,6 +4,7 @@ package push
 var (
 	MaxChainBytes, FirstClassBytes             = &maxChainBytes, &firstClassBytes
 	MaxCopyBytes, MuchCopyBytes, HugeLineBytes = &maxCopyBytes, &muchCopyBytes, &hugeLineBytes
+	MaxHints                                   = &maxHints
 	MaxScannedPins, MaxListedSearched          = &maxScannedPins, &maxListedSearched
 )
 
