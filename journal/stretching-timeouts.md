@@ -26,6 +26,9 @@ A commit waits for several in turn, and so always missed its 3 s. A new group to
 Fewer permits serve the quiet better, but refused thousands of pushes in an ordinary resize, and cannot help a slow disk. Longer timeouts for all would slow every failover.
 So timeouts stretch, up to sixfold, by what the median peer's replies show. The queue inside the cluster cannot grow with them, since permits bound it.
 
+**What we missed at first.** In the next slow spell pushes went on, but hardly a change landed for 30 s. A merge queue that takes 10 s over a batch counts as stalled, so gateways
+turned to others, and soon eight queues raced for two branches. That timeout stretches too, and so do those of calls for packs.
+
 **Why at expiry.** A stall of the disks is seen only after it has begun, and the calls that it catches began before that.
 
 **What does not stretch.** The wait for a shard whose members are mostly dead, or have been silent for 1.5 s. Hedges, which only try something else. The 5 s within which a node must have heard from a shard.

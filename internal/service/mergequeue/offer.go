@@ -45,7 +45,7 @@ func (l *Lander) offerInTurn(ctx context.Context, c *change) (_ push.Result, may
 	if result.Err == nil {
 		return result, false
 	}
-	defer time.AfterFunc(lateTimeout, withdraw).Stop()
+	defer time.AfterFunc(timeouts.Stretched(lateTimeout), withdraw).Stop()
 	for _, o := range passedOver {
 		<-o.done
 		if o.result.Err == nil {
@@ -112,7 +112,7 @@ func (l *Lander) listen(ctx context.Context, node cluster.Node, c *change, trans
 // askIfMoving distrusts a node unless its queue for a change's branch is only slow. In that case another would be no quicker:
 // the two would race for the branch, and so both be slow for good. An answer that is merely late does not count against it.
 func (l *Lander) askIfMoving(ctx context.Context, node cluster.Node, c *change) {
-	asking, cancel := context.WithTimeout(ctx, stalledAfter)
+	asking, cancel := timeouts.WithStretched(ctx, stalledAfter)
 	defer cancel()
 	_, err := l.config.Client.Call(asking, node.Addr, methodMoving, (&change{repo: c.repo, ref: c.ref}).encode())
 	if err != nil && ctx.Err() == nil {
@@ -195,7 +195,7 @@ func (l *Lander) trusts(node cluster.Node) bool {
 }
 
 func (l *Lander) answers(node cluster.Node) bool {
-	return l.config.Client.AliveWithin(node.Addr, timeouts.SilentQueue)
+	return l.config.Client.AliveWithin(node.Addr, timeouts.Stretched(timeouts.SilentQueue))
 }
 
 // queueNodes returns the gateways that may queue for a change's branch, in an order that all agree on.

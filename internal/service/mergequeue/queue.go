@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
@@ -150,7 +151,7 @@ func (qs *queues) hasStalled(key refstore.Key) bool {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	q := qs.byRef[key]
-	return q != nil && time.Since(q.moved) > stalledAfter
+	return q != nil && time.Since(q.moved) > timeouts.Stretched(stalledAfter)
 }
 
 func (qs *queues) count(w *waiter, sign int) {

@@ -278,6 +278,19 @@ func TestAQueueWhoseEveryTryFailsHasStalled(t *testing.T) {
 	})
 }
 
+func TestUnderStrainASlowQueueHasNotStalled(t *testing.T) {
+	timeouts.FollowStrain(func() timeouts.Strain { return timeouts.Strain{MachineLag: time.Second} })
+	defer timeouts.FollowStrain(nil)
+	for idle, want := range map[time.Duration]bool{2 * stalledAfter: false, 7 * stalledAfter: true} {
+		synctest.Test(t, func(t *testing.T) {
+			qs := queues{byRef: map[refstore.Key]*queue{{}: {moved: time.Now().Add(-idle)}}}
+			if got := qs.hasStalled(refstore.Key{}); got != want {
+				t.Errorf("after %v it has stalled: %v", idle, got)
+			}
+		})
+	}
+}
+
 // The second queue stands for one that loses every race.
 func TestAChangeThatIsKeptWaitingReturnsToTheFirstQueue(t *testing.T) {
 	rpctest.Eventually(t, "a change returns", func() bool {

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
@@ -96,7 +97,7 @@ func (c *Client) node(id cluster.NodeID) (cluster.Node, error) {
 
 // call makes a call that should be quick, and is safe to repeat.
 func (c *Client) call(ctx context.Context, node cluster.Node, m rpc.Method, req []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := timeouts.WithStretched(ctx, callTimeout)
 	defer cancel()
 	reply, err := c.detour.Call(ctx, node.Addr, m, req)
 	return reply, c.learn(ctx, node, err)

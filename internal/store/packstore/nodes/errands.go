@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/batch"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // Repair and fsck ask about hundreds of packs at once, and most are a few KiB. So those of up to maxErrandBytes share
@@ -81,7 +82,7 @@ func (c *Client) errandsFor(key errandKey) *batch.Batcher[errand] {
 }
 
 func (c *Client) runErrands(key errandKey, errands []errand) {
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	ctx, cancel := timeouts.WithStretched(context.Background(), callTimeout)
 	defer cancel()
 	packs := make([]packstore.Location, len(errands))
 	for i, e := range errands {

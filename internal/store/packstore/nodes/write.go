@@ -9,6 +9,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
@@ -113,7 +114,8 @@ func (w *writer) finish() {
 func (c *Client) put(ctx context.Context, name packstore.Name, data []byte) ([]cluster.NodeID, error) {
 	req := request{name: name, size: int64(len(data)), ofRestore: packstore.IsRestore(ctx)}.encodeWithBlocks(data)
 	cost := int64(len(req) + putOverheadBytes)
-	r := replication{client: c, layout: c.currentLayout().forSmall(name.Slot), hedgeAfter: c.puts.HedgeAfter(), limit: callTimeout}
+	limit := timeouts.Stretched(callTimeout)
+	r := replication{client: c, layout: c.currentLayout().forSmall(name.Slot), hedgeAfter: c.puts.HedgeAfter(), limit: limit}
 	r.send = func(node cluster.Node, done func(error)) {
 		load := c.load(node.ID)
 		sent := func(_ []byte, err error) {
