@@ -42,7 +42,13 @@ func (r *Repo) TrunkAmong(pushed []string) string {
 	return ""
 }
 
-// TakeTrunk edits a draft, so that a branch from TrunkAmong is trunk. DefaultTrunk keeps its rule, since it may merely come second.
+// MayReplaceStandIn reports whether one stand-in may follow another. Half of the room for former trunks is kept for administrators.
+func (r *Repo) MayReplaceStandIn() bool {
+	hasRoom := len(r.FormerTrunks) < maxFormerTrunks/2 || slices.Contains(r.FormerTrunks, r.Trunk)
+	return r.HasStandIn() && hasRoom
+}
+
+// TakeTrunk edits a draft, so that a branch is trunk. DefaultTrunk keeps its rule, since it may merely come second.
 func (r *Repo) TakeTrunk(branch string) error {
 	if branch != r.Trunk {
 		if err := r.RetireTrunk(); err != nil {

@@ -6,9 +6,6 @@
 
 **Cause.** `HEAD` still named the deleted branch. The pusher was only given advice.
 
-**Fix.** A listing of all branches then gives the first listed one as `HEAD`. Trunk itself does not change: a repository may have only so many former trunks, and any writer could use them up.
-So the API, and a fetch of `HEAD` alone, find no default branch until one is pushed or chosen.
-
-**Cost.** None.
+**Fix.** At first a listing of all branches gave the first listed one as `HEAD`. That caused three bugs. Now [another branch becomes trunk](limited-token-chooses-what-clones-check-out.md).
 
 **Test.** `first-push-names-trunk.txtar`.

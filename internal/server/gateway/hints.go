@@ -15,12 +15,6 @@ import (
 // hintResults tells the lister what a push did, so that the caller's next advertisement has its refs. If hinted is set,
 // those that moved have their hints already.
 func (g *Gateway) hintResults(ctx context.Context, c *Call, results []push.Result, hinted bool) {
-	var updated []protocol.Update
-	for _, result := range results {
-		if result.Err == nil && result.Old != result.New {
-			updated = append(updated, protocol.Update{Ref: result.Ref, Old: result.Old, New: result.New})
-		}
-	}
 	if unmoved := refsWhere(results, wasAsAsked); len(unmoved) > 0 {
 		g.Lister.HintUnmoved(ctx, c.Caller, unmoved)
 	}
@@ -28,7 +22,16 @@ func (g *Gateway) hintResults(ctx context.Context, c *Call, results []push.Resul
 		g.Lister.Hint(ctx, c.Caller, refsWhere(results, mayHaveMoved)...)
 	}
 	g.hintRefused(ctx, c, results)
-	g.Lister.NotePushed(ctx, c.Caller, updated)
+	g.Lister.NotePushed(ctx, c.Caller, updatesMade(results))
+}
+
+func updatesMade(results []push.Result) (updates []protocol.Update) {
+	for _, result := range results {
+		if result.Err == nil && result.Old != result.New {
+			updates = append(updates, protocol.Update{Ref: result.Ref, Old: result.Old, New: result.New})
+		}
+	}
+	return updates
 }
 
 // refsWhere returns the refs of some results of a push, other than deletions.

@@ -29,10 +29,14 @@ func (g *Gateway) settleTrunk(ctx context.Context, c *Call, results []push.Resul
 		}
 	}
 	branch := c.Repo.TrunkAmong(pushed)
+	replaces := branch == "" && c.Repo.MayReplaceStandIn()
+	if replaces {
+		branch = g.Lister.NextStandIn(ctx, c.Caller, updatesMade(results))
+	}
 	if branch == "" {
 		return adviceOnLosingStandIn(c.Repo, results)
 	}
-	err := g.takeTrunk(ctx, c, branch)
+	err := g.takeTrunk(ctx, c, branch, replaces)
 	name, repo := strings.TrimPrefix(branch, "refs/heads/"), g.Catalog.State().RepoByID(c.Repo.ID)
 	switch {
 	case branch == c.Repo.Trunk, repo == nil:
@@ -54,7 +58,7 @@ func adviceOnLosingStandIn(repo *cluster.Repo, results []push.Result) string {
 	if !repo.HasStandIn() || !slices.ContainsFunc(results, deletesTrunk) {
 		return ""
 	}
-	return fmt.Sprintf("Clones now check out the first listed branch. Push main or master, or choose a trunk:\n"+
+	return fmt.Sprintf("Clones now have nothing to check out. Push main or master, or choose a trunk:\n"+
 		"  coppice repo rename-trunk %s BRANCH\n", repo.Name)
 }
 
@@ -64,13 +68,14 @@ func mayChoose(c *Call, repo *cluster.Repo, branch string) bool {
 }
 
 // takeTrunk makes a branch trunk, unless another has got there first. The catalog decides between rivals.
-func (g *Gateway) takeTrunk(ctx context.Context, c *Call, branch string) error {
+// If replaces is set, the branch is from NextStandIn.
+func (g *Gateway) takeTrunk(ctx context.Context, c *Call, branch string, replaces bool) error {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
 	defer cancel()
 	if branch != c.Repo.Trunk {
 		trunk, err := g.RefDB.Read(ctx, c.Repo.ID, c.Repo.Trunk)
 		if isTaken := err == nil && trunk.Exists() && !c.Repo.HasStandIn(); isTaken {
-			return g.takeTrunk(ctx, c, c.Repo.Trunk) // The API or the merge queue made it.
+			return g.takeTrunk(ctx, c, c.Repo.Trunk, false) // The API or the merge queue made it.
 		}
 		if err == nil {
 			err = g.shareLine(ctx, c.Repo.ID, branch)
@@ -82,7 +87,14 @@ func (g *Gateway) takeTrunk(ctx context.Context, c *Call, branch string) error {
 	var moves bool
 	err := g.Catalog.Update(catalog.OnBehalfOf(ctx, c.Who.Issue()), func(state *cluster.State) error {
 		repo := state.RepoByID(c.Repo.ID)
-		if holds := repo.Served() && mayChoose(c, repo, branch) && repo.TrunkAmong([]string{branch}) != ""; !holds {
+		if !repo.Served() {
+			return nil
+		}
+		holds := mayChoose(c, repo, branch) && repo.TrunkAmong([]string{branch}) != ""
+		if replaces {
+			holds = repo.Trunk == c.Repo.Trunk && repo.MayReplaceStandIn()
+		}
+		if !holds {
 			return nil
 		}
 		moves = branch != repo.Trunk

@@ -1,7 +1,6 @@
 package advertise
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -19,8 +18,7 @@ const namesPerRead = 1024
 
 // FetchListing is what a fetcher is shown.
 type FetchListing struct {
-	// Head is trunk, if HEAD was asked for and could be read. Its ID is zero if trunk is unborn. If trunk only stood in
-	// and has been deleted, a listing of all branches has the first of those instead.
+	// Head is trunk, if HEAD was asked for and could be read. Its ID is zero if trunk is unborn.
 	Head *refdb.Tip
 	// Runs are in name order. They end with an error if a complete listing could not be finished.
 	Runs iter.Seq2[Run, error]
@@ -116,18 +114,7 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 		// A client that named what it needs can do without HEAD, so trunk's shard cannot stop it.
 		answer.Head, err = v.trunkTip(ctx, s, tips, trunk, len(q.names) > 0)
 	}
-	if isUnborn := answer.Head != nil && answer.Head.ID.IsZero(); isUnborn && v.latest(c.Repo).HasStandIn() {
-		answer.Head = cmp.Or(firstBranch(runs), answer.Head)
-	}
 	return answer, err
-}
-
-// firstBranch gives a clone something to check out, once the branch that stood in for trunk has been deleted.
-func firstBranch(listed []Run) *refdb.Tip {
-	if _, rest := split(listed, branches); len(rest) > 0 && strings.HasPrefix(rest[0].Tips[0].Ref, branches) {
-		return new(rest[0].Tips[0])
-	}
-	return nil
 }
 
 // waitLong calls long, if that is set, once some work seems to be waiting for a store that is in trouble.
