@@ -25,6 +25,8 @@ type Repo struct {
 	TrunkCopy *TrunkCopy `json:"trunk_copy,omitempty"`
 	// Listing says which refs a fetch is shown.
 	Listing Listing `json:"listing"`
+	// Namespaces are the first few unusual directories below refs/ in which pushes have created refs. There may be others.
+	Namespaces []string `json:"namespaces,omitempty"`
 	// Rules are tried in order; the first whose pattern matches a ref governs it.
 	Rules []Rule `json:"rules,omitempty"`
 	// LogRetention is how long a ref's log keeps each update. Zero keeps no log.

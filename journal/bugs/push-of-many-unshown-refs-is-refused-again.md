@@ -6,8 +6,9 @@
 
 **Cause.** Only 128 were hinted, and the messages did not depend on that.
 
-**Fix.** The refs that an advertisement has no room for are told to use the `/~/PREFIX` URL, which works at once. An advertisement must stay bounded.
+**Fix.** Up to 1,000 more go into a set of their own, which the caller's pushes read for five minutes. That is as many as a small repository shows.
+An advertisement must stay bounded, so any others are told to use the `/~/PREFIX` URL, which works at once. At first all past the 128 were.
 
-**Cost.** None.
+**Cost.** For those five minutes, each push by that credential and user name reads those refs.
 
-**Test.** `hints-after-refusals.txtar` and `TestEveryHintableRefIsShownAfterItsRefusal`.
+**Test.** `hints-after-refusals.txtar`, `TestHundredsOfRefusedRefsAreShownToTheNextTry` and `TestEveryHintableRefIsShownAfterItsRefusal`.

@@ -7,7 +7,6 @@ import (
 
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/namesake"
-	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -70,7 +69,7 @@ func (g *Gateway) hintRefused(ctx context.Context, c *Call, results []push.Resul
 	if len(refs) == 0 {
 		return
 	}
-	hinted := advertise.Hintable(refs)
+	hinted := g.Lister.Retriable(c.Caller, refs)
 	err := g.Lister.HintRefused(ctx, c.Caller, refs[:hinted], own)
 	tooMany := &push.Refusal{Reason: push.Unlisted, Message: fmt.Sprintf(
 		"this push names too many refs that exist but were not listed to you; push to the URL /%s.git/~/PREFIX, which lists all under PREFIX", c.Repo.Name)}

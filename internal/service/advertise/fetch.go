@@ -59,7 +59,6 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 		refresh = v.refresh(s)
 	}
 	likely := q.likelyRef()
-	guess := v.guessFetched(c, likely)
 	named, err := namedTips(&q, func(refs []string) ([]refdb.Tip, error) { return v.readNamed(ctx, c, hooks, likely, refs) })
 	if err != nil {
 		return FetchListing{}, err
@@ -103,7 +102,7 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	if allRead && hooks.Idle != nil {
 		hooks.Idle()
 	}
-	if err := v.hintFetched(ctx, c, named, guess); err != nil {
+	if err := v.hintFetched(ctx, c, named); err != nil {
 		return FetchListing{}, err
 	}
 	answer := FetchListing{Runs: v.merged(ctx, s.ID, interleave(runs, tips), q.complete)}

@@ -1,7 +1,6 @@
 package advertise
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
-	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
@@ -170,7 +168,33 @@ func Hintable(refs []string) int {
 	return len(refs)
 }
 
-// HintRefused hints refs whose push was refused because they were not shown. It reads the caller's hints first and outbids
+// Retriable is Hintable for a refusal, whose further refs may overflow into a set of their own.
+func (v *Lister) Retriable(c Caller, refs []string) int {
+	if v.Hot(c) {
+		return Hintable(refs)
+	}
+	return min(len(refs), Hintable(refs)+smallRefs)
+}
+
+func (b *notebook) overflow() index.Key {
+	key := b.keys[ownPushed]
+	key.Name += " refused"
+	return key
+}
+
+// overflowed returns the refs of recent refusals for which the caller's hints had no room.
+func (v *Lister) overflowed(ctx context.Context, n *pushNotes) (refs []string) {
+	if n.hot || !n.marked(afterOverflow, afterOverflow.ttl) {
+		return nil
+	}
+	entries, _ := v.index.GetTagged(ctx, index.FromQuorum, smallRefs, n.book.overflow()) // No push fails for a hint.
+	for _, e := range entries {
+		refs = append(refs, e.Member)
+	}
+	return refs
+}
+
+// HintRefused hints the Retriable refs whose push was refused because they were not shown. It reads the caller's hints first and outbids
 // them, so that the next try is not refused too. If some ref was the caller's own, they are shown all their own from now on.
 // It fails only if the caller's quota cannot pay, as no push has.
 func (v *Lister) HintRefused(ctx context.Context, c Caller, refs []string, own bool) error {
@@ -186,12 +210,18 @@ func (v *Lister) HintRefused(ctx context.Context, c Caller, refs []string, own b
 	if own {
 		entries = append(entries, b.mark(afterRefusal))
 	}
-	if err := v.toll.Pay(ctx, c.Quota, entries...); err != nil {
+	var urgent []index.Entry
+	for _, ref := range refs[Hintable(refs):] {
+		urgent = append(urgent, index.Entry{Key: b.overflow(), Member: ref, Stamp: stamp, TTL: afterOverflow.ttl})
+	}
+	if len(urgent) > 0 {
+		entries = append(entries, b.mark(afterOverflow))
+	}
+	if err := v.toll.Pay(ctx, c.Quota, slices.Concat(entries, urgent)...); err != nil {
 		return err
 	}
-	var urgent []index.Entry
 	if known.hot {
-		urgent = entries // Such a caller's writes are put off, and the earliest of them may be dropped.
+		urgent = append(urgent, entries...) // Such a caller's writes are put off, and the earliest of them may be dropped.
 	}
 	_ = v.write(ctx, b, entries, urgent...) // as in Hint
 	return nil
@@ -205,6 +235,7 @@ func (v *Lister) Hot(c Caller) bool { return v.notebookOf(c).cached(generationTT
 func (v *Lister) NotePushed(ctx context.Context, c Caller, updates []protocol.Update) {
 	if slices.ContainsFunc(updates, func(u protocol.Update) bool { return u.Old.IsZero() }) {
 		v.created(ctx, v.stateOf(c.Repo), updates)
+		v.announceNamespaces(ctx, v.stateOf(c.Repo), updates)
 	}
 	for _, u := range updates {
 		if u.Ref == c.Repo.Trunk && !u.New.IsZero() {
@@ -295,37 +326,8 @@ func (v *Lister) awaitFetched(ctx context.Context, c Caller, s saving) error {
 	return nil
 }
 
-// guessFetched begins to hint the ref that a fetch most likely means, so that the write overlaps the read of its tip. That
-// is worth a wrong guess only if the fetch will wait for the write, and no quota pays for it.
-func (v *Lister) guessFetched(c Caller, likely string) saving {
-	awaited := c.Who.MayChange(c.Repo.ID, likely) || v.needsHint(c, likely)
-	if likely == "" || !awaited || c.Quota.Limits(quota.Notes) {
-		return saving{}
-	}
-	return v.saveFetched(c, likely)
-}
-
-// hintFetched hints the refs that a fetch has found by name. It takes back a wrong guess, so that names which do not exist
-// take no places.
-func (v *Lister) hintFetched(ctx context.Context, c Caller, found []refdb.Tip, guess saving) error {
-	refs := refsOf(found[:min(len(found), index.MaxHints)])
-	var right saving
-	var takenBack <-chan struct{}
-	if len(guess.entries) > 0 {
-		if at := slices.Index(refs, guess.entries[0].Member); at >= 0 {
-			refs, right = slices.Delete(refs, at, at+1), guess
-		} else {
-			takenBack = v.takeBack(c, guess)
-		}
-	}
-	rest := v.saveFetched(c, refs...)
-	awaitNote(takenBack)
-	return cmp.Or(v.awaitFetched(ctx, c, right), v.awaitFetched(ctx, c, rest))
-}
-
-func (v *Lister) takeBack(c Caller, guess saving) (done <-chan struct{}) {
-	return inBackground(func(ctx context.Context) error {
-		<-guess.done
-		return v.write(ctx, v.notebookOf(c), removals(guess.entries))
-	})
+// hintFetched hints the refs that a fetch has found by name. No hint is written before its ref is known to exist, since it
+// would take the place of one that a listing needs.
+func (v *Lister) hintFetched(ctx context.Context, c Caller, found []refdb.Tip) error {
+	return v.awaitFetched(ctx, c, v.saveFetched(c, refsOf(found[:min(len(found), index.MaxHints)])...))
 }

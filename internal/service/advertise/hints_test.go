@@ -344,3 +344,23 @@ func TestNoCredentialAddsToTheListingOfAnothersUser(t *testing.T) {
 		w.wantFetch(w.gateway(), alice, []string{branches}, "main")
 	})
 }
+
+func TestAFetchOfAnAbsentNameDisturbsNoHint(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		alice, want := w.user("alice"), []string{"main"}
+		w.gateway().saveFetched(alice, "refs/heads/remade").wait(w.t.Context()) // It has since been deleted.
+		for i := range baseHints - 1 {
+			time.Sleep(trip)
+			want = append(want, fmt.Sprint("others/", 10+i))
+			w.wantFetch(w.gateway(), alice, byName(want[i+1]), want[i+1])
+		}
+		w.wantFetch(w.gateway(), alice, byName("remade"))
+		w.create("refs/heads/remade")
+		want = append(want, "remade")
+		w.wantFetch(w.gateway(), alice, []string{branches}, want...)
+
+		go w.forFetch(w.distantGateway(2*trip, 0), alice, byName("awaited")...)
+		time.Sleep(trip)
+		w.wantFetch(w.gateway(), alice, []string{branches}, want...)
+	})
+}

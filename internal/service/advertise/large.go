@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/repo/namesake"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/batch"
 )
 
@@ -20,6 +21,8 @@ const (
 	fewNodes = 48
 	// maxHintedBytes keeps the hints and the haves of an advertisement under 64 KiB, however long the names are (I7).
 	maxHintedBytes, refLineBytes = 44 << 10, 46
+	// fewOtherRefs bounds the notes and the like that come with the branches or the tags.
+	fewOtherRefs = 32
 )
 
 // showLarge reads trunk and the caller's hints. On few shards it reads the small part of the listing too, so that a push
@@ -39,7 +42,8 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (
 	}
 
 	hinted, dropped := known.forPush()
-	hinted = fitting(append(hinted, v.markedRefs(ctx, s, seen)...))
+	hinted = append(fitting(append(hinted, v.markedRefs(ctx, s, seen)...)), v.overflowed(ctx, seen)...)
+	slices.Sort(hinted)
 	tips, err := finishReading(withTwins(hinted))
 	if err != nil {
 		return shown{}, err
@@ -156,14 +160,16 @@ func (v *Lister) readAhead(ctx context.Context, s *repoState, c Caller, likely n
 }
 
 // smallPart is the listed refs with a prefix, if they are few enough to show to a push: all of them, or else the
-// branches, or else the tags. Their listed twins come too. If there is no such part, the prefix is empty.
+// branches, or else the tags. Their listed twins come too, and so do the other usual namespaces that have very few refs.
+// If there is no such part, the prefix is empty.
 type smallPart struct {
 	prefix string
+	others []string
 	tips   []refdb.Tip
 }
 
 func (p smallPart) covers(prefix string) bool {
-	return p.prefix != "" && strings.HasPrefix(prefix, p.prefix)
+	return p.prefix != "" && strings.HasPrefix(prefix, p.prefix) || hasAnyPrefix(prefix, p.others)
 }
 
 func (l *listing) findSmallPart() (part smallPart) {
@@ -181,14 +187,30 @@ func (l *listing) findSmallPart() (part smallPart) {
 		}
 		break
 	}
-	if part.prefix != allRefs {
+	if part.prefix == branches || part.prefix == tags {
 		for _, tip := range part.tips {
 			if twin := l.tip(namesake.Twin(tip.Ref)); exists(twin) {
 				part.tips = append(part.tips, twin)
 			}
 		}
+		part.addOthers(l.runs(allRefs))
 	}
 	return part
+}
+
+func (p *smallPart) addOthers(listed []Run) {
+	room := fewOtherRefs
+	for _, namespace := range usualNamespaces {
+		_, rest := split(listed, namespace)
+		runs, _ := split(rest, refstore.Below(namespace).End)
+		var tips []refdb.Tip
+		for i := 0; i < len(runs) && len(tips) <= room; i++ {
+			tips = append(tips, runs[i].Tips...)
+		}
+		if hasTwins := namespace == branches || namespace == tags; !hasTwins && len(tips) <= room {
+			p.others, p.tips, room = append(p.others, namespace), append(p.tips, tips...), room-len(tips)
+		}
+	}
 }
 
 func (v *Lister) lacksAShard() bool {

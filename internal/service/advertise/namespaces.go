@@ -5,8 +5,12 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // A namespace is a directory just below refs/. Each that a push is not shown in full needs a canary.
@@ -35,15 +39,39 @@ func namespaceOf(ref string) string {
 	return allRefs + name + "/"
 }
 
-// otherNamespaces returns those of a large repository, as they were when it was last measured.
+// otherNamespaces returns those of a large repository, as they were when it was last measured, and any that the catalog has.
 func (v *Lister) otherNamespaces(ctx context.Context, s *repoState) []string {
-	return s.namespaces.get(ctx, v.slowed(sizeTTL), func(ctx context.Context, old []string) ([]string, error) {
+	measured := s.namespaces.get(ctx, v.slowed(sizeTTL), func(ctx context.Context, old []string) ([]string, error) {
 		found, err := v.seekNamespaces(ctx, s)
 		if err != nil {
 			found = append(found, old...) // They may be on the shards that did not answer.
 		}
 		return namespacesOf(found), nil
 	})
+	return slices.Concat(measured, v.latest(s.Repo).Namespaces)
+}
+
+// announceNamespaces tells every node of those that some updates have begun. The catalog forgets none, so pushes can change
+// it only a few times. They do not wait long for that, since a measurement will find the namespaces too.
+func (v *Lister) announceNamespaces(ctx context.Context, s *repoState, updates []protocol.Update) {
+	var created []string
+	for _, u := range updates {
+		if u.Old.IsZero() && !hasAnyPrefix(u.Ref, usualNamespaces) && utf8.ValidString(namespaceOf(u.Ref)) { // The catalog is JSON.
+			created = append(created, u.Ref)
+		}
+	}
+	grown := func(repo *cluster.Repo) []string { return namespacesOf(slices.Concat(repo.Namespaces, created)) }
+	if repo := v.latest(s.Repo); len(created) == 0 || len(grown(repo)) == len(repo.Namespaces) {
+		return
+	}
+	endsWithin(inBackground(func(ctx context.Context) error {
+		return v.catalog.UpdateRepo(ctx, s.Name, func(repo *cluster.Repo) error {
+			if repo.ID == s.ID {
+				repo.Namespaces = grown(repo)
+			}
+			return nil
+		})
+	}), timeouts.Listing)
 }
 
 // seekNamespaces reads the first ref of each unusual namespace. It returns those that it has found with any error.

@@ -27,6 +27,8 @@ var (
 	afterFetch = mark{"owned/fetched", 30 * time.Minute}
 	// afterRefusal is left by a push to an own ref that it was not shown, so that such a caller is refused once a month at most.
 	afterRefusal = mark{"owned/refused", 30 * 24 * time.Hour}
+	// afterOverflow is left by a refusal of many refs, and stands for those.
+	afterOverflow = mark{"overflow", recentSpan}
 
 	everyRef    = &refstore.Intervals{refstore.Below(allRefs)}
 	everyBranch = &refstore.Intervals{refstore.Below(branches)}

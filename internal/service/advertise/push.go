@@ -160,7 +160,7 @@ func (s *repoState) showable(tips []refdb.Tip, expected []string) []refdb.Tip {
 
 // allHinted returns in name order every ref that some notes hint, however long ago.
 func (v *Lister) allHinted(ctx context.Context, s *repoState, n *pushNotes) []string {
-	refs := v.markedRefs(ctx, s, n)
+	refs := append(v.markedRefs(ctx, s, n), v.overflowed(ctx, n)...)
 	for e := range n.hints {
 		refs = append(refs, e.Member)
 	}

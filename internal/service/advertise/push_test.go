@@ -349,7 +349,7 @@ func TestOnFewShardsAPushIsShownTheSmallPartOfTheListing(t *testing.T) {
 		}
 		w.create("refs/heads/many/7")
 		w.wantPush(v, alice, "main", "many/7", "new/1", "refs/tags/many/7")
-		w.wantCanaries(v, alice, withUsual("", "others/")...)
+		w.wantCanaries(v, alice, "", "others/", tags)
 	})
 }
 
@@ -549,6 +549,51 @@ func TestEveryHintableRefIsShownAfterItsRefusal(t *testing.T) {
 			w.gateway().HintRefused(w.t.Context(), w.user("alice"), refs[:Hintable(refs)], false)
 			if shown, _ := w.forPush(w.gateway(), w.user("alice")); len(shown) != 1+Hintable(refs) || len(shown) < maxPushed/2 {
 				t.Errorf("%d refs are shown, and %d are hintable", len(shown), Hintable(refs))
+			}
+		})
+	}
+}
+
+func TestANewNamespaceHasACanaryAtOnceOnEveryNode(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		w.advertised(v, alice)
+		w.gateway().NotePushed(w.t.Context(), w.user("bob"), w.create("refs/deploy/old"))
+		if shown, _ := w.advertised(v, alice); !slices.Contains(shown, "refs/deploy/"+canaryName) {
+			t.Errorf("it is shown %v", shown)
+		}
+	})
+}
+
+func TestAFewNotesAreShownInFullBesideManyTags(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		w.onFewShards()
+		w.setPolicy(func(l *cluster.Listing) { l.Limit = cluster.DefaultListingLimit })
+		for i := range smallRefs + 1 {
+			w.create(fmt.Sprint("refs/tags/", i))
+		}
+		for i := range fewOtherRefs + 1 {
+			w.create(fmt.Sprint("refs/changes/", i))
+		}
+		w.create("refs/notes/commits", "refs/notes/review")
+		v, alice := w.gateway(), w.user("alice")
+		w.serve(v, alice, 0, true)
+		w.wantPush(v, alice, "main", "refs/notes/commits", "refs/notes/review")
+		w.wantCanaries(v, alice, "refs/changes/", tags)
+	})
+}
+
+func TestHundredsOfRefusedRefsAreShownToTheNextTry(t *testing.T) {
+	for _, limit := range []int{20, smallRefs} {
+		inWorld(t, 300, func(w *world) {
+			w.setPolicy(func(l *cluster.Listing) { l.Limit = limit })
+			var refs []string
+			for i := range 299 {
+				refs = append(refs, fmt.Sprint(branches, "others/", i))
+			}
+			w.gateway().HintRefused(w.t.Context(), w.user("alice"), refs, false)
+			if shown, _ := w.forPush(w.gateway(), w.user("alice")); len(shown) != 1+len(refs) {
+				t.Errorf("with a limit of %d, %d refs are shown", limit, len(shown))
 			}
 		})
 	}

@@ -73,14 +73,14 @@ func (w *world) wantTrips(want int, what string, work func()) {
 	}
 }
 
-func TestAFetchByNameWritesItsHintBesideItsRead(t *testing.T) {
+func TestAFetchByNameWritesItsHintAfterItsRead(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		w.create("refs/tags/v1")
 		v, alice := w.distantGateway(trip, trip), w.user("alice")
 		w.awaitSeal(v)
-		w.wantTrips(1, "a fetch", func() { w.wantFetch(v, alice, byName("others/1", tags), "others/1", "refs/tags/v1") })
+		w.wantTrips(2, "a fetch", func() { w.wantFetch(v, alice, byName("others/1", tags), "others/1", "refs/tags/v1") })
 
-		// A lease through another gateway finds the ref, though the write is slower than the read, or was of the wrong name.
+		// A lease through another gateway finds the ref, though the write is slower than the read.
 		slow := w.distantGateway(trip, timeouts.Optional/2)
 		w.wantFetch(slow, alice, byName("others/2"), "others/2")
 		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")
@@ -93,7 +93,7 @@ func TestAFetchByNameWritesItsHintBesideItsRead(t *testing.T) {
 		w.wantTrips(1, "a reader's", func() { w.wantFetch(stuck, alice, byName("refs/tags/v1"), "refs/tags/v1") })
 
 		// An unlisted ref stays listed only by its hint, so its fetch waits for that.
-		w.wantTrips(1, "a reader's of an unlisted ref", func() { w.wantFetch(v, alice, byName("others/3"), "others/3") })
+		w.wantTrips(2, "a reader's of an unlisted ref", func() { w.wantFetch(v, alice, byName("others/3"), "others/3") })
 		w.wantFetch(stuck, alice, byName("others/4"), "others/4")
 		w.wantFetch(w.gateway(), alice, []string{branches}, "main", "others/1", "others/2", "others/3", "others/4")
 	})
