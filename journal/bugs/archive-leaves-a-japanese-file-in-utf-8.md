@@ -6,6 +6,6 @@
 
 **Fix.** Every known encoding was compared with glibc's, for each character up to U+FFFF. `charset/tables.go` mends the differences, or fails the archive where they follow no rule.
 
-**Cost.** Rare characters of six encodings fail an archive. Text that only the web's table can convert is converted, where Git would complain and leave it. As in `git log`, a backslash in a Shift-JIS message is a yen sign.
+**Cost.** Rare characters of six encodings fail an archive. [Other differences](archive-still-leaves-cp932-in-utf-8.md) were left at first. As in `git log`, a backslash in a Shift-JIS message is a yen sign.
 
 **Test.** `TestWhatIconvReadsIsWrittenAsItWritesOrRefused`.

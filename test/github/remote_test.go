@@ -39,6 +39,8 @@ func TestRemoteArchivesAreThoseOfStockGit(t *testing.T) {
 		attributes += fmt.Sprintln(i, pick("", "text", "-text", "text=auto", "text=auto", "-crlf"), pick("eol=lf", "eol=crlf", "eol=crlf"), pick("", "ident"),
 			pick("", "export-subst", "working-tree-encoding="+pick("UTF-16LE-BOM", "utf-16le", "UTF-16BE-BOM", "UTF-32BE", "ISO-8859-1", "SHIFT-JIS", "UTF-8")))
 	}
+	git.Write("unended", []byte("a日"))
+	attributes += "unended working-tree-encoding=ISO-2022-JP\n"
 	for _, name := range []string{"docs/a.md", "docs/deep/b.md", "docs/c.txt", "docs.md", "-v", "one/secret", "two/secret/x"} {
 		git.Write(name, []byte(name))
 	}
@@ -122,6 +124,10 @@ func TestPatternsChooseWhatStockGitsDo(t *testing.T) {
 	for range 100 {
 		compare("main:plain", pick("", ":(icase)", ":(glob)", ":(glob,icase)")+strings.TrimSuffix(pattern(), "/"))
 	}
+	for range 100 {
+		spec := pick("", "", "x", "xc", "X", "x/") + pick("*", "**", "**", "**/y", "?", "*y") + pick("", "", "/", "/.")
+		compare("main:plain", pick("", ":(glob)", ":(glob)", ":(glob,icase)", ":!", ":(glob,exclude)")+spec)
+	}
 }
 
 func TestARemoteArchiveNamesItsCommitAsStockGitDoes(t *testing.T) {
@@ -146,6 +152,41 @@ func TestARemoteArchiveNamesItsCommitAsStockGitDoes(t *testing.T) {
 			file := fmt.Sprint(i)
 			same(t, commit+options, listTar(git.Pipe(nil, "archive", "--remote", url, commit, file)), listTar(git.Pipe(nil, "archive", commit, file)))
 		}
+	}
+}
+
+func TestARemoteArchiveCountsFromATagAsStockGitDoesWhateverTheDates(t *testing.T) {
+	recent.Use(t)
+	c, git, random := devcluster.Start(t, "--nodes=1", "--replicas=1"), gittest.New(t), rand.New(rand.NewPCG(5, 6))
+	const commits = 40
+	files := []string{"", ":tags", ":match=*[05]"}
+	for i, options := range files {
+		git.Write(fmt.Sprint(i), []byte("$Format:%(describe"+options+")$"))
+	}
+	git.Write(".gitattributes", []byte("* export-subst\n"))
+	git.Commit()
+	var script []byte
+	marks := []string{git.Run("rev-parse", "HEAD")}
+	for i := 1; i <= commits; i++ {
+		who := fmt.Sprintf("C <c> %d +0000", 1700000000+random.IntN(3))
+		script = fmt.Appendf(script, "commit refs/heads/b%d\nmark :%[1]d\ncommitter %s\ndata 4\n%04[1]d\nfrom %[3]s\n", i, who, marks[max(0, i-1-random.IntN(3))])
+		if random.IntN(2) == 0 {
+			script = fmt.Appendf(script, "merge %s\n", marks[random.IntN(i)])
+		}
+		switch random.IntN(5) {
+		case 0:
+			script = fmt.Appendf(script, "tag v%d\nfrom :%[1]d\ntagger %s\ndata 0\n", i, who)
+		case 1:
+			script = fmt.Appendf(script, "reset refs/tags/v%d\nfrom :%[1]d\n", i)
+		}
+		marks = append(marks, fmt.Sprint(":", i))
+	}
+	git.Pipe(script, "fast-import", "--quiet")
+	url := c.GitURL(0, "u", devcluster.Repo)
+	git.Run("push", url, "refs/*:refs/*")
+	for i := range commits * len(files) {
+		branch, file := fmt.Sprint("b", 1+i/len(files)), fmt.Sprint(i%len(files))
+		same(t, branch, listTar(git.Pipe(nil, "archive", "--remote", url, branch, file)), listTar(git.Pipe(nil, "archive", branch, file)))
 	}
 }
 

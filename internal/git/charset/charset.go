@@ -45,9 +45,9 @@ var iconvNames = sync.OnceValue(func() map[string]encoding.Encoding {
 		"utf32be":    utf32.UTF32(utf32.BigEndian, utf32.IgnoreBOM),
 
 		"sjis": japanese.ShiftJIS, "shiftjis": japanese.ShiftJIS, "cp932": cp932, "cp31j": cp932,
-		"eucjp": japanese.EUCJP, "iso2022jp": japanese.ISO2022JP, "euckr": korean.EUCKR, "cp949": korean.EUCKR, "uhc": korean.EUCKR,
+		"eucjp": japanese.EUCJP, "iso2022jp": japanese.ISO2022JP, "euckr": korean.EUCKR, "cp949": cp949, "uhc": cp949,
 		"gb2312": gb2312, "euccn": gb2312, "big5": traditionalchinese.Big5,
-		"cp950": traditionalchinese.Big5, "big5hkscs": hkscs, "tis620": charmap.Windows874,
+		"cp950": traditionalchinese.Big5, "big5hkscs": hkscs, "tis620": tis620,
 	}
 	names["ascii"], _ = ianaindex.IANA.Encoding("US-ASCII") // IANA has that one.
 	for _, e := range charmap.All {

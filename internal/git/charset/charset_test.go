@@ -2,6 +2,7 @@ package charset
 
 import (
 	"bytes"
+	"cmp"
 	"os/exec"
 	"strings"
 	"testing"
@@ -27,21 +28,26 @@ func TestWhatIconvReadsIsWrittenAsItWritesOrRefused(t *testing.T) {
 	for name, mayRefuse := range map[string]int{
 		"SHIFT-JIS": 0, "MS_KANJI": 0, "CP932": 0, "EUC-JP": 0, "EUC-KR": 0, "CP949": 0, "GB2312": 0, "GBK": 0, "KOI8-U": 0, "KOI8-R": 0, "MACINTOSH": 0,
 		"ISO-8859-1": 0, "ISO-8859-2": 0, "CP1252": 0, "CP1258": 6, "TIS-620": 0, "ISO-2022-JP": 2, "CP1255": 34, "BIG5": 410, "BIG5-HKSCS": 26, "GB18030": 6420,
+		"CP874": 0,
 	} {
 		encoded, encode, refused, wrong := iconv("UTF-8", name, all), Encoder(name), 0, ""
 		for i, back := range iconv(name, "UTF-8", encoded)[:len(all)] {
-			if back != all[i] {
-				continue
-			}
-			if got, ok := encode([]byte(back)); !ok {
+			want := cmp.Or(encoded[i], all[i]) + " " // Git leaves what iconv cannot write.
+			if got, ok := encode([]byte(all[i] + " ")); !ok && back == all[i] {
 				refused++
-			} else if string(got) != encoded[i] {
-				wrong += back
+			} else if ok && string(got) != want {
+				wrong += all[i]
 			}
 		}
 		if wrong != "" || refused > mayRefuse {
 			t.Errorf("%s refuses %d characters, and is wrong for %+.20q", name, refused, wrong)
 		}
+	}
+}
+
+func TestTextThatIconvWouldShortenIsRefused(t *testing.T) {
+	if got, ok := Encoder("ISO-8859-1")([]byte("é\U000e0067")); ok {
+		t.Errorf("got %+q", got)
 	}
 }
 

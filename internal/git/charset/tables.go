@@ -3,6 +3,7 @@ package charset
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"unicode"
@@ -24,6 +25,8 @@ type table struct {
 	twins string
 	// codes has iconv's bytes for the characters to which the web gives none, or others.
 	codes map[rune][]byte
+	// lacks has the characters that the web can write, and iconv cannot.
+	lacks map[rune]bool
 	// isPartial says that iconv has still more characters, and doubts reports those for which it may have other bytes.
 	isPartial bool
 	doubts    func(rune) bool
@@ -34,6 +37,8 @@ type variant struct{ encoding.Encoding }
 
 var (
 	cp932  encoding.Encoding = variant{japanese.ShiftJIS}
+	cp949  encoding.Encoding = variant{korean.EUCKR}
+	tis620 encoding.Encoding = variant{charmap.Windows874}
 	gb2312 encoding.Encoding = variant{simplifiedchinese.GBK}
 	hkscs  encoding.Encoding = variant{traditionalchinese.Big5}
 
@@ -55,17 +60,26 @@ func tableOf(name string) *table {
 
 func newTable(e encoding.Encoding) *table {
 	const jisTwins = "\u00a2\uffe0\u00a3\uffe1\u00ac\uffe2\u2016\u2225\u2212\uff0d\u301c\uff5e"
-	t := &table{Encoding: e, codes: map[rune][]byte{}}
+	t := &table{Encoding: e, codes: map[rune][]byte{}, lacks: map[rune]bool{}}
 	switch e {
 	case japanese.ShiftJIS:
 		t.twins = jisTwins + "\u00a5\\\u203e~"
+		t.omit("\u2225\uff0d\uff5e", 0x8740, 0x87fc, 0xed40, 0xfcfc)
 	case japanese.ISO2022JP:
+		euc := newTable(japanese.EUCJP)
+		t.doubts = func(r rune) bool { // It has only the two-byte codes of EUC-JP.
+			isHalfWidth := '\uff61' <= r && r <= '\uff9f'
+			return isHalfWidth || euc.lacks[r] || euc.codes[r] != nil
+		}
 		t.twins, t.isPartial = jisTwins, true
 	case japanese.EUCJP:
 		t.twins, t.codes['\uff5e'] = jisTwins, []byte{0x8f, 0xa2, 0xb7}
 		t.prefer("\x8f", 0xa1a1, 0xfefe, func(lead byte) bool { return lead == 0xad || lead >= 0xf9 })
 		t.addControls()
+		t.addAliases("\u00a5\\\u203e~")
+		t.omit("\u008e\u008f\u2225\uff0d\uffe0\uffe1\uffe2", 0xada1, 0xadfe, 0xf9a1, 0xfefe)
 	case cp932:
+		t.addAliases(jisTwins + "\u00a5\\\u203e~\u2014\u2015")
 		t.prefer("", 0xfa40, 0xfc4b, func(lead byte) bool { return lead == 0xed || lead == 0xee })
 		const rows, columns = 10, 188
 		for i := range rows * columns { // These are for users to define. No second byte is 0x7f.
@@ -74,8 +88,13 @@ func newTable(e encoding.Encoding) *table {
 	case korean.EUCKR:
 		t.codes['\u327e'] = []byte{0xa2, 0xe8}
 		t.addControls()
+		t.addAliases("\u20a9\uffe6")
+		t.omit("", outsideEUC()...)
+	case simplifiedchinese.GBK:
+		t.omit("\u01f9", 0xa989, 0xa995, 0xfe50, 0xfefe)
 	case gb2312:
 		t.twins = "\u2015\u2014\u30fb\u00b7"
+		t.omit("\u00b7\u2014\u20ac", append(outsideEUC(), 0xa2a1, 0xa2aa, 0xa6d9, 0xa6fe, 0xa8bb, 0xa8c0)...)
 	case simplifiedchinese.GB18030:
 		const moved = "\u1e3f\u9fb4\u9fb5\u9fb6\u9fb7\u9fb8\u9fb9\u9fba\u9fbb\ufe10\ufe11\ufe12\ufe13\ufe14\ufe15\ufe16\ufe17\ufe18\ufe19" +
 			"\U00020087\U00020089\U000200cc\U000215d7\U0002298f\U000241fe"
@@ -83,18 +102,27 @@ func newTable(e encoding.Encoding) *table {
 	case hkscs:
 		const twice = "\u5605\u5ed0\u5ef4\u5f0c\u60a4\u65e0\u7250\u732a\u7468\u7676\u8503\u880f\u96b6\u9f17\uff0f\uff3c"
 		t.doubts = func(r rune) bool { return strings.ContainsRune(twice, r) }
+		t.omit("\u00af\u02cd\u2027\u2215\u2295\u2299\u2574\ufe51\ufe68\uff5e\uffe0\uffe1\uffe3\uffe5", 0xa3c0, 0xa3fe)
 		fallthrough
 	case traditionalchinese.Big5:
 		t.isPartial = true
 		t.prefer("", 0xa140, 0xf9d5, func(lead byte) bool { return lead == 0xc6 || lead > 0xf9 })
 		if e != hkscs {
 			t.prefer("", 0xa240, 0xa2fe, func(lead byte) bool { return lead == 0xf9 })
+			t.omit("", 0x8140, 0xa0fe, 0xa3c0, 0xa3e0, 0xc6a1, 0xc8fe, 0xf9fe, 0xfefe)
 		}
 	case charmap.KOI8U:
 		t.twins = "\u255d\u045e\u256c\u040e"
+		t.omit("\u045e\u040e")
 	case charmap.Macintosh:
 		t.twins = "\u0394\u2206\ue01e\uf8ff"
+		t.omit("\u2206\uf8ff")
+	case charmap.CodePage1140:
+		t.addAliases("\u203e\u00af")
+	case tis620:
+		t.omit("", 0x80, 0xa0)
 	case charmap.Windows1255:
+		t.omit("\u05ba")
 		t.isPartial = true
 	case charmap.Windows1258:
 		t.isPartial = true
@@ -104,6 +132,44 @@ func newTable(e encoding.Encoding) *table {
 		t.addControls()
 	}
 	return t
+}
+
+// addAliases takes pairs of characters, and writes the first as the second.
+func (t *table) addAliases(pairs string) {
+	for pair := range slices.Chunk([]rune(pairs), 2) {
+		t.codes[pair[0]], _ = t.NewEncoder().Bytes([]byte(string(pair[1]))) // The web has the second.
+	}
+}
+
+// omit says that iconv lacks some characters, and those that would be written in some ranges, which are given by their ends.
+func (t *table) omit(characters string, ends ...int) {
+	for _, r := range characters {
+		t.lacks[r] = true
+	}
+	decoder, encoder := t.NewDecoder(), t.NewEncoder()
+	for ends := range slices.Chunk(ends, 2) {
+		for i := ends[0]; i <= ends[1]; i++ {
+			code := bytes.TrimLeft([]byte{byte(i >> 8), byte(i)}, "\x00")
+			text, _ := decoder.Bytes(code) // as in prefer
+			written, _ := encoder.Bytes(t.swapTwins(text, 0))
+			r, _ := utf8.DecodeRune(text)
+			if t.codes[r] != nil {
+				written = t.codes[r]
+			}
+			if bytes.Equal(written, code) {
+				t.lacks[r] = true
+			}
+		}
+	}
+}
+
+// outsideEUC returns the ranges of two-byte codes that have a byte below 0xa1.
+func outsideEUC() []int {
+	ends := []int{0x8100, 0xa0ff}
+	for lead := 0xa1; lead <= 0xfe; lead++ {
+		ends = append(ends, lead<<8, lead<<8|0xa0)
+	}
+	return ends
 }
 
 func (t *table) addControls() {
@@ -164,6 +230,9 @@ func (t *table) encode(text []byte) (encoded []byte, isSure bool) {
 	if t.doubts != nil && bytes.ContainsFunc(text, t.doubts) {
 		return nil, false
 	}
+	if bytes.ContainsFunc(text, func(r rune) bool { return t.lacks[r] }) {
+		return text, !t.isPartial
+	}
 	for rest, encoder := text, t.NewEncoder(); len(rest) > 0; {
 		end := bytes.IndexFunc(rest, func(r rune) bool { return t.codes[r] != nil })
 		if end < 0 {
@@ -171,10 +240,16 @@ func (t *table) encode(text []byte) (encoded []byte, isSure bool) {
 		}
 		run, err := encoder.Bytes(t.swapTwins(rest[:end], 0))
 		if err != nil {
-			return text, !t.isPartial
+			return text, !t.isPartial && !bytes.ContainsFunc(text, isTag)
 		}
 		r, size := utf8.DecodeRune(rest[end:])
 		encoded, rest = append(append(encoded, run...), t.codes[r]...), rest[end+size:]
 	}
+	if t.Encoding == japanese.ISO2022JP {
+		encoded = bytes.TrimSuffix(encoded, []byte("\x1b(B")) // Git does not have iconv shift back to ASCII at the end.
+	}
 	return encoded, true
 }
+
+// isTag is true of the invisible characters in some flags, which iconv may drop where it cannot write them.
+func isTag(r rune) bool { return 0xe0000 <= r && r <= 0xe007f }

@@ -117,7 +117,7 @@ func problemFrom(err error) *Problem {
 	case errors.Is(err, packstore.ErrBucket):
 		return Problemf(http.StatusServiceUnavailable,
 			"the bucket that holds this history cannot be reached, and nothing was changed; try again shortly")
-	case errors.Is(err, refstore.ErrUnavailable), errors.Is(err, packstore.ErrUnavailable),
+	case errors.Is(err, refstore.ErrUnavailable), errors.Is(err, refstore.ErrPartial), errors.Is(err, packstore.ErrUnavailable),
 		errors.Is(err, index.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
 		return Problemf(http.StatusServiceUnavailable,
 			"part of the cluster cannot be reached, and nothing was changed; try again shortly")

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/git/merge"
@@ -17,7 +18,7 @@ import (
 type pathspec struct {
 	// text is the path or the pattern, and stem what comes before its first wildcard.
 	text, stem string
-	// glob is nil if it has no wildcard.
+	// glob matches what follows the stem, so that "**" crosses folders even there, as in Git. It is nil if there is no wildcard.
 	glob                            func(string) bool
 	excludes, ignoresCase, isFolder bool
 }
@@ -44,7 +45,8 @@ func parsePathspec(ctx context.Context, asked string) (p pathspec, err error) {
 			return p, refuse("the pathspec magic %.100q is not served", word)
 		}
 	}
-	p.text, p.isFolder = path.Clean(asked[len(magic):]), strings.HasSuffix(asked[len(magic):], "/")
+	_, last := path.Split(asked[len(magic):])
+	p.text, p.isFolder = path.Clean(asked[len(magic):]), slices.Contains([]string{"", ".", ".."}, last)
 	if first, _, _ := strings.Cut(p.text, "/"); first == "" || first == ".." {
 		return p, refuse("%.200q is outside the repository", asked)
 	} else if p.text == "." {
@@ -52,8 +54,11 @@ func parsePathspec(ctx context.Context, asked string) (p pathspec, err error) {
 	}
 	p.stem = p.text
 	if at := strings.IndexAny(p.text, `*?[\`); at >= 0 && !isLiteral {
-		p.stem = p.text[:at]
-		p.glob, err = merge.Glob(ctx, objects{memory: new(budget.Room)}, p.text, merge.GlobOptions{CrossesFolders: crossesFolders, Folded: p.ignoresCase})
+		pattern := p.text[at:]
+		if p.stem = p.text[:at]; p.isFolder {
+			pattern += "/"
+		}
+		p.glob, err = merge.Glob(ctx, objects{memory: new(budget.Room)}, pattern, merge.GlobOptions{CrossesFolders: crossesFolders, Folded: p.ignoresCase})
 	}
 	p.text, p.stem = p.fold(p.text), p.fold(p.stem)
 	return p, err
@@ -70,12 +75,13 @@ func (p pathspec) matches(f File) bool {
 	switch path := p.fold(f.Path); {
 	case p.text == "" || strings.HasPrefix(path, p.text+"/"):
 		return true
-	case p.isFolder && f.Mode.Type() == object.TypeBlob:
-		return false
 	case path == p.text:
-		return true
+		return !p.isFolder || f.Mode.Type() != object.TypeBlob
+	case p.glob == nil:
+		return false
 	default:
-		return p.glob != nil && p.glob(path)
+		rest, hasStem := strings.CutPrefix(path, p.stem)
+		return hasStem && p.glob(rest)
 	}
 }
 
@@ -112,7 +118,7 @@ func (t Tree) pathspecs(ctx context.Context, asked []string) (specs []pathspec, 
 			return nil, err
 		}
 		specs = append(specs, p)
-		if p.excludes || p.text == "" {
+		if !p.excludes && p.text == "" {
 			continue
 		}
 		err = t.walk(ctx, t.Top(), func(f File) error {
@@ -121,7 +127,7 @@ func (t Tree) pathspecs(ctx context.Context, asked []string) (specs []pathspec, 
 				return err
 			case !chosen:
 				return fs.SkipDir
-			case p.matches(f):
+			case p.matches(f) != p.excludes:
 				return fs.SkipAll
 			}
 			return nil

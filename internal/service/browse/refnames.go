@@ -10,7 +10,6 @@ import (
 
 	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
@@ -18,11 +17,7 @@ import (
 
 // This file has the placeholders that name a commit by its refs: %D and %(describe).
 
-const (
-	tagsPrefix = "refs/tags/"
-	// maxCandidateTags is as in "git describe".
-	maxCandidateTags = 10
-)
+const tagsPrefix = "refs/tags/"
 
 // decorate returns %D.
 func (s *substituter) decorate(ctx context.Context) (string, error) {
@@ -89,8 +84,7 @@ func parseTagQuery(ctx context.Context, options string) (q tagQuery, known bool,
 func (q tagQuery) takes(tag refdb.Tip) bool {
 	matches := func(glob func(string) bool) bool { return glob(strings.TrimPrefix(tag.Ref, tagsPrefix)) }
 	isMatched := q.globs["match"] == nil || slices.ContainsFunc(q.globs["match"], matches)
-	isOfAKind := q.takesLightweight || !tag.Peeled.IsZero()
-	return isOfAKind && isMatched && !slices.ContainsFunc(q.globs["exclude"], matches)
+	return isMatched && !slices.ContainsFunc(q.globs["exclude"], matches)
 }
 
 // nameByTag returns %(describe:OPTIONS), which is empty if no tag leads to the commit.
@@ -109,57 +103,17 @@ func (s *substituter) nameByTag(ctx context.Context, options string) (_ string, 
 			return "", true, err
 		}
 	}
-	nearest, err := nearestTagged(ctx, s.commit, tags)
-	if err != nil || nearest.ID.IsZero() {
+	nearest, err := nearestTagged(ctx, s.commit, tags, q.takesLightweight)
+	if err != nil || nearest.commit.IsZero() {
 		return "", true, err
 	}
-	name, isRenamed, err := s.bestTag(ctx, tags[nearest.ID])
-	isEnough := nearest.ID == s.commit.ID || q.digits == 0
+	name, isRenamed, err := s.bestTag(ctx, tags[nearest.commit])
+	isEnough := nearest.commit == s.commit.ID || q.digits == 0
 	if err != nil || isEnough && !isRenamed {
 		return name, true, err
 	}
-	ahead := 0
-	_, uncounted := exclusive(ctx, s.commit, nearest, func(objectdb.Root) error {
-		ahead++
-		return nil
-	})
 	short, err := s.shorten(ctx, s.commit.ID, cmp.Or(q.digits, 2*object.IDBytes))
-	return fmt.Sprintf("%s-%d-g%s", name, ahead, short), true, cmp.Or(uncounted, err)
-}
-
-// nearestTagged returns, of the newest tagged commits in a history, the one that leaves out the fewest others. It may be zero.
-func nearestTagged(ctx context.Context, tip objectdb.Root, tags map[object.ID][]refdb.Tip) (objectdb.Root, error) {
-	var candidates []objectdb.Root
-	var depths []int
-	// waiting has the commits that the walk has yet to visit, each with a bit for every candidate that reaches it.
-	waiting, walked := map[object.ID]uint{}, 0
-	best := func() int { return slices.Index(depths, slices.Min(depths)) }
-	for _, err := range newestFirst(ctx, tip, func(commit objectdb.Root, parents []objectdb.Root) (ends bool, _ []objectdb.Root, _ error) {
-		within := waiting[commit.ID]
-		delete(waiting, commit.ID)
-		if tags[commit.ID] != nil {
-			within |= 1 << len(candidates)
-			candidates, depths = append(candidates, commit), append(depths, walked)
-		}
-		walked++
-		for i := range depths {
-			depths[i] += int(^within >> i & 1)
-		}
-		isDecided := len(waiting) == 0 && within != 0 && within>>best()&1 == 1
-		for _, parent := range parents {
-			waiting[parent.ID] |= within
-		}
-		return isDecided || len(candidates) == min(len(tags), maxCandidateTags), parents, nil
-	}) {
-		if err != nil {
-			return objectdb.Root{}, err
-		}
-		break
-	}
-	if len(candidates) == 0 {
-		return objectdb.Root{}, nil
-	}
-	return candidates[best()], nil
+	return fmt.Sprintf("%s-%d-g%s", name, nearest.depth, short), true, err
 }
 
 // bestTag prefers the latest annotated tag of a commit. That goes by the name that it was made with, which its ref may not have.
