@@ -7,7 +7,7 @@
 **Cause.** Only waiting changes were compared with the branch.
 
 **Fix.** Before a round saves a change as landed, it looks up the outcomes of its other commits. Each dropped one that the branch has becomes `landed`, as it would if it were pushed again.
-A squash lands none of its earlier commits, so those stay dropped.
+Those beneath a squash [at first stayed dropped](change-beneath-a-squash-stays-dropped.md).
 
 The upper change still lands. It may be the very fix for the lower one's failure, and its own checks and approvals cover every commit. To drop it would
 also let anyone end another's change, by queuing one of its commits and withdrawing that.

@@ -59,16 +59,34 @@ func (q *Queue) steps(ctx context.Context, changes []*Change) ([][]refstore.Step
 		each[i] = []refstore.Step{step}
 	}
 	earlier, err := q.DB.ReadNotes(ctx, outcomes...)
+	if err != nil {
+		return nil, err
+	}
 	for k, r := range earlier {
 		i, c := ended[k], changes[ended[k]]
+		last, _ := decodeChange(r) // One that cannot be read is replaced.
 		// A change that never waited has no record whose version would stop its twin.
-		if twin, err := decodeChange(r); err == nil && twin.Stage == Landed && c.version == refstore.Absent {
+		if last.Stage == Landed && c.version == refstore.Absent {
 			continue
 		}
-		each[i] = append(each[i], put(r.Key, r.Version, c), put(q.key(refstore.KindOutcome, byAge+c.Cursor()), refstore.Absent, c))
+		each[i] = append(each[i], put(r.Key, r.Version, c), put(q.ageKey(c), refstore.Absent, c))
+		if isAmended := last.Stage == Dropped && last.Ref == c.Ref; !isAmended {
+			continue
+		}
+		listed, err := q.DB.ReadNotes(ctx, q.ageKey(last))
+		if err != nil {
+			return nil, err
+		}
+		if listed[0].Key == q.ageKey(c) {
+			each[i][len(each[i])-1].Expect = listed[0].Version
+		} else {
+			each[i] = append(each[i], refstore.Step{Key: listed[0].Key, Expect: listed[0].Version, Delete: true})
+		}
 	}
-	return each, err
+	return each, nil
 }
+
+func (q *Queue) ageKey(c *Change) refstore.Key { return q.key(refstore.KindOutcome, byAge+c.Cursor()) }
 
 func (q *Queue) saveAtOnce(ctx context.Context, changes []*Change, steps []refstore.Step) (err error) {
 	// A head also keeps the queue running until its last refs have been deleted.

@@ -18,6 +18,8 @@ type commit struct {
 	headers, message string
 	// landed are the pushed commits that it says it stands for, if the queue has signed it.
 	landed []object.ID
+	// parts are those that its partsHeader lists, likewise.
+	parts []object.ID
 }
 
 func (b *batch) commit(ctx context.Context, id object.ID) (commit, error) {
@@ -31,6 +33,9 @@ func (b *batch) commit(ctx context.Context, id object.ID) (commit, error) {
 	c := commit{id: id, landed: objectdb.SignedLanded(b.reader.Repo, data)}
 	c.Commit, err = object.ParseCommit(data)
 	c.headers, c.message, _ = strings.Cut(string(data), "\n\n")
+	if len(c.landed) > 0 {
+		c.parts = parseParts(c.headers)
+	}
 	return c, err
 }
 
@@ -57,7 +62,7 @@ func (c commit) headersWith(tree object.ID, parents ...object.ID) []byte {
 			name, _, _ = strings.Cut(header, " ")
 		}
 		switch name {
-		case "tree", "parent", "gpgsig", "gpgsig-sha256", "mergetag", objectdb.LandedHeader:
+		case "tree", "parent", "gpgsig", "gpgsig-sha256", "mergetag", objectdb.LandedHeader, partsHeader:
 		case "committer":
 			data = fmt.Appendf(data, "%s %d +0000\n", header[:strings.LastIndexByte(header, '>')+1], clock.Now().Unix())
 		default:

@@ -78,8 +78,11 @@ func (t *tending) landedBeneath(ctx context.Context, branch *branchView, others 
 			return nil, err
 		}
 		for _, c := range dropped {
-			// No landing may follow until upper is saved, so this must not wait for a pack.
-			if err := branch.landIfThere(ctx, c); err != nil && Style(upper.Style) != Squash {
+			err := branch.landIfThere(ctx, c)
+			if err == nil && c.Stage != checks.Landed {
+				err = branch.landIfPartOf(ctx, c, upper.Became)
+			}
+			if err != nil { // No landing may follow until upper is saved, so this must not wait for a pack.
 				c.Land(upper.Became)
 			}
 			if c.Stage == checks.Landed && !seen[c.Commit] {

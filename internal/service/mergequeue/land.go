@@ -28,6 +28,7 @@
 //	judge.go      end the changes that may wait no longer
 //	withdraw.go   end one at its author's request
 //	branch.go     find what the branch has, or had, of a change
+//	squashes.go   record what a squash holds, and find it there
 //	candidate.go  make the commits that are to be tested
 //	run.go        find a shard's queues, and keep tending them
 package mergequeue

@@ -155,7 +155,7 @@ func (l *landing) keep(commits ...commit) {
 
 // advance makes a commit, which some pushed commits become, and moves the tip to it.
 func (l *landing) advance(ctx context.Context, headers []byte, message string, pushed ...commit) error {
-	data, err := l.reader.SignLanded(headers, message, l.standsFor(object.ID{}, pushed...))
+	data, err := l.reader.SignLanded(appendParts(headers, pushed), message, l.standsFor(object.ID{}, pushed...))
 	if err != nil {
 		return err
 	}
@@ -271,8 +271,8 @@ func (l *landing) commitAll(ctx context.Context, picks []pick) error {
 	return nil
 }
 
-// squash lands one commit, which stands for the change's tip alone. The commits before the tip have not
-// landed, since the tip may undo them.
+// squash lands one commit, which stands for the change's tip alone. The commits before the tip are only
+// its parts, and may land again, since the tip may undo them.
 func (l *landing) squash(ctx context.Context) error {
 	tree, changed, err := l.mergeWhole(ctx)
 	if err != nil || !changed {
@@ -286,7 +286,11 @@ func (l *landing) squash(ctx context.Context) error {
 	for i, pushed := range squashed {
 		messages[i] = strings.TrimRight(pushed.message, "\n") + "\n"
 	}
-	return l.advance(ctx, squashed[0].headersWith(tree, l.tip), strings.Join(messages, "\n"), l.last())
+	whole := l.last()
+	for _, part := range l.todo[:len(l.todo)-1] {
+		whole.parts = append(append(whole.parts, part.parts...), l.standsFor(object.ID{}, part)...)
+	}
+	return l.advance(ctx, squashed[0].headersWith(tree, l.tip), strings.Join(messages, "\n"), whole)
 }
 
 func (l *landing) merge(ctx context.Context, ref string) error {

@@ -3,22 +3,77 @@ package mergequeue
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
+	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/service/push"
 )
 
-// A squash names only its last commit. The others are known by what it has of them: their messages, and their edits.
+// partsHeader names the header in which a squash, and any copy of it, lists the commits that it holds but does not stand for:
+//
+//	coppice-squashed ID...
+//
+// It counts only under the signature in objectdb.LandedHeader.
+const partsHeader = "coppice-squashed"
 
-// These bound the commits that are searched for squashes after one force-push, and their messages (I7).
+// maxParts bounds that list (I7). A squash with more lists none.
+const maxParts = 4 * maxCommits
+
+// These bound the commits that are searched for squashes after one force-push, and their size (I7).
 const maxDiscarded, maxDiscardedBytes = 10_000, 32 << 20
 
 var errTooManyDiscarded = errors.New("too many commits were taken off the branch to search them")
+
+// appendParts adds to a new commit's headers the parts of those that it is made from.
+func appendParts(headers []byte, from []commit) []byte {
+	var parts []object.ID
+	for _, c := range from {
+		parts = append(parts, c.parts...)
+	}
+	if len(parts) == 0 || len(parts) > maxParts {
+		return headers
+	}
+	headers = append(headers, partsHeader...)
+	for _, id := range parts {
+		headers = fmt.Appendf(headers, " %s", id)
+	}
+	return append(headers, '\n')
+}
+
+func parseParts(headers string) (parts []object.ID) {
+	_, rest, _ := strings.Cut(headers, "\n"+partsHeader+" ")
+	list, _, _ := strings.Cut(rest, "\n")
+	for text := range strings.FieldsSeq(list) {
+		id, err := object.ParseID([]byte(text))
+		if err != nil || len(parts) == maxParts { // Release 065f5527 signs whatever headers it is sent.
+			return nil
+		}
+		parts = append(parts, id)
+	}
+	return parts
+}
+
+// landIfPartOf ends a change whose commit is a part of one of the branch's.
+func (v *branchView) landIfPartOf(ctx context.Context, c *checks.Change, squash object.ID) error {
+	now, err := v.now(ctx)
+	if err != nil {
+		return err
+	}
+	on, err := now.find(ctx, squash, nil)
+	if on == nil {
+		return err
+	}
+	landed, err := now.commit(ctx, on.id)
+	if slices.Contains(landed.parts, c.Commit) {
+		c.Land(on.id)
+	}
+	return err
+}
 
 // dropIfSquashedOff drops a change that has an edit which the branch had before and lacks now, where either of them has that
 // as a part of a squash. Kept has the change's commits.
@@ -49,11 +104,13 @@ func (v *branchView) dropIfSquashedOff(ctx context.Context, c *checks.Change, ke
 			return err
 		}
 		for _, gone := range v.discarded[before] {
-			if shared, err := both.overlap(ctx, gone, brought); err != nil {
+			how, err := both.overlap(ctx, gone, brought, now)
+			if err != nil {
 				return err
-			} else if shared {
-				c.Drop(checks.Conflict, "this change has %s, which shares a squashed edit with %s, which was force-pushed off %s while it "+
-					"waited; fetch and rebase", id, gone.id, c.Branch)
+			}
+			if how != "" {
+				c.Drop(checks.Conflict, "this change has %s, which %s a squashed edit with %s, which was force-pushed off %s while it "+
+					"waited; fetch and rebase", id, how, gone.id, c.Branch)
 				return nil
 			}
 		}
@@ -85,7 +142,7 @@ func discardedCommits(ctx context.Context, before, now *batch) (gone []quotable,
 			if err != nil {
 				return nil, err
 			}
-			gone, bytes = append(gone, lost), bytes+len(lost.message)
+			gone, bytes = append(gone, lost), bytes+len(lost.headers)+len(lost.message)
 		}
 		parents, err := root.ParentRoots(ctx)
 		if err != nil {
@@ -99,8 +156,10 @@ func discardedCommits(ctx context.Context, before, now *batch) (gone []quotable,
 // quotable is a stored commit, whose message is decoded and ends with no newline.
 type quotable struct {
 	commit
-	// mayBeSquash says that a queue made it.
-	mayBeSquash bool
+	// byQueue says that a queue made it.
+	byQueue bool
+	// holds has the commit itself, those that it stands for, and its parts.
+	holds map[object.ID]bool
 }
 
 func (b *batch) readQuotable(ctx context.Context, id object.ID, root objectdb.Root) (quotable, error) {
@@ -110,43 +169,72 @@ func (b *batch) readQuotable(ctx context.Context, id object.ID, root objectdb.Ro
 	}
 	stored, _ = stored.decoded()
 	stored.message = strings.TrimRight(stored.message, "\n")
-	return quotable{stored, len(root.Landed) > 0}, nil
+	holds := map[object.ID]bool{id: true}
+	for _, held := range slices.Concat(root.Landed, stored.parts) {
+		holds[held] = true
+	}
+	return quotable{stored, len(root.Landed) > 0, holds}, nil
 }
 
-// quotes reports whether a squash's message has that of another commit, or of the first commit in another squash.
-func (e quotable) quotes(other quotable) bool {
-	if !e.mayBeSquash || e.message == other.message { // A whole copy is known by what it names.
+// overlap says whether two commits hold one that the branch now lacks, in words that are empty if they do not.
+func (b *batch) overlap(ctx context.Context, one, other quotable, now *batch) (string, error) {
+	if len(one.holds) > len(other.holds) {
+		one, other = other, one
+	}
+	for id := range one.holds {
+		if !other.holds[id] {
+			continue
+		}
+		if on, err := now.find(ctx, id, nil); on == nil {
+			return "shares", err
+		}
+	}
+	if !one.mayHide(other) && !other.mayHide(one) {
+		return "", nil
+	}
+	if shared, err := b.maySharePath(ctx, one.commit, other.commit); !shared {
+		return "", err
+	}
+	return "may share", nil
+}
+
+// mayHide is for a squash that lists no parts, as none of release 065f5527 does. It reports whether its message has that
+// of another commit, or of the first commit in another squash.
+func (e quotable) mayHide(other quotable) bool {
+	mayBeUnlisted := e.byQueue && len(e.parts) == 0
+	if !mayBeUnlisted || e.message == other.message { // A whole copy is known by what it stands for.
 		return false
 	}
 	first := other.message
-	if other.mayBeSquash {
+	if other.byQueue {
 		first, _, _ = strings.Cut(first, "\n\n")
 	}
 	return strings.Contains("\n\n"+e.message+"\n\n", "\n\n"+first+"\n\n")
 }
 
-// overlap reports whether two commits have a part in common. Of two squashes that do, one has the other's first.
-func (b *batch) overlap(ctx context.Context, one, other quotable) (bool, error) {
-	if has, err := b.hasPart(ctx, one, other); has || err != nil {
-		return has, err
+// maySharePath reports whether two commits change one file, or too many to tell.
+func (b *batch) maySharePath(ctx context.Context, one, other commit) (bool, error) {
+	const maxPaths = 10_000
+	changedBy := map[string]object.ID{}
+	for _, c := range []commit{one, other} {
+		parent, err := b.commit(ctx, c.firstParent())
+		if err != nil {
+			return false, err
+		}
+		files, whole, err := merge.Compare(ctx, b, merge.NewAttributes(b, object.ID{}), parent.Tree, c.Tree, maxPaths)
+		if err != nil || !whole {
+			return err == nil, err
+		}
+		for _, file := range files {
+			for _, path := range []string{file.Old.Path, file.New.Path} {
+				if by, changed := changedBy[path]; changed && by != c.id {
+					return true, nil
+				}
+				if path != "" {
+					changedBy[path] = c.id
+				}
+			}
+		}
 	}
-	return b.hasPart(ctx, other, one)
-}
-
-// hasPart reports whether a commit quotes another, and would be changed by undoing that other's edit.
-func (b *batch) hasPart(ctx context.Context, squash, part quotable) (bool, error) {
-	if !squash.quotes(part) {
-		return false, nil
-	}
-	parent, err := b.commit(ctx, part.firstParent())
-	if err != nil {
-		return false, err
-	}
-	rollBack := b.savepoint()
-	defer rollBack()
-	without, err := b.mergeTrees(ctx, part.Tree, squash.Tree, parent.Tree)
-	if reason := push.ReasonOf(err); reason != "" && reason != push.Busy { // It cannot be undone there.
-		return true, nil
-	}
-	return without != squash.Tree, err
+	return false, nil
 }

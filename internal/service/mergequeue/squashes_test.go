@@ -1,6 +1,7 @@
 package mergequeue
 
 import (
+	"fmt"
 	"testing"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -45,4 +46,40 @@ func TestAChangeBringsBackNoForcedOffCommitInAnotherBranchsSquash(t *testing.T) 
 		s.wantEnd(apart, checks.Landed, "")
 		s.want(2, files{"a": "a", "d": "d"})
 	}
+}
+
+// saying returns a commit with some message.
+func (s *checkedSite) saying(message string, edit files, parent object.ID) object.ID {
+	made, err := object.ParseCommit(s.git.Object(s.git.Commit(edit, parent)).Data)
+	s.must(err)
+	tree := made.Tree
+	text := fmt.Appendf(nil, "tree %s\nparent %s\nauthor a <a> 1 +0000\ncommitter c <c> 2 +0000\n\n%s\n", tree, parent, message)
+	return s.git.Add(object.TypeCommit, text, tree, parent)
+}
+
+func TestAMessageThatAForcedOffSquashHasTooDropsNoChange(t *testing.T) {
+	for _, file := range []string{"theirs", "mine"} {
+		s := newCheckedSite(t)
+		s.enqueue(s.git.Commit(files{"b": "b"}, s.saying("Fix lint", files{"theirs": "x"}, s.first)), Squash)
+		s.test()
+		mine := s.enqueue(s.saying("Fix lint", files{file: "2"}, s.git.Commit(files{file: "1"}, s.first)), Rebase)
+		s.settle()
+		s.force(s.first)
+		s.drain()
+		s.wantEnd(mine, checks.Landed, "")
+	}
+}
+
+// A copy whose message has two paragraphs is just like a squash of release 065f5527.
+func TestASquashThatListsNoPartsIsKnownByItsMessagesAndPaths(t *testing.T) {
+	s := newCheckedSite(t)
+	s.force(s.git.Commit(files{"b": "b"}, s.first))
+	s.enqueue(s.saying("Fix lint\n\nMore", files{"secret": "x", "c": "c"}, s.first), Rebase)
+	s.drain()
+	part := s.enqueue(s.git.Commit(files{"d": "d"}, s.saying("Fix lint", files{"secret": "x"}, s.first)), Rebase)
+	apart := s.enqueue(s.saying("Fix lint", files{"e": "2"}, s.git.Commit(files{"e": "1"}, s.first)), Rebase)
+	s.force(s.first)
+	s.drain()
+	s.wantEnd(part, checks.Dropped, checks.Conflict)
+	s.wantEnd(apart, checks.Landed, "")
 }

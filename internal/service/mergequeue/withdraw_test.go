@@ -36,15 +36,23 @@ func TestAWithdrawalThatLosesAReplySparesALaterPush(t *testing.T) {
 }
 
 func TestADroppedChangeThatLandsBeneathAnotherIsSaidToHaveLanded(t *testing.T) {
-	for style, want := range map[Style]checks.Stage{Rebase: checks.Landed, Merge: checks.Landed, Squash: checks.Dropped} {
+	for _, style := range []Style{Rebase, Merge, Squash} {
 		s := newCheckedSite(t)
 		lower := s.propose(files{"b": "b"})
 		upper := s.enqueue(s.git.Commit(files{"c": "c"}, lower), style)
 		s.withdraw(lower)
 		s.drain()
 		s.wantEnd(upper, checks.Landed, "")
-		if c := s.change(lower); c.Stage != want || want == checks.Landed && (c.Became != lower || c.Reason != "") {
+		want := lower
+		if style == Squash {
+			want = s.change(upper).Became
+		}
+		if c := s.change(lower); c.Stage != checks.Landed || c.Became != want || c.Reason != "" {
 			t.Errorf("beneath style %d, the change is %s %q, as %v", style, c.Stage, c.Reason, c.Became)
+		}
+		q := checks.Queue{DB: s.Store.RefDB, Repo: s.Repo.ID, Branch: pushtest.Trunk}
+		if ended, err := q.Outcomes(t.Context(), "", 10); err != nil || len(ended) != 2 {
+			t.Errorf("two changes have %d outcomes: %v", len(ended), err)
 		}
 	}
 }
