@@ -45,7 +45,7 @@ func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, co
 			g.admission.buffers.Release(charge)
 		}
 		buf.Grow(int(size) + bytes.MinRead)
-		if _, err := buf.ReadFrom(body); err != nil {
+		if _, err := buf.ReadFrom(lateCounter{body, x}); err != nil {
 			return err
 		}
 	}
@@ -76,6 +76,28 @@ func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, co
 	default:
 		return Problemf(http.StatusUnsupportedMediaType, "a request cannot be encoded as %.32q", encoding)
 	}
+}
+
+// lateCounter counts an exchange's lateBytes.
+type lateCounter struct {
+	body io.Reader
+	x    *exchange
+}
+
+func (l lateCounter) Read(p []byte) (int, error) {
+	n, err := l.body.Read(p)
+	if l.x.Who.Expired() {
+		l.x.lateBytes += n
+	}
+	return n, err
+}
+
+// cameInTime reports whether all that has been taken from the input arrived before the credential expired.
+func (x *exchange) cameInTime() bool {
+	if buf, whole := x.in.(*bytes.Buffer); whole && x.buffered {
+		return x.lateBytes <= buf.Len()
+	}
+	return !x.Who.Expired()
 }
 
 // admitStream bounds a credential's requests whose size is not known until they have been read (I7). Each may keep

@@ -112,6 +112,8 @@ type exchange struct {
 	// in is what the client sends. If buffered is set it is all in memory, and cannot keep us waiting.
 	in       io.Reader
 	buffered bool
+	// lateBytes is how much of a buffered body came after the credential had expired.
+	lateBytes int
 	// streamed is the body behind in, if that comes over HTTP and is not buffered.
 	streamed *pacedReader
 	// encoded is set if in is larger than what the client sent.

@@ -177,6 +177,23 @@ func TestAPushOutlastsItsTokenOnlyIfItsCommandsCameInTime(t *testing.T) {
 	}
 }
 
+func TestAShortPushOutlastsItsTokenOnlyIfItsCommandsCameInTime(t *testing.T) {
+	for stallsAt, accepted := range map[string]bool{"PACK": true, "0PACK": false} {
+		onSite(t, func(t *testing.T, s *site) {
+			s.writer = s.Token(auth.Write, func(c *auth.Credential) { c.Expires = time.Now().Add(time.Second) })
+			request := s.pushOf("refs/heads/x", object.ID{}, "x")
+			conn, at := s.open(receivePack, fmt.Sprint("Content-Length: ", len(request))), bytes.Index(request, []byte(stallsAt))
+			defer conn.Close()
+			conn.Write(request[:at])
+			time.Sleep(5 * time.Second)
+			conn.Write(request[at:])
+			if text, _ := io.ReadAll(conn); bytes.Contains(text, []byte("ok refs/heads/x")) != accepted {
+				t.Errorf("a push that stalled at %s got %q", stallsAt, text)
+			}
+		})
+	}
+}
+
 func TestATokenIsNotCalledUnauthorizedWhileItsIssuerIsAway(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
 		issuer := s.trust()

@@ -35,7 +35,7 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 	if len(req.Updates) == 0 {
 		return nil // Git sends this before a large push, to learn whether it needs a token.
 	}
-	if x.Who.Expired() { // The commands fix all that a push can do, so its pack may come later than this.
+	if !x.cameInTime() { // The commands fix all that a push can do, so its pack may come later than this.
 		return x.tellOnSideband(unauthorized(auth.ErrExpired))
 	}
 	band := protocol.NewSideband(&x.out, req.Capabilities.Framing())
