@@ -9,6 +9,8 @@
 **Fix.** It adds its credential to the change. A round that would drop the change for its credential gives it to the next, and lands nothing of it until another round has judged that one.
 To give it to the latest pusher at once would let any writer take over another's change, and withdraw it.
 
-**Cost.** One swap for such a push. A ninth seconder is not recorded, and a restore or a node of 065f5527 forgets them all. The change is then dropped as before.
+A restore at first forgot the seconders. It now rebinds each, as it does the first credential. So rounds remove the revoked ones, which another cluster could not tell from the sound.
 
-**Test.** `TestAChangeThatSeveralHavePushedEndsOnlyWithTheLastOfTheirCredentials`.
+**Cost.** One swap for such a push. A ninth seconder is not recorded, a restore forgets those whose records the cluster lacks, and a node of 065f5527 forgets them all. The change is then dropped as before.
+
+**Test.** `TestAChangeThatSeveralHavePushedEndsOnlyWithTheLastOfTheirCredentials`, `TestARestoreKeepsTheSoundCredentialsOfAChangeThatSeveralHavePushed`.

@@ -42,12 +42,28 @@ func (c *Change) Revoked(repo *cluster.Repo, ring Catalog, keys func() auth.Keys
 // ends with that record. It returns those that it has changed, for the caller to save.
 func Rebind(changes []*Change, repo *cluster.Repo, ring Catalog) (rebound []*Change) {
 	for _, c := range changes {
-		if c.Stage == Waiting && c.RestoredFrom != repo.RestoredFrom && c.rebind(repo, ring) {
-			c.RestoredFrom = repo.RestoredFrom
+		changed := c.bind(repo, ring)
+		for i := range c.Seconders {
+			s := &c.Seconders[i]
+			if theirs := c.under(*s); theirs.bind(repo, ring) {
+				s.Credential, s.RestoredFrom, changed = theirs.Credential, theirs.RestoredFrom, true
+			}
+		}
+		if changed {
 			rebound = append(rebound, c)
 		}
 	}
 	return rebound
+}
+
+// bind reports whether it has changed anything.
+func (c *Change) bind(repo *cluster.Repo, ring Catalog) bool {
+	isLoose := c.Stage == Waiting && c.RestoredFrom != repo.RestoredFrom
+	if !isLoose || !c.rebind(repo, ring) {
+		return false
+	}
+	c.RestoredFrom = repo.RestoredFrom
+	return true
 }
 
 func (c *Change) rebind(repo *cluster.Repo, ring Catalog) bool {

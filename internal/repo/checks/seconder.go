@@ -17,6 +17,7 @@ type Seconder struct {
 	Credential   auth.Issue `json:"credential"`
 	Options      string     `json:"options,omitempty"`
 	RestoredFrom string     `json:"restored_from,omitempty"`
+	Cluster      string     `json:"cluster,omitempty"`
 }
 
 // Second notes another who wants the change to land, and reports whether that is to be saved.
@@ -33,14 +34,27 @@ func (c *Change) Second(by Seconder) bool {
 }
 
 // PassOn gives the change to its next seconder, whose credential has yet to be judged, and reports whether it had one.
-// A restore rebinds no seconder, so those from before it do not count.
-func (c *Change) PassOn(repo *cluster.Repo, clusterID string) bool {
+// No one vouches for those that a restore could not rebind, so they do not count.
+func (c *Change) PassOn(repo *cluster.Repo) bool {
 	i := slices.IndexFunc(c.Seconders, func(s Seconder) bool { return s.RestoredFrom == repo.RestoredFrom })
 	if i < 0 {
 		return false
 	}
-	next := c.Seconders[i]
-	c.Pusher, c.User, c.Credential, c.Options = next.Pusher, next.User, next.Credential, next.Options
-	c.RestoredFrom, c.Cluster, c.Seconders = next.RestoredFrom, clusterID, c.Seconders[i+1:]
+	later := c.Seconders[i+1:]
+	*c = *c.under(c.Seconders[i])
+	c.Seconders = later
 	return true
+}
+
+// under returns the change as it would be if only a seconder had pushed it.
+func (c *Change) under(s Seconder) *Change {
+	theirs := *c
+	theirs.Pusher, theirs.User, theirs.Credential, theirs.Options = s.Pusher, s.User, s.Credential, s.Options
+	theirs.RestoredFrom, theirs.Cluster, theirs.Seconders = s.RestoredFrom, s.Cluster, nil
+	return &theirs
+}
+
+// SoundSeconders returns those that are not Revoked.
+func (c *Change) SoundSeconders(repo *cluster.Repo, ring Catalog, keys func() auth.Keys) []Seconder {
+	return slices.DeleteFunc(slices.Clone(c.Seconders), func(s Seconder) bool { return c.under(s).Revoked(repo, ring, keys) })
 }

@@ -55,6 +55,7 @@ func (l *Lander) admit(ctx context.Context, req push.Request, c *change) (result
 // second has a waiting change outlast its credential, for another that has pushed it too.
 func (a *admission) second(ctx context.Context, c *change, waiting *checks.Change) error {
 	by := checks.Seconder{Pusher: c.pusher, User: c.user, Credential: c.issue(), Options: c.options, RestoredFrom: c.repo.RestoredFrom}
+	by.Cluster = a.config.Catalog.State().ID
 	if !waiting.Second(by) {
 		return nil
 	}

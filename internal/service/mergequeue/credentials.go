@@ -27,11 +27,23 @@ func (t *tending) bindCredentials(ctx context.Context, changes []*checks.Change)
 		}
 	}
 	keys := sync.OnceValue(t.config.Store.Keys)
-	// A credential that this node lacks may only be new.
-	if slices.ContainsFunc(changes, func(c *checks.Change) bool { return c.Revoked(t.repo, t.catalog(), keys) }) {
-		return t.config.Policy.Sync(ctx)
+	isRevoked := func(c *checks.Change) bool { return c.Revoked(t.repo, t.catalog(), keys) }
+	sound := func(c *checks.Change) []checks.Seconder { return c.SoundSeconders(t.repo, t.catalog(), keys) }
+	hasRevokedSeconder := func(c *checks.Change) bool { return len(sound(c)) < len(c.Seconders) }
+	if !slices.ContainsFunc(changes, isRevoked) && !slices.ContainsFunc(changes, hasRevokedSeconder) {
+		return nil
 	}
-	return nil
+	if err := t.config.Policy.Sync(ctx); err != nil { // A credential that this node lacks may only be new.
+		return err
+	}
+	// A cluster that restores a backup may know of no revocation, so revoked seconders must not stay until they are needed.
+	var pruned []*checks.Change
+	for _, c := range changes {
+		if hasRevokedSeconder(c) && !isRevoked(c) {
+			c.Seconders, pruned = sound(c), append(pruned, c)
+		}
+	}
+	return t.queue.Save(ctx, pruned...)
 }
 
 // resolveCredentials finds the entries whose credentials are revoked, or whose keys are withdrawn. If an issuer does not

@@ -89,3 +89,20 @@ func TestAChangeThatSeveralHavePushedEndsOnlyWithTheLastOfTheirCredentials(t *te
 		}
 	}
 }
+
+func TestARestoreKeepsTheSoundCredentialsOfAChangeThatSeveralHavePushed(t *testing.T) {
+	s := newCheckedSite(t)
+	tip := s.propose(files{"b": "b"})
+	for created, name := range []string{"sound", "revoked"} {
+		req := s.request(tip)
+		req.Recheck, req.Pusher, req.Credential.Created, req.Credential.Signer.Issuer = s.Reach, name, int64(created), name
+		s.must(s.lander.Land(t.Context(), req, Rebase, func() {}).Err)
+	}
+	s.settle()
+	if left := s.change(tip).Seconders; len(left) != 1 {
+		t.Errorf("a backup would have the seconders %v", left)
+	}
+	s.Repo.RestoredFrom, s.Repo.Rules[0].Pushers = "backup", []cluster.Pattern{"sound"}
+	s.drain()
+	s.wantEnd(tip, checks.Landed, "")
+}

@@ -98,7 +98,7 @@ func (t *tending) passOnIfBarred(e *entry, revoked bool) bool {
 	if e.Stage != checks.Waiting || !isBarred {
 		return false
 	}
-	return e.PassOn(t.repo, t.state.ID)
+	return e.PassOn(t.repo)
 }
 
 func (t *tending) dropIfForbidden(e *entry, revoked bool) {
