@@ -21,6 +21,8 @@ type Repo struct {
 	TrunkUnsettled bool `json:"trunk_unsettled,omitempty"`
 	// FormerTrunks are the refs that were trunk before it.
 	FormerTrunks []string `json:"former_trunks,omitempty"`
+	// TrunkTerms has the latest renames of trunk, the oldest first.
+	TrunkTerms []TrunkTerm `json:"trunk_terms,omitempty"`
 	// TrunkCopy is set from when a rename of trunk creates a branch until that rename is done.
 	TrunkCopy *TrunkCopy `json:"trunk_copy,omitempty"`
 	// Listing says which refs a fetch is shown.

@@ -1,6 +1,9 @@
 package cluster
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // A repository that is created with no word on its trunk takes that from its first pushes, so that a clone has something to
 // check out. A branch with one of the usual names becomes trunk for good. Any other may be a topic that merely came first. So it
@@ -63,4 +66,26 @@ func (r *Repo) TakeTrunk(branch string) error {
 	rule.Refs, rule.NoForce, rule.NoDelete = Pattern(branch), rule.NoForce || trunks.NoForce, rule.NoDelete || trunks.NoDelete
 	r.Rules = append([]Rule{rule}, r.Rules...)
 	return nil
+}
+
+// TrunkTerm says until when a ref was trunk.
+type TrunkTerm struct {
+	Ref   string    `json:"ref"`
+	Until time.Time `json:"until"`
+}
+
+// EndTrunkTerm notes that trunk is about to be renamed.
+func (r *Repo) EndTrunkTerm(now time.Time) {
+	all := append(slices.Clip(r.TrunkTerms), TrunkTerm{r.Trunk, now.UTC()})
+	r.TrunkTerms = all[max(len(all)-maxFormerTrunks, 0):]
+}
+
+// TrunkAt returns the ref that was trunk at some time.
+func (r *Repo) TrunkAt(then time.Time) string {
+	for _, term := range r.TrunkTerms {
+		if !then.After(term.Until) {
+			return term.Ref
+		}
+	}
+	return r.Trunk
 }

@@ -8,6 +8,7 @@
 So where there is no log, the push that makes a ref reads trunk afresh too. A commit that was borrowed from a third line, and that trunk has by now, is left out, and the event is `truncated`.
 
 **Cost.** A read of trunk for each event but those that add one commit of their own. If trunk's shard is down, each waits 3 s and is `truncated`. With webhooks and no ref log, a push that makes a ref waits up to 250 ms for trunk's shard.
-If that is not enough, and trunk moves again before the event is sent, the event can still list too much.
+If that is not enough, it marks the ref's record. Should trunk then move before the event is sent, the event leaves out all that trunk has, and is `truncated`.
+A node of 065f5527 shows that mark, `trunk-unread`, as a push option.
 
-**Test.** `TestANewBranchListsNothingThatTrunkHadWhereverItIsStored`, and the two tests that begin with `TestWithNoRefLog`.
+**Test.** `TestANewBranchListsNothingThatTrunkHadWhereverItIsStored`, and the tests that begin with `TestWithNoRefLog`.

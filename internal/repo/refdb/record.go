@@ -102,7 +102,7 @@ type Record struct {
 	Pusher      string
 	Line        *line.Line
 	Ops         []Op
-	// Options are the push options that the last update had for webhooks, one to a line. They also mark a mirror's update.
+	// Options are the push options that the last update had for webhooks, one to a line. See also IsMark.
 	Options string
 	// Owners, the creator first, is nil while Pusher says it all. Package owners reads it.
 	Owners []Owner

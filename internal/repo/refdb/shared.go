@@ -89,10 +89,11 @@ func (db *DB) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error) {
 }
 
 // RefreshTrunk brings what Trunk returns up to date, unless its shard is slow or down.
-func (db *DB) RefreshTrunk(ctx context.Context, repo *cluster.Repo) {
+func (db *DB) RefreshTrunk(ctx context.Context, repo *cluster.Repo) error {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Optional)
 	defer cancel()
-	_, _ = db.Read(ctx, repo.ID, repo.Trunk) // A read renews any copy.
+	_, err := db.Read(ctx, repo.ID, repo.Trunk) // A read renews any copy.
+	return err
 }
 
 // Base returns a recent record of the line that a base is on, without waiting long for its shard.

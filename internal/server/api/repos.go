@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/clock"
 )
 
 // Repo is a repository.
@@ -93,7 +94,7 @@ func (s *server) changeRepo(ctx context.Context, r request) (changed Repo, _ err
 	if err := s.refuseToStrand(ctx, r, asked.Trunk); err != nil {
 		return Repo{}, err
 	}
-	if slices.ContainsFunc(r.Repo.Webhooks, func(h cluster.Webhook) bool { return wouldLoseTrunk(h, r.Repo.Trunk, asked.Trunk) }) {
+	if slices.ContainsFunc(r.Repo.Webhooks, func(h cluster.Webhook) bool { return len(lackedPrefixes(h, r.Repo.Trunk, asked.Trunk)) > 0 }) {
 		if err := s.passEarlierEvents(ctx); err != nil {
 			return Repo{}, err
 		}
@@ -151,6 +152,7 @@ func (asked Repo) applyTo(state *cluster.State, repo *cluster.Repo) error {
 		if err := repo.RetireTrunk(); err != nil {
 			return conflict("%v", err)
 		}
+		repo.EndTrunkTerm(clock.Now())
 	}
 	if err := bringWebhooks(repo, asked.Trunk); err != nil {
 		return err

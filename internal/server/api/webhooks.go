@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net/url"
 	"slices"
 	"strings"
@@ -179,23 +180,35 @@ func (s *server) changeWebhook(ctx context.Context, r request) (cluster.Webhook,
 	})
 }
 
-// wouldLoseTrunk reports whether a webhook names trunk, and does not hear of the branch that is to take its place.
-func wouldLoseTrunk(hook cluster.Webhook, trunk, successor string) bool {
-	covers := func(prefix string) bool { return strings.HasPrefix(successor, prefix) }
-	return successor != "" && slices.Contains(hook.Prefixes, trunk) && !slices.ContainsFunc(hook.Prefixes, covers)
+// lackedPrefixes returns those that a webhook needs for trunk's successor, if it names trunk or the refs of its queue.
+func lackedPrefixes(hook cluster.Webhook, trunk, successor string) (lacked []string) {
+	if successor == "" {
+		return nil
+	}
+	for _, form := range []string{
+		branchPrefix + "%s", cluster.CandidatePrefix + "%s", cluster.CandidatePrefix + "%s/", cluster.EnqueuedPrefix + "%s", cluster.EnqueuedPrefix + "%s/",
+	} {
+		of := func(branch string) string { return fmt.Sprintf(form, strings.TrimPrefix(branch, branchPrefix)) }
+		covers := func(prefix string) bool { return strings.HasPrefix(of(successor), prefix) }
+		if slices.Contains(hook.Prefixes, of(trunk)) && !slices.ContainsFunc(hook.Prefixes, covers) {
+			lacked = append(lacked, of(successor))
+		}
+	}
+	return lacked
 }
 
 // bringWebhooks has those that name trunk hear of its successor too.
 func bringWebhooks(repo *cluster.Repo, successor string) error {
 	repo.Webhooks = slices.Clone(repo.Webhooks)
 	for i, hook := range repo.Webhooks {
-		if !wouldLoseTrunk(hook, repo.Trunk, successor) {
+		lacked := lackedPrefixes(hook, repo.Trunk, successor)
+		if len(lacked) == 0 {
 			continue
 		}
-		if len(hook.Prefixes) >= maxWebhookPrefixes {
+		if len(hook.Prefixes)+len(lacked) > maxWebhookPrefixes {
 			return conflict("the webhook %s names %s, and has too many prefixes to name %s too", hook.ID, repo.Trunk, successor)
 		}
-		repo.Webhooks[i].Prefixes = sortedOr(append(slices.Clone(hook.Prefixes), successor), nil)
+		repo.Webhooks[i].Prefixes = sortedOr(slices.Concat(hook.Prefixes, lacked), nil)
 	}
 	return nil
 }

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -41,5 +43,21 @@ func TestAWebhookIsWidenedOnlyPastTheEarlierEvents(t *testing.T) {
 	n.want(200, n.admin, "DELETE", path, nil, &hook)
 	if !slices.Equal(hook.Prefixes, []string{main, next}) {
 		t.Errorf("after trunk was renamed, its webhook hears of %v", hook.Prefixes)
+	}
+}
+
+func TestARenameOfTrunkBringsItsQueuesWebhooksAndIsDated(t *testing.T) {
+	n := start(t, nil)
+	n.use(&haltingFeed{Store: n.Cluster.Refs})
+	hook := cluster.Webhook{URL: "http://127.0.0.1:1/", Secret: "s", Prefixes: []string{"refs/enqueued/main", "refs/queue/main/"}}
+	n.want(200, n.admin, "POST", "/repos/demo/webhooks", hook, nil)
+	before := clock.Now()
+	n.want(200, n.admin, "PUT", "/repos/demo", Repo{Trunk: "refs/heads/next"}, nil)
+	repo := n.Catalog.State().Repos["demo"]
+	if got := repo.Webhooks[0].Prefixes; !slices.Equal(got, []string{"refs/enqueued/main", "refs/enqueued/next", "refs/queue/main/", "refs/queue/next/"}) {
+		t.Errorf("the webhook hears of %v", got)
+	}
+	if was, is := repo.TrunkAt(before), repo.TrunkAt(before.Add(time.Hour)); was != cluster.DefaultTrunk || is != repo.Trunk {
+		t.Errorf("trunk was %s, and is %s", was, is)
 	}
 }

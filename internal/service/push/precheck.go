@@ -191,7 +191,7 @@ func (p *push) forbidsForce(rule cluster.Rule, u *update) bool {
 	if !p.Mirrors || u.Ref != p.Repo.Trunk {
 		return rule.NoForce
 	}
-	isOwnTip := u.current.Options == MirrorMark || strings.HasPrefix(u.current.Pusher, author(p.Pusher, ""))
+	isOwnTip := refdb.HasMark(u.current.Options, MirrorMark) || strings.HasPrefix(u.current.Pusher, author(p.Pusher, ""))
 	return rule.NoForce && !isOwnTip
 }
 

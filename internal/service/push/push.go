@@ -133,6 +133,8 @@ type push struct {
 	strict      bool
 	askedStrict sync.Once
 
+	// trunkUnread is set if refreshedTrunk has failed.
+	trunkUnread    atomic.Bool
 	refreshedTrunk sync.Once
 	// refs are those of the commands, in name order, once sortedRefs is done.
 	refs       []string

@@ -56,7 +56,7 @@ func (p *push) openStored(ctx context.Context, reader *objectdb.Reader, own *lin
 	}
 	// With no ref log, a new ref's event knows what trunk had only by what the ref borrows.
 	if isOnlyWitness := p.Repo.LogRetention == 0 && len(p.Repo.Webhooks) > 0; own == nil && isOnlyWitness {
-		p.refreshedTrunk.Do(func() { p.store.RefDB.RefreshTrunk(ctx, p.Repo) })
+		p.refreshedTrunk.Do(func() { p.trunkUnread.Store(p.store.RefDB.RefreshTrunk(ctx, p.Repo) != nil) })
 	}
 	if trunk, err := p.store.RefDB.Trunk(ctx, p.Repo); err == nil && trunk.Exists() {
 		s.trunkLine = trunk.Line.ID

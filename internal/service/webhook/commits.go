@@ -9,6 +9,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/browse"
 )
 
@@ -79,6 +80,8 @@ type walk struct {
 	before, trunk objectdb.Root
 	// borrowed is what borrowedBy returned.
 	borrowed string
+	// trunkUnread says that the push could not read trunk, and may have borrowed too little.
+	trunkUnread bool
 	// trunkThen is trunk's tip at the time of the push, or zero if that is not known.
 	trunkThen func() (objectdb.Root, error)
 	seen      map[object.ID]bool
@@ -91,9 +94,9 @@ func (p *push) addCommits(ctx context.Context, r *objectdb.Reader, e event) erro
 	if err != nil {
 		return err
 	}
-	w := walk{push: p, borrowed: e.detail, seen: map[object.ID]bool{}}
+	w := walk{push: p, borrowed: e.detail, trunkUnread: refdb.HasMark(e.options, refdb.TrunkUnread), seen: map[object.ID]bool{}}
 	addsOne := len(tip.Parents) == 1 && tip.Parents[0] == p.Before
-	if p.Ref != r.Repo.Trunk {
+	if p.Ref != r.Repo.TrunkAt(e.time) {
 		if err := w.readTrunk(ctx, r, e.time, addsOne && tip.Line.Ref == p.Ref); err != nil {
 			return err
 		}

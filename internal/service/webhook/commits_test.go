@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,8 +57,9 @@ func (h history) saying(author, rest string) object.ID {
 
 type body struct {
 	github.PushEvent
-	MergeGroup github.MergeGroup `json:"merge_group"`
-	Truncated  bool
+	MergeGroup  github.MergeGroup `json:"merge_group"`
+	Truncated   bool
+	PushOptions []string `json:"push_options"`
 }
 
 func (h history) bodyOf(e event) (b body) {
@@ -155,6 +157,61 @@ func TestWithNoRefLogANewBranchListsNothingThatTrunkHadBorrowed(t *testing.T) {
 	h.push(h.Repo.Trunk, h.git.Commit(pushtest.Files{"c": "1"}, h.first), h.first)
 	if b := h.bodyOf(e); len(b.Commits) != 1 {
 		t.Errorf("it lists %d commits", len(b.Commits))
+	}
+}
+
+// trunkless is a ref store in which trunk cannot be read, while it is down.
+type trunkless struct {
+	refstore.Store
+	down atomic.Bool
+}
+
+func (s *trunkless) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	results := s.Store.Read(ctx, queries...)
+	for i, q := range queries {
+		if s.down.Load() && q.Key.Name == pushtest.Trunk {
+			results[i] = refstore.Result{Err: refstore.ErrUnavailable}
+		}
+	}
+	return results
+}
+
+func TestWithNoRefLogANewBranchThatCouldNotReadTrunkIsTruncated(t *testing.T) {
+	h := newHistory(t)
+	h.Repo.LogRetention, h.Repo.Webhooks = 0, []cluster.Webhook{{ID: "h"}}
+	landed := h.git.Commit(pushtest.Files{"b": "1"}, h.first)
+	stale, refs := h, &trunkless{Store: h.Refs}
+	stale.Cluster = h.Gateway(refs, h.Packs)
+	stale.Push("refs/heads/earlier", h.first, nil)
+	refs.down.Store(true)
+	h.push(pushtest.Trunk, landed, h.first)
+	e := stale.push("refs/heads/topic", h.git.Commit(pushtest.Files{"c": "1"}, landed), h.first)
+	h.push(pushtest.Trunk, h.git.Commit(pushtest.Files{"d": "1"}, landed), landed)
+	if b := h.bodyOf(e); len(b.Commits) != 1 || !b.Truncated || len(b.PushOptions) > 0 {
+		t.Errorf("it lists %d commits, with the options %q; truncated: %v", len(b.Commits), b.PushOptions, b.Truncated)
+	}
+}
+
+func TestAnEventGoesByTheTrunkOfItsOwnTime(t *testing.T) {
+	for _, successor := range []string{"refs/heads/copy", "refs/heads/behind"} {
+		h := newHistory(t)
+		h.push("refs/heads/behind", h.first, h.first)
+		tip := h.git.Commit(pushtest.Files{"b": "1"}, h.first)
+		h.push(pushtest.Trunk, tip, h.first)
+		time.Sleep(2 * time.Millisecond)
+		copied, topic := h.push("refs/heads/copy", tip, tip), h.push("refs/heads/topic", h.git.Commit(pushtest.Files{"c": "1"}, tip), tip)
+		h.Repo.EndTrunkTerm(clock.Now())
+		h.Repo.Trunk, h.Repo.FormerTrunks, h.Repo.Rules = successor, []string{pushtest.Trunk}, nil
+		for _, deleted := range []bool{false, true} {
+			if deleted {
+				h.Push(pushtest.Trunk, object.ID{}, nil)
+			}
+			for want, e := range []event{copied, topic} {
+				if b := h.bodyOf(e); b.Truncated != deleted || !deleted && len(b.Commits) != want {
+					t.Errorf("under %s, %s lists %d commits; deleted: %v, truncated: %v", successor, e.ref, len(b.Commits), deleted, b.Truncated)
+				}
+			}
+		}
 	}
 }
 

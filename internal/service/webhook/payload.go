@@ -7,12 +7,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/browse"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
@@ -88,11 +90,9 @@ func payload(ctx context.Context, r *objectdb.Reader, origin string, e event, pa
 	credential, person, _ := strings.Cut(e.pusher, ":")
 	person = cmp.Or(person, credential) // The queue pushes under no user name.
 	page := origin + "/" + fullName
-	if !strings.Contains(e.options, ".") { // It is the server's own mark, and no option that was given for webhooks.
-		e.options = ""
-	}
+	options := strings.FieldsFunc(e.options, func(c rune) bool { return c == '\n' })
 	common := envelope{
-		PushOptions: strings.FieldsFunc(e.options, func(c rune) bool { return c == '\n' }),
+		PushOptions: slices.DeleteFunc(options, refdb.IsMark),
 		Sender:      user{Login: person, Name: person, Credential: credential},
 		Repository: repository{
 			ID: r.Repo.ID, Name: name, FullName: fullName, Owner: user{Login: owner, Name: owner}, Private: true,

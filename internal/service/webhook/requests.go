@@ -46,16 +46,22 @@ type requests struct {
 	// busy has the refs with a request under way, and resting those whose last one failed.
 	busy    map[refKey]bool
 	resting map[refKey]rest
-	// ended has the events that need no other attempt and are still stored, and since when.
-	ended map[event]time.Time
+	// ended has the events that need no other attempt and are still stored.
+	ended map[event]ending
 	// Each ref is retried once in a turn, which lasts until a pass has passed over none for lack of a place.
 	turn       int
 	passedOver bool
 	// recovering says that the last retry succeeded.
 	recovering bool
-	// unsaved is what the stored account lacks. failure is the latest, while any event that has failed waits.
+	// unsaved has the failures that the stored account lacks. failure is the latest, while any event that has failed waits.
 	unsaved Account
 	failure error
+}
+
+// An ending is counted by the swap that removes its event, and so once, whichever swaps fail.
+type ending struct {
+	since time.Time
+	count Account
 }
 
 // A refKey stands for a ref, of which millions may wait. Two that share one would only be sent in order.
@@ -72,7 +78,7 @@ type rest struct {
 func newRequests() requests {
 	return requests{
 		firstTries: semaphore.NewWeighted(refsAtOnce), retries: semaphore.NewWeighted(refsAtOnce), born: time.Now(),
-		busy: map[refKey]bool{}, resting: map[refKey]rest{}, ended: map[event]time.Time{},
+		busy: map[refKey]bool{}, resting: map[refKey]rest{}, ended: map[event]ending{},
 	}
 }
 
@@ -102,13 +108,22 @@ func (r *requests) due(events []event, held map[refKey]bool) (firstTries, retrie
 	return firstTries, retries
 }
 
-func (r *requests) hasEnded(e event) bool { return !r.ended[e].IsZero() }
+func (r *requests) hasEnded(e event) bool { return !r.ended[e].since.IsZero() }
 
-// unended returns the events that must be kept.
-func (r *requests) unended(events []event) []event {
+// unended returns the events that must be kept, and the account of the others.
+func (r *requests) unended(events []event) (kept []event, others Account) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(events), r.hasEnded)
+	counted := map[event]bool{}
+	for _, e := range events {
+		if !r.hasEnded(e) {
+			kept = append(kept, e)
+		} else if !counted[e] {
+			others.add(r.ended[e].count)
+			counted[e] = true
+		}
+	}
+	return kept, others
 }
 
 // forget is told that the store has only some of a page's events left.
@@ -136,11 +151,17 @@ func (r *requests) takeUnsaved(anyway bool) (unsaved Account, isDue bool) {
 	return unsaved, isDue
 }
 
+func (r *requests) putBack(unsaved Account) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unsaved.add(unsaved)
+}
+
 // endPass forgets what a whole pass has not met, which has been dropped or sent by another node.
 func (r *requests) endPass(began time.Time, held map[refKey]bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.ended, func(_ event, since time.Time) bool { return since.Before(began) })
+	maps.DeleteFunc(r.ended, func(_ event, end ending) bool { return end.since.Before(began) })
 	maps.DeleteFunc(r.resting, func(ref refKey, _ rest) bool { return !held[ref] })
 	if len(r.resting) == 0 {
 		r.failure = nil
@@ -255,14 +276,15 @@ func (s *sender) attempt(ctx context.Context, repo *cluster.Repo, hook *cluster.
 	if isRetry {
 		s.recovering = err == nil || errors.Is(err, errRefused)
 	}
+	var count Account
 	switch {
 	case !isWanted: // It was once.
 	case err == nil:
 		attempts.WithLabelValues("delivered").Inc()
-		s.unsaved.Delivered++
+		count.Delivered = 1
 	case errors.Is(err, errRefused):
 		attempts.WithLabelValues("refused").Inc()
-		s.unsaved.add(Account{Dropped: 1, Failures: []Failure{failureOf(e, err, true)}})
+		count = Account{Dropped: 1, Failures: []Failure{failureOf(e, err, true)}}
 	default:
 		attempts.WithLabelValues("failed").Inc()
 		s.unsaved.add(Account{Failures: []Failure{failureOf(e, err, false)}})
@@ -272,7 +294,7 @@ func (s *sender) attempt(ctx context.Context, repo *cluster.Repo, hook *cluster.
 		return false
 	}
 	delete(s.resting, keyOf(e))
-	s.ended[e] = time.Now()
+	s.ended[e] = ending{time.Now(), count}
 	return true
 }
 

@@ -131,8 +131,8 @@ func (s *sender) pass(ctx context.Context) (left bool, _ error) {
 			continue
 		}
 		s.sendPage(ctx, repo, hook, p.events, held)
-		kept := s.unended(p.events)
-		if err := s.save(ctx, p, kept); err != nil {
+		kept, ended := s.unended(p.events)
+		if err := s.save(ctx, p, kept, ended); err != nil {
 			return true, err
 		}
 		for _, e := range kept {
@@ -184,7 +184,8 @@ func (s *sender) read(ctx context.Context, after, end string) (page, error) {
 func (s *sender) drop(ctx context.Context, p page, told bool) error {
 	const reason = "the oldest events were dropped, since too many were waiting"
 	var lost Account
-	notice, kept, excess := gap(reason), s.unended(p.events), s.excess
+	notice, excess := gap(reason), s.excess
+	kept, ended := s.unended(p.events)
 	if !told {
 		excess += notice.bytes()
 	}
@@ -197,7 +198,7 @@ func (s *sender) drop(ctx context.Context, p page, told bool) error {
 	if !told {
 		kept, lost.Failures = slices.Insert(kept, 0, notice), []Failure{failureOf(notice, errors.New(reason), true)}
 	}
-	err := s.save(ctx, p, kept, lost)
+	err := s.save(ctx, p, kept, ended, lost)
 	if err == nil {
 		s.excess = excess
 	} else {
@@ -224,8 +225,10 @@ func (s *sender) save(ctx context.Context, p page, kept []event, more ...Account
 	}
 	s.account.Body, _ = json.Marshal(account) // It cannot fail to encode.
 	s.account.Version, err = s.box.db.SwapNotes(ctx, nil, append(steps, put(s.account, s.account.Body))...)
-	if err == nil {
-		s.forget(p.events, kept)
+	if err != nil {
+		s.putBack(unsaved) // An account has each failure once, however often it is added.
+		return err
 	}
-	return err
+	s.forget(p.events, kept)
+	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // oneOutbox has a receiver that is told each event's action, which is also its ref.
@@ -130,5 +131,44 @@ func TestAnOutboxMayHaveTheRoomThatOthersLeave(t *testing.T) {
 		if got := (&Service{RoomBytes: 1200}).roomOf(outbox{}.headKey(), &senders); got != want {
 			t.Errorf("beside %v it may have %d, want %d", others, got, want)
 		}
+	}
+}
+
+// unanswered gives no answer to its first swap, which it may have applied.
+type unanswered struct {
+	refstore.Store
+	applies, failed bool
+}
+
+func (u *unanswered) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if u.failed {
+		return u.Store.Swap(ctx, txn)
+	}
+	if u.failed = true; u.applies {
+		u.Store.Swap(ctx, txn)
+	}
+	return 0, refstore.ErrUnknown
+}
+
+func TestEachEventIsCountedOnceThoughASaveFails(t *testing.T) {
+	for _, applies := range []bool{false, true} {
+		t.Run(fmt.Sprint(applies), func(t *testing.T) {
+			o := newOutbox(t, func(_ context.Context, action string) int {
+				return map[string]int{"taken0": http.StatusOK, "refused0": http.StatusUnprocessableEntity}[action]
+			})
+			o.add("taken", 1)
+			o.add("refused", 1)
+			c, box := o.Catalog.(catalog), o.box
+			box.db = c.Gateway(&unanswered{Store: c.Refs, applies: applies}, c.Packs).Store.RefDB
+			s := newSender(o.Service, box, func() int { return UsualRoomBytes })
+			defer s.running.Wait()
+			rpctest.Eventually(t, "nothing waits", func() bool {
+				left, _ := s.pass(t.Context())
+				return !left
+			})
+			if r := o.report(); r.Delivered != 1 || r.Dropped != 1 || len(r.Failures) != 1 {
+				t.Errorf("the report is %+v", r)
+			}
+		})
 	}
 }

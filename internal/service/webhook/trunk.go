@@ -31,18 +31,25 @@ func borrowedBy(l *line.Line) string {
 	return string(w)
 }
 
-// readTrunk spares trunk's shard for the commonest push, which adds one commit of its own.
-func (w *walk) readTrunk(ctx context.Context, r *objectdb.Reader, pushed time.Time, isCommonest bool) (err error) {
-	var trunk *refdb.Record
-	if !isCommonest {
+// trunkOf returns the record of the ref that was trunk at the time of a push, or else the present trunk's.
+// It spares trunk's shard for the commonest push, which adds one commit of its own.
+func (w *walk) trunkOf(ctx context.Context, r *objectdb.Reader, pushed time.Time, isCommonest bool) (*refdb.Record, error) {
+	ref := r.Repo.TrunkAt(pushed)
+	isFormer := ref != r.Repo.Trunk
+	if !isCommonest || isFormer {
 		soon, cancel := context.WithTimeout(ctx, trunkPatience)
-		trunk, err = r.RefDB.Read(soon, r.Repo.ID, r.Repo.Trunk)
-		cancel()
-		w.Truncated = w.Truncated || err != nil
+		defer cancel()
+		trunk, err := r.RefDB.Read(soon, r.Repo.ID, ref)
+		if err == nil && (trunk.Exists() || !isFormer) {
+			return trunk, nil
+		}
+		w.Truncated = true
 	}
-	if isCommonest || err != nil {
-		trunk, err = r.RefDB.Trunk(ctx, r.Repo)
-	}
+	return r.RefDB.Trunk(ctx, r.Repo)
+}
+
+func (w *walk) readTrunk(ctx context.Context, r *objectdb.Reader, pushed time.Time, isCommonest bool) error {
+	trunk, err := w.trunkOf(ctx, r, pushed, isCommonest)
 	if err != nil || !trunk.Exists() {
 		return err
 	}
@@ -89,8 +96,9 @@ func (w *walk) cameFromTrunk(ctx context.Context, root objectdb.Root) (bool, err
 	}
 	then, err := w.trunkThen()
 	if then.ID.IsZero() || err != nil {
-		w.Truncated = w.Truncated || isBorrowed // It was some other ref's, and trunk may have taken it only since.
-		return w.borrowed == "" || isBorrowed, err
+		inDoubt := isBorrowed || w.trunkUnread // What was some other ref's, trunk may have taken only since.
+		w.Truncated = w.Truncated || inDoubt
+		return w.borrowed == "" || inDoubt, err
 	}
 	return then.Reaches(ctx, root)
 }
