@@ -40,7 +40,7 @@ Neither way spares every clone. These are how many of 300 deepenings, of the sam
 
 ## Boundaries, as built
 
-If an end's own branch is gone, its line is shared, and there are too many refs to scan, the gateway assumes that some ref reaches it, unless that would cut the wants' history.
+If an end's own branch is gone, its line is shared, and there are too many refs to scan, the gateway assumes that some ref reaches it, unless that [seems to cut what the client has](bugs/deepen-cuts-trunk-after-a-branch-is-deleted.md).
 
 Version 0 is told its new boundary in one round, and is sent its pack in a later one. With `--deepen`, `--unshallow` or
 `--shallow-exclude`, the boundary depends on the refs, and can move in between. The client would not notice, and its

@@ -17,3 +17,5 @@ We had guessed that nobody uses one prefix both as a name and as a glob, and tha
 
 So both bugs stay open. They bring too much, which is better than deleting refs that exist.
 `TestUnlistedTagsAreListedWhenAskedFor` and `TestAGlobIsCompleteThoughItsCallerHasUsedItsPrefixAsAName` fail with the first two options.
+
+We later compared whole requests, for a deleted upstream and for the glob. They are the same byte for byte, with Git 2.39 and with 2.56.

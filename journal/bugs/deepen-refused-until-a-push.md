@@ -14,6 +14,13 @@ A redirect of the advertisement could give each fetch a URL of its own. Tried th
 `http.followRedirects=false` the fetch failed. The advertisement comes before the client says that it will deepen, so such clients would lose
 their plain fetches too. That is worse than a refusal which names its remedy.
 
+Two more ways were reasoned about, and not built:
+
+| Option | Why not |
+|---|---|
+| Send one pack that suits every boundary that was told. | It hands a deleted branch's history to a fetch that began after the deletion, and it fails once that is collected. |
+| Vary the advertised capabilities, which Git repeats in every request. | Only a bit or two are harmless to vary, so a retry would pass by chance. |
+
 **Cost.** None. Version 2, SSH and another depth all work.
 
 **Test.** `TestARefusedDeepenInVersion0CanBeRunAgainThoughNothingMoves` in `internal/service/fetch`, which is expected to fail.

@@ -10,4 +10,7 @@ of the boundary that was told, and the same user runs the same fetch in an ident
 **Fix.** None has been built. To move only the ends that the wants reach would need no notes, and would end [the lasting refusal](deepen-refused-until-a-push.md) too.
 But Git does not want a branch that has not moved, so a plain `--deepen` would pass over it. Version 2 and SSH are not affected.
 
+The index marks a partition that may have lost entries. But these notes cannot be written again and a client may pause for any time, so to heed the mark would refuse
+such fetches for good. The ref store would not lose them, but they never expire, so readers could fill it.
+
 **Test.** `TestADeepenInVersion0WhoseNoteIsLostIsNotTakenForALaterOne`, which is expected to fail.

@@ -38,9 +38,15 @@ func (s *session) deepen(ctx context.Context, before set, wants []objectdb.Root)
 		return b, cuts, err
 	}
 	usual, cuts, err := draw(ends, s.Args.Depth+1)
-	if cuts && len(live.assumed) > 0 { // A guess must cost no history.
-		ends = slices.DeleteFunc(ends, func(end objectdb.Root) bool { return live.assumed.has(end.ID) })
-		usual, cuts, err = draw(ends, s.Args.Depth+1)
+	if err == nil && len(live.assumed) > 0 { // A guess must cost no history.
+		sure := slices.DeleteFunc(slices.Clone(ends), func(end objectdb.Root) bool { return live.assumed.has(end.ID) })
+		if !cuts {
+			cuts, err = usual.strays(ctx, ends, sure)
+		}
+		if cuts {
+			ends = sure
+			usual, cuts, err = draw(ends, s.Args.Depth+1)
+		}
 	}
 	if !cuts {
 		return usual, err
@@ -70,6 +76,24 @@ func (b *boundary) mayCut(ctx context.Context, history *ancestry) (bool, error) 
 		}
 	}
 	return false, nil
+}
+
+// strays reports whether a new edge has left the lines of the assumed ends, and may be behind none of the sure ones.
+// Nothing then suggests that the client lacks the history there.
+func (b *boundary) strays(ctx context.Context, ends, sure []objectdb.Root) (bool, error) {
+	lines := map[line.ID]bool{}
+	for _, end := range ends {
+		lines[end.Line.ID] = true
+	}
+	for _, end := range sure {
+		delete(lines, end.Line.ID)
+	}
+	others := slices.DeleteFunc(slices.Clone(b.added), func(edge objectdb.Root) bool { return lines[edge.Line.ID] })
+	areBehind, err := newAncestry(sure, nil).reachesAll(ctx, others)
+	if err != nil && !errors.Is(err, errTooLarge) {
+		return false, err
+	}
+	return !areBehind, nil
 }
 
 // depthOfNearestEnd counts the commits on the shortest way from some others to the old boundary.

@@ -46,7 +46,6 @@ func TestAmongACrowdTheEndOfADeletedBranchStaysIfItLeadsIntoTheWants(t *testing.
 }
 
 func TestAmongACrowdADeletedBranchCutsNoHistoryThatIsNotWanted(t *testing.T) {
-	knownbug.Expect(t, "deepen-cuts-trunk-after-a-branch-is-deleted", "trunk was cut")
 	const pages = "refs/heads/pages"
 	w := newWorld(t, 0)
 	commits := w.longTrunk(3)
@@ -61,6 +60,25 @@ func TestAmongACrowdADeletedBranchCutsNoHistoryThatIsNotWanted(t *testing.T) {
 	c.fetch(protocol.FetchRequest{Wants: w.listed(pages), Depth: 2, DeepenRelative: true})
 	if c.shallow[commits[2]] {
 		t.Error("trunk was cut")
+	}
+}
+
+func TestAmongACrowdADeletedBranchCutsNoBranchThatBorrowsFromIt(t *testing.T) {
+	knownbug.Expect(t, "deepen-cuts-trunk-after-a-branch-is-deleted", "the borrower was cut")
+	const borrower = "refs/heads/borrower"
+	w := newWorld(t, 0)
+	fork := w.commit(topic, pushtest.Files{"mine": "1"}, w.edit(trunk, "README", 0))
+	tip := w.edit(topic, "mine", 2)
+	w.crowd()
+	w.share(topic)
+	w.commit(borrower, pushtest.Files{"theirs": "1"}, fork)
+	c := w.newClone()
+	c.fetchRefs(trunk, borrower)
+	c.fetch(protocol.FetchRequest{Wants: []object.ID{tip}, Depth: 1})
+	w.push(topic, object.ID{})
+	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1, DeepenRelative: true})
+	if c.shallow[fork] {
+		t.Error("the borrower was cut")
 	}
 }
 
