@@ -23,3 +23,6 @@ Tried with Git 2.39 and 2.56, Git's own server serves the rename, since it sends
 as it is by Git's own server. The time was not measured.
 
 **Test.** `treeless-fetch-without-a-filter.txtar` and `blobless-fetch-without-a-filter.txtar` in `test/scenarios/testdata`.
+
+**Later.** With Git 2.56, twelve such clones fetched an edit, a rename or a copy of a flat folder of 2 or 30 files. All failed, from Coppice and from Git's own server alike.
+To serve them, every full clone would have to be sent each changed folder whole. `checking-fetch-without-a-filter.txtar` is expected to fail.

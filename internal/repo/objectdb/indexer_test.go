@@ -135,5 +135,12 @@ func TestAPartitionThatTakesNoWritesStopsOnlyItsOwnShortIDs(t *testing.T) {
 		}
 		s.expect(gateway, held, false, index.ErrIncomplete)
 		s.expect(gateway, object.ID{r.Tip[0], r.Tip[1]}, false, nil)
+		reader, began := gateway.Store.NewReader(s.Repo), time.Now()
+		for range 20 {
+			_, _, _ = reader.LocateRoot(t.Context(), held)
+		}
+		if _, _, err := reader.LocateRoot(t.Context(), object.ID{r.Tip[0], r.Tip[1]}); err != nil || time.Since(began) > 10*time.Second {
+			t.Errorf("one request waited %v for that partition, and was then told of another: %v", time.Since(began), err)
+		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -49,6 +50,8 @@ type Awaited struct {
 	// owed has the partitions for which the last wait showed nothing, in order.
 	owed    []refstore.Topic
 	failure error
+	// exhausted is set once a search has waited in vain for some partition, so that no other does.
+	exhausted atomic.Bool
 }
 
 func (a *Awaited) outcome() (map[index.Gap]bool, error) {
@@ -121,6 +124,9 @@ func (r *Reader) Locate(ctx context.Context, s Search) error {
 		if err := beforeIndexerWait(ctx); err != nil {
 			return err
 		}
+		if r.Awaited.exhausted.Load() {
+			break
+		}
 		isOwed := slices.ContainsFunc(heard.answers, func(a answer) bool { return r.Awaited.owes(a.topic) })
 		if isOwed || errors.Is(heard.failure, index.ErrIncomplete) {
 			wait.For(ctx, quorumPause)
@@ -128,8 +134,11 @@ func (r *Reader) Locate(ctx context.Context, s Search) error {
 		unsettled := r.settle(ctx, heard)
 		heard, err = r.lookUp(ctx, s) // Even so, the shards that did answer may have caught up.
 		heard.failure = cmp.Or(unsettled, heard.failure)
-		if unsettled != nil || time.Since(began) > timeouts.IndexCall {
+		if unsettled != nil {
 			break
+		}
+		if time.Since(began) > timeouts.IndexCall && heard.inDoubt(s, r.Awaited) {
+			r.Awaited.exhausted.Store(true)
 		}
 	}
 	switch {

@@ -321,7 +321,7 @@ func TestAnAdministratorsSlowTransfersLeaveTheReserveToOthers(t *testing.T) {
 		for ; ; steps++ {
 			ctx, b := start(t.Context(), "admin", Operator)
 			defer b.End()
-			if Count(ctx, 32<<20) != nil {
+			if Count(ctx, 1) != nil || Count(ctx, 32<<20) != nil {
 				break
 			}
 		}

@@ -207,14 +207,16 @@ func (b *Budget) tryDraw(a *account, bytes int64) bool {
 	if b.isUrgent && a.bytes > 0 { // Those under way go before those that would begin.
 		size = admit.Small
 	}
-	if Memory.Take(b.Caller.Credential, bytes, size) {
-		return true
-	}
-	if !b.isUrgent || a.bytes > 0 {
-		return false
-	}
-	a.inReserve = node.buffersInReserve.Add(1) <= maxBuffersInReserve && Memory.Hold(b.Caller.Credential, bytes, admit.Passing)
-	if !a.inReserve {
+	return Memory.Take(b.Caller.Credential, bytes, size) || b.isUrgent && b.moveToReserve(a, bytes)
+}
+
+// moveToReserve tries to make an account one of the few that have their buffers from the reserve, with so many more bytes.
+func (b *Budget) moveToReserve(a *account, bytes int64) bool {
+	hasPlace := node.buffersInReserve.Add(1) <= maxBuffersInReserve
+	a.inReserve = hasPlace && Memory.Hold(b.Caller.Credential, a.bytes+bytes, admit.Passing)
+	if a.inReserve {
+		Memory.Give(b.Caller.Credential, a.bytes)
+	} else {
 		node.buffersInReserve.Add(-1)
 	}
 	return a.inReserve
