@@ -1,11 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,7 +66,7 @@ func (n *node) route(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == "/healthz":
 		answerCheck(w, "")
 	case r.URL.Path == "/readyz":
-		answerCheck(w, n.unready())
+		answerCheck(w, cmp.Or(n.unready(), alreadyTried(r)))
 	case handler == nil:
 		n.refuseWhileStarting(w)
 	default:
@@ -86,6 +89,15 @@ func (n *node) unready() string {
 		return (*n.front.awaited.Load())()
 	}
 	return n.catalog.Trouble()
+}
+
+// alreadyTried lets a proxy that has been refused ask for any ready node but those at some addresses.
+func alreadyTried(r *http.Request) string {
+	own := fmt.Sprint(r.Context().Value(http.LocalAddrContextKey))
+	if slices.Contains(strings.Split(r.Header.Get("X-Coppice-Tried"), ","), own) {
+		return "it has been tried"
+	}
+	return ""
 }
 
 func answerCheck(w http.ResponseWriter, trouble string) {

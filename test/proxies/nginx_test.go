@@ -61,6 +61,13 @@ func TestWhichNodeNginxChooses(t *testing.T) {
 		{name: "a small request is sent again after a 503", states: [3]string{cutOff, ready, cutOff}, want: "200 ready"},
 		{name: "a right 503 counts against no node", states: [3]string{ready, ready, ready}, path: "dead-shard", want: "503 ready"},
 		{name: "with none ready, one that runs answers", states: [3]string{broken, unready, broken}, want: "200 unready"},
+		{name: "a 503 is not followed by a try of a dead node", states: [3]string{broken, cutOff, broken}, want: "503 cut off"},
+		{name: "nor if none is ready", states: [3]string{broken, unready, broken}, path: "dead-shard", want: "503 unready"},
+		{name: "nor by one of a node that drains", states: [3]string{cutOff, unready, ready}, want: "200 ready"},
+		{
+			name: "with none running, nginx says so", states: [3]string{broken, broken, broken},
+			want: "503 no node answers, and nothing was changed; try again shortly\n",
+		},
 	} {
 		for i, state := range c.states {
 			states[i].Store(state)

@@ -36,6 +36,7 @@ func TestTheShippedConfigurations(t *testing.T) {
 			if c.path != "" {
 				f.aRollingRestartFailsNoPush()
 			} else if c.config == "nginx.conf" {
+				f.aNodeThatWasTriedStandsBack()
 				f.aNodeThatIsSlowToStartFailsNoPush()
 			}
 		})
@@ -104,6 +105,11 @@ func (f *front) aRollingRestartFailsNoPush() {
 		f.check(n.Restart())
 		f.check(n.AwaitReady())
 	}
+}
+
+func (f *front) aNodeThatWasTriedStandsBack() {
+	ask := `curl -H 'X-Coppice-Tried: ` + strings.TrimPrefix(f.Nodes[0].URL, "http://") + `,' `
+	f.run(ask + f.Nodes[0].URL + `/readyz | grep tried; ` + ask + f.Nodes[1].URL + `/readyz | grep -v tried`)
 }
 
 func (f *front) aNodeThatIsSlowToStartFailsNoPush() {
