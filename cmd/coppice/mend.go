@@ -121,7 +121,9 @@ func runMend(cmd *cobra.Command, repo, where, id string) (report fsck.Report, _ 
 			if failure != nil && stuck { // No ref needs what is left.
 				fmt.Fprintln(cmd.ErrOrStderr(), failure)
 			}
-			return report, client.Do(cmd.Context(), http.MethodDelete, repoPath(repo, "/lost"), nil, &struct{}{})
+			return report, api.Persist(func() error {
+				return client.Do(cmd.Context(), http.MethodDelete, repoPath(repo, "/lost"), nil, &struct{}{})
+			})
 		} else if stuck {
 			showReport(cmd.ErrOrStderr(), report)
 			return report, errors.Join(failure, fmt.Errorf("%s is still damaged; try a clone that has what is missing, or give up what "+
@@ -192,7 +194,8 @@ func inTurn(lines []api.LostLine, salvage func(api.LostLine)) {
 // giveUpLog gives up lost packs of the ref log, all or some, and returns how many those were.
 func giveUpLog(cmd *cobra.Command, client *api.Client, repo, method string, which any) (int, error) {
 	var given api.GivenUp
-	if err := client.Do(cmd.Context(), method, repoPath(repo, "/lost/log"), which, &given); err != nil {
+	giveUp := func() error { return client.Do(cmd.Context(), method, repoPath(repo, "/lost/log"), which, &given) }
+	if err := api.Persist(giveUp); err != nil {
 		return 0, err
 	}
 	for _, upTo := range given.UpTo {
@@ -211,7 +214,8 @@ const maxSalvageTries = 4
 // salvage does not leave an overtaken try for the next round, since the refs that follow may rest on this one.
 func salvage(ctx context.Context, client *api.Client, path string, source *importer.Source) error {
 	for try := 1; ; try++ {
-		if err := salvageOnce(ctx, client, path, source); !hasStatus(err, http.StatusConflict) || try == maxSalvageTries {
+		err := api.Persist(func() error { return salvageOnce(ctx, client, path, source) })
+		if !hasStatus(err, http.StatusConflict) || try == maxSalvageTries {
 			return err
 		}
 	}

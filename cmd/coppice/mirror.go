@@ -92,7 +92,6 @@ func (m *mirroring) run() (err error) {
 		return err
 	}
 	transport := http.DefaultTransport.(*http.Transport)
-	importer.BoundSilence(transport)
 	transport.MaxIdleConnsPerHost = mirror.ReadsAtOnce // Otherwise most reads would take a new connection.
 	if m.config.Dir == "" {
 		if m.config.Dir, err = os.MkdirTemp("", "coppice-mirror-"); err != nil {

@@ -46,7 +46,7 @@ func retry(ctx context.Context, work func() error) error {
 		err = work()
 		answer, ok := errors.AsType[*api.Error](err)
 		answeredFinally := ok && isFinal(answer.Status)
-		if answeredFinally || transfer.IsRefusal(err) {
+		if refused := answeredFinally || transfer.IsRefusal(err); refused || errors.Is(err, api.ErrStopped) {
 			err = backoff.Permanent(err)
 		}
 		return none, err

@@ -89,8 +89,8 @@ func (t *Target) AddCluster(path, repo string) error {
 }
 
 // API is for what only Coppice offers. It also returns the repository's name.
-func (t *Target) API() (_ api.Client, repo string, _ error) {
+func (t *Target) API() (_ *api.Client, repo string, _ error) {
 	u := t.URLs[0]
 	named, err := cluster.ParseRepoURL(u.Path)
-	return api.Client{URL: u.Scheme + "://" + u.Host, Token: t.Token}, named.Repo, err
+	return &api.Client{URL: u.Scheme + "://" + u.Host, Token: t.Token}, named.Repo, err
 }

@@ -154,7 +154,7 @@ func (m *manifest) tryPrepare(ctx context.Context, settings map[string]string, d
 
 // furnish applies the settings, and creates the repository to try things on.
 func (m *manifest) furnish(ctx context.Context, settings map[string]string) error {
-	client := api.Client{URL: m.Nodes[0].URL, Token: m.Token}
+	client := &api.Client{URL: m.Nodes[0].URL, Token: m.Token}
 	for name, value := range settings {
 		if err := applySetting(ctx, client, name, value); err != nil {
 			return fmt.Errorf("setting %s: %w", name, err)
@@ -172,7 +172,7 @@ func (m *manifest) furnish(ctx context.Context, settings map[string]string) erro
 // settingTries allows for a shard that is slow to take a setting, as on a busy machine just after the start.
 const settingTries = 10
 
-func applySetting(ctx context.Context, client api.Client, name, value string) (err error) {
+func applySetting(ctx context.Context, client *api.Client, name, value string) (err error) {
 	for range settingTries {
 		err = client.Do(ctx, http.MethodPut, "/settings/"+name, api.NewValue{Value: value}, &struct{}{})
 		if problem, ok := errors.AsType[*api.Error](err); !ok || problem.Status != http.StatusGatewayTimeout {

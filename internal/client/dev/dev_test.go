@@ -22,7 +22,7 @@ func TestASettingThatIsNotYetEnforcedIsSentAgain(t *testing.T) {
 		io.WriteString(w, "{}")
 	}))
 	defer server.Close()
-	if err := applySetting(t.Context(), api.Client{URL: server.URL}, "grace", "2s"); err != nil || calls.Load() != 3 {
+	if err := applySetting(t.Context(), &api.Client{URL: server.URL}, "grace", "2s"); err != nil || calls.Load() != 3 {
 		t.Errorf("after %d calls: %v", calls.Load(), err)
 	}
 }

@@ -6,20 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
-	"net/http"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"coppice.dev/coppice/internal/support/silence"
 )
 
 // MaxSilence is how long a server may say nothing. No transfer's duration is bounded, since a first copy can take hours.
 const MaxSilence = 10 * time.Minute
 
 // ErrSilent ends a command that has shown no sign of life for too long.
-var ErrSilent = errors.New("the server fell silent")
+var ErrSilent = silence.Err
 
 var progressLine = regexp.MustCompile(`(?m)^(remote: )?\pL[\pL ]+: +\d+(%|, |\s*\r).*\n?`)
 
@@ -58,28 +58,4 @@ type watchdog struct {
 func (w watchdog) Write(p []byte) (int, error) {
 	w.timer.Reset(w.patience)
 	return len(p), nil
-}
-
-// BoundSilence has a transport drop any connection that carries nothing for MaxSilence.
-func BoundSilence(t *http.Transport) {
-	dial := t.DialContext
-	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return watchedConn{conn}, nil
-	}
-}
-
-type watchedConn struct{ net.Conn }
-
-func (c watchedConn) Read(p []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(MaxSilence)) // It fails only if the read will.
-	return c.Conn.Read(p)
-}
-
-func (c watchedConn) Write(p []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(MaxSilence)) // It fails only if the write will.
-	return c.Conn.Write(p)
 }

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/server/api"
+	"coppice.dev/coppice/internal/support/silence"
 )
 
 // maxRefusalBytes bounds what is shown of an answer that is not Git's.
@@ -60,7 +61,7 @@ func (t Target) push(ctx context.Context, updates []protocol.Update, pack io.Rea
 	}
 	request.Header.Set("Authorization", t.authorization())
 	request.Header.Set("Content-Type", "application/x-git-receive-pack-request")
-	response, err := http.DefaultClient.Do(request)
+	response, err := silence.Do(http.DefaultClient, request, MaxSilence)
 	if err != nil {
 		return nil, err
 	}

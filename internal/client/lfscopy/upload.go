@@ -25,6 +25,7 @@ import (
 
 	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/git/lfs"
+	"coppice.dev/coppice/internal/support/silence"
 )
 
 const (
@@ -191,7 +192,6 @@ func (s store) send(ctx context.Context, o lfs.Object) error {
 var client = func() *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = uploadsAtOnce
-	importer.BoundSilence(transport)
 	return &http.Client{Transport: transport}
 }()
 
@@ -206,7 +206,7 @@ func call(ctx context.Context, method string, action lfs.Action, body io.ReaderA
 		for name, value := range action.Header {
 			request.Header.Set(name, value)
 		}
-		response, err := client.Do(request)
+		response, err := silence.Do(client, request, importer.MaxSilence)
 		if err != nil {
 			return nil, err
 		}

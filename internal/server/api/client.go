@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 )
 
 // Client calls the API of any one node.
@@ -18,6 +19,11 @@ type Client struct {
 	// URL is the node's, such as https://git.example.com.
 	URL   string
 	Token string
+	// Transport, if not nil, replaces the default.
+	Transport http.RoundTripper
+
+	// doublings is how often its patience with a silent node has been doubled.
+	doublings atomic.Int32
 }
 
 // ErrNotTheAPI ends a call whose answer did not come from the API, as when a node has no such route.
@@ -40,6 +46,13 @@ func IsNotFound(err error) bool {
 // Do sends in, unless it is nil, to a path below /api/v1 or to a whole path of GitHub's, and decodes the answer into out. A refusal
 // is an *Error.
 func (c *Client) Do(ctx context.Context, method, path string, in, out any) error {
+	if method == http.MethodGet {
+		return Persist(func() error { return c.doOnce(ctx, method, path, in, out) })
+	}
+	return c.doOnce(ctx, method, path, in, out)
+}
+
+func (c *Client) doOnce(ctx context.Context, method, path string, in, out any) error {
 	body, err := c.Open(ctx, method, path, in)
 	if err != nil {
 		return err
@@ -73,7 +86,7 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (io.Read
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
 	request.Header.Set("Content-Type", contentType)
-	response, err := http.DefaultClient.Do(request)
+	response, err := c.send(request)
 	if _, private := errors.AsType[x509.UnknownAuthorityError](err); private {
 		return nil, fmt.Errorf("%w; to trust a private authority, set SSL_CERT_FILE to its certificate", err)
 	} else if err != nil {

@@ -125,7 +125,7 @@ func TestABadCommitIsExplainedAndChangesNothing(t *testing.T) {
 		body := map[string]json.RawMessage{}
 		json.Unmarshal(mustMarshal(NewCommit{Ref: topicRef, Parent: tip, Message: "m", Files: []NewFile{writing("a", "1")}}), &body)
 		json.Unmarshal([]byte("{"+fields+"}"), &body)
-		err := (&Client{n.url, n.Token(auth.Write)}).Do(t.Context(), "POST", commitsPath, body, nil)
+		err := (&Client{URL: n.url, Token: n.Token(auth.Write)}).Do(t.Context(), "POST", commitsPath, body, nil)
 		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Status/100 != 4 || !strings.Contains(refusal.Message, want) {
 			t.Errorf("%s: got %v, want %q", fields, err, want)
 		}

@@ -18,7 +18,7 @@ import (
 
 // watch returns the next event of a stream each time that it is called.
 func (n *node) watch(token, query string) func() (Event, error) {
-	stream, err := (&Client{n.url, token}).Open(n.t.Context(), "GET", "/repos/demo/events?"+query, nil)
+	stream, err := (&Client{URL: n.url, Token: token}).Open(n.t.Context(), "GET", "/repos/demo/events?"+query, nil)
 	if err != nil {
 		n.t.Fatal(err)
 	}
@@ -156,7 +156,7 @@ func TestACursorResumesOnlyInItsOwnRepository(t *testing.T) {
 	n.want(200, n.admin, "PUT", "/repos/demo", Repo{Name: "renamed"}, nil)
 	n.want(200, n.admin, "POST", "/repos", Repo{Name: "demo"}, nil)
 	for repo, want := range map[string]int{"demo": http.StatusGone, "renamed": 0} {
-		stream, err := (&Client{n.url, n.admin}).Open(t.Context(), "GET", "/repos/"+repo+"/events?cursor="+first.Cursor, nil)
+		stream, err := (&Client{URL: n.url, Token: n.admin}).Open(t.Context(), "GET", "/repos/"+repo+"/events?cursor="+first.Cursor, nil)
 		if err == nil {
 			stream.Close()
 		}

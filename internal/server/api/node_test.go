@@ -69,7 +69,7 @@ func (n *node) call(token, method, path string, in, out any) int {
 	n.t.Helper()
 	var answer json.RawMessage
 	status := http.StatusOK
-	err := (&Client{n.url, token}).Do(n.t.Context(), method, path, in, &answer)
+	err := (&Client{URL: n.url, Token: token}).Do(n.t.Context(), method, path, in, &answer)
 	if refusal, ok := errors.AsType[*Error](err); ok {
 		status, answer = refusal.Status, mustMarshal(refusal)
 	} else if err != nil {
