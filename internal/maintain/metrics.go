@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 )
 
@@ -49,6 +50,7 @@ var (
 type totals struct {
 	scanned, packs, shortPacks, lostPacks, untidy int
 	bytes                                         [refdb.LFSFile + 1]int64
+	lostIn                                        []cluster.RepoID
 }
 
 func (t *totals) add(scan *shardScan) {
@@ -56,6 +58,7 @@ func (t *totals) add(scan *shardScan) {
 	t.packs += scan.packs
 	t.shortPacks += scan.shortPacks
 	t.lostPacks += scan.lostPacks
+	t.lostIn = withRepos(t.lostIn, scan.lostIn...)
 	t.untidy += scan.untidy.total
 	for kind := range t.bytes {
 		t.bytes[kind] += scan.bytes[refdb.Kind(kind)]
@@ -72,7 +75,7 @@ func (s *shardOwner) publish(t totals) {
 	s.gauge("packs", t.packs)
 	s.gauge("packs_short", t.shortPacks)
 	s.gauge("packs_lost", t.lostPacks)
-	s.lost.Store(s.shard, t.lostPacks)
+	s.lost.Store(s.shard, t)
 	s.gauge("lines_untidy", t.untidy)
 	for _, kind := range [...]refdb.Kind{refdb.Live, refdb.FormerLine, refdb.ReplacedPacks, refdb.Archive, refdb.LFSFile} {
 		namedBytes.WithLabelValues(s.label(), kind.String()).Set(float64(t.bytes[kind]))

@@ -27,6 +27,8 @@ type shardScan struct {
 	holders map[cluster.NodeID]bool
 
 	records, packs, shortPacks, lostPacks int
+	// lostIn are some of the repositories of the lost packs.
+	lostIn []cluster.RepoID
 	// bytes counts each pack once, by the kind of record that names it.
 	bytes map[refdb.Kind]int64
 
@@ -166,6 +168,7 @@ func (scan *shardScan) checkLost(r *refdb.Record) {
 	for _, k := range l.Packs {
 		if k.Lost && lasting(r) {
 			scan.lostPacks++
+			scan.lostIn = withRepos(scan.lostIn, r.Key.Repo)
 		}
 		found, missing := true, false
 		for part := range k.Parts {
@@ -178,6 +181,19 @@ func (scan *shardScan) checkLost(r *refdb.Record) {
 			scan.suspects.add(linePack{line: l.Name, pack: k})
 		}
 	}
+}
+
+// maxReposTold bounds the repositories that a worker names (I7).
+const maxReposTold = 16
+
+// withRepos adds those that a list lacks, while it has room.
+func withRepos(list []cluster.RepoID, more ...cluster.RepoID) []cluster.RepoID {
+	for _, id := range more {
+		if len(list) < maxReposTold && !slices.Contains(list, id) {
+			list = append(list, id)
+		}
+	}
+	return list
 }
 
 // markable reports whether a scan may mark a record's packs as lost. Those of the ref log are left to fsck, since a mend

@@ -83,7 +83,7 @@ type Worker struct {
 	room atomic.Pointer[roomMaker]
 	// readingBack holds the packs that are being read back.
 	readingBack keylock.Locks[packstore.Name]
-	// lost holds, for each shard whose maintenance this worker owns, how many packs are lost.
+	// lost holds, for each shard whose maintenance this worker owns, the totals that say what is lost.
 	lost sync.Map
 	// rebuilding holds the lines of refs that pusher is to give new ones.
 	rebuilding *queue
@@ -120,12 +120,13 @@ func (w *Worker) Run(ctx context.Context, server *rpc.Server) {
 	running.Wait()
 }
 
-// LostPacks returns how many packs are known to be lost, in the shards that this worker looks after.
-func (w *Worker) LostPacks() (n int) {
-	for _, packs := range w.lost.Range {
-		n += packs.(int)
+// LostPacks returns how many packs are known to be lost, in the shards that this worker looks after, and some of their repositories.
+func (w *Worker) LostPacks() (n int, in []cluster.RepoID) {
+	for _, last := range w.lost.Range {
+		t := last.(totals)
+		n, in = n+t.lostPacks, withRepos(in, t.lostIn...)
 	}
-	return n
+	return n, in
 }
 
 func (w *Worker) pace() pace { return pace{w.Catalog.State().Grace} }

@@ -106,7 +106,8 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 		}
 	}
 	if worker := n.worker.Load(); worker != nil {
-		report.LostPacks, report.BytesToMove = worker.LostPacks(), worker.BytesToMove()
+		report.LostPacks, report.LostIn = worker.LostPacks()
+		report.BytesToMove = worker.BytesToMove()
 		report.Forfeits = worker.Forfeits()
 	}
 	if server := n.shardServer.Load(); server != nil {

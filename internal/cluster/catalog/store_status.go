@@ -17,6 +17,8 @@ type StoreReport struct {
 	BucketProblem string `json:",omitempty"`
 	// LostPacks counts those of the shards that the node looks after.
 	LostPacks int `json:",omitempty"`
+	// LostIn are some of their repositories.
+	LostIn []cluster.RepoID `json:",omitempty"`
 	// BytesToMove is what those shards would move to even out the disks.
 	BytesToMove int64 `json:",omitempty"`
 	// Reindexing counts the shards that it leads, and from which the index is being derived again.
@@ -38,11 +40,13 @@ type BucketStatus struct {
 func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*pong) {
 	problems := map[string]string{}
 	var troubled []string
+	var lostIn []cluster.RepoID
 	for i, pong := range pongs {
 		if pong == nil {
 			continue
 		}
 		s.LostPacks += pong.Store.LostPacks
+		lostIn = append(lostIn, pong.Store.LostIn...)
 		s.Reindexing += pong.Store.Reindexing
 		s.Forfeits = append(s.Forfeits, pong.Store.Forfeits...)
 		s.Nodes[i].Failing = pong.Store.Failing
@@ -60,6 +64,10 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 	if s.LostPacks > 0 {
 		s.note(Degraded, "%d packs are lost, and pushes that rest on them are refused. `coppice fsck REPO` looks again "+
 			"and names the refs, and `coppice mend REPO PATH` puts them back from a backup or a clone.", s.LostPacks)
+		s.nameDamagedRepos(state, lostIn)
+		if slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Leaving }) {
+			s.note(Degraded, "A node's removal waits until the lost packs that it had are mended or given up.")
+		}
 	}
 	if s.Reindexing > 0 {
 		s.note(Repairing, "The index of commits is being rebuilt from %d of the shards. Nothing is at risk, but until that ends "+
@@ -67,6 +75,32 @@ func (s *Status) addStores(state *cluster.State, nodes []cluster.Node, pongs []*
 	}
 	s.adviseOnForfeits(state.Grace)
 	s.adviseOnFailingWork()
+}
+
+// nameDamagedRepos gives the hidden ones their own advice, since fsck and mend cannot reach those.
+func (s *Status) nameDamagedRepos(state *cluster.State, ids []cluster.RepoID) {
+	var served []string
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		switch repo := state.RepoByID(id); {
+		case repo.Served():
+			served = append(served, repo.Name)
+		case repo.Is(cluster.Restoring) && state.RepoNamed(repo.Hidden.Name) != nil: // To delete the name would delete that one.
+			s.notePrivately(Degraded, "An unfinished restore has lost packs, and another repository has taken its name, %s. To give "+
+				"the restore up, rename that repository, delete the name, and rename it back.", repo.Hidden.Name)
+		case repo.Is(cluster.Restoring):
+			s.notePrivately(Degraded, "The unfinished restore of %s has lost packs. Run that restore again, or give it up with "+
+				"`coppice repo delete %[1]s`.", repo.Hidden.Name)
+		case repo.Is(cluster.Deleted):
+			s.notePrivately(Degraded, "The deleted repository %s has lost packs. Wait until it is purged, or run "+
+				"`coppice repo undelete %[1]s` and mend it.", repo.Hidden.Name)
+		case repo.Is(cluster.Purging):
+			s.notePrivately(Degraded, "The former repository %s has lost packs, and is being purged.", repo.Hidden.Name)
+		}
+	}
+	if len(served) > 0 {
+		s.notePrivately(Degraded, "Packs are missing from %s.", list(served, "and"))
+	}
 }
 
 func (s *Status) adviseOnForfeits(grace time.Duration) {

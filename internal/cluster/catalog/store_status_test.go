@@ -1,0 +1,32 @@
+package catalog
+
+import (
+	"strings"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+func TestStatusNamesTheRepositoriesThatHaveLostPacks(t *testing.T) {
+	state := &cluster.State{Repos: map[string]*cluster.Repo{
+		"served": {ID: 1, Name: "served"},
+		"2":      {ID: 2, Hidden: &cluster.Hidden{Phase: cluster.Restoring, Name: "forgotten"}},
+		"3":      {ID: 3, Hidden: &cluster.Hidden{Phase: cluster.Deleted, Name: "dropped"}},
+		"6":      {ID: 6, Hidden: &cluster.Hidden{Phase: cluster.Restoring, Name: "served"}},
+		"sound":  {ID: 4, Name: "sound"},
+	}}
+	s := &Status{Health: Healthy, Nodes: []NodeStatus{{Name: "n1", Leaving: true}}}
+	s.addStores(state, []cluster.Node{{Name: "n1", Leaving: true}}, []*pong{{Store: StoreReport{LostPacks: 4, LostIn: []cluster.RepoID{1, 2, 3, 5, 6}}}})
+	advice := strings.Join(s.Advice, "\n")
+	for _, want := range []string{"served", "`coppice repo delete forgotten`", "`coppice repo undelete dropped`", "removal"} {
+		if !strings.Contains(advice, want) || strings.Contains(advice, "sound") {
+			t.Errorf("the advice should have %q, and no sound repository:\n%s", want, advice)
+		}
+	}
+	if strings.Contains(advice, "delete served") {
+		t.Errorf("the advice would delete a served repository:\n%s", advice)
+	}
+	if public := strings.Join(s.Essentials().Advice, "\n"); strings.Contains(public, "forgotten") {
+		t.Errorf("an unconfirmed token is told:\n%s", public)
+	}
+}
