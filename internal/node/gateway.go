@@ -66,6 +66,7 @@ func (n *node) startGateway(ctx context.Context) error {
 		ShardDown:       n.refs.Down,
 		PolicyWatermark: n.refs.PolicyWatermark,
 		Touch:           n.refs.Touch,
+		DiskFailed:      n.diskFailed,
 		Forwarder:       forwarder,
 		Lander:          n.lander,
 		Fetcher:         n.fetcher.Load(),

@@ -93,6 +93,7 @@ func Open(cfg Config) (*Agent, error) {
 	m := newReplica()
 	f := &follower{
 		addr: cfg.Self.Addr, seeds: cfg.Peers, client: cfg.Client, replica: m, cache: cache{path: cfg.CachePath},
+		diskFailed: cfg.DiskFailed,
 	}
 	if err := f.cache.load(m); err != nil {
 		return nil, err
@@ -142,9 +143,7 @@ func (a *Agent) Run(ctx context.Context) {
 	running.Go(func() { a.finishRecoveries(ctx) })
 	a.host(ctx, func(*cluster.State) []etcdgroup.Group { return []etcdgroup.Group{etcdgroup.Catalog} }, nil)
 	running.Wait()
-	a.follower.applying.Lock()
-	defer a.follower.applying.Unlock()
-	a.follower.cache.close()
+	a.follower.closeCache()
 }
 
 // HostShards runs this node's members of shards until ctx ends, and calls serve once for each.

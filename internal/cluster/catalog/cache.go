@@ -60,11 +60,25 @@ func cacheLine(body []byte) []byte {
 	return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(body), body)
 }
 
-// record stores a change that the replica has just applied.
-func (c *cache) record(m *replica, applied change) error {
-	if c.file == nil || applied.Whole || c.room <= 0 {
-		return c.rewrite(m.whole())
+// takesChanges reports whether the next write may be less than a whole one.
+func (c *cache) takesChanges() bool { return c.file != nil && c.room > 0 }
+
+// record stores changes that the replica has applied.
+func (c *cache) record(changes []change) error {
+	for _, next := range changes {
+		write := c.append
+		if next.Whole {
+			write = c.rewrite
+		}
+		if err := write(next); err != nil {
+			return err
+		}
+		c.revision.Store(next.Revision)
 	}
+	return nil
+}
+
+func (c *cache) append(applied change) error {
 	line := cacheLine(encode(applied))
 	c.room -= len(line)
 	_, err := c.file.Write(line)

@@ -6,7 +6,7 @@
 // in touch has it. Nodes learn of changes by long polling, and are sent only what changed (I7).
 //
 //	catalog.go                  reading and changing the catalog; catchup.go makes a read current
-//	follower.go, replica.go     how a node keeps its copy; cache.go puts that on disk; relay.go goes round a cut link
+//	follower.go, replica.go     how a node keeps its copy; cache*.go put that on disk; relay.go goes round a cut link
 //	leader.go, store.go         how the leader commits changes and hands them out
 //	amend.go                    the edits that many nodes want at once, which share a change
 //	agent.go, enrol.go          joining the cluster, and running this node's members of groups

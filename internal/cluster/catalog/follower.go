@@ -16,7 +16,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/rpc"
-	"coppice.dev/coppice/internal/support/background"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -48,8 +47,13 @@ type follower struct {
 	// following means that the leader answered when it was last asked for news.
 	following atomic.Bool
 
-	applying sync.Mutex // keeps the cache in the replica's order
+	applying sync.Mutex // keeps the cache in the replica's order, and is never held over the disk
+	// unstored are the changes that the cache has yet to be given. diskDone is closed when the last work on it has ended.
+	unstored []change
+	diskDone chan struct{}
 	cache    cache
+	// diskFailed, if not nil, reports whether the disk has stopped taking writes.
+	diskFailed func() bool
 
 	mu      sync.Mutex
 	leader  string // empty if it must be searched for
@@ -218,6 +222,7 @@ func (f *follower) fetch(ctx context.Context, leader string, wait bool) error {
 		if err != nil {
 			return err
 		}
+		f.awaitDisk(ctx)
 		hadItAlready := !got.Change.Whole && f.replica.position().Revision >= got.Change.Revision
 		hasIt := applied || hadItAlready
 		if hasIt && !got.More {
@@ -254,11 +259,7 @@ func (f *follower) apply(from head, c change) (bool, error) {
 			deadNodes.Set(countDead(state))
 			pendingSlots.Set(float64(state.Redundancy.Pending.Len()))
 		}
-		err := f.cache.record(f.replica, c)
-		background.Note(context.Background(), "cache_catalog", err)
-		if err == nil {
-			f.cache.revision.Store(c.Revision)
-		}
+		f.store(c)
 	}
 	return applied, err
 }

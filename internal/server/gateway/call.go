@@ -41,6 +41,8 @@ type Call struct {
 	proof     Proof
 	limits    *budget.Limits
 	bodyBytes int64
+	// hangUp drops the client's connection. It is nil over HTTP.
+	hangUp func()
 
 	permits            permits
 	heldBytes          int64
@@ -48,6 +50,8 @@ type Call struct {
 	admitted, mustTell bool
 	// vetted is set once some part of the answer may have left.
 	vetted atomic.Bool
+	// returned is set once the work has.
+	returned atomic.Bool
 	// vouchedFor is how long after start its answer may flow, before the node must show again that it is in touch.
 	vouchedFor atomic.Int64
 	// status is that of an answer that the work wrote for itself, if any.

@@ -75,6 +75,8 @@ type Config struct {
 	PolicyWatermark func() int64
 	// Touch, if not nil, fails unless a shard has lately been heard from, and so PolicyWatermark is recent.
 	Touch func(context.Context) error
+	// DiskFailed, if not nil, reports whether this node's disk has stopped taking writes.
+	DiskFailed func() bool
 	// Forwarder, if not nil, shares the work of fetches with other gateways.
 	Forwarder *forward.Forwarder
 	// Activity, if not nil, is told of each attempt to update a ref.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -152,19 +153,32 @@ type certificate struct {
 	mu      sync.Mutex
 	current *tls.Certificate
 	checked time.Time
+	loading chan *tls.Certificate // nil unless the files are being read
 }
 
 func (c *certificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(c.checked) >= certificateCheckInterval {
-		c.checked = time.Now()
-		// The two files do not change at one moment, so a pair that does not match is expected.
-		if next, err := loadKeyPair(c.certFile, c.keyFile); err != nil {
-			slog.Warn("keeping the certificate in use, because its files cannot be loaded", "err", err)
-		} else {
-			c.current = &next
+	if c.loading == nil && time.Since(c.checked) >= certificateCheckInterval {
+		c.checked, c.loading = time.Now(), make(chan *tls.Certificate, 1)
+		go c.load(c.loading)
+	}
+	if c.loading != nil {
+		select {
+		case next := <-c.loading:
+			c.current, c.loading = cmp.Or(next, c.current), nil
+		case <-time.After(max(time.Until(c.checked.Add(certificateCheckInterval)), time.Microsecond)): // The disk may hang.
 		}
 	}
 	return c.current, nil
+}
+
+// load sends nil if it fails. The two files do not change at one moment, so a pair that does not match is expected.
+func (c *certificate) load(loaded chan<- *tls.Certificate) {
+	defer close(loaded)
+	if next, err := loadKeyPair(c.certFile, c.keyFile); err != nil {
+		slog.Warn("keeping the certificate in use, because its files cannot be loaded", "err", err)
+	} else {
+		loaded <- &next
+	}
 }

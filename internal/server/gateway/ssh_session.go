@@ -25,7 +25,8 @@ type session struct {
 	in                 *bufio.Reader
 	out                io.Writer
 	// vigil keeps a read from timing out while the client is alive.
-	vigil vigil
+	vigil  vigil
+	hangUp func()
 
 	service, repo string
 	version       int
@@ -43,7 +44,7 @@ func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, back
 	defer closeChannel(channel, requests, hangUp)
 	in := &pacedReader{allowance: sshAllowance(hangUp), r: reader}
 	c := &session{
-		Gateway: s.gateway, who: identityOf(conn),
+		Gateway: s.gateway, who: identityOf(conn), hangUp: hangUp,
 		from: conn.RemoteAddr().String(), forwardedFor: backlog.client,
 		in:  bufio.NewReader(in),
 		out: &pacedWriter{allowance: sshAllowance(hangUp), write: channel.Write},
@@ -173,6 +174,7 @@ func (c *session) exchange(ctx context.Context, op string, serve func(context.Co
 	x := c.newExchange(ctx, op, c.from)
 	defer x.close()
 	x.noteProxy(c.forwardedFor)
+	x.hangUp = c.hangUp
 	x.Who, x.in, x.out.client = c.who, c.in, c.out
 	_, access := route{service: c.service}.op()
 	problem := c.serveExchange(ctx, x, func() error {

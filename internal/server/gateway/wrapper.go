@@ -77,8 +77,6 @@ func (g *Gateway) run(ctx context.Context, c *Call, work func(context.Context) e
 	watched, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, c.permits.awaitBucket))
 	defer cancel(nil)
 	onlyReads := c.limits == &budget.Fetch && c.op != opLFSUpload
-	watch := time.AfterFunc(recheckInterval, func() { c.watch(watched, cancel, onlyReads) })
-	defer watch.Stop()
 	if c.Who.Access == auth.Admin && c.limits != &budget.Operator {
 		c.limits = &budget.Admin
 	}
@@ -86,19 +84,25 @@ func (g *Gateway) run(ctx context.Context, c *Call, work func(context.Context) e
 		Caller: c.caller(), IsSubject: c.Who.Subject != "", Limits: *c.limits, BeforeWait: c.permits.becomeLong,
 	})
 	defer spent.End()
+	watch := time.AfterFunc(recheckInterval, func() { c.watch(watched, cancel, spent, onlyReads) })
+	defer watch.Stop()
+	defer c.returned.Store(true)
 	return withCause(metered, work(metered))
 }
 
 // watch ends a request's work, on every node, once its credential is revoked. It also looks for a client that has left,
-// which the transport may not notice, and sheds a read if the node is nearly out of memory.
-func (c *Call) watch(ctx context.Context, cancel context.CancelCauseFunc, onlyReads bool) {
+// which the transport may not notice, sheds a read if the node is nearly out of memory, and ends what a failed disk holds up.
+func (c *Call) watch(ctx context.Context, cancel context.CancelCauseFunc, spent *budget.Budget, onlyReads bool) {
 	defer cancel(panics.ErrPanic) // Otherwise the loop ends only once ctx has.
 	defer panics.Catch(nil)
+	vigil := diskVigil{diskFailed: c.permits.gateway.DiskFailed, since: time.Now()}
 	for ok := true; ok; ok = wait.For(ctx, recheckInterval) {
 		if err := c.abandoned(ctx); err != nil {
 			cancel(err)
 		} else if onlyReads && budget.Memory.Sheds(c.Who.ID) {
 			cancel(errOverloaded)
+		} else if vigil.isHeldUp(spent.Progress()) {
+			c.giveUpOnDisk(ctx, cancel, onlyReads)
 		}
 	}
 }

@@ -160,6 +160,9 @@ func Earn(ctx context.Context, bytes int) {
 	}
 }
 
+// Progress is how many bytes the request has moved or worked on.
+func (b *Budget) Progress() int64 { return b.earned.Load() + b.worked.Load() }
+
 // Work is called before some work is done. It may wait for a core.
 func Work[N int | int64](ctx context.Context, bytes N) error {
 	b := from(ctx)

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+const (
+	// diskStallLimit is how long a request may stand still on a node whose disk has failed.
+	diskStallLimit = 20 * time.Second
+	// minProgressBytes is more than the keepalives of that time come to.
+	minProgressBytes = 1 << 10
+	// returnLimit is how long its work then has to return, and so to tell its client why.
+	returnLimit = 2 * time.Second
+)
+
+var (
+	errDiskStoppedRead = Problemf(http.StatusServiceUnavailable,
+		"this node's disk has stopped taking writes, and nothing was changed; try another node")
+	errDiskStoppedChange = Problemf(http.StatusGatewayTimeout,
+		"outcome unknown: this node's disk has stopped taking writes; it is safe to try again, on another node")
+)
+
+// diskVigil finds a request that a failed disk holds up. Any file may be what it waits for, or a lock that is held over
+// one, so it is judged by its progress. A request that needs no disk goes on.
+type diskVigil struct {
+	diskFailed func() bool
+	progress   int64
+	since      time.Time
+}
+
+func (v *diskVigil) isHeldUp(progress int64) bool {
+	failed := v.diskFailed != nil && v.diskFailed()
+	if !failed || progress-v.progress >= minProgressBytes {
+		v.progress, v.since = progress, time.Now()
+	}
+	return time.Since(v.since) >= diskStallLimit
+}
+
+// giveUpOnDisk ends a request's work. No system call can be cancelled, so work that does not return loses its connection.
+func (c *Call) giveUpOnDisk(ctx context.Context, cancel context.CancelCauseFunc, onlyReads bool) {
+	if onlyReads {
+		cancel(errDiskStoppedRead)
+	} else {
+		cancel(errDiskStoppedChange)
+	}
+	time.AfterFunc(returnLimit, func() {
+		switch conn := connOf(ctx); {
+		case c.returned.Load():
+		case c.hangUp != nil:
+			c.hangUp()
+		case conn != nil:
+			conn.Close()
+		}
+	})
+}
