@@ -10,7 +10,7 @@ import (
 // request that may make it, and why they may.
 var uncharged = map[string][]string{
 	`^json\.(Marshal|Unmarshal|New)\w*$`: {
-		"api.Do", "api.Open", "api.ReadEvents", // These are the client's.
+		"api.doOnce", "api.Open", "api.ReadEvents", // These are the client's.
 		"api.UnmarshalJSON",                                 // A budget.Decoder calls it.
 		"api.blob", "gateway.serveLFS", "gateway.refuseLFS", // Each encodes one link or one message.
 		"api.write", "webhook.encode", "webhook.payload", // Each has one event.

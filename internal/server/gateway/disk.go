@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"time"
+
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 const (
@@ -46,6 +48,7 @@ func (c *Call) giveUpOnDisk(ctx context.Context, cancel context.CancelCauseFunc,
 		cancel(errDiskStoppedChange)
 	}
 	time.AfterFunc(returnLimit, func() {
+		defer panics.Catch(nil)
 		switch conn := connOf(ctx); {
 		case c.returned.Load():
 		case c.hangUp != nil:

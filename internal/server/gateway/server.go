@@ -176,6 +176,7 @@ func (c *certificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 // load sends nil if it fails. The two files do not change at one moment, so a pair that does not match is expected.
 func (c *certificate) load(loaded chan<- *tls.Certificate) {
 	defer close(loaded)
+	defer panics.Catch(nil)
 	if next, err := loadKeyPair(c.certFile, c.keyFile); err != nil {
 		slog.Warn("keeping the certificate in use, because its files cannot be loaded", "err", err)
 	} else {
