@@ -10,6 +10,6 @@
 
 **Cost.** Two reads for each such change. A reader who pages through the list just then may miss it.
 
-**Left.** A change that still waits when the squash lands goes on waiting, since the squash may have undone it. It can then be dropped, though the branch has its edit.
+**Left.** A change that still waits when the squash lands goes on waiting, since the squash may have undone it. It can then be dropped, though the branch has its edit: `TestAChangeThatASquashCarriedWhileItWaitedIsNotDropped`.
 
 **Test.** `TestADroppedChangeThatLandsBeneathAnotherIsSaidToHaveLanded`.

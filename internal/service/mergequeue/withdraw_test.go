@@ -6,6 +6,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 func (s *checkedSite) withdrawThrough(l *Lander, tip object.ID) (*checks.Change, error) {
@@ -55,6 +56,19 @@ func TestADroppedChangeThatLandsBeneathAnotherIsSaidToHaveLanded(t *testing.T) {
 			t.Errorf("two changes have %d outcomes: %v", len(ended), err)
 		}
 	}
+}
+
+func TestAChangeThatASquashCarriedWhileItWaitedIsNotDropped(t *testing.T) {
+	knownbug.Expect(t, "change-beneath-a-squash-stays-dropped", `the change is dropped "withdrawn"`)
+	s := newCheckedSite(t)
+	lower := s.propose(files{"b": "b"})
+	upper := s.enqueue(s.git.Commit(files{"c": "c"}, lower), Squash)
+	s.report(s.change(upper).Candidate.Commit, "ci", checks.Success)
+	s.settle()
+	s.wantEnd(upper, checks.Landed, "")
+	_, err := s.withdrawThrough(s.lander, lower)
+	s.must(err)
+	s.wantEnd(lower, checks.Landed, "")
 }
 
 func TestAWithdrawalNeedsNoPackOnceARoundHasSearchedTheBranch(t *testing.T) {
