@@ -165,14 +165,14 @@ class Clients:
             t0, specs = self.record.now(), [f"{'' if new == ZERO else new}:{ref}" for ref, new in updates.items()]
             code, out, err, packets = self.git(self.store.path, "push", "--porcelain", self.url(node, who, path), *flags, *specs, kill_after=kill_after)
         text, result = "\n".join(packets), None
-        shown = {ref: oid for oid, ref in re.findall(r"(?m)^git< (\w{40}) (refs/[\w/]+)", text)}
+        shown = {ref: oid for oid, ref in re.findall(r"(?m)^git< (\w{40}) (refs/[\w/-]+)", text)}
         whole = re.search(r"(?m)^git< \w{40} .*\ngit< 0000$", "\n".join(p for p in packets if p.startswith("git<")))
         read = lambda refs: [ref for ref in refs if whole and shown.get(ref) != NOT_READ]
         self.saw(t0, node, who._replace(banned=None), "advertisement", {ref: oid for ref, oid in shown.items() if oid != NOT_READ}, path=path,
                  pruned=[] if code else pruned, exact=read(exact), watched=[] if exact else read([*TEAM[20:22], TAGS[1], f"{H}agents/o0/0"]))
         if "git< 0000" not in text or err == "TIMEOUT":
             self.record.add("error", t0=t0, node=node.name, msg=err, banned=who.banned)
-        sent = {ref: (old, new) for old, new, ref in re.findall(r"(?m)^git> (\w{40}) (\w{40}) (refs/[\w/]+)", text)}
+        sent = {ref: (old, new) for old, new, ref in re.findall(r"(?m)^git> (\w{40}) (\w{40}) (refs/[\w/-]+)", text)}
         printed = {ref.replace("refs/landed/", "refs/for/"): line for ref, line in ((m[1], m[0]) for m in re.finditer(r"(?m)^.\t\S*:(\S+)\t.*$", out))}
         for ref, (old, new) in sent.items():
             line = printed.get(ref, "?")
@@ -238,7 +238,7 @@ class Clients:
             code, _, err, packets = self.git(where, *(a.replace("URL", url) for a in args))
         text = "\n".join(p for p in packets if not p.startswith("git") or "protocol.version=0" in args)
         shown = re.search(r"(?m)(?:^\S+< \w{40} .*\n)+\S+< 0000$", text)
-        refs = {r: i for i, r in re.findall(r"(?m)< (\w{40}) (refs/[\w/]+)(?![\w/^])", shown[0])} if shown else {}
+        refs = {r: i for i, r in re.findall(r"(?m)< (\w{40}) (refs/[\w/-]+)(?![\w/^-])", shown[0])} if shown else {}
         if listing and (shown or code == 0 or "couldn't find remote ref" in err):
             self.saw(t0, node, who, " ".join(args), refs, **listing)
         t1, found = self.record.now(), {}
