@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
@@ -77,5 +78,29 @@ func TestStatusFindsAGatewaysCutLinkBeforeTheGatewayHasUsedIt(t *testing.T) {
 	grouptest.Await(t, "the link to be found cut", func() bool {
 		each(nodes, func(n *testNode) { n.reach.trouble.Store(new("")) })
 		return slices.ContainsFunc(nodes[0].Status(t.Context()).cuts, func(l link) bool { return l.from.ID == gateway.ID && l.to.ID == store.ID })
+	})
+}
+
+func TestTheMarkGoesFromANodeThatOnlyOthersThanTheLeaderCanCall(t *testing.T) {
+	nodes := startCluster(t, 5)
+	members, relay, back := nodes[:3], nodes[3], nodes[4]
+	back.stop()
+	must(0, relay.Update(t.Context(), func(s *cluster.State) error {
+		node, _ := nodeNamed(s, back.name)
+		editNode(s, node.ID, func(n *cluster.Node) { n.Dead = true })
+		return nil
+	}))
+	back.start()
+	grouptest.Await(t, "the relay to connect", func() bool {
+		_, err := relay.cfg.Client.Call(t.Context(), back.addr, methodPing, encode(struct{}{}))
+		return err == nil
+	})
+	back.firewalled.Store(true)
+	grouptest.Await(t, "the mark to go", func() bool {
+		for _, member := range members {
+			_ = (&controller{Agent: member.Agent, answered: map[cluster.NodeID]time.Time{}}).markDead(t.Context())
+		}
+		node, _ := nodeNamed(relay.State(), back.name)
+		return !node.Dead
 	})
 }

@@ -36,7 +36,7 @@ func (c *controller) markDead(ctx context.Context) error {
 			suspects = append(suspects, node)
 		}
 	}
-	for i, pong := range c.pingAll(ctx, suspects) {
+	for i, pong := range c.inquire(ctx, suspects...) {
 		// A node that cannot call, or whose disk hangs, still answers. One that is back may not be ready until its mark goes.
 		node := suspects[i]
 		dead := pong == nil || !pong.Ready && !node.Dead
@@ -69,7 +69,7 @@ func (c *controller) release(ctx context.Context) error {
 		if !node.Leaving || newLayout(state).load[node.ID] > 0 {
 			continue
 		}
-		if !node.Dead && !c.ping(ctx, node).emptied() {
+		if !node.Dead && !c.inquire(ctx, node)[0].emptied() {
 			continue
 		}
 		// A leaving node counts as dead after a few seconds, and may yet come back with a pack's last copy.

@@ -98,9 +98,13 @@ func (p *pong) emptied() bool {
 }
 
 func (a *Agent) ping(ctx context.Context, node cluster.Node) *pong {
+	return pingBy(ctx, a.cfg.Client, node)
+}
+
+func pingBy(ctx context.Context, way rpc.Caller, node cluster.Node) *pong {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
 	defer cancel()
-	reply, _ := rpc.CallJSON[*pong](ctx, a.cfg.Client, node.Addr, methodPing, struct{}{})
+	reply, _ := rpc.CallJSON[*pong](ctx, way, node.Addr, methodPing, struct{}{})
 	if reply != nil && reply.Name != "" && reply.Name != node.Name {
 		return nil // It is a node that is about to be refused this address.
 	}
@@ -111,6 +115,26 @@ func (a *Agent) pingAll(ctx context.Context, nodes []cluster.Node) []*pong {
 	pongs := make([]*pong, len(nodes))
 	forEach(nodes, func(i int, node cluster.Node) { pongs[i] = a.ping(ctx, node) })
 	return pongs
+}
+
+// inquire is pingAll for a verdict on the nodes, which must not rest on this node's own links to them. It asks each
+// that is silent again, through others.
+func (a *Agent) inquire(ctx context.Context, nodes ...cluster.Node) []*pong {
+	others := relayed{rpc.Detour{Client: a.cfg.Client, Relays: cluster.LiveAddrs(a)}}
+	pongs := make([]*pong, len(nodes))
+	forEach(nodes, func(i int, node cluster.Node) {
+		if pongs[i] = a.ping(ctx, node); pongs[i] == nil {
+			pongs[i] = pingBy(ctx, others, node)
+		}
+	})
+	return pongs
+}
+
+// relayed makes calls through other nodes only.
+type relayed struct{ detour rpc.Detour }
+
+func (r relayed) Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
+	return r.detour.Relay(ctx, addr, m, req)
 }
 
 // answering returns the set of those nodes that answer a ping, or a second one.

@@ -37,7 +37,7 @@ func (c *controller) fenceCheck(ctx context.Context, check *cluster.RedundancyCh
 		// A dead node may be placing packs by an older topology, but its return begins another redundancy check.
 		living := slices.DeleteFunc(sortedNodes(c.State()), func(node cluster.Node) bool { return node.Dead })
 		unaware := func(p *pong) bool { return p == nil || p.Redundancy != check.Since }
-		if slices.ContainsFunc(c.pingAll(ctx, living), unaware) {
+		if slices.ContainsFunc(c.inquire(ctx, living...), unaware) {
 			return nil
 		}
 		if check.Fence, err = c.AdvanceEpoch(ctx); err != nil {
