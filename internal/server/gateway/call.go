@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/push"
@@ -69,7 +67,7 @@ func (g *Gateway) begin(c *Call, op, from string) *Call {
 }
 
 // finish records how the call ended, and returns what to tell the caller if that was badly.
-func (c *Call) finish(ctx context.Context, err error) *Problem {
+func (c *Call) finish(ctx context.Context, to *logs, err error) *Problem {
 	if err == nil {
 		observe(c.op, cmp.Or(c.status, http.StatusOK), time.Since(c.start))
 		c.log(ctx, slog.LevelDebug, "served", nil)
@@ -77,41 +75,30 @@ func (c *Call) finish(ctx context.Context, err error) *Problem {
 	}
 	problem := problemFrom(err)
 	observe(c.op, problem.Status, time.Since(c.start))
-	switch {
-	case problem == errNoToken, problem == errOverloaded, push.ReasonOf(err) == push.Stale, problem.Status == statusClientGone:
-		// Stock Git opens every command without a token, and logging an overload or a race would add to it.
-		c.log(ctx, slog.LevelDebug, "refused", err)
-	case problem.Status < http.StatusInternalServerError:
-		c.log(ctx, c.refusalLog().level(slog.LevelInfo), "refused", err)
-	default:
-		c.log(ctx, failureLog.level(slog.LevelWarn), "failed", err)
+	if problem.Status == statusClientGone || c.isChallenged(problem) {
+		c.log(ctx, slog.LevelDebug, "refused", err) // No one is shown these.
+		return problem
 	}
+	log, level, outcome := &to.refusals, slog.LevelInfo, "refused"
+	switch {
+	case problem.Status >= http.StatusInternalServerError && problem != errOverloaded:
+		log, level, outcome = &to.failures, slog.LevelWarn, "failed"
+	case c.Who.ID == "":
+		log = &to.strangers
+	}
+	// To log each request of an overload or a race would add to it.
+	isRoutine := problem == errNoToken || problem == errOverloaded || push.ReasonOf(err) == push.Stale
+	if isRoutine || !log.lines.Allow() {
+		log.mention(level, problem.Status, c.ID)
+		level = slog.LevelDebug
+	}
+	c.log(ctx, level, outcome, err)
 	return problem
 }
 
-// pacedLog bounds the lines that clients can put in the log (I7). Those past the bound become debug lines,
-// and the metrics count every request all the same.
-type pacedLog struct{ *rate.Limiter }
-
-// Strangers have a bound of their own, so that they cannot drown out what happens to others.
-var (
-	strangerLog = pacedLog{rate.NewLimiter(1, 20)}
-	refusalLog  = pacedLog{rate.NewLimiter(10, 200)}
-	failureLog  = pacedLog{rate.NewLimiter(50, 1000)}
-)
-
-func (l pacedLog) level(wanted slog.Level) slog.Level {
-	if l.Allow() {
-		return wanted
-	}
-	return slog.LevelDebug
-}
-
-func (c *Call) refusalLog() pacedLog {
-	if c.Who.ID == "" {
-		return strangerLog
-	}
-	return refusalLog
+// isChallenged reports whether a refusal only asks Git for its token. Stock Git opens every command without one.
+func (c *Call) isChallenged(problem *Problem) bool {
+	return problem == errNoToken && (c.op == opAdvertiseFetch || c.op == opAdvertisePush)
 }
 
 // Actor names the caller in the audit log.

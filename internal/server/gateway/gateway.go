@@ -88,6 +88,7 @@ type Gateway struct {
 	Config
 	admission  *admission
 	contention *contention
+	logs       *logs
 	// forwarding limits the rate of fetches that go to the leader of a branch's shard.
 	forwarding *admit.Pacer
 }
@@ -98,7 +99,7 @@ func New(config Config) *Gateway {
 		config.Tokens = auth.NewChecker(config.Catalog)
 	}
 	g := &Gateway{
-		Config: config, admission: newAdmission(config.Catalog),
+		Config: config, admission: newAdmission(config.Catalog), logs: newLogs(),
 		contention: &contention{pacer: admit.NewPacer(cluster.Slots, contentionInterval, contentionBurst, maxContentionDelay)},
 		forwarding: admit.NewPacer(cluster.Slots, time.Second/forwardedFetchRate, forwardedFetchBurst, 0),
 	}

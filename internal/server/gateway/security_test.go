@@ -13,6 +13,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -134,6 +136,23 @@ func TestAStrangerCannotFillTheLog(t *testing.T) {
 		}
 		if lines := strings.Count(log(), `level=INFO msg="request refused"`); lines > 20 {
 			t.Errorf("500 bad tokens wrote %d lines", lines)
+		}
+	})
+}
+
+func TestARefusalPastThePaceOfTheLogCanStillBeFoundByItsID(t *testing.T) {
+	log := captureLog(t)
+	onSite(t, func(t *testing.T, s *site) {
+		var ids []string
+		for range 100 {
+			_, answer := s.do("eve", auth.NewSecret(), advertiseFetch, nil)
+			_, id, _ := strings.Cut(answer, "(request ")
+			ids = append(ids, id[:16])
+		}
+		time.Sleep(2 * time.Second)
+		shown := regexp.MustCompile("(?m)^.*level=DEBUG.*$").ReplaceAllString(log(), "")
+		if ids = slices.DeleteFunc(ids, func(id string) bool { return strings.Contains(shown, id) }); len(ids) > 0 {
+			t.Errorf("%d ids of 100 are not in the log", len(ids))
 		}
 	})
 }

@@ -133,7 +133,7 @@ func (s *SSHServer) serveConnection(seat *lobby.Seat) {
 	backlog := &backlog{proxied: proxy, shares: &s.unread}
 	conn, channels, requests, err := ssh.NewServerConn(backlog, s.configure(ctx))
 	if err != nil {
-		slog.Log(ctx, strangerLog.level(slog.LevelInfo), "an SSH client was refused",
+		slog.Log(ctx, s.gateway.logs.strangers.level(slog.LevelInfo), "an SSH client was refused",
 			"from", raw.RemoteAddr().String(), "forwarded_for", proxy.client, "err", fmt.Sprintf("%.1000v", err))
 		return
 	}

@@ -56,7 +56,7 @@ func (g *Gateway) wrap(ctx context.Context, c *Call, identify func() error, work
 	})
 	c.permits.end()
 	c.MustTell()
-	return c.finish(ctx, err)
+	return c.finish(ctx, g.logs, err)
 }
 
 func (g *Gateway) admit(ctx context.Context, c *Call) error {
