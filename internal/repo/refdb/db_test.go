@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -15,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const topic = "refs/heads/topic"
@@ -146,6 +149,32 @@ func TestAWatermarkThatRisesAfterALostSwapResolvesItUnlessItCouldHaveComeAndGone
 			t.Errorf("with the watermark at %+v got %v, want %v", watermark, err, want)
 		}
 	}
+}
+
+// cutOff leaves the first swap unanswered, and fails the others once the store has given up on their shard.
+type cutOff struct {
+	refstore.Store
+	since time.Time
+}
+
+func (s *cutOff) Swap(context.Context, refstore.Txn) (refstore.Version, error) {
+	if s.since.IsZero() {
+		s.since = time.Now()
+		time.Sleep(timeouts.Commit)
+		return 0, refstore.ErrUnknown
+	}
+	time.Sleep(timeouts.ShardCall - time.Since(s.since))
+	return 0, refstore.ErrUnavailable
+}
+
+func TestASwapInDoubtGivesUpOnItsShardWhenTheStoreDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, began := pushtest.NewCluster(t), time.Now()
+		err := move(c.Gateway(&cutOff{Store: c.Refs}, c.Packs), topic, 1)
+		if took := time.Since(began); !errors.Is(err, refstore.ErrUnknown) || took != timeouts.ShardCall {
+			t.Errorf("after %v it ended in %v", took, err)
+		}
+	})
 }
 
 func TestACreationThatWasRefusedCannotLandLate(t *testing.T) {

@@ -89,6 +89,7 @@ func (db *DB) swapUntilKnown(ctx context.Context, txn refstore.Txn, u Update, op
 	if err != nil {
 		return 0, nil, err
 	}
+	sent := time.Now()
 	version, found, err := db.swap(ctx, txn)
 	if !errors.Is(err, refstore.ErrUnknown) {
 		return version, found, err
@@ -103,7 +104,8 @@ func (db *DB) swapUntilKnown(ctx context.Context, txn refstore.Txn, u Update, op
 		if isFenced && !couldRecur(txn, fenced.Watermark) {
 			return 0, nil, err // its keys are as it expects, and the watermark stops every send of it
 		}
-		if found != nil || isFenced {
+		shardIsGone := errors.Is(err, refstore.ErrUnavailable) && time.Since(sent) >= timeouts.ShardCall
+		if found != nil || isFenced || shardIsGone {
 			break
 		}
 		if errors.Is(err, refstore.ErrNoSideload) {
