@@ -12,7 +12,6 @@ import (
 	"coppice.dev/coppice/internal/client/bench/synth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/service/advertise"
 )
 
 // The kinds of push, as the report names them.
@@ -25,7 +24,6 @@ const (
 
 var (
 	errUnlisted        = errors.New("the user's own branch was not advertised, so Git would give up")
-	errUnread          = errors.New("the server could not read the branch, so Git would say to fetch first")
 	errNothingInCommon = errors.New("no advertised commit is in the clone, so Git would upload all history")
 )
 
@@ -109,8 +107,6 @@ func (r *run) pushBranch(s *remote.Session, u *user, kind string) error {
 	update.Old = listed(advertised, update.Ref)
 	switch {
 	case update.Old == b.tip.id():
-	case update.Old == advertise.UnreadID:
-		return errUnread
 	case !update.Old.IsZero():
 		return wrong("%s was advertised at %s, not %s", b.name, update.Old, b.tip.id())
 	case kind != pushAppend:

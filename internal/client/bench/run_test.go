@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -131,6 +132,24 @@ func TestSandboxesStartAndPull(t *testing.T) {
 		if len(result.Errors) > 0 || result.Series[series] == nil {
 			t.Fatalf("the run went badly:\n%v", result)
 		}
+	}
+}
+
+func TestABranchThatIsShownWithAMadeUpTipIsAWrongAnswer(t *testing.T) {
+	topic := regexp.MustCompile(`[0-9a-f]{40}( refs/heads/(?:agents|codex)/)`)
+	c, _ := serveStock(t, func(stock http.Handler, w http.ResponseWriter, r *http.Request, _ []byte) {
+		if !strings.HasSuffix(r.URL.RawQuery, "receive-pack") {
+			stock.ServeHTTP(w, r)
+			return
+		}
+		answer := httptest.NewRecorder()
+		stock.ServeHTTP(answer, r)
+		maps.Copy(w.Header(), answer.Header())
+		w.WriteHeader(answer.Code)
+		w.Write(topic.ReplaceAll(answer.Body.Bytes(), []byte(strings.Repeat("f", 40)+"$1")))
+	})
+	if result := mustRun(t, c); result.Wrong == 0 {
+		t.Errorf("no one noticed:\n%v", result)
 	}
 }
 
