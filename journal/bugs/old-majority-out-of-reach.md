@@ -56,4 +56,4 @@ spare the last run, but leave the two before it as they are. And whichever side 
 **Cost.** One command, if a disk is lost while its group has no leader.
 
 **Test.** `TestMembersThatNothingCanTellOfARecoveryDoNotResume` in `internal/cluster/etcdgroup`. For the second row,
-`TestAGroupThatHasForgottenAMemberHasNoDiskDeleted` shows that no disk is deleted.
+`TestAGroupThatHasForgottenAMemberHasNoDiskDeleted` shows that no disk is deleted. `TestAResumeLosesNoWriteThoughOneOfItsDisksIsOld` is expected to fail.

@@ -333,6 +333,40 @@ func TestAGroupOutlastsTheLossOfAZoneJustAsAMemberMovesWithinIt(t *testing.T) {
 	})
 }
 
+// A follower acknowledges a write, and its machine is then taken back to a snapshot of its memory. The member that runs on has never
+// seen the write, so the test keeps the write from it, and sends the acknowledgement in its name.
+func TestAMemberWhoseMemoryIsTakenBackLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "old-memory-passes-no-gate", "holds 0 of 1 acknowledged writes")
+	aQuietMoment(t, "a leader outlasted its write", func() bool {
+		s := &story{Group: grouptest.Start(t, 3), t: t}
+		s.catchUp(0, 1, 2)
+		leader := s.Leader()
+		forgetful := (leader + 1) % 3
+		server, from := s.etcd(leader), uint64(s.etcd(forgetful).MemberID())
+		s.Nodes[leader].Member.Deafen()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		written := make(chan error, 1)
+		go func() {
+			_, err := server.Put(ctx, &pb.PutRequest{Key: key(0), Value: value(0)})
+			written <- err
+		}()
+		for status := server.Raft.Status(); len(written) == 0; time.Sleep(time.Millisecond) {
+			_, last := s.Nodes[leader].Member.Position()
+			_ = server.Raft.Step(ctx, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &from, To: &status.ID, Term: status.Term, Index: &last})
+		}
+		s.Stop(leader)
+		if <-written != nil {
+			return false
+		}
+		s.acked++
+		grouptest.Await(t, "another leader to write", func() bool { return putWith(s.Nodes[s.Leader()], "x", time.Second) == nil })
+		s.check(s.Leader())
+		return true
+	})
+}
+
 func TestAMemberIsReplaced(t *testing.T) {
 	t.Parallel()
 	for _, state := range []string{"dead", "leading"} {

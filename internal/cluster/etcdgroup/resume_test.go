@@ -8,6 +8,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // resume has the group go on without one node, once it is stuck for want of that one.
@@ -55,6 +56,22 @@ func TestAfterAPowerCutAnOperatorResumesWithoutAMinority(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Node 1 has missed the last writes, node 0 comes back with a disk from before them, and node 2 is dead.
+func TestAResumeLosesNoWriteThoughOneOfItsDisksIsOld(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "old-majority-out-of-reach", "holds 0 of 5 acknowledged writes")
+	s := &story{Group: grouptest.Start(t, 3), t: t}
+	s.catchUp(0, 1, 2)
+	rollBack := s.backUp(0)
+	s.Stop(1)
+	s.write(5)
+	s.stop(0, 2)
+	rollBack()
+	s.launch(0, 1)
+	s.resume(1, 2)
+	s.check(0, 1)
 }
 
 func TestAMinorityCannotBeResumed(t *testing.T) {
