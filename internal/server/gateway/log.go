@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // mentionEvery is how long the id of a request that has no line waits for others to share one.
@@ -59,7 +61,10 @@ func (l *pacedLog) mention(level slog.Level, status int, id string) {
 	if m == nil {
 		m = &mentions{}
 		l.pending[status] = m
-		time.AfterFunc(mentionEvery, func() { l.flush(level, status) })
+		time.AfterFunc(mentionEvery, func() {
+			defer panics.Catch(nil)
+			l.flush(level, status)
+		})
 	}
 	m.count++
 	if len(m.ids) < l.maxMentions {
