@@ -17,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // filled is a cluster that holds many entries.
@@ -39,10 +40,22 @@ func startIndex(t *testing.T, zones string) *filled {
 	})
 	a.awaitDrained(a.Nodes...)
 	a.Update(func(state *cluster.State) { state.LastRepo = 1 })
-	// Dozens of clusters start at once on one disk, whose syncs may then outlast a put.
-	rpctest.Eventually(t, "the cluster is filled", func() bool { return client(a.Cluster).Put(t.Context(), many()...) == nil })
+	outlastStalls(t, func() error { return client(a.Cluster).Put(t.Context(), many()...) })
 	awaitSets(t, 3*keys, a.Nodes...)
 	return a
+}
+
+// outlastStalls requires a write to succeed. Dozens of clusters share one disk, so it is repeated if it has used all its time.
+func outlastStalls(t *testing.T, write func() error) {
+	t.Helper()
+	rpctest.Eventually(t, "the disk takes a write", func() bool {
+		began := time.Now()
+		err := write()
+		if err != nil && time.Since(began) < min(timeouts.IndexCall, timeouts.Disconnect) {
+			t.Fatal(err)
+		}
+		return err == nil
+	})
 }
 
 func (a *filled) server(n *nodestest.Node) *index.Server {

@@ -188,12 +188,14 @@ func TestUnhurriedEntriesShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
 	rpctest.Eventually(t, "puts share calls", func() bool {
 		store, writers := client(c), sync.WaitGroup{}
 		defer store.Flush(t.Context())
+		var late atomic.Bool
 		for range puts {
 			writers.Go(func() {
 				member, began := rand.Text(), time.Now()
 				put(t, store, index.Entry{Key: index.Key{Kind: index.KindPushed}, Member: member, Consistency: index.Hint})
 				if time.Since(began) >= timeouts.Optional {
-					return // No one waits longer for a hint.
+					late.Store(true) // No one waits longer for a hint, so this round proves nothing.
+					return
 				}
 				mu.Lock()
 				defer mu.Unlock()
@@ -207,7 +209,7 @@ func TestUnhurriedEntriesShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
 		defer mu.Unlock()
 		calls := len(received)
 		received = nil
-		return calls < puts/2
+		return calls < puts/2 && !late.Load()
 	})
 }
 

@@ -99,7 +99,7 @@ func (c *Client) gapsAt(ctx context.Context, node cluster.Node, keys [][]byte) (
 	if c.down(node) {
 		return nil, ErrUnavailable
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeouts.IndexCall)
+	ctx, cancel := timeouts.WithStretched(ctx, timeouts.IndexCall)
 	defer cancel()
 	encoded, err := c.calls.Call(ctx, node.Addr, methodGet, message.Encode((&getRequest{keys: keys, limit: maxGaps}).fields))
 	reply, err := answer{reply: encoded, err: err}.decode(len(keys))
