@@ -271,7 +271,7 @@ func TestStatusSaysWhatToDoWithARivalThatHasBeenReplaced(t *testing.T) {
 	s.each(pair, (*devcluster.Node).Restart)
 	s.awaitCommands("resume")
 	s.coppice("recover", "--accept-loss")
-	s.add("--zone=z1") // In any other zone, the groups would take the rival back for the sake of its own, and stop.
+	s.add("--zone=z1") // No other zone may take the rival's seats, since it would then have a quorum.
 	s.coppice("settings", "set", "replace-after", "5s")
 	s.awaitStatus("the rival to be replaced", func(status catalog.Status) bool { return !holdsMember(status, rival) })
 	s.coppice("settings", "set", "replace-after", "10m")
