@@ -27,5 +27,16 @@ The same runs again. None missed a request or had a wrong answer.
 | `peak`: the server's CPU for a push, in ms | 3.41; 3.08; 3.10 | 3.31; 3.12; 3.21 |
 | Twelve nodes: CPU for a push with its ten fetches, in ms | 22.6; 20.8; 21.2 | 25.5; 26.4; 25.8 |
 
-**Twelve nodes now take 22% more CPU,** which three hide. The median wait for a push rose from 7.3 to 7.6 ms. We have not traced it. The likeliest cause is that a fetch
-which names an unlisted branch now syncs its hint to a quorum.
+**Twelve nodes now take 22% more CPU,** which three hide. The median wait for a push rose from 7.3 to 7.6 ms. Counts point to one change: a fetch
+that names an unlisted branch now syncs its hint to a quorum.
+
+| For a push with its ten fetches | 065f5527 | a215e064 | a215e064, with that hint unsynced |
+|---|---|---|---|
+| Calls that write to the index | 17.2; 17.9; 17.6 | 21.8; 21.6; 21.7 | 17.7; 17.7; 16.0 |
+| All calls between nodes | 42.7; 45.0; 44.6 | 48.1; 48.4; 47.1 | 44.1; 45.5; 42.0 |
+| System calls that write | 204; 214; 221 | 243; 251; 239 | 214; 220; 206 |
+| kB written to disk | 201; 208; 203 | 249; 279; 254 | 201; 214; 168 |
+| Allocations | 7,933; 8,136; 8,103 | 8,267; 8,351; 8,301 | 8,314; 8,562; 8,348 |
+
+So it accounts for the rise in calls and writes, and not for the 3% in allocations. These ran in turn on twelve nodes of a busy machine, with 400 users and 60 pushes a second.
+They do not say how much of the CPU it takes. The hint stays synced, since Git prunes a branch whose hint is lost.
