@@ -35,8 +35,17 @@ A trace of the first form showed why no change to the system could pass it. Thes
 Garbage may go only once it takes two thirds of what live data leaves, which was at 420 s. The fault lasts two minutes more, in which the first two columns grow by about 50 MiB.
 Only 37 could be freed or were free. The trace also found that [orphans stayed too long](bugs/orphans-keep-a-disk-full.md).
 
-So `cramp` again fills each disk once, to leave 640 MiB, and a client adds 1.5 MiB of garbage a second. Its rules, waits and other load are as they were.
-In its first run garbage went early from 280 s, and every disk was in its last 140 MiB from then on. It passed, on shared cores.
+So `cramp` again fills each disk once, but leaves more room, and one more client fills that with garbage. Its rules, waits and other load are as they were.
+These runs had the fix for orphans, and shared their cores.
+
+| MiB left | More garbage, MiB a second | Result |
+|---|---|---|
+| 250 | 0 | `progress` at 370 s. Of 165 MiB of packs, 3 could have been forfeited, and 73 were the checker's restored copies |
+| 640 | 1.5 | Passed. Garbage went early from 278 s |
+| 640 | 1.5 | `recovery` at 408 s. A restore took 80 MiB, and disks were first nearly full while 100 MiB was ripe and as much awaited cleaning. A minute later live data and young garbage alone filled them |
+| 1,024 | 3.5 | Chosen, and passed. Garbage went early from 216 s |
+
+Still open is the lag that the third shows. A choice takes two turns of 10 s, a new owner begins afresh, and cleaning takes an fsync for each segment, which under tiny limits is 256 KiB.
 
 ### The runs from b605db86 to 8c957874
 
