@@ -90,6 +90,9 @@ func runImport(cmd *cobra.Command, name, path string, allRefs bool) (imported, e
 	tell, stop := showBar(cmd.ErrOrStderr(), func(bool) string { return importBar(&progress, int64(len(source.Refs))) })
 	progress.Tell = tell
 	files, missing, err := lfscopy.Import(ctx, source, target, &progress) // first, so that no ref points to a file that has yet to come
+	if err == nil && len(missing) > 0 {
+		err = mirror.NoteLackingImport(ctx, client, name, source)
+	}
 	if err == nil {
 		err = importer.Import(ctx, source, target, &progress)
 	}

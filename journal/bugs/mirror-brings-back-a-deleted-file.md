@@ -20,6 +20,6 @@ a file that has a note and no record. The swap that stores a file checks the not
 A new kind of record under the file's own key was rejected, since every listing of files would have had to pass over it.
 
 **Cost.** A small record for each deleted file, for ever, and a second read for a mirror's batch. Deletions from before format 4 have no note. So walks still stop
-where a mirror or an import has been, which they need for speed anyway. A mirror does not bring a file that an import has named as missing.
+where a mirror or an import has been, which they need for speed anyway.
 
 **Test.** `mirror-assumes-no-files.txtar`, `TestAFileThatIsDeletedDuringABackupStaysDeletedUntilItIsMeantToComeBack`.

@@ -110,7 +110,7 @@ func (b *run) save(ctx context.Context) error {
 	measuring.Go(func() { b.measure(ctx) })
 
 	for _, stage := range []func(context.Context) error{
-		b.saveNotesAndRefs, b.saveLog, b.saveLandings, b.saveLFS, b.saveLFSDeletions, b.saveSettings, b.commit,
+		b.saveNotesAndRefs, b.saveLog, b.saveLandings, b.saveSkippedLFS, b.saveLFS, b.saveLFSDeletions, b.saveSettings, b.commit,
 	} {
 		if err := stage(ctx); err != nil {
 			return err

@@ -57,6 +57,11 @@ func (b *run) saveLFS(ctx context.Context) error {
 	}
 }
 
+// saveSkippedLFS comes between the refs and the files, since a mirror writes its note before a ref, and removes it after that ref's files.
+func (b *run) saveSkippedLFS(ctx context.Context) error {
+	return b.readNotes(ctx, refstore.KindAgreement, func(page []transfer.Note) { addPage(ctx, b, partNotes, page) })
+}
+
 // saveLFSDeletions comes after the files, so that the backup has either the file or the note of one that is deleted meanwhile.
 func (b *run) saveLFSDeletions(ctx context.Context) error {
 	return b.readNotes(ctx, refstore.KindDeletedLFS, func(page []transfer.Note) { addPage(ctx, b, partNotes, page) })

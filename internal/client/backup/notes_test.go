@@ -13,9 +13,9 @@ func (w *world) queue(branch string) *checks.Queue {
 	return &checks.Queue{DB: w.Store.RefDB, Repo: w.Repo.ID, Branch: full(branch)}
 }
 
-// betweenNotesAndRefs goes by the steps of the last backup. Its very last reading of notes was for deleted files, and followed the refs.
+// betweenNotesAndRefs goes by the steps of the last backup. Its last two readings of notes were for skipped and deleted files, and followed the refs.
 func (w *world) betweenNotesAndRefs(happen func() error) {
-	w.at(transfer.ReadNotes.Name, w.steps[transfer.ReadNotes.Name]-2, happen)
+	w.at(transfer.ReadNotes.Name, w.steps[transfer.ReadNotes.Name]-3, happen)
 }
 
 func TestARestoredQueueKnowsOfAForcePushThatCameAfterItWasSaved(t *testing.T) {

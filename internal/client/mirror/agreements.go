@@ -18,22 +18,24 @@ import (
 // that tip. The cluster keeps it until both sides lack the ref. It does not show that anyone meant a move: a side may have
 // lost data, or the mirror may have made the move itself.
 
-func (r *round) agreements(kind string) string { return "/agreements/" + r.remote.user(kind) }
+const agreementsPath = "/agreements/"
+
+func (r *round) agreements(kind string) string { return agreementsPath + r.remote.user(kind) }
 
 // readAgreements must come before the listings. Beside a newer agreement, which a rival mirror may make, an old tip would pass for a move.
 func (r *round) readAgreements(ctx context.Context) (err error) {
-	if r.agreed, r.recovered, err = r.readAll(ctx, defaultUser); err == nil {
+	if r.agreed, r.recovered, err = r.readAll(ctx, r.agreements(defaultUser)); err == nil {
 		r.skipped, err = r.readSkipped(ctx)
 	}
 	return err
 }
 
 // readAll also returns the epoch of the last recovery.
-func (r *round) readAll(ctx context.Context, kind string) (map[string]api.Agreement, cluster.Epoch, error) {
+func (r *round) readAll(ctx context.Context, agreements string) (map[string]api.Agreement, cluster.Epoch, error) {
 	all := map[string]api.Agreement{}
 	for after := ""; ; {
 		var page api.Agreements
-		path := api.RepoPath(r.Repo, r.agreements(kind)+"/refs?limit=1000&after="+url.QueryEscape(after))
+		path := api.RepoPath(r.Repo, agreements+"/refs?limit=1000&after="+url.QueryEscape(after))
 		if err := r.Client.Do(ctx, http.MethodGet, path, nil, &page); errors.Is(err, api.ErrNotTheAPI) {
 			return nil, 0, fmt.Errorf("%s lists no agreements for a mirror; if it runs an earlier release than this command, upgrade it first", r.Client.URL)
 		} else if err != nil {

@@ -16,7 +16,7 @@ import (
 
 // A tip is settled once a mirror or an import has copied or named every file in Git LFS that its history points to. Walks stop at such tips,
 // since all history is too much to walk in each round. That a side has a commit shows nothing: git-lfs sends no file
-// that it takes the server to have. The evidence is an agreement, or a push by either, unless the ref has a note (skipped.go).
+// that it takes the server to have. The evidence is an agreement, or a push by either, unless it has left a note (skipped.go).
 
 // settledOn returns the settled tips of a side that has some refs.
 func (r *round) settledOn(refs map[string]object.ID) []object.ID {
@@ -96,15 +96,20 @@ func (r *round) findOwnPushes(ctx context.Context, refs []string) error {
 	if err != nil {
 		return err
 	}
-	for ref, tip := range pushed {
-		if skipped[ref].ID.IsZero() {
-			r.settled[ref] = tip
+	lacked, _, err := r.readAll(ctx, importLacked)
+	if err != nil {
+		return err
+	}
+	for ref, push := range pushed {
+		mayLack := len(lacked) > 0 && byAnImport.MatchString(push.Pusher)
+		if !mayLack && skipped[ref].ID.IsZero() {
+			r.settled[ref] = push.New
 		}
 	}
 	return nil
 }
 
-func (r *round) readOwnPushes(ctx context.Context, refs []string) (map[string]object.ID, error) {
+func (r *round) readOwnPushes(ctx context.Context, refs []string) (map[string]api.LogEntry, error) {
 	records := make([]api.Ref, len(refs))
 	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(ReadsAtOnce)
@@ -117,20 +122,20 @@ func (r *round) readOwnPushes(ctx context.Context, refs []string) (map[string]ob
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	pushed := map[string]object.ID{}
+	pushed := map[string]api.LogEntry{}
 	for i, record := range records {
 		if r.isOwn(record.Pusher) {
-			pushed[refs[i]] = record.ID
+			pushed[refs[i]] = api.LogEntry{New: record.ID, Pusher: record.Pusher}
 		}
 	}
 	trunk := r.target.Trunk
-	hasStop := !cmp.Or(pushed[trunk], r.settled[trunk], r.settledByAgreement(trunk, r.here[trunk])).IsZero()
+	hasStop := !cmp.Or(pushed[trunk].New, r.settled[trunk], r.settledByAgreement(trunk, r.here[trunk])).IsZero()
 	if hasStop || r.here[trunk].IsZero() || r.there[trunk].IsZero() {
 		return pushed, nil
 	}
 	log, err := r.target.Log(ctx, trunk)
 	if i := slices.IndexFunc(log.Entries, func(e api.LogEntry) bool { return r.isOwn(e.Pusher) }); i >= 0 {
-		pushed[trunk] = log.Entries[i].New
+		pushed[trunk] = log.Entries[i]
 	}
 	return pushed, err
 }

@@ -2,29 +2,51 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"coppice.dev/coppice/internal/client/importer"
 	"coppice.dev/coppice/internal/client/lfscopy"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/server/api"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // Before a round with SkipLFS moves a ref or agrees on it, it notes the new tip among the agreements of the made-up server skippedLFS.
 // The note stays until a full round has gone through that ref. Each new tip changes the note, so no round removes one that it has not seen.
 
 const (
-	skippedLFS = "skipped-lfs"
+	skippedLFS = refstore.SkippedLFS
+	// importLacked has a note, under any ref, once an import has lacked some files. No import's push then counts as settled.
+	importLacked = agreementsPath + skippedLFS + "-import"
 	// maxNotingTries is how often a round tries to leave its notes while rivals change them.
 	maxNotingTries = 4
 )
 
 func (r *round) readSkipped(ctx context.Context) (map[string]api.Agreement, error) {
-	notes, _, err := r.readAll(ctx, skippedLFS)
+	notes, _, err := r.readAll(ctx, r.agreements(skippedLFS))
 	return notes, err
+}
+
+// NoteLackingImport has later mirrors bring the files that an import lacks. It comes before that import's pushes.
+func NoteLackingImport(ctx context.Context, client *api.Client, repo string, source *importer.Source) error {
+	for _, ref := range source.Refs {
+		swap := api.AgreementSwap{Swap: api.Swap{New: ref.ID}}
+		switch err := client.Do(ctx, http.MethodPut, api.RefPath(repo, importLacked, ref.Name), swap, &api.Update{}); {
+		case statusOf(err) == http.StatusForbidden: // The token may be for other refs.
+		case statusOf(err) == http.StatusConflict: // There is a note already.
+			return nil
+		case statusOf(err) == http.StatusPreconditionFailed, errors.Is(err, api.ErrNotTheAPI): // The cluster keeps none yet.
+			return nil
+		default:
+			return err
+		}
+	}
+	return nil
 }
 
 // noteSkipped comes before any change by a round with SkipLFS.

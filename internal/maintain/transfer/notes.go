@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/checks"
@@ -22,7 +23,11 @@ func (s *Service) readNotes(ctx context.Context, after For[Note]) (notes []Note,
 	if _, err := s.served(ctx, after.Repo); err != nil {
 		return nil, err
 	}
-	for r, err := range s.Store.RefDB.Page(ctx, after.Repo, after.Body.Kind, string(after.Body.Name), recordsPerPage) {
+	page := refstore.Range{Kind: after.Body.Kind, Repo: after.Repo, After: string(after.Body.Name), Limit: recordsPerPage}
+	if page.Kind == refstore.KindAgreement {
+		page.Prefix = refstore.SkippedLFS
+	}
+	for r, err := range s.Store.RefDB.Notes(ctx, page) {
 		if err != nil {
 			return nil, err
 		}
@@ -51,11 +56,12 @@ func (s *Service) writeNotes(ctx context.Context, asked For[[]Note]) (none struc
 			key := refstore.Key{Kind: note.Kind, Repo: asked.Repo, Name: string(note.Name)}
 			r, err := refdb.Decode(refstore.Entry{Key: key, Version: 1, Value: note.Value})
 			isNote := err == nil && r.Kind == refdb.Note
-			isDeletion := note.Kind == refstore.KindDeletedLFS
-			if isDeletion && !s.Catalog.State().Version.Writes(cluster.Format4) {
-				return refusef("the backup records deleted files in Git LFS, which needs `coppice upgrade finish` here")
+			isSkip := key.Kind == refstore.KindAgreement && strings.HasPrefix(key.Name, refstore.SkippedLFS)
+			isOfFiles := isSkip || key.Kind == refstore.KindDeletedLFS
+			if isOfFiles && !s.Catalog.State().Version.Writes(cluster.Format4) {
+				return refusef("the backup records deleted or skipped files in Git LFS, which needs `coppice upgrade finish` here")
 			}
-			isSaved := isDeletion || slices.Contains(refstore.NoteKinds, note.Kind)
+			isSaved := isOfFiles || slices.Contains(refstore.NoteKinds, note.Kind)
 			if !isNote || !isSaved {
 				return refusef("the backup has a record, %.100q, that this cluster cannot read", note.Name)
 			}

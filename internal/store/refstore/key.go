@@ -53,6 +53,9 @@ var Kinds = []Kind{
 // NoteKinds lists the kinds whose values name no pack and no line, so that a backup can copy them as they are.
 var NoteKinds = []Kind{KindQueued, KindOutcome, KindStatus}
 
+// SkippedLFS begins the names of the KindAgreement keys which say that history came without its files. Backups keep only those.
+const SkippedLFS = "skipped-lfs"
+
 // Key names a value. Keys sort by kind, repository and name, so a listing is one range per shard.
 type Key struct {
 	Kind Kind
