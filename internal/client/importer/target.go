@@ -104,5 +104,6 @@ func (t Target) common(ctx context.Context, source *Source, tip object.ID) ([]ob
 func (t Target) Env(more ...string) []string {
 	// Git cannot negotiate without the last two, and the user may have set others.
 	return Settings(append(more, "http.lowSpeedLimit", "1", "http.lowSpeedTime", fmt.Sprint(MaxSilence.Seconds()),
+		"http."+t.URL+".proactiveAuth", "none", // or Git would ask for a password
 		"http.extraHeader", "Authorization: "+t.authorization(), "protocol.version", "2", "fetch.negotiationAlgorithm", "default")...)
 }
