@@ -2,12 +2,15 @@ package maintain
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/lfsdb"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 )
@@ -80,6 +83,32 @@ func TestRetirementLeavesARestoreItsLenders(t *testing.T) {
 		(&retirement{Worker: w.hide(cluster.Restoring)}).run(ctx)
 		if r, err := w.Store.RefDB.Line(t.Context(), w.Repo.ID, name); err != nil || r.Line.Hidden > 0 {
 			t.Errorf("before its borrowers could be restored, the line became %+v (%v)", r, err)
+		}
+	})
+}
+
+func TestAPurgeTakesTheNotesOfDeletedFiles(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		ctx, file := t.Context(), lfs.PointerTo([]byte("secret"))
+		anyone := func(context.Context, int64) (int64, error) { return 0, nil }
+		isNoted := func() bool {
+			notes, err := w.Store.RefDB.ReadLFSDeletions(ctx, w.Repo.ID, file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return notes[0].Kind == refdb.Note
+		}
+		if err := lfsdb.Put(ctx, w.Store, w.Repo.ID, file, strings.NewReader("secret"), refdb.StoreAgain, anyone); err != nil {
+			t.Fatal(err)
+		}
+		db := refdb.New(w.Refs, w.Index, inFormat{w, cluster.Format4})
+		if _, err := db.DeleteLFSFile(ctx, w.Repo.ID, file.OID, anyone); err != nil || !isNoted() {
+			t.Fatalf("the deletion left no note: %v", err)
+		}
+		worker := w.hide(cluster.Deleted)
+		time.Sleep(grace)
+		if _, err := worker.purgeRepos(ctx); err != nil || isNoted() || worker.repo(w.Repo.ID) != nil {
+			t.Errorf("the purge gave %v, and the note is left: %v", err, isNoted())
 		}
 	})
 }
