@@ -10,4 +10,4 @@
 
 **Test.** `TestAResumedRestoreBuildsOnNoPackThatHasGone`.
 
-**Cost.** Those reads, when a restore is resumed. Rot further into an extent is still left to `fsck`.
+**Cost.** Those reads, when a restore is resumed. [A later fix](resumed-restore-keeps-a-rotten-pack.md) reads every block.

@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/test/knownbug"
 )
@@ -120,4 +121,29 @@ func (w *world) purge() {
 		return nil
 	}))
 	check(w.catalog.ForgetRepo(w.t.Context(), w.Repo.ID))
+}
+
+func TestARestoreMendsTheOwnersWhoseNamesWereCutAtAColon(t *testing.T) {
+	ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+	ann := refdb.Owner{Credential: "team:agents", Person: "ann"}
+	check(w.catalog.PutCredential(ctx, auth.NewToken("secret", ann.Credential, auth.Grant{Access: auth.Write, Repos: []cluster.RepoID{w.Repo.ID}})))
+	const branches = "abcdefghijklmnop"
+	for _, branch := range branches {
+		w.grow(string(branch), "main", 1)
+		check(w.Store.RefDB.SetOwners(ctx, w.Record(full(string(branch))), []refdb.Owner{{Credential: "team", Person: "agents:ann"}}))
+	}
+	saving := w.job(store, "demo")
+	saving.Credentials = true
+	must(saving.Backup(ctx))
+	for _, into := range []*world{w, newWorld(t)} {
+		restoring := into.job(store, "copy")
+		restoring.Credentials = true
+		must(restoring.Restore(ctx, ""))
+		restored := into.checked("copy")
+		for _, branch := range branches {
+			if r := restored.Record(full(string(branch))); !owners.Has(r, ann) {
+				t.Fatalf("%s is owned by %v; the warnings were %q", r.Ref(), r.Owners, into.warnings)
+			}
+		}
+	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -103,19 +102,11 @@ func (r *restore) inFileBatches(ctx context.Context, send func(context.Context, 
 	return inBatches(ctx, entries[savedFile](ctx, r.from, partLFS), func(f savedFile) int64 { return f.Size }, send)
 }
 
-func pointersOf(repo cluster.RepoID, batch []savedFile) transfer.For[[]lfs.Pointer] {
-	all := transfer.For[[]lfs.Pointer]{Repo: repo}
-	for _, f := range batch {
-		all.Body = append(all.Body, f.Pointer)
-	}
-	return all
-}
-
 // sendFiles sends those of some files that the cluster lacks.
 func (r *restore) sendFiles(ctx context.Context, batch []savedFile) error {
-	all, shown := pointersOf(r.target.Repo, batch), tally{job: r.Job}
+	shown := tally{job: r.Job}
 	return retry(ctx, func() error {
-		has, err := callOnce(ctx, r.Job, transfer.HasLFS, all)
+		has, err := r.askForFiles(ctx, r.target.Repo, batch)
 		if err != nil {
 			return err
 		}

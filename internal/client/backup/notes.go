@@ -82,8 +82,18 @@ func wasForced(from line.ID, before, after transfer.Former) (forced, known bool)
 	if before == nil || after == nil {
 		return false, false
 	}
-	for id, discarded := range after {
-		if discarded && !before[id] {
+	// A mend moves a discard to a new pin with the same time.
+	gained := map[int64]int{}
+	for id, left := range after {
+		switch was := before[id].Discarded; {
+		case left.Discarded && !was:
+			gained[left.Time]++
+		case was && !left.Discarded:
+			gained[left.Time]--
+		}
+	}
+	for _, discards := range gained {
+		if discards > 0 {
 			return true, true
 		}
 	}
@@ -97,7 +107,7 @@ func (b *run) formerLines(ctx context.Context, names []string) (map[string]trans
 	all := map[string]transfer.Former{}
 	for names := range slices.Chunk(names, perCall) {
 		some, err := call(ctx, b.Job, transfer.ReadFormer, transfer.For[[]string]{Repo: b.subject.Repo, Body: names})
-		if err != nil && !transfer.IsUnknownStep(err) {
+		if unlessTooOld(err) != nil {
 			return nil, err
 		}
 		maps.Copy(all, some)

@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	salvage "coppice.dev/coppice/internal/maintain/mend"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/repo/refdb"
 )
 
 func (w *world) queue(branch string) *checks.Queue {
@@ -109,4 +112,60 @@ func TestARestoredQueueKnowsOfAForcePushWhosePinHasGone(t *testing.T) {
 			t.Errorf("the queue of %s should have one change, and one discard since", branch)
 		}
 	}
+}
+
+func TestAQueueIsOpenIfOnlyItsRefsWereRestored(t *testing.T) {
+	w, store := newWorld(t), folder(t.TempDir())
+	w.grow("main", "main", 1)
+	const id = "/0123456789a-01234567"
+	w.at(transfer.ReadRefs.Name, 0, func() error {
+		for _, ref := range []string{"refs/queue/main" + id, "refs/enqueued/main" + id, "refs/enqueued/team/x" + id, "refs/queue/own/name"} {
+			request := w.Request(ref, w.Record(ref).Tip, w.tip("main"), w.client.PackOf())
+			request.ByQueue = true
+			check(w.Pusher.Push(t.Context(), request)[0].Err)
+		}
+		return nil
+	})
+	w.backup(store)
+	restored := w.restore(store)
+	for branch, want := range map[string]bool{"main": true, "team/x": true, "team": false, "own": false} {
+		q := restored.queue(branch)
+		if check(q.ReadHead(t.Context())); q.IsOpen() != want {
+			t.Errorf("the queue of %s is open: %v", branch, q.IsOpen())
+		}
+	}
+}
+
+func TestAMendDuringABackupPassesForNoForcePush(t *testing.T) {
+	for _, forcePushes := range []int{0, 1} {
+		ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+		check(w.catalog.Update(ctx, func(s *cluster.State) error { s.Grace = time.Hour; return nil }))
+		w.grow("main", "main", 1)
+		w.grow("release", "main", 1)
+		forcedOff := w.Record(full("release"))
+		w.grow("release", "main", 1)
+		present := w.Record(full("release"))
+		check(w.queue("release").Admit(ctx, &checks.Change{Branch: full("release"), Commit: w.tip("main"), Stage: checks.Waiting}))
+		check(w.queue("release").Open(ctx))
+		w.backup(store)
+		w.betweenNotesAndRefs(func() error {
+			w.loseAndSalvage(present)
+			w.loseAndSalvage(forcedOff)
+			for range forcePushes {
+				w.grow("release", "main", 1)
+			}
+			return nil
+		})
+		w.backup(store)
+		q := w.restore(store).queue("release")
+		if changes := must(q.Read(ctx)); len(changes) != 1 || len(q.DiscardsSince(changes[0])) != forcePushes {
+			t.Errorf("the queue should have one change, and %d discards since", forcePushes)
+		}
+	}
+}
+
+func (w *world) loseAndSalvage(r *refdb.Record) {
+	w.lose(r.Line.Name, r.Line.Packs...)
+	clone := bytes.NewReader(w.client.Pack(r.Tip, w.tip("main")))
+	check(salvage.New(w.Store, w.t.TempDir()).Salvage(w.t.Context(), w.Repo, r.Line.Name, clone))
 }

@@ -44,8 +44,10 @@ func (r *restore) unlessFinished(ctx context.Context, refusal error) error {
 // checkKept fails unless the cluster can still read the packs of every line, ref and file that the backup has.
 func (r *restore) checkKept(ctx context.Context, repo cluster.RepoID) error {
 	checkHistory := func(ctx context.Context, batch []savedRef) error {
-		_, err := call(ctx, r.Job, transfer.Progress, itemsOf(repo, batch))
-		return err
+		return retry(ctx, func() error {
+			_, err := r.askProgress(ctx, repo, batch)
+			return err
+		})
 	}
 	for _, records := range []iter.Seq2[savedRef, error]{r.sharedLines(), entries[savedRef](ctx, r.from, partRefs)} {
 		if err := inBatches(ctx, records, savedRef.size, checkHistory); err != nil {
@@ -53,7 +55,11 @@ func (r *restore) checkKept(ctx context.Context, repo cluster.RepoID) error {
 		}
 	}
 	return r.inFileBatches(ctx, func(ctx context.Context, batch []savedFile) error {
-		has, err := call(ctx, r.Job, transfer.HasLFS, pointersOf(repo, batch))
+		var has []bool
+		err := retry(ctx, func() (err error) {
+			has, err = r.askForFiles(ctx, repo, batch)
+			return err
+		})
 		if i := slices.Index(has, false); i >= 0 && err == nil {
 			return fmt.Errorf("it lacks the file %s in Git LFS", batch[i].OID)
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/support/limit"
@@ -54,7 +53,7 @@ func (j *Job) Restore(ctx context.Context, id string) (_ Summary, err error) {
 		return r.from.Summary, r.unlessFinished(ctx, err)
 	}
 	for _, stage := range []func(context.Context) error{
-		r.restoreLines, r.restoreRefs, r.restoreLog, r.restoreLandings, r.restoreNotes, r.restoreLFS, r.restoreCredentials,
+		r.restoreLines, r.restoreRefs, r.restoreLog, r.restoreLandings, r.restoreNotes, r.restoreLFS, r.restoreCredentials, r.mendOwners,
 	} {
 		if err := stage(ctx); err != nil {
 			return Summary{}, err
@@ -183,17 +182,9 @@ func sizeOfAll(records []savedRef) (bytes int64) {
 	return bytes
 }
 
-func itemsOf(repo cluster.RepoID, batch []savedRef) transfer.For[[]transfer.Item] {
-	items := transfer.For[[]transfer.Item]{Repo: repo}
-	for _, record := range batch {
-		items.Body = append(items.Body, transfer.Item{Ref: record.Ref})
-	}
-	return items
-}
-
 // lacking returns the records that the cluster does not have whole, each with the slices that it lacks.
 func (r *restore) lacking(ctx context.Context, batch []savedRef) (lacking []savedRef, _ error) {
-	restored, err := callOnce(ctx, r.Job, transfer.Progress, itemsOf(r.target.Repo, batch))
+	restored, err := r.askProgress(ctx, r.target.Repo, batch)
 	for i, has := range restored {
 		record := batch[i]
 		record.Slices = slices.DeleteFunc(slices.Clone(record.Slices), func(s savedSlice) bool { return s.Last <= has.Length })
@@ -279,4 +270,21 @@ func (r *restore) restoreCredentials(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// mendOwners follows the credentials. If the node is too old for it, `upgrade finish` is yet to come, and does the same.
+func (r *restore) mendOwners(ctx context.Context) (err error) {
+	for listing := (transfer.Listing{Repo: r.target.Repo}); ; {
+		if listing.After, err = call(ctx, r.Job, transfer.MendOwners, listing); err != nil || listing.After == "" {
+			return unlessTooOld(err)
+		}
+	}
+}
+
+// unlessTooOld passes over the refusal of a step by a node of release 065f5527.
+func unlessTooOld(err error) error {
+	if err != nil && transfer.IsUnknownStep(err) {
+		return nil
+	}
+	return err
 }

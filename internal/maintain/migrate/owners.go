@@ -15,7 +15,7 @@ import (
 
 // uncutOwners gives their refs back to the credentials whose names have a colon. Where there is none it reads no record.
 func uncutOwners(ctx context.Context, stores Stores) error {
-	names := namesWithColons(stores.Catalog.Credentials())
+	names := NamesWithColons(stores.Catalog.Credentials())
 	if len(names) == 0 {
 		return nil
 	}
@@ -25,7 +25,7 @@ func uncutOwners(ctx context.Context, stores Stores) error {
 			if err != nil {
 				return err
 			}
-			if err := uncut(ctx, db, r, names); err != nil {
+			if err := Uncut(ctx, db, r, names); err != nil {
 				return fmt.Errorf("%s in %s: %w", r.Ref(), repo.Name, err)
 			}
 		}
@@ -33,8 +33,8 @@ func uncutOwners(ctx context.Context, stores Stores) error {
 	return nil
 }
 
-// namesWithColons leaves out a name that begins with a trust's. Subjects have colons too, so that pusher may be the trust's.
-func namesWithColons(all []*auth.Credential) (names []string) {
+// NamesWithColons leaves out a name that begins with a trust's. Subjects have colons too, so that pusher may be the trust's.
+func NamesWithColons(all []*auth.Credential) (names []string) {
 	for _, c := range all {
 		isTrustBefore := func(other *auth.Credential) bool {
 			return other.Kind == auth.KindTrust && strings.HasPrefix(c.Name, other.Name+":")
@@ -47,8 +47,8 @@ func namesWithColons(all []*auth.Credential) (names []string) {
 	return names
 }
 
-// uncut reads a ref again if a push gets there first, so that one busy ref does not restart the whole scan.
-func uncut(ctx context.Context, db *refdb.DB, r *refdb.Record, names []string) error {
+// Uncut mends a record's owners. It reads a ref again if a push gets there first, so that one busy ref does not restart the whole scan.
+func Uncut(ctx context.Context, db *refdb.DB, r *refdb.Record, names []string) error {
 	for {
 		list, changed := owners.Uncut(r, names)
 		if !changed {

@@ -45,7 +45,7 @@ func TestFormat4GivesRefsBackToCredentialsWhoseNamesHaveAColon(t *testing.T) {
 	if err := Steps.Cluster(t.Context(), Stores{Catalog: registry, Refs: c.Refs, ObjectDB: c.Store}, 4); err != nil {
 		t.Fatal(err)
 	}
-	if err := uncut(t.Context(), c.Store.RefDB, outdated, []string{ann.Credential}); err != nil {
+	if err := Uncut(t.Context(), c.Store.RefDB, outdated, []string{ann.Credential}); err != nil {
 		t.Errorf("beside a push: %v", err)
 	}
 	for ref, r := range records {

@@ -100,11 +100,10 @@ func (s *Service) hasLFS(ctx context.Context, asked For[[]lfs.Pointer]) (has []b
 	if err != nil {
 		return nil, err
 	}
-	lost, err := s.findLost(ctx, records)
-	for i, r := range records {
-		has = append(has, r.IsSoundFile() && !lost[i])
+	for _, r := range records {
+		has = append(has, r.IsSoundFile())
 	}
-	return has, err
+	return has, nil
 }
 
 // writeLFS stores the small files side by side, and each of the others as it arrives.

@@ -137,7 +137,7 @@ func (s *Service) readFormer(ctx context.Context, asked For[[]string]) (map[stri
 			// A shared line's pin may outlast later ones, and then does not show that there were none.
 			tells := pin.Discarded || clock.Since(pin.Time) < s.Store.RefDB.Grace()
 			if pin.Kind == refdb.FormerLine && tells {
-				all[ref][pin.Line.ID] = pin.Discarded
+				all[ref][pin.Line.ID] = Leaving{pin.Time.UnixMilli(), pin.Discarded}
 			}
 		}
 	}

@@ -5,14 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/clock"
-	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/packstore"
-	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/maintain/migrate"
+	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 func errTaken(name string) error {
@@ -60,37 +59,24 @@ func (s *Service) begin(ctx context.Context, plan Plan) (Restore, error) {
 	return Restore{Repo: repo.ID, Resumed: resumed, Recovered: state.Recovered}, nil
 }
 
-// findLost reports of each record that an earlier try wrote whether a pack of it has gone since, and marks that pack.
-// It reads one block of each extent, from storage itself. A record may be nil.
-func (s *Service) findLost(ctx context.Context, records []*refdb.Record) ([]bool, error) {
-	lost, packs := make([]bool, len(records)), packstore.Uncached(s.Store.Packs)
-	var mu sync.Mutex
-	probing, ctx := panics.WithContext(ctx)
-	probing.SetLimit(heldAtOnce.Items)
-	for i, r := range records {
-		if r == nil || r.Line == nil {
-			continue
+// mendOwners does for the next refs what an upgrade may have done since their backup. It returns the last one's name, or none at the end.
+func (s *Service) mendOwners(ctx context.Context, asked Listing) (last string, _ error) {
+	if err := s.Catalog.Sync(ctx); err != nil { // Another node may have restored the credentials.
+		return "", err
+	}
+	names := migrate.NamesWithColons(s.Catalog.Credentials())
+	if len(names) == 0 || !s.Catalog.State().RepoByID(asked.Repo).Is(cluster.Restoring) {
+		return "", nil
+	}
+	for r, err := range s.Store.RefDB.Records(ctx, refstore.Range{Repo: asked.Repo, After: asked.After, Limit: min(recordsPerPage, heldAtOnce.Items)}) {
+		if err == nil {
+			last, err = r.Ref(), migrate.Uncut(ctx, s.Store.RefDB, r, names)
 		}
-		for _, k := range r.Line.Packs {
-			for part := range k.Parts {
-				probing.Go(func() error {
-					if part.Size == 0 {
-						return nil
-					}
-					_, err := packs.ReadBlocks(ctx, part, 0, 1)
-					gone := k.Lost
-					if err != nil {
-						gone, err = s.Store.NoteReadBack(ctx, r.Line.Name, k, err)
-					}
-					mu.Lock()
-					defer mu.Unlock()
-					lost[i] = lost[i] || gone
-					return err
-				})
-			}
+		if err != nil {
+			return "", err
 		}
 	}
-	return lost, probing.Wait()
+	return last, nil
 }
 
 // giveUp ends an unfinished restore that has lost some history of a ref, so that the next begins afresh.
@@ -111,6 +97,11 @@ func (s *Service) giveUp(ctx context.Context, id cluster.RepoID, ref string) err
 func (s *Service) finish(ctx context.Context, restore Restore) (none struct{}, _ error) {
 	if err := s.rebindChanges(ctx, restore.Repo); err != nil {
 		return none, err
+	}
+	if s.Catalog.State().RepoByID(restore.Repo).Is(cluster.Restoring) {
+		if err := checks.OpenAll(ctx, s.Store.RefDB, s.whileRestoring(restore.Repo), restore.Repo); err != nil {
+			return none, err
+		}
 	}
 	err := s.Catalog.Update(ctx, func(state *cluster.State) error {
 		switch repo := state.RepoByID(restore.Repo); {

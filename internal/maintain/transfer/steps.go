@@ -28,12 +28,14 @@ var (
 // The steps of a restore.
 var (
 	Begin            = Step[Plan, Restore]{"begin"}
+	ReadBack         = Step[For[Reading], SoFar]{"read-back"}
 	Progress         = Step[For[[]Item], []Restored]{"progress"}
 	WriteLog         = Step[For[[]byte], struct{}]{"write-log"}
 	WriteLandings    = Step[For[[]Landing], struct{}]{"write-landings"}
 	WriteNotes       = Step[For[[]Note], struct{}]{"write-notes"}
 	HasLFS           = Step[For[[]lfs.Pointer], []bool]{"has-lfs"}
 	WriteCredentials = Step[For[[][]byte], []string]{"write-credentials"}
+	MendOwners       = Step[Listing, string]{"mend-owners"}
 	Finish           = Step[Restore, struct{}]{"finish"}
 )
 
@@ -109,8 +111,14 @@ type Listing struct {
 	Names []string
 }
 
-// Former has the lines that a ref has left, as far as their pins remain. It says of each whether a force-push or a deletion was the cause.
-type Former map[line.ID]bool
+// Former has the lines that a ref has left, as far as their pins remain.
+type Former map[line.ID]Leaving
+
+// Leaving says when a ref left a line, in milliseconds of Unix time, and whether a force-push or a deletion was the cause.
+type Leaving struct {
+	Time      int64
+	Discarded bool
+}
 
 // Measurement counts the next refs of a Listing, up to Last.
 type Measurement struct {

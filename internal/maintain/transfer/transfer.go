@@ -74,6 +74,8 @@ func (s *Service) Serve(ctx context.Context, step string, request io.Reader, ans
 		return s.readLFS(ctx, in, out)
 	case Begin.Name:
 		return serve(ctx, in, out, s.begin)
+	case ReadBack.Name:
+		return serve(ctx, in, out, s.readBack)
 	case Progress.Name:
 		return serve(ctx, in, out, s.progress)
 	case WriteLines:
@@ -96,6 +98,8 @@ func (s *Service) Serve(ctx context.Context, step string, request io.Reader, ans
 		return serve(ctx, in, out, s.mendLog)
 	case WritePatches:
 		return s.writePatches(ctx, in, out)
+	case MendOwners.Name:
+		return serve(ctx, in, out, s.mendOwners)
 	case Finish.Name:
 		return serve(ctx, in, out, s.finish)
 	}

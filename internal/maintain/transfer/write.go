@@ -47,35 +47,23 @@ func (item Item) check() error {
 	return nil
 }
 
+// progress knows only of the losses that are marked, so ReadBack comes first.
 func (s *Service) progress(ctx context.Context, asked For[[]Item]) ([]Restored, error) {
-	if len(asked.Body) > MaxItems {
-		return nil, errTooMany
-	}
-	refs, names := make([]string, len(asked.Body)), make([]line.Name, len(asked.Body))
-	for i, item := range asked.Body {
-		refs[i], names[i] = item.Ref.Line.Ref, item.Ref.Line.Name()
-	}
-	var records []*refdb.Record
-	var errs []error
-	if slices.ContainsFunc(asked.Body, Item.IsRef) { // A call is about refs or about shared lines.
-		records, errs = s.Store.RefDB.ReadAll(ctx, asked.Repo, refs)
-	} else {
-		records, errs = s.Store.RefDB.Lines(ctx, asked.Repo, names)
+	records, err := s.recordsOf(ctx, asked)
+	if err != nil {
+		return nil, err
 	}
 	restored := make([]Restored, len(records))
 	for i, r := range records {
-		if errs[i] != nil && !errors.Is(errs[i], refdb.ErrNoLine) {
-			return nil, errs[i]
-		}
-		if r != nil && r.Line != nil {
+		switch {
+		case r == nil || r.Line == nil:
+		case r.Line.FirstLost() != nil:
+			return nil, s.giveUp(ctx, asked.Repo, r.Line.Ref)
+		default:
 			restored[i] = Restored{true, r.Line.Len()}
 		}
 	}
-	lost, err := s.findLost(ctx, records)
-	if i := slices.Index(lost, true); i >= 0 {
-		return nil, s.giveUp(ctx, asked.Repo, refs[i])
-	}
-	return restored, err
+	return restored, nil
 }
 
 func (s *Service) writeLines(ctx context.Context, in *Reader, out *Writer) error {

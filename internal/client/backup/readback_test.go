@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/maintain/transfer"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+// wornDisks take so long over each read that no step has time for two. The last blocks of some packs have rotted.
+type wornDisks struct {
+	packstore.Store
+	rotten []packstore.Location
+}
+
+func (d wornDisks) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	time.Sleep(40 * time.Second)
+	if slices.ContainsFunc(d.rotten, at.Equal) && first+int64(count) == at.Blocks() {
+		return nil, &packstore.NoCopyError{Name: at.Name, Cause: packstore.ErrDamaged}
+	}
+	return d.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func TestARestoreThatIsRunAgainReadsBackEveryBlock(t *testing.T) {
+	for _, rots := range []string{"nothing", "history", "file"} {
+		for _, finished := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+				noise := make([]byte, 3<<19)
+				rand.Read(noise)
+				tip := w.client.Commit(pushtest.Files{"large": string(noise)})
+				w.Push(full("main"), tip, w.client.Pack(tip))
+				w.addFiles(len(noise))
+				w.backup(store)
+				if !finished {
+					w.at(transfer.Finish.Name, 0, func() error { return errCut })
+				}
+				_, _ = w.job(store, "copy").Restore(ctx, "")
+				id, disks := w.catalog.State().LastRepo, wornDisks{Store: w.Packs}
+				switch rots {
+				case "history":
+					base := must(w.Store.RefDB.Read(ctx, id, full("main"))).Line.Bases[0]
+					disks.rotten = append(disks.rotten, must(w.Store.RefDB.Line(ctx, id, base.Name)).Line.Packs[0].Location)
+				case "file":
+					disks.rotten = append(disks.rotten, must(w.Store.RefDB.LFSFiles(ctx, id, "", 0))[0].Line.Packs[0].Location)
+				}
+				worn := w.checked("demo")
+				worn.Store = objectdb.NewStore(w.Store.RefDB, disks, w.Index, 1<<20)
+				again := worn.job(store, "copy")
+				_, err := again.Restore(ctx, "")
+				resends := rots == "file" && !finished
+				if succeeds := resends || rots == "nothing"; succeeds != (err == nil) || resends != (again.Copied.Load() > 0) {
+					t.Errorf("%s has rotted, and finished is %v: it sent %d bytes, and gave %v", rots, finished, again.Copied.Load(), err)
+				}
+			})
+		}
+	}
+}
