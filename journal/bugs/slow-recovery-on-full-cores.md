@@ -51,6 +51,16 @@ inside the checker. We suspect the lock of its graph of objects, which it takes 
 `six-machines` failed likewise at 2f76263a, after 14 minutes, while reads and pushes took 0.1 to 0.2 s. Its nodes also failed 89 pushes during `resize`, most as overloaded.
 With a checker whose readers take no lock, it played 32 faults in 12 minutes without either, though on a quieter host.
 
+**Since then,** some failures that looked like these proved to be [slow spells of the host's disk](../stretching-timeouts.md). Two in `five-replicas`, at edc81c8f, were mostly not.
+
+*After a blackout, nodes were ready in 32 to 36 s,* and with no load in 6. They waited for the census, which one shard built three times, as its leader changed.
+In [a script that does the same](../../test/bugs/blackout-under-load-leaves-nodes-unready.sh), nearly every call for a page waited for the census's lock, so we took it for a convoy.
+But with one goroutine answering them all, restarts took 29, 38 and 39 s, against 18, 32 and 40 in turn without, on a cluster that kept growing. That was dropped.
+The work itself seems to get too small a share of a busy node. Next, keep a census with the member that began it, or keep it on disk.
+
+*The last backup runs out of time.* The checker gives a round that is under way 90 s after it has read everything back, and kills each step at doubling times. In `three`, at 2e550fa6,
+one began its restore 29 s into those, and took 38 s over it. `fsck` had the last 22. Nothing hung, so only a quicker restore or an `fsck` that resumes would pass.
+
 What is left, in the order to try it:
 
 - That backlog in the checker. Its proxy also reads every node's sockets for each new connection during a partition.
