@@ -29,9 +29,13 @@ So timeouts stretch, up to sixfold, by what the median peer's replies show. The 
 **What we missed at first.** In the next slow spell pushes went on, but hardly a change landed for 30 s. A merge queue that takes 10 s over a batch counts as stalled, so gateways
 turned to others, and soon eight queues raced for two branches. That timeout stretches too, and so do those of calls for packs.
 
+**When sixfold is not enough.** With other work on its core as well, the burst still failed 20 pushes in one run, and 5 in another. So a stretch now takes 10 s to fade, and
+the shared scans of a listing stretch. A call that runs out of time while replies queue for 40 ms and its shard's members answer is told as overload. With three busy loops on that core none then failed, but the median push took 22 s.
+
 **Why at expiry.** A stall of the disks is seen only after it has begun, and the calls that it catches began before that.
 
 **What does not stretch.** The wait for a shard whose members are mostly dead, or have been silent for 1.5 s. Hedges, which only try something else. The 5 s within which a node must have heard from a shard.
 The 50 ms after which an overloaded node refuses.
 
 **What is left.** A node with fewer than two answering peers measures no strain. etcd gives up on a proposal after about 5.6 s, and the swap is then sent again.
+A swap that outlasts even the stretched time still ends as "unknown". In that last run nodes also called themselves not ready for a while, since their probes do not stretch.

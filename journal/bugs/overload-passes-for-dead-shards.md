@@ -6,4 +6,5 @@
 - **Fix.** [They stretch](../stretching-timeouts.md) while most peers' replies queue, or most report slow disks. What does not fit is refused as overloaded.
   On slow disks, elections are more patient too, and leaders do not hand over for the sake of balance.
 - **Cost.** Under such strain, a request may wait 24 s for a shard whose members answer, where it waited 4. The first refusal comes after up to 9 s, and not 1.5.
-- **Tests.** `TestUnderStrainASlowShardIsAwaitedAndADeadOneIsNot`, `TestUnderStrainASlowQueueHasNotStalled`, `TestUnderStrainALongerPauseIsWaitedOutAndOverloadStillRefused` and `TestSlowDisksAreStrainOnlyIfMostPeersHaveThem`.
+- **Tests.** `TestAShardThatAnswersTooLateOnFullCoresIsOverloadedUnlessItIsDead`, `TestAPushIsToldOfAnOverloadedShardAndNotToFetchFirst`,
+  `TestUnderStrainASlowShardIsAwaitedAndADeadOneIsNot`, `TestUnderStrainASlowQueueHasNotStalled`, `TestUnderStrainALongerPauseIsWaitedOutAndOverloadStillRefused` and `TestSlowDisksAreStrainOnlyIfMostPeersHaveThem`.

@@ -219,7 +219,7 @@ func (g *Gateway) enforcedState(ctx context.Context) (*cluster.State, error) {
 	if state := g.Catalog.State(); g.PolicyWatermark == nil || state.Revision >= g.PolicyWatermark() {
 		return state, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
+	ctx, cancel := timeouts.WithStretched(ctx, timeouts.Probe)
 	defer cancel()
 	return g.Catalog.Reach(ctx, g.PolicyWatermark())
 }

@@ -33,6 +33,7 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
@@ -174,5 +175,5 @@ func (v *Lister) setListedRefs(s *repoState, refs int64) {
 
 // detached is the context of work that several requests share, or that outlives its request.
 func detached(timeout time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.Background(), timeout)
+	return timeouts.WithStretched(context.Background(), timeout)
 }

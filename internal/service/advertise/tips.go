@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
@@ -26,8 +27,8 @@ const (
 )
 
 // tips reads the tips of refs, and gives an Err to those that cannot be read. A shard that is only slow is
-// waited for, so that what a client is shown does not depend on how busy some machine is. It fails only if
-// the cluster has no other shard, since the caller could then do nothing with the answer.
+// waited for, so that what a client is shown does not depend on how busy some machine is. It fails if that shard is
+// overloaded, or if the cluster has no other, since the caller could then do nothing with the answer.
 func (v *Lister) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([]refdb.Tip, error) {
 	if len(refs) == 0 {
 		return nil, nil
@@ -63,6 +64,8 @@ func (v *Lister) tips(ctx context.Context, repo cluster.RepoID, refs []string) (
 				case interrupted:
 					again = append(again, tip.Ref)
 					continue
+				case errors.Is(tip.Err, admit.ErrOverloaded):
+					return nil, tip.Err
 				case errors.Is(tip.Err, refstore.ErrUnavailable): // as between the two steps of a migration
 					v.skipUntilBack(slotOf(repo, tip.Ref), v.refDB.Tips, repo, tip.Ref, func() bool { return true })
 				}

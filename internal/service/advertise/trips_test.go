@@ -2,6 +2,7 @@ package advertise
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -158,6 +160,33 @@ func TestASlowMachineChangesNothingThatIsAdvertised(t *testing.T) {
 
 		w.fail("refs/heads/others/2")
 		w.wantPush(slow, alice, "main", "others/1", "others/2?")
+	})
+}
+
+// overloadedRef is a store that runs out of time for one ref, for lack of cores.
+type overloadedRef struct {
+	refstore.Store
+	name string
+}
+
+func (s overloadedRef) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	results := s.Store.Read(ctx, queries...)
+	for i, query := range queries {
+		if query.Key.Name == s.name {
+			results[i] = refstore.Result{Err: errors.Join(admit.ErrOverloaded, refstore.ErrUnavailable)}
+		}
+	}
+	return results
+}
+
+func TestAPushIsToldOfAnOverloadedShardAndNotToFetchFirst(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		alice, hers := w.user("alice"), "refs/heads/others/1"
+		w.gateway().Hint(w.t.Context(), alice, hers)
+		v := New(w.Gateway(overloadedRef{w.Refs, hers}, w.Packs).Store, w, w.isDown)
+		if _, err := v.ForPush(w.t.Context(), alice); !errors.Is(err, admit.ErrOverloaded) {
+			t.Errorf("the advertisement ended in %v", err)
+		}
 	})
 }
 

@@ -16,6 +16,8 @@ const (
 	// A timeout stretches by as many times as either measure is over its usual value, up to maxStretch.
 	usualQueueing, usualMachineLag = 10 * time.Millisecond, 50 * time.Millisecond
 	maxStretch                     = 6
+	// Work that has piled up outlasts its cause, so a stretch takes fadeTime to go.
+	fadeTime = 10 * time.Second
 )
 
 // Strain is how slow the median peer has lately been.
@@ -24,20 +26,41 @@ type Strain struct {
 	Queueing, MachineLag time.Duration
 }
 
-var strain atomic.Value // func() Strain
+// gauge is a measure of strain, and the last peak of the stretch that it gave.
+type gauge struct {
+	measure func() Strain
+	peak    atomic.Pointer[peak]
+}
+
+type peak struct {
+	stretch float64
+	at      time.Time
+}
+
+func (g *gauge) stretch() float64 {
+	now, faded := g.measure(), 1.0
+	if last := g.peak.Load(); last != nil {
+		faded = max(1, last.stretch*(1-float64(time.Since(last.at))/float64(fadeTime)))
+	}
+	stretch := min(max(float64(now.Queueing)/float64(usualQueueing), float64(now.MachineLag)/float64(usualMachineLag)), maxStretch)
+	if stretch > faded {
+		g.peak.Store(&peak{stretch, time.Now()})
+	}
+	return max(stretch, faded)
+}
+
+var followed atomic.Pointer[gauge]
 
 // FollowStrain has this process's timeouts stretch by a measure. With nil, none does.
-func FollowStrain(measure func() Strain) { strain.Store(measure) }
+func FollowStrain(measure func() Strain) { followed.Store(&gauge{measure: measure}) }
 
 // Stretched returns a timeout as it is under the present strain.
 func Stretched(timeout time.Duration) time.Duration {
-	measure, _ := strain.Load().(func() Strain)
-	if measure == nil {
+	g := followed.Load()
+	if g == nil || g.measure == nil {
 		return timeout
 	}
-	now := measure()
-	stretch := max(1, float64(now.Queueing)/float64(usualQueueing), float64(now.MachineLag)/float64(usualMachineLag))
-	return time.Duration(float64(timeout) * min(stretch, maxStretch))
+	return time.Duration(float64(timeout) * g.stretch())
 }
 
 // WithStretched is context.WithTimeout for a timeout that stretches, even if the strain comes after it began.

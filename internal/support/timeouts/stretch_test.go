@@ -37,6 +37,21 @@ func TestATimeoutStretchesWithStrainThatComesAfterItBegan(t *testing.T) {
 	}
 }
 
+func TestAStretchFadesOnceTheStrainHasGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		strain := Strain{MachineLag: time.Hour}
+		FollowStrain(func() Strain { return strain })
+		defer FollowStrain(nil)
+		for _, want := range []time.Duration{6 * time.Second, 3 * time.Second, time.Second} {
+			if got := Stretched(time.Second); got != want {
+				t.Errorf("a second is %v, and not %v", got, want)
+			}
+			strain = Strain{}
+			time.Sleep(fadeTime / 2)
+		}
+	})
+}
+
 func TestAStretchedTimeoutEndsAsItsParentDoes(t *testing.T) {
 	revoked := errors.New("revoked")
 	parent, end := context.WithCancelCause(t.Context())

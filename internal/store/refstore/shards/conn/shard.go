@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -208,10 +209,25 @@ func Unanswered(ctx context.Context) error {
 	return fmt.Errorf("%w: %w", refstore.ErrUnavailable, ctx.Err())
 }
 
+// overloadedQueueing is how long most peers' replies queue in a cluster that has far more work than cores.
+const overloadedQueueing = 40 * time.Millisecond
+
+// overloadedError says that a shard ran out of time in such a cluster, though its members answer.
+type overloadedError cluster.ShardID
+
+func (e overloadedError) Error() string {
+	return fmt.Sprintf("shard %d is overloaded", cluster.ShardID(e))
+}
+
+func (overloadedError) Unwrap() []error { return []error{admit.ErrOverloaded, refstore.ErrUnavailable} }
+
 // unavailable is the error for a call that ran out of time.
 func (s *Shard) unavailable(ctx context.Context) error {
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return Unanswered(ctx)
+	}
+	if s.Patience() > timeouts.ShardCall && s.Pool.Calls.Queueing() >= overloadedQueueing {
+		return overloadedError(s.ID)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -11,20 +11,42 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-// strainedShard takes 10 s for each call.
-type strainedShard struct{ busyLeader }
+// strainedShard takes 10 s for each call, or a minute if it is swamped.
+type strainedShard struct {
+	busyLeader
+	swamped bool
+}
+
+func (s *strainedShard) Queueing() time.Duration { return 60 * time.Millisecond }
 
 func (s *strainedShard) AliveWithin(addr string, _ time.Duration) bool { return s.Alive(addr) }
 
 func (s *strainedShard) Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
-	if !wait.For(ctx, 10*time.Second) {
+	if !wait.For(ctx, 10*time.Second) || s.swamped && !wait.For(ctx, 50*time.Second) {
 		return nil, rpc.ErrNoReply
 	}
 	return s.busyLeader.Call(ctx, addr, m, req)
+}
+
+func TestAShardThatAnswersTooLateOnFullCoresIsOverloadedUnlessItIsDead(t *testing.T) {
+	for _, dead := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			shard := &strainedShard{swamped: true}
+			shard.silent.Store(dead)
+			timeouts.FollowStrain(func() timeouts.Strain { return timeouts.Strain{Queueing: shard.Queueing()} })
+			defer timeouts.FollowStrain(nil)
+			err := conn.NewPool(shard, shard).Shard(1).Call(t.Context(), proto.MethodPing, nil, proto.Ignored)
+			if !errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, admit.ErrOverloaded) == dead {
+				t.Errorf("with its members dead: %v, a call ended with %v", dead, err)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
 }
 
 func TestUnderStrainASlowShardIsAwaitedAndADeadOneIsNot(t *testing.T) {
