@@ -121,6 +121,9 @@ func problemFrom(err error) *Problem {
 		errors.Is(err, index.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
 		return Problemf(http.StatusServiceUnavailable,
 			"part of the cluster cannot be reached, and nothing was changed; try again shortly")
+	case errors.Is(err, packstore.ErrGone): // No one has marked it as lost yet.
+		return Problemf(http.StatusInternalServerError, "the server failed to find part of this history, and nothing was changed; "+
+			"if this persists, keep your clone, and ask the operator to run `coppice fsck`")
 	}
 	return Problemf(http.StatusInternalServerError,
 		"the server failed, and nothing was changed; if this persists, give its operator the request id")
