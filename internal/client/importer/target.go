@@ -105,5 +105,8 @@ func (t Target) Env(more ...string) []string {
 	// Git cannot negotiate without the last two, and the user may have set others.
 	return Settings(append(more, "http.lowSpeedLimit", "1", "http.lowSpeedTime", fmt.Sprint(MaxSilence.Seconds()),
 		"http."+t.URL+".proactiveAuth", "none", // or Git would ask for a password
-		"http.extraHeader", "Authorization: "+t.authorization(), "protocol.version", "2", "fetch.negotiationAlgorithm", "default")...)
+		t.HeaderSetting(), "Authorization: "+t.authorization(), "protocol.version", "2", "fetch.negotiationAlgorithm", "default")...)
 }
+
+// HeaderSetting names Git's setting for a header to the server. Without the URL, it would give way to any of the user's for the host.
+func (t Target) HeaderSetting() string { return "http." + t.URL + ".extraHeader" }

@@ -67,8 +67,7 @@ func (r Relay) In(ctx context.Context, files []lfs.Pointer) (missing []lfs.Point
 // Out sends some files to the other server.
 func (r Relay) Out(ctx context.Context, files []lfs.Pointer) (missing []lfs.Pointer, _ error) {
 	return r.inLoads(ctx, files, func(l load) ([]lfs.Pointer, error) {
-		// The user's own lfs.url would be sent the token.
-		missing, err := l.fetch(ctx, "here", r.Here.Env("lfs.url", apiOf(r.Here)), nil)
+		missing, err := l.fetch(ctx, "here", r.envHere(ctx, l), nil)
 		var ids []string
 		for _, file := range l.files {
 			if !l.store.lacks(file) {
@@ -80,6 +79,17 @@ func (r Relay) Out(ctx context.Context, files []lfs.Pointer) (missing []lfs.Poin
 		}
 		return missing, err
 	})
+}
+
+// envHere repeats the user's own headers beside the token's, since git-lfs sends only those that are set for the nearest URL.
+func (r Relay) envHere(ctx context.Context, l load) []string {
+	general, _ := l.Git(ctx, nil, "", "config", "--get-all", "http.extraHeader") // Git fails if there are none.
+	nearest, _ := l.Git(ctx, nil, "", "config", "--get-urlmatch", "http.extraHeader", r.Here.URL)
+	settings := []string{"lfs.url", apiOf(r.Here)} // The user's own would be sent the token.
+	for _, header := range slices.Compact(slices.Concat(general, nearest)) {
+		settings = append(settings, r.Here.HeaderSetting(), header)
+	}
+	return r.Here.Env(settings...)
 }
 
 func (r Relay) push(ctx context.Context, l load, ids []string) error {
