@@ -364,3 +364,32 @@ func TestAFetchOfAnAbsentNameDisturbsNoHint(t *testing.T) {
 		w.wantFetch(w.gateway(), alice, []string{branches}, want...)
 	})
 }
+
+func TestAPushIsShownItsOwnRefsHoweverLongTheCut(t *testing.T) {
+	knownbug.Expect(t, "push-across-a-cut-still-misses-its-branch", "the push is not shown")
+	inWorld(t, 30, func(w *world) {
+		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: branches}) })
+		alice, healed := w.user("alice"), time.Now().Add(time.Hour)
+		w.createAs(alice, "mine", 1)
+		v := New(w.Gateway(cutOffOwners{shardedStore{w.Refs, w}, healed}, w.Packs).Store, w, w.isDown)
+		v.index = cutOffIndex{w.Index, healed}
+		if got, _ := w.forPush(v, alice); !slices.Contains(got, "mine/0") {
+			t.Errorf("the push is not shown mine/0: %v", got)
+		}
+	})
+}
+
+func TestEveryRefThatWasNamedStaysListed(t *testing.T) {
+	knownbug.Expect(t, "prune-drops-older-unlisted-refs", "the first is no longer listed")
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		for i := range 17 {
+			name := fmt.Sprint("others/", i+1)
+			w.wantFetch(v, alice, byName(name), name)
+			time.Sleep(time.Millisecond)
+		}
+		if got, err := w.forFetch(w.gateway(), alice, branches); err == nil && !slices.Contains(got, "others/1") {
+			t.Errorf("the first is no longer listed: %v", got)
+		}
+	})
+}
