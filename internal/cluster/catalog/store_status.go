@@ -99,7 +99,8 @@ func (s *Status) nameDamagedRepos(state *cluster.State, ids []cluster.RepoID) {
 		}
 	}
 	if len(served) > 0 {
-		s.notePrivately(Degraded, "Packs are missing from %s.", list(served, "and"))
+		s.notePrivately(Degraded, "Packs are missing from %s. If fsck passes there, only refs that were lately deleted or forced "+
+			"had them, and they are given up after the grace period of %v.", list(served, "and"), state.Grace)
 	}
 }
 

@@ -18,7 +18,7 @@ func TestStatusNamesTheRepositoriesThatHaveLostPacks(t *testing.T) {
 	s := &Status{Health: Healthy, Nodes: []NodeStatus{{Name: "n1", Leaving: true}}}
 	s.addStores(state, []cluster.Node{{Name: "n1", Leaving: true}}, []*pong{{Store: StoreReport{LostPacks: 4, LostIn: []cluster.RepoID{1, 2, 3, 5, 6}}}})
 	advice := strings.Join(s.Advice, "\n")
-	for _, want := range []string{"served", "`coppice repo delete forgotten`", "`coppice repo undelete dropped`", "removal"} {
+	for _, want := range []string{"served", "`coppice repo delete forgotten`", "`coppice repo undelete dropped`", "removal", "grace period"} {
 		if !strings.Contains(advice, want) || strings.Contains(advice, "sound") {
 			t.Errorf("the advice should have %q, and no sound repository:\n%s", want, advice)
 		}
