@@ -27,8 +27,7 @@ type costs map[string]int
 var (
 	pushCalls  = costs{"index.get": 2, indexWrites: 1, "refs.read": 2, "refs.terms": 2, "push.apply": 1, "refs.swap": 1}
 	fetchCalls = costs{indexWrites: 2, "refs.read": 3, "refs.terms": 3}
-	// unitMemory is for a push and its five fetches. They take about 4,500, 850 and 1,800, and two starved cores have made that
-	// 6,500, 1,250 and 3,000.
+	// unitMemory is for a push and its five fetches. On a busy machine they take about 7,000, 1,200 and 3,600.
 	unitMemory = costs{allocations: 8000, allocatedKB: 1500, gatewayAllocations: 4500}
 )
 
@@ -161,22 +160,17 @@ func (a *agent) expectCalls(what string, most costs, prepare, command func()) {
 	a.t.Logf("%s: %v", what, own)
 }
 
-// expectMemory checks what all the nodes allocate, beyond what they do when idle for as long. It too goes by the least of some runs.
+// expectMemory checks what all the nodes allocate on average, beyond what they do when idle for as long.
 func (a *agent) expectMemory() {
-	const runs, units = 4, 12
-	spent := map[string][]int{}
-	for range runs {
-		var took time.Duration
-		busy := a.costOf(func() { took = a.pushAndFetch(units) })
-		idle := a.costOf(func() { time.Sleep(took) })
-		for name := range unitMemory {
-			spent[name] = append(spent[name], (busy[name]-idle[name])/units)
-		}
-	}
-	a.t.Logf("a push and five fetches: %v", spent)
+	const units = 64
+	var took time.Duration
+	busy := a.costOf(func() { took = a.pushAndFetch(units) })
+	idle := a.costOf(func() { time.Sleep(took) })
 	for name, most := range unitMemory {
-		if slices.Min(spent[name]) > most || slices.Max(spent[name]) == 0 {
-			a.t.Errorf("a push and five fetches may cost %d %s, and cost %v", most, name, spent[name])
+		each := (busy[name] - idle[name]) / units
+		a.t.Logf("%s: %d for a push and five fetches, beside %d of the background's", name, each, idle[name]/units)
+		if each > most || busy[name] == 0 {
+			a.t.Errorf("a push and five fetches may cost %d %s, and cost %d", most, name, each)
 		}
 	}
 }
