@@ -32,6 +32,9 @@ Since [one allowance](../one-allowance.md) bounds the sum, permits need not. A r
 So to shut another out, greedy callers must really fill the allowance, and not only keep five permits with 17 MiB each. To skip the wait as well was worked through and not built:
 twenty honest requests that grow side by side would each get a part, and none would finish.
 
+A lower threshold for small requests was tried: twice what is free, in place of fifteen times. Three greedy tokens then left room for another's large request. But a token whose large requests had
+their share got no small one through, so one user could shut out its fleet more easily, and a fourth token would still take the room. It was not kept.
+
 **Cost.** Under such an attack a node may keep an eighth more in each pool, and a fifth huge request. A subject has one huge request at a time on a node.
 A listing can reach eleven twelfths of its ceiling, so a node counts it at every 83rd creation and not every hundredth.
 A reader's fetch reads the index when a gateway first meets an entry, and its filtered fetches do not go to a
