@@ -1,4 +1,4 @@
-# Open: after a flood of long requests, work goes on for seconds once the client has left
+# After a flood of long requests, work went on for seconds once the client had left
 
 **How it showed.** Three nodes on a crowded machine spent over 5.5 s of their cores after `made-up-ids` had left, and had not
 stopped 3.6 s later. Two thirds of that went on parsing.
@@ -15,7 +15,13 @@ it was taken out. Nor would it stop an attacker, who can leave the connection op
 The other write is the answer's own header, since a POST of Git's always gets a 200. A small server sent that a second into an upload of 50 MB. Straight from curl it still got
 every byte. Behind nginx 1.22, with or without buffering, it got 4 MB and then nothing, because nginx stops sending a body once it has an answer. That would fail honest pushes, so it was not adopted.
 
-**Cost.** One system call for each read of a streamed body.
+What works is less than a line. Every answer begins with `HTTP/1.`, so the node can send those bytes one at a time before it knows the rest, and a closed socket answers each
+with a reset. It sends one before a read, if the socket has unread bytes and has had no more for 250 ms. With a probe forced before every read, Git, libgit2 and go-git worked, and so did
+pushes of 50 MB through nginx and HAProxy.
 
-**Test.** `TestWhatAClientHasLeftBehindIsNotRead` in `internal/server/gateway`, and `TestWhatAClientHasSentAheadOfItsLeavingIsNotRead`,
-which is expected to fail.
+The reset takes a round trip, in which reading goes on. A request that waits an eighth time is not probed, nor is one over HTTP/2 or SSH. Behind a proxy, the proxy must notice the close.
+
+**Cost.** Two system calls for each read of a streamed body. A proxy that has had a byte of the answer may no longer send the request to another node.
+
+**Test.** `TestWhatAClientHasLeftBehindIsNotRead` and `TestWhatAClientHasSentAheadOfItsLeavingIsNotRead` in `internal/server/gateway`, and
+`TestAnAnswerIsWholeHoweverOftenItsClientWasProbed` in `internal/support/express`.

@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/express"
 )
 
 // uploadReadBytes is the step by which an HTTP/2 window opens again. See uploadWindowBytes: the
@@ -60,7 +61,13 @@ func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, co
 		body.queuedFor(time.Since(began))
 	}
 	if !x.buffered {
-		body.ended = func() error { return x.abandoned(ctx) } // The kernel may hold megabytes of it.
+		probe := express.Probe(r.Context())
+		body.ended = func() error { // The kernels may hold megabytes of it.
+			if isHeldUp(connOf(ctx)) {
+				probe()
+			}
+			return x.abandoned(ctx)
+		}
 		x.in, x.streamed = bufio.NewReaderSize(body, uploadReadBytes), body
 	}
 	switch encoding := r.Header.Get("Content-Encoding"); encoding {

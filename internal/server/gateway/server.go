@@ -63,7 +63,7 @@ func NewServer(handler http.Handler) *express.Server {
 			}
 		},
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return lobby.WithSeat(ctx, clients.Enter(express.Socket(conn)))
+			return lobby.WithSeat(express.WithProbes(ctx, conn), clients.Enter(express.Socket(conn)))
 		},
 		Handler:           reportPanics(handler),
 		ReadHeaderTimeout: headerTimeout,

@@ -29,6 +29,18 @@ func hasHungUp(conn net.Conn) (gone bool) {
 	return gone || err != nil
 }
 
+// isHeldUp reports whether a connection has bytes to read, and has had no more for a while. A close may be waiting behind them.
+func isHeldUp(conn net.Conn) (held bool) {
+	const quietMillis = 250
+	_ = withDescriptor(conn, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Last_data_recv >= quietMillis {
+			unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ)
+			held = unread > 0
+		}
+	})
+	return held
+}
+
 // withDescriptor calls use if a connection or listener has a file descriptor. It fails if that is closed.
 func withDescriptor(socket any, use func(fd int)) error {
 	file, ok := socket.(syscall.Conn)

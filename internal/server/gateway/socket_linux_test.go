@@ -18,7 +18,6 @@ import (
 	"coppice.dev/coppice/internal/server/gateway/gatewaytest"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // endlessRefs tells when a read begins, and when it is given up.
@@ -102,7 +101,6 @@ func TestWhatAClientHasLeftBehindIsNotRead(t *testing.T) {
 
 // A close travels behind what its client has sent, so it does not arrive while the socket's buffer is full.
 func TestWhatAClientHasSentAheadOfItsLeavingIsNotRead(t *testing.T) {
-	knownbug.Expect(t, "work-after-leaving", "bytes were read after the client had left")
 	left := make(chan struct{})
 	conn, want, read := fetchThatWaits(t, func(*http.Request) { <-left })
 	wants := strings.Repeat(want, 1000)

@@ -7,5 +7,7 @@ import "net"
 // hasHungUp cannot tell here, so a client is missed only once all that it sent has been read.
 func hasHungUp(net.Conn) bool { return false }
 
+func isHeldUp(net.Conn) bool { return false }
+
 // expectRequests only saves packets and wake-ups.
 func expectRequests(net.Listener) {}

@@ -18,7 +18,8 @@ const lingerTimeout = 500 * time.Millisecond
 // conn is a connection, and the memory that its requests use in turn.
 type conn struct {
 	net.Conn
-	in *bufio.Reader
+	in  *bufio.Reader
+	out *prober
 	// idle is set between requests. Whoever clears it either serves the next one or hangs up.
 	idle atomic.Bool
 
@@ -29,6 +30,8 @@ type conn struct {
 // serve returns errNotPlain if net/http must go on with the connection.
 func (c *conn) serve(ctx context.Context, s *Server) error {
 	_ = c.SetDeadline(time.Now().Add(s.ReadHeaderTimeout)) // A deadline fails only if the transfer will.
+	c.out = &prober{conn: c.Conn}
+	ctx = context.WithValue(ctx, proberKey{}, c.out)
 	r := (&http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, RemoteAddr: c.RemoteAddr().String()}).WithContext(ctx)
 	if secure, ok := c.Conn.(*tls.Conn); ok {
 		err := secure.HandshakeContext(ctx)
@@ -57,7 +60,7 @@ func (c *conn) answer(r *http.Request, s *Server) bool {
 	now := time.Now()
 	clear(c.answerHeader)
 	w := &response{
-		conn: c.Conn, header: c.answerHeader, asked: now, deadline: now.Add(s.WriteTimeout), last: r.Close, closing: &s.closing,
+		conn: c.Conn, out: c.out, header: c.answerHeader, asked: now, deadline: now.Add(s.WriteTimeout), last: r.Close, closing: &s.closing,
 		body: body{conn: c, left: r.ContentLength, deadline: now.Add(s.ReadTimeout)},
 	}
 	r.Body = &w.body
@@ -77,7 +80,7 @@ func (c *conn) rewound() net.Conn {
 	if len(seen) == 0 {
 		return c.Conn
 	}
-	again := &replay{c.Conn, bytes.Clone(seen)}
+	again := &replay{c.Conn, bytes.Clone(seen), c.out}
 	if _, secure := c.Conn.(*tls.Conn); secure {
 		return secureReplay{again}
 	}
@@ -87,7 +90,12 @@ func (c *conn) rewound() net.Conn {
 type replay struct {
 	net.Conn
 	seen []byte
+	out  *prober
 }
+
+func (r *replay) Write(p []byte) (int, error) { return r.out.Write(p) }
+
+func (r *replay) prober() *prober { return r.out }
 
 func (r *replay) Read(p []byte) (int, error) {
 	if len(r.seen) == 0 {

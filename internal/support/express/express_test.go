@@ -65,7 +65,7 @@ func FuzzAPlainHeadMeansTheSameToNetHTTP(f *testing.F) {
 func dial(t *testing.T, handler http.HandlerFunc) (*Server, net.Conn) {
 	s := &Server{Takes: func(r *http.Request) bool { return r.URL.Path != "/other" }, Server: &http.Server{
 		Handler: handler, ReadHeaderTimeout: time.Minute, ReadTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: time.Hour,
-		ConnContext: func(ctx context.Context, _ net.Conn) context.Context { return ctx },
+		ConnContext: WithProbes,
 		ConnState:   func(net.Conn, http.ConnState) {},
 	}}
 	listener, _ := net.Listen("tcp", "127.0.0.1:0")

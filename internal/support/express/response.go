@@ -21,6 +21,7 @@ var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // response is an http.ResponseWriter that sends each write at once, with its head or framing, in one system call.
 type response struct {
 	conn            net.Conn
+	out             *prober
 	body            body
 	header          http.Header
 	asked, deadline time.Time
@@ -93,7 +94,7 @@ func (w *response) send(p []byte, lastChunk string) {
 	}
 	if w.err == nil && out.Len() > 0 {
 		_ = w.conn.SetWriteDeadline(w.deadline) // It fails only if the write will.
-		_, w.err = w.conn.Write(out.Bytes())
+		_, w.err = w.out.Write(out.Bytes())
 	}
 }
 
