@@ -7,4 +7,4 @@
 - **What is left.** A log cannot be both bounded and complete. A shared line holds 2,000 ids, or 250 of strangers', and counts the rest. A process that ends loses its last second of them.
   The 401 with which Git is asked for its token is still a debug line, since every command begins with one.
 - **Cost.** A flood of bad tokens writes about 4 KB more a second, and a flood of other refusals 34 KB for each status.
-- **Test.** `TestARefusalPastThePaceOfTheLogCanStillBeFoundByItsID`.
+- **Test.** `TestARefusalPastThePaceOfTheLogCanStillBeFoundByItsID`. `TestEveryRefusalOfAFloodCanBeFoundByItsID` is expected to fail.

@@ -10,11 +10,11 @@ import (
 const (
 	// readGrace is how long the guide says that garbage stays, however full the disks are.
 	readGrace = 2 * time.Minute
-	// crampedBytes are left free on each disk, once: its reserve of a tenth, and room for about four minutes of writes.
-	crampedBytes = 16<<30/10 + 1<<30
+	// crampedBytes are left free on each disk, once: its reserve of a tenth, and room for about five minutes of writes.
+	crampedBytes = 16<<30/10 + 640<<20
 	// churnBytes more of garbage are made each second. The rest of the load makes far more live data than garbage,
 	// so by itself it fills a disk of any size too soon after garbage may first go.
-	churnBytes = 7 << 19
+	churnBytes = 3 << 19
 )
 
 // cramp gives the cluster the usual grace period and disks that cannot hold so much garbage. Machines fail until it has

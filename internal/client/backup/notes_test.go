@@ -56,6 +56,13 @@ func TestARestoredQueueKnowsOfAForcePushThatCameAfterItWasSaved(t *testing.T) {
 
 // A restored line has ended, so its next push begins another.
 func TestARestoredQueueHearsOfNoForcePushThatItsBranchLacks(t *testing.T) {
+	for _, grace := range []time.Duration{0, time.Hour} {
+		t.Run(grace.String(), func(t *testing.T) { expectNoForcePushHeard(t, grace) })
+	}
+}
+
+func expectNoForcePushHeard(t *testing.T, grace time.Duration) {
+	t.Helper()
 	for name, happen := range map[string]func(w *world){
 		"a fast-forward":           func(w *world) { w.grow("release", "release", 1) },
 		"one whose pin has gone":   func(w *world) { w.grow("release", "release", 1); w.reclaim() },
@@ -63,7 +70,7 @@ func TestARestoredQueueHearsOfNoForcePushThatItsBranchLacks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, store := newWorld(t), folder(t.TempDir())
-			check(w.catalog.Update(t.Context(), func(s *cluster.State) error { s.Grace = time.Hour; return nil }))
+			check(w.catalog.Update(t.Context(), func(s *cluster.State) error { s.Grace = grace; return nil }))
 			w.grow("main", "main", 1)
 			w.grow("release", "main", 1)
 			w.backup(store)

@@ -29,6 +29,7 @@ import (
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // captureLog returns a reader of all that is logged, at any level, until the test ends.
@@ -141,10 +142,20 @@ func TestAStrangerCannotFillTheLog(t *testing.T) {
 }
 
 func TestARefusalPastThePaceOfTheLogCanStillBeFoundByItsID(t *testing.T) {
+	expectIDsLogged(t, 100)
+}
+
+func TestEveryRefusalOfAFloodCanBeFoundByItsID(t *testing.T) {
+	knownbug.Expect(t, "request-id-is-in-no-log", "are not in the log")
+	expectIDsLogged(t, 300)
+}
+
+func expectIDsLogged(t *testing.T, refusals int) {
+	t.Helper()
 	log := captureLog(t)
 	onSite(t, func(t *testing.T, s *site) {
 		var ids []string
-		for range 100 {
+		for range refusals {
 			_, answer := s.do("eve", auth.NewSecret(), advertiseFetch, nil)
 			_, id, _ := strings.Cut(answer, "(request ")
 			ids = append(ids, id[:16])
@@ -152,7 +163,7 @@ func TestARefusalPastThePaceOfTheLogCanStillBeFoundByItsID(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		shown := regexp.MustCompile("(?m)^.*level=DEBUG.*$").ReplaceAllString(log(), "")
 		if ids = slices.DeleteFunc(ids, func(id string) bool { return strings.Contains(shown, id) }); len(ids) > 0 {
-			t.Errorf("%d ids of 100 are not in the log", len(ids))
+			t.Errorf("%d ids of %d are not in the log", len(ids), refusals)
 		}
 	})
 }
