@@ -34,7 +34,7 @@ the shared scans of a listing stretch. A call that runs out of time while replie
 
 **Why at expiry.** A stall of the disks is seen only after it has begun, and the calls that it catches began before that.
 
-**What does not stretch.** The wait for a shard whose members are mostly dead, or have been silent for 1.5 s. Hedges, which only try something else. The 5 s within which a node must have heard from a shard.
+**What does not stretch.** The wait for a shard whose members are mostly dead, or have been silent for 1.5 s, itself stretched: at a fixed 1.5 s, starved nodes passed for silent, and pushes were told to fetch first. Hedges, which only try something else. The 5 s within which a node must have heard from a shard.
 The 50 ms after which an overloaded node refuses.
 
 **What is left.** A node with fewer than two answering peers measures no strain. etcd gives up on a proposal after about 5.6 s, and the swap is then sent again.
