@@ -177,6 +177,29 @@ func TestASwapInDoubtGivesUpOnItsShardWhenTheStoreDoes(t *testing.T) {
 	})
 }
 
+func TestALostCreationIsResolvedOnceAnotherOfItsKeysHasChanged(t *testing.T) {
+	for sent, want := range map[bool]error{false: refdb.ErrMoved, true: nil} {
+		c := pushtest.NewCluster(t)
+		note := refstore.Step{Key: refstore.Key{Kind: refstore.KindOutcome, Repo: c.Repo.ID, Name: topic}, Put: []byte("x")}
+		version, err := c.Refs.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{note}})
+		must(t, err)
+		removal := []refstore.Step{{Key: note.Key, Expect: version, Delete: true}}
+		lossy := &intercepted{c.Refs, topic, func(send func() (refstore.Version, error)) (refstore.Version, error) {
+			if sent {
+				_, _ = send()
+				must(t, move(c, topic, 0))
+			}
+			_, _ = c.Refs.Swap(t.Context(), refstore.Txn{Steps: removal})
+			must(t, c.Refs.Raise(t.Context(), refstore.Fence{Packs: c.Refs.Advance()}))
+			return 0, refstore.ErrUnknown
+		}}
+		creation := refdb.Update{From: c.Record(topic), Tip: object.ID{2}, Line: line.New(topic), Also: removal}
+		if _, err := c.Gateway(lossy, c.Packs).Store.RefDB.Update(t.Context(), creation); !errors.Is(err, want) {
+			t.Errorf("sent: %v; got %v, want %v", sent, err, want)
+		}
+	}
+}
+
 func TestACreationThatWasRefusedCannotLandLate(t *testing.T) {
 	c := pushtest.NewCluster(t)
 	var late func() (refstore.Version, error)

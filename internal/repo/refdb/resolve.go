@@ -40,14 +40,16 @@ func (u Update) outcome(op Op, found []*Record) outcome {
 
 // outcome is the update's, with the help of the shard's history if need be, or failing that of one more record. Once a
 // ref has been deleted, its last updates are listed only in the pin of its line.
-func (db *DB) outcome(ctx context.Context, u Update, op Op, found []*Record, since refstore.Checkpoint) outcome {
+func (db *DB) outcome(ctx context.Context, txn refstore.Txn, u Update, op Op, found []*Record, since refstore.Checkpoint) outcome {
 	result := u.outcome(op, found)
 	if result != unknown || found == nil {
 		return result
 	}
 	if !u.From.Exists() {
-		if was, _ := db.hasListed(ctx, u.From.Key, op, since); was {
+		if was, err := db.hasListed(ctx, u.From.Key, op, since); was {
 			return applied
+		} else if err == nil && outdates(found, txn) { // as when its pack's lease has gone
+			return notApplied
 		}
 		return unknown // Its name may become free again.
 	}
@@ -113,7 +115,7 @@ func (db *DB) swapUntilKnown(ctx context.Context, txn refstore.Txn, u Update, op
 		}
 		wait.For(ctx, rest)
 	}
-	switch db.outcome(ctx, u, op, found, since) {
+	switch db.outcome(ctx, txn, u, op, found, since) {
 	case applied:
 		return 0, found, nil
 	case notApplied:
