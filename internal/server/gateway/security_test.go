@@ -16,6 +16,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -154,12 +155,16 @@ func expectIDsLogged(t *testing.T, refusals int) {
 	t.Helper()
 	log := captureLog(t)
 	onSite(t, func(t *testing.T, s *site) {
-		var ids []string
-		for range refusals {
-			_, answer := s.do("eve", auth.NewSecret(), advertiseFetch, nil)
-			_, id, _ := strings.Cut(answer, "(request ")
-			ids = append(ids, id[:16])
+		ids := make([]string, refusals)
+		var requests sync.WaitGroup
+		for i := range ids {
+			requests.Go(func() {
+				_, answer := s.do("eve", auth.NewSecret(), advertiseFetch, nil)
+				_, id, _ := strings.Cut(answer, "(request ")
+				ids[i] = id[:16]
+			})
 		}
+		requests.Wait()
 		time.Sleep(2 * time.Second)
 		shown := regexp.MustCompile("(?m)^.*level=DEBUG.*$").ReplaceAllString(log(), "")
 		if ids = slices.DeleteFunc(ids, func(id string) bool { return strings.Contains(shown, id) }); len(ids) > 0 {
