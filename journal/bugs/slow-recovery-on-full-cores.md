@@ -61,6 +61,10 @@ The work itself seems to get too small a share of a busy node. Next, keep a cens
 *The last backup runs out of time.* The checker gives a round that is under way 90 s after it has read everything back, and kills each step at doubling times. In `three`, at 2e550fa6,
 one began its restore 29 s into those, and took 38 s over it. `fsck` had the last 22. Nothing hung, so only a quicker restore or an `fsck` that resumes would pass.
 
+Two more came once timeouts stretched. In `bucket`, at a8ddbf28, a cut-off node left 1 s after its 90 s. The host's disk was slow for about the first 35.
+In `three`, at f49b31f3, no push failed in the resize. But 30 s after a resize with crashes, which followed a blackout, one shard was still being indexed again, with under a tenth of the cores idle.
+Its indexer then failed with "a node is too far behind", as after an earlier blackout. Why a node of the index falls 16 MiB behind is untraced.
+
 What is left, in the order to try it:
 
 - That backlog in the checker. Its proxy also reads every node's sockets for each new connection during a partition.
