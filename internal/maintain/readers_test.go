@@ -24,6 +24,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
@@ -402,7 +403,7 @@ func (s churningPacks) ReadBlocks(ctx context.Context, at packstore.Location, fi
 		if _, err := s.w.Store.Compact(ctx, l.Name, l.Packs, s.Store); err != nil {
 			return nil, err
 		}
-		time.Sleep(2 * grace)
+		time.Sleep(2 * s.w.Store.RefDB.Grace())
 	}
 	return s.Store.ReadBlocks(ctx, at, first, count)
 }
@@ -418,6 +419,23 @@ func TestASlowPushOutlastsTheCompactionsOfTrunk(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASlowLandingOutlastsTheCompactionsOfTrunk(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.SetGrace(2 * time.Second) // Several must pass before the queue runs out of time.
+		w.startWorker(&process{})
+		base := w.grow(trunk, 2)
+		w.grow(trunk, 2)
+		time.Sleep(ages)
+		tip := w.client.Commit(pushtest.Files{"new": "mine"}, base)
+		slow := w.Gateway(w.Refs, churningPacks{w.Packs, w})
+		lander := mergequeue.New(mergequeue.Config{Store: slow.Store, Pusher: slow.Pusher})
+		request := w.Request("refs/for/main", object.ID{}, tip, w.client.Pack(tip, base))
+		if err := lander.Land(t.Context(), request, mergequeue.Rebase, func() {}).Err; err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // slowRefs answers, but too late for a reader who can do with a copy.

@@ -68,7 +68,7 @@ func (k *check) onLine(ctx context.Context, r *refdb.Record, step func(*objectdb
 		fresh = false
 		return step(reader, reader.Open(r.Line))
 	}
-	return reader.Replan(1+maxRestarts, func() error { return k.retrying(ctx, attempt) }, nil)
+	return reader.Replan(ctx, 1+maxRestarts, func(ctx context.Context) error { return k.retrying(ctx, attempt) }, nil)
 }
 
 func (k *check) line(ctx context.Context, name line.Name) (r *refdb.Record, err error) {

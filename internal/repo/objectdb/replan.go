@@ -14,12 +14,18 @@ import (
 // Replan runs attempt, and runs it again from fresh records if it fails because a pack is gone. That happens
 // to a request which is slower than the grace period, or which began with an old copy of a record: the pack
 // has since been compacted away (I5). There are at most maxAttempts, and the last one's error is returned.
+// Each has the context that [Reader.Persist] gives.
 //
 // If discard is not nil, it is called after each such failure. It drops whatever the caller has derived from
 // the old records, and reports whether another attempt may follow.
-func (r *Reader) Replan(maxAttempts int, attempt func() error, discard func() (again bool)) (err error) {
-	for range maxAttempts {
-		err = attempt()
+func (r *Reader) Replan(ctx context.Context, maxAttempts int, attempt func(context.Context) error, discard func() (again bool)) (err error) {
+	try := func(gone int) error {
+		reading, endLease := r.Persist(ctx, gone)
+		defer endLease()
+		return attempt(reading)
+	}
+	for gone := range maxAttempts {
+		err = try(gone)
 		if !r.RestartIfGone(err) || discard != nil && !discard() {
 			break
 		}
@@ -93,10 +99,15 @@ func (r *Reader) Confine(s Scope) {
 }
 
 // LeaseIfSlow keeps the packs of the lines that are open, or come to be, from being deleted. They must be read in the
-// context that it returns.
+// context that it returns. If ctx is one of those already, that lease serves.
 func (r *Reader) LeaseIfSlow(ctx context.Context) (reading context.Context, end func()) {
-	return r.RefDB.LeaseIfSlow(ctx, r.Repo.ID, r.leasedPacks)
+	if ctx.Value(leaseHolderKey{}) == r {
+		return ctx, func() {}
+	}
+	return r.RefDB.LeaseIfSlow(context.WithValue(ctx, leaseHolderKey{}, r), r.Repo.ID, r.leasedPacks)
 }
+
+type leaseHolderKey struct{}
 
 func (r *Reader) leasedPacks(yield func(packstore.Name, refdb.Reach) bool) {
 	r.leasing.Lock()

@@ -146,7 +146,7 @@ func (s *server) createCommit(ctx context.Context, r request) (Committed, error)
 	var old object.ID
 	var queued *Committed
 	objects := s.ObjectDB.NewReader(r.Repo)
-	err = objects.Replan(maxReadAttempts, func() (err error) {
+	err = objects.Replan(ctx, maxReadAttempts, func(ctx context.Context) (err error) {
 		if draft.Parent, old, err = asked.findParent(ctx, objects); err == nil {
 			made, err = draft.Make(ctx)
 		}
@@ -197,7 +197,7 @@ func (s *server) firstDate(ctx context.Context, r request, asked NewCommit, draf
 	date := clock.Now().UTC()
 	if squashes && !asked.Parent.IsZero() {
 		objects := s.ObjectDB.NewReader(r.Repo)
-		err := objects.Replan(maxReadAttempts, func() error {
+		err := objects.Replan(ctx, maxReadAttempts, func(ctx context.Context) error {
 			parent, isOn, err := findOnBranch(ctx, objects, asked.Parent, branch)
 			if err == nil && !isOn {
 				date = browse.SquashedDate(parent)

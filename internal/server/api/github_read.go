@@ -54,8 +54,8 @@ func (s *server) reads(read func(*reading, context.Context) (any, error)) handle
 			return err
 		})
 		begun := false
-		return explainRead(asked.objects.Replan(maxReadAttempts, func() error {
-			err, ctx := answer(w, r), r.http.Context()
+		return explainRead(asked.objects.Replan(r.http.Context(), maxReadAttempts, func(ctx context.Context) error {
+			err := answer(w, r)
 			if write, ok := errors.AsType[download](err); ok {
 				begun, err = r.Download(ctx, w, func(out io.Writer) error { return write(ctx, w.Header(), out) })
 			}
@@ -142,7 +142,7 @@ func (r *reading) reveal(ctx context.Context, commit objectdb.Root) (browse.Tree
 // commitNamed returns the commit that a ref or an id leads to, for a route that reads no content.
 func (s *server) commitNamed(ctx context.Context, r request, name string) (commit objectdb.Root, err error) {
 	objects := s.ObjectDB.NewReader(r.Repo)
-	err = objects.Replan(maxReadAttempts, func() error {
+	err = objects.Replan(ctx, maxReadAttempts, func(ctx context.Context) error {
 		commit, err = browse.Commit(ctx, objects, name)
 		return err
 	}, nil)

@@ -93,7 +93,7 @@ func (x *exchange) answer(ctx context.Context, write func(context.Context, *sess
 	}()
 	ctx, endLease := x.reader.LeaseIfSlow(ctx)
 	defer endLease()
-	err = x.reader.Replan(maxAttempts, func() error { return x.attempt(ctx, write) }, x.dropPlan)
+	err = x.reader.Replan(ctx, maxAttempts, func(ctx context.Context) error { return x.attempt(ctx, write) }, x.dropPlan)
 	if err != nil {
 		countFailure(err)
 		x.fail(err)

@@ -55,6 +55,8 @@ func (l *Lander) landBatch(waiters []*waiter) (taken int, err error) {
 	defer stop()
 	repo, ref := waiters[0].repo, waiters[0].ref
 	reader := l.config.Store.NewReader(repo)
+	ctx, endLease := reader.Persist(ctx, waiters[0].gone)
+	defer endLease()
 	b, err := l.openBatch(ctx, reader, ref)
 	if err != nil {
 		reader.RestartIfGone(err)

@@ -86,7 +86,7 @@ func (l *Lander) mergeAlone(ctx context.Context, c *change, a allowance) (*batch
 func (l *Lander) mergeOnce(ctx context.Context, c *change, a allowance) (b *batch, result push.Result) {
 	b = &batch{}
 	reader := l.config.Store.NewReader(c.repo)
-	err := reader.Replan(maxFailures, func() error {
+	err := reader.Replan(ctx, maxFailures, func(ctx context.Context) error {
 		opened, err := l.openBatch(ctx, reader, c.ref)
 		if err != nil {
 			return err
@@ -177,6 +177,8 @@ func (t *tending) testAlone(ctx context.Context, e *entry) error {
 // extend makes a batch of some changes on a ref, which is the chain's last link or else the branch. It may leave some for later.
 func (t *tending) extend(ctx context.Context, onto string, entries []*entry) error {
 	reader := t.config.Store.NewReader(t.repo)
+	ctx, endLease := reader.LeaseIfSlow(ctx) // A round does not know how the last one failed.
+	defer endLease()
 	b, err := t.openBatch(ctx, reader, onto)
 	if err != nil {
 		reader.RestartIfGone(err)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
@@ -72,6 +73,8 @@ type waiter struct {
 	// tried is set if the change has been merged outside the queue.
 	tried    bool
 	failures int
+	// gone counts those of its failures in which a pack was gone.
+	gone int
 	// inDoubt is set once a swap that would land it has had an unknown outcome.
 	inDoubt bool
 }
@@ -285,6 +288,9 @@ func (w *waiter) conclude(batchErr error) bool {
 		return false
 	case push.ReasonOf(err) == "" && w.failures < maxFailures:
 		w.failures++
+		if errors.Is(err, packstore.ErrGone) {
+			w.gone++
+		}
 		return false
 	}
 	if w.inDoubt {

@@ -23,7 +23,7 @@ func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte,
 	defer p.close()
 	var out *entries
 	reader := p.store.NewReader(p.Repo)
-	err := reader.Replan(maxAttempts, func() error { // An upload may outlast the grace period.
+	err := reader.Replan(ctx, maxAttempts, func(ctx context.Context) error { // An upload may outlast the grace period.
 		out = &entries{ctx: ctx}
 		return p.extract(ctx, reader, u, out)
 	}, nil)

@@ -67,12 +67,8 @@ func (t *thinBases) vouchFor(id object.ID, o objectdb.Object) {
 func (t *thinBases) read(ctx context.Context, id object.ID, r reach) (o objectdb.Object, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	gone := 0
-	err = t.reader.Replan(maxAttempts, func() (err error) { // The push's own attempts cannot read its pack again.
-		reading, endLease := t.reader.Persist(ctx, gone)
-		defer endLease()
-		gone++
-		o, err = t.lookUp(reading, id, r)
+	err = t.reader.Replan(ctx, maxAttempts, func(ctx context.Context) (err error) { // The push's own attempts cannot read its pack again.
+		o, err = t.lookUp(ctx, id, r)
 		return err
 	}, t.dropLines)
 	return o, err
