@@ -37,7 +37,7 @@ type collectRequest struct {
 // collect removes a shard's forfeited pins, and returns the garbage that is left on the tight nodes. What it may not
 // give up is no garbage here, but is like live data.
 func (w *Worker) collect(ctx context.Context, request collectRequest) ([]lot, error) {
-	state, leases, left := w.Catalog.State(), w.ObjectDB.RefDB.ReadLeases(), lotSet{}
+	state, leases, left := w.Catalog.State(), w.readLeases(), lotSet{}
 	repos := reposByID(state)
 	var due findings[*refdb.Record]
 	watermarks, err := w.Refs.ScanShard(ctx, request.Shard, refstore.KindPin, func(e refstore.Entry) error {

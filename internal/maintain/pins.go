@@ -38,7 +38,7 @@ func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 		return leasesTake, nil
 	}
 	var due findings[*refdb.Record]
-	logs, leases := newLogWork(s.Catalog.State()), s.ObjectDB.RefDB.ReadLeases()
+	logs, leases := newLogWork(s.Catalog.State()), s.readLeases()
 	watermarks, err := s.Refs.ScanShard(ctx, s.shard, refstore.KindPin, func(e refstore.Entry) error {
 		// A pin that cannot be read is left alone here, and reported by the scan.
 		r, err := refdb.Decode(e)
@@ -122,12 +122,6 @@ func (p pace) served(r *refdb.Record) bool {
 		return clock.Since(r.Time) >= p.watermarkLag()
 	}
 	return clock.Since(r.Time) >= p.grace && (r.Line == nil || !r.Line.Shared())
-}
-
-// isBeingRead reports whether a pin may have to stay for a slow reader.
-func isBeingRead(ctx context.Context, leases *refdb.ReadLeases, pin *refdb.Record) bool {
-	leased, err := leases.Keep(ctx, pin)
-	return leased || err != nil
 }
 
 // unrepeatable reports whether the watermark has taken over a pin's job of stopping a late send of the

@@ -403,7 +403,7 @@ func (s churningPacks) ReadBlocks(ctx context.Context, at packstore.Location, fi
 		if _, err := s.w.Store.Compact(ctx, l.Name, l.Packs, s.Store); err != nil {
 			return nil, err
 		}
-		time.Sleep(2 * s.w.Store.RefDB.Grace())
+		time.Sleep(2 * grace)
 	}
 	return s.Store.ReadBlocks(ctx, at, first, count)
 }
@@ -421,15 +421,29 @@ func TestASlowPushOutlastsTheCompactionsOfTrunk(t *testing.T) {
 	}
 }
 
+// hastyChurn is churningPacks with no worker, and so for a grace period of any length.
+type hastyChurn churningPacks
+
+func (s hastyChurn) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	pin, db := *s.w.Record(trunk), s.w.Store.RefDB
+	pin.Kind, pin.Packs = refdb.ReplacedPacks, pin.Locations()
+	if _, err := s.w.Store.Compact(ctx, pin.Line.Name, pin.Line.Packs, s.Store); err != nil {
+		return nil, err
+	}
+	time.Sleep(db.Grace())
+	if !isBeingRead(ctx, db.ReadLeases(), &pin) {
+		s.w.Packs.Delete(ctx, pin.Packs...)
+	}
+	return s.Store.ReadBlocks(ctx, at, first, count)
+}
+
 func TestASlowLandingOutlastsTheCompactionsOfTrunk(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		w.SetGrace(2 * time.Second) // Several must pass before the queue runs out of time.
-		w.startWorker(&process{})
+		w.SetGrace(time.Second) // Many must pass before the queue runs out of time.
 		base := w.grow(trunk, 2)
 		w.grow(trunk, 2)
-		time.Sleep(ages)
 		tip := w.client.Commit(pushtest.Files{"new": "mine"}, base)
-		slow := w.Gateway(w.Refs, churningPacks{w.Packs, w})
+		slow := w.Gateway(w.Refs, hastyChurn{w.Packs, w})
 		lander := mergequeue.New(mergequeue.Config{Store: slow.Store, Pusher: slow.Pusher})
 		request := w.Request("refs/for/main", object.ID{}, tip, w.client.Pack(tip, base))
 		if err := lander.Land(t.Context(), request, mergequeue.Rebase, func() {}).Err; err != nil {
@@ -504,7 +518,6 @@ func TestAPlanKeepsWhatItBorrowsFromABranchThatIsDeletedMeanwhile(t *testing.T) 
 }
 
 func TestASlowCloneOutlastsItsBranchsMoveToAnotherLine(t *testing.T) {
-	knownbug.Expect(t, "slow-clone-fails-when-its-branch-changes-line", "pack no longer exists")
 	var err error
 	inWorldWithReaders(t, func(t *testing.T, w *world) {
 		const ref = "refs/heads/topic"
@@ -523,4 +536,75 @@ func TestASlowCloneOutlastsItsBranchsMoveToAnotherLine(t *testing.T) {
 	if err != nil {
 		t.Error(err)
 	}
+}
+
+func TestASlowCloneOutlastsAFastForwardToTrunkUntilThatHistoryIsDropped(t *testing.T) {
+	const ref = "refs/heads/topic"
+	for _, then := range []string{"kept", "forced", "deleted"} {
+		for _, compacted := range []bool{false, true} {
+			inWorldWithReaders(t, func(t *testing.T, w *world) {
+				tip := w.growLarge(ref, w.root)
+				left := w.Record(ref).Line
+				client := newSlowClient(func() {
+					if compacted {
+						w.outgrow(ref)
+					}
+					w.point(ref, w.commit(trunk, w.root, w.tips[ref]))
+					if w.Record(ref).Line.ID == left.ID {
+						t.Error("the branch has kept its line")
+					}
+					time.Sleep(ages)
+					switch then {
+					case "forced":
+						w.point(ref, w.root)
+					case "deleted":
+						w.remove(ref)
+					}
+					time.Sleep(2 * grace)
+				})
+				if err := w.fetch(t.Context(), client, protocol.FetchRequest{Wants: []object.ID{tip}}); (err == nil) != (then == "kept") {
+					t.Errorf("the branch was %s (compacted: %t), and the clone ended with %v", then, compacted, err)
+				}
+				time.Sleep(ages)
+				w.expectSound()
+				w.expectClean()
+			})
+		}
+	}
+}
+
+func TestASlowCloneOutlastsTheLossOfItsBranchsSurplus(t *testing.T) {
+	knownbug.Expect(t, "slow-clone-fails-when-its-branch-changes-line", "pack no longer exists")
+	var err error
+	inWorldWithReaders(t, func(t *testing.T, w *world) {
+		const ref = "refs/heads/topic"
+		side, _, _ := w.mergeSideBranch()
+		tip := w.growLarge(ref, side)
+		client := newSlowClient(func() {
+			w.point(trunk, w.root)
+			time.Sleep(ages)
+		})
+		err = w.fetch(t.Context(), client, protocol.FetchRequest{Wants: []object.ID{tip}})
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAShortGracePeriodStillLeavesAReaderMinutes(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.SetGrace(2 * time.Second)
+		pin := *w.Record(trunk)
+		pin.Kind, pin.Packs = refdb.ReplacedPacks, pin.Locations()
+		reader := w.Store.NewReader(w.Repo)
+		reader.Open(pin.Line)
+		_, end := reader.LeaseIfSlow(t.Context())
+		defer end()
+		for _, want := range []bool{true, false} {
+			time.Sleep(3 * time.Minute)
+			if kept, err := w.Store.RefDB.ReadLeases().Keep(t.Context(), &pin); kept != want || err != nil {
+				t.Errorf("kept: %t, want %t (%v)", kept, want, err)
+			}
+		}
+	})
 }

@@ -225,7 +225,7 @@ func (m *roomMaker) retireEarly(ctx context.Context) (_ time.Duration, err error
 	given, _ := m.verdicts()
 	t, found, records := &retirement{Worker: m.Worker}, lenders{}, 0
 	for range maxEarlyRounds {
-		leases := m.ObjectDB.RefDB.ReadLeases()
+		leases := m.readLeases()
 		t.forfeited = func(pin *refdb.Record) bool {
 			a, forfeitable := accountOf(m.repo(pin.Key.Repo), pin)
 			return forfeitable && given.takes(a, pin) && !isBeingRead(ctx, leases, pin)

@@ -30,7 +30,8 @@ import (
 // which someone reads one of those lines. One more set for each repository says whether there are any at all.
 
 // maxLeaseGraces is for how many grace periods one reader can keep space from being reclaimed (I7).
-const maxLeaseGraces = 24
+// A short grace period makes no clone quicker, so a reader may always have minLeaseSpan.
+const maxLeaseGraces, minLeaseSpan = 24, 4 * time.Minute
 
 // maxLeaseTTL bounds how long packs stay after their reader has gone.
 const maxLeaseTTL = 10 * time.Minute
@@ -108,7 +109,7 @@ func (l *lease) repeat(ctx context.Context, task func(grace time.Duration)) {
 	grace := l.grace
 	first := cluster.Settings{Grace: grace}.ReadGrace()/4 - time.Since(l.began)
 	for rest := first; cluster.Rest(ctx, l.db.catalog, grace, rest); rest = min(grace, maxLeaseTTL) / 4 {
-		if grace = l.db.Grace(); time.Since(l.began) >= maxLeaseGraces*grace {
+		if grace = l.db.Grace(); time.Since(l.began) >= max(maxLeaseGraces*grace, minLeaseSpan) {
 			return
 		}
 		task(grace)
@@ -154,6 +155,10 @@ func nearestReach(leased map[string]line.ID, id line.ID) (nearest line.Position)
 // ReadLeases is the leases as one pass of a worker sees them. What it has read serves for a quarter of the readers' grace,
 // in which no one who has yet to take a lease can have come to need one. It is for one goroutine.
 type ReadLeases struct {
+	// Outgrown reports whether a ref still has all the history of a private line that it has left, as after a fast-forward to trunk.
+	// That takes reading packs, so the caller sets it. If it is nil, no line counts as outgrown.
+	Outgrown func(ctx context.Context, pin *Record) bool
+
 	db   *DB
 	sets map[index.Key]map[string]line.ID
 	// dropped says of a line whether all its readers may be reading history of it that was dropped over a grace period ago.
@@ -172,7 +177,7 @@ func (db *DB) ReadLeases() *ReadLeases {
 func (l *ReadLeases) Keep(ctx context.Context, pin *Record) (bool, error) {
 	repo := pin.Key.Repo
 	early := pin.Kind == FormerLine && clock.Since(pin.Time) < l.db.Grace()
-	if pin.Kind != ReplacedPacks && !early {
+	if pin.Kind != ReplacedPacks && !early && !l.mayBeOutgrown(pin) {
 		return false, nil
 	}
 	if time.Since(l.since) > l.db.catalog.State().ReadGrace()/4 {
@@ -184,8 +189,9 @@ func (l *ReadLeases) Keep(ctx context.Context, pin *Record) (bool, error) {
 		return false, l.failure
 	}
 	leased := l.set(ctx, leaseKey(repo, pin.Key.Slot()))
-	if early { // The reader may have packs that the line has since replaced, and those go with it.
-		return slices.Contains(slices.Collect(maps.Values(leased)), pin.Line.ID), l.failure
+	if pin.Kind == FormerLine { // The reader may have packs that the line has since replaced, and those go with it.
+		isLeased := slices.Contains(slices.Collect(maps.Values(leased)), pin.Line.ID)
+		return isLeased && (early || l.Outgrown(ctx, pin)), l.failure
 	}
 	for _, at := range pin.Packs {
 		if id, ok := leased[string(at.Name.Nonce[:])]; ok {
@@ -204,8 +210,17 @@ func (l *ReadLeases) isDropped(ctx context.Context, repo cluster.RepoID, name li
 			l.failure = err
 		}
 		l.dropped[key] = err != nil || !l.mayBeRead(r, nearestReach(leased, name.ID))
+		if err == nil && l.mayBeOutgrown(r) {
+			l.dropped[key] = l.dropped[key] && !l.Outgrown(ctx, r)
+		}
 	}
 	return l.dropped[key]
+}
+
+// mayBeOutgrown leaves out shared lines, which retirement reclaims whoever reads them.
+func (l *ReadLeases) mayBeOutgrown(r *Record) bool {
+	wasLeft := r.Kind == FormerLine && !r.Discarded
+	return l.Outgrown != nil && wasLeft && !r.Line.Shared()
 }
 
 // withdrawLapsed finds those of one reader's packs that only other readers' leases keep.
