@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -36,9 +37,14 @@ type Key struct {
 type Cache struct {
 	dir   string
 	bytes int64
+	// newFile is space.NewCacheFile, but in tests.
+	newFile func(dir string, emptied func()) (*space.CacheFile, error)
+
+	// making is held while the file is made. No one waits for it, since the disk may hang.
+	making sync.Mutex
+	file   atomic.Pointer[space.CacheFile]
 
 	mu     sync.Mutex
-	file   *space.CacheFile // nil until the first entry
 	places map[Key]place
 	// order has the keys of places, oldest first.
 	order []Key
@@ -54,7 +60,9 @@ type place struct {
 
 // New returns a Cache that keeps up to so many bytes on the disk of dir.
 func New(dir string, bytes int64) *Cache {
-	return &Cache{dir: dir, bytes: bytes, places: map[Key]place{}}
+	c := &Cache{dir: dir, bytes: bytes, newFile: space.NewCacheFile, places: map[Key]place{}}
+	c.makeFile()
+	return c
 }
 
 // Dir is the folder for nameless files that the Cache was given.
@@ -80,7 +88,7 @@ func (c *Cache) Get(key Key, buffer []byte, maxBytes int64) ([]byte, bool) {
 		return nil, false
 	}
 	entry := slices.Grow(buffer[:0], int(at.length))[:at.length]
-	if _, err := c.file.ReadAt(entry, at.start%c.bytes); err != nil || crc32.Checksum(entry, castagnoli) != at.checksum {
+	if _, err := c.file.Load().ReadAt(entry, at.start%c.bytes); err != nil || crc32.Checksum(entry, castagnoli) != at.checksum {
 		return nil, false
 	}
 	if now, _ := c.find(key); now != at { // Another entry may have been written over it meanwhile.
@@ -96,19 +104,27 @@ func (c *Cache) Put(key Key, entry []byte) {
 		return
 	}
 	if start, claimed := c.claim(key, int64(len(entry)), crc32.Checksum(entry, castagnoli)); claimed {
-		_, _ = c.file.WriteAt(entry, start%c.bytes) // A failing disk makes a poor cache, and no more than that.
+		_, _ = c.file.Load().WriteAt(entry, start%c.bytes) // A failing disk makes a poor cache, and no more than that.
 	}
 }
 
 // fits reports whether there is a file, and its disk can spare so many bytes.
 func (c *Cache) fits(bytes int) bool {
-	c.mu.Lock()
-	if c.file == nil {
-		c.file, _ = space.NewCacheFile(c.dir, c.forgetAll)
-	}
-	file := c.file
-	c.mu.Unlock()
+	c.makeFile()
+	file := c.file.Load()
 	return file != nil && file.Fits(bytes)
+}
+
+// makeFile tries to make the file, unless there is one or another caller is trying.
+func (c *Cache) makeFile() {
+	if !c.making.TryLock() {
+		return
+	}
+	defer c.making.Unlock()
+	if c.file.Load() == nil {
+		file, _ := c.newFile(c.dir, c.forgetAll) // The next entry tries again.
+		c.file.Store(file)
+	}
 }
 
 func (c *Cache) forgetAll() {

@@ -6,8 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/support/space"
 )
 
 func numbered(n int) (Key, []byte) {
@@ -28,7 +30,7 @@ func TestACacheKeepsItsLatestEntriesWithinItsSizeAndGivesNoWrongOne(t *testing.T
 			t.Fatalf("the entry %v came back as %v", entry, got)
 		}
 	}
-	if info, _ := c.file.Stat(); info.Size() > size {
+	if info, _ := c.file.Load().Stat(); info.Size() > size {
 		t.Errorf("a cache of %d bytes has a file of %d", size, info.Size())
 	}
 }
@@ -45,10 +47,34 @@ func TestDamageAndAnUnusableFolderAreMisses(t *testing.T) {
 		key, entry := numbered(100)
 		c.Put(key, entry)
 		if dir != blocked {
-			damage(c.file.File)
+			damage(c.file.Load().File)
 		}
 		if got, found := c.Get(key, nil, MaxEntryBytes); found {
 			t.Errorf("got %v", got)
 		}
+	}
+}
+
+func TestNoOneElseWaitsForAFileThatIsBeingMade(t *testing.T) {
+	c, dir := New(os.DevNull, DefaultBytes), t.TempDir()
+	key, entry := numbered(100)
+	c.newFile = func(_ string, emptied func()) (*space.CacheFile, error) {
+		c.newFile = space.NewCacheFile
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			c.Get(key, nil, MaxEntryBytes)
+			c.Put(numbered(1))
+		}()
+		select {
+		case <-done:
+		case <-time.After(30 * time.Second):
+			t.Error("another request waits for the disk")
+		}
+		return space.NewCacheFile(dir, emptied)
+	}
+	c.Put(key, entry)
+	if got, _ := c.Get(key, nil, MaxEntryBytes); !bytes.Equal(got, entry) {
+		t.Errorf("once there is a file, the entry comes back as %v", got)
 	}
 }
