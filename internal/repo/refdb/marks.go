@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// TrunkUnread marks the update that made a ref by an old copy of trunk's record, in a repository that keeps no ref log.
+// TrunkUnread marks an update that went by an old copy of trunk's record, in a repository that keeps no ref log.
 const TrunkUnread = "trunk-unread"
 
 // IsMark reports whether a line of a record's Options is the server's own. Every option that is given for webhooks has a dot.

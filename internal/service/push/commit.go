@@ -73,7 +73,7 @@ func (p *push) describe(u *update, b *build) refdb.Update {
 	change.Owners, change.Restore, change.Also = u.current.Owners, p.Restore, p.Also
 	if u.New != u.current.Tip { // A Rebuild is no update to log.
 		change.Pusher, change.Options = p.author(), p.Options
-		if p.trunkUnread.Load() && !u.current.Exists() {
+		if p.trunkUnread.Load() {
 			change.Options += "\n" + refdb.TrunkUnread
 		}
 		change.Owners = owners.After(cmp.Or(p.Deleted, u.current), p.Owner, change.Pusher)

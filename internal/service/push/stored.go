@@ -54,8 +54,9 @@ func (p *push) openStored(ctx context.Context, reader *objectdb.Reader, own *lin
 			return nil, err
 		}
 	}
-	// With no ref log, a new ref's event knows what trunk had only by what the ref borrows.
-	if isOnlyWitness := p.Repo.LogRetention == 0 && len(p.Repo.Webhooks) > 0; own == nil && isOnlyWitness {
+	// With no ref log, another ref's event knows what trunk had only by what that ref borrows.
+	isOnlyWitness := p.Repo.LogRetention == 0 && len(p.Repo.Webhooks) > 0
+	if isTrunk := own != nil && own.Ref == p.Repo.Trunk; isOnlyWitness && !isTrunk {
 		p.refreshedTrunk.Do(func() { p.trunkUnread.Store(p.store.RefDB.RefreshTrunk(ctx, p.Repo) != nil) })
 	}
 	if trunk, err := p.store.RefDB.Trunk(ctx, p.Repo); err == nil && trunk.Exists() {

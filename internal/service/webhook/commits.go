@@ -97,7 +97,8 @@ func (p *push) addCommits(ctx context.Context, r *objectdb.Reader, e event) erro
 	w := walk{push: p, borrowed: e.detail, trunkUnread: refdb.HasMark(e.options, refdb.TrunkUnread), seen: map[object.ID]bool{}}
 	addsOne := len(tip.Parents) == 1 && tip.Parents[0] == p.Before
 	if p.Ref != r.Repo.TrunkAt(e.time) {
-		if err := w.readTrunk(ctx, r, e.time, addsOne && tip.Line.Ref == p.Ref); err != nil {
+		isOwn := tip.Line.Ref == p.Ref && !w.trunkUnread
+		if err := w.readTrunk(ctx, r, e.time, addsOne && isOwn); err != nil {
 			return err
 		}
 	}

@@ -192,6 +192,28 @@ func TestWithNoRefLogANewBranchThatCouldNotReadTrunkIsTruncated(t *testing.T) {
 	}
 }
 
+func TestWithNoRefLogNothingThatAnOldBranchTakesFromTrunkIsDistinct(t *testing.T) {
+	for _, c := range []struct{ addsOwn, down bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		h := newHistory(t)
+		h.Repo.LogRetention, h.Repo.Webhooks = 0, []cluster.Webhook{{ID: "h"}}
+		landed := h.git.Commit(pushtest.Files{"b": "1"}, h.first)
+		stale, refs, tip := h, &trunkless{Store: h.Refs}, landed
+		if c.addsOwn {
+			tip = h.git.Commit(pushtest.Files{"c": "1"}, landed)
+		}
+		stale.Cluster = h.Gateway(refs, h.Packs)
+		stale.Push("refs/heads/topic", h.first, nil)
+		refs.down.Store(c.down)
+		h.push(pushtest.Trunk, landed, h.first)
+		e := stale.push("refs/heads/topic", tip, h.first)
+		h.push(pushtest.Trunk, h.git.Commit(pushtest.Files{"d": "1"}, landed), landed)
+		b := h.bodyOf(e)
+		if len(b.Commits) == 0 || b.Commits[0].GetDistinct() || b.HeadCommit.GetDistinct() != c.addsOwn || b.Truncated != c.down {
+			t.Errorf("%+v: it lists %v; truncated: %v", c, b.Commits, b.Truncated)
+		}
+	}
+}
+
 func TestAnEventGoesByTheTrunkOfItsOwnTime(t *testing.T) {
 	for _, successor := range []string{"refs/heads/copy", "refs/heads/behind"} {
 		h := newHistory(t)
