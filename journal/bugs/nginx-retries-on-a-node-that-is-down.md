@@ -10,6 +10,6 @@
 the same node is asked again for its reason. To choose and to send are separate locations, so nginx's own 500 is told from a node's.
 
 **Cost.** One more `HEAD` for each repeat. A node of 065f5527, or one behind address translation, does not know that it was tried, so the four tries may all meet it.
-A request whose node is paused after it has answered the question still waits for nginx's hour, unless its client gives up.
+A request whose node is paused after it has answered the question still [waits for nginx's limit](proxy-waits-an-hour-for-a-paused-node.md), unless its client gives up.
 
 **Test.** `TestWhichNodeNginxChooses` and `TestTheShippedConfigurations`.

@@ -101,3 +101,41 @@ func (f *front) post(path string, unfinished bool) (string, error) {
 	text, err := io.ReadAll(answer.Body)
 	return fmt.Sprintf("%d %s", answer.StatusCode, text), err
 }
+
+func TestGitIsSoonerToldOfANodeThatFallsSilentThanTheAPIIs(t *testing.T) {
+	t.Parallel()
+	for config, limit := range map[string]string{"nginx.conf": "proxy_read_timeout   ", "haproxy.cfg": "timeout server "} {
+		t.Run(config, func(t *testing.T) {
+			t.Parallel()
+			arrived := make(chan struct{}, 4)
+			paused, resume := context.WithCancel(t.Context())
+			defer resume()
+			node := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				if strings.Contains(r.URL.Path, "demo") {
+					arrived <- struct{}{}
+					<-paused.Done()
+				}
+			}))
+			t.Cleanup(node.Close)
+			at := node.Listener.Addr().String()
+			f := start(t, config, "", limit+"10m", limit+"1s", "git1:7400", at, "git2:7400", at, "git3:7400", at)
+			mended := make(chan string, 1)
+			go func() {
+				got, _ := f.post("api/v1/repos/demo/lost/log", false)
+				mended <- got
+			}()
+			select {
+			case <-arrived:
+			case got := <-mended:
+				t.Fatalf("a mend got %q, and did not reach the node", got)
+			}
+			if got, err := f.post("demo.git/git-receive-pack", false); !strings.HasPrefix(got, "504 ") {
+				t.Errorf("a push got %q, %v", got, err)
+			}
+			resume()
+			if got := <-mended; got != "200 " {
+				t.Errorf("a mend that was silent for longer got %q", got)
+			}
+		})
+	}
+}
