@@ -8,6 +8,7 @@
 
 **Fix.** They also report the repositories. `status` names each, with the remedy for an unfinished restore or a deleted repository, and says that a removal may be waiting.
 The packs still count, since a deleted repository can be brought back, and a leaving node may yet return with the last copy.
+[So do those of lately deleted refs](lost-undo-holds-up-the-cluster.md).
 A request that meets a lost pack before anyone has marked it now points to `fsck`, where it said only that the server had failed.
 
 **Cost.** One more field in a node's report, which 065f5527 ignores.

@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/maintain/mend"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // mendPinsFrom does as the command does once the refs are mended.
@@ -124,4 +125,24 @@ func TestAMendFromACloneLetsAForcedTrunkBeRestored(t *testing.T) {
 		w.restore(trunk)
 		w.expectSound()
 	})
+}
+
+// The redundancy check and a node's removal both wait for the packs that a record needs.
+func TestAfterAMendNothingWaitsForTheLostPackOfADeletedBranch(t *testing.T) {
+	knownbug.Expect(t, "lost-undo-holds-up-the-cluster", "the lost pack is still awaited")
+	w := newWorld(t)
+	w.SetGrace(time.Hour)
+	w.push(topic, w.commit(w.tips[trunk]))
+	w.lose(w.Record(topic).Line.Packs[0])
+	w.Push(topic, object.ID{}, nil)
+	if err := w.mendPinsFrom([]object.ID{w.tips[trunk]}); !errors.Is(err, mend.ErrCannot) {
+		t.Fatalf("a clone that lacks the commit gave %v", err)
+	}
+	pins := w.restorable(topic)
+	if len(pins) != 1 || pins[0].Tip != w.tips[topic] {
+		t.Fatalf("the branch was given up, though its pack may come back: %+v", pins)
+	}
+	if slices.ContainsFunc(pins[0].Needed(), func(k line.Pack) bool { return k.Lost }) {
+		t.Error("the lost pack is still awaited")
+	}
 }
