@@ -19,9 +19,11 @@ type Repo struct {
 	Trunk string `json:"trunk"`
 	// TrunkUnsettled says that no one has chosen trunk yet, so that a push may (trunk.go).
 	TrunkUnsettled bool `json:"trunk_unsettled,omitempty"`
+	// StandInRule is the rule that a stand-in already had when it took another's place.
+	StandInRule Rule `json:"stand_in_rule,omitzero"`
 	// FormerTrunks are the refs that were trunk before it.
 	FormerTrunks []string `json:"former_trunks,omitempty"`
-	// TrunkTerms has the latest renames of trunk, the oldest first.
+	// TrunkTerms has the latest changes of trunk, the oldest first.
 	TrunkTerms []TrunkTerm `json:"trunk_terms,omitempty"`
 	// TrunkCopy is set from when a rename of trunk creates a branch until that rename is done.
 	TrunkCopy *TrunkCopy `json:"trunk_copy,omitempty"`

@@ -13,11 +13,16 @@ import (
 // usualTrunks are in order of preference.
 var usualTrunks = []string{DefaultTrunk, "refs/heads/master", "refs/heads/trunk", "refs/heads/develop"}
 
-// HasStandIn reports whether trunk is a branch that only stands in. One that has been given a rule of its own stays.
+// HasStandIn reports whether trunk is a branch that only stands in. One that has been given a rule of its own stays,
+// since an administrator has treated it as trunk. What a successor had beforehand is no sign of that.
 func (r *Repo) HasStandIn() bool {
-	rule := r.RuleFor(r.Trunk)
-	hasOwnRule := rule.Refs == Pattern(r.Trunk) || rule.Gates()
-	return r.TrunkUnsettled && r.Trunk != DefaultTrunk && !hasOwnRule
+	if !r.TrunkUnsettled || r.Trunk == DefaultTrunk {
+		return false
+	}
+	rule, had := r.RuleFor(r.Trunk), r.StandInRule
+	wasNamed := rule.Refs == Pattern(r.Trunk) && had.Refs != rule.Refs
+	wasGated := rule.Gates() && !had.Gates()
+	return !wasNamed && !wasGated
 }
 
 // MeantAsTrunk reports whether a branch is trunk, or is the default one, for which another only stands in.
@@ -57,6 +62,9 @@ func (r *Repo) TakeTrunk(branch string) error {
 		if err := r.RetireTrunk(); err != nil {
 			return err
 		}
+		if r.HasStandIn() && !slices.Contains(usualTrunks, branch) {
+			r.StandInRule = r.RuleFor(branch)
+		}
 	}
 	r.Trunk, r.TrunkUnsettled = branch, !slices.Contains(usualTrunks, branch)
 	rule, trunks := r.RuleFor(branch), r.RuleFor(DefaultTrunk)
@@ -74,7 +82,7 @@ type TrunkTerm struct {
 	Until time.Time `json:"until"`
 }
 
-// EndTrunkTerm notes that trunk is about to be renamed.
+// EndTrunkTerm notes that trunk is about to give way to another branch.
 func (r *Repo) EndTrunkTerm(now time.Time) {
 	all := append(slices.Clip(r.TrunkTerms), TrunkTerm{r.Trunk, now.UTC()})
 	r.TrunkTerms = all[max(len(all)-maxFormerTrunks, 0):]

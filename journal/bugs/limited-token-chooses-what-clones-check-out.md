@@ -16,7 +16,7 @@
 | A set in the index, of the latest 32 listed branches that unlimited credentials created | Chosen. It needs no new format. |
 
 If the set has none, or the catalog is away, the next push to a listed branch by an unlimited credential chooses that branch. That also mends a repository of 065f5527.
-To create a former stand-in again gives it its place back, so a deletion can be undone. Stand-ins may use only 8 of the 16 places for former trunks. After that an administrator must choose.
+To create a former stand-in again, [at its last tip](reused-name-takes-head-back.md), gives it its place back, so a deletion can be undone. Stand-ins may use only 8 of the 16 places for former trunks. After that an administrator must choose.
 
 **Cost.** Only while a branch stands in: a read of trunk after each such push, and a write to the index for each push that creates or deletes a listed branch.
 

@@ -61,3 +61,19 @@ func TestARenameOfTrunkBringsItsQueuesWebhooksAndIsDated(t *testing.T) {
 		t.Errorf("trunk was %s, and is %s", was, is)
 	}
 }
+
+func TestAStandInIsTheTrunkOfEventsUntilMainHasTakenOver(t *testing.T) {
+	n := start(t, nil)
+	const standIn = "refs/heads/setup"
+	n.want(200, n.admin, "POST", "/repos", Repo{Name: "other"}, nil)
+	var began []time.Time
+	for _, ref := range []string{standIn, cluster.DefaultTrunk} {
+		began = append(began, clock.Now())
+		n.want(200, n.admin, "POST", "/repos/other/commits", NewCommit{Ref: ref, Message: "m", Files: []NewFile{writing("a", ref)}}, nil)
+	}
+	repo := n.Catalog.State().Repos["other"]
+	got := []string{repo.TrunkAt(began[0]), repo.TrunkAt(began[1]), repo.TrunkAt(began[1].Add(time.Hour))}
+	if !slices.Equal(got, []string{standIn, standIn, cluster.DefaultTrunk}) {
+		t.Errorf("the two commits and a later one go by %v", got)
+	}
+}

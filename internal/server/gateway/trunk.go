@@ -8,6 +8,8 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -28,20 +30,27 @@ func (g *Gateway) settleTrunk(ctx context.Context, c *Call, results []push.Resul
 			pushed = append(pushed, r.Ref)
 		}
 	}
+	updates := updatesMade(results)
+	g.Lister.NoteStandIns(ctx, c.Caller, updates)
 	branch := c.Repo.TrunkAmong(pushed)
 	replaces := branch == "" && c.Repo.MayReplaceStandIn()
 	if replaces {
-		branch = g.Lister.NextStandIn(ctx, c.Caller, updatesMade(results))
+		branch = g.Lister.NextStandIn(ctx, c.Caller, updates)
 	}
+	deletesTrunk := slices.ContainsFunc(updates, func(u protocol.Update) bool { return u.Ref == c.Repo.Trunk && u.New.IsZero() })
 	if branch == "" {
-		return adviceOnLosingStandIn(c.Repo, results)
+		if deletesTrunk && c.Repo.HasStandIn() {
+			return fmt.Sprintf("Clones now have nothing to check out. Push main or master, or choose a trunk:\n"+
+				"  coppice repo rename-trunk %s BRANCH\n", c.Repo.Name)
+		}
+		return ""
 	}
-	err := g.takeTrunk(ctx, c, branch, replaces)
+	err := g.takeTrunk(ctx, c, branch, succession{replaces, deletesTrunk})
 	name, repo := strings.TrimPrefix(branch, "refs/heads/"), g.Catalog.State().RepoByID(c.Repo.ID)
 	switch {
 	case branch == c.Repo.Trunk, repo == nil:
 		return ""
-	case repo.Trunk == branch && repo.TrunkUnsettled:
+	case repo.Trunk == branch && repo.HasStandIn():
 		return fmt.Sprintf("Clones check out %s until a branch such as main or master is pushed. To keep it as trunk, and protect it:\n"+
 			"  coppice repo rename-trunk %s %[1]s\n", name, repo.Name)
 	case repo.Trunk == branch:
@@ -52,32 +61,30 @@ func (g *Gateway) settleTrunk(ctx context.Context, c *Call, results []push.Resul
 	return ""
 }
 
-// adviceOnLosingStandIn is for one who has deleted it.
-func adviceOnLosingStandIn(repo *cluster.Repo, results []push.Result) string {
-	deletesTrunk := func(r push.Result) bool { return r.Err == nil && r.Ref == repo.Trunk && r.New.IsZero() }
-	if !repo.HasStandIn() || !slices.ContainsFunc(results, deletesTrunk) {
-		return ""
-	}
-	return fmt.Sprintf("Clones now have nothing to check out. Push main or master, or choose a trunk:\n"+
-		"  coppice repo rename-trunk %s BRANCH\n", repo.Name)
-}
-
 // mayChoose lets only a credential that may push to every ref make another branch trunk.
 func mayChoose(c *Call, repo *cluster.Repo, branch string) bool {
 	return len(c.Who.Refs) == 0 || repo.MeantAsTrunk(branch)
 }
 
+// succession is how a push comes to change trunk.
+type succession struct {
+	// replaces says that the branch is from NextStandIn.
+	replaces     bool
+	deletesTrunk bool
+}
+
 // takeTrunk makes a branch trunk, unless another has got there first. The catalog decides between rivals.
-// If replaces is set, the branch is from NextStandIn.
-func (g *Gateway) takeTrunk(ctx context.Context, c *Call, branch string, replaces bool) error {
+func (g *Gateway) takeTrunk(ctx context.Context, c *Call, branch string, how succession) error {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
 	defer cancel()
+	hadCommits := how.deletesTrunk
 	if branch != c.Repo.Trunk {
 		trunk, err := g.RefDB.Read(ctx, c.Repo.ID, c.Repo.Trunk)
 		if isTaken := err == nil && trunk.Exists() && !c.Repo.HasStandIn(); isTaken {
-			return g.takeTrunk(ctx, c, c.Repo.Trunk, false) // The API or the merge queue made it.
+			return g.takeTrunk(ctx, c, c.Repo.Trunk, succession{}) // The API or the merge queue made it.
 		}
 		if err == nil {
+			hadCommits = hadCommits || trunk.Exists()
 			err = g.shareLine(ctx, c.Repo.ID, branch)
 		}
 		if err != nil {
@@ -91,13 +98,17 @@ func (g *Gateway) takeTrunk(ctx context.Context, c *Call, branch string, replace
 			return nil
 		}
 		holds := mayChoose(c, repo, branch) && repo.TrunkAmong([]string{branch}) != ""
-		if replaces {
+		if how.replaces {
 			holds = repo.Trunk == c.Repo.Trunk && repo.MayReplaceStandIn()
 		}
 		if !holds {
 			return nil
 		}
 		moves = branch != repo.Trunk
+		// Events are compared with the trunk of their time. If there was none, the branch counts as trunk from its first push.
+		if hadTrunk := hadCommits || repo.Trunk != c.Repo.Trunk; moves && hadTrunk {
+			repo.EndTrunkTerm(clock.Now())
+		}
 		return repo.TakeTrunk(branch)
 	})
 	if err != nil || !moves {
