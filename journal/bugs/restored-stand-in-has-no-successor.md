@@ -1,0 +1,11 @@
+# A restored stand-in has no successor
+
+**Found by** a model testing the fixes to 065f5527 from outside.
+
+**How it showed.** A repository whose trunk only stood in was restored, and that branch was then deleted. The push said that clones had nothing to check out, though another branch was listed.
+
+**Cause.** [The candidates](limited-token-chooses-what-clones-check-out.md) are hints in the index, and a backup has none of those.
+
+**Fix.** None: it is open. To note every restored branch would let a limited token's become trunk. Push to a listed branch with a credential that is not limited to some refs, or run `coppice repo rename-trunk`.
+
+**Test.** `restored-stand-in-has-a-successor.txtar`, which is expected to fail.
