@@ -10,6 +10,6 @@
 
 **Cost.** Two reads for each such change. A reader who pages through the list just then may miss it.
 
-**Left.** A change that still waits when the squash lands goes on waiting, since the squash may have undone it. It can then be dropped, though the branch has its edit: `TestAChangeThatASquashCarriedWhileItWaitedIsNotDropped`.
+That was wrong for [a part that the squash undoes](squash-calls-a-reverted-change-landed.md), and missed [one that still waits](change-that-waits-beneath-a-squash-is-dropped.md).
 
 **Test.** `TestADroppedChangeThatLandsBeneathAnotherIsSaidToHaveLanded`.

@@ -8,6 +8,6 @@
 
 **Fix.** Whoever asks for a dropped change by its commit has the branch searched for it. To have each push search the outcomes would cost every push a read for each commit.
 
-**Cost.** A read of the branch for each such request. `queue list --ended` and webhooks tell what the queue did, and so still have the drop.
+**Cost.** A read of the branch for each such request. Webhooks tell what the queue did, and so still have the drop.
 
 **Test.** `dropped-change-comes-by-a-push.txtar`.

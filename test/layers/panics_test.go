@@ -18,7 +18,7 @@ var requestFolders = []string{"git/...", "repo/...", "service/...", "server/..."
 
 // harmless names the functions that may start goroutines with no guard, since those only cancel or discard,
 // or begin with the node.
-var harmless = []string{"gateway.serveConnection", "gateway.serveSession", "mergequeue.addWithin"}
+var harmless = []string{"gateway.serveConnection", "gateway.serveSession", "mergequeue.spend"}
 
 // function has a name such as gateway.wrap, and knows the others of its package.
 type function struct {

@@ -20,8 +20,8 @@ var waysIn = map[string][]string{
 	},
 	`^budget\.Start$`: {
 		"gateway.run", "forward.Serve",
-		"fetch.AttachLastPush",                          // The gateway that reads has wrapped the request.
-		"mergequeue.addWithin", "mergequeue.pushWithin", // A queue is serial, so its changes get less than their requests have.
+		"fetch.AttachLastPush",                      // The gateway that reads has wrapped the request.
+		"mergequeue.spend", "mergequeue.pushWithin", // A queue is serial, so its changes get less than their requests have.
 		"webhook.startBudget", // No caller has asked for it, but what was pushed may be costly to describe.
 	},
 	`\.authenticate$`:    {"gateway.Serve", "gateway.serveHTTP", "gateway.exchange", "gateway.authenticateLFS"},

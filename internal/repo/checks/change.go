@@ -127,6 +127,9 @@ func (c *Change) LackedBy() object.ID {
 	return c.PassedOn
 }
 
+// Beneath returns the commits before the last of a change that has just landed.
+func (c *Change) Beneath() []object.ID { return c.beneath }
+
 // Land ends a change that is on the branch, as of some commit.
 func (c *Change) Land(as object.ID) {
 	c.beneath, c.Reason, c.Message = c.Commits[:max(len(c.Commits), 1)-1], "", ""

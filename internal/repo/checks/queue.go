@@ -93,10 +93,10 @@ func (q *Queue) Find(ctx context.Context, commit object.ID) (*Change, error) {
 	return changes[0], nil
 }
 
-// DroppedBeneath returns the dropped changes whose commits are among those of one that has just landed, unless they wait again.
-func (q *Queue) DroppedBeneath(ctx context.Context, upper *Change) (dropped []*Change, _ error) {
+// StillDropped returns the latest change of each of some commits, where that was dropped.
+func (q *Queue) StillDropped(ctx context.Context, commits []object.ID) (dropped []*Change, _ error) {
 	var keys []refstore.Key
-	for _, commit := range upper.beneath {
+	for _, commit := range commits {
 		name := byCommit + commit.String()
 		keys = append(keys, q.key(refstore.KindQueued, name), q.key(refstore.KindOutcome, name))
 	}

@@ -111,6 +111,7 @@ func (s *server) listChanges(ctx context.Context, r request) (page Changes, _ er
 	if len(changes) > limit {
 		changes, page.Next = changes[:limit], changes[limit-1].Cursor()
 	}
+	s.Gateway.Lander.Reconsider(ctx, r.Repo, q, changes...)
 	page.Changes, err = describeChanges(ctx, r, q, changes...)
 	return page, err
 }

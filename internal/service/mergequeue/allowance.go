@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
@@ -62,9 +63,26 @@ func (c *change) allowance() allowance {
 	return usualAllowance
 }
 
-// addWithin is add, on a budget of the change's own. Whatever goes wrong, the batch is as it was. A change is
-// costly if it had to wait for a permit, or spent its allowance.
+// addWithin is add, on a budget of the change's own. Whatever goes wrong, the batch is as it was.
 func (b *batch) addWithin(ctx context.Context, c *change, a allowance) (result push.Result, costly bool) {
+	costly, err := a.spend(ctx, c.caller, func(ctx context.Context) (err error) {
+		rollBack, before := b.savepoint(), b.tip
+		defer func() {
+			if b.tip == before {
+				rollBack()
+			}
+		}()
+		result.Old, result.New, err = b.add(ctx, c)
+		return err
+	})
+	if err != nil {
+		result = push.Result{Err: err}
+	}
+	return result, costly
+}
+
+// spend does some work on a budget of its own. The work is costly if it had to wait for a permit, or spent the allowance.
+func (a allowance) spend(ctx context.Context, caller admit.Caller, work func(context.Context) error) (costly bool, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var waited atomic.Bool
@@ -76,29 +94,20 @@ func (b *batch) addWithin(ctx context.Context, c *change, a allowance) (result p
 		return nil
 	}
 	ctx, spending := budget.Start(ctx, budget.Request{
-		Caller:     c.caller,
+		Caller:     caller,
 		Limits:     budget.Limits{WorkBytes: a.workBytes, MemoryBytes: budget.Push.MemoryBytes},
 		BeforeWait: startTimeout,
 	})
 	defer spending.End()
 
-	rollBack, before := b.savepoint(), b.tip
-	err := panics.Guard(func() (err error) {
-		result.Old, result.New, err = b.add(ctx, c)
-		return err
-	})
-	if b.tip == before {
-		rollBack()
-	}
+	err := panics.Guard(func() error { return work(ctx) })
 	switch {
-	case err == nil:
-		return result, waited.Load()
 	case errors.Is(err, budget.ErrSpent):
-		return push.Result{Err: a.spent}, true
-	case errors.Is(context.Cause(ctx), a.late):
-		return push.Result{Err: a.late}, true
+		return true, a.spent
+	case err != nil && errors.Is(context.Cause(ctx), a.late):
+		return true, a.late
 	}
-	return push.Result{Err: err}, waited.Load()
+	return waited.Load(), err
 }
 
 // pushWithin pushes a batch, which checks that its commits are connected and fit to check out. That too is bounded:

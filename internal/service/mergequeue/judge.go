@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/clock"
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push"
 )
@@ -52,8 +51,11 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 		}
 		return e.Stage != checks.Waiting
 	})
-	carried, err := t.landedBeneath(ctx, branch, unsaved)
+	carried, err := t.landedBeneath(ctx, branch, changes, unsaved)
 	if err == nil {
+		wasCarried := func(e *entry) bool { return slices.Contains(carried, e.Change) }
+		entries, t.unread = slices.DeleteFunc(entries, wasCarried), slices.DeleteFunc(t.unread, wasCarried)
+		unsaved = slices.DeleteFunc(unsaved, func(c *checks.Change) bool { return slices.Contains(carried, c) })
 		err = t.save(ctx, append(carried, unsaved...)) // Those come first, since a change that is saved forgets its commits.
 	}
 	if err == nil && len(t.unread) == 0 {
@@ -67,30 +69,6 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 		return entries, nil
 	}
 	return entries, t.queue.ForgetDiscards(ctx)
-}
-
-// landedBeneath gives a new outcome to each dropped change that has landed as a part of some others.
-func (t *tending) landedBeneath(ctx context.Context, branch *branchView, others []*checks.Change) (landed []*checks.Change, _ error) {
-	seen := map[object.ID]bool{}
-	for _, upper := range others {
-		dropped, err := t.queue.DroppedBeneath(ctx, upper)
-		if err != nil {
-			return nil, err
-		}
-		for _, c := range dropped {
-			err := branch.landIfThere(ctx, c)
-			if err == nil && c.Stage != checks.Landed {
-				err = branch.landIfPartOf(ctx, c, upper.Became)
-			}
-			if err != nil { // No landing may follow until upper is saved, so this must not wait for a pack.
-				c.Land(upper.Became)
-			}
-			if c.Stage == checks.Landed && !seen[c.Commit] {
-				seen[c.Commit], landed = true, append(landed, c)
-			}
-		}
-	}
-	return landed, nil
 }
 
 func (t *tending) passOnIfBarred(e *entry, revoked bool) bool {

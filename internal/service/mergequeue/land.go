@@ -26,6 +26,7 @@
 //	schedule.go   decide what to test, land and drop
 //	tend.go       read a queue, and do as was decided
 //	judge.go      end the changes that may wait no longer
+//	beneath.go    end those that have landed as parts of others
 //	withdraw.go   end one at its author's request
 //	branch.go     find what the branch has, or had, of a change
 //	squashes.go   record what a squash holds, and find it there

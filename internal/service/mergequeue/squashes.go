@@ -58,23 +58,6 @@ func parseParts(headers string) (parts []object.ID) {
 	return parts
 }
 
-// landIfPartOf ends a change whose commit is a part of one of the branch's.
-func (v *branchView) landIfPartOf(ctx context.Context, c *checks.Change, squash object.ID) error {
-	now, err := v.now(ctx)
-	if err != nil {
-		return err
-	}
-	on, err := now.find(ctx, squash, nil)
-	if on == nil {
-		return err
-	}
-	landed, err := now.commit(ctx, on.id)
-	if slices.Contains(landed.parts, c.Commit) {
-		c.Land(on.id)
-	}
-	return err
-}
-
 // dropIfSquashedOff drops a change that has an edit which the branch had before and lacks now, where either of them has that
 // as a part of a squash. Kept has the change's commits.
 func (v *branchView) dropIfSquashedOff(ctx context.Context, c *checks.Change, kept, before, now *batch) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -45,17 +46,30 @@ func (l *Lander) Withdraw(
 	return ended, err
 }
 
-// Reconsider makes a change that was dropped one that has landed, if its branch has since got it in some other way. It saves
-// nothing. If the branch cannot be read, the change stays as it ended.
-func (l *Lander) Reconsider(ctx context.Context, repo *cluster.Repo, q *checks.Queue, c *checks.Change) {
-	if c.Stage != checks.Dropped {
+// Reconsider makes each change that was dropped one that has landed, if its branch has since got it in some other way, and it
+// has not been pushed again. It saves nothing. If that cannot be read, the change stays as it ended.
+func (l *Lander) Reconsider(ctx context.Context, repo *cluster.Repo, q *checks.Queue, changes ...*checks.Change) {
+	var commits []object.ID
+	byCursor := map[string]*checks.Change{}
+	for _, c := range changes {
+		if c.Stage == checks.Dropped {
+			commits, byCursor[c.Cursor()] = append(commits, c.Commit), c
+		}
+	}
+	if len(commits) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeouts.ShardCall)
 	defer cancel()
-	if branch, err := l.viewBranch(ctx, repo, q); err == nil {
-		ended := c.Ended
-		_ = branch.landIfThere(ctx, c)
-		c.Ended = ended
+	branch, err := l.viewBranch(ctx, repo, q)
+	if err != nil {
+		return
+	}
+	latest, _ := q.StillDropped(ctx, commits) // This follows the read of the branch, so no later push's landing is in that.
+	for _, last := range latest {
+		if c := byCursor[last.Cursor()]; c != nil {
+			_ = branch.landIfThere(ctx, c)
+			c.Ended = last.Ended
+		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 func (s *checkedSite) withdrawThrough(l *Lander, tip object.ID) (*checks.Change, error) {
@@ -59,7 +58,6 @@ func TestADroppedChangeThatLandsBeneathAnotherIsSaidToHaveLanded(t *testing.T) {
 }
 
 func TestAChangeThatASquashCarriedWhileItWaitedIsNotDropped(t *testing.T) {
-	knownbug.Expect(t, "change-beneath-a-squash-stays-dropped", `the change is dropped "withdrawn"`)
 	s := newCheckedSite(t)
 	lower := s.propose(files{"b": "b"})
 	upper := s.enqueue(s.git.Commit(files{"c": "c"}, lower), Squash)
@@ -69,6 +67,40 @@ func TestAChangeThatASquashCarriedWhileItWaitedIsNotDropped(t *testing.T) {
 	_, err := s.withdrawThrough(s.lander, lower)
 	s.must(err)
 	s.wantEnd(lower, checks.Landed, "")
+}
+
+func TestAChangeLandsInASquashOnlyIfThatKeepsItsEdit(t *testing.T) {
+	for name, test := range map[string]struct {
+		upper files
+		keeps bool
+	}{
+		"added to":       {files{"b": "1\n2\n3\n"}, true},
+		"reverted":       {files{"a": "a", "b": "", "c": "c"}, false},
+		"first reverted": {files{"a": "a"}, false},
+		"line deleted":   {files{"b": "1\n"}, false},
+		"line replaced":  {files{"b": "1\n3\n"}, false},
+		"one of each":    {files{"a": "a", "b": "1\n2\n3\n"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, want := range []checks.Stage{checks.Waiting, checks.Dropped} {
+				s := newCheckedSite(t)
+				lower := s.enqueue(s.git.Commit(files{"b": "1\n2\n"}, s.git.Commit(files{"a": "edited"}, s.first)), Rebase)
+				upper := s.enqueue(s.git.Commit(test.upper, lower), Squash)
+				if want == checks.Dropped {
+					s.withdraw(lower)
+				}
+				s.report(s.change(upper).Candidate.Commit, "ci", checks.Success)
+				s.settle()
+				s.wantEnd(upper, checks.Landed, "")
+				if test.keeps {
+					want = checks.Landed
+				}
+				if c := s.change(lower); c.Stage != want {
+					t.Errorf("the change is %s, not %s", c.Stage, want)
+				}
+			}
+		})
+	}
 }
 
 func TestAWithdrawalNeedsNoPackOnceARoundHasSearchedTheBranch(t *testing.T) {
