@@ -10,6 +10,6 @@
 
 **Cost.** As in that entry.
 
-**Left.** That round alone compares them. If it cannot read the packs, or runs on a node of 065f5527, the lower change goes on waiting and can be dropped.
+**Left.** That round alone compares them. If it cannot read the packs, or runs on a node of 065f5527, the lower change goes on waiting and can be dropped: `TestAChangeIsFoundInASquashThatWasSettledWithoutIt`.
 
 **Test.** `TestAChangeThatASquashCarriedWhileItWaitedIsNotDropped`, `TestAChangeLandsInASquashOnlyIfThatKeepsItsEdit`.

@@ -17,6 +17,6 @@
 
 A guess remains for a commit of the queue's that lists no parts, since it may be a squash of 065f5527. That takes a quoted message and a common path, and the reason says "may share".
 
-**Cost.** 41 bytes of a squash for each earlier commit. Over 4,096 parts are not listed. Nor are those of an old squash that is squashed again.
+**Cost.** 41 bytes of a squash for each earlier commit. Over 4,096 parts are not listed. Nor are those of [an old squash that is squashed again](forced-off-commit-returns-from-a-squash-of-an-old-squash.md).
 
 **Test.** `TestAMessageThatAForcedOffSquashHasTooDropsNoChange`, `TestASquashThatListsNoPartsIsKnownByItsMessagesAndPaths`.

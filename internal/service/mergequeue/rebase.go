@@ -155,7 +155,7 @@ func (l *landing) keep(commits ...commit) {
 
 // advance makes a commit, which some pushed commits become, and moves the tip to it.
 func (l *landing) advance(ctx context.Context, headers []byte, message string, pushed ...commit) error {
-	data, err := l.reader.SignLanded(appendParts(headers, pushed), message, l.standsFor(object.ID{}, pushed...))
+	data, err := l.reader.SignLanded(l.appendParts(headers, pushed), message, l.standsFor(object.ID{}, pushed...))
 	if err != nil {
 		return err
 	}
@@ -287,8 +287,9 @@ func (l *landing) squash(ctx context.Context) error {
 		messages[i] = strings.TrimRight(pushed.message, "\n") + "\n"
 	}
 	whole := l.last()
+	whole.parts = l.partsOf(whole)
 	for _, part := range l.todo[:len(l.todo)-1] {
-		whole.parts = append(append(whole.parts, part.parts...), l.standsFor(object.ID{}, part)...)
+		whole.parts = append(append(whole.parts, l.partsOf(part)...), l.standsFor(object.ID{}, part)...)
 	}
 	return l.advance(ctx, squashed[0].headersWith(tree, l.tip), strings.Join(messages, "\n"), whole)
 }

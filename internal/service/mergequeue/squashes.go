@@ -18,7 +18,7 @@ import (
 //
 //	coppice-squashed ID...
 //
-// It counts only under the signature in objectdb.LandedHeader.
+// It counts only under the signature in objectdb.LandedHeader. The zero id says that the list may not be whole.
 const partsHeader = "coppice-squashed"
 
 // maxParts bounds that list (I7). A squash with more lists none.
@@ -29,13 +29,23 @@ const maxDiscarded, maxDiscardedBytes = 10_000, 32 << 20
 
 var errTooManyDiscarded = errors.New("too many commits were taken off the branch to search them")
 
+// partsOf returns a pushed commit's parts, or the zero id if it may be a squash that lists none.
+func (l *landing) partsOf(c commit) []object.ID {
+	mayBeSquash := len(l.originals[c.id]) > 0 && strings.Contains(c.message, "\n\n")
+	if mayBeSquash && len(c.parts) == 0 {
+		return []object.ID{{}}
+	}
+	return slices.Clip(c.parts)
+}
+
 // appendParts adds to a new commit's headers the parts of those that it is made from.
-func appendParts(headers []byte, from []commit) []byte {
+func (l *landing) appendParts(headers []byte, from []commit) []byte {
 	var parts []object.ID
 	for _, c := range from {
-		parts = append(parts, c.parts...)
+		parts = append(parts, l.partsOf(c)...)
 	}
-	if len(parts) == 0 || len(parts) > maxParts {
+	namesAny := slices.ContainsFunc(parts, func(id object.ID) bool { return !id.IsZero() })
+	if !namesAny || len(parts) > maxParts {
 		return headers
 	}
 	headers = append(headers, partsHeader...)
@@ -156,6 +166,7 @@ func (b *batch) readQuotable(ctx context.Context, id object.ID, root objectdb.Ro
 	for _, held := range slices.Concat(root.Landed, stored.parts) {
 		holds[held] = true
 	}
+	delete(holds, object.ID{})
 	return quotable{stored, len(root.Landed) > 0, holds}, nil
 }
 
@@ -181,10 +192,10 @@ func (b *batch) overlap(ctx context.Context, one, other quotable, now *batch) (s
 	return "may share", nil
 }
 
-// mayHide is for a squash that lists no parts, as none of release 065f5527 does. It reports whether its message has that
+// mayHide is for a squash that does not list all its parts, as none of release 065f5527 does. It reports whether its message has that
 // of another commit, or of the first commit in another squash.
 func (e quotable) mayHide(other quotable) bool {
-	mayBeUnlisted := e.byQueue && len(e.parts) == 0
+	mayBeUnlisted := e.byQueue && (len(e.parts) == 0 || slices.Contains(e.parts, object.ID{}))
 	if !mayBeUnlisted || e.message == other.message { // A whole copy is known by what it stands for.
 		return false
 	}

@@ -83,3 +83,20 @@ func TestASquashThatListsNoPartsIsKnownByItsMessagesAndPaths(t *testing.T) {
 	s.wantEnd(part, checks.Dropped, checks.Conflict)
 	s.wantEnd(apart, checks.Landed, "")
 }
+
+func TestASquashOfOneThatListsNoPartsIsKnownByItsMessagesAndPathsToo(t *testing.T) {
+	s := newCheckedSite(t)
+	fix, own := s.saying("Fix lint\n\nMore", files{"secret": "x", "c": "c"}, s.first), s.git.Commit(files{"own": "x"}, s.first)
+	s.Push("refs/heads/fix", fix, s.git.Pack(fix, s.first))
+	s.Push("refs/heads/one", own, s.git.Pack(own, s.first))
+	unlisted := s.copyTo("one", fix, Rebase)
+	s.copyTo("main", unlisted, Squash)
+	s.Push("refs/heads/fix", object.ID{}, nil)
+	s.Push("refs/heads/one", object.ID{}, nil)
+	s.drain()
+	s.wantEnd(unlisted, checks.Landed, "")
+	part := s.enqueue(s.git.Commit(files{"d": "d"}, s.saying("Fix lint", files{"secret": "x"}, s.first)), Rebase)
+	s.force(s.first)
+	s.drain()
+	s.wantEnd(part, checks.Dropped, checks.Conflict)
+}
