@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -16,6 +17,9 @@ import (
 	"coppice.dev/coppice/internal/node"
 	"coppice.dev/coppice/internal/server/api"
 )
+
+// lastWordsTimeout is how long a node may take to print why it failed. Its log may be on a disk that hangs.
+const lastWordsTimeout = 5 * time.Second
 
 func nodeCommand() *cobra.Command {
 	var cfg node.Config
@@ -43,7 +47,11 @@ The same command founds a cluster, joins one, and brings a node back whatever be
 			signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
 			cfg.Hurried = func() bool { return len(signals) == cap(signals) }
 			node.SetUpProcess(&cfg)
-			return node.Run(cmd.Context(), &cfg)
+			err := node.Run(cmd.Context(), &cfg)
+			if err != nil {
+				time.AfterFunc(lastWordsTimeout, func() { os.Exit(1) })
+			}
+			return err
 		},
 	}
 	configFlags(cmd, &cfg)

@@ -1,7 +1,7 @@
 // Package node is the composition root of a Coppice process. It owns the configuration, the data folder and the
-// node's identity, and wires the other packages together by the node's roles. To see how they fit, read run.
+// node's identity, and wires the other packages together by the node's roles. To see how they fit, read live.
 //
-// Parts start from the bottom up, in the order of run, and stop in the opposite order. A node refuses a folder that
+// Parts start from the bottom up, in the order of live, and stop in the opposite order. A node refuses a folder that
 // is another node's or another cluster's, and says that it is ready only once its members of groups have caught up.
 package node
 
@@ -50,7 +50,7 @@ const (
 // catalogFile holds the cached copy of the catalog.
 const catalogFile = "catalog"
 
-// node is the parts of a process. Each is set by the step of run that starts it.
+// node is the parts of a process. Each is set by the step of live that starts it.
 type node struct {
 	cfg      *Config
 	self     cluster.NodeID
@@ -103,7 +103,7 @@ type node struct {
 	closeDisk func()
 }
 
-// Run is a node's whole life. When ctx ends it drains, and returns nil.
+// Run is a node's whole life. When ctx ends it drains, and returns nil. After an error the process must exit, since parts may still run.
 func Run(ctx context.Context, cfg *Config) error {
 	for {
 		// Every part of a node depends on who it is. One that was superseded goes no further while its successor answers.
@@ -120,6 +120,11 @@ func run(ctx context.Context, cfg *Config) error {
 	n := &node{cfg: cfg, joined: make(chan struct{}), sideloads: newSideloads(), reposOpened: make(chan struct{}), closeDisk: func() {}}
 	running, fail := context.WithCancelCause(ctx)
 	n.fail = fail
+	return stopWithin(running, cfg.Drain+finishTimeout+closeTimeout, func() error { return n.live(ctx, running) })
+}
+
+// live starts the parts, and stops them when running ends. That is a failure unless ctx has ended too.
+func (n *node) live(ctx, running context.Context) error {
 	defer n.stop()
 	for _, step := range []func(context.Context) error{
 		n.lock, n.checkFolder, n.checkFormat, n.listen, n.connect, n.identify, n.startCatalog, n.startClock, n.startRefs, n.join,
@@ -127,14 +132,14 @@ func run(ctx context.Context, cfg *Config) error {
 		n.awaitCatalog, n.startGateway, n.catchUp, n.serve,
 	} {
 		if err := step(running); err != nil {
-			fail(err)
+			n.fail(err)
 			break
 		}
 	}
 	switch err := context.Cause(running); {
 	case errors.Is(err, catalog.ErrRemoved):
 		slog.Info("this node has been removed from the cluster, and stays out of it unless an administrator runs " +
-			"`coppice node admit " + cfg.Name + "`")
+			"`coppice node admit " + n.cfg.Name + "`")
 	case ctx.Err() == nil:
 		return err
 	}

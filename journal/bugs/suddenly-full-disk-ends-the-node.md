@@ -15,7 +15,7 @@ leaves Raft and stops serving at once, and rejoins afterwards. Pebble's tables m
 | Drop the write, and stop the member. | bbolt would go on from its old pages with a new list of free ones. |
 | Keep a file of ballast, and delete it in need. | It takes room from every disk, and the other program takes it first. |
 
-**Cost.** Two more private fields are used. Until there is room, the node is like one whose disk hangs: requests that had reached that database wait, and so does a graceful stop.
+**Cost.** Two more private fields are used. Until there is room, the node is like one whose disk hangs: requests that had reached that database wait, and so does a graceful stop, [up to a limit](full-node-ignores-sigterm.md).
 
 **What remains.** These are reasoned. The process still ends if the lack of room shows only in an fsync, as on NFS, or if the disk fills during a member's start,
 or at a snapshot's record that runs past the log's allocated room.
