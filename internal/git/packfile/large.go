@@ -19,9 +19,12 @@ import (
 // LargeBaseError is the answer of a BaseFunc whose object is over Limits.ObjectBytes.
 type LargeBaseError struct {
 	Size int64
-	// Copy writes the blob as a whole entry of a pack.
-	Copy func(context.Context, io.Writer) error
+	// Read calls use with a way to copy the blob. It calls it again if the blob moves meanwhile.
+	Read func(ctx context.Context, use func(CopyFunc) error) error
 }
+
+// CopyFunc writes a blob as a whole entry of a pack.
+type CopyFunc func(io.Writer) error
 
 func (*LargeBaseError) Error() string { return "the base of a delta is too large for memory" }
 
@@ -89,9 +92,19 @@ func (p *Received) inflateLarge(ctx context.Context, n number) (err error) {
 	if p.large.file, err = space.NamelessFile(p.spool.dir); err != nil {
 		return err
 	}
+	err = p.readLarge(ctx, n, func(from CopyFunc) error { return p.fillLarge(ctx, from, size) })
+	if err == nil {
+		p.large.of = n
+	}
+	return err
+}
+
+// fillLarge writes the file from its start.
+func (p *Received) fillLarge(ctx context.Context, from CopyFunc, size int64) (err error) {
+	file := io.NewOffsetWriter(p.large.file, 0)
 	entry, out := io.Pipe()
 	var copying panics.WaitGroup
-	copying.Go(func() { out.CloseWithError(panics.Guard(func() error { return p.copyLarge(ctx, out, n) })) })
+	copying.Go(func() { out.CloseWithError(panics.Guard(func() error { return copyPadded(out, from) })) })
 	defer copying.Wait()
 	defer entry.Close()
 	in := bufferedReader(entry)
@@ -99,7 +112,7 @@ func (p *Received) inflateLarge(ctx context.Context, n number) (err error) {
 	if _, err = (&scanner{in: in}).readHeader(); err == nil {
 		guard := space.Guard{Dir: p.spool.dir}
 		err = inflateFrom(in, size, nil, func(chunk []byte) error {
-			_, err := p.large.file.Write(chunk)
+			_, err := file.Write(chunk)
 			return cmp.Or(err, guard.Take(len(chunk)), ctx.Err())
 		})
 	}
@@ -107,26 +120,26 @@ func (p *Received) inflateLarge(ctx context.Context, n number) (err error) {
 		_, cause := in.WriteTo(io.Discard)
 		return cmp.Or(cause, errors.New(err.Error()))
 	}
-	if err == nil {
-		p.large.of = n
-	}
 	return err
 }
 
-// copyLarge writes the entry of a large record, and then the bytes that the inflater looks ahead at.
-func (p *Received) copyLarge(ctx context.Context, w io.Writer, n number) (err error) {
+// readLarge is LargeBaseError.Read for a large record, in the pack or outside it.
+func (p *Received) readLarge(ctx context.Context, n number, use func(CopyFunc) error) error {
 	if n <= p.entries {
-		err = p.WriteEntry(w, p.entry(n))
-	} else {
-		_, _, err = p.base(ctx, p.index.at(n).id)
-		if large, ok := errors.AsType[*LargeBaseError](err); ok {
-			err = large.Copy(ctx, w)
-		} else if err == nil {
-			err = p.limits.checkDelta(p.index.at(n).size)
-		}
+		return use(func(w io.Writer) error { return p.WriteEntry(w, p.entry(n)) })
 	}
-	if err == nil {
-		_, err = w.Write(make([]byte, lookaheadBytes))
+	_, _, err := p.base(ctx, p.index.at(n).id)
+	if large, ok := errors.AsType[*LargeBaseError](err); ok {
+		return large.Read(ctx, use)
 	}
+	return cmp.Or(err, p.limits.checkDelta(p.index.at(n).size))
+}
+
+// copyPadded writes an entry, and then the bytes that the inflater looks ahead at.
+func copyPadded(w io.Writer, from CopyFunc) error {
+	if err := from(w); err != nil {
+		return err
+	}
+	_, err := w.Write(make([]byte, lookaheadBytes))
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -131,5 +132,35 @@ func TestOneCredentialLeavesRoomForOthersPacks(t *testing.T) {
 	c.Pusher.ShareIndexes(1)
 	if err := try("mender", bytes.NewReader(pack.Bytes())); err != nil {
 		t.Errorf("a pack that gives back what was lost got %v", err)
+	}
+}
+
+// The base's pack is compacted away before each read of the push in turn.
+func TestALargeBaseMayMoveWhileItIsRead(t *testing.T) {
+	shrink(t, &packfile.DefaultLimits.ObjectBytes, 1<<20)
+	large := make([]byte, 1<<20+1)
+	rand.Read(large)
+	for moveAt, moved := int64(1), true; moved; moveAt++ {
+		c, git, first := start(t)
+		base, file := git.Add(object.TypeBlob, large), git.Add(object.TypeBlob, large[:1000])
+		oldTree, tree := git.Tree(Files{"file": string(large)}), git.Tree(Files{"file": string(large[:1000])})
+		old := git.CommitTree(oldTree, first)
+		tip := git.CommitTree(tree, old)
+		r := c.Push(Trunk, old, packOf(wholeEntry(git, old), wholeEntry(git, oldTree), wholeEntry(git, base)))
+		var reads atomic.Int64
+		gateway := c.Gateway(c.Refs, watchedPacks{c.Packs, func() {
+			if reads.Add(1) != moveAt {
+				return
+			}
+			if _, err := c.Store.Compact(t.Context(), r.Line.Name, r.Line.Packs, c.Packs); err != nil {
+				t.Error(err)
+			}
+			_ = c.Packs.Delete(t.Context(), r.Locations()...)
+		}})
+		if err := gateway.Try(Trunk, tip, packOf(wholeEntry(git, tip), wholeEntry(git, tree), deltaEntry(git, base, file))); err != nil {
+			t.Fatalf("with a move before read %d: %v", moveAt, err)
+		}
+		moved = reads.Swap(moveAt) >= moveAt // Later reads move nothing.
+		c.Check(git, Trunk)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -44,10 +45,11 @@ func (t *thinBases) within(r reach) packfile.BaseFunc {
 		if o, ok := t.cached(id); ok {
 			return o.Type, o.Data, nil
 		}
-		o, err := t.read(ctx, id, r)
-		if errors.Is(err, packfile.ErrNoBase) && t.discoverParents(ctx, id, r) {
-			o, err = t.read(ctx, id, r)
-		}
+		var o objectdb.Object
+		err := t.search(ctx, id, r, func(ctx context.Context) (err error) {
+			o, err = t.lookUp(ctx, id, r)
+			return err
+		})
 		return o.Type, o.Data, err
 	}
 }
@@ -64,14 +66,19 @@ func (t *thinBases) vouchFor(id object.ID, o objectdb.Object) {
 	t.reader.Cache(id, o)
 }
 
-func (t *thinBases) read(ctx context.Context, id object.ID, r reach) (o objectdb.Object, err error) {
+// search makes attempts to read a base, until one has looked far enough and found no pack gone.
+func (t *thinBases) search(ctx context.Context, id object.ID, r reach, attempt func(context.Context) error) error {
+	err := t.replan(ctx, attempt)
+	if errors.Is(err, packfile.ErrNoBase) && t.discoverParents(ctx, id, r) {
+		err = t.replan(ctx, attempt)
+	}
+	return err
+}
+
+func (t *thinBases) replan(ctx context.Context, attempt func(context.Context) error) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	err = t.reader.Replan(ctx, maxAttempts, func(ctx context.Context) (err error) { // The push's own attempts cannot read its pack again.
-		o, err = t.lookUp(ctx, id, r)
-		return err
-	}, t.dropLines)
-	return o, err
+	return t.reader.Replan(ctx, maxAttempts, attempt, t.dropLines) // The push's own attempts cannot read its pack again.
 }
 
 // dropLines lets the next lookup start from fresh records.
@@ -99,6 +106,36 @@ func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (objectdb
 		t.vouchFor(id, o)
 		return o, nil
 	}
+	e, err := t.locate(ctx, id, r)
+	if err != nil {
+		return objectdb.Object{}, err
+	}
+	if e.Size > t.push.pusher.config.Limits.ObjectBytes && e.Depth == 0 {
+		read := func(ctx context.Context, use func(packfile.CopyFunc) error) error {
+			return t.search(ctx, id, r, func(ctx context.Context) error { return t.readLarge(ctx, id, r, use) })
+		}
+		return objectdb.Object{}, &packfile.LargeBaseError{Size: e.Size, Read: read}
+	}
+	o, err := t.stored.read(ctx, e)
+	if err == nil {
+		t.vouchFor(id, o)
+	}
+	return o, err
+}
+
+func (t *thinBases) readLarge(ctx context.Context, id object.ID, r reach, use func(packfile.CopyFunc) error) error {
+	if err := t.open(ctx); err != nil {
+		return err
+	}
+	e, err := t.locate(ctx, id, r)
+	if err != nil {
+		return err
+	}
+	e.Pack = e.Pack.Fork().Sequential()
+	return use(func(w io.Writer) error { return e.Copy(ctx, w) })
+}
+
+func (t *thinBases) locate(ctx context.Context, id object.ID, r reach) (objectdb.Entry, error) {
 	e, found, err := t.stored.entryAtHand(ctx, id)
 	isMissing := !found && err == nil
 	mayLookFurther := t.discovered && (r == allLines || t.restarted)
@@ -106,20 +143,12 @@ func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (objectdb
 		e, found, err = t.stored.findEntry(ctx, id)
 	}
 	if err != nil {
-		return objectdb.Object{}, err
+		return e, err
 	}
 	if !found {
-		return objectdb.Object{}, fmt.Errorf("%w: %s", packfile.ErrNoBase, id)
+		return e, fmt.Errorf("%w: %s", packfile.ErrNoBase, id)
 	}
-	if e.Size > t.push.pusher.config.Limits.ObjectBytes && e.Depth == 0 {
-		e.Pack = e.Pack.Fork().Sequential()
-		return objectdb.Object{}, &packfile.LargeBaseError{Size: e.Size, Copy: e.Copy}
-	}
-	o, err := t.stored.read(ctx, e)
-	if err == nil {
-		t.vouchFor(id, o)
-	}
-	return o, err
+	return e, nil
 }
 
 // discovering marks the context in which discoverParents reads the pack's commits. One of those may rest on a base
