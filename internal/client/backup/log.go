@@ -85,6 +85,11 @@ func (e logEnds) of(ref string) time.Time {
 
 // restoreLog sends all of it again if it is resumed, which readers of the log allow for.
 func (r *restore) restoreLog(ctx context.Context) error {
+	if r.target.Resumed {
+		if err := r.checkLog(ctx, r.target.Repo); err != nil {
+			return err
+		}
+	}
 	return r.from.readLog(ctx, r.logEnds, nil, func(rows []byte) error {
 		_, err := call(ctx, r.Job, transfer.WriteLog, transfer.For[[]byte]{Repo: r.target.Repo, Body: rows})
 		return err

@@ -34,6 +34,11 @@ func (j *Job) askForFiles(ctx context.Context, repo cluster.RepoID, batch []save
 	return callOnce(ctx, j, transfer.HasLFS, files)
 }
 
+// checkLog fails if the cluster has lost any pack of the ref log.
+func (j *Job) checkLog(ctx context.Context, repo cluster.RepoID) error {
+	return retry(ctx, func() error { return j.readBack(ctx, repo, transfer.Reading{Log: true}) })
+}
+
 func (j *Job) readBack(ctx context.Context, repo cluster.RepoID, reading transfer.Reading) (err error) {
 	for !reading.Done && err == nil {
 		reading.SoFar, err = callOnce(ctx, j, transfer.ReadBack, transfer.For[transfer.Reading]{Repo: repo, Body: reading})

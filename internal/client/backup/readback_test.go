@@ -4,24 +4,27 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// wornDisks take so long over each read that no step has time for two. The last blocks of some packs have rotted.
+// wornDisks are slow. The last blocks of some packs have rotted.
 type wornDisks struct {
 	packstore.Store
+	delay  time.Duration
 	rotten []packstore.Location
 }
 
 func (d wornDisks) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
-	time.Sleep(40 * time.Second)
+	time.Sleep(d.delay)
 	if slices.ContainsFunc(d.rotten, at.Equal) && first+int64(count) == at.Blocks() {
 		return nil, &packstore.NoCopyError{Name: at.Name, Cause: packstore.ErrDamaged}
 	}
@@ -43,7 +46,7 @@ func TestARestoreThatIsRunAgainReadsBackEveryBlock(t *testing.T) {
 					w.at(transfer.Finish.Name, 0, func() error { return errCut })
 				}
 				_, _ = w.job(store, "copy").Restore(ctx, "")
-				id, disks := w.catalog.State().LastRepo, wornDisks{Store: w.Packs}
+				id, disks := w.catalog.State().LastRepo, wornDisks{Store: w.Packs, delay: 40 * time.Second} // No step has time for two reads.
 				switch rots {
 				case "history":
 					base := must(w.Store.RefDB.Read(ctx, id, full("main"))).Line.Bases[0]
@@ -58,6 +61,41 @@ func TestARestoreThatIsRunAgainReadsBackEveryBlock(t *testing.T) {
 				resends := rots == "file" && !finished
 				if succeeds := resends || rots == "nothing"; succeeds != (err == nil) || resends != (again.Copied.Load() > 0) {
 					t.Errorf("%s has rotted, and finished is %v: it sent %d bytes, and gave %v", rots, finished, again.Copied.Load(), err)
+				}
+			})
+		}
+	}
+}
+
+func TestARestoreThatIsRunAgainReadsBackTheLog(t *testing.T) {
+	for _, rots := range []bool{false, true} {
+		for _, finished := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+				w.grow("main", "main", 120)
+				w.reclaim()
+				w.backup(store)
+				if !finished {
+					w.at(transfer.Finish.Name, 0, func() error { return errCut })
+				}
+				_, _ = w.job(store, "copy").Restore(ctx, "")
+				disks := wornDisks{Store: w.Packs, delay: time.Second}
+				for r, err := range w.Store.RefDB.Archives(ctx, w.catalog.State().LastRepo) {
+					if isInUse := must(r, err).Kind == refdb.Archive; isInUse == rots { // Packs that were replaced do not matter.
+						disks.rotten = append(disks.rotten, r.Locations()...)
+					}
+				}
+				worn := w.checked("demo")
+				worn.Store = objectdb.NewStore(w.Store.RefDB, disks, w.Index, 1<<20)
+				_, err := worn.job(store, "copy").Restore(ctx, "")
+				if rots != (err != nil) || rots && !strings.Contains(err.Error(), "ref log") {
+					t.Fatalf("rots is %v, and finished is %v: it gave %v", rots, finished, err)
+				}
+				if !finished {
+					must(worn.job(store, "copy").Restore(ctx, ""))
+					if got := w.checked("copy").log("main"); !slices.Equal(got, w.log("main")) {
+						t.Errorf("rots is %v: the log has %d entries", rots, len(got))
+					}
 				}
 			})
 		}

@@ -41,7 +41,7 @@ func (r *restore) unlessFinished(ctx context.Context, refusal error) error {
 	return nil
 }
 
-// checkKept fails unless the cluster can still read the packs of every line, ref and file that the backup has.
+// checkKept fails unless the cluster can still read the packs of every line, ref and file that the backup has, and of the log.
 func (r *restore) checkKept(ctx context.Context, repo cluster.RepoID) error {
 	checkHistory := func(ctx context.Context, batch []savedRef) error {
 		return retry(ctx, func() error {
@@ -53,6 +53,9 @@ func (r *restore) checkKept(ctx context.Context, repo cluster.RepoID) error {
 		if err := inBatches(ctx, records, savedRef.size, checkHistory); err != nil {
 			return err
 		}
+	}
+	if err := r.checkLog(ctx, repo); err != nil {
+		return err
 	}
 	return r.inFileBatches(ctx, func(ctx context.Context, batch []savedFile) error {
 		var has []bool

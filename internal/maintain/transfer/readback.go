@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -24,6 +25,8 @@ const (
 type Reading struct {
 	Items []Item
 	Files []lfs.Pointer
+	// Log asks for the packs of the ref log instead. No step reports on those, so the call is refused if any is lost.
+	Log bool
 	SoFar
 }
 
@@ -35,6 +38,9 @@ type SoFar struct {
 
 // readBack marks each pack that storage has lost any block of.
 func (s *Service) readBack(ctx context.Context, asked For[Reading]) (SoFar, error) {
+	if asked.Body.Log {
+		return s.readBackLog(ctx, asked.Repo, asked.Body.SoFar)
+	}
 	records, err := s.recordsOf(ctx, For[[]Item]{asked.Repo, asked.Body.Items})
 	if err != nil {
 		return SoFar{}, err
@@ -43,16 +49,47 @@ func (s *Service) readBack(ctx context.Context, asked For[Reading]) (SoFar, erro
 	if err != nil {
 		return SoFar{}, err
 	}
+	return s.readPacks(ctx, slices.Concat(records, files), asked.Body.SoFar)
+}
+
+func (s *Service) readBackLog(ctx context.Context, repo cluster.RepoID, soFar SoFar) (SoFar, error) {
+	archives, err := s.archivesOf(ctx, repo)
+	if err != nil {
+		return SoFar{}, err
+	}
+	if soFar, err = s.readPacks(ctx, archives, soFar); err != nil || !soFar.Done {
+		return soFar, err
+	}
+	archives, err = s.archivesOf(ctx, repo)
+	if slices.ContainsFunc(archives, func(r *refdb.Record) bool { return r.Line.FirstLost() != nil }) {
+		err = s.giveUp(ctx, repo, "the ref log")
+	}
+	return soFar, err
+}
+
+func (s *Service) archivesOf(ctx context.Context, repo cluster.RepoID) (archives []*refdb.Record, _ error) {
+	for r, err := range s.Store.RefDB.Archives(ctx, repo) {
+		if err != nil {
+			return nil, err
+		}
+		if r.Kind == refdb.Archive {
+			archives = append(archives, r)
+		}
+	}
+	return archives, nil
+}
+
+func (s *Service) readPacks(ctx context.Context, records []*refdb.Record, soFar SoFar) (SoFar, error) {
 	blocks, until := map[string]*int64{}, time.Now().Add(readingTime)
 	var packs []line.Pack
 	reading, ctx := panics.WithContext(ctx)
 	reading.SetLimit(packsReadAtOnce)
-	for _, r := range slices.Concat(records, files) {
+	for _, r := range records {
 		if r == nil || r.Line == nil {
 			continue
 		}
 		for _, k := range r.Line.Packs {
-			read := new(*cmp.Or(asked.Body.Blocks[k.Name.String()], new(int64)))
+			read := new(*cmp.Or(soFar.Blocks[k.Name.String()], new(int64)))
 			packs, blocks[k.Name.String()] = append(packs, k), read
 			reading.Go(func() (err error) {
 				*read, err = s.readOn(ctx, r.Line.Name, k, *read, until)
@@ -60,7 +97,7 @@ func (s *Service) readBack(ctx context.Context, asked For[Reading]) (SoFar, erro
 			})
 		}
 	}
-	err = reading.Wait()
+	err := reading.Wait()
 	return SoFar{blocks, !slices.ContainsFunc(packs, func(k line.Pack) bool { return *blocks[k.Name.String()] < k.Blocks() })}, err
 }
 

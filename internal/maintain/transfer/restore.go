@@ -79,10 +79,10 @@ func (s *Service) mendOwners(ctx context.Context, asked Listing) (last string, _
 	return last, nil
 }
 
-// giveUp ends an unfinished restore that has lost some history of a ref, so that the next begins afresh.
-func (s *Service) giveUp(ctx context.Context, id cluster.RepoID, ref string) error {
+// giveUp ends an unfinished restore that has lost some history of a ref, or of the ref log, so that the next begins afresh.
+func (s *Service) giveUp(ctx context.Context, id cluster.RepoID, what string) error {
 	if s.Catalog.State().RepoByID(id).Served() {
-		return refusef("the cluster has lost some history of %s; see `coppice fsck` and `coppice mend`", ref)
+		return refusef("the cluster has lost some history of %s; see `coppice fsck` and `coppice mend`", what)
 	}
 	err := s.Catalog.Update(ctx, func(state *cluster.State) error {
 		if repo := state.RepoByID(id); repo.Is(cluster.Restoring) {
@@ -90,7 +90,7 @@ func (s *Service) giveUp(ctx context.Context, id cluster.RepoID, ref string) err
 		}
 		return nil
 	})
-	return cmp.Or(err, refusef("the cluster has lost some of what was restored of %s; run the same command again, to begin afresh", ref))
+	return cmp.Or(err, refusef("the cluster has lost some of what was restored of %s; run the same command again, to begin afresh", what))
 }
 
 // finish serves the repository, and stops any write of the restore that is still on its way.
