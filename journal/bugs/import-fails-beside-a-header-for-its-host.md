@@ -8,6 +8,6 @@
 
 **Fix.** It is set for the repository's own URL. Git-lfs then sends no others, so it is given the user's again.
 
-**Cost.** Of several headers that are set for the host, git-lfs gets only the last.
+**Cost.** Of several headers that are set for the host, git-lfs got only the last, until [a later fix](import-sends-two-authorizations.md).
 
 **Test.** `mirror-under-global-settings.txtar`.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -76,7 +77,11 @@ func (t Target) push(ctx context.Context, updates []protocol.Update, pack io.Rea
 
 // List returns all the server's refs.
 func (t Target) List(ctx context.Context, source *Source) (map[string]object.ID, error) {
-	lines, err := source.Git(ctx, t.Env(), "", "ls-remote", "--refs", t.URL+"/~")
+	env, err := t.Env(ctx, source, t.URL+"/~")
+	if err != nil {
+		return nil, err
+	}
+	lines, err := source.Git(ctx, env, "", "ls-remote", "--refs", t.URL+"/~")
 	if err != nil {
 		return nil, err
 	}
@@ -97,16 +102,17 @@ func ParseListing(lines []string) (_ map[string]object.ID, err error) {
 
 // common returns the latest commits in a tip's history that the server has.
 func (t Target) common(ctx context.Context, source *Source, tip object.ID) ([]object.ID, error) {
-	return parseIDs(source.Git(ctx, t.Env(), "", "fetch", "--negotiate-only", "--negotiation-tip="+tip.String(), t.URL))
+	env, err := t.Env(ctx, source, t.URL)
+	if err != nil {
+		return nil, err
+	}
+	return parseIDs(source.Git(ctx, env, "", "fetch", "--negotiate-only", "--negotiation-tip="+tip.String(), t.URL))
 }
 
-// Env returns the variables with which Git can talk to the server, and has any more settings.
-func (t Target) Env(more ...string) []string {
+// Env returns the variables with which Git, run in source, can talk to one of the server's URLs, and has any more settings.
+func (t Target) Env(ctx context.Context, source *Source, url string, more ...string) ([]string, error) {
+	headers, err := t.headerSettings(ctx, source, url)
 	// Git cannot negotiate without the last two, and the user may have set others.
-	return Settings(append(more, "http.lowSpeedLimit", "1", "http.lowSpeedTime", fmt.Sprint(MaxSilence.Seconds()),
-		"http."+t.URL+".proactiveAuth", "none", // or Git would ask for a password
-		t.HeaderSetting(), "Authorization: "+t.authorization(), "protocol.version", "2", "fetch.negotiationAlgorithm", "default")...)
+	return Settings(append(slices.Concat(more, headers), "http.lowSpeedLimit", "1", "http.lowSpeedTime", fmt.Sprint(MaxSilence.Seconds()),
+		"protocol.version", "2", "fetch.negotiationAlgorithm", "default")...), err
 }
-
-// HeaderSetting names Git's setting for a header to the server. Without the URL, it would give way to any of the user's for the host.
-func (t Target) HeaderSetting() string { return "http." + t.URL + ".extraHeader" }

@@ -67,7 +67,11 @@ func (r Relay) In(ctx context.Context, files []lfs.Pointer) (missing []lfs.Point
 // Out sends some files to the other server.
 func (r Relay) Out(ctx context.Context, files []lfs.Pointer) (missing []lfs.Pointer, _ error) {
 	return r.inLoads(ctx, files, func(l load) ([]lfs.Pointer, error) {
-		missing, err := l.fetch(ctx, "here", r.envHere(ctx, l), nil)
+		env, err := r.envHere(ctx, l)
+		if err != nil {
+			return nil, err
+		}
+		missing, err := l.fetch(ctx, "here", env, nil)
 		var ids []string
 		for _, file := range l.files {
 			if !l.store.lacks(file) {
@@ -81,15 +85,9 @@ func (r Relay) Out(ctx context.Context, files []lfs.Pointer) (missing []lfs.Poin
 	})
 }
 
-// envHere repeats the user's own headers beside the token's, since git-lfs sends only those that are set for the nearest URL.
-func (r Relay) envHere(ctx context.Context, l load) []string {
-	general, _ := l.Git(ctx, nil, "", "config", "--get-all", "http.extraHeader") // Git fails if there are none.
-	nearest, _ := l.Git(ctx, nil, "", "config", "--get-urlmatch", "http.extraHeader", r.Here.URL)
-	settings := []string{"lfs.url", apiOf(r.Here)} // The user's own would be sent the token.
-	for _, header := range slices.Compact(slices.Concat(general, nearest)) {
-		settings = append(settings, r.Here.HeaderSetting(), header)
-	}
-	return r.Here.Env(settings...)
+// envHere names a nearer URL than the user's settings do, since nothing makes git-lfs drop a header that is set for the same one.
+func (r Relay) envHere(ctx context.Context, l load) ([]string, error) {
+	return r.Here.Env(ctx, l.Source, apiOf(r.Here)+"/objects", "lfs.url", apiOf(r.Here)) // The user may have set another lfs.url.
 }
 
 func (r Relay) push(ctx context.Context, l load, ids []string) error {

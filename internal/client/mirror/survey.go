@@ -148,7 +148,12 @@ func (m *Mirror) isOwn(pusher string) bool {
 }
 
 func (r *round) fetchHere(ctx context.Context, tips map[string]object.ID) error {
-	return r.cache.fetch(ctx, "here", r.target.URL+"/~", r.target.Env(), tips)
+	url := r.target.URL + "/~"
+	env, err := r.target.Env(ctx, r.cache.Source, url)
+	if err != nil {
+		return err
+	}
+	return r.cache.fetch(ctx, "here", url, env, tips)
 }
 
 // compareHistories fetches what the differences need, and finds out which tips descend from which.
