@@ -146,3 +146,29 @@ func TestAfterAMendNothingWaitsForTheLostPackOfADeletedBranch(t *testing.T) {
 		t.Error("the lost pack is still awaited")
 	}
 }
+
+func TestOnlyTheDeletedBranchesThatAreNotMendedAreWarnedOf(t *testing.T) {
+	eitherWay(t, "the borrower is deleted too", func(w *world, deleted bool) {
+		w.SetGrace(time.Hour)
+		w.push(topic, w.commit(w.tips[trunk]))
+		w.share(topic)
+		w.pushOnto(develop, w.commit(w.tips[topic]), w.tips[topic])
+		w.lose(w.Record(topic).Line.Packs[0])
+		w.Push(topic, object.ID{}, nil)
+		var want, got []string
+		if deleted {
+			w.Push(develop, object.ID{}, nil)
+			want = []string{develop}
+		}
+		if err := errors.Join(w.mend(), w.salvageFrom(w.mender(), w.restorable(topic)[0].Line.Name, nil)); err != nil {
+			w.t.Fatal(err)
+		}
+		for _, warning := range w.check().Warnings {
+			got = append(got, warning.Ref)
+		}
+		if !slices.Equal(slices.Compact(got), want) {
+			w.t.Errorf("fsck warns of %v, and should of %v", got, want)
+		}
+		w.restore(topic)
+	})
+}
