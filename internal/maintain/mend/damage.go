@@ -3,6 +3,7 @@ package mend
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"math"
 	"slices"
@@ -70,13 +71,18 @@ func (m *Mender) Damaged(ctx context.Context, repo *cluster.Repo, after string) 
 }
 
 // DamagedPins is Damaged for the pins from which a ref may yet be restored. They are to be salvaged after every ref.
+// A pin's key is not text, so after and next are in hexadecimal.
 func (m *Mender) DamagedPins(ctx context.Context, repo *cluster.Repo, after string) (pins []*refdb.Record, next string, _ error) {
+	key, err := hex.DecodeString(after)
+	if err != nil {
+		return nil, "", cannot("%q is not the next of an earlier page", after)
+	}
 	lenders := soundPrefixes{}
-	for r, err := range m.store.RefDB.Page(ctx, repo.ID, refstore.KindPin, after, maxDamaged) {
+	for r, err := range m.store.RefDB.Page(ctx, repo.ID, refstore.KindPin, string(key), maxDamaged) {
 		if err != nil {
 			return nil, "", err
 		}
-		next = r.Key.Name
+		next = hex.EncodeToString([]byte(r.Key.Name))
 		if m.store.RefDB.Restorable(r) {
 			pins = append(pins, r)
 		}

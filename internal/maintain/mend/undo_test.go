@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/maintain/mend"
@@ -20,6 +21,9 @@ func (w *world) mendPinsFrom(clone []object.ID) (failure error) {
 	ctx, mender := w.t.Context(), w.mender()
 	for after, more := "", true; more; {
 		pins, next, err := mender.DamagedPins(ctx, w.Repo, after)
+		if !utf8.ValidString(next) {
+			w.t.Errorf("the next page, %q, would not survive JSON", next)
+		}
 		for _, r := range pins {
 			err = errors.Join(err, w.salvageFrom(mender, r.Line.Name, clone))
 		}
