@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `TestAMemberThatCouldNotMakeItsNextLogFileStartsAgainAndNotItsProcess`.
+
+The test once gave up waiting for the restart, under the race detector on a busy machine. A lost interrupt or a hung stop was suspected, but sampled stacks showed the member steadily reading its log.
+The restart took about 40 s beside the package's other tests, and 3 s alone at the same load, with two thirds of that run's CPU time in the detector. So the test now runs alone, with the same data, checks and limits.

@@ -149,8 +149,11 @@ func TestAMemberWhoseDiskIsFullLeavesOnceItIsReplaced(t *testing.T) {
 }
 
 // etcd makes each file of its log in advance. If that fails, it keeps the error until the file is needed, however much later.
+//
+// The test is not parallel. Beside other groups, the race detector takes over ten times as long to read its 33 MiB of log.
 func TestAMemberThatCouldNotMakeItsNextLogFileStartsAgainAndNotItsProcess(t *testing.T) {
-	s := begin(t, 1)
+	s := &story{Group: grouptest.Start(t, 1), t: t}
+	s.write(3)
 	if err := os.Mkdir(filepath.Join(s.Nodes[0].Dir, etcdgroup.Name(s.ID), "member/wal/1.tmp"), 0o700); err != nil {
 		t.Fatal(err)
 	}
