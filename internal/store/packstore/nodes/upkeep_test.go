@@ -318,7 +318,11 @@ func TestACopyWhoseInodeIsDamagedIsNotListedAsSound(t *testing.T) {
 			rpctest.Eventually(t, "the copy arrives", func() bool { return n.Packs.CopyTo(t.Context(), n.ID, at) == nil })
 			files, _ := filepath.Glob(filepath.Join(n.Dir, "files", "*", "*"))
 			n.Stop()
+			// Another process's namespace may keep the mount alive, with its cache, so a copy of the disk is harmed.
+			run("mount", "-o", "remount,ro", n.Dir)
 			run("umount", n.Dir)
+			run("cp", "--sparse=always", image, image+"-copy")
+			image += "-copy"
 			run("debugfs", "-w", "-R", fmt.Sprintf(harm, strings.TrimPrefix(files[0], n.Dir)), image)
 			run("mount", "-o", "loop,errors=continue", image, n.Dir)
 			n.Start()
