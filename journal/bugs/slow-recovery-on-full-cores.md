@@ -63,7 +63,7 @@ one began its restore 29 s into those, and took 38 s over it. `fsck` had the las
 
 Two more came once timeouts stretched. In `bucket`, at a8ddbf28, a cut-off node left 1 s after its 90 s. The host's disk was slow for about the first 35.
 In `three`, at f49b31f3, no push failed in the resize. But 30 s after a resize with crashes, which followed a blackout, one shard was still being indexed again, with under a tenth of the cores idle.
-Its indexer then failed with "a node is too far behind", as after an earlier blackout. Why a node of the index falls 16 MiB behind is untraced.
+Its indexer then failed with "a node is too far behind", as after an earlier blackout. It [outran the index](indexer-outruns-the-index.md).
 
 What is left, in the order to try it:
 

@@ -574,3 +574,11 @@ func TestStrictEntriesAreWrittenAndMissesProvedWithAnyLinkCutAndAnyNodeStopped(t
 		a.awaitDrained(stopped)
 	}
 }
+
+func TestAStrictWriterWaitsUntilAQuorumHasCaughtUp(t *testing.T) {
+	c := start(t, "abc", 3)
+	writer := client(c)
+	index.FillBacklog(writer, c.Nodes[0].ID)
+	time.AfterFunc(100*time.Millisecond, index.FillBacklog(writer, c.Nodes[1].ID))
+	put(t, writer, index.Entry{Key: key(0), Member: "m", Stamp: origin, Consistency: index.Strict})
+}

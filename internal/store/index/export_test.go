@@ -120,3 +120,9 @@ func ReadStuckPages(ctx context.Context, c *Client, calls *rpc.Server, node clus
 	calls.Handle(methodPage, func(context.Context, []byte) ([]byte, error) { return message.Encode((&page{more: true}).fields), nil })
 	return c.eachPage(ctx, node, firstPage([]partition{0}), func([]encodedSet) error { return nil })
 }
+
+// FillBacklog has a node owe as many answers as it may, until the function that it returns is called.
+func FillBacklog(c *Client, id cluster.NodeID) (answer func()) {
+	c.outbox(id).backlog.Add(maxBacklogBytes)
+	return func() { c.outbox(id).backlog.Add(-maxBacklogBytes) }
+}

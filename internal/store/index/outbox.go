@@ -10,6 +10,8 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
@@ -60,6 +62,24 @@ func (c *Client) outbox(id cluster.NodeID) *outbox {
 		box, _ = c.outboxes.LoadOrStore(id, new(outbox))
 	}
 	return box.(*outbox)
+}
+
+// awaitRoom holds back Strict items, for up to timeouts.IndexSlow, while their quorum needs a node that is half as far behind
+// as it may be. One refusal would cost the indexer its whole batch, and requests need the other half.
+func (c *Client) awaitRoom(ctx context.Context, p *placement, items []*item) {
+	crowded := func(node cluster.Node) bool { return c.outbox(node.ID).backlog.Load() > maxBacklogBytes/2 }
+	mustWait := func(it *item) bool {
+		if it.consistency != Strict || !slices.ContainsFunc(it.untried, crowded) {
+			return false
+		}
+		up := slices.DeleteFunc(slices.Clone(it.untried), c.down)
+		return p.couldBeQuorum(up) && !p.couldBeQuorum(slices.DeleteFunc(up, crowded))
+	}
+	for began := time.Now(); slices.ContainsFunc(items, mustWait); {
+		if time.Since(began) >= timeouts.IndexSlow || !wait.For(ctx, replayEvery) {
+			return
+		}
+	}
 }
 
 func (box *outbox) takePostponed() (entries []byte, riders []func(error)) {

@@ -77,6 +77,7 @@ func (c *Client) Put(ctx context.Context, entries ...Entry) error {
 			items[last].add(putRequest{sets: []encodedSet{e}})
 			size += len(e.key) + len(e.entries)
 		}
+		c.awaitRoom(ctx, p, items)
 		if err := c.put(ctx, p, items); err != nil {
 			return err
 		}
