@@ -99,8 +99,9 @@ func (t *retirement) rebuildStranded(ctx context.Context, u *uses) error {
 	}
 	var refs findings[*refdb.Record]
 	_, err := scanAllShards(ctx, t.Refs, t.Catalog.State(), func(r *refdb.Record) error {
-		stranded := func(b line.Base) bool { return b.Position > max(b.Covered, u.lines[r.Key.Repo].reached[b.ID]) }
-		if r.Exists() && slices.ContainsFunc(r.Line.Bases, stranded) {
+		lines, scanned := u.lines[r.Key.Repo] // The first scan leaves out a repository that is being restored.
+		stranded := func(b line.Base) bool { return b.Position > max(b.Covered, lines.reached[b.ID]) }
+		if scanned && r.Exists() && slices.ContainsFunc(r.Line.Bases, stranded) {
 			refs.add(r)
 		}
 		return nil

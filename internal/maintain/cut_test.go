@@ -602,3 +602,21 @@ func TestFullDisksFreeWhatWasCutFromAPackWithoutWritingAnother(t *testing.T) {
 		w.Gateway(w.Refs, w.Packs).Check(w.client, upper)
 	})
 }
+
+func TestAStrandedRefOfOneRepositoryHasNoRefOfARestoreRebuilt(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		side, _, _ := w.mergeSideBranch()
+		w.commit("refs/heads/topic", side)
+		retiring := &retirement{Worker: w.hide(cluster.Restoring)}
+		u, err := retiring.scan(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		other := newLineUses(grace)
+		other.carried.extend(line.NewID(), 1)
+		u.lines[w.Repo.ID+1] = other
+		if err := retiring.rebuildStranded(t.Context(), u); err != nil || len(retiring.rebuilding.waiting) > 0 {
+			t.Errorf("%d refs are to be rebuilt (%v)", len(retiring.rebuilding.waiting), err)
+		}
+	})
+}

@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/service/push"
 )
 
 func TestDamageToAnyFileIsNamedAndNothingIsServed(t *testing.T) {
@@ -351,4 +352,26 @@ func TestARestoreIsNoRepeatOnceWhatTheFirstGaveHasGone(t *testing.T) {
 			t.Errorf("without %s, the repeat hid the repository", gone)
 		}
 	}
+}
+
+// A worker of release 065f5527 rebuilds refs under a restore.
+func TestARestoreResumesThoughARefHasBeenGivenAShorterLine(t *testing.T) {
+	ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+	w.grow("main", "main", 1)
+	w.grow("merged", "main", 2)
+	w.Push(full("main"), w.tip("merged"), w.client.Pack(w.tip("merged"), w.tip("main")))
+	w.backup(store)
+	w.at(transfer.Finish.Name, 0, func() error { return errCut })
+	if _, err := w.job(store, "copy").Restore(ctx, ""); !errors.Is(err, errCut) {
+		t.Fatal(err)
+	}
+	hidden := w.catalog.State().LastHidden("copy", cluster.Restoring)
+	read := func() *refdb.Record { return must(w.Store.RefDB.Read(ctx, hidden.ID, full("merged"))) }
+	before := must(w.Store.RefDB.Share(ctx, hidden.ID, read().Line.Name))
+	check(push.New(w.Store, push.Config{ScratchDir: t.TempDir()}).Rebuild(ctx, hidden, before))
+	if now := read().Line.Len(); now >= before.Line.Len() {
+		t.Fatalf("the line had %d positions, and has %d", before.Line.Len(), now)
+	}
+	must(w.job(store, "copy").Restore(ctx, ""))
+	w.checked("copy").wantTips(w.tips())
 }

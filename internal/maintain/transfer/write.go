@@ -55,10 +55,12 @@ func (s *Service) progress(ctx context.Context, asked For[[]Item]) ([]Restored, 
 	}
 	restored := make([]Restored, len(records))
 	for i, r := range records {
-		switch {
+		switch saved := asked.Body[i].Ref; {
 		case r == nil || r.Line == nil:
 		case r.Line.FirstLost() != nil:
 			return nil, s.giveUp(ctx, asked.Repo, r.Line.Ref)
+		case r.Exists() && r.Tip == saved.Tip && r.Line.ID != saved.Line.ID: // Only a whole history gets a new line.
+			restored[i] = Restored{true, saved.Line.Length}
 		default:
 			restored[i] = Restored{true, r.Line.Len()}
 		}
