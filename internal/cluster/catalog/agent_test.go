@@ -21,6 +21,8 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // testNode is an Agent with real sockets and files. The first three of a cluster are its founders.
@@ -186,6 +188,27 @@ func TestAProposalThatIsSentTwiceIsAppliedOnce(t *testing.T) {
 	p := proposal{Stamp: "again", Base: n.State().Revision, Advance: true}
 	if first, second := must(n.origin.commit(t.Context(), p)), must(n.origin.commit(t.Context(), p)); first.head != second.head {
 		t.Errorf("it became %+v, and then %+v", first.head, second.head)
+	}
+}
+
+func TestACommitMayTakeLongerThanOneCall(t *testing.T) {
+	nodes := startCluster(t, 3)
+	for _, n := range nodes {
+		rpc.HandleJSON(n.cfg.Server, methodCommit, func(ctx context.Context, p proposal) (change, error) {
+			made, err := n.leader.commit(ctx, p)
+			if err == nil && p.Advance && !wait.For(ctx, timeouts.CatalogCall+timeouts.Stall) {
+				return change{}, ctx.Err()
+			}
+			return made, err
+		})
+	}
+	// This goes below the limit on a whole change, so that the machine's speed does not matter.
+	ctx, cancel := context.WithTimeout(t.Context(), 4*timeouts.CatalogChange)
+	defer cancel()
+	before := nodes[0].State()
+	made, err := nodes[0].follower.commit(ctx, proposal{Stamp: "slow", Base: before.Revision, Advance: true})
+	if err != nil || made.Epoch <= before.Epoch {
+		t.Errorf("advancing epoch %d gave %d, %v", before.Epoch, made.Epoch, err)
 	}
 }
 

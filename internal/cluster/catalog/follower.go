@@ -60,11 +60,34 @@ type follower struct {
 	endPoll context.CancelFunc
 }
 
-func (f *follower) commit(ctx context.Context, p proposal) (made change, err error) {
-	err = f.withLeader(ctx, func(leader string) error {
-		return f.call(ctx, leaderCall{Leader: leader, Method: methodCommit, Body: encode(p)}, &made)
+// commit tries again when a try is slow, but still takes that try's answer. The next may be just as slow.
+func (f *follower) commit(ctx context.Context, p proposal) (change, error) {
+	ctx, endTries := context.WithCancel(ctx)
+	defer endTries()
+	var made atomic.Pointer[change]
+	body := encode(p)
+	err := f.withLeader(ctx, func(leader string) error {
+		ended := make(chan error, 1)
+		go func() {
+			var got change
+			err := f.hedge(ctx, leaderCall{Leader: leader, Method: methodCommit, Body: body}, timeouts.Failover, &got)
+			if err == nil {
+				made.Store(&got)
+				endTries()
+			}
+			ended <- err
+		}()
+		select {
+		case err := <-ended:
+			return err
+		case <-time.After(timeouts.CatalogCall):
+			return context.DeadlineExceeded
+		}
 	})
-	return made, err
+	if got := made.Load(); got != nil {
+		return *got, nil
+	}
+	return change{}, err
 }
 
 func (f *follower) sync(ctx context.Context) error {

@@ -125,7 +125,11 @@ func (l *leader) write(ctx context.Context, p proposal) (change, error) {
 		if err != nil {
 			return change{}, err
 		}
-		if written, err := s.write(ctx, at, version, next); written || err != nil {
+		write := s.writeBriefly
+		if p.term != 0 { // It must not be told errDeposed after a write that may yet apply.
+			write = s.write
+		}
+		if written, err := write(ctx, at, version, next); written || err != nil {
 			return next, err
 		}
 	}

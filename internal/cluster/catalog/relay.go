@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -45,7 +46,7 @@ func (c leaderCall) send(ctx context.Context, client *rpc.Client, through string
 	return call(ctx, through, methodRelay, encode(c))
 }
 
-// call returns the leader's answer, by whichever way that comes first.
+// call is hedge within the time that suits the method.
 func (f *follower) call(ctx context.Context, c leaderCall, reply any) error {
 	timeout, patience := timeouts.CatalogCall, timeouts.Failover
 	if c.Idle {
@@ -55,6 +56,11 @@ func (f *follower) call(ctx context.Context, c leaderCall, reply any) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	return f.hedge(ctx, c, patience, reply)
+}
+
+// hedge returns the leader's answer, by whichever way that comes first.
+func (f *follower) hedge(ctx context.Context, c leaderCall, patience time.Duration, reply any) error {
 	type outcome struct {
 		body    []byte
 		refusal error

@@ -11,6 +11,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // The catalog group's keys: the head, every row, and a log of the last changes by revision.
@@ -163,6 +164,18 @@ func (s store) write(ctx context.Context, after head, version int64, c change) (
 		Success: ops,
 	})
 	return reply.GetSucceeded(), err
+}
+
+// writeBriefly is write, but also returns false if that takes long, since Raft may have lost the entry while other commits
+// wait their turn. The change may still be stored, so the caller must look for its stamp.
+func (s store) writeBriefly(ctx context.Context, after head, version int64, c change) (bool, error) {
+	writing, cancel := context.WithTimeout(ctx, timeouts.Commit)
+	defer cancel()
+	written, err := s.write(writing, after, version, c)
+	if writing.Err() != nil && !written {
+		return false, ctx.Err()
+	}
+	return written, err
 }
 
 func put(key, value []byte) *pb.RequestOp {
