@@ -10,6 +10,9 @@ The run's log fits that, but mixes many clusters, and does not prove it.
 **Fix.** A slow try still leads to another, but stays open, and the first success counts. The stamp applies the change once, as before.
 The leader itself now gives up on a Raft entry after 3 s and looks again, so a lost entry holds up other commits no longer than it did.
 
-**Cost.** A slow change may have four tries open at once. One that needs over 10 s still fails, and so does a read whose every call needs over 3 s.
+That was not all. Two other tests then failed alike, and their logs showed 4 s and 8 s gone before the proposal was sent, in catching up and working out the rows.
+So once the group has answered, the proposal now has its own 10 s.
 
-**Test.** `TestACommitMayTakeLongerThanOneCall`.
+**Cost.** An edit whose group fails midway may take 20 s to say so. A slow change may have four tries open at once. One that needs over 10 s still fails, and so does a read whose every call needs over 3 s.
+
+**Tests.** `TestACommitMayTakeLongerThanOneCall` and `TestAChangeThatIsSlowToWorkOutDoesNotCallTheGroupUnavailable`.

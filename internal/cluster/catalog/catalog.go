@@ -180,10 +180,11 @@ func (c *Catalog) serially(ctx context.Context, decide func(base *cluster.State)
 	}
 }
 
+// tryChange gives the group until a deadline to answer. If it does, the proposal has its own time, however long decide takes.
 func (c *Catalog) tryChange(ctx context.Context, deadline time.Time, decide func(base *cluster.State) ([]row, error)) error {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	syncing, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	if err := c.origin.sync(ctx); err != nil {
+	if err := c.origin.sync(syncing); err != nil {
 		return err
 	}
 	base := c.State()

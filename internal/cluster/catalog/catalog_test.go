@@ -37,3 +37,25 @@ func (o timelyOrigin) sync(ctx context.Context) error {
 	}
 	return o.origin.sync(ctx)
 }
+
+func (o timelyOrigin) commit(ctx context.Context, p proposal) (change, error) {
+	if ctx.Err() != nil {
+		return change{}, ErrUnavailable
+	}
+	return o.origin.commit(ctx, p)
+}
+
+func TestAChangeThatIsSlowToWorkOutDoesNotCallTheGroupUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := NewMemory(cluster.State{})
+		c.origin = timelyOrigin{c.origin}
+		err := c.Update(t.Context(), func(s *cluster.State) error {
+			time.Sleep(2 * timeouts.CatalogChange)
+			s.LastRepo++
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	})
+}
