@@ -65,20 +65,21 @@ func (v *branchView) squashKeeps(ctx context.Context, upper *checks.Change, part
 	defer kept.close()
 	survives, caller := false, admit.Caller{Credential: upper.Credential.ID, User: upper.User}
 	_, err = waitingAllowance.spend(ctx, caller, func(ctx context.Context) (err error) {
-		survives, err = kept.survivesIn(ctx, upper, part)
+		survives, err = kept.survivesIn(ctx, upper, part, now)
 		return err
 	})
 	return survives && err == nil
 }
 
-// survivesIn reports whether a change's tip has all that one of its earlier commits adds to each commit on which that rests.
-func (b *batch) survivesIn(ctx context.Context, upper *checks.Change, part object.ID) (bool, error) {
+// survivesIn reports whether a change's tip has all that one of its earlier commits adds to each commit beneath that, down to those
+// that the branch now has. The lowest alone would not do: an edit that undoes an earlier one adds nothing to it.
+func (b *batch) survivesIn(ctx context.Context, upper *checks.Change, part object.ID, now *batch) (bool, error) {
 	edited, err := b.commit(ctx, part)
 	if err != nil {
 		return false, err
 	}
 	seen := map[object.ID]bool{}
-	for due := []object.ID{part}; len(due) > 0; due = due[1:] {
+	for due := edited.restsOn(); len(due) > 0; due = due[1:] {
 		if seen[due[0]] {
 			continue
 		}
@@ -87,11 +88,27 @@ func (b *batch) survivesIn(ctx context.Context, upper *checks.Change, part objec
 		if err != nil {
 			return false, err
 		}
-		if slices.Contains(upper.Beneath(), due[0]) {
-			due = append(append(due, c.firstParent()), c.Parents...) // A first commit rests on the empty tree.
-		} else if survives, err := merge.Survives(ctx, b, c.Tree, edited.Tree, upper.Tree); !survives {
+		if survives, err := merge.Survives(ctx, b, c.Tree, edited.Tree, upper.Tree); !survives {
 			return false, err
+		}
+		if !slices.Contains(upper.Beneath(), due[0]) {
+			continue
+		}
+		on, err := now.find(ctx, due[0], nil)
+		if err != nil {
+			return false, err
+		}
+		if on == nil {
+			due = append(due, c.restsOn()...)
 		}
 	}
 	return true, nil
+}
+
+// restsOn returns a commit's parents. A first commit rests on the zero id, which has the empty tree.
+func (c commit) restsOn() []object.ID {
+	if len(c.Parents) == 0 {
+		return []object.ID{{}}
+	}
+	return slices.Clone(c.Parents)
 }
