@@ -105,6 +105,19 @@ func TestALeavingNodeDrainsOnlyOnceEveryOwnerHasItsEntries(t *testing.T) {
 	}
 }
 
+func TestALeavingNodeDrainsThoughOnlyOthersCanCallItsSuccessor(t *testing.T) {
+	a := startIndex(t, "abca")
+	leaver, successor := a.Nodes[0], a.Nodes[3]
+	leaver.Stop()
+	a.ApartFrom(successor)
+	dismiss(a.Cluster, leaver)
+	leaver.Start()
+	a.awaitDrained(leaver)
+	if kept, held := sets(leaver), sets(a.Nodes[1:]...); kept != 0 || held != 3*keys {
+		t.Fatalf("it keeps %d sets, and the nodes that stay hold %d", kept, held)
+	}
+}
+
 func TestEntriesAreReadInFullWhenManyNodesJoinAtOnce(t *testing.T) {
 	a := startIndex(t, "abc")
 	// The first nodes hand nothing over, as if they had not yet heard.

@@ -28,6 +28,8 @@ type Client struct {
 	placer   placer
 	self     cluster.NodeID
 	outboxes sync.Map // cluster.NodeID to *outbox
+	// relaying is held for each large call through another node, since those share a connection with small ones.
+	relaying sync.Mutex
 
 	gets, puts rpc.Timing
 	// slow is calls.Slow, except in tests.

@@ -172,8 +172,10 @@ func (s *Server) takeMisplaced(p *placement, all bool) (held []partition) {
 // moveMisplaced gives the owners of other partitions what this node has on them, and then forgets it. It returns the
 // partitions that it may have failed to move, and leaves them to the next round.
 func (s *Server) moveMisplaced(ctx context.Context, p *placement, others []partition) []partition {
+	far := s.beyondCutLinks(ctx, p, others)
+	isAway := func(n cluster.Node) bool { return s.peers.down(n) && !hasNode(far, n.ID) }
 	movable := slices.DeleteFunc(slices.Clone(others), func(i partition) bool {
-		return len(p.nodes) == 0 || slices.ContainsFunc(p.owners(i), s.peers.down)
+		return len(p.nodes) == 0 || slices.ContainsFunc(p.owners(i), isAway)
 	})
 	var moved [partitions]atomic.Bool
 	_ = transfer(ctx, s, p, slices.Chunk(movable, partitionsPerMove), func(ctx context.Context, some []partition) error {
@@ -188,6 +190,23 @@ func (s *Server) moveMisplaced(ctx context.Context, p *placement, others []parti
 		s.misplaced[on].Store(true)
 	}
 	return unmoved
+}
+
+// beyondCutLinks returns the owners of some partitions that a leaving node can reach only through others.
+// A node that stays can keep their entries until its links are mended.
+func (s *Server) beyondCutLinks(ctx context.Context, p *placement, some []partition) (far []cluster.Node) {
+	if !hasNode(p.leaving, s.peers.self) {
+		return nil
+	}
+	for _, n := range p.nodes {
+		if !s.peers.down(n) || !slices.ContainsFunc(some, func(on partition) bool { return p.owns(n.ID, on) }) {
+			continue
+		}
+		if _, err := s.peers.callOwner(ctx, n, methodPut, putRequest{}.encode(0)); err == nil {
+			far = append(far, n)
+		}
+	}
+	return far
 }
 
 // movePartitions moves large pages, since every call waits for a disk.
@@ -225,7 +244,7 @@ func (s *Server) askOwners(ctx context.Context, p *placement, some []partition) 
 	var calls errgroup.Group
 	for owner, theirs := range byOwner {
 		calls.Go(func() error {
-			summary, err := s.peers.bulkCall(ctx, owner, methodSummary, message.Encode(theirs.fields))
+			summary, err := s.peers.callOwner(ctx, owner, methodSummary, message.Encode(theirs.fields))
 			mu.Lock()
 			defer mu.Unlock()
 			has[owner] = listedIn(summary)
@@ -249,7 +268,7 @@ func (s *Server) moveSets(ctx context.Context, p *placement, sets []encodedSet, 
 			theirs = slices.DeleteFunc(theirs, has[owner])
 		}
 		calls.Go(func() error {
-			_, err := s.peers.bulkCall(ctx, owner, methodPut, putRequest{sync: true, whole: true, sets: theirs}.encode(0))
+			_, err := s.peers.callOwner(ctx, owner, methodPut, putRequest{sync: true, whole: true, sets: theirs}.encode(0))
 			return err
 		})
 	}
@@ -263,4 +282,16 @@ func (c *Client) bulkCall(ctx context.Context, peer cluster.Node, m rpc.Method, 
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	return c.calls.CallBulk(ctx, peer.Addr, m, req)
+}
+
+// callOwner is bulkCall, but goes through another node if the owner seems down.
+func (c *Client) callOwner(ctx context.Context, owner cluster.Node, m rpc.Method, req []byte) ([]byte, error) {
+	if !c.down(owner) {
+		return c.bulkCall(ctx, owner, m, req)
+	}
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	c.relaying.Lock()
+	defer c.relaying.Unlock()
+	return c.detour.Relay(ctx, owner.Addr, m, req)
 }
