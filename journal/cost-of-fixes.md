@@ -40,3 +40,15 @@ that names an unlisted branch now syncs its hint to a quorum.
 
 So it accounts for the rise in calls and writes, and not for the 3% in allocations. These ran in turn on twelve nodes of a busy machine, with 400 users and 60 pushes a second.
 They do not say how much of the CPU it takes. The hint stays synced, since Git prunes a branch whose hint is lost.
+
+## At 4461b218
+
+The same runs again. None missed a request or had a wrong answer.
+
+| | 065f5527 | 4461b218 |
+|---|---|---|
+| `peak`: pushes a second | 4,421; 4,042; 4,007 | 3,003; 4,102; 4,150 |
+| `peak`: the server's CPU for a push, in ms | 3.37; 3.07; 2.99 | 3.20; 3.23; 3.28 |
+| Twelve nodes: CPU for a push with its ten fetches, in ms | 21.7; 21.4; 22.0 | 25.4; 25.6; 24.9 |
+
+Twelve nodes take 17% more CPU, so the later fixes added nothing that shows. In each of the three comparisons, one run of the fixed program peaked about a quarter lower, and none of 065f5527 did. That is untraced.

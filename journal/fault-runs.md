@@ -5,6 +5,22 @@ These results were on [the fault checker's page](../docs/faults.md), which now g
 
 ## Results
 
+### The runs from f975a647 on
+
+Seed 1, each on 8 cores of its own, but on a disk that other work kept busy. None showed a lost push or a wrong tip.
+
+| Configuration | Commit | Pushes | Violations |
+|---|---|---|---|
+| `three` | f975a647 | 53,281 | `gentle` 1,766, `progress` 1. The host's fsyncs took 0.12 to 0.31 s, with cores half idle, so full cores were the wrong guess |
+| `nine` | edc81c8f | 6,610 | `recovery` at the fourth fault, with the same slow fsyncs |
+| `five-replicas` | edc81c8f | 129,412 | `gentle` 38; `recovery`, with a node still catching up on its packs; `backup` ran out of time |
+| `trust-disks` | db3f490b | 119,603 | None |
+| `bucket` | a8ddbf28 | 43,425 | `recovery`: a removal took 91 s of 90. `saved`: a mirror probably [outlasted its lease](bugs/short-grace-ends-a-mirror.md) |
+| `three` | f49b31f3 | 60,734 | `recovery`: the index was being rebuilt. `backup`: a restore failed at its last three refs |
+| `cramped` | 14e40fa3 | 12,926 | None |
+| `bucket`, on shared cores | e9bb65cf | | `recovery`: the index was being rebuilt |
+| `nine` | e9bb65cf | 94,019 | `recovery`: four shards were still being scanned 93 s after the blackout. `saved`, untraced. `backup` ran out of time |
+
 ### The runs from 0d894fcc on
 
 The host's load was between 90 and 370, and other work used its disk. `disasters-six`, `fleet` and `misleading` shared their cores, and passed. These had 8 of their own.
