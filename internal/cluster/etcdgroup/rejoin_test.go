@@ -506,8 +506,7 @@ func TestMembersWhoseWatermarkHasGoneRejoin(t *testing.T) {
 func (s *story) impersonate(i int, report etcdgroup.Report) (silence func()) {
 	creds, err := rpc.NewCredentials(grouptest.Secret)
 	s.must(err)
-	listener, err := net.Listen("tcp", s.Nodes[i].Addr)
-	s.must(err)
+	listener := grouptest.ListenAgain(s.t, s.Nodes[i].Addr)
 	server := rpc.NewServer(creds)
 	rpc.HandleJSON(server, etcdgroup.MethodReport, func(context.Context, etcdgroup.Group) (etcdgroup.Report, error) {
 		return report, nil

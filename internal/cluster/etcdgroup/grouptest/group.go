@@ -155,11 +155,7 @@ func (g *Group) Stop(i int) {
 
 // Launch starts a stopped node again, and does not wait for it.
 func (g *Group) Launch(i int) {
-	listener, err := net.Listen("tcp", g.Nodes[i].Addr)
-	if err != nil {
-		g.t.Fatal(err)
-	}
-	g.launch(g.Nodes[i], listener)
+	g.launch(g.Nodes[i], ListenAgain(g.t, g.Nodes[i].Addr))
 }
 
 // Restart stops node i if need be, starts it, and waits until it serves.

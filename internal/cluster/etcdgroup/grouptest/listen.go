@@ -19,3 +19,15 @@ func Listen(t testing.TB) net.Listener {
 	}
 	return listener
 }
+
+// ListenAgain takes an address whose listener has been closed. The socket can outlive that for a moment, as in a process
+// that another test is starting.
+func ListenAgain(t testing.TB, addr string) (listener net.Listener) {
+	t.Helper()
+	Await(t, addr+" to be free", func() bool {
+		var err error
+		listener, err = net.Listen("tcp", addr)
+		return err == nil
+	})
+	return listener
+}
