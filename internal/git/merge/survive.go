@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -60,4 +61,50 @@ func mayUndo(ctx context.Context, objects Objects, edit, next change) (bool, err
 		}
 	}
 	return false, nil
+}
+
+// Disputed reports whether some file of the edit from base to edited was changed again in later, and is otherwise in merged.
+// It reads no file, and only the folders of that edit.
+func Disputed(ctx context.Context, objects Objects, base, edited, later, merged object.ID) (bool, error) {
+	memory := &scratch{Objects: objects}
+	defer memory.end(ctx)
+	err := findDispute(ctx, memory, "", [3]object.ID{base, edited, later}, merged)
+	if errors.Is(err, errStopped) {
+		return true, nil
+	}
+	return false, err
+}
+
+// findDispute returns errStopped at the first such file in the successive versions of a folder.
+func findDispute(ctx context.Context, objects Objects, path string, versions [3]object.ID, merged object.ID) error {
+	if versions[0] == versions[1] || versions[1] == versions[2] || versions[2] == merged {
+		return nil
+	}
+	trees, err := readTrees(ctx, objects, path, versions)
+	if err != nil {
+		return err
+	}
+	changedTwice := map[string][3]entry{}
+	err = align(trees, nil, func(name string, sides [3]entry) error {
+		if sides[0] == sides[1] || sides[1] == sides[2] {
+			return nil
+		}
+		changedTwice[name] = sides
+		return notePath(ctx, objects, path, name)
+	})
+	if err != nil || len(changedTwice) == 0 {
+		return err
+	}
+	if trees, err = readTrees(ctx, objects, path, [3]object.ID{versions[2], merged, merged}); err != nil {
+		return err
+	}
+	return align(trees, nil, func(name string, sides [3]entry) error {
+		switch earlier, twice := changedTwice[name]; {
+		case !twice || sides[0] == sides[1]:
+			return nil
+		case strings.HasSuffix(name, "/"):
+			return findDispute(ctx, objects, path+name, idsOf(earlier), sides[1].id)
+		}
+		return errStopped
+	})
 }

@@ -275,6 +275,9 @@ func (l *landing) commitAll(ctx context.Context, picks []pick) error {
 // its parts, and may land again, since the tip may undo them.
 func (l *landing) squash(ctx context.Context) error {
 	tree, changed, err := l.mergeWhole(ctx)
+	if err == nil {
+		err = l.checkNoUndoLost(ctx, tree)
+	}
 	if err != nil || !changed {
 		return err
 	}
@@ -297,6 +300,9 @@ func (l *landing) squash(ctx context.Context) error {
 func (l *landing) merge(ctx context.Context, ref string) error {
 	tip, last := l.tip, l.last()
 	tree, _, err := l.mergeWhole(ctx)
+	if err == nil {
+		err = l.checkNoUndoLost(ctx, tree)
+	}
 	if err != nil {
 		return err
 	}

@@ -146,7 +146,7 @@ func discardedCommits(ctx context.Context, before, now *batch) (gone []quotable,
 	return gone, nil
 }
 
-// quotable is a stored commit, whose message is decoded and ends with no newline.
+// quotable is a commit whose message is decoded and ends with no newline.
 type quotable struct {
 	commit
 	// byQueue says that a queue made it.
@@ -160,14 +160,19 @@ func (b *batch) readQuotable(ctx context.Context, id object.ID, root objectdb.Ro
 	if err != nil {
 		return quotable{}, err
 	}
-	stored, _ = stored.decoded()
-	stored.message = strings.TrimRight(stored.message, "\n")
-	holds := map[object.ID]bool{id: true}
-	for _, held := range slices.Concat(root.Landed, stored.parts) {
+	return newQuotable(stored, root.Landed), nil
+}
+
+// newQuotable takes a commit, and those that it stands for.
+func newQuotable(c commit, landed []object.ID) quotable {
+	c, _ = c.decoded()
+	c.message = strings.TrimRight(c.message, "\n")
+	holds := map[object.ID]bool{c.id: true}
+	for _, held := range slices.Concat(landed, c.parts) {
 		holds[held] = true
 	}
 	delete(holds, object.ID{})
-	return quotable{stored, len(root.Landed) > 0, holds}, nil
+	return quotable{c, len(landed) > 0, holds}
 }
 
 // overlap says whether two commits hold one that the branch now lacks, in words that are empty if they do not.

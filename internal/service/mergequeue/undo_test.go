@@ -1,0 +1,75 @@
+package mergequeue
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/service/push"
+)
+
+func wantUndoRefused(t *testing.T, err error) {
+	t.Helper()
+	if push.ReasonOf(err) != push.Conflict || !strings.Contains(err.Error(), "part of a squash") {
+		t.Errorf("the change ended in %v", err)
+	}
+}
+
+func TestAChangeNeverLandsWithoutItsUndoOfAPartOfASquash(t *testing.T) {
+	const text = "1\n2\n3\n4\n5\n"
+	for name, c := range map[string]struct{ lower, upper, undo files }{
+		"an added file":    {files{"d/secret": "x"}, files{"u": "u"}, files{"d/secret": "", "e": "e"}},
+		"nothing else":     {files{"secret": "x"}, files{"u": "u"}, files{"secret": ""}},
+		"one edited since": {files{"secret": "x"}, files{"secret": "y"}, files{"secret": ""}},
+		"a deleted file":   {files{"a": ""}, files{"u": "u"}, files{"a": text}},
+		"a rename":         {files{"old": "x"}, files{"u": "u"}, files{"old": "", "new": "x"}},
+		"a line":           {files{"a": "secret\n" + text}, files{"u": "u"}, files{"a": text + "6\n"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, files{"a": text, "b": "b"})
+			lower := s.git.Commit(c.lower, s.first)
+			s.land(s.git.Commit(c.upper, lower), Squash)
+			for _, style := range []Style{Squash, Merge} {
+				wantUndoRefused(t, s.try(s.git.Commit(c.undo, lower), style).Err)
+			}
+		})
+	}
+}
+
+func TestAnUndoWithinAChangeIsRefusedOnlyIfASquashHoldsWhatItUndoes(t *testing.T) {
+	for _, commits := range []int{1, fewDisputed + 1} {
+		s := newSite(t, files{"a": "a"})
+		lower, stranger := s.first, s.first
+		for i := range commits {
+			lower, stranger = s.git.Commit(files{"b": fmt.Sprint(i)}, lower), s.git.Commit(files{"b": fmt.Sprint("own", i)}, stranger)
+		}
+		s.land(s.git.Commit(files{"b": "b"}, lower), Squash)
+		wantUndoRefused(t, s.try(s.git.Commit(files{"b": ""}, lower), Squash).Err)
+		s.land(s.git.Commit(files{"b": "", "c": "c"}, stranger), Squash)
+		s.want(3, files{"a": "a", "b": "b", "c": "c"})
+	}
+}
+
+func TestAnUndoThatWaitsBesideASquashDoesNotLandInPart(t *testing.T) {
+	s := newCheckedSite(t)
+	s.propose(files{"b": "b"}) // So the next two meet in one batch.
+	lower := s.git.Commit(files{"secret": "x"}, s.first)
+	s.enqueue(s.git.Commit(files{"c": "c"}, lower), Squash)
+	undo := s.enqueue(s.git.Commit(files{"secret": "", "d": "d"}, lower), Squash)
+	s.drain()
+	s.wantEnd(undo, checks.Dropped, checks.Conflict)
+	s.enqueue(undo, Rebase)
+	s.drain()
+	s.want(4, files{"a": "a", "b": "b", "c": "c", "d": "d"})
+}
+
+// A copy whose message has two paragraphs is just like a squash of release 065f5527.
+func TestAnUndoOfAPartOfASquashThatListsNoneIsNotLost(t *testing.T) {
+	s := newCheckedSite(t)
+	s.force(s.git.Commit(files{"b": "b"}, s.first))
+	s.enqueue(s.saying("Add it\n\nMore", files{"secret": "x", "c": "c"}, s.first), Rebase)
+	s.drain()
+	undo := s.git.Commit(files{"secret": ""}, s.saying("Add it", files{"secret": "x"}, s.first))
+	wantUndoRefused(t, s.offer(s.lander, undo, Squash).Err)
+}
