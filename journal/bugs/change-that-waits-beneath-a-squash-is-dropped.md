@@ -7,9 +7,10 @@
 **Cause.** Only changes that had been dropped already were sought in a squash.
 
 **Fix.** The round that saves a squash as landed first ends each waiting change [whose edit it keeps](squash-calls-a-reverted-change-landed.md).
+It first took [a failed read for a no](unread-squash-decides-a-change.md).
 
 **Cost.** As in that entry.
 
-**Left.** That round alone compares them. If it cannot read the packs, or runs on a node of 065f5527, the lower change goes on waiting and can be dropped: `TestAChangeIsFoundInASquashThatWasSettledWithoutIt`.
+**Left.** If that round runs on a node of 065f5527, the lower change goes on waiting and can be dropped: `TestAChangeIsFoundInASquashThatWasSettledWithoutIt`.
 
 **Test.** `TestAChangeThatASquashCarriedWhileItWaitedIsNotDropped`, `TestAChangeLandsInASquashOnlyIfThatKeepsItsEdit`.

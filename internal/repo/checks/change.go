@@ -90,6 +90,8 @@ type Change struct {
 	Strikes  int       `json:"strikes,omitempty"`
 	// Behind is the ref of a candidate onto which it could not be merged. It waits to see whether that lands.
 	Behind string `json:"behind,omitempty"`
+	// MayBeIn are squashes that were built on it and have landed, but could not be read then. It waits until that can be told.
+	MayBeIn []object.ID `json:"may_be_in,omitempty"`
 
 	Ended   time.Time `json:"ended,omitzero"`
 	Reason  Reason    `json:"reason,omitempty"`

@@ -91,6 +91,9 @@ func (a *admission) admitAnew(ctx context.Context, c *change, earlier *checks.Ch
 	if earlier != nil && earlier.Reason == checks.TimedOut {
 		c.mustCopy = earlier.Alone() && earlier.Candidate.Commit == c.tip // CI may have seen that commit, and never finished.
 	}
+	if earlier != nil && earlier.Stage == checks.Landed {
+		c.landedAs = earlier.Became
+	}
 	b, result := a.mergeAlone(ctx, c, warmUpAllowance)
 	defer b.close()
 	if result.Err != nil {

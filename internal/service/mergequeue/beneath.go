@@ -2,25 +2,29 @@ package mergequeue
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/support/admit"
 )
 
+// compareWithin bounds all that one round spends on comparing changes with squashes, and maxDoubts a change's MayBeIn (I7).
+const compareWithin, maxDoubts = roundWithin / 10, maxLinkChanges
+
+var errUncompared = errors.New("a change could not be compared with a squash that was built on it")
+
 // landedBeneath ends each change that has landed as a part of one that the round is about to save. Those may have been dropped
-// earlier, or be among the queued. No landing may follow until that save, so this never waits for a pack.
-func (t *tending) landedBeneath(ctx context.Context, branch *branchView, queued, unsaved []*checks.Change) ([]*checks.Change, error) {
-	comparing, cancel := context.WithTimeout(ctx, roundWithin/10)
-	defer cancel()
-	var landed []*checks.Change
-	seen := map[object.ID]bool{}
-	for _, upper := range unsaved {
-		if len(upper.Beneath()) == 0 || seen[upper.Commit] {
-			continue
-		}
+// earlier, or be among the queued. No landing may follow until that save, so this never waits for a pack: a waiting change notes
+// what could not be read. It returns the changes that it has altered.
+func (t *tending) landedBeneath(ctx context.Context, branch *branchView, queued []*checks.Change) (altered []*checks.Change, _ error) {
+	carriesNone := func(c *checks.Change) bool { return len(c.Beneath()) == 0 }
+	for _, upper := range slices.DeleteFunc(slices.Clone(queued), carriesNone) {
 		lower, err := t.queue.StillDropped(ctx, upper.Beneath())
 		if err != nil {
 			return nil, err
@@ -38,42 +42,112 @@ func (t *tending) landedBeneath(ctx context.Context, branch *branchView, queued,
 			}
 		}
 		for _, c := range lower {
-			if isSquash && c.Stage != checks.Landed && branch.squashKeeps(comparing, upper, c.Commit) {
-				c.Land(upper.Became)
+			unread := isSquash && c.Stage != checks.Landed && branch.landIfKeptBy(ctx, c, upper) != nil
+			inDoubt := unread && c.Stage == checks.Waiting && len(c.MayBeIn) < maxDoubts
+			if inDoubt {
+				c.MayBeIn = append(c.MayBeIn, upper.Became)
 			}
-			if c.Stage == checks.Landed && !seen[c.Commit] {
-				seen[c.Commit], landed = true, append(landed, c)
+			isListed := slices.ContainsFunc(altered, func(other *checks.Change) bool { return other.Commit == c.Commit })
+			if (inDoubt || c.Stage == checks.Landed) && !isListed {
+				altered = append(altered, c)
 			}
 		}
 	}
-	return landed, nil
+	return altered, nil
 }
 
-// squashKeeps reports whether the branch is known to have a change's squash, with the whole edit of its commits up to part.
-func (v *branchView) squashKeeps(ctx context.Context, upper *checks.Change, part object.ID) bool {
+// landIfCarried ends a waiting change that a squash has landed, even if no round has saved that yet. A round that does so
+// meanwhile writes the change's record first, and so fails the caller's Save.
+func (v *branchView) landIfCarried(ctx context.Context, q *checks.Queue, c *checks.Change) error {
+	wasJudged := c.LackedBy() == v.Tip || q.WasSought(c)
+	if c.Stage != checks.Waiting || wasJudged {
+		return v.settleDoubts(ctx, c)
+	}
+	queued, err := (&checks.Queue{DB: q.DB, Repo: q.Repo, Branch: q.Branch}).Read(ctx)
+	if err != nil {
+		return err
+	}
+	for _, upper := range queued {
+		if Style(upper.Style) != Squash || !slices.Contains(upper.Beneath(), c.Commit) {
+			continue
+		}
+		if err := v.landIfKeptBy(ctx, c, upper); err != nil {
+			c.MayBeIn = append(c.MayBeIn, upper.Became) // A round may have just deleted the squash's ref.
+		}
+		if c.Stage == checks.Landed {
+			return nil
+		}
+	}
+	return v.settleDoubts(ctx, c)
+}
+
+// landIfKeptBy ends a change if the branch has the squash of one that is built on it, whose tip has the change's whole edit.
+func (v *branchView) landIfKeptBy(ctx context.Context, c, upper *checks.Change) error {
+	return v.landIfSurvives(ctx, c, upper, upper.Became, func(ctx context.Context, kept, now *batch) (bool, error) {
+		return kept.survivesIn(ctx, upper.Tree, c.Commit, upper.Beneath(), now)
+	})
+}
+
+// settleDoubts ends a waiting change whose whole edit one of its MayBeIn has, and forgets the others. Their pushed commits
+// are gone by now, so it goes by the trees that landed.
+func (v *branchView) settleDoubts(ctx context.Context, c *checks.Change) error {
+	for ; len(c.MayBeIn) > 0 && c.Stage == checks.Waiting; c.MayBeIn = c.MayBeIn[1:] {
+		err := v.landIfSurvives(ctx, c, c, c.MayBeIn[0], func(ctx context.Context, kept, now *batch) (bool, error) {
+			squash, err := now.commit(ctx, c.MayBeIn[0])
+			if err != nil {
+				return false, err
+			}
+			kept.stored = slices.Concat(kept.stored, now.stored)
+			return kept.survivesIn(ctx, squash.Tree, c.Commit, c.Commits, now)
+		})
+		// A pack that is lost for good must not keep the change from timing out.
+		neverKnown := errors.Is(err, refdb.ErrNoLine) || errors.Is(err, errRewritten) || clock.Since(c.Queued) > checks.Lifetime
+		if err != nil && !neverKnown {
+			return err
+		}
+	}
+	return nil
+}
+
+// landIfSurvives ends a change as a squash, if the branch has that and a comparison says so. The comparison is given the history of
+// the keeper's ref, and the branch's.
+func (v *branchView) landIfSurvives(
+	ctx context.Context, c, keeper *checks.Change, squash object.ID, compare func(_ context.Context, kept, now *batch) (bool, error),
+) error {
+	if v.compareUntil.IsZero() {
+		v.compareUntil = time.Now().Add(compareWithin)
+	}
+	ctx, cancel := context.WithDeadline(ctx, v.compareUntil)
+	defer cancel()
 	now, err := v.now(ctx)
 	if err != nil {
-		return false
+		return err
 	}
-	if on, _ := now.find(ctx, upper.Became, nil); on == nil {
-		return false
+	if on, err := now.find(ctx, squash, nil); on == nil {
+		return err
 	}
-	kept, err := v.openKept(ctx, upper)
+	kept, err := v.openKept(ctx, keeper)
 	if err != nil {
-		return false
+		return err
 	}
 	defer kept.close()
-	survives, caller := false, admit.Caller{Credential: upper.Credential.ID, User: upper.User}
+	survives, caller := false, admit.Caller{Credential: keeper.Credential.ID, User: keeper.User}
 	_, err = waitingAllowance.spend(ctx, caller, func(ctx context.Context) (err error) {
-		survives, err = kept.survivesIn(ctx, upper, part, now)
+		survives, err = compare(ctx, kept, now)
 		return err
 	})
-	return survives && err == nil
+	if errors.Is(err, errTooCostly) { // It would be again.
+		return nil
+	}
+	if survives && err == nil {
+		c.Land(squash)
+	}
+	return err
 }
 
-// survivesIn reports whether a change's tip has all that one of its earlier commits adds to each commit beneath that, down to those
+// survivesIn reports whether a later tree has all that one commit of a stack adds to each commit beneath it, down to those
 // that the branch now has. The lowest alone would not do: an edit that undoes an earlier one adds nothing to it.
-func (b *batch) survivesIn(ctx context.Context, upper *checks.Change, part object.ID, now *batch) (bool, error) {
+func (b *batch) survivesIn(ctx context.Context, later, part object.ID, stack []object.ID, now *batch) (bool, error) {
 	edited, err := b.commit(ctx, part)
 	if err != nil {
 		return false, err
@@ -88,10 +162,10 @@ func (b *batch) survivesIn(ctx context.Context, upper *checks.Change, part objec
 		if err != nil {
 			return false, err
 		}
-		if survives, err := merge.Survives(ctx, b, c.Tree, edited.Tree, upper.Tree); !survives {
+		if survives, err := merge.Survives(ctx, b, c.Tree, edited.Tree, later); !survives {
 			return false, err
 		}
-		if !slices.Contains(upper.Beneath(), due[0]) {
+		if !slices.Contains(stack, due[0]) {
 			continue
 		}
 		on, err := now.find(ctx, due[0], nil)

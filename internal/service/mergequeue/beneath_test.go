@@ -8,6 +8,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/service/push/pushtest"
 )
 
 // pass lands one waiting change, and leaves the others waiting.
@@ -84,4 +85,110 @@ func TestRandomChangesLandBeneathASquashUnlessItUndoesThem(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAChangeThatLandedBeneathASquashLandsAgainOnlyIfThatIsForcedOff(t *testing.T) {
+	s := newCheckedSite(t)
+	lower := s.propose(files{"bad": "x"})
+	s.pass(s.enqueue(s.git.Commit(files{"c": "c"}, lower), Squash))
+	squash := s.change(lower).Became
+	s.pass(s.enqueue(s.git.Commit(files{"bad": ""}, lower), Rebase))
+	if again := s.offer(s.lander, lower, Rebase); again.Err != nil || again.Queued != "" || again.New != squash {
+		t.Errorf("the repeat ended in %+v", again)
+	}
+	s.drain()
+	s.want(3, files{"a": "a", "c": "c"})
+	s.force(s.first)
+	s.enqueue(lower, Rebase)
+	s.drain()
+	s.want(2, files{"a": "a", "bad": "x"})
+}
+
+// landUnsettled moves the branch to a change's candidate, and stops before the round that would save the outcome.
+func (s *checkedSite) landUnsettled(tip object.ID) {
+	s.t.Helper()
+	s.report(s.change(tip).Candidate.Commit, "ci", checks.Success)
+	for i := 0; i < 5 && s.change(tip).Stage == checks.Waiting; i++ {
+		s.must((&tending{Lander: s.lander, queue: *s.queue(), listed: map[string]object.ID{}}).round(s.t.Context(), true))
+	}
+	s.wantEnd(tip, checks.Landed, "")
+}
+
+// squashEdits has a last commit for a squash that keeps the file "b", and for one that does not. Each is keyed by how the change
+// which added that file ends, if it is then withdrawn.
+var squashEdits = map[checks.Stage]files{checks.Landed: {"c": "c"}, checks.Dropped: {"b": "", "c": "c"}}
+
+func TestAChangeThatASquashHasJustCarriedIsNotWithdrawn(t *testing.T) {
+	for want, edit := range squashEdits {
+		s := newCheckedSite(t)
+		lower := s.propose(files{"b": "b"})
+		s.landUnsettled(s.enqueue(s.git.Commit(edit, lower), Squash))
+		if c, err := s.withdrawThrough(s.lander, lower); err != nil || c.Stage != want {
+			t.Errorf("the change is %s, not %s: %v", c.Stage, want, err)
+		}
+	}
+}
+
+// withhold takes away the latest pack of a ref, and returns a function that puts it back.
+func (s *checkedSite) withhold(ref string) (putBack func()) {
+	packs := s.Record(ref).Line.Packs
+	withheld := packs[len(packs)-1]
+	blocks, err := s.Packs.ReadBlocks(s.t.Context(), withheld.Location, 0, 1)
+	s.must(err)
+	s.must(s.Packs.Delete(s.t.Context(), withheld.Location))
+	return func() {
+		back := s.Packs.Create(s.t.Context(), withheld.Name)
+		_, err = back.Write(blocks[0])
+		s.must(err)
+		_, err = back.Commit()
+		s.must(err)
+	}
+}
+
+func TestAPackThatCannotBeReadDecidesNoChangeBeneathASquash(t *testing.T) {
+	for want, edit := range squashEdits {
+		for _, roundFirst := range []bool{true, false} {
+			s := newCheckedSite(t)
+			lower := s.propose(files{"b": "b"})
+			upper := s.enqueue(s.git.Commit(edit, lower), Squash)
+			s.landUnsettled(upper)
+			putBack := s.withhold(pushtest.Trunk)
+			if _, err := s.through(s.Refs).tend(t.Context(), s.Repo.ID, pushtest.Trunk); err == nil || s.change(upper).Unsettled() {
+				t.Fatalf("the round ended in %v, and must save the squash all the same", err)
+			}
+			if c, err := s.withdrawThrough(s.through(s.Refs), lower); err == nil {
+				t.Errorf("without the pack, the change is %s", c.Stage)
+			}
+			putBack()
+			s.lander = s.through(s.Refs)
+			if roundFirst {
+				s.settle()
+			}
+			if c, err := s.withdrawThrough(s.lander, lower); err != nil || c.Stage != want {
+				t.Errorf("the change is %s, not %s: %v", c.Stage, want, err)
+			}
+		}
+	}
+}
+
+func TestAChangeBeneathASquashThatCannotBeReadIsNotDroppedInThatRound(t *testing.T) {
+	s := newCheckedSite(t)
+	lower := s.propose(files{"b": "b"})
+	upper := s.enqueue(s.git.Commit(files{"c": "c"}, lower), Squash)
+	s.landUnsettled(upper)
+	s.withhold(s.change(upper).Ref)
+	s.lander, s.revoked = s.through(s.Refs), true
+	_, _ = s.lander.tend(t.Context(), s.Repo.ID, pushtest.Trunk) // It says that it could not compare them.
+	s.settle()
+	s.wantEnd(lower, checks.Landed, "")
+}
+
+func TestAChangeThatAddedNothingLandsWhenItIsPushedAgainAndAddsSomething(t *testing.T) {
+	s := newCheckedSite(t)
+	lower := s.propose(files{"b": "b"})
+	revert := s.git.Commit(files{"b": ""}, lower)
+	s.must(s.offer(s.lander, revert, Squash).Err)
+	s.pass(lower)
+	s.pass(s.enqueue(revert, Squash))
+	s.want(3, files{"a": "a"})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -25,6 +26,8 @@ type branchView struct {
 	covers map[object.ID]line.Frontier
 	// discarded has the result of discardedCommits for some of the opened.
 	discarded map[*batch][]quotable
+	// compareUntil is set by the first comparison with a squash.
+	compareUntil time.Time
 }
 
 // viewBranch must follow the read of the queue's head.
@@ -43,6 +46,9 @@ func (v *branchView) judge(ctx context.Context, q *checks.Queue, c *checks.Chang
 		return nil
 	}
 	if err := v.landIfThere(ctx, c); err != nil || c.Stage == checks.Landed {
+		return err
+	}
+	if err := v.settleDoubts(ctx, c); err != nil || c.Stage == checks.Landed {
 		return err
 	}
 	return v.dropIfUndoes(ctx, c, q.DiscardsSince(c))

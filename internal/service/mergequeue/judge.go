@@ -26,9 +26,22 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 		case c.Unsettled():
 			unsaved = append(unsaved, c)
 		case c.Stage == checks.Waiting:
-			entries = append(entries, &entry{Change: c, unread: branch.judge(ctx, &t.queue, c)})
+			e := &entry{Change: c, changed: len(c.MayBeIn) > 0}
+			e.unread = branch.judge(ctx, &t.queue, c)
+			entries = append(entries, e)
 		case clock.Since(c.Queued) > 2*landWithin: // Its push has given up.
 			c.Stage, unsaved = "", append(unsaved, c)
+		}
+	}
+	beneath, err := t.landedBeneath(ctx, branch, changes)
+	if err != nil {
+		return nil, err
+	}
+	isBeneath := func(c *checks.Change) bool { return slices.Contains(beneath, c) }
+	entries = slices.DeleteFunc(entries, func(e *entry) bool { return e.Stage == checks.Landed && isBeneath(e.Change) })
+	for _, e := range entries {
+		if isBeneath(e.Change) {
+			e.unread = cmp.Or(e.unread, errUncompared)
 		}
 	}
 	t.readVerdicts(ctx, entries)
@@ -51,13 +64,7 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 		}
 		return e.Stage != checks.Waiting
 	})
-	carried, err := t.landedBeneath(ctx, branch, changes, unsaved)
-	if err == nil {
-		wasCarried := func(e *entry) bool { return slices.Contains(carried, e.Change) }
-		entries, t.unread = slices.DeleteFunc(entries, wasCarried), slices.DeleteFunc(t.unread, wasCarried)
-		unsaved = slices.DeleteFunc(unsaved, func(c *checks.Change) bool { return slices.Contains(carried, c) })
-		err = t.save(ctx, append(carried, unsaved...)) // Those come first, since a change that is saved forgets its commits.
-	}
+	err = t.save(ctx, slices.Concat(beneath, slices.DeleteFunc(unsaved, isBeneath))) // Those go first, since a saved change forgets its commits.
 	if err == nil && len(t.unread) == 0 {
 		err = t.queue.NoteSought(ctx, changes)
 	}
@@ -109,7 +116,7 @@ func (t *tending) readVerdicts(ctx context.Context, entries []*entry) {
 		if !e.isUnderTest() {
 			continue
 		}
-		e.changed = e.UpdateRun(t.repo, report.Tests)
+		e.changed = e.UpdateRun(t.repo, report.Tests) || e.changed
 		if e.tested.State == checks.Pending && t.servedSince(e.Run.Since) > rule.Patience() {
 			e.tested.State, e.timedOut = checks.Failure, true
 		}

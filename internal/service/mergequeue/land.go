@@ -265,6 +265,8 @@ type change struct {
 	mustCopy bool
 	// only, if not nil, are the only commits that may land. Any other is one that a force-push has taken off the branch.
 	only []object.ID
+	// landedAs, unless it is zero, is the commit in which an earlier push of the tip was said to have landed.
+	landedAs object.ID
 }
 
 func (c *change) isStranger(pushed commit) bool {

@@ -35,6 +35,9 @@ func (l *Lander) Withdraw(
 		if err := branch.landIfThere(ctx, c); err != nil && !q.WasSought(c) {
 			return err
 		}
+		if err := branch.landIfCarried(ctx, q, c); err != nil {
+			return err
+		}
 		if c.Stage == checks.Waiting {
 			c.Drop(checks.Withdrawn, "it was withdrawn by %s", by)
 		}
