@@ -6,4 +6,8 @@
 - **Fix.** It calls an owner that seems down through another node. It still waits for one that no node can reach.
 - **Cost.** Those calls carry about 1 MiB each, one at a time, on connections that small calls share. A node of 065f5527 relays none.
 - **Test.** `TestALeavingNodeDrainsThoughOnlyOthersCanCallItsSuccessor`.
-- **Still open.** If the leaving node leads a shard, and its link to the catalog's leader is the one cut, it keeps its seat and the removal waits for the link. That was seen twice with this fix, and its cause is not known.
+- **A second cause.** The controller asked each group's members for their reports only directly. If it could not call a shard's leader, it took the shard to have none. So it moved no member of that shard,
+  and released no node at all. Our first guess, that the index was still draining, was wrong.
+- **Its fix.** The controller calls a shard's members through another node if they seem down. On six processes, the node had not left after 80 s, and now leaves in 9 s.
+  See `TestARemovalHearsFromAShardsLeaderThatOnlyOthersCanCall`. A member that is really down costs up to three more calls in each poll.
+- **What still waits for a link.** No member is moved to a node that the controller cannot call itself.

@@ -175,14 +175,23 @@ func (c *controller) dropUnfoundable(ctx context.Context) error {
 }
 
 func (c *controller) memberReports(ctx context.Context, g etcdgroup.Group) etcdgroup.Reports {
-	return etcdgroup.Poll(ctx, c.cfg.Client, g, c.plan(c.State(), g).Addrs())
+	return etcdgroup.Poll(ctx, c.wayTo(g), g, c.plan(c.State(), g).Addrs())
+}
+
+// wayTo returns how to call a group's members. What is found of a shard must not rest on this node's own links. But this node
+// leads the catalog group, so a member of that which it cannot call is as good as absent.
+func (c *controller) wayTo(g etcdgroup.Group) rpc.Caller {
+	if g == etcdgroup.Catalog {
+		return c.cfg.Client
+	}
+	return rpc.Detour{Client: c.cfg.Client, Relays: cluster.LiveAddrs(c)}
 }
 
 func (c *controller) markFounded(ctx context.Context) error {
 	state := c.State()
 	ids := slices.DeleteFunc(shardIDs(state), func(id cluster.ShardID) bool { return state.Shards[id].Founded })
 	forEach(ids, func(i int, id cluster.ShardID) {
-		if etcdgroup.FindLeader(ctx, c.cfg.Client, id, c.plan(state, id).Addrs()) == "" {
+		if etcdgroup.FindLeader(ctx, c.wayTo(id), id, c.plan(state, id).Addrs()) == "" {
 			ids[i] = 0
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -103,4 +104,26 @@ func TestTheMarkGoesFromANodeThatOnlyOthersThanTheLeaderCanCall(t *testing.T) {
 		node, _ := nodeNamed(relay.State(), back.name)
 		return !node.Dead
 	})
+}
+
+func TestARemovalHearsFromAShardsLeaderThatOnlyOthersCanCall(t *testing.T) {
+	nodes := startCluster(t, 6)
+	relays, cut, leader, leaving := nodes[:3], nodes[3], nodes[4], nodes[5]
+	stop(cut, leaving)
+	leader.condemn(leaving.name, func(s *cluster.State) {
+		self, _ := nodeNamed(s, leader.name)
+		s.Shards[1] = cluster.Shard{ID: 1, Members: []cluster.NodeID{self.ID}}
+	})
+	var hosting sync.WaitGroup
+	hosting.Go(func() { leader.HostShards(t.Context(), nil) })
+	t.Cleanup(hosting.Wait)
+	for _, relay := range relays {
+		grouptest.Await(t, "a relay to hear from the shard's leader", func() bool {
+			return (&controller{Agent: relay.Agent}).memberReports(t.Context(), 1).Leader() != ""
+		})
+	}
+	leader.firewalled.Store(true)
+	cut.start()
+	grouptest.Await(t, "the removal to be known", func() bool { return len(cut.State().Shards) == 1 })
+	grouptest.Await(t, "the node to be forgotten", func() bool { return cut.releases(leaving.name) })
 }

@@ -69,7 +69,7 @@ func (r Report) isPartial() bool { return r.Rebuilding || len(r.Gaps) > 0 }
 type Reports map[string]Report
 
 // Poll asks the nodes at addrs about a group, and then any others that they name.
-func Poll(ctx context.Context, client *rpc.Client, g Group, addrs []string) Reports {
+func Poll(ctx context.Context, client rpc.Caller, g Group, addrs []string) Reports {
 	return poll(ctx, client, g, addrs, timeouts.Probe, nil)
 }
 
@@ -82,7 +82,7 @@ func Examine(ctx context.Context, client *rpc.Client, g Group, addrs []string) R
 }
 
 // FindLeader returns the address of the first member to claim that it leads, or "".
-func FindLeader(ctx context.Context, client *rpc.Client, g Group, addrs []string) string {
+func FindLeader(ctx context.Context, client rpc.Caller, g Group, addrs []string) string {
 	return poll(ctx, client, g, addrs, timeouts.Probe, leads).Leader()
 }
 
@@ -90,7 +90,7 @@ func leads(r Report) bool { return r.Leads }
 
 // poll is Poll that ends at once when it hears enough.
 func poll(
-	ctx context.Context, client *rpc.Client, g Group, addrs []string, timeout time.Duration, enough func(Report) bool,
+	ctx context.Context, client rpc.Caller, g Group, addrs []string, timeout time.Duration, enough func(Report) bool,
 ) Reports {
 	type answer struct {
 		addr   string
