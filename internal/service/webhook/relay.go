@@ -12,8 +12,9 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
-// One worker sends an outbox's events, and may be the very one that cannot reach the receiver. So after each request that
-// gets no answer it changes its route, between posting by itself and having some other worker post.
+// One worker sends an outbox's events, and may be the very one that cannot reach the receiver. So after a request that
+// gets no answer it has some other worker post. It goes back to itself when that one fails, even with a status, since
+// a receiver or a proxy may turn away only that worker.
 
 const methodPost rpc.Method = "webhook.post"
 
@@ -62,7 +63,7 @@ func (s *sender) postByRoute(ctx context.Context, hook *cluster.Webhook, e event
 	if err == nil {
 		return nil
 	}
-	if _, ran := errors.AsType[*rpc.HandlerError](err); !ran || errors.Is(err, errUnreached) {
+	if !errors.Is(err, errRefused) {
 		s.relay.CompareAndSwap(relay, nil)
 	}
 	return fmt.Errorf("%w (through %s)", err, relay.Name)
