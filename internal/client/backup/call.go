@@ -13,6 +13,7 @@ import (
 
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/server/api"
+	"coppice.dev/coppice/internal/support/silence"
 )
 
 // Job is one backup, restore or mend.
@@ -93,7 +94,9 @@ func call[In, Out any](ctx context.Context, j *Job, step transfer.Step[In, Out],
 // firstCall is call, but does not wait for a node that has never answered.
 func firstCall[In, Out any](ctx context.Context, j *Job, step transfer.Step[In, Out], in In) (Out, error) {
 	out, err := callOnce(ctx, j, step, in)
-	if answer, ok := errors.AsType[*api.Error](err); ok && !isFinal(answer.Status) {
+	answer, answered := errors.AsType[*api.Error](err)
+	isOnlySlow := errors.Is(err, silence.Err) && !errors.Is(err, api.ErrStopped)
+	if isOnlySlow || answered && !isFinal(answer.Status) {
 		return call(ctx, j, step, in)
 	}
 	return out, err
