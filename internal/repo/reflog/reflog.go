@@ -62,7 +62,7 @@ func Read(
 	if err != nil {
 		return nil, err
 	}
-	if found.wants(found.gap) {
+	if !found.gap.IsZero() && found.wants(found.gap) {
 		err = &GapError{found.gap}
 	}
 	return found.latest(), err
