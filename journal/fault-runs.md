@@ -5,6 +5,13 @@ These results were on [the fault checker's page](../docs/faults.md), which now g
 
 ## Results
 
+### The runs at 7bda1541
+
+**`disasters`** broke `saved` 43 times, each a ref whose log "could not be read". The fault `mend` had destroyed packs of the log, and a mend from a clone gives those up.
+Since 2e550fa6 the API [answers 410 for such a log](bugs/ref-log-hides-the-part-that-was-given-up.md), as a reader must fail rather than get too few entries. The checker still
+waited for the 200 that had been the bug, so the checker was wrong. After a 410 it now asks for the rest, and judges that as it did before. A 410 that follows no disaster now
+breaks `logged`, where under load it had counted only as a failed read. The same record showed [a real bug](bugs/starting-node-says-the-log-was-lost.md), which no rule had caught.
+
 ### The runs from f975a647 on
 
 Seed 1, each on 8 cores of its own, but on a disk that other work kept busy. None showed a lost push or a wrong tip.

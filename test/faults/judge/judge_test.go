@@ -250,3 +250,18 @@ func parse(history string) *record.Record {
 	trunk.Kind, trunk.Final = record.Fetch, true
 	return r
 }
+
+func TestOnlyADisasterExcusesALostPartOfALog(t *testing.T) {
+	for history, want := range map[string]string{
+		"push x - a ok; log x - a ok":       "logged",
+		"push x - a ok; log x - a ok; kept": "logged",
+		"kept; push x - a ok; log x - a ok": "",
+	} {
+		r := parse(history)
+		log := r.Ops[len(r.Ops)-1]
+		log.Moves, log.Partial = []record.Move{{New: id("a")}}, true
+		if got := rules(r); got != want {
+			t.Errorf("by %q the rules broken are %q, want %q", history, got, want)
+		}
+	}
+}

@@ -17,6 +17,9 @@ func (j *judge) checkLogs() {
 		}
 	}
 	for _, log := range j.Ops {
+		if log.Partial && j.lastLoss(log) == nil {
+			j.report("logged", "%v\n  a part of it was said to be lost, though there had been no disaster", log)
+		}
 		if log.Kind != record.Log || log.Outcome != record.OK {
 			continue
 		}

@@ -54,6 +54,8 @@ type Op struct {
 	// Moves are a ref's log, oldest first. Cut says that earlier ones were not asked for.
 	Moves []Move `json:",omitzero"`
 	Cut   bool   `json:",omitzero"`
+	// Partial says that the server called a part of the log lost, and gave Moves only when asked for the rest.
+	Partial bool `json:",omitzero"`
 	// Extras are commits that came in the pack though they were not asked for.
 	Extras  []object.ID `json:",omitzero"`
 	Outcome Outcome

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -22,6 +23,10 @@ func (c client) readLog(ctx context.Context, ref string, limit int) bool {
 	var log struct{ Entries []record.Move }
 	path := fmt.Sprintf("/api/v1/repos/%s/log/%s?limit=%d", c.Repo, ref, limit)
 	reply, err := c.call(ctx, http.MethodGet, path, http.Header{}, nil)
+	if answer, ok := errors.AsType[*statusError](err); ok && answer.status == http.StatusGone {
+		op.Partial = true
+		reply, err = c.call(ctx, http.MethodGet, path+"&partial=true", http.Header{}, nil)
+	}
 	if err == nil {
 		err = json.Unmarshal(reply, &log)
 	}
