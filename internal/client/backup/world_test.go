@@ -85,11 +85,20 @@ func (w *world) Open(ctx context.Context, _, path string, in any) (io.ReadCloser
 	return io.NopCloser(&answer), err
 }
 
-// at has something happen just before the nth step of a name from now, counted from 0.
+// at has something happen just before the nth step of a name from now, counted from 0. The test fails if that never comes.
 func (w *world) at(step string, n int, happen func() error) {
 	clear(w.steps)
+	happened := false
+	w.t.Cleanup(func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if !happened {
+			w.t.Errorf("step %d of %s never came", n, step)
+		}
+	})
 	w.before = func(name string, count int) error {
 		if name == step && count == n {
+			happened = true
 			return happen()
 		}
 		return nil

@@ -301,14 +301,16 @@ func TestACopyWhoseInodeIsDamagedIsNotListedAsSound(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, image := start(t, "abc", 3), filepath.Join(t.TempDir(), "disk")
 			n := c.Nodes[0]
+			giveUp := t.Skipf // until a mount has shown that there are root, loop devices and e2fsprogs
 			run := func(command ...string) {
 				if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
-					t.Skipf("this test needs root and e2fsprogs: %s: %v: %s", command[0], err, out)
+					giveUp("%s: %v: %s", command, err, out)
 				}
 			}
 			n.Stop()
 			run("mkfs.ext4", "-q", "-Jsize=16", image, "2G")
 			run("mount", "-o", "loop,errors=continue", image, n.Dir)
+			giveUp = t.Fatalf
 			t.Cleanup(func() {
 				n.Stop()
 				exec.Command("umount", "--lazy", n.Dir).Run()

@@ -29,7 +29,7 @@ func LeaveRoom(t *testing.T, dir string, bytes int64) {
 		t.Fatal(err)
 	}
 	if out, err := exec.Command("mount", "-o", fmt.Sprint("remount,size=", disk.Bytes-disk.Room()+bytes), dir).CombinedOutput(); err != nil {
-		t.Skipf("cannot resize a small disk: %v: %s", err, out)
+		t.Fatalf("cannot resize a small disk: %v: %s", err, out)
 	}
 }
 
