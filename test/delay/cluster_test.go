@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os/exec"
 	"path/filepath"
@@ -39,8 +38,7 @@ func restartBehindProxy(t *testing.T, c *devcluster.Cluster, roundTrip time.Dura
 	}
 	for _, n := range c.Nodes {
 		advertised := n.Command[slices.Index(n.Command, "--listen")+1]
-		front, err := net.Listen("tcp", advertised)
-		must(t, err)
+		front := grouptest.ListenAgain(t, advertised)
 		t.Cleanup(func() { front.Close() })
 		spare := grouptest.Listen(t)
 		behind := spare.Addr().String()

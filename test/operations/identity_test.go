@@ -92,8 +92,7 @@ func TestAWipedNodeWithNoPeersIsKeptApart(t *testing.T) {
 
 // forward stands for a DNS name: a connection to addr goes where target says, and stays there.
 func (s *site) forward(addr string, target *atomic.Pointer[string]) {
-	listener, err := net.Listen("tcp", addr)
-	s.must(err)
+	listener := grouptest.ListenAgain(s.t, addr)
 	s.t.Cleanup(func() { listener.Close() })
 	pipe := func(to, from net.Conn) {
 		io.Copy(to, from)

@@ -67,7 +67,7 @@ func startCluster(t *testing.T, size int) []*testNode {
 
 func each(nodes []*testNode, do func(*testNode)) { forEach(nodes, func(_ int, n *testNode) { do(n) }) }
 
-func (n *testNode) start() { n.serve(must(net.Listen("tcp", n.addr))) }
+func (n *testNode) start() { n.serve(grouptest.ListenAgain(n.t, n.addr)) }
 
 func (n *testNode) serve(listener net.Listener) {
 	creds := must(rpc.NewCredentials(grouptest.Secret))

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -560,8 +559,7 @@ func TestAMemberWithNoDiskAsksOnlyTheLeaderBeforeItJoins(t *testing.T) {
 	s.stop(hostile, wiped)
 	creds, err := rpc.NewCredentials(grouptest.Secret)
 	s.must(err)
-	listener, err := net.Listen("tcp", s.Nodes[hostile].Addr)
-	s.must(err)
+	listener := grouptest.ListenAgain(t, s.Nodes[hostile].Addr)
 	server := rpc.NewServer(creds)
 	t.Cleanup(server.Close)
 	t.Cleanup(etcdgroup.AnswerAsPeer(server, s.Nodes[hostile].Addr, func(w http.ResponseWriter, r *http.Request) {
