@@ -202,7 +202,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 ## Bugs
 
 Each file in [bugs/](bugs) is one bug: how it showed, its cause, its fix, what that cost, and the test that shows it.
-It says who found the bug, except in some older entries, where that was a developer, a reader of a fix, or a fault run.
+It says who found the bug, except in some older entries, where that was a model at work on the code, or a fault run.
 Those that are still open are under [Known issues](../README.md#known-issues).
 
 ## Old words

@@ -66,7 +66,7 @@ These runs had the fix for orphans, and shared their cores.
 | 250 | 0 | `progress` at 370 s. Of 165 MiB of packs, 3 could have been forfeited, and 73 were the checker's restored copies |
 | 640 | 1.5 | Passed. Garbage went early from 278 s |
 | 640 | 1.5 | `recovery` at 408 s. A restore took 80 MiB, and disks were first nearly full while 100 MiB was ripe and as much awaited cleaning. A minute later live data and young garbage alone filled them |
-| 1,024 | 3.5 | Passed. Garbage went early from 216 s. A second reader judged this an easing after a failure, so `cramp` keeps 640 and 1.5 |
+| 1,024 | 3.5 | Passed. Garbage went early from 216 s. Another model judged this an easing after a failure, so `cramp` keeps 640 and 1.5 |
 
 Still open is the lag that the third shows. A choice takes two turns of 10 s, a new owner begins afresh, and cleaning takes an fsync for each segment, which under tiny limits is 256 KiB.
 

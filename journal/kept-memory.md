@@ -1,7 +1,7 @@
 # Memory that a request keeps while it waits
 
 **Problem.** The budget counted the objects that a request was working on. It did not count what the request kept while it
-waited for its client, a turn or the landing queue. Someone who had not written the budget read the code for such places, and
+waited for its client, a turn or the landing queue. A model that had not written the budget read the code for such places, and
 wrote a flood for each: `test/attacks/floods_test.go`. Every request in them is within every limit, and all come from one token.
 
 | Flood | Before | After: peak of a node |

@@ -1,7 +1,7 @@
 # Messages that can gain a field
 
 **Problem.** Hot messages between nodes were positional, and their decoders refused trailing bytes. Errors were matched by
-their English text. So adding a field, or rewording an error, broke a rolling upgrade. A review found this by reading; no
+their English text. So adding a field, or rewording an error, broke a rolling upgrade. A model found this by reading; no
 test had ever run two versions together.
 
 ## Which codec

@@ -73,7 +73,7 @@ goes at an eighth. Survivors are appended among new packs, and so may be copied 
 - Opening the segment for each read cost as much as the read.
 - Cutting a corrupt table out of Pebble does not hide it from iterators until a flush, if the cut overlaps recent writes. Now
   they always do, so the scrub that followed met the table again, and gave up for ten minutes. An old test showed it.
-- A review found that a restart while a lost index was being rebuilt made the other segments look like garbage. The loss is
+- A model reading the code found that a restart while a lost index was being rebuilt made the other segments look like garbage. The loss is
   now noted in a file first.
 
 ## Reusing the page cache

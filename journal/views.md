@@ -49,7 +49,7 @@ see that; the first with stock Git did.
 
 ## Names that a fetch guesses
 
-A fetch by name writes the view beside its read, so it adds names that may not exist. A review found that 144 of them filled
+A fetch by name writes the view beside its read, so it adds names that may not exist. A model reading the code found that 144 of them filled
 the members that are read, and hid the user's own branch. The fetch now withdraws a name that it did not find.
 
 Removing the ref's own member would have been less code. But a push writes the view before it commits, so a fetch of the same

@@ -24,7 +24,7 @@ eight tests of damage for nothing: its node still has the plan, and the lineage 
 
 `resume` takes an administrator's token without the secret. It undoes no revocation, and the token is checked against the latest copy of the catalog on any node.
 
-At first `resume` asked only the members. A tester recovered a group from A, stopped A, and resumed B and C as `status` advised, beside a gateway whose copy showed
+At first `resume` asked only the members. A model recovered a group from A, stopped A, and resumed B and C as `status` advised, beside a gateway whose copy showed
 the recovery. A push was acknowledged, and vanished when A returned. So the catalog now records each shard's last recovery, and members that have missed one are not resumed.
 If no node knows, the two [become rivals](bugs/resume-after-an-unseen-recovery.md).
 

@@ -1,12 +1,12 @@
 # `can-stop` said yes while the two nodes that would be left could not reach each other
 
-**How it showed.** A tester of the operator's tools found it. The link between two followers was cut. `status` said healthy, `can-stop` allowed
+**How it showed.** A model testing the operator's tools found it. The link between two followers was cut. `status` said healthy, `can-stop` allowed
 the leader to stop, and then every push failed.
 
 **Cause.** Both went by what the asked node could reach. A group works as long as its leader reaches the others.
 
 **Fix.** Both now ask the members of each group to call one another. A link that fails twice makes the cluster degraded, and no other member of that group may stop.
-A tester of that fix found that `can-stop` still said yes if a gateway had lost its link to one of the storage nodes that would be left, and
+A model testing that fix found that `can-stop` still said yes if a gateway had lost its link to one of the storage nodes that would be left, and
 that gateway's pushes then failed. So `can-stop` also has every gateway call the other members of the node's shards, and the other pack nodes if there are no more than the replicas.
 `status` tries only [those that a gateway complains of](unused-link-passes-for-sound.md).
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A repository is deleted and made again, and of a change's gateway and its queue's node, one has yet to hear of that. In a test the
 queue landed the change in the other repository. If that one had the change already, the queue said so, though the repository that it was pushed to did not.
-A developer found it by reading.
+A model found it by reading.
 
 **Cause.** A change named its repository to the queue by name alone.
 

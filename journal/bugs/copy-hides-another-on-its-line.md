@@ -2,7 +2,7 @@
 
 **How it showed.** A fix had landed on trunk and on a release branch, and the release was merged into trunk. A third branch reached only
 trunk's own copy, and had reverted it. Once trunk was compacted, a change that was built on the fix landed the fix there again.
-A tester of the core found it.
+A model testing the core found it.
 
 **Cause.** The search took one copy from [each line](borrowed-copy-hides-a-landing.md), as it does for an object, which a line holds once.
 That copy might lie beyond the branch's base, or in its surplus.

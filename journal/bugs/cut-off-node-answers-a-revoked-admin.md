@@ -1,7 +1,7 @@
 # A node that was cut off answered a revoked administrator's reads
 
 **How it showed.** 30 s after an administrator's token was revoked, a node that was cut off still listed to it the tokens, keys, trusts and repositories, and showed its settings,
-activity and profiles. A tester of other fixes found it.
+activity and profiles. A model testing other fixes found it.
 
 **Cause.** Only a read of a repository needed [a recent word from some shard](revoked-reader-on-stale-node.md). Each route had to ask for that, and these did not.
 

@@ -1,7 +1,7 @@
 # Deleting a large topic broke a `blob:none` clone
 
 **How it showed.** A topic of over 1 MiB was amended, tagged or built on, and then cloned with `blob:none`. Two grace periods after it was deleted, its
-checkout failed with "not our ref". A tester of Git's clients found it.
+checkout failed with "not our ref". A model testing Git's clients found it.
 
 **Cause.** A filter omitted the blobs of every shared line, as if only long-lived branches had one. But a push shares any line that is too large to copy.
 

@@ -1,7 +1,7 @@
 # Deleting a topic broke a `blob:none` clone, if its commits had once been on trunk
 
 **How it showed.** Commits went to trunk by mistake, were pushed as a topic, and trunk was forced back. A `blob:none` clone was made after that. Two grace periods
-after the topic was deleted, its checkout failed with "not our ref". A tester of [the earlier fix](deleted-topic-breaks-partial-clone.md) found it.
+after the topic was deleted, its checkout failed with "not our ref". A model testing [the earlier fix](deleted-topic-breaks-partial-clone.md) found it.
 
 **Cause.** A line was taken to last by the name of its ref, and a former line keeps that name.
 

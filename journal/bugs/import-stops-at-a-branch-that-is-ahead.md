@@ -1,7 +1,7 @@
 # An import could not resume once someone had pushed to trunk
 
 **How it showed.** After one push to the server's trunk, every later import failed with "fetch first", said to run it again, and brought none of the
-refs that were missing. A tester of the operator's tools found it.
+refs that were missing. A model testing the operator's tools found it.
 
 **Cause.** An import ended at the first ref that Git would not force.
 

@@ -1,7 +1,7 @@
 # An import that named another trunk switched off that branch's rule
 
 **How it showed.** An operator made a repository, limited `master` with `--pushers`, and imported a history whose HEAD was `master`.
-Any writer could then push to it. A tester of the operator's tools and a tester of clients each found it.
+Any writer could then push to it. A model testing the operator's tools and a model testing clients each found it.
 
 **Cause.** The former trunk's rule was renamed where it stood, ahead of the rule that had governed the new trunk. The first match wins.
 The former trunk also lost whatever had been set for it by name.
@@ -10,7 +10,7 @@ The former trunk also lost whatever had been set for it by name.
 that both allow, and if there are none the change is refused.
 The former trunk keeps a rule that has `--pushers` or `--queue-only`.
 
-**A failed attempt.** At first the new trunk's own pushers stood. A tester of the fix found that those of a wider rule then replaced trunk's.
+**A failed attempt.** At first the new trunk's own pushers stood. A model testing the fix found that those of a wider rule then replaced trunk's.
 
 **Cost.** None.
 

@@ -1,7 +1,7 @@
 # Two additions of one key at once were both acknowledged, and one was lost
 
 **How it showed.** A script added one SSH key for two repositories, side by side. Both calls succeeded, and the second overwrote the first.
-Likewise two revocations at once left no lasting token for an administrator. A tester of clients found both.
+Likewise two revocations at once left no lasting token for an administrator. A model testing clients found both.
 
 **Cause.** The check was made on the node's copy, and the write that followed was unconditional.
 

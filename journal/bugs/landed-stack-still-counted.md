@@ -1,7 +1,7 @@
 # The merge queue refused one commit on top of 1,000 that it had landed
 
 **How it showed.** An author landed from one working branch, and never rebased it. After 1,000 commits had landed as copies, the next was refused as
-"1001". A tester of the core found it.
+"1001". A model testing the core found it.
 
 **Cause.** The gateway counted all the commits that the branch lacks. Only the queue knows which of them have landed as copies.
 

@@ -1,7 +1,7 @@
 # A node that was paused let a writer delete the trunk that was named meanwhile
 
 **How it showed.** `PUT /api/v1/repos/REPO` made `master` trunk while one node was paused. A deletion of `master` that was then sent
-to that node succeeded. A tester of clients under faults found it.
+to that node succeeded. A model testing clients under faults found it.
 
 **Cause.** Naming a trunk changes the rules, and did not raise the shards' policy watermark as a change of policy does.
 

@@ -1,7 +1,7 @@
 # The merge queue refused a change of one commit, as over 1,000
 
 **How it showed.** `release` was made from a `dev` of 1,100 commits, and `dev` was then merged into trunk. From then on every change to `release` was
-refused as too long. With a shorter `dev`, each change carried all of it to the queue. A tester of the core found it.
+refused as too long. With a shorter `dev`, each change carried all of it to the queue. A model testing the core found it.
 
 **Cause.** The gateway asked whether the branch borrowed the first copy of a commit that it met. That was trunk's, and the branch borrowed `dev`'s.
 

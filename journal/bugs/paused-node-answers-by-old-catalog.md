@@ -2,7 +2,7 @@
 
 **How it showed.** While one node was paused, an operator made a repository and a token, and changed a policy. Requests that were then
 sent to that node got a listing without a `--list` prefix, the old policy, "no such repository", and a 401, on which Git forgets the token.
-A tester of clients under faults found it.
+A model testing clients under faults found it.
 
 **Cause.** A change does not wait for a node that is silent. The shards' policy watermark made such a node catch up before it answered, but
 only the credential was checked again, and an answer that asked no shard was not checked at all.

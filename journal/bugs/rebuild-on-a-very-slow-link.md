@@ -1,7 +1,7 @@
 # On a link of 12 Mbit/s or less, a rebuild could get nowhere
 
 **How it showed.** A wiped node needed 20 packs of 3 MB. After 69 s it said that it was ready, and after 200 s it still had none of them. `coppice status` rightly
-said `rebuilding`. At 20 Mbit/s it got them all. A tester of recovery found it.
+said `rebuilding`. At 20 Mbit/s it got them all. A model testing recovery found it.
 
 **Cause.** A node kept at least 16 MiB of calls in flight. On such a link they timed out together, and one failed chunk drops the whole copy.
 

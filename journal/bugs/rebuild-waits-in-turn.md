@@ -1,7 +1,7 @@
 # A rebuild waited for busy peers, and flooded a slow link
 
 **How it showed.** `five-replicas` broke `recovery` at `starve`, 23 minutes into a run, on cores that were full: two wiped nodes took 37 and 38 s to get 75,000 packs each.
-The fault checker found it. A developer then found that on a link of 100 Mbit/s a rebuild was sent most bytes twice.
+The fault checker found it. A model then found that on a link of 100 Mbit/s a rebuild was sent most bytes twice.
 
 **Cause.** A rebuild had 16 calls for small packs under way, and 32 large packs. Each kept its place while it waited for its fsyncs, so the peers and the disk
 worked in turn. On a slow link the same 48 MiB were too many: calls queued until they were hedged or timed out. A large pack also had to arrive at

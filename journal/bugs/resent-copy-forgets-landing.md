@@ -1,7 +1,7 @@
 # A change landed twice once its branch had been merged through the queue
 
 **How it showed.** A change landed on `dev`, which reverted it. `dev` was merged into trunk with `-o merge`, and then fast-forwarded to trunk.
-A later change that was built on the first landed it again, and so undid the revert. A tester of the core found it.
+A later change that was built on the first landed it again, and so undid the revert. A model testing the core found it.
 
 **Cause.** A root lists the pushed commits that the queue made it from. That list went with a root that was copied from a line, but not with
 one that was sent in a pack, by the queue or by a client. So trunk's copy had none, and the fast-forward left the only line that did.
@@ -9,7 +9,7 @@ one that was sent in a pack, by the queue or by a client. So trunk's copy had no
 **Fix.** A push looks up such a commit in the index, which [has the list too](mend-forgets-landings.md). The queue now puts it on a quorum there
 before its swap. The queue's copies have the time zone `-0000`, and no other commit is looked up. A batch ends with a change that brings one.
 
-A tester of that fix found three gaps, which are closed too.
+A model testing that fix found three gaps, which are closed too.
 
 | The list was lost if | Now |
 |---|---|
@@ -17,7 +17,7 @@ A tester of that fix found three gaps, which are closed too.
 | The queue kept the copy, and left out a merge just after it. The copy then stood for that merge alone. | The same. |
 | The push's node was cut off, and took its own empty answer for the index's. | The read needs a quorum, and waits up to 5 s for one. So does a mend's. |
 
-A developer who set out to break that found three more.
+A model that set out to break that found three more.
 
 | The list was lost if | Now |
 |---|---|

@@ -1,7 +1,7 @@
 # `coppice ref restore` can refuse an undoing, or a late repeat
 
 **How it showed.** A topic was forced back, and restored to an older commit than the one that was dropped. To name the tip that this replaced was refused.
-And a bare restore that was repeated after the force-push's grace period failed, though the ref was as asked. Testers of the fixes to repeated restores found both.
+And a bare restore that was repeated after the force-push's grace period failed, though the ref was as asked. Models testing the fixes to repeated restores found both.
 
 **Cause.** A restore that is a fast-forward leaves no pin, so its undoing looks like a repeat that would drop later pushes. A late repeat finds only the restore's own pin.
 

@@ -1,6 +1,6 @@
 # A node that missed a longer `grace` deleted, on its return, history that was still to be kept
 
-**How it showed.** A tester of the operator's tools found it. A node was down or paused while `grace` was raised from 4 s to an hour, and a branch was
+**How it showed.** A model testing the operator's tools found it. A node was down or paused while `grace` was raised from 4 s to an hour, and a branch was
 then deleted. Once the node was back, `ref restore` failed, and the branch's commits were gone for good.
 
 **Cause.** A worker judged pins by its own copy of the catalog, and its removals relied on no revision. A scan that had begun before the change also

@@ -1,6 +1,6 @@
 # A command that was told to run again enforced nothing when it did
 
-**How it showed.** A tester found it, beside [another fix](new-trunk-not-enforced.md). With a shard down, `import` and `policy unset` saved their change, and said to run them again. The second import
+**How it showed.** A model found it, beside [another fix](new-trunk-not-enforced.md). With a shard down, `import` and `policy unset` saved their change, and said to run them again. The second import
 succeeded, and the second `unset` found no such rule. A gateway that was cut off then let a writer delete the new trunk, and a protected branch.
 
 **Cause.** Only a `PUT` that succeeded raised the shards' policy watermark, and neither command sent one once its change was in the catalog.

@@ -1,6 +1,6 @@
 # A push to a short name could go to another ref of that name
 
-**How it shows.** A tester found both forms, beside the fixes of [twins](push-hits-the-shown-namesake.md) and of [refs that swallow pushes](remotes-ref-swallows-protected-push.md).
+**How it shows.** A model found both forms, beside the fixes of [twins](push-hits-the-shown-namesake.md) and of [refs that swallow pushes](remotes-ref-swallows-protected-push.md).
 
 - `git push --delete v1` is shown the branch and not the tag. While its hook runs, the same token and user name fetch the tag. The push then deletes the branch.
 - A writer makes the tag `release/2` before that protected branch exists. The releaser's `git push --force origin HEAD:release/2` moves the tag, as on Git's own server.

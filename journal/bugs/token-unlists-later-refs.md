@@ -16,7 +16,7 @@ changed the catalog, which has every node list the repository afresh. They used 
 A fleet whose token is replaced would do just that, so the change was not kept. Without a bound the policy fills instead, at 256 KiB.
 
 The two kinds of ref were then stored apart, in 790569d8. A ref that anyone but a crowd's makers created under its prefix got a stub: a copy of its tip that sorts apart from the
-crowd, and is written by the same swap. Listings read the stubs too. That listed `team/fix`, and a tester found no wrong tip in 12,548 listings under faults. **It was undone,** for what the tester found besides:
+crowd, and is written by the same swap. Listings read the stubs too. That listed `team/fix`, and a model found no wrong tip in 12,548 listings under faults. **It was undone,** for what the model found besides:
 
 - The token that replaced a fleet's had its 9,000 new refs listed, under a prefix that was unlisted. A releaser's 1,100 tags then took the listing past its limit, and were unlisted for good.
   So an ordinary change of token did what until then took a hostile one.

@@ -1,7 +1,7 @@
 # A `tree:0` clone was sent a branch's files again with each tree that it asked for
 
 **How it showed.** A long-lived, unprotected branch had 120,000 files that trunk lacked. In a `tree:0` clone, `git log --raw -4` took 66 MB in place of 16.
-A tester of [the fix that caused it](deleted-topic-breaks-partial-clone.md) found it.
+A model testing [the fix that caused it](deleted-topic-breaks-partial-clone.md) found it.
 
 **Cause.** Git asks for a missing tree with the filter `blob:none` and no haves. So it was treated as a blobless clone, which is sent the files that may not last.
 

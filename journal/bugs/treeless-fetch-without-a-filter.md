@@ -1,7 +1,7 @@
 # A `tree:0` clone cannot fetch a revert without its filter
 
 **How it showed.** A `tree:0` clone fetched through a second remote, or with `--no-filter`, after a commit had brought back an old version of a file.
-Git failed with "did not send all necessary objects", and changed no ref. Git's own server serves both. A tester of Git's clients found it.
+Git failed with "did not send all necessary objects", and changed no ref. Git's own server serves both. A model testing Git's clients found it.
 Another found that a `blob:none` clone with `transfer.fsckObjects` fails likewise, with "did not receive expected object".
 
 **Cause.** Nothing in the request says that the client is partial, so it is not sent what the history of its haves holds. Git's server leaves out only

@@ -1,7 +1,7 @@
 # A crash left two credentials with one name
 
 **How it showed.** Two keys were added under one name at once, and one of the two nodes was killed. Both keys stayed, so rules and the
-ref log could not tell them apart. With no fault, both could be told that the name was taken, and neither stay. A tester of the promises found it.
+ref log could not tell them apart. With no fault, both could be told that the name was taken, and neither stay. A model testing the promises found it.
 
 **Cause.** An addition stored its credential, looked again, and withdrew it if there was another.
 

@@ -1,7 +1,7 @@
 # `status` said healthy while a gateway could not call a storage node
 
 **How it showed.** A gateway's link to one of three storage nodes was cut. `status` said healthy, though the loss of either other node would have failed every
-push through that gateway. A tester of [the fix to `can-stop`](can-stop-beside-a-cut-link.md) found it.
+push through that gateway. A model testing [the fix to `can-stop`](can-stop-beside-a-cut-link.md) found it.
 
 **Cause.** `status` tried only the links within each group.
 
