@@ -8,3 +8,4 @@
 - **Cost.** Under such strain, a request may wait 24 s for a shard whose members answer, where it waited 4. The first refusal comes after up to 9 s, and not 1.5.
 - **Tests.** `TestAShardThatAnswersTooLateOnFullCoresIsOverloadedUnlessItIsDead`, `TestAPushIsToldOfAnOverloadedShardAndNotToFetchFirst`,
   `TestUnderStrainASlowShardIsAwaitedAndADeadOneIsNot`, `TestUnderStrainASlowQueueHasNotStalled`, `TestUnderStrainALongerPauseIsWaitedOutAndOverloadStillRefused` and `TestSlowDisksAreStrainOnlyIfMostPeersHaveThem`.
+- **Still open.** That cost breaks the promise of 4 s, and a shard that has fallen silent gets up to 9. The marked test is `TestACallGivesUpOnASilentShardAfterFourSeconds`.

@@ -3,6 +3,7 @@ package timeouts
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 )
@@ -65,19 +66,29 @@ func Stretched(timeout time.Duration) time.Duration {
 
 // WithStretched is context.WithTimeout for a timeout that stretches, even if the strain comes after it began.
 func WithStretched(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	return WithLimit(ctx, timeout, func() time.Duration { return Stretched(timeout) })
+	return withLimit(ctx, timeout, math.MaxInt64, func() time.Duration { return Stretched(timeout) })
 }
 
 // WithLimit is context.WithTimeout for a timeout that may change. Once the least has passed, it asks what the limit now is.
+// It asks again each second, and ends early if the limit is back at the least.
 func WithLimit(ctx context.Context, least time.Duration, limit func() time.Duration) (context.Context, context.CancelFunc) {
+	return withLimit(ctx, least, time.Second, limit)
+}
+
+func withLimit(ctx context.Context, least, askEvery time.Duration, limit func() time.Duration) (context.Context, context.CancelFunc) {
 	ending, cancel := context.WithCancelCause(ctx)
 	began := time.Now()
 	timer := time.AfterFunc(least, func() {
-		for left := limit() - time.Since(began); left > 0 && ending.Err() == nil; left = limit() - time.Since(began) {
+		for granted := limit(); time.Since(began) < granted && ending.Err() == nil; {
 			select {
-			case <-time.After(left):
+			case <-time.After(min(granted-time.Since(began), askEvery)):
 			case <-ending.Done():
 			}
+			latest := limit()
+			if latest <= least {
+				break
+			}
+			granted = max(granted, latest)
 		}
 		cancel(context.DeadlineExceeded)
 	})

@@ -14,6 +14,8 @@ import (
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
+
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // strainedShard takes 10 s for each call, or a minute if it is swamped.
@@ -65,5 +67,70 @@ func TestUnderStrainASlowShardIsAwaitedAndADeadOneIsNot(t *testing.T) {
 		if took := time.Since(began); !errors.Is(err, refstore.ErrUnavailable) || took != timeouts.ShardCall || !pool.Down(1) {
 			t.Errorf("a call to a dead shard ended after %v with %v", took, err)
 		}
+	})
+}
+
+// quietShard has answered nothing since some time, and never will.
+type quietShard struct {
+	strainedShard
+	since time.Time
+}
+
+func (s *quietShard) AliveWithin(_ string, patience time.Duration) bool {
+	return time.Since(s.since) < patience
+}
+
+func (s *quietShard) Call(ctx context.Context, _ string, _ rpc.Method, _ []byte) ([]byte, error) {
+	<-ctx.Done()
+	return nil, rpc.ErrNoReply
+}
+
+func newQuietShard() *quietShard {
+	s := &quietShard{since: time.Now()}
+	s.silent.Store(true)
+	return s
+}
+
+func TestUnderStrainMembersMayBeSilentForLongerButNotForEver(t *testing.T) {
+	timeouts.FollowStrain(func() timeouts.Strain { return timeouts.Strain{MachineLag: time.Second} })
+	defer timeouts.FollowStrain(nil)
+	synctest.Test(t, func(t *testing.T) {
+		shard := newQuietShard()
+		pool := conn.NewPool(shard, shard)
+		time.Sleep(9*time.Second - time.Millisecond)
+		if got := pool.Shard(1).Patience(); got != 24*time.Second || pool.Down(1) {
+			t.Errorf("starved members passed for silent, and got %v", got)
+		}
+		time.Sleep(time.Millisecond)
+		if got := pool.Shard(1).Patience(); got != 4*time.Second || !pool.Down(1) {
+			t.Errorf("silent members passed for starved, and got %v", got)
+		}
+	})
+}
+
+func TestUnderStrainACallEndsOnceItsShardCountsAsSilent(t *testing.T) {
+	timeouts.FollowStrain(func() timeouts.Strain { return timeouts.Strain{MachineLag: time.Second} })
+	defer timeouts.FollowStrain(nil)
+	expectSilentShardGivenUp(t, 9*time.Second)
+}
+
+func expectSilentShardGivenUp(t *testing.T, after time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		shard := newQuietShard()
+		err := conn.NewPool(shard, shard).Shard(1).Call(t.Context(), proto.MethodPing, nil, proto.Ignored)
+		if took := time.Since(shard.since); !errors.Is(err, refstore.ErrUnavailable) || took != after {
+			t.Errorf("the call ended after %v with %v", took, err)
+		}
+	})
+}
+
+func TestACallGivesUpOnASilentShardAfterFourSeconds(t *testing.T) {
+	expectSilentShardGivenUp(t, 4*time.Second)
+	t.Run("under strain", func(t *testing.T) {
+		knownbug.Expect(t, "overload-passes-for-dead-shards", "the call ended after 9s")
+		timeouts.FollowStrain(func() timeouts.Strain { return timeouts.Strain{MachineLag: time.Second} })
+		defer timeouts.FollowStrain(nil)
+		expectSilentShardGivenUp(t, 4*time.Second)
 	})
 }
