@@ -9,6 +9,13 @@
 **Fix.** Only the API has the hour. Other requests over HTTP get 504 after ten minutes of silence, which is what the guide asks of any proxy. They are not sent again, since a push may have been carried out.
 A shorter limit was not taken: a node sends no keepalives for a push that has no pack, or to a client with no sideband.
 
-**Cost.** Git still waits ten minutes, and over SSH through HAProxy an hour. In nginx, a call of the API that is sent again to the node that refused it has ten minutes too.
+SSH has ten minutes too, since a node sends a keep-alive every five while a pre-push hook runs.
 
-**Test.** `TestGitIsSoonerToldOfANodeThatFallsSilentThanTheAPIIs`.
+**Still open.** Git waits those ten minutes, though the node fails its checks. With HAProxy's `on-marked-down shutdown-sessions`, a push to a paused mock node ended after 11 s.
+But one to a mock that closed its listener and went on working, as a stopping node does, got 502 where it had succeeded. That would fail pushes in a rolling restart, so it was not taken.
+nginx has no such setting.
+
+**Cost.** In nginx, a call of the API that is sent again to the node that refused it has ten minutes too.
+
+**Test.** `TestGitIsSoonerToldOfANodeThatFallsSilentThanTheAPIIs` and `TestASilentNodeIsGivenNoLongerOverSSHThanOverHTTP`.
+The marked test is `TestAPushEndsSoonAfterItsNodeStopsAnsweringAltogether`.

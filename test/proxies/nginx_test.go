@@ -2,14 +2,19 @@ package proxies
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // The states of a mock node.
@@ -135,6 +140,55 @@ func TestGitIsSoonerToldOfANodeThatFallsSilentThanTheAPIIs(t *testing.T) {
 			resume()
 			if got := <-mended; got != "200 " {
 				t.Errorf("a mend that was silent for longer got %q", got)
+			}
+		})
+	}
+}
+
+func TestASilentNodeIsGivenNoLongerOverSSHThanOverHTTP(t *testing.T) {
+	t.Parallel()
+	node, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer node.Close()
+	at := node.Addr().String()
+	f := start(t, "haproxy.cfg", "", "timeout server 10m", "timeout server 1s", "git1:2222", at, "git2:2222", at, "git3:2222", at)
+	conn, err := net.Dial("tcp", f.ssh)
+	f.check(err)
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	io.WriteString(conn, "SSH-2.0-test\r\n")
+	if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the client still waits")
+	}
+}
+
+func TestAPushEndsSoonAfterItsNodeStopsAnsweringAltogether(t *testing.T) {
+	t.Parallel()
+	for _, config := range []string{"nginx.conf", "haproxy.cfg"} {
+		t.Run(config, func(t *testing.T) {
+			t.Parallel()
+			knownbug.Expect(t, "proxy-waits-an-hour-for-a-paused-node", "the push still waits")
+			var paused atomic.Bool
+			node := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				if strings.Contains(r.URL.Path, "demo") || paused.Load() {
+					paused.Store(true)
+					<-t.Context().Done()
+				}
+			}))
+			t.Cleanup(node.Close)
+			at := node.Listener.Addr().String()
+			f := start(t, config, "", "git1:7400", at, "git2:7400", at, "git3:7400", at)
+			ended := make(chan struct{})
+			go func() {
+				f.post("demo.git/git-receive-pack", false)
+				close(ended)
+			}()
+			select {
+			case <-ended:
+			case <-time.After(15 * time.Second): // Two checks of the node's health have failed by then.
+				t.Error("the push still waits")
 			}
 		})
 	}
