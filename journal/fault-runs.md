@@ -113,6 +113,7 @@ In minutes 24, 42 and 59, `fsck` found 559, 370 and 466 MiB of live packs, and t
 
 **Memory** still rose by 5 to 10 MiB a minute, and the last row is flat only because it has a restart. The live heap was about 170 MiB in minutes 24 and 42 alike.
 What grew was the collector's target, which [rises slowly to a bound](collector.md) that these nodes had not reached. A longer run must show that it stops there.
+For that live heap the bound is 1.5 GiB (`TestTheCollectorsRoomStopsGrowingUnderASteadyLoad`).
 
 ### The runs on a disk of their own
 

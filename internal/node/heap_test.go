@@ -25,6 +25,17 @@ func TestTheCollectorsRoomFollowsScannedBytesWithinTheMachinesMemory(t *testing.
 	}
 }
 
+func TestTheCollectorsRoomStopsGrowingUnderASteadyLoad(t *testing.T) {
+	const live, caches, memory = 170 << 20, 256 << 20, 128 << 30
+	var room int64
+	for range 1000 {
+		room = heapRoom(room, live, live, caches, memory)
+	}
+	if heap := (live + room) >> 20; heap != 1536 {
+		t.Errorf("the heap ends at %d MiB", heap)
+	}
+}
+
 func TestEveryCollectionIsNoticed(*testing.T) {
 	noticed := make(chan struct{}, 1)
 	afterEachCollection(func() {

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `TestAnUpgradeFinishesUnderLoadAndTheOlderReleaseIsThenRefused`, with a folder that has only an identity.
+[A script](../../test/bugs/old-release-waits-for-ever.sh) shows what is left, which is in the released program.

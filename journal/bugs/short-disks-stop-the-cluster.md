@@ -12,3 +12,4 @@ stepped out counts those 16 MiB as taken. It starts again with less than 48 only
 **Cost.** A member that is needed may use 28 MiB more of its disk, and polls the others four times a second meanwhile. With under 20 MiB on most disks the cluster is still down.
 
 **Test.** `TestAGroupWhoseDisksAreAllShortOfRoomKeepsJustAQuorum`.
+[A script](../../test/bugs/short-disks-stop-the-cluster.sh) shows what is left. A fix needs room that is set aside in advance, since etcd cannot go on without the next file of its log.

@@ -19,9 +19,11 @@ What works is less than a line. Every answer begins with `HTTP/1.`, so the node 
 with a reset. It sends one before a read, if the socket has unread bytes and has had no more for 250 ms. With a probe forced before every read, Git, libgit2 and go-git worked, and so did
 pushes of 50 MB through nginx and HAProxy.
 
-The reset takes a round trip, in which reading goes on. A request that waits an eighth time is not probed, nor is one over HTTP/2 or SSH. Behind a proxy, the proxy must notice the close.
+The reset takes a round trip, in which reading goes on. A request that waits an eighth time is not probed, and **that is open.** Behind a proxy, the proxy must notice the close.
+HTTP/2 and SSH have no probe, so we took the bug to be open there too. But their windows stop a client at 4 and 2 MiB, and the socket is always read, so the close arrives at once.
 
 **Cost.** Two system calls for each read of a streamed body. A proxy that has had a byte of the answer may no longer send the request to another node.
 
 **Test.** `TestWhatAClientHasLeftBehindIsNotRead` and `TestWhatAClientHasSentAheadOfItsLeavingIsNotRead` in `internal/server/gateway`, and
 `TestAnAnswerIsWholeHoweverOftenItsClientWasProbed` in `internal/support/express`.
+`TestWorkEndsWhenAClientOfHTTP2OrSSHLeavesWithItsUploadUnread` has the other protocols. The marked test is `TestNothingIsReadAfterAClientLeavesThoughItsUploadWasOftenHeldUp`.

@@ -13,6 +13,8 @@ import (
 	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/test/devcluster"
 	"coppice.dev/coppice/test/recent"
+
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // commitWithAttributes adds the attributes last, so that they change nothing on the way in.
@@ -153,6 +155,18 @@ func TestARemoteArchiveNamesItsCommitAsStockGitDoes(t *testing.T) {
 			same(t, commit+options, listTar(git.Pipe(nil, "archive", "--remote", url, commit, file)), listTar(git.Pipe(nil, "archive", commit, file)))
 		}
 	}
+}
+
+func TestARemoteArchiveFillsInTheRarerPlaceholders(t *testing.T) {
+	recent.Use(t)
+	knownbug.Expect(t, "remote-archive-differs-from-git", `export-subst with "%N", which is not served`)
+	c, git := devcluster.Start(t, "--nodes=1", "--replicas=1"), gittest.New(t)
+	git.Write("version", []byte("$Format:%N|%(trailers)$"))
+	git.Write(".gitattributes", []byte("* export-subst\n"))
+	git.Commit()
+	url := c.GitURL(0, "u", devcluster.Repo)
+	git.Run("push", url, "main")
+	same(t, "the archive", listTar(git.Pipe(nil, "archive", "--remote", url, "main")), listTar(git.Pipe(nil, "archive", "main")))
 }
 
 func TestARemoteArchiveCountsFromATagAsStockGitDoesWhateverTheDates(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/support/timeouts"
+
+	"coppice.dev/coppice/test/knownbug"
 )
 
 const ms = time.Millisecond
@@ -138,6 +140,16 @@ func TestProbationNeedsAnswersAndGrowsAfterARelapse(t *testing.T) {
 		if p.now-began != want {
 			t.Errorf("the probation took %v, want %v", p.now-began, want)
 		}
+	}
+}
+
+// Two followers replace a slow leader only if neither finds the other slow.
+func TestAPeerThatIsQuickAgainIsNotSlowBesideOneThatLags(t *testing.T) {
+	knownbug.Expect(t, "probation-keeps-a-slow-leader", `\[0 1\] are slow`)
+	p := newPanel()
+	p.rounds(lateRounds, ms, 50*ms)
+	if slow := p.rounds(3*lateRounds, time.Second, ms); !slices.Equal(slow, []int{0}) {
+		t.Errorf("%v are slow", slow)
 	}
 }
 

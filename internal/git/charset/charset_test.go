@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"unicode/utf8"
+
+	"coppice.dev/coppice/test/knownbug"
 )
 
 func TestWhatIconvReadsIsWrittenAsItWritesOrRefused(t *testing.T) {
@@ -41,6 +43,15 @@ func TestWhatIconvReadsIsWrittenAsItWritesOrRefused(t *testing.T) {
 		}
 		if wrong != "" || refused > mayRefuse {
 			t.Errorf("%s refuses %d characters, and is wrong for %+.20q", name, refused, wrong)
+		}
+	}
+}
+
+func TestRareCharactersAreWritten(t *testing.T) {
+	knownbug.Expect(t, "remote-archive-differs-from-git", "is refused")
+	for name, text := range map[string]string{"BIG5": "\uf6b1", "GB18030": "\u1e3f", "CP1255": "\ufb2a"} {
+		if _, ok := Encoder(name)([]byte(text)); !ok {
+			t.Errorf("%+q is refused in %s", text, name)
 		}
 	}
 }
