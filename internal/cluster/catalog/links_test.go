@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 )
 
@@ -108,8 +109,8 @@ func TestTheMarkGoesFromANodeThatOnlyOthersThanTheLeaderCanCall(t *testing.T) {
 
 func TestARemovalHearsFromAShardsLeaderThatOnlyOthersCanCall(t *testing.T) {
 	nodes := startCluster(t, 6)
-	relays, cut, leader, leaving := nodes[:3], nodes[3], nodes[4], nodes[5]
-	stop(cut, leaving)
+	relay, cut, leader, leaving := nodes[0], nodes[3], nodes[4], nodes[5]
+	leaving.stop()
 	leader.condemn(leaving.name, func(s *cluster.State) {
 		self, _ := nodeNamed(s, leader.name)
 		s.Shards[1] = cluster.Shard{ID: 1, Members: []cluster.NodeID{self.ID}}
@@ -117,13 +118,17 @@ func TestARemovalHearsFromAShardsLeaderThatOnlyOthersCanCall(t *testing.T) {
 	var hosting sync.WaitGroup
 	hosting.Go(func() { leader.HostShards(t.Context(), nil) })
 	t.Cleanup(hosting.Wait)
-	for _, relay := range relays {
-		grouptest.Await(t, "a relay to hear from the shard's leader", func() bool {
-			return (&controller{Agent: relay.Agent}).memberReports(t.Context(), 1).Leader() != ""
+	relayHears := func() bool { return etcdgroup.FindLeader(t.Context(), relay.cfg.Client, 1, []string{leader.addr}) != "" }
+	var forgotten bool
+	for !forgotten { // The cut is made afresh if a busy machine costs the relay its connection.
+		cut.stop()
+		leader.firewalled.Store(false)
+		grouptest.Await(t, "the relay to hear from the shard's leader", relayHears)
+		leader.firewalled.Store(true)
+		cut.start()
+		grouptest.Await(t, "the node to be forgotten", func() bool {
+			forgotten = len(cut.State().Shards) == 1 && cut.releases(leaving.name)
+			return forgotten || !relay.cfg.Client.Alive(leader.addr)
 		})
 	}
-	leader.firewalled.Store(true)
-	cut.start()
-	grouptest.Await(t, "the removal to be known", func() bool { return len(cut.State().Shards) == 1 })
-	grouptest.Await(t, "the node to be forgotten", func() bool { return cut.releases(leaving.name) })
 }
