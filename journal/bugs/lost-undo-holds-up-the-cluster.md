@@ -13,6 +13,7 @@ A mend from a source that has the deleted or forced history puts the packs back.
 |---|---|
 | `mend` writes off such a pin, as it does the gaps that it has salvaged | Built and dropped. After a mend from a clone that lacked the branch, one from a clone that had it no longer let it be restored. `TestAMendFromACloneLetsADeletedBranchBeRestored` fails. |
 | A removal passes over the lost packs of pins | Not built. A leaving node that is down may return with the last copy. |
+| A removal passes over the packs that `mend` has written off | [Done](removal-waits-for-written-off-packs.md), since that held up removals even if no ref had been deleted. It leaves this case as it was. |
 | `status` stops counting the lost packs of shared pins | Not built. A shard's scan cannot see whether a ref of another shard borrows them. |
 
 A fix needs a state between needed and hidden: kept, but not awaited. The census derives from records alike on every node, so that takes a new format.

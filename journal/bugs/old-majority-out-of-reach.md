@@ -25,6 +25,10 @@ There what can be done [is done](old-majority-resumes.md): the present members k
 leader](waiting-members-unheard.md), the old ones wait a moment for that, and after a recovery they [stop when the two meet](survivor-joins-the-old-group.md).
 Whichever history gives way is [set aside, and not deleted](forgetful-group-deletes-a-disk.md).
 
+**What `resume` cannot know.** The operator's word can be wrong too. C is dead, and A and B have disks as of *t*. Either the power failed at *t*, or B stopped then, A and C took
+more pushes, and A was put back from a snapshot. In the second past those pushes are on no disk within reach, so nothing could keep them. The most that a rule could do is refuse, and
+`resume` does if any running node remembers a later revision. If none does, the two pasts are the same bytes, and to refuse both would leave no way on from a power cut that takes a machine.
+
 **What was tried.** After replacements alone, a present member's disk names a member of whom the old leader has never heard. If the member kept its
 disk on that evidence, the real group's pushes need not be set aside. Two forms were built and run on the second row, and both were undone:
 
