@@ -118,7 +118,9 @@ func TestARemovalHearsFromAShardsLeaderThatOnlyOthersCanCall(t *testing.T) {
 	var hosting sync.WaitGroup
 	hosting.Go(func() { leader.HostShards(t.Context(), nil) })
 	t.Cleanup(hosting.Wait)
-	relayHears := func() bool { return etcdgroup.FindLeader(t.Context(), relay.cfg.Client, 1, []string{leader.addr}) != "" }
+	relayHears := func() bool {
+		return etcdgroup.FindLeader(t.Context(), relay.cfg.Client, 1, []string{leader.addr}) != ""
+	}
 	var forgotten bool
 	for !forgotten { // The cut is made afresh if a busy machine costs the relay its connection.
 		cut.stop()
