@@ -3,6 +3,7 @@ package charset
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -30,6 +31,9 @@ const (
 // spelling makes the many names of one encoding equal, once they are in lower case.
 var spelling = strings.NewReplacer("ibm code page", "cp", "windows code page", "cp", "windows", "cp", "-", "", "_", "", " ", "")
 
+// unicodeName matches a family of names that is known whole here. So iconv lacks any other in it, such as editors' UTF-8-BOM.
+var unicodeName = regexp.MustCompile(`^(utf(8|16|32)|ucs|unicode)[a-z0-9]*$`)
+
 // iconvNames has the names that IANA lacks, or gives another meaning. The web's are of no use: they take Latin-1 for Windows-1252.
 // The order of bytes in plain UTF-16 and UTF-32 depends on the iconv. Here it is that of glibc.
 var iconvNames = sync.OnceValue(func() map[string]encoding.Encoding {
@@ -44,11 +48,14 @@ var iconvNames = sync.OnceValue(func() map[string]encoding.Encoding {
 		"utf32le":    utf32.UTF32(utf32.LittleEndian, utf32.IgnoreBOM),
 		"utf32be":    utf32.UTF32(utf32.BigEndian, utf32.IgnoreBOM),
 
+		"ucs2": ucs2LE, "ucs2le": ucs2LE, "unicodelittle": ucs2LE, "ucs2be": ucs2BE, "unicodebig": ucs2BE, "unicode": ucs2Marked,
+
 		"sjis": japanese.ShiftJIS, "shiftjis": japanese.ShiftJIS, "cp932": cp932, "cp31j": cp932,
 		"eucjp": japanese.EUCJP, "iso2022jp": japanese.ISO2022JP, "euckr": korean.EUCKR, "cp949": cp949, "uhc": cp949,
 		"gb2312": gb2312, "euccn": gb2312, "big5": traditionalchinese.Big5,
 		"cp950": traditionalchinese.Big5, "big5hkscs": hkscs, "tis620": tis620,
 	}
+	names["ucs4"], names["ucs4be"], names["ucs4le"] = names["utf32be"], names["utf32be"], names["utf32le"]
 	names["ascii"], _ = ianaindex.IANA.Encoding("US-ASCII") // IANA has that one.
 	for _, e := range charmap.All {
 		if m, ok := e.(*charmap.Charmap); ok {
@@ -100,6 +107,9 @@ func Decode(commit []byte) []byte {
 func Encoder(name string) func([]byte) ([]byte, bool) {
 	if t := tableOf(name); t != nil {
 		return t.encode
+	}
+	if unicodeName.MatchString(spelling.Replace(strings.ToLower(name))) {
+		return func(text []byte) ([]byte, bool) { return text, true }
 	}
 	return nil
 }

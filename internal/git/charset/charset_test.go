@@ -67,3 +67,31 @@ func TestAMessageIsReadAsIconvReadsIt(t *testing.T) {
 		t.Errorf("got %+q", got)
 	}
 }
+
+func TestEveryNameForUnicodeIsWrittenAsGitWritesIt(t *testing.T) {
+	const text = "aé"
+	for name, want := range map[string]string{
+		"UCS-2": "a\x00\xe9\x00", "ucs-2le": "a\x00\xe9\x00", "UnicodeLittle": "a\x00\xe9\x00", "UNICODE": "\xff\xfea\x00\xe9\x00",
+		"UCS-2BE": "\x00a\x00\xe9", "UnicodeBig": "\x00a\x00\xe9",
+		"UCS-4": "\x00\x00\x00a\x00\x00\x00\xe9", "UCS-4BE": "\x00\x00\x00a\x00\x00\x00\xe9", "UCS-4LE": "a\x00\x00\x00\xe9\x00\x00\x00",
+		"UTF-8-BOM": text, "utf-8-sig": text, "UCS-2LE-BOM": text, "UTF-32LE-BOM": text,
+	} {
+		encode := Encoder(name)
+		if encode == nil {
+			t.Errorf("%s is not known", name)
+		} else if got, ok := encode([]byte(text)); !ok || string(got) != want {
+			t.Errorf("%s gives %+q, want %+q", name, got, want)
+		}
+	}
+	if t.Failed() {
+		return
+	}
+	if got, ok := Encoder("UCS-2")([]byte("a\U0001f600")); !ok || string(got) != "a\U0001f600" {
+		t.Errorf("text that UCS-2 cannot hold became %+q", got)
+	}
+	for _, name := range []string{"UTF-7", "UTF-7-IMAP", "UTF-16//IGNORE"} {
+		if Encoder(name) != nil {
+			t.Errorf("%s passes for a name that iconv lacks", name)
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/encoding/korean"
 	"golang.org/x/text/encoding/simplifiedchinese"
 	"golang.org/x/text/encoding/traditionalchinese"
+	utf "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/unicode/norm"
 )
 
@@ -25,8 +26,9 @@ type table struct {
 	twins string
 	// codes has iconv's bytes for the characters to which the web gives none, or others.
 	codes map[rune][]byte
-	// lacks has the characters that the web can write, and iconv cannot.
+	// lacks has the characters that the web can write, and iconv cannot. Nor can it write any after last.
 	lacks map[rune]bool
+	last  rune
 	// isPartial says that iconv has still more characters, and doubts reports those for which it may have other bytes.
 	isPartial bool
 	doubts    func(rune) bool
@@ -41,6 +43,10 @@ var (
 	tis620 encoding.Encoding = variant{charmap.Windows874}
 	gb2312 encoding.Encoding = variant{simplifiedchinese.GBK}
 	hkscs  encoding.Encoding = variant{traditionalchinese.Big5}
+
+	ucs2LE     encoding.Encoding = variant{utf.UTF16(utf.LittleEndian, utf.IgnoreBOM)}
+	ucs2BE     encoding.Encoding = variant{utf.UTF16(utf.BigEndian, utf.IgnoreBOM)}
+	ucs2Marked encoding.Encoding = variant{utf.UTF16(utf.LittleEndian, utf.UseBOM)}
 
 	tables sync.Map
 )
@@ -60,8 +66,10 @@ func tableOf(name string) *table {
 
 func newTable(e encoding.Encoding) *table {
 	const jisTwins = "\u00a2\uffe0\u00a3\uffe1\u00ac\uffe2\u2016\u2225\u2212\uff0d\u301c\uff5e"
-	t := &table{Encoding: e, codes: map[rune][]byte{}, lacks: map[rune]bool{}}
+	t := &table{Encoding: e, last: unicode.MaxRune, codes: map[rune][]byte{}, lacks: map[rune]bool{}}
 	switch e {
+	case ucs2LE, ucs2BE, ucs2Marked:
+		t.last = 0xffff
 	case japanese.ShiftJIS:
 		t.twins = jisTwins + "\u00a5\\\u203e~"
 		t.omit("\u2225\uff0d\uff5e", 0x8740, 0x87fc, 0xed40, 0xfcfc)
@@ -230,8 +238,8 @@ func (t *table) encode(text []byte) (encoded []byte, isSure bool) {
 	if t.doubts != nil && bytes.ContainsFunc(text, t.doubts) {
 		return nil, false
 	}
-	if bytes.ContainsFunc(text, func(r rune) bool { return t.lacks[r] }) {
-		return text, !t.isPartial
+	if bytes.ContainsFunc(text, func(r rune) bool { return t.lacks[r] || r > t.last }) {
+		return text, !t.isPartial && !bytes.ContainsFunc(text, isTag)
 	}
 	for rest, encoder := text, t.NewEncoder(); len(rest) > 0; {
 		end := bytes.IndexFunc(rest, func(r rune) bool { return t.codes[r] != nil })
