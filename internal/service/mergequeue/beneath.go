@@ -81,25 +81,17 @@ func (v *branchView) landIfCarried(ctx context.Context, q *checks.Queue, c *chec
 	return v.settleDoubts(ctx, c)
 }
 
-// landIfKeptBy ends a change if the branch has the squash of one that is built on it, whose tip has the change's whole edit.
+// landIfKeptBy ends a change if the branch has the squash of one that is built on it, and that has the change's whole edit, both
+// as it was pushed and as it landed. A squash does not take back what the branch got in another way.
 func (v *branchView) landIfKeptBy(ctx context.Context, c, upper *checks.Change) error {
-	return v.landIfSurvives(ctx, c, upper, upper.Became, func(ctx context.Context, kept, now *batch) (bool, error) {
-		return kept.survivesIn(ctx, upper.Tree, c.Commit, upper.Beneath(), now)
-	})
+	return v.landIfSurvives(ctx, c, upper, upper.Became, upper.Beneath(), upper.Tree)
 }
 
 // settleDoubts ends a waiting change whose whole edit one of its MayBeIn has, and forgets the others. Their pushed commits
 // are gone by now, so it goes by the trees that landed.
 func (v *branchView) settleDoubts(ctx context.Context, c *checks.Change) error {
 	for ; len(c.MayBeIn) > 0 && c.Stage == checks.Waiting; c.MayBeIn = c.MayBeIn[1:] {
-		err := v.landIfSurvives(ctx, c, c, c.MayBeIn[0], func(ctx context.Context, kept, now *batch) (bool, error) {
-			squash, err := now.commit(ctx, c.MayBeIn[0])
-			if err != nil {
-				return false, err
-			}
-			kept.stored = slices.Concat(kept.stored, now.stored)
-			return kept.survivesIn(ctx, squash.Tree, c.Commit, c.Commits, now)
-		})
+		err := v.landIfSurvives(ctx, c, c, c.MayBeIn[0], c.Commits)
 		// A pack that is lost for good must not keep the change from timing out.
 		neverKnown := errors.Is(err, refdb.ErrNoLine) || errors.Is(err, errRewritten) || clock.Since(c.Queued) > checks.Lifetime
 		if err != nil && !neverKnown {
@@ -109,10 +101,10 @@ func (v *branchView) settleDoubts(ctx context.Context, c *checks.Change) error {
 	return nil
 }
 
-// landIfSurvives ends a change as a squash, if the branch has that and a comparison says so. The comparison is given the history of
-// the keeper's ref, and the branch's.
+// landIfSurvives ends a change as a squash, if the branch has that, and the change survivesIn its tree and in any other trees.
+// The keeper's ref has those, and the stack.
 func (v *branchView) landIfSurvives(
-	ctx context.Context, c, keeper *checks.Change, squash object.ID, compare func(_ context.Context, kept, now *batch) (bool, error),
+	ctx context.Context, c, keeper *checks.Change, squash object.ID, stack []object.ID, trees ...object.ID,
 ) error {
 	if v.compareUntil.IsZero() {
 		v.compareUntil = time.Now().Add(compareWithin)
@@ -123,7 +115,8 @@ func (v *branchView) landIfSurvives(
 	if err != nil {
 		return err
 	}
-	if on, err := now.find(ctx, squash, nil); on == nil {
+	on, err := now.find(ctx, squash, nil)
+	if on == nil {
 		return err
 	}
 	kept, err := v.openKept(ctx, keeper)
@@ -131,9 +124,14 @@ func (v *branchView) landIfSurvives(
 		return err
 	}
 	defer kept.close()
+	kept.stored = slices.Concat(kept.stored, now.stored)
 	survives, caller := false, admit.Caller{Credential: keeper.Credential.ID, User: keeper.User}
 	_, err = waitingAllowance.spend(ctx, caller, func(ctx context.Context) (err error) {
-		survives, err = compare(ctx, kept, now)
+		for _, later := range append(trees, on.root.Tree) {
+			if survives, err = kept.survivesIn(ctx, later, c.Commit, stack, now); !survives {
+				break
+			}
+		}
 		return err
 	})
 	if errors.Is(err, errTooCostly) { // It would be again.

@@ -192,3 +192,13 @@ func TestAChangeThatAddedNothingLandsWhenItIsPushedAgainAndAddsSomething(t *test
 	s.pass(s.enqueue(revert, Squash))
 	s.want(3, files{"a": "a"})
 }
+
+func TestARevertHasNotLandedBeneathASquashThatLeftItsTargetOnTheBranch(t *testing.T) {
+	s := newCheckedSite(t)
+	s.force(s.git.Commit(files{"debug": "x", "b": "b"}, s.first))
+	revert := s.enqueue(s.git.Commit(files{"debug": ""}, s.git.Commit(files{"debug": "x"}, s.first)), Rebase)
+	s.pass(s.enqueue(s.git.Commit(files{"c": "c"}, revert), Squash))
+	s.wantEnd(revert, checks.Waiting, "")
+	s.pass(revert)
+	s.want(4, files{"a": "a", "b": "b", "c": "c"})
+}

@@ -324,6 +324,9 @@ func (l *landing) mergeWhole(ctx context.Context) (tree object.ID, changed bool,
 		return tree, false, err
 	}
 	base, err := l.baseTree(ctx, onto.Tree)
+	if err == nil && len(l.twins) > 0 {
+		base, err = l.trimTwins(ctx, base, onto.Tree)
+	}
 	if err != nil {
 		return tree, false, err
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"strings"
 
+	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/service/push"
 )
@@ -40,6 +41,29 @@ func (l *landing) findTwins(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// trimTwins takes a base that has the twins' edits, and leaves out those that could not land twice: all of them if the branch has undone
+// none, and else those that the change has undone. Otherwise, to back out a twin would take its original off the branch.
+func (l *landing) trimTwins(ctx context.Context, with, onto object.ID) (object.ID, error) {
+	plain := *l
+	plain.twins = nil
+	without, err := plain.baseTree(ctx, onto)
+	if err != nil {
+		return with, err
+	}
+	redone, conflicts, err := merge.Trees(ctx, l, without, onto, with, onto)
+	if branchHasAll := len(conflicts) == 0 && redone == onto; branchHasAll || err != nil {
+		return without, err
+	}
+	redone, conflicts, err = merge.TreesFavouringOurs(ctx, l, without, l.last().Tree, with, onto)
+	if err == nil && len(conflicts) == 0 {
+		with, conflicts, err = merge.Trees(ctx, l, redone, with, l.last().Tree, onto)
+	}
+	if err == nil && len(conflicts) > 0 {
+		err = errLandedConflict
+	}
+	return with, err
 }
 
 // standsAlone adds a commit's edit to a tree that lacks the new commits before it, and reports whether it can be taken out again

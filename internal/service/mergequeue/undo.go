@@ -87,9 +87,10 @@ func (l *landing) squashedSinceFork(ctx context.Context, commits []commit) ([]co
 		sought[i] = newQuotable(pushed, l.originals[pushed.id])
 	}
 	err := l.eachCopySinceFork(ctx, func(copied quotable) error {
+		isSquash := len(copied.parts) > 0
 		for _, part := range sought {
 			listed := copied.holds[part.id] || slices.ContainsFunc(l.originals[part.id], func(id object.ID) bool { return copied.holds[id] })
-			held[part.id] = held[part.id] || listed || copied.mayHide(part)
+			held[part.id] = held[part.id] || isSquash && listed || copied.mayHide(part)
 		}
 		return budget.Work(ctx, len(sought)*(scanBytes+len(copied.message)))
 	})
