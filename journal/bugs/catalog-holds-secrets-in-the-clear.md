@@ -12,6 +12,14 @@ repository signs with the cluster's sealed Ed25519 key, and keeps the public hal
 and whatever can check one can make one. So its key stays in the clear. To mend that would take a record of every past landing, including those that only a
 clone has.
 
+These ways to protect an older key were weighed, and none was built.
+
+| Way | Why not |
+|---|---|
+| Seal it | A fresh secret loses it. Stored commits keep their lists, but one that comes back from a clone stands for nothing, and no squash has parts. Changes could then land twice. |
+| Seal it, and have backups bring it back | A cluster may have none. The key also tells a repository's backups from a namesake's. |
+| Sign anew with Ed25519, and still accept HMACs | A thief forges the HMAC, and can give the commit any date. |
+
 **Cost.** Format 4. A landed commit's header grows by 96 bytes, and costs an Ed25519 signature to make or check. A fresh secret stops webhooks until they are
 set again.
 

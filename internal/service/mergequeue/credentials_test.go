@@ -106,3 +106,53 @@ func TestARestoreKeepsTheSoundCredentialsOfAChangeThatSeveralHavePushed(t *testi
 	s.drain()
 	s.wantEnd(tip, checks.Landed, "")
 }
+
+// trusting is the catalog of a site whose credential is a trust.
+type trusting struct {
+	*checkedSite
+	format int
+	trust  *auth.Trust
+}
+
+func (c trusting) State() *cluster.State {
+	state := c.checkedSite.State()
+	state.ID, state.Version.Format = "cluster", c.format
+	return state
+}
+
+func (c trusting) Credential(id string) *auth.Credential {
+	record := c.checkedSite.Credential(id)
+	if record != nil {
+		record.Trust = c.trust
+	}
+	return record
+}
+
+func TestAChangeThatLostItsIssuersKeyDoesNotLandInFormat4(t *testing.T) {
+	for name, c := range map[string]struct {
+		format      int
+		trust       *auth.Trust
+		pushedAgain bool
+		want        checks.Stage
+	}{
+		"published keys": {cluster.Format4, &auth.Trust{}, false, checks.Dropped},
+		"pushed again":   {cluster.Format4, &auth.Trust{}, true, checks.Landed},
+		"in format 3":    {cluster.Format4 - 1, &auth.Trust{}, false, checks.Landed},
+		"stored keys":    {cluster.Format4, &auth.Trust{Keys: []byte("{}")}, false, checks.Landed},
+		"a stored token": {cluster.Format4, nil, false, checks.Landed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newCheckedSite(t)
+			tip := s.propose(files{"b": "b"}) // Like a record of release 065f5527, this names no key and no cluster.
+			upgraded := trusting{s, c.format, c.trust}
+			s.lander.config.Catalog, s.lander.config.Policy = upgraded, upgraded
+			if c.pushedAgain {
+				req := s.request(tip)
+				req.Recheck, req.Credential.Signer.Thumbprint = s.Reach, "key"
+				s.must(s.lander.Land(t.Context(), req, Rebase, func() {}).Err)
+			}
+			s.drain()
+			s.wantEnd(tip, c.want, map[checks.Stage]checks.Reason{checks.Dropped: checks.Refused}[c.want])
+		})
+	}
+}
