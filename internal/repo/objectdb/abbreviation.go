@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // ErrAmbiguous means that several roots begin with the same digits.
@@ -28,13 +31,10 @@ func (r *Reader) Expand(ctx context.Context, short object.Abbreviation) (ids []o
 		}
 		return nil
 	}
-	if err := r.Locate(ctx, s); err != nil {
-		return nil, err
-	}
 	key := index.Key{Kind: index.KindRootPrefix, Repo: r.Repo.ID, Name: string(short.First[:short.Digits/2])}
-	entries, gaps, err := index.GetWithGaps(ctx, r.Index, key)
-	if heard := (lookups{answers: []answer{{topic: topicOf(key), gaps: gaps, err: err}}}); heard.inDoubt(s, r.Awaited) {
-		return nil, cmp.Or(err, index.ErrIncomplete)
+	entries, err := r.readAfter(ctx, s, key)
+	if err != nil {
+		return nil, err
 	}
 	for _, e := range entries {
 		if id := object.ID([]byte(e.Member)); short.Matches(id) {
@@ -46,6 +46,25 @@ func (r *Reader) Expand(ctx context.Context, short object.Abbreviation) (ids []o
 	}
 	slices.SortFunc(ids, object.ID.Compare)
 	return slices.Compact(ids), nil
+}
+
+// readAfter returns the whole of a set, on the partition that a search settles. It is as patient as the search.
+func (r *Reader) readAfter(ctx context.Context, s Search, key index.Key) ([]index.Entry, error) {
+	var deadline time.Time
+	for {
+		if err := r.Locate(ctx, s); err != nil {
+			return nil, err
+		}
+		deadline = cmp.Or(deadline, time.Now().Add(timeouts.IndexCall))
+		entries, gaps, err := index.GetWithGaps(ctx, r.Index, key)
+		heard := lookups{answers: []answer{{topic: topicOf(key), gaps: gaps, err: err}}}
+		if !heard.inDoubt(s, r.Awaited) {
+			return entries, nil
+		}
+		if time.Now().After(deadline) || !wait.For(ctx, quorumPause) {
+			return nil, cmp.Or(err, index.ErrIncomplete)
+		}
+	}
 }
 
 func (l *Line) expand(ctx context.Context, short object.Abbreviation) (ids []object.ID, _ error) {

@@ -120,7 +120,8 @@ func (r *Reader) Locate(ctx context.Context, s Search) error {
 		r.Awaited = new(Awaited)
 	}
 	trunks, err := r.tryTrunks(ctx, s)
-	for began := time.Now(); err == nil && !s.done() && heard.inDoubt(s, r.Awaited); {
+	began, advanced := time.Now(), time.Now()
+	for err == nil && !s.done() && heard.inDoubt(s, r.Awaited) {
 		if err := beforeIndexerWait(ctx); err != nil {
 			return err
 		}
@@ -131,13 +132,19 @@ func (r *Reader) Locate(ctx context.Context, s Search) error {
 		if isOwed || errors.Is(heard.failure, index.ErrIncomplete) {
 			wait.For(ctx, quorumPause)
 		}
+		hadWork := heard.needSettling(r.Awaited)
 		unsettled := r.settle(ctx, heard)
 		heard, err = r.lookUp(ctx, s) // Even so, the shards that did answer may have caught up.
 		heard.failure = cmp.Or(unsettled, heard.failure)
 		if unsettled != nil {
 			break
 		}
-		if time.Since(began) > timeouts.IndexCall && heard.inDoubt(s, r.Awaited) {
+		// To close gaps and await the indexer may take long, and show more gaps. That is no wait in vain.
+		isAdvancing := hadWork || heard.needSettling(r.Awaited)
+		if isAdvancing && advanced.Sub(began) < maxIndexerWait {
+			advanced = time.Now()
+		}
+		if time.Since(advanced) > timeouts.IndexCall && heard.inDoubt(s, r.Awaited) {
 			r.Awaited.exhausted.Store(true)
 		}
 	}

@@ -209,3 +209,67 @@ func TestALineThatARecoveryBringsBackIsIndexedAgain(t *testing.T) {
 		}
 	}
 }
+
+// slowGaps takes as long over the gaps of all partitions as busy nodes may. Something else happens meanwhile.
+type slowGaps struct {
+	index.Store
+	meanwhile func()
+}
+
+func (s slowGaps) AllGaps(ctx context.Context) ([]index.Entry, error) {
+	time.Sleep(2 * timeouts.IndexCall)
+	s.meanwhile()
+	return s.Store.AllGaps(ctx)
+}
+
+func (s *site) expectShortID(through *pushtest.Cluster, id object.ID) {
+	s.t.Helper()
+	short, _ := object.ParseAbbreviation(id.String()[:9])
+	if ids, err := through.Store.NewReader(s.Repo).Expand(s.t.Context(), short); len(ids) != 1 || ids[0] != id {
+		s.t.Errorf("the short id leads to %v (%v)", ids, err)
+	}
+}
+
+func TestASearchThatWasLongOverGapsGoesOnIfAnotherNodeClosedThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		id, gateway := s.push(topic), s.Gateway(s.Refs, s.Packs)
+		gateway.Store.Index = slowGaps{s.Index.Lose(), func() { _, _ = s.Store.Reindex() }}
+		s.expectShortID(gateway, id)
+	})
+}
+
+func TestASearchEndsThoughGapsKeepOpening(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		gateway := s.Gateway(awaited{s.Refs, func() error {
+			time.Sleep(timeouts.IndexCall)
+			s.Index.Lose()
+			return nil
+		}}, s.Packs)
+		s.expect(gateway, s.push(topic), false, index.ErrIncomplete)
+	})
+}
+
+// latePrefixes has no quorum for its first read of a prefix.
+type latePrefixes struct {
+	index.Store
+	wasRead bool
+}
+
+func (s *latePrefixes) GetTagged(ctx context.Context, width index.Width, limit int, keys ...index.Key) ([]index.Entry, error) {
+	if keys[0].Kind == index.KindRootPrefix && !s.wasRead {
+		s.wasRead = true
+		return nil, index.ErrIncomplete
+	}
+	return s.Store.GetTagged(ctx, width, limit, keys...)
+}
+
+func TestAShortIDOutlastsOneLateAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		id, gateway := s.push(topic), s.Gateway(s.Refs, s.Packs)
+		gateway.Store.Index = &latePrefixes{Store: s.Index}
+		s.expectShortID(gateway, id)
+	})
+}

@@ -85,12 +85,22 @@ type lookups struct {
 // inDoubt reports whether the index may yet name more lines for something that a search lacks.
 func (l lookups) inDoubt(s Search, awaited *Awaited) bool {
 	settled, _ := awaited.outcome()
-	isUnsettled := func(g index.Gap) bool { return !settled[g] }
 	return slices.ContainsFunc(l.answers, func(a answer) bool {
-		whole := settled != nil && !slices.ContainsFunc(slices.Concat(a.gaps.Open, a.gaps.Closed), isUnsettled)
-		final := a.err == nil && whole && !awaited.owes(a.topic)
+		final := a.err == nil && a.isSettled(settled) && !awaited.owes(a.topic)
 		return s.Lacks(a.id) && !final
 	})
+}
+
+// needSettling reports whether the indexer has yet to be awaited for some answer.
+func (l lookups) needSettling(awaited *Awaited) bool {
+	settled, _ := awaited.outcome()
+	return slices.ContainsFunc(l.answers, func(a answer) bool { return !a.isSettled(settled) })
+}
+
+// isSettled reports whether the indexer has been awaited, and only after all the answer's gaps were closed.
+func (a answer) isSettled(settled map[index.Gap]bool) bool {
+	isUnsettled := func(g index.Gap) bool { return !settled[g] }
+	return settled != nil && !slices.ContainsFunc(slices.Concat(a.gaps.Open, a.gaps.Closed), isUnsettled)
 }
 
 // lookUp asks the index about all that a search lacks, and has it try the lines that are named. The error is the search's own.
