@@ -113,6 +113,9 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 	if server := n.shardServer.Load(); server != nil {
 		report.Reindexing = server.Rescans(objectdb.Indexer)
 	}
+	if entries := n.indexServer.Load(); entries != nil {
+		report.IndexGap = entries.HasOpenGap()
+	}
 	report.Failing = background.Failing()
 	return report
 }

@@ -1,9 +1,14 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +16,34 @@ import (
 	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/test/devcluster"
 )
+
+func TestAClusterIsNotHealthyAfterAPowerCutUntilItsIndexIsRefilled(t *testing.T) {
+	s := open(t)
+	author := gittest.New(t)
+	s.pushTo(0, author)
+	counter := regexp.MustCompile(`(?m)^coppice_index_refills_total (\d+)`)
+	refillsBy := func(nodes ...*devcluster.Node) (sum int) {
+		for _, n := range nodes {
+			answer, err := http.Get(strings.Replace(n.URL, "://", "://u:"+s.Token+"@", 1) + "/metrics")
+			s.must(err)
+			metrics, err := io.ReadAll(answer.Body)
+			s.must(errors.Join(err, answer.Body.Close()))
+			refills, _ := strconv.Atoi(string(counter.FindSubmatch(metrics)[1]))
+			sum += refills
+		}
+		return sum
+	}
+	for _, survivor := range s.Nodes[:2] {
+		before := refillsBy(survivor)
+		s.cutPower(s.others(survivor)...)
+		s.restart(s.others(survivor)...)
+		s.awaitStatus("health", healthy)
+		if refillsBy(s.Nodes...) == before {
+			t.Fatal("it is healthy, and has left the refill to some request")
+		}
+	}
+	s.coppice("check", "show", devcluster.Repo, author.Run("rev-parse", "--short=9", "HEAD"))
+}
 
 // A push searches no unlisted branch, so only the index can lead it to the commit.
 func TestAPushBuildsOnAnUnlistedCommitAfterEveryCopyOfTheIndexIsLost(t *testing.T) {

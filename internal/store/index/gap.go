@@ -123,7 +123,13 @@ func CloseGaps(ctx context.Context, store Store, refill func(context.Context) er
 	for i, e := range entries {
 		entries[i], closed = closing(e), append(closed, Gap(e.Member))
 	}
-	return closed, store.Put(ctx, entries...)
+	// Each partition may have maxGaps. A busy node would be late with so many at once, and the refill would begin again.
+	for some := range slices.Chunk(entries, partitions) {
+		if err := store.Put(ctx, some...); err != nil {
+			return nil, err
+		}
+	}
+	return closed, nil
 }
 
 // openGap returns once some partitions have a new gap on disk.
@@ -143,5 +149,9 @@ func (t *table) openGap(in []partition) error {
 		}
 		sets[i] = encodedSet{key, held}
 	}
-	return t.add(sets, true)
+	if err := t.add(sets, true); err != nil {
+		return err
+	}
+	t.ownGap.Store(&ownGap{gap, slices.Max(in), time.Now()})
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -266,4 +267,27 @@ func TestAWipedReplicaTakesNoNewcomersWordThatNothingIsLost(t *testing.T) {
 	if got := gaps(t, client(a.Cluster), entry.Key); len(got.Open) == 0 {
 		t.Error("no node has the entry, and no gap is open")
 	}
+}
+
+func TestANodeHasItsOwnGapClosedThoughTheFirstTryFails(t *testing.T) {
+	a := startIndex(t, "abc")
+	a.Nodes[2].Stop()
+	a.Nodes[0].Stop()
+	a.Nodes[0].Start()
+	server, store := a.server(a.Nodes[0]), client(a.Cluster)
+	rpctest.Eventually(t, "it has opened a gap", server.HasOpenGap)
+	var tries atomic.Int64
+	refill := func(context.Context) error {
+		if tries.Add(1) == 1 {
+			return errors.New("a shard is down")
+		}
+		return nil
+	}
+	var closing sync.WaitGroup
+	t.Cleanup(closing.Wait)
+	closing.Go(func() {
+		server.CloseOwnGaps(t.Context(), func(ctx context.Context) ([]index.Gap, error) { return index.CloseGaps(ctx, store, refill) })
+	})
+	rpctest.Eventually(t, "it has no open gap", func() bool { return !server.HasOpenGap() })
+	expectGap(t, a.Cluster, "then", false)
 }

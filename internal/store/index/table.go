@@ -34,6 +34,7 @@ type table struct {
 	// writing counts the writes to each partition that are on their way into Pebble. It rises under the lock.
 	writing  [partitions]atomic.Int32
 	unsynced atomic.Bool
+	ownGap   atomic.Pointer[ownGap]
 	// A partition's version rises after each change to it, and its digest is kept until then.
 	versions [partitions]atomic.Uint64
 	digested [partitions]atomic.Pointer[versionedDigest]

@@ -353,6 +353,7 @@ func (r *replica) serveRescan(_ context.Context, in []byte, out *proto.Response)
 	if err != nil {
 		return fmt.Errorf("%w: %w", proto.ErrNotNow, err) // To ask twice does no harm.
 	}
+	feed.wakeUp()
 	return r.withSnapshot(brief, rev, func(v snapshot) error {
 		out.SetBody((&proto.Page{Rev: rev, Slots: v.table.Owned}).Fields)
 		return nil

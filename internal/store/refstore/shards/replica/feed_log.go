@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -201,5 +202,13 @@ func (f *feeder) offerRescan(ctx context.Context) error {
 	if next.rescan = string(page.Next); !page.More() {
 		next.whole.AddAll(&page.Slots)
 	}
-	return f.offer(ctx, batch, next)
+	if err := f.offer(ctx, batch, next); err != nil {
+		return err
+	}
+	if !page.More() {
+		slog.Info("a rescan has ended", "shard", f.id, "for", f.feed.Name)
+	} else if len(batch.Missed) > 0 {
+		slog.Info("a rescan has begun", "shard", f.id, "for", f.feed.Name)
+	}
+	return nil
 }
