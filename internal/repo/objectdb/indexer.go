@@ -198,20 +198,28 @@ func (s *Store) EachRoot(ctx context.Context, at packstore.Location, after line.
 // Reindex has the indexer write every entry again if the index has open gaps, and returns those that it closed. Concurrent
 // callers share one. Each of its calls has a timeout, and none is a request's to pay for or to cut short.
 func (s *Store) Reindex() ([]index.Gap, error) {
-	return s.AwaitReindex(context.Background())
-}
-
-// AwaitReindex is Reindex, but stops waiting for it when ctx ends.
-func (s *Store) AwaitReindex(ctx context.Context) ([]index.Gap, error) {
-	done := s.reindexing.DoChan("", func() (any, error) {
+	closed, err, _ := s.reindexing.Do("", func() (any, error) {
 		return index.CloseGaps(context.Background(), s.Index, func(ctx context.Context) error {
 			reindexings.Inc()
 			return s.RefDB.Feed().Rescan(ctx, Indexer)
 		})
 	})
+	return closed.([]index.Gap), err
+}
+
+// AwaitReindex is Reindex, but stops waiting for it when ctx ends.
+func (s *Store) AwaitReindex(ctx context.Context) ([]index.Gap, error) {
+	var closed []index.Gap
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer panics.Catch(&err)
+		closed, err = s.Reindex()
+	}()
 	select {
-	case result := <-done:
-		return result.Val.([]index.Gap), result.Err
+	case <-done:
+		return closed, err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
