@@ -109,7 +109,7 @@ func (m *mirroring) run() (err error) {
 		return nil
 	}
 	report := m.round(opened, time.Time{})
-	hasNews := len(report.In)+len(report.Out)+len(report.Held)+len(report.MissingLFS) > 0
+	hasNews := len(report.In)+len(report.Out)+len(report.Held)+len(report.MissingLFS)+len(report.UndecidedLFS) > 0
 	if hasNews || report.Error == "" { // No later round names a missing file again.
 		m.show(opened, report)
 	}

@@ -64,6 +64,31 @@ func (r Relay) In(ctx context.Context, files []lfs.Pointer) (missing []lfs.Point
 	})
 }
 
+// Lacking returns those of some files that Coppice lacks, and does not know to have been deleted.
+func (r Relay) Lacking(ctx context.Context, files []lfs.Pointer) ([]lfs.Pointer, error) {
+	lacking, _, err := findLacking(ctx, r.Here, files, r.Progress)
+	return lacking, err
+}
+
+// AnyThere returns one of some files that the other server has, or zero. Only a download shows that, so it asks for few at first.
+func (r Relay) AnyThere(ctx context.Context, files []lfs.Pointer) (lfs.Pointer, error) {
+	for count := 1; len(files) > 0; count = min(2*count, filesPerBatch, len(files)) {
+		missing, err := r.inLoads(ctx, files[:count], func(l load) ([]lfs.Pointer, error) {
+			return l.fetch(ctx, "there", r.Env, r.storages()...)
+		})
+		if err != nil {
+			return lfs.Pointer{}, err
+		}
+		for _, file := range files[:count] {
+			if !slices.Contains(missing, file) {
+				return file, nil
+			}
+		}
+		files = files[count:]
+	}
+	return lfs.Pointer{}, nil
+}
+
 // Out sends some files to the other server.
 func (r Relay) Out(ctx context.Context, files []lfs.Pointer) (missing []lfs.Pointer, _ error) {
 	return r.inLoads(ctx, files, func(l load) ([]lfs.Pointer, error) {

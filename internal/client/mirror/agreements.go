@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/server/api"
 )
 
@@ -23,29 +22,33 @@ const agreementsPath = "/agreements/"
 func (r *round) agreements(kind string) string { return agreementsPath + r.remote.user(kind) }
 
 // readAgreements must come before the listings. Beside a newer agreement, which a rival mirror may make, an old tip would pass for a move.
-func (r *round) readAgreements(ctx context.Context) (err error) {
-	if r.agreed, r.recovered, err = r.readAll(ctx, r.agreements(defaultUser)); err == nil {
-		r.skipped, err = r.readSkipped(ctx)
+func (r *round) readAgreements(ctx context.Context) error {
+	agreed, page, err := r.readAll(ctx, r.agreements(defaultUser))
+	if err != nil {
+		return err
 	}
+	r.agreed, r.recovered = agreed, page.Recovered
+	r.format, r.predatesNotes = page.Format, page.PredatesFormat4
+	r.skipped, err = r.readSkipped(ctx)
 	return err
 }
 
-// readAll also returns the epoch of the last recovery.
-func (r *round) readAll(ctx context.Context, agreements string) (map[string]api.Agreement, cluster.Epoch, error) {
+// readAll also returns the last page, for what that says of the cluster.
+func (r *round) readAll(ctx context.Context, agreements string) (map[string]api.Agreement, api.Agreements, error) {
 	all := map[string]api.Agreement{}
 	for after := ""; ; {
 		var page api.Agreements
 		path := api.RepoPath(r.Repo, agreements+"/refs?limit=1000&after="+url.QueryEscape(after))
 		if err := r.Client.Do(ctx, http.MethodGet, path, nil, &page); errors.Is(err, api.ErrNotTheAPI) {
-			return nil, 0, fmt.Errorf("%s lists no agreements for a mirror; if it runs an earlier release than this command, upgrade it first", r.Client.URL)
+			return nil, page, fmt.Errorf("%s lists no agreements for a mirror; if it runs an earlier release than this command, upgrade it first", r.Client.URL)
 		} else if err != nil {
-			return nil, 0, err
+			return nil, page, err
 		}
 		for _, agreement := range page.Agreements {
 			all[agreement.Ref] = agreement
 		}
 		if after = page.Next; after == "" {
-			return all, page.Recovered, nil
+			return all, page, nil
 		}
 	}
 }

@@ -34,12 +34,8 @@ func (r *round) copyLFS(ctx context.Context, carry direction, updates []protocol
 	if err != nil {
 		return nil, err
 	}
-	relay := lfscopy.Relay{Here: r.target, URL: r.remote.url, Env: r.remote.env(), Dir: r.Dir, Progress: r.progress}
-	missing, err := carry(relay, ctx, files)
-	r.report.MissingLFS = append(r.report.MissingLFS, missing...)
-	for _, file := range missing { // The round may never report, and once its refs have moved no other looks at these files.
-		r.progress.Tell(fmt.Sprintf("the file %s in Git LFS is missing from the side that has its pointer", file.OID))
-	}
+	missing, err := carry(r.relay(), ctx, without(files, r.report.UndecidedLFS))
+	r.nameMissing(missing)
 	if err == nil {
 		return updates, nil
 	}
@@ -48,6 +44,26 @@ func (r *round) copyLFS(ctx context.Context, carry direction, updates []protocol
 		return r.holdFor(ctx, failure.Files, slices.Clone(updates), stops)
 	}
 	return nil, r.lfsFailure
+}
+
+func (r *round) relay() lfscopy.Relay {
+	return lfscopy.Relay{Here: r.target, URL: r.remote.url, Env: r.remote.env(), Dir: r.Dir, Progress: r.progress}
+}
+
+func without(files, others []lfs.Pointer) []lfs.Pointer {
+	isOther := make(map[string]bool, len(others))
+	for _, file := range others {
+		isOther[file.OID] = true
+	}
+	return slices.DeleteFunc(files, func(file lfs.Pointer) bool { return isOther[file.OID] })
+}
+
+func (r *round) nameMissing(missing []lfs.Pointer) {
+	missing = without(missing, r.report.MissingLFS)
+	r.report.MissingLFS = append(r.report.MissingLFS, missing...)
+	for _, file := range missing { // The round may never report, and once its refs have moved no other looks at these files.
+		r.progress.Tell(fmt.Sprintf("the file %s in Git LFS is missing from the side that has its pointer", file.OID))
+	}
 }
 
 // holdFor holds the updates that need any of some files, or that it has no time to look at, and returns the rest.

@@ -53,7 +53,8 @@ type Mirror struct {
 	// ignored has the tips of the refs that were found to be made here, so that their records are read only once.
 	ignored map[string]object.ID
 	// settled has the settled tips (settled.go) that no agreement shows.
-	settled map[string]object.ID
+	settled   map[string]object.ID
+	undecided undecided
 }
 
 // Report is what a round did or, in a dry run, would have done.
@@ -65,6 +66,8 @@ type Report struct {
 	Held []Held `json:"held"`
 	// MissingLFS are the files in Git LFS that the updates point to, and that their own side lacks.
 	MissingLFS []lfs.Pointer `json:"missing_lfs_files,omitempty"`
+	// UndecidedLFS are those that this side lacks, and that may have been deleted here before format 4.
+	UndecidedLFS []lfs.Pointer `json:"undecided_lfs_files,omitempty"`
 	// Behind counts the refs that have yet to get a change, in either direction.
 	Behind int `json:"refs_behind"`
 }
@@ -109,7 +112,7 @@ func (m *Mirror) Round(ctx context.Context, progress *importer.Progress) (Report
 	if err == nil {
 		err = r.run(ctx)
 	}
-	if err = cmp.Or(err, r.lfsFailure); err != nil {
+	if err = errors.Join(cmp.Or(err, r.lfsFailure), r.undecidedFailure); err != nil {
 		m.failed = true
 		return r.report, errors.New(m.remote.redact(err.Error()))
 	}

@@ -31,10 +31,15 @@ type round struct {
 	recovered cluster.Epoch
 	// skipped has the notes that rounds with SkipLFS have left.
 	skipped map[string]api.Agreement
+	// format is the cluster's, and predatesNotes says that the repository may have undecided files (undecided.go).
+	format        int
+	predatesNotes bool
 	links
 	report Report
 	// lfsFailure is why some refs wait for their files. It fails the round once the others have moved.
 	lfsFailure error
+	// undecidedFailure names the undecided files, and fails the round likewise.
+	undecidedFailure error
 }
 
 func (r *round) run(ctx context.Context) error {
@@ -63,6 +68,9 @@ func (r *round) run(ctx context.Context) error {
 		r.progress.Tell(fmt.Sprintf("%s behind %s", english.Plural(len(in), "ref is", "refs are"), r.remote.url))
 	}
 	defer func() { r.report.Behind -= len(r.report.In) + len(r.report.Out) }()
+	if err := r.findUndecided(ctx); err != nil {
+		return err
+	}
 	if err := r.noteSkipped(ctx, slices.Concat(in, out)); err != nil {
 		return err
 	}

@@ -181,6 +181,21 @@ func (db *DB) DeleteLFSFile(ctx context.Context, repo cluster.RepoID, oid string
 	return true, refstore.ErrBusy
 }
 
+// NoteLFSDeletion leaves the note that a deletion before format 4 did not.
+func (db *DB) NoteLFSDeletion(ctx context.Context, repo cluster.RepoID, oid string, permit Permit) error {
+	for range maxAttempts {
+		notes, err := db.ReadNotes(ctx, deletionKey(repo, oid))
+		if err != nil || notes[0].Kind == Note {
+			return err
+		}
+		deletion := Record{Key: notes[0].Key, Kind: Note, Time: clock.Now()}
+		if _, err := db.SwapNotes(ctx, permit, deletion.put()); !retryable(err) {
+			return err
+		}
+	}
+	return refstore.ErrBusy
+}
+
 // pinsOfFile returns the steps that pin the line and the pack of a file that is being replaced or deleted.
 func pinsOfFile(r *Record) []refstore.Step {
 	if r.Kind == Absent {

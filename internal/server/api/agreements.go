@@ -35,6 +35,9 @@ type Agreements struct {
 	Next       string      `json:"next,omitempty"`
 	// Recovered is the epoch of the cluster's last recovery.
 	Recovered cluster.Epoch `json:"recovered"`
+	// Format is the cluster's. PredatesFormat4 says that files in Git LFS may have been deleted or left out with no note.
+	Format          int  `json:"format"`
+	PredatesFormat4 bool `json:"predates_format_4,omitempty"`
 }
 
 // AgreementSwap changes an agreement whose tip is Old. A zero New removes it.
@@ -116,6 +119,7 @@ func (r request) agreements() (prefix string, _ error) {
 
 func (s *server) listAgreements(ctx context.Context, r request) (Agreements, error) {
 	page := Agreements{Agreements: []Agreement{}, Recovered: s.ObjectDB.RefDB.Recovered()}
+	page.Format, page.PredatesFormat4 = s.Gateway.Catalog.State().Version.Format, r.Repo.PredatesFormat4()
 	limit, err := r.limit()
 	if err != nil {
 		return page, err

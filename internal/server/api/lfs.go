@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/support/audit"
 )
@@ -16,7 +18,18 @@ func (s *server) deleteLFSFile(ctx context.Context, r request) (none struct{}, e
 	if existed {
 		audit.Record(ctx, "delete", "lfs_file", file.OID, err, "repo", r.Repo.Name)
 	} else if err == nil {
-		err = notFound("%s has no file %.80q in Git LFS; `git lfs ls-files --long` shows the ids", r.Repo.Name, file.OID)
+		err = s.deleteAbsentFile(ctx, r, file)
 	}
 	return none, err
+}
+
+// deleteAbsentFile always fails, since the id may be mistyped. But it notes a deletion that may have been made before there were notes.
+func (s *server) deleteAbsentFile(ctx context.Context, r request, file lfs.Pointer) error {
+	mayLackNote := r.Repo.PredatesFormat4() && s.Catalog.State().Version.Writes(cluster.Format4)
+	if !mayLackNote || !file.Valid() {
+		return notFound("%s has no file %.80q in Git LFS; `git lfs ls-files --long` shows the ids", r.Repo.Name, file.OID)
+	}
+	err := s.ObjectDB.RefDB.NoteLFSDeletion(ctx, r.Repo.ID, file.OID, s.Gateway.Permit(r.Call))
+	audit.Record(ctx, "delete", "lfs_file", file.OID, err, "repo", r.Repo.Name)
+	return cmp.Or(err, notFound("%s has no file %q in Git LFS, and from now on mirrors and imports will leave it out", r.Repo.Name, file.OID))
 }

@@ -1143,6 +1143,8 @@ components:
         agreements: { type: array, items: { $ref: "#/components/schemas/Agreement" } }
         next: { type: string }
         recovered: { type: integer, description: The epoch of the cluster's last recovery }
+        format: { type: integer, description: The cluster's format }
+        predates_format_4: { type: boolean, description: Files in Git LFS may have been deleted or left out with no note }
     AgreementSwap:
       type: object
       required: [new, recovered]

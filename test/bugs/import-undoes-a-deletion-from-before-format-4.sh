@@ -1,5 +1,5 @@
 #!/bin/bash
-# Title: A mirror or import can bring back a file that `coppice lfs delete` removed before format 4. Delete it again.
+# Title: An import can bring back a file that `coppice lfs delete` removed before format 4. Delete it again.
 # Class: security
 # Takes: plain use, across an upgrade. COPPICE_RELEASE names the program of 065f5527.
 # Promise: D167, `lfs delete` deletes a file for good.
@@ -19,7 +19,6 @@ if triggered; then must coppice lfs delete app "$oid"; fi
 stop 0 1 2 && cluster && within 60 coppice upgrade finish && sleep 5 || broken "no upgrade"
 triggered || must coppice lfs delete app "$oid"
 is_served && broken "the file was not deleted"
-must commit later && must git push "$OLD" main
-once
+must coppice import app .
 is_served && fault "the deleted file is served again"
 sound
