@@ -52,3 +52,29 @@ The same runs again. None missed a request or had a wrong answer.
 | Twelve nodes: CPU for a push with its ten fetches, in ms | 21.7; 21.4; 22.0 | 25.4; 25.6; 24.9 |
 
 Twelve nodes take 17% more CPU, so the later fixes added nothing that shows. In each of the three comparisons, one run of the fixed program peaked about a quarter lower, and none of 065f5527 did. That is untraced.
+
+## Allocations, at 046808fb
+
+`TestTheCostOfAPushAndItsFetchesDoesNotRise` first allowed a push and five fetches 6,500 allocations and 1,250 KB, as the least of four short runs. It now allows 8,000 and 1,500, as the mean of
+one long run. To see whether that is looser, we took both measures, three times on each program, on a busy machine.
+
+| | 065f5527 | Now |
+|---|---|---|
+| Least of four: allocations | 5,142; 4,680; 4,455 | 4,129; 5,480; 5,405 |
+| Least of four: KB | 904; 801; 909 | 797; 873; 786 |
+| Mean: allocations | 6,069; 5,544; 5,551 | 6,881; 6,755; 6,674 |
+| Mean: KB | 998; 1,016; 964 | 1,022; 1,012; 1,072 |
+| A second mean, just after: allocations | 7,239; 7,090; 7,050 | 8,831; 7,662; 7,951 |
+
+The first form still passes, with 1,000 to 2,400 allocations to spare. The present one has 1,100 to 1,300 and varies far less, so it stays. In KB they have 380 to 460, and 430 to 490.
+
+The means differ by about 1,000. But one pair of profiles, over equal times, differs by only 440. These are its largest parts, of which the middle two are background work:
+
+| Fix | Allocations |
+|---|---|
+| [Timeouts that stretch](stretching-timeouts.md), 9959da81, less the plain ones that they replaced | 370 |
+| Counting temporary files as room, e76f2967 | 120 |
+| Watching for packets that vanish, bdb21a50 | 120 |
+| A fetch's [synced hint](named-refs.md) | 50 |
+
+Other code allocated less. The rest of the gap between the means is untraced. A later profile had 730 more, mostly from the shard scan that comes every 30 s. That probably raised the second means, and the test usually ends before it.
