@@ -15,18 +15,21 @@ func Survives(ctx context.Context, objects Objects, base, edited, later object.I
 		return err == nil && merged == later, err
 	}
 	// Lines that were only added beside the edit conflict with it too.
-	edits := map[string]change{}
+	edits, removesFile := map[string]change{}, false
 	for edit, err := range changes(ctx, objects, base, edited) {
 		if err != nil || len(edits) == maxSurvivors {
 			return false, err
 		}
-		edits[edit.path] = edit
+		edits[edit.path], removesFile = edit, removesFile || !edit.new.exists()
 	}
 	for next, err := range changes(ctx, objects, edited, later) {
 		if err != nil {
 			return false, err
 		}
 		if edit, both := edits[next.path]; both {
+			if mayBeRenamed := removesFile && !edit.old.exists(); mayBeRenamed { // Its path does not show which lines it lost.
+				return false, nil
+			}
 			if undone, err := mayUndo(ctx, objects, edit, next); undone || err != nil {
 				return false, err
 			}
@@ -39,13 +42,14 @@ func Survives(ctx context.Context, objects Objects, base, edited, later object.I
 const maxSurvivors = 10_000
 
 // mayUndo reports whether the next change of a file takes back its mode, or a line that an edit added or deleted.
+// A line that was moved can also be put back by moving others.
 func mayUndo(ctx context.Context, objects Objects, edit, next change) (bool, error) {
 	setsMode := edit.old.exists() && edit.old.mode != edit.new.mode
 	if !next.old.exists() || !next.new.exists() || setsMode && next.old.mode != next.new.mode {
 		return true, nil
 	}
 	// The next change is read backwards, so a line that it takes back has the same sign in both.
-	made := map[string]bool{}
+	made, movesLine := map[string]bool{}, false
 	for i, from := range []entry{edit.old, next.new} {
 		d := Difference{Old: File{edit.path, from.mode, from.id}, New: File{edit.path, edit.new.mode, edit.new.id}}
 		u, err := Unify(ctx, objects, NewAttributes(objects, object.ID{}), d)
@@ -55,7 +59,8 @@ func mayUndo(ctx context.Context, objects Objects, edit, next change) (bool, err
 		for line := range strings.Lines(u.Hunks) {
 			if i == 0 {
 				made[line] = line[0] == '+' || line[0] == '-'
-			} else if made[line] {
+				movesLine = movesLine || made["+"+line[1:]] && made["-"+line[1:]]
+			} else if mayReorder := movesLine && line[0] == '+'; made[line] || mayReorder {
 				return true, nil
 			}
 		}

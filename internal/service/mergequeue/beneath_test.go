@@ -202,3 +202,23 @@ func TestARevertHasNotLandedBeneathASquashThatLeftItsTargetOnTheBranch(t *testin
 	s.pass(revert)
 	s.want(4, files{"a": "a", "b": "b", "c": "c"})
 }
+
+// Both changes add to the news, so their trees conflict, and are compared file by file.
+func TestAChangeHasNotLandedBeneathASquashThatUndoesItWhereItMovedSomething(t *testing.T) {
+	const text = "1\n2\n3\n4\n5\n6\n"
+	for name, c := range map[string]struct{ lower, upper files }{
+		"a file": {files{"old": "", "new": text[2:]}, files{"new": text}},
+		"a line": {files{"old": "2\n1\n" + text[4:]}, files{"old": "7\n1\n3\n2\n" + text[6:]}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newCheckedSite(t)
+			base := s.git.Commit(files{"old": text, "news": "0\n"}, s.first)
+			s.force(base)
+			c.lower["news"], c.upper["news"] = "0\n1\n", "0\n1\n2\n"
+			lower := s.enqueue(s.git.Commit(c.lower, base), Rebase)
+			s.withdraw(lower)
+			s.pass(s.enqueue(s.git.Commit(c.upper, lower), Squash))
+			s.wantEnd(lower, checks.Dropped, checks.Withdrawn)
+		})
+	}
+}
