@@ -11,4 +11,4 @@ To decide twin by twin would be wrong: with a fix and its revert both twins, the
 
 **Cost.** A change with twins has its base made twice, and up to three more merges. A later edit of a twin's lines is again a conflict, as in Git.
 
-**Test.** `TestABranchThatBackedOutItsCopyOfAFixTakesNoneOfItOffTrunk`.
+**Test.** `TestABranchThatBackedOutItsCopyOfAFixTakesNoneOfItOffTrunk`, `TestABranchThatEditedItsCopyOfAFixConflictsAsInGit`.

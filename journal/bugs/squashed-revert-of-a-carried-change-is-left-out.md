@@ -20,5 +20,6 @@ A squash of 065f5527 lists no parts, and is known by its message.
 A change that would lose an undo, or has over 32 such commits, also reads the queue's commits since its fork, on its own budget. Nothing was timed.
 
 **Left.** The file stays, as with Git, if the branch has renamed it since, or if the author merges the squash and so brings it back. A node of 065f5527 does not check.
+To follow the rename, every change that adds a file and deletes it would search all that the branch has added: `TestAnUndoOfAPartOfASquashIsNotLostAfterARename`.
 
 **Test.** `TestAChangeNeverLandsWithoutItsUndoOfAPartOfASquash`, and the three after it.

@@ -56,7 +56,7 @@ func (l *landing) trimTwins(ctx context.Context, with, onto object.ID) (object.I
 	if branchHasAll := len(conflicts) == 0 && redone == onto; branchHasAll || err != nil {
 		return without, err
 	}
-	redone, conflicts, err = merge.TreesFavouringOurs(ctx, l, without, l.last().Tree, with, onto)
+	redone, conflicts, err = merge.Trees(ctx, l, without, l.last().Tree, with, onto)
 	if err == nil && len(conflicts) == 0 {
 		with, conflicts, err = merge.Trees(ctx, l, redone, with, l.last().Tree, onto)
 	}

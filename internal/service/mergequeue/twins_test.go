@@ -1,6 +1,12 @@
 package mergequeue
 
-import "testing"
+import (
+	"context"
+	"testing"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/service/push"
+)
 
 func TestABranchThatBackedOutItsCopyOfAFixTakesNoneOfItOffTrunk(t *testing.T) {
 	for name, c := range map[string]struct{ onTrunk, onOther, want files }{
@@ -23,5 +29,22 @@ func TestABranchThatBackedOutItsCopyOfAFixTakesNoneOfItOffTrunk(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestABranchThatEditedItsCopyOfAFixConflictsAsInGit(t *testing.T) {
+	for _, onTrunk := range []files{{"n": "1"}, {"y": ""}} {
+		s := newSite(t, files{"m": "0"})
+		fix, own := s.git.Commit(files{"x": "1\n2\n", "y": "1"}, s.first), s.git.Commit(files{"own": "1"}, s.first)
+		s.Push("refs/heads/one", own, s.git.Pack(own, s.first))
+		s.land(s.git.Commit(files{"m": "1"}, s.first), Rebase)
+		s.land(s.git.Commit(onTrunk, fix), Rebase)
+		edited := s.git.Commit(files{"x": "1\n"}, fix)
+		s.Push("refs/heads/fix", edited, s.git.Pack(edited, s.first))
+		req := s.Request("refs/for/main", object.ID{}, s.copyTo("one", edited, Rebase), nil)
+		req.Nearby = func(context.Context) []string { return []string{"refs/heads/one"} }
+		if err := s.lander.Land(t.Context(), req, Merge, func() {}).Err; push.ReasonOf(err) != push.Conflict {
+			t.Errorf("after %v on trunk, the merge ended in %v", onTrunk, err)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 func wantUndoRefused(t *testing.T, err error) {
@@ -72,4 +73,14 @@ func TestAnUndoOfAPartOfASquashThatListsNoneIsNotLost(t *testing.T) {
 	s.drain()
 	undo := s.git.Commit(files{"secret": ""}, s.saying("Add it", files{"secret": "x"}, s.first))
 	wantUndoRefused(t, s.offer(s.lander, undo, Squash).Err)
+}
+
+func TestAnUndoOfAPartOfASquashIsNotLostAfterARename(t *testing.T) {
+	knownbug.Expect(t, "squashed-revert-of-a-carried-change-is-left-out", "the change ended in <nil>")
+	s := newSite(t, files{"a": "a"})
+	lower := s.git.Commit(files{"secret": "x"}, s.first)
+	upper := s.git.Commit(files{"b": "b"}, lower)
+	s.land(upper, Squash)
+	s.land(s.git.Commit(files{"secret": "", "renamed": "x"}, upper), Rebase)
+	wantUndoRefused(t, s.try(s.git.Commit(files{"secret": "", "c": "c"}, lower), Squash).Err)
 }
