@@ -5,12 +5,16 @@ These results were on [the fault checker's page](../docs/faults.md), which now g
 
 ## Results
 
-### The runs at 7bda1541
+### The runs from 7bda1541 on
 
 **`disasters`** broke `saved` 43 times, each a ref whose log "could not be read". The fault `mend` had destroyed packs of the log, and a mend from a clone gives those up.
 Since 2e550fa6 the API [answers 410 for such a log](bugs/ref-log-hides-the-part-that-was-given-up.md), as a reader must fail rather than get too few entries. The checker still
 waited for the 200 that had been the bug, so the checker was wrong. After a 410 it now asks for the rest, and judges that as it did before. A 410 that follows no disaster now
 breaks `logged`, where under load it had counted only as a failed read. The same record showed [a real bug](bugs/starting-node-says-the-log-was-lost.md), which no rule had caught.
+
+**`outages`** at a5dba143 broke `recovery` once. Thirty seconds after two nodes had restarted, each still [waited for two pushes of 2 MiB](bugs/restart-waits-for-extents-in-turn.md).
+The index was also still being rebuilt from one shard, which alone would have broken the rule. Many small pushes waited up to a minute meanwhile. We suspect that they waited for the indexer, or
+behind pushes to their refs that did, but did not trace that.
 
 ### The runs from f975a647 on
 

@@ -44,6 +44,10 @@ func Splice(w io.Writer, at Location, from, to int64, write func(from, to int64)
 	return write(from, to)
 }
 
+// A commit waits for disks however small its extent is, and a node that restarts waits for every pack that is being written.
+// So extents are committed side by side, while they are this few and this small in all (I7).
+const maxCommits, maxCommitBytes = 16, 1 << 20
+
 // ExtentWriter is a Writer and a Splicer. It stores a pack whole unless that outgrows an extent.
 type ExtentWriter struct {
 	ctx   context.Context
@@ -56,8 +60,10 @@ type ExtentWriter struct {
 	// unclaimed has the extents that were written, until the pack is committed.
 	unclaimed []Location
 
-	// committing has the outcome of the commit of the extent that ended last. The next is written meanwhile.
-	committing chan committed
+	// committing has the outcomes of the commits of the extents that ended last, oldest first, and committingBytes is
+	// the size of those. The next is written meanwhile.
+	committing      []chan committed
+	committingBytes int64
 
 	open      Writer
 	openBytes int64
@@ -97,7 +103,9 @@ func (w *ExtentWriter) endExtent() {
 	if w.err != nil || w.openBytes == 0 {
 		return
 	}
-	w.awaitCommit()
+	for !w.hasRoomToCommit() {
+		w.awaitCommit()
+	}
 	if w.err != nil {
 		return
 	}
@@ -109,16 +117,27 @@ func (w *ExtentWriter) endExtent() {
 		ended.Abort() // in case that failed
 	}()
 	w.add(Location{Size: w.openBytes})
-	w.name, w.committing = w.name.Next(), done
+	w.committing, w.committingBytes = append(w.committing, done), w.committingBytes+w.openBytes
+	w.name = w.name.Next()
 	w.open, w.openBytes = w.store.Create(w.ctx, w.name), 0
 }
 
-func (w *ExtentWriter) awaitCommit() {
-	if w.committing == nil {
-		return
+func (w *ExtentWriter) hasRoomToCommit() bool {
+	fits := len(w.committing) < maxCommits && w.committingBytes+w.openBytes <= maxCommitBytes
+	return fits || len(w.committing) == 0
+}
+
+func (w *ExtentWriter) awaitAllCommits() {
+	for len(w.committing) > 0 {
+		w.awaitCommit()
 	}
-	outcome := <-w.committing
-	w.committing, w.err = nil, cmp.Or(w.err, outcome.err)
+}
+
+// awaitCommit waits for the oldest.
+func (w *ExtentWriter) awaitCommit() {
+	outcome := <-w.committing[0]
+	w.committing, w.committingBytes = w.committing[1:], w.committingBytes-w.extents[outcome.index].Size
+	w.err = cmp.Or(w.err, outcome.err)
 	if outcome.err == nil {
 		w.extents[outcome.index], w.unclaimed = outcome.at, append(w.unclaimed, outcome.at)
 	}
@@ -153,7 +172,7 @@ func (w *ExtentWriter) Commit() (Location, error) {
 		return w.open.Commit()
 	}
 	w.endExtent()
-	w.awaitCommit()
+	w.awaitAllCommits()
 	if w.err != nil {
 		return Location{}, w.err
 	}
@@ -174,7 +193,7 @@ func (w *ExtentWriter) whole() bool { return w.extents == nil && w.err == nil }
 // Abort implements Writer. No one else has heard of the extents that it wrote, so it deletes them.
 func (w *ExtentWriter) Abort() {
 	w.open.Abort()
-	w.awaitCommit()
+	w.awaitAllCommits()
 	if len(w.unclaimed) > 0 {
 		_ = w.store.Delete(context.WithoutCancel(w.ctx), w.unclaimed...) // Any that stay are orphans.
 		w.unclaimed, w.err = nil, context.Canceled

@@ -106,3 +106,47 @@ func TestAnExtentIsCommittedWhileTheNextIsWrittenAndAnyFailureCounts(t *testing.
 		}
 	})
 }
+
+// farStore takes an hour to commit a pack.
+type farStore struct{ packstore.Store }
+
+type farWriter struct{ packstore.Writer }
+
+func (s farStore) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	return farWriter{s.Store.Create(ctx, name)}
+}
+
+func (w farWriter) Commit() (packstore.Location, error) {
+	time.Sleep(time.Hour)
+	return w.Writer.Commit()
+}
+
+func TestSmallExtentsAreCommittedSideBySideAndAnyFailureCounts(t *testing.T) {
+	const small = 32
+	synctest.Test(t, func(t *testing.T) {
+		name := packstore.NewName(1, 2, 3)
+		for i, failing := 0, name; i <= 1+small; i, failing = i+1, failing.Next() {
+			store, began, data := packstore.NewMemory(), time.Now(), make([]byte, packstore.MinExtentBytes/2)
+			w := packstore.NewExtentWriter(t.Context(), farStore{slowStore{store, failing}}, name, 0)
+			w.Write(data)
+			for b := range byte(small) {
+				w.EndSection()
+				w.Write([]byte{b})
+				data = append(data, b)
+			}
+			at, err := w.Commit()
+			rounds := int(time.Since(began).Hours())
+			w.Abort()
+			if i <= small {
+				if left := len(store.Names()); !errors.Is(err, packstore.ErrFull) || left > 0 {
+					t.Errorf("extent %d failed, which gave %v and left %d", i, err, left)
+				}
+				continue
+			}
+			blocks, err := store.ReadBlocks(t.Context(), at, 0, int(at.Blocks()))
+			if err != nil || !bytes.Equal(bytes.Join(blocks, nil), data) || rounds != 3 {
+				t.Errorf("the pack is wrong, or its %d extents took %d rounds and not 3 (%v)", len(at.Extents), rounds, err)
+			}
+		}
+	})
+}
