@@ -50,6 +50,12 @@ func token(id string) auth.Credential {
 }
 
 func startCluster(t *testing.T, size int) []*testNode {
+	nodes := startUnfounded(t, size)
+	each(nodes, (*testNode).join)
+	return nodes
+}
+
+func startUnfounded(t *testing.T, size int) []*testNode {
 	t.Parallel()
 	nodes, listeners, peers := make([]*testNode, size), make([]net.Listener, size), make([]string, size)
 	for i := range nodes {
@@ -60,7 +66,6 @@ func startCluster(t *testing.T, size int) []*testNode {
 	for i, n := range nodes {
 		n.serve(listeners[i])
 	}
-	each(nodes, (*testNode).join)
 	t.Cleanup(func() { each(nodes, func(n *testNode) { n.stop() }) })
 	return nodes
 }

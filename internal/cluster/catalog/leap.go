@@ -69,7 +69,9 @@ func (a *Agent) finishRecovery(ctx context.Context, s store) error {
 		return err
 	}
 	latest, err := replicaOf(stored)
-	if a.position().hasPartedFrom(stored.head) { // The operator was asked about the nodes' copies, so those decide.
+	// To a member that missed the founding, every copy would seem to be another cluster's.
+	missedFounding := err == nil && latest.State().ID == "" && a.State().ID != ""
+	if missedFounding || a.position().hasPartedFrom(stored.head) { // The operator was asked about the nodes' copies, so those decide.
 		latest = a.replica
 	}
 	if err == nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -74,6 +76,41 @@ func TestARecoveredCatalogGroupDoesNotReuseEpochsOrIDs(t *testing.T) {
 	if state.Repos["lost"] != nil || state.Repos["next"].ID <= lost.ID || state.Epoch <= epoch || state.Revision <= revision {
 		t.Errorf("after repository %d, epoch %d and revision %d came %+v, %d and %d",
 			lost.ID, epoch, revision, state.Repos["next"], state.Epoch, state.Revision)
+	}
+}
+
+func TestAMemberThatMissedTheFoundingRecoversTheCatalogFromItsNodesCopy(t *testing.T) {
+	nodes := startUnfounded(t, 3)
+	survivor, unfounded := nodes[0], t.TempDir()
+	grouptest.Await(t, "its member to serve", func() bool {
+		reports := etcdgroup.Poll(t.Context(), survivor.cfg.Client, etcdgroup.Catalog, survivor.peers)
+		return reports[survivor.addr].Phase == etcdgroup.Serving
+	})
+	survivor.stop()
+	must(0, os.CopyFS(unfounded, os.DirFS(survivor.dir)))
+	survivor.start()
+	each(nodes, (*testNode).join)
+	const kept = 4 // more than one batch
+	for i := range kept {
+		repo := cluster.NewRepo(fmt.Sprint("kept-", i))
+		for j := range 1000 {
+			repo.Rules = append(repo.Rules, cluster.Rule{Refs: cluster.Pattern(fmt.Sprint("refs/heads/", strings.Repeat("x", 180), j))})
+		}
+		must(survivor.CreateRepo(t.Context(), repo))
+	}
+	stop(nodes...)
+	for _, path := range must(filepath.Glob(survivor.cfg.CachePath + "*")) {
+		must(0, os.Rename(path, filepath.Join(unfounded, filepath.Base(path))))
+	}
+	survivor.dir = unfounded
+	survivor.start()
+	survivor.awaitStuck(1)
+	if _, err := survivor.Recover(t.Context(), "catalog", ""); err != nil {
+		t.Fatal(err)
+	}
+	must(survivor.CreateRepo(t.Context(), cluster.NewRepo("next")))
+	if repos := len(survivor.State().Repos); repos != kept+1 {
+		t.Errorf("it has %d repositories", repos)
 	}
 }
 
