@@ -42,7 +42,13 @@ func undoing(ctx context.Context, source *Source, target Target, due []protocol.
 			}
 			dropsATip := e.Forced || e.New.IsZero()
 			if dropsATip && has(u.New, e.Old) && !has(u.Old, e.Old) {
-				rejected[u.Ref] = "its commit " + e.Old.String() + " was forced off here; if you want that back, push it with Git"
+				byAMirror, err := target.isNamedMirror(ctx, e.Pusher)
+				if err != nil {
+					return nil, err
+				}
+				if !byAMirror {
+					rejected[u.Ref] = "its commit " + e.Old.String() + " was forced off here; if you want that back, push it with Git"
+				}
 				break
 			}
 		}

@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"coppice.dev/coppice/internal/client/importer"
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/server/api"
 )
 
@@ -97,6 +101,33 @@ func (r *round) swapAgreements(ctx context.Context, updates []api.Update, sendin
 		return refused, err
 	}
 	return nil, nil // The cluster's upgrade is unfinished. Without agreements, nothing is forced or deleted there.
+}
+
+// noteName lets imports know the mirror's updates, if it was given a name.
+func (r *round) noteName(ctx context.Context, updates []protocol.Update) error {
+	i := slices.IndexFunc(updates, func(u protocol.Update) bool { return !u.Old.IsZero() })
+	if i < 0 || importer.IsUsualName(r.User) || r.format < cluster.Format4 {
+		return nil
+	}
+	path, ref := importer.NamedMirror(r.User), updates[i].Ref
+	notes, _, err := r.readAll(ctx, path)
+	if err != nil || anyIsSure(notes) {
+		return err
+	}
+	swap := api.AgreementSwap{Swap: api.Swap{Old: notes[ref].ID, New: updates[i].Old}, Recovered: r.recovered}
+	if err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, path, ref), swap, &api.Update{}); !isRefusal(err) {
+		return err
+	}
+	return nil
+}
+
+func anyIsSure(notes map[string]api.Agreement) bool {
+	for _, note := range notes {
+		if !note.InDoubt {
+			return true
+		}
+	}
+	return false
 }
 
 func isRefusal(err error) bool {

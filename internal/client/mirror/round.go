@@ -77,6 +77,9 @@ func (r *round) run(ctx context.Context) error {
 	if err := r.agreeOnEqual(ctx, found); err != nil {
 		return err
 	}
+	if err := r.noteName(ctx, in); err != nil {
+		return err
+	}
 	if err := r.bringIn(ctx, in); err != nil {
 		return err
 	}

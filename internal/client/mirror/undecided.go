@@ -37,8 +37,7 @@ func (r *round) findUndecided(ctx context.Context) error {
 		return nil
 	}
 	notes, _, err := r.readAll(ctx, r.agreements(decidedLFS))
-	isSure := func(note api.Agreement) bool { return !note.InDoubt }
-	if err != nil || slices.ContainsFunc(slices.Collect(maps.Values(notes)), isSure) {
+	if err != nil || anyIsSure(notes) {
 		return err
 	}
 	if r.undecided.format != r.format {
