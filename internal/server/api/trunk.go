@@ -39,7 +39,7 @@ func (s *server) readyTrunk(ctx context.Context, r request, branch string) (copi
 	if err := s.noteTrunkCopy(ctx, r, copied); err != nil {
 		return nil, err
 	}
-	return copied, s.Gateway.CopyTrunk(ctx, r.Call, protocol.Update{Ref: branch, New: trunk.Tip})
+	return copied, s.Gateway.CopyTrunk(ctx, r.Call, trunk, branch)
 }
 
 // countStranded returns how many changes wait for the request's trunk, if another branch is to take its place.

@@ -34,8 +34,8 @@ type change struct {
 
 	// exact says that a zero old id means "create", whatever the caller was shown.
 	exact bool
-	// renames says that it is part of a rename of trunk, which makes its own choice of that.
-	renames bool
+	// renamed is the trunk that it copies for a rename, which makes its own choice of trunk.
+	renamed *refdb.Record
 	// The rest are as in a push.Request.
 	followsTrunk bool
 	restore      bool
@@ -69,8 +69,8 @@ func (g *Gateway) FollowTrunk(ctx context.Context, c *Call, update protocol.Upda
 }
 
 // CopyTrunk is a Swap that creates the branch to which trunk is being renamed.
-func (g *Gateway) CopyTrunk(ctx context.Context, c *Call, update protocol.Update) error {
-	_, err := g.swap(ctx, c, change{updates: []protocol.Update{update}, exact: true, renames: true})
+func (g *Gateway) CopyTrunk(ctx context.Context, c *Call, trunk *refdb.Record, to string) error {
+	_, err := g.swap(ctx, c, change{updates: []protocol.Update{{Ref: to, New: trunk.Tip}}, exact: true, renamed: trunk})
 	return err
 }
 
@@ -80,7 +80,7 @@ func (g *Gateway) swap(ctx context.Context, c *Call, ch change) (protocol.Update
 	if push.ReasonOf(result.Err) == push.Policy && g.TryCatchUp(ctx) && g.Catalog.State().Repos[c.Repo.Name] != c.Repo {
 		return update, errBehind // A rule refuses without asking a shard, and this one may have been lifted.
 	}
-	if c.Repo.TrunkUnsettled && !ch.renames {
+	if c.Repo.TrunkUnsettled && ch.renamed == nil {
 		g.settleTrunk(ctx, c, []push.Result{result})
 	}
 	if branch, landing := mergequeue.Target(update.Ref); landing {
@@ -285,7 +285,7 @@ func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 func (g *Gateway) pushAndHint(ctx context.Context, c *Call, ch change) []push.Result {
 	req := g.pushRequest(c, ch)
 	req.Owner, req.Restore, req.Deleted = owners.Caller(c.Who), ch.restore, ch.deleted
-	req.FollowsTrunk = ch.followsTrunk
+	req.FollowsTrunk, req.Renamed = ch.followsTrunk, ch.renamed
 	req.CreateOnly = slices.Contains(ch.options.own, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options.own, optionLenient) && c.Who.Access == auth.Admin
 	req.Mirrors = slices.Contains(ch.options.own, optionMirror) && req.Admin

@@ -76,7 +76,7 @@ func (p *push) describe(u *update, b *build) refdb.Update {
 		if p.trunkUnread.Load() {
 			change.Options += "\n" + refdb.TrunkUnread
 		}
-		change.Owners = owners.After(cmp.Or(p.Deleted, u.current), p.Owner, change.Pusher)
+		change.Owners = owners.After(cmp.Or(p.Deleted, p.Renamed, u.current), p.Owner, change.Pusher)
 		var via []reflog.Entry
 		for _, step := range p.Steps {
 			via = append(via, reflog.Entry{New: step.Tip, Pusher: author(step.Pusher, step.User)})

@@ -47,6 +47,8 @@ type Request struct {
 	Restore bool
 	// Deleted, if not nil, is the pin of the deletion that a restore undoes. The ref gets its owners back.
 	Deleted *refdb.Record
+	// Renamed, if not nil, is the trunk of which the ref is a copy. The ref begins with its owners, and so has its creator.
+	Renamed *refdb.Record
 	// Landed is set by the merge queue, and maps each commit that it made to those that were pushed.
 	Landed map[object.ID][]object.ID
 	// Steps is set by the merge queue too, to the changes that come before Pusher's own.
