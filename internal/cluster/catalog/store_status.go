@@ -97,6 +97,12 @@ func (s *Status) nameDamagedRepos(state *cluster.State, ids []cluster.RepoID) {
 		case repo.Is(cluster.Restoring):
 			s.notePrivately(Degraded, "The unfinished restore of %s has lost packs. Run that restore again, or give it up with "+
 				"`coppice repo delete %[1]s`.", repo.Hidden.Name)
+		case repo.Is(cluster.Deleted) && state.LastHidden(repo.Hidden.Name, cluster.Deleted).ID != id:
+			s.notePrivately(Degraded, "A deleted repository %s has lost packs, and a later one of that name has been deleted too. "+
+				"Wait until it is purged.", repo.Hidden.Name)
+		case repo.Is(cluster.Deleted) && state.RepoNamed(repo.Hidden.Name) != nil:
+			s.notePrivately(Degraded, "The deleted repository %s has lost packs, and another has taken its name. Wait until it is "+
+				"purged, or rename the other, run `coppice repo undelete %[1]s` and mend it.", repo.Hidden.Name)
 		case repo.Is(cluster.Deleted):
 			s.notePrivately(Degraded, "The deleted repository %s has lost packs. Wait until it is purged, or run "+
 				"`coppice repo undelete %[1]s` and mend it.", repo.Hidden.Name)
