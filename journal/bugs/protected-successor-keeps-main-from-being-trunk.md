@@ -8,6 +8,6 @@
 
 **Fix.** The catalog notes the rule that a successor has. Only a later rule of its own, or a later limit on who may push or how where it had none, makes it stay. To pass over protected branches would have left clones empty where there is no other.
 
-**Cost.** One more field in the catalog. A node of 065f5527 ignores or drops it. The successor then stays, until `repo rename-trunk`.
+**Cost.** One more field in the catalog. A node of 065f5527 drops it, so [it is relied on only from format 4](upgrade-makes-a-successor-trunk-for-good.md).
 
 **Test.** `first-push-names-trunk.txtar`.

@@ -6,6 +6,10 @@
 
 **Cause.** [The candidates](limited-token-chooses-what-clones-check-out.md) are hints in the index, and a backup has none of those.
 
-**Fix.** None: it is open. To note every restored branch would let a limited token's become trunk. Push to a listed branch with a credential that is not limited to some refs, or run `coppice repo rename-trunk`.
+**Fix.** A backup saves them with the settings, and the last step of a restore puts them in the index. To note every restored branch would let a limited token's become trunk.
 
-**Test.** `restored-stand-in-has-a-successor.txtar`, which is expected to fail.
+**Cost.** While a branch stands in, a backup reads the index.
+
+**Still open** for the branches that 065f5527 created, since nothing says whether their tokens were limited. Push to a listed branch with a credential that is not, or run `coppice repo rename-trunk`.
+
+**Test.** `restored-stand-in-has-a-successor.txtar`.

@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"time"
+
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // catchUpSpacing is the least time from the start of one shared Sync to that of the next (I7).
@@ -16,4 +18,18 @@ func (c *Catalog) CatchUp(ctx context.Context) error {
 		return ErrUnavailable
 	}
 	return err
+}
+
+// IsAway reports whether the group has been silent for longer than a change would wait, and does not answer now either.
+// It is for a change that can be put off, and makes no call unless the first holds.
+func (c *Catalog) IsAway(ctx context.Context) bool {
+	if c.agent == nil {
+		return false
+	}
+	if began := c.agent.follower.polling.Load(); began == nil || time.Since(*began) < pollPeriod+timeouts.CatalogChange {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
+	defer cancel()
+	return c.CatchUp(ctx) != nil
 }

@@ -46,6 +46,8 @@ type follower struct {
 
 	// following means that the leader answered when it was last asked for news.
 	following atomic.Bool
+	// polling is when the present poll began. It goes on until a leader answers.
+	polling atomic.Pointer[time.Time]
 
 	applying sync.Mutex // keeps the cache in the replica's order, and is never held over the disk
 	// unstored are the changes that the cache has yet to be given. diskDone is closed when the last work on it has ended.
@@ -97,6 +99,7 @@ func (f *follower) sync(ctx context.Context) error {
 // run follows the leader until ctx ends.
 func (f *follower) run(ctx context.Context) {
 	for ctx.Err() == nil {
+		f.polling.Store(new(time.Now()))
 		poll, cancel := context.WithCancel(ctx)
 		f.mu.Lock()
 		f.endPoll = cancel

@@ -51,7 +51,11 @@ func (s *Service) describe(ctx context.Context, asked Subject) (Description, err
 	if asked.Credentials {
 		described.Credentials = s.readCredentials(repo.ID)
 	}
-	described.Settings, err = s.settingsOf(*repo)
+	settings := *repo
+	if s.Lister != nil && repo.HasStandIn() {
+		settings.SavedStandIns = s.Lister.StandIns(ctx, repo)
+	}
+	described.Settings, err = s.settingsOf(settings)
 	return described, err
 }
 

@@ -98,7 +98,10 @@ func (s *Service) finish(ctx context.Context, restore Restore) (none struct{}, _
 	if err := s.rebindChanges(ctx, restore.Repo); err != nil {
 		return none, err
 	}
-	if s.Catalog.State().RepoByID(restore.Repo).Is(cluster.Restoring) {
+	if repo := s.Catalog.State().RepoByID(restore.Repo); repo.Is(cluster.Restoring) {
+		if s.Lister != nil && len(repo.SavedStandIns) > 0 {
+			s.Lister.RestoreStandIns(ctx, repo)
+		}
 		if err := checks.OpenAll(ctx, s.Store.RefDB, s.whileRestoring(restore.Repo), restore.Repo); err != nil {
 			return none, err
 		}
@@ -113,6 +116,7 @@ func (s *Service) finish(ctx context.Context, restore Restore) (none struct{}, _
 		case state.Recovered != restore.Recovered:
 			return refusef("a shard was recovered meanwhile, and may have lost some refs; run the same command again")
 		default:
+			repo.SavedStandIns = nil
 			state.Reveal(repo, repo.Hidden.Name, clock.Now())
 		}
 		return nil

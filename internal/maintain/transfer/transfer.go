@@ -36,6 +36,11 @@ func refusef(format string, args ...any) error { return Refusal(fmt.Sprintf(form
 type Service struct {
 	Store   *objectdb.Store
 	Catalog *catalog.Catalog
+	// Lister, if not nil, keeps the branches that may follow one which stands in for trunk.
+	Lister interface {
+		StandIns(context.Context, *cluster.Repo) []string
+		RestoreStandIns(context.Context, *cluster.Repo)
+	}
 }
 
 // Serve does one step. If it fails, its answer is cut short.

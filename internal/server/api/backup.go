@@ -16,7 +16,7 @@ func (s *server) transferStep(w http.ResponseWriter, r request) error {
 	_ = control.SetReadDeadline(time.Time{})
 	_ = control.SetWriteDeadline(time.Time{}) // The answer sets its own.
 	w.Header().Set("Content-Type", "application/octet-stream")
-	service := transfer.Service{Store: s.ObjectDB, Catalog: s.Catalog}
+	service := transfer.Service{Store: s.ObjectDB, Catalog: s.Catalog, Lister: s.Gateway.Lister}
 	err := service.Serve(r.http.Context(), r.http.PathValue("step"), r.http.Body, patientWriter{w})
 	if transfer.IsRefusal(err) {
 		return conflict("%v", err)

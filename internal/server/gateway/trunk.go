@@ -35,7 +35,7 @@ func (g *Gateway) settleTrunk(ctx context.Context, c *Call, results []push.Resul
 	branch := c.Repo.TrunkAmong(pushed)
 	replaces := branch == "" && c.Repo.MayReplaceStandIn()
 	if replaces {
-		branch = g.Lister.NextStandIn(ctx, c.Caller, updates)
+		branch = g.Lister.NextStandIn(ctx, c.Caller, updates, g.Catalog.State().Version)
 	}
 	deletesTrunk := slices.ContainsFunc(updates, func(u protocol.Update) bool { return u.Ref == c.Repo.Trunk && u.New.IsZero() })
 	if branch == "" {
@@ -75,6 +75,9 @@ type succession struct {
 
 // takeTrunk makes a branch trunk, unless another has got there first. The catalog decides between rivals.
 func (g *Gateway) takeTrunk(ctx context.Context, c *Call, branch string, how succession) error {
+	if g.Catalog.IsAway(ctx) {
+		return catalog.ErrUnavailable // A later push chooses.
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
 	defer cancel()
 	hadCommits := how.deletesTrunk
@@ -99,7 +102,7 @@ func (g *Gateway) takeTrunk(ctx context.Context, c *Call, branch string, how suc
 		}
 		holds := mayChoose(c, repo, branch) && repo.TrunkAmong([]string{branch}) != ""
 		if how.replaces {
-			holds = repo.Trunk == c.Repo.Trunk && repo.MayReplaceStandIn()
+			holds = repo.Trunk == c.Repo.Trunk && repo.MayBeFollowedBy(branch, state.Version)
 		}
 		if !holds {
 			return nil

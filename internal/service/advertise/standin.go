@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -50,8 +51,12 @@ func (v *Lister) NoteStandIns(ctx context.Context, c Caller, updates []protocol.
 			if u.Ref == c.Repo.Trunk {
 				note(deletedStandIns, refAt(u.Ref, u.Old), false)
 			}
-		case len(c.Who.Refs) > 0 || created == index.MaxHints:
-		case u.Old.IsZero():
+		case !u.Old.IsZero():
+		case len(c.Who.Refs) > 0:
+			if c.Repo.HasStandIn() {
+				note(standInCandidates, u.Ref, true) // A candidate of this name may have expired.
+			}
+		case created < index.MaxHints:
 			note(standInCandidates, u.Ref, false)
 			created++
 		}
@@ -70,9 +75,24 @@ func (v *Lister) notedStandIns(ctx context.Context, c Caller, set string) (membe
 	return members
 }
 
+// StandIns returns the candidates, for a backup.
+func (v *Lister) StandIns(ctx context.Context, repo *cluster.Repo) []string {
+	return v.notedStandIns(ctx, Caller{Repo: repo}, standInCandidates)
+}
+
+// RestoreStandIns makes candidates of those that a backup has saved.
+func (v *Lister) RestoreStandIns(ctx context.Context, repo *cluster.Repo) {
+	var notes []index.Entry
+	for _, branch := range repo.SavedStandIns {
+		key := standInKey(Caller{Repo: repo}, standInCandidates)
+		notes = append(notes, index.Entry{Key: key, Member: branch, Stamp: clock.Now(), Consistency: index.UrgentHint})
+	}
+	_ = v.index.Put(ctx, notes...) // No request fails for a hint.
+}
+
 // NextStandIn is told of a caller's updates to a repository whose trunk only stands in. It returns the branch that should do so
 // instead, or "".
-func (v *Lister) NextStandIn(ctx context.Context, c Caller, updates []protocol.Update) string {
+func (v *Lister) NextStandIn(ctx context.Context, c Caller, updates []protocol.Update, version cluster.Version) string {
 	var candidates []string
 	var deletesTrunk bool
 	for _, u := range v.ofListedBranches(c, updates) {
@@ -97,7 +117,10 @@ func (v *Lister) NextStandIn(ctx context.Context, c Caller, updates []protocol.U
 	if len(candidates) == 0 {
 		candidates = v.notedStandIns(ctx, c, standInCandidates) // Any of them will do.
 	}
-	tips, _ := v.tips(ctx, s.ID, slices.DeleteFunc(candidates, s.unlisted.Contains)) // So will any that can be read.
+	isUnfit := func(branch string) bool {
+		return s.unlisted.Contains(branch) || !c.Repo.MayBeFollowedBy(branch, version)
+	}
+	tips, _ := v.tips(ctx, s.ID, slices.DeleteFunc(candidates, isUnfit)) // So will any that can be read.
 	if tips = existing(tips); len(tips) > 0 {
 		return tips[0].Ref
 	}

@@ -1,0 +1,12 @@
+# A mirror cannot push out with a reader's token
+
+**Found by** a model testing from outside. It is open, and new since 065f5527.
+
+**How it shows.** `--push` holds a ref that its token may not change, once an administrator's mirror has agreed on it.
+
+**Cause.** A mirror must put the agreement in doubt before it sends, and that token cannot.
+
+**Fix.** None. To send anyway would leave a sure agreement on a stale tip, which is [an earlier bug](mirror-goes-by-a-stale-agreement.md): each round would
+resend a commit that the old server had dropped, and another mirror would bring back one that was dropped here. To let a reader raise the doubt would let any reader hold up a mirror.
+
+**Test.** [Its script](../../test/bugs/mirror-cannot-push-out-with-a-readers-token.sh).
