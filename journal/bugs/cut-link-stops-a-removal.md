@@ -10,4 +10,7 @@
   and released no node at all. Our first guess, that the index was still draining, was wrong.
 - **Its fix.** The controller calls a shard's members through another node if they seem down. On six processes, the node had not left after 80 s, and now leaves in 9 s.
   See `TestARemovalHearsFromAShardsLeaderThatOnlyOthersCanCall`. A member that is really down costs up to three more calls in each poll.
+- **A third cause,** found by another model testing from outside. A member that has been removed gives up its disk only on its leader's word, and asked only directly.
+- **Its fix.** It asks through another member. That way can only lead to leaving: no member starts on what it heard through another.
+  See `TestARemovedMemberLeavesThoughOnlyOthersCanCallTheLeader`.
 - **What still waits for a link.** No member is moved to a node that the controller cannot call itself.

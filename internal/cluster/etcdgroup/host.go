@@ -199,7 +199,7 @@ func handle[Req, Reply any](
 }
 
 func ask[Reply, Req any](
-	ctx context.Context, client *rpc.Client, addr string, g Group, method rpc.Method, req Req,
+	ctx context.Context, client rpc.Caller, addr string, g Group, method rpc.Method, req Req,
 ) (Reply, error) {
 	return rpc.CallJSON[Reply](ctx, client, addr, method, addressed[Req]{g, req})
 }

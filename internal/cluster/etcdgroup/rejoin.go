@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/version"
 
+	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -99,11 +100,11 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	if err := m.checkRoomToStart(ctx); err != nil {
 		return startOptions{}, cmp.Or(m.leaveIfRemoved(ctx), err)
 	}
-	reports, verdict := m.decide(ctx)
+	reports, verdict := m.decide(ctx, m.host.client)
 	if verdict.Step == Start || verdict.Step == Cut {
 		// The first round of reports shows that no leader is left to count what this disk once acknowledged.
 		// So the second, unlike the first, sees every write that did.
-		reports, verdict = m.decide(ctx)
+		reports, verdict = m.decide(ctx, m.host.client)
 	}
 	m.rivalsLeader.Store(reports.rivalsLeader(m.host.addr))
 	if verdict.Step != StartOnTrust {
@@ -112,8 +113,11 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	switch own := reports[m.host.addr]; verdict.Step {
 	case Wait:
 		err = verdict.Why
+		if members := reports.Members().addrs(); len(members) > 0 && !slices.Contains(members, m.host.addr) {
+			err = cmp.Or(m.leaveIfRemoved(ctx), err)
+		}
 	case AskLeader:
-		return m.askAdmission(ctx, reports.Leader())
+		return m.askAdmission(ctx, m.host.client, reports.Leader())
 	case Found:
 		if own.empty() { // Otherwise it was stopped while founding the group.
 			how, err = startOptions{addrs: own.Plan.Addrs(), found: true}, discard(m.dir)
@@ -140,25 +144,26 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	return how, err
 }
 
-// leaveIfRemoved is as much of a rejoin as needs no room. It returns errRemoved once the member has left.
+// leaveIfRemoved is as much of a rejoin as needs neither room nor a link to the leader. It returns errRemoved once the member has left.
 func (m *Member) leaveIfRemoved(ctx context.Context) error {
 	if m.plan().has(m.host.addr) {
 		return nil
 	}
-	reports, verdict := m.decide(ctx)
+	way := rpc.Detour{Client: m.host.client, Relays: slices.Values(m.plan().Addrs())}
+	reports, verdict := m.decide(ctx, way)
 	if verdict.Step != AskLeader || !reports.Excludes(m.host.addr) {
 		return nil
 	}
-	_, err := m.askAdmission(ctx, reports.Leader())
+	_, err := m.askAdmission(ctx, way, reports.Leader())
 	return err
 }
 
 // decide applies the rule to a round of reports, which ends at once if it finds a leader. But a member that has stopped for
 // another history hears everyone, since the first leader to answer may be its own successor.
-func (m *Member) decide(ctx context.Context) (Reports, Verdict) {
+func (m *Member) decide(ctx context.Context, way rpc.Caller) (Reports, Verdict) {
 	self := m.host.addr
 	enough := func(r Report) bool { return r.Leads && !m.yielded }
-	reports := poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), self), timeouts.Probe, enough)
+	reports := poll(ctx, way, m.group, append(m.plan().Addrs(), self), timeouts.Probe, enough)
 	if _, heard := reports[self]; !heard {
 		reports[self], _ = m.host.report(ctx, m.group) // It never fails.
 	}
@@ -182,13 +187,13 @@ func (m *Member) awaitNews(reports Reports) error {
 	return nil
 }
 
-func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions, error) {
+func (m *Member) askAdmission(ctx context.Context, way rpc.Caller, leader string) (startOptions, error) {
 	own := m.setPhase(Entering, nil)
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
 	request := applicant{Addr: m.host.addr, Progress: own.Progress, Doubtful: own.isPartial() || isUnproven(m.dir)}
 	request.Reached = own.Reached.with(m.reached.get())
-	verdict, err := ask[admission](ctx, m.host.client, leader, m.group, methodAdmit, request)
+	verdict, err := ask[admission](ctx, way, leader, m.group, methodAdmit, request)
 	switch {
 	case err != nil:
 		return startOptions{}, fmt.Errorf("asking the leader for admission: %w", err)

@@ -366,6 +366,27 @@ func TestAMemberWhoseMemoryIsTakenBackLosesNoWrite(t *testing.T) {
 	})
 }
 
+func TestARemovedMemberLeavesThoughOnlyOthersCanCallTheLeader(t *testing.T) {
+	s := begin(t, 3)
+	old := (s.Leader() + 1) % 3
+	s.Stop(old)
+	successor := s.Replace(old)
+	grouptest.Await(t, "the removal", func() bool { return s.reports(successor).Excludes(s.Nodes[old].Addr) })
+	leader, relay := s.Nodes[s.Leader()], s.Nodes[successor].Client
+	relayHears := func() bool { return etcdgroup.FindLeader(t.Context(), relay, s.ID, []string{leader.Addr}) != "" }
+	grouptest.Await(t, "the relay to hear from the leader", relayHears)
+	leader.Firewalled.Store(true)
+	s.Launch(old)
+	grouptest.Await(t, "the member to leave", func() bool {
+		if !relay.Alive(leader.Addr) { // A busy machine has cost it its connection.
+			leader.Firewalled.Store(false)
+		}
+		return len(s.Nodes[old].Host.Members()) == 0
+	})
+	leader.Firewalled.Store(false)
+	s.check(successor)
+}
+
 func TestAMemberIsReplaced(t *testing.T) {
 	t.Parallel()
 	for _, state := range []string{"dead", "leading"} {

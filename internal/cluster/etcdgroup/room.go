@@ -58,7 +58,7 @@ func (m *Member) checkRoomToStart(ctx context.Context) error {
 	if full == nil || m.host.checkFree(lastFreeBytes+retakenBytes) != nil {
 		return full
 	}
-	if reports, _ := m.decide(ctx); reports.Leader() == "" && !reports[m.host.addr].empty() {
+	if reports, _ := m.decide(ctx, m.host.client); reports.Leader() == "" && !reports[m.host.addr].empty() {
 		return nil
 	}
 	return full

@@ -33,6 +33,8 @@ type Node struct {
 	Sideloads Sideloads
 	// DiskFailed is what the node says of its disk.
 	DiskFailed atomic.Bool
+	// Firewalled has the node close new connections. Those that it has go on working.
+	Firewalled atomic.Bool
 	serving    sync.WaitGroup
 }
 
@@ -98,7 +100,7 @@ func (g *Group) launch(n *Node, listener net.Listener) {
 	n.Host.DiskFailed = n.DiskFailed.Load
 	n.Host.Follow(func(etcdgroup.Group) etcdgroup.Plan { return g.Plan() })
 	n.Member = n.Host.Run(g.ID)
-	n.serving.Go(func() { _ = n.RPC.Serve(laggingListener{listener, &g.Lag}) }) // It ends when the node is stopped.
+	n.serving.Go(func() { _ = n.RPC.Serve(laggingListener{firewall{listener, &n.Firewalled}, &g.Lag}) }) // It ends when the node is stopped.
 }
 
 // Plan returns who should be in the group.
