@@ -51,6 +51,7 @@ type requests struct {
 	// Each ref is retried once in a turn, which lasts until a pass has passed over none for lack of a place.
 	turn       int
 	passedOver bool
+	backoff    backoff
 	// recovering says that the last retry succeeded.
 	recovering bool
 	// unsaved has the failures that the stored account lacks. failure is the latest, while any event that has failed waits.
@@ -73,6 +74,8 @@ func keyOf(e event) refKey { return refKey(xxhash.Sum64String(e.ref)) }
 type rest struct {
 	length, until time.Duration
 	turn          int
+	// backoffTurn, unless it is zero, says that the request timed out, and is the backoff's turn in which it is due.
+	backoffTurn int
 }
 
 func newRequests() requests {
@@ -98,11 +101,21 @@ func (r *requests) due(events []event, held map[refKey]bool) (firstTries, retrie
 		}
 		byRef[ref] = append(byRef[ref], e)
 	}
+	open := 0
+	for ref := range r.busy {
+		if r.resting[ref].backoffTurn > 0 {
+			open++
+		}
+	}
 	for _, ref := range refs {
-		if rest, failed := r.resting[ref]; !failed {
+		switch rest, failed := r.resting[ref]; {
+		case !failed:
 			firstTries = append(firstTries, byRef[ref])
-		} else if rest.turn <= r.turn && rest.until <= time.Since(r.born) {
+		case rest.turn > r.turn || rest.until > time.Since(r.born):
+		case rest.backoffTurn == 0:
 			retries = append(retries, byRef[ref])
+		case r.backoff.allows(rest.backoffTurn, open):
+			retries, open = append(retries, byRef[ref]), open+1
 		}
 	}
 	return firstTries, retries
@@ -170,6 +183,7 @@ func (r *requests) endPass(began time.Time, held map[refKey]bool) {
 		r.turn++
 	}
 	r.passedOver = false
+	r.backoff.endPass()
 }
 
 func (r *requests) lastFailure() error {
@@ -266,6 +280,7 @@ func (r *requests) mayWait(e event) bool {
 // attempt reports whether an event needs no other.
 func (s *sender) attempt(ctx context.Context, repo *cluster.Repo, hook *cluster.Webhook, e event) bool {
 	var err error
+	began := time.Now()
 	isWanted := e.name == eventGap || slices.Contains(hook.Events, e.name)
 	if isWanted {
 		err = s.deliver(ctx, repo, *hook, e)
@@ -275,6 +290,12 @@ func (s *sender) attempt(ctx context.Context, repo *cluster.Repo, hook *cluster.
 	last, isRetry := s.resting[keyOf(e)]
 	if isRetry {
 		s.recovering = err == nil || errors.Is(err, errRefused)
+	}
+	timedOut := errors.Is(err, errUnreached) && time.Since(began) >= answerWithin
+	if timedOut {
+		s.backoff.window = 1
+	} else if time.Since(began) < saveEvery {
+		s.backoff.window = min(s.backoff.window+1, refsAtOnce)
 	}
 	var count Account
 	switch {
@@ -290,6 +311,9 @@ func (s *sender) attempt(ctx context.Context, repo *cluster.Repo, hook *cluster.
 		s.unsaved.add(Account{Failures: []Failure{failureOf(e, err, false)}})
 		next := rest{length: min(max(2*last.length, firstRetry), lastRetry), turn: s.turn + 1}
 		next.until = time.Since(s.born) + next.length
+		if timedOut {
+			next.backoffTurn = s.backoff.turn + 1
+		}
 		s.resting[keyOf(e)], s.failure = next, fmt.Errorf("%w; see `coppice webhook show %s %s`", err, repo.Name, hook.ID)
 		return false
 	}

@@ -172,3 +172,39 @@ func TestEachEventIsCountedOnceThoughASaveFails(t *testing.T) {
 		})
 	}
 }
+
+func TestEventsThatGotNoAnswerInTimeAreRetriedOneByOne(t *testing.T) {
+	const events = 5
+	var tries atomic.Int32
+	caughtUp := make(chan struct{})
+	o := newOutbox(t, func(ctx context.Context, _ string) int {
+		tries.Add(1)
+		select {
+		case <-caughtUp:
+		case <-ctx.Done():
+		}
+		return http.StatusOK
+	})
+	o.add("ref", events)
+	s := newSender(o.Service, o.box, func() int { return UsualRoomBytes })
+	defer s.running.Wait()
+	passUntil := func(what string, holds func() bool) {
+		rpctest.Eventually(t, what, func() bool {
+			s.pass(t.Context())
+			return holds()
+		})
+	}
+	passUntil("each is tried", func() bool { return tries.Load() >= events })
+	s.running.Wait()
+	before := tries.Load()
+	passUntil("one is retried", func() bool { return tries.Load() > before })
+	s.pass(t.Context())
+	s.mu.Lock()
+	open := len(s.busy)
+	s.mu.Unlock()
+	if open > 1 {
+		t.Errorf("%d retries are open at once", open)
+	}
+	close(caughtUp)
+	passUntil("all are delivered", func() bool { return o.report().Delivered == events })
+}
