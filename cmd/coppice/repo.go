@@ -41,7 +41,15 @@ func repoCreateCommand() *cobra.Command {
 func repoListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the repositories that the token may read", Args: cobra.NoArgs}
 	return printing(cmd, func([]string) (api.Repos, error) {
-		return call[api.Repos](cmd, http.MethodGet, "/repos", nil)
+		list, err := call[api.Repos](cmd, http.MethodGet, "/repos", nil)
+		if !list.Unconfirmed {
+			return list, err
+		}
+		var names []string
+		for _, repo := range list.Repos {
+			names = append(names, repo.Name)
+		}
+		return list, fmt.Errorf("the node cannot reach the catalog group, so its list may be out of date: %q; see `coppice status`", names)
 	}, func(w io.Writer, list api.Repos) {
 		fmt.Fprintln(w, "NAME\tTRUNK")
 		for _, repo := range list.Repos {

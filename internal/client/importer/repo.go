@@ -34,6 +34,9 @@ func FindRepo(ctx context.Context, client *api.Client, name string) (_ api.Repo,
 			return repo, true, nil
 		}
 	}
+	if list.Unconfirmed {
+		err = errors.New("the node cannot reach the catalog group, and so cannot tell whether the repository exists; try again")
+	}
 	return api.Repo{}, false, err
 }
 

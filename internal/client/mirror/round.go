@@ -113,6 +113,15 @@ func (r *round) list(ctx context.Context) error {
 		if repo, err = importer.ReadyRepo(ctx, r.Client, r.Repo, &importer.Source{Head: r.head}); err != nil {
 			return err
 		}
+		if !found {
+			if r.here, err = importer.TargetOf(r.Client, repo).List(ctx, r.cache.Source); err != nil {
+				return err
+			}
+			if len(r.here) > 0 { // It is not new after all, so its agreements must be read first.
+				r.ready = true
+				return r.list(ctx)
+			}
+		}
 		found = true
 	}
 	r.target, r.exists, r.ready = importer.TargetOf(r.Client, repo), found, found

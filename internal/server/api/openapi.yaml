@@ -1030,6 +1030,7 @@ components:
       required: [repos]
       properties:
         repos: { type: array, items: { $ref: "#/components/schemas/Repo" } }
+        unconfirmed: { type: boolean, description: "The catalog group did not answer, so the list may be out of date" }
     Policy:
       type: object
       required: [listing]

@@ -22,11 +22,13 @@ type Repo struct {
 // Repos is the repositories that a token may read, by name.
 type Repos struct {
 	Repos []Repo `json:"repos"`
+	// Unconfirmed says that the catalog group did not answer, so that the list may be out of date.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // listRepos answers from this node's copy if it must, since the console needs that to show an outage.
 func (s *server) listRepos(ctx context.Context, r request) (Repos, error) {
-	s.Gateway.TryCatchUp(ctx)
+	isCurrent := s.Gateway.TryCatchUp(ctx)
 	repos := []Repo{}
 	for _, repo := range s.Catalog.State().Repos {
 		if repo.Served() && r.Who.Allows(repo.ID, auth.Read) {
@@ -34,7 +36,7 @@ func (s *server) listRepos(ctx context.Context, r request) (Repos, error) {
 		}
 	}
 	slices.SortFunc(repos, func(a, b Repo) int { return cmp.Compare(a.Name, b.Name) })
-	return Repos{repos}, nil
+	return Repos{Repos: repos, Unconfirmed: !isCurrent}, nil
 }
 
 func (s *server) createRepo(ctx context.Context, r request) (Repo, error) {
