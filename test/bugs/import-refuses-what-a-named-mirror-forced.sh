@@ -8,7 +8,7 @@
 . "${BUGS:?run this with ./try}/lib.sh"
 REPLICAS=1 && begin
 commit second && git branch topic && git clone -q --bare . "$work/old.git"
-job=$(token --repo app --write)
+coppice repo create app >/dev/null && job=$(token --repo app --write)
 mirror() { COPPICE_TOKEN=$job coppice mirror app "file://$work/old.git" --once $(triggered && echo --as github) >"$work/said" 2>&1 || broken "$(cat "$work/said")"; }
 mirror && git push -qf "$work/old.git" main~:topic && mirror && git push -q "$work/old.git" topic
 said=$(coppice import app "$work/old.git" 2>&1) || fault "$said"
