@@ -52,14 +52,23 @@ type logEnds struct {
 	began time.Time
 	// later holds each end that is after began, by the hash of its ref's name.
 	later map[uint64]int64
+	// gaps holds the end of each gap that the saved log notes.
+	gaps map[int64]bool
 }
 
 var nameSeed = maphash.MakeSeed()
 
 // findLogEnds goes once through the log. The caller must then note each saved ref.
 func (s *snapshot) findLogEnds(ctx context.Context) (logEnds, error) {
-	e := logEnds{s.Began, map[uint64]int64{}}
+	e := logEnds{s.Began, map[uint64]int64{}, map[int64]bool{}}
 	return e, s.readPieces(ctx, nil, func(rows []byte) error {
+		gaps, err := reflog.Gaps(rows)
+		if err != nil {
+			return err
+		}
+		for _, end := range gaps {
+			e.gaps[end] = true
+		}
 		return reflog.Deletions(rows, func(ref string, at time.Time) {
 			if !at.Before(e.of(ref)) {
 				e.later[maphash.String(nameSeed, ref)] = at.UnixMicro() + 1

@@ -34,9 +34,9 @@ func (j *Job) askForFiles(ctx context.Context, repo cluster.RepoID, batch []save
 	return callOnce(ctx, j, transfer.HasLFS, files)
 }
 
-// checkLog fails if the cluster has lost any pack of the ref log.
-func (j *Job) checkLog(ctx context.Context, repo cluster.RepoID) error {
-	return retry(ctx, func() error { return j.readBack(ctx, repo, transfer.Reading{Log: true}) })
+// checkLog fails if the cluster has lost any pack of the ref log, even if a mend has since given that up.
+func (r *restore) checkLog(ctx context.Context, repo cluster.RepoID) error {
+	return retry(ctx, func() error { return r.readBack(ctx, repo, transfer.Reading{Log: true, Gaps: r.logEnds.gaps}) })
 }
 
 func (j *Job) readBack(ctx context.Context, repo cluster.RepoID, reading transfer.Reading) (err error) {

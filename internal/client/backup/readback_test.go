@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -9,9 +10,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"coppice.dev/coppice/internal/maintain/mend"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
 )
@@ -99,5 +102,61 @@ func TestARestoreThatIsRunAgainReadsBackTheLog(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestARestoreThatIsRunAgainRefusesAGapInTheLogThatItsBackupLacks(t *testing.T) {
+	for _, inPack := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+			archiveOf := func(w *world) *refdb.Record {
+				return must(w.Store.RefDB.Archive(ctx, w.Repo.ID, w.Record(full("main")).Key.Slot()))
+			}
+			w.grow("main", "main", 120)
+			w.reclaim()
+			must(reflog.Drop(ctx, w.Store.RefDB, archiveOf(w), 0))
+			w.grow("main", "main", 120)
+			w.reclaim()
+			w.backup(store)
+			time.Sleep(time.Hour)
+			must(w.job(store, "copy").Restore(ctx, ""))
+			if _, err := w.job(store, "copy").Restore(ctx, ""); err != nil {
+				t.Fatalf("with only the backup's own gap: %v", err)
+			}
+
+			restored := w.checked("copy")
+			archive := archiveOf(restored)
+			rows := must(reflog.ReadRows(ctx, w.Packs, archive.Line.Packs[0].Location))
+			must(reflog.Drop(ctx, w.Store.RefDB, archive, 0))
+			for inPack && len(archiveOf(restored).LogTail) > 0 {
+				check(reflog.Restore(ctx, w.Store, restored.Repo, w.catalog.State().Revision, archive.Key.Slot(), rows))
+			}
+			if _, err := w.job(store, "copy").Restore(ctx, ""); err == nil || !strings.Contains(err.Error(), "ref log") {
+				t.Errorf("inPack is %v: it gave %v", inPack, err)
+			}
+		})
+	}
+}
+
+func TestARestoreThatIsRunAgainAcceptsHistoryThatWasMendedFromAClone(t *testing.T) {
+	ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+	w.grow("main", "main", 3)
+	w.share("main")
+	w.Push(full("pointer"), w.tip("main"), w.client.PackOf())
+	w.backup(store)
+	must(w.job(store, "copy").Restore(ctx, ""))
+	restored, mender := w.checked("copy"), mend.New(w.Store, t.TempDir())
+	shared := must(w.Store.RefDB.Line(ctx, restored.Repo.ID, restored.Record(full("pointer")).Line.Bases[0].Name)).Line
+	restored.lose(shared.Name, shared.Packs...)
+	if _, err := w.job(store, "copy").Restore(ctx, ""); err == nil {
+		t.Error("it succeeded before the mend")
+	}
+	for _, branch := range []string{"main", "pointer"} {
+		r := restored.Record(full(branch))
+		check(mender.Salvage(ctx, restored.Repo, r.Line.Name, bytes.NewReader(w.client.Pack(r.Tip))))
+	}
+	check(mender.WriteOff(ctx, restored.Repo))
+	if _, err := w.job(store, "copy").Restore(ctx, ""); err != nil {
+		t.Error(err)
 	}
 }

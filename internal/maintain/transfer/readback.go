@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/panics"
 )
@@ -27,6 +28,8 @@ type Reading struct {
 	Files []lfs.Pointer
 	// Log asks for the packs of the ref log instead. No step reports on those, so the call is refused if any is lost.
 	Log bool
+	// Gaps are those of the backup's log. The call is also refused if the log has any other.
+	Gaps map[int64]bool
 	SoFar
 }
 
@@ -36,10 +39,15 @@ type SoFar struct {
 	Done   bool
 }
 
+func (s SoFar) covers(k line.Pack) bool {
+	read := s.Blocks[k.Name.String()]
+	return read != nil && *read >= k.Blocks()
+}
+
 // readBack marks each pack that storage has lost any block of.
 func (s *Service) readBack(ctx context.Context, asked For[Reading]) (SoFar, error) {
 	if asked.Body.Log {
-		return s.readBackLog(ctx, asked.Repo, asked.Body.SoFar)
+		return s.readBackLog(ctx, asked.Repo, asked.Body)
 	}
 	records, err := s.recordsOf(ctx, For[[]Item]{asked.Repo, asked.Body.Items})
 	if err != nil {
@@ -52,19 +60,49 @@ func (s *Service) readBack(ctx context.Context, asked For[Reading]) (SoFar, erro
 	return s.readPacks(ctx, slices.Concat(records, files), asked.Body.SoFar)
 }
 
-func (s *Service) readBackLog(ctx context.Context, repo cluster.RepoID, soFar SoFar) (SoFar, error) {
+func (s *Service) readBackLog(ctx context.Context, repo cluster.RepoID, reading Reading) (SoFar, error) {
 	archives, err := s.archivesOf(ctx, repo)
 	if err != nil {
 		return SoFar{}, err
 	}
-	if soFar, err = s.readPacks(ctx, archives, soFar); err != nil || !soFar.Done {
+	soFar, err := s.readPacks(ctx, archives, reading.SoFar)
+	if err != nil {
 		return soFar, err
 	}
-	archives, err = s.archivesOf(ctx, repo)
-	if slices.ContainsFunc(archives, func(r *refdb.Record) bool { return r.Line.FirstLost() != nil }) {
-		err = s.giveUp(ctx, repo, "the ref log")
+	marked, err := s.archivesOf(ctx, repo)
+	if err != nil {
+		return soFar, err
 	}
-	return soFar, err
+	if slices.ContainsFunc(marked, func(r *refdb.Record) bool { return r.Line.FirstLost() != nil }) {
+		return soFar, s.giveUp(ctx, repo, "the ref log")
+	}
+	return soFar, s.refuseNewGaps(ctx, archives, reading, soFar)
+}
+
+// refuseNewGaps looks in the archives' records, and in the packs that this call has read to their ends.
+func (s *Service) refuseNewGaps(ctx context.Context, archives []*refdb.Record, before Reading, now SoFar) error {
+	looking, ctx := panics.WithContext(ctx)
+	looking.SetLimit(packsReadAtOnce)
+	for _, r := range archives {
+		looking.Go(func() error { return before.checkGaps(r.LogTail) })
+		for _, k := range r.Line.Packs {
+			if now.covers(k) && !before.covers(k) {
+				looking.Go(func() error {
+					rows, err := reflog.ReadGapRows(ctx, s.Store.Packs, k.Location)
+					return cmp.Or(err, before.checkGaps(rows))
+				})
+			}
+		}
+	}
+	return looking.Wait()
+}
+
+func (r Reading) checkGaps(rows []byte) error {
+	ends, err := reflog.Gaps(rows)
+	if slices.ContainsFunc(ends, func(end int64) bool { return !r.Gaps[end] }) {
+		return refusef("a mend has given up a lost part of the ref log")
+	}
+	return err
 }
 
 func (s *Service) archivesOf(ctx context.Context, repo cluster.RepoID) (archives []*refdb.Record, _ error) {

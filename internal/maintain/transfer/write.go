@@ -53,11 +53,12 @@ func (s *Service) progress(ctx context.Context, asked For[[]Item]) ([]Restored, 
 	if err != nil {
 		return nil, err
 	}
-	restored := make([]Restored, len(records))
+	restored, finished := make([]Restored, len(records)), s.Catalog.State().RepoByID(asked.Repo).Served()
+	isWrittenOff := func(l *line.Line) bool { return finished && l.Intact(l.Visible()) == nil }
 	for i, r := range records {
 		switch saved := asked.Body[i].Ref; {
 		case r == nil || r.Line == nil:
-		case r.Line.FirstLost() != nil:
+		case r.Line.FirstLost() != nil && !isWrittenOff(r.Line):
 			return nil, s.giveUp(ctx, asked.Repo, r.Line.Ref)
 		case r.Exists() && r.Tip == saved.Tip && r.Line.ID != saved.Line.ID: // Only a whole history gets a new line.
 			restored[i] = Restored{true, saved.Line.Length}

@@ -1,6 +1,12 @@
 package reflog
 
-import "time"
+import (
+	"context"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/store/packstore"
+)
 
 // A pack that is given up leaves a gap in its archive. That is noted in a row under gapName, which no ref can have. So the note is
 // merged, saved and expired as entries are, and is never in an older pack than the one that it stands for.
@@ -15,6 +21,27 @@ func (e *GapError) Error() string {
 
 func gapRow(upTo time.Time) row {
 	return row{gapName, logTail{upTo.UnixMicro(), []Entry{{Time: upTo}}}.encode()}
+}
+
+// Gaps returns the end of each gap that some rows note, in microseconds.
+func Gaps(encoded []byte) (ends []int64, _ error) {
+	rows, err := decodeRows(encoded)
+	for _, r := range rows {
+		if r.ref == gapName {
+			ends = append(ends, Start(r.logTail).UnixMicro())
+		}
+	}
+	return ends, err
+}
+
+// ReadGapRows returns the last rows of a pack, which include all that note gaps, or nil if none does.
+func ReadGapRows(ctx context.Context, packs packstore.Store, at packstore.Location) ([]byte, error) {
+	blocks, err := readIndex(ctx, packs, at)
+	first := slices.IndexFunc(blocks, func(b block) bool { return b.lastRef == gapName })
+	if first < 0 {
+		return nil, err
+	}
+	return readRange(ctx, packs, at, blocks[first].start, at.Size)
 }
 
 func later(a, b time.Time) time.Time {
