@@ -24,8 +24,10 @@ type link struct{ from, to cluster.Node }
 func (l link) String() string { return l.from.Name + " cannot call " + l.to.Name }
 
 // cutLinks asks the nodes that serve to call those that share a group with them, and those that their pongs name as
-// unreached. It returns the links that are cut.
-func (a *Agent) cutLinks(ctx context.Context, state *cluster.State, groups []etcdgroup.Group, nodes []NodeStatus, pongs []*pong) []link {
+// unreached. This node calls those that it has heard only through others. It returns the links that are cut.
+func (a *Agent) cutLinks(
+	ctx context.Context, way routes, state *cluster.State, groups []etcdgroup.Group, nodes []NodeStatus, pongs []*pong,
+) []link {
 	serves := serving(nodes)
 	var links []link
 	for _, g := range groups {
@@ -39,17 +41,28 @@ func (a *Agent) cutLinks(ctx context.Context, state *cluster.State, groups []etc
 		}
 	}
 	most := len(links) + maxSuspectLinks
+	suspect := func(l link) {
+		if len(links) < most && !slices.Contains(links, l) {
+			links = append(links, l)
+		}
+	}
+	self, hasJoined := nodeNamed(state, a.cfg.Self.Name)
+	for _, node := range nodes {
+		if hasJoined && way.indirect[node.Addr] {
+			suspect(link{self, state.Nodes[node.ID]})
+		}
+	}
 	for i, node := range nodes {
 		if !serves[node.ID] {
 			continue
 		}
 		for _, to := range pongs[i].Unreached {
-			if l := (link{state.Nodes[node.ID], state.Nodes[to]}); serves[to] && len(links) < most && !slices.Contains(links, l) {
-				links = append(links, l)
+			if serves[to] {
+				suspect(link{state.Nodes[node.ID], state.Nodes[to]})
 			}
 		}
 	}
-	return a.failingTwice(ctx, links)
+	return failingTwice(ctx, way, links)
 }
 
 // probeLinks has a gateway call each storing node in turn, so that it finds a cut in a link that it has not needed yet.
@@ -117,11 +130,11 @@ func standInLinks(state *cluster.State, nodes []NodeStatus, node cluster.Node) (
 }
 
 // failingTwice has the first node of each link call the second, and returns the links that fail twice.
-func (a *Agent) failingTwice(ctx context.Context, links []link) []link {
+func failingTwice(ctx context.Context, way routes, links []link) []link {
 	for range 2 {
 		failed := make([]link, len(links))
 		forEach(links, func(i int, l link) {
-			if result := a.askForCall(ctx, l.from, l.to); result != nil && !result.Reached {
+			if result := askForCallBy(ctx, way, l.from, l.to); result != nil && !result.Reached {
 				failed[i] = l
 			}
 		})

@@ -3,8 +3,10 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -133,4 +135,61 @@ func TestARemovalHearsFromAShardsLeaderThatOnlyOthersCanCall(t *testing.T) {
 			return forgotten || !relay.cfg.Client.Alive(leader.addr)
 		})
 	}
+}
+
+// awaitAcrossCut waits for a condition while one node cannot call another, which the relays can.
+func awaitAcrossCut(t *testing.T, what string, cut, callee *testNode, relays []*testNode, holds func() bool) {
+	for held := false; !held; { // The cut is made afresh if a busy machine costs a relay its connection.
+		cut.stop()
+		callee.firewalled.Store(false)
+		for _, relay := range relays {
+			grouptest.Await(t, "a relay to connect", func() bool {
+				_, err := relay.cfg.Client.Call(t.Context(), callee.addr, methodPing, encode(struct{}{}))
+				return err == nil
+			})
+		}
+		callee.firewalled.Store(true)
+		cut.start()
+		grouptest.Await(t, what, func() bool {
+			held = cut.Sync(t.Context()) == nil && holds()
+			return held || slices.ContainsFunc(relays, func(n *testNode) bool { return !n.cfg.Client.Alive(callee.addr) })
+		})
+	}
+}
+
+func TestStatusHearsFromAShardsLeaderThatOnlyOthersCanCall(t *testing.T) {
+	nodes := startCluster(t, 5)
+	relays, cut, leader := nodes[:3], nodes[3], nodes[4]
+	must(0, leader.Update(t.Context(), func(s *cluster.State) error {
+		self, _ := nodeNamed(s, leader.name)
+		s.Shards[1] = cluster.Shard{ID: 1, Members: []cluster.NodeID{self.ID}}
+		return nil
+	}))
+	var hosting sync.WaitGroup
+	hosting.Go(func() { leader.HostShards(t.Context(), nil) })
+	t.Cleanup(hosting.Wait)
+	awaitAcrossCut(t, "the leader and the cut link to be named", cut, leader, relays, func() bool {
+		status := cut.Status(t.Context())
+		return status.Groups[1].Leader == leader.name && status.Nodes[4].State != "unreachable" &&
+			slices.ContainsFunc(status.cuts, func(l link) bool { return l.String() == "n3 cannot call n4" })
+	})
+}
+
+func TestCommandsHearFromANodeThatOnlyOthersCanCall(t *testing.T) {
+	nodes := startCluster(t, 5)
+	relays, cut, worker := nodes[:3], nodes[3], nodes[4]
+	must(0, cut.Update(t.Context(), func(s *cluster.State) error {
+		node, _ := nodeNamed(s, worker.name)
+		editNode(s, node.ID, func(n *cluster.Node) { n.Roles |= cluster.RoleWorker })
+		return nil
+	}))
+	awaitAcrossCut(t, "the removal of the last worker to be refused", cut, worker, relays, func() bool {
+		return cut.Keep(t.Context(), worker.name) == nil && strings.Contains(fmt.Sprint(cut.Remove(t.Context(), worker.name)), "worker role")
+	})
+	awaitAcrossCut(t, "an upgrade to find no node silent", cut, worker, relays, func() bool {
+		return cut.pollUpgrade(t.Context(), cut.State()).silent == nil
+	})
+	awaitAcrossCut(t, "every node to be known not to trust its disk", cut, worker, relays, func() bool {
+		return len(cut.trustingNodes(t.Context())) == 0
+	})
 }

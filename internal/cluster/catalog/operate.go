@@ -11,7 +11,12 @@ import (
 // Remove starts to drain a node. It leaves the catalog once nothing needs it. If too few nodes would be
 // left to take its place, Remove returns a Refusal.
 func (a *Agent) Remove(ctx context.Context, name string) error {
-	answering := a.answering(ctx, sortedNodes(a.State()))
+	nodes := sortedNodes(a.State())
+	answering := a.answering(ctx, nodes)
+	silent := slices.DeleteFunc(nodes, func(n cluster.Node) bool { return answering[n.ID] })
+	for i, pong := range a.inquire(ctx, silent...) {
+		answering[silent[i].ID] = pong != nil
+	}
 	return a.Update(ctx, func(s *cluster.State) error {
 		node, ok := nodeNamed(s, name)
 		if !ok {

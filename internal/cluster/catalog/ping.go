@@ -120,14 +120,47 @@ func (a *Agent) pingAll(ctx context.Context, nodes []cluster.Node) []*pong {
 // inquire is pingAll for a verdict on the nodes, which must not rest on this node's own links to them. It asks each
 // that is silent again, through others.
 func (a *Agent) inquire(ctx context.Context, nodes ...cluster.Node) []*pong {
-	others := relayed{rpc.Detour{Client: a.cfg.Client, Relays: cluster.LiveAddrs(a)}}
-	pongs := make([]*pong, len(nodes))
+	pongs, _ := a.findRoutes(ctx, nodes)
+	return pongs
+}
+
+func (a *Agent) pingThroughOthers(ctx context.Context, node cluster.Node) *pong {
+	return pingBy(ctx, relayed{a.anyWay()}, node)
+}
+
+func (a *Agent) anyWay() rpc.Detour {
+	return rpc.Detour{Client: a.cfg.Client, Relays: cluster.LiveAddrs(a)}
+}
+
+// findRoutes is inquire that also returns the way by which each node answered.
+func (a *Agent) findRoutes(ctx context.Context, nodes []cluster.Node) ([]*pong, routes) {
+	pongs, indirect := make([]*pong, len(nodes)), make([]bool, len(nodes))
 	forEach(nodes, func(i int, node cluster.Node) {
 		if pongs[i] = a.ping(ctx, node); pongs[i] == nil {
-			pongs[i] = pingBy(ctx, others, node)
+			pongs[i] = a.pingThroughOthers(ctx, node)
+			indirect[i] = pongs[i] != nil
 		}
 	})
-	return pongs
+	found := routes{a.anyWay(), map[string]bool{}}
+	for i, node := range nodes {
+		if indirect[i] {
+			found.indirect[node.Addr] = true
+		}
+	}
+	return pongs, found
+}
+
+// routes calls some addresses through other nodes, and the rest directly.
+type routes struct {
+	detour   rpc.Detour
+	indirect map[string]bool
+}
+
+func (r routes) Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
+	if r.indirect[addr] {
+		return r.detour.Relay(ctx, addr, m, req)
+	}
+	return r.detour.Client.Call(ctx, addr, m, req)
 }
 
 // relayed makes calls through other nodes only.

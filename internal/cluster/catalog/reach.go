@@ -193,9 +193,13 @@ func (r *reach) callBack(ctx context.Context, id cluster.NodeID) (callBackResult
 }
 
 func (a *Agent) askForCall(ctx context.Context, peer, callee cluster.Node) *callBackResult {
+	return askForCallBy(ctx, a.cfg.Client, peer, callee)
+}
+
+func askForCallBy(ctx context.Context, way rpc.Caller, peer, callee cluster.Node) *callBackResult {
 	ctx, cancel := context.WithTimeout(ctx, 2*timeouts.Probe)
 	defer cancel()
-	result, _ := rpc.CallJSON[*callBackResult](ctx, a.cfg.Client, peer.Addr, methodCallBack, callee.ID)
+	result, _ := rpc.CallJSON[*callBackResult](ctx, way, peer.Addr, methodCallBack, callee.ID)
 	return result
 }
 

@@ -141,7 +141,7 @@ func (a *Agent) trustingNodes(ctx context.Context) []string {
 	forEach(nodes, func(i int, node cluster.Node) {
 		names[i] = node.Name
 		for pause := time.Duration(0); time.Since(began) < timeouts.CatalogCall && wait.For(ctx, pause); pause = maxSearchPause {
-			if pong := a.ping(ctx, node); pong != nil && pong.Stored >= state.Revision && !pong.TrustsDisks {
+			if pong := a.inquire(ctx, node)[0]; pong != nil && pong.Stored >= state.Revision && !pong.TrustsDisks {
 				names[i] = ""
 				return
 			}

@@ -8,6 +8,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/background"
 )
 
@@ -60,7 +61,8 @@ type Status struct {
 	// Crowded are the repositories whose listings some gateway last found over their limits.
 	Crowded []*cluster.Repo `json:"-"`
 
-	cuts []link
+	cuts   []link
+	routes routes
 	// private is the part of Advice that Essentials leaves out.
 	private []string
 }
@@ -147,11 +149,23 @@ func (a *Agent) status(ctx context.Context, known *replica) Status {
 	status := Status{Replicas: state.Replicas, Epoch: state.Epoch}
 	nodes, groups := sortedNodes(state), groupsOf(state)
 	pinged := make(chan []*pong, 1)
-	go func() { pinged <- a.pingAll(ctx, nodes) }()
+	go func() {
+		var pongs []*pong
+		pongs, status.routes = a.findRoutes(ctx, nodes)
+		pinged <- pongs
+	}()
 	status.Groups = make([]GroupStatus, len(groups))
-	forEach(groups, func(i int, g etcdgroup.Group) { status.Groups[i] = a.groupStatus(ctx, known, state, g) })
+	forEach(groups, func(i int, g etcdgroup.Group) { status.Groups[i] = a.groupStatus(ctx, a.cfg.Client, known, state, g) })
 
 	pongs := <-pinged
+	if len(status.routes.indirect) > 0 {
+		forEach(groups, func(i int, g etcdgroup.Group) {
+			// A recovery from here would use only this node's links, so what it may lose is judged by those.
+			if whole := a.groupStatus(ctx, status.routes, known, state, g); whole.Health != Stuck {
+				status.Groups[i] = whole
+			}
+		})
+	}
 	for i, pong := range pongs {
 		status.Nodes = append(status.Nodes, nodeStatus(nodes[i], pong))
 		if pong != nil {
@@ -159,11 +173,13 @@ func (a *Agent) status(ctx context.Context, known *replica) Status {
 				status.notePrivately(Healthy, "%s", sentence)
 			}
 			status.Advice = append(status.Advice, adviseOnFormerRival(nodes[i], pong.Disputed, status.Groups)...)
-		} else if err := a.cfg.Client.Misconfiguration(nodes[i].Addr); err != nil {
+		}
+		uncalled := pong == nil || status.routes.indirect[nodes[i].Addr]
+		if err := a.cfg.Client.Misconfiguration(nodes[i].Addr); uncalled && err != nil {
 			status.Advice = append(status.Advice, adviseOnCalls(nodes[i], err))
 		}
 	}
-	status.cuts = a.cutLinks(ctx, state, groups, status.Nodes, pongs)
+	status.cuts = a.cutLinks(ctx, status.routes, state, groups, status.Nodes, pongs)
 	status.Repair = repairStatus(state.Redundancy, pongs)
 	status.Advice = append(advise(state, status), status.Advice...)
 	status.Crowded = crowdedRepos(state, pongs)
@@ -225,9 +241,9 @@ func (n NodeStatus) serves() bool { return n.State == "ready" || n.State == "reb
 
 func (n NodeStatus) full() bool { return n.Disk != nil && n.Disk.NearlyFull() }
 
-func (a *Agent) groupStatus(ctx context.Context, known *replica, state *cluster.State, g etcdgroup.Group) GroupStatus {
+func (a *Agent) groupStatus(ctx context.Context, way rpc.Caller, known *replica, state *cluster.State, g etcdgroup.Group) GroupStatus {
 	plan := a.plan(state, g)
-	reports := etcdgroup.Examine(ctx, a.cfg.Client, g, plan.Addrs())
+	reports := etcdgroup.Examine(ctx, way, g, plan.Addrs())
 	leader := reports.Leader()
 	status := GroupStatus{Name: etcdgroup.Name(g), Leader: nameAt(state, leader), Bytes: reports[leader].Bytes}
 	lacking := reports.Stuck() && reports.Lack(ctx, a.cfg.Client, g, a.latestSighting(ctx, known, g))

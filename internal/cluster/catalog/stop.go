@@ -27,7 +27,7 @@ func (a *Agent) CanStop(ctx context.Context, name string) error {
 	if reasons := status.objections(state, node); len(reasons) > 0 {
 		return refusef("do not stop %s now: %s", name, strings.Join(reasons, "; "))
 	}
-	if cuts := a.failingTwice(ctx, standInLinks(state, status.Nodes, node)); len(cuts) > 0 {
+	if cuts := failingTwice(ctx, status.routes, standInLinks(state, status.Nodes, node)); len(cuts) > 0 {
 		return refusef("do not stop %s now: %v, and is a gateway that would need to", name, cuts[0])
 	}
 	return nil

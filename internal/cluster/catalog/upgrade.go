@@ -64,7 +64,7 @@ func (u upgrade) obstacles() (text string) {
 
 func (a *Agent) pollUpgrade(ctx context.Context, state *cluster.State) upgrade {
 	nodes := sortedNodes(state)
-	return planUpgrade(state.Version, nodes, a.pingAll(ctx, nodes))
+	return planUpgrade(state.Version, nodes, a.inquire(ctx, nodes...))
 }
 
 // FinishUpgrade commits the cluster to the last format that its nodes read, or returns a Refusal unless all read it.

@@ -74,7 +74,7 @@ func Poll(ctx context.Context, client rpc.Caller, g Group, addrs []string) Repor
 }
 
 // Examine is Poll that looks again, with a longer timeout, before it finds a group stuck.
-func Examine(ctx context.Context, client *rpc.Client, g Group, addrs []string) Reports {
+func Examine(ctx context.Context, client rpc.Caller, g Group, addrs []string) Reports {
 	if reports := Poll(ctx, client, g, addrs); !reports.Stuck() {
 		return reports
 	}
