@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -41,6 +42,19 @@ func mockNode(state *atomic.Value) http.HandlerFunc {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 		fmt.Fprint(w, now)
+	}
+}
+
+// Each of these is a minute by default.
+func TestNginxAllowsTenMinutesOfSilenceEachWay(t *testing.T) {
+	config, err := os.ReadFile("../../deploy/nginx.conf")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, timeout := range []string{"client_body_timeout", "send_timeout", "proxy_send_timeout", "proxy_read_timeout"} {
+		if !regexp.MustCompile(`(?m)^    ` + timeout + ` +10m;`).Match(config) {
+			t.Errorf("the server's %s is not 10m", timeout)
+		}
 	}
 }
 
