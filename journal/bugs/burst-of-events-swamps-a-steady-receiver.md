@@ -7,9 +7,10 @@
 **Cause.** A request gives up its place after 2 s, so retries came at a fixed rate. Once the receiver's queue was over 10 s long, each timed out and was repeated.
 
 **Fix.** An outbox retries the refs that timed out one at a time, and one more for each prompt answer. In one run, the same push was then delivered in about two minutes, by 415 deliveries.
+That alone left 1,000 events to a receiver of 20 a second unfinished after 75 s and 1,454 deliveries. So a request also keeps its place while the last event to be taken, within 10 s, took over 2 s. Those then took 1,048 deliveries.
 
-**Cost.** A ref that timed out waits its turn behind others that keep doing so, for up to 10 s each. No other ref is held back.
+**Cost.** A ref that timed out waits its turn behind others that keep doing so, for up to 10 s each. While a receiver is that slow, 16 open requests hold up their outbox, as in 065f5527.
 
-**Left.** First tries still come all at once, so most of those events are delivered twice, as by 065f5527. To slow them would let refs that hang hold up others.
+**Left.** First tries still come all at once, so many of the 200 are delivered twice, as by 065f5527. To slow them would let refs that hang hold up others.
 
-**Test.** `TestEventsThatGotNoAnswerInTimeAreRetriedOneByOne`.
+**Test.** `TestEventsThatGotNoAnswerInTimeAreRetriedOneByOne`, `TestRequestsKeepTheirPlacesWhileAReceiverTakesEventsSlowly`.

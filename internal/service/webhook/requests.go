@@ -54,6 +54,8 @@ type requests struct {
 	backoff    backoff
 	// recovering says that the last retry succeeded.
 	recovering bool
+	// lagged is when the receiver last took an event, if that was after over saveEvery.
+	lagged time.Time
 	// unsaved has the failures that the stored account lacks. failure is the latest, while any event that has failed waits.
 	unsaved Account
 	failure error
@@ -198,6 +200,13 @@ func (r *requests) isRecovering() bool {
 	return r.recovering
 }
 
+// isLagging reports whether the receiver is working through a queue, which more requests would only lengthen.
+func (r *requests) isLagging() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.lagged) < answerWithin
+}
+
 // sendPage begins the requests that are due. For up to saveEvery, it waits for those that are likely to succeed.
 func (s *sender) sendPage(ctx context.Context, repo *cluster.Repo, hook *cluster.Webhook, events []event, held map[refKey]bool) {
 	patience, cancel := context.WithTimeout(ctx, saveEvery)
@@ -240,6 +249,9 @@ func (s *sender) sendRef(ctx context.Context, repo *cluster.Repo, hook *cluster.
 	s.setBusy(ref, true)
 	lapse := time.AfterFunc(saveEvery, func() {
 		defer panics.Catch(nil)
+		if s.isLagging() {
+			<-done
+		}
 		places.Release(1)
 	})
 	s.running.Go(func() {
@@ -302,7 +314,10 @@ func (s *sender) attempt(ctx context.Context, repo *cluster.Repo, hook *cluster.
 	case !isWanted: // It was once.
 	case err == nil:
 		attempts.WithLabelValues("delivered").Inc()
-		count.Delivered = 1
+		count.Delivered, s.lagged = 1, time.Time{}
+		if time.Since(began) >= saveEvery {
+			s.lagged = time.Now()
+		}
 	case errors.Is(err, errRefused):
 		attempts.WithLabelValues("refused").Inc()
 		count = Account{Dropped: 1, Failures: []Failure{failureOf(e, err, true)}}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
@@ -207,4 +208,31 @@ func TestEventsThatGotNoAnswerInTimeAreRetriedOneByOne(t *testing.T) {
 	}
 	close(caughtUp)
 	passUntil("all are delivered", func() bool { return o.report().Delivered == events })
+}
+
+func TestRequestsKeepTheirPlacesWhileAReceiverTakesEventsSlowly(t *testing.T) {
+	caughtUp := make(chan struct{})
+	o := newOutbox(t, func(_ context.Context, action string) int {
+		if action == "slow0" {
+			<-time.After(saveEvery)
+		} else {
+			<-caughtUp
+		}
+		return http.StatusOK
+	})
+	s := newSender(o.Service, o.box, func() int { return UsualRoomBytes })
+	defer s.running.Wait()
+	defer close(caughtUp)
+	o.add("slow", 1)
+	s.pass(t.Context())
+	s.running.Wait()
+	began := time.Now()
+	o.add("ref", 3*refsAtOnce)
+	s.pass(t.Context())
+	s.pass(t.Context())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if wasStalled := time.Since(began) > 3*saveEvery; len(s.busy) > refsAtOnce && !wasStalled {
+		t.Errorf("%d requests are open at once", len(s.busy))
+	}
 }
