@@ -34,7 +34,7 @@ type verdict struct {
 func (a *Account) askTally(r Resource, amount, taken int64) (decided bool, _ error) {
 	m, ask := a.meter, a.meter.ask.Load()
 	isDaily := r == Bytes || r == Refs
-	if ask == nil || !isDaily || amount < 0 {
+	if ask == nil || !isDaily {
 		return false, nil
 	}
 	own, due := a.needsTally(r, amount)
@@ -55,7 +55,7 @@ func (a *Account) askTally(r Resource, amount, taken int64) (decided bool, _ err
 	}
 	err := checkRoom(a.quota, r, b.Levels[r], amount)
 	if err == nil { // The tally may have counted it, so it is only to hear of the level.
-		b.Levels[r] += float64(taken)
+		b.Levels[r] = max(0, b.Levels[r]+float64(taken))
 	}
 	return true, err
 }
@@ -70,6 +70,8 @@ func (a *Account) needsTally(r Resource, amount int64) (_ buckets, due bool) {
 	b := m.own.current(a.id, a.quota)
 	switch {
 	case time.Now().Before(m.silentUntil):
+	case amount < 0: // It must not overtake a report, which may have what is now given back.
+		due = b.Origin != 0
 	case time.Since(b.changed) > freshFor:
 		due = true
 	case checkRoom(a.quota, r, b.Levels[r], amount) == nil: // A flood that is being refused makes few calls.
@@ -89,7 +91,7 @@ func (m *Meter) decide(q question) (verdict, error) {
 	b.hear(q.Own)
 	level := max(0, b.Levels[q.Resource]+q.Own.Unreported[q.Resource])
 	if checkRoom(b.Quota, q.Resource, level, q.Amount) == nil {
-		b.Levels[q.Resource] += float64(q.Taken)
+		b.Levels[q.Resource] = max(0, b.Levels[q.Resource]+float64(q.Taken))
 	}
 	return verdict{level, *b}, nil
 }

@@ -5,7 +5,8 @@
 // Each limit is a leaky bucket. A gateway decides from its own copy of the bucket. Once a second it tells one gateway,
 // the tally, what it has added, and learns the level for the whole cluster. So a credential can pass a limit by what each
 // gateway admits in a second, and must then wait for that excess to drain. But one push can be a whole day's bytes or refs,
-// so the tally itself decides on those, unless the amount is small and the gateway's copy is fresh (ask.go).
+// so the tally itself decides on those, unless the amount is small and the gateway's copy is fresh (ask.go). It also hears at once
+// of what is given back.
 //
 // The tally keeps copies of its counts on the gateways that would succeed it, and each of those saves them to its disk
 // (saved.go). A gateway that cannot reach the tally enforces the limits alone.
@@ -166,7 +167,22 @@ func (m *Meter) CopyAccount(who auth.Identity) *Account {
 func (a *Account) Check(r Resource, amount int64) error { return a.use(r, amount, 0) }
 
 // Take is Check, and counts the amount if there is room. A negative one gives back what was taken.
-func (a *Account) Take(r Resource, amount int64) error { return a.use(r, amount, amount) }
+func (a *Account) Take(r Resource, amount int64) error {
+	if amount < 0 && a.Limits(r) {
+		amount += a.cancelUnreported(r, -amount)
+	}
+	return a.use(r, amount, amount)
+}
+
+// cancelUnreported gives back as much of an amount as the tally has not been told of, and returns that.
+func (a *Account) cancelUnreported(r Resource, amount int64) int64 {
+	a.meter.own.mu.Lock()
+	defer a.meter.own.mu.Unlock()
+	b := a.meter.own.current(a.id, a.quota)
+	cancelled := min(amount, max(0, int64(b.Unreported[r])))
+	b.add(r, -cancelled)
+	return cancelled
+}
 
 // Overdraw counts an amount whether or not there is room. It is for what cannot be known or split beforehand. The
 // credential's next requests wait for the excess to drain.

@@ -179,6 +179,45 @@ func TestWhatIsGivenBackCanBeTakenOnAGatewayThatSawItTaken(t *testing.T) {
 	})
 }
 
+func TestWhatIsGivenBackCanBeTakenElsewhereAtOnce(t *testing.T) {
+	const limit = 1000
+	// The first amount is taken at the tally, and the small ones after it by the gateway alone.
+	for _, amounts := range [][]int64{{600, -600}, {600, -100}, {1, 3, -1, -3}, {600, 3, -600}} {
+		synctest.Test(t, func(t *testing.T) {
+			meters, room := gateways(3, cluster.Quota{RefsPerDay: limit}), int64(limit)
+			asking(meters, meters[0], nil)
+			for _, amount := range amounts {
+				meters[1].Account(agent).Take(Refs, amount)
+				room -= amount
+			}
+			atOnce := meters[2].Account(agent).Check(Refs, room)
+			meters[1].exchange(meters[0].add)
+			fits, over := meters[0].Account(agent).Check(Refs, room), meters[0].Account(agent).Check(Refs, room+1)
+			if errors.Join(atOnce, fits) != nil || over == nil {
+				t.Errorf("%v: the rest gets %v, and after a report %v; one more gets %v", amounts, atOnce, fits, over)
+			}
+		})
+	}
+}
+
+func TestAnAmountIsGivenBackOnceThoughTheTallyDidNotAnswer(t *testing.T) {
+	for _, failure := range []error{rpc.ErrNotSent, rpc.ErrNoReply} {
+		synctest.Test(t, func(t *testing.T) {
+			meters := gateways(2, cluster.Quota{RefsPerDay: 24})
+			asking(meters, meters[0], nil)
+			meters[1].Account(agent).Take(Refs, 20)
+			asking(meters[1:], meters[0], failure)
+			meters[1].Account(agent).Take(Refs, -6)
+			meters[1].exchange(meters[0].add)
+			for i, m := range meters {
+				if fits, over := m.Account(agent).Check(Refs, 10), m.Account(agent).Check(Refs, 11); fits != nil || over == nil {
+					t.Errorf("%v: on gateway %d ten refs get %v, and eleven %v", failure, i, fits, over)
+				}
+			}
+		})
+	}
+}
+
 func TestAnAmountCountsOnceThoughTheTallyDidNotAnswer(t *testing.T) {
 	for _, failure := range []error{rpc.ErrNotSent, rpc.ErrNoReply} {
 		synctest.Test(t, func(t *testing.T) {
