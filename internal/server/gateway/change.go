@@ -286,6 +286,7 @@ func (g *Gateway) pushAndHint(ctx context.Context, c *Call, ch change) []push.Re
 	req := g.pushRequest(c, ch)
 	req.Owner, req.Restore, req.Deleted = owners.Caller(c.Who), ch.restore, ch.deleted
 	req.FollowsTrunk, req.Renamed = ch.followsTrunk, ch.renamed
+	req.ChoosesTrunk = mayChooseAny(c)
 	req.CreateOnly = slices.Contains(ch.options.own, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options.own, optionLenient) && c.Who.Access == auth.Admin
 	req.Mirrors = slices.Contains(ch.options.own, optionMirror) && req.Admin

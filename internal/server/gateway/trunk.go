@@ -63,8 +63,10 @@ func (g *Gateway) settleTrunk(ctx context.Context, c *Call, results []push.Resul
 
 // mayChoose lets only a credential that may push to every ref make another branch trunk.
 func mayChoose(c *Call, repo *cluster.Repo, branch string) bool {
-	return len(c.Who.Refs) == 0 || repo.MeantAsTrunk(branch)
+	return mayChooseAny(c) || repo.MeantAsTrunk(branch)
 }
+
+func mayChooseAny(c *Call) bool { return len(c.Who.Refs) == 0 }
 
 // succession is how a push comes to change trunk.
 type succession struct {

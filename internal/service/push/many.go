@@ -25,6 +25,7 @@ func (p *push) applyMany(ctx context.Context, updates []*update) {
 			u.finish(err)
 		}
 	}
+	p.comingTrunk = p.chooseTrunk(updates)
 	begun := map[object.ID]bool{}
 	firstAtItsTip := func(u *update) bool {
 		first := !begun[u.New]
@@ -32,11 +33,26 @@ func (p *push) applyMany(ctx context.Context, updates []*update) {
 		return first
 	}
 	p.applyTogether(ctx, updates, func(u *update) bool { return u.New.IsZero() })
-	p.applyTogether(ctx, updates, func(u *update) bool { return u.Ref == p.Repo.Trunk })
+	p.applyTogether(ctx, updates, func(u *update) bool { return u.Ref == p.Repo.Trunk || u.Ref == p.comingTrunk })
 	p.applyInTurn(ctx, updates, headsPrefix)
 	p.applyInTurn(ctx, updates, "")
 	p.applyTogether(ctx, updates, firstAtItsTip)
 	p.applyTogether(ctx, updates, func(*update) bool { return true })
+}
+
+// chooseTrunk returns the branch that is to be the repository's first trunk, or "". Events count it as trunk from this push on.
+func (p *push) chooseTrunk(updates []*update) string {
+	hasNone := p.Repo.TrunkUnsettled && !p.Repo.HasStandIn()
+	if !p.ChoosesTrunk || !hasNone {
+		return ""
+	}
+	var branches []string
+	for _, u := range updates {
+		if !u.New.IsZero() && strings.HasPrefix(u.Ref, headsPrefix) {
+			branches = append(branches, u.Ref)
+		}
+	}
+	return p.Repo.TrunkAmong(branches)
 }
 
 // applyTogether applies some of the unfinished updates side by side.

@@ -88,7 +88,8 @@ func (g *graph) planBy(ctx context.Context, u *update, how approach) (*plan, err
 	}
 	// A partial clone may have done without what a shared line holds, and can ask only a shared line for it.
 	fromShared := func(n *node) bool { return n.on != nil && n.on.Shared() }
-	if pl.trunk || slices.ContainsFunc(pl.roots, fromShared) {
+	lends := pl.trunk || u.Ref == g.push.comingTrunk
+	if lends || slices.ContainsFunc(pl.roots, fromShared) {
 		pl.line = pl.line.Share()
 	}
 	if pl.peeled, err = g.peel(ctx, tip); err != nil {

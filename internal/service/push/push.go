@@ -133,6 +133,8 @@ type push struct {
 	strict      bool
 	askedStrict sync.Once
 
+	// comingTrunk is what chooseTrunk returned. Its line is shared, so that the other refs borrow from it as from trunk.
+	comingTrunk string
 	// trunkUnread is set if refreshedTrunk has failed.
 	trunkUnread    atomic.Bool
 	refreshedTrunk sync.Once

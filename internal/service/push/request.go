@@ -43,6 +43,8 @@ type Request struct {
 	Mirrors bool
 	// FollowsTrunk says that the new tip is the former trunk's, and so has passed whatever gates that branch.
 	FollowsTrunk bool
+	// ChoosesTrunk says that the caller will make one of the pushed branches trunk, if the repository has none yet.
+	ChoosesTrunk bool
 	// Restore is as in a refdb.Update.
 	Restore bool
 	// Deleted, if not nil, is the pin of the deletion that a restore undoes. The ref gets its owners back.

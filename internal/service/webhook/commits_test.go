@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -37,6 +39,12 @@ func newHistory(t *testing.T) history {
 
 func (h history) push(ref string, tip object.ID, haves ...object.ID) event {
 	h.Push(ref, tip, h.git.Pack(tip, haves...))
+	events := h.events()
+	return events[len(events)-1]
+}
+
+// events returns those since the last call.
+func (h history) events() []event {
 	var events []event
 	h.Refs.Consume(refstore.Consumer{Name: Consumer, Take: func(_ context.Context, b refstore.Batch) (err error) {
 		events, err = eventsOf(h.Repo.ID, b)
@@ -45,7 +53,7 @@ func (h history) push(ref string, tip object.ID, haves ...object.ID) event {
 	if err := h.Refs.AwaitConsumer(h.t.Context(), Consumer); err != nil {
 		h.t.Fatal(err)
 	}
-	return events[len(events)-1]
+	return events
 }
 
 // saying returns a commit on the first, with an author's name and all that follows the committer.
@@ -129,6 +137,32 @@ func TestANewBranchListsNothingThatTrunkHadWhereverItIsStored(t *testing.T) {
 		}
 		tip = h.git.Commit(pushtest.Files{"d": fmt.Sprint(moves)}, tip)
 		h.push(pushtest.Trunk, tip, landed)
+	}
+}
+
+func TestABranchListsNothingOfTheTrunkThatTheSamePushChose(t *testing.T) {
+	const topic = "refs/heads/feature"
+	for _, trunk := range []string{"refs/heads/master", "refs/heads/a-stand-in"} {
+		h := history{Cluster: pushtest.NewCluster(t), t: t, git: pushtest.NewClient()}
+		h.Repo.TrunkUnsettled = true
+		base := h.git.Commit(pushtest.Files{"a": "1"})
+		own := h.git.Commit(pushtest.Files{"b": "1"}, base)
+		req := h.Request(topic, object.ID{}, own, h.git.Pack(own))
+		req.Commands, req.ChoosesTrunk = append(req.Commands, protocol.Update{Ref: trunk, New: base}), true
+		slices.SortFunc(req.Commands, func(a, b protocol.Update) int { return strings.Compare(a.Ref, b.Ref) })
+		for _, result := range h.Pusher.Push(t.Context(), req) {
+			if result.Err != nil {
+				t.Fatal(result.Err)
+			}
+		}
+		if err := h.Repo.TakeTrunk(trunk); err != nil {
+			t.Fatal(err)
+		}
+		events := h.events()
+		b := h.bodyOf(events[slices.IndexFunc(events, func(e event) bool { return e.ref == topic })])
+		if len(b.Commits) != 1 || b.Truncated {
+			t.Errorf("beside %s it lists %d commits; truncated: %v", trunk, len(b.Commits), b.Truncated)
+		}
 	}
 }
 
