@@ -1,4 +1,4 @@
-# In a rolling upgrade, an old node strips the issuer's key from a waiting change
+# In a rolling upgrade, an old node strips the issuer's key from a waiting change (open)
 
 **Found by.** A model testing the fixes to credentials from outside.
 
@@ -6,16 +6,11 @@
 
 **Cause.** 065f5527 does not know the field, and leaves it out. Its own changes lack it too.
 
-**Fix.** From format 4 on, a change is dropped as `refused` if it rests on an issuer's published key and does not name that. It passes to anyone who has pushed it again through a new node.
+**Fix.** None. The key cannot be learnt again. The gap lasts only as long as the token, and is what 065f5527 had. The changelog says so.
 
-| Way | Why, or why not |
+| Way | Why not |
 |---|---|
 | Keep the key in a record that old nodes leave alone | The changes that they queued themselves would still lack it. |
 | Tie the change to all the keys that are published now | Its own may have been withdrawn already. |
 | Spare changes whose tokens have expired | The expiry is lost too, and a token's life has no bound. |
-| **Drop it** | Chosen. Its author is told, and can push again. |
-
-**Cost.** Sound changes are dropped too, if they still wait at `upgrade finish`, or come from a backup of 065f5527 into a cluster that has their trust.
-Until format 4 such a change lands, as it did in 065f5527.
-
-**Test.** `TestAChangeThatLostItsIssuersKeyDoesNotLandInFormat4`.
+| Drop every such change from format 4 on | Built in c5297e54, and undone. It also dropped each sound change that waited at `upgrade finish` or came from a backup of 065f5527, and what users stored must open whole. |

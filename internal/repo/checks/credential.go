@@ -38,16 +38,6 @@ func (c *Change) Revoked(repo *cluster.Repo, ring Catalog, keys func() auth.Keys
 	return issue.ReplacedSince(ring, c.Queued)
 }
 
-// LostItsSigner reports whether the change rests on an issuer's key, which may have been withdrawn, and cannot say on which.
-// Release 065f5527 saves a change without that, and without its Cluster. Until format 4 any node may still do so, and it does not count.
-func (c *Change) LostItsSigner(ring Catalog) bool {
-	if c.Cluster != "" || c.Credential.HasSigner() || !ring.State().Version.Writes(cluster.Format4) {
-		return false
-	}
-	record := ring.Credential(c.Credential.ID)
-	return record != nil && record.Trust != nil && record.Trust.Keys == nil
-}
-
 // Rebind ties each waiting change that came from a backup to this cluster's record of its credential, so that the change
 // ends with that record. It returns those that it has changed, for the caller to save.
 func Rebind(changes []*Change, repo *cluster.Repo, ring Catalog) (rebound []*Change) {

@@ -79,7 +79,7 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 }
 
 func (t *tending) passOnIfBarred(e *entry, revoked bool) bool {
-	isBarred := revoked || e.LostItsSigner(t.catalog()) || push.MayPush(t.repo, e.Branch, e.Pusher) != nil
+	isBarred := revoked || push.MayPush(t.repo, e.Branch, e.Pusher) != nil
 	if e.Stage != checks.Waiting || !isBarred {
 		return false
 	}
@@ -92,8 +92,6 @@ func (t *tending) dropIfForbidden(e *entry, revoked bool) {
 		e.Drop(checks.Refused, "%v", refusal)
 	case revoked:
 		e.Drop(checks.Refused, "%v", errRevoked)
-	case e.LostItsSigner(t.catalog()):
-		e.Drop(checks.Refused, "an earlier release did not record which key signed this change's token; push it again")
 	case e.approved.State.Failed():
 		e.Drop(checks.Rejected, "%s", describe(e.approved))
 	case t.servedSince(e.Queued) > checks.Lifetime:
