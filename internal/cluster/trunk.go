@@ -50,6 +50,15 @@ func (r *Repo) TrunkAmong(pushed []string) string {
 	return ""
 }
 
+// AwaitedTrunks returns the usual names that a push would make trunk in place of an unborn DefaultTrunk, in order of preference.
+func (r *Repo) AwaitedTrunks() []string {
+	others := usualTrunks[1:]
+	if r.Trunk != DefaultTrunk || r.TrunkAmong(others) == "" {
+		return nil
+	}
+	return others
+}
+
 // MayReplaceStandIn reports whether one stand-in may follow another. Half of the room for former trunks is kept for administrators.
 func (r *Repo) MayReplaceStandIn() bool {
 	hasRoom := len(r.FormerTrunks) < maxFormerTrunks/2 || slices.Contains(r.FormerTrunks, r.Trunk)

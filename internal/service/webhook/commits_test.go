@@ -141,8 +141,8 @@ func TestANewBranchListsNothingThatTrunkHadWhereverItIsStored(t *testing.T) {
 }
 
 func TestABranchListsNothingOfTheTrunkThatTheSamePushChose(t *testing.T) {
-	const topic = "refs/heads/feature"
-	for _, trunk := range []string{"refs/heads/master", "refs/heads/a-stand-in"} {
+	const topic, master = "refs/heads/feature", "refs/heads/master"
+	for _, trunk := range []string{master, "refs/heads/a-stand-in"} {
 		h := history{Cluster: pushtest.NewCluster(t), t: t, git: pushtest.NewClient()}
 		h.Repo.TrunkUnsettled = true
 		base := h.git.Commit(pushtest.Files{"a": "1"})
@@ -155,14 +155,24 @@ func TestABranchListsNothingOfTheTrunkThatTheSamePushChose(t *testing.T) {
 				t.Fatal(result.Err)
 			}
 		}
+		events := h.events()
+		if len(events) != 2 {
+			t.Fatalf("got %v", events)
+		}
+		eachListsItsOwn := func() {
+			for _, e := range events {
+				if b := h.bodyOf(e); len(b.Commits) != 1 || b.Truncated {
+					t.Errorf("while trunk is %s, %s lists %d commits; truncated: %v", h.Repo.Trunk, e.ref, len(b.Commits), b.Truncated)
+				}
+			}
+		}
+		if trunk == master {
+			eachListsItsOwn() // as when events are sent before the push has ended
+		}
 		if err := h.Repo.TakeTrunk(trunk); err != nil {
 			t.Fatal(err)
 		}
-		events := h.events()
-		b := h.bodyOf(events[slices.IndexFunc(events, func(e event) bool { return e.ref == topic })])
-		if len(b.Commits) != 1 || b.Truncated {
-			t.Errorf("beside %s it lists %d commits; truncated: %v", trunk, len(b.Commits), b.Truncated)
-		}
+		eachListsItsOwn()
 	}
 }
 

@@ -48,8 +48,32 @@ func (w *walk) trunkOf(ctx context.Context, r *objectdb.Reader, pushed time.Time
 	return r.RefDB.Trunk(ctx, r.Repo)
 }
 
+// comingTrunk returns the record of another branch that is about to be the first trunk, or else unborn. A push chooses trunk
+// only as it ends, and its events may be sent sooner.
+func (w *walk) comingTrunk(ctx context.Context, r *objectdb.Reader, unborn *refdb.Record) *refdb.Record {
+	ctx, cancel := context.WithTimeout(ctx, trunkPatience)
+	defer cancel()
+	for _, ref := range r.Repo.AwaitedTrunks() {
+		if ref == w.Ref {
+			break
+		}
+		record, err := r.RefDB.Read(ctx, r.Repo.ID, ref)
+		if err != nil {
+			w.Truncated = true
+			break
+		}
+		if record.Exists() {
+			return record
+		}
+	}
+	return unborn
+}
+
 func (w *walk) readTrunk(ctx context.Context, r *objectdb.Reader, pushed time.Time, isCommonest bool) error {
 	trunk, err := w.trunkOf(ctx, r, pushed, isCommonest)
+	if err == nil && !trunk.Exists() {
+		trunk = w.comingTrunk(ctx, r, trunk)
+	}
 	if err != nil || !trunk.Exists() {
 		return err
 	}
