@@ -39,6 +39,9 @@ func (m *Member) Transferee(ctx context.Context) string {
 // FillDisk has the Host find no room on its disk.
 func (h *Host) FillDisk() { h.withheldBytes.Store(1 << 62) }
 
+// Runs reports whether the member takes part in Raft.
+func (m *Member) Runs() bool { return m.engine.Load() != nil }
+
 // DelayReports has the Host call wait before each report.
 func (h *Host) DelayReports(wait func()) {
 	rpc.HandleJSON(h.server, methodReport, func(ctx context.Context, g Group) (Report, error) {

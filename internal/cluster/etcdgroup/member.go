@@ -49,7 +49,7 @@ type Member struct {
 	// yielded means that the last run ended on word of another history. Only the rejoin reads it.
 	yielded bool
 	// steppedOut means that it ended for want of room.
-	steppedOut bool
+	steppedOut atomic.Bool
 
 	cancel       context.CancelFunc
 	done         chan struct{}
@@ -190,7 +190,8 @@ func (m *Member) live(ctx context.Context) {
 		}
 		if err == nil {
 			err = m.run(ctx, how)
-			m.yielded, m.steppedOut = errors.Is(err, errOtherHistory), errors.Is(err, errDiskFull)
+			m.yielded = errors.Is(err, errOtherHistory)
+			m.steppedOut.Store(errors.Is(err, errDiskFull))
 		}
 		if ctx.Err() == nil {
 			m.log.Warn("this member stopped, and will rejoin", "reason", err)

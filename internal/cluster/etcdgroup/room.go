@@ -50,16 +50,31 @@ func (m *Member) leaveFullDisk(ctx context.Context, e *engine) {
 
 // checkRoomToStart fails if leaveFullDisk would at once stop the member again.
 func (m *Member) checkRoomToStart(ctx context.Context) error {
-	var retakenBytes uint64
-	if m.steppedOut {
-		retakenBytes = walSegmentBytes // Its stop freed the next file of its log.
-	}
-	full := m.host.checkFree(minFreeBytes + retakenBytes)
-	if full == nil || m.host.checkFree(lastFreeBytes+retakenBytes) != nil {
+	full := m.host.checkFree(minFreeBytes + m.freedBytes() + m.host.freedBytesBefore(m.group))
+	if full == nil || m.host.checkFree(lastFreeBytes+m.freedBytes()) != nil {
 		return full
 	}
 	if reports, _ := m.decide(ctx, m.host.client); reports.Leader() == "" && !reports[m.host.addr].empty() {
 		return nil
 	}
 	return full
+}
+
+// freedBytes is the room that a member gave up by stepping out, and will take again: the next file of its log.
+func (m *Member) freedBytes() uint64 {
+	if m.steppedOut.Load() && m.engine.Load() == nil {
+		return walSegmentBytes
+	}
+	return 0
+}
+
+// freedBytesBefore is the room that the members of lower groups will take again. Members come back in that order, or all
+// would count on the same room.
+func (h *Host) freedBytesBefore(g Group) (bytes uint64) {
+	for _, m := range h.Members() {
+		if m.group < g {
+			bytes += m.freedBytes()
+		}
+	}
+	return bytes
 }

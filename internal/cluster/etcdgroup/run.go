@@ -32,6 +32,8 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	}
 	defer m.forgetDisk()
 	defer m.retiring.Store(false)
+	keepsDisk := len(how.addrs) == 0 && !how.alone
+	wasProven := keepsDisk && !isUnproven(m.dir)
 	if err := markUnproven(m.dir); err != nil {
 		return err
 	}
@@ -61,6 +63,9 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 		m.voteWhileNeeded(ctx, e)
 	}
 	m.withdraw(e, ctx.Err() != nil)
+	if onlyLackedRoom := errors.Is(err, errDiskFull) && !m.distrusted.Load(); onlyLackedRoom && wasProven {
+		_ = os.Remove(unprovenMark(m.dir)) // A mark that stays costs only a copy.
+	}
 	return err
 }
 
