@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -113,7 +114,7 @@ func (r request) readBody() error {
 		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), in))
 	}
 	if err != nil {
-		return invalid("the body cannot be read: %.200v", err)
+		return cmp.Or[error](gateway.BodyProblem(err), invalid("the body cannot be read: %.200v", err))
 	}
 	r.http.Body, r.http.ContentLength = heldBody{io.NopCloser(bytes.NewReader(body)), body}, int64(len(body))
 	return r.Recheck()

@@ -82,6 +82,9 @@ func readBatch(w http.ResponseWriter, r *http.Request, c *Call) (_ lfs.Operation
 		return "", nil, err
 	}
 	text, unread := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBatchBytes))
+	if err := BodyProblem(unread); err != nil {
+		return "", nil, err
+	}
 	decoder, err := budget.Decoder(r.Context(), text)
 	if err != nil {
 		return "", nil, err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/quota"
@@ -54,6 +55,18 @@ var (
 	errStalled = Problemf(http.StatusRequestTimeout,
 		"the upload stalled and nothing was changed; check the connection and try again")
 )
+
+// BodyProblem returns the answer to a request whose body the server gave up reading, or nil if err does not say so.
+// Such a request may be sound: the time also runs out while a node is paused.
+func BodyProblem(err error) error {
+	if problem, ok := errors.AsType[*Problem](err); ok {
+		return problem
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return errStalled
+	}
+	return nil
+}
 
 var refusalStatuses = map[push.Reason]int{
 	push.Stale:    http.StatusConflict,
