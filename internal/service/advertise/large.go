@@ -60,7 +60,7 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (
 	if s.mayChangeListed(seen.caller) {
 		namespaces = v.otherNamespaces(ctx, s)
 	}
-	return shown{s.showable(slices.Concat(part.tips, twins, tips), hinted), s.canaries(seen.caller, namespaces, inFull)}, nil
+	return shown{tips: s.showable(slices.Concat(part.tips, twins, tips), hinted), canaries: s.canaries(seen.caller, namespaces, inFull)}, nil
 }
 
 // wantsListed guesses whether a push may be to a listed ref other than trunk. An agent's is not: it has lately pushed only to

@@ -87,6 +87,8 @@ type Lister struct {
 	skipped sync.Map
 	// outageSeen is when a push last had to do without both the index and some owner table.
 	outageSeen atomic.Pointer[time.Time]
+	// cutOffSeen is when this node was last found to reach no shard.
+	cutOffSeen atomic.Pointer[time.Time]
 }
 
 // New returns a Lister over a cluster's stores. IsDown is the ref store's judgement of a shard.

@@ -35,6 +35,8 @@ type PushListing struct {
 type shown struct {
 	tips     []refdb.Tip
 	canaries []string
+	// partial means that some shard's refs could not be listed.
+	partial bool
 }
 
 // ForPush returns the advertisement for a push: trunk, the URL's refs, the caller's hints, and the listed refs if they are few
@@ -51,16 +53,28 @@ func (v *Lister) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	}
 	if c.Scope != allRefs {
 		var err error
-		if got, err = v.show(ctx, s, seen); err == nil && v.reachesNoShard() {
+		wasCutOff := v.reachesNoShard()
+		got, err = v.show(ctx, s, seen)
+		isCutOff := v.reachesNoShard()
+		if wasCutOff || isCutOff {
+			v.NoteCutOff()
+		}
+		if err == nil && isCutOff {
 			// Shards are done without so that pushes to the others can go on. If there are no others, wait as any read does.
 			v.outageSeen.Store(nil)
-			if _, err = v.refDB.Read(ctx, s.ID, s.Trunk); err == nil {
+			_, err = v.refDB.Read(ctx, s.ID, s.Trunk)
+			v.NoteCutOff()
+			if err == nil {
 				got, err = v.show(ctx, s, seen)
 			}
 		}
 		if err == nil && seen.partial {
 			// This node may have been cut off until the shards answered. If the index is away still, the owners stand in for the hints.
 			got, seen, err = v.showAgain(ctx, s, c)
+		}
+		// Git would blame a rival for a ref that is unread or left out.
+		for began := time.Now(); err == nil && v.mayReadMoreSoon(got, began) && wait.For(ctx, timeouts.Optional); {
+			got, err = v.show(ctx, s, seen)
 		}
 		if err != nil {
 			return PushListing{}, err
@@ -91,6 +105,25 @@ func (v *Lister) showAgain(ctx context.Context, s *repoState, c Caller) (shown, 
 			return shown{}, nil, ctx.Err()
 		}
 	}
+}
+
+// NoteCutOff says that this node has reached no shard, until now at least.
+func (v *Lister) NoteCutOff() { v.cutOffSeen.Store(new(time.Now())) }
+
+// wasJustCutOff reports whether a shard that seems down may only be behind a link that has yet to return.
+func (v *Lister) wasJustCutOff() bool {
+	at := v.cutOffSeen.Load()
+	return at != nil && time.Since(*at) < timeouts.ShardCall
+}
+
+// mayReadMoreSoon reports whether an advertisement has unread refs that are worth waiting for, and time left to do so.
+func (v *Lister) mayReadMoreSoon(got shown, began time.Time) bool {
+	isUnread := func(tip refdb.Tip) bool { return tip.ID == UnreadID }
+	hasTime := time.Since(began) < timeouts.ShardCall
+	if !hasTime || !v.wasJustCutOff() {
+		return false
+	}
+	return got.partial || slices.ContainsFunc(got.tips, isUnread)
 }
 
 func (v *Lister) reachesNoShard() bool {

@@ -598,3 +598,50 @@ func TestHundredsOfRefusedRefsAreShownToTheNextTry(t *testing.T) {
 		})
 	}
 }
+
+// healing is the store of a node that reaches no shard while it is cut off.
+type healing struct {
+	refstore.Store
+	isCutOff func() bool
+}
+
+func (s healing) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	if s.isCutOff() {
+		return cutOff{}.Read(ctx, queries...)
+	}
+	return s.Store.Read(ctx, queries...)
+}
+
+func TestANodeThatWasJustCutOffWaitsAWhileForItsOtherLinks(t *testing.T) {
+	const ref = "refs/heads/others/1"
+	for late, want := range map[time.Duration]string{2 * time.Second: "others/1", time.Hour: "others/1?"} {
+		inWorld(t, 30, func(w *world) {
+			healed, alice := time.Now().Add(time.Second), w.user("alice")
+			isCutOff := func() bool { return time.Now().Before(healed) }
+			isDown := func(shard cluster.ShardID) bool { return isCutOff() || w.isDown(shard) }
+			v := New(w.Gateway(healing{shardedStore{w.Refs, w}, isCutOff}, w.Packs).Store, w, isDown)
+			v.Hint(w.t.Context(), alice, ref)
+			w.fail(ref)
+			if _, err := v.ForPush(w.t.Context(), alice); !errors.Is(err, refstore.ErrUnavailable) {
+				t.Errorf("during the cut, the advertisement ended in %v", err)
+			}
+			time.Sleep(time.Until(healed))
+			lastLink := time.AfterFunc(late, func() { w.fail("") })
+			defer lastLink.Stop()
+			w.wantPush(v, alice, "main", want)
+			if took := time.Since(healed); took > timeouts.ShardCall+timeouts.Listing {
+				t.Errorf("it took %v", took)
+			}
+		})
+	}
+}
+
+func TestANodeThatWasJustCutOffLeavesOutNoRefThatItHasYetToHearOf(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		v := w.gateway()
+		w.fail("refs/heads/others/1")
+		v.NoteCutOff()
+		time.AfterFunc(2*time.Second, func() { w.fail("") })
+		w.wantPush(v, w.user("alice"), "main", "others/0", "others/1")
+	})
+}

@@ -36,7 +36,7 @@ func (v *Lister) showSmall(ctx context.Context, s *repoState, seen *pushNotes) (
 	if err != nil && !partial {
 		return shown{}, err
 	}
-	var got shown
+	got := shown{partial: partial}
 	var hidden []string
 	hinted := v.allHinted(ctx, s, seen)
 	wanted := withTwins(hinted)
