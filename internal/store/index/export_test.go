@@ -126,3 +126,13 @@ func FillBacklog(c *Client, id cluster.NodeID) (answer func()) {
 	c.outbox(id).backlog.Add(maxBacklogBytes)
 	return func() { c.outbox(id).backlog.Add(-maxBacklogBytes) }
 }
+
+// OpenGap has a node open a gap in a key's partition.
+func OpenGap(s *Server, key Key) error {
+	return s.table.openGap([]partition{partitionOf(key.encode())})
+}
+
+// ClosersAhead returns how many nodes' turns a node waits for before it closes its gap.
+func ClosersAhead(ctx context.Context, s *Server) int {
+	return s.closersAhead(ctx, &ownGap{Gap: s.table.ownGap.Load().Gap, opened: time.Now()})
+}

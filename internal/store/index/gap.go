@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -152,6 +153,7 @@ func (t *table) openGap(in []partition) error {
 	if err := t.add(sets, true); err != nil {
 		return err
 	}
+	slog.Info("some of the index may be lost, and will be rebuilt", "gap", gap, "partitions", len(in))
 	t.ownGap.Store(&ownGap{gap, slices.Max(in), time.Now()})
 	return nil
 }

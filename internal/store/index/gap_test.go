@@ -291,3 +291,24 @@ func TestANodeHasItsOwnGapClosedThoughTheFirstTryFails(t *testing.T) {
 	rpctest.Eventually(t, "it has no open gap", func() bool { return !server.HasOpenGap() })
 	expectGap(t, a.Cluster, "then", false)
 }
+
+func TestANodeWaitsOnlyForTheTurnsOfNodesThatMayHaveGaps(t *testing.T) {
+	a := startIndex(t, "abc")
+	last := a.server(a.Nodes[2])
+	expectAhead := func(nodes int) {
+		t.Helper()
+		rpctest.Eventually(t, fmt.Sprintf("the last node waits for %d others", nodes), func() bool {
+			return index.ClosersAhead(t.Context(), last) == nodes
+		})
+	}
+	for others := range 3 {
+		if err := index.OpenGap(a.server(a.Nodes[2-others]), key(0)); err != nil {
+			t.Fatal(err)
+		}
+		expectAhead(others)
+	}
+	closeGaps(t, client(a.Cluster))
+	expectAhead(0)
+	a.Nodes[0].Stop()
+	expectAhead(2)
+}
