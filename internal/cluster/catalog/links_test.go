@@ -193,3 +193,20 @@ func TestCommandsHearFromANodeThatOnlyOthersCanCall(t *testing.T) {
 		return len(cut.trustingNodes(t.Context())) == 0
 	})
 }
+
+func TestAStopLeavesEachGatewayEnoughPackNodesThatItCanCall(t *testing.T) {
+	gateway := cluster.Node{ID: 1, Name: "door", Roles: cluster.RoleGateway}
+	state := &cluster.State{Replicas: 3, Nodes: map[cluster.NodeID]cluster.Node{1: gateway}}
+	var status Status
+	for i, zone := range []string{"a", "a", "b", "c"} {
+		id := cluster.NodeID(i + 2)
+		state.Nodes[id] = cluster.Node{ID: id, Name: fmt.Sprint("n", id), Zone: zone, Roles: cluster.RolePacks}
+		status.Nodes = append(status.Nodes, NodeStatus{ID: id, State: "ready"})
+	}
+	for cut, isRefused := range map[cluster.NodeID]bool{2: false, 4: true, 5: false} {
+		status.cuts = []link{{gateway, state.Nodes[cut]}}
+		if reasons := status.packObjections(state, state.Nodes[5]); (len(reasons) > 0) != isRefused {
+			t.Errorf("while %v, the objections to stopping n5 are %q", status.cuts[0], reasons)
+		}
+	}
+}

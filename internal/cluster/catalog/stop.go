@@ -154,8 +154,18 @@ func (s *Status) packObjections(state *cluster.State, node cluster.Node) (reason
 	if len(absent) > state.Replicas/2 && cluster.CountZones(absent) >= minZones {
 		reasons = append(reasons, "a pack may have no copy but on "+list(names, "and"))
 	}
-	if len(writable) <= state.Replicas/2 || cluster.CountZones(writable) < minZones {
-		reasons = append(reasons, "too few nodes would be left to take new packs")
+	areTooFew := func(nodes []cluster.Node) bool {
+		return len(nodes) <= state.Replicas/2 || cluster.CountZones(nodes) < minZones
+	}
+	if areTooFew(writable) {
+		return append(reasons, "too few nodes would be left to take new packs")
+	}
+	for _, cut := range s.cuts {
+		isCut := func(n cluster.Node) bool { return slices.Contains(s.cuts, link{cut.from, n}) }
+		isOtherGateway := cut.from.ID != node.ID && cut.from.Roles.Has(cluster.RoleGateway)
+		if isOtherGateway && slices.Contains(writable, cut.to) && areTooFew(slices.DeleteFunc(slices.Clone(writable), isCut)) {
+			return append(reasons, fmt.Sprintf("%v, and is a gateway that would need to", cut))
+		}
 	}
 	return reasons
 }
