@@ -19,6 +19,6 @@ A token that may not change trunk leaves none either.
 **Still open.**
 
 - An import brings back a file that was deleted before format 4, and not again since. To import again is the documented way to bring files that were left out, and the state is the same. So does a mirror, if the pointer is only in history that is new here.
-- Files that `--push --skip-lfs` did not send out before format 4 stay unsent. Coppice has them. Only a download of each would show which the other server lacks.
+- Files that `--push --skip-lfs` did not send out before format 4 stay unsent. Coppice has them. Only a download of each would show which the other server lacks. [A script](../../test/bugs/files-skipped-before-format-4-stay-unsent.sh) shows it.
 
 **Test.** `TestAMirrorNamesTheFilesThatWereDeletedOrLeftOutBeforeFormat4`.

@@ -10,6 +10,6 @@
 
 **Cost.** While a branch stands in, a backup reads the index.
 
-**Still open** for the branches that 065f5527 created, since nothing says whether their tokens were limited. Push to a listed branch with a credential that is not, or run `coppice repo rename-trunk`.
+**Still open** for the branches that 065f5527 created, since nothing says whether their tokens were limited. Push to a listed branch with a credential that is not, or run `coppice repo rename-trunk`. [A script](../../test/bugs/old-branch-succeeds-no-stand-in.sh) shows it.
 
 **Test.** `restored-stand-in-has-a-successor.txtar`.
