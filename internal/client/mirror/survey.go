@@ -101,10 +101,30 @@ func (r *round) readRecords(ctx context.Context, d *difference) error {
 	d.followed = r.isOwn(record.Creator) || d.existsThere && (d.isTrunk || isImported)
 	d.madeHere = record.Creator != "" && !r.isOwn(record.Creator) && !isImported
 	isUnmoved := d.mirrored || d.stillHere && !d.inDoubt
-	if isUnmoved || !d.existsThere {
-		return nil
+	switch {
+	case isUnmoved:
+	case d.existsThere:
+		return r.readLog(ctx, d)
+	case d.followed && d.agreed.IsZero():
+		d.followed, err = r.wasEverThere(ctx, d)
 	}
-	return r.readLog(ctx, d)
+	return err
+}
+
+// wasEverThere is for a ref whose record names the mirror as its creator. So does that of a trunk which was renamed only here.
+func (r *round) wasEverThere(ctx context.Context, d *difference) (bool, error) {
+	log, err := r.target.Log(ctx, d.ref)
+	if err != nil {
+		return false, err
+	}
+	mayBeRenamed := d.isTrunk
+	for _, e := range log.Entries {
+		if r.isOwn(e.Pusher) {
+			return true, nil
+		}
+		mayBeRenamed = mayBeRenamed || e.Old.IsZero()
+	}
+	return !mayBeRenamed, nil
 }
 
 // readRecord returns zero for a ref that is gone.
