@@ -8,5 +8,7 @@
 
 **Fix.** None. To send anyway would leave a sure agreement on a stale tip, which is [an earlier bug](mirror-goes-by-a-stale-agreement.md): each round would
 resend a commit that the old server had dropped, and another mirror would bring back one that was dropped here. To let a reader raise the doubt would let any reader hold up a mirror.
+A fast-forward is no exception, by reasoning: once the old server drops it, both tips and the agreement are just as before it was sent, so [it would go out again](mirror-undoes-old-servers-push.md).
+A note in the mirror's cache would be lost with that, and no other mirror would see it.
 
 **Test.** [Its script](../../test/bugs/mirror-cannot-push-out-with-a-readers-token.sh).
