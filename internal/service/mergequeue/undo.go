@@ -13,8 +13,9 @@ import (
 	"coppice.dev/coppice/internal/support/budget"
 )
 
-// Up to fewDisputed commits are merged one by one, since that usually spares a search of the branch.
-const fewDisputed = 32
+// Up to fewDisputed commits are merged one by one, since that usually spares a search of the branch. Those merges
+// stop after one part in sparingShare of a large change's allowance, and leave the other commits to the search.
+const fewDisputed, sparingShare = 32, 8
 
 // checkNoUndoLost refuses a change whose merged tree keeps an edit that the change takes back, and that a squash brought.
 //
@@ -35,7 +36,13 @@ func (l *landing) checkNoUndoLost(ctx context.Context, merged object.ID) error {
 
 	suspects, err := keepIf(l.todo[:len(l.todo)-1], isDisputed)
 	if err == nil && len(suspects) <= fewDisputed {
-		suspects, err = keepIf(suspects, losesUndo)
+		enough := budget.Worked(ctx) + largeAllowance.workBytes/sparingShare
+		suspects, err = keepIf(suspects, func(pushed commit) (bool, error) {
+			if budget.Worked(ctx) > enough {
+				return true, nil
+			}
+			return losesUndo(pushed)
+		})
 	}
 	if err != nil || len(suspects) == 0 {
 		return err

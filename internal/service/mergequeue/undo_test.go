@@ -84,3 +84,25 @@ func TestAnUndoOfAPartOfASquashIsNotLostAfterARename(t *testing.T) {
 	s.land(s.git.Commit(files{"secret": "", "renamed": "x"}, upper), Rebase)
 	wantUndoRefused(t, s.try(s.git.Commit(files{"secret": "", "c": "c"}, lower), Squash).Err)
 }
+
+func TestManyEditsToALargeFileThatTheBranchHasEditedLand(t *testing.T) {
+	shrink(t)
+	var text strings.Builder
+	for i := range 4000 {
+		fmt.Fprintf(&text, "  \"node_modules/package-%d\": \"1.0.0\",\n", i)
+	}
+	bump := func(lock string, i int) string {
+		return strings.Replace(lock, fmt.Sprintf(`-%d": "1`, i), fmt.Sprintf(`-%d": "2`, i), 1)
+	}
+	for _, style := range []Style{Squash, Merge} {
+		lock := text.String()
+		s := newSite(t, files{"lock": lock})
+		s.land(s.git.Commit(files{"lock": bump(lock, 3900)}, s.first), Rebase)
+		tip := s.first
+		for i := range fewDisputed {
+			lock = bump(lock, 20*i)
+			tip = s.git.Commit(files{"lock": lock}, tip)
+		}
+		s.land(tip, style)
+	}
+}

@@ -179,6 +179,14 @@ func Work[N int | int64](ctx context.Context, bytes N) error {
 	return nil
 }
 
+// Worked returns how much Work has been charged so far.
+func Worked(ctx context.Context) int64 {
+	if b := from(ctx); b != nil {
+		return b.worked.Load()
+	}
+	return 0
+}
+
 // Write is called before bytes are stored. It counts them even if it fails, and a negative number gives some back.
 func Write[N int | int64](ctx context.Context, bytes N) error {
 	b := from(ctx)
