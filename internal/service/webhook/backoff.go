@@ -3,7 +3,8 @@ package webhook
 // backoff is congestion control for the refs whose last request timed out. A receiver may still be working through those,
 // and to repeat them at a fixed rate would keep its queue too long for good.
 //
-// As in TCP, a time-out shrinks the window to one request, and each prompt answer widens it by one. Other refs are not held back.
+// As in TCP, a time-out shrinks the window to one request, and each prompt answer widens it by one.
+// So does each of those retries that succeeds, since some receivers are never prompt. Other refs are not held back.
 type backoff struct {
 	// window bounds how many of those retries are open, until it reaches refsAtOnce.
 	window int

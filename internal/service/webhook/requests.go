@@ -304,9 +304,10 @@ func (s *sender) attempt(ctx context.Context, repo *cluster.Repo, hook *cluster.
 		s.recovering = err == nil || errors.Is(err, errRefused)
 	}
 	timedOut := errors.Is(err, errUnreached) && time.Since(began) >= answerWithin
+	hasGotThrough := err == nil && last.backoffTurn > 0
 	if timedOut {
 		s.backoff.window = 1
-	} else if time.Since(began) < saveEvery {
+	} else if hasGotThrough || time.Since(began) < saveEvery {
 		s.backoff.window = min(s.backoff.window+1, refsAtOnce)
 	}
 	var count Account

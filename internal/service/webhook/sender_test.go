@@ -236,3 +236,31 @@ func TestRequestsKeepTheirPlacesWhileAReceiverTakesEventsSlowly(t *testing.T) {
 		t.Errorf("%d requests are open at once", len(s.busy))
 	}
 }
+
+func TestASlowReceiverGetsSeveralRetriesAtOnceAfterAnOutage(t *testing.T) {
+	var isBack atomic.Bool
+	o := newOutbox(t, func(ctx context.Context, _ string) int {
+		if isBack.Load() {
+			<-time.After(saveEvery)
+		} else {
+			<-ctx.Done()
+		}
+		return http.StatusOK
+	})
+	o.add("ref", 1)
+	s := newSender(o.Service, o.box, func() int { return UsualRoomBytes })
+	rpctest.Eventually(t, "it times out", func() bool {
+		s.pass(t.Context())
+		s.running.Wait()
+		return s.lastFailure() != nil
+	})
+	isBack.Store(true)
+	rpctest.Eventually(t, "it is delivered", func() bool {
+		s.pass(t.Context())
+		s.running.Wait()
+		return o.report().Delivered == 1
+	})
+	if !s.backoff.allows(s.backoff.turn, 1) {
+		t.Error("retries still go one at a time")
+	}
+}
