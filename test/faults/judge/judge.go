@@ -31,6 +31,7 @@ func Violations(r *record.Record) []*record.Violation {
 		j.number(c.ID)
 	}
 	j.losses, j.recovered = lossesOf(r), recoveredRefs(r)
+	j.checkPartialLogs()
 	j.Record = j.withoutLostLogs()
 	families := j.families()
 	j.checkBranches(families)

@@ -265,3 +265,14 @@ func TestOnlyADisasterExcusesALostPartOfALog(t *testing.T) {
 		}
 	}
 }
+
+func TestALogThatADisasterCutMustHaveEveryLaterPush(t *testing.T) {
+	for _, moves := range [][]record.Move{nil, {{Old: id("a"), New: id("b")}}} {
+		r := parse("kept; push x - a ok; push x a b ok; log x - b ok")
+		log := r.Ops[len(r.Ops)-1]
+		log.Moves, log.Partial = moves, true
+		if got := rules(r); got != "logged" {
+			t.Errorf("with the moves %v the rules broken are %q", moves, got)
+		}
+	}
+}

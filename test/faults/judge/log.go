@@ -10,12 +10,7 @@ import (
 // checkLogs proves that each ref's log is an unbroken chain of the moves that were made. That it ends
 // where the ref was is proved with the other reads.
 func (j *judge) checkLogs() {
-	pushes := map[string][]*record.Op{} // by ref
-	for _, op := range j.Ops {
-		if op.Kind == record.Push && mayApply(op) {
-			pushes[op.Ref] = append(pushes[op.Ref], op)
-		}
-	}
+	pushes := j.pushesByRef()
 	for _, log := range j.Ops {
 		if log.Partial && j.lastLoss(log) == nil {
 			j.report("logged", "%v\n  a part of it was said to be lost, though there had been no disaster", log)
@@ -62,4 +57,38 @@ func mismatch(log *record.Op, pushes []*record.Op) string {
 		}
 	}
 	return ""
+}
+
+// checkPartialLogs proves that what is left of a log has each acknowledged push that began after the last disaster.
+func (j *judge) checkPartialLogs() {
+	pushes := j.pushesByRef()
+	for _, log := range j.Ops {
+		l := j.lastLoss(log)
+		if l == nil || !log.Partial || log.Cut || log.Outcome != record.OK || log.Ref == record.Trunk {
+			continue
+		}
+		excused := map[object.ID]bool{{}: true}
+		for _, move := range log.Moves {
+			excused[move.New] = true
+		}
+		for _, op := range pushes[log.Ref] { // A later push of the same tip may have changed nothing.
+			excused[op.New] = excused[op.New] || op.Start <= l.End
+		}
+		for _, op := range pushes[log.Ref] {
+			if op.Outcome == record.OK && op.End < log.Start && !excused[op.New] {
+				j.report("logged", "%v\n  it lacks %v, which came after the disaster", log, op)
+				break
+			}
+		}
+	}
+}
+
+func (j *judge) pushesByRef() map[string][]*record.Op {
+	pushes := map[string][]*record.Op{}
+	for _, op := range j.Ops {
+		if op.Kind == record.Push && mayApply(op) {
+			pushes[op.Ref] = append(pushes[op.Ref], op)
+		}
+	}
+	return pushes
 }
