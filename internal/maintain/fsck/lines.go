@@ -19,6 +19,8 @@ import (
 // stretchPositions is how many positions of a long line one goroutine verifies at a time.
 var stretchPositions = limit.Of[line.Position](2048, 4)
 
+var basesPerRead = limit.Of(128, 3)
+
 // verification is how far a line has been verified, and which of its packs have had their copies checked.
 type verification struct {
 	mu    sync.Mutex
@@ -28,7 +30,28 @@ type verification struct {
 	// sound is the last upTo that had no error. Borrowers of that much do not wait for the lock, which on
 	// a busy trunk is always held for some longer verification.
 	sound atomic.Uint64
+	// soundPrefix is how much of a line has been found sound, though the whole has failed.
+	soundPrefix atomic.Pointer[line.Base]
+	// severed is the line as it was when one of its own bases was found undone, and severance that failure.
+	severed   *line.Line
+	severance error
 }
+
+// prefixHolds reports whether a base is within the sound prefix. One of another rank may be from before a recovery.
+func (p *verification) prefixHolds(base line.Base) bool {
+	prefix := p.soundPrefix.Load()
+	return prefix != nil && prefix.Rank == base.Rank && prefix.Position >= base.Position
+}
+
+// isStillSevered reports whether a line was found severed, and has been neither hidden nor cut since.
+func (p *verification) isStillSevered(l *line.Line) bool {
+	return p.severed != nil && slices.Equal(p.severed.Bases, l.Bases) && slices.Equal(p.severed.Needs(), l.Needs())
+}
+
+// undoneError says that a base is gone or too short. It has the borrower's id if the base's record was seen to be so.
+type undoneError struct{ borrower line.ID }
+
+func (undoneError) Error() string { return "that line no longer exists, or is too short" }
 
 // verificationOf takes the id of a line, the last sound position of a line that rests on a lost pack, or the name
 // of a severed line for the part that is sound.
@@ -82,15 +105,17 @@ func (k *check) verifyBases(ctx context.Context, r *refdb.Record) error {
 		if err != nil && (k.verifyPrefix(ctx, base) || k.verifyUnsevered(ctx, base)) {
 			continue
 		}
+		var undone undoneError
 		if i := k.firstUndone(ctx, r, err); i >= 0 {
 			base, err = r.Line.Bases[i], refdb.ErrNoLine
+			undone.borrower = r.Line.ID
 		}
 		if errors.Is(err, refdb.ErrNoLine) || errors.Is(err, errReclaimed) {
 			now, failure := k.line(ctx, r.Line.Name)
 			if errors.Is(failure, refdb.ErrNoLine) || failure == nil && now.Line.Needs().At(base.ID) < base.Position {
 				return errReclaimed
 			}
-			err = errors.New("that line no longer exists, or is too short")
+			err = undone
 		}
 		if err != nil {
 			return fmt.Errorf("its base on %s: %w", base.Ref, err)
@@ -105,19 +130,30 @@ func (k *check) firstUndone(ctx context.Context, r *refdb.Record, failure error)
 	if failure == nil {
 		return -1
 	}
-	return slices.IndexFunc(r.Line.Bases, func(base line.Base) bool {
-		lender, err := k.line(ctx, base.Name)
-		return errors.Is(err, refdb.ErrNoLine) || err == nil && lender.Line.Len() < base.Position
-	})
+	passed := 0
+	for bases := range slices.Chunk(r.Line.Bases, basesPerRead) {
+		lenders, errs := k.lenders(ctx, bases)
+		for i, base := range bases {
+			isShort := errs[i] == nil && lenders[i].Line.Len() < base.Position
+			if isShort || errors.Is(errs[i], refdb.ErrNoLine) {
+				return passed + i
+			}
+		}
+		passed += len(bases)
+	}
+	return -1
 }
 
 func (k *check) verifyBase(ctx context.Context, base line.Base) error {
 	p := k.verificationOf(base.ID)
-	if p.sound.Load() >= uint64(base.Position) {
+	if p.sound.Load() >= uint64(base.Position) || p.prefixHolds(base) {
 		return nil
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.prefixHolds(base) {
+		return nil
+	}
 	if p.upTo >= base.Position || p.err != nil {
 		return p.err
 	}
@@ -130,10 +166,16 @@ func (k *check) verifyBase(ctx context.Context, base line.Base) error {
 			return fmt.Errorf("that line has rank %d, and should have rank %d", r.Line.Rank, base.Rank)
 		case r.Line.Len() < base.Position:
 			return refdb.ErrNoLine
+		case p.isStillSevered(r.Line):
+			return p.severance
 		}
 		if err = k.verifyBases(ctx, r); err == nil {
 			return k.extend(ctx, p, r, base.Position)
-		} else if !errors.Is(err, errReclaimed) { // or else the line has just been cut, and needs less
+		}
+		if errors.Is(err, undoneError{borrower: base.ID}) {
+			p.severed, p.severance = r.Line, err
+		}
+		if !errors.Is(err, errReclaimed) { // or else the line has just been cut, and needs less
 			return err
 		}
 	}
@@ -189,13 +231,7 @@ func (k *check) verifyPrefix(ctx context.Context, base line.Base) bool {
 	}
 	prefix := *r
 	prefix.Line, _ = r.Line.Hide(last.Needs).Cut()
-	if k.verifyBases(ctx, &prefix) != nil {
-		return false
-	}
-	p := k.verificationOf(last.Mark())
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return k.extend(ctx, p, &prefix, base.Position) == nil
+	return k.verifyPart(ctx, k.verificationOf(last.Mark()), &prefix, base)
 }
 
 // verifyUnsevered reports whether a base is sound, though a later part of its line is severed.
@@ -210,13 +246,23 @@ func (k *check) verifyUnsevered(ctx context.Context, base line.Base) bool {
 	}
 	prefix := *r
 	prefix.Line, _ = sound.Cut()
-	if k.verifyBases(ctx, &prefix) != nil {
+	return k.verifyPart(ctx, k.verificationOf(base.Name), &prefix, base)
+}
+
+// verifyPart reports whether a prefix of a base's line is sound. If so it spares the other borrowers the search for it, which
+// would double with each line in a stack.
+func (k *check) verifyPart(ctx context.Context, p *verification, prefix *refdb.Record, base line.Base) bool {
+	if k.verifyBases(ctx, prefix) != nil {
 		return false
 	}
-	p := k.verificationOf(base.Name)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return k.extend(ctx, p, &prefix, base.Position) == nil
+	if k.extend(ctx, p, prefix, base.Position) != nil {
+		return false
+	}
+	base.Position = line.Position(p.sound.Load())
+	k.verificationOf(base.ID).soundPrefix.Store(&base)
+	return true
 }
 
 // extend carries a verification, which the caller has locked, to the end of a record's line. It leaves out what

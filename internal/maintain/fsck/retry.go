@@ -78,3 +78,18 @@ func (k *check) line(ctx context.Context, name line.Name) (r *refdb.Record, err 
 	})
 	return r, err
 }
+
+// lenders reads the lines of some bases together. Each has a record or an error.
+func (k *check) lenders(ctx context.Context, bases []line.Base) (records []*refdb.Record, errs []error) {
+	names := make([]line.Name, len(bases))
+	for i, base := range bases {
+		names[i] = base.Name
+	}
+	records, errs = k.objects.RefDB.Lines(ctx, k.repo.ID, names)
+	for i, err := range errs {
+		if isOutage(err) {
+			records[i], errs[i] = k.line(ctx, names[i])
+		}
+	}
+	return records, errs
+}
