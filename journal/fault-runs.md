@@ -16,6 +16,10 @@ breaks `logged`, where under load it had counted only as a failed read. The same
 The index was also still being rebuilt from one shard, which alone would have broken the rule. Many small pushes waited up to a minute meanwhile. We suspect that they waited for the indexer, or
 behind pushes to their refs that did, but did not trace that.
 
+**`outages`** at c0f4defb broke `ordinary` once: 46 s after the third outage, a listing was still refused as overloaded. Two runs of db9766f1 on shared cores, made to take stacks, failed too.
+Both broke `recovery`. The stacks showed that the slow pushes waited for no indexer: they [searched every unlisted ref](bugs/outage-sends-pushes-through-every-ref.md).
+That is fixed. Whether it was the only cause of these violations is not known.
+
 ### The runs from f975a647 on
 
 Seed 1, each on 8 cores of its own, but on a disk that other work kept busy. None showed a lost push or a wrong tip.

@@ -71,9 +71,13 @@ func (s *stored) addScopeHolder(ctx context.Context, id object.ID) {
 
 // addListedHolder searches the listed refs that this push does not create. The caller may have been shown them, and they
 // have since become too many to show. No failure counts, since a client that pushes again is not shown them.
+//
+// Once a shard has failed the push, it leaves out the unlisted refs. The object is probably on that shard, and each of
+// thousands of refs might wait for it in turn. The caller is told to try again.
 func (s *stored) addListedHolder(ctx context.Context, id object.ID) {
 	failure := s.failure
-	if added, _ := s.addHolder(ctx, id, s.push.onceShown(ctx)); !added {
+	unlistedToo := !errors.Is(failure, refstore.ErrUnavailable)
+	if added, _ := s.addHolder(ctx, id, s.push.onceShown(ctx, unlistedToo)); !added {
 		s.hopeless = true
 		s.push.holders.unheld.Store(id, true)
 	}
@@ -82,7 +86,7 @@ func (s *stored) addListedHolder(ctx context.Context, id object.ID) {
 
 // onceShown yields the refs that the push does not create, and may have been shown: the listed ones, and then those of each
 // unlisted prefix, which may have been listed when it began. It passes over any of these sets that is too large to have been shown.
-func (p *push) onceShown(ctx context.Context) iter.Seq2[refdb.Tip, error] {
+func (p *push) onceShown(ctx context.Context, unlistedToo bool) iter.Seq2[refdb.Tip, error] {
 	return func(yield func(refdb.Tip, error) bool) {
 		created := map[string]bool{}
 		for _, command := range p.Commands {
@@ -90,7 +94,9 @@ func (p *push) onceShown(ctx context.Context) iter.Seq2[refdb.Tip, error] {
 		}
 		sets := []iter.Seq2[refdb.Tip, error]{p.Lister.ListedRefs(ctx, p.Repo)}
 		for _, u := range p.Lister.Unlisted(p.Repo) {
-			sets = append(sets, p.store.RefDB.List(ctx, refstore.Range{Repo: p.Repo.ID, Prefix: u.Prefix, Partial: true}))
+			if unlistedToo {
+				sets = append(sets, p.store.RefDB.List(ctx, refstore.Range{Repo: p.Repo.ID, Prefix: u.Prefix, Partial: true}))
+			}
 		}
 		room := int(maxListedSearched)
 		for _, set := range sets {

@@ -3,6 +3,7 @@ package push_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"sync/atomic"
@@ -53,6 +54,39 @@ func TestAPushMayRestOnARefThatWasUnlistedAfterItWasShown(t *testing.T) {
 	request.Lister = noRef{}
 	if err := c.Gateway(c.Refs, c.Packs).Pusher.Push(t.Context(), request)[0].Err; err != nil {
 		t.Error(err)
+	}
+}
+
+// oneRefDown has lost the shard of a ref.
+type oneRefDown struct {
+	refstore.Store
+	ref string
+}
+
+func (o oneRefDown) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	results := o.Store.Read(ctx, queries...)
+	for i, query := range queries {
+		if query.Key.Name == o.ref {
+			results[i] = refstore.Result{Err: refstore.ErrUnavailable}
+		}
+	}
+	return results
+}
+
+func TestAPushThatAShardHasFailedSearchesNoUnlistedRefs(t *testing.T) {
+	const refs, down = 64, "refs/heads/down"
+	c, git, first := start(t)
+	for i := range refs {
+		tip := git.Commit(Files{"file": fmt.Sprint(i)}, first)
+		c.Push(fmt.Sprint("refs/heads/agents/", i), tip, git.Pack(tip, first))
+	}
+	tip := git.Commit(Files{"unsent": "1"}, first)
+	request := c.Request("refs/heads/topic", object.ID{}, tip, git.PackOf(tip))
+	request.Lister, request.Nearby = noRef{}, func(context.Context) []string { return []string{down} }
+	far := &farPacks{Store: c.Packs}
+	err := c.Gateway(oneRefDown{c.Refs, down}, far).Pusher.Push(t.Context(), request)[0].Err
+	if reads := far.reads.Load(); !errors.Is(err, refstore.ErrUnavailable) || reads >= refs/2 {
+		t.Errorf("after %d reads: %v", reads, err)
 	}
 }
 
