@@ -2,12 +2,13 @@
 
 **Found by** `TestEveryFault/disasters-six`, with seed 1, at bf01897f.
 
-**How it showed.** `recover-behind` undid a branch that trunk and many others had borrowed, and lost a few packs. There were three violations.
+**How it showed.** `recover-behind` undid a branch that trunk and many others had borrowed, and lost a few packs. The first violation led to the others.
 
 - `mended`: `coppice mend` from a clone checked a few refs every several seconds, in a repository of 6 MiB, and was killed after 4m30s.
   The `fsck` that follows shares that deadline, and so never ran.
-- `recovery`: a lost pack was still not mended, and kept three nodes rebuilding.
-- `saved`: the last `fsck` named that pack and the severed refs, which the rescue had not come to delete and push again.
+- `recovery`: a lost pack was still not mended, and kept three nodes rebuilding. That had [a cause of its own](severed-line-stops-a-mend-from-a-clone.md),
+  which took half of the time.
+- `saved` and `backup`: reads, the last `fsck` and backups failed, since the rescue had not come to delete the severed refs and push them again.
 
 **Cause.** A check remembered that a line was sound, but not that it was severed, nor that its start was sound all the same.
 So each borrower searched the line's bases again, with one read after another and under the line's lock, and then searched them

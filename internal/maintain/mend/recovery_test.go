@@ -100,3 +100,53 @@ func TestFsckCallsEveryBranchSeveredThatIsThoughItsBaseHasALostPack(t *testing.T
 	}
 	t.Errorf("fsck says: %v", failures)
 }
+
+func TestABranchIsMendedFromACloneWhileAnotherIsSevered(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		kept := w.Record(trunk)
+		w.push(topic, w.commit(w.commit(kept.Tip)))
+		w.push(trunk, w.commit(kept.Tip))
+		w.push(develop, w.commit(w.tips[trunk]))
+		w.share(develop)
+		w.setBack(kept)
+		w.lose(w.Record(topic).Line.Packs...)
+
+		if err := w.salvageFrom(mend.New(w.Store, t.TempDir()), w.Record(topic).Line.Name, nil); err != nil {
+			t.Fatal(err)
+		}
+		w.Push(develop, object.ID{}, nil)
+		delete(w.tips, develop)
+		w.expectSound()
+	})
+}
+
+func TestABranchIsMendedFromACloneWhileTrunkIsSevered(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		large := make([]byte, 2<<20) // too much to copy
+		rand.NewChaCha8([32]byte{}).Read(large)
+		w.push(topic, w.commit(w.commit(w.tips[trunk])))
+		w.push(develop, w.commit(w.tips[trunk]))
+		kept := w.Record(develop)
+		w.push(develop, w.client.Commit(pushtest.Files{"large": string(large)}, kept.Tip))
+		w.share(develop)
+		w.push(trunk, w.commit(w.tips[trunk])) // It is forced next, since only a new line can outrank its lender.
+		w.pushOnto(trunk, w.commit(w.tips[develop]), w.tips[develop])
+		w.setBack(kept)
+		w.lose(w.Record(topic).Line.Packs...)
+		if failures := w.check().Failures; len(failures) != 2 {
+			t.Fatalf("fsck says: %v", failures)
+		}
+
+		if err := w.salvageFrom(w.mender(), w.Record(topic).Line.Name, nil); err != nil {
+			t.Fatal(err)
+		}
+		w.Check(w.client, topic)
+		if failures := w.check().Failures; len(failures) != 1 || failures[0].Ref != trunk {
+			t.Errorf("fsck says: %v", failures)
+		}
+	})
+}

@@ -95,7 +95,7 @@ func (p *push) lacking(ctx context.Context, reader *objectdb.Reader, r *refdb.Re
 		}
 		seen[id] = true
 		switch root, found, err := lines.findRoot(ctx, id); {
-		case err != nil && !errors.Is(err, line.ErrLost):
+		case err != nil && !isLostOrUndone(err):
 			return Wanted{}, err
 		case !found:
 			wanted.Wants = append(wanted.Wants, id)
@@ -109,6 +109,11 @@ func (p *push) lacking(ctx context.Context, reader *objectdb.Reader, r *refdb.Re
 		}
 	}
 	return wanted, nil
+}
+
+// isLostOrUndone reports whether a search failed only on history that the cluster no longer has. A clone is then asked instead.
+func isLostOrUndone(err error) bool {
+	return errors.Is(err, line.ErrLost) || errors.Is(err, refdb.ErrNoLine)
 }
 
 // landmarks returns sound roots at doubling distances from the end of each line. So a clone of any age has one that is
