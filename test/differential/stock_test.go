@@ -7,10 +7,11 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
+	"testing"
 	"time"
 
 	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/test/recent"
 )
 
 // excuse says why a fetch may have left the twins unlike, where that is Git's own doing. Coppice's twin has
@@ -169,9 +170,18 @@ func (g *game) followedTagsTo(clone string, owned set, commits []string) bool {
 
 // deepensFromWants reports whether Git's server adds --deepen to the depth of the nearest shallow commit, as it does
 // from 2.54. Before that it counted from each shallow commit, as Git's manual says and as Coppice does.
-var deepensFromWants = sync.OnceValue(func() bool {
+// It asks each time, since the configurations of one run have different Gits.
+func deepensFromWants() bool {
 	var major, minor int
 	version, _ := exec.Command("git", "version").Output() // Every step would fail too.
 	_, _ = fmt.Sscanf(string(version), "git version %d.%d", &major, &minor)
 	return major > 2 || minor >= 54
-})
+}
+
+func TestExcusesGoByTheGitInUse(t *testing.T) {
+	deepensFromWants() // As a game with the system's Git does.
+	recent.Use(t)
+	if !deepensFromWants() {
+		t.Error("a recent Git was taken for one before 2.54")
+	}
+}
