@@ -78,3 +78,35 @@ The means differ by about 1,000. But one pair of profiles, over equal times, dif
 | A fetch's [synced hint](named-refs.md) | 50 |
 
 Other code allocated less. The rest of the gap between the means is untraced. A later profile had 730 more, mostly from the shard scan that comes every 30 s. That probably raised the second means, and the test usually ends before it.
+
+## At 7bda1541
+
+To trace that, `peak` alone ran seven times on each, beside `vmstat`.
+
+| | 065f5527 | 7bda1541 |
+|---|---|---|
+| Pushes a second | 3,657; 3,717; 3,768; 3,783; 3,907; 3,251; 3,398 | 3,632; 3,619; 3,615; 3,535; 3,913; 3,801; 3,466 |
+| The server's CPU for a push, in ms | 3.42; 3.01; 2.95; 3.02; 2.95; 3.05; 3.24 | 3.42; 3.12; 3.20; 3.16; 3.09; 3.13; 3.38 |
+
+The low run did not recur, and the lowest was of 065f5527. On both, the disk's writes swung between about 380 and 750 MB/s within a run, while a quarter of the cores
+or more were idle. So that machine's disk probably sets the peak. A push takes about 5% more CPU, and the mean advertisement grew from 1.2 to 1.6 KB.
+
+## At fceb1992
+
+The last comparison, of which [the manual](../docs/performance.md#the-push) has the main rows. `latency` and `peak` ran for 15 s after 5, so their figures do not compare with those above.
+
+| | 065f5527 | fceb1992 |
+|---|---|---|
+| `latency`: median, in ms | 27.4; 10.3; 10.1 | 11.4; 9.8; 11.3 |
+| Twelve nodes: p99 of a push, in ms | 14.9; 15.4; 14.6 | 16.0; 14.2; 15.9 |
+
+By the medians, `peak` is 2% lower, which is within the spread, and twelve nodes take 18% more CPU. Nothing was tuned.
+
+These rows of the manual, from runs of 8 s after 5, gave way to the new ones:
+
+| `scripts/bench` | | `2f65cbc` | `81b7b8fd` | Aim |
+|---|---|---|---|---|
+| `latency --users 3000` | p99 at 3,000 a second, ms | 1,111, 689, 55 | 20, 61, 21 | |
+| `peak --users 3000` | Pushes a second | 4,397, 3,373, 4,166 | 5,287, 4,521, 4,993 | |
+| | p99, ms | 112, 217, 120 | 107, 101, 82 | |
+| | CPU per push, ms | 3.74, 3.66, 3.54 | **2.89, 3.03, 2.91** | 2.0 |

@@ -18,7 +18,19 @@ behind pushes to their refs that did, but did not trace that.
 
 **`outages`** at c0f4defb broke `ordinary` once: 46 s after the third outage, a listing was still refused as overloaded. Two runs of db9766f1 on shared cores, made to take stacks, failed too.
 Both broke `recovery`. The stacks showed that the slow pushes waited for no indexer: they [searched every unlisted ref](bugs/outage-sends-pushes-through-every-ref.md).
-That is fixed. Whether it was the only cause of these violations is not known.
+That is fixed, but it was not the only cause: at fb85f4d8 the p99 wait of writes was still 61 s.
+
+These had seed 1 and 8 cores each, on a disk that other work kept busy. From c53e93bd on, up to three ran side by side. None showed a lost push or a wrong tip.
+[The manual](../docs/faults.md) has those that passed.
+
+| Configuration | Commit | Violation |
+|---|---|---|
+| `nine` | 14526aba | `recovery` after `resize-crash`: [the index was still being rebuilt](bugs/each-late-gap-begins-the-rescan-again.md) |
+| `disasters-six` | bf01897f | `mended`, and so `recovery`, `saved` and `backup`: a mend of severed lines never ended. Two causes were fixed in 2d2084ec and fb85f4d8 |
+| `three`, `nine` | c53e93bd | `recovery` after `blackout`: the index was still being rebuilt. In `three` the last restore also ran out of time, which is untraced |
+| `bucket` | c53e93bd | `recovery` after `majority`: the index was still being rebuilt |
+| `five-replicas` | db42fdcb | `recovery` in `former-member`: after 90 s a removal still waited for the check of packs, at 512 slots of 1,024. Why that was slow is untraced |
+| `outages` | fb85f4d8 | `recovery` after the second outage: one node was still copying packs, and the index was being rebuilt |
 
 ### The runs from f975a647 on
 
