@@ -12,3 +12,5 @@ A mirror also lists a repository that it took for new, and begins again if that 
 **Cost.** `repo list` fails while the catalog is down. A mirror's first round makes one more listing.
 
 **Test.** `TestNoRepositoryIsCalledAbsentOnTheWordOfANodeThatIsCutOff`, `TestARoundThatFindsItsRepositoryLateStillListsIt`.
+
+**Still open.** The API itself answers 200 with the old list, so a client that does not know of the mark is misled. A record of 6ec5836a under faults showed it 17 times. [A script](../../test/bugs/cut-off-node-lists-stale-repositories.py) shows it too.
