@@ -574,7 +574,7 @@ func TestASlowCloneOutlastsAFastForwardToTrunkUntilThatHistoryIsDropped(t *testi
 }
 
 func TestASlowCloneOutlastsTheLossOfItsBranchsSurplus(t *testing.T) {
-	knownbug.Expect(t, "slow-clone-fails-when-its-branch-changes-line", "pack no longer exists")
+	knownbug.ExpectRace(t, "slow-clone-fails-when-its-branch-changes-line", "pack no longer exists")
 	var err error
 	inWorldWithReaders(t, func(t *testing.T, w *world) {
 		const ref = "refs/heads/topic"

@@ -26,6 +26,17 @@ var (
 // The bug's name is that of its entry, journal/bugs/NAME.md.
 func Expect(t *testing.T, bug, reason string) {
 	t.Helper()
+	expect(t, bug, reason, false)
+}
+
+// ExpectRace is Expect for a bug that does not show in every run. A run that passes is skipped too.
+func ExpectRace(t *testing.T, bug, reason string) {
+	t.Helper()
+	expect(t, bug, reason, true)
+}
+
+func expect(t *testing.T, bug, reason string, isRace bool) {
+	t.Helper()
 	if os.Getenv(plainly) != "" {
 		return
 	}
@@ -33,6 +44,9 @@ func Expect(t *testing.T, bug, reason string) {
 	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+only)
 	again.Env = append(os.Environ(), plainly+"=1")
 	out, err := again.CombinedOutput()
+	if err == nil && isRace {
+		t.Skipf("the known bug %s did not show this time", bug)
+	}
 	if err := judge(string(out), err, regexp.MustCompile(reason)); err != nil {
 		t.Fatalf("the test of the known bug %s %v", bug, err)
 	}

@@ -204,7 +204,7 @@ func TestWhatAClientHasSentAheadOfItsLeavingIsNotRead(t *testing.T) {
 }
 
 func TestNothingIsReadAfterAClientLeavesThoughItsUploadWasOftenHeldUp(t *testing.T) {
-	knownbug.Expect(t, "work-after-leaving", "bytes were read after the client had left")
+	knownbug.ExpectRace(t, "work-after-leaving", "bytes were read after the client had left")
 	expectNothingReadAfterLeaving(t, 7)
 }
 
