@@ -20,7 +20,8 @@ func benchCommand() *cobra.Command {
 		Use:   "bench [URL...]",
 		Short: "Put a load on a repository, and report its latency",
 		Long: "Push to and fetch from any repository, by HTTP or SSH, as a crowd of stock Git clients would, and check\n" +
-			"every answer. It adds commits to trunk, so do not aim it at a repository that matters.",
+			"every answer. It adds commits to trunk, and unlists agents/ and codex/, so do not aim it at a\n" +
+			"repository that matters.",
 		Example: "  coppice bench --cluster .coppice/cluster.json --rate 1000 --users 5000\n" +
 			"  coppice bench http://me:TOKEN@a:7400/demo.git http://me:TOKEN@b:7400/demo.git --clients 256",
 		Args: cobra.ArbitraryArgs,

@@ -16,8 +16,6 @@ import (
 
 	"coppice.dev/coppice/internal/client/bench"
 	"coppice.dev/coppice/internal/client/bench/report"
-	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/server/api"
 )
 
 func benchPopulateCommand() *cobra.Command {
@@ -46,32 +44,9 @@ func benchPopulateCommand() *cobra.Command {
 				return err
 			}
 		}
-		if p.CrowdsBuildTags() {
-			if err := unlistBuildTags(cmd.Context(), c.Target); err != nil { // The server may not be Coppice.
-				fmt.Fprintf(c.Progress, "%s stays listed: %v\n", bench.BuildTags, err)
-			}
-		}
 		return bench.Populate(cmd.Context(), c, p)
 	}
 	return cmd
-}
-
-// unlistBuildTags does what the administrator of such a repository would, unless its policy already speaks of them.
-func unlistBuildTags(ctx context.Context, target bench.Target) error {
-	client, repo, err := target.API()
-	if err != nil {
-		return err
-	}
-	path := repoPath(repo, "/policy")
-	var policy api.Policy
-	if err := client.Do(ctx, http.MethodGet, path, nil, &policy); err != nil {
-		return err
-	}
-	if policy.Listing.Rules(bench.BuildTags) {
-		return nil
-	}
-	policy.Listing.Unlist(cluster.Unlisted{Prefix: bench.BuildTags})
-	return client.Do(ctx, http.MethodPut, path, policy, &policy)
 }
 
 func benchMergeCommand() *cobra.Command {

@@ -2,10 +2,12 @@ package scenarios
 
 import (
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
 	"coppice.dev/coppice/internal/client/bench"
+	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/test/devcluster"
 )
 
@@ -32,6 +34,33 @@ func TestMixedLoad(t *testing.T) {
 	}
 	if len(result.Errors) > 0 || result.Series["push"] == nil {
 		t.Errorf("the run went badly:\n%v", result)
+	}
+}
+
+func TestTheLoadUnlistsItsOwnBranches(t *testing.T) {
+	t.Parallel()
+	for name, use := range map[string]func(bench.Config) error{
+		"a population": func(c bench.Config) error { return bench.Populate(t.Context(), c, bench.Population{Branches: 2}) },
+		"a run": func(c bench.Config) error {
+			_, err := bench.Run(t.Context(), c)
+			return err
+		},
+	} {
+		cluster, c := devcluster.Start(t), bench.Defaults()
+		c.Target = targetOf(t, cluster)
+		c.Warmup, c.Duration, c.Timeout = 0, time.Second, 2*time.Minute
+		c.Files, c.Users, c.Clients, c.Finish = 100, 4, 2, 0
+		if err := use(c); err != nil {
+			t.Fatal(err)
+		}
+		stranger, url := gittest.New(t), cluster.GitURL(0, "stranger", devcluster.Repo)
+		tasks := regexp.MustCompile(`refs/heads/(agents|codex)/`)
+		if listed := stranger.Run("ls-remote", url); tasks.MatchString(listed) {
+			t.Errorf("after %s, a stranger is listed:\n%s", name, listed)
+		}
+		if all := stranger.Run("ls-remote", url+"/~"); !tasks.MatchString(all) {
+			t.Errorf("%s made no branches:\n%s", name, all)
+		}
 	}
 }
 

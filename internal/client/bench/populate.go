@@ -18,8 +18,8 @@ const (
 	crowdTags         = 1000
 )
 
-// BuildTags starts the names of the tags of a Population that is not of people.
-const BuildTags = "refs/tags/build-"
+// buildTags starts the names of the tags of a Population that is not of people.
+const buildTags = "refs/tags/build-"
 
 // Population is a number of idle refs.
 type Population struct {
@@ -30,9 +30,18 @@ type Population struct {
 	People bool
 }
 
-// CrowdsBuildTags reports whether there will be too many of those tags to leave them listed.
-func (p Population) CrowdsBuildTags() bool {
-	return !p.People && p.Tags > 0 && p.From+p.Tags > crowdTags
+// crowds returns the prefixes under which there will be too many refs to list.
+func (p Population) crowds() (prefixes []string) {
+	if p.People {
+		return nil
+	}
+	if p.Branches > 0 {
+		prefixes = append(prefixes, taskPrefixes...)
+	}
+	if p.Tags > 0 && p.From+p.Tags > crowdTags {
+		prefixes = append(prefixes, buildTags)
+	}
+	return prefixes
 }
 
 // Populate creates refs, many to a push. Half the branches are nested as agents/AGENT/TASK, and half
@@ -41,6 +50,9 @@ func Populate(ctx context.Context, config Config, p Population) error {
 	r, err := newRun(config)
 	if err != nil {
 		return err
+	}
+	if crowds := p.crowds(); len(crowds) > 0 {
+		r.unlist(ctx, crowds...)
 	}
 	if err := r.cloneTrunk(); err != nil {
 		return fmt.Errorf("cloning trunk: %w", err)
@@ -83,7 +95,7 @@ func (p Population) name(i int) string {
 	case p.People:
 		return fmt.Sprintf("refs/heads/people/person-%d/topic-%d", n/branchesPerPerson, n)
 	case i >= p.Branches:
-		return fmt.Sprintf("%s%07d", BuildTags, n-p.Branches)
+		return fmt.Sprintf("%s%07d", buildTags, n-p.Branches)
 	case n%2 == 0:
 		return fmt.Sprintf("refs/heads/codex/idle-task-%08d", n/2)
 	}

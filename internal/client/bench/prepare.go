@@ -22,6 +22,7 @@ const (
 
 // prepare does all that comes before the clock starts.
 func (r *run) prepare(ctx context.Context) error {
+	r.unlist(ctx, taskPrefixes...)
 	if r.Fleet != "" {
 		if err := r.equipFleet(ctx); err != nil {
 			return fmt.Errorf("making the fleet's tokens: %w", err)
