@@ -3,11 +3,9 @@ package cluster
 // A format is one version of all that a cluster stores: its nodes' folders, its records and its bucket.
 const (
 	// NewestFormat is the format that this build gives a new cluster, and the last that it can read.
-	NewestFormat = 4
+	NewestFormat = 5
 	// OldestServedFormat is the first format in which this build can serve. It migrates an older one before it serves.
-	OldestServedFormat = 3
-	// Format4 follows the format of release 065f5527. Until a cluster Writes it, nodes of that release may run.
-	Format4 = 4
+	OldestServedFormat = 5
 )
 
 // Version is a cluster's format, and how far it has got with a move to a later one.
@@ -25,9 +23,6 @@ func (v Version) Required() int { return max(v.Format, v.Target, OldestServedFor
 
 // Moving reports whether the cluster has yet to reach the Required format.
 func (v Version) Moving() bool { return v.Format < v.Required() }
-
-// Writes reports whether nodes may store what is new in a format, since no build that cannot read it can run any more.
-func (v Version) Writes(format int) bool { return v.Format >= format }
 
 // Serves reports whether this build may serve repositories in the cluster's format.
 func (v Version) Serves() bool { return v.Format >= OldestServedFormat }

@@ -65,17 +65,6 @@ func (r *Repo) MayReplaceStandIn() bool {
 	return r.HasStandIn() && hasRoom
 }
 
-// MayBeFollowedBy reports whether a branch may follow the stand-in. One with a rule of its own may only from format 4. An earlier
-// node would drop StandInRule, and so make that branch trunk for good.
-func (r *Repo) MayBeFollowedBy(branch string, v Version) bool {
-	rule := r.RuleFor(branch)
-	hasOwnRule := rule.Refs == Pattern(branch) || rule.Gates()
-	if needsNote := hasOwnRule && !slices.Contains(usualTrunks, branch); needsNote && !v.Writes(Format4) {
-		return false
-	}
-	return r.MayReplaceStandIn()
-}
-
 // TakeTrunk edits a draft, so that a branch is trunk. DefaultTrunk keeps its rule, since it may merely come second.
 func (r *Repo) TakeTrunk(branch string) error {
 	if branch != r.Trunk {

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -239,7 +238,7 @@ func (w *Worker) trim(ctx context.Context, r *refdb.Record, task rewriteTask) (*
 		}
 		return p.WritePrefix(ctx, out, rewrite.TrimAfter)
 	})
-	if errors.Is(err, packstore.ErrFull) && w.Catalog.State().Version.Writes(cluster.Format4) {
+	if errors.Is(err, packstore.ErrFull) {
 		return w.punch(ctx, r, task.run[0].Location, err)
 	}
 	return trimmed, err

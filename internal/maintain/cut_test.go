@@ -547,17 +547,6 @@ func (refusedPack) Commit() (packstore.Location, error) {
 	return packstore.Location{}, packstore.ErrFull
 }
 
-type inFormat struct {
-	*world
-	format int
-}
-
-func (c inFormat) State() *cluster.State {
-	state := c.world.State()
-	state.Version.Format = c.format
-	return state
-}
-
 func TestFullDisksFreeWhatWasCutFromAPackWithoutWritingAnother(t *testing.T) {
 	const lower, upper = "refs/heads/lower", "refs/heads/upper"
 	synctest.Test(t, func(t *testing.T) {
@@ -572,28 +561,23 @@ func TestFullDisksFreeWhatWasCutFromAPackWithoutWritingAnother(t *testing.T) {
 		w.commit(upper, kept)
 		name := w.Record(lower).Line.Name
 		w.remove(lower)
-		worker := func(format int) *Worker {
-			return New(Config{Catalog: inFormat{w, format}, Refs: w.Refs, ObjectDB: w.Gateway(w.Refs, fullNodes{w.Packs}).Store, Disks: noDisks{packs: w.Packs}})
-		}
-		old, newer := worker(3), worker(cluster.Format4)
-		u, _ := (&retirement{Worker: old}).scan(ctx)
+		full := New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.Gateway(w.Refs, fullNodes{w.Packs}).Store, Disks: noDisks{packs: w.Packs}})
+		u, _ := (&retirement{Worker: full}).scan(ctx)
 		r, _ := w.Store.RefDB.Line(ctx, w.Repo.ID, name)
-		r, err := old.hide(ctx, r, u.lines[w.Repo.ID])
-		if err != nil || old.cut(ctx, r) != nil {
+		r, err := full.hide(ctx, r, u.lines[w.Repo.ID])
+		if err != nil || full.cut(ctx, r) != nil {
 			t.Fatalf("the line was not cut: %v", err)
 		}
 		w.Refs.Raise(ctx, refstore.Fence{Packs: w.Refs.Advance()})
-		for _, by := range []*Worker{old, newer} {
-			before := len(w.Packs.Names())
-			by.tend(ctx, by.large, lineKey{w.Repo.ID, name})
-			pins := slices.DeleteFunc(w.records(), func(r *refdb.Record) bool { return r.Kind != refdb.ReplacedPacks })
-			by.reclaim(ctx, grace, groupBySlot(pins))
-			by.sweep(ctx)
-			if freed := before - len(w.Packs.Names()); (freed >= 2) != (by == newer) {
-				t.Errorf("in format %d, %d extents were freed", by.Catalog.State().Version.Format, freed)
-			}
-			w.Gateway(w.Refs, w.Packs).Check(w.client, upper)
+		before := len(w.Packs.Names())
+		full.tend(ctx, full.large, lineKey{w.Repo.ID, name})
+		pins := slices.DeleteFunc(w.records(), func(r *refdb.Record) bool { return r.Kind != refdb.ReplacedPacks })
+		full.reclaim(ctx, grace, groupBySlot(pins))
+		full.sweep(ctx)
+		if freed := before - len(w.Packs.Names()); freed < 2 {
+			t.Errorf("%d extents were freed", freed)
 		}
+		w.Gateway(w.Refs, w.Packs).Check(w.client, upper)
 		roomy := New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.Store})
 		roomy.tend(ctx, roomy.large, lineKey{w.Repo.ID, name})
 		if r, err := w.Store.RefDB.Line(ctx, w.Repo.ID, name); err != nil || r.Line.Hidden > 0 {

@@ -116,12 +116,8 @@ func (w *Worker) ownedNow(ctx context.Context) map[cluster.ShardID]bool {
 	workers := w.workerSet.Of(state, workerSetOf)
 	for _, shard := range append(shardsOf(state), wholeCluster) {
 		ranked := workers.ownerCandidates(shard)
-		place := slices.IndexFunc(ranked, func(n cluster.Node) bool { return n.ID == w.Self })
-		if place < 0 {
+		if !slices.ContainsFunc(ranked, func(n cluster.Node) bool { return n.ID == w.Self }) {
 			continue
-		}
-		if !state.Version.Writes(cluster.Format4) { // An older node takes over from no one who answers.
-			ranked = ranked[:place+1]
 		}
 		if owner, _ := w.elect(ctx, shard, ranked, answers); owner.ID == w.Self {
 			mine[shard] = true

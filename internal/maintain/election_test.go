@@ -60,11 +60,10 @@ type fixedCatalog struct {
 func (c fixedCatalog) State() *cluster.State { return c.state }
 
 // threeCandidates returns workers that are the members of one shard, in their order of rank.
-func threeCandidates(t *testing.T, format int) (ranked []*candidate) {
+func threeCandidates(t *testing.T) (ranked []*candidate) {
 	state := &cluster.State{
 		Nodes: map[cluster.NodeID]cluster.Node{}, Shards: map[cluster.ShardID]cluster.Shard{1: {Members: []cluster.NodeID{1, 2, 3}}},
 	}
-	state.Version.Format = format
 	copy(state.Owners[:], oneShard)
 	workers := map[cluster.NodeID]*candidate{}
 	for _, id := range state.Shards[1].Members {
@@ -108,7 +107,7 @@ func (c *candidate) trouble() string {
 }
 
 func TestAWorkerThatAnswersButCannotWorkLosesItsDutiesUnlessAllAreAlike(t *testing.T) {
-	workers := threeCandidates(t, cluster.Format4)
+	workers := threeCandidates(t)
 	awaitOwners(t, workers, true, false, false)
 	workers[0].hangs.Store(true)
 	awaitOwners(t, workers, false, true, false)
@@ -120,14 +119,8 @@ func TestAWorkerThatAnswersButCannotWorkLosesItsDutiesUnlessAllAreAlike(t *testi
 	awaitOwners(t, workers, true, false, false)
 }
 
-func TestBeforeFormat4ATroubledWorkerCountsOnNoSuccessor(t *testing.T) {
-	workers := threeCandidates(t, cluster.Format4-1)
-	workers[0].hangs.Store(true)
-	awaitOwners(t, workers, true, true, false)
-}
-
 func TestAWorkerThatCannotCallAShardLosesIt(t *testing.T) {
-	workers := threeCandidates(t, cluster.Format4)
+	workers := threeCandidates(t)
 	workers[0].Calls.Close()
 	for _, n := range workers[0].Catalog.State().Nodes {
 		workers[0].askFitness(t.Context(), n)

@@ -101,8 +101,7 @@ func TestAPurgeTakesTheNotesOfDeletedFiles(t *testing.T) {
 		if err := lfsdb.Put(ctx, w.Store, w.Repo.ID, file, strings.NewReader("secret"), refdb.StoreAgain, anyone); err != nil {
 			t.Fatal(err)
 		}
-		db := refdb.New(w.Refs, w.Index, inFormat{w, cluster.Format4})
-		if _, err := db.DeleteLFSFile(ctx, w.Repo.ID, file.OID, anyone); err != nil || !isNoted() {
+		if _, err := w.Store.RefDB.DeleteLFSFile(ctx, w.Repo.ID, file.OID, anyone); err != nil || !isNoted() {
 			t.Fatalf("the deletion left no note: %v", err)
 		}
 		worker := w.hide(cluster.Deleted)

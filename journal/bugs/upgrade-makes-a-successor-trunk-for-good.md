@@ -10,4 +10,4 @@
 
 **Cost.** Until `upgrade finish`, clones check out nothing if only such branches are left, as in 065f5527. The push that deletes the stand-in says so.
 
-**Test.** `TestABranchWithARuleStandsInOnlyFromFormat4`.
+**Test.** `TestABranchWithARuleStandsIn`.

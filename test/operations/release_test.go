@@ -1,10 +1,12 @@
 package operations
 
 import (
+	"cmp"
 	"maps"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +16,7 @@ import (
 )
 
 // releases are the commits whose clusters must open.
-var releases = []string{"bd82da2", "2f65cbc"}
+var releases = []string{"bd82da2", "2f65cbc", "065f5527", "48e27d9f"}
 
 func init() {
 	// Nodes inherit these, for the buckets that tests serve.
@@ -35,7 +37,11 @@ func forEachRelease(t *testing.T, test func(*oldSite)) {
 	for _, release := range releases {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
-			test(startRelease(t, release, storedParts))
+			parts := storedParts
+			if slices.Index(releases, release) >= 2 {
+				parts = slices.Concat(laterParts, storedParts, []func(*oldSite) func(){backups})
+			}
+			test(startRelease(t, release, parts))
 		})
 	}
 }
@@ -109,7 +115,7 @@ func TestAClusterOfAnEarlierReleaseOpensWhole(t *testing.T) {
 
 		s.must(first.Stop())
 		s.switchTo(s.oldProgram)
-		s.requireUntouchedRefusal(first, map[string]string{"bd82da2": "a newer Coppice", "2f65cbc": "is in format 3"}[s.release])
+		s.requireUntouchedRefusal(first, cmp.Or(map[string]string{"bd82da2": "a newer Coppice"}[s.release], "is in format 5"))
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 func TestAMirrorNamesTheFilesThatWereDeletedOrLeftOutBeforeFormat4(t *testing.T) {
 	t.Parallel()
 	s := &site{t: t}
-	older, err := devcluster.ReleaseBinary(lastRelease)
+	older, err := devcluster.ReleaseBinary("065f5527")
 	s.must(err)
 	newer, err := devcluster.Binary()
 	s.must(err)
@@ -47,9 +47,7 @@ func TestAMirrorNamesTheFilesThatWereDeletedOrLeftOutBeforeFormat4(t *testing.T)
 	s.must(s.Nodes[0].Stop())
 	s.switchTo(newer)
 	s.restart(s.Nodes...)
-	s.awaitAdvice("Every node reads format")
 	s.requireRefusal(skipped, mirror("app")...)
-	s.coppice("upgrade", "finish")
 	place := t.TempDir()
 	s.coppice("backup", "app", place)
 

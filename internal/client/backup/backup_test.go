@@ -167,23 +167,6 @@ func TestAnInterruptedBackupResumesAndIsAsNewAsItsLastStart(t *testing.T) {
 	w.restore(store).wantTips(w.tips())
 }
 
-func TestAnInterruptedBackupIsFinishedBeforeFormat4Too(t *testing.T) {
-	w, store := sample(t), folder(t.TempDir())
-	must(0, w.catalog.Update(t.Context(), func(s *cluster.State) error {
-		s.Version.Format, s.Repos["demo"].LandingKey.Signers = cluster.OldestServedFormat, nil
-		return nil
-	}))
-	w.backup(store)
-	w.grow("main", "main", 3)
-	w.at(transfer.ReadRefs.Name, 1, func() error { return errCut })
-	if _, err := w.job(store, "demo").Backup(t.Context()); !errors.Is(err, errCut) {
-		t.Fatal(err)
-	}
-	w.grow("main", "main", 1)
-	w.backup(store)
-	w.restore(store).wantTips(w.tips())
-}
-
 func TestARestoredRepositoryCarriesOnItsBackups(t *testing.T) {
 	w, store := sample(t), folder(t.TempDir())
 	all := w.backup(store)

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/lfsdb"
@@ -83,31 +82,5 @@ func TestAFileThatIsDeletedDuringABackupStaysDeletedUntilItIsMeantToComeBack(t *
 	restored.lose(l.Name, l.Packs...)
 	if err := put(restored, refdb.KeepDeleted); err != nil || !restored.files()[0].IsSoundFile() {
 		t.Errorf("a copy does not mend the file that came back: %v", err)
-	}
-}
-
-func TestABackupWithADeletedFileIsRefusedUntilTheUpgradeIsFinished(t *testing.T) {
-	ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
-	setFormat := func(format int) {
-		check(w.catalog.Update(ctx, func(s *cluster.State) error { s.Version.Format = format; return nil }))
-	}
-	setFormat(3)
-	w.Repo = must(w.catalog.CreateRepo(ctx, cluster.NewRepo("older")))
-	setFormat(cluster.Format4)
-	w.addFiles(5000)
-	file := w.files()[0].Pointer()
-	must(w.Store.RefDB.DeleteLFSFile(ctx, w.Repo.ID, file.OID, anyone))
-	w.backup(store)
-
-	w = newWorld(t)
-	setFormat(3)
-	_, err := w.job(store, "copy").Restore(ctx, "")
-	if !transfer.IsRefusal(err) || !strings.Contains(err.Error(), "LFS, which needs `coppice upgrade finish`") || w.catalog.State().RepoNamed("copy") != nil {
-		t.Fatalf("the restore gave %v", err)
-	}
-	setFormat(cluster.Format4)
-	must(w.job(store, "copy").Restore(ctx, ""))
-	if must(w.Store.RefDB.ReadLFSDeletions(ctx, w.checked("copy").Repo.ID, file))[0].Kind != refdb.Note {
-		t.Error("the deletion was not restored")
 	}
 }

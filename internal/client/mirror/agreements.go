@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/client/importer"
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/server/api"
 )
@@ -32,7 +31,7 @@ func (r *round) readAgreements(ctx context.Context) error {
 		return err
 	}
 	r.agreed, r.recovered = agreed, page.Recovered
-	r.format, r.predatesNotes = page.Format, page.PredatesFormat4
+	r.predatesNotes = page.PredatesFormat4
 	r.skipped, err = r.readSkipped(ctx)
 	return err
 }
@@ -97,16 +96,14 @@ func (r *round) swapAgreements(ctx context.Context, updates []api.Update, sendin
 			return nil
 		})
 	}
-	if err := writes.Wait(); statusOf(err) != http.StatusPreconditionFailed || sending {
-		return refused, err
-	}
-	return nil, nil // The cluster's upgrade is unfinished. Without agreements, nothing is forced or deleted there.
+	err := writes.Wait()
+	return refused, err
 }
 
 // noteName lets imports know the mirror's updates, if it was given a name.
 func (r *round) noteName(ctx context.Context, updates []protocol.Update) error {
 	i := slices.IndexFunc(updates, func(u protocol.Update) bool { return !u.Old.IsZero() })
-	if i < 0 || importer.IsUsualName(r.User) || r.format < cluster.Format4 {
+	if i < 0 || importer.IsUsualName(r.User) {
 		return nil
 	}
 	path, ref := importer.NamedMirror(r.User), updates[i].Ref

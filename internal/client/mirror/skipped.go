@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 
@@ -40,8 +39,6 @@ func NoteLackingImport(ctx context.Context, client *api.Client, repo string, sou
 		case statusOf(err) == http.StatusForbidden: // The token may be for other refs.
 		case statusOf(err) == http.StatusConflict: // There is a note already.
 			return nil
-		case statusOf(err) == http.StatusPreconditionFailed, errors.Is(err, api.ErrNotTheAPI): // The cluster keeps none yet.
-			return nil
 		default:
 			return err
 		}
@@ -60,11 +57,9 @@ func (r *round) noteSkipped(ctx context.Context, updates []protocol.Update) erro
 	updates = slices.DeleteFunc(updates, isDeletion)
 	notes := r.skipped // Those stay as they were before the listings, for clearSkipped.
 	for try := 1; ; try++ {
-		// A ref that the token may not change gets no evidence either. Before format 4 the cluster keeps no notes.
+		// A ref that the token may not change gets no evidence either.
 		err := r.swapSkipped(ctx, notes, updates, http.StatusForbidden)
-		if statusOf(err) == http.StatusPreconditionFailed {
-			return nil
-		} else if statusOf(err) != http.StatusConflict || try == maxNotingTries {
+		if statusOf(err) != http.StatusConflict || try == maxNotingTries {
 			return err
 		}
 		if notes, err = r.readSkipped(ctx); err != nil {

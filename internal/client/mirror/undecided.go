@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/client/lfscopy"
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/server/api"
@@ -24,8 +23,7 @@ const decidedLFS = "decided-lfs"
 
 // undecided is what a mirror remembers of such files, so that it walks all history only once.
 type undecided struct {
-	// format is the cluster's at the time of the walk, or zero before that.
-	format int
+	walked bool
 	files  []lfs.Pointer
 	// offered is one that the other server was found to have.
 	offered lfs.Pointer
@@ -40,12 +38,12 @@ func (r *round) findUndecided(ctx context.Context) error {
 	if err != nil || anyIsSure(notes) {
 		return err
 	}
-	if r.undecided.format != r.format {
+	if !r.undecided.walked {
 		files, err := r.pointersHere(ctx)
 		if err != nil {
 			return err
 		}
-		r.undecided = undecided{format: r.format, files: files}
+		r.undecided = undecided{walked: true, files: files}
 	}
 	lacking, err := r.relay().Lacking(ctx, r.undecided.files)
 	if err != nil {
@@ -79,16 +77,16 @@ func (r *round) pointersHere(ctx context.Context) ([]lfs.Pointer, error) {
 
 func (r *round) nameUndecided() error {
 	return fmt.Errorf("%s lacks %s\nBefore format 4 it kept no record of whether such a file was deleted or never came. Keep the other server, "+
-		"and once the upgrade is finished:\n"+
+		"and:\n"+
 		"  1. For each file that is to stay away, run: coppice lfs delete %[1]s OID\n"+
 		"  2. To bring the rest, run `git lfs fetch --all` in a `git clone --mirror` of the other server, and then: coppice import %[1]s FOLDER",
 		r.Repo, lfscopy.Describe(r.report.UndecidedLFS, "which --json lists"))
 }
 
-// noteDecided spares later runs the walk, if the cluster and the token allow.
+// noteDecided spares later runs the walk, if the token allows.
 func (r *round) noteDecided(ctx context.Context, notes map[string]api.Agreement) error {
 	trunk := r.target.Trunk
-	if r.format < cluster.Format4 || r.there[trunk].IsZero() {
+	if r.there[trunk].IsZero() {
 		return nil
 	}
 	swap := api.AgreementSwap{Swap: api.Swap{Old: notes[trunk].ID, New: r.there[trunk]}, Recovered: r.recovered}

@@ -30,9 +30,6 @@ func (c *Catalog) Keys() auth.Keys { return c.secrets.Keys(c.State().SealedKeys)
 // sealRepos ends every edit, so that none can store a webhook's secret in the clear. It also has the repositories trust
 // new keys in the very change that makes those.
 func (c *Catalog) sealRepos(draft *cluster.State) (err error) {
-	if !draft.Version.Writes(cluster.Format4) {
-		return nil
-	}
 	keys := c.secrets.Keys(draft.SealedKeys)
 	signer := keys.Signer()
 	for _, repo := range draft.Repos {
@@ -50,10 +47,7 @@ func (c *Catalog) sealRepos(draft *cluster.State) (err error) {
 
 // giveSigner has a new repository's landings signed with the cluster's key. One that is restored keeps its way of signing.
 func (c *Catalog) giveSigner(draft *cluster.State, repo *cluster.Repo) error {
-	switch mayHaveSigners := draft.Version.Writes(cluster.Format4); {
-	case !mayHaveSigners && len(repo.LandingKey.Signers) > 0:
-		return refusef("that repository was created in format 4; run `coppice upgrade finish` here first")
-	case mayHaveSigners && repo.RestoredFrom == "":
+	if repo.RestoredFrom == "" {
 		signer := c.secrets.Keys(draft.SealedKeys).Signer()
 		if signer == nil {
 			return ErrUnavailable // This node has a fresh secret, and has yet to join.

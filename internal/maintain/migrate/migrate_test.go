@@ -64,7 +64,7 @@ func TestAClustersMigrationResumesWithTheStepThatWasCutShort(t *testing.T) {
 		stores := Stores{Catalog: catalog.NewMemory(cluster.State{Version: cluster.Version{Format: 2}})}
 		for range 2 {
 			err := j.plan().Cluster(t.Context(), stores, 3)
-			if version := stores.Catalog.State().Version; version.Serves() != (err == nil) {
+			if version := stores.Catalog.State().Version; (version.Format == 3) != (err == nil) {
 				t.Errorf("after %v, the version is %+v", err, version)
 			}
 		}

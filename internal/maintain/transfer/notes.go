@@ -58,9 +58,6 @@ func (s *Service) writeNotes(ctx context.Context, asked For[[]Note]) (none struc
 			isNote := err == nil && r.Kind == refdb.Note
 			isSkip := key.Kind == refstore.KindAgreement && strings.HasPrefix(key.Name, refstore.SkippedLFS)
 			isOfFiles := isSkip || key.Kind == refstore.KindDeletedLFS
-			if isOfFiles && !s.Catalog.State().Version.Writes(cluster.Format4) {
-				return refusef("the backup records deleted or skipped files in Git LFS, which needs `coppice upgrade finish` here")
-			}
 			isSaved := isOfFiles || slices.Contains(refstore.NoteKinds, note.Kind)
 			if !isNote || !isSaved {
 				return refusef("the backup has a record, %.100q, that this cluster cannot read", note.Name)

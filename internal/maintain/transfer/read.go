@@ -84,7 +84,7 @@ func (s *Service) remember(ctx context.Context, asked Subject) error {
 		if !unbroken || max(len(asked.Saved), len(asked.Checkpoint.Backup)) > maxBackupIDBytes {
 			return nil
 		}
-		if asked.Checkpoint.Number > 0 && state.Version.Writes(cluster.Format4) { // An older node would drop them.
+		if asked.Checkpoint.Number > 0 {
 			repo.Checkpoints = repo.Checkpoints.With(asked.Checkpoint, asked.Superseded)
 		}
 		if asked.Saved != "" && !slices.Contains(repo.Backups, asked.Saved) {

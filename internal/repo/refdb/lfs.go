@@ -169,11 +169,8 @@ func (db *DB) DeleteLFSFile(ctx context.Context, repo cluster.RepoID, oid string
 			return existed, err
 		}
 		existed = true
-		steps := append(pinsOfFile(records[0]), records[0].remove())
-		if db.catalog.State().Version.Writes(cluster.Format4) {
-			deletion := Record{Key: records[1].Key, Version: records[1].Version, Kind: Note, Time: clock.Now()}
-			steps = append(steps, deletion.put())
-		}
+		deletion := Record{Key: records[1].Key, Version: records[1].Version, Kind: Note, Time: clock.Now()}
+		steps := append(pinsOfFile(records[0]), records[0].remove(), deletion.put())
 		if _, err := db.SwapNotes(ctx, permit, steps...); !retryable(err) {
 			return true, err
 		}

@@ -159,9 +159,6 @@ func (s *server) swapAgreement(ctx context.Context, r request) (Update, error) {
 	if !r.Who.MayChange(r.Repo.ID, r.ref()) {
 		return Update{}, gateway.Problemf(http.StatusForbidden, "this credential may not change %s", r.ref())
 	}
-	if !s.Gateway.Catalog.State().Version.Writes(cluster.Format4) {
-		return Update{}, gateway.Problemf(http.StatusPreconditionFailed, "the cluster keeps no agreements until `coppice upgrade finish`")
-	}
 	key := refstore.Key{Kind: refstore.KindAgreement, Repo: r.Repo.ID, Name: prefix + r.ref()}
 	if err := s.Gateway.Quotas.Account(r.Who).Take(quota.Bytes, int64(agreementBytes+len(key.Name))); err != nil {
 		return Update{}, err

@@ -76,9 +76,9 @@ func (s *server) streamEvents(w http.ResponseWriter, r request) error {
 
 var errBadCursor = invalid("that is not a cursor from this stream")
 
-// withRepo ends a cursor with a dot and its repository's id, since the name may pass to another. Nodes before format 4 cannot read that.
-func (s *server) withRepo(c refstore.Cursor, repo cluster.RepoID) refstore.Cursor {
-	if c == "" || !s.Catalog.State().Version.Writes(cluster.Format4) {
+// withRepo ends a cursor with a dot and its repository's id, since the name may pass to another.
+func withRepo(c refstore.Cursor, repo cluster.RepoID) refstore.Cursor {
+	if c == "" {
 		return c
 	}
 	return refstore.Cursor(fmt.Sprintf("%s.%d", c, repo))
@@ -121,7 +121,7 @@ func (s *server) watch(ctx context.Context, r request, prefix string, from refst
 		case errors.Is(err, refstore.ErrBadCursor):
 			err = errBadCursor
 		}
-		change.Cursor = s.withRepo(change.Cursor, r.Repo.ID)
+		change.Cursor = withRepo(change.Cursor, r.Repo.ID)
 		select {
 		case changes <- watched{change, err}:
 		case <-ctx.Done():

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/service/push/pushtest"
@@ -144,14 +143,11 @@ func TestAStreamEndsOnceItsRepositoryLosesItsName(t *testing.T) {
 
 func TestACursorResumesOnlyInItsOwnRepository(t *testing.T) {
 	n := start(t, nil)
-	older, _ := n.watch(n.admin, "")()
-	n.Catalog.Update(t.Context(), func(s *cluster.State) error {
-		s.Version.Format = cluster.Format4
-		return nil
-	})
-	first, err := n.watch(n.admin, "cursor="+older.Cursor)()
-	if err != nil || strings.Contains(older.Cursor, ".") {
-		t.Errorf("the cursor %q, from before format 4, gives %v", older.Cursor, err)
+	newer, _ := n.watch(n.admin, "")()
+	older, _, _ := strings.Cut(newer.Cursor, ".")
+	first, err := n.watch(n.admin, "cursor="+older)()
+	if err != nil {
+		t.Errorf("the cursor %q, as release 0.3 gave it, gives %v", older, err)
 	}
 	n.want(200, n.admin, "PUT", "/repos/demo", Repo{Name: "renamed"}, nil)
 	n.want(200, n.admin, "POST", "/repos", Repo{Name: "demo"}, nil)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/lfs"
 	"coppice.dev/coppice/internal/support/audit"
 )
@@ -25,8 +24,7 @@ func (s *server) deleteLFSFile(ctx context.Context, r request) (none struct{}, e
 
 // deleteAbsentFile always fails, since the id may be mistyped. But it notes a deletion that may have been made before there were notes.
 func (s *server) deleteAbsentFile(ctx context.Context, r request, file lfs.Pointer) error {
-	mayLackNote := r.Repo.PredatesFormat4() && s.Catalog.State().Version.Writes(cluster.Format4)
-	if !mayLackNote || !file.Valid() {
+	if !r.Repo.PredatesFormat4() || !file.Valid() {
 		return notFound("%s has no file %.80q in Git LFS; `git lfs ls-files --long` shows the ids", r.Repo.Name, file.OID)
 	}
 	err := s.ObjectDB.RefDB.NoteLFSDeletion(ctx, r.Repo.ID, file.OID, s.Gateway.Permit(r.Call))

@@ -8,7 +8,6 @@ import (
 	"iter"
 	"net/http"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -34,8 +33,7 @@ func (g *Gateway) NoteContent(ctx context.Context, c *Call, reader *objectdb.Rea
 func (g *Gateway) fetchBy(c *Call) fetch.Request {
 	return fetch.Request{
 		ID: c.ID, Repo: c.Repo, Caller: c.caller(), Credential: c.Who.Issue(), Quota: c.Quota, Long: c.permits.becomeLong,
-		NoOwnLink: c.Who.Issue().HasSigner() && !c.permits.gateway.Catalog.State().Version.Writes(cluster.Format4),
-		Listed:    func(ctx context.Context) iter.Seq2[refdb.Tip, error] { return g.Lister.Listed(ctx, c.Caller) },
+		Listed: func(ctx context.Context) iter.Seq2[refdb.Tip, error] { return g.Lister.Listed(ctx, c.Caller) },
 	}
 }
 

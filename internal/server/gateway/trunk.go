@@ -35,7 +35,7 @@ func (g *Gateway) settleTrunk(ctx context.Context, c *Call, results []push.Resul
 	branch := c.Repo.TrunkAmong(pushed)
 	replaces := branch == "" && c.Repo.MayReplaceStandIn()
 	if replaces {
-		branch = g.Lister.NextStandIn(ctx, c.Caller, updates, g.Catalog.State().Version)
+		branch = g.Lister.NextStandIn(ctx, c.Caller, updates)
 	}
 	deletesTrunk := slices.ContainsFunc(updates, func(u protocol.Update) bool { return u.Ref == c.Repo.Trunk && u.New.IsZero() })
 	if branch == "" {
@@ -104,7 +104,7 @@ func (g *Gateway) takeTrunk(ctx context.Context, c *Call, branch string, how suc
 		}
 		holds := mayChoose(c, repo, branch) && repo.TrunkAmong([]string{branch}) != ""
 		if how.replaces {
-			holds = repo.Trunk == c.Repo.Trunk && repo.MayBeFollowedBy(branch, state.Version)
+			holds = repo.Trunk == c.Repo.Trunk && repo.MayReplaceStandIn()
 		}
 		if !holds {
 			return nil

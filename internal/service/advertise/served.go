@@ -11,7 +11,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
@@ -68,9 +67,7 @@ func (v *Lister) Served(c Caller, commit object.ID, on line.ID, cloned bool) {
 
 // ClonedBranch is Served for a commit that began a clone, and was found on the line of another ref than trunk.
 func (v *Lister) ClonedBranch(c Caller, commit object.ID, on line.Name) {
-	if v.catalog.State().Version.Writes(cluster.Format4) { // An older node would not look on that ref for what a push leaves out.
-		v.noteServed(c, branchCell, append(servedValue(c, commit, on.ID), on.Ref...))
-	}
+	v.noteServed(c, branchCell, append(servedValue(c, commit, on.ID), on.Ref...))
 }
 
 func (v *Lister) noteServed(c Caller, kind string, value []byte) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -170,12 +169,9 @@ func TestAServedCommitIsShownAfterARecoveryUnlessItWasLost(t *testing.T) {
 func TestAClonedBranchsCommitIsShownForAsLongAsItOrTrunkReachesIt(t *testing.T) {
 	const dev = branches + "dev"
 	for event, want := range map[string]bool{
-		"moved": true, "amended": true, "merged": true, "forced off": false, "deleted": false, "shard down": false, "format 3": false,
+		"moved": true, "amended": true, "merged": true, "forced off": false, "deleted": false, "shard down": false,
 	} {
 		inWorld(t, 30, func(w *world) {
-			if event != "format 3" {
-				w.state.Version.Format = cluster.Format4
-			}
 			commit := func(ref, text string, parent object.ID) object.ID {
 				tip := w.client.Commit(pushtest.Files{"dev": text}, parent)
 				w.Push(ref, tip, w.client.Pack(tip, parent))

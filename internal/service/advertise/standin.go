@@ -92,7 +92,7 @@ func (v *Lister) RestoreStandIns(ctx context.Context, repo *cluster.Repo) {
 
 // NextStandIn is told of a caller's updates to a repository whose trunk only stands in. It returns the branch that should do so
 // instead, or "".
-func (v *Lister) NextStandIn(ctx context.Context, c Caller, updates []protocol.Update, version cluster.Version) string {
+func (v *Lister) NextStandIn(ctx context.Context, c Caller, updates []protocol.Update) string {
 	var candidates []string
 	var deletesTrunk bool
 	for _, u := range v.ofListedBranches(c, updates) {
@@ -107,7 +107,7 @@ func (v *Lister) NextStandIn(ctx context.Context, c Caller, updates []protocol.U
 			candidates = append(candidates, u.Ref)
 		}
 	}
-	if !deletesTrunk && len(candidates) == 0 {
+	if !deletesTrunk && len(candidates) == 0 || !c.Repo.MayReplaceStandIn() {
 		return ""
 	}
 	s := v.stateOf(c.Repo)
@@ -117,10 +117,7 @@ func (v *Lister) NextStandIn(ctx context.Context, c Caller, updates []protocol.U
 	if len(candidates) == 0 {
 		candidates = v.notedStandIns(ctx, c, standInCandidates) // Any of them will do.
 	}
-	isUnfit := func(branch string) bool {
-		return s.unlisted.Contains(branch) || !c.Repo.MayBeFollowedBy(branch, version)
-	}
-	tips, _ := v.tips(ctx, s.ID, slices.DeleteFunc(candidates, isUnfit)) // So will any that can be read.
+	tips, _ := v.tips(ctx, s.ID, slices.DeleteFunc(candidates, s.unlisted.Contains)) // So will any that can be read.
 	if tips = existing(tips); len(tips) > 0 {
 		return tips[0].Ref
 	}

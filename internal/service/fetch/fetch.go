@@ -140,8 +140,6 @@ type Request struct {
 	Caller admit.Caller
 	// Credential is the caller's, for a link to name.
 	Credential auth.Issue
-	// NoOwnLink says that some nodes could not read a link that names Credential.
-	NoOwnLink bool
 	// Quota, if not nil, pays for the notes that the fetch leaves under keys of the client's choosing.
 	Quota *quota.Account
 	// Notice is shown in the user's terminal before the pack.

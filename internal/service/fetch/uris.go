@@ -59,9 +59,6 @@ func (f *Fetcher) offerBulk(ctx context.Context, s *session) (string, error) {
 	if startsAtRoot := len(spans) > 0 && spans[0].After == 0 && len(spans[0].Line.Bases) == 0; !startsAtRoot {
 		return "", nil
 	}
-	if s.NoOwnLink && f.packOrigin == "" {
-		return "", nil
-	}
 	packs := stablePacks(spans[0].Line.Packs, spans[0].Last)
 	if len(packs) == 0 || spans[0].Line.Intact(spans[0].Last) != nil {
 		return "", nil

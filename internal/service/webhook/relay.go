@@ -69,11 +69,11 @@ func (s *sender) postByRoute(ctx context.Context, hook *cluster.Webhook, e event
 	return fmt.Errorf("%w (through %s)", err, relay.Name)
 }
 
-// otherWorker returns one at random, or nil. Those of release 065f5527 post for no other.
+// otherWorker returns one at random, or nil.
 func (s *Service) otherWorker() *cluster.Node {
 	state := s.Catalog.State()
 	others := slices.DeleteFunc(state.Working(cluster.RoleWorker), func(n cluster.Node) bool { return n.ID == s.Self })
-	if len(others) == 0 || !state.Version.Writes(cluster.Format4) {
+	if len(others) == 0 {
 		return nil
 	}
 	return &others[rand.N(len(others))]

@@ -25,7 +25,6 @@ func (s *site) runBeside(ctx context.Context, serve func(*rpc.Server)) {
 	go server.Serve(port.Listen())
 
 	state := s.State()
-	state.Version.Format = cluster.Format4
 	state.Nodes = map[cluster.NodeID]cluster.Node{1: {ID: 1, Roles: cluster.RoleWorker}, 2: {ID: 2, Roles: cluster.RoleWorker, Addr: port.Addr}}
 	service := webhook.Service{
 		Store: s.Store, Refs: s.Refs, Catalog: catalog.NewMemory(*state), RoomBytes: webhook.UsualRoomBytes, Calls: client, Self: 1,

@@ -2,59 +2,15 @@ package operations
 
 import (
 	"crypto/rand"
-	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
-	"testing"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/gittest"
-	"coppice.dev/coppice/test/devcluster"
 )
-
-// lastRelease is the commit whose nodes must run beside this one's.
-const lastRelease = "065f5527"
 
 // laterParts are as storedParts, for what the releases before format 3 could not store.
 var laterParts = []func(*oldSite) (check func()){waitingChanges, waitingEvents, filesInLFS}
-
-func TestTheLastReleaseIsReplacedNodeByNodeAndNoPushFails(t *testing.T) {
-	t.Parallel()
-	s := startRelease(t, lastRelease, slices.Concat(laterParts, storedParts, []func(*oldSite) func(){backups}))
-	author, reader := s.clone("author"), gittest.New(t)
-	roll := func(program string, nodes ...*devcluster.Node) {
-		for _, n := range nodes {
-			n.Command[0] = program
-			s.sendTo(s.others(n)...) // These nodes run with no drain, which would give a balancer no warning.
-			s.awaitProgress()
-			s.drainAndRestart(n)
-			for i := range s.Nodes {
-				tip := change(author, "rolling")
-				author.Run("push", s.GitURL(i, "author", demo), "HEAD:refs/heads/pushed")
-				author.Run("push", s.GitURL(i, "author", demo), "HEAD:refs/for/landed")
-				reader.Run("fetch", s.GitURL((i+1)%len(s.Nodes), "reader", demo), "pushed:pushed", "landed:landed")
-				s.requireSame("what was pushed and landed", reader.Run("rev-parse", "pushed", "landed"), tip+"\n"+tip)
-			}
-		}
-	}
-	author.Run("push", "origin", "HEAD:refs/heads/landed")
-	s.sendTo(s.Nodes...)
-	stop := s.startWriters()
-	roll(s.newProgram, s.Nodes[:2]...)
-	roll(s.oldProgram, s.Nodes[0])
-	roll(s.newProgram, s.others(s.Nodes[1])...)
-	s.switchTo(s.newProgram)
-	s.coppice("upgrade", "finish")
-	stop()
-	s.requireNoFailure()
-	s.checkEveryPart()
-
-	s.must(s.Nodes[0].Stop())
-	s.switchTo(s.oldProgram)
-	s.requireUntouchedRefusal(s.Nodes[0], fmt.Sprint("is in format ", cluster.NewestFormat))
-}
 
 // newRepo returns a clone of a new repository with one commit.
 func (s *site) newRepo(name string) *gittest.Repo {
