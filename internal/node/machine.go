@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"coppice.dev/coppice/internal/support/process"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -60,6 +61,9 @@ func (n *node) diskFailed() bool {
 // watchCores keeps estimating the wait for a core, from the threads on the whole machine that could run.
 // Round trips alone would not show it: Linux runs a thread that has slept at once, and makes it wait later.
 func (n *node) watchCores(ctx context.Context) {
+	if process.Simulation != nil {
+		return // Simulated work takes no time, however busy the real machine is.
+	}
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
 		return // This is not Linux.

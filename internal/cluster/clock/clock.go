@@ -25,14 +25,15 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/support/process"
 )
 
 // synchronizer is the process's Synchronizer, or nil.
-var synchronizer atomic.Pointer[Synchronizer]
+var synchronizer process.Var[atomic.Pointer[Synchronizer]]
 
 // Now is the time to stamp things with. It is not before the true time.
 func Now() time.Time {
-	if s := synchronizer.Load(); s != nil {
+	if s := synchronizer.Get().Load(); s != nil {
 		_, latest := s.agreed.Load().bounds()
 		return latest
 	}
@@ -41,7 +42,7 @@ func Now() time.Time {
 
 // Earliest is a time that has certainly come. Until this node has heard another's clock, it is the zero time.
 func Earliest() time.Time {
-	if s := synchronizer.Load(); s != nil {
+	if s := synchronizer.Get().Load(); s != nil {
 		earliest, _ := s.agreed.Load().bounds()
 		return earliest
 	}
@@ -54,7 +55,7 @@ func Since(stamp time.Time) time.Duration { return Earliest().Sub(stamp) }
 // Stamp is Now for a write that a watermark guards. It also returns the epoch that the write relies on, and
 // first compares clocks again if that would be below the watermark.
 func Stamp(ctx context.Context, watermark cluster.Epoch) (time.Time, cluster.Epoch, error) {
-	s := synchronizer.Load()
+	s := synchronizer.Get().Load()
 	if s == nil {
 		return time.Now(), 0, nil
 	}
@@ -67,8 +68,8 @@ func Stamp(ctx context.Context, watermark cluster.Epoch) (time.Time, cluster.Epo
 func Suppose(early, late time.Duration, do func()) {
 	s := &Synchronizer{}
 	s.agreed.Store(&agreement{at: time.Now(), early: early, late: late, epoch: math.MaxUint32})
-	usual := synchronizer.Swap(s)
-	defer synchronizer.Store(usual)
+	usual := synchronizer.Get().Swap(s)
+	defer synchronizer.Get().Store(usual)
 	do()
 }
 

@@ -41,7 +41,7 @@ func TestANodeAgesAndStampsNothingOnItsOwnWord(t *testing.T) {
 	server := rpc.NewServer(creds)
 	calls := rpc.NewClient(creds, "self", server)
 	defer calls.Close()
-	defer synchronizer.Store(nil)
+	defer synchronizer.Get().Store(nil)
 	state := &fixed{Replicas: 3, Epoch: 4, CatalogMembers: []string{"self"}}
 	Start("self", state, calls, server)
 	if _, _, err := Stamp(context.Background(), 0); !errors.Is(err, ErrAlone) || Since(time.Now().Add(-wrong)) > 0 {

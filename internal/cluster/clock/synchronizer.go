@@ -60,7 +60,7 @@ func Start(self string, catalog cluster.Source, calls *rpc.Client, server *rpc.S
 	}
 	s.agreed.Store(&agreement{})
 	rpc.HandleJSON(server, methodRead, func(context.Context, struct{}) (reading, error) { return s.read(), nil })
-	synchronizer.Store(s)
+	synchronizer.Get().Store(s)
 	return s
 }
 

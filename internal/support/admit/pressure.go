@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"coppice.dev/coppice/internal/support/process"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -26,6 +27,9 @@ var coresBusy atomic.Bool
 
 // MeasureCores follows the scheduler's queueing until ctx ends, for Queues that widen and for Yield.
 func MeasureCores(ctx context.Context) {
+	if process.Simulation != nil {
+		return // Simulated work takes no time, however busy the real machine is.
+	}
 	defer coresBusy.Store(false)
 	sample := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	var lastAll, lastLong uint64

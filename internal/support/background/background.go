@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"coppice.dev/coppice/internal/support/process"
 )
 
 const (
@@ -63,11 +65,20 @@ func (f Failure) lasts(now time.Time) bool {
 type key struct{ task, subject string }
 
 var (
-	mu      sync.Mutex
-	streaks = map[key]Failure{}
+	mu         sync.Mutex
+	ownStreaks process.Var[map[key]Failure]
 	// complaints keeps an outage, in which every task fails, from flooding the log.
 	complaints = rate.NewLimiter(rate.Every(5*time.Second), 5)
 )
+
+// lockedStreaks needs mu.
+func lockedStreaks() map[key]Failure {
+	streaks := ownStreaks.Get()
+	if *streaks == nil {
+		*streaks = map[key]Failure{}
+	}
+	return *streaks
+}
 
 // Note records how an attempt at a task ended, unless ctx cut it short.
 func Note(ctx context.Context, task string, err error) { NoteOf(ctx, task, "", err) }
@@ -82,6 +93,7 @@ func NoteOf(ctx context.Context, task, subject string, err error) {
 	}
 	mu.Lock()
 	defer mu.Unlock()
+	streaks := lockedStreaks()
 	k, now := key{task, subject}, time.Now()
 	if err == nil {
 		delete(streaks, k)
@@ -105,7 +117,7 @@ func Failing() (failing []Failure) {
 	mu.Lock()
 	defer mu.Unlock()
 	now := time.Now()
-	for _, f := range streaks {
+	for _, f := range lockedStreaks() {
 		if f.lasts(now) && !f.isRelieved() {
 			failing = append(failing, f)
 		}

@@ -18,7 +18,7 @@ func TestOnlyWorkThatKeepsFailingIsNamed(t *testing.T) {
 		"xxx...": false, "x.....x.....x.....": true, "xxx...x": true,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			clear(streaks)
+			clear(lockedStreaks())
 			for _, step := range story {
 				time.Sleep(40 * time.Second)
 				switch step {
@@ -39,7 +39,7 @@ func TestOnlyWorkThatKeepsFailingIsNamed(t *testing.T) {
 
 func TestTheFailuresOfADutyEndWithIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		clear(streaks)
+		clear(lockedStreaks())
 		for _, failures := range []int{1, 1, 1, minFailures, 1} {
 			term, end := context.WithCancel(t.Context())
 			for range failures {
@@ -60,12 +60,12 @@ func TestTheFailuresOfADutyEndWithIt(t *testing.T) {
 
 func TestABurstOfFailuresIsBoundedAndNotNamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		clear(streaks)
+		clear(lockedStreaks())
 		for i := range 4 * maxStreaks {
 			NoteOf(t.Context(), "compact", fmt.Sprint(i/minFailures), errRefused)
 		}
-		if len(streaks) != maxStreaks || len(Failing()) > 0 {
-			t.Errorf("%d failures are kept, and %d named", len(streaks), len(Failing()))
+		if len(lockedStreaks()) != maxStreaks || len(Failing()) > 0 {
+			t.Errorf("%d failures are kept, and %d named", len(lockedStreaks()), len(Failing()))
 		}
 	})
 }

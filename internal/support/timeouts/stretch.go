@@ -6,6 +6,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"coppice.dev/coppice/internal/support/process"
 )
 
 // When most nodes are short of cores, or most disks are slow, every step is slow, and a fixed timeout would call a working shard
@@ -50,14 +52,14 @@ func (g *gauge) stretch() float64 {
 	return max(stretch, faded)
 }
 
-var followed atomic.Pointer[gauge]
+var followed process.Var[atomic.Pointer[gauge]]
 
 // FollowStrain has this process's timeouts stretch by a measure. With nil, none does.
-func FollowStrain(measure func() Strain) { followed.Store(&gauge{measure: measure}) }
+func FollowStrain(measure func() Strain) { followed.Get().Store(&gauge{measure: measure}) }
 
 // Stretched returns a timeout as it is under the present strain.
 func Stretched(timeout time.Duration) time.Duration {
-	g := followed.Load()
+	g := followed.Get().Load()
 	if g == nil || g.measure == nil {
 		return timeout
 	}

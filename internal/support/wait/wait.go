@@ -4,7 +4,10 @@ package wait
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
+
+	"coppice.dev/coppice/internal/support/process"
 )
 
 // For returns after d, or sooner if ctx ends. It reports whether ctx is still live, so that a loop
@@ -23,7 +26,15 @@ func For(ctx context.Context, d time.Duration) bool {
 func Until(ctx context.Context, t time.Time) bool { return For(ctx, time.Until(t)) }
 
 // phase keeps the beats of different processes apart.
-var phase = rand.N(time.Hour)
+var phase process.Var[atomic.Int64]
+
+func ownPhase() time.Duration {
+	own := phase.Get()
+	if own.Load() == 0 {
+		own.CompareAndSwap(0, 1+rand.Int64N(int64(time.Hour)))
+	}
+	return time.Duration(own.Load())
+}
 
 // Beat is For until the next multiple of a period. Loops that poll use it, so that they wake the process together: to
 // be woken costs an idle node far more than what it then does.
@@ -34,5 +45,5 @@ func UntilBeat(period time.Duration) time.Duration { return UntilBeatAfter(0, pe
 
 // UntilBeatAfter is how long it is until the first beat after d has passed.
 func UntilBeatAfter(d, period time.Duration) time.Duration {
-	return d + period - (time.Duration(time.Now().UnixNano())+phase+d)%period
+	return d + period - (time.Duration(time.Now().UnixNano())+ownPhase()+d)%period
 }
