@@ -44,6 +44,7 @@ func permissionFlags(cmd *cobra.Command) func() api.NewCredential {
 	refs := flags.StringSlice("refs", nil, "allow pushing only to refs that match a `glob`, whose * also matches /")
 	flags.Var(&asked.TTL, "ttl", "expire after this long, such as 12h or 30d (a stored one by default never does)")
 	flags.StringVar(&asked.Name, "name", "", "what rules and logs call it")
+	flags.BoolVar(&asked.Shared, "shared", false, "many clients will use it under one user name, so list them only that name's latest refs")
 	cmd.MarkFlagsOneRequired("read", "write", "admin")
 	cmd.MarkFlagsMutuallyExclusive("read", "write", "admin")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
@@ -86,7 +87,11 @@ func credentialGroup(kind auth.Kind, short string, create *cobra.Command) *cobra
 			if c.Access == auth.Admin {
 				repos = "*"
 			}
-			fmt.Fprintf(w, "%s\t%s\t%v\t%s\t%s\t%s\n", c.ID, c.Name, c.Access, repos,
+			access := c.Access.String()
+			if c.Shared {
+				access += ",shared"
+			}
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", c.ID, c.Name, access, repos,
 				cmp.Or(joinPatterns(c.Refs), "*"), timeOr(c.Expires, "never"))
 		}
 	})

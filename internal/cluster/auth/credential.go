@@ -97,7 +97,7 @@ func newCredential(kind Kind, presented, name string, grant Grant) Credential {
 // Their ID does not show that: a trust's leaves out its claims and keys.
 func (c *Credential) SameTerms(other *Credential) bool {
 	terms := func(c Credential) string {
-		c.Name, c.Repos, c.Created = "", nil, time.Time{}
+		c.Name, c.Repos, c.Created, c.Shared = "", nil, time.Time{}, false
 		return string(must(json.Marshal(c)))
 	}
 	return terms(*c) == terms(*other)

@@ -65,6 +65,9 @@ type Grant struct {
 	Repos List[cluster.RepoID] `json:"repo,omitempty"`
 	// Refs, if any, match the only refs that may be changed. They do not limit reading.
 	Refs []cluster.Pattern `json:"refs,omitempty"`
+	// Shared declares that many clients use the credential under one user name. They are listed only that name's latest
+	// refs. It allows nothing more, so any token may mint a shared one.
+	Shared bool `json:"shared,omitempty"`
 }
 
 // Validate refuses a grant that would not mean what its author thinks.

@@ -59,6 +59,7 @@ func Mint(c Cluster, parent Identity, label string, grant Grant, ttl time.Durati
 	if grant.Access == Write && len(grant.Refs) == 0 {
 		grant.Refs = parent.Refs
 	}
+	grant.Shared = grant.Shared || parent.Shared
 	if err := parent.covers(grant); err != nil {
 		return "", child, err
 	}
@@ -107,6 +108,7 @@ func verifyMinted(c Cluster, token string) (Identity, error) {
 	if who.Created.UnixNano() != minted.RootCreated || most.covers(minted.Grant) != nil {
 		return Identity{}, ErrUnrecognised
 	}
+	minted.Shared = minted.Shared || who.Shared // A migration may have declared the root since.
 	who.Minted, who.Label, who.Grant, who.Expires = minted.ID, minted.Label, minted.Grant, time.Unix(minted.Expires, 0).UTC()
 	who.Subject, who.signer, who.opensAll = minted.Subject, minted.Signer, false
 	return who, nil

@@ -70,6 +70,21 @@ func TestWhatATokenMayMint(t *testing.T) {
 	}
 }
 
+func TestAMintedTokenIsSharedIfItOrAnyAncestorIsDeclaredSo(t *testing.T) {
+	keys, shared := ring{}, grantOf(Write)
+	shared.Shared = true
+	root := keys.holder(grantOf(Write))
+	token, plain := keys.mint(t, root)
+	_, declared, err := Mint(keys, root, "", shared, 0)
+	if _, grandchild := keys.mint(t, declared); err != nil || plain.Shared || !declared.Shared || !grandchild.Shared {
+		t.Errorf("shared: a plain child %v, a declared one %v, and its child %v (%v)", plain.Shared, declared.Shared, grandchild.Shared, err)
+	}
+	keys.Credential(root.ID).Shared = true
+	if who, err := NewChecker(keys).Check(t.Context(), "agent", token); err != nil || !who.Shared {
+		t.Errorf("a token that was minted before its root was declared is %+v, %v", who, err)
+	}
+}
+
 func TestAMintedTokenDiesWithAnyAncestorAndWithNoOther(t *testing.T) {
 	keys := ring{}
 	root, checker := keys.holder(grantOf(Write)), NewChecker(keys)

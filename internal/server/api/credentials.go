@@ -33,6 +33,8 @@ type Permission struct {
 	Repo  string            `json:"repo,omitempty"`
 	Repos []string          `json:"repos,omitempty"`
 	Refs  []cluster.Pattern `json:"refs,omitempty"`
+	// Shared declares that many clients will use it under one user name.
+	Shared bool `json:"shared,omitempty"`
 }
 
 // NewCredential asks for a token, or with PublicKey for a key, or with Trust for a trust.
@@ -68,7 +70,7 @@ type Credentials struct {
 func (s *server) present(c *auth.Credential) Credential {
 	shown := Credential{
 		ID:         auth.ShortID(c.ID),
-		Permission: Permission{Name: c.Name, Access: c.Access, Refs: c.Refs},
+		Permission: Permission{Name: c.Name, Access: c.Access, Refs: c.Refs, Shared: c.Shared},
 		Created:    c.Created, Expires: c.Expires, PublicKey: c.PublicKey, Trust: c.Trust,
 	}
 	for _, repo := range s.Catalog.State().Repos {
@@ -150,7 +152,7 @@ func (s *server) readNewCredential(r request) (asked NewCredential, grant auth.G
 }
 
 func (s *server) grant(by auth.Identity, asked Permission) (auth.Grant, error) {
-	grant := auth.Grant{Access: asked.Access, Refs: asked.Refs}
+	grant := auth.Grant{Access: asked.Access, Refs: asked.Refs, Shared: asked.Shared}
 	if asked.Repo != "" {
 		asked.Repos = append(asked.Repos, asked.Repo)
 	}
