@@ -160,7 +160,7 @@ func checkTarget(repo *cluster.Repo, branch *refdb.Record) error {
 	if branch.Exists() || repo.MeantAsTrunk(branch.Ref()) {
 		return nil
 	}
-	return &push.Refusal{Reason: push.BadName, Message: fmt.Sprintf("there is no %s to land on", branch.Ref())}
+	return &push.Refusal{Reason: push.BadName, Message: fmt.Sprintf("there is no %s to land on; create it first, by a plain push", branch.Ref())}
 }
 
 // openBatchAt also takes the pin of a former line, to search it.

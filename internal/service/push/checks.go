@@ -33,8 +33,21 @@ func (p *push) requireChecks(ctx context.Context, repo *cluster.Repo, u *update)
 	if err != nil || verdict.State == checks.Success {
 		return err
 	}
-	return refuse(Policy, "this branch requires the check %q, which %s has not passed; to have it tested and landed: %s",
-		verdict.Name, u.New, advice)
+	remedy := "to have it tested and landed"
+	if !exists && !repo.MeantAsTrunk(u.Ref) && p.isAbsent(ctx, u) {
+		remedy = "the merge queue creates no branch, so create it at a commit that has passed, which your CI may have tested " +
+			"on another branch, and then land the rest"
+	}
+	return refuse(Policy, "this branch requires the check %q, which %s has not passed; %s: %s", verdict.Name, u.New, remedy, advice)
+}
+
+// isAbsent reports whether a ref is known not to exist. Its pusher may merely not have been shown it.
+func (p *push) isAbsent(ctx context.Context, u *update) bool {
+	if u.current != nil {
+		return !u.current.Exists()
+	}
+	record, err := p.store.RefDB.Read(ctx, p.Repo.ID, u.Ref)
+	return err == nil && !record.Exists()
 }
 
 // tellQueue has a swap that takes commits off a branch say so to the branch's queue, whose changes may have those commits.
