@@ -40,6 +40,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is turning requests away. Add gateways." }
+      - alert: CoppiceMergeQueueIsLong
+        expr: coppice_land_queue_changes > 3000
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "A branch's merge queue refuses changes from about 4,096. Run coppice queue list, and check your CI." }
       - alert: CoppiceNodeIsSlow
         expr: avg(coppice_rpc_slow_peers) > 0.5
         for: 10m

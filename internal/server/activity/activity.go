@@ -26,7 +26,7 @@ const (
 
 // Report is the work of the last second or so. Rates are per second, and waits are in milliseconds.
 type Report struct {
-	// Gateways is how many answered, and Silent how many did not.
+	// Gateways is how many answered, and Silent how many gateways or workers did not.
 	Gateways int `json:"gateways"`
 	Silent   int `json:"silent"`
 
@@ -65,7 +65,7 @@ func New(catalog cluster.Source, client *rpc.Client, server *rpc.Server) *Monito
 	return m
 }
 
-// Report asks every gateway what it is doing.
+// Report asks every gateway what it is doing, and every worker, since those run the queues of checked branches.
 func (m *Monitor) Report(ctx context.Context) Report {
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
@@ -76,7 +76,7 @@ func (m *Monitor) Report(ctx context.Context) Report {
 	)
 	asking.SetLimit(maxAsking)
 	for _, node := range m.catalog.State().Nodes {
-		if node.Roles&cluster.RoleGateway == 0 || node.Dead {
+		if node.Roles&(cluster.RoleGateway|cluster.RoleWorker) == 0 || node.Dead {
 			continue
 		}
 		asking.Go(func() error {
@@ -85,10 +85,12 @@ func (m *Monitor) Report(ctx context.Context) Report {
 			defer mu.Unlock()
 			if err != nil {
 				total.Silent++
-			} else {
-				total.Gateways++
-				total.add(s, 1)
+				return nil
 			}
+			if node.Roles.Has(cluster.RoleGateway) {
+				total.Gateways++
+			}
+			total.add(s, 1)
 			return nil
 		})
 	}

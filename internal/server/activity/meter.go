@@ -137,8 +137,8 @@ func read(families []*dto.MetricFamily) (totals sample, queued float64) {
 				}
 			case name == "coppice_gateway_request_seconds fetch":
 				totals.Fetches = count
-			case name == "coppice_land_seconds landed":
-				totals.Landings = count
+			case name == "coppice_land_seconds landed", name == "coppice_queue_wait_seconds landed":
+				totals.Landings += count
 			case name == "coppice_land_queue_changes":
 				queued = metric.GetGauge().GetValue()
 			case family.GetName() == "coppice_push_refs_total" && name != "coppice_push_refs_total ok":

@@ -118,9 +118,10 @@ type Policy interface {
 
 // Lander sends changes to their queues, and runs the queues that fall to this node.
 type Lander struct {
-	config  Config
-	queues  queues
-	patches *patchCache
+	config   Config
+	queues   queues
+	backlogs backlogs
+	patches  *patchCache
 	// queueFailures holds when each node's queue last failed a change, by cluster.NodeID. The node may be Healthy.
 	queueFailures sync.Map
 	// wasteful holds when each credential last had a costly change refused in a queue.
@@ -173,7 +174,7 @@ func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checke
 		}
 	}
 	result.Ref = target
-	observe(start, result.Err)
+	observe(start, result)
 	return result
 }
 

@@ -119,6 +119,7 @@ func (t *tending) read(ctx context.Context) ([]*checks.Change, error) {
 	if err != nil {
 		return nil, err
 	}
+	t.backlogs.set(refstore.Key{Repo: t.queue.Repo, Name: t.queue.Branch}, changes)
 	t.state = t.config.Catalog.State()
 	if t.repo = t.state.RepoByID(t.queue.Repo); !t.repo.Served() {
 		return nil, errClosed
