@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"strconv"
 	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -69,7 +70,21 @@ func (a *Advertiser) Absent(name string) {
 }
 
 // Have tells a pusher that it need not send what is reachable from id.
-func (a *Advertiser) Have(id object.ID) { a.line(id, ".have", "") }
+func (a *Advertiser) Have(id object.ID) { a.line(id, haveName, "") }
+
+// NumberedHave repeats a Have as ".have.N", for a client that keeps one id for each name. Git ignores such a line.
+func (a *Advertiser) NumberedHave(n int, id object.ID) { a.line(id, haveName+"."+strconv.Itoa(n), "") }
+
+const haveName = ".have"
+
+// IsHaveName reports whether a name is that of a Have or a NumberedHave. No ref's name begins with a dot.
+func IsHaveName(name string) bool { return name == haveName || strings.HasPrefix(name, haveName+".") }
+
+// KeepsOneIDPerName reports whether an HTTP User-Agent is that of a library which reads an advertisement into a map.
+// Older releases of go-git call themselves git/1.0.
+func KeepsOneIDPerName(userAgent string) bool {
+	return userAgent == "git/1.0" || strings.Contains(userAgent, "go-git") || strings.Contains(userAgent, "dulwich")
+}
 
 // End ends the advertisement.
 func (a *Advertiser) End() {
@@ -144,8 +159,9 @@ func (a *Advertisement) addLine(line []byte) error {
 	case err != nil:
 		return err
 	case string(name) == "capabilities^{}":
-	case string(name) == ".have":
+	case string(name) == haveName:
 		a.Haves = append(a.Haves, id)
+	case IsHaveName(string(name)):
 	case bytes.HasSuffix(name, []byte("^{}")) && len(a.Refs) > 0:
 		a.Refs[len(a.Refs)-1].Peeled = id
 	default:

@@ -41,6 +41,9 @@ func (w *Writer) IDLine(key string, id object.ID, words ...string) {
 	w.closeLine()
 }
 
+// BoundaryLine adds "shallow id" or "unshallow id". Git's server ends these with no newline, and libgit2 takes none.
+func (w *Writer) BoundaryLine(key string, id object.ID) { w.open().text(key, " ").id(id).close() }
+
 // Error adds a line that makes Git print the message and give up.
 func (w *Writer) Error(message string) { w.Line("ERR ", clip(message)) }
 
@@ -79,8 +82,9 @@ func (w *Writer) id(id object.ID) *Writer {
 	return w
 }
 
-func (w *Writer) closeLine() {
-	w.text("\n")
+func (w *Writer) closeLine() { w.text("\n").close() }
+
+func (w *Writer) close() {
 	packet := w.buf[w.start:]
 	if len(packet) > MaxPacketBytes && w.err == nil {
 		w.err = fmt.Errorf("a line of %d bytes does not fit in a packet", len(packet))

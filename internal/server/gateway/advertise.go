@@ -71,8 +71,12 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 		return err
 	}
 	advertiser := protocol.NewAdvertiser(w, pushCapabilities)
-	for _, commit := range listing.Haves {
+	numbered := !x.stateless || protocol.KeepsOneIDPerName(x.userAgent) // Over SSH a client has not yet said what it is.
+	for i, commit := range listing.Haves {
 		advertiser.Have(commit)
+		if numbered {
+			advertiser.NumberedHave(i, commit)
+		}
 	}
 	for tip, err := range listing.Refs {
 		switch {

@@ -131,6 +131,8 @@ type exchange struct {
 	stateless bool
 	// origin is the scheme and host that the client used, if it came over HTTP.
 	origin string
+	// userAgent is the header of that name.
+	userAgent string
 	// packUnread is set while the client may still be sending a pack.
 	packUnread bool
 	// told is set once the client has been told how the exchange ended.

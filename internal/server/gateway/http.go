@@ -101,7 +101,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 			allowance: allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
 			write:     func(p []byte) (int, error) { return sendNow(w, p) },
 		}
-		x.stateless, x.origin = true, Origin(r)
+		x.stateless, x.origin, x.userAgent = true, Origin(r), r.UserAgent()
 		header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
 		header["Content-Type"] = contentTypes[route.kind()]
 		if op != opPush && acceptsGzip(r) {

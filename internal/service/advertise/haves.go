@@ -60,11 +60,11 @@ func (v *Lister) haves(ctx context.Context, s *repoState, seen *pushNotes, liste
 	if !slices.ContainsFunc(listed, func(tip refdb.Tip) bool { return tip.Ref == s.Trunk && tip.ID == trunk.Tip }) {
 		haves = append(haves, trunk.Tip)
 	}
-	haves = append(haves, slices.DeleteFunc(served, func(commit object.ID) bool { return commit == trunk.Tip })...)
 	if samples.line == trunk.Line.ID {
 		haves = append(haves, samples.commits...)
 	}
-	return haves
+	slices.Reverse(served) // Some libraries keep only the last line, so that is the likeliest: the caller's own, and latest.
+	return append(haves, slices.DeleteFunc(served, func(commit object.ID) bool { return commit == trunk.Tip })...)
 }
 
 // haveSamples are commits of trunk at distances from its tip that double. A client that is n commits behind sends at

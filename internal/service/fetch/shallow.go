@@ -27,10 +27,10 @@ type boundary struct {
 
 func (b *boundary) write(w *protocol.Writer) {
 	for _, root := range b.added {
-		w.IDLine("shallow", root.ID)
+		w.BoundaryLine("shallow", root.ID)
 	}
 	for _, root := range b.lifted {
-		w.IDLine("unshallow", root.ID)
+		w.BoundaryLine("unshallow", root.ID)
 	}
 }
 
