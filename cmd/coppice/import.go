@@ -37,7 +37,8 @@ mended first, as by ` + "`coppice mend`" + `.`,
 	// This is off because a clone keeps private work in other refs, and `git filter-branch` what it has removed. Give it for a
 	// server's own repository, to lose nothing. See journal/moving-in.md.
 	allRefs := cmd.Flags().Bool("all-refs", false, "bring every other ref too, even remote-tracking branches")
-	return printing(cmd, func(args []string) (imported, error) { return runImport(cmd, args[0], args[1], *allRefs) }, showImport)
+	unlist := unlistFlag(cmd)
+	return printing(cmd, func(args []string) (imported, error) { return runImport(cmd, args[0], args[1], *allRefs, *unlist) }, showImport)
 }
 
 // imported is what an import did.
@@ -52,7 +53,7 @@ type imported struct {
 	Left importer.Left `json:"left_behind,omitzero"`
 }
 
-func runImport(cmd *cobra.Command, name, path string, allRefs bool) (imported, error) {
+func runImport(cmd *cobra.Command, name, path string, allRefs bool, unlist []string) (imported, error) {
 	ctx, start := cmd.Context(), time.Now()
 	client, err := dial()
 	if err != nil {
@@ -86,6 +87,14 @@ func runImport(cmd *cobra.Command, name, path string, allRefs bool) (imported, e
 	}
 	target := importer.TargetOf(client, repo)
 	target.User = mirror.ImportUser(ctx, source)
+	if err := target.Unlist(ctx, unlist); err != nil {
+		return imported{}, err
+	}
+	if warning, err := target.CheckListing(ctx, source); err != nil {
+		return imported{}, err
+	} else if warning != "" {
+		fmt.Fprintln(cmd.ErrOrStderr(), warning)
+	}
 	var progress importer.Progress
 	tell, stop := showBar(cmd.ErrOrStderr(), func(bool) string { return importBar(&progress, int64(len(source.Refs))) })
 	progress.Tell = tell

@@ -57,8 +57,9 @@ The mirror keeps its state in the cluster, so it resumes from any machine. With 
 	// a server of their own, which a .lfsconfig names. See journal/lfs.md.
 	flags.BoolVar(&m.config.SkipLFS, "skip-lfs", false, "copy only the pointers of Git LFS, and not its files")
 	flags.BoolVar(&m.asJSON, "json", false, "print each report as a line of JSON")
+	unlist := unlistFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		m.config.Repo, m.config.URL = args[0], args[1]
+		m.config.Repo, m.config.URL, m.config.Unlist = args[0], args[1], *unlist
 		return m.run()
 	}
 	return cmd

@@ -123,10 +123,10 @@ func policyConfigCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := cmd.Flags()
-	unlist := flags.StringSlice("unlist", nil, "stop listing the refs with these `prefixes`")
+	unlist := unlistFlag(cmd)
 	list := flags.StringSlice("list", nil, "always list the refs with these `prefixes`, however many")
 	forget := flags.StringSlice("forget", nil, "treat these `prefixes` like any other again")
-	limit := flags.Int("list-limit", 0, "past this many listed refs, unlist the crowded prefixes of agents' tools, and warn of others")
+	limit := flags.Int("list-limit", 0, "past this many listed refs, advise unlisting some")
 	var retention api.Duration
 	flags.Var(&retention, "log-retention", "keep each update in its ref's log this long (0: keep no log)")
 	cmd.MarkFlagsOneRequired("unlist", "list", "forget", "list-limit", "log-retention")
@@ -136,8 +136,8 @@ func policyConfigCommand() *cobra.Command {
 				return fmt.Errorf("the policy does not name %s; `coppice policy show %s` lists its prefixes", refPrefix(typed), args[0])
 			}
 		}
-		for _, typed := range *unlist {
-			policy.Listing.Unlist(cluster.Unlisted{Prefix: refPrefix(typed)})
+		for _, prefix := range *unlist {
+			policy.Listing.Unlist(cluster.Unlisted{Prefix: prefix})
 		}
 		for _, typed := range *list {
 			policy.Listing.ListAlways(refPrefix(typed))
@@ -146,6 +146,32 @@ func policyConfigCommand() *cobra.Command {
 		setIfGiven(cmd, "log-retention", &policy.LogRetention, retention)
 		return nil
 	})
+}
+
+// prefixList is the value of a flag that takes prefixes of refs. It holds them in full.
+type prefixList []string
+
+func (l *prefixList) String() string { return strings.Join(*l, ",") }
+
+func (*prefixList) Type() string { return "prefixes" }
+
+func (l *prefixList) Set(list string) error {
+	if list == "" {
+		return nil
+	}
+	for typed := range strings.SplitSeq(list, ",") {
+		if typed = strings.TrimSpace(typed); typed == "" { // A stray comma must not hide every branch.
+			return errors.New("a prefix is empty; for all branches, write refs/heads/")
+		}
+		*l = append(*l, refPrefix(typed))
+	}
+	return nil
+}
+
+func unlistFlag(cmd *cobra.Command) *prefixList {
+	var prefixes prefixList
+	cmd.Flags().Var(&prefixes, "unlist", "under these `prefixes`, such as agents/, list to each caller only their own refs")
+	return &prefixes
 }
 
 // refPrefix reads a prefix as people type it, which may be as a pattern.
@@ -210,10 +236,6 @@ func showPolicy(w io.Writer, policy api.Policy) {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", u.Prefix, listed, cmp.Or(u.Reason, "an administrator"))
 	}
 	fmt.Fprintf(w, "\nList limit:\t%d refs\n", policy.Listing.Limit)
-	if prefixes := strings.Join(policy.Listing.MayUnlist(), " "); prefixes != "" {
-		fmt.Fprintf(w, "Past it, unlist:\tthose of %s that hold over %d refs\n",
-			strings.ReplaceAll(prefixes, "refs/heads/", ""), policy.Listing.CrowdRefs())
-	}
 	fmt.Fprintf(w, "Log retention:\t%v\n", policy.LogRetention)
 }
 

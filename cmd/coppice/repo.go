@@ -26,8 +26,9 @@ func repoCreateCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	trunk := cmd.Flags().String("trunk", "", "the `branch` that a clone checks out (default main, unless the first push is of another)")
+	unlist := unlistFlag(cmd)
 	return printing(cmd, func(args []string) (api.Repo, error) {
-		asked := api.Repo{Name: args[0]}
+		asked := api.NewRepo{Repo: api.Repo{Name: args[0]}, Unlist: *unlist}
 		if cmd.Flags().Changed("trunk") {
 			asked.Trunk = fullRef(*trunk)
 		}

@@ -12,7 +12,7 @@ const (
 	MaxListingBytes = 256 << 10
 )
 
-// AgentPrefixes are where agents' tools make their branches. No other prefix is ever unlisted but by an administrator.
+// AgentPrefixes are where agents' tools make their branches.
 var AgentPrefixes = []string{
 	"refs/heads/agent/", "refs/heads/agents/", "refs/heads/claude/", "refs/heads/codex/",
 	"refs/heads/copilot/", "refs/heads/cursor/", "refs/heads/devin/",
@@ -21,27 +21,21 @@ var AgentPrefixes = []string{
 // Listing says which refs a fetch is shown: all of them, except under unlisted prefixes. The longest
 // prefix of a name decides, and trunk is always listed.
 type Listing struct {
-	// Limit is the number of listed refs past which the crowds under MayUnlist are unlisted.
+	// Limit is the number of listed refs past which administrators and pushers are advised to unlist some.
 	Limit int `json:"limit"`
-	// Always are prefixes under which nothing is unlisted automatically.
+	// Always are prefixes that are listed even within an unlisted one, and that no advice names.
 	Always []string `json:"always,omitempty"`
-	// Unlisted are in the order of their prefixes. Only an administrator takes one away.
+	// Unlisted are in the order of their prefixes. Only an administrator adds one, or takes one away.
 	Unlisted []Unlisted `json:"unlisted,omitempty"`
 }
 
 // Unlisted is a prefix under which each caller is shown only their own refs.
 type Unlisted struct {
 	Prefix string `json:"prefix"`
-	// Reason describes the crowd for which the prefix was unlisted. It is empty if an administrator did that.
+	// Reason describes the crowd for which an earlier release unlisted the prefix by itself. It is empty if an administrator did that.
 	Reason string `json:"reason,omitempty"`
 	// Except names refs under the prefix that stay listed.
 	Except []string `json:"except,omitempty"`
-}
-
-// MayUnlist returns the prefixes that are unlisted if they hold a crowd while the listing is over its limit.
-// They are the AgentPrefixes of which the Listing says nothing else.
-func (l *Listing) MayUnlist() []string {
-	return slices.DeleteFunc(slices.Clone(AgentPrefixes), l.Rules)
 }
 
 // Rules reports whether the Listing names a prefix, or a wider one.
@@ -53,7 +47,7 @@ func (l *Listing) Rules(prefix string) bool {
 // CrowdRefs is the number of refs past which those under one prefix are a crowd.
 func (l *Listing) CrowdRefs() int { return max(l.Limit/10, 2) }
 
-// Unlist adds a prefix, in place of whatever was said of it and of the crowds within it.
+// Unlist adds a prefix, in place of whatever was said of it and of the prefixes within it that have a Reason.
 func (l *Listing) Unlist(u Unlisted) {
 	l.clear(u.Prefix)
 	at, _ := slices.BinarySearchFunc(l.Unlisted, u, func(a, b Unlisted) int { return strings.Compare(a.Prefix, b.Prefix) })

@@ -10,4 +10,4 @@
 
 **Cost.** One scan of the listed refs on each node, after a rename.
 
-**Test.** `TestACrowdIsUnlistedAfterItsRepositoryIsRenamed`.
+**Test.** `TestACrowdIsReportedAfterItsRepositoryIsRenamed`. Since then, [only an administrator unlists](../unlisting-by-hand.md).

@@ -57,6 +57,7 @@ func newCrowded(t *testing.T, c *devcluster.Cluster, people, tags, agents int) *
 	r.author.Pipe(history(people, tags), "fast-import", "--quiet")
 	coppice("import", devcluster.Repo, r.author.Dir)
 
+	coppice("policy", "config", devcluster.Repo, "--unlist=agents/,codex/")
 	admin := c.GitURL(0, "agent", devcluster.Repo)
 	token := coppice("token", "create", "--repo", devcluster.Repo, "--write", "--refs=agents/*,codex/*")
 	coppice("bench", "populate", "--branches", strconv.Itoa(agents), strings.Replace(admin, c.Token, token, 1))

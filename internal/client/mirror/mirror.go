@@ -31,6 +31,8 @@ type Config struct {
 	User string
 	// Push matches the refs that are pushed out when they move here.
 	Push []cluster.Pattern
+	// Unlist are prefixes to add to those that Repo's policy unlists, before the first ref is brought.
+	Unlist []string
 	// Dir takes a copy of the objects.
 	Dir string
 	// SkipLFS copies only the pointers of Git LFS.
@@ -50,6 +52,8 @@ type Mirror struct {
 	isAdmin bool
 	// ready is set once the repository has been created, if need be. It is not created again.
 	ready bool
+	// warnedOfListing says that the user has been told that the listing is over its limit.
+	warnedOfListing bool
 	// ignored has the tips of the refs that were found to be made here, so that their records are read only once.
 	ignored map[string]object.ID
 	// settled has the settled tips (settled.go) that no agreement shows.

@@ -31,8 +31,7 @@ type round struct {
 	recovered cluster.Epoch
 	// skipped has the notes that rounds with SkipLFS have left.
 	skipped map[string]api.Agreement
-	// format is the cluster's, and predatesNotes says that the repository may have undecided files (undecided.go).
-	format        int
+	// predatesNotes says that the repository may have undecided files (undecided.go).
 	predatesNotes bool
 	links
 	report Report
@@ -63,6 +62,9 @@ func (r *round) run(ctx context.Context) error {
 	if r.DryRun {
 		r.report.In, r.report.Out = r.note(r.report.In, in, nil), r.note(r.report.Out, out, nil)
 		return nil
+	}
+	if err := r.readyListing(ctx, in); err != nil {
+		return err
 	}
 	if len(in) > 0 {
 		r.progress.Tell(fmt.Sprintf("%s behind %s", english.Plural(len(in), "ref is", "refs are"), r.remote.url))

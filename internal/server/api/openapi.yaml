@@ -1017,6 +1017,7 @@ components:
       properties:
         name: { type: string }
         trunk: { type: string, description: "If none is given it is refs/heads/main, unless the first push is of another branch" }
+        unlist: { type: array, items: { type: string }, writeOnly: true, description: "Only when it is created: prefixes to unlist, such as refs/heads/agents/" }
     HiddenRepo:
       type: object
       required: [name, phase, since]
@@ -1049,12 +1050,10 @@ components:
       properties:
         limit:
           type: integer
-          description: >-
-            Past this many listed refs, Coppice unlists those of the branch prefixes agent/, agents/, claude/, codex/, copilot/,
-            cursor/ and devin/ that hold over a tenth as many. It unlists no other prefix by itself.
+          description: Past this many listed refs, administrators and pushers are advised to unlist some
         always:
           type: array
-          description: Prefixes under which nothing is unlisted automatically
+          description: Prefixes that are listed even within an unlisted one
           items: { type: string, example: refs/tags/v }
         unlisted: { type: array, items: { $ref: "#/components/schemas/Unlisted" } }
     Unlisted:
@@ -1062,7 +1061,7 @@ components:
       required: [prefix]
       properties:
         prefix: { type: string, example: refs/heads/agents/ }
-        reason: { type: string, description: The crowd for which Coppice unlisted it. Absent if an administrator did. }
+        reason: { type: string, description: The crowd for which an earlier release unlisted it by itself. Absent if an administrator did. }
         except: { type: array, description: Refs that stay listed, items: { type: string } }
     Rule:
       type: object

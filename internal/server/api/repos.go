@@ -19,6 +19,13 @@ type Repo struct {
 	Trunk string `json:"trunk,omitempty"`
 }
 
+// NewRepo asks for a repository.
+type NewRepo struct {
+	Repo
+	// Unlist are the prefixes, in full, that its policy unlists from the start.
+	Unlist []string `json:"unlist,omitempty"`
+}
+
 // Repos is the repositories that a token may read, by name.
 type Repos struct {
 	Repos []Repo `json:"repos"`
@@ -40,7 +47,7 @@ func (s *server) listRepos(ctx context.Context, r request) (Repos, error) {
 }
 
 func (s *server) createRepo(ctx context.Context, r request) (Repo, error) {
-	var asked Repo
+	var asked NewRepo
 	if err := r.decode(&asked); err != nil {
 		return Repo{}, err
 	}
@@ -50,6 +57,12 @@ func (s *server) createRepo(ctx context.Context, r request) (Repo, error) {
 	}
 	repo := cluster.NewRepo(asked.Name)
 	repo.TrunkUnsettled = true
+	for _, prefix := range asked.Unlist {
+		repo.Listing.Unlist(cluster.Unlisted{Prefix: prefix})
+	}
+	if err := checkListing(&repo.Listing); err != nil {
+		return Repo{}, err
+	}
 	if asked.Trunk != "" {
 		if err := renameTrunk(&repo, asked.Trunk); err != nil {
 			return Repo{}, err

@@ -17,12 +17,12 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-// A crowd stays listed unless the policy names its prefix, and at the ceiling it would make everyone's listings fail.
+// A crowd stays listed until an administrator unlists it, and at the ceiling it would make everyone's listings fail.
 // So past the *brim*, which is short of that, a credential may add none if it has more than the limit, or more than the
 // listing still has room for. Each of several that try can thus take only half of the room that the others have left. Beyond
 // that room there is a little *spare* room, of which each may take only a small part, so that it lasts for hundreds of credentials.
 //
-// While a shard is down there is no listing, and no crowd can be unlisted. A node then takes a headcount of the other
+// While a shard is down there is no listing. A node then takes a headcount of the other
 // shards, and a credential may add only as many refs as the limit.
 
 // The leeway for uncounted refs is one in leewayParts of the ceiling, and is shared among at least minCounters nodes.
@@ -101,14 +101,11 @@ func (v *Lister) checkRoom(ctx context.Context, s *repoState, c Caller) error {
 	if !due && s.checkHeadcount(c.Who.Name) == nil {
 		return nil
 	}
-	refs := s.ceiling + 1
-	listed, err := v.waitIfUseful(ctx, s, v.refresh(s))
+	refs, known := s.lengthOf(v.waitIfUseful(ctx, s, v.refresh(s)))
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case err == nil:
-		refs = listed.refs
-	case !errors.Is(err, ErrTooMany):
+	case !known:
 		if due {
 			v.takeHeadcount(ctx, s)
 		}
@@ -118,13 +115,11 @@ func (v *Lister) checkRoom(ctx context.Context, s *repoState, c Caller) error {
 		s.unchecked.Store(0)
 		return nil
 	}
-	if v.outgrown(ctx, s, listed, err) {
-		return nil
-	}
-	err = s.checkShare(refs, s.reviews.refsBy(c.Who.Name))
+	v.awaitTally(ctx, s, refs)
+	err := s.checkShare(refs, s.tallies.refsBy(c.Who.Name))
 	spare := s.spareRoom(refs)
 	mayUseSpare := err != nil && spare > 0
-	if mayUseSpare && s.reviews.addRefBy(c.Who.Name, spare/spareParts) {
+	if mayUseSpare && s.tallies.addRefBy(c.Who.Name, spare/spareParts) {
 		return nil
 	}
 	return err
@@ -172,6 +167,7 @@ func (v *Lister) noteListed(s *repoState, refs int, began time.Time) {
 	before, step := int(s.listedRefs.Load()), s.Listing.CrowdRefs()
 	v.setListedRefs(s, int64(refs))
 	s.listedAt.Store(began.UnixMilli())
+	s.tooLong.Store(false)
 	s.headcount.Store(nil)
 	if max(before, refs) > s.Listing.Limit && before/step != refs/step {
 		note := index.Entry{Key: s.lengthKey(), Value: strconv.AppendInt(s.policyMark(), int64(refs), 10), Stamp: began}
@@ -233,26 +229,26 @@ func (s *repoState) checkHeadcount(credential string) error {
 		return fmt.Errorf("a shard is down, and your token or key has lately pushed over %d listed refs; "+
 			"try again once it is back, or have an administrator run %s", s.Listing.Limit, s.remedy())
 	}
-	return s.checkShare(taken.refs, own+s.reviews.refsBy(credential))
+	return s.checkShare(taken.refs, own+s.tallies.refsBy(credential))
 }
 
-// refsBy returns how many of the listed refs a credential had last pushed, when a review last found nothing to unlist.
-func (r *reviews) refsBy(credential string) int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.byPusher[credential]
+// refsBy returns how many of the listed refs a credential had last pushed, at the last tally.
+func (t *tallies) refsBy(credential string) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.byPusher[credential]
 }
 
-// addRefBy counts one more until the next review, unless the credential has over a share. Reviews are too far apart to tell that.
-func (r *reviews) addRefBy(credential string, share int) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.byPusher[credential] > share {
+// addRefBy counts one more until the next tally, unless the credential has over a share. Tallies are too far apart to tell that.
+func (t *tallies) addRefBy(credential string, share int) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byPusher[credential] > share {
 		return false
 	}
-	if r.byPusher == nil {
-		r.byPusher = map[string]int{}
+	if t.byPusher == nil {
+		t.byPusher = map[string]int{}
 	}
-	r.byPusher[credential]++
+	t.byPusher[credential]++
 	return true
 }

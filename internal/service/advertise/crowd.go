@@ -3,16 +3,17 @@ package advertise
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/protocol"
 )
 
-// A crowd is the refs under one prefix, if they are over a tenth of the listing's limit. One that the policy does not
-// name stays listed. This file tells an administrator of it, and decides nothing.
+// A crowd is the refs under one prefix, if they are over a tenth of the listing's limit. It stays listed until an
+// administrator unlists it. This file gives them the command, and decides nothing.
 
 // word matches the next word of a name, with its separator. Whoever pushes chooses the names, and an administrator
 // may paste a prefix into a shell, so a word has only harmless characters.
@@ -60,40 +61,87 @@ func isWide(prefix string) bool {
 	return strings.HasPrefix(branches, prefix) || strings.HasPrefix(tags, prefix)
 }
 
+// crowdAmong returns the largest crowd among some sorted names, leaving out those that an administrator chose to list.
+func (s *repoState) crowdAmong(names []string) (prefix string) {
+	unruled := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, ruled := s.ruling(name)
+		return ruled
+	})
+	return largestCrowd(unruled, s.Listing.CrowdRefs())
+}
+
 // remedy says how an administrator makes room in the listing.
 func (s *repoState) remedy() string {
-	return fmt.Sprintf("`coppice policy config %s --unlist %s`", s.Name, cmp.Or(s.reviews.largestCrowd(), "PREFIX"))
+	return fmt.Sprintf("`coppice policy config %s --unlist %s`", s.Name, cmp.Or(s.tallies.largestCrowd(), "PREFIX"))
+}
+
+// advice is for a listing of so many refs, and is empty if that is within the limit. The verb is "lists" or "would list".
+func (s *repoState) advice(verb string, refs int) string {
+	var state string
+	switch {
+	case refs <= s.Listing.Limit:
+		return ""
+	case refs > s.ceiling:
+		state = fmt.Sprintf("over %d refs, which makes clones fail", s.ceiling)
+	default:
+		state = fmt.Sprintf("%d refs, and its limit is %d. That slows fetches, and past %d new refs are refused", refs, s.Listing.Limit, s.brim())
+	}
+	return fmt.Sprintf("The repository %s %s %s. An administrator should run %s, or raise its --list-limit.", s.Name, verb, state, s.remedy())
+}
+
+// lastLength is that of the listing when this node last read it, as lengthOf gives it.
+func (s *repoState) lastLength() int {
+	if s.tooLong.Load() {
+		return s.ceiling + 1
+	}
+	return int(s.listedRefs.Load())
 }
 
 // Crowded names the repositories whose listings were over their limits when this node last read them.
 func (v *Lister) Crowded() (names []string) {
 	for s := range v.repos.Values() {
-		if s.wasOverLimit() && s.governs(v.latest(s.Repo)) {
+		if s.lastLength() > s.Listing.Limit && s.governs(v.latest(s.Repo)) {
 			names = append(names, s.Name)
 		}
 	}
 	return names
 }
 
-// wasOverLimit goes by the last whole listing. If there has been none, a review shows that the listing is too long to keep.
-func (s *repoState) wasOverLimit() bool {
-	s.reviews.mu.Lock()
-	defer s.reviews.mu.Unlock()
-	return cmp.Or(int(s.listedRefs.Load()), s.reviews.refs) > s.Listing.Limit
-}
-
 // AdviseOnCrowd returns what an administrator should do about a listing that is over its limit now, or else "".
 func (v *Lister) AdviseOnCrowd(ctx context.Context, repo *cluster.Repo) string {
 	s := v.stateOf(repo)
-	listed, err := v.waitIfUseful(ctx, s, v.refresh(s))
-	switch {
-	case v.outgrown(ctx, s, listed, err):
-		return v.AdviseOnCrowd(ctx, repo)
-	case errors.Is(err, ErrTooMany):
-		return fmt.Sprintf("The repository %s lists over %d refs, so clones of it fail. Run %s.", s.Name, s.ceiling, s.remedy())
-	case err != nil || listed.refs <= s.Listing.Limit:
+	refs, known := s.lengthOf(v.waitIfUseful(ctx, s, v.refresh(s)))
+	if !known {
 		return ""
 	}
-	return fmt.Sprintf("The repository %s lists %d refs, and its limit is %d. That slows its fetches, and past %d new refs are refused. "+
-		"Run %s, or raise its --list-limit.", s.Name, listed.refs, s.Listing.Limit, s.brim(), s.remedy())
+	v.awaitTally(ctx, s, refs)
+	return s.advice("lists", refs)
+}
+
+// AdvisePusher returns the same for a caller whose updates have added to the listing. It goes by what this node last read.
+func (v *Lister) AdvisePusher(repo *cluster.Repo, made []protocol.Update) string {
+	s := v.stateOf(repo)
+	refs := s.lastLength()
+	if refs <= s.Listing.Limit || s.listedCreations(made) == 0 {
+		return ""
+	}
+	v.startTally(s, refs) // so that a later push is told the prefix, if this one is not
+	return s.advice("lists", refs)
+}
+
+// Forecast judges some new refs before they are added to those that a repository has. It warns if they would take the listing past its
+// limit, and fails if past its ceiling.
+func Forecast(repo *cluster.Repo, there, added []string) (warning string, _ error) {
+	s := &repoState{Repo: repo, policy: policyOf(repo), ceiling: max(ceilingFactor*repo.Listing.Limit, minCeilingRefs)}
+	if !slices.ContainsFunc(added, func(ref string) bool { return !s.unlisted.Contains(ref) }) {
+		return "", nil
+	}
+	listed := slices.DeleteFunc(slices.Concat(there, added), s.unlisted.Contains)
+	slices.Sort(listed)
+	s.tallies.crowd = s.crowdAmong(listed)
+	advice := s.advice("would list", len(listed))
+	if len(listed) > s.ceiling {
+		return "", fmt.Errorf("no ref was brought. %s Then run this again", advice)
+	}
+	return advice, nil
 }

@@ -13,7 +13,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/test/knownbug"
@@ -40,7 +39,6 @@ func (b series) ref(i int) madeRef {
 
 var (
 	people   = series{"person-%[2]d", "people/%[2]d/fix-%[1]d", 5000}
-	imported = series{"admin", "people/%[2]d/fix-%[1]d", 5000}
 	releases = series{"releaser", "refs/tags/v1.%[2]d.%[1]d", 2000}
 )
 
@@ -103,22 +101,53 @@ func inSmallWorld(t *testing.T, test func(w *world)) {
 	})
 }
 
-func TestCrowdIsUnlistedAsItFormsAndStaysSo(t *testing.T) {
+func TestAPusherIsToldTheCommandLongBeforeNewRefsAreRefused(t *testing.T) {
 	inSmallWorld(t, func(w *world) {
-		v := w.gateway()
-		want := append(w.push(v, imported.times(50)), "main")
-		crowd := w.push(v, series{"agents", "agents/%[1]d", 60})
-		if got := w.policy().Unlisted; len(got) != 1 || got[0].Prefix != "refs/heads/agents/" || got[0].Reason == "" {
-			t.Fatalf("with no fetch yet, the policy has %+v", got)
+		const command = "`coppice policy config demo --unlist refs/heads/agents/`"
+		v, creation := w.gateway(), []protocol.Update{{Ref: branches + "agents/1", New: w.commits[0]}}
+		w.push(v, series{"agents", "agents/%[1]d", 90})
+		if advice := v.AdvisePusher(w.Repo, creation); advice != "" {
+			t.Errorf("within the limit: %q", advice)
 		}
-		for _, ref := range crowd[1:] {
-			w.Push(branches+ref, object.ID{}, nil)
+		w.push(v, series{"agents", "agents/more-%[1]d", 10})
+		if advice := v.AdvisePusher(w.Repo, creation); !strings.Contains(advice, command) {
+			t.Errorf("just past the limit, with no fetch yet: %q", advice)
 		}
-		time.Sleep(time.Hour)
-		slices.Sort(want)
-		w.wantFetch(v, w.user("bob"), []string{branches}, want...)
-		w.wantFetch(w.gateway(), w.user("bob"), []string{branches}, want...)
+		if advice := v.AdvisePusher(w.Repo, []protocol.Update{{Ref: trunk, Old: w.commits[0], New: w.commits[0]}}); advice != "" {
+			t.Errorf("to a push that makes no ref: %q", advice)
+		}
 	})
+}
+
+func TestAForecastWarnsPastTheLimitAndRefusesPastTheCeiling(t *testing.T) {
+	const command = "`coppice policy config demo --unlist refs/pull/`"
+	names := func(format string, refs int) (names []string) {
+		for i := range refs {
+			names = append(names, fmt.Sprintf(format, i))
+		}
+		return names
+	}
+	const pull, hidden = "refs/pull/%d/head", branches + "agents/%d"
+	for name, c := range map[string]struct {
+		there, added   []string
+		warns, refuses bool
+	}{
+		"at the limit":             {added: names(pull, 10_000)},
+		"past it with those there": {there: names(tags+"v%d", 10), added: names(pull, 9_991), warns: true},
+		"at the ceiling":           {added: names(pull, 100_000), warns: true},
+		"past the ceiling":         {added: names(pull, 100_001), refuses: true},
+		"unlisted":                 {added: append(names(hidden, 100_001), trunk)},
+		"adding no listed ref":     {there: names(pull, 100_001), added: names(hidden, 1)},
+	} {
+		repo := cluster.NewRepo("demo")
+		repo.Listing.Unlist(cluster.Unlisted{Prefix: branches + "agents/"})
+		warning, err := Forecast(&repo, c.there, c.added)
+		if (warning != "") != c.warns || (err != nil) != c.refuses {
+			t.Errorf("%s: %q, %v", name, warning, err)
+		} else if (c.warns || c.refuses) && !strings.Contains(fmt.Sprint(warning, err), command) {
+			t.Errorf("%s: the command is not in %q, %v", name, warning, err)
+		}
+	}
 }
 
 func TestNoTokenChoosesWhatIsUnlisted(t *testing.T) {
@@ -127,6 +156,7 @@ func TestNoTokenChoosesWhatIsUnlisted(t *testing.T) {
 		"once the limit is used up":     {{"mallory", "people/mallory/%[1]d", 89}, {"alice", "alice/%[1]d", 20}},
 		"around another's refs":         {{"alice", "alice/x", 1}, {"mallory", "alice/x%[1]d", 150}, releases.times(20)},
 		"with a token for each":         {{"mallory-%[1]d", "team/%[1]d", 150}},
+		"under an agent tool's prefix":  {{"alice", "claude/fix", 1}, {"agents", "claude/%[1]d", 150}, {"agents", "agents/%[1]d", 150}},
 		"beside a few of an agent tool": {{"alice", "claude/%[1]d", 10}, {"mallory", "claude-%[1]d", 150}},
 	} {
 		inSmallWorld(t, func(w *world) {
@@ -164,11 +194,10 @@ func TestACrowdThatStaysListedIsReportedUntilItIsDealtWith(t *testing.T) {
 	})
 }
 
-func TestListingWithNoCrowdIsWholeUpToItsCeilingAndThenFails(t *testing.T) {
+func TestAListingIsWholeUpToItsCeilingAndThenFails(t *testing.T) {
 	inSmallWorld(t, func(w *world) {
 		v, bob := w.gateway(), w.user("bob")
 		v.minCeiling = 0
-		w.setPolicy(func(l *cluster.Listing) { l.ListAlways("refs/heads/codex/") })
 		w.push(v, series{"any", "codex/%[1]d", 999})
 		if got, err := w.forFetch(v, bob, branches); len(got) != 1000 || err != nil {
 			t.Errorf("%d refs are listed: %v", len(got), err)
@@ -178,7 +207,10 @@ func TestListingWithNoCrowdIsWholeUpToItsCeilingAndThenFails(t *testing.T) {
 			t.Errorf("%d refs are listed: %v", len(got), err)
 		}
 		w.wantFetch(v, bob, byName("codex/1"), "codex/1")
-		w.setPolicy(func(l *cluster.Listing) { l.Forget("refs/heads/codex/") })
+		if advice := v.AdviseOnCrowd(w.t.Context(), w.Repo); len(v.Crowded()) != 1 || !strings.Contains(advice, "--unlist refs/heads/codex/") {
+			t.Errorf("%v are crowded, and the advice is %q", v.Crowded(), advice)
+		}
+		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: "refs/heads/codex/"}) })
 		w.wantFetch(v, w.user("carol"), []string{branches}, "main")
 	})
 }
@@ -371,7 +403,7 @@ func TestAHeadcountForgetsTheRefsThatHaveSinceBeenUnlisted(t *testing.T) {
 	})
 }
 
-func TestACrowdIsUnlistedAfterItsRepositoryIsRenamed(t *testing.T) {
+func TestACrowdIsReportedAfterItsRepositoryIsRenamed(t *testing.T) {
 	inWorld(t, 0, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")
 		w.wantFetch(v, alice, []string{branches}, "main")
@@ -385,7 +417,9 @@ func TestACrowdIsUnlistedAfterItsRepositoryIsRenamed(t *testing.T) {
 			w.create(fmt.Sprint(branches, "agents/", i))
 		}
 		w.forFetch(v, alice, branches)
-		time.Sleep(time.Minute)
-		w.wantFetch(v, alice, []string{branches}, "main")
+		advice := v.AdviseOnCrowd(w.t.Context(), &renamed)
+		if !slices.Equal(v.Crowded(), []string{"renamed"}) || !strings.Contains(advice, "config renamed --unlist refs/heads/agents/") {
+			t.Errorf("%v are crowded, and the advice is %q", v.Crowded(), advice)
+		}
 	})
 }

@@ -88,9 +88,7 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 		if err == nil && unlisted != nil {
 			own, err = waitLong(ctx, unlisted, hooks.Long)
 		}
-		if v.outgrown(ctx, s, listed.listing, err) {
-			return v.ForFetch(ctx, c, prefixes, hooks)
-		} else if err != nil {
+		if err != nil {
 			return FetchListing{}, err
 		}
 		runs, trunk = listed.runs(q.wide...), &listed.trunk

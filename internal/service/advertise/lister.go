@@ -2,8 +2,8 @@
 //
 // A fetch is shown every ref, except under the prefixes that a repository's policy unlists (fetch.go). There it is
 // shown the refs that the caller owns, and others that they lately named (owned.go). Each node keeps the listed
-// refs, encoded, and brings them up to date by their changes (refresh.go). When they outgrow their limit, a crowd
-// under a prefix that the policy names is unlisted (unlist.go). Any other is reported (crowd.go), and stopped (brim.go).
+// refs, encoded, and brings them up to date by their changes (refresh.go). When they outgrow their limit, the
+// crowd is found (tally.go), reported (crowd.go), and in the end stopped (brim.go). Only an administrator unlists it.
 //
 // A push is shown trunk if it may move that, the listed refs if they are few, and a guess at the others that it may name (push.go, small.go,
 // large.go). The guess is the caller's hints (hints.go), which are among their notes in the index (notes.go). A push is also shown
@@ -115,9 +115,11 @@ type repoState struct {
 
 	refresher refresher
 	sealed    sealedTags
-	reviews   reviews
+	tallies   tallies
 	// listedRefs is the length of the last listing, and uncounted how many refs this node has added since.
 	listedRefs, uncounted atomic.Int64
+	// tooLong says that the listing has since been found past its ceiling.
+	tooLong atomic.Bool
 	// unchecked is how many listed refs this node has been asked to create since it last saw that there was room.
 	unchecked atomic.Int64
 	creations creations

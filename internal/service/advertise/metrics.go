@@ -26,10 +26,6 @@ var (
 		Name: "coppice_listing_scans_total",
 		Help: "Refreshes that read every listed ref, because the listing was new, far behind, or slots had moved.",
 	})
-	crowdsUnlisted = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_listing_crowds_unlisted_total",
-		Help: "Prefixes that this node unlisted, because their refs took a listing past its limit.",
-	})
 	completeListings = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_listing_complete_total",
 		Help: "Prefixes that were listed in full, from every shard, because a client asked for that.",

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// A listing whose crowd may not be unlisted stays complete past its limit. At its ceiling it fails
+	// A listing stays complete past its limit. At its ceiling it fails
 	// instead, and is not scanned again for overflowRest.
 	ceilingFactor  = 10
 	minCeilingRefs = 100_000
@@ -62,6 +62,9 @@ func (v *Lister) refresh(s *repoState) *refresh {
 		began := clock.Now()
 		err := v.catchUp(s)
 		r.failing.Store(errors.Is(err, ErrIncomplete) && !v.lacksAShard())
+		if errors.Is(err, ErrTooMany) {
+			s.tooLong.Store(true)
+		}
 		if err != nil {
 			return refreshed{}, err
 		}
