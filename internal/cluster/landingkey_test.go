@@ -4,8 +4,6 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"testing"
-
-	"coppice.dev/coppice/test/knownbug"
 )
 
 func TestWhatTheCatalogStoresOfALandingKeySignsNothing(t *testing.T) {
@@ -30,25 +28,38 @@ func TestWhatTheCatalogStoresOfALandingKeySignsNothing(t *testing.T) {
 	} {
 		signing := LandingKey{Salt: c.salt}
 		signing.Trust(c.signer)
-		signature, err := signing.Sign(func() ed25519.PrivateKey { return c.signer }, text)
-		if err != nil || stored.Signed(signature, text) != c.counts {
+		signature, err := signing.mac([][]byte{text})[:macBytes], error(nil)
+		if c.signer != nil {
+			signature, err = signing.Sign(c.signer, text)
+		}
+		if signed, retired := stored.Signed(signature, text); err != nil || retired || signed != c.counts {
 			t.Errorf("a signature by %s should count: %v; %v", name, c.counts, err)
 		}
 	}
-	if _, err := stored.Sign(func() ed25519.PrivateKey { return strangers }, text); err == nil {
+	if _, err := stored.Sign(strangers, text); err == nil {
 		t.Error("it made a signature that it would not know again")
 	}
 }
 
-func TestWhatTheCatalogStoresOfAnOlderLandingKeySignsNothing(t *testing.T) {
-	knownbug.Expect(t, "catalog-holds-secrets-in-the-clear", "the catalog alone can sign")
-	key, text := LandingKey{Salt: "salt"}, []byte("commit")
-	encoded, _ := json.Marshal(key)
-	var stolen LandingKey
-	if err := json.Unmarshal(encoded, &stolen); err != nil {
+func TestWhatTheCatalogStoresOfAnOlderLandingKeyMakesOnlyRetiredSignatures(t *testing.T) {
+	_, private, _ := ed25519.GenerateKey(nil)
+	var older, stored LandingKey
+	if err := json.Unmarshal([]byte(`"salt"`), &older); err != nil {
 		t.Fatal(err)
 	}
-	if signature, _ := stolen.Sign(func() ed25519.PrivateKey { return nil }, text); key.Signed(signature, text) {
-		t.Error("the catalog alone can sign")
+	older.Retire()
+	older.Trust(private)
+	encoded, _ := json.Marshal(older)
+	if err := json.Unmarshal(encoded, &stored); err != nil {
+		t.Fatal(err)
+	}
+	stored.Retire()
+	text := []byte("commit")
+	if signed, retired := stored.Signed(stored.mac([][]byte{text})[:macBytes], text); !signed || !retired {
+		t.Errorf("an HMAC is known: %v, and retired: %v", signed, retired)
+	}
+	signature, err := stored.Sign(private, text)
+	if signed, retired := stored.Signed(signature, text); !signed || retired {
+		t.Errorf("a new signature is known: %v, and retired: %v; %v", signed, retired, err)
 	}
 }

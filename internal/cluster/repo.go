@@ -75,7 +75,7 @@ func NewRepo(name string) Repo {
 }
 
 // PredatesFormat4 reports whether the repository, or the one from which it was restored, was created in an earlier format.
-func (r *Repo) PredatesFormat4() bool { return len(r.LandingKey.Signers) == 0 }
+func (r *Repo) PredatesFormat4() bool { return r.LandingKey.knowsRetired() }
 
 // Original is a repository as its restored copy remembers it. The copy's waiting changes still rest on its credentials.
 type Original struct {

@@ -9,18 +9,9 @@
 **Fix.** Every edit of the catalog now ends in `sealRepos`, which seals any webhook that is not, under a key that outlasts rotations. The edit that begins
 format 4 is one, so no migration is needed. The landing key could not simply be sealed: a fresh secret would lose it, and changes would land twice. So a new
 repository signs with the cluster's sealed Ed25519 key, and keeps the public half of each that there has been. An older repository must still know its HMACs,
-and whatever can check one can make one. So its key stays in the clear. To mend that would take a record of every past landing, including those that only a
-clone has.
-
-These ways to protect an older key were weighed, and none was built.
-
-| Way | Why not |
-|---|---|
-| Seal it | A fresh secret loses it. Stored commits keep their lists, but one that comes back from a clone stands for nothing, and no squash has parts. Changes could then land twice. |
-| Seal it, and have backups bring it back | A cluster may have none. The key also tells a repository's backups from a namesake's. |
-| Sign anew with Ed25519, and still accept HMACs | A thief forges the HMAC, and can give the commit any date. |
+and whatever can check one can make one. So format 5 [retires that key](../retired-landing-key.md).
 
 **Cost.** Format 4. A landed commit's header grows by 96 bytes, and costs an Ed25519 signature to make or check. A fresh secret stops webhooks until they are
 set again.
 
-**Test.** `TestTheCatalogHoldsNoSecretAndAFreshOneLosesNoEventOrLanding`, `TestWhatTheCatalogStoresOfALandingKeySignsNothing`.
+**Test.** `TestTheCatalogHoldsNoSecretAndAFreshOneLosesNoEventOrLanding`, `TestWhatTheCatalogStoresOfALandingKeySignsNothing`, `TestARetiredKeyCannotHaveAChangePassForLanded`.

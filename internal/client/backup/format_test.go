@@ -22,7 +22,7 @@ var addSample = flag.String("add-sample", "", "write a backup by this program to
 func (w *world) inventory() string {
 	ctx, text := w.t.Context(), &strings.Builder{}
 	fmt.Fprintln(text, w.Repo.Trunk, w.Repo.FormerTrunks, w.Repo.LandingKey.Salt, w.Repo.UnsignedLandings, w.Repo.RuleFor(full("release")).NoForce)
-	if signers := w.Repo.LandingKey.Signers; len(signers) > 0 {
+	if signers := w.Repo.LandingKey.Signers; !w.Repo.PredatesFormat4() {
 		fmt.Fprintf(text, "first signed by %x\n", signers[0]) // Another cluster adds its own.
 	}
 	for r, err := range w.Store.RefDB.Records(ctx, refstore.Range{Repo: w.Repo.ID}) {

@@ -30,12 +30,14 @@ func (c *Catalog) Keys() auth.Keys { return c.secrets.Keys(c.State().SealedKeys)
 // sealRepos ends every edit, so that none can store a webhook's secret in the clear. It also has the repositories trust
 // new keys in the very change that makes those.
 func (c *Catalog) sealRepos(draft *cluster.State) (err error) {
+	if !draft.Version.Serves() { // The keys may have yet to be made. The edit that ends the migration seals everything.
+		return nil
+	}
 	keys := c.secrets.Keys(draft.SealedKeys)
 	signer := keys.Signer()
 	for _, repo := range draft.Repos {
-		if len(repo.LandingKey.Signers) > 0 {
-			repo.LandingKey.Trust(signer)
-		}
+		repo.LandingKey.Retire()
+		repo.LandingKey.Trust(signer)
 		for i, hook := range repo.Webhooks {
 			if repo.Webhooks[i], err = keys.SealWebhook(hook); err != nil {
 				return err
@@ -45,7 +47,7 @@ func (c *Catalog) sealRepos(draft *cluster.State) (err error) {
 	return nil
 }
 
-// giveSigner has a new repository's landings signed with the cluster's key. One that is restored keeps its way of signing.
+// giveSigner has a new repository's landings signed with the cluster's key. One that is restored gets that from sealRepos.
 func (c *Catalog) giveSigner(draft *cluster.State, repo *cluster.Repo) error {
 	if repo.RestoredFrom == "" {
 		signer := c.secrets.Keys(draft.SealedKeys).Signer()

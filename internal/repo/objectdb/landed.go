@@ -3,7 +3,6 @@ package objectdb
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -31,13 +30,14 @@ func (r *Reader) SignLanded(headers []byte, message string, pushed []object.ID) 
 		after = fmt.Appendf(after, " %s", id)
 	}
 	before, after := append(headers, LandedHeader+" "...), fmt.Appendf(after, "\n\n%s", message)
-	signature, err := r.Repo.LandingKey.Sign(func() ed25519.PrivateKey { return r.Store.Keys().Signer() }, before, after)
+	signature, err := r.Repo.LandingKey.Sign(r.Store.Keys().Signer(), before, after)
 	return slices.Concat(before, hex.AppendEncode(nil, signature), after), err
 }
 
 // SignedLanded returns the pushed commits that a commit stands for, if this repository's merge queue signed it. A header that
-// another repository signed, or that an amended commit has inherited, says nothing.
-func SignedLanded(repo *cluster.Repo, commit []byte) (pushed []object.ID) {
+// another repository signed, or that an amended commit has inherited, says nothing. If the signature is retired, the commit must
+// pass FindUnvouched before anything that rests on the list is stored.
+func SignedLanded(repo *cluster.Repo, commit []byte) (pushed []object.ID, retired bool) {
 	headers, _, _ := bytes.Cut(commit, []byte("\n\n"))
 	_, rest, found := bytes.Cut(headers, []byte("\n"+LandedHeader+" "))
 	header, _, _ := bytes.Cut(rest, []byte("\n"))
@@ -45,14 +45,38 @@ func SignedLanded(repo *cluster.Repo, commit []byte) (pushed []object.ID) {
 	at := len(headers) - len(rest)
 	signature, _ := hex.AppendDecode(nil, signed)
 	isWellFormed := found && hex.EncodeToString(signature) == string(signed)
-	if !isWellFormed || !repo.LandingKey.Signed(signature, commit[:at], commit[at+len(signed):]) {
-		return nil
+	if !isWellFormed {
+		return nil, false
+	}
+	isSigned, retired := repo.LandingKey.Signed(signature, commit[:at], commit[at+len(signed):])
+	if !isSigned {
+		return nil, false
 	}
 	for text := range bytes.FieldsSeq(ids) {
 		id, _ := object.ParseID(text) // The queue wrote it.
 		pushed = append(pushed, id)
 	}
-	return pushed
+	return pushed, retired
+}
+
+// FindUnvouched is given commits whose signatures are retired, parents first. It returns one that the repository does not
+// store, or zero.
+//
+// Such a commit may be a forgery, or a landing that only a clone has kept. To believe it could have a change pass for landed, and to
+// pass over its list could land a change twice. So only an administrator may bring one in, and every one that is stored counts.
+func (r *Reader) FindUnvouched(ctx context.Context, retired []pack.Root) (object.ID, error) {
+	stored := map[object.ID]bool{}
+	for _, commit := range slices.Backward(retired) {
+		if !stored[commit.ID] {
+			if _, found, err := r.LocateRoot(ctx, commit.ID); !found {
+				return commit.ID, err
+			}
+		}
+		for _, parent := range commit.Parents {
+			stored[parent] = true
+		}
+	}
+	return object.ID{}, nil
 }
 
 // MayBeUnsigned reports whether the merge queue may have made a commit before it signed any. Such a commit has the time zone

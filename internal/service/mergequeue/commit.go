@@ -18,6 +18,8 @@ type commit struct {
 	headers, message string
 	// landed are the pushed commits that it says it stands for, if the queue has signed it.
 	landed []object.ID
+	// retired says that the signature is a retired one.
+	retired bool
 	// parts are those that its partsHeader lists, likewise.
 	parts []object.ID
 }
@@ -30,7 +32,8 @@ func (b *batch) commit(ctx context.Context, id object.ID) (commit, error) {
 	if err != nil {
 		return commit{}, err
 	}
-	c := commit{id: id, landed: objectdb.SignedLanded(b.reader.Repo, data)}
+	c := commit{id: id}
+	c.landed, c.retired = objectdb.SignedLanded(b.reader.Repo, data)
 	c.Commit, err = object.ParseCommit(data)
 	c.headers, c.message, _ = strings.Cut(string(data), "\n\n")
 	if len(c.landed) > 0 {

@@ -111,12 +111,19 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 func (l *landing) findOriginals(ctx context.Context) error {
 	l.originals = map[object.ID][]object.ID{}
 	var unsigned []*pack.Root
+	var retired []pack.Root
 	count := 0
 	for _, pushed := range l.todo {
 		l.originals[pushed.id], count = pushed.landed, count+len(pushed.landed)
 		if objectdb.MayBeUnsigned(l.reader.Repo, pushed.Commit) {
 			unsigned = append(unsigned, &pack.Root{ID: pushed.id})
 		}
+		if pushed.retired {
+			retired = append(retired, pack.Root{ID: pushed.id, Parents: pushed.Parents})
+		}
+	}
+	if err := push.RefuseUnvouched(ctx, l.reader, retired); err != nil { // Its copy would get a signature that counts.
+		return err
 	}
 	if err := l.reader.RecallUnsigned(ctx, l.reader.Repo.ID, unsigned); err != nil {
 		return err

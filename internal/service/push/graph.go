@@ -31,6 +31,8 @@ type node struct {
 	planned bool
 	// unsigned is set if it was sent, and objectdb.MayBeUnsigned.
 	unsigned bool
+	// retired is set if it was sent, and the merge queue's signature on it is a retired one.
+	retired bool
 }
 
 // graph is the roots from the new tip down to those that are already stored.
@@ -85,6 +87,7 @@ func (g *graph) node(ctx context.Context, id object.ID) (*node, error) {
 		next int
 	}
 	var stack []frame
+	var retired []pack.Root
 	enter := func(id object.ID) error {
 		if g.nodes[id] != nil {
 			return nil
@@ -104,7 +107,13 @@ func (g *graph) node(ctx context.Context, id object.ID) (*node, error) {
 		} else {
 			stack = stack[:len(stack)-1]
 			err = g.recognise(ctx, top.node)
+			if top.retired && top.on == nil {
+				retired = append(retired, top.Root)
+			}
 		}
+	}
+	if err == nil && !g.push.vouchesForLandings() {
+		err = RefuseUnvouched(ctx, g.reader, retired)
 	}
 	return g.nodes[id], err
 }
@@ -175,7 +184,8 @@ func (g *graph) parse(ctx context.Context, id object.ID, t object.Type) (*node, 
 			return nil, refuse(BadPack, "commit %s has %d parents, and the limit is %d", id, len(commit.Parents), maxParents)
 		}
 		n.Tree, n.Parents, n.Time = commit.Tree, commit.Parents, commit.Time
-		n.Landed, n.unsigned = objectdb.SignedLanded(g.push.Repo, data), objectdb.MayBeUnsigned(g.push.Repo, commit)
+		n.Landed, n.retired = objectdb.SignedLanded(g.push.Repo, data)
+		n.unsigned = objectdb.MayBeUnsigned(g.push.Repo, commit)
 	}
 	return n, nil
 }

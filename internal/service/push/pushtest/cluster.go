@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/encoded"
@@ -36,6 +37,7 @@ type Cluster struct {
 	Store     *objectdb.Store
 	Pusher    *push.Pusher
 	t         testing.TB
+	keys      auth.Keys
 	grace     *time.Duration
 	recovered *cluster.Epoch
 }
@@ -49,6 +51,9 @@ func NewCluster(t testing.TB) *Cluster {
 		},
 		t: t, grace: new(time.Duration), recovered: new(cluster.Epoch),
 	}
+	secrets := auth.Secrets{rand.Text()}
+	c.keys = secrets.Keys(secrets.NewKeys())
+	c.Repo.LandingKey.Trust(c.keys.Signer())
 	c.Refs.Labeler, c.Refs.Holder = owners.Labels, refdb.Holdings
 	c = c.Gateway(c.Refs, c.Packs)
 	c.RunIndexer()
@@ -65,6 +70,7 @@ func (c *Cluster) RunIndexer() {
 func (c *Cluster) Gateway(refs refstore.Store, packs packstore.Store) *Cluster {
 	other := *c
 	other.Store = objectdb.NewStore(refdb.New(refs, c.Index, c), packs, c.Index, 64<<20)
+	other.Store.Keys = func() auth.Keys { return c.keys }
 	other.Store.TakeShortcuts(encoded.New(c.t.TempDir(), encoded.DefaultBytes))
 	other.Pusher = push.New(other.Store, push.Config{ScratchDir: c.t.TempDir()})
 	return &other
