@@ -38,7 +38,7 @@ the cluster has all its data.`,
 	flags.SortFlags = false
 	flags.IntVar(&options.Nodes, "nodes", 0, "how `many` nodes to run (default 3, or as last time)")
 	flags.IntVar(&options.Replicas, "replicas", 0,
-		"how `many` copies to keep of everything: 1, 3 or 5 (default 3)")
+		"how `many` copies to keep of everything: 1, 3 or 5 (default 3, or 1 with fewer nodes)")
 	flags.StringVar(&options.Dir, "dir", ".coppice", "the `folder` for the cluster's data and logs")
 	flags.IntVar(&options.Port, "port", 0,
 		"the first of the 1,000 `ports` that it may use (default 7400, or as last time)")

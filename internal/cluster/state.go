@@ -91,6 +91,8 @@ type State struct {
 	Version  Version `json:",omitzero"`
 	// Replicas is the size of every replica group: 3 or 5, or 1 for a lone node.
 	Replicas int
+	// AllowOneReplica is the operator's word that several nodes may store data, though Replicas is 1.
+	AllowOneReplica bool `json:",omitempty"`
 	Settings
 	Epoch Epoch
 	// Recovered is the epoch that began when a shard was last recovered. What anyone read of a shard before then

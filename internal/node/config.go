@@ -30,6 +30,7 @@ type Config struct {
 	Listen, Advertise string
 	Peers             []string
 	Expect            int
+	AllowOneReplica   bool
 	SecretFile        string
 	// Secret has no flag, since anyone on the machine can read a command line.
 	Secret string
@@ -73,11 +74,15 @@ func (c *Config) Flags(flags *pflag.FlagSet) {
 			"(default: --listen, with this machine's name if that has no host)")
 	flags.Var((*addressList)(&c.Peers), "peers",
 		"the advertised `addresses` of a new cluster's 1, 3 or 5 founders, or of other nodes in the cluster to join; "+
-			"an empty node that lists only itself founds a new cluster (default: this node alone)")
+			"an empty node that lists only itself founds a new cluster, which keeps one copy of everything (default: this node alone)")
 	// With expect, a new cluster's shards start where they will stay. What that saves was not measured. It is off because
 	// the cluster serves nothing until so many nodes are there. Set it when you found a cluster of many more nodes than its
 	// founders. See journal/off-by-default.md.
 	flags.IntVar(&c.Expect, "expect", 0, "when founding, wait for this `many` nodes before placing the shards")
+	// With allow-one-replica, a lone node can move to another machine, or share its data among several. It is off because
+	// the loss of any of those then loses data. Turn it on for a move, or for data that is kept elsewhere. See journal/one-founder.md.
+	flags.BoolVar(&c.AllowOneReplica, "allow-one-replica", false,
+		"let nodes join a cluster that one node founded, though it keeps one copy of everything")
 	flags.StringVar(&c.SecretFile, "secret-file", "",
 		"the `file` that holds the cluster's secret; or set COPPICE_SECRET")
 	flags.StringVar(&c.OldSecretFile, "old-secret-file", "",

@@ -225,7 +225,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 	n.catalog, err = catalog.Open(catalog.Config{
 		Self:    cluster.Node{Name: cfg.Name, Zone: cfg.Zone, Roles: cfg.Roles, Addr: cfg.Advertise, URL: cfg.PublicURL},
 		Cluster: n.identity.Cluster, Founding: n.identity.Founding,
-		Peers: cfg.seeds(), Expect: cfg.Expect, Flags: cfg.Settings(),
+		Peers: cfg.seeds(), Expect: cfg.Expect, AllowOneReplica: cfg.AllowOneReplica, Flags: cfg.Settings(),
 		Secrets: cfg.secrets, Rotating: cfg.rotating(),
 		Version: Version(), Ready: n.ready.Load, Rebuilding: n.stillRebuilding, Rebuild: n.rebuildProgress, HandingOn: n.handingOn, Disk: n.diskUsage,
 		Stopping: n.front.stopping, Progress: n.checkProgress, Store: n.storeReport, DiskFailed: n.diskFailed, FolderFormat: n.folderFormat, Crowded: n.crowded,

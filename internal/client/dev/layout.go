@@ -61,6 +61,8 @@ func loadLayout(o Options) (layout, error) {
 		}
 	}
 	changesReplicas := last.Replicas != 0 && l.Replicas != last.Replicas
+	// Three nodes that were started together would have three replicas.
+	growsWithOneCopy := last.Replicas == 1 && last.Nodes < 3 && l.Nodes >= 3
 	switch {
 	case !slices.Contains([]int{1, 3, 5}, l.Replicas):
 		return l, errors.New("--replicas must be 1, 3 or 5")
@@ -71,6 +73,9 @@ func loadLayout(o Options) (layout, error) {
 	case l.Nodes < last.Nodes || changesReplicas:
 		return l, fmt.Errorf("the cluster in %s has %d nodes and %d replicas; it can gain nodes, and for anything "+
 			"else use another --dir", o.Dir, last.Nodes, last.Replicas)
+	case growsWithOneCopy && o.Replicas == 0:
+		return l, fmt.Errorf("the cluster in %s keeps one copy of everything, however many nodes it gains; to accept that add "+
+			"--replicas 1, and for three copies use another --dir", o.Dir)
 	}
 	return l, writeJSON(path, l)
 }
@@ -104,6 +109,9 @@ func (l layout) node(o Options, binary string, i int) *process {
 		"--ssh", p.SSH,
 		"--peers", strings.Join(founders, ","), "--expect", fmt.Sprint(l.Nodes), "--secret-file", secretPath(o.Dir),
 	}, o.NodeFlags...)
+	if l.Replicas == 1 && (o.Replicas == 1 || l.Nodes > 1) { // Two nodes can have no more.
+		p.Command = append(p.Command, "--allow-one-replica")
+	}
 	return p
 }
 

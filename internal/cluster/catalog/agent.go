@@ -34,6 +34,8 @@ type Config struct {
 	Founding bool
 	// Peers are addresses to find the cluster at. If they include this node's, they are its founders.
 	Peers []string
+	// AllowOneReplica is this node's flag: see cluster.State.
+	AllowOneReplica bool
 	// Expect is used only to found the cluster: see cluster.State.
 	Expect  int
 	Secrets auth.Secrets

@@ -15,11 +15,13 @@ type enrolment struct {
 	// CachedID is who the node was when it last ran, or zero, and CachedCheck the last redundancy check that it knew of then.
 	CachedID    cluster.NodeID
 	CachedCheck int64
+	// AllowOneReplica is the node's flag. The cluster keeps it.
+	AllowOneReplica bool `json:",omitempty"`
 }
 
 // enrol tries the enrolment on this node's own copy first, which must be current. That explains a refusal, and most restarts change nothing.
 func (a *Agent) enrol(ctx context.Context) error {
-	e := enrolment{a.cfg.Self, a.cachedID, a.cachedCheck}
+	e := enrolment{a.cfg.Self, a.cachedID, a.cachedCheck, a.cfg.AllowOneReplica}
 	for {
 		_, listed := a.Self()
 		if rows, err := editRows(a.State(), e.apply); err != nil || len(rows) == 0 {
@@ -60,6 +62,10 @@ func (e enrolment) apply(s *cluster.State) error {
 	if e.CachedID != 0 && self.ID != e.CachedID {
 		return ErrStaleID
 	}
+	if err := e.checkReplicas(s, s.Nodes[self.ID]); err != nil {
+		return err
+	}
+	s.AllowOneReplica = s.Replicas == 1 && (s.AllowOneReplica || e.AllowOneReplica)
 	if self.ID == 0 {
 		s.LastNode++
 		self.ID = s.LastNode

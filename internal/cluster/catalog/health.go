@@ -29,6 +29,7 @@ func (s *Status) judge(state *cluster.State) {
 		s.Health = worse(s.Health, Down)
 		return
 	}
+	s.checkReplicas(state)
 	s.checkNodes(state)
 	s.checkLinks()
 	s.checkSlots(state)
