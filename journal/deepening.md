@@ -1,5 +1,28 @@
 # Which commits `--deepen` moves
 
+**Coppice counts from the wants, as Git does from 2.54.** The rest of this page, from "The first design", is how it got there.
+
+Up to 48e27d9f it counted from every shallow commit that a ref reached, as Git 2.39 does. That needs a scan of the refs, a guess when they are too many,
+and, in version 0, a lasting note of each boundary in the index. Each had a bug with no fix. And a current Git no longer agrees: it leaves a whole trunk of 20 commits
+alone where Coppice cut it to 7, and 450 random steps gave three differing boundaries.
+
+The wrong guess was that the newer rule cuts trunk where the older does not. In the case that was feared, both cut a trunk of 50 commits to 14.
+The real cost is that a branch which is not wanted is not deepened, as on any current Git server.
+
+`--unshallow` and `--shallow-exclude` still depend on refs, and version 0 over HTTP is told its boundary one request before its pack.
+
+| Option | What it costs |
+|---|---|
+| Notes in the index | [A lost note breaks a clone](bugs/lost-note-lets-a-deepen-break-a-clone.md), and [a kept one refuses a retry](bugs/deepen-refused-until-a-push.md). |
+| Notes in the ref store | They can never expire, so readers could fill it. |
+| Unshallow only what is wanted | `--unshallow` would succeed, and leave a live branch shallow. |
+| Refuse every request that would have had a lasting note | It also refuses libraries that ask for boundary and pack at once, and any clone with a branch that was just deleted or forced. |
+| **Refuse only an answer that has no pack, and only if a ref may reach what it would unshallow** | A clone of several branches needs version 2, SSH or a large `--depth`. So does deepening with `--shallow-exclude`. |
+
+Only the first and the last were built. An exclusion that unshallows nothing needs no guard: if its ref moves between the requests, Git's own check of what it fetched fails the command.
+
+## The first design
+
 **The problem.** Coppice copied Git 2.39, which counts from each commit of the client's boundary that *any* ref reaches. Among millions of refs that
 takes a list of each line's borrowers. The index kept one, as notes of forks, and took its silence for proof. That bred five bugs, and
 [the last](bugs/lost-forks-stay-lost.md) had no fix. The copy also had Git's fault: where one end of the boundary lies behind another, as it does
@@ -38,7 +61,7 @@ Neither way spares every clone. These are how many of 300 deepenings, of the sam
 | Every branch, deepened together | 27 | 56 |
 | Every branch, deepened by naming trunk | 64 | 77 |
 
-## Boundaries, as built
+## Boundaries, as they were built
 
 If an end's own branch is gone, its line is shared, and there are too many refs to scan, the gateway assumes that some ref reaches it, unless that [seems to cut what the client has](bugs/deepen-cuts-trunk-after-a-branch-is-deleted.md).
 
@@ -48,4 +71,3 @@ history would be broken. So the gateway refuses the pack if the boundary has mov
 requests, so the first leaves a hash of its boundary in the index, which each later round checks. A client may pause for
 any time, so that note never expires if its boundary could break a clone. No note is needed if the wants reach all of the
 client's boundary, as in a clone of one branch.
-[`told.go`](../internal/service/fetch/told.go) has the details.

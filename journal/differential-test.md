@@ -51,10 +51,8 @@ Each of these is recognised narrowly and counted. Coppice's twin must still pass
 |---|---|
 | "error in object: unshallow" | Coppice |
 | Git's server withholds a tagged file or folder from a partial clone | Coppice |
-| With wrong dates, Git misjudges `--deepen`, `--shallow-exclude`, or which commits to rebase | Coppice. The first two are checked against the graph; such a landing is not compared |
-| Git does not deepen a branch that moved after the listing | Coppice |
-| From 2.54, Git's server adds `--deepen` to the depth of the nearest shallow commit | Both. Coppice counts from each, as before, and the test checks its boundary against the graph |
-| Before 2.54, Git's `--deepen` cuts history past a merge | Coppice, whose boundary must then be exactly that of 2.54. With a recent Git there is no excuse for such a step |
+| With wrong dates, Git misjudges `--shallow-exclude`, or which commits to rebase | Coppice. The first is checked against the graph; such a landing is not compared |
+| Coppice [refuses a fetch in version 0](deepening.md) | Both. The refusal is checked against the graph, and the fetch is repeated in version 2 |
 | `--unshallow` of history that no ref reaches | Both. Coppice has reclaimed it |
 | A tag follows an object that was sent unasked | Both |
 | Two racing pushes make the same update, and Coppice accepts the second | Both |

@@ -8,14 +8,8 @@ After `git fetch --deepen=2 origin main`, `main` had 7 of its 20 commits.
 **Cause.** With too many refs to scan, a commit of the boundary on a shared line is assumed to be reached by some ref. The walk from it led
 into trunk, and put an edge there.
 
-**Fix.** Such commits stay where they are if the new boundary would have an edge that the wants reach without passing the old one. They also stay if an edge would
-leave their own lines, and lie behind no other end. That spares trunk, wanted or not. Otherwise they must still move, or a live
-borrower's boundary never would. At first just that edge was left out, which sent more than Git does.
+**Fix.** `--deepen` now [counts from the wants](../deepening.md), and asks no ref. A first fix, which guessed when an end should stay, still cut a branch that borrowed from the deleted one.
 
-**Cost.** In that case a fetch walks the wants' history, and a live borrower's end moves only if it is wanted, as with Git 2.54.
+**Cost.** A branch that is not wanted is not deepened, as with Git 2.54.
 
-**Still open.** The request does not say what else the client has. So an edge can still cut a whole branch that is not wanted, if that borrows the deleted one's commits,
-or if the edge lies behind another shallow branch.
-
-**Test.** `TestDeepeningAmongACrowdCutsNoHistoryBehindADeletedBranch` and `TestAmongACrowdADeletedBranchCutsNoHistoryThatIsNotWanted`.
-`TestAmongACrowdADeletedBranchCutsNoBranchThatBorrowsFromIt` is expected to fail.
+**Test.** `TestDeepeningAWholeTrunkCutsNothingBesideAShallowTopic` and `TestAmongACrowdADeletedBranchCutsNoBranchThatBorrowsFromIt`.

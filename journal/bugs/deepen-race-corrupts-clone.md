@@ -18,7 +18,4 @@ the wants reach would be wrong, since Git wants only the branches that have move
 straddle a change, even one that has ended or was refused, that request is refused, and is told so.
 [A later fix](stalled-deepen-taken-for-another.md) says for how long.
 
-**Test.** `TestADeepenInVersion0IsRefusedIfItsBoundaryMovesAndCanBeRunAgain` and the tests beside it, in
-`internal/service/fetch`.
-
-**Found by** the review of bd82da2.
+**Since.** The notes and their tests are gone: `--deepen` [depends on the request alone](../deepening.md).

@@ -1,4 +1,4 @@
-# Open: in version 0, a `--deepen` whose note is lost can break its clone
+# In version 0, a `--deepen` whose note was lost could break its clone
 
 **Found by** a model testing 065f5527 from outside, which reasoned it from the code.
 
@@ -7,10 +7,8 @@ of the boundary that was told, and the same user runs the same fetch in an ident
 
 **Cause.** The first fetch goes by [the second's note](deepen-race-corrupts-clone.md). Their requests are the same, byte for byte.
 
-**Fix.** None has been built. To move only the ends that the wants reach would need no notes, and would end [the lasting refusal](deepen-refused-until-a-push.md) too.
-But Git does not want a branch that has not moved, so a plain `--deepen` would pass over it. Version 2 and SSH are not affected.
+**Fix.** There are no notes. `--deepen` [depends on the request alone](../deepening.md), and what would still need a note is refused.
 
-The index marks a partition that may have lost entries. But these notes cannot be written again and a client may pause for any time, so to heed the mark would refuse
-such fetches for good. The ref store would not lose them, but they never expire, so readers could fill it.
+**Cost.** In version 0 over HTTP, `--shallow-exclude` cannot deepen a clone, and `--unshallow` must want every live branch that is shallow.
 
-**Test.** `TestADeepenInVersion0WhoseNoteIsLostIsNotTakenForALaterOne`, which is expected to fail.
+**Test.** `TestVersion0DeepensWhatItWantsWhateverMovesBetweenItsRequests` and `TestVersion0OverHTTPIsRefusedWhatARefCouldTakeBack`.

@@ -13,4 +13,4 @@ clone of one branch is no longer refused for a pause, or for want of the index.
 **Cost.** A request whose boundary has moved is refused in version 0 over HTTP until its wants, its boundary or its depth
 differ. That was 10 minutes. Each different request of that kind leaves an entry in the index for good.
 
-**Test.** `TestAStalledDeepenInVersion0IsNotTakenForALaterOne` in `internal/service/fetch`.
+**Since.** The notes and their tests are gone: `--deepen` [depends on the request alone](../deepening.md).

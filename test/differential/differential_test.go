@@ -6,6 +6,7 @@
 //
 //	generate_test.go   draws steps from a seed
 //	wide_test.go       draws the further steps of a wide game
+//	shallow_test.go    draws those of a game of shallow clones
 //	step_test.go       the language of steps, which is also that of transcripts
 //	game_test.go       plays a step on both sides
 //	compare_test.go    what must be alike afterwards
@@ -44,7 +45,7 @@ type configuration struct {
 	name  string
 	nodes int
 	tiny  bool
-	// recent has a recent Git be the client and the stock server, in place of the system's.
+	// recent has a recent Git be the client, in place of the system's. The stock server is always recent.
 	recent bool
 }
 
@@ -98,6 +99,29 @@ func TestRandomGames(t *testing.T) {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					t.Parallel()
 					newGenerator(newGame(t, cluster, seed, total), seed, c.tiny).play(moves)
+				})
+			}
+		})
+	}
+	t.Log("played", total)
+}
+
+// TestShallowGames plays games whose readers are all shallow, and move their boundaries at most steps.
+func TestShallowGames(t *testing.T) {
+	games, moves, chosen := 2, 30, named("usual-3", "recent-3")
+	seed, long := longSeed(t)
+	if long {
+		games, moves = 4, 200
+	}
+	total := &tally{counts: map[string]int{}}
+	for i, c := range chosen {
+		t.Run(c.name, func(t *testing.T) {
+			cluster := c.start(t)
+			for n := range games {
+				seed := seed*1000 + uint64(i*100+n)
+				t.Run(fmt.Sprint(seed), func(t *testing.T) {
+					t.Parallel()
+					newGenerator(newGame(t, cluster, seed, total), seed, c.tiny).playShallow(moves)
 				})
 			}
 		})

@@ -114,6 +114,11 @@ func (g *game) playGit(s step) bool {
 		return g.runGit(on, s, began.Add(g.skew))
 	})
 	g.tally.add("git " + command)
+	for _, option := range []string{"--depth", "--deepen", "--unshallow", "--shallow-since", "--shallow-exclude"} {
+		if s.has(option) {
+			g.tally.add("git " + command + " " + option)
+		}
+	}
 	if !g.ownership.explains(s.clone, results.coppice.stderr) {
 		g.failf("a push was wrongly refused as a stranger's: %v", results.coppice)
 	}
@@ -140,6 +145,17 @@ func (g *game) playGit(s step) bool {
 	}
 	if command == "push" || s.rival != nil {
 		g.compareServers()
+	}
+	if fetches && g.refusedInVersion0(s, shallow, results) {
+		g.tally.add("fetches that were refused in version 0, and repeated in version 2")
+		if s.rival != nil { // The stock twin was listed other refs.
+			g.fsck(s.clone)
+			g.discard(s.clone)
+			return false
+		}
+		s.args = slices.Clone(s.args)
+		s.args[slices.Index(s.args, "protocol.version=0")] = "protocol.version=2"
+		results.coppice = g.runGit(g.coppice, s, began.Add(g.skew))
 	}
 	if fetches {
 		g.compareFetches(s, owned, shallow, results)

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/test/devcluster"
+	"coppice.dev/coppice/test/recent"
 )
 
 // timeout bounds every wait. It is generous because tests share two cores with the race detector.
@@ -163,11 +164,9 @@ func (s *side) renewToken(t *testing.T, cluster *devcluster.Cluster, repo string
 // stockRepo is the folder of the stock server's repository, among that side's clones.
 const stockRepo = "server.git"
 
+// newStockSide serves with a recent Git, whichever is the client.
 func newStockSide(t *testing.T) *side {
-	git, err := exec.LookPath("git")
-	if err != nil {
-		t.Fatal(err)
-	}
+	git := recent.Git(t)
 	s := newSide(t, func(s *side, _ string, w http.ResponseWriter, r *http.Request) {
 		r.URL.Path = "/" + stockRepo + r.URL.Path
 		backend := cgi.Handler{

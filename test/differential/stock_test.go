@@ -1,17 +1,11 @@
 package differential
 
 import (
-	"fmt"
 	"maps"
-	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
-	"testing"
 	"time"
-
-	"coppice.dev/coppice/internal/git/gittest"
-	"coppice.dev/coppice/test/recent"
 )
 
 // excuse says why a fetch may have left the twins unlike, where that is Git's own doing. Coppice's twin has
@@ -46,27 +40,6 @@ func (g *game) excuse(s step, owned, before set, r pair[result]) string {
 	case s.has("--depth=1") && len(onlyStock) == 0 && g.followedTagsTo(s.clone, owned, onlyCoppice):
 		g.compareRefs(s, r)
 		return "followed no tag to a commit that only Coppice had sent, and so made it no boundary"
-	case s.has("--deepen"):
-		after, fromWants := g.deepened(s, before, shallow.coppice)
-		if !slices.Equal(shallow.coppice.without(nil), after) || fromWants && deepensFromWants() {
-			return ""
-		}
-		if fromWants {
-			g.compareRefs(s, r)
-			return "cut history with --deepen, where Git 2.54 does not"
-		}
-		if deepensFromWants() {
-			return "counted --deepen from the nearest shallow commit alone"
-		}
-		// Its test of what the refs reach goes by dates.
-		if g.skew != 0 {
-			g.compareRefs(s, r)
-			return "did not deepen a commit that is dated after its descendants"
-		}
-		// It deepens only what its refs reach at that instant, and not what it has just listed.
-		if s.rival != nil && slices.ContainsFunc(onlyStock, func(id string) bool { return g.dropped[id] }) {
-			return "did not deepen a branch that moved after the listing"
-		}
 	}
 	return ""
 }
@@ -135,27 +108,12 @@ func (g *game) boundaryWithout(excluded, before set) set {
 
 var wantLine = regexp.MustCompile(`want ([0-9a-f]{40})`)
 
-// wants returns those of the last --deepen or --shallow-exclude.
+// wants returns those of the last --unshallow or --shallow-exclude.
 func (g *game) wants() (ids []string) {
 	for _, want := range wantLine.FindAllSubmatch(*g.coppice.deepening.Load(), -1) {
 		ids = append(ids, string(want[1]))
 	}
 	return ids
-}
-
-// deepened returns the true boundary after a --deepen, and whether that is drawn as Git does from 2.54.
-// If a rival moved a ref after it was listed, the dropped commits that the clone has gone past count as reached.
-func (g *game) deepened(s step, before, found set) (after []string, fromWants bool) {
-	request := gittest.Deepening{Before: before.without(nil)}
-	_, rest, _ := strings.Cut(strings.Join(s.args, " "), "--deepen=")
-	_, _ = fmt.Sscan(rest, &request.Depth) // With none, the boundary is not the twin's.
-	request.Ends = slices.DeleteFunc(before.without(nil), func(id string) bool {
-		wasListed := s.rival != nil && g.dropped[id] && !found[id]
-		return !g.reached[id] && !wasListed
-	})
-	list := func(args ...[]string) string { return g.ask(g.stock, stockRepo, slices.Concat(args...)...) }
-	request.Wants = strings.Fields(list([]string{"rev-list", "--no-walk"}, g.wants()))
-	return gittest.ParseHistory(list([]string{"rev-list", "--parents"}, g.wants(), request.Ends)).Deepen(request)
 }
 
 // followedTagsTo reports whether each commit is out of the stock twin's reach, and has a tag in Coppice's twin
@@ -168,20 +126,18 @@ func (g *game) followedTagsTo(clone string, owned set, commits []string) bool {
 	})
 }
 
-// deepensFromWants reports whether Git's server adds --deepen to the depth of the nearest shallow commit, as it does
-// from 2.54. Before that it counted from each shallow commit, as Git's manual says and as Coppice does.
-// It asks each time, since the configurations of one run have different Gits.
-func deepensFromWants() bool {
-	var major, minor int
-	version, _ := exec.Command("git", "version").Output() // Every step would fail too.
-	_, _ = fmt.Sscanf(string(version), "git version %d.%d", &major, &minor)
-	return major > 2 || minor >= 54
-}
-
-func TestExcusesGoByTheGitInUse(t *testing.T) {
-	deepensFromWants() // As a game with the system's Git does.
-	recent.Use(t)
-	if !deepensFromWants() {
-		t.Error("a recent Git was taken for one before 2.54")
+// refusedInVersion0 reports whether Coppice refused a fetch as it must in version 0 over HTTP. The fetch would have
+// unshallowed a commit in a way that a ref could take back: by an exclusion, or out of the wants' reach.
+func (g *game) refusedInVersion0(s step, before set, r pair[result]) bool {
+	if !s.has("protocol.version") || !mentions(r.coppice.stderr, "protocol version 0 over HTTP cannot") {
+		return false
 	}
+	if s.has("--shallow-exclude") {
+		_, branch, _ := strings.Cut(strings.Join(s.args, " "), "--shallow-exclude=")
+		excluded := setOf(g.ask(g.stock, stockRepo, "rev-list", "refs/heads/"+strings.Fields(branch)[0]))
+		return len(before.without(g.boundaryWithout(excluded, before))) > 0
+	}
+	wanted := setOf(g.ask(g.stock, stockRepo, append([]string{"rev-list"}, g.wants()...)...))
+	isStored := func(id string) bool { return g.reached[id] || g.dropped[id] }
+	return s.has("--unshallow") && slices.ContainsFunc(before.without(wanted), isStored)
 }

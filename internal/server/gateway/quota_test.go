@@ -381,16 +381,6 @@ func TestAQuotaBoundsEveryKindOfEntryWhoseKeyAClientCanInvent(t *testing.T) {
 		"pushes that change nothing": func(s *site, tip object.ID, i int) {
 			s.push(fmt.Sprint(i), s.writer, bodyOf(s.Client.PackOf(), protocol.Update{Ref: agentsBranch, New: tip}))
 		},
-		"deepening in version 0": func(s *site, tip object.ID, i int) {
-			var body bytes.Buffer
-			w := protocol.NewWriter(&body)
-			w.IDLine("want", s.First, "deepen-relative")
-			w.IDLine("shallow", tip)
-			w.Line(fmt.Sprint("deepen ", i+1))
-			w.Flush()
-			w.Send()
-			s.do("one", s.writer, uploadPack, &body)
-		},
 	} {
 		t.Run(kind, func(t *testing.T) {
 			for _, limited := range []bool{false, true} {

@@ -83,15 +83,6 @@ func (a *ancestry) reaches(ctx context.Context, root objectdb.Root) (bool, error
 	return a.holds(root), nil
 }
 
-func (a *ancestry) reachesAll(ctx context.Context, roots []objectdb.Root) (bool, error) {
-	for _, root := range roots {
-		if reached, err := a.reaches(ctx, root); !reached {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
 func (a *ancestry) passesOver(err error) bool { return a.rough && objectdb.NoCopy(err) }
 
 func (a *ancestry) addParents(ctx context.Context, root objectdb.Root) error {

@@ -16,7 +16,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
@@ -426,83 +425,6 @@ func TestDeepeningAmongACrowdCutsNoHistoryBehindADeletedBranch(t *testing.T) {
 	for i, commit := range commits {
 		if c.shallow[commit] {
 			t.Errorf("trunk now ends at its commit %d", i)
-		}
-	}
-}
-
-// orphanedStack is a branch that was stacked on one that is gone, and a shallow clone of it.
-type orphanedStack struct {
-	ref string
-	// crowded, renamed and pushed say that the repository has too many refs to scan, that the clone has since changed
-	// its names, and that it has pushed the branch and never fetched it.
-	crowded, renamed, pushed bool
-}
-
-// deepen has the clone deepen by way of trunk.
-func (s orphanedStack) deepen(t *testing.T) {
-	w := newWorld(t, 0)
-	base := w.edit(trunk, "README", 0)
-	if s.crowded {
-		w.crowd()
-	}
-	w.push(topic, base, base)
-	next, edge := w.edit(topic, "notes", 0), w.edit(topic, "notes", 1)
-	w.share(topic)
-	c := w.newClone()
-	if s.pushed {
-		c.fetch(protocol.FetchRequest{Wants: w.listed(topic), Depth: 1})
-	}
-	w.commit(s.ref, pushtest.Files{"more": "1"}, edge)
-	w.push(topic, object.ID{})
-	if !s.pushed {
-		c.fetch(protocol.FetchRequest{Wants: w.listed(s.ref), Depth: 2})
-	}
-	if s.renamed {
-		w.caller = admit.Caller{Credential: "renewed", User: "renamed"}
-	}
-	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1, DeepenRelative: true})
-	if c.shallow[edge] || !c.shallow[next] {
-		t.Error("the branch was not deepened")
-	}
-}
-
-func TestDeepeningMovesTheBoundaryOfABranchThatWasStackedOnADeletedOne(t *testing.T) {
-	for name, stack := range map[string]orphanedStack{
-		"unlisted":               {ref: agents + "stacked", renamed: true, pushed: true},
-		"listed, behind a crowd": {ref: "refs/heads/stacked", crowded: true, renamed: true, pushed: true},
-		"fetched, among a crowd": {ref: agents + "stacked", crowded: true},
-	} {
-		t.Run(name, stack.deepen)
-	}
-}
-
-func TestShallowCloneAmongACrowdIsDeepenedUnderNewNames(t *testing.T) {
-	orphanedStack{ref: agents + "stacked", crowded: true, renamed: true}.deepen(t)
-}
-
-func TestShallowCloneAmongACrowdDeepensWhatItPushedUnderOtherNames(t *testing.T) {
-	orphanedStack{ref: agents + "stacked", crowded: true, renamed: true, pushed: true}.deepen(t)
-}
-
-func TestDeepeningAmongACrowdNeedsNoNoteOfWhoBorrowsALine(t *testing.T) {
-	for _, dropper := range []string{topic, trunk} {
-		w := newWorld(t, 0)
-		base := w.edit(trunk, "README", 0)
-		w.crowd()
-		w.push(topic, base, base)
-		next, edge := w.edit(dropper, "notes", 0), w.edit(dropper, "notes", 1)
-		w.share(dropper)
-		c := w.newClone()
-		c.fetch(protocol.FetchRequest{Wants: w.listed(dropper), Depth: 1})
-		w.commit(agents+"stacked", pushtest.Files{"more": "1"}, edge)
-		lookups := index.NewMemory()
-		must(0, lookups.Put(t.Context(), objectdb.RootEntry(w.Repo.ID, edge, w.Record(dropper).Line.Name, time.Now())))
-		w.commit(dropper, pushtest.Files{"forced": "1"}, base)
-		w.reconnect(w.Packs, lookups)
-
-		c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1, DeepenRelative: true})
-		if c.shallow[edge] || !c.shallow[next] {
-			t.Errorf("once %s had dropped the boundary, it was not moved", dropper)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -212,4 +213,13 @@ func (s *session) ready(ctx context.Context) (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+// isPinned reports whether a line's ref has left it.
+func (s *session) isPinned(ctx context.Context, l *objectdb.Line) (bool, error) {
+	record, err := s.reader.RefDB.Line(ctx, s.Repo.ID, l.Name)
+	if errors.Is(err, refdb.ErrNoLine) {
+		return true, nil
+	}
+	return err == nil && !record.Exists(), err
 }

@@ -139,7 +139,7 @@ func (x *exchange) planWhileAnswering(ctx context.Context, told *session) (*sess
 		if s, err = x.reopen(ctx, told); err != nil {
 			continue
 		}
-		if told.boundary != nil && told.boundary.digest() != s.boundary.digest() {
+		if told.boundary != nil && !told.boundary.equals(s.boundary) {
 			return nil, nil, gone
 		}
 		p, err = s.plan(ctx)

@@ -17,24 +17,26 @@ import (
 
 // serveHTTP offers the repository over stateless HTTP, and returns its URL.
 func (w *world) serveHTTP() string {
-	server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-		version := protocol.Version(r.Header.Get("Git-Protocol"))
-		if r.Method == http.MethodGet {
-			out.Header().Set("Content-Type", "application/x-git-upload-pack-advertisement")
-			packets := protocol.NewWriter(out)
-			protocol.WriteService(packets, "git-upload-pack")
-			w.advertise(r.Context(), packets, version)
-			return
-		}
-		body := io.Reader(r.Body)
-		if r.Header.Get("Content-Encoding") == "gzip" {
-			body = must(gzip.NewReader(body))
-		}
-		out.Header().Set("Content-Type", "application/x-git-upload-pack-result")
-		w.serve(r.Context(), out, protocol.NewReader(body), version, true)
-	}))
+	server := httptest.NewServer(w)
 	w.t.Cleanup(server.Close)
 	return server.URL + "/demo.git"
+}
+
+func (w *world) ServeHTTP(out http.ResponseWriter, r *http.Request) {
+	version := protocol.Version(r.Header.Get("Git-Protocol"))
+	if r.Method == http.MethodGet {
+		out.Header().Set("Content-Type", "application/x-git-upload-pack-advertisement")
+		packets := protocol.NewWriter(out)
+		protocol.WriteService(packets, "git-upload-pack")
+		w.advertise(r.Context(), packets, version)
+		return
+	}
+	body := io.Reader(r.Body)
+	if r.Header.Get("Content-Encoding") == "gzip" {
+		body = must(gzip.NewReader(body))
+	}
+	out.Header().Set("Content-Type", "application/x-git-upload-pack-result")
+	w.serve(r.Context(), out, protocol.NewReader(body), version, true)
 }
 
 // serveStream offers it over git://, which holds a whole conversation on one stream as SSH does.

@@ -62,7 +62,7 @@ func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
 		return nil, refuse("a depth cannot be combined with --shallow-since or --shallow-exclude")
 	case args.Depth == protocol.InfiniteDepth:
 		var err error
-		b.lifted, err = s.shallowRoots(ctx, func(objectdb.Root) (bool, error) { return true, nil })
+		b.lifted, err = s.findCommits(ctx, args.Shallows, func(objectdb.Root) (bool, error) { return true, nil })
 		return b, err
 	}
 	starts, err := s.wantedCommits(ctx)
@@ -70,7 +70,7 @@ func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
 		return nil, err
 	}
 	if args.Depth > 0 && args.DeepenRelative {
-		return s.deepen(ctx, b.before, starts)
+		return b, s.deepen(ctx, b, starts)
 	}
 	if args.Depth > 0 {
 		return b, b.drawAtDepth(ctx, starts, args.Depth)
@@ -194,20 +194,20 @@ func peel(ctx context.Context, root objectdb.Root) (objectdb.Root, error) {
 	return root, nil
 }
 
-// shallowRoots finds the commits of the client's boundary that may move. Any other stays as it is.
-func (s *session) shallowRoots(
-	ctx context.Context, mayMove func(objectdb.Root) (bool, error),
+// findCommits returns those of some shallow commits of which the repository has a copy that will do.
+func (s *session) findCommits(
+	ctx context.Context, shallows []object.ID, willDo func(objectdb.Root) (bool, error),
 ) (roots []objectdb.Root, err error) {
-	search := s.newSearch(s.Args.Shallows, func(w want) (bool, error) {
+	search := s.newSearch(shallows, func(w want) (bool, error) {
 		root, err := w.root(ctx)
 		if err != nil || root.Type != object.TypeCommit {
 			return true, err
 		}
-		moves, err := mayMove(root)
-		if moves && err == nil {
+		does, err := willDo(root)
+		if does && err == nil {
 			roots = append(roots, root)
 		}
-		return moves, err
+		return does, err
 	})
 	search.pastGivenUp = true // No boundary there could move, and the wanted lines report their own losses.
 	defer search.close()

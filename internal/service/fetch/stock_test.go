@@ -7,16 +7,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
 	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/test/recent"
 )
 
 // twins are two stock clients that are given the same commands. One fetches from Coppice, and the
-// other from Git's own server.
+// other from a recent Git's own server.
 type twins struct {
 	*world
 	server, ours, theirs *gittest.Repo
@@ -27,6 +27,7 @@ func (w *world) newTwins(url, version string) *twins {
 	tw := &twins{world: w, server: gittest.New(w.t), ours: gittest.New(w.t), theirs: gittest.New(w.t), copied: ids{}}
 	tw.ours.Run("remote", "add", "origin", url)
 	tw.theirs.Run("remote", "add", "origin", "file://"+tw.server.Dir)
+	tw.theirs.Run("config", "remote.origin.uploadpack", "env -u GIT_EXEC_PATH '"+recent.Git(w.t)+"' upload-pack")
 	for _, setting := range []string{"protocol.version=" + version, "fetch.unpackLimit=1", "fetch.fsckObjects=true"} {
 		name, value, _ := strings.Cut(setting, "=")
 		tw.ours.Run("config", name, value)
@@ -60,39 +61,6 @@ func boundaryOf(r *gittest.Repo) []string {
 	return slices.Sorted(strings.FieldsSeq(string(shallow)))
 }
 
-// deepenAsRecentGit redoes a --deepen of Git's own twin as Git's server does it from 2.54, where Coppice must follow that.
-func (tw *twins) deepenAsRecentGit(args, before, wants []string) {
-	_, option, deepens := strings.Cut(strings.Join(args, " "), "--deepen=")
-	if !deepens {
-		return
-	}
-	history := gittest.ParseHistory(tw.server.Run("rev-list", "--parents", "--all"))
-	request := gittest.Deepening{Wants: wants, Before: before, Depth: must(strconv.Atoi(strings.Fields(option)[0]))}
-	request.Ends = slices.DeleteFunc(slices.Clone(before), func(id string) bool { return history[id] == nil })
-	if after, fromWants := history.Deepen(request); fromWants {
-		tw.theirs.Pipe(tw.ours.Pipe(nil, "pack-objects", "--all", "--reflog", "--stdout"), "index-pack", "--stdin")
-		tw.theirs.Write(".git/shallow", []byte(strings.Join(after, "\n")))
-		tw.ours.Run("fsck", "--full")
-	}
-}
-
-// wantsOfAll returns what a fetch of every branch asks for: those that have moved, or all if none has.
-func (tw *twins) wantsOfAll() (wants []string) {
-	known := "\n" + tw.theirs.Run("for-each-ref", "--format=%(refname:lstrip=3) %(objectname)", "refs/remotes")
-	var all []string
-	for _, ref := range tw.refs("refs/heads/") {
-		id := tw.tips[ref].String()
-		all = append(all, id)
-		if !strings.Contains(known, "\n"+strings.TrimPrefix(ref, "refs/heads/")+" "+id) {
-			wants = append(wants, id)
-		}
-	}
-	if wants == nil {
-		return all
-	}
-	return wants
-}
-
 // state is a client's branches, its boundary, and all that its branches reach.
 func state(r *gittest.Repo) string {
 	objects := strings.Fields(r.Run("rev-list", "--objects", "--no-object-names", "--remotes"))
@@ -104,9 +72,11 @@ func state(r *gittest.Repo) string {
 func (tw *twins) fetch(args ...string) {
 	tw.t.Helper()
 	args = append([]string{"fetch", "--quiet", "--no-auto-maintenance", "--prune"}, args...)
-	before, wants := boundaryOf(tw.theirs), tw.wantsOfAll()
 	_, theirErr := tw.theirs.Try(nil, args...)
 	_, err := tw.ours.Try(nil, args...)
+	if err != nil && strings.Contains(err.Error(), "protocol version 0 over HTTP cannot") { // rounds_test.go checks when.
+		_, err = tw.ours.Try(nil, append([]string{"-c", "protocol.version=2"}, args...)...)
+	}
 	if err == nil && theirErr != nil && strings.Contains(theirErr.Error(), "error in object: unshallow") {
 		// With --shallow-exclude, Git's server can make a boundary of a commit that it does not send.
 		tw.ours.Run("fsck", "--full")
@@ -115,7 +85,6 @@ func (tw *twins) fetch(args ...string) {
 	if (err == nil) != (theirErr == nil) {
 		tw.t.Fatalf("with Coppice: %v\nwith Git: %v", err, theirErr)
 	}
-	tw.deepenAsRecentGit(args, before, wants)
 	if ours, theirs := state(tw.ours), state(tw.theirs); ours != theirs {
 		tw.t.Fatalf("after git %v\nwith Coppice: %s\nwith Git: %s", args, ours, theirs)
 	}
@@ -132,7 +101,7 @@ func (tw *twins) fetchAtRandom(shallow bool) {
 		case 0, 1, 2:
 			args = append(args, fmt.Sprint("--depth=", 1+tw.rand.IntN(4)))
 		case 3:
-			args = []string{"origin", fmt.Sprint("--deepen=", 1+tw.rand.IntN(3))}
+			args = append(args, fmt.Sprint("--deepen=", 1+tw.rand.IntN(3)))
 		case 4:
 			commit := must(object.ParseCommit(tw.author.Object(tw.someCommit()).Data))
 			args = append(args, fmt.Sprint("--shallow-since=@", commit.Time, " +0000"))

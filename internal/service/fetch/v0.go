@@ -25,7 +25,7 @@ func (f *Fetcher) ServeV0(
 		if err := n.answer(ctx, n.tellBoundary); err != nil {
 			return Served{}, err
 		}
-		n.boundaryDue = false
+		n.boundaryDue, n.told = false, n.session.boundary
 	}
 	for {
 		if !stateless && request.Flush != nil {
@@ -49,11 +49,20 @@ func (f *Fetcher) ServeV0(
 type negotiation struct {
 	*exchange
 	stateless, boundaryDue bool
-	// told is the digest of the boundary that this conversation has sent, if that could move (told.go).
-	told string
+	// told is the boundary that this conversation has sent (rounds.go).
+	told *boundary
 	// common are the haves acknowledged so far, which toldOf has been offered.
 	common []object.ID
 	toldOf *session
+}
+
+// tellBoundary answers a request that has no haves yet.
+func (n *negotiation) tellBoundary(ctx context.Context, s *session) error {
+	if err := n.checkBoundary(ctx, s, false); err != nil {
+		return err
+	}
+	n.writeBoundary(s)
+	return nil
 }
 
 func (n *negotiation) writeBoundary(s *session) {
@@ -86,7 +95,7 @@ func (n *negotiation) round(ctx context.Context, s *session) error {
 		}
 	}
 	last := s.Args.Done || ready && s.Args.Capabilities.Has("no-done")
-	if err := n.checkBoundary(ctx, s); err != nil {
+	if err := n.checkBoundary(ctx, s, last); err != nil {
 		return err
 	}
 	reply := func() {
