@@ -52,8 +52,8 @@ var (
 	errTryFirst  = &push.Refusal{Reason: reasonTryFirst, Message: "this change must be tried outside the queue"}
 	errTooCostly = &push.Refusal{Reason: push.BadPack, Message: "merging this change costs more than the merge queue " +
 		"allows; rebase it yourself and push again, or land it in parts"}
-	errOutOfTime = &push.Refusal{Reason: push.Busy, Message: "merging this change ran out of time; try again shortly. " +
-		"If that keeps happening, it costs more than the merge queue allows, so rebase it yourself"}
+	errOutOfTime = &push.Refusal{Reason: push.Busy, Message: "merging this change ran out of time, as it can while a node is down " +
+		"or busy; try again shortly. If that keeps happening on a healthy cluster, rebase it yourself"}
 )
 
 func (c *change) allowance() allowance {
