@@ -9,7 +9,7 @@ PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc 2>/dev/null || getconf _NPROCESSO
 SEED           ?= 1
 ONLY           ?= twenty-four nine five-replicas bucket three usual-limits trust-disks disasters-six disasters wear rot stories fleet outages lying-bucket one-zone misleading
 
-.PHONY: build test test-units test-model lint format long faults promises differential fuzz programs help
+.PHONY: build test test-units test-model test-simulation lint format long faults simulate promises differential fuzz programs help
 
 build: ## Build bin/coppice.
 	go build -o bin/coppice ./cmd/coppice
@@ -23,8 +23,8 @@ LONGEST := $(addprefix test/,operations faults scenarios attacks differential)
 
 test: lint programs ## Lint, then run every test with the race detector.
 	go list -race -export -test ./... >/dev/null # This compiles on every core.
-	$(MAKE) -j4 test-serial-run test-serial-skip test-units test-model
-	$(RACE_TEST) -p $(PACKAGES_AT_ONCE) -skip=TheCostOfAPush $$(go list $(LONGEST:%=./%) ./test/... | grep -v /test/model)
+	$(MAKE) -j5 test-serial-run test-serial-skip test-units test-model test-simulation
+	$(RACE_TEST) -p $(PACKAGES_AT_ONCE) -skip=TheCostOfAPush $$(go list $(LONGEST:%=./%) ./test/... | grep -v -e /test/model -e '/test/simulation$$')
 	go test -count=1 -run=TheCostOfAPush ./test/scenarios # Alone, since a starved command outlasts caches, and makes more calls.
 
 test-serial-%:
@@ -35,6 +35,9 @@ test-units:
 
 test-model:
 	go test -count=1 ./test/model # Its searches share no memory, and the race detector would only slow them.
+
+test-simulation:
+	go test -count=1 -timeout=60m ./test/simulation # It passes with -race too, but that makes it ten times as slow.
 
 lint: $(LINTER) ## Check formatting, vet, the linters and import layering.
 	$(LINTER) fmt --diff
@@ -56,6 +59,9 @@ faults: $(ONLY:%=faults-%) ## Play every fault from SEED, in every configuration
 
 faults-%:
 	COPPICE_FAULT_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='EveryFault/^$*$$' ./test/faults
+
+simulate: ## Play every fault at every length, and in pairs, on a simulated clock from SEED; ONLY picks games. See test/simulation.
+	COPPICE_SIMULATION_SEED=$(SEED) go test -count=1 -timeout=6h -v -run='Matrix/$(if $(filter file,$(origin ONLY)),,$(ONLY))' ./test/simulation
 
 promises: build ## Check the promises from outside, on three nodes and on six, from SEED. See test/promises.
 	$(PYTHON) test/promises/check --selftest

@@ -1,0 +1,126 @@
+package simulation_test
+
+import (
+	"fmt"
+	"hash/fnv"
+	"os"
+	"strconv"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/test/simulation"
+)
+
+func TestMain(m *testing.M) { simulation.Main(m) }
+
+// shapes are the clusters of the matrix.
+var shapes = []struct {
+	name string
+	simulation.Config
+}{
+	{"three", simulation.Config{}},
+	{"six", simulation.Config{Nodes: 6, TinyLimits: true, Unlisted: true}},
+	{"five-replicas", simulation.Config{Replicas: 5, Unlisted: true}},
+}
+
+type game struct {
+	name string
+	play func(*simulation.Cluster)
+}
+
+// games are what each shape is put through: each fault at every length, each pair of faults, and the scenarios.
+func games() (all []game) {
+	for _, f := range simulation.Faults {
+		all = append(all, game{"single/" + f.Name, atEveryLength(f)})
+	}
+	for _, f := range simulation.Faults {
+		all = append(all, game{"pairs/" + f.Name, withEveryOther(f)})
+	}
+	for _, s := range scenarios {
+		all = append(all, game{"scenarios/" + s.name, repeated(8, s.play)})
+	}
+	return all
+}
+
+func atEveryLength(f simulation.Fault) func(*simulation.Cluster) {
+	return func(c *simulation.Cluster) {
+		for _, length := range c.Lengths() {
+			c.Episode(simulation.Blow{Fault: f, Victim: c.Victim(), Length: length})
+		}
+	}
+}
+
+// withEveryOther has each fault follow the first, once on the same node and once on another. It begins during the first, or
+// while the cluster recovers from that.
+func withEveryOther(first simulation.Fault) func(*simulation.Cluster) {
+	return func(c *simulation.Cluster) {
+		for _, second := range simulation.Faults {
+			for _, apart := range []bool{false, true} {
+				a := simulation.Blow{Fault: first, Victim: c.Victim(), Length: c.Length()}
+				b := simulation.Blow{Fault: second, Victim: a.Victim, Length: c.Length(), After: upTo(c, a.Length)}
+				if c.Random.IntN(3) == 0 {
+					b.After = a.Length + c.Length()/10
+				}
+				if apart {
+					b.Victim = c.OneOf(c.Others(a.Victim))
+				}
+				if losesMajority := apart && first.Destroys && second.Destroys && c.Replicas < 5; !losesMajority {
+					c.Episode(a, b)
+				}
+			}
+		}
+	}
+}
+
+func upTo(c *simulation.Cluster, limit time.Duration) time.Duration {
+	return time.Duration(c.Random.Int64N(int64(limit)))
+}
+
+func repeated(times int, play func(*simulation.Cluster)) func(*simulation.Cluster) {
+	return func(c *simulation.Cluster) {
+		for range times {
+			play(c)
+			c.Recover()
+		}
+	}
+}
+
+// TestMatrix is `make simulate`: every game on every shape.
+func TestMatrix(t *testing.T) {
+	seed, err := strconv.ParseUint(os.Getenv("COPPICE_SIMULATION_SEED"), 10, 64)
+	if err != nil {
+		t.Skip("run `make simulate`")
+	}
+	for _, shape := range shapes {
+		for _, g := range games() {
+			t.Run(shape.name+"/"+g.name, func(t *testing.T) {
+				t.Parallel()
+				config, own := shape.Config, fnv.New64a()
+				fmt.Fprint(own, seed, t.Name())
+				config.Seed = own.Sum64()
+				simulation.Run(t, config, g.play)
+			})
+		}
+	}
+}
+
+// The short part, for `make test`.
+
+func TestPromisesHoldUnderEachFault(t *testing.T) {
+	t.Parallel()
+	simulation.Run(t, simulation.Config{Seed: 1}, func(c *simulation.Cluster) {
+		for _, f := range simulation.Faults {
+			c.Episode(simulation.Blow{Fault: f, Victim: c.OneOf(c.Leaders()), Length: time.Second + upTo(c, 4*time.Second)})
+		}
+	})
+}
+
+func TestPromisesHoldInEachScenario(t *testing.T) {
+	t.Parallel()
+	simulation.Run(t, simulation.Config{Seed: 1, TinyLimits: true, Unlisted: true}, func(c *simulation.Cluster) {
+		for _, s := range scenarios {
+			c.Say("%s", s.name)
+			repeated(1, s.play)(c)
+		}
+	})
+}
