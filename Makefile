@@ -9,7 +9,7 @@ PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc 2>/dev/null || getconf _NPROCESSO
 SEED           ?= 1
 ONLY           ?= twenty-four nine five-replicas bucket three usual-limits trust-disks disasters-six disasters wear rot stories fleet outages lying-bucket one-zone misleading
 
-.PHONY: build test test-units test-model test-simulation lint format long faults simulate promises differential fuzz programs help
+.PHONY: build test test-units test-model test-simulation lint format long faults simulate simulate-bugs promises differential fuzz programs help
 
 build: ## Build bin/coppice.
 	go build -o bin/coppice ./cmd/coppice
@@ -60,8 +60,15 @@ faults: $(ONLY:%=faults-%) ## Play every fault from SEED, in every configuration
 faults-%:
 	COPPICE_FAULT_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='EveryFault/^$*$$' ./test/faults
 
-simulate: ## Play every fault at every length, and in pairs, on a simulated clock from SEED; ONLY picks games. See test/simulation.
-	COPPICE_SIMULATION_SEED=$(SEED) go test -count=1 -timeout=6h -v -run='Matrix/$(if $(filter file,$(origin ONLY)),,$(ONLY))' ./test/simulation
+# A game takes one core, and up to 3 GiB.
+GAMES_AT_ONCE ?= $(shell echo $$((4 * $(PACKAGES_AT_ONCE))))
+
+simulate: ## Play every fault at every length, and in pairs, on a simulated clock from SEED; or the games in ONLY. See test/simulation.
+	COPPICE_SIMULATION_SEED=$(SEED) go test -count=1 -timeout=6h -parallel=$(GAMES_AT_ONCE) -v \
+		-run='Matrix$(if $(filter file,$(origin ONLY)),,/$(ONLY))' ./test/simulation
+
+simulate-bugs: ## Put some bugs back on purpose, and check that the simulation finds each.
+	COPPICE_SIMULATION_SEED=$(SEED) go test -count=1 -timeout=1h -parallel=$(GAMES_AT_ONCE) -v -run=PutBack ./test/simulation
 
 promises: build ## Check the promises from outside, on three nodes and on six, from SEED. See test/promises.
 	$(PYTHON) test/promises/check --selftest

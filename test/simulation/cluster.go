@@ -22,8 +22,10 @@ import (
 )
 
 const (
-	// Grace is the cluster's grace period, and Timeout bounds each wait for what is promised. Both are as in `make faults`.
-	Grace, Timeout = 2 * time.Second, 30 * time.Second
+	// Grace is the cluster's grace period, as in `make faults`.
+	Grace = 2 * time.Second
+	// Timeout bounds each wait for what is promised, as it does there.
+	Timeout = 30 * time.Second
 
 	pollInterval = 200 * time.Millisecond
 )

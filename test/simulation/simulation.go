@@ -120,7 +120,7 @@ func runAgain(t *testing.T, program, dir string, config Config) (time.Duration, 
 	only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	cmd := exec.CommandContext(t.Context(), program, "-test.v", "-test.run="+only)
 	// A node sizes its queues by its cores, which must not depend on the real machine.
-	cmd.Env = append(os.Environ(), dirVariable+"="+dir, "GOMAXPROCS=4", "GOGC=200", "GORACE=halt_on_error=1")
+	cmd.Env = append(os.Environ(), dirVariable+"="+dir, "GOMAXPROCS=4", "GORACE=halt_on_error=1")
 	if config.TinyLimits {
 		cmd.Env = append(cmd.Env, limit.TinyVariable+"=1")
 	}

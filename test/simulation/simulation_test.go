@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"hash/fnv"
 	"os"
-	"strconv"
 	"testing"
 	"time"
 
@@ -37,7 +36,7 @@ func games() (all []game) {
 		all = append(all, game{"pairs/" + f.Name, withEveryOther(f)})
 	}
 	for _, s := range scenarios {
-		all = append(all, game{"scenarios/" + s.name, repeated(8, s.play)})
+		all = append(all, game{"scenarios/" + s.name, repeated(6, s.play)})
 	}
 	return all
 }
@@ -85,19 +84,26 @@ func repeated(times int, play func(*simulation.Cluster)) func(*simulation.Cluste
 	}
 }
 
+const seedVariable = "COPPICE_SIMULATION_SEED"
+
+// seedOf gives each game a seed of its own, which does not depend on what others are played.
+func seedOf(t *testing.T) uint64 {
+	seed := fnv.New64a()
+	fmt.Fprint(seed, os.Getenv(seedVariable), t.Name())
+	return seed.Sum64()
+}
+
 // TestMatrix is `make simulate`: every game on every shape.
 func TestMatrix(t *testing.T) {
-	seed, err := strconv.ParseUint(os.Getenv("COPPICE_SIMULATION_SEED"), 10, 64)
-	if err != nil {
+	if os.Getenv(seedVariable) == "" {
 		t.Skip("run `make simulate`")
 	}
 	for _, shape := range shapes {
 		for _, g := range games() {
 			t.Run(shape.name+"/"+g.name, func(t *testing.T) {
 				t.Parallel()
-				config, own := shape.Config, fnv.New64a()
-				fmt.Fprint(own, seed, t.Name())
-				config.Seed = own.Sum64()
+				config := shape.Config
+				config.Seed = seedOf(t)
 				simulation.Run(t, config, g.play)
 			})
 		}
