@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
@@ -21,6 +21,8 @@ const (
 	storiesRepo = "stories"
 	// usualRate is low, since a run costs about as much for each request as real nodes do.
 	usualRate = 20
+	// At that rate a fault would seldom meet a request, which takes about a burstSpan.
+	burstActions, burstSpan = 24, 10 * time.Millisecond
 )
 
 // API returns an administrator's client of the node.
@@ -72,13 +74,22 @@ func (c *Cluster) prepareClients() {
 // startClients returns a function that stops them, and waits for the answers that are due.
 func (c *Cluster) startClients() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() { c.Load.Run(ctx) })
-	running.Go(func() { c.Stories.Run(ctx) })
+	c.clients.Go(func() { c.Load.Run(ctx) })
+	c.clients.Go(func() { c.Stories.Run(ctx) })
 	return func() {
 		cancel()
-		running.Wait()
+		c.clients.Wait()
 	}
+}
+
+// Burst puts many requests in flight, and returns while they are at every stage. So a fault should follow at once.
+func (c *Cluster) Burst() {
+	c.beginBurst()
+	time.Sleep(burstSpan)
+}
+
+func (c *Cluster) beginBurst() {
+	c.clients.Go(func() { c.Load.Burst(context.Background(), burstActions, burstSpan) })
 }
 
 func urls(nodes []*Node) (urls []string) {

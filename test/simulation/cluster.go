@@ -42,10 +42,10 @@ type Cluster struct {
 	Stories workload.Stories
 	Log     *record.Writer
 
-	t        *testing.T
 	dir      string
 	network  *network.Network
 	schedule io.Writer
+	clients  sync.WaitGroup
 	// heals has a function for each cut that was made.
 	heals []func()
 	// oldDisks are those that the present Episode rolls back to.
@@ -54,7 +54,7 @@ type Cluster struct {
 
 // play is a whole run, inside the bubble.
 func play(t *testing.T, dir string, config Config, scenario func(*Cluster)) {
-	c := &Cluster{Config: config, Random: rand.New(rand.NewPCG(config.Seed, 0)), t: t, dir: dir, network: network.New()}
+	c := &Cluster{Config: config, Random: rand.New(rand.NewPCG(config.Seed, 0)), dir: dir, network: network.New()}
 	var err error
 	c.Log, err = record.Create(filepath.Join(dir, recordFile))
 	c.must(err)

@@ -121,7 +121,7 @@ func (c *Cluster) Begin(b Blow) (end func()) {
 	}
 }
 
-// Episode deals some blows, which may overlap, to a healthy cluster. It returns once that has recovered.
+// Episode deals some blows to a healthy cluster, each after a Burst. They may overlap. It returns once the cluster has recovered.
 // At most one node's disk may be destroyed in an episode, unless there are five replicas.
 func (c *Cluster) Episode(blows ...Blow) {
 	type step struct {
@@ -132,11 +132,12 @@ func (c *Cluster) Episode(blows ...Blow) {
 	for _, b := range blows {
 		c.Say("%s of %s, after %v, for %v", b.Name, b.Victim, b.After, b.Length)
 		var end func()
-		steps = append(steps, step{b.After, func() { end = c.Begin(b) }}, step{b.After + b.Length, func() { end() }})
+		steps = append(steps,
+			step{b.After - burstSpan, c.beginBurst}, step{b.After, func() { end = c.Begin(b) }}, step{b.After + b.Length, func() { end() }})
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 	c.saveOldDisks(blows)
-	began := time.Now()
+	began := time.Now().Add(burstSpan)
 	for _, s := range steps {
 		time.Sleep(time.Until(began.Add(s.at)))
 		s.do()

@@ -44,10 +44,9 @@ var bugs = []struct {
 		ofLeaders(simulation.LostReplies), []string{"linearizable", "invisible", "logged", "reported"},
 	},
 	{
-		"one-copy", // A pack is called durable once one node has it.
-		simulation.Config{TinyLimits: true, Edits: edit("store/packstore/nodes", "place.go",
-			"return len(confirmed) >= l.quorum && cluster.CountZones(confirmed) >= l.minZones", "return len(confirmed) >= 1")},
-		repeated(3, amnesia), []string{"saved", "recovery"},
+		"push-hangs-when-its-leader-dies", // It is in journal/bugs.
+		simulation.Config{Nodes: 6, Rules: failover, Edits: edit("repo/refdb", "resolve.go", "u.PendingPack.storeInstead(&txn)", "")},
+		ofLeaders(simulation.Kill), []string{"failover"},
 	},
 }
 

@@ -11,12 +11,12 @@ import (
 
 // scenarios are orders of events that pairs of faults seldom or never make. Each leaves every node running, and no cut.
 var scenarios = []game{
-	{"amnesia", amnesia},
-	{"blackout", blackout},
-	{"crash-loop", crashLoop},
-	{"flap", flap},
-	{"long-fault", longFault},
-	{"rolling", rolling},
+	{name: "amnesia", play: amnesia},
+	{name: "blackout", play: blackout},
+	{name: "crash-loop", play: crashLoop},
+	{name: "flap", play: flap},
+	{name: "long-fault", play: longFault},
+	{name: "rolling", play: rolling},
 }
 
 // zones returns the nodes of each zone, with the zones in a random order.
@@ -31,6 +31,7 @@ func zones(c *simulation.Cluster) [][]*simulation.Node {
 
 // beginAll starts a fault on each of some nodes.
 func beginAll(c *simulation.Cluster, f simulation.Fault, victims []*simulation.Node) (endAll func()) {
+	c.Burst()
 	var ends []func()
 	for _, n := range victims {
 		ends = append(ends, c.Begin(simulation.Blow{Fault: f, Victim: n}))
@@ -89,6 +90,7 @@ func crashLoop(c *simulation.Cluster) {
 func flap(c *simulation.Cluster) {
 	for range 12 {
 		if f := simulation.Faults[c.Random.IntN(len(simulation.Faults))]; !f.Destroys {
+			c.Burst()
 			end := c.Begin(simulation.Blow{Fault: f, Victim: c.OneOf(c.Nodes)})
 			time.Sleep(c.Length() / 4)
 			end()
@@ -106,6 +108,7 @@ func longFault(c *simulation.Cluster) {
 		b.Peer = c.OneOf(spared)
 		spared = c.Others(b.Victim, b.Peer)
 	}
+	c.Burst()
 	defer c.Begin(b)()
 	c.AwaitProgress(spared)
 	time.Sleep(simulation.Grace + upTo(c, 2*simulation.Grace))
@@ -116,6 +119,7 @@ func rolling(c *simulation.Cluster) {
 	f := record.Fault{Name: "rolling restart", Gentle: true, Start: c.Log.Now()}
 	for _, i := range c.Random.Perm(len(c.Nodes))[:3] {
 		n := c.Nodes[i]
+		c.Burst()
 		n.Terminate()
 		n.Start()
 		c.Await("recovery", simulation.Timeout, func() error { return workload.CheckReady(n.URL) })

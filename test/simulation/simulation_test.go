@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/test/simulation"
 )
 
@@ -23,20 +24,24 @@ var shapes = []struct {
 }
 
 type game struct {
-	name string
-	play func(*simulation.Cluster)
+	name  string
+	play  func(*simulation.Cluster)
+	rules []simulation.Rule
 }
+
+// failover is looser than the aim of one second, which is not met. See journal/simulation.md.
+var failover = []simulation.Rule{simulation.Failover(timeouts.ShardCall)}
 
 // games are what each shape is put through: each fault at every length, each pair of faults, and the scenarios.
 func games() (all []game) {
 	for _, f := range simulation.Faults {
-		all = append(all, game{"single/" + f.Name, atEveryLength(f)})
+		all = append(all, game{"single/" + f.Name, atEveryLength(f), failover})
 	}
 	for _, f := range simulation.Faults {
-		all = append(all, game{"pairs/" + f.Name, withEveryOther(f)})
+		all = append(all, game{"pairs/" + f.Name, withEveryOther(f), nil})
 	}
 	for _, s := range scenarios {
-		all = append(all, game{"scenarios/" + s.name, repeated(6, s.play)})
+		all = append(all, game{"scenarios/" + s.name, repeated(6, s.play), nil})
 	}
 	return all
 }
@@ -103,7 +108,7 @@ func TestMatrix(t *testing.T) {
 			t.Run(shape.name+"/"+g.name, func(t *testing.T) {
 				t.Parallel()
 				config := shape.Config
-				config.Seed = seedOf(t)
+				config.Seed, config.Rules = seedOf(t), g.rules
 				simulation.Run(t, config, g.play)
 			})
 		}
