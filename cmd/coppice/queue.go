@@ -57,6 +57,9 @@ func queueListCommand() *cobra.Command {
 }
 
 func stateOf(c api.Change) string {
+	if c.Held != "" {
+		return "held"
+	}
 	for _, check := range c.Checks {
 		if check.State == checks.Pending {
 			return "waiting for " + check.Name
@@ -82,6 +85,7 @@ func queueWaitCommand() *cobra.Command {
 		return fmt.Errorf("the change was dropped: %s", change.Message)
 	}
 	return printing(cmd, func(args []string) (_ api.Change, err error) {
+		var told string
 		for answered := (time.Time{}); ; {
 			change, err = call[api.Change](cmd, http.MethodGet, queuePath(cmd, args)+"&wait=5s", nil)
 			refusal, refused := errors.AsType[*api.Error](err)
@@ -91,6 +95,10 @@ func queueWaitCommand() *cobra.Command {
 			switch mayPass := !refused || refusal.Status >= http.StatusInternalServerError; {
 			case err == nil && change.State == checks.Waiting:
 				answered = time.Now()
+				if change.Held != "" && change.Held != told {
+					fmt.Fprintf(cmd.ErrOrStderr(), "The change is held: %s\n", change.Held)
+					told = change.Held
+				}
 				_ = cmd.Flag("branch").Value.Set(change.Branch) // Trunk may be renamed. Any string is a valid value.
 			case err == nil, !mayPass, time.Since(answered) > maxOutage, !wait.For(cmd.Context(), time.Second):
 				return change, err
@@ -108,6 +116,9 @@ func showChange(w io.Writer, c api.Change) {
 		fmt.Fprintf(w, "Dropped:\t%s\n", c.Message)
 	default:
 		fmt.Fprintf(w, "Kept at:\t%s\n", c.Ref)
+		if c.Held != "" {
+			fmt.Fprintf(w, "Held:\t%s\n", c.Held)
+		}
 		if c.Candidate != nil {
 			fmt.Fprintf(w, "Candidate:\t%v %s\n", c.Candidate.Commit, c.Candidate.Ref)
 		}

@@ -11,6 +11,7 @@ It first took [a failed read for a no](unread-squash-decides-a-change.md).
 
 **Cost.** As in that entry.
 
-**Left.** If that round runs on a node of 065f5527, the lower change goes on waiting and can be dropped: `TestAChangeIsFoundInASquashThatWasSettledWithoutIt`.
+**Later.** If that round ran on a node of 065f5527, the lower change went on waiting and could be dropped. The migration to format 5
+[finds those](../held-changes.md#changes-beneath-a-squash): `TestAChangeIsFoundInASquashThatWasSettledWithoutIt`.
 
 **Test.** `TestAChangeThatASquashCarriedWhileItWaitedIsNotDropped`, `TestAChangeLandsInASquashOnlyIfThatKeepsItsEdit`.

@@ -17,5 +17,5 @@ a purge by 065f5527, or after disks were put back.
 
 **Cost.** Up to 10,000 small rows in the catalog, in a form that 065f5527 knows. Older revocations are forgotten.
 
-**Left.** After a purge, a token that 065f5527 revoked and one that it never did leave the same catalog and the same backup. So nothing can drop the one's change and keep the other's,
-as a restore must: `TestARestoreAfterAPurgeKnowsOfARevocationThatLeftNoEpitaph`.
+**Later.** After a purge, a token that 065f5527 revoked and one that it never did leave the same catalog and the same backup. So such a change is
+[held](../held-changes.md) until it is pushed again: `TestARestoreAfterAPurgeHoldsAChangeWhoseRevocationMayHaveLeftNoEpitaph`.

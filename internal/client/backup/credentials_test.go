@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -11,7 +13,6 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 func TestARestoredChangeEndsWithARevocationAndNeverWithAPurge(t *testing.T) {
@@ -98,20 +99,38 @@ func TestARestoreAfterAPurgeKnowsThatAFreshSecretEndedAMintedToken(t *testing.T)
 	}
 }
 
-func TestARestoreAfterAPurgeKnowsOfARevocationThatLeftNoEpitaph(t *testing.T) {
-	knownbug.Expect(t, "restore-after-a-purge-lands-a-revoked-change", "the change may land")
-	ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
-	w.grow("main", "main", 1)
-	token := auth.NewToken("secret", "agent", auth.Grant{Access: auth.Write, Repos: []cluster.RepoID{w.Repo.ID}})
-	check(w.catalog.AddCredential(ctx, token))
-	check(w.queue("main").Admit(ctx, &checks.Change{Branch: full("main"), Commit: w.tip("main"), Stage: checks.Waiting, Credential: token.Issue()}))
-	w.backup(store)
-	check(w.catalog.Revoke(ctx, &token))
-	check(w.catalog.DeleteCredential(ctx, token.Epitaph().ID)) // Release 065f5527 leaves none.
-	w.purge()
-	restored := w.restore(store)
-	if !must(restored.queue("main").Read(ctx))[0].Revoked(restored.Repo, w.catalog, w.catalog.Keys) {
-		t.Error("the change may land")
+func TestARestoreAfterAPurgeHoldsAChangeWhoseRevocationMayHaveLeftNoEpitaph(t *testing.T) {
+	for c, want := range map[struct{ format3, elsewhere, withCredentials bool }]bool{
+		{format3: true}: true, {}: false, {format3: true, elsewhere: true}: false, {format3: true, withCredentials: true}: false,
+	} {
+		ctx, w, store := t.Context(), newWorld(t), folder(t.TempDir())
+		w.grow("main", "main", 1)
+		token := auth.NewToken("secret", "agent", auth.Grant{Access: auth.Write, Repos: []cluster.RepoID{w.Repo.ID}})
+		check(w.catalog.AddCredential(ctx, token))
+		check(w.queue("main").Admit(ctx, &checks.Change{Branch: full("main"), Commit: w.tip("main"), Stage: checks.Waiting, Credential: token.Issue()}))
+		if c.format3 {
+			check(w.catalog.Update(ctx, func(s *cluster.State) error {
+				s.Version.Format, s.Repos["demo"].LandingKey.Signers = 3, nil
+				return nil
+			}))
+		}
+		saving := w.job(store, "demo")
+		saving.Credentials = true
+		must(saving.Backup(ctx))
+		check(w.catalog.Revoke(ctx, &token))
+		check(w.catalog.DeleteCredential(ctx, token.Epitaph().ID)) // Release 0.3 leaves none.
+		w.purge()
+		check(w.catalog.Update(ctx, func(s *cluster.State) error { s.Version.Format = cluster.NewestFormat; return nil }))
+		if c.elsewhere {
+			w = newWorld(t)
+		}
+		restoring := w.job(store, "copy")
+		restoring.Credentials = c.withCredentials
+		must(restoring.Restore(ctx, ""))
+		change := must(w.checked("copy").queue("main").Read(ctx))[0]
+		if isHeld := change.Held != ""; isHeld != want || strings.Contains(fmt.Sprint(w.warnings), "is held") != want {
+			t.Errorf("with %+v, the change is held: %q; the warnings were %q", c, change.Held, w.warnings)
+		}
 	}
 }
 

@@ -54,6 +54,7 @@ func (j *Job) Restore(ctx context.Context, id string) (_ Summary, err error) {
 	}
 	for _, stage := range []func(context.Context) error{
 		r.restoreLines, r.restoreRefs, r.restoreLog, r.restoreLandings, r.restoreNotes, r.restoreLFS, r.restoreCredentials, r.mendOwners,
+		r.migrateChanges,
 	} {
 		if err := stage(ctx); err != nil {
 			return Summary{}, err
@@ -272,13 +273,22 @@ func (r *restore) restoreCredentials(ctx context.Context) error {
 	return nil
 }
 
-// mendOwners follows the credentials. If the node is too old for it, `upgrade finish` is yet to come, and does the same.
+// mendOwners follows the credentials.
 func (r *restore) mendOwners(ctx context.Context) (err error) {
 	for listing := (transfer.Listing{Repo: r.target.Repo}); ; {
 		if listing.After, err = call(ctx, r.Job, transfer.MendOwners, listing); err != nil || listing.After == "" {
-			return unlessTooOld(err)
+			return err
 		}
 	}
+}
+
+func (r *restore) migrateChanges(ctx context.Context) error {
+	source := transfer.Source{Origin: r.from.Origin, Settings: r.from.Settings}
+	warnings, err := call(ctx, r.Job, transfer.MigrateChanges, transfer.For[transfer.Source]{Repo: r.target.Repo, Body: source})
+	for _, warning := range warnings {
+		r.Warn(warning)
+	}
+	return err
 }
 
 // unlessTooOld passes over the refusal of a step by a node of release 065f5527.

@@ -8,7 +8,8 @@
 // A crash may come at any point, and a deposed leader may run on for a while. So every step must be idempotent, must
 // take data that is partly migrated, and may change replicated state only by conditional writes.
 //
-// To change what is stored, add a step to the end of Steps, and a part to test/operations/release_parts_test.go.
+// To change what is stored, add a step to the end of Steps, under the newest format if that is unreleased, and a part
+// to test/operations/release_parts_test.go.
 package migrate
 
 import (
@@ -35,19 +36,40 @@ type Step struct {
 // Plan is a list of steps, in the order in which they run.
 type Plan []Step
 
+// The formats, each named for what it adds. The releases between them wrote no other.
+const (
+	// Format 0 is release 0.1's. formatChecksums adds a checksum to each value of a group, and a count of mends to each line.
+	formatChecksums = 1
+	// formatBucketSerials is release 0.2's. It adds an object to the bucket for each serial number of its marker.
+	formatBucketSerials = 2
+	// formatSignedLandings is release 0.3's. The merge queue signs its commits, and the catalog and certificates say their format.
+	formatSignedLandings = 3
+	// formatSealedSecrets is release 0.4's. It seals webhooks' secrets and new repositories' landing keys, and adds the
+	// notes of mirrors and of deleted files in Git LFS.
+	formatSealedSecrets = 4
+	// formatExactListings is release 0.5's. It adds the records by which a caller is shown all of its own refs, retires the landing
+	// keys that were in the clear, and lets a change be held.
+	formatExactListings = 5
+)
+
 // Steps is every step since the first release.
 var Steps = Plan{
-	{Format: 1, Name: "lock out the first release", Folder: lockOutFirstRelease},
-	{Format: 1, Name: "checksum the groups, and count mends in their records", Folder: transcribeGroups},
-	{Format: 1, Name: "drop the index's copies of records", Folder: dropRecordCopies},
-	{Format: 2, Name: "give the bucket's marker an object for each serial number", Folder: splitBucketMarker},
-	{Format: 3, Name: "drop the cache of checkouts", Folder: dropCheckouts},
-	{Format: 3, Name: "place the index's commits by their first digits", Folder: placeRootsByPrefix},
-	{Format: 3, Name: "keep what the merge queue has landed", Cluster: keepLandings},
-	{Format: 3, Name: "settle what mends in place left in doubt", Cluster: settleDoubts},
-	{Format: 3, Name: "store the owners whose names have a colon", Cluster: uncutOwners},
-	{Format: 4, Name: "mend the owners whose names were cut at a colon", Cluster: uncutOwners},
-	{Format: 4, Name: "index every commit again", Cluster: indexAgain},
+	{Format: formatChecksums, Name: "lock out the first release", Folder: lockOutFirstRelease},
+	{Format: formatChecksums, Name: "checksum the groups, and count mends in their records", Folder: transcribeGroups},
+	{Format: formatChecksums, Name: "drop the index's copies of records", Folder: dropRecordCopies},
+
+	{Format: formatBucketSerials, Name: "give the bucket's marker an object for each serial number", Folder: splitBucketMarker},
+
+	{Format: formatSignedLandings, Name: "drop the cache of checkouts", Folder: dropCheckouts},
+	{Format: formatSignedLandings, Name: "place the index's commits by their first digits", Folder: placeRootsByPrefix},
+	{Format: formatSignedLandings, Name: "keep what the merge queue has landed", Cluster: keepLandings},
+	{Format: formatSignedLandings, Name: "settle what mends in place left in doubt", Cluster: settleDoubts},
+
+	{Format: formatSealedSecrets, Name: "mend the owners whose names were cut at a colon", Cluster: uncutOwners},
+	{Format: formatSealedSecrets, Name: "index every commit again", Cluster: indexAgain},
+
+	{Format: formatExactListings, Name: "hold the changes that no credential vouches for", Cluster: holdUnvouched},
+	{Format: formatExactListings, Name: "find the changes that landed beneath a squash", Cluster: findOverlooked},
 }
 
 // indexAgain makes up for the commits that the indexers of format 3 passed over. No miss is proof until the rescan has ended.

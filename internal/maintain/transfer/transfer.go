@@ -105,6 +105,8 @@ func (s *Service) Serve(ctx context.Context, step string, request io.Reader, ans
 		return s.writePatches(ctx, in, out)
 	case MendOwners.Name:
 		return serve(ctx, in, out, s.mendOwners)
+	case MigrateChanges.Name:
+		return serve(ctx, in, out, s.migrateChanges)
 	case Finish.Name:
 		return serve(ctx, in, out, s.finish)
 	}

@@ -76,6 +76,8 @@ type Change struct {
 	Cluster string `json:"cluster,omitempty"`
 	// Seconders take the change over in turn, if its Credential may no longer land it.
 	Seconders []Seconder `json:"seconders,omitempty"`
+	// Held, if set, says why the Credential cannot vouch for the change. It waits until someone pushes it again.
+	Held string `json:"held,omitempty"`
 
 	Stage Stage `json:"stage"`
 	// Candidate is the latest that was made for the change, or nil if it needs one. The change is number Place in that,

@@ -7,7 +7,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // Catalog judges the credentials of changes.
@@ -97,8 +96,7 @@ func (c *Change) MayWithdraw(who auth.Identity) bool {
 
 // RebindAll rebinds and saves the changes of a repository that is not served yet, so that no queue of it runs.
 func RebindAll(ctx context.Context, db *refdb.DB, permit refdb.Permit, repo *cluster.Repo, ring Catalog) error {
-	// A head decodes as a change with no Stage, which Rebind passes over.
-	changes, err := list(ctx, db, refstore.Range{Kind: refstore.KindQueued, Repo: repo.ID}, decodeChange)
+	changes, err := AllWaiting(ctx, db, repo.ID)
 	if err != nil {
 		return err
 	}

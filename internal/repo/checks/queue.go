@@ -156,6 +156,19 @@ func (q *Queue) Outcomes(ctx context.Context, after string, limit int) ([]*Chang
 	return list(ctx, q.DB, keys, decodeChange)
 }
 
+// AllWaiting returns the changes of every branch whose records say that they wait.
+func AllWaiting(ctx context.Context, db *refdb.DB, repo cluster.RepoID) ([]*Change, error) {
+	changes, err := list(ctx, db, refstore.Range{Kind: refstore.KindQueued, Repo: repo}, decodeChange)
+	return slices.DeleteFunc(changes, func(c *Change) bool { return c.Stage != Waiting }), err // A head decodes with no Stage.
+}
+
+// BranchesWithOutcomes returns those for which some change has lately ended.
+func BranchesWithOutcomes(ctx context.Context, db *refdb.DB, repo cluster.RepoID) ([]string, error) {
+	branchOf := func(r *refdb.Record) (string, error) { return r.Ref(), nil }
+	branches, err := list(ctx, db, refstore.Range{Kind: refstore.KindOutcome, Repo: repo}, branchOf)
+	return slices.Compact(branches), err
+}
+
 // Admit stores a change that is new, or was Arriving, whatever else happens in the queue.
 func (q *Queue) Admit(ctx context.Context, c *Change) (err error) {
 	c.version, err = q.DB.SwapNotes(ctx, q.Permit, put(q.key(refstore.KindQueued, byCommit+c.Commit.String()), c.version, c))

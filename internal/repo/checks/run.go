@@ -32,7 +32,7 @@ func NewRun(repo *cluster.Repo, branch string) *Run {
 func (c *Change) UpdateRun(repo *cluster.Repo, tests Answer) (changed bool) {
 	was, now := c.Run, NewRun(repo, c.Branch)
 	c.Run = now
-	if was == nil { // Release 065f5527 kept none.
+	if was == nil { // Release 0.3 kept none.
 		return true
 	}
 	now.Since = was.Since

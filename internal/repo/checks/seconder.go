@@ -20,8 +20,12 @@ type Seconder struct {
 	Cluster      string     `json:"cluster,omitempty"`
 }
 
-// Second notes another who wants the change to land, and reports whether that is to be saved.
+// Second notes another who wants the change to land, and reports whether that is to be saved. A change that is Held becomes theirs.
 func (c *Change) Second(by Seconder) bool {
+	if c.Held != "" {
+		c.handTo(by, c.Seconders)
+		return true
+	}
 	isSame := func(other Seconder) bool {
 		return other.Credential.Is(by.Credential) && other.Credential.Signer == by.Credential.Signer
 	}
@@ -40,10 +44,13 @@ func (c *Change) PassOn(repo *cluster.Repo) bool {
 	if i < 0 {
 		return false
 	}
-	later := c.Seconders[i+1:]
-	*c = *c.under(c.Seconders[i])
-	c.Seconders = later
+	c.handTo(c.Seconders[i], c.Seconders[i+1:])
 	return true
+}
+
+func (c *Change) handTo(next Seconder, later []Seconder) {
+	*c = *c.under(next)
+	c.Seconders, c.Held = later, ""
 }
 
 // under returns the change as it would be if only a seconder had pushed it.

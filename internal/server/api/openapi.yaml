@@ -1114,6 +1114,7 @@ components:
               state: { type: string, enum: [pending, success, failure, error] }
               commit: { type: string }
               url: { type: string }
+        held: { type: string, description: Why a waiting change cannot land until it is pushed again }
         ended: { type: string, format: date-time }
         landed_as: { type: string }
         reason: { type: string, enum: [failed, failed_together, rejected, timed_out, withdrawn, conflict, refused] }

@@ -32,6 +32,8 @@ type Change struct {
 	// Candidate is the latest that had the change. Checks are what the branch requires of a change that waits.
 	Candidate *checks.Candidate `json:"candidate,omitempty"`
 	Checks    []ChangeCheck     `json:"checks"`
+	// Held, if set, says why a change that waits cannot land, whatever its checks say, and what to do.
+	Held string `json:"held,omitempty"`
 
 	Ended    time.Time     `json:"ended,omitzero"`
 	LandedAs object.ID     `json:"landed_as,omitzero"`
@@ -78,7 +80,7 @@ func describeChanges(ctx context.Context, r request, q *checks.Queue, changes ..
 		case checks.Landed:
 			d.LandedAs = c.Became
 		case checks.Waiting:
-			d.Ref = c.Ref
+			d.Ref, d.Held = c.Ref, c.Held
 			for _, status := range slices.Concat(report.Tests, report.Approvals) {
 				d.Checks = append(d.Checks, ChangeCheck{status.Name, status.State, status.Commit, status.URL})
 			}

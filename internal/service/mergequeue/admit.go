@@ -156,11 +156,12 @@ func checkRoom(ctx context.Context, q *checks.Queue, c *change) error {
 	return err
 }
 
+func recordedSubject(c commit) string { return fmt.Sprintf("%.120s", c.subject()) }
+
 // record returns the durable form of a change that has been merged alone.
 func (c *change) record(b *batch) *checks.Change {
-	subject := b.offered.subject()
 	queued := &checks.Change{
-		Branch: c.ref, Commit: c.tip, Ref: newQueueRef(cluster.EnqueuedPrefix, c.ref), Subject: fmt.Sprintf("%.120s", subject),
+		Branch: c.ref, Commit: c.tip, Ref: newQueueRef(cluster.EnqueuedPrefix, c.ref), Subject: recordedSubject(b.offered),
 		Bytes: len(c.pack), Style: byte(c.style), Onto: c.onto, Pusher: c.pusher, User: c.user, Credential: c.issue(), Options: c.options,
 		Queued: clock.Now().UTC(), RestoredFrom: c.repo.RestoredFrom, Stage: checks.Arriving, Tree: b.offered.Tree,
 	}

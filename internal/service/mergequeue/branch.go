@@ -171,16 +171,26 @@ func (v *branchView) dropIfBringsBack(ctx context.Context, c *checks.Change, lef
 	return v.dropIfSquashedOff(ctx, c, kept, before, now)
 }
 
-// openKept returns the history of the ref that keeps a change.
+// openKept returns the history of the ref that keeps a change, or that kept a dropped one.
 func (v *branchView) openKept(ctx context.Context, c *checks.Change) (*batch, error) {
 	record, err := v.reader.RefDB.Read(ctx, v.reader.Repo.ID, c.Ref)
 	if err != nil {
 		return nil, err
 	}
-	if !record.Exists() {
-		return nil, refdb.ErrNoLine
+	if record.Exists() {
+		return v.lander.openBatchAt(ctx, v.reader, record)
 	}
-	return v.lander.openBatchAt(ctx, v.reader, record)
+	if c.Stage == checks.Dropped {
+		for pin, err := range v.reader.RefDB.Pins(ctx, v.reader.Repo.ID, c.Ref) {
+			if err != nil {
+				return nil, err
+			}
+			if pin.Kind == refdb.FormerLine && pin.Tip == c.Commit {
+				return v.lander.openBatchAt(ctx, v.reader, pin)
+			}
+		}
+	}
+	return nil, refdb.ErrNoLine
 }
 
 // broughtBy returns the commits of a change, and those that they stand for.

@@ -47,7 +47,7 @@ func (t *tending) bindCredentials(ctx context.Context, changes []*checks.Change)
 }
 
 // resolveCredentials finds the entries whose credentials are revoked, or whose keys are withdrawn. If an issuer does not
-// answer, its tokens' changes wait as they would for an approval.
+// answer, its tokens' changes wait as they would for an approval. So does one that is Held.
 func (t *tending) resolveCredentials(ctx context.Context, entries []*entry) map[*entry]bool {
 	revoked, answers := map[*entry]bool{}, map[auth.Signer]error{}
 	keys := sync.OnceValue(t.config.Store.Keys)
@@ -59,7 +59,7 @@ func (t *tending) resolveCredentials(ctx context.Context, entries []*entry) map[
 		switch err := answers[signer]; {
 		case e.Revoked(t.repo, t.catalog(), keys):
 			revoked[e] = true
-		case !errors.Is(err, auth.ErrIssuerAway):
+		case !errors.Is(err, auth.ErrIssuerAway) && e.Held == "":
 			revoked[e] = err != nil
 		case !e.approved.State.Failed():
 			e.approved.State = checks.Pending

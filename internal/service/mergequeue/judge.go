@@ -79,7 +79,7 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 }
 
 func (t *tending) passOnIfBarred(e *entry, revoked bool) bool {
-	isBarred := revoked || push.MayPush(t.repo, e.Branch, e.Pusher) != nil
+	isBarred := revoked || e.Held != "" || push.MayPush(t.repo, e.Branch, e.Pusher) != nil
 	if e.Stage != checks.Waiting || !isBarred {
 		return false
 	}
@@ -94,7 +94,10 @@ func (t *tending) dropIfForbidden(e *entry, revoked bool) {
 		e.Drop(checks.Refused, "%v", errRevoked)
 	case e.approved.State.Failed():
 		e.Drop(checks.Rejected, "%s", describe(e.approved))
-	case t.servedSince(e.Queued) > checks.Lifetime:
+	case t.servedSince(e.Queued) <= checks.Lifetime:
+	case e.Held != "":
+		e.Drop(checks.TimedOut, "it had not landed after %v, and was held: %s", checks.Lifetime, e.Held)
+	default:
 		e.Drop(checks.TimedOut, "it had not landed after %v", checks.Lifetime)
 	}
 }

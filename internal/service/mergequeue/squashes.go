@@ -60,7 +60,7 @@ func parseParts(headers string) (parts []object.ID) {
 	list, _, _ := strings.Cut(rest, "\n")
 	for text := range strings.FieldsSeq(list) {
 		id, err := object.ParseID([]byte(text))
-		if err != nil || len(parts) == maxParts { // Release 065f5527 signs whatever headers it is sent.
+		if err != nil || len(parts) == maxParts { // Release 0.3 signs whatever headers it is sent.
 			return nil
 		}
 		parts = append(parts, id)
@@ -197,7 +197,7 @@ func (b *batch) overlap(ctx context.Context, one, other quotable, now *batch) (s
 	return "may share", nil
 }
 
-// mayHide is for a squash that does not list all its parts, as none of release 065f5527 does. It reports whether its message has that
+// mayHide is for a squash that does not list all its parts, as none of release 0.3 does. It reports whether its message has that
 // of another commit, or of the first commit in another squash.
 func (e quotable) mayHide(other quotable) bool {
 	mayBeUnlisted := e.byQueue && (len(e.parts) == 0 || slices.Contains(e.parts, object.ID{}))

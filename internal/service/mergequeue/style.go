@@ -25,6 +25,9 @@ const (
 	OptionSquash = "squash"
 )
 
+// Option returns the push option that asks for the style, if it takes one.
+func (s Style) Option() string { return map[Style]string{Merge: OptionMerge, Squash: OptionSquash}[s] }
+
 // StyleOf returns the style that a push's options ask for.
 func StyleOf(options []string) (Style, error) {
 	switch merge, squash := slices.Contains(options, OptionMerge), slices.Contains(options, OptionSquash); {

@@ -6,7 +6,6 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push/pushtest"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 func (s *checkedSite) withdrawThrough(l *Lander, tip object.ID) (*checks.Change, error) {
@@ -66,25 +65,6 @@ func TestAChangeThatASquashCarriedWhileItWaitedIsNotDropped(t *testing.T) {
 	s.settle()
 	s.wantEnd(upper, checks.Landed, "")
 	_, err := s.withdrawThrough(s.lander, lower)
-	s.must(err)
-	s.wantEnd(lower, checks.Landed, "")
-}
-
-func TestAChangeIsFoundInASquashThatWasSettledWithoutIt(t *testing.T) {
-	knownbug.Expect(t, "change-that-waits-beneath-a-squash-is-dropped", `the change is dropped "withdrawn"`)
-	s := newCheckedSite(t)
-	lower := s.propose(files{"b": "b"})
-	upper := s.enqueue(s.git.Commit(files{"c": "c"}, lower), Squash)
-	q := &checks.Queue{DB: s.Store.RefDB, Repo: s.Repo.ID, Branch: pushtest.Trunk}
-	s.report(s.change(upper).Candidate.Commit, "ci", checks.Success)
-	for i := 0; i < 5 && s.change(upper).Stage == checks.Waiting; i++ {
-		s.must((&tending{Lander: s.lander, queue: *q, listed: map[string]object.ID{}}).round(t.Context(), true))
-	}
-	s.wantEnd(upper, checks.Landed, "")
-	landed, err := q.Find(t.Context(), upper)
-	s.must(err)
-	s.must(q.Save(t.Context(), landed)) // As release 065f5527 does, or a round that cannot read the packs.
-	_, err = s.withdrawThrough(s.lander, lower)
 	s.must(err)
 	s.wantEnd(lower, checks.Landed, "")
 }

@@ -1,0 +1,39 @@
+package transfer
+
+import (
+	"context"
+	"encoding/json"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/maintain/migrate"
+)
+
+// MigrateChanges is a step of a restore, after its notes and credentials. It does to the merge queues what an upgrade
+// has done since the backup, and answers with a warning for each change that is held.
+var MigrateChanges = Step[For[Source], []string]{"migrate-changes"}
+
+// Source is what a backup has of its repository's Description.
+type Source struct {
+	Origin   string
+	Settings []byte
+}
+
+func (s *Service) migrateChanges(ctx context.Context, asked For[Source]) (warnings []string, _ error) {
+	var saved cluster.Repo
+	if err := json.Unmarshal(asked.Body.Settings, &saved); err != nil {
+		return nil, Refusal(err.Error())
+	}
+	if err := s.Catalog.Sync(ctx); err != nil { // Another node may have restored the credentials.
+		return nil, err
+	}
+	state := s.Catalog.State()
+	repo := state.RepoByID(asked.Repo)
+	// From format 5 every repository has a signer, and from format 4 every new one.
+	if isCurrent := len(saved.LandingKey.Signers) > 0; isCurrent || !repo.Is(cluster.Restoring) {
+		return nil, nil
+	}
+	changes := migrate.Changes{Store: s.Store, Catalog: s.Catalog, Repo: repo, Permit: s.whileRestoring(repo.ID)}
+	changes.FindOverlooked(ctx)
+	return changes.Hold(ctx, strings.HasPrefix(asked.Body.Origin, state.ID+"/"))
+}
