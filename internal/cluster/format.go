@@ -1,12 +1,30 @@
 package cluster
 
+import "fmt"
+
 // A format is one version of all that a cluster stores: its nodes' folders, its records and its bucket.
+// Package migrate names each, and has the steps between them.
 const (
 	// NewestFormat is the format that this build gives a new cluster, and the last that it can read.
 	NewestFormat = 5
 	// OldestServedFormat is the first format in which this build can serve. It migrates an older one before it serves.
 	OldestServedFormat = 5
 )
+
+// ReleaseOf names the release whose NewestFormat that is. Those before format 3 do not say theirs.
+func ReleaseOf(format int) string {
+	switch format {
+	case 0:
+		return "release 0.1 or 0.2"
+	case 3:
+		return "release 0.3"
+	case 4:
+		return "release 0.4"
+	case 5:
+		return "release 0.5"
+	}
+	return fmt.Sprint("a release of format ", format)
+}
 
 // Version is a cluster's format, and how far it has got with a move to a later one.
 type Version struct {

@@ -68,13 +68,13 @@ func (w *Worker) answerPings(ctx context.Context, server *rpc.Server) {
 	})
 }
 
-// askFitness returns nil if there is no answer. That of 065f5527 is empty.
+// askFitness returns nil if there is no answer.
 func (w *Worker) askFitness(ctx context.Context, n cluster.Node) *fitness {
 	ctx, cancel := context.WithTimeout(ctx, electionEvery)
 	defer cancel()
 	var f fitness
 	body, err := w.Calls.Call(ctx, n.Addr, methodPing, nil)
-	if err == nil && len(body) > 0 {
+	if err == nil {
 		err = json.Unmarshal(body, &f)
 	}
 	if err != nil {

@@ -239,7 +239,7 @@ func (n *node) askPeers(ctx context.Context, patience time.Duration) (poll peerP
 				poll.aliases = append(poll.aliases, answer)
 				poll.failures = append(poll.failures, fmt.Sprintf("the node at %s advertises %s", addr, answer.Addr))
 			case rpc.IsOtherRelease(err) && answer.Cluster != "":
-				poll.otherRelease = fmt.Errorf("%s: %w", addr, err)
+				poll.otherRelease = refusedForRelease(addr, answer, err)
 			default:
 				poll.failures = append(poll.failures, fmt.Sprintf("%s: %v", addr, err))
 			}

@@ -54,10 +54,9 @@ func (n *node) folderFormat() int { return int(n.format.Load()) }
 
 // migrateFolder is the first thing that changes the folder.
 func (n *node) migrateFolder(ctx context.Context) error {
-	if n.foundFormat < cluster.OldestServedFormat {
-		if err := n.refuseRunningRelease(ctx, rpc.ErrOlderRelease); err != nil {
-			return fmt.Errorf("%w, so %s has not been touched: stop every node, and then start each with this release", err, n.cfg.Dir)
-		}
+	if err := n.refuseOlderCluster(ctx); err != nil {
+		return fmt.Errorf("%w, so %s has not been touched: to upgrade to %s, stop every node, copy their folders, and then start each with it",
+			err, n.cfg.Dir, cluster.ReleaseOf(cluster.NewestFormat))
 	}
 	n.front.await("it is migrating its folder")
 	defer n.front.await(catchingUp)
@@ -65,6 +64,26 @@ func (n *node) migrateFolder(ctx context.Context) error {
 		return badKey("dir", "%w", err)
 	}
 	return nil
+}
+
+// refuseOlderCluster fails if the node's cluster still runs a release that cannot run beside this one. Once a folder has
+// been migrated, such a node is only kept apart, or one that was started by mistake would stop all the others.
+func (n *node) refuseOlderCluster(ctx context.Context) error {
+	if n.foundFormat < cluster.OldestServedFormat {
+		return n.refuseRunningRelease(ctx, rpc.ErrOlderRelease)
+	}
+	if n.identity.Cluster != "" {
+		return nil
+	}
+	poll := n.askPeers(ctx, timeouts.Probe)
+	if errors.Is(poll.otherRelease, rpc.ErrOlderRelease) && len(countClusters(poll.answers)) == 0 {
+		return poll.otherRelease
+	}
+	return nil
+}
+
+func refusedForRelease(addr string, peer rpc.Identity, reason error) error {
+	return fmt.Errorf("%s runs %s: %w", addr, cluster.ReleaseOf(peer.NewestFormat), reason)
 }
 
 // refuseRunningRelease asks every node that this one knows of, and fails if one of its cluster is refused for that reason.
@@ -82,7 +101,7 @@ func (n *node) refuseRunningRelease(ctx context.Context, reason error) error {
 		asking.Go(func() error {
 			peer, err := n.client.Identify(ctx, addr)
 			if errors.Is(err, reason) && peer.Cluster == cmp.Or(n.identity.Cluster, peer.Cluster) {
-				return fmt.Errorf("%s: %w", addr, reason)
+				return refusedForRelease(addr, peer, reason)
 			}
 			return nil
 		})

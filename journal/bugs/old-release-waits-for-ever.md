@@ -11,4 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAnUpgradeFinishesUnderLoadAndTheOlderReleaseIsThenRefused`, with a folder that has only an identity.
-[A script](../../test/bugs/old-release-waits-for-ever.sh) shows what is left, which is in the released program.
+[A script](../../test/bugs/old-release-waits-for-ever.sh) shows what is left, which is in the released program. That program refuses a newer node during the handshake,
+so nothing that a migration stores can reach it.

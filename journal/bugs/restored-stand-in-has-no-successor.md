@@ -10,6 +10,7 @@
 
 **Cost.** While a branch stands in, a backup reads the index.
 
-**Still open** for the branches that 065f5527 created, since nothing says whether their tokens were limited. Push to a listed branch with a credential that is not, or run `coppice repo rename-trunk`. [A script](../../test/bugs/old-branch-succeeds-no-stand-in.sh) shows it.
+**A limit** for the branches that 065f5527 created. An unlimited token, and a limited one that it has minted, leave the same record, and 065f5527 noted nothing else.
+One of those branches may follow the stand-in and the other may not, so no migration can choose. Push to a listed branch with a credential that is not, or run `coppice repo rename-trunk`. [A script](../../test/bugs/old-branch-succeeds-no-stand-in.sh) shows it.
 
 **Test.** `restored-stand-in-has-a-successor.txtar`.

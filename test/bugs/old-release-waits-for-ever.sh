@@ -1,5 +1,5 @@
 #!/bin/bash
-# Title: After `upgrade finish`, a node of 065f5527 that knows its cluster but has no data waits for ever, and does not exit.
+# Title: After an upgrade, a node of release 0.3 that knows its cluster but has no data waits for ever, and does not exit.
 # Class: another broken promise.
 # Takes: an operator's slip. COPPICE_RELEASE names the program of 065f5527.
 # Promise: N70.
@@ -10,8 +10,7 @@
 FLAGS="--drain 100ms"
 PROGRAM=$COPPICE_RELEASE begin
 cp "$work/n2/identity" "$work/identity"
-for i in 0 1 2; do stop $i; start $i; within 60 ready $i && within 60 healthy || broken "no restart"; done
-within 30 coppice upgrade finish || broken "cannot finish"
+stop 0 1 2; start 0 1 2; within 60 healthy || broken "no upgrade"
 stop 2
 rm -r "$work/n2" && mkdir "$work/n2"
 if triggered; then cp "$work/identity" "$work/n2"; fi

@@ -39,7 +39,7 @@ func waitingChanges(s *oldSite) func() {
 	}
 }
 
-// One receiver is down until the upgrade is finished, so its event waits through all of that.
+// The receiver is down until after the upgrade, so its event waits through that.
 func waitingEvents(s *oldSite) func() {
 	const repo = "hooked"
 	receiver := s.newReceiver()

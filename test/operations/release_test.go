@@ -3,6 +3,7 @@ package operations
 import (
 	"cmp"
 	"maps"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -11,12 +12,17 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/internal/server/api"
 	"coppice.dev/coppice/test/devcluster"
 )
 
-// releases are the commits whose clusters must open.
-var releases = []string{"bd82da2", "2f65cbc", "065f5527", "48e27d9f"}
+// The releases whose clusters must open, by their commits.
+const release1, release2, release3, release4 = "bd82da2", "2f65cbc", "065f5527", "48e27d9f"
+
+// releases has what a later one calls each.
+var releases = map[string]string{release1: "0.1 or 0.2", release2: "0.1 or 0.2", release3: "0.3", release4: "0.4"}
 
 func init() {
 	// Nodes inherit these, for the buckets that tests serve.
@@ -34,19 +40,15 @@ type oldSite struct {
 
 func forEachRelease(t *testing.T, test func(*oldSite)) {
 	t.Parallel()
-	for _, release := range releases {
+	for release := range releases {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
-			parts := storedParts
-			if slices.Index(releases, release) >= 2 {
-				parts = slices.Concat(laterParts, storedParts, []func(*oldSite) func(){backups})
-			}
-			test(startRelease(t, release, parts))
+			test(startRelease(t, release))
 		})
 	}
 }
 
-func startRelease(t *testing.T, release string, parts []func(*oldSite) func()) *oldSite {
+func startRelease(t *testing.T, release string) *oldSite {
 	s := &oldSite{site: &site{t: t}, release: release}
 	var err error
 	s.oldProgram, err = devcluster.ReleaseBinary(release)
@@ -59,6 +61,10 @@ func startRelease(t *testing.T, release string, parts []func(*oldSite) func()) *
 	t.Cleanup(server.Close)
 	s.Cluster = devcluster.StartProgram(t, s.oldProgram, "--drain=0s", "--bucket=s3://packs?endpoint="+server.URL)
 	s.add("--roles=gateway")
+	parts := storedParts
+	if release != release1 && release != release2 {
+		parts = slices.Concat(laterParts, storedParts, []func(*oldSite) func(){backups})
+	}
 	for _, write := range parts {
 		s.checks = append(s.checks, write(s))
 	}
@@ -74,7 +80,9 @@ func (s *site) switchTo(program string) {
 }
 
 func (s *oldSite) checkEveryPart() {
-	s.awaitStatus("health", healthy)
+	if format := s.awaitStatus("health", healthy).Format; format != cluster.NewestFormat {
+		s.t.Errorf("the cluster is in format %d", format)
+	}
 	s.coppice("fsck", devcluster.Repo)
 	for _, check := range s.checks {
 		check()
@@ -96,11 +104,20 @@ func (s *site) requireUntouchedRefusal(n *devcluster.Node, words string) {
 
 func TestAClusterOfAnEarlierReleaseOpensWhole(t *testing.T) {
 	forEachRelease(t, func(s *oldSite) {
+		empty := *s.Nodes[3]
+		empty.Dir = s.t.TempDir()
+		s.must(os.WriteFile(filepath.Join(empty.Dir, "lock"), nil, 0o600))
+		addr := s.SpareAddress(0)
+		empty.Command = slices.Concat([]string{s.newProgram}, empty.Command[1:], []string{
+			"--dir", empty.Dir, "--name=empty", "--listen", addr, "--advertise", addr, "--http", s.SpareAddress(1), "--ssh=",
+		})
+		s.requireUntouchedRefusal(&empty, "stop every node")
+
 		// The last to be stopped is in no one's peers.
 		first, last := s.Nodes[0], s.Nodes[3]
 		s.each(s.others(last), (*devcluster.Node).Stop)
 		s.switchTo(s.newProgram)
-		s.requireUntouchedRefusal(first, "stop every node")
+		s.requireUntouchedRefusal(first, "runs release "+releases[s.release])
 		s.must(last.Stop())
 
 		// The others do without it. Started with the old release by mistake, it is kept apart.
@@ -115,7 +132,7 @@ func TestAClusterOfAnEarlierReleaseOpensWhole(t *testing.T) {
 
 		s.must(first.Stop())
 		s.switchTo(s.oldProgram)
-		s.requireUntouchedRefusal(first, cmp.Or(map[string]string{"bd82da2": "a newer Coppice"}[s.release], "is in format 5"))
+		s.requireUntouchedRefusal(first, cmp.Or(map[string]string{release1: "a newer Coppice"}[s.release], "is in format 5"))
 	})
 }
 
@@ -133,6 +150,36 @@ func TestAMigrationOutlastsPowerCuts(t *testing.T) {
 		s.restart(s.Nodes...)
 		s.checkEveryPart()
 	})
+}
+
+// Release 0.3 is being replaced by 0.4. Either two of its nodes still run, or `upgrade finish` has just begun.
+func TestAClusterThatWasStoppedDuringARollingUpgradeOpensWhole(t *testing.T) {
+	t.Parallel()
+	for name, upgraded := range map[string]int{"mixed": 2, "finishing": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startRelease(t, release3)
+			between, err := devcluster.ReleaseBinary(release4)
+			s.must(err)
+			for _, n := range s.Nodes[:upgraded] {
+				s.must(n.Stop())
+				n.Command[0] = between
+				s.restart(n)
+			}
+			if upgraded == len(s.Nodes) {
+				var begun api.Upgrade
+				s.awaitAdvice("Every node reads format 4")
+				s.must((&api.Client{URL: s.Nodes[0].URL, Token: s.Token}).Do(t.Context(), http.MethodPost, "/upgrade/finish", nil, &begun))
+				if begun.Target != 4 {
+					t.Fatalf("it should be under way: %+v", begun)
+				}
+			}
+			s.cutPower(s.Nodes...)
+			s.switchTo(s.newProgram)
+			s.restart(s.Nodes...)
+			s.checkEveryPart()
+		})
+	}
 }
 
 // One machine does not come back, so the migration waits for an operator, who must be able to reach the cluster meanwhile.
@@ -156,7 +203,7 @@ func TestAMigrationIsResumedWithoutANodeWhichLaterJoins(t *testing.T) {
 
 func TestASecretThatAnEarlierReleaseReadWithStrayBytesKeepsItsTokenAndHostKey(t *testing.T) {
 	t.Parallel()
-	old, err := devcluster.ReleaseBinary("2f65cbc")
+	old, err := devcluster.ReleaseBinary(release2)
 	s := &oldSite{site: &site{t: t}}
 	s.must(err)
 	s.Cluster = devcluster.StartProgram(t, old, "--drain=0s")

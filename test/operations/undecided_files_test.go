@@ -13,7 +13,7 @@ import (
 func TestAMirrorNamesTheFilesThatWereDeletedOrLeftOutBeforeFormat4(t *testing.T) {
 	t.Parallel()
 	s := &site{t: t}
-	older, err := devcluster.ReleaseBinary("065f5527")
+	older, err := devcluster.ReleaseBinary(release3)
 	s.must(err)
 	newer, err := devcluster.Binary()
 	s.must(err)

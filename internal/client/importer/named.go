@@ -3,7 +3,6 @@ package importer
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -26,8 +25,5 @@ func (t Target) isNamedMirror(ctx context.Context, pusher string) (bool, error) 
 	user := pusher[strings.LastIndex(pusher, ":")+1:]
 	var page api.Agreements
 	err := t.client.Do(ctx, http.MethodGet, api.RepoPath(t.repo, NamedMirror(user)+"/refs"), nil, &page)
-	if errors.Is(err, api.ErrNotTheAPI) { // The node is of release 065f5527.
-		return false, nil
-	}
 	return slices.ContainsFunc(page.Agreements, func(note api.Agreement) bool { return !note.InDoubt }), err
 }

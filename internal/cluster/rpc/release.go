@@ -7,7 +7,7 @@ import (
 
 // Two nodes talk only if each can read the format that the other's folder requires.
 var (
-	ErrOlderRelease = errors.New("that node runs a release that is too old to share a cluster with this one")
+	ErrOlderRelease = errors.New("that node's release is too old to share a cluster with this one")
 	ErrNewerRelease = errors.New("that node's cluster has been upgraded to a format that this release cannot read")
 )
 

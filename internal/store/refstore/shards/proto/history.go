@@ -41,7 +41,7 @@ type HistoryReply struct {
 	Left SlotRow
 }
 
-// Fields is the message's schema. Older nodes take it for a Page's.
+// Fields is the message's schema.
 func (r *HistoryReply) Fields(c *message.Codec) {
 	message.List(c, 4, &r.Entries, entryFields)
 	message.Embed(c, 100, r.Left.Fields)
