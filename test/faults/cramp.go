@@ -19,15 +19,9 @@ const (
 
 // cramp gives the cluster the usual grace period and disks that cannot hold so much garbage. Machines fail until it has
 // begun to give garbage up early, and then for as long again as any must stay.
-func (r *run) cramp() (err error) {
-	setGrace := func(grace time.Duration) error {
-		_, err := r.cluster.Coppice(r.ctx, r.cluster.Nodes[0], "settings", "set", "grace", grace.String())
-		return err
-	}
-	if err := setGrace(time.Hour); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, setGrace(r.Grace)) }()
+func (r *run) cramp() error { return r.withUsualGrace(r.crampDisks) }
+
+func (r *run) crampDisks() error {
 	free, err := fill(r.cluster.Nodes, crampedBytes)
 	if err != nil {
 		return err

@@ -301,6 +301,11 @@ func (r *run) rescue() error {
 				return r.broke("mended", err)
 			}
 		}
+		if r.UsualGrace {
+			if err := r.checkNames(l); err != nil {
+				return err
+			}
+		}
 		if l != r.load && l != r.rewriter {
 			continue // it has no clients, and may have lost its only push
 		}

@@ -50,7 +50,7 @@ func TestEveryFault(t *testing.T) {
 		name            string
 		nodes, replicas int
 		// usualLimits is for a few, since tiny limits leave the paths for small inputs less trodden.
-		usualLimits, oneZone, ownHosts, trustDisks, bucket, liar, allStories, fleet bool
+		usualLimits, oneZone, ownHosts, trustDisks, bucket, liar, allStories, fleet, usualGrace bool
 
 		logRate      float64
 		only         []string
@@ -73,6 +73,9 @@ func TestEveryFault(t *testing.T) {
 		{name: "outages", nodes: 9, replicas: 3, only: []string{"outages", "resume", "resume-wiped"}, replaceAfter: time.Hour},
 		{name: "disasters", nodes: 3, replicas: 3, only: disasters, replaceAfter: time.Hour, light: true},
 		{name: "disasters-six", nodes: 6, replicas: 3, only: disasters, replaceAfter: time.Hour, light: true},
+		{name: "disasters-grace", nodes: 6, replicas: 3, replaceAfter: time.Hour, light: true, usualGrace: true, only: []string{
+			"recover-behind", "recover-wiped", "mend",
+		}},
 		{name: "wear", nodes: 6, replicas: 3, light: true, only: []string{
 			"flipped-rows", "flipped-rows", "flipped-rows", "short-packs", "short-packs", "flap", "wipe-beside-slow",
 		}},
@@ -92,7 +95,7 @@ func TestEveryFault(t *testing.T) {
 			played = true
 			config := faults.Config{
 				Cluster: rig.Config{Nodes: c.nodes, Replicas: c.replicas, OneZone: c.oneZone, OwnHosts: c.ownHosts, Disks: os.Geteuid() == 0},
-				Load:    faults.UsualLoad, TrustDisks: c.trustDisks,
+				Load:    faults.UsualLoad, TrustDisks: c.trustDisks, UsualGrace: c.usualGrace,
 				Faults: c.only, ReplaceAfter: cmp.Or(c.replaceAfter, 30*time.Second),
 				Seed: seed, Grace: 2 * time.Second, Timeout: 30 * time.Second,
 			}

@@ -58,6 +58,9 @@ type Config struct {
 	// Each fault is drawn once before any is drawn again. With no Duration, that is the whole run.
 	Duration            time.Duration
 	Grace, ReplaceAfter time.Duration
+	// UsualGrace gives the cluster its default grace period while the faults are played, so that what they leave behind stays.
+	// Grace still sets the pace of the run, and is the cluster's for the final checks.
+	UsualGrace bool
 	// Timeout bounds each wait for something that is promised to happen.
 	Timeout time.Duration
 	Out     io.Writer
@@ -152,7 +155,13 @@ func (r *run) play(deck []fault) error {
 		loads.Go(func() { r.stories.Run(loading) })
 		finishBackups = r.startBackups(backingUp)
 	}
-	err := r.deal(deck)
+	deal := func() error { return r.deal(deck) }
+	var err error
+	if r.UsualGrace {
+		err = r.withUsualGrace(deal)
+	} else {
+		err = deal()
+	}
 	stop()
 	if err != nil { // whatever went wrong, see what survived it
 		r.cluster.Net.Set(nil)
@@ -166,6 +175,18 @@ func (r *run) play(deck []fault) error {
 	}
 	defer finishBackups()
 	return r.finish()
+}
+
+// withUsualGrace does something while the grace period is an hour.
+func (r *run) withUsualGrace(do func() error) error {
+	setGrace := func(grace time.Duration) error {
+		_, err := r.cluster.Coppice(r.ctx, r.cluster.Nodes[0], "settings", "set", "grace", grace.String())
+		return err
+	}
+	if err := setGrace(time.Hour); err != nil {
+		return err
+	}
+	return errors.Join(do(), setGrace(r.Grace))
 }
 
 func (r *run) prepare() error {

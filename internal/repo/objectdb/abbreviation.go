@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -21,13 +22,23 @@ var ErrAmbiguous = errors.New("that short id is ambiguous; give more of its digi
 func (r *Reader) Expand(ctx context.Context, short object.Abbreviation) (ids []object.ID, _ error) {
 	// A search that never finds anything tries each of trunk's lines, and ends once the index has all the ids that begin as its own.
 	s := Search{IDs: []object.ID{short.First}, Lacks: func(object.ID) bool { return true }}
+	var lost error
 	s.Try = func(ctx context.Context, records []*refdb.Record) error {
 		for _, record := range records {
-			more, err := r.Open(record.Line).expand(ctx, short)
+			parts, err := r.SoundParts(ctx, record)
 			if err != nil {
 				return err
 			}
-			ids = append(ids, more...)
+			for _, span := range parts {
+				more, err := span.expand(ctx, short)
+				if errors.Is(err, line.ErrLost) && !record.Exists() { // What the ref has left must not hide what it has.
+					lost, err = err, nil
+				}
+				if err != nil {
+					return err
+				}
+				ids = append(ids, more...)
+			}
 		}
 		return nil
 	}
@@ -43,6 +54,9 @@ func (r *Reader) Expand(ctx context.Context, short object.Abbreviation) (ids []o
 	}
 	if len(entries) == index.MaxMembers {
 		return nil, ErrAmbiguous
+	}
+	if len(ids) == 0 {
+		return nil, lost
 	}
 	slices.SortFunc(ids, object.ID.Compare)
 	return slices.Compact(ids), nil
@@ -67,18 +81,21 @@ func (r *Reader) readAfter(ctx context.Context, s Search, key index.Key) ([]inde
 	}
 }
 
-func (l *Line) expand(ctx context.Context, short object.Abbreviation) (ids []object.ID, _ error) {
-	opener := opener{Span: l.Whole(), sought: sought{id: short.First, isRoot: true}}
-	for i := range slices.Backward(l.Packs) {
+// expand goes on past a pack that is known to be lost, and then returns that failure with the rest.
+func (s Span) expand(ctx context.Context, short object.Abbreviation) (ids []object.ID, unread error) {
+	opener := opener{Span: s, sought: sought{id: short.First, isRoot: true}}
+	for i := s.Line.PackAt(s.Last); s.After < s.Last && s.has(i); i-- {
+		var more []object.ID
 		p, err := opener.open(ctx, i)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			more, err = p.Expand(ctx, short)
 		}
-		more, err := p.Expand(ctx, short)
-		if err != nil {
+		if errors.Is(err, line.ErrLost) {
+			unread = err
+		} else if err != nil {
 			return nil, err
 		}
 		ids = append(ids, more...)
 	}
-	return ids, nil
+	return ids, unread
 }

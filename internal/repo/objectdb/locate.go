@@ -35,7 +35,7 @@ type Search struct {
 	IDs []object.ID
 	// Lacks reports whether one of IDs is still to be found.
 	Lacks func(object.ID) bool
-	// Try looks on the lines of some records. Its error ends the search.
+	// Try looks on the lines of some records, as [Reader.SoundParts] or [Reader.SoundClosure] opens them. Its error ends the search.
 	Try func(context.Context, []*refdb.Record) error
 	// Within, if not nil, names commits that may have an id as a tree or a blob. It must be safe for concurrent use.
 	Within func(context.Context, object.ID) ([]object.ID, error)
@@ -248,7 +248,7 @@ func (r *Reader) Discover(ctx context.Context, id object.ID) (Root, bool, error)
 	return r.searchForRoot(ctx, id, r.TryIndexed)
 }
 
-// searchForRoot passes over any copy that is severed. One that rests on a lost pack is the last resort.
+// searchForRoot takes a copy that rests on a lost pack only as a last resort.
 func (r *Reader) searchForRoot(ctx context.Context, id object.ID, run func(context.Context, Search) error) (Root, bool, error) {
 	var best Root
 	var failure error
@@ -257,16 +257,14 @@ func (r *Reader) searchForRoot(ctx context.Context, id object.ID, run func(conte
 		IDs:   []object.ID{id},
 		Lacks: func(object.ID) bool { return !sound },
 		Try: func(ctx context.Context, records []*refdb.Record) error {
-			lines := make(Scope, len(records))
-			for i, record := range records {
-				lines[i] = r.Open(record.Line).Whole()
-			}
+			lines, err := r.SoundParts(ctx, records...)
+			failure = cmp.Or(err, failure)
 			if len(lines) > 1 {
 				lines.OpenPacks(ctx)
 			}
 			for i := 0; i < len(lines) && !sound; i++ {
 				root, found, err := lines[i:i+1].FindRoot(ctx, id)
-				if found && !root.Line.lacks(ctx, root.Needs) {
+				if found {
 					best, sound = root, !root.RestsOnLoss(ctx)
 				}
 				failure = cmp.Or(err, failure)

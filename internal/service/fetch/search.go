@@ -105,6 +105,10 @@ func (s *search) remaining() []object.ID {
 
 func (s *search) found(w want) error {
 	accepted, err := s.accept(w)
+	if errors.Is(err, refdb.ErrNoLine) { // This copy is severed, and another may be sound.
+		s.note(err)
+		return nil
+	}
 	if accepted && err == nil {
 		delete(s.missing, w.id)
 	}
@@ -256,8 +260,13 @@ func (s *search) on(ctx context.Context, record *refdb.Record) error {
 	if record.Line == nil || len(s.missing) == 0 {
 		return nil
 	}
-	scope, err := s.reader.Open(record.Line).Closure(ctx)
-	if lost := scope.Intact(); lost != nil && !record.Exists() { // Its ref may have been salvaged, and have sound copies.
+	if s.missing.has(record.Tip) { // Whoever was listed it must hear that it is severed, and not that it does not exist.
+		if _, err := s.reader.Open(record.Line).Closure(ctx); err != nil {
+			s.note(err)
+		}
+	}
+	scope, err := s.reader.SoundClosure(ctx, record)
+	if lost := scope.Intact(); lost != nil && !record.Exists() { // Another ref may have sound copies.
 		if !s.pastGivenUp {
 			s.note(lost)
 		}

@@ -186,7 +186,7 @@ func (h *holderSearch) among(ctx context.Context, refs []string) error {
 	for i, record := range records {
 		found, err := false, errs[i]
 		if err == nil && record.Exists() {
-			found, err = h.on(ctx, reader.Open(record.Line))
+			found, err = h.on(ctx, reader, record)
 		}
 		switch {
 		case found:
@@ -203,8 +203,8 @@ func (h *holderSearch) among(ctx context.Context, refs []string) error {
 }
 
 // on searches a line, and as much of its bases as is new.
-func (h *holderSearch) on(ctx context.Context, l *objectdb.Line) (found bool, _ error) {
-	closure, err := l.Closure(ctx)
+func (h *holderSearch) on(ctx context.Context, reader *objectdb.Reader, record *refdb.Record) (found bool, _ error) {
+	closure, err := reader.SoundClosure(ctx, record)
 	if err != nil {
 		return false, err
 	}

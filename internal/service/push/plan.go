@@ -194,14 +194,10 @@ func (pl *plan) isOnlyOn(ctx context.Context, ref string, id object.ID) bool {
 	err := pl.reader.Locate(ctx, objectdb.Search{
 		IDs:   []object.ID{id},
 		Lacks: func(object.ID) bool { return !elsewhere },
-		Try: func(ctx context.Context, records []*refdb.Record) (err error) {
-			var others objectdb.Scope
-			for _, r := range records {
-				if r.Ref() != ref {
-					others = append(others, pl.reader.Open(r.Line).Whole())
-				}
-			}
-			if !elsewhere {
+		Try: func(ctx context.Context, records []*refdb.Record) error {
+			isOwn := func(r *refdb.Record) bool { return r.Ref() == ref }
+			others, err := pl.reader.SoundParts(ctx, slices.DeleteFunc(slices.Clone(records), isOwn)...)
+			if err == nil && !elsewhere {
 				_, elsewhere, err = others.FindRoot(ctx, id)
 			}
 			return err
