@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -23,6 +24,7 @@ func backupCommand() *cobra.Command {
 		Short: "Copy a repository to a folder or a bucket, while it is in use",
 		Long: `Copy a repository to a folder or a bucket, while it is in use: every ref with its history, the
 policy and the ref logs. Each ref is saved as it was at some moment after the command began.
+If the cluster has lost part of a branch, the command saves the rest, names that branch, and fails.
 
 ` + aboutDest + `
 Run again, the command adds a newer backup, and copies only what DEST lacks. That also resumes
@@ -32,11 +34,39 @@ one that was interrupted. See also ` + "`coppice restore` and `coppice backups`.
 	// With this, clients can keep their tokens after a restore. It is off because whoever reads the backup would learn who has
 	// access. Give it if the backup is to replace a lost cluster. See journal/off-by-default.md.
 	credentials := cmd.Flags().Bool("credentials", false, "also save the tokens, keys and trusts that name the repository")
-	return printing(cmd, func(args []string) (copied, error) {
-		return runJob(cmd, args, *credentials, func(job *backup.Job) (backup.Summary, error) { return job.Backup(cmd.Context()) })
+	var saved copied
+	cmd.PostRunE = func(_ *cobra.Command, args []string) error {
+		return unlessWhole(cmd, saved, args[1], fmt.Sprintf("See `coppice fsck %s` and `coppice mend --help`.", saved.Repo))
+	}
+	return printing(cmd, func(args []string) (_ copied, err error) {
+		saved, err = runJob(cmd, args, *credentials, func(job *backup.Job) (backup.Summary, error) { return job.Backup(cmd.Context()) })
+		return saved, err
 	}, func(w io.Writer, done copied) {
 		fmt.Fprintf(w, "Saved backup %s of %s: %s\n", done.ID, done.Repo, done)
 	})
+}
+
+// unlessWhole fails a command whose backup is partial, once it has done the rest.
+func unlessWhole(cmd *cobra.Command, done copied, dest, advice string) error {
+	if len(done.LeftOut) == 0 {
+		return nil
+	}
+	var lacking strings.Builder
+	for _, name := range done.LeftOut[:min(len(done.LeftOut), maxFailuresTold)] {
+		if !strings.HasPrefix(name, "refs/") {
+			name = "the file " + name + " in Git LFS"
+		}
+		fmt.Fprintf(&lacking, "  %s\n", name)
+	}
+	if more := len(done.LeftOut) - maxFailuresTold; more > 0 {
+		fmt.Fprintf(&lacking, "  and %d more, which `coppice backups list --json` names\n", more)
+	}
+	if store, err := backup.OpenStore(cmd.Context(), dest); err == nil {
+		if ids, _ := backup.Fallbacks(cmd.Context(), store, done.ID); len(ids) > 0 {
+			fmt.Fprintf(&lacking, "The last sound copies, if any were saved, are in backup %s.\n", strings.Join(ids, " or "))
+		}
+	}
+	return fmt.Errorf("backup %s is partial. It lacks these, which the cluster had lost:\n%s%s", done.ID, &lacking, advice)
 }
 
 func restoreCommand() *cobra.Command {
@@ -55,8 +85,13 @@ To put back one branch after a force-push or a deletion, see ` + "`coppice ref r
 	// This saves giving out new tokens. It is off because it undoes each revocation since the backup. Give it if you can
 	// revoke those again. See journal/off-by-default.md.
 	credentials := cmd.Flags().Bool("credentials", false, "also restore the saved credentials, even any that were revoked since")
-	return printing(cmd, func(args []string) (copied, error) {
-		return runJob(cmd, args, *credentials, func(job *backup.Job) (backup.Summary, error) { return job.Restore(cmd.Context(), *id) })
+	var restored copied
+	cmd.PostRunE = func(_ *cobra.Command, args []string) error {
+		return unlessWhole(cmd, restored, args[1], "The rest is served. To get those back, restore an earlier backup under another name, and push them.")
+	}
+	return printing(cmd, func(args []string) (_ copied, err error) {
+		restored, err = runJob(cmd, args, *credentials, func(job *backup.Job) (backup.Summary, error) { return job.Restore(cmd.Context(), *id) })
+		return restored, err
 	}, func(w io.Writer, done copied) {
 		fmt.Fprintf(w, "Restored %s from backup %s, of %s at %s: %s\n", cmd.Flags().Arg(0), done.ID, done.Repo, timeOr(done.Began, ""), done)
 		if done.Credentials > 0 && !*credentials {
@@ -121,9 +156,10 @@ func backupsListCommand() *cobra.Command {
 		}
 		return list, err
 	}, func(w io.Writer, list backups) {
-		fmt.Fprintln(w, "ID\tREPO\tBEGAN\tREFS\tSIZE\tCREDENTIALS")
+		fmt.Fprintln(w, "ID\tREPO\tBEGAN\tREFS\tSIZE\tCREDENTIALS\tLEFT OUT")
 		for _, b := range list.Backups {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%d\n", b.ID, b.Repo, timeOr(b.Began, "damaged"), b.Refs, inBytes(b.Bytes), b.Credentials)
+			fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%d\t%d\n",
+				b.ID, b.Repo, timeOr(b.Began, "damaged"), b.Refs, inBytes(b.Bytes), b.Credentials, len(b.LeftOut))
 		}
 	})
 }

@@ -21,6 +21,10 @@ import (
 // maxRuns bounds how often a backup begins again, and maxReads how often it reads one ref (I7).
 const maxRuns, maxReads = 4, 16
 
+// For its first quickReads, a ref is saved with all that its lenders have. After those it is saved with just what it borrows,
+// since a lender may be broken further on.
+const quickReads = 2
+
 // The listing waits for the copying once it is refsListedAhead of that.
 var refsListedAhead = 512
 
@@ -59,6 +63,7 @@ type run struct {
 }
 
 // Backup adds a backup to the store. It copies only what the latest backup, and any that was interrupted, lack.
+// The caller must tell the user of Summary.LeftOut.
 func (j *Job) Backup(ctx context.Context) (_ Summary, err error) {
 	for range maxRuns {
 		b := &run{
@@ -204,26 +209,36 @@ func (b *run) saveListed(ctx context.Context, refs []transfer.Ref) error {
 	return nil
 }
 
-// saveLatest saves each of some refs as it is given, or as it has been since. It leaves out any that has been deleted.
+// saveLatest saves each of some refs as it is given, or as it has been since. It leaves out any that has been deleted, or is broken.
+// Nothing is reclaimed that a ref rests on (I5), so one that lacks some of its history, and has not moved, has lost that.
 func (b *run) saveLatest(ctx context.Context, refs []transfer.Ref) (map[string]savedRef, error) {
 	saved := make(map[string]savedRef, len(refs))
 	for reads := 1; len(refs) > 0; reads++ {
 		if reads > maxReads {
-			return nil, fmt.Errorf("the cluster lacks some history of %s; see `coppice fsck %s`", refs[0].Line.Ref, b.Repo)
+			return nil, fmt.Errorf("%s kept moving while it was read; run the command again", refs[0].Line.Ref)
 		}
-		moved, err := b.saveAsGiven(ctx, refs, saved)
-		if err != nil || len(moved) == 0 {
+		lacking, err := b.saveAsGiven(ctx, refs, saved, reads > quickReads)
+		if err != nil || len(lacking) == 0 {
 			return saved, err
 		}
-		if refs, err = call(ctx, b.Job, transfer.ReadRefs, transfer.Listing{Repo: b.subject.Repo, Names: moved}); err != nil {
+		again, err := call(ctx, b.Job, transfer.ReadRefs, transfer.Listing{Repo: b.subject.Repo, Names: slices.Sorted(maps.Keys(lacking))})
+		if err != nil {
 			return nil, err
+		}
+		refs = nil
+		for _, ref := range again {
+			if reads <= quickReads || !ref.Line.Equal(lacking[ref.Line.Ref]) {
+				refs = append(refs, ref)
+			} else if err := b.leaveOut(ref.Line.Ref); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return saved, nil
 }
 
-// saveAsGiven adds some refs to saved, and returns the names of those whose history has gone.
-func (b *run) saveAsGiven(ctx context.Context, refs []transfer.Ref, saved map[string]savedRef) (moved []string, _ error) {
+// saveAsGiven adds some refs to saved, and returns the lines of those whose history has gone, by name.
+func (b *run) saveAsGiven(ctx context.Context, refs []transfer.Ref, saved map[string]savedRef, exactly bool) (map[string]transfer.Line, error) {
 	var bases []transfer.Base
 	var private []transfer.Line
 	for _, ref := range refs {
@@ -235,23 +250,30 @@ func (b *run) saveAsGiven(ctx context.Context, refs []transfer.Ref, saved map[st
 			}
 		}
 	}
-	if err := b.saveBases(ctx, bases); err != nil {
+	var err error
+	if exactly {
+		err = b.saveSoundBases(ctx, bases)
+	} else {
+		err = b.saveBases(ctx, bases, false)
+	}
+	if err == nil {
+		err = b.copyLines(ctx, b.private, private)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if err := b.copyLines(ctx, b.private, private); err != nil {
-		return nil, err
-	}
+	lacking := map[string]transfer.Line{}
 	for _, ref := range refs {
 		switch l := ref.Line; {
 		case !b.lendsAll(borrowed(l)), !l.Shared() && !b.private.have(l):
-			moved = append(moved, l.Ref)
+			lacking[l.Ref] = l
 		case l.Shared():
 			saved[l.Ref] = savedRef{Ref: ref}
 		default:
 			saved[l.Ref] = savedRef{ref, b.private.of(l).slices}
 		}
 	}
-	return moved, nil
+	return lacking, nil
 }
 
 // borrowed returns what a ref needs of shared lines, its own among them.

@@ -244,21 +244,17 @@ func TestABackupOfAnUndoneFutureStandsInForNoLostPack(t *testing.T) {
 	l := w.Record(full("topic")).Line
 	check(w.Store.RefDB.MarkLost(t.Context(), l.Name, l.Packs[1]))
 	for range 2 {
-		if _, err := w.job(store, "demo").Backup(t.Context()); err == nil || !strings.Contains(err.Error(), l.Ref) {
-			t.Errorf("a backup with another commit in place of the tip: %v", err)
-		}
+		w.backupWithout(store, "topic")
 	}
 }
 
-func TestALostPackFailsABackupUnlessItWasSavedBefore(t *testing.T) {
+func TestABranchWithALostPackIsLeftOutUnlessThatWasSavedBefore(t *testing.T) {
 	w, store := sample(t), folder(t.TempDir())
 	w.backup(store)
 	l := w.Record(full("hotfix")).Line
 	check(w.Store.RefDB.MarkLost(t.Context(), l.Name, l.Packs[0]))
 	check(w.Packs.Delete(t.Context(), l.Packs[0].Location))
-	if _, err := w.job(folder(t.TempDir()), "demo").Backup(t.Context()); err == nil || !strings.Contains(err.Error(), l.Ref) {
-		t.Errorf("a first backup: %v", err)
-	}
+	w.backupWithout(folder(t.TempDir()), "hotfix")
 	w.backup(store)
 	w.restore(store).wantTips(w.tips())
 }

@@ -3,7 +3,7 @@
 //
 // A backup goes through the refs in order of name. For each it saves first the shared lines that the ref borrows, and
 // then the ref's own line. If any of that has been reclaimed meanwhile, the ref has moved, and is read again. So each
-// ref is closed (I1), and at least as new as the backup's start.
+// ref is closed (I1), and at least as new as the backup's start. A ref that is broken is left out: see partial.go.
 //
 // # The stored form
 //

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxCheckpoints bounds those that a backup takes from (I7).
-	maxCheckpoints = 8
+	// These bound the finished backups and the checkpoints that a backup takes from (I7).
+	maxBackups, maxCheckpoints = 4, 8
 	// Slices under smallBytes may be copied again, to keep a store tidy. That is so for a line whose last maxSmallSlices
 	// are all small, and for a small line in a large bundle of which under a sparseRatio-th is still in use.
 	maxSmallSlices = 16
@@ -48,8 +48,11 @@ func (b *run) openEarlier(ctx context.Context) error {
 		return err
 	}
 	b.earlier.pages, b.earlier.log, b.earlier.lfs = map[string]file{}, map[string]logPiece{}, map[string]savedFile{}
-	if backups := b.earlier.backups; len(backups) > 0 {
-		err = b.tolerate(b.takeFrom(ctx, backupsDir, backups[len(backups)-1], lasting))
+	backups, err := withFallbacks(ctx, b.Store, b.earlier.backups)
+	for _, id := range backups[:min(len(backups), maxBackups)] {
+		if err == nil {
+			err = b.tolerate(b.takeFrom(ctx, backupsDir, id, lasting))
+		}
 	}
 	for _, id := range slices.Backward(b.earlier.checkpoints) {
 		if err == nil && b.earlier.opened <= maxCheckpoints {

@@ -21,8 +21,13 @@ import (
 	"coppice.dev/coppice/internal/maintain/transfer"
 )
 
-// format covers all that a backup stores, the formats of packs and of the ref log included.
-const format = 1
+// A format covers all that a backup stores, the formats of packs and of the ref log included. A partial backup has one of its own,
+// since an earlier release would take it for whole, and prune the last copy of what it leaves out.
+const (
+	wholeFormat   = 1
+	partialFormat = 2
+	format        = partialFormat
+)
 
 const (
 	backupsDir   = "backups/"
@@ -55,6 +60,8 @@ type Summary struct {
 	Bytes       int64 `json:"bytes"`
 	Credentials int   `json:"credentials"`
 	LFSFiles    int64 `json:"lfs_files,omitempty"`
+	// LeftOut has the refs, and the ids of the files in Git LFS, that the cluster had lost, in order.
+	LeftOut []string `json:"left_out,omitempty"`
 }
 
 type manifest struct {
@@ -189,8 +196,12 @@ func nextID(others []string) string {
 
 func (m *manifest) write(ctx context.Context, store Store, dir string) error {
 	body, err := json.Marshal(m)
+	stored := envelope{wholeFormat, digest(body), body}
+	if len(m.LeftOut) > 0 {
+		stored.Format = partialFormat
+	}
 	if err == nil {
-		body, err = json.Marshal(envelope{format, digest(body), body})
+		body, err = json.Marshal(stored)
 	}
 	if err != nil {
 		return err

@@ -61,14 +61,17 @@ func errNotPruned(id string, err error) error {
 type heir struct {
 	id string
 	identity
+	leftOut []string
 }
 
-func (m *manifest) asHeir() heir { return heir{m.ID, m.identity()} }
+func (m *manifest) asHeir() heir { return heir{m.ID, m.identity(), m.LeftOut} }
 
 // isSupersededBy is false for a backup of the same number, since only clocks say which is the later. It is also false for that of
 // another repository, unless that was restored from this one: a copy and its original may have committed at the same moment.
+// Nor does a partial backup supersede one that may have what it leaves out.
 func (m *manifest) isSupersededBy(h heir) bool {
-	return h.restoredFrom == m.ID || h.is(m.identity()) && numberOf(h.id) > numberOf(m.ID)
+	isLater := h.restoredFrom == m.ID || h.is(m.identity()) && numberOf(h.id) > numberOf(m.ID)
+	return isLater && m.leavesOutAll(h.leftOut)
 }
 
 // checkSound reads the files of some backups, but for those whose damage would spoil the older backups too.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cenkalti/backoff/v5"
 
@@ -66,23 +67,35 @@ func (b *run) saveLFSDeletions(ctx context.Context) error {
 	return b.readNotes(ctx, refstore.KindDeletedLFS, func(page []transfer.Note) { addPage(ctx, b, partNotes, page) })
 }
 
-// copyFiles copies those of some files that the store lacks, in one call, but for any that have been deleted.
+// copyFiles copies those of some files that the store lacks, but for any that have been deleted or are lost.
 func (b *run) copyFiles(ctx context.Context, files []lfs.Pointer) error {
-	request := transfer.For[[]lfs.Pointer]{Repo: b.subject.Repo}
-	for _, file := range files {
-		if _, has := b.unpaged[file.OID]; !has {
-			request.Body = append(request.Body, file)
+	for {
+		lacking := slices.DeleteFunc(slices.Clone(files), func(file lfs.Pointer) bool {
+			_, has := b.unpaged[file.OID]
+			return has || b.manifest.leavesOut(file.OID)
+		})
+		if len(lacking) == 0 {
+			return nil
+		}
+		if more, err := b.copyUntilLost(ctx, lacking); err != nil || !more {
+			return err
 		}
 	}
-	if len(request.Body) == 0 {
-		return nil
-	}
-	return b.send(ctx, transfer.ReadLFS, message(request), func(answer *transfer.Reader) error {
-		for _, file := range request.Body {
+}
+
+// copyUntilLost makes one call. It reports whether a lost file has ended the answer.
+func (b *run) copyUntilLost(ctx context.Context, files []lfs.Pointer) (more bool, err error) {
+	request := transfer.For[[]lfs.Pointer]{Repo: b.subject.Repo, Body: files}
+	err = b.send(ctx, transfer.ReadLFS, message(request), func(answer *transfer.Reader) error {
+		for _, file := range files {
 			spans, outcome, err := b.receive(answer)
-			if err != nil {
+			switch {
+			case outcome.Lasting:
+				more = true
+				return backoff.Permanent(b.leaveOut(file.OID))
+			case err != nil:
 				return err
-			} else if outcome.Gone {
+			case outcome.Gone:
 				continue
 			}
 			b.unpaged[file.OID] = savedFile{file, spans}
@@ -94,6 +107,7 @@ func (b *run) copyFiles(ctx context.Context, files []lfs.Pointer) error {
 		}
 		return nil
 	})
+	return more, err
 }
 
 func (r *restore) restoreLFS(ctx context.Context) error { return r.inFileBatches(ctx, r.sendFiles) }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -46,19 +47,22 @@ func TestEachLFSFileIsSavedOnceAndRestored(t *testing.T) {
 	}
 }
 
-func TestALostLFSFileFailsABackupUntilItIsDeleted(t *testing.T) {
+func TestALostLFSFileIsLeftOutOfBackupsUntilItIsDeleted(t *testing.T) {
 	w, store := newWorld(t), folder(t.TempDir())
 	w.addFiles(5000, 5000, 5000, 5000)
-	last := w.files()[3]
-	check(w.Packs.Delete(t.Context(), last.Line.Packs[0].Location))
-	if _, err := w.job(store, "demo").Backup(t.Context()); err == nil || !strings.Contains(err.Error(), last.Pointer().OID) {
-		t.Fatalf("the backup gave %v", err)
+	lost := w.files()[1]
+	check(w.Packs.Delete(t.Context(), lost.Line.Packs[0].Location))
+	if saved := must(w.job(store, "demo").Backup(t.Context())); saved.LFSFiles != 3 || !slices.Equal(saved.LeftOut, []string{lost.Pointer().OID}) {
+		t.Fatalf("the backup gave %+v", saved)
 	}
 	w.at(transfer.ReadLFS, 0, func() error {
-		return second(w.Store.RefDB.DeleteLFSFile(t.Context(), w.Repo.ID, last.Pointer().OID, anyone))
+		return second(w.Store.RefDB.DeleteLFSFile(t.Context(), w.Repo.ID, lost.Pointer().OID, anyone))
 	})
 	if copied, files := w.backup(store), w.restore(store).files(); copied != 0 || len(files) != 3 {
 		t.Errorf("copied %d bytes again, and restored %d files", copied, len(files))
+	}
+	if latest := must(List(t.Context(), store))[1]; latest.LeftOut != nil {
+		t.Errorf("the second backup left out %q", latest.LeftOut)
 	}
 }
 

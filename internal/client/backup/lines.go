@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/cenkalti/backoff/v5"
 
@@ -82,19 +83,20 @@ func (b *run) lendsAll(bases []transfer.Base) bool {
 	return !slices.ContainsFunc(bases, func(base transfer.Base) bool { return !b.lends(base) })
 }
 
-// saveBases saves the lines that some bases are on, and their bases in turn, but for any that have gone. Ranks fall
-// at each step, so it ends.
-func (b *run) saveBases(ctx context.Context, bases []transfer.Base) error {
+// saveBases saves the lines that some bases are on, and their bases in turn, but for any that have gone or are lost. Ranks fall
+// at each step, so it ends. Unless it is to save exactly what is borrowed, it takes all that a ref's line has, which others may borrow.
+func (b *run) saveBases(ctx context.Context, bases []transfer.Base, exactly bool) error {
 	lacking := map[line.ID]transfer.Borrowing{}
 	for _, base := range bases {
 		if !b.lends(base) && base.Position > lacking[base.ID].Position {
-			lacking[base.ID] = transfer.Borrowing{Base: base, Saved: cmp.Or(b.shared[base.ID], b.private[base.ID]).endAround(base.Position)}
+			saved := cmp.Or(b.shared[base.ID], b.private[base.ID]).endAround(base.Position)
+			lacking[base.ID] = transfer.Borrowing{Base: base, Saved: saved, Exactly: exactly}
 		}
 	}
 	for asked := range slices.Chunk(slices.Collect(maps.Values(lacking)), transfer.MaxItems) {
 		lines, err := call(ctx, b.Job, transfer.ReadLines, transfer.For[[]transfer.Borrowing]{Repo: b.subject.Repo, Body: asked})
 		if err == nil {
-			err = b.saveShared(ctx, lines)
+			err = b.saveShared(ctx, lines, exactly)
 		}
 		if err != nil {
 			return err
@@ -103,12 +105,33 @@ func (b *run) saveBases(ctx context.Context, bases []transfer.Base) error {
 	return nil
 }
 
-func (b *run) saveShared(ctx context.Context, lines []transfer.Line) error {
+// saveSoundBases saves, of each line, the longest of some bases that is sound. A prefix of a sound base is sound, so it bisects.
+func (b *run) saveSoundBases(ctx context.Context, bases []transfer.Base) (err error) {
+	byLine := map[line.ID][]transfer.Base{}
+	for _, base := range bases {
+		if !b.lends(base) {
+			byLine[base.ID] = append(byLine[base.ID], base)
+		}
+	}
+	for _, bases := range byLine {
+		slices.SortFunc(bases, func(a, b transfer.Base) int { return cmp.Compare(a.Position, b.Position) })
+		bases = slices.CompactFunc(bases, func(a, b transfer.Base) bool { return a.Position == b.Position })
+		sort.Search(len(bases), func(i int) bool {
+			if err == nil {
+				err = b.saveBases(ctx, bases[i:i+1], true)
+			}
+			return !b.lends(bases[i])
+		})
+	}
+	return err
+}
+
+func (b *run) saveShared(ctx context.Context, lines []transfer.Line, exactly bool) error {
 	var bases []transfer.Base
 	for _, l := range lines {
 		bases = append(bases, l.Bases...)
 	}
-	if err := b.saveBases(ctx, bases); err != nil {
+	if err := b.saveBases(ctx, bases, exactly); err != nil {
 		return err
 	}
 	for _, l := range lines {
@@ -128,7 +151,7 @@ func (b *run) saveShared(ctx context.Context, lines []transfer.Line) error {
 	return nil
 }
 
-// copyLines copies what the store lacks of some lines, until it has each, or the line has gone.
+// copyLines copies what the store lacks of some lines, until it has each, or the line has gone or is lost.
 func (b *run) copyLines(ctx context.Context, into holdings, lines []transfer.Line) error {
 	gone := map[line.ID]bool{}
 	for {
@@ -158,6 +181,10 @@ func (b *run) copySlices(ctx context.Context, into holdings, wants []transfer.Wa
 	return b.send(ctx, transfer.ReadSlices, request, func(answer *transfer.Reader) error {
 		for _, want := range wants {
 			spans, outcome, err := b.receive(answer)
+			if outcome.Lasting { // The answer ends here.
+				gone[want.Line.ID] = true
+				return nil
+			}
 			if err == nil && !outcome.Gone {
 				err = b.note(ctx, into.of(want.Line), want.Line, outcome, spans)
 			}
@@ -179,9 +206,6 @@ func (b *run) receive(answer *transfer.Reader) (spans []span, outcome transfer.O
 	}
 	if outcome.Failure != "" {
 		err = errors.New(outcome.Failure)
-	}
-	if outcome.Lasting {
-		err = backoff.Permanent(err)
 	}
 	return spans, outcome, err
 }

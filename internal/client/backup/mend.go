@@ -53,14 +53,30 @@ type patch struct {
 }
 
 // Mend gives the repository whatever it is known to have lost, as far as the backup with an id, or else the latest, has it.
-// No ref moves. It is safe to interrupt and to repeat.
-func (j *Job) Mend(ctx context.Context, id string) (_ Mended, err error) {
-	m := &mending{Job: j, sought: map[string]*patch{}}
+// If the latest is partial, it goes on with those that may have the rest. No ref moves. It is safe to interrupt and to repeat.
+func (j *Job) Mend(ctx context.Context, id string) (Mended, error) {
 	ids, err := choose(ctx, j.Store, id)
-	if err != nil {
-		return m.done, err
+	if err == nil {
+		ids, err = withFallbacks(ctx, j.Store, ids)
 	}
-	if m.from, err = open(ctx, j.Store, backupsDir, ids[len(ids)-1]); err != nil {
+	if err != nil {
+		return Mended{}, err
+	}
+	done, err := j.mendFrom(ctx, ids[0])
+	for _, id := range ids[1:] {
+		if err != nil || done.Unmet == 0 {
+			break
+		}
+		var more Mended
+		more, err = j.mendFrom(ctx, id)
+		done.Patches, done.Lacking, done.Unmet = done.Patches+more.Patches, more.Lacking, more.Unmet
+	}
+	return done, err
+}
+
+func (j *Job) mendFrom(ctx context.Context, id string) (_ Mended, err error) {
+	m := &mending{Job: j, sought: map[string]*patch{}}
+	if m.from, err = open(ctx, j.Store, backupsDir, id); err != nil {
 		return m.done, err
 	}
 	if m.subject, err = firstCall(ctx, j, transfer.Describe, transfer.Subject{Name: j.Repo}); err != nil {

@@ -55,7 +55,9 @@ func (b *run) saveNotesAndRefs(ctx context.Context) error {
 	}
 	for _, branch := range moved {
 		forced, known := wasForced(before[branch], leftBefore[branch], leftAfter[branch])
-		if !known {
+		if b.manifest.leavesOut(branch) { // A restore lacks it, as if it had been deleted.
+			forced = true
+		} else if !known {
 			return fmt.Errorf("%w: the cluster cannot say whether %s was force-pushed meanwhile", errBeginAgain, branch)
 		}
 		if forced {

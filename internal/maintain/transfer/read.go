@@ -172,7 +172,7 @@ func (s *Service) measure(ctx context.Context, asked Listing) (Measurement, erro
 	return m, err
 }
 
-// readLines returns the lines that some bases are on, as they are now. It leaves out any that no longer has its base.
+// readLines returns the lines that some bases are on, as they are now. It leaves out any that no longer has its base, or has lost it.
 func (s *Service) readLines(ctx context.Context, asked For[[]Borrowing]) (lines []Line, _ error) {
 	repo, err := s.served(ctx, asked.Repo)
 	if err != nil {
@@ -189,14 +189,17 @@ func (s *Service) readLines(ctx context.Context, asked For[[]Borrowing]) (lines 
 	for i, base := range asked.Body {
 		var l *line.Line
 		if err = errs[i]; err == nil {
-			open := s.Store.NewReader(repo).Open(records[i].Line)
-			if l, err = lent(ctx, open, base.Position); err == nil && !records[i].Exists() {
+			reader := s.Store.NewReader(repo)
+			open := reader.Open(records[i].Line)
+			isPart := base.Exactly || !records[i].Exists()
+			if l, err = lent(ctx, open, base.Position); err == nil && isPart {
 				l, err = borrowedPart(ctx, open, l, base)
 			}
+			reader.NoteUnreadable(ctx, err) // The caller's next try then finds it marked.
 		}
 		if err == nil {
 			lines = append(lines, lineOf(l))
-		} else if !errors.Is(err, refdb.ErrNoLine) {
+		} else if !errors.Is(err, refdb.ErrNoLine) && !errors.Is(err, line.ErrLost) {
 			return nil, err
 		}
 	}
@@ -219,7 +222,7 @@ func lent(ctx context.Context, l *objectdb.Line, borrowed line.Position) (*line.
 	return l.Hide(root.Needs), err
 }
 
-// borrowedPart hides the rest of what a former line lends, which may be a secret that was forced away, or a loss that was given up.
+// borrowedPart hides the rest of what a line lends, which may be a secret that was forced away, or a loss that was given up.
 // It divides no slice that the caller has.
 func borrowedPart(ctx context.Context, open *objectdb.Line, l *line.Line, asked Borrowing) (*line.Line, error) {
 	end := asked.Position

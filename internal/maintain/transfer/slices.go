@@ -150,6 +150,7 @@ func (s *Service) answer(ctx context.Context, g *slicing, out io.Writer) Outcome
 		outcome.Slice, err = s.writeSlice(ctx, g, out)
 	}
 	if err != nil {
+		s.Store.MarkUnreadable(ctx, g.line, err) // The caller's next try then finds it marked.
 		return Outcome{Failure: fmt.Sprintf("reading the history of %s: %v", g.Line.Ref, err), Lasting: errors.Is(err, line.ErrLost)}
 	}
 	return outcome

@@ -133,6 +133,8 @@ type Measurement struct {
 type Borrowing struct {
 	Base
 	Saved line.Position
+	// Exactly asks for no more than that, though the line is a ref's.
+	Exactly bool
 }
 
 // Want asks for the next slice of a line, of which the caller has After positions, the last with that Root.
@@ -151,7 +153,7 @@ type Outcome struct {
 	// Gone says that the line is no longer as it was described, and Differs that it has another root at After.
 	Gone    bool `cbor:",omitempty"`
 	Differs bool `cbor:",omitempty"`
-	// Failure ends the whole answer. It is Lasting if no repeat would do better.
+	// Failure ends the whole answer. It is Lasting if what was wanted is known to be lost.
 	Failure string `cbor:",omitempty"`
 	Lasting bool   `cbor:",omitempty"`
 }

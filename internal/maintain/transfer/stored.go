@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -69,6 +70,11 @@ type Landing struct {
 
 // Name is enough to find the line.
 func (l Line) Name() line.Name { return line.Name{Ref: l.Ref, ID: l.ID} }
+
+// Equal reports whether the two are the same prefix of one line, with the same bases.
+func (l Line) Equal(other Line) bool {
+	return l.ID == other.ID && l.Length == other.Length && slices.Equal(l.Bases, other.Bases)
+}
 
 // Shared reports whether the line has positions that others may borrow.
 func (l Line) Shared() bool { return l.Rank != line.Private && l.Length > 0 }

@@ -42,17 +42,25 @@ func (s *Store) NoteReadBack(ctx context.Context, name line.Name, k line.Pack, o
 // NoteUnreadable marks the pack of an open line as lost, if err says that it has no copy. It reports whether err says
 // that, and has then restarted the Reader, which may be the first to find the loss or may have had an old record.
 func (r *Reader) NoteUnreadable(ctx context.Context, err error) bool {
-	failure, unreadable := errors.AsType[*packstore.NoCopyError](err)
-	if !unreadable {
+	if !packstore.NoCopy(err) {
 		return false
 	}
 	for _, l := range r.opened {
-		if i := slices.IndexFunc(l.Packs, func(k line.Pack) bool { return k.Name == failure.Name }); i >= 0 {
-			_, _ = r.NoteReadBack(ctx, l.Name, l.Packs[i], failure) // Any failure comes up again.
-		}
+		r.MarkUnreadable(ctx, l.Line, err)
 	}
 	r.Restart()
 	return true
+}
+
+// MarkUnreadable marks a pack of a line as lost, if err says that it has no copy.
+func (s *Store) MarkUnreadable(ctx context.Context, l *line.Line, err error) {
+	failure, unreadable := errors.AsType[*packstore.NoCopyError](err)
+	if !unreadable {
+		return
+	}
+	if i := slices.IndexFunc(l.Packs, func(k line.Pack) bool { return k.Name == failure.Name }); i >= 0 {
+		_, _ = s.NoteReadBack(ctx, l.Name, l.Packs[i], failure) // Any failure comes up again.
+	}
 }
 
 // NoCopy reports whether a read failed for want of any copy of a pack, be that pack known to be lost or not.
