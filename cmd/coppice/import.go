@@ -38,7 +38,17 @@ mended first, as by ` + "`coppice mend`" + `.`,
 	// server's own repository, to lose nothing. See journal/moving-in.md.
 	allRefs := cmd.Flags().Bool("all-refs", false, "bring every other ref too, even remote-tracking branches")
 	unlist := unlistFlag(cmd)
-	return printing(cmd, func(args []string) (imported, error) { return runImport(cmd, args[0], args[1], *allRefs, *unlist) }, showImport)
+	var bringUndecided bool
+	addBringUndecided(cmd, &bringUndecided)
+	return printing(cmd, func(args []string) (imported, error) {
+		return runImport(cmd, args[0], args[1], *allRefs, bringUndecided, *unlist)
+	}, showImport)
+}
+
+// addBringUndecided adds a flag that is off because such a file may be a secret that was deleted. Give it once each of
+// those has been deleted again. See journal/bugs/files-from-before-format-4.md.
+func addBringUndecided(cmd *cobra.Command, to *bool) {
+	cmd.Flags().BoolVar(to, "bring-undecided", false, "bring files in Git LFS into a repository from before format 4, which may have deleted them")
 }
 
 // imported is what an import did.
@@ -53,7 +63,7 @@ type imported struct {
 	Left importer.Left `json:"left_behind,omitzero"`
 }
 
-func runImport(cmd *cobra.Command, name, path string, allRefs bool, unlist []string) (imported, error) {
+func runImport(cmd *cobra.Command, name, path string, allRefs, bringUndecided bool, unlist []string) (imported, error) {
 	ctx, start := cmd.Context(), time.Now()
 	client, err := dial()
 	if err != nil {
@@ -95,10 +105,15 @@ func runImport(cmd *cobra.Command, name, path string, allRefs bool, unlist []str
 	} else if warning != "" {
 		fmt.Fprintln(cmd.ErrOrStderr(), warning)
 	}
+	isOld, err := mirror.PredatesFormat4(ctx, client, name)
+	if err != nil {
+		return imported{}, err
+	}
+	wary := isOld && !bringUndecided
 	var progress importer.Progress
 	tell, stop := showBar(cmd.ErrOrStderr(), func(bool) string { return importBar(&progress, int64(len(source.Refs))) })
 	progress.Tell = tell
-	files, missing, err := lfscopy.Import(ctx, source, target, &progress) // first, so that no ref points to a file that has yet to come
+	files, missing, err := lfscopy.Import(ctx, source, target, &progress, wary) // first, so that no ref points to a file that has yet to come
 	if err == nil && len(missing) > 0 {
 		err = mirror.NoteLackingImport(ctx, client, name, source)
 	}
@@ -109,6 +124,9 @@ func runImport(cmd *cobra.Command, name, path string, allRefs bool, unlist []str
 	stop(err == nil)
 	if ctx.Err() != nil {
 		return imported{}, errors.New("the import was interrupted; run the same command to resume it")
+	}
+	if errors.Is(err, lfscopy.ErrUndecided) {
+		return imported{}, fmt.Errorf("nothing was imported: %w", lfscopy.Undecided(name, missing, "which `git lfs ls-files --all --long` lists"))
 	}
 	if errors.Is(err, importer.ErrRefsDiffer) {
 		showLeft(cmd.ErrOrStderr(), "This import has left behind", importer.Left{LFSFiles: missing})

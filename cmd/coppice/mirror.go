@@ -56,6 +56,7 @@ The mirror keeps its state in the cluster, so it resumes from any machine. With 
 	// This saves copying and storing the large files. It is off because clones would then lack them. Give it if those stay on
 	// a server of their own, which a .lfsconfig names. See journal/lfs.md.
 	flags.BoolVar(&m.config.SkipLFS, "skip-lfs", false, "copy only the pointers of Git LFS, and not its files")
+	addBringUndecided(cmd, &m.config.BringUndecided)
 	flags.BoolVar(&m.asJSON, "json", false, "print each report as a line of JSON")
 	unlist := unlistFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {

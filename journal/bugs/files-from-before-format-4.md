@@ -7,18 +7,26 @@ Where history had come by a plain push, it brought back a file that `coppice lfs
 
 **Cause.** Format 3 notes neither a deletion nor an omission, so the two leave the same state. The mirror guessed by who had pushed the history.
 
-**Fix.** It no longer guesses. In a repository that was created before format 4, it goes once through the history that both sides share. It brings none of the files that are lacking there.
-It names them in every round, says "may be behind", and fails with `--once`. Refs and new files still move. `lfs delete` now notes the deletion of such a file, and an import brings the rest.
-If the other server has none of them, they are only missing, and are named once. A note then ends the walks. Backups leave it out, so a restored repository is gone through again.
+**First fix.** The mirror went once through the history that both sides share, and named the files that were lacking there. That left two holes.
+An import, or a mirror by new history, still brought a deleted file back. And files that `--push --skip-lfs` had left out stayed unsent.
 
-Such a repository is known by its landing key, which has no signers. A mark set by `upgrade finish` would have missed those restored from older backups.
+**Fix.** In a repository that was created before format 4, no mirror or import brings any file without `--bring-undecided`. Each names the files and fails, and a mirror holds
+the refs that would newly point to them. `lfs delete` notes the deletion of an absent file, which then stays away even with the flag.
 
-**Cost.** Until the note is there, each run of the command fetches and walks that history, and downloads a file. There is no note before `upgrade finish`, so until then a deleted file fails every `--once`.
-A token that may not change trunk leaves none either.
+| Considered, and not chosen | |
+|---|---|
+| Hold only the files that this side's history points to | A secret is usually forced out of history first, and then looks like a new file. |
+| Hold only the files of commits that are dated before the upgrade | A squash or a rebase gives a new date, and a clock would decide. |
+| Store the flag's answer in the repository | It is a new kind of state, which a restore must undo, to save one flag. |
 
-**Still open.**
+The mirror's one walk now serves both ways. Given a commit of pointers and none of their files, `git lfs push --all` makes one batch request, and succeeds only if
+the other server has them all. It stops at the first that is lacking, so that load of up to 500 is then fetched from Coppice and pushed. We had believed that only a download of each could tell.
 
-- An import brings back a file that was deleted before format 4, and not again since. To import again is the documented way to bring files that were left out, and the state is the same. So does a mirror, if the pointer is only in history that is new here.
-- Files that `--push --skip-lfs` did not send out before format 4 stay unsent. Coppice has them. Only a download of each would show which the other server lacks. [A script](../../test/bugs/files-skipped-before-format-4-stay-unsent.sh) shows it.
+The notes of skipped files stay. Without them, each run of `--once` would walk all history, in every repository.
 
-**Test.** `TestAMirrorNamesTheFilesThatWereDeletedOrLeftOutBeforeFormat4`.
+Such a repository is known by its landing key. A mark set by the upgrade would have missed those restored from older backups.
+
+**Cost.** A mirror of an old repository needs the flag for good, even for new files. Until a note ends the walks, each run of the command fetches and walks the shared history.
+Backups leave that note out, and a token that may not change trunk leaves none.
+
+**Tests.** `TestFilesThatMayHaveBeenDeletedBeforeFormat4ComeOnlyWithAFlag`, `TestAMirrorSendsTheFilesThatItSkippedBeforeFormat4`, `TestOneBatchRequestShowsThatTheOtherServerHasEveryFile`.

@@ -31,6 +31,8 @@ type Relay struct {
 	// Dir takes the files on their way.
 	Dir      string
 	Progress *importer.Progress
+	// Wary has In bring nothing, and fail with ErrUndecided for each file that Coppice lacks.
+	Wary bool
 }
 
 // Failure ends a copy that has dealt with all but some files. Those are not known to be missing.
@@ -55,6 +57,11 @@ func (r Relay) In(ctx context.Context, files []lfs.Pointer) (missing []lfs.Point
 	if err != nil {
 		return nil, err
 	}
+	if r.Wary && len(lacking) > 0 {
+		failure := &Failure{Files: map[lfs.Pointer]bool{}}
+		failure.add(ErrUndecided, lacking...)
+		return nil, failure
+	}
 	return r.inLoads(ctx, lacking, func(l load) ([]lfs.Pointer, error) {
 		if _, err := l.fetch(ctx, "there", r.Env, r.storages()...); err != nil {
 			return nil, err
@@ -64,50 +71,38 @@ func (r Relay) In(ctx context.Context, files []lfs.Pointer) (missing []lfs.Point
 	})
 }
 
-// Lacking returns those of some files that Coppice lacks, and does not know to have been deleted.
-func (r Relay) Lacking(ctx context.Context, files []lfs.Pointer) ([]lfs.Pointer, error) {
-	lacking, _, err := findLacking(ctx, r.Here, files, r.Progress)
-	return lacking, err
-}
-
-// AnyThere returns one of some files that the other server has, or zero. Only a download shows that, so it asks for few at first.
-func (r Relay) AnyThere(ctx context.Context, files []lfs.Pointer) (lfs.Pointer, error) {
-	for count := 1; len(files) > 0; count = min(2*count, filesPerBatch, len(files)) {
-		missing, err := r.inLoads(ctx, files[:count], func(l load) ([]lfs.Pointer, error) {
-			return l.fetch(ctx, "there", r.Env, r.storages()...)
-		})
-		if err != nil {
-			return lfs.Pointer{}, err
-		}
-		for _, file := range files[:count] {
-			if !slices.Contains(missing, file) {
-				return file, nil
-			}
-		}
-		files = files[count:]
-	}
-	return lfs.Pointer{}, nil
-}
-
 // Out sends some files to the other server.
 func (r Relay) Out(ctx context.Context, files []lfs.Pointer) (missing []lfs.Pointer, _ error) {
+	return r.inLoads(ctx, files, func(l load) ([]lfs.Pointer, error) { return r.send(ctx, l) })
+}
+
+// OutIfLacking is Out for files that the other server probably has. It downloads no load of which that server has all.
+func (r Relay) OutIfLacking(ctx context.Context, files []lfs.Pointer) (missing []lfs.Pointer, _ error) {
 	return r.inLoads(ctx, files, func(l load) ([]lfs.Pointer, error) {
-		env, err := r.envHere(ctx, l)
-		if err != nil {
-			return nil, err
+		// With no file at hand, git-lfs makes one batch request, and fails unless the server wants none.
+		if l.commit(ctx) == nil && r.push(ctx, l, "--all", "there", loadRef) == nil {
+			return nil, nil
 		}
-		missing, err := l.fetch(ctx, "here", env, nil)
-		var ids []string
-		for _, file := range l.files {
-			if !l.store.lacks(file) {
-				ids = append(ids, file.OID)
-			}
-		}
-		if err == nil && ids != nil {
-			err = r.push(ctx, l, ids)
-		}
-		return missing, err
+		return r.send(ctx, l)
 	})
+}
+
+func (r Relay) send(ctx context.Context, l load) (missing []lfs.Pointer, _ error) {
+	env, err := r.envHere(ctx, l)
+	if err != nil {
+		return nil, err
+	}
+	missing, err = l.fetch(ctx, "here", env, nil)
+	var ids []string
+	for _, file := range l.files {
+		if !l.store.lacks(file) {
+			ids = append(ids, file.OID)
+		}
+	}
+	if err == nil && ids != nil {
+		err = r.push(ctx, l, append([]string{"--object-id", "there"}, ids...)...)
+	}
+	return missing, err
 }
 
 // envHere names a nearer URL than the user's settings do, since nothing makes git-lfs drop a header that is set for the same one.
@@ -115,13 +110,13 @@ func (r Relay) envHere(ctx context.Context, l load) ([]string, error) {
 	return r.Here.Env(ctx, l.Source, apiOf(r.Here)+"/objects", "lfs.url", apiOf(r.Here)) // The user may have set another lfs.url.
 }
 
-func (r Relay) push(ctx context.Context, l load, ids []string) error {
+func (r Relay) push(ctx context.Context, l load, args ...string) error {
 	urls, _ := l.Git(ctx, r.Env, "", "config", "--name-only", "--get-regexp", `^lfs\.(push)?url$`) // Git fails if there are none.
 	if slices.Contains(urls, "lfs.pushurl") && !slices.Contains(urls, "lfs.url") {
 		return errors.New("your Git's lfs.pushurl would send them where clones of the other server do not look; unset it")
 	}
 	for _, flags := range r.storages() {
-		if _, err := l.Git(ctx, r.Env, "", slices.Concat(flags, []string{"lfs", "push", "--object-id", "there"}, ids)...); err != nil {
+		if _, err := l.Git(ctx, r.Env, "", slices.Concat(flags, []string{"lfs", "push"}, args)...); err != nil {
 			return err
 		}
 	}
@@ -175,7 +170,10 @@ func (r Relay) withLoad(ctx context.Context, l load, carry func(load) ([]lfs.Poi
 	}
 	defer os.RemoveAll(dir)
 	repo, err := importer.Create(ctx, dir)
-	settings := map[string]string{"remote.here.url": r.Here.URL, "remote.there.url": r.URL, "lfs.storage": "lfs", "lfs.locksverify": "false"}
+	settings := map[string]string{
+		"remote.here.url": r.Here.URL, "remote.there.url": r.URL,
+		"lfs.storage": "lfs", "lfs.locksverify": "false", "lfs.allowincompletepush": "false",
+	}
 	for key, value := range settings {
 		if err == nil {
 			_, err = repo.Git(ctx, nil, "", "config", key, value)
@@ -191,21 +189,28 @@ func (r Relay) withLoad(ctx context.Context, l load, carry func(load) ([]lfs.Poi
 // saidToBeMissing matches git-lfs's complaint that a server, or a folder, has no such file.
 var saidToBeMissing = regexp.MustCompile(`\[([0-9a-f]{64})\].*\[(?:404|410|422)\]|missing object "?([0-9a-f]{64})`)
 
-// fetch gets the files, and returns those that the remote lacks. No other failure passes for that.
-func (l load) fetch(ctx context.Context, remote string, env []string, storages ...[]string) (missing []lfs.Pointer, _ error) {
-	// Git-lfs fetches by commit, so it is given one that has just these files.
+const loadRef = "refs/heads/load"
+
+// commit gives loadRef a commit that has just the load's files, since git-lfs goes by commits.
+func (l load) commit(ctx context.Context) error {
 	var commit strings.Builder
-	commit.WriteString("commit refs/heads/load\ncommitter coppice <> 0 +0000\ndata 0\n")
+	commit.WriteString("commit " + loadRef + "\ncommitter coppice <> 0 +0000\ndata 0\n")
 	for i, file := range l.files {
 		fmt.Fprintf(&commit, "M 100644 inline %d\ndata %d\n%s", i, len(file.Blob()), file.Blob())
 	}
-	if _, err := l.Git(ctx, nil, commit.String(), "fast-import", "--quiet"); err != nil {
+	_, err := l.Git(ctx, nil, commit.String(), "fast-import", "--quiet")
+	return err
+}
+
+// fetch gets the files, and returns those that the remote lacks. No other failure passes for that.
+func (l load) fetch(ctx context.Context, remote string, env []string, storages ...[]string) (missing []lfs.Pointer, _ error) {
+	if err := l.commit(ctx); err != nil {
 		return nil, err
 	}
 	failed := map[lfs.Pointer]error{}
 	for _, flags := range storages {
 		if slices.ContainsFunc(l.files, l.store.lacks) {
-			_, failure := l.Git(ctx, env, "", append(flags, "lfs", "fetch", "--all", remote, "refs/heads/load")...)
+			_, failure := l.Git(ctx, env, "", append(flags, "lfs", "fetch", "--all", remote, loadRef)...)
 			l.noteFailed(failed, cmp.Or(failure, errors.New("git lfs fetch left out a file")))
 		}
 	}

@@ -1,11 +1,14 @@
 package lfscopy
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -59,5 +62,45 @@ func TestGitAndGitLFSSendTheUsersHeadersWithOnlyOurAuthorization(t *testing.T) {
 				t.Errorf("one of them never called: %v; %v", listing, copying)
 			}
 		})
+	}
+}
+
+// The other server has only one of the files. Coppice is asked for none unless one is lacking there.
+func TestOneBatchRequestShowsThatTheOtherServerHasEveryFile(t *testing.T) {
+	config := filepath.Join(t.TempDir(), "gitconfig")
+	t.Setenv("GIT_CONFIG_GLOBAL", config)
+	if err := os.WriteFile(config, []byte("[lfs]\nallowincompletepush = true\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	there, lacking := lfs.PointerTo([]byte("there")), lfs.PointerTo([]byte("lacking"))
+	var mu sync.Mutex
+	var requests []string
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		var batch lfs.Batch
+		if json.NewDecoder(r.Body).Decode(&batch) != nil { // Git-lfs also asks for the refs.
+			http.NotFound(w, r)
+			return
+		}
+		requests = append(requests, strings.Split(r.URL.Path, "/")[1]+" "+string(batch.Operation))
+		for i, o := range batch.Objects {
+			if batch.Operation == lfs.Download {
+				batch.Objects[i].Error = &lfs.Error{Code: http.StatusNotFound, Message: "no such file"}
+			} else if o.Pointer != there {
+				batch.Objects[i].Actions = map[lfs.Operation]lfs.Action{lfs.Upload: {Href: "http://" + r.Host + "/upload"}}
+			}
+		}
+		w.Header().Set("Content-Type", lfs.MediaType)
+		_ = json.NewEncoder(w).Encode(batch)
+	}))
+	defer server.Close()
+	relay := Relay{Here: importer.Target{URL: server.URL + "/here.git", Token: "ours"}, URL: server.URL + "/there.git", Dir: t.TempDir()}
+
+	if _, err := relay.OutIfLacking(t.Context(), []lfs.Pointer{there}); err != nil || !slices.Equal(requests, []string{"there.git upload"}) {
+		t.Errorf("the requests were %q: %v", requests, err)
+	}
+	if missing, err := relay.OutIfLacking(t.Context(), []lfs.Pointer{there, lacking}); err != nil || !slices.Contains(missing, lacking) {
+		t.Errorf("a file that neither side has is not among %v: %v", missing, err)
 	}
 }

@@ -75,7 +75,10 @@ func (s store) isDamaged(file lfs.Pointer) bool {
 }
 
 // Import sends the files that the history of a source points to. It returns how many of them the target then has, and the others.
-func Import(ctx context.Context, source *importer.Source, to importer.Target, progress *importer.Progress) (int, []lfs.Pointer, error) {
+// If it is wary, it sends none, and instead fails with ErrUndecided and returns those that it would have sent.
+func Import(
+	ctx context.Context, source *importer.Source, to importer.Target, progress *importer.Progress, wary bool,
+) (int, []lfs.Pointer, error) {
 	files, err := source.AllPointers(ctx)
 	if err != nil || len(files) == 0 {
 		return 0, nil, err
@@ -87,6 +90,11 @@ func Import(ctx context.Context, source *importer.Source, to importer.Target, pr
 	lacking, deleted, err := findLacking(ctx, to, files, progress)
 	if err != nil {
 		return 0, nil, err
+	}
+	if wary {
+		if undecided := slices.DeleteFunc(slices.Clone(lacking), from.lacks); len(undecided) > 0 {
+			return 0, undecided, ErrUndecided
+		}
 	}
 	missing, err := upload(ctx, from, to, lacking, progress)
 	return len(files) - deleted - len(missing), missing, err

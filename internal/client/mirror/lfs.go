@@ -22,7 +22,7 @@ const maxSortingTime = time.Minute
 
 // copyLFS gives one side the files in Git LFS that some updates reach, and stops do not. It holds the updates whose files failed
 // to come, and returns the rest. So no one sees a pointer without its file, and the next round finds those files again.
-func (r *round) copyLFS(ctx context.Context, carry direction, updates []protocol.Update, stops []object.ID) ([]protocol.Update, error) {
+func (r *round) copyLFS(ctx context.Context, way direction, updates []protocol.Update, stops []object.ID) ([]protocol.Update, error) {
 	if r.SkipLFS || len(updates) == 0 {
 		return updates, nil
 	}
@@ -34,20 +34,38 @@ func (r *round) copyLFS(ctx context.Context, carry direction, updates []protocol
 	if err != nil {
 		return nil, err
 	}
-	missing, err := carry(r.relay(), ctx, without(files, r.report.UndecidedLFS))
-	r.nameMissing(missing)
-	if err == nil {
+	failed, err := r.carry(ctx, way, without(files, r.old.in))
+	if err != nil {
+		return nil, err
+	} else if len(failed) == 0 {
 		return updates, nil
 	}
-	r.lfsFailure = fmt.Errorf("some files in Git LFS cannot be copied, and --skip-lfs would go on without them: %w", err)
-	if failure, isPartial := errors.AsType[*lfscopy.Failure](err); isPartial {
-		return r.holdFor(ctx, failure.Files, slices.Clone(updates), stops)
-	}
-	return nil, r.lfsFailure
+	return r.holdFor(ctx, failed, slices.Clone(updates), stops)
 }
 
-func (r *round) relay() lfscopy.Relay {
-	return lfscopy.Relay{Here: r.target, URL: r.remote.url, Env: r.remote.env(), Dir: r.Dir, Progress: r.progress}
+// carry copies some files, and returns those that failed to come. It then has the round fail at its end.
+// If it cannot tell which those are, it returns them all, and an error.
+func (r *round) carry(ctx context.Context, way direction, files []lfs.Pointer) (failed []lfs.Pointer, _ error) {
+	relay := lfscopy.Relay{
+		Here: r.target, URL: r.remote.url, Env: r.remote.env(), Dir: r.Dir, Progress: r.progress, Wary: r.predatesNotes && !r.BringUndecided,
+	}
+	missing, err := way(relay, ctx, files)
+	r.nameMissing(missing)
+	if err == nil {
+		return nil, nil
+	}
+	cannotCopy := fmt.Errorf("some files in Git LFS cannot be copied, and --skip-lfs would go on without them: %w", err)
+	failure, isPartial := errors.AsType[*lfscopy.Failure](err)
+	if !isPartial {
+		return files, cannotCopy
+	}
+	failed = slices.DeleteFunc(slices.Clone(files), func(file lfs.Pointer) bool { return !failure.Files[file] })
+	if errors.Is(failure.Cause, lfscopy.ErrUndecided) {
+		r.report.UndecidedLFS = append(without(r.report.UndecidedLFS, failed), failed...)
+	} else {
+		r.lfsFailure = cannotCopy
+	}
+	return failed, nil
 }
 
 func without(files, others []lfs.Pointer) []lfs.Pointer {
@@ -68,8 +86,12 @@ func (r *round) nameMissing(missing []lfs.Pointer) {
 
 // holdFor holds the updates that need any of some files, or that it has no time to look at, and returns the rest.
 func (r *round) holdFor(
-	ctx context.Context, failed map[lfs.Pointer]bool, updates []protocol.Update, stops []object.ID,
+	ctx context.Context, lacking []lfs.Pointer, updates []protocol.Update, stops []object.ID,
 ) (free []protocol.Update, _ error) {
+	failed := make(map[lfs.Pointer]bool, len(lacking))
+	for _, file := range lacking {
+		failed[file] = true
+	}
 	rand.Shuffle(len(updates), func(i, j int) { updates[i], updates[j] = updates[j], updates[i] }) // Each gets its turn in some round.
 	if i := slices.IndexFunc(updates, func(u protocol.Update) bool { return u.Ref == r.target.Trunk }); i > 0 {
 		updates[0], updates[i] = updates[i], updates[0]

@@ -37,6 +37,8 @@ type Config struct {
 	Dir string
 	// SkipLFS copies only the pointers of Git LFS.
 	SkipLFS bool
+	// BringUndecided brings files in Git LFS that may have been deleted here before format 4 (undecided.go).
+	BringUndecided bool
 	// DryRun changes neither side.
 	DryRun bool
 }
@@ -58,7 +60,7 @@ type Mirror struct {
 	ignored map[string]object.ID
 	// settled has the settled tips (settled.go) that no agreement shows.
 	settled   map[string]object.ID
-	undecided undecided
+	old oldFiles
 }
 
 // Report is what a round did or, in a dry run, would have done.
@@ -116,7 +118,7 @@ func (m *Mirror) Round(ctx context.Context, progress *importer.Progress) (Report
 	if err == nil {
 		err = r.run(ctx)
 	}
-	if err = errors.Join(cmp.Or(err, r.lfsFailure), r.undecidedFailure); err != nil {
+	if err = errors.Join(cmp.Or(err, r.lfsFailure), r.undecidedFailure()); err != nil {
 		m.failed = true
 		return r.report, errors.New(m.remote.redact(err.Error()))
 	}

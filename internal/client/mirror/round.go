@@ -37,8 +37,6 @@ type round struct {
 	report Report
 	// lfsFailure is why some refs wait for their files. It fails the round once the others have moved.
 	lfsFailure error
-	// undecidedFailure names the undecided files, and fails the round likewise.
-	undecidedFailure error
 }
 
 func (r *round) run(ctx context.Context) error {
@@ -70,7 +68,7 @@ func (r *round) run(ctx context.Context) error {
 		r.progress.Tell(fmt.Sprintf("%s behind %s", english.Plural(len(in), "ref is", "refs are"), r.remote.url))
 	}
 	defer func() { r.report.Behind -= len(r.report.In) + len(r.report.Out) }()
-	if err := r.findUndecided(ctx); err != nil {
+	if err := r.copyOldFiles(ctx); err != nil {
 		return err
 	}
 	if err := r.noteSkipped(ctx, slices.Concat(in, out)); err != nil {

@@ -2,7 +2,7 @@ package mirror
 
 import (
 	"context"
-	"errors"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"net/http"
@@ -14,88 +14,103 @@ import (
 	"coppice.dev/coppice/internal/server/api"
 )
 
-// Before format 4 nothing noted that a file in Git LFS was deleted, or that it was left out. So if a repository is that old, and
-// lacks a file that its history points to, the file is undecided: to bring it may undo a deletion, and to pass over it may lose it.
-// Each round names such files and fails, until someone has sent them or deleted them again. Refs move meanwhile.
+// Before format 4 nothing noted that a file in Git LFS was deleted, or that it was left out on its way in or out.
+// So in a repository that old:
+//
+//   - Any file that it lacks is undecided, since to bring it may undo a deletion. It comes only with Config.BringUndecided.
+//   - No agreement shows that both sides have a tip's files. So a mirror goes once through all the history that they share.
 
-// decidedLFS is a made-up server, which has an agreement once no file is undecided. Backups leave that out.
-const decidedLFS = "decided-lfs"
-
-// undecided is what a mirror remembers of such files, so that it walks all history only once.
-type undecided struct {
-	walked bool
-	files  []lfs.Pointer
-	// offered is one that the other server was found to have.
-	offered lfs.Pointer
+// PredatesFormat4 reports whether a repository is that old.
+func PredatesFormat4(ctx context.Context, client *api.Client, repo string) (bool, error) {
+	var page api.Agreements
+	err := client.Do(ctx, http.MethodGet, api.RepoPath(repo, importLacked+"/refs?limit=1"), nil, &page)
+	return page.PredatesFormat4, err
 }
 
-// findUndecided comes before a round copies any file.
-func (r *round) findUndecided(ctx context.Context) error {
+// oldFiles are those of the shared history that this side may yet lack, and that the other may.
+type oldFiles struct {
+	walked  bool
+	in, out []lfs.Pointer
+}
+
+// oldFilesCopied names a made-up server, which has an agreement once no old file is left to copy for these refs to push.
+// Backups leave that out.
+func (r *round) oldFilesCopied() string {
+	return r.agreements(fmt.Sprintf("old-lfs-%.8x", sha256.Sum256(fmt.Appendf(nil, "%q", r.Push))))
+}
+
+// copyOldFiles comes before a round copies any other. Refs move even if it fails, since their pointers are on both sides already.
+func (r *round) copyOldFiles(ctx context.Context) error {
 	if r.SkipLFS || !r.predatesNotes {
 		return nil
 	}
-	notes, _, err := r.readAll(ctx, r.agreements(decidedLFS))
+	notes, _, err := r.readAll(ctx, r.oldFilesCopied())
 	if err != nil || anyIsSure(notes) {
 		return err
 	}
-	if !r.undecided.walked {
-		files, err := r.pointersHere(ctx)
-		if err != nil {
+	if !r.old.walked {
+		if r.old, err = r.findOldFiles(ctx); err != nil {
 			return err
 		}
-		r.undecided = undecided{walked: true, files: files}
 	}
-	lacking, err := r.relay().Lacking(ctx, r.undecided.files)
-	if err != nil {
+	if r.old.in, err = r.carry(ctx, lfscopy.Relay.In, r.old.in); err != nil {
 		return err
 	}
-	r.undecided.files = lacking
-	if !slices.Contains(lacking, r.undecided.offered) {
-		r.undecided.offered, err = r.relay().AnyThere(ctx, lacking)
+	if r.old.out, err = r.carry(ctx, lfscopy.Relay.OutIfLacking, without(r.old.out, r.old.in)); err != nil {
+		return err
 	}
-	if err != nil || r.undecided.offered != (lfs.Pointer{}) {
-		r.report.UndecidedLFS = lacking
-		r.undecidedFailure = errors.Join(r.nameUndecided(), err)
+	if len(r.old.in)+len(r.old.out) > 0 {
 		return nil
 	}
-	r.nameMissing(lacking)
-	r.undecided.files = nil
-	return r.noteDecided(ctx, notes)
+	return r.noteOldFilesCopied(ctx, notes)
 }
 
-// pointersHere returns the files of the history that both sides may share.
-func (r *round) pointersHere(ctx context.Context) ([]lfs.Pointer, error) {
-	shared := map[string]object.ID{r.target.Trunk: r.here[r.target.Trunk]}
-	for ref := range r.there {
-		shared[ref] = r.here[ref]
+func (r *round) findOldFiles(ctx context.Context) (found oldFiles, err error) {
+	trunk := r.target.Trunk
+	shared := map[string]object.ID{trunk: r.here[trunk]}
+	var pushed, stops []object.ID
+	for ref, tip := range r.there {
+		if shared[ref] = r.here[ref]; r.chooses(ref) {
+			pushed = append(pushed, tip)
+		}
+	}
+	if !r.chooses(trunk) {
+		stops = append(stops, r.there[trunk])
 	}
 	if err := r.fetchHere(ctx, shared); err != nil {
-		return nil, err
+		return found, err
 	}
-	return r.cache.Pointers(ctx, slices.Collect(maps.Values(r.here)), nil) // Other tips count if the cache has them.
+	if found.in, err = r.cache.Pointers(ctx, slices.Collect(maps.Values(r.here)), nil); err != nil { // Other tips count if the cache has them.
+		return found, err
+	}
+	if len(pushed) > 0 {
+		found.out, err = r.cache.Pointers(ctx, pushed, stops)
+	}
+	found.walked = err == nil
+	return found, err
 }
 
-func (r *round) nameUndecided() error {
-	return fmt.Errorf("%s lacks %s\nBefore format 4 it kept no record of whether such a file was deleted or never came. Keep the other server, "+
-		"and:\n"+
-		"  1. For each file that is to stay away, run: coppice lfs delete %[1]s OID\n"+
-		"  2. To bring the rest, run `git lfs fetch --all` in a `git clone --mirror` of the other server, and then: coppice import %[1]s FOLDER",
-		r.Repo, lfscopy.Describe(r.report.UndecidedLFS, "which --json lists"))
-}
-
-// noteDecided spares later runs the walk, if the token allows.
-func (r *round) noteDecided(ctx context.Context, notes map[string]api.Agreement) error {
+// noteOldFilesCopied spares later runs the walk, if the token allows.
+func (r *round) noteOldFilesCopied(ctx context.Context, notes map[string]api.Agreement) error {
 	trunk := r.target.Trunk
 	if r.there[trunk].IsZero() {
 		return nil
 	}
 	swap := api.AgreementSwap{Swap: api.Swap{Old: notes[trunk].ID, New: r.there[trunk]}, Recovered: r.recovered}
-	err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, r.agreements(decidedLFS), trunk), swap, &api.Update{})
+	err := r.Client.Do(ctx, http.MethodPut, api.RefPath(r.Repo, r.oldFilesCopied(), trunk), swap, &api.Update{})
 	if isRefusal(err) {
 		return nil
 	}
 	if err == nil {
-		r.undecided = undecided{} // If the note goes, as by a restore, so does the walk's worth.
+		r.old = oldFiles{} // If the note goes, as by a restore, so does the walk's worth.
 	}
 	return err
+}
+
+// undecidedFailure names the undecided files that the round has met, if any.
+func (r *round) undecidedFailure() error {
+	if len(r.report.UndecidedLFS) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w\nUntil then, keep the other server", lfscopy.Undecided(r.Repo, r.report.UndecidedLFS, "which --json lists"))
 }
