@@ -59,8 +59,8 @@ type Mirror struct {
 	// ignored has the tips of the refs that were found to be made here, so that their records are read only once.
 	ignored map[string]object.ID
 	// settled has the settled tips (settled.go) that no agreement shows.
-	settled   map[string]object.ID
-	old oldFiles
+	settled map[string]object.ID
+	old     oldFiles
 }
 
 // Report is what a round did or, in a dry run, would have done.
