@@ -96,7 +96,7 @@ func (r *run) streamAsset(ctx context.Context, branch, asset string, bytes int64
 			return tip, err
 		}
 		go func(megabytes int64) {
-			err := r.insist(ctx, func() error { return r.pushSealed(sealed, update) })
+			err := r.insist(ctx, func() error { return r.pushSealed(r.name, sealed, update) })
 			if err == nil {
 				fmt.Fprintf(r.Progress, "%s: %d of %d MB, %.0f a second\n",
 					branch, megabytes, bytes/1e6, float64(megabytes)/time.Since(began).Seconds())

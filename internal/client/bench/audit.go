@@ -5,7 +5,16 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"coppice.dev/coppice/internal/client/bench/remote"
 )
+
+// audits notes a branch that a user is the first to work on, if every branch is to be fetched at the end.
+func (r *run) audits(u *user, b *branch) {
+	if r.Audit {
+		u.begun = append(u.begun, b)
+	}
+}
 
 // audit checks, once the load has stopped, that nothing acknowledged was lost or landed twice.
 func (r *run) audit(ctx context.Context) {
@@ -15,7 +24,7 @@ func (r *run) audit(ctx context.Context) {
 		s := r.open(u.name, r.Token, time.Now())
 		defer s.Close()
 		checked.Add(1)
-		if _, err := r.fetchBranch(s, b, owned, false); err != nil {
+		if _, _, err := r.fetchBranch(s, b, owned, remote.Fetch{NoDestination: r.Ordinary}); err != nil {
 			r.record.Failed(during, err)
 		} else {
 			sound.Add(1)

@@ -24,6 +24,9 @@ type Config struct {
 	SSH   bool   // whether to use a cluster's ports for SSH, with a key that the run adds
 	Fleet string // "stored" or "minted" gives each user and each reader such a token of its own
 
+	// MaxCommands bounds the commands that are under way, and so the generator's memory. One that falls due beyond it is a miss.
+	MaxCommands int
+
 	Rate    float64 // pushes a second, arriving at random whatever the server does
 	Clients int     // if set, so many clients push without pause instead
 	Users   int     // each working on one branch at a time
@@ -37,6 +40,11 @@ type Config struct {
 	NoTags  bool
 	Scatter float64 // the fraction of those fetches whose requests each reach another node
 	Polls   float64 // plain fetches a second that find nothing new
+
+	// Ordinary plays an ordinary day, which ordinary.go describes.
+	Ordinary bool
+	Own      int     // the branches that a user then owns, on average
+	Plain    float64 // the plain fetches that users then make for each push
 
 	TrunkRate float64 // changes a minute that reach trunk by fetch, rebase and push
 	QueueRate float64 // changes a minute that reach it through refs/for/main, from stale clones
@@ -58,6 +66,7 @@ func Defaults() Config {
 	return Config{
 		Progress: io.Discard, Warmup: 3 * time.Second, Duration: 20 * time.Second, Timeout: 10 * time.Second,
 		Files: 20_000, Rate: 100, Users: 400, Skew: 3, Force: 0.1, Finish: 0.1, Fetches: 1, TrunkRate: 60, Behind: 4000,
+		MaxCommands: 16_000, Own: 67, Plain: 0.75,
 	}
 }
 
@@ -80,6 +89,10 @@ func (c *Config) check() error {
 		return errors.New("the duration and the warm-up must be whole seconds")
 	case c.Users < max(1, c.Clients):
 		return errors.New("there must be at least one user, and one for each client")
+	case c.MaxCommands < 1:
+		return errors.New("at least one command must be allowed at a time")
+	case c.Ordinary && (c.Own < 1 || c.Plain < 0):
+		return errors.New("users must own at least one branch each, and cannot make fewer than no plain fetches")
 	case c.Pulls > 0 && c.Behind < 1:
 		return errors.New("clones that pull must be at least one commit behind")
 	case c.Skew < 1:

@@ -42,7 +42,11 @@ func (r *run) equipFleet(ctx context.Context) error {
 	}
 	return inParallel(ctx, r.Users, func(i int) error {
 		name := r.users.users[i].name
-		writes, err := create(auth.Write, auth.RefPattern(branchPrefix(name)+"*"))
+		refs := []cluster.Pattern{auth.RefPattern(branchPrefix(name) + "*")}
+		if r.Ordinary { // It may take over anyone's branch.
+			refs = []cluster.Pattern{auth.RefPattern(taskPrefixes[0] + "*"), auth.RefPattern(taskPrefixes[1] + "*")}
+		}
+		writes, err := create(auth.Write, refs...)
 		if err != nil {
 			return err
 		}

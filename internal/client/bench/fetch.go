@@ -4,11 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/client/bench/remote"
 	"coppice.dev/coppice/internal/client/bench/synth"
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 )
 
@@ -17,79 +18,116 @@ const fetchDelay = 50 * time.Millisecond
 
 // followPush starts the fetches of a commit that was just acknowledged, as CI and reviewers would.
 func (r *run) followPush(b *branch, pushed *commit) {
-	for range int(r.Fetches + rand.Float64()) {
-		due := time.Now().Add(rand.N(fetchDelay))
-		r.pending.Go(func() {
-			time.Sleep(time.Until(due))
-			s := r.open(r.readerName(rand.N(r.Users)), r.ReadToken, due)
-			defer s.Close()
-			series, scattered := "fetch/branch", rand.Float64() < r.Scatter
-			if scattered {
-				series = "fetch/scattered"
-			}
-			checking, err := r.fetchBranch(s, b, pushed.parent, scattered)
-			r.record.Ended(series, s.Node(), due.Add(checking), err)
-		})
+	for i := range atRandom(r.Fetches) {
+		switch {
+		case !r.Ordinary:
+			r.readSoon(b, pushed, r.readerName(rand.N(r.Users)), remote.Fetch{})
+		case i == 0 && b.reviewer != nil:
+			r.soon(fetchReview, func(due time.Time) { _, _ = r.fetchAs(b.reviewer, b, fetchReview, due) }) // which records its error
+		case rand.Float64() < byIDShare:
+			r.readSoon(b, pushed, r.someCIName(), remote.Fetch{ID: pushed.id(), NoDestination: true})
+		default:
+			r.readSoon(b, pushed, r.someCIName(), remote.Fetch{NoDestination: true})
+		}
 	}
+}
+
+// atRandom rounds up or down, so that the mean is kept.
+func atRandom(mean float64) int { return int(mean + rand.Float64()) }
+
+// soon starts a command that follows another.
+func (r *run) soon(series string, command func(due time.Time)) {
+	r.launch(series, time.Now().Add(rand.N(fetchDelay)), command)
+}
+
+// readSoon has a reader fetch a commit, into a clone that has its parent.
+func (r *run) readSoon(b *branch, pushed *commit, reader string, request remote.Fetch) {
+	series := "fetch/branch"
+	if request.Scattered = rand.Float64() < r.Scatter; request.Scattered {
+		series = "fetch/scattered"
+	} else if !request.ID.IsZero() {
+		series = "fetch/id"
+	}
+	r.soon(series, func(due time.Time) {
+		s := r.open(reader, r.ReadToken, due)
+		defer s.Close()
+		_, checking, err := r.fetchBranch(s, b, pushed.parent, request)
+		r.record.Ended(series, s.Node(), due.Add(checking), err)
+	})
 }
 
 func (r *run) readerName(i int) string { return fmt.Sprintf("%s-reader-%d", r.name, i) }
 
-// fetchBranch is `git fetch origin NAME` in a clone that has the branch's base and the commit owned.
-// It returns how long checking the pack took, which is no wait of a user's: it may replay the whole branch.
-func (r *run) fetchBranch(s *remote.Session, b *branch, owned *commit, scattered bool) (checking time.Duration, _ error) {
-	request := remote.Fetch{Branch: b.name, NoTags: r.NoTags, Scattered: scattered}
-	for c := owned; c != nil && len(request.Haves) < remote.MaxHaves-1; c = c.parent {
+// fetchBranch is `git fetch origin NAME`, or of the request's ID, in a clone that has the branch's base and the commit owned.
+// It also returns how long checking the pack took, which is no wait of a user's: it may replay the whole branch.
+func (r *run) fetchBranch(s *remote.Session, b *branch, owned *commit, request remote.Fetch) (tip *commit, checking time.Duration, _ error) {
+	request.NoTags = r.NoTags
+	began := time.Time{} // An id stays right, however the branch has moved.
+	if request.ID.IsZero() {
+		request.Branch, began = b.name, time.Now()
+	}
+	for c := owned.own(); c != nil && len(request.Haves) < remote.MaxHaves-1; c = c.parent {
 		request.Haves = append(request.Haves, c.id())
 	}
 	request.Haves = r.trunk.appendHaves(request.Haves, b.base)
 
-	judge := b.beginRead()
-	got, err := s.Fetch(request)
-	if _, told := errors.AsType[protocol.RemoteError](err); told && !got.Tip.IsZero() {
-		if _, alive := judge(object.ID{}); alive == nil {
-			return 0, nil // the branch was deleted between the listing and the fetch
-		}
+	got, failure := s.Fetch(request)
+	if failure != nil && got.Tip.IsZero() {
+		return nil, 0, failure
 	}
+	tip, err := b.judge(began, got.Tip)
 	if err != nil {
-		return 0, err
+		return nil, 0, err
+	}
+	wanted := gain{b, tip, owned}
+	if failure != nil {
+		return owned, 0, judgeFailure(failure, wanted)
 	}
 	r.record.Size("listing bytes", got.ListingBytes)
-	tip, err := judge(got.Tip)
-	if err != nil || got.Pack == nil {
-		return 0, err
+	if got.Pack == nil {
+		return tip, 0, nil
 	}
 	r.record.Size("pack bytes fetched", len(got.Pack))
-	began := time.Now()
-	err = r.checkPack(got.Pack, b, tip, owned)
-	return time.Since(began), err
-}
-
-// checkPack proves that a pack gives a clone that has owned everything that tip needs.
-func (r *run) checkPack(pack []byte, b *branch, tip, owned *commit) error {
-	var needed []synth.Entry
-	for _, c := range tip.since(owned) {
-		needed = append(needed, c.entries...)
-	}
-	if synth.Copies(pack, needed) {
-		return nil
-	}
-	// The server encoded the objects anew, or added some, so decode them as Git would.
-	r.record.Size("pack bytes decoded to be checked", len(pack))
-	var history synth.Pack
-	b.replay(r.corpus, owned, nil, &history)
-	clone, err := synth.Unpack(history.Seal(), r.trunk.find)
-	if err != nil {
-		return err
-	}
-	got, err := synth.Unpack(pack, clone.Or(r.trunk.find))
-	if err != nil {
-		return wrong("the pack of %s is bad: %v", b.name, err)
-	}
-	for _, e := range needed {
-		if _, ok := got[e.ID]; !ok {
-			return wrong("the pack of %s lacks %s", b.name, e.ID)
+	checkBegan := time.Now()
+	if brought := r.cargoOf(wanted); !synth.Copies(got.Pack, brought.needed) {
+		// The server encoded the objects anew, or added some.
+		r.record.Size("pack bytes decoded to be checked", len(got.Pack))
+		if _, err = brought.unpack(got.Pack, r.trunk.find); err != nil {
+			err = wrong("fetching %s: %v", b.name, err)
 		}
 	}
-	return nil
+	return tip, time.Since(checkBegan), err
+}
+
+// gain is the part of a branch that a fetch is to bring.
+type gain struct {
+	branch     *branch
+	tip, owned *commit
+}
+
+// judgeFailure excuses a server that says it lacks a commit, if a push may have dropped one that was wanted.
+func judgeFailure(failure error, wanted ...gain) error {
+	if _, told := errors.AsType[protocol.RemoteError](failure); !told || !strings.Contains(failure.Error(), "not our ref") {
+		return failure
+	}
+	if slices.ContainsFunc(wanted, func(g gain) bool { return g.branch.mayHaveDropped(g.tip) }) {
+		return nil
+	}
+	return wrong("a commit that is on its branch was denied: %v", failure)
+}
+
+func (r *run) cargoOf(gains ...gain) (c cargo) {
+	for _, g := range gains {
+		for _, gained := range g.tip.since(g.owned) {
+			c.needed = append(c.needed, gained.entries...)
+		}
+	}
+	c.owned = func() (synth.Objects, error) {
+		var history synth.Pack
+		for _, g := range gains {
+			g.branch.replay(r.corpus, g.owned, nil, &history)
+		}
+		return synth.Unpack(history.Seal(), r.trunk.find)
+	}
+	return c
 }

@@ -1,11 +1,13 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"coppice.dev/coppice/internal/client/bench/remote"
 	"coppice.dev/coppice/internal/client/bench/synth"
@@ -22,9 +24,24 @@ type mirror struct {
 	// unpacking is held to decode a pack. Racing writers fetch the same commits, so most that wait
 	// for it then find their entries known.
 	unpacking sync.Mutex
+	// backlog is the size of the packs that wait for it.
+	backlog atomic.Int64
 
 	messages map[string]int // how often each is on trunk
 	landed   []string       // the messages of the changes that were acknowledged, in order
+}
+
+// maxBacklogBytes takes a second or two to decode. Without it, a generator that lacks CPU learns of trunk ever later,
+// so its users fetch ever larger packs, and it never recovers.
+const maxBacklogBytes = 32 << 20
+
+var errBacklog = errors.New("the generator had too many packs to check; give it more cores")
+
+// cargo is what a pack must hold besides trunk.
+type cargo struct {
+	needed []synth.Entry
+	// owned makes the objects that the clone has besides trunk's, on which deltas may be based. It may be nil.
+	owned func() (synth.Objects, error)
 }
 
 type trunkCommit struct {
@@ -86,42 +103,56 @@ func (m *mirror) acknowledged(change synth.Change) {
 	m.landed = append(m.landed, change.Message())
 }
 
-// beginRead returns the judge of a fetch that is about to start from position have, which is -1 for a
-// clone. The judge takes in what was fetched, and returns its position.
-func (m *mirror) beginRead(have int) func(remote.Fetched) (int, error) {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	oldest, landed := len(m.commits)-1, m.landed
-	return func(got remote.Fetched) (int, error) {
-		if got.Pack != nil {
-			if err := m.absorb(got, have); err != nil {
-				return have, wrong("fetching trunk: %v", err)
-			}
-		}
-		m.mu.RLock()
-		defer m.mu.RUnlock()
-		position, ok := m.positions[got.Tip]
-		if !ok || position < oldest {
-			return have, wrong("trunk went back to %s", got.Tip)
-		}
-		if len(landed) > 0 && m.messages[landed[len(landed)-1]] == 0 {
-			return have, wrong("trunk was shown at %s, without a change that was acknowledged", got.Tip)
-		}
-		return position, nil
-	}
+// trunkRead is what was known of trunk when a read began.
+type trunkRead struct {
+	oldest int
+	landed []string
 }
 
-// absorb checks that a pack holds all that lies between position have and its tip, and keeps it.
-func (m *mirror) absorb(got remote.Fetched, have int) error {
-	if m.recognises(got, have) {
+func (m *mirror) beginRead() trunkRead {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return trunkRead{len(m.commits) - 1, m.landed}
+}
+
+// receive checks and takes in what was fetched from position have, which is -1 for a clone. It returns the new position.
+func (m *mirror) receive(read trunkRead, have int, got remote.Fetched, more cargo) (int, error) {
+	if got.Pack != nil {
+		if err := m.absorb(got, have, more); errors.Is(err, errBacklog) {
+			return have, err
+		} else if err != nil {
+			return have, wrong("fetching trunk: %v", err)
+		}
+	}
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	position, ok := m.positions[got.Tip]
+	if !ok || position < read.oldest {
+		return have, wrong("trunk went back to %s", got.Tip)
+	}
+	if len(read.landed) > 0 && m.messages[read.landed[len(read.landed)-1]] == 0 {
+		return have, wrong("trunk was shown at %s, without a change that was acknowledged", got.Tip)
+	}
+	return max(have, position), nil
+}
+
+// absorb checks that a pack holds all that lies between position have and its tip, and keeps that.
+func (m *mirror) absorb(got remote.Fetched, have int, more cargo) error {
+	if m.recognises(got, have, more) {
 		return nil
+	}
+	size := int64(len(got.Pack))
+	ahead := m.backlog.Add(size) - size
+	defer m.backlog.Add(-size)
+	if ahead > maxBacklogBytes {
+		return errBacklog
 	}
 	m.unpacking.Lock()
 	defer m.unpacking.Unlock()
-	if m.recognises(got, have) {
+	if m.recognises(got, have, more) {
 		return nil
 	}
-	objects, err := synth.Unpack(got.Pack, m.find)
+	objects, err := more.unpack(got.Pack, m.find)
 	if err != nil {
 		return err
 	}
@@ -138,12 +169,34 @@ func (m *mirror) absorb(got remote.Fetched, have int) error {
 			}
 		}
 	}
+	for _, e := range more.needed { // No branch is ever merged, so these are not trunk's.
+		delete(m.objects, e.ID)
+	}
 	return nil
 }
 
-// recognises reports whether a pack holds just what it should, in entries that were decoded before.
-func (m *mirror) recognises(got remote.Fetched, have int) bool {
-	var entries []synth.Entry
+// unpack decodes a pack as Git would, and checks that it holds the cargo.
+func (c cargo) unpack(pack []byte, trunk synth.Finder) (objects synth.Objects, err error) {
+	var owned synth.Objects
+	if c.owned != nil {
+		if owned, err = c.owned(); err != nil {
+			return nil, err
+		}
+	}
+	if objects, err = synth.Unpack(pack, owned.Or(trunk)); err != nil {
+		return nil, err
+	}
+	for _, e := range c.needed {
+		if _, ok := objects[e.ID]; !ok {
+			return nil, fmt.Errorf("the pack lacks %s", e.ID)
+		}
+	}
+	return objects, nil
+}
+
+// recognises reports whether a pack holds just what it should, in entries that were pushed or decoded before.
+func (m *mirror) recognises(got remote.Fetched, have int, more cargo) bool {
+	entries := slices.Clone(more.needed)
 	m.mu.RLock()
 	tip, known := m.positions[got.Tip]
 	for position := have + 1; known && position <= tip; position++ {

@@ -76,7 +76,8 @@ func Populate(ctx context.Context, config Config, p Population) error {
 			}
 			updates = append(updates, update)
 		}
-		if err := r.pushUntimed(&pack, updates...); err != nil {
+		// Each push has a name of its own, since a user is listed every ref that it has made.
+		if err := r.pushSealed(fmt.Sprint(r.name, "-seeder-", batch), pack.Seal(), updates...); err != nil {
 			return err
 		}
 		if n := int(made.Add(int64(len(updates)))); n == total || batch%100 == 99 {

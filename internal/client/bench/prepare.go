@@ -44,6 +44,11 @@ func (r *run) prepare(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("creating a first branch: %w", err)
 	}
+	if r.Ordinary {
+		if err := r.fillShelves(ctx); err != nil {
+			return fmt.Errorf("creating the users' old branches: %w", err)
+		}
+	}
 	if r.QueueRate > 0 {
 		err = inParallel(ctx, landers, func(i int) (err error) {
 			r.catchUp(&r.landers.users[i])
@@ -75,7 +80,7 @@ func (r *run) cloneTrunk() error {
 		}
 	}
 	if err == nil {
-		_, err = r.trunk.beginRead(-1)(got)
+		_, err = r.trunk.receive(r.trunk.beginRead(), -1, got, cargo{})
 	}
 	if err != nil || r.trunk.newest() > 0 {
 		return err
@@ -91,11 +96,11 @@ func (r *run) cloneTrunk() error {
 }
 
 func (r *run) pushUntimed(pack *synth.Pack, updates ...protocol.Update) error {
-	return r.pushSealed(pack.Seal(), updates...)
+	return r.pushSealed(r.name, pack.Seal(), updates...)
 }
 
-func (r *run) pushSealed(pack []byte, updates ...protocol.Update) error {
-	s := r.open(r.name, r.Token, untimed())
+func (r *run) pushSealed(user string, pack []byte, updates ...protocol.Update) error {
+	s := r.open(user, r.Token, untimed())
 	defer s.Close()
 	_, _, err := s.Advertisement()
 	if err == nil {

@@ -20,12 +20,18 @@ const (
 	pushAppend = "push/append"
 	pushForce  = "push/force"
 	pushDelete = "push/delete"
+	// These are the first pushes to an old branch of the user's own, and to another user's.
+	pushReturn   = "push/return"
+	pushTakeover = "push/takeover"
 )
 
 var (
-	errUnlisted        = errors.New("the user's own branch was not advertised, so Git would give up")
+	errUnlisted        = errors.New("the user's own branch was not advertised")
 	errNothingInCommon = errors.New("no advertised commit is in the clone, so Git would upload all history")
 )
+
+// maxPooledPackBytes keeps a few large pushes from leaving every waiting push with a large buffer.
+const maxPooledPackBytes = 64 << 10
 
 var packs = sync.Pool{New: func() any { return new(synth.Pack) }}
 
@@ -39,37 +45,58 @@ func (r *run) push(due time.Time) {
 	defer r.users.release(u)
 
 	kind := r.nextKind(u)
-	if kind == pushCreate {
+	if u.branch == nil {
 		began := time.Now()
 		if node, err := r.startTask(u, due); err != nil {
-			r.record.Ended(kind, node, due, fmt.Errorf("fetching trunk first: %w", err))
+			r.record.Ended(kind, node, due, fmt.Errorf("fetching first: %w", err))
 			return
 		}
 		due = due.Add(time.Since(began)) // that fetch was a command of its own, and is timed as one
+		kind = u.branch.opening
 	}
-	s := r.open(u.name, r.Token, due)
-	defer s.Close()
-	err := r.pushBranch(s, u, kind)
-	r.record.Ended(kind, s.Node(), due, err)
-	if err != nil || kind == pushDelete {
-		u.branch = nil // after a failure, the user no longer knows where it stands
-		return
+	node, err := r.pushBranch(u, kind, due)
+	if r.Ordinary && errors.Is(err, errUnlisted) {
+		node, err = r.fetchAndPushAgain(u, kind, due)
 	}
-	r.followPush(u.branch, u.branch.tip)
+	r.record.Ended(kind, node, due, err)
+	switch {
+	case err != nil: // The user keeps its task, and the next advertisement says where that stands.
+	case kind == pushDelete:
+		r.forget(u.branch)
+		u.branch = nil
+	default:
+		u.branch.opening = ""
+		r.followPush(u.branch, u.branch.tip)
+	}
+	if err == nil && r.Ordinary {
+		r.startPlainFetches()
+	}
 }
 
+// nextKind ends the user's task if that leaves its branch behind.
 func (r *run) nextKind(u *user) string {
 	switch draw := rand.Float64(); {
 	case u.branch == nil:
 		return pushCreate
+	case u.branch.opening != "":
+		return u.branch.opening
 	case draw < r.Force:
 		return pushForce
 	case draw >= r.Force+r.Finish:
 		return pushAppend
-	case rand.Float64() < r.Keep:
+	case r.keeps(u):
+		u.branch = nil
 		return pushCreate
 	}
 	return pushDelete
+}
+
+// keeps decides whether a finished branch stays. On an ordinary day, it shelves one that does.
+func (r *run) keeps(u *user) bool {
+	if r.Ordinary {
+		return u.shelf.offer(u.branch, rand.Float64() < r.Keep)
+	}
+	return rand.Float64() < r.Keep
 }
 
 // branchPrefix begins the names of a user's branches. Half the users have a folder of their own, and half share one.
@@ -80,48 +107,100 @@ func branchPrefix(user string) string {
 	return "agents/" + user + "/"
 }
 
-// startTask fetches trunk and starts a branch there.
+// startTask fetches trunk, and gives the user a branch to work on.
 func (r *run) startTask(u *user, due time.Time) (node string, err error) {
 	r.catchUp(u)
 	if node, err = r.fetchTrunk(u, due); err != nil {
 		return node, err
 	}
-	u.tasks++
-	b := &branch{name: fmt.Sprint(branchPrefix(u.name), "task-", u.tasks), base: u.synced, sent: []*commit{nil}}
-	if r.Audit {
-		u.begun = append(u.begun, b)
+	if r.Ordinary {
+		if node, err := r.resumeSomeTask(u, due); err != nil || u.branch != nil {
+			return node, err
+		}
 	}
-	b.start, err = r.trunk.checkout(b.base)
-	b.work, u.branch = b.start, b
+	u.tasks++
+	b, err := r.newBranch(fmt.Sprint(branchPrefix(u.name), "task-", u.tasks), u.synced, nil)
+	if err == nil {
+		b.opening, u.branch = pushCreate, b
+		r.audits(u, b)
+	}
 	return node, err
 }
 
-// pushBranch is `git push`, `git push --force-with-lease` or `git push --delete`.
-func (r *run) pushBranch(s *remote.Session, u *user, kind string) error {
-	b := u.branch
-	advertised, err := r.advertisement(s)
+// newBranch returns a branch at a position of trunk. Its tip is nil unless the server has it.
+func (r *run) newBranch(name string, base int, tip *commit) (*branch, error) {
+	start, err := r.trunk.checkout(base)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	update := protocol.Update{Ref: "refs/heads/" + b.name}
-	update.Old = listed(advertised, update.Ref)
-	switch {
-	case update.Old == b.tip.id():
-	case !update.Old.IsZero():
-		return wrong("%s was advertised at %s, not %s", b.name, update.Old, b.tip.id())
-	case kind != pushAppend:
-		return errUnlisted
+	b := &branch{name: name, base: base, start: start, work: start, tip: tip, sent: []sentTip{{commit: tip}}}
+	if r.Ordinary {
+		b.reviewer = r.someReviewer()
+		r.day.branches.Store(name, b)
 	}
+	return b, nil
+}
 
+// pushBranch is `git push`, `git push --force-with-lease` or `git push --delete`.
+func (r *run) pushBranch(u *user, kind string, due time.Time) (node string, err error) {
+	s := r.open(u.name, r.Token, due)
+	defer s.Close()
+	read := r.beginListing()
+	advertised, err := r.advertisement(s)
+	if err == nil && r.Ordinary {
+		_, err = r.checkListing(u, read, advertised.Refs)
+	}
+	if err == nil {
+		err = r.sendBranch(s, u, kind, read.began, advertised)
+	}
+	return s.Node(), err
+}
+
+// sendBranch ends a push, whose advertisement was asked for at began.
+func (r *run) sendBranch(s *remote.Session, u *user, kind string, began time.Time, advertised *protocol.Advertisement) error {
+	b := u.branch
+	update := protocol.Update{Ref: "refs/heads/" + b.name}
+	update.Old = listed(advertised.Refs, update.Ref)
+	shown, err := b.judge(began, update.Old)
+	hidden := err != nil && update.Old.IsZero()
+	switch {
+	case hidden && (kind == pushForce || kind == pushDelete):
+		return errUnlisted
+	case hidden:
+	case err != nil:
+		return err
+	case shown != b.tip: // A push that failed has taken effect.
+		b.checkOut(r.corpus, shown)
+	}
+	if kind == pushDelete && b.tip == nil {
+		return nil
+	}
+	err = r.sendUpdate(s, u, kind, update, advertised)
+	if hidden && (errors.Is(err, remote.ErrRefused) || errors.Is(err, errNothingInCommon)) {
+		return fmt.Errorf("%w: %w", errUnlisted, err)
+	}
+	return err
+}
+
+// sendUpdate makes the branch's next commit, if any, and sends it. The branch moves only if that is acknowledged.
+func (r *run) sendUpdate(s *remote.Session, u *user, kind string, update protocol.Update, advertised *protocol.Advertisement) error {
+	b := u.branch
 	var next *commit
+	var before, work synth.Work
 	var body []byte
 	if kind != pushDelete {
 		pack := packs.Get().(*synth.Pack)
-		defer packs.Put(pack)
+		defer func() {
+			if len(body) <= maxPooledPackBytes {
+				packs.Put(pack)
+			}
+		}()
 		pack.Reset()
-		next = r.commit(b, kind, pack)
+		next, before = b.nextCommit(kind == pushForce)
+		work = r.corpus.Commit(before, next.change, pack)
+		next.entries = slices.Clone(pack.Entries)
 		if update.Old.IsZero() {
-			if err := r.resend(advertised, b, pack); err != nil {
+			if err := r.resend(advertised, u, pack); err != nil {
 				return err
 			}
 		}
@@ -134,31 +213,32 @@ func (r *run) pushBranch(s *remote.Session, u *user, kind string) error {
 	}
 	b.acknowledged()
 	r.tips.Delete(b.tip.id())
-	b.tip = next
+	b.tip, b.before, b.work = next, before, work
 	if next != nil {
 		r.tips.Store(next.id(), b.base)
+	}
+	if r.Ordinary {
+		b.setInClone(u, next)
 	}
 	return nil
 }
 
-// commit makes the branch's next commit, in an empty pack.
-func (r *run) commit(b *branch, kind string, pack *synth.Pack) *commit {
-	next := &commit{parent: b.tip, change: newChange(false)}
-	if kind == pushForce {
-		next.parent, b.work = b.tip.parent, b.before
+// nextCommit returns a commit that has no entries yet, and its parent's checkout.
+func (b *branch) nextCommit(amends bool) (next *commit, on synth.Work) {
+	next, on = &commit{parent: b.tip.own(), change: newChange(false)}, b.work
+	if amends && next.parent != nil {
+		next.parent, on = next.parent.parent, b.before
 	}
 	if next.parent != nil {
 		next.depth = next.parent.depth + 1
 	}
-	b.before, b.work = b.work, r.corpus.Commit(b.work, next.change, pack)
-	next.entries = slices.Clone(pack.Entries)
-	return next
+	return next, on
 }
 
 // resend adds the older commits that Git would send along, when the advertisement does not name the
 // branch and so may not show that the server has them.
-func (r *run) resend(advertised *protocol.Advertisement, b *branch, pack *synth.Pack) error {
-	ids := advertisedIDs(advertised)
+func (r *run) resend(advertised *protocol.Advertisement, u *user, pack *synth.Pack) error {
+	b, ids := u.branch, advertisedIDs(advertised)
 	common := b.tip
 	for common != nil && !slices.Contains(ids, common.id()) {
 		common = common.parent
@@ -170,12 +250,12 @@ func (r *run) resend(advertised *protocol.Advertisement, b *branch, pack *synth.
 	if common != nil {
 		return nil
 	}
-	return r.resendTrunk(ids, b.base, pack)
+	return r.resendTrunk(ids, b.base, u.synced, pack)
 }
 
-// resendTrunk adds the commits of trunk up to base that no advertised commit in the clone reaches.
-// In the server's favour, a clone is taken to have every branch that starts no later than base.
-func (r *run) resendTrunk(advertised []object.ID, base int, pack *synth.Pack) error {
+// resendTrunk adds the commits of trunk up to base that no advertised commit in the clone reaches. The clone has trunk
+// up to synced. In the server's favour, it is taken to have every branch that starts no later than that.
+func (r *run) resendTrunk(advertised []object.ID, base, synced int, pack *synth.Pack) error {
 	common := -1
 	for _, id := range advertised {
 		position, known := r.trunk.position(id)
@@ -183,10 +263,11 @@ func (r *run) resendTrunk(advertised []object.ID, base int, pack *synth.Pack) er
 			under, _ := r.tips.Load(id)
 			position, known = under.(int)
 		}
-		if known && position == base {
-			return nil
-		} else if known && position < base {
+		if known && position <= synced {
 			common = max(common, position)
+		}
+		if common >= base {
+			return nil
 		}
 	}
 	if common < 0 {
@@ -208,8 +289,8 @@ func (r *run) advertisement(s *remote.Session) (*protocol.Advertisement, error) 
 }
 
 // listed returns the advertised tip of a ref, which is zero if it was left out.
-func listed(advertised *protocol.Advertisement, name string) object.ID {
-	for _, ref := range advertised.Refs {
+func listed(refs []protocol.Ref, name string) object.ID {
+	for _, ref := range refs {
 		if ref.Name == name {
 			return ref.ID
 		}

@@ -8,10 +8,12 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/client/bench/remote"
@@ -29,6 +31,8 @@ type run struct {
 	tips   sync.Map // the trunk position under each live branch's tip, by id
 	tokens sync.Map // of those users who have their own, by name
 
+	day day
+
 	users, landers *crowd
 	gits           *gitFolder
 	sandboxes      *sandboxes
@@ -36,7 +40,11 @@ type run struct {
 	start, measured, end time.Time
 	record               *report.Recorder
 	pending              sync.WaitGroup
+	commands             atomic.Int64 // that were launched, and have not ended
+	inTurn               bool         // for a Player
 }
+
+var errTooManyCommands = errors.New("the generator had too many commands under way; see --max-commands")
 
 // Run puts a load on a repository, and returns what it measured. The error is nil even if
 // operations failed: the result counts those.
@@ -83,6 +91,7 @@ func newRun(config Config) (*run, error) {
 	config.ReadToken = cmp.Or(config.ReadToken, config.Token)
 	r := &run{Config: config, name: fmt.Sprintf("%06x", rand.N(1<<24)), corpus: synth.NewCorpus(), trunk: newMirror()}
 	r.users, r.landers = newCrowd(r.name+"-", config.Users), newCrowd(r.name+"-lander-", landers)
+	r.day.returns, r.day.takeovers = returnShare, takeoverShare
 	r.schedule()
 	return r, nil
 }
@@ -99,16 +108,19 @@ func (r *run) schedule() {
 
 func (r *run) startLoad(ctx context.Context) {
 	if r.Clients == 0 {
-		r.arrivals(ctx, r.Rate, r.push)
+		r.arrivals(ctx, report.Push, r.Rate, r.push)
 	}
-	r.arrivals(ctx, r.Polls, r.poll)
-	r.arrivals(ctx, r.Starts*(1-r.Simulate), func(due time.Time) { r.inSandbox(ctx, "sparse start", due, r.startSparse) })
-	r.arrivals(ctx, r.Pulls*(1-r.Simulate), func(due time.Time) { r.inSandbox(ctx, "sparse pull", due, r.pullSparse) })
-	r.arrivals(ctx, r.Starts*r.Simulate, r.simulateStart)
-	r.arrivals(ctx, r.Pulls*r.Simulate, r.simulatePull)
-	r.arrivals(ctx, r.ReleaseRate/60, r.release)
-	r.arrivals(ctx, r.TrunkRate/60, r.pushToTrunk)
-	r.arrivals(ctx, r.QueueRate/60, r.pushToQueue)
+	inSandboxes := func(series string, perSecond float64, operation func(ctx context.Context, dir, url string) error) {
+		r.arrivals(ctx, series, perSecond*(1-r.Simulate), func(due time.Time) { r.inSandbox(ctx, series, due, operation) })
+	}
+	inSandboxes("sparse start", r.Starts, r.startSparse)
+	inSandboxes("sparse pull", r.Pulls, r.pullSparse)
+	r.arrivals(ctx, "plain fetch", r.Polls, r.poll)
+	r.arrivals(ctx, "simulated start", r.Starts*r.Simulate, r.simulateStart)
+	r.arrivals(ctx, "simulated pull", r.Pulls*r.Simulate, r.simulatePull)
+	r.arrivals(ctx, "tag push", r.ReleaseRate/60, r.release)
+	r.arrivals(ctx, "trunk push", r.TrunkRate/60, r.pushToTrunk)
+	r.arrivals(ctx, "trunk queue", r.QueueRate/60, r.pushToQueue)
 	for range r.Clients {
 		r.loop(ctx, 0, r.push)
 	}
@@ -123,7 +135,7 @@ func (r *run) startLoad(ctx context.Context) {
 }
 
 // arrivals starts an operation at each moment of a Poisson process, whether or not the last has ended.
-func (r *run) arrivals(ctx context.Context, perSecond float64, operation func(due time.Time)) {
+func (r *run) arrivals(ctx context.Context, series string, perSecond float64, operation func(due time.Time)) {
 	if perSecond <= 0 {
 		return
 	}
@@ -133,9 +145,28 @@ func (r *run) arrivals(ctx context.Context, perSecond float64, operation func(du
 			if !due.Before(r.end) || !wait.Until(ctx, due) {
 				return
 			}
-			r.pending.Go(func() { operation(due) })
+			r.launch(series, due, operation)
 			next = due
 		}
+	})
+}
+
+// launch runs an operation when it is due, beside all others. If too many are under way, it is a miss of its series.
+// To have it wait instead would leave each operation too little of its time, and the generator would collapse by itself.
+func (r *run) launch(series string, due time.Time, operation func(due time.Time)) {
+	if r.inTurn {
+		operation(time.Now())
+		return
+	}
+	if r.commands.Add(1) > int64(r.MaxCommands) {
+		r.commands.Add(-1)
+		r.record.Ended(series, "none", due, errTooManyCommands)
+		return
+	}
+	r.pending.Go(func() {
+		defer r.commands.Add(-1)
+		time.Sleep(time.Until(due))
+		operation(due)
 	})
 }
 

@@ -27,10 +27,12 @@ func (r *run) catchUp(u *user) { u.synced = max(u.synced, r.trunk.newest()-1) }
 func (r *run) fetchTrunk(u *user, due time.Time) (node string, err error) {
 	s := r.open(u.name, r.Token, due)
 	defer s.Close()
-	judge := r.trunk.beginRead(u.synced)
-	got, err := s.Fetch(remote.Fetch{Branch: trunkName, Haves: r.trunk.appendHaves(nil, u.synced), NoTags: r.NoTags})
+	read := r.trunk.beginRead()
+	got, err := s.Fetch(remote.Fetch{
+		Branch: trunkName, Haves: r.trunk.appendHaves(nil, u.synced), NoTags: r.NoTags, NoDestination: r.Ordinary,
+	})
 	if err == nil {
-		u.synced, err = judge(got)
+		u.synced, err = r.trunk.receive(read, u.synced, got, cargo{})
 	}
 	r.record.Ended("fetch/trunk", s.Node(), due, err)
 	return s.Node(), err
@@ -94,17 +96,18 @@ func (r *run) pushChange(u *user, ref string, change synth.Change, due time.Time
 	if err != nil {
 		return err
 	}
-	update := protocol.Update{Ref: ref, Old: listed(advertised, ref)}
+	update := protocol.Update{Ref: ref, Old: listed(advertised.Refs, ref)}
 	if !update.Old.IsZero() && update.Old != work.Head() {
 		return fmt.Errorf("%w by the client: fetch first", remote.ErrRefused)
 	}
 	var pack synth.Pack
 	update.New = r.corpus.Commit(work, change, &pack).Head()
-	if err := r.resendTrunk(advertisedIDs(advertised), u.synced, &pack); err != nil {
+	if err := r.resendTrunk(advertisedIDs(advertised), u.synced, u.synced, &pack); err != nil {
 		return err
 	}
 	if _, err = s.Push(pack.Seal(), update); err == nil {
 		r.trunk.acknowledged(change)
+		r.startHerd()
 	}
 	return err
 }

@@ -17,6 +17,7 @@ type user struct {
 	branch *branch // nil between tasks
 	tasks  int
 	begun  []*branch // all its branches, if they are to be audited
+	shelf  shelf     // its other branches, on an ordinary day
 }
 
 // crowd hands out users that are not busy.

@@ -20,7 +20,11 @@ const MaxHaves = 16
 // Fetch is `git fetch origin Branch`, by a client that owns Haves.
 type Fetch struct {
 	Branch string // without refs/heads/
-	Haves  []object.ID
+	// ID, if set, is fetched in place of a branch, as by `git fetch origin ID`.
+	ID    object.ID
+	Haves []object.ID
+	// NoDestination says that the command names no local ref, as in NAME:LOCAL. Git then follows no tags, but still lists them.
+	NoDestination bool
 	// Shallows are where the history of the client ends.
 	Shallows []object.ID
 	// Clone lists every branch, as `git clone` does even for one.
@@ -73,9 +77,34 @@ func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 	if err != nil || nothingToFetch {
 		return got, err
 	}
+	err = s.download(f, []object.ID{got.Tip}, &got)
+	return got, err
+}
+
+// ListAll begins a plain `git fetch` on a branch with an upstream. It also returns the listing's size.
+func (s *Session) ListAll(upstream string) (refs []protocol.Ref, size int, err error) {
+	if err := s.beginFetch(); err != nil {
+		return nil, 0, err
+	}
+	reply, err := s.listRefs("refs/heads/", upstream, "refs/tags/", "HEAD")
+	if err == nil {
+		refs, err = protocol.ReadRefs(reader(reply))
+	}
+	return refs, len(reply), err
+}
+
+// FetchListed ends the command that ListAll began, for a clone that lacks some of the tips.
+func (s *Session) FetchListed(wants, haves []object.ID) (pack []byte, _ error) {
+	var got Fetched
+	err := s.download(Fetch{Haves: haves}, wants, &got)
+	return got.Pack, err
+}
+
+// download gets a pack. If the haves of the first round are not enough, it says that it has no more.
+func (s *Session) download(f Fetch, wants []object.ID, got *Fetched) error {
 	request := protocol.FetchRequest{
-		Wants: []object.ID{got.Tip}, Haves: f.Haves, Done: len(f.Haves) == 0, Capabilities: s.fetchCapabilities(),
-		ThinPack: true, OfsDelta: true, NoProgress: true, IncludeTag: !f.NoTags,
+		Wants: wants, Haves: f.Haves, Done: len(f.Haves) == 0, Capabilities: s.fetchCapabilities(),
+		ThinPack: true, OfsDelta: true, NoProgress: true, IncludeTag: !f.NoTags && !f.NoDestination,
 	}
 	if s.supports("fetch", "shallow") {
 		request.Depth, request.Shallows = f.Depth, f.Shallows
@@ -85,12 +114,12 @@ func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 	}
 	round := func() error {
 		message := encode(request.Write)
-		if s.supports("fetch", "ref-in-want") {
-			message = wantByName(message, request.Wants[0], "refs/heads/"+f.Branch)
+		if f.Branch != "" && s.supports("fetch", "ref-in-want") {
+			message = wantByName(message, wants[0], "refs/heads/"+f.Branch)
 		}
-		return s.negotiate(message, &got)
+		return s.negotiate(message, got)
 	}
-	err = round()
+	err := round()
 	negotiating := got.Pack == nil && !request.Done
 	if err == nil && negotiating {
 		request.Done = true
@@ -99,7 +128,7 @@ func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 	if err == nil && got.Pack == nil {
 		err = errors.New("the server sent no pack")
 	}
-	return got, err
+	return err
 }
 
 // FetchLazily gets objects by id, as Git does in a shallow, blobless clone that finds it lacks them.
@@ -140,8 +169,14 @@ func (s *Session) list(f Fetch) (got Fetched, err error) {
 	if f.Clone {
 		prefixes = []string{"HEAD", "refs/heads/"}
 	}
+	if !f.ID.IsZero() {
+		prefixes, got.Tip = nil, f.ID
+	}
 	if !f.NoTags {
 		prefixes = append(prefixes, "refs/tags/")
+	}
+	if len(prefixes) == 0 {
+		return got, nil
 	}
 	reply, err := s.listRefs(prefixes...)
 	if err != nil {
@@ -180,9 +215,9 @@ func (s *Session) negotiate(request []byte, got *Fetched) error {
 		visit := func([]byte) error { return nil }
 		switch string(title) {
 		case "packfile":
-			s.pack.Reset()
-			_, err := s.pack.ReadFrom(protocol.NewSidebandReader(r, io.Discard))
-			got.Pack = s.pack.Bytes()
+			pack := bytes.NewBuffer(reply[:0]) // It overwrites only what has been read.
+			_, err := pack.ReadFrom(protocol.NewSidebandReader(r, io.Discard))
+			got.Pack = pack.Bytes()
 			return err
 		case "wanted-refs": // the branch may have moved since it was listed
 			visit = func(line []byte) (err error) {

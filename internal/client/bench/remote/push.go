@@ -30,7 +30,7 @@ func (s *Session) Push(pack []byte, updates ...protocol.Update) ([]protocol.Resu
 		}
 		asked = s.ifOffered(asked...)
 	}
-	request := protocol.PushRequest{Updates: updates, Capabilities: asked}
+	request := protocol.PushRequest{Updates: updates, Capabilities: append([]string{""}, asked...)} // Git begins with a space.
 	commands := encode(request.Write)
 	if len(commands)+len(pack) > postBufferBytes && s.command == nil {
 		if _, err := s.request(receivePack, []byte("0000")); err != nil {

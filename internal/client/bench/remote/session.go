@@ -26,12 +26,13 @@ import (
 )
 
 const (
-	agent = "git/2.39.5"
+	agent = "git/2.56.0-Linux"
 
 	// postBufferBytes is the size above which Git probes the server, and then sends in chunks.
 	postBufferBytes = 1<<20 - 64<<10
-	readBufferBytes = 32 << 10
-	maxPooledBytes  = 4 << 20 // holds a listing of 10,000 refs
+	// plainBytes is the size above which Git compresses a request of a fetch.
+	plainBytes      = 1 << 10
+	readBufferBytes = 16 << 10
 	dialTimeout     = 2 * time.Second
 )
 
@@ -54,12 +55,11 @@ type Session struct {
 	// offered is what the server's last advertisement said it can do.
 	offered protocol.Capabilities
 
-	authorization  string // empty until the server has asked
-	conn           net.Conn
-	reader         *bufio.Reader
-	head, body     bytes.Buffer
-	pack, unzipped bytes.Buffer
-	unzip          gzip.Reader
+	authorization string // empty until the server has asked
+	conn          net.Conn
+	reader        *bufio.Reader
+	head          bytes.Buffer
+	reply         *reply // nil while it waits for one
 	// command is the input of the service that runs over SSH.
 	command io.WriteCloser
 }
@@ -81,8 +81,15 @@ func (s *Session) Node() string { return s.urls[s.at].Host }
 // Close ends the command. The session and all that it returned must not be used again.
 func (s *Session) Close() {
 	s.hangUp()
-	if s.body.Cap()+s.unzipped.Cap() <= maxPooledBytes {
-		sessions.Put(s)
+	s.dropReply()
+	s.reader.Reset(nil)
+	sessions.Put(s)
+}
+
+func (s *Session) dropReply() {
+	if s.reply != nil {
+		s.reply.release()
+		s.reply = nil
 	}
 }
 
@@ -160,13 +167,17 @@ func (s *Session) request(service string, body ...[]byte) ([]byte, error) {
 	return reply, err
 }
 
-func (s *Session) exchange(service string, body [][]byte) (status int, reply []byte, err error) {
+func (s *Session) exchange(service string, body [][]byte) (status int, _ []byte, err error) {
+	s.dropReply()
 	if s.conn == nil {
 		if err := s.dial(); err != nil {
 			return 0, nil, err
 		}
 	}
 	message := s.frame(service, body)
+	if _, secure := s.conn.(*tls.Conn); secure { // It would send each piece in a packet of its own.
+		message = net.Buffers{slices.Concat(message...)}
+	}
 	if _, err := message.WriteTo(s.conn); err != nil {
 		return 0, nil, err
 	}
@@ -178,15 +189,12 @@ func (s *Session) exchange(service string, body [][]byte) (status int, reply []b
 	if response.Close {
 		defer s.hangUp()
 	}
-	s.body.Reset()
-	if _, err := s.body.ReadFrom(response.Body); err != nil || response.Header.Get("Content-Encoding") != "gzip" {
-		return response.StatusCode, s.body.Bytes(), err
+	s.reply = newReply()
+	answer, err := s.reply.read(response.Body, response.Header.Get("Content-Encoding") == "gzip")
+	if err != nil {
+		s.hangUp() // or closing the body would read the rest
 	}
-	s.unzipped.Reset()
-	if err = s.unzip.Reset(&s.body); err == nil {
-		_, err = s.unzipped.ReadFrom(&s.unzip)
-	}
-	return response.StatusCode, s.unzipped.Bytes(), err
+	return response.StatusCode, answer, err
 }
 
 // frame wraps a body in the headers that Git sends.
@@ -207,6 +215,10 @@ func (s *Session) frame(service string, body [][]byte) net.Buffers {
 	if service == uploadPack {
 		h.WriteString("Git-Protocol: version=2\r\n")
 	}
+	if service == uploadPack && length(body) > plainBytes {
+		h.WriteString("Content-Encoding: gzip\r\n")
+		body = [][]byte{compress(body)}
+	}
 	switch size := length(body); {
 	case body == nil:
 		h.WriteString("\r\n")
@@ -217,6 +229,18 @@ func (s *Session) frame(service string, body [][]byte) net.Buffers {
 		fmt.Fprintf(h, "Content-Length: %d\r\n\r\n", size)
 	}
 	return append(net.Buffers{h.Bytes()}, body...)
+}
+
+var compressors = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
+
+func compress(pieces [][]byte) []byte {
+	var out bytes.Buffer
+	w := compressors.Get().(*gzip.Writer)
+	defer compressors.Put(w)
+	w.Reset(&out)
+	_, _ = w.Write(slices.Concat(pieces...)) // a bytes.Buffer never fails
+	_ = w.Close()
+	return out.Bytes()
 }
 
 func length(pieces [][]byte) (bytes int) {

@@ -24,12 +24,13 @@ func (s *Session) converse(service string, body [][]byte) (_ []byte, err error) 
 	for i := 0; i < len(body) && err == nil; i++ {
 		_, err = s.command.Write(body[i])
 	}
-	s.body.Reset()
-	packets := protocol.NewReader(io.TeeReader(s.reader, &s.body))
+	s.dropReply()
+	s.reply = newReply()
+	packets := protocol.NewReader(io.TeeReader(s.reader, &s.reply.small))
 	for end := protocol.Delim; end == protocol.Delim && err == nil; {
 		end, err = packets.Section(stopAtFatal)
 	}
-	return s.body.Bytes(), err
+	return s.reply.small.Bytes(), err
 }
 
 func stopAtFatal(line []byte) error {

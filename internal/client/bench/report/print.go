@@ -39,6 +39,9 @@ func (r *Result) String() string {
 	}
 	_ = table.Flush() // a strings.Builder never fails
 
+	if own := r.OwnRefs; own.Listings > 0 {
+		fmt.Fprintf(&b, "\nown branches: %d of %d listings left some out, %d in all", own.Incomplete, own.Listings, own.Missing)
+	}
 	fmt.Fprintf(&b, "\ngenerator: %.2f ms of CPU per push, peak rss %s\n",
 		r.PerPush(r.Generator), size(r.Generator.PeakMemory))
 	if s := r.Server; s.CPUSeconds > 0 {

@@ -99,6 +99,13 @@ func (r *Recorder) Size(name string, value int) {
 	}
 }
 
+// Listed records a listing that left out so many of its caller's own branches.
+func (r *Recorder) Listed(missing int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.result.OwnRefs.merge(OwnRefs{Listings: 1, Incomplete: int64(min(missing, 1)), Missing: int64(missing)})
+}
+
 // Tick closes the current interval, given the servers' memory and disk in bytes, and returns it.
 func (r *Recorder) Tick(now time.Time, memory, disk int64) Interval {
 	r.mu.Lock()

@@ -28,10 +28,26 @@ type Result struct {
 	Errors map[string]int64 `json:"errors"`
 	// Wrong counts the errors that broke a promise. It must be zero.
 	Wrong int64 `json:"wrong"`
+	// OwnRefs is counted apart from those, over the whole run, and only on an ordinary day.
+	OwnRefs OwnRefs `json:"own_refs"`
 
 	Timeline  []Interval `json:"timeline"`
 	Server    Usage      `json:"server"`
 	Generator Usage      `json:"generator"`
+}
+
+// OwnRefs says how well listings and advertisements showed their callers the branches that those own.
+type OwnRefs struct {
+	Listings int64 `json:"listings"`
+	// Incomplete listings left some out. Missing is the sum of those.
+	Incomplete int64 `json:"incomplete"`
+	Missing    int64 `json:"missing"`
+}
+
+func (o *OwnRefs) merge(other OwnRefs) {
+	o.Listings += other.Listings
+	o.Incomplete += other.Incomplete
+	o.Missing += other.Missing
 }
 
 // Interval is one line of progress. It counts operations as they end.
@@ -110,6 +126,7 @@ func (r *Result) Merge(other *Result) {
 		}
 		r.Timeline[i].merge(in)
 	}
+	r.OwnRefs.merge(other.OwnRefs)
 	r.Server.merge(other.Server)
 	r.Generator.merge(other.Generator)
 }
