@@ -108,7 +108,7 @@ func (b *bucketOwner) scanBucket(ctx context.Context) (time.Duration, error) {
 			return b.pace().rest(scanned, b.shards()), err
 		}
 		failure = errors.Join(failure, scan.spareUnreadable())
-		b.deleteOrphans(ctx, scan.inventory, scan.watermarks)
+		b.deleteScannedOrphans(ctx, scan)
 		eachAtMost(ctx, readBacksSideBySide, "scrub", scan.suspects.items, readBack)
 		scanned, slots = scanned+scan.records+scan.inventory.copies, slots[len(scan.inventory.slots):]
 	}

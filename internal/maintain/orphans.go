@@ -13,6 +13,29 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
+// deleteScannedOrphans is deleteOrphans for the packs that stores have listed. If the shard was resumed on an old disk, those
+// may be of pushes that only a missing member remembers. So they stay until every member has been heard, or replaced.
+func (s *shardOwner) deleteScannedOrphans(ctx context.Context, scan *shardScan) {
+	holders, found := map[cluster.NodeID]bool{}, false
+	for name, stock := range scan.inventory.packs {
+		if scan.inventory.isOrphan(name, scan.watermarks) {
+			found = true
+			for _, id := range slices.Concat(stock.sound, stock.damaged) {
+				holders[id] = true
+			}
+		}
+	}
+	if found && s.MayHaveForked != nil && s.MayHaveForked(ctx, s.shard, slices.Collect(maps.Keys(holders))) {
+		return
+	}
+	s.deleteOrphans(ctx, scan.inventory, scan.watermarks)
+}
+
+func (inv *inventory) isOrphan(name packstore.Name, watermarks map[cluster.Slot]refstore.Fence) bool {
+	kept := inv.packs[name].named || inv.leased[name.Family()]
+	return !kept && name.Epoch < watermarks[name.Slot].Packs
+}
+
 // deleteOrphans deletes the packs that a scan found unnamed and below their slot's watermark. No record
 // named such a pack at that moment, and the watermark refuses every later attempt to (I5). The watermarks must
 // be the scan's own; a slot that it did not cover has none, and so no orphans.
@@ -20,8 +43,7 @@ func (w *Worker) deleteOrphans(ctx context.Context, inv *inventory, watermarks m
 	byNode := map[cluster.NodeID][]packstore.Name{}
 	var inBucket []packstore.Location
 	for name, s := range inv.packs {
-		kept := s.named || inv.leased[name.Family()]
-		if kept || name.Epoch >= watermarks[name.Slot].Packs {
+		if !inv.isOrphan(name, watermarks) {
 			continue
 		}
 		orphans.Inc()
@@ -86,7 +108,7 @@ func (m *roomMaker) deleteOrphansEarly(ctx context.Context) (time.Duration, erro
 				return makeRoomEvery, err
 			}
 			_ = scan.spareUnreadable() // The shard's own scan reports those.
-			m.deleteOrphans(ctx, scan.inventory, scan.watermarks)
+			s.deleteScannedOrphans(ctx, scan)
 			slots, scanned = slots[len(scan.inventory.slots):], scanned+scan.scanned()
 		}
 	}

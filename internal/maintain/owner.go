@@ -84,7 +84,7 @@ func (s *shardOwner) scanShard(ctx context.Context, repairs *repairer) (time.Dur
 
 // actOn does what a scan found to do besides repairs.
 func (s *shardOwner) actOn(ctx context.Context, scan *shardScan) {
-	s.deleteOrphans(ctx, scan.inventory, scan.watermarks)
+	s.deleteScannedOrphans(ctx, scan)
 	each(ctx, "compaction_request", scan.untidy.items, func(ctx context.Context, request compactionRequest) error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()

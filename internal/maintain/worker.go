@@ -62,6 +62,8 @@ type Config struct {
 	Queues *mergequeue.Lander
 	// Webhooks, if not nil, sends their events.
 	Webhooks *webhook.Service
+	// MayHaveForked, if not nil, reports whether a shard's members or some other nodes may have records that the shard lacks.
+	MayHaveForked func(context.Context, cluster.ShardID, []cluster.NodeID) bool
 	// Trouble, if not nil, says why this node is of no use just now, or nothing.
 	Trouble func() string
 	// ScratchDir is for files that have no name.

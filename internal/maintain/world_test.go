@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,8 @@ type world struct {
 	root   object.ID
 	// tips holds where each ref should be.
 	tips map[string]object.ID
+	// mayHaveForked is what workers are told of the shard.
+	mayHaveForked atomic.Bool
 }
 
 func emptyWorld(t *testing.T) *world {
@@ -103,7 +106,8 @@ func (w *world) startWorkerWith(p *process, entries index.Store) {
 	calls := rpc.NewClient(creds, "self", server)
 	worker := New(Config{
 		Self: 1, Catalog: w, Calls: calls, Refs: p.refs(w), ObjectDB: store,
-		Bucket: p.packs(w), // a pack in memory has no nodes, as if it were in a bucket
+		Bucket:        p.packs(w), // a pack in memory has no nodes, as if it were in a bucket
+		MayHaveForked: func(context.Context, cluster.ShardID, []cluster.NodeID) bool { return w.mayHaveForked.Load() },
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup

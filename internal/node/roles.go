@@ -40,7 +40,7 @@ const scratchDir = "scratch"
 func (n *node) startRefs(context.Context) error {
 	n.refs = shards.NewClient(n.client, n.catalog)
 	n.refs.ServeRelays(n.server)
-	n.catalog.Witness(n.lastSeenOf)
+	n.startWitness()
 	server := replica.NewServer(n.server, n.refs.Pool, owners.Labels, refdb.Holdings)
 	server.Recoveries, server.Attacher = n.catalog, n.attachLastPush
 	server.Consumers = []refstore.Consumer{
@@ -55,13 +55,6 @@ func (n *node) startRefs(context.Context) error {
 		})
 	})
 	return nil
-}
-
-func (n *node) lastSeenOf(shard cluster.ShardID) etcdgroup.Sighting {
-	if seen := n.refs.Pool.Shard(shard).LastSeen(); seen != nil {
-		return etcdgroup.Sighting{RecoveryEpoch: seen.RecoveryEpoch, Revision: seen.Rev}
-	}
-	return etcdgroup.Sighting{}
 }
 
 // indexRoots is the indexer of the shards that this node leads. It may lead one before it can read a pack.
@@ -202,6 +195,7 @@ func (n *node) startWorker(context.Context) error {
 				ConfirmSigner: signers{n.client, n.catalog, n.checker().ConfirmSigner}.confirm,
 			}),
 			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir), ForgetRepo: n.catalog.ForgetRepo, Trouble: n.catalog.Trouble,
+			MayHaveForked: n.catalog.MayHaveForked,
 			Webhooks: &webhook.Service{
 				Store: n.objectDB, Refs: n.refs, Catalog: n.catalog, RoomBytes: webhook.UsualRoomBytes, Calls: n.client, Self: n.self,
 			},

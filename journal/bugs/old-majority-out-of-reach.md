@@ -59,5 +59,9 @@ spare the last run, but leave the two before it as they are. And whichever side 
 
 **Cost.** One command, if a disk is lost while its group has no leader.
 
-**Test.** `TestMembersThatNothingCanTellOfARecoveryDoNotResume` in `internal/cluster/etcdgroup`. For the second row,
-`TestAGroupThatHasForgottenAMemberHasNoDiskDeleted` shows that no disk is deleted. `TestAResumeLosesNoWriteThoughOneOfItsDisksIsOld` is expected to fail.
+**How it ended.** The missing member's return used to delete its pushes, or join the two histories. Now [the group stops, and keeps both](../forks.md). That holds in the second row too.
+A start on trust jumps to terms of its own, which is what the three forms above lacked, and a restore of every node makes no jump, and so stops nothing.
+Nodes also store what they have seen of each shard. What is left is a limit, and [its two pasts are there](../forks.md#what-no-node-can-tell).
+
+**Test.** `TestMembersThatNothingCanTellOfARecoveryDoNotResume` and `TestAMemberThatHasWhatAResumeLostStopsTheGroupUntilAnOperatorChooses` in `internal/cluster/etcdgroup`. For the second row,
+`TestAGroupThatHasForgottenAMemberHasNoDiskDeleted`.

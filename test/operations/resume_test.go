@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/git/gittest"
@@ -189,7 +190,13 @@ func TestAClusterThatAnEarlierReleaseRecoveredNeedsNoOperator(t *testing.T) {
 }
 
 // One member has missed a push and a new repository, a second comes back with a folder from before them, and the third is dead.
-func TestNoMembersAreResumedThatLackWhatAGatewayHasSeen(t *testing.T) {
+func TestNoMembersAreResumedThatLackWhatAGatewayHasSeen(t *testing.T) { refuseToResume(t, false) }
+
+func TestNoMembersAreResumedThatLackWhatAGatewaySawBeforeItsPowerWasCut(t *testing.T) {
+	refuseToResume(t, true)
+}
+
+func refuseToResume(t *testing.T, cutsGateway bool) {
 	s := open(t, "--drain=0s")
 	old, behind, dead := s.Nodes[0], s.Nodes[1], s.Nodes[2]
 	gateway := s.add("--roles=gateway")
@@ -206,7 +213,13 @@ func TestNoMembersAreResumedThatLackWhatAGatewayHasSeen(t *testing.T) {
 		tip = s.pushTo(0, author)
 		s.coppice("repo", "create", fmt.Sprint("new-", i))
 	}
-	s.cutPower(old, dead)
+	if cutsGateway {
+		time.Sleep(3 * time.Second) // for it to store what it has seen
+		s.cutPower(gateway, old, dead)
+		s.must(gateway.Restart())
+	} else {
+		s.cutPower(old, dead)
+	}
 	s.must(os.RemoveAll(old.Dir))
 	s.must(exec.CommandContext(t.Context(), "mv", saved, old.Dir).Run())
 

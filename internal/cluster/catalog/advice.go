@@ -114,9 +114,9 @@ func adviseOnLoss(group GroupStatus) string {
 
 // DescribeRivals says what to do about a group that has Rivals.
 func (g GroupStatus) DescribeRivals() string {
-	return fmt.Sprintf("%s has two histories, from two recoveries or from one and a resume: one on %s, and one on %s. "+
+	return fmt.Sprintf("%s has two histories, from two recoveries or from a resume: one on %s, and one on %s. "+
 		"Run `coppice recover %[1]s --keep NODE --accept-loss`, with a node that has the one to keep. "+
-		"The other's changes are then lost, and its data is set aside.",
+		"The other's changes are then lost, and its data is set aside. To keep both, first see \"Two histories\" in the operators' guide.",
 		g.Name, list(g.Rivals[0], "and"), list(g.Rivals[1], "and"))
 }
 

@@ -125,6 +125,7 @@ func (l *leader) write(ctx context.Context, p proposal) (change, error) {
 		if err != nil {
 			return change{}, err
 		}
+		next.branches = at.movedTo(s.etcd.Branch())
 		write := s.writeBriefly
 		if p.term != 0 { // It must not be told errDeposed after a write that may yet apply.
 			write = s.write

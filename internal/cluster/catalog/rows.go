@@ -47,6 +47,7 @@ type head struct {
 	LeaptIn uint64 `json:",omitempty"`
 	// Leaps has a random word for each leap that this history has been through.
 	Leaps string `json:",omitempty"`
+	branches
 }
 
 // descendsFrom reports whether a history has been through every leap of another.
@@ -60,7 +61,8 @@ func (h head) hasPartedFrom(other head) bool { return !h.descendsFrom(other) && 
 
 // isLaterThan is a partial order: of two heads that have parted, neither is the later.
 func (h head) isLaterThan(other head) bool {
-	return h.descendsFrom(other) && h.Revision > other.Revision
+	leadsOn := h.supersedes(other) || h.descendsFrom(other) && h.includes(other)
+	return leadsOn && h.Revision > other.Revision
 }
 
 // supersedes reports whether a recovery has left another's history behind.
@@ -70,6 +72,7 @@ func (h head) supersedes(other head) bool { return h.descendsFrom(other) && !oth
 func (h head) passing(other head) head {
 	leaps := slices.Sorted(strings.FieldsSeq(h.Leaps + " " + other.Leaps))
 	h.Leaps, h.Stamp = strings.Join(slices.Compact(leaps), " "), rand.Text()
+	h.branches = h.branches.with(other.Branch, other.Revision)
 	h.Revision, h.Epoch = max(h.Revision, other.Revision)+1, max(h.Epoch, other.Epoch)
 	return h
 }

@@ -13,7 +13,7 @@ import (
 const methodSighting rpc.Method = "catalog.sighting"
 
 // latestSighting returns the furthest that any running node has seen a group get, which no member within reach may know of.
-// The latest copy of the catalog says that for its own group. Of a shard it has only the last recovery, and the rest is in memory.
+// The latest copy of the catalog says that for its own group. Of a shard it has only the last recovery, so every node is asked.
 func (a *Agent) latestSighting(ctx context.Context, latest *replica, g etcdgroup.Group) etcdgroup.Sighting {
 	if g == etcdgroup.Catalog {
 		return latest.sighting()
@@ -26,6 +26,16 @@ func (a *Agent) latestSighting(ctx context.Context, latest *replica, g etcdgroup
 		seen[i], _ = rpc.CallJSON[etcdgroup.Sighting](ctx, a.cfg.Client, node.Addr, methodSighting, g)
 	})
 	return slices.MaxFunc(append(seen, etcdgroup.Sighting{RecoveryEpoch: state.Shards[g].RecoveryEpoch}), etcdgroup.Sighting.Compare)
+}
+
+// MayHaveForked reports whether a member of a shard, or one of some nodes, may have records that the shard has gone on without.
+func (a *Agent) MayHaveForked(ctx context.Context, shard cluster.ShardID, nodes []cluster.NodeID) bool {
+	state := a.State()
+	var addrs []string
+	for _, id := range nodes {
+		addrs = append(addrs, state.Nodes[id].Addr)
+	}
+	return etcdgroup.MayHaveForked(ctx, a.cfg.Client, shard, a.plan(state, shard).Addrs(), addrs)
 }
 
 // Witness has this node tell those who ask what it last saw of a shard.

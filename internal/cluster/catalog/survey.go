@@ -86,7 +86,7 @@ func (a *Agent) catchUpFrom(ctx context.Context, addrs []string) {
 	for i, got := range a.introduceTo(ctx, addrs, timeouts.Probe) {
 		own := a.position()
 		sameHistory := got.Cluster == a.State().ID && got.Head.Leaps == own.Leaps
-		if !sameHistory || got.Head.Revision <= own.Revision {
+		if !sameHistory || !got.Head.isLaterThan(own) {
 			continue
 		}
 		if later, err := a.takeCopy(ctx, addrs[i], got.Head); err == nil && !a.follower.following.Load() {

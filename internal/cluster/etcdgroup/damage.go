@@ -121,7 +121,8 @@ func (m *Member) weighVote(ctx context.Context, e *engine) (spared, helps bool) 
 // in place, since etcd trusts whatever it finds there, and deletes one that it still needs if another follows.
 type copyGuard struct {
 	rafthttp.Raft
-	e *engine
+	e     *engine
+	guard *staleAckGuard
 	// turn is held for the whole passage of one copy.
 	turn sync.Mutex
 }
@@ -140,13 +141,18 @@ func (g *copyGuard) Process(ctx context.Context, m *raftpb.Message) error {
 		return err
 	}
 	defer os.Remove(taken)
-	if err := inspectCopy(taken); err != nil {
+	copied, err := inspectCopy(taken)
+	if err != nil {
 		slog.Error("refusing a damaged copy of the leader's data", "dir", dir, "error", err)
 		select {
 		case g.e.refusedCopies <- m.GetFrom():
 		default: // The leader will send another.
 		}
 		return err
+	}
+	copied.Last.Index = index
+	if !g.guard.acceptCopy(m, copied) {
+		return errForked
 	}
 	return g.e.offerCopy(taken, index, func() error { return g.Raft.Process(ctx, m) })
 }

@@ -23,6 +23,9 @@ type Progress struct {
 	MemberID uint64
 	Term     uint64
 	Last     entryID
+	// Committed is the last entry that it knows to be committed, and Terms are those of its whole log.
+	Committed entryID `json:",omitzero"`
+	Terms     Terms   `json:",omitempty"`
 	// LastChange is an index after which a learner's log has no change of membership.
 	LastChange uint64 `json:",omitempty"`
 	// Removal is the entry that removed a stopped member, if it has applied that.
@@ -68,8 +71,16 @@ func inspect(dir string) (p Progress, err error) {
 	if database, err := os.Stat(datadir.ToBackendFileName(dir)); p.Last.Index == 0 && (err != nil || database.Size() == 0) {
 		return Progress{}, nil // A join writes an empty log before it makes a database.
 	}
+	logged := p.Terms
+	p.Terms = nil
 	if err := withoutFaults(func() error { return p.readDatabase(dir) }); err != nil {
 		return Progress{}, err
+	}
+	for _, first := range logged {
+		p.Terms = p.Terms.With(first)
+	}
+	if p.Applied > p.Committed.Index { // The log does not wait to store its commit index.
+		p.Committed = entryID{p.Terms.upTo(p.Applied).lastTerm(), p.Applied}
 	}
 	switch {
 	case p.Last.Index == 0:

@@ -15,5 +15,5 @@
 //	+------------- whenever etcd has to stop -------------+
 //
 // A Host has a node's Members, and a Member that is serving offers a Server. To follow the safety argument, read
-// rule.go, watermark.go and lineage.go, which test/model searches. Before upgrading etcd, read internals.go.
+// rule.go, watermark.go, fork.go and lineage.go, which test/model searches. Before upgrading etcd, read internals.go.
 package etcdgroup

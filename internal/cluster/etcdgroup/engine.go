@@ -56,6 +56,7 @@ type engine struct {
 	// lineage does not change during a run, since a recovery stops its survivor and removes every other member.
 	lineage Lineage
 	reached *reachedFile
+	commits *commits
 
 	// refusedCopies has the sender of a damaged copy.
 	refusedCopies chan uint64
@@ -77,9 +78,11 @@ type startOptions struct {
 	// seat, if it is set, lets a member join without asking the others.
 	seat *seat
 	// alone makes the member the whole group, at an operator's command.
-	alone   bool
-	mark    watermark
-	lineage Lineage
+	alone bool
+	// admitted means that the mark is from a leader, which has judged the disk.
+	admitted bool
+	mark     watermark
+	lineage  Lineage
 	// gaps are those that the member keeps in its log.
 	gaps []gap
 }
@@ -104,16 +107,17 @@ func (m *Member) startEngine(ctx context.Context, how startOptions) (e *engine, 
 	}
 	e = &engine{
 		EtcdServer: server, lineage: how.lineage, reached: m.reached,
+		commits:       commitsOn(m.report().Progress),
 		refusedCopies: make(chan uint64, 1), changingMembers: make(chan struct{}, 1),
 	}
-	if e.store, err = interceptDatabase(server); err != nil {
+	if e.store, err = interceptDatabase(server, e.commits); err != nil {
 		server.Cleanup()
 		return nil, fmt.Errorf("reading the database: %w", err)
 	}
 	e.public = &Server{e: e, host: m.host}
-	e.interceptLog(lockNode(*raftNodeOf(server), e.syncDatabase, m.patience), m.host.Sideloads, how.gaps, m.interrupt)
+	e.interceptLog(lockNode(*raftNodeOf(server), e.syncDatabase, m.patience, e.commits), m.host.Sideloads, how.gaps, m.interrupt)
 	e.interceptElections(how.mark)
-	e.sender = e.interceptMessages(m.host.creds, how.mark, m.interrupt)
+	e.sender = e.interceptMessages(m.host.creds, how, m.interrupt)
 	e.sender.distrusted = &m.distrusted
 	e.interceptWrites()
 	server.Start()
@@ -231,6 +235,15 @@ func (e *engine) members() Members { return membersOf(e.Cluster().Members()) }
 
 func (e *engine) membership() Membership {
 	return Membership{recoveryEpoch(e.raft.Status().GetTerm()), e.AppliedIndex(), e.members(), e.lineage, e.reached.get()}
+}
+
+func (e *engine) progress() Progress {
+	p := Progress{
+		MemberID: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(), LastChange: e.sender.guard.lastChange(),
+		Membership: e.membership(), Gaps: e.keeper.currentGaps(),
+	}
+	p.Terms, p.Committed = e.terms(p.Last)
+	return p
 }
 
 func membersOf(etcds []*membership.Member) Members {

@@ -189,7 +189,6 @@ func RaftField[T any](name string) { raftField[T](name) }
 
 var (
 	Inspect        = inspect
-	InspectCopy    = inspectCopy
 	KnowsCommitted = knowsCommitted
 	RecoverAt      = recoverAt
 )
@@ -211,6 +210,11 @@ func AppendToLog(dir string, kind raftpb.EntryType) error {
 	_, state, _, err := log.ReadAll()
 	next := &raftpb.Entry{Term: &own.Last.Term, Index: new(own.Last.Index + 1), Type: &kind}
 	return errors.Join(err, log.Save(state, []*raftpb.Entry{next}), log.Close())
+}
+
+func InspectCopy(path string) error {
+	_, err := inspectCopy(path)
+	return err
 }
 
 func InspectDatabase(dir string) error {

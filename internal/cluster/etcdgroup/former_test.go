@@ -601,8 +601,10 @@ func TestAGroupThatHasForgottenAMemberHasNoDiskDeleted(t *testing.T) {
 	s := replacedOnTrust(t)
 	s.AwaitServing(2)
 	s.Launch(1)
-	s.AwaitServing(1)
-	if len(s.aside(1)) == 0 {
-		t.Error("node 1 has deleted acknowledged writes that the group lacks")
-	}
+	s.awaitRivals(1)
+	plan := s.Plan()
+	plan.Revision += 2 // as a recovered catalog leaps
+	s.SetPlan(plan)
+	twoRecoveries{second: recovery{[]int{1}, time.Now()}}.keepSecond(s)
+	s.check(0, 1, 2)
 }

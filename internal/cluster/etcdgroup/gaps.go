@@ -111,7 +111,7 @@ func (m *Member) cut(p *Progress, at gap) error {
 		return err
 	}
 	m.log.Info("dropped the unconfirmed end of the log, whose packs are not here", "entries", p.Last.Index-cut.Last.Index)
-	p.Last, p.LastChange = cut.Last, cut.LastChange
+	p.Last, p.LastChange, p.Terms = cut.Last, cut.LastChange, p.Terms.upTo(max(cut.Last.Index, p.Committed.Index))
 	return nil
 }
 

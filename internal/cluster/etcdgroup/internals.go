@@ -88,6 +88,18 @@ func (e *engine) lastEntry() entryID {
 	}
 }
 
+// terms returns the Terms of the log up to its last entry, and the last that is known to be committed.
+func (e *engine) terms(last entryID) (Terms, entryID) {
+	terms, committed := e.commits.get()
+	log := *raftLogOf(e.EtcdServer)
+	for index := committed.Index + 1; index <= last.Index && terms.lastTerm() < last.Term; index++ {
+		if term, err := log.Term(index); err == nil {
+			terms = terms.With(entryID{term, index})
+		}
+	}
+	return terms, committed
+}
+
 // Internals is for tests, which stall, cut off and damage a server in ways that nothing else should.
 type Internals struct {
 	*etcdserver.EtcdServer

@@ -31,10 +31,10 @@ var (
 )
 
 // interceptDatabase must be called before the server starts.
-func interceptDatabase(server *etcdserver.EtcdServer) (*checkedStore, error) {
+func interceptDatabase(server *etcdserver.EtcdServer, known *commits) (*checkedStore, error) {
 	committing := server.Backend().BatchTx()
 	committing.Lock()
-	*indexerOf(server) = &checkedIndexer{ConsistentIndexer: *indexerOf(server)}
+	*indexerOf(server) = &checkedIndexer{ConsistentIndexer: *indexerOf(server), commits: known}
 	committing.Unlock()
 	store := &checkedStore{WatchableKV: server.KV(), damaged: make(signal, 1)}
 	*storeOf(server) = store
@@ -211,9 +211,10 @@ func (tx checkedBatchTx) Unlock() {
 }
 
 // checkedIndexer stores a checksum of the index of the last entry applied, up to which etcd skips every entry, and of
-// who the members were then.
+// who the members were then. It also stores the Terms of the entries that are committed.
 type checkedIndexer struct {
 	cindex.ConsistentIndexer
+	commits *commits
 
 	// members has the keys of the members that a database should hold. For a moment after a restore, two databases commit.
 	mu       sync.Mutex
@@ -221,10 +222,13 @@ type checkedIndexer struct {
 	members  map[string]bool
 }
 
-var appliedChecksumKey = []byte("checksum_of_applied")
+var appliedChecksumKey, termsKey = []byte("checksum_of_applied"), []byte("first_entries_of_terms")
 
 func (c *checkedIndexer) UnsafeSave(tx backend.UnsafeReadWriter) {
 	c.ConsistentIndexer.UnsafeSave(indexWriter{tx, c.tallyMembers(tx)})
+	if terms, _ := c.commits.get(); len(terms) > 0 {
+		tx.UnsafePut(schema.Meta, termsKey, terms.encode())
+	}
 }
 
 // tallyMembers counts a member from when its row is first seen until it is listed as removed. To count the rows that are

@@ -56,8 +56,9 @@ func clearCopies(dir string) error {
 }
 
 // inspectCopy reads all of a copy from the leader. A start makes any bucket that is missing, but a copy must have them all.
-func inspectCopy(path string) error {
-	return withoutFaults(func() error { return new(Progress).readDatabaseAt(path, schema.AllBuckets) })
+func inspectCopy(path string) (copied Progress, err error) {
+	err = withoutFaults(func() error { return copied.readDatabaseAt(path, schema.AllBuckets) })
+	return copied, err
 }
 
 // offerCopy moves a copy to where etcd looks for it, tells Raft, and returns once etcd has no more need of it. This assumes

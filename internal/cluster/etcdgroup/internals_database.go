@@ -92,7 +92,7 @@ type contents struct {
 	tally, storedTally tally
 }
 
-func (c *contents) readRow(bucket, key, value []byte) error {
+func (c *contents) readRow(bucket, key, value []byte) (err error) {
 	inMeta := func(name []byte) bool { return bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, name) }
 	switch {
 	case bytes.Equal(bucket, schema.Key.Name()):
@@ -103,6 +103,8 @@ func (c *contents) readRow(bucket, key, value []byte) error {
 		c.Applied = binary.BigEndian.Uint64(value)
 	case inMeta(appliedChecksumKey):
 		c.appliedChecksum = bytes.Clone(value)
+	case inMeta(termsKey):
+		c.Terms, err = decodeTerms(value)
 	case inMeta(tallyKey):
 		c.storedTally = tally(binary.BigEndian.Uint64(value))
 	case inMeta(compactionKey), inMeta(schema.FinishedCompactKeyName):
@@ -110,7 +112,7 @@ func (c *contents) readRow(bucket, key, value []byte) error {
 	default:
 		return decodeOwnRow(bucket, key, value)
 	}
-	return nil
+	return err
 }
 
 // decodeOwnRow fails for a row of etcd's own, which has no checksum, if etcd would end the process on finding it in a copy.

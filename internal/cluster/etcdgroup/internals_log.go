@@ -57,8 +57,12 @@ func (p *Progress) readLog(dir string) error {
 		return errors.New("the log ends before its last commit")
 	}
 	previous := entryID{snapshot.GetTerm(), snapshot.GetIndex()}
+	p.Committed, p.Terms = previous, Terms{}.With(previous)
 	for _, entry := range entries {
-		if entry.GetIndex() > state.GetCommit() && hasSideloads(entry) {
+		p.Terms = p.Terms.With(idOf(entry))
+		if entry.GetIndex() <= state.GetCommit() {
+			p.Committed = idOf(entry)
+		} else if hasSideloads(entry) {
 			p.doubtful = append(p.doubtful, doubtfulEntry{entry, previous})
 		}
 		previous = idOf(entry)
@@ -159,6 +163,13 @@ func noteCommitted(dir string, committed entryID) error {
 		}
 		state.Commit = &committed.Index
 		return log.Save(state, nil)
+	})
+}
+
+// raiseTerm moves a stopped member on to a later term, in which it has not voted.
+func raiseTerm(dir string, term uint64) error {
+	return editLog(dir, func(log *wal.WAL, state *raftpb.HardState, _ []*raftpb.Entry) error {
+		return log.Save(&raftpb.HardState{Term: &term, Commit: new(state.GetCommit())}, nil)
 	})
 }
 

@@ -24,6 +24,7 @@ type lockedNode struct {
 	reconfigured func()
 	// patience is how many ticks count as one towards replacing a leader.
 	patience func() int
+	commits  *commits
 
 	mu                 sync.Mutex
 	raw                *raft.RawNode
@@ -40,11 +41,11 @@ type lockedNode struct {
 var electionTicksOf = field[raft.RawNode, int]("raft", "electionElapsed")
 
 // lockNode stops the library's node, and takes over from it.
-func lockNode(node raft.Node, reconfigured func(), patience func() int) *lockedNode {
+func lockNode(node raft.Node, reconfigured func(), patience func() int, known *commits) *lockedNode {
 	node.Stop()
 	raw := *hiddenField[*raft.RawNode](node, "rn")
 	return &lockedNode{
-		ready: make(chan raft.Ready, 1), reconfigured: reconfigured, patience: patience,
+		ready: make(chan raft.Ready, 1), reconfigured: reconfigured, patience: patience, commits: known,
 		raw: raw, electionTicks: electionTicksOf(raw), config: raw.Status().Config,
 	}
 }
@@ -63,7 +64,9 @@ func (n *lockedNode) do(change func()) error {
 	}
 	if !n.advancing && n.raw.HasReady() {
 		n.advancing = true
-		n.ready <- n.raw.Ready()
+		ready := n.raw.Ready()
+		n.commits.note(ready)
+		n.ready <- ready
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ func newFollower(t *testing.T, patience int) (_ *lockedNode, heartbeat *raftpb.M
 		t.Fatal(err)
 	}
 	config := &raft.Config{ID: 2, ElectionTick: timeouts.ElectionTicks, HeartbeatTick: 1, Storage: log, MaxInflightMsgs: 1, PreVote: true}
-	node := lockNode(raft.RestartNode(config), func() {}, func() int { return patience })
+	node := lockNode(raft.RestartNode(config), func() {}, func() int { return patience }, &commits{})
 	return node, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &one, To: &config.ID, Term: &one}
 }
 

@@ -24,15 +24,18 @@ import (
 // then, and by the streams that the transport dials. So a stream is granted only if it is dialled with guardedHeader.
 
 // interceptMessages must be called before the server starts.
-func (e *engine) interceptMessages(creds *rpc.Credentials, mark watermark, interrupt func(error)) *sender {
-	server := e.EtcdServer
+func (e *engine) interceptMessages(creds *rpc.Credentials, how startOptions, interrupt func(error)) *sender {
+	server, mark := e.EtcdServer, how.mark
 	slot := transportOf(server)
 	transport := (*slot).(*rafthttp.Transport)
-	guard := &staleAckGuard{Raft: transport.Raft, mark: mark, interrupt: interrupt, keeper: e.keeper}
+	guard := &staleAckGuard{Raft: transport.Raft, mark: mark, interrupt: interrupt, keeper: e.keeper, commits: e.commits}
+	if how.admitted {
+		guard.admittedIn = mark.Term
+	}
 	guard.changed, _ = (*raftLogOf(server)).LastIndex() // It never fails.
 	// The transport has begun to dial, and each peer keeps the receiver that it began with. So they begin again.
 	transport.RemoveAllPeers()
-	transport.Raft = &copyGuard{Raft: guard, e: e}
+	transport.Raft = &copyGuard{Raft: guard, e: e, guard: guard}
 	transport.Snapshotter = snap.New(e.Cfg.Logger, arrivals(e.Cfg.DataDir))
 	*streamsOf(transport) = guardedDialer{delayingAcks(*streamsOf(transport)), creds}
 	for _, member := range server.Cluster().Members() {
@@ -94,7 +97,7 @@ func (e *engine) interceptElections(mark watermark) {
 
 // Process implements rafthttp.Raft.
 func (g *staleAckGuard) Process(ctx context.Context, m *raftpb.Message) error {
-	if g.mark.forbids(m) || m.GetFrom() == g.ignored.Load() {
+	if g.mark.forbids(m) || m.GetFrom() == g.ignored.Load() || !g.accept(m) {
 		return nil
 	}
 	if m.GetType() == raftpb.MsgHeartbeat {

@@ -69,7 +69,12 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 	if err := e.commitBarrier(ctx); err != nil {
 		return admission{}, fmt.Errorf("committing without the applicant: %w", err)
 	}
-	redundant := e.holds(a)
+	standing := e.progress().Judge(a.Progress)
+	if standing == Forked {
+		m.interrupt(errOtherHistory)
+		return admission{}, errOtherHistory
+	}
+	redundant := standing == Held && e.holds(a)
 	if _, isMember := e.members().at(a.Addr); !isMember {
 		if plan := m.plan(); !plan.has(a.Addr) || !e.adopt(ctx, plan) {
 			return admission{Without: e.membership(), Redundant: redundant}, nil
@@ -85,7 +90,8 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 		return admission{}, errNotLeader
 	}
 	term := status.GetTerm()
-	keep := !a.Doubtful && a.MemberID == member.ID && a.RecoveryEpoch == current.RecoveryEpoch && slices.Equal(a.Members, current.Members)
+	isCurrent := a.MemberID == member.ID && a.RecoveryEpoch == current.RecoveryEpoch && slices.Equal(a.Members, current.Members)
+	keep := standing == Held && !a.Doubtful && isCurrent
 	remembersAll := keep && a.Last.Term == term && a.Last.Index >= progress.Match
 	if progress.Match > 0 && !remembersAll {
 		return admission{}, m.forgetProgress(ctx, e, member)

@@ -89,16 +89,17 @@ func (l Lineage) at(epoch uint64) Lineage {
 type Rivals [2][]string
 
 func (r *Rivals) Error() string {
-	return fmt.Sprintf("two recoveries, or one and a resume, have left one history on %s and another on %s; "+
+	return fmt.Sprintf("two recoveries, or a resume, have left one history on %s and another on %s; "+
 		"`coppice recover --keep NODE` chooses one",
 		strings.Join(r[0], " and "), strings.Join(r[1], " and "))
 }
 
-// Rivals returns nil if one of the reported histories descends from all the others. Only the one with the highest epoch can.
+// Rivals returns nil if one of the reported histories descends from all the others, and has not forked. Only the one with the
+// highest epoch can.
 func (s Reports) Rivals() *Rivals {
 	others := s.outside(s.membership())
 	if len(others) == 0 {
-		return nil
+		return s.fork()
 	}
 	return &Rivals{s.outside(s[others[0]].Membership), others}
 }

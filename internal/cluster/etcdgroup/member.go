@@ -236,16 +236,14 @@ func (m *Member) report() Report {
 		report.HasServed, report.Reached = m.hasServed.Load(), report.Reached.with(m.reached.get())
 		return report
 	}
+	known := report.Membership
 	report = Report{
 		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Unfit: e.unfit.Load(), HasServed: m.hasServed.Load(),
 		Stopping: m.leaving.Load() || m.retiring.Load(), Damaged: m.distrusted.Load(), CutFrom: report.CutFrom,
-		Progress: Progress{
-			MemberID: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(), LastChange: e.sender.guard.lastChange(),
-			Membership: latest(e.membership(), report.Membership), // It may have yet to apply what it knew when it rejoined.
-		},
+		Progress: e.progress(),
 	}
-	report.Gaps = e.keeper.currentGaps()
-	if e.keeper.failed.Load() { // Its log may end in entries whose sideloads it could not keep.
+	report.Membership = latest(report.Membership, known) // It may have yet to apply what it knew when it rejoined.
+	if e.keeper.failed.Load() {                          // Its log may end in entries whose sideloads it could not keep.
 		return Report{Phase: Inspecting, HasServed: report.HasServed}
 	}
 	if m.serving.Load() == e {

@@ -62,8 +62,8 @@ func (s Reports) restartTerm() uint64 {
 }
 
 // noteRestart comes before a member starts without a leader. It tells the other voters too, since some may be running already.
-func (m *Member) noteRestart(ctx context.Context, reports Reports) error {
-	restart := reaching(reports.restartTerm())
+func (m *Member) noteRestart(ctx context.Context, reports Reports, jump uint64) error {
+	restart := reaching(max(jump, reports.restartTerm()))
 	ctx, cancel := context.WithTimeout(ctx, timeouts.LastChance)
 	defer cancel()
 	var telling sync.WaitGroup

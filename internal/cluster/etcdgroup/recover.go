@@ -85,7 +85,9 @@ func (s Reports) PlanRecovery(keep string, leastEpoch uint64) (survivor string, 
 	}
 	kept := maps.Clone(s)
 	if rivals := s.Rivals(); rivals != nil {
-		maps.DeleteFunc(kept, func(_ string, r Report) bool { return !r.descendsFrom(s[keep].Membership) })
+		maps.DeleteFunc(kept, func(_ string, r Report) bool {
+			return !r.descendsFrom(s[keep].Membership) || r.hasForkedFrom(s[keep].Progress)
+		})
 		if kept.Rivals() != nil {
 			return "", nil, rivals
 		}

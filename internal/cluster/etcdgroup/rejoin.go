@@ -133,7 +133,10 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	}
 	leaderless := verdict.Step == Start || verdict.Step == StartOnTrust
 	if leaderless && err == nil {
-		err = m.noteRestart(ctx, reports)
+		err = m.noteRestart(ctx, reports, verdict.Jump)
+	}
+	if verdict.Jump > 0 && err == nil {
+		err = raiseTerm(m.dir, verdict.Jump)
 	}
 	if removal := reports.unappliedRemoval(m.host.addr); err == nil && removal.Index > 0 {
 		err = noteCommitted(m.dir, removal)
@@ -205,7 +208,7 @@ func (m *Member) askAdmission(ctx context.Context, way rpc.Caller, leader string
 		}
 		return startOptions{}, errors.Join(errRemoved, m.clear(own, verdict.Redundant))
 	case verdict.KeepDisk:
-		return startOptions{mark: verdict.Mark, lineage: verdict.Lineage}, m.storeHistory(verdict.Membership)
+		return startOptions{admitted: true, mark: verdict.Mark, lineage: verdict.Lineage}, m.storeHistory(verdict.Membership)
 	}
 	m.log.Info("taking a fresh copy of the group's data")
 	if err := writeNote(m.dir, verdict.Membership); err != nil {
@@ -222,7 +225,7 @@ func (m *Member) askAdmission(ctx context.Context, way rpc.Caller, leader string
 	defer m.mu.Unlock()
 	m.distrusted.Store(false)
 	m.whileStopped = Report{Phase: Entering, Progress: Progress{Membership: verdict.Membership}, Rebuilding: true}
-	how := startOptions{addrs: verdict.Members.addrs(), mark: verdict.Mark, lineage: verdict.Lineage}
+	how := startOptions{addrs: verdict.Members.addrs(), admitted: true, mark: verdict.Mark, lineage: verdict.Lineage}
 	if verdict.Version == version.Cluster(version.Version) { // Otherwise etcd finds out whether the two go together.
 		how.seat = &seat{verdict.GroupID, verdict.Members}
 	}

@@ -86,6 +86,13 @@ func FindLeader(ctx context.Context, client rpc.Caller, g Group, addrs []string)
 	return poll(ctx, client, g, addrs, timeouts.Probe, leads).Leader()
 }
 
+// MayHaveForked reports whether a member of a group, or one of some other nodes, may hold committed entries that the group lacks.
+// A pack that no record names may then be named there. A group that has never jumped needs only its leader's answer.
+func MayHaveForked(ctx context.Context, client rpc.Caller, g Group, planned, others []string) bool {
+	neverJumped := func(r Report) bool { return r.Leads && !r.hasJumped() }
+	return poll(ctx, client, g, slices.Concat(planned, others), timeouts.Probe, neverJumped).mayHaveForked(others)
+}
+
 func leads(r Report) bool { return r.Leads }
 
 // poll is Poll that ends at once when it hears enough.

@@ -2,13 +2,17 @@ package etcdgroup_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
-	"coppice.dev/coppice/test/knownbug"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // resume has the group go on without one node, once it is stuck for want of that one.
@@ -58,20 +62,162 @@ func TestAfterAPowerCutAnOperatorResumesWithoutAMinority(t *testing.T) {
 	}
 }
 
-// Node 1 has missed the last writes, node 0 comes back with a disk from before them, and node 2 is dead.
-func TestAResumeLosesNoWriteThoughOneOfItsDisksIsOld(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "old-majority-out-of-reach", "holds 0 of 5 acknowledged writes")
-	s := &story{Group: grouptest.Start(t, 3), t: t}
-	s.catchUp(0, 1, 2)
+// fork is a resume on an old disk. Node 0 is put back from before some writes, which only it and the last node had. That one is
+// then missing, while the others go on.
+type fork struct {
+	size int
+	// lost and since are how many writes each side has of its own.
+	lost, since int
+	onTrust     bool
+	// meanwhile is what else happens to the resumed group.
+	meanwhile func(*story)
+}
+
+// part returns the story with the last node still off, and the nodes that were resumed. Only the lost writes count as acknowledged.
+func (f fork) part(t *testing.T, leave func(s *story, last int)) (s *story, resumed []int) {
+	s = begin(t, f.size)
+	last := f.size - 1
+	resumed = []int{0, 1, 2}[:f.size/2+1]
 	rollBack := s.backUp(0)
-	s.Stop(1)
-	s.write(5)
-	s.stop(0, 2)
+	s.stop(resumed[1:]...)
+	s.write(f.lost)
+	s.awaitApplied(last)
+	leave(s, last)
+	for i := range last {
+		s.Stop(i)
+	}
 	rollBack()
-	s.launch(0, 1)
-	s.resume(1, 2)
+	if f.onTrust {
+		s.TrustDisks()
+	}
+	s.launch(resumed...)
+	if !f.onTrust {
+		grouptest.Await(t, "the group to wait for an operator", func() bool { return s.reports(0).Resumable() })
+		_, err := etcdgroup.Resume(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), etcdgroup.Sighting{})
+		s.must(err)
+	}
+	for i := range f.since {
+		s.put(fmt.Append(nil, "since-", i), nil)
+	}
+	if f.meanwhile != nil {
+		f.meanwhile(s)
+	}
+	return s, resumed
+}
+
+// keep waits for the group to stop, chooses a node's history, and requires just that.
+func (f fork) keep(s *story, kept int) {
+	s.t.Helper()
+	last := f.size - 1
+	grouptest.Await(s.t, "the two histories to meet", func() bool {
+		reports := s.reports(0)
+		rivals := reports.Rivals()
+		return reports.Stuck() && rivals != nil && slices.Contains(rivals[1], s.Nodes[last].Addr)
+	})
+	if s.aside(last) != nil {
+		s.t.Fatal("a disk was set aside before anyone chose")
+	}
+	if _, err := etcdgroup.Recover(s.t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), ""); err == nil {
+		s.t.Fatal("a recovery chose by itself")
+	}
+	twoRecoveries{second: recovery{[]int{kept}, time.Now()}}.keepSecond(s)
+	since := int64(0)
+	if kept != last {
+		s.acked, since = s.acked-f.lost, int64(f.since)
+	}
 	s.check(0, 1)
+	reply, err := s.Nodes[1].Member.Server().Range(s.t.Context(), &pb.RangeRequest{Key: []byte("since-"), RangeEnd: []byte("since.")})
+	if reply.GetCount() != since || err != nil {
+		s.t.Errorf("the group has %d of the writes since the resume, and not %d: %v", reply.GetCount(), since, err)
+	}
+	if loser := last - kept; s.aside(loser) == nil {
+		s.t.Errorf("the data of node %d was deleted", loser)
+	}
+}
+
+func TestAMemberThatHasWhatAResumeLostStopsTheGroupUntilAnOperatorChooses(t *testing.T) {
+	t.Parallel()
+	restart := func(s *story) { s.stop(0, 1); s.launch(0, 1) }
+	compact := func(s *story) {
+		s.outrunTheLog()
+		s.stop(0, 1)
+		s.launch(0, 1)
+		s.resume(0, 2)
+	}
+	replace := func(s *story) {
+		successor := s.Replace(2)
+		grouptest.Await(s.t, "the replacement", func() bool { return s.reports(successor).Matches(s.Plan()) })
+	}
+	for name, c := range map[string]struct {
+		fork
+		kept int
+	}{
+		"its log is the shorter":     {fork{size: 3, lost: 1, since: 30}, 2},
+		"its log is the longer":      {fork{size: 3, lost: 60, since: 1}, 2},
+		"its writes are given up":    {fork{size: 3, lost: 5, since: 5}, 0},
+		"the group has no leader":    {fork{size: 3, lost: 5, since: 5, meanwhile: restart}, 2},
+		"the log has been compacted": {fork{size: 3, lost: 5, since: 5, meanwhile: compact}, 2},
+		"it has been replaced":       {fork{size: 3, lost: 5, since: 5, meanwhile: replace}, 2},
+		"disks are trusted":          {fork{size: 3, lost: 5, since: 5, onTrust: true}, 2},
+		"there are five":             {fork{size: 5, lost: 5, since: 5}, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, resumed := c.part(t, (*story).Stop)
+			for i := len(resumed); i < c.size; i++ {
+				s.Launch(i)
+			}
+			c.keep(s, c.kept)
+		})
+	}
+}
+
+// The last node is only cut off, and so passes no gate before the resumed group's leader sends it entries, or a copy.
+func TestAMemberThatRanThroughAResumeFollowsNoLeaderThatLacksItsWrites(t *testing.T) {
+	t.Parallel()
+	for name, f := range map[string]fork{
+		"its log is the shorter":     {size: 3, lost: 1, since: 30},
+		"its log is the longer":      {size: 3, lost: 60, since: 1},
+		"the log has been compacted": {size: 3, lost: 5, since: 5, meanwhile: (*story).outrunTheLog},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var cutOff etcdgroup.Internals
+			s, _ := f.part(t, func(s *story, last int) {
+				cutOff = s.etcd(last)
+				s.Nodes[last].Member.Deafen()
+				s.Nodes[last].Host.DelayReports(func() { time.Sleep(timeouts.LastChance + timeouts.Probe) })
+				s.Nodes[last].Client.Close()
+			})
+			cutOff.Transport.Resume()
+			grouptest.Await(t, "the member to stop", func() bool { return !s.Nodes[2].Member.Runs() })
+			s.Stop(2)
+			s.Launch(2)
+			f.keep(s, 2)
+		})
+	}
+}
+
+// The member's log ends in an entry that it never knew to be committed, as a leader's may when the power fails.
+func TestAMemberThatWasMissingFromASoundResumeKeepsItsDiskHoweverFarTheGroupHasGone(t *testing.T) {
+	s := begin(t, 3)
+	s.catchUp(0, 1, 2)
+	s.stop(2, 0, 1)
+	s.must(etcdgroup.AppendToLog(s.dir(2), raftpb.EntryNormal))
+	s.launch(0, 1)
+	s.resume(0, 2)
+	s.write(2)
+	s.outrunTheLog()
+	mayHaveForked := func() bool {
+		return etcdgroup.MayHaveForked(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs(), nil)
+	}
+	if !mayHaveForked() {
+		t.Error("the missing member is known to have nothing of its own")
+	}
+	s.Launch(2)
+	s.check(2)
+	grouptest.Await(t, "every member to be heard", func() bool { return !mayHaveForked() })
+	if s.aside(2) != nil {
+		t.Errorf("node 2 has set aside %v", s.aside(2))
+	}
 }
 
 func TestAMinorityCannotBeResumed(t *testing.T) {

@@ -27,13 +27,15 @@ const (
 type Verdict struct {
 	Step Step
 	Mark watermark
+	// Jump is the term to which a member moves on before it starts without some others, or zero.
+	Jump uint64
 	At   gap
 	Why  error
 }
 
 var (
 	errLost          = errors.New("too few members have the group's data")
-	errOtherHistory  = errors.New("the group has been recovered without its leader")
+	errOtherHistory  = errors.New("another member has a history that its leader lacks")
 	errAwaitCut      = errors.New("waiting for a member that has lost packs to drop the end of its log")
 	errAwaitElection = errors.New("waiting for the members that have the group's data to elect a leader")
 )
@@ -58,6 +60,7 @@ var (
 //
 // A leader admits a member by committing a write without it, which leaves every earlier write on a quorum of the others.
 // With no leader, an acknowledged write may be on one sound disk only, and that may be any disk. So every witness must report.
+// A member that starts without one, on trust or on an operator's word, first jumps to a term of its own (fork.go).
 func (s Reports) Decide(self string, excused []string) Verdict {
 	own, leader := s[self], s.Leader()
 	waitFor := func(why error) Verdict { return Verdict{Step: Wait, Why: why} }
@@ -73,7 +76,7 @@ func (s Reports) Decide(self string, excused []string) Verdict {
 	case s.unborn():
 		return waitFor(cmp.Or(s.absent(own.Plan.Addrs()), errLost))
 	case s.trusted() && s.isIntact(self):
-		return Verdict{Step: StartOnTrust}
+		return Verdict{Step: StartOnTrust, Jump: s.jump()}
 	case obstacle != nil:
 		return waitFor(obstacle)
 	case !s.hasLogAt(self):
@@ -84,7 +87,16 @@ func (s Reports) Decide(self string, excused []string) Verdict {
 	case slices.ContainsFunc(s.withLogs().addrs(), s.mustCut):
 		return waitFor(errAwaitCut)
 	}
-	return Verdict{Step: Start, Mark: s.watermark()}
+	return Verdict{Step: Start, Mark: s.watermark(), Jump: s.jump()}
+}
+
+func (s Reports) mustJump() bool { return len(s.Missing()) > 0 && !s.plan().MayFound }
+
+func (s Reports) jump() uint64 {
+	if !s.mustJump() {
+		return 0
+	}
+	return s.jumpTerm()
 }
 
 // obstacle says why a group that has no leader cannot resume, though it does without the excused.
@@ -96,6 +108,8 @@ func (s Reports) obstacle(excused []string) error {
 	case absent != nil:
 		return absent
 	case !s.MajorityHasLogs(), slices.ContainsFunc(s.withLogs().addrs(), s.turnsOnTheAbsent):
+		return errLost
+	case len(excused) > 0 && s.mustJump() && s.jumpTerm() == 0:
 		return errLost
 	case len(forgetful) > 0 && s.mayHaveMoved():
 		return fmt.Errorf("the group has no leader, and the data of %s is gone; waiting for `coppice resume`", strings.Join(forgetful, ", "))

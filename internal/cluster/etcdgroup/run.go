@@ -193,6 +193,7 @@ func (m *Member) maintainMembership(ctx context.Context, e *engine) {
 
 // yieldToRecovery has a leader stop if a planned node knows of a history from which its own does not descend. Members that a
 // recovery left behind may be running beyond a partition, and would otherwise go on beside the real group for ever.
+// It stops too if the history has forked, since it then lacks acknowledged writes.
 func (m *Member) yieldToRecovery(ctx context.Context, e *engine) {
 	for wait.For(ctx, timeouts.LeftBehind) {
 		if !e.leads() {
@@ -203,7 +204,10 @@ func (m *Member) yieldToRecovery(ctx context.Context, e *engine) {
 			member, _ := members.at(addr)
 			return addr == m.host.addr || progress[member.ID].State == tracker.StateReplicate
 		})
-		if len(Poll(ctx, m.host.client, m.group, strangers).outside(e.membership())) > 0 {
+		planned := Poll(ctx, m.host.client, m.group, strangers)
+		callers := Poll(ctx, m.host.client, m.group, m.host.callers(m.group)) // One that was replaced while it was away may have forked.
+		own := e.progress()
+		if len(planned.outside(e.membership()))+len(planned.forkedFrom(own))+len(callers.forkedFrom(own)) > 0 {
 			m.interrupt(errOtherHistory)
 		}
 	}

@@ -21,6 +21,18 @@ func (s Sighting) Compare(other Sighting) int {
 	return cmp.Or(cmp.Compare(s.RecoveryEpoch, other.RecoveryEpoch), cmp.Compare(s.Revision, other.Revision))
 }
 
+// Sightings is the last place at which a node has seen each shard. It is stored, so that a power cut leaves witnesses.
+type Sightings map[Group]Sighting
+
+// ReadSightings returns none if the file is missing or damaged.
+func ReadSightings(path string) Sightings {
+	stored, _ := readChecked[Sightings](path)
+	return stored
+}
+
+// Write replaces the file in one step.
+func (s Sightings) Write(path string) error { return writeChecked(path, s) }
+
 // Lack reports whether the voters within reach are sure to lack something that was seen. False proves nothing.
 func (s Reports) Lack(ctx context.Context, client *rpc.Client, g Group, seen Sighting) bool {
 	if seen.Revision == 0 || seen.RecoveryEpoch != s.membership().RecoveryEpoch {

@@ -16,12 +16,16 @@ var errStaleAck = errors.New("the leader believes that it has entries which it h
 // admission's own write has. But Raft takes a heartbeat's word for what its log holds, and panics if the
 // log is shorter, and the leader never sends those entries again. So the guard lets a heartbeat commit only what
 // this run has acknowledged, and has the member rejoin if the leader stays mistaken (I8).
-// Since every message passes it, it also drops those that the watermark forbids, and notes changes of membership.
+// Since every message passes it, it also drops those that the watermark forbids or that would splice two histories, and notes
+// changes of membership.
 type staleAckGuard struct {
 	rafthttp.Raft
 	mark      watermark
 	interrupt func(error)
 	keeper    *keeper
+	commits   *commits
+	// admittedIn is the term of the leader that admitted this run, if one did.
+	admittedIn uint64
 	// ignored is the ID of a leader that is being replaced for its slowness.
 	ignored atomic.Uint64
 	// heard is a copy of term, for readers that take no lock.
@@ -32,6 +36,38 @@ type staleAckGuard struct {
 	term, acked, claimed uint64
 	// changed is an index after which no leader has sent a change of membership.
 	changed uint64
+}
+
+// isSettled reports whether a message needs no check for a fork: its term is past, or that term's leader has been shown to
+// have all that this member had committed.
+func (g *staleAckGuard) isSettled(m *raftpb.Message) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	term := m.GetTerm()
+	return term < g.term || term == g.term && g.acked > 0 || term == g.admittedIn
+}
+
+// accept has the member rejoin, and not follow, if the group may have forked while it ran (fork.go).
+func (g *staleAckGuard) accept(m *raftpb.Message) bool {
+	switch {
+	case g.isSettled(m):
+	case m.GetType() == raftpb.MsgReadIndexResp: // It would answer from its own side.
+		return false
+	case g.commits.wouldSplice(m):
+		g.interrupt(errForked)
+		return false
+	}
+	return true
+}
+
+// acceptCopy is accept for a copy of the leader's database.
+func (g *staleAckGuard) acceptCopy(m *raftpb.Message, copied Progress) bool {
+	if _, last := g.commits.get(); !g.isSettled(m) && !copied.holds(last) {
+		g.interrupt(errForked)
+		return false
+	}
+	g.commits.adopt(copied.Terms)
+	return true
 }
 
 func (g *staleAckGuard) noteChange(index uint64) {

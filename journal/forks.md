@@ -1,0 +1,75 @@
+# Forks: a resume on an old disk, and the member that knew better
+
+**The problem.** B misses some pushes, A is put back from a snapshot, and C is away. `coppice resume` goes on without those pushes, which no node within reach can help.
+But C still had them, and a model testing from outside showed what its return did:
+
+| C's log | What followed |
+|---|---|
+| Shorter than the group's | It was deleted, and `status` said healthy. 3 runs of 3. |
+| Longer | The other two ended with `panic: need non-empty snapshot`. 7 of 7. |
+| Longer, and those were restarted | The two histories were joined. 2 of 3. |
+
+The leader judged a disk by its member ids and recovery epoch, and a resume changes neither. Raft answers an append from below its commit index with that index, unchecked.
+
+## Telling that a history has forked
+
+| Option | Result |
+|---|---|
+| A resume begins a recovery epoch | Not built. Every honest resume would end all lines, make the catalog leap, and have the absent member copied. |
+| Record the fork in a file, and hand it on at admission | Not built. Members start on trust one by one, and a running member passes no gate, so some would lack it. |
+| Compare with the leader's Raft log | Not built. That has only 5,000 entries. |
+| **Store the first entry of each term in the database** | Chosen. It follows from the log, so no one has to agree on it, and it travels with a copy. One row of at most 1 KiB. |
+
+It keeps 64 terms. Between jumps Raft is safe, so older terms can be merged. After some 30 jumps in one member's absence the oldest go, and that member's disk is set aside without a verdict.
+
+**The jump.** A term and an index must name one entry, and the absent member may have been in any later term. Only 32 bits count elections, which is too few for a clock or a random number.
+So a jump passes 262,144 terms, into a lane of 4,096 that belongs to the set of voters who start. That allows about 4,000 resumes between recoveries. After the last, `resume` refuses, and a start on trust no longer jumps.
+
+We first thought lanes enough. The model found otherwise in 7 steps: A jumps with C's report, B returns and is elected in that lane, and A forgets it all and jumps with C again.
+So the jump is above whatever any of the set has noted, and they note it first. The file `reached` did that already.
+
+**A member that never stopped** passes no gate. We first planned to drop messages from beyond a jump. But a member that has started in good faith can still meet a leader that was elected without it.
+The guard is now Raft's own argument: a leader that has every committed entry never sends from below a follower's commit index. One that does is not followed, and the member rejoins.
+
+## What to do about it
+
+| Option | Result |
+|---|---|
+| Go on, and set the disk aside | Not built. The group would knowingly serve branches that have gone back, and its workers would delete the packs. |
+| Go on, and offer the disk's refs under `refs/recovered/` | Not built, though it is the kindest. The two sides give one position of a line to different commits, so it takes a second object store over a stopped member's database. |
+| **The two are rivals** | Chosen. The stop, the advice and `recover --keep` exist, and a recovery also voids the caches and epochs that a fork has spoilt. |
+
+The price is an outage until one command is run, and five steps to keep both sides' pushes. A group that was restored whole has made no jump, so a later disk is only set aside.
+
+**Packs.** The lost pushes' packs are orphans to the resumed group. A shard that has jumped deletes no orphan while a voter is silent, nor on a node whose own member has yet to report.
+That needs no stored state. Pins still expire, or a dead node would fill the disks. So a pack that the resumed side has compacted may be left only on C, and `fsck` names any that is not.
+
+**The catalog** has copies, and the highest revision used to win. Both sides give out the same revisions, so a head now says where it left each branch.
+
+**Witnesses.** Each node stores, once a second, the last revision that it saw of each shard. After a power cut any of them can then have `resume` refused.
+
+## What no node can tell
+
+Each row has two pasts that leave the same bytes on every disk within reach. Both need two faulty members of three.
+
+| Within reach | In this past nothing is lost | In this past a push is |
+|---|---|---|
+| A and B as of *t*, and no node that has seen more | The power failed at *t*, and C is gone. | B stopped at *t*. A and C took a push. A was put back to *t*, and C is gone. |
+| The same, and C with one more entry, which it does not know to be committed | C stored the entry, and the power failed before A had. No one was answered. | A stored it too, and answered. The power failed before C had stored the commit index, and A was put back. |
+
+To refuse the first would leave no way on from a power cut that takes a machine. To stop for the second would need an operator after nearly every such cut under load.
+The second lasts about a second, and only if C knows of no earlier lost entry.
+
+## The model
+
+`test/model/fork_test.go` puts its worlds to `Reports.Decide` and `Progress.Judge`. Writes have identities, and its Raft goes by term and index alone.
+
+| Case | States | Result |
+|---|---|---|
+| Three voters, one resume | 267,588 | safe |
+| Two resumes, with the first forgotten | 418,913 | safe |
+| Five voters | 127,403 | safe |
+| No old disk | 469,153 | never rivals |
+| No jump; one lane; no note; no verdict at admission; no guard | | each loses or splices |
+
+It has one old disk, and fixed members. With two old disks of five and two resumes, a member of one could carry its term to the other's leader, and a term could be used twice. We have not closed that.

@@ -1,0 +1,110 @@
+package operations
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/test/devcluster"
+)
+
+// forked is a cluster that was resumed on an old disk. Each side has a branch and a repository that are named for it.
+type forked struct {
+	*site
+	pair   []*devcluster.Node
+	absent *devcluster.Node
+	author *gittest.Repo
+	tips   map[string]string
+}
+
+func (f forked) write(side string, catalogChanges int) {
+	f.tips["refs/heads/"+side] = f.pushNewCommit(f.author, 0, "refs/heads/"+side)
+	f.coppice("repo", "create", side)
+	for i := range catalogChanges {
+		f.coppice("settings", "set", "replace-after", fmt.Sprint(20+i, "m"))
+	}
+}
+
+// fork has n2 miss what n1 and n3 acknowledge, puts n1 back, and resumes n1 and n2. Of the two catalogs, the one that is named
+// reaches the higher revision.
+func fork(t *testing.T, busier string) forked {
+	s := open(t, "--drain=0s", "--grace=1s")
+	f := forked{site: s, pair: s.Nodes[:2], absent: s.Nodes[2], author: gittest.New(t), tips: map[string]string{}}
+	changes := map[string]int{busier: 15}
+	base := s.pushTo(0, f.author)
+	s.must(s.Nodes[0].Stop())
+	rollBack := s.backUp(s.Nodes[0])
+	s.restart(s.Nodes[0])
+	s.awaitStatus("health", healthy)
+	s.cutPower(s.Nodes[1])
+	f.write("missing", changes["missing"])
+	time.Sleep(2 * time.Second) // for n3 to store that those are committed
+	s.cutPower(s.Nodes[0], f.absent)
+	rollBack()
+
+	s.each(f.pair, (*devcluster.Node).Restart)
+	f.resume()
+	f.author.Run("reset", "--hard", base)
+	f.write("resumed", changes["resumed"])
+	return f
+}
+
+func (f forked) resume() {
+	f.awaitCommands("resume")
+	f.coppice("resume")
+	f.await("the pair to be ready", func() bool { return f.pair[0].Ready() && f.pair[1].Ready() })
+}
+
+func (f forked) meet() {
+	f.must(f.absent.Restart())
+	f.awaitCommands("recover catalog --keep NODE --accept-loss", "recover shard-1 --keep NODE --accept-loss")
+	f.awaitStatus("the sides to be named", func(status catalog.Status) bool {
+		return !slices.ContainsFunc(status.Groups, func(g catalog.GroupStatus) bool { return fmt.Sprint(g.Rivals) != "[[n1 n2] [n3]]" })
+	})
+}
+
+func (f forked) requireOnly(side, other string) {
+	f.t.Helper()
+	f.awaitStatus("health", healthy)
+	listed := f.author.Run("ls-remote", f.GitURL(0, "author", devcluster.Repo))
+	if !strings.Contains(listed, f.tips["refs/heads/"+side]) || strings.Contains(listed, other) {
+		f.t.Errorf("the refs are:\n%s", listed)
+	}
+	if repos := f.coppice("repo", "list"); !strings.Contains(repos, side) || strings.Contains(repos, other) {
+		f.t.Errorf("the repositories are:\n%s", repos)
+	}
+	f.coppice("fsck", devcluster.Repo)
+}
+
+// These are the steps of "Two histories" in the operators' guide.
+func TestThePushesThatAResumeLostComeBackWithTheirNode(t *testing.T) {
+	f := fork(t, "resumed")
+	f.meet()
+	f.requireRefusal("may lack acknowledged changes", "resume")
+
+	f.must(f.absent.Stop())
+	f.resume()
+	saved := t.TempDir()
+	f.coppice("backup", devcluster.Repo, saved)
+	f.meet()
+	f.coppice("recover", "--keep", f.absent.Name, "--accept-loss")
+	f.requireOnly("missing", "resumed")
+
+	f.coppice("restore", "other-side", saved)
+	reader := gittest.New(t)
+	reader.Run("fetch", f.GitURL(0, "reader", "other-side"), "refs/heads/resumed:refs/heads/resumed")
+	reader.Run("push", f.GitURL(0, "reader", devcluster.Repo), "resumed")
+	f.requireListed(reader, 1, f.tips)
+	gittest.New(t).Run("fetch", f.GitURL(2, "reader", devcluster.Repo), "refs/heads/*:refs/remotes/all/*")
+}
+
+func TestThePushesThatAResumeLostCanBeGivenUp(t *testing.T) {
+	f := fork(t, "missing")
+	f.meet()
+	f.coppice("recover", "--keep", f.pair[0].Name, "--accept-loss")
+	f.requireOnly("resumed", "missing")
+}
