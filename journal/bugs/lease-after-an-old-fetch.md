@@ -1,4 +1,4 @@
-# Open: a fetch in protocol version 0 does not cure "stale info"
+# A limit: a fetch in protocol version 0 does not cure "stale info" for another's branch
 
 **Found by** a model testing 065f5527 from outside.
 
@@ -8,4 +8,6 @@
 
 **Fix.** None. The wanted ids could be matched with tips, but a clone that has the tip already sends no request. The URL for that branch works, and so does version 2.
 
-**Test.** `lease-after-an-old-fetch.txtar`, which is expected to fail.
+**How it ended.** A push is now shown all its caller's own branches. For another's, the fetch is the same request as `git ls-remote`, so no node can know the name. The push fails, and only Git's words are wrong.
+
+**Test.** `lease-after-an-old-fetch.txtar`.

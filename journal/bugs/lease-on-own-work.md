@@ -33,4 +33,6 @@ byte for byte, in Git 2.39 and 2.56. So each of these would only move the line.
 | Many addresses | one behind a NAT or a balancer | a CI job, on a new runner each time |
 | Requests that overlap | 300 agents that each push every twenty minutes | `xargs -P` |
 
-**Test.** `lease-on-own-work.txtar`, and the fault rule `claimed`. `lease-among-many-own-branches.txtar` is expected to fail.
+**How it ended.** [The guess is gone](../exact-listings.md). A caller is shown all its own refs, so Git refuses the lease itself. The fast-forward lands only for a credential that is declared as shared.
+
+**Test.** `lease-on-own-work.txtar`, `lease-among-many-own-branches.txtar`, and the fault rule `claimed`.

@@ -1,4 +1,4 @@
-# Open: a prune with a narrow glob leaves the refs that it was not shown
+# A limit: a prune with a narrow glob leaves strangers' unlisted refs
 
 **How it shows.** With `agents/` unlisted, `git push --prune` of `refs/heads/agents/7/*` succeeds, and leaves the branches there that it was not shown. Through the `/~/agents/7/` URL it deletes them.
 
@@ -7,4 +7,6 @@
 So only a canary that the glob matches can make it fail. That takes a name for every unshown ref, since a glob may match just one, and an advertisement must stay bounded.
 Canaries around each shown ref were [built once](../owners.md). They took 327 KB, and would not help here.
 
-**Test.** `narrow-prune-leaves-refs.txtar`.
+**How it ended.** A push is now shown [all its caller's own refs](../exact-listings.md), so it leaves none of those. It leaves a stranger's, as Git's own server does if `hideRefs` hides them.
+
+**Test.** `every-own-ref.txtar`, and `as-with-hidden-refs.txtar` for a stranger's.

@@ -8,8 +8,8 @@
 
 **Fix.** It is made again for up to 4 s, until the index or every table has answered. It fails if the node is then cut off from every shard.
 
-**What is left.** No push may fail for the index or another ref's shard. So after a longer outage of both, a push still goes on with what can be read.
+After a longer outage of both, a push still went on with what could be read.
 
-**Cost.** In such an outage a push waits 4 s, unless another at its node has just waited in vain or followed one that did.
+**How it ended.** It now [fails](../exact-listings.md), after those 4 s.
 
-**Test.** `TestAPushIsShownItsOwnRefsThoughLinksReturnOneByOne`.
+**Test.** `TestAPushIsShownItsOwnRefsThoughLinksReturnOneByOne` and `TestAPushFailsIfNothingCanSayWhichRefsAreItsCallers`.

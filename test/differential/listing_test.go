@@ -15,16 +15,20 @@ import (
 // are the oracles. None of them knows what a push is shown.
 //
 //   - Any command at the URL for one branch equals stock Git that hides the other refs.
-//   - A wide fetch equals stock Git that hides what is outside the user's scope.
-//   - Any other push does the same as stock Git that hides nothing, or fails, or does less for --prune or ":". It never does
-//     more, and deletes nothing outside the scope.
+//   - A wide fetch equals stock Git that hides what is outside the user's scope: the listed refs, their own, and those
+//     that they have fetched by name or by a glob.
+//   - A stack that is fetched by a glob, and pushed again with leases, fares as on stock Git that hides nothing.
+//   - Any other push does the same as stock Git that hides nothing, or fails, or for --prune or ":" passes over another's refs.
+//     It never does more, deletes no stranger's unlisted ref, and is never refused for not having been shown one of its own.
 //
 // Coppice's side leads. Before each comparison the stock twin is copied from it, and afterwards the stock server is.
 type listingGame struct {
 	*generator
 	// owners have pushed each ref since it was made. A ref keeps more people than a game has users.
 	owners map[string]set
-	// named are the names that each user has fetched, or has pushed without moving them.
+	// fetched are the refs that each user has found by name or by a glob. Coppice must go on listing those.
+	fetched map[string]set
+	// named are the short names that each user has asked for, or has pushed without moving them. Coppice may list those.
 	named map[string]set
 }
 
@@ -36,7 +40,7 @@ var (
 )
 
 func newListingGame(played *generator) *listingGame {
-	g := &listingGame{played, map[string]set{"refs/heads/main": {}}, map[string]set{}}
+	g := &listingGame{played, map[string]set{"refs/heads/main": {}}, map[string]set{}, map[string]set{}}
 	g.fromSeedOnly = true
 	// With a limit of 1, the repository counts as large.
 	if _, err := g.cluster.Coppice("policy", "config", g.repo, "--unlist", strings.Join(unlistedPrefixes, ","),
@@ -47,7 +51,7 @@ func newListingGame(played *generator) *listingGame {
 	g.commit("first")
 	g.do("first git push origin HEAD")
 	for _, user := range users {
-		g.named[user] = set{}
+		g.fetched[user], g.named[user] = set{}, set{}
 		g.local(user, "clone server: .")
 		g.local(user, "checkout --detach") // A fetch would name the branch's upstream.
 	}
@@ -57,7 +61,7 @@ func newListingGame(played *generator) *listingGame {
 func (g *listingGame) play(moves int) {
 	for range moves {
 		user, name := pick(g.generator, users), pick(g.generator, listingNames)
-		switch n := g.IntN(20); {
+		switch n := g.IntN(22); {
 		case n < 9:
 			g.judgePush(g.tryPush(user, name))
 		case n < 12:
@@ -67,8 +71,9 @@ func (g *listingGame) play(moves int) {
 		case n < 17:
 			g.fetchWidely(user)
 		case n < 19:
-			g.named[user][name] = true
-			g.local(user, g.drawNamedFetch(name))
+			g.fetchByName(user, name)
+		case n < 21:
+			g.restack(user)
 		default:
 			g.transcript = append(g.transcript, "server renew")
 			g.coppice.renewToken(g.t, g.cluster, g.repo)
@@ -77,9 +82,59 @@ func (g *listingGame) play(moves int) {
 }
 
 // local runs a command in Coppice's twin alone. It may fail.
-func (g *listingGame) local(user, command string) {
+func (g *listingGame) local(user, command string) result {
 	g.transcript = append(g.transcript, user+" git "+command)
-	g.coppice.git(user, time.Now(), strings.Fields(command)...)
+	return g.coppice.git(user, time.Now(), strings.Fields(command)...)
+}
+
+func (g *listingGame) fetchByName(user, name string) {
+	command := g.drawNamedFetch(name)
+	g.named[user][name] = true
+	if !g.local(user, command).ok() {
+		return
+	}
+	meant := []string{"refs/tags/" + name, "refs/heads/" + name}
+	if strings.Contains(command, "refs/heads/") {
+		meant = meant[1:]
+	} else if strings.Contains(command, " tag ") {
+		meant = meant[:1]
+	}
+	for ref := range g.stockTips() {
+		if slices.Contains(meant, ref) {
+			g.fetched[user][ref] = true
+		}
+	}
+}
+
+// restack fetches a folder of branches, whoever made them, rewrites each, and pushes them all with leases. Another user may get in between.
+func (g *listingGame) restack(user string) {
+	const folder = "refs/heads/agents/"
+	hidesTags := func(ref string) bool { return strings.HasPrefix(ref, "refs/tags/") && isUnlisted(ref) }
+	g.mustEqual(user, "fetch --prune origin +"+folder+"*:refs/remotes/origin/agents/*", hidesTags)
+	push := "push --force-with-lease origin"
+	var stack []string
+	for _, ref := range slices.Sorted(maps.Keys(g.stockTips())) {
+		if name := shortName(ref); strings.HasPrefix(ref, folder) {
+			g.fetched[user][ref] = true
+			g.local(user, "checkout --quiet --detach refs/remotes/origin/"+name)
+			g.local(user, fmt.Sprint("commit --amend --allow-empty --message=", len(g.transcript)))
+			g.local(user, "update-ref "+ref+" HEAD")
+			push, stack = push+" "+ref, append(stack, name)
+		}
+	}
+	if len(stack) == 0 {
+		return
+	}
+	if rival := pick(g.generator, users); rival != user && g.oneIn(2) {
+		name := pick(g.generator, stack)
+		g.atBranchURL(rival, name, g.drawPush(rival, name))
+	}
+	before := g.stockTips()
+	g.mustEqual(user, push, func(string) bool { return false })
+	if after := g.settle(user, before); !maps.Equal(after.coppice, after.stock) {
+		g.failf("the servers differ\nCoppice has %v\nstock Git has %v", after.coppice, after.stock)
+	}
+	g.tally.add("stacks that were fetched by a glob and pushed with leases")
 }
 
 func (g *listingGame) drawWideFetch() string {
@@ -164,12 +219,12 @@ func isUnlisted(ref string) bool {
 
 func (g *listingGame) inScope(user, ref string) bool { return !isUnlisted(ref) || g.owners[ref][user] }
 
-// fetchWidely lets Coppice add to the scope the refs that the user has named, and no others.
+// fetchWidely lets Coppice add the refs that the user may have named, and no others.
 func (g *listingGame) fetchWidely(user string) {
 	shown := tipsIn(g.ask(g.coppice, user, "ls-remote", "--refs", "origin"))
 	g.mustEqual(user, g.drawWideFetch(), func(ref string) bool {
 		added := shown[ref] != "" && g.named[user][shortName(ref)]
-		return !g.inScope(user, ref) && !added
+		return !g.inScope(user, ref) && !g.fetched[user][ref] && !added
 	})
 	g.tally.add("wide fetches")
 }
@@ -228,6 +283,10 @@ func (g *listingGame) tryPush(user, name string) triedPush {
 var unshownRef = regexp.MustCompile(`\[new \w+\] .* -> (\S+)|-> (\S+) \(.*not listed to you`)
 
 func (g *listingGame) judgePush(p triedPush) {
+	own := set{}
+	for ref := range p.before {
+		own[ref] = g.owners[ref][p.user]
+	}
 	after := g.settle(p.user, p.before)
 	fail := func(what, ref string) {
 		g.failf("%s %s\nwith Coppice: %v\nwith stock Git: %v", what, ref, p.coppice, p.stock)
@@ -244,6 +303,9 @@ func (g *listingGame) judgePush(p triedPush) {
 		if name := sent[1] + sent[2]; p.before["refs/heads/"+name]+p.before["refs/tags/"+name] != "" {
 			g.named[p.user][name] = true
 		}
+		if own["refs/heads/"+sent[2]] && p.before["refs/tags/"+sent[2]] == "" {
+			fail("Coppice did not show its user's own branch", sent[2])
+		}
 	}
 	undone := slices.DeleteFunc(after.coppice.changes(after.stock), func(ref string) bool { return after.coppice[ref] != p.before[ref] })
 	switch mayDoLess := strings.Contains(p.command, "--prune") || strings.HasSuffix(p.command, ":"); {
@@ -251,10 +313,10 @@ func (g *listingGame) judgePush(p triedPush) {
 		g.tally.add("plain pushes that did as much as stock Git")
 	case !p.coppice.ok():
 		g.tally.add("plain pushes that did less, and failed")
-	case mayDoLess:
-		g.tally.add("plain pushes that did less, for --prune or :")
+	case mayDoLess && !slices.ContainsFunc(undone, func(ref string) bool { return own[ref] }):
+		g.tally.add("plain pushes that passed over another's refs, for --prune or :")
 	default:
-		fail("Coppice reported success, and did not change", undone[0])
+		fail("Coppice reported success, and did not change", fmt.Sprint(undone))
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 // storedParts has a function for each kind of thing that users store. It is called while an earlier release runs, and returns
 // the check to be made after the upgrade. Both happen in this order.
 var storedParts = []func(*oldSite) (check func()){
-	trunkInTheBucket, archivedLogs, branchesAndTags, ownUnlistedBranches, refLogs, landings, resentLandings,
+	trunkInTheBucket, archivedLogs, branchesAndTags, ownUnlistedBranches, fleets, refLogs, landings, resentLandings,
 	policies, tokens, sshKeys, settingsAndQuotas,
 }
 
@@ -183,6 +183,32 @@ func ownUnlistedBranches(s *oldSite) func() {
 			listed := gittest.New(s.t).Run("ls-remote", s.GitURL(2, user, demo), "agents/*")
 			s.requireSame("the unlisted branches that "+user+" is shown", listed, tip+"\trefs/heads/agents/"+user)
 		}
+	}
+}
+
+// A name with hundreds of branches passed for a fleet's. Its fast-forward of a branch that it is not shown must still land.
+// Another user of the same token is shown all its own.
+func fleets(s *oldSite) func() {
+	const branches = 300
+	s.coppice("policy", "config", demo, "--unlist", "fleet/,bulk/")
+	agent, bulk := s.clone("agent"), s.clone("bulk")
+	base, first := agent.Run("rev-parse", "HEAD"), change(agent, "first")
+	agent.Run("push", "origin", "HEAD:refs/heads/fleet/first")
+	tasks, copies := []string{"push", "origin"}, []string{"push", "origin"}
+	for i := range branches {
+		tasks = append(tasks, fmt.Sprint(agent.Run("commit-tree", "-p", base, "-m", fmt.Sprint(i), base+"^{tree}"), ":refs/heads/fleet/", i))
+		copies = append(copies, fmt.Sprint("HEAD:refs/heads/bulk/", i))
+	}
+	agent.Run(tasks...)
+	bulk.Run(copies...)
+	return func() {
+		for user, want := range map[string]int{"agent": 256, "bulk": branches} {
+			listed := gittest.New(s.t).Run("ls-remote", s.GitURL(2, user, demo), "fleet/*", "bulk/*")
+			s.requireSame("the branches that "+user+" is shown", fmt.Sprint(strings.Count(listed, "\t")), fmt.Sprint(want))
+		}
+		change(agent, "second")
+		agent.Run("push", "origin", "HEAD:refs/heads/fleet/first")
+		s.requireSame("the parent of the fleet's push", agent.Run("rev-parse", "origin/fleet/first~"), first)
 	}
 }
 

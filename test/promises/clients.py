@@ -159,7 +159,7 @@ class Clients:
 
     # The three ways to write. Each returns the result.
 
-    def push(self, who, updates, *flags, node=None, how="push", kill_after=None, path=PLAIN, pruned=(), exact=(), **more):
+    def push(self, who, updates, *flags, node=None, how="push", kill_after=None, path=PLAIN, pruned=(), exact=(), owned=(), **more):
         """Stock Git. The commands are taken from its trace, and their results from what it prints."""
         with self.via(node) as node:
             t0, specs = self.record.now(), [f"{'' if new == ZERO else new}:{ref}" for ref, new in updates.items()]
@@ -169,7 +169,7 @@ class Clients:
         whole = re.search(r"(?m)^git< \w{40} .*\ngit< 0000$", "\n".join(p for p in packets if p.startswith("git<")))
         read = lambda refs: [ref for ref in refs if whole and shown.get(ref) != NOT_READ]
         self.saw(t0, node, who._replace(banned=None), "advertisement", {ref: oid for ref, oid in shown.items() if oid != NOT_READ}, path=path,
-                 pruned=[] if code else pruned, exact=read(exact), watched=[] if exact else read([*TEAM[20:22], TAGS[1], f"{H}agents/o0/0"]))
+                 pruned=[] if code else pruned, exact=read(exact), owned=read(owned), watched=[] if exact else read([*TEAM[20:22], TAGS[1], f"{H}agents/o0/0"]))
         if "git< 0000" not in text or err == "TIMEOUT":
             self.record.add("error", t0=t0, node=node.name, msg=err, banned=who.banned)
         sent = {ref: (old, new) for old, new, ref in re.findall(r"(?m)^git> (\w{40}) (\w{40}) (refs/[\w/-]+)", text)}
@@ -277,7 +277,7 @@ class Clients:
 
     def pusher(self, who, refs=None, node=None):
         pool, luck = refs or HOT * 6 + TEAM + CLASHING * 2 + TAGS, chance()
-        ref, more = choice(pool), {"node": node, "kill_after": 0.02 + chance() * 0.15 if chance() < 0.08 else None}
+        ref, more = choice(pool), {"node": node, "kill_after": 0.02 + chance() * 0.15 if chance() < 0.08 else None, "owned": refs or ()}
         lease = f"--force-with-lease={ref}:{self.seen.get(ref, ZERO).replace(ZERO, '')}"
         if luck < 0.02 and not refs:  # The store has no branches, so this deletes all that match.
             path = choice([PLAIN, "r.git/~/stale/", "prefix/stale/~/r.git"])

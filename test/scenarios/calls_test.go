@@ -25,10 +25,10 @@ type costs map[string]int
 // What an agent's commands may cost on 12 nodes, through a gateway that stores nothing and has no other client to share
 // a call with. Lower a figure when a change saves something, and raise one only on purpose.
 var (
-	pushCalls  = costs{"index.get": 2, indexWrites: 1, "refs.read": 2, "refs.terms": 2, "push.apply": 1, "refs.swap": 1}
-	fetchCalls = costs{indexWrites: 2, "refs.read": 3, "refs.terms": 3}
-	// unitMemory is for a push and its five fetches. On a busy machine they take about 7,000, 1,200 and 3,600.
-	unitMemory = costs{allocations: 8000, allocatedKB: 1500, gatewayAllocations: 4500}
+	pushCalls  = costs{"index.get": 2, indexWrites: 1, "refs.labelled": 4, "refs.read": 1, "refs.terms": 5, "push.apply": 1, "refs.swap": 1}
+	fetchCalls = costs{"index.get": 2, indexWrites: 3, "refs.read": 3, "refs.terms": 3}
+	// unitMemory is for a push and its five fetches. On a busy machine they take about 7,900, 1,250 and 3,900.
+	unitMemory = costs{allocations: 9000, allocatedKB: 1500, gatewayAllocations: 4500}
 )
 
 const indexWrites, allocations, allocatedKB = "awaited writes to the index", "allocations", "KB allocated"
@@ -72,15 +72,13 @@ func TestTheCostOfAPushAndItsFetchesDoesNotRise(t *testing.T) {
 		t.Fatal(err)
 	}
 	a.token = strings.TrimSpace(confined)
-	withoutTrunk := maps.Clone(pushCalls)
-	withoutTrunk["refs.read"], withoutTrunk["refs.terms"] = 1, 1
-	a.expectCalls("a push by a confined token", withoutTrunk, func() { a.begin(); a.push() }, a.push)
+	a.expectCalls("a push by a confined token", pushCalls, func() { a.begin(); a.push() }, a.push)
 }
 
 // withHint adds what a push costs more if its branch is new.
 func withHint(calls costs) costs {
 	calls = maps.Clone(calls)
-	calls[indexWrites] += 2
+	calls[indexWrites] += 3
 	return calls
 }
 

@@ -47,6 +47,8 @@ type Credential struct {
 	Trust *Trust `json:"trust,omitempty"`
 	// FillsRefs means that Refs name claims in braces, which each token fills in.
 	FillsRefs bool `json:"fills_refs,omitempty"`
+	// SharedUsers are hashes of the user names for which the credential counts as Shared. Only a migration declares those.
+	SharedUsers []string `json:"shared_users,omitempty"`
 	// Allowance is the one that a revocation counts against.
 	Allowance *Allowance `json:"allowance,omitempty"`
 }
@@ -97,7 +99,7 @@ func newCredential(kind Kind, presented, name string, grant Grant) Credential {
 // Their ID does not show that: a trust's leaves out its claims and keys.
 func (c *Credential) SameTerms(other *Credential) bool {
 	terms := func(c Credential) string {
-		c.Name, c.Repos, c.Created, c.Shared = "", nil, time.Time{}, false
+		c.Name, c.Repos, c.Created, c.Shared, c.SharedUsers = "", nil, time.Time{}, false, nil
 		return string(must(json.Marshal(c)))
 	}
 	return terms(*c) == terms(*other)
@@ -130,5 +132,7 @@ func (c *Credential) identify(user string) (Identity, error) {
 	case c.Expired():
 		return Identity{}, ErrExpired
 	}
-	return Identity{ID: c.ID, Name: c.Name, User: user, Grant: c.Grant, Created: c.Created, Expires: c.Expires, opensAll: true}, nil
+	return Identity{
+		ID: c.ID, Name: c.Name, User: user, Grant: c.Grant, Created: c.Created, Expires: c.Expires, opensAll: true, sharedUsers: c.SharedUsers,
+	}, nil
 }

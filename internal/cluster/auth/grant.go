@@ -5,6 +5,7 @@
 //	grant.go                        what a credential allows, and who a caller is
 //	credential.go, key.go           the stored records of tokens and SSH keys
 //	checker.go                      from a token of any kind to an Identity
+//	shared.go                       who counts as one of a fleet under one user name
 //	issue.go                        the reference to a credential that links and changes keep, and how it is resolved
 //	mint.go                         signed tokens that other tokens make, and their revocation
 //	trust.go, claims.go, issuer.go  the tokens of OpenID Connect issuers
@@ -162,6 +163,8 @@ type Identity struct {
 	signer Signer
 	// opensAll says that the proof is good for every repository of its record. A minted token, a pass or a link is not.
 	opensAll bool
+	// sharedUsers are the record's.
+	sharedUsers []string
 }
 
 func (who Identity) noLaterThanExpiry(t time.Time) time.Time {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
@@ -37,6 +38,27 @@ func (c *Catalog) AddCredential(ctx context.Context, credential auth.Credential)
 			return err
 		}
 	}
+}
+
+// DeclareShared adds to the user names that each credential has declared as fleets'. It writes only those that gain one.
+func (c *Catalog) DeclareShared(ctx context.Context, people func(*auth.Credential) []string) error {
+	const rowsPerChange = 32
+	for some := range slices.Chunk(c.Credentials(), rowsPerChange) {
+		err := c.serially(ctx, func(*cluster.State) (rows []row, _ error) {
+			for _, listed := range some {
+				if stored := c.replica.Credential(listed.ID); stored != nil {
+					if declared, changed := stored.WithSharedUsers(people(stored)); changed {
+						rows = append(rows, credentialRow(declared))
+					}
+				}
+			}
+			return rows, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Revoke is DeleteCredential, but returns a Refusal if that would leave no lasting token for an administrator.

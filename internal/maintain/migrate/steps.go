@@ -70,6 +70,7 @@ var Steps = Plan{
 
 	{Format: formatExactListings, Name: "hold the changes that no credential vouches for", Cluster: holdUnvouched},
 	{Format: formatExactListings, Name: "find the changes that landed beneath a squash", Cluster: findOverlooked},
+	{Format: formatExactListings, Name: "declare the user names that fleets share", Cluster: declareFleets},
 }
 
 // indexAgain makes up for the commits that the indexers of format 3 passed over. No miss is proof until the rescan has ended.

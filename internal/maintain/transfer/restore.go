@@ -11,6 +11,9 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/maintain/migrate"
 	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/repo/owners"
+	"coppice.dev/coppice/internal/service/advertise"
+	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -59,15 +62,18 @@ func (s *Service) begin(ctx context.Context, plan Plan) (Restore, error) {
 	return Restore{Repo: repo.ID, Resumed: resumed, Recovered: state.Recovered}, nil
 }
 
-// mendOwners does for the next refs what an upgrade may have done since their backup. It returns the last one's name, or none at the end.
+// mendOwners does for the next refs what an upgrade may have done since their backup, and gives them their hints.
+// It returns the last one's name, or none at the end.
 func (s *Service) mendOwners(ctx context.Context, asked Listing) (last string, _ error) {
 	if err := s.Catalog.Sync(ctx); err != nil { // Another node may have restored the credentials.
 		return "", err
 	}
-	names := migrate.NamesWithColons(s.Catalog.Credentials())
-	if len(names) == 0 || !s.Catalog.State().RepoByID(asked.Repo).Is(cluster.Restoring) {
+	if !s.Catalog.State().RepoByID(asked.Repo).Is(cluster.Restoring) {
 		return "", nil
 	}
+	credentials := s.Catalog.Credentials()
+	names, ids := migrate.NamesWithColons(credentials), migrate.CredentialIDs(credentials)
+	var hints []index.Entry
 	for r, err := range s.Store.RefDB.Records(ctx, refstore.Range{Repo: asked.Repo, After: asked.After, Limit: min(recordsPerPage, heldAtOnce.Items)}) {
 		if err == nil {
 			last, err = r.Ref(), migrate.Uncut(ctx, s.Store.RefDB, r, names)
@@ -75,8 +81,12 @@ func (s *Service) mendOwners(ctx context.Context, asked Listing) (last string, _
 		if err != nil {
 			return "", err
 		}
+		mended, _ := owners.Uncut(r, names)
+		for _, owner := range mended {
+			hints = append(hints, advertise.HintOf(r, owner, ids[owner.Credential]))
+		}
 	}
-	return last, nil
+	return last, s.Store.Index.Put(ctx, hints...)
 }
 
 // giveUp ends an unfinished restore that has lost some history of a ref, or of the ref log, so that the next begins afresh.

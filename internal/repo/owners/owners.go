@@ -10,14 +10,11 @@
 package owners
 
 import (
-	"context"
-	"errors"
 	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
@@ -27,9 +24,6 @@ import (
 const (
 	// maxOwners counts the creator.
 	maxOwners = 4
-	// MaxListed is how many of its latest refs a name is listed (I7). Any credential can use the name, and so push those out. So it is also listed
-	// as many that its credentials share fairly, with reservedRefs kept for the caller's own: a thousand SSH keys may all be called git.
-	MaxListed, reservedRefs = 256, 64
 	// verifiedBit is set in the group of a label whose owner is verified.
 	verifiedBit = 1
 )
@@ -145,55 +139,4 @@ func Labels(e refstore.Entry) (labels []refstore.Label) {
 		}
 	}
 	return labels
-}
-
-// List returns the current tips of the refs that are listed to a caller as their own, among some names, latest first. It asks every shard.
-func List(
-	ctx context.Context, db *refdb.DB, repo cluster.RepoID, caller refdb.Owner, within *refstore.Intervals,
-) ([]refdb.Tip, error) {
-	return list(ctx, db, caller, refstore.LabelQuery{Repo: repo, Within: within})
-}
-
-// ListReachable is List without the refs of shards that are slow or down. If there are any, the rest come with refstore.ErrPartial.
-func ListReachable(
-	ctx context.Context, db *refdb.DB, repo cluster.RepoID, caller refdb.Owner, within *refstore.Intervals,
-) ([]refdb.Tip, error) {
-	return list(ctx, db, caller, refstore.LabelQuery{Repo: repo, Within: within, Partial: true})
-}
-
-func list(ctx context.Context, db *refdb.DB, caller refdb.Owner, q refstore.LabelQuery) (tips []refdb.Tip, _ error) {
-	own := labelOf(caller)
-	q.Name, q.Limit, q.Group, q.Reserved = own.Name, MaxListed, own.Group, reservedRefs
-	answered := func(err error) bool { return err == nil || q.Partial && errors.Is(err, refstore.ErrPartial) }
-	fair, err := db.Labelled(ctx, q)
-	short := err
-	var latest []refstore.Labelled
-	if answered(err) && wereShared(fair) {
-		q.ByTime = true
-		latest, err = db.Labelled(ctx, q)
-	}
-	if !answered(err) {
-		return nil, err
-	}
-	found, listed := slices.Concat(latest, fair), map[string]bool{}
-	slices.SortStableFunc(found, refstore.LatestFirst)
-	for _, ref := range found {
-		// A user name and a verified subject never match. A record with no list does not say which it has, but its credential does.
-		differs := ref.Label.Group ^ own.Group
-		isNamesake := differs&verifiedBit != 0 && differs != verifiedBit
-		if isNamesake || listed[ref.Key.Name] {
-			continue
-		}
-		tip, err := refdb.DecodeTip(ref.Entry)
-		if err != nil {
-			return nil, err
-		}
-		tips, listed[tip.Ref] = append(tips, tip), true
-	}
-	return tips, errors.Join(short, err)
-}
-
-// wereShared reports whether several credentials may have had to share the places of an answer. If not, it has the latest refs.
-func wereShared(fair []refstore.Labelled) bool {
-	return len(fair) >= MaxListed && slices.ContainsFunc(fair, func(ref refstore.Labelled) bool { return ref.Label.Group != fair[0].Label.Group })
 }

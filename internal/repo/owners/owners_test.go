@@ -113,7 +113,10 @@ func TestToWhomARefIsListed(t *testing.T) {
 		if test.old {
 			forgetList(t, c)
 		}
-		tips, err := owners.List(t.Context(), c.Store.RefDB, c.Repo.ID, owner(test.caller), &refstore.Intervals{refstore.Below(topic)})
+		owned, err := owners.List(t.Context(), c.Store.RefDB, owners.Query{
+			Repo: c.Repo.ID, Caller: owner(test.caller), Within: refstore.Intervals{refstore.Below(topic)}, Limit: 10,
+		})
+		tips := owned.Tips
 		listed := slices.Equal(tips, []refdb.Tip{{Ref: topic, ID: c.Record(topic).Tip}})
 		if own := owners.Has(c.Record(topic), owner(test.caller)); err != nil || listed != test.listed || own != test.own {
 			t.Errorf("%+v: it is their own: %v, and they are listed %v, %v", test, own, tips, err)

@@ -56,6 +56,8 @@ type Credential struct {
 	// Root, for a minted token, names the stored credential that it counts as. Subject is its holder, as an issuer names them.
 	Root    string `json:"root,omitempty"`
 	Subject string `json:"subject,omitempty"`
+	// SharedUsers is how many user names an upgrade has declared it to be shared for.
+	SharedUsers int `json:"shared_users,omitempty"`
 	// Token is the secret, and is only in the answer that creates it.
 	Token string `json:"token,omitempty"`
 }
@@ -71,7 +73,7 @@ func (s *server) present(c *auth.Credential) Credential {
 	shown := Credential{
 		ID:         auth.ShortID(c.ID),
 		Permission: Permission{Name: c.Name, Access: c.Access, Refs: c.Refs, Shared: c.Shared},
-		Created:    c.Created, Expires: c.Expires, PublicKey: c.PublicKey, Trust: c.Trust,
+		Created:    c.Created, Expires: c.Expires, PublicKey: c.PublicKey, Trust: c.Trust, SharedUsers: len(c.SharedUsers),
 	}
 	for _, repo := range s.Catalog.State().Repos {
 		if slices.Contains(c.Repos, repo.ID) {

@@ -1322,6 +1322,7 @@ components:
         repo: { type: string, description: This or repos is needed unless access is admin }
         repos: { type: array, items: { type: string } }
         refs: { $ref: "#/components/schemas/Patterns" }
+        shared: { type: boolean, description: "Many clients will use it under one user name, and are listed only that name's latest refs" }
         ttl: { $ref: "#/components/schemas/Duration" }
         public_key: { type: string, description: "For a key: its line of authorized_keys" }
         trust: { $ref: "#/components/schemas/Trust" }
@@ -1338,6 +1339,8 @@ components:
         root: { type: string, description: "For a minted token: the name of the stored credential that it counts as" }
         subject: { type: string, description: "The holder, as a trusted issuer names them" }
         refs: { $ref: "#/components/schemas/Patterns" }
+        shared: { type: boolean }
+        shared_users: { type: integer, description: How many user names an upgrade has declared it to be shared for }
         created: { $ref: "#/components/schemas/Time" }
         expires: { $ref: "#/components/schemas/Time" }
         public_key: { type: string }

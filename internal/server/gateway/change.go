@@ -17,7 +17,6 @@ import (
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/panics"
 )
@@ -163,7 +162,11 @@ func (g *Gateway) updateAllowed(ctx context.Context, p *permits, ch change, resu
 	if err != nil {
 		return err
 	}
-	applied := g.pushAndHint(ctx, p.call, ch)
+	if err := g.Lister.Hint(ctx, p.call.Caller, ch.updates); err != nil {
+		settle(nil)
+		return err
+	}
+	applied := g.push(ctx, p.call, ch)
 	settle(applied)
 	for k, result := range applied {
 		results[open[k]] = result
@@ -281,8 +284,8 @@ func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 	}
 }
 
-// pushAndHint hands updates to package push, and hints their refs.
-func (g *Gateway) pushAndHint(ctx context.Context, c *Call, ch change) []push.Result {
+// push hands updates to package push.
+func (g *Gateway) push(ctx context.Context, c *Call, ch change) []push.Result {
 	req := g.pushRequest(c, ch)
 	req.Owner, req.Restore, req.Deleted = owners.Caller(c.Who), ch.restore, ch.deleted
 	req.FollowsTrunk, req.Renamed = ch.followsTrunk, ch.renamed
@@ -300,15 +303,8 @@ func (g *Gateway) pushAndHint(ctx context.Context, c *Call, ch change) []push.Re
 	if !req.Admin {
 		req.MayCreate = func(ctx context.Context, ref string) error { return g.Lister.MayCreate(ctx, c.Caller, ref) }
 	}
-	var hinted bool
-	if len(ch.updates) == 1 { // The hint shares its calls with the push's own entries.
-		req.PutIndex = func(ctx context.Context, entries ...index.Entry) error {
-			hinted = true
-			return g.Lister.HintWith(ctx, c.Caller, ch.updates[0], entries)
-		}
-	}
 	results := g.Pusher.Push(ctx, req)
-	g.hintResults(ctx, c, results, hinted)
+	g.noteResults(ctx, c, results)
 	return results
 }
 

@@ -93,6 +93,9 @@ func problemFrom(err error) *Problem {
 	if _, ok := errors.AsType[*protocol.RemoteError](err); ok {
 		return Problemf(http.StatusBadRequest, "the request reports an error of the client's own")
 	}
+	if forgotten, ok := errors.AsType[*advertise.ForgottenError](err); ok {
+		return &Problem{http.StatusConflict, forgotten.Error()}
+	}
 	isOutage := errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, index.ErrUnavailable)
 	switch {
 	case errors.Is(err, catalog.ErrRevoked):
@@ -112,6 +115,12 @@ func problemFrom(err error) *Problem {
 	case errors.Is(err, advertise.ErrTooMany):
 		return Problemf(http.StatusConflict, "%v: an administrator must unlist some with `coppice policy config REPO "+
 			"--unlist PREFIX`; until then, fetch by name with --no-tags, or add /~ to the URL", advertise.ErrTooMany)
+	case errors.Is(err, advertise.ErrTooManyOwn):
+		return Problemf(http.StatusConflict, "%v; give each client its own user name, or use a token that was made with --shared, "+
+			"or add /~ to the URL", advertise.ErrTooManyOwn)
+	case errors.Is(err, advertise.ErrOwnUnknown):
+		return Problemf(http.StatusServiceUnavailable, "part of the cluster cannot be reached, so your refs cannot all be listed, "+
+			"and nothing was changed; try again shortly, or push to the URL for one branch, /branch/NAME/~/REPO.git")
 	case errors.Is(err, advertise.ErrIncomplete) && isOutage:
 		return Problemf(http.StatusServiceUnavailable, "part of the cluster cannot be reached, so %v; "+
 			"try again shortly, or fetch by name with --no-tags", advertise.ErrIncomplete)

@@ -428,6 +428,10 @@ func TestAFleetPaysOnlyForWhatIsNewAndNoFetchIsRefusedForAHint(t *testing.T) {
 		if !shows("late", agentsBranch) || shows("late", "refs/heads/") {
 			t.Error("once the quota is spent, a new name is to get the branch, and no hint")
 		}
+		told := s.commandAs("late", (&protocol.FetchRequest{Wants: []object.ID{s.First}, Done: true}).Write)
+		if !strings.Contains(told, "quota is spent") {
+			t.Error("its fetch does not say so")
+		}
 		for i := range last {
 			if !shows(i, "refs/heads/") || !shows(i, agentsBranch) {
 				t.Errorf("once the quota was spent, user %d lost the branch", i)

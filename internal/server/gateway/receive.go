@@ -105,12 +105,12 @@ func (g *Gateway) report(
 		}
 	}
 	if unlisted > 0 {
-		advice := "Among many refs, a push is shown only those that you lately pushed or fetched by name.\n"
+		advice := "Among many refs, a push is shown only your own, and the last that you fetched by name.\n"
+		if x.Who.IsShared() {
+			advice = "Your token is a shared one, so a push is shown only the latest refs of its user name.\n"
+		}
 		if unlisted > 1 {
 			advice += "To be shown them all at once, add /~ or /~/PREFIX to the URL.\n"
-		}
-		if g.Lister.Hot(x.Caller) {
-			advice += "Too many clients share your user name for that to work well: give each its own.\n"
 		}
 		_ = band.Progress(advice) // Close reports a failure.
 	}

@@ -68,10 +68,14 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 			return err
 		}
 		req := g.fetchRequest(x, args)
-		if g.Fetcher.ServeBundle(ctx, &x.out, req) || g.fetchAtLeader(ctx, x, req) {
+		notice, told := g.Lister.Notice(ctx, x.Caller)
+		req.Notice += notice
+		if notice == "" && (g.Fetcher.ServeBundle(ctx, &x.out, req) || g.fetchAtLeader(ctx, x, req)) {
+			told(false)
 			return nil
 		}
 		served, err := g.Fetcher.ServeV2(ctx, &x.out, req)
+		told(err == nil && served.Sent)
 		return g.fetched(x, served, err)
 	}
 	return Problemf(http.StatusBadRequest, "there is no command %.32q", command.Name)
@@ -104,7 +108,11 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 	if err != nil {
 		return err
 	}
-	served, err := g.Fetcher.ServeV0(ctx, &x.out, in, g.fetchRequest(x, args), x.stateless)
+	req := g.fetchRequest(x, args)
+	notice, told := g.Lister.Notice(ctx, x.Caller)
+	req.Notice += notice
+	served, err := g.Fetcher.ServeV0(ctx, &x.out, in, req, x.stateless)
+	told(err == nil && served.Sent)
 	return g.fetched(x, served, err)
 }
 

@@ -61,7 +61,7 @@ func (v *Lister) branchForPush(ctx context.Context, c Caller) (PushListing, erro
 	}
 	s := v.stateOf(c.Repo)
 	tips = s.showable(tips, nil)
-	seen := &pushNotes{lister: v, caller: c, book: v.notebookOf(c)}
+	seen := &pushNotes{lister: v, caller: c}
 	return PushListing{
 		Refs:  tipsOf(v.merged(ctx, c.Repo.ID, interleave(nil, tips), nil)),
 		Haves: v.haves(ctx, s, seen, tips),

@@ -45,12 +45,12 @@ func (c *copies) of(key index.Key) *notebook {
 
 // count adds to the generation's size whatever a copy has grown by. To read the same members again adds nothing.
 func (b *notebook) count() {
-	var bytes int64
-	for _, entries := range append([][]index.Entry{b.pending}, b.sets[:]...) {
-		bytes += int64(cap(entries)) * int64(unsafe.Sizeof(index.Entry{}))
-		for _, e := range entries {
-			bytes += int64(len(e.Member) + len(e.Value))
-		}
+	bytes := int64(cap(b.served))*int64(unsafe.Sizeof(index.Entry{})) + int64(cap(b.hints))*int64(unsafe.Sizeof(""))
+	for _, e := range b.served {
+		bytes += int64(len(e.Member) + len(e.Value))
+	}
+	for _, ref := range b.hints {
+		bytes += int64(len(ref))
 	}
 	if bytes > b.countedBytes {
 		b.generationBytes.Add(bytes - b.countedBytes)

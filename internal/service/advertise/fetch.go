@@ -7,7 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -30,7 +32,7 @@ type FetchListing struct {
 type FetchHooks struct {
 	// Long is called before a long wait.
 	Long func(context.Context) error
-	// Idle is called if all that is left is to wait for a hint to be written.
+	// Idle is called if all that is left is to wait for a name to be remembered.
 	Idle func()
 	// ReadNamed reads the current tips of the few refs that one name may mean, of which likely is most often
 	// the one. It lets the gateway prepare for the fetch that will follow.
@@ -38,19 +40,21 @@ type FetchHooks struct {
 }
 
 // ForFetch answers a request for the refs with some prefixes, or for all if there are none. The refs
-// that it asks for by name are hinted.
+// that it asks for by name or by a narrow glob are remembered.
 func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hooks FetchHooks) (FetchListing, error) {
 	if c.Branch != "" {
 		return v.branchForFetch(ctx, c, prefixes, hooks)
 	}
 	s, q := v.stateOf(c.Repo), parseQuery(prefixes, c.Scope)
-	if slices.Equal(q.wide, []string{tags}) {
-		switch alone := len(q.names)+len(q.complete) == 0; {
-		case alone && s.hidesAny(tags): // A fetch by id asks so too, but one of refs/tags/* may prune by the answer.
-			q.wide, q.complete = nil, q.wide
-		case s.hidesAll(tags):
-			q.wide = nil
-		}
+	if q.lastGlob != "" && s.hidesAny(q.lastGlob) && !c.Lists(q.lastGlob) && v.hasUsed(ctx, c, q.lastGlob) {
+		q.takeForUpstream(v.isCrowded(ctx, s, q.lastGlob))
+	}
+	// Nearly every fetch asks for the tags. Only one that asks for nothing else is listed any that are unlisted.
+	tagsInPassing := slices.Equal(q.wide, []string{tags}) && len(q.names)+len(q.complete) > 0
+	if tagsInPassing && s.hidesAll(tags) {
+		q.wide = nil
+	} else if !tagsInPassing && q.globsTags && s.hidesAny(tags) {
+		q.wide, q.complete = nil, q.wide
 	}
 	var refresh *refresh // Its trip overlaps the reads below.
 	if slices.Equal(q.wide, []string{tags}) {
@@ -66,7 +70,11 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	tips := slices.Clone(named)
 
 	if _, found := search(named, q.upstream); q.upstream != "" && !found {
-		q.complete = append(q.complete, q.upstream)
+		if !v.hasUsed(ctx, c, q.upstream) {
+			q.add(q.upstream)
+		} else if !v.isCrowded(ctx, s, q.upstream) {
+			q.complete = append(q.complete, q.upstream)
+		}
 	}
 	if q.upstream != "" && !hasAnyPrefix(q.upstream, slices.Concat(q.wide, q.complete)) {
 		more, err := v.belowUpstream(ctx, s, q.upstream, hooks.Long)
@@ -81,8 +89,8 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	if refresh != nil {
 		var own []refdb.Tip
 		var unlisted *batch.Call[[]refdb.Tip]
-		if s.listsUnlisted(q.wide) {
-			unlisted = batch.Go(func() ([]refdb.Tip, error) { return v.unlistedTips(ctx, c, s, q.wide) })
+		if !tagsInPassing && slices.ContainsFunc(q.wide, s.hidesAny) {
+			unlisted = batch.Go(func() ([]refdb.Tip, error) { return v.unlistedTips(ctx, c, s, &q) })
 		}
 		listed, err := waitLong(ctx, refresh, hooks.Long)
 		if err == nil && unlisted != nil {
@@ -100,10 +108,10 @@ func (v *Lister) ForFetch(ctx context.Context, c Caller, prefixes []string, hook
 	if allRead && hooks.Idle != nil {
 		hooks.Idle()
 	}
-	if err := v.hintFetched(ctx, c, named); err != nil {
+	if err := v.noteFetched(ctx, c, refsOf(named)); err != nil {
 		return FetchListing{}, err
 	}
-	answer := FetchListing{Runs: v.merged(ctx, s.ID, interleave(runs, tips), q.complete)}
+	answer := FetchListing{Runs: v.notingGlobs(ctx, c, v.merged(ctx, s.ID, interleave(runs, tips), q.complete), q.globs)}
 	for _, run := range runs {
 		answer.SharedRefs += len(run.Tips)
 	}
@@ -180,10 +188,34 @@ func namedTips(q *query, read func(refs []string) ([]refdb.Tip, error)) ([]refdb
 	return existing(found), nil
 }
 
-// listsUnlisted reports whether a fetch of some wide prefixes is shown unlisted refs. One that is not for all branches does
-// without them, since nearly every fetch asks for the tags.
-func (s *repoState) listsUnlisted(prefixes []string) bool {
-	return hasAnyPrefix(branches, prefixes) && slices.ContainsFunc(prefixes, s.hidesAny)
+// unlistedTips reads the unlisted refs that the wide prefixes of a query list: the caller's own, and those that they have named.
+func (v *Lister) unlistedTips(ctx context.Context, c Caller, s *repoState, q *query) ([]refdb.Tip, error) {
+	within := s.unlisted
+	for _, prefix := range slices.Concat([]string{branches, tags}, q.complete) {
+		if !hasAnyPrefix(prefix, q.wide) || slices.Contains(q.complete, prefix) {
+			within = within.Without(refstore.Below(prefix))
+		}
+	}
+	reading := batch.Go(func() (owners.Owned, error) { return v.ownRefs(ctx, c, within, false) })
+	known := v.read(ctx, c, index.FromAll)
+	var err error
+	if known.err != nil { // This node may be cut off until the shards answer.
+		if _, err = reading.Wait(ctx); err == nil {
+			known, err = v.readWhole(ctx, c)
+		}
+	}
+	var named []refdb.Tip
+	if err == nil {
+		named, err = v.tipsOfNames(ctx, c, known, within.Contains)
+	}
+	var own owners.Owned
+	if err == nil {
+		own, err = reading.Wait(ctx)
+	}
+	if err != nil {
+		return nil, incomplete(err)
+	}
+	return slices.DeleteFunc(append(named, own.Tips...), func(tip refdb.Tip) bool { return !hasAnyPrefix(tip.Ref, q.wide) }), nil
 }
 
 // trunkTip finds trunk among what is being shown, so that HEAD agrees with it, or else reads it.

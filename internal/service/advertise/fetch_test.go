@@ -16,13 +16,13 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-func TestFetchByNameAsksOneShardAndLeavesAHint(t *testing.T) {
+func TestFetchByNameAsksOneShardAndIsRemembered(t *testing.T) {
 	inWorld(t, 300, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")
 		for name, ref := range map[string]string{"others/1": "others/1", "refs/heads/others/2": "others/2"} {
 			time.Sleep(copyTTL)
 			got := w.costOf(func() { w.wantFetch(v, alice, byName(name), ref) })
-			if want := (cost{reads: 1, shards: 1, puts: 1}); got != want {
+			if want := (cost{reads: 1, shards: 1, gets: 1, puts: 1}); got != want {
 				t.Errorf("%s costs %+v, want %+v", name, got, want)
 			}
 		}
@@ -30,7 +30,7 @@ func TestFetchByNameAsksOneShardAndLeavesAHint(t *testing.T) {
 
 		w.wantFetch(v, alice, byName("others/3", tags), "others/3")
 		got := w.costOf(func() { w.wantFetch(v, alice, byName("others/4", tags), "others/4") })
-		if want := (cost{reads: 2, shards: 2, puts: 1}); got != want {
+		if want := (cost{reads: 2, shards: 2, gets: 1, puts: 1}); got != want {
 			t.Errorf("with tags it costs %+v, want %+v", got, want)
 		}
 	})
@@ -82,7 +82,7 @@ func TestAGlobIsToldFromAnUpstreamByItsPlace(t *testing.T) {
 		w.wantFetch(v, w.user("new"), []string{branches, v1}, "main", v1, v1+".0")
 		w.wantFetch(v, reader, []string{branches, release, trunk, tags}, "main", "release", "release-1")
 		w.wantFetch(v, reader, []string{branches, release, tags, tags}, "main", "release", "release-1")
-		w.wantFetch(v, reader, []string{branches, release, tags, head}, head, "main", "release")
+		w.wantFetch(v, w.user("puller"), []string{branches, release, tags, head}, head, "main", "release")
 
 		// A single-branch clone repeats its branch as the upstream, and its pull needs no other shard.
 		w.fail(trunk)
@@ -115,12 +115,43 @@ func TestAGlobIsCompleteThoughItsCallerHasUsedItsPrefixAsAName(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		const prefix = "refs/heads/others/1"
 		v, agent, matches := w.gateway(), w.user("agent"), numbered("others", 10, 20)
-		v.Hint(w.t.Context(), agent, prefix)
+		for _, name := range numbered("others/1", 0, 2*maxBelowUpstream) {
+			name = strings.Replace(name, "1/", "1-", 1)
+			w.create(branches + name)
+			matches = append(matches, name)
+		}
+		w.hint(v, agent, prefix)
 		w.wantFetch(v, agent, byName("others/1"), "others/1")
 		w.wantFetch(v, agent, byName(trunk, prefix, tags), besideMain(matches, []string{"others/1"})...)
 
 		w.Push(prefix, object.ID{}, nil)
 		w.wantFetch(v, agent, []string{branches, prefix, tags}, besideMain(matches)...)
+	})
+}
+
+func TestAnUpstreamBringsNoCrowdOfStrangersBranches(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		const upstream = "refs/heads/task/0"
+		for i := range keptNames + 1 {
+			w.create(fmt.Sprint(upstream, i))
+		}
+		v, agent, fleet := w.gateway(), w.user("agent"), w.shared("fleet")
+		w.createAs(agent, "task", 1)
+		w.hint(v, agent, upstream)
+		ofAShallowClone, ofAFullClone := byName(trunk, upstream, tags), []string{branches, upstream, tags}
+		w.wantFetch(v, agent, ofAShallowClone, "main", "task/0", "task/0-"+canaryName)
+
+		w.Push(upstream, object.ID{}, nil)
+		time.Sleep(2 * pushSpan)
+		w.forPush(v, agent)
+		w.wantFetch(v, agent, ofAFullClone, "main")
+		for _, glob := range [][]string{ofAShallowClone, ofAFullClone} {
+			if got, err := w.forFetch(v, w.user(fmt.Sprint(glob)), glob...); len(got) != 2+keptNames {
+				t.Errorf("a stranger's glob lists %d refs, %v", len(got), err)
+			}
+		}
+		w.createAs(fleet, "task", 1)
+		w.wantFetch(v, fleet, ofAShallowClone, "main", "task/0", "task/0-"+canaryName)
 	})
 }
 
@@ -176,12 +207,14 @@ func TestUnlistedTagsAreListedWhenAskedFor(t *testing.T) {
 		reader.Who.Access = auth.Read
 		w.wantFetch(v, reader, []string{branches, tags}, "main", "others/0", v1)
 		w.wantFetch(v, reader, byName("main", tags), "main", v1)
-		w.wantFetch(v, reader, []string{tags}, build, v1) // ls-remote --tags, or a fetch of refs/tags/* with --no-tags
-		w.wantFetch(v, reader, []string{tags, head}, head, build, v1)
+		w.wantFetch(v, reader, []string{tags}, v1) // a fetch by id, or ls-remote --tags
+		w.wantFetch(v, reader, []string{tags, head}, head, v1)
 		w.wantFetch(v, reader, []string{tags, tags}, build, v1) // a fetch of refs/tags/*
 		w.wantFetch(v, reader, []string{tags, tags, head}, head, build, v1)
 		w.wantFetch(v, reader, []string{"refs/tags/build-", tags}, build, v1)
 		w.wantFetch(v, reader, byName("build-1", tags), build, v1)
+		w.wantFetch(v, reader, []string{tags}, build, v1) // It has now been named.
+		reader = w.user("another")
 		reader.Scope = "refs/tags/bu"
 		w.wantFetch(v, reader, []string{branches, tags}, "main", "others/0", build, v1)
 	})
@@ -200,7 +233,7 @@ func TestListingFollowsEveryChange(t *testing.T) {
 		})
 		v, alice, random := w.gateway(), w.user("alice"), rand.New(rand.NewPCG(1, 2))
 		mine := "refs/heads/b33"
-		awaitNote(v.saveFetched(alice, mine).done)
+		v.noteFetched(w.t.Context(), alice, []string{mine})
 		for round := range 300 {
 			for range random.IntN(6) {
 				ref := []string{"refs/heads/a", "refs/heads/b", "refs/heads/z", "refs/notes/", tags}[random.IntN(5)]

@@ -13,7 +13,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/test/knownbug"
@@ -29,7 +28,10 @@ func (deadIndex) GetTagged(context.Context, index.Width, int, ...index.Key) ([]i
 }
 
 // minorityIndex has lost most of its replicas for good.
-type minorityIndex struct{ index.Store }
+type minorityIndex struct {
+	index.Store
+	shortfall error
+}
 
 func (m minorityIndex) Put(ctx context.Context, entries ...index.Entry) error {
 	return errors.Join(m.Store.Put(ctx, entries...), index.ErrUnavailable)
@@ -37,15 +39,16 @@ func (m minorityIndex) Put(ctx context.Context, entries ...index.Entry) error {
 
 func (m minorityIndex) GetTagged(ctx context.Context, width index.Width, limit int, keys ...index.Key) ([]index.Entry, error) {
 	entries, err := m.Store.GetTagged(ctx, width, limit, keys...)
-	return entries, errors.Join(err, index.ErrIncomplete)
+	return entries, errors.Join(err, m.shortfall)
 }
 
-func TestFetchesGoOnWithWhatIsLeftOfTheIndex(t *testing.T) {
+func TestAfterARecoveryFetchesGoOnWithWhatIsLeftOfTheIndex(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		v, other, alice := w.gateway(), w.gateway(), w.user("alice")
 		w.createAs(alice, "mine", 1)
 		w.wantFetch(w.gateway(), alice, byName("others/1"), "others/1")
-		v.index, other.index = minorityIndex{w.Index}, minorityIndex{w.Index}
+		w.state.Recovered = 1
+		v.index, other.index = minorityIndex{w.Index, index.ErrIncomplete}, minorityIndex{w.Index, index.ErrMinority}
 		w.wantFetch(v, w.user("newcomer"), []string{branches}, "main")
 		w.wantFetch(v, alice, byName("others/2"), "others/2")
 		w.wantFetch(other, alice, []string{branches}, "main", "mine/0", "others/1", "others/2")
@@ -65,7 +68,6 @@ func (forgetfulIndex) GetTagged(context.Context, index.Width, int, ...index.Key)
 }
 
 func TestAListingIsWholeOrFailsThoughWhatIsLeftOfTheIndexLacksAHint(t *testing.T) {
-	knownbug.Expect(t, "recovered-survivor-serves-no-clone", "the listing lacks a named branch")
 	inWorld(t, 30, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")
 		w.wantFetch(w.gateway(), alice, byName("others/1"), "others/1")
@@ -93,10 +95,7 @@ func TestWithoutTheIndexOnlyAFetchThatNeedsAHintFails(t *testing.T) {
 		if got, err := w.forFetch(v, Caller{Repo: w.Repo, Who: alice.Who, Scope: allRefs}, branches); err != nil || len(got) != 32 {
 			t.Errorf("the URL for all refs lists %v, %v", got, err)
 		}
-		if err := v.HintRefused(w.t.Context(), alice, []string{"refs/heads/others/2"}, false); err != nil {
-			t.Error(err)
-		}
-		w.wantPush(v, alice, "main", "mine/0", "others/1", "others/2", "refs/tags/v1") // from the gateway's copy
+		w.wantPush(v, alice, "main", "mine/0")
 	})
 }
 
@@ -133,14 +132,6 @@ func TestAListingThatOutlastsACutHasItsHints(t *testing.T) {
 		v := New(w.Gateway(heldRefs{shardedStore{w.Refs, w}, healed}, w.Packs).Store, w, w.isDown)
 		v.index = cutOffIndex{w.Index, healed}
 		w.wantFetch(v, alice, []string{branches}, "main", "others/1")
-
-		v.index = cutOffIndex{w.Index, healed.Add(time.Hour)}
-		began := time.Now()
-		w.wantFetch(v, alice, []string{branches}, "main", "others/1")
-		w.wantFetch(v, alice, byName("others/2"), "others/2")
-		if took := time.Since(began); took > 5*time.Second {
-			t.Errorf("with no quorum, two fetches took %v", took)
-		}
 	})
 }
 
@@ -151,13 +142,13 @@ func TestHintsFollowTheNameAndNoStrangerPushesOutACredentialsOwn(t *testing.T) {
 		time.Sleep(trip)
 		w.wantFetch(w.gateway(), reader, []string{branches}, "main", "others/1")
 		w.wantPush(w.gateway(), writer, "main", "others/1")
-		w.gateway().Hint(w.t.Context(), writer, "refs/heads/others/2")
+		w.hint(w.gateway(), writer, "refs/heads/others/2")
 
 		v, stranger := w.gateway(), w.holder("git", "stranger", auth.Write, "")
 		for i := 3; i < 200; i++ {
 			time.Sleep(time.Second)
 			w.forFetch(v, stranger, byName(fmt.Sprint("others/", i))...)
-			v.Hint(w.t.Context(), stranger, fmt.Sprint("refs/heads/others/", i))
+			w.hint(v, stranger, fmt.Sprint("refs/heads/others/", i))
 		}
 		if got, err := w.forFetch(v, reader, branches); !slices.Contains(got, "others/1") {
 			t.Errorf("the reader is listed %v, %v", got, err)
@@ -181,14 +172,14 @@ func TestARefThatIsMadeAgainOutlastsTheRemovalOfItsOldHint(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		const ref = "refs/heads/others/1"
 		v, alice := w.gateway(), w.user("alice")
-		v.Hint(w.t.Context(), alice, ref)
+		w.hint(v, alice, ref)
 		w.Push(ref, object.ID{}, nil)
-		time.Sleep(2 * absentTTL)
+		time.Sleep(2 * pushSpan)
 		w.wantPush(v, alice, "main")
-		w.gateway().HintWith(w.t.Context(), alice, protocol.Update{Ref: ref}, nil)
+		w.hint(w.gateway(), alice, ref)
 		w.create(ref)
 		time.Sleep(trip)
-		v.Hint(w.t.Context(), alice, "refs/heads/others/2") // with the removal
+		w.hint(v, alice, "refs/heads/others/2") // with the removal
 		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")
 	})
 }
@@ -199,33 +190,23 @@ func TestHintsFromAClockThatWasAheadKeepNoLaterOneOut(t *testing.T) {
 		hintAhead := func(hints int) {
 			clock.Suppose(time.Hour, time.Hour, func() {
 				for i := range hints {
-					w.gateway().Hint(w.t.Context(), alice, fmt.Sprint("refs/heads/ahead/", i))
+					w.hint(w.gateway(), alice, fmt.Sprint("refs/heads/ahead/", i))
 				}
 			})
 		}
-		hintAhead(maxPushed)
-		w.gateway().Hint(w.t.Context(), alice, "refs/heads/others/1")
+		hintAhead(4 * recentNames)
+		w.hint(w.gateway(), alice, "refs/heads/others/1")
 		w.wantPush(w.gateway(), alice, "main", "others/1")
-
-		// So many fill a whole read, and then it takes one refusal.
-		hintAhead(maxNotes)
-		w.gateway().HintRefused(w.t.Context(), alice, []string{"refs/heads/others/2"}, false)
-		w.wantPush(w.gateway(), alice, "main", "others/2")
 	})
 }
 
 func TestANodeThatIsUnsureOfTheTimeRemovesNoHint(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")
-		for i := range 30 {
-			v.Hint(w.t.Context(), alice, fmt.Sprint("refs/heads/others/", i))
-		}
-		clock.Suppose(0, time.Hour, func() {
-			w.forPush(v, alice)
-			v.Hint(w.t.Context(), alice, "refs/heads/others/0")
-		})
-		if got, _ := w.forPush(w.gateway(), alice); len(got) != 31 {
-			t.Errorf("a push is shown %v", got)
+		w.hint(v, alice, numbered(branches+"under-way", 0, 2*formerHints)...)
+		clock.Suppose(0, time.Hour, func() { w.forPush(v, alice) })
+		if got := v.read(w.t.Context(), alice, index.FromAll).hinted(ownPushed); len(got) != 2*formerHints {
+			t.Errorf("%d hints are left", len(got))
 		}
 	})
 }
@@ -233,12 +214,12 @@ func TestANodeThatIsUnsureOfTheTimeRemovesNoHint(t *testing.T) {
 func TestCopiesOfNotesAreBoundedInBytes(t *testing.T) {
 	inWorld(t, 0, func(w *world) {
 		var refs []string
-		for i := range baseHints {
+		for i := range recentNames {
 			refs = append(refs, fmt.Sprint(branches, i, strings.Repeat("/nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnn", 96)))
 		}
 		v := w.gateway()
 		for user := range maxNewCopies {
-			v.Hint(w.t.Context(), w.user(fmt.Sprint(user)), refs...)
+			v.notebookOf(w.user(fmt.Sprint(user))).setHints(slices.Clone(refs))
 		}
 		if bytes := len(slices.Collect(v.copies.books.Values)) * len(strings.Join(refs, "")); bytes > 2*maxGenerationBytes {
 			t.Errorf("the copies have %d MiB of names", bytes>>20)
@@ -253,8 +234,6 @@ func TestAPushIsShownItsOwnRefsWhileTheIndexIsAway(t *testing.T) {
 			v, alice := w.gateway(), w.user("alice")
 			w.createAs(alice, "mine", 1)
 			v.index = deadIndex{w.Index}
-			w.wantPush(v, alice, "main", "mine/0")
-			w.fail("refs/heads/others/1")
 			w.wantPush(v, alice, "main", "mine/0")
 		})
 	}
@@ -279,20 +258,15 @@ func TestAPushIsShownItsOwnRefsThoughLinksReturnOneByOne(t *testing.T) {
 			w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: branches}) })
 			alice := w.user("alice")
 			w.createAs(alice, "mine", 1)
-			w.gateway().Hint(w.t.Context(), alice, "refs/heads/mine/0")
+			w.hint(w.gateway(), alice, "refs/heads/mine/0")
 			healingIn := func(d time.Duration) *Lister {
 				v := New(w.Gateway(cutOffOwners{shardedStore{w.Refs, w}, time.Now().Add(d)}, w.Packs).Store, w, w.isDown)
 				v.index = cutOffIndex{w.Index, time.Now().Add(d)}
 				return v
 			}
 			w.wantPush(healingIn(3*time.Second), alice, "main", "mine/0")
-
-			v := healingIn(time.Hour)
-			w.wantPush(v, alice, "main")
-			began := time.Now()
-			w.wantPush(v, alice, "main")
-			if time.Since(began) > time.Second {
-				t.Error("every push waits out a lasting outage")
+			if _, err := healingIn(time.Hour).ForPush(w.t.Context(), alice); !errors.Is(err, ErrOwnUnknown) {
+				t.Errorf("in a lasting cut, the advertisement ended in %v", err)
 			}
 		})
 	}
@@ -315,8 +289,8 @@ func TestARefThatIsNamedAgainIsTheLatest(t *testing.T) {
 			w.wantFetch(v, alice, byName(name), name)
 			time.Sleep(time.Millisecond)
 		}
-		if got, err := w.forFetch(w.gateway(), alice, branches); !slices.Contains(got, "others/1") || slices.Contains(got, "others/2") {
-			t.Errorf("the listing is %v, %v", got, err)
+		if got, _ := w.forPush(w.gateway(), alice); !slices.Contains(got, "others/1") || slices.Contains(got, "others/2") {
+			t.Errorf("a push is shown %v", got)
 		}
 	})
 }
@@ -327,7 +301,7 @@ func TestNodesAgreeOnANamedRefThatIsMadeAgain(t *testing.T) {
 		v, alice := w.gateway(), w.user("alice")
 		w.wantFetch(v, alice, byName("others/1"), "others/1")
 		w.Push(ref, object.ID{}, nil)
-		time.Sleep(2 * absentTTL)
+		time.Sleep(2 * pushSpan)
 		w.wantPush(v, alice, "main")
 		w.create(ref)
 		w.wantFetch(w.gateway(), alice, []string{branches}, "main", "others/1")
@@ -348,8 +322,8 @@ func TestNoCredentialAddsToTheListingOfAnothersUser(t *testing.T) {
 func TestAFetchOfAnAbsentNameDisturbsNoHint(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		alice, want := w.user("alice"), []string{"main"}
-		w.gateway().saveFetched(alice, "refs/heads/remade").wait(w.t.Context()) // It has since been deleted.
-		for i := range baseHints - 1 {
+		w.gateway().noteFetched(w.t.Context(), alice, []string{"refs/heads/remade"}) // It has since been deleted.
+		for i := range recentNames - 1 {
 			time.Sleep(trip)
 			want = append(want, fmt.Sprint("others/", 10+i))
 			w.wantFetch(w.gateway(), alice, byName(want[i+1]), want[i+1])
@@ -362,34 +336,5 @@ func TestAFetchOfAnAbsentNameDisturbsNoHint(t *testing.T) {
 		go w.forFetch(w.distantGateway(2*trip, 0), alice, byName("awaited")...)
 		time.Sleep(trip)
 		w.wantFetch(w.gateway(), alice, []string{branches}, want...)
-	})
-}
-
-func TestAPushIsShownItsOwnRefsHoweverLongTheCut(t *testing.T) {
-	knownbug.Expect(t, "push-across-a-cut-still-misses-its-branch", "the push is not shown")
-	inWorld(t, 30, func(w *world) {
-		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: branches}) })
-		alice, healed := w.user("alice"), time.Now().Add(time.Hour)
-		w.createAs(alice, "mine", 1)
-		v := New(w.Gateway(cutOffOwners{shardedStore{w.Refs, w}, healed}, w.Packs).Store, w, w.isDown)
-		v.index = cutOffIndex{w.Index, healed}
-		if got, _ := w.forPush(v, alice); !slices.Contains(got, "mine/0") {
-			t.Errorf("the push is not shown mine/0: %v", got)
-		}
-	})
-}
-
-func TestEveryRefThatWasNamedStaysListed(t *testing.T) {
-	knownbug.Expect(t, "prune-drops-older-unlisted-refs", "the first is no longer listed")
-	inWorld(t, 30, func(w *world) {
-		v, alice := w.gateway(), w.user("alice")
-		for i := range 17 {
-			name := fmt.Sprint("others/", i+1)
-			w.wantFetch(v, alice, byName(name), name)
-			time.Sleep(time.Millisecond)
-		}
-		if got, err := w.forFetch(w.gateway(), alice, branches); err == nil && !slices.Contains(got, "others/1") {
-			t.Errorf("the first is no longer listed: %v", got)
-		}
 	})
 }

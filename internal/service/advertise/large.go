@@ -1,7 +1,6 @@
 package advertise
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,45 +10,33 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/namesake"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/support/batch"
 )
 
 const (
 	// A refresh asks every shard, which a push may do only in a cluster of fewNodes.
 	fewNodes = 48
-	// maxHintedBytes keeps the hints and the haves of an advertisement under 64 KiB, however long the names are (I7).
-	maxHintedBytes, refLineBytes = 44 << 10, 46
 	// fewOtherRefs bounds the notes and the like that come with the branches or the tags.
 	fewOtherRefs = 32
 )
 
-// showLarge reads trunk and the caller's hints. On few shards it reads the small part of the listing too, so that a push
+// showLarge reads trunk and the caller's refs. On few shards it reads the small part of the listing too, so that a push
 // behaves there as on stock Git, unless the caller has no use for that.
-func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (shown, error) {
+func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes, own []string) (shown, error) {
 	var refresh *refresh // Its trip overlaps the other reads.
-	likely := seen.book.cached(2 * generationTTL)
-	if len(likely.sets[ownPushed]) > 0 && v.wantsListed(s, seen.caller, likely) {
+	if v.wantsListed(s, seen.caller, seen.notes, own) {
 		refresh = v.refreshForPush(s)
 	}
-	finishReading := v.readAhead(ctx, s, seen.caller, likely)
-	known := seen.read(ctx, maxNotes)
-	if !v.wantsListed(s, seen.caller, known) {
-		refresh = nil
-	} else if refresh == nil {
-		refresh = v.refreshForPush(s)
+	callers := append(seen.namedForPush(), own...)
+	slices.Sort(callers)
+	refs := withTwins(callers)
+	if v.needsTrunk(seen.caller) {
+		refs = s.withTrunk(refs)
 	}
-
-	hinted, dropped := known.forPush()
-	hinted = append(fitting(append(hinted, v.markedRefs(ctx, s, seen)...)), v.overflowed(ctx, seen)...)
-	slices.Sort(hinted)
-	tips, err := finishReading(withTwins(hinted))
+	tips, err := v.tips(ctx, s.ID, refs)
 	if err != nil {
 		return shown{}, err
 	}
-	seen.discard(ctx, spent(known, dropped, tips))
-
 	twins, err := v.listedTwins(ctx, s, seen.caller.Scope)
 	if err != nil {
 		return shown{}, err
@@ -60,13 +47,17 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes) (
 	if s.mayChangeListed(seen.caller) {
 		namespaces = v.otherNamespaces(ctx, s)
 	}
-	return shown{tips: s.showable(slices.Concat(part.tips, twins, tips), hinted), canaries: s.canaries(seen.caller, namespaces, inFull)}, nil
+	return shown{tips: s.showable(slices.Concat(part.tips, twins, tips), callers), canaries: s.canaries(seen.caller, namespaces, inFull)}, nil
 }
 
 // wantsListed guesses whether a push may be to a listed ref other than trunk. An agent's is not: it has lately pushed only to
 // unlisted refs or those of agents' tools, or else has yet to push, and has not cloned either. A wrong guess costs one refusal.
-func (v *Lister) wantsListed(s *repoState, c Caller, n notes) bool {
-	switch pushed, _ := latest(n.sets[ownPushed], baseHints); {
+func (v *Lister) wantsListed(s *repoState, c Caller, n notes, own []string) bool {
+	pushed := latest(n.sets[ownPushed], recentNames)
+	if c.Who.IsShared() { // It has no hints.
+		pushed = append(pushed, own[:min(len(own), recentNames)]...)
+	}
+	switch {
 	case !s.mayChangeListed(c):
 		return false
 	case len(pushed) > 0:
@@ -98,26 +89,6 @@ func (v *Lister) listedTwins(ctx context.Context, s *repoState, scope string) (t
 	return tips, nil
 }
 
-// spent returns the hints that are of no more use. Those of deleted refs go first, since older ones may then count again.
-func spent(n notes, dropped []index.Entry, read []refdb.Tip) []index.Entry {
-	gone := n.gone(func(ref string) bool {
-		at, found := search(read, ref)
-		return found && absent(read[at])
-	})
-	return append(gone, dropped[min(len(gone), len(dropped)):]...)
-}
-
-// fitting returns in name order as many of the first of some refs as an advertisement has room for.
-func fitting(refs []string) (kept []string) {
-	room := maxHintedBytes
-	for _, ref := range refs {
-		if at, found := slices.BinarySearch(kept, ref); !found && room > 0 {
-			kept, room = slices.Insert(kept, at, ref), room-refLineBytes-len(ref)
-		}
-	}
-	return kept
-}
-
 func (s *repoState) withTrunk(sorted []string) []string {
 	if at, found := slices.BinarySearch(sorted, s.Trunk); !found {
 		return slices.Insert(sorted, at, s.Trunk)
@@ -129,34 +100,6 @@ func (s *repoState) withTrunk(sorted []string) []string {
 // be old, and so does not wait for the shard that everyone reads.
 func (v *Lister) needsTrunk(c Caller) bool {
 	return c.Who.MayChange(c.Repo.ID, c.Repo.Trunk) || len(v.catalog.State().Shards) <= 1
-}
-
-// readAhead starts on trunk, if that is needed, before the caller's hints have been read. It returns the function that reads
-// some other refs, and gives all the tips in name order. Where one shard has every ref, the likely ones share that first call,
-// and without any it is not worth making.
-func (v *Lister) readAhead(ctx context.Context, s *repoState, c Caller, likely notes) func(refs []string) ([]refdb.Tip, error) {
-	if !v.needsTrunk(c) {
-		return func(refs []string) ([]refdb.Tip, error) {
-			tips, err := v.tips(ctx, s.ID, refs)
-			slices.SortFunc(tips, byRef)
-			return tips, err
-		}
-	}
-	ahead := []string{s.Trunk}
-	if len(v.catalog.State().Shards) <= 1 {
-		if ahead, _ = likely.forPush(); len(ahead) > 0 {
-			ahead = s.withTrunk(withTwins(fitting(ahead)))
-		}
-	}
-	early := batch.Go(func() ([]refdb.Tip, error) { return v.tips(ctx, s.ID, ahead) })
-	return func(refs []string) ([]refdb.Tip, error) {
-		refs = s.withTrunk(refs)
-		rest, err := v.tips(ctx, s.ID, slices.DeleteFunc(slices.Clone(refs), func(ref string) bool { return contains(ahead, ref) }))
-		first, earlyErr := early.Wait(ctx)
-		tips := slices.DeleteFunc(append(rest, first...), func(tip refdb.Tip) bool { return !contains(refs, tip.Ref) })
-		slices.SortFunc(tips, byRef)
-		return tips, cmp.Or(err, earlyErr)
-	}
 }
 
 // smallPart is the listed refs with a prefix, if they are few enough to show to a push: all of them, or else the

@@ -1,21 +1,22 @@
 // Package advertise makes ref advertisements: the list of refs that Git asks for before it fetches or pushes.
 //
 // A fetch is shown every ref, except under the prefixes that a repository's policy unlists (fetch.go). There it is
-// shown the refs that the caller owns, and others that they lately named (owned.go). Each node keeps the listed
+// shown the refs that the caller owns (own.go), and those that they have named (named.go). Each node keeps the listed
 // refs, encoded, and brings them up to date by their changes (refresh.go). When they outgrow their limit, the
 // crowd is found (tally.go), reported (crowd.go), and in the end stopped (brim.go). Only an administrator unlists it.
 //
-// A push is shown trunk if it may move that, the listed refs if they are few, and a guess at the others that it may name (push.go, small.go,
-// large.go). The guess is the caller's hints (hints.go), which are among their notes in the index (notes.go). A push is also shown
+// A push is shown trunk if it may move that, the caller's own refs, the last few that they named, and the listed refs if those are few
+// (push.go, small.go, large.go). The names, and the hints that stand in for a shard that is down (hints.go), are the caller's
+// notes in the index (notes.go). A push is also shown
 // some trunk commits that the caller may have, so that it uploads little (haves.go, served.go). Where it is not shown every ref,
 // a canary gives away a push that would prune (canary.go). One does so for a glob that looks like a pull, too (upstream.go).
 //
 // The package guarantees that:
 //
-//   - No listing costs more with more unlisted refs, unless it asked for them (I7).
+//   - No listing costs more with more of others' unlisted refs, unless it asked for them (I7).
 //   - A tip is read for the request that shows it (I4).
-//   - A fetch lists the listed refs, the URL's, the caller's own and those that they lately named, or fails.
-//   - No push fails for a hint.
+//   - A fetch lists the listed refs, the URL's, the caller's own and those that they have named, or fails.
+//   - A push is shown every ref that its caller owns, or fails.
 package advertise
 
 import (
@@ -85,8 +86,6 @@ type Lister struct {
 	places *otter.Cache[placeKey, place]
 	// skipped holds each cluster.ShardID, cluster.Slot or peersOf that failed the last read, so that one listing waits for it and not each.
 	skipped sync.Map
-	// outageSeen is when a push last had to do without both the index and some owner table.
-	outageSeen atomic.Pointer[time.Time]
 	// cutOffSeen is when this node was last found to reach no shard.
 	cutOffSeen atomic.Pointer[time.Time]
 }

@@ -25,6 +25,17 @@ func hasAnyPrefix(name string, prefixes []string) bool {
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
+// prefixOf returns one of some prefixes that a name has, or "". It tries the likely one first.
+func prefixOf(name, likely string, prefixes []string) string {
+	if likely != "" && strings.HasPrefix(name, likely) {
+		return likely
+	}
+	if at := slices.IndexFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }); at >= 0 {
+		return prefixes[at]
+	}
+	return ""
+}
+
 // interleave puts sorted tips between runs. None of them may fall within a run.
 func interleave(runs []Run, tips []refdb.Tip) []Run {
 	if len(tips) == 0 {

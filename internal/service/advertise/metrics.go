@@ -6,14 +6,6 @@ import (
 )
 
 var (
-	noteWritesByFate = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "coppice_hint_writes_total",
-		Help: "Writes of hints and served commits: sent at once, or deferred because many clients share one user name.",
-	}, []string{"fate"})
-	noteWrites = struct{ sent, deferred prometheus.Counter }{
-		noteWritesByFate.WithLabelValues("sent"),
-		noteWritesByFate.WithLabelValues("deferred"),
-	}
 	unread = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_listing_unread_refs_total",
 		Help: "Refs that a push was shown without their tips, because their shard was down.",

@@ -11,9 +11,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/batch"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -22,7 +26,7 @@ import (
 // them all. The first two are the root credential's own, and no stranger can push anything out of those. The others follow
 // the user name across credentials.
 const (
-	ownPushed = iota // It also has the cells of served commits, and the marks that ask for owned refs.
+	ownPushed = iota // It also has refusals, and the cells of served commits.
 	ownFetched
 	namedPushed
 	namedFetched
@@ -34,126 +38,147 @@ const (
 )
 
 const (
-	// noteTTL is when an unused note is forgotten, so that users who have left take no space.
-	noteTTL = 90 * 24 * time.Hour
+	// noteTTL is when an unused note is forgotten, so that users who have left take no space. One in use is renewed after renewalAge.
+	noteTTL, renewalAge = 90 * 24 * time.Hour, 24 * time.Hour
 	// tombstoneTTL outlasts the repair of a node that missed a removal.
 	tombstoneTTL = time.Minute
-	// maxNotes bounds a read of one set, its copy, and the writes that are put off (I7).
-	maxNotes = 2*maxPushed + 2*servedCells + branchCells
+	// maxSkew is how far apart two nodes' clocks may be, and still count as agreeing.
+	maxSkew = 100 * time.Millisecond
 
-	// A note is not written again if it was seen in its place within copyTTL, and was written within stampTTL.
-	copyTTL  = time.Second
-	stampTTL = time.Minute
-
-	// A caller is hot while hotRequests requests have each left a hint within hotSpan. Many clients share its name, and
-	// hints cannot serve them all. Each gateway then reads and writes its notes once in hotInterval, to overload no node.
-	hotRequests = 120
-	hotSpan     = 750 * time.Millisecond
-	hotInterval = 250 * time.Millisecond
+	// A whole fleet's notes lie on three nodes. So for a shared credential, a gateway reads only the latest sharedNotes of each
+	// set, one read at a time, and drops the writes that pass a rate.
+	sharedNotes                             = 256
+	sharedWritesPerSecond, sharedWriteBurst = 20, 200
 )
 
-// notes are a caller's sets, each with its latest member first. The slices are replaced, and never changed.
+// notes are a caller's sets, each with its latest member first. Requests may share them.
 type notes struct {
 	sets [noteSets][]index.Entry
-	hot  bool
-	// partial says that no quorum of the index answered, and unanswered that no node of it did.
-	partial, unanswered bool
+	// err is set unless a quorum of the index answered.
+	err error
 }
 
-// notebook is a gateway's copy of one caller's notes. The copy serves to skip a write that would change nothing, and to predict
-// which refs the next read will name. It stands in for a read only if the caller is hot, or the index gives no answer.
+// notebook is what a gateway keeps about one caller for a minute or two. It never stands in for a read of their refs or names.
 type notebook struct {
-	keys [noteSets]index.Key
-	// sharedName is the last answer of SharesName.
-	sharedName memo[bool]
+	keys         [noteSets]index.Key
+	sharedReads  batch.Shared[notes]
+	sharedWrites *rate.Limiter
+	// notice is for the caller's next fetch that sends a pack. isUntidy asks that fetch to forget some names.
+	notice   atomic.Pointer[string]
+	isUntidy atomic.Bool
 
-	mu       sync.Mutex
-	sets     [noteSets][]index.Entry
-	readAt   time.Time
-	hotUntil time.Time
-	// pending has a hot caller's writes that are put off.
-	pending  []index.Entry
-	flushing bool
+	mu sync.Mutex
+	// hints are the own refs that had hints at the last advertisement, in name order. served is the name's set as of readAt.
+	// Both only spare a write that would change nothing.
+	hints  []string
+	served []index.Entry
+	readAt time.Time
 	// countedBytes is how much of the copy has been added to generationBytes.
 	countedBytes    int64
 	generationBytes *atomic.Int64
 }
 
-// notebookOf tags the sets of a caller with no user name by the credential, so that such callers do not all fall to one node.
 func (v *Lister) notebookOf(c Caller) *notebook {
-	credential := auth.ShortID(c.Who.Root())
-	name := cmp.Or(c.Who.User, "\n"+credential) + index.TagEnd + credential // No user name has a control character.
-	return v.copies.of(index.Key{Kind: index.KindPushed, Repo: c.Repo.ID, Name: name})
+	return v.copies.of(ownKey(c.Repo.ID, c.Who.Person(), c.Who.Root()))
 }
 
-func newNotebook(own index.Key, generationBytes *atomic.Int64) *notebook {
+// ownKey tags the sets of a caller with no user name by the credential, so that such callers do not all fall to one node.
+func ownKey(repo cluster.RepoID, person, credentialID string) index.Key {
+	credential := auth.ShortID(credentialID)
+	name := cmp.Or(person, "\n"+credential) + index.TagEnd + credential // No user name has a control character.
+	return index.Key{Kind: index.KindPushed, Repo: repo, Name: name}
+}
+
+func keysOf(own index.Key) [noteSets]index.Key {
 	tag := own.Name[:strings.Index(own.Name, index.TagEnd)+1]
-	return &notebook{generationBytes: generationBytes, keys: [noteSets]index.Key{
+	return [noteSets]index.Key{
 		ownPushed:    own,
 		ownFetched:   {Kind: index.KindHint, Repo: own.Repo, Name: own.Name + " fetched"},
 		namedPushed:  {Kind: index.KindHint, Repo: own.Repo, Name: tag + " pushed"},
 		namedFetched: {Kind: index.KindHint, Repo: own.Repo, Name: tag + " fetched"},
 		namedServed:  {Kind: index.KindServed, Repo: own.Repo, Name: tag},
-	}}
+	}
 }
 
-// cached returns the copy, or nothing if that was last used longer ago than ttl.
-func (b *notebook) cached(ttl time.Duration) notes {
+func newNotebook(own index.Key, generationBytes *atomic.Int64) *notebook {
+	return &notebook{keys: keysOf(own), generationBytes: generationBytes, sharedWrites: rate.NewLimiter(sharedWritesPerSecond, sharedWriteBurst)}
+}
+
+func (b *notebook) tell(notice string) { b.notice.Store(&notice) }
+
+func (b *notebook) hasHint(ref string) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	now, used := clock.Now(), b.readAt
-	if pushed := b.sets[ownPushed]; len(pushed) > 0 && pushed[0].Stamp.After(used) {
-		used = pushed[0].Stamp
-	}
-	if now.Sub(used) >= ttl {
-		return notes{}
-	}
-	return notes{sets: b.sets, hot: now.Before(b.hotUntil)}
+	return contains(b.hints, ref)
 }
 
-// read returns up to limit members of each of a caller's sets. It makes do with whatever the index can tell.
-func (v *Lister) read(ctx context.Context, b *notebook, width index.Width, limit int) notes {
+func (b *notebook) setHints(refs []string) {
+	for i, ref := range refs {
+		refs[i] = strings.Clone(ref) // or they would keep whole replies
+	}
+	slices.Sort(refs)
 	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.hints = refs
+	b.count()
+}
+
+func readLimit(c Caller) int {
+	if c.Who.IsShared() {
+		return sharedNotes
+	}
+	return index.MaxMembers
+}
+
+// read makes do with whatever the index can tell.
+func (v *Lister) read(ctx context.Context, c Caller, width index.Width) notes {
+	b := v.notebookOf(c)
+	if !c.Who.IsShared() {
+		return v.readSets(ctx, b, width, index.MaxMembers)
+	}
+	known, err := b.sharedReads.Next(func() (notes, error) {
+		ctx, cancel := detached(readTimeout)
+		defer cancel()
+		return v.readSets(ctx, b, index.FromQuorum, sharedNotes), nil
+	}).Wait(ctx)
+	known.err = cmp.Or(err, known.err)
+	return known
+}
+
+func (v *Lister) readSets(ctx context.Context, b *notebook, width index.Width, limit int) (known notes) {
 	now := clock.Now()
-	known := notes{sets: b.sets, hot: now.Before(b.hotUntil)}
-	due := !known.hot || now.Sub(b.readAt) >= hotInterval
-	if known.hot && due {
-		b.readAt = now // The others carry on with the copy meanwhile.
-	}
-	b.mu.Unlock()
-	if !due {
-		return known
-	}
 	stored, err := v.index.GetTagged(ctx, width, limit, b.keys[:]...)
-	if err != nil && len(stored) == 0 {
-		known.partial, known.unanswered = true, !errors.Is(err, index.ErrIncomplete)
-		return known
+	for set, key := range b.keys {
+		end := slices.IndexFunc(stored, func(e index.Entry) bool { return e.Key != key })
+		if end < 0 {
+			end = len(stored)
+		}
+		known.sets[set], stored = stored[:end:end], stored[end:]
 	}
-	var sets [noteSets][]index.Entry
-	for _, e := range stored {
-		e.Member, e.Value = strings.Clone(e.Member), slices.Clone(e.Value) // or they would keep whole replies
-		set := slices.Index(b.keys[:], e.Key)
-		sets[set] = append(sets[set], e)
+	if known.err = err; err == nil {
+		b.setServed(known.sets[namedServed], now)
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.sets, b.readAt = sets, now
-	b.apply(b.pending)
-	return notes{sets: b.sets, hot: now.Before(b.hotUntil), partial: err != nil}
+	return known
+}
+
+// isWhole reports whether some notes have all that was written surely. One owner's copy does, unless it is that of a node
+// which was cut off.
+func (v *Lister) isWhole(n notes) bool {
+	if n.err != nil && v.reachesNoShard() {
+		v.NoteCutOff()
+	}
+	return n.err == nil || errors.Is(n.err, index.ErrMinority) && !v.wasJustCutOff()
 }
 
 // errNoQuorum means that a caller's notes could not be read in full.
-var errNoQuorum = fmt.Errorf("%w: no quorum has the caller's hints", index.ErrUnavailable)
+var errNoQuorum = fmt.Errorf("%w: none of its nodes is sure to have the caller's names", index.ErrUnavailable)
 
-// readWhole is read for a listing that Git may prune by, once a shard has answered. It waits for a quorum as long as for a shard's.
-// If trunk's shard runs without the missing replicas, those may be gone for good, as after a recovery. The ones that are left then do.
+// readWhole is read for a listing that Git may prune by. It waits for the index as long as for a shard.
 func (v *Lister) readWhole(ctx context.Context, c Caller) (notes, error) {
-	b, deadline := v.notebookOf(c), time.Now().Add(timeouts.ShardCall)
-	for {
-		known := v.read(ctx, b, index.FromAll, maxNotes)
-		isLate := time.Now().After(deadline)
-		heardTheRest := isLate && !known.unanswered
-		if !known.partial || heardTheRest && v.readsTrunk(ctx, c) {
+	for deadline := time.Now().Add(timeouts.ShardCall); ; {
+		known, isLate := v.read(ctx, c, index.FromAll), time.Now().After(deadline)
+		heardTheRest := isLate && errors.Is(known.err, index.ErrIncomplete)
+		if v.isWhole(known) || heardTheRest && v.hasAcceptedLoss(ctx, c) {
 			return known, nil
 		}
 		if isLate || !wait.For(ctx, timeouts.IndexDown) {
@@ -162,134 +187,100 @@ func (v *Lister) readWhole(ctx context.Context, c Caller) (notes, error) {
 	}
 }
 
-// readsTrunk reports whether this node reaches a quorum of trunk's shard now, and so is not cut off.
-func (v *Lister) readsTrunk(ctx context.Context, c Caller) bool {
+// writeSurely saves notes that a listing needs. It waits for the index as long as for a shard.
+func (v *Lister) writeSurely(ctx context.Context, c Caller, entries []index.Entry) error {
+	for deadline := time.Now().Add(timeouts.ShardCall); len(entries) > 0; {
+		err := v.index.Put(ctx, entries...)
+		if !errors.Is(err, index.ErrUnavailable) {
+			return err
+		}
+		if v.hasAcceptedLoss(ctx, c) {
+			break
+		}
+		if time.Now().After(deadline) || !wait.For(ctx, timeouts.IndexDown) {
+			return fmt.Errorf("noting the caller's refs: %w", cmp.Or(ctx.Err(), err))
+		}
+	}
+	return nil
+}
+
+// hasAcceptedLoss reports whether the index's missing nodes may be gone for good, so that those which are left must do: an
+// operator has run a recovery, and this node is not cut off.
+func (v *Lister) hasAcceptedLoss(ctx context.Context, c Caller) bool {
+	if v.catalog.State().Recovered == 0 {
+		return false
+	}
 	_, err := v.neededTips(ctx, c.Repo.ID, []string{c.Repo.Trunk})
 	return err == nil
 }
 
-// writeAgain is for some notes that missed their quorum. It leaves them wherever readWhole will look.
-func (v *Lister) writeAgain(ctx context.Context, c Caller, entries []index.Entry) error {
-	known, err := v.readWhole(ctx, c)
-	if err != nil {
-		return err
-	}
-	if err := v.write(ctx, v.notebookOf(c), entries); !known.partial {
-		return err
-	}
-	return ctx.Err()
-}
-
-// apply makes some writes to the copy, as the index would.
-func (b *notebook) apply(entries []index.Entry) {
-	var cloned [noteSets]bool
-	for _, e := range entries {
-		i := slices.Index(b.keys[:], e.Key)
-		if !cloned[i] {
-			b.sets[i], cloned[i] = slices.Clone(b.sets[i]), true
+// inBothSets returns the entries that note some refs, in one of a credential's own sets and in the user name's.
+func (b *notebook) inBothSets(set int, refs []string, value []byte, consistency index.Consistency) (entries []index.Entry) {
+	now := clock.Now()
+	for _, key := range []index.Key{b.keys[set], b.keys[set+toNamed]} {
+		for _, ref := range refs {
+			entries = append(entries, index.Entry{Key: key, Member: ref, Value: value, Stamp: now, TTL: noteTTL, Consistency: consistency})
 		}
-		b.sets[i] = index.Apply(b.sets[i], e, max(len(b.sets[i]), maxNotes))
 	}
-	b.checkHot()
-	b.count()
+	return entries
 }
 
-// checkHot counts requests by their stamps, since all the hints of one have the same.
-func (b *notebook) checkHot() {
-	now, requests := clock.Now(), 0
-	for _, set := range b.sets[:namedPushed] {
-		for i := 0; i < len(set) && now.Sub(set[i].Stamp) < hotSpan; i++ {
-			repeats := i > 0 && set[i-1].Stamp.Equal(set[i].Stamp)
-			if !repeats && !isAhead(set[i], now) {
-				requests++
+// everyRef returns, with repeats, each ref that has a note.
+func (n notes) everyRef() []string {
+	return membersWhere(slices.Concat(n.sets[:namedServed]...), isRef)
+}
+
+func isRef(e index.Entry) bool { return strings.HasPrefix(e.Member, allRefs) }
+
+func membersWhere(set []index.Entry, holds func(index.Entry) bool) (members []string) {
+	for _, e := range set {
+		if holds(e) {
+			members = append(members, e.Member)
+		}
+	}
+	return members
+}
+
+// latest returns the first refs of a set. One with a stamp in the future takes none of the places, so that a wrong
+// clock keeps no later one out.
+func latest(set []index.Entry, most int) (refs []string) {
+	now := clock.Now()
+	for _, e := range set {
+		if most == 0 {
+			break
+		}
+		if !isRef(e) {
+			continue
+		}
+		refs = append(refs, e.Member)
+		if e.Stamp.Sub(now) <= maxSkew {
+			most--
+		}
+	}
+	return refs
+}
+
+// renewals lengthen the lives of the notes that are in use, in one of a credential's own sets and in the user name's. They keep their order.
+func renewals(known notes, set int, inUse func(index.Entry) bool) (entries []index.Entry) {
+	now := clock.Earliest()
+	for _, set := range [][]index.Entry{known.sets[set], known.sets[set+toNamed]} {
+		for _, e := range set {
+			if age := now.Sub(e.Stamp); e.TTL > 0 && e.TTL-age < noteTTL-renewalAge && inUse(e) {
+				e.Stamp, e.TTL, e.Consistency = e.Stamp.Add(time.Nanosecond), age+noteTTL, index.Async
+				entries = append(entries, e)
 			}
 		}
 	}
-	if requests >= hotRequests {
-		b.hotUntil = now.Add(2 * hotInterval)
-	}
-}
-
-// has reports whether a note is known to be among the latest few of its kind in a set, so that there is no need to write it.
-func (b *notebook) has(set int, e index.Entry, latest int) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, old := range b.sets[set] {
-		if old.Member == e.Member {
-			age := e.Stamp.Sub(old.Stamp).Abs()
-			fresh := age < stampTTL && min(age, e.Stamp.Sub(b.readAt)) < copyTTL
-			stored := old.Consistency != index.Async && slices.Equal(old.Value, e.Value)
-			return fresh && stored
-		}
-		if isRef(old) == isRef(e) {
-			latest--
-		}
-		if latest == 0 {
-			break
-		}
-	}
-	return false
-}
-
-// write saves some notes, in the same calls as some other entries. It fails only for those that must reach a quorum.
-func (v *Lister) write(ctx context.Context, b *notebook, entries []index.Entry, others ...index.Entry) error {
-	b.mu.Lock()
-	batch := append(b.pending[max(0, len(b.pending)-maxNotes):], entries...)
-	b.pending = nil
-	if clock.Now().Before(b.hotUntil) {
-		noteWrites.deferred.Inc()
-		b.pending, batch = batch, nil
-		v.flushSoon(b)
-	} else {
-		noteWrites.sent.Inc()
-	}
-	b.mu.Unlock()
-
-	err := v.index.Put(ctx, append(batch, others...)...)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.apply(entries) // only now, or another request would rely on a write that is still on its way
-	return err
-}
-
-// flushSoon sends a hot caller's pending writes after hotInterval. b.mu is held.
-func (v *Lister) flushSoon(b *notebook) {
-	if b.flushing {
-		return
-	}
-	b.flushing = true
-	inBackground(func(ctx context.Context) error {
-		time.Sleep(hotInterval)
-		b.mu.Lock()
-		batch := b.pending
-		b.pending, b.flushing = nil, false
-		b.mu.Unlock()
-		return v.index.Put(ctx, batch...)
-	})
-}
-
-// discard removes some hints from the index, and waits for nothing. A removal that this node kept back would make its listings
-// differ from the others'.
-func (v *Lister) discard(ctx context.Context, entries []index.Entry) {
-	gone := removals(entries)
-	if len(gone) == 0 {
-		return
-	}
-	for i := range gone {
-		gone[i].Consistency = index.Async
-	}
-	_ = v.index.Put(ctx, gone...) // The next advertisement tries again.
+	return entries
 }
 
 // removals are stamped just after what they remove, so that they lose to any later use of the ref.
 func removals(entries []index.Entry) (tombstones []index.Entry) {
 	for _, e := range entries {
-		if age := clock.Since(e.Stamp); age >= 0 {
-			tombstones = append(tombstones, index.Entry{
-				Key: e.Key, Member: e.Member, Removed: true, Stamp: e.Stamp.Add(time.Nanosecond),
-				TTL: age + tombstoneTTL, Consistency: index.Hint,
-			})
-		}
+		tombstones = append(tombstones, index.Entry{
+			Key: e.Key, Member: e.Member, Removed: true, Stamp: e.Stamp.Add(time.Nanosecond),
+			TTL: max(clock.Since(e.Stamp), 0) + tombstoneTTL, Consistency: index.UrgentHint,
+		})
 	}
 	return tombstones
 }

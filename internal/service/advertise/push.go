@@ -13,7 +13,6 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/namesake"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -39,13 +38,13 @@ type shown struct {
 	partial bool
 }
 
-// ForPush returns the advertisement for a push: trunk, the URL's refs, the caller's hints, and the listed refs if they are few
-// and the caller may want them. Without those last it costs one read of the index, and one trip to the shards of the hints.
+// ForPush returns the advertisement for a push: trunk, the URL's refs, the caller's own, the last that they named, and the listed refs
+// if they are few and the caller may want them.
 func (v *Lister) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	if c.Branch != "" {
 		return v.branchForPush(ctx, c)
 	}
-	s, seen := v.stateOf(c.Repo), &pushNotes{lister: v, caller: c, book: v.notebookOf(c)}
+	s, seen := v.stateOf(c.Repo), &pushNotes{lister: v, caller: c}
 	var got shown
 	var scope []string
 	if c.Scope != "" {
@@ -54,27 +53,22 @@ func (v *Lister) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	if c.Scope != allRefs {
 		var err error
 		wasCutOff := v.reachesNoShard()
-		got, err = v.show(ctx, s, seen)
+		got, seen, err = v.show(ctx, s, c)
 		isCutOff := v.reachesNoShard()
 		if wasCutOff || isCutOff {
 			v.NoteCutOff()
 		}
 		if err == nil && isCutOff {
 			// Shards are done without so that pushes to the others can go on. If there are no others, wait as any read does.
-			v.outageSeen.Store(nil)
 			_, err = v.refDB.Read(ctx, s.ID, s.Trunk)
 			v.NoteCutOff()
 			if err == nil {
-				got, err = v.show(ctx, s, seen)
+				got, seen, err = v.show(ctx, s, c)
 			}
-		}
-		if err == nil && seen.partial {
-			// This node may have been cut off until the shards answered. If the index is away still, the owners stand in for the hints.
-			got, seen, err = v.showAgain(ctx, s, c)
 		}
 		// Git would blame a rival for a ref that is unread or left out.
 		for began := time.Now(); err == nil && v.mayReadMoreSoon(got, began) && wait.For(ctx, timeouts.Optional); {
-			got, err = v.show(ctx, s, seen)
+			got, seen, err = v.show(ctx, s, c)
 		}
 		if err != nil {
 			return PushListing{}, err
@@ -82,29 +76,6 @@ func (v *Lister) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	}
 	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, got.tips), scope))
 	return PushListing{Refs: withCanaries(refs, got.canaries), Haves: v.haves(ctx, s, seen, got.tips)}, nil
-}
-
-// showAgain repeats an advertisement until the index or every owner table has answered, since links return one by one after a cut.
-// No push may fail for those, so it gives up as a read of a shard would. The pushes that follow in the same outage do not wait.
-func (v *Lister) showAgain(ctx context.Context, s *repoState, c Caller) (shown, *pushNotes, error) {
-	deadline := time.Now().Add(timeouts.ShardCall)
-	for {
-		outage := v.outageSeen.Load()
-		isLast := time.Now().After(deadline) || outage != nil && time.Since(*outage) < timeouts.ShardCall
-		seen := &pushNotes{lister: v, caller: c, book: v.notebookOf(c)}
-		got, err := v.show(ctx, s, seen)
-		switch {
-		case err != nil || !seen.mayLackOwn:
-			return got, seen, err
-		case isLast && v.reachesNoShard() && !v.readsTrunk(ctx, c):
-			return shown{}, nil, refstore.ErrUnavailable
-		case isLast:
-			v.outageSeen.Store(new(time.Now()))
-			return got, seen, nil
-		case !wait.For(ctx, timeouts.IndexDown):
-			return shown{}, nil, ctx.Err()
-		}
-	}
 }
 
 // NoteCutOff says that this node has reached no shard, until now at least.
@@ -136,13 +107,23 @@ func (v *Lister) reachesNoShard() bool {
 	return len(shards) > 0
 }
 
-func (v *Lister) show(ctx context.Context, s *repoState, seen *pushNotes) (shown, error) {
-	if s.mayChangeListed(seen.caller) && !v.isLarge(ctx, s, sizeTTL) {
-		if got, err := v.showSmall(ctx, s, seen); !errors.Is(err, errLarge) {
-			return got, err
+func (v *Lister) show(ctx context.Context, s *repoState, c Caller) (shown, *pushNotes, error) {
+	seen := &pushNotes{lister: v, caller: c}
+	own, err := v.ownRefsForPush(ctx, seen)
+	if err != nil {
+		return shown{}, nil, err
+	}
+	if seen.read(ctx).err != nil { // This node may have been cut off until the shards answered.
+		seen = &pushNotes{lister: v, caller: c}
+		seen.read(ctx)
+	}
+	if s.mayChangeListed(c) && !v.isLarge(ctx, s, sizeTTL) {
+		if got, err := v.showSmall(ctx, s, c, append(seen.everyRef(), own...)); !errors.Is(err, errLarge) {
+			return got, seen, err
 		}
 	}
-	return v.showLarge(ctx, s, seen)
+	got, err := v.showLarge(ctx, s, seen, own)
+	return got, seen, err
 }
 
 // mayChangeListed reports whether the caller's credential may change some listed ref besides trunk.
@@ -191,31 +172,26 @@ func (s *repoState) showable(tips []refdb.Tip, expected []string) []refdb.Tip {
 	return existing(tips)
 }
 
-// allHinted returns in name order every ref that some notes hint, however long ago.
-func (v *Lister) allHinted(ctx context.Context, s *repoState, n *pushNotes) []string {
-	refs := append(v.markedRefs(ctx, s, n), v.overflowed(ctx, n)...)
-	for e := range n.hints {
-		refs = append(refs, e.Member)
-	}
-	slices.Sort(refs)
-	return slices.Compact(refs)
-}
-
 // Nearby names refs that the caller was shown, and so may have left objects out of a push for.
 func (v *Lister) Nearby(ctx context.Context, c Caller) []string {
 	if c.Branch != "" {
 		return c.branchRefs()
 	}
 	s := v.stateOf(c.Repo)
-	seen := &pushNotes{lister: v, caller: c, book: v.notebookOf(c)}
-	seen.read(ctx, maxNotes)
-	refs := append(withTwins(v.allHinted(ctx, s, seen)), branchesOf(seen.served(ctx))...)
+	seen := &pushNotes{lister: v, caller: c}
+	own, _, _ := v.ownRefsInReach(ctx, c) // The push will say what it could not find.
+	known := seen.read(ctx)
+	refs := append(known.namedForPush(), refsOf(own.Tips[:min(len(own.Tips), smallRefs)])...)
+	if !v.isLarge(ctx, s, sizeTTL) {
+		refs = append(refs, latest(slices.Concat(known.sets[:namedServed]...), smallRefs)...)
+	}
+	refs = append(withTwins(refs), branchesOf(seen.served(ctx))...)
 	var tips []refdb.Tip
 	if v.isLarge(ctx, s, sizeTTL) {
 		refs = append(refs, s.Trunk)
 		tips = v.awaitSmallPart(ctx, s, v.refreshForPush(s)).tips
 	} else {
-		tips, _ = v.allTips(ctx, s, true) // The push will say what it could not find.
+		tips, _ = v.allTips(ctx, s, true)
 	}
 	return append(refs, refsOf(tips)...)
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,7 +27,7 @@ func TestRepositoryGrowsLargeAndShrinks(t *testing.T) {
 			t.Fatalf("a small repository lists %v", refs)
 		}
 		w.create(mine...)
-		v.Hint(w.t.Context(), alice, mine...)
+		w.hint(v, alice, mine...)
 		w.wantPush(v, alice, "main", "mine")
 		w.wantPush(w.gateway(), alice, "main", "mine")
 		w.wantPush(v, w.user("bob"), "main")
@@ -41,75 +42,37 @@ func TestRepositoryGrowsLargeAndShrinks(t *testing.T) {
 	})
 }
 
-func TestPushCostsOneReadOfTheIndexAndOneTripToEachShard(t *testing.T) {
+func TestPushCostsOneReadOfTheIndexOneQueryForOwnersAndOneReadOfTips(t *testing.T) {
 	inWorld(t, 300, func(w *world) {
-		v, alice, mine := w.gateway(), w.user("alice"), []string{"refs/heads/others/7"}
+		v, alice := w.gateway(), w.user("alice")
 		w.forPush(v, alice)
-		push := func() {
-			w.forPush(v, alice)
-			v.HintWith(w.t.Context(), alice, protocol.Update{Ref: mine[0], Old: w.commits[0]}, nil)
-			v.NotePushed(w.t.Context(), alice, []protocol.Update{{Ref: mine[0], New: w.commits[0]}})
+		push := func(u protocol.Update) cost {
+			return w.costOf(func() {
+				w.forPush(v, alice)
+				v.Hint(w.t.Context(), alice, []protocol.Update{u})
+			})
 		}
-		if got, want := w.costOf(push), (cost{reads: 1, shards: 1, gets: 1, puts: 1}); got != want {
+		u := protocol.Update{Ref: branches + "mine/0", New: w.commits[0]}
+		if got, want := push(u), (cost{reads: 1, shards: 1, gets: 1, puts: 1, owned: 1}); got != want {
 			t.Errorf("the first push costs %+v, want %+v", got, want)
 		}
-		if got, want := w.costOf(push), (cost{reads: 2, shards: 2, gets: 1}); got != want {
+		w.createAs(alice, "mine", 1)
+		u.Old = u.New
+		if got, want := push(u), (cost{reads: 1, shards: 2, gets: 1, owned: 1}); got != want {
 			t.Errorf("the next costs %+v, want %+v", got, want)
 		}
 	})
 }
 
-func TestMoreHintsCountOnlyWhileTheyAreInUse(t *testing.T) {
+func TestAPusherIsShownItsLatestRefsThoughOthersHaveTakenItsPlaceAsAnOwner(t *testing.T) {
 	inWorld(t, 200, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")
-		for i := range 200 {
-			v.Hint(w.t.Context(), alice, fmt.Sprint("refs/heads/others/", i))
-			time.Sleep(100 * time.Millisecond)
+		for _, ref := range numbered(branches+"others", 0, 200) {
+			w.hint(v, alice, ref)
+			time.Sleep(time.Second)
 		}
-		if refs, _ := w.forPush(v, alice); len(refs) != 1+maxPushed {
-			t.Errorf("a busy user is shown %d refs", len(refs))
-		}
-		time.Sleep(recentSpan)
-		if refs, _ := w.forPush(v, alice); len(refs) != 1+baseHints || !slices.Contains(refs, "others/199") {
-			t.Errorf("later they are shown %v", refs)
-		}
+		w.wantPush(v, alice, besideMain(numbered("others", 200-recentNames, 200))...)
 	})
-}
-
-func TestDeletedRefsGiveUpTheirPlace(t *testing.T) {
-	inWorld(t, 30, func(w *world) {
-		v, alice := w.gateway(), w.user("alice")
-		v.Hint(w.t.Context(), alice, "refs/heads/others/1")
-		for i := range 3 * baseHints {
-			time.Sleep(recentSpan)
-			w.wantPush(v, alice, "main", "others/1")
-			v.Hint(w.t.Context(), alice, fmt.Sprint("refs/heads/merged-and-deleted/", i))
-		}
-	})
-}
-
-// advertisedBytes is the most that an advertisement of some branches takes.
-func advertisedBytes(shown []string) int {
-	return maxHaves*51 + len(shown)*(refLineBytes+len(branches)) + len(strings.Join(shown, ""))
-}
-
-func TestAdvertisementIsBoundedWhateverTheNames(t *testing.T) {
-	for _, unlisted := range []string{tags, branches} {
-		inWorld(t, 0, func(w *world) {
-			w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: unlisted}) })
-			var refs []string
-			for i := range maxPushed {
-				refs = append(refs, fmt.Sprint(branches, i, strings.Repeat("x", 240), "/", strings.Repeat("y", 240)))
-			}
-			w.create(refs...)
-			v := w.gateway()
-			v.Hint(w.t.Context(), w.user("alice"), refs...)
-			shown, _ := w.advertised(v, w.user("alice"))
-			if bytes := advertisedBytes(shown); bytes > 63<<10 || len(shown) < baseHints {
-				t.Errorf("%d refs take %d bytes", len(shown), bytes)
-			}
-		})
-	}
 }
 
 func TestSmallRepositoryShowsAPushItsListedRefsAndTheHinted(t *testing.T) {
@@ -117,7 +80,7 @@ func TestSmallRepositoryShowsAPushItsListedRefsAndTheHinted(t *testing.T) {
 		w.create("refs/heads/agents/1", "refs/heads/agents/2")
 		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: "refs/heads/agents/"}) })
 		v, alice := w.gateway(), w.user("alice")
-		v.Hint(w.t.Context(), alice, "refs/heads/agents/2")
+		w.hint(v, alice, "refs/heads/agents/2")
 		w.wantPush(v, alice, "agents/2", "main", "others/0", "others/1")
 		if !v.Strict(w.t.Context(), alice, []string{"refs/heads/others/0"}) || v.Strict(w.t.Context(), alice, []string{"refs/heads/agents/1"}) {
 			t.Error("a push must be strict for the refs that everyone is shown, and only for those")
@@ -129,7 +92,7 @@ func TestADeadShardIsWaitedForOnce(t *testing.T) {
 	for _, branches := range []int{2, 30} {
 		inWorld(t, branches, func(w *world) {
 			v, alice := w.gateway(), w.user("alice")
-			v.Hint(w.t.Context(), alice, "refs/heads/others/1")
+			w.hint(v, alice, "refs/heads/others/1")
 			w.fail(trunk)
 			for _, allowed := range []time.Duration{2 * timeouts.Listing, 0} {
 				start := time.Now()
@@ -174,8 +137,8 @@ func TestASlotThatDoesNotAnswerHidesNoOtherOfItsShard(t *testing.T) {
 		}
 		w.create(alices)
 		v := New(w.Gateway(ownerlessSlot{shardedStore{w.Refs, w}, slotOf(repo, bobs)}, w.Packs).Store, w, w.isDown)
-		v.Hint(w.t.Context(), w.user("alice"), alices)
-		v.Hint(w.t.Context(), w.user("bob"), bobs)
+		w.hint(v, w.user("alice"), alices)
+		w.hint(v, w.user("bob"), bobs)
 		w.wantPush(v, w.user("bob"), "main", "others/1?")
 		w.wantPush(v, w.user("alice"), alices[len(branches):], "main")
 		time.Sleep(maxSkip) // The probe ends.
@@ -241,36 +204,34 @@ func TestHavesHoldWhatWasServedAndSamples(t *testing.T) {
 	})
 }
 
-func TestSharedUserNameIsNoHotSpot(t *testing.T) {
+func TestASharedCredentialIsNoHotSpot(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
-		gateways, agent := []*Lister{w.gateway(), w.gateway(), w.gateway()}, w.user("agent")
-		pushes := 0
-		pushFor := func(span time.Duration) {
-			for range span / time.Millisecond {
-				pushes++
-				v := gateways[pushes%len(gateways)]
-				w.forPush(v, agent)
-				v.Hint(w.t.Context(), agent, fmt.Sprint("refs/heads/task/", pushes))
-				time.Sleep(time.Millisecond)
+		gateways, agent := []*Lister{w.distantGateway(0, trip), w.distantGateway(0, trip)}, w.shared("agent")
+		w.createMany(agent, "task", 2*sharedOwnRefs)
+		w.forPush(gateways[0], agent)
+		const pushes = 1000
+		got := w.costOf(func() {
+			var all sync.WaitGroup
+			for i := range pushes {
+				all.Go(func() {
+					v := gateways[i%len(gateways)]
+					if shown, _ := w.forPush(v, agent); len(shown) > 1+sharedOwnRefs+recentNames {
+						t.Errorf("a push is shown %d refs", len(shown))
+					}
+					w.hint(v, agent, fmt.Sprint("refs/heads/new/", i))
+					w.forFetch(v, agent, byName(fmt.Sprint("others/", i%10))...)
+				})
 			}
-		}
-		pushFor(time.Second)
-		keys := w.Refs.Counts().Keys
-		got := w.costOf(func() { pushFor(2 * time.Second) })
-		if keys = w.Refs.Counts().Keys - keys; got.gets > 30 || got.puts > 30 || keys > 2000*(2+2*(hotPushed+baseHints)) {
-			t.Errorf("2000 pushes cost %+v, and read %d refs", got, keys)
+			all.Wait()
+		})
+		if writes := len(gateways) * (sharedWriteBurst + sharedWritesPerSecond); got.gets > writes || got.puts > writes {
+			t.Errorf("%d pushes and fetches at once cost %+v", pushes, got)
 		}
 
-		if !gateways[0].Hot(agent) {
-			t.Error("the gateway does not know that the caller is hot")
+		gateways[0].NoteRefused(w.t.Context(), agent, []string{"refs/heads/task/0"})
+		if shown, _ := w.forPush(gateways[1], agent); !slices.Contains(shown, "task/0") {
+			t.Error("a refusal is not remembered")
 		}
-		gateways[0].HintRefused(w.t.Context(), agent, []string{"refs/heads/others/3"}, false)
-		pushFor(time.Second)
-		w.wantPush(gateways[1], agent, "main", "others/3")
-
-		time.Sleep(2 * time.Second)
-		gateways[0].Hint(w.t.Context(), agent, "refs/heads/others/4")
-		w.wantPush(gateways[1], agent, "main", "others/3", "others/4")
 	})
 }
 
@@ -305,14 +266,14 @@ func TestAMirrorHasFewEnoughCanariesToDeleteWhateverTheNames(t *testing.T) {
 			l.Limit = smallRefs
 			l.Unlist(cluster.Unlisted{Prefix: branches})
 		})
-		refs := make([]string, maxPushed)
+		refs := make([]string, recentNames)
 		for i := range refs {
 			refs[i] = fmt.Sprintf("%s%0*d", branches, 256-len(branches), i)
 		}
 		w.create(refs...)
 		v, alice := w.gateway(), w.user("alice")
-		v.Hint(w.t.Context(), alice, refs...)
-		if shown, _ := w.advertised(v, alice); len(shown) > 3+maxPushed {
+		w.hint(v, alice, refs...)
+		if shown, _ := w.advertised(v, alice); len(shown) > 3+recentNames {
 			t.Errorf("a mirror would delete %d names", len(shown))
 		}
 	})
@@ -425,7 +386,7 @@ func TestAHintedRefIsShownWithItsTwin(t *testing.T) {
 			w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: allRefs}) })
 			w.create("refs/tags/others/1")
 			v, alice := w.gateway(), w.user("alice")
-			v.Hint(w.t.Context(), alice, "refs/heads/others/1")
+			w.hint(v, alice, "refs/heads/others/1")
 			w.wantPush(v, alice, "main", "others/1", "refs/tags/others/1")
 			w.fail("refs/heads/others/1")
 			w.wantPush(v, alice, "main", "others/1?")
@@ -433,7 +394,7 @@ func TestAHintedRefIsShownWithItsTwin(t *testing.T) {
 	}
 }
 
-func TestAnAgentsPushDoesNotAskEveryShard(t *testing.T) {
+func TestAnAgentsPushDoesNotReadTheListedRefs(t *testing.T) {
 	for _, others := range []int{2, 30} {
 		inWorld(t, others, func(w *world) {
 			w.onFewShards()
@@ -442,7 +403,7 @@ func TestAnAgentsPushDoesNotAskEveryShard(t *testing.T) {
 			confined.Who.Refs = []cluster.Pattern{"refs/heads/others/*", trunk, "refs/for/*"}
 			asksAll := func(c Caller) bool {
 				got := w.costOf(func() { w.forPush(v, c) })
-				return got.lists+got.refreshes+got.owned > 0
+				return got.lists+got.refreshes > 0
 			}
 			large := others > w.Repo.Listing.Limit
 			w.forPush(v, w.user("another")) // The gateway learns the repository's size.
@@ -454,11 +415,11 @@ func TestAnAgentsPushDoesNotAskEveryShard(t *testing.T) {
 			if !asksAll(agent) || asksAll(confined) {
 				t.Error("after a clone, a push is to be shown the listed refs only if it may change one")
 			}
-			v.Hint(w.t.Context(), agent, "refs/heads/others/1")
+			w.hint(v, agent, "refs/heads/others/1")
 			if asksAll(agent) == large {
 				t.Errorf("beside %d refs, an agent's push asks every shard: %v", others, large)
 			}
-			v.HintRefused(w.t.Context(), agent, []string{"refs/tags/v1"}, false)
+			v.NoteRefused(w.t.Context(), agent, []string{"refs/tags/v1"})
 			if !asksAll(agent) {
 				t.Error("after a push of a tag, the listed refs are still left out")
 			}
@@ -466,26 +427,12 @@ func TestAnAgentsPushDoesNotAskEveryShard(t *testing.T) {
 	}
 }
 
-func TestAPushAsksNothingAboutABranchThatItsCallerHasJustDeleted(t *testing.T) {
-	inWorld(t, 30, func(w *world) {
-		const ref = "refs/heads/others/1"
-		v, agent := w.gateway(), w.user("agent")
-		v.Hint(w.t.Context(), agent, ref)
-		w.wantPush(v, agent, "main", "others/1")
-		w.Push(ref, object.ID{}, nil)
-		v.NotePushed(w.t.Context(), agent, []protocol.Update{{Ref: ref, Old: w.commits[0]}})
-		if got := w.costOf(func() { w.forPush(v, agent) }); got.shards != 1 {
-			t.Errorf("it cost %+v", got)
-		}
-	})
-}
-
 func TestAnAgentIsKnownByItsToolsPrefixThoughThatIsStillListed(t *testing.T) {
 	inWorld(t, 20, func(w *world) {
 		w.onFewShards()
 		w.create("refs/heads/codex/task")
 		v, agent := w.gateway(), w.user("agent")
-		v.Hint(w.t.Context(), agent, "refs/heads/codex/task")
+		w.hint(v, agent, "refs/heads/codex/task")
 		if got := w.costOf(func() { w.wantPush(v, agent, "codex/task", "main") }); got.refreshes > 0 {
 			t.Errorf("its push cost %+v", got)
 		}
@@ -496,7 +443,7 @@ func TestAPushThatCannotMoveTrunkDoesNotAskItsShard(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		v, confined := w.gateway(), w.user("confined")
 		confined.Who.Refs = []cluster.Pattern{"refs/heads/others/*", "refs/for/*"}
-		v.Hint(w.t.Context(), confined, "refs/heads/others/1")
+		w.hint(v, confined, "refs/heads/others/1")
 		w.forPush(v, w.user("another")) // The gateway gets its copy of trunk.
 		w.costOf(func() {
 			if refs, haves := w.forPush(v, confined); !slices.Equal(refs, []string{"others/1"}) || !slices.Contains(haves, w.commits[0]) {
@@ -528,27 +475,11 @@ func TestARefThatOnlyThisNodeCannotReadIsShownAtItsTip(t *testing.T) {
 	for _, others := range []int{2, 30} {
 		inWorld(t, others, func(w *world) {
 			v, alice := w.gateway(), w.user("alice")
-			v.Hint(w.t.Context(), alice, "refs/heads/others/0", "refs/heads/others/1")
+			w.hint(v, alice, "refs/heads/others/0", "refs/heads/others/1")
 			w.fail("refs/heads/others/1")
 			w.peersReach.Store(true)
 			for range 3 {
 				w.wantPush(v, alice, "main", "others/0", "others/1")
-			}
-		})
-	}
-}
-
-func TestEveryHintableRefIsShownAfterItsRefusal(t *testing.T) {
-	for _, padding := range []int{1, 240} {
-		inWorld(t, 30, func(w *world) {
-			var refs []string
-			for i := range maxPushed + 1 {
-				refs = append(refs, fmt.Sprint(branches, i, strings.Repeat("x", padding), "/", strings.Repeat("y", padding)))
-			}
-			w.create(refs...)
-			w.gateway().HintRefused(w.t.Context(), w.user("alice"), refs[:Hintable(refs)], false)
-			if shown, _ := w.forPush(w.gateway(), w.user("alice")); len(shown) != 1+Hintable(refs) || len(shown) < maxPushed/2 {
-				t.Errorf("%d refs are shown, and %d are hintable", len(shown), Hintable(refs))
 			}
 		})
 	}
@@ -591,7 +522,7 @@ func TestHundredsOfRefusedRefsAreShownToTheNextTry(t *testing.T) {
 			for i := range 299 {
 				refs = append(refs, fmt.Sprint(branches, "others/", i))
 			}
-			w.gateway().HintRefused(w.t.Context(), w.user("alice"), refs, false)
+			w.gateway().NoteRefused(w.t.Context(), w.user("alice"), refs)
 			if shown, _ := w.forPush(w.gateway(), w.user("alice")); len(shown) != 1+len(refs) {
 				t.Errorf("with a limit of %d, %d refs are shown", limit, len(shown))
 			}
@@ -620,7 +551,7 @@ func TestANodeThatWasJustCutOffWaitsAWhileForItsOtherLinks(t *testing.T) {
 			isCutOff := func() bool { return time.Now().Before(healed) }
 			isDown := func(shard cluster.ShardID) bool { return isCutOff() || w.isDown(shard) }
 			v := New(w.Gateway(healing{shardedStore{w.Refs, w}, isCutOff}, w.Packs).Store, w, isDown)
-			v.Hint(w.t.Context(), alice, ref)
+			w.hint(v, alice, ref)
 			w.fail(ref)
 			if _, err := v.ForPush(w.t.Context(), alice); !errors.Is(err, refstore.ErrUnavailable) {
 				t.Errorf("during the cut, the advertisement ended in %v", err)

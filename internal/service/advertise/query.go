@@ -22,10 +22,16 @@ type query struct {
 	names []string
 	// upstream, if set, is where Git puts the current branch's upstream. If it is not a ref, it may be the start of a glob.
 	upstream string
+	// lastGlob, if set, is one of the globs, and is where a clone of one branch would put the upstream of another.
+	lastGlob string
 	// wide prefixes are sent by routine commands, and are answered with the listed refs and the caller's own.
 	wide []string
 	// complete prefixes are answered in full.
 	complete []string
+	// globs are those of them that the user chose, below the branches, the tags or another namespace.
+	globs []string
+	// globsTags says that the only wide prefix is the tags', and that it came twice. Only a fetch of refs/tags/* asks so.
+	globsTags bool
 }
 
 // parseQuery takes each prefix for a glob's, unless it is one of the forms of a name, or may be an upstream.
@@ -37,7 +43,7 @@ func parseQuery(prefixes []string, scope string) (q query) {
 	for _, prefix := range prefixes {
 		times[prefix]++
 	}
-	last := lastRefspec(prefixes)
+	last, tagsTwice := lastRefspec(prefixes), times[tags] > 1
 	mayBeUpstream := strings.HasPrefix(last, branches) && !strings.HasSuffix(last, "/")
 	repeated := times[last] > 1
 	for _, prefix := range prefixes {
@@ -58,6 +64,8 @@ func parseQuery(prefixes []string, scope string) (q query) {
 	isAskedAgain := repeated || times[branches] > 0
 	if mayBeUpstream && times[last] == 1 && isAskedAgain {
 		q.upstream, times[last] = last, 0
+	} else if mayBeUpstream && times[last] == 1 && len(q.names) > 0 {
+		q.lastGlob = last
 	}
 	for _, prefix := range prefixes {
 		if times[prefix] > 0 {
@@ -69,6 +77,7 @@ func parseQuery(prefixes []string, scope string) (q query) {
 		q.widen(scope)
 	}
 	q.wide = slices.DeleteFunc(q.wide, func(prefix string) bool { return hasAnyPrefix(prefix, q.complete) })
+	q.globsTags = tagsTwice && slices.Equal(q.wide, []string{tags})
 	return q
 }
 
@@ -105,7 +114,16 @@ func (q *query) add(prefix string) {
 		q.complete = append(q.complete, allRefs)
 	case !strings.HasPrefix(prefix, allRefs):
 	default:
-		q.complete = append(q.complete, prefix)
+		q.complete, q.globs = append(q.complete, prefix), append(q.globs, prefix)
+	}
+}
+
+// takeForUpstream says that the last glob is likely an upstream. It is still answered in full, unless it is crowded.
+func (q *query) takeForUpstream(isCrowded bool) {
+	isLast := func(prefix string) bool { return prefix == q.lastGlob }
+	q.globs = slices.DeleteFunc(q.globs, isLast)
+	if isCrowded {
+		q.upstream, q.complete = q.lastGlob, slices.DeleteFunc(q.complete, isLast)
 	}
 }
 

@@ -9,11 +9,10 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/repo/owners"
 )
 
 // One user changes tokens, makes and names branches, and has them deleted and made again, through nodes whose index is late or away.
-func TestAListingHasTheLatestOwnedAndNamedRefsOrFails(t *testing.T) {
+func TestAListingHasEveryOwnedAndNamedRefOrFails(t *testing.T) {
 	for seed := range uint64(3) {
 		inWorld(t, 30, func(w *world) {
 			random, gateways := rand.New(rand.NewPCG(seed, 1)), []*Lister{w.gateway(), w.gateway(), w.gateway(), w.gateway()}
@@ -31,8 +30,10 @@ func TestAListingHasTheLatestOwnedAndNamedRefsOrFails(t *testing.T) {
 					w.createAs(ann, fmt.Sprint(step), 50)
 					owned = append(owned, numbered(fmt.Sprint(step), 0, 50)...)
 				case move < 4:
-					time.Sleep(2 * absentTTL)
-					w.forPush(v, ann)
+					time.Sleep(2 * pushSpan)
+					if shown, _ := w.forPush(v, ann); slices.ContainsFunc(owned, func(ref string) bool { return !contains(shown, ref) }) {
+						w.t.Fatalf("seed %d, step %d: a push is shown only %v", seed, step, shown)
+					}
 				case !exists:
 					w.create(branches + other)
 				case move < 7:
@@ -46,7 +47,7 @@ func TestAListingHasTheLatestOwnedAndNamedRefsOrFails(t *testing.T) {
 					if err != nil && isAway {
 						continue
 					}
-					for _, ref := range slices.Concat(owned[max(0, len(owned)-owners.MaxListed):], named[max(0, len(named)-baseHints):]) {
+					for _, ref := range slices.Concat(owned, named) {
 						if w.Record(branches+ref).Exists() && !slices.Contains(got, ref) {
 							w.t.Fatalf("seed %d, step %d: %s is not listed (%v)", seed, step, ref, err)
 						}

@@ -1,6 +1,7 @@
 package advertise
 
 import (
+	"cmp"
 	"context"
 	"hash/crc32"
 	"log/slog"
@@ -45,6 +46,9 @@ const (
 	cloneCellsAtAddress = 24
 	maxServedAtAddress  = 80
 	addressTTL          = 7 * 24 * time.Hour
+
+	// A cell is not written again if it was seen in its place within copyTTL, and was written within stampTTL.
+	copyTTL, stampTTL = time.Second, time.Minute
 
 	// A name looks shared once it has been served at so many addresses.
 	sharedAddresses = 4
@@ -111,7 +115,7 @@ func awaitNote(done <-chan struct{}) {
 func (v *Lister) serve(ctx context.Context, c Caller, b *notebook, value []byte, kind string) error {
 	var known notes
 	if kind != fetchCell {
-		known = v.read(ctx, b, index.FromQuorum, maxNotes)
+		known = v.read(ctx, c, index.FromQuorum)
 	}
 	holder := holderOf(c)
 	named := index.Entry{Key: b.keys[namedServed], Value: value, TTL: noteTTL, Stamp: clock.Now(), Consistency: index.Hint}
@@ -124,10 +128,43 @@ func (v *Lister) serve(ctx context.Context, c Caller, b *notebook, value []byte,
 		named.Member = chooseCell(known.sets[namedServed], holder, value, kind, servedCells)
 	}
 	entries = append(entries, named)
-	if b.has(namedServed, named, servedCells) || !v.toll.Allows(ctx, c.Quota, entries...) {
+	isDropped := b.hasServed(named) || c.Who.IsShared() && !b.sharedWrites.Allow()
+	if isDropped || !v.toll.Allows(ctx, c.Quota, entries...) {
 		return nil
 	}
-	return v.write(ctx, b, entries)
+	err := v.index.Put(ctx, entries...)
+	b.addServed(named) // only now, or another request would rely on a write that is still on its way
+	return err
+}
+
+func (b *notebook) setServed(set []index.Entry, readAt time.Time) {
+	set = slices.Clone(set)
+	for i, e := range set {
+		set[i].Member, set[i].Value = strings.Clone(e.Member), slices.Clone(e.Value) // or they would keep whole replies
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.served, b.readAt = set, readAt
+	b.count()
+}
+
+func (b *notebook) addServed(e index.Entry) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.served = index.Apply(b.served, e, index.MaxServed)
+	b.count()
+}
+
+// hasServed reports whether a cell is known to be among the latest few of the name's set, so that there is no need to write it.
+func (b *notebook) hasServed(e index.Entry) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.ContainsFunc(b.served[:min(len(b.served), servedCells)], func(old index.Entry) bool {
+		age := e.Stamp.Sub(old.Stamp).Abs()
+		fresh := age < stampTTL && min(age, e.Stamp.Sub(b.readAt)) < copyTTL
+		stored := old.Consistency != index.Async && slices.Equal(old.Value, e.Value)
+		return old.Member == e.Member && fresh && stored
+	})
 }
 
 // serveAddress notes a commit in the name's set at the caller's address. For a fetch that makes no call of its own.
@@ -200,40 +237,41 @@ func (v *Lister) pushedTrunk(ctx context.Context, c Caller, commit object.ID) {
 type pushNotes struct {
 	lister *Lister
 	caller Caller
-	book   *notebook
 
 	notes
-	begun, shared bool
-	atAddress     []index.Entry
-	reading       panics.WaitGroup
-	// mayLackOwn says that neither the index nor the owner tables answered in full.
-	mayLackOwn bool
+	begun          *batch.Call[notes]
+	isRead, shared bool
+	atAddress      []index.Entry
+	reading        panics.WaitGroup
+}
+
+// begin starts the read of the notes, unless that has been done.
+func (r *pushNotes) begin(ctx context.Context) {
+	if r.begun == nil {
+		r.begun = batch.Go(func() (notes, error) { return r.lister.read(ctx, r.caller, index.FromQuorum), nil })
+	}
 }
 
 // read reads the notes only once. If the name looks shared it starts a read of the set at the caller's address, which
 // overlaps the read of the tips.
-func (r *pushNotes) read(ctx context.Context, limit int) notes {
-	if r.begun {
+func (r *pushNotes) read(ctx context.Context) notes {
+	if r.isRead {
 		return r.notes
 	}
-	r.begun, r.notes = true, r.lister.read(ctx, r.book, index.FromQuorum, limit)
-	r.shared = looksShared(r.sets[namedServed])
+	r.begin(ctx)
+	known, err := r.begun.Wait(ctx)
+	known.err = cmp.Or(err, known.err)
+	r.isRead, r.notes, r.shared = true, known, looksShared(known.sets[namedServed])
 	if r.shared && r.caller.Address != "" {
+		key := r.lister.notebookOf(r.caller).atAddress(r.caller)
 		r.reading.Go(func() {
 			_ = panics.Guard(func() (err error) { // The have samples are left.
-				r.atAddress, err = r.lister.index.GetTagged(ctx, index.FromQuorum, maxServedAtAddress, r.book.atAddress(r.caller))
+				r.atAddress, err = r.lister.index.GetTagged(ctx, index.FromQuorum, maxServedAtAddress, key)
 				return err
 			})
 		})
 	}
 	return r.notes
-}
-
-// discard removes some spent hints, unless the caller is hot: each of its requests would send the same removals.
-func (r *pushNotes) discard(ctx context.Context, spent []index.Entry) {
-	if !r.hot {
-		r.lister.discard(ctx, spent)
-	}
 }
 
 // hasCloned reports whether trunk has been cloned under the caller's name, by any credential.
@@ -266,7 +304,7 @@ type servedNote struct {
 
 // served returns what the sets hold, the credential's own first. It leaves out the refs that the caller's URL hides.
 func (r *pushNotes) served(ctx context.Context) (notes []servedNote) {
-	r.read(ctx, maxNotes)
+	r.read(ctx)
 	r.reading.Wait()
 	for _, set := range [][]index.Entry{r.sets[ownPushed], r.atAddress, r.sets[namedServed]} {
 		for _, e := range set {

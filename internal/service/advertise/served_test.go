@@ -20,6 +20,13 @@ func (w *world) holder(name, credential string, access auth.Access, address stri
 	return c
 }
 
+// shared is a caller whose credential is declared as a fleet's.
+func (w *world) shared(name string) Caller {
+	c := w.holder(name, "fleet", auth.Write, "")
+	c.Who.Shared = true
+	return c
+}
+
 func (w *world) serve(v *Lister, c Caller, commit int, cloned bool) {
 	v.Served(c, w.commits[commit], w.Record(trunk).Line.ID, cloned)
 	time.Sleep(time.Millisecond)
@@ -40,12 +47,12 @@ func TestServedCommitsFollowTheNameAcrossTokens(t *testing.T) {
 		w.serve(w.gateway(), w.holder("alice", "reader", auth.Read, "10.0.0.1"), 100, true)
 		w.serve(w.gateway(), expired, 102, true)
 		w.serve(w.gateway(), expired, 104, false)
-		v.Hint(w.t.Context(), expired, "refs/heads/others/1")
+		w.createAs(expired, "mine", 1)
 		for _, commit := range []int{100, 102, 104} {
 			w.wantHave(v, renewed, commit, true)
 			w.wantHave(v, w.holder("bob", "renewed", auth.Write, "10.0.0.1"), commit, false)
 		}
-		w.wantPush(v, renewed, "main", "others/1")
+		w.wantPush(v, renewed, "main", "mine/0")
 		if got := w.costOf(func() { w.forPush(v, renewed) }); got.gets != 1 {
 			t.Errorf("an advertisement costs %+v", got)
 		}

@@ -3,8 +3,6 @@ package advertise
 import (
 	"context"
 	"slices"
-
-	"coppice.dev/coppice/internal/store/index"
 )
 
 // Sight says what a caller's pushes are sure to have been shown. It is a push.Sight.
@@ -26,7 +24,7 @@ func (g Sight) Strict(ctx context.Context, refs []string) bool {
 	return g.lister.Strict(ctx, *g.caller, refs)
 }
 
-// ShowsWith reports whether every advertisement that has a ref has its twin too. That goes by no hint, since hints may have
+// ShowsWith reports whether every advertisement that has a ref has its twin too. That goes by no note, since those may have
 // changed since the advertisement.
 func (g Sight) ShowsWith(ctx context.Context, ref, twin string) bool {
 	switch c := *g.caller; {
@@ -35,7 +33,7 @@ func (g Sight) ShowsWith(ctx context.Context, ref, twin string) bool {
 	case ref == c.Repo.Trunk:
 		return false // Every push reads it, and is not to read its twin as well.
 	}
-	return !g.Lists(ref) || g.Lists(twin) // A hint brings any twin, and any other ref brings one that is listed.
+	return !g.Lists(ref) || g.Lists(twin) // An own or named ref brings any twin, and any other brings one that is listed.
 }
 
 // Shows reports whether an advertisement would now have a ref that exists. The small part of a large listing does not
@@ -45,9 +43,10 @@ func (g Sight) Shows(ctx context.Context, ref string) bool {
 	if v.Strict(ctx, c, []string{ref}) {
 		return true
 	}
-	refs, _ := v.read(ctx, v.notebookOf(c), index.FromQuorum, maxNotes).forPush()
-	return slices.Contains(refs, ref)
+	seen := &pushNotes{lister: v, caller: c}
+	own, _ := v.ownRefsForPush(ctx, seen) // After a failure the push is refused, and can be run again.
+	return slices.Contains(append(own, seen.read(ctx).namedForPush()...), ref)
 }
 
-// SharesName reports whether hundreds of clients seem to share the caller's user name.
-func (g Sight) SharesName(ctx context.Context) bool { return g.lister.sharesName(ctx, *g.caller) }
+// Shared reports whether the caller's credential is declared as a fleet's.
+func (g Sight) Shared() bool { return g.caller.Who.IsShared() }

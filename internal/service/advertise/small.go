@@ -28,9 +28,8 @@ const (
 // errLarge means that a repository has more refs than a push is shown.
 var errLarge = errors.New("the repository is large")
 
-// showSmall reads every ref, and shows the listed ones and the hinted. A hint costs no read here, so even the oldest counts.
-func (v *Lister) showSmall(ctx context.Context, s *repoState, seen *pushNotes) (shown, error) {
-	c, known := seen.caller, seen.read(ctx, smallRefs+maxNotes)
+// showSmall reads every ref, and shows the listed ones and the caller's. A name costs no read here, so even the oldest counts.
+func (v *Lister) showSmall(ctx context.Context, s *repoState, c Caller, callers []string) (shown, error) {
 	all, err := v.allTips(ctx, s, true)
 	partial := errors.Is(err, refstore.ErrPartial)
 	if err != nil && !partial {
@@ -38,8 +37,7 @@ func (v *Lister) showSmall(ctx context.Context, s *repoState, seen *pushNotes) (
 	}
 	got := shown{partial: partial}
 	var hidden []string
-	hinted := v.allHinted(ctx, s, seen)
-	wanted := withTwins(hinted)
+	wanted := withTwins(callers)
 	for _, tip := range all {
 		if !s.unlisted.Contains(tip.Ref) || contains(wanted, tip.Ref) {
 			got.tips = append(got.tips, tip)
@@ -56,15 +54,14 @@ func (v *Lister) showSmall(ctx context.Context, s *repoState, seen *pushNotes) (
 		hides := at < len(hidden) && strings.HasPrefix(hidden[at], prefix)
 		return !partial && !hides
 	})
+	if !partial {
+		return got, nil
+	}
 	missing := func(ref string) bool {
 		_, found := search(all, ref)
 		return !found
 	}
-	if !partial {
-		seen.discard(ctx, known.gone(missing))
-		return got, nil
-	}
-	expected := append(hinted, slices.DeleteFunc(refsOf(s.lastSmall()), s.unlisted.Contains)...)
+	expected := slices.Concat(callers, slices.DeleteFunc(refsOf(s.lastSmall()), s.unlisted.Contains))
 	slices.Sort(expected)
 	more, err := v.readMissing(ctx, s, s.withTrunk(withTwins(expected)), missing)
 	got.tips = s.showable(append(got.tips, more...), expected)

@@ -23,6 +23,9 @@ const (
 	deletedStandIns = "\ndeleted stand-ins"
 )
 
+// maxStandIns is how many of a set are read.
+const maxStandIns = 32
+
 func standInKey(c Caller, set string) index.Key {
 	return index.Key{Kind: index.KindHint, Repo: c.Repo.ID, Name: set + index.TagEnd}
 }
@@ -56,7 +59,7 @@ func (v *Lister) NoteStandIns(ctx context.Context, c Caller, updates []protocol.
 			if c.Repo.HasStandIn() {
 				note(standInCandidates, u.Ref, true) // A candidate of this name may have expired.
 			}
-		case created < index.MaxHints:
+		case created < maxStandIns:
 			note(standInCandidates, u.Ref, false)
 			created++
 		}
@@ -68,7 +71,7 @@ func (v *Lister) NoteStandIns(ctx context.Context, c Caller, updates []protocol.
 
 // notedStandIns returns as much of a set as can be read.
 func (v *Lister) notedStandIns(ctx context.Context, c Caller, set string) (members []string) {
-	noted, _ := v.index.GetTagged(ctx, index.FromAll, index.MaxHints, standInKey(c, set))
+	noted, _ := v.index.GetTagged(ctx, index.FromAll, maxStandIns, standInKey(c, set))
 	for _, e := range noted {
 		members = append(members, e.Member)
 	}
@@ -103,7 +106,7 @@ func (v *Lister) NextStandIn(ctx context.Context, c Caller, updates []protocol.U
 		case len(c.Who.Refs) > 0:
 		case remakesFormer && slices.Contains(v.notedStandIns(ctx, c, deletedStandIns), refAt(u.Ref, u.New)):
 			return u.Ref
-		case len(candidates) < index.MaxHints:
+		case len(candidates) < maxStandIns:
 			candidates = append(candidates, u.Ref)
 		}
 	}

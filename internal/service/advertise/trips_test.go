@@ -75,15 +75,15 @@ func (w *world) wantTrips(want int, what string, work func()) {
 	}
 }
 
-func TestAFetchByNameWritesItsHintAfterItsRead(t *testing.T) {
+func TestAFetchByNameIsRememberedAfterItsRead(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		w.create("refs/tags/v1")
 		v, alice := w.distantGateway(trip, trip), w.user("alice")
 		w.awaitSeal(v)
-		w.wantTrips(2, "a fetch", func() { w.wantFetch(v, alice, byName("others/1", tags), "others/1", "refs/tags/v1") })
+		w.wantTrips(3, "a fetch", func() { w.wantFetch(v, alice, byName("others/1", tags), "others/1", "refs/tags/v1") })
 
 		// A lease through another gateway finds the ref, though the write is slower than the read.
-		slow := w.distantGateway(trip, timeouts.Optional/2)
+		slow := w.distantGateway(trip, timeouts.Optional/3)
 		w.wantFetch(slow, alice, byName("others/2"), "others/2")
 		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")
 		w.wantFetch(slow, alice, byName("v1"), "refs/tags/v1")
@@ -95,7 +95,7 @@ func TestAFetchByNameWritesItsHintAfterItsRead(t *testing.T) {
 		w.wantTrips(1, "a reader's", func() { w.wantFetch(stuck, alice, byName("refs/tags/v1"), "refs/tags/v1") })
 
 		// An unlisted ref stays listed only by its hint, so its fetch waits for that.
-		w.wantTrips(2, "a reader's of an unlisted ref", func() { w.wantFetch(v, alice, byName("others/3"), "others/3") })
+		w.wantTrips(3, "a reader's of an unlisted ref", func() { w.wantFetch(v, alice, byName("others/3"), "others/3") })
 		w.wantFetch(stuck, alice, byName("others/4"), "others/4")
 		w.wantFetch(w.gateway(), alice, []string{branches}, "main", "others/1", "others/2", "others/3", "others/4")
 	})
@@ -117,32 +117,17 @@ func TestNamesThatDoNotExistPushOutNoHint(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")
 		w.wantFetch(v, alice, byName("others/1"), "others/1")
-		time.Sleep(2 * recentSpan)
-		for i := range 2 * baseHints {
+		time.Sleep(2 * retrySpan)
+		for i := range 2 * recentNames {
 			w.wantFetch(v, alice, byName(fmt.Sprint("not-yet-", i)))
 			time.Sleep(trip)
 		}
 		for range 3 {
 			w.wantPush(v, alice, "main", "others/1")
 			w.wantFetch(v, alice, []string{branches}, "main", "others/1")
-			time.Sleep(recentSpan)
-			v.Hint(w.t.Context(), alice, "refs/heads/absent") // with the removals that the advertisement left
+			time.Sleep(retrySpan)
+			w.hint(v, alice, "refs/heads/absent") // with the removals that the advertisement left
 		}
-	})
-}
-
-func TestOnOneShardAnAdvertisementTakesOneTripIfTheNodeKnowsTheHints(t *testing.T) {
-	inWorld(t, 30, func(w *world) {
-		w.state.Shards = map[cluster.ShardID]cluster.Shard{1: w.state.Shards[1]}
-		v, alice := w.distantGateway(trip, trip), w.user("alice")
-		w.forPush(v, w.user("bob"))
-		w.gateway().Hint(w.t.Context(), alice, "refs/heads/others/1")
-		w.wantTrips(2, "the first advertisement", func() { w.wantPush(v, alice, "main", "others/1") })
-		w.wantTrips(1, "the second", func() { w.wantPush(v, alice, "main", "others/1") })
-
-		// The copy says only what to read first: the index decides what is shown.
-		w.gateway().Hint(w.t.Context(), alice, "refs/heads/others/2")
-		w.wantTrips(2, "one from an outdated copy", func() { w.wantPush(v, alice, "main", "others/1", "others/2") })
 	})
 }
 
@@ -154,7 +139,7 @@ func TestASlowMachineChangesNothingThatIsAdvertised(t *testing.T) {
 		time.Sleep(sizeTTL / 2)
 		other := w.distantGateway(0, 2*timeouts.Listing)
 		w.serve(other, alice, 42, true)
-		other.Hint(w.t.Context(), alice, "refs/heads/others/1", "refs/heads/others/2")
+		w.hint(other, alice, "refs/heads/others/1", "refs/heads/others/2")
 		w.wantPush(slow, alice, "main", "others/1", "others/2")
 		w.wantHave(slow, alice, 42, true)
 
@@ -182,7 +167,7 @@ func (s overloadedRef) Read(ctx context.Context, queries ...refstore.Query) []re
 func TestAPushIsToldOfAnOverloadedShardAndNotToFetchFirst(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		alice, hers := w.user("alice"), "refs/heads/others/1"
-		w.gateway().Hint(w.t.Context(), alice, hers)
+		w.hint(w.gateway(), alice, hers)
 		v := New(w.Gateway(overloadedRef{w.Refs, hers}, w.Packs).Store, w, w.isDown)
 		if _, err := v.ForPush(w.t.Context(), alice); !errors.Is(err, admit.ErrOverloaded) {
 			t.Errorf("the advertisement ended in %v", err)
@@ -194,7 +179,7 @@ func TestASlowShardThatSeemsDownNowAndThenIsWaitedFor(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
 		slow.isDown = func(cluster.ShardID) bool { return time.Now().UnixMilli()%400 < 300 }
-		slow.Hint(w.t.Context(), alice, "refs/heads/others/1")
+		w.hint(slow, alice, "refs/heads/others/1")
 		w.wantPush(slow, alice, "main", "others/1")
 	})
 }
@@ -202,7 +187,7 @@ func TestASlowShardThatSeemsDownNowAndThenIsWaitedFor(t *testing.T) {
 func TestWhileReadsAreSlowAPushDoesNotWaitLongForADeadShard(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
-		w.gateway().Hint(w.t.Context(), alice, "refs/heads/others/1")
+		w.hint(w.gateway(), alice, "refs/heads/others/1")
 		for range 16 { // Every read is slow.
 			w.wantPush(slow, w.user("bob"), "main")
 		}
@@ -218,7 +203,7 @@ func TestWhileReadsAreSlowAPushDoesNotWaitLongForADeadShard(t *testing.T) {
 func TestAShardThatIsStarvedAllOfASuddenPassesNoRefOffAsAbsent(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
-		slow.Hint(w.t.Context(), alice, "refs/heads/others/1")
+		w.hint(slow, alice, "refs/heads/others/1")
 		slow.isDown = func(shard cluster.ShardID) bool { return shard == shardOf(w.state, w.Repo.ID, "refs/heads/others/1") }
 		w.wantPush(slow, alice, "main", "others/1?")
 	})
@@ -227,9 +212,9 @@ func TestAShardThatIsStarvedAllOfASuddenPassesNoRefOffAsAbsent(t *testing.T) {
 func TestNoNumberOfAbsentNamesPushesOutAHint(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")
-		v.Hint(w.t.Context(), alice, "refs/heads/others/1")
+		w.hint(v, alice, "refs/heads/others/1")
 		w.wantFetch(v, alice, byName("others/2"), "others/2")
-		for i := range 2 * maxNotes {
+		for i := range 4 * recentNames {
 			time.Sleep(trip)
 			w.wantFetch(v, alice, byName(fmt.Sprint("not-yet-", i)))
 		}
@@ -240,7 +225,7 @@ func TestNoNumberOfAbsentNamesPushesOutAHint(t *testing.T) {
 func TestAFetchThatFindsNothingLeavesTheHintOfAPushUnderWay(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		alice := w.user("alice")
-		w.gateway().Hint(w.t.Context(), alice, "refs/heads/new")
+		w.hint(w.gateway(), alice, "refs/heads/new")
 		time.Sleep(trip)
 		w.wantFetch(w.gateway(), alice, byName("new"))
 		w.create("refs/heads/new")
@@ -251,12 +236,12 @@ func TestAFetchThatFindsNothingLeavesTheHintOfAPushUnderWay(t *testing.T) {
 func TestARefThatWasFetchedAndPushedTakesOnePlace(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		alice, want := w.user("alice"), []string{"main"}
-		for i := range baseHints {
+		for i := range recentNames {
 			name := fmt.Sprint("others/", 10+i)
 			w.wantFetch(w.gateway(), alice, byName(name), name)
-			w.gateway().Hint(w.t.Context(), alice, branches+name)
+			w.hint(w.gateway(), alice, branches+name)
 			want = append(want, name)
-			time.Sleep(recentSpan)
+			time.Sleep(retrySpan)
 		}
 		w.wantPush(w.gateway(), alice, want...)
 	})

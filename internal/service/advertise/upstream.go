@@ -3,9 +3,12 @@ package advertise
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -14,12 +17,34 @@ import (
 //
 // So both are shown those refs if they are few and can be read. Otherwise both are shown a canary. The pull ignores that
 // too, and the glob asks for its id, which is refused.
+//
+// An upstream that has been deleted, or that a clone of another branch has, looks like any last glob. It is answered as one, unless
+// the caller has used that very name and the glob would not be narrow.
 
 // maxBelowUpstream is the most refs that are scanned for a request that may be a pull.
 const maxBelowUpstream = 128
 
 // CanaryID is the id of the canary in a fetch's listing. No object has it.
 var CanaryID = object.ID([]byte(canaryName))
+
+// hasUsed reports whether a prefix is the whole name of a ref that the caller has pushed or named, and so may be their upstream.
+// If that cannot be told, the prefix passes for a glob, which only lists more.
+func (v *Lister) hasUsed(ctx context.Context, c Caller, prefix string) bool {
+	if slices.Contains(v.read(ctx, c, index.FromQuorum).everyRef(), prefix) {
+		return true
+	}
+	if !c.Who.IsShared() { // Only that has no hints.
+		return false
+	}
+	r, err := v.refDB.Read(ctx, c.Repo.ID, prefix)
+	return err == nil && owners.Has(r, owners.Caller(c.Who))
+}
+
+// isCrowded reports whether more refs begin with a prefix than a narrow glob matches.
+func (v *Lister) isCrowded(ctx context.Context, s *repoState, prefix string) bool {
+	_, err := v.fewBelow(ctx, s, prefix, keptNames)
+	return errors.Is(err, ErrTooMany)
+}
 
 // belowUpstream returns the refs whose names begin with an upstream's, and a canary if there may be more.
 func (v *Lister) belowUpstream(
@@ -33,7 +58,7 @@ func (v *Lister) belowUpstream(
 	case !s.hidesAny(prefix):
 		tips, err = v.listedBelow(up, s, prefix, long)
 	case v.hasFewShards():
-		tips, err = v.fewBelow(up, s, prefix)
+		tips, err = v.fewBelow(up, s, prefix, maxBelowUpstream)
 	default:
 		err = ErrTooMany
 	}
@@ -61,12 +86,12 @@ func (v *Lister) listedBelow(
 }
 
 // fewBelow scans every shard for the first few refs with a prefix. It returns those that it has with any error.
-func (v *Lister) fewBelow(ctx context.Context, s *repoState, prefix string) (tips []refdb.Tip, _ error) {
-	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix, Limit: maxBelowUpstream + 1}) {
+func (v *Lister) fewBelow(ctx context.Context, s *repoState, prefix string, most int) (tips []refdb.Tip, _ error) {
+	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix, Limit: most + 1}) {
 		if err != nil {
 			return tips, incomplete(err)
 		}
-		if len(tips) == maxBelowUpstream {
+		if len(tips) == most {
 			return tips, ErrTooMany
 		}
 		tips = append(tips, tip)

@@ -125,6 +125,18 @@ func (w *world) create(refs ...string) (updates []protocol.Update) {
 	return updates
 }
 
+// hint does what a gateway does before a caller's push creates some refs.
+func (w *world) hint(v *Lister, c Caller, refs ...string) {
+	w.t.Helper()
+	var updates []protocol.Update
+	for _, ref := range refs {
+		updates = append(updates, protocol.Update{Ref: ref, New: w.commits[0]})
+	}
+	if err := v.Hint(w.t.Context(), c, updates); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
 // fail stops the shard of a ref, and starts the one that was stopped.
 func (w *world) fail(ref string) {
 	w.mu.Lock()
@@ -197,6 +209,19 @@ func (s shardedStore) List(ctx context.Context, r refstore.Range) iter.Seq2[refs
 			yield(refstore.Entry{}, refstore.ErrPartial)
 		}
 	}
+}
+
+func (s shardedStore) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
+	found, err := s.Store.Labelled(ctx, q)
+	s.w.mu.Lock()
+	defer s.w.mu.Unlock()
+	switch {
+	case s.w.down == 0:
+		return found, err
+	case !q.Partial:
+		return nil, refstore.ErrUnavailable
+	}
+	return slices.DeleteFunc(found, func(ref refstore.Labelled) bool { return s.w.state.Owners[ref.Key.Slot()] == s.w.down }), refstore.ErrPartial
 }
 
 func (s shardedStore) Changes(

@@ -118,16 +118,7 @@ func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait fun
 	for i, id := range b.arrivals {
 		entries[i] = objectdb.RootHint(p.Repo.ID, id, b.Line.Name)
 	}
-	return p.putIndex(ctx, entries...)
-}
-
-// putIndex begins to write some entries, and the caller's own.
-func (p *push) putIndex(ctx context.Context, entries ...index.Entry) (wait func()) {
-	put := p.PutIndex
-	if put == nil {
-		put = p.store.Index.Put
-	}
 	var saving panics.WaitGroup
-	saving.Go(func() { _ = put(ctx, entries...) })
+	saving.Go(func() { _ = p.store.Index.Put(ctx, entries...) })
 	return saving.Wait
 }

@@ -72,6 +72,16 @@ func (s swapsThrough) Swap(ctx context.Context, txn refstore.Txn) (refstore.Vers
 	return s.swap(ctx, txn)
 }
 
+// putsThrough is an index whose writes a test makes.
+type putsThrough struct {
+	index.Store
+	put func(context.Context, ...index.Entry) error
+}
+
+func (p putsThrough) Put(ctx context.Context, entries ...index.Entry) error {
+	return p.put(ctx, entries...)
+}
+
 // hereAndForwarded runs a test with a gateway that pushes for itself, and with one that has a leader do so. The
 // topic is at first, and the test gives the ref store through which both go.
 func hereAndForwarded(t *testing.T, test func(t *testing.T, c *Cluster, git *Client, first object.ID, through func(refstore.Store) *Cluster)) {
@@ -233,10 +243,10 @@ func TestAnAmendHintsOnlyItsNewCommitAndTheOthersCanStillBeLocated(t *testing.T)
 	old, amended := edits(git, kept, "src/b", 1), edits(git, kept, "src/c", 1)
 	c.Push(topic, old, git.Pack(old, first))
 	amend, hints := c.Request(topic, old, amended, git.Pack(amended, old)), 0
-	amend.PutIndex = func(ctx context.Context, entries ...index.Entry) error {
+	c.Store.Index = putsThrough{c.Index, func(ctx context.Context, entries ...index.Entry) error {
 		hints += len(entries)
 		return c.Index.Put(ctx, entries...)
-	}
+	}}
 	if err := c.Pusher.Push(t.Context(), amend)[0].Err; err != nil || hints != 1 {
 		t.Errorf("it wrote %d hints: %v", hints, err)
 	}

@@ -43,9 +43,6 @@ func (p *push) forward(ctx context.Context, leader string, u *update) error {
 	if err != nil {
 		return err
 	}
-	awaitIndex := p.putIndex(ctx) // The caller's own entries. The leader writes those of the commits.
-	defer awaitIndex()
-
 	encoded := message.Append(make([]byte, 0, len(p.Pack)+len(u.Ref)+512), req.fields)
 	answer, err := p.pusher.config.Forwarder.Entrust(ctx, leader, req.branch, methodApply, encoded)
 	var reply verdict

@@ -233,10 +233,8 @@ func (p *push) compare(ctx context.Context, u *update) {
 		u.finish(errFetchFirst)
 	case strings.HasPrefix(u.Ref, tagsPrefix) && !u.New.IsZero():
 		u.finish(errUnlistedTag)
-	case !owners.Has(u.current, p.Owner):
+	case u.New.IsZero() || !p.Sight.Shared() || !owners.Has(u.current, p.Owner):
 		u.finish(errUnlisted)
-	case u.New.IsZero() || !p.Sight.SharesName(ctx):
-		u.finish(ErrOwnUnlisted)
 	}
 	// What is left is either up to date, or a push to an unshown branch that the build may let pass: see admitUnshown.
 }
@@ -259,9 +257,6 @@ func (p *push) refuseStranger(u *update) error {
 	return refuse(Policy, "this ref is unlisted, and your token and user name are not among its owners; if you mean to delete it, "+
 		"push to the URL %s, or run: coppice ref delete %s %s %s", cluster.BranchPath(p.Repo.Name, u.Ref), p.Repo.Name, u.Ref, u.current.Tip)
 }
-
-// ErrOwnUnlisted refuses an update of a ref that the caller owns, and was not shown.
-var ErrOwnUnlisted = new(*errUnlisted)
 
 var errUnlisted = &Refusal{Unlisted, "this ref exists but was not listed to you, so Git could not check your push against it; " +
 	"it is listed from now on, so run the same command again"}

@@ -231,7 +231,7 @@ func (blind) Lists(string) bool                              { return false }
 func (blind) Shows(context.Context, string) bool             { return false }
 func (blind) ShowsWith(context.Context, string, string) bool { return false }
 func (b blind) Strict(context.Context, []string) bool        { return b.strict }
-func (b blind) SharesName(context.Context) bool              { return b.sharesName }
+func (b blind) Shared() bool                                 { return b.sharesName }
 
 func TestAPushDeletesNoUnlistedRefThatAStrangerHasJustMadeAgain(t *testing.T) {
 	c, git, first := start(t)
@@ -285,10 +285,11 @@ func TestALeaseIsNotTakenForAPushBecauseTheIndexIsBehind(t *testing.T) {
 	old := edits(git, first, "src/a", 1)
 	c.Push(topic, old, git.Pack(old, first))
 	copied := c.Request("refs/heads/copy", zero, old, git.PackOf())
-	copied.PutIndex = func(context.Context, ...index.Entry) error { return index.ErrUnavailable }
+	c.Store.Index = putsThrough{c.Index, func(context.Context, ...index.Entry) error { return index.ErrUnavailable }}
 	if err := c.Pusher.Push(t.Context(), copied)[0].Err; err != nil {
 		t.Fatal(err)
 	}
+	c.Store.Index = c.Index
 	forward := edits(git, old, "src/a", 1)
 	lease := c.Request(topic, zero, forward, git.Pack(forward, old))
 	lease.Sight = blind{sharesName: true}

@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -76,9 +75,6 @@ type Request struct {
 	// Recheck, if not nil, is called before each swap. It returns a state of the catalog that is at least at
 	// revision watermark, or fails if the caller's credential no longer stands in it.
 	Recheck func(ctx context.Context, watermark int64) (*cluster.State, error)
-	// PutIndex, if not nil, takes the place of the index's Put for the entries of new commits. So the caller can
-	// send entries of its own in the same calls.
-	PutIndex func(context.Context, ...index.Entry) error
 	// Quota, if not nil, is charged for each pack that the push stores.
 	Quota Quota
 	// PayForCopies, if not nil, is asked to take over the cost of what the push has copied from other lines, each time that
@@ -110,8 +106,8 @@ type Sight interface {
 	Shows(ctx context.Context, ref string) bool
 	// ShowsWith reports whether every advertisement that has a ref has its twin too.
 	ShowsWith(ctx context.Context, ref, twin string) bool
-	// SharesName reports whether so many clients share the caller's user name that they cannot each be shown their branch.
-	SharesName(ctx context.Context) bool
+	// Shared reports whether the caller's credential is declared to be a fleet's, whose clients cannot each be shown their branch.
+	Shared() bool
 }
 
 // A Step is one change of several that land together. The ref's log shows it as an update of its own.

@@ -16,6 +16,9 @@ var ErrUnavailable = errors.New("the index is unavailable")
 // ErrIncomplete comes with a set that may lack members, since too few synced nodes answered.
 var ErrIncomplete = fmt.Errorf("%w: too few of its nodes are up to date", ErrUnavailable)
 
+// ErrMinority is ErrIncomplete when some synced owner did answer. The set then has what was written to AllOwners.
+var ErrMinority = fmt.Errorf("%w", ErrIncomplete)
+
 var (
 	errNoNodes = errors.New("there are no pack nodes")
 	errSlow    = fmt.Errorf("%w: its nodes are too slow", ErrUnavailable)

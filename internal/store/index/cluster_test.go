@@ -116,7 +116,7 @@ func TestPutMakesOneCallToEachNodeThatItWaitsFor(t *testing.T) {
 			return nil, nil
 		})
 	}
-	for consistency, want := range map[index.Consistency]int64{index.Quorum: 2, index.Hint: 2, index.OneCopy: 1, index.Async: 0} {
+	for consistency, want := range map[index.Consistency]int64{index.AllOwners: 3, index.Quorum: 2, index.Hint: 2, index.OneCopy: 1, index.Async: 0} {
 		// A put that a busy machine holds up calls more nodes.
 		rpctest.Eventually(t, fmt.Sprint("a put of consistency ", consistency, " makes ", want, " calls"), func() bool {
 			store, entry := client(c), index.Entry{Key: key(0), Member: "m", Consistency: consistency}
@@ -398,7 +398,7 @@ func TestAMinorityTakesNoEntriesButStillAnswers(t *testing.T) {
 	if !hasItsEntry(t, store, key(0)) {
 		t.Error("the last node did not answer")
 	}
-	for _, asked := range []index.Key{key(0), {Kind: index.KindBoundary, Name: "request"}} {
+	for _, asked := range []index.Key{key(0), {Kind: index.KindHint, Name: "alice"}} {
 		if _, err := store.Get(t.Context(), asked, 9); !errors.Is(err, index.ErrIncomplete) {
 			t.Errorf("one node's answer passed for the whole set of kind %c: %v", asked.Kind, err)
 		}

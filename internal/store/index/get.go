@@ -83,7 +83,7 @@ func (c *Client) get(ctx context.Context, p *placement, keys []Key, limit int, u
 		}
 		switch a, overdue, err := tries.Next(ctx); {
 		case errors.Is(err, errSlow) && poll.answered > 0:
-			return poll.members(keys, quorum), ErrIncomplete
+			return poll.members(keys, quorum), poll.shortfall()
 		case err != nil:
 			return nil, err
 		case overdue:
@@ -103,9 +103,17 @@ func (c *Client) get(ctx context.Context, p *placement, keys []Key, limit int, u
 	}
 	if keys[0].Kind.needsQuorum() && poll.synced < quorum {
 		// A push would take a missing entry for proof that no ref has the commit.
-		return poll.members(keys, quorum), ErrIncomplete
+		return poll.members(keys, quorum), poll.shortfall()
 	}
 	return poll.members(keys, quorum), nil
+}
+
+// shortfall is the error of a poll that has no quorum.
+func (p *poll) shortfall() error {
+	if p.synced > 0 {
+		return ErrMinority
+	}
+	return ErrIncomplete
 }
 
 // askThroughOthers tries to make up a quorum from the owners that seem down, since only the links to them may be.

@@ -50,7 +50,9 @@ func (it *item) confirm(node cluster.Node) {
 
 func (it *item) lacksNodes() bool { return it.confirmed+it.pending < it.needed }
 
-func (it *item) durable() bool { return it.consistency == Quorum || it.consistency == Strict }
+func (it *item) durable() bool {
+	return it.consistency == Quorum || it.consistency == Strict || it.consistency == AllOwners
+}
 
 func (it *item) hint() bool { return !it.durable() && it.consistency != Async }
 
@@ -111,7 +113,7 @@ func (c *Client) newItem(p *placement, key []byte, consistency Consistency) *ite
 	} else if consistency != Async {
 		it.needed, it.minZones = p.quorum(), p.minZones
 	}
-	if kindOf(key).tagged() {
+	if kindOf(key).tagged() || consistency == AllOwners {
 		it.owners = p.owners(it.on)
 	}
 	return it
@@ -200,7 +202,10 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 // fallback replica stands in only for one that is down, or has had timeouts.IndexSlow.
 func (c *Client) arrived(p *placement, it *item, awaited []*delivery, start time.Time) bool {
 	toOwner := func(d *delivery) bool { return slices.Contains(it.owners, d.node) && !c.down(d.node) }
+	toHealthyOwner := func(d *delivery) bool { return toOwner(d) && !c.unhealthy(d.node) }
 	switch {
+	case it.consistency == AllOwners && slices.ContainsFunc(awaited, toHealthyOwner) && time.Since(start) < timeouts.IndexSlow:
+		return false
 	case len(it.zones) >= it.minZones && it.atOwners >= p.quorum():
 		return true
 	case it.hint() && time.Since(start) >= timeouts.Optional:
@@ -249,7 +254,11 @@ func (c *Client) deliver(d *delivery, within time.Duration, results chan<- *deli
 func plan(items []*item, width int) []*delivery {
 	var deliveries []*delivery
 	for _, it := range items {
-		for ; len(it.untried) > 0 && it.confirmed+it.pending < max(width, it.needed); it.untried = it.untried[1:] {
+		copies := max(width, it.needed)
+		if it.consistency == AllOwners {
+			copies = max(copies, len(it.owners))
+		}
+		for ; len(it.untried) > 0 && it.confirmed+it.pending < copies; it.untried = it.untried[1:] {
 			node := it.untried[0]
 			i := slices.IndexFunc(deliveries, func(d *delivery) bool { return d.node.ID == node.ID })
 			if i < 0 {

@@ -14,8 +14,6 @@ const (
 	MaxSetBytes = 8 << 20
 	// MaxServed is the most members in a set of KindServed, which gains some with every renewed token.
 	MaxServed = 128
-	// MaxHints is the most in a set of KindHint.
-	MaxHints = 32
 	// maxCopies is the most in a set of KindShared, whose members are large. A set is one block to Pebble, which
 	// spends time in proportion to a damaged block's size on looking for the flipped bit: half a minute for 1.6 MB.
 	maxCopies = 512

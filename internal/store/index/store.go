@@ -38,16 +38,14 @@ const (
 	KindSharedName Kind = 'n'
 	// KindMarker maps a directory of refs to an epoch in which its directory marker was seen to stand.
 	KindMarker Kind = 'm'
-	// KindPushed maps a credential and a user name to the refs that they lately pushed, and the trunk commits that they were served.
+	// KindPushed maps a credential and a user name to the refs that they own or were refused, and the trunk commits that they were served.
 	KindPushed Kind = 'v'
-	// KindHint has a caller's other, shorter lists of refs.
+	// KindHint has a caller's other lists of refs.
 	KindHint Kind = 'h'
 	// KindServed maps a user name to the trunk commits that were lately served under it, to any credential.
 	KindServed Kind = 'u'
 	// KindChecksum maps a run of packs to the checksum of the Git pack that they make.
 	KindChecksum Kind = 'k'
-	// KindBoundary maps a request to deepen, in version 0, to the boundaries that it was told.
-	KindBoundary Kind = 'b'
 	// KindFetched has the other notes that partial clones leave of what they have fetched.
 	KindFetched Kind = 'f'
 	// KindListed maps a repository to the length of its listing, once that has passed its limit.
@@ -67,7 +65,7 @@ func (k Kind) isOfRoots() bool { return k == KindRoot || k == KindRootPrefix }
 
 // needsQuorum reports whether readers of this kind act on the absence of a member.
 func (k Kind) needsQuorum() bool {
-	return k.isOfRoots() || k == KindBoundary || k.tagged()
+	return k.isOfRoots() || k.tagged()
 }
 
 // maxMembers bounds a set of this kind.
@@ -75,8 +73,6 @@ func (k Kind) maxMembers() int {
 	switch k {
 	case KindServed:
 		return MaxServed
-	case KindHint:
-		return MaxHints
 	case KindGap:
 		return maxGaps
 	case KindShared:
@@ -127,6 +123,8 @@ const (
 	OneCopy
 	// Strict is Quorum, but no fallback replica stands in for an owner. So no read from a quorum can miss the entry.
 	Strict
+	// AllOwners is Quorum, but waits for every other healthy owner too. So an owner that is left on its own has the entry.
+	AllOwners
 	// Async leaves it only in the writer's memory.
 	Async
 )
@@ -148,12 +146,12 @@ type Store interface {
 	Put(ctx context.Context, entries ...Entry) error
 
 	// Get returns at most limit members of a set, latest first. It makes do with one node's answer
-	// if a quorum is slow, and for KindRoot and KindBoundary it then returns ErrIncomplete too. A set keeps
+	// if a quorum is slow, and for KindRoot it then returns ErrIncomplete too. A set keeps
 	// a bounded number of members, and drops the oldest.
 	Get(ctx context.Context, key Key, limit int) ([]Entry, error)
 
 	// GetTagged is Get for sets that share a hash tag. The members of each set follow the last's. They come
-	// with ErrIncomplete if no quorum of synced owners answered.
+	// with ErrIncomplete if no quorum of synced owners answered, and that is ErrMinority if one did.
 	GetTagged(ctx context.Context, width Width, limit int, keys ...Key) ([]Entry, error)
 
 	// LacksQuorum guesses that a Strict write to a set would fail, because so many of its owners seem down.

@@ -17,8 +17,6 @@ const (
 	maxPaid = 1 << 17
 	// tollMembers is how many members of a set are read, beside one for each entry. Any older one counts as new.
 	tollMembers = 256
-	// everyMember stands for all the members of a set of hints that is full. A new one only takes the place of the oldest.
-	everyMember = "\x00"
 )
 
 // A Toll charges a quota for entries under keys that a client can invent, such as those of a user name. An entry that
@@ -60,16 +58,14 @@ func (t *Toll) Allows(ctx context.Context, account *quota.Account, entries ...En
 }
 
 func (t *Toll) unpaid(entries []Entry) []Entry {
-	return slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return t.isPaid(e) || t.isPaid(Entry{Key: e.Key, Member: everyMember}) })
+	return slices.DeleteFunc(slices.Clone(entries), t.isPaid)
 }
 
 // settle charges for those of some entries that add to the sets given.
 func (t *Toll) settle(take func(bytes int64) error, entries []Entry, sets map[Key][]Entry) error {
 	bytes := 0
 	for _, e := range entries {
-		if set := sets[e.Key]; e.Key.Kind == KindHint && len(set) == MaxHints {
-			t.paid.SetIfAbsent(t.hash(Entry{Key: e.Key, Member: everyMember}), struct{}{})
-		} else if !slices.ContainsFunc(set, func(old Entry) bool { return old.Member == e.Member }) {
+		if !slices.ContainsFunc(sets[e.Key], func(old Entry) bool { return old.Member == e.Member }) {
 			bytes += entryBytes + len(e.Key.Name) + len(e.Member) + len(e.Value)
 		}
 	}

@@ -35,19 +35,15 @@ func TestAMemberIsPaidForOnceThroughAnyNodeAndReadOnceByEach(t *testing.T) {
 	}
 }
 
-func TestAHintCostsNoReadWhileItsQuotaHasPlentyOrItsSetIsFull(t *testing.T) {
+func TestAHintCostsNoReadWhileItsQuotaHasPlenty(t *testing.T) {
 	state := cluster.State{Quotas: []cluster.Quota{{Credentials: "*", BytesPerDay: 6000}}}
 	account := quota.NewMeter(catalog.NewMemory(state)).Account(auth.Identity{ID: "1", Name: "agent"})
 	store := NewMemory()
 	toll := NewToll(store)
-	for i := range 1000 {
+	for i := range 10 {
 		hint := Entry{Key: Key{Kind: KindHint, Name: "alice"}, Member: strconv.Itoa(i), Stamp: clock.Now()}
-		if !toll.Allows(t.Context(), account, hint) {
-			t.Fatalf("hint %d was refused, though a set keeps only %d", i, MaxHints)
-		}
-		store.Put(t.Context(), hint)
-		if reads := store.Counts().Gets; reads > min(max(i-10, 0), MaxHints) {
-			t.Fatalf("%d hints took %d reads", i+1, reads)
+		if !toll.Allows(t.Context(), account, hint) || store.Counts().Gets > 0 {
+			t.Fatalf("hint %d was refused, or took %d reads", i, store.Counts().Gets)
 		}
 	}
 }

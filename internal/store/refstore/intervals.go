@@ -36,6 +36,18 @@ func (set Intervals) Overlaps(other Interval) bool {
 	return len(rest) > 0 && rest[0].Start < other.End
 }
 
+// Without returns the set less the names of an interval.
+func (set Intervals) Without(other Interval) (rest Intervals) {
+	for _, i := range set {
+		for _, part := range []Interval{{i.Start, min(i.End, other.Start)}, {max(i.Start, other.End), i.End}} {
+			if part.Start < part.End {
+				rest = append(rest, part)
+			}
+		}
+	}
+	return rest
+}
+
 // From returns the intervals that end after a name.
 func (set Intervals) From(name string) Intervals {
 	at, endsThere := slices.BinarySearchFunc(set, name, func(i Interval, name string) int {

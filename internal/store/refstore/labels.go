@@ -29,13 +29,11 @@ type Label struct {
 type LabelQuery struct {
 	Repo cluster.RepoID
 	Name uint64
-	// Within has the only names that count. It is a pointer so that queries can be compared.
+	// Within has the only names that count.
 	Within *Intervals
 	// Limit is the most refs to return. The latest Reserved of one Group are sure of a place.
 	Limit, Reserved int
 	Group           uint32
-	// ByTime asks for the latest refs, whatever their groups. A node of an earlier release ignores it.
-	ByTime bool
 	// Partial is as for a Range: the refs of the shards that answer come with ErrPartial.
 	Partial bool
 	// HeadBytes, if set, cuts each value to that length.
@@ -55,11 +53,7 @@ func LatestFirst(a, b Labelled) int {
 
 // Choose keeps, in place, the refs that answer the query. A ref that is in several groups takes one place.
 func (q LabelQuery) Choose(found []Labelled) []Labelled {
-	if q.ByTime {
-		slices.SortFunc(found, LatestFirst)
-	} else {
-		q.sortFairly(found)
-	}
+	q.sortFairly(found)
 	chosen, placed := found[:0], map[string]bool{}
 	for _, ref := range found {
 		if len(placed) < q.Limit || placed[ref.Key.Name] {

@@ -29,7 +29,8 @@ func (s Stories) Prepare(ctx context.Context) error {
 
 // claim creates an unlisted branch. Another user then sends what a lease that says "only if it does not exist" does, and so
 // does its maker. Both must fail, though they are fast-forwards. A helper then extends the branch. For about a grace period,
-// each plain listing must show it to each who has pushed it, under either token, and at its latest tip.
+// each plain listing must show it to each who has pushed it, under either token, and at its latest tip. So must each
+// push be shown it.
 func (c client) claim(ctx context.Context) bool {
 	const listings = 4
 	ref, trunk := c.storyRef(), c.trunk.Load()
@@ -59,10 +60,23 @@ func (c client) claim(ctx context.Context) bool {
 				c.Log.Violation("owned", "%s has pushed %s, and at %v %s listed it at %v", c.user, ref, c.Log.Now(), c.node.name, refs[ref])
 			}
 			answered = answered || err == nil
+			c.checkPushIsShown(ctx, ref)
 		}
 		time.Sleep(time.Duration(rand.Float64() * float64(2*c.Grace/listings)))
 	}
 	return answered && len(owners) == 2
+}
+
+// checkPushIsShown requires an advertisement to have a ref of its user's, though its shard may be down, or else to fail.
+func (c client) checkPushIsShown(ctx context.Context, ref string) {
+	reply, err := c.request(ctx, receivePack, nil)
+	if err != nil {
+		return
+	}
+	advertisement, err := protocol.ReadAdvertisement(reply)
+	if err == nil && !slices.ContainsFunc(advertisement.Refs, func(shown protocol.Ref) bool { return shown.Name == ref }) {
+		c.Log.Violation("owned", "%s has pushed %s, and at %v a push through %s was not shown it", c.user, ref, c.Log.Now(), c.node.name)
+	}
 }
 
 // prune has a stranger begin a push that is to prune the stories' folder. Git must be shown the branch there, or else a ref

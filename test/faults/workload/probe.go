@@ -19,16 +19,18 @@ type Probes struct {
 	branches []*branch
 	// created holds each one's first commit. Its tip will not do: a reader who began earlier may set that to nil.
 	created []*commit
+	// maker is the user name that created them all.
+	maker string
 }
 
 // NewProbes creates some branches off trunk, in a cluster that is whole. Their names start with
 // RECORDER/GROUP/.
 func (l *Load) NewProbes(ctx context.Context, group string, count int) (*Probes, error) {
-	p := &Probes{load: l}
+	p := &Probes{load: l, maker: "maker-" + group}
 	for range count {
 		b, trunk := l.branches.apart(group), l.trunk.Load()
 		w := write{ref: b.ref, base: trunk, new: l.edit(trunk)}
-		if !l.insist(ctx, func(c client) bool { return c.send(ctx, w).Outcome == record.OK }) {
+		if !l.insist(ctx, func(c client) bool { c.user = p.maker; return c.send(ctx, w).Outcome == record.OK }) {
 			return nil, fmt.Errorf("%s could not be created in %v", b.ref, l.Timeout)
 		}
 		b.tip.Store(w.new)
@@ -45,7 +47,11 @@ func (p *Probes) Try(ctx context.Context, urls []string) map[string]bool {
 	for i, b := range p.branches {
 		running.Go(func() {
 			for ; !ok[i] && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
-				ok[i] = p.load.at(p.load.nodeAt(oneOf(urls))).probe(ctx, b)
+				c := p.load.at(p.load.nodeAt(oneOf(urls)))
+				maker := c
+				maker.user = p.maker
+				maker.checkPushIsShown(ctx, b.ref)
+				ok[i] = c.probe(ctx, b)
 			}
 		})
 	}

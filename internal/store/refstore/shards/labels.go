@@ -22,6 +22,8 @@ const (
 	labelQueriesPerCall, labelCallsInFlight, maxLabelQueries = 128, 4, 1 << 14
 	// minDepth is how many refs of a group each shard is first asked for, beside twice its share of the limit.
 	minDepth = 8
+	// maxSmallLimit is the highest limit of the queries that share a call freely.
+	maxSmallLimit = 512
 )
 
 // labelCall is one caller's query, which waits to share a trip with others.
@@ -32,7 +34,13 @@ type labelCall struct {
 	err   error
 }
 
-func (*labelCall) Weight() int { return 1 }
+// Weight has a query for many refs end its batch, so that no answer outgrows a message.
+func (c *labelCall) Weight() int {
+	if c.query.Limit > maxSmallLimit {
+		return labelQueriesPerCall
+	}
+	return 1
+}
 
 // Labelled implements refstore.Store.
 func (c *Client) Labelled(ctx context.Context, q refstore.LabelQuery) ([]refstore.Labelled, error) {
@@ -70,22 +78,25 @@ func (c *Client) labelledAtShards(ctx context.Context, q refstore.LabelQuery, re
 // answerLabelCalls asks once for each distinct query of a batch.
 func (c *Client) answerLabelCalls(calls []*labelCall) {
 	var req proto.LabelRequest
-	places, shards := map[refstore.LabelQuery]int{}, max(len(c.Catalog.State().Shards), 1)
-	for _, call := range calls {
-		q := call.query
-		if _, asked := places[q]; !asked {
-			places[q], req = len(req), append(req, proto.LabelQuery{LabelQuery: q, Depth: min(minDepth+2*q.Limit/shards, q.Limit)})
+	shards := max(len(c.Catalog.State().Shards), 1)
+	places, placeOf := make([]int, len(calls)), map[string]int{}
+	for i, call := range calls {
+		q := proto.LabelQuery{LabelQuery: call.query, Depth: min(minDepth+2*call.query.Limit/shards, call.query.Limit)}
+		encoded := string(message.Encode(q.Fields))
+		if _, asked := placeOf[encoded]; !asked {
+			placeOf[encoded], req = len(req), append(req, q)
 		}
+		places[i] = placeOf[encoded]
 	}
 	var found [][]refstore.Labelled
 	err := panics.Guard(func() (err error) {
 		found, err = c.findLabelled(req)
 		return err
 	})
-	for _, call := range calls {
+	for i, call := range calls {
 		call.err = err
 		if found != nil {
-			call.found = found[places[call.query]]
+			call.found = found[places[i]]
 		}
 		close(call.done)
 	}
@@ -126,23 +137,17 @@ func (c *Client) findLabelled(req proto.LabelRequest) ([][]refstore.Labelled, er
 
 // exhausted reports whether the shard gave as many refs of some group as it was allowed, and none was too old to be chosen.
 func (part partialResult) exhausted(query int, q proto.LabelQuery, chosen []refstore.Labelled) bool {
-	group := func(ref refstore.Labelled) uint32 {
-		if q.ByTime {
-			return 0 // They share one allowance.
-		}
-		return ref.Label.Group
-	}
 	counts := map[uint32]int{}
 	for _, ref := range chosen {
 		if part.slots.Has(ref.Key.Slot()) {
-			counts[group(ref)]++
+			counts[ref.Label.Group]++
 		}
 	}
 	for _, ref := range part.page.Labelled[query] {
 		if !part.slots.Has(ref.Key.Slot()) { // Its slot has just moved, and another shard has answered for it.
-			counts[group(ref)]++
+			counts[ref.Label.Group]++
 		}
-		if counts[group(ref)] >= q.Depth {
+		if counts[ref.Label.Group] >= q.Depth {
 			return true
 		}
 	}

@@ -36,7 +36,6 @@ func Run(t *testing.T, store Store, shards ...cluster.ShardID) {
 		{"ChangesKeepACopy", changesKeepACopy},
 		{"LabelsFollowEveryChange", labelsFollow},
 		{"NoGroupPushesOutASmallerOne", groupsShare},
-		{"TheLatestAreFoundWhateverTheirGroups", latestByTime},
 		{"ShardScansAccountForEverySlot", func(f Fixture) { shardScans(f, shards) }},
 		{"TheCensusFollowsEveryChange", func(f Fixture) { censusFollows(f, shards) }},
 		{"AWatchResumesFromAnyCursor", watchResumes},

@@ -76,14 +76,3 @@ func groupsShare(f Fixture) {
 	f.wantChosen(refstore.LabelQuery{Limit: 10}, few, some[6:], many[36:])
 	f.wantChosen(refstore.LabelQuery{Limit: 10, Group: 'b', Reserved: 7}, few[1:], some[2:], many[39:])
 }
-
-func latestByTime(f Fixture) {
-	var oldestFirst []refstore.Entry
-	for i := range 60 {
-		letter := byte('a' + min(i/4, 5))
-		oldestFirst = append(oldestFirst, f.Set(f.Key(fmt.Sprintf("b%03d", i)), string(bytes.Repeat([]byte{letter}, 1+i))))
-	}
-	for _, limit := range []int{1, 5, 50, 60} {
-		f.wantChosen(refstore.LabelQuery{Limit: limit, ByTime: true}, oldestFirst[60-limit:])
-	}
-}

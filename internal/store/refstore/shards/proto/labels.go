@@ -12,7 +12,6 @@ import (
 type LabelRequest []LabelQuery
 
 // LabelQuery is a refstore.LabelQuery for one shard, which looks at no more than the latest Depth refs of each group.
-// By time, it returns no more than Depth in all.
 type LabelQuery struct {
 	refstore.LabelQuery
 	Depth int
@@ -36,7 +35,6 @@ func (q *LabelQuery) Fields(c *message.Codec) {
 	message.Int(c, 6, &q.Group)
 	message.Int(c, 7, &q.HeadBytes)
 	message.Int(c, 8, &q.Depth)
-	message.Bool(c, 9, &q.ByTime)
 }
 
 func labelledFields(refs *[]refstore.Labelled, c *message.Codec) {

@@ -50,9 +50,6 @@ func (r *replica) withLabels(ctx context.Context, see func(snapshot) error) erro
 // millions in thousands of groups, so it looks no deeper into each than it takes to fill the answer (I7).
 func (t *labelTable) find(q proto.LabelQuery, owned *cluster.SlotSet) []refstore.Labelled {
 	counts := func(key refstore.Key) bool { return q.Within.Contains(key.Name) && owned.Has(key.Slot()) }
-	if q.ByTime {
-		return t.latestOfAll(q, counts)
-	}
 	for depth := 1; ; depth = min(4*depth, q.Depth) {
 		found, more := t.latestOfEachGroup(q, depth, counts)
 		distinct := make(map[string]bool, len(found))
@@ -93,33 +90,6 @@ func (t *labelTable) latestOfEachGroup(q proto.LabelQuery, depth int, counts fun
 		}
 	}
 	return found, more
-}
-
-// latestOfAll returns a name's latest refs. It visits every group, and leaves each at the first ref that is too old to have a place.
-func (t *labelTable) latestOfAll(q proto.LabelQuery, counts func(refstore.Key) bool) (found []refstore.Labelled) {
-	q.Limit = q.Depth
-	var oldest uint64
-	name := proto.EncodeRow(refstore.Key{Repo: q.Repo}, refstore.Label{Name: q.Name})[:proto.RowNameEnd]
-	trimAt := 2 * q.Depth
-	for group := range distinct(&t.rows, name, proto.RowGroupEnd) {
-		most := len(found) + q.Depth
-		for row := range t.rows.From(group, group) {
-			ref := proto.DecodeRow(row)
-			if len(found) == most || ref.Label.Time < oldest {
-				break
-			}
-			if counts(ref.Key) {
-				found = append(found, ref)
-			}
-		}
-		if before := len(found); before > trimAt {
-			if found = q.Choose(found); len(found) < before {
-				oldest = found[len(found)-1].Label.Time
-			}
-			trimAt = 2 * len(found)
-		}
-	}
-	return q.Choose(found)
 }
 
 func (r *replica) serveLabelled(ctx context.Context, in []byte, out *proto.Response) error {

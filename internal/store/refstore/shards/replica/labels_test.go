@@ -121,17 +121,10 @@ func TestAQueryChoosesAsAScanWouldAndCostsNoMoreWithMoreRefs(t *testing.T) {
 			table.rows.Add(row)
 			refs = append(refs, proto.DecodeRow(row))
 		}
-		byTime := q
-		byTime.ByTime = true
-		latest := byTime.Choose(slices.Clone(refs))
 		var got []refstore.Labelled
 		allocations := testing.AllocsPerRun(1, func() { got = table.find(q, &all) }) // Each row that it looks at takes one.
 		if !reflect.DeepEqual(got, q.Choose(refs)) || allocations > 1000 {
 			t.Errorf("among %d groups it made %v allocations, and chose %v", groups, allocations, got)
-		}
-		allocations = testing.AllocsPerRun(1, func() { got = table.find(byTime, &all) })
-		if !reflect.DeepEqual(got, latest) || int(allocations) > 2000+20*groups {
-			t.Errorf("by time, among %d groups it made %v allocations, and chose %v", groups, allocations, got)
 		}
 	}
 }

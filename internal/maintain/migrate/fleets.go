@@ -1,0 +1,124 @@
+package migrate
+
+import (
+	"context"
+	"hash/maphash"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/repo/owners"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/advertise"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// Before format 5, a user name passed for a fleet's once its branches had fleetTips different tips. A name with fleetRefs refs
+// is declared too, since it is halfway to the bound at which its listings would fail.
+const fleetTips, fleetRefs = 200, 5000
+
+// fleet is a user name in a repository. With no name, it is one credential's.
+type fleet struct {
+	repo               cluster.RepoID
+	person, credential string
+}
+
+func fleetOf(repo cluster.RepoID, owner refdb.Owner) fleet {
+	if owner.Person == "" {
+		return fleet{repo: repo, credential: owner.Credential}
+	}
+	return fleet{repo: repo, person: owner.Person}
+}
+
+func (f fleet) mayUse(c *auth.Credential) bool {
+	return c.Allows(f.repo, auth.Read) && (f.credential == "" || f.credential == c.Name)
+}
+
+// ownerTally is kept by hashes, since there may be a user name for each of millions of refs.
+type ownerTally struct {
+	mu     sync.Mutex
+	seed   maphash.Seed
+	counts map[uint64]ownerCount
+	fleets map[fleet]bool
+}
+
+type ownerCount struct {
+	refs int
+	tips []uint64
+}
+
+// add counts a ref for one of its owners, and reports whether that one's user name is now known to be a fleet's.
+func (t *ownerTally) add(r *refdb.Record, owner refdb.Owner) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	name := fleetOf(r.Key.Repo, owner)
+	if t.fleets[name] {
+		return true
+	}
+	key, tip := maphash.Comparable(t.seed, name), maphash.Comparable(t.seed, r.Tip)
+	count := t.counts[key]
+	count.refs++
+	if strings.HasPrefix(r.Ref(), "refs/heads/") && !slices.Contains(count.tips, tip) {
+		count.tips = append(count.tips, tip)
+	}
+	t.counts[key] = count
+	if len(count.tips) >= fleetTips || count.refs >= fleetRefs {
+		t.fleets[name] = true
+	}
+	return t.fleets[name]
+}
+
+// declareFleets reads every ref's owners. It declares each user name that passed for a fleet's on the credentials that open
+// its repository, so their other users' listings are exact. It hints the others' refs, of which only the latest had hints.
+func declareFleets(ctx context.Context, s Stores) error {
+	ids := CredentialIDs(s.Catalog.Credentials())
+	tally := &ownerTally{seed: maphash.MakeSeed(), counts: map[uint64]ownerCount{}, fleets: map[fleet]bool{}}
+	hints := index.Batch{Store: s.ObjectDB.Index}
+	var scans panics.Group
+	for shard := range s.Catalog.State().Shards {
+		scans.Go(func() error {
+			_, err := s.Refs.ScanShard(ctx, shard, refstore.KindRef, func(e refstore.Entry) error {
+				r, err := refdb.Decode(e)
+				if err != nil {
+					return nil //nolint:nilerr // Whoever reads the ref is told.
+				}
+				for _, owner := range owners.Of(r) {
+					if !tally.add(r, owner) {
+						_ = hints.Add(ctx, advertise.HintOf(r, owner, ids[owner.Credential])) // Flush reports a failure.
+					}
+				}
+				return nil
+			})
+			return err
+		})
+	}
+	err := scans.Wait()
+	if err := hints.Flush(ctx); err != nil {
+		slog.WarnContext(ctx, "some refs will get their hints only at their owners' next pushes", "error", err)
+	}
+	if err != nil || len(tally.fleets) == 0 {
+		return err
+	}
+	return s.Catalog.DeclareShared(ctx, func(c *auth.Credential) (people []string) {
+		for name := range tally.fleets {
+			if name.mayUse(c) {
+				people = append(people, name.person)
+			}
+		}
+		return people
+	})
+}
+
+// CredentialIDs gives the ID of each credential by its name, which is all that an owner has.
+func CredentialIDs(all []*auth.Credential) map[string]string {
+	ids := map[string]string{}
+	for _, c := range all {
+		ids[c.Name] = c.ID
+	}
+	return ids
+}

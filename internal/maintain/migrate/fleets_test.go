@@ -1,0 +1,81 @@
+package migrate
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/advertise"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// firstShardOnly has every ref on the first of its shards.
+type firstShardOnly struct{ refstore.Store }
+
+func (s firstShardOnly) ScanShard(
+	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error, _ ...cluster.Slot,
+) (map[cluster.Slot]refstore.Fence, error) {
+	if shard != 1 {
+		return nil, nil
+	}
+	return s.Store.ScanShard(ctx, shard, kind, visit)
+}
+
+func TestFormat5DeclaresOnlyTheNamesThatPassedForFleetsAndHintsTheOthersRefs(t *testing.T) {
+	c, git := pushtest.NewCluster(t), pushtest.NewClient()
+	tip := git.Commit(pushtest.Files{"a": "1"})
+	model := c.Push(pushtest.Trunk, tip, git.Pack(tip))
+	users := map[string]struct {
+		folder     string
+		refs, tips int
+		isFleet    bool
+	}{
+		"agent":  {"refs/heads/", fleetTips, fleetTips, true},
+		"ann":    {"refs/heads/", 300, fleetTips - 1, false},
+		"tagger": {"refs/tags/", 300, 300, false},
+		"bulk":   {"refs/tags/", fleetRefs, 1, true},
+	}
+	for name, user := range users {
+		for i := range user.refs {
+			r := *model
+			r.Key.Name, r.Pusher, r.Tip[0] = fmt.Sprint(user.folder, name, "/", i), "writer:"+name, byte(i%user.tips)
+			r.Tip[1] = byte(i % user.tips >> 8)
+			if _, err := c.Refs.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{{Key: r.Key, Put: r.Encode()}}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	registry := catalog.NewMemory(cluster.State{
+		Version: cluster.Version{Format: 4}, Repos: map[string]*cluster.Repo{c.Repo.Name: c.Repo}, Shards: map[cluster.ShardID]cluster.Shard{1: {}, 2: {}},
+	})
+	repos := map[string]cluster.RepoID{"writer": c.Repo.ID, "reader": c.Repo.ID, "elsewhere": c.Repo.ID + 1}
+	for name, repo := range repos {
+		token := auth.NewToken(name, name, auth.Grant{Access: auth.Read, Repos: []cluster.RepoID{repo}})
+		if err := registry.PutCredential(t.Context(), token); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 2 {
+		if err := declareFleets(t.Context(), Stores{Catalog: registry, Refs: firstShardOnly{c.Refs}, ObjectDB: c.Store}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for token, repo := range repos {
+		for name, user := range users {
+			who, err := auth.NewChecker(registry).Check(t.Context(), name, token)
+			if want := user.isFleet && repo == c.Repo.ID; err != nil || who.IsShared() != want {
+				t.Errorf("%s with the token %s is shared: %v (%v)", name, token, who.IsShared(), err)
+			}
+		}
+	}
+	hints := advertise.HintOf(model, refdb.Owner{Person: "ann"}, "").Key
+	if got, err := c.Index.GetTagged(t.Context(), index.FromAll, index.MaxMembers, hints); len(got) != users["ann"].refs {
+		t.Errorf("ann has %d hints, %v", len(got), err)
+	}
+}
