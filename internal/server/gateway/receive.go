@@ -64,6 +64,9 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 		_ = band.Progress(fmt.Sprintf(resentAdvice, resent)) // Close reports a failure.
 	}
 
+	if advice := g.Lister.AdvisePusher(x.Repo, updatesMade(results)); advice != "" {
+		_ = band.Progress(advice + "\n") // Close reports a failure.
+	}
 	if x.Repo.TrunkUnsettled {
 		_ = band.Progress(g.settleTrunk(ctx, x.Call, results)) // Close reports a failure.
 	}
