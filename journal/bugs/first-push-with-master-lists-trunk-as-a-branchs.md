@@ -9,8 +9,11 @@
 **Fix.** The branch that the push will make trunk is applied first, on a shared line, as `main` is. The order alone would not do, since two refs can be made in one millisecond.
 
 With 300 more branches, 254 events were still wrong. They were sent before the push ended, while the catalog still named `main`. So until trunk is chosen, the sender
-goes by the first of `master`, `trunk` and `develop` that exists. It cannot foresee a stand-in, so an event that is sent before one is chosen lists the whole history.
+goes by the first of `master`, `trunk` and `develop` that exists.
 
 **Cost.** Up to three more reads for an event of a repository that has no trunk yet.
 
 **Test.** `TestABranchListsNothingOfTheTrunkThatTheSamePushChose`.
+
+**Later.** With no usual name among its branches, a long first push's early events still listed the stand-in's history, since the catalog hears of the stand-in only as the push ends.
+The push already swaps that branch first. It now names it in a mark on its other updates, and their events go by that. To hold the events back would have had them wait for the catalog.

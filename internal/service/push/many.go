@@ -8,6 +8,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -18,14 +19,15 @@ const maxParallelRefs = 32
 // then one at a time the refs that bring new commits, then one ref for each other tip, then the rest.
 // So only one plan at a time is as large as the pack. Deletions go before all of these, so that one push can
 // replace x/y with x.
-func (p *push) applyMany(ctx context.Context, updates []*update) {
+func (p *push) applyMany(ctx context.Context, all []*update) {
+	updates := unfinished(all)
 	p.incoming.placed = map[object.ID]*line.Line{}
 	if err := p.receive(ctx, updates[0].current.Line); err != nil {
 		for _, u := range updates {
 			u.finish(err)
 		}
 	}
-	p.comingTrunk = p.chooseTrunk(updates)
+	p.comingTrunk = p.chooseTrunk(all)
 	begun := map[object.ID]bool{}
 	firstAtItsTip := func(u *update) bool {
 		first := !begun[u.New]
@@ -34,13 +36,18 @@ func (p *push) applyMany(ctx context.Context, updates []*update) {
 	}
 	p.applyTogether(ctx, updates, func(u *update) bool { return u.New.IsZero() })
 	p.applyTogether(ctx, updates, func(u *update) bool { return u.Ref == p.Repo.Trunk || u.Ref == p.comingTrunk })
+	// The catalog hears of the choice only as the push ends, and the other refs' events may be sent sooner.
+	if p.comingTrunk != "" && p.comingTrunk != p.Repo.Trunk && p.comingTrunk == p.chooseTrunk(all) {
+		p.Options += "\n" + refdb.ComingTrunk(p.comingTrunk)
+	}
 	p.applyInTurn(ctx, updates, headsPrefix)
 	p.applyInTurn(ctx, updates, "")
 	p.applyTogether(ctx, updates, firstAtItsTip)
 	p.applyTogether(ctx, updates, func(*update) bool { return true })
 }
 
-// chooseTrunk returns the branch that is to be the repository's first trunk, or "". Events count it as trunk from this push on.
+// chooseTrunk returns the branch that is to be the repository's first trunk, or "". That is none whose update has failed.
+// Events count it as trunk from this push on.
 func (p *push) chooseTrunk(updates []*update) string {
 	hasNone := p.Repo.TrunkUnsettled && !p.Repo.HasStandIn()
 	if !p.ChoosesTrunk || !hasNone {
@@ -48,7 +55,7 @@ func (p *push) chooseTrunk(updates []*update) string {
 	}
 	var branches []string
 	for _, u := range updates {
-		if !u.New.IsZero() && strings.HasPrefix(u.Ref, headsPrefix) {
+		if u.err == nil && !u.New.IsZero() && strings.HasPrefix(u.Ref, headsPrefix) {
 			branches = append(branches, u.Ref)
 		}
 	}

@@ -188,7 +188,7 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 	if todo := unfinished(updates); len(todo) == 1 {
 		p.apply(ctx, todo[0])
 	} else if len(todo) > 1 {
-		p.applyMany(ctx, todo)
+		p.applyMany(ctx, updates)
 	}
 
 	results := make([]Result, len(updates))

@@ -82,6 +82,8 @@ type walk struct {
 	borrowed string
 	// trunkUnread says that the push could not read trunk, and may have borrowed too little.
 	trunkUnread bool
+	// chosenTrunk is the branch that the same push is making the first trunk, if there is one.
+	chosenTrunk string
 	// trunkThen is trunk's tip at the time of the push, or zero if that is not known.
 	trunkThen func() (objectdb.Root, error)
 	seen      map[object.ID]bool
@@ -95,6 +97,7 @@ func (p *push) addCommits(ctx context.Context, r *objectdb.Reader, e event) erro
 		return err
 	}
 	w := walk{push: p, borrowed: e.detail, trunkUnread: refdb.HasMark(e.options, refdb.TrunkUnread), seen: map[object.ID]bool{}}
+	w.chosenTrunk = refdb.ComingTrunkIn(e.options)
 	addsOne := len(tip.Parents) == 1 && tip.Parents[0] == p.Before
 	if p.Ref != r.Repo.TrunkAt(e.time) {
 		isOwn := tip.Line.Ref == p.Ref && !w.trunkUnread

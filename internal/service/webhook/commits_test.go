@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/checks"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -142,7 +143,7 @@ func TestANewBranchListsNothingThatTrunkHadWhereverItIsStored(t *testing.T) {
 
 func TestABranchListsNothingOfTheTrunkThatTheSamePushChose(t *testing.T) {
 	const topic, master = "refs/heads/feature", "refs/heads/master"
-	for _, trunk := range []string{master, "refs/heads/a-stand-in"} {
+	for _, trunk := range []string{master, "refs/heads/a-stand-in", "refs/heads/1.x"} {
 		h := history{Cluster: pushtest.NewCluster(t), t: t, git: pushtest.NewClient()}
 		h.Repo.TrunkUnsettled = true
 		base := h.git.Commit(pushtest.Files{"a": "1"})
@@ -164,11 +165,12 @@ func TestABranchListsNothingOfTheTrunkThatTheSamePushChose(t *testing.T) {
 				if b := h.bodyOf(e); len(b.Commits) != 1 || b.Truncated {
 					t.Errorf("while trunk is %s, %s lists %d commits; truncated: %v", h.Repo.Trunk, e.ref, len(b.Commits), b.Truncated)
 				}
+				if told := slices.DeleteFunc(strings.Fields(e.options), refdb.IsMark); len(told) > 0 {
+					t.Errorf("a webhook would be told of the options %q", told)
+				}
 			}
 		}
-		if trunk == master {
-			eachListsItsOwn() // as when events are sent before the push has ended
-		}
+		eachListsItsOwn() // as when events are sent before the push has ended
 		if err := h.Repo.TakeTrunk(trunk); err != nil {
 			t.Fatal(err)
 		}

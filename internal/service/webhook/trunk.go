@@ -49,11 +49,15 @@ func (w *walk) trunkOf(ctx context.Context, r *objectdb.Reader, pushed time.Time
 }
 
 // comingTrunk returns the record of another branch that is about to be the first trunk, or else unborn. A push chooses trunk
-// only as it ends, and its events may be sent sooner.
+// only as it ends, and its events may be sent sooner. Its own updates name its choice, and any other goes by the usual names.
 func (w *walk) comingTrunk(ctx context.Context, r *objectdb.Reader, unborn *refdb.Record) *refdb.Record {
 	ctx, cancel := context.WithTimeout(ctx, trunkPatience)
 	defer cancel()
-	for _, ref := range r.Repo.AwaitedTrunks() {
+	candidates := r.Repo.AwaitedTrunks()
+	if w.chosenTrunk != "" {
+		candidates = []string{w.chosenTrunk}
+	}
+	for _, ref := range candidates {
 		if ref == w.Ref {
 			break
 		}
