@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -158,6 +159,10 @@ func (s *server) moveRef(ctx context.Context, r request) (Update, error) {
 	}
 	if asked.New.IsZero() {
 		return Update{}, invalid("give the new tip; DELETE removes a ref")
+	}
+	if _, landing := mergequeue.Target(r.ref()); asked.Old.IsZero() && !landing {
+		made, err := s.Gateway.Create(ctx, r.Call, r.ref(), asked.New)
+		return Update{made.Ref, made.Old, made.New}, err
 	}
 	return s.swap(ctx, r, Update{r.ref(), asked.Old, asked.New})
 }
