@@ -65,7 +65,7 @@ func (list lister) complete(cmd *cobra.Command, args []string, typed string) ([]
 }
 
 func repoNames(cmd *cobra.Command, _ []string, _ string) (names []string) {
-	list, _ := call[api.Repos](cmd, http.MethodGet, "/repos", nil)
+	list, _ := call[api.Repos](cmd, http.MethodGet, api.ReposEvenIfStale, nil)
 	for _, repo := range list.Repos {
 		names = append(names, repo.Name)
 	}

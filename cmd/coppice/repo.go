@@ -42,7 +42,7 @@ func repoCreateCommand() *cobra.Command {
 func repoListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the repositories that the token may read", Args: cobra.NoArgs}
 	return printing(cmd, func([]string) (api.Repos, error) {
-		list, err := call[api.Repos](cmd, http.MethodGet, "/repos", nil)
+		list, err := call[api.Repos](cmd, http.MethodGet, api.ReposEvenIfStale, nil)
 		if !list.Unconfirmed {
 			return list, err
 		}

@@ -13,4 +13,6 @@ A mirror also lists a repository that it took for new, and begins again if that 
 
 **Test.** `TestNoRepositoryIsCalledAbsentOnTheWordOfANodeThatIsCutOff`, `TestARoundThatFindsItsRepositoryLateStillListsIt`.
 
-**Still open.** The API itself answers 200 with the old list, so a client that does not know of the mark is misled. A record of 6ec5836a under faults showed it 17 times. [A script](../../test/bugs/cut-off-node-lists-stale-repositories.py) shows it too.
+**Later.** The API itself still answered 200, which misled a client that did not know of the mark: 17 times in one record under faults. It now answers 503, unless it is asked with
+`stale=true`, as the console, the mirror and `repo list` do. A longer wait would only have moved the edge. Every other list from the catalog already caught up first.
+But a node that had missed a restore would refuse with 404 to mint a token for that repository, so it now catches up before that refusal. The tests are in `internal/server/api/outage_test.go`.

@@ -28,7 +28,7 @@ func CheckName(name string) error {
 // FindRepo looks for a repository among those that the client may read.
 func FindRepo(ctx context.Context, client *api.Client, name string) (_ api.Repo, found bool, _ error) {
 	var list api.Repos
-	err := client.Do(ctx, http.MethodGet, "/repos", nil, &list)
+	err := client.Do(ctx, http.MethodGet, api.ReposEvenIfStale, nil, &list)
 	for _, repo := range list.Repos {
 		if repo.Name == cluster.StoredRepoName(name) {
 			return repo, true, nil

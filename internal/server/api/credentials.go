@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sort"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/server/gateway"
 )
 
 const (
@@ -125,7 +127,7 @@ func placeOf(c *auth.Credential) string {
 
 func (s *server) createCredential(kind auth.Kind) func(context.Context, request) (Credential, error) {
 	return func(ctx context.Context, r request) (Credential, error) {
-		asked, grant, err := s.readNewCredential(r)
+		asked, grant, err := s.readNewCredential(ctx, r)
 		if err != nil {
 			return Credential{}, err
 		}
@@ -145,11 +147,18 @@ func (s *server) createCredential(kind auth.Kind) func(context.Context, request)
 	}
 }
 
-func (s *server) readNewCredential(r request) (asked NewCredential, grant auth.Grant, err error) {
+func (s *server) readNewCredential(ctx context.Context, r request) (asked NewCredential, grant auth.Grant, err error) {
 	if err := r.decode(&asked); err != nil {
 		return asked, grant, err
 	}
 	grant, err = s.grant(r.Who, asked.Permission)
+	if problem, is := errors.AsType[*gateway.Problem](err); is && problem.Status == http.StatusNotFound {
+		if err := s.catchUp(ctx); err != nil { // This node may have missed a restore.
+			return asked, grant, err
+		}
+		r.Who.Refresh(s.Catalog)
+		grant, err = s.grant(r.Who, asked.Permission)
+	}
 	return asked, grant, cmp.Or(err, checkName(asked.Name))
 }
 

@@ -23,7 +23,7 @@ var revocationPaces = otter.Must(&otter.Options[auth.Allowance, *rate.Limiter]{M
 // createToken stores a token for an administrator, and mints one for anyone else.
 func (s *server) createToken(ctx context.Context, r request) (Credential, error) {
 	if r.Who.Access != auth.Admin {
-		return s.mint(r)
+		return s.mint(ctx, r)
 	}
 	ctx, err := s.asAuthor(ctx, r)
 	if err != nil {
@@ -37,9 +37,9 @@ func (s *server) asAuthor(ctx context.Context, r request) (context.Context, erro
 	return catalog.OnBehalfOf(ctx, r.Who.Issue()), s.admitAfresh(r)
 }
 
-// mint calls no other node. If the parent has just been revoked, so has the child.
-func (s *server) mint(r request) (Credential, error) {
-	asked, grant, err := s.readNewCredential(r)
+// mint calls no other node, unless it is about to refuse. If the parent has just been revoked, so has the child.
+func (s *server) mint(ctx context.Context, r request) (Credential, error) {
+	asked, grant, err := s.readNewCredential(ctx, r)
 	if err != nil {
 		return Credential{}, err
 	}

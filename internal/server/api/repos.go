@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/server/gateway"
 )
 
 // Repo is a repository.
@@ -29,13 +31,20 @@ type NewRepo struct {
 // Repos is the repositories that a token may read, by name.
 type Repos struct {
 	Repos []Repo `json:"repos"`
-	// Unconfirmed says that the catalog group did not answer, so that the list may be out of date.
+	// Unconfirmed says that the catalog group did not answer, so that the list may be out of date. Only
+	// ReposEvenIfStale gives such a list.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
-// listRepos answers from this node's copy if it must, since the console needs that to show an outage.
+// ReposEvenIfStale is the path for a caller who prefers an Unconfirmed list to none.
+const ReposEvenIfStale = "/repos?stale=true"
+
 func (s *server) listRepos(ctx context.Context, r request) (Repos, error) {
 	isCurrent := s.Gateway.TryCatchUp(ctx)
+	if !isCurrent && r.query("stale") != "true" {
+		return Repos{}, gateway.Problemf(http.StatusServiceUnavailable,
+			"%v; ask with stale=true for this node's copy of the list, which may be out of date", catalog.ErrUnavailable)
+	}
 	repos := []Repo{}
 	for _, repo := range s.Catalog.State().Repos {
 		if repo.Served() && r.Who.Allows(repo.ID, auth.Read) {

@@ -122,7 +122,7 @@ async function start() {
     repeat(showActivity, 1000);
     repeat(showStatus, 5000);
   }
-  const { repos } = await api("repos"); // In an outage this fails, and the status is shown all the same.
+  const { repos } = await api("repos?stale=true"); // With no majority this fails, and the status is shown all the same.
   if (repos.length === 0) return;
   show("repos", ...repos.map(({ name }) => element("a", { href: `${root}/${name.includes("/") ? "" : "coppice/"}${name}` }, name)));
   show("repo", ...repos.map((repo) => element("option", {}, repo.name)));
