@@ -57,9 +57,9 @@ func refSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set REPO REF NEW [OLD]",
 		Short: "Create a ref, or move it if its tip is OLD",
-		Long:  "Create a ref, or move it if its tip is OLD. NEW is the full id of an object that the repository has.\n" +
+		Long: "Create a ref, or move it if its tip is OLD. NEW is the full id of an object that the repository has.\n" +
 			"Without OLD, a ref that exists is refused even if it is at NEW, unless this token put it there.",
-		Args:  cobra.RangeArgs(3, 4),
+		Args: cobra.RangeArgs(3, 4),
 	}
 	return printing(cmd, func(args []string) (_ api.Update, err error) {
 		var swap api.Swap
