@@ -30,6 +30,8 @@ paths:
     get:
       operationId: listRepos
       summary: List the repositories that the token may read
+      parameters:
+        - { name: stale, in: query, description: "Take this node's copy if it cannot reach the catalog group, which otherwise gets 503", schema: { type: boolean } }
       responses:
         "200": { $ref: "#/components/responses/Repos" }
         default: { $ref: "#/components/responses/Error" }
@@ -180,7 +182,8 @@ paths:
       operationId: moveRef
       summary: Create or move a ref by compare-and-swap, to an object that the repository has (write)
       description: >-
-        The rules of a push apply. The answer is 409 if the ref is at neither the old tip nor the new.
+        The rules of a push apply. The answer is 409 if the ref is at neither the old tip nor the new,
+        or if it is to be created and another caller has put it at the new.
         A commit that is put to refs/for/BRANCH goes through the merge queue, and the answer is the update of BRANCH.
       requestBody: { $ref: "#/components/requestBodies/Swap" }
       responses:
@@ -1031,7 +1034,7 @@ components:
       required: [repos]
       properties:
         repos: { type: array, items: { $ref: "#/components/schemas/Repo" } }
-        unconfirmed: { type: boolean, description: "The catalog group did not answer, so the list may be out of date" }
+        unconfirmed: { type: boolean, description: "Only with stale=true: the catalog group did not answer, so the list may be out of date" }
     Policy:
       type: object
       required: [listing]
