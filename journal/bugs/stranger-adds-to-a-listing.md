@@ -1,4 +1,4 @@
-# Any credential can add refs to another name's listing (open)
+# A limit: any credential can add refs to another name's listing
 
 **Found by** reading the threat model.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A listing belongs to a user name, which proves nothing.
 
-**Fix.** None. [A listing must outlast its token](../limits-of-credentials.md).
+**Why it stays.** [A listing must outlast its token](../limits-of-credentials.md). A token that an administrator made to replace yours, and one made for a stranger who gives your name, are the same records and
+send the same requests. Such a token can only add: it cannot displace your credential's refs or names, or make its listing fail.
 
-**Test.** `TestNoCredentialAddsToTheListingOfAnothersUser`, which is expected to fail.
+**Test.** `TestAnotherCredentialCanOnlyAddToANamesListing`, `TestNoStrangerUnderTheSameNamePushesARefOutOfAListing` and `TestAStrangersNamesDisplaceNoneOfACredentialsOwn`.

@@ -2,6 +2,7 @@ package advertise
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"strings"
@@ -271,10 +272,15 @@ func (v *Lister) Tags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
 	return annotated, nil
 }
 
-// Listed yields all that the caller's URL lists, in name order.
+// Listed yields all that the caller's URL lists, in name order, for a search. Of too many own refs it has the latest.
 func (v *Lister) Listed(ctx context.Context, c Caller) iter.Seq2[refdb.Tip, error] {
 	return tipsOf(func(yield func(Run, error) bool) {
-		if listing, err := v.ForFetch(ctx, c, nil, FetchHooks{}); err != nil {
+		listing, err := v.ForFetch(ctx, c, nil, FetchHooks{})
+		if errors.Is(err, ErrTooManyOwn) {
+			c.Who.Shared = true
+			listing, err = v.ForFetch(ctx, c, nil, FetchHooks{})
+		}
+		if err != nil {
 			yield(Run{}, err)
 		} else {
 			listing.Runs(yield)

@@ -93,8 +93,11 @@ func (v *Lister) noteFetched(ctx context.Context, c Caller, refs []string) error
 	return nil
 }
 
-// notingGlobs yields some runs, and then remembers the refs of each glob that has proved narrow.
+// notingGlobs yields some runs, and then remembers the refs of each glob that has proved narrow. It passes over the
+// likes of refs/pull/*, which come with every fetch and would take the places of the branches that a push needs.
 func (v *Lister) notingGlobs(ctx context.Context, c Caller, runs iter.Seq2[Run, error], globs []string) iter.Seq2[Run, error] {
+	s := v.stateOf(c.Repo)
+	globs = slices.DeleteFunc(globs, func(glob string) bool { return !hasAnyPrefix(glob, []string{branches, tags}) && !s.hidesAny(glob) })
 	if len(globs) == 0 {
 		return runs
 	}
@@ -115,7 +118,7 @@ func (v *Lister) notingGlobs(ctx context.Context, c Caller, runs iter.Seq2[Run, 
 		for glob, matched := range matches {
 			if len(matched) <= keptNames {
 				refs = append(refs, matched...)
-			} else if v.stateOf(c.Repo).hidesAny(glob) && !c.Lists(glob) && !c.Who.IsShared() {
+			} else if s.hidesAny(glob) && !c.Lists(glob) && !c.Who.IsShared() {
 				v.notebookOf(c).tell(tooManyAtOnce)
 			}
 		}

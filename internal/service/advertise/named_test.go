@@ -48,7 +48,9 @@ func TestANarrowGlobIsRememberedAndAWideOneSaysThatItIsNot(t *testing.T) {
 		stack := numbered("stack", 0, 3)
 		w.wantFetch(v, reviewer, []string{branches + "stack/"}, stack...)
 		w.wantBoth(reviewer, besideMain(stack))
-		for prefix, wantsNotice := range map[string]bool{allRefs: false, branches + "others/": true} {
+		w.create(numbered("refs/pull", 0, recentNames)...) // Some remotes fetch these every time.
+		for prefix, wantsNotice := range map[string]bool{allRefs: false, "refs/pull/": false, branches + "others/": true} {
+			time.Sleep(time.Second)
 			w.forFetch(v, reviewer, prefix)
 			if notice := w.noticeFor(v, reviewer); strings.Contains(notice, "/~/PREFIX") != wantsNotice {
 				t.Errorf("a fetch of %s says %q", prefix, notice)

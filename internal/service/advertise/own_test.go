@@ -112,6 +112,9 @@ func TestPastItsBoundAListingFailsAndEachRemedyWorks(t *testing.T) {
 			t.Errorf("a push ended in %v, and a fetch in %v", err, fetchErr)
 		}
 		w.wantFetch(w.gateway(), ann, byName("mine/0", tags), "mine/0")
+		if _, err := names(w.gateway().Listed(w.t.Context(), ann)); err != nil {
+			t.Errorf("a mirror's search for its ids ended in %v", err)
+		}
 
 		scoped, shared := ann, ann
 		scoped.Scope, shared.Who.Shared = branches+"mine/", true

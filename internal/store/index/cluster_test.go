@@ -299,6 +299,24 @@ func TestAReadOfAllOwnersSeesWhatOnlyOneHasAndSaysSo(t *testing.T) {
 	}
 }
 
+func TestAnyOwnerThatIsLeftHasWhatWasWrittenToAllAndSaysThatItIsAlone(t *testing.T) {
+	for survivor := range 3 {
+		c, entries := startIndex(t, "abc").Cluster, tagged(survivor, index.AllOwners)
+		writer := client(c)
+		index.JudgeSlow(writer, "")
+		put(t, writer, entries...)
+		for i, n := range c.Nodes {
+			if i != survivor {
+				n.Stop()
+			}
+		}
+		rpctest.Eventually(t, "the survivor answers", func() bool {
+			got, err := client(c).GetTagged(t.Context(), index.FromAll, 1, entries[0].Key)
+			return len(got) == 1 && errors.Is(err, index.ErrMinority)
+		})
+	}
+}
+
 // strand leaves an entry where a write does while two of its owners are paused: on the third, and on a fallback
 // replica. The third owner has since gone down, so nothing is handed back.
 func strand(t *testing.T, c *nodestest.Cluster, entry index.Entry) {
