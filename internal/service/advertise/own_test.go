@@ -185,19 +185,17 @@ func TestAPushFailsIfNothingCanSayWhichRefsAreItsCallers(t *testing.T) {
 		w.hint(w.gateway(), ann, branches+"mine/0")
 		w.hint(w.gateway(), full, numbered(branches+"many", 0, index.MaxMembers+1)...)
 		w.fail(branches + "mine/0")
-		wantFailure := func(what string, v *Lister, c Caller) {
-			began := time.Now()
+		wantFailure := func(what string, store index.Store, c Caller) {
+			v, began := w.gateway(), time.Now()
+			v.index = store
 			if _, err := v.ForPush(w.t.Context(), c); !errors.Is(err, ErrOwnUnknown) || time.Since(began) > 5*time.Second {
 				t.Errorf("with %s, the advertisement ended in %v after %v", what, err, time.Since(began))
 			}
+			w.wantPush(v, w.shared("fleet"), "main")
 		}
-		v := w.gateway()
-		wantFailure("a full set of hints", v, full)
-		v.index = deadIndex{w.Index}
-		wantFailure("no index", v, ann)
-		v.index = forgetfulIndex{w.Index}
-		wantFailure("an index that is behind", v, ann)
-		w.wantPush(v, w.shared("fleet"), "main")
+		wantFailure("a full set of hints", w.Index, full)
+		wantFailure("no index", deadIndex{w.Index}, ann)
+		wantFailure("an index that is behind", forgetfulIndex{w.Index}, ann)
 	})
 }
 

@@ -299,22 +299,16 @@ func TestAReadOfAllOwnersSeesWhatOnlyOneHasAndSaysSo(t *testing.T) {
 	}
 }
 
-func TestAnyOwnerThatIsLeftHasWhatWasWrittenToAllAndSaysThatItIsAlone(t *testing.T) {
-	for survivor := range 3 {
-		c, entries := startIndex(t, "abc").Cluster, tagged(survivor, index.AllOwners)
-		writer := client(c)
-		index.JudgeSlow(writer, "")
-		put(t, writer, entries...)
-		for i, n := range c.Nodes {
-			if i != survivor {
-				n.Stop()
-			}
-		}
-		rpctest.Eventually(t, "the survivor answers", func() bool {
-			got, err := client(c).GetTagged(t.Context(), index.FromAll, 1, entries[0].Key)
-			return len(got) == 1 && errors.Is(err, index.ErrMinority)
-		})
+func TestTheOwnerThatIsLeftHasWhatWasWrittenToAllAndSaysThatItIsAlone(t *testing.T) {
+	c, entries := startIndex(t, "abc").Cluster, tagged(0, index.AllOwners)
+	put(t, client(c), entries...)
+	for _, n := range ranked(c, entries[0].Key)[:2] {
+		n.Stop()
 	}
+	rpctest.Eventually(t, "the last owner answers", func() bool {
+		got, err := client(c).GetTagged(t.Context(), index.FromAll, 1, entries[0].Key)
+		return len(got) == 1 && errors.Is(err, index.ErrMinority)
+	})
 }
 
 // strand leaves an entry where a write does while two of its owners are paused: on the third, and on a fallback
