@@ -22,5 +22,8 @@ line that the salvage made, once it has found the old tip there and no lost pack
 
 A short id that matches one commit is resolved though a former line has a lost pack, as Git does with a pack that it cannot read.
 
+**Fault runs.** The first run of `disasters-grace` failed: after the fifth disaster, one `coppice mend` did not end in 270 s. Other work had the machine's 32 cores at a load of 370,
+pushes waited a minute, and `fsck` alone then took 19 s. The second, with the same seed and a load of 60 to 190, passed, and that mend took about a minute.
+
 Left as they were: a push's own search, which needs hidden bases and already skips what is lost or severed, and `fsck` and the mend, which look for damage.
 A worker that removes a dropped line's index entries stops at a lost pack. The entries that it leaves lead to nothing, and cost only space.

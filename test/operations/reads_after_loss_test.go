@@ -187,6 +187,9 @@ func TestEveryKindOfReadWorksAfterARecovery(t *testing.T) {
 	}
 
 	s.readEveryWay(author, kept, sound)
+	if _, err := gittest.New(t).Try(nil, "fetch", url, topics[0]); err == nil || !strings.Contains(err.Error(), "again: reading the history of") {
+		t.Errorf("a fetch of a severed branch: %v", err)
+	}
 	backup := t.TempDir()
 	for _, command := range [][]string{{"backup", devcluster.Repo, backup}, {"restore", "partial", backup}} {
 		_, err := s.Coppice(command...)

@@ -92,6 +92,9 @@ func (s *search) unanswered() error {
 	if errors.Is(s.failure, objectdb.ErrCrowdedOut) {
 		return refuse("%v", s.failure)
 	}
+	if errors.Is(s.failure, refdb.ErrNoLine) { // Every store has answered.
+		return s.failure
+	}
 	return fmt.Errorf("a store did not answer the search for %s: %w", s.remaining()[0], s.failure)
 }
 
