@@ -64,7 +64,7 @@ A disk is discarded in one place only: just after a quorum has committed without
 `go test ./test/operations -run Crashes -seed N -rounds 30` kills random nodes under load, with old and empty
 disks, on three and on five replicas. Seeds 2 to 5 lost no acknowledged push.
 
-Not covered: a virtual machine resumed with old *memory*, which [passes no gate](bugs/old-memory-passes-no-gate.md).
+A virtual machine resumed with old *memory* passes no gate, until [a peer sends it there](bugs/old-memory-passes-no-gate.md).
 
 ## Finer points, as built
 

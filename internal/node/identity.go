@@ -89,12 +89,16 @@ func (n *node) checkAddress(ctx context.Context) error {
 	return nil
 }
 
-// yieldAddress stops this node, with no drain, once it learns that a copy of it was started while it did not answer.
+// yieldAddress stops this node, with no drain, once it learns that a copy of it was started while it did not answer,
+// or that its memory was taken back.
 func (n *node) yieldAddress(ctx context.Context) {
 	select {
 	case <-n.client.Superseded():
 		n.ready.Store(false)
 		n.fail(rpc.ErrSuperseded)
+	case <-n.creds.Forgotten():
+		n.ready.Store(false)
+		n.fail(rpc.ErrForgot)
 	case <-ctx.Done():
 	}
 }

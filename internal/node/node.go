@@ -108,7 +108,8 @@ func Run(ctx context.Context, cfg *Config) error {
 	for {
 		// Every part of a node depends on who it is. One that was superseded goes no further while its successor answers.
 		err := run(ctx, cfg)
-		if !errors.Is(err, catalog.ErrStaleID) && !errors.Is(err, rpc.ErrSuperseded) {
+		startsAgain := errors.Is(err, catalog.ErrStaleID) || errors.Is(err, rpc.ErrSuperseded) || errors.Is(err, rpc.ErrForgot)
+		if !startsAgain {
 			return err
 		}
 		slog.Warn("starting again", "reason", err)

@@ -45,6 +45,8 @@ type engine struct {
 	raft   raft.Node
 	sender *sender
 	peers  http.Handler
+	// posts carries the messages that go by no stream.
+	posts  *http.Transport
 	public *Server
 	// unfit is set while the node could not do a leader's work.
 	unfit  atomic.Bool
@@ -197,6 +199,7 @@ func (e *engine) stop() {
 	e.stopping.Store(true)
 	e.inUse.Lock()
 	e.HardStop()
+	e.posts.CloseIdleConnections()
 	e.stopClock()
 	e.keeper.await(0)
 }

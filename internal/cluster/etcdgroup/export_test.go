@@ -274,8 +274,8 @@ func (m *Member) KnowsVersion() bool {
 }
 
 // AnswerAsPeer has a server answer what etcd asks of another member.
-func AnswerAsPeer(server *rpc.Server, addr string, handler http.HandlerFunc) (stop func()) {
-	return servePeers(server, addr, func(string) http.Handler { return handler }).close
+func AnswerAsPeer(server *rpc.Server, creds *rpc.Credentials, addr string, handler http.HandlerFunc) (stop func()) {
+	return servePeers(server, creds, addr, func(string) http.Handler { return handler }).close
 }
 
 // DelayCopies keeps etcd from putting a copy in place until release is called.

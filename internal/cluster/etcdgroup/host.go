@@ -27,6 +27,7 @@ const (
 	methodRefound   rpc.Method = "group.refound"
 	methodResume    rpc.Method = "group.resume"
 	methodReach     rpc.Method = "group.reach"
+	methodGreet     rpc.Method = "group.greet"
 	methodReinspect rpc.Method = "group.reinspect"
 
 	methodMostRevision rpc.Method = "group.most_revision"
@@ -52,6 +53,7 @@ type Host struct {
 	peers  *peerServer
 	server *rpc.Server
 	plan   func(Group) Plan
+	shut   context.CancelFunc
 	// withheldBytes of the disk do not count as free. Only tests set it.
 	withheldBytes atomic.Uint64
 
@@ -72,7 +74,11 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 		DiskFailed: func() bool { return false },
 		members:    map[Group]*Member{}, called: map[Group]map[string]time.Time{},
 	}
-	h.peers = servePeers(server, addr, h.peerHandler)
+	h.peers = servePeers(server, creds, addr, h.peerHandler)
+	server.HandleInline(methodGreet, func(context.Context, []byte) ([]byte, error) { return nil, nil })
+	var open context.Context
+	open, h.shut = context.WithCancel(context.Background())
+	go h.keepWitnesses(open)
 	handle(h, server, methodAdmit, (*Member).admit)
 	handle(h, server, methodDigest, (*Member).digestNow)
 	handle(h, server, methodSlow, (*Member).slowVoters)
@@ -138,6 +144,7 @@ func (h *Host) Close() {
 		stopping.Go(m.Stop)
 	}
 	stopping.Wait()
+	h.shut()
 	h.peers.close()
 }
 

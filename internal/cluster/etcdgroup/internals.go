@@ -42,6 +42,7 @@ var (
 	transportOf = raftField[rafthttp.Transporter]("transport")
 	tickerOf    = raftField[*time.Ticker]("ticker")
 	streamsOf   = field[rafthttp.Transport, http.RoundTripper]("streamRt")
+	postsOf     = field[rafthttp.Transport, http.RoundTripper]("pipelineRt")
 )
 
 func raftField[T any](name string) func(*etcdserver.EtcdServer) *T {

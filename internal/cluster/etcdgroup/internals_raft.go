@@ -22,6 +22,8 @@ import (
 //
 // etcd starts its transport before it can be wrapped. Messages come in by the peer handler, which is not served until
 // then, and by the streams that the transport dials. So a stream is granted only if it is dialled with guardedHeader.
+//
+// witness.go assumes that a message leaves by a stream or by the transport's other RoundTripper, and in no third way.
 
 // interceptMessages must be called before the server starts.
 func (e *engine) interceptMessages(creds *rpc.Credentials, how startOptions, interrupt func(error)) *sender {
@@ -37,14 +39,16 @@ func (e *engine) interceptMessages(creds *rpc.Credentials, how startOptions, int
 	transport.RemoveAllPeers()
 	transport.Raft = &copyGuard{Raft: guard, e: e, guard: guard}
 	transport.Snapshotter = snap.New(e.Cfg.Logger, arrivals(e.Cfg.DataDir))
-	*streamsOf(transport) = guardedDialer{delayingAcks(*streamsOf(transport)), creds}
+	*streamsOf(transport) = guardedDialer{countedTransport{delayingAcks(*streamsOf(transport)), creds}, creds}
+	e.posts = (*postsOf(transport)).(*http.Transport)
+	*postsOf(transport) = askingFirst{countedTransport{e.posts, creds}}
 	for _, member := range server.Cluster().Members() {
 		if member.ID != server.MemberID() {
 			transport.AddPeer(member.ID, member.PeerURLs)
 		}
 	}
 	out := &sender{Transporter: transport, guard: guard, mark: mark, applied: server.AppliedIndex, held: map[uint64]*raftpb.Message{}}
-	out.keeper, out.dozer = e.keeper, e.dozer
+	out.keeper, out.dozer, out.creds = e.keeper, e.dozer, creds
 	*slot = out
 	return out
 }

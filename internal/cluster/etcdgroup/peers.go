@@ -29,7 +29,7 @@ type peerServer struct {
 
 // servePeers routes each request by its connection's server name. A nil handler means that the
 // member has yet to rejoin, and must not be heard from.
-func servePeers(server *rpc.Server, addr string, handlerFor func(serverName string) http.Handler) *peerServer {
+func servePeers(server *rpc.Server, creds *rpc.Credentials, addr string, handlerFor func(serverName string) http.Handler) *peerServer {
 	p := &peerServer{conns: make(chan net.Conn), closed: make(chan struct{})}
 	p.http = http.Server{
 		ReadHeaderTimeout: rafthttp.DefaultConnReadTimeout,
@@ -42,6 +42,8 @@ func servePeers(server *rpc.Server, addr string, handlerFor func(serverName stri
 				// Hanging up makes the caller look its address up again.
 				w.Header().Set("Connection", "close")
 				http.Error(w, rpc.ErrMisdirected.Error(), http.StatusMisdirectedRequest)
+			case exchangeCounts(creds, w, r) != nil:
+				http.Error(w, rpc.ErrForgot.Error(), http.StatusServiceUnavailable)
 			case handler == nil || strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) && r.Header.Get(guardedHeader) == "":
 				http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)
 			default:

@@ -332,18 +332,25 @@ func TestAGroupOutlastsTheLossOfAZoneJustAsAMemberMovesWithinIt(t *testing.T) {
 	})
 }
 
-// A follower acknowledges a write, and its machine is then taken back to a snapshot of its memory. The member that runs on has never
-// seen the write, so the test keeps the write from it, and sends the acknowledgement in its name.
+// No test can take a process's memory back. So this sends the forgotten acknowledgement in the member's name, takes its counts
+// back, and ends its streams, as TLS would. The group is idle, and the two followers then exchange nothing but Raft's messages.
 func TestAMemberWhoseMemoryIsTakenBackLosesNoWrite(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "old-memory-passes-no-gate", "holds 0 of 1 acknowledged writes")
 	aQuietMoment(t, "a leader outlasted its write", func() bool {
 		s := &story{Group: grouptest.Start(t, 3), t: t}
 		s.catchUp(0, 1, 2)
 		leader := s.Leader()
-		forgetful := (leader + 1) % 3
-		server, from := s.etcd(leader), uint64(s.etcd(forgetful).MemberID())
-		s.Nodes[leader].Member.Deafen()
+		forgetful, witness := (leader+1)%3, (leader+2)%3
+		takeBack := s.Nodes[forgetful].Creds.SnapshotForTest()
+		for range 3 {
+			before := s.Nodes[witness].Creds.CountAt(s.Nodes[forgetful].Addr)
+			grouptest.Await(t, "the followers to talk", func() bool { return s.Nodes[witness].Creds.CountAt(s.Nodes[forgetful].Addr) != before })
+		}
+		server, b, c := s.etcd(leader), s.etcd(forgetful), s.etcd(witness)
+		from := uint64(b.MemberID())
+		for _, n := range s.Nodes {
+			n.Member.Deafen()
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		written := make(chan error, 1)
@@ -360,8 +367,22 @@ func TestAMemberWhoseMemoryIsTakenBackLosesNoWrite(t *testing.T) {
 			return false
 		}
 		s.acked++
-		grouptest.Await(t, "another leader to write", func() bool { return putWith(s.Nodes[s.Leader()], "x", time.Second) == nil })
-		s.check(s.Leader())
+		s.Nodes[forgetful].Client.Close()
+		s.Nodes[witness].Client.Close()
+		b.Transport.RemovePeer(c.MemberID())
+		c.Transport.RemovePeer(b.MemberID())
+		takeBack()
+		b.Transport.AddPeer(c.MemberID(), []string{"https://" + s.Nodes[witness].Addr})
+		c.Transport.AddPeer(b.MemberID(), []string{"https://" + s.Nodes[forgetful].Addr})
+		for end := time.Now().Add(8 * timeouts.Election); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+			if b.Leader() == b.MemberID() || c.Leader() == c.MemberID() {
+				t.Fatal("a member that lacks an acknowledged write was elected")
+			}
+		}
+		grouptest.Await(t, "the member to notice", s.Nodes[forgetful].Creds.HasForgotten)
+		s.stop(forgetful, witness)
+		s.launch(0, 1, 2)
+		s.check(0, 1, 2)
 		return true
 	})
 }
@@ -583,7 +604,7 @@ func TestAMemberWithNoDiskAsksOnlyTheLeaderBeforeItJoins(t *testing.T) {
 	listener := grouptest.ListenAgain(t, s.Nodes[hostile].Addr)
 	server := rpc.NewServer(creds)
 	t.Cleanup(server.Close)
-	t.Cleanup(etcdgroup.AnswerAsPeer(server, s.Nodes[hostile].Addr, func(w http.ResponseWriter, r *http.Request) {
+	t.Cleanup(etcdgroup.AnswerAsPeer(server, creds, s.Nodes[hostile].Addr, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/version" {
 			fmt.Fprintf(w, `{"etcdserver": %q, "etcdcluster": "99.0.0"}`, version.Version)
 		} else {

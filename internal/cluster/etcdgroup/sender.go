@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
 // noticeDelay is how long a follower may go without hearing that an entry is committed.
@@ -27,6 +29,7 @@ type sender struct {
 	mark   watermark
 	keeper *keeper
 	dozer  *dozer
+	creds  *rpc.Credentials
 	// answered is set whenever this member answers a leader.
 	answered atomic.Bool
 	// term is that of the latest message. It rises before the message leaves.
@@ -95,7 +98,7 @@ func (c *sender) Send(messages []*raftpb.Message) {
 			continue
 		}
 		switch {
-		case c.mark.forbids(m), c.keeper.failed.Load():
+		case c.mark.forbids(m), c.keeper.failed.Load(), c.creds.HasForgotten():
 			continue
 		case m.GetType() == raftpb.MsgProp && slices.ContainsFunc(m.Entries, hasSideloads):
 			continue

@@ -9,6 +9,8 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -26,7 +28,7 @@ func (r recorder) Send(messages []*raftpb.Message) {
 func TestANoticeOfCommitGoesOnlyIfNoAppendSaysTheSame(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := recorder{sent: make(chan string, 8)}
-		c := &sender{keeper: new(keeper), dozer: new(dozer), Transporter: r, held: map[uint64]*raftpb.Message{}}
+		c := &sender{keeper: new(keeper), dozer: new(dozer), creds: rpctest.Credentials(t), Transporter: r, held: map[uint64]*raftpb.Message{}}
 		send := func(to, commit uint64, entries int) {
 			c.Send([]*raftpb.Message{{Type: raftpb.MsgApp.Enum(), To: &to, Commit: &commit, Entries: make([]*raftpb.Entry, entries)}})
 		}
@@ -54,7 +56,7 @@ func TestAProbeWithSideloadsIsNotRepeatedWhileItMayBeOnItsWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const heartbeats = 100
 		r := recorder{sent: make(chan string, 2*heartbeats)}
-		c := &sender{keeper: new(keeper), dozer: new(dozer), Transporter: r}
+		c := &sender{keeper: new(keeper), dozer: new(dozer), creds: rpctest.Credentials(t), Transporter: r}
 		c.keeper.proposed.Store("pack", new(make([]byte, fastLinkBytes)))
 		entry := &raftpb.Entry{Data: protowire.AppendString(protowire.AppendTag(nil, nameField, protowire.BytesType), "pack")}
 		send := func(index uint64) {

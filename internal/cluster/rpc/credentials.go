@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/rand"
@@ -54,6 +55,9 @@ type Credentials struct {
 	// serial names this process, and roster is the others that it has met.
 	serial int64
 	roster roster
+	// forgotten ends when one of those shows that this process's memory was taken back.
+	forgotten context.Context
+	forget    context.CancelFunc
 }
 
 type certified struct {
@@ -83,6 +87,7 @@ func NewCredentials(secret string, old ...string) (*Credentials, error) {
 		}
 		c.trusted, c.crossSigned = append(c.trusted, former.root), append(c.crossSigned, crossSigned.Raw)
 	}
+	c.forgotten, c.forget = context.WithCancel(context.Background())
 	c.roster.met = map[string][]*process{}
 	return c, c.Assume(Identity{})
 }

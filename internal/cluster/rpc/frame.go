@@ -38,7 +38,8 @@ type frame struct {
 	// An answer says how long its handler ran, and the lag that only its sender can see: see health.go.
 	worked, lag time.Duration
 	// sent is the caller's time in a ping, and comes back in the pong.
-	sent time.Duration
+	sent  time.Duration
+	count Count
 }
 
 const maxFrameBytes = MaxMessageBytes + 1<<10
@@ -52,6 +53,7 @@ func (f *frame) fields(c *message.Codec) {
 	message.Int(c, 6, &f.worked)
 	message.Int(c, 7, &f.lag)
 	message.Int(c, 8, &f.sent)
+	message.Int(c, 9, &f.count)
 }
 
 func (f frame) appendTo(buf []byte) []byte {

@@ -20,7 +20,6 @@ const (
 type inbound struct {
 	server *Server
 	link   *link
-	caller *process
 
 	mu       sync.Mutex
 	cancels  map[uint64]context.CancelFunc
@@ -31,7 +30,7 @@ type inbound struct {
 // the node is alive however slow its work is.
 func (in *inbound) serve() error {
 	for {
-		f, err := readFrame(in.link.in)
+		f, err := in.link.receive(in.server.creds)
 		if err != nil {
 			return err
 		}
@@ -54,7 +53,7 @@ func (in *inbound) serve() error {
 func (in *inbound) answer(call frame) error {
 	var reply frame
 	switch {
-	case in.caller.superseded.Load():
+	case in.link.peer.superseded.Load():
 		reply = refusal(ErrSuperseded)
 	case in.server.isInline(call.method, call.body):
 		reply = in.server.answer(in.link.dead, call)

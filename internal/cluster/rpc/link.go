@@ -29,6 +29,8 @@ type link struct {
 	tls    *tls.Conn
 	in     *bufio.Reader
 	loss   lossMeter
+	// peer is set before the first frame.
+	peer *process
 
 	wake chan struct{}
 	dead context.Context
@@ -108,8 +110,18 @@ func (l *link) offer(f frame) <-chan struct{} {
 		}
 		return l.room
 	}
+	f.count = l.peer.count()
 	*l.queue, l.held = f.appendTo(append(*l.queue, l.held...)), l.held[:0]
 	return nil
+}
+
+// receive returns the next frame, unless this process has been shown to have forgotten.
+func (l *link) receive(creds *Credentials) (frame, error) {
+	f, err := readFrame(l.in)
+	if err != nil {
+		return frame{}, err
+	}
+	return f, creds.hear(l.peer, f.count)
 }
 
 func (l *link) writeQueued() {

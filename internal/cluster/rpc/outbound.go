@@ -101,8 +101,9 @@ func (out *outbound) connect() (*link, error) {
 	theirs := identityOf(l.tls)
 	err = cmp.Or(theirs.checkAddr(addr), theirs.checkCluster(client.creds.cluster()))
 	if err == nil {
-		l.socket.from = client.creds.meet(l.tls.ConnectionState())
-		if !l.socket.from.superseded.Load() {
+		l.peer = client.creds.meet(l.tls.ConnectionState())
+		l.socket.from = l.peer
+		if !l.peer.superseded.Load() {
 			return l, nil
 		}
 		err = errOutlived
@@ -150,7 +151,7 @@ func (c *Client) shakeHands(ctx context.Context, addr string, config *tls.Config
 
 func (out *outbound) receive() error {
 	for {
-		f, err := readFrame(out.link.in)
+		f, err := out.link.receive(out.peer.client.creds)
 		if err != nil {
 			return err
 		}

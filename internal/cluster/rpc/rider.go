@@ -38,5 +38,6 @@ func (out *outbound) startRider(addr string, m Method, req []byte, done func([]b
 func (l *link) hold(f frame) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	f.count = l.peer.count()
 	l.held = f.appendTo(l.held)
 }

@@ -197,7 +197,8 @@ func (s *Server) serveConn(seat *lobby.Seat) {
 	}
 	stopWatching := context.AfterFunc(s.open, func() { l.close(errClosed) })
 	defer stopWatching()
-	in := &inbound{server: s, link: l, caller: caller, cancels: map[uint64]context.CancelFunc{}}
+	l.peer = caller
+	in := &inbound{server: s, link: l, cancels: map[uint64]context.CancelFunc{}}
 	l.close(in.serve())
 }
 

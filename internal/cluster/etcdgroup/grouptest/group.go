@@ -25,6 +25,7 @@ type Node struct {
 	ID     cluster.NodeID
 	Addr   string
 	Dir    string
+	Creds  *rpc.Credentials
 	RPC    *rpc.Server
 	Client *rpc.Client
 	Host   *etcdgroup.Host
@@ -88,10 +89,13 @@ func (g *Group) addNode(id cluster.NodeID) net.Listener {
 
 func (g *Group) launch(n *Node, listener net.Listener) {
 	creds, err := rpc.NewCredentials(Secret)
+	if err == nil {
+		err = creds.Assume(rpc.Identity{Addr: n.Addr})
+	}
 	if err != nil {
 		g.t.Fatal(err)
 	}
-	n.RPC = rpc.NewServer(creds)
+	n.Creds, n.RPC = creds, rpc.NewServer(creds)
 	n.Client = rpc.NewClient(creds, n.Addr, n.RPC)
 	if n.Host, err = etcdgroup.NewHost(n.Dir, n.Addr, creds, n.RPC, n.Client); err != nil {
 		g.t.Fatal(err)
