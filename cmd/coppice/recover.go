@@ -90,6 +90,9 @@ is older than the arrival of some slots, it also waits for --give-up-slots, and 
 		return recovered, err
 	}, func(w io.Writer, recovered []api.Recovered) {
 		printRecovered(w, recovered)
+		if slices.ContainsFunc(recovered, func(done api.Recovered) bool { return done.Group == "catalog" }) {
+			printValidCredentials(cmd, w)
+		}
 		fmt.Fprintln(w, "Next: see `coppice status`, replace the lost nodes, and run `coppice fsck` on each repository.")
 		status, _ := getStatus(cmd) // The recovery stands without it.
 		for _, advice := range status.AdviceOnZones() {
@@ -104,6 +107,20 @@ func printRecovered(w io.Writer, recovered []api.Recovered) {
 			fmt.Fprintf(w, "%s will serve again, without the refs of %d slots.\n", done.Group, done.SlotsGivenUp)
 		} else {
 			fmt.Fprintf(w, "%s is running again, from the copy on %s.\n", done.Group, done.Survivor)
+		}
+	}
+}
+
+// printValidCredentials follows a recovery of the catalog, which cannot know of a revocation that only the lost nodes had.
+func printValidCredentials(cmd *cobra.Command, w io.Writer) {
+	for _, kind := range []auth.Kind{auth.KindToken, auth.KindKey, auth.KindTrust} {
+		switch valid, err := listCredentials(cmd, kind); {
+		case err != nil:
+			fmt.Fprintf(w, "Run `coppice %s list`, since revoked %[1]ss may be valid again. They cannot be listed yet: %v\n", kind, err)
+		case len(valid.Credentials) > 0:
+			fmt.Fprintf(w, "\nThe cluster now has these %ss. Run `coppice %[1]s revoke ID` for any that you had revoked.\n", kind)
+			printCredentials(w, valid)
+			fmt.Fprintln(w)
 		}
 	}
 }

@@ -71,30 +71,7 @@ func permissionFlags(cmd *cobra.Command) func() api.NewCredential {
 func credentialGroup(kind auth.Kind, short string, create *cobra.Command) *cobra.Command {
 	path := "/" + string(kind) + "s"
 	list := &cobra.Command{Use: "list", Short: fmt.Sprintf("List %ss", kind), Args: cobra.NoArgs}
-	printing(list, func([]string) (api.Credentials, error) {
-		all := api.Credentials{Credentials: []api.Credential{}}
-		for {
-			page, err := call[api.Credentials](list, http.MethodGet, path+"?limit=1000&after="+url.QueryEscape(all.Next), nil)
-			all.Credentials, all.Next = append(all.Credentials, page.Credentials...), page.Next
-			if err != nil || page.Next == "" {
-				return all, err
-			}
-		}
-	}, func(w io.Writer, all api.Credentials) {
-		fmt.Fprintln(w, "ID\tNAME\tACCESS\tREPO\tREFS\tEXPIRES")
-		for _, c := range all.Credentials {
-			repos := cmp.Or(strings.Join(c.Repos, ","), "none")
-			if c.Access == auth.Admin {
-				repos = "*"
-			}
-			access := c.Access.String()
-			if c.Shared {
-				access += ",shared"
-			}
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", c.ID, c.Name, access, repos,
-				cmp.Or(joinPatterns(c.Refs), "*"), timeOr(c.Expires, "never"))
-		}
-	})
+	printing(list, func([]string) (api.Credentials, error) { return listCredentials(list, kind) }, printCredentials)
 	revoke := &cobra.Command{Use: "revoke ID|NAME", Short: fmt.Sprintf("Revoke a %s", kind), Args: cobra.ExactArgs(1)}
 	if kind == auth.KindToken {
 		revoke.Use += "|TOKEN"
@@ -123,4 +100,31 @@ func joinPatterns(patterns []cluster.Pattern) string {
 		texts = append(texts, string(pattern))
 	}
 	return strings.Join(texts, ",")
+}
+
+func listCredentials(cmd *cobra.Command, kind auth.Kind) (api.Credentials, error) {
+	all := api.Credentials{Credentials: []api.Credential{}}
+	for {
+		page, err := call[api.Credentials](cmd, http.MethodGet, "/"+string(kind)+"s?limit=1000&after="+url.QueryEscape(all.Next), nil)
+		all.Credentials, all.Next = append(all.Credentials, page.Credentials...), page.Next
+		if err != nil || page.Next == "" {
+			return all, err
+		}
+	}
+}
+
+func printCredentials(w io.Writer, all api.Credentials) {
+	fmt.Fprintln(w, "ID\tNAME\tACCESS\tREPO\tREFS\tEXPIRES")
+	for _, c := range all.Credentials {
+		repos := cmp.Or(strings.Join(c.Repos, ","), "none")
+		if c.Access == auth.Admin {
+			repos = "*"
+		}
+		access := c.Access.String()
+		if c.Shared {
+			access += ",shared"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", c.ID, c.Name, access, repos,
+			cmp.Or(joinPatterns(c.Refs), "*"), timeOr(c.Expires, "never"))
+	}
 }

@@ -24,6 +24,7 @@ type forked struct {
 func (f forked) write(side string, catalogChanges int) {
 	f.tips["refs/heads/"+side] = f.pushNewCommit(f.author, 0, "refs/heads/"+side)
 	f.coppice("repo", "create", side)
+	f.coppice("token", "create", "--name", side+"-token", "--repo", side, "--read")
 	for i := range catalogChanges {
 		f.coppice("settings", "set", "replace-after", fmt.Sprint(20+i, "m"))
 	}
@@ -105,6 +106,9 @@ func TestThePushesThatAResumeLostComeBackWithTheirNode(t *testing.T) {
 func TestThePushesThatAResumeLostCanBeGivenUp(t *testing.T) {
 	f := fork(t, "missing")
 	f.meet()
-	f.coppice("recover", "--keep", f.pair[0].Name, "--accept-loss")
+	said := f.coppice("recover", "--keep", f.pair[0].Name, "--accept-loss")
+	if !strings.Contains(said, "resumed-token") || strings.Contains(said, "missing-token") {
+		t.Errorf("recover does not list the tokens that are now valid:\n%s", said)
+	}
 	f.requireOnly("resumed", "missing")
 }
