@@ -137,8 +137,11 @@ func TestAClusterOfAnEarlierReleaseOpensWhole(t *testing.T) {
 }
 
 // The old release ends in a power cut. So does each run of the new one, a little later each time, until it has become ready.
+// Writers push throughout.
 func TestAMigrationOutlastsPowerCuts(t *testing.T) {
 	forEachRelease(t, func(s *oldSite) {
+		s.sendTo(s.Nodes...)
+		stop := s.startWriters()
 		s.cutPower(s.Nodes...)
 		s.switchTo(s.newProgram)
 		for life, ready := 10*time.Millisecond, false; !ready && life < timeout; life = life * 3 / 2 {
@@ -148,6 +151,7 @@ func TestAMigrationOutlastsPowerCuts(t *testing.T) {
 			s.cutPower(s.Nodes...)
 		}
 		s.restart(s.Nodes...)
+		stop()
 		s.checkEveryPart()
 	})
 }

@@ -71,7 +71,7 @@ type manifest struct {
 	Parts    map[string][]string `json:"parts"`
 	// Table is a page of all the other files.
 	Table file `json:"table"`
-	// Checkpoint is the number under which the repository was asked to remember it. It is zero if release 065f5527 wrote it, which
+	// Checkpoint is the number under which the repository was asked to remember it. It is zero if release 0.3 wrote it, which
 	// may have kept slices of a future that was undone.
 	Checkpoint int `json:"checkpoint,omitempty"`
 }

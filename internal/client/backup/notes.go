@@ -81,9 +81,6 @@ func (b *run) saveNotesAndRefs(ctx context.Context) error {
 // wasForced is about a branch that was on a line, or on none, and is no longer. A fast-forward may begin a line too, so only the pins can tell.
 // Unless the first line's pin remains, a later one may have come and gone.
 func wasForced(from line.ID, before, after transfer.Former) (forced, known bool) {
-	if before == nil || after == nil {
-		return false, false
-	}
 	// A mend moves a discard to a new pin with the same time.
 	gained := map[int64]int{}
 	for id, left := range after {
@@ -103,13 +100,12 @@ func wasForced(from line.ID, before, after transfer.Former) (forced, known bool)
 	return false, remains
 }
 
-// formerLines leaves out the refs about which it happened to ask a node of release 065f5527.
 func (b *run) formerLines(ctx context.Context, names []string) (map[string]transfer.Former, error) {
 	const perCall = 64
 	all := map[string]transfer.Former{}
 	for names := range slices.Chunk(names, perCall) {
 		some, err := call(ctx, b.Job, transfer.ReadFormer, transfer.For[[]string]{Repo: b.subject.Repo, Body: names})
-		if unlessTooOld(err) != nil {
+		if err != nil {
 			return nil, err
 		}
 		maps.Copy(all, some)

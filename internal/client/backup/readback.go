@@ -43,5 +43,5 @@ func (j *Job) readBack(ctx context.Context, repo cluster.RepoID, reading transfe
 	for !reading.Done && err == nil {
 		reading.SoFar, err = callOnce(ctx, j, transfer.ReadBack, transfer.For[transfer.Reading]{Repo: repo, Body: reading})
 	}
-	return unlessTooOld(err)
+	return err
 }

@@ -290,11 +290,3 @@ func (r *restore) migrateChanges(ctx context.Context) error {
 	}
 	return err
 }
-
-// unlessTooOld passes over the refusal of a step by a node of release 065f5527.
-func unlessTooOld(err error) error {
-	if err != nil && transfer.IsUnknownStep(err) {
-		return nil
-	}
-	return err
-}

@@ -42,7 +42,7 @@ func (s Reports) Lack(ctx context.Context, client *rpc.Client, g Group, seen Sig
 	defer cancel()
 	return !slices.ContainsFunc(s.withLogs(), func(voter MemberInfo) bool {
 		most, err := ask[int64](ctx, client, voter.Addr, g, methodMostRevision, struct{}{})
-		return err != nil || most >= seen.Revision // A node of 065f5527 cannot say.
+		return err != nil || most >= seen.Revision
 	})
 }
 

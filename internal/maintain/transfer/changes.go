@@ -9,16 +9,7 @@ import (
 	"coppice.dev/coppice/internal/maintain/migrate"
 )
 
-// MigrateChanges is a step of a restore, after its notes and credentials. It does to the merge queues what an upgrade
-// has done since the backup, and answers with a warning for each change that is held.
-var MigrateChanges = Step[For[Source], []string]{"migrate-changes"}
-
-// Source is what a backup has of its repository's Description.
-type Source struct {
-	Origin   string
-	Settings []byte
-}
-
+// migrateChanges does to the merge queues what an upgrade has done since the backup. It returns a warning for each change that is held.
 func (s *Service) migrateChanges(ctx context.Context, asked For[Source]) (warnings []string, _ error) {
 	var saved cluster.Repo
 	if err := json.Unmarshal(asked.Body.Settings, &saved); err != nil {

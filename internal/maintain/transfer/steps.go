@@ -36,6 +36,7 @@ var (
 	HasLFS           = Step[For[[]lfs.Pointer], []bool]{"has-lfs"}
 	WriteCredentials = Step[For[[][]byte], []string]{"write-credentials"}
 	MendOwners       = Step[Listing, string]{"mend-owners"}
+	MigrateChanges   = Step[For[Source], []string]{"migrate-changes"}
 	Finish           = Step[Restore, struct{}]{"finish"}
 )
 
@@ -142,7 +143,7 @@ type Want struct {
 	Line  Line
 	After line.Position
 	Root  object.ID
-	// Doubted has Root count as another if the cluster has lost its own. Only the program of release 065f5527 builds on such slices.
+	// Doubted has Root count as another if the cluster has lost its own. Only the program of release 0.3 builds on such slices.
 	Doubted bool
 }
 
@@ -182,6 +183,12 @@ type LogPiece struct {
 type Plan struct {
 	Name, Backup string
 	Settings     []byte
+}
+
+// Source is what a backup has of its repository's Description.
+type Source struct {
+	Origin   string
+	Settings []byte
 }
 
 // Restore is one that has begun.

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -110,7 +109,7 @@ func (s *Service) Serve(ctx context.Context, step string, request io.Reader, ans
 	case Finish.Name:
 		return serve(ctx, in, out, s.finish)
 	}
-	return refusef(unknownStep+" %.40q of a backup; use the same release as the cluster", step)
+	return refusef("this node knows no step %.40q of a backup; use the same release as the cluster", step)
 }
 
 // serve does a step that takes one message and gives one.
@@ -167,8 +166,3 @@ func IsRefusal(err error) bool {
 	_, is := errors.AsType[Refusal](err)
 	return is
 }
-
-const unknownStep = "this node knows no step"
-
-// IsUnknownStep reports whether a node refused a step that is newer than its release. Only the text says so.
-func IsUnknownStep(err error) bool { return strings.Contains(err.Error(), unknownStep) }
