@@ -173,6 +173,7 @@ func (c client) glob(ctx context.Context) bool {
 }
 
 // swap creates a branch twice through the API. Only one of those can have made it, and one that is refused has not.
+// The second must be refused.
 func (c client) swap(ctx context.Context) bool {
 	ref, trunk := c.storyRef(), c.trunk.Load()
 	defer c.tidy(ctx, ref)
@@ -190,7 +191,8 @@ func (c client) swap(ctx context.Context) bool {
 	if madeAgain {
 		c.Log.Violation("reported", "%s existed, and was said to be created; the first caller was told so too: %t", ref, made)
 	}
-	return made && err == nil
+	refusal, refused := errors.AsType[*statusError](err)
+	return made && refused && refusal.status == http.StatusConflict
 }
 
 // put asks the API to create a ref, and returns whether the answer is that this request has made it.
