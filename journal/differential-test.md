@@ -54,7 +54,7 @@ Each of these is recognised narrowly and counted. Coppice's twin must still pass
 | With wrong dates, Git misjudges `--shallow-exclude`, or which commits to rebase | Coppice. The first is checked against the graph; such a landing is not compared |
 | Coppice [refuses a fetch in version 0](deepening.md) | Both. The refusal is checked against the graph, and the fetch is repeated in version 2 |
 | `--unshallow` of history that no ref reaches | Both. Coppice has reclaimed it |
-| A tag follows an object that was sent unasked | Both |
+| A tag follows an object that was sent unasked, or for that reason is all that one twin wants | Both |
 | Two racing pushes make the same update, and Coppice accepts the second | Both |
 | The queue refuses for a reason that the guide lists, or remembers commits that it has landed | Both |
 | Git crashes on an assertion of its own | Neither |

@@ -8,4 +8,4 @@
 
 **Fix.** They end with the id.
 
-**Test.** `TestTheLinesOfAShallowBoundaryEndWithTheirIDs`.
+**Test.** `TestTheLinesOfAShallowBoundaryEndWithTheirIDs` and `TestLibrariesFareAsWithGitsOwnServer`.

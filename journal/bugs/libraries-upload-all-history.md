@@ -11,4 +11,4 @@ each line is also repeated under a name of its own, `.have.N`. Git ignores a nam
 
 **Cost.** About 55 bytes more for each have line, for those clients only.
 
-**Test.** `TestALibraryThatKeepsOneIDForEachNameLearnsEveryHave`.
+**Test.** `TestALibraryThatKeepsOneIDForEachNameLearnsEveryHave` and `TestLibrariesFareAsWithGitsOwnServer`.

@@ -31,9 +31,10 @@ func buildGoGit(t *testing.T) string {
 	return program
 }
 
-func buildLibgit2(t *testing.T) string {
+// buildLibgit2 uses the system's library, unless some flags name another.
+func buildLibgit2(t *testing.T, flags ...string) string {
 	program := filepath.Join(t.TempDir(), "libgit2")
-	run(t, "testdata", "cc", "-o", program, "libgit2.c", "-lgit2")
+	run(t, "testdata", append([]string{"cc", "-o", program, "libgit2.c", "-lgit2"}, flags...)...)
 	return program
 }
 
@@ -51,7 +52,7 @@ func TestOtherClientsCloneFetchAndPush(t *testing.T) {
 		shallow bool
 	}{
 		{"go-git", buildGoGit, true},
-		{"libgit2", buildLibgit2, false},
+		{"libgit2", func(t *testing.T) string { return buildLibgit2(t) }, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			program := c.build(t)
@@ -87,7 +88,7 @@ func exercise(t *testing.T, client func(args ...string), authorURL, clientURL st
 			t.Fatalf("the client's %s is not the author's %s", revision, want)
 		}
 	}
-	client("clone", clone.Dir, clientURL)
+	client("clone", clone.Dir, clientURL, "0")
 	expect("HEAD", "main")
 	expect("v1", "v1")
 
@@ -98,7 +99,7 @@ func exercise(t *testing.T, client func(args ...string), authorURL, clientURL st
 	author.Run("switch", "--create", "topic")
 	edit(author, "file", 41)
 	author.Run("push", authorURL, "topic")
-	client("fetch", clone.Dir)
+	client("fetch", clone.Dir, "0")
 	expect("origin/main", "main")
 	expect("origin/topic", "topic")
 

@@ -101,10 +101,10 @@ func (r *crowded) check(t *testing.T) {
 		"Jenkins": r.jenkins, "actions checkout": r.actionsCheckout,
 		"JGit":    r.clonesAll(r.jgit),
 		"dulwich": r.clonesAll(func(t *testing.T, dir string) { run(t, ".", "dulwich", "clone", r.url, dir) }),
-		"go-git":  r.clonesAll(func(t *testing.T, dir string) { run(t, ".", buildGoGit(t), "clone", dir, r.url) }),
-		"libgit2": r.clonesAll(func(t *testing.T, dir string) { run(t, ".", buildLibgit2(t), "clone", dir, r.url) }),
+		"go-git":  r.clonesAll(func(t *testing.T, dir string) { run(t, ".", buildGoGit(t), "clone", dir, r.url, "0") }),
+		"libgit2": r.clonesAll(func(t *testing.T, dir string) { run(t, ".", buildLibgit2(t), "clone", dir, r.url, "0") }),
 		"isomorphic-git": r.clonesAll(func(t *testing.T, dir string) {
-			run(t, ".", "env", "NODE_PATH=../../bin/tools/node_modules", "node", "testdata/isomorphic.js", dir, r.url)
+			run(t, ".", "env", "NODE_PATH=../../bin/tools/node_modules", "node", "testdata/isomorphic.js", "clone", dir, r.url, "0")
 		}),
 	} {
 		t.Run(name, test)

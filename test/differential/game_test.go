@@ -128,6 +128,19 @@ func (g *game) playGit(s step) bool {
 		results.coppice = g.coppice.git(s.clone, began, slices.Concat(s.args[:at-1], s.args[at+1:])...)
 	}
 
+	if fetches && g.refusedInVersion0(s, shallow, results) {
+		g.tally.add("fetches that were refused in version 0, and repeated in version 2")
+		if s.rival != nil { // The stock twin was listed other refs.
+			g.compareResults(*s.rival, rivals)
+			g.compareServers()
+			g.fsck(s.clone)
+			g.discard(s.clone)
+			return false
+		}
+		s.args = slices.Clone(s.args)
+		s.args[slices.Index(s.args, "protocol.version=0")] = "protocol.version=2"
+		results.coppice = g.runGit(g.coppice, s, began.Add(g.skew))
+	}
 	if s.rival != nil {
 		g.tally.add("git push, racing a " + command)
 		// What a push drops is kept for a grace period, and no longer, for those who had been shown it.
@@ -145,17 +158,6 @@ func (g *game) playGit(s step) bool {
 	}
 	if command == "push" || s.rival != nil {
 		g.compareServers()
-	}
-	if fetches && g.refusedInVersion0(s, shallow, results) {
-		g.tally.add("fetches that were refused in version 0, and repeated in version 2")
-		if s.rival != nil { // The stock twin was listed other refs.
-			g.fsck(s.clone)
-			g.discard(s.clone)
-			return false
-		}
-		s.args = slices.Clone(s.args)
-		s.args[slices.Index(s.args, "protocol.version=0")] = "protocol.version=2"
-		results.coppice = g.runGit(g.coppice, s, began.Add(g.skew))
 	}
 	if fetches {
 		g.compareFetches(s, owned, shallow, results)

@@ -40,6 +40,9 @@ func (g *game) excuse(s step, owned, before set, r pair[result]) string {
 	case s.has("--depth=1") && len(onlyStock) == 0 && g.followedTagsTo(s.clone, owned, onlyCoppice):
 		g.compareRefs(s, r)
 		return "followed no tag to a commit that only Coppice had sent, and so made it no boundary"
+	case (s.has("--depth") || s.has("--deepen")) && g.oneTwinWantedOnlyATag(s.clone):
+		g.compareRefs(s, r)
+		return "wanted nothing but a tag that one twin had reason to follow"
 	}
 	return ""
 }
@@ -91,7 +94,7 @@ func (g *game) excludedByDate(s step, before set, after pair[set], r pair[result
 // boundaryWithout returns the true boundary after a --shallow-exclude. Each commit that the wants reach, and that is not
 // excluded, is in it if and only if it has a parent that is. No walk here has an end that dates could misplace.
 func (g *game) boundaryWithout(excluded, before set) set {
-	walk := append([]string{"rev-list", "--parents"}, g.wants()...)
+	walk := append([]string{"rev-list", "--parents"}, g.coppice.wants()...)
 	after := set{}
 	maps.Copy(after, before)
 	for line := range strings.Lines(g.ask(g.stock, stockRepo, walk...)) {
@@ -108,9 +111,9 @@ func (g *game) boundaryWithout(excluded, before set) set {
 
 var wantLine = regexp.MustCompile(`want ([0-9a-f]{40})`)
 
-// wants returns those of the last --unshallow or --shallow-exclude.
-func (g *game) wants() (ids []string) {
-	for _, want := range wantLine.FindAllSubmatch(*g.coppice.deepening.Load(), -1) {
+// wants returns those of the last request for a new boundary.
+func (s *side) wants() (ids []string) {
+	for _, want := range wantLine.FindAllSubmatch(*s.deepening.Load(), -1) {
 		ids = append(ids, string(want[1]))
 	}
 	return ids
@@ -137,7 +140,21 @@ func (g *game) refusedInVersion0(s step, before set, r pair[result]) bool {
 		excluded := setOf(g.ask(g.stock, stockRepo, "rev-list", "refs/heads/"+strings.Fields(branch)[0]))
 		return len(before.without(g.boundaryWithout(excluded, before))) > 0
 	}
-	wanted := setOf(g.ask(g.stock, stockRepo, append([]string{"rev-list"}, g.wants()...)...))
+	wanted := setOf(g.ask(g.stock, stockRepo, append([]string{"rev-list"}, g.coppice.wants()...)...))
 	isStored := func(id string) bool { return g.reached[id] || g.dropped[id] }
 	return s.has("--unshallow") && slices.ContainsFunc(before.without(wanted), isStored)
+}
+
+// oneTwinWantedOnlyATag reports whether the servers were asked different things. Git wants the refs that have changed, or
+// all if none has. So a twin that follows a tag, whose target it alone was once sent, wants no branch that stood still.
+func (g *game) oneTwinWantedOnlyATag(clone string) bool {
+	followed := set{}
+	for tag := range slices.Chunk(strings.Fields(g.ask(g.stock, stockRepo, "for-each-ref", "--format=%(refname) %(objectname)", "refs/tags")), 2) {
+		followed[tag[1]] = followed[tag[1]] || !g.askedFor(clone, tag[0])
+	}
+	wants := both(g, func(on *side) set { return setOf(strings.Join(on.wants(), "\n")) })
+	onlyNewTags := func(one, other set) bool {
+		return len(one.without(followed)) == 0 && len(one.without(other)) == len(one)
+	}
+	return onlyNewTags(wants.coppice, wants.stock) || onlyNewTags(wants.stock, wants.coppice)
 }

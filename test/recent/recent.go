@@ -20,6 +20,12 @@ func Git(t *testing.T) string {
 	return filepath.Join(installed(t, "recent"), "bin", "git")
 }
 
+// Libraries returns the prefix under which libgit2, Dulwich and JGit are installed, with Python and Java.
+func Libraries(t *testing.T) string {
+	t.Helper()
+	return installed(t, "libraries")
+}
+
 // installed returns a folder of bin/tools. It skips the test only if nothing here could have installed that.
 func installed(t *testing.T, name string) string {
 	t.Helper()

@@ -178,8 +178,12 @@ func parseID(digits []byte) (object.ID, error) {
 	return id, nil
 }
 
-func appendID(ids *[]object.ID, digits []byte) error {
-	id, err := parseID(digits)
+// appendID takes the id that begins some text. Like Git's server, it ignores what follows a space or a NUL.
+func appendID(ids *[]object.ID, text []byte) error {
+	if end := bytes.IndexAny(text, " \x00"); end >= 0 {
+		text = text[:end]
+	}
+	id, err := parseID(text)
 	*ids = append(*ids, id)
 	return err
 }

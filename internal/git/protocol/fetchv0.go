@@ -24,7 +24,7 @@ func (f *FetchRequest) addOpeningLine(line []byte) error {
 	switch string(key) {
 	case "want":
 		digits, capabilities := cutWord(rest)
-		if len(f.Wants) == 0 {
+		if len(f.Capabilities) == 0 && len(capabilities) > 0 { // Git's server takes them on any line.
 			f.Capabilities = strings.Fields(string(capabilities))
 			for _, capability := range f.Capabilities {
 				f.setFlag(capability)

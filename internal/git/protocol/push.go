@@ -58,7 +58,7 @@ func (p *PushRequest) addLine(line []byte) (err error) {
 		return appendID(&p.Shallows, digits)
 	}
 	line, capabilities, _ := bytes.Cut(line, []byte{0})
-	if len(p.Updates) == 0 {
+	if len(p.Capabilities) == 0 { // Git's server takes them on any line.
 		p.Capabilities = strings.Fields(string(capabilities))
 		if err := p.Capabilities.checkObjectFormat(); err != nil {
 			return err

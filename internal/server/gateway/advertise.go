@@ -106,6 +106,9 @@ func (g *Gateway) advertiseFetch(ctx context.Context, x *exchange, w *protocol.W
 		head = listing.Head.Ref
 	}
 	capabilities := slices.Concat(fetch.CapabilitiesV0, commonCapabilities, []string{"symref=HEAD:" + head})
+	if x.stateless {
+		capabilities = append(capabilities, fetch.CapabilityV0Stateless)
+	}
 	advertiser := protocol.NewAdvertiser(w, capabilities)
 	if err := g.list(x, w, listing, nil, formV0, advertiser.Ref); err != nil {
 		return err

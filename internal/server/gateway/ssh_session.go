@@ -30,6 +30,8 @@ type session struct {
 
 	service, repo string
 	version       int
+	// failed is set by an error that would end Git's own server. A push that gets its report has none.
+	failed bool
 }
 
 func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, backlog *backlog, offer ssh.NewChannel, hangUp func()) {
@@ -75,6 +77,9 @@ func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, back
 		exit.Status = 1
 	} else {
 		unread = !c.serve(ctx)
+		if c.failed {
+			exit.Status = 1
+		}
 	}
 	// The status comes first, since a client that shares its connection closes the channel once both sides have ended.
 	_, _ = channel.SendRequest("exit-status", false, ssh.Marshal(&exit))
@@ -193,6 +198,7 @@ func (c *session) exchange(ctx context.Context, op string, serve func(context.Co
 	}
 	if problem != nil {
 		x.tell(problem)
+		c.failed = op != opPush
 	}
 	return x.out.flush() == nil && problem == nil && !x.packUnread
 }

@@ -57,14 +57,16 @@ func (v *Lister) haves(ctx context.Context, s *repoState, seen *pushNotes, liste
 	served = served[:min(len(served), maxServedHaves)]
 	haves := make([]object.ID, 0, min(1+len(served)+len(samples.commits), maxHaves))
 	// The record may be a copy from before the tip that is listed.
-	if !slices.ContainsFunc(listed, func(tip refdb.Tip) bool { return tip.Ref == s.Trunk && tip.ID == trunk.Tip }) {
+	if slices.ContainsFunc(listed, func(tip refdb.Tip) bool { return tip.Ref == s.Trunk && tip.ID == trunk.Tip }) {
+		served = slices.DeleteFunc(served, func(commit object.ID) bool { return commit == trunk.Tip })
+	} else if !slices.Contains(served, trunk.Tip) {
 		haves = append(haves, trunk.Tip)
 	}
 	if samples.line == trunk.Line.ID {
 		haves = append(haves, samples.commits...)
 	}
 	slices.Reverse(served) // Some libraries keep only the last line, so that is the likeliest: the caller's own, and latest.
-	return append(haves, slices.DeleteFunc(served, func(commit object.ID) bool { return commit == trunk.Tip })...)
+	return append(haves, served...)
 }
 
 // haveSamples are commits of trunk at distances from its tip that double. A client that is n commits behind sends at

@@ -23,3 +23,18 @@ func TestAColdGatewayWaitsForItsFirstSamples(t *testing.T) {
 		w.wantHave(New(w.Gateway(w.Refs, slowPacks{w.Packs}).Store, w, w.isDown), w.user("alice"), 0, true)
 	})
 }
+
+// Some libraries keep only the last have line. The gateway's copy of trunk's record may still have that commit as its tip.
+func TestTheLatestServedCommitIsTheLastHave(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		w.grow(9)
+		v, alice := w.gateway(), w.user("alice")
+		w.serve(v, alice, 3, true)
+		w.serve(v, alice, 9, false)
+		w.forPush(v, alice)
+		w.grow(2)
+		if _, haves := w.forPush(v, alice); haves[len(haves)-1] != w.commits[9] {
+			t.Errorf("the haves are %v, and should end with %s", haves, w.commits[9])
+		}
+	})
+}

@@ -54,10 +54,13 @@ const CapabilityV2 = "fetch=shallow wait-for-done filter packfile-uris"
 
 // CapabilitiesV0 are what version 0 offers for a fetch.
 var CapabilitiesV0 = protocol.Capabilities{
-	"multi_ack", "multi_ack_detailed", "no-done", "thin-pack", "side-band", "side-band-64k", "ofs-delta",
+	"multi_ack", "multi_ack_detailed", "thin-pack", "side-band", "side-band-64k", "ofs-delta",
 	"shallow", "deepen-since", "deepen-not", "deepen-relative", "no-progress", "include-tag", "filter",
 	"allow-tip-sha1-in-want", "allow-reachable-sha1-in-want",
 }
+
+// CapabilityV0Stateless is offered too over HTTP, where it saves a request.
+const CapabilityV0Stateless = "no-done"
 
 // Config is a Fetcher's settings. The zero Config works.
 type Config struct {

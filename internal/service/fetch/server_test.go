@@ -75,7 +75,7 @@ func (w *world) advertise(ctx context.Context, packets *protocol.Writer, version
 	if version == 2 {
 		protocol.WriteCapabilities(packets, protocol.Capabilities{"ls-refs", fetch.CapabilityV2})
 	} else {
-		a := protocol.NewAdvertiser(packets, append(protocol.Capabilities{"agent=coppice"}, fetch.CapabilitiesV0...))
+		a := protocol.NewAdvertiser(packets, append(protocol.Capabilities{"agent=coppice", fetch.CapabilityV0Stateless}, fetch.CapabilitiesV0...))
 		for _, ref := range w.listing(ctx) {
 			a.Ref(ref)
 		}
