@@ -53,3 +53,34 @@ One run each, on four cores of a machine whose load was over 60, with the folder
 | Transcribing format 0 | 29 s |
 | From the start until the shard served | 66 s |
 | From the start until ready | 102 s |
+
+## Format 5
+
+Release 0.5 changes how listings are made. To run beside older nodes would have kept both designs, so this upgrade stops the cluster once, as that to format 3 did.
+That took two constants: the oldest format served is now the newest. The 14 tests of the format before a write went, and so did the allowances for what
+a node of 0.3 does not answer. Rolling upgrades are still tested, against a build that has a later format.
+
+A node whose folder has been migrated does not exit when it meets an old one, or one stray node could stop the rest. The old one exits, from 0.3 on.
+
+The real programs made 3,015,000 branches for 45,000 users, on six nodes with two shards. The folders were in memory, on 32 cores that others kept at a load of 10 to 150.
+Each time is from the start of all nodes until a push succeeded.
+
+| From | Runs | CPU of all nodes |
+|---|---|---|
+| 0.4, restarted with no upgrade | 12 s, 20 s | 95 s, 103 s |
+| 0.4 | 46 s, 44 s, 50 s | 270 to 302 s |
+| 0.4, after all nodes were killed in the scan of refs | 31 s | 284 s |
+| 0.1 | 51 s, 51 s, 53 s | 339 to 359 s |
+
+No node took over 2.3 GiB. What grows with the branches:
+
+| Work | When | Spread over |
+|---|---|---|
+| Each shard loads its refs | Any start | Its members |
+| One scan of refs, and an entry in the index for each | Always | One node reads all shards at once |
+| One more scan, to settle doubts | From 0.1 and 0.2 | One node |
+| One more, for owners | Before 0.4, if a credential's name has a colon | One node |
+| A rescan by the indexer | Before 0.4 | It goes on while the cluster serves |
+| Transcribing each member, 7 s here | From 0.1 | Its node |
+
+The steps for merge queues read only their records, of repositories from before 0.4. Real disks, branches with commits of their own, and many repositories were not measured.

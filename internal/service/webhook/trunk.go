@@ -113,7 +113,7 @@ func tipAt(ctx context.Context, r *objectdb.Reader, record *refdb.Record, at tim
 }
 
 // cameFromTrunk reports whether trunk had a commit at the time of the push. With no ref log it goes by what the ref borrowed, or
-// for an event of release 065f5527 by trunk as it is now.
+// for an event of release 0.3 by trunk as it is now.
 func (w *walk) cameFromTrunk(ctx context.Context, root objectdb.Root) (bool, error) {
 	if has, err := reaches(ctx, w.trunk, root); !has || err != nil {
 		return false, err
