@@ -80,10 +80,16 @@ func (c *Cluster) checkHealth() error {
 // That may be needed once a majority has stopped and one of its disks is lost. It excuses no loss.
 func (c *Cluster) ResumeIfAdvised() {
 	c.Await("recovery", 2*Timeout, func() error {
-		status, _ := c.Nodes[0].Status() // Without it, nothing is advised.
+		var status catalog.Status
+		var through *Node
+		for _, through = range c.Nodes { // One with an empty disk cannot answer.
+			if status, _ = through.Status(); len(status.Groups) > 0 {
+				break
+			}
+		}
 		for _, g := range status.Groups {
 			if len(g.ResumesWithout) > 0 {
-				err := c.Nodes[0].API().Do(context.Background(), http.MethodPost, "/groups/"+g.Name+"/resume", nil, new(api.Resumed))
+				err := through.API().Do(context.Background(), http.MethodPost, "/groups/"+g.Name+"/resume", nil, new(api.Resumed))
 				c.Say("  coppice resume %s, without %v: %v", g.Name, g.ResumesWithout, err)
 			}
 		}

@@ -16,8 +16,8 @@ import (
 
 // These check the simulation itself: a fault that did nothing would pass every other test.
 
+// It is not parallel, so that the program is compiled before the marked tests, each in its own process, build it too.
 func TestTheFaultsAreReal(t *testing.T) {
-	t.Parallel()
 	simulation.Run(t, simulation.Config{}, func(c *simulation.Cluster) {
 		expect := func(holds bool, what string) {
 			if !holds {

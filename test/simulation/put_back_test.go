@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/test/faults/record"
 	"coppice.dev/coppice/test/simulation"
 	"coppice.dev/coppice/test/simulation/bubble"
@@ -39,21 +40,35 @@ var bugs = []struct {
 		ofLeaders(simulation.Isolate), []string{"linearizable", "minority", "saved", "logged"},
 	},
 	{
-		"unknown-as-failed", // A swap whose answer is lost is said to have changed nothing.
-		simulation.Config{Edits: edit("store/refstore/shards", "swap.go", "refstore.ErrUnknown, s.ID, err)", "refstore.ErrUnavailable, s.ID, err)")},
-		ofLeaders(simulation.LostReplies), []string{"linearizable", "invisible", "logged", "reported"},
+		"unknown-as-failed", // A write that may yet be applied is said to have changed nothing.
+		simulation.Config{Edits: edit("service/push", "refusal.go",
+			"case errors.Is(err, refstore.ErrUnknown):\n\t\treturn err", "case errors.Is(err, refstore.ErrUnknown):\n\t\treturn errBusy")},
+		ofLeaders(simulation.Deaf), []string{"linearizable", "invisible", "logged", "reported"},
 	},
 	{
-		"push-hangs-when-its-leader-dies", // It is in journal/bugs.
-		simulation.Config{Nodes: 6, Rules: failover, Edits: edit("repo/refdb", "resolve.go", "u.PendingPack.storeInstead(&txn)", "")},
-		ofLeaders(simulation.Kill), []string{"failover"},
+		"swap-in-doubt-outwaits-its-shard", // It is in journal/bugs. A node that has just been cut off is slow to give up.
+		simulation.Config{
+			Rules: []simulation.Rule{ofDeletions(simulation.Refusal(timeouts.ShardCall + timeouts.Quorum))},
+			Edits: edit("repo/refdb", "resolve.go", "time.Since(sent) >= timeouts.ShardCall", "time.Since(sent) >= time.Hour"),
+		},
+		repeated(4, isolateALeader), []string{"refusal"},
 	},
+}
+
+// ofDeletions applies a rule to the deletions that ended in doubt. Other writes are slow to fail even without that bug.
+func ofDeletions(rule simulation.Rule) simulation.Rule {
+	return func(r *record.Record) []*record.Violation {
+		ops := slices.DeleteFunc(slices.Clone(r.Ops), func(op *record.Op) bool {
+			return op.Kind != record.Push || !op.New.IsZero() || op.Outcome != record.Unknown
+		})
+		return rule(&record.Record{Ops: ops, Faults: r.Faults})
+	}
 }
 
 // ofLeaders deals a fault to a shard's leader, at several lengths.
 func ofLeaders(f simulation.Fault) func(*simulation.Cluster) {
 	return func(c *simulation.Cluster) {
-		for _, length := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 6 * time.Second} {
+		for _, length := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 12 * time.Second} {
 			c.Episode(simulation.Blow{Fault: f, Victim: c.OneOf(c.Leaders()[1:]), Length: length})
 		}
 	}

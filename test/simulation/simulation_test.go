@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/test/simulation"
 )
 
@@ -29,8 +28,8 @@ type game struct {
 	rules []simulation.Rule
 }
 
-// failover is looser than the aim of one second, which is not met. See journal/simulation.md.
-var failover = []simulation.Rule{simulation.Failover(timeouts.ShardCall)}
+// failover is the aim in docs/faults.md, but for a bug in known_test.go.
+var failover = []simulation.Rule{butForTwins(simulation.Failover(time.Second))}
 
 // games are what each shape is put through: each fault at every length, each pair of faults, and the scenarios.
 func games() (all []game) {
