@@ -57,11 +57,13 @@ func (n notes) namedForPush() []string {
 
 // named returns, with repeats, every ref that the caller has named.
 func (n notes) named(c Caller) []string {
-	most := index.MaxMembers
+	most, refused := index.MaxMembers, isRefusal
 	if c.Who.IsShared() {
 		most = recentNames
+		// Releases 0.1 and 0.2 noted every name as a refusal is, but for longer.
+		refused = func(e index.Entry) bool { return isRefusal(e) && e.TTL == retrySpan }
 	}
-	return slices.Concat(membersWhere(n.sets[ownPushed], isRefusal), latest(n.sets[ownFetched], most), latest(n.sets[namedFetched], most))
+	return slices.Concat(membersWhere(n.sets[ownPushed], refused), latest(n.sets[ownFetched], most), latest(n.sets[namedFetched], most))
 }
 
 // tipsOfNames reads the unlisted refs that the caller has named, among some names.
