@@ -50,6 +50,8 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [queue-budgets](queue-budgets.md): A budget for each change, so that one cannot hold up the rest.
 - [queue-head](queue-head.md): Ordering landings against what forbids them.
 - [queue-rounds](queue-rounds.md): What a round of a checked queue may conclude.
+- [held-changes](held-changes.md): Waiting changes that release 0.3 left in doubt.
+- [retired-landing-key](retired-landing-key.md): Retiring a key that was stored in the clear.
 
 ## Listings
 
@@ -59,6 +61,8 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [named-refs](named-refs.md): Why a fetch fails if it cannot tell which refs were named.
 - [same-prefixes](same-prefixes.md): Where two commands send one request, listing too much beats pruning.
 - [named-prefixes](named-prefixes.md): No token chooses what is hidden.
+- [unlisting-by-hand](unlisting-by-hand.md): Only an administrator unlists.
+- [exact-listings](exact-listings.md): Showing a caller all of its refs, in the simple form.
 
 ## Fetches
 
@@ -84,6 +88,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [start-up-gate](start-up-gate.md): The rejoin protocol: why a member catches up before it votes.
 - [gate-watermark](gate-watermark.md): The vote watermark, for a member that has rejoined and has yet to catch up.
 - [waiting-for-an-operator](waiting-for-an-operator.md): Where no node can know, a group waits for one command, and no clock ranks two histories.
+- [forks](forks.md): When a member returns with what a resume has lost.
 - [recovery-and-moves](recovery-and-moves.md): Recovering a shard while slots migrate.
 - [failover](failover.md): Shortening the wait when a leader fails under load.
 - [etcd-boundary](etcd-boundary.md): Where etcd's public API ends, and what still reaches inside.
@@ -115,6 +120,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [repair-loop](repair-loop.md): Why repair has a loop of its own.
 - [mending](mending.md): Mending a lost pack from a backup or a clone, and why positions are no longer renumbered.
 - [fsck-waits](fsck-waits.md): What made `fsck` slow.
+- [sound-parts](sound-parts.md): Searching a line of which only a prefix is sound.
 - [what-is-live](what-is-live.md): Telling live data from the rest of a disk.
 
 ## The cluster
@@ -128,6 +134,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [node-identity](node-identity.md): Proving which node answers at an address.
 - [cluster-time](cluster-time.md): Outvoting a wrong clock, and fencing a sleeping node.
 - [counting-zones](counting-zones.md): Why a dead zone still counts, and keeps its members.
+- [one-founder](one-founder.md): Why a cluster of one founder refuses joins.
 - [healthy](healthy.md): What "healthy" and "ready" mean.
 - [slow-machines](slow-machines.md): One judgement of a peer's health, for machines that are slow and not dead.
 
@@ -152,6 +159,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [proxies](proxies.md): Whose word to take for a client and a path, and what nginx may send again.
 - [operating-details](operating-details.md): Rare cases of quotas, configuration and repair.
 - [vouching-for-backups](vouching-for-backups.md): Which slices a backup may build on.
+- [partial-backups](partial-backups.md): Saving the rest of a repository that has a broken branch.
 
 ## Overload and attacks
 
@@ -185,6 +193,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 
 - [fault-runs](fault-runs.md): Earlier fault runs, and the first bugs that they found.
 - [fault-checker](fault-checker.md): Making the fault checker able to fail, and able to finish.
+- [simulation](simulation.md): Whole clusters on a simulated clock and network.
 - [ordinary-requests](ordinary-requests.md): Judging requests that fail, on a machine where any one may.
 - [unanswered-writes](unanswered-writes.md): What the fault checker counts as a write with no answer.
 - [differential-test](differential-test.md): Comparing with Git's own server.
@@ -203,7 +212,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 
 Each file in [bugs/](bugs) is one bug: how it showed, its cause, its fix, what that cost, and the test that shows it.
 It says who found the bug, except in some older entries, where that was a model at work on the code, or a fault run.
-Those that are still open are under [Known issues](../README.md#known-issues).
+Those that are still open are under [Known issues](../docs/known-issues.md).
 
 ## Old words
 
