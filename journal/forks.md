@@ -28,6 +28,9 @@ So a jump passes 262,144 terms, into a lane of 4,096 that belongs to the set of 
 We first thought lanes enough. The model found otherwise in 7 steps: A jumps with C's report, B returns and is elected in that lane, and A forgets it all and jumps with C again.
 So the jump is above whatever any of the set has noted, and they note it first. The file `reached` did that already.
 
+A lane must also stay its own. With two old disks of five, a member that had heard only the term of one resume passed that to the other, which then used a term twice.
+The model shows it in 6 steps. So a member enters a lane only by a jump that it has noted, or behind a leader.
+
 **A member that never stopped** passes no gate. We first planned to drop messages from beyond a jump. But a member that has started in good faith can still meet a leader that was elected without it.
 The guard is now Raft's own argument: a leader that has every committed entry never sends from below a follower's commit index. One that does is not followed, and the member rejoins.
 
@@ -43,6 +46,8 @@ The price is an outage until one command is run, and five steps to keep both sid
 
 **Packs.** The lost pushes' packs are orphans to the resumed group. A shard that has jumped deletes no orphan while a voter is silent, nor on a node whose own member has yet to report.
 That needs no stored state. Pins still expire, or a dead node would fill the disks. So a pack that the resumed side has compacted may be left only on C, and `fsck` names any that is not.
+
+On six nodes, `status` said healthy after `recover --keep` while the returned pushes had one copy: the other nodes had not restarted, and so had compared nothing. A shard's recovery now begins a redundancy check.
 
 **The catalog** has copies, and the highest revision used to win. Both sides give out the same revisions, so a head now says where it left each branch.
 
@@ -66,10 +71,11 @@ The second lasts about a second, and only if C knows of no earlier lost entry.
 
 | Case | States | Result |
 |---|---|---|
-| Three voters, one resume | 267,588 | safe |
-| Two resumes, with the first forgotten | 418,913 | safe |
-| Five voters | 127,403 | safe |
-| No old disk | 469,153 | never rivals |
-| No jump; one lane; no note; no verdict at admission; no guard | | each loses or splices |
+| Three voters, one resume | 237,472 | safe |
+| Two resumes, with the first forgotten | 306,981 | safe |
+| Five voters | 108,379 | safe |
+| Five, with two old disks after an earlier resume | 2,878,522 | safe |
+| No old disk | 371,940 | never rivals |
+| No jump; one lane; no note; terms from anyone; no verdict at admission; no guard | | each loses or splices |
 
-It has one old disk, and fixed members. With two old disks of five and two resumes, a member of one could carry its term to the other's leader, and a term could be used twice. We have not closed that.
+Its members are fixed. Changes of membership, compaction and copies are left to the tests of `etcdgroup`.

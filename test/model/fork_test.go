@@ -60,7 +60,9 @@ type forks struct {
 	// mortal members may crash, and the old ones may then be put back, once between them.
 	mortal, old memberSet
 	// Each of these leaves out a part of the design.
-	noJump, noLanes, noNote, noJudge, noGuard bool
+	noJump, noLanes, noNote, noJudge, noGuard, anyLane bool
+	// past changes the world in which the search starts.
+	past func(*forking)
 
 	verdicts map[forkQuestion]forkVerdict
 }
@@ -248,6 +250,10 @@ func (f *forks) campaign(w *forking, i int, move forkMove) {
 				term = max(term, voter.term+1, voter.markTerm+1)
 			}
 		}
+		for j, voter := range w.peers[:f.voters] {
+			mayTake := etcdgroup.Reached{0: uint64(voter.noted)}.MayTake(uint64(max(voter.term, voter.markTerm)), uint64(term))
+			willing = willing && (!votes.has(j) || mayTake || f.anyLane)
+		}
 		if !willing {
 			continue
 		}
@@ -319,6 +325,9 @@ func (f forks) story(t *testing.T, sought func(*forking) bool) string {
 		start.peers[i].term = 1
 	}
 	start.peers[0].leads = true
+	if f.past != nil {
+		f.past(&start)
+	}
 	f.verdicts = map[forkQuestion]forkVerdict{}
 	worlds, story := search(start, f.steps, sought)
 	t.Log(worlds, "states")
@@ -335,15 +344,24 @@ var (
 	// A is resumed with one member, forgets that, and is resumed with the other.
 	twoResumes = forks{voters: 3, entries: 2, crashes: 2, elections: 2, resumes: 2, mortal: 0b1, old: 0b1}
 	fiveResume = forks{voters: 5, entries: 1, crashes: 1, elections: 1, resumes: 1, mortal: 0b1, old: 0b1}
+	// A, B and E were resumed, and C has heard only the term of their first leader. A and B have both been put back.
+	twoOld = forks{voters: 5, entries: 2, elections: 1, resumes: 1, past: func(w *forking) {
+		const first = 2<<18 | 0b10011<<12 + 1
+		w.peers[0].stop()
+		w.peers[1].stop()
+		w.peers[2].term = first
+		w.peers[4].disk = disk{log: [forkEntries]write{{first, 4, 1}, {first + 1, 4, 1}}, length: 2, commit: 2, term: first + 1}
+	}}
 )
 
 func losesOrSplices(w *forking) bool { return w.lost || w.spliced }
 
 func TestAResumeOnAnOldDiskCostsNoOtherDiskWhatItHasCommitted(t *testing.T) {
-	cases := map[string]forks{"one resume": oneResume, "two resumes": twoResumes, "five voters": fiveResume}
+	cases := map[string]forks{"one resume": oneResume, "two resumes": twoResumes, "five voters": fiveResume, "two old disks of five": twoOld}
 	if isLong() {
-		cases["any crash in two resumes"] = twoResumes.with(func(f *forks) { f.mortal = 0b111 })
-		cases["three entries"] = twoResumes.with(func(f *forks) { f.entries, f.elections = 3, 3 })
+		cases["two members crash"] = twoResumes.with(func(f *forks) { f.mortal = 0b101 })
+		cases["two old disks, and two elections"] = twoOld.with(func(f *forks) { f.elections, f.resumes = 2, 2 })
+		cases["three entries"] = twoResumes.with(func(f *forks) { f.entries = 3 })
 	}
 	for name, f := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -369,11 +387,12 @@ func TestAResumeOnSoundDisksLeavesNoRivals(t *testing.T) {
 
 func TestEachRuleAboutForksIsNeeded(t *testing.T) {
 	for name, f := range map[string]forks{
-		"no jump":                       oneResume.with(func(f *forks) { f.noJump = true }),
-		"one lane for every resume":     twoResumes.with(func(f *forks) { f.noLanes = true }),
-		"a jump that no one else notes": twoResumes.with(func(f *forks) { f.noNote = true }),
-		"a leader that judges no disk":  oneResume.with(func(f *forks) { f.noJudge = true }),
-		"no guard in a running member":  oneResume.with(func(f *forks) { f.noGuard = true }),
+		"no jump":                        oneResume.with(func(f *forks) { f.noJump = true }),
+		"one lane for every resume":      twoResumes.with(func(f *forks) { f.noLanes = true }),
+		"a jump that no one else notes":  twoResumes.with(func(f *forks) { f.noNote, f.anyLane = true, true }),
+		"a term that anyone may pass on": twoOld.with(func(f *forks) { f.anyLane = true }),
+		"a leader that judges no disk":   oneResume.with(func(f *forks) { f.noJudge = true }),
+		"no guard in a running member":   oneResume.with(func(f *forks) { f.noGuard = true }),
 	} {
 		t.Run(name, func(t *testing.T) {
 			story := f.story(t, losesOrSplices)

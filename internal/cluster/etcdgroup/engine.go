@@ -119,7 +119,7 @@ func (m *Member) startEngine(ctx context.Context, how startOptions) (e *engine, 
 	e.public = &Server{e: e, host: m.host}
 	e.interceptLog(lockNode(*raftNodeOf(server), e.syncDatabase, m.patience, e.commits), m.host.Sideloads, how.gaps, m.interrupt)
 	e.interceptElections(how.mark)
-	e.sender = e.interceptMessages(m.host.creds, how, m.interrupt)
+	e.interceptMessages(m.host.creds, how, m.interrupt)
 	e.sender.distrusted = &m.distrusted
 	e.interceptWrites()
 	server.Start()
@@ -230,6 +230,14 @@ func (e *engine) leader() uint64 {
 		return e.raft.Status().Lead
 	}
 	return e.Lead()
+}
+
+// mayTake is Reached.MayTake. It asks Raft only about a term that is far from any in which this member has sent a message.
+func (e *engine) mayTake(term uint64) bool {
+	if !isJump(e.sender.term.Load(), term) {
+		return true
+	}
+	return e.reached.get().MayTake(max(e.raft.Status().GetTerm(), e.sender.mark.Term), term)
 }
 
 func (e *engine) isOnlyVoter() bool { return e.members().hasOnlyVoter(uint64(e.MemberID())) }

@@ -42,6 +42,12 @@ func (s Reports) jumpTerm() uint64 {
 
 func isJump(from, to uint64) bool { return to > from+laneTerms/2 }
 
+// MayTake reports whether a member may take a term from a peer that does not lead. It enters a lane only by a jump that it has
+// noted, or behind that lane's leader. Otherwise one side of a fork could come to hold its elections in the other's terms.
+func (r Reached) MayTake(own, term uint64) bool {
+	return !isJump(own, term) || term/laneTerms == r[recoveryEpoch(term)]/laneTerms
+}
+
 // Terms has the first entry of each term of a log, whether or not that has been compacted. It is never changed in place.
 // Past maxTerms it forgets old terms that are not beside a jump, and the oldest of all if there are no others (I7).
 type Terms []entryID

@@ -26,15 +26,17 @@ import (
 // witness.go assumes that a message leaves by a stream or by the transport's other RoundTripper, and in no third way.
 
 // interceptMessages must be called before the server starts.
-func (e *engine) interceptMessages(creds *rpc.Credentials, how startOptions, interrupt func(error)) *sender {
+func (e *engine) interceptMessages(creds *rpc.Credentials, how startOptions, interrupt func(error)) {
 	server, mark := e.EtcdServer, how.mark
 	slot := transportOf(server)
 	transport := (*slot).(*rafthttp.Transport)
-	guard := &staleAckGuard{Raft: transport.Raft, mark: mark, interrupt: interrupt, keeper: e.keeper, commits: e.commits}
+	guard := &staleAckGuard{Raft: transport.Raft, mark: mark, interrupt: interrupt, keeper: e.keeper, commits: e.commits, mayTake: e.mayTake}
 	if how.admitted {
 		guard.admittedIn = mark.Term
 	}
 	guard.changed, _ = (*raftLogOf(server)).LastIndex() // It never fails.
+	e.sender = &sender{Transporter: transport, guard: guard, mark: mark, applied: server.AppliedIndex, held: map[uint64]*raftpb.Message{}}
+	e.sender.keeper, e.sender.dozer, e.sender.creds = e.keeper, e.dozer, creds
 	// The transport has begun to dial, and each peer keeps the receiver that it began with. So they begin again.
 	transport.RemoveAllPeers()
 	transport.Raft = &copyGuard{Raft: guard, e: e, guard: guard}
@@ -47,10 +49,7 @@ func (e *engine) interceptMessages(creds *rpc.Credentials, how startOptions, int
 			transport.AddPeer(member.ID, member.PeerURLs)
 		}
 	}
-	out := &sender{Transporter: transport, guard: guard, mark: mark, applied: server.AppliedIndex, held: map[uint64]*raftpb.Message{}}
-	out.keeper, out.dozer, out.creds = e.keeper, e.dozer, creds
-	*slot = out
-	return out
+	*slot = e.sender
 }
 
 // delayingAcks is for streams, whose messages go one way, and would each be acknowledged in a packet of its own.

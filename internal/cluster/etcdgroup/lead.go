@@ -91,7 +91,7 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 	}
 	term := status.GetTerm()
 	isCurrent := a.MemberID == member.ID && a.RecoveryEpoch == current.RecoveryEpoch && slices.Equal(a.Members, current.Members)
-	keep := standing == Held && !a.Doubtful && isCurrent
+	keep := standing == Held && !a.Doubtful && isCurrent && !isJump(term, a.Term)
 	remembersAll := keep && a.Last.Term == term && a.Last.Index >= progress.Match
 	if progress.Match > 0 && !remembersAll {
 		return admission{}, m.forgetProgress(ctx, e, member)

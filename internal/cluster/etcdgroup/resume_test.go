@@ -220,6 +220,36 @@ func TestAMemberThatWasMissingFromASoundResumeKeepsItsDiskHoweverFarTheGroupHasG
 	}
 }
 
+// The member has jumped in a resume of which the others know nothing. Its side may have held elections in the terms that follow.
+func TestAGroupTakesNoTermFromAMemberThatJumpedWithoutIt(t *testing.T) {
+	t.Parallel()
+	const far = 1 << 20
+	for name, restarts := range map[string]bool{"it runs": false, "it restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, 3)
+			s.catchUp(0, 1, 2)
+			jumped := s.followers()[0]
+			member, other := s.etcd(jumped), s.etcd((jumped+1)%3)
+			from, to := uint64(other.MemberID()), uint64(member.MemberID())
+			s.must(member.Raft.Step(t.Context(), &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &from, To: &to, Term: new(uint64(far))}))
+			if restarts {
+				s.Restart(jumped)
+			}
+			s.write(2)
+			grouptest.Await(t, "the member to follow", func() bool {
+				own := s.reports(jumped)[s.Nodes[jumped].Addr]
+				return own.Phase == etcdgroup.Serving && s.Nodes[jumped].Member.Leader() != 0
+			})
+			s.write(1)
+			if reports := s.reports(0); reports[reports.Leader()].Term >= far {
+				t.Errorf("the group is in term %d", reports[reports.Leader()].Term)
+			}
+			s.catchUp(0, 1, 2)
+			s.check(0, 1, 2)
+		})
+	}
+}
+
 func TestAMinorityCannotBeResumed(t *testing.T) {
 	s := begin(t, 3)
 	resume := func() ([]string, error) {

@@ -2,6 +2,7 @@ package etcdgroup
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -24,6 +25,7 @@ type staleAckGuard struct {
 	interrupt func(error)
 	keeper    *keeper
 	commits   *commits
+	mayTake   func(term uint64) bool
 	// admittedIn is the term of the leader that admitted this run, if one did.
 	admittedIn uint64
 	// ignored is the ID of a leader that is being replaced for its slowness.
@@ -49,7 +51,10 @@ func (g *staleAckGuard) isSettled(m *raftpb.Message) bool {
 
 // accept has the member rejoin, and not follow, if the group may have forked while it ran (fork.go).
 func (g *staleAckGuard) accept(m *raftpb.Message) bool {
+	isLeaders := slices.Contains([]raftpb.MessageType{raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap}, m.GetType())
 	switch {
+	case !isLeaders && !g.mayTake(m.GetTerm()):
+		return false
 	case g.isSettled(m):
 	case m.GetType() == raftpb.MsgReadIndexResp: // It would answer from its own side.
 		return false
