@@ -7,12 +7,14 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 )
 
-// NoteRecovery begins the epoch that follows a shard's recovery, and returns a State that records it.
+// NoteRecovery begins the epoch that follows a shard's recovery, and returns a State that records it. The recovery may bring
+// back records whose packs only its survivor has, so it begins a redundancy check too.
 func (c *Catalog) NoteRecovery(ctx context.Context, id cluster.ShardID, recoveryEpoch uint64) (*cluster.State, error) {
 	epoch, err := c.AdvanceEpoch(ctx)
 	if err == nil {
 		err = c.Update(ctx, func(s *cluster.State) error {
 			s.Recovered = max(s.Recovered, epoch)
+			s.BeginRedundancyCheck()
 			if shard, ok := s.Shards[id]; ok {
 				shard.RecoveryEpoch = recoveryEpoch
 				s.Shards[id] = shard
