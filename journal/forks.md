@@ -50,6 +50,7 @@ That needs no stored state. Pins still expire, or a dead node would fill the dis
 On six nodes, `status` said healthy after `recover --keep` while the returned pushes had one copy: the other nodes had not restarted, and so had compared nothing. A shard's recovery now begins a redundancy check.
 
 **The catalog** has copies, and the highest revision used to win. Both sides give out the same revisions, so a head now says where it left each branch.
+They gave out the same ids too. A model testing from outside kept one side's catalog and the other's shard, and a token for one repository cloned another. A branch's first change now leaps over ids.
 
 **Witnesses.** Each node stores, once a second, the last revision that it saw of each shard. After a power cut any of them can then have `resume` refused.
 

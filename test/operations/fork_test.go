@@ -24,6 +24,7 @@ type forked struct {
 func (f forked) write(side string, catalogChanges int) {
 	f.tips["refs/heads/"+side] = f.pushNewCommit(f.author, 0, "refs/heads/"+side)
 	f.coppice("repo", "create", side)
+	f.author.Run("push", f.GitURL(0, "author", side), "HEAD:refs/heads/only-"+side)
 	f.coppice("token", "create", "--name", side+"-token", "--repo", side, "--read")
 	for i := range catalogChanges {
 		f.coppice("settings", "set", "replace-after", fmt.Sprint(20+i, "m"))
@@ -111,4 +112,15 @@ func TestThePushesThatAResumeLostCanBeGivenUp(t *testing.T) {
 		t.Errorf("recover does not list the tokens that are now valid:\n%s", said)
 	}
 	f.requireOnly("resumed", "missing")
+}
+
+func TestARepositoryOfOneSideOfAForkGetsNoRefsOfTheOthers(t *testing.T) {
+	f := fork(t, "")
+	f.meet()
+	f.coppice("recover", "catalog", "--keep", f.pair[0].Name, "--accept-loss")
+	f.coppice("recover", "shard-1", "--keep", f.absent.Name, "--accept-loss")
+	f.awaitStatus("health", healthy)
+	if listed := f.author.Run("ls-remote", f.GitURL(0, "author", "resumed")); strings.Contains(listed, "only-missing") {
+		t.Errorf("the refs are:\n%s", listed)
+	}
 }

@@ -1,13 +1,21 @@
 package catalog
 
 import (
+	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// A resume makes no leap. If it was on an old disk, the group gives out again the revisions that a missing node has, and the
-// higher revision is then not the later copy. So a head also says where its history left each earlier branch.
+// If a resume was on an old disk, the group gives out again the revisions that a missing node has, and the higher revision is
+// then not the later copy. So a head also says where its history left each earlier branch. Ids are not given out again, or a new
+// repository could come to have the refs of one that the resume has lost.
+
+// branchRepoLeap is less than repoLeap, since there may be thousands of branches between two recoveries.
+const branchRepoLeap = 1 << 16
 
 // maxLeftBranches bounds what every change carries (I7).
 const maxLeftBranches = 16
@@ -17,6 +25,30 @@ type branches struct {
 	Branch uint64 `json:",omitempty"`
 	// Left has a word BRANCH:REVISION for each earlier branch, oldest first, with the last revision that is in this history.
 	Left string `json:",omitempty"`
+}
+
+// beginBranch makes the first change of a branch, unless the head has moved. Every edit that was begun before conflicts with it.
+func (s store) beginBranch(ctx context.Context, at head, version int64, branch uint64) error {
+	reply, err := s.etcd.Range(ctx, &pb.RangeRequest{Key: []byte(rowPrefix + settingsKey), Serializable: true})
+	if err != nil {
+		return err
+	}
+	p := proposal{Stamp: rand.Text(), Base: at.Revision}
+	if len(reply.Kvs) > 0 { // Otherwise the cluster has yet to be founded.
+		state, err := withRows(emptyState(), []row{{settingsKey, reply.Kvs[0].Value}})
+		if err != nil {
+			return err
+		}
+		leapIDs(state, branchRepoLeap)
+		p.Rows = stateRows(state)[:1]
+	}
+	p.Edits = p.Rows != nil
+	next, err := at.next(p)
+	if err == nil {
+		next.branches = at.movedTo(branch)
+		_, err = s.writeBriefly(ctx, at, version, next)
+	}
+	return err
 }
 
 // movedTo returns the branches of the change that follows a head.

@@ -115,7 +115,7 @@ func (s *Status) checkPacks(state *cluster.State) {
 		}
 		s.note(Degraded, noPushIsSaved+": a pack must be in %d zones, and the living pack nodes are in %d. %s", state.MinZones(), zones, remedy)
 	}
-	if s.Repair == nil {
+	if s.Repair == nil || s.Health == Stuck { // The repair waits for the operator, who has other advice.
 		return
 	}
 	var short string

@@ -101,6 +101,13 @@ func (l *leader) write(ctx context.Context, p proposal) (change, error) {
 		if p.term != 0 && member.LeadingTerm() != p.term {
 			return change{}, errDeposed
 		}
+		if branch := s.etcd.Branch(); branch > at.Branch {
+			if err := s.beginBranch(ctx, at, version, branch); err != nil {
+				return change{}, err
+			}
+			l.followers.announce()
+			continue
+		}
 		// An earlier try may have been applied, and its reply lost.
 		var made change
 		cleared := p.Base // No change up to this revision is a rival.
@@ -125,7 +132,6 @@ func (l *leader) write(ctx context.Context, p proposal) (change, error) {
 		if err != nil {
 			return change{}, err
 		}
-		next.branches = at.movedTo(s.etcd.Branch())
 		write := s.writeBriefly
 		if p.term != 0 { // It must not be told errDeposed after a write that may yet apply.
 			write = s.write

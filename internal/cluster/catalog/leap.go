@@ -88,6 +88,7 @@ func (a *Agent) finishRecovery(ctx context.Context, s store) error {
 	if err != nil {
 		return err
 	}
+	leapt.branches = whole.movedTo(s.etcd.Branch())
 	all := batches(difference(stored.Rows, leapt.Rows))
 	for _, rows := range all[:len(all)-1] {
 		if version, err = s.overwrite(ctx, stored.head, version, change{head: stored.head, Rows: rows}); err != nil {
@@ -150,12 +151,17 @@ func (c change) leap(recoveryEpoch uint64) (change, error) {
 		return c, nil
 	}
 	c.Edited = c.Revision
-	state.LastNode += nodeLeap
-	state.LastShard += nodeLeap
-	state.LastRepo += repoLeap + mathrand.N[cluster.RepoID](repoLeap)
+	leapIDs(state, repoLeap)
 	c.Rows = slices.DeleteFunc(slices.Clone(c.Rows), func(r row) bool { return r.Key == settingsKey })
 	c.Rows = append(c.Rows, stateRows(state)[0])
 	return c, nil
+}
+
+// leapIDs passes over the ids that another history may have given out.
+func leapIDs(state *cluster.State, repos cluster.RepoID) {
+	state.LastNode += nodeLeap
+	state.LastShard += nodeLeap
+	state.LastRepo += repos + mathrand.N(repos)
 }
 
 // batches splits rows into one batch or more.

@@ -100,7 +100,7 @@ func (s *Server) KeepOpen() (release func(), ok bool) {
 func (s *Server) RecoveryEpoch() uint64 { return s.recoveryEpoch }
 
 // Branch names the stretch of history in which this member now is. It changes with every jump (fork.go), and seldom otherwise.
-func (s *Server) Branch() uint64 { return s.Term() / laneTerms }
+func (s *Server) Branch() uint64 { return s.e.raft.Status().GetTerm() / laneTerms }
 
 // Txn puts a transaction through the log, and returns once this member has applied it. Its conditions cannot see values.
 func (s *Server) Txn(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResponse, error) {
