@@ -59,7 +59,7 @@ func inTightWorld(t *testing.T, test func(t *testing.T, w *tightWorld)) {
 			}
 			return w.worker.collect(ctx, request)
 		})
-		server.Handle(methodPing, func(context.Context, []byte) ([]byte, error) { return nil, nil })
+		server.Handle(methodPing, func(context.Context, []byte) ([]byte, error) { return []byte("{}"), nil })
 		var running sync.WaitGroup
 		defer running.Wait()
 		ctx, stop := context.WithCancel(t.Context())
