@@ -55,7 +55,8 @@ So the lengths are a geometric series, 10 ms to 20 s in steps of a quarter, from
 
 ## What it found
 
-No loss and no wrong answer, in the runs below. It found [a push that a failover leaves in doubt](bugs/twin-leaves-a-failover-in-doubt.md), and [one that takes 9 s to fail](bugs/cut-off-node-waits-once-for-each-step.md).
+No loss and no wrong answer, in about 100 games at several commits. The whole matrix has yet to run at one commit: the singles and pairs of five replicas have not run at all.
+It found [a member that stops during a failover](bugs/missing-sideload-stops-a-member-in-a-failover.md), [a push that a failover leaves in doubt](bugs/twin-leaves-a-failover-in-doubt.md), and [one that takes 9 s to fail](bugs/cut-off-node-waits-once-for-each-step.md).
 
 I took waits of up to 3.7 s through healthy nodes for a slow failover, and wrote a test that showed one. They were refs that took a folder's name. That waits for a new epoch, and epochs are 2 s apart with or without a fault. `failover` now allows for it.
 

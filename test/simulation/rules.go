@@ -17,8 +17,8 @@ import (
 func Failover(within time.Duration) Rule {
 	return func(r *record.Record) []*record.Violation {
 		mayWait := takingFolders(r.Ops)
-		return ofWrites("failover", []Fault{Kill, RollBack, Wipe, Pause, Isolate}, func(op *record.Op, atVictim bool) bool {
-			isInTime := op.End-op.Start <= within || mayWait[op.Start]
+		return ofWrites("failover", []Fault{Kill, RollBack, Wipe, Pause, Isolate}, func(op *record.Op, atVictim bool, waited time.Duration) bool {
+			isInTime := waited <= within || mayWait[op.Start]
 			return atVictim || op.Unready || op.Answered() && isInTime
 		})(r)
 	}
@@ -43,11 +43,12 @@ func takingFolders(ops []*record.Op) map[time.Duration]bool {
 
 // Refusal is the rule that each write through an isolated node ends within a time, whatever it is told.
 func Refusal(within time.Duration) Rule {
-	return ofWrites("refusal", []Fault{Isolate}, func(op *record.Op, atVictim bool) bool { return !atVictim || op.End-op.Start <= within })
+	return ofWrites("refusal", []Fault{Isolate}, func(op *record.Op, atVictim bool, waited time.Duration) bool { return !atVictim || waited <= within })
 }
 
 // ofWrites makes a rule of what must hold for each write that meets a fault of some kinds, unless its own client held it up.
-func ofWrites(rule string, kinds []Fault, holds func(op *record.Op, atVictim bool) bool) Rule {
+// A wait counts from when the fault began.
+func ofWrites(rule string, kinds []Fault, holds func(op *record.Op, atVictim bool, waited time.Duration) bool) Rule {
 	return func(r *record.Record) (violations []*record.Violation) {
 		for _, f := range r.Faults {
 			if !slices.ContainsFunc(kinds, func(kind Fault) bool { return strings.HasPrefix(f.Name, kind.Name+" ") }) {
@@ -55,7 +56,7 @@ func ofWrites(rule string, kinds []Fault, holds func(op *record.Op, atVictim boo
 			}
 			for _, op := range r.Ops {
 				meets := op.Writes() && op.End > f.Start && op.Start < f.End
-				if meets && !op.Tampered && !holds(op, slices.Contains(f.Victims, op.Node)) {
+				if meets && !op.Tampered && !holds(op, slices.Contains(f.Victims, op.Node), op.End-max(op.Start, f.Start)) {
 					text := fmt.Sprintf("during %s, from %.3fs to %.3fs: %v", f.Name, f.Start.Seconds(), f.End.Seconds(), op)
 					violations = append(violations, &record.Violation{Rule: rule, Text: text})
 				}

@@ -95,7 +95,7 @@ func Play(t *testing.T, config Config, scenario func(*Cluster)) Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	dir, err := os.MkdirTemp("", "simulation-")
+	dir, err := os.MkdirTemp(runsDir, "simulation-")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -153,11 +153,18 @@ var (
 	buildsDir string
 )
 
+// runsDir has the runs' folders, unless it is empty. A marked test fails in a process of its own, which must not keep one.
+// So Main has each such process use a folder that it will remove.
+var runsDir = os.Getenv(runsVariable)
+
+const runsVariable = "COPPICE_SIMULATION_RUNS"
+
 // Main is the TestMain of a package that calls Run.
 func Main(m *testing.M) {
 	if !bubble.Inside() {
 		buildsDir, _ = os.MkdirTemp("", "simulation-programs-") // If that fails, build says so.
 		defer os.RemoveAll(buildsDir)
+		os.Setenv(runsVariable, buildsDir)
 	}
 	m.Run()
 }
