@@ -204,8 +204,7 @@ type record struct {
 	// last is the mean of the last round with any replies, which ended at measured.
 	last     lag
 	measured time.Duration
-	// least is the shortest wait of any round, which is put down to distance.
-	least time.Duration
+	distance distance
 	// smoothed follows the total lag over about ofRounds, and ranks the outliers.
 	smoothed time.Duration
 	// waitedLate has a bit for each of the last rounds, the newest lowest. reportedLate counts rounds in a row.
@@ -221,20 +220,19 @@ func (r *record) add(l lag) {
 	defer r.mu.Unlock()
 	r.replies++
 	r.sum = lag{r.sum.waited + l.waited, r.sum.reported + l.reported}
+	r.distance.addReply(l.waited)
 }
 
-// closeRound returns the node's lag, its least wait, and whether the lag is recent enough to compare others with.
+// closeRound returns the node's lag, the wait that its distance explains, and whether the lag is recent enough to compare others with.
 func (r *record) closeRound(now time.Duration) (_ lag, least time.Duration, recent bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.replies > 0 {
 		r.last = lag{r.sum.waited / r.replies, r.sum.reported / r.replies}
-		if r.measured == 0 || r.last.waited < r.least {
-			r.least = r.last.waited
-		}
+		r.distance.addRound(r.last.waited, now)
 		r.replies, r.sum, r.measured = 0, lag{}, now
 	}
-	return r.last, r.least, r.measured > 0 && now-r.measured < comparedRounds*healthRound
+	return r.last, r.distance.wait, r.measured > 0 && now-r.measured < comparedRounds*healthRound
 }
 
 // judge weighs the round that ended at now, if the node answered in it. It returns the node's smoothed lag,

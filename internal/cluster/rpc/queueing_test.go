@@ -42,6 +42,33 @@ func TestFarPeersAreNoQueueingThoughNearOnesWereHeardFirst(t *testing.T) {
 	}
 }
 
+func TestALongerPathIsNoQueueingButALastingQueueIs(t *testing.T) {
+	const us = time.Microsecond
+	for name, c := range map[string]struct {
+		waits       []time.Duration // of the replies in turn, one to a round
+		least, most time.Duration
+	}{
+		"a longer path":                {[]time.Duration{21 * ms, 21200 * us, 22 * ms}, 0, ms},
+		"full machines":                {[]time.Duration{4 * ms, 30 * ms, 45 * ms}, 20 * ms, 30 * ms},
+		"a queue that is never absent": {[]time.Duration{15 * ms, 30 * ms, 45 * ms}, 24 * ms, 34 * ms},
+	} {
+		p := newPanel()
+		p.rounds(100, ms, ms)
+		for range 200 {
+			for _, waited := range c.waits {
+				p.rounds(1, waited, waited)
+			}
+		}
+		if got := p.queueing.at(p.now); got < c.least || got > c.most {
+			t.Errorf("after a minute of %s the queueing is %v", name, got)
+		}
+		p.rounds(3*queueingRounds, 60*ms, 60*ms)
+		if got := p.queueing.at(p.now); got < 30*ms {
+			t.Errorf("after %s and then a new queue, the queueing is %v", name, got)
+		}
+	}
+}
+
 func TestSlowDisksAreStrainOnlyIfMostPeersHaveThem(t *testing.T) {
 	p := newPanel()
 	p.now = uptime() + time.Hour // so that no pause of the test makes the rounds old
