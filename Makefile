@@ -25,7 +25,7 @@ test: lint programs ## Lint, then run every test with the race detector.
 	go list -race -export -test ./... >/dev/null # This compiles on every core.
 	$(MAKE) -j5 test-serial-run test-serial-skip test-units test-model test-simulation
 	$(RACE_TEST) -p $(PACKAGES_AT_ONCE) -skip=TheCostOfAPush $$(go list $(LONGEST:%=./%) ./test/... | grep -v -e /test/model -e '/test/simulation$$')
-	go test -count=1 -run=TheCostOfAPush ./test/scenarios # Alone, since a starved command outlasts caches, and makes more calls.
+	go test -count=1 -p 1 -run=TheCostOfAPush ./test/scenarios ./test/load # Alone, since a starved command outlasts caches, and makes more calls.
 
 test-serial-%:
 	$(RACE_TEST) -$*='[a-m]$$' $(SERIAL:%=./%)
@@ -93,6 +93,7 @@ programs:
 	scripts/need spin spin
 	scripts/need curl curl
 	scripts/need jq jq
+	[ "$$(uname)" != Linux ] || scripts/need iproute2 ss
 	scripts/need git-lfs git-lfs
 	scripts/need nginx-light nginx /usr/sbin/nginx
 	scripts/need haproxy haproxy /usr/sbin/haproxy

@@ -93,7 +93,7 @@ func (r *run) fetchBranch(s *remote.Session, b *branch, owned *commit, request r
 		// The server encoded the objects anew, or added some.
 		r.record.Size("pack bytes decoded to be checked", len(got.Pack))
 		if _, err = brought.unpack(got.Pack, r.trunk.find); err != nil {
-			err = wrong("fetching %s: %v", b.name, err)
+			err = badPack(b.name, err)
 		}
 	}
 	return tip, time.Since(checkBegan), err

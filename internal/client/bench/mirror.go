@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -118,10 +119,8 @@ func (m *mirror) beginRead() trunkRead {
 // receive checks and takes in what was fetched from position have, which is -1 for a clone. It returns the new position.
 func (m *mirror) receive(read trunkRead, have int, got remote.Fetched, more cargo) (int, error) {
 	if got.Pack != nil {
-		if err := m.absorb(got, have, more); errors.Is(err, errBacklog) {
-			return have, err
-		} else if err != nil {
-			return have, wrong("fetching trunk: %v", err)
+		if err := m.absorb(got, have, more); err != nil {
+			return have, badPack(trunkName, err)
 		}
 	}
 	m.mu.RLock()
@@ -134,6 +133,14 @@ func (m *mirror) receive(read trunkRead, have int, got remote.Fetched, more carg
 		return have, wrong("trunk was shown at %s, without a change that was acknowledged", got.Tip)
 	}
 	return max(have, position), nil
+}
+
+// badPack blames the server for a pack that failed its check, unless the generator lacked the CPU or a file to check it.
+func badPack(branch string, err error) error {
+	if _, ofAFile := errors.AsType[*fs.PathError](err); ofAFile || errors.Is(err, errBacklog) {
+		return err
+	}
+	return wrong("fetching %s: %v", branch, err)
 }
 
 // absorb checks that a pack holds all that lies between position have and its tip, and keeps that.

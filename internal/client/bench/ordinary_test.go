@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -216,5 +218,12 @@ func TestAFetchOfTrunkIsAMissIfTooManyPacksWaitToBeChecked(t *testing.T) {
 	_, later := r.fetchTrunk(u, time.Now())
 	if !errors.Is(crowded, errBacklog) || later != nil || r.record.Result().Wrong > 0 || r.trunk.backlog.Load() != 0 {
 		t.Errorf("behind a backlog a fetch ends in %v, and after it in %v", crowded, later)
+	}
+}
+
+func TestOnlyTheServersFaultsAreWrongAnswers(t *testing.T) {
+	lacksFiles := fmt.Errorf("spooling the pack: %w", &fs.PathError{Op: "open", Err: syscall.EMFILE})
+	if errors.Is(badPack(trunkName, lacksFiles), report.ErrWrong) || !errors.Is(badPack(trunkName, io.ErrUnexpectedEOF), report.ErrWrong) {
+		t.Error("the blame is misplaced")
 	}
 }

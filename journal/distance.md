@@ -1,0 +1,15 @@
+# A longer path is not a queue
+
+**Problem.** `scripts/bench trips` adds 20 ms to every link of a running cluster. It gave a push 5.5 trips and a fetch 5.9, where it had given 4.1 and about 3.
+A node took a peer's least wait ever for its distance, and all beyond that for queueing. So after any change of route, the cluster passed for short of cores until it was restarted.
+Its reads then took the route with fewer packets and more trips, and its timeouts stayed stretched.
+
+| Option | Verdict |
+|---|---|
+| Start the cluster with the delay | It mends the figure, and leaves the server wrong. |
+| The least wait of the last few seconds, as BBR takes | A lasting overload would pass for distance, and timeouts would shrink just when they should not. Reasoned, and not built. |
+| Ask the scheduler whether cores are short | It knows only this node's. Not built. |
+| Raise the distance only if every reply of 3 s is late by about as much | Chosen. A queue delays some replies far more than others, so overload is judged as before. |
+
+The quickest reply must be late by three times as much as the mean is later still. If a queue is ever that steady, it passes for distance until one round is quicker.
+`TestALongerPathIsNoQueueingButALastingQueueIs` has the cases.
