@@ -45,14 +45,16 @@ The guard is now Raft's own argument: a leader that has every committed entry ne
 The price is an outage until one command is run, and five steps to keep both sides' pushes. A group that was restored whole has made no jump, so a later disk is only set aside.
 
 **Packs.** The lost pushes' packs are orphans to the resumed group. A shard that has jumped deletes no orphan while a voter is silent, nor on a node whose own member has yet to report.
-That needs no stored state. Pins still expire, or a dead node would fill the disks. So a pack that the resumed side has compacted may be left only on C, and `fsck` names any that is not.
+At first the hold ended when the member was replaced, which a timer decides: a model testing from outside lost two large packs that way. Now a dead node holds it too, until an operator removes the node.
+That needs no stored state, so any later dead node holds it as well, and `status` says so. Pins still expire, or a dead node would fill the disks. So a pack that the resumed side has compacted may be left only on C, and `fsck` names any that is not.
 
 On six nodes, `status` said healthy after `recover --keep` while the returned pushes had one copy: the other nodes had not restarted, and so had compared nothing. A shard's recovery now begins a redundancy check.
 
 **The catalog** has copies, and the highest revision used to win. Both sides give out the same revisions, so a head now says where it left each branch.
 They gave out the same ids too. A model testing from outside kept one side's catalog and the other's shard, and a token for one repository cloned another. A branch's first change now leaps over ids.
 
-**Witnesses.** Each node stores, once a second, the last revision that it saw of each shard. After a power cut any of them can then have `resume` refused.
+**Witnesses.** Each node stores, once a second, the last committed entry that it heard of in each shard. After a power cut any of them can then have `resume` refused.
+They used to name a revision, which a stopped member can only bound, so entries that changed nothing hid as many lost ones. An entry is compared exactly, and needs no call.
 
 ## What no node can tell
 

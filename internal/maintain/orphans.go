@@ -14,7 +14,7 @@ import (
 )
 
 // deleteScannedOrphans is deleteOrphans for the packs that stores have listed. If the shard was resumed on an old disk, those
-// may be of pushes that only a missing member remembers. So they stay until every member has been heard, or replaced.
+// may be of pushes that only a missing member remembers. So they stay until it has been heard, or its node removed.
 func (s *shardOwner) deleteScannedOrphans(ctx context.Context, scan *shardScan) {
 	holders, found := map[cluster.NodeID]bool{}, false
 	for name, stock := range scan.inventory.packs {

@@ -20,8 +20,8 @@ const (
 func (n *node) startWitness() {
 	before := etcdgroup.ReadSightings(n.path(sightingsFile))
 	lastSeen := func(shard cluster.ShardID) etcdgroup.Sighting {
-		if seen := n.refs.Pool.Shard(shard).LastSeen(); seen != nil && seen.Rev > 0 {
-			return etcdgroup.Sighting{RecoveryEpoch: seen.RecoveryEpoch, Revision: seen.Rev}
+		if seen := n.refs.Pool.Shard(shard).LastSeen(); seen != nil {
+			return etcdgroup.Sighting(seen.Committed)
 		}
 		return before[shard]
 	}

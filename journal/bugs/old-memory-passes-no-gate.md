@@ -31,5 +31,6 @@ A leads, B is the member in question, and C has heard nothing from either since 
 
 To be safe in the second, every member would have to acknowledge each write, or every election wait for the old leader. Either way one dead node would stop the group.
 
-A peer is a witness after two round trips with B, or about four seconds in an idle group. B learns only from those that it hears. So it may act with peers that are no witnesses,
-for the second or so until it reaches one that is.
+The same holds if another node W is a witness, and none of its messages has come yet: B and C cannot tell that from a W that is dead, and must not wait for one.
+
+One gap is not of that kind. A peer is a witness only after two round trips with B, which take about four seconds in an idle group. A C that was cut off sooner has heard from B since the snapshot, and yet shows nothing.

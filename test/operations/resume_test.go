@@ -208,11 +208,8 @@ func refuseToResume(t *testing.T, cutsGateway bool) {
 	s.must(behind.Stop())
 	s.Nodes = []*devcluster.Node{gateway}
 	author := gittest.New(t)
-	var tip string
-	for i := range 10 { // An entry that a disk has yet to apply counts as a change, though it may be none.
-		tip = s.pushTo(0, author)
-		s.coppice("repo", "create", fmt.Sprint("new-", i))
-	}
+	tip := s.pushTo(0, author)
+	s.coppice("repo", "create", "new")
 	if cutsGateway {
 		time.Sleep(3 * time.Second) // for it to store what it has seen
 		s.cutPower(gateway, old, dead)

@@ -36,7 +36,7 @@ func advise(state *cluster.State, status Status) (advice []string) {
 				"The disk of %s is nearly full, so it refuses large packs, or all. Add space or pack nodes.", node.Name))
 		}
 	}
-	return append(advice, adviseOnStranded(state)...)
+	return slices.Concat(advice, adviseOnStranded(state), adviseOnHeldOrphans(state, status.Groups))
 }
 
 // adviseOnReplacing is for a machine that has a node's name or address, but not both. A removal ends only if there is a spare.

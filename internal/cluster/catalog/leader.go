@@ -145,9 +145,7 @@ func (l *leader) write(ctx context.Context, p proposal) (change, error) {
 func (l *leader) follow(ctx context.Context, q question) (answer, error) {
 	got, err := l.answer(ctx, q)
 	if s, _, deposed := l.rawStore(); deposed == nil && err == nil {
-		if at, version, _ := s.head(ctx, false); at == got.Change.head {
-			got.Change.Version = version
-		}
+		got.Change.Seen = s.etcd.Sighting()
 	}
 	return got, err
 }

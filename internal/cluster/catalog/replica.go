@@ -13,6 +13,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
@@ -25,7 +26,7 @@ type replica struct {
 
 	mu          sync.RWMutex
 	head        head
-	version     int64
+	seen        etcdgroup.Sighting
 	credentials map[string]*auth.Credential
 	changed     chan struct{}
 	// advanced is when this node saw the epoch rise.
@@ -126,7 +127,7 @@ func (m *replica) apply(from head, c change) (applied bool, err error) {
 	if c.Epoch != m.head.Epoch {
 		m.advanced = time.Now()
 	}
-	m.head, m.version = c.head, c.Version
+	m.head, m.seen = c.head, c.Seen
 	m.state.Store(state)
 	close(m.changed)
 	m.changed = make(chan struct{})
@@ -155,11 +156,11 @@ func decodeCredentials(rows []row) (map[string]*auth.Credential, error) {
 // whole returns the change that leads to this replica from nothing.
 func (m *replica) whole() change {
 	m.mu.RLock()
-	at, version, state, credentials := m.head, m.version, m.State(), slices.Collect(maps.Values(m.credentials))
+	at, seen, state, credentials := m.head, m.seen, m.State(), slices.Collect(maps.Values(m.credentials))
 	m.mu.RUnlock()
 	rows := stateRows(state)
 	for _, credential := range credentials {
 		rows = append(rows, credentialRow(*credential))
 	}
-	return change{head: at, Version: version, Whole: true, Rows: rows}
+	return change{head: at, Seen: seen, Whole: true, Rows: rows}
 }

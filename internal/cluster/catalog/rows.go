@@ -11,6 +11,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 )
 
 // format is the version of the rows, in the catalog group and in each node's cache.
@@ -82,8 +83,8 @@ type change struct {
 	head
 	Whole bool  `json:",omitempty"`
 	Rows  []row `json:",omitempty"`
-	// Version is that of the head in etcd, if the leader has said. It is only evidence that a member's disk is old.
-	Version int64 `json:",omitempty"`
+	// Seen is how far the group had got when its leader sent this. It is only evidence that a member's disk is old.
+	Seen etcdgroup.Sighting `json:",omitzero"`
 }
 
 // next returns the change that a proposal makes at this head.

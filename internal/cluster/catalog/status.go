@@ -109,6 +109,8 @@ type GroupStatus struct {
 	ResumesWithout []string `json:"resumes_without,omitempty"`
 	// Rivals names the nodes of two histories, if the group is stuck until an operator gives one up.
 	Rivals [][]string `json:"rivals,omitempty"`
+
+	wasResumed bool
 }
 
 // MemberStatus is one member of a group. State is an etcdgroup.Phase, or unreachable.
@@ -246,7 +248,8 @@ func (a *Agent) groupStatus(ctx context.Context, way rpc.Caller, known *replica,
 	reports := etcdgroup.Examine(ctx, way, g, plan.Addrs())
 	leader := reports.Leader()
 	status := GroupStatus{Name: etcdgroup.Name(g), Leader: nameAt(state, leader), Bytes: reports[leader].Bytes}
-	lacking := reports.Stuck() && reports.Lack(ctx, a.cfg.Client, g, a.latestSighting(ctx, known, g))
+	status.wasResumed = reports.WasResumed()
+	lacking := reports.Stuck() && reports.Lack(a.latestSighting(ctx, known, g))
 	status.MajorityHasData = reports.MajorityHasData() && !lacking
 	switch {
 	case reports.Matches(plan):

@@ -467,7 +467,14 @@ func TestADamagedMemberOfTwoIsCopiedAfresh(t *testing.T) {
 
 // A newcomer is sent a short log from its start, and meets damage on the way. Its note must still outrank the former members' word.
 func TestAMemberOfTwoThatIsDamagedWhileItIsCopiedKeepsItsNote(t *testing.T) {
-	s := begin(t, 3)
+	t.Parallel()
+	aQuietMoment(t, "the log stayed short", func() bool { return damageANewcomer(t) })
+}
+
+// damageANewcomer reports false if a busy machine's retries made the log so long that etcd sent a whole copy.
+func damageANewcomer(t *testing.T) bool {
+	s := &story{Group: grouptest.Start(t, 3), t: t}
+	s.write(3)
 	s.stop(1, 2)
 	s.recoverAt(time.Now(), 0)
 	s.write(1)
@@ -477,10 +484,15 @@ func TestAMemberOfTwoThatIsDamagedWhileItIsCopiedKeepsItsNote(t *testing.T) {
 	s.Nodes[0].Member.SendNoEntryAfter(partWay)
 	s.Launch(1)
 	member := s.Nodes[1].Member
+	var known etcdgroup.Membership
+	defer func() { t.Logf("the newcomer was to stop at entry %d, and came to %+v", partWay, known) }()
 	grouptest.Await(t, "the newcomer to stop part of the way, as one of two", func() bool {
-		known := member.Applied()
-		return known.Applied == partWay && len(known.Members) == 2
+		known = member.Applied()
+		return known.Applied == partWay && len(known.Members) == 2 || known.Applied > partWay
 	})
+	if known.Applied > partWay {
+		return false
+	}
 	member.Distrust(etcdgroup.ErrCorrupt)
 	s.stop(0, 1)
 	if known := s.launchAlone(1).Membership; known.Applied < before {
@@ -488,6 +500,7 @@ func TestAMemberOfTwoThatIsDamagedWhileItIsCopiedKeepsItsNote(t *testing.T) {
 	}
 	s.launch(0, 2)
 	s.check(0, 1, 2)
+	return true
 }
 
 // followers returns the nodes that do not lead, in the order of their members' IDs.

@@ -33,8 +33,6 @@ type Progress struct {
 	Membership
 	Gaps     []gap `json:",omitempty"`
 	doubtful []doubtfulEntry
-	// revision is that of a stopped member's database.
-	revision int64
 }
 
 // Membership is a group's members as of entry Applied, in the history of one recovery epoch.

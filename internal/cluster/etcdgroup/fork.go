@@ -196,8 +196,14 @@ func (s Reports) mayHaveForked(addrs []string) bool {
 		return true
 	}
 	unheard := s.absent(slices.Concat(leader.Members.Voters().addrs(), addrs)) != nil
+	for _, report := range s {
+		unheard = unheard || report.Phase == Inspecting
+	}
 	return leader.hasJumped() && (unheard || s.fork() != nil)
 }
+
+// WasResumed reports whether the leader's log has a jump since the last recovery.
+func (s Reports) WasResumed() bool { return s[s.Leader()].hasJumped() }
 
 // hasJumped reports whether the member's log has a jump since the last recovery.
 func (p Progress) hasJumped() bool { return p.Terms.jumpedAfter(recoveryEpoch(p.Term) << electionBits) }

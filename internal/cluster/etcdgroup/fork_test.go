@@ -84,6 +84,21 @@ func TestTermsAreBoundedAndOutlastTheirEncoding(t *testing.T) {
 	}
 }
 
+func TestMembersLackJustTheEntriesThatAreBeyondTheirBestLog(t *testing.T) {
+	reports := afterAPowerCut([]string{"a", "b", "c"}) // Each log ends at entry 9, of term 2.
+	delete(reports, "c")
+	behind := reports["b"]
+	behind.Applied = 1
+	reports["b"] = behind
+	for seen, want := range map[Sighting]bool{
+		{}: false, {2, 9}: false, {1, 20}: false, {2, 10}: true, {3, 5}: true, SightingOfRecovery(0): false, SightingOfRecovery(1): true,
+	} {
+		if got := reports.Lack(seen); got != want {
+			t.Errorf("that they lack %v is %v", seen, got)
+		}
+	}
+}
+
 func TestOnlyAStartWithoutSomeMemberJumpsAndEachSetHasItsOwnTerms(t *testing.T) {
 	all := []string{"a", "b", "c"}
 	without := func(absent string, term uint64) Reports {

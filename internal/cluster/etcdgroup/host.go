@@ -29,8 +29,6 @@ const (
 	methodReach     rpc.Method = "group.reach"
 	methodGreet     rpc.Method = "group.greet"
 	methodReinspect rpc.Method = "group.reinspect"
-
-	methodMostRevision rpc.Method = "group.most_revision"
 )
 
 var errNotRunning = errors.New("that member is not running")
@@ -87,7 +85,6 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	handle(h, server, methodResume, (*Member).resume)
 	handle(h, server, methodReach, (*Member).reach)
 	handle(h, server, methodReinspect, (*Member).reinspect)
-	handle(h, server, methodMostRevision, (*Member).mostRevision)
 	return h, nil
 }
 

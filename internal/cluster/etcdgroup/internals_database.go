@@ -75,7 +75,6 @@ func (p *Progress) readDatabaseAt(path string, required []backend.Bucket) error 
 			})
 		})
 	})
-	p.revision = max(found.revision, 1) // etcd begins there.
 	return cmp.Or(err, found.check())
 }
 

@@ -24,7 +24,7 @@ func Resume(ctx context.Context, client *rpc.Client, g Group, addrs []string, se
 	if err != nil || !reports.Stuck() {
 		return nil, err
 	}
-	if !reports.Resumable() || reports.Lack(ctx, client, g, seen) {
+	if !reports.Resumable() || reports.Lack(seen) {
 		return nil, ErrNotResumable
 	}
 	if slices.ContainsFunc(silent, reports.hasLogAt) {

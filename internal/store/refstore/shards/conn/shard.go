@@ -72,7 +72,8 @@ type Shard struct {
 type Sighting struct {
 	Shard cluster.ShardID
 	proto.Place
-	At time.Time
+	Committed proto.Entry
+	At        time.Time
 	// leader is the address of the member that said so, if that leads.
 	leader string
 }
@@ -171,7 +172,7 @@ func (s *Shard) exchange(
 	}
 	if body, h, err = proto.Response(encoded).Open(); err == nil {
 		s.Pool.Learn(h.Epoch, h.Policy)
-		seen := &Sighting{Shard: s.ID, Place: h.Reached, At: time.Now()}
+		seen := &Sighting{Shard: s.ID, Place: h.Reached, Committed: h.Committed, At: time.Now()}
 		if h.Leads {
 			seen.leader = addr
 			s.led.Store(seen)

@@ -14,6 +14,8 @@ type Header struct {
 	Policy int64
 	// Reached is a place that the shard has reached.
 	Reached Place
+	// Committed is an entry of its log.
+	Committed Entry
 	// Claim, if made, must be confirmed before the reply is believed.
 	Claim LeaderClaim
 }
@@ -24,7 +26,12 @@ func (h *Header) fields(c *message.Codec) {
 	message.Int(c, 3, &h.Policy)
 	message.Embed(c, 4, h.Reached.fields)
 	message.Embed(c, 5, h.Claim.fields)
+	message.Int(c, 6, &h.Committed.Term)
+	message.Int(c, 7, &h.Committed.Index)
 }
+
+// Entry names an entry of a shard's log.
+type Entry struct{ Term, Index uint64 }
 
 // Request is the envelope of every call to a shard.
 type Request struct {

@@ -162,7 +162,7 @@ func (r *replica) leads() bool { return r.etcd.Leads() }
 
 // header is what the replica says of itself in a reply.
 func (r *replica) header(cl proto.LeaderClaim) proto.Header {
-	h := proto.Header{Leads: r.leads(), Claim: cl}
+	h := proto.Header{Leads: r.leads(), Claim: cl, Committed: proto.Entry(r.etcd.Sighting())}
 	if t := r.table.Load(); t != nil {
 		h.Epoch, h.Policy = t.Highest.Highest(), t.Highest.Policy
 		h.Reached = proto.Place{Rev: r.seenRev.Load(), RecoveryEpoch: t.RecoveryEpoch}
