@@ -485,12 +485,14 @@ func damageANewcomer(t *testing.T) bool {
 	s.Launch(1)
 	member := s.Nodes[1].Member
 	var known etcdgroup.Membership
-	defer func() { t.Logf("the newcomer was to stop at entry %d, and came to %+v", partWay, known) }()
+	var last uint64
+	defer func() { t.Logf("the newcomer was to stop at entry %d, and came to %d with %+v", partWay, last, known) }()
 	grouptest.Await(t, "the newcomer to stop part of the way, as one of two", func() bool {
 		known = member.Applied()
-		return known.Applied == partWay && len(known.Members) == 2 || known.Applied > partWay
+		_, last = member.Position()
+		return known.Applied == partWay && len(known.Members) == 2 || last > partWay
 	})
-	if known.Applied > partWay {
+	if last > partWay {
 		return false
 	}
 	member.Distrust(etcdgroup.ErrCorrupt)
