@@ -123,6 +123,8 @@ func printCredentials(w io.Writer, all api.Credentials) {
 		access := c.Access.String()
 		if c.Shared {
 			access += ",shared"
+		} else if c.SharedUsers > 0 {
+			access += fmt.Sprintf(",shared-for-%d-names", c.SharedUsers)
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", c.ID, c.Name, access, repos,
 			cmp.Or(joinPatterns(c.Refs), "*"), timeOr(c.Expires, "never"))

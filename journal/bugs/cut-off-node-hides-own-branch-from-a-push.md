@@ -9,8 +9,7 @@
 **Fix.** After a partial read, the advertisement is made again once the shards have answered. While the notes are partial, the owner tables name the caller's own refs.
 If a shard is down too, the other shards' tables are asked.
 
-**What is left.** No push may fail for the index, or for another ref's shard. So a push is not shown a branch of a dead shard, if no index node that answers has its hint.
-Nor is it shown one whose hint took over 250 ms to reach a quorum, until that arrives. `git push origin :` passes over such a branch.
+**What was left** has [its own entry](push-across-a-cut-still-misses-its-branch.md).
 
 **Cost.** While the index has no quorum, a push waits for it twice, and asks every shard.
 

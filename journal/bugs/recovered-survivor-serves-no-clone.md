@@ -11,7 +11,7 @@ Otherwise it fails, since the node may be cut off. A first try asked whether eve
 
 **Cost.** Each such fetch takes 4 s longer until the index has a quorum again. A branch whose hint only the lost replicas had must be named again.
 
-**How it ended.** That rule also let any long outage of the index shorten a listing. A name is now written to every healthy replica, so one that is up to date answers alone, at once.
+**How it ended.** That rule also let any long outage of the index shorten a listing. A name is now written to every healthy replica, so one that is up to date can answer alone after those 4 s.
 Without one the fetch fails. Only a cluster that an operator has recovered, and so has accepted a loss, makes do with replicas that may be behind.
 
 **Test.** `TestAfterARecoveryFetchesGoOnWithWhatIsLeftOfTheIndex` and `TestAListingIsWholeOrFailsThoughWhatIsLeftOfTheIndexLacksAHint`.

@@ -186,7 +186,7 @@ func ownUnlistedBranches(s *oldSite) func() {
 	}
 }
 
-// A name with hundreds of branches passed for a fleet's. Its fast-forward of a branch that it is not shown must still land.
+// A name with a thousand branches passed for a fleet's. Its fast-forward of a branch that it is not shown must still land.
 // Another user of the same token is shown all its own.
 func fleets(s *oldSite) func() {
 	const branches = 300
@@ -201,11 +201,17 @@ func fleets(s *oldSite) func() {
 	}
 	agent.Run(tasks...)
 	bulk.Run(copies...)
+	more := []string{"push", "origin"}
+	for i := range 700 {
+		more = append(more, fmt.Sprint(base, ":refs/heads/fleet/more-", i))
+	}
+	agent.Run(more...)
 	return func() {
 		for user, want := range map[string]int{"agent": 256, "bulk": branches} {
 			listed := gittest.New(s.t).Run("ls-remote", s.GitURL(2, user, demo), "fleet/*", "bulk/*")
 			s.requireSame("the branches that "+user+" is shown", fmt.Sprint(strings.Count(listed, "\t")), fmt.Sprint(want))
 		}
+		s.requireSame("that tokens are listed as shared", fmt.Sprint(strings.Contains(s.coppice("token", "list"), "shared-for-1-names")), "true")
 		change(agent, "second")
 		agent.Run("push", "origin", "HEAD:refs/heads/fleet/first")
 		s.requireSame("the parent of the fleet's push", agent.Run("rev-parse", "origin/fleet/first~"), first)

@@ -10,6 +10,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
@@ -18,9 +19,9 @@ import (
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-// Before format 5, a user name passed for a fleet's once its branches had fleetTips different tips. A name with fleetRefs refs
-// is declared too, since it is halfway to the bound at which its listings would fail.
-const fleetTips, fleetRefs = 200, 5000
+// Before format 5, a user name passed for a fleet's once its branches had fleetTips different tips. One with fewer than fleetRefs refs
+// may be a person's, and is better served by an exact listing. One with manyRefs is declared in any case, before it meets the bound.
+const fleetTips, fleetRefs, manyRefs = 200, 1000, 10_000
 
 // fleet is a user name in a repository. With no name, it is one credential's.
 type fleet struct {
@@ -63,11 +64,11 @@ func (t *ownerTally) add(r *refdb.Record, owner refdb.Owner) bool {
 	key, tip := maphash.Comparable(t.seed, name), maphash.Comparable(t.seed, r.Tip)
 	count := t.counts[key]
 	count.refs++
-	if strings.HasPrefix(r.Ref(), "refs/heads/") && !slices.Contains(count.tips, tip) {
+	if strings.HasPrefix(r.Ref(), "refs/heads/") && len(count.tips) < fleetTips && !slices.Contains(count.tips, tip) {
 		count.tips = append(count.tips, tip)
 	}
 	t.counts[key] = count
-	if len(count.tips) >= fleetTips || count.refs >= fleetRefs {
+	if len(count.tips) >= fleetTips && count.refs >= fleetRefs || count.refs >= manyRefs {
 		t.fleets[name] = true
 	}
 	return t.fleets[name]
@@ -112,6 +113,31 @@ func declareFleets(ctx context.Context, s Stores) error {
 		}
 		return people
 	})
+}
+
+// DeclareIfPast declares an owner's user name if its credential has more than some number of a repository's refs. It is for a
+// restore, whose backup may be from before fleets were declared.
+func DeclareIfPast(ctx context.Context, registry *catalog.Catalog, db *refdb.DB, repo cluster.RepoID, owner refdb.Owner, most int) error {
+	name := fleetOf(repo, owner)
+	people := func(c *auth.Credential) []string {
+		if name.mayUse(c) {
+			return []string{name.person}
+		}
+		return nil
+	}
+	isUndeclared := func(c *auth.Credential) bool {
+		_, changed := c.WithSharedUsers(people(c))
+		return changed
+	}
+	q := owners.Query{Repo: repo, Caller: owner, Within: refstore.Intervals{refstore.Below("refs/")}, Limit: min(fleetTips, most)}
+	if few, err := owners.List(ctx, db, q); err != nil || few.Own < q.Limit || !slices.ContainsFunc(registry.Credentials(), isUndeclared) {
+		return err
+	}
+	q.Limit = most + 1
+	if all, err := owners.List(ctx, db, q); err != nil || all.Own <= most {
+		return err
+	}
+	return registry.DeclareShared(ctx, people)
 }
 
 // CredentialIDs gives the ID of each credential by its name, which is all that an owner has.

@@ -36,10 +36,11 @@ func TestFormat5DeclaresOnlyTheNamesThatPassedForFleetsAndHintsTheOthersRefs(t *
 		refs, tips int
 		isFleet    bool
 	}{
-		"agent":  {"refs/heads/", fleetTips, fleetTips, true},
-		"ann":    {"refs/heads/", 300, fleetTips - 1, false},
-		"tagger": {"refs/tags/", 300, 300, false},
-		"bulk":   {"refs/tags/", fleetRefs, 1, true},
+		"agent":  {"refs/heads/", fleetRefs, fleetTips, true},
+		"ann":    {"refs/heads/", 300, 300, false},
+		"bot":    {"refs/heads/", fleetRefs, fleetTips - 1, false},
+		"tagger": {"refs/tags/", fleetRefs, 300, false},
+		"bulk":   {"refs/tags/", manyRefs, 1, true},
 	}
 	for name, user := range users {
 		for i := range user.refs {
@@ -77,5 +78,12 @@ func TestFormat5DeclaresOnlyTheNamesThatPassedForFleetsAndHintsTheOthersRefs(t *
 	hints := advertise.HintOf(model, refdb.Owner{Person: "ann"}, "").Key
 	if got, err := c.Index.GetTagged(t.Context(), index.FromAll, index.MaxMembers, hints); len(got) != users["ann"].refs {
 		t.Errorf("ann has %d hints, %v", len(got), err)
+	}
+
+	for name, isPast := range map[string]bool{"ann": false, "bot": true} { // as a restore does
+		err := DeclareIfPast(t.Context(), registry, c.Store.RefDB, c.Repo.ID, refdb.Owner{Credential: "writer", Person: name}, 300)
+		if who, _ := auth.NewChecker(registry).Check(t.Context(), name, "writer"); err != nil || who.IsShared() != isPast {
+			t.Errorf("after a restore, %s is shared: %v (%v)", name, who.IsShared(), err)
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/maintain/migrate"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/repo/owners"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -62,6 +63,9 @@ func (s *Service) begin(ctx context.Context, plan Plan) (Restore, error) {
 	return Restore{Repo: repo.ID, Resumed: resumed, Recovered: state.Recovered}, nil
 }
 
+// minFleetRefsInAPage spares a query for each small owner. A fleet that is past the bound has so many in some page.
+const minFleetRefsInAPage = 4
+
 // mendOwners does for the next refs what an upgrade may have done since their backup, and gives them their hints.
 // It returns the last one's name, or none at the end.
 func (s *Service) mendOwners(ctx context.Context, asked Listing) (last string, _ error) {
@@ -74,6 +78,7 @@ func (s *Service) mendOwners(ctx context.Context, asked Listing) (last string, _
 	credentials := s.Catalog.Credentials()
 	names, ids := migrate.NamesWithColons(credentials), migrate.CredentialIDs(credentials)
 	var hints []index.Entry
+	counts := map[refdb.Owner]int{}
 	for r, err := range s.Store.RefDB.Records(ctx, refstore.Range{Repo: asked.Repo, After: asked.After, Limit: min(recordsPerPage, heldAtOnce.Items)}) {
 		if err == nil {
 			last, err = r.Ref(), migrate.Uncut(ctx, s.Store.RefDB, r, names)
@@ -84,6 +89,15 @@ func (s *Service) mendOwners(ctx context.Context, asked Listing) (last string, _
 		mended, _ := owners.Uncut(r, names)
 		for _, owner := range mended {
 			hints = append(hints, advertise.HintOf(r, owner, ids[owner.Credential]))
+			counts[owner]++
+		}
+	}
+	for owner, refs := range counts {
+		if refs < minFleetRefsInAPage {
+			continue
+		}
+		if err := migrate.DeclareIfPast(ctx, s.Catalog, s.Store.RefDB, asked.Repo, owner, advertise.MaxOwnRefs); err != nil {
+			return "", err
 		}
 	}
 	return last, s.Store.Index.Put(ctx, hints...)

@@ -22,6 +22,8 @@ type Query struct {
 	// Limit is the most refs to return. Those of the caller's own credential come first, so no other can crowd them out.
 	// The person's other credentials share the rest fairly, and each loses its oldest.
 	Limit int
+	// OwnLimit, if it is higher, takes the place of Limit when the caller's own credential reaches that by itself.
+	OwnLimit int
 	// Partial does without the shards that are slow or down. If there are any, the answer comes with refstore.ErrPartial.
 	Partial bool
 }
@@ -41,7 +43,11 @@ func List(ctx context.Context, db *refdb.DB, q Query) (Owned, error) {
 	usual.Limit = min(q.Limit, usualRefs)
 	owned, err := list(ctx, db, usual)
 	if owned.Full && usual.Limit < q.Limit {
-		return list(ctx, db, q)
+		owned, err = list(ctx, db, q)
+	}
+	if owned.Own >= q.Limit && q.Limit < q.OwnLimit {
+		q.Limit = q.OwnLimit
+		owned, err = list(ctx, db, q)
 	}
 	return owned, err
 }

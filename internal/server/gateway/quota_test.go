@@ -403,7 +403,7 @@ func TestAQuotaBoundsEveryKindOfEntryWhoseKeyAClientCanInvent(t *testing.T) {
 	}
 }
 
-func TestAFleetPaysOnlyForWhatIsNewAndNoFetchIsRefusedForAHint(t *testing.T) {
+func TestAFleetPaysOnlyForWhatIsNewAndAFetchThatCannotBeRememberedFails(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
 		const fleet = 30
 		s.withUnlistedBranch()
@@ -425,12 +425,8 @@ func TestAFleetPaysOnlyForWhatIsNewAndNoFetchIsRefusedForAHint(t *testing.T) {
 				t.Fatal("every new name gets a hint")
 			}
 		}
-		if !shows("late", agentsBranch) || shows("late", "refs/heads/") {
-			t.Error("once the quota is spent, a new name is to get the branch, and no hint")
-		}
-		told := s.commandAs("late", (&protocol.FetchRequest{Wants: []object.ID{s.First}, Done: true}).Write)
-		if !strings.Contains(told, "quota is spent") {
-			t.Error("its fetch does not say so")
+		if text := s.listAs("late", agentsBranch); !strings.Contains(text, "reached its limit") || shows("late", "refs/heads/") {
+			t.Errorf("once the quota is spent, a new name's fetch got %q", text)
 		}
 		for i := range last {
 			if !shows(i, "refs/heads/") || !shows(i, agentsBranch) {

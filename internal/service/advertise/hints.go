@@ -2,6 +2,7 @@ package advertise
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,11 +15,11 @@ import (
 
 // A hint is the name of a ref that the caller may own. Only the hints can name a ref whose shard is down.
 //
-// The invariant is that each ref which a caller owns has a hint, unless the caller's set is full. So a push writes its hints
+// The invariant is that each ref which a caller owns has a hint, unless one of the caller's sets is full. So a push writes its hints
 // before any swap, and fails if it cannot. A hint too many does no harm: it is only a name, and lets a push delete nothing.
 // Each advertisement that hears from every shard restores the invariant, as after a restore or the loss of the index.
 //
-// A shared credential has no hints, since it is promised only its latest refs.
+// A shared credential is promised only its latest refs. It writes hints to its name's set alone, and drops those that pass its rate.
 
 const (
 	// A hint whose ref the caller does not own stays for pushSpan, since its push may be under way. The latest formerHints stay
@@ -35,14 +36,19 @@ func isHint(e index.Entry) bool { return isRef(e) && slices.Equal(e.Value, asOwn
 // hinted returns the refs that one set hints, latest first.
 func (n notes) hinted(set int) []string { return membersWhere(n.sets[set], isHint) }
 
-// hintsEveryOwnRef is false of a full set, which may have dropped some.
-func (n notes) hintsEveryOwnRef() bool { return len(n.sets[ownPushed]) < index.MaxMembers }
+// hintsVouch reports whether some notes hint all that a caller is promised. A full set may have dropped some hints. One owner's
+// copy of the sets will do, unless it is that of a node which was cut off.
+func (v *Lister) hintsVouch(c Caller, n notes) bool {
+	if n.err != nil && v.reachesNoShard() {
+		v.NoteCutOff()
+	}
+	isWhole := n.err == nil || errors.Is(n.err, index.ErrMinority) && !v.wasJustCutOff()
+	isFull := max(len(n.sets[ownPushed]), len(n.sets[namedPushed])) >= index.MaxMembers
+	return isWhole && (!isFull || c.Who.IsShared())
+}
 
 // Hint must succeed before some updates are made.
 func (v *Lister) Hint(ctx context.Context, c Caller, updates []protocol.Update) error {
-	if c.Who.IsShared() {
-		return nil
-	}
 	b := v.notebookOf(c)
 	var refs []string
 	for _, u := range updates {
@@ -52,7 +58,13 @@ func (v *Lister) Hint(ctx context.Context, c Caller, updates []protocol.Update) 
 			refs = append(refs, u.Ref)
 		}
 	}
-	return v.writeSurely(ctx, c, b.inBothSets(ownPushed, refs, asOwner, index.AllOwners))
+	if !c.Who.IsShared() {
+		return v.writeSurely(ctx, c, b.inBothSets(ownPushed, refs, asOwner, index.AllOwners))
+	}
+	if len(refs) == 0 || !b.sharedWrites.Allow() {
+		return nil
+	}
+	return v.writeSurely(ctx, c, b.inSet(namedPushed, refs, asOwner, index.AllOwners))
 }
 
 // HintOf returns a hint for one owner of a ref that no push has hinted, as in a migration or a restore. The owner's credential has some ID, or
@@ -64,22 +76,21 @@ func HintOf(r *refdb.Record, owner refdb.Owner, credentialID string) index.Entry
 
 // repairHints makes the hints agree with the answer of all the owner tables. As a rule they do, and it writes nothing.
 func (v *Lister) repairHints(ctx context.Context, c Caller, known notes, own owners.Owned) {
-	if known.err != nil {
+	if known.err != nil || c.Who.IsShared() {
 		return
 	}
 	b, refs := v.notebookOf(c), refsOf(own.Tips)
-	owned, hinted := slices.Sorted(slices.Values(refs)), slices.Sorted(slices.Values(known.hinted(ownPushed)))
+	owned := slices.Sorted(slices.Values(refs))
 	isOwned := func(e index.Entry) bool { return contains(owned, e.Member) || c.Lists(e.Member) }
 	b.setHints(membersWhere(known.sets[ownPushed], func(e index.Entry) bool { return isHint(e) && e.Consistency != index.Async && isOwned(e) }))
 
-	spent := spentHints(known.sets[ownPushed], isOwned)
-	room := index.MaxMembers - len(known.sets[ownPushed]) + len(spent)
-	if !own.Full {
-		spent = append(spent, spentHints(known.sets[namedPushed], isOwned)...)
+	repairs := renewals(known, ownPushed, func(e index.Entry) bool { return isHint(e) && isOwned(e) })
+	for set, due := range map[int][]string{ownPushed: refs[:own.Own], namedPushed: refs} {
+		spent, hinted := spentHints(known.sets[set], isOwned), slices.Sorted(slices.Values(known.hinted(set)))
+		missing := slices.DeleteFunc(slices.Clone(due), func(ref string) bool { return contains(hinted, ref) })
+		room := index.MaxMembers - len(known.sets[set]) + len(spent) // If they do not fit, the set ends up full.
+		repairs = slices.Concat(repairs, removals(spent), b.inSet(set, missing[:min(len(missing), room)], asOwner, index.UrgentHint))
 	}
-	missing := slices.DeleteFunc(refs[:own.Own], func(ref string) bool { return contains(hinted, ref) })
-	repairs := slices.Concat(removals(spent), renewals(known, ownPushed, func(e index.Entry) bool { return isHint(e) && isOwned(e) }),
-		b.inBothSets(ownPushed, missing[:min(len(missing), room)], asOwner, index.UrgentHint))
 	if len(repairs) > 0 {
 		_ = v.index.Put(ctx, repairs...) // The next advertisement tries again.
 	}

@@ -196,6 +196,11 @@ func TestHintsFromAClockThatWasAheadKeepNoLaterOneOut(t *testing.T) {
 		hintAhead(4 * recentNames)
 		w.hint(w.gateway(), alice, "refs/heads/others/1")
 		w.wantPush(w.gateway(), alice, "main", "others/1")
+
+		// So many fill a whole set, and then it takes one refusal.
+		clock.Suppose(time.Hour, time.Hour, func() { w.hint(w.gateway(), alice, numbered(branches+"ahead", 0, index.MaxMembers)...) })
+		w.gateway().NoteRefused(w.t.Context(), alice, []string{"refs/heads/others/2"})
+		w.wantPush(w.gateway(), alice, "main", "others/2")
 	})
 }
 

@@ -27,7 +27,7 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes, o
 	if v.wantsListed(s, seen.caller, seen.notes, own) {
 		refresh = v.refreshForPush(s)
 	}
-	callers := append(seen.namedForPush(), own...)
+	callers := append(seen.namedForPush(own), own...)
 	slices.Sort(callers)
 	refs := withTwins(callers)
 	if v.needsTrunk(seen.caller) {
@@ -54,7 +54,7 @@ func (v *Lister) showLarge(ctx context.Context, s *repoState, seen *pushNotes, o
 // unlisted refs or those of agents' tools, or else has yet to push, and has not cloned either. A wrong guess costs one refusal.
 func (v *Lister) wantsListed(s *repoState, c Caller, n notes, own []string) bool {
 	pushed := latest(n.sets[ownPushed], recentNames)
-	if c.Who.IsShared() { // It has no hints.
+	if c.Who.IsShared() { // Its hints are in another set.
 		pushed = append(pushed, own[:min(len(own), recentNames)]...)
 	}
 	switch {

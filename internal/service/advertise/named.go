@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
@@ -35,10 +34,7 @@ const (
 const remedyForNames = "fetch them by name again when you need them, or add /~/PREFIX to the URL. " +
 	"If many clients share your user name, give them a token that was made with --shared."
 
-var (
-	tooManyAtOnce = "You asked for too many unlisted refs at once for a plain fetch to keep them all up to date; " + remedyForNames + "\n"
-	quotaSpent    = "Your token's quota is spent, so a plain fetch will not keep this unlisted ref up to date; fetch it by name each time.\n"
-)
+const tooManyAtOnce = "You asked for too many unlisted refs at once for a plain fetch to keep them all up to date; " + remedyForNames + "\n"
 
 // ForgottenError fails a fetch by name that had to forget other names, and had no other way to say so.
 type ForgottenError struct{ notice string }
@@ -49,10 +45,15 @@ func (e *ForgottenError) Error() string { return e.notice + " Run this command a
 func isRefusal(e index.Entry) bool { return isRef(e) && !isHint(e) }
 
 // namedForPush returns, with repeats, the refs besides its own that a push is shown. The latest hints are among them, since
-// a ref keeps only a few owners.
-func (n notes) namedForPush() []string {
-	return slices.Concat(membersWhere(n.sets[ownPushed], isRefusal),
-		latest(n.sets[ownFetched], recentNames), latest(n.sets[namedFetched], recentNames), latest(n.sets[ownPushed], recentNames))
+// a ref keeps only a few owners. A name that has become the caller's own takes no place, so a long stack can be pushed in parts.
+func (n notes) namedForPush(own []string) []string {
+	own = slices.Sorted(slices.Values(own))
+	refs := append(membersWhere(n.sets[ownPushed], isRefusal), latest(n.sets[ownPushed], recentNames)...)
+	for _, set := range [][]index.Entry{n.sets[ownFetched], n.sets[namedFetched]} {
+		others := slices.DeleteFunc(slices.Clone(set[:min(len(set), keptNames)]), func(e index.Entry) bool { return contains(own, e.Member) })
+		refs = append(refs, latest(others, recentNames)...)
+	}
+	return refs
 }
 
 // named returns, with repeats, every ref that the caller has named.
@@ -156,21 +157,15 @@ func (v *Lister) remember(ctx context.Context, c Caller, refs []string, canFail 
 	}
 	entries := b.inBothSets(ownFetched, refs, nil, consistency)
 	// Once there are plenty, a name only takes the place of another.
-	if len(names) < plenty && !v.paysForNames(ctx, c, entries) {
-		if canFail {
-			b.tell(quotaSpent)
+	if len(names) < plenty && !v.toll.Allows(ctx, c.Quota, entries...) {
+		if c.Who.IsShared() {
+			return nil
 		}
-		return nil
+		if err := v.toll.Pay(ctx, c.Quota, entries...); err != nil { // Names may take all of the quota.
+			return err
+		}
 	}
 	return v.writeSurely(ctx, c, entries)
-}
-
-// paysForNames lets a writer's take all of its quota, since a lease needs them.
-func (v *Lister) paysForNames(ctx context.Context, c Caller, entries []index.Entry) bool {
-	if c.Who.Allows(c.Repo.ID, auth.Write) {
-		return v.toll.Pay(ctx, c.Quota, entries...) == nil
-	}
-	return v.toll.Allows(ctx, c.Quota, entries...)
 }
 
 // makeRoom forgets names from a full set. If the caller would miss any, it fails.

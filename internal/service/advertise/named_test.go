@@ -60,6 +60,16 @@ func TestANarrowGlobIsRememberedAndAWideOneSaysThatItIsNot(t *testing.T) {
 	})
 }
 
+func TestALongStackCanBePushedInParts(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, ann := w.gateway(), w.user("ann")
+		w.createMany(ann, "stack/a", recentNames) // She has pushed these.
+		w.createMany(w.user("bob"), "stack/b", recentNames)
+		w.forFetch(v, ann, branches+"stack/")
+		w.wantPush(v, ann, besideMain(numbered("stack/a", 0, recentNames), numbered("stack/b", 0, recentNames))...)
+	})
+}
+
 func TestNoNameIsForgottenInSilence(t *testing.T) {
 	const refs = index.MaxMembers + 200
 	inWorld(t, refs, func(w *world) {

@@ -161,24 +161,16 @@ func (v *Lister) readSets(ctx context.Context, b *notebook, width index.Width, l
 	return known
 }
 
-// isWhole reports whether some notes have all that was written surely. One owner's copy does, unless it is that of a node
-// which was cut off.
-func (v *Lister) isWhole(n notes) bool {
-	if n.err != nil && v.reachesNoShard() {
-		v.NoteCutOff()
-	}
-	return n.err == nil || errors.Is(n.err, index.ErrMinority) && !v.wasJustCutOff()
-}
-
 // errNoQuorum means that a caller's notes could not be read in full.
 var errNoQuorum = fmt.Errorf("%w: none of its nodes is sure to have the caller's names", index.ErrUnavailable)
 
-// readWhole is read for a listing that Git may prune by. It waits for the index as long as for a shard.
+// readWhole is read for a listing that Git may prune by. It waits for a quorum as long as for a shard, since links return one by
+// one after a cut. Then one owner that is up to date will do: every shard has answered, so the others are down, and not cut off.
 func (v *Lister) readWhole(ctx context.Context, c Caller) (notes, error) {
 	for deadline := time.Now().Add(timeouts.ShardCall); ; {
 		known, isLate := v.read(ctx, c, index.FromAll), time.Now().After(deadline)
 		heardTheRest := isLate && errors.Is(known.err, index.ErrIncomplete)
-		if v.isWhole(known) || heardTheRest && v.hasAcceptedLoss(ctx, c) {
+		if known.err == nil || heardTheRest && (errors.Is(known.err, index.ErrMinority) || v.hasAcceptedLoss(ctx, c)) {
 			return known, nil
 		}
 		if isLate || !wait.For(ctx, timeouts.IndexDown) {
@@ -215,12 +207,19 @@ func (v *Lister) hasAcceptedLoss(ctx context.Context, c Caller) bool {
 }
 
 // inBothSets returns the entries that note some refs, in one of a credential's own sets and in the user name's.
-func (b *notebook) inBothSets(set int, refs []string, value []byte, consistency index.Consistency) (entries []index.Entry) {
+func (b *notebook) inBothSets(set int, refs []string, value []byte, consistency index.Consistency) []index.Entry {
+	entries := b.inSet(set, refs, value, consistency)
+	for _, e := range entries {
+		e.Key = b.keys[set+toNamed]
+		entries = append(entries, e)
+	}
+	return entries
+}
+
+func (b *notebook) inSet(set int, refs []string, value []byte, consistency index.Consistency) (entries []index.Entry) {
 	now := clock.Now()
-	for _, key := range []index.Key{b.keys[set], b.keys[set+toNamed]} {
-		for _, ref := range refs {
-			entries = append(entries, index.Entry{Key: key, Member: ref, Value: value, Stamp: now, TTL: noteTTL, Consistency: consistency})
-		}
+	for _, ref := range refs {
+		entries = append(entries, index.Entry{Key: b.keys[set], Member: ref, Value: value, Stamp: now, TTL: noteTTL, Consistency: consistency})
 	}
 	return entries
 }

@@ -18,30 +18,32 @@ import (
 // A caller is shown every ref that it owns. The shards' owner tables say which those are. A fetch needs them all. A push must
 // go on while a shard is down, and then takes the names of that shard's refs from the caller's hints (hints.go).
 
-// maxOwnRefs bounds the own refs in one listing (I7).
-var maxOwnRefs = 10_000
+// MaxOwnRefs bounds the own refs in one listing (I7). The name's other credentials can fill it only up to maxNameRefs.
+var MaxOwnRefs, maxNameRefs = 50_000, 10_000
 
 // sharedOwnRefs is how many of the latest a shared credential is shown.
 const sharedOwnRefs = 256
 
 var (
 	// ErrTooManyOwn means that a caller owns more refs than a listing may have.
-	ErrTooManyOwn = fmt.Errorf("your token and user name own over %d refs, which are too many to list", maxOwnRefs)
+	ErrTooManyOwn = fmt.Errorf("your token and user name own over %d refs, which are too many to list", MaxOwnRefs)
 	// ErrOwnUnknown means that a push's advertisement failed rather than leave out some of its caller's refs.
 	ErrOwnUnknown = fmt.Errorf("%w: neither every shard nor the index can say which refs are the caller's", refstore.ErrUnavailable)
 )
 
-var crowdedName = fmt.Sprintf("Other tokens have made so many refs under your user name that only %d are listed. "+
-	"Those of your own token all are. Give each client its own user name.\n", maxOwnRefs)
+const crowdedName = "Other tokens have made so many refs under your user name that some are not listed. " +
+	"Those of your own token all are. Give each client its own user name.\n"
 
 // ownRefs asks the owner tables for the caller's refs among some names. Partial is as in an owners.Query.
 func (v *Lister) ownRefs(ctx context.Context, c Caller, within refstore.Intervals, partial bool) (owners.Owned, error) {
-	q := owners.Query{Repo: c.Repo.ID, Caller: owners.Caller(c.Who), Within: within, Limit: maxOwnRefs + 1, Partial: partial}
+	q := owners.Query{
+		Repo: c.Repo.ID, Caller: owners.Caller(c.Who), Within: within, Limit: maxNameRefs + 1, OwnLimit: MaxOwnRefs + 1, Partial: partial,
+	}
 	if c.Who.IsShared() {
-		q.Limit = sharedOwnRefs
+		q.Limit, q.OwnLimit = sharedOwnRefs, 0
 	}
 	own, err := owners.List(ctx, v.refDB, q)
-	if own.Own > maxOwnRefs {
+	if own.Own > MaxOwnRefs {
 		return owners.Owned{}, ErrTooManyOwn
 	}
 	if own.Full && !c.Who.IsShared() {
@@ -82,14 +84,14 @@ func (v *Lister) ownRefsForPush(ctx context.Context, seen *pushNotes) ([]string,
 	c, deadline := seen.caller, time.Now().Add(timeouts.ShardCall)
 	for {
 		own, whole, err := v.ownRefsInReach(ctx, c)
-		if err != nil || c.Who.IsShared() {
-			return refsOf(own.Tips), err
+		if err != nil {
+			return nil, err
 		}
 		if whole {
 			v.repairHints(ctx, c, seen.read(ctx), own)
 			return refsOf(own.Tips), nil
 		}
-		if known := v.read(ctx, c, index.FromAll); v.isWhole(known) && known.hintsEveryOwnRef() {
+		if known := v.read(ctx, c, index.FromAll); v.hintsVouch(c, known) {
 			return slices.Concat(refsOf(own.Tips), known.hinted(ownPushed), known.hinted(namedPushed)), nil
 		}
 		if time.Now().After(deadline) || !wait.For(ctx, timeouts.IndexDown) {

@@ -1,6 +1,7 @@
 package advertise
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/repo/owners"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // createAs has a caller make some branches in a folder, each at a commit of its own. That leaves no hint.
@@ -86,9 +88,9 @@ func (w *world) noticeFor(v *Lister, c Caller) string {
 
 // withFewOwnRefs lowers the bound, so that a test can pass it.
 func withFewOwnRefs(t *testing.T) {
-	usual := maxOwnRefs
-	maxOwnRefs = 400
-	t.Cleanup(func() { maxOwnRefs = usual })
+	own, name := MaxOwnRefs, maxNameRefs
+	MaxOwnRefs, maxNameRefs = 600, 400
+	t.Cleanup(func() { MaxOwnRefs, maxNameRefs = own, name })
 }
 
 func TestACallerIsShownEveryRefThatItsNameOwns(t *testing.T) {
@@ -104,8 +106,8 @@ func TestPastItsBoundAListingFailsAndEachRemedyWorks(t *testing.T) {
 	withFewOwnRefs(t)
 	inWorld(t, 30, func(w *world) {
 		ann := w.user("ann")
-		w.createMany(ann, "mine", maxOwnRefs)
-		w.wantBoth(ann, besideMain(numbered("mine", 0, maxOwnRefs)))
+		w.createMany(ann, "mine", MaxOwnRefs)
+		w.wantBoth(ann, besideMain(numbered("mine", 0, MaxOwnRefs)))
 		w.createMany(ann, "more", 1)
 		_, fetchErr := w.forFetch(w.gateway(), ann, branches)
 		if _, err := w.gateway().ForPush(w.t.Context(), ann); !errors.Is(err, ErrTooManyOwn) || !errors.Is(fetchErr, ErrTooManyOwn) {
@@ -118,20 +120,20 @@ func TestPastItsBoundAListingFailsAndEachRemedyWorks(t *testing.T) {
 
 		scoped, shared := ann, ann
 		scoped.Scope, shared.Who.Shared = branches+"mine/", true
-		w.wantBoth(scoped, besideMain(numbered("mine", 0, maxOwnRefs), []string{"more/0"}))
+		w.wantBoth(scoped, besideMain(numbered("mine", 0, MaxOwnRefs), []string{"more/0"}))
 		shared.Who.ID = "with none of the first one's notes"
-		w.wantBoth(shared, besideMain(numbered("mine", maxOwnRefs+1-sharedOwnRefs, maxOwnRefs), []string{"mine/0", "more/0"}))
+		w.wantBoth(shared, besideMain(numbered("mine", MaxOwnRefs+1-sharedOwnRefs, MaxOwnRefs), []string{"mine/0", "more/0"}))
 	})
 }
 
 func TestNoStrangerUnderTheSameNamePushesARefOutOfAListing(t *testing.T) {
 	withFewOwnRefs(t)
 	inWorld(t, 30, func(w *world) {
-		v, alice, flood := w.gateway(), w.holder("git", "alice", auth.Write, ""), 2*maxOwnRefs
+		v, alice, flood := w.gateway(), w.holder("git", "alice", auth.Write, ""), 2*maxNameRefs
 		w.createAs(w.holder("git", "expired", auth.Write, ""), "old", 3)
 		w.createMany(alice, "mine", 300)
 		w.createMany(w.holder("git", "stranger", auth.Write, ""), "flood", flood)
-		want := besideMain(numbered("mine", 0, 300), numbered("old", 0, 3), numbered("flood", flood-(maxOwnRefs+1-303), flood))
+		want := besideMain(numbered("mine", 0, 300), numbered("old", 0, 3), numbered("flood", flood-(maxNameRefs+1-303), flood))
 		w.wantBoth(alice, want)
 		w.wantFetch(v, alice, []string{branches}, want...)
 		if notice := w.noticeFor(v, alice); !strings.Contains(notice, "its own user name") {
@@ -174,8 +176,89 @@ func TestHintsNameEveryOwnRefOfAShardThatIsDown(t *testing.T) {
 			w.wantPush(w.gateway(), ann, w.unread(besideMain(mine), down)...)
 			w.wantPush(minority, w.holder("ann", "renewed", auth.Write, ""), w.unread(besideMain(mine), down)...)
 			w.wantPush(minority, w.user("newcomer"), "main")
+			if nearby := minority.Nearby(w.t.Context(), ann); len(nearby) > 8*recentNames {
+				t.Errorf("a push may wait for the shard on %d refs' lines", len(nearby))
+			}
 		})
 	}
+}
+
+func TestASharedCredentialsRefsAreHintedToo(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		const down = branches + "mine/0"
+		fleet, mine := w.shared("bot"), numbered("mine", 0, 12)
+		w.createMany(fleet, "mine", len(mine))
+		w.hint(w.gateway(), fleet, numbered(branches+"mine", 0, len(mine))...)
+		w.fail(down)
+		for _, c := range []Caller{fleet, w.user("bot")} {
+			w.wantPush(w.gateway(), c, w.unread(besideMain(mine), down)...)
+		}
+	})
+}
+
+// loneOwner is one replica of the index, which is up to date for all that it can tell. Until some time it hears of no other.
+type loneOwner struct {
+	index.Store
+	until time.Time
+}
+
+func (l loneOwner) GetTagged(ctx context.Context, width index.Width, limit int, keys ...index.Key) ([]index.Entry, error) {
+	if time.Now().Before(l.until) {
+		return nil, index.ErrMinority
+	}
+	return l.Store.GetTagged(ctx, width, limit, keys...)
+}
+
+func TestAFetchWaitsForTheReplicasThatACutHadHidden(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, ann := w.gateway(), w.user("ann")
+		w.wantFetch(w.gateway(), ann, byName("others/1"), "others/1")
+		v.index = loneOwner{w.Index, time.Now().Add(2 * time.Second)}
+		w.wantFetch(v, ann, []string{branches}, "main", "others/1")
+	})
+}
+
+func TestAPushIsShownARefThatWasMadeBeyondAPartition(t *testing.T) {
+	knownbug.Expect(t, "push-across-a-cut-still-misses-its-branch", "the push is not shown")
+	inWorld(t, 30, func(w *world) {
+		v, ann := w.gateway(), w.user("ann")
+		w.createAs(ann, "mine", 1)
+		w.hint(w.gateway(), ann, branches+"mine/0")
+		w.fail(branches + "mine/0")
+		v.index = loneOwner{w.Index, time.Now().Add(time.Hour)}
+		if listing, err := v.ForPush(w.t.Context(), ann); err == nil {
+			if got, _ := names(listing.Refs); !slices.Contains(got, "mine/0?") {
+				t.Errorf("the push is not shown mine/0: %v", got)
+			}
+		}
+	})
+}
+
+func TestNoOtherTokenCrowdsOutWhatANameHas(t *testing.T) {
+	knownbug.Expect(t, "token-crowds-a-name", "(?s)an earlier token's name is gone.*an earlier token's ref is gone.*a sibling blocks")
+	withFewOwnRefs(t)
+	inWorld(t, 30, func(w *world) {
+		v, old, renewed := w.gateway(), w.holder("ann", "old", auth.Write, ""), w.holder("ann", "renewed", auth.Write, "")
+		stranger := w.holder("ann", "stranger", auth.Write, "")
+		w.createMany(old, "mine", 300)
+		w.wantFetch(v, old, byName("others/1"), "others/1")
+		for some := range slices.Chunk(numbered(branches+"flood", 0, index.MaxMembers), keptNames) {
+			time.Sleep(time.Second)
+			v.noteFetched(w.t.Context(), w.holder("ann", some[0], auth.Read, ""), some)
+		}
+		w.createMany(stranger, "more", MaxOwnRefs+1)
+		got, err := w.forFetch(v, renewed, branches)
+		if err == nil && !slices.Contains(got, "others/1") {
+			t.Error("an earlier token's name is gone")
+		}
+		if err == nil && !slices.Contains(got, "mine/0") {
+			t.Error("an earlier token's ref is gone")
+		}
+		stranger.Who.Minted = "another child of the same parent"
+		if _, err := w.forFetch(v, stranger, branches); err != nil {
+			t.Errorf("a sibling blocks a minted token: %v", err)
+		}
+	})
 }
 
 func TestAPushFailsIfNothingCanSayWhichRefsAreItsCallers(t *testing.T) {
@@ -191,9 +274,10 @@ func TestAPushFailsIfNothingCanSayWhichRefsAreItsCallers(t *testing.T) {
 			if _, err := v.ForPush(w.t.Context(), c); !errors.Is(err, ErrOwnUnknown) || time.Since(began) > 5*time.Second {
 				t.Errorf("with %s, the advertisement ended in %v after %v", what, err, time.Since(began))
 			}
-			w.wantPush(v, w.shared("fleet"), "main")
 		}
 		wantFailure("a full set of hints", w.Index, full)
+		wantFailure("a full set of its name's hints", w.Index, w.holder("full", "renewed", auth.Write, ""))
+		wantFailure("a shared token and no index", deadIndex{w.Index}, w.shared("fleet"))
 		wantFailure("no index", deadIndex{w.Index}, ann)
 		wantFailure("an index that is behind", forgetfulIndex{w.Index}, ann)
 	})

@@ -181,9 +181,14 @@ func (v *Lister) Nearby(ctx context.Context, c Caller) []string {
 	seen := &pushNotes{lister: v, caller: c}
 	own, _, _ := v.ownRefsInReach(ctx, c) // The push will say what it could not find.
 	known := seen.read(ctx)
-	refs := append(known.namedForPush(), refsOf(own.Tips[:min(len(own.Tips), smallRefs)])...)
+	most := smallRefs
+	if v.lacksAShard() { // The push may wait for that shard once for each line.
+		most = recentNames
+	}
+	mine := refsOf(own.Tips)
+	refs := append(known.namedForPush(mine), mine[:min(len(mine), most)]...)
 	if !v.isLarge(ctx, s, sizeTTL) {
-		refs = append(refs, latest(slices.Concat(known.sets[:namedServed]...), smallRefs)...)
+		refs = append(refs, latest(slices.Concat(known.sets[:namedServed]...), most)...)
 	}
 	refs = append(withTwins(refs), branchesOf(seen.served(ctx))...)
 	var tips []refdb.Tip

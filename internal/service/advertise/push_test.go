@@ -266,14 +266,10 @@ func TestAMirrorHasFewEnoughCanariesToDeleteWhateverTheNames(t *testing.T) {
 			l.Limit = smallRefs
 			l.Unlist(cluster.Unlisted{Prefix: branches})
 		})
-		refs := make([]string, recentNames)
-		for i := range refs {
-			refs[i] = fmt.Sprintf("%s%0*d", branches, 256-len(branches), i)
-		}
-		w.create(refs...)
+		const refs = 300
 		v, alice := w.gateway(), w.user("alice")
-		w.hint(v, alice, refs...)
-		if shown, _ := w.advertised(v, alice); len(shown) > 3+recentNames {
+		w.createMany(alice, strings.Repeat("x", 240), refs)
+		if shown, _ := w.advertised(v, alice); len(shown) > 3+refs || len(shown) < refs {
 			t.Errorf("a mirror would delete %d names", len(shown))
 		}
 	})

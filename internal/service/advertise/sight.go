@@ -45,7 +45,7 @@ func (g Sight) Shows(ctx context.Context, ref string) bool {
 	}
 	seen := &pushNotes{lister: v, caller: c}
 	own, _ := v.ownRefsForPush(ctx, seen) // After a failure the push is refused, and can be run again.
-	return slices.Contains(append(own, seen.read(ctx).namedForPush()...), ref)
+	return slices.Contains(append(own, seen.read(ctx).namedForPush(own)...), ref)
 }
 
 // Shared reports whether the caller's credential is declared as a fleet's.

@@ -21,6 +21,8 @@ type Probes struct {
 	created []*commit
 	// maker is the user name that created them all.
 	maker string
+	// WithoutGit leaves out the last step of a probe, for a caller that can start no process.
+	WithoutGit bool
 }
 
 // NewProbes creates some branches off trunk, in a cluster that is whole. Their names start with
@@ -51,7 +53,7 @@ func (p *Probes) Try(ctx context.Context, urls []string) map[string]bool {
 				maker := c
 				maker.user = p.maker
 				maker.checkPushIsShown(ctx, b.ref)
-				ok[i] = c.probe(ctx, b)
+				ok[i] = c.probe(ctx, b, p.WithoutGit)
 			}
 		})
 	}
@@ -83,7 +85,7 @@ func (p *Probes) Attack(ctx context.Context, urls []string) {
 
 // probe does a user's round on a branch: it fetches it by name, pushes on top, and has stock Git fetch
 // the result. It does not use read, whose lone prefix is a listing, and so needs every shard.
-func (c client) probe(ctx context.Context, b *branch) bool {
+func (c client) probe(ctx context.Context, b *branch, withoutGit bool) bool {
 	c.sticky = true
 	tip, ok := c.fetch(ctx, b.ref, object.ID{}, delivery{haves: []*commit{c.trunk.Load()}})
 	if !ok || tip == nil {
@@ -94,6 +96,9 @@ func (c client) probe(ctx context.Context, b *branch) bool {
 	}
 	if c.send(ctx, write{ref: b.ref, old: tip, base: tip, new: c.work(tip)}).Outcome != record.OK {
 		return false
+	}
+	if withoutGit {
+		return true
 	}
 	s := stock{client: c, dir: filepath.Join(c.Dir, "probe-"+path.Base(b.ref))}
 	defer os.RemoveAll(s.dir)

@@ -1,0 +1,18 @@
+# Open: another token can crowd what a user name has
+
+**Found by** a model testing [exact listings](../exact-listings.md) from outside.
+
+What a stored credential has itself pushed or named is safe from every other. What it inherits through its user name is not.
+
+| Another token, under your user name | Then |
+|---|---|
+| names thousands of refs, or names yours and then forgets it | A name that your earlier token fetched leaves your listing, in silence. |
+| makes refs, until the name has over 10,000 | Your earlier token's oldest refs can leave it. Only a fetch that is sent a pack says so. |
+| makes over 4,096 refs | While a shard is down, your pushes at the plain URL fail. |
+| is minted from your token's parent, and makes over 50,000 refs | Your plain fetches and pushes fail. |
+
+**Cause.** A renewed token and a stranger's are the same to the server, so they share the name's bounded room. A ref's record names only a minted token's parent, so siblings are one owner.
+
+**Remedy.** Use another user name, or fetch the refs by name again.
+
+**Test.** `TestNoOtherTokenCrowdsOutWhatANameHas`, which is expected to fail.
