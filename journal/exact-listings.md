@@ -26,6 +26,7 @@ It first declared every name with 200 tips, and so took a person's exact listing
 It also declares a name with 10,000 refs at few commits. It cannot find a name that was only hot, since that was never stored.
 
 **Past 50,000 own refs, the listing fails.** The bound was 10,000, which stopped a loader of 33,000 branches and a bot with 10,050 release tags, both of which had worked.
+Such a loader is now slower at the plain URL, since Git matches each refspec against every ref that it is shown. With a shared token it is not.
 
 | Option | Why not |
 |---|---|
@@ -54,7 +55,7 @@ for a dead shard, so then it searches only the latest 16, as before.
 |---|---|---|
 | A shared credential needs no hints. | With a shard down, 2 of its 12 refs passed for absent. | It writes them, within its rate. |
 | Only the credential's own set can be too full to vouch. | A renewed token was shown 27 of 40 refs. | Either set can. |
-| Once every shard answers, a lone replica is right. | For 2 s after a cut, a fetch lacked a name that the other two had. | A fetch waits 4 s for a quorum. |
+| Once every shard answers, a lone replica is right. | For 2 s after a cut, a fetch lacked a name that the other two had. | A fetch waits 4 s for a quorum. [Some still lack it](bugs/name-is-missed-as-a-cut-ends.md). |
 | A notice is enough for a spent quota. | No pack was sent, and a prune then dropped 1,099 tracking refs. | The fetch by name fails. |
 
 ## What is left

@@ -15,6 +15,8 @@ It now [fails](../exact-listings.md) after those 4 s, unless one replica of the 
 **What is left, and open.** That replica cannot know of a hint that was written beyond a partition. So a branch that its owner made on the far side, on a shard there, is not shown to a push on this side,
 and `git push origin :` passes over it. A model testing from outside found 8 of 8 such branches missing.
 
+So it does with a branch whose shard is down and which has no hint, because every replica was lost or its owner had not pushed for 90 days.
+
 No node on this side can tell that from two dead nodes, with no such branch. To fail in both cases would have a dead shard stop every push of the callers whose hints share its nodes, about a quarter of them on six nodes.
 Refs that are listed in their owner's own shard, by its log, would end this.
 

@@ -23,6 +23,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 const keys = 200
@@ -308,6 +309,21 @@ func TestTheOwnerThatIsLeftHasWhatWasWrittenToAllAndSaysThatItIsAlone(t *testing
 	rpctest.Eventually(t, "the last owner answers", func() bool {
 		got, err := client(c).GetTagged(t.Context(), index.FromAll, 1, entries[0].Key)
 		return len(got) == 1 && errors.Is(err, index.ErrMinority)
+	})
+}
+
+func TestAReadHasWhatACutOffOwnerAndFallbackTookOrSaysThatItMayNot(t *testing.T) {
+	knownbug.Expect(t, "name-is-missed-as-a-cut-ends", "passed for whole")
+	c, entry := startIndex(t, "abcabc").Cluster, tagged(0, index.Quorum)[0]
+	strand(t, c, entry)
+	nodes := ranked(c, entry.Key)
+	nodes[len(nodes)-1].Stop()
+	rpctest.Eventually(t, "a quorum answers", func() bool {
+		got, err := client(c).GetTagged(t.Context(), index.FromAll, 1, entry.Key)
+		if err == nil && len(got) == 0 {
+			t.Error("a set without the entry passed for whole")
+		}
+		return err == nil
 	})
 }
 
