@@ -13,3 +13,13 @@ Its reads then took the route with fewer packets and more trips, and its timeout
 
 The quickest reply must be late by three times as much as the mean is later still. If a queue is ever that steady, it passes for distance until one round is quicker.
 `TestALongerPathIsNoQueueingButALastingQueueIs` has the cases.
+
+`NODES=12 SECONDS_EACH=8 scripts/bench trips`, three times in turn on a quiet machine:
+
+| Trips | `9cc47f3e` | With this change |
+|---|---|---|
+| A push | 7.2, 7.3, 7.3 | 4.8, 4.7, 4.6 |
+| A fetch on one connection | 6.7, 6.8, 6.7 | 4.3, 4.3, 4.2 |
+| A fetch across nodes | 9.8, 9.9, 9.8 | 7.4, 7.3, 7.3 |
+
+With queueing held at zero, `48e27d9f` had given 4.3 and 3.2. The rest is probably what exact listings cost, which we did not measure apart.
