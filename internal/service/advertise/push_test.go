@@ -206,7 +206,10 @@ func TestHavesHoldWhatWasServedAndSamples(t *testing.T) {
 
 func TestASharedCredentialIsNoHotSpot(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
-		gateways, agent := []*Lister{w.distantGateway(0, trip), w.distantGateway(0, trip)}, w.shared("agent")
+		gateways, agent := []*Lister{w.gateway(), w.gateway()}, w.shared("agent")
+		for _, v := range gateways {
+			v.index = distantIndex{w.Index, trip}
+		}
 		w.createMany(agent, "task", 2*sharedOwnRefs)
 		w.forPush(gateways[0], agent)
 		const pushes = 1000
