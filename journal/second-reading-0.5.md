@@ -1,0 +1,67 @@
+# A second reading of release 0.5
+
+A model that wrote none of them read the proposed limits, and every change to an existing test or promise from 48e27d9f to cde50568. It ran nothing.
+"Fixed" below means that a test of the right answer exists, and not that the reader saw it pass.
+
+## Limits
+
+A known issue is a limit only if a test shows Git's own server doing the same (*Git*), or its entry shows two pasts that no node within reach can tell apart (*pasts*),
+or the command fails and only Git's words are wrong (*words*).
+
+| Limit | Ground | Verdict |
+|---|---|---|
+| [`resume` on an old disk](bugs/old-majority-out-of-reach.md) | pasts | Accepted. "The pushes can be got back" is too strong: see [the second pair of pasts, and the packs](forks.md). |
+| [A snapshot of memory](bugs/old-memory-passes-no-gate.md) | pasts | Accepted for peers that have heard nothing since. **Rejected** for one that has heard less than two round trips. |
+| [Additions to a name's listing](bugs/stranger-adds-to-a-listing.md) | pasts | Accepted. **Rejected:** "It can take none away". It can [crowd out an earlier token's](bugs/token-crowds-a-name.md). |
+| ["fetch first"](bugs/dead-shard-is-told-fetch-first.md), ["stale info"](bugs/lease-after-an-old-fetch.md) | words | Accepted |
+| ["Authentication failed"](bugs/git-blames-its-token.md) | words, Git | Accepted. One sighting of five is untraced. |
+| [`-o create-only`](bugs/create-only-at-the-same-commit.md), [a narrow prune](bugs/narrow-prune-leaves-refs.md), [a renamed file](bugs/squashed-revert-of-a-carried-change-is-left-out.md) | Git | Accepted |
+| Not proposed: a stranger's unlisted ref passes for absent | Git | Accepted, by `as-with-hidden-refs.txtar` |
+| Not proposed: [a shared credential's lease](bugs/lease-on-own-work.md), and its prune | pasts, Git | Accepted |
+
+## The 26 losses, wrong answers and holes of 0.4
+
+| Verdict | Which | Test |
+|---|---|---|
+| Fixed: 8 | The stale list of repositories | `TestANodeThatCannotReachTheCatalogListsNothingFromItsCopyUnasked` |
+| | Two of `--deepen` | `TestVersion0DeepensWhatItWantsWhateverMovesBetweenItsRequests`, `TestAmongACrowdADeletedBranchCutsNoBranchThatBorrowsFromIt` |
+| | A first push's events | `TestABranchListsNothingOfTheTrunkThatTheSamePushChose` |
+| | Two of Git LFS | `TestFilesThatMayHaveBeenDeletedBeforeFormat4ComeOnlyWithAFlag`, `TestAMirrorSendsTheFilesThatItSkippedBeforeFormat4` |
+| | A stripped key, and a revocation after a purge | `TestWhatRelease3LeftInItsMergeQueuesIsPutRight`, `TestARestoreAfterAPurgeHoldsAChangeWhoseRevocationMayHaveLeftNoEpitaph` |
+| A limit, or fixed but for one: 6 | `resume`, the lease on absence, the narrow prune, "fetch first", `-o create-only`, the renamed file | above, and `lease-among-many-own-branches.txtar` |
+| Open in part: 7 | Memory, additions to a listing, a fetch's prune, a push across a cut, a named branch, the squash of 0.3, the landing key | below |
+| Open, as before: 5 | Greedy clients, proxies of TCP, costly changes, a missed revocation, reading after a client has left | marked |
+
+So "no known bug loses data or gives a wrong answer" was not true. These remained:
+
+| Kind | What |
+|---|---|
+| Loss | A peer that was cut off within two round trips of a snapshot of memory does not notice it. No test is marked for this. |
+| Loss | After a fork, [packs that the resumed side has compacted](forks.md) may be gone. This is reasoned. |
+| Wrong | [A push across a partition](bugs/push-across-a-cut-still-misses-its-branch.md) passes over its own branch, as does one whose shard is down and which has no hint. |
+| Wrong | As a cut ends, a fetch can lack a ref that was named. A restore, a recovery or 90 idle days [forget names in silence](exact-listings.md#what-is-left). |
+| Wrong, and a hole | [Another token can crowd a name](bugs/token-crowds-a-name.md). That it can fail the name's pushes is new in 0.5. |
+| Wrong | A change that 0.3 dropped beneath a squash [stays dropped](held-changes.md#changes-beneath-a-squash) if its commits have expired, or the search gives up. |
+| A hole | [A forgery by the old landing key](retired-landing-key.md#what-is-left) is believed from an administrator, or if it was stored before. |
+
+The journal of 0.4 admits five more that no list has named. The reader did not check them against the code:
+[a change that stays dropped](bugs/unread-squash-decides-a-change.md), [one that lands twice](bugs/carried-change-lands-twice.md), [a mirror's stale agreement](mirror-agreements.md), and [two of backups](vouching-for-backups.md#what-is-left).
+
+Two more losses were named in the first pass, and then fixed: a term used twice among five voters, and empty entries that outweighed a witness.
+
+## Changed tests and promises
+
+| Where | Verdict |
+|---|---|
+| `test/faults`, `test/promises` | Stricter. A push must be shown its own refs, and `hinted` lost its excuse. No seed, limit or timeout changed. |
+| `test/differential` | Stricter on the whole. Four excuses for `--deepen` went. Two narrow ones came: a refusal in version 0 that is checked on the graph, and twins that sent disjoint wants. |
+| Old nodes, automatic unlisting, Git 2.39's `--deepen`, partial backups, a spent quota, `ls-remote --tags` | These follow behaviour that was changed on purpose. |
+| Calls, trips and allocations of a push, and the advertisement's 63 KiB | Raised or deleted for [exact listings](exact-listings.md#counts). They must come down again. |
+| A full set of hints from a clock that was ahead; a mirror's canaries | Eased, and then restored |
+| Promises that no token pushes out another's refs or hints | Weakened, and then restored. Known issues say how they are broken. |
+| Promises of one refusal, and of a snapshot of memory | They claimed too much, and now give their bounds. |
+| `TestAMemberWhoseMemoryIsTakenBackLosesNoWrite` | **Eased.** It lost its mark, and now waits for three exchanges. What it showed without them has no test. |
+| Two long cases of `test/model/fork_test.go`, new in 0.5 | **Eased,** with no reason given. Two members may crash, and not three, and there are two elections, and not three. |
+| The simulation's rule `failover`, new in 0.5 | **Eased** after it failed: it excuses twins and refs that take a folder's name, and counts from the fault's start, as `refusal` does. The twins have a marked test, and the limit fell from 4 s to 1. |
+
+`disasters-grace` failed once, and passed when it was run again with no fix. [The load is blamed](sound-parts.md), without proof.
