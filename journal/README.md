@@ -178,6 +178,8 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [baseline](baseline.md): The first working commit, beside stock Git.
 - [monorepo-baseline](monorepo-baseline.md): What agents cost in a monorepo, at the start.
 - [load-generator](load-generator.md): A load generator that is cheap, and still honest.
+- [ordinary-day](ordinary-day.md): A load with real owners, CI and plain fetches.
+- [distance](distance.md): Why a long route is not queueing.
 - [counting-trips](counting-trips.md): Counting round trips on one machine.
 - [one-machine](one-machine.md): Where a push's CPU goes on one machine.
 - [whole-target](whole-target.md): The whole target on 24 small machines, and two feedback loops that only they showed.
@@ -197,6 +199,9 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [ordinary-requests](ordinary-requests.md): Judging requests that fail, on a machine where any one may.
 - [unanswered-writes](unanswered-writes.md): What the fault checker counts as a write with no answer.
 - [differential-test](differential-test.md): Comparing with Git's own server.
+- [other-clients](other-clients.md): Comparing five libraries, and raw answers, with Git's own server.
+- [second-reading-0.5](second-reading-0.5.md): Verdicts on the new limits and the changed tests.
+- [runs-for-0.5](runs-for-0.5.md): The checks of the first fixes for 0.5, and those that failed.
 - [written-once](written-once.md): Looking for dead and repeated code, and finding little.
 - [trying-the-deployment](trying-the-deployment.md): Running what is in `deploy/` by hand.
 
