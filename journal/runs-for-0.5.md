@@ -27,6 +27,7 @@ Two models that wrote none of the code recorded what clients sent and got while 
 | | `landing-bomb.txtar` | It took either refusal by words that only one now has. It names both. |
 | | `TestChecksOfCredentialsHoldForChangesMadeAtOnce` | The catalog did not answer in time, at a load of 400. |
 | | Three packages did not build | We had pruned Go's cache, to free the disk. |
+| The whole suite, at abf46c5f, with nothing else running | `TestTwoMembersThatDifferStopServingUntilAThirdDecides` | A comparison that could not tell was not repeated for minutes. To force one gives this failure, and it is now retried with a backoff. That this was the run's cause is inferred: 96 more runs passed. |
 
 ## Changed tests
 

@@ -136,6 +136,7 @@ func (m *Member) forgetDisk() {
 
 // serve starts answering once the member has caught up and its data is sound, and keeps checking it.
 func (m *Member) serve(ctx context.Context, e *engine) {
+	var retry time.Duration
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		err := m.verify(ctx, e)
 		switch {
@@ -145,8 +146,11 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 		case m.serving.Load() == e && errors.Is(err, errUndecided):
 			m.interrupt(err)
 			return
+		case m.serving.Load() == e && err != nil: // It could not tell, so it has yet to be compared.
+			retry = min(2*retry+time.Second, scrubPause())
+			pause = retry
 		case m.serving.Load() == e:
-			pause = scrubPause()
+			pause, retry = scrubPause(), 0
 		case err != nil:
 			m.setPhase(CatchingUp, err)
 			pause = min(pause+catchUpPause, maxRejoinPause)
