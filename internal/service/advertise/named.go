@@ -213,7 +213,11 @@ func (v *Lister) spareNames(ctx context.Context, c Caller) (_ []index.Entry, not
 		notice = fmt.Sprintf("You have named over %d unlisted refs. A plain fetch no longer lists the oldest %d, such as %s; %s",
 			keptNames, len(missed), missed[0], remedyForNames)
 	}
-	return removals(spare), notice, nil
+	spare = removals(spare)
+	for i := range spare {
+		spare[i].Consistency = index.AllOwners // as the names were written, since one replica may answer the next listing
+	}
+	return spare, notice, nil
 }
 
 // Notice returns what this node has yet to tell a caller of their listings, if anything. Call done with whether the client was sent it.
