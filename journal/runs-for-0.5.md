@@ -28,8 +28,10 @@ Two models that wrote none of the code recorded what clients sent and got while 
 | | `TestChecksOfCredentialsHoldForChangesMadeAtOnce` | The catalog did not answer in time, at a load of 400. |
 | | Three packages did not build | We had pruned Go's cache, to free the disk. |
 | The whole suite, at abf46c5f, with nothing else running | `TestTwoMembersThatDifferStopServingUntilAThirdDecides` | A comparison that could not tell was not repeated for minutes. To force one gives this failure, and it is now retried with a backoff. That this was the run's cause is inferred: 96 more runs passed. |
+| The same, at c800a549 | `named-refs.txtar` | A listing still had some names that had just been forgotten. Their removal did not wait for every replica, and now does. That cause is inferred. |
+| | `TestAClusterOfAnEarlierReleaseOpensWhole/065f5527` | It waited for `status` to name an old node, which had rightly exited after 70 ms. Of 0.3 and 0.4 it now requires that exit and its message. |
 
 ## Changed tests
 
 [The second reading](second-reading-0.5.md) has the verdicts. Three easings stand: the test of a memory snapshot waits for a witness, two long cases of the model of forks shrank,
-and the simulation's `failover` and `refusal` were loosened after they failed. No one else has read the change to `landing-bomb.txtar`.
+and the simulation's `failover` and `refusal` were loosened after they failed. No one else has read the changes to `landing-bomb.txtar` and to the test of earlier releases.

@@ -123,9 +123,13 @@ func TestAClusterOfAnEarlierReleaseOpensWhole(t *testing.T) {
 		// The others do without it. Started with the old release by mistake, it is kept apart.
 		s.restart(s.others(last)...)
 		last.Command[0] = s.oldProgram
-		s.must(last.Restart())
-		s.awaitAdvice("too old to share a cluster")
-		s.must(last.Kill())
+		if s.release == release1 || s.release == release2 {
+			s.must(last.Restart())
+			s.awaitAdvice("too old to share a cluster")
+			s.must(last.Kill())
+		} else if out, err := s.runToExit(last); err == nil || !strings.Contains(out, "a format that this release cannot read") {
+			s.t.Fatalf("a release that knows of formats should exit and say why, and ended with %v:\n%s", err, out)
+		}
 		s.switchTo(s.newProgram)
 		s.restart(last)
 		s.checkEveryPart()
