@@ -20,6 +20,7 @@ import (
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/webhook"
+	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
@@ -132,6 +133,7 @@ func (n *node) startPacks(context.Context) error {
 		disk.SetRefilling(n.empty && !n.catalog.Newcomer())
 		n.disk.Store(disk)
 		nodes.Serve(n.server, disk, n.packNodes)
+		cache.Serve(n.server)
 		entries := index.Serve(n.server, disk.DB(), n.index, n.catalog.Newcomer())
 		n.indexServer.Store(entries)
 		disk.OnCut(entries.Distrust)
@@ -148,16 +150,16 @@ func (n *node) startPacks(context.Context) error {
 	})
 	tiers := packstore.Tiered{Nodes: n.packNodes, Bucket: n.bucket.Load()}
 	relayed := &relay.Store{Store: tiers, Calls: n.client, Catalog: n.catalog, Self: n.self}
-	cache, err := packstore.NewCache(relayed, packstore.CacheConfig{
+	packs, err := packstore.NewCache(relayed, packstore.CacheConfig{
 		MemoryBytes: n.cfg.CacheMemoryMiB << 20 * 2 / 3, // The rest is for objects.
 		Dir:         n.path("cache"), DiskBytes: n.cfg.CacheDiskMiB << 20, Self: n.self,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the cache: %w", err)
 	}
-	n.onStop(func() { cache.Close() })
-	n.packs = cache
-	relay.Serve(n.server, cache)
+	n.onStop(func() { packs.Close() })
+	n.packs = packs
+	relay.Serve(n.server, packs)
 	return nil
 }
 
@@ -178,6 +180,7 @@ func (n *node) openRepositories(context.Context) error {
 	}
 	n.refDB = refdb.New(n.refs, n.index, n.catalog)
 	n.objectDB = objectdb.NewStore(n.refDB, n.packs, n.index, n.cfg.CacheMemoryMiB<<20/3)
+	n.objectDB.Cache = cache.NewClient(n.client, n.catalog)
 	n.objectDB.Keys = n.catalog.Keys
 	n.objectDB.TakeShortcuts(encoded.New(scratch, n.cfg.CheckoutDiskMiB<<20))
 	n.objectDB.ConfirmPack = n.packNodes.Confirm

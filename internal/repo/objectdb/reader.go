@@ -24,6 +24,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/ahead"
@@ -35,6 +36,7 @@ type Store struct {
 	RefDB *refdb.DB
 	Packs packstore.Store
 	Index index.Store
+	Cache cache.Cache
 	// Keys returns the cluster's keys, with which a repository's landings are signed and its webhooks opened.
 	Keys func() auth.Keys
 	// RequestCompaction, if set, tells a worker that a line has packs to compact. It must not block.
@@ -54,7 +56,7 @@ type Store struct {
 // NewStore returns a Store that keeps up to cacheBytes of inflated objects.
 func NewStore(refs *refdb.DB, packs packstore.Store, idx index.Store, cacheBytes int64) *Store {
 	noKeys := func() auth.Keys { return auth.Keys{} }
-	return &Store{RefDB: refs, Packs: packs, Index: idx, Keys: noKeys, objects: newObjectCache(cacheBytes)}
+	return &Store{RefDB: refs, Packs: packs, Index: idx, Cache: cache.NewMemory(), Keys: noKeys, objects: newObjectCache(cacheBytes)}
 }
 
 // TakeShortcuts lets a new Store's readers end their chains of deltas in a cache, or in trunk's snapshot. Otherwise they read
@@ -65,7 +67,7 @@ func (s *Store) TakeShortcuts(cache *encoded.Cache) { s.Encoded, s.shunned = cac
 // and must push out none that a push needs.
 func (s *Store) Aside(cacheBytes int64) *Store {
 	aside := NewStore(s.RefDB, s.Packs, s.Index, cacheBytes)
-	aside.Encoded, aside.shunned = s.Encoded, s.shunned
+	aside.Cache, aside.Encoded, aside.shunned = s.Cache, s.Encoded, s.shunned
 	return aside
 }
 

@@ -47,6 +47,7 @@ func (w *world) longTrunk(commits int) (ids []object.ID) {
 func (w *world) reconnect(packs packstore.Store, lookups index.Store) *objectdb.Store {
 	w.Store.Index = lookups // for the indexer
 	store := objectdb.NewStore(refdb.New(w.Refs, lookups, w), packs, lookups, 64<<20)
+	store.Cache = w.Cache
 	store.TakeShortcuts(encoded.New(w.t.TempDir(), encoded.DefaultBytes))
 	w.fetcher = fetch.New(store, fetch.Config{LinkKey: linkKey})
 	return store

@@ -15,7 +15,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
-	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
@@ -25,7 +25,6 @@ import (
 const (
 	// checksumTimeout is how long a clone waits for the checksum of a bulk that is new.
 	checksumTimeout = 2 * time.Second
-	checksumTTL     = 7 * 24 * time.Hour
 	maxChecksums    = 256
 
 	// minMirrorLife is the shortest time for which a mirror's link is worth giving. A gateway's lasts longer.
@@ -211,10 +210,10 @@ func (f *Fetcher) checksumOf(ctx context.Context, b bulk) (checksum, bool) {
 	return checksum{}, false
 }
 
-// learnChecksum shares its result through the index, so that as a rule one gateway does the reading.
+// learnChecksum shares its result through the cache, so that as a rule one gateway does the reading.
 func (f *Fetcher) learnChecksum(ctx context.Context, b bulk) (checksum, error) {
-	key := index.Key{Kind: index.KindChecksum, Repo: b.packs[0].Name.Repo, Name: b.name()}
-	if entries, _ := f.store.Index.Get(ctx, key, 1); len(entries) > 0 && len(entries[0].Value) == sha1.Size {
+	key := cache.Key{Kind: cache.KindChecksum, Repo: b.packs[0].Name.Repo, Name: b.name()}
+	if entries := f.store.Cache.Get(ctx, key)[0]; len(entries) > 0 && len(entries[0].Value) == sha1.Size {
 		return checksum(entries[0].Value), nil
 	}
 	content, err := b.open(ctx, f.store.Packs)
@@ -226,6 +225,6 @@ func (f *Fetcher) learnChecksum(ctx context.Context, b bulk) (checksum, error) {
 		return checksum{}, err
 	}
 	sum := hash.Sum(nil)
-	_ = f.store.Index.Put(ctx, index.Entry{Key: key, Value: sum, Stamp: clock.Now(), TTL: checksumTTL}) // It only saves a reading.
+	f.store.Cache.Put(ctx, cache.Entry{Key: key, Value: sum})
 	return checksum(sum), nil
 }

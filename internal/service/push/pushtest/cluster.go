@@ -19,6 +19,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/snapshot"
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/cache"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -32,6 +33,7 @@ type Cluster struct {
 	Refs  *refstore.Memory
 	Packs *packstore.Memory
 	Index *index.Memory
+	Cache *cache.Memory
 	Repo  *cluster.Repo
 
 	Store     *objectdb.Store
@@ -45,7 +47,7 @@ type Cluster struct {
 // NewCluster returns an empty Cluster.
 func NewCluster(t testing.TB) *Cluster {
 	c := &Cluster{
-		Refs: refstore.NewMemory(), Packs: packstore.NewMemory(), Index: index.NewMemory(),
+		Refs: refstore.NewMemory(), Packs: packstore.NewMemory(), Index: index.NewMemory(), Cache: cache.NewMemory(),
 		Repo: &cluster.Repo{
 			ID: 1, Name: "demo", Trunk: Trunk, LandingKey: cluster.LandingKey{Salt: rand.Text()}, Listing: cluster.NewRepo("").Listing,
 		},
@@ -70,6 +72,7 @@ func (c *Cluster) RunIndexer() {
 func (c *Cluster) Gateway(refs refstore.Store, packs packstore.Store) *Cluster {
 	other := *c
 	other.Store = objectdb.NewStore(refdb.New(refs, c.Index, c), packs, c.Index, 64<<20)
+	other.Store.Cache = c.Cache
 	other.Store.Keys = func() auth.Keys { return c.keys }
 	other.Store.TakeShortcuts(encoded.New(c.t.TempDir(), encoded.DefaultBytes))
 	other.Pusher = push.New(other.Store, push.Config{ScratchDir: c.t.TempDir()})
