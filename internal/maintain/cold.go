@@ -22,7 +22,7 @@ import (
 const (
 	// maxColdPackBytes bounds the pack that is compressed, as about coldEntryBytes are held for each entry.
 	maxColdPackBytes = 1 << 30
-	coldEntryBytes   = 150
+	coldEntryBytes   = 176
 	coldCacheBytes   = 64 << 20
 	// A pack's objects are seldom more than usualExpansion times its size.
 	usualExpansion = 32

@@ -26,7 +26,7 @@ import (
 func (f *farm) pushLarge() line.Pack {
 	f.t.Helper()
 	parent, noise := f.tips[trunk], make([]byte, packstore.MinExtentBytes/2)
-	rand.NewChaCha8([32]byte(append(parent[:], make([]byte, 12)...))).Read(noise)
+	rand.NewChaCha8(parent).Read(noise)
 	f.tips[trunk] = f.client.Commit(pushtest.Files{fmt.Sprint(parent): string(noise)}, parent)
 	packs := f.Push(trunk, f.tips[trunk], f.client.Pack(f.tips[trunk], parent)).Line.Packs
 	k := packs[len(packs)-1]

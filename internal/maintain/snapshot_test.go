@@ -86,7 +86,7 @@ func TestASnapshotKeepsNothingThatWasForcedOffTrunk(t *testing.T) {
 		for _, r := range w.records() {
 			for _, at := range r.Locations() {
 				blocks, err := w.Packs.ReadBlocks(t.Context(), at, 0, int(at.Blocks()))
-				if err != nil || bytes.Contains(bytes.Join(blocks, nil), id[:]) {
+				if err != nil || bytes.Contains(bytes.Join(blocks, nil), object.SHA1.Bytes(&id)) {
 					t.Errorf("a pack of a %s record has the secret (%v)", r.Kind, err)
 				}
 			}

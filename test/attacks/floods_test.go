@@ -77,7 +77,7 @@ func endlessPacks(s *site, scale int) func(context.Context, int) {
 func madeUpIDs(s *site, scale int) func(context.Context, int) {
 	ids := make([]object.ID, 60_000*scale)
 	for i := range ids {
-		rand.Read(ids[i][:])
+		rand.Read(object.SHA1.Bytes(&ids[i]))
 	}
 	tip := []object.ID{s.first}
 	bodies := [][]byte{

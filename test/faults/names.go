@@ -18,7 +18,7 @@ const namedTips = 16
 // refs meanwhile, so it needs a long grace period.
 func (r *run) checkNames(l *workload.Load) error {
 	tips, err := r.tips(l)
-	absent := strings.Repeat("ab", object.IDBytes)
+	absent := strings.Repeat("ab", object.SHA1Bytes)
 	statuses := map[string]int{absent: http.StatusUnprocessableEntity, absent[:12]: http.StatusUnprocessableEntity}
 	for ref, tip := range tips {
 		if strings.HasPrefix(ref, "refs/heads/") && len(statuses) < 2*namedTips {

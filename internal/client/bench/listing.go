@@ -11,7 +11,7 @@ import (
 )
 
 // unreadID is what Coppice advertises for a ref whose shard is down.
-var unreadID = object.ID(bytes.Repeat([]byte{0xff}, object.IDBytes))
+var unreadID = object.SHA1.ID(bytes.Repeat([]byte{0xff}, object.SHA1Bytes))
 
 var errCheckedLate = errors.New("the generator checked a listing too late; give it more cores")
 

@@ -7,7 +7,6 @@
 package importer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -136,7 +135,7 @@ func (im *importer) bring(ctx context.Context, due []protocol.Update, there map[
 func compareForSending(a, b protocol.Update) int {
 	switch isBranch := strings.HasPrefix(a.Ref, headsPrefix); {
 	case isBranch == strings.HasPrefix(b.Ref, headsPrefix):
-		return bytes.Compare(a.New[:], b.New[:])
+		return a.New.Compare(b.New)
 	case isBranch:
 		return -1
 	}

@@ -109,7 +109,7 @@ func usualEntries(tree []byte) (length int) {
 			return length
 		}
 		nameBytes := bytes.IndexByte(rest[nameAt:], 0)
-		size := nameAt + nameBytes + 1 + object.IDBytes
+		size := nameAt + nameBytes + 1 + object.SHA1Bytes
 		if nameBytes <= 0 || size > len(rest) {
 			return length
 		}

@@ -13,7 +13,7 @@ type Abbreviation struct {
 
 // ParseAbbreviation reports whether a text is part of an id, and not all of it.
 func ParseAbbreviation(text string) (Abbreviation, bool) {
-	rest := 2*IDBytes - len(text)
+	rest := 2*SHA1Bytes - len(text)
 	if len(text) < minDigits || rest <= 0 {
 		return Abbreviation{}, false
 	}

@@ -77,12 +77,12 @@ func checkCases() (cases []checkCase) {
 	add(TypeTag, false, tagStart+"tag v1\ntagger T <t@u> 1 +0000\n\nmessage", tagStart+"tag old\n\n")
 	add(TypeTag, true, tagStart+"\nno name", "object "+someID+"\ntype thing\ntag v1\n\n", tagStart+"tag \x00\n\n")
 
-	entry := func(modeAndName string) string { return modeAndName + "\x00" + strings.Repeat("\x22", IDBytes) }
+	entry := func(modeAndName string) string { return modeAndName + "\x00" + strings.Repeat("\x22", SHA1Bytes) }
 	add(TypeTree, true, entry("040000 padded"), entry("0100644 padded"))
 	add(TypeTree, false, "", entry("100664 a"), entry("160000 module"),
 		entry("100644 a.c")+entry("40000 a"), entry("120000 link"))
 	add(TypeTree, true, entry("100644 b")+entry("100644 a"), entry("100644 a")+entry("120000 a"),
-		entry("120000 a")+entry("100644 a.c")+entry("40000 a"), "100644 a\x00"+string(make([]byte, IDBytes)))
+		entry("120000 a")+entry("100644 a.c")+entry("40000 a"), "100644 a\x00"+string(make([]byte, SHA1Bytes)))
 	for _, name := range []string{
 		".", "..", "a/b", ".git", ".GiT", ".git. .", ".git:stream", "GIT~1", `a\.git`, `.git\a`,
 		".g\u200cit", "\ufeff.git", ".git\u206f", ".git\xff",

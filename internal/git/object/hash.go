@@ -36,7 +36,7 @@ func (h *Hasher) Sum() (ID, error) {
 	if collides {
 		return ID{}, ErrCollision
 	}
-	return ID(sum), nil
+	return SHA1.ID(sum), nil
 }
 
 var hashers = sync.Pool{New: func() any { return new(Hasher) }}

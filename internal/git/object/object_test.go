@@ -207,3 +207,22 @@ func BenchmarkHash(b *testing.B) {
 		_, _ = Hash(TypeTree, tree)
 	}
 }
+
+func TestAnIDTakesTheWidthOfItsFormat(t *testing.T) {
+	for format, width := range map[Format]int{SHA1: 20, SHA256: 32} {
+		raw := []byte(strings.Repeat("\xab", width))
+		id := format.ID(append(raw, "and what follows"...))
+		if id.Format() != format || id.String() != strings.Repeat("ab", width) {
+			t.Errorf("%d bytes became %s, of format %d", width, id, id.Format())
+		}
+		if got := format.Append([]byte("x"), id); string(got) != "x"+string(raw) {
+			t.Errorf("%s is written as %x", id, got)
+		}
+		if got := format.Append(nil, ID{}); len(got) != width {
+			t.Errorf("the zero id of format %d is written as %x", format, got)
+		}
+	}
+	if id, err := ParseID(strings.Repeat("ab", 32)); err == nil {
+		t.Errorf("64 digits were read as %s, which nothing can store", id)
+	}
+}

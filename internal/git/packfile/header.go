@@ -10,7 +10,7 @@ import (
 )
 
 // MaxHeaderBytes bounds the length of an entry's header.
-const MaxHeaderBytes = maxVarintBytes + object.IDBytes
+const MaxHeaderBytes = maxVarintBytes + object.SHA1Bytes
 
 const (
 	maxVarintBytes = 8 // enough for any real size or offset, and too few to overflow
@@ -58,10 +58,10 @@ func ParseHeader(b []byte) (h Header, n int, err error) {
 		h.Type = kind
 		return h, n, nil
 	case kindRefDelta:
-		if copy(h.Base[:], b[n:]) < object.IDBytes {
+		if copy(object.SHA1.Bytes(&h.Base), b[n:]) < object.SHA1Bytes {
 			return Header{}, 0, errTruncated
 		}
-		return h, n + object.IDBytes, nil
+		return h, n + object.SHA1Bytes, nil
 	case kindOffsetDelta:
 		distance, more, err := parseDistance(b[n:])
 		if err != nil {
@@ -117,7 +117,7 @@ func AppendHeader(dst []byte, h Header) []byte {
 	dst = append(dst, c)
 	switch kind {
 	case kindRefDelta:
-		return append(dst, h.Base[:]...)
+		return object.SHA1.Append(dst, h.Base)
 	case kindOffsetDelta:
 		return appendDistance(dst, h.Distance, 0)
 	default:

@@ -29,7 +29,7 @@ type record struct {
 const (
 	pageRecords = 1 << 12
 	// pageBytes is what a page costs, with its share of the table and of the lists of awaited bases.
-	pageBytes = pageRecords * 96
+	pageBytes = pageRecords * 112
 )
 
 // An index finds records by number and by id. It grows by pages as entries arrive, so a pack's claim to

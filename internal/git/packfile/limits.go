@@ -83,7 +83,7 @@ var ErrBusy = errors.New("the server is busy with other large pushes; try again 
 const (
 	// indexBudgetBytes is for the records of entries. A push that does not fit fails with ErrBusy: if
 	// it waited, two half-read pushes could wait for each other.
-	indexBudgetBytes = 1 << 30
+	indexBudgetBytes = 1200 << 20
 	// SenderIndexBytes is as much of that as a Meter should let one sender keep. It fits two packs of the most objects.
 	SenderIndexBytes = indexBudgetBytes * 3 / 4
 	// cacheBudgetBytes is for inflated objects. A push that gets no more makes do with what it has.

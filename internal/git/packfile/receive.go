@@ -61,7 +61,7 @@ func (s *scanner) scan() error {
 			return err
 		}
 	}
-	trailer, err := s.in.Peek(object.IDBytes)
+	trailer, err := s.in.Peek(object.SHA1Bytes)
 	if err != nil {
 		return errTruncated
 	}

@@ -212,7 +212,7 @@ func TestBadPacksAreRefusedWithAReason(t *testing.T) {
 		pack   []byte
 	}{
 		{"not a Git pack", []byte("this is something else")},
-		{"checksum", append(packOf()[:openingBytes], make([]byte, object.IDBytes)...)},
+		{"checksum", append(packOf()[:openingBytes], make([]byte, object.SHA1Bytes)...)},
 		{"101 objects", packOf(make([][]byte, 101)...)},
 		{"over the limit of 1 MiB", packOf(whole(noise(2 << 20)))},
 		{"stated size", stated(Header{Type: object.TypeBlob, Size: 10}, zeros)},

@@ -85,7 +85,7 @@ func (p *Received) name(t object.Type, data []byte) (object.ID, []byte, error) {
 func (p *Received) Len() int { return p.index.objects }
 
 // Size returns the length of the pack as it was sent.
-func (p *Received) Size() int64 { return p.end + object.IDBytes }
+func (p *Received) Size() int64 { return p.end + object.SHA1Bytes }
 
 // ResolveBytes returns about how much memory Resolve and ResolveAhead need.
 func (p *Received) ResolveBytes() int64 {

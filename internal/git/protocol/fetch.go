@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxFetchBytes allows a clone to want some three million refs by id, which takes 60 MiB to hold.
+	// maxFetchBytes allows a clone to want some three million refs by id, which takes 100 MiB to hold.
 	maxFetchBytes = 160 << 20
 	// maxExclusions bounds the names of --shallow-exclude, each of which takes several reads to resolve.
 	maxExclusions = 256

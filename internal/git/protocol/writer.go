@@ -78,7 +78,7 @@ func (w *Writer) text(parts ...string) *Writer {
 }
 
 func (w *Writer) id(id object.ID) *Writer {
-	w.buf = hex.AppendEncode(w.buf, id[:])
+	w.buf = hex.AppendEncode(w.buf, object.SHA1.Bytes(&id))
 	return w
 }
 

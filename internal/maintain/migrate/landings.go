@@ -54,6 +54,6 @@ func keepLandings(ctx context.Context, stores Stores) error {
 }
 
 func idOf(raw string) (id object.ID) {
-	copy(id[:], raw)
+	copy(object.SHA1.Bytes(&id), raw)
 	return id
 }

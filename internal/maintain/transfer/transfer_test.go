@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"io"
+	"reflect"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -74,4 +75,22 @@ func FuzzNoStepChangesAServedRepository(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestABackupHoldsTwentyBytesOfASHA1(t *testing.T) {
+	type narrow struct {
+		Made   [20]byte   `cbor:"made"`
+		Pushed [][20]byte `cbor:"pushed"`
+	}
+	stored, want := Encode(narrow{[20]byte{1, 19: 2}, [][20]byte{{}, {3}}}), Landing{object.ID{1, 19: 2}, []object.ID{{}, {3}}}
+	if got := Encode(want); !bytes.Equal(got, stored) {
+		t.Errorf("a landing is written as %x, and was as %x", got, stored)
+	}
+	var got Landing
+	if err := Decode(stored, &got); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("a landing is read as %v (%v)", got, err)
+	}
+	if Decode(Encode(make([]byte, 32)), new(object.ID)) == nil {
+		t.Error("an id of 32 bytes was read, which nothing can store")
+	}
 }

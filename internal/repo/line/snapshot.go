@@ -39,7 +39,7 @@ func (l *Line) IsLong() bool {
 
 // Encode writes the snapshot in its stored form, less what the key of its record says.
 func (s Snapshot) Encode(w *wire.Writer) {
-	w.Fixed(s.Tip[:])
+	w.Fixed(object.SHA1.Bytes(&s.Tip))
 	w.Uint(uint64(s.Last))
 	w.Len(len(s.Layers))
 	for _, at := range s.Layers {
@@ -49,7 +49,7 @@ func (s Snapshot) Encode(w *wire.Writer) {
 
 // DecodeSnapshot is the inverse of Snapshot.Encode.
 func DecodeSnapshot(r *wire.Reader, repo cluster.RepoID, slot cluster.Slot) (s Snapshot) {
-	r.Fixed(s.Tip[:])
+	r.Fixed(object.SHA1.Bytes(&s.Tip))
 	s.Last = Position(r.Uint())
 	for range r.Len() {
 		s.Layers = append(s.Layers, DecodeLocation(r, repo, slot))

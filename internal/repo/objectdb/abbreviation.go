@@ -48,7 +48,7 @@ func (r *Reader) Expand(ctx context.Context, short object.Abbreviation) (ids []o
 		return nil, err
 	}
 	for _, e := range entries {
-		if id := object.ID([]byte(e.Member)); short.Matches(id) {
+		if id := object.SHA1.ID([]byte(e.Member)); short.Matches(id) {
 			ids = append(ids, id)
 		}
 	}

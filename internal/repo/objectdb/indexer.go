@@ -57,7 +57,7 @@ func strictEntry(repo cluster.RepoID, id object.ID, on line.Name, stamp time.Tim
 }
 
 func rootKey(repo cluster.RepoID, id object.ID) index.Key {
-	return index.Key{Kind: index.KindRoot, Repo: repo, Name: string(id[:])}
+	return index.Key{Kind: index.KindRoot, Repo: repo, Name: string(object.SHA1.Bytes(&id))}
 }
 
 func topicOf(key index.Key) refstore.Topic { return refstore.Topic(key.Partition()) }

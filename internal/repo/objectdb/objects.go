@@ -18,7 +18,7 @@ import (
 )
 
 // cacheOverheadBytes is what the cache spends on each object besides its content.
-const cacheOverheadBytes = 160
+const cacheOverheadBytes = 184
 
 // MaxCachedObjectBytes is the size of the largest object that is kept inflated, but for a few wide trees.
 var MaxCachedObjectBytes = limit.Of[int64](2<<20, 1<<10)

@@ -124,7 +124,7 @@ func (s Scope) FindEntries(ctx context.Context, ids []object.ID) (map[object.ID]
 				continue
 			}
 			searches.Go(func() error {
-				if err := budget.Work(ctx, len(ids)*object.IDBytes+budget.StepBytes); err != nil {
+				if err := budget.Work(ctx, len(ids)*object.SHA1Bytes+budget.StepBytes); err != nil {
 					return err
 				}
 				p, found, err := span.Line.findEntries(ctx, i, ids)

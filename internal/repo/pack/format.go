@@ -67,7 +67,7 @@ type Entry struct {
 }
 
 func (e Entry) appendRow(b []byte) []byte {
-	b = appendOffset(append(b, e.ID[:]...), e.Offset)
+	b = appendOffset(object.SHA1.Append(b, e.ID), e.Offset)
 	b = be.AppendUint32(b, uint32(e.Position))
 	b = be.AppendUint32(b, uint32(min(e.Size, math.MaxUint32)))
 	kind := byte(e.Type)
@@ -79,7 +79,7 @@ func (e Entry) appendRow(b []byte) []byte {
 
 func parseEntryRow(b []byte) Entry {
 	return Entry{
-		ID:         object.ID(b),
+		ID:         object.SHA1.ID(b),
 		Offset:     parseOffset(b[20:]),
 		Position:   line.Position(be.Uint32(b[26:])),
 		Size:       int64(be.Uint32(b[30:])),
@@ -133,12 +133,12 @@ type Root struct {
 }
 
 func (r Root) encodeNote(w *wire.Writer) {
-	w.Fixed(r.Tree[:])
+	w.Fixed(object.SHA1.Bytes(&r.Tree))
 	w.Int(r.Time)
 	for _, ids := range [][]object.ID{r.Parents, r.Landed} {
 		w.Len(len(ids))
 		for _, id := range ids {
-			w.Fixed(id[:])
+			w.Fixed(object.SHA1.Bytes(&id))
 		}
 	}
 	r.Needs.Encode(w)
@@ -148,12 +148,12 @@ func (r Root) encodeNote(w *wire.Writer) {
 
 func (r *Root) decodeNote(note []byte) error {
 	in := wire.NewReader(note)
-	in.Fixed(r.Tree[:])
+	in.Fixed(object.SHA1.Bytes(&r.Tree))
 	r.Time = in.Int()
 	for _, ids := range []*[]object.ID{&r.Parents, &r.Landed} {
 		*ids = make([]object.ID, in.Len())
 		for i := range *ids {
-			in.Fixed((*ids)[i][:])
+			in.Fixed(object.SHA1.Bytes(&(*ids)[i]))
 		}
 	}
 	r.Needs, r.Covers = line.DecodeFrontier(in), line.DecodeFrontier(in)
@@ -167,7 +167,7 @@ type idRow struct {
 	target uint32
 }
 
-func prefixOf(id object.ID) uint64 { return be.Uint64(id[:]) }
+func prefixOf(id object.ID) uint64 { return be.Uint64(object.SHA1.Bytes(&id)) }
 
 func (r idRow) append(b []byte) []byte {
 	return be.AppendUint32(be.AppendUint64(b, r.prefix), r.target)

@@ -49,7 +49,7 @@ func writeAll(w *Writer, positions []position) error {
 		w.StartRoot(rootOf(p, after+line.Position(i+1)))
 		for _, id := range p {
 			w.StartEntry(Entry{ID: id, Type: typeOf(id), OnPrevious: id[0]%2 == 0})
-			if _, err := w.Write(append(id[:], id[:]...)); err != nil {
+			if _, err := w.Write(append(object.SHA1.Bytes(&id), object.SHA1.Bytes(&id)...)); err != nil {
 				return err
 			}
 		}
@@ -82,7 +82,7 @@ func TestMergedPacksHoldWhatTheirPartsDid(t *testing.T) {
 		// Ids are drawn unevenly, and often share their first 64 bits, as a hostile client's might.
 		var serial uint32
 		id := rapid.Custom(func(t *rapid.T) (id object.ID) {
-			binary.BigEndian.PutUint64(id[:], rapid.Uint64().Draw(t, "prefix"))
+			binary.BigEndian.PutUint64(object.SHA1.Bytes(&id), rapid.Uint64().Draw(t, "prefix"))
 			serial++
 			binary.BigEndian.PutUint32(id[16:], serial)
 			return id
@@ -130,7 +130,7 @@ func wantHolds(t rapid.TB, merged *Reader, all []position) {
 		for _, id := range p {
 			e, found, err := merged.FindEntry(ctx, id)
 			must(t, err)
-			if data, _ := merged.Bytes(ctx, e.Offset, e.End); !found || e.Position != at || !bytes.Equal(data, append(id[:], id[:]...)) {
+			if data, _ := merged.Bytes(ctx, e.Offset, e.End); !found || e.Position != at || !bytes.Equal(data, append(object.SHA1.Bytes(&id), object.SHA1.Bytes(&id)...)) {
 				t.Fatalf("entry of %s is %+v", id, e)
 			}
 			if near, found, err := merged.FindEntryAt(ctx, id, e.Type, at); err != nil || !found || near != e {
@@ -172,7 +172,7 @@ func TestALookupReadsAFewBlocksOfALargeIndex(t *testing.T) {
 	for i := range positions {
 		positions[i] = make(position, 10)
 		for j := range positions[i] {
-			_, _ = random.Read(positions[i][j][:])
+			_, _ = random.Read(object.SHA1.Bytes(&positions[i][j]))
 		}
 	}
 	packs := packstore.NewMemory()
@@ -202,7 +202,7 @@ func TestMoreStructureThanMemoryHoldsComesBackInOrder(t *testing.T) {
 	must(t, err)
 	for e, err := range r.Entries(t.Context(), all) {
 		must(t, err)
-		if data, _ := r.Bytes(t.Context(), e.Offset, e.End); !bytes.Equal(data, append(e.ID[:], e.ID[:]...)) {
+		if data, _ := r.Bytes(t.Context(), e.Offset, e.End); !bytes.Equal(data, append(object.SHA1.Bytes(&e.ID), object.SHA1.Bytes(&e.ID)...)) {
 			t.Fatalf("entry %d holds %x", e.Number, data)
 		}
 	}
@@ -250,7 +250,7 @@ func TestASliceIsThePackThatAWriterWouldMake(t *testing.T) {
 			var p position
 			for len(p) == 0 || len(p) < entries && typeOf(p[0]) != object.TypeBlob {
 				sum := sha256.Sum256(fmt.Append(nil, i, len(p)))
-				p = append(p, object.ID(sum[:]))
+				p = append(p, object.SHA1.ID(sum[:]))
 			}
 			all = append(all, p)
 		}
@@ -276,7 +276,7 @@ func TestASliceIsThePackThatAWriterWouldMake(t *testing.T) {
 func TestTheNotesOfManyRootsWaitOnDisk(t *testing.T) {
 	dir := t.TempDir()
 	w := NewWriter(io.Discard, 0, dir)
-	for range 3 * backlogBytes / object.IDBytes {
+	for range 3 * backlogBytes / object.SHA1Bytes {
 		w.StartRoot(Root{})
 	}
 	waiting := space.NamelessBytes(dir)

@@ -169,7 +169,7 @@ func (r *Reader) Entry(ctx context.Context, number uint32) (Entry, error) {
 	e := parseEntryRow(rows)
 	e.Number, e.End = number, r.dataBytes
 	if len(rows) > entryRowBytes {
-		e.End = parseOffset(rows[entryRowBytes+object.IDBytes:])
+		e.End = parseOffset(rows[entryRowBytes+object.SHA1Bytes:])
 	}
 	return e, nil
 }

@@ -123,7 +123,7 @@ func (w *Writer) Close() error {
 	}
 	for i := range w.structureIndex.ids {
 		w.structureIndex.ids[i].target += w.blobs
-		offset := w.structureIndex.rows[i*entryRowBytes+object.IDBytes:]
+		offset := w.structureIndex.rows[i*entryRowBytes+object.SHA1Bytes:]
 		appendOffset(offset[:0], parseOffset(offset)+w.blobBytes)
 	}
 	w.rootIDs = uint32(len(w.rootIDRows))

@@ -54,8 +54,8 @@ func (r *Record) Encode() []byte {
 	w := make(wire.Writer, 0, 256+len(r.LogTail))
 	w.Byte(r.format())
 	w.Byte(byte(r.Kind))
-	w.Fixed(r.Tip[:])
-	w.Fixed(r.Peeled[:])
+	w.Fixed(object.SHA1.Bytes(&r.Tip))
+	w.Fixed(object.SHA1.Bytes(&r.Peeled))
 	w.Bool(r.Retiring)
 	w.Int(r.Time.UnixMilli())
 	switch r.Kind {
@@ -101,7 +101,7 @@ func (r *Record) Encode() []byte {
 	case Landing:
 		w.Len(len(r.Landed))
 		for _, id := range r.Landed {
-			w.Fixed(id[:])
+			w.Fixed(object.SHA1.Bytes(&id))
 		}
 	case Note:
 		w.Fixed(r.Body)
@@ -128,8 +128,8 @@ func (r *Record) decodeHead(in *wire.Reader) error {
 	if r.Kind > LFSFile {
 		return fmt.Errorf("the record of %q: %w", r.Key.Name, wire.ErrMalformed)
 	}
-	in.Fixed(r.Tip[:])
-	in.Fixed(r.Peeled[:])
+	in.Fixed(object.SHA1.Bytes(&r.Tip))
+	in.Fixed(object.SHA1.Bytes(&r.Peeled))
 	return in.Err()
 }
 
@@ -188,7 +188,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 	case Landing:
 		r.Landed = make([]object.ID, in.Len())
 		for i := range r.Landed {
-			in.Fixed(r.Landed[i][:])
+			in.Fixed(object.SHA1.Bytes(&r.Landed[i]))
 		}
 	case Note:
 		r.Body = in.Rest()

@@ -89,7 +89,7 @@ func (t logTail) encode() []byte {
 	last := Entry{Time: time.UnixMicro(t.born), New: t.entries[0].Old}
 	w.Bool(!last.New.IsZero())
 	if !last.New.IsZero() {
-		w.Fixed(last.New[:])
+		w.Fixed(object.SHA1.Bytes(&last.New))
 	}
 	for _, e := range t.entries {
 		flags := flagIf(e.Forced, flagForced) | flagIf(e.New.IsZero(), flagDeleted) |
@@ -97,7 +97,7 @@ func (t logTail) encode() []byte {
 		w.Byte(flags)
 		w.Int(e.Time.UnixMicro() - last.Time.UnixMicro())
 		if flags&flagDeleted == 0 {
-			w.Fixed(e.New[:])
+			w.Fixed(object.SHA1.Bytes(&e.New))
 		}
 		if flags&flagNewPusher != 0 {
 			w.Text(e.Pusher)
@@ -129,7 +129,7 @@ func decodeLogTail(encoded []byte) (logTail, error) {
 	born := r.Int()
 	e := Entry{Time: time.UnixMicro(born)}
 	if r.Bool() {
-		r.Fixed(e.New[:])
+		r.Fixed(object.SHA1.Bytes(&e.New))
 	}
 	entries := slices.Grow([]Entry(nil), updates+1) // with room for the next
 	for range updates {
@@ -137,7 +137,7 @@ func decodeLogTail(encoded []byte) (logTail, error) {
 		e.Time, e.Forced = time.UnixMicro(e.Time.UnixMicro()+r.Int()), flags&flagForced != 0
 		e.Old, e.New = e.New, (object.ID{})
 		if flags&flagDeleted == 0 {
-			r.Fixed(e.New[:])
+			r.Fixed(object.SHA1.Bytes(&e.New))
 		}
 		if flags&flagNewPusher != 0 {
 			e.Pusher = r.Text()

@@ -70,12 +70,12 @@ type storedAgreement struct {
 
 // encode gives the tip, the epoch, and a line for each witness.
 func (a storedAgreement) encode() []byte {
-	return append(binary.BigEndian.AppendUint64(a.Tip[:], uint64(a.Recovered)), strings.Join(a.Witnesses, "\n")...)
+	return append(binary.BigEndian.AppendUint64(object.SHA1.Bytes(&a.Tip), uint64(a.Recovered)), strings.Join(a.Witnesses, "\n")...)
 }
 
 func agreementIn(body []byte) (a storedAgreement) {
 	const epochBytes = 8
-	if rest := body[copy(a.Tip[:], body):]; len(rest) >= epochBytes {
+	if rest := body[copy(object.SHA1.Bytes(&a.Tip), body):]; len(rest) >= epochBytes {
 		a.Recovered = cluster.Epoch(binary.BigEndian.Uint64(rest))
 		a.Witnesses = strings.FieldsFunc(string(rest[epochBytes:]), func(c rune) bool { return c == '\n' })
 	}

@@ -286,7 +286,7 @@ func TestWhatAFailedPushHasStoredCountsAgainstAQuota(t *testing.T) {
 
 func TestAQuotaBoundsWhatInventedUserNamesStore(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		const names, quotaBytes, leastEntryBytes = 200, 1000, object.IDBytes
+		const names, quotaBytes, leastEntryBytes = 200, 1000, object.SHA1Bytes
 		s.limit(cluster.Quota{BytesPerDay: quotaBytes})
 		var clone bytes.Buffer
 		w := protocol.NewWriter(&clone)

@@ -19,7 +19,7 @@ import (
 
 // UnreadID is the id with which a push is shown a ref that could not be read. Left out, the ref would pass for absent, and
 // `git push origin :` would succeed without it. No client has this id and no ref is ever at it, so a push of the ref fails.
-var UnreadID = object.ID(bytes.Repeat([]byte{0xff}, object.IDBytes))
+var UnreadID = object.SHA1.ID(bytes.Repeat([]byte{0xff}, object.SHA1Bytes))
 
 // PushListing is what a pusher is shown.
 type PushListing struct {

@@ -54,7 +54,7 @@ const (
 	sharedAddresses = 4
 
 	// The value of a cell is a commit, its line, and a hash of the address to which it went. In a branchCell a ref follows.
-	lineOffset    = object.IDBytes
+	lineOffset    = object.SHA1Bytes
 	addressOffset = lineOffset + len(line.ID{})
 	refOffset     = addressOffset + crc32.Size
 )
@@ -88,7 +88,7 @@ func (v *Lister) noteServed(c Caller, kind string, value []byte) {
 func servedValue(c Caller, commit object.ID, on line.ID) []byte {
 	address := crc32.NewIEEE()
 	_, _ = address.Write([]byte(c.Address)) // It never fails.
-	return address.Sum(slices.Concat(commit[:], on[:]))
+	return address.Sum(slices.Concat(object.SHA1.Bytes(&commit), on[:]))
 }
 
 // inBackground returns a channel that is closed when the work is done.
@@ -223,7 +223,7 @@ func chooseCell(members []index.Entry, holder string, value []byte, kind string,
 }
 
 func sameCommit(a, b []byte) bool {
-	return len(a) > addressOffset && len(b) > addressOffset && object.ID(a) == object.ID(b)
+	return len(a) > addressOffset && len(b) > addressOffset && object.SHA1.ID(a) == object.SHA1.ID(b)
 }
 
 // pushedTrunk notes a commit that the caller owns because they made it. The push does not wait.
@@ -311,7 +311,7 @@ func (r *pushNotes) served(ctx context.Context) (notes []servedNote) {
 			if isRef(e) || len(e.Value) < refOffset {
 				continue
 			}
-			n := servedNote{object.ID(e.Value), line.ID(e.Value[lineOffset:]), string(e.Value[refOffset:])}
+			n := servedNote{object.SHA1.ID(e.Value), line.ID(e.Value[lineOffset:]), string(e.Value[refOffset:])}
 			if n.branch == "" || !r.caller.Hides(n.branch) {
 				notes = append(notes, n)
 			}

@@ -25,7 +25,7 @@ import (
 const maxBelowUpstream = 128
 
 // CanaryID is the id of the canary in a fetch's listing. No object has it.
-var CanaryID = object.ID([]byte(canaryName))
+var CanaryID = object.SHA1.ID([]byte(canaryName))
 
 // hasUsed reports whether a prefix is the whole name of a ref that the caller has pushed or named, and so may be their upstream.
 // If that cannot be told, the prefix passes for a glob, which only lists more.

@@ -13,7 +13,7 @@ import (
 )
 
 // The memory of having met a commit, and of listing one.
-const seenBytes, commitBytes = 48, 384
+const seenBytes, commitBytes = 72, 432
 
 // A visitor says whether a walk yields a commit, and with which of its parents it goes on.
 type visitor func(commit objectdb.Root, parents []objectdb.Root) (yields bool, follow []objectdb.Root, _ error)

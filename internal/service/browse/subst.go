@@ -123,7 +123,7 @@ func (s *substituter) shorten(ctx context.Context, id object.ID, leastDigits int
 	for slices.ContainsFunc(others, func(other object.ID) bool { return other != id && strings.HasPrefix(other.String(), short) }) {
 		short = id.String()[:len(short)+1]
 	}
-	return id.String()[:max(len(short), min(leastDigits, 2*object.IDBytes))], err
+	return id.String()[:max(len(short), min(leastDigits, 2*object.SHA1Bytes))], err
 }
 
 func (s *substituter) describe(ctx context.Context) error {

@@ -46,8 +46,8 @@ type bundle struct {
 }
 
 func (b *bundle) fields(c *message.Codec) {
-	id := func(id *object.ID, c *message.Codec) { message.Fixed(c, 1, id[:]) }
-	message.Fixed(c, 1, b.tip[:])
+	id := func(id *object.ID, c *message.Codec) { message.Fixed(c, 1, object.SHA1.Bytes(id)) }
+	message.Fixed(c, 1, object.SHA1.Bytes(&b.tip))
 	message.List(c, 2, &b.prerequisites, id)
 	message.List(c, 3, &b.commits, id)
 	message.Int(c, 4, &b.objects)
@@ -56,7 +56,7 @@ func (b *bundle) fields(c *message.Codec) {
 
 // bytes is about how much memory a bundle takes.
 func (b *bundle) bytes() int {
-	return bundleOverheadBytes + len(b.pack) + 2*object.IDBytes*(len(b.prerequisites)+len(b.commits))
+	return bundleOverheadBytes + len(b.pack) + 2*object.MaxIDBytes*(len(b.prerequisites)+len(b.commits))
 }
 
 // packBuffers hold a bundle's pack until the bundle is encoded.
@@ -71,7 +71,7 @@ type refKey struct {
 // push was recent and small. Held is the tip of the bundle that the reader has already.
 func (f *Fetcher) AttachLastPush(ctx context.Context, e refstore.Entry, held string) []byte {
 	tip, err := refdb.DecodeTip(e)
-	if err != nil || string(tip.ID[:]) == held {
+	if err != nil || string(object.SHA1.Bytes(&tip.ID)) == held {
 		return nil
 	}
 	repo, _ := f.store.RefDB.Repo(e.Key.Repo)

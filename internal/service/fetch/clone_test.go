@@ -81,7 +81,7 @@ func (c *clone) fetch(args protocol.FetchRequest) []object.ID {
 	if c.gitoxide {
 		args.Capabilities = protocol.Capabilities{"agent=git/oxide-0.77.0"}
 	}
-	args.Shallows = slices.SortedFunc(maps.Keys(c.shallow), func(a, b object.ID) int { return bytes.Compare(a[:], b[:]) })
+	args.Shallows = slices.SortedFunc(maps.Keys(c.shallow), func(a, b object.ID) int { return a.Compare(b) })
 	r, err := c.ask(&args)
 	if err != nil {
 		c.t.Fatalf("fetching %+v: %v", args, err)

@@ -57,11 +57,11 @@ func (s *idSet) inRun(run *idRun, id object.ID) bool {
 		return found
 	}
 	first := (next - 1) * idsPerBlock
-	block := s.block[:min(idsPerBlock, run.count-first)*object.IDBytes]
-	_, err := run.file.ReadAt(block, int64(first)*object.IDBytes)
+	block := s.block[:min(idsPerBlock, run.count-first)*object.SHA1Bytes]
+	_, err := run.file.ReadAt(block, int64(first)*object.SHA1Bytes)
 	s.failure = cmp.Or(s.failure, err)
-	for stored := range slices.Chunk(block, object.IDBytes) {
-		if order := bytes.Compare(stored, id[:]); order >= 0 {
+	for stored := range slices.Chunk(block, object.SHA1Bytes) {
+		if order := bytes.Compare(stored, object.SHA1.Bytes(&id)); order >= 0 {
 			return order == 0
 		}
 	}
@@ -96,9 +96,9 @@ func (s *idSet) spill() error {
 			run.firsts = append(run.firsts, id)
 		}
 		run.count++
-		_, _ = out.Write(id[:]) // Flush reports any failure.
+		_, _ = out.Write(object.SHA1.Bytes(&id)) // Flush reports any failure.
 	}
-	s.runs, s.block = append(s.runs, run), make([]byte, idsPerBlock*object.IDBytes)
+	s.runs, s.block = append(s.runs, run), make([]byte, idsPerBlock*object.SHA1Bytes)
 	clear(s.recent)
 	return out.Flush()
 }
@@ -106,7 +106,7 @@ func (s *idSet) spill() error {
 // merge yields some ids, which are in order, together with those of a run.
 func (s *idSet) merge(ids iter.Seq[object.ID], run *idRun) iter.Seq[object.ID] {
 	return func(yield func(object.ID) bool) {
-		in := bufio.NewReader(io.NewSectionReader(run.file, 0, int64(run.count)*object.IDBytes))
+		in := bufio.NewReader(io.NewSectionReader(run.file, 0, int64(run.count)*object.SHA1Bytes))
 		var stored object.ID
 		left := run.count
 		read := func() bool {
@@ -114,7 +114,7 @@ func (s *idSet) merge(ids iter.Seq[object.ID], run *idRun) iter.Seq[object.ID] {
 				return false
 			}
 			left--
-			_, err := io.ReadFull(in, stored[:])
+			_, err := io.ReadFull(in, object.SHA1.Bytes(&stored))
 			s.failure = cmp.Or(s.failure, err)
 			return err == nil
 		}

@@ -14,7 +14,7 @@ func TestASetThatSpillsAgainAndAgainKeepsEveryIDInAFewRuns(t *testing.T) {
 	defer func(ids int64, perBlock int) { maxIDs, idsPerBlock = ids, perBlock }(maxIDs, idsPerBlock)
 	maxIDs, idsPerBlock = 10, 4
 	const ids = 2555
-	idOf := func(i int) object.ID { return sha1.Sum(fmt.Append(nil, i)) }
+	idOf := func(i int) object.ID { sum := sha1.Sum(fmt.Append(nil, i)); return object.SHA1.ID(sum[:]) }
 	s := newIDSet(t.TempDir())
 	for i := range ids {
 		// Some come twice.

@@ -77,7 +77,7 @@ func (s *search) ask(ctx context.Context, how func(context.Context, objectdb.Sea
 const commitsPerTree = 16
 
 func treeKey(s *session, tree object.ID) index.Key {
-	return index.Key{Kind: index.KindTree, Repo: s.Repo.ID, Name: string(tree[:])}
+	return index.Key{Kind: index.KindTree, Repo: s.Repo.ID, Name: string(object.SHA1.Bytes(&tree))}
 }
 
 // commitsWith returns the commits that are noted as having a tree or a blob.
@@ -85,7 +85,7 @@ func (s *session) commitsWith(ctx context.Context, id object.ID) ([]object.ID, e
 	notes, err := s.reader.Index.Get(ctx, treeKey(s, id), commitsPerTree)
 	commits := make([]object.ID, len(notes))
 	for i, note := range notes {
-		copy(commits[i][:], note.Member)
+		copy(object.SHA1.Bytes(&commits[i]), note.Member)
 	}
 	return commits, err
 }
@@ -97,7 +97,7 @@ func (s *session) indexTree(ctx context.Context, commit objectdb.Root) error {
 
 // indexContent writes which commit has a tree or a blob.
 func (s *session) indexContent(ctx context.Context, id, commit object.ID) error {
-	return s.index(ctx, index.Entry{Key: treeKey(s, id), Member: string(commit[:]), Stamp: clock.Now()})
+	return s.index(ctx, index.Entry{Key: treeKey(s, id), Member: string(object.SHA1.Bytes(&commit)), Stamp: clock.Now()})
 }
 
 // indexTrees is indexTree for the commits of the private lines among some spans. It returns the lines

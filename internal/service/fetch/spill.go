@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
@@ -18,7 +19,7 @@ import (
 
 const (
 	// A piece takes about keptPieceBytes in memory, and spilledPieceBytes in a file.
-	keptPieceBytes, spilledPieceBytes = 150, 64
+	keptPieceBytes, spilledPieceBytes = 174, 64
 	// maxUnspilledPieces replaces maxKeptPieces while the disk is nearly full. The file of a larger plan needs a permit.
 	maxUnspilledPieces = 512 << 10
 )
@@ -126,8 +127,8 @@ func (s *spill) write(pieces []piece) error {
 				w.Uint(uint64(span.After))
 				w.Uint(uint64(span.Last))
 			}
-			w.Fixed(p.encode.id[:])
-			w.Fixed(p.encode.base[:])
+			w.Fixed(object.SHA1.Bytes(&p.encode.id))
+			w.Fixed(object.SHA1.Bytes(&p.encode.base))
 		}
 		if _, err := s.file.Write(w); err != nil {
 			return err
@@ -153,8 +154,8 @@ func (s *spill) read(offset int64, size int) ([]piece, error) {
 			on := s.lines.values[r.Uint()]
 			e.scope[i] = objectdb.Span{Line: on, After: line.Position(r.Uint()), Last: line.Position(r.Uint())}
 		}
-		r.Fixed(e.id[:])
-		r.Fixed(e.base[:])
+		r.Fixed(object.SHA1.Bytes(&e.id))
+		r.Fixed(object.SHA1.Bytes(&e.base))
 		batch = append(batch, piece{encode: e})
 	}
 	return batch, r.Done()

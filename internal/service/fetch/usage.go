@@ -22,7 +22,7 @@ const (
 
 	// A large plan takes about itemBytes for each item, and is charged for itemsPerCharge at a time. Past maxChargedItems it
 	// has moved its ids to disk, or forgotten them.
-	itemBytes, itemsPerCharge, maxChargedItems = 48, 32 << 10, 4 << 20
+	itemBytes, itemsPerCharge, maxChargedItems = 72, 32 << 10, 4 << 20
 
 	// maxWaiting is more than the long fetches that a gateway admits.
 	maxWaiting = 4096

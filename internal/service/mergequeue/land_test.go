@@ -338,7 +338,7 @@ func TestAMergedTreeIsWrittenWithTodaysModes(t *testing.T) {
 	s.Repo.Rules = nil
 	blob, folder := s.git.Add(object.TypeBlob, []byte("0")), s.git.Tree(files{"f": "0"})
 	old := func(extra string, parent object.ID) object.ID {
-		data := fmt.Appendf(nil, "100664 a\x00%s040000 d\x00%s100644 %s\x00%[1]s", blob[:], folder[:], extra)
+		data := fmt.Appendf(nil, "100664 a\x00%s040000 d\x00%s100644 %s\x00%[1]s", object.SHA1.Bytes(&blob), object.SHA1.Bytes(&folder), extra)
 		return s.git.CommitTree(s.git.Add(object.TypeTree, data, blob, folder), parent)
 	}
 	base := old("x", s.first)

@@ -261,7 +261,7 @@ func (ch *checker) add(ctx context.Context, id object.ID, t object.Type, previou
 	if err := expectType(id, from.t, t); err != nil {
 		return nil, err
 	}
-	if err := ch.charge(ctx, object.IDBytes*(cap(previous)-usualParents)); err != nil {
+	if err := ch.charge(ctx, object.MaxIDBytes*(cap(previous)-usualParents)); err != nil {
 		return nil, err
 	}
 	a := &addition{id: id, previous: previous, origin: from}

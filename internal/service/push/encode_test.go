@@ -162,7 +162,7 @@ func TestAChainOfLargeDeltasIsReadInTheMemoryOfAFewVersions(t *testing.T) {
 	for _, typ := range []object.Type{object.TypeBlob, object.TypeTree} {
 		c, git, _ := start(t)
 		versions := halfChanged(git, 8, size)
-		versions = append(versions, versions[0][:bytes.IndexByte(versions[0], 0)+1+object.IDBytes])
+		versions = append(versions, versions[0][:bytes.IndexByte(versions[0], 0)+1+object.SHA1Bytes])
 		ids := pushVersions(t, c, git, typ, versions)
 		for i := len(ids) - 2; i < len(ids); i++ {
 			e := coldEntry(t, c, Trunk, ids[i])

@@ -18,7 +18,7 @@ const maxParents = 256
 // A plan keeps about so much memory for a root, for each of its parents, and for each mark of its frontiers. The first
 // figure allows for usualParents and usualMarks.
 const (
-	nodeBytes, parentBytes, markBytes = 432, 64, 48
+	nodeBytes, parentBytes, markBytes = 504, 88, 48
 	usualParents, usualMarks          = 2, 4
 )
 

@@ -49,8 +49,8 @@ func encodeEvents(events []event) []byte {
 		w.Fixed(e.id[:])
 		w.Text(e.name)
 		w.Text(e.ref)
-		w.Fixed(e.old[:])
-		w.Fixed(e.new[:])
+		w.Fixed(object.SHA1.Bytes(&e.old))
+		w.Fixed(object.SHA1.Bytes(&e.new))
 		w.Bool(e.forced)
 		w.Text(e.pusher)
 		w.Text(e.options)
@@ -65,8 +65,8 @@ func decodeEvents(encoded []byte) (events []event, _ error) {
 		e := event{time: time.UnixMilli(in.Int())}
 		in.Fixed(e.id[:])
 		e.name, e.ref = in.Text(), in.Text()
-		in.Fixed(e.old[:])
-		in.Fixed(e.new[:])
+		in.Fixed(object.SHA1.Bytes(&e.old))
+		in.Fixed(object.SHA1.Bytes(&e.new))
 		e.forced, e.pusher, e.options, e.detail = in.Bool(), in.Text(), in.Text(), in.Text()
 		events = append(events, e)
 	}

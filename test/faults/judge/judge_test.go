@@ -190,7 +190,7 @@ func rules(r *record.Record) string {
 }
 
 func id(word string) (id object.ID) {
-	copy(id[:], strings.Trim(word, "-"))
+	copy(object.SHA1.Bytes(&id), strings.Trim(word, "-"))
 	return id
 }
 

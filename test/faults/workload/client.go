@@ -120,7 +120,7 @@ func (c client) end(op *record.Op, err error) bool {
 }
 
 // notRead is the id with which a push is shown a ref whose shard is down.
-var notRead = object.ID(bytes.Repeat([]byte{0xff}, object.IDBytes))
+var notRead = object.SHA1.ID(bytes.Repeat([]byte{0xff}, object.SHA1Bytes))
 
 // advertised begins a push: it returns where the advertisement shows ref, or zero if it is not shown.
 func (c client) advertised(ctx context.Context, ref string) (object.ID, error) {
