@@ -35,7 +35,7 @@ var refsPerPage = limit.Of[uint32](2048, 3)
 var errBeginAgain = errors.New("the backup had to begin again too often")
 
 // errUndone ends a run whose slices cannot be relied on either.
-var errUndone = fmt.Errorf("%w: the cluster has gone back to an earlier state", errBeginAgain)
+var errUndone = fmt.Errorf("%w: the cluster has restarted, and may have gone back to an earlier state", errBeginAgain)
 
 // run is one attempt at a backup.
 type run struct {

@@ -29,6 +29,8 @@ type checkpoints struct {
 	notBefore time.Time
 	// own are the files that nothing else needs.
 	own []string
+	// processes are the catalog group's, when the run last told it of one.
+	processes []string
 	// empty says that it is only the run's claim, and vouched that the repository remembers it.
 	empty, vouched bool
 	// remembered is the last number that the repository is known to have taken.
@@ -91,16 +93,16 @@ func (b *run) checkpointIfDue(ctx context.Context) error {
 // describe asks the repository to remember all that the run has read so far, under the next number.
 func (b *run) describe(ctx context.Context, asked transfer.Subject) (transfer.Description, error) {
 	b.manifest.Checkpoint++
-	asked.Repo, asked.Since = b.subject.Repo, b.checkpoints.remembered
+	asked.Repo, asked.Since, asked.Processes = b.subject.Repo, b.checkpoints.remembered, b.checkpoints.processes
 	asked.Checkpoint = cluster.Checkpoint{Backup: b.manifest.ID, Number: b.manifest.Checkpoint}
 	now, err := callOnce(ctx, b.Job, transfer.Describe, asked)
 	if err != nil {
 		return now, err
 	}
-	if now.Checkpoints.Of(b.manifest.ID) < asked.Since {
+	if asked.MayHaveGoneBack(now.Checkpoints, now.Processes) {
 		return now, backoff.Permanent(errUndone)
 	}
-	b.checkpoints.remembered = now.Checkpoints.Of(b.manifest.ID)
+	b.checkpoints.remembered, b.checkpoints.processes = now.Checkpoints.Of(b.manifest.ID), now.Processes
 	return now, nil
 }
 

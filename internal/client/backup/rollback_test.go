@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/maintain/transfer"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -70,6 +71,15 @@ func TestABackupKeepsNoSliceOfAnUndoneFuture(t *testing.T) {
 		"FromASpoiltBackup": func(w *world, store Store, relive func()) { w.backup(store); relive(); w.spoil(store) },
 		"FromItself": func(w *world, _ Store, relive func()) {
 			w.at(transfer.ReadLog.Name, 0, func() error { relive(); return nil })
+		},
+		"FromASnapshotSinceItsLastCheckpoint": func(w *world, _ Store, relive func()) {
+			w.at(transfer.ReadLog.Name, 0, func() error {
+				snapshot := *w.catalog.State()
+				w.catalog = catalog.NewMemory(snapshot)
+				relive()
+				remembered := snapshot.Repos["demo"].Checkpoints
+				return w.catalog.UpdateRepo(w.t.Context(), "demo", func(repo *cluster.Repo) error { repo.Checkpoints = remembered; return nil })
+			})
 		},
 		"FromACheckpoint": func(w *world, store Store, relive func()) {
 			w.at(transfer.ReadLog.Name, 0, func() error { return errCut })

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -101,7 +102,7 @@ func Open(cfg Config) (*Agent, error) {
 		return nil, err
 	}
 	a := &Agent{
-		Catalog: &Catalog{replica: m, origin: f, secrets: cfg.Secrets},
+		Catalog: &Catalog{replica: m, origin: f, secrets: cfg.Secrets, process: rand.Text()},
 		cfg:     cfg, follower: f, opened: time.Now(), strangers: map[string]bool{},
 		leader: &leader{host: cfg.Host, replica: m, followers: newFollowers()},
 	}

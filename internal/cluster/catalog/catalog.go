@@ -73,6 +73,8 @@ type Catalog struct {
 	rescuer atomic.Pointer[rescuer]
 	// agent is nil if there are no nodes, as in NewMemory.
 	agent *Agent
+	// process is random, and tells this process from every other.
+	process string
 	// editing makes this node's updates take turns, which spares them conflicts with each other.
 	editing sync.Mutex
 	// advancing lets one call of NextEpoch at a time advance the epoch, for all that are waiting.

@@ -20,7 +20,7 @@ func NewMemory(state cluster.State) *Catalog {
 	if _, err := m.apply(head{}, whole); err != nil {
 		panic(err)
 	}
-	return &Catalog{replica: m, origin: &memoryOrigin{replica: m}, secrets: secrets}
+	return &Catalog{replica: m, origin: &memoryOrigin{replica: m}, secrets: secrets, process: rand.Text()}
 }
 
 type memoryOrigin struct {

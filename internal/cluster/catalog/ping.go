@@ -12,6 +12,7 @@ import (
 // pong is what a node says of itself.
 type pong struct {
 	Name       string
+	Process    string
 	Ready      bool
 	Rebuilding bool
 	HandingOn  bool
@@ -51,7 +52,7 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 	cfg, state := a.cfg, a.State() // first, so that what the node says of its rebuild takes that into account
 	self, _ := nodeNamed(state, cfg.Self.Name)
 	reply := pong{
-		Name: cfg.Self.Name, Ready: a.ready(), Leaving: self.Leaving, Redundancy: state.Redundancy.Since,
+		Name: cfg.Self.Name, Process: a.process, Ready: a.ready(), Leaving: self.Leaving, Redundancy: state.Redundancy.Since,
 		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags, OldSecret: cfg.Rotating,
 		Stored: a.follower.cache.revision.Load(), TrustsDisks: state.TrustDisks,
 		Rebuilding: cfg.Rebuilding != nil && cfg.Rebuilding(), Stopping: cfg.Stopping != nil && cfg.Stopping(),

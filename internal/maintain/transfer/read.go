@@ -37,15 +37,20 @@ func (s *Service) describe(ctx context.Context, asked Subject) (Description, err
 		}
 		asked.Repo = named.ID
 	}
+	var processes []string
 	if asked.Saved != "" || asked.Checkpoint.Number > 0 {
-		_ = s.remember(ctx, asked) // A full disk must not fail a backup. It is then only doubted.
+		var err error
+		if processes, err = s.Catalog.Processes(ctx); err != nil {
+			return Description{}, err
+		}
+		_ = s.remember(ctx, asked, processes) // A full disk must not fail a backup. It is then only doubted.
 	}
 	repo, err := s.served(ctx, asked.Repo)
 	if err != nil {
 		return Description{}, err
 	}
 	described := Description{
-		Repo: repo.ID, Name: repo.Name, Trunk: repo.Trunk, Now: clock.Now().UnixMicro(),
+		Repo: repo.ID, Name: repo.Name, Trunk: repo.Trunk, Now: clock.Now().UnixMicro(), Processes: processes,
 		Origin: fmt.Sprint(state.ID, "/", repo.ID), RestoredFrom: repo.RestoredFrom, Backups: repo.Backups, Checkpoints: repo.Checkpoints,
 	}
 	if asked.Credentials {
@@ -75,12 +80,12 @@ func (s *Service) settingsOf(repo cluster.Repo) ([]byte, error) {
 // maxBackupIDBytes bounds each of cluster.Repo.Backups (I7).
 const maxBackupIDBytes = 32
 
-func (s *Service) remember(ctx context.Context, asked Subject) error {
+func (s *Service) remember(ctx context.Context, asked Subject, processes []string) error {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
 	defer cancel()
 	return s.Catalog.Update(ctx, func(state *cluster.State) error {
 		repo := state.RepoByID(asked.Repo)
-		unbroken := repo.Served() && repo.Checkpoints.Of(asked.Checkpoint.Backup) >= asked.Since
+		unbroken := repo.Served() && !asked.MayHaveGoneBack(repo.Checkpoints, processes)
 		if !unbroken || max(len(asked.Saved), len(asked.Checkpoint.Backup)) > maxBackupIDBytes {
 			return nil
 		}

@@ -76,10 +76,19 @@ type Subject struct {
 	// Saved is the id of a backup that has copied all of its history, which the repository is to remember.
 	Saved string
 	// Checkpoint is one that it is to remember, in place of those of the Superseded backups. It remembers neither that nor Saved
-	// if it has forgotten the same backup's checkpoint with the number Since.
+	// if the cluster MayHaveGoneBack.
 	Checkpoint cluster.Checkpoint
-	Since      int
 	Superseded []string
+	// Since is the number of the same backup's last checkpoint that was remembered, and Processes is from its last Description.
+	Since     int
+	Processes []string
+}
+
+// MayHaveGoneBack reports whether the cluster's disks may have been put back since the backup's last checkpoint. A disk snapshot from
+// before that lacks it. One from after it leaves no trace but that every process has ended.
+func (s Subject) MayHaveGoneBack(remembered cluster.Checkpoints, processes []string) bool {
+	hasOutlasted := func(process string) bool { return slices.Contains(processes, process) }
+	return remembered.Of(s.Checkpoint.Backup) < s.Since || len(s.Processes) > 0 && !slices.ContainsFunc(s.Processes, hasOutlasted)
 }
 
 // Description is what the catalog has of a repository.
@@ -93,6 +102,8 @@ type Description struct {
 	// Backups and Checkpoints are those that are known to have the repository's own history.
 	Backups     []string
 	Checkpoints cluster.Checkpoints
+	// Processes are those of the catalog group, if a checkpoint was given.
+	Processes []string
 	// Now is the cluster's time, in microseconds.
 	Now int64
 	// Settings is the cluster.Repo, and each of Credentials an auth.Credential, as JSON.
