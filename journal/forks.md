@@ -46,7 +46,11 @@ The price is an outage until one command is run, and five steps to keep both sid
 
 **Packs.** The lost pushes' packs are orphans to the resumed group. A shard that has jumped deletes no orphan while a voter is silent, nor on a node whose own member has yet to report.
 At first the hold ended when the member was replaced, which a timer decides: a model testing from outside lost two large packs that way. Now a dead node holds it too, until an operator removes the node.
-That needs no stored state, so any later dead node holds it as well, and `status` says so. Pins still expire, or a dead node would fill the disks. So a pack that the resumed side has compacted may be left only on C, and `fsck` names any that is not.
+That needs no stored state, so any later dead node holds it as well, and `status` says so.
+
+At first pins still expired, for fear that a dead node would fill the disks. A pack that the resumed side had compacted was then gone when C's history was chosen.
+But C can name only packs from before the fork, and those are on the disks already. So pins of such packs now stay, and later ones go. The worker takes the epoch in which it first saw the doubt, which is never too early.
+Shared lines are still hidden, but none is removed or cut meanwhile, since C's records may borrow from any shard.
 
 On six nodes, `status` said healthy after `recover --keep` while the returned pushes had one copy: the other nodes had not restarted, and so had compared nothing. A shard's recovery now begins a redundancy check.
 

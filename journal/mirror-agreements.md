@@ -23,7 +23,7 @@ and a [restore there](bugs/mirror-forces-a-trunk-that-was-made-here.md) look the
 | The log alone | It does not say that the change has gone out. |
 | The agreement alone | It is in another shard than its ref, and is written later. |
 | The times of the two records | A push can come between a listing and the agreement's write. |
-| **An agreement that is not in doubt, and the log's entry** | Chosen. With an empty log, a live ref's record stands in for the entry, and a deletion is held. |
+| **An agreement that is not in doubt, and the log's entry** | Chosen. With an empty log, the ref is held. |
 
 The old server gives no such evidence. So a ref that was made or last pushed to here takes only fast-forwards, and a branch that is merged and deleted there is named until someone deletes it here.
 
@@ -32,7 +32,9 @@ The old server gives no such evidence. So a ref that was made or last pushed to 
 **With no agreement** nothing is forced or deleted there, and the log can only hold a ref. That covers format 3, the first round after it, and a restored repository.
 Backups leave agreements out on purpose: one that was newer than its saved ref would force the old server back.
 
-**What is left.** A restore of the old server is followed for refs that came from it, and that the mirror moved last. With no ref log, a crash just after an inward
-update leaves a stale agreement, which forces the old server if that returns to the very tip and someone pushes here, both before the next round.
+**What is left.** A restore of the old server is followed for refs that came from it, and that the mirror moved last.
+
+We long listed a loss here: that with no ref log, a crash just after an inward update leaves a stale agreement, which forces the old server. We began to put agreements in doubt before inward updates too,
+at one more write for each ref. The test for it, `TestAStaleAgreementForcesNothingWhereThereIsNoLog`, passed without that. A record no longer stands in for an entry, so with no log nothing is forced.
 
 **Costs,** by count. Each round reads one page for each 1,000 mirrored refs. It makes one more write for each ref that comes in, two for each that goes out, and a dry run of each push out.

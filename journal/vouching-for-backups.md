@@ -22,8 +22,20 @@ accepted only if the one before is still there, so a backup that runs across a r
 
 After a rollback a mend has only doubted backups, so it cannot refuse them. It verifies each slice as `fsck` would, on a trial line, and checks its covers too.
 
+## A snapshot between two checkpoints
+
+One that is both taken and put back between two checkpoints has the first, so the numbers show nothing. A test confirmed the harm: the next backup's restored copy failed `fsck`.
+
+| Option | Against |
+|---|---|
+| Begin again after any failed call | The run may be busy with its store for the whole of a restart. |
+| Begin again if the catalog's term has changed | Any election would cost a listing of every ref. |
+| Begin again if the answering process has changed | Behind a balancer it always has, and a gateway may outlive the rollback. |
+| **Begin again unless some process of the catalog group has run throughout** | Chosen. A ping of three nodes for each checkpoint. A blackout costs what was copied since the last one. |
+
+The node compares before it remembers, or an unproven checkpoint would pass for a good one. Snapshots of every machine's memory would bring the processes back too, and no node can tell that.
+
 ## What is left
 
 - A borrower whose own pack is lost [cannot say which order it relies on](bugs/mend-breaks-a-branch-on-two-lost-lines.md).
-- A backup does not notice a snapshot that is both taken and put back between two of its checkpoints.
 - A slice that 065f5527 took from an undone future into a backup that is remembered is not verified against its borrowers. That would cost every mend from an older backup a pass through the refs for each slice.

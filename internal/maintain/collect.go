@@ -68,7 +68,7 @@ func (w *Worker) collect(ctx context.Context, request collectRequest) ([]lot, er
 	if err != nil {
 		return nil, err
 	}
-	groups := w.removable(ctx, due.items, watermarks)
+	groups := w.removable(ctx, w.spareForked(ctx, request.Shard, due.items), watermarks)
 	if newShardOwner(w, request.Shard).reclaimBetweenScans(ctx, state.Grace, groups, request.Within) > 0 {
 		_, err = w.sweep(ctx) // now, since the caller is about to measure the disks
 		note(ctx, "sweep", err)

@@ -13,8 +13,8 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-// deleteScannedOrphans is deleteOrphans for the packs that stores have listed. If the shard was resumed on an old disk, those
-// may be of pushes that only a missing member remembers. So they stay until it has been heard, or its node removed.
+// deleteScannedOrphans is deleteOrphans for the packs that stores have listed. After a fork, those may be of pushes that only a
+// missing member remembers.
 func (s *shardOwner) deleteScannedOrphans(ctx context.Context, scan *shardScan) {
 	holders, found := map[cluster.NodeID]bool{}, false
 	for name, stock := range scan.inventory.packs {
@@ -25,7 +25,7 @@ func (s *shardOwner) deleteScannedOrphans(ctx context.Context, scan *shardScan) 
 			}
 		}
 	}
-	if found && s.MayHaveForked != nil && s.MayHaveForked(ctx, s.shard, slices.Collect(maps.Keys(holders))) {
+	if found && s.mayHaveForked(ctx, s.shard, slices.Collect(maps.Keys(holders))...) {
 		return
 	}
 	s.deleteOrphans(ctx, scan.inventory, scan.watermarks)

@@ -57,7 +57,7 @@ func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 	if s.inBucket {
 		due.items = s.spareLastCopies(ctx, due.items)
 	}
-	groups := s.removable(ctx, due.items, watermarks)
+	groups := s.removable(ctx, s.spareForked(ctx, s.shard, due.items), watermarks)
 	s.gauge("pins", pins)
 	backlog := "pins_due"
 	if s.inBucket {

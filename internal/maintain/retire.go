@@ -97,6 +97,9 @@ func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 }
 
 func (t *retirement) actOn(ctx context.Context, u *uses) error {
+	if len(t.marked) > 0 && t.anyMayHaveForked(ctx) {
+		t.marked = nil // They are marked again.
+	}
 	t.removeMarked(ctx, u)
 	if t.copiesAreStale(u) {
 		t.copyMarkers(ctx, u)

@@ -87,6 +87,8 @@ type Worker struct {
 	readingBack keylock.Locks[packstore.Name]
 	// lost holds, for each shard whose maintenance this worker owns, the totals that say what is lost.
 	lost sync.Map
+	// forkedBy holds, for each shard that may have forked, an epoch that is no earlier than the fork.
+	forkedBy sync.Map
 	// rebuilding holds the lines of refs that pusher is to give new ones.
 	rebuilding *queue
 	pusher     *push.Pusher

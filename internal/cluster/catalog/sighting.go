@@ -55,7 +55,7 @@ func adviseOnHeldOrphans(state *cluster.State, groups []GroupStatus) (advice []s
 		return nil
 	}
 	for _, node := range deadRefNodes(state) {
-		advice = append(advice, fmt.Sprintf("%s may have pushes that a resume went on without, so packs that no ref names are kept. "+
+		advice = append(advice, fmt.Sprintf("%s may have pushes that a resume went on without, so packs that only it may name are kept. "+
 			"If it is gone for good, run `coppice node remove %[1]s`.", node.Name))
 	}
 	return advice
