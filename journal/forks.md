@@ -18,9 +18,10 @@ The leader judged a disk by its member ids and recovery epoch, and a resume chan
 | A resume begins a recovery epoch | Not built. Every honest resume would end all lines, make the catalog leap, and have the absent member copied. |
 | Record the fork in a file, and hand it on at admission | Not built. Members start on trust one by one, and a running member passes no gate, so some would lack it. |
 | Compare with the leader's Raft log | Not built. That has only 5,000 entries. |
-| **Store the first entry of each term in the database** | Chosen. It follows from the log, so no one has to agree on it, and it travels with a copy. One row of at most 1 KiB. |
+| **Store the first entry of each term in the database** | Chosen. It follows from the log, so no one has to agree on it, and it travels with a copy. One row, of 1 KiB as a rule. |
 
-It keeps 64 terms. Between jumps Raft is safe, so older terms can be merged. After some 30 jumps in one member's absence the oldest go, and that member's disk is set aside without a verdict.
+It keeps 64 terms. Between jumps Raft is safe, so older terms can be merged. At first the oldest went after some 30 jumps, and a disk that had missed them all was set aside without a verdict.
+Now every jump since the last recovery stays, at 32 bytes each. 0.4 kept no terms, so a fork that it made still gets no verdict.
 
 **The jump.** A term and an index must name one entry, and the absent member may have been in any later term. Only 32 bits count elections, which is too few for a clock or a random number.
 So a jump passes 262,144 terms, into a lane of 4,096 that belongs to the set of voters who start. That allows about 4,000 resumes between recoveries. After the last, `resume` refuses, and a start on trust no longer jumps.

@@ -49,7 +49,7 @@ func (r Reached) MayTake(own, term uint64) bool {
 }
 
 // Terms has the first entry of each term of a log, whether or not that has been compacted. It is never changed in place.
-// Past maxTerms it forgets old terms that are not beside a jump, and the oldest of all if there are no others (I7).
+// Past maxTerms it forgets those of earlier recovery epochs, and old ones that are not beside a jump. An epoch's rounds bound the rest (I7).
 type Terms []entryID
 
 const maxTerms, recentTerms = 64, 16
@@ -63,6 +63,9 @@ func (t Terms) With(entry entryID) Terms {
 		return t
 	}
 	t = append(slices.Clip(t), entry)
+	for len(t) > maxTerms && recoveryEpoch(t[1].Term) < recoveryEpoch(entry.Term) {
+		t = t[1:]
+	}
 	if len(t) <= maxTerms {
 		return t
 	}
@@ -71,7 +74,7 @@ func (t Terms) With(entry entryID) Terms {
 			return slices.Delete(t, i, i+1)
 		}
 	}
-	return t[1:]
+	return t
 }
 
 // upTo returns the Terms of the log as far as an index.

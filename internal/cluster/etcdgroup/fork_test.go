@@ -28,11 +28,19 @@ func elections(first uint64, count int) (terms []uint64) {
 	return terms
 }
 
+func jumps(first uint64, count int) (terms []uint64) {
+	for i := range uint64(count) {
+		terms = append(terms, first+2*i*roundTerms)
+	}
+	return terms
+}
+
 func TestTheRuleForADiskThatRejoins(t *testing.T) {
 	const resumed, sibling, again = 2*roundTerms + 3*laneTerms + 1, 2*roundTerms + 5*laneTerms + 1, 4*roundTerms + 1
 	const recovered = 1<<electionBits + 1
 	upgraded := Progress{Term: 4, Terms: Terms{{4, 35}}, Last: entryID{4, 40}, Committed: entryID{4, 40}}
 	longAgo := logOf(slices.Concat(elections(2, 500), elections(resumed, 500))...)
+	oftenResumed := logOf(jumps(2, 500)...)
 	for name, c := range map[string]struct {
 		leader, disk Progress
 		want         Standing
@@ -57,6 +65,7 @@ func TestTheRuleForADiskThatRejoins(t *testing.T) {
 		"the leader has since taken its term":  {logOf(2, resumed, sibling+1), logOf(2, sibling), Forked},
 		"the second resume lost what it has":   {logOf(2, resumed, again), logOf(2, resumed, resumed+1), Forked},
 		"it had one more entry, long ago":      {longAgo, logOf(elections(2, 500)...).endingAt(5001, 5001), Forked},
+		"it has one more, 500 resumes ago":     {oftenResumed, logOf(2).endingAt(11, 11), Forked},
 		"it was resumed without the leader":    {logOf(2, 3), logOf(2, resumed), Forked},
 		"an operator has kept the other side":  {logOf(2, resumed, recovered), logOf(2, 3), Foreign},
 		"the group was restored from a backup": {logOf(2, 3), logOf(2).endingAt(90, 90), Foreign},
@@ -68,11 +77,8 @@ func TestTheRuleForADiskThatRejoins(t *testing.T) {
 }
 
 func TestTermsAreBoundedAndOutlastTheirEncoding(t *testing.T) {
-	var jumps []uint64
-	for i := range uint64(500) {
-		jumps = append(jumps, 2*i*roundTerms+2)
-	}
-	for _, p := range []Progress{logOf(elections(2, 500)...), logOf(jumps...)} {
+	recovered := logOf(slices.Concat(jumps(2, 500), elections(1<<electionBits+1, 500))...)
+	for _, p := range []Progress{logOf(elections(2, 500)...), recovered} {
 		row := p.Terms.encode()
 		if got, err := decodeTerms(row); len(p.Terms) != maxTerms || !slices.Equal(got, p.Terms) {
 			t.Errorf("%d terms are kept, and %d are read back: %v", len(p.Terms), len(got), err)
