@@ -880,7 +880,7 @@ components:
       description: Rates are per second, and waits are in milliseconds.
       properties:
         gateways: { type: integer }
-        silent: { type: integer, description: Gateways that did not answer }
+        silent: { type: integer, description: Gateways and workers that did not answer }
         pushes: { type: number }
         refused: { type: number }
         fetches: { type: number }
