@@ -1,14 +1,12 @@
 package nodes
 
 import (
-	"fmt"
-	"log/slog"
-	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"coppice.dev/coppice/internal/store/pebbledb"
 )
 
 const (
@@ -20,38 +18,13 @@ const (
 )
 
 func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
-	o := &pebble.Options{
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		FS:                          pebbleFS{vfs.Default},
-		Merger:                      merger,
-		Logger:                      pebbleLog{},
-		EventListener:               &pebble.EventListener{DataCorruption: d.noteCorruption},
-		MemTableSize:                memTableBytes,
-		MemTableStopWritesThreshold: 4,
-		// Pebble charges its memtables to the cache.
-		CacheSize:             blockCacheBytes + 2*memTableBytes,
-		L0CompactionThreshold: 4,
-		L0StopWritesThreshold: 1000,
-		WALMinSyncInterval:    func() time.Duration { return minSyncInterval },
-	}
+	o := pebbledb.Options()
+	o.Merger, o.EventListener = merger, &pebble.EventListener{DataCorruption: d.noteCorruption}
+	o.MemTableSize, o.MemTableStopWritesThreshold = memTableBytes, 4
+	o.CacheSize = blockCacheBytes + 2*memTableBytes // Pebble charges its memtables to the cache.
+	o.WALMinSyncInterval = func() time.Duration { return minSyncInterval }
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Names and index keys are mostly hashes.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return o
-}
-
-type pebbleLog struct{}
-
-func (pebbleLog) Infof(format string, args ...any) {
-	slog.Debug("pebble: " + fmt.Sprintf(format, args...))
-}
-
-func (pebbleLog) Errorf(format string, args ...any) {
-	slog.Error("pebble: " + fmt.Sprintf(format, args...))
-}
-
-// Fatalf is called when an fsync fails, or a write that had room. Nothing can be promised about the disk after that.
-func (l pebbleLog) Fatalf(format string, args ...any) {
-	l.Errorf(format, args...)
-	os.Exit(1)
 }

@@ -1,4 +1,4 @@
-package nodes
+package pebbledb
 
 import (
 	"log/slog"
@@ -42,7 +42,7 @@ func writeForPebble[T any](name string, write func() (T, error)) (T, error) {
 		}
 		return result, err
 	}
-	return space.Await(func(err error) { slog.Error("the disk is full, so the pack store waits for room", "error", err) }, write)
+	return space.Await(func(err error) { slog.Error("the disk is full, so a store waits for room", "error", err) }, write)
 }
 
 type pebbleFile struct {
