@@ -206,19 +206,24 @@ func ByPeeled(a, b Tip) int { return a.Peeled.Compare(b.Peeled) }
 
 // Tips reads the current tips of refs, in one trip to each shard.
 func (db *DB) Tips(ctx context.Context, repo cluster.RepoID, refs []string) []Tip {
-	return db.tips(ctx, repo, refs, false)
+	return db.tips(ctx, repo, refs, refstore.Query{})
+}
+
+// TipsInReach is Tips, but does not wait for a shard that is down.
+func (db *DB) TipsInReach(ctx context.Context, repo cluster.RepoID, refs []string) []Tip {
+	return db.tips(ctx, repo, refs, refstore.Query{Partial: true})
 }
 
 // TipsByPeer is Tips through another gateway, for refs of a shard that this node cannot reach.
 func (db *DB) TipsByPeer(ctx context.Context, repo cluster.RepoID, refs []string) []Tip {
-	return db.tips(ctx, repo, refs, true)
+	return db.tips(ctx, repo, refs, refstore.Query{ByPeer: true})
 }
 
-func (db *DB) tips(ctx context.Context, repo cluster.RepoID, refs []string, byPeer bool) []Tip {
+func (db *DB) tips(ctx context.Context, repo cluster.RepoID, refs []string, like refstore.Query) []Tip {
 	queries, cached := make([]refstore.Query, len(refs)), make([]*Record, len(refs))
 	for i, ref := range refs {
 		queries[i], cached[i] = db.query(refKey(repo, ref), HeadBytes)
-		queries[i].ByPeer = byPeer
+		queries[i].ByPeer, queries[i].Partial = like.ByPeer, like.Partial
 	}
 	tips, seen := make([]Tip, len(refs)), db.epoch()
 	for i, result := range db.store.Read(ctx, queries...) {

@@ -42,12 +42,15 @@ const (
 	KindDeletedLFS Kind = 'd'
 	// KindAgreement keys are named by a mirrored server, a credential and a ref, and hold the last tip that both servers had.
 	KindAgreement Kind = 'a'
+	// KindRows keys each hold the tips of one owner's refs, and KindNotice keys say which of those may be changing.
+	KindRows   Kind = 'u'
+	KindNotice Kind = 'n'
 )
 
 // Kinds lists every kind of key, with the pins last.
 var Kinds = []Kind{
 	KindRef, KindMarker, KindSeal, KindLanding, KindStatus, KindQueued, KindOutcome, KindOutbox, KindWebhook,
-	KindLFS, KindDeletedLFS, KindAgreement, KindPin,
+	KindLFS, KindDeletedLFS, KindAgreement, KindNotice, KindRows, KindPin,
 }
 
 // NoteKinds lists the kinds whose values name no pack and no line, so that a backup can copy them as they are.

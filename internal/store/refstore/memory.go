@@ -94,8 +94,25 @@ func (m *Memory) read(queries []Query) []Result {
 	results := make([]Result, len(queries))
 	for i, q := range queries {
 		results[i].Entry = q.Answer(m.get(q.Key))
+		if q.Below > 0 {
+			results[i].Below, results[i].More, _ = q.Collect(m.unlocked(q.Range()))
+		}
+		if q.WithWatermark {
+			results[i].Watermark = m.watermark
+		}
 	}
 	return results
+}
+
+// unlocked is List for a caller that holds the lock.
+func (m *Memory) unlocked(r Range) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for _, e := range m.sorted(r.Contains) {
+			if !yield(e, nil) {
+				return
+			}
+		}
+	}
 }
 
 func (m *Memory) get(key Key) Entry {

@@ -114,6 +114,13 @@ type Query struct {
 	// Unhurried lets a busy node keep the query for a few milliseconds, to share a call. The queries of a
 	// Read must agree on it.
 	Unhurried bool
+	// Partial gives up on a shard that is down, unless another gateway reaches it. One that is only slow is waited for. The queries
+	// of a Read must agree on it.
+	Partial bool
+	// Below, if set, asks instead for so many of the keys whose names begin with Key's. That must have a NUL, so they share a slot.
+	Below int
+	// WithWatermark asks for the slot's watermark too, as it was at the moment of the read.
+	WithWatermark bool
 	// ByPeer has another gateway make the read, for a node that cannot reach the shard. The queries of a Read must agree on it,
 	// and they fail together.
 	ByPeer bool
@@ -129,7 +136,11 @@ type Attacher func(ctx context.Context, e Entry, request string) []byte
 type Result struct {
 	Entry
 	Attachment []byte
-	Err        error
+	// Below is in name order. More says that it was cut short, at the query's limit or at MaxBelowBytes.
+	Below     []Entry
+	More      bool
+	Watermark Fence
+	Err       error
 }
 
 // Range is the keys of one kind and repository whose names start with Prefix and sort after After.
@@ -160,6 +171,8 @@ type Txn struct {
 	Steps  []Step
 	// Sideload, unless its Data is nil, is durable before the transaction is applied.
 	Sideload Sideload
+	// Partial is as in a Query, but no other gateway is tried.
+	Partial bool
 }
 
 // A Sideload is a blob that the shard replicates along with a swap, and leaves in its members' pack stores. They may be
@@ -195,6 +208,8 @@ type Fence struct {
 	Clock cluster.Epoch
 	// Tags concerns the epoch in which the seal on a repository's tags was last seen to let one change.
 	Tags cluster.Epoch
+	// Rows concerns the epoch of the notices that a ref's owners were given.
+	Rows cluster.Epoch
 	// Policy is no epoch, but the revision of the catalog whose rules and credentials allowed the write.
 	Policy int64
 }
@@ -203,7 +218,7 @@ type Fence struct {
 func (watermark Fence) Admits(relies Fence) bool {
 	return admits(watermark.Packs, relies.Packs) && admits(watermark.Lines, relies.Lines) &&
 		admits(watermark.Names, relies.Names) && admits(watermark.Clock, relies.Clock) &&
-		admits(watermark.Tags, relies.Tags) && admits(watermark.Policy, relies.Policy)
+		admits(watermark.Tags, relies.Tags) && admits(watermark.Rows, relies.Rows) && admits(watermark.Policy, relies.Policy)
 }
 
 func admits[T cluster.Epoch | int64](watermark, relied T) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -55,14 +56,14 @@ func (t Txn) Size() int {
 func (watermark Fence) Max(other Fence) Fence {
 	return Fence{
 		max(watermark.Packs, other.Packs), max(watermark.Lines, other.Lines), max(watermark.Names, other.Names),
-		max(watermark.Clock, other.Clock), max(watermark.Tags, other.Tags),
+		max(watermark.Clock, other.Clock), max(watermark.Tags, other.Tags), max(watermark.Rows, other.Rows),
 		max(watermark.Policy, other.Policy),
 	}
 }
 
 // Highest returns the highest of the epochs.
 func (watermark Fence) Highest() cluster.Epoch {
-	return max(watermark.Packs, watermark.Lines, watermark.Names, watermark.Clock, watermark.Tags)
+	return max(watermark.Packs, watermark.Lines, watermark.Names, watermark.Clock, watermark.Tags, watermark.Rows)
 }
 
 // Compare orders keys by kind, repository and name.
@@ -90,6 +91,27 @@ func (q Query) Answer(e Entry) Entry {
 		e.Value = nil
 	}
 	return e.Head(q.HeadBytes)
+}
+
+// MaxBelowBytes is the size of names and values past which a Result takes no more keys (I7).
+const MaxBelowBytes = 1 << 20
+
+// Range returns the keys that a query with Below asks for.
+func (q Query) Range() Range { return Range{Kind: q.Key.Kind, Repo: q.Key.Repo, Prefix: q.Key.Name} }
+
+// Collect answers a query with Below, from the entries of its range in name order.
+func (q Query) Collect(entries iter.Seq2[Entry, error]) (below []Entry, more bool, _ error) {
+	size := 0
+	for e, err := range entries {
+		if err != nil {
+			return nil, false, err
+		}
+		if len(below) == q.Below || size >= MaxBelowBytes {
+			return below, true, nil
+		}
+		below, size = append(below, e), size+len(e.Key.Name)+len(e.Value)
+	}
+	return below, false, nil
 }
 
 // Attaches reports whether an Attacher is to be asked about the query's answer.

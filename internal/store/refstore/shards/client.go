@@ -127,6 +127,8 @@ type shard struct {
 	// own trip must never queue behind one that waits for another relay.
 	relays  atomic.Pointer[relays]
 	relayed batch.Batcher[*readPart]
+	// peersFailed is when other gateways last failed to read it for this one.
+	peersFailed atomic.Pointer[time.Time]
 
 	mu         sync.Mutex
 	listCaches map[refstore.Range]*listCache

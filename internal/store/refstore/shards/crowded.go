@@ -43,7 +43,7 @@ func (c *Client) readAtAggregator(ctx context.Context, queries []refstore.Query)
 	}
 	results := make([]refstore.Result, len(queries))
 	for i, answer := range reply {
-		results[i].Entry = answer.Entry
+		results[i] = answer.Result
 		results[i].Key = queries[i].Key
 	}
 	return results, true

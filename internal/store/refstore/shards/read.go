@@ -72,10 +72,15 @@ func (c *Client) Read(ctx context.Context, queries ...refstore.Query) []refstore
 	if len(queries) > 0 && queries[0].ByPeer {
 		return c.readByPeer(ctx, queries)
 	}
-	if results, answered := c.readAtAggregator(ctx, queries); answered {
+	results, answered := c.readAtAggregator(ctx, queries)
+	if answered {
 		return results
 	}
-	return c.read(ctx, queries, false)
+	results = c.read(ctx, queries, false)
+	if len(queries) > 0 && queries[0].Partial {
+		c.askPeers(ctx, queries, results)
+	}
+	return results
 }
 
 func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool) []refstore.Result {
@@ -87,9 +92,18 @@ func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool
 		client: c, queries: queries, direct: direct,
 		began: time.Now(), answered: make(chan *readPart, len(queries)),
 	}
-	for call.send(all, 0); call.pending > 0; call.pending-- {
+	var recheck <-chan time.Time
+	if len(queries) > 0 && queries[0].Partial {
+		recheck = time.Tick(recheckEvery)
+	}
+	for call.send(all, 0); call.pending > 0; {
 		select {
+		case <-recheck:
+			if c.awaitsOnlyDown(results) {
+				return results
+			}
 		case part := <-call.answered:
+			call.pending--
 			if again := part.collect(results); len(again) > 0 && time.Since(call.began) < timeouts.Stretched(timeouts.ShardCall) {
 				call.send(again, part.try+1)
 			}
@@ -136,6 +150,10 @@ func (call *readCall) send(indexes []int, try int) {
 
 func (p *readPart) enqueue() {
 	s, state := p.call.client.shard(p.shard), p.call.client.Catalog.State()
+	if p.queries[0].Partial && s.Unreachable() {
+		p.fail(errDown)
+		return
+	}
 	reads, rest := &s.reads, time.Duration(0)
 	if p.queries[0].Unhurried {
 		rest = s.unhurried.restOf(conn.Rest(len(state.Nodes)))
@@ -257,7 +275,7 @@ func combine(parts []*readPart) (queries []refstore.Query, places []int) {
 	for _, part := range parts {
 		for _, q := range part.queries {
 			at, repeated := len(queries), false
-			q.Unhurried = false
+			q.Unhurried, q.Partial = false, false
 			if len(part.queries) < proto.WideKeys || q.Hot {
 				if earlier, ok := asked[q]; ok {
 					at, repeated = earlier, true
@@ -303,7 +321,7 @@ func (s *shard) results(queries []refstore.Query, reply proto.ReadReply) ([]refs
 	}
 	results := make([]refstore.Result, len(queries))
 	for i, answer := range reply {
-		results[i].Entry, results[i].Attachment = answer.Entry, answer.Attachment
+		results[i] = answer.Result
 		results[i].Key = queries[i].Key
 		if !answer.Owned {
 			results[i].Err = errMoved

@@ -143,7 +143,7 @@ func (c *Client) serveRelay(ctx context.Context, req []byte) ([]byte, error) {
 	}
 	reply := make(proto.ReadReply, len(queries))
 	for i, result := range c.read(ctx, queries, true) {
-		reply[i] = proto.ReadAnswer{Owned: true, Entry: result.Entry}
+		reply[i] = proto.ReadAnswer{Owned: true, Result: result}
 		err = errors.Join(err, result.Err)
 	}
 	return c.relayReply(reply.Fields), err

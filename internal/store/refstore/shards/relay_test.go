@@ -357,6 +357,9 @@ func TestANodeThatCannotReachAShardLearnsWhatItCan(t *testing.T) {
 	if got := client.Read(t.Context(), refstore.Query{Key: far.Key, ByPeer: true})[0]; got.Err != nil || got.Version != far.Version {
 		t.Errorf("through a peer it read %+v, and not %+v", got, far)
 	}
+	grouptest.Await(t, "a partial read through a peer", func() bool {
+		return client.Read(t.Context(), refstore.Query{Key: far.Key, Partial: true})[0].Version == far.Version
+	})
 	q := refstore.LabelQuery{Repo: f.Repo, Name: 1, Within: &refstore.Intervals{refstore.Below("refs/")}, Limit: 99, Partial: true}
 	grouptest.Await(t, "the labels of the other shard", func() bool {
 		found, err := client.Labelled(t.Context(), q)
@@ -365,4 +368,30 @@ func TestANodeThatCannotReachAShardLearnsWhatItCan(t *testing.T) {
 		}
 		return len(found) > 0 && len(found) == len(reachable)
 	})
+}
+
+func TestAPartialCallLeavesAShardThatIsDownAlone(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 2, 2, 1)
+	f, client := r.NewFixture(), r.NewClient()
+	refs := f.Fill("b", 40)
+	isFar := func(e refstore.Entry) bool { return r.State().Owners[e.Key.Slot()] == 1 }
+	far := refs[slices.IndexFunc(refs, isFar)]
+	near := slices.DeleteFunc(refs, isFar)[0]
+	link := [2]string{"", r.Groups[1].Nodes[0].Addr}
+	r.CutLinks.Store(link, true)
+
+	read := func() []refstore.Result {
+		return client.Read(t.Context(), refstore.Query{Key: far.Key, Partial: true}, refstore.Query{Key: near.Key, Partial: true})
+	}
+	isDown := func(err error) bool {
+		return errors.Is(err, refstore.ErrUnavailable) && strings.HasSuffix(err.Error(), "it is down")
+	}
+	grouptest.Await(t, "the shard to count as down", func() bool {
+		got := read()
+		_, err := client.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{{Key: far.Key, Delete: true}}, Partial: true})
+		return isDown(got[0].Err) && got[1].Version == near.Version && isDown(err)
+	})
+	r.CutLinks.Delete(link)
+	grouptest.Await(t, "the shard's return", func() bool { return read()[0].Version == far.Version })
 }

@@ -27,6 +27,12 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 	slot := txn.Slot()
 	ctx, cancel := timeouts.WithLimit(ctx, timeouts.ShardCall, func() time.Duration { return c.shardOf(slot).Patience() })
 	defer cancel()
+	if txn.Partial {
+		if c.shardOf(slot).Unreachable() {
+			return refstore.Absent, errDown
+		}
+		defer c.cancelOnceDown(ctx, slot, cancel).Stop()
+	}
 	body := txnBuffers.Get().(*[]byte) // Each call copies it into an envelope.
 	defer txnBuffers.Put(body)
 	*body = proto.AppendTxn((*body)[:0], txn)

@@ -30,6 +30,7 @@ func Run(t *testing.T, store Store, shards ...cluster.ShardID) {
 		{"AStaleSwapChangesNothing", staleSwap},
 		{"OneContenderWins", oneContenderWins},
 		{"ReadsAreCutAndSpared", readsAreCut},
+		{"AReadTakesTheKeysBelowAName", readsBelow},
 		{"MalformedSwapsAreRefused", malformedSwaps},
 		{"ListsAreOrderedAndBounded", listsAreOrdered},
 		{"ARepeatedListFollowsEveryChange", repeatedList},
@@ -229,9 +230,27 @@ func malformedSwaps(f Fixture) {
 	f.Set(x.Key, string(bytes.Repeat([]byte("v"), refstore.MaxTxnBytes-len(x.Key.Name))))
 }
 
+func readsBelow(f Fixture) {
+	var want []refstore.Entry
+	for i := range 40 {
+		key := f.Key(fmt.Sprintf("x\x00%02d", i))
+		f.Set(key, fmt.Sprint(i))
+		want = append(want, f.Get(key))
+	}
+	f.Set(f.Key("x"), "before")
+	f.Set(f.Key("x1"), "after")
+	for limit, more := range map[int]bool{1: true, 39: true, 40: false, 41: false} {
+		got := f.Store.Read(f.Context(), refstore.Query{Key: f.Key("x\x00"), Below: limit})[0]
+		if got.Err != nil || got.More != more {
+			f.Errorf("with a limit of %d, More is %v (%v)", limit, got.More, got.Err)
+		}
+		f.Same(got.Below, want[:min(limit, len(want))], 0)
+	}
+}
+
 func watermarksFence(f Fixture) {
-	watermark := refstore.Fence{Packs: 5, Lines: 6, Names: 7, Clock: 3, Tags: 4, Policy: 20}
-	for _, raise := range []refstore.Fence{{Packs: 5, Lines: 2, Policy: 20}, {Lines: 6, Names: 7, Clock: 3, Tags: 4}} {
+	watermark := refstore.Fence{Packs: 5, Lines: 6, Names: 7, Clock: 3, Tags: 4, Rows: 2, Policy: 20}
+	for _, raise := range []refstore.Fence{{Packs: 5, Lines: 2, Policy: 20}, {Lines: 6, Names: 7, Clock: 3, Tags: 4, Rows: 2}} {
 		if err := f.Store.Raise(f.Context(), raise); err != nil {
 			f.Fatal(err)
 		}
@@ -239,14 +258,17 @@ func watermarksFence(f Fixture) {
 	if epoch := f.Store.Epoch(); epoch < 7 {
 		f.Errorf("the epoch is %d, below a watermark", epoch)
 	}
+	if got := f.Store.Read(f.Context(), refstore.Query{Key: f.Key("x"), WithWatermark: true})[0]; got.Watermark != watermark {
+		f.Errorf("a read was given the watermark %+v (%v)", got.Watermark, got.Err)
+	}
 	cases := []refstore.Fence{
-		{Packs: 4}, {Lines: 5}, {Packs: 9, Names: 6}, {Clock: 2}, {Tags: 3}, {Policy: 19}, {}, watermark,
+		{Packs: 4}, {Lines: 5}, {Packs: 9, Names: 6}, {Clock: 2}, {Tags: 3}, {Rows: 1}, {Policy: 19}, {}, watermark,
 	}
 	for i, relies := range slices.Repeat(cases, 4) {
 		step := refstore.Step{Key: f.Key(fmt.Sprint(i)), Put: []byte("x")}
 		_, err := f.Store.Swap(f.Context(), refstore.Txn{Relies: relies, Steps: []refstore.Step{step}})
 		fenced, refused := errors.AsType[*refstore.FencedError](err)
-		if want := i%len(cases) < 6; refused != want || refused && (fenced.Watermark != watermark || f.Get(step.Key).Value != nil) {
+		if want := i%len(cases) < 7; refused != want || refused && (fenced.Watermark != watermark || f.Get(step.Key).Value != nil) {
 			f.Errorf("relying on %+v: %v", relies, err)
 		}
 	}

@@ -35,6 +35,14 @@ func (p *Pool) Down(id cluster.ShardID) bool {
 	return !lives || !s.failing.IsZero() && time.Since(s.failing) > timeouts.Stretched(timeouts.ShardDown)
 }
 
+// Unreachable is Down, but only while searches keep failing. Pings alone can be late under load.
+func (s *Shard) Unreachable() bool {
+	s.mu.Lock()
+	isFailing := !s.failing.IsZero()
+	s.mu.Unlock()
+	return isFailing && s.Pool.Down(s.ID)
+}
+
 func (s *Shard) hasMajority(alive func(addr string) bool) bool {
 	state, living := s.Pool.Catalog.State(), 0
 	members := state.Shards[s.ID].Members

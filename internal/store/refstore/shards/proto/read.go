@@ -13,6 +13,7 @@ func fenceFields(f *refstore.Fence, c *message.Codec) {
 	message.Int(c, 4, &f.Clock)
 	message.Int(c, 5, &f.Policy)
 	message.Int(c, 6, &f.Tags)
+	message.Int(c, 7, &f.Rows)
 }
 
 func keyFields(k *refstore.Key, c *message.Codec) {
@@ -43,6 +44,9 @@ func (r *ReadRequest) Fields(c *message.Codec) {
 		message.Int(c, 3, &q.Known)
 		message.Bool(c, 4, &q.Hot)
 		message.Text(c, 5, &q.Attach)
+		message.Bool(c, 6, &q.Partial)
+		message.Int(c, 7, &q.Below)
+		message.Bool(c, 8, &q.WithWatermark)
 	})
 }
 
@@ -56,10 +60,9 @@ type ReadReply []ReadAnswer
 
 // ReadAnswer is a key's state if the shard owns its slot, and otherwise the shard to ask instead.
 type ReadAnswer struct {
-	Owned      bool
-	Entry      refstore.Entry
-	Peer       cluster.ShardID
-	Attachment []byte
+	refstore.Result
+	Owned bool
+	Peer  cluster.ShardID
 }
 
 // Fields is the message's schema.
@@ -69,5 +72,8 @@ func (r *ReadReply) Fields(c *message.Codec) {
 		stateFields(&a.Entry, c)
 		message.Int(c, 4, &a.Peer)
 		message.Bytes(c, 5, &a.Attachment)
+		message.List(c, 6, &a.Below, entryFields)
+		message.Bool(c, 7, &a.More)
+		message.Nested(c, 8, &a.Watermark, fenceFields)
 	})
 }

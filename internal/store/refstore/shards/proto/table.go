@@ -57,14 +57,14 @@ func writeFence(w *wire.Writer, f refstore.Fence) {
 	w.Uint(uint64(f.Names))
 	w.Uint(uint64(f.Clock))
 	w.Uint(uint64(f.Tags))
-	w.Uint(0) // Format 2 had one more.
+	w.Uint(uint64(f.Rows))
 	w.Int(f.Policy)
 }
 
 func readFence(r *wire.Reader) refstore.Fence {
 	epoch := func() cluster.Epoch { return cluster.Epoch(r.Uint()) }
-	f := refstore.Fence{Packs: epoch(), Lines: epoch(), Names: epoch(), Clock: epoch(), Tags: epoch()}
-	_, f.Policy = epoch(), r.Int()
+	f := refstore.Fence{Packs: epoch(), Lines: epoch(), Names: epoch(), Clock: epoch(), Tags: epoch(), Rows: epoch()}
+	f.Policy = r.Int()
 	return f
 }
 

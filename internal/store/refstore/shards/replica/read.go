@@ -93,15 +93,24 @@ func (r *replica) answer(queries proto.ReadRequest) (proto.ReadReply, error) {
 			r.updateReadCache(v)
 		}
 		for i, q := range queries {
-			if slot := &v.table.Slots[q.Key.Slot()]; slot.State != proto.Owned {
-				reply[i].Peer = slot.Peer
+			slot, a := &v.table.Slots[q.Key.Slot()], &reply[i]
+			if slot.State != proto.Owned {
+				a.Peer = slot.Peer
 				continue
 			}
-			e, err := entry(v, q.Key)
+			var err error
+			if q.Below > 0 {
+				a.Below, a.More, err = q.Collect(v.entries(q.Range()))
+			} else {
+				a.Entry, err = entry(v, q.Key)
+			}
 			if err != nil {
 				return err
 			}
-			reply[i] = proto.ReadAnswer{Owned: true, Entry: q.Answer(e)}
+			a.Owned, a.Entry = true, q.Answer(a.Entry)
+			if q.WithWatermark {
+				a.Watermark = slot.Watermark
+			}
 		}
 		return nil
 	})

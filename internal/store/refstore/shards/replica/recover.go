@@ -102,7 +102,7 @@ func (r *replica) beginFence(ctx context.Context) (refstore.Fence, error) {
 	}
 	epoch := state.Recovered
 	fence := refstore.Fence{
-		Packs: epoch, Lines: epoch, Names: epoch, Clock: epoch, Tags: epoch,
+		Packs: epoch, Lines: epoch, Names: epoch, Clock: epoch, Tags: epoch, Rows: epoch,
 		Policy: state.Revision,
 	}
 	r.recoveryFence.Store(&fence)

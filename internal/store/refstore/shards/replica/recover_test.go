@@ -378,7 +378,7 @@ func TestARecoveredShardServesNothingUntilItHasHeardFromTheOthersAndThenHasTheir
 	heard.Store(true)
 	m.expect(m.old)
 	// However long it waited, it began one epoch, which is the second.
-	watermark = watermark.Max(refstore.Fence{Lines: 2, Names: 2, Clock: 2, Tags: 2, Policy: m.catalog.State().Revision})
+	watermark = watermark.Max(refstore.Fence{Lines: 2, Names: 2, Clock: 2, Tags: 2, Rows: 2, Policy: m.catalog.State().Revision})
 	for id, slot := range map[cluster.ShardID]cluster.Slot{source: cluster.Slots - 1, destination: 0} {
 		now, err := client.Shard(id).Report(t.Context())
 		if err != nil {

@@ -155,3 +155,19 @@ func (v snapshot) state(key refstore.Key) (refstore.Entry, error) {
 	e, _, err := v.entry(key)
 	return e, err
 }
+
+// entries yields those of a range, whatever their slots.
+func (v snapshot) entries(r refstore.Range) iter.Seq2[refstore.Entry, error] {
+	return func(yield func(refstore.Entry, error) bool) {
+		for found, err := range v.walk(proto.SpanOf(r), true) {
+			var e refstore.Entry
+			if err == nil {
+				e.Key, _ = proto.DecodeKey(found.Key)
+				e.Version, e.Value, err = proto.DecodeValue(found.Key, found.Value, found.ModRevision)
+			}
+			if !yield(e, err) {
+				return
+			}
+		}
+	}
+}

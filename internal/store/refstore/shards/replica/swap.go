@@ -94,6 +94,9 @@ func (r *replica) plan(req refstore.Txn) (p *proposal, refusal proto.SwapReply, 
 }
 
 func (r *replica) lacksRoomFor(req refstore.Txn) bool {
+	if req.Steps[0].Key.Kind == refstore.KindNotice {
+		return false // A deletion needs one, and it soon goes again.
+	}
 	if r.brimming.Load() && !slices.ContainsFunc(req.Steps, func(step refstore.Step) bool { return step.Delete }) {
 		return true
 	}
