@@ -176,6 +176,7 @@ func (s *servers) create(t *testing.T, repo, scheme string) [2]*remote {
 	for _, setting := range []string{"uploadpack.allowFilter", "uploadpack.allowAnySHA1InWant", "receive.advertisePushOptions"} {
 		run(t, path, s.git, "config", setting, "true")
 	}
+	run(t, path, s.git, "config", "receive.autoGC", "false") // It would repack in the background, beside the next step.
 	node := s.cluster.Nodes[1]
 	coppice := map[string]string{"http": strings.TrimPrefix(node.URL, "http://"), "ssh": node.SSH}
 	remotes := [2]*remote{{server: "Coppice", direct: s.cluster.GitURL(0, "author", repo) + "/~"}, {server: "Git", direct: path}}
