@@ -50,6 +50,7 @@ These decisions shape the rest. The sections below have every entry by subject.
 - [queue-budgets](queue-budgets.md): A budget for each change, so that one cannot hold up the rest.
 - [queue-head](queue-head.md): Ordering landings against what forbids them.
 - [queue-rounds](queue-rounds.md): What a round of a checked queue may conclude.
+- [squashes-stand-for-their-parts](squashes-stand-for-their-parts.md): How a change is known to have landed beneath a squash.
 - [held-changes](held-changes.md): Waiting changes that release 0.3 left in doubt.
 - [retired-landing-key](retired-landing-key.md): Retiring a key that was stored in the clear.
 

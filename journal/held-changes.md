@@ -32,5 +32,5 @@ commits, and the squash stands only for its tip. So the migration finds candidat
 To compare every pair would cost too much, and would call an empty commit landed. To ask that the branch still has the edit would miss the usual case, a conflict with a later one.
 A change that was queued after the squash is left alone, since it may be meant to undo a revert. That rests on the times of two records.
 
-A dropped change's commits go after the grace period. Nothing then shows whether the squash kept its edit, so its message names the squash, and says that it may have.
+A dropped change's commits go after the grace period. Nothing then shows whether the squash kept its edit, so it is [`unknown`](squashes-stand-for-their-parts.md#what-earlier-releases-left), and names the squash.
 The search reads packs, which may be lost, so it gives up after 30 s, and logs that.

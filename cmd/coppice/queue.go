@@ -79,8 +79,11 @@ func queueWaitCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "wait REPO COMMIT", Short: "Wait until a change has landed, and fail if it is dropped", Args: cobra.ExactArgs(2)}
 	var change api.Change
 	cmd.PostRunE = func(*cobra.Command, []string) error {
-		if change.State == checks.Landed {
+		switch change.State {
+		case checks.Landed:
 			return nil
+		case checks.Unknown:
+			return errors.New(change.Message)
 		}
 		return fmt.Errorf("the change was dropped: %s", change.Message)
 	}
@@ -114,6 +117,8 @@ func showChange(w io.Writer, c api.Change) {
 		fmt.Fprintf(w, "Landed as:\t%v\n", c.LandedAs)
 	case checks.Dropped:
 		fmt.Fprintf(w, "Dropped:\t%s\n", c.Message)
+	case checks.Unknown:
+		fmt.Fprintf(w, "Unknown:\t%s\n", c.Message)
 	default:
 		fmt.Fprintf(w, "Kept at:\t%s\n", c.Ref)
 		if c.Held != "" {

@@ -11,6 +11,7 @@ To trust any outcome of `landed` was tried first, and is wrong. A revert that is
 
 **Cost.** One search and one read, for a repeat that was not found otherwise.
 
-**Left.** This lasts as long as the outcome is kept. A new change that is built on the part still brings its edit back, since only a squash's last commit counts as landed.
+**Ended.** That lasted only as long as the outcome, and a new change that was built on the part still brought its edit back. [The squash now stands for the part](../squashes-stand-for-their-parts.md).
+`TestAChangeThatLandedBeneathASquashDoesNotLandAgainOnceItsOutcomeHasExpired` failed before.
 
 **Test.** `TestAChangeThatLandedBeneathASquashLandsAgainOnlyIfThatIsForcedOff`, `TestAChangeThatAddedNothingLandsWhenItIsPushedAgainAndAddsSomething`.

@@ -12,6 +12,7 @@ The change then neither lands nor ends until it has been compared with the tree 
 **Cost.** A withdrawal reads the whole queue if no round has judged the present tip, and fails while such a change's packs cannot be read.
 The record has a new field, which 065f5527 ignores and leaves out.
 
-**Left.** A change that had been dropped before the squash landed stays dropped, if that round cannot read.
+**Ended.** That left a change which had been dropped before the squash landed. [The squash now says what it keeps](../squashes-stand-for-their-parts.md), so nothing is compared afterwards.
+`TestADroppedChangeHasLandedBeneathASquashThoughNoPackCanBeRead` failed before.
 
 **Test.** `TestAChangeThatASquashHasJustCarriedIsNotWithdrawn`, `TestAPackThatCannotBeReadDecidesNoChangeBeneathASquash`, `TestAChangeBeneathASquashThatCannotBeReadIsNotDroppedInThatRound`.

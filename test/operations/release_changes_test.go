@@ -142,7 +142,16 @@ func changesBeneathSquashes(s *oldSite) func() {
 	dropped, waiting := stack("dropped"), stack("waiting")
 	s.coppice("queue", "withdraw", repo, dropped)
 	s.requireSame("the states in release 0.3", fmt.Sprint(s.queued(repo, dropped).State, " ", s.queued(repo, waiting).State), "dropped waiting")
+	author.Run("fetch", "origin", "main")
+	author.Run("reset", "--hard", "FETCH_HEAD")
+	lower := change(author, "later")
+	author.Run("push", "origin", "HEAD:refs/for/main")
+	upper := change(author, "later-upper")
+	author.Run("push", "-o", "squash", "origin", "HEAD:refs/for/main")
+	s.coppice("queue", "withdraw", repo, lower)
 	return func() {
+		s.land(repo, upper)
+		s.requireSame("the change beneath a squash that waited", string(s.queued(repo, lower).State), "landed")
 		s.requireSame("the dropped change", string(s.queued(repo, dropped).State), "landed")
 		s.requireRefusal("has landed", "queue", "withdraw", repo, waiting)
 	}

@@ -34,12 +34,11 @@ type Changes struct {
 	Permit refdb.Permit
 }
 
-// eachOldRepo calls work for the repositories that release 0.3 may have served, or restored.
-func eachOldRepo(ctx context.Context, stores Stores, work func(context.Context, Changes) error) error {
+func eachRepo(ctx context.Context, stores Stores, work func(context.Context, Changes) error) error {
 	working, ctx := errgroup.WithContext(ctx)
 	working.SetLimit(reposAtOnce)
 	for _, repo := range stores.Catalog.State().Repos {
-		if repo.PredatesFormat4() && !repo.Is(cluster.Purging) {
+		if !repo.Is(cluster.Purging) {
 			working.Go(func() error { return work(ctx, Changes{Store: stores.ObjectDB, Catalog: stores.Catalog, Repo: repo}) })
 		}
 	}
@@ -47,7 +46,10 @@ func eachOldRepo(ctx context.Context, stores Stores, work func(context.Context, 
 }
 
 func holdUnvouched(ctx context.Context, stores Stores) error {
-	return eachOldRepo(ctx, stores, func(ctx context.Context, changes Changes) error {
+	return eachRepo(ctx, stores, func(ctx context.Context, changes Changes) error {
+		if !changes.Repo.PredatesFormat4() { // Release 0.3 has neither served nor restored it.
+			return nil
+		}
 		_, err := changes.Hold(ctx, true)
 		return err
 	})
@@ -56,7 +58,7 @@ func holdUnvouched(ctx context.Context, stores Stores) error {
 func findOverlooked(ctx context.Context, stores Stores) error {
 	searching, cancel := context.WithTimeout(ctx, squashesWithin)
 	defer cancel()
-	return errors.Join(eachOldRepo(searching, stores, func(ctx context.Context, changes Changes) error {
+	return errors.Join(eachRepo(searching, stores, func(ctx context.Context, changes Changes) error {
 		changes.FindOverlooked(ctx)
 		return nil
 	}), ctx.Err())
@@ -117,7 +119,7 @@ func (m Changes) FindOverlooked(ctx context.Context) {
 	defer cancel()
 	lander := mergequeue.New(mergequeue.Config{Store: m.Store, Pusher: push.New(m.Store, push.Config{})})
 	for {
-		branches, err := checks.BranchesWithOutcomes(ctx, m.Store.RefDB, m.Repo.ID)
+		branches, err := checks.Branches(ctx, m.Store.RefDB, m.Repo.ID)
 		for _, branch := range branches {
 			err = errors.Join(err, lander.FindOverlooked(ctx, m.Repo, m.queue(branch)))
 		}
@@ -125,7 +127,7 @@ func (m Changes) FindOverlooked(ctx context.Context) {
 			return
 		}
 		if !wait.For(ctx, squashesPause) {
-			slog.Warn("a change beneath a squash that release 0.3 landed may be called dropped", "repo", m.Repo.Title(), "err", err)
+			slog.Warn("a change beneath a squash that an earlier release landed may be called dropped", "repo", m.Repo.Title(), "err", err)
 			return
 		}
 	}

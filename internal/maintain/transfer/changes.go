@@ -20,11 +20,13 @@ func (s *Service) migrateChanges(ctx context.Context, asked For[Source]) (warnin
 	}
 	state := s.Catalog.State()
 	repo := state.RepoByID(asked.Repo)
-	// From format 5 every repository has a signer, and from format 4 every new one.
-	if isCurrent := len(saved.LandingKey.Signers) > 0; isCurrent || !repo.Is(cluster.Restoring) {
+	if !repo.Is(cluster.Restoring) {
 		return nil, nil
 	}
 	changes := migrate.Changes{Store: s.Store, Catalog: s.Catalog, Repo: repo, Permit: s.whileRestoring(repo.ID)}
 	changes.FindOverlooked(ctx)
+	if len(saved.LandingKey.Signers) > 0 { // From format 5 every repository has a signer, and from format 4 every new one.
+		return nil, nil
+	}
 	return changes.Hold(ctx, strings.HasPrefix(asked.Body.Origin, state.ID+"/"))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -25,6 +26,8 @@ const (
 	Waiting  Stage = "waiting"
 	Landed   Stage = "landed"
 	Dropped  Stage = "dropped"
+	// Unknown is never stored. It is what a caller is told of a dropped change that has a MayBeIn.
+	Unknown Stage = "unknown"
 )
 
 // Reason is why a change was dropped.
@@ -92,8 +95,15 @@ type Change struct {
 	Strikes  int       `json:"strikes,omitempty"`
 	// Behind is the ref of a candidate onto which it could not be merged. It waits to see whether that lands.
 	Behind string `json:"behind,omitempty"`
-	// MayBeIn are squashes that were built on it and have landed, but could not be read then. It waits until that can be told.
-	MayBeIn []object.ID `json:"may_be_in,omitempty"`
+	// Undone are the Commits for which the Candidate does not stand, since it is a squash that lacks some of their edits.
+	Undone []object.ID `json:"undone,omitempty"`
+
+	// Until release 0.5 a squash stood only for its last commit, and was not Compared with the others. MayBeIn are such squashes
+	// that were built on the change and have landed. If it is dropped with any, no one can tell whether it landed. If it did land
+	// in one, only its outcome says so, and that is Lasting.
+	Compared bool        `json:"compared,omitempty"`
+	MayBeIn  []object.ID `json:"may_be_in,omitempty"`
+	Lasting  bool        `json:"lasting,omitempty"`
 
 	Ended   time.Time `json:"ended,omitzero"`
 	Reason  Reason    `json:"reason,omitempty"`
@@ -102,8 +112,8 @@ type Change struct {
 	// version is that of its record in the queue, and batched says that this has it in a batch.
 	version refstore.Version
 	batched bool
-	// beneath are the Commits that it had before its last, if it has just landed.
-	beneath []object.ID
+	// beneath are the Commits that it had before its last, if it has just landed. brought are those that surely landed with it.
+	beneath, brought []object.ID
 }
 
 // Candidate is a commit that the branch may move to from Base, once it has passed. It has so many Changes.
@@ -134,16 +144,25 @@ func (c *Change) LackedBy() object.ID {
 // Beneath returns the commits before the last of a change that has just landed.
 func (c *Change) Beneath() []object.ID { return c.beneath }
 
+// Brought reports whether the change's own candidate has just landed one of those.
+func (c *Change) Brought(commit object.ID) bool { return slices.Contains(c.brought, commit) }
+
 // Land ends a change that is on the branch, as of some commit.
 func (c *Change) Land(as object.ID) {
 	c.beneath, c.Reason, c.Message = c.Commits[:max(len(c.Commits), 1)-1], "", ""
-	c.Stage, c.Became, c.Commits, c.Seconders, c.Ended = Landed, as, nil, nil, clock.Now().UTC()
+	c.end(Landed, as)
+	c.MayBeIn = nil
 }
 
 // Drop ends a change that has not landed.
 func (c *Change) Drop(reason Reason, format string, args ...any) {
-	c.Stage, c.Became, c.Commits, c.Seconders, c.Ended = Dropped, object.ID{}, nil, nil, clock.Now().UTC()
+	c.end(Dropped, object.ID{})
 	c.Reason, c.Message = reason, fmt.Sprintf("%.2000s", fmt.Sprintf(format, args...))
+}
+
+func (c *Change) end(stage Stage, became object.ID) {
+	c.Stage, c.Became, c.Ended = stage, became, clock.Now().UTC()
+	c.Commits, c.Undone, c.Seconders = nil, nil, nil
 }
 
 func decodeChange(r *refdb.Record) (*Change, error) {

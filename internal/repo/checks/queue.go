@@ -128,6 +128,7 @@ func (q *Queue) take(records []*refdb.Record) (changes []*Change, _ error) {
 				return nil, err
 			}
 			if q.hasLanded(c) {
+				c.brought = slices.DeleteFunc(slices.Clone(c.Commits), func(id object.ID) bool { return slices.Contains(c.Undone, id) })
 				c.Land(c.Became)
 			}
 			changes = append(changes, c)
@@ -162,11 +163,18 @@ func AllWaiting(ctx context.Context, db *refdb.DB, repo cluster.RepoID) ([]*Chan
 	return slices.DeleteFunc(changes, func(c *Change) bool { return c.Stage != Waiting }), err // A head decodes with no Stage.
 }
 
-// BranchesWithOutcomes returns those for which some change has lately ended.
-func BranchesWithOutcomes(ctx context.Context, db *refdb.DB, repo cluster.RepoID) ([]string, error) {
+// Branches returns those for which some change waits, or has lately ended.
+func Branches(ctx context.Context, db *refdb.DB, repo cluster.RepoID) (all []string, _ error) {
 	branchOf := func(r *refdb.Record) (string, error) { return r.Ref(), nil }
-	branches, err := list(ctx, db, refstore.Range{Kind: refstore.KindOutcome, Repo: repo}, branchOf)
-	return slices.Compact(branches), err
+	for _, kind := range []refstore.Kind{refstore.KindQueued, refstore.KindOutcome} {
+		branches, err := list(ctx, db, refstore.Range{Kind: kind, Repo: repo}, branchOf)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, branches...)
+	}
+	slices.Sort(all)
+	return slices.Compact(all), nil
 }
 
 // Admit stores a change that is new, or was Arriving, whatever else happens in the queue.
@@ -262,5 +270,29 @@ func (e *Expiry) Due(r *refdb.Record) bool {
 	if r.Key.Kind == refstore.KindOutcome && strings.Contains(r.Key.Name, "\x00"+byRequest) {
 		return clock.Since(r.Time) >= dateLifetime
 	}
-	return clock.Since(r.Time) >= Lifetime || r.Time.Before(e.oldest)
+	isOld := clock.Since(r.Time) >= Lifetime || r.Time.Before(e.oldest)
+	return isOld && !isLasting(r)
+}
+
+func isLasting(r *refdb.Record) bool {
+	if r.Key.Kind != refstore.KindOutcome || !strings.Contains(r.Key.Name, "\x00"+byCommit) {
+		return false
+	}
+	c, err := decodeChange(r)
+	return err == nil && c.Lasting
+}
+
+// MakeLasting keeps the outcome of a commit from expiring, if it has landed.
+func (q *Queue) MakeLasting(ctx context.Context, commit object.ID) error {
+	records, err := q.DB.ReadNotes(ctx, q.key(refstore.KindOutcome, byCommit+commit.String()))
+	if err != nil {
+		return err
+	}
+	c, err := decodeChange(records[0])
+	if err != nil || c.Stage != Landed || c.Lasting {
+		return err
+	}
+	c.Lasting = true
+	_, err = q.DB.SwapNotes(ctx, q.Permit, put(records[0].Key, records[0].Version, c))
+	return err
 }

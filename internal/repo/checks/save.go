@@ -109,7 +109,10 @@ func (q *Queue) saveAtOnce(ctx context.Context, changes []*Change, steps []refst
 		q.version = version
 	}
 	for _, c := range changes {
-		c.version, c.batched = version, c.InBatch()
+		c.version, c.batched = refstore.Absent, false
+		if c.Stage == Waiting {
+			c.version, c.batched = version, c.InBatch()
+		}
 	}
 	return nil
 }

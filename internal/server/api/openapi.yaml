@@ -1096,7 +1096,7 @@ components:
         subject: { type: string }
         pusher: { type: string }
         queued: { type: string, format: date-time }
-        state: { type: string, enum: [waiting, landed, dropped] }
+        state: { type: string, enum: [waiting, landed, dropped, unknown] }
         candidate:
           type: object
           description: The latest commit that was made to test the change

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -79,6 +80,12 @@ func describeChanges(ctx context.Context, r request, q *checks.Queue, changes ..
 		switch c.Stage {
 		case checks.Landed:
 			d.LandedAs = c.Became
+		case checks.Dropped:
+			if len(c.MayBeIn) > 0 {
+				d.State, d.Reason = checks.Unknown, ""
+				d.Message = fmt.Sprintf("it may have landed in the squash %s, which an earlier release made, and the two can no longer "+
+					"be compared; see whether the branch has its edit. It left the queue because %s", c.MayBeIn[0], c.Message)
+			}
 		case checks.Waiting:
 			d.Ref, d.Held = c.Ref, c.Held
 			for _, status := range slices.Concat(report.Tests, report.Approvals) {

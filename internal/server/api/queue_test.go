@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -69,4 +70,25 @@ func TestTrunkIsNotRenamedWhileChangesWaitForIt(t *testing.T) {
 	}
 	n.want(200, n.admin, "DELETE", "/repos/demo/queue/"+waiting.String(), nil, nil)
 	n.want(200, n.admin, "PUT", "/repos/demo", renamed, nil)
+}
+
+func TestAChangeThatMayHaveLandedInAnOldSquashIsNotCalledDropped(t *testing.T) {
+	n := start(t, nil)
+	n.require("ci")
+	lower := n.commit("refs/for/main", n.First, writing("a", "1")).Commit
+	q := &checks.Queue{DB: n.Cluster.Store.RefDB, Repo: n.Cluster.Repo.ID, Branch: pushtest.Trunk}
+	stored, err := q.Find(t.Context(), lower)
+	if err != nil {
+		t.Fatal(err)
+	}
+	stored.MayBeIn = []object.ID{n.First}
+	stored.Drop(checks.Conflict, "of a conflict")
+	if err := q.Save(t.Context(), stored); err != nil {
+		t.Fatal(err)
+	}
+	var c Change
+	n.want(200, n.admin, "GET", "/repos/demo/queue/"+lower.String(), nil, &c)
+	if c.State != checks.Unknown || c.Reason != "" || !strings.Contains(c.Message, n.First.String()) {
+		t.Errorf("the change is %+v", c)
+	}
 }

@@ -107,8 +107,8 @@ func (a *admission) admitAnew(ctx context.Context, c *change, earlier *checks.Ch
 			"the queue of a branch with checks takes up to %d commits at a time, and this is %d", maxCheckedCommits, len(b.todo))}
 	}
 	queued := c.record(b)
-	queued.Run, queued.Cluster = checks.NewRun(c.repo, c.ref), a.config.Catalog.State().ID
-	queued.Candidate, queued.Became, queued.After = b.candidate(c.ref), b.tip, q.LastDiscard()
+	queued.Cluster, queued.After = a.config.Catalog.State().ID, q.LastDiscard()
+	(&entry{Change: queued}).assign(b.candidate(c.ref), b, 0)
 	if earlier != nil && earlier.Stage == checks.Arriving {
 		queued.Replace(earlier)
 	} else if err := q.Admit(ctx, queued); err != nil {
@@ -163,7 +163,7 @@ func (c *change) record(b *batch) *checks.Change {
 	queued := &checks.Change{
 		Branch: c.ref, Commit: c.tip, Ref: newQueueRef(cluster.EnqueuedPrefix, c.ref), Subject: recordedSubject(b.offered),
 		Bytes: len(c.pack), Style: byte(c.style), Onto: c.onto, Pusher: c.pusher, User: c.user, Credential: c.issue(), Options: c.options,
-		Queued: clock.Now().UTC(), RestoredFrom: c.repo.RestoredFrom, Stage: checks.Arriving, Tree: b.offered.Tree,
+		Queued: clock.Now().UTC(), RestoredFrom: c.repo.RestoredFrom, Stage: checks.Arriving, Tree: b.offered.Tree, Compared: true,
 	}
 	for _, pushed := range b.todo {
 		queued.Commits = append(queued.Commits, pushed.id)

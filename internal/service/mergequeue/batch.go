@@ -38,6 +38,8 @@ type batch struct {
 	bringsCopy bool
 	// steps says how far each change took the branch, and whose it was.
 	steps []push.Step
+	// undone has, for each step, the parts of its squash for which that does not stand.
+	undone [][]object.ID
 	// todo are the pushed commits that the last change had yet to land.
 	todo []commit
 	// offered is the tip of the last change that was tried, even if it added nothing.

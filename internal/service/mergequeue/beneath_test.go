@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // pass lands one waiting change, and leaves the others waiting.
@@ -220,5 +221,52 @@ func TestAChangeHasNotLandedBeneathASquashThatUndoesItWhereItMovedSomething(t *t
 			s.pass(s.enqueue(s.git.Commit(c.upper, lower), Squash))
 			s.wantEnd(lower, checks.Dropped, checks.Withdrawn)
 		})
+	}
+}
+
+// expireOutcomes does what a sweep would a week from now.
+func (s *checkedSite) expireOutcomes() {
+	var expiry checks.Expiry
+	for r, err := range s.Store.RefDB.Notes(s.t.Context(), refstore.Range{Kind: refstore.KindOutcome, Repo: s.Repo.ID}) {
+		s.must(err)
+		if r.Time = r.Time.Add(-checks.Lifetime); expiry.Due(r) {
+			_, err = s.Refs.Swap(s.t.Context(), refstore.Txn{Steps: []refstore.Step{{Key: r.Key, Expect: r.Version, Delete: true}}})
+			s.must(err)
+		}
+	}
+}
+
+func TestAChangeThatLandedBeneathASquashDoesNotLandAgainOnceItsOutcomeHasExpired(t *testing.T) {
+	for _, style := range []Style{Rebase, Merge, Squash} {
+		s := newCheckedSite(t)
+		lower := s.propose(files{"bad": "x"})
+		s.pass(s.enqueue(s.git.Commit(files{"c": "c"}, lower), Squash))
+		squash := s.change(lower).Became
+		s.pass(s.enqueue(s.git.Commit(files{"bad": ""}, lower), Rebase))
+		s.expireOutcomes()
+		if again := s.offer(s.lander, lower, style); again.Err != nil || again.Queued != "" || again.New != squash {
+			t.Errorf("the repeat ended in %+v", again)
+		}
+		s.enqueue(s.git.Commit(files{"d": "d"}, lower), style)
+		s.drain()
+		if got, want := s.log()[0].Tree, s.git.Tree(files{"a": "a", "c": "c", "d": "d"}); got != want {
+			t.Errorf("in style %d, a change that is built on it brought more than its own edit", style)
+		}
+	}
+}
+
+func TestADroppedChangeHasLandedBeneathASquashThoughNoPackCanBeRead(t *testing.T) {
+	for want, edit := range squashEdits {
+		s := newCheckedSite(t)
+		lower := s.propose(files{"b": "b"})
+		s.withdraw(lower)
+		s.landUnsettled(s.enqueue(s.git.Commit(edit, lower), Squash))
+		putBack := s.withhold(pushtest.Trunk)
+		_, _ = s.through(s.Refs).tend(t.Context(), s.Repo.ID, pushtest.Trunk) // It saves the squash, whatever else fails.
+		putBack()
+		s.settle()
+		if c := s.change(lower); c.Stage != want {
+			t.Errorf("the change is %s, not %s", c.Stage, want)
+		}
 	}
 }

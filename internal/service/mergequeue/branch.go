@@ -26,7 +26,7 @@ type branchView struct {
 	covers map[object.ID]line.Frontier
 	// discarded has the result of discardedCommits for some of the opened.
 	discarded map[*batch][]quotable
-	// compareUntil is set by the first comparison with a squash.
+	// compareUntil is set by the first comparison with an old squash.
 	compareUntil time.Time
 }
 

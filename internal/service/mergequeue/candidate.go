@@ -47,6 +47,13 @@ func (b *batch) candidate(branch string) *checks.Candidate {
 	}
 }
 
+// assign gives a change a new candidate, in whose batch it has a place.
+func (e *entry) assign(made *checks.Candidate, b *batch, place int) {
+	e.Candidate, e.Place, e.Became, e.Run = made, place, b.steps[place].Tip, checks.NewRun(b.reader.Repo, e.Branch)
+	e.Undone, e.Compared = b.undone[place], true
+	e.tested, e.timedOut, e.gone = checks.Status{State: checks.Pending}, false, false
+}
+
 // publish creates a candidate's ref.
 func (l *Lander) publish(ctx context.Context, b *batch, c *checks.Candidate, quota push.Quota) (err error) {
 	req := queueRequest(b.reader.Repo, protocol.Update{Ref: c.Ref, New: c.Commit}, b.ref)
@@ -106,7 +113,7 @@ var errNotKept = &push.Refusal{Reason: push.Policy, Message: "the repository no 
 // load reads a waiting change back from its ref, less whatever another ref has.
 func (t *tending) load(ctx context.Context, e *entry, onto string) (c *change, err error) {
 	c = &change{
-		repo: t.repo, ref: e.Branch, tip: e.Commit, style: Style(e.Style), onto: e.Onto, only: e.Commits,
+		repo: t.repo, ref: e.Branch, tip: e.Commit, style: Style(e.Style), onto: e.Onto, only: e.Commits, checked: true,
 		pusher: e.Pusher, user: e.User, caller: admit.Caller{Credential: e.Credential.ID, User: e.User},
 	}
 	c.commits, c.pack, err = t.config.Pusher.Extract(ctx, queueRequest(t.repo, protocol.Update{Ref: onto, New: e.Commit}, e.Ref))
@@ -170,7 +177,7 @@ func (t *tending) testAlone(ctx context.Context, e *entry) error {
 		return e.dropIfRefused(err)
 	}
 	bill.charge(t.config.Quotas)
-	e.assign(t.repo, made, 0, b.tip)
+	e.assign(made, b, 0)
 	return nil
 }
 
@@ -214,7 +221,7 @@ func (t *tending) extend(ctx context.Context, onto string, entries []*entry) err
 		if e.Alone() {
 			e.PassedOn = e.Candidate.Base
 		}
-		e.assign(t.repo, made, i, b.steps[i].Tip)
+		e.assign(made, b, i)
 	}
 	return failures
 }

@@ -26,8 +26,9 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 		case c.Unsettled():
 			unsaved = append(unsaved, c)
 		case c.Stage == checks.Waiting:
-			e := &entry{Change: c, changed: len(c.MayBeIn) > 0}
+			e, doubts := &entry{Change: c}, len(c.MayBeIn)
 			e.unread = branch.judge(ctx, &t.queue, c)
+			e.changed = len(c.MayBeIn) != doubts
 			entries = append(entries, e)
 		case clock.Since(c.Queued) > 2*landWithin: // Its push has given up.
 			c.Stage, unsaved = "", append(unsaved, c)
@@ -36,13 +37,6 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 	beneath, err := t.landedBeneath(ctx, branch, changes)
 	if err != nil {
 		return nil, err
-	}
-	isBeneath := func(c *checks.Change) bool { return slices.Contains(beneath, c) }
-	entries = slices.DeleteFunc(entries, func(e *entry) bool { return e.Stage == checks.Landed && isBeneath(e.Change) })
-	for _, e := range entries {
-		if isBeneath(e.Change) {
-			e.unread = cmp.Or(e.unread, errUncompared)
-		}
 	}
 	t.readVerdicts(ctx, entries)
 	t.findGone(ctx, entries)
@@ -64,7 +58,7 @@ func (t *tending) judge(ctx context.Context, branch *branchView, changes []*chec
 		}
 		return e.Stage != checks.Waiting
 	})
-	err = t.save(ctx, slices.Concat(beneath, slices.DeleteFunc(unsaved, isBeneath))) // Those go first, since a saved change forgets its commits.
+	err = t.save(ctx, slices.Concat(beneath, unsaved)) // Those go first, since a saved change forgets its commits.
 	if err == nil && len(t.unread) == 0 {
 		err = t.queue.NoteSought(ctx, changes)
 	}
@@ -120,6 +114,9 @@ func (t *tending) readVerdicts(ctx context.Context, entries []*entry) {
 			continue
 		}
 		e.changed = e.UpdateRun(t.repo, report.Tests) || e.changed
+		if isOldSquash(e.Change) && len(e.Commits) > 1 { // It is made again, so that it says what it keeps.
+			e.Candidate, e.changed = nil, true
+		}
 		if e.tested.State == checks.Pending && t.servedSince(e.Run.Since) > rule.Patience() {
 			e.tested.State, e.timedOut = checks.Failure, true
 		}

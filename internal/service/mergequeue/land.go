@@ -26,7 +26,8 @@
 //	schedule.go   decide what to test, land and drop
 //	tend.go       read a queue, and do as was decided
 //	judge.go      end the changes that may wait no longer
-//	beneath.go    end those that have landed as parts of others
+//	beneath.go    find which changes land beneath another
+//	overlooked.go the same, for the squashes of earlier releases
 //	withdraw.go   end one at its author's request
 //	branch.go     find what the branch has, or had, of a change
 //	squashes.go   record what a squash holds, and find it there
@@ -167,7 +168,7 @@ func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checke
 	if result.Err == nil {
 		ctx, cancel := context.WithTimeout(ctx, landWithin)
 		defer cancel()
-		if len(c.repo.RuleFor(target).Checks) > 0 {
+		if c.checked = len(c.repo.RuleFor(target).Checks) > 0; c.checked {
 			result = l.admit(ctx, req, c)
 		} else {
 			result = l.send(ctx, c)
@@ -262,7 +263,9 @@ type change struct {
 	// large is set once the change has spent the usual allowance.
 	large bool
 
-	// The rest is for a checked queue. mustCopy keeps a rebase from landing commits as they were pushed.
+	// checked says that the branch requires checks. The rest is only for that.
+	checked bool
+	// mustCopy keeps a rebase from landing commits as they were pushed.
 	mustCopy bool
 	// only, if not nil, are the only commits that may land. Any other is one that a force-push has taken off the branch.
 	only []object.ID

@@ -39,13 +39,14 @@ type landing struct {
 	originals map[object.ID][]object.ID
 	// twins are those of todo whose originals have landed.
 	twins map[object.ID]bool
-	// mustCopy is the change's.
-	mustCopy bool
+	// checked and mustCopy are the change's.
+	checked, mustCopy bool
 
 	// These join the batch's own only if the whole change applies.
 	tip     object.ID
 	commits []object.ID
 	became  map[object.ID]object.ID
+	undone  []object.ID
 }
 
 // add stacks a change on the batch, and returns the tips before and after. If it returns an error, or equal
@@ -54,7 +55,7 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 	if err := b.receive(ctx, c.pack); err != nil {
 		return before, after, err
 	}
-	l := &landing{batch: b, tip: b.tip, mustCopy: c.mustCopy, became: map[object.ID]object.ID{}}
+	l := &landing{batch: b, tip: b.tip, checked: c.checked, mustCopy: c.mustCopy, became: map[object.ID]object.ID{}}
 	done, err := l.sort(ctx, c)
 	if err == nil {
 		b.offered = l.sent[len(l.sent)-1]
@@ -91,6 +92,7 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 
 	b.tip, b.commits, b.todo = l.tip, append(b.commits, l.commits...), l.todo
 	b.steps = append(b.steps, push.Step{Tip: l.tip, Pusher: c.pusher, User: c.user})
+	b.undone = append(b.undone, l.undone)
 	for _, pushed := range l.todo {
 		// Only a commit of this change can stand for another.
 		if became, ok := l.became[pushed.id]; ok && became != before {
@@ -278,8 +280,8 @@ func (l *landing) commitAll(ctx context.Context, picks []pick) error {
 	return nil
 }
 
-// squash lands one commit, which stands for the change's tip alone. The commits before the tip are only
-// its parts, and may land again, since the tip may undo them.
+// squash lands one commit, which stands for the change's tip. The commits before the tip are its parts, and the tip may undo them.
+// In a checked queue a part may be a change too, so there the squash also stands for those that it keeps.
 func (l *landing) squash(ctx context.Context) error {
 	tree, changed, err := l.mergeWhole(ctx)
 	if err == nil {
@@ -296,12 +298,23 @@ func (l *landing) squash(ctx context.Context) error {
 	for i, pushed := range squashed {
 		messages[i] = strings.TrimRight(pushed.message, "\n") + "\n"
 	}
-	whole := l.last()
-	whole.parts = l.partsOf(whole)
-	for _, part := range l.todo[:len(l.todo)-1] {
-		whole.parts = append(append(whole.parts, l.partsOf(part)...), l.standsFor(object.ID{}, part)...)
+	parts, kept := l.todo[:len(l.todo)-1], map[object.ID]bool{}
+	if l.checked {
+		if kept, err = l.keptIn(ctx, tree, parts); err != nil {
+			return err
+		}
 	}
-	return l.advance(ctx, squashed[0].headersWith(tree, l.tip), strings.Join(messages, "\n"), whole)
+	whole := []commit{l.last()}
+	whole[0].parts = l.partsOf(l.last())
+	for _, part := range parts {
+		if kept[part.id] {
+			whole = append(whole, part) // Its own parts come with it.
+		} else {
+			whole[0].parts, l.undone = append(whole[0].parts, l.partsOf(part)...), append(l.undone, part.id)
+		}
+		whole[0].parts = append(whole[0].parts, l.standsFor(object.ID{}, part)...)
+	}
+	return l.advance(ctx, squashed[0].headersWith(tree, l.tip), strings.Join(messages, "\n"), whole...)
 }
 
 func (l *landing) merge(ctx context.Context, ref string) error {

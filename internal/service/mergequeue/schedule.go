@@ -3,7 +3,6 @@ package mergequeue
 import (
 	"slices"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checks"
 )
@@ -35,12 +34,6 @@ type entry struct {
 	// changed says that its record is out of date. unread says why it cannot be judged.
 	changed bool
 	unread  error
-}
-
-// assign gives a change a new candidate, in which it has a place and became some commit.
-func (e *entry) assign(repo *cluster.Repo, made *checks.Candidate, place int, became object.ID) {
-	e.Candidate, e.Place, e.Became, e.Run = made, place, became, checks.NewRun(repo, e.Branch)
-	e.tested, e.timedOut, e.gone = checks.Status{State: checks.Pending}, false, false
 }
 
 // link is all the changes of one candidate, in order.

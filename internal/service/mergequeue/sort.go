@@ -60,7 +60,7 @@ func (l *landing) sort(ctx context.Context, c *change) (*onBranch, error) {
 	if err != nil || met[c.tip] != nil {
 		return met[c.tip], err
 	}
-	if on, err := l.findCarrier(ctx, c); on != nil || err != nil {
+	if on, err := l.findCarrier(ctx, c.landedAs, commits[len(commits)-1]); on != nil || err != nil {
 		return on, err
 	}
 	// What lies behind a landed commit is done with, even if it changed nothing and so left no trace.
@@ -90,21 +90,6 @@ func (l *landing) sort(ctx context.Context, c *change) (*onBranch, error) {
 	}
 	slices.Reverse(l.todo)
 	return nil, nil
-}
-
-// findCarrier returns the squash beneath which a change was said to have landed, if the branch still has that.
-func (b *batch) findCarrier(ctx context.Context, c *change) (*onBranch, error) {
-	if c.landedAs.IsZero() {
-		return nil, nil
-	}
-	on, err := b.find(ctx, c.landedAs, nil)
-	if on == nil {
-		return nil, err
-	}
-	if squash, err := b.commit(ctx, on.id); !slices.Contains(squash.parts, c.tip) {
-		return nil, err
-	}
-	return on, nil
 }
 
 // lookUp reads the commits of a change, and finds them and their parents on the branch.

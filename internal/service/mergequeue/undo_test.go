@@ -54,16 +54,21 @@ func TestAnUndoWithinAChangeIsRefusedOnlyIfASquashHoldsWhatItUndoes(t *testing.T
 }
 
 func TestAnUndoThatWaitsBesideASquashDoesNotLandInPart(t *testing.T) {
-	s := newCheckedSite(t)
-	s.propose(files{"b": "b"}) // So the next two meet in one batch.
-	lower := s.git.Commit(files{"secret": "x"}, s.first)
-	s.enqueue(s.git.Commit(files{"c": "c"}, lower), Squash)
-	undo := s.enqueue(s.git.Commit(files{"secret": "", "d": "d"}, lower), Squash)
-	s.drain()
-	s.wantEnd(undo, checks.Dropped, checks.Conflict)
-	s.enqueue(undo, Rebase)
-	s.drain()
-	s.want(4, files{"a": "a", "b": "b", "c": "c", "d": "d"})
+	for isKept, upper := range map[bool]files{true: {"c": "c"}, false: {"c": "c", "key": ""}} {
+		s := newCheckedSite(t)
+		s.propose(files{"b": "b"}) // So the next two meet in one batch.
+		lower := s.git.Commit(files{"secret": "x", "key": "x"}, s.first)
+		s.enqueue(s.git.Commit(upper, lower), Squash)
+		undo := s.enqueue(s.git.Commit(files{"secret": "", "key": "", "d": "d"}, lower), Squash)
+		s.drain()
+		if !isKept { // So the squash does not stand for what is undone.
+			s.wantEnd(undo, checks.Dropped, checks.Conflict)
+			s.enqueue(undo, Rebase)
+			s.drain()
+		}
+		s.wantEnd(undo, checks.Landed, "")
+		s.want(map[bool]int{true: 4, false: 5}[isKept], files{"a": "a", "b": "b", "c": "c", "d": "d"})
+	}
 }
 
 // A copy whose message has two paragraphs is just like a squash of release 065f5527.

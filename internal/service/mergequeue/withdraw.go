@@ -35,7 +35,7 @@ func (l *Lander) Withdraw(
 		if err := branch.landIfThere(ctx, c); err != nil && !q.WasSought(c) {
 			return err
 		}
-		if err := branch.landIfCarried(ctx, q, c); err != nil {
+		if err := branch.settleDoubts(ctx, c); err != nil {
 			return err
 		}
 		if c.Stage == checks.Waiting {

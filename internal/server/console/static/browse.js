@@ -119,6 +119,7 @@ const verdict = (state, ...parts) => element("div", { class: TONES[state] ?? "ba
 function outcome({ state, checks, landed_as, reason, message }) {
   if (state === "landed") return verdict(state, "landed as ", commitLink(landed_as));
   if (state === "dropped") return verdict(state, visible(`${reason}: ${message}`));
+  if (state === "unknown") return verdict("pending", visible(message));
   return element("div", {}, ...checks.map(({ name, state, url }) =>
     verdict(state, /^https?:/.test(url) ? link(url, name) : visible(name), ` ${state}`)));
 }
